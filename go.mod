@@ -1,0 +1,3 @@
+module halden.example/halden
+
+go 1.26.0

@@ -1,0 +1,111 @@
+package wire
+
+import (
+	"time"
+
+	"halden.example/halden/cosign"
+)
+
+func init() {
+	register(1, Stream, new(Proposal))
+	register(2, Datagram, new(Piece))
+	register(3, Datagram, new(Published))
+	register(4, Datagram, new(Held))
+	register(5, Stream, new(AskPending))
+	register(6, Stream, new(Pending))
+}
+
+// MaxInline bounds the changes that ride in a proposal.
+const MaxInline = 64 << 10
+
+// A Proposal asks a witness to sign. If the statement names a batch, that has
+// been spread beforehand.
+type Proposal struct {
+	Stamp     cosign.Stamp
+	Statement []byte
+	Changes   []byte // what the statement's changes line names
+}
+
+func (m *Proposal) Code(c *Codec) {
+	c.Stamp(&m.Stamp)
+	c.Bytes(&m.Statement, MaxStatement)
+	c.Bytes(&m.Changes, MaxInline)
+}
+
+// A Round is one attempt to certify a statement. Pieces from different rounds
+// sign different times, and cannot be added.
+type Round struct {
+	Number uint64
+	Time   int64
+	// Tag is the start of the stamp's signature. Without it, an authority that
+	// stamps two statements alike could make honest pieces look wrong.
+	Tag [8]byte
+}
+
+// RoundOf returns the round that a stamp begins.
+func RoundOf(s *cosign.Stamp) Round {
+	return Round{s.Number, s.Time, [8]byte(s.Signature[:8])}
+}
+
+func (r *Round) code(c *Codec) {
+	Number(c, &r.Number)
+	Number(c, &r.Time)
+	c.Fixed(r.Tag[:])
+}
+
+// A Piece is the sender's own signature, in answer to a [Proposal].
+type Piece struct {
+	Round     Round
+	Signature cosign.Signature
+}
+
+func (m *Piece) Code(c *Codec) {
+	m.Round.code(c)
+	c.Fixed(m.Signature[:])
+}
+
+// Published carries a certificate: down the tree, or to whoever proposed or
+// asked for a number that has one already.
+type Published struct {
+	Certificate []byte
+	Hold        bool // the leader waits for [Held] before it serves the certificate
+}
+
+func (m *Published) Code(c *Codec) {
+	c.Bytes(&m.Certificate, MaxCertificate)
+	c.Bool(&m.Hold)
+}
+
+// Held says that statement Number and a certificate of it are on the sender's disk.
+type Held struct{ Number uint64 }
+
+func (m *Held) Code(c *Codec) { Number(c, &m.Number) }
+
+// AskPending asks a witness what it has signed that may not be certified yet.
+// A witness asks when it starts, and so does a leader that doubts its own log.
+type AskPending struct{ Nonce uint64 }
+
+func (m *AskPending) Code(c *Codec) { Number(c, &m.Nonce) }
+
+// Pending answers [AskPending].
+type Pending struct {
+	Nonce       uint64
+	Wall        int64  // the sender's clock, in Unix milliseconds
+	Certificate []byte // the newest that it has verified, if any
+	// Signed lists what it has signed past that certificate, lowest first. The
+	// changes are left out: they can be fetched by the digests in each statement.
+	Signed []Proposal
+}
+
+func (m *Pending) Code(c *Codec) {
+	Number(c, &m.Nonce)
+	Number(c, &m.Wall)
+	c.Bytes(&m.Certificate, MaxCertificate)
+	List(c, &m.Signed, 4*cosign.Window, func(p *Proposal) { p.Code(c) })
+}
+
+// An Echo reports the round trip that a probe measured. It comes from the
+// node's own transport and has no kind, so no peer can send one.
+type Echo struct{ RoundTrip time.Duration }
+
+func (m *Echo) Code(c *Codec) { Number(c, &m.RoundTrip) }
