@@ -1,0 +1,56 @@
+// Package disk is all that a node knows of storage: one flat folder of files,
+// and two ways to make bytes in it outlast a power cut.
+//
+// [WriteFile] replaces a whole file atomically, at the price of two syncs and
+// the file system's journal. A [Log] takes small records for one sync and no
+// metadata. [Folder] is a real disk, and [Memory] one that misbehaves on request.
+//
+// The package assumes only that a 512-byte sector is written whole or not at
+// all, and that a sync which succeeds covers the writes made since the sync
+// before it. It does not assume that a sync repairs an earlier one that failed:
+// Linux forgets which pages it could not write.
+package disk
+
+import (
+	"errors"
+	"io"
+)
+
+// An FS is a folder. Its methods, and those of its files, are safe for
+// concurrent use.
+type FS interface {
+	// Open opens a file for reading and writing. If there is none, the error is
+	// [io/fs.ErrNotExist].
+	Open(name string) (File, error)
+	// Create is like Open, but makes an empty file if there is none.
+	Create(name string) (File, error)
+	// Rename atomically gives a file a new name, replacing any file of that name.
+	Rename(from, to string) error
+	// Remove deletes a file. It is no error if there is none.
+	Remove(name string) error
+	// List returns the names of the files, sorted.
+	List() ([]string, error)
+	// Sync makes what Create, Rename and Remove have done durable.
+	Sync() error
+}
+
+// A File is an open file. A write that reports an error may have happened in
+// whole, in part or not at all.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Truncate(size int64) error
+	// Sync makes the file's contents and size durable, but not its name.
+	Sync() error
+}
+
+var (
+	// ErrCorrupt means that bytes which were once written whole have changed.
+	ErrCorrupt = errors.New("damaged on disk")
+	// ErrVersion means that another release of the program wrote the file.
+	ErrVersion = errors.New("run the release of halden that wrote it, or a newer one")
+)
+
+const sectorSize = 512

@@ -1,0 +1,118 @@
+package disk
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"strings"
+)
+
+// WriteFile replaces a file atomically and durably. After a crash or an error
+// the file is either the old one or the new one.
+func WriteFile(fsys FS, name string, data []byte) error {
+	// A fixed name means that crashes leave at most one draft behind.
+	draft := name + ".new"
+	err := overwrite(fsys, draft, data)
+	if err == nil {
+		err = fsys.Rename(draft, name)
+	}
+	if err != nil {
+		fsys.Remove(draft) // on a full disk, give the space back
+		return err
+	}
+	return fsys.Sync()
+}
+
+// overwrite gives a file new contents, durably but not atomically.
+func overwrite(fsys FS, name string, data []byte) error {
+	f, err := fsys.Create(name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if _, err := f.WriteAt(data, 0); err != nil {
+		return err
+	}
+	if err := f.Truncate(int64(len(data))); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+// ReadFile returns the contents of a file.
+func ReadFile(fsys FS, name string) ([]byte, error) {
+	f, err := fsys.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return readAll(f)
+}
+
+func readAll(f File) ([]byte, error) {
+	size, err := f.Size()
+	if err != nil || size == 0 {
+		return nil, err
+	}
+	data := make([]byte, size)
+	_, err = f.ReadAt(data, 0)
+	return data, err
+}
+
+// Checksum is the checksum of everything that Halden keeps on disk.
+func Checksum(data []byte) uint32 { return crc32.ChecksumIEEE(data) }
+
+// Seal puts a line that names a format, such as "halden-addresses/v1", before
+// data, and a checksum after it.
+func Seal(format string, data []byte) []byte {
+	sealed := make([]byte, 0, len(format)+1+len(data)+4)
+	sealed = append(append(append(sealed, format...), '\n'), data...)
+	return binary.BigEndian.AppendUint32(sealed, Checksum(sealed))
+}
+
+// Unseal is the inverse of [Seal]. It fails with [ErrCorrupt] or [ErrVersion].
+func Unseal(format string, sealed []byte) ([]byte, error) {
+	n := len(sealed) - 4
+	if n < 0 || binary.BigEndian.Uint32(sealed[n:]) != Checksum(sealed[:n]) {
+		return nil, ErrCorrupt
+	}
+	found, data, _ := bytes.Cut(sealed[:n], []byte("\n"))
+	if string(found) != format {
+		return nil, fmt.Errorf("its format is %.40q, not %q: %w", found, format, ErrVersion)
+	}
+	return data, nil
+}
+
+const (
+	identityFile   = "identity"
+	identityFormat = "halden-data/v1"
+)
+
+// Claim makes sure that a folder holds the data of this owner (such as
+// "witness alice" or "authority") in this log. It marks a new folder as theirs.
+func Claim(fsys FS, origin, owner string) error {
+	want := fmt.Sprintf("%s\norigin %s\nowner %s\n", identityFormat, origin, owner)
+	data, err := ReadFile(fsys, identityFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return WriteFile(fsys, identityFile, []byte(want))
+	}
+	if err != nil || string(data) == want {
+		return err
+	}
+	lines := strings.Split(string(data), "\n")
+	if lines[0] != identityFormat && strings.HasPrefix(lines[0], "halden-data/") {
+		return fmt.Errorf("the data folder's format is %.40q, not %q: %w", lines[0], identityFormat, ErrVersion)
+	}
+	if len(lines) == 4 && lines[0] == identityFormat {
+		otherOrigin, ok1 := strings.CutPrefix(lines[1], "origin ")
+		otherOwner, ok2 := strings.CutPrefix(lines[2], "owner ")
+		if ok1 && ok2 {
+			return fmt.Errorf("the data folder belongs to %q of log %q, not to %q of log %q: choose another folder",
+				otherOwner, otherOrigin, owner, origin)
+		}
+	}
+	return fmt.Errorf("the data folder's file %q is %w: if the folder is this node's, delete that file", identityFile, ErrCorrupt)
+}

@@ -1,0 +1,115 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// ErrInUse means that another process has the folder open.
+var ErrInUse = errors.New("in use by another process: stop that one, or choose another folder")
+
+// A Folder is an [FS] on a real disk, which one process uses at a time.
+type Folder struct{ dir *os.File }
+
+// OpenFolder locks the folder at path, making it if need be. The lock ends with
+// [Folder.Close] or with the process, however it dies.
+func OpenFolder(path string) (*Folder, error) {
+	if err := makeFolder(filepath.Clean(path)); err != nil {
+		return nil, fmt.Errorf("making the data folder: %w", err)
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("opening the data folder: %w", err)
+	}
+	// Locking the folder itself needs no write, so it works on a full disk.
+	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		dir.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("data folder %s is %w", path, ErrInUse)
+		}
+		return nil, fmt.Errorf("locking data folder %s: %w", path, err)
+	}
+	return &Folder{dir}, nil
+}
+
+// makeFolder is [os.MkdirAll], but the new names survive a power cut.
+func makeFolder(path string) error {
+	info, err := os.Stat(path)
+	if err == nil && !info.IsDir() {
+		return fmt.Errorf("%s is a file", path)
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := makeFolder(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	return parent.Sync()
+}
+
+// Close releases the lock.
+func (d *Folder) Close() error { return d.dir.Close() }
+
+func (d *Folder) path(name string) string { return filepath.Join(d.dir.Name(), name) }
+
+// Open implements [FS].
+func (d *Folder) Open(name string) (File, error) { return d.open(name, 0) }
+
+// Create implements [FS].
+func (d *Folder) Create(name string) (File, error) { return d.open(name, os.O_CREATE) }
+
+func (d *Folder) open(name string, flags int) (File, error) {
+	f, err := os.OpenFile(d.path(name), os.O_RDWR|flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return folderFile{f}, nil
+}
+
+// Rename implements [FS].
+func (d *Folder) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
+
+// Remove implements [FS].
+func (d *Folder) Remove(name string) error {
+	if err := os.Remove(d.path(name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// List implements [FS].
+func (d *Folder) List() ([]string, error) {
+	entries, err := os.ReadDir(d.dir.Name())
+	var names []string
+	for _, e := range entries {
+		if e.Type().IsRegular() {
+			names = append(names, e.Name())
+		}
+	}
+	return names, err
+}
+
+// Sync implements [FS].
+func (d *Folder) Sync() error { return d.dir.Sync() }
+
+type folderFile struct{ *os.File }
+
+func (f folderFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

@@ -1,0 +1,154 @@
+package disk
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+)
+
+// One write to a log is a frame, which fills whole sectors:
+//
+//	sector: checksum, epoch, number of the frame's first sector, 500 bytes
+//	frame:  length, checksum, records (each after its length), zeros
+//
+// All numbers take four bytes. With one checksum a frame, damage to the last
+// frame would look like a write that a crash cut short. With one a sector they
+// differ: a crash leaves each sector intact, though some are still the old ones.
+const (
+	sectorHeader = 12
+	sectorBody   = sectorSize - sectorHeader
+	frameHeader  = 8
+	logFormat    = "halden-log/v1"
+)
+
+var be = binary.BigEndian
+
+func makeFrame(epoch uint32, at int, records [][]byte) []byte {
+	length := frameHeader
+	for _, r := range records {
+		length += 4 + len(r)
+	}
+	body := make([]byte, frameHeader, length)
+	for _, r := range records {
+		body = append(be.AppendUint32(body, uint32(len(r))), r...)
+	}
+	be.PutUint32(body, uint32(length))
+	be.PutUint32(body[4:], Checksum(body[frameHeader:]))
+
+	frame := make([]byte, (length+sectorBody-1)/sectorBody*sectorSize)
+	for rest := frame; len(rest) > 0; rest = rest[sectorSize:] {
+		body = body[copy(rest[sectorHeader:sectorSize], body):]
+		be.PutUint32(rest[4:], epoch)
+		be.PutUint32(rest[8:], uint32(at))
+		be.PutUint32(rest, Checksum(rest[4:sectorSize]))
+	}
+	return frame
+}
+
+// makePreamble returns an epoch's first record: the format, and a size below
+// which the file must have been cut off.
+func makePreamble(size int64) []byte { return Seal(logFormat, be.AppendUint64(nil, uint64(size))) }
+
+// A sector is a parsed header. A sector of zeros has epoch 0.
+type sector struct {
+	damaged bool
+	epoch   uint32
+	frame   int
+	body    []byte
+}
+
+func parseSectors(data []byte) []sector {
+	var zeros [sectorSize]byte
+	sectors := make([]sector, len(data)/sectorSize)
+	for i := range sectors {
+		s := data[i*sectorSize:][:sectorSize]
+		switch {
+		case bytes.Equal(s, zeros[:]):
+		case be.Uint32(s) != Checksum(s[4:]):
+			sectors[i].damaged = true
+		default:
+			sectors[i] = sector{epoch: be.Uint32(s[4:]), frame: int(be.Uint32(s[8:])), body: s[sectorHeader:]}
+		}
+	}
+	return sectors
+}
+
+// An epoch is what one of a log's files holds.
+type epoch struct {
+	number    uint32 // 0 if no sector tells
+	base, end int    // where its first and its last whole frame end
+	records   [][]byte
+	err       error
+}
+
+func readEpoch(data []byte) epoch {
+	var e epoch
+	sectors := parseSectors(data)
+	for _, s := range sectors {
+		e.number = max(e.number, s.epoch)
+	}
+	for e.number != 0 {
+		records, next := readFrame(sectors, e.number, e.end)
+		if next == e.end {
+			break
+		}
+		if e.end == 0 {
+			if e.err = checkPreamble(records, len(data)); e.err != nil {
+				return e
+			}
+			records, e.base = records[1:], next
+		}
+		e.records, e.end = append(e.records, records...), next
+	}
+
+	// The frame at e.end is not whole. A crash explains that only if no sector
+	// that may belong to it is damaged, and no later frame was ever begun.
+	inFrame := true
+	for i, s := range sectors[e.end:] {
+		if inFrame && s.damaged || s.epoch == e.number && s.frame > e.end {
+			e.err = fmt.Errorf("a record at or before sector %d is %w", e.end+i, ErrCorrupt)
+			if e.end == 0 && s.damaged {
+				e.number = 0 // the other sectors may be from an older epoch
+			}
+			break
+		}
+		inFrame = inFrame && s.epoch == e.number && s.frame == e.end
+	}
+	return e
+}
+
+func checkPreamble(records [][]byte, fileSize int) error {
+	if len(records) == 0 {
+		return ErrCorrupt
+	}
+	size, err := Unseal(logFormat, records[0])
+	if err == nil && (len(size) != 8 || be.Uint64(size) > uint64(fileSize)) {
+		return fmt.Errorf("its file was cut short: %w", ErrCorrupt)
+	}
+	return err
+}
+
+// readFrame returns the records of the frame that starts at sector at, and where
+// the next one starts. If the frame is not whole, next is at.
+func readFrame(sectors []sector, epoch uint32, at int) (records [][]byte, next int) {
+	var body []byte
+	for next = at; len(body) == 0 || len(body) < int(be.Uint32(body)); next++ {
+		if next == len(sectors) || sectors[next].epoch != epoch || sectors[next].frame != at {
+			return nil, at
+		}
+		body = append(body, sectors[next].body...)
+	}
+	length := int(be.Uint32(body))
+	// Good sectors can still come from two attempts to write at this place.
+	if length < frameHeader || be.Uint32(body[4:]) != Checksum(body[frameHeader:length]) {
+		return nil, at
+	}
+	for body = body[frameHeader:length]; len(body) > 0; {
+		if len(body) < 4 || int(be.Uint32(body)) > len(body)-4 {
+			return nil, at
+		}
+		n := 4 + int(be.Uint32(body))
+		records, body = append(records, body[4:n:n]), body[n:]
+	}
+	return records, next
+}

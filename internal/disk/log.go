@@ -1,0 +1,204 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+)
+
+// A Log is a write-ahead log: a list of records that grows by [Log.Append] and
+// starts over at [Log.Rewrite].
+//
+// It lives in two files that are filled with zeros when they are made, and from
+// then on only overwritten, so a sync has no metadata to wait for. Each Rewrite
+// begins a new epoch in the file that is not in use.
+//
+// After an error from either method, the log may or may not come back with that
+// write after a crash. It is ready for the next write all the same, and once
+// that has succeeded the failed one is gone for good.
+//
+// A Log is not safe for concurrent use.
+type Log struct {
+	fsys  FS
+	name  string
+	size  int     // of each file, in sectors
+	files [2]File // files[epoch%2] is in use
+	epoch uint32  // 0 until something has been written
+	base  int     // sectors that the last Rewrite took
+	end   int     // sectors in use
+
+	damage error // why Append is refused until the next Rewrite
+	unsure bool  // a Rewrite failed, and may yet be found after a crash
+}
+
+// OpenLog returns the log of that name and its records, none if it is new. Each
+// of its two files takes size bytes, and more only while the records need it.
+//
+// A write that a crash cut short was never acknowledged, and is dropped quietly.
+// If instead acknowledged records may be lost, the error is [ErrCorrupt]. Then
+// the records that could be read are returned too, and so is a Log, which
+// accepts only a Rewrite.
+func OpenLog(fsys FS, name string, size int) (*Log, [][]byte, error) {
+	l := &Log{fsys: fsys, name: name, size: max(1, size/sectorSize)}
+	records, err := l.recover()
+	if err == nil {
+		return l, records, nil
+	}
+	err = fmt.Errorf("log %s: %w", name, err)
+	l.Close()
+	if !errors.Is(err, ErrCorrupt) {
+		return nil, nil, err
+	}
+	l.epoch, l.damage = 0, err
+	return l, records, err
+}
+
+func (l *Log) fileName(i int) string { return fmt.Sprintf("%s.%d", l.name, i) }
+
+func (l *Log) recover() ([][]byte, error) {
+	var found [2]epoch
+	for i := range l.files {
+		f, err := l.fsys.Open(l.fileName(i))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		l.files[i] = f
+		data, err := readAll(f)
+		if err != nil {
+			return nil, err
+		}
+		found[i] = readEpoch(data)
+	}
+	newest, other := found[0], found[1]
+	if other.end > 0 && (newest.end == 0 || other.number > newest.number) {
+		newest, other = other, newest
+	}
+	switch {
+	case newest.err != nil:
+		return newest.records, newest.err
+	case other.err != nil && (other.number == 0 || other.number > newest.number):
+		return newest.records, other.err // it may have been the newer one
+	case newest.end == 0:
+		return nil, nil
+	case l.files[0] == nil || l.files[1] == nil || found[newest.number%2].number != newest.number:
+		return newest.records, fmt.Errorf("one of its files is missing or misnamed: %w", ErrCorrupt)
+	}
+	l.epoch, l.base, l.end = newest.number, newest.base, newest.end
+	// If the process was killed between a write and its sync, the last records
+	// are only in the page cache, and the caller is about to rely on them.
+	return newest.records, l.files[l.epoch%2].Sync()
+}
+
+// Append adds records, all or none, with one write and one sync.
+func (l *Log) Append(records ...[]byte) error {
+	if l.damage != nil {
+		return l.damage
+	}
+	if l.epoch == 0 {
+		return l.Rewrite(records...)
+	}
+	if l.unsure {
+		// The newer epoch would win over all that is appended to this one.
+		if err := writeSectors(l.files[(l.epoch+1)%2], 0, make([]byte, sectorSize)); err != nil {
+			return err
+		}
+		l.unsure = false
+	}
+	frame := makeFrame(l.epoch, l.end, records)
+	if err := writeSectors(l.files[l.epoch%2], l.end, frame); err != nil {
+		return err
+	}
+	l.end += len(frame) / sectorSize
+	return nil
+}
+
+// Full reports whether it is time for a [Log.Rewrite]. A full log still takes
+// records, but will soon have to grow, which makes its syncs slower.
+func (l *Log) Full() bool { return l.end >= max(l.size-l.size/8, 2*l.base) }
+
+// Rewrite atomically replaces all records, with one write and one sync.
+func (l *Log) Rewrite(records ...[]byte) error {
+	if l.epoch == 0 {
+		if err := l.create(); err != nil {
+			return err
+		}
+	}
+	next := l.files[(l.epoch+1)%2]
+	size, err := next.Size()
+	if err != nil {
+		return err
+	}
+	size = min(size, int64(l.size)*sectorSize)
+	frame := makeFrame(l.epoch+1, 0, append([][]byte{makePreamble(size)}, records...))
+	l.unsure = true
+	if err := l.shrink(next); err != nil {
+		return err
+	}
+	if err := writeSectors(next, 0, frame); err != nil {
+		return err
+	}
+	l.epoch++
+	l.base, l.end = len(frame)/sectorSize, len(frame)/sectorSize
+	l.unsure, l.damage = false, nil
+	return nil
+}
+
+// shrink gives back the space that a burst of large records took.
+func (l *Log) shrink(f File) error {
+	size, err := f.Size()
+	if want := int64(l.size) * sectorSize; err == nil && size > 2*want {
+		return f.Truncate(want)
+	}
+	return err
+}
+
+// create makes both files anew. A crash on the way leaves a log that is empty
+// or damaged, and never an older epoch that could pass for the newest.
+func (l *Log) create() error {
+	l.Close()
+	for i := range l.files {
+		if err := l.fsys.Remove(l.fileName(i)); err != nil {
+			return err
+		}
+	}
+	zeros := make([]byte, l.size*sectorSize)
+	for i := range l.files {
+		f, err := l.fsys.Create(l.fileName(i))
+		if err != nil {
+			return err
+		}
+		l.files[i] = f
+		if err := writeSectors(f, 0, zeros); err != nil {
+			return err
+		}
+	}
+	return l.fsys.Sync()
+}
+
+func writeSectors(f File, at int, data []byte) error {
+	offset := int64(at) * sectorSize
+	_, err := f.WriteAt(data, offset)
+	if err == nil {
+		err = f.Sync()
+	}
+	if err != nil {
+		// The page cache may now show what the disk will never hold. Try to keep a
+		// restarted process from believing it.
+		f.WriteAt(make([]byte, sectorSize), offset)
+	}
+	return err
+}
+
+// Close closes the log's files.
+func (l *Log) Close() error {
+	var errs []error
+	for i, f := range l.files {
+		if f != nil {
+			errs = append(errs, f.Close())
+		}
+		l.files[i] = nil
+	}
+	return errors.Join(errs...)
+}

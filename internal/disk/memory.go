@@ -1,0 +1,212 @@
+package disk
+
+import (
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+)
+
+// Memory is an [FS] for tests and the simulator. It does the worst that the
+// package comment allows, and does it the same way for the same seed. The zero
+// Memory is an empty folder.
+type Memory struct {
+	mu      sync.Mutex
+	names   map[string]*inode
+	renames []rename // since the last Sync, oldest first
+	boot    int      // handles from before a crash are dead
+	hook    func(Op) Fault
+	counts  Counts
+}
+
+// A rename records how to undo a change to the folder: from is empty for a
+// Create, and to for a Remove.
+type rename struct {
+	from, to        string
+	moved, replaced *inode
+}
+
+// An Op is a call that changes a [Memory].
+type Op struct {
+	Kind string // "create", "rename", "remove", "write", "truncate" or "sync"
+	Name string // of the file; empty for a sync of the folder
+}
+
+// A Fault is what happens to an [Op].
+type Fault int
+
+const (
+	Works  Fault = iota
+	Lost         // it fails, and has no effect
+	Hidden       // it takes effect, but reports failure
+)
+
+// Counts says how much a [Memory] has been used.
+type Counts struct{ Reads, BytesRead, Writes, BytesWritten, Syncs int }
+
+// OnWrite has hook decide the fate of every later [Op], just before it happens.
+// The hook may call [Memory.Clone]. With a nil hook, everything works.
+func (m *Memory) OnWrite(hook func(Op) Fault) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.hook = hook
+}
+
+// Counts returns the totals so far.
+func (m *Memory) Counts() Counts {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.counts
+}
+
+// change runs do under the lock, and reports the fault that the hook chose.
+func (m *Memory) change(op Op, do func(lost bool) error) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	fault := Works
+	if hook := m.hook; hook != nil {
+		func() {
+			m.mu.Unlock()
+			defer m.mu.Lock() // the hook may stop the machine with a panic
+			fault = hook(op)
+		}()
+	}
+	err := do(fault == Lost)
+	if err == nil && fault != Works {
+		err = syscall.EIO
+	}
+	if err != nil {
+		return &fs.PathError{Op: op.Kind, Path: op.Name, Err: err}
+	}
+	return nil
+}
+
+// Crash cuts the power. Of all that was not synced, r chooses what is kept: the
+// oldest changes to the folder, and any sectors. A nil r keeps none of it. Open
+// files stop working.
+func (m *Memory) Crash(r *rand.Rand) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	kept := 0
+	if r != nil {
+		kept = r.IntN(len(m.renames) + 1)
+	}
+	for _, u := range slices.Backward(m.renames[kept:]) {
+		m.link(u.to, u.replaced)
+		m.link(u.from, u.moved)
+	}
+	m.renames = nil
+	for _, name := range slices.Sorted(maps.Keys(m.names)) {
+		m.names[name].crash(r)
+	}
+	m.boot++
+}
+
+// Clone returns an independent copy, with the same writes unsynced and no hook.
+func (m *Memory) Clone() *Memory {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	copies := map[*inode]*inode{}
+	clone := func(n *inode) *inode {
+		if n != nil && copies[n] == nil {
+			copies[n] = n.clone()
+		}
+		return copies[n]
+	}
+	c := &Memory{}
+	for name, n := range m.names {
+		c.link(name, clone(n))
+	}
+	for _, u := range m.renames {
+		c.renames = append(c.renames, rename{u.from, u.to, clone(u.moved), clone(u.replaced)})
+	}
+	return c
+}
+
+func (m *Memory) link(name string, n *inode) {
+	switch {
+	case name == "":
+	case n == nil:
+		delete(m.names, name)
+	case m.names == nil:
+		m.names = map[string]*inode{name: n}
+	default:
+		m.names[name] = n
+	}
+}
+
+func (m *Memory) move(from, to string, n *inode) {
+	m.renames = append(m.renames, rename{from, to, n, m.names[to]})
+	m.link(from, nil)
+	m.link(to, n)
+}
+
+// Open implements [FS].
+func (m *Memory) Open(name string) (File, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if n := m.names[name]; n != nil {
+		return &memoryFile{m, n, name, m.boot}, nil
+	}
+	return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
+}
+
+// Create implements [FS].
+func (m *Memory) Create(name string) (File, error) {
+	if f, err := m.Open(name); err == nil {
+		return f, nil
+	}
+	err := m.change(Op{"create", name}, func(lost bool) error {
+		if !lost && m.names[name] == nil {
+			m.move("", name, new(inode))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return m.Open(name)
+}
+
+// Rename implements [FS].
+func (m *Memory) Rename(from, to string) error {
+	return m.change(Op{"rename", to}, func(lost bool) error {
+		if m.names[from] == nil {
+			return fs.ErrNotExist
+		}
+		if !lost {
+			m.move(from, to, m.names[from])
+		}
+		return nil
+	})
+}
+
+// Remove implements [FS].
+func (m *Memory) Remove(name string) error {
+	return m.change(Op{"remove", name}, func(lost bool) error {
+		if n := m.names[name]; n != nil && !lost {
+			m.move(name, "", n)
+		}
+		return nil
+	})
+}
+
+// List implements [FS].
+func (m *Memory) List() ([]string, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Sorted(maps.Keys(m.names)), nil
+}
+
+// Sync implements [FS].
+func (m *Memory) Sync() error {
+	return m.change(Op{"sync", ""}, func(lost bool) error {
+		m.counts.Syncs++
+		if !lost {
+			m.renames = nil
+		}
+		return nil
+	})
+}
