@@ -1,0 +1,34 @@
+package wire
+
+import "halden.example/halden/cosign"
+
+func init() {
+	register(60, Datagram, new(Gossip))
+	register(61, Bulk, new(Evidence))
+}
+
+// Gossip is what one witness tells another of its view of the log, so that the
+// authority and the relays cannot keep two views apart.
+type Gossip struct {
+	Wall      int64        // the sender's clock, in Unix milliseconds
+	Published uint64       // the number of its certified head
+	Root      cosign.Hash  // the root of the log at that number
+	Stamp     cosign.Stamp // on the last statement that it accepted, or zero
+	Evidence  uint16       // one bit for each kind of evidence that it holds
+}
+
+func (m *Gossip) Code(c *Codec) {
+	Number(c, &m.Wall)
+	Number(c, &m.Published)
+	c.Hash(&m.Root)
+	c.Stamp(&m.Stamp)
+	Number(c, &m.Evidence)
+}
+
+// MaxEvidence bounds the evidence that nodes send each other.
+const MaxEvidence = MaxSize - 16
+
+// Evidence carries the text of a [cosign.Evidence], to a witness or a replica.
+type Evidence struct{ Text []byte }
+
+func (m *Evidence) Code(c *Codec) { c.Bytes(&m.Text, MaxEvidence) }
