@@ -1,0 +1,149 @@
+package snapshot
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+// Apply returns the snapshot that a list of encoded changes makes of s. It
+// fails only if they are malformed. Its cost follows the changes and not the
+// snapshot, with which the result shares all that they do not touch; nothing
+// refers to changes afterwards.
+func (s *Snapshot) Apply(changes []byte) (*Snapshot, error) {
+	if len(changes) == 0 {
+		return s, nil
+	}
+	steps, err := plan(changes)
+	if err != nil {
+		return nil, err
+	}
+	a := applier{Snapshot: *s}
+	if a.root = a.apply(s.root, 0, steps); a.blind {
+		return nil, errHidden
+	}
+	next := a.Snapshot // a copy, which lets go of the scratch space
+	return &next, nil
+}
+
+// A step is an edit with its place in the trie and in the list of changes.
+type step struct {
+	rawEdit
+	key   key
+	order int
+}
+
+// plan sorts edits by their path, so that one descent serves them all and each
+// node is hashed once. Edits of different names commute.
+func plan(changes []byte) ([]*step, error) {
+	count := 0
+	if err := scanChanges(changes, func([16]byte) {}, func(rawEdit) { count++ }); err != nil {
+		return nil, err
+	}
+	all, steps := make([]step, 0, count), make([]*step, 0, count)
+	err := scanChanges(changes, func([16]byte) {}, func(e rawEdit) {
+		all = append(all, step{e, keyOf(e.name), len(all)})
+		steps = append(steps, &all[len(all)-1])
+	})
+	slices.SortFunc(steps, func(a, b *step) int {
+		return cmp.Or(a.key.compare(&b.key), a.order-b.order)
+	})
+	return steps, err
+}
+
+func splitSteps(steps []*step, depth int) [2][]*step {
+	i := sort.Search(len(steps), func(i int) bool { return steps[i].key.bit(depth) == 1 })
+	return [2][]*step{steps[:i], steps[i:]}
+}
+
+// An applier is the state of one Apply.
+type applier struct {
+	Snapshot      // the result
+	blind    bool // it needed a subtree that a proof has hidden
+
+	// Scratch space, used again for each run.
+	olds, news []entry
+	edited     []byte
+	records    [2][]byte
+}
+
+func (a *applier) apply(n *node, depth int, steps []*step) *node {
+	switch {
+	case len(steps) == 0:
+		return n
+	case n.isHidden():
+		a.blind = true
+		return n
+	case n.isBranch():
+		half := splitSteps(steps, depth)
+		left, right := a.apply(n.child[0], depth+1, half[0]), a.apply(n.child[1], depth+1, half[1])
+		if n.child == [2]*node{left, right} {
+			return n
+		}
+		return a.join(left, right, depth)
+	}
+	if next := build(a.merge(n, steps), depth); next.sum() != n.sum() {
+		return next
+	}
+	return n
+}
+
+// join returns the parent of two subtrees that may have shrunk.
+func (a *applier) join(left, right *node, depth int) *node {
+	size := 0
+	for _, n := range [2]*node{left, right} {
+		switch {
+		case n.isHidden() && (left == nil || right == nil):
+			a.blind = true // it would move up if it were a leaf
+			fallthrough
+		case n.isHidden() || n.isBranch():
+			return branch(left, right)
+		case n != nil:
+			size += len(n.run)
+		}
+	}
+	if size > runSize && left != nil && right != nil {
+		return branch(left, right)
+	}
+	a.news = a.news[:0]
+	for _, n := range [2]*node{left, right} {
+		if n != nil {
+			a.news = appendEntries(a.news, n.run)
+		}
+	}
+	return build(a.news, depth)
+}
+
+// merge returns the entries that steps make of a run or an empty subtree. They
+// are valid until the next call.
+func (a *applier) merge(n *node, steps []*step) []entry {
+	a.olds, a.news, a.edited = a.olds[:0], a.news[:0], a.edited[:0]
+	if n != nil {
+		a.olds = appendEntries(a.olds, n.run)
+	}
+	olds := a.olds
+	for len(steps) > 0 {
+		k, name := steps[0].key, steps[0].name
+		for len(olds) > 0 && olds[0].key.compare(&k) < 0 {
+			a.news, olds = append(a.news, olds[0]), olds[1:]
+		}
+		var records []byte
+		if len(olds) > 0 && olds[0].key == k {
+			_, records, _ = nextEntry(olds[0].data)
+			a.names, a.size = a.names-1, a.size-len(olds[0].data)
+			olds = olds[1:]
+		}
+		for turn := 0; len(steps) > 0 && steps[0].key == k; turn ^= 1 {
+			a.records[turn] = steps[0].apply(a.records[turn][:0], records)
+			records, steps = a.records[turn], steps[1:]
+		}
+		if len(records) > 0 {
+			start := len(a.edited)
+			a.edited = appendBytes(append(a.edited, name...), records)
+			a.news = append(a.news, entry{k, a.edited[start:]})
+			a.names, a.size = a.names+1, a.size+len(a.edited)-start
+		}
+	}
+	a.news = append(a.news, olds...)
+	return a.news
+}

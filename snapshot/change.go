@@ -1,0 +1,214 @@
+package snapshot
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+)
+
+// A Change is a list of edits that take effect together, in order.
+type Change struct {
+	// ID is published with the change, so that the log alone shows whether a
+	// change has been made, and that it was made only once.
+	ID    [16]byte
+	Edits []Edit
+}
+
+// ChangeID returns the ID of the change that was sent with an idempotency key.
+func ChangeID(key string) [16]byte {
+	sum := sha256.Sum256([]byte("halden-change/v1\n" + key))
+	return [16]byte(sum[:16])
+}
+
+// An Op is what an edit does with the records that it selects.
+type Op uint8
+
+const (
+	Add     Op = 1 + iota // add Records; one that is there already takes the new TTL
+	Replace               // remove all that are selected, then add Records
+	Remove                // remove Records or, if there are none, all that are selected
+)
+
+func (op Op) String() string {
+	if op < Add || op > Remove {
+		return fmt.Sprintf("op(%d)", uint8(op))
+	}
+	return [...]string{Add: "add", Replace: "replace", Remove: "remove"}[op]
+}
+
+// An Edit alters the records of one name. It never fails, whatever the snapshot
+// holds, so a change can be acknowledged before its place in the log is known.
+// An edit that would take a name over [MaxRecords] has no effect.
+type Edit struct {
+	Op      Op
+	Name    Name
+	Type    uint16   // selects the records of one type; 0 selects all
+	Covers  uint16   // if Type is RRSIG, selects the signatures of one type; 0 selects all
+	Records []Record // all within the selection; at least one, except with Remove
+}
+
+// Check returns an error if e is malformed. Its encoding would then be refused.
+func (e Edit) Check() error {
+	c := cursor{data: appendEdit(nil, e)}
+	if !e.Name.Valid() {
+		c.fail(errName)
+	}
+	if e.Covers != 0 && e.Type != typeRRSIG {
+		c.fail(errors.New("only an RRSIG covers a type"))
+	}
+	if c.edit(); c.err == errNumber {
+		c.err = fmt.Errorf("its records take over %d bytes", MaxRecords)
+	}
+	if c.err != nil {
+		return fmt.Errorf("cannot %v at %v: %w", e.Op, e.Name, c.err)
+	}
+	return nil
+}
+
+// AppendChange appends the encoding of c, with each edit's records put in
+// canonical order. A list of changes is their encodings, one after another.
+func AppendChange(dst []byte, c Change) []byte {
+	dst = binary.AppendUvarint(append(dst, c.ID[:]...), uint64(len(c.Edits)))
+	return AppendEdits(dst, c.Edits)
+}
+
+// AppendEdits appends the encoding of edits that have no ID yet.
+func AppendEdits(dst []byte, edits []Edit) []byte {
+	for _, e := range edits {
+		dst = appendEdit(dst, e)
+	}
+	return dst
+}
+
+func appendEdit(dst []byte, e Edit) []byte {
+	dst = append(append(dst, byte(e.Op)), e.Name...)
+	if dst = binary.AppendUvarint(dst, uint64(e.Type)); e.Type == typeRRSIG {
+		dst = binary.AppendUvarint(dst, uint64(e.Covers))
+	}
+	var records []byte
+	for _, r := range sorted(e.Records) {
+		records = appendRecord(records, r)
+	}
+	return appendBytes(dst, records)
+}
+
+// ParseChanges decodes a list of changes. Their records share memory with data.
+func ParseChanges(data []byte) ([]Change, error) {
+	var changes []Change
+	err := scanChanges(data,
+		func(id [16]byte) { changes = append(changes, Change{ID: id}) },
+		func(e rawEdit) {
+			last := &changes[len(changes)-1]
+			last.Edits = append(last.Edits, e.decode())
+		})
+	if err != nil {
+		return nil, err
+	}
+	return changes, nil
+}
+
+// ChangeIDs checks a list of changes as [ParseChanges] does, but returns only
+// their IDs, which is much cheaper.
+func ChangeIDs(data []byte) ([][16]byte, error) {
+	var ids [][16]byte
+	if err := scanChanges(data, func(id [16]byte) { ids = append(ids, id) }, func(rawEdit) {}); err != nil {
+		return nil, err
+	}
+	return ids, nil
+}
+
+// ParseEdits decodes what [AppendEdits] wrote. The records share memory with data.
+func ParseEdits(data []byte) ([]Edit, error) {
+	var edits []Edit
+	for c := (cursor{data: data}); c.more(); {
+		e := c.edit()
+		if c.err != nil {
+			return nil, fmt.Errorf("malformed edit %d: %w", len(edits)+1, c.err)
+		}
+		edits = append(edits, e.decode())
+	}
+	return edits, nil
+}
+
+// scanChanges checks a list of changes without allocating, and reports the
+// start of each change and each edit.
+func scanChanges(data []byte, begin func(id [16]byte), edit func(rawEdit)) error {
+	c := cursor{data: data}
+	for c.more() {
+		var id [16]byte
+		copy(id[:], c.take(len(id)))
+		begin(id)
+		for n := c.number(math.MaxUint32); n > 0 && c.err == nil; n-- {
+			if e := c.edit(); c.err == nil {
+				edit(e)
+			}
+		}
+	}
+	if c.err != nil {
+		return fmt.Errorf("malformed changes: %w", c.err)
+	}
+	return nil
+}
+
+// A selection is the part of a name's records that an edit is about.
+type selection struct{ rrtype, covers uint16 }
+
+func (s selection) has(r Record) bool {
+	return s.rrtype == 0 || s.rrtype == r.Type && (s.covers == 0 || s.covers == r.Covers())
+}
+
+// A rawEdit is a checked edit whose name and records are still encoded.
+type rawEdit struct {
+	name, records []byte
+	selection
+	op Op
+}
+
+func (c *cursor) edit() rawEdit {
+	e := rawEdit{op: Op(c.number(math.MaxInt8))}
+	if e.op < Add || e.op > Remove {
+		c.fail(errors.New("an edit has an unknown operation"))
+	}
+	e.name = c.name()
+	if e.rrtype = uint16(c.number(math.MaxUint16)); e.rrtype == typeRRSIG {
+		e.covers = uint16(c.number(math.MaxUint16))
+	}
+	if e.records = c.records(e.selection); len(e.records) == 0 && e.op != Remove {
+		c.fail(errors.New("an edit that adds or replaces has no records"))
+	}
+	return e
+}
+
+func (e rawEdit) decode() Edit {
+	return Edit{e.op, Name(e.name), e.rrtype, e.covers, decodeRecords(e.records)}
+}
+
+// apply appends to dst what the edit makes of a name's encoded records.
+func (e rawEdit) apply(dst, records []byte) []byte {
+	start := len(dst)
+	clears := e.op == Replace || len(e.records) == 0
+	// Both lists are sorted, and no record has type 0, which marks the end of one.
+	olds, news := cursor{data: records}, cursor{data: e.records}
+	for old, named := olds.record(), news.record(); old.Type != 0 || named.Type != 0; {
+		order := compareRecords(old, named)
+		if named.Type == 0 || old.Type != 0 && order < 0 {
+			if !clears || !e.has(old) {
+				dst = appendRecord(dst, old)
+			}
+			old = olds.record()
+			continue
+		}
+		if e.op != Remove {
+			dst = appendRecord(dst, named)
+		}
+		if named = news.record(); order == 0 {
+			old = olds.record()
+		}
+	}
+	if len(dst)-start > MaxRecords {
+		return append(dst[:start], records...)
+	}
+	return dst
+}

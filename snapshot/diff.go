@@ -1,0 +1,109 @@
+package snapshot
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+)
+
+// A Difference is a name whose records differ between two snapshots.
+type Difference struct {
+	Name     Name
+	Old, New []Record
+}
+
+// Differences yields the names whose records differ, in the order of their
+// hashes. It skips the subtrees that are the same in both snapshots.
+func Differences(old, next *Snapshot) iter.Seq[Difference] {
+	return func(yield func(Difference) bool) { differences(old.root, next.root, yield) }
+}
+
+func differences(a, b *node, yield func(Difference) bool) bool {
+	if a.sum() == b.sum() {
+		return true
+	}
+	if a.isBranch() && b.isBranch() {
+		return differences(a.child[0], b.child[0], yield) && differences(a.child[1], b.child[1], yield)
+	}
+	olds, news := a.entries(), b.entries()
+	for len(olds) > 0 || len(news) > 0 {
+		inOld := len(news) == 0 || len(olds) > 0 && olds[0].key.compare(&news[0].key) <= 0
+		inNew := !inOld || len(news) > 0 && olds[0].key == news[0].key
+		var name, old, next []byte
+		if inOld {
+			name, old, _ = nextEntry(olds[0].data)
+			olds = olds[1:]
+		}
+		if inNew {
+			name, next, _ = nextEntry(news[0].data)
+			news = news[1:]
+		}
+		if !bytes.Equal(old, next) && !yield(Difference{Name(name), decodeRecords(old), decodeRecords(next)}) {
+			return false
+		}
+	}
+	return true
+}
+
+func (n *node) entries() (entries []entry) {
+	n.runs(func(run []byte) bool {
+		entries = appendEntries(entries, run)
+		return true
+	})
+	return entries
+}
+
+// Removed returns the old records that are gone or have another TTL.
+func (d Difference) Removed() []Record { return without(d.Old, d.New) }
+
+// Added returns the new records that were not there with the same TTL.
+func (d Difference) Added() []Record { return without(d.New, d.Old) }
+
+func without(records, others []Record) []Record {
+	return slices.DeleteFunc(slices.Clone(records), func(r Record) bool {
+		i, found := slices.BinarySearchFunc(others, r, compareRecords)
+		return found && others[i].TTL == r.TTL
+	})
+}
+
+// Edits returns edits that make the new records of the old. They replace or
+// remove whole RRsets, and only those that differ.
+func (d Difference) Edits() []Edit {
+	if len(d.New) == 0 {
+		return []Edit{{Op: Remove, Name: d.Name}}
+	}
+	changed := slices.Concat(d.Removed(), d.Added())
+	size := 0
+	for _, r := range slices.Concat(d.Old, d.New) {
+		size += len(r.Data) + 11 // the most that a record's numbers take
+	}
+	// One edit is shorter if nothing stays, and safer if the name could pass its
+	// limit half-way.
+	if len(changed) == len(d.Old)+len(d.New) || size > MaxRecords {
+		return []Edit{{Op: Replace, Name: d.Name, Records: d.New}}
+	}
+	var edits []Edit
+	seen := map[selection]bool{}
+	for _, r := range changed {
+		set := selection{r.Type, r.Covers()}
+		if seen[set] {
+			continue
+		}
+		seen[set] = true
+		e := Edit{Op: Replace, Name: d.Name, Type: set.rrtype, Covers: set.covers}
+		if e.Records = slices.DeleteFunc(slices.Clone(d.New), func(r Record) bool { return !set.has(r) }); len(e.Records) == 0 {
+			e.Op, e.Records = Remove, nil
+		}
+		edits = append(edits, e)
+	}
+	return edits
+}
+
+// Diff returns edits that make next of old.
+func Diff(old, next *Snapshot) []Edit {
+	var edits []Edit
+	for d := range Differences(old, next) {
+		edits = append(edits, d.Edits()...)
+	}
+	return edits
+}

@@ -1,0 +1,207 @@
+package snapshot
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// A trie is written from the top down and from left to right. Each subtree
+// starts with one of these tags.
+const (
+	tagEmpty  = iota
+	tagHidden // then its hash
+	tagBranch // then its two children
+	tagRun    // then three bytes of length, and all its entries
+)
+
+// maxRun admits the largest entry.
+const maxRun = maxName + 3 + MaxRecords
+
+const fileHeader = "halden-snapshot/v1\n"
+
+// A sink is a writer that keeps its error for the end, or has none.
+type sink interface {
+	io.Writer
+	io.ByteWriter
+}
+
+// writeWhole writes n with nothing hidden.
+func writeWhole(w sink, n *node) {
+	switch {
+	case n == nil:
+		w.WriteByte(tagEmpty)
+	case n.isBranch():
+		w.WriteByte(tagBranch)
+		writeWhole(w, n.child[0])
+		writeWhole(w, n.child[1])
+	default:
+		for _, b := range [4]byte{tagRun, byte(len(n.run) >> 16), byte(len(n.run) >> 8), byte(len(n.run))} {
+			w.WriteByte(b)
+		}
+		w.Write(n.run)
+	}
+}
+
+// writeHidden writes only the hash of n.
+func writeHidden(w sink, n *node) {
+	if n == nil {
+		w.WriteByte(tagEmpty)
+		return
+	}
+	w.WriteByte(tagHidden)
+	w.Write(n.hash[:])
+}
+
+// WriteTo writes all of s, for [Read].
+func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
+	counted := counter{w: w}
+	buffered := bufio.NewWriterSize(&counted, 32<<10)
+	root := s.Root()
+	buffered.WriteString(fileHeader)
+	buffered.Write(root[:])
+	writeWhole(buffered, s.root)
+	err := buffered.Flush()
+	return counted.n, err
+}
+
+type counter struct {
+	w io.Writer
+	n int64
+}
+
+func (c *counter) Write(p []byte) (int, error) {
+	n, err := c.w.Write(p)
+	c.n += int64(n)
+	return n, err
+}
+
+// Read reads to the end of r what [Snapshot.WriteTo] wrote, and detects damage.
+// If the source is not trusted, the caller must limit its length, and compare
+// the result's root with a certified one.
+func Read(r io.Reader) (*Snapshot, error) {
+	d := decoder{r: bufio.NewReaderSize(r, 32<<10), whole: true}
+	header := d.read(len(fileHeader) + len(Hash{}))
+	if d.err == nil && string(header[:len(fileHeader)]) != fileHeader {
+		return nil, errors.New("not a snapshot, or one in a format that needs a newer program")
+	}
+	root, err := d.trie(Hash(header[len(fileHeader):]))
+	if err != nil {
+		return nil, fmt.Errorf("damaged snapshot: %w", err)
+	}
+	return measure(root), nil
+}
+
+// open decodes a trie with hidden subtrees, and checks it against its root.
+func open(root Hash, proof []byte) (*node, error) {
+	d := decoder{r: bytes.NewReader(proof)}
+	return d.trie(root)
+}
+
+var (
+	errShape = errors.New("the trie is malformed")
+	errRoot  = errors.New("it does not hash to the snapshot's root")
+)
+
+// A decoder reads a trie. It holds one run at a time, so a snapshot takes no
+// more memory to load than to keep.
+type decoder struct {
+	r     io.Reader
+	whole bool // nothing may be hidden
+	err   error
+
+	buffer  []byte
+	entries []entry
+}
+
+func (d *decoder) fail(err error) *node {
+	if d.err == nil {
+		d.err = err
+	}
+	return nil
+}
+
+// read returns n bytes that are valid until the next call. After an error they
+// mean nothing.
+func (d *decoder) read(n int) []byte {
+	d.buffer = slices.Grow(d.buffer[:0], n)[:n]
+	if _, err := io.ReadFull(d.r, d.buffer); err == io.EOF || err == io.ErrUnexpectedEOF {
+		d.fail(errShort)
+	} else if err != nil {
+		d.fail(err)
+	}
+	return d.buffer
+}
+
+func (d *decoder) trie(root Hash) (*node, error) {
+	n := d.subtree(key{}, 0)
+	if d.err != nil {
+		return nil, d.err
+	}
+	if d.read(1); d.err == nil {
+		return nil, errors.New("it has bytes after its end")
+	} else if d.err != errShort {
+		return nil, d.err
+	}
+	if n.sum() != root {
+		return nil, errRoot
+	}
+	return n, nil
+}
+
+// subtree reads the subtree at the first depth bits of path.
+func (d *decoder) subtree(path key, depth int) *node {
+	switch tag := d.read(1)[0]; {
+	case d.err != nil, tag == tagEmpty:
+		return nil
+	case tag == tagHidden && !d.whole:
+		if hash := Hash(d.read(len(Hash{}))); hash != (Hash{}) {
+			return &node{hash: hash}
+		}
+	case tag == tagBranch && depth < keyBits:
+		left := d.subtree(path, depth+1)
+		path.set(depth)
+		right := d.subtree(path, depth+1)
+		lone := left == nil && (right == nil || right.isLeaf()) || right == nil && left.isLeaf()
+		if !lone {
+			return branch(left, right)
+		}
+	case tag == tagRun:
+		var length [4]byte
+		copy(length[1:], d.read(3))
+		if n := binary.BigEndian.Uint32(length[:]); 0 < n && n <= maxRun {
+			return d.run(d.read(int(n)), &path, depth)
+		}
+	}
+	return d.fail(errShape)
+}
+
+func (d *decoder) run(run []byte, path *key, depth int) *node {
+	for c := (cursor{data: run}); c.more() && d.err == nil; {
+		c.name()
+		if len(c.records(selection{})) == 0 {
+			c.fail(errShape)
+		}
+		d.fail(c.err)
+	}
+	if d.err != nil {
+		return nil
+	}
+	d.entries = appendEntries(d.entries[:0], run)
+	for i := 1; i < len(d.entries); i++ {
+		if d.entries[i-1].key.compare(&d.entries[i].key) >= 0 {
+			return d.fail(errShape)
+		}
+	}
+	first, last := &d.entries[0].key, &d.entries[len(d.entries)-1].key
+	for i := range depth {
+		if first.bit(i) != path.bit(i) || last.bit(i) != path.bit(i) {
+			return d.fail(errShape)
+		}
+	}
+	return build(d.entries, depth)
+}

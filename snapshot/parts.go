@@ -1,0 +1,116 @@
+package snapshot
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/bits"
+)
+
+// MaxParts bounds the number of parts of a snapshot.
+const MaxParts = 1 << 16
+
+const partSize = 16 << 10
+
+// Parts returns a number of parts, a power of two, that makes them 8 to 16 KiB
+// on average. Single parts can be a few times larger.
+func (s *Snapshot) Parts() int { return min(1<<bits.Len(uint(s.size/partSize)), MaxParts) }
+
+// partDepth returns the depth of the subtrees that n parts hold.
+func partDepth(n int) (depth int, ok bool) {
+	return bits.TrailingZeros(uint(n)), 0 < n && n <= MaxParts && n&(n-1) == 0
+}
+
+// Part returns part i of n: the entries whose paths start with the bits of i,
+// and the proof that those are all. It returns nil if n is not a power of two
+// up to [MaxParts], or i is out of range.
+func (s *Snapshot) Part(i, n int) []byte {
+	depth, ok := partDepth(n)
+	if !ok || i < 0 || i >= n {
+		return nil
+	}
+	var part bytes.Buffer
+	writePart(&part, s.root, i, depth)
+	return part.Bytes()
+}
+
+func writePart(w sink, n *node, i, levels int) {
+	if levels == 0 || !n.isBranch() {
+		writeWhole(w, n)
+		return
+	}
+	w.WriteByte(tagBranch)
+	for side, child := range n.child {
+		if side == i>>(levels-1)&1 {
+			writePart(w, child, i, levels-1)
+		} else {
+			writeHidden(w, child)
+		}
+	}
+}
+
+// An Assembler puts a snapshot together from its parts. They may come in any
+// order from any number of untrusted sources, since each is checked alone.
+type Assembler struct {
+	root    Hash
+	trie    *node
+	have    []bool
+	missing int
+}
+
+// NewAssembler returns an assembler of the snapshot with the given root, from n
+// parts. A wrong n can make a transfer slow, but not wrong.
+func NewAssembler(root Hash, n int) (*Assembler, error) {
+	if _, ok := partDepth(n); !ok {
+		return nil, fmt.Errorf("a snapshot cannot have %d parts: it takes a power of two up to %d", n, MaxParts)
+	}
+	return &Assembler{root: root, trie: &node{hash: root}, have: make([]bool, n), missing: n}, nil
+}
+
+// Add checks part i and keeps a copy. An error changes nothing.
+func (a *Assembler) Add(i int, part []byte) error {
+	if i < 0 || i >= len(a.have) {
+		return errors.New("a part's number is out of range")
+	}
+	trie, err := open(a.root, part)
+	if err != nil {
+		return fmt.Errorf("bad part %d of a snapshot: %w", i, err)
+	}
+	n := trie
+	for levels, _ := partDepth(len(a.have)); levels > 0 && n.isBranch(); levels-- {
+		n = n.child[i>>(levels-1)&1]
+	}
+	if !n.runs(func(run []byte) bool { return run != nil }) {
+		return fmt.Errorf("bad part %d of a snapshot: %w", i, errHidden)
+	}
+	if !a.have[i] {
+		a.trie, a.have[i] = graft(a.trie, trie), true
+		a.missing--
+	}
+	return nil
+}
+
+// graft returns all that two views of one subtree show between them.
+func graft(a, b *node) *node {
+	switch {
+	case a.isBranch() && b.isBranch():
+		return &node{hash: a.hash, child: [2]*node{graft(a.child[0], b.child[0]), graft(a.child[1], b.child[1])}}
+	case a.isHidden(), a.isBranch() && !b.isHidden():
+		return b
+	}
+	return a
+}
+
+// Has reports whether part i has been added.
+func (a *Assembler) Has(i int) bool { return 0 <= i && i < len(a.have) && a.have[i] }
+
+// Missing returns the number of parts that have not been added.
+func (a *Assembler) Missing() int { return a.missing }
+
+// Snapshot returns the snapshot, or nil while parts are missing.
+func (a *Assembler) Snapshot() *Snapshot {
+	if a.missing > 0 {
+		return nil
+	}
+	return measure(a.trie)
+}

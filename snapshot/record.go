@@ -1,0 +1,147 @@
+package snapshot
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+)
+
+// A Record is a DNS resource record of class IN, without its owner. Two records
+// with the same type and data are the same record, whatever their TTLs.
+//
+// The data of a record that this package returns is shared, and must not be
+// modified.
+type Record struct {
+	Type uint16
+	TTL  uint32
+	Data []byte // uncompressed wire form
+}
+
+// MaxRecords bounds the encoded size of the records of one name, and with it
+// the size of a proof. DNS could not carry more in one answer.
+const MaxRecords = 65535
+
+// typeRRSIG is the one record type that this package knows. The signatures at a
+// name share it, yet each belongs with the type that it covers.
+const typeRRSIG = 46
+
+// Covers returns the type that an RRSIG record signs, and 0 for other records.
+func (r Record) Covers() uint16 {
+	if r.Type != typeRRSIG || len(r.Data) < 2 {
+		return 0
+	}
+	return binary.BigEndian.Uint16(r.Data)
+}
+
+// Equal reports whether two records agree in everything, the TTL included.
+func (r Record) Equal(other Record) bool { return r.TTL == other.TTL && compareRecords(r, other) == 0 }
+
+func compareRecords(a, b Record) int {
+	if a.Type != b.Type {
+		return cmp.Compare(a.Type, b.Type)
+	}
+	return bytes.Compare(a.Data, b.Data)
+}
+
+// sorted returns records in canonical order. Of two that are the same, the
+// first is kept.
+func sorted(records []Record) []Record {
+	records = slices.Clone(records)
+	slices.SortStableFunc(records, compareRecords)
+	return slices.CompactFunc(records, func(a, b Record) bool { return compareRecords(a, b) == 0 })
+}
+
+func appendRecord(dst []byte, r Record) []byte {
+	dst = binary.AppendUvarint(dst, uint64(r.Type))
+	dst = binary.AppendUvarint(dst, uint64(r.TTL))
+	return appendBytes(dst, r.Data)
+}
+
+func appendBytes(dst, data []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(data))), data...)
+}
+
+// decodeRecords decodes records that were checked when they arrived.
+func decodeRecords(data []byte) (records []Record) {
+	for c := (cursor{data: data}); c.more(); {
+		records = append(records, c.record())
+	}
+	return records
+}
+
+var (
+	errShort   = errors.New("it ends too early")
+	errNumber  = errors.New("a number is out of range or not in its shortest form")
+	errRecords = errors.New("records are out of order, repeated or of the wrong type")
+)
+
+// A cursor reads fields. After its first error it is empty, and returns zeros.
+type cursor struct {
+	data []byte
+	err  error
+}
+
+func (c *cursor) more() bool { return len(c.data) > 0 }
+
+func (c *cursor) fail(err error) {
+	if c.err == nil && err != nil {
+		c.data, c.err = nil, err
+	}
+}
+
+func (c *cursor) take(n int) []byte {
+	if n > len(c.data) {
+		c.fail(errShort)
+		return nil
+	}
+	taken := c.data[:n:n]
+	c.data = c.data[n:]
+	return taken
+}
+
+func (c *cursor) number(limit uint64) uint64 {
+	v, n := binary.Uvarint(c.data)
+	switch {
+	case n == 0:
+		c.fail(errShort)
+	case n < 0 || n > 1 && c.data[n-1] == 0 || v > limit:
+		c.fail(errNumber)
+	default:
+		c.data = c.data[n:]
+		return v
+	}
+	return 0
+}
+
+func (c *cursor) bytes() []byte { return c.take(int(c.number(MaxRecords))) }
+
+func (c *cursor) name() []byte {
+	n := nameLength(c.data)
+	if n == 0 {
+		c.fail(errName)
+	}
+	return c.take(n)
+}
+
+func (c *cursor) record() Record {
+	return Record{uint16(c.number(math.MaxUint16)), uint32(c.number(math.MaxUint32)), c.bytes()}
+}
+
+// records reads an encoded list of records, and checks that it is canonical and
+// lies within a selection.
+func (c *cursor) records(within selection) []byte {
+	data := c.bytes()
+	var last Record
+	for list := (cursor{data: data}); list.more(); {
+		r := list.record()
+		if r.Type == 0 || compareRecords(last, r) >= 0 || !within.has(r) {
+			list.fail(errRecords)
+		}
+		c.fail(list.err)
+		last = r
+	}
+	return data
+}

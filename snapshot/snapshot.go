@@ -1,0 +1,81 @@
+// Package snapshot holds a zone as a Merkle trie, and defines the changes that
+// lead from one snapshot to the next and the proofs that are made from one.
+//
+// An entry is an owner name with its records in canonical order. Its path is
+// the SHA-256 of the name. The hash of the entries that share the first d bits
+// of a path is
+//
+//	32 zero bytes                                     if there are none,
+//	SHA-256(0x02 ‖ entry)                             if there is one,
+//	SHA-256(0x03 ‖ those with bit d 0 ‖ those with 1) otherwise,
+//
+// and the root is that hash for d = 0. So the root depends on the records
+// alone, not on the order of the changes that made them.
+//
+// Every proof is the same thing: the trie with the subtrees that do not matter
+// replaced by their hashes. To check one is to hash it, and then do to it what
+// one would do to the whole. That gives lookups ([CheckLookup]), changes
+// ([CheckApply]) and pieces of a transfer ([Assembler]).
+//
+// docs/spec-snapshot.md specifies the bytes.
+package snapshot
+
+import (
+	"iter"
+
+	"golang.org/x/mod/sumdb/tlog"
+)
+
+// A Hash is a SHA-256 hash.
+type Hash = tlog.Hash
+
+// A Snapshot is an immutable set of records. It is safe for concurrent use.
+type Snapshot struct {
+	root        *node
+	names, size int
+}
+
+// Empty returns the snapshot without records. Its root is all zeros.
+func Empty() *Snapshot { return &Snapshot{} }
+
+// measure makes a snapshot of a trie in which nothing is hidden.
+func measure(root *node) *Snapshot {
+	s := &Snapshot{root: root}
+	for run := range s.runs {
+		for s.size += len(run); len(run) > 0; s.names++ {
+			_, _, run = nextEntry(run)
+		}
+	}
+	return s
+}
+
+func (s *Snapshot) runs(yield func([]byte) bool) { s.root.runs(yield) }
+
+// Root returns the hash that commits to all of s.
+func (s *Snapshot) Root() Hash { return s.root.sum() }
+
+// Len returns the number of names that have records.
+func (s *Snapshot) Len() int { return s.names }
+
+// Size returns the size in bytes of the encoded names and records.
+func (s *Snapshot) Size() int { return s.size }
+
+// Lookup returns the records of a name in canonical order, or nil.
+func (s *Snapshot) Lookup(name Name) []Record {
+	records, _ := s.root.find(name)
+	return records
+}
+
+// All yields every name with its records, in the order of the names' hashes.
+func (s *Snapshot) All() iter.Seq2[Name, []Record] {
+	return func(yield func(Name, []Record) bool) {
+		for run := range s.runs {
+			for len(run) > 0 {
+				name, records, rest := nextEntry(run)
+				if run = rest; !yield(Name(name), decodeRecords(records)) {
+					return
+				}
+			}
+		}
+	}
+}
