@@ -2,4 +2,7 @@ module halden.example/halden
 
 go 1.26.0
 
-require golang.org/x/mod v0.43.0 // indirect
+require (
+	github.com/supranational/blst v0.3.17
+	golang.org/x/mod v0.43.0
+)

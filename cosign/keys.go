@@ -1,0 +1,125 @@
+package cosign
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+
+	blst "github.com/supranational/blst/bindings/go"
+)
+
+// ParseRoster checks a roster in full. Each proof of possession costs about a
+// millisecond, so do it once, and keep [Roster.Checked] for [LoadRoster]. The
+// roster keeps data.
+func ParseRoster(data []byte) (*Roster, error) {
+	r, listings, err := peekRoster(data)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.openKeys(listings, nil); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// Check verifies the listing's key and its proof of possession.
+func (l Listing) Check() error { return l.open(new(blst.P2Affine)) }
+
+func (l Listing) open(point *blst.P2Affine) error {
+	if err := openKey(point, l.Key, l.Proof); err != nil {
+		return fmt.Errorf("witness %s: %w", l.Name, err)
+	}
+	return nil
+}
+
+// A provenKey is a key with the proof that was checked for it.
+type provenKey struct {
+	key   PublicKey
+	proof Signature
+}
+
+// openKeys decodes and checks, on every processor, the keys that are not known.
+func (r *Roster) openKeys(listings []Listing, known map[provenKey]*blst.P2Affine) error {
+	r.keys = make([]blst.P2Affine, len(listings))
+	errs := make([]error, len(listings))
+	stride := min(runtime.GOMAXPROCS(0), len(listings))
+	var workers sync.WaitGroup
+	for first := range stride {
+		workers.Go(func() {
+			for i := first; i < len(listings); i += stride {
+				if point := known[provenKey{listings[i].Key, listings[i].Proof}]; point != nil {
+					r.keys[i] = *point
+				} else if errs[i] = listings[i].open(&r.keys[i]); errs[i] != nil {
+					return
+				}
+			}
+		})
+	}
+	workers.Wait()
+	for _, err := range errs {
+		if err != nil {
+			return fmt.Errorf("invalid roster: %w", err)
+		}
+	}
+	all := Set(nil).Complement(len(r.keys))
+	r.everybody = &keySum{all, *r.sumKeys(all, nil)}
+	return nil
+}
+
+const (
+	checkedHeader = "halden-checked-roster/v1\n"
+	pointSize     = 192 // of G2, uncompressed
+)
+
+// Checked returns the outcome of checking the roster: its id, its keys and their
+// sum uncompressed, and a checksum. Whoever can forge it can forge certificates
+// for those who load it, so store it as safely as the roster, and never fetch it.
+// After [PeekRoster] it is empty.
+func (r *Roster) Checked() []byte {
+	if r.keys == nil {
+		return nil
+	}
+	out := make([]byte, 0, len(checkedHeader)+2*sha256.Size+pointSize*(len(r.keys)+1))
+	out = append(append(out, checkedHeader...), r.id[:]...)
+	for i := range r.keys {
+		out = append(out, r.keys[i].Serialize()...)
+	}
+	out = append(out, r.everybody.key.Serialize()...)
+	sum := sha256.Sum256(out)
+	return append(out, sum[:]...)
+}
+
+var errChecked = errors.New("the record of the roster's check is damaged, of another version or of another roster: check the roster again")
+
+// LoadRoster is [ParseRoster] for a file that has passed it before, and gave
+// checked. The roster keeps data, but not checked.
+func LoadRoster(data, checked []byte) (*Roster, error) {
+	r, err := scanRoster(data, func(s *scanner) Witness {
+		var f [5][]byte
+		s.fields("witness", f[:])
+		return s.witness(f)
+	})
+	if err != nil {
+		return nil, err
+	}
+	n := len(r.Witnesses)
+	points, ok := bytes.CutPrefix(checked, append([]byte(checkedHeader), r.id[:]...))
+	if !ok || len(points) != pointSize*(n+1)+sha256.Size {
+		return nil, errChecked
+	}
+	if end := len(checked) - sha256.Size; sha256.Sum256(checked[:end]) != [sha256.Size]byte(checked[end:]) {
+		return nil, errChecked
+	}
+	keys := make([]blst.P2Affine, n+1)
+	for i := range keys {
+		if keys[i].Deserialize(points[i*pointSize:][:pointSize]) == nil {
+			return nil, errChecked
+		}
+	}
+	r.keys, r.everybody = keys[:n], &keySum{members: Set(nil).Complement(n)}
+	r.everybody.key.FromAffine(&keys[n])
+	return r, nil
+}

@@ -1,0 +1,126 @@
+package cosign
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+)
+
+const (
+	statementHeader = "halden-statement/v1"
+
+	// MaxStatement bounds the bytes of a statement.
+	MaxStatement = 65535
+	// MaxBatch bounds what one [Digest] names.
+	MaxBatch = 256 << 20
+	// ChunkSize is the unit in which what a [Digest] names can be verified.
+	ChunkSize = 8 << 10
+)
+
+// A Digest names bytes by their length and the root of an RFC 6962 tree over
+// their chunks. No bytes have the zero Digest.
+type Digest struct {
+	Size int
+	Root Hash
+}
+
+// DigestOf returns the name of data.
+func DigestOf(data []byte) Digest {
+	if len(data) == 0 {
+		return Digest{}
+	}
+	var tree Frontier
+	for chunk := range slices.Chunk(data, ChunkSize) {
+		tree = tree.Append(tlog.RecordHash(chunk))
+	}
+	return Digest{len(data), tree.Root()}
+}
+
+// A Statement is one leaf of the log. Its payload, which is kept beside the log,
+// is its batch followed by its changes; they are applied in that order.
+type Statement struct {
+	Origin   string
+	Number   uint64
+	History  Hash // the root of the log at size Number-1
+	Snapshot Hash // the root of the snapshot after the payload
+	// Batch is spread ahead of the statement, and Changes ride in its proposal.
+	// In a handover the batch is not changes but the new roster's file.
+	Batch, Changes Digest
+	Roster         Hash // the id of the roster that signs this statement
+	Handover       *Handover
+}
+
+// LeafHash returns the hash by which the log, and a [Stamp], name a statement.
+func LeafHash(statement []byte) Hash { return tlog.RecordHash(statement) }
+
+// Bytes returns the statement's one encoding.
+func (s *Statement) Bytes() []byte {
+	data := fmt.Appendf(make([]byte, 0, 320), "%s\norigin %s\nnumber %d\nhistory %s\nsnapshot %s\nroster %s\n",
+		statementHeader, s.Origin, s.Number, s.History, s.Snapshot, s.Roster)
+	if s.Batch != (Digest{}) {
+		data = fmt.Appendf(data, "batch %d %s\n", s.Batch.Size, s.Batch.Root)
+	}
+	if s.Changes != (Digest{}) {
+		data = fmt.Appendf(data, "changes %d %s\n", s.Changes.Size, s.Changes.Root)
+	}
+	if h := s.Handover; h != nil {
+		data = fmt.Appendf(data, "handover %s %s %s\n",
+			h.Roster, b64.EncodeToString(h.Approvals.Signature[:]), b64.EncodeToString(h.Approvals.Signers))
+	}
+	return data
+}
+
+// ParseStatement is the inverse of [Statement.Bytes].
+func ParseStatement(data []byte) (*Statement, error) {
+	if len(data) > MaxStatement {
+		return nil, fmt.Errorf("malformed statement: it has %d bytes, and the limit is %d", len(data), MaxStatement)
+	}
+	s, st := scanner{rest: data}, new(Statement)
+	s.expect(statementHeader)
+	st.Origin = s.origin(s.field("origin"))
+	st.Number = s.number(s.field("number"), 1, maxNumber)
+	st.History = s.hash(s.field("history"))
+	st.Snapshot = s.hash(s.field("snapshot"))
+	st.Roster = s.hash(s.field("roster"))
+	st.Batch = s.optionalDigest("batch")
+	st.Changes = s.optionalDigest("changes")
+	if s.at("handover") {
+		var f [3][]byte
+		s.fields("handover", f[:])
+		st.Handover = &Handover{s.hash(f[0]), Aggregate{Signers: s.appendBase64(nil, f[2])}}
+		s.fixed(st.Handover.Approvals.Signature[:], f[1])
+		if st.Batch.Size == 0 {
+			s.fail("a handover needs the new roster as its batch")
+		}
+	}
+	if err := s.end(); err != nil {
+		return nil, fmt.Errorf("malformed statement: %w", err)
+	}
+	return st, nil
+}
+
+func (s *scanner) optionalDigest(key string) Digest {
+	if !s.at(key) {
+		return Digest{}
+	}
+	var f [2][]byte
+	s.fields(key, f[:])
+	return Digest{int(s.number(f[0], 1, MaxBatch)), s.hash(f[1])}
+}
+
+// PayloadSize returns the length of the statement's payload.
+func (s *Statement) PayloadSize() int { return s.Batch.Size + s.Changes.Size }
+
+// SplitPayload checks that payload is the statement's, and returns its parts.
+func (s *Statement) SplitPayload(payload []byte) (batch, changes []byte, err error) {
+	if len(payload) != s.PayloadSize() {
+		return nil, nil, fmt.Errorf("a payload of %d bytes, where the statement names %d", len(payload), s.PayloadSize())
+	}
+	batch, changes = payload[:s.Batch.Size:s.Batch.Size], payload[s.Batch.Size:]
+	if DigestOf(batch) != s.Batch || DigestOf(changes) != s.Changes {
+		return nil, nil, errors.New("the payload is not the one that the statement names")
+	}
+	return batch, changes, nil
+}
