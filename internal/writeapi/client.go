@@ -1,0 +1,178 @@
+package writeapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"halden.example/halden/snapshot"
+)
+
+const (
+	// A replica that has said nothing for this long may be paused or cut off, so
+	// the next is asked as well. Every request is idempotent, so that is safe.
+	patience = 150 * time.Millisecond
+	// patiencePerByte allows for copying a large request to the other replicas.
+	patiencePerByte = 4 * time.Microsecond
+
+	attemptLimit = 5 * time.Second
+	retryPause   = 100 * time.Millisecond
+	maxAnswer    = 32 << 20
+)
+
+// A Client talks to whichever replica answers. Its methods keep trying until
+// they succeed, get a [*Refusal], or their context ends. It is safe for
+// concurrent use.
+type Client struct {
+	Servers []string // the replicas' URLs
+	Token   string
+	HTTP    *http.Client // nil means [http.DefaultClient]
+
+	favourite atomic.Int32 // the server that answered last
+}
+
+// Submit makes edits as one change, and returns once it is replicated. Changes
+// with the same key are made only once.
+func (c *Client) Submit(ctx context.Context, key string, edits []snapshot.Edit) (Receipt, error) {
+	for _, e := range edits {
+		if err := e.Check(); err != nil {
+			return Receipt{}, &Refusal{http.StatusBadRequest, err.Error()}
+		}
+	}
+	var receipt Receipt
+	err := c.call(ctx, request{method: "POST", path: "/changes", key: key, body: snapshot.AppendEdits(nil, edits)}, &receipt)
+	return receipt, err
+}
+
+// Wait returns the number of the statement that publishes a submitted change.
+func (c *Client) Wait(ctx context.Context, key string) (uint64, error) {
+	// Dots are escaped too, or the keys "." and ".." would be cleaned out of the path.
+	path := "/changes/" + strings.ReplaceAll(url.PathEscape(key), ".", "%2E") + "?wait=1"
+	for {
+		var receipt Receipt
+		if err := c.call(ctx, request{method: "GET", path: path}, &receipt); err != nil || receipt.Number != 0 {
+			return receipt.Number, err
+		}
+	}
+}
+
+type request struct {
+	method, path, key string
+	body              []byte
+}
+
+// call decodes the first good answer into result, unless that is nil.
+func (c *Client) call(ctx context.Context, req request, result any) error {
+	body, err := c.race(ctx, req)
+	if err != nil || result == nil {
+		return err
+	}
+	if err := json.Unmarshal(body, result); err != nil {
+		return fmt.Errorf("the answer to %s is not a Halden replica's: %w", req.path, err)
+	}
+	return nil
+}
+
+// race asks one more server whenever the others fail or keep it waiting.
+func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
+	n := len(c.Servers)
+	if n == 0 {
+		return nil, errors.New("no replica to ask: give the URL of at least one")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		server int
+		body   []byte
+		err    error
+	}
+	answers := make(chan answer)
+	persist := func(server int) {
+		for {
+			body, err := c.attempt(ctx, c.Servers[server], req)
+			select {
+			case answers <- answer{server, body, err}:
+				time.Sleep(retryPause)
+			case <-ctx.Done():
+			}
+			if ctx.Err() != nil {
+				return
+			}
+		}
+	}
+
+	first, asked := int(c.favourite.Load()), 0
+	next := time.NewTimer(0)
+	defer next.Stop()
+	failure := errors.New("no replica answered")
+	for {
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: %w", ctx.Err(), failure)
+		case <-next.C:
+			if asked < n {
+				go persist((first + asked) % n)
+				asked++
+				next.Reset(patience + time.Duration(len(req.body))*patiencePerByte)
+			}
+		case a := <-answers:
+			if _, refused := errors.AsType[*Refusal](a.err); refused || a.err == nil {
+				c.favourite.Store(int32(a.server))
+				return a.body, a.err
+			}
+			if ctx.Err() == nil {
+				failure = a.err
+			}
+			next.Reset(0)
+		}
+	}
+}
+
+func (c *Client) attempt(ctx context.Context, server string, req request) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptLimit+10*time.Duration(len(req.body))*patiencePerByte)
+	defer cancel()
+	r, err := http.NewRequestWithContext(ctx, req.method, strings.TrimSuffix(server, "/")+req.path, bytes.NewReader(req.body))
+	if err != nil {
+		return nil, &Refusal{http.StatusBadRequest, err.Error()}
+	}
+	if c.Token != "" {
+		r.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	if req.key != "" {
+		if err := checkKey(req.key); err != nil {
+			return nil, err
+		}
+		r.Header.Set(keyHeader, req.key)
+		r.Header.Set("Content-Type", binaryType)
+	}
+	response, err := cmp.Or(c.HTTP, http.DefaultClient).Do(r)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
+	if err != nil || response.StatusCode/100 == 2 {
+		return body, err
+	}
+	reason, _, _ := strings.Cut(string(body[:min(len(body), 1000)]), "\n")
+	if response.StatusCode/100 == 4 {
+		return nil, &Refusal{response.StatusCode, reason}
+	}
+	return nil, fmt.Errorf("%s: %s", server, cmp.Or(reason, response.Status))
+}
+
+func checkKey(key string) error {
+	if key == "" || len(key) > 255 || strings.ContainsFunc(key, func(r rune) bool { return r < ' ' || r > '~' }) {
+		return &Refusal{http.StatusBadRequest, "a change needs an " + keyHeader + " of 1 to 255 printable ASCII characters"}
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+// Package writeapi is the authority's HTTP API for everything but reading the
+// log, and its client. Any replica answers.
+//
+//	POST   /changes            * make a change; with ?wait=1, wait for its statement
+//	GET    /changes/KEY        * what became of a change; also takes ?wait=1
+//	GET    /tree                 the groups, relays and witnesses as this replica sees them
+//	PUT    /handover           * propose the roster in the body as the next
+//	DELETE /handover           * withdraw the proposal
+//	GET    /handover             the proposal, and who has approved it
+//	GET    /handover/roster      the proposed roster's file
+//	POST   /handover/approvals   an operator's [Approval], which speaks for itself
+//	GET    /replicas           * the replicas, and which of them vote
+//	PUT    /replicas/ADDRESS   * add a replica
+//	DELETE /replicas/ADDRESS   * remove one
+//
+// Requests marked * need "Authorization: Bearer TOKEN". A change also needs an
+// Idempotency-Key, and is either text as package zone reads it or, with the type
+// application/octet-stream, what [snapshot.AppendEdits] writes.
+//
+// Answers are JSON, and errors are one line of text. A status from 400 to 499
+// means that nothing was done and that asking again is no use. After any other
+// failure the request may or may not have taken effect, and is safe to repeat.
+package writeapi
+
+// A Receipt says that a change is replicated, and so will be published once.
+type Receipt struct {
+	Key string `json:"key"`
+	// Number is the statement that published it, or 0 while it waits.
+	Number uint64 `json:"number,omitempty"`
+}
+
+// An Approval is an operator's consent to the proposed roster.
+type Approval struct {
+	Witness   string `json:"witness"`
+	Signature []byte `json:"signature"` // of cosign.ApprovalMessage, by the witness's key
+}
+
+// A Refusal is an answer that no replica would give differently.
+type Refusal struct {
+	Status int
+	Reason string
+}
+
+func (r *Refusal) Error() string { return r.Reason }
+
+const (
+	keyHeader  = "Idempotency-Key"
+	binaryType = "application/octet-stream"
+)
