@@ -72,24 +72,11 @@ func PeekCheckpoint(data []byte) (Checkpoint, error) {
 // ParseCertificate reads a certificate of r, and checks no signature. If it is
 // not one of r, the error is [ErrOtherRoster].
 func ParseCertificate(r *Roster, data []byte) (*Certificate, error) {
-	if len(data) > MaxCertificate {
-		return nil, fmt.Errorf("malformed certificate: it has %d bytes, and the limit is %d", len(data), MaxCertificate)
-	}
-	s := scanner{rest: data}
-	c := &Certificate{Checkpoint: s.checkpoint(), roster: r}
-	s.expect("")
-	var byAuthority, byWitnesses []byte
-	for more := true; more; more = len(s.rest) > 0 {
-		switch key, signature := s.signature(); {
-		case key == r.authority.noteKey && byAuthority == nil:
-			byAuthority = signature
-		case key == r.cosigners && byWitnesses == nil:
-			byWitnesses = signature
-		}
-	}
+	checkpoint, byAuthority, byWitnesses, err := r.parseNote(data)
+	c := &Certificate{Checkpoint: checkpoint, roster: r}
 	switch {
-	case s.err != nil:
-		return nil, fmt.Errorf("malformed certificate: %w", s.err)
+	case err != nil:
+		return nil, err
 	case c.Origin != r.Origin:
 		return nil, fmt.Errorf("certificate of %s, not of %s: %w", c.Origin, r.Origin, ErrOtherRoster)
 	case byWitnesses == nil:
@@ -102,6 +89,29 @@ func ParseCertificate(r *Roster, data []byte) (*Certificate, error) {
 		return nil, fmt.Errorf("malformed certificate: %w", err)
 	}
 	return c, nil
+}
+
+// parseNote returns a signed checkpoint, and the first signature under each of
+// the roster's two keys.
+func (r *Roster) parseNote(data []byte) (c Checkpoint, byAuthority, byWitnesses []byte, err error) {
+	if len(data) > MaxCertificate {
+		return c, nil, nil, fmt.Errorf("malformed certificate: it has %d bytes, and the limit is %d", len(data), MaxCertificate)
+	}
+	s := scanner{rest: data}
+	c = s.checkpoint()
+	s.expect("")
+	for more := true; more; more = len(s.rest) > 0 {
+		switch key, signature := s.signature(); {
+		case key == r.authority.noteKey && byAuthority == nil:
+			byAuthority = signature
+		case key == r.cosigners && byWitnesses == nil:
+			byWitnesses = signature
+		}
+	}
+	if s.err != nil {
+		return c, nil, nil, fmt.Errorf("malformed certificate: %w", s.err)
+	}
+	return c, byAuthority, byWitnesses, nil
 }
 
 // signature reads a signature line of a signed note.

@@ -124,3 +124,11 @@ func (s *Statement) SplitPayload(payload []byte) (batch, changes []byte, err err
 	}
 	return batch, changes, nil
 }
+
+// changesIn returns the part of the statement's payload that changes the snapshot.
+func (s *Statement) changesIn(payload []byte) []byte {
+	if s.Handover != nil {
+		return payload[s.Batch.Size:]
+	}
+	return payload
+}
