@@ -57,6 +57,9 @@ type Run struct {
 	Interval  int64    `json:"interval_ms"`
 	Start     int64    `json:"start_ms"` // the scenario's time 0
 	End       int64    `json:"end_ms"`   // when its duration was over; final fetches come later
+	// MaxAge is the age of the oldest certificate that a look-up may accept, if
+	// the clients were given one.
+	MaxAge int64 `json:"max_age_ms,omitempty"`
 	// StandIn says that signatures are the simulator's cheap ones, not BLS.
 	StandIn bool `json:"stand_in,omitempty"`
 }
@@ -120,6 +123,7 @@ type Read struct {
 	Kind   string `json:"kind"`
 	Client string `json:"client"`
 	Server Node   `json:"server,omitempty"`
+	Began  int64  `json:"began_ms,omitempty"`
 	At     int64  `json:"at_ms"` // when the client had verified it, or given up
 	// Error is why nothing was accepted. If it is empty, the client accepted what
 	// the fields below describe; if not, they describe what it refused, if known.

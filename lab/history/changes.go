@@ -1,0 +1,76 @@
+package history
+
+import (
+	"bytes"
+	"slices"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/snapshot"
+)
+
+// noteChanges checks that each change in a statement is there for the first
+// time, and is what a client sent. The first changes of all load the zone, and
+// no client sent them. It returns when the newest was sent.
+func (c *checker) noteChanges(number uint64, list []byte, loading bool) (newest int64) {
+	changes, _ := snapshot.ParseChanges(list) // they have just been applied
+	for _, change := range changes {
+		if before, ok := c.numberOf[change.ID]; ok {
+			c.violate(Durable, "change %x is in statement %d, and again in %d", change.ID, before, number)
+			continue
+		}
+		c.numberOf[change.ID] = number
+		s := c.submissions[change.ID]
+		switch {
+		case s == nil && !loading:
+			c.violate(Durable, "statement %d has change %x, which nobody submitted", number, change.ID)
+		case s == nil:
+		case s.Change != nil && !bytes.Equal(s.Change, snapshot.AppendChange(nil, change)):
+			c.violate(Durable, "statement %d has change %q, but not as it was submitted", number, s.Key)
+		default:
+			newest = max(newest, s.Sent)
+		}
+	}
+	return newest
+}
+
+// spreadingMS is how long the log may go on while a burst is on its way to the
+// witnesses, before the burst counts as lost.
+const spreadingMS = 15_000
+
+// checkChanges looks for acknowledged changes that were lost. A run can end
+// with changes still queued, so one is lost when it is missing although the log
+// has since moved past everything that could have been in flight before it.
+func (c *checker) checkChanges() {
+	var missing []*Submission
+	for i := range c.Submissions {
+		s := &c.Submissions[i]
+		number, published := c.numberOf[snapshot.ChangeID(s.Key)]
+		if s.Number != 0 && s.Number <= c.head() && s.Number != number {
+			c.violate(Durable, "change %q was said to be in statement %d, and is not", s.Key, s.Number)
+		} else if s.Acked != 0 && !published {
+			missing = append(missing, s)
+		}
+		if s.Burst {
+			c.findings.Bursts = append(c.findings.Bursts, c.waitFor(s.Key, s.Sent))
+		}
+	}
+	patience := 2 * cosign.Window
+	if slices.ContainsFunc(missing, func(s *Submission) bool { return s.Burst }) {
+		patience += int(spreadingMS / c.Run.Interval)
+	}
+	if last := len(c.findings.Published) - patience; last >= 0 {
+		for _, s := range missing {
+			if c.findings.Published[last].At > s.Acked {
+				c.violate(Durable, "change %q was acknowledged at %s, and %d statements later it is not published", s.Key, c.clock(s.Acked), patience)
+			}
+		}
+	}
+}
+
+// waitFor returns the time from since until the probe had the change.
+func (c *checker) waitFor(key string, since int64) int64 {
+	if at := c.probed[c.numberOf[snapshot.ChangeID(key)]]; at != 0 {
+		return max(at-since, 0)
+	}
+	return Never
+}

@@ -1,0 +1,121 @@
+package history
+
+import (
+	"fmt"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/core"
+)
+
+// A Promise is one of the things that a history is checked for.
+type Promise string
+
+// The six promises of the design, and three more ways for a run to fail.
+const (
+	Threshold     Promise = "threshold"
+	OneStatement  Promise = "one_statement"
+	Durable       Promise = "durable"
+	InOrder       Promise = "in_order"
+	OnTime        Promise = "on_time"
+	NothingHidden Promise = "nothing_hidden"
+
+	Stalled    Promise = "stalled"     // it ended without publishing, although it could have
+	FalseBlame Promise = "false_blame" // an honest witness or authority was accused
+	Incomplete Promise = "incomplete"  // the record lacks something that a check needs
+)
+
+// A Violation is a broken promise.
+type Violation struct {
+	Promise Promise `json:"promise"`
+	Detail  string  `json:"detail"`
+}
+
+func (v Violation) String() string { return string(v.Promise) + ": " + v.Detail }
+
+// Never stands for the wait of something that did not come.
+const Never = -1
+
+// Findings are the verdict on a history, and the timings that it shows.
+type Findings struct {
+	Violations []Violation
+	// Waits has, for each tick, the milliseconds until [Probe] had verified the
+	// statement with the tick's marker, or [Never].
+	Waits []int64
+	// Bursts has, for each burst, the milliseconds from its submission until then.
+	Bursts []int64
+	// Published describes the log, from statement 1.
+	Published []Publication
+}
+
+// A Publication says when a statement came out, and with how many signers.
+type Publication struct {
+	Number  uint64
+	At      int64 // when a client first accepted it, or a later one
+	Signers int   // of the first certificate of it in the record, or 0 if there is none
+}
+
+// Check tests h against the promises. It trusts nothing in h that it can work
+// out: it verifies every certificate and replays the whole log.
+func Check(h *History) (*Findings, error) {
+	roster, err := cosign.ParseRoster([]byte(h.Run.Roster))
+	if err != nil {
+		return nil, fmt.Errorf("the history's roster: %w", err)
+	}
+	if h.Run.StandIn {
+		return nil, fmt.Errorf("the history has stand-in signatures, which only the simulator that made them can check")
+	}
+	return CheckWith(h, roster, new(core.BLS))
+}
+
+// CheckWith is [Check] for a caller that has parsed the roster already, and may
+// have signatures of its own.
+func CheckWith(h *History, roster *cosign.Roster, crypto core.Crypto) (*Findings, error) {
+	if h.Run.Interval <= 0 {
+		return nil, fmt.Errorf("the history's interval_ms must be positive")
+	}
+	c := &checker{History: h, crypto: crypto, reported: map[Promise]int{}}
+	c.index()
+	c.replay(roster)
+	c.checkCertificates()
+	c.checkReleases()
+	c.checkReads()
+	c.checkChanges()
+	c.checkTicks()
+	c.checkStalled(roster)
+	c.checkEvidence()
+	c.checkBlames()
+	return &c.findings, nil
+}
+
+type checker struct {
+	*History
+	crypto   core.Crypto
+	findings Findings
+	reported map[Promise]int
+
+	documents   map[ID][]byte
+	faultsOf    map[Node][]*Fault
+	submissions map[[16]byte]*Submission
+
+	log          []link              // log[n] is statement n; log[0] is the empty log
+	numberOf     map[[16]byte]uint64 // where each change was published
+	certificates map[ID]certificate
+	probed       []int64 // probed[n] is when the probe accepted statement n
+}
+
+// maxReported keeps one cause, repeated at every tick, from burying the others.
+const maxReported = 20
+
+func (c *checker) violate(p Promise, format string, args ...any) {
+	switch c.reported[p]++; {
+	case c.reported[p] <= maxReported:
+		c.findings.Violations = append(c.findings.Violations, Violation{p, fmt.Sprintf(format, args...)})
+	case c.reported[p] == maxReported+1:
+		c.findings.Violations = append(c.findings.Violations, Violation{p, "and more of the same"})
+	}
+}
+
+// clock renders a time as the scenario would.
+func (c *checker) clock(ms int64) string {
+	return fmt.Sprintf("%.3f s", float64(ms-c.Run.Start)/1000)
+}

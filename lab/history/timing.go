@@ -1,0 +1,47 @@
+package history
+
+import (
+	"slices"
+
+	"halden.example/halden/cosign"
+)
+
+const (
+	// DeadlineMS is the wait that is promised for a covered tick.
+	DeadlineMS = 3000
+	// calmMS is how long a network gets to recover before it counts as stalled.
+	calmMS = 15_000
+)
+
+func (c *checker) checkTicks() {
+	for _, t := range c.Ticks {
+		wait := c.waitFor(t.Marker, t.At)
+		c.findings.Waits = append(c.findings.Waits, wait)
+		switch {
+		case !t.Covered:
+		case wait == Never:
+			c.violate(OnTime, "the tick at %s was never served", c.clock(t.At))
+		case wait > DeadlineMS:
+			c.violate(OnTime, "the tick at %s was served after %d ms", c.clock(t.At), wait)
+		}
+	}
+}
+
+// checkStalled requires a run to end publishing, if its faults allow that.
+func (c *checker) checkStalled(first *cosign.Roster) {
+	well := func(count int, node func(int) Node) (n int) {
+		for i := range count {
+			if !c.faulty(node(i), c.Run.End-calmMS, c.Run.End) {
+				n++
+			}
+		}
+		return n
+	}
+	if c.equivocated() || well(len(first.Witnesses), Witness) < first.Threshold || 2*well(c.Run.Replicas, Replica) <= c.Run.Replicas {
+		return
+	}
+	since := c.Run.End - c.Run.Interval - DeadlineMS
+	if !slices.ContainsFunc(c.findings.Published, func(p Publication) bool { return p.At >= since }) {
+		c.violate(Stalled, "nothing was published after %s; the log ends at statement %d", c.clock(since), c.head())
+	}
+}
