@@ -21,7 +21,7 @@ func (c *checker) noteChanges(number uint64, list []byte, loading bool) (newest 
 		c.numberOf[change.ID] = number
 		s := c.submissions[change.ID]
 		switch {
-		case s == nil && !loading:
+		case s == nil && !loading && !c.equivocated():
 			c.violate(Durable, "statement %d has change %x, which nobody submitted", number, change.ID)
 		case s == nil:
 		case s.Change != nil && !bytes.Equal(s.Change, snapshot.AppendChange(nil, change)):
@@ -58,7 +58,7 @@ func (c *checker) checkChanges() {
 	if slices.ContainsFunc(missing, func(s *Submission) bool { return s.Burst }) {
 		patience += int(spreadingMS / c.Run.Interval)
 	}
-	if last := len(c.findings.Published) - patience; last >= 0 {
+	if last := len(c.findings.Published) - patience; last >= 0 && !c.equivocated() {
 		for _, s := range missing {
 			if c.findings.Published[last].At > s.Acked {
 				c.violate(Durable, "change %q was acknowledged at %s, and %d statements later it is not published", s.Key, c.clock(s.Acked), patience)

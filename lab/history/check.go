@@ -5,6 +5,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/core"
+	"halden.example/halden/lab/standin"
 )
 
 // A Promise is one of the things that a history is checked for.
@@ -57,14 +58,15 @@ type Publication struct {
 // Check tests h against the promises. It trusts nothing in h that it can work
 // out: it verifies every certificate and replays the whole log.
 func Check(h *History) (*Findings, error) {
-	roster, err := cosign.ParseRoster([]byte(h.Run.Roster))
+	parse, crypto := cosign.ParseRoster, core.Crypto(new(core.BLS))
+	if h.Run.StandIn {
+		parse, crypto = cosign.PeekRoster, new(standin.Crypto)
+	}
+	roster, err := parse([]byte(h.Run.Roster))
 	if err != nil {
 		return nil, fmt.Errorf("the history's roster: %w", err)
 	}
-	if h.Run.StandIn {
-		return nil, fmt.Errorf("the history has stand-in signatures, which only the simulator that made them can check")
-	}
-	return CheckWith(h, roster, new(core.BLS))
+	return CheckWith(h, roster, crypto)
 }
 
 // CheckWith is [Check] for a caller that has parsed the roster already, and may

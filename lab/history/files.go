@@ -14,7 +14,7 @@ import (
 type table struct {
 	name  string
 	write func(*json.Encoder) error
-	read  func(*json.Decoder) error
+	read  func(io.Reader) error
 }
 
 func tableOf[T any](name string, records *[]T) table {
@@ -28,7 +28,9 @@ func tableOf[T any](name string, records *[]T) table {
 			}
 			return nil
 		},
-		read: func(d *json.Decoder) error {
+		read: func(r io.Reader) error {
+			d := json.NewDecoder(r)
+			*records = nil
 			for {
 				var record T
 				if err := d.Decode(&record); err == io.EOF {
@@ -98,7 +100,7 @@ func (t table) load(dir string) error {
 		return err
 	}
 	defer f.Close()
-	if err := t.read(json.NewDecoder(f)); err != nil {
+	if err := t.read(f); err != nil {
 		return fmt.Errorf("%s: %w", f.Name(), err)
 	}
 	return nil

@@ -120,9 +120,8 @@ func (c *checker) handOver(old *cosign.Roster, s *cosign.Statement, file []byte)
 		c.violate(Threshold, "statement %d hands over to a roster that it does not carry: %v", s.Number, err)
 		return old
 	}
-	approvals := s.Handover.Approvals
-	if approvals.Signers.Count() < old.Threshold || old.Verify(cosign.ApprovalMessage(old.ID(), next.ID()), approvals) != nil {
-		c.violate(Threshold, "statement %d hands over without a threshold of approvals", s.Number)
+	if err := old.CheckApprovals(s.Handover); err != nil {
+		c.violate(Threshold, "statement %d: %v", s.Number, err)
 	}
 	return next
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sort"
 
@@ -92,13 +93,17 @@ func (c *checker) checkAccepted(r *Read) bool {
 	return false
 }
 
-// AnswerOf names the records of one name, by their canonical encoding as the
-// snapshot hashes it.
+// AnswerOf names the records of one name, in the snapshot's order. It is the
+// [ID] of a line "type ttl data\n" for each, with the data in hex.
 func AnswerOf(records []snapshot.Record) ID {
 	if len(records) == 0 {
 		return ""
 	}
-	return IDOf(snapshot.AppendRecords(nil, records))
+	var text []byte
+	for _, r := range records {
+		text = fmt.Appendf(text, "%d %d %x\n", r.Type, r.TTL, r.Data)
+	}
+	return IDOf(text)
 }
 
 func (c *checker) checkLookup(r *Read) {
