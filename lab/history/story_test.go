@@ -115,3 +115,5 @@ func (s *story) prove(n uint64, from int64) {
 		}
 	}
 }
+
+func evidenceOf(a, b cosign.Stamp) []byte { return cosign.NewTwoStamps(&a, &b).Bytes() }
