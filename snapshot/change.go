@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // A Change is a list of edits that take effect together, in order.
@@ -29,13 +30,18 @@ const (
 	Add     Op = 1 + iota // add Records; one that is there already takes the new TTL
 	Replace               // remove all that are selected, then add Records
 	Remove                // remove Records or, if there are none, all that are selected
+
+	// Advance adds one to the serial of the name's SOA record, if it has exactly
+	// one, and takes no selection or records. DNS servers transfer a zone only
+	// when its serial grows, and with Replace two senders would race for a number.
+	Advance
 )
 
 func (op Op) String() string {
-	if op < Add || op > Remove {
+	if op < Add || op > Advance {
 		return fmt.Sprintf("op(%d)", uint8(op))
 	}
-	return [...]string{Add: "add", Replace: "replace", Remove: "remove"}[op]
+	return [...]string{Add: "add", Replace: "replace", Remove: "remove", Advance: "advance"}[op]
 }
 
 // An Edit alters the records of one name. It never fails, whatever the snapshot
@@ -46,7 +52,7 @@ type Edit struct {
 	Name    Name
 	Type    uint16   // selects the records of one type; 0 selects all
 	Covers  uint16   // if Type is RRSIG, selects the signatures of one type; 0 selects all
-	Records []Record // all within the selection; at least one, except with Remove
+	Records []Record // all within the selection; at least one with Add and Replace
 }
 
 // Check returns an error if e is malformed. Its encoding would then be refused.
@@ -168,15 +174,18 @@ type rawEdit struct {
 
 func (c *cursor) edit() rawEdit {
 	e := rawEdit{op: Op(c.number(math.MaxInt8))}
-	if e.op < Add || e.op > Remove {
+	if e.op < Add || e.op > Advance {
 		c.fail(errors.New("an edit has an unknown operation"))
 	}
 	e.name = c.name()
 	if e.rrtype = uint16(c.number(math.MaxUint16)); e.rrtype == typeRRSIG {
 		e.covers = uint16(c.number(math.MaxUint16))
 	}
-	if e.records = c.records(e.selection); len(e.records) == 0 && e.op != Remove {
+	switch e.records = c.records(e.selection); {
+	case e.op < Remove && len(e.records) == 0:
 		c.fail(errors.New("an edit that adds or replaces has no records"))
+	case e.op == Advance && (e.rrtype != 0 || len(e.records) > 0):
+		c.fail(errors.New("an edit that advances a serial has a type or records"))
 	}
 	return e
 }
@@ -188,6 +197,11 @@ func (e rawEdit) decode() Edit {
 // apply appends to dst what the edit makes of a name's encoded records.
 func (e rawEdit) apply(dst, records []byte) []byte {
 	start := len(dst)
+	if e.op == Advance {
+		dst = append(dst, records...)
+		advance(dst[start:])
+		return dst
+	}
 	clears := e.op == Replace || len(e.records) == 0
 	// Both lists are sorted, and no record has type 0, which marks the end of one.
 	olds, news := cursor{data: records}, cursor{data: e.records}
@@ -211,4 +225,14 @@ func (e rawEdit) apply(dst, records []byte) []byte {
 		return append(dst[:start], records...)
 	}
 	return dst
+}
+
+// advance adds one, in place, to the serial in a name's encoded records.
+func advance(records []byte) {
+	soas := slices.DeleteFunc(decodeRecords(records), func(r Record) bool { return r.Type != typeSOA })
+	// The serial is the first of the five 32-bit numbers that end an SOA record.
+	if len(soas) == 1 && len(soas[0].Data) >= 20 {
+		serial := soas[0].Data[len(soas[0].Data)-20:]
+		binary.BigEndian.PutUint32(serial, binary.BigEndian.Uint32(serial)+1)
+	}
 }

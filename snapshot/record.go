@@ -24,9 +24,11 @@ type Record struct {
 // the size of a proof. DNS could not carry more in one answer.
 const MaxRecords = 65535
 
-// typeRRSIG is the one record type that this package knows. The signatures at a
-// name share it, yet each belongs with the type that it covers.
-const typeRRSIG = 46
+// The data of a record is opaque to this package, except for two types.
+const (
+	typeSOA   = 6
+	typeRRSIG = 46 // all signatures share it, yet each belongs with the type that it covers
+)
 
 // Covers returns the type that an RRSIG record signs, and 0 for other records.
 func (r Record) Covers() uint16 {

@@ -1,0 +1,200 @@
+package zone
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+// EditSyntax describes the text that [ParseEdits] reads.
+const EditSyntax = `add NAME [TTL] TYPE DATA       add a record, as a zone file spells it
+replace NAME [TTL] TYPE DATA   make these lines the name's only records of that type
+remove NAME                    remove all the name's records
+remove NAME TYPE               remove those of one type
+remove NAME RRSIG TYPE         remove the signatures of one type
+remove NAME TYPE DATA          remove one record
+advance NAME                   add one to the serial of the name's SOA record`
+
+const (
+	defaultTTL = 3600
+	maxLine    = 5 * snapshot.MaxRecords // room for the largest record with every byte escaped
+)
+
+// An rrset names the records that one replace line is about. Signatures count
+// with the type that they cover, so replacing that of a DS keeps that of an NSEC.
+type rrset struct {
+	name           snapshot.Name
+	rrtype, covers uint16
+}
+
+// ParseEdits reads edits in [EditSyntax], one a line. Empty lines and lines
+// that start with # or ; are skipped. A missing TTL is an hour.
+func ParseEdits(r io.Reader) ([]snapshot.Edit, error) {
+	var edits []snapshot.Edit
+	replaced := map[rrset]bool{}
+	lines := bufio.NewScanner(r)
+	lines.Buffer(nil, maxLine)
+	for number := 1; lines.Scan(); number++ {
+		line := strings.TrimLeft(lines.Text(), " \t")
+		if line == "" || line[0] == '#' || line[0] == ';' {
+			continue
+		}
+		e, err := parseEdit(line)
+		if err != nil {
+			// A reader that failed, at a limit for one, has cut this line short.
+			if !lines.Scan() && lines.Err() != nil {
+				break
+			}
+			return nil, fmt.Errorf("line %d: %w", number, err)
+		}
+		set := rrset{e.Name, e.Type, e.Covers}
+		if e.Op == snapshot.Replace && replaced[set] {
+			e.Op = snapshot.Add
+		} else if e.Op == snapshot.Replace {
+			replaced[set] = true
+		}
+		if n := len(edits) - 1; n >= 0 && extends(edits[n], e) {
+			edits[n].Records = append(edits[n].Records, e.Records...)
+		} else {
+			edits = append(edits, e)
+		}
+	}
+	if err := lines.Err(); err != nil {
+		return nil, fmt.Errorf("reading edits: %w", err)
+	}
+	if err := Check(edits); err != nil {
+		return nil, err
+	}
+	return edits, nil
+}
+
+// extends reports whether e only adds records to those of the edit before it.
+func extends(last, e snapshot.Edit) bool {
+	return e.Op == snapshot.Add && (last.Op == snapshot.Add || last.Op == snapshot.Replace) &&
+		last.Name == e.Name && last.Type == e.Type && last.Covers == e.Covers
+}
+
+// Check returns an error if an edit is malformed, or would add a record that a
+// DNS server could not load.
+func Check(edits []snapshot.Edit) error {
+	for _, e := range edits {
+		if err := e.Check(); err != nil {
+			return err
+		}
+		for _, r := range e.Records {
+			if _, err := RR(e.Name, r); err != nil && e.Op != snapshot.Remove {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// cut splits off the first word, in which a backslash escapes a space.
+func cut(line string) (word, rest string) {
+	for i := 0; i < len(line); i++ {
+		switch line[i] {
+		case '\\':
+			i++
+		case ' ', '\t':
+			return line[:i], strings.TrimLeft(line[i:], " \t")
+		}
+	}
+	return line, ""
+}
+
+func parseEdit(line string) (e snapshot.Edit, err error) {
+	verb, record := cut(line)
+	ops := []snapshot.Op{snapshot.Add, snapshot.Replace, snapshot.Remove, snapshot.Advance}
+	i := slices.IndexFunc(ops, func(op snapshot.Op) bool { return op.String() == verb })
+	if i < 0 {
+		return e, fmt.Errorf("%.40q is not add, replace, remove or advance", verb)
+	}
+	e.Op = ops[i]
+	owner, rest := cut(record)
+	if e.Name, err = snapshot.ParseName(owner); err != nil {
+		return e, err
+	}
+	first, rest := cut(rest)
+	switch {
+	case first == "" && (e.Op == snapshot.Remove || e.Op == snapshot.Advance):
+		return e, nil
+	case e.Op == snapshot.Advance:
+		return e, errors.New("advance takes only a name")
+	case e.Op == snapshot.Remove && rest == "":
+		if e.Type = parseType(first); e.Type == 0 {
+			return e, fmt.Errorf("%.40q is not a record type", first)
+		}
+		return e, nil
+	case e.Op == snapshot.Remove && parseType(first) == dns.TypeRRSIG && parseType(strings.TrimSpace(rest)) != 0:
+		e.Type, e.Covers = dns.TypeRRSIG, parseType(strings.TrimSpace(rest))
+		return e, nil
+	}
+	r, err := parseRecord(e.Name, first+" "+rest)
+	if err != nil {
+		return e, fmt.Errorf("want %s NAME [TTL] TYPE DATA: %w", verb, err)
+	}
+	e.Type, e.Covers, e.Records = r.Type, r.Covers(), []snapshot.Record{r}
+	return e, nil
+}
+
+// parseType returns 0 for what is not the name of a type.
+func parseType(word string) uint16 {
+	word = strings.ToUpper(word)
+	if digits, ok := strings.CutPrefix(word, "TYPE"); ok {
+		if n, err := strconv.ParseUint(digits, 10, 16); err == nil {
+			return uint16(n)
+		}
+	}
+	return dns.StringToType[word]
+}
+
+// parseRecord reads what follows the owner in a zone file. It avoids dns.NewRR,
+// which obeys $INCLUDE.
+func parseRecord(owner snapshot.Name, text string) (snapshot.Record, error) {
+	parser := dns.NewZoneParser(strings.NewReader(owner.String()+" "+text+"\n"), ".", "")
+	parser.SetDefaultTTL(defaultTTL)
+	rr, ok := parser.Next()
+	if !ok {
+		return snapshot.Record{}, cmp.Or(parser.Err(), errors.New("the record is missing"))
+	}
+	_, r, err := Record(rr)
+	return r, err
+}
+
+// FormatEdit returns lines in [EditSyntax] that have the effect of e.
+func FormatEdit(e snapshot.Edit) []string {
+	var lines []string
+	op := e.Op
+	// A replace line stands for one RRset. A wider edit is spelt remove, then add.
+	wide := op == snapshot.Replace && (e.Type == 0 || e.Type == dns.TypeRRSIG && e.Covers == 0)
+	if wide || len(e.Records) == 0 {
+		if wide {
+			op = snapshot.Remove
+		}
+		line := fmt.Sprint(op, " ", e.Name)
+		for _, rrtype := range []uint16{e.Type, e.Covers} {
+			if rrtype != 0 {
+				line += " " + dns.Type(rrtype).String()
+			}
+		}
+		lines, op = append(lines, line), snapshot.Add
+	}
+	for _, r := range e.Records {
+		if op == snapshot.Remove {
+			lines = append(lines, fmt.Sprintf("remove %v %s", e.Name, typeAndData(e.Name, r)))
+		} else {
+			lines = append(lines, fmt.Sprintf("%v %v %d %s", op, e.Name, r.TTL, typeAndData(e.Name, r)))
+		}
+	}
+	return lines
+}

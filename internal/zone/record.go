@@ -1,0 +1,88 @@
+package zone
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+// Record returns rr as a snapshot holds it. Only the owner is put in lower
+// case: the data stays byte for byte, as DNSSEC and ZONEMD need.
+func Record(rr dns.RR) (snapshot.Name, snapshot.Record, error) {
+	h := rr.Header()
+	name, err := snapshot.ParseName(h.Name)
+	if err != nil {
+		return "", snapshot.Record{}, err
+	}
+	if h.Class != dns.ClassINET {
+		return "", snapshot.Record{}, fmt.Errorf("a record of %v has class %v; only IN can be published", name, dns.Class(h.Class))
+	}
+	data, err := pack(rr)
+	if err != nil {
+		return "", snapshot.Record{}, fmt.Errorf("bad %v record of %v: %w", dns.Type(h.Rrtype), name, err)
+	}
+	r := snapshot.Record{Type: h.Rrtype, TTL: h.Ttl, Data: data}
+	_, err = RR(name, r)
+	return name, r, err
+}
+
+// pack returns the data of rr in wire form, uncompressed.
+func pack(rr dns.RR) ([]byte, error) {
+	wire := make([]byte, dns.Len(rr)+1) // the library wants a byte to spare after an empty field
+	end, err := dns.PackRR(rr, wire, 0, nil, false)
+	if err != nil {
+		return nil, err
+	}
+	return wire[end-int(rr.Header().Rdlength) : end], nil
+}
+
+// RR decodes a record. It fails if the data is not what the type calls for,
+// which a snapshot does not check.
+func RR(name snapshot.Name, r snapshot.Record) (dns.RR, error) {
+	if r.Type == 0 || r.Type == dns.TypeOPT || 128 <= r.Type && r.Type <= 255 {
+		return nil, fmt.Errorf("a record of %v has type %v, which cannot be in a zone", name, dns.Type(r.Type))
+	}
+	rr, _, err := dns.UnpackRRWithHeader(header(name, r), r.Data, 0)
+	if err != nil {
+		return nil, fmt.Errorf("bad %v record of %v: %w", dns.Type(r.Type), name, err)
+	}
+	// The library takes data that is cut short or compressed. That would not come
+	// back the same.
+	if data, err := pack(rr); err != nil || len(data) == 0 || !bytes.Equal(data, r.Data) {
+		return nil, fmt.Errorf("bad %v record of %v: its data is missing or malformed", dns.Type(r.Type), name)
+	}
+	return rr, nil
+}
+
+// Opaque returns a record whose data goes into a DNS message exactly as it is.
+func Opaque(name snapshot.Name, r snapshot.Record) dns.RR {
+	return &dns.RFC3597{Hdr: header(name, r), Rdata: hex.EncodeToString(r.Data)}
+}
+
+func header(name snapshot.Name, r snapshot.Record) dns.RR_Header {
+	return dns.RR_Header{Name: name.String(), Rrtype: r.Type, Class: dns.ClassINET, Ttl: r.TTL, Rdlength: uint16(len(r.Data))}
+}
+
+// Text returns a record as a line of a zone file, without the newline.
+func Text(name snapshot.Name, r snapshot.Record) string {
+	return fmt.Sprintf("%v %d IN %s", name, r.TTL, typeAndData(name, r))
+}
+
+// typeAndData falls back on the form of RFC 3597 for data that its type's own
+// text would not bring back exactly.
+func typeAndData(name snapshot.Name, r snapshot.Record) string {
+	if rr, err := RR(name, r); err == nil {
+		if fields := strings.SplitN(rr.String(), "\t", 4); len(fields) == 4 {
+			text := strings.Replace(fields[3], "\t", " ", 1)
+			if back, err := parseRecord(name, text); err == nil && bytes.Equal(back.Data, r.Data) && !strings.Contains(text, "\n") {
+				return text
+			}
+		}
+	}
+	return fmt.Sprintf(`TYPE%d \# %d %x`, r.Type, len(r.Data), r.Data)
+}
