@@ -1,0 +1,174 @@
+// Package config reads and writes the files that an operator keeps beside a
+// node: its configuration, its keys and the roster. None of them is in the data
+// folder, so a node that loses that folder still knows who it is.
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/BurntSushi/toml"
+)
+
+// Node is what every configuration file says. Paths are relative to the file.
+type Node struct {
+	Key    string `toml:"key"`    // the file of secret keys
+	Roster string `toml:"roster"` // the roster with which the log began
+	Data   string `toml:"data"`   // the data folder
+
+	// NextKey names the keys that take over when a handover installs them.
+	NextKey string `toml:"next_key,omitempty"`
+
+	Listen    string `toml:"listen"`              // the UDP address for other nodes
+	Advertise string `toml:"advertise,omitempty"` // where they reach it; by default, Listen
+	HTTP      string `toml:"http"`                // the TCP address for clients
+
+	// Authorities lists the advertised address of every replica, spelled as that
+	// replica spells it.
+	Authorities []string `toml:"authorities"`
+
+	LogLevel slog.Level `toml:"log_level,omitzero"` // "debug", "info" (the default), "warn" or "error"
+	Profile  bool       `toml:"profile,omitempty"`  // serve /debug/pprof/
+}
+
+// Witness configures a witness.
+type Witness struct {
+	Node
+	// AuditLog names a file, outside the data folder, that gets a line before
+	// each piece is released.
+	AuditLog string `toml:"audit_log,omitempty"`
+}
+
+// Replica configures a replica of the authority.
+type Replica struct {
+	Node
+	Token    string        `toml:"token"`             // the file of the token that changes must carry
+	Zone     string        `toml:"zone,omitempty"`    // the zone file of the first snapshot
+	Interval time.Duration `toml:"interval,omitzero"` // between statements; by default, a second
+	Tree     string        `toml:"tree,omitempty"`    // the tree's shape; by default, groups with two relays
+
+	// Rebuild lets the authority start again from what the witnesses hold, after
+	// a majority of the replicas have lost their disks.
+	Rebuild bool `toml:"rebuild,omitempty"`
+}
+
+// ReadWitness reads a witness's configuration file.
+func ReadWitness(path string) (*Witness, error) { return read(path, parseWitness) }
+
+// ReadReplica reads a replica's configuration file.
+func ReadReplica(path string) (*Replica, error) { return read(path, parseReplica) }
+
+// Write writes a [Witness] or a [Replica] to a configuration file.
+func Write[C Witness | Replica](path string, c *C) error {
+	var text bytes.Buffer
+	if err := toml.NewEncoder(&text).Encode(c); err != nil {
+		return err
+	}
+	return os.WriteFile(path, text.Bytes(), 0o644)
+}
+
+func read[C any](path string, parse func(text, dir string) (*C, error)) (*C, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: \"halden keygen\" writes a configuration file", err)
+	}
+	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	c, err := parse(string(text), dir)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
+}
+
+func parseWitness(text, dir string) (*Witness, error) {
+	c := new(Witness)
+	if err := c.parse(text, dir, c, &c.AuditLog); err != nil {
+		return nil, err
+	}
+	if c.AuditLog != "" && inside(c.Data, c.AuditLog) {
+		return nil, errors.New("audit_log is inside the data folder, which it must outlive: move it")
+	}
+	return c, nil
+}
+
+func parseReplica(text, dir string) (*Replica, error) {
+	c := &Replica{Interval: time.Second}
+	switch err := c.parse(text, dir, c, &c.Token, &c.Zone); {
+	case err != nil:
+		return nil, err
+	case c.Token == "":
+		return nil, errors.New("token is not set")
+	case c.Interval < 10*time.Millisecond:
+		return nil, errors.New(`interval must be at least "10ms"`)
+	case !slices.Contains(c.Authorities, c.Advertise):
+		return nil, fmt.Errorf("authorities must list this replica's own address, %q", c.Advertise)
+	}
+	return c, nil
+}
+
+// parse decodes text into whole, of which n is a part, and checks that part.
+// It makes n's paths, and the further ones given, absolute.
+func (n *Node) parse(text, dir string, whole any, paths ...*string) error {
+	meta, err := toml.Decode(text, whole)
+	if err != nil {
+		return err
+	}
+	if unknown := meta.Undecoded(); len(unknown) > 0 {
+		return fmt.Errorf("unknown setting %q", unknown[0])
+	}
+	for _, s := range [][2]string{{"key", n.Key}, {"roster", n.Roster}, {"data", n.Data}, {"listen", n.Listen}, {"http", n.HTTP}} {
+		if s[1] == "" {
+			return fmt.Errorf("%s is not set", s[0])
+		}
+	}
+	for _, p := range append(paths, &n.Key, &n.NextKey, &n.Roster, &n.Data) {
+		if *p != "" && !filepath.IsAbs(*p) {
+			*p = filepath.Join(dir, *p)
+		}
+	}
+	n.Advertise = cmp.Or(n.Advertise, n.Listen)
+	if err := CheckAddress(n.Advertise); err != nil {
+		return fmt.Errorf("set advertise to the address at which other nodes reach this one: %w", err)
+	}
+	if len(n.Authorities) == 0 {
+		return errors.New("authorities is empty: list the addresses of the authority's replicas")
+	}
+	for i, address := range n.Authorities {
+		if err := CheckAddress(address); err != nil {
+			return fmt.Errorf("authorities: %w", err)
+		}
+		if slices.Contains(n.Authorities[:i], address) {
+			return fmt.Errorf("authorities lists %q twice", address)
+		}
+	}
+	return nil
+}
+
+// CheckAddress checks that other machines could dial address.
+func CheckAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if n, _ := strconv.ParseUint(port, 10, 32); err != nil || n == 0 || n > 65535 || len(address) > 200 {
+		return fmt.Errorf("%q is not HOST:PORT", address)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("%q names no host", address)
+	}
+	return nil
+}
+
+func inside(dir, path string) bool {
+	return strings.HasPrefix(filepath.Clean(path), filepath.Clean(dir)+string(filepath.Separator))
+}

@@ -1,0 +1,26 @@
+// Package node runs a witness or a replica in the real world. It gives the
+// deterministic machine a socket, a clock and a disk, drives it from one
+// goroutine, and serves its log over HTTP.
+package node
+
+import (
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/wire"
+)
+
+// Hooks let a test or the lab stand between a machine and the world. The
+// released program passes none, and each may be nil.
+type Hooks struct {
+	// Env may wrap the clock, the network and the rest, before the machine is
+	// made with them.
+	Env func(env core.Env, raw RawSender) core.Env
+
+	// Machine may wrap the machine, before it is driven.
+	Machine func(core.Machine) core.Machine
+}
+
+// A RawSender sends bytes as if they were an encoded message, whatever their
+// content and size.
+type RawSender interface {
+	SendRaw(lane wire.Lane, data []byte, to ...core.Peer)
+}
