@@ -1,0 +1,192 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/quic-go/quic-go"
+
+	"halden.example/halden/internal/wire"
+)
+
+// A dialler is the part of a [peer] that gets it a working connection.
+//
+// The first attempt is a dial. If that fails, or a connection goes mute, the peer
+// is only probed until it answers: a probe is 17 bytes and no arithmetic, so the
+// dead can be asked often.
+type dialler struct {
+	address  string         // as located; it may be a host name
+	addr     netip.AddrPort // where packets go
+	resolved time.Time
+
+	dialling  bool
+	failures  int       // since a connection last worked
+	probeAt   time.Time // the next probe, if no message is waiting
+	dialAt    time.Time // no dial before this, after a refusal
+	verdictAt time.Time // until then, a mute connection has its second chance
+	warned    time.Time
+}
+
+func (p *peer) locate(address string) {
+	if address == p.address {
+		return
+	}
+	moved := p.address != ""
+	p.address, p.resolved, p.failures = address, time.Time{}, 0
+	now := time.Now()
+	if addr, err := netip.ParseAddrPort(address); err == nil {
+		p.addr = unmap(addr)
+	} else {
+		p.resolve(now)
+	}
+	if c := p.current(); moved && c != nil && c.mute {
+		p.dial(now)
+	}
+	p.flush(now)
+}
+
+// resolve looks up the peer's host name, if it has one and has not done so lately.
+func (p *peer) resolve(now time.Time) {
+	address := p.address
+	if _, err := netip.ParseAddrPort(address); err == nil || address == "" || now.Sub(p.resolved) < 10*time.Second {
+		return
+	}
+	p.resolved = now
+	go func() {
+		addr, err := net.ResolveUDPAddr("udp", address)
+		p.t.mu.Lock()
+		defer p.t.mu.Unlock()
+		if err != nil {
+			p.warn(err, time.Now())
+		} else if p.address == address {
+			p.addr = unmap(addr.AddrPort())
+			p.flush(time.Now())
+		}
+	}()
+}
+
+func (p *peer) dial(now time.Time) {
+	t := p.t
+	if p.dialling || !p.addr.IsValid() || now.Before(p.dialAt) || now.Before(p.shutOutUntil) || p.name == t.self || t.ctx.Err() != nil {
+		return
+	}
+	p.dialling = true
+	t.stats.Dials++
+	addr := net.UDPAddrFromAddrPort(p.addr)
+	go func() {
+		q, err := t.quic.Dial(t.ctx, addr, t.identity.config(p.name), quicConfig)
+		var c *conn
+		if err == nil {
+			c = newConn(q)
+		}
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if p.dialling = false; err == nil {
+			p.adopt(c)
+			return
+		}
+		now := time.Now()
+		p.fail(err, now)
+		p.seek(now)
+	}()
+}
+
+// ended decides how soon to dial again after the last connection has ended.
+func (p *peer) ended(c *conn, cause error, now time.Time) {
+	// A caller's side of the handshake ends before it hears that it is refused.
+	if refusal(cause) != nil || now.Sub(c.born) < time.Second {
+		p.fail(cause, now)
+	}
+}
+
+func (p *peer) fail(cause error, now time.Time) {
+	p.failures++
+	// A peer that is silent will be dialled when it answers a probe. One that
+	// answers, and then says no, must not be asked in a tight loop.
+	if timeout, ok := errors.AsType[net.Error](cause); !ok || !timeout.Timeout() {
+		p.dialAt = now.Add(p.backoff())
+	}
+	if err := refusal(cause); err != nil {
+		p.warn(err, now)
+	}
+}
+
+// backoff returns a jittered pause that grows with the failures. It stays short
+// for a replica, because a witness is of no use until it has found them.
+func (p *peer) backoff() time.Duration {
+	limit := 4 * time.Second
+	if p.name.IsReplica() {
+		limit = time.Second - sweepEvery/2
+	}
+	pause := min(125*time.Millisecond<<min(p.failures, 8), limit)
+	return pause/2 + rand.N(pause/2)
+}
+
+// seek probes a peer that is wanted and has no working connection.
+func (p *peer) seek(now time.Time) {
+	if p.waiting() || p.kept && !now.Before(p.probeAt) {
+		p.probeAt = now.Add(p.backoff())
+		p.failures++
+		p.resolve(now)
+		p.t.probe(p, false)
+	}
+}
+
+// answered is called on any sign of life from the peer.
+func (p *peer) answered(now time.Time) {
+	c := p.current()
+	switch {
+	case c == nil && (p.kept || p.waiting()):
+		p.dial(now)
+	case c == nil || !c.mute || p.dialling:
+	case c.acknowledged():
+		p.flush(now)
+	case c.stuck():
+		p.dial(now)
+	default:
+		// One acknowledgement revives a connection, and saves a handshake. If it
+		// does not come, a new connection is quicker than QUIC's next attempt.
+		c.mute = false
+		p.ping(now)
+		wait := 3*c.before.SmoothedRTT/2 + 200*time.Millisecond
+		p.verdictAt = now.Add(wait)
+		time.AfterFunc(wait, func() {
+			p.t.mu.Lock()
+			defer p.t.mu.Unlock()
+			if now := time.Now(); p.current() == c && c.overdue(now) {
+				c.mute = true
+				p.dial(now)
+			}
+		})
+	}
+}
+
+// refusal explains err if it is one that an operator must act on, else it is nil.
+func refusal(err error) error {
+	// TLS alerts travel as QUIC errors from 0x100.
+	const badCertificate, noProtocol = 0x100 + 42, 0x100 + 120
+	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode.IsCryptoError() {
+		switch {
+		case e.ErrorCode == noProtocol:
+			return fmt.Errorf("it does not speak %s: run the same version of halden on both nodes", wire.Protocol)
+		case e.ErrorCode == badCertificate && e.Remote:
+			return errors.New("it takes this node for a stranger: check that this node's key is in its roster")
+		}
+		return err
+	}
+	if e, ok := errors.AsType[*quic.ApplicationError](err); ok && e.Remote && e.ErrorCode == codeRefused {
+		return fmt.Errorf("it refused this node: %.200q", e.ErrorMessage)
+	}
+	return nil
+}
+
+func (p *peer) warn(err error, now time.Time) {
+	if now.Sub(p.warned) > time.Minute {
+		p.warned = now
+		p.t.log.Warn("cannot connect", "peer", p.name, "address", p.addr, "error", err)
+	}
+}

@@ -1,0 +1,126 @@
+package transport
+
+import (
+	"crypto/rand"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"halden.example/halden/internal/wire"
+)
+
+// A probe is a packet of one byte and a nonce, and its echo is the same with
+// another first byte. QUIC starts no packet with either. An echo is no larger
+// than its probe and is never answered, so neither can amplify an attack.
+const (
+	probeByte = 0x01
+	echoByte  = 0x02
+	probeSize = 1 + len(nonce{})
+
+	probeTimeout = 3 * time.Second
+	maxProbes    = 1 << 16 // awaiting an echo
+)
+
+// A nonce cannot be guessed, so no peer can seem nearer than it is.
+type nonce [16]byte
+
+type probe struct {
+	peer   *peer
+	sent   time.Time
+	report bool // the machine asked for it
+}
+
+// probe sends p a probe.
+func (t *Transport) probe(p *peer, report bool) {
+	if !p.addr.IsValid() || len(t.probes) >= maxProbes {
+		return
+	}
+	var n nonce
+	rand.Read(n[:])
+	t.probes[n] = probe{p, time.Now(), report}
+	t.socket.write(append([]byte{probeByte}, n[:]...), p.addr)
+}
+
+func (t *Transport) echoed(n nonce) {
+	now := time.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p, ok := t.probes[n]
+	if !ok {
+		return
+	}
+	delete(t.probes, n)
+	p.peer.answered(now)
+	if p.report {
+		select {
+		case t.inbox <- Delivery{p.peer.name, &wire.Echo{RoundTrip: now.Sub(p.sent)}}:
+		default:
+			// The socket's only reader cannot wait. At most maxProbes of these exist.
+			go t.deliver(Delivery{p.peer.name, &wire.Echo{RoundTrip: now.Sub(p.sent)}})
+		}
+	}
+}
+
+// A socket is what QUIC sees of the UDP socket: everything but the probes.
+//
+// It has only the methods of a [net.PacketConn] on purpose. QUIC would use the
+// others for ECN and batching, which cost more than they save on connections
+// that carry a few packets a second.
+type socket struct {
+	net.PacketConn
+	udp    *net.UDPConn
+	echoes *rate.Limiter
+	echoed func(nonce)
+
+	packetsSent, bytesSent, bytesReceived atomic.Uint64
+}
+
+func openSocket(address string, echoed func(nonce)) (*socket, error) {
+	c, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	return &socket{PacketConn: c, udp: c.(*net.UDPConn), echoes: rate.NewLimiter(20_000, 20_000), echoed: echoed}, nil
+}
+
+func (s *socket) SetReadBuffer(n int) error  { return s.udp.SetReadBuffer(n) }
+func (s *socket) SetWriteBuffer(n int) error { return s.udp.SetWriteBuffer(n) }
+
+func (s *socket) ReadFrom(packet []byte) (int, net.Addr, error) {
+	for {
+		n, from, err := s.udp.ReadFromUDPAddrPort(packet)
+		if err != nil {
+			return 0, nil, err
+		}
+		s.bytesReceived.Add(uint64(n))
+		switch {
+		case n == probeSize && packet[0] == probeByte:
+			if s.echoes.Allow() {
+				packet[0] = echoByte
+				s.write(packet[:n], from)
+			}
+		case n == probeSize && packet[0] == echoByte:
+			s.echoed(nonce(packet[1:n]))
+		default:
+			return n, net.UDPAddrFromAddrPort(from), nil
+		}
+	}
+}
+
+func (s *socket) WriteTo(packet []byte, to net.Addr) (int, error) {
+	s.write(packet, to.(*net.UDPAddr).AddrPort())
+	return len(packet), nil
+}
+
+// write treats an error, such as a missing route or a firewall's refusal, as a
+// lost packet. QUIC would end the connection over it.
+func (s *socket) write(packet []byte, to netip.AddrPort) {
+	n, _ := s.udp.WriteToUDPAddrPort(packet, unmap(to))
+	s.packetsSent.Add(1)
+	s.bytesSent.Add(uint64(max(n, 0)))
+}
+
+func unmap(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }

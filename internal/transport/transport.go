@@ -1,0 +1,299 @@
+// Package transport carries messages between nodes over QUIC. It is the real
+// [core.Net].
+//
+// A node has one UDP socket, and one connection to each peer that it talks to.
+// Both ends prove a key from the roster (identity.go). Each [wire.Lane] has a
+// short queue that drops its oldest message (queue.go), and a writer that runs
+// only while the queue is not empty (conn.go), so no peer can hold up a sender.
+//
+// QUIC retransmits ever more rarely to a peer that does not answer, and would
+// stay silent for up to a minute after an outage has ended. So the transport
+// watches for acknowledgements itself. When they stop, it asks with tiny probes
+// (socket.go) until the peer is back (peer.go).
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quic-go/quic-go"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/wire"
+)
+
+// Config says who a node is.
+type Config struct {
+	Self core.Peer
+	// Keys holds a witness's transport key or the authority's key, and then the one
+	// that is to replace it, if any. The admitted rosters decide which is shown.
+	Keys   []ed25519.PrivateKey
+	Listen string // a UDP address
+	Log    *slog.Logger
+}
+
+// A Delivery is a message that has arrived.
+type Delivery struct {
+	From    core.Peer
+	Message wire.Message
+}
+
+// A Transport is a node's end of the network. It is safe for concurrent use.
+type Transport struct {
+	self     core.Peer
+	log      *slog.Logger
+	identity *identity
+	socket   *socket
+	quic     *quic.Transport
+	gate     *gate
+	inbox    chan Delivery
+	ctx      context.Context // ends at Close
+	cancel   context.CancelFunc
+
+	oneProcessor bool
+	handedOver   atomic.Uint64 // messages given to QUIC
+
+	mu     sync.Mutex // guards all that follows, and every peer and conn
+	peers  map[core.Peer]*peer
+	probes map[nonce]probe
+	stats  Stats
+}
+
+// Stats counts what a transport has done since it started.
+type Stats struct {
+	Connections   int    `json:"connections"` // open now
+	Dials         uint64 `json:"dials"`
+	Refused       uint64 `json:"refused"`   // handshakes of strangers, and those over the limits
+	Malformed     uint64 `json:"malformed"` // messages for which a peer was shut out
+	Dropped       uint64 `json:"dropped"`   // messages that went stale or overflowed a queue
+	PacketsSent   uint64 `json:"packets_sent"`
+	BytesSent     uint64 `json:"bytes_sent"`
+	BytesReceived uint64 `json:"bytes_received"`
+}
+
+// quicConfig is the same for both ends.
+var quicConfig = &quic.Config{
+	Versions:        []quic.Version{quic.Version1},
+	EnableDatagrams: true,
+	// With IPv6 and a WireGuard tunnel around it, this still fits in 1,500 bytes.
+	InitialPacketSize:       1350,
+	DisablePathMTUDiscovery: true,
+	// A dial that hears nothing soon gives way to probes, which cost far less.
+	HandshakeIdleTimeout: 2 * time.Second,
+	// Long enough that most cuts end without 2,000 new handshakes.
+	MaxIdleTimeout:                 90 * time.Second,
+	MaxIncomingStreams:             -1,
+	MaxIncomingUniStreams:          2, // the Stream lane and the Bulk lane
+	InitialStreamReceiveWindow:     256 << 10,
+	MaxStreamReceiveWindow:         512 << 10,
+	InitialConnectionReceiveWindow: 1 << 20,
+	MaxConnectionReceiveWindow:     1 << 20,
+}
+
+// Listen opens the node's socket. Until Admit is called, everyone is a stranger.
+func Listen(c Config) (*Transport, error) {
+	id, err := newIdentity(c.Self, c.Keys)
+	if err != nil {
+		return nil, err
+	}
+	t := &Transport{
+		self: c.Self, log: c.Log, identity: id, gate: newGate(c.Self),
+		// Readers wait their turn when this is full, each with one message. So
+		// the shorter it is, the less a flood can put ahead of an honest peer.
+		inbox:        make(chan Delivery, 128),
+		oneProcessor: runtime.GOMAXPROCS(0) == 1,
+		peers:        map[core.Peer]*peer{},
+		probes:       map[nonce]probe{},
+	}
+	if t.socket, err = openSocket(c.Listen, t.echoed); err != nil {
+		return nil, fmt.Errorf("cannot listen for other nodes: %w", err)
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	// The same key after a restart lets this node tell its old peers, at their
+	// first packet, that their connections are gone. Replicas share a secret, so
+	// the name keeps one of them from resetting another's connections.
+	resetKey := quic.StatelessResetKey(sha256.Sum256(fmt.Appendf(nil, "halden stateless reset\n%s\n%x", c.Self, c.Keys[0].Seed())))
+	t.quic = &quic.Transport{
+		Conn:              t.socket,
+		StatelessResetKey: &resetKey,
+		// Only packets of over 42 bytes are answered with a reset. With the
+		// longest ids, every packet is.
+		ConnectionIDLength:  20,
+		VerifySourceAddress: t.gate.crowded,
+		ConnContext:         t.gate.enter,
+	}
+	listener, err := t.quic.Listen(id.config(""), quicConfig)
+	if err != nil {
+		t.socket.Close()
+		return nil, err
+	}
+	go t.accept(listener)
+	go t.sweep()
+	return t, nil
+}
+
+// Inbox returns the messages that arrive.
+func (t *Transport) Inbox() <-chan Delivery { return t.inbox }
+
+// Address returns the address of the socket.
+func (t *Transport) Address() string { return t.socket.LocalAddr().String() }
+
+// Send implements [core.Net].
+func (t *Transport) Send(m wire.Message, to ...core.Peer) {
+	if len(to) == 0 {
+		return
+	}
+	data := wire.Encode(m)
+	if len(data) > wire.MaxSize {
+		// The receiver would rightly shut us out.
+		t.log.Error("not sending an oversized message", "type", fmt.Sprintf("%T", m), "bytes", len(data))
+		return
+	}
+	t.SendRaw(wire.LaneOf(m), data, to...)
+}
+
+// SendRaw is Send for bytes that are already encoded.
+func (t *Transport) SendRaw(lane wire.Lane, data []byte, to ...core.Peer) {
+	if lane == wire.Datagram && len(data) > maxDatagram {
+		lane = wire.Stream
+	}
+	m := outgoing{frame(data), lane, time.Now()}
+	t.mu.Lock()
+	for _, name := range to {
+		t.peer(name).send(m)
+	}
+	t.mu.Unlock()
+	if t.oneProcessor && lane != wire.Bulk {
+		t.yield()
+	}
+}
+
+// yield lets what was just sent reach the socket. A packet passes through three
+// goroutines, and with one processor none of them would run while the caller
+// goes on to a pairing or an fdatasync: a relay would sign before it relays.
+func (t *Transport) yield() {
+	progress := func() uint64 { return t.handedOver.Load() + t.socket.packetsSent.Load() }
+	// The scheduler now and then resumes a goroutine that has yielded ahead of
+	// the others, so one quiet turn does not show that they are done.
+	for turns, quiet := 0, 0; turns < 32 && quiet < 2; turns++ {
+		before := progress()
+		runtime.Gosched()
+		if quiet++; progress() != before {
+			quiet = 0
+		}
+	}
+}
+
+// Locate implements [core.Net].
+func (t *Transport) Locate(name core.Peer, address string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.peer(name).locate(address)
+}
+
+// Keep implements [core.Net].
+func (t *Transport) Keep(names []core.Peer) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	kept := make(map[*peer]bool, len(names))
+	for _, name := range names {
+		kept[t.peer(name)] = name != t.self
+	}
+	now := time.Now()
+	for _, p := range t.peers {
+		p.keep(kept[p], now)
+	}
+}
+
+// Probe implements [core.Net].
+func (t *Transport) Probe(name core.Peer) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.probe(t.peer(name), true)
+}
+
+// Admit implements [core.Net]. It closes the connections of those who are left out.
+func (t *Transport) Admit(rosters ...*cosign.Roster) {
+	t.identity.rosters.Store(&rosters)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, p := range t.peers {
+		for _, c := range p.conns {
+			if err := t.identity.check(p.name, c.key); err != nil {
+				c.close(codeRefused, err.Error())
+			}
+		}
+	}
+}
+
+// Stats returns the transport's counters.
+func (t *Transport) Stats() Stats {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := t.stats
+	s.Refused += t.gate.refused.Load() + t.identity.refused.Load()
+	s.PacketsSent = t.socket.packetsSent.Load()
+	s.BytesSent, s.BytesReceived = t.socket.bytesSent.Load(), t.socket.bytesReceived.Load()
+	return s
+}
+
+// Close says goodbye to every peer and closes the socket.
+func (t *Transport) Close() {
+	var closing sync.WaitGroup
+	t.mu.Lock()
+	t.cancel()
+	for _, p := range t.peers {
+		for _, c := range p.conns {
+			closing.Go(func() { c.CloseWithError(codeDone, "shutting down") })
+		}
+	}
+	t.mu.Unlock()
+	closing.Wait()
+	t.quic.Close()
+	t.socket.Close()
+}
+
+// peer returns the state for name, and makes it if there is none.
+func (t *Transport) peer(name core.Peer) *peer {
+	p := t.peers[name]
+	if p == nil {
+		p = newPeer(t, name)
+		t.peers[name] = p
+	}
+	return p
+}
+
+// sweepEvery is the grain of all the transport's timeouts. One timer for all
+// peers wakes an idle witness less often than a timer for each would.
+const sweepEvery = 500 * time.Millisecond
+
+func (t *Transport) sweep() {
+	ticker := time.NewTicker(sweepEvery)
+	defer ticker.Stop()
+	for range ticker.C {
+		if t.ctx.Err() != nil {
+			return
+		}
+		t.mu.Lock()
+		now := time.Now()
+		for n, p := range t.probes {
+			if now.Sub(p.sent) > probeTimeout {
+				delete(t.probes, n)
+			}
+		}
+		for name, p := range t.peers {
+			if p.sweep(now); p.forgettable(now) {
+				delete(t.peers, name)
+			}
+		}
+		t.mu.Unlock()
+	}
+}
