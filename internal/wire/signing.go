@@ -24,12 +24,14 @@ type Proposal struct {
 	Stamp     cosign.Stamp
 	Statement []byte
 	Changes   []byte // what the statement's changes line names
+	Relay     bool   // the leader wants the receiver to carry it to its group
 }
 
 func (m *Proposal) Code(c *Codec) {
 	c.Stamp(&m.Stamp)
 	c.Bytes(&m.Statement, MaxStatement)
 	c.Bytes(&m.Changes, MaxInline)
+	c.Bool(&m.Relay)
 }
 
 // A Round is one attempt to certify a statement. Pieces from different rounds

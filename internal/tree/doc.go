@@ -1,0 +1,25 @@
+// Package tree carries a proposal to the witnesses and their pieces back.
+//
+// The tree has two levels. The leader, at the [Root], sorts the witnesses into
+// about √n groups of neighbours, by the round trips that each measures to a few
+// landmarks. Two relays carry every proposal to a group at once. Each adds up
+// the pieces as they come, verifies the sum, and reports it; neither waits for
+// the dead. The leader takes the best report of every group, and stops at the
+// threshold.
+//
+// Under the tree lies a star: every witness keeps a connection to every replica.
+// The tree is only a way to save the leader work, and is used only where it is
+// seen to work:
+//
+//   - A group that is overdue by its own round trips is asked directly, and so is
+//     everyone as soon as the nearest groups show that many have failed at once.
+//   - A group is asked directly from the start, unless one of its relays carried
+//     the last round well.
+//
+// The second rule covers a new leader, a new plan, dead relays and lying relays
+// alike, with no code for any of them. So a relay can delay its group for part of
+// one round, and can never suppress it.
+//
+// Both halves, [Root] on a replica and [Member] on a witness, are deterministic
+// parts of a core.Machine: it offers them each message, and wakes them with itself.
+package tree

@@ -1,0 +1,51 @@
+package tree
+
+import "time"
+
+// A relay has carried its group well if it reported this share of those who signed.
+const carriedPercent = 75
+
+// judge learns from a group's share of a round, well after its deadline: who is
+// alive, and which relays can be trusted with the next.
+func (r *Root) judge(o *round, t *tally, now time.Time) {
+	// Trust is earned with a report that is known to be good. After that the
+	// round's one sum vouches for a relay, or finds it out.
+	var unproven []*part
+	for _, c := range t.carriers {
+		if !c.proven && c.report != nil && c.report.verdict == unchecked {
+			unproven = append(unproven, c.report)
+		}
+	}
+	r.check(o, unproven)
+
+	signed := 0
+	for _, w := range t.members {
+		switch {
+		case !t.claimed(w):
+			w.misses, w.state = min(w.misses+1, missesUntilGone), Absent
+			continue
+		case o.signers == nil || o.signers.Has(w.index):
+			w.state = Signed
+		default:
+			w.state = Late
+		}
+		w.misses, w.able, w.heard = 0, true, now
+		// An honest relay leaves out a liar's piece, which the leader may not have checked.
+		if w.doubt == 0 {
+			signed++
+		}
+	}
+	for _, c := range t.carriers {
+		enough := func(n int) bool { return c.usable() && n*100 >= signed*carriedPercent }
+		switch c.proven = enough(c.onTime) && c.onTime > 0 && c.strikes < enoughStrikes; {
+		case c.proven:
+			c.strikes = 0
+		case signed == 0:
+			// Nobody there would sign, which is not the relay's fault.
+		case c.usable() && enough(len(c.report.signers)):
+			c.strikes += lateStrikes
+		default:
+			c.strikes += missedStrikes
+		}
+	}
+}

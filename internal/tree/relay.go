@@ -1,0 +1,188 @@
+package tree
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/wire"
+)
+
+const (
+	// A report costs the relay a pairing and the leader a packet, so a piece may
+	// wait this long for company.
+	reportAfter = 15 * time.Millisecond
+	// With one piece in fifty lost on the way, a group is seldom complete. Most
+	// of it is worth reporting at once.
+	mostPercent = 90
+
+	roundLasts = 4 * time.Second
+	dutyLapses = 30 * time.Second
+	maxRounds  = 3 * cosign.Window
+)
+
+// A duty is a witness's work as the relay of one group, for one replica.
+type duty struct {
+	env     core.Env
+	roster  *cosign.Roster
+	leader  core.Peer
+	members []core.Peer    // without the relay itself
+	doubts  map[int]*doubt // for every member, by roster index
+	used    time.Time
+
+	errands []*errand // oldest first
+}
+
+// An errand is a relay's part in one round.
+type errand struct {
+	adder
+	round    wire.Round
+	began    time.Time
+	expected int // how many signed the errand before
+
+	heard    map[int]bool
+	sum      *part   // what has been reported, verified as a whole
+	fresh    []*part // what has come since
+	doubted  []*part // likewise, from members that have lied
+	reportAt time.Time
+}
+
+func newDuty(env core.Env, roster *cosign.Roster, leader core.Peer) *duty {
+	return &duty{env: env, roster: roster, leader: leader}
+}
+
+func (d *duty) assign(members []wire.Contact) {
+	old := d.doubts
+	d.members, d.doubts, d.used = nil, map[int]*doubt{}, d.env.Clock.Now()
+	for _, c := range members {
+		i, ok := d.roster.Index(c.Name)
+		if !ok {
+			continue
+		}
+		if d.doubts[i] = old[i]; old[i] == nil {
+			d.doubts[i] = new(doubt)
+		}
+		if p := core.Peer(c.Name); p != d.env.Self {
+			d.members = append(d.members, p)
+		}
+	}
+}
+
+// carry sends a proposal on before the relay has judged it itself. Every member
+// does that anyway, and a relay that cannot sign can still relay.
+func (d *duty) carry(p *wire.Proposal) {
+	d.used = d.env.Clock.Now()
+	down := *p
+	down.Relay = false
+	d.env.Net.Send(&down, d.members...)
+
+	round := wire.RoundOf(&p.Stamp)
+	if d.find(round) != nil {
+		return
+	}
+	e := &errand{
+		adder:    adder{d.env.Crypto, d.roster, p.Stamp.Message()},
+		round:    round,
+		began:    d.used,
+		heard:    make(map[int]bool, len(d.doubts)),
+		reportAt: core.Never,
+	}
+	// The last errand may still be under way, so the one before it counts too.
+	for _, earlier := range d.errands[max(0, len(d.errands)-2):] {
+		e.expected = max(e.expected, earlier.signed())
+	}
+	d.errands = append(d.errands, e)
+	for len(d.errands) > maxRounds || d.used.Sub(d.errands[0].began) > roundLasts {
+		d.errands = slices.Delete(d.errands, 0, 1)
+	}
+}
+
+func (d *duty) find(round wire.Round) *errand {
+	for _, e := range slices.Backward(d.errands) {
+		if e.round == round {
+			return e
+		}
+	}
+	return nil
+}
+
+func (e *errand) signed() int {
+	if e.sum == nil {
+		return len(e.fresh)
+	}
+	return len(e.sum.signers) + len(e.fresh)
+}
+
+// gather takes a member's first piece of a round.
+func (d *duty) gather(piece *wire.Piece, from int) {
+	e, doubt := d.find(piece.Round), d.doubts[from]
+	if e == nil || doubt == nil || e.heard[from] {
+		return
+	}
+	e.heard[from] = true
+	now := d.env.Clock.Now()
+	e.reportAt = core.Earliest(e.reportAt, now.Add(reportAfter))
+	if *doubt > 0 {
+		e.doubted = append(e.doubted, newPiece(from, piece.Signature))
+		return
+	}
+	e.fresh = append(e.fresh, newPiece(from, piece.Signature))
+	if n := e.signed(); n == e.expected*mostPercent/100 || len(e.heard) == len(d.doubts) {
+		e.reportAt = now
+	}
+}
+
+func (d *duty) wake(now time.Time) time.Time {
+	next := core.Never
+	for _, e := range d.errands {
+		if !now.Before(e.reportAt) {
+			d.report(e)
+		}
+		next = core.Earliest(next, e.reportAt)
+	}
+	return next
+}
+
+// report sends up a verified sum. Known liars cost a pairing each, so their
+// pieces wait for a moment when there is nothing else to report.
+func (d *duty) report(e *errand) {
+	e.reportAt = core.Never
+	parts := e.fresh
+	if len(parts) == 0 {
+		parts, e.doubted = d.sift(e, e.doubted), nil
+	} else if len(e.doubted) > 0 {
+		e.reportAt = d.env.Clock.Now().Add(reportAfter)
+	}
+	e.fresh = nil
+	if !e.extend(parts) && !e.extend(d.sift(e, parts)) {
+		return
+	}
+	d.env.Net.Send(&wire.Report{Round: e.round, Signers: e.sum.signers, Signature: e.sum.signature}, d.leader)
+}
+
+// extend adds parts to the errand's sum, if there are any and the result verifies.
+func (e *errand) extend(parts []*part) bool {
+	if len(parts) == 0 {
+		return false
+	}
+	if e.sum != nil {
+		parts = append(slices.Clip(parts), e.sum)
+	}
+	sum, ok := e.adder.sum(parts)
+	if ok {
+		e.sum = &part{signers: slices.Collect(sum.Signers.All()), signature: sum.Signature}
+	}
+	return ok
+}
+
+// sift checks pieces one by one, remembers who lied, and returns the rest.
+func (d *duty) sift(e *errand, pieces []*part) []*part {
+	e.check(pieces)
+	for _, p := range pieces {
+		if doubt := d.doubts[p.from]; doubt != nil {
+			doubt.learn(p.verdict)
+		}
+	}
+	return slices.DeleteFunc(pieces, func(p *part) bool { return p.verdict == wrong })
+}

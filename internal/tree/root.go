@@ -1,0 +1,276 @@
+package tree
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/wire"
+)
+
+const (
+	tendEvery  = 250 * time.Millisecond
+	rallyEvery = 5 * time.Second
+)
+
+// RootConfig configures a [Root].
+type RootConfig struct {
+	Roster *cosign.Roster
+	Shape  Shape
+}
+
+// A Root is a replica's end of the tree. On a standby it only keeps in touch with
+// the witnesses, which is all that it needs to take over: it asks them directly
+// until it has relays of its own.
+type Root struct {
+	env      core.Env
+	shape    Shape
+	roster   *cosign.Roster
+	next     *cosign.Roster
+	replicas []core.Peer
+	leading  bool
+
+	witnesses []*witness // by roster index
+	byPeer    map[core.Peer]*witness
+	landmarks uint64
+
+	groups   []*group
+	version  uint64 // of the last change to any group
+	planAt   time.Time
+	tendAt   time.Time
+	rallyAt  time.Time
+	relayAt  time.Time // when the leader may next pass on a rally
+	rounds   []*round  // oldest first
+	finished []Result
+	counters Counters
+}
+
+// A Result is a verified aggregate of at least a threshold of witnesses.
+type Result struct {
+	Stamp     cosign.Stamp
+	Aggregate cosign.Aggregate
+}
+
+// NewRoot returns the root for the replica env.Self, as a standby.
+func NewRoot(env core.Env, config RootConfig) *Root {
+	r := &Root{env: env, shape: config.Shape, version: env.Rand.Uint64() >> 1}
+	r.SetRoster(config.Roster, nil)
+	return r
+}
+
+// SetReplicas names the other replicas.
+func (r *Root) SetReplicas(peers []core.Peer) {
+	r.replicas = slices.DeleteFunc(slices.Clone(peers), func(p core.Peer) bool { return p == r.env.Self })
+	r.env.Net.Keep(r.replicas)
+}
+
+// SetRoster names the roster that signs, and the one that is about to, if any.
+func (r *Root) SetRoster(current, next *cosign.Roster) {
+	if current == r.roster && next == r.next {
+		return
+	}
+	old := r.byPeer
+	r.byPeer = map[core.Peer]*witness{}
+	landmarks, fingerprint := landmarksOf(current)
+	enrol := func(p core.Peer) *witness {
+		w := old[p]
+		if w == nil {
+			w = &witness{peer: p}
+		}
+		if w.position == nil || fingerprint != r.landmarks {
+			w.position = make(position, len(landmarks))
+		}
+		w.index, r.byPeer[p] = -1, w
+		return w
+	}
+	if next != nil {
+		for i := range next.Witnesses {
+			enrol(core.Witness(next, i))
+		}
+	}
+	r.witnesses = make([]*witness, len(current.Witnesses))
+	for i := range r.witnesses {
+		r.witnesses[i] = enrol(core.Witness(current, i))
+		r.witnesses[i].index = i
+	}
+	if r.roster == nil || current.ID() != r.roster.ID() {
+		r.disband()
+		r.rounds, r.finished = nil, nil
+	}
+	r.roster, r.next, r.landmarks = current, next, fingerprint
+}
+
+// Lead says whether this replica leads.
+func (r *Root) Lead(leading bool) {
+	if leading == r.leading {
+		return
+	}
+	r.leading, r.rounds, r.finished = leading, nil, nil
+	r.disband()
+	for _, w := range r.witnesses {
+		w.misses = 0
+	}
+	// The first statement is late already, and must not share the machines with
+	// thousands of handshakes.
+	r.planAt = r.env.Clock.Now().Add(replanAfter / 2)
+}
+
+// Receive reports whether it has dealt with a message.
+func (r *Root) Receive(from core.Peer, m wire.Message) bool {
+	w := r.byPeer[from]
+	switch m := m.(type) {
+	case *wire.Piece:
+		if round := r.findRound(m.Round); round != nil && w != nil && w.index >= 0 {
+			r.onPiece(round, w, m)
+		}
+	case *wire.Report:
+		if round := r.findRound(m.Round); round != nil && w != nil && w.index >= 0 {
+			r.onReport(round, w, m)
+		}
+	case *wire.Hello:
+		if w != nil && m.Contact.Name == string(from) && m.Contact.Address != "" {
+			r.onHello(w, m)
+		}
+	case *wire.Where:
+		r.onWhere(from, m)
+	case *wire.Assigned:
+		if w != nil {
+			w.group.confirm(w, m.Version, r.env.Clock.Now())
+		}
+	case *wire.Rally:
+		if from.IsReplica() {
+			r.onRally(from)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *Root) onHello(w *witness, h *wire.Hello) {
+	now := r.env.Clock.Now()
+	if h.Contact.Address != w.contact.Address {
+		r.env.Net.Locate(w.peer, h.Contact.Address)
+		if w.group != nil {
+			r.changed(w.group)
+		}
+	}
+	if h.Boot != w.boot {
+		w.group.restarted(w)
+		w.greeted = 0
+	}
+	returned := h.Able && !w.expected(now)
+	w.hear(h, now, r.landmarks)
+	if h.Unheard || w.group != nil && w.greeted != w.group.staffed {
+		r.welcome(w)
+	}
+	if returned && w.index >= 0 {
+		r.askLatecomer(w)
+	}
+}
+
+func (r *Root) welcome(w *witness) {
+	var relays []*witness
+	if g := w.group; g != nil {
+		relays, w.greeted = g.relayWitnesses(), g.staffed
+	}
+	r.env.Net.Send(&wire.Welcome{Relays: contactsOf(relays)}, w.peer)
+}
+
+func (r *Root) onWhere(from core.Peer, m *wire.Where) {
+	var found []wire.Contact
+	for _, name := range m.Names {
+		if w := r.byPeer[core.Peer(name)]; w != nil && w.contact.Address != "" {
+			found = append(found, w.contact)
+		}
+	}
+	if len(found) > 0 {
+		r.env.Net.Send(&wire.Addresses{Contacts: found}, from)
+	}
+}
+
+func (r *Root) onRally(lost core.Peer) {
+	now := r.env.Clock.Now()
+	if !r.leading || now.Before(r.relayAt) {
+		return
+	}
+	r.relayAt = now.Add(rallyEvery / 2)
+	reachable := those(r.witnesses, func(w *witness) bool { return w.reachable(now) })
+	r.env.Net.Send(&wire.Rally{Replica: string(lost)}, peersOf(reachable)...)
+}
+
+// Announce sends a certificate down the tree.
+func (r *Root) Announce(certificate []byte) {
+	now := r.env.Clock.Now()
+	to := those(r.witnesses, func(w *witness) bool {
+		return w.reachable(now) && (w.group.relayOf(w) != nil || !w.group.trusted() && (w.misses < missesUntilGone || !w.able))
+	})
+	r.env.Net.Send(&wire.Published{Certificate: certificate}, peersOf(to)...)
+}
+
+// Nearest returns up to k of the nearest witnesses that are in among, or if
+// that is nil, that are likely to answer. Known liars come last.
+func (r *Root) Nearest(k int, among cosign.Set) []core.Peer {
+	now := r.env.Clock.Now()
+	cost := func(w *witness) time.Duration {
+		if w.shunned(now) {
+			return w.trip() + longestRoundTrip
+		}
+		return w.trip()
+	}
+	var nearest []*witness
+	for _, w := range r.witnesses {
+		if among == nil && !w.expected(now) || among != nil && !among.Has(w.index) {
+			continue
+		}
+		at, _ := slices.BinarySearchFunc(nearest, cost(w), func(v *witness, c time.Duration) int { return cmp.Compare(cost(v), c) })
+		if at < k {
+			nearest = slices.Insert(nearest, at, w)
+			nearest = nearest[:min(k, len(nearest))]
+		}
+	}
+	return peersOf(nearest)
+}
+
+// Reachable counts the witnesses that this replica has lately heard from, and
+// that have not ignored it since.
+func (r *Root) Reachable() int {
+	now, n := r.env.Clock.Now(), 0
+	for _, w := range r.witnesses {
+		if w.reachable(now) && w.misses < missesUntilGone {
+			n++
+		}
+	}
+	return n
+}
+
+// Ready counts the witnesses of roster that are reachable and about at head.
+func (r *Root) Ready(roster *cosign.Roster, head uint64) int {
+	now, n := r.env.Clock.Now(), 0
+	for i := range roster.Witnesses {
+		// A hello is up to helloEvery old, and so is the head in it.
+		w := r.byPeer[core.Witness(roster, i)]
+		if w != nil && w.reachable(now) && (w.expected(now) || w.index < 0 && w.head+32*cosign.Window >= head && w.head > 0) {
+			n++
+		}
+	}
+	return n
+}
+
+// Wake does what is due, and returns when there will be more.
+func (r *Root) Wake() time.Time {
+	next := r.wakeRounds()
+	now := r.env.Clock.Now()
+	if !now.Before(r.tendAt) {
+		r.tendAt = now.Add(tendEvery)
+		if r.leading {
+			r.tend(now)
+		} else if !now.Before(r.rallyAt) && len(r.replicas) > 0 && r.Reachable() < r.roster.Threshold {
+			r.rallyAt = now.Add(rallyEvery)
+			r.env.Net.Send(&wire.Rally{Replica: string(r.env.Self)}, r.replicas...)
+		}
+	}
+	return core.Earliest(next, r.tendAt)
+}

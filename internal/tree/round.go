@@ -1,0 +1,198 @@
+package tree
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/wire"
+)
+
+// A round is the leader's attempt to get one proposal signed. It stays open
+// after the threshold, to learn who is alive and which relays do their work.
+type round struct {
+	adder
+	id       wire.Round
+	proposal *wire.Proposal
+	began    time.Time
+
+	tallies []*tally
+	tallyOf []*tally // by roster index
+	pieceOf []*part  // likewise
+	count   int      // the sum of the tallies' counts
+	done    bool     // it reached the threshold, or is no longer needed
+	signers cosign.Set
+
+	wary  bool    // a sum has failed, so every part is checked before it counts
+	queue []*part // waiting for that check
+
+	overdue, short int // of the signers expected by deadlines now past: all, and the missing
+	alarmed        bool
+	usual time.Duration // see [Root.usual]
+	wakeAt         time.Time
+}
+
+// Collect begins a round, which reroutes and retries by itself for four seconds.
+// The caller stamps the statement anew and calls again, until [Root.Finished]
+// has its aggregate.
+func (r *Root) Collect(p *wire.Proposal) {
+	if !r.leading || p.Stamp.Roster != r.roster.ID() || r.findRound(wire.RoundOf(&p.Stamp)) != nil {
+		return
+	}
+	now := r.env.Clock.Now()
+	o := &round{
+		adder:    adder{r.env.Crypto, r.roster, p.Stamp.Message()},
+		id:       wire.RoundOf(&p.Stamp),
+		proposal: p,
+		began:    now,
+		tallyOf:  make([]*tally, len(r.witnesses)),
+		pieceOf:  make([]*part, len(r.witnesses)),
+	}
+	var relays, direct []*witness
+	for _, members := range r.crowds() {
+		t := r.newTally(members, p, now)
+		for _, w := range members {
+			o.tallyOf[w.index] = t
+		}
+		for _, c := range t.carriers {
+			relays = append(relays, c.witness)
+		}
+		if !t.group.trusted() {
+			t.direct++
+			direct = append(direct, those(members, func(w *witness) bool { return w.expected(now) })...)
+		}
+		o.tallies = append(o.tallies, t)
+	}
+	carried := *p
+	carried.Relay = true
+	r.ask(&carried, relays)
+	r.ask(p, direct)
+	r.counters.Rounds++
+	r.counters.AskedDirectly += uint64(len(direct))
+
+	r.rounds = append(r.rounds, o)
+	if len(r.rounds) > 2*maxRounds {
+		r.rounds = slices.Delete(r.rounds, 0, 1)
+	}
+}
+
+func (r *Root) newTally(members []*witness, p *wire.Proposal, now time.Time) *tally {
+	t := &tally{group: members[0].group, members: members, patience: patience(members)}
+	// A connection that loses packets passes only a few in each round trip.
+	t.patience += t.patience * time.Duration(len(p.Changes)) / (16 << 10)
+	t.askAt, t.judgeAt = now.Add(t.patience), now.Add(min(2*t.patience+deadlineSlack, roundLasts/2))
+	for _, w := range members {
+		if w.expected(now) {
+			t.expected++
+		}
+		if y := t.group.relayOf(w); y != nil && y.warm(now) {
+			t.carriers = append(t.carriers, &carrier{relay: y})
+		}
+	}
+	return t
+}
+
+func (r *Root) ask(p *wire.Proposal, witnesses []*witness) {
+	if len(witnesses) > 0 {
+		r.env.Net.Send(p, peersOf(witnesses)...)
+	}
+}
+
+// Finished returns the rounds that have reached the threshold since the last call.
+func (r *Root) Finished() []Result {
+	finished := r.finished
+	r.finished = nil
+	return finished
+}
+
+// Forget says that no number up to this one needs signatures any more.
+func (r *Root) Forget(number uint64) {
+	for _, o := range r.rounds {
+		if o.id.Number <= number {
+			o.done = true
+		}
+	}
+}
+
+func (r *Root) findRound(id wire.Round) *round {
+	for _, o := range slices.Backward(r.rounds) {
+		if o.id == id {
+			return o
+		}
+	}
+	return nil
+}
+
+func (r *Root) onPiece(o *round, w *witness, m *wire.Piece) {
+	if o.pieceOf[w.index] != nil {
+		return
+	}
+	t, p := o.tallyOf[w.index], newPiece(w.index, m.Signature)
+	o.pieceOf[w.index] = p
+	t.pieces = append(t.pieces, p)
+	r.take(o, t, p)
+}
+
+// onReport takes a report only from a relay of this round, only about its own
+// group, and only if it says more than its last. That bounds what a liar can cost.
+func (r *Root) onReport(o *round, w *witness, m *wire.Report) {
+	t := o.tallyOf[w.index]
+	c := t.carrierOf(w)
+	if c == nil || len(m.Signers) == 0 || c.report != nil && (!c.usable() || len(m.Signers) <= len(c.report.signers)) {
+		return
+	}
+	for i, signer := range m.Signers {
+		// An honest relay can name a stranger too, if the group has just changed.
+		if signer >= len(o.tallyOf) || o.tallyOf[signer] != t || i > 0 && signer <= m.Signers[i-1] {
+			return
+		}
+	}
+	o.queue = slices.DeleteFunc(o.queue, func(p *part) bool { return p == c.report })
+	c.report = &part{from: w.index, signers: m.Signers, signature: m.Signature}
+	if r.env.Clock.Now().Sub(o.began) <= t.patience {
+		c.onTime = len(m.Signers)
+	}
+	r.take(o, t, c.report)
+}
+
+func (r *Root) take(o *round, t *tally, p *part) {
+	if !r.counts(o)(p) {
+		o.queue = append(o.queue, p)
+	}
+	r.recount(o, t)
+}
+
+func (r *Root) counts(o *round) counts {
+	return func(p *part) bool {
+		return p.verdict == valid || p.verdict == unchecked && !o.wary && r.witnesses[p.from].doubt == 0
+	}
+}
+
+func (r *Root) recount(o *round, t *tally) {
+	o.count -= t.count
+	t.recount(r.counts(o))
+	o.count += t.count
+}
+
+func (r *Root) wakeRounds() time.Time {
+	next := core.Never
+	for _, o := range r.rounds {
+		// The threshold first, and again after each batch of checks.
+		r.finish(o)
+		r.checkQueue(o)
+		r.finish(o)
+		now := r.env.Clock.Now()
+		if !now.Before(o.wakeAt) {
+			o.wakeAt = r.watch(o, now)
+		}
+		if next = core.Earliest(next, o.wakeAt); len(o.queue) > 0 {
+			next = now
+		}
+	}
+	now := r.env.Clock.Now()
+	r.rounds = slices.DeleteFunc(r.rounds, func(o *round) bool {
+		return o.wakeAt == core.Never || now.Sub(o.began) > roundLasts
+	})
+	return next
+}

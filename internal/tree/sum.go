@@ -1,0 +1,91 @@
+package tree
+
+import (
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/core"
+)
+
+// A part is something to be added: a witness's piece, or a relay's report.
+type part struct {
+	from      int // the authenticated sender, who alone is blamed if it is wrong
+	signers   []int
+	signature cosign.Signature
+	verdict   verdict
+}
+
+// A verdict is what is known of a part by itself. That a sum is valid says
+// nothing of its parts, since wrong pieces can cancel.
+type verdict uint8
+
+const (
+	unchecked verdict = iota
+	valid
+	wrong
+)
+
+func newPiece(from int, signature cosign.Signature) *part {
+	return &part{from: from, signers: []int{from}, signature: signature}
+}
+
+// An adder adds and checks the parts of one round.
+type adder struct {
+	crypto  core.Crypto
+	roster  *cosign.Roster
+	message []byte
+}
+
+// add sums parts whose signers are disjoint. It fails if one is not a point.
+func (a adder) add(parts ...*part) (cosign.Aggregate, error) {
+	signers := cosign.NewSet(len(a.roster.Witnesses))
+	signatures := make([]cosign.Signature, len(parts))
+	for i, p := range parts {
+		signatures[i] = p.signature
+		for _, signer := range p.signers {
+			signers.Add(signer)
+		}
+	}
+	if len(parts) == 1 {
+		return cosign.Aggregate{Signers: signers, Signature: signatures[0]}, nil
+	}
+	sum, err := a.crypto.Add(signatures)
+	return cosign.Aggregate{Signers: signers, Signature: sum}, err
+}
+
+// sum adds parts and verifies the result: one pairing, however many they are.
+func (a adder) sum(parts []*part) (_ cosign.Aggregate, ok bool) {
+	sum, err := a.add(parts...)
+	return sum, err == nil && a.crypto.Verify(a.roster, a.message, sum)[0]
+}
+
+// check gives each part its own verdict: one pairing each.
+func (a adder) check(parts []*part) {
+	if len(parts) == 0 {
+		return
+	}
+	aggregates := make([]cosign.Aggregate, len(parts))
+	for i, p := range parts {
+		aggregates[i], _ = a.add(p) // a single part is not decoded, so this cannot fail
+	}
+	for i, ok := range a.crypto.Verify(a.roster, a.message, aggregates...) {
+		parts[i].verdict = wrong
+		if ok {
+			parts[i].verdict = valid
+		}
+	}
+}
+
+// A doubt counts the valid parts that a caught liar must send before its parts
+// are again added unchecked. Its pieces are never simply dropped: machines get
+// repaired, and the threshold may need them.
+type doubt uint8
+
+const fullDoubt doubt = 8
+
+func (d *doubt) learn(v verdict) {
+	switch {
+	case v == wrong:
+		*d = fullDoubt
+	case *d > 0:
+		*d--
+	}
+}

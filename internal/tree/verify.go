@@ -1,0 +1,89 @@
+package tree
+
+import "slices"
+
+// checksAtOnce bounds the pairings between two wakes, so that a search for liars
+// never keeps the leader from its heartbeats.
+const checksAtOnce = 64
+
+// finish adds up a round that has enough signers, and verifies the sum. In a
+// round without liars this is the leader's only pairing.
+func (r *Root) finish(o *round) {
+	if o.done || o.count < r.roster.Threshold {
+		return
+	}
+	// A sender may have been caught in another round since its part was counted.
+	r.requeue(o)
+	if o.count < r.roster.Threshold {
+		return
+	}
+	var parts []*part
+	for _, t := range o.tallies {
+		parts = t.parts(parts, r.counts(o))
+	}
+	sum, ok := o.sum(parts)
+	if !ok {
+		o.wary = true
+		r.counters.Searches++
+		r.requeue(o)
+		return
+	}
+	o.done, o.signers = true, sum.Signers
+	r.finished = append(r.finished, Result{o.proposal.Stamp, sum})
+}
+
+// requeue recounts a round, and lines up all that cannot count unchecked:
+// reports first, since one pairing settles a whole group.
+func (r *Root) requeue(o *round) {
+	counts := r.counts(o)
+	var reports, pieces []*part
+	for _, t := range o.tallies {
+		r.recount(o, t)
+		for _, c := range t.carriers {
+			if c.report != nil {
+				reports = append(reports, c.report)
+			}
+		}
+		pieces = append(pieces, t.pieces...)
+	}
+	o.queue = slices.DeleteFunc(append(reports, pieces...), func(p *part) bool { return p.verdict != unchecked || counts(p) })
+}
+
+// checkQueue checks the next parts in line, unless the round no longer needs them.
+func (r *Root) checkQueue(o *round) {
+	if o.done {
+		o.queue = nil
+	}
+	var batch []*part
+	for len(o.queue) > 0 && len(batch) < checksAtOnce {
+		p := o.queue[0]
+		o.queue = o.queue[1:]
+		if t := o.tallyOf[p.from]; p.verdict == unchecked && (p != o.pieceOf[p.from] || !covers(t.best, p.from)) {
+			batch = append(batch, p)
+		}
+	}
+	r.check(o, batch)
+}
+
+// check verifies parts singly, which is the only way in which anyone is blamed.
+func (r *Root) check(o *round, parts []*part) {
+	o.check(parts)
+	now := r.env.Clock.Now()
+	for _, p := range parts {
+		w, t := r.witnesses[p.from], o.tallyOf[p.from]
+		w.doubt.learn(p.verdict)
+		r.recount(o, t)
+		if p.verdict != wrong {
+			continue
+		}
+		w.caught = now
+		r.counters.Lies++
+		if y := w.group.relayOf(w); y != nil {
+			y.proven, y.strikes = false, enoughStrikes
+		}
+		// The relay that lied had seemed to cover its group, so nobody is asking.
+		if t.direct == 0 && t.carrierOf(w) != nil && !t.group.trusted() {
+			t.askAt, o.wakeAt = now, now
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package tree
+
+import "time"
+
+// A State is how a witness took part in the last round that was judged.
+type State string
+
+// The states of a witness.
+const (
+	Signed State = "signed"
+	Late   State = "late" // it answered after the threshold was reached, which is no fault
+	Absent State = "absent"
+	Lying  State = "lying" // it was lately caught sending a wrong piece or report
+)
+
+// Counters count what a root has done since it started.
+type Counters struct {
+	Rounds         uint64 `json:"rounds"`
+	Reroutes       uint64 `json:"reroutes"`       // groups that were overdue
+	Alarms         uint64 `json:"alarms"`         // rounds in which so many were that all were asked
+	AskedDirectly  uint64 `json:"asked_directly"` // proposals sent around the relays
+	Searches       uint64 `json:"searches"`       // sums that failed to verify
+	Lies           uint64 `json:"lies"`
+	RelaysRelieved uint64 `json:"relays_relieved"`
+	Plans          uint64 `json:"plans"`
+}
+
+// A View is the tree as one replica sees it. Witnesses are named by roster index.
+type View struct {
+	Groups    []GroupView   `json:"groups"`
+	Witnesses []WitnessView `json:"witnesses"`
+	Counters  Counters      `json:"counters"`
+}
+
+// A GroupView is one group of a [View].
+type GroupView struct {
+	Members  []int `json:"members"`
+	Relays   []int `json:"relays"`
+	StandIns []int `json:"stand_ins"` // the next relays, in order
+	Signers  int   `json:"signers"`   // the members that are answering
+	Trusted  bool  `json:"trusted"`   // if not, the leader asks the members directly as well
+}
+
+// A WitnessView is one witness of a [View].
+type WitnessView struct {
+	State       State `json:"state"`
+	RoundTripMS int64 `json:"round_trip_ms"` // 0 if unknown
+}
+
+// Counters returns the counters alone, which is much cheaper than a [View].
+func (r *Root) Counters() Counters { return r.counters }
+
+// View returns a description that shares no memory with the root.
+func (r *Root) View() View {
+	now := r.env.Clock.Now()
+	v := View{Counters: r.counters, Witnesses: make([]WitnessView, len(r.witnesses))}
+	for i, w := range r.witnesses {
+		state := w.state
+		if w.doubt > 0 && w.shunned(now) {
+			state = Lying
+		} else if state == "" {
+			state = Absent
+		}
+		v.Witnesses[i] = WitnessView{state, int64(w.roundTrip.Round(time.Millisecond) / time.Millisecond)}
+	}
+	for _, g := range r.groups {
+		candidates := g.candidates(now)
+		v.Groups = append(v.Groups, GroupView{
+			Members:  indicesOf(g.members),
+			Relays:   indicesOf(g.relayWitnesses()),
+			StandIns: indicesOf(candidates[:min(len(candidates), 2*r.shape.relays())]),
+			Signers:  len(those(g.members, func(w *witness) bool { return w.expected(now) })),
+			Trusted:  g.trusted(),
+		})
+	}
+	return v
+}
+
+func indicesOf(witnesses []*witness) []int {
+	indices := make([]int, len(witnesses))
+	for i, w := range witnesses {
+		indices[i] = w.index
+	}
+	return indices
+}

@@ -1,0 +1,71 @@
+package wire
+
+import "halden.example/halden/cosign"
+
+func init() {
+	register(20, Stream, new(Offer))
+	register(21, Stream, new(Have))
+	register(22, Stream, new(Want))
+	register(23, Bulk, new(Chunk))
+	register(24, Stream, new(Lack))
+}
+
+// MaxWanted bounds the chunks that one [Want] may ask for.
+const MaxWanted = 32
+
+// A Cell is a few witnesses, close to each other, that fetch a batch together.
+type Cell struct {
+	Members []Contact
+	// Owners is how many of the first members share the work of fetching from
+	// the leader. The rest are relays, whose links to it must stay clear.
+	Owners int
+}
+
+// An Offer tells a witness to fetch a batch ahead of its statement.
+type Offer struct {
+	Digest cosign.Digest
+	Owners []string // chunk i comes from the leader by way of Owners[i % len(Owners)]
+}
+
+func (m *Offer) Code(c *Codec) {
+	c.Digest(&m.Digest)
+	c.names(&m.Owners, MaxContacts)
+}
+
+// Have answers an [Offer]: the whole batch is on the sender's disk.
+type Have struct{ Digest cosign.Digest }
+
+func (m *Have) Code(c *Codec) { c.Digest(&m.Digest) }
+
+// Want asks for some chunks of a batch.
+type Want struct {
+	Digest cosign.Digest
+	Number uint64 // of the statement that names the batch, or 0 if unknown
+	Chunks []int
+}
+
+func (m *Want) Code(c *Codec) {
+	c.Digest(&m.Digest)
+	Number(c, &m.Number)
+	List(c, &m.Chunks, MaxWanted, func(i *int) { Number(c, i) })
+}
+
+// A Chunk is part of a batch, with the proof that it belongs there.
+type Chunk struct {
+	Digest cosign.Digest
+	Index  int
+	Data   []byte
+	Proof  []cosign.Hash
+}
+
+func (m *Chunk) Code(c *Codec) {
+	c.Digest(&m.Digest)
+	Number(c, &m.Index)
+	c.Bytes(&m.Data, cosign.ChunkSize)
+	List(c, &m.Proof, 32, c.Hash)
+}
+
+// Lack answers a [Want] for a batch that the sender does not hold.
+type Lack struct{ Digest cosign.Digest }
+
+func (m *Lack) Code(c *Codec) { c.Digest(&m.Digest) }

@@ -1,0 +1,126 @@
+package wire
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"halden.example/halden/cosign"
+)
+
+func init() {
+	register(10, Datagram, new(Hello))
+	register(11, Stream, new(Welcome))
+	register(12, Stream, new(Rally))
+	register(13, Stream, new(Where))
+	register(14, Stream, new(Addresses))
+	register(15, Stream, new(Assign))
+	register(16, Stream, new(Assigned))
+	register(17, Datagram, new(Report))
+}
+
+// Limits on the lists in the tree's messages.
+const (
+	MaxLandmarks = 32
+	MaxGroup     = 512
+	MaxContacts  = 128
+)
+
+// A Contact is a witness's word, under its transport key, of where it listens.
+type Contact struct {
+	Name      string
+	Address   string
+	Time      int64 // Unix milliseconds; the later of two contacts counts
+	Signature [ed25519.SignatureSize]byte
+}
+
+func (m *Contact) Code(c *Codec) {
+	c.String(&m.Name, MaxName)
+	c.String(&m.Address, MaxName)
+	Number(c, &m.Time)
+	c.Fixed(m.Signature[:])
+}
+
+// Contacts codes a list of contacts.
+func (c *Codec) Contacts(v *[]Contact, limit int) {
+	List(c, v, limit, func(m *Contact) { m.Code(c) })
+}
+
+func (c *Codec) names(v *[]string, limit int) {
+	List(c, v, limit, func(name *string) { c.String(name, MaxName) })
+}
+
+// A Hello tells a replica that a witness is there, and where in the world.
+type Hello struct {
+	Contact Contact
+	Boot    uint64 // differs each time that the witness starts
+	Unheard bool   // the witness wants a [Welcome]
+	Able    bool   // it could sign now
+	Head    uint64
+
+	RoundTrip time.Duration // to this replica; 0 until measured
+	Landmarks uint64        // a fingerprint of the landmarks' names
+	Position  []uint16      // the round trip to each, in tenths of a millisecond; 0 until measured
+}
+
+func (m *Hello) Code(c *Codec) {
+	m.Contact.Code(c)
+	Number(c, &m.Boot)
+	c.Bool(&m.Unheard)
+	c.Bool(&m.Able)
+	Number(c, &m.Head)
+	Number(c, &m.RoundTrip)
+	Number(c, &m.Landmarks)
+	List(c, &m.Position, MaxLandmarks, func(trip *uint16) { Number(c, trip) })
+}
+
+// A Welcome answers a [Hello]. The leader's names the witness's relays, so that
+// one which has just started need not wait for them to dial it.
+type Welcome struct{ Relays []Contact }
+
+func (m *Welcome) Code(c *Codec) { c.Contacts(&m.Relays, MaxContacts) }
+
+// A Rally asks every witness to say hello to a replica that has lost touch with
+// them. That replica sends it to the leader, which tells the witnesses.
+type Rally struct{ Replica string }
+
+func (m *Rally) Code(c *Codec) { c.String(&m.Replica, MaxName) }
+
+// Where asks a replica for the [Addresses] of some witnesses.
+type Where struct{ Names []string }
+
+func (m *Where) Code(c *Codec) { c.names(&m.Names, MaxContacts) }
+
+// Addresses carries contacts from a replica to a witness.
+type Addresses struct{ Contacts []Contact }
+
+func (m *Addresses) Code(c *Codec) { c.Contacts(&m.Contacts, MaxContacts) }
+
+// Assign makes the receiver a relay of a group, or with no members, relieves it.
+type Assign struct {
+	Version uint64
+	Members []Contact
+}
+
+func (m *Assign) Code(c *Codec) {
+	Number(c, &m.Version)
+	c.Contacts(&m.Members, MaxGroup)
+}
+
+// Assigned confirms an [Assign].
+type Assigned struct{ Version uint64 }
+
+func (m *Assigned) Code(c *Codec) { Number(c, &m.Version) }
+
+// A Report is the aggregate of all the pieces that a relay has so far. The
+// relay has verified it, so one that fails convicts the relay.
+type Report struct {
+	Round     Round
+	Signers   []int // roster indices, ascending
+	Signature cosign.Signature
+}
+
+func (m *Report) Code(c *Codec) {
+	m.Round.code(c)
+	List(c, &m.Signers, MaxWitnesses, func(i *int) { Number(c, i) })
+	c.Fixed(m.Signature[:])
+}
