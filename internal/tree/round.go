@@ -29,7 +29,7 @@ type round struct {
 
 	overdue, short int // of the signers expected by deadlines now past: all, and the missing
 	alarmed        bool
-	usual time.Duration // see [Root.usual]
+	usual          time.Duration // see [Root.usual]
 	wakeAt         time.Time
 }
 

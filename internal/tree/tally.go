@@ -18,7 +18,7 @@ type tally struct {
 	count  int     // the signers in best and pieces together
 
 	chased  bool // its first deadline has passed
-	direct  int // how many times the members have been asked directly
+	direct  int  // how many times the members have been asked directly
 	askAt   time.Time
 	judgeAt time.Time // core.Never once it is judged
 }
