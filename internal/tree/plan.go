@@ -119,11 +119,14 @@ func (r *Root) crowds() [][]*witness {
 	return slices.AppendSeq(crowds, slices.Chunk(loose, r.groupSize()))
 }
 
-// Cells divides the live witnesses into small sets of neighbours, for spreading a batch.
+// Cells divides the live witnesses into small sets of neighbours, for spreading a
+// batch. The nearest come first.
 func (r *Root) Cells() []wire.Cell {
 	now := r.env.Clock.Now()
 	var cells []wire.Cell
-	for _, crowd := range r.crowds() {
+	crowds := r.crowds()
+	slices.SortStableFunc(crowds, func(a, b []*witness) int { return cmp.Compare(a[0].trip(), b[0].trip()) })
+	for _, crowd := range crowds {
 		live := those(crowd, func(w *witness) bool { return w.reachable(now) && w.misses < missesUntilGone })
 		count := (len(live) + cellSize - 1) / cellSize
 		for i := range count {
