@@ -45,8 +45,8 @@ type source struct {
 	owed    []int
 	heard   time.Time // its last chunk, or when it began to owe one
 	restsTo time.Time
-	lacks int
-	failed bool // it was silent, had nothing or lied, and has sent nothing good since
+	lacks   int
+	failed  bool // it was silent, had nothing or lied, and has sent nothing good since
 }
 
 type waiter struct {
