@@ -163,20 +163,3 @@ func countAble(s *Scenario, absences []*absence, at time.Duration, unable []bool
 	}
 	return witnesses, replicas
 }
-
-// MustPublish reports whether a run that ends without publishing has stalled:
-// the authority never equivocated, and a threshold of witnesses and a majority
-// of replicas have been free of faults for the last 15 seconds.
-func MustPublish(s *Scenario, strikes []*Strike) bool {
-	var recent []*absence
-	for _, strike := range strikes {
-		if strike.Fault.How == Equivocate && len(strike.Victims) > 0 {
-			return false
-		}
-		if strike.Until > s.End()-15*time.Second {
-			recent = append(recent, &absence{Strike: strike, back: Forever})
-		}
-	}
-	witnesses, replicas := countAble(s, recent, s.End(), make([]bool, s.Nodes()))
-	return witnesses >= s.Threshold && replicas > s.Authorities/2
-}

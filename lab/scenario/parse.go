@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -22,6 +23,7 @@ func Load(path string) (*Scenario, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	s.dir = filepath.Dir(path)
 	return s, nil
 }
 
@@ -67,7 +69,9 @@ func decode(raw json.RawMessage, v reflect.Value, path string) error {
 		fields := map[string]reflect.Value{}
 		for field, value := range v.Fields() {
 			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-			fields[name] = value
+			if field.IsExported() {
+				fields[name] = value
+			}
 		}
 		for _, name := range slices.Sorted(maps.Keys(members)) {
 			inner := strings.TrimPrefix(path+"."+name, ".")

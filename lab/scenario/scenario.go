@@ -30,6 +30,8 @@ type Scenario struct {
 	Changes     Changes `json:"changes"`
 	Readers     Readers `json:"readers"`
 	Faults      []Fault `json:"faults,omitempty"`
+
+	dir string // of the file
 }
 
 // Network is what happens to every packet. A cap of 0 is no cap.

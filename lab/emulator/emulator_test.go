@@ -1,0 +1,201 @@
+package emulator
+
+import (
+	"encoding/binary"
+	"math"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+type network struct {
+	*Switch
+	conns []*net.UDPConn
+}
+
+func start(t testing.TB, c Config) *network {
+	s, err := Start(c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(s.Close)
+	n := &network{Switch: s}
+	for i := range c.Nodes {
+		conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(s.Listen(i)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn.SetReadBuffer(4 << 20)
+		t.Cleanup(func() { conn.Close() })
+		n.conns = append(n.conns, conn)
+	}
+	return n
+}
+
+// send sends a packet that holds the time.
+func (n *network) send(from, to, size int) {
+	data := make([]byte, size)
+	binary.BigEndian.PutUint64(data, uint64(time.Since(n.epoch)))
+	n.conns[from].WriteToUDPAddrPort(data, n.Advertise(to))
+}
+
+// echo answers whatever comes to a node, at the address that it seems to come from.
+func (n *network) echo(node int) {
+	for data := make([]byte, maxPacket); ; {
+		size, from, err := n.conns[node].ReadFromUDPAddrPort(data)
+		if err != nil {
+			return
+		}
+		n.conns[node].WriteToUDPAddrPort(data[:size], from)
+	}
+}
+
+// collect returns the ages of the packets that come to a node, until a long silence.
+func (n *network) collect(node int) (ages []time.Duration) {
+	for data := make([]byte, maxPacket); ; {
+		n.conns[node].SetReadDeadline(time.Now().Add(time.Second))
+		if _, err := n.conns[node].Read(data); err != nil {
+			return ages
+		}
+		ages = append(ages, time.Since(n.epoch)-time.Duration(binary.BigEndian.Uint64(data)))
+	}
+}
+
+func TestRoundTripsAndLoss(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		degrade Condition
+		floor   time.Duration
+		loss    float64
+	}{
+		"healthy":  {Condition{}, 100 * ms, 0.05},
+		"degraded": {Condition{Delay: 100 * ms, Loss: 0.15}, 300 * ms, 0.20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const pings, jitter = 3000, 40 * ms
+			n := start(t, Config{
+				Nodes: []Node{{Site: 0}, {Site: 1}}, Delays: [][]time.Duration{{0, 70 * ms}, {30 * ms, 0}},
+				Jitter: jitter, Loss: 0.05,
+			})
+			n.Set(1, c.degrade)
+			go n.echo(1)
+			go func() {
+				for range pings {
+					n.send(0, 1, 100)
+					sleep(ms / 2)
+				}
+			}()
+			trips := n.collect(0)
+			slices.Sort(trips)
+
+			back := (1 - c.loss) * (1 - c.loss)
+			if want := pings * back; math.Abs(float64(len(trips))-want) > 5*math.Sqrt(want*(1-back)) {
+				t.Fatalf("%d of %d pings came back, want about %.0f", len(trips), pings, want)
+			}
+			if trips[0] < c.floor {
+				t.Errorf("a round trip took %v, less than the matrix's %v", trips[0], c.floor)
+			}
+			// The sum of two uniform jitters is triangular. A busy machine can only
+			// add to it, so the bound above is looser than the one below.
+			for q, share := range map[float64]float64{0.125: 0.5, 0.5: 1, 0.875: 1.5} {
+				got, want := trips[int(q*float64(len(trips)))], c.floor+time.Duration(share*float64(jitter))
+				t.Logf("quantile %v: %v, in theory %v", q, got, want)
+				if stats := n.Stats(); got < want-4*ms || got > want+15*ms+4*stats.Lateness(0.99) {
+					t.Errorf("quantile %v of the round trips is %v, want %v", q, got, want)
+				}
+			}
+		})
+	}
+}
+
+func TestCaps(t *testing.T) {
+	t.Parallel()
+	for name, nodes := range map[string][]Node{"out": {{Mbit: 1}, {}}, "in": {{}, {Mbit: 1}}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const packets, size, each = 100, 1250 - headers, 10 * ms
+			n := start(t, Config{Nodes: nodes, Delays: [][]time.Duration{{0}}})
+			began := time.Now()
+			for range packets {
+				n.send(0, 1, size)
+			}
+			room := int((time.Since(began)+maxQueue)/each) + 1
+			ages := n.collect(1)
+			if len(ages) < int(maxQueue/each) || len(ages) > room {
+				t.Fatalf("%d packets passed, want those that fit the queue: at most %d", len(ages), room)
+			}
+			if last := ages[len(ages)-1]; last < maxQueue-each {
+				t.Errorf("the last packet of a full queue waited only %v", last)
+			}
+			if got := n.Stats().OverCap; got != int64(packets-len(ages)) {
+				t.Errorf("%d packets were counted as over the cap, want %d", got, packets-len(ages))
+			}
+			if got := n.Sent(0); got != packets*1250 {
+				t.Errorf("%d bytes were counted, want %d", got, packets*1250)
+			}
+		})
+	}
+}
+
+func TestCuts(t *testing.T) {
+	t.Parallel()
+	conditions := []Condition{{}, {}, {Side: 1}, {Side: 1}, {Side: 2, Hears: true}, {Down: true}}
+	heard := []int{1, 1, 1, 1, 2, 0} // from the nodes that are up
+	n := start(t, Config{Nodes: make([]Node, len(conditions)), Delays: [][]time.Duration{{ms}}})
+	for node, c := range conditions {
+		n.Set(node, c)
+	}
+	var all sync.WaitGroup
+	for to := range conditions {
+		for from := range 5 {
+			if from != to {
+				n.send(from, to, 8)
+			}
+		}
+		all.Go(func() {
+			if got := len(n.collect(to)); got != heard[to] {
+				t.Errorf("node %d heard %d others, want %d", to, got, heard[to])
+			}
+		})
+	}
+	all.Wait()
+}
+
+func TestDelayLongerThanTheWheel(t *testing.T) {
+	t.Parallel()
+	const delay = slots*step + 100*ms
+	n := start(t, Config{Nodes: make([]Node, 2), Delays: [][]time.Duration{{delay}}})
+	n.send(0, 1, 8)
+	time.Sleep(delay - 500*ms)
+	if ages := n.collect(1); len(ages) != 1 || ages[0] < delay {
+		t.Errorf("packets came after %v, want one after %v", ages, delay)
+	}
+}
+
+// BenchmarkBurst sends a round's worth of packets among 2,000 nodes, as fast as
+// eight threads can.
+func BenchmarkBurst(b *testing.B) {
+	const nodes, senders, burst = 2000, 8, 20_000
+	n := start(b, Config{Nodes: make([]Node, nodes), Delays: [][]time.Duration{{5 * ms}}, Jitter: 10 * ms})
+	for b.Loop() {
+		var all sync.WaitGroup
+		for first := range senders {
+			all.Go(func() {
+				for i := first; i < burst; i += senders {
+					n.send(i%nodes, i*7%nodes, 600)
+				}
+			})
+		}
+		all.Wait()
+	}
+	stats := n.Stats()
+	b.ReportMetric(float64(stats.Packets)/b.Elapsed().Seconds(), "packets/s")
+	b.ReportMetric(stats.Lateness(0.5).Seconds()*1000, "late-ms-p50")
+	b.ReportMetric(stats.Lateness(0.99).Seconds()*1000, "late-ms-p99")
+	b.ReportMetric(float64(stats.Overrun), "overrun")
+}

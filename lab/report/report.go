@@ -1,0 +1,150 @@
+// Package report turns a checked history into figures: report.json, a summary
+// for the terminal, and a page with charts.
+package report
+
+import (
+	"encoding/json"
+	"math"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"halden.example/halden/lab/history"
+	"halden.example/halden/lab/scenario"
+)
+
+// A Report is the outcome of one run. docs/lab.md defines its fields.
+type Report struct {
+	Scenario *scenario.Scenario `json:"scenario"` // as played, after any resizing
+	Commit   string             `json:"commit"`
+	Machine  Machine            `json:"machine"`
+	Notes    []string           `json:"notes"` // how it was played, and what went oddly
+
+	Processes  int                 `json:"processes"`
+	Due        int                 `json:"due"`
+	Published  int                 `json:"published"`
+	Covered    int                 `json:"covered"`
+	Late       int                 `json:"late"`
+	Publish    Spread              `json:"publish_ms"`
+	Batch      *Millis             `json:"batch_ms"`
+	Floor      Millis              `json:"floor_ms"`
+	Resume     *Millis             `json:"resume_ms"`
+	Recover    *Millis             `json:"recover_ms"` // as Resume, but from the undoing of the fault
+	Signers    Signers             `json:"signers"`
+	Violations []history.Violation `json:"violations"`
+
+	WitnessCPU   float64 `json:"witness_cpu_ms"`
+	AuthorityCPU float64 `json:"authority_cpu_ms"`
+	WitnessKiB   float64 `json:"witness_kib"`
+	AuthorityKiB float64 `json:"authority_kib"`
+	WitnessPSS   float64 `json:"witness_pss_mib"`
+	AuthorityPSS float64 `json:"authority_pss_mib"`
+
+	Reads    Reads     `json:"reads"`
+	Crashes  int       `json:"crashes"` // of nodes that no fault had killed
+	Emulator *Emulator `json:"emulator,omitempty"`
+	Setup    float64   `json:"setup_s"`
+	Start    int64     `json:"start_unix_ms"`
+
+	Faults []Fault  `json:"faults"`
+	Bursts []Millis `json:"bursts_ms"`
+	Ticks  []Tick   `json:"ticks"`
+}
+
+// Millis is a time in milliseconds, or [Infinite].
+type Millis float64
+
+// Infinite is the wait for what never came.
+var Infinite = Millis(math.Inf(1))
+
+// MarshalJSON writes [Infinite] as the largest number that every reader of JSON
+// takes. Unlike null, it fails any limit that a script holds it against.
+func (m Millis) MarshalJSON() ([]byte, error) {
+	if m == Infinite {
+		return []byte("1e308"), nil
+	}
+	return json.Marshal(round(float64(m)))
+}
+
+func (m Millis) String() string {
+	if m == Infinite {
+		return "never"
+	}
+	return strconv.FormatFloat(float64(m), 'f', 0, 64) + " ms"
+}
+
+func round(v float64) float64 { return math.Round(v*1000) / 1000 }
+
+// A Spread sums up many times. A percentile is one of them: the nearest rank.
+type Spread struct {
+	P50 Millis `json:"p50"`
+	P99 Millis `json:"p99"`
+	Max Millis `json:"max"`
+}
+
+// Signers sums up how many signed each certificate.
+type Signers struct {
+	Min int `json:"min"`
+	P50 int `json:"p50"`
+}
+
+// Reads counts what the verifying clients did.
+type Reads struct {
+	Followed      int `json:"followed"`
+	Lookups       int `json:"lookups"`
+	FailedLookups int `json:"failed_lookups"` // unanswered, stale or wrong, and so not accepted
+	Fetched       int `json:"fetched"`        // at the end
+}
+
+// Emulator says how well the emulated network kept to the scenario.
+type Emulator struct {
+	Packets  int64   `json:"packets"`
+	Lost     int64   `json:"lost"`
+	OverCap  int64   `json:"over_cap"`
+	Blocked  int64   `json:"blocked"`
+	Overrun  int64   `json:"overrun"`      // dropped because it could not keep up
+	Unread   int64   `json:"unread"`       // dropped at full sockets, anywhere on the machine
+	Lateness Spread  `json:"late_ms"`      // of deliveries
+	LabCores float64 `json:"lab_cores"`    // kept busy by the emulator and the clients
+	Busy     float64 `json:"machine_busy"` // the share of all cores that anything used
+}
+
+// A Fault is one strike, as it was applied.
+type Fault struct {
+	Do      string   `json:"do"`
+	How     string   `json:"how,omitempty"`
+	Victims int      `json:"victims"`
+	Replica bool     `json:"replicas"`
+	From    float64  `json:"from_s"`
+	Until   *float64 `json:"until_s"`
+}
+
+// A Tick is one row of the run.
+type Tick struct {
+	At      float64 `json:"at_s"`
+	Covered bool    `json:"covered"`
+	Able    int     `json:"able"`
+	Floor   Millis  `json:"floor_ms"`
+	Wait    Millis  `json:"wait_ms"`
+	Number  uint64  `json:"number,omitempty"` // of the statement that served it
+	Signers int     `json:"signers,omitempty"`
+}
+
+// Failed reports whether the run broke a promise.
+func (r *Report) Failed() bool { return len(r.Violations) > 0 || r.Late > 0 }
+
+// Save writes report.json and report.html into dir.
+func (r *Report) Save(dir string) error {
+	data, err := json.MarshalIndent(r, "", " ")
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(dir, "report.json"), append(data, '\n'), 0o644); err != nil {
+		return err
+	}
+	page, err := r.page()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, "report.html"), page, 0o644)
+}
