@@ -42,6 +42,8 @@ type Findings struct {
 	// Waits has, for each tick, the milliseconds until [Probe] had verified the
 	// statement with the tick's marker, or [Never].
 	Waits []int64
+	// Numbers has, for each tick, the statement with its marker, or 0.
+	Numbers []uint64
 	// Bursts has, for each burst, the milliseconds from its submission until then.
 	Bursts []int64
 	// Published describes the log, from statement 1.

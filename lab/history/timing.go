@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/snapshot"
 )
 
 const (
@@ -17,6 +18,7 @@ func (c *checker) checkTicks() {
 	for _, t := range c.Ticks {
 		wait := c.waitFor(t.Marker, t.At)
 		c.findings.Waits = append(c.findings.Waits, wait)
+		c.findings.Numbers = append(c.findings.Numbers, c.numberOf[snapshot.ChangeID(t.Marker)])
 		switch {
 		case !t.Covered:
 		case wait == Never:

@@ -58,8 +58,7 @@ func Measure(s *scenario.Scenario, ticks []scenario.Tick, h *history.History, fo
 	var signers []int
 	first, last := r.Ticks[0].Number, r.Ticks[len(ticks)-1].Number
 	for _, p := range found.Published {
-		if p.At >= h.Ticks[0].At && (first == 0 || p.Number >= first || r.Ticks[0].Wait > Millis(h.Run.Interval)) &&
-			(p.Number <= last || p.At <= h.Run.End) {
+		if p.At >= h.Ticks[0].At && p.Number >= first && (p.Number <= last || p.At <= h.Run.End) {
 			r.Published++
 			if p.Signers > 0 {
 				signers = append(signers, p.Signers)
