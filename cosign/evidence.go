@@ -81,7 +81,7 @@ func NewHiddenChange(s *Stamp, statement, payload, previous []byte, before Front
 		e.Statements = append(e.Statements, previous)
 	}
 	if st, err := ParseStatement(statement); err == nil && len(payload) == st.PayloadSize() {
-		e.Proof = old.ProveApply(st.changesIn(payload))
+		e.Proof = old.ProveApply(st.ChangesIn(payload))
 	}
 	return e
 }

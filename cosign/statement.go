@@ -125,8 +125,8 @@ func (s *Statement) SplitPayload(payload []byte) (batch, changes []byte, err err
 	return batch, changes, nil
 }
 
-// changesIn returns the part of the statement's payload that changes the snapshot.
-func (s *Statement) changesIn(payload []byte) []byte {
+// ChangesIn returns the part of the statement's payload that changes the snapshot.
+func (s *Statement) ChangesIn(payload []byte) []byte {
 	if s.Handover != nil {
 		return payload[s.Batch.Size:]
 	}

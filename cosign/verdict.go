@@ -125,7 +125,7 @@ func (e *Evidence) checkHiddenChange() error {
 	if _, _, err := statement.SplitPayload(e.Payload); err != nil {
 		return err
 	}
-	changes := statement.changesIn(e.Payload)
+	changes := statement.ChangesIn(e.Payload)
 	if _, err := snapshot.ChangeIDs(changes); err != nil {
 		return nil // the authority named changes that can make no snapshot at all
 	}

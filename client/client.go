@@ -1,0 +1,234 @@
+// Package client reads a Halden log from servers that it does not trust.
+//
+// Give it one roster and any mix of replicas, witnesses and caches:
+//
+//	c, err := client.New(client.Config{Roster: roster, Servers: urls})
+//	answer, err := c.Lookup(ctx, name)
+//
+// All that it returns has been verified. A server that lies, lags or hangs is
+// passed over for the next, so one good server in the list is enough.
+//
+// The client keeps a mark: the highest certificate that it has accepted. It
+// accepts nothing that is not proved to be of the same log as the mark, and no
+// head below it. It follows handovers from the roster that it was given, and once
+// it has seen one, the old roster can certify nothing later. With a [Store], both
+// outlast the process.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/snapshot"
+)
+
+// DefaultMaxAge is the default of [Config.MaxAge].
+const DefaultMaxAge = time.Minute
+
+// A Config needs a roster and a server. The rest is optional.
+type Config struct {
+	Roster  *cosign.Roster
+	Servers []string // base URLs, the preferred first
+	Store   Store
+
+	// MaxAge is the age beyond which a head is stale.
+	MaxAge time.Duration
+	// Parallel is the number of servers that are asked at once, by default one.
+	// More cost requests, and save the time that it takes to notice a failure.
+	Parallel int
+	// Hedge is how long an answer may be overdue before one more server is asked,
+	// by default 250 ms.
+	Hedge time.Duration
+
+	HTTP *http.Client
+	Log  *slog.Logger     // hears of servers that fail
+	Now  func() time.Time // the clock by which age is judged
+}
+
+// A Client is safe for concurrent use.
+type Client struct {
+	config    Config
+	servers   []string
+	preferred atomic.Int64 // the server that last answered first
+
+	mu    sync.Mutex
+	terms []term              // the pinned roster, then one for each handover
+	mark  *cosign.Certificate // nil at first
+	// Many answers share a few recent certificates, so these are remembered, each
+	// in the slot of its number: those opened, and the roots of the mark's log.
+	opened [16]opened
+	roots  [16]cosign.Checkpoint
+}
+
+// New returns a client, having read the store. It makes no request.
+func New(config Config) (*Client, error) {
+	if config.Roster == nil || len(config.Servers) == 0 {
+		return nil, errors.New("a client needs a roster and at least one server")
+	}
+	config.MaxAge = cmp.Or(config.MaxAge, DefaultMaxAge)
+	config.Parallel = max(config.Parallel, 1)
+	config.Hedge = cmp.Or(config.Hedge, 250*time.Millisecond)
+	config.HTTP = cmp.Or(config.HTTP, http.DefaultClient)
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	c := &Client{config: config, terms: []term{{roster: config.Roster}}}
+	for _, server := range config.Servers {
+		if u, err := url.Parse(server); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("server %q must be a URL such as http://host:port", server)
+		}
+		c.servers = append(c.servers, strings.TrimSuffix(server, "/"))
+	}
+	if err := c.restore(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// An Entry is a statement that has been verified.
+type Entry struct {
+	cosign.Link        // the statement, and the checkpoint of the log that ends with it
+	Bytes       []byte // of the statement
+	// Certificate is the statement's own or, while a follower is catching up, that
+	// of a later one.
+	Certificate *cosign.Certificate
+	Payload     []byte // only from a [Follower]
+	Server      string // where it came from
+}
+
+// Time returns a time by which the statement had been made.
+func (e *Entry) Time() time.Time { return time.UnixMilli(e.Certificate.Time) }
+
+// Changes returns the encoded changes of an entry that came from a [Follower].
+func (e *Entry) Changes() []byte { return e.Statement.ChangesIn(e.Payload) }
+
+// Apply returns the snapshot that the entry's changes make of the one before,
+// if that is the snapshot which its statement names.
+func (e *Entry) Apply(before *snapshot.Snapshot) (*snapshot.Snapshot, error) {
+	after, err := before.Apply(e.Changes())
+	if err != nil {
+		return nil, fmt.Errorf("statement %d: %w", e.Number, err)
+	}
+	if after.Root() != e.Statement.Snapshot {
+		return nil, fmt.Errorf("statement %d: its changes do not make the snapshot that it names", e.Number)
+	}
+	return after, nil
+}
+
+var (
+	// ErrStale reports a head that is too old: the log has stopped, no server is
+	// up to date, or this machine's clock is wrong.
+	ErrStale = errors.New("stale head")
+	// ErrBehind reports a head below the mark.
+	ErrBehind = errors.New("behind what this client has seen")
+)
+
+// Head returns the newest statement of the first server that has a fresh one. It
+// jumps there from the mark with a consistency proof.
+func (c *Client) Head(ctx context.Context) (*Entry, error) {
+	return race(ctx, c, c.quick(), func(s server) (*Entry, error) {
+		head, _, err := s.head("/head")
+		if err != nil {
+			return nil, err
+		}
+		return head, s.acceptHead(head)
+	})
+}
+
+// An Answer is all the records of a name. None means that it is proved absent.
+type Answer struct {
+	Name    snapshot.Name
+	Records []snapshot.Record
+	Proof   []byte
+	Head    *Entry
+}
+
+// Lookup returns the records of a name in the snapshot of a fresh head.
+func (c *Client) Lookup(ctx context.Context, name snapshot.Name) (*Answer, error) {
+	if !name.Valid() {
+		return nil, errors.New("the name is not in canonical form: make it with snapshot.ParseName")
+	}
+	path := "/lookup/" + url.PathEscape(strings.TrimSuffix(name.String(), "."))
+	return race(ctx, c, c.quick(), func(s server) (*Answer, error) {
+		head, proof, err := s.head(path)
+		if err != nil {
+			return nil, err
+		}
+		records, err := snapshot.CheckLookup(head.Statement.Snapshot, name, proof)
+		if err != nil {
+			return nil, err
+		}
+		return &Answer{name, records, proof, head}, s.acceptHead(head)
+	})
+}
+
+// maxSnapshot is ten times the size of a zone of 100,000 delegations.
+const maxSnapshot = 1 << 30
+
+// Snapshot returns the whole snapshot of a fresh head. To keep it up to date,
+// follow after that head's checkpoint, and [Entry.Apply] each entry.
+func (c *Client) Snapshot(ctx context.Context) (*snapshot.Snapshot, *Entry, error) {
+	type result struct {
+		snapshot *snapshot.Snapshot
+		head     *Entry
+	}
+	r, err := race(ctx, c, c.bulk(4<<20, 10*time.Minute), func(s server) (r result, err error) {
+		if r.head, _, err = s.head("/head"); err != nil {
+			return r, err
+		}
+		if err := s.acceptHead(r.head); err != nil {
+			return r, err
+		}
+		body, err := s.open(fmt.Sprint("/snapshot/", r.head.Number), maxSnapshot)
+		if err != nil {
+			return r, err
+		}
+		defer body.Close()
+		if r.snapshot, err = snapshot.Read(body); err == nil && r.snapshot.Root() != r.head.Statement.Snapshot {
+			err = fmt.Errorf("its snapshot is not that of statement %d", r.head.Number)
+		}
+		return r, err
+	})
+	return r.snapshot, r.head, err
+}
+
+// acceptHead moves the mark to a head that is fresh, and not below it.
+func (s server) acceptHead(head *Entry) error {
+	if err := s.checkAge(head); err != nil {
+		return err
+	}
+	behind := func() error {
+		if mark := s.Mark(); mark != nil && head.Number < mark.Number {
+			return fmt.Errorf("%w: it is at %d, after %d", ErrBehind, head.Number, mark.Number)
+		}
+		return nil
+	}
+	if err := behind(); err != nil {
+		return err
+	}
+	if err := s.accept(head); err != nil {
+		return err
+	}
+	return behind() // another call may have moved the mark meanwhile
+}
+
+func (c *Client) checkAge(head *Entry) error {
+	switch age := c.config.Now().Sub(head.Time()); {
+	case age > c.config.MaxAge:
+		return fmt.Errorf("%w: statement %d is %v old, and the limit is %v", ErrStale, head.Number, age.Round(time.Millisecond), c.config.MaxAge)
+	case age < -max(c.config.MaxAge, 2*cosign.Freshness):
+		return fmt.Errorf("%w: statement %d is %v in the future, so check this machine's clock", ErrStale, head.Number, -age.Round(time.Second))
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"halden.example/halden/cosign"
+)
+
+const (
+	// publishing is how long after its stamp a statement is still on time.
+	publishing = 750 * time.Millisecond
+	// A follower whose last statement is this old asks how far behind it is.
+	suspiciousAge = 3 * time.Second
+)
+
+// A Follower takes every statement in order, from whichever server has it first.
+// It is for one goroutine.
+type Follower struct {
+	client   *Client
+	last     cosign.Checkpoint // its root is zero if not known
+	fetched  []*Entry          // those after last
+	head     uint64            // what a server has shown to be published
+	asked    time.Time         // when that was asked
+	stamped  time.Time         // the time of the last certificate
+	interval time.Duration     // and since the one before
+}
+
+// Follow returns a follower that starts with the statement after a checkpoint
+// that the caller has accepted. The zero checkpoint starts with statement 1.
+func (c *Client) Follow(after cosign.Checkpoint) *Follower {
+	return &Follower{client: c, last: after, interval: time.Second}
+}
+
+// FollowFrom returns a follower that starts with statement first.
+func (c *Client) FollowFrom(first uint64) *Follower {
+	return c.Follow(cosign.Checkpoint{Number: max(first, 1) - 1})
+}
+
+// Next waits for the next statement, and returns it with its payload. Old ones
+// are history, not stale heads, so it is for the caller to look at [Entry.Time].
+//
+// Bad servers only delay it. It fails when ctx ends, when the store fails, and
+// with a [ForkError]. A failure skips nothing, and Next may be called again.
+func (f *Follower) Next(ctx context.Context) (*Entry, error) {
+	if len(f.fetched) == 0 {
+		if err := f.fetch(ctx); err != nil {
+			return nil, err
+		}
+	}
+	e := f.fetched[0]
+	if len(e.Payload) < e.Statement.PayloadSize() {
+		payload, err := f.client.payload(ctx, e.Statement)
+		if err != nil {
+			return nil, err
+		}
+		e.Payload = payload
+	}
+	f.fetched[0], f.fetched, f.last = nil, f.fetched[1:], e.Checkpoint
+	return e, nil
+}
+
+func (f *Follower) fetch(ctx context.Context) error {
+	c, after := f.client, f.last
+	first, age := after.Number+1, c.config.Now().Sub(f.stamped)
+	if mark := c.Mark(); mark != nil {
+		f.head = max(f.head, mark.Number)
+	}
+	if f.head < first && age > suspiciousAge && time.Since(f.asked) > time.Second {
+		f.askHead(ctx)
+	}
+
+	p := c.quick()
+	p.tries = 0
+	path := fmt.Sprint("/entry/", first)
+	if f.head < first {
+		// The server will wait. Going by the last stamp, not by when it arrived,
+		// keeps a server from adding a little delay each time.
+		onTime := f.interval + publishing
+		p.due = max(p.hedge, min(onTime-age, onTime))
+	} else if f.head-first >= cosign.Window {
+		// Everyone who catches up ends a run at the same numbers, for caches' sake.
+		path = fmt.Sprintf("/entries/%d/%d", first, min(f.head, (after.Number/cosign.MaxEntries+1)*cosign.MaxEntries))
+	}
+	entries, err := race(ctx, c, p, func(s server) ([]*Entry, error) { return s.entriesAfter(after, path) })
+	if err != nil {
+		return err
+	}
+	stamped := entries[0].Time()
+	if gap := stamped.Sub(f.stamped); len(entries) == 1 && gap > 0 && gap < suspiciousAge {
+		f.interval = gap
+	}
+	f.fetched, f.stamped = entries, stamped
+	return nil
+}
+
+// askHead learns how far there is to go. Without an answer, or with a low one,
+// the follower merely goes on one statement at a time.
+func (f *Follower) askHead(ctx context.Context) {
+	p := f.client.quick()
+	p.tries, p.timeout = 1, 2*time.Second
+	head, err := race(ctx, f.client, p, func(s server) (*Entry, error) {
+		head, _, err := s.head("/head")
+		return head, err
+	})
+	if f.asked = time.Now(); err == nil {
+		f.head = max(f.head, head.Number)
+	}
+}
+
+// entriesAfter fetches and accepts the statements that follow a checkpoint.
+func (s server) entriesAfter(after cosign.Checkpoint, path string) ([]*Entry, error) {
+	entries, err := s.excerpt(path, s.openCertificate)
+	if err != nil {
+		return nil, err
+	}
+	if entries[0].Number != after.Number+1 {
+		return nil, fmt.Errorf("it sent statement %d for %d", entries[0].Number, after.Number+1)
+	}
+	for _, e := range entries {
+		if len(e.Payload) == 0 {
+			continue // there is none, or it is too large to come along
+		}
+		if _, _, err := e.Statement.SplitPayload(e.Payload); err != nil {
+			return nil, err
+		}
+	}
+	if after.Root != (cosign.Hash{}) && entries[0].Statement.History != after.Root {
+		fork := &ForkError{Number: after.Number}
+		if mark := s.Mark(); mark != nil {
+			fork.Evidence = s.evidenceAgainst(mark, entries[0].Certificate)
+		}
+		return nil, fatal{fork}
+	}
+	return entries, s.accept(entries...)
+}
+
+func (c *Client) payload(ctx context.Context, statement *cosign.Statement) ([]byte, error) {
+	size := statement.PayloadSize()
+	p := c.bulk(size, time.Minute+time.Duration(size)*20*time.Microsecond)
+	p.tries = 0
+	return race(ctx, c, p, func(s server) ([]byte, error) {
+		payload, err := s.get(fmt.Sprint("/payload/", statement.Number), size)
+		if err == nil {
+			_, _, err = statement.SplitPayload(payload)
+		}
+		return payload, err
+	})
+}

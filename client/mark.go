@@ -1,0 +1,139 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"halden.example/halden/cosign"
+)
+
+// A ForkError reports two logs that both have valid certificates. That takes a
+// dishonest authority and many dishonest witnesses, so the client goes no further.
+type ForkError struct {
+	Number   uint64
+	Evidence *cosign.Evidence // nil if the two certificates could not be had
+}
+
+func (e *ForkError) Error() string {
+	return fmt.Sprintf("the log has forked: a valid certificate disagrees with statement %d as this client accepted it", e.Number)
+}
+
+// Mark returns the highest certificate that the client has accepted, or nil.
+func (c *Client) Mark() *cosign.Certificate {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.mark
+}
+
+// accept proves that a certified run of entries is of the same log as the mark,
+// and then raises the mark to it, and enters the term that it hands over to.
+func (s server) accept(entries ...*Entry) error {
+	first, last := entries[0], entries[len(entries)-1]
+	path := []cosign.Checkpoint{{Origin: first.Origin, Number: first.Number - 1, Root: first.Statement.History}}
+	for _, e := range entries {
+		path = append(path, e.Checkpoint)
+	}
+	next, err := s.successor(last)
+	if err != nil {
+		return err
+	}
+	for {
+		mark := s.Mark()
+		if err := s.connect(mark, path, last.Certificate); err != nil {
+			return err
+		}
+		if done, err := s.commit(mark, path, last, next); done || err != nil {
+			return err
+		}
+	}
+}
+
+// connect proves that the mark is of the same log as a path of consecutive
+// checkpoints, of which the last has that certificate.
+func (s server) connect(mark *cosign.Certificate, path []cosign.Checkpoint, certificate *cosign.Certificate) error {
+	if mark == nil || s.isKnown(certificate.Checkpoint) || slices.Contains(path, mark.Checkpoint) {
+		return nil
+	}
+	if path[0].Number <= mark.Number && mark.Number <= certificate.Number {
+		return fatal{&ForkError{mark.Number, s.evidenceAgainst(mark, certificate)}}
+	}
+	low, high := mark, certificate
+	if low.Number > high.Number {
+		low, high = high, low
+	}
+	data, err := s.get(fmt.Sprintf("/consistency/%d/%d", low.Number, high.Number), 128*tlog.HashSize)
+	if err != nil {
+		return err
+	}
+	var proof tlog.TreeProof
+	for ; len(data) >= tlog.HashSize; data = data[tlog.HashSize:] {
+		proof = append(proof, tlog.Hash(data))
+	}
+	if len(data) == 0 && tlog.CheckTree(proof, int64(high.Number), high.Root, int64(low.Number), low.Root) == nil {
+		return nil
+	}
+	// Anyone can send a bad proof. Only a second certificate shows a fork.
+	if evidence := s.evidenceAgainst(mark, certificate); evidence != nil {
+		return fatal{&ForkError{mark.Number, evidence}}
+	}
+	return fmt.Errorf("it cannot prove that statement %d extends statement %d", high.Number, low.Number)
+}
+
+// evidenceAgainst looks for a certificate that contradicts the mark.
+func (s server) evidenceAgainst(mark, other *cosign.Certificate) *cosign.Evidence {
+	if other.Number != mark.Number {
+		data, err := s.get(fmt.Sprint("/certificate/", mark.Number), cosign.MaxCertificate)
+		if err != nil {
+			return nil
+		}
+		if other, err = cosign.ParseCertificate(mark.Roster(), data); err != nil {
+			return nil
+		}
+	}
+	evidence := cosign.NewTwoCertificates(mark, other)
+	if mark.Roster().CheckEvidence(evidence) != nil {
+		return nil
+	}
+	return evidence
+}
+
+func (c *Client) isKnown(checkpoint cosign.Checkpoint) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.roots[checkpoint.Number%uint64(len(c.roots))] == checkpoint
+}
+
+// commit ends accept, unless the mark is no longer the one that was proved
+// against. What it stores is stored before any caller can act on it.
+func (c *Client) commit(mark *cosign.Certificate, path []cosign.Checkpoint, last *Entry, next *cosign.Roster) (done bool, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.mark != mark {
+		return false, nil
+	}
+	old := last.Certificate.Roster()
+	if old != c.rosterFor(last.Number) {
+		return false, fmt.Errorf("generation %d had handed over before statement %d", old.Generation, last.Number)
+	}
+	if next != nil && old == c.terms[len(c.terms)-1].roster {
+		if mark != nil && mark.Number > last.Number {
+			return false, fatal{fmt.Errorf("generation %d handed over at statement %d, and yet certified statement %d", old.Generation, last.Number, mark.Number)}
+		}
+		if err := c.saveHandover(last, next); err != nil {
+			return false, fatal{err}
+		}
+		c.terms = append(c.terms, term{next, last.Number})
+	}
+	if mark == nil || last.Number > mark.Number {
+		if err := c.saveMark(last.Certificate); err != nil {
+			return false, fatal{err}
+		}
+		c.mark = last.Certificate
+	}
+	for _, checkpoint := range path {
+		c.roots[checkpoint.Number%uint64(len(c.roots))] = checkpoint
+	}
+	return true, nil
+}

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+)
+
+// A plan says how patient a race is.
+type plan struct {
+	parallel int           // servers asked at the start
+	due      time.Duration // until the next is asked
+	hedge    time.Duration // until each further one
+	timeout  time.Duration // for one try
+	tries    int           // of each server; 0 for no limit
+}
+
+// quick is the plan for a small answer that servers have at hand. A server that
+// is just behind the mark will have caught up by its last try.
+func (c *Client) quick() plan {
+	return plan{c.config.Parallel, c.config.Hedge, c.config.Hedge, 10 * time.Second, 5}
+}
+
+// bulk is the plan for about size bytes: a server has the field to itself for as
+// long as they take at a megabyte a second.
+func (c *Client) bulk(size int, timeout time.Duration) plan {
+	expected := c.config.Hedge + time.Duration(size)*time.Microsecond
+	return plan{1, expected, expected, timeout, 3}
+}
+
+const (
+	firstPause, longestPause = 50 * time.Millisecond, 500 * time.Millisecond
+
+	// Cancelling a request costs its connection, so those that lose a race get
+	// this long to finish.
+	grace = time.Second
+)
+
+// A fatal error would be the same from any server, so it ends a race.
+type fatal struct{ error }
+
+func (f fatal) Unwrap() error { return f.error }
+
+// race returns the first result that try gets from any server. It starts with
+// the one that won last, and brings in another whenever one fails or is overdue.
+func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, error)) (T, error) {
+	type outcome struct {
+		index int
+		value T
+		err   error
+		last  bool
+	}
+	var none T
+	outcomes, over := make(chan outcome), make(chan struct{})
+	requests, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer func() {
+		close(over)
+		if ctx.Err() != nil {
+			cancel()
+		} else {
+			time.AfterFunc(grace, cancel)
+		}
+	}()
+
+	run := func(index int) {
+		for n, pause := 1, firstPause; ; n, pause = n+1, min(2*pause, longestPause) {
+			ctx, cancel := context.WithTimeout(requests, p.timeout)
+			// The pause counts from the start, so a wait that ran out is renewed at once.
+			again := time.After(pause/2 + rand.N(pause))
+			value, err := try(server{c, ctx, c.servers[index], over})
+			cancel()
+			select {
+			case outcomes <- outcome{index, value, err, n == p.tries}:
+			case <-over:
+				return
+			}
+			if err == nil || n == p.tries {
+				return
+			}
+			select {
+			case <-again:
+			case <-over:
+				return
+			}
+		}
+	}
+	first, started, finished := int(c.preferred.Load()), 0, 0
+	start := func() {
+		if started < len(c.servers) {
+			go run((first + started) % len(c.servers))
+			started++
+		}
+	}
+	for range p.parallel {
+		start()
+	}
+
+	errs := make([]error, len(c.servers))
+	overdue := time.NewTimer(p.due)
+	defer overdue.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return none, errors.Join(ctx.Err(), errors.Join(errs...))
+		case <-overdue.C:
+			start()
+			overdue.Reset(p.hedge)
+		case o := <-outcomes:
+			if o.err == nil {
+				c.preferred.Store(int64(o.index))
+				return o.value, nil
+			}
+			if f, ok := errors.AsType[fatal](o.err); ok {
+				return none, f.error
+			}
+			if errs[o.index] == nil {
+				c.config.Log.Warn("server passed over", "server", c.servers[o.index], "reason", o.err)
+				start()
+			}
+			errs[o.index] = fmt.Errorf("%s: %w", c.servers[o.index], o.err)
+			if o.last {
+				if finished++; finished == len(c.servers) {
+					return none, fmt.Errorf("no server gave a good answer:\n%w", errors.Join(errs...))
+				}
+			}
+		}
+	}
+}

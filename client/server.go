@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"halden.example/halden/cosign"
+)
+
+// A server is one try at getting an answer from one URL.
+type server struct {
+	*Client
+	ctx  context.Context
+	url  string
+	over <-chan struct{} // closed when the answer is no longer wanted
+}
+
+var (
+	errNotYet = errors.New("nothing new has been published there")
+	errLate   = errors.New("another server answered first")
+)
+
+// open returns a body that fails after limit bytes.
+func (s server) open(path string, limit int) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(s.ctx, http.MethodGet, s.url+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.config.HTTP.Do(request)
+	if u, ok := errors.AsType[*url.Error](err); ok {
+		err = u.Err // the caller names the server
+	}
+	if err != nil {
+		return nil, fmt.Errorf("GET %s: %w", path, err)
+	}
+	if response.StatusCode == http.StatusOK {
+		return http.MaxBytesReader(nil, response.Body, int64(limit)), nil
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusNoContent {
+		return nil, errNotYet
+	}
+	reason, _ := io.ReadAll(io.LimitReader(response.Body, 200))
+	return nil, fmt.Errorf("GET %s: status %d: %q", path, response.StatusCode, reason)
+}
+
+func (s server) get(path string, limit int) ([]byte, error) {
+	body, err := s.open(path, limit)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	data, err := io.ReadAll(body)
+	if err != nil {
+		return nil, fmt.Errorf("GET %s: %w", path, err)
+	}
+	select {
+	case <-s.over:
+		return nil, errLate // which saves verifying it
+	default:
+		return data, nil
+	}
+}
+
+// excerpt fetches statements, and has open check their certificate. It does not
+// hold them against the mark. Their payloads are their attachments, unchecked.
+func (s server) excerpt(path string, open func([]byte) (*cosign.Certificate, error)) ([]*Entry, error) {
+	data, err := s.get(path, cosign.MaxExcerpt)
+	if err != nil {
+		return nil, err
+	}
+	return openExcerpt(data, s.url, open)
+}
+
+func openExcerpt(data []byte, server string, open func([]byte) (*cosign.Certificate, error)) ([]*Entry, error) {
+	x, err := cosign.ParseExcerpt(data)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := open(x.Certificate)
+	if err != nil {
+		return nil, err
+	}
+	links, err := x.Links(certificate)
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]*Entry, len(links))
+	for i, e := range x.Entries {
+		entries[i] = &Entry{links[i], e.Statement, certificate, e.Attachment, server}
+	}
+	return entries, nil
+}
+
+// head fetches a certified statement, and returns its attachment apart.
+func (s server) head(path string) (head *Entry, attachment []byte, err error) {
+	entries, err := s.excerpt(path, s.openCertificate)
+	if err != nil {
+		return nil, nil, err
+	}
+	head = entries[len(entries)-1]
+	attachment, head.Payload = head.Payload, nil
+	return head, attachment, nil
+}

@@ -1,0 +1,100 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"halden.example/halden/cosign"
+)
+
+// A View is what one server shows.
+type View struct {
+	Server   string
+	Head     *Entry             // nil unless it is valid, and of the same log as the mark
+	Evidence []*cosign.Evidence // checked
+	Err      error              // what is wrong with the server, such as [ErrStale] or a [ForkError]
+}
+
+// Survey asks every server for its head and its evidence, and proves all the
+// heads to be of one log. The mark moves to the highest.
+func (c *Client) Survey(ctx context.Context) []View {
+	views := make([]View, len(c.servers))
+	slots := make(chan struct{}, 16)
+	var asking sync.WaitGroup
+	for i, url := range c.servers {
+		slots <- struct{}{}
+		asking.Go(func() {
+			defer func() { <-slots }()
+			ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+			defer cancel()
+			s, view := server{Client: c, ctx: ctx, url: url}, &views[i]
+			view.Server = url
+			view.Head, _, view.Err = s.head("/head")
+			evidence, err := s.evidence()
+			if view.Evidence = evidence; view.Err == nil {
+				view.Err = err
+			}
+		})
+	}
+	asking.Wait()
+
+	// From the lowest up, each server can prove that it extends those before it.
+	var answered []*View
+	for i := range views {
+		if views[i].Head != nil {
+			answered = append(answered, &views[i])
+		}
+	}
+	slices.SortStableFunc(answered, func(a, b *View) int { return cmp.Compare(a.Head.Number, b.Head.Number) })
+	for _, view := range answered {
+		c.compare(ctx, view)
+	}
+	return views
+}
+
+// compare holds a server's head against the mark. The proof may come from any
+// server, since one that is behind the mark cannot make it.
+func (c *Client) compare(ctx context.Context, view *View) {
+	head, p := view.Head, c.quick()
+	p.tries = 1
+	_, err := race(ctx, c, p, func(s server) (struct{}, error) { return struct{}{}, s.accept(head) })
+	if err == nil {
+		view.Err = errors.Join(view.Err, c.checkAge(head))
+		return
+	}
+	view.Head, view.Err = nil, err
+	if fork, ok := errors.AsType[*ForkError](err); ok && fork.Evidence != nil {
+		view.Evidence = append(view.Evidence, fork.Evidence)
+	}
+}
+
+// maxFiles bounds the evidence from one server that is worth checking.
+const maxFiles = 32
+
+// evidence returns those of the server's files of evidence that hold.
+func (s server) evidence() (found []*cosign.Evidence, err error) {
+	data, err := s.get("/evidence", cosign.MaxEvidence)
+	if err != nil {
+		return nil, err
+	}
+	files := cosign.SplitEvidence(data)
+	for _, file := range files[:min(len(files), maxFiles)] {
+		e, problem := cosign.ParseEvidence(file)
+		if problem == nil {
+			s.mu.Lock()
+			roster := s.rosterFor(e.Number)
+			s.mu.Unlock()
+			problem = roster.CheckEvidence(e)
+		}
+		if problem != nil {
+			err = problem
+		} else {
+			found = append(found, e)
+		}
+	}
+	return found, err
+}

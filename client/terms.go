@@ -1,0 +1,95 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"halden.example/halden/cosign"
+)
+
+// A term is a roster and the statements that it may certify: those after a
+// number, up to the next term's.
+type term struct {
+	roster *cosign.Roster
+	after  uint64
+}
+
+// Roster returns the newest roster that the client has been handed over to.
+func (c *Client) Roster() *cosign.Roster {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.terms[len(c.terms)-1].roster
+}
+
+// rosterFor returns the only known roster that may certify a number. It needs mu.
+func (c *Client) rosterFor(number uint64) *cosign.Roster {
+	i := len(c.terms) - 1
+	for i > 0 && c.terms[i].after >= number {
+		i--
+	}
+	return c.terms[i].roster
+}
+
+type opened struct {
+	data        []byte
+	certificate *cosign.Certificate
+}
+
+// openKnown checks a certificate against the roster of its number's term.
+func (c *Client) openKnown(data []byte) (*cosign.Certificate, error) {
+	claimed, err := cosign.PeekCheckpoint(data)
+	if err != nil {
+		return nil, err
+	}
+	slot := &c.opened[claimed.Number%uint64(len(c.opened))]
+	c.mu.Lock()
+	roster, before := c.rosterFor(claimed.Number), *slot
+	c.mu.Unlock()
+	if bytes.Equal(data, before.data) && before.certificate.Roster() == roster {
+		return before.certificate, nil
+	}
+	certificate, err := roster.OpenCertificate(data)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	*slot = opened{bytes.Clone(data), certificate}
+	c.mu.Unlock()
+	return certificate, nil
+}
+
+// openCertificate is openKnown, following as many handovers as that takes.
+func (s server) openCertificate(data []byte) (*cosign.Certificate, error) {
+	for {
+		known := s.Roster().Generation
+		certificate, err := s.openKnown(data)
+		if !errors.Is(err, cosign.ErrOtherRoster) {
+			return certificate, err
+		}
+		entries, why := s.excerpt(fmt.Sprint("/handover/", known+1), s.openKnown)
+		if why == nil {
+			why = s.accept(entries...)
+		}
+		if why == nil && s.Roster().Generation == known {
+			why = errors.New("the statement offered is no such handover")
+		}
+		if why != nil {
+			return nil, fmt.Errorf("%w, and no handover leads on from generation %d: %w", err, known, why)
+		}
+	}
+}
+
+// successor returns the roster to which a certified statement hands over, or nil
+// if it does not, or if that is known.
+func (s server) successor(e *Entry) (*cosign.Roster, error) {
+	old := e.Certificate.Roster()
+	if e.Statement.Handover == nil || old != s.Roster() {
+		return nil, nil
+	}
+	data, err := s.get(fmt.Sprint("/roster/", old.Generation+1), e.Statement.Batch.Size)
+	if err != nil {
+		return nil, err
+	}
+	return old.OpenHandover(e.Statement.Handover, data)
+}

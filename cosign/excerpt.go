@@ -1,0 +1,100 @@
+package cosign
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+const (
+	excerptHeader = "halden-excerpt/v1\n"
+
+	// MaxEntries bounds the statements in an excerpt.
+	MaxEntries = 128
+	// MaxExcerpt bounds its bytes. Larger payloads are fetched on their own.
+	MaxExcerpt = 16 << 20
+)
+
+// An Excerpt is a run of statements with all that it takes to verify them. One
+// certificate is enough, since each statement commits to those before it.
+type Excerpt struct {
+	Before      Frontier // the log before the first statement
+	Certificate []byte   // of the last
+	Entries     []Entry
+}
+
+// An Entry is a statement in an [Excerpt].
+type Entry struct {
+	Statement  []byte
+	Attachment []byte // its payload, the proof of a lookup, or nothing
+}
+
+// Bytes returns a header line and then the fields, each after its length.
+func (x *Excerpt) Bytes() []byte {
+	data := []byte(excerptHeader)
+	add := func(field []byte) {
+		data = append(binary.BigEndian.AppendUint32(data, uint32(len(field))), field...)
+	}
+	add(x.Before.Bytes())
+	add(x.Certificate)
+	for _, e := range x.Entries {
+		add(e.Statement)
+		add(e.Attachment)
+	}
+	return data
+}
+
+// ParseExcerpt is the inverse of [Excerpt.Bytes]. The result shares memory with data.
+func ParseExcerpt(data []byte) (*Excerpt, error) {
+	rest, ok := bytes.CutPrefix(data, []byte(excerptHeader))
+	next := func() (field []byte) {
+		if ok = ok && len(rest) >= 4 && uint64(binary.BigEndian.Uint32(rest)) <= uint64(len(rest)-4); ok {
+			end := 4 + int(binary.BigEndian.Uint32(rest))
+			field, rest = rest[4:end:end], rest[end:]
+		}
+		return field
+	}
+	before, err := ParseFrontier(next())
+	x := &Excerpt{Before: before, Certificate: next()}
+	for ok && len(rest) > 0 && len(x.Entries) < MaxEntries {
+		x.Entries = append(x.Entries, Entry{next(), next()})
+	}
+	if !ok || err != nil || len(rest) > 0 || len(x.Entries) == 0 || len(data) > MaxExcerpt {
+		return nil, errors.New("malformed excerpt, or one of an unknown version")
+	}
+	return x, nil
+}
+
+// A Link is a statement in its place in the log.
+type Link struct {
+	Checkpoint
+	Statement *Statement
+}
+
+// Links checks that the statements are the last leaves of the log that c signs,
+// and that they say so themselves. c is the excerpt's certificate, once opened.
+// The attachments are not checked.
+func (x *Excerpt) Links(c *Certificate) ([]Link, error) {
+	log, root := x.Before, x.Before.Root()
+	links := make([]Link, len(x.Entries))
+	for i, e := range x.Entries {
+		s, err := ParseStatement(e.Statement)
+		if err != nil {
+			return nil, err
+		}
+		if s.Origin != c.Origin || s.Number != log.size+1 || s.History != root {
+			return nil, fmt.Errorf("statement %d does not follow the one before it", s.Number)
+		}
+		if s.Roster != c.roster.id || s.Handover != nil && i != len(links)-1 {
+			return nil, fmt.Errorf("statement %d is not for the roster that certifies it", s.Number)
+		}
+		log = log.Append(LeafHash(e.Statement))
+		root = log.Root()
+		links[i] = Link{Checkpoint{s.Origin, s.Number, root}, s}
+	}
+	if c.Number != log.size || c.Root != root {
+		return nil, fmt.Errorf("the statements are not those of certificate %d", c.Number)
+	}
+	return links, nil
+}
