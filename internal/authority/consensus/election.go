@@ -1,0 +1,165 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"halden.example/halden/internal/core"
+)
+
+const (
+	heartbeat = 80 * time.Millisecond
+	// silence is five heartbeats. With two round trips more, it is how long
+	// followers wait for a leader.
+	silence = 5 * heartbeat
+	// transferBeats is how long a leader waits for its chosen successor.
+	transferBeats = 8
+	maxBusy       = time.Minute
+)
+
+// elections is the state of the timers. Raft's own draw from a global source of
+// randomness, so a follower is never ticked: it is told when to campaign.
+type elections struct {
+	wakeAt time.Time // when the node asked to be woken
+
+	campaignAt  time.Time
+	leaderHeard time.Time
+	candidacies int // since there was last a leader
+
+	beatAt    time.Time
+	heard     map[uint64]time.Time // a leader's last word from each member
+	busyUntil time.Time
+	resigned  uint64
+}
+
+func (n *Node) timeout() time.Duration { return silence + 2*n.QuorumTrip() }
+
+// retryTime is the wait between campaigns. It grows if they fail, in case the
+// voters' disks are slow.
+func (n *Node) retryTime() time.Duration {
+	trip := n.QuorumTrip()
+	return (heartbeat+2*trip)*time.Duration(1+min(n.candidacies, 10)) + n.scatter()
+}
+
+// scatter keeps two replicas from campaigning at once, and lets the able go first.
+func (n *Node) scatter() time.Duration {
+	d := time.Duration(n.env.Rand.Int64N(int64(heartbeat + 2*n.QuorumTrip())))
+	if !n.able {
+		d += 2*heartbeat + 4*n.QuorumTrip()
+	}
+	return d
+}
+
+func (n *Node) changeRole(s *raft.SoftState) {
+	was := n.role
+	n.role, n.lead = s.RaftState, s.Lead
+	switch {
+	case n.role == raft.StateLeader:
+		n.heard, n.beatAt, n.candidacies, n.changing = map[uint64]time.Time{}, n.now.Add(heartbeat), 0, 0
+		for _, m := range n.store.members {
+			n.heard[m.ID] = n.now
+		}
+	case n.role == raft.StateCandidate:
+		n.campaignAt = n.now.Add(n.retryTime())
+		n.candidacies++
+	case was == raft.StateLeader && n.lead == raft.None:
+		n.campaignAt = n.now.Add(n.retryTime())
+	}
+}
+
+// hearLeader is called for each message of the current leader.
+func (n *Node) hearLeader(busy time.Duration) {
+	n.leaderHeard, n.candidacies = n.now.Add(min(busy, maxBusy)), 0
+	n.campaignAt = n.leaderHeard.Add(n.timeout() + n.scatter())
+}
+
+// loyal reports whether a request for a vote is to be ignored because the leader
+// is alive. So one follower that misses heartbeats cannot depose it.
+func (n *Node) loyal(m *raftpb.Message) bool {
+	if m.GetFrom() == n.lead || len(m.GetContext()) > 0 { // the context marks a chosen successor
+		return false
+	}
+	return n.role == raft.StateLeader || n.lead != raft.None && n.now.Sub(n.leaderHeard) < n.timeout()*3/4
+}
+
+func (n *Node) runTimers() {
+	if n.role == raft.StateLeader {
+		n.beat()
+		return
+	}
+	if !n.wakeAt.IsZero() && n.now.Sub(n.wakeAt) > 2*heartbeat {
+		// It is this replica that was silent. The leader's messages are probably queued.
+		n.campaignAt = later(n.campaignAt, n.now.Add(2*heartbeat+n.scatter()))
+	}
+	if n.now.Before(n.campaignAt) {
+		return
+	}
+	n.campaignAt = n.now.Add(n.retryTime())
+	must(n.raft.ForgetLeader())
+	if last := n.store.last(); last > 0 && n.maySupport(n.store.termAt(last), last) {
+		must(n.raft.Campaign())
+	}
+}
+
+func (n *Node) beat() {
+	if n.now.Before(n.beatAt) {
+		return
+	}
+	var heard []time.Time
+	for _, m := range n.store.members {
+		if m.ID == n.store.id {
+			heard = append(heard, n.now)
+		} else if m.Voter {
+			heard = append(heard, later(n.heard[m.ID], n.busyUntil))
+		}
+	}
+	slices.SortFunc(heard, time.Time.Compare)
+	if n.now.Sub(heard[(len(heard)-1)/2]) > 2*n.timeout() {
+		// They may still hear this replica, and then would never elect another.
+		n.env.Log.Warn("no longer leading: a majority of replicas does not answer")
+		n.restart()
+		return
+	}
+	n.beatAt = n.now.Add(heartbeat)
+	n.tendImages()
+	n.raft.Tick()
+}
+
+func (n *Node) nextTimer() time.Time {
+	switch {
+	case !n.Sound():
+		return n.repairAt
+	case n.role == raft.StateLeader:
+		return n.beatAt
+	}
+	return n.campaignAt
+}
+
+// Excuse tells the followers that a leader is about to compute for up to d.
+// Otherwise work that outlasts their patience would depose each leader in turn.
+func (n *Node) Excuse(d time.Duration) {
+	if n.role == raft.StateLeader && d > 2*heartbeat {
+		n.now = n.env.Clock.Now()
+		n.busyUntil = n.now.Add(d)
+		n.raft.Tick()
+		n.raft.Tick() // a second heartbeat, in case of loss
+		n.drain()
+	}
+}
+
+// Transfer asks another replica to lead.
+func (n *Node) Transfer(to core.Peer) {
+	if p := n.peers[to]; p != nil && n.role == raft.StateLeader {
+		n.raft.TransferLeader(p.ID)
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,96 @@
+package wire
+
+import (
+	"time"
+
+	"halden.example/halden/cosign"
+)
+
+func init() {
+	register(80, Datagram, new(Raft))
+	register(81, Datagram, new(Pulse))
+	register(82, Datagram, new(Forward))
+	register(83, Datagram, new(Store))
+	register(84, Datagram, new(Stored))
+}
+
+// Raft carries one message of the Raft library from one replica to another.
+type Raft struct {
+	Group uint64
+	Body  []byte // a raftpb.Message
+	// Doubt says that the sender's log may have lost entries.
+	Doubt bool
+	// Match and MatchTerm name the last entry that a leader believes the receiver to hold.
+	Match, MatchTerm uint64
+	// Busy is how long a leader expects to be silent.
+	Busy time.Duration
+}
+
+func (m *Raft) Code(c *Codec) {
+	Number(c, &m.Group)
+	c.Bytes(&m.Body, MaxSize)
+	c.Bool(&m.Doubt)
+	Number(c, &m.Match)
+	Number(c, &m.MatchTerm)
+	Number(c, &m.Busy)
+}
+
+// A Pulse is what each replica tells every other several times a second,
+// whether or not it is a member, and whoever leads.
+type Pulse struct {
+	Group uint64 // 0 until the sender has joined one
+	ID    uint64 // in Raft; a replica takes a new one whenever it loses its log
+
+	Term, LastTerm, LastIndex uint64
+	Led                       bool   // it leads, or hears a leader
+	Resigned                  uint64 // the last term in which it gave up leading
+
+	// Sent is by the sender's steady clock. Echo is the last Sent that it had from
+	// the receiver, advanced by the time since.
+	Sent, Echo time.Duration
+	Wall       int64 // Unix milliseconds
+
+	Fitness Fitness
+}
+
+// Fitness is a replica's own view of how well it could lead.
+type Fitness struct {
+	Able      bool          // its disk, clock, key and ledger are in order
+	Head      uint64        // the newest statement that it serves
+	Reachable int           // witnesses
+	Quorum    time.Duration // its round trip to a majority of replicas
+}
+
+func (m *Pulse) Code(c *Codec) {
+	Number(c, &m.Group)
+	Number(c, &m.ID)
+	Number(c, &m.Term)
+	Number(c, &m.LastTerm)
+	Number(c, &m.LastIndex)
+	c.Bool(&m.Led)
+	Number(c, &m.Resigned)
+	Number(c, &m.Sent)
+	Number(c, &m.Echo)
+	Number(c, &m.Wall)
+	c.Bool(&m.Fitness.Able)
+	Number(c, &m.Fitness.Head)
+	Number(c, &m.Fitness.Reachable)
+	Number(c, &m.Fitness.Quorum)
+}
+
+// Forward asks the leader to put an entry in the replicated log. There is no
+// answer: the sender sees it there, or asks again.
+type Forward struct{ Entry []byte }
+
+func (m *Forward) Code(c *Codec) { c.Bytes(&m.Entry, MaxSize) }
+
+// Store asks a replica to fetch a batch or a roster from the sender and keep it
+// on disk, so that an entry of the replicated log may name it.
+type Store struct{ Digest cosign.Digest }
+
+func (m *Store) Code(c *Codec) { c.Digest(&m.Digest) }
+
+// Stored answers [Store].
+type Stored struct{ Digest cosign.Digest }
+
+func (m *Stored) Code(c *Codec) { c.Digest(&m.Digest) }
