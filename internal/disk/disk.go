@@ -32,6 +32,9 @@ type FS interface {
 	List() ([]string, error)
 	// Sync makes what Create, Rename and Remove have done durable.
 	Sync() error
+	// Background runs work on files that nobody should have to wait for. A real
+	// folder starts a goroutine; a simulated one does the work before it returns.
+	Background(work func())
 }
 
 // A File is an open file. A write that reports an error may have happened in

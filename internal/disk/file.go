@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"strings"
 )
@@ -13,9 +14,17 @@ import (
 // WriteFile replaces a file atomically and durably. After a crash or an error
 // the file is either the old one or the new one.
 func WriteFile(fsys FS, name string, data []byte) error {
+	return WriteStream(fsys, name, func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
+}
+
+// WriteStream is [WriteFile] for contents that are too large to copy in memory.
+func WriteStream(fsys FS, name string, write func(io.Writer) error) error {
 	// A fixed name means that crashes leave at most one draft behind.
 	draft := name + ".new"
-	err := overwrite(fsys, draft, data)
+	err := overwrite(fsys, draft, write)
 	if err == nil {
 		err = fsys.Rename(draft, name)
 	}
@@ -27,16 +36,16 @@ func WriteFile(fsys FS, name string, data []byte) error {
 }
 
 // overwrite gives a file new contents, durably but not atomically.
-func overwrite(fsys FS, name string, data []byte) error {
+func overwrite(fsys FS, name string, write func(io.Writer) error) error {
 	f, err := fsys.Create(name)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	if _, err := f.WriteAt(data, 0); err != nil {
+	if err := f.Truncate(0); err != nil {
 		return err
 	}
-	if err := f.Truncate(int64(len(data))); err != nil {
+	if err := write(io.NewOffsetWriter(f, 0)); err != nil {
 		return err
 	}
 	return f.Sync()

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 )
 
@@ -13,7 +14,10 @@ import (
 var ErrInUse = errors.New("in use by another process: stop that one, or choose another folder")
 
 // A Folder is an [FS] on a real disk, which one process uses at a time.
-type Folder struct{ dir *os.File }
+type Folder struct {
+	dir     *os.File
+	working sync.WaitGroup
+}
 
 // OpenFolder locks the folder at path, making it if need be. The lock ends with
 // [Folder.Close] or with the process, however it dies.
@@ -33,7 +37,7 @@ func OpenFolder(path string) (*Folder, error) {
 		}
 		return nil, fmt.Errorf("locking data folder %s: %w", path, err)
 	}
-	return &Folder{dir}, nil
+	return &Folder{dir: dir}, nil
 }
 
 // makeFolder is [os.MkdirAll], but the new names survive a power cut.
@@ -59,8 +63,11 @@ func makeFolder(path string) error {
 	return parent.Sync()
 }
 
-// Close releases the lock.
-func (d *Folder) Close() error { return d.dir.Close() }
+// Close waits for the work in the background, and releases the lock.
+func (d *Folder) Close() error {
+	d.working.Wait()
+	return d.dir.Close()
+}
 
 func (d *Folder) path(name string) string { return filepath.Join(d.dir.Name(), name) }
 
@@ -100,6 +107,9 @@ func (d *Folder) List() ([]string, error) {
 	}
 	return names, err
 }
+
+// Background implements [FS].
+func (d *Folder) Background(work func()) { d.working.Go(work) }
 
 // Sync implements [FS].
 func (d *Folder) Sync() error { return d.dir.Sync() }

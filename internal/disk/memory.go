@@ -200,6 +200,9 @@ func (m *Memory) List() ([]string, error) {
 	return slices.Sorted(maps.Keys(m.names)), nil
 }
 
+// Background implements [FS].
+func (m *Memory) Background(work func()) { work() }
+
 // Sync implements [FS].
 func (m *Memory) Sync() error {
 	return m.change(Op{"sync", ""}, func(lost bool) error {

@@ -1,0 +1,160 @@
+package ledger
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"halden.example/halden/cosign"
+)
+
+// A Lack is what a hole lacks.
+type Lack int
+
+const (
+	Statements Lack = iota // with their payloads and hashes
+	Certificates
+)
+
+// Hole looks at up to limit numbers, going down from the highest that is at most
+// from and may be in a hole. If some lack what is asked about, it returns the first
+// run of them. next is where to look next, or 0 if there is nothing further down.
+func (l *Ledger) Hole(lack Lack, from uint64, limit int) (first uint64, count int, next uint64) {
+	l.mu.RLock()
+	s, ok := l.holes[lack].highest(min(from, l.head.Number))
+	l.mu.RUnlock()
+	if !ok {
+		return 0, 0, 0
+	}
+	n := s.last
+	for ; n >= s.first && limit > 0 && !l.lacks(lack, n); limit-- {
+		n--
+	}
+	l.mu.Lock()
+	l.holes[lack].remove(n+1, s.last)
+	l.mu.Unlock()
+	for ; n >= s.first && count < limit && l.lacks(lack, n); n-- {
+		count++
+	}
+	return n + 1, count, n
+}
+
+// lacks looks at the disk itself, and not at the head's copies in memory.
+func (l *Ledger) lacks(lack Lack, n uint64) bool {
+	if lack == Certificates {
+		if _, err := l.store.get(kindCertificate, n); err == nil {
+			return false
+		}
+		// What a roster before the ledger's first signed can never be verified.
+		s, err := l.Parsed(n)
+		return err != nil || l.hasRoster(s.Roster)
+	}
+	hashes, err := l.store.get(kindHashes, n)
+	if err == nil {
+		_, _, err = l.storedEntry(n)
+	}
+	return err != nil || len(hashes) != (bits.TrailingZeros64(n)+1)*tlog.HashSize
+}
+
+// Holes returns how many numbers, at most, lack what is asked about.
+func (l *Ledger) Holes(lack Lack) (count uint64) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, s := range l.holes[lack] {
+		count += s.last - s.first + 1
+	}
+	return count
+}
+
+// Fill stores entries up to the head, the first of which follows before. The
+// caller has verified that they are the published ones, and so are their payloads.
+func (l *Ledger) Fill(before cosign.Frontier, entries []Entry) error {
+	if last := before.Size() + uint64(len(entries)); last > l.Head().Number {
+		return fmt.Errorf("statement %d: %w", last, ErrUnpublished)
+	}
+	records := l.appendFrontier(nil, before)
+	for _, e := range entries {
+		if l.lacks(Statements, before.Size()+1) {
+			records = appendEntry(records, before, e)
+		}
+		before = before.Append(cosign.LeafHash(e.Statement))
+	}
+	if err := l.store.append(records...); err != nil {
+		return err
+	}
+	l.wrote()
+	return nil
+}
+
+// A span is the numbers from first to last.
+type span struct{ first, last uint64 }
+
+// spans is a sorted list with gaps between its members. To stay short it may
+// take in numbers that were never added.
+type spans []span
+
+const maxSpans = 64
+
+// add reports whether anything changed.
+func (list *spans) add(first, last uint64) bool {
+	if s, ok := list.highest(last); first > last || ok && s.first <= first && s.last == last {
+		return false
+	}
+	var kept spans
+	for _, s := range *list {
+		if s.last+1 < first || s.first > last+1 {
+			kept = append(kept, s)
+		} else {
+			first, last = min(first, s.first), max(last, s.last)
+		}
+	}
+	at := 0
+	for at < len(kept) && kept[at].first < first {
+		at++
+	}
+	*list = slices.Insert(kept, at, span{first, last}).shortened()
+	return true
+}
+
+func (list *spans) remove(first, last uint64) {
+	if first > last {
+		return
+	}
+	var kept spans
+	for _, s := range *list {
+		if s.first < first {
+			kept = append(kept, span{s.first, min(s.last, first-1)})
+		}
+		if s.last > last {
+			kept = append(kept, span{max(s.first, last+1), s.last})
+		}
+	}
+	*list = kept.shortened()
+}
+
+// shortened joins the two closest spans if there is one too many.
+func (list spans) shortened() spans {
+	if len(list) <= maxSpans {
+		return list
+	}
+	closest := 1
+	for i := 2; i < len(list); i++ {
+		if list[i].first-list[i-1].last < list[closest].first-list[closest-1].last {
+			closest = i
+		}
+	}
+	list[closest-1].last = list[closest].last
+	return slices.Delete(list, closest, closest+1)
+}
+
+// highest returns the highest span that starts by limit, cut off there.
+func (list spans) highest(limit uint64) (span, bool) {
+	for _, s := range slices.Backward(list) {
+		if s.first <= limit {
+			return span{s.first, min(s.last, limit)}, true
+		}
+	}
+	return span{}, false
+}
