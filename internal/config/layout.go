@@ -21,7 +21,7 @@ type Plan struct {
 	Dir       string
 	Program   string // the path of halden, for each node's Argv
 	Origin    string // by default, halden.example/root
-	Threshold int    // by default 70%, rounded up
+	Threshold int    // by default, [DefaultThreshold]
 
 	Replicas, Witnesses []Site
 
@@ -134,7 +134,7 @@ func (n *Network) generate(p Plan, dir string) error {
 	if err := workers.Wait(); err != nil {
 		return err
 	}
-	threshold := cmp.Or(p.Threshold, (7*len(listings)+9)/10)
+	threshold := cmp.Or(p.Threshold, DefaultThreshold(len(listings)))
 	return os.WriteFile(n.RosterFile, cosign.FormatRoster(origin, 1, key.Verifier(), threshold, listings), 0o644)
 }
 

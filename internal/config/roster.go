@@ -8,6 +8,9 @@ import (
 	"halden.example/halden/cosign"
 )
 
+// DefaultThreshold returns 70% of the witnesses, rounded up.
+func DefaultThreshold(witnesses int) int { return (7*witnesses + 9) / 10 }
+
 // ReadRoster reads and checks a roster.
 //
 // Checking 2,000 keys takes seconds, so the outcome is kept in a file beside the

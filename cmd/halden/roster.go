@@ -1,0 +1,149 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/config"
+)
+
+var rosterCommand = &cobra.Command{
+	Use:   "roster",
+	Short: "Build, check and show the list of witnesses",
+	Example: `  halden roster build authority.line *.witness > roster
+  halden roster check roster`,
+}
+
+func init() {
+	rosterCommand.AddCommand(rosterBuild(), rosterCheck(), rosterShow())
+	root.AddCommand(rosterCommand)
+}
+
+func rosterBuild() *cobra.Command {
+	var origin string
+	var generation uint64
+	var threshold int
+	cmd := &cobra.Command{
+		Use:   "build FILE...",
+		Short: "Join the public lines that keygen printed into a roster",
+		Long: `Join the authority's line and the witnesses' lines, as "halden keygen" printed
+them, into a roster. Every key's proof of possession is checked. No secret is
+needed.`,
+		Example: "  halden roster build authority.line alice.line bob.line carol.line > roster",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, files []string) error {
+			authority, listings, err := readRosterLines(files)
+			if err != nil {
+				return err
+			}
+			keyName, _, _ := strings.Cut(authority, "+")
+			r, err := cosign.ParseRoster(cosign.FormatRoster(cmp.Or(origin, keyName), generation, authority,
+				cmp.Or(threshold, config.DefaultThreshold(len(listings))), listings))
+			if err != nil {
+				return err
+			}
+			describeRoster(cmd.ErrOrStderr(), r)
+			_, err = cmd.OutOrStdout().Write(r.Bytes())
+			return err
+		},
+	}
+	cmd.Flags().IntVar(&threshold, "threshold", 0, "how many witnesses must sign (default 70%, rounded up)")
+	cmd.Flags().StringVar(&origin, "origin", "", "the log's `name` (default that of the authority's key)")
+	cmd.Flags().Uint64Var(&generation, "generation", 1, "one more than that of the roster which this one replaces")
+	return cmd
+}
+
+func readRosterLines(files []string) (authority string, listings []cosign.Listing, err error) {
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			return "", nil, err
+		}
+		for i, line := range strings.Split(string(text), "\n") {
+			line = strings.TrimSpace(line)
+			// A line of any other kind is not quoted: it may be a secret, given by mistake.
+			switch kind, rest, _ := strings.Cut(line, " "); {
+			case line == "":
+			case kind == "authority" && authority == "":
+				authority = rest
+			case kind == "authority":
+				return "", nil, fmt.Errorf("%s:%d: a second authority line", file, i+1)
+			case kind == "witness":
+				l, err := cosign.ParseListing(line)
+				if err != nil {
+					return "", nil, fmt.Errorf("%s:%d: %w", file, i+1, err)
+				}
+				listings = append(listings, l)
+			default:
+				return "", nil, fmt.Errorf(`%s:%d: not a line that "halden keygen" printed`, file, i+1)
+			}
+		}
+	}
+	if authority == "" || len(listings) == 0 {
+		return "", nil, errors.New("a roster needs the authority's line and at least one witness's")
+	}
+	return authority, listings, nil
+}
+
+func rosterCheck() *cobra.Command {
+	return &cobra.Command{
+		Use:     "check FILE",
+		Short:   "Check every key of a roster, and print its id",
+		Example: "  halden roster check roster",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			r, err := parseRosterFile(args[0], cosign.ParseRoster)
+			if err == nil {
+				describeRoster(cmd.OutOrStdout(), r)
+			}
+			return err
+		},
+	}
+}
+
+func rosterShow() *cobra.Command {
+	return &cobra.Command{
+		Use:     "show FILE",
+		Short:   "List the witnesses of a roster",
+		Example: "  halden roster show roster",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			r, err := parseRosterFile(args[0], cosign.PeekRoster)
+			if err != nil {
+				return err
+			}
+			describeRoster(cmd.OutOrStdout(), r)
+			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "\nindex\tcountry\tname")
+			for i, w := range r.Witnesses {
+				fmt.Fprintf(table, "%d\t%s\t%s\n", i, w.Country, w.Name)
+			}
+			return table.Flush()
+		},
+	}
+}
+
+func parseRosterFile(path string, parse func([]byte) (*cosign.Roster, error)) (*cosign.Roster, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	r, err := parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return r, nil
+}
+
+func describeRoster(w io.Writer, r *cosign.Roster) {
+	fmt.Fprintf(w, "roster %d of %s: %d of %d witnesses must sign\nid %s\nauthority %s\n",
+		r.Generation, r.Origin, r.Threshold, len(r.Witnesses), r.ID(), r.Authority)
+}
