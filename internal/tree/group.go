@@ -108,7 +108,7 @@ func most(witnesses []*witness, timeOf func(*witness) time.Duration) time.Durati
 
 // patience is how long after asking the leader waits for these witnesses.
 func patience(witnesses []*witness) time.Duration {
-	return most(witnesses, (*witness).trip)*5/4 + deadlineSlack
+	return Patience(most(witnesses, (*witness).trip))
 }
 
 // candidates lists those who could become relays of g, best first: the best is
@@ -160,3 +160,7 @@ func (r *Root) staff(g *group, now time.Time) {
 		}
 	}
 }
+
+// Patience is how long the leader waits for a group at that distance before it
+// goes around the group's relays.
+func Patience(roundTrip time.Duration) time.Duration { return roundTrip*5/4 + deadlineSlack }
