@@ -14,7 +14,8 @@ type Gossip struct {
 	Published uint64       // the number of its certified head
 	Root      cosign.Hash  // the root of the log at that number
 	Stamp     cosign.Stamp // on the last statement that it accepted, or zero
-	Evidence  uint16       // one bit for each kind of evidence that it holds
+	Evidence  uint64       // a fingerprint of the evidence that it holds
+	Reply     bool         // it answers gossip, and so is not answered with more
 }
 
 func (m *Gossip) Code(c *Codec) {
@@ -23,6 +24,7 @@ func (m *Gossip) Code(c *Codec) {
 	c.Hash(&m.Root)
 	c.Stamp(&m.Stamp)
 	Number(c, &m.Evidence)
+	c.Bool(&m.Reply)
 }
 
 // MaxEvidence bounds the evidence that nodes send each other.

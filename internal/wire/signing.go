@@ -89,13 +89,18 @@ type AskPending struct{ Nonce uint64 }
 
 func (m *AskPending) Code(c *Codec) { Number(c, &m.Nonce) }
 
+// MaxPending bounds the proposals in a [Pending]. It is many windows, because a
+// power cut can take certificates from a witness, but never what it signed.
+const MaxPending = 32 * cosign.Window
+
 // Pending answers [AskPending].
 type Pending struct {
 	Nonce       uint64
 	Wall        int64  // the sender's clock, in Unix milliseconds
 	Certificate []byte // the newest that it has verified, if any
-	// Signed lists what it has signed past that certificate, lowest first. The
-	// changes are left out: they can be fetched by the digests in each statement.
+	// Signed lists what it has signed past that certificate, and the other valid
+	// proposals that it has seen there, lowest first. Changes may be left out: they
+	// can be fetched by the digests in each statement.
 	Signed []Proposal
 }
 
@@ -103,7 +108,7 @@ func (m *Pending) Code(c *Codec) {
 	Number(c, &m.Nonce)
 	Number(c, &m.Wall)
 	c.Bytes(&m.Certificate, MaxCertificate)
-	List(c, &m.Signed, 4*cosign.Window, func(p *Proposal) { p.Code(c) })
+	List(c, &m.Signed, MaxPending, func(p *Proposal) { p.Code(c) })
 }
 
 // An Echo reports the round trip that a probe measured. It comes from the
