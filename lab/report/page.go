@@ -14,8 +14,6 @@ import (
 //go:embed page.html
 var pageText string
 
-var pageTemplate = template.Must(template.New("page").Parse(pageText))
-
 // A chart maps the run to the page's pictures, which share one axis of time.
 // The template calls its methods.
 type chart struct {
@@ -33,7 +31,7 @@ const (
 
 func (r *Report) page() ([]byte, error) {
 	var page bytes.Buffer
-	err := pageTemplate.Execute(&page, chart{r, r.lines()})
+	err := template.Must(template.New("page").Parse(pageText)).Execute(&page, chart{r, r.lines()})
 	return page.Bytes(), err
 }
 
