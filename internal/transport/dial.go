@@ -24,7 +24,8 @@ type dialler struct {
 	resolved time.Time
 
 	dialling  bool
-	failures  int       // since a connection last worked
+	failures  int // since a connection last worked
+	probed    time.Time
 	probeAt   time.Time // the next probe, if no message is waiting
 	dialAt    time.Time // no dial before this, after a refusal
 	verdictAt time.Time // until then, a mute connection has its second chance
@@ -128,8 +129,12 @@ func (p *peer) backoff() time.Duration {
 
 // seek probes a peer that is wanted and has no working connection.
 func (p *peer) seek(now time.Time) {
-	if p.waiting() || p.kept && !now.Before(p.probeAt) {
-		p.probeAt = now.Add(p.backoff())
+	if p.dialling || !p.addr.IsValid() {
+		p.resolve(now)
+		return
+	}
+	if p.waiting() && now.Sub(p.probed) > sweepEvery/2 || p.kept && !now.Before(p.probeAt) {
+		p.probed, p.probeAt = now, now.Add(p.backoff())
 		p.failures++
 		p.resolve(now)
 		p.t.probe(p, false)

@@ -72,10 +72,13 @@ func (p *peer) flush(now time.Time) {
 	if c == nil {
 		if p.failures == 0 && (p.kept || p.waiting()) {
 			p.dial(now)
+		} else {
+			p.seek(now)
 		}
 		return
 	}
 	if c.mute && !c.acknowledged() {
+		p.seek(now)
 		return
 	}
 	for lane := range p.queues {

@@ -1,0 +1,173 @@
+package transport
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"reflect"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/wire"
+)
+
+// patience is how long a test waits for something that must happen.
+const patience = 30 * time.Second
+
+var network = testnet.New(40, 21)
+
+// A testNode is a transport and what it has logged.
+type testNode struct {
+	*Transport
+	mu     sync.Mutex
+	logged strings.Builder
+}
+
+func (n *testNode) Write(p []byte) (int, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.logged.Write(p)
+}
+
+func (n *testNode) hasLogged(text string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return strings.Contains(n.logged.String(), text)
+}
+
+func start(t testing.TB, self core.Peer, listen string, keys ...ed25519.PrivateKey) *testNode {
+	t.Helper()
+	n := new(testNode)
+	var err error
+	if n.Transport, err = Listen(Config{Self: self, Keys: keys, Listen: listen, Log: slog.New(slog.NewTextHandler(n, nil))}); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(n.Close)
+	n.Admit(network.Roster)
+	return n
+}
+
+func witness(t testing.TB, i int) *testNode {
+	return start(t, core.Peer(fmt.Sprint("w", i)), "127.0.0.1:0", network.TransportKeys[i])
+}
+
+// crash ends n without a word to its peers.
+func (n *testNode) crash() { n.socket.Close() }
+
+// A link stands between two nodes, and treats their packets as it is told to.
+type link struct {
+	cut           [2]atomic.Bool // what the first node sends, and the second
+	to            [2]atomic.Pointer[netip.AddrPort]
+	loss          float64
+	delay, jitter time.Duration
+}
+
+// join makes a and b know each other by way of l.
+func (l *link) join(t testing.TB, a, b *testNode) *link {
+	var sockets [2]*net.UDPConn // where each node seems to be
+	for i, n := range []*testNode{a, b} {
+		sockets[i] = testnet.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+		sockets[i].SetReadBuffer(4 << 20)
+		t.Cleanup(func() { sockets[i].Close() })
+		l.plug(i, n)
+	}
+	for to := range sockets {
+		go func() {
+			for {
+				packet := make([]byte, 1500)
+				n, err := sockets[to].Read(packet)
+				if err != nil {
+					return
+				}
+				forward := func() { sockets[1-to].WriteToUDPAddrPort(packet[:n], *l.to[to].Load()) }
+				switch {
+				case l.cut[1-to].Load() || rand.Float64() < l.loss:
+				case l.delay == 0:
+					forward()
+				default:
+					time.AfterFunc(l.delay+rand.N(l.jitter+1), forward)
+				}
+			}
+		}()
+	}
+	a.Locate(b.self, sockets[1].LocalAddr().String())
+	b.Locate(a.self, sockets[0].LocalAddr().String())
+	return l
+}
+
+// plug puts n at one end of the link.
+func (l *link) plug(end int, n *testNode) {
+	address := netip.MustParseAddrPort(n.Address())
+	l.to[end].Store(&address)
+}
+
+func (l *link) setCut(first, second bool) { l.cut[0].Store(first); l.cut[1].Store(second) }
+
+func pair(t testing.TB) (a, b *testNode, l *link) {
+	a, b = witness(t, 0), witness(t, 1)
+	return a, b, new(link).join(t, a, b)
+}
+
+// One message for each lane, numbered n.
+func datagram(n uint64) wire.Message { return &wire.Held{Number: n} }
+func stream(n uint64) wire.Message   { return &wire.AskPending{Nonce: n} }
+func bulk(n uint64) wire.Message     { return &wire.Chunk{Index: int(n), Data: make([]byte, 8<<10)} }
+
+// await returns once n has received m from that peer, and discards all before it.
+func (n *testNode) await(t testing.TB, from *testNode, m wire.Message) {
+	t.Helper()
+	for timeout := time.After(patience); ; {
+		select {
+		case d := <-n.Inbox():
+			if d.From == from.self && reflect.DeepEqual(d.Message, m) {
+				return
+			}
+		case <-timeout:
+			t.Fatalf("%s never got a %T from %s", n.self, m, from.self)
+		}
+	}
+}
+
+// insist sends m as a machine would, again and again, until it has arrived.
+func (n *testNode) insist(t testing.TB, to *testNode, m wire.Message) {
+	t.Helper()
+	done := make(chan struct{})
+	defer close(done)
+	go func() {
+		for {
+			n.Send(m, to.self)
+			select {
+			case <-done:
+				return
+			case <-time.After(time.Second):
+			}
+		}
+	}()
+	to.await(t, n, m)
+}
+
+func eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("still waiting until %s", what)
+		}
+	}
+}
+
+// inspect looks at what n knows of another node.
+func (n *testNode) inspect(other *testNode, look func(*peer) bool) bool {
+	n.Transport.mu.Lock()
+	defer n.Transport.mu.Unlock()
+	return look(n.peer(other.self))
+}
+
+func isMute(p *peer) bool { return p.current() != nil && p.current().mute }
