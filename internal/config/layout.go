@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 
@@ -107,6 +108,9 @@ func LayOut(p Plan) (*Network, error) {
 func newMember(dir, program, role string, index int, site Site) Member {
 	site.Advertise, site.Country = cmp.Or(site.Advertise, site.Listen), cmp.Or(site.Country, "ZZ")
 	m := Member{Site: site, Role: role, Index: index, URL: "http://" + site.HTTP}
+	if host, port, err := net.SplitHostPort(site.HTTP); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		m.URL = "http://127.0.0.1:" + port
+	}
 	m.Dir = filepath.Join(dir, fmt.Sprintf("%s-%d", role, index))
 	m.Config, m.Data = filepath.Join(m.Dir, role+".toml"), filepath.Join(m.Dir, "data")
 	m.Argv = []string{program, role, "--config", m.Config}
@@ -197,4 +201,22 @@ func CreateWitness(dir, name, country string) (*WitnessKey, error) {
 	}
 	defer folder.Close()
 	return key, nil
+}
+
+// SitesIn returns the addresses of the network that was laid out in dir, if any.
+func SitesIn(dir string) (replicas, witnesses []Site) {
+	for {
+		c, err := ReadReplica(newMember(dir, "", "authority", len(replicas), Site{}).Config)
+		if err != nil {
+			break
+		}
+		replicas = append(replicas, Site{Listen: c.Listen, HTTP: c.HTTP})
+	}
+	for {
+		c, err := ReadWitness(newMember(dir, "", "witness", len(witnesses), Site{}).Config)
+		if err != nil {
+			return replicas, witnesses
+		}
+		witnesses = append(witnesses, Site{Listen: c.Listen, HTTP: c.HTTP})
+	}
 }

@@ -1,6 +1,3 @@
-// Package node runs a witness or a replica in the real world. It gives the
-// deterministic machine a socket, a clock and a disk, drives it from one
-// goroutine, and serves its log over HTTP.
 package node
 
 import (

@@ -1,0 +1,119 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+func newServer(ctx context.Context, handler http.Handler, log *slog.Logger) *http.Server {
+	return &http.Server{
+		Handler:           handler,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       5 * time.Minute, // a whole zone may come or go
+		WriteTimeout:      5 * time.Minute,
+		IdleTimeout:       time.Minute,
+		MaxHeaderBytes:    8 << 10,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+	}
+}
+
+// newMux returns the endpoints with which an operator watches any node. It calls
+// status on the machine's goroutine.
+func (n *node) newMux(serving func() bool, status func() any) *http.ServeMux {
+	mux := http.NewServeMux()
+	handle := func(pattern string, answer func(context.Context) ([]byte, error)) {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			ctx, cancel := context.WithTimeout(r.Context(), 5*time.Second)
+			defer cancel()
+			w.Header().Set("Cache-Control", "no-store")
+			body, err := answer(ctx)
+			if err != nil {
+				http.Error(w, err.Error(), http.StatusServiceUnavailable)
+				return
+			}
+			if json.Valid(body) {
+				w.Header().Set("Content-Type", "application/json")
+			}
+			fmt.Fprintf(w, "%s\n", body)
+		})
+	}
+	handle("GET /status", func(ctx context.Context) ([]byte, error) {
+		var s any
+		if err := n.driver.do(ctx, func() { s = status() }); err != nil {
+			return nil, err
+		}
+		return json.MarshalIndent(s, "", "  ")
+	})
+	// Healthy means that the machine is not stuck, on a disk for example.
+	handle("GET /healthz", func(ctx context.Context) ([]byte, error) {
+		return []byte("ok"), n.driver.do(ctx, func() {})
+	})
+	handle("GET /readyz", func(context.Context) ([]byte, error) {
+		if !serving() {
+			return nil, errors.New("catching up")
+		}
+		return []byte("ok"), nil
+	})
+	if n.config.Profile {
+		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
+	return mux
+}
+
+// A meteredListener shares a budget of work among all its connections, so that
+// readers can never take the processor away from signing. It meters sockets, not
+// requests, and so also counts those that never reach a handler. An accept, a
+// read, a write, and each 8 KiB that they carry cost one unit.
+type meteredListener struct {
+	net.Listener
+	budget *rate.Limiter
+}
+
+func meter(l net.Listener, unitsPerSecond int) net.Listener {
+	return &meteredListener{l, rate.NewLimiter(rate.Limit(unitsPerSecond), unitsPerSecond/8)}
+}
+
+func (l *meteredListener) pay(bytes int) {
+	for units := 1 + bytes>>13; units > 0; units -= l.budget.Burst() {
+		time.Sleep(l.budget.ReserveN(time.Now(), min(units, l.budget.Burst())).Delay())
+	}
+}
+
+func (l *meteredListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	l.pay(0)
+	return meteredConn{c, l}, nil
+}
+
+type meteredConn struct {
+	net.Conn
+	listener *meteredListener
+}
+
+func (c meteredConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.listener.pay(n)
+	}
+	return n, err
+}
+
+func (c meteredConn) Write(p []byte) (int, error) {
+	c.listener.pay(len(p))
+	return c.Conn.Write(p)
+}

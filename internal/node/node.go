@@ -1,0 +1,123 @@
+// Package node runs a witness or a replica in the real world. It gives the
+// deterministic machine a socket, a clock and a disk, drives it from one
+// goroutine, and serves its log over HTTP.
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	crand "crypto/rand"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/disk"
+	"halden.example/halden/internal/transport"
+)
+
+// A node is what a witness and a replica have in common.
+type node struct {
+	config *config.Node
+	hooks  Hooks
+
+	roster    *cosign.Roster // the first
+	replicas  []core.Peer
+	folder    *disk.Folder
+	listener  net.Listener
+	transport *transport.Transport
+	env       core.Env
+	driver    *driver
+}
+
+// open takes hold of all that a machine needs. The caller must close the node.
+func open(c *config.Node, self core.Peer, keys []ed25519.PrivateKey, hooks Hooks) (_ *node, err error) {
+	n := &node{config: c, hooks: hooks}
+	defer func() {
+		if err != nil {
+			n.close()
+		}
+	}()
+	if n.roster, err = config.ReadRoster(c.Roster); err != nil {
+		return nil, err
+	}
+	for _, address := range c.Authorities {
+		n.replicas = append(n.replicas, core.Replica(address))
+	}
+	// The folder comes first: a node that is started twice should hear that it
+	// is running already, not that a port is taken.
+	if n.folder, err = disk.OpenFolder(c.Data); err != nil {
+		return nil, err
+	}
+	if n.listener, err = net.Listen("tcp", c.HTTP); err != nil {
+		return nil, fmt.Errorf("cannot listen for clients: %w", err)
+	}
+	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel}))
+	if n.transport, err = transport.Listen(transport.Config{Self: self, Keys: keys, Listen: c.Listen, Log: log}); err != nil {
+		return nil, err
+	}
+	var seed [32]byte
+	crand.Read(seed[:])
+	n.env = core.Env{
+		Self: self, Clock: systemClock{}, Net: n.transport, Crypto: new(core.BLS),
+		Rand: rand.New(rand.NewChaCha8(seed)), Log: log,
+	}
+	if hooks.Env != nil {
+		n.env = hooks.Env(n.env, n.transport)
+	}
+	return n, nil
+}
+
+// attach gives the node its machine.
+func (n *node) attach(m core.Machine) {
+	if n.hooks.Machine != nil {
+		m = n.hooks.Machine(m)
+	}
+	n.driver = newDriver(m, n.env.Clock, n.transport.Inbox())
+}
+
+// run drives the machine and serves HTTP until ctx ends.
+func (n *node) run(ctx context.Context, handler http.Handler, listener net.Listener) error {
+	running, stop := context.WithCancelCause(ctx)
+	server := newServer(running, handler, n.env.Log)
+	go func() { stop(server.Serve(listener)) }()
+	n.env.Log.Info("started", "node", n.env.Self, "origin", n.roster.Origin, "address", n.config.Advertise, "http", n.listener.Addr())
+
+	n.driver.run(running)
+
+	// Handlers read the ledger, which the caller is about to close.
+	grace, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	if server.Shutdown(grace) != nil {
+		server.Close()
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("serving HTTP: %w", context.Cause(running))
+}
+
+func (n *node) close() {
+	if n.transport != nil {
+		n.transport.Close()
+	}
+	if n.listener != nil {
+		n.listener.Close()
+	}
+	if n.folder != nil {
+		n.folder.Close()
+	}
+}
+
+// A systemClock relies on a time.Time holding both readings: subtraction uses
+// the monotonic one, if both sides have it.
+type systemClock struct{}
+
+func (systemClock) Now() time.Time  { return time.Now() }
+func (systemClock) Wall() time.Time { return time.Now().Round(0) }
