@@ -1,0 +1,119 @@
+package resolver
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// repeatEvery is how often a lasting trouble is logged.
+const repeatEvery = 30 * time.Second
+
+// A trouble is what an operator should know about the zone.
+type trouble string
+
+const (
+	none    trouble = ""
+	empty   trouble = "NOT SERVING: there is no verified zone yet"
+	expired trouble = "NOT SERVING: the newest statement is past the maximum age"
+	ageing  trouble = "the zone is growing old: no newer statement can be had, or this machine's clock is wrong"
+	stuck   trouble = "the authority changed the zone without raising its serial, so DNS servers keep an older one"
+)
+
+func (r *Resolver) trouble(v *version) trouble {
+	switch {
+	case v == nil:
+		return empty
+	case time.Since(v.time) >= r.config.MaxAge:
+		return expired
+	case time.Since(v.time) >= min(r.config.MaxAge/4, time.Minute):
+		return ageing
+	case v.stuck:
+		return stuck
+	}
+	return none
+}
+
+// watch logs each trouble when it begins, while it lasts and when it ends.
+func (r *Resolver) watch(ctx context.Context) {
+	// Having no zone is not news at the start.
+	last, said := empty, time.Now()
+	for sleep(ctx, min(r.config.MaxAge/16, time.Second)) {
+		v := r.current.Load()
+		now, log := r.trouble(v), r.config.Log
+		if now == last && (now == none || time.Since(said) < repeatEvery) {
+			continue
+		}
+		if v != nil {
+			log = log.With("statement", v.Number, "serial", v.soa.Serial, "age", time.Since(v.time).Round(time.Second))
+		}
+		switch now {
+		case none:
+			log.Info("the zone is up to date")
+		case ageing:
+			log.Error(string(now), "serving_stops_at", v.time.Add(r.config.MaxAge).Format(time.RFC3339))
+		default:
+			log.Error(string(now))
+		}
+		last, said = now, time.Now()
+	}
+}
+
+// Handler serves /metrics, and /readyz, which fails while there is any trouble.
+func (r *Resolver) Handler() http.Handler {
+	registry := prometheus.NewRegistry()
+	gauge := func(name, help string, without float64, value func(*version) float64) {
+		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "halden_resolver_" + name, Help: help}, func() float64 {
+			if v := r.current.Load(); v != nil {
+				return value(v)
+			}
+			return without
+		}))
+	}
+	flag := map[bool]float64{true: 1}
+	gauge("age_seconds", "Age of the newest verified statement.", math.Inf(1), func(v *version) float64 { return time.Since(v.time).Seconds() })
+	gauge("statement", "Number of the newest verified statement.", 0, func(v *version) float64 { return float64(v.Number) })
+	gauge("serial", "Serial of the zone.", 0, func(v *version) float64 { return float64(v.soa.Serial) })
+	gauge("serving", "1 while the zone is served.", 0, func(*version) float64 { return flag[r.serving() != nil] })
+	gauge("serial_stuck", "1 while the zone has changed without a higher serial.", 0, func(v *version) float64 { return flag[v.stuck] })
+
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		v := r.current.Load()
+		if t := r.trouble(v); t != none {
+			http.Error(w, string(t), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintf(w, "serving %v with serial %d, from statement %d\n", v.apex, v.soa.Serial, v.Number)
+	})
+	return mux
+}
+
+// quiet passes on a few of the client's complaints in each period. A server that
+// stays bad would otherwise cost a line for every statement.
+type quiet struct {
+	slog.Handler
+	mu     sync.Mutex
+	since  time.Time
+	passed int
+}
+
+func (q *quiet) Handle(ctx context.Context, record slog.Record) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if time.Since(q.since) > repeatEvery {
+		q.since, q.passed = time.Now(), 0
+	}
+	if q.passed++; q.passed > 5 {
+		return nil
+	}
+	return q.Handler.Handle(ctx, record)
+}
