@@ -22,7 +22,8 @@ func (r *Root) judge(o *round, t *tally, now time.Time) {
 	for _, w := range t.members {
 		switch {
 		case !t.claimed(w):
-			w.misses, w.state = min(w.misses+1, missesUntilGone), Absent
+			// Silence towards both a relay and the leader is not one lost packet.
+			w.misses, w.state = min(w.misses+1+min(t.direct, len(t.carriers), 1), missesUntilGone), Absent
 			continue
 		case o.signers == nil || o.signers.Has(w.index):
 			w.state = Signed

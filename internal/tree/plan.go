@@ -38,9 +38,7 @@ func (r *Root) tend(now time.Time) {
 			r.fit(w)
 		}
 	}
-	for _, g := range r.groups {
-		r.staff(g, now)
-	}
+	r.staff(now)
 }
 
 // groupSize makes the leader's work and a relay's grow alike, as √n.
@@ -53,7 +51,12 @@ func (r *Root) largestGroup() int { return min(2*r.groupSize(), wire.MaxGroup) }
 func (r *Root) plan(witnesses []*witness) {
 	r.disband()
 	r.counters.Plans++
-	for _, members := range cluster(witnesses, len(witnesses)/r.groupSize(), r.largestGroup()*3/4) {
+	slices.SortStableFunc(witnesses, func(a, b *witness) int { return cmp.Compare(a.trip(), b.trip()) })
+	sets := slices.Collect(slices.Chunk(witnesses, max(1, r.groupSize()*len(witnesses)/len(r.witnesses))))
+	if r.shape.regional {
+		sets = cluster(witnesses, len(witnesses)/r.groupSize(), r.largestGroup()*3/4)
+	}
+	for _, members := range sets {
 		g := &group{members: members, centre: centreOf(members)}
 		for _, w := range members {
 			w.group, w.planned = g, slices.Clone(w.position)
@@ -65,11 +68,12 @@ func (r *Root) plan(witnesses []*witness) {
 
 func (r *Root) disband() {
 	for _, g := range r.groups {
-		r.env.Net.Send(&wire.Assign{}, peersOf(g.relayWitnesses())...)
+		for len(g.relays) > 0 {
+			r.relieve(g.relays[0])
+		}
 		for _, w := range g.members {
 			w.group, w.planned = nil, nil
 		}
-		g.relays = nil
 	}
 	r.groups = nil
 }
@@ -131,7 +135,7 @@ func (r *Root) Cells() []wire.Cell {
 		count := (len(live) + cellSize - 1) / cellSize
 		for i := range count {
 			members := live[i*len(live)/count : (i+1)*len(live)/count]
-			busy := func(w *witness) bool { return w.group.relayOf(w) != nil || !w.able || w.shunned(now) }
+			busy := func(w *witness) bool { return w.relay != nil || !w.able || w.shunned(now) }
 			owners, others := those(members, func(w *witness) bool { return !busy(w) }), those(members, busy)
 			if len(owners) < len(others) {
 				owners, others = members, nil

@@ -73,11 +73,13 @@ func (d *duty) assign(members []wire.Contact) {
 // does that anyway, and a relay that cannot sign can still relay.
 func (d *duty) carry(p *wire.Proposal) {
 	d.used = d.env.Clock.Now()
+	round := wire.RoundOf(&p.Stamp)
+	// An empty report at once tells the leader that this relay is alive.
+	d.env.Net.Send(&wire.Report{Round: round}, d.leader)
 	down := *p
 	down.Relay = false
 	d.env.Net.Send(&down, d.members...)
 
-	round := wire.RoundOf(&p.Stamp)
 	if d.find(round) != nil {
 		return
 	}

@@ -26,6 +26,11 @@ const (
 // returns when to look again.
 func (r *Root) watch(o *round, now time.Time) time.Time {
 	for _, t := range o.tallies {
+		if !now.Before(t.hearAt) {
+			if t.hearAt = core.Never; t.direct == 0 {
+				r.askMissing(o, t, now)
+			}
+		}
 		if !now.Before(t.askAt) {
 			r.chase(o, t, now)
 		}
@@ -45,7 +50,7 @@ func (r *Root) watch(o *round, now time.Time) time.Time {
 			t.judgeAt = core.Never
 			r.judge(o, t, now)
 		}
-		next = core.Earliest(next, t.askAt, t.judgeAt)
+		next = core.Earliest(next, t.hearAt, t.askAt, t.judgeAt)
 	}
 	return next
 }

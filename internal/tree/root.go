@@ -136,8 +136,8 @@ func (r *Root) Receive(from core.Peer, m wire.Message) bool {
 	case *wire.Where:
 		r.onWhere(from, m)
 	case *wire.Assigned:
-		if w != nil {
-			w.group.confirm(w, m.Version, r.env.Clock.Now())
+		if w != nil && w.relay != nil {
+			w.relay.confirm(m.Version, r.env.Clock.Now())
 		}
 	case *wire.Rally:
 		if from.IsReplica() {
@@ -158,11 +158,16 @@ func (r *Root) onHello(w *witness, h *wire.Hello) {
 		}
 	}
 	if h.Boot != w.boot {
-		w.group.restarted(w)
+		if w.relay != nil {
+			w.relay.restarted()
+		}
 		w.greeted = 0
 	}
 	returned := h.Able && !w.expected(now)
 	w.hear(h, now, r.landmarks)
+	if !r.shape.regional {
+		w.position = position{float32(w.roundTrip) / float32(time.Millisecond)}
+	}
 	if h.Unheard || w.group != nil && w.greeted != w.group.staffed {
 		r.welcome(w)
 	}
@@ -205,7 +210,7 @@ func (r *Root) onRally(lost core.Peer) {
 func (r *Root) Announce(certificate []byte) {
 	now := r.env.Clock.Now()
 	to := those(r.witnesses, func(w *witness) bool {
-		return w.reachable(now) && (w.group.relayOf(w) != nil || !w.group.trusted() && (w.misses < missesUntilGone || !w.able))
+		return w.reachable(now) && (w.relay != nil || !w.group.trusted() && (w.misses < missesUntilGone || !w.able))
 	})
 	r.env.Net.Send(&wire.Published{Certificate: certificate}, peersOf(to)...)
 }

@@ -17,12 +17,13 @@ type round struct {
 	proposal *wire.Proposal
 	began    time.Time
 
-	tallies []*tally
-	tallyOf []*tally // by roster index
-	pieceOf []*part  // likewise
-	count   int      // the sum of the tallies' counts
-	done    bool     // it reached the threshold, or is no longer needed
-	signers cosign.Set
+	tallies   []*tally
+	tallyOf   []*tally // by roster index
+	pieceOf   []*part  // likewise
+	carrierOf map[*witness]*carrier
+	count     int  // the sum of the tallies' counts
+	done      bool // it reached the threshold, or is no longer needed
+	signers   cosign.Set
 
 	wary  bool    // a sum has failed, so every part is checked before it counts
 	queue []*part // waiting for that check
@@ -42,12 +43,13 @@ func (r *Root) Collect(p *wire.Proposal) {
 	}
 	now := r.env.Clock.Now()
 	o := &round{
-		adder:    adder{r.env.Crypto, r.roster, p.Stamp.Message()},
-		id:       wire.RoundOf(&p.Stamp),
-		proposal: p,
-		began:    now,
-		tallyOf:  make([]*tally, len(r.witnesses)),
-		pieceOf:  make([]*part, len(r.witnesses)),
+		adder:     adder{r.env.Crypto, r.roster, p.Stamp.Message()},
+		id:        wire.RoundOf(&p.Stamp),
+		proposal:  p,
+		began:     now,
+		tallyOf:   make([]*tally, len(r.witnesses)),
+		carrierOf: map[*witness]*carrier{},
+		pieceOf:   make([]*part, len(r.witnesses)),
 	}
 	var relays, direct []*witness
 	for _, members := range r.crowds() {
@@ -56,7 +58,7 @@ func (r *Root) Collect(p *wire.Proposal) {
 			o.tallyOf[w.index] = t
 		}
 		for _, c := range t.carriers {
-			relays = append(relays, c.witness)
+			relays, o.carrierOf[c.witness] = append(relays, c.witness), c
 		}
 		if !t.group.trusted() {
 			t.direct++
@@ -79,15 +81,27 @@ func (r *Root) Collect(p *wire.Proposal) {
 
 func (r *Root) newTally(members []*witness, p *wire.Proposal, now time.Time) *tally {
 	t := &tally{group: members[0].group, members: members, patience: patience(members)}
+	detour := time.Duration(0)
+	if t.group != nil {
+		for _, y := range t.group.relays {
+			if y.warm(now) {
+				t.carriers = append(t.carriers, &carrier{relay: y, tally: t})
+				detour = max(detour, y.trip())
+			}
+		}
+	}
+	if t.hearAt = core.Never; t.group.trusted() {
+		t.hearAt = now.Add(detour*5/4 + deadlineSlack/2)
+	}
+	if !r.shape.regional {
+		t.patience += detour
+	}
 	// A connection that loses packets passes only a few in each round trip.
 	t.patience += t.patience * time.Duration(len(p.Changes)) / (16 << 10)
 	t.askAt, t.judgeAt = now.Add(t.patience), now.Add(min(2*t.patience+deadlineSlack, roundLasts/2))
 	for _, w := range members {
 		if w.expected(now) {
 			t.expected++
-		}
-		if y := t.group.relayOf(w); y != nil && y.warm(now) {
-			t.carriers = append(t.carriers, &carrier{relay: y})
 		}
 	}
 	return t
@@ -129,7 +143,7 @@ func (r *Root) onPiece(o *round, w *witness, m *wire.Piece) {
 		return
 	}
 	t, p := o.tallyOf[w.index], newPiece(w.index, m.Signature)
-	o.pieceOf[w.index] = p
+	o.pieceOf[w.index], p.tally = p, t
 	t.pieces = append(t.pieces, p)
 	r.take(o, t, p)
 }
@@ -137,9 +151,13 @@ func (r *Root) onPiece(o *round, w *witness, m *wire.Piece) {
 // onReport takes a report only from a relay of this round, only about its own
 // group, and only if it says more than its last. That bounds what a liar can cost.
 func (r *Root) onReport(o *round, w *witness, m *wire.Report) {
-	t := o.tallyOf[w.index]
-	c := t.carrierOf(w)
-	if c == nil || len(m.Signers) == 0 || c.report != nil && (!c.usable() || len(m.Signers) <= len(c.report.signers)) {
+	c := o.carrierOf[w]
+	if c == nil {
+		return
+	}
+	t := c.tally
+	t.hearAt = core.Never
+	if len(m.Signers) == 0 || c.report != nil && (!c.usable() || len(m.Signers) <= len(c.report.signers)) {
 		return
 	}
 	for i, signer := range m.Signers {
@@ -149,7 +167,7 @@ func (r *Root) onReport(o *round, w *witness, m *wire.Report) {
 		}
 	}
 	o.queue = slices.DeleteFunc(o.queue, func(p *part) bool { return p == c.report })
-	c.report = &part{from: w.index, signers: m.Signers, signature: m.Signature}
+	c.report = &part{from: w.index, tally: t, signers: m.Signers, signature: m.Signature}
 	if r.env.Clock.Now().Sub(o.began) <= t.patience {
 		c.onTime = len(m.Signers)
 	}

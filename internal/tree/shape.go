@@ -3,19 +3,23 @@ package tree
 import "fmt"
 
 // A Shape is the kind of tree that a leader builds. The zero Shape is the one
-// that measured best: regional groups with two relays each.
+// that measured best: bands of like round trips, with two relays each.
 type Shape struct {
 	extraRelays int // beyond the usual two
+	regional    bool
 }
 
 // ParseShape reads "groups:N", for N relays a group from 1 to 3, or "star", in
 // which the leader asks every witness itself. The empty string is the default.
 func ParseShape(s string) (Shape, error) {
+	if s == "regions" {
+		return Shape{regional: true}, nil
+	}
 	relays, ok := map[string]int{"": 2, "star": 0, "groups:1": 1, "groups:2": 2, "groups:3": 3}[s]
 	if !ok {
 		return Shape{}, fmt.Errorf("unknown tree shape %q: use groups:1, groups:2, groups:3 or star", s)
 	}
-	return Shape{relays - 2}, nil
+	return Shape{extraRelays: relays - 2}, nil
 }
 
 func (s Shape) relays() int { return 2 + s.extraRelays }

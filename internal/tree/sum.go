@@ -7,7 +7,8 @@ import (
 
 // A part is something to be added: a witness's piece, or a relay's report.
 type part struct {
-	from      int // the authenticated sender, who alone is blamed if it is wrong
+	from      int    // the authenticated sender, who alone is blamed if it is wrong
+	tally     *tally // at the leader, the one that it belongs to
 	signers   []int
 	signature cosign.Signature
 	verdict   verdict

@@ -17,8 +17,9 @@ type tally struct {
 	best   *part   // the report that makes the most of them, or nil
 	count  int     // the signers in best and pieces together
 
-	chased  bool // its first deadline has passed
-	direct  int  // how many times the members have been asked directly
+	chased  bool      // its first deadline has passed
+	direct  int       // how many times the members have been asked directly
+	hearAt  time.Time // by when a relay must have said that it has the proposal
 	askAt   time.Time
 	judgeAt time.Time // core.Never once it is judged
 }
@@ -26,6 +27,7 @@ type tally struct {
 // A carrier is a relay that was given a round.
 type carrier struct {
 	*relay
+	tally  *tally
 	report *part // its latest, and so its largest
 	onTime int   // the signers that it had reported by the group's deadline
 }
@@ -86,13 +88,4 @@ func (t *tally) parts(to []*part, counts counts) []*part {
 func (t *tally) claimed(w *witness) bool {
 	return slices.ContainsFunc(t.carriers, func(c *carrier) bool { return c.usable() && covers(c.report, w.index) }) ||
 		slices.ContainsFunc(t.pieces, func(p *part) bool { return p.from == w.index && p.verdict != wrong })
-}
-
-func (t *tally) carrierOf(w *witness) *carrier {
-	for _, c := range t.carriers {
-		if c.witness == w {
-			return c
-		}
-	}
-	return nil
 }

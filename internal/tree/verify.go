@@ -58,7 +58,7 @@ func (r *Root) checkQueue(o *round) {
 	for len(o.queue) > 0 && len(batch) < checksAtOnce {
 		p := o.queue[0]
 		o.queue = o.queue[1:]
-		if t := o.tallyOf[p.from]; p.verdict == unchecked && (p != o.pieceOf[p.from] || !covers(t.best, p.from)) {
+		if p.verdict == unchecked && (p != o.pieceOf[p.from] || !covers(p.tally.best, p.from)) {
 			batch = append(batch, p)
 		}
 	}
@@ -70,7 +70,7 @@ func (r *Root) check(o *round, parts []*part) {
 	o.check(parts)
 	now := r.env.Clock.Now()
 	for _, p := range parts {
-		w, t := r.witnesses[p.from], o.tallyOf[p.from]
+		w, t := r.witnesses[p.from], p.tally
 		w.doubt.learn(p.verdict)
 		r.recount(o, t)
 		if p.verdict != wrong {
@@ -78,11 +78,11 @@ func (r *Root) check(o *round, parts []*part) {
 		}
 		w.caught = now
 		r.counters.Lies++
-		if y := w.group.relayOf(w); y != nil {
+		if y := w.relay; y != nil {
 			y.proven, y.strikes = false, enoughStrikes
 		}
 		// The relay that lied had seemed to cover its group, so nobody is asking.
-		if t.direct == 0 && t.carrierOf(w) != nil && !t.group.trusted() {
+		if t.direct == 0 && p != o.pieceOf[p.from] && !t.group.trusted() {
 			t.askAt, o.wakeAt = now, now
 		}
 	}

@@ -1,6 +1,9 @@
 package tree
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A State is how a witness took part in the last round that was judged.
 type State string
@@ -63,8 +66,11 @@ func (r *Root) View() View {
 		}
 		v.Witnesses[i] = WitnessView{state, int64(w.roundTrip.Round(time.Millisecond) / time.Millisecond)}
 	}
-	for _, g := range r.groups {
-		candidates := g.candidates(now)
+	for i, g := range slices.Backward(r.groups) {
+		candidates := r.standIns(g, now)
+		if !r.shape.regional {
+			candidates = candidates[min(len(candidates), (len(r.groups)-1-i)*2*r.shape.relays()):]
+		}
 		v.Groups = append(v.Groups, GroupView{
 			Members:  indicesOf(g.members),
 			Relays:   indicesOf(g.relayWitnesses()),

@@ -39,6 +39,7 @@ type witness struct {
 	failed time.Time // last relieved as a relay
 
 	group   *group   // nil until it is placed, and on a standby
+	relay   *relay   // nil unless it is one
 	planned position // where it was when its group was chosen
 	greeted uint64   // the version of its group's relays that it was last told
 	key     float32  // scratch space for sorting

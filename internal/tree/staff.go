@@ -1,0 +1,116 @@
+package tree
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/wire"
+)
+
+// A relay that works is exchanged only for one that is this much nearer.
+const worthExchanging = 12 * time.Millisecond
+
+// cost is what having w as a relay would add to a round, with a price on a bad record.
+func (w *witness) cost(now time.Time) time.Duration {
+	cost := w.trip()
+	if !w.failed.IsZero() && now.Sub(w.failed) < relayRestsFor || w.misses > 0 {
+		cost += longestRoundTrip
+	}
+	if w.shunned(now) {
+		cost += 2 * longestRoundTrip
+	}
+	return cost
+}
+
+// standIns lists who could become relays of g, best first. The best are the nearest
+// to the leader: the way through them to anywhere is hardly longer than the direct one.
+func (r *Root) standIns(g *group, now time.Time) []*witness {
+	pool := r.witnesses
+	if r.shape.regional {
+		pool = g.members
+	}
+	free := those(pool, func(w *witness) bool { return w.relay == nil && w.expected(now) })
+	for _, w := range free {
+		w.key = float32(w.cost(now))
+		if r.shape.regional {
+			w.key += float32(g.reach(w))
+		}
+	}
+	slices.SortStableFunc(free, func(a, b *witness) int { return cmp.Compare(a.key, b.key) })
+	return free
+}
+
+// staff relieves the relays that have failed, and appoints others. The distant
+// groups decide when a round ends, so they choose first.
+func (r *Root) staff(now time.Time) {
+	r.exchangeOne(now)
+	var standIns []*witness
+	for _, g := range slices.Backward(r.groups) {
+		for _, y := range slices.Clone(g.relays) {
+			if y.strikes >= enoughStrikes || len(g.members) == 0 {
+				y.failed = now
+				r.counters.RelaysRelieved++
+				r.relieve(y)
+			}
+		}
+		for len(g.relays) < r.shape.relays() && len(g.members) > 0 {
+			if standIns == nil || r.shape.regional {
+				standIns = r.standIns(g, now)
+			}
+			if len(standIns) == 0 {
+				break
+			}
+			r.appoint(standIns[0], g)
+			standIns = standIns[1:]
+		}
+		for _, y := range g.relays {
+			r.brief(y, now)
+		}
+	}
+}
+
+// exchangeOne lets the tree drift back to the best relays after a failure, one
+// at a time, and only where another relay covers the gap.
+func (r *Root) exchangeOne(now time.Time) {
+	var worst *relay
+	var best *witness
+	for _, w := range r.witnesses {
+		switch y := w.relay; {
+		case y == nil && w.expected(now) && (best == nil || w.cost(now) < best.cost(now)):
+			best = w
+		case y != nil && (worst == nil || w.trip() > worst.trip()) && !slices.ContainsFunc(y.carries.relays, func(y *relay) bool { return !y.proven }):
+			worst = y
+		}
+	}
+	if !r.shape.regional && worst != nil && best != nil && best.cost(now)+worthExchanging < worst.trip() {
+		r.relieve(worst)
+		r.appoint(best, worst.carries)
+	}
+}
+
+func (r *Root) appoint(w *witness, g *group) {
+	w.relay = &relay{witness: w, carries: g}
+	g.relays = append(g.relays, w.relay)
+	r.version++
+	g.staffed = r.version
+}
+
+func (r *Root) relieve(y *relay) {
+	y.carries.relays = slices.DeleteFunc(y.carries.relays, func(other *relay) bool { return other == y })
+	y.witness.relay = nil
+	r.env.Net.Send(&wire.Assign{}, y.peer)
+}
+
+// brief makes sure that a relay knows the members of its group.
+func (r *Root) brief(y *relay, now time.Time) {
+	g := y.carries
+	overdue := y.confirmed != y.sent && now.Sub(y.sentAt) > assignAgainIn+y.trip()
+	if overdue {
+		y.strikes += missedStrikes
+	}
+	if overdue || y.sent != g.version {
+		y.sent, y.sentAt = g.version, now
+		r.env.Net.Send(&wire.Assign{Version: g.version, Members: contactsOf(g.members)}, y.peer)
+	}
+}
