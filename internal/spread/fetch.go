@@ -106,15 +106,16 @@ func (s *Spread) onChunk(b *batch, from core.Peer, c *wire.Chunk) {
 	if source == nil || c.Index >= len(b.has) || source.restsTo.Sub(now) > silentAfter {
 		return
 	}
+	fresh := !b.has[c.Index]
+	if fresh && !b.add(c) {
+		f.rest(source, now.Add(liarRestsFor))
+		source.failed = true
+		return
+	}
 	if at := slices.Index(source.owed, c.Index); at >= 0 {
 		source.owed, source.heard, f.stirred = slices.Delete(source.owed, at, at+1), now, true
 	}
-	if b.has[c.Index] {
-		return
-	}
-	if !b.add(c) {
-		f.rest(source, now.Add(liarRestsFor))
-		source.failed = true
+	if !fresh {
 		return
 	}
 	b.used, source.failed = now, false

@@ -1,0 +1,54 @@
+package wire
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	"halden.example/halden/cosign"
+)
+
+// FuzzDecode checks that no input crashes the decoder, and that a message has
+// only one encoding.
+func FuzzDecode(f *testing.F) {
+	for _, k := range kindByTag {
+		if k != nil {
+			f.Add(Encode(reflect.New(k.typ.Elem()).Interface().(Message)))
+		}
+	}
+	f.Add(Encode(&Pending{Nonce: 300, Certificate: []byte("c"), Signed: []Proposal{{Statement: []byte("s"), Relay: true}}}))
+	f.Add(Encode(&Chunk{Index: 1, Data: []byte("d"), Proof: make([]cosign.Hash, 2)}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if m, err := Decode(data); err == nil && !bytes.Equal(Encode(m), data) {
+			t.Errorf("%x decodes to %+v, which encodes to %x", data, m, Encode(m))
+		}
+	})
+}
+
+func TestRoundTrip(t *testing.T) {
+	want := &Report{Round: Round{Number: 1 << 40, Time: 5, Tag: [8]byte{1}}, Signers: []int{0, 127, 128, 1999}, Signature: cosign.Signature{47: 9}}
+	if got, err := Decode(Encode(want)); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v; want %+v", got, err, want)
+	}
+}
+
+func TestMalformed(t *testing.T) {
+	held := Encode(&Held{Number: 1})
+	for name, data := range map[string][]byte{
+		"empty":               nil,
+		"unknown kind":        {255},
+		"cut short":           held[:1],
+		"trailing byte":       append(bytes.Clone(held), 0),
+		"padded number":       {held[0], 0x81, 0x00},
+		"overflowing number":  append(held[:1:1], bytes.Repeat([]byte{0xff}, 11)...),
+		"field over limit":    Encode(&Published{Certificate: make([]byte, MaxCertificate+1)}),
+		"list over limit":     Encode(&Want{Chunks: make([]int, MaxWanted+1)}),
+		"negative number":     Encode(&Want{Chunks: []int{-1}}),
+		"message over limit":  append(bytes.Clone(held), make([]byte, MaxSize)...),
+		"flag neither 0 or 1": {Encode(new(Published))[0], 0, 2},
+	} {
+		if m, err := Decode(data); err == nil {
+			t.Errorf("%s: decoded as %+v", name, m)
+		}
+	}
+}
