@@ -19,12 +19,13 @@ type driver struct {
 	machine core.Machine
 	clock   core.Clock
 	inbox   <-chan transport.Delivery
-	calls   chan func()
+	calls   chan func() // whose callers wait
+	posts   chan func() // whose callers do not
 	stopped chan struct{}
 }
 
 func newDriver(m core.Machine, clock core.Clock, inbox <-chan transport.Delivery) *driver {
-	return &driver{m, clock, inbox, make(chan func()), make(chan struct{})}
+	return &driver{m, clock, inbox, make(chan func()), make(chan func(), 64), make(chan struct{})}
 }
 
 // run drives the machine until ctx ends.
@@ -42,6 +43,8 @@ func (d *driver) run(ctx context.Context) {
 		case m := <-d.inbox:
 			d.machine.Receive(m.From, m.Message)
 		case call := <-d.calls:
+			call()
+		case call := <-d.posts:
 			call()
 		}
 		if oneProcessor {
@@ -81,5 +84,13 @@ func (d *driver) do(ctx context.Context, f func()) error {
 		return errStopped
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+// post runs f on the machine's goroutine soon, unless too many are waiting.
+func (d *driver) post(f func()) {
+	select {
+	case d.posts <- f:
+	default:
 	}
 }

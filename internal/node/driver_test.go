@@ -1,0 +1,66 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/transport"
+	"halden.example/halden/internal/wire"
+)
+
+// A counter is a machine that notes how it is driven.
+type counter struct {
+	due                    time.Time
+	rang                   time.Time
+	burst, longest, inputs int
+}
+
+func (c *counter) Receive(core.Peer, wire.Message) {
+	c.inputs++
+	c.burst++
+	c.longest = max(c.longest, c.burst)
+}
+
+func (c *counter) Wake() time.Time {
+	if c.burst = 0; !time.Now().Before(c.due) {
+		c.rang, c.due = time.Now(), core.Never
+	}
+	return c.due
+}
+
+func TestDriver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inbox := make(chan transport.Delivery, 10*maxBurst)
+		for range cap(inbox) {
+			inbox <- transport.Delivery{}
+		}
+		machine := &counter{due: core.Never}
+		d := newDriver(machine, systemClock{}, inbox)
+		ctx, stop := context.WithCancel(t.Context())
+		go d.run(ctx)
+		synctest.Wait()
+		if machine.inputs != cap(inbox) || machine.longest < 2 || machine.longest > maxBurst+1 {
+			t.Errorf("%d messages, in bursts of up to %d", machine.inputs, machine.longest)
+		}
+
+		// A call may make work, so Wake must be asked again after it.
+		due := time.Now().Add(90 * time.Minute)
+		d.do(ctx, func() { machine.due = due })
+		time.Sleep(2 * time.Hour)
+		d.do(ctx, func() {
+			if !machine.rang.Equal(due) {
+				t.Errorf("woken at %v, not %v", machine.rang, due)
+			}
+		})
+
+		stop()
+		synctest.Wait()
+		if err := d.do(t.Context(), func() { t.Error("ran after the end") }); !errors.Is(err, errStopped) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
