@@ -169,7 +169,7 @@ func TestCandidatesAreBounded(t *testing.T) {
 // FuzzReceive gives a witness whatever a peer can put on the wire. Nothing that
 // the authority has not stamped may be signed, and nothing may crash.
 func FuzzReceive(f *testing.F) {
-	n := newNetwork(new(testing.T), 3, 2)
+	n := newNetwork(f, 3, 2)
 	w := n.nodes[0]
 	head := n.advance(n.genesis, 1, w)
 	next := after(head, "a")

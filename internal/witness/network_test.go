@@ -24,7 +24,7 @@ var (
 // A network is real witnesses around an authority that does what the test says.
 type network struct {
 	*testworld.World
-	t     *testing.T
+	t     testing.TB
 	keys  *testnet.Network
 	nodes []*node
 
@@ -52,7 +52,7 @@ type node struct {
 }
 
 // newNetwork returns a network whose witnesses have all finished starting.
-func newNetwork(t *testing.T, witnesses, threshold int) *network {
+func newNetwork(t testing.TB, witnesses, threshold int) *network {
 	n := &network{
 		World: testworld.New(1), t: t, keys: testnet.New(witnesses, threshold),
 		contacts: map[string]wire.Contact{}, pieces: map[wire.Round]map[core.Peer]cosign.Signature{},

@@ -75,6 +75,7 @@ func (w *Witness) takeCertificate(from core.Peer, data []byte) (cosign.Checkpoin
 	w.review()
 	if w.head.Number < c.Number {
 		w.catchup.Reach(c.Number, from)
+		w.tryEndSitOut()
 	}
 	return claim, true
 }

@@ -163,10 +163,13 @@ func (w *Witness) sinceStart() time.Duration { return w.env.Clock.Now().Sub(w.st
 // tryEndSitOut looks whether the newest certificate shows how far a witness that
 // has lost its memory may have signed.
 func (w *Witness) tryEndSitOut() {
-	if !w.record.SittingOut || !w.sampled() || w.head.Number == 0 {
+	if !w.record.SittingOut || !w.sampled() {
 		return
 	}
 	c, err := cosign.ParseCertificate(w.rosterAt(w.head.Number), w.ledger.Certificate())
+	if n := len(w.early); n > 0 {
+		c, err = w.early[n-1], nil // the time spent catching up counts too
+	}
 	if err != nil || !stampedAfterStart(c, w.env.Clock.Wall().Add(-w.sinceStart()), w.sample.startByPeers()) {
 		return
 	}

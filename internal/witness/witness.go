@@ -52,6 +52,11 @@ type Config struct {
 	// Audit, if not nil, is told of every piece before it is made. If it fails,
 	// the witness abstains.
 	Audit func(Release) error
+
+	// Ledger and Far tune storage and catching up (see [catchup.Config]). The
+	// zero values are good.
+	Ledger ledger.Config
+	Far    int
 }
 
 // A Release describes a piece that is about to leave the witness.
@@ -134,7 +139,7 @@ func New(env core.Env, config Config) (*Witness, error) {
 	})
 	w.spread = spread.New(env, spread.Config{Find: w.find, Keep: w.keepBatch})
 	w.catchup = catchup.New(env, catchup.Config{
-		Ledger: w.ledger, Spread: w.spread, Replicas: config.Replicas,
+		Ledger: w.ledger, Spread: w.spread, Replicas: config.Replicas, Far: config.Far,
 		Near: w.near, Locate: w.member.Locate, Known: w.known,
 	})
 	w.takeOffice(w.head.Roster)
@@ -169,7 +174,9 @@ func (w *Witness) open() (err error) {
 		return fmt.Errorf("the signing record is that of witness %q, not of %q: choose another data folder", w.record.Name, name)
 	}
 	w.record.Name = name
-	if w.ledger, err = ledger.Open(fsys, w.config.Roster, ledger.Config{Rand: w.env.Rand, Log: w.env.Log}); err != nil {
+	tuning := w.config.Ledger
+	tuning.Rand, tuning.Log = w.env.Rand, w.env.Log
+	if w.ledger, err = ledger.Open(fsys, w.config.Roster, tuning); err != nil {
 		return err
 	}
 	files, err := fsys.List()
