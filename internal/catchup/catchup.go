@@ -50,7 +50,7 @@ const (
 	// An unverified claim of a later head is worth this many questions. If it comes
 	// to nothing, the next has to wait.
 	rumourTries = 3
-	rumourRest  = 250 * time.Millisecond
+	rumourRest  = 300 * time.Millisecond
 
 	// stuckAfter is how long replay may get nowhere before a jump is tried. The
 	// peers may all have holes where it needs them.

@@ -94,8 +94,7 @@ func (c *Catchup) land(now time.Time) {
 		c.jump = nil
 		return
 	case t != nil && t.hopeless(now):
-		t.anchorFrom.strike(now)
-		t.anchorFrom.restsTo, c.jump = now.Add(time.Second), nil
+		c.giveUp(now, t)
 		return
 	}
 	if h := e.last.Handover; h != nil && h.Roster != j.roster.ID() {

@@ -24,7 +24,7 @@ const (
 	// The number of parts is the word of one peer. If it turns out to make them far
 	// too small or too large, the transfer starts again with this many times fewer or more.
 	resizeBy = 8
-	tinyPart = 1500
+	tinyPart = 4 << 10 // on average, over the first sixteen
 )
 
 // A transfer is the fetching of one snapshot.
@@ -33,6 +33,7 @@ type transfer struct {
 	root       cosign.Hash
 	anchorFrom *source
 	began, fed time.Time
+	starved    bool
 
 	assembler *snapshot.Assembler
 	parts     int
@@ -80,10 +81,23 @@ func (t *transfer) hopeless(now time.Time) bool {
 		(now.Sub(t.fed) >= hopelessAfter || now.Sub(t.began) >= starvedAfter && len(t.refusers) > 4+2*len(t.suppliers))
 }
 
+// giveUp makes sure that the next anchor comes from a peer that has moved on.
+func (c *Catchup) giveUp(now time.Time, t *transfer) {
+	for _, s := range c.pool.sources {
+		if t.refusers[s.peer] {
+			s.strikes = 0
+		} else if s == t.anchorFrom || t.suppliers[s.peer] {
+			s.strikes, s.struckAt, s.restsTo = maxStrikes, now, now.Add(starvedAfter)
+		}
+	}
+	c.jump = nil
+}
+
 // wakeTransfer fills every source's window.
 func (c *Catchup) wakeTransfer(now time.Time, t *transfer) time.Time {
 	t.open = slices.DeleteFunc(t.open, func(p *part) bool { return p.done })
-	for _, s := range c.pool.ready(now, t.number, min(1+t.parts/4, manySources), now.Sub(t.fed) >= starvedAfter) {
+	t.starved = t.starved || now.Sub(t.fed) >= starvedAfter
+	for _, s := range c.pool.ready(now, t.number, min(1+t.parts/4, manySources), t.starved) {
 		limit := window
 		if s.peer.IsReplica() && c.env.Self.IsReplica() {
 			limit = replicaWindow
@@ -137,7 +151,7 @@ func (t *transfer) take(now time.Time, p *part, s *source, m message) error {
 		return err
 	}
 	t.fed, t.bytes, t.suppliers[s.peer] = now, t.bytes+len(answer.Data), true
-	if have := t.parts - t.assembler.Missing(); have == 2*resizeBy && t.bytes < have*tinyPart && t.parts > 4*resizeBy && !t.grown {
+	if have := t.parts - t.assembler.Missing(); have == 16 && t.bytes < have*tinyPart && t.parts > 4*resizeBy && !t.grown {
 		t.resize(t.parts / resizeBy)
 	}
 	return nil

@@ -158,7 +158,9 @@ func (l *Log) shrink(f File) error {
 // or damaged, and never an older epoch that could pass for the newest.
 func (l *Log) create() error {
 	l.Close()
-	for i := range l.files {
+	// File 1 goes first. It may hold a first write that failed, and alone it would
+	// look like a log that has lost a file.
+	for _, i := range []int{1, 0} {
 		if err := l.fsys.Remove(l.fileName(i)); err != nil {
 			return err
 		}

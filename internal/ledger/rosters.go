@@ -26,6 +26,7 @@ func eraOf(r *cosign.Roster) era { return era{generation: r.Generation, id: r.ID
 type storedRoster struct {
 	handover      uint64
 	data, checked []byte
+	mended        bool // the record is damaged, and the keys must be checked again
 }
 
 func (s *storedRoster) Code(c *wire.Codec) {
@@ -62,7 +63,7 @@ func (l *Ledger) AddRoster(r *cosign.Roster, handover uint64) error {
 }
 
 func (l *Ledger) storeRoster(r *cosign.Roster, handover uint64) error {
-	stored := record{kindRoster, r.Generation, wire.Marshal(&storedRoster{handover, r.Bytes(), r.Checked()})}
+	stored := record{kindRoster, r.Generation, wire.Marshal(&storedRoster{handover: handover, data: r.Bytes(), checked: r.Checked()})}
 	place := l.store.end()
 	if err := l.store.append(stored); err != nil {
 		return err
@@ -105,7 +106,14 @@ func (l *Ledger) readRoster(e era) (s storedRoster, err error) {
 	if err == nil {
 		err = wire.Unmarshal(body, &s)
 	}
-	if err != nil || sha256.Sum256(s.data) != e.id {
+	if err != nil {
+		// The file is also the batch of its handover.
+		s = storedRoster{mended: true}
+		if handover, entry, err := l.storedEntry(e.handover); err == nil {
+			s.data = entry.Payload[:handover.Batch.Size]
+		}
+	}
+	if sha256.Sum256(s.data) != e.id {
 		return s, fmt.Errorf("roster %d is %w: %w", e.generation, disk.ErrCorrupt, ErrMissing)
 	}
 	return s, nil
@@ -134,9 +142,12 @@ func (l *Ledger) rosterByID(id cosign.Hash) (*cosign.Roster, error) {
 		return nil, err
 	}
 	var r *cosign.Roster
-	if len(s.checked) == 0 {
+	switch {
+	case s.mended:
+		r, err = cosign.ParseRoster(s.data)
+	case len(s.checked) == 0:
 		r, err = cosign.PeekRoster(s.data) // it was never more than peeked
-	} else {
+	default:
 		r, err = cosign.LoadRoster(slices.Clone(s.data), s.checked)
 	}
 	if err == nil {
@@ -165,9 +176,12 @@ func (l *Ledger) RosterAt(n uint64) (*cosign.Roster, error) {
 	for i > 0 && l.eras[i].handover >= n {
 		i--
 	}
-	id := l.eras[i].id
+	e := l.eras[i]
 	l.mu.RUnlock()
-	return l.rosterByID(id)
+	if i == 0 && e.generation > 1 {
+		return nil, fmt.Errorf("statement %d: %w", n, ErrMissing) // only it can tell
+	}
+	return l.rosterByID(e.id)
 }
 
 // generation returns an era that has begun.
