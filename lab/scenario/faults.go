@@ -135,3 +135,17 @@ func (d *Director) candidates(who Who, stage Stage) []int {
 	}
 	return nodes
 }
+
+// MayWipeMajority reports whether the faults could leave fewer than a majority of
+// the replicas their disks. The authority goes on then only if its operator allows it.
+func (s *Scenario) MayWipeMajority() bool {
+	wiped := 0
+	for _, e := range s.Timeline() {
+		if f := e.Strike.Fault; !e.Undo && f.Do == Wipe && f.Who.Pick == Leader {
+			wiped++
+		} else if !e.Undo && f.Do == Wipe && f.Who.Pick == Authorities {
+			wiped += *f.Who.Count
+		}
+	}
+	return 2*wiped >= s.Authorities
+}

@@ -10,6 +10,7 @@
 package scenario
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -84,6 +85,9 @@ type Fault struct {
 	Offset      Seconds `json:"offset_s,omitempty"`     // Skew
 	How         string  `json:"how,omitempty"`          // Lie
 }
+
+// Title names the fault in a word.
+func (f *Fault) Title() string { return cmp.Or(f.How, string(f.Do)) }
 
 // An Action is what a fault does to its victims.
 type Action string

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"halden.example/halden/lab/runner"
+)
+
+func init() {
+	var play playFlags
+	var o runner.Options
+	cmd := &cobra.Command{
+		Use:   "run FILE --out DIR",
+		Short: "Play a scenario with real processes on this machine",
+		Example: `  halden-lab run lab/scenarios/smoke.json --out out/smoke
+  halden-lab run lab/scenarios/quarter.json --witnesses 200 --duration 40 --out out/trial`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			s, err := play.load(args[0])
+			if err != nil {
+				return err
+			}
+			// The switch stands still whenever the collector stops the world.
+			debug.SetGCPercent(400)
+			o.Data, o.Tree, o.Progress = play.data, play.tree, cmd.ErrOrStderr()
+			r, err := runner.Run(cmd.Context(), s, o)
+			if err != nil {
+				return err
+			}
+			r.Notes = append(play.notes, r.Notes...)
+			return conclude(cmd, r, o.Out)
+		},
+	}
+	play.add(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&o.Out, "out", "", "the `folder` for the report, the history and the nodes' files")
+	flags.StringVar(&o.Halden, "halden", "", "run this `program` instead of building halden")
+	flags.BoolVar(&o.Profile, "pprof", false, "have every node serve /debug/pprof/")
+	flags.BoolVar(&o.Keep, "keep", false, "keep the nodes' data folders")
+	flags.BoolVar(&o.Force, "force", false, "start even if the machine seems too small")
+	cmd.MarkFlagRequired("out")
+	root.AddCommand(cmd)
+}

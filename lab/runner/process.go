@@ -1,0 +1,212 @@
+package runner
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"halden.example/halden/internal/config"
+	"halden.example/halden/lab/liar"
+)
+
+// witnessNice keeps the crowd of witnesses from holding up the switch, the clients
+// and the replicas, which would all have machines of their own.
+const witnessNice = 10
+
+// A process is one node, through all its lives.
+//
+// It is started and reaped with bare system calls. Package os would hold a thread,
+// or a file that every later fork must copy, for each of thousands of children.
+type process struct {
+	config.Member
+	labBuild bool // takes orders on its standard input
+	piped    bool // writes no regular file outside its data folder
+
+	queued chan struct{} // closed when all that was asked of it is done
+
+	mu     sync.Mutex
+	pid    int           // 0 unless running, or ended and not yet reaped
+	spent  time.Duration // of CPU, in earlier lives
+	orders *os.File
+}
+
+func (p *process) String() string { return fmt.Sprintf("%s %d", p.Role, p.Index) }
+
+func (p *process) logFile() string { return filepath.Join(p.Dir, "log") }
+
+// A spawner forks from threads that last as long as it does, because a child
+// is killed when the thread that forked it ends. That is how no node outlives a
+// lab that is itself killed.
+type spawner chan func()
+
+func newSpawner() spawner {
+	s := make(spawner)
+	for range max(2, runtime.GOMAXPROCS(0)/4) {
+		go func() {
+			runtime.LockOSThread()
+			for fork := range s {
+				fork()
+			}
+		}()
+	}
+	return s
+}
+
+// start, like the other methods that use the pid, needs the lock.
+func (p *process) start(s spawner) error {
+	done := make(chan error)
+	s <- func() { done <- p.fork() }
+	if err := <-done; err != nil {
+		return fmt.Errorf("starting %v: %w", p, err)
+	}
+	return nil
+}
+
+func (p *process) fork() error {
+	stdin, err := p.openInput()
+	if err != nil {
+		return err
+	}
+	defer stdin.Close()
+	log, err := p.openLog()
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+
+	// At the default, each process would take a thread for every core, and a
+	// crowd would use up the machine's process ids.
+	processors, nice := 1, witnessNice
+	if p.Role != "witness" {
+		processors, nice = min(8, runtime.NumCPU()), 0
+	}
+	p.pid, err = syscall.ForkExec(p.Argv[0], p.Argv, &syscall.ProcAttr{
+		Env:   append([]string{"GOMAXPROCS=" + strconv.Itoa(processors)}, os.Environ()...),
+		Files: []uintptr{stdin.Fd(), log.Fd(), log.Fd()},
+		Sys:   &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL},
+	})
+	if err == nil && nice > 0 {
+		own, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // as 20 - nice
+		unix.Setpriority(unix.PRIO_PGRP, p.pid, 20-own+nice)
+	}
+	return err
+}
+
+func (p *process) openInput() (stdin *os.File, err error) {
+	if !p.labBuild {
+		return os.Open(os.DevNull)
+	}
+	p.orders.Close()
+	stdin, p.orders, err = os.Pipe()
+	return stdin, err
+}
+
+func (p *process) openLog() (*os.File, error) {
+	log, err := os.OpenFile(p.logFile(), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+	if err != nil || !p.piped {
+		return log, err
+	}
+	log.Close()
+	r, w, err := os.Pipe()
+	if err == nil {
+		go func() {
+			defer r.Close()
+			io.CopyBuffer(appender(p.logFile()), struct{ io.Reader }{r}, make([]byte, 4096))
+		}()
+	}
+	return w, err
+}
+
+// An appender adds to a file without keeping it open.
+type appender string
+
+func (a appender) Write(data []byte) (int, error) {
+	f, err := os.OpenFile(string(a), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	return f.Write(data)
+}
+
+func (p *process) signal(sig syscall.Signal) {
+	if p.pid != 0 {
+		syscall.Kill(p.pid, sig)
+	}
+}
+
+// kill returns once the process is gone.
+func (p *process) kill() {
+	p.signal(syscall.SIGKILL)
+	for pause := time.Millisecond; p.pid != 0; pause = min(2*pause, 50*time.Millisecond) {
+		time.Sleep(pause)
+		p.reap()
+	}
+}
+
+// reap reports whether the process has just been found ended, and how.
+func (p *process) reap() (status syscall.WaitStatus, ended bool) {
+	if p.pid == 0 {
+		return 0, false
+	}
+	var usage syscall.Rusage
+	if pid, err := syscall.Wait4(p.pid, &status, syscall.WNOHANG, &usage); pid != p.pid && err != syscall.ECHILD {
+		return 0, false
+	}
+	p.pid, p.spent = 0, p.spent+time.Duration(usage.Utime.Nano()+usage.Stime.Nano())
+	return status, true
+}
+
+// order tells the lab's build of a node how to behave. If it has just crashed,
+// that is reported elsewhere.
+func (p *process) order(o liar.Orders) {
+	p.orders.SetWriteDeadline(time.Now().Add(10 * time.Second))
+	json.NewEncoder(p.orders).Encode(o)
+}
+
+// fillDisk makes every write to a regular file fail, or lets them work again.
+func (p *process) fillDisk(full bool) error {
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_FSIZE, &limit); err != nil || p.pid == 0 {
+		return err
+	}
+	if full {
+		limit.Cur = 0
+	}
+	return unix.Prlimit(p.pid, unix.RLIMIT_FSIZE, &limit, nil)
+}
+
+// cpu returns the processor time of all its lives.
+func (p *process) cpu() time.Duration {
+	var now unix.Timespec
+	if p.pid != 0 {
+		unix.ClockGettime(int32(^p.pid<<3|2), &now) // as clock_getcpuclockid(3) has it
+	}
+	return p.spent + time.Duration(now.Nano())
+}
+
+// pss returns its proportional set size in bytes, or 0 if it is not running.
+func (p *process) pss() int64 {
+	return procNumber(fmt.Sprintf("/proc/%d/smaps_rollup", p.pid), pssPattern) << 10
+}
+
+var pssPattern = regexp.MustCompile(`\nPss:\s*(\d+)`)
+
+// procNumber returns the number that a pattern's group finds in a file, or 0.
+func procNumber(path string, pattern *regexp.Regexp) (n int64) {
+	data, _ := os.ReadFile(path)
+	if match := pattern.FindSubmatch(data); match != nil {
+		n, _ = strconv.ParseInt(string(match[1]), 10, 64)
+	}
+	return n
+}

@@ -1,0 +1,236 @@
+// Package runner plays a scenario with real processes on one Linux machine.
+//
+// Every node is a process of its own, with its own sockets and folder. What they
+// send each other passes the switch of package emulator, and the clients of package
+// load do the measuring. The nodes are told nothing of the scenario: faults reach
+// them as signals, resource limits and changed folders, and only a node that must
+// lie or keep a wrong clock is not the released program.
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"halden.example/halden/lab/emulator"
+	"halden.example/halden/lab/history"
+	"halden.example/halden/lab/load"
+	"halden.example/halden/lab/report"
+	"halden.example/halden/lab/scenario"
+	"halden.example/halden/snapshot"
+)
+
+// Options say how to play a scenario.
+type Options struct {
+	Out      string // gets history/, nodes.json, and nodes/ with each node's files and log
+	Data     string // holds zones and matrices; empty for the built-in ones
+	Halden   string // the program; empty to build it
+	Tree     string
+	Profile  bool // have the nodes serve /debug/pprof/
+	Keep     bool // leave the nodes' data folders
+	Force    bool // even if the machine seems too small
+	Progress io.Writer
+}
+
+type run struct {
+	*scenario.Scenario
+	Options
+	world    *scenario.World
+	zone     *snapshot.Snapshot
+	timeline []scenario.Event
+	director *scenario.Director
+
+	network *emulator.Switch
+	fleet   *fleet
+	road    *road
+	load    *load.Load
+
+	start       time.Time          // time 0
+	afflictions []*scenario.Strike // by node, under each process's lock: what has been done to it
+	vault       *vault
+	rollbacks   map[*scenario.Strike]*rollback
+	diskTurns   chan struct{} // bounds the threads that copy and restore folders
+	background  sync.WaitGroup
+
+	before, after meter // at time 0 and at the end of the duration
+
+	mu    sync.Mutex
+	notes []string
+}
+
+// Run plays a scenario, saves its history and checks it. An error means that it
+// could not be played; broken promises are in the report.
+func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, error) {
+	began := time.Now()
+	r := &run{
+		Scenario: s, Options: o, timeline: s.Timeline(), afflictions: make([]*scenario.Strike, s.Nodes()),
+		diskTurns: make(chan struct{}, max(1, runtime.NumCPU()/4)),
+	}
+	if err := r.prepare(); err != nil {
+		return nil, err
+	}
+	if err := r.withNodes(ctx); err != nil {
+		return nil, err
+	}
+
+	r.say("checking the history")
+	h := r.load.Recorder.History()
+	ticks := scenario.Ticks(s, r.world, r.director.Strikes, func(at time.Duration) int {
+		return r.load.Leaders().At(r.start.Add(at))
+	})
+	report.Annotate(h, s, r.start, r.director.Strikes, ticks)
+	if err := h.Save(filepath.Join(r.Out, "history")); err != nil {
+		return nil, err
+	}
+	found, err := history.Check(h)
+	if err != nil {
+		return nil, err
+	}
+	result := report.Measure(s, ticks, h, found)
+	result.Setup = math.Round(r.start.Sub(began).Seconds())
+	r.account(result)
+	return result, nil
+}
+
+func (r *run) prepare() (err error) {
+	if r.world, err = scenario.NewWorld(r.Scenario, r.Data); err != nil {
+		return err
+	}
+	var source string
+	if r.zone, source, err = r.FirstZone(r.Data); err != nil {
+		return err
+	}
+	r.note("delays: %s; zone: %s", r.world.Source, source)
+	r.director = scenario.NewDirector(r.Scenario, r.world)
+	r.planRollbacks()
+
+	if r.Out, err = filepath.Abs(r.Out); err != nil {
+		return err
+	}
+	if r.Halden != "" {
+		if r.Halden, err = filepath.Abs(r.Halden); err != nil {
+			return err
+		}
+	}
+	// A run that fails must not leave an earlier one's report to be taken for its own.
+	for _, name := range []string{"nodes", "history", "nodes.json", "report.json", "report.html"} {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(r.Out, name)))
+	}
+	if err = errors.Join(err, os.MkdirAll(r.nodesDir(), 0o755)); err != nil || r.Force {
+		return err
+	}
+	return checkSize(r.Scenario, r.Out)
+}
+
+func (r *run) nodesDir() string { return filepath.Join(r.Out, "nodes") }
+
+// withNodes does the part of a run for which there are processes. However it
+// ends, none is left.
+func (r *run) withNodes(parent context.Context) (err error) {
+	ctx, fail := context.WithCancelCause(parent)
+	defer fail(nil)
+	if err := r.startSwitch(); err != nil {
+		return err
+	}
+	defer r.network.Close()
+
+	r.say("making %d witnesses and %d replicas", r.Witnesses, r.Authorities)
+	network, err := r.layOut(ctx)
+	if err != nil {
+		return err
+	}
+	r.fleet = newFleet(network, fail)
+	r.road = newRoad(r.Scenario, r.world, r.fleet)
+	c := load.Config{Scenario: r.Scenario, Zone: r.zone, Roster: network.Roster, Token: network.Token, Road: r.road, Silent: r.road.silent}
+	for _, p := range r.fleet.processes {
+		c.URLs = append(c.URLs, p.URL)
+	}
+	r.load = load.New(c)
+
+	if err = r.play(ctx); ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	fail(nil)
+	r.background.Wait()
+	r.fleet.stop()
+	if err == nil {
+		err = r.fleet.readAudits(r.load.Recorder)
+	}
+	if !r.Keep {
+		r.fleet.each(func(_ int, p *process) error { return os.RemoveAll(p.Data) })
+		os.Remove(filepath.Join(r.nodesDir(), "halden"))
+	}
+	return err
+}
+
+func (r *run) play(ctx context.Context) error {
+	if err := r.useLabBuild(); err != nil {
+		return err
+	}
+	if r.Does(scenario.DiskFull) {
+		if err := r.fleet.pipeAudits(r.load.Recorder); err != nil {
+			return err
+		}
+	}
+	r.copyEarly(ctx, warmUpStatements)
+	r.fleet.each(func(_ int, p *process) error { return p.start(r.fleet.spawner) })
+	r.background.Go(func() { r.fleet.supervise(ctx, r.revive) })
+	r.background.Go(func() { r.load.Watch(ctx) })
+	if err := r.fleet.list(r.Out, func(node int) string { return r.world.Site(node).Name }); err != nil {
+		return err
+	}
+	if err := r.warmUp(ctx); err != nil {
+		return err
+	}
+
+	r.start = load.NextTick(r.Interval.D(), time.Now().Add(200*time.Millisecond))
+	r.say("time 0 is %s; %s lists the nodes", r.start.UTC().Format("15:04:05.000"), filepath.Join(r.Out, "nodes.json"))
+	r.copyOnTime(ctx)
+	var all sync.WaitGroup
+	all.Go(func() { r.playFaults(ctx) })
+	all.Go(func() { r.meterRun(ctx) })
+	r.load.Play(ctx, r.start, r.say)
+	all.Wait()
+
+	r.fleet.each(func(node int, p *process) error { r.after.costs[node].PSS = p.pss(); return nil })
+	r.say("fetching old and new statements from replicas and signers")
+	r.load.Fetch(ctx, r.settled())
+	return ctx.Err()
+}
+
+// settled reports, by node, whether it must be able to serve what it signed: no
+// fault is on it, and it has had time to come back from the last.
+func (r *run) settled() []bool {
+	settled := make([]bool, r.Nodes())
+	for node := range settled {
+		settled[node] = true
+	}
+	for _, strike := range r.director.Strikes {
+		for _, node := range strike.Victims {
+			settled[node] = settled[node] && strike.Until <= r.End()-scenario.Deadline
+		}
+	}
+	return settled
+}
+
+func (r *run) say(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	fmt.Fprintf(r.Progress, format+"\n", args...)
+}
+
+// note adds to the report.
+func (r *run) note(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.notes) < 30 {
+		r.notes = append(r.notes, fmt.Sprintf(format, args...))
+	}
+}

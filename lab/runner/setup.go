@@ -1,0 +1,149 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/config"
+	"halden.example/halden/lab/emulator"
+	"halden.example/halden/lab/load"
+	"halden.example/halden/lab/scenario"
+)
+
+// Build builds the released program, from the source that the current folder is
+// in or else from the lab's own.
+func Build(ctx context.Context, path string) error {
+	_, source, _, _ := runtime.Caller(0)
+	var first error
+	for _, dir := range []string{".", filepath.Dir(source)} {
+		build := exec.CommandContext(ctx, "go", "build", "-o", path, "halden.example/halden/cmd/halden")
+		build.Dir = dir
+		out, err := build.CombinedOutput()
+		if err == nil {
+			return nil
+		} else if first == nil {
+			first = fmt.Errorf("building halden (or name a built one with --halden): %w\n%s", err, out)
+		}
+	}
+	return first
+}
+
+func (r *run) startSwitch() (err error) {
+	c := emulator.Config{Delays: r.world.Delays, Jitter: r.Network.Jitter.D(), Loss: r.Network.LossPercent / 100}
+	for node, site := range r.world.SiteOf {
+		mbit := r.Network.WitnessMbit
+		if r.IsReplica(node) {
+			mbit = r.Network.AuthorityMbit
+		}
+		c.Nodes = append(c.Nodes, emulator.Node{Site: site, Mbit: mbit})
+	}
+	r.network, err = emulator.Start(c)
+	return err
+}
+
+// layOut makes the program, keys and configuration, all new.
+func (r *run) layOut(ctx context.Context) (*config.Network, error) {
+	dir := r.nodesDir()
+	plan, err := load.Plan(r.Scenario, r.zone, dir, r.Tree)
+	if err != nil {
+		return nil, err
+	}
+	plan.Replica.Profile, plan.Witness.Profile = r.Profile, r.Profile
+	if plan.Replica.Rebuild {
+		r.note("the replicas ran with rebuild set, which stands for the operator's decision after a majority of their disks is lost")
+	}
+	for node := range r.Nodes() {
+		listen := r.network.Listen(node).String()
+		site := config.Site{Listen: listen, HTTP: listen, Advertise: r.network.Advertise(node).String()}
+		if r.IsReplica(node) {
+			plan.Replicas = append(plan.Replicas, site)
+		} else {
+			plan.Witnesses = append(plan.Witnesses, site)
+		}
+	}
+
+	built := make(chan error, 1)
+	if plan.Program = r.Halden; r.Halden == "" {
+		plan.Program = filepath.Join(dir, "halden")
+		go func() { built <- Build(ctx, plan.Program) }()
+	} else {
+		r.note("the nodes ran the program given with --halden, whatever its commit")
+		close(built)
+	}
+	network, err := config.LayOut(plan)
+	if buildErr := <-built; buildErr != nil {
+		return nil, buildErr
+	}
+	return network, err
+}
+
+// useLabBuild swaps the program of the nodes that may have to lie or keep a wrong clock.
+func (r *run) useLabBuild() error {
+	for _, replicas := range []bool{false, true} {
+		if !slices.ContainsFunc(r.Faults, func(f scenario.Fault) bool {
+			return (f.Do == scenario.Lie || f.Do == scenario.Skew) && f.Who.Pick.Replicas() == replicas
+		}) {
+			continue
+		}
+		self, err := os.Executable()
+		if err != nil {
+			return err
+		}
+		role := ""
+		for node, p := range r.fleet.processes {
+			if r.IsReplica(node) == replicas {
+				p.labBuild, p.Argv, role = true, []string{self, "node", p.Role, p.Config}, p.Role
+			}
+		}
+		r.note("each %s process was the lab's build, which can lie and keep a wrong clock", role)
+	}
+	return nil
+}
+
+const (
+	warmUpStatements = 10
+	// warmUpPatience is how long the start may go without any progress.
+	warmUpPatience = 90 * time.Second
+)
+
+// warmUp returns when all nodes are up and ten statements have been published.
+func (r *run) warmUp(ctx context.Context) error {
+	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 5 * time.Second}
+	up, head, moved, said := 0, 0, time.Now(), time.Now()
+	for up < r.Nodes() || head < warmUpStatements {
+		if crashes := r.fleet.crashed(); len(crashes) > 0 {
+			return fmt.Errorf("%s (see %s)", crashes[0], r.nodesDir())
+		}
+		if time.Since(moved) > warmUpPatience+r.Interval.D() {
+			return fmt.Errorf("the network did not start: %d statements are published, and %v is not ready (see %s)",
+				head, r.fleet.processes[min(up, r.Nodes()-1)], r.nodesDir())
+		}
+		if time.Since(said) > 5*time.Second {
+			said = time.Now()
+			r.say("starting: %d statements published", head)
+		}
+		if h := min(int(r.load.Head()), warmUpStatements); h > head {
+			head, moved = h, time.Now()
+			r.copyEarly(ctx, warmUpStatements-head)
+		}
+		if head > 0 && up < r.Nodes() {
+			if response, err := client.Get(r.fleet.processes[up].URL + "/readyz"); err == nil {
+				if response.Body.Close(); response.StatusCode == http.StatusOK {
+					up, moved = up+1, time.Now()
+					continue
+				}
+			}
+		}
+		if err := load.SleepUntil(ctx, time.Now().Add(20*time.Millisecond)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
