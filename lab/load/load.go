@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"halden.example/halden/client"
@@ -22,6 +23,9 @@ import (
 	"halden.example/halden/lab/scenario"
 	"halden.example/halden/snapshot"
 )
+
+// WarmUp is the number of statements that are published before time 0.
+const WarmUp = 10
 
 // Config says what to play, and against what.
 type Config struct {
@@ -47,6 +51,7 @@ type Load struct {
 	nodes        map[string]int // by URL
 	submissions  []scenario.Submission
 	traffic      *scenario.Traffic
+	marked       atomic.Bool
 
 	mu     sync.Mutex
 	probed []*cosign.Certificate // for each statement that the probe has, from 1
@@ -120,7 +125,7 @@ func (l *Load) Play(ctx context.Context, start time.Time, say func(format string
 
 	const every = 10 * time.Second
 	for at := every; SleepUntil(ctx, start.Add(at-50*time.Millisecond)) == nil; at += every {
-		say("%7.2f s  %s", at.Seconds(), l.progress())
+		say("%7.2f s  %s", at.Seconds(), l.Progress())
 	}
 }
 

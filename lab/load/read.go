@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
+	"halden.example/halden/snapshot"
 )
 
 func (l *Load) newClient(servers []string, parallel int) *client.Client {
@@ -32,6 +34,9 @@ func must(c *client.Client, err error) *client.Client {
 func (l *Load) probe(ctx context.Context) {
 	follower := l.newClient(l.replicas(), l.Scenario.Authorities).FollowFrom(1)
 	l.follow(ctx, history.Probe, follower, func(e *client.Entry) {
+		if ids, _ := snapshot.ChangeIDs(e.Changes()); slices.Contains(ids, snapshot.ChangeID(scenario.Marker(0))) {
+			l.marked.Store(true)
+		}
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.probed = append(l.probed, e.Certificate)
@@ -45,7 +50,19 @@ func (l *Load) Head() uint64 {
 	return uint64(len(l.probed))
 }
 
-func (l *Load) progress() string {
+// Current reports whether the probe has caught up with a log that is moving.
+func (l *Load) Current() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n := len(l.probed)
+	return n > 0 && l.probed[n-1].Number == uint64(n) && time.Since(time.UnixMilli(l.probed[n-1].Time)) < scenario.Deadline
+}
+
+// Marked reports whether the probe has seen the first marker.
+func (l *Load) Marked() bool { return l.marked.Load() }
+
+// Progress describes the last statement that the probe has verified.
+func (l *Load) Progress() string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.probed) == 0 {

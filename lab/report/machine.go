@@ -1,12 +1,9 @@
 package report
 
 import (
-	"os"
 	"os/exec"
-	"regexp"
 	"runtime"
 	"runtime/debug"
-	"strconv"
 	"strings"
 )
 
@@ -21,18 +18,10 @@ type Machine struct {
 
 // ThisMachine describes the machine that runs the program.
 func ThisMachine() Machine {
-	find := func(path, pattern string) string {
-		data, _ := os.ReadFile(path)
-		if match := regexp.MustCompile(pattern).FindSubmatch(data); match != nil {
-			return string(match[1])
-		}
-		return ""
-	}
-	kib, _ := strconv.Atoi(find("/proc/meminfo", `MemTotal:\s*(\d+)`))
 	return Machine{
 		CPU:       find("/proc/cpuinfo", `model name\s*: (.*)`),
 		Cores:     runtime.NumCPU(),
-		MemoryGiB: (kib + 1<<19) >> 20,
+		MemoryGiB: int(ReadNumber("/proc/meminfo", `MemTotal:\s*(\d+)`)+1<<19) >> 20,
 		System:    strings.Join([]string{runtime.GOOS, find("/proc/sys/kernel/osrelease", `(\d+\.\d+)`), runtime.GOARCH}, " "),
 		Go:        runtime.Version(),
 	}

@@ -3,6 +3,7 @@ package report
 import (
 	"cmp"
 	"math"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -41,6 +42,21 @@ func Annotate(h *history.History, s *scenario.Scenario, start time.Time, strikes
 	for i, t := range ticks {
 		h.Ticks = append(h.Ticks, history.Tick{At: unix(t.At), Covered: t.Covered, Marker: scenario.Marker(i)})
 	}
+}
+
+// Check ends a run of real processes: it annotates the history, saves it in
+// dir/history, checks it and measures it.
+func Check(s *scenario.Scenario, w *scenario.World, h *history.History, start time.Time, strikes []*scenario.Strike, leader func(time.Time) int, dir string) (*Report, error) {
+	ticks := scenario.Ticks(s, w, strikes, func(at time.Duration) int { return leader(start.Add(at)) })
+	Annotate(h, s, start, strikes, ticks)
+	if err := h.Save(filepath.Join(dir, "history")); err != nil {
+		return nil, err
+	}
+	found, err := history.Check(h)
+	if err != nil {
+		return nil, err
+	}
+	return Measure(s, ticks, h, found), nil
 }
 
 // Measure makes the report of an annotated and checked history. What only the

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"runtime"
 	"strconv"
 	"strings"
@@ -13,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
 )
 
@@ -33,7 +33,7 @@ func checkSize(s *scenario.Scenario, dir string) error {
 			lacks = append(lacks, fmt.Errorf("it needs %d %s, and has %d%s", want, what, have, fix))
 		}
 	}
-	read := func(path, pattern string) int64 { return procNumber(path, regexp.MustCompile(pattern)) }
+	read := report.ReadNumber
 	n := int64(s.Nodes())
 
 	need("cores", int64(time.Duration(n)*cpuEach/s.Interval.D()), int64(runtime.NumCPU()), "")
@@ -77,7 +77,7 @@ func readUsage() (u usage) {
 	var own syscall.Rusage
 	syscall.Getrusage(syscall.RUSAGE_SELF, &own)
 	u.lab = time.Duration(own.Utime.Nano() + own.Stime.Nano())
-	u.unread = procNumber("/proc/net/snmp", regexp.MustCompile(`Udp: (?:\d+ ){4}(\d+)`))
+	u.unread = report.ReadNumber("/proc/net/snmp", `Udp: (?:\d+ ){4}(\d+)`)
 	stat, _ := os.ReadFile("/proc/stat")
 	for i, field := range strings.Fields(string(stat[:min(len(stat), 200)])) {
 		n, _ := strconv.ParseInt(field, 10, 64)

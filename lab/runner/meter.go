@@ -30,7 +30,7 @@ func (r *run) readMeter() meter {
 	m := meter{costs: make([]report.Cost, r.Nodes()), packets: r.network.Stats(), machine: readUsage()}
 	for node, p := range r.fleet.processes {
 		p.mu.Lock()
-		m.costs[node] = report.Cost{CPU: p.cpu(), Sent: r.network.Sent(node)}
+		m.costs[node] = report.Cost{CPU: p.spent + report.CPU(p.pid), Sent: r.network.Sent(node)}
 		p.mu.Unlock()
 	}
 	return m

@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"strconv"
 	"sync"
@@ -184,29 +183,4 @@ func (p *process) fillDisk(full bool) error {
 		limit.Cur = 0
 	}
 	return unix.Prlimit(p.pid, unix.RLIMIT_FSIZE, &limit, nil)
-}
-
-// cpu returns the processor time of all its lives.
-func (p *process) cpu() time.Duration {
-	var now unix.Timespec
-	if p.pid != 0 {
-		unix.ClockGettime(int32(^p.pid<<3|2), &now) // as clock_getcpuclockid(3) has it
-	}
-	return p.spent + time.Duration(now.Nano())
-}
-
-// pss returns its proportional set size in bytes, or 0 if it is not running.
-func (p *process) pss() int64 {
-	return procNumber(fmt.Sprintf("/proc/%d/smaps_rollup", p.pid), pssPattern) << 10
-}
-
-var pssPattern = regexp.MustCompile(`\nPss:\s*(\d+)`)
-
-// procNumber returns the number that a pattern's group finds in a file, or 0.
-func procNumber(path string, pattern *regexp.Regexp) (n int64) {
-	data, _ := os.ReadFile(path)
-	if match := pattern.FindSubmatch(data); match != nil {
-		n, _ = strconv.ParseInt(string(match[1]), 10, 64)
-	}
-	return n
 }

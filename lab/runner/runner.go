@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"halden.example/halden/lab/emulator"
-	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/load"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
@@ -81,19 +80,10 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, 
 	}
 
 	r.say("checking the history")
-	h := r.load.Recorder.History()
-	ticks := scenario.Ticks(s, r.world, r.director.Strikes, func(at time.Duration) int {
-		return r.load.Leaders().At(r.start.Add(at))
-	})
-	report.Annotate(h, s, r.start, r.director.Strikes, ticks)
-	if err := h.Save(filepath.Join(r.Out, "history")); err != nil {
-		return nil, err
-	}
-	found, err := history.Check(h)
+	result, err := report.Check(s, r.world, r.load.Recorder.History(), r.start, r.director.Strikes, r.load.Leaders().At, r.Out)
 	if err != nil {
 		return nil, err
 	}
-	result := report.Measure(s, ticks, h, found)
 	result.Setup = math.Round(r.start.Sub(began).Seconds())
 	r.account(result)
 	return result, nil
@@ -179,7 +169,7 @@ func (r *run) play(ctx context.Context) error {
 			return err
 		}
 	}
-	r.copyEarly(ctx, warmUpStatements)
+	r.copyEarly(ctx, load.WarmUp)
 	r.fleet.each(func(_ int, p *process) error { return p.start(r.fleet.spawner) })
 	r.background.Go(func() { r.fleet.supervise(ctx, r.revive) })
 	r.background.Go(func() { r.load.Watch(ctx) })
@@ -199,25 +189,10 @@ func (r *run) play(ctx context.Context) error {
 	r.load.Play(ctx, r.start, r.say)
 	all.Wait()
 
-	r.fleet.each(func(node int, p *process) error { r.after.costs[node].PSS = p.pss(); return nil })
+	r.fleet.each(func(node int, p *process) error { r.after.costs[node].PSS = report.PSS(p.pid); return nil })
 	r.say("fetching old and new statements from replicas and signers")
-	r.load.Fetch(ctx, r.settled())
+	r.load.Fetch(ctx, r.Settled(r.director.Strikes))
 	return ctx.Err()
-}
-
-// settled reports, by node, whether it must be able to serve what it signed: no
-// fault is on it, and it has had time to come back from the last.
-func (r *run) settled() []bool {
-	settled := make([]bool, r.Nodes())
-	for node := range settled {
-		settled[node] = true
-	}
-	for _, strike := range r.director.Strikes {
-		for _, node := range strike.Victims {
-			settled[node] = settled[node] && strike.Until <= r.End()-scenario.Deadline
-		}
-	}
-	return settled
 }
 
 func (r *run) say(format string, args ...any) {

@@ -107,17 +107,14 @@ func (r *run) useLabBuild() error {
 	return nil
 }
 
-const (
-	warmUpStatements = 10
-	// warmUpPatience is how long the start may go without any progress.
-	warmUpPatience = 90 * time.Second
-)
+// warmUpPatience is how long the start may go without any progress.
+const warmUpPatience = 90 * time.Second
 
 // warmUp returns when all nodes are up and ten statements have been published.
 func (r *run) warmUp(ctx context.Context) error {
 	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 5 * time.Second}
 	up, head, moved, said := 0, 0, time.Now(), time.Now()
-	for up < r.Nodes() || head < warmUpStatements {
+	for up < r.Nodes() || head < load.WarmUp {
 		if crashes := r.fleet.crashed(); len(crashes) > 0 {
 			return fmt.Errorf("%s (see %s)", crashes[0], r.nodesDir())
 		}
@@ -129,9 +126,9 @@ func (r *run) warmUp(ctx context.Context) error {
 			said = time.Now()
 			r.say("starting: %d statements published", head)
 		}
-		if h := min(int(r.load.Head()), warmUpStatements); h > head {
+		if h := min(int(r.load.Head()), load.WarmUp); h > head {
 			head, moved = h, time.Now()
-			r.copyEarly(ctx, warmUpStatements-head)
+			r.copyEarly(ctx, load.WarmUp-head)
 		}
 		if head > 0 && up < r.Nodes() {
 			if response, err := client.Get(r.fleet.processes[up].URL + "/readyz"); err == nil {

@@ -163,3 +163,15 @@ func countAble(s *Scenario, absences []*absence, at time.Duration, unable []bool
 	}
 	return witnesses, replicas
 }
+
+// Settled reports, by node, whether it must be able to serve what it signed once
+// the run has ended: no fault is on it, and it has had time to come back from the last.
+func (s *Scenario) Settled(strikes []*Strike) []bool {
+	settled := slices.Repeat([]bool{true}, s.Nodes())
+	for _, strike := range strikes {
+		for _, node := range strike.Victims {
+			settled[node] = settled[node] && strike.Until+recovery <= s.End()
+		}
+	}
+	return settled
+}
