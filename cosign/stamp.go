@@ -18,7 +18,9 @@ type Checkpoint struct {
 	Root   Hash
 }
 
-// appendText writes the three lines of a c2sp.org/tlog-checkpoint.
+// Text returns the three lines of a c2sp.org/tlog-checkpoint.
+func (c Checkpoint) Text() string { return string(c.appendText(nil)) }
+
 func (c Checkpoint) appendText(dst []byte) []byte {
 	return fmt.Appendf(dst, "%s\n%d\n%s\n", c.Origin, c.Number, c.Root)
 }

@@ -86,3 +86,12 @@ func typeAndData(name snapshot.Name, r snapshot.Record) string {
 	}
 	return fmt.Sprintf(`TYPE%d \# %d %x`, r.Type, len(r.Data), r.Data)
 }
+
+// Lines returns the [Text] of each of a name's records.
+func Lines(name snapshot.Name, records []snapshot.Record) []string {
+	lines := make([]string, len(records))
+	for i, r := range records {
+		lines[i] = Text(name, r)
+	}
+	return lines
+}

@@ -1,0 +1,164 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"halden.example/halden/client"
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/zone"
+	"halden.example/halden/snapshot"
+)
+
+func init() {
+	var f followCommand
+	cmd := &cobra.Command{
+		Use:   "follow",
+		Short: "Print each statement as it is published, verified",
+		Long: `Print every statement in order, without gaps, whichever servers lie, lag or fail.
+It starts at the head or, with --state, after the last statement that it printed.`,
+		Example: `  halden follow --roster roster.txt --server https://a.example --server https://b.example
+  halden follow --roster roster.txt --server https://a.example --from 1 --count 10 --changes --json`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := f.run(cmd); cmd.Context().Err() == nil {
+				return withEvidence(err)
+			}
+			return nil
+		},
+	}
+	f.addTo(cmd)
+	cmd.Flags().Uint64Var(&f.from, "from", 0, "start with this `number`")
+	cmd.Flags().Uint64Var(&f.count, "count", 0, "stop after this `number` of statements")
+	cmd.Flags().BoolVar(&f.changes, "changes", false, "print each statement's edits too")
+	root.AddCommand(cmd)
+}
+
+type followCommand struct {
+	readingFlags
+	from, count uint64
+	changes     bool
+}
+
+// The file in which follow keeps its place: this line, a checkpoint, an empty line.
+const followName, followHeader = "follow", "halden-follow/v1\n"
+
+func (f *followCommand) run(cmd *cobra.Command) error {
+	log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	c, err := f.client(log)
+	if err != nil {
+		return err
+	}
+	follower, err := f.start(cmd.Context(), c)
+	if err != nil {
+		return err
+	}
+	for printed := uint64(0); f.count == 0 || printed < f.count; {
+		ctx, cancel := context.WithTimeout(cmd.Context(), max(f.maxAge, time.Second))
+		e, err := follower.Next(ctx)
+		cancel()
+		if errors.Is(err, context.DeadlineExceeded) {
+			log.Error("the head is stale: no server has had a new statement", "for", f.maxAge)
+			continue
+		} else if err != nil {
+			return err
+		}
+		line, err := f.describe(e)
+		if err == nil {
+			err = show(cmd.OutOrStdout(), f.json, line)
+		}
+		// Stored after it is printed, so a crash may repeat a statement but not skip one.
+		if err == nil && f.state != "" {
+			err = f.store().Save(followName, []byte(followHeader+e.Text()+"\n"))
+		}
+		if err != nil {
+			return err
+		}
+		printed++
+	}
+	return nil
+}
+
+func (f *followCommand) start(ctx context.Context, c *client.Client) (*client.Follower, error) {
+	if f.from > 0 {
+		return c.FollowFrom(f.from), nil
+	}
+	if f.state != "" {
+		if data, err := f.store().Load(followName); !errors.Is(err, fs.ErrNotExist) {
+			data, ok := bytes.CutPrefix(data, []byte(followHeader))
+			after, malformed := cosign.PeekCheckpoint(data)
+			if !ok || malformed != nil {
+				return nil, errors.Join(fmt.Errorf("cannot read the file %q in %s: use --from to start afresh", followName, f.state), err)
+			}
+			return c.Follow(after), nil
+		}
+	}
+	head, err := c.Head(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.FollowFrom(head.Number), nil
+}
+
+type followed struct {
+	Number   uint64      `json:"number"`
+	Root     cosign.Hash `json:"root"`
+	Snapshot cosign.Hash `json:"snapshot"`
+	Changes  int         `json:"changes"`
+	Edits    []string    `json:"edits,omitempty"`
+	Handover string      `json:"handover,omitempty"` // the id of the next roster
+
+	// These are of the statement's own certificate or, in catching up, a later one.
+	Certificate uint64    `json:"certificate"`
+	Time        time.Time `json:"time"`
+	Stale       bool      `json:"stale"`
+	Signers     int       `json:"signers"`
+	Witnesses   int       `json:"witnesses"`
+	Server      string    `json:"server"`
+}
+
+func (f *followCommand) describe(e *client.Entry) (followed, error) {
+	changes, err := snapshot.ParseChanges(e.Changes())
+	c := describeCertificate(e.Certificate)
+	line := followed{
+		Number: e.Number, Root: e.Root, Snapshot: e.Statement.Snapshot, Changes: len(changes),
+		Certificate: c.Number, Time: c.Time, Stale: time.Since(c.Time) > f.maxAge,
+		Signers: c.Signers, Witnesses: c.Witnesses, Server: e.Server,
+	}
+	if h := e.Statement.Handover; h != nil {
+		line.Handover = h.Roster.String()
+	}
+	if f.changes {
+		for _, change := range changes {
+			for _, edit := range change.Edits {
+				line.Edits = append(line.Edits, zone.FormatEdit(edit)...)
+			}
+		}
+	}
+	return line, err
+}
+
+func (l followed) String() string {
+	text := fmt.Appendf(nil, "statement %d  %s  %d/%d signers  %d changes  snapshot %.8s",
+		l.Number, l.Time.Format(stampLayout), l.Signers, l.Witnesses, l.Changes, l.Snapshot)
+	if l.Certificate != l.Number {
+		text = fmt.Appendf(text, "  (by certificate %d)", l.Certificate)
+	}
+	if l.Stale {
+		text = append(text, "  (old)"...)
+	}
+	if l.Handover != "" {
+		text = fmt.Appendf(text, "\n  hands over to roster %s", l.Handover)
+	}
+	for _, edit := range l.Edits {
+		text = fmt.Appendf(text, "\n  %s", edit)
+	}
+	return string(text)
+}

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"halden.example/halden/internal/monitor"
+	"halden.example/halden/snapshot"
+)
+
+func init() {
+	var m monitorCommand
+	cmd := &cobra.Command{
+		Use:   "monitor NAME...",
+		Short: "Report every change to your names, and any evidence",
+		Long: `Replay the log's changes, check every snapshot's root, compare the servers with
+each other, and report each change to these names or to names below them.
+
+The first run prints their records. With --state, each later run carries on where
+the last one stopped, and prints nothing if all is well. The exit status is
+
+  0  nothing has changed
+  1  it could not check: no server is valid and fresh
+  2  a watched name has changed
+  3  the authority has cheated`,
+		Example: `  halden monitor example. --roster roster.txt --state ~/.halden-monitor \
+      --server https://cache.example --server https://witness.example`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: m.run,
+	}
+	m.addTo(cmd)
+	cmd.Flags().BoolVar(&m.replay, "replay", false, "on the first run, start at statement 1 instead of the head")
+	cmd.Flags().DurationVar(&m.every, "every", 0, "keep running, and check this often")
+	cmd.Flags().BoolVarP(&m.verbose, "verbose", "v", false, "also say when all is well")
+	root.AddCommand(cmd)
+}
+
+type monitorCommand struct {
+	readingFlags
+	replay, verbose bool
+	every           time.Duration
+}
+
+func (m *monitorCommand) run(cmd *cobra.Command, args []string) error {
+	seen := map[monitor.Kind]bool{}
+	watcher := monitor.Monitor{Store: m.store(), Replay: m.replay, Report: func(e monitor.Event) {
+		if seen[e.Kind] = true; e.Kind != monitor.Checked || m.verbose {
+			show(cmd.OutOrStdout(), m.json, monitored(e))
+		}
+	}}
+	for _, arg := range args {
+		name, err := snapshot.ParseName(arg)
+		if err != nil {
+			return err
+		}
+		watcher.Names = append(watcher.Names, name)
+	}
+	var err error
+	if watcher.Client, err = m.client(nil); err != nil {
+		return err
+	}
+	err = watcher.Pass(cmd.Context())
+	for m.every > 0 && !seen[monitor.Evidence] && cmd.Context().Err() == nil {
+		if err != nil {
+			cmd.PrintErrln("halden:", err)
+		}
+		select {
+		case <-cmd.Context().Done():
+			err = nil
+		case <-time.After(m.every):
+			err = watcher.Pass(cmd.Context())
+		}
+	}
+	switch {
+	case seen[monitor.Evidence]:
+		return exitError{statusCheated, errors.Join(errors.New("the authority has cheated"), err)}
+	case seen[monitor.Change]:
+		return exitError{statusChanged, errors.Join(errors.New("a watched name has changed"), err)}
+	}
+	return err
+}
+
+type monitored monitor.Event
+
+func (e monitored) String() string {
+	switch e.Kind {
+	case monitor.Evidence:
+		return strings.TrimSpace(fmt.Sprintf("EVIDENCE: %s\n%s", e.Text, e.File))
+	case monitor.Server:
+		return fmt.Sprintf("server %s: %s", e.Server, e.Text)
+	case monitor.Checked:
+		return fmt.Sprintf("checked up to statement %d", e.Number)
+	case monitor.Records:
+		head := fmt.Sprintf("watching %s, which has %d records in statement %d", e.Name, len(e.Added), e.Number)
+		return head + indented("  ", e.Added)
+	}
+	head := fmt.Sprintf("%s changed in statement %d, by %s", e.Name, e.Number, e.Time.Format(stampLayout))
+	return head + indented("- ", e.Removed) + indented("+ ", e.Added)
+}
+
+// indented returns each line after a newline and a prefix.
+func indented(prefix string, lines []string) string {
+	return strings.Join(append([]string{""}, lines...), "\n"+prefix)
+}

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"halden.example/halden/client"
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/config"
+)
+
+// Statuses of the commands that read the log, besides 0 and 1.
+const (
+	statusChanged = 2
+	statusCheated = 3
+)
+
+// readingFlags are those of every command that reads the log.
+type readingFlags struct {
+	roster  string
+	servers []string
+	state   string
+	maxAge  time.Duration
+	json    bool
+}
+
+func (f *readingFlags) addTo(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.roster, "roster", "", "the `file` of the roster to trust (required)")
+	flags.StringSliceVar(&f.servers, "server", nil, "the `URL` of a replica, witness or cache (required; may be repeated)")
+	flags.StringVar(&f.state, "state", "", "a `folder` in which to remember how far the log has come, so that no server can turn it back")
+	flags.DurationVar(&f.maxAge, "max-age", client.DefaultMaxAge, "the age at which a head is stale")
+	flags.BoolVar(&f.json, "json", false, "print JSON, one object a line")
+	cmd.MarkFlagRequired("roster")
+	cmd.MarkFlagRequired("server")
+}
+
+// store returns nil if there is no folder for state.
+func (f *readingFlags) store() client.Store {
+	if f.state == "" {
+		return nil
+	}
+	return client.Folder(f.state)
+}
+
+// client returns a client that tells log, which may be nil, of bad servers.
+func (f *readingFlags) client(log *slog.Logger) (*client.Client, error) {
+	roster, err := config.ReadRoster(f.roster)
+	if err != nil {
+		return nil, err
+	}
+	return client.New(client.Config{Roster: roster, Servers: f.servers, Store: f.store(), MaxAge: f.maxAge, Log: log})
+}
+
+// show prints a result as a line of JSON, or else in its own words.
+func show(w io.Writer, asJSON bool, result fmt.Stringer) error {
+	if asJSON {
+		return json.NewEncoder(w).Encode(result)
+	}
+	_, err := fmt.Fprintln(w, result)
+	return err
+}
+
+// withEvidence makes sure that the proof of a fork is not lost with the process.
+func withEvidence(err error) error {
+	fork, ok := errors.AsType[*client.ForkError](err)
+	if !ok {
+		return err
+	}
+	if fork.Evidence != nil {
+		err = fmt.Errorf("%w\nSave the lines below, and publish them: \"halden verify\" checks them.\n%s", err, fork.Evidence.Bytes())
+	}
+	return exitError{statusCheated, err}
+}
+
+// A certified is what people are told of a valid certificate.
+type certified struct {
+	Origin     string      `json:"origin"`
+	Number     uint64      `json:"number"`
+	Root       cosign.Hash `json:"root"`
+	Time       time.Time   `json:"time"`
+	Generation uint64      `json:"generation"`
+	Signers    int         `json:"signers"`
+	Threshold  int         `json:"threshold"`
+	Witnesses  int         `json:"witnesses"`
+}
+
+func describeCertificate(c *cosign.Certificate) certified {
+	r := c.Roster()
+	return certified{c.Origin, c.Number, c.Root, time.UnixMilli(c.Time).UTC(), r.Generation, c.Aggregate.Signers.Count(), r.Threshold, len(r.Witnesses)}
+}
+
+func (c certified) String() string {
+	return fmt.Sprintf("statement %d of %s, stamped %s, signed by %d of %d witnesses (it takes %d)",
+		c.Number, c.Origin, c.Time.Format(stampLayout), c.Signers, c.Witnesses, c.Threshold)
+}
+
+const stampLayout = "2006-01-02T15:04:05.000Z"

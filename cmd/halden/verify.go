@@ -1,0 +1,152 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/config"
+)
+
+func init() {
+	var v verifyCommand
+	cmd := &cobra.Command{
+		Use:   "verify FILE...",
+		Short: "Check a certificate or evidence, offline",
+		Long: `Check certificates, or evidence against the authority, with nothing but the roster.
+The file - is standard input. Given two conflicting certificates, it names the
+witnesses that signed both.
+
+The exit status is 0 if every file is valid, and 1 if not. Valid evidence means
+that the authority has cheated.`,
+		Example: `  curl -s https://cache.example/checkpoint | halden verify --roster roster.txt -
+  halden verify --roster roster.txt evidence.txt
+  halden verify --roster roster.txt mine.txt theirs.txt`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: v.run,
+	}
+	cmd.Flags().StringVar(&v.rosterFile, "roster", "", "the `file` of the roster to trust (required)")
+	cmd.Flags().DurationVar(&v.maxAge, "max-age", 0, "refuse a certificate that is older than this")
+	cmd.Flags().BoolVar(&v.json, "json", false, "print JSON, one object a line")
+	cmd.MarkFlagRequired("roster")
+	root.AddCommand(cmd)
+}
+
+type verifyCommand struct {
+	rosterFile string
+	maxAge     time.Duration
+	json       bool
+
+	roster *cosign.Roster
+	seen   map[uint64]*cosign.Certificate
+	out    io.Writer
+}
+
+func (v *verifyCommand) run(cmd *cobra.Command, args []string) (err error) {
+	if v.roster, err = config.ReadRoster(v.rosterFile); err != nil {
+		return err
+	}
+	v.seen, v.out = map[uint64]*cosign.Certificate{}, cmd.OutOrStdout()
+	for _, path := range args {
+		if err := v.file(path, cmd.InOrStdin()); errors.Is(err, cosign.ErrOtherRoster) {
+			return fmt.Errorf("%s: %w\nIf the roster has been handed over, give the generation that signed it", path, err)
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+func (v *verifyCommand) file(path string, in io.Reader) error {
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		in = file
+	}
+	data, err := io.ReadAll(io.LimitReader(in, cosign.MaxEvidence+1))
+	switch {
+	case err != nil:
+		return err
+	case len(data) == 0:
+		return errors.New("it is empty")
+	case !bytes.HasPrefix(data, []byte("halden-evidence/")):
+		return v.certificate(data)
+	}
+	for _, file := range cosign.SplitEvidence(data) {
+		e, err := cosign.ParseEvidence(file)
+		if err == nil {
+			err = v.evidence(e)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *verifyCommand) certificate(data []byte) error {
+	c, err := v.roster.OpenCertificate(data)
+	if err != nil {
+		return err
+	}
+	if age := time.Since(time.UnixMilli(c.Time)); v.maxAge > 0 && age > v.maxAge {
+		return fmt.Errorf("certificate %d is stale: it is %v old", c.Number, age.Round(time.Second))
+	}
+	absent := v.roster.Names(c.Aggregate.Signers.Complement(len(v.roster.Witnesses)))
+	if err := show(v.out, v.json, validCertificate{"certificate", describeCertificate(c), absent}); err != nil {
+		return err
+	}
+	if other := v.seen[c.Number]; other != nil && other.Root != c.Root {
+		return v.evidence(cosign.NewTwoCertificates(other, c))
+	}
+	v.seen[c.Number] = c
+	return nil
+}
+
+func (v *verifyCommand) evidence(e *cosign.Evidence) error {
+	if err := v.roster.CheckEvidence(e); err != nil {
+		return err
+	}
+	result := validEvidence{Valid: "evidence", Kind: e.Kind.String(), Number: e.Number, Text: e.String()}
+	if e.Kind == cosign.TwoCertificates {
+		both, err := v.roster.DoubleSigners(e)
+		if err != nil {
+			return err
+		}
+		result.DoubleSigners = v.roster.Names(both)
+	}
+	return show(v.out, v.json, result)
+}
+
+type validCertificate struct {
+	Valid string `json:"valid"`
+	certified
+	Absent []string `json:"absent"`
+}
+
+func (c validCertificate) String() string { return fmt.Sprint("valid certificate: ", c.certified) }
+
+type validEvidence struct {
+	Valid         string   `json:"valid"`
+	Kind          string   `json:"kind"`
+	Number        uint64   `json:"number"`
+	Text          string   `json:"text"`
+	DoubleSigners []string `json:"double_signers,omitempty"`
+}
+
+func (e validEvidence) String() string {
+	text := fmt.Sprintf("valid evidence (%s): %s", e.Kind, e.Text)
+	if len(e.DoubleSigners) > 0 {
+		text += fmt.Sprintf("\nthese %d witnesses signed both:%s", len(e.DoubleSigners), indented("  ", e.DoubleSigners))
+	}
+	return text
+}
