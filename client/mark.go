@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/mod/sumdb/tlog"
-
 	"halden.example/halden/cosign"
 )
 
@@ -63,22 +61,18 @@ func (s server) connect(mark *cosign.Certificate, path []cosign.Checkpoint, cert
 	if low.Number > high.Number {
 		low, high = high, low
 	}
-	data, err := s.get(fmt.Sprintf("/consistency/%d/%d", low.Number, high.Number), 128*tlog.HashSize)
+	proof, err := s.get(fmt.Sprintf("/consistency/%d/%d", low.Number, high.Number), cosign.MaxConsistency)
 	if err != nil {
 		return err
 	}
-	var proof tlog.TreeProof
-	for ; len(data) >= tlog.HashSize; data = data[tlog.HashSize:] {
-		proof = append(proof, tlog.Hash(data))
-	}
-	if len(data) == 0 && tlog.CheckTree(proof, int64(high.Number), high.Root, int64(low.Number), low.Root) == nil {
+	if err = cosign.CheckConsistency(low.Checkpoint, high.Checkpoint, proof); err == nil {
 		return nil
 	}
 	// Anyone can send a bad proof. Only a second certificate shows a fork.
 	if evidence := s.evidenceAgainst(mark, certificate); evidence != nil {
 		return fatal{&ForkError{mark.Number, evidence}}
 	}
-	return fmt.Errorf("it cannot prove that statement %d extends statement %d", high.Number, low.Number)
+	return err
 }
 
 // evidenceAgainst looks for a certificate that contradicts the mark.

@@ -80,6 +80,7 @@ func Add(signatures []Signature) (Signature, error) {
 }
 
 var (
+	errBadKey     = errors.New("its key is not a point of the subgroup, or is its identity")
 	errNotInGroup = errors.New("the signature is not a point of the subgroup, or is its identity")
 	errMismatch   = errors.New("the signature does not match")
 
@@ -110,7 +111,7 @@ func verify(key *blst.P2Affine, message, domain []byte, signature Signature) err
 // openKey decodes a key into point, and checks its proof of possession.
 func openKey(point *blst.P2Affine, key PublicKey, proof Signature) error {
 	if point.Uncompress(key[:]) == nil || !point.KeyValidate() {
-		return errors.New("its key is not a point of the subgroup, or is its identity")
+		return errBadKey
 	}
 	if err := verify(point, key[:], possessionDomain, proof); err != nil {
 		return fmt.Errorf("its proof of possession fails: %w", err)

@@ -69,11 +69,15 @@ func ParseFrontier(data []byte) (Frontier, error) {
 	if len(data)%tlog.HashSize != 8 {
 		return Frontier{}, errors.New("a frontier must be a size and whole hashes")
 	}
-	var hashes []Hash
-	for h := range slices.Chunk(data[8:], tlog.HashSize) {
-		hashes = append(hashes, Hash(h))
+	return NewFrontier(binary.BigEndian.Uint64(data), splitHashes(data[8:]))
+}
+
+// splitHashes ignores a part of a hash at the end.
+func splitHashes(data []byte) (hashes []Hash) {
+	for ; len(data) >= tlog.HashSize; data = data[tlog.HashSize:] {
+		hashes = append(hashes, Hash(data))
 	}
-	return NewFrontier(binary.BigEndian.Uint64(data), hashes)
+	return hashes
 }
 
 // MarshalBinary implements [encoding.BinaryMarshaler].
@@ -83,4 +87,17 @@ func (f Frontier) MarshalBinary() ([]byte, error) { return f.Bytes(), nil }
 func (f *Frontier) UnmarshalBinary(data []byte) (err error) {
 	*f, err = ParseFrontier(data)
 	return err
+}
+
+// MaxConsistency bounds the bytes of a proof for [CheckConsistency].
+const MaxConsistency = 64 * tlog.HashSize
+
+// CheckConsistency checks that the log at newer extends the log at older. The
+// proof is that of RFC 6962, its hashes one after another.
+func CheckConsistency(older, newer Checkpoint, proof []byte) error {
+	if older.Origin != newer.Origin || len(proof)%tlog.HashSize != 0 || newer.Number > maxNumber ||
+		tlog.CheckTree(splitHashes(proof), int64(newer.Number), newer.Root, int64(older.Number), older.Root) != nil {
+		return fmt.Errorf("the proof does not show that statement %d extends statement %d", newer.Number, older.Number)
+	}
+	return nil
 }
