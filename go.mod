@@ -3,6 +3,7 @@ module halden.example/halden
 go 1.26.0
 
 require (
+	filippo.io/torchwood v0.6.1
 	github.com/BurntSushi/toml v1.6.0
 	github.com/miekg/dns v1.1.74
 	github.com/prometheus/client_golang v1.25.0
