@@ -78,7 +78,7 @@ func New(config Config) (*Client, error) {
 	config.MaxAge = cmp.Or(config.MaxAge, DefaultMaxAge)
 	config.Parallel = max(config.Parallel, 1)
 	config.Hedge = cmp.Or(config.Hedge, 250*time.Millisecond)
-	config.HTTP = cmp.Or(config.HTTP, http.DefaultClient)
+	config.HTTP = cmp.Or(config.HTTP, withoutRedirects)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	if config.Now == nil {
 		config.Now = time.Now
@@ -173,8 +173,8 @@ func (c *Client) Lookup(ctx context.Context, name snapshot.Name) (*Answer, error
 	})
 }
 
-// maxSnapshot is ten times the size of a zone of 100,000 delegations.
-const maxSnapshot = 1 << 30
+// maxSnapshot is over twice the size of a signed zone of 100,000 delegations.
+const maxSnapshot = 256 << 20
 
 // Snapshot returns the whole snapshot of a fresh head. To keep it up to date,
 // follow after that head's checkpoint, and [Entry.Apply] each entry.

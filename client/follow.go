@@ -33,7 +33,8 @@ func (c *Client) Follow(after cosign.Checkpoint) *Follower {
 	return &Follower{client: c, last: after, interval: time.Second}
 }
 
-// FollowFrom returns a follower that starts with statement first.
+// FollowFrom returns a follower that starts with statement first, which must not
+// be from before the pinned roster took over.
 func (c *Client) FollowFrom(first uint64) *Follower {
 	return c.Follow(cosign.Checkpoint{Number: max(first, 1) - 1})
 }

@@ -19,6 +19,9 @@ type server struct {
 	over <-chan struct{} // closed when the answer is no longer wanted
 }
 
+// withoutRedirects keeps a server from sending the client to addresses of its choice.
+var withoutRedirects = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
 var (
 	errNotYet = errors.New("nothing new has been published there")
 	errLate   = errors.New("another server answered first")
