@@ -1,0 +1,146 @@
+package agenda
+
+import (
+	"slices"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/snapshot"
+)
+
+const (
+	// Large is the size above which a change is stored beside the log, and goes
+	// to the witnesses as a batch.
+	Large = 16 << 10
+
+	// inlineBudget bounds what one proposal carries of the changes that are new
+	// since the last, and again of those that were left over. Having two budgets
+	// keeps a backlog from delaying what comes after it.
+	inlineBudget = 24 << 10
+
+	bundleChanges = 2048
+	bundleBytes   = 16 << 20
+)
+
+// A Queue is the changes that no statement has taken, in order of acknowledgement.
+//
+// A change may overtake others, but never one that touches a name that it touches
+// too. Edits of different names commute, so the result is always the same as if
+// the changes had been made in order.
+type Queue struct {
+	Changes []*Change
+	// Load returns a stored change, or nil if this replica does not have it yet.
+	// Nothing overtakes such a change, since its names are not known.
+	Load func(cosign.Digest) []byte
+}
+
+// Data returns the encoding of c, or nil.
+func (q Queue) Data(c *Change) []byte {
+	if c.Stored.Size > 0 {
+		return q.Load(c.Stored)
+	}
+	return c.Data
+}
+
+// Join returns the encodings of changes, one after another, if all are at hand.
+func (q Queue) Join(changes []*Change) (data []byte, ok bool) {
+	for _, c := range changes {
+		part := q.Data(c)
+		if part == nil || len(changes) == 1 {
+			return part, part != nil
+		}
+		data = append(data, part...)
+	}
+	return data, true
+}
+
+// choose returns the changes that want accepts and that overtake none they must
+// not. Those in gone count as made already.
+func (q Queue) choose(gone []*Change, want func(*Change) bool) (chosen []*Change) {
+	passed := map[snapshot.Name]bool{}
+	for i, c := range q.Changes {
+		if len(gone) > 0 && c == gone[0] {
+			gone = gone[1:]
+			continue
+		}
+		blocked := false
+		if len(passed) > 0 {
+			names, known := q.names(c)
+			blocked = !known || slices.ContainsFunc(names, func(n snapshot.Name) bool { return passed[n] })
+		}
+		if !blocked && q.Data(c) != nil && want(c) {
+			chosen = append(chosen, c)
+		} else if i < len(q.Changes)-1 {
+			names, known := q.names(c)
+			if !known {
+				break
+			}
+			for _, n := range names {
+				passed[n] = true
+			}
+		}
+	}
+	return chosen
+}
+
+func (q Queue) names(c *Change) ([]snapshot.Name, bool) {
+	if c.names == nil {
+		data := q.Data(c)
+		if data == nil {
+			return nil, false
+		}
+		changes, _ := snapshot.ParseChanges(data) // checked before it was proposed
+		c.names = []snapshot.Name{}
+		for _, change := range changes {
+			for _, e := range change.Edits {
+				c.names = append(c.names, e.Name)
+			}
+		}
+		c.names = slices.Compact(c.names)
+	}
+	return c.names, true
+}
+
+// Inline chooses the changes that ride in the next proposal. batch is the one that
+// is being spread, if any, and issued says whether this statement names it.
+// Changes up to the Seq seen were there at the last statement.
+func (q Queue) Inline(batch []*Change, issued bool, seen uint64) []*Change {
+	inBatch := make(map[*Change]bool, len(batch))
+	for _, c := range batch {
+		inBatch[c] = true
+	}
+	if !issued {
+		batch = nil
+	}
+	fresh, old := inlineBudget, inlineBudget
+	return q.choose(batch, func(c *Change) bool {
+		budget := &fresh
+		if c.Seq <= seen {
+			budget = &old
+		}
+		if c.Stored.Size > 0 || inBatch[c] || len(c.Data) > *budget {
+			return false
+		}
+		*budget -= len(c.Data)
+		return true
+	})
+}
+
+// Batch chooses the changes to spread ahead of a statement: the large ones, and
+// those that the last statement left over, if the next could not carry them either.
+func (q Queue) Batch(seen uint64) []*Change {
+	leftOver := 0
+	for _, c := range q.Changes {
+		if c.Seq <= seen {
+			leftOver += len(c.Data)
+		}
+	}
+	count, size := 0, 0
+	return q.choose(nil, func(c *Change) bool {
+		own := len(c.Data) + c.Stored.Size
+		if c.Stored.Size == 0 && (c.Seq > seen || leftOver <= inlineBudget) || count >= bundleChanges || count > 0 && size+own > bundleBytes {
+			return false
+		}
+		count, size = count+1, size+own
+		return true
+	})
+}

@@ -1,0 +1,353 @@
+// Package authority is one replica of the authority: it takes changes, issues a
+// statement at every tick, has the witnesses sign it, and publishes it.
+//
+// The life of a statement, on the leader:
+//
+//	issue.go     at the tick it is made of the waiting changes, and proposed to the replicas
+//	chain.go     once committed, and only then, it may be shown to a witness
+//	publish.go   it is stamped and collected; its certificate is committed and, at the
+//	             same time, stored by a few witnesses; then it is served
+//
+// Around that:
+//
+//	submit.go    changes come in, at any replica (request.go gets them to the leader)
+//	shelf.go     large ones are replicated beside the log, and offer.go spreads them
+//	takeover.go  a leader that doubts its log learns from the witnesses what it has issued
+//	fitness.go   a leader that another replica would outdo hands over
+//	handover.go  the roster changes, and in replicas.go the replicas do
+//
+// Package consensus keeps the replicated log, and package agenda says what its
+// entries mean. Like them, a [Replica] is deterministic: see [core.Machine].
+package authority
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/authority/agenda"
+	"halden.example/halden/internal/authority/consensus"
+	"halden.example/halden/internal/catchup"
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/disk"
+	"halden.example/halden/internal/ledger"
+	"halden.example/halden/internal/spread"
+	"halden.example/halden/internal/tree"
+	"halden.example/halden/internal/wire"
+	"halden.example/halden/snapshot"
+)
+
+// Config is what a replica needs.
+type Config struct {
+	Roster *cosign.Roster
+	FS     disk.FS
+	Key    *cosign.AuthorityKey
+	// NextKey, if not nil, is the key that a coming roster names.
+	NextKey *cosign.AuthorityKey
+	// Replicas lists them all, this one too, in the same order everywhere. It
+	// counts only until replicas are first added or removed.
+	Replicas []core.Peer
+	Interval time.Duration
+	Zone     []byte // the changes of the first statement
+	Shape    tree.Shape
+
+	// Rebuild lets the authority go on from what the witnesses hold, after a majority
+	// of the replicas have lost their disks. Changes that were acknowledged but in
+	// no statement may then be lost, which is why it takes an operator's word.
+	// While a majority of the disks is there it has no effect.
+	Rebuild bool
+
+	// LogSize is the bytes of replicated log between compactions; 0 means 4 MiB.
+	LogSize int
+	// Ledger tunes the ledger. Its Rand and Log are the replica's.
+	Ledger ledger.Config
+}
+
+// choresEvery paces all that no statement waits for.
+const choresEvery = 100 * time.Millisecond
+
+// A Replica is a [core.Machine]. Its methods are for the machine's thread, unless
+// they say otherwise.
+type Replica struct {
+	env    core.Env
+	config Config
+	now    time.Time
+	wakeAt time.Time
+
+	log     *consensus.Node
+	agenda  *agenda.Agenda
+	ledger  *ledger.Ledger
+	root    *tree.Root
+	spread  *spread.Spread
+	catchup *catchup.Catchup
+	shelf   *shelf
+
+	chain
+	reign    *reign // nil unless it leads
+	requests []*request
+	rosters
+	clock    clockCheck
+	evidence evidence
+	apex     snapshot.Name
+	others   []core.Peer
+	muted    map[core.Peer]time.Time // witnesses that sent something costly and false
+	choresAt time.Time
+	serving  atomic.Bool
+	counters Counters
+}
+
+// A reign is what a leader knows beyond the agenda. It ends with its term.
+type reign struct {
+	term      uint64
+	forwarded map[cosign.Hash]bool // entries that it has proposed for others, and not yet applied
+	issuer
+	offers   []*offer
+	inquiry  *inquiry
+	adopting uint64 // the last number that it has proposed to adopt, until that is applied
+	succession
+	complainAt time.Time
+}
+
+// New opens the replica's data, or starts from none.
+func New(env core.Env, c Config) (*Replica, error) {
+	if err := c.check(env.Self); err != nil {
+		return nil, err
+	}
+	if err := disk.Claim(c.FS, c.Roster.Origin, "authority"); err != nil {
+		return nil, err
+	}
+	if c.LogSize == 0 {
+		c.LogSize = 4 << 20
+	}
+	c.Ledger.Rand, c.Ledger.Log = env.Rand, env.Log
+	r := &Replica{env: env, config: c, now: env.Clock.Now(), muted: map[core.Peer]time.Time{}}
+	var err error
+	if r.ledger, err = ledger.Open(c.FS, c.Roster, c.Ledger); err != nil {
+		return nil, err
+	}
+	r.head = r.ledger.Head()
+	if r.keyFor(r.head.Roster) == nil && r.keyFor(c.Roster) == nil {
+		return nil, fmt.Errorf("the roster's authority is %s, but this replica's key is %s", r.head.Roster.Authority, c.Key.Verifier())
+	}
+	r.root = tree.NewRoot(env, tree.RootConfig{Roster: r.head.Roster, Shape: c.Shape})
+	r.spread = spread.New(env, spread.Config{Find: r.find})
+	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Spread: r.spread, Near: r.sources})
+	if r.shelf, err = openShelf(env, c.FS, r.spread); err != nil {
+		return nil, err
+	}
+	if err := r.loadEvidence(); err != nil {
+		return nil, err
+	}
+	r.log, err = consensus.New(env, consensus.Config{FS: c.FS, LogSize: c.LogSize, App: application{r}, Courier: r.spread, Refound: c.Rebuild})
+	if err != nil {
+		return nil, err
+	}
+	r.admit()
+	return r, nil
+}
+
+func (c *Config) check(self core.Peer) error {
+	distinct := slices.Compact(slices.Sorted(slices.Values(c.Replicas)))
+	switch _, err := snapshot.ChangeIDs(c.Zone); {
+	case err != nil:
+		return fmt.Errorf("the first zone: %w", err)
+	case len(c.Zone) > cosign.MaxBatch:
+		return fmt.Errorf("the first zone takes %d bytes, and the limit is %d", len(c.Zone), cosign.MaxBatch)
+	case c.Interval < time.Millisecond:
+		return errors.New("the interval must be at least a millisecond")
+	case !slices.Contains(c.Replicas, self):
+		return fmt.Errorf("this replica, %s, must be in the list of replicas", self)
+	case len(distinct) != len(c.Replicas) || len(distinct) > agenda.MaxReplicas:
+		return fmt.Errorf("list each replica once, and at most %d", agenda.MaxReplicas)
+	}
+	return nil
+}
+
+// Receive implements [core.Machine].
+func (r *Replica) Receive(from core.Peer, m wire.Message) {
+	if r.root.Receive(from, m) {
+		return
+	}
+	r.now = r.env.Clock.Now()
+	if r.log.Receive(from, m) || r.spread.Receive(from, m) || r.catchup.Receive(from, m) {
+		return
+	}
+	r.noteReign()
+	switch m := m.(type) {
+	case *wire.Held:
+		r.onHeld(from, m.Number)
+	case *wire.Published:
+		r.onCertificate(from, m.Certificate)
+	case *wire.Pending:
+		r.onPending(from, m)
+	case *wire.Evidence:
+		r.onEvidence(from, m.Text)
+	case *wire.Forward:
+		if from.IsReplica() {
+			r.onForward(m.Entry)
+		}
+	case *wire.Store:
+		if from.IsReplica() {
+			r.shelf.store(m.Digest, from)
+		}
+	case *wire.Stored:
+		if from.IsReplica() {
+			r.onStored(from, m.Digest)
+		}
+	}
+}
+
+// Wake implements [core.Machine].
+func (r *Replica) Wake() time.Time {
+	// One step often makes work for a part that has had its turn, and a statement
+	// should not wait for the driver to come round again.
+	for range 8 {
+		r.wakeAt = core.Never
+		if r.step(); r.wakeAt.After(r.now) {
+			break
+		}
+	}
+	return r.wakeAt
+}
+
+func (r *Replica) step() {
+	r.due(r.log.Wake())
+	r.due(r.root.Wake())
+	r.due(r.spread.Wake())
+	r.due(r.catchup.Wake())
+	r.now = r.env.Clock.Now()
+	r.noteReign()
+	r.receiveStored()
+	r.extendChain()
+	if r.reign != nil {
+		r.publish()
+		if r.takeOver() {
+			r.collect()
+			r.issue()
+		}
+	}
+	r.tendRequests()
+	if !r.now.Before(r.choresAt) {
+		r.choresAt = r.now.Add(choresEvery)
+		r.chores()
+	}
+	r.due(r.choresAt)
+}
+
+func (r *Replica) chores() {
+	if others := r.log.Others(); !slices.Equal(others, r.others) {
+		r.others = others
+		r.root.SetReplicas(others)
+	}
+	r.followNeighbours()
+	r.tendShelf()
+	r.tendRosters()
+	r.checkClock()
+	r.saveEvidence()
+	r.judgeServing()
+	if r.reign != nil {
+		r.tendOffers()
+		r.considerSuccessor()
+	}
+	if len(r.links) == 0 || r.stalledFor() > time.Second {
+		r.log.Compact()
+	}
+	r.again()
+}
+
+func (r *Replica) due(t time.Time) { r.wakeAt = core.Earliest(r.wakeAt, t) }
+
+// again asks for another step at once, because a part has been given work.
+func (r *Replica) again() { r.due(r.now) }
+
+// noteReign begins or ends a reign, as Raft has decided.
+func (r *Replica) noteReign() {
+	if r.reign != nil && (!r.log.Leading() || r.reign.term != r.log.Term()) {
+		r.env.Log.Info("this replica no longer leads")
+		r.reign = nil
+		r.root.Lead(false)
+		for _, l := range r.links {
+			l.attempt = attempt{}
+		}
+	}
+	if r.reign == nil && r.log.Leading() {
+		r.env.Log.Info("this replica leads", "term", r.log.Term())
+		r.reign = &reign{term: r.log.Term(), forwarded: map[cosign.Hash]bool{}}
+		r.root.Lead(true)
+		r.counters.Reigns++
+	}
+}
+
+// propose offers an entry to the replicated log, and reports whether it was taken.
+func (r *Replica) propose(e agenda.Entry) bool {
+	taken := r.log.Propose(agenda.Encode(e), true)
+	if taken {
+		r.again()
+	}
+	return taken
+}
+
+// complain logs what keeps a leader from publishing, now and then.
+func (r *Replica) complain(problem string, args ...any) {
+	if !r.now.Before(r.reign.complainAt) {
+		r.reign.complainAt = r.now.Add(30 * time.Second)
+		r.env.Log.Error(problem, args...)
+	}
+}
+
+// mute ignores a witness's certificates and evidence for a while. Checking them is costly.
+func (r *Replica) mute(p core.Peer) { r.muted[p] = r.now.Add(10 * time.Second) }
+
+func (r *Replica) isMuted(p core.Peer) bool {
+	if r.now.Before(r.muted[p]) {
+		return true
+	}
+	delete(r.muted, p)
+	return false
+}
+
+// sources lists those from whom to fetch what this replica lacks, best first.
+func (r *Replica) sources() []core.Peer {
+	return append(r.neighbours(), r.root.Nearest(16, nil)...)
+}
+
+func (r *Replica) neighbours() (peers []core.Peer) {
+	for _, n := range r.log.Neighbours() {
+		peers = append(peers, n.Peer)
+	}
+	return peers
+}
+
+// find serves to others what d names.
+func (r *Replica) find(number uint64, d cosign.Digest) []byte {
+	if data := r.shelf.get(d); data != nil {
+		return data
+	}
+	for _, l := range r.links {
+		switch s := l.tip.Statement; d {
+		case s.Batch:
+			return l.batch()
+		case s.Changes:
+			return l.changes()
+		}
+	}
+	if data := r.log.Image(d); data != nil {
+		return data
+	}
+	return r.ledger.Find(number, d)
+}
+
+// Ledger returns the published log. It is safe for concurrent use.
+func (r *Replica) Ledger() *ledger.Ledger { return r.ledger }
+
+// Serving reports whether the replica has caught up. It is safe for concurrent use.
+func (r *Replica) Serving() bool { return r.serving.Load() }
+
+// Want fetches a published statement that the ledger lacks.
+func (r *Replica) Want(number uint64) { r.catchup.Want(number) }
+
+// View describes the tree, as this replica sees it.
+func (r *Replica) View() tree.View { return r.root.View() }

@@ -1,0 +1,283 @@
+package authority
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/authority/agenda"
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/ledger"
+	"halden.example/halden/internal/wire"
+)
+
+// chain joins the agenda to the ledger. Every replica works out the snapshot after
+// each committed statement as it comes, so that it is ready to serve it or to lead.
+type chain struct {
+	head  *ledger.Tip
+	links []*link // the committed statements after head, as far as their payloads are at hand
+
+	matched uint64            // up to here, the agenda's statements are the ledger's
+	known   uint64            // the highest number known to be published
+	unfit   *agenda.Statement // one that does not extend the chain
+
+	ledgerRetry time.Time // set while the ledger refuses writes
+}
+
+type link struct {
+	*agenda.Statement
+	tip   *ledger.Tip
+	since time.Time
+	attempt
+}
+
+func (l *link) batch() []byte   { return l.tip.Payload[:l.tip.Statement.Batch.Size] }
+func (l *link) changes() []byte { return l.tip.Payload[l.tip.Statement.Batch.Size:] }
+
+// top returns the last tip of the chain.
+func (c *chain) top() *ledger.Tip {
+	if len(c.links) == 0 {
+		return c.head
+	}
+	return c.links[len(c.links)-1].tip
+}
+
+func (c *chain) link(number uint64) *link {
+	if number <= c.head.Number || number > c.top().Number {
+		return nil
+	}
+	return c.links[number-c.head.Number-1]
+}
+
+// stalledFor returns how long the oldest statement has waited for its certificate.
+func (r *Replica) stalledFor() time.Duration {
+	if len(r.links) == 0 {
+		return 0
+	}
+	return r.now.Sub(r.links[0].since)
+}
+
+// application is the replica as the replicated log sees it.
+type application struct{ *Replica }
+
+func (r application) Apply(data []byte) {
+	entry, err := agenda.Decode(data)
+	if err != nil {
+		// Going on would leave this replica with another state than the rest.
+		panic("the replicated log was written by a newer release of halden: " + err.Error())
+	}
+	released := r.agenda.Apply(entry)
+	switch e := entry.(type) {
+	case *agenda.Adopt:
+		r.links, r.matched = nil, 0
+	case *agenda.Change:
+		if e.Stored.Size > 0 {
+			r.choresAt = time.Time{}
+		}
+	}
+	// After a restart this makes good whatever the ledger had not synced.
+	for _, s := range released {
+		if r.noteHead(); s.Number == r.head.Number+1 && s.Certificate != nil && (len(r.links) > 0 || r.addLink(s)) {
+			r.serveCommitted()
+		}
+	}
+	if r.reign != nil {
+		delete(r.reign.forwarded, cosign.LeafHash(data))
+		r.reign.applied(entry)
+	}
+}
+
+func (r application) State() []byte { return r.agenda.Bytes() }
+
+func (r application) Restore(state []byte) error {
+	a, err := agenda.Parse(state)
+	if err == nil {
+		r.agenda, r.links, r.matched = a, nil, 0
+	}
+	return err
+}
+
+func (r application) Flush() error { return r.ledger.Sync() }
+
+func (r application) Replicas() []core.Peer { return r.replicas() }
+
+func (r application) Fitness() wire.Fitness { return r.fitness() }
+
+func (r *Replica) extendChain() {
+	r.noteHead()
+	for s := r.agenda.Statement(r.top().Number + 1); s != nil && r.addLink(s); {
+		s = r.agenda.Statement(s.Number + 1)
+	}
+	for r.matched = max(r.matched, r.agenda.Released); r.matched < min(r.head.Number, r.agenda.Last()); r.matched++ {
+		if data, err := r.ledger.Statement(r.matched + 1); err != nil || !bytes.Equal(data, r.agenda.Statement(r.matched+1).Bytes) {
+			break
+		}
+	}
+}
+
+// addLink reports whether it could put s on the chain.
+func (r *Replica) addLink(s *agenda.Statement) bool {
+	if s == r.unfit {
+		return false
+	}
+	tip := r.reign.built(s)
+	if tip == nil || tip.Statement.History != r.top().Root {
+		payload, ok := r.payload(s)
+		if !ok {
+			return false
+		}
+		r.excuse(len(payload))
+		var err error
+		if tip, err = r.top().Extend(s.Bytes, payload); err != nil {
+			r.env.Log.Error("a committed statement does not follow the published log", "error", err)
+			r.unfit = s
+			return false
+		}
+	}
+	r.links = append(r.links, &link{Statement: s, tip: tip, since: r.now})
+	return true
+}
+
+// payload puts together a statement's payload, if all of it is at hand.
+func (r *Replica) payload(s *agenda.Statement) ([]byte, bool) {
+	parsed, err := cosign.ParseStatement(s.Bytes)
+	if err != nil {
+		return nil, true // for Extend to refuse
+	}
+	part := func(d cosign.Digest, changes []*agenda.Change) []byte {
+		if s.Tick == 0 || len(changes) == 0 {
+			return r.shelf.get(d)
+		}
+		data, _ := agenda.Queue{Load: r.shelf.get}.Join(changes)
+		return data
+	}
+	batch, inline := part(parsed.Batch, s.Batch), part(parsed.Changes, s.Inline)
+	if len(batch)+len(inline) != parsed.PayloadSize() {
+		return nil, false
+	}
+	return slices.Concat(batch, inline), true
+}
+
+// excuse warns the followers before the leader works through so many bytes.
+func (r *Replica) excuse(size int) { r.log.Excuse(time.Duration(size) * 150 * time.Nanosecond) }
+
+// noteHead catches up with the ledger, whoever has moved it.
+func (r *Replica) noteHead() {
+	head, certificate := r.ledger.Latest()
+	if head.Number == r.head.Number {
+		return
+	}
+	if l := r.link(head.Number); l != nil && l.tip.Root == head.Root {
+		r.links = slices.Delete(r.links, 0, int(head.Number-r.head.Number))
+	} else {
+		r.links = nil
+	}
+	old := r.head.Roster
+	r.head, r.known = head, max(r.known, head.Number)
+	if r.reign != nil {
+		// Twice, since a client at another replica would wait out any loss.
+		news := &wire.Published{Certificate: certificate}
+		r.env.Net.Send(news, r.others...)
+		r.env.Net.Send(news, r.others...)
+		r.root.Forget(head.Number)
+		r.root.Announce(certificate)
+	}
+	if head.Roster.ID() != old.ID() {
+		r.handedOver(old, certificate)
+	}
+}
+
+// serve publishes the first link, and reports whether it could.
+func (r *Replica) serve(c *cosign.Certificate) bool {
+	if r.now.Before(r.ledgerRetry) {
+		return false
+	}
+	l := r.links[0]
+	if err := r.ledger.Publish([]*ledger.Tip{l.tip}, c); err != nil {
+		if r.ledgerRetry.IsZero() {
+			r.env.Log.Error("cannot write the ledger: free or repair this replica's disk", "error", err)
+		}
+		r.ledgerRetry = r.now.Add(choresEvery)
+		return false
+	}
+	r.ledgerRetry = time.Time{}
+	r.counters.note(l, c, r.env.Clock.Wall())
+	r.noteHead()
+	return true
+}
+
+// serveCommitted publishes the first link with the certificate in the agenda. The
+// caller knows that a leader has released it.
+func (r *Replica) serveCommitted() bool {
+	if len(r.links) == 0 {
+		return false
+	}
+	c, err := cosign.ParseCertificate(r.head.Roster, r.links[0].Certificate)
+	return err == nil && c.Checkpoint == r.links[0].tip.Checkpoint && r.serve(c)
+}
+
+// reach brings the ledger up to a number that is published.
+func (r *Replica) reach(number uint64, from core.Peer) {
+	for r.head.Number < number && r.serveCommitted() {
+	}
+	if r.known = max(r.known, number); r.head.Number < number {
+		r.catchup.Reach(number, from)
+	}
+}
+
+// followNeighbours makes up for certificates that did not arrive.
+func (r *Replica) followNeighbours() {
+	for _, n := range r.log.Neighbours() {
+		r.reach(n.Head, n.Peer)
+	}
+	r.reach(r.agenda.Released, r.log.Leader())
+}
+
+// onCertificate takes a certificate from anyone.
+func (r *Replica) onCertificate(from core.Peer, data []byte) {
+	r.extendChain()
+	claim, err := cosign.PeekCheckpoint(data)
+	if err != nil || claim.Number <= r.head.Number || r.isMuted(from) {
+		return
+	}
+	c, err := cosign.ParseCertificate(r.head.Roster, data)
+	if err != nil {
+		r.catchup.Hint(claim.Number, from) // it may be of a later roster
+		return
+	}
+	l := r.link(c.Number)
+	ours := l != nil && l.tip.Checkpoint == c.Checkpoint
+	if from.IsReplica() && ours {
+		// A replica sends only what it has verified and released, and the pairing
+		// would add to every client's wait.
+		if r.reach(c.Number-1, from); r.link(c.Number) != l || l != r.links[0] || !r.serve(c) {
+			r.reach(c.Number, from)
+		}
+		return
+	}
+	if c.Number <= r.known || ours && l.certificate != nil {
+		return
+	}
+	if r.env.Crypto.CheckCertificate(r.head.Roster, c) != nil {
+		r.mute(from)
+	} else if ours && l == r.links[0] && r.reign != nil {
+		l.certificate = c
+	} else {
+		r.known = c.Number
+		r.catchup.Reach(c.Number, from)
+	}
+}
+
+// judgeServing decides whether the ledger is recent enough to answer clients.
+func (r *Replica) judgeServing() {
+	if r.head.Number+cosign.Window < r.known {
+		r.serving.Store(false)
+		return
+	}
+	// A certificate in the agenda may have been served by the leader.
+	next := r.agenda.Statement(r.head.Number + 1)
+	if r.log.CaughtUp() && !r.log.Doubt() && r.head.Number >= r.known && (next == nil || next.Certificate == nil) {
+		r.serving.Store(true)
+	}
+}

@@ -1,0 +1,142 @@
+package authority
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/authority/agenda"
+	"halden.example/halden/internal/ledger"
+)
+
+// issuer is a leader's state for making statements.
+type issuer struct {
+	drafts []draft // proposed, and not yet on the chain
+	tick   int64   // of the last draft
+	seen   uint64  // the changes that had been acknowledged by then
+
+	batch       []*agenda.Change // what is being spread ahead of its statement
+	batchDigest cosign.Digest
+	begun       bool // the first zone is on its way
+}
+
+type draft struct {
+	tip     *ledger.Tip
+	changes []*agenda.Change
+}
+
+// built returns the tip after s if this leader made s, so that it need not be
+// worked out again.
+func (g *reign) built(s *agenda.Statement) *ledger.Tip {
+	if g == nil || len(g.drafts) == 0 || !bytes.Equal(g.drafts[0].tip.Bytes, s.Bytes) {
+		return nil
+	}
+	tip := g.drafts[0].tip
+	g.drafts = slices.Delete(g.drafts, 0, 1)
+	return tip
+}
+
+// applied notes an entry that was committed in this reign.
+func (g *reign) applied(entry agenda.Entry) {
+	if e, ok := entry.(*agenda.Adopt); ok {
+		if g.issuer = (issuer{}); e.Number == g.adopting {
+			g.adopting = 0
+		}
+	}
+}
+
+// issue proposes a statement if one is due. A tick that has passed is due until the
+// next: so a new leader makes up for it at once, and ticks merge while the window is full.
+func (r *Replica) issue() {
+	g, interval := r.reign, int64(r.config.Interval)
+	wall := r.env.Clock.Wall().UnixNano()
+	tick := wall - wall%interval
+	r.due(r.env.Clock.Now().Add(time.Duration(tick + interval - wall)))
+	if g.tick == 0 {
+		g.tick = r.agenda.Tick
+	}
+	// Not "later than", or a leader whose clock was ahead would stop all that follow it.
+	if tick == g.tick {
+		return
+	}
+	top := r.top()
+	g.drafts = slices.DeleteFunc(g.drafts, func(d draft) bool { return d.tip.Number <= top.Number })
+	if top.Number < r.agenda.Last() {
+		return
+	}
+	if len(g.drafts) > 0 {
+		top = g.drafts[len(g.drafts)-1].tip
+	}
+	// The new roster signs nothing before it has seen the handover's certificate.
+	if top.Number >= r.head.Number+cosign.Window || top.Roster.ID() != r.head.Roster.ID() {
+		return
+	}
+
+	var batch []*agenda.Change
+	handover, batchData := r.readyHandover()
+	if handover == nil && g.batch != nil && r.isSpread(g.batchDigest) {
+		batch, batchData = g.batch, r.spread.Get(g.batchDigest)
+	}
+	if top.Number == 0 && len(r.config.Zone) > 0 && batch == nil {
+		r.begin()
+		return
+	}
+	queue := r.queue()
+	inline := queue.Inline(g.batch, batch != nil, g.seen)
+	inlineData, _ := queue.Join(inline)
+	if r.excuse(len(batchData)); !r.log.Leading() {
+		return
+	}
+	tip, err := top.Next(batchData, inlineData, handover)
+	if err != nil {
+		r.complain("cannot make a statement", "error", err)
+		g.tick = tick
+		return
+	}
+	if !r.propose(&agenda.Issue{
+		Number: tip.Number, Tick: tick, Bytes: tip.Bytes, Batch: seqs(batch), Inline: seqs(inline), Released: r.matched,
+	}) {
+		return
+	}
+	if g.tick != 0 && tick > g.tick {
+		r.counters.MergedTicks += uint64(max(1, (tick-g.tick)/interval) - 1)
+	}
+	r.counters.Issued++
+	g.drafts = append(g.drafts, draft{tip, slices.Concat(batch, inline)})
+	g.tick, g.seen = tick, r.agenda.Taken
+	if batch != nil {
+		g.batch = nil
+	}
+}
+
+// queue returns the backlog, less what statements on their way have taken.
+func (r *Replica) queue() agenda.Queue {
+	q := agenda.Queue{Changes: r.agenda.Backlog, Load: r.shelf.get}
+	if len(r.reign.drafts) > 0 {
+		taken := map[*agenda.Change]bool{}
+		for _, d := range r.reign.drafts {
+			for _, c := range d.changes {
+				taken[c] = true
+			}
+		}
+		q.Changes = slices.DeleteFunc(slices.Clone(q.Changes), func(c *agenda.Change) bool { return taken[c] })
+	}
+	return q
+}
+
+// begin makes the first zone the first change.
+func (r *Replica) begin() {
+	if g := r.reign; !g.begun && len(r.agenda.Backlog) == 0 {
+		g.begun = true
+		r.submit(r.config.Zone, true, func(error) { g.begun = false })
+	}
+}
+
+func seqs(changes []*agenda.Change) []uint64 {
+	all := make([]uint64, len(changes))
+	for i, c := range changes {
+		all[i] = c.Seq
+	}
+	return all
+}

@@ -1,0 +1,125 @@
+package authority
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/authority/agenda"
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/wire"
+)
+
+const (
+	// restampEvery keeps a stamp well within [cosign.Freshness].
+	restampEvery = 2 * time.Second
+
+	// Of the holdersAsked nearest signers, holdersNeeded must have a certificate on
+	// disk before anyone is served it. Then it outlives the whole authority.
+	holdersAsked  = 6
+	holdersNeeded = 3
+	holdPatience  = 60 * time.Millisecond
+)
+
+// An attempt is the present leader's progress with one statement.
+type attempt struct {
+	restampAt   time.Time
+	certificate *cosign.Certificate
+	logged      bool // the certificate has been proposed to the replicas
+
+	asked     int // how often signers have been asked to hold it
+	askAgain  time.Time
+	holders   []core.Peer
+	askedFrom map[core.Peer]bool
+}
+
+func (a *attempt) held() bool {
+	return a.certificate != nil && len(a.holders) >= min(holdersNeeded, a.certificate.Aggregate.Signers.Count())
+}
+
+// collect has the witnesses sign every committed statement that needs it.
+func (r *Replica) collect() {
+	key := r.keyFor(r.head.Roster)
+	if key == nil {
+		r.complain("the roster names another key for the authority: restart this replica with it", "key", r.head.Roster.Authority)
+		return
+	}
+	for _, l := range r.links {
+		if l.certificate != nil || l.Certificate != nil {
+			continue
+		}
+		if !r.now.Before(l.restampAt) {
+			if !l.restampAt.IsZero() {
+				r.counters.Restamps++
+			}
+			l.restampAt = r.now.Add(restampEvery)
+			stamp := key.Stamp(l.tip.Checkpoint, cosign.LeafHash(l.Bytes), l.tip.Statement.Roster, r.env.Clock.Wall().UnixMilli())
+			r.root.Collect(&wire.Proposal{Stamp: stamp, Statement: l.Bytes, Changes: l.changes()})
+			r.again()
+		}
+		r.due(l.restampAt)
+	}
+}
+
+// publish turns aggregates into certificates, and releases those strictly in order.
+func (r *Replica) publish() {
+	for _, result := range r.root.Finished() {
+		if l := r.link(result.Stamp.Number); l != nil && l.certificate == nil && l.tip.Checkpoint == result.Stamp.Checkpoint {
+			l.certificate = r.keyFor(r.head.Roster).Certify(r.head.Roster, &result.Stamp, result.Aggregate)
+		}
+	}
+	for _, l := range r.links {
+		if l.certificate == nil && l.Certificate != nil {
+			// The last leader committed it, and may or may not have had it held.
+			l.certificate, _ = cosign.ParseCertificate(r.head.Roster, l.Certificate)
+		}
+		if l.certificate == nil {
+			break
+		}
+		if !l.held() {
+			r.askToHold(l)
+		}
+		if !l.logged && l.Certificate == nil {
+			l.logged = r.propose(&agenda.Certify{Number: l.Number, Certificate: l.certificate.Bytes()})
+		}
+		// A witness that has seen a later certificate will not sign this number
+		// again, so none goes out until this one is safe.
+		if !l.held() {
+			break
+		}
+	}
+	for len(r.links) > 0 && r.links[0].held() && r.links[0].Certificate != nil && r.serve(r.links[0].certificate) {
+	}
+}
+
+func (r *Replica) askToHold(l *link) {
+	if !r.now.Before(l.askAgain) {
+		signers := l.certificate.Aggregate.Signers
+		ask := r.root.Nearest(holdersAsked, signers)
+		if l.asked == 0 {
+			l.askedFrom = map[core.Peer]bool{}
+		} else {
+			// The nearest may all have failed together.
+			all := slices.Collect(signers.All())
+			for range holdersAsked {
+				if p := core.Witness(r.head.Roster, all[r.env.Rand.IntN(len(all))]); !slices.Contains(ask, p) {
+					ask = append(ask, p)
+				}
+			}
+		}
+		ask = slices.DeleteFunc(ask, func(p core.Peer) bool { return slices.Contains(l.holders, p) })
+		for _, p := range ask {
+			l.askedFrom[p] = true
+		}
+		r.env.Net.Send(&wire.Published{Certificate: l.certificate.Bytes(), Hold: true}, ask...)
+		l.askAgain = r.now.Add(holdPatience << min(l.asked, 2))
+		l.asked++
+	}
+	r.due(l.askAgain)
+}
+
+func (r *Replica) onHeld(from core.Peer, number uint64) {
+	if l := r.link(number); l != nil && l.askedFrom[from] && !slices.Contains(l.holders, from) {
+		l.holders = append(l.holders, from)
+	}
+}

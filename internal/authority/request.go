@@ -1,0 +1,169 @@
+package authority
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/authority/agenda"
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/wire"
+)
+
+var (
+	// ErrUnavailable means that the request may or may not take effect, and is
+	// worth repeating, at this replica or another.
+	ErrUnavailable = errors.New("the authority cannot take this now")
+	// ErrConflict means that the request contradicts an earlier one.
+	ErrConflict = errors.New("conflict")
+	// ErrInvalid means that the request can never be granted.
+	ErrInvalid = errors.New("refused")
+
+	errCatchingUp = fmt.Errorf("%w: this replica is catching up", ErrUnavailable)
+)
+
+const (
+	maxRequests    = 4096
+	requestTimeout = 3 * time.Second
+	// copyPerByte is the time that a large request gets to reach the other replicas.
+	copyPerByte = 30 * time.Microsecond
+)
+
+// A request is an entry that this replica wants to see in the agenda. It is sent
+// to whoever leads until it shows up there, so a fail-over needs no special case.
+type request struct {
+	entry []byte
+	// outcome looks in the agenda, and returns errWaiting until there is an answer.
+	outcome  func() error
+	done     func(error)
+	deadline time.Time
+
+	// The entry may name an item that a majority must store first.
+	item   *item
+	stored []core.Peer
+
+	sendAt time.Time
+	sends  int
+	term   uint64 // in which it was last forwarded
+}
+
+var errWaiting = errors.New("waiting")
+
+// request sees an entry into the agenda, after storing data if that is not nil.
+func (r *Replica) request(e agenda.Entry, d cosign.Digest, data []byte, outcome func() error, done func(error)) {
+	r.now = r.env.Clock.Now()
+	if err := outcome(); err != errWaiting {
+		done(err)
+		return
+	}
+	if len(r.requests) >= maxRequests {
+		done(fmt.Errorf("%w: %d requests are waiting at this replica", ErrUnavailable, maxRequests))
+		return
+	}
+	q := &request{entry: agenda.Encode(e), outcome: outcome, done: done}
+	q.deadline = r.now.Add(requestTimeout + time.Duration(len(data))*copyPerByte)
+	if data != nil {
+		if q.item = r.shelf.name(d); q.item.data == nil {
+			q.item.data, q.item.retryAt = data, time.Time{}
+		}
+		if r.reign != nil {
+			r.offer(d, data)
+		}
+	}
+	r.requests = append(r.requests, q)
+	r.again()
+}
+
+func (r *Replica) tendRequests() {
+	requests := r.requests
+	r.requests = nil // done may make new ones
+	requests = slices.DeleteFunc(requests, func(q *request) bool {
+		err := q.outcome()
+		if err == errWaiting && r.now.Before(q.deadline) {
+			r.advance(q)
+			r.due(core.Earliest(q.sendAt, q.deadline))
+			return false
+		}
+		if err == errWaiting {
+			err = fmt.Errorf("%w: a majority of the replicas did not answer in time", ErrUnavailable)
+		}
+		q.done(err)
+		return true
+	})
+	r.requests = append(requests, r.requests...)
+}
+
+func (r *Replica) advance(q *request) {
+	if q.item != nil && !r.isStored(q) {
+		if !r.now.Before(q.sendAt) {
+			q.sendAt = r.now.Add(choresEvery)
+			r.env.Net.Send(&wire.Store{Digest: r.shelf.name(q.item.digest).digest}, r.others...)
+		}
+		return
+	}
+	leader := r.log.Leader()
+	if leader == "" || leader == r.env.Self && r.reign == nil {
+		q.sendAt = q.deadline
+		return
+	}
+	if q.term != r.log.Term() {
+		q.term, q.sends, q.sendAt = r.log.Term(), 0, r.now
+	}
+	if r.now.Before(q.sendAt) && q.sendAt != q.deadline {
+		return
+	}
+	wait := 40*time.Millisecond + 2*r.log.QuorumTrip() + time.Duration(len(q.entry))*5*time.Microsecond
+	q.sendAt = r.now.Add(wait << min(q.sends/2, 3))
+	q.sends++
+	if leader == r.env.Self {
+		r.onForward(q.entry)
+	} else {
+		r.env.Net.Send(&wire.Forward{Entry: q.entry}, leader)
+	}
+}
+
+// isStored reports whether a majority of the voters have a request's item on disk.
+func (r *Replica) isStored(q *request) bool {
+	voters, have := 0, 0
+	for _, m := range r.log.Members() {
+		if m.Voter {
+			voters++
+			if m.Peer == r.env.Self && q.item.durable || slices.Contains(q.stored, m.Peer) {
+				have++
+			}
+		}
+	}
+	return have > voters/2
+}
+
+func (r *Replica) onStored(from core.Peer, d cosign.Digest) {
+	for _, q := range r.requests {
+		if q.item != nil && q.item.digest == d && !slices.Contains(q.stored, from) {
+			q.stored = append(q.stored, from)
+		}
+	}
+}
+
+// onForward proposes an entry that another replica has checked.
+func (r *Replica) onForward(data []byte) {
+	entry, err := agenda.Decode(data)
+	key := cosign.LeafHash(data)
+	if err != nil || r.reign == nil || r.reign.forwarded[key] {
+		return
+	}
+	switch e := entry.(type) {
+	case *agenda.Change:
+		if _, _, known := r.agenda.Receipt(e.ID); known || r.backlogFull(0) {
+			return
+		}
+	case *agenda.SetReplicas, *agenda.Proposed, *agenda.Approve:
+	default:
+		return // the others are the leader's alone to make
+	}
+	if r.log.Propose(data, false) {
+		r.reign.forwarded[key] = true
+		r.again()
+	}
+}
