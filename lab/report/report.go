@@ -43,8 +43,10 @@ type Report struct {
 	Reads    Reads     `json:"reads"`
 	Crashes  int       `json:"crashes"` // of nodes that no fault had killed
 	Emulator *Emulator `json:"emulator,omitempty"`
-	Setup    float64   `json:"setup_s"`
-	Start    int64     `json:"start_unix_ms"`
+	// LeaderMessages is counted only by the simulator.
+	LeaderMessages *Messages `json:"leader_messages,omitempty"`
+	Setup          float64   `json:"setup_s"`
+	Start          int64     `json:"start_unix_ms"`
 
 	Faults []Fault  `json:"faults"`
 	Bursts []Millis `json:"bursts_ms"`
@@ -86,6 +88,12 @@ type Spread struct {
 type Signers struct {
 	Min int `json:"min"`
 	P50 int `json:"p50"`
+}
+
+// Messages counts the busiest replica's messages, a statement.
+type Messages struct {
+	Sent     int `json:"sent"`
+	Received int `json:"received"`
 }
 
 // Reads counts what the verifying clients did.

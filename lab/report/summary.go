@@ -24,6 +24,9 @@ func (r *Report) lines() []line {
 		add("mean witness", "%.2f ms of CPU and %.1f KiB sent a statement; %.1f MiB", r.WitnessCPU, r.WitnessKiB, r.WitnessPSS)
 		add("busiest replica", "%.1f ms of CPU and %.0f KiB sent a statement; %.0f MiB", r.AuthorityCPU, r.AuthorityKiB, r.AuthorityPSS)
 	}
+	if m := r.LeaderMessages; m != nil {
+		add("its messages", "%d sent and %d received a statement", m.Sent, m.Received)
+	}
 	add("clients", "%d statements followed, %d lookups accepted and %d failed, %d fetches at the end",
 		r.Reads.Followed, r.Reads.Lookups, r.Reads.FailedLookups, r.Reads.Fetched)
 	if e := r.Emulator; e != nil {

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"halden.example/halden/internal/tree"
+	"halden.example/halden/lab/sim"
+)
+
+type simulateFlags struct {
+	playFlags
+	out, trace   string
+	wholeZone    bool
+	first, seeds uint64
+	failFast     bool
+}
+
+func init() {
+	var f simulateFlags
+	cmd := &cobra.Command{
+		Use:   "simulate [FILE]",
+		Short: "Run the real machines on virtual time, from seeds or from a scenario",
+		Long: `Simulate runs the real witnesses and replicas in one process, on virtual time, with
+stand-in signatures, and checks the promises and the signing rules.
+
+Without a file it plays seeds. Each stands for a small network and a storm of faults,
+and replays exactly. With a file it plays that scenario, to the same report as run.`,
+		Example: `  halden-lab simulate --seeds 100000
+  halden-lab simulate --seed 4711 --trace 4711.txt
+  halden-lab simulate lab/scenarios/steady.json --witnesses 10000 --duration 30 --out out/large`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: f.run,
+	}
+	f.add(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&f.out, "out", "", "with a file: the `folder` for the report and the history")
+	flags.BoolVar(&f.wholeZone, "whole-zone", false, "with a file: give every witness the whole zone, at several MiB each")
+	flags.Uint64Var(&f.first, "seed", 1, "the first `seed`")
+	flags.Uint64Var(&f.seeds, "seeds", 1, "how many seeds to play")
+	flags.BoolVar(&f.failFast, "fail-fast", false, "stop at the first seed that fails")
+	flags.StringVar(&f.trace, "trace", "", "write everything that happens in one run to this `file`")
+	root.AddCommand(cmd)
+}
+
+func (f *simulateFlags) run(cmd *cobra.Command, args []string) (err error) {
+	var trace io.Writer
+	if f.trace != "" {
+		if f.seeds != 1 {
+			return errors.New("--trace is for one run: name it with --seed, and leave out --seeds")
+		}
+		file, failed := os.Create(f.trace)
+		if failed != nil {
+			return failed
+		}
+		buffered := bufio.NewWriter(file)
+		defer func() { err = errors.Join(err, buffered.Flush(), file.Close()) }()
+		trace = buffered
+	}
+	if len(args) == 1 {
+		return f.playFile(cmd, args[0], trace)
+	}
+	return f.playSeeds(cmd, trace)
+}
+
+func (f *simulateFlags) playFile(cmd *cobra.Command, path string, trace io.Writer) error {
+	if f.out == "" {
+		return errors.New("name a folder for the report with --out")
+	}
+	s, err := f.load(path)
+	if err != nil {
+		return err
+	}
+	shape, err := tree.ParseShape(f.tree)
+	if err != nil {
+		return err
+	}
+	r, h, err := sim.Play(cmd.Context(), s, sim.Options{Data: f.data, Shape: shape, WholeZone: f.wholeZone, Trace: trace})
+	if err != nil {
+		return err
+	}
+	if err := h.Save(filepath.Join(f.out, "history")); err != nil {
+		return err
+	}
+	r.Notes = append(r.Notes, f.notes...)
+	return conclude(cmd, r, f.out)
+}
+
+func (f *simulateFlags) playSeeds(cmd *cobra.Command, trace io.Writer) error {
+	// A seed leaves little behind, so collecting by size wastes the least time.
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(2 << 30)
+
+	ctx, stop := context.WithCancel(cmd.Context())
+	defer stop()
+	out, began := cmd.OutOrStdout(), time.Now()
+	var played, failed, published, steps, excused int
+	count := func(o sim.Outcome) {
+		played, published, steps, excused = played+1, published+o.Published, steps+o.Steps, excused+o.Excused
+		if played%10_000 == 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "%d seeds in %v\n", played, time.Since(began).Round(time.Second))
+		}
+		if len(o.Violations) == 0 {
+			return
+		}
+		if failed++; f.failFast {
+			stop()
+		}
+		for i, v := range o.Violations {
+			if i == 0 || v.Promise != o.Violations[i-1].Promise {
+				fmt.Fprintf(out, "seed %d: %v\n", o.Seed, v)
+			}
+		}
+	}
+	if trace != nil {
+		count(sim.Try(f.first, trace))
+	} else {
+		sim.TryMany(ctx, f.first, f.seeds, count)
+	}
+	fmt.Fprintf(out, "%d seeds from %d, with stand-in signatures, in %v: %d failed.\n", played, f.first, time.Since(began).Round(time.Millisecond), failed)
+	fmt.Fprintf(out, "%d statements were published in %d steps; %d witnesses came under the known limit for old disks.\n", published, steps, excused)
+	if failed > 0 {
+		fmt.Fprintln(out, "To see why, play one again with --seed N --trace FILE.")
+		return errFailed
+	}
+	return cmd.Context().Err()
+}

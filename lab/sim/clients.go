@@ -1,0 +1,252 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/authority"
+	"halden.example/halden/internal/tree"
+	"halden.example/halden/internal/wire"
+	"halden.example/halden/lab/history"
+	"halden.example/halden/lab/scenario"
+	"halden.example/halden/snapshot"
+)
+
+const (
+	resubmitAfter = 250 * time.Millisecond
+	pollEvery     = time.Second
+	polled        = 20 // witnesses asked for evidence each time
+	fetchWithin   = 5 * time.Second
+)
+
+// clients put the load on a world, and record what they are served. They verify
+// nothing: a node's ledger is honest, so whatever it serves must pass the checker.
+type clients struct {
+	*world
+	roots  []cosign.Hash // of the log, as first seen at each size
+	probed uint64        // the last statement that the probe has taken
+	blamed map[int]bool
+}
+
+func (c *clients) schedule() {
+	s := c.scenario
+	traffic := scenario.NewTraffic(s, c.names)
+	for _, change := range traffic.Submissions() {
+		c.at(c.zero+change.At, func() { c.submit(change) })
+	}
+	for l := range traffic.Lookups() {
+		c.at(c.zero+l.At, func() { c.lookUp(c.nodes[l.Server], l.Name) })
+	}
+	for i := range s.Readers.Followers {
+		name, taken := fmt.Sprint("follower-", i), uint64(0)
+		c.every(c.zero+c.jitter(s.Interval.D()), s.Interval.D(), func() bool {
+			c.follow(name, &taken, c.nodes[c.rand.IntN(len(c.nodes))])
+			return true
+		})
+	}
+	c.blamed = map[int]bool{}
+	c.every(c.zero, pollEvery, func() bool {
+		c.poll()
+		return true
+	})
+}
+
+// submit sends a change to one replica after another until one acknowledges it.
+func (c *clients) submit(s scenario.Submission) {
+	record := history.Submission{Key: s.Key, Change: s.Bytes(), Sent: unix(c.now), Burst: s.Burst}
+	c.recorder.Submit(record)
+	change := snapshot.Change{ID: snapshot.ChangeID(s.Key), Edits: s.Edits}
+	turn := c.rand.IntN(len(c.replicas))
+	c.every(c.now, resubmitAfter, func() bool {
+		if record.Acked != 0 {
+			return false
+		}
+		// Like a real client, it passes straight over a replica that is down.
+		for range c.replicas {
+			if turn = (turn + 1) % len(c.replicas); !c.byName[c.replicas[turn]].down() {
+				break
+			}
+		}
+		n := c.byName[c.replicas[turn]]
+		n.call(func() {
+			n.server.(*authority.Replica).Submit(change, func(err error) {
+				if err == nil && record.Acked == 0 {
+					c.note("%s acknowledges %s", n, s.Key)
+					record.Acked = unix(n.time())
+					c.recorder.Submit(record)
+				}
+			})
+		})
+		return true
+	})
+}
+
+// look is called whenever a node has worked. It sees every head that any node
+// ever has, and lets the probe know of a replica's.
+func (c *clients) look(n *node) {
+	head := n.server.Ledger().Head()
+	if head.Number <= n.offered {
+		return
+	}
+	c.observer.certified = max(c.observer.certified, head.Number)
+	for number := uint64(len(c.roots)); number <= head.Number; number++ {
+		root, err := n.server.Ledger().RootAt(number)
+		if _, missing := c.read(n, number); err != nil || missing != nil {
+			break
+		}
+		c.note("%s is the first to hold statement %d", n, number)
+		c.roots = append(c.roots, root)
+	}
+	if head.Number < uint64(len(c.roots)) && c.roots[head.Number] != head.Root {
+		c.lookUp(n, "\x00")
+	}
+	if !n.isReplica() {
+		n.offered = head.Number
+	} else if n.serving() {
+		n.offered = head.Number
+		way := c.places.Delay(n.id, c.scenario.Witnesses)
+		c.push(n.time()+way+verifyCost, event{node: n, boot: n.boot, do: func() { c.followTo(history.Probe, &c.probed, n, head.Number) }})
+	}
+}
+
+// read takes one statement from a node, with its own certificate.
+func (c *clients) read(n *node, number uint64) (history.Read, error) {
+	l := n.server.Ledger()
+	read := history.Read{Server: n.label(), At: unix(c.now), Number: number}
+	statement, err1 := l.Statement(number)
+	payload, err2 := l.Payload(number)
+	if err := errors.Join(err1, err2); err != nil {
+		return read, err
+	}
+	read.Statement = c.recorder.Entry(statement, payload)
+	if certificate, err := l.CertificateAt(number); err == nil {
+		read.Certificate = c.recorder.Document(certificate)
+	}
+	return read, nil
+}
+
+func (c *clients) follow(client string, taken *uint64, n *node) {
+	if n.serving() {
+		c.followTo(client, taken, n, n.server.Ledger().Head().Number)
+	}
+}
+
+func (c *clients) followTo(client string, taken *uint64, n *node, head uint64) {
+	for *taken < head {
+		read, err := c.read(n, *taken+1)
+		if err != nil {
+			return
+		}
+		if read.Kind, read.Client = history.Follow, client; read.Certificate == "" {
+			read.Certificate = c.recorder.Document(n.server.Ledger().Certificate())
+		}
+		c.recorder.Read(read)
+		*taken++
+	}
+}
+
+func (c *clients) lookUp(n *node, name snapshot.Name) {
+	read := history.Read{Kind: history.Lookup, Client: "resolver", Server: n.label(), At: unix(c.now), Name: []byte(name), Error: "no answer"}
+	if n.serving() {
+		if head, certificate := n.server.Ledger().Latest(); head.Number > 0 {
+			read.Error, read.Number, read.Statement = "", head.Number, cosign.LeafHash(head.Bytes)
+			read.Certificate, read.Answer = c.recorder.Document(certificate), history.AnswerOf(head.Snapshot.Lookup(name))
+		}
+	}
+	c.recorder.Read(read)
+}
+
+// forged records a certificate that a lying authority has shown to someone.
+func (c *clients) forged(certificate []byte, p *wire.Proposal) {
+	c.note("the authority has a certificate of %d %.8s behind its machine's back", p.Stamp.Number, p.Stamp.Statement)
+	c.recorder.Read(history.Read{
+		Kind: history.Lookup, Client: "victim", At: unix(c.now), Error: "shown by a lying authority",
+		Number: p.Stamp.Number, Certificate: c.recorder.Document(certificate),
+	})
+}
+
+// poll asks some witnesses for evidence, and the leader whom it blames.
+func (c *clients) poll() {
+	witnesses := c.scenario.Witnesses
+	first := c.rand.IntN(witnesses)
+	for i := range min(polled, witnesses) {
+		if n := c.nodes[(first+i)%witnesses]; n.serving() {
+			var files [][]byte
+			for _, e := range n.server.Evidence() {
+				files = append(files, e.Bytes())
+			}
+			c.recorder.Poll(n.label(), unix(c.now), files...)
+		}
+	}
+	leader, view := c.view()
+	blame := history.Blame{By: leader.label(), At: unix(c.now)}
+	for i, w := range view.Witnesses {
+		if w.State == tree.Lying && !c.blamed[i] {
+			c.blamed[i] = true
+			blame.Witnesses = append(blame.Witnesses, history.Witness(i))
+		}
+	}
+	if len(blame.Witnesses) > 0 {
+		c.recorder.Blame(blame)
+	}
+}
+
+// fetchAll ends a run by asking for the first statement, the last and one in
+// between, of every replica and of a few signers that have been well for 15 s.
+func (c *clients) fetchAll() {
+	if c.probed == 0 || !c.sound() {
+		return
+	}
+	well := slices.Clone(c.nodes)
+	for _, s := range c.director.Strikes {
+		for _, id := range s.Victims {
+			if s.Until > c.scenario.Duration.D()-15*time.Second {
+				well[id] = nil
+			}
+		}
+	}
+	well = slices.DeleteFunc(well, func(n *node) bool { return n == nil })
+	c.rand.Shuffle(len(well), func(i, j int) { well[i], well[j] = well[j], well[i] })
+
+	waiting := 0
+	for _, number := range []uint64{1, 1 + c.rand.Uint64N(c.probed), c.probed} {
+		signers := 0
+		for _, n := range well {
+			if _, signed := n.past.signed[number]; signed && signers < polled/4 {
+				signers++
+			} else if !n.isReplica() {
+				continue
+			}
+			waiting++
+			c.fetch(n, number, func() { waiting-- })
+		}
+	}
+	for waiting > 0 && c.sound() {
+		c.run(c.now + resubmitAfter)
+	}
+}
+
+func (c *clients) fetch(n *node, number uint64, done func()) {
+	deadline := c.now + fetchWithin
+	c.every(c.now, resubmitAfter, func() bool {
+		read, err := history.Read{Server: n.label(), At: unix(c.now), Number: number}, errors.New("it is not serving")
+		if n.serving() {
+			if read, err = c.read(n, number); err == nil && read.Certificate == "" {
+				err = errors.New("it has no certificate of it")
+			}
+		}
+		if err != nil && c.now < deadline {
+			n.call(func() { n.server.Want(number) })
+			return true
+		}
+		if read.Kind, read.Client = history.Fetch, "fetcher"; err != nil {
+			read.Error = err.Error()
+		}
+		c.recorder.Read(read)
+		done()
+		return false
+	})
+}

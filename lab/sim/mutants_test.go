@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"halden.example/halden/internal/testnet"
+)
+
+var mutantSeeds = flag.Int("mutants", 0, "give the simulator up to this many `seeds` to catch each mutant; 0 skips them")
+
+// A mutant is the product with one safeguard taken out of its source. The change
+// exists only in an overlay of the build, so the product needs no switches.
+type mutant struct {
+	name  string
+	edits []edit
+}
+
+// An edit replaces the one match of a pattern in a file of package internal.
+type edit struct{ file, pattern, with string }
+
+// returns makes a function return at once.
+func returns(file, function, result string) edit {
+	return edit{file, `(?m)^func (\(.*\) )?` + function + `\(.*\{$`, "${0}\nreturn " + result}
+}
+
+func rule(function string) edit      { return returns("witness/rules.go", function, `""`) }
+func startRule(function string) edit { return returns("witness/startrules.go", function, `""`) }
+
+var mutants = []mutant{
+	{"rule 1: the authority signed it", []edit{returns("witness/rules.go", "authoritySigned", "true")}},
+	{"rule 1: the stamp is fresh", []edit{rule("stampIsFresh")}},
+	{"rule 2: it extends the chain", []edit{rule("extendsChain")}},
+	{"rule 2: it is not published", []edit{rule("notPublished")}},
+	{"rule 3: the changes give the snapshot", []edit{rule("changesGiveSnapshot")}},
+	{"rule 4: not far ahead", []edit{rule("notFarAhead")}},
+	{"rule 4: not far behind", []edit{rule("notFarBehind")}},
+	{"rule 5: no other statement", []edit{rule("noOtherStatement")}},
+	{"rule 5: the record is written", []edit{returns("witness/sign.go", "putOnDisk", "nil")}},
+	{"rule 5: the record is synced", []edit{{"disk/log.go", `SYNCPATTERN`, ""}}},
+	{"start: catch up", []edit{startRule("caughtUp")}},
+	{"start: wait for the sample", []edit{startRule("heardFromSample")}},
+	{"start: two thirds of it", []edit{returns("witness/startrules.go", "sampleSuffices", "answered > 0")}},
+	{"start: adopt what it reports", []edit{startRule("adoptsReported")}},
+	{"start: nothing at a disputed number", []edit{startRule("noConflictingReports")}},
+	{"empty disk: sit out", []edit{startRule("notSittingOut")}},
+	{"empty disk: a certificate from after the start", []edit{returns("witness/startrules.go", "stampedAfterStart", "true")}},
+	{"empty disk: two windows past it", []edit{returns("witness/startrules.go", "barredAfter", "c.Number")}},
+}
+
+// TestMutants shows that the simulator can fail. It builds the lab once for each
+// mutant, so it runs only when asked:
+//
+//	go test ./lab/sim -run Mutants -mutants 20000 -v
+func TestMutants(t *testing.T) {
+	if *mutantSeeds == 0 {
+		t.Skip("run with -mutants 20000")
+	}
+	failure := regexp.MustCompile(`(?m)^seed (\d+): .*`)
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			program := m.build(t)
+			output, _ := exec.Command(program, "simulate", "--fail-fast", "--seeds", fmt.Sprint(*mutantSeeds)).CombinedOutput()
+			for _, found := range failure.FindAllStringSubmatch(string(output), -1) {
+				// It counts only if the product as it stands passes that seed.
+				if seed := testnet.Must(strconv.ParseUint(found[1], 10, 64)); len(Try(seed, nil).Violations) == 0 {
+					t.Log("caught by", found[0])
+					return
+				}
+			}
+			t.Errorf("not caught:\n%s", output)
+		})
+	}
+}
+
+func (m mutant) build(t *testing.T) (program string) {
+	dir, replace := t.TempDir(), map[string]string{}
+	for _, e := range m.edits {
+		path := testnet.Must(filepath.Abs(filepath.Join("../../internal", e.file)))
+		if replace[path] == "" {
+			replace[path] = filepath.Join(dir, strings.ReplaceAll(e.file, "/", "-"))
+			write(t, replace[path], testnet.Must(os.ReadFile(path)))
+		}
+		source, pattern := testnet.Must(os.ReadFile(replace[path])), regexp.MustCompile(e.pattern)
+		if n := len(pattern.FindAll(source, -1)); n != 1 {
+			t.Fatalf("%s has %d matches of %s: bring the mutant up to date", e.file, n, e.pattern)
+		}
+		write(t, replace[path], pattern.ReplaceAll(source, []byte(e.with)))
+	}
+	overlay, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "halden-lab")
+	write(t, overlay, testnet.Must(json.Marshal(map[string]any{"Replace": replace})))
+	if output, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, "../../cmd/halden-lab").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	return program
+}
+
+func write(t *testing.T, path string, data []byte) {
+	if err := os.WriteFile(path, data, 0o644); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,273 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/authority"
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/disk"
+	"halden.example/halden/internal/ledger"
+	"halden.example/halden/internal/witness"
+	"halden.example/halden/lab/history"
+	"halden.example/halden/lab/liar"
+	"halden.example/halden/lab/report"
+	"halden.example/halden/lab/standin"
+)
+
+// A server is what witnesses and replicas have in common.
+type server interface {
+	core.Machine
+	Ledger() *ledger.Ledger
+	Serving() bool
+	Evidence() []*cosign.Evidence
+	Want(number uint64)
+}
+
+// A node is a machine with its disk and its end of the network. It is the
+// machine's [core.Net] and [core.Clock], and drives it as package node would.
+type node struct {
+	world *world
+	id    int
+	name  core.Peer
+	disk  *disk.Memory
+	conditions
+	past past // what the observer knows of a witness
+
+	boot    int // counts starts and stops
+	server  server
+	liar    *liar.Liar
+	machine core.Machine // server, wrapped by liar
+	offered uint64       // the head that clients have been told of
+
+	inbox   []event
+	busy    time.Duration // until when its processor is taken
+	wakeAt  time.Duration // when its machine wants to be woken
+	alarmAt time.Duration // the earliest alarm on the timeline
+	spins   int
+
+	linkOf           map[int]*link
+	links, kept      []*link
+	admitted         []*cosign.Roster
+	uplink, downlink time.Duration // until when they are taken
+
+	meter
+	used meter // from time 0 to the end of the scenario
+}
+
+// A meter counts what a node uses.
+type meter struct {
+	cpu                                       time.Duration
+	sentBytes, sentMessages, receivedMessages int
+}
+
+const never = time.Duration(1 << 62)
+
+func newNode(w *world, id int) *node {
+	n := &node{world: w, id: id, disk: new(disk.Memory)}
+	if n.isReplica() {
+		n.name = core.Replica(n.String())
+		return n
+	}
+	n.name = core.Witness(w.keys.Roster, id)
+	if err := witness.Create(n.disk, string(n.name)); err != nil {
+		w.fail(Broken, "%s cannot make its first record: %v", n, err)
+	}
+	return n
+}
+
+func (n *node) String() string      { return string(n.label()) }
+func (n *node) label() history.Node { return report.Node(n.world.scenario, n.id) }
+func (n *node) address() string     { return string(n.name) }
+func (n *node) isReplica() bool     { return n.world.scenario.IsReplica(n.id) }
+func (n *node) down() bool          { return n.boot%2 == 0 }
+
+// serving reports whether a client would get an answer.
+func (n *node) serving() bool { return n.server != nil && !n.paused() && n.server.Serving() }
+
+// time runs ahead of the world's while the node works.
+func (n *node) time() time.Duration { return max(n.world.now, n.busy) }
+
+// Now implements [core.Clock].
+func (n *node) Now() time.Time { return epoch.Add(n.time()) }
+
+// Wall implements [core.Clock]. The liar adds any skew.
+func (n *node) Wall() time.Time { return n.Now() }
+
+func (n *node) start() {
+	w := n.world
+	if !n.down() || n.killed > 0 {
+		return
+	}
+	w.note("%s starts", n)
+	n.boot++
+	n.inbox, n.wakeAt, n.alarmAt, n.offered = nil, 0, never, 0
+	n.redial()
+	n.linkOf, n.links, n.kept, n.admitted = map[int]*link{}, nil, nil, nil
+	n.disk.OnWrite(n.onWrite)
+	w.observer.starting(n)
+	n.guard(func() {
+		err := n.assemble()
+		switch {
+		case err == nil:
+			n.work()
+		case n.diskFails == 0:
+			w.fail(Broken, "%s does not start: %v", n, err)
+		default:
+			w.note("%s does not start: %v", n, err)
+			n.stop(false)
+			w.at(w.now+time.Second, n.start) // as its supervisor would
+		}
+	})
+}
+
+func (n *node) assemble() (err error) {
+	w := n.world
+	env := core.Env{
+		Self: n.name, Clock: n, Net: n, Crypto: pricedCrypto{n}, Log: w.logger(n),
+		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64())),
+	}
+	var s server
+	if n.isReplica() {
+		n.liar = liar.NewAuthority(w.keys.Authority)
+		n.liar.Forged = w.clients.forged
+		n.instruct()
+		s, err = authority.New(n.liar.WrapEnv(env, n), authority.Config{
+			Roster: w.keys.Roster, FS: n.disk, Key: w.keys.Authority, Replicas: w.replicas,
+			Interval: w.scenario.Interval.D(), Zone: w.zone, Shape: w.shape, Rebuild: n.rebuild,
+		})
+	} else {
+		signer := pricedSigner{n, standin.SignerOf(w.keys.Roster.Witnesses[n.id])}
+		n.liar = liar.NewWitness(signer)
+		n.instruct()
+		config := n.witnessConfig(n.disk, signer)
+		config.Audit = func(r witness.Release) error {
+			w.observer.released(n, r)
+			return nil
+		}
+		s, err = witness.New(n.liar.WrapEnv(env, n), config)
+	}
+	if err == nil {
+		n.server, n.machine = s, n.liar.WrapMachine(s)
+	}
+	return err
+}
+
+func (n *node) witnessConfig(fs disk.FS, signer core.Signer) witness.Config {
+	w := n.world
+	return witness.Config{
+		Roster: w.keys.Roster, FS: fs, Signer: signer, TransportKey: w.keys.TransportKeys[n.id],
+		Replicas: w.replicas, Address: n.address(),
+	}
+}
+
+// stop ends the process. What it wrote stays, unless the power goes with it.
+func (n *node) stop(power bool) {
+	if !n.down() {
+		n.boot++
+	}
+	n.server, n.machine, n.liar, n.inbox, n.fuse = nil, nil, nil, nil, 0
+	n.disk.OnWrite(nil)
+	if power {
+		n.disk.Crash(n.world.rand)
+	}
+}
+
+// A blownFuse is the panic with which a machine is stopped inside a write.
+type blownFuse struct{ op disk.Op }
+
+// guard runs the machine's code, which may not come back.
+func (n *node) guard(do func()) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case blownFuse:
+			n.world.note("%s loses power before the %s of %q", n, cause.op.Kind, cause.op.Name)
+			n.stop(true)
+		default:
+			n.world.fail(Broken, "%s panicked: %v\n%s", n, cause, debug.Stack())
+		}
+	}()
+	do()
+}
+
+// call runs do on the machine's thread, if the node is up.
+func (n *node) call(do func()) {
+	if n.server != nil {
+		n.enqueue(event{do: do})
+	}
+}
+
+const maxInbox = 4096
+
+func (n *node) enqueue(e event) {
+	if len(n.inbox) == maxInbox {
+		n.inbox = slices.Delete(n.inbox, maxInbox/4, maxInbox/2)
+	}
+	n.inbox = append(n.inbox, e)
+	n.resume()
+}
+
+func (n *node) alarm() {
+	if n.world.now == n.alarmAt {
+		n.alarmAt = never
+		n.resume()
+	}
+}
+
+// resume works if there is work and the processor is free, and sets the alarm.
+func (n *node) resume() {
+	if n.server == nil || n.paused() {
+		return
+	}
+	if now := n.world.now; n.busy <= now && (len(n.inbox) > 0 || n.wakeAt <= now) {
+		n.guard(n.work)
+	} else {
+		n.setAlarm()
+	}
+}
+
+func (n *node) setAlarm() {
+	at := n.time()
+	if len(n.inbox) == 0 {
+		at = max(at, n.wakeAt)
+	}
+	if at < n.alarmAt {
+		n.alarmAt = at
+		n.world.push(at, event{node: n, boot: n.boot})
+	}
+}
+
+// maxSpins is how often in a row a machine may ask to be woken at once, with
+// nothing new to work on.
+const maxSpins = 20_000
+
+func (n *node) work() {
+	w := n.world
+	w.steps++
+	for _, e := range n.inbox {
+		if e.do != nil {
+			e.do()
+			continue
+		}
+		n.spend(receiveCost)
+		n.receivedMessages++
+		w.observer.delivered(e.from, n, e.message)
+		n.machine.Receive(e.from.name, e.message)
+	}
+	clear(n.inbox)
+	n.inbox = n.inbox[:0]
+
+	n.spend(wakeCost)
+	n.wakeAt = min(n.machine.Wake().Sub(epoch), never)
+	if n.spins++; n.wakeAt > n.time() {
+		n.spins = 0
+	} else if n.spins > maxSpins {
+		w.fail(Broken, "%s spins: it keeps asking to be woken at once", n)
+	}
+	w.clients.look(n)
+	n.setAlarm()
+}

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"halden.example/halden/internal/tree"
+	"halden.example/halden/internal/zone"
+	"halden.example/halden/lab/history"
+	"halden.example/halden/lab/report"
+	"halden.example/halden/lab/scenario"
+	"halden.example/halden/lab/standin"
+	"halden.example/halden/snapshot"
+)
+
+// Options say how a scenario is played.
+type Options struct {
+	Data  string // the folder of zones and matrices, or "" for the built-in ones
+	Shape tree.Shape
+	// WholeZone starts the log from all of the scenario's zone. Every witness
+	// holds its own copy, so by default the log starts from a few names of it.
+	WholeZone bool
+	Trace     io.Writer
+}
+
+// fewNames is the size of the first snapshot, unless it is the whole zone.
+const fewNames = 20
+
+// Play plays a scenario, and returns its report and its history.
+func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, *history.History, error) {
+	places, err := scenario.NewWorld(s, o.Data)
+	if err != nil {
+		return nil, nil, err
+	}
+	names, source, err := s.FirstZone(o.Data)
+	if err != nil {
+		return nil, nil, err
+	}
+	first := zone.FirstChanges(names)
+	if !o.WholeZone {
+		first, source = someOf(names), fmt.Sprintf("%d names of %s", fewNames, source)
+	}
+	w := newWorld(plan{
+		scenario: s, places: places, keys: standin.NewNetwork(s.Witnesses, s.Threshold),
+		zone: first, names: names, shape: o.Shape, trace: o.Trace, warmUp: 10,
+	})
+	w.every(0, 100*time.Millisecond, func() bool {
+		if ctx.Err() != nil {
+			w.fail(Broken, "the run was interrupted")
+		}
+		return true
+	})
+	if w.play(); ctx.Err() != nil {
+		return nil, nil, ctx.Err()
+	}
+	h, ticks, found, err := w.check()
+	if err != nil {
+		return nil, nil, err
+	}
+
+	r := report.Measure(s, ticks, h, found)
+	r.Setup = w.zero.Seconds()
+	var costs []report.Cost
+	var busiest meter
+	for _, n := range w.nodes {
+		costs = append(costs, report.Cost{CPU: n.used.cpu, Sent: int64(n.used.sentBytes)})
+		if n.isReplica() && n.used.sentMessages > busiest.sentMessages {
+			busiest = n.used
+		}
+	}
+	r.SetCosts(costs[:s.Witnesses], costs[s.Witnesses:])
+	r.LeaderMessages = &report.Messages{
+		Sent:     busiest.sentMessages / max(r.Published, 1),
+		Received: busiest.receivedMessages / max(r.Published, 1),
+	}
+	r.Notes = append(r.Notes,
+		"Simulated: the real machines in one process on virtual time, with stand-in signatures in place of BLS.",
+		"QUIC, HTTP and the time that work takes are modelled, so CPU and bytes are estimates, and memory is not measured.",
+		fmt.Sprintf("Round trips are from %s, and the log started from %s.", places.Source, source))
+	return r, h, nil
+}
+
+// someOf returns a change that makes the first few names of a zone.
+func someOf(z *snapshot.Snapshot) []byte {
+	var edits []snapshot.Edit
+	for name, records := range z.All() {
+		if edits = append(edits, snapshot.Edit{Op: snapshot.Add, Name: name, Records: records}); len(edits) == fewNames {
+			break
+		}
+	}
+	return snapshot.AppendChange(nil, snapshot.Change{Edits: edits})
+}

@@ -1,0 +1,229 @@
+package sim
+
+import (
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/wire"
+	"halden.example/halden/internal/witness"
+	"halden.example/halden/lab/standin"
+)
+
+// An observer holds every piece that a witness releases against the design's
+// rules, knowing only the messages, the clocks and the disks. The promises alone
+// would need several misfortunes at once to expose a missing rule, because the
+// rules cover for each other.
+type observer struct {
+	*world
+	stamped   map[stampKey]bool // by the authority, honestly or not
+	certified uint64            // the highest number that has a certificate anywhere
+	excused   []*node           // see [observer.excuse]
+	last      wire.Message
+}
+
+type stampKey struct {
+	number    uint64
+	time      int64
+	statement cosign.Hash
+}
+
+// past is what the observer knows of one witness.
+type past struct {
+	memory
+	signed     map[uint64]cosign.Hash // ever, on any disk
+	rolledBack bool
+	unreliable bool // it has lied, or had a wrong clock
+
+	// Since it last started:
+	nonce    uint64
+	answered []*node
+	reported []stampKey // by the honest among the first that it had to wait for
+	told     uint64     // the newest certificate among those answers
+}
+
+// A memory is the part of a witness's past that goes with its disk.
+type memory struct {
+	remembers map[uint64]bool
+	highest   uint64
+
+	wiped           bool  // and it has not signed since
+	woke, wokeByOwn int64 // when it then started: in truth, and by its own clock
+}
+
+func (m memory) clone() memory {
+	m.remembers = maps.Clone(m.remembers)
+	return m
+}
+
+func (o *observer) starting(n *node) {
+	p := &n.past
+	p.nonce, p.answered, p.reported, p.told = 0, nil, nil, 0
+	if p.wiped && p.woke == 0 {
+		p.woke, p.wokeByOwn = unix(o.now), unix(o.now+n.orders.Skew)
+	}
+}
+
+func (o *observer) sent(from, to *node, m wire.Message) {
+	o.traceMessage(from, "sends to", to, m)
+	if m == o.last {
+		return
+	}
+	switch o.last = m; m := m.(type) {
+	case *wire.Proposal:
+		if from.isReplica() {
+			o.stamped[stampKey{m.Stamp.Number, m.Stamp.Time, m.Stamp.Statement}] = true
+		}
+	case *wire.Published:
+		if c, err := cosign.PeekCheckpoint(m.Certificate); err == nil && from.isReplica() {
+			o.certified = max(o.certified, c.Number)
+		}
+	case *wire.AskPending:
+		if m.Nonce != 0 && from.past.nonce == 0 {
+			from.past.nonce = m.Nonce
+		}
+	}
+}
+
+func (o *observer) delivered(from, to *node, m wire.Message) {
+	o.traceMessage(to, "hears from", from, m)
+	o.fingerprint = (o.fingerprint ^ uint64(to.time()) ^ uint64(from.id)<<48) * 0x100000001b3
+
+	answer, ok := m.(*wire.Pending)
+	p := &to.past
+	if !ok || answer.Nonce != p.nonce || from.isReplica() || len(p.answered) >= o.sampleNeeds() || slices.Contains(p.answered, from) {
+		return
+	}
+	if p.answered = append(p.answered, from); from.past.unreliable {
+		return
+	}
+	if c, err := cosign.PeekCheckpoint(answer.Certificate); err == nil {
+		p.told = max(p.told, c.Number)
+	}
+	for _, s := range answer.Signed {
+		p.reported = append(p.reported, stampKey{number: s.Stamp.Number, statement: s.Stamp.Statement})
+	}
+}
+
+// sampleNeeds is two thirds of a sample of 32, or the threshold's share if that is less.
+func (o *observer) sampleNeeds() int {
+	peers := max(o.scenario.Witnesses-1, 1)
+	size := min(32, o.scenario.Witnesses-1)
+	return min((2*size+2)/3, (size*(o.scenario.Threshold-1)+peers-1)/peers)
+}
+
+// slowWrite allows for the time between a witness's look at its clock and its piece.
+const slowWrite = 100 * time.Millisecond
+
+func (o *observer) released(n *node, r witness.Release) {
+	o.note("%s signs %d %.8s stamped %+.3f s", n, r.Number, r.Statement, float64(r.Time-unix(n.time()))/1000)
+	p := &n.past
+	require := func(ok bool, what string) {
+		if !ok {
+			o.fail(Rules, "%s signed statement %d %s", n, r.Number, what)
+		}
+	}
+	age := n.Wall().Add(n.orders.Skew).Sub(time.UnixMilli(r.Time))
+	require(o.stamped[stampKey{r.Number, r.Time, r.Statement}], "with a stamp that the authority never made")
+	require(age.Abs() <= cosign.Freshness+slowWrite, "with a stamp far from its clock")
+	require(r.Number > n.server.Ledger().Head().Number, "after it had seen it published")
+	require(r.Number <= o.certified+cosign.Window, "more than a window past any certificate")
+	require(r.Number+cosign.Window >= p.highest, "more than a window behind its highest")
+	require(!o.chance(o.inspections()) || o.survives(n, r), "before that was safe on its disk")
+
+	require(len(p.answered) >= o.sampleNeeds(), "before enough of its sample had answered")
+	require(r.Number > p.told, "although its sample had shown it to be published")
+	require(!slices.ContainsFunc(p.reported, func(s stampKey) bool { return s.number == r.Number && s.statement != r.Statement }),
+		"although its sample had signed another")
+	require(!p.wiped || r.Number > o.sitsOutUntil(n), "while it should have sat out")
+
+	if p.signed == nil {
+		p.signed = map[uint64]cosign.Hash{}
+	}
+	if p.remembers == nil {
+		p.remembers = map[uint64]bool{}
+	}
+	if before, ok := p.signed[r.Number]; ok && before != r.Statement && p.rolledBack && !p.remembers[r.Number] {
+		o.excuse(n)
+	}
+	p.signed[r.Number], p.remembers[r.Number], p.highest, p.wiped = r.Statement, true, max(p.highest, r.Number), false
+	if !slices.Contains(o.excused, n) {
+		o.recorder.Release(n.id, r.Number, r.Time, r.Statement, r.Root)
+	}
+}
+
+// excuse applies the design's first known limit: a witness whose disk was
+// silently rolled back, and whose sample did not show what it had signed, counts
+// among the dishonest. That it took its sample by the rules has been checked. In
+// a storm's handful of witnesses this does happen; in a scenario it must not.
+func (o *observer) excuse(n *node) {
+	if o.storm != nil && !slices.Contains(o.excused, n) {
+		o.note("%s has forgotten a signature that its sample never saw, and counts as dishonest", n)
+		o.excused = append(o.excused, n)
+	}
+}
+
+// sitsOutUntil returns two windows past the first number that was stamped over
+// 10 s after a wiped witness started.
+func (o *observer) sitsOutUntil(n *node) uint64 {
+	woke := n.past.woke
+	if n.past.wokeByOwn < woke {
+		// Its own clock is slow. Its peers' tell it so, if most of them can be
+		// believed, and less the time that their answers took.
+		unreliable := 0
+		for _, peer := range o.nodes[:o.scenario.Witnesses] {
+			if peer != n && peer.past.unreliable {
+				unreliable++
+			}
+		}
+		if woke -= 2 * cosign.Freshness.Milliseconds(); 2*unreliable >= o.sampleNeeds() {
+			woke = n.past.wokeByOwn
+		}
+		woke = max(woke, n.past.wokeByOwn)
+	}
+	first := uint64(1 << 62)
+	for s := range o.stamped {
+		if s.time > woke+2*cosign.Freshness.Milliseconds() {
+			first = min(first, s.number)
+		}
+	}
+	return first + 2*cosign.Window
+}
+
+// inspections is the share of pieces after which a copy of the disk is tested:
+// about one in every twenty statements, whatever the network's size.
+func (o *observer) inspections() float64 { return 0.05 / float64(o.scenario.Witnesses) }
+
+// survives reports whether a witness that lost power now, and every unsynced
+// write with it, would still own up to r.
+func (o *observer) survives(n *node, r witness.Release) bool {
+	copied, ear := n.disk.Clone(), new(ear)
+	copied.Crash(nil)
+	env := core.Env{Self: n.name, Clock: n, Net: ear, Crypto: &o.crypto, Rand: rand.New(rand.NewPCG(0, 0)), Log: slog.New(slog.DiscardHandler)}
+	ghost, err := witness.New(env, n.witnessConfig(copied, standin.Signer(1)))
+	if err != nil {
+		return false
+	}
+	ghost.Wake()
+	ghost.Receive(o.replicas[0], &wire.AskPending{Nonce: 1})
+	ghost.Wake()
+	return slices.ContainsFunc(ear.signed, func(p wire.Proposal) bool { return p.Stamp.Statement == r.Statement })
+}
+
+// An ear is a network that only listens for what a witness says it has signed.
+type ear struct{ signed []wire.Proposal }
+
+func (e *ear) Send(m wire.Message, _ ...core.Peer) {
+	if p, ok := m.(*wire.Pending); ok {
+		e.signed = p.Signed
+	}
+}
+
+func (*ear) Locate(core.Peer, string) {}
+func (*ear) Keep([]core.Peer)         {}
+func (*ear) Probe(core.Peer)          {}
+func (*ear) Admit(...*cosign.Roster)  {}

@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"halden.example/halden/internal/testnet"
+	"halden.example/halden/lab/history"
+	"halden.example/halden/lab/scenario"
+	"halden.example/halden/lab/standin"
+	"halden.example/halden/snapshot"
+)
+
+// An Outcome is what came of one seed.
+type Outcome struct {
+	Seed       uint64
+	Violations []history.Violation
+	Published  int
+	Steps      int // times that a machine ran
+	// Excused counts the witnesses that came under the design's known limit for
+	// a disk that was silently rolled back.
+	Excused int
+	// Fingerprint depends on the time and the sender of every message delivered.
+	Fingerprint uint64
+}
+
+// Try plays the storm that a seed stands for. If trace is not nil, it gets a line
+// for everything that happens.
+func Try(seed uint64, trace io.Writer) Outcome {
+	return newStorm(seed).try(trace)
+}
+
+func (st *storm) try(trace io.Writer) Outcome {
+	s := st.scenario
+	w := newWorld(plan{
+		scenario: s, places: testnet.Must(scenario.NewWorld(s, "")), keys: keysFor(s),
+		zone: tinyZone, names: testnet.Must(snapshot.Empty().Apply(tinyZone)),
+		trace: trace, warmUp: pick[uint64](st, 0, 1, 1, 3), storm: st,
+	})
+	if trace != nil {
+		w.note("SCENARIO %s", testnet.Must(json.Marshal(s)))
+		w.note("STORM of %v, %+v %s", st.length, st.weather, st.variant)
+	}
+	w.play()
+	_, _, found, err := w.check()
+	if err != nil {
+		found = &history.Findings{Violations: []history.Violation{{Promise: history.Incomplete, Detail: err.Error()}}}
+	}
+	return Outcome{uint64(s.Seed), found.Violations, len(found.Published), w.steps, len(w.observer.excused), w.fingerprint}
+}
+
+var tinyZone = func() []byte {
+	const ns = 2
+	var edits []snapshot.Edit
+	for i := range 8 {
+		edits = append(edits, snapshot.Edit{
+			Op: snapshot.Add, Name: snapshot.Name(fmt.Sprintf("\x02t%d\x00", i)),
+			Records: []snapshot.Record{{Type: ns, TTL: 3600, Data: []byte("\x02ns\x00")}},
+		})
+	}
+	return snapshot.AppendChange(nil, snapshot.Change{Edits: edits})
+}()
+
+// networks holds the keys for each size of storm, which every seed shares.
+var networks sync.Map
+
+func keysFor(s *scenario.Scenario) *testnet.Network {
+	size := [2]int{s.Witnesses, s.Threshold}
+	keys, ok := networks.Load(size)
+	if !ok {
+		keys, _ = networks.LoadOrStore(size, standin.NewNetwork(s.Witnesses, s.Threshold))
+	}
+	return keys.(*testnet.Network)
+}
+
+// TryMany plays count seeds from first on every processor, and calls done with
+// each outcome, one at a time and in no set order. It stops early if ctx ends.
+func TryMany(ctx context.Context, first, count uint64, done func(Outcome)) {
+	var (
+		taken   atomic.Uint64
+		mu      sync.Mutex
+		workers sync.WaitGroup
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := taken.Add(1) - 1; i < count && ctx.Err() == nil; i = taken.Add(1) - 1 {
+				outcome := Try(first+i, nil)
+				mu.Lock()
+				done(outcome)
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+}

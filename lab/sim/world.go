@@ -1,0 +1,197 @@
+// Package sim runs Halden's real witnesses and replicas in one goroutine, on
+// virtual time, with disks in memory and a model of the network.
+//
+// [Play] takes a scenario file to the same report as real processes do. [Try]
+// draws a small network and a storm of faults from a seed. Either way the run
+// is recorded from outside and held against the promises by package history,
+// and each piece that a witness releases is held against the signing rules as
+// the design words them (rules.go). A run is a function of its seed: it replays
+// exactly, and can be traced.
+//
+// What is not real: sockets and QUIC (net.go models them), HTTP (clients.go
+// reads the ledgers), BLS (package standin), and the time that work takes
+// (node.go charges measured prices for it).
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/tree"
+	"halden.example/halden/lab/history"
+	"halden.example/halden/lab/report"
+	"halden.example/halden/lab/scenario"
+	"halden.example/halden/lab/standin"
+	"halden.example/halden/snapshot"
+)
+
+// What a run can break besides the promises.
+const (
+	Rules  history.Promise = "signing_rules" // a witness released a piece that the design forbids
+	Broken history.Promise = "broken_node"   // a node panicked, spun, or would not start
+)
+
+// epoch is the date at which every world begins. It is on a tick of any
+// interval that divides a day.
+var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// A plan is all that decides a run.
+type plan struct {
+	scenario *scenario.Scenario
+	places   *scenario.World
+	keys     *testnet.Network
+	zone     []byte             // the first changes
+	names    *snapshot.Snapshot // from which the traffic is drawn
+	shape    tree.Shape
+	trace    io.Writer
+
+	warmUp uint64 // statements before time 0
+	storm  *storm // nil for a scenario file
+}
+
+// A world is one run.
+type world struct {
+	plan
+	timeline
+	rand     *rand.Rand
+	crypto   standin.Crypto
+	recorder *history.Recorder
+	director *scenario.Director
+	observer observer
+	clients  clients
+	weather  weather
+
+	nodes    []*node // as a scenario numbers them
+	byName   map[core.Peer]*node
+	replicas []core.Peer
+
+	zero     time.Duration // the scenario's time 0
+	leaders  []leadership
+	backups  map[*scenario.Strike][]backup
+	failures []history.Violation
+
+	steps       int
+	fingerprint uint64 // of every delivery so far
+}
+
+func newWorld(p plan) *world {
+	s := p.scenario
+	w := &world{
+		plan:     p,
+		rand:     rand.New(rand.NewPCG(uint64(s.Seed), 0x68616c64656e)),
+		recorder: history.NewRecorder(p.keys.Roster, s.Authorities, s.Interval.D().Milliseconds()),
+		director: scenario.NewDirector(s, p.places),
+		byName:   map[core.Peer]*node{},
+		backups:  map[*scenario.Strike][]backup{},
+	}
+	w.observer = observer{world: w, stamped: map[stampKey]bool{}}
+	w.clients = clients{world: w, roots: []cosign.Hash{{}}}
+	for id := range s.Nodes() {
+		n := newNode(w, id)
+		w.nodes, w.byName[n.name] = append(w.nodes, n), n
+		if n.isReplica() {
+			w.replicas = append(w.replicas, n.name)
+		}
+	}
+	return w
+}
+
+// warmUpLimit is how long a network without faults may take to get going.
+const warmUpLimit = 2 * time.Minute
+
+// play runs the plan to its end, or until a node is broken.
+func (w *world) play() {
+	for _, n := range w.nodes {
+		w.at(w.jitter(time.Second), n.start)
+	}
+	interval := w.scenario.Interval.D()
+	w.run(time.Second)
+	for w.clients.probed < w.warmUp && w.sound() {
+		if w.run(w.now + interval); w.now > warmUpLimit+time.Duration(w.warmUp)*interval {
+			w.fail(history.Stalled, "only %d statements were published before any fault", w.clients.probed)
+			return
+		}
+	}
+	w.zero = w.now + interval - time.Duration(epoch.Add(w.now).UnixNano())%interval
+	w.run(w.zero)
+	for _, n := range w.nodes {
+		n.meter = meter{}
+	}
+	w.scheduleFaults()
+	w.clients.schedule()
+	w.run(w.zero + w.scenario.Duration.D())
+	for _, n := range w.nodes {
+		n.used = n.meter
+	}
+	w.run(w.zero + w.scenario.End())
+	w.clients.fetchAll()
+}
+
+func (w *world) run(until time.Duration) {
+	for w.sound() {
+		e, ok := w.pop(until)
+		switch {
+		case !ok:
+			return
+		case e.node != nil && e.node.boot != e.boot:
+		case e.do != nil:
+			e.do()
+		case e.from != nil:
+			e.node.arrive(e)
+		default:
+			e.node.alarm()
+		}
+	}
+}
+
+// sound reports whether it is worth going on.
+func (w *world) sound() bool {
+	return len(w.failures) == 0 || w.failures[len(w.failures)-1].Promise != Broken
+}
+
+func (w *world) fail(p history.Promise, format string, args ...any) {
+	v := history.Violation{Promise: p, Detail: fmt.Sprintf("at %.3f s, ", (w.now-w.zero).Seconds()) + fmt.Sprintf(format, args...)}
+	w.note("VIOLATION %s", v)
+	if len(w.failures) < 20 || p == Broken {
+		w.failures = append(w.failures, v)
+	}
+}
+
+// check completes the history, and holds it against the promises.
+func (w *world) check() (*history.History, []scenario.Tick, *history.Findings, error) {
+	strikes := w.director.Strikes
+	ticks := scenario.Ticks(w.scenario, w.places, strikes, w.leaderAt)
+	if w.storm != nil {
+		strikes = w.storm.settle(w, strikes, ticks)
+	}
+	h := w.recorder.History()
+	h.Run.StandIn = true
+	report.Annotate(h, w.scenario, epoch.Add(w.zero), strikes, ticks)
+	found, err := history.CheckWith(h, w.keys.Roster, &w.crypto)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	if !w.sound() {
+		found.Violations = nil // they only say that the run was cut short
+	}
+	found.Violations = append(w.failures, found.Violations...)
+	return h, ticks, found, nil
+}
+
+// unix returns the true date of a moment, in milliseconds.
+func unix(at time.Duration) int64 { return epoch.UnixMilli() + at.Milliseconds() }
+
+// jitter returns a random duration below limit.
+func (w *world) jitter(limit time.Duration) time.Duration {
+	if limit <= 0 {
+		return 0
+	}
+	return time.Duration(w.rand.Int64N(int64(limit)))
+}
+
+func (w *world) chance(p float64) bool { return p > 0 && w.rand.Float64() < p }
