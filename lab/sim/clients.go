@@ -8,6 +8,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/authority"
+	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/tree"
 	"halden.example/halden/internal/wire"
 	"halden.example/halden/lab/history"
@@ -184,9 +185,12 @@ func (c *clients) poll() {
 	leader, view := c.view()
 	blame := history.Blame{By: leader.label(), At: unix(c.now)}
 	for i, w := range view.Witnesses {
-		if w.State == tree.Lying && !c.blamed[i] {
-			c.blamed[i] = true
-			blame.Witnesses = append(blame.Witnesses, history.Witness(i))
+		if w.State != tree.Lying {
+			continue
+		}
+		if n := c.byName[core.Witness(leader.server.Ledger().Head().Roster, i)]; !c.blamed[n.id] {
+			c.blamed[n.id] = true
+			blame.Witnesses = append(blame.Witnesses, n.label())
 		}
 	}
 	if len(blame.Witnesses) > 0 {
@@ -208,7 +212,7 @@ func (c *clients) fetchAll() {
 			}
 		}
 	}
-	well = slices.DeleteFunc(well, func(n *node) bool { return n == nil })
+	well = slices.DeleteFunc(well, func(n *node) bool { return n == nil || c.succession.retires(n) })
 	c.rand.Shuffle(len(well), func(i, j int) { well[i], well[j] = well[j], well[i] })
 
 	waiting := 0

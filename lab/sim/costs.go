@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -35,6 +37,9 @@ type pricedCrypto struct{ n *node }
 
 func (c pricedCrypto) Add(signatures []cosign.Signature) (cosign.Signature, error) {
 	c.n.spend(time.Duration(len(signatures)) * decodeCost)
+	if s := c.n.world.succession; s != nil && len(signatures) > 0 && slices.Contains(s.approvals, signatures[0]) {
+		return cosign.Add(signatures)
+	}
 	return c.n.world.crypto.Add(signatures)
 }
 
@@ -46,6 +51,9 @@ func (c pricedCrypto) Verify(r *cosign.Roster, message []byte, aggregates ...cos
 	c.n.spend(cost)
 	if cores := time.Duration(min(len(aggregates), replicaCores)); c.n.isReplica() && cores > 1 {
 		c.n.busy -= cost - cost/cores
+	}
+	if s := c.n.world.succession; s != nil && bytes.Equal(message, s.message) {
+		return []bool{slices.Contains(s.approvals, aggregates[0].Signature)}
 	}
 	return c.n.world.crypto.Verify(r, message, aggregates...)
 }

@@ -45,7 +45,12 @@ var mutants = []mutant{
 	{"rule 4: not far behind", []edit{rule("notFarBehind")}},
 	{"rule 5: no other statement", []edit{rule("noOtherStatement")}},
 	{"rule 5: the record is written", []edit{returns("witness/sign.go", "putOnDisk", "nil")}},
-	{"rule 5: the record is synced", []edit{{"disk/log.go", `SYNCPATTERN`, ""}}},
+	{"rule 5: the record is synced", []edit{
+		{"disk/log.go", `writeSectors\(l.files\[l.epoch%2\], l.end, frame\)`, "writeSectors(unsynced{l.files[l.epoch%2], l.name}, l.end, frame)"},
+		{"disk/log.go", `\z`, `
+			type unsynced struct { File; name string }
+			func (u unsynced) Sync() error { if u.name == "record" { return nil }; return u.File.Sync() }`},
+	}},
 	{"start: catch up", []edit{startRule("caughtUp")}},
 	{"start: wait for the sample", []edit{startRule("heardFromSample")}},
 	{"start: two thirds of it", []edit{returns("witness/startrules.go", "sampleSuffices", "answered > 0")}},

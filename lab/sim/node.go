@@ -72,7 +72,7 @@ func newNode(w *world, id int) *node {
 		n.name = core.Replica(n.String())
 		return n
 	}
-	n.name = core.Witness(w.keys.Roster, id)
+	n.name = core.Peer(w.witnesses()[id].Name)
 	if err := witness.Create(n.disk, string(n.name)); err != nil {
 		w.fail(Broken, "%s cannot make its first record: %v", n, err)
 	}
@@ -138,9 +138,10 @@ func (n *node) assemble() (err error) {
 		s, err = authority.New(n.liar.WrapEnv(env, n), authority.Config{
 			Roster: w.keys.Roster, FS: n.disk, Key: w.keys.Authority, Replicas: w.replicas,
 			Interval: w.scenario.Interval.D(), Zone: w.zone, Shape: w.shape, Rebuild: n.rebuild,
+			Ledger: ledger.Config{SaveEvery: w.tuning.saveEvery}, LogSize: w.tuning.logSize,
 		})
 	} else {
-		signer := pricedSigner{n, standin.SignerOf(w.keys.Roster.Witnesses[n.id])}
+		signer := pricedSigner{n, standin.SignerOf(w.witnesses()[n.id])}
 		n.liar = liar.NewWitness(signer)
 		n.instruct()
 		config := n.witnessConfig(n.disk, signer)
@@ -160,7 +161,7 @@ func (n *node) witnessConfig(fs disk.FS, signer core.Signer) witness.Config {
 	w := n.world
 	return witness.Config{
 		Roster: w.keys.Roster, FS: fs, Signer: signer, TransportKey: w.keys.TransportKeys[n.id],
-		Replicas: w.replicas, Address: n.address(),
+		Replicas: w.replicas, Address: n.address(), Ledger: ledger.Config{SaveEvery: w.tuning.saveEvery}, Far: w.tuning.far,
 	}
 }
 

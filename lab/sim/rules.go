@@ -83,8 +83,9 @@ func (o *observer) sent(from, to *node, m wire.Message) {
 			o.certified = max(o.certified, c.Number)
 		}
 	case *wire.AskPending:
-		if m.Nonce != 0 && from.past.nonce == 0 {
-			from.past.nonce = m.Nonce
+		// A roster that changes before the sample is complete calls for a new one.
+		if p := &from.past; m.Nonce != 0 && m.Nonce != p.nonce {
+			p.nonce, p.answered, p.reported = m.Nonce, nil, nil
 		}
 	}
 }
@@ -111,9 +112,9 @@ func (o *observer) delivered(from, to *node, m wire.Message) {
 
 // sampleNeeds is two thirds of a sample of 32, or the threshold's share if that is less.
 func (o *observer) sampleNeeds() int {
-	peers := max(o.scenario.Witnesses-1, 1)
-	size := min(32, o.scenario.Witnesses-1)
-	return min((2*size+2)/3, (size*(o.scenario.Threshold-1)+peers-1)/peers)
+	peers := len(o.keys.Roster.Witnesses) - 1
+	size := min(32, peers)
+	return min((2*size+2)/3, (size*(o.scenario.Threshold-1)+peers-1)/max(peers, 1))
 }
 
 // slowWrite allows for the time between a witness's look at its clock and its piece.

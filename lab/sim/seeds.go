@@ -37,11 +37,16 @@ func Try(seed uint64, trace io.Writer) Outcome {
 
 func (st *storm) try(trace io.Writer) Outcome {
 	s := st.scenario
-	w := newWorld(plan{
-		scenario: s, places: testnet.Must(scenario.NewWorld(s, "")), keys: keysFor(s),
+	p := plan{
+		scenario: s, places: testnet.Must(scenario.NewWorld(s, "")), keys: keysFor(s), tuning: st.tuning,
 		zone: tinyZone, names: testnet.Must(snapshot.Empty().Apply(tinyZone)),
 		trace: trace, warmUp: pick[uint64](st, 0, 1, 1, 3), storm: st,
-	})
+	}
+	if st.handover {
+		p.succession = successionFor(s.Witnesses, s.Threshold)
+		p.keys = p.succession.keys
+	}
+	w := newWorld(p)
 	if trace != nil {
 		w.note("SCENARIO %s", testnet.Must(json.Marshal(s)))
 		w.note("STORM of %v, %+v %s", st.length, st.weather, st.variant)

@@ -30,8 +30,10 @@ type storm struct {
 	length   time.Duration
 	weather  weather
 
-	overlay bool   // a node can suffer other faults on top of a skew, a slow link or a bad disk
-	variant string // of an equivocation
+	overlay  bool   // a node can suffer other faults on top of a skew, a slow link or a bad disk
+	variant  string // of an equivocation
+	handover bool
+	tuning   tuning
 }
 
 // weather is the worst that [core.Net] allows, on every lane, while a storm lasts.
@@ -91,10 +93,14 @@ func newStorm(seed uint64) *storm {
 		st.weather = weather{pick(st, 0, 0.02, 0.1, 0.3), pick(st, 0, 0.1), pick(st, 0.02, 0.3), pick(st, 50*time.Millisecond, time.Second, 7*time.Second)}
 	}
 
+	st.tuning = tuning{pick(st, 0, 5, 20), pick(st, 0, 3, 10), pick(st, 16<<10, 64<<10)}
+
 	spare := s.Witnesses - s.Threshold
 	forgetful := s.Witnesses
 	if st.odds(4) {
 		forgetful = st.cheat()
+	} else if st.handover = witnesses < 10 && st.odds(8); st.handover {
+		s.Witnesses++ // the one that joins
 	}
 	for range st.IntN(7) {
 		st.strikeWitnesses(&spare, &forgetful)
@@ -244,6 +250,9 @@ func (st *storm) overlays(f *scenario.Fault) bool {
 }
 
 func (st *storm) schedule(w *world) {
+	if st.handover {
+		w.succession.operate(w, st.moment().D())
+	}
 	w.weather = st.weather
 	w.at(w.zero+st.length, func() {
 		w.note("CALM")

@@ -50,8 +50,23 @@ type plan struct {
 	shape    tree.Shape
 	trace    io.Writer
 
+	tuning     tuning
+	succession *succession // nil unless the roster changes
+
 	warmUp uint64 // statements before time 0
 	storm  *storm // nil for a scenario file
+}
+
+// tuning brings what nodes do every few minutes, or after a day away, within
+// reach of a short run. Zeros are the defaults.
+type tuning struct{ saveEvery, far, logSize int }
+
+// witnesses lists those of every roster.
+func (p *plan) witnesses() []cosign.Witness {
+	if p.succession != nil {
+		return p.succession.everyone
+	}
+	return p.keys.Roster.Witnesses
 }
 
 // A world is one run.
@@ -81,10 +96,14 @@ type world struct {
 
 func newWorld(p plan) *world {
 	s := p.scenario
+	var joiners []string
+	for _, joiner := range p.witnesses()[len(p.keys.Roster.Witnesses):] {
+		joiners = append(joiners, joiner.Name)
+	}
 	w := &world{
 		plan:     p,
 		rand:     rand.New(rand.NewPCG(uint64(s.Seed), 0x68616c64656e)),
-		recorder: history.NewRecorder(p.keys.Roster, s.Authorities, s.Interval.D().Milliseconds()),
+		recorder: history.NewRecorder(p.keys.Roster, s.Authorities, s.Interval.D().Milliseconds(), joiners...),
 		director: scenario.NewDirector(s, p.places),
 		byName:   map[core.Peer]*node{},
 		backups:  map[*scenario.Strike][]backup{},
