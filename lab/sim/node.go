@@ -149,7 +149,9 @@ func (n *node) assemble() (err error) {
 			w.observer.released(n, r)
 			return nil
 		}
-		s, err = witness.New(n.liar.WrapEnv(env, n), config)
+		env = n.liar.WrapEnv(env, n)
+		env.Net = tap{env.Net, &n.past}
+		s, err = witness.New(env, config)
 	}
 	if err == nil {
 		n.server, n.machine = s, n.liar.WrapMachine(s)

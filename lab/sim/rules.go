@@ -82,12 +82,21 @@ func (o *observer) sent(from, to *node, m wire.Message) {
 		if c, err := cosign.PeekCheckpoint(m.Certificate); err == nil && from.isReplica() {
 			o.certified = max(o.certified, c.Number)
 		}
-	case *wire.AskPending:
-		// A roster that changes before the sample is complete calls for a new one.
-		if p := &from.past; m.Nonce != 0 && m.Nonce != p.nonce {
-			p.nonce, p.answered, p.reported = m.Nonce, nil, nil
-		}
 	}
+}
+
+// A tap is a witness's network before any liar has added to what it sends.
+type tap struct {
+	core.Net
+	past *past
+}
+
+// Send notes each new sample. A change of roster can call for a second one.
+func (t tap) Send(m wire.Message, to ...core.Peer) {
+	if ask, ok := m.(*wire.AskPending); ok && ask.Nonce != 0 && ask.Nonce != t.past.nonce {
+		t.past.nonce, t.past.answered, t.past.reported = ask.Nonce, nil, nil
+	}
+	t.Net.Send(m, to...)
 }
 
 func (o *observer) delivered(from, to *node, m wire.Message) {

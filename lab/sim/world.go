@@ -138,6 +138,7 @@ func (w *world) play() {
 	}
 	w.zero = w.now + interval - time.Duration(epoch.Add(w.now).UnixNano())%interval
 	w.run(w.zero)
+	w.note("TIME 0")
 	for _, n := range w.nodes {
 		n.meter = meter{}
 	}
