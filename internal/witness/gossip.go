@@ -26,6 +26,7 @@ type gossip struct {
 	next    time.Time
 	turn    int
 	friends []core.Peer // oldest first
+	cursor  int         // in the sample, where the next friend is looked for
 
 	offsets []clockReading // the latest of each of a few peers, oldest first
 	shared  bool           // evidence has been sent to a peer in this turn
@@ -88,42 +89,37 @@ func (w *Witness) view() *wire.Gossip {
 	}
 }
 
-// chooseFriends draws friends from the whole roster, by the witness's own
-// chance: neither the authority nor a relay has a say.
+// chooseFriends takes friends in turn from those who answered the sample. They
+// were drawn by the witness's own chance, and their addresses are known: if each
+// new friend were looked up, the authority could veto those on the far side of a
+// split until none was left.
 func (w *Witness) chooseFriends() {
 	g := &w.gossip
-	want := min(friends, len(w.roster.Witnesses)-1)
-	if _, listed := w.roster.Index(string(w.env.Self)); !listed || w.sample == nil {
+	if _, listed := w.roster.Index(string(w.env.Self)); !listed || !w.sampled() {
 		return
 	}
 	if len(g.friends) == friends && g.turn%friendTurn == 0 {
 		g.friends = slices.Delete(g.friends, 0, 1)
 	}
-	if len(g.friends) >= want {
-		return
-	}
+	had, want := len(g.friends), min(friends, len(w.roster.Witnesses)-1)
 	befriend := func(p core.Peer) {
-		if _, listed := w.roster.Index(string(p)); listed && len(g.friends) < want && p != w.env.Self && !slices.Contains(g.friends, p) {
+		if _, listed := w.roster.Index(string(p)); listed && p != w.env.Self && !slices.Contains(g.friends, p) {
 			g.friends = append(g.friends, p)
 		}
 	}
-	if len(g.friends) == 0 {
-		// The sample is as random as any draw, and its connections are open already.
-		for _, m := range w.sample.members {
-			if m.answered {
-				befriend(m.peer)
-			}
+	for i, members := 0, w.sample.members; i < len(members) && len(g.friends) < want; i++ {
+		if m := members[g.cursor%len(members)]; m.answered {
+			befriend(m.peer)
 		}
-		if !w.sample.complete {
-			g.friends = nil
-			return
-		}
+		g.cursor++
 	}
-	for len(g.friends) < want {
+	for len(g.friends) < want { // handovers have retired the sample
 		befriend(core.Witness(w.roster, w.env.Rand.IntN(len(w.roster.Witnesses))))
 	}
-	w.member.Locate(g.friends...)
-	w.member.Befriend(slices.Clone(g.friends))
+	if len(g.friends) > had {
+		w.member.Locate(g.friends[had:]...) // they may have moved
+		w.member.Befriend(g.friends)
+	}
 }
 
 // askReplicas is for a witness that no peer will talk to: the roster that it
