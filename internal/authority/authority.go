@@ -62,8 +62,10 @@ type Config struct {
 
 	// LogSize is the bytes of replicated log between compactions; 0 means 4 MiB.
 	LogSize int
-	// Ledger tunes the ledger. Its Rand and Log are the replica's.
+	// Ledger and Far tune storage and catching up (see [catchup.Config]). The zero
+	// values are good.
 	Ledger ledger.Config
+	Far    int
 }
 
 // choresEvery paces all that no statement waits for.
@@ -134,7 +136,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	}
 	r.root = tree.NewRoot(env, tree.RootConfig{Roster: r.head.Roster, Shape: c.Shape})
 	r.spread = spread.New(env, spread.Config{Find: r.find})
-	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Spread: r.spread, Near: r.sources})
+	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Spread: r.spread, Near: r.sources, Far: c.Far})
 	if r.shelf, err = openShelf(env, c.FS, r.spread); err != nil {
 		return nil, err
 	}

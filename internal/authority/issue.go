@@ -85,9 +85,7 @@ func (r *Replica) issue() {
 	queue := r.queue()
 	inline := queue.Inline(g.batch, batch != nil, g.seen)
 	inlineData, _ := queue.Join(inline)
-	if r.excuse(len(batchData)); !r.log.Leading() {
-		return
-	}
+	r.excuse(len(batchData))
 	tip, err := top.Next(batchData, inlineData, handover)
 	if err != nil {
 		r.complain("cannot make a statement", "error", err)

@@ -141,12 +141,18 @@ func (n *Node) nextTimer() time.Time {
 // Excuse tells the followers that a leader is about to compute for up to d.
 // Otherwise work that outlasts their patience would depose each leader in turn.
 func (n *Node) Excuse(d time.Duration) {
-	if n.role == raft.StateLeader && d > 2*heartbeat {
-		n.now = n.env.Clock.Now()
-		n.busyUntil = n.now.Add(d)
-		n.raft.Tick()
-		n.raft.Tick() // a second heartbeat, in case of loss
-		n.drain()
+	if n.role != raft.StateLeader || d <= 2*heartbeat {
+		return
+	}
+	n.now = n.env.Clock.Now()
+	n.busyUntil = n.now.Add(d)
+	for _, m := range n.store.members {
+		if m.ID != n.store.id {
+			// Not by way of Raft, which may be in the middle of applying an entry.
+			beat := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(n.store.id), To: new(m.ID), Term: new(n.Term())}
+			n.send(beat)
+			n.send(beat)
+		}
 	}
 }
 
