@@ -14,6 +14,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/disk"
+	"halden.example/halden/internal/witness"
 )
 
 // A Plan describes a whole network whose secrets are all made in one place, as
@@ -200,7 +201,7 @@ func CreateWitness(dir, name, country string) (*WitnessKey, error) {
 		return nil, err
 	}
 	defer folder.Close()
-	return key, nil
+	return key, witness.Create(folder, name)
 }
 
 // SitesIn returns the addresses of the network that was laid out in dir, if any.
