@@ -29,7 +29,7 @@ type conn struct {
 	name      core.Peer
 	key       ed25519.PublicKey
 	born      time.Time
-	keepAlive time.Duration // jittered, so that of two ends that keep it only one pings
+	keepAlive time.Duration // within a NAT's 30 s, and jittered so that only one end pings
 
 	peer     *peer
 	streams  [wire.Bulk + 1]*quic.SendStream // each belongs to its lane's writer
@@ -49,7 +49,7 @@ func newConn(q *quic.Conn) *conn {
 	// The handshake has already refused a bad claim.
 	name, key, _ := claim(q.ConnectionState().TLS)
 	now := time.Now()
-	return &conn{Conn: q, name: name, key: key, born: now, used: now, keepAlive: 20*time.Second + rand.N(5*time.Second)}
+	return &conn{Conn: q, name: name, key: key, born: now, used: now, keepAlive: 24*time.Second + rand.N(5*time.Second)}
 }
 
 // close ends the connection without waiting for it to end.

@@ -72,6 +72,7 @@ func (t *Transport) echoed(n nonce) {
 type socket struct {
 	net.PacketConn
 	udp    *net.UDPConn
+	calls  *socketCalls
 	echoes *rate.Limiter
 	echoed func(nonce)
 
@@ -83,7 +84,8 @@ func openSocket(address string, echoed func(nonce)) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &socket{PacketConn: c, udp: c.(*net.UDPConn), echoes: rate.NewLimiter(20_000, 20_000), echoed: echoed}, nil
+	udp := c.(*net.UDPConn)
+	return &socket{PacketConn: c, udp: udp, calls: newSocketCalls(udp), echoes: rate.NewLimiter(20_000, 20_000), echoed: echoed}, nil
 }
 
 func (s *socket) SetReadBuffer(n int) error  { return s.udp.SetReadBuffer(n) }
@@ -91,7 +93,7 @@ func (s *socket) SetWriteBuffer(n int) error { return s.udp.SetWriteBuffer(n) }
 
 func (s *socket) ReadFrom(packet []byte) (int, net.Addr, error) {
 	for {
-		n, from, err := s.udp.ReadFromUDPAddrPort(packet)
+		n, from, err := s.calls.read(packet)
 		if err != nil {
 			return 0, nil, err
 		}
@@ -118,9 +120,9 @@ func (s *socket) WriteTo(packet []byte, to net.Addr) (int, error) {
 // write treats an error, such as a missing route or a firewall's refusal, as a
 // lost packet. QUIC would end the connection over it.
 func (s *socket) write(packet []byte, to netip.AddrPort) {
-	n, _ := s.udp.WriteToUDPAddrPort(packet, unmap(to))
+	s.calls.write(packet, unmap(to))
 	s.packetsSent.Add(1)
-	s.bytesSent.Add(uint64(max(n, 0)))
+	s.bytesSent.Add(uint64(len(packet)))
 }
 
 func unmap(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }

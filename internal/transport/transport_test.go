@@ -312,3 +312,24 @@ func TestProbe(t *testing.T) {
 		t.Errorf("a probe should cost one echo of its own size: %+v", s)
 	}
 }
+
+func TestAddressFamilies(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ listen, host, caller string }{
+		{":0", "127.0.0.1", "127.0.0.1:0"},
+		{"0.0.0.0:0", "127.0.0.1", ":0"},
+		{":0", "::1", "[::1]:0"},
+	} {
+		probe, err := net.ListenPacket("udp", c.caller)
+		if err != nil {
+			t.Logf("this machine cannot use %s: %v", c.caller, err)
+			continue
+		}
+		probe.Close()
+		a, b := start(t, "w0", c.caller, network.TransportKeys[0]), start(t, "w1", c.listen, network.TransportKeys[1])
+		_, port, _ := net.SplitHostPort(b.Address())
+		a.Locate(b.self, net.JoinHostPort(c.host, port))
+		a.insist(t, b, stream(1))
+		b.insist(t, a, stream(2))
+	}
+}
