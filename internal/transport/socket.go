@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -75,6 +76,8 @@ type socket struct {
 	calls  *socketCalls
 	echoes *rate.Limiter
 	echoed func(nonce)
+	opened chan struct{} // until it is closed, packets wait in the kernel
+	open   func()
 
 	packetsSent, bytesSent, bytesReceived atomic.Uint64
 }
@@ -85,13 +88,19 @@ func openSocket(address string, echoed func(nonce)) (*socket, error) {
 		return nil, err
 	}
 	udp := c.(*net.UDPConn)
-	return &socket{PacketConn: c, udp: udp, calls: newSocketCalls(udp), echoes: rate.NewLimiter(20_000, 20_000), echoed: echoed}, nil
+	s := &socket{
+		PacketConn: c, udp: udp, calls: newSocketCalls(udp),
+		echoes: rate.NewLimiter(20_000, 20_000), echoed: echoed, opened: make(chan struct{}),
+	}
+	s.open = sync.OnceFunc(func() { close(s.opened) })
+	return s, nil
 }
 
 func (s *socket) SetReadBuffer(n int) error  { return s.udp.SetReadBuffer(n) }
 func (s *socket) SetWriteBuffer(n int) error { return s.udp.SetWriteBuffer(n) }
 
 func (s *socket) ReadFrom(packet []byte) (int, net.Addr, error) {
+	<-s.opened
 	for {
 		n, from, err := s.calls.read(packet)
 		if err != nil {

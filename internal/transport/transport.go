@@ -98,7 +98,8 @@ var quicConfig = &quic.Config{
 	MaxConnectionReceiveWindow:     1 << 20,
 }
 
-// Listen opens the node's socket. Until Admit is called, everyone is a stranger.
+// Listen opens the node's socket. It answers nobody until Admit is called, so that
+// those who call while the node is starting are not taken for strangers.
 func Listen(c Config) (*Transport, error) {
 	id, err := newIdentity(c.Self, c.Keys)
 	if err != nil {
@@ -132,7 +133,7 @@ func Listen(c Config) (*Transport, error) {
 	}
 	listener, err := t.quic.Listen(id.config(""), quicConfig)
 	if err != nil {
-		t.socket.Close()
+		t.Close()
 		return nil, err
 	}
 	go t.accept(listener)
@@ -223,6 +224,7 @@ func (t *Transport) Probe(name core.Peer) {
 // Admit implements [core.Net]. It closes the connections of those who are left out.
 func (t *Transport) Admit(rosters ...*cosign.Roster) {
 	t.identity.rosters.Store(&rosters)
+	t.socket.open()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, p := range t.peers {
@@ -257,6 +259,7 @@ func (t *Transport) Close() {
 	}
 	t.mu.Unlock()
 	closing.Wait()
+	t.socket.open()
 	t.quic.Close()
 	t.socket.Close()
 }
