@@ -1,0 +1,89 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"golang.org/x/net/netutil"
+
+	"halden.example/halden/internal/authority"
+	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/readapi"
+	"halden.example/halden/internal/transport"
+	"halden.example/halden/internal/tree"
+	"halden.example/halden/internal/writeapi"
+	"halden.example/halden/internal/zone"
+)
+
+// A ReplicaStatus is what a replica serves at /status.
+type ReplicaStatus struct {
+	Role string    `json:"role"`
+	Name core.Peer `json:"name"`
+	authority.Status
+	Transport transport.Stats `json:"transport"`
+}
+
+// RunReplica runs a replica of the authority until ctx ends.
+func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
+	machine, err := replicaConfig(c)
+	if err != nil {
+		return err
+	}
+	token, err := config.ReadToken(c.Token)
+	if err != nil {
+		return err
+	}
+	keys := []ed25519.PrivateKey{machine.Key.PrivateKey()}
+	if machine.NextKey != nil {
+		keys = append(keys, machine.NextKey.PrivateKey())
+	}
+
+	n, err := open(&c.Node, core.Replica(c.Advertise), keys, hooks)
+	if err != nil {
+		return err
+	}
+	defer n.close()
+	machine.Roster, machine.FS, machine.Replicas = n.roster, n.folder, n.replicas
+	r, err := authority.New(n.env, machine)
+	if err != nil {
+		return err
+	}
+	n.attach(r)
+
+	mux := n.newMux(r.Serving, func() any { return ReplicaStatus{"authority", n.env.Self, r.Status(), n.transport.Stats()} })
+	readapi.Register(mux, readapi.Config{
+		Ledger: r.Ledger(), Serving: r.Serving, Evidence: r.Evidence,
+		Want:   func(number uint64) { n.driver.post(func() { r.Want(number) }) },
+		Limits: readapi.ReplicaLimits,
+	})
+	writeapi.Register(mux, writeapi.Server{Token: token, Replica: r, Do: n.driver.do})
+	err = n.run(ctx, mux, netutil.LimitListener(n.listener, readapi.ReplicaLimits.Requests))
+	return errors.Join(err, r.Ledger().Close())
+}
+
+// replicaConfig reads the files that c names for the machine.
+func replicaConfig(c *config.Replica) (m authority.Config, err error) {
+	m.Interval, m.Rebuild = c.Interval, c.Rebuild
+	if m.Shape, err = tree.ParseShape(c.Tree); err != nil {
+		return m, err
+	}
+	if m.Key, err = config.ReadAuthorityKey(c.Key); err != nil {
+		return m, err
+	}
+	if c.NextKey != "" {
+		if m.NextKey, err = config.ReadAuthorityKey(c.NextKey); err != nil {
+			return m, err
+		}
+	}
+	if c.Zone != "" {
+		first, err := zone.LoadFile(c.Zone)
+		if err != nil {
+			return m, fmt.Errorf("loading the zone: %w", err)
+		}
+		m.Zone = zone.FirstChanges(first)
+	}
+	return m, nil
+}

@@ -1,0 +1,87 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+
+	"golang.org/x/net/netutil"
+
+	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/readapi"
+	"halden.example/halden/internal/transport"
+	"halden.example/halden/internal/witness"
+)
+
+// A WitnessStatus is what a witness serves at /status.
+type WitnessStatus struct {
+	Role string `json:"role"`
+	Name string `json:"name"`
+	witness.Status
+	Transport transport.Stats `json:"transport"`
+}
+
+// RunWitness runs a witness until ctx ends. It tunes the garbage collector, and
+// so expects to have the process to itself.
+func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
+	key, err := config.ReadWitnessKey(c.Key)
+	if err != nil {
+		return err
+	}
+	machine := witness.Config{Signer: key.Signing, TransportKey: key.Transport, Address: c.Advertise}
+	keys := []ed25519.PrivateKey{key.Transport}
+	if c.NextKey != "" {
+		next, err := config.ReadWitnessKey(c.NextKey)
+		if err != nil {
+			return err
+		}
+		machine.NextSigner, keys = next.Signing, append(keys, next.Transport)
+	}
+	if c.AuditLog != "" {
+		log, err := os.OpenFile(c.AuditLog, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+		if err != nil {
+			return fmt.Errorf("opening the audit log: %w", err)
+		}
+		defer log.Close()
+		// One write, so a line is whole even if the process is killed.
+		machine.Audit = func(r witness.Release) error {
+			_, err := log.WriteString(r.String() + "\n")
+			return err
+		}
+	}
+
+	n, err := open(&c.Node, core.Peer(key.Name), keys, hooks)
+	if err != nil {
+		return err
+	}
+	defer n.close()
+	machine.Roster, machine.FS, machine.Replicas = n.roster, n.folder, n.replicas
+	w, err := witness.New(n.env, machine)
+	if err != nil {
+		return err
+	}
+	n.attach(w)
+	keepHeapSmall()
+
+	mux := n.newMux(w.Serving, func() any { return WitnessStatus{"witness", key.Name, w.Status(), n.transport.Stats()} })
+	readapi.Register(mux, readapi.Config{
+		Ledger: w.Ledger(), Serving: w.Serving, Evidence: w.Evidence, MayHaveSigned: w.MayHaveSigned,
+		Want:   func(number uint64) { n.driver.post(func() { w.Want(number) }) },
+		Limits: readapi.WitnessLimits,
+	})
+	err = n.run(ctx, mux, meter(netutil.LimitListener(n.listener, readapi.WitnessLimits.Requests), 8000))
+	return errors.Join(err, w.Close())
+}
+
+// keepHeapSmall trades a little time for memory. Most of a witness's heap is the
+// snapshot and the roster, which stay, and a statement leaves little garbage. By
+// default that garbage would pile up until it had doubled the heap.
+func keepHeapSmall() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(25)
+	}
+}
