@@ -60,6 +60,16 @@ type Replica struct {
 	// Rebuild lets the authority start again from what the witnesses hold, after
 	// a majority of the replicas have lost their disks.
 	Rebuild bool `toml:"rebuild,omitempty"`
+
+	Primary Primary `toml:"primary,omitempty"`
+}
+
+// Primary names a DNS server whose zone the authority publishes. It is optional.
+type Primary struct {
+	Address string `toml:"address"`  // its HOST:PORT
+	Zone    string `toml:"zone"`     // the zone's name
+	Key     string `toml:"tsig_key"` // the file of a TSIG key: one line of ALGORITHM:NAME:BASE64
+	Notify  string `toml:"notify"`   // the address at which this replica takes NOTIFY
 }
 
 // ReadWitness reads a witness's configuration file.
@@ -106,13 +116,15 @@ func parseWitness(text, dir string) (*Witness, error) {
 
 func parseReplica(text, dir string) (*Replica, error) {
 	c := &Replica{Interval: time.Second}
-	switch err := c.parse(text, dir, c, &c.Token, &c.Zone); {
+	switch err := c.parse(text, dir, c, &c.Token, &c.Zone, &c.Primary.Key); {
 	case err != nil:
 		return nil, err
 	case c.Token == "":
 		return nil, errors.New("token is not set")
 	case c.Interval < 10*time.Millisecond:
 		return nil, errors.New(`interval must be at least "10ms"`)
+	case c.Primary != Primary{} && slices.Contains([]string{c.Primary.Address, c.Primary.Zone, c.Primary.Key, c.Primary.Notify}, ""):
+		return nil, errors.New("primary needs all of address, zone, tsig_key and notify")
 	case !slices.Contains(c.Authorities, c.Advertise):
 		return nil, fmt.Errorf("authorities must list this replica's own address, %q", c.Advertise)
 	}

@@ -12,7 +12,8 @@ import (
 
 // An Authority is where a zone is published.
 type Authority struct {
-	// Published returns the snapshot of a recent statement, and that one's number.
+	// Published returns the snapshot of a recent statement and that one's number,
+	// or the number 0 while it knows none.
 	Published func(context.Context) (*snapshot.Snapshot, uint64, error)
 	Writer    Writer
 }

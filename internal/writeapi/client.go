@@ -65,6 +65,11 @@ func (c *Client) Wait(ctx context.Context, key string) (uint64, error) {
 	}
 }
 
+// Read returns a small answer from the read API, unverified.
+func (c *Client) Read(ctx context.Context, path string) ([]byte, error) {
+	return c.race(ctx, request{method: "GET", path: path})
+}
+
 type request struct {
 	method, path, key string
 	body              []byte

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/resolver"
+)
+
+type resolverFlags struct {
+	resolver.Config
+	roster, listen, http string
+	notify               []string
+}
+
+func init() {
+	var f resolverFlags
+	cmd := &cobra.Command{
+		Use:   "resolver",
+		Short: "Give the cosigned zone to a DNS resolver on this machine",
+		Long: `Follow the log, verify every statement, and serve the zone on loopback by AXFR,
+IXFR and NOTIFY, for a resolver that keeps a local copy as in RFC 8806. None of
+the servers needs to be trusted, and one good one is enough.
+
+It exits with status 3 if it is shown a valid certificate that only a cheating
+authority could have had made. docs/resolver.md is the operator's guide.`,
+		Example: `  halden resolver --roster roster.txt --data /var/lib/halden-resolver \
+    --server https://cache.example --server https://witness.example --notify 127.0.0.1:53`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.roster, "roster", "", "the `file` of the roster to trust (required)")
+	flags.StringSliceVar(&f.Servers, "server", nil, "the `URL` of a cache, witness or replica (required; may be repeated, the preferred first)")
+	flags.StringVar(&f.Data, "data", "", "the `folder` for the snapshot and the place in the log (required)")
+	flags.StringVar(&f.listen, "listen", "127.0.0.1:5300", "the loopback `address` for zone transfers")
+	flags.StringSliceVar(&f.notify, "notify", nil, "the `address` of a DNS server to tell of each new serial (may be repeated)")
+	flags.DurationVar(&f.MaxAge, "max-age", 24*time.Hour, "stop serving when the newest statement is this old")
+	flags.StringVar(&f.http, "http", "", "the `address` for /metrics and /readyz (default none)")
+	for _, name := range []string{"roster", "server", "data"} {
+		cmd.MarkFlagRequired(name)
+	}
+	root.AddCommand(cmd)
+}
+
+func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
+	if f.Listen, err = netip.ParseAddrPort(f.listen); err != nil {
+		return fmt.Errorf("--listen takes an address such as 127.0.0.1:5300, not %q", f.listen)
+	}
+	for _, text := range f.notify {
+		target, err := netip.ParseAddrPort(text)
+		if err != nil {
+			return fmt.Errorf("--notify takes an address such as 127.0.0.1:53, not %q", text)
+		}
+		f.Notify = append(f.Notify, target)
+	}
+	if f.Roster, err = config.ReadRoster(f.roster); err != nil {
+		return err
+	}
+	f.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	r, err := resolver.Open(f.Config)
+	if err != nil {
+		return err
+	}
+	if f.http != "" {
+		listener, err := net.Listen("tcp", f.http)
+		if err != nil {
+			return fmt.Errorf("--http: %w", err)
+		}
+		server := &http.Server{Handler: r.Handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
+		go server.Serve(listener)
+		defer server.Close()
+	}
+	err = r.Run(cmd.Context())
+	if _, cheated := errors.AsType[*resolver.CheatError](err); cheated {
+		return exitError{statusCheated, err}
+	}
+	return err
+}

@@ -1,0 +1,232 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/primary"
+	"halden.example/halden/internal/submit"
+	"halden.example/halden/internal/writeapi"
+	"halden.example/halden/internal/zone"
+	"halden.example/halden/snapshot"
+)
+
+type submitFlags struct {
+	client                             writeapi.Client
+	tokenFile, file, zone, key, serial string
+	wait, dryRun, json                 bool
+	timeout                            time.Duration
+}
+
+func init() {
+	var f submitFlags
+	cmd := &cobra.Command{
+		Use:   "submit [EDIT...]",
+		Short: "Send a change, or a whole zone, to the authority",
+		Long: `Make one atomic change of the edits in the arguments, in --file, or else on the
+standard input, one a line:
+
+  ` + strings.ReplaceAll(zone.EditSyntax, "\n", "\n  ") + `
+
+Replicas are tried until one acknowledges that the change is replicated. It will
+then be published exactly once, however often it is sent with the same --key.
+
+DNS servers notice a change only by its serial, so the change also advances that,
+unless it sets the SOA record itself or the zone is signed.
+
+With --zone, make the published zone equal to a zone file, and wait for that.`,
+		Example: `  halden submit --server http://127.0.0.1:8080 --token-file token --wait \
+    'replace example. 3600 NS a.nic.example.' 'remove b.nic.example.'
+  halden submit --server http://127.0.0.1:8080 --zone root.zone --dry-run`,
+		RunE: f.run,
+	}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&f.client.Servers, "server", nil, "the `URL` of a replica (required; may be repeated)")
+	flags.StringVar(&f.tokenFile, "token-file", "", "the `file` of the authority's token (required, except for a dry run)")
+	flags.StringVar(&f.file, "file", "", "a `file` of edits")
+	flags.StringVar(&f.zone, "zone", "", "a zone `file` to publish whole")
+	flags.StringVar(&f.key, "key", "", "the idempotency key (default a random one)")
+	flags.StringVar(&f.serial, "serial", "auto", `"auto"; "keep" to take the serial as it is; "advance" even if that breaks its signature`)
+	flags.BoolVar(&f.wait, "wait", false, "wait for the statement that publishes the change")
+	flags.BoolVar(&f.dryRun, "dry-run", false, "show the difference, and send nothing")
+	flags.BoolVar(&f.json, "json", false, "print the receipt as JSON")
+	flags.DurationVar(&f.timeout, "timeout", time.Minute, "how long to keep trying")
+	cmd.MarkFlagRequired("server")
+	cmd.MarkFlagsMutuallyExclusive("zone", "file")
+	cmd.MarkFlagsMutuallyExclusive("zone", "key")
+	cmd.MarkFlagsMutuallyExclusive("dry-run", "json")
+	root.AddCommand(cmd)
+}
+
+func (f *submitFlags) run(cmd *cobra.Command, args []string) (err error) {
+	switch {
+	case !slices.Contains([]string{"auto", "keep", "advance"}, f.serial):
+		return fmt.Errorf("--serial takes auto, keep or advance, not %q", f.serial)
+	case len(args) > 0 && f.zone+f.file != "":
+		return errors.New("give either edits as arguments or a file, not both")
+	case f.zone != "" && f.serial == "advance":
+		return errors.New("a zone is published unchanged: raise the serial in its file")
+	case f.tokenFile != "":
+		if f.client.Token, err = config.ReadToken(f.tokenFile); err != nil {
+			return err
+		}
+	case !f.dryRun:
+		return errors.New("a change needs the authority's token: name its file with --token-file")
+	}
+	if f.zone != "" {
+		return f.sendZone(cmd)
+	}
+	edits, err := f.readEdits(cmd.InOrStdin(), args)
+	if err != nil {
+		return err
+	}
+	return f.sendEdits(cmd, edits)
+}
+
+func (f *submitFlags) readEdits(in io.Reader, args []string) ([]snapshot.Edit, error) {
+	switch {
+	case len(args) > 0 && !strings.ContainsAny(args[0], " \t"): // one edit, without quotes
+		in = strings.NewReader(strings.Join(args, " "))
+	case len(args) > 0:
+		in = strings.NewReader(strings.Join(args, "\n"))
+	case f.file != "" && f.file != "-":
+		file, err := os.Open(f.file)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		in = file
+	}
+	edits, err := zone.ParseEdits(in)
+	if err == nil && len(edits) == 0 {
+		err = errors.New(`there are no edits: see "halden submit --help"`)
+	}
+	return edits, err
+}
+
+func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err error) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)
+	defer cancel()
+	if f.serial != "keep" {
+		if edits, err = f.withSerial(ctx, cmd.ErrOrStderr(), edits); err != nil {
+			return err
+		}
+	}
+	if f.dryRun {
+		read, err := submit.Published(ctx, &f.client)
+		if err != nil {
+			return err
+		}
+		published, _, err := read(ctx)
+		if err != nil {
+			return err
+		}
+		next, err := zone.Apply(published, edits)
+		if err != nil {
+			return err
+		}
+		return submit.WriteDifference(cmd.OutOrStdout(), published, next)
+	}
+	if f.key == "" {
+		f.key = rand.Text()
+	}
+	receipt, err := f.client.Submit(ctx, f.key, edits)
+	if _, refused := errors.AsType[*writeapi.Refusal](err); refused {
+		return fmt.Errorf("the change was refused: %w", err)
+	} else if err != nil {
+		return fmt.Errorf("the change may or may not be made; it is safe to send it again with --key %q: %w", f.key, err)
+	}
+	if f.wait && receipt.Number == 0 {
+		if receipt.Number, err = f.client.Wait(ctx, f.key); err != nil {
+			return fmt.Errorf("the change is acknowledged, but not yet published; to wait on, send it again with --key %q: %w", f.key, err)
+		}
+	}
+	return show(cmd.OutOrStdout(), f.json, submitted(receipt))
+}
+
+// withSerial adds an edit that advances the serial, where one is called for.
+func (f *submitFlags) withSerial(ctx context.Context, warnings io.Writer, edits []snapshot.Edit) ([]snapshot.Edit, error) {
+	apex, err := submit.FindApex(ctx, &f.client, edits)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was sent: %w", err)
+	}
+	if sets, err := apex.SetsSerial(edits); sets || err != nil {
+		return edits, err
+	}
+	if apex.Signed && f.serial != "advance" {
+		fmt.Fprintln(warnings, "halden: the zone is signed, so its serial stays as it is, and DNS servers will see this change only",
+			"with the next. Send a signed SOA record with the change, or use --serial advance.")
+		return edits, nil
+	}
+	return append(edits, snapshot.Edit{Op: snapshot.Advance, Name: apex.Name}), nil
+}
+
+func (f *submitFlags) sendZone(cmd *cobra.Command) error {
+	target, err := zone.LoadFile(f.zone)
+	if err != nil {
+		return err
+	}
+	apex, err := zone.Apex(target)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)
+	defer cancel()
+	read, err := submit.Published(ctx, &f.client)
+	if err != nil {
+		return err
+	}
+	allow := func(published *snapshot.Snapshot) error {
+		if err := primary.CheckSerial(published, target, apex); err != nil && f.serial != "keep" {
+			return fmt.Errorf("%w (--serial keep sends it all the same)", err)
+		}
+		return nil
+	}
+	if f.dryRun {
+		published, _, err := read(ctx)
+		if err == nil {
+			err = submit.WriteDifference(cmd.OutOrStdout(), published, target)
+		}
+		if err != nil || published.Root() == target.Root() {
+			return err
+		}
+		return allow(published)
+	}
+	number, err := primary.Publish(ctx, primary.Authority{Published: read, Writer: &f.client}, target, allow)
+	if err != nil {
+		return err
+	}
+	return show(cmd.OutOrStdout(), f.json, zoneSubmitted{apex.String(), zone.SOA(apex, target.Lookup(apex)).Serial, number})
+}
+
+type submitted writeapi.Receipt
+
+func (s submitted) String() string {
+	if s.Number == 0 {
+		return fmt.Sprintf("change %s is acknowledged", s.Key)
+	}
+	return fmt.Sprintf("change %s is published in statement %d", s.Key, s.Number)
+}
+
+type zoneSubmitted struct {
+	Zone   string `json:"zone"`
+	Serial uint32 `json:"serial"`
+	Number uint64 `json:"number,omitempty"`
+}
+
+func (s zoneSubmitted) String() string {
+	if s.Number == 0 {
+		return fmt.Sprintf("zone %s with serial %d is published already", s.Zone, s.Serial)
+	}
+	return fmt.Sprintf("zone %s with serial %d is published in statement %d", s.Zone, s.Serial, s.Number)
+}

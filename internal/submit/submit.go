@@ -1,0 +1,145 @@
+// Package submit prepares changes for people: it reads what is published, so
+// that a change can be shown as a difference and can carry a new serial.
+//
+// It pins no roster, and so believes the replicas to which it hands its token.
+package submit
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/client"
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/writeapi"
+	"halden.example/halden/internal/zone"
+	"halden.example/halden/snapshot"
+)
+
+// Published returns a function that fetches the newest snapshot, and the number
+// of its statement.
+func Published(ctx context.Context, c *writeapi.Client) (func(context.Context) (*snapshot.Snapshot, uint64, error), error) {
+	data, err := c.Read(ctx, "/roster")
+	if err != nil {
+		return nil, fmt.Errorf("reading the roster: %w", err)
+	}
+	roster, err := cosign.ParseRoster(data)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := client.New(client.Config{Roster: roster, Servers: c.Servers, HTTP: c.HTTP})
+	return func(ctx context.Context) (*snapshot.Snapshot, uint64, error) {
+		s, head, err := reader.Snapshot(ctx)
+		if err != nil {
+			return nil, 0, fmt.Errorf("reading the published zone: %w", err)
+		}
+		return s, head.Number, nil
+	}, err
+}
+
+// lookup does without the roster, which takes seconds to check.
+func lookup(ctx context.Context, c *writeapi.Client, name snapshot.Name) ([]snapshot.Record, error) {
+	data, err := c.Read(ctx, "/lookup/"+url.PathEscape(strings.TrimSuffix(name.String(), ".")))
+	if err != nil {
+		return nil, err
+	}
+	x, err := cosign.ParseExcerpt(data)
+	if err != nil {
+		return nil, err
+	}
+	head := x.Entries[len(x.Entries)-1]
+	statement, err := cosign.ParseStatement(head.Statement)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.CheckLookup(statement.Snapshot, name, head.Attachment)
+}
+
+// An Apex is the top of the published zone.
+type Apex struct {
+	Name   snapshot.Name
+	Signed bool // with DNSSEC or ZONEMD, both of which cover the serial
+}
+
+// FindApex returns the apex of the published zone, which must hold every edit's name.
+func FindApex(ctx context.Context, c *writeapi.Client, edits []snapshot.Edit) (Apex, error) {
+	names := []snapshot.Name{edits[0].Name}
+	for len(names[0]) > 1 {
+		names = slices.Insert(names, 0, names[0].Parent())
+	}
+	for _, name := range names {
+		records, err := lookup(ctx, c, name)
+		if err != nil {
+			return Apex{}, fmt.Errorf("looking for the zone's serial (--serial keep does without): %w", err)
+		}
+		if zone.SOA(name, records) == nil {
+			continue
+		}
+		if i := slices.IndexFunc(edits, func(e snapshot.Edit) bool { return !e.Name.Within(name) }); i >= 0 {
+			return Apex{}, fmt.Errorf("%v is outside the published zone %v", edits[i].Name, name)
+		}
+		return Apex{name, slices.ContainsFunc(records, func(r snapshot.Record) bool {
+			return r.Covers() == dns.TypeSOA || r.Type == dns.TypeZONEMD
+		})}, nil
+	}
+	return Apex{}, fmt.Errorf("no published zone holds %v: start with a whole zone, from --zone", edits[0].Name)
+}
+
+// SetsSerial reports whether edits see to the serial themselves. It fails if
+// they would leave the zone without an SOA record, or with a second.
+func (a Apex) SetsSerial(edits []snapshot.Edit) (sets bool, err error) {
+	count := 1
+	for _, e := range edits {
+		soas := 0
+		for _, r := range e.Records {
+			if r.Type == dns.TypeSOA {
+				soas++
+			}
+		}
+		switch {
+		case e.Name != a.Name && soas > 0 && e.Op != snapshot.Remove:
+			return false, fmt.Errorf("an SOA record belongs at %v, not at %v", a.Name, e.Name)
+		case e.Name != a.Name || e.Type != 0 && e.Type != dns.TypeSOA:
+		case e.Op == snapshot.Advance:
+			sets = true
+		case e.Op == snapshot.Replace || len(e.Records) == 0:
+			sets, count = true, soas
+		case e.Op == snapshot.Add:
+			count += soas
+		default:
+			count -= soas
+			sets = sets || soas > 0
+		}
+	}
+	if count != 1 {
+		return false, errors.New("the change would not leave the zone with exactly one SOA record: use replace to change it")
+	}
+	return sets, nil
+}
+
+// WriteDifference writes the records that go and come, in the manner of diff,
+// and then a summary.
+func WriteDifference(w io.Writer, old, next *snapshot.Snapshot) error {
+	differences := slices.SortedFunc(snapshot.Differences(old, next), func(a, b snapshot.Difference) int {
+		return zone.Compare(a.Name, b.Name)
+	})
+	buffered := bufio.NewWriter(w)
+	var counts [2]int
+	for _, d := range differences {
+		for i, records := range [2][]snapshot.Record{d.Removed(), d.Added()} {
+			counts[i] += len(records)
+			for _, r := range records {
+				fmt.Fprintf(buffered, "%c %s\n", "-+"[i], zone.Text(d.Name, r))
+			}
+		}
+	}
+	fmt.Fprintf(buffered, "; names that differ: %d, records removed: %d, added: %d\n", len(differences), counts[0], counts[1])
+	return buffered.Flush()
+}
