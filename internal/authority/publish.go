@@ -53,12 +53,17 @@ func (r *Replica) collect() {
 				r.counters.Restamps++
 			}
 			l.restampAt = r.now.Add(restampEvery)
-			stamp := key.Stamp(l.tip.Checkpoint, cosign.LeafHash(l.Bytes), l.tip.Statement.Roster, r.env.Clock.Wall().UnixMilli())
-			r.root.Collect(&wire.Proposal{Stamp: stamp, Statement: l.Bytes, Changes: l.changes()})
+			r.root.Collect(r.proposal(key, l, r.env.Clock.Wall().UnixMilli()))
 			r.again()
 		}
 		r.due(l.restampAt)
 	}
+}
+
+// proposal returns l's statement, stamped with a time in Unix milliseconds.
+func (r *Replica) proposal(key *cosign.AuthorityKey, l *link, time int64) *wire.Proposal {
+	stamp := key.Stamp(l.tip.Checkpoint, cosign.LeafHash(l.Bytes), l.tip.Statement.Roster, time)
+	return &wire.Proposal{Stamp: stamp, Statement: l.Bytes, Changes: l.changes()}
 }
 
 // publish turns aggregates into certificates, and releases those strictly in order.
@@ -110,6 +115,11 @@ func (r *Replica) askToHold(l *link) {
 		ask = slices.DeleteFunc(ask, func(p core.Peer) bool { return slices.Contains(l.holders, p) })
 		for _, p := range ask {
 			l.askedFrom[p] = true
+		}
+		if key := r.keyFor(r.head.Roster); l.asked >= 2 && key != nil {
+			// The signers may all have lost the statement with their disks, and until
+			// it is served they can fetch it from nobody.
+			r.env.Net.Send(r.proposal(key, l, l.certificate.Time), ask...)
 		}
 		r.env.Net.Send(&wire.Published{Certificate: l.certificate.Bytes(), Hold: true}, ask...)
 		l.askAgain = r.now.Add(holdPatience << min(l.asked, 2))
