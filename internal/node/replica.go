@@ -52,6 +52,11 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 		return err
 	}
 	n.attach(r)
+	stopPrimary, err := n.followPrimary(c.Primary, r, token)
+	if err != nil {
+		return err
+	}
+	defer stopPrimary()
 
 	mux := n.newMux(r.Serving, func() any { return ReplicaStatus{"authority", n.env.Self, r.Status(), n.transport.Stats()} })
 	readapi.Register(mux, readapi.Config{
