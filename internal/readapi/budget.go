@@ -92,6 +92,11 @@ func (r *request) spend(cost int) error {
 	return nil
 }
 
+// owe leaves the waiting to later requests. It is for small costs of a request
+// that has had its turn, so that a follower does not queue again once its
+// statement is there.
+func (b *budget) owe(cost int) { b.time.ReserveN(time.Now(), cost) }
+
 // enlarge waits for a turn at making a large response.
 func (r *request) enlarge() error {
 	if r.isLarge {
@@ -112,9 +117,14 @@ func (r *request) enlarge() error {
 func (r *request) writer(w http.ResponseWriter, size int) io.Writer {
 	deadline := time.Now().Add(10*time.Second + time.Duration(size)*4*time.Microsecond)
 	_ = http.NewResponseController(w).SetWriteDeadline(deadline) // only a recorder has none
+	if size <= largeSize {
+		r.budget.owe(size / bytesAMicrosecond)
+		return w
+	}
 	return meteredWriter{w, r}
 }
 
+// A meteredWriter pays for a large response as it goes.
 type meteredWriter struct {
 	w io.Writer
 	r *request

@@ -45,8 +45,6 @@ func await[T any](a *api, r *request, number uint64, patience, limit time.Durati
 		case <-r.Context().Done():
 			return value, err
 		}
-		if busy := r.spend(readCost); busy != nil {
-			return value, busy
-		}
+		a.owe(readCost)
 	}
 }
