@@ -21,6 +21,7 @@ func BenchmarkCrowdSync(b *testing.B) {
 		flags   int
 		prepare string
 	}{
+		{"unsynced", 0, "zeros"},
 		{"append", 0, ""},
 		{"fallocate", 0, "fallocate"},
 		{"overwrite", 0, "zeros"},
@@ -33,8 +34,10 @@ func BenchmarkCrowdSync(b *testing.B) {
 			aligned := must(syscall.Mmap(-1, 0, fileSize, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE))
 			var logs, ledgers []*os.File
 			for i := range writers {
+				folder := filepath.Join(dir, fmt.Sprint(i))
+				check(b, os.Mkdir(folder, 0o700))
 				open := func(name string, flags int) *os.File {
-					f := must(os.OpenFile(filepath.Join(dir, fmt.Sprint(name, i)), os.O_RDWR|os.O_CREATE|flags, 0o600))
+					f := must(os.OpenFile(filepath.Join(folder, name), os.O_RDWR|os.O_CREATE|flags, 0o600))
 					b.Cleanup(func() { f.Close() })
 					return f
 				}
@@ -55,7 +58,7 @@ func BenchmarkCrowdSync(b *testing.B) {
 				for i, f := range logs {
 					all.Go(func() {
 						must(f.WriteAt(aligned[:1024], int64(round*1024%fileSize)))
-						if way.flags&syscall.O_DSYNC == 0 {
+						if way.flags&syscall.O_DSYNC == 0 && way.name != "unsynced" {
 							must(0, folderFile{f}.Sync())
 						}
 						waits[i] = time.Since(start)
