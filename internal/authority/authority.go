@@ -13,7 +13,7 @@
 //	submit.go    changes come in, at any replica (request.go gets them to the leader)
 //	shelf.go     large ones are replicated beside the log, and offer.go spreads them
 //	takeover.go  a leader that doubts its log learns from the witnesses what it has issued
-//	fitness.go   a leader that another replica would outdo hands over
+//	fitness.go   a leader that another replica would outdo hands over, as poll.go helps to judge
 //	handover.go  the roster changes, and in replicas.go the replicas do
 //
 // Package consensus keeps the replicated log, and package agenda says what its
@@ -91,7 +91,7 @@ type Replica struct {
 	reign    *reign // nil unless it leads
 	requests []*request
 	rosters
-	clock    clockCheck
+	poll     poll
 	evidence evidence
 	apex     snapshot.Name
 	others   []core.Peer
@@ -247,7 +247,7 @@ func (r *Replica) chores() {
 	r.followNeighbours()
 	r.tendShelf()
 	r.tendRosters()
-	r.checkClock()
+	r.pollWitnesses()
 	r.saveEvidence()
 	r.judgeServing()
 	if r.reign != nil {

@@ -109,6 +109,11 @@ func (r *Replica) extendChain() {
 	for s := r.agenda.Statement(r.top().Number + 1); s != nil && r.addLink(s); {
 		s = r.agenda.Statement(s.Number + 1)
 	}
+	r.match()
+}
+
+// match compares the agenda's open statements with the ledger's.
+func (r *Replica) match() {
 	for r.matched = max(r.matched, r.agenda.Released); r.matched < min(r.head.Number, r.agenda.Last()); r.matched++ {
 		if data, err := r.ledger.Statement(r.matched + 1); err != nil || !bytes.Equal(data, r.agenda.Statement(r.matched+1).Bytes) {
 			break
@@ -175,6 +180,7 @@ func (r *Replica) noteHead() {
 	}
 	old := r.head.Roster
 	r.head, r.known = head, max(r.known, head.Number)
+	r.match()
 	if r.reign != nil {
 		// Twice, since a client at another replica would wait out any loss.
 		news := &wire.Published{Certificate: certificate}

@@ -83,7 +83,7 @@ func (r *Replica) issue() {
 		return
 	}
 	queue := r.queue()
-	inline := queue.Inline(g.batch, batch != nil, g.seen)
+	inline := queue.Inline(g.batch, batch != nil)
 	inlineData, _ := queue.Join(inline)
 	r.excuse(len(batchData))
 	tip, err := top.Next(batchData, inlineData, handover)

@@ -43,9 +43,9 @@ func (r *Replica) Replicas() []Standing {
 	var all []Standing
 	for _, p := range r.replicas() {
 		s := Standing{Address: string(p[1:]), Leader: p == r.log.Leader()}
+		s.Voter = slices.ContainsFunc(r.log.Members(), func(m consensus.Member) bool { return m.Peer == p && m.Voter })
 		if p == r.env.Self {
 			s.InTouch, s.Head = true, r.head.Number
-			s.Voter = slices.ContainsFunc(r.log.Members(), func(m consensus.Member) bool { return m.Peer == p && m.Voter })
 		}
 		for _, n := range r.log.Neighbours() {
 			if n.Peer == p {

@@ -79,7 +79,7 @@ func (r *Replica) Status() Status {
 		Head: r.head.Number, Generation: r.head.Roster.Generation, Threshold: r.head.Roster.Threshold,
 		Reachable: r.root.Reachable(), Pending: len(r.links), StalledMS: r.stalledFor().Milliseconds(),
 		Backlog: len(r.agenda.Backlog), BacklogBytes: r.agenda.InlineBytes + r.agenda.StoredBytes,
-		ClockOffsetMS: r.clock.offset.Milliseconds(), Evidence: len(r.Evidence()),
+		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()),
 		Replicas: r.Replicas(), Counters: r.counters, Tree: r.root.Counters(),
 	}
 }

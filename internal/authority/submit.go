@@ -23,7 +23,7 @@ const typeSOA = 6
 // published once, however often it is submitted: see [agenda.Retention]. Any error
 // is [ErrInvalid], [ErrConflict] or [ErrUnavailable].
 func (r *Replica) Submit(c snapshot.Change, done func(error)) {
-	if !r.log.CaughtUp() || r.head.Number == 0 {
+	if !r.log.CaughtUp() || r.head.Number == 0 || r.agenda.Last() == 0 {
 		done(fmt.Errorf("%w: this replica is catching up, or has nothing published yet", ErrUnavailable))
 		return
 	}
@@ -114,7 +114,6 @@ func (r *Replica) vet(c snapshot.Change, data []byte) error {
 // Receipt reports whether a change has been acknowledged, and in which statement it
 // was published, or 0 if it has not been yet. A replica that is behind knows less.
 func (r *Replica) Receipt(id [16]byte) (number uint64, known bool) {
-	r.extendChain()
 	_, number, known = r.agenda.Receipt(id)
 	if number > min(r.matched, r.head.Number) {
 		number = 0

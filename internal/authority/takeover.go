@@ -29,12 +29,12 @@ const (
 // Any statement that can still be certified, or has been, is known to some of a
 // threshold of witnesses, so that is how many must answer.
 type inquiry struct {
-	roster       *cosign.Roster
-	nonce        uint64
-	answered     cosign.Set
-	count        int
-	began, askAt time.Time
-	reports      []*report
+	roster   *cosign.Roster
+	nonce    uint64
+	answered cosign.Set
+	count    int
+	askAt    time.Time
+	reports  []*report
 }
 
 // A report is a statement that witnesses have signed, under the authority's stamp.
@@ -74,7 +74,7 @@ func (r *Replica) takeOver() bool {
 func (r *Replica) inquire() bool {
 	g, roster := r.reign, r.head.Roster
 	if g.inquiry == nil || g.inquiry.roster.ID() != roster.ID() {
-		g.inquiry = &inquiry{roster: roster, began: r.now, nonce: r.env.Rand.Uint64(), answered: cosign.NewSet(len(roster.Witnesses))}
+		g.inquiry = &inquiry{roster: roster, nonce: r.env.Rand.Uint64(), answered: cosign.NewSet(len(roster.Witnesses))}
 	}
 	q := g.inquiry
 	if q.count >= roster.Threshold {
@@ -93,7 +93,7 @@ func (r *Replica) inquire() bool {
 }
 
 func (r *Replica) onPending(from core.Peer, m *wire.Pending) {
-	r.clock.hear(from, m, r.env.Clock)
+	r.poll.hear(from, m, r.env.Clock)
 	if r.reign == nil || r.reign.inquiry == nil {
 		return
 	}

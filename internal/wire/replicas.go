@@ -55,10 +55,10 @@ type Pulse struct {
 
 // Fitness is a replica's own view of how well it could lead.
 type Fitness struct {
-	Able      bool          // its disk, clock, key and ledger are in order
-	Head      uint64        // the newest statement that it serves
-	Reachable int           // witnesses
-	Quorum    time.Duration // its round trip to a majority of replicas
+	Able    bool          // its disk, clock, key and ledger are in order
+	Head    uint64        // the newest statement that it serves
+	Answers int           // to its latest poll of witnesses, if it has had reason for one
+	Quorum  time.Duration // its round trip to a majority of replicas
 }
 
 func (m *Pulse) Code(c *Codec) {
@@ -74,7 +74,7 @@ func (m *Pulse) Code(c *Codec) {
 	Number(c, &m.Wall)
 	c.Bool(&m.Fitness.Able)
 	Number(c, &m.Fitness.Head)
-	Number(c, &m.Fitness.Reachable)
+	Number(c, &m.Fitness.Answers)
 	Number(c, &m.Fitness.Quorum)
 }
 

@@ -12,9 +12,8 @@ const (
 	// to the witnesses as a batch.
 	Large = 16 << 10
 
-	// inlineBudget bounds what one proposal carries of the changes that are new
-	// since the last, and again of those that were left over. Having two budgets
-	// keeps a backlog from delaying what comes after it.
+	// inlineBudget bounds what one proposal carries of the oldest changes, and again
+	// of the newest. Having two budgets keeps a backlog from delaying what comes after it.
 	inlineBudget = 24 << 10
 
 	bundleChanges = 2048
@@ -102,8 +101,7 @@ func (q Queue) names(c *Change) ([]snapshot.Name, bool) {
 
 // Inline chooses the changes that ride in the next proposal. batch is the one that
 // is being spread, if any, and issued says whether this statement names it.
-// Changes up to the Seq seen were there at the last statement.
-func (q Queue) Inline(batch []*Change, issued bool, seen uint64) []*Change {
+func (q Queue) Inline(batch []*Change, issued bool) []*Change {
 	inBatch := make(map[*Change]bool, len(batch))
 	for _, c := range batch {
 		inBatch[c] = true
@@ -111,22 +109,28 @@ func (q Queue) Inline(batch []*Change, issued bool, seen uint64) []*Change {
 	if !issued {
 		batch = nil
 	}
-	fresh, old := inlineBudget, inlineBudget
-	return q.choose(batch, func(c *Change) bool {
-		budget := &fresh
-		if c.Seq <= seen {
-			budget = &old
+	newest, size := uint64(0), 0 // the changes after newest fit in one budget
+	for _, c := range slices.Backward(q.Changes) {
+		if size += len(c.Data); size > inlineBudget {
+			newest = c.Seq
+			break
 		}
-		if c.Stored.Size > 0 || inBatch[c] || len(c.Data) > *budget {
+	}
+	budget := inlineBudget
+	return q.choose(batch, func(c *Change) bool {
+		if c.Stored.Size > 0 || inBatch[c] || c.Seq <= newest && len(c.Data) > budget {
 			return false
 		}
-		*budget -= len(c.Data)
+		if c.Seq <= newest {
+			budget -= len(c.Data)
+		}
 		return true
 	})
 }
 
 // Batch chooses the changes to spread ahead of a statement: the large ones, and
 // those that the last statement left over, if the next could not carry them either.
+// Changes up to the Seq seen were there at the last statement.
 func (q Queue) Batch(seen uint64) []*Change {
 	leftOver := 0
 	for _, c := range q.Changes {
