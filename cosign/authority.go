@@ -42,8 +42,8 @@ func keyMaterial(text string, pluses int) []byte {
 
 // An AuthorityKey signs stamps and certificates.
 type AuthorityKey struct {
-	name, secret string
-	key          ed25519.PrivateKey
+	name, secret, verifier string
+	key                    ed25519.PrivateKey
 }
 
 // GenerateAuthorityKey makes a key from 32 bytes of rand. Its name is usually the
@@ -63,7 +63,9 @@ func GenerateAuthorityKey(rand io.Reader, name string) (*AuthorityKey, error) {
 func ParseAuthorityKey(secret string) (*AuthorityKey, error) {
 	if signer, err := note.NewSigner(secret); err == nil {
 		if seed := keyMaterial(secret, 4); len(seed) == ed25519.SeedSize {
-			return &AuthorityKey{signer.Name(), secret, ed25519.NewKeyFromSeed(seed)}, nil
+			key := ed25519.NewKeyFromSeed(seed)
+			verifier, err := note.NewEd25519VerifierKey(signer.Name(), key.Public().(ed25519.PublicKey))
+			return &AuthorityKey{signer.Name(), secret, verifier, key}, err
 		}
 	}
 	return nil, errors.New("an authority's key must be of the form PRIVATE+KEY+name+id+base64")
@@ -73,10 +75,7 @@ func ParseAuthorityKey(secret string) (*AuthorityKey, error) {
 func (k *AuthorityKey) Secret() string { return k.secret }
 
 // Verifier returns the public key, as a roster's authority line has it.
-func (k *AuthorityKey) Verifier() string {
-	text, _ := note.NewEd25519VerifierKey(k.name, k.key.Public().(ed25519.PublicKey))
-	return text
-}
+func (k *AuthorityKey) Verifier() string { return k.verifier }
 
 // PrivateKey returns the key with which replicas authenticate connections.
 func (k *AuthorityKey) PrivateKey() ed25519.PrivateKey { return k.key }
