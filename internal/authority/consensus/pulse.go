@@ -184,7 +184,8 @@ func (n *Node) receivePulse(from core.Peer, m *wire.Pulse) {
 		p.offset = time.UnixMilli(m.Wall).Add(p.trip() / 2).Sub(n.env.Clock.Wall())
 	}
 	if m.ID == n.lead && m.Resigned == n.Term() && n.role == raft.StateFollower {
-		n.leaderHeard, n.campaignAt = time.Time{}, n.now.Add(n.scatter())
+		// Every pulse says so again, and must not put the campaign off.
+		n.leaderHeard, n.campaignAt = time.Time{}, core.Earliest(n.campaignAt, n.now.Add(n.scatter()))
 	}
 }
 
