@@ -73,6 +73,9 @@ func (r *Replica) publish() {
 			l.certificate = r.keyFor(r.head.Roster).Certify(r.head.Roster, &result.Stamp, result.Aggregate)
 		}
 	}
+	// A witness that has seen a later certificate will not sign an earlier number
+	// again, so none goes out without those before it that are not safe yet.
+	var unsafe []*link
 	for _, l := range r.links {
 		if l.certificate == nil && l.Certificate != nil {
 			// The last leader committed it, and may or may not have had it held.
@@ -82,22 +85,18 @@ func (r *Replica) publish() {
 			break
 		}
 		if !l.held() {
-			r.askToHold(l)
+			r.askToHold(l, unsafe)
+			unsafe = append(unsafe, l)
 		}
 		if !l.logged && l.Certificate == nil {
 			l.logged = r.propose(&agenda.Certify{Number: l.Number, Certificate: l.certificate.Bytes()})
-		}
-		// A witness that has seen a later certificate will not sign this number
-		// again, so none goes out until this one is safe.
-		if !l.held() {
-			break
 		}
 	}
 	for len(r.links) > 0 && r.links[0].held() && r.links[0].Certificate != nil && r.serve(r.links[0].certificate) {
 	}
 }
 
-func (r *Replica) askToHold(l *link) {
+func (r *Replica) askToHold(l *link, earlier []*link) {
 	if !r.now.Before(l.askAgain) {
 		signers := l.certificate.Aggregate.Signers
 		ask := r.root.Nearest(holdersAsked, signers)
@@ -121,7 +120,11 @@ func (r *Replica) askToHold(l *link) {
 			// it is served they can fetch it from nobody.
 			r.env.Net.Send(r.proposal(key, l, l.certificate.Time), ask...)
 		}
-		r.env.Net.Send(&wire.Published{Certificate: l.certificate.Bytes(), Hold: true}, ask...)
+		request := &wire.Published{Certificate: l.certificate.Bytes(), Hold: true}
+		for _, e := range earlier {
+			request.Earlier = append(request.Earlier, e.certificate.Bytes())
+		}
+		r.env.Net.Send(request, ask...)
 		l.askAgain = r.now.Add(holdPatience << min(l.asked, 2))
 		l.asked++
 	}

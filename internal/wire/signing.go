@@ -71,11 +71,14 @@ func (m *Piece) Code(c *Codec) {
 type Published struct {
 	Certificate []byte
 	Hold        bool // the leader waits for [Held] before it serves the certificate
+	// Earlier are the certificates just before it that the leader waits for as well.
+	Earlier [][]byte
 }
 
 func (m *Published) Code(c *Codec) {
 	c.Bytes(&m.Certificate, MaxCertificate)
 	c.Bool(&m.Hold)
+	List(c, &m.Earlier, cosign.Window, func(earlier *[]byte) { c.Bytes(earlier, MaxCertificate) })
 }
 
 // Held says that statement Number and a certificate of it are on the sender's disk.

@@ -23,6 +23,11 @@ type hold struct {
 }
 
 func (w *Witness) receivePublished(from core.Peer, m *wire.Published) {
+	if from.IsReplica() {
+		for _, earlier := range m.Earlier {
+			w.takeCertificate(from, earlier)
+		}
+	}
 	checkpoint, ok := w.takeCertificate(from, m.Certificate)
 	if h := (hold{from, checkpoint}); ok && m.Hold && from.IsReplica() && !slices.Contains(w.holds, h) {
 		w.holds = append(w.holds[max(0, len(w.holds)+1-maxEarly):], h)
