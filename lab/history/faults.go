@@ -34,6 +34,17 @@ func (c *checker) lag(n Node) (ms int64) {
 	return ms
 }
 
+// lead returns the most by which a replica's clock was ever set forward. A liar
+// can sign a stamp that long before its time.
+func (c *checker) lead() (ms int64) {
+	for i := range c.Run.Replicas {
+		for _, f := range c.faultsOf[Replica(i)] {
+			ms = max(ms, f.Offset)
+		}
+	}
+	return ms
+}
+
 func (c *checker) equivocated() bool {
 	return slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.How == "equivocate" })
 }

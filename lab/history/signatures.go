@@ -66,7 +66,7 @@ func (c *checker) checkCertificates() {
 			w, ok := position[roster.Witnesses[i].Name]
 			if !ok {
 				c.violate(Incomplete, "the run does not list witness %s", roster.Witnesses[i].Name)
-			} else if !slices.ContainsFunc(sets, func(s cosign.Set) bool { return s.Has(w) }) && !c.lied(Witness(w), cert.Time-freshness, read.At) {
+			} else if !slices.ContainsFunc(sets, func(s cosign.Set) bool { return s.Has(w) }) && !c.lied(Witness(w), cert.Time-freshness-c.lead(), read.At) {
 				c.violate(Threshold, "certificate %s of statement %d lists %s, which never released that piece", read.Certificate, cert.Number, Witness(w))
 			}
 		}

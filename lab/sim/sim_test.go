@@ -29,6 +29,16 @@ func TestSeeds(t *testing.T) {
 	TryMany(t.Context(), 1, count, func(o Outcome) { requireSound(t, o) })
 }
 
+// Each of these once exposed a bug: see journal/simulator.md.
+func TestSeedsThatFailed(t *testing.T) {
+	for _, seed := range []uint64{68, 175, 508, 853} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			requireSound(t, Try(seed, nil))
+		})
+	}
+}
+
 func TestSeedReplays(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
