@@ -96,9 +96,10 @@ func (f *simulateFlags) playFile(cmd *cobra.Command, path string, trace io.Write
 }
 
 func (f *simulateFlags) playSeeds(cmd *cobra.Command, trace io.Writer) error {
-	// A seed leaves little behind, so collecting by size wastes the least time.
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(2 << 30)
+	// A seed makes much garbage and keeps little.
+	if os.Getenv("GOGC") == "" {
+	debug.SetGCPercent(400)
+	}
 
 	ctx, stop := context.WithCancel(cmd.Context())
 	defer stop()

@@ -30,13 +30,19 @@ type clients struct {
 	roots  []cosign.Hash // of the log, as first seen at each size
 	probed uint64        // the last statement that the probe has taken
 	blamed map[int]bool
+	// awaited has the changes that are not in the log yet, and when each was sent.
+	awaited map[[16]byte]time.Duration
 }
 
 func (c *clients) schedule() {
 	s := c.scenario
 	traffic := scenario.NewTraffic(s, c.names)
 	for _, change := range traffic.Submissions() {
-		c.at(c.zero+change.At, func() { c.submit(change) })
+		c.at(c.zero+change.At, func() {
+			if change.At <= s.Duration.D() {
+				c.submit(change)
+			}
+		})
 	}
 	for l := range traffic.Lookups() {
 		c.at(c.zero+l.At, func() { c.lookUp(c.nodes[l.Server], l.Name) })
@@ -48,7 +54,7 @@ func (c *clients) schedule() {
 			return true
 		})
 	}
-	c.blamed = map[int]bool{}
+	c.blamed, c.awaited = map[int]bool{}, map[[16]byte]time.Duration{}
 	c.every(c.zero, pollEvery, func() bool {
 		c.poll()
 		return true
@@ -60,6 +66,7 @@ func (c *clients) submit(s scenario.Submission) {
 	record := history.Submission{Key: s.Key, Change: s.Bytes(), Sent: unix(c.now), Burst: s.Burst}
 	c.recorder.Submit(record)
 	change := snapshot.Change{ID: snapshot.ChangeID(s.Key), Edits: s.Edits}
+	c.awaited[change.ID] = c.now
 	turn := c.rand.IntN(len(c.replicas))
 	c.every(c.now, resubmitAfter, func() bool {
 		if record.Acked != 0 {
@@ -100,6 +107,7 @@ func (c *clients) look(n *node) {
 		}
 		c.note("%s is the first to hold statement %d", n, number)
 		c.roots = append(c.roots, root)
+		c.strikeOff(n, number)
 	}
 	if head.Number < uint64(len(c.roots)) && c.roots[head.Number] != head.Root {
 		c.lookUp(n, "\x00")
@@ -110,6 +118,22 @@ func (c *clients) look(n *node) {
 		n.offered = head.Number
 		way := c.places.Delay(n.id, c.scenario.Witnesses)
 		c.push(n.time()+way+verifyCost, event{node: n, boot: n.boot, do: func() { c.followTo(history.Probe, &c.probed, n, head.Number) }})
+	}
+}
+
+// strikeOff notes the changes of a statement as no longer awaited.
+func (c *clients) strikeOff(n *node, number uint64) {
+	s, err1 := n.server.Ledger().Parsed(number)
+	payload, err2 := n.server.Ledger().Payload(number)
+	if errors.Join(err1, err2) != nil {
+		return
+	}
+	if s.Handover != nil {
+		payload = payload[s.Batch.Size:]
+	}
+	ids, _ := snapshot.ChangeIDs(payload) // the checker will speak of a malformed one
+	for _, id := range ids {
+		delete(c.awaited, id)
 	}
 }
 
@@ -207,7 +231,7 @@ func (c *clients) fetchAll() {
 	well := slices.Clone(c.nodes)
 	for _, s := range c.director.Strikes {
 		for _, id := range s.Victims {
-			if s.Until > c.scenario.Duration.D()-15*time.Second {
+			if s.Until > c.scenario.Duration.D()-calm && (c.storm == nil || c.storm.recovered == 0) {
 				well[id] = nil
 			}
 		}

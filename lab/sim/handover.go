@@ -66,7 +66,7 @@ func (s *succession) operate(w *world, from time.Duration) {
 		return !done
 	})
 	w.at(w.zero+w.scenario.End(), func() {
-		if !done {
+		if !done && w.storm.recovered == 0 {
 			w.fail(history.Stalled, "the roster was approved, and never handed over to")
 		}
 	})

@@ -3,16 +3,11 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"halden.example/halden/lab/liar"
 	"halden.example/halden/lab/scenario"
 )
-
-// calm is how long a storm's network gets to recover. From then on every tick
-// that is covered must be on time.
-const calm = 15 * time.Second
 
 // A storm is a small network and a random schedule of faults, followed by a
 // calm. It goes to the edge of the design's assumptions, and no further:
@@ -34,6 +29,8 @@ type storm struct {
 	variant  string // of an equivocation
 	handover bool
 	tuning   tuning
+
+	recovered time.Duration // when, if it was before the calm was over
 }
 
 // weather is the worst that [core.Net] allows, on every lane, while a storm lasts.
@@ -76,7 +73,7 @@ func newStorm(seed uint64) *storm {
 	s := &scenario.Scenario{
 		Name: fmt.Sprint("seed-", seed), Seed: int64(seed),
 		Witnesses: witnesses, Threshold: (7*witnesses + 9) / 10, Authorities: pick(st, 1, 3, 3, 3, 3, 3, 3, 5),
-		Duration: scenario.Seconds((st.length + calm).Seconds() + 3),
+		Duration: scenario.Seconds((st.length + calm + proof).Seconds()),
 		Interval: pick[scenario.Millis](st, 250, 500, 1000, 1000, 1000, 1000),
 		Network: scenario.Network{
 			RTT: pick(st, "none", "cities", "cities"), AuthoritySites: []string{"Amsterdam", "London", "Frankfurt"},
@@ -247,36 +244,4 @@ func (st *storm) twist(o *liar.Orders) {
 
 func (st *storm) overlays(f *scenario.Fault) bool {
 	return st.overlay && (f.Do == scenario.Skew || f.Do == scenario.Degrade || f.Do == scenario.DiskFull)
-}
-
-func (st *storm) schedule(w *world) {
-	if st.handover {
-		w.succession.operate(w, st.moment().D())
-	}
-	w.weather = st.weather
-	w.at(w.zero+st.length, func() {
-		w.note("CALM")
-		w.weather = weather{}
-	})
-}
-
-// settle tells the checker what a scenario file cannot say: that the weather hit
-// every node, and who has come under the known limit. Only the ticks after the
-// calm are promised to be on time.
-func (st *storm) settle(w *world, strikes []*scenario.Strike, ticks []scenario.Tick) []*scenario.Strike {
-	for i := range ticks {
-		ticks[i].Covered = ticks[i].Covered && ticks[i].At >= st.length+calm
-	}
-	strikes = slices.Clone(strikes)
-	if st.weather != (weather{}) {
-		all := &scenario.Strike{Fault: scenario.Fault{Do: scenario.Degrade, How: "weather"}, Until: st.length}
-		for id := range w.nodes {
-			all.Victims = append(all.Victims, id)
-		}
-		strikes = append(strikes, all)
-	}
-	for _, n := range w.observer.excused {
-		strikes = append(strikes, &scenario.Strike{Fault: scenario.Fault{Do: scenario.Lie, How: "forgot"}, Until: scenario.Forever, Victims: []int{n.id}})
-	}
-	return strikes
 }

@@ -144,7 +144,9 @@ func (w *world) play() {
 	}
 	w.scheduleFaults()
 	w.clients.schedule()
-	w.run(w.zero + w.scenario.Duration.D())
+	for w.now < w.zero+w.scenario.Duration.D() && w.sound() {
+		w.run(min(w.now+time.Second, w.zero+w.scenario.Duration.D())) // a storm may bring its end forward
+	}
 	for _, n := range w.nodes {
 		n.used = n.meter
 	}
