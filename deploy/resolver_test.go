@@ -27,11 +27,11 @@ var (
 	within  = flag.Duration("within", 0, "fail if a change takes longer from its acknowledgement to a resolver's answer")
 )
 
-// startUnbound runs the shipped configuration, with further server options.
-// It can send to nothing but loopback.
-func startUnbound(t *testing.T, address, primary, options string) *process {
+// startUnbound runs the shipped configuration, with further server options and
+// pairs of edits. It can send to nothing but loopback.
+func startUnbound(t *testing.T, address, primary, options string, edits ...string) {
 	dir := t.TempDir()
-	p := start(t, "unbound", "-d", "-c", write(t, filepath.Join(dir, "unbound.conf"), fmt.Sprintf(`server:
+	start(t, "unbound", "-d", "-c", write(t, filepath.Join(dir, "unbound.conf"), fmt.Sprintf(`server:
 		interface: %s
 		outgoing-interface: 127.0.0.1
 		do-ip6: no
@@ -42,9 +42,8 @@ func startUnbound(t *testing.T, address, primary, options string) *process {
 		use-syslog: no
 		directory: %q
 		%s
-	%s`, at(address), dir, options, adapt(t, "unbound/halden.conf", "127.0.0.1@5300", at(primary)))))
+	%s`, at(address), dir, options, adapt(t, "unbound/halden.conf", append(edits, "127.0.0.1@5300", at(primary))...))))
 	awaitPort(t, address)
-	return p
 }
 
 // startBIND is like startUnbound.
@@ -193,8 +192,8 @@ func TestUnboundDoesNotFallBack(t *testing.T) {
 
 	// They would have been noticed.
 	unbound = freeAddress()
-	startUnbound(t, unbound, primary, hints+"\nauth-zone:\nname: other.\nprimary: "+at(primary)+"\nfallback-enabled: yes\nfor-downstream: no")
-	dig(unbound, "+time=1", "other.")
+	startUnbound(t, unbound, primary, hints, "fallback-enabled: no", "fallback-enabled: yes")
+	dig(unbound, "+time=1", "halden.")
 	eventually(t, func() error {
 		if asked.Load() == 0 {
 			return fmt.Errorf("the stand-in hears nothing, even with fall-back")
@@ -207,15 +206,18 @@ func TestBINDThroughAnOutage(t *testing.T) {
 	need(t, "named", "dig")
 	t.Parallel()
 	n, bind := startNetwork(t), freeAddress()
-	s := n.startResolver(freeAddress(), n.urls("authority")[:1], "--notify", bind, "--max-age", "8s")
+	s := n.startResolver(freeAddress(), n.urls("authority")[:1], "--notify", bind, "--max-age", "6s")
 	setAnswer(n, "first")
-	startBIND(t, bind, s.address)
+	named := startBIND(t, bind, s.address)
 	awaitText(t, "first", ask(bind))
 	setAnswer(n, "second")
 	awaitText(t, "second", ask(bind))
 
 	n.stop(syscall.SIGTERM)
 	awaitText(t, "status: SERVFAIL", s.soa)
+	awaitText(t, "second", ask(bind)) // until the SOA's expire time, or a restart
+	named.stop(syscall.SIGTERM)
+	startBIND(t, bind, s.address)
 	awaitText(t, "status: SERVFAIL", ask(bind))
 	awaitText(t, "past the maximum age", s.log)
 	if warning, _, _ := strings.Cut(s.log(), "past the maximum age"); !strings.Contains(warning, "growing old") {

@@ -224,11 +224,9 @@ func TestAge(t *testing.T) {
 	l.Publish(firstSOA)
 	r := run(t, configFor(t, l, l.Serve(t)))
 	r.reaches(1)
-	request := new(dns.Msg).SetQuestion(".", dns.TypeSOA).SetEdns0(1232, false)
-	request.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_EXPIRE{Code: dns.EDNS0EXPIRE, Empty: true}}
-	reply, _, err := (&dns.Client{Net: "tcp", Timeout: time.Minute}).Exchange(request, r.Addr())
-	if err != nil || reply.IsEdns0().Option[0].(*dns.EDNS0_EXPIRE).Expire > 1800 || !strings.Contains(r.get("/readyz"), string(ageing)) {
-		t.Errorf("half-way to the maximum age: %v, %v, %s", reply, err, r.get("/readyz"))
+	r.want(0, "1 1")
+	if ready := r.get("/readyz"); !strings.Contains(ready, string(ageing)) {
+		t.Errorf("half-way to the maximum age: %s", ready)
 	}
 
 	// A new statement with an old certificate is history, not a zone to serve.

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"net"
 	"slices"
-	"time"
 
 	"github.com/miekg/dns"
 
@@ -19,8 +18,7 @@ const messageSize = 16 << 10
 func (r *Resolver) answer(w dns.ResponseWriter, request *dns.Msg) {
 	reply := new(dns.Msg).SetReply(request)
 	reply.Compress = true
-	v := r.serving()
-	records, rcode := v.answer(request, w.RemoteAddr())
+	records, rcode := r.serving().answer(request, w.RemoteAddr())
 	if reply.Rcode = rcode; request.IsEdns0() != nil {
 		reply.SetEdns0(1232, false)
 	}
@@ -29,7 +27,6 @@ func (r *Resolver) answer(w dns.ResponseWriter, request *dns.Msg) {
 		return
 	}
 	reply.Authoritative = true
-	r.limitExpiry(request, reply, v)
 	size := 0
 	for name, record := range records {
 		n := len(name) + 10 + len(record.Data)
@@ -43,17 +40,6 @@ func (r *Resolver) answer(w dns.ResponseWriter, request *dns.Msg) {
 		reply.Answer = append(reply.Answer, zone.Opaque(name, record))
 	}
 	w.WriteMsg(reply)
-}
-
-// limitExpiry tells a secondary that asks, as in RFC 7314, to stop using the
-// zone when this process would.
-func (r *Resolver) limitExpiry(request, reply *dns.Msg, v *version) {
-	asked := request.IsEdns0()
-	if asked == nil || !slices.ContainsFunc(asked.Option, func(o dns.EDNS0) bool { return o.Option() == dns.EDNS0EXPIRE }) {
-		return
-	}
-	left := (r.config.MaxAge - time.Since(v.time)).Seconds()
-	reply.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_EXPIRE{Code: dns.EDNS0EXPIRE, Expire: uint32(min(max(left, 1), float64(v.soa.Expire)))}}
 }
 
 // records is what an answer holds, in order.
