@@ -93,7 +93,7 @@ func (r *Replica) issue() {
 		return
 	}
 	if !r.propose(&agenda.Issue{
-		Number: tip.Number, Tick: tick, Bytes: tip.Bytes, Batch: seqs(batch), Inline: seqs(inline), Released: r.matched,
+		Number: tip.Number, Tick: tick, Bytes: tip.Bytes, Batch: agenda.Seqs(batch), Inline: agenda.Seqs(inline), Released: r.matched,
 	}) {
 		return
 	}
@@ -129,12 +129,4 @@ func (r *Replica) begin() {
 		g.begun = true
 		r.submit(r.config.Zone, true, func(error) { g.begun = false })
 	}
-}
-
-func seqs(changes []*agenda.Change) []uint64 {
-	all := make([]uint64, len(changes))
-	for i, c := range changes {
-		all[i] = c.Seq
-	}
-	return all
 }

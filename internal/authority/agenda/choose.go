@@ -148,3 +148,12 @@ func (q Queue) Batch(seen uint64) []*Change {
 		return true
 	})
 }
+
+// Seqs returns how an [Issue] names changes.
+func Seqs(changes []*Change) []uint64 {
+	all := make([]uint64, len(changes))
+	for i, c := range changes {
+		all[i] = c.Seq
+	}
+	return all
+}
