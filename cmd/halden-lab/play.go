@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/internal/tree"
+	"halden.example/halden/lab/cosi"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
 )
@@ -34,7 +35,7 @@ func (f *playFlags) load(path string) (*scenario.Scenario, error) {
 		return nil, err
 	}
 	if f.tree != "" {
-		if _, err := tree.ParseShape(f.tree); err != nil {
+		if _, err := tree.ParseShape(cosi.Inside(f.tree)); err != nil {
 			return nil, fmt.Errorf("--tree: %w", err)
 		}
 		f.notes = append(f.notes, "the tree's shape was set to "+f.tree)

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/internal/tree"
+	"halden.example/halden/lab/cosi"
 	"halden.example/halden/lab/sim"
 )
 
@@ -80,11 +81,11 @@ func (f *simulateFlags) playFile(cmd *cobra.Command, path string, trace io.Write
 	if err != nil {
 		return err
 	}
-	shape, err := tree.ParseShape(f.tree)
+	shape, err := tree.ParseShape(cosi.Inside(f.tree))
 	if err != nil {
 		return err
 	}
-	r, h, err := sim.Play(cmd.Context(), s, sim.Options{Data: f.data, Shape: shape, WholeZone: f.wholeZone, Trace: trace})
+	r, h, err := sim.Play(cmd.Context(), s, sim.Options{Data: f.data, Shape: shape, CoSi: f.tree == cosi.Name, WholeZone: f.wholeZone, Trace: trace})
 	if err != nil {
 		return err
 	}
@@ -98,7 +99,7 @@ func (f *simulateFlags) playFile(cmd *cobra.Command, path string, trace io.Write
 func (f *simulateFlags) playSeeds(cmd *cobra.Command, trace io.Writer) error {
 	// A seed makes much garbage and keeps little.
 	if os.Getenv("GOGC") == "" {
-	debug.SetGCPercent(400)
+		debug.SetGCPercent(400)
 	}
 
 	ctx, stop := context.WithCancel(cmd.Context())

@@ -15,11 +15,20 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/ledger"
 	"halden.example/halden/internal/wire"
 )
 
 // Name selects this tree in the lab.
 const Name = "cosi"
+
+// Inside returns the shape that the nodes are told, when the lab is asked for tree.
+func Inside(tree string) string {
+	if tree == Name {
+		return "star"
+	}
+	return tree
+}
 
 const (
 	fanOut    = 16
@@ -35,7 +44,9 @@ type Node struct {
 	roster   *cosign.Roster
 	place    int
 
-	missing cosign.Set // as of the newest round
+	missing cosign.Set    // as of the newest round
+	misses  []int         // at the leader: the rounds that each witness has missed in a row
+	hellos  []*wire.Hello // and its last hello
 	rounds  []*round
 	replica core.Peer // the last to have spoken, which can be asked for addresses
 	askAt   time.Time
@@ -44,6 +55,7 @@ type Node struct {
 type round struct {
 	id      wire.Round
 	message []byte
+	missing cosign.Set
 	parent  core.Peer
 	awaited []core.Peer // the children, and a witness itself
 	parts   []cosign.Aggregate
@@ -51,14 +63,21 @@ type round struct {
 	done    bool // reported, or at the leader, handed to the machine
 }
 
-// New returns a node that does nothing until it has wrapped an environment and
-// the machine made with it.
-func New(roster *cosign.Roster) *Node {
-	return &Node{roster: roster, missing: cosign.NewSet(len(roster.Witnesses))}
+// If returns a node that is to wrap an environment and the machine made with it.
+// If it is not wanted, that is the nil Node, which leaves both as they are.
+func If(wanted bool, roster *cosign.Roster) *Node {
+	if !wanted {
+		return nil
+	}
+	n := len(roster.Witnesses)
+	return &Node{roster: roster, missing: cosign.NewSet(n), misses: make([]int, n), hellos: make([]*wire.Hello, n)}
 }
 
 // WrapEnv returns the environment to make the machine with.
 func (n *Node) WrapEnv(env core.Env) core.Env {
+	if n == nil {
+		return env
+	}
 	n.env, n.Net, n.place = env, env.Net, top
 	if i, ok := n.roster.Index(string(env.Self)); ok {
 		n.place = i
@@ -69,8 +88,16 @@ func (n *Node) WrapEnv(env core.Env) core.Env {
 
 // WrapMachine returns the machine to drive.
 func (n *Node) WrapMachine(m core.Machine) core.Machine {
+	if n == nil {
+		return m
+	}
 	n.machine = m
 	return n
+}
+
+// Ledger returns the wrapped machine's ledger, which a liar around this node needs.
+func (n *Node) Ledger() *ledger.Ledger {
+	return n.machine.(interface{ Ledger() *ledger.Ledger }).Ledger()
 }
 
 // below lists the nearest descendants of place that are not in skip, and
@@ -118,6 +145,9 @@ func (n *Node) Receive(from core.Peer, m wire.Message) {
 		return
 	case *wire.Hello:
 		if i, ok := n.roster.Index(string(from)); ok && m.Able {
+			again := *m
+			again.Unheard = false
+			n.hellos[i], n.misses[i] = &again, 0
 			n.missing[i/8] &^= 1 << (i % 8)
 		}
 	case *wire.Proposal:
@@ -140,9 +170,13 @@ func (n *Node) Receive(from core.Peer, m wire.Message) {
 
 // Wake implements [core.Machine].
 func (n *Node) Wake() time.Time {
-	n.machine.Wake() // it may sign, which completes a round
 	now, next := n.env.Clock.Now(), core.Never
-	n.locate(now)
+	if n.place == top {
+		n.reassure(now)
+	} else {
+		n.locate(now)
+	}
+	n.machine.Wake() // it may sign, which completes a round
 	n.rounds = slices.DeleteFunc(n.rounds, func(r *round) bool { return now.Sub(r.due) > 5*levelWait })
 	for _, r := range n.rounds {
 		if n.conclude(r, len(r.awaited) == 0 || !now.Before(r.due)); now.Before(r.due) {
@@ -152,9 +186,23 @@ func (n *Node) Wake() time.Time {
 	return core.Earliest(next, n.machine.Wake())
 }
 
+// reassure repeats the witnesses' hellos to the leader, which expects answers
+// far sooner than this tree gives them, and would take everyone for dead.
+func (n *Node) reassure(now time.Time) {
+	if now.Before(n.askAt) {
+		return
+	}
+	n.askAt = now.Add(50 * time.Millisecond)
+	for i, hello := range n.hellos {
+		if hello != nil && len(n.rounds) > 0 && !n.missing.Has(i) {
+			n.machine.Receive(core.Witness(n.roster, i), hello)
+		}
+	}
+}
+
 // locate asks for the addresses of all that a witness might have to adopt.
 func (n *Node) locate(now time.Time) {
-	if n.place == top || n.replica == "" || now.Before(n.askAt) {
+	if n.replica == "" || now.Before(n.askAt) {
 		return
 	}
 	n.askAt = now.Add(3 * time.Second)

@@ -24,7 +24,7 @@ func (n *Node) begin(p *wire.Proposal, parent core.Peer) {
 	}
 	children, levels := n.below(n.place, n.missing)
 	n.Net.Send(&wire.Proposal{Stamp: p.Stamp, Statement: p.Statement, Changes: slices.Concat(n.missing, p.Changes), Relay: true}, children...)
-	r := &round{id: id, message: p.Stamp.Message(), parent: parent, awaited: slices.Clone(children)}
+	r := &round{id: id, message: p.Stamp.Message(), missing: slices.Clone(n.missing), parent: parent, awaited: slices.Clone(children)}
 	r.due = n.env.Clock.Now().Add(levelWait * time.Duration(max(levels, 1)))
 	if n.place != top {
 		r.awaited = append(r.awaited, n.env.Self)
@@ -68,27 +68,31 @@ func (n *Node) conclude(r *round, over bool) {
 		if n.place == top {
 			n.hand(r.id, signers, sum)
 		} else {
-			n.Net.Send(&wire.Report{Round: r.id, Signers: signers, Signature: sum}, r.parent)
+			// Twice, in place of the reliable connections that CoSi had.
+			n.Net.Send(&wire.Report{Round: r.id, Signers: signers, Signature: sum}, r.parent, r.parent)
 		}
 	}
 	if over && n.place == top {
 		r.done, r.parts = true, nil
-		n.notice(signers)
+		n.notice(r, signers)
 	}
 }
 
-// notice marks as missing those who were asked and did not sign. Whoever was
+// notice marks as missing those who were asked twice and did not sign. Whoever was
 // only behind one of them was not asked, and is not marked.
-func (n *Node) notice(signers []int) {
+func (n *Node) notice(r *round, signers []int) {
 	signed := func(i int) bool { _, ok := slices.BinarySearch(signers, i); return ok }
-	before := slices.Clone(n.missing)
 	for i := range n.roster.Witnesses {
 		parent := i/fanOut - 1
-		for parent != top && before.Has(parent) {
+		for parent != top && r.missing.Has(parent) {
 			parent = parent/fanOut - 1
 		}
-		if !signed(i) && (parent == top || signed(parent)) {
-			n.missing.Add(i)
+		if signed(i) {
+			n.misses[i] = 0
+		} else if !r.missing.Has(i) && (parent == top || signed(parent)) {
+			if n.misses[i]++; n.misses[i] >= 2 {
+				n.missing.Add(i)
+			}
 		}
 	}
 }

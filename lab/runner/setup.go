@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/config"
+	"halden.example/halden/lab/cosi"
 	"halden.example/halden/lab/emulator"
 	"halden.example/halden/lab/load"
 	"halden.example/halden/lab/scenario"
@@ -51,7 +52,7 @@ func (r *run) startSwitch() (err error) {
 // layOut makes the program, keys and configuration, all new.
 func (r *run) layOut(ctx context.Context) (*config.Network, error) {
 	dir := r.nodesDir()
-	plan, err := load.Plan(r.Scenario, r.zone, dir, r.Tree)
+	plan, err := load.Plan(r.Scenario, r.zone, dir, cosi.Inside(r.Tree))
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +88,7 @@ func (r *run) layOut(ctx context.Context) (*config.Network, error) {
 // useLabBuild swaps the program of the nodes that may have to lie or keep a wrong clock.
 func (r *run) useLabBuild() error {
 	for _, replicas := range []bool{false, true} {
-		if !slices.ContainsFunc(r.Faults, func(f scenario.Fault) bool {
+		if r.Tree != cosi.Name && !slices.ContainsFunc(r.Faults, func(f scenario.Fault) bool {
 			return (f.Do == scenario.Lie || f.Do == scenario.Skew) && f.Who.Pick.Replicas() == replicas
 		}) {
 			continue
@@ -99,7 +100,7 @@ func (r *run) useLabBuild() error {
 		role := ""
 		for node, p := range r.fleet.processes {
 			if r.IsReplica(node) == replicas {
-				p.labBuild, p.Argv, role = true, []string{self, "node", p.Role, p.Config}, p.Role
+				p.labBuild, p.Argv, role = true, []string{self, "node", p.Role, p.Config, r.Tree}, p.Role
 			}
 		}
 		r.note("each %s process was the lab's build, which can lie and keep a wrong clock", role)

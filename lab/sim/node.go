@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/internal/disk"
 	"halden.example/halden/internal/ledger"
 	"halden.example/halden/internal/witness"
+	"halden.example/halden/lab/cosi"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/liar"
 	"halden.example/halden/lab/report"
@@ -130,12 +131,13 @@ func (n *node) assemble() (err error) {
 		Self: n.name, Clock: n, Net: n, Crypto: pricedCrypto{n}, Log: w.logger(n),
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64())),
 	}
+	rival := cosi.If(w.cosi, w.keys.Roster)
 	var s server
 	if n.isReplica() {
 		n.liar = liar.NewAuthority(w.keys.Authority)
 		n.liar.Forged = w.clients.forged
 		n.instruct()
-		s, err = authority.New(n.liar.WrapEnv(env, n), authority.Config{
+		s, err = authority.New(rival.WrapEnv(n.liar.WrapEnv(env, n)), authority.Config{
 			Roster: w.keys.Roster, FS: n.disk, Key: w.keys.Authority, Replicas: w.replicas,
 			Interval: w.scenario.Interval.D(), Zone: w.zone, Shape: w.shape, Rebuild: n.rebuild,
 			Ledger: ledger.Config{SaveEvery: w.tuning.saveEvery}, LogSize: w.tuning.logSize,
@@ -151,10 +153,10 @@ func (n *node) assemble() (err error) {
 		}
 		env = n.liar.WrapEnv(env, n)
 		env.Net = tap{env.Net, &n.past}
-		s, err = witness.New(env, config)
+		s, err = witness.New(rival.WrapEnv(env), config)
 	}
 	if err == nil {
-		n.server, n.machine = s, n.liar.WrapMachine(s)
+		n.server, n.machine = s, n.liar.WrapMachine(rival.WrapMachine(s))
 	}
 	return err
 }

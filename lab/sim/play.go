@@ -19,6 +19,7 @@ import (
 type Options struct {
 	Data  string // the folder of zones and matrices, or "" for the built-in ones
 	Shape tree.Shape
+	CoSi  bool // wrap the nodes in the plain CoSi tree
 	// WholeZone starts the log from all of the scenario's zone. Every witness
 	// holds its own copy, so by default the log starts from a few names of it.
 	WholeZone bool
@@ -44,7 +45,7 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report,
 	}
 	w := newWorld(plan{
 		scenario: s, places: places, keys: standin.NewNetwork(s.Witnesses, s.Threshold),
-		zone: first, names: names, shape: o.Shape, trace: o.Trace, warmUp: 10,
+		zone: first, names: names, shape: o.Shape, cosi: o.CoSi, trace: o.Trace, warmUp: 10,
 	})
 	w.every(0, 100*time.Millisecond, func() bool {
 		if ctx.Err() != nil {

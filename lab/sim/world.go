@@ -48,6 +48,7 @@ type plan struct {
 	zone     []byte             // the first changes
 	names    *snapshot.Snapshot // from which the traffic is drawn
 	shape    tree.Shape
+	cosi     bool
 	trace    io.Writer
 
 	tuning     tuning
