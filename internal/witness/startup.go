@@ -127,7 +127,7 @@ func (w *Witness) receivePending(from core.Peer, m *wire.Pending) {
 	if !member.answered {
 		was := s.complete
 		if s.count(member); s.complete && !was {
-			w.env.Log.Debug("heard from the sample", "asked", len(s.members), "answered", s.answers, "took", w.sinceStart())
+			w.env.Log.Info("heard from the sample", "asked", len(s.members), "answered", s.answers, "took", w.sinceStart().Round(time.Millisecond))
 			w.tryEndSitOut()
 		}
 	}
