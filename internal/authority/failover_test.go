@@ -60,6 +60,22 @@ func TestNothingIsServedUntilWitnessesHoldItsCertificate(t *testing.T) {
 	n.publishes(3, 1500*time.Millisecond)
 }
 
+// With few witnesses, the death of a signer can leave too few to hold its certificate.
+func TestOthersHoldWhatTheSignersCannot(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.untilPhase(900 * time.Millisecond)
+	n.drop = func(from, _ core.Peer, m wire.Message) bool {
+		switch m.(type) {
+		case *wire.Held:
+			return from < "w3"
+		case *wire.Piece:
+			return from > "w4"
+		}
+		return false
+	}
+	n.publishes(6, 12*time.Second)
+}
+
 func TestNothingIsServedUntilItsCertificateIsCommitted(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.untilPhase(60 * time.Millisecond)

@@ -34,7 +34,7 @@ type attempt struct {
 }
 
 func (a *attempt) held() bool {
-	return a.certificate != nil && len(a.holders) >= min(holdersNeeded, a.certificate.Aggregate.Signers.Count())
+	return a.certificate != nil && len(a.holders) >= min(holdersNeeded, a.certificate.Roster().Threshold)
 }
 
 // collect has the witnesses sign every committed statement that needs it.
@@ -103,10 +103,10 @@ func (r *Replica) askToHold(l *link, earlier []*link) {
 		if l.asked == 0 {
 			l.askedFrom = map[core.Peer]bool{}
 		} else {
-			// The nearest may all have failed together.
-			all := slices.Collect(signers.All())
+			// The nearest may all have failed together, and in a small roster too few
+			// signers may be left. Any witness holds a certificate as well as they do.
 			for range holdersAsked {
-				if p := core.Witness(r.head.Roster, all[r.env.Rand.IntN(len(all))]); !slices.Contains(ask, p) {
+				if p := core.Witness(r.head.Roster, r.env.Rand.IntN(len(r.head.Roster.Witnesses))); !slices.Contains(ask, p) {
 					ask = append(ask, p)
 				}
 			}
