@@ -68,11 +68,12 @@ type Catchup struct {
 	calls  []*call
 	status Status
 
-	target  uint64 // known to be published
-	rumour  rumour
-	head    uint64    // at the last Wake
-	movedAt time.Time // when the head last moved, or had no need to
-	pauseTo time.Time // the ledger has refused something
+	target    uint64 // known to be published
+	rumour    rumour
+	head      uint64    // at the last Wake
+	wasBehind bool      // then
+	movedAt   time.Time // when the head last moved, or had no need to
+	pauseTo   time.Time // the ledger has refused something
 
 	runs    []*run
 	jump    *jump
@@ -105,7 +106,7 @@ type Status struct {
 // New returns a Catchup that knows of nothing past the ledger's head.
 func New(env core.Env, config Config) *Catchup {
 	config.Far = cmp.Or(config.Far, 512)
-	c := &Catchup{env: env, config: config, ledger: config.Ledger, movedAt: env.Clock.Now()}
+	c := &Catchup{env: env, config: config, ledger: config.Ledger}
 	c.server = newServer(env, config.Ledger, &c.status)
 	c.pool = pool{env: env, config: &c.config}
 	return c
@@ -185,13 +186,14 @@ func (c *Catchup) advance(now time.Time) time.Time {
 	}
 	c.applyRuns(now)
 	head := c.ledger.Head()
-	if head.Number != c.head || head.Number >= c.target {
-		c.head, c.movedAt = head.Number, now
+	if head.Number != c.head || !c.wasBehind {
+		c.movedAt = now
 	}
+	c.head, c.wasBehind = head.Number, head.Number < c.target
 	if c.rumour.number <= head.Number {
 		c.rumour.tries = 0
 	}
-	behind, rumoured := head.Number < c.target, c.rumour.tries > 0
+	behind, rumoured := c.wasBehind, c.rumour.tries > 0
 	if !behind && !rumoured {
 		// The last question about a rumour may still be answered.
 		if len(c.calls) == 0 {
@@ -202,18 +204,18 @@ func (c *Catchup) advance(now time.Time) time.Time {
 
 	// A ledger that begins with a later roster cannot verify the first statements.
 	far := head.Number == 0 && head.Roster.Generation > 1 || behind && c.target-head.Number > uint64(c.config.Far)
-	stuck := behind && now.Sub(c.movedAt) >= stuckAfter && (len(c.runs) == 0 || c.runs[0].entries == nil)
 	// Asking for an anchor turns a rumour of a distant head into a target.
 	distant := !behind && c.rumour.number-head.Number > runLength
-	if far || stuck || distant || c.jump != nil && c.jump.transfer != nil {
-		next := c.wakeJump(now, far || stuck)
-		if !stuck || c.jump.transfer != nil {
-			return next
-		}
-		return core.Earliest(next, c.wakeReplay(now))
+	if far || distant {
+		return c.wakeJump(now, far)
 	}
-	c.jump = nil
-	return core.Earliest(c.wakeReplay(now), c.movedAt.Add(stuckAfter))
+	next := c.movedAt.Add(c.replayPatience())
+	if !now.Before(next) || c.jump != nil && c.jump.anchor != nil {
+		next = c.wakeJump(now, true) // and whichever of the two ends first wins
+	} else {
+		c.jump = nil
+	}
+	return core.Earliest(next, c.wakeReplay(now))
 }
 
 // pursue asks about something past the head: for as long as it takes if that is

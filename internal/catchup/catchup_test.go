@@ -27,6 +27,15 @@ func TestTwentyMissedStatementsTakeOneRoundTrip(t *testing.T) {
 	}
 }
 
+// A process that was stopped has not been woken, and must not think itself stuck.
+func TestPauseIsNoReasonToJump(t *testing.T) {
+	w := newWorld(t, 10, 30)
+	w.Run(2 * stuckAfter)
+	if w.reach(30, trip); w.questions() != 2 {
+		t.Errorf("it asked %v", w.asked)
+	}
+}
+
 func TestReplayWithBatchesAndHandovers(t *testing.T) {
 	for _, c := range [][2]uint64{{0, 90}, {100, 190}, {119, 120}} {
 		w := newWorld(t, c[0], c[1])

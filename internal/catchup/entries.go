@@ -21,6 +21,9 @@ const (
 	manySources    = 24
 )
 
+// slowTransfer is longer than size bytes should take to come from many peers.
+func slowTransfer(size int) time.Duration { return time.Duration(size/(400<<10)) * time.Second }
+
 // entries is a run of statements that follow one another.
 type entries struct {
 	before      cosign.Frontier
@@ -119,7 +122,7 @@ func (c *Catchup) fetch(now time.Time, f *fetcher, number uint64, d cosign.Diges
 	// Spread does not say which peers fail it, so the longer it takes, the more it gets.
 	waited := now.Sub(f.since)
 	want := min(2+d.Size/bytesPerSource+int(waited/time.Second), manySources)
-	overdue := waited > time.Second+time.Duration(d.Size/(400<<10))*time.Second
+	overdue := waited > time.Second+slowTransfer(d.Size)
 	var peers []core.Peer
 	for _, s := range c.pool.ready(now, number, want, overdue) {
 		peers = append(peers, s.peer)

@@ -83,6 +83,14 @@ func (c *Catchup) askRun(now time.Time, r *run, first uint64) time.Time {
 	})
 }
 
+// replayPatience is how long the head may stand still before replay counts as stuck.
+func (c *Catchup) replayPatience() time.Duration {
+	if len(c.runs) > 0 && c.runs[0].entries != nil && c.runs[0].entries.large != nil {
+		return stuckAfter + slowTransfer(c.runs[0].entries.large.PayloadSize())
+	}
+	return stuckAfter
+}
+
 // applyRuns publishes the runs that have come, as far as they follow the head.
 func (c *Catchup) applyRuns(now time.Time) {
 	for len(c.runs) > 0 {

@@ -165,6 +165,9 @@ func (l *Log) create() error {
 			return err
 		}
 	}
+	if err := l.fsys.Sync(); err != nil {
+		return err
+	}
 	zeros := make([]byte, l.size*sectorSize)
 	for i := range l.files {
 		f, err := l.fsys.Create(l.fileName(i))

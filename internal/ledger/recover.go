@@ -124,7 +124,7 @@ func (l *Ledger) replay() error {
 	)
 	apply := func() (err error) {
 		head.Snapshot, err = head.Snapshot.Apply(changes[:covered])
-		changes, covered = changes[covered:], 0
+		changes, covered = nil, 0
 		return err
 	}
 	for n := head.Number + 1; l.store.unindexed(kindStatement, n); n++ {
@@ -135,13 +135,17 @@ func (l *Ledger) replay() error {
 		if s.Handover != nil {
 			e.Payload = e.Payload[s.Batch.Size:]
 		}
-		frontier, changes = frontier.Append(cosign.LeafHash(e.Statement)), append(changes, e.Payload...)
+		if frontier = frontier.Append(cosign.LeafHash(e.Statement)); changes == nil {
+			changes = e.Payload
+		} else {
+			changes = append(changes, e.Payload...)
+		}
 		if !l.store.unindexed(kindCertificate, n) {
 			l.holes[Certificates].add(n, n)
 			continue
 		}
 		head.Statement, head.Bytes, head.Frontier, covered, moved = s, e.Statement, frontier, len(changes), true
-		if covered > saveBytes {
+		if covered > largePayload {
 			if err := apply(); err != nil {
 				return err
 			}
