@@ -37,7 +37,7 @@ func (r *Report) page() ([]byte, error) {
 
 // X places a time, in seconds.
 func (c chart) X(at float64) float64 {
-	return round(left + width*min(max(at/float64(c.Scenario.Duration), 0), 1))
+	return round(left + width*min(max(at/(c.Scenario.Duration.D()+c.Scenario.Interval.D()).Seconds(), 0), 1))
 }
 
 // WaitY places a wait. One that is off the scale sits at its edge.
