@@ -93,6 +93,7 @@ type Replica struct {
 	rosters
 	poll     poll
 	evidence evidence
+	keys     map[string]*cosign.AuthorityKey // by verifier
 	apex     snapshot.Name
 	others   []core.Peer
 	muted    map[core.Peer]time.Time // witnesses that sent something costly and false
@@ -130,7 +131,10 @@ func New(env core.Env, c Config) (*Replica, error) {
 	if r.ledger, err = ledger.Open(c.FS, c.Roster, c.Ledger); err != nil {
 		return nil, err
 	}
-	r.head = r.ledger.Head()
+	r.head, r.keys = r.ledger.Head(), map[string]*cosign.AuthorityKey{c.Key.Verifier(): c.Key}
+	if c.NextKey != nil {
+		r.keys[c.NextKey.Verifier()] = c.NextKey
+	}
 	if r.keyFor(r.head.Roster) == nil && r.keyFor(c.Roster) == nil {
 		return nil, fmt.Errorf("the roster's authority is %s, but this replica's key is %s", r.head.Roster.Authority, c.Key.Verifier())
 	}
@@ -193,7 +197,7 @@ func (r *Replica) Receive(from core.Peer, m wire.Message) {
 		}
 	case *wire.Store:
 		if from.IsReplica() {
-			r.shelf.store(m.Digest, from)
+			r.onStore(from, m.Digest)
 		}
 	case *wire.Stored:
 		if from.IsReplica() {
@@ -254,7 +258,8 @@ func (r *Replica) chores() {
 		r.tendOffers()
 		r.considerSuccessor()
 	}
-	if len(r.links) == 0 || r.stalledFor() > time.Second {
+	// Just after a statement is published, the next is furthest away.
+	if idle := r.now.Sub(r.movedAt); idle < 2*choresEvery || idle > 2*time.Second {
 		r.log.Compact()
 	}
 	r.again()

@@ -15,8 +15,9 @@ import (
 // chain joins the agenda to the ledger. Every replica works out the snapshot after
 // each committed statement as it comes, so that it is ready to serve it or to lead.
 type chain struct {
-	head  *ledger.Tip
-	links []*link // the committed statements after head, as far as their payloads are at hand
+	head    *ledger.Tip
+	movedAt time.Time
+	links   []*link // the committed statements after head, as far as their payloads are at hand
 
 	matched uint64            // up to here, the agenda's statements are the ledger's
 	known   uint64            // the highest number known to be published
@@ -179,7 +180,7 @@ func (r *Replica) noteHead() {
 		r.links = nil
 	}
 	old := r.head.Roster
-	r.head, r.known = head, max(r.known, head.Number)
+	r.head, r.movedAt, r.known = head, r.now, max(r.known, head.Number)
 	r.match()
 	if r.reign != nil {
 		// Twice, since a client at another replica would wait out any loss.

@@ -205,6 +205,12 @@ func TestTenStatementsASecondAreReleasedInOrder(t *testing.T) {
 		return false
 	}
 	n.publishes(200, 22*time.Second)
+	// A statement is always in flight, and the log must be compacted all the same.
+	for _, r := range n.replicas {
+		if _, records, err := disk.OpenLog(r.disk.Clone(), "raft", n.config.LogSize); err != nil || len(records) > 200 {
+			t.Errorf("%s has %d records: %v", r.peer, len(records), err)
+		}
+	}
 }
 
 func TestAFollowerThatWasLongAwayGetsAnImage(t *testing.T) {

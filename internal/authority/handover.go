@@ -186,12 +186,7 @@ func (r *Replica) handedOver(old *cosign.Roster, certificate []byte) {
 }
 
 func (r *Replica) keyFor(roster *cosign.Roster) *cosign.AuthorityKey {
-	for _, key := range []*cosign.AuthorityKey{r.config.Key, r.config.NextKey} {
-		if key != nil && key.Verifier() == roster.Authority {
-			return key
-		}
-	}
-	return nil
+	return r.keys[roster.Authority]
 }
 
 func (r *Replica) approved() bool {

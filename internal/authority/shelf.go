@@ -101,12 +101,16 @@ func (s *shelf) fetch(d cosign.Digest, number uint64, from func() []core.Peer) *
 	return it
 }
 
-// store fetches d from another replica, and tells it once that is on disk.
-func (s *shelf) store(d cosign.Digest, from core.Peer) {
+// onStore fetches d from another replica, and tells it once that is on disk.
+func (r *Replica) onStore(from core.Peer, d cosign.Digest) {
 	if d.Size == 0 || d.Size > cosign.MaxBatch {
 		return
 	}
-	it := s.fetch(d, 0, func() []core.Peer { return []core.Peer{from} })
+	it := r.shelf.name(d)
+	if first := r.config.Zone; it.data == nil && len(first) == d.Size && cosign.DigestOf(first) == d {
+		it.data = first
+	}
+	r.shelf.fetch(d, 0, func() []core.Peer { return []core.Peer{from} })
 	if !slices.Contains(it.askers, from) {
 		it.askers = append(it.askers, from)
 	}

@@ -83,6 +83,7 @@ type Node struct {
 	pulses
 	sender
 	changing uint64 // the index of the last change of members that it proposed
+	tendAt   time.Time
 }
 
 // New loads the log, and applies the entries that it knows to be committed.

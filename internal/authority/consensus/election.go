@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -83,6 +84,25 @@ func (n *Node) loyal(m *raftpb.Message) bool {
 		return false
 	}
 	return n.role == raft.StateLeader || n.lead != raft.None && n.now.Sub(n.leaderHeard) < n.timeout()*3/4
+}
+
+// yield reports whether to answer a pre-vote, and keeps out of its sender's way.
+// Raft lets two replicas whose pre-votes cross encourage each other, and then they
+// split the vote. Here the one with the lesser log, or else the lesser ID, withdraws.
+func (n *Node) yield(m *raftpb.Message) bool {
+	last := n.store.last()
+	order := cmp.Or(cmp.Compare(m.GetLogTerm(), n.store.termAt(last)), cmp.Compare(m.GetIndex(), last))
+	if order < 0 || m.GetTerm() <= n.Term() {
+		return true // with a refusal
+	}
+	if n.role == raft.StatePreCandidate {
+		if order == 0 && m.GetFrom() < n.store.id {
+			return false
+		}
+		n.restart()
+	}
+	n.campaignAt = later(n.campaignAt, n.now.Add(n.QuorumTrip()*3/2+heartbeat/4))
+	return true
 }
 
 func (n *Node) runTimers() {

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -117,7 +118,7 @@ func (n *Node) maySupport(lastTerm, lastIndex uint64) bool {
 // receiveRaft passes on the messages that Raft can safely be shown.
 func (n *Node) receiveRaft(from core.Peer, envelope *wire.Raft) {
 	m := new(raftpb.Message)
-	if !n.Sound() || proto.Unmarshal(envelope.Body, m) != nil || m.GetTo() != n.store.id || m.GetTerm() == 0 {
+	if !n.Sound() || proto.Unmarshal(envelope.Body, m) != nil || m.GetTo() != n.store.id || m.GetTerm() == 0 || m.GetTerm() > math.MaxInt64 {
 		return
 	}
 	if n.drain(); !n.enter(envelope.Group) || !n.note(from, m.GetFrom()) {
@@ -130,6 +131,8 @@ func (n *Node) receiveRaft(from core.Peer, envelope *wire.Raft) {
 		}
 		if m.GetType() == raftpb.MsgVote {
 			n.campaignAt = later(n.campaignAt, n.now.Add(n.retryTime()))
+		} else if !n.yield(m) {
+			return
 		}
 	case raftpb.MsgVoteResp:
 		n.doubt = n.doubt || envelope.Doubt && n.role == raft.StateCandidate && !m.GetReject()
@@ -162,7 +165,9 @@ func (n *Node) follow(from core.Peer, m *raftpb.Message, envelope *wire.Raft) {
 	n.doubt = envelope.Doubt || n.doubt && !n.level()
 	switch m.GetType() {
 	case raftpb.MsgApp:
-		n.stepAppend(m)
+		if wellFormed(m) {
+			n.stepAppend(m)
+		}
 	case raftpb.MsgSnap:
 		at := m.GetSnapshot().GetMetadata()
 		if n.contradicts(at.GetIndex(), at.GetTerm()) {
@@ -186,6 +191,24 @@ func (n *Node) follow(from core.Peer, m *raftpb.Message, envelope *wire.Raft) {
 	}
 }
 
+// wellFormed reports whether an append's entries could be part of a leader's log.
+func wellFormed(m *raftpb.Message) bool {
+	index, term := m.GetIndex(), m.GetLogTerm()
+	if index > math.MaxInt64 || term > m.GetTerm() || (index == 0) != (term == 0) {
+		return false
+	}
+	for _, e := range m.GetEntries() {
+		if e.GetIndex() != index+1 || e.GetTerm() < max(term, 1) || e.GetTerm() > m.GetTerm() {
+			return false
+		}
+		if _, valid := parseChange(e); !valid && e.GetType() != raftpb.EntryNormal {
+			return false
+		}
+		index, term = e.GetIndex(), e.GetTerm()
+	}
+	return true
+}
+
 // contradicts reports whether the leader has, at index, an entry of another term
 // than the one that this replica knows to be committed there.
 func (n *Node) contradicts(index, term uint64) bool {
@@ -201,11 +224,6 @@ func (n *Node) contradicts(index, term uint64) bool {
 func (n *Node) admitAppend(m *raftpb.Message) bool {
 	if m.GetTerm() < n.Term() {
 		return false
-	}
-	for i, e := range m.GetEntries() {
-		if e.GetIndex() != m.GetIndex()+1+uint64(i) {
-			return false
-		}
 	}
 	for {
 		if n.contradicts(m.GetIndex(), m.GetLogTerm()) {

@@ -49,7 +49,12 @@ func (n *Node) isMember(id uint64) bool {
 	return slices.ContainsFunc(n.store.members, func(m Member) bool { return m.ID == id })
 }
 
+// tendMembers need not be prompt, and the node is woken for every witness's answer.
 func (n *Node) tendMembers() {
+	if n.now.Before(n.tendAt) {
+		return
+	}
+	n.tendAt = n.now.Add(heartbeat / 4)
 	if n.Leading() && n.store.applied >= n.changing {
 		if m, kind, ok := n.nextChange(); ok {
 			// Raft turns the change into an empty entry if another is under way.
@@ -88,13 +93,27 @@ func (n *Node) nextChange() (Member, raftpb.ConfChangeType, bool) {
 	return Member{}, 0, false
 }
 
+func parseChange(e *raftpb.Entry) (change *raftpb.ConfChange, valid bool) {
+	change = new(raftpb.ConfChange)
+	if e.GetType() != raftpb.EntryConfChange || proto.Unmarshal(e.GetData(), change) != nil {
+		return nil, false
+	}
+	kinds := []raftpb.ConfChangeType{raftpb.ConfChangeAddLearnerNode, raftpb.ConfChangeAddNode, raftpb.ConfChangeRemoveNode}
+	return change, change.GetNodeId() != raft.None && len(change.GetContext()) <= wire.MaxName && slices.Contains(kinds, change.GetType())
+}
+
 func (n *Node) applyMembers(e *raftpb.Entry) {
-	change := new(raftpb.ConfChange)
-	must(proto.Unmarshal(e.GetData(), change))
+	change, valid := parseChange(e)
+	if !valid {
+		return
+	}
 	m := Member{change.GetNodeId(), core.Peer(change.GetContext()), change.GetType() == raftpb.ConfChangeAddNode}
 	members := slices.DeleteFunc(slices.Clone(n.store.members), func(old Member) bool { return old.ID == m.ID })
 	if change.GetType() != raftpb.ConfChangeRemoveNode {
 		members = append(members, m)
+	}
+	if len(confState(members).Voters) == 0 {
+		return
 	}
 	n.store.members, n.store.applied, n.offered = members, e.GetIndex(), nil
 	n.raft.ApplyConfChange(change)
