@@ -88,8 +88,8 @@ var (
 )
 
 // verify checks that e(H(message), key) · e(signature, -generator) = 1. The
-// binding's own Verify starts goroutines and runs two Miller loops apart; here
-// they share their squarings. key must be in the subgroup.
+// binding's own Verify is as fast, but starts goroutines, and so yields the
+// processor to whoever else wants it. key must be in the subgroup.
 func verify(key *blst.P2Affine, message, domain []byte, signature Signature) error {
 	point := new(blst.P1Affine).Uncompress(signature[:])
 	if point == nil || !point.SigValidate(true) {

@@ -145,7 +145,7 @@ func ParseEvidence(data []byte) (*Evidence, error) {
 	e.Certificates = s.values("certificate", 2)
 	e.Statements = s.values("statement", 2)
 	for _, value := range s.values("frontier", 1) {
-		if err := e.Frontier.UnmarshalBinary(value); err != nil || e.Frontier.size == 0 {
+		if e.Frontier, _ = ParseFrontier(value); e.Frontier.size == 0 {
 			s.fail("not the frontier of a log with leaves")
 		}
 	}

@@ -80,15 +80,6 @@ func splitHashes(data []byte) (hashes []Hash) {
 	return hashes
 }
 
-// MarshalBinary implements [encoding.BinaryMarshaler].
-func (f Frontier) MarshalBinary() ([]byte, error) { return f.Bytes(), nil }
-
-// UnmarshalBinary implements [encoding.BinaryUnmarshaler].
-func (f *Frontier) UnmarshalBinary(data []byte) (err error) {
-	*f, err = ParseFrontier(data)
-	return err
-}
-
 // MaxConsistency bounds the bytes of a proof for [CheckConsistency].
 const MaxConsistency = 64 * tlog.HashSize
 

@@ -28,7 +28,7 @@ var (
 
 // The estimate of what readers cost, in microseconds.
 const (
-	requestCost       = 50  // to parse one, and write a small answer
+	requestCost       = 100 // to parse one, and write a small answer
 	readCost          = 10  // for each further item read from the ledger
 	bytesAMicrosecond = 500 // hashed or copied, and sent
 	burst             = 100_000

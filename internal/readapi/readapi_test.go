@@ -172,8 +172,8 @@ func TestFloodIsHeldToTheBudget(t *testing.T) {
 			})
 		}
 		readers.Wait()
-		// A hundredth of a core is 200 requests a second, after a burst of 2,000.
-		if served.Load() < 2000 || served.Load() > 4200 || refused.Load() == 0 || wants.Load() > 20+20*13 {
+		// A hundredth of a core is 100 requests a second, after a burst of 1,000.
+		if served.Load() < 1000 || served.Load() > 2100 || refused.Load() == 0 || wants.Load() > 20+20*13 {
 			t.Errorf("served %d, refused %d, and asked others %d times", served.Load(), refused.Load(), wants.Load())
 		}
 	})
