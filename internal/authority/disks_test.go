@@ -28,18 +28,25 @@ func TestAFollowerIsRolledBackUnderALeaderThatRemembersMore(t *testing.T) {
 // The leader and one follower hold a change. The leader comes back without it, at
 // a moment when the follower that never had it is the first to ask for votes.
 func TestAnOldDiskDoesNotElectTheReplicaThatMissedAChange(t *testing.T) {
-	n := newNetwork(t, 3)
-	leader, has, lacks := n.leader(), n.followers()[0], n.followers()[1]
-	old := leader.disk.Clone()
-	n.cut(lacks)
-	n.must(n.submit(leader, n.change("a")))
-	n.kill(leader)
-	leader.disk = old
-	n.start(leader)
-	n.cut(has)
-	n.Run(1200 * time.Millisecond)
-	n.drop = nil
-	n.recovers()
+	for _, age := range []string{"a moment old", "older than the group"} {
+		t.Run(age, func(t *testing.T) {
+			var old *disk.Memory
+			n := newNetwork(t, 3, func(n *network) { n.meddle = func() { old = n.replicas[0].disk.Clone() } })
+			leader, has, lacks := n.replicas[0], n.replicas[1], n.replicas[2]
+			if age == "a moment old" {
+				old = leader.disk.Clone()
+			}
+			n.cut(lacks)
+			n.must(n.submit(leader, n.change("a")))
+			n.kill(leader)
+			leader.disk = old
+			n.start(leader)
+			n.cut(has)
+			n.Run(1200 * time.Millisecond)
+			n.drop = nil
+			n.recovers()
+		})
+	}
 }
 
 func TestAnEmptyDiskHasNoVote(t *testing.T) {

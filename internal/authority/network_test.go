@@ -384,7 +384,9 @@ func (n *network) audit() {
 			payload = payload[s.Batch.Size:]
 		}
 		for _, id := range testnet.Must(snapshot.ChangeIDs(payload)) {
-			times[id]++
+			if times[id]++; times[id] > 1 {
+				n.t.Errorf("statement %d repeats a change", number)
+			}
 		}
 	}
 	changes := bytes.Clone(n.config.Zone)

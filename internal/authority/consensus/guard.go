@@ -60,19 +60,16 @@ func (n *Node) watchRestart() {
 		n.leaderless = time.Time{}
 		return
 	}
-	voters, heard, term, led := 0, 0, n.Term(), n.lead != raft.None
-	for _, m := range n.store.members {
-		if !m.Voter {
-			continue
-		}
-		voters++
-		if p := n.live(m.Peer); p != nil {
+	electorate := n.electorate()
+	voters, heard, term, led := len(electorate), 0, n.Term(), n.lead != raft.None
+	for _, name := range electorate {
+		if p := n.live(name); p != nil {
 			heard, term, led = heard+1, max(term, p.Term), led || p.Led
-		} else if m.Peer == n.env.Self {
+		} else if name == n.env.Self {
 			heard++
 		}
 	}
-	if led || voters > 0 && heard <= voters/2 {
+	if led || heard <= voters/2 {
 		n.leaderless = time.Time{}
 		return
 	}
@@ -87,6 +84,19 @@ func (n *Node) watchRestart() {
 	}
 	n.restarted = false
 	n.skipTo(term)
+}
+
+// electorate returns the replicas that vote. Without a log, it has to assume that all do.
+func (n *Node) electorate() (peers []core.Peer) {
+	for _, m := range n.store.members {
+		if m.Voter {
+			peers = append(peers, m.Peer)
+		}
+	}
+	if peers == nil {
+		return n.App.Replicas()
+	}
+	return peers
 }
 
 // skipTo moves to a term, and casts no vote in it.
@@ -106,9 +116,9 @@ func (n *Node) maySupport(lastTerm, lastIndex uint64) bool {
 	if !n.doubt || n.leaderless.IsZero() || n.now.Sub(n.leaderless) >= grace {
 		return true
 	}
-	for _, m := range n.store.members {
-		p := n.live(m.Peer)
-		if m.Voter && p != nil && p.ID == m.ID && cmp.Or(cmp.Compare(p.LastTerm, lastTerm), cmp.Compare(p.LastIndex, lastIndex)) > 0 {
+	for _, name := range n.electorate() {
+		p := n.live(name)
+		if p != nil && p.Group == n.store.group && cmp.Or(cmp.Compare(p.LastTerm, lastTerm), cmp.Compare(p.LastIndex, lastIndex)) > 0 {
 			return false
 		}
 	}

@@ -202,11 +202,11 @@ func (n *Node) beyondRepair(living []Member) bool {
 // It enters a newer group that knows its ID, unless its own is alive.
 func (n *Node) enter(group uint64) bool {
 	if group > n.store.group && n.lead == raft.None {
-		// A disk that names no group may have been rolled back from this one.
-		restarted := n.restarted && n.store.group == 0
+		// A disk that does not know the group may have been rolled back from it.
+		restarted := n.restarted
 		n.store.reset(group, n.store.id)
 		n.startEmpty()
-		n.restarted, n.doubt = restarted, restarted
+		n.restarted, n.doubt = restarted, true
 	}
 	return group == n.store.group && n.Sound()
 }
