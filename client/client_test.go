@@ -72,6 +72,10 @@ func badServers(log *testlog.Log) map[string]http.Handler {
 		"swaps records": tampering(log, func(_ string, body []byte) []byte {
 			return []byte(strings.ReplaceAll(string(body), "\x02ns\x07example", "\x02ns\x07thieves"))
 		}),
+		"has an old snapshot": http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			r.URL.Path = strings.Replace(r.URL.Path, "/snapshot/4", "/snapshot/3", 1)
+			honest.ServeHTTP(w, r)
+		}),
 		"skips one": http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			r.URL.Path = "/entry/2"
 			honest.ServeHTTP(w, r)

@@ -59,6 +59,17 @@ func TestSnapshotThenFollow(t *testing.T) {
 	}
 }
 
+// The client has no mark, so only the caller's checkpoint can tell.
+func TestFollowerStaysOnTheCallersLog(t *testing.T) {
+	fork := logOf(1)
+	fork.Publish(moveExample)
+	fork.Publish()
+	e, err := newClient(nil, fork.Serve(t)).Follow(logOf(2).Ledger.Head().Checkpoint).Next(t.Context())
+	if _, ok := errors.AsType[*client.ForkError](err); !ok {
+		t.Errorf("got %v, %v", e, err)
+	}
+}
+
 // In virtual time: one server answers at once until it turns bad, one always has
 // the next statement, and the follower must keep up with a statement a second.
 func TestFollowerKeepsUp(t *testing.T) {
