@@ -5,8 +5,10 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"runtime/debug"
+	"time"
 
 	"golang.org/x/net/netutil"
 
@@ -79,9 +81,15 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 
 // keepHeapSmall trades a little time for memory. Most of a witness's heap is the
 // snapshot and the roster, which stay, and a statement leaves little garbage. By
-// default that garbage would pile up until it had doubled the heap.
+// default that garbage would pile up until it had doubled the heap. Starting is
+// different: it is all handshakes, and everyone may be doing it at once.
 func keepHeapSmall() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(25)
+	if os.Getenv("GOGC") != "" {
+		return
 	}
+	debug.SetGCPercent(300)
+	time.AfterFunc(20*time.Second+rand.N(20*time.Second), func() {
+		debug.SetGCPercent(25)
+		debug.FreeOSMemory()
+	})
 }

@@ -183,7 +183,7 @@ func (c *conn) receive(data []byte) bool {
 	if c.used = now; m == nil {
 		c.theyKeep = data[1] != 0
 	}
-	p.answered(now)
+	p.heard(now)
 	wait, shutOut := p.charge(lane, len(data), now), now.Before(p.shutOutUntil)
 	t.mu.Unlock()
 	if shutOut {

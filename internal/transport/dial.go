@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -18,13 +19,19 @@ import (
 // The first attempt is a dial. If that fails, or a connection goes mute, the peer
 // is only probed until it answers: a probe is 17 bytes and no arithmetic, so the
 // dead can be asked often.
+//
+// A peer that is merely slow must never cost a second handshake, or a busy
+// network would get busier until it stopped. Slow peers answer every probe, late.
+// So a dial or a connection is given up only after probes have been lost.
 type dialler struct {
 	address  string         // as located; it may be a host name
 	addr     netip.AddrPort // where packets go
 	resolved time.Time
 
-	dialling  bool
-	failures  int // since a connection last worked
+	abandon   context.CancelFunc // ends the dial in progress; nil if there is none
+	dialled   time.Time
+	silent    time.Time // when the first probe since the last echo was sent
+	failures  int       // since a connection last worked
 	probed    time.Time
 	probeAt   time.Time // the next probe, if no message is waiting
 	dialAt    time.Time // no dial before this, after a refusal
@@ -44,7 +51,9 @@ func (p *peer) locate(address string) {
 	} else {
 		p.resolve(now)
 	}
-	if c := p.current(); moved && c != nil && c.mute {
+	if c := p.current(); moved && p.abandon != nil {
+		p.abandon()
+	} else if moved && c != nil && c.mute {
 		p.dial(now)
 	}
 	p.flush(now)
@@ -72,27 +81,32 @@ func (p *peer) resolve(now time.Time) {
 
 func (p *peer) dial(now time.Time) {
 	t := p.t
-	if p.dialling || !p.addr.IsValid() || now.Before(p.dialAt) || now.Before(p.shutOutUntil) || p.name == t.self || t.ctx.Err() != nil {
+	if p.abandon != nil || !p.addr.IsValid() || now.Before(p.dialAt) || now.Before(p.shutOutUntil) || p.name == t.self || t.ctx.Err() != nil {
 		return
 	}
-	p.dialling = true
+	ctx, abandon := context.WithCancel(t.ctx)
+	p.abandon, p.dialled = abandon, now
 	t.stats.Dials++
 	addr := net.UDPAddrFromAddrPort(p.addr)
 	go func() {
-		q, err := t.quic.Dial(t.ctx, addr, t.identity.config(p.name), quicConfig)
+		defer abandon()
+		q, err := t.quic.Dial(ctx, addr, t.identity.config(p.name), quicConfig)
 		var c *conn
 		if err == nil {
 			c = newConn(q)
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if p.dialling = false; err == nil {
+		p.abandon = nil
+		switch now := time.Now(); {
+		case err == nil:
 			p.adopt(c)
-			return
+		case ctx.Err() != nil:
+			p.dial(now)
+		default:
+			p.fail(err, now)
+			p.seek(now)
 		}
-		now := time.Now()
-		p.fail(err, now)
-		p.seek(now)
 	}()
 }
 
@@ -129,8 +143,7 @@ func (p *peer) backoff() time.Duration {
 
 // seek probes a peer that is wanted and has no working connection.
 func (p *peer) seek(now time.Time) {
-	if p.dialling || !p.addr.IsValid() {
-		p.resolve(now)
+	if p.abandon != nil && now.Sub(p.dialled) < time.Second {
 		return
 	}
 	if p.waiting() && now.Sub(p.probed) > sweepEvery/2 || p.kept && !now.Before(p.probeAt) {
@@ -141,32 +154,56 @@ func (p *peer) seek(now time.Time) {
 	}
 }
 
-// answered is called on any sign of life from the peer.
-func (p *peer) answered(now time.Time) {
-	c := p.current()
-	switch {
-	case c == nil && (p.kept || p.waiting()):
-		p.dial(now)
-	case c == nil || !c.mute || p.dialling:
+// echoed is called when a probe that was sent at that time has been answered.
+func (p *peer) echoed(sent, now time.Time) {
+	wasDown := !p.silent.IsZero() && sent.After(p.silent)
+	p.silent = time.Time{}
+	switch c := p.current(); {
+	case p.abandon != nil:
+		// Its next retransmission may be seconds away.
+		if wasDown && now.Sub(p.dialled) > time.Second {
+			p.abandon()
+		}
+	case c == nil:
+		if p.kept || p.waiting() {
+			p.dial(now)
+		}
+	case !c.mute:
 	case c.acknowledged():
 		p.flush(now)
-	case c.stuck():
+	case wasDown || now.Sub(c.waitingSince) > probeTimeout:
+		p.revive(c, now.Sub(sent), now)
+	}
+}
+
+// revive gives a mute connection one chance, now that the path is back. A single
+// acknowledgement would save a handshake; failing that, a new connection is
+// quicker than QUIC's next retransmission.
+func (p *peer) revive(c *conn, roundTrip time.Duration, now time.Time) {
+	if c.stuck() {
 		p.dial(now)
-	default:
-		// One acknowledgement revives a connection, and saves a handshake. If it
-		// does not come, a new connection is quicker than QUIC's next attempt.
-		c.mute = false
-		p.ping(now)
-		wait := 3*c.before.SmoothedRTT/2 + 200*time.Millisecond
-		p.verdictAt = now.Add(wait)
-		time.AfterFunc(wait, func() {
-			p.t.mu.Lock()
-			defer p.t.mu.Unlock()
-			if now := time.Now(); p.current() == c && c.overdue(now) {
-				c.mute = true
-				p.dial(now)
-			}
-		})
+		return
+	}
+	c.mute = false
+	p.ping(now)
+	wait := 3*max(roundTrip, c.before.SmoothedRTT)/2 + 200*time.Millisecond
+	p.verdictAt = now.Add(wait)
+	time.AfterFunc(wait, func() {
+		p.t.mu.Lock()
+		defer p.t.mu.Unlock()
+		if now := time.Now(); p.current() == c && c.overdue(now) {
+			c.mute = true
+			p.dial(now)
+		}
+	})
+}
+
+// heard is called for each message from the peer. After a cut it often comes
+// before any echo, and the machine is about to answer it.
+func (p *peer) heard(now time.Time) {
+	c := p.current()
+	if c != nil && c.mute && !c.acknowledged() && !p.silent.IsZero() && now.Sub(c.waitingSince) > 3*time.Second {
+		p.revive(c, 0, now)
 	}
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"net"
 	"slices"
 	"strings"
@@ -57,6 +58,15 @@ func (p *peer) current() *conn {
 
 func (p *peer) send(m outgoing) {
 	p.used = m.at
+	// A machine asks again while it waits, but one copy is enough when the
+	// connection comes.
+	if c, q := p.current(), &p.queues[m.lane]; (c == nil || c.mute) && !q.empty() {
+		if last := &q.messages[len(q.messages)-1]; bytes.Equal(last.frame, m.frame) {
+			last.at = m.at
+			p.flush(m.at)
+			return
+		}
+	}
 	p.t.stats.Dropped += p.queues[m.lane].push(m)
 	p.flush(m.at)
 }
@@ -70,7 +80,7 @@ func (p *peer) waiting() bool {
 func (p *peer) flush(now time.Time) {
 	c := p.current()
 	if c == nil {
-		if p.failures == 0 && (p.kept || p.waiting()) {
+		if p.failures == 0 && p.abandon == nil && (p.kept || p.waiting()) {
 			p.dial(now)
 		} else {
 			p.seek(now)
@@ -218,7 +228,7 @@ func (p *peer) sweep(now time.Time) {
 // forgettable reports whether nothing would be lost with p.
 func (p *peer) forgettable(now time.Time) bool {
 	located := p.address != "" && !p.name.IsReplica()
-	return len(p.conns) == 0 && !p.kept && !located && !p.dialling && now.Sub(p.used) > time.Minute
+	return len(p.conns) == 0 && !p.kept && !located && p.abandon == nil && now.Sub(p.used) > time.Minute
 }
 
 // charge counts a message against the peer's allowance, and returns how long it

@@ -21,7 +21,7 @@ const (
 	echoByte  = 0x02
 	probeSize = 1 + len(nonce{})
 
-	probeTimeout = 3 * time.Second
+	probeTimeout = 10 * time.Second
 	maxProbes    = 1 << 16 // awaiting an echo
 )
 
@@ -41,7 +41,11 @@ func (t *Transport) probe(p *peer, report bool) {
 	}
 	var n nonce
 	rand.Read(n[:])
-	t.probes[n] = probe{p, time.Now(), report}
+	now := time.Now()
+	t.probes[n] = probe{p, now, report}
+	if p.silent.IsZero() {
+		p.silent = now
+	}
 	t.socket.write(append([]byte{probeByte}, n[:]...), p.addr)
 }
 
@@ -54,7 +58,7 @@ func (t *Transport) echoed(n nonce) {
 		return
 	}
 	delete(t.probes, n)
-	p.peer.answered(now)
+	p.peer.echoed(p.sent, now)
 	if p.report {
 		select {
 		case t.inbox <- Delivery{p.peer.name, &wire.Echo{RoundTrip: now.Sub(p.sent)}}:

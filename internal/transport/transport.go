@@ -86,8 +86,8 @@ var quicConfig = &quic.Config{
 	// With IPv6 and a WireGuard tunnel around it, this still fits in 1,500 bytes.
 	InitialPacketSize:       1350,
 	DisablePathMTUDiscovery: true,
-	// A dial that hears nothing soon gives way to probes, which cost far less.
-	HandshakeIdleTimeout: 2 * time.Second,
+	// Giving up on a handshake wastes it, just when processors are short.
+	HandshakeIdleTimeout: 10 * time.Second,
 	// Long enough that most cuts end without 2,000 new handshakes.
 	MaxIdleTimeout:                 90 * time.Second,
 	MaxIncomingStreams:             -1,

@@ -183,6 +183,7 @@ func TestFullWindowIsAbandoned(t *testing.T) {
 		a.Send(bulk(i), b.self)
 	}
 	eventually(t, "a dials anew", func() bool {
+		a.Send(stream(2), b.self)
 		b.Send(datagram(2), a.self)
 		for len(a.Inbox()) > 0 {
 			<-a.Inbox()
