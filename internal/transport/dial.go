@@ -202,7 +202,11 @@ func (p *peer) revive(c *conn, roundTrip time.Duration, now time.Time) {
 // before any echo, and the machine is about to answer it.
 func (p *peer) heard(now time.Time) {
 	c := p.current()
-	if c != nil && c.mute && !c.acknowledged() && !p.silent.IsZero() && now.Sub(c.waitingSince) > 3*time.Second {
+	if c == nil || !c.mute || c.acknowledged() {
+		return
+	}
+	// Were the peer only slow, its packets would bring acknowledgements too.
+	if now.Sub(c.waitingSince) > time.Second {
 		p.revive(c, 0, now)
 	}
 }

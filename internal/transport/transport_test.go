@@ -183,7 +183,6 @@ func TestFullWindowIsAbandoned(t *testing.T) {
 		a.Send(bulk(i), b.self)
 	}
 	eventually(t, "a dials anew", func() bool {
-		a.Send(stream(2), b.self)
 		b.Send(datagram(2), a.self)
 		for len(a.Inbox()) > 0 {
 			<-a.Inbox()
@@ -276,6 +275,7 @@ func TestFloodIsRationed(t *testing.T) {
 	t.Parallel()
 	liar, honest, _ := pair(t)
 	began, received := time.Now(), 0
+	liar.insist(t, honest, stream(0))
 	for received < 1500 {
 		for range 200 {
 			liar.Send(stream(1), honest.self)
