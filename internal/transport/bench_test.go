@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/wire"
 )
 
@@ -102,9 +103,9 @@ func heal(leader, relay *testNode, l *link, cut time.Duration) time.Duration {
 	for {
 		select {
 		case now := <-ticker.C:
-			leader.Send(&wire.Pending{Wall: now.UnixMilli(), Certificate: make([]byte, 900)}, relay.self)
+			leader.Send(&wire.Proposal{Stamp: cosign.Stamp{Time: now.UnixMilli()}, Statement: make([]byte, 700)}, relay.self)
 		case d := <-relay.Inbox():
-			if m, ok := d.Message.(*wire.Pending); ok && time.Since(time.UnixMilli(m.Wall)) < 4*time.Second {
+			if m, ok := d.Message.(*wire.Proposal); ok && time.Since(time.UnixMilli(m.Stamp.Time)) < 4*time.Second {
 				relay.Send(datagram(1), leader.self)
 			}
 		case <-leader.Inbox():

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -42,6 +43,7 @@ type conn struct {
 	// the round trip, in nanoseconds, whenever something is.
 	waitingSince time.Time            // zero unless an acknowledgement is due
 	before       quic.ConnectionStats // at that time
+	swept        quic.ConnectionStats // at the last sweep
 	mute         bool                 // it is overdue, so messages are held back
 }
 
@@ -78,6 +80,21 @@ func (c *conn) acknowledged() bool {
 	return c.waitingSince.IsZero()
 }
 
+// watch makes up for what acknowledged cannot tell: that the acknowledgement was
+// for an earlier message than the last. The last is still on its way if a writer
+// is blocked, or if QUIC has retransmitted since the last sweep and heard nothing.
+func (c *conn) watch(now time.Time) {
+	blocked := slices.Contains(c.writing[:], true)
+	if !blocked && now.Sub(c.used) > 3*time.Second {
+		return
+	}
+	s := c.ConnectionStats()
+	retransmits := s.PacketsReceived == c.swept.PacketsReceived && s.PacketsSent > c.swept.PacketsSent+1
+	if c.swept = s; blocked || retransmits {
+		c.expectAck(now)
+	}
+}
+
 // overdue reports whether so many retransmissions have gone unanswered that the
 // path is probably down.
 func (c *conn) overdue(now time.Time) bool {
@@ -88,7 +105,7 @@ func (c *conn) overdue(now time.Time) bool {
 // nothing more can be sent until QUIC's next, ever later, retransmission.
 func (c *conn) stuck() bool {
 	s := c.ConnectionStats()
-	return s.BytesSent-c.before.BytesSent+2*maxDatagram >= s.CongestionWindow
+	return slices.Contains(c.writing[:], true) || s.BytesSent-c.before.BytesSent+2*maxDatagram >= s.CongestionWindow
 }
 
 // write empties a lane's queue into c, for as long as c is the one to use.

@@ -84,6 +84,9 @@ func (p *peer) dial(now time.Time) {
 	if p.abandon != nil || !p.addr.IsValid() || now.Before(p.dialAt) || now.Before(p.shutOutUntil) || p.name == t.self || t.ctx.Err() != nil {
 		return
 	}
+	if !p.kept && !p.name.IsReplica() && !t.gate.dials.AllowN(now, 1) {
+		return // until the next sweep
+	}
 	ctx, abandon := context.WithCancel(t.ctx)
 	p.abandon, p.dialled = abandon, now
 	t.stats.Dials++
@@ -150,7 +153,7 @@ func (p *peer) seek(now time.Time) {
 		p.probed, p.probeAt = now, now.Add(p.backoff())
 		p.failures++
 		p.resolve(now)
-		p.t.probe(p, false)
+		p.t.probe(p, p.addr, forDialler)
 	}
 }
 
@@ -205,8 +208,8 @@ func (p *peer) heard(now time.Time) {
 	if c == nil || !c.mute || c.acknowledged() {
 		return
 	}
-	// Were the peer only slow, its packets would bring acknowledgements too.
-	if now.Sub(c.waitingSince) > time.Second {
+	// No peer is that slow, and until then the probes will do.
+	if now.Sub(c.waitingSince) > 5*time.Second {
 		p.revive(c, 0, now)
 	}
 }

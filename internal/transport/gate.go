@@ -13,11 +13,14 @@ import (
 	"halden.example/halden/internal/core"
 )
 
-// A gate bounds what callers can cost before they have proved who they are.
+// A gate bounds the work of meeting peers, and so what callers can cost before
+// they have proved who they are.
 type gate struct {
 	maxHandshakes  int64
 	maxConnections int // from peers that this node does not keep
 	rate           *rate.Limiter
+	dials          *rate.Limiter // to witnesses that are not kept
+	letters        *rate.Limiter
 	handshakes     atomic.Int64
 	refused        atomic.Uint64
 }
@@ -25,9 +28,12 @@ type gate struct {
 func newGate(self core.Peer) *gate {
 	if self.IsReplica() {
 		// After a restart, every witness calls within a second.
-		return &gate{maxHandshakes: 8192, maxConnections: 32768, rate: rate.NewLimiter(4096, 8192)}
+		return &gate{maxHandshakes: 8192, maxConnections: 32768, rate: rate.NewLimiter(4096, 8192), dials: rate.NewLimiter(2048, 2048)}
 	}
-	return &gate{maxHandshakes: 256, maxConnections: 1024, rate: rate.NewLimiter(200, 400)}
+	return &gate{
+		maxHandshakes: 256, maxConnections: 1024, rate: rate.NewLimiter(200, 400),
+		dials: rate.NewLimiter(32, 64), letters: rate.NewLimiter(2000, 2000),
+	}
 }
 
 // crowded reports whether callers must first show that their address is their

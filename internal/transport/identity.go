@@ -8,6 +8,7 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"halden.example/halden/cosign"
@@ -50,6 +51,20 @@ func (id *identity) certificate() (*tls.Certificate, error) {
 		}
 	}
 	return &id.certificates[0], nil
+}
+
+// key returns the key of [identity.certificate].
+func (id *identity) key() ed25519.PrivateKey {
+	c, _ := id.certificate()
+	return c.PrivateKey.(ed25519.PrivateKey)
+}
+
+// signed reports whether an admitted key of name has signed text.
+func (id *identity) signed(name core.Peer, text, signature []byte) bool {
+	return slices.ContainsFunc(*id.rosters.Load(), func(r *cosign.Roster) bool {
+		key := keyOf(r, name)
+		return key != nil && ed25519.Verify(key, text, signature)
+	})
 }
 
 // keyOf returns the key that r gives to name, or nil.

@@ -33,6 +33,7 @@ type peer struct {
 	recent queue
 
 	dialler
+	correspondence
 
 	allowance    [2]*rate.Limiter // for the Bulk lane and for the others
 	shutOutUntil time.Time
@@ -199,9 +200,10 @@ func (p *peer) sweep(now time.Time) {
 	}
 	c := p.current()
 	if c == nil {
-		p.seek(now)
+		p.flush(now)
 		return
 	}
+	c.watch(now)
 	if now.Sub(c.born) > 3*time.Second {
 		for _, old := range p.conns {
 			if old != c {
@@ -234,6 +236,10 @@ func (p *peer) forgettable(now time.Time) bool {
 // charge counts a message against the peer's allowance, and returns how long it
 // must wait. A message costs one unit, and one more for each 4 KiB.
 func (p *peer) charge(lane wire.Lane, size int, now time.Time) time.Duration {
+	return p.limiter(lane).ReserveN(now, 1+size>>12).DelayFrom(now)
+}
+
+func (p *peer) limiter(lane wire.Lane) *rate.Limiter {
 	i, perSecond := 0, 500
 	if lane == wire.Bulk {
 		i, perSecond = 1, 4000
@@ -244,7 +250,7 @@ func (p *peer) charge(lane wire.Lane, size int, now time.Time) time.Duration {
 		}
 		p.allowance[i] = rate.NewLimiter(rate.Limit(perSecond), 2*perSecond)
 	}
-	return p.allowance[i].ReserveN(now, 1+size>>12).DelayFrom(now)
+	return p.allowance[i]
 }
 
 // shutOut closes the connections of a peer that has broken the protocol, and

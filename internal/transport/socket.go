@@ -29,24 +29,33 @@ const (
 type nonce [16]byte
 
 type probe struct {
-	peer   *peer
-	sent   time.Time
-	report bool // the machine asked for it
+	peer    *peer
+	to      netip.AddrPort
+	sent    time.Time
+	purpose purpose
 }
 
-// probe sends p a probe.
-func (t *Transport) probe(p *peer, report bool) {
-	if !p.addr.IsValid() || len(t.probes) >= maxProbes {
+type purpose int
+
+const (
+	forDialler purpose = iota
+	forMachine
+	forLetter
+)
+
+// probe sends p a probe, at that address.
+func (t *Transport) probe(p *peer, to netip.AddrPort, why purpose) {
+	if !to.IsValid() || len(t.probes) >= maxProbes {
 		return
 	}
 	var n nonce
 	rand.Read(n[:])
 	now := time.Now()
-	t.probes[n] = probe{p, now, report}
-	if p.silent.IsZero() {
+	t.probes[n] = probe{p, to, now, why}
+	if p.silent.IsZero() && why != forLetter {
 		p.silent = now
 	}
-	t.socket.write(append([]byte{probeByte}, n[:]...), p.addr)
+	t.socket.write(append([]byte{probeByte}, n[:]...), to)
 }
 
 func (t *Transport) echoed(n nonce) {
@@ -58,8 +67,12 @@ func (t *Transport) echoed(n nonce) {
 		return
 	}
 	delete(t.probes, n)
+	if p.purpose == forLetter {
+		p.peer.release(p.to, now)
+		return
+	}
 	p.peer.echoed(p.sent, now)
-	if p.report {
+	if p.purpose == forMachine {
 		select {
 		case t.inbox <- Delivery{p.peer.name, &wire.Echo{RoundTrip: now.Sub(p.sent)}}:
 		default:
@@ -69,7 +82,7 @@ func (t *Transport) echoed(n nonce) {
 	}
 }
 
-// A socket is what QUIC sees of the UDP socket: everything but the probes.
+// A socket is what QUIC sees of the UDP socket: everything but probes and letters.
 //
 // It has only the methods of a [net.PacketConn] on purpose. QUIC would use the
 // others for ECN and batching, which cost more than they save on connections
@@ -80,13 +93,14 @@ type socket struct {
 	calls  *socketCalls
 	echoes *rate.Limiter
 	echoed func(nonce)
+	letter func([]byte, netip.AddrPort)
 	opened chan struct{} // until it is closed, packets wait in the kernel
 	open   func()
 
 	packetsSent, bytesSent, bytesReceived atomic.Uint64
 }
 
-func openSocket(address string, echoed func(nonce)) (*socket, error) {
+func openSocket(address string, echoed func(nonce), letter func([]byte, netip.AddrPort)) (*socket, error) {
 	c, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return nil, err
@@ -94,7 +108,7 @@ func openSocket(address string, echoed func(nonce)) (*socket, error) {
 	udp := c.(*net.UDPConn)
 	s := &socket{
 		PacketConn: c, udp: udp, calls: newSocketCalls(udp),
-		echoes: rate.NewLimiter(20_000, 20_000), echoed: echoed, opened: make(chan struct{}),
+		echoes: rate.NewLimiter(20_000, 20_000), echoed: echoed, letter: letter, opened: make(chan struct{}),
 	}
 	s.open = sync.OnceFunc(func() { close(s.opened) })
 	return s, nil
@@ -119,6 +133,8 @@ func (s *socket) ReadFrom(packet []byte) (int, net.Addr, error) {
 			}
 		case n == probeSize && packet[0] == echoByte:
 			s.echoed(nonce(packet[1:n]))
+		case n > 0 && (packet[0] == questionByte || packet[0] == answerByte):
+			s.letter(packet[:n], from)
 		default:
 			return n, net.UDPAddrFromAddrPort(from), nil
 		}

@@ -9,7 +9,9 @@
 // QUIC retransmits ever more rarely to a peer that does not answer, and would
 // stay silent for up to a minute after an outage has ended. So the transport
 // watches for acknowledgements itself. When they stop, it asks with tiny probes
-// (socket.go) until the peer is back (peer.go).
+// (socket.go) until the peer is back (dial.go).
+//
+// One exchange needs no connection at all (letter.go).
 package transport
 
 import (
@@ -64,6 +66,7 @@ type Transport struct {
 	mu     sync.Mutex // guards all that follows, and every peer and conn
 	peers  map[core.Peer]*peer
 	probes map[nonce]probe
+	serial uint64 // of the last letter
 	stats  Stats
 }
 
@@ -79,12 +82,14 @@ type Stats struct {
 	BytesReceived uint64 `json:"bytes_received"`
 }
 
+// packetSize still fits in 1,500 bytes with IPv6 and a WireGuard tunnel around it.
+const packetSize = 1350
+
 // quicConfig is the same for both ends.
 var quicConfig = &quic.Config{
-	Versions:        []quic.Version{quic.Version1},
-	EnableDatagrams: true,
-	// With IPv6 and a WireGuard tunnel around it, this still fits in 1,500 bytes.
-	InitialPacketSize:       1350,
+	Versions:                []quic.Version{quic.Version1},
+	EnableDatagrams:         true,
+	InitialPacketSize:       packetSize,
 	DisablePathMTUDiscovery: true,
 	// Giving up on a handshake wastes it, just when processors are short.
 	HandshakeIdleTimeout: 10 * time.Second,
@@ -114,7 +119,7 @@ func Listen(c Config) (*Transport, error) {
 		peers:        map[core.Peer]*peer{},
 		probes:       map[nonce]probe{},
 	}
-	if t.socket, err = openSocket(c.Listen, t.echoed); err != nil {
+	if t.socket, err = openSocket(c.Listen, t.echoed, t.receiveLetter); err != nil {
 		return nil, fmt.Errorf("cannot listen for other nodes: %w", err)
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -158,18 +163,24 @@ func (t *Transport) Send(m wire.Message, to ...core.Peer) {
 		t.log.Error("not sending an oversized message", "type", fmt.Sprintf("%T", m), "bytes", len(data))
 		return
 	}
-	t.SendRaw(wire.LaneOf(m), data, to...)
+	t.send(m, wire.LaneOf(m), data, to)
 }
 
 // SendRaw is Send for bytes that are already encoded.
 func (t *Transport) SendRaw(lane wire.Lane, data []byte, to ...core.Peer) {
+	t.send(nil, lane, data, to)
+}
+
+func (t *Transport) send(m wire.Message, lane wire.Lane, data []byte, to []core.Peer) {
 	if lane == wire.Datagram && len(data) > maxDatagram {
 		lane = wire.Stream
 	}
-	m := outgoing{frame(data), lane, time.Now()}
+	out := outgoing{frame(data), lane, time.Now()}
 	t.mu.Lock()
 	for _, name := range to {
-		t.peer(name).send(m)
+		if p := t.peer(name); !p.post(m, data, out.at) {
+			p.send(out)
+		}
 	}
 	t.mu.Unlock()
 	if t.oneProcessor && lane != wire.Bulk {
@@ -218,7 +229,8 @@ func (t *Transport) Keep(names []core.Peer) {
 func (t *Transport) Probe(name core.Peer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.probe(t.peer(name), true)
+	p := t.peer(name)
+	t.probe(p, p.addr, forMachine)
 }
 
 // Admit implements [core.Net]. It closes the connections of those who are left out.

@@ -160,7 +160,7 @@ func TestCutConnectionIsRevivedWithoutStaleMessages(t *testing.T) {
 	for {
 		select {
 		case d := <-b.Inbox():
-			switch d.Message.(*wire.AskPending).Nonce {
+			switch d.Message.(*wire.Want).Number {
 			case 3:
 				t.Fatal("a stale message was sent")
 			case 4:
@@ -182,14 +182,19 @@ func TestFullWindowIsAbandoned(t *testing.T) {
 	for i := range uint64(100) {
 		a.Send(bulk(i), b.self)
 	}
-	eventually(t, "a dials anew", func() bool {
+	eventually(t, "the connection is known to be stuck", func() bool {
 		b.Send(datagram(2), a.self)
 		for len(a.Inbox()) > 0 {
 			<-a.Inbox()
 		}
-		return a.Stats().Dials > 1
+		return a.inspect(b, func(p *peer) bool { return isMute(p) && p.current().stuck() && !p.silent.IsZero() })
 	})
+	// The first echo after the cut, made to come before QUIC's own timer.
+	a.inspect(b, func(p *peer) bool { p.echoed(time.Now(), time.Now()); return true })
 	l.setCut(false, false)
+	if dials := a.Stats().Dials; dials != 2 {
+		t.Errorf("%d dials", dials)
+	}
 	a.insist(t, b, stream(3))
 }
 

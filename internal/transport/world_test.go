@@ -118,7 +118,7 @@ func pair(t testing.TB) (a, b *testNode, l *link) {
 
 // One message for each lane, numbered n.
 func datagram(n uint64) wire.Message { return &wire.Held{Number: n} }
-func stream(n uint64) wire.Message   { return &wire.AskPending{Nonce: n} }
+func stream(n uint64) wire.Message   { return &wire.Want{Number: n} }
 func bulk(n uint64) wire.Message     { return &wire.Chunk{Index: int(n), Data: make([]byte, 8<<10)} }
 
 // await returns once n has received m from that peer, and discards all before it.
