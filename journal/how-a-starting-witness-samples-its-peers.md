@@ -15,7 +15,7 @@ What it does instead:
   That gives liars nothing that growing one peer at a time would not, and a witness never waits for peers that it has only just added.
 - It **doubles** only when answers have stopped coming, and their share is within three standard deviations of a network with just
   its threshold alive. Otherwise it adds one peer a second.
-- The silent are asked again every 400 ms, the later ones in the order less often, so the end of an outage is noticed at once. A
+- The silent are asked again every 800 ms, the later ones in the order less often, so the end of an outage is soon noticed. A
   peer that asks *us* has just come up, and is asked back straight away.
 
 `TestTheSampleAtFullSize`, 1,000 starts among 2,000 witnesses, in rounds of 400 ms:
@@ -29,6 +29,12 @@ What it does instead:
 
 The seven slow starts at 75% are well inside the hundred witnesses between "able" and the threshold. The two at 40% are the
 price of a sample of 32, and are in the threat model.
+
+**The first sample alone was too much.** We had guarded against growth, and guessed that 32 handshakes a witness would take about 4 s
+of 32 cores. The first start of 2,000 witnesses behind the lab's network never published: the 64,000 handshakes starved the
+replicas, timed out and were tried again. The transport now carries the question and its answer as signed packets without a
+connection. The witness's part is to keep the answer small and rare: no changes, no certificate unless the asker is behind, no
+statement that it has neither signed nor seen contested, half the rate of retries, and friends added one a second.
 
 **Two thirds is wrong for other thresholds.** A roster of 50 with a threshold of 26 should publish with 26 alive, but after a
 restart none of them would ever hear from two thirds. The share needed is now the smaller of two thirds and (t − 1)/(n − 1). It stays

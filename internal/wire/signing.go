@@ -88,9 +88,15 @@ func (m *Held) Code(c *Codec) { Number(c, &m.Number) }
 
 // AskPending asks a witness what it has signed that may not be certified yet.
 // A witness asks when it starts, and so does a leader that doubts its own log.
-type AskPending struct{ Nonce uint64 }
+type AskPending struct {
+	Nonce     uint64
+	Published uint64 // the asker needs nothing up to this number, not even the certificate
+}
 
-func (m *AskPending) Code(c *Codec) { Number(c, &m.Nonce) }
+func (m *AskPending) Code(c *Codec) {
+	Number(c, &m.Nonce)
+	Number(c, &m.Published)
+}
 
 // MaxPending bounds the proposals in a [Pending]. It is many windows, because a
 // power cut can take certificates from a witness, but never what it signed.
@@ -100,9 +106,9 @@ const MaxPending = 32 * cosign.Window
 type Pending struct {
 	Nonce       uint64
 	Wall        int64  // the sender's clock, in Unix milliseconds
-	Certificate []byte // the newest that it has verified, if any
-	// Signed lists what it has signed past that certificate, and the other valid
-	// proposals that it has seen there, lowest first. Changes may be left out: they
+	Certificate []byte // of its head, unless the asker needs none
+	// Signed lists what it has signed past that certificate, and valid proposals
+	// that it has seen conflict there, lowest first. Changes may be left out: they
 	// can be fetched by the digests in each statement.
 	Signed []Proposal
 }

@@ -97,7 +97,7 @@ func (w *Witness) keepInTouch() {
 		for _, q := range a.list {
 			if p := core.Peer(q.name); !slices.Contains(a.answered, p) {
 				w.env.Net.Locate(p, q.address)
-				w.env.Net.Send(&wire.AskPending{Nonce: s.nonce}, p)
+				w.askPending(s.nonce, p)
 			}
 		}
 	}

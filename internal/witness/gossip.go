@@ -101,7 +101,9 @@ func (w *Witness) chooseFriends() {
 	if len(g.friends) == friends && g.turn%friendTurn == 0 {
 		g.friends = slices.Delete(g.friends, 0, 1)
 	}
-	had, want := len(g.friends), min(friends, len(w.roster.Witnesses)-1)
+	// One at a time, for after a restart of everything, handshakes are what is scarce.
+	had := len(g.friends)
+	want := min(had+1, friends, len(w.roster.Witnesses)-1)
 	befriend := func(p core.Peer) {
 		if _, listed := w.roster.Index(string(p)); listed && p != w.env.Self && !slices.Contains(g.friends, p) {
 			g.friends = append(g.friends, p)

@@ -9,7 +9,7 @@ import (
 	"halden.example/halden/internal/core"
 )
 
-// sampleRetry is the length of a round, after which the silent are asked again.
+// sampleRetry is the length of a round. The silent are asked again after two.
 const sampleRetry = 400 * time.Millisecond
 
 // A sample is the peers that a starting witness asks what they have signed: the
@@ -95,7 +95,7 @@ func (s *sample) nextRound() []*sampled {
 	// The first in the order suffice once an outage ends, so they are asked most.
 	var silent []*sampled
 	for i := range s.members {
-		if m := &s.members[i]; !m.answered && (!m.asked || s.round%(1+i/(2*firstSample)) == 0) {
+		if m := &s.members[i]; !m.answered && (!m.asked || s.round%(2+i/firstSample) == 1) {
 			silent = append(silent, m)
 		}
 	}

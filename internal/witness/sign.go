@@ -247,10 +247,10 @@ func (w *Witness) fillGap(now time.Time) time.Time {
 	}
 	c := w.pool[i]
 	if !c.from.IsReplica() {
-		w.env.Net.Send(&wire.AskPending{}, c.from)
+		w.askPending(0, c.from)
 	}
 	if peers := w.near(); len(peers) > 0 && (w.gap.tries > 0 || c.from.IsReplica()) {
-		w.env.Net.Send(&wire.AskPending{}, peers[w.env.Rand.IntN(len(peers))])
+		w.askPending(0, peers[w.env.Rand.IntN(len(peers))])
 	}
 	if w.gap.tries > 0 {
 		w.catchup.Hint(w.head.Number+1, c.from)

@@ -54,9 +54,14 @@ func (w *Witness) startUp(now time.Time) time.Time {
 		w.member.Locate(unknown...)
 	}
 	if len(ask) > 0 {
-		w.env.Net.Send(&wire.AskPending{Nonce: s.nonce}, ask...)
+		w.askPending(s.nonce, ask...)
 	}
 	return w.nextRound
+}
+
+// askPending asks for the sample, or with a nonce of 0, to fill a gap.
+func (w *Witness) askPending(nonce uint64, peers ...core.Peer) {
+	w.env.Net.Send(&wire.AskPending{Nonce: nonce, Published: w.head.Number}, peers...)
 }
 
 // receiveAskPending answers at once, even while this witness is starting itself,
@@ -67,26 +72,30 @@ func (w *Witness) receiveAskPending(from core.Peer, m *wire.AskPending) {
 	for _, c := range w.pool {
 		// Passing on valid rivals too means that an asker learns of an equivocation
 		// from any peer that saw it, and not only from those on its own side.
-		if w.votedFor(c) || c.live && c.tip != nil {
+		rival := c.live && c.tip != nil && len(w.pool.at(c.number())) > 1
+		if c.number() > m.Published && (w.votedFor(c) || rival) {
 			signed = append(signed, c.Proposal)
 		}
 	}
 	signed = signed[max(0, len(signed)-wire.MaxPending):]
+	// A sample would get the same changes 32 times, and its answers should fit a packet.
+	forSample := m.Nonce != 0 && !from.IsReplica()
 	for i := range signed {
-		if len(signed[i].Changes) > maxEnclosed || i < len(signed)-2*cosign.Window {
+		if forSample || len(signed[i].Changes) > maxEnclosed || i < len(signed)-2*cosign.Window {
 			signed[i].Changes = nil
 		}
 	}
-	w.env.Net.Send(&wire.Pending{
-		Nonce: m.Nonce, Wall: w.env.Clock.Wall().UnixMilli(),
-		Certificate: w.ledger.Certificate(), Signed: signed,
-	}, from)
+	answer := &wire.Pending{Nonce: m.Nonce, Wall: w.env.Clock.Wall().UnixMilli(), Signed: signed}
+	if w.head.Number > m.Published {
+		answer.Certificate = w.ledger.Certificate()
+	}
+	w.env.Net.Send(answer, from)
 
 	// A peer that asks has just come up. If it is in the sample, do not keep it waiting.
 	if w.sample != nil && !w.sample.complete {
 		if m := w.sample.member(from); m != nil && !m.answered {
 			m.asked = true
-			w.env.Net.Send(&wire.AskPending{Nonce: w.sample.nonce}, from)
+			w.askPending(w.sample.nonce, from)
 		}
 	}
 }
@@ -198,7 +207,7 @@ func (w *Witness) recheckClocks() {
 		}
 	}
 	w.member.Locate(unknown...)
-	w.env.Net.Send(&wire.AskPending{Nonce: w.sample.nonce}, ask...)
+	w.askPending(w.sample.nonce, ask...)
 }
 
 // obstacle returns why the witness would refuse even a perfect proposal, or "".
