@@ -59,6 +59,7 @@ func (r *Root) watch(o *round, now time.Time) time.Time {
 func (r *Root) chase(o *round, t *tally, now time.Time) {
 	if !t.chased {
 		t.chased = true
+		r.sample(o, t)
 		if t.direct == 0 {
 			o.overdue += t.expected
 			o.short += max(0, t.expected-t.count)

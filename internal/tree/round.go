@@ -25,8 +25,9 @@ type round struct {
 	done      bool // it reached the threshold, or is no longer needed
 	signers   cosign.Set
 
-	wary  bool    // a sum has failed, so every part is checked before it counts
-	queue []*part // waiting for that check
+	failures int     // how often the total has failed to verify
+	sampled  bool    // a report has been checked at random
+	queue    []*part // parts that must be checked before they count
 
 	overdue, short int // of the signers expected by deadlines now past: all, and the missing
 	alarmed        bool
@@ -181,9 +182,18 @@ func (r *Root) take(o *round, t *tally, p *part) {
 	r.recount(o, t)
 }
 
+// counts is optimistic until it has a reason not to be. After one failed total
+// nothing counts unchecked, and after two nothing but what was checked alone.
 func (r *Root) counts(o *round) counts {
 	return func(p *part) bool {
-		return p.verdict == valid || p.verdict == unchecked && !o.wary && r.witnesses[p.from].doubt == 0
+		w := r.witnesses[p.from]
+		switch p.verdict {
+		case unchecked:
+			return o.failures == 0 && w.doubt == 0 && (p == o.pieceOf[p.from] || o.carrierOf[w].proven)
+		case plausible:
+			return o.failures <= 1
+		}
+		return p.verdict == valid
 	}
 }
 

@@ -20,6 +20,7 @@ type verdict uint8
 
 const (
 	unchecked verdict = iota
+	plausible         // a sum that it was in has verified
 	valid
 	wrong
 )

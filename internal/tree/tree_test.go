@@ -29,8 +29,8 @@ func TestQuietRoundCostsTheLeaderLittle(t *testing.T) {
 	if want := 2 * len(n.root.groups); n.leaderSent != want || want > size/5 {
 		t.Errorf("the leader sent %d proposals to %d groups", n.leaderSent, len(n.root.groups))
 	}
-	if n.crypto.pairings != 1 {
-		t.Errorf("the leader verified %d times, want once", n.crypto.pairings)
+	if n.crypto.pairings != 2 {
+		t.Errorf("the leader verified %d times, want one report and the total", n.crypto.pairings)
 	}
 }
 

@@ -7,7 +7,7 @@ import "slices"
 const checksAtOnce = 64
 
 // finish adds up a round that has enough signers, and verifies the sum. In a
-// round without liars this is the leader's only pairing.
+// round without liars, this and [Root.sample] are the leader's only pairings.
 func (r *Root) finish(o *round) {
 	if o.done || o.count < r.roster.Threshold {
 		return
@@ -23,7 +23,7 @@ func (r *Root) finish(o *round) {
 	}
 	sum, ok := o.sum(parts)
 	if !ok {
-		o.wary = true
+		o.failures++
 		r.counters.Searches++
 		r.requeue(o)
 		return
@@ -46,7 +46,7 @@ func (r *Root) requeue(o *round) {
 		}
 		pieces = append(pieces, t.pieces...)
 	}
-	o.queue = slices.DeleteFunc(append(reports, pieces...), func(p *part) bool { return p.verdict != unchecked || counts(p) })
+	o.queue = slices.DeleteFunc(append(reports, pieces...), func(p *part) bool { return p.verdict == wrong || counts(p) })
 }
 
 // checkQueue checks the next parts in line, unless the round no longer needs them.
@@ -54,15 +54,48 @@ func (r *Root) checkQueue(o *round) {
 	if o.done {
 		o.queue = nil
 	}
-	var batch []*part
-	for len(o.queue) > 0 && len(batch) < checksAtOnce {
+	var reports, pieces []*part
+	for len(o.queue) > 0 && len(reports)+len(pieces) < checksAtOnce {
 		p := o.queue[0]
-		o.queue = o.queue[1:]
-		if p.verdict == unchecked && (p != o.pieceOf[p.from] || !covers(p.tally.best, p.from)) {
-			batch = append(batch, p)
+		switch o.queue = o.queue[1:]; {
+		case p.verdict == valid || p.verdict == wrong:
+		case p != o.pieceOf[p.from]:
+			reports = append(reports, p)
+		default:
+			pieces = append(pieces, p)
 		}
 	}
-	r.check(o, batch)
+	// Often it is only relays that lie, and one pairing clears all these pieces.
+	if len(pieces) > 2 && o.failures <= 1 && r.clear(o, pieces) {
+		pieces = nil
+	}
+	r.check(o, append(reports, pieces...))
+}
+
+func (r *Root) clear(o *round, pieces []*part) bool {
+	if _, ok := o.sum(pieces); !ok {
+		return false
+	}
+	for _, p := range pieces {
+		p.verdict = plausible
+		r.witnesses[p.from].doubt.learn(plausible)
+		r.recount(o, p.tally)
+	}
+	return true
+}
+
+// sample checks the first report that is due. If the relays have turned
+// dishonest together, that shows it long before the total would.
+func (r *Root) sample(o *round, t *tally) {
+	if o.sampled || o.done || t.best == nil || t.best.verdict != unchecked {
+		return
+	}
+	o.sampled = true
+	report := t.best
+	if r.check(o, []*part{report}); report.verdict == wrong {
+		o.failures = max(o.failures, 1)
+		r.requeue(o)
+	}
 }
 
 // check verifies parts singly, which is the only way in which anyone is blamed.
