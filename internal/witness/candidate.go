@@ -1,9 +1,9 @@
 package witness
 
 import (
-	"cmp"
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -49,13 +49,13 @@ type pool []*candidate
 
 // at returns the candidates with that number.
 func (p pool) at(number uint64) pool {
-	return p[p.upTo(number-1):p.upTo(number)]
+	first := sort.Search(len(p), func(i int) bool { return p[i].number() >= number })
+	return p[first:p.upTo(number)]
 }
 
 // upTo counts the candidates with numbers up to number.
 func (p pool) upTo(number uint64) int {
-	i, _ := slices.BinarySearchFunc(p, number+1, func(c *candidate, n uint64) int { return cmp.Compare(c.number(), n) })
-	return i
+	return sort.Search(len(p), func(i int) bool { return p[i].number() > number })
 }
 
 // find returns the candidate that s is a stamp of, or nil.

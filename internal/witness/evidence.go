@@ -73,13 +73,13 @@ func (w *Witness) frontierBefore(tip *ledger.Tip) (cosign.Frontier, bool) {
 }
 
 // uphold checks evidence that is news, keeps it, and passes it on. It reports
-// false only if e, which may be nil, was checked and does not hold.
+// false only if e, which may be nil, is certainly false.
 func (w *Witness) uphold(e *cosign.Evidence) bool {
 	if e == nil || !w.evidence.wants(e.Kind, e.Number) {
 		return true
 	}
-	if w.rosterAt(e.Number).CheckEvidence(e) != nil {
-		return false
+	if err := w.rosterAt(e.Number).CheckEvidence(e); err != nil {
+		return errors.Is(err, cosign.ErrOtherRoster) // then it may hold for a peer that has that roster
 	}
 	text := e.Bytes()
 	if !w.evidence.add(e, text) {

@@ -63,9 +63,7 @@ func (w *Witness) everySecond(now time.Time) time.Time {
 	w.recheckClocks()
 	w.soundAlarm(now)
 	w.debts.forgive(now)
-	if w.record.unsaved || w.counters.trouble != nil {
-		w.noteWrite(w.record.save())
-	}
+	w.retryDisk(now)
 	w.settle()
 	w.evidence.save()
 	return g.next

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -174,9 +175,13 @@ func FuzzReceive(f *testing.F) {
 	head := n.advance(n.genesis, 1, w)
 	next := after(head, "a")
 	p := n.proposal(next, 0)
+	n.send(p, w)
+	pending := after(next, "a") // no input can certify it, so there is always a candidate
+	n.propose(pending, w)
 	for _, m := range []wire.Message{
 		p, n.certificate(head), n.certificate(next), w.view(), &wire.AskPending{Nonce: 1},
 		&wire.Pending{Certificate: n.certificate(head).Certificate, Signed: []wire.Proposal{*p}},
+		&wire.Gossip{Stamp: cosign.Stamp{Checkpoint: cosign.Checkpoint{Number: math.MaxUint64}}}, // it once overflowed
 		&wire.Evidence{Text: cosign.NewTwoStamps(&p.Stamp, &n.proposal(after(head, "b"), 0).Stamp).Bytes()},
 	} {
 		f.Add(wire.Encode(m))
@@ -191,7 +196,7 @@ func FuzzReceive(f *testing.F) {
 		w.Receive(n.nodes[1].name, m)
 		w.Wake()
 		for _, r := range w.released {
-			if r.Root != head.Root && r.Root != next.Root {
+			if r.Root != head.Root && r.Root != next.Root && r.Root != pending.Root {
 				t.Fatalf("signed %v", r)
 			}
 		}

@@ -142,7 +142,7 @@ func (w *Witness) publish() {
 				tips = append(tips, c.tip)
 			}
 			if err := w.ledger.Publish(tips, certificate); err != nil {
-				w.noteWrite(err)
+				w.complain(err)
 				return
 			}
 			w.followHead()
@@ -209,7 +209,7 @@ func (w *Witness) settle() {
 		return
 	}
 	if err := w.ledger.Sync(); err != nil {
-		w.noteWrite(err)
+		w.complain(err)
 		return
 	}
 	if w.noteWrite(w.record.settle(w.head.Number)) == nil {

@@ -3,6 +3,7 @@ package witness
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -97,6 +98,30 @@ func TestAWitnessThatCannotWriteAbstainsAndRecovers(t *testing.T) {
 			n.restart(w, w.disk)
 			n.wantRefusal(w, n.proposal(after(head, "b"), 0), SignedAnother)
 		}
+	}
+}
+
+// A full disk still takes writes to the room that the record has set aside.
+func TestAFullDiskIsReportedOnce(t *testing.T) {
+	n := newNetwork(t, 1, 1)
+	w := n.nodes[0]
+	var log strings.Builder
+	w.env.Log = slog.New(slog.NewTextHandler(&log, nil))
+	w.settleAt = 0
+	w.disk.OnWrite(func(op disk.Op) disk.Fault {
+		if strings.HasPrefix(op.Name, recordName) {
+			return disk.Works
+		}
+		return disk.Lost
+	})
+	head := n.advance(n.genesis, 30, w)
+	if w.record.Settled > 0 {
+		t.Error("it dropped votes that its ledger could not take over")
+	}
+	w.disk.OnWrite(nil)
+	n.Run(6 * time.Second)
+	if w.record.Settled != head.Number || strings.Count(log.String(), "\n") != 2 {
+		t.Errorf("settled up to %d; want one complaint and one relief:\n%s", w.record.Settled, &log)
 	}
 }
 

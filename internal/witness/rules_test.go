@@ -189,6 +189,27 @@ func TestProposalsMayComeInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestCertificatesMayComeInAnyOrder(t *testing.T) {
+	n := newNetwork(t, 1, 1)
+	w, tips := n.nodes[0], []*ledger.Tip{after(n.genesis, "a")}
+	for len(tips) < 4 {
+		tips = append(tips, after(tips[len(tips)-1], "a"))
+	}
+	n.send(n.certificate(tips[3]), w) // before its statement
+	for _, tip := range tips {
+		n.propose(tip, w)
+	}
+	for _, i := range []int{1, 0, 1, 2, 3} {
+		n.send(n.certificate(tips[i]), w)
+	}
+	for _, tip := range tips {
+		testnet.Must(w.Ledger().CertificateAt(tip.Number))
+	}
+	if s := w.Status(); s.Signed != 0 || s.Certificates != 4 {
+		t.Errorf("want no piece for what is published, and one check of each certificate; have %+v", s)
+	}
+}
+
 func TestMissingPredecessorsAreFetchedFromPeers(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	w, first := n.nodes[0], after(n.genesis, "a")

@@ -191,7 +191,7 @@ func (w *Witness) payloadOf(c *candidate) []byte {
 	if !c.hasChanges() {
 		c.Changes = w.obtain(c, c.statement.Changes)
 	}
-	if c.statement.Batch.Size == 0 {
+	if !c.hasChanges() || c.statement.Batch.Size == 0 {
 		return c.Changes
 	}
 	return slices.Concat(w.obtain(c, c.statement.Batch), c.Changes)

@@ -82,9 +82,10 @@ type counters struct {
 	syncTime, slowestSync                time.Duration
 	refusals                             map[Refusal]uint64
 
-	trouble    error // the last failure to write, until a write succeeds
-	alarm      bool
-	lastWarned time.Time
+	trouble     error     // the last failure to write, until a write succeeds
+	lastFailure time.Time // of any write; zero once that is over
+	alarm       bool
+	lastWarned  time.Time
 }
 
 func (c *counters) noteSync(took time.Duration) {
@@ -131,14 +132,31 @@ func (w *Witness) refuse(reason Refusal, s *cosign.Stamp) {
 	}
 }
 
-// noteWrite returns err, after telling the operator if writing has just begun to
-// fail, or to work again.
+// noteWrite returns err, the outcome of a write without which the witness cannot sign.
 func (w *Witness) noteWrite(err error) error {
-	if was := w.counters.trouble; err != nil && was == nil {
-		w.env.Log.Error("not signing until the disk takes writes again", "because", err)
-	} else if err == nil && was != nil {
+	if w.counters.trouble = err; err != nil {
+		w.complain(err)
+	}
+	return err
+}
+
+// complain tells the operator of a failed write. On a full disk some writes work
+// and others do not, so it says no more until none has failed for a while.
+func (w *Witness) complain(err error) {
+	if w.counters.lastFailure.IsZero() {
+		w.env.Log.Error("the disk refuses writes, and the witness signs nothing that it cannot store: free some space, or replace it", "because", err)
+	}
+	w.counters.lastFailure = w.env.Clock.Now()
+}
+
+// retryDisk lets a witness that is not asked to sign find out that it could again.
+func (w *Witness) retryDisk(now time.Time) {
+	c := &w.counters
+	if w.record.unsaved || c.trouble != nil {
+		w.noteWrite(w.record.save())
+	}
+	if !c.lastFailure.IsZero() && now.Sub(c.lastFailure) > 3*time.Second {
+		c.lastFailure = time.Time{}
 		w.env.Log.Info("the disk takes writes again")
 	}
-	w.counters.trouble = err
-	return err
 }
