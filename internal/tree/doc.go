@@ -1,11 +1,12 @@
 // Package tree carries a proposal to the witnesses and their pieces back.
 //
 // The tree has two levels. The leader, at the [Root], sorts the witnesses into
-// about √n groups of neighbours, by the round trips that each measures to a few
-// landmarks. Two relays carry every proposal to a group at once. Each adds up
-// the pieces as they come, verifies the sum, and reports it; neither waits for
-// the dead. The leader takes the best report of every group, and stops at the
-// threshold.
+// about √n groups by their round trip from it, so that a group's pieces come back
+// together. Its relays are the witnesses nearest to itself, because the way
+// through those is hardly longer than the direct one, wherever it leads. Two
+// relays carry every proposal to a group at once. Each adds up the pieces as they
+// come, verifies the sum, and reports it; neither waits for the dead. The leader
+// takes the best report of every group, and stops at the threshold.
 //
 // Under the tree lies a star: every witness keeps a connection to every replica.
 // The tree is only a way to save the leader work, and is used only where it is

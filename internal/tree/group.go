@@ -17,11 +17,11 @@ const (
 	assignAgainIn = time.Second
 )
 
-// A group is a set of neighbours and the relays that carry them. A nil group
+// A group is witnesses about as far from the leader as each other, and the relays that carry them. A nil group
 // stands for the witnesses that are not placed: it has no relays.
 type group struct {
-	members []*witness // replaced rather than changed: rounds under way share it
-	centre  position
+	members []*witness    // replaced rather than changed: rounds under way share it
+	centre  time.Duration // the round trip of its middle member
 	relays  []*relay
 
 	version uint64 // of the members and their addresses
@@ -69,28 +69,13 @@ func (y *relay) confirm(version uint64, now time.Time) {
 // restarted notes that the relay has forgotten its duty.
 func (y *relay) restarted() { *y = relay{witness: y.witness, carries: y.carries, strikes: y.strikes} }
 
-// reach estimates the round trip from w to most of the group.
-func (g *group) reach(w *witness) time.Duration {
-	return most(g.members, func(m *witness) time.Duration { return roundTripBetween(w.position, m.position) })
-}
-
-// most returns a time that covers nine in ten of the witnesses, so that a few
-// cannot stretch it, by being remote or by claiming to be.
-func most(witnesses []*witness, timeOf func(*witness) time.Duration) time.Duration {
+// patience is how long after asking the leader waits for these witnesses. It goes
+// by nine in ten of them, so that a few cannot stretch it by claiming to be remote.
+func patience(witnesses []*witness) time.Duration {
 	if len(witnesses) == 0 {
 		return 0
 	}
-	times := make([]time.Duration, len(witnesses))
-	for i, w := range witnesses {
-		times[i] = timeOf(w)
-	}
-	slices.Sort(times)
-	return times[(len(times)-1)*9/10]
-}
-
-// patience is how long after asking the leader waits for these witnesses.
-func patience(witnesses []*witness) time.Duration {
-	return Patience(most(witnesses, (*witness).trip))
+	return Patience(byTrip(witnesses)[(len(witnesses)-1)*9/10].trip())
 }
 
 // Patience is how long the leader waits for a group that is a round trip away.

@@ -9,18 +9,44 @@ import (
 )
 
 const (
-	helloEvery  = 20 * time.Second        // while all is well
-	helloRetry  = 700 * time.Millisecond  // until a replica answers, and during a silence
-	longSilence = 2500 * time.Millisecond // without a proposal: the leader may think this witness dead
+	helloEvery  = 20 * time.Second // while all is well
+	helloRetry  = time.Second      // until a replica answers
+	longSilence = 2500 * time.Millisecond
+
+	// A round trip is measured often until it has settled, because a machine is
+	// busy when it starts and the first samples are too long.
+	firstProbeGap = 500 * time.Millisecond
+	lastProbeGap  = time.Minute
 )
 
 // A link is a member's dealings with one replica.
 type link struct {
 	replica  core.Peer
-	welcomed bool
+	welcomed bool      // since the last news
 	said     time.Time // the last hello
-	due      time.Time // the next
+	helloAt  time.Time // the next
 	duty     *duty     // nil unless this replica has made the witness a relay
+
+	// Queues only ever add to a round trip, so of the last few samples the least is the best.
+	samples   []time.Duration
+	roundTrip time.Duration // as the replica is told it
+	probeAt   time.Time
+	probeGap  time.Duration
+}
+
+// hasNews makes the witness say hello now, and again until it has been heard.
+func (l *link) hasNews() { l.welcomed, l.helloAt = false, time.Time{} }
+
+func (l *link) measured(sample time.Duration) {
+	l.samples = append(l.samples[max(0, len(l.samples)-7):], max(sample, time.Microsecond))
+	least := slices.Min(l.samples)
+	if l.roundTrip == 0 || (least-l.roundTrip).Abs() > movedBy {
+		l.probeGap = 0
+		l.hasNews()
+	}
+	if l.roundTrip = least; len(l.samples) > 1 {
+		l.probeGap = min(2*max(l.probeGap, firstProbeGap), lastProbeGap)
+	}
 }
 
 // linkTo returns the link to p, or nil if p is a witness. A replica that was
@@ -39,8 +65,6 @@ func (m *Member) linkTo(p core.Peer) *link {
 	}
 	l := &link{replica: p}
 	m.links = append(m.links, l)
-	m.survey.trips[p] = new(trip)
-	m.survey.next = time.Time{}
 	m.keep()
 	return l
 }
@@ -61,41 +85,29 @@ func (m *Member) around(d time.Duration) time.Time {
 	return m.env.Clock.Now().Add(d*3/4 + time.Duration(m.env.Rand.Int64N(int64(d/2)+1)))
 }
 
-func (m *Member) helloWithin(d time.Duration) {
-	for _, l := range m.links {
-		l.due = core.Earliest(l.due, m.around(d))
+func (m *Member) wakeLink(l *link, now time.Time) time.Time {
+	if !now.Before(l.probeAt) {
+		m.env.Net.Probe(l.replica)
+		l.probeAt = m.around(max(l.probeGap, firstProbeGap))
 	}
-}
-
-func (m *Member) wakeHello(now time.Time) time.Time {
+	// When proposals stop coming, the replica may have restarted, or may take this
+	// witness for dead.
 	silentAt := m.asked.Add(longSilence)
-	next := core.Never
-	for _, l := range m.links {
-		due := l.due
-		if retry := l.said.Add(helloRetry); retry.After(silentAt) {
-			due = core.Earliest(due, retry)
-		} else {
-			due = core.Earliest(due, silentAt)
-		}
-		if now.Before(due) {
-			next = core.Earliest(next, due)
-			continue
-		}
-		hello := m.hello
-		hello.Unheard = !l.welcomed
-		hello.RoundTrip = m.survey.trips[l.replica].estimate()
-		hello.Landmarks, hello.Position = m.survey.fingerprint, m.survey.position()
-		m.env.Net.Send(&hello, l.replica)
-		l.said, l.due = now, m.around(helloEvery)
-		if !l.welcomed {
-			l.due = m.around(helloRetry)
-		}
-		next = core.Earliest(next, l.due, now.Add(longSilence))
-		if !now.Before(silentAt) {
-			next = core.Earliest(next, now.Add(helloRetry))
-		}
+	if l.said.After(m.asked) {
+		silentAt = l.said.Add(longSilence)
 	}
-	return next
+	if now.Before(l.helloAt) && now.Before(silentAt) {
+		return core.Earliest(l.probeAt, l.helloAt, silentAt)
+	}
+	l.welcomed = l.welcomed && now.Before(silentAt)
+	hello := m.hello
+	hello.Unheard, hello.RoundTrip = !l.welcomed, l.roundTrip
+	m.env.Net.Send(&hello, l.replica)
+	l.said, l.helloAt = now, m.around(helloRetry)
+	if l.welcomed {
+		l.helloAt = m.around(helloEvery)
+	}
+	return core.Earliest(l.probeAt, l.helloAt, now.Add(longSilence))
 }
 
 func (m *Member) onWelcome(from core.Peer, w *wire.Welcome) {
@@ -103,7 +115,9 @@ func (m *Member) onWelcome(from core.Peer, w *wire.Welcome) {
 	if l == nil {
 		return
 	}
-	l.welcomed = true
+	if !l.welcomed && !l.helloAt.IsZero() {
+		l.welcomed, l.helloAt = true, m.around(helloEvery)
+	}
 	m.book.answers(from)
 	if len(w.Relays) == 0 {
 		return
@@ -125,37 +139,6 @@ func (m *Member) onRally(from core.Peer, r *wire.Rally) {
 	if l := m.linkTo(core.Peer(r.Replica)); l != nil {
 		// Spread over a second, since each hello may need a handshake first.
 		l.welcomed = false
-		l.due = m.env.Clock.Now().Add(time.Duration(m.env.Rand.Int64N(int64(time.Second))))
+		l.helloAt = m.env.Clock.Now().Add(time.Duration(m.env.Rand.Int64N(int64(time.Second))))
 	}
-}
-
-func (m *Member) wakeSurvey(now time.Time) time.Time {
-	s := m.survey
-	if now.Before(s.next) {
-		return s.next
-	}
-	if s.news() {
-		for _, l := range m.links {
-			l.welcomed = false // so that the news is repeated until it has arrived
-		}
-		m.helloWithin(0)
-	}
-	for _, p := range slices.Concat(s.landmarks, m.replicas()) {
-		switch {
-		case p == m.env.Self:
-		case m.Known(p):
-			m.env.Net.Probe(p)
-		default:
-			m.book.want(p)
-		}
-	}
-	s.next = m.around(s.gap)
-	// The pace slackens only once there is something to measure, however long
-	// the rest of the network takes to come up.
-	if placed(s.position()) {
-		s.gap = min(s.gap*2, lastSurveyGap)
-	} else {
-		s.gap = min(s.gap*9/8, lastSurveyGap/20)
-	}
-	return s.next
 }

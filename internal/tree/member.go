@@ -31,7 +31,6 @@ type Member struct {
 	env    core.Env
 	config MemberConfig
 	book   book
-	survey *survey
 	hello  wire.Hello // the fields that are the same for every replica
 
 	links     []*link
@@ -76,9 +75,6 @@ func (m *Member) SetRoster(r *cosign.Roster) {
 		return
 	}
 	m.book.roster = r
-	if s := newSurvey(r, m.env.Self, m.replicas()); m.survey == nil || s.fingerprint != m.survey.fingerprint {
-		m.survey = s
-	}
 	for _, l := range m.links {
 		l.duty = nil // its indices were the old roster's
 	}
@@ -88,7 +84,9 @@ func (m *Member) SetRoster(r *cosign.Roster) {
 // SetStatus says whether the witness could sign now, and its newest certified number.
 func (m *Member) SetStatus(able bool, head uint64) {
 	if able != m.hello.Able {
-		m.helloWithin(0)
+		for _, l := range m.links {
+			l.hasNews()
+		}
 	}
 	m.hello.Able, m.hello.Head = able, head
 }
@@ -105,7 +103,7 @@ func (m *Member) Befriend(peers []core.Peer) {
 	m.keep()
 }
 
-// Neighbours returns the nearby witnesses to which connections are open.
+// Neighbours returns the witnesses to which the tree keeps connections open.
 func (m *Member) Neighbours() []core.Peer {
 	neighbours := slices.Clone(m.relays)
 	for _, l := range m.links {
@@ -135,7 +133,9 @@ func (m *Member) Receive(from core.Peer, msg wire.Message) bool {
 			m.gather(msg, i)
 		}
 	case *wire.Echo:
-		m.survey.record(from, msg.RoundTrip)
+		if l := m.linkTo(from); l != nil {
+			l.measured(msg.RoundTrip)
+		}
 	case *wire.Welcome:
 		m.onWelcome(from, msg)
 	case *wire.Rally:
@@ -283,6 +283,7 @@ func (m *Member) Wake() time.Time {
 	now := m.env.Clock.Now()
 	next := core.Never
 	for _, l := range m.links {
+		next = core.Earliest(next, m.wakeLink(l, now))
 		if l.duty == nil {
 			continue
 		}
@@ -293,5 +294,5 @@ func (m *Member) Wake() time.Time {
 			m.keep()
 		}
 	}
-	return core.Earliest(next, m.wakeSurvey(now), m.wakeHello(now), m.book.wake(now))
+	return core.Earliest(next, m.book.wake(now))
 }

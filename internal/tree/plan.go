@@ -15,9 +15,7 @@ const (
 	// or moved since the last. Fewer are fitted into the groups that there are.
 	replanPercent = 25
 	replanAfter   = 2 * time.Second
-	movedBy       = 15 // milliseconds, as a distance
-
-	cellSize = 12
+	movedBy       = 15 * time.Millisecond
 )
 
 // tend keeps the plan in step with the world.
@@ -25,8 +23,8 @@ func (r *Root) tend(now time.Time) {
 	if r.shape.relays() == 0 || now.Before(r.planAt) {
 		return
 	}
-	all := those(r.witnesses, func(w *witness) bool { return placed(w.position) })
-	strays := those(all, func(w *witness) bool { return w.planned == nil || distance(w.position, w.planned) > movedBy })
+	all := those(r.witnesses, func(w *witness) bool { return w.roundTrip > 0 })
+	strays := those(all, func(w *witness) bool { return w.planned == 0 || (w.trip()-w.planned).Abs() > movedBy })
 	switch {
 	case len(r.groups) == 0 && len(all) < r.roster.Threshold:
 		return
@@ -41,6 +39,9 @@ func (r *Root) tend(now time.Time) {
 	r.staff(now)
 }
 
+// smallestGroup is the fewest witnesses for which two relays save any work.
+const smallestGroup = 6
+
 // groupSize makes the leader's work and a relay's grow alike, as √n.
 func (r *Root) groupSize() int {
 	return max(smallestGroup, int(math.Sqrt(float64(len(r.witnesses)))))
@@ -51,15 +52,12 @@ func (r *Root) largestGroup() int { return min(2*r.groupSize(), wire.MaxGroup) }
 func (r *Root) plan(witnesses []*witness) {
 	r.disband()
 	r.counters.Plans++
-	slices.SortStableFunc(witnesses, func(a, b *witness) int { return cmp.Compare(a.trip(), b.trip()) })
-	sets := slices.Collect(slices.Chunk(witnesses, max(1, r.groupSize()*len(witnesses)/len(r.witnesses))))
-	if r.shape.regional {
-		sets = cluster(witnesses, len(witnesses)/r.groupSize(), r.largestGroup()*3/4)
-	}
-	for _, members := range sets {
-		g := &group{members: members, centre: centreOf(members)}
+	// Those who are not here yet will fill the groups up.
+	size := max(1, r.groupSize()*len(witnesses)/len(r.witnesses))
+	for members := range slices.Chunk(byTrip(witnesses), size) {
+		g := &group{members: members, centre: members[len(members)/2].trip()}
 		for _, w := range members {
-			w.group, w.planned = g, slices.Clone(w.position)
+			w.group, w.planned = g, w.trip()
 		}
 		r.changed(g)
 		r.groups = append(r.groups, g)
@@ -72,7 +70,7 @@ func (r *Root) disband() {
 			r.relieve(g.relays[0])
 		}
 		for _, w := range g.members {
-			w.group, w.planned = nil, nil
+			w.group, w.planned = nil, 0
 		}
 	}
 	r.groups = nil
@@ -83,15 +81,15 @@ func (r *Root) changed(g *group) {
 	g.version = r.version
 }
 
-// fit puts one witness into the nearest group that has room. If it does not
-// belong there either, it goes on counting towards a new plan.
+// fit puts one witness into the nearest group that has room. It goes on counting
+// towards a new plan.
 func (r *Root) fit(w *witness) {
-	cost := func(g *group) float32 {
-		switch d := distance(w.position, g.centre); {
+	cost := func(g *group) time.Duration {
+		switch d := (w.trip() - g.centre).Abs(); {
 		case g == w.group:
 			return d - movedBy // or a witness on a border would go to and fro
 		case len(g.members) >= r.largestGroup():
-			return float32(math.Inf(1))
+			return math.MaxInt64
 		default:
 			return d
 		}
@@ -118,30 +116,6 @@ func (r *Root) crowds() [][]*witness {
 			crowds = append(crowds, g.members)
 		}
 	}
-	loose := those(r.witnesses, func(w *witness) bool { return w.group == nil })
-	slices.SortStableFunc(loose, func(a, b *witness) int { return cmp.Compare(a.trip(), b.trip()) })
+	loose := byTrip(those(r.witnesses, func(w *witness) bool { return w.group == nil }))
 	return slices.AppendSeq(crowds, slices.Chunk(loose, r.groupSize()))
-}
-
-// Cells divides the live witnesses into small sets of neighbours, for spreading a
-// batch. The nearest come first.
-func (r *Root) Cells() []wire.Cell {
-	now := r.env.Clock.Now()
-	var cells []wire.Cell
-	crowds := r.crowds()
-	slices.SortStableFunc(crowds, func(a, b []*witness) int { return cmp.Compare(a[0].trip(), b[0].trip()) })
-	for _, crowd := range crowds {
-		live := those(crowd, func(w *witness) bool { return w.reachable(now) && w.misses < missesUntilGone })
-		count := (len(live) + cellSize - 1) / cellSize
-		for i := range count {
-			members := live[i*len(live)/count : (i+1)*len(live)/count]
-			busy := func(w *witness) bool { return w.relay != nil || !w.able || w.shunned(now) }
-			owners, others := those(members, func(w *witness) bool { return !busy(w) }), those(members, busy)
-			if len(owners) < len(others) {
-				owners, others = members, nil
-			}
-			cells = append(cells, wire.Cell{Members: contactsOf(slices.Concat(owners, others)), Owners: len(owners)})
-		}
-	}
-	return cells
 }

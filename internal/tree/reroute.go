@@ -43,6 +43,8 @@ func (r *Root) watch(o *round, now time.Time) time.Time {
 				r.askMissing(o, t, now)
 			}
 		}
+		// Those who were given up may be back, and may be needed now.
+		r.ask(o.proposal, those(r.witnesses, func(w *witness) bool { return !w.expected(now) && w.contact.Address != "" }))
 	}
 	next := core.Never
 	for _, t := range o.tallies {
@@ -60,10 +62,8 @@ func (r *Root) chase(o *round, t *tally, now time.Time) {
 	if !t.chased {
 		t.chased = true
 		r.sample(o, t)
-		if t.direct == 0 {
-			o.overdue += t.expected
-			o.short += max(0, t.expected-t.count)
-		}
+		o.overdue += t.expected
+		o.short += max(0, t.expected-t.count)
 	}
 	switch age := now.Sub(o.began); {
 	case o.done:

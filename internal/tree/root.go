@@ -34,7 +34,6 @@ type Root struct {
 
 	witnesses []*witness // by roster index
 	byPeer    map[core.Peer]*witness
-	landmarks uint64
 
 	groups   []*group
 	version  uint64 // of the last change to any group
@@ -73,14 +72,10 @@ func (r *Root) SetRoster(current, next *cosign.Roster) {
 	}
 	old := r.byPeer
 	r.byPeer = map[core.Peer]*witness{}
-	landmarks, fingerprint := landmarksOf(current)
 	enrol := func(p core.Peer) *witness {
 		w := old[p]
 		if w == nil {
 			w = &witness{peer: p}
-		}
-		if w.position == nil || fingerprint != r.landmarks {
-			w.position = make(position, len(landmarks))
 		}
 		w.index, r.byPeer[p] = -1, w
 		return w
@@ -99,7 +94,7 @@ func (r *Root) SetRoster(current, next *cosign.Roster) {
 		r.disband()
 		r.rounds, r.finished = nil, nil
 	}
-	r.roster, r.next, r.landmarks = current, next, fingerprint
+	r.roster, r.next = current, next
 }
 
 // Lead says whether this replica leads.
@@ -164,10 +159,7 @@ func (r *Root) onHello(w *witness, h *wire.Hello) {
 		w.greeted = 0
 	}
 	returned := h.Able && !w.expected(now)
-	w.hear(h, now, r.landmarks)
-	if !r.shape.regional {
-		w.position = position{float32(w.roundTrip) / float32(time.Millisecond)}
-	}
+	w.hear(h, now)
 	if h.Unheard || w.group != nil && w.greeted != w.group.staffed {
 		r.welcome(w)
 	}

@@ -94,9 +94,7 @@ func (r *Root) newTally(members []*witness, p *wire.Proposal, now time.Time) *ta
 	if t.hearAt = core.Never; t.group.trusted() {
 		t.hearAt = now.Add(detour*5/4 + deadlineSlack/2)
 	}
-	if !r.shape.regional {
-		t.patience += detour
-	}
+	t.patience += detour
 	// A connection that loses packets passes only a few in each round trip.
 	t.patience += t.patience * time.Duration(len(p.Changes)) / (16 << 10)
 	t.askAt, t.judgeAt = now.Add(t.patience), now.Add(min(2*t.patience+deadlineSlack, roundLasts/2))

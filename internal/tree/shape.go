@@ -6,15 +6,11 @@ import "fmt"
 // that measured best: bands of like round trips, with two relays each.
 type Shape struct {
 	extraRelays int // beyond the usual two
-	regional    bool
 }
 
 // ParseShape reads "groups:N", for N relays a group from 1 to 3, or "star", in
 // which the leader asks every witness itself. The empty string is the default.
 func ParseShape(s string) (Shape, error) {
-	if s == "regions" {
-		return Shape{regional: true}, nil
-	}
 	relays, ok := map[string]int{"": 2, "star": 0, "groups:1": 1, "groups:2": 2, "groups:3": 3}[s]
 	if !ok {
 		return Shape{}, fmt.Errorf("unknown tree shape %q: use groups:1, groups:2, groups:3 or star", s)

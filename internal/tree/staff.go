@@ -23,21 +23,10 @@ func (w *witness) cost(now time.Time) time.Duration {
 	return cost
 }
 
-// standIns lists who could become relays of g, best first. The best are the nearest
-// to the leader: the way through them to anywhere is hardly longer than the direct one.
-func (r *Root) standIns(g *group, now time.Time) []*witness {
-	pool := r.witnesses
-	if r.shape.regional {
-		pool = g.members
-	}
-	free := those(pool, func(w *witness) bool { return w.relay == nil && w.expected(now) })
-	for _, w := range free {
-		w.key = float32(w.cost(now))
-		if r.shape.regional {
-			w.key += float32(g.reach(w))
-		}
-	}
-	slices.SortStableFunc(free, func(a, b *witness) int { return cmp.Compare(a.key, b.key) })
+// standIns lists who could become relays, best first.
+func (r *Root) standIns(now time.Time) []*witness {
+	free := those(r.witnesses, func(w *witness) bool { return w.relay == nil && w.expected(now) })
+	slices.SortStableFunc(free, func(a, b *witness) int { return cmp.Compare(a.cost(now), b.cost(now)) })
 	return free
 }
 
@@ -55,8 +44,8 @@ func (r *Root) staff(now time.Time) {
 			}
 		}
 		for len(g.relays) < r.shape.relays() && len(g.members) > 0 {
-			if standIns == nil || r.shape.regional {
-				standIns = r.standIns(g, now)
+			if standIns == nil {
+				standIns = r.standIns(now)
 			}
 			if len(standIns) == 0 {
 				break
@@ -83,7 +72,7 @@ func (r *Root) exchangeOne(now time.Time) {
 			worst = y
 		}
 	}
-	if !r.shape.regional && worst != nil && best != nil && best.cost(now)+worthExchanging < worst.trip() {
+	if worst != nil && best != nil && best.cost(now)+worthExchanging < worst.trip() {
 		r.relieve(worst)
 		r.appoint(best, worst.carries)
 	}

@@ -95,7 +95,7 @@ func TestNewLeaderNeedsNoPlan(t *testing.T) {
 func TestRestartedReplicaHearsFromEveryoneAgain(t *testing.T) {
 	n := newTree(t)
 	n.startRoot(Shape{})
-	n.Run(longSilence + 2*helloRetry)
+	n.Run(longSilence + 1400*time.Millisecond)
 	if got := n.root.Reachable(); got != size {
 		t.Errorf("%d of %d witnesses have said hello", got, size)
 	}

@@ -39,7 +39,7 @@ type View struct {
 type GroupView struct {
 	Members  []int `json:"members"`
 	Relays   []int `json:"relays"`
-	StandIns []int `json:"stand_ins"` // the next relays, in order
+	StandIns []int `json:"stand_ins"` // the next relays, if every group lost its own
 	Signers  int   `json:"signers"`   // the members that are answering
 	Trusted  bool  `json:"trusted"`   // if not, the leader asks the members directly as well
 }
@@ -66,15 +66,14 @@ func (r *Root) View() View {
 		}
 		v.Witnesses[i] = WitnessView{state, int64(w.roundTrip.Round(time.Millisecond) / time.Millisecond)}
 	}
-	for i, g := range slices.Backward(r.groups) {
-		candidates := r.standIns(g, now)
-		if !r.shape.regional {
-			candidates = candidates[min(len(candidates), (len(r.groups)-1-i)*2*r.shape.relays()):]
-		}
+	standIns := r.standIns(now)
+	for _, g := range slices.Backward(r.groups) {
+		next := standIns[:min(len(standIns), r.shape.relays())]
+		standIns = standIns[len(next):]
 		v.Groups = append(v.Groups, GroupView{
 			Members:  indicesOf(g.members),
 			Relays:   indicesOf(g.relayWitnesses()),
-			StandIns: indicesOf(candidates[:min(len(candidates), 2*r.shape.relays())]),
+			StandIns: indicesOf(next),
 			Signers:  len(those(g.members, func(w *witness) bool { return w.expected(now) })),
 			Trusted:  g.trusted(),
 		})

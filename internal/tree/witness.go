@@ -1,6 +1,8 @@
 package tree
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"halden.example/halden/internal/core"
@@ -29,7 +31,6 @@ type witness struct {
 	able      bool
 	head      uint64
 	roundTrip time.Duration
-	position  position
 
 	heard  time.Time
 	misses int
@@ -38,11 +39,10 @@ type witness struct {
 	caught time.Time // last seen to lie
 	failed time.Time // last relieved as a relay
 
-	group   *group   // nil until it is placed, and on a standby
-	relay   *relay   // nil unless it is one
-	planned position // where it was when its group was chosen
-	greeted uint64   // the version of its group's relays that it was last told
-	key     float32  // scratch space for sorting
+	group   *group        // nil until it is placed, and on a standby
+	relay   *relay        // nil unless it is one
+	planned time.Duration // its round trip when the groups were made, or 0
+	greeted uint64        // the version of its group's relays that it was last told
 }
 
 func (w *witness) reachable(now time.Time) bool {
@@ -67,7 +67,7 @@ func (w *witness) shunned(now time.Time) bool {
 
 // hear takes in a hello. What is not measured yet, after a restart, is kept
 // from before: the witness is most likely where it was.
-func (w *witness) hear(h *wire.Hello, now time.Time, landmarks uint64) {
+func (w *witness) hear(h *wire.Hello, now time.Time) {
 	w.contact, w.boot, w.able, w.head, w.heard = h.Contact, h.Boot, h.Able, h.Head, now
 	if h.Able {
 		w.misses = min(w.misses, missesUntilGone-1)
@@ -75,13 +75,11 @@ func (w *witness) hear(h *wire.Hello, now time.Time, landmarks uint64) {
 	if h.RoundTrip > 0 {
 		w.roundTrip = h.RoundTrip
 	}
-	if h.Landmarks == landmarks && len(h.Position) == len(w.position) {
-		for i, trip := range h.Position {
-			if trip > 0 {
-				w.position[i] = float32(trip) * float32(tripUnit) / float32(time.Millisecond)
-			}
-		}
-	}
+}
+
+// byTrip returns the witnesses, nearest first, in a new slice.
+func byTrip(witnesses []*witness) []*witness {
+	return slices.SortedStableFunc(slices.Values(witnesses), func(a, b *witness) int { return cmp.Compare(a.trip(), b.trip()) })
 }
 
 func peersOf(witnesses []*witness) []core.Peer {

@@ -20,9 +20,8 @@ func init() {
 
 // Limits on the lists in the tree's messages.
 const (
-	MaxLandmarks = 32
-	MaxGroup     = 512
-	MaxContacts  = 128
+	MaxGroup    = 512
+	MaxContacts = 128
 )
 
 // A Contact is a witness's word, under its transport key, of where it listens.
@@ -49,7 +48,7 @@ func (c *Codec) names(v *[]string, limit int) {
 	List(c, v, limit, func(name *string) { c.String(name, MaxName) })
 }
 
-// A Hello tells a replica that a witness is there, and where in the world.
+// A Hello tells a replica that a witness is there, and how far away.
 type Hello struct {
 	Contact Contact
 	Boot    uint64 // differs each time that the witness starts
@@ -58,8 +57,6 @@ type Hello struct {
 	Head    uint64
 
 	RoundTrip time.Duration // to this replica; 0 until measured
-	Landmarks uint64        // a fingerprint of the landmarks' names
-	Position  []uint16      // the round trip to each, in tenths of a millisecond; 0 until measured
 }
 
 func (m *Hello) Code(c *Codec) {
@@ -69,8 +66,6 @@ func (m *Hello) Code(c *Codec) {
 	c.Bool(&m.Able)
 	Number(c, &m.Head)
 	Number(c, &m.RoundTrip)
-	Number(c, &m.Landmarks)
-	List(c, &m.Position, MaxLandmarks, func(trip *uint16) { Number(c, trip) })
 }
 
 // A Welcome answers a [Hello]. The leader's names the witness's relays, so that
