@@ -53,3 +53,13 @@ The certificate costs three times what the signature does. It is off the path of
 repeat is recognised by its first three lines. Everything else that a witness does on a timer (gossip, syncing the ledger, saving
 evidence) runs once a second, 650 to 900 ms after the tick. Witnesses all write the same votes, so they would all fill their records
 in the same second; each picks its own size at which to recycle.
+
+## Two faults that the first tests missed
+
+Gossip is compared with the pool before any signature is checked, so that agreeing costs nothing. A stamp numbered 2⁶⁴ − 1 overflowed
+the search, so any witness could have crashed any other. Rereading found it. The first seed written for it passed on the broken code,
+because an earlier seed had emptied the pool; the fuzz target now keeps a candidate that no input can certify.
+
+The simulator's seeds 67 and 68 stalled for good. In 68 the signers of a statement were all rolled back before its certificate was held. Then
+the witnesses had the certificate and not the statement, and no replica would serve the statement until the certificate was held. The leader now
+sends the proposal again when nobody answers.
