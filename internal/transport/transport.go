@@ -20,6 +20,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"reflect"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -68,6 +69,7 @@ type Transport struct {
 	probes map[nonce]probe
 	serial uint64 // of the last letter
 	stats  Stats
+	sent   map[reflect.Type]uint64
 }
 
 // Stats counts what a transport has done since it started.
@@ -80,6 +82,8 @@ type Stats struct {
 	PacketsSent   uint64 `json:"packets_sent"`
 	BytesSent     uint64 `json:"bytes_sent"`
 	BytesReceived uint64 `json:"bytes_received"`
+
+	Sent map[string]uint64 `json:"sent"` // messages, by kind
 }
 
 // packetSize still fits in 1,500 bytes with IPv6 and a WireGuard tunnel around it.
@@ -117,6 +121,7 @@ func Listen(c Config) (*Transport, error) {
 		inbox:        make(chan Delivery, 128),
 		oneProcessor: runtime.GOMAXPROCS(0) == 1,
 		peers:        map[core.Peer]*peer{},
+		sent:         map[reflect.Type]uint64{},
 		probes:       map[nonce]probe{},
 	}
 	if t.socket, err = openSocket(c.Listen, t.echoed, t.receiveLetter); err != nil {
@@ -177,6 +182,9 @@ func (t *Transport) send(m wire.Message, lane wire.Lane, data []byte, to []core.
 	}
 	out := outgoing{frame(data), lane, time.Now()}
 	t.mu.Lock()
+	if m != nil {
+		t.sent[reflect.TypeOf(m)] += uint64(len(to))
+	}
 	for _, name := range to {
 		if p := t.peer(name); !p.post(m, data, out.at) {
 			p.send(out)
@@ -253,6 +261,10 @@ func (t *Transport) Stats() Stats {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	s := t.stats
+	s.Sent = map[string]uint64{}
+	for kind, n := range t.sent {
+		s.Sent[kind.Elem().Name()] = n
+	}
 	s.Refused += t.gate.refused.Load() + t.identity.refused.Load()
 	s.PacketsSent = t.socket.packetsSent.Load()
 	s.BytesSent, s.BytesReceived = t.socket.bytesSent.Load(), t.socket.bytesReceived.Load()
