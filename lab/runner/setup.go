@@ -62,7 +62,7 @@ func (r *run) layOut(ctx context.Context) (*config.Network, error) {
 	}
 	for node := range r.Nodes() {
 		listen := r.network.Listen(node).String()
-		site := config.Site{Listen: listen, HTTP: listen, Advertise: r.network.Advertise(node).String()}
+		site := config.Site{Listen: listen, HTTP: listen, Advertise: r.network.Advertise(node).String(), Country: r.world.Site(node).Country}
 		if r.IsReplica(node) {
 			plan.Replicas = append(plan.Replicas, site)
 		} else {
