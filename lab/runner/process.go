@@ -18,10 +18,6 @@ import (
 	"halden.example/halden/lab/liar"
 )
 
-// witnessNice keeps the crowd of witnesses from holding up the switch, the clients
-// and the replicas, which would all have machines of their own.
-const witnessNice = 10
-
 // A process is one node, through all its lives.
 //
 // It is started and reaped with bare system calls. Package os would hold a thread,
@@ -85,20 +81,37 @@ func (p *process) fork() error {
 
 	// At the default, each process would take a thread for every core, and a
 	// crowd would use up the machine's process ids.
-	processors, nice := 1, witnessNice
+	processors := 1
 	if p.Role != "witness" {
-		processors, nice = min(8, runtime.NumCPU()), 0
+		processors = min(8, runtime.NumCPU())
 	}
 	p.pid, err = syscall.ForkExec(p.Argv[0], p.Argv, &syscall.ProcAttr{
 		Env:   append([]string{"GOMAXPROCS=" + strconv.Itoa(processors)}, os.Environ()...),
 		Files: []uintptr{stdin.Fd(), log.Fd(), log.Fd()},
 		Sys:   &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL},
 	})
-	if err == nil && nice > 0 {
-		own, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // as 20 - nice
-		unix.Setpriority(unix.PRIO_PGRP, p.pid, 20-own+nice)
+	if err == nil && p.Role == "witness" {
+		giveWay(p.pid)
 	}
 	return err
+}
+
+// giveWay lets a process run only on cores that nothing else wants. The switch,
+// the clients and the replicas would have machines of their own, and must not queue
+// behind a crowd of witnesses. Niceness is too weak for that: see
+// journal/a-switch-among-two-thousand-processes.md.
+func giveWay(pid int) {
+	// New threads inherit it, but some may have been started already.
+	for done, more := map[string]bool{}, true; more; {
+		more = false
+		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+		for _, thread := range threads {
+			if id, _ := strconv.Atoi(thread.Name()); !done[thread.Name()] {
+				unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0)
+				done[thread.Name()], more = true, true
+			}
+		}
+	}
 }
 
 func (p *process) openInput() (stdin *os.File, err error) {

@@ -115,6 +115,7 @@ const warmUpPatience = 90 * time.Second
 func (r *run) warmUp(ctx context.Context) error {
 	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 5 * time.Second}
 	up, head, moved, said := 0, 0, time.Now(), time.Now()
+	var packets emulator.Stats
 	for up < r.Nodes() || head < load.WarmUp {
 		if crashes := r.fleet.crashed(); len(crashes) > 0 {
 			return fmt.Errorf("%s (see %s)", crashes[0], r.nodesDir())
@@ -125,7 +126,11 @@ func (r *run) warmUp(ctx context.Context) error {
 		}
 		if time.Since(said) > 5*time.Second {
 			said = time.Now()
-			r.say("starting: %d statements published", head)
+			stats := r.network.Stats()
+			lately := stats.Since(packets)
+			packets = stats
+			r.say("starting: %d statements published; %d more packets, p99 late by %v, %d overrun",
+				head, lately.Packets, lately.Lateness(0.99).Round(time.Millisecond), lately.Overrun)
 		}
 		if h := min(int(r.load.Head()), load.WarmUp); h > head {
 			head, moved = h, time.Now()
