@@ -55,7 +55,7 @@ func TestACrowdBehindNginx(t *testing.T) {
 	var requests atomic.Int64
 	var origins []string
 	for _, replica := range n.urls("authority") {
-		origins = append(origins, startProxy(t, replica, func(*http.Response) error { requests.Add(1); return nil }))
+		origins = append(origins, startProxy(t, replica, &requests, nil))
 	}
 	cache, roster := startNginx(t, origins), must(config.ReadRoster(n.roster()))
 	for _, path := range []string{"/status", "/changes", "/tree", "/handover/roster", "/head?x"} {
@@ -72,6 +72,7 @@ func TestACrowdBehindNginx(t *testing.T) {
 	first := must(direct.Head(ctx)).Number + 2
 	var mu sync.Mutex
 	var ages []time.Duration
+	var followers []*client.Follower
 	var crowd sync.WaitGroup
 	for range clients {
 		transport := &http.Transport{MaxIdleConnsPerHost: followersEach}
@@ -81,14 +82,15 @@ func TestACrowdBehindNginx(t *testing.T) {
 			crowd.Go(func() {
 				follower := c.FollowFrom(first)
 				for range *statements {
-					e, err := follower.Next(ctx)
-					if err != nil {
-						return
+					if e, err := follower.Next(ctx); err == nil {
+						mu.Lock()
+						ages = append(ages, time.Since(e.Time()).Round(time.Millisecond))
+						mu.Unlock()
 					}
-					mu.Lock()
-					ages = append(ages, time.Since(e.Time()).Round(time.Millisecond))
-					mu.Unlock()
 				}
+				mu.Lock()
+				followers = append(followers, follower)
+				mu.Unlock()
 			})
 		}
 	}
@@ -103,5 +105,28 @@ func TestACrowdBehindNginx(t *testing.T) {
 		requests.Load(), published, ages[len(ages)/2], ages[len(ages)*99/100], ages[len(ages)-1])
 	if requests.Load() > allowed*int64(published) {
 		t.Errorf("that is over %d a statement", allowed)
+	}
+
+	// In an outage the origin says "not yet", which expires while all are asking.
+	for _, node := range n.nodes {
+		if node.Role == "witness" {
+			syscall.Kill(node.Pid, syscall.SIGKILL)
+		}
+	}
+	requests.Store(0)
+	began := time.Now()
+	outage, end := context.WithTimeout(t.Context(), 8*time.Second)
+	defer end()
+	for _, follower := range followers {
+		crowd.Go(func() {
+			for outage.Err() == nil {
+				follower.Next(outage)
+			}
+		})
+	}
+	crowd.Wait()
+	t.Logf("%d requests at the origin in %v of outage", requests.Load(), time.Since(began).Round(time.Second))
+	if float64(requests.Load()) > allowed*time.Since(began).Seconds() {
+		t.Errorf("that is over %d a second", allowed)
 	}
 }

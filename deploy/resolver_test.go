@@ -73,11 +73,14 @@ func ask(address string) func() string {
 
 func setAnswer(n *network, text string) { n.submit("replace *.halden. 300 TXT " + text) }
 
-// startProxy passes requests to origin. edit may change the answers.
-func startProxy(t *testing.T, origin string, edit func(*http.Response) error) string {
-	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(origin)))
-	proxy.ModifyResponse, proxy.ErrorLog = edit, log.New(io.Discard, "", 0)
-	server := httptest.NewServer(proxy)
+// startProxy passes requests to origin, and counts them as they arrive. edit, if
+// not nil, may change the answers.
+func startProxy(t *testing.T, origin string, count *atomic.Int64, edit func(*http.Response) error) string {
+	server := httptest.NewServer(&httputil.ReverseProxy{
+		Rewrite:        func(r *httputil.ProxyRequest) { count.Add(1); r.SetURL(must(url.Parse(origin))) },
+		ModifyResponse: edit,
+		ErrorLog:       log.New(io.Discard, "", 0),
+	})
 	t.Cleanup(func() {
 		server.CloseClientConnections()
 		server.Close()
@@ -118,7 +121,7 @@ func TestATamperingCacheGetsNothingThrough(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t)
 	var tampered atomic.Int64
-	cache := startProxy(t, n.urls("authority")[0], func(r *http.Response) error {
+	cache := startProxy(t, n.urls("authority")[0], new(atomic.Int64), func(r *http.Response) error {
 		body, err := io.ReadAll(r.Body)
 		if bytes.Contains(body, []byte("honest")) {
 			tampered.Add(1)

@@ -137,6 +137,17 @@ func TestTransfers(t *testing.T) {
 	}
 }
 
+func TestItFollowsAHandover(t *testing.T) {
+	l := newLog()
+	config := configFor(t, l, l.Serve(t))
+	r := run(t, config)
+	r.reaches(1)
+	l.HandOver(testnet.Generation(2, 5, 4))
+	r.reaches(l.Publish("add b. TXT x", "advance .").Number)
+	r.stop()
+	run(t, config).want(0, "2 a b 2") // with the first roster still pinned
+}
+
 func TestASnapshotThatIsNoZoneIsNotServed(t *testing.T) {
 	l := newLog()
 	r := run(t, configFor(t, l, l.Serve(t)))

@@ -183,8 +183,11 @@ func FormatEdit(e snapshot.Edit) []string {
 		}
 		line := fmt.Sprint(op, " ", e.Name)
 		for _, rrtype := range []uint16{e.Type, e.Covers} {
-			if rrtype != 0 {
-				line += " " + dns.Type(rrtype).String()
+			if word := dns.Type(rrtype).String(); rrtype != 0 {
+				if parseType(word) != rrtype {
+					word = fmt.Sprint("TYPE", rrtype)
+				}
+				line += " " + word
 			}
 		}
 		lines, op = append(lines, line), snapshot.Add

@@ -153,6 +153,7 @@ func FuzzLoad(f *testing.F) {
 func FuzzParseEdits(f *testing.F) {
 	f.Add("add a 60 NS x.\nreplace example. TXT \"a\\032b\" c\nremove birch NS a.nic.birch.\nremove fjord RRSIG DS\nadvance .")
 	f.Add(`add a\ b HTTPS 1 . alpn=h2`)
+	f.Add("remove a TYPE65535")
 	s := example()
 	f.Fuzz(func(t *testing.T, text string) {
 		edits, err := ParseEdits(strings.NewReader(text))

@@ -1,0 +1,49 @@
+# Forty million resolvers, behind nginx
+
+The aim: 5,000 followers behind one nginx cost the origin at most 5 requests a statement. `TestACrowdBehindNginx` runs 5,000
+of package `client`'s followers, each on its own connection, against Debian's nginx 1.22 and `halden dev`.
+
+| configuration | requests at the origin |
+| --- | --- |
+| `proxy_cache_lock on` | 51 for 10 statements |
+| and `proxy_cache_min_uses 0` | **7 for 6 statements**: one each, and one for the head |
+
+**Why five?** The first row was exactly five for every statement, which no race would give. nginx counts the uses of a cache
+item in ten bits. At every 1,024th request the count wraps to 0, the item seems too rare to cache, and that request goes
+around the lock: 1 + ⌊5,000 / 1,024⌋. It would have grown with the crowd.
+
+**In an outage** the origin answers "not yet", to be kept for a second. The lock does not cover an item that has expired, so
+it takes `proxy_cache_use_stale updating` too. With it, 8 s of outage cost 2 requests. Without it they cost 2,820, in one run
+on a starved machine.
+
+**nginx costs up to half a second.** Those who wait for its lock look again every 500 ms, which cannot be set. From stamp to
+follower took 300 ms at the median and 526 ms at worst. A cache that wakes its waiters would not add this.
+
+## What one core serves
+
+`wrk -t4 -c200 -d4s` for one `/entry/N` over plain HTTP on loopback, with the server held to one core by `taskset`. Three
+runs each, on a machine that was busy with other work, so these are low rather than high.
+
+| | requests a second |
+| --- | --- |
+| nginx with `deploy/nginx/halden.conf`, one worker | 44,100, 34,500, 30,200 |
+| the read API itself, `GOMAXPROCS=1` | 22,600, 28,200, 22,200 |
+
+With 2,000 witnesses, an entry takes 925 bytes without changes and 1,174 with five, plus 248 of headers. That was early in a
+log; after a year its edge adds about 400 bytes.
+
+## The arithmetic
+
+| 40 million resolvers, each taking every statement | |
+| --- | --- |
+| requests | 40 million a second |
+| cache cores, at 30,000 each | 1,300 |
+| traffic, at 1.8 kB | 580 Gbit/s in all; 14 kbit/s, or 160 MB a day, for one resolver |
+| caches, at 50,000 connections each | 800, each sending 720 Mbit/s |
+| at the origin | 800 requests a second: a twenty-fifth of one core |
+| the daily re-signing, 821 kB | 33 TB; 41 GB a cache, which is 33 s at 10 Gbit/s |
+| a new resolver | the roster, and a snapshot of 1.33 MB |
+
+So the origin's load follows the number of caches, and any network can add one, since none is trusted. The core count is a
+floor: it is for cache hits without TLS, and a waiting follower also costs its timers. We have not measured a cache with
+50,000 connections. The re-signing is the hard part, as it arrives all at once, and the statements after it wait behind it.

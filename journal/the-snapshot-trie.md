@@ -1,0 +1,40 @@
+# The snapshot: a binary trie, stored in runs
+
+Every witness holds the whole zone, and a few recent versions of it, in a process that should take 12 MiB. It applies
+changes every second, and loads the zone at every start. Clients need short proofs of presence and absence.
+
+**The hash structure** is a binary trie on SHA-256 of the name, in which a subtree of one name is just that name. Its root
+depends on the records alone. Hashing the names costs their order, so there are no range proofs; in return nobody has to
+balance anything, and equal parts for a transfer are simply prefixes.
+
+**The memory structure is not the hash structure.** A node for each hash would be about 25,000 objects on the root zone,
+by count, which the collector would walk in 2,000 processes. So any subtree of up to 2 KiB is one byte slice without inner
+hashes, and an edit hashes that run again. Loading the root zone allocates 1.63 MB in 3,257 objects, for 1.33 MB of names
+and records. The plain layout was not built, so there is no measured comparison.
+
+**There is one kind of proof:** the trie with some subtrees hidden. A lookup, a part of a transfer, the evidence of a
+hidden change and the file on disk share one encoding and one decoder, and `CheckApply` is `Apply` on such a trie. The
+trap is deletion: whether a sibling moves up depends on whether it is a leaf, which its hash does not tell. A checker that
+guessed could compute a wrong root, and so frame an honest authority. It refuses instead, and `ProveApply` opens each
+sibling one level. `TestProofsThatHideTooMuch` holds this down.
+
+One core of a shared AMD EPYC, one run each (`go test -bench . -cpu 1 ./snapshot ./internal/zone`):
+
+| | |
+| --- | --- |
+| root zone (7,366 names): one edit | 23 µs |
+| a real day's re-signing: 2,802 edits, 821 kB | 14 ms |
+| load from bytes, with every hash checked | 11 to 12 ms |
+| a proof | 33 µs, 634 bytes on average |
+| 500,000 names: 1 / 50 / 3,000 edits | 19 µs / 0.8 ms / 46 ms |
+
+**A wrong guess:** we expected 4 ms for the re-signing and for loading. The profile is flat: SHA-256's compression is a
+quarter, and the rest is parsing, copying and the cost of many short hashes. A re-signing touches nearly every run, so it
+pays for the whole zone. Keeping each name's key and hash would save some of that for 470 kB more in every witness. It
+happens once a day, so we kept the memory.
+
+**Edits cannot fail,** so that a change can be acknowledged before its place in the log is known. The price is one silent
+rule: an edit that would take a name past 65,535 bytes does nothing. Without it, proofs would have no bound.
+
+**Signatures** all have type RRSIG, with different TTLs. So each record has its own TTL, and an edit can select signatures
+by the type that they cover: a new DS does not resend the signature of the NSEC beside it.
