@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +14,7 @@ import (
 
 	"halden.example/halden/internal/tree"
 	"halden.example/halden/lab/cosi"
+	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/sim"
 )
 
@@ -23,7 +23,6 @@ type simulateFlags struct {
 	out, trace   string
 	wholeZone    bool
 	first, seeds uint64
-	failFast     bool
 }
 
 func init() {
@@ -48,7 +47,6 @@ and replays exactly. With a file it plays that scenario, to the same report as r
 	flags.BoolVar(&f.wholeZone, "whole-zone", false, "with a file: give every witness the whole zone, at several MiB each")
 	flags.Uint64Var(&f.first, "seed", 1, "the first `seed`")
 	flags.Uint64Var(&f.seeds, "seeds", 1, "how many seeds to play")
-	flags.BoolVar(&f.failFast, "fail-fast", false, "stop at the first seed that fails")
 	flags.StringVar(&f.trace, "trace", "", "write everything that happens in one run to this `file`")
 	root.AddCommand(cmd)
 }
@@ -102,8 +100,6 @@ func (f *simulateFlags) playSeeds(cmd *cobra.Command, trace io.Writer) error {
 		debug.SetGCPercent(400)
 	}
 
-	ctx, stop := context.WithCancel(cmd.Context())
-	defer stop()
 	out, began := cmd.OutOrStdout(), time.Now()
 	var played, failed, published, steps, excused int
 	count := func(o sim.Outcome) {
@@ -114,11 +110,10 @@ func (f *simulateFlags) playSeeds(cmd *cobra.Command, trace io.Writer) error {
 		if len(o.Violations) == 0 {
 			return
 		}
-		if failed++; f.failFast {
-			stop()
-		}
-		for i, v := range o.Violations {
-			if i == 0 || v.Promise != o.Violations[i-1].Promise {
+		failed++
+		said := map[history.Promise]int{}
+		for _, v := range o.Violations {
+			if said[v.Promise]++; said[v.Promise] <= 2 {
 				fmt.Fprintf(out, "seed %d: %v\n", o.Seed, v)
 			}
 		}
@@ -126,7 +121,7 @@ func (f *simulateFlags) playSeeds(cmd *cobra.Command, trace io.Writer) error {
 	if trace != nil {
 		count(sim.Try(f.first, trace))
 	} else {
-		sim.TryMany(ctx, f.first, f.seeds, count)
+		sim.TryMany(cmd.Context(), f.first, f.seeds, count)
 	}
 	fmt.Fprintf(out, "%d seeds from %d, with stand-in signatures, in %v: %d failed.\n", played, f.first, time.Since(began).Round(time.Millisecond), failed)
 	fmt.Fprintf(out, "%d statements were published in %d steps; %d witnesses came under the known limit for old disks.\n", published, steps, excused)

@@ -2,6 +2,7 @@ package liar
 
 import (
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"time"
 
@@ -59,10 +60,8 @@ type cheat struct {
 }
 
 func (c *cheat) send(m wire.Message, to []core.Peer) {
-	if pending, ok := m.(*wire.Pending); ok {
-		censored := *pending
-		censored.Signed = nil
-		m = &censored
+	if c.obeyed.How == Restamp && isNews(m) && len(to) > 0 && !to[0].IsReplica() {
+		return
 	}
 	p, ok := m.(*wire.Proposal)
 	if !ok || p.Stamp.Number <= c.sparing {
@@ -133,6 +132,15 @@ func (c *cheat) publish(certificate []byte, p *wire.Proposal, to []core.Peer) {
 	c.env.Net.Send(&wire.Published{Certificate: certificate}, to...)
 }
 
+// isNews reports whether m could tell a witness how far the log has got.
+func isNews(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Published, *wire.Entries, *wire.Anchor:
+		return true
+	}
+	return false
+}
+
 func everyone(r *cosign.Roster) []core.Peer {
 	peers := make([]core.Peer, len(r.Witnesses))
 	for i := range peers {
@@ -157,14 +165,19 @@ func (c *cheat) backdate(head *ledger.Tip, next *wire.Proposal) {
 	c.env.Net.Send(c.stamp(head.Roster, head.Frontier, next.Statement, next.Changes, at), everyone(head.Roster)...)
 }
 
-// restamp offers the published head again, as if it were new.
+// restamp offers published statements again as if they were new: the head, and
+// ever older ones for witnesses that may have forgotten more.
 func (c *cheat) restamp(head *ledger.Tip, _ *wire.Proposal) {
-	if head.Number == 0 || head.Statement.Handover != nil {
-		return
+	log := c.ledger()
+	for number := head.Number; number > 0; number = number * 2 / 3 {
+		statement, err1 := log.Statement(number)
+		payload, err2 := log.Payload(number)
+		before, err3 := log.FrontierAt(number - 1)
+		if errors.Join(err1, err2, err3) == nil && len(payload) <= wire.MaxInline {
+			p := c.stamp(head.Roster, before, statement, payload, c.wall())
+			c.env.Net.Send(p, everyone(head.Roster)...)
+		}
 	}
-	changes := head.Payload[len(head.Payload)-min(len(head.Payload), head.Statement.Changes.Size):]
-	stamp := c.key.Stamp(head.Checkpoint, cosign.LeafHash(head.Bytes), head.Roster.ID(), c.wall().UnixMilli())
-	c.env.Net.Send(&wire.Proposal{Stamp: stamp, Statement: head.Bytes, Changes: changes}, everyone(head.Roster)...)
 }
 
 // overrun offers well over a window of statements, and certifies none. They are

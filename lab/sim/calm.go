@@ -69,6 +69,9 @@ func (st *storm) whole(w *world) bool {
 			return false
 		}
 	}
+	if w.clients.probed+1 < uint64(len(w.clients.roots)) {
+		return false
+	}
 	for _, n := range w.nodes {
 		if w.succession.retires(n) {
 			continue

@@ -187,6 +187,9 @@ func (c *clients) lookUp(n *node, name snapshot.Name) {
 // forged records a certificate that a lying authority has shown to someone.
 func (c *clients) forged(certificate []byte, p *wire.Proposal) {
 	c.note("the authority has a certificate of %d %.8s behind its machine's back", p.Stamp.Number, p.Stamp.Statement)
+	if s, err := cosign.ParseStatement(p.Statement); err == nil && s.Batch.Size == 0 {
+		c.recorder.Entry(p.Statement, p.Changes)
+	}
 	c.recorder.Read(history.Read{
 		Kind: history.Lookup, Client: "victim", At: unix(c.now), Error: "shown by a lying authority",
 		Number: p.Stamp.Number, Certificate: c.recorder.Document(certificate),

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"halden.example/halden/internal/authority"
 	"halden.example/halden/internal/disk"
+	"halden.example/halden/internal/testnet"
 	"halden.example/halden/internal/tree"
 	"halden.example/halden/lab/liar"
 	"halden.example/halden/lab/scenario"
@@ -13,9 +15,10 @@ import (
 
 // Faults that only a simulator can cause, as the how of a scenario's action.
 const (
-	powerLoss = "power_loss" // of kill: unsynced writes are lost or torn
-	midWrite  = "mid_write"  // of kill: the same, between two of the node's next calls to its disk
-	flaky     = "flaky"      // of disk_full: some calls fail, and some of those have taken effect
+	powerLoss  = "power_loss"  // of kill: unsynced writes are lost or torn
+	midWrite   = "mid_write"   // of kill: the same, between two of the node's next calls to its disk
+	ledgerLost = "ledger_lost" // of kill: a witness keeps its signing record, and nothing else of the log
+	flaky      = "flaky"       // of disk_full: some calls fail, and some of those have taken effect
 )
 
 // conditions are the sum of the strikes that hit a node.
@@ -85,6 +88,9 @@ func (w *world) begin(s *scenario.Strike) {
 		default:
 			n.stop(f.How == powerLoss)
 		}
+		if f.How == ledgerLost {
+			n.loseLedger()
+		}
 		switch f.Do {
 		case scenario.Wipe:
 			n.disk, n.past.memory = new(disk.Memory), memory{wiped: true}
@@ -121,6 +127,15 @@ func (w *world) undo(s *scenario.Strike) {
 	if s.Fault.Do == scenario.Lie {
 		w.brief()
 	}
+}
+
+func (n *node) loseLedger() {
+	for _, name := range testnet.Must(n.disk.List()) {
+		if strings.HasPrefix(name, "ledger.") {
+			n.disk.Remove(name)
+		}
+	}
+	n.disk.Sync()
 }
 
 // startsWithin is how long a process may take to start.

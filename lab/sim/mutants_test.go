@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bufio"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -8,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -21,6 +21,7 @@ var mutantSeeds = flag.Int("mutants", 0, "give the simulator up to this many `se
 // exists only in an overlay of the build, so the product needs no switches.
 type mutant struct {
 	name  string
+	shows string // in the violation, so that it is caught for the right reason
 	edits []edit
 }
 
@@ -36,29 +37,30 @@ func rule(function string) edit      { return returns("witness/rules.go", functi
 func startRule(function string) edit { return returns("witness/startrules.go", function, `""`) }
 
 var mutants = []mutant{
-	{"rule 1: the authority signed it", []edit{returns("witness/rules.go", "authoritySigned", "true")}},
-	{"rule 1: the stamp is fresh", []edit{rule("stampIsFresh")}},
-	{"rule 2: it extends the chain", []edit{rule("extendsChain")}},
-	{"rule 2: it is not published", []edit{rule("notPublished")}},
-	{"rule 3: the changes give the snapshot", []edit{rule("changesGiveSnapshot")}},
-	{"rule 4: not far ahead", []edit{rule("notFarAhead")}},
-	{"rule 4: not far behind", []edit{rule("notFarBehind")}},
-	{"rule 5: no other statement", []edit{rule("noOtherStatement")}},
-	{"rule 5: the record is written", []edit{returns("witness/sign.go", "putOnDisk", "nil")}},
-	{"rule 5: the record is synced", []edit{
+	{"rule 1: the authority signed it", "authority never made", []edit{returns("witness/rules.go", "authoritySigned", "true")}},
+	{"rule 1: the stamp is fresh", "far from its clock", []edit{rule("stampIsFresh")}},
+	{"rule 2: it extends the chain", "does not extend", []edit{rule("extendsChain")}},
+	{"rule 2: it is not published", "seen it published", []edit{rule("notPublished")}},
+	{"rule 3: the changes give the snapshot", "do not give its snapshot", []edit{rule("changesGiveSnapshot")}},
+	{"rule 4: not far ahead", "window past", []edit{rule("notFarAhead")}},
+	{"rule 4: not far behind", "window behind", []edit{rule("notFarBehind")}},
+	{"rule 5: no other statement", "signed two statements", []edit{rule("noOtherStatement")}},
+	{"rule 5: the record is written", "safe on its disk", []edit{returns("witness/sign.go", "putOnDisk", "nil")}},
+	{"rule 5: the record is synced", "safe on its disk", []edit{
 		{"disk/log.go", `writeSectors\(l.files\[l.epoch%2\], l.end, frame\)`, "writeSectors(unsynced{l.files[l.epoch%2], l.name}, l.end, frame)"},
 		{"disk/log.go", `\z`, `
 			type unsynced struct { File; name string }
 			func (u unsynced) Sync() error { if u.name == "record" { return nil }; return u.File.Sync() }`},
 	}},
-	{"start: catch up", []edit{startRule("caughtUp")}},
-	{"start: wait for the sample", []edit{startRule("heardFromSample")}},
-	{"start: two thirds of it", []edit{returns("witness/startrules.go", "sampleSuffices", "answered > 0")}},
-	{"start: adopt what it reports", []edit{startRule("adoptsReported")}},
-	{"start: nothing at a disputed number", []edit{startRule("noConflictingReports")}},
-	{"empty disk: sit out", []edit{startRule("notSittingOut")}},
-	{"empty disk: a certificate from after the start", []edit{returns("witness/startrules.go", "stampedAfterStart", "true")}},
-	{"empty disk: two windows past it", []edit{returns("witness/startrules.go", "barredAfter", "c.Number")}},
+	{"start: catch up with the sample", "shown it to be published", []edit{{"witness/startup.go", `if len\(m.Certificate\) > 0 \{`, "if false {"}}},
+	{"start: catch up with its own record", "window behind", []edit{startRule("caughtUp")}},
+	{"start: wait for the sample", "enough of its sample", []edit{startRule("heardFromSample")}},
+	{"start: two thirds of it", "enough of its sample", []edit{returns("witness/startrules.go", "sampleSuffices", "answered > 0")}},
+	{"start: adopt what it reports", "sample had signed another", []edit{startRule("adoptsReported")}},
+	{"start: nothing at a disputed number", "sample had signed another", []edit{startRule("noConflictingReports")}},
+	{"empty disk: sit out", "sat out", []edit{startRule("notSittingOut")}},
+	{"empty disk: a certificate from after the start", "sat out", []edit{returns("witness/startrules.go", "stampedAfterStart", "true")}},
+	{"empty disk: two windows past it", "sat out", []edit{returns("witness/startrules.go", "barredAfter", "c.Number")}},
 }
 
 // TestMutants shows that the simulator can fail. It builds the lab once for each
@@ -69,19 +71,24 @@ func TestMutants(t *testing.T) {
 	if *mutantSeeds == 0 {
 		t.Skip("run with -mutants 20000")
 	}
-	failure := regexp.MustCompile(`(?m)^seed (\d+): .*`)
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
-			program := m.build(t)
-			output, _ := exec.Command(program, "simulate", "--fail-fast", "--seeds", fmt.Sprint(*mutantSeeds)).CombinedOutput()
-			for _, found := range failure.FindAllStringSubmatch(string(output), -1) {
-				// It counts only if the product as it stands passes that seed.
-				if seed := testnet.Must(strconv.ParseUint(found[1], 10, 64)); len(Try(seed, nil).Violations) == 0 {
-					t.Log("caught by", found[0])
+			// The context ends the program when this test is over.
+			lab := exec.CommandContext(t.Context(), m.build(t), "simulate", "--seeds", fmt.Sprint(*mutantSeeds))
+			lines := bufio.NewScanner(testnet.Must(lab.StdoutPipe()))
+			if err := lab.Start(); err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(func() { lab.Wait() })
+			for lines.Scan() {
+				var seed uint64
+				if _, err := fmt.Sscanf(lines.Text(), "seed %d:", &seed); err == nil && strings.Contains(lines.Text(), m.shows) {
+					t.Log("caught by", lines.Text())
+					requireSound(t, Try(seed, nil)) // the product as it stands passes it
 					return
 				}
 			}
-			t.Errorf("not caught:\n%s", output)
+			t.Error("not caught")
 		})
 	}
 }

@@ -146,7 +146,9 @@ func (st *storm) mishap(who scenario.Pick, count int) scenario.Fault {
 	f := st.fault(pick(st, scenario.Kill, scenario.Kill, scenario.Kill, scenario.Pause, scenario.Cut, scenario.Degrade, scenario.Skew, scenario.DiskFull), st.moment(), who, count)
 	switch f.Do {
 	case scenario.Kill:
-		f.How = pick(st, "", powerLoss, midWrite)
+		if f.How = pick(st, "", powerLoss, midWrite); !who.Replicas() && st.odds(10) {
+			f.How = ledgerLost
+		}
 	case scenario.Cut:
 		f.OneWay = st.odds(2)
 	case scenario.Degrade:
@@ -203,6 +205,10 @@ func (st *storm) cheat() (forgetful int) {
 	lie := st.fault(scenario.Lie, st.moment()/2, scenario.Authorities, s.Authorities)
 	lie.How = pick(st, liar.Backdate, liar.Fork, liar.HiddenChange, liar.Restamp, liar.Equivocate, liar.Equivocate, liar.Equivocate)
 	*lie.For = max(*lie.For, 3)
+	if lie.How == liar.Restamp {
+		st.rewind(lie)
+		return s.Witnesses
+	}
 	tolerated := 2*s.Threshold - s.Witnesses - 1
 	accomplices := st.IntN(tolerated + 1)
 	if accomplices > 0 {
@@ -229,6 +235,20 @@ func (st *storm) cheat() (forgetful int) {
 		st.add(old)
 	}
 	return forgetful
+}
+
+// rewind has the authority stamp old statements anew, just when the honest
+// witnesses have lost what they knew to be published. Those nearest to it, who
+// were made to store the certificates, are its accomplices and keep quiet.
+func (st *storm) rewind(lie scenario.Fault) {
+	s := st.scenario
+	s.Interval = pick(st, 250, s.Interval) // the longer the log, the more there is to forget
+	lie.At, *lie.For = scenario.Seconds(st.length.Seconds())-4, 4
+	gang := st.fault(scenario.Lie, lie.At, scenario.Nearest, st.upTo(s.Threshold-1))
+	gang.How, *gang.For = liar.SignAnything, 4
+	crash := st.fault(scenario.Kill, lie.At+scenario.Seconds(st.IntN(2000))/1000, scenario.Random, s.Witnesses)
+	crash.How, *crash.For = pick(st, powerLoss, ledgerLost), min(*crash.For, 1)
+	s.Faults = append(s.Faults, lie, gang, crash)
 }
 
 const reveal = "reveal"
