@@ -20,7 +20,7 @@ import (
 
 type simulateFlags struct {
 	playFlags
-	out, trace   string
+	out, trace, with   string
 	wholeZone    bool
 	first, seeds uint64
 }
@@ -47,6 +47,7 @@ and replays exactly. With a file it plays that scenario, to the same report as r
 	flags.BoolVar(&f.wholeZone, "whole-zone", false, "with a file: give every witness the whole zone, at several MiB each")
 	flags.Uint64Var(&f.first, "seed", 1, "the first `seed`")
 	flags.Uint64Var(&f.seeds, "seeds", 1, "how many seeds to play")
+	flags.StringVar(&f.with, "with", "", "skip the seeds that have no such `fault`, such as wipe or equivocate")
 	flags.StringVar(&f.trace, "trace", "", "write everything that happens in one run to this `file`")
 	root.AddCommand(cmd)
 }
@@ -121,7 +122,7 @@ func (f *simulateFlags) playSeeds(cmd *cobra.Command, trace io.Writer) error {
 	if trace != nil {
 		count(sim.Try(f.first, trace))
 	} else {
-		sim.TryMany(cmd.Context(), f.first, f.seeds, count)
+		sim.TryMany(cmd.Context(), f.first, f.seeds, f.with, count)
 	}
 	fmt.Fprintf(out, "%d seeds from %d, with stand-in signatures, in %v: %d failed.\n", played, f.first, time.Since(began).Round(time.Millisecond), failed)
 	fmt.Fprintf(out, "%d statements were published in %d steps; %d witnesses came under the known limit for old disks.\n", published, steps, excused)

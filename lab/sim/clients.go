@@ -30,6 +30,7 @@ type clients struct {
 	roots  []cosign.Hash // of the log, as first seen at each size
 	probed uint64        // the last statement that the probe has taken
 	blamed map[int]bool
+	resend int // counts the times that acknowledgements were declared void
 	// awaited has the changes that are not in the log yet, and when each was sent.
 	awaited map[[16]byte]time.Duration
 }
@@ -67,10 +68,10 @@ func (c *clients) submit(s scenario.Submission) {
 	c.recorder.Submit(record)
 	change := snapshot.Change{ID: snapshot.ChangeID(s.Key), Edits: s.Edits}
 	c.awaited[change.ID] = c.now
-	turn := c.rand.IntN(len(c.replicas))
+	turn, ackedIn := c.rand.IntN(len(c.replicas)), -1
 	c.every(c.now, resubmitAfter, func() bool {
-		if record.Acked != 0 {
-			return false
+		if ackedIn == c.resend {
+			return c.storm != nil && c.storm.rebuilds && c.resend == 0
 		}
 		// Like a real client, it passes straight over a replica that is down.
 		for range c.replicas {
@@ -81,9 +82,9 @@ func (c *clients) submit(s scenario.Submission) {
 		n := c.byName[c.replicas[turn]]
 		n.call(func() {
 			n.server.(*authority.Replica).Submit(change, func(err error) {
-				if err == nil && record.Acked == 0 {
+				if err == nil && ackedIn != c.resend {
 					c.note("%s acknowledges %s", n, s.Key)
-					record.Acked = unix(n.time())
+					record.Acked, ackedIn = unix(n.time()), c.resend
 					c.recorder.Submit(record)
 				}
 			})

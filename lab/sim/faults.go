@@ -2,13 +2,9 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"time"
 
-	"halden.example/halden/internal/authority"
 	"halden.example/halden/internal/disk"
-	"halden.example/halden/internal/testnet"
-	"halden.example/halden/internal/tree"
 	"halden.example/halden/lab/liar"
 	"halden.example/halden/lab/scenario"
 )
@@ -18,6 +14,7 @@ const (
 	powerLoss  = "power_loss"  // of kill: unsynced writes are lost or torn
 	midWrite   = "mid_write"   // of kill: the same, between two of the node's next calls to its disk
 	ledgerLost = "ledger_lost" // of kill: a witness keeps its signing record, and nothing else of the log
+	corrupt    = "corrupt"     // of rollback: the disk is not an old one, but a few of its bytes have changed
 	flaky      = "flaky"       // of disk_full: some calls fail, and some of those have taken effect
 )
 
@@ -32,8 +29,7 @@ type conditions struct {
 	diskFails      float64 // the share of calls
 	orders         liar.Orders
 
-	fuse    int  // calls to the disk until the power goes; 0 if it will not
-	rebuild bool // its operator has allowed it to start again from the witnesses
+	fuse int // calls to the disk until the power goes; 0 if it will not
 }
 
 func (c *conditions) paused() bool { return c.pauses > 0 }
@@ -94,10 +90,14 @@ func (w *world) begin(s *scenario.Strike) {
 		switch f.Do {
 		case scenario.Wipe:
 			n.disk, n.past.memory = new(disk.Memory), memory{wiped: true}
-			n.rebuild = n.isReplica() && 2*len(s.Victims) > len(w.replicas)
+			if w.storm != nil && w.storm.rebuilds {
+				w.clients.resend++ // as the operator of a rebuilt authority asks them to
+			}
 		case scenario.Rollback:
 			b := w.backups[s][id]
-			n.disk, n.past.memory, n.past.rolledBack = b.disk, b.memory, true
+			if n.disk, n.past.memory, n.past.rolledBack = b.disk, b.memory, true; f.How == corrupt {
+				n.corrupt()
+			}
 		}
 	}
 	delete(w.backups, s)
@@ -129,13 +129,12 @@ func (w *world) undo(s *scenario.Strike) {
 	}
 }
 
-func (n *node) loseLedger() {
-	for _, name := range testnet.Must(n.disk.List()) {
-		if strings.HasPrefix(name, "ledger.") {
-			n.disk.Remove(name)
-		}
-	}
-	n.disk.Sync()
+// mayRebuild stands for an operator who lets the authority go on from its
+// witnesses, in a scenario that can wipe a majority of its replicas.
+func (w *world) mayRebuild() bool {
+	return slices.ContainsFunc(w.scenario.Faults, func(f scenario.Fault) bool {
+		return f.Do == scenario.Wipe && f.Who.Pick == scenario.Authorities && (f.Who.Count == nil || 2**f.Who.Count > len(w.replicas))
+	})
 }
 
 // startsWithin is how long a process may take to start.
@@ -143,7 +142,7 @@ const startsWithin = 100 * time.Millisecond
 
 // reckon works out the conditions from the strikes.
 func (n *node) reckon() {
-	c := conditions{strikes: n.strikes, fuse: n.fuse, rebuild: n.rebuild}
+	c := conditions{strikes: n.strikes, fuse: n.fuse}
 	c.orders.Accomplices = n.orders.Accomplices
 	for _, s := range n.strikes {
 		switch f := &s.Fault; f.Do {
@@ -195,26 +194,6 @@ func (w *world) brief() {
 	}
 }
 
-// onWrite decides the fate of each call that changes the node's disk.
-func (n *node) onWrite(op disk.Op) disk.Fault {
-	if n.fuse > 0 {
-		if n.fuse--; n.fuse == 0 {
-			panic(blownFuse{op})
-		}
-	}
-	if op.Kind == "sync" {
-		n.busy = n.time() + syncWait
-	}
-	if !n.world.chance(n.diskFails) {
-		return disk.Works
-	}
-	n.world.note("%s fails to %s %q", n, op.Kind, op.Name)
-	if n.diskFails < 1 && n.world.chance(0.5) {
-		return disk.Hidden
-	}
-	return disk.Lost
-}
-
 // reaches reports whether n's packets get to peer.
 func (n *node) reaches(peer *node) bool {
 	return n.cut == peer.cut || n.cut == nil && peer.cut.Fault.OneWay
@@ -237,58 +216,4 @@ func (w *world) resends(from, to *node, timeout time.Duration) (held time.Durati
 		held += timeout
 	}
 	return held
-}
-
-// A leadership says who has led since when.
-type leadership struct {
-	since time.Duration
-	node  int
-}
-
-// Leader implements [scenario.Stage].
-func (w *world) Leader() int {
-	leader := w.scenario.Witnesses
-	if len(w.leaders) > 0 {
-		leader = w.leaders[len(w.leaders)-1].node
-	}
-	for _, n := range w.nodes[w.scenario.Witnesses:] {
-		// One that is cut off or paused may think that it still leads.
-		if r, ok := n.server.(*authority.Replica); ok && !n.paused() && r.Status().Leading && (n.cut == nil || n.id == leader) {
-			leader = n.id
-		}
-	}
-	if len(w.leaders) == 0 || w.leaders[len(w.leaders)-1].node != leader {
-		w.leaders = append(w.leaders, leadership{w.now - w.zero, leader})
-	}
-	return leader
-}
-
-func (w *world) leaderAt(at time.Duration) int {
-	leader := w.scenario.Witnesses
-	for _, l := range w.leaders {
-		if l.since <= at {
-			leader = l.node
-		}
-	}
-	return leader
-}
-
-// view returns the leader's view of the tree, which is empty while it is down.
-func (w *world) view() (*node, tree.View) {
-	n := w.nodes[w.Leader()]
-	if r, ok := n.server.(*authority.Replica); ok {
-		return n, r.View()
-	}
-	return n, tree.View{}
-}
-
-// Relays implements [scenario.Stage].
-func (w *world) Relays() (relays []int) {
-	_, view := w.view()
-	slices.SortStableFunc(view.Groups, func(a, b tree.GroupView) int { return b.Signers - a.Signers })
-	var standIns []int
-	for _, g := range view.Groups {
-		relays, standIns = append(relays, g.Relays...), append(standIns, g.StandIns...)
-	}
-	return append(relays, standIns...)
 }

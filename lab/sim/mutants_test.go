@@ -21,6 +21,7 @@ var mutantSeeds = flag.Int("mutants", 0, "give the simulator up to this many `se
 // exists only in an overlay of the build, so the product needs no switches.
 type mutant struct {
 	name  string
+	with  string // the fault that should expose it, to save playing the other seeds
 	shows string // in the violation, so that it is caught for the right reason
 	edits []edit
 }
@@ -37,30 +38,30 @@ func rule(function string) edit      { return returns("witness/rules.go", functi
 func startRule(function string) edit { return returns("witness/startrules.go", function, `""`) }
 
 var mutants = []mutant{
-	{"rule 1: the authority signed it", "authority never made", []edit{returns("witness/rules.go", "authoritySigned", "true")}},
-	{"rule 1: the stamp is fresh", "far from its clock", []edit{rule("stampIsFresh")}},
-	{"rule 2: it extends the chain", "does not extend", []edit{rule("extendsChain")}},
-	{"rule 2: it is not published", "seen it published", []edit{rule("notPublished")}},
-	{"rule 3: the changes give the snapshot", "do not give its snapshot", []edit{rule("changesGiveSnapshot")}},
-	{"rule 4: not far ahead", "window past", []edit{rule("notFarAhead")}},
-	{"rule 4: not far behind", "window behind", []edit{rule("notFarBehind")}},
-	{"rule 5: no other statement", "signed two statements", []edit{rule("noOtherStatement")}},
-	{"rule 5: the record is written", "safe on its disk", []edit{returns("witness/sign.go", "putOnDisk", "nil")}},
-	{"rule 5: the record is synced", "safe on its disk", []edit{
+	{"rule 1: the authority signed it", "forge", "authority never made", []edit{returns("witness/rules.go", "authoritySigned", "true")}},
+	{"rule 1: the stamp is fresh", "", "far from its clock", []edit{rule("stampIsFresh")}},
+	{"rule 2: it extends the chain", "fork", "does not extend", []edit{rule("extendsChain")}},
+	{"rule 2: it is not published", "", "seen it published", []edit{rule("notPublished")}},
+	{"rule 3: the changes give the snapshot", "hidden_change", "do not give its snapshot", []edit{rule("changesGiveSnapshot")}},
+	{"rule 4: not far ahead", "equivocate", "window past", []edit{rule("notFarAhead")}},
+	{"rule 4: not far behind", "restamp", "window behind", []edit{rule("notFarBehind")}},
+	{"rule 5: no other statement", "equivocate", "signed two statements", []edit{rule("noOtherStatement")}},
+	{"rule 5: the record is written", "", "safe on its disk", []edit{returns("witness/sign.go", "putOnDisk", "nil")}},
+	{"rule 5: the record is synced", "", "safe on its disk", []edit{
 		{"disk/log.go", `writeSectors\(l.files\[l.epoch%2\], l.end, frame\)`, "writeSectors(unsynced{l.files[l.epoch%2], l.name}, l.end, frame)"},
 		{"disk/log.go", `\z`, `
 			type unsynced struct { File; name string }
 			func (u unsynced) Sync() error { if u.name == "record" { return nil }; return u.File.Sync() }`},
 	}},
-	{"start: catch up with the sample", "shown it to be published", []edit{{"witness/startup.go", `if len\(m.Certificate\) > 0 \{`, "if false {"}}},
-	{"start: catch up with its own record", "window behind", []edit{startRule("caughtUp")}},
-	{"start: wait for the sample", "enough of its sample", []edit{startRule("heardFromSample")}},
-	{"start: two thirds of it", "enough of its sample", []edit{returns("witness/startrules.go", "sampleSuffices", "answered > 0")}},
-	{"start: adopt what it reports", "sample had signed another", []edit{startRule("adoptsReported")}},
-	{"start: nothing at a disputed number", "sample had signed another", []edit{startRule("noConflictingReports")}},
-	{"empty disk: sit out", "sat out", []edit{startRule("notSittingOut")}},
-	{"empty disk: a certificate from after the start", "sat out", []edit{returns("witness/startrules.go", "stampedAfterStart", "true")}},
-	{"empty disk: two windows past it", "sat out", []edit{returns("witness/startrules.go", "barredAfter", "c.Number")}},
+	{"start: catch up with the sample", "restamp", "shown it to be published", []edit{{"witness/startup.go", `if len\(m.Certificate\) > 0 \{`, "if false {"}}},
+	{"start: catch up with its own record", "restamp", "window behind", []edit{startRule("caughtUp")}},
+	{"start: wait for the sample", "", "enough of its sample", []edit{startRule("heardFromSample")}},
+	{"start: two thirds of it", "", "enough of its sample", []edit{returns("witness/startrules.go", "sampleSuffices", "answered > 0")}},
+	{"start: adopt what it reports", "equivocate", "sample had signed another", []edit{startRule("adoptsReported")}},
+	{"start: nothing at a disputed number", "equivocate", "sample had signed another", []edit{startRule("noConflictingReports")}},
+	{"empty disk: sit out", "wipe", "sat out", []edit{startRule("notSittingOut")}},
+	{"empty disk: a certificate from after the start", "wipe", "sat out", []edit{returns("witness/startrules.go", "stampedAfterStart", "true")}},
+	{"empty disk: two windows past it", "wipe", "sat out", []edit{returns("witness/startrules.go", "barredAfter", "c.Number")}},
 }
 
 // TestMutants shows that the simulator can fail. It builds the lab once for each
@@ -74,7 +75,7 @@ func TestMutants(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			// The context ends the program when this test is over.
-			lab := exec.CommandContext(t.Context(), m.build(t), "simulate", "--seeds", fmt.Sprint(*mutantSeeds))
+			lab := exec.CommandContext(t.Context(), m.build(t), "simulate", "--with", m.with, "--seeds", fmt.Sprint(*mutantSeeds))
 			lines := bufio.NewScanner(testnet.Must(lab.StdoutPipe()))
 			if err := lab.Start(); err != nil {
 				t.Fatal(err)

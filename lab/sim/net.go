@@ -94,13 +94,37 @@ func (n *node) post(p parcel, to []core.Peer) {
 		n.spend(sendCost)
 		p.sent = n.time()
 		n.world.observer.sent(n, peer, p.message)
-		if l := n.linkTo(peer); len(l.waiting) == 0 && n.connect(l) {
+		l := n.linkTo(peer)
+		if l.conn == nil && n.mail(l, p) {
+			continue
+		}
+		if len(l.waiting) == 0 && n.connect(l) {
 			n.transmit(l, p)
 		} else if p.lane != wire.Datagram || l.conn == nil || peer.down() {
 			l.waiting = append(l.waiting[max(0, len(l.waiting)-maxWaiting):], p)
 			n.retry(l)
 		}
 	}
+}
+
+// mail sends a sample's question or answer between witnesses as signed packets,
+// which need no connection. It reports whether p is one of those.
+func (n *node) mail(l *link, p parcel) bool {
+	_, question := p.message.(*wire.AskPending)
+	_, answer := p.message.(*wire.Pending)
+	w, peer := n.world, l.peer
+	if n.isReplica() || peer.isReplica() || !answer && !(question && l.located) {
+		return false
+	}
+	n.spend(ed25519Cost)
+	n.sentBytes += p.size + packetOverhead
+	for range 1 + p.size/packetPayload {
+		if peer.down() || !n.reaches(peer) || !peer.admits(n) || w.lost(n, peer) {
+			return true
+		}
+	}
+	n.dispatch(peer, p, n.time()+w.delay(n, peer)+w.jitter(w.scenario.Network.Jitter.D()))
+	return true
 }
 
 // connect reports whether l has a connection, which it opens if it can.
@@ -190,8 +214,13 @@ func (n *node) transmit(l *link, p parcel) {
 		arrives = max(arrives+held, l.tail[p.lane])
 		l.tail[p.lane] = arrives
 	}
+	p.size = size
+	n.dispatch(peer, p, arrives)
+}
 
-	e := event{node: peer, boot: peer.boot, from: n, message: p.message, size: size}
+// dispatch has p arrive, as often and as late as the weather likes.
+func (n *node) dispatch(peer *node, p parcel, arrives time.Duration) {
+	w, e := n.world, event{node: peer, boot: peer.boot, from: n, message: p.message, size: p.size}
 	for range w.weather.copies(w) {
 		w.push(arrives+w.weather.detour(w), e)
 	}

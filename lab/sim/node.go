@@ -139,7 +139,7 @@ func (n *node) assemble() (err error) {
 		n.instruct()
 		s, err = authority.New(rival.WrapEnv(n.liar.WrapEnv(env, n)), authority.Config{
 			Roster: w.keys.Roster, FS: n.disk, Key: w.keys.Authority, Replicas: w.replicas,
-			Interval: w.scenario.Interval.D(), Zone: w.zone, Shape: w.shape, Rebuild: n.rebuild,
+			Interval: w.scenario.Interval.D(), Zone: w.zone, Shape: w.shape, Rebuild: w.mayRebuild(),
 			Ledger: ledger.Config{SaveEvery: w.tuning.saveEvery}, LogSize: w.tuning.logSize,
 		})
 	} else {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -84,8 +85,9 @@ func keysFor(s *scenario.Scenario) *testnet.Network {
 }
 
 // TryMany plays count seeds from first on every processor, and calls done with
-// each outcome, one at a time and in no set order. It stops early if ctx ends.
-func TryMany(ctx context.Context, first, count uint64, done func(Outcome)) {
+// each outcome, one at a time and in no set order. If with is not empty, it skips the
+// storms that have no fault of that name. It stops early if ctx ends.
+func TryMany(ctx context.Context, first, count uint64, with string, done func(Outcome)) {
 	var (
 		taken   atomic.Uint64
 		mu      sync.Mutex
@@ -94,7 +96,11 @@ func TryMany(ctx context.Context, first, count uint64, done func(Outcome)) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := taken.Add(1) - 1; i < count && ctx.Err() == nil; i = taken.Add(1) - 1 {
-				outcome := Try(first+i, nil)
+				st := newStorm(first + i)
+				if with != "" && !slices.ContainsFunc(st.scenario.Faults, func(f scenario.Fault) bool { return string(f.Do) == with || f.How == with }) {
+					continue
+				}
+				outcome := st.try(nil)
 				mu.Lock()
 				done(outcome)
 				mu.Unlock()

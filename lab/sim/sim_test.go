@@ -26,7 +26,7 @@ func TestSeeds(t *testing.T) {
 	if testing.Short() {
 		count = 20
 	}
-	TryMany(t.Context(), 1, count, func(o Outcome) { requireSound(t, o) })
+	TryMany(t.Context(), 1, count, "", func(o Outcome) { requireSound(t, o) })
 }
 
 // Each of these once exposed a bug: see journal/simulator.md.

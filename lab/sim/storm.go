@@ -17,6 +17,8 @@ import (
 //   - When the authority equivocates, its accomplices and the witnesses whose
 //     disks are rolled back are together too few to sign two certificates.
 //   - A replica loses its disk, or gets an old one, only while the others are well.
+//     When most lose them at once the witnesses are well, and clients send their
+//     changes again, as the operator who rebuilds the authority tells them to.
 //
 // Everything else may hit any number of nodes at once.
 type storm struct {
@@ -27,6 +29,7 @@ type storm struct {
 
 	overlay  bool   // a node can suffer other faults on top of a skew, a slow link or a bad disk
 	variant  string // of an equivocation
+	rebuilds bool   // the authority, from its witnesses
 	handover bool
 	tuning   tuning
 
@@ -91,6 +94,12 @@ func newStorm(seed uint64) *storm {
 	}
 
 	st.tuning = tuning{pick(st, 0, 5, 20), pick(st, 0, 3, 10), pick(st, 16<<10, 64<<10)}
+
+	if st.rebuilds = st.odds(40); st.rebuilds {
+		st.weather = weather{}
+		st.add(st.fault(scenario.Wipe, st.moment(), scenario.Authorities, s.Authorities-st.IntN(1+(s.Authorities-1)/2)))
+		return st
+	}
 
 	spare := s.Witnesses - s.Threshold
 	forgetful := s.Witnesses
@@ -172,6 +181,11 @@ func (st *storm) strikeWitnesses(spare, forgetful *int) {
 		f := st.fault(scenario.Rollback, st.moment(), who, st.upTo(*forgetful))
 		f.Age = pick[scenario.Seconds](st, 0.3, 2, 8, 20)
 		*forgetful -= *f.Who.Count
+		if *f.Who.Count <= *spare && st.odds(2) {
+			// It may find the damage and sit out, or take it for a torn write.
+			f.How, f.Age = corrupt, 0
+			*spare -= *f.Who.Count
+		}
 		st.add(f)
 	case roll <= 3:
 		f := st.fault(scenario.Lie, st.moment(), who, st.upTo(s.Witnesses-s.Threshold))
@@ -189,7 +203,9 @@ func (st *storm) strikeReplicas() {
 func (st *storm) loseReplicaDisk() {
 	f := st.fault(pick(st, scenario.Wipe, scenario.Rollback), st.moment(), scenario.Leader, 1)
 	if f.Do == scenario.Rollback {
-		f.Age = pick[scenario.Seconds](st, 0.3, 2, 8, 20)
+		if f.Age = pick[scenario.Seconds](st, 0, 0.3, 2, 8, 20); f.Age == 0 {
+			f.How = corrupt
+		}
 	}
 	if st.odds(3) {
 		// To hit a follower, keep the leader out of the choice with a fault that does nothing.
