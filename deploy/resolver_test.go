@@ -270,4 +270,8 @@ func TestRootZonesPassThrough(t *testing.T) {
 	startUnbound(t, unbound, s.address, "trust-anchor-file: "+strconv.Quote(anchor)+"\nval-override-date: "+strconv.Quote(valid))
 	awaitText(t, "flags: qr rd ra ad;", func() string { return dig(unbound, fmt.Sprintf("q%d.", questions.Add(1)), "A") })
 	awaitText(t, "flags: qr rd ra ad;", func() string { return dig(unbound, "org.", "DS") })
+
+	if out := n.submit("--dry-run", "remove org."); !strings.Contains(out, "the zone is signed") || strings.Contains(out, " SOA a.") {
+		t.Errorf("a change by hand would break the SOA's signature:\n%s", out)
+	}
 }

@@ -20,8 +20,8 @@ and for [nginx](forty-million-resolvers.md); a real network adds its round. For 
 `go test ./deploy -v -run ChangesReach -changes 40 -within 2s`.
 
 **What failed.** When `halden resolver` stops serving an old zone, the resolver behind it goes on for the SOA's expire
-time, seven days. We sent the remaining time in the EXPIRE option of RFC 7314. BIND 9.18, told that 8 s were left, still
-answered 30 s after that, so we took the code out, and the guide says what really happens.
+time, seven days. We sent the remaining time in the EXPIRE option of RFC 7314. With a maximum age of 8 s, BIND 9.18 still
+answered 30 s past it, so we took the code out, and the guide says what really happens.
 
 **No fall-back** is easy to test falsely, since on a machine without a network everything fails anyway. The test for Unbound
 runs a stand-in for the root servers, and shows that it does get asked once fall-back is turned on. BIND's root servers are

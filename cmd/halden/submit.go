@@ -117,7 +117,7 @@ func (f *submitFlags) readEdits(in io.Reader, args []string) ([]snapshot.Edit, e
 func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err error) {
 	ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)
 	defer cancel()
-	if f.serial != "keep" {
+	if f.serial != "keep" && !submit.SetsSerial(edits) {
 		if edits, err = f.withSerial(ctx, cmd.ErrOrStderr(), edits); err != nil {
 			return err
 		}
@@ -154,14 +154,11 @@ func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err 
 	return show(cmd.OutOrStdout(), f.json, submitted(receipt))
 }
 
-// withSerial adds an edit that advances the serial, where one is called for.
+// withSerial adds an edit that advances the serial, unless that would break a signature.
 func (f *submitFlags) withSerial(ctx context.Context, warnings io.Writer, edits []snapshot.Edit) ([]snapshot.Edit, error) {
-	apex, err := submit.FindApex(ctx, &f.client, edits)
+	apex, err := submit.FindApex(ctx, &f.client, edits[0].Name)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was sent: %w", err)
-	}
-	if sets, err := apex.SetsSerial(edits); sets || err != nil {
-		return edits, err
 	}
 	if apex.Signed && f.serial != "advance" {
 		fmt.Fprintln(warnings, "halden: the zone is signed, so its serial stays as it is, and DNS servers will see this change only",

@@ -7,7 +7,6 @@ package submit
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -68,9 +67,9 @@ type Apex struct {
 	Signed bool // with DNSSEC or ZONEMD, both of which cover the serial
 }
 
-// FindApex returns the apex of the published zone, which must hold every edit's name.
-func FindApex(ctx context.Context, c *writeapi.Client, edits []snapshot.Edit) (Apex, error) {
-	names := []snapshot.Name{edits[0].Name}
+// FindApex returns the apex of the published zone that holds a name.
+func FindApex(ctx context.Context, c *writeapi.Client, owner snapshot.Name) (Apex, error) {
+	names := []snapshot.Name{owner}
 	for len(names[0]) > 1 {
 		names = slices.Insert(names, 0, names[0].Parent())
 	}
@@ -82,46 +81,18 @@ func FindApex(ctx context.Context, c *writeapi.Client, edits []snapshot.Edit) (A
 		if zone.SOA(name, records) == nil {
 			continue
 		}
-		if i := slices.IndexFunc(edits, func(e snapshot.Edit) bool { return !e.Name.Within(name) }); i >= 0 {
-			return Apex{}, fmt.Errorf("%v is outside the published zone %v", edits[i].Name, name)
-		}
 		return Apex{name, slices.ContainsFunc(records, func(r snapshot.Record) bool {
 			return r.Covers() == dns.TypeSOA || r.Type == dns.TypeZONEMD
 		})}, nil
 	}
-	return Apex{}, fmt.Errorf("no published zone holds %v: start with a whole zone, from --zone", edits[0].Name)
+	return Apex{}, fmt.Errorf("no published zone holds %v: start with a whole zone, from --zone", owner)
 }
 
-// SetsSerial reports whether edits see to the serial themselves. It fails if
-// they would leave the zone without an SOA record, or with a second.
-func (a Apex) SetsSerial(edits []snapshot.Edit) (sets bool, err error) {
-	count := 1
-	for _, e := range edits {
-		soas := 0
-		for _, r := range e.Records {
-			if r.Type == dns.TypeSOA {
-				soas++
-			}
-		}
-		switch {
-		case e.Name != a.Name && soas > 0 && e.Op != snapshot.Remove:
-			return false, fmt.Errorf("an SOA record belongs at %v, not at %v", a.Name, e.Name)
-		case e.Name != a.Name || e.Type != 0 && e.Type != dns.TypeSOA:
-		case e.Op == snapshot.Advance:
-			sets = true
-		case e.Op == snapshot.Replace || len(e.Records) == 0:
-			sets, count = true, soas
-		case e.Op == snapshot.Add:
-			count += soas
-		default:
-			count -= soas
-			sets = sets || soas > 0
-		}
-	}
-	if count != 1 {
-		return false, errors.New("the change would not leave the zone with exactly one SOA record: use replace to change it")
-	}
-	return sets, nil
+// SetsSerial reports whether edits see to the serial themselves.
+func SetsSerial(edits []snapshot.Edit) bool {
+	return slices.ContainsFunc(edits, func(e snapshot.Edit) bool {
+		return e.Op == snapshot.Advance || zone.SOA(e.Name, e.Records) != nil
+	})
 }
 
 // WriteDifference writes the records that go and come, in the manner of diff,
