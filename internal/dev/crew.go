@@ -51,10 +51,7 @@ func LogOf(m config.Member) string { return filepath.Join(m.Dir, "log") }
 func (c *crew) start(members []config.Member) error {
 	for _, m := range members {
 		if m.Role == "witness" {
-			// In earnest the replicas have machines of their own. Here they would
-			// queue behind 2,000 witnesses, and take each other for dead. The
-			// witnesses come last, and inherit this from the thread that starts them.
-			syscall.Setpriority(syscall.PRIO_PROCESS, 0, 10)
+			giveWay() // the witnesses come last, and inherit it from this thread
 		}
 		log, err := os.OpenFile(LogOf(m), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 		if err != nil {

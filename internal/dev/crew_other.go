@@ -6,3 +6,5 @@ import "syscall"
 
 // Elsewhere, nodes outlive a parent that is killed outright.
 func dieWithParent() *syscall.SysProcAttr { return nil }
+
+func giveWay() {}

@@ -14,18 +14,25 @@ import (
 // served under a flood.
 const maxBurst = 128
 
+const slowTurn = 300 * time.Millisecond
+
 // A driver is the one goroutine that touches a machine.
 type driver struct {
 	machine core.Machine
-	clock   core.Clock
+	env     core.Env
+	urgent  <-chan transport.Delivery
 	inbox   <-chan transport.Delivery
 	calls   chan func() // whose callers wait
 	posts   chan func() // whose callers do not
 	stopped chan struct{}
+	warned  time.Time
 }
 
-func newDriver(m core.Machine, clock core.Clock, inbox <-chan transport.Delivery) *driver {
-	return &driver{m, clock, inbox, make(chan func()), make(chan func(), 64), make(chan struct{})}
+func newDriver(m core.Machine, env core.Env, urgent, inbox <-chan transport.Delivery) *driver {
+	return &driver{
+		machine: m, env: env, urgent: urgent, inbox: inbox,
+		calls: make(chan func()), posts: make(chan func(), 64), stopped: make(chan struct{}),
+	}
 }
 
 // run drives the machine until ctx ends.
@@ -34,18 +41,27 @@ func (d *driver) run(ctx context.Context) {
 	oneProcessor := runtime.GOMAXPROCS(0) == 1
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for {
-		timer.Reset(min(d.machine.Wake().Sub(d.clock.Now()), time.Hour))
+	for began := d.env.Clock.Now(); ; {
+		due := d.machine.Wake()
+		now := d.env.Clock.Now()
+		d.noteTurn(now.Sub(began), now)
+		timer.Reset(min(due.Sub(now), time.Hour))
+
+		var m transport.Delivery
+		var call func()
 		select {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
-		case m := <-d.inbox:
+		case m = <-d.urgent:
+		case m = <-d.inbox:
+		case call = <-d.calls:
+		case call = <-d.posts:
+		}
+		if began = d.env.Clock.Now(); call != nil {
+			call()
+		} else if m.Message != nil {
 			d.machine.Receive(m.From, m.Message)
-		case call := <-d.calls:
-			call()
-		case call := <-d.posts:
-			call()
 		}
 		if oneProcessor {
 			// Let packets that came with this one be decrypted, so that a single
@@ -58,6 +74,10 @@ func (d *driver) run(ctx context.Context) {
 
 // drain hands the machine what else is waiting.
 func (d *driver) drain() {
+	for range len(d.urgent) {
+		m := <-d.urgent
+		d.machine.Receive(m.From, m.Message)
+	}
 	for range maxBurst {
 		select {
 		case m := <-d.inbox:
@@ -67,6 +87,15 @@ func (d *driver) drain() {
 		default:
 			return
 		}
+	}
+}
+
+// noteTurn tells the operator when the machine has been deaf for long enough to
+// miss a statement or lose an election.
+func (d *driver) noteTurn(took time.Duration, now time.Time) {
+	if took > slowTurn && now.Sub(d.warned) > 10*time.Second {
+		d.warned = now
+		d.env.Log.Warn("the node stalled: its disk or its processor may be overloaded", "for", took.Round(time.Millisecond))
 	}
 }
 

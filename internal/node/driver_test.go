@@ -36,10 +36,10 @@ func TestDriver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		inbox := make(chan transport.Delivery, 10*maxBurst)
 		for range cap(inbox) {
-			inbox <- transport.Delivery{}
+			inbox <- transport.Delivery{Message: new(wire.Held)}
 		}
 		machine := &counter{due: core.Never}
-		d := newDriver(machine, systemClock{}, inbox)
+		d := newDriver(machine, core.Env{Clock: systemClock{}}, nil, inbox)
 		ctx, stop := context.WithCancel(t.Context())
 		go d.run(ctx)
 		synctest.Wait()

@@ -79,7 +79,7 @@ func (n *node) attach(m core.Machine) {
 	if n.hooks.Machine != nil {
 		m = n.hooks.Machine(m)
 	}
-	n.driver = newDriver(m, n.env.Clock, n.transport.Inbox())
+	n.driver = newDriver(m, n.env, n.transport.Urgent(), n.transport.Inbox())
 }
 
 // run drives the machine and serves HTTP until ctx ends.

@@ -213,8 +213,12 @@ func (c *conn) receive(data []byte) bool {
 }
 
 func (t *Transport) deliver(d Delivery) bool {
+	inbox := t.inbox
+	if t.self.IsReplica() && d.From.IsReplica() {
+		inbox = t.urgent
+	}
 	select {
-	case t.inbox <- d:
+	case inbox <- d:
 		return true
 	case <-t.ctx.Done():
 		return false

@@ -58,6 +58,7 @@ type Transport struct {
 	quic     *quic.Transport
 	gate     *gate
 	inbox    chan Delivery
+	urgent   chan Delivery
 	ctx      context.Context // ends at Close
 	cancel   context.CancelFunc
 
@@ -119,6 +120,7 @@ func Listen(c Config) (*Transport, error) {
 		// Readers wait their turn when this is full, each with one message. So
 		// the shorter it is, the less a flood can put ahead of an honest peer.
 		inbox:        make(chan Delivery, 128),
+		urgent:       make(chan Delivery, 128),
 		oneProcessor: runtime.GOMAXPROCS(0) == 1,
 		peers:        map[core.Peer]*peer{},
 		sent:         map[reflect.Type]uint64{},
@@ -151,7 +153,11 @@ func Listen(c Config) (*Transport, error) {
 	return t, nil
 }
 
-// Inbox returns the messages that arrive.
+// Urgent returns the messages that one replica gets from another. They have their
+// own way in, or a heartbeat would wait behind 2,000 pieces.
+func (t *Transport) Urgent() <-chan Delivery { return t.urgent }
+
+// Inbox returns all other messages that arrive.
 func (t *Transport) Inbox() <-chan Delivery { return t.inbox }
 
 // Address returns the address of the socket.
