@@ -111,17 +111,17 @@ func (c *conn) stuck() bool {
 // write empties a lane's queue into c, for as long as c is the one to use.
 func (c *conn) write(lane wire.Lane) {
 	p, t := c.peer, c.peer.t
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	for p.current() == c && !c.mute {
 		m, ok := p.next(lane)
 		if !ok {
 			break
 		}
-		t.mu.Unlock()
+		p.mu.Unlock()
 		err := c.writeOne(m)
 		t.handedOver.Add(1)
-		t.mu.Lock()
+		p.mu.Lock()
 		if err != nil {
 			c.close(codeDone, "cannot write")
 		}
@@ -162,8 +162,8 @@ func (c *conn) serve() {
 		}
 	}
 	<-c.Context().Done()
-	c.peer.t.mu.Lock()
-	defer c.peer.t.mu.Unlock()
+	c.peer.mu.Lock()
+	defer c.peer.mu.Unlock()
 	c.peer.lose(c, context.Cause(c.Context()))
 }
 
@@ -196,13 +196,13 @@ func (c *conn) receive(data []byte) bool {
 		lane = wire.LaneOf(m)
 	}
 	now := time.Now()
-	t.mu.Lock()
+	p.mu.Lock()
 	if c.used = now; m == nil {
 		c.theyKeep = data[1] != 0
 	}
 	p.heard(now)
 	wait, shutOut := p.charge(lane, len(data), now), now.Before(p.shutOutUntil)
-	t.mu.Unlock()
+	p.mu.Unlock()
 	if shutOut {
 		return false
 	}

@@ -68,8 +68,8 @@ func (p *peer) resolve(now time.Time) {
 	p.resolved = now
 	go func() {
 		addr, err := net.ResolveUDPAddr("udp", address)
-		p.t.mu.Lock()
-		defer p.t.mu.Unlock()
+		p.mu.Lock()
+		defer p.mu.Unlock()
 		if err != nil {
 			p.warn(err, time.Now())
 		} else if p.address == address {
@@ -89,7 +89,7 @@ func (p *peer) dial(now time.Time) {
 	}
 	ctx, abandon := context.WithCancel(t.ctx)
 	p.abandon, p.dialled = abandon, now
-	t.stats.Dials++
+	t.dials.Add(1)
 	addr := net.UDPAddrFromAddrPort(p.addr)
 	go func() {
 		defer abandon()
@@ -98,8 +98,8 @@ func (p *peer) dial(now time.Time) {
 		if err == nil {
 			c = newConn(q)
 		}
-		t.mu.Lock()
-		defer t.mu.Unlock()
+		p.mu.Lock()
+		defer p.mu.Unlock()
 		p.abandon = nil
 		switch now := time.Now(); {
 		case err == nil:
@@ -153,7 +153,7 @@ func (p *peer) seek(now time.Time) {
 		p.probed, p.probeAt = now, now.Add(p.backoff())
 		p.failures++
 		p.resolve(now)
-		p.t.probe(p, p.addr, forDialler)
+		p.probe(p.addr, forDialler)
 	}
 }
 
@@ -192,8 +192,8 @@ func (p *peer) revive(c *conn, roundTrip time.Duration, now time.Time) {
 	wait := 3*max(roundTrip, c.before.SmoothedRTT)/2 + 200*time.Millisecond
 	p.verdictAt = now.Add(wait)
 	time.AfterFunc(wait, func() {
-		p.t.mu.Lock()
-		defer p.t.mu.Unlock()
+		p.mu.Lock()
+		defer p.mu.Unlock()
 		if now := time.Now(); p.current() == c && c.overdue(now) {
 			c.mute = true
 			p.dial(now)

@@ -17,7 +17,7 @@ import (
 // they have proved who they are.
 type gate struct {
 	maxHandshakes  int64
-	maxConnections int // from peers that this node does not keep
+	maxConnections int64 // from peers that this node does not keep
 	rate           *rate.Limiter
 	dials          *rate.Limiter // to witnesses that are not kept
 	letters        *rate.Limiter
@@ -74,17 +74,16 @@ func (t *Transport) accept(listener *quic.Listener) {
 func (t *Transport) welcome(q *quic.Conn) {
 	t.gate.leave(q)
 	c := newConn(q)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	p := t.peer(c.name)
-	switch {
-	case time.Now().Before(p.shutOutUntil):
-		t.stats.Refused++
-		c.close(codeRefused, "shut out for a malformed message")
-	case t.stats.Connections >= t.gate.maxConnections && !p.kept:
-		t.stats.Refused++
-		c.close(codeRefused, "too many connections")
-	default:
-		p.adopt(c)
-	}
+	t.with(c.name, func(p *peer) {
+		switch {
+		case time.Now().Before(p.shutOutUntil):
+			t.gate.refused.Add(1)
+			c.close(codeRefused, "shut out for a malformed message")
+		case t.connections.Load() >= t.gate.maxConnections && !p.kept:
+			t.gate.refused.Add(1)
+			c.close(codeRefused, "too many connections")
+		default:
+			p.adopt(c)
+		}
+	})
 }

@@ -20,11 +20,11 @@ import (
 //
 //	kind, serial (8), part, parts, name length, sender's name, body length (2), body, padding, signature (64)
 //
-// The signature also covers the receiver's name. The serial is the sender's time
-// in nanoseconds, and only grows, which stops replays for as long as the receiver
-// remembers the sender. A question is padded to a full packet, and an answer of
-// more than one is sent only after the address has echoed a probe, so a forged
-// address amplifies nothing.
+// The signature also covers the receiver's name. The serial counts up from the
+// nanosecond at which the sender started, which stops replays for as long as the
+// receiver remembers the sender. A question is padded to a full packet, and an
+// answer of more than one is sent only after the address has echoed a probe, so a
+// forged address amplifies nothing.
 type letter struct {
 	kind        byte
 	serial      uint64
@@ -129,7 +129,7 @@ func (p *peer) post(m wire.Message, data []byte, now time.Time) bool {
 			p.mail(answerByte, data, to)
 		} else {
 			p.held = data
-			p.t.probe(p, to, forLetter)
+			p.probe(to, forLetter)
 		}
 	default:
 		return false
@@ -155,10 +155,10 @@ func (p *peer) release(to netip.AddrPort, now time.Time) {
 
 func (p *peer) mail(kind byte, data []byte, to netip.AddrPort) {
 	t := p.t
-	t.serial = max(t.serial+1, uint64(time.Now().UnixNano()))
+	serial := t.serial.Add(1)
 	bodies := slices.Collect(slices.Chunk(data, letterRoom(t.self)))
 	for i, body := range bodies {
-		l := letter{kind: kind, serial: t.serial, part: i, parts: len(bodies), from: t.self, body: body}
+		l := letter{kind: kind, serial: serial, part: i, parts: len(bodies), from: t.self, body: body}
 		t.socket.write(l.seal(t.identity.key(), p.name), to)
 	}
 }
@@ -173,10 +173,9 @@ func (t *Transport) receiveLetter(packet []byte, from netip.AddrPort) {
 		t.gate.refused.Add(1)
 		return
 	}
-	t.mu.Lock()
-	p := t.peer(l.from)
-	data := p.collate(&l, from, time.Now())
-	t.mu.Unlock()
+	var sender *peer
+	var data []byte
+	t.with(l.from, func(p *peer) { sender, data = p, p.collate(&l, from, time.Now()) })
 	if data == nil {
 		return
 	}
@@ -188,7 +187,7 @@ func (t *Transport) receiveLetter(packet []byte, from netip.AddrPort) {
 		default: // it will be asked for again
 		}
 	default:
-		p.shutOut(errors.Join(errors.New("a letter of the wrong kind"), err))
+		sender.shutOut(errors.Join(errors.New("a letter of the wrong kind"), err))
 	}
 }
 

@@ -3,8 +3,10 @@ package transport
 import (
 	"bytes"
 	"net"
+	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,13 +20,16 @@ const (
 	maxRecent   = 32
 )
 
-// A peer is all that the transport knows of another node. Its methods need the
-// transport's lock, unless they say otherwise.
+// A peer is all that the transport knows of another node. Its methods, and those
+// of its connections, need its lock, unless they say otherwise.
 type peer struct {
 	t    *Transport
 	name core.Peer
-	kept bool
-	used time.Time // when it last had a connection or a message to send
+
+	mu        sync.Mutex
+	forgotten bool // it is no longer among the transport's peers
+	kept      bool
+	used      time.Time // when it last had a connection or a message to send
 
 	conns  []*conn // the newest is last
 	queues [wire.Bulk + 1]queue
@@ -42,9 +47,23 @@ type peer struct {
 func newPeer(t *Transport, name core.Peer) *peer {
 	p := &peer{t: t, name: name}
 	if name.IsReplica() {
-		p.locate(strings.TrimPrefix(string(name), "@"))
+		p.address = strings.TrimPrefix(string(name), "@")
+		if addr, err := netip.ParseAddrPort(p.address); err == nil {
+			p.addr = unmap(addr)
+		}
 	}
 	return p
+}
+
+// use takes the lock and calls f, unless p has been forgotten.
+func (p *peer) use(f func(*peer)) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.forgotten {
+		return false
+	}
+	f(p)
+	return true
 }
 
 // current returns the connection on which to send, or nil.
@@ -68,7 +87,7 @@ func (p *peer) send(m outgoing) {
 			return
 		}
 	}
-	p.t.stats.Dropped += p.queues[m.lane].push(m)
+	p.t.dropped.Add(p.queues[m.lane].push(m))
 	p.flush(m.at)
 }
 
@@ -82,6 +101,7 @@ func (p *peer) flush(now time.Time) {
 	c := p.current()
 	if c == nil {
 		if p.failures == 0 && p.abandon == nil && (p.kept || p.waiting()) {
+			p.resolve(now)
 			p.dial(now)
 		} else {
 			p.seek(now)
@@ -106,7 +126,7 @@ func (p *peer) flush(now time.Time) {
 // next takes the message that a lane should write now.
 func (p *peer) next(lane wire.Lane) (outgoing, bool) {
 	q := &p.queues[lane]
-	if p.t.stats.Dropped += q.expire(time.Now()); q.empty() {
+	if p.t.dropped.Add(q.expire(time.Now())); q.empty() {
 		return outgoing{}, false
 	}
 	m := q.pop()
@@ -155,7 +175,7 @@ func (p *peer) adopt(c *conn) {
 		p.addr = unmap(c.RemoteAddr().(*net.UDPAddr).AddrPort())
 	}
 	c.peer, p.conns = p, append(p.conns, c)
-	p.t.stats.Connections++
+	p.t.connections.Add(1)
 	go c.serve()
 	p.switched(c.born)
 }
@@ -165,7 +185,7 @@ func (p *peer) lose(c *conn, cause error) {
 	now := time.Now()
 	newest := p.conns[len(p.conns)-1] == c
 	p.conns = slices.DeleteFunc(p.conns, func(other *conn) bool { return other == c })
-	p.t.stats.Connections--
+	p.t.connections.Add(-1)
 	p.used = now
 	if p.current() == nil {
 		p.ended(c, cause, now)
@@ -181,7 +201,7 @@ func (p *peer) switched(now time.Time) {
 	p.queues[wire.Datagram], p.queues[wire.Stream] = queue{}, queue{}
 	for _, m := range slices.Concat(p.recent.messages, unsent[wire.Datagram].messages, unsent[wire.Stream].messages) {
 		if own := len(m.frame) == headerSize+2 && m.frame[headerSize] == 0; !own && !m.stale(now) {
-			p.t.stats.Dropped += p.queues[m.lane].push(m)
+			p.t.dropped.Add(p.queues[m.lane].push(m))
 		}
 	}
 	p.recent = queue{}
@@ -196,7 +216,7 @@ func (p *peer) switched(now time.Time) {
 func (p *peer) sweep(now time.Time) {
 	p.recent.expire(now)
 	for lane := range p.queues {
-		p.t.stats.Dropped += p.queues[lane].expire(now)
+		p.t.dropped.Add(p.queues[lane].expire(now))
 	}
 	c := p.current()
 	if c == nil {
@@ -256,14 +276,14 @@ func (p *peer) limiter(lane wire.Lane) *rate.Limiter {
 // shutOut closes the connections of a peer that has broken the protocol, and
 // refuses it for a while. It takes the lock itself.
 func (p *peer) shutOut(err error) {
-	p.t.mu.Lock()
-	defer p.t.mu.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	now := time.Now()
 	if now.Before(p.shutOutUntil) {
 		return
 	}
 	p.t.log.Warn("shutting out a peer for a malformed message", "peer", p.name, "error", err)
-	p.t.stats.Malformed++
+	p.t.malformed.Add(1)
 	p.shutOutUntil = now.Add(10 * time.Second)
 	if p.name.IsReplica() {
 		p.shutOutUntil = now.Add(time.Second) // there is no doing without them

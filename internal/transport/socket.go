@@ -31,7 +31,7 @@ type nonce [16]byte
 type probe struct {
 	peer    *peer
 	to      netip.AddrPort
-	sent    time.Time
+	at      time.Time
 	purpose purpose
 }
 
@@ -43,15 +43,20 @@ const (
 	forLetter
 )
 
-// probe sends p a probe, at that address.
-func (t *Transport) probe(p *peer, to netip.AddrPort, why purpose) {
-	if !to.IsValid() || len(t.probes) >= maxProbes {
-		return
-	}
+// probe sends the peer a probe, at that address.
+func (p *peer) probe(to netip.AddrPort, why purpose) {
 	var n nonce
 	rand.Read(n[:])
-	now := time.Now()
-	t.probes[n] = probe{p, to, now, why}
+	t, now := p.t, time.Now()
+	t.mu.Lock()
+	possible := to.IsValid() && len(t.probes) < maxProbes
+	if possible {
+		t.probes[n] = probe{p, to, now, why}
+	}
+	t.mu.Unlock()
+	if !possible {
+		return
+	}
 	if p.silent.IsZero() && why != forLetter {
 		p.silent = now
 	}
@@ -61,24 +66,22 @@ func (t *Transport) probe(p *peer, to netip.AddrPort, why purpose) {
 func (t *Transport) echoed(n nonce) {
 	now := time.Now()
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	p, ok := t.probes[n]
+	sent, ok := t.probes[n]
+	delete(t.probes, n)
+	t.mu.Unlock()
 	if !ok {
 		return
 	}
-	delete(t.probes, n)
-	if p.purpose == forLetter {
-		p.peer.release(p.to, now)
-		return
-	}
-	p.peer.echoed(p.sent, now)
-	if p.purpose == forMachine {
-		select {
-		case t.inbox <- Delivery{p.peer.name, &wire.Echo{RoundTrip: now.Sub(p.sent)}}:
-		default:
-			// The socket's only reader cannot wait. At most maxProbes of these exist.
-			go t.deliver(Delivery{p.peer.name, &wire.Echo{RoundTrip: now.Sub(p.sent)}})
+	sent.peer.use(func(p *peer) {
+		if sent.purpose == forLetter {
+			p.release(sent.to, now)
+		} else {
+			p.echoed(sent.at, now)
 		}
+	})
+	if sent.purpose == forMachine {
+		// The socket's only reader cannot wait for the machine.
+		go t.deliver(Delivery{sent.peer.name, &wire.Echo{RoundTrip: now.Sub(sent.at)}})
 	}
 }
 

@@ -20,8 +20,10 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"maps"
 	"reflect"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,11 +67,15 @@ type Transport struct {
 	oneProcessor bool
 	handedOver   atomic.Uint64 // messages given to QUIC
 
-	mu     sync.Mutex // guards all that follows, and every peer and conn
+	serial                    atomic.Uint64 // of the last letter
+	connections               atomic.Int64
+	dials, malformed, dropped atomic.Uint64
+
+	// Each peer has a lock of its own, which is taken before this one. With one lock
+	// for all, a leader's every Send would queue behind 2,000 readers and writers.
+	mu     sync.Mutex
 	peers  map[core.Peer]*peer
 	probes map[nonce]probe
-	serial uint64 // of the last letter
-	stats  Stats
 	sent   map[reflect.Type]uint64
 }
 
@@ -129,6 +135,7 @@ func Listen(c Config) (*Transport, error) {
 	if t.socket, err = openSocket(c.Listen, t.echoed, t.receiveLetter); err != nil {
 		return nil, fmt.Errorf("cannot listen for other nodes: %w", err)
 	}
+	t.serial.Store(uint64(time.Now().UnixNano()))
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	// The same key after a restart lets this node tell its old peers, at their
 	// first packet, that their connections are gone. Replicas share a secret, so
@@ -138,7 +145,7 @@ func Listen(c Config) (*Transport, error) {
 		Conn:              t.socket,
 		StatelessResetKey: &resetKey,
 		// Only packets of over 42 bytes are answered with a reset. With the
-		// longest ids, every packet is.
+		// longest ids, every packet that holds a message is.
 		ConnectionIDLength:  20,
 		VerifySourceAddress: t.gate.crowded,
 		ConnContext:         t.gate.enter,
@@ -183,20 +190,22 @@ func (t *Transport) SendRaw(lane wire.Lane, data []byte, to ...core.Peer) {
 }
 
 func (t *Transport) send(m wire.Message, lane wire.Lane, data []byte, to []core.Peer) {
-	if lane == wire.Datagram && len(data) > maxDatagram {
+	if lane == wire.Datagram && (len(data) > maxDatagram || len(data) < minDatagram) {
 		lane = wire.Stream
 	}
 	out := outgoing{frame(data), lane, time.Now()}
-	t.mu.Lock()
 	if m != nil {
+		t.mu.Lock()
 		t.sent[reflect.TypeOf(m)] += uint64(len(to))
+		t.mu.Unlock()
 	}
 	for _, name := range to {
-		if p := t.peer(name); !p.post(m, data, out.at) {
-			p.send(out)
-		}
+		t.with(name, func(p *peer) {
+			if !p.post(m, data, out.at) {
+				p.send(out)
+			}
+		})
 	}
-	t.mu.Unlock()
 	if t.oneProcessor && lane != wire.Bulk {
 		t.yield()
 	}
@@ -220,88 +229,92 @@ func (t *Transport) yield() {
 
 // Locate implements [core.Net].
 func (t *Transport) Locate(name core.Peer, address string) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.peer(name).locate(address)
+	t.with(name, func(p *peer) { p.locate(address) })
 }
 
 // Keep implements [core.Net].
 func (t *Transport) Keep(names []core.Peer) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	kept := make(map[*peer]bool, len(names))
+	now, kept := time.Now(), make(map[core.Peer]bool, len(names))
 	for _, name := range names {
-		kept[t.peer(name)] = name != t.self
+		kept[name] = name != t.self
+		t.with(name, func(p *peer) { p.keep(kept[name], now) })
 	}
-	now := time.Now()
-	for _, p := range t.peers {
-		p.keep(kept[p], now)
-	}
+	t.withEach(func(p *peer) { p.keep(kept[p.name], now) })
 }
 
 // Probe implements [core.Net].
 func (t *Transport) Probe(name core.Peer) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	p := t.peer(name)
-	t.probe(p, p.addr, forMachine)
+	t.with(name, func(p *peer) { p.probe(p.addr, forMachine) })
 }
 
 // Admit implements [core.Net]. It closes the connections of those who are left out.
 func (t *Transport) Admit(rosters ...*cosign.Roster) {
 	t.identity.rosters.Store(&rosters)
 	t.socket.open()
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, p := range t.peers {
+	t.withEach(func(p *peer) {
 		for _, c := range p.conns {
 			if err := t.identity.check(p.name, c.key); err != nil {
 				c.close(codeRefused, err.Error())
 			}
 		}
-	}
+	})
 }
 
 // Stats returns the transport's counters.
 func (t *Transport) Stats() Stats {
+	s := Stats{
+		Connections: int(t.connections.Load()), Dials: t.dials.Load(),
+		Refused:   t.gate.refused.Load() + t.identity.refused.Load(),
+		Malformed: t.malformed.Load(), Dropped: t.dropped.Load(),
+		PacketsSent: t.socket.packetsSent.Load(),
+		BytesSent:   t.socket.bytesSent.Load(), BytesReceived: t.socket.bytesReceived.Load(),
+		Sent: map[string]uint64{},
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s := t.stats
-	s.Sent = map[string]uint64{}
 	for kind, n := range t.sent {
 		s.Sent[kind.Elem().Name()] = n
 	}
-	s.Refused += t.gate.refused.Load() + t.identity.refused.Load()
-	s.PacketsSent = t.socket.packetsSent.Load()
-	s.BytesSent, s.BytesReceived = t.socket.bytesSent.Load(), t.socket.bytesReceived.Load()
 	return s
 }
 
 // Close says goodbye to every peer and closes the socket.
 func (t *Transport) Close() {
-	var closing sync.WaitGroup
-	t.mu.Lock()
 	t.cancel()
-	for _, p := range t.peers {
+	var closing sync.WaitGroup
+	t.withEach(func(p *peer) {
 		for _, c := range p.conns {
 			closing.Go(func() { c.CloseWithError(codeDone, "shutting down") })
 		}
-	}
-	t.mu.Unlock()
+	})
 	closing.Wait()
 	t.socket.open()
 	t.quic.Close()
 	t.socket.Close()
 }
 
-// peer returns the state for name, and makes it if there is none.
-func (t *Transport) peer(name core.Peer) *peer {
-	p := t.peers[name]
-	if p == nil {
-		p = newPeer(t, name)
-		t.peers[name] = p
+// with calls f with the peer of that name locked, and makes it if there is none.
+func (t *Transport) with(name core.Peer, f func(*peer)) {
+	for done := false; !done; {
+		t.mu.Lock()
+		p := t.peers[name]
+		if p == nil {
+			p = newPeer(t, name)
+			t.peers[name] = p
+		}
+		t.mu.Unlock()
+		done = p.use(f)
 	}
-	return p
+}
+
+// withEach calls f with each peer locked in turn.
+func (t *Transport) withEach(f func(*peer)) {
+	t.mu.Lock()
+	peers := slices.AppendSeq(make([]*peer, 0, len(t.peers)), maps.Values(t.peers))
+	t.mu.Unlock()
+	for _, p := range peers {
+		p.use(f)
+	}
 }
 
 // sweepEvery is the grain of all the transport's timeouts. One timer for all
@@ -315,18 +328,17 @@ func (t *Transport) sweep() {
 		if t.ctx.Err() != nil {
 			return
 		}
-		t.mu.Lock()
 		now := time.Now()
-		for n, p := range t.probes {
-			if now.Sub(p.sent) > probeTimeout {
-				delete(t.probes, n)
-			}
-		}
-		for name, p := range t.peers {
-			if p.sweep(now); p.forgettable(now) {
-				delete(t.peers, name)
-			}
-		}
+		t.mu.Lock()
+		maps.DeleteFunc(t.probes, func(_ nonce, p probe) bool { return now.Sub(p.at) > probeTimeout })
 		t.mu.Unlock()
+		t.withEach(func(p *peer) {
+			if p.sweep(now); p.forgettable(now) {
+				p.forgotten = true
+				t.mu.Lock()
+				delete(t.peers, p.name)
+				t.mu.Unlock()
+			}
+		})
 	}
 }

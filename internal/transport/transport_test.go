@@ -123,8 +123,9 @@ func TestRestartIsNoticedAtTheFirstPacket(t *testing.T) {
 	b.crash()
 	b = witness(t, 1)
 	l.plug(1, b)
-	a.Send(datagram(2), b.self) // once, and into the dead connection
-	b.await(t, a, datagram(2))
+	smallest := &wire.Held{Number: 2}
+	a.Send(smallest, b.self) // once, and into the dead connection
+	b.await(t, a, smallest)
 	if cause := context.Cause(old.Context()); cause == nil || !strings.Contains(cause.Error(), "stateless reset") {
 		t.Errorf("the old connection ended with %v", cause)
 	}
@@ -257,7 +258,7 @@ func TestMalformedMessagesShutOut(t *testing.T) {
 		lane wire.Lane
 		data []byte
 	}{
-		"unknown kind": {wire.Datagram, []byte{255, 1}},
+		"unknown kind": {wire.Datagram, []byte{255, 1, 2, 3}},
 		"cut short":    {wire.Stream, wire.Encode(bulk(1))[:100]},
 		"empty":        {wire.Stream, nil},
 		"oversized":    {wire.Bulk, make([]byte, wire.MaxSize+1)},

@@ -117,7 +117,7 @@ func pair(t testing.TB) (a, b *testNode, l *link) {
 }
 
 // One message for each lane, numbered n.
-func datagram(n uint64) wire.Message { return &wire.Held{Number: n} }
+func datagram(n uint64) wire.Message { return &wire.Piece{Round: wire.Round{Number: n}} }
 func stream(n uint64) wire.Message   { return &wire.Want{Number: n} }
 func bulk(n uint64) wire.Message     { return &wire.Chunk{Index: int(n), Data: make([]byte, 8<<10)} }
 
@@ -131,7 +131,7 @@ func (n *testNode) await(t testing.TB, from *testNode, m wire.Message) {
 				return
 			}
 		case <-timeout:
-			t.Fatalf("%s never got a %T from %s", n.self, m, from.self)
+			t.Fatalf("%s never got a %T from %s\n%+v\n%+v", n.self, m, from.self, n.Stats(), from.Stats())
 		}
 	}
 }
@@ -164,10 +164,9 @@ func eventually(t testing.TB, what string, holds func() bool) {
 }
 
 // inspect looks at what n knows of another node.
-func (n *testNode) inspect(other *testNode, look func(*peer) bool) bool {
-	n.Transport.mu.Lock()
-	defer n.Transport.mu.Unlock()
-	return look(n.peer(other.self))
+func (n *testNode) inspect(other *testNode, look func(*peer) bool) (ok bool) {
+	n.with(other.self, func(p *peer) { ok = look(p) })
+	return ok
 }
 
 func isMute(p *peer) bool { return p.current() != nil && p.current().mute }
