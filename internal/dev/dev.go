@@ -59,11 +59,11 @@ func Start(o Options) (_ *Network, err error) {
 			n.Stop()
 		}
 	}()
-	if err := n.lock.Remove(nodesFile); err != nil {
-		return nil, err
-	}
 	plan, err := n.plan(o)
 	if err != nil {
+		return nil, err
+	}
+	if err := n.lock.Remove(nodesFile); err != nil {
 		return nil, err
 	}
 	var ports portPicker
