@@ -20,7 +20,7 @@ const (
 	ackDelay       = 25 * time.Millisecond
 	firstTimeout   = 200 * time.Millisecond // of a handshake
 	idleTimeout    = 8 * time.Second
-	staleAfter     = 2500 * time.Millisecond // in the queue of a peer that is out of reach
+	staleAfter     = 2500 * time.Millisecond // in a queue
 	probeEvery     = 500 * time.Millisecond  // how soon such a peer is found to be back
 	maxWaiting     = 64
 )
@@ -34,9 +34,11 @@ type link struct {
 	waiting  []parcel
 	shutOut  time.Duration // until when, for a malformed message
 	flushing bool
-
-	window, tail [wire.Bulk + 1]time.Duration // when each lane may next send, and when its last message arrives
+	lanes
 }
+
+// lanes says when each may next send, and when its last message arrives.
+type lanes struct{ window, tail [wire.Bulk + 1]time.Duration }
 
 // A conn is shared by the links at its two ends.
 type conn struct {
@@ -52,6 +54,14 @@ type parcel struct {
 	lane    wire.Lane
 	size    int
 	sent    time.Duration
+}
+
+// patience is how long p may wait in a queue.
+func (p parcel) patience() time.Duration {
+	if p.lane == wire.Bulk {
+		return 4 * staleAfter
+	}
+	return staleAfter
 }
 
 func (n *node) linkTo(peer *node) *link {
@@ -151,6 +161,7 @@ func (n *node) connect(l *link) bool {
 	back := peer.linkTo(n)
 	l.conn = &conn{boots: n.boot + peer.boot, ready: ready, used: now, ends: [2]*link{l, back}}
 	back.conn, back.located = l.conn, true
+	l.lanes, back.lanes = lanes{}, lanes{}
 	n.sentBytes += 3 * packetPayload
 	peer.sentBytes += 2 * packetPayload
 	return true
@@ -169,7 +180,7 @@ func (n *node) retry(l *link) {
 }
 
 func (n *node) flush(l *link) {
-	l.waiting = slices.DeleteFunc(l.waiting, func(p parcel) bool { return n.time()-p.sent > staleAfter })
+	l.waiting = slices.DeleteFunc(l.waiting, func(p parcel) bool { return n.time()-p.sent > p.patience() })
 	switch {
 	case len(l.waiting) == 0:
 	case n.paused() || !n.connect(l):
@@ -184,6 +195,9 @@ func (n *node) flush(l *link) {
 
 func (n *node) transmit(l *link, p parcel) {
 	w, peer := n.world, l.peer
+	if l.window[p.lane]-p.sent > p.patience() {
+		return // it went stale in the queue
+	}
 	packets := 1 + p.size/packetPayload
 	size := p.size + packets*packetOverhead
 	n.sentBytes += size

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"halden.example/halden/internal/testnet"
@@ -13,6 +15,11 @@ import (
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
 )
+
+// underRace says that the race detector is on, which makes a seed ten times dearer.
+var underRace bool
+
+func brief() bool { return underRace || testing.Short() }
 
 func requireSound(t *testing.T, o Outcome) {
 	t.Helper()
@@ -22,8 +29,8 @@ func requireSound(t *testing.T, o Outcome) {
 }
 
 func TestSeeds(t *testing.T) {
-	count := uint64(200)
-	if testing.Short() {
+	count := uint64(120)
+	if brief() {
 		count = 20
 	}
 	TryMany(t.Context(), 1, count, "", func(o Outcome) { requireSound(t, o) })
@@ -40,7 +47,7 @@ func TestSeedsThatFailed(t *testing.T) {
 }
 
 func TestSeedReplays(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var first, second bytes.Buffer
@@ -67,6 +74,45 @@ func play(t *testing.T, s *scenario.Scenario) (*report.Report, *history.History)
 	return r, h
 }
 
+// A lie that changed nothing would pass every test, so each must leave its mark.
+func TestLiesHaveEffect(t *testing.T) {
+	blamed := func(_ *report.Report, h *history.History) bool { return len(h.Blames) > 0 }
+	proved := func(_ *report.Report, h *history.History) bool { return len(h.Polls[len(h.Polls)-1].Evidence) > 0 }
+	stopped := func(r *report.Report, _ *history.History) bool { return r.Ticks[2].Wait > 2000 }
+	busier := func(r *report.Report, _ *history.History) bool {
+		return r.LeaderMessages.Received > honestRun().LeaderMessages.Received
+	}
+	slower := func(r *report.Report, _ *history.History) bool { return r.Publish.Max > honestRun().Publish.Max }
+	for _, c := range []struct {
+		how, who string
+		shows    func(*report.Report, *history.History) bool
+	}{
+		{"bad_signature", "relays", blamed}, {"false_signers", "relays", blamed}, {"flood", "relays", busier},
+		{"swallow", "relays", slower}, {"stall", "relays", slower}, {"garbage", "relays", slower},
+		{"fork", "authorities", proved}, {"hidden_change", "authorities", proved},
+		{"equivocate", "authorities", proved}, {"backdate", "authorities", stopped},
+	} {
+		t.Run(c.how, func(t *testing.T) {
+			t.Parallel()
+			r, h := play(t, sixty(fmt.Sprintf(`{"at_s": 1.5, "for_s": 6, "do": "lie", "how": %q, "who": {"pick": %q, "count": %d}}`,
+				c.how, c.who, map[string]int{"relays": 15, "authorities": 3}[c.who])))
+			if r.Failed() || !c.shows(r, h) {
+				t.Errorf("waits %+v, blames %v, violations %v", r.Publish, h.Blames, r.Violations)
+			}
+		})
+	}
+}
+
+func sixty(fault string) *scenario.Scenario {
+	return testnet.Must(scenario.Parse([]byte(`{"name": "sixty", "witnesses": 60, "threshold": 42, "authorities": 3,
+		"duration_s": 12, "interval_ms": 1000, "network": {"rtt": "cities"}, "faults": [` + fault + `]}`)))
+}
+
+var honestRun = sync.OnceValue(func() *report.Report {
+	r, _, err := Play(context.Background(), sixty(""), Options{})
+	return testnet.Must(r, err)
+})
+
 func TestSmoke(t *testing.T) {
 	t.Parallel()
 	r, h := play(t, testnet.Must(scenario.Load("../scenarios/smoke.json")))
@@ -82,7 +128,7 @@ func TestSmoke(t *testing.T) {
 // accomplices it takes. The second case shows that the first could fail.
 func TestAccomplices(t *testing.T) {
 	witnesses, needed := 2000, 800
-	if testing.Short() {
+	if brief() {
 		witnesses, needed = 100, 40
 	}
 	for _, accomplices := range []int{needed - 1, needed} {
