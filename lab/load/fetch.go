@@ -74,12 +74,12 @@ func (l *Load) fetch(ctx context.Context, node int, number uint64) {
 }
 
 func (l *Load) fetchOnce(ctx context.Context, node int, number uint64) (statement, certificate []byte, err error) {
-	if certificate, err = get(ctx, l.road, fmt.Sprint(l.URLs[node], "/certificate/", number), fetchPatience/2); err != nil {
+	if certificate, err = Get(ctx, l.road, fmt.Sprint(l.URLs[node], "/certificate/", number), fetchPatience/2); err != nil {
 		return nil, nil, err
 	}
 	if c, err := cosign.PeekCheckpoint(certificate); err != nil || c.Number != number {
 		return nil, nil, fmt.Errorf("it served no certificate of that number, but %.80q", certificate)
 	}
-	statement, err = get(ctx, l.road, fmt.Sprint(l.URLs[node], "/statement/", number), fetchPatience/2)
+	statement, err = Get(ctx, l.road, fmt.Sprint(l.URLs[node], "/statement/", number), fetchPatience/2)
 	return statement, certificate, err
 }

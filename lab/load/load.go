@@ -155,8 +155,8 @@ func (l *Load) serversOf(follower int) (urls []string) {
 	return urls
 }
 
-// get returns the body of a successful request.
-func get(ctx context.Context, c *http.Client, url string, limit time.Duration) ([]byte, error) {
+// Get returns the body of a successful request.
+func Get(ctx context.Context, c *http.Client, url string, limit time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)

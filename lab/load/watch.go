@@ -45,7 +45,7 @@ func (l *Load) watchReplica(ctx context.Context, node int) {
 		var status struct {
 			Leading bool `json:"leading"`
 		}
-		body, err := get(ctx, l.direct, l.URLs[node]+"/status", time.Second)
+		body, err := Get(ctx, l.direct, l.URLs[node]+"/status", time.Second)
 		if err != nil || json.Unmarshal(body, &status) != nil || !status.Leading || l.Silent(node) {
 			continue
 		}
@@ -102,7 +102,7 @@ func (l *Load) Relays() (witnesses []int) {
 func (l *Load) askForTree(ctx context.Context, limit time.Duration) {
 	leader := l.Leader()
 	var view tree.View
-	body, err := get(ctx, l.direct, l.URLs[leader]+"/tree", limit)
+	body, err := Get(ctx, l.direct, l.URLs[leader]+"/tree", limit)
 	if err != nil || json.Unmarshal(body, &view) != nil || len(view.Witnesses) != l.Scenario.Witnesses {
 		return
 	}
@@ -133,7 +133,7 @@ func (l *Load) inspect(ctx context.Context, start time.Time, all *sync.WaitGroup
 
 func (l *Load) askForEvidence(ctx context.Context, node int) {
 	asked := now()
-	if body, err := get(ctx, l.road, l.URLs[node]+"/evidence", 2*time.Second); err == nil {
+	if body, err := Get(ctx, l.road, l.URLs[node]+"/evidence", 2*time.Second); err == nil {
 		l.Recorder.Poll(history.Witness(node), asked, cosign.SplitEvidence(body)...)
 	}
 }

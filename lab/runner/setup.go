@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"halden.example/halden/internal/config"
@@ -109,44 +110,58 @@ func (r *run) useLabBuild() error {
 }
 
 // warmUpPatience is how long the start may go without any progress.
-const warmUpPatience = 90 * time.Second
+const warmUpPatience = 3 * time.Minute
 
 // warmUp returns when all nodes are up and ten statements have been published.
 func (r *run) warmUp(ctx context.Context) error {
-	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 5 * time.Second}
-	up, head, moved, said := 0, 0, time.Now(), time.Now()
+	var up atomic.Int64
 	var packets emulator.Stats
-	for up < r.Nodes() || head < load.WarmUp {
+	progress, moved, said := 0, time.Now(), time.Now()
+	for asking := false; ; {
+		head, ready := int(r.load.Head()), int(up.Load())
+		r.copyEarly(ctx, max(load.WarmUp-head, 0))
+		if head >= load.WarmUp && ready == r.Nodes() {
+			return nil
+		}
+		if head > 0 && !asking {
+			asking = true
+			r.countReady(ctx, &up)
+		}
 		if crashes := r.fleet.crashed(); len(crashes) > 0 {
 			return fmt.Errorf("%s (see %s)", crashes[0], r.nodesDir())
 		}
-		if time.Since(moved) > warmUpPatience+r.Interval.D() {
-			return fmt.Errorf("the network did not start: %d statements are published, and %v is not ready (see %s)",
-				head, r.fleet.processes[min(up, r.Nodes()-1)], r.nodesDir())
+		if now := min(head, load.WarmUp) + ready; now > progress {
+			progress, moved = now, time.Now()
+		} else if time.Since(moved) > warmUpPatience+r.Interval.D() {
+			return fmt.Errorf("the network did not start: %d statements are published, and %d nodes are ready (see %s)", head, ready, r.nodesDir())
 		}
 		if time.Since(said) > 5*time.Second {
-			said = time.Now()
-			stats := r.network.Stats()
-			lately := stats.Since(packets)
-			packets = stats
-			r.say("starting: %d statements published; %d more packets, p99 late by %v, %d overrun",
-				head, lately.Packets, lately.Lateness(0.99).Round(time.Millisecond), lately.Overrun)
-		}
-		if h := min(int(r.load.Head()), load.WarmUp); h > head {
-			head, moved = h, time.Now()
-			r.copyEarly(ctx, load.WarmUp-head)
-		}
-		if head > 0 && up < r.Nodes() {
-			if response, err := client.Get(r.fleet.processes[up].URL + "/readyz"); err == nil {
-				if response.Body.Close(); response.StatusCode == http.StatusOK {
-					up, moved = up+1, time.Now()
-					continue
-				}
-			}
+			total := r.network.Stats()
+			lately := total.Since(packets)
+			packets, said = total, time.Now()
+			r.say("starting: %d statements, %d nodes ready; %d more packets, p99 late by %v",
+				head, ready, lately.Packets, lately.Lateness(0.99).Round(time.Millisecond))
 		}
 		if err := load.SleepUntil(ctx, time.Now().Add(20*time.Millisecond)); err != nil {
 			return err
 		}
 	}
-	return nil
+}
+
+// countReady counts each node once it says that it is ready, in the background.
+func (r *run) countReady(ctx context.Context, up *atomic.Int64) {
+	const askers = 32
+	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	for first := range askers {
+		r.background.Go(func() {
+			for node := first; node < r.Nodes() && ctx.Err() == nil; {
+				if _, err := load.Get(ctx, client, r.fleet.processes[node].URL+"/readyz", 10*time.Second); err != nil {
+					load.SleepUntil(ctx, time.Now().Add(200*time.Millisecond))
+					continue
+				}
+				up.Add(1)
+				node += askers
+			}
+		})
+	}
 }
