@@ -169,6 +169,7 @@ func (n *node) reckon() {
 	}
 	n.conditions = c
 	n.past.unreliable = n.past.unreliable || c.lying() || c.orders.Skew != 0
+	n.past.slowest = max(n.past.slowest, -c.orders.Skew)
 	n.instruct()
 }
 

@@ -37,7 +37,8 @@ type past struct {
 	memory
 	signed     map[uint64]cosign.Hash // ever, on any disk
 	rolledBack bool
-	unreliable bool // it has lied, or had a wrong clock
+	unreliable bool          // it has lied, or had a wrong clock
+	slowest    time.Duration // the most that its clock was ever behind
 
 	// Since it last started:
 	nonce    uint64
@@ -51,8 +52,8 @@ type memory struct {
 	remembers map[uint64]bool
 	highest   uint64
 
-	wiped           bool  // and it has not signed since
-	woke, wokeByOwn int64 // when it then started: in truth, and by its own clock
+	wiped bool  // and it has not signed since
+	woke  int64 // when it then started
 }
 
 func (m memory) clone() memory {
@@ -64,7 +65,7 @@ func (o *observer) starting(n *node) {
 	p := &n.past
 	p.nonce, p.answered, p.reported, p.told = 0, nil, nil, 0
 	if p.wiped && p.woke == 0 {
-		p.woke, p.wokeByOwn = unix(o.now), unix(o.now+n.orders.Skew)
+		p.woke = unix(o.now)
 	}
 }
 
@@ -181,8 +182,8 @@ func (o *observer) excuse(n *node) {
 // 10 s after a wiped witness started.
 func (o *observer) sitsOutUntil(n *node) uint64 {
 	woke := n.past.woke
-	if n.past.wokeByOwn < woke {
-		// Its own clock is slow. Its peers' tell it so, if most of them can be
+	if byOwn := woke - n.past.slowest.Milliseconds(); byOwn < woke {
+		// Its own clock has been slow. Its peers' tell it so, if most of them can be
 		// believed, and less the time that their answers took.
 		unreliable := 0
 		for _, peer := range o.nodes[:o.scenario.Witnesses] {
@@ -191,9 +192,9 @@ func (o *observer) sitsOutUntil(n *node) uint64 {
 			}
 		}
 		if woke -= 2 * cosign.Freshness.Milliseconds(); 2*unreliable >= o.sampleNeeds() {
-			woke = n.past.wokeByOwn
+			woke = byOwn
 		}
-		woke = max(woke, n.past.wokeByOwn)
+		woke = max(woke, byOwn)
 	}
 	first := uint64(1 << 62)
 	for s := range o.stamped {
