@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/catchup"
 	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/tree"
 )
@@ -31,9 +32,10 @@ type Status struct {
 	ClockOffsetMS int64 `json:"clock_offset_ms"`
 	Evidence      int   `json:"evidence"`
 
-	Replicas []Standing    `json:"replicas"`
-	Counters Counters      `json:"counters"`
-	Tree     tree.Counters `json:"tree"`
+	Replicas []Standing     `json:"replicas"`
+	Counters Counters       `json:"counters"`
+	Tree     tree.Counters  `json:"tree"`
+	Catchup  catchup.Status `json:"catchup"`
 }
 
 // Counters count what a replica has done since it started.
@@ -80,6 +82,6 @@ func (r *Replica) Status() Status {
 		Reachable: r.root.Reachable(), Pending: len(r.links), StalledMS: r.stalledFor().Milliseconds(),
 		Backlog: len(r.agenda.Backlog), BacklogBytes: r.agenda.InlineBytes + r.agenda.StoredBytes,
 		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()),
-		Replicas: r.Replicas(), Counters: r.counters, Tree: r.root.Counters(),
+		Replicas: r.Replicas(), Counters: r.counters, Tree: r.root.Counters(), Catchup: r.catchup.Status(),
 	}
 }

@@ -69,7 +69,9 @@ func (l *Log) recover() ([][]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		found[i] = readEpoch(data)
+		if found[i] = readEpoch(data); found[i].number != 0 && int(found[i].number%2) != i {
+			return nil, fmt.Errorf("its files have been mixed up: %w", ErrCorrupt)
+		}
 	}
 	newest, other := found[0], found[1]
 	if other.end > 0 && (newest.end == 0 || other.number > newest.number) {
@@ -82,8 +84,8 @@ func (l *Log) recover() ([][]byte, error) {
 		return newest.records, other.err // it may have been the newer one
 	case newest.end == 0:
 		return nil, nil
-	case l.files[0] == nil || l.files[1] == nil || found[newest.number%2].number != newest.number:
-		return newest.records, fmt.Errorf("one of its files is missing or misnamed: %w", ErrCorrupt)
+	case l.files[0] == nil || l.files[1] == nil:
+		return newest.records, fmt.Errorf("one of its files is missing: %w", ErrCorrupt)
 	}
 	l.epoch, l.base, l.end = newest.number, newest.base, newest.end
 	// If the process was killed between a write and its sync, the last records

@@ -14,6 +14,9 @@ import (
 // more, it is quicker to start from nothing and jump; the old records stay.
 const maxRescan = 64 << 20
 
+// applyBytes of changes are collected before they are applied.
+const applyBytes = 1 << 20
+
 // recover rebuilds the head from the saved state and the history after it.
 func (l *Ledger) recover() error {
 	first, err := l.firstEra()
@@ -145,7 +148,7 @@ func (l *Ledger) replay() error {
 			continue
 		}
 		head.Statement, head.Bytes, head.Frontier, covered, moved = s, e.Statement, frontier, len(changes), true
-		if covered > largePayload {
+		if covered > applyBytes {
 			if err := apply(); err != nil {
 				return err
 			}

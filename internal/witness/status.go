@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/catchup"
 )
 
 // A Refusal is a reason not to sign. It is spelled as in metrics and logs.
@@ -75,6 +76,8 @@ type Status struct {
 	Syncs       uint64        `json:"syncs"` // of the signing record, before a piece
 	SyncTime    time.Duration `json:"sync_time_ns"`
 	SlowestSync time.Duration `json:"slowest_sync_ns"`
+
+	Catchup catchup.Status `json:"catchup"`
 }
 
 type counters struct {
@@ -104,6 +107,7 @@ func (w *Witness) Status() Status {
 		Signed: c.signed, Certificates: c.certificates, Refusals: maps.Clone(c.refusals), Ignored: c.ignored,
 		Evidence: len(w.evidence.exhibits),
 		Syncs:    c.syncs, SyncTime: c.syncTime, SlowestSync: c.slowestSync,
+		Catchup: w.catchup.Status(),
 	}
 	if c.trouble != nil {
 		s.Trouble = c.trouble.Error()
