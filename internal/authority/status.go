@@ -32,10 +32,11 @@ type Status struct {
 	ClockOffsetMS int64 `json:"clock_offset_ms"`
 	Evidence      int   `json:"evidence"`
 
-	Replicas []Standing     `json:"replicas"`
-	Counters Counters       `json:"counters"`
-	Tree     tree.Counters  `json:"tree"`
-	Catchup  catchup.Status `json:"catchup"`
+	Replicas  []Standing     `json:"replicas"`
+	Witnesses tree.Census    `json:"witnesses"`
+	Counters  Counters       `json:"counters"`
+	Tree      tree.Counters  `json:"tree"`
+	Catchup   catchup.Status `json:"catchup"`
 }
 
 // Counters count what a replica has done since it started.
@@ -48,8 +49,29 @@ type Counters struct {
 	Refused     uint64 `json:"refused"` // changes
 	Published   uint64 `json:"published"`
 
+	Waits Waits `json:"waits"`
 	// Recent lists the last statements that it published, oldest first.
 	Recent []Publication `json:"recent"`
+}
+
+// WaitBoundsMS are the upper bounds of the buckets of [Waits]. The promise is 3,000.
+var WaitBoundsMS = [...]float64{25, 50, 100, 150, 200, 250, 300, 400, 500, 750, 1000, 1500, 2000, 3000, 5000, 10000}
+
+// Waits is a histogram of [Publication.WaitMS].
+type Waits struct {
+	Count  uint64                    `json:"count"`
+	SumMS  float64                   `json:"sum_ms"`
+	AtMost [len(WaitBoundsMS)]uint64 `json:"at_most"`
+}
+
+func (w *Waits) add(ms float64) {
+	w.Count++
+	w.SumMS += ms
+	for i, bound := range WaitBoundsMS {
+		if ms <= bound {
+			w.AtMost[i]++
+		}
+	}
 }
 
 // A Publication says how one statement fared.
@@ -66,6 +88,7 @@ func (c *Counters) note(l *link, certificate *cosign.Certificate, wall time.Time
 	p := Publication{Number: l.Number, Signers: certificate.Aggregate.Signers.Count(), Changes: len(l.Batch) + len(l.Inline)}
 	if l.Tick != 0 {
 		p.WaitMS = float64(wall.Sub(time.Unix(0, l.Tick)).Microseconds()) / 1000
+		c.Waits.add(max(p.WaitMS, 0))
 	}
 	c.Published++
 	// Only ever appended to, so a Status may share it.
@@ -82,6 +105,7 @@ func (r *Replica) Status() Status {
 		Reachable: r.root.Reachable(), Pending: len(r.links), StalledMS: r.stalledFor().Milliseconds(),
 		Backlog: len(r.agenda.Backlog), BacklogBytes: r.agenda.InlineBytes + r.agenda.StoredBytes,
 		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()),
-		Replicas: r.Replicas(), Counters: r.counters, Tree: r.root.Counters(), Catchup: r.catchup.Status(),
+		Replicas: r.Replicas(), Witnesses: r.root.Census(),
+		Counters: r.counters, Tree: r.root.Counters(), Catchup: r.catchup.Status(),
 	}
 }

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -53,18 +54,47 @@ type WitnessView struct {
 // Counters returns the counters alone, which is much cheaper than a [View].
 func (r *Root) Counters() Counters { return r.counters }
 
+// A Census counts the witnesses.
+type Census struct {
+	// Able counts those that are likely to sign the next statement. A leader knows
+	// that from the last rounds, and a standby only from their rare hellos.
+	Able int `json:"able"`
+	// States is empty on a standby, which runs no rounds.
+	States map[State]int `json:"states,omitempty"`
+}
+
+// Census counts what a [View] would list.
+func (r *Root) Census() Census {
+	var c Census
+	if r.leading {
+		c.States = map[State]int{Signed: 0, Late: 0, Absent: 0, Lying: 0}
+	}
+	now := r.env.Clock.Now()
+	for _, w := range r.witnesses {
+		state := w.shownAs(now)
+		if w.expected(now) && state != Lying {
+			c.Able++
+		}
+		if r.leading {
+			c.States[state]++
+		}
+	}
+	return c
+}
+
+func (w *witness) shownAs(now time.Time) State {
+	if w.doubt > 0 && w.shunned(now) {
+		return Lying
+	}
+	return cmp.Or(w.state, Absent)
+}
+
 // View returns a description that shares no memory with the root.
 func (r *Root) View() View {
 	now := r.env.Clock.Now()
 	v := View{Counters: r.counters, Witnesses: make([]WitnessView, len(r.witnesses))}
 	for i, w := range r.witnesses {
-		state := w.state
-		if w.doubt > 0 && w.shunned(now) {
-			state = Lying
-		} else if state == "" {
-			state = Absent
-		}
-		v.Witnesses[i] = WitnessView{state, int64(w.roundTrip.Round(time.Millisecond) / time.Millisecond)}
+		v.Witnesses[i] = WitnessView{w.shownAs(now), int64(w.roundTrip.Round(time.Millisecond) / time.Millisecond)}
 	}
 	standIns := r.standIns(now)
 	for _, g := range slices.Backward(r.groups) {
