@@ -20,9 +20,9 @@ import (
 
 type simulateFlags struct {
 	playFlags
-	out, trace, with   string
-	wholeZone    bool
-	first, seeds uint64
+	out, trace, with string
+	wholeZone        bool
+	first, seeds     uint64
 }
 
 func init() {

@@ -103,6 +103,7 @@ func runDev(ctx context.Context, out io.Writer, o dev.Options) error {
 }
 
 const devHints = `
+The status page is at %[1]s/, and metrics at %[1]s/metrics.
 Things to try, in another terminal:
   curl %[1]s/checkpoint
   halden lookup example --roster %[2]s --server %[1]s

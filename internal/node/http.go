@@ -12,7 +12,12 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"halden.example/halden/internal/metrics"
 )
+
+// patience is how long an operator's request waits for the machine.
+const patience = 5 * time.Second
 
 func newServer(ctx context.Context, handler http.Handler, log *slog.Logger) *http.Server {
 	return &http.Server{
@@ -29,11 +34,11 @@ func newServer(ctx context.Context, handler http.Handler, log *slog.Logger) *htt
 
 // newMux returns the endpoints with which an operator watches any node. It calls
 // status on the machine's goroutine.
-func (n *node) newMux(serving func() bool, status func() any) *http.ServeMux {
+func (n *node) newMux(serving func() bool, status func() metrics.Source) *http.ServeMux {
 	mux := http.NewServeMux()
 	handle := func(pattern string, answer func(context.Context) ([]byte, error)) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			ctx, cancel := context.WithTimeout(r.Context(), 5*time.Second)
+			ctx, cancel := context.WithTimeout(r.Context(), patience)
 			defer cancel()
 			w.Header().Set("Cache-Control", "no-store")
 			body, err := answer(ctx)
@@ -54,6 +59,12 @@ func (n *node) newMux(serving func() bool, status func() any) *http.ServeMux {
 		}
 		return json.MarshalIndent(s, "", "  ")
 	})
+	mux.Handle("GET /metrics", metrics.Handler(func(ctx context.Context) (s metrics.Source, err error) {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		err = n.driver.do(ctx, func() { s = status() })
+		return s, err
+	}))
 	// Healthy means that the machine is not stuck, on a disk for example.
 	handle("GET /healthz", func(ctx context.Context) ([]byte, error) {
 		return []byte("ok"), n.driver.do(ctx, func() {})

@@ -11,9 +11,12 @@ import (
 	"halden.example/halden/internal/authority"
 	"halden.example/halden/internal/config"
 	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/metrics"
 	"halden.example/halden/internal/readapi"
+	"halden.example/halden/internal/statuspage"
 	"halden.example/halden/internal/transport"
 	"halden.example/halden/internal/tree"
+	"halden.example/halden/internal/wire"
 	"halden.example/halden/internal/writeapi"
 	"halden.example/halden/internal/zone"
 )
@@ -24,6 +27,24 @@ type ReplicaStatus struct {
 	Name core.Peer `json:"name"`
 	authority.Status
 	Transport transport.Stats `json:"transport"`
+}
+
+// Measure implements [metrics.Source].
+func (s ReplicaStatus) Measure(m metrics.Sheet) {
+	m.Replica(s.Status)
+	m.Transport(s.Transport)
+}
+
+// A watchedReplica is a replica with its status page, which has messages of its own.
+type watchedReplica struct {
+	*authority.Replica
+	page *statuspage.Page
+}
+
+func (r watchedReplica) Receive(from core.Peer, m wire.Message) {
+	if !r.page.Receive(from, m) {
+		r.Replica.Receive(from, m)
+	}
 }
 
 // RunReplica runs a replica of the authority until ctx ends.
@@ -51,19 +72,24 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 	if err != nil {
 		return err
 	}
-	n.attach(r)
+	page := statuspage.New(statuspage.Config{
+		Self: n.env.Self, Replica: r, Send: n.env.Net.Send,
+		Do: func(ctx context.Context, f func()) error { return n.driver.do(ctx, f) },
+	})
+	n.attach(watchedReplica{r, page})
 	stopPrimary, err := n.followPrimary(c.Primary, r, token)
 	if err != nil {
 		return err
 	}
 	defer stopPrimary()
 
-	mux := n.newMux(r.Serving, func() any { return ReplicaStatus{"authority", n.env.Self, r.Status(), n.transport.Stats()} })
+	mux := n.newMux(r.Serving, func() metrics.Source { return ReplicaStatus{"authority", n.env.Self, r.Status(), n.transport.Stats()} })
 	readapi.Register(mux, readapi.Config{
 		Ledger: r.Ledger(), Serving: r.Serving, Evidence: r.Evidence,
 		Want:   func(number uint64) { n.driver.post(func() { r.Want(number) }) },
 		Limits: readapi.ReplicaLimits,
 	})
+	page.Register(mux)
 	writeapi.Register(mux, writeapi.Server{Token: token, Replica: r, Do: n.driver.do})
 	err = n.run(ctx, mux, netutil.LimitListener(n.listener, readapi.ReplicaLimits.Requests))
 	return errors.Join(err, r.Ledger().Close())

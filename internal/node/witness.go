@@ -14,6 +14,7 @@ import (
 
 	"halden.example/halden/internal/config"
 	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/metrics"
 	"halden.example/halden/internal/readapi"
 	"halden.example/halden/internal/transport"
 	"halden.example/halden/internal/witness"
@@ -25,6 +26,12 @@ type WitnessStatus struct {
 	Name string `json:"name"`
 	witness.Status
 	Transport transport.Stats `json:"transport"`
+}
+
+// Measure implements [metrics.Source].
+func (s WitnessStatus) Measure(m metrics.Sheet) {
+	m.Witness(s.Status)
+	m.Transport(s.Transport)
 }
 
 // RunWitness runs a witness until ctx ends. It tunes the garbage collector, and
@@ -69,7 +76,7 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 	n.attach(w)
 	keepHeapSmall()
 
-	mux := n.newMux(w.Serving, func() any { return WitnessStatus{"witness", key.Name, w.Status(), n.transport.Stats()} })
+	mux := n.newMux(w.Serving, func() metrics.Source { return WitnessStatus{"witness", key.Name, w.Status(), n.transport.Stats()} })
 	readapi.Register(mux, readapi.Config{
 		Ledger: w.Ledger(), Serving: w.Serving, Evidence: w.Evidence, MayHaveSigned: w.MayHaveSigned,
 		Want:   func(number uint64) { n.driver.post(func() { w.Want(number) }) },

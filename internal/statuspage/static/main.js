@@ -1,0 +1,84 @@
+import {$, count, duration, el, get, linkTo} from "./common.js";
+import {showDetail} from "./detail.js";
+import {showStatements} from "./statements.js";
+import {layOut, showWitnesses} from "./witnesses.js";
+
+const stalledAfter = 3000; // ms
+let roster, live;
+
+async function refresh() {
+  live = await get("live");
+  showEvidence(live.evidence ?? []);
+  if (roster?.generation !== live.status.generation) {
+    roster = await get("roster");
+    $("origin").textContent = roster.origin;
+    layOut(roster);
+  }
+  // Around a handover the states may be those of another roster.
+  if (roster.generation !== live.status.generation) live.states = "";
+  showHealth(live);
+  showStatements(live);
+  showWitnesses(live, roster);
+  showReplicas(live);
+  await showDetail(live, roster);
+}
+
+function showEvidence(exhibits) {
+  $("evidence").hidden = exhibits.length === 0;
+  document.title = exhibits.length ? "EVIDENCE OF CHEATING · Halden" : "Halden";
+  // An alert is read out whenever it changes, so leave it alone until it must.
+  if (exhibits.length !== $("exhibits").children.length) {
+    $("exhibits").replaceChildren(...exhibits.map(e => el("li", {}, e.shows)));
+  }
+}
+
+function say(className, health, notice = "") {
+  if ($("health").textContent !== health) Object.assign($("health"), {className, textContent: health});
+  Object.assign($("notice"), {hidden: !notice, textContent: notice});
+}
+
+function showHealth({status, evidence}) {
+  const missing = status.threshold - status.witnesses.able;
+  if (!status.leading) {
+    say("bad", "No leader", "This replica has no word from a leader, so what follows is only its own view.");
+  } else if (status.stalled_ms > stalledAfter) {
+    say("bad", "Stalled", `Statement ${count(status.head + 1)} has waited ${duration(status.stalled_ms)}. ` +
+      (missing > 0 ? `It needs ${count(missing)} more of the witnesses.` : status.problem ?? ""));
+  } else if (status.inquiring || status.head === 0) {
+    say("warn", "Starting", "The leader is waiting to hear from a threshold of the witnesses.");
+  } else {
+    say(evidence?.length ? "warn" : "good", "Publishing");
+  }
+}
+
+function showReplicas({self, from, status}) {
+  $("replicas").replaceChildren(...(status.replicas ?? []).map(r => el("li", {className: r.in_touch ? "good" : "bad"},
+    el("b", {}, !r.in_touch ? "out of touch" : r.leader ? "leader" : r.voter ? "standby" : "joining"), " ", r.address)));
+  const here = self.slice(1);
+  $("source").textContent = self !== from ? `Served by ${here}, a standby, with the leader’s view.` :
+    status.leading ? `Served by ${here}, the leader.` : `Served by ${here}.`;
+}
+
+async function poll() {
+  const began = performance.now();
+  try {
+    await refresh();
+    document.body.classList.remove("stale");
+  } catch (error) {
+    document.body.classList.add("stale");
+    say("bad", "No answer", `This replica does not answer (${error.message}). The others may well be publishing.`);
+  }
+  setTimeout(poll, Math.max(200, 1000 - (performance.now() - began)));
+}
+
+for (const kind of ["name", "witness"]) {
+  $("find-" + kind).addEventListener("submit", event => {
+    event.preventDefault();
+    location.hash = linkTo(kind, event.target.elements.q.value.trim());
+  });
+}
+addEventListener("hashchange", () => {
+  scrollTo(0, 0);
+  if (roster) showDetail(live, roster);
+});
+poll();
