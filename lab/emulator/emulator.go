@@ -79,27 +79,33 @@ type port struct {
 
 // A link sends one packet at a time.
 type link struct {
-	perByte float64      // nanoseconds
-	free    atomic.Int64 // when the last queued packet will have passed
+	perByte float64 // nanoseconds
+
+	mu     sync.Mutex
+	latest time.Duration // when the latest packet came
+	queued time.Duration // how long the link was then busy for
 }
 
 // pass queues a packet that comes at the given time, and returns when it will
 // have passed, or false if the queue is full.
+//
+// A shard that runs late brings packets from the link's past. They wait for the
+// queue as it is now, but not for the time in between, or the switch's own lateness
+// would look like a full queue.
 func (l *link) pass(at time.Duration, size int) (time.Duration, bool) {
 	if l.perByte == 0 {
 		return at, true
 	}
-	for {
-		free := l.free.Load()
-		start := max(at, time.Duration(free))
-		if start-at > maxQueue {
-			return 0, false
-		}
-		end := start + time.Duration(l.perByte*float64(size+headers))
-		if l.free.CompareAndSwap(free, int64(end)) {
-			return end, true
-		}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if at > l.latest {
+		l.latest, l.queued = at, max(l.queued-(at-l.latest), 0)
 	}
+	if l.queued > maxQueue {
+		return 0, false
+	}
+	l.queued += time.Duration(l.perByte * float64(size+headers))
+	return at + l.queued, true
 }
 
 // Start starts a switch.

@@ -142,6 +142,14 @@ func TestCaps(t *testing.T) {
 	}
 }
 
+func TestLateShardFindsNoFullQueue(t *testing.T) {
+	l := link{perByte: 1000}
+	l.pass(time.Second, 1000-headers)
+	if left, ok := l.pass(500*ms, 1000-headers); !ok || left != 502*ms {
+		t.Errorf("a packet from half a second ago passed at %v: %v", left, ok)
+	}
+}
+
 func TestCuts(t *testing.T) {
 	t.Parallel()
 	conditions := []Condition{{}, {}, {Side: 1}, {Side: 1}, {Side: 2, Hears: true}, {Down: true}}
