@@ -43,6 +43,8 @@ func (r *Root) judge(o *round, t *tally, now time.Time) {
 			c.strikes = 0
 		case signed == 0:
 			// Nobody there would sign, which is not the relay's fault.
+		case c.usable() && max(o.slack, r.strain.slack()) > 3*deadlineSlack:
+			// Everyone is slow, and a new relay's handshakes would make it worse.
 		case c.usable() && enough(len(c.report.signers)):
 			c.strikes += lateStrikes
 		default:

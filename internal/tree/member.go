@@ -250,12 +250,12 @@ func (m *Member) gather(piece *wire.Piece, from int) {
 // itself, and every member verifies it.
 func (m *Member) onPublished(from core.Peer, p *wire.Published) {
 	l := m.linkTo(from)
-	if l == nil || l.duty == nil || p.Hold {
+	if l == nil || l.duty == nil || !p.Relay {
 		return
 	}
 	if c, err := cosign.PeekCheckpoint(p.Certificate); err == nil && c.Number != m.announced {
 		m.announced = c.Number
-		m.env.Net.Send(p, l.duty.members...)
+		m.env.Net.Send(&wire.Published{Certificate: p.Certificate}, l.duty.members...)
 	}
 }
 

@@ -43,6 +43,7 @@ type Root struct {
 	relayAt  time.Time // when the leader may next pass on a rally
 	rounds   []*round  // oldest first
 	finished []Result
+	strain   strain
 	counters Counters
 }
 
@@ -198,13 +199,20 @@ func (r *Root) onRally(lost core.Peer) {
 	r.env.Net.Send(&wire.Rally{Replica: string(lost)}, peersOf(reachable)...)
 }
 
-// Announce sends a certificate down the tree.
+// Announce sends a certificate down the tree. One relay a group will do: nothing
+// waits for it, and a witness that misses it fetches it.
 func (r *Root) Announce(certificate []byte) {
 	now := r.env.Clock.Now()
-	to := those(r.witnesses, func(w *witness) bool {
-		return w.reachable(now) && (w.relay != nil || !w.group.trusted() && (w.misses < missesUntilGone || !w.able))
-	})
-	r.env.Net.Send(&wire.Published{Certificate: certificate}, peersOf(to)...)
+	var relays []core.Peer
+	for _, g := range r.groups {
+		if i := slices.IndexFunc(g.relays, func(y *relay) bool { return y.proven }); i >= 0 {
+			// Twice, since this one packet stands for the whole group.
+			relays = append(relays, g.relays[i].peer, g.relays[i].peer)
+		}
+	}
+	r.env.Net.Send(&wire.Published{Certificate: certificate, Relay: true}, relays...)
+	direct := those(r.witnesses, func(w *witness) bool { return w.reachable(now) && !w.group.trusted() })
+	r.env.Net.Send(&wire.Published{Certificate: certificate}, peersOf(direct)...)
 }
 
 // Nearest returns up to k of the nearest witnesses that are in among, or if

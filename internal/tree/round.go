@@ -16,6 +16,8 @@ type round struct {
 	id       wire.Round
 	proposal *wire.Proposal
 	began    time.Time
+	slack    time.Duration // see [strain]
+	scouts   []*witness
 
 	tallies   []*tally
 	tallyOf   []*tally // by roster index
@@ -48,13 +50,15 @@ func (r *Root) Collect(p *wire.Proposal) {
 		id:        wire.RoundOf(&p.Stamp),
 		proposal:  p,
 		began:     now,
+		slack:     r.strain.slack(),
+		scouts:    r.scouts(now),
 		tallyOf:   make([]*tally, len(r.witnesses)),
 		carrierOf: map[*witness]*carrier{},
 		pieceOf:   make([]*part, len(r.witnesses)),
 	}
 	var relays, direct []*witness
 	for _, members := range r.crowds() {
-		t := r.newTally(members, p, now)
+		t := o.newTally(members)
 		for _, w := range members {
 			o.tallyOf[w.index] = t
 		}
@@ -67,6 +71,7 @@ func (r *Root) Collect(p *wire.Proposal) {
 		}
 		o.tallies = append(o.tallies, t)
 	}
+	direct = append(direct, those(o.scouts, func(w *witness) bool { return w.group.trusted() })...)
 	carried := *p
 	carried.Relay = true
 	r.ask(&carried, relays)
@@ -80,8 +85,9 @@ func (r *Root) Collect(p *wire.Proposal) {
 	}
 }
 
-func (r *Root) newTally(members []*witness, p *wire.Proposal, now time.Time) *tally {
-	t := &tally{group: members[0].group, members: members, patience: patience(members)}
+func (o *round) newTally(members []*witness) *tally {
+	now := o.began
+	t := &tally{group: members[0].group, members: members, patience: patience(members) - deadlineSlack + o.slack}
 	detour := time.Duration(0)
 	if t.group != nil {
 		for _, y := range t.group.relays {
@@ -92,12 +98,12 @@ func (r *Root) newTally(members []*witness, p *wire.Proposal, now time.Time) *ta
 		}
 	}
 	if t.hearAt = core.Never; t.group.trusted() {
-		t.hearAt = now.Add(detour*5/4 + deadlineSlack/2)
+		t.hearAt = now.Add(detour*5/4 + o.slack/2)
 	}
-	t.patience += detour
+	t.patience += 2 * detour // at worst, the relay lies the opposite way
 	// A connection that loses packets passes only a few in each round trip.
-	t.patience += t.patience * time.Duration(len(p.Changes)) / (16 << 10)
-	t.askAt, t.judgeAt = now.Add(t.patience), now.Add(min(2*t.patience+deadlineSlack, roundLasts/2))
+	t.patience += t.patience * time.Duration(len(o.proposal.Changes)) / (16 << 10)
+	t.askAt, t.judgeAt = now.Add(t.patience), now.Add(min(2*t.patience+deadlineSlack, roundLasts*3/4))
 	for _, w := range members {
 		if w.expected(now) {
 			t.expected++
@@ -144,6 +150,9 @@ func (r *Root) onPiece(o *round, w *witness, m *wire.Piece) {
 	t, p := o.tallyOf[w.index], newPiece(w.index, m.Signature)
 	o.pieceOf[w.index], p.tally = p, t
 	t.pieces = append(t.pieces, p)
+	if slices.Contains(o.scouts, w) {
+		r.strain.note(r.env.Clock.Now().Sub(o.began) - w.trip())
+	}
 	r.take(o, t, p)
 }
 
@@ -174,6 +183,11 @@ func (r *Root) onReport(o *round, w *witness, m *wire.Report) {
 }
 
 func (r *Root) take(o *round, t *tally, p *part) {
+	if t.judgeAt == core.Never {
+		for _, i := range p.signers {
+			r.witnesses[i].misses = 0 // it was only slow
+		}
+	}
 	if !r.counts(o)(p) {
 		o.queue = append(o.queue, p)
 	}
@@ -218,7 +232,7 @@ func (r *Root) wakeRounds() time.Time {
 	}
 	now := r.env.Clock.Now()
 	r.rounds = slices.DeleteFunc(r.rounds, func(o *round) bool {
-		return o.wakeAt == core.Never || now.Sub(o.began) > roundLasts
+		return now.Sub(o.began) > roundLasts
 	})
 	return next
 }

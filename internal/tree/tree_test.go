@@ -26,11 +26,11 @@ func TestQuietRoundCostsTheLeaderLittle(t *testing.T) {
 	n.loss = 0
 	n.publish()
 	n.publishWithin(furthest)
-	if want := 2 * len(n.root.groups); n.leaderSent != want || want > size/5 {
+	if want := 2 * len(n.root.groups); n.leaderSent < want || n.leaderSent > want+scoutsEach || want > size/5 {
 		t.Errorf("the leader sent %d proposals to %d groups", n.leaderSent, len(n.root.groups))
 	}
-	if n.crypto.pairings != 2 {
-		t.Errorf("the leader verified %d times, want one report and the total", n.crypto.pairings)
+	if n.crypto.pairings > 2 {
+		t.Errorf("the leader verified %d times, want the total and at most one report", n.crypto.pairings)
 	}
 }
 

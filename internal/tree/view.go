@@ -33,6 +33,7 @@ type Counters struct {
 type View struct {
 	Groups    []GroupView   `json:"groups"`
 	Witnesses []WitnessView `json:"witnesses"`
+	SlackMS   int64         `json:"slack_ms"` // what deadlines now allow beyond a round trip
 	Counters  Counters      `json:"counters"`
 }
 
@@ -92,7 +93,7 @@ func (w *witness) shownAs(now time.Time) State {
 // View returns a description that shares no memory with the root.
 func (r *Root) View() View {
 	now := r.env.Clock.Now()
-	v := View{Counters: r.counters, Witnesses: make([]WitnessView, len(r.witnesses))}
+	v := View{Counters: r.counters, SlackMS: r.strain.slack().Milliseconds(), Witnesses: make([]WitnessView, len(r.witnesses))}
 	for i, w := range r.witnesses {
 		v.Witnesses[i] = WitnessView{w.shownAs(now), int64(w.roundTrip.Round(time.Millisecond) / time.Millisecond)}
 	}

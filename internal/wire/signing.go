@@ -69,6 +69,7 @@ func (m *Piece) Code(c *Codec) {
 // Published carries a certificate: down the tree, or to whoever proposed or
 // asked for a number that has one already.
 type Published struct {
+	Relay       bool // the leader wants the receiver to carry it to its group
 	Certificate []byte
 	Hold        bool // the leader waits for [Held] before it serves the certificate
 	// Earlier are the certificates just before it that the leader waits for as well.
@@ -78,6 +79,7 @@ type Published struct {
 func (m *Published) Code(c *Codec) {
 	c.Bytes(&m.Certificate, MaxCertificate)
 	c.Bool(&m.Hold)
+	c.Bool(&m.Relay)
 	List(c, &m.Earlier, cosign.Window, func(earlier *[]byte) { c.Bytes(earlier, MaxCertificate) })
 }
 

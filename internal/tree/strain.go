@@ -1,0 +1,50 @@
+package tree
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// Each round, this many witnesses are asked directly for no other reason than
+	// to see how long an answer takes.
+	scoutsEach   = 8
+	scoutSamples = 3 * scoutsEach
+
+	longestSlack = 1200 * time.Millisecond
+)
+
+// A strain is how long witnesses have lately taken to answer, beyond their round
+// trips. When all are slow, because of a large statement or busy machines, going
+// around their relays would only give them more to do.
+//
+// It is measured without relays, or stalling ones could stretch their own
+// deadlines, and by the median, which a minority of liars cannot move far.
+type strain struct {
+	samples []time.Duration
+}
+
+func (s *strain) note(delay time.Duration) {
+	s.samples = append(s.samples[max(0, len(s.samples)+1-scoutSamples):], delay)
+}
+
+// slack is what a deadline allows beyond the round trip. On the way through a
+// relay, a piece waits for a busy machine three times.
+func (s *strain) slack() time.Duration {
+	if len(s.samples) < scoutsEach {
+		return deadlineSlack
+	}
+	median := slices.Sorted(slices.Values(s.samples))[len(s.samples)/2]
+	return min(max(3*median, deadlineSlack), longestSlack)
+}
+
+// scouts draws the witnesses whose answers will be timed in the next round.
+func (r *Root) scouts(now time.Time) []*witness {
+	var scouts []*witness
+	for range min(scoutsEach, len(r.witnesses)/smallestGroup) {
+		if w := r.witnesses[r.env.Rand.IntN(len(r.witnesses))]; w.expected(now) && !slices.Contains(scouts, w) {
+			scouts = append(scouts, w)
+		}
+	}
+	return scouts
+}
