@@ -32,7 +32,9 @@ type storedBatch struct {
 	neededBy uint64 // the highest number whose vote names it, or 0
 }
 
-func batchFile(d cosign.Digest) string { return fmt.Sprintf(batchName, d.Size, d.Root[:]) }
+// BatchFile names the file in which a data folder holds a batch. A witness that
+// finds it there at its start need not fetch the batch; it checks it all the same.
+func BatchFile(d cosign.Digest) string { return fmt.Sprintf(batchName, d.Size, d.Root[:]) }
 
 func openBatches(fsys disk.FS, files []string, now time.Time) *batches {
 	b := &batches{fsys: fsys}
@@ -43,7 +45,7 @@ func openBatches(fsys disk.FS, files []string, now time.Time) *batches {
 			continue
 		}
 		hex.Decode(d.Root[:], []byte(root))
-		if file == batchFile(d) {
+		if file == BatchFile(d) {
 			b.stored = append(b.stored, storedBatch{Digest: d, since: now})
 		} else {
 			fsys.Remove(file) // a draft that a crash left behind
@@ -74,7 +76,7 @@ func (b *batches) keep(d cosign.Digest, data []byte, now time.Time) error {
 			}
 		}
 	}
-	if err := disk.WriteFile(b.fsys, batchFile(d), data); err != nil {
+	if err := disk.WriteFile(b.fsys, BatchFile(d), data); err != nil {
 		return fmt.Errorf("storing a batch: %w", err)
 	}
 	b.stored = append(b.stored, storedBatch{Digest: d, since: now})
@@ -94,7 +96,7 @@ func (b *batches) read(d cosign.Digest) []byte {
 	if i < 0 {
 		return nil
 	}
-	data, err := disk.ReadFile(b.fsys, batchFile(d))
+	data, err := disk.ReadFile(b.fsys, BatchFile(d))
 	if err != nil || cosign.DigestOf(data) != d {
 		b.remove(i)
 		return nil
@@ -112,7 +114,7 @@ func (b *batches) sweep(settled uint64, now time.Time) {
 }
 
 func (b *batches) remove(i int) {
-	b.fsys.Remove(batchFile(b.stored[i].Digest)) // if this fails, the next start finds it
+	b.fsys.Remove(BatchFile(b.stored[i].Digest)) // if this fails, the next start finds it
 	b.stored = slices.Delete(b.stored, i, i+1)
 }
 

@@ -110,11 +110,12 @@ type Emulator struct {
 	Lost     int64   `json:"lost"`
 	OverCap  int64   `json:"over_cap"`
 	Blocked  int64   `json:"blocked"`
-	Overrun  int64   `json:"overrun"`      // dropped because it could not keep up
-	Unread   int64   `json:"unread"`       // dropped at full sockets, anywhere on the machine
-	Lateness Spread  `json:"late_ms"`      // of deliveries
-	LabCores float64 `json:"lab_cores"`    // kept busy by the emulator and the clients
-	Busy     float64 `json:"machine_busy"` // the share of all cores that anything used
+	Overrun  int64   `json:"overrun"`        // dropped because it could not keep up
+	Unread   int64   `json:"unread"`         // dropped at full sockets, anywhere on the machine
+	Lateness Spread  `json:"late_ms"`        // of deliveries
+	LabCores float64 `json:"lab_cores"`      // kept busy by the emulator and the clients
+	Busy     float64 `json:"machine_busy"`   // the share of all cores that anything used
+	Stolen   float64 `json:"machine_stolen"` // and the part of that which a hypervisor took
 }
 
 // A Fault is one strike, as it was applied.

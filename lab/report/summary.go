@@ -32,8 +32,8 @@ func (r *Report) lines() []line {
 	if e := r.Emulator; e != nil {
 		add("emulator", "%d packets, late by p50 %.2f, p99 %.2f, max %.1f ms; dropped %d by chance, %d at caps, %d overrun",
 			e.Packets, float64(e.Lateness.P50), float64(e.Lateness.P99), float64(e.Lateness.Max), e.Lost, e.OverCap, e.Overrun)
-		add("machine", "%d cores, %.0f%% busy, %.1f of them with the lab; %d packets met full sockets; set-up took %.0f s",
-			r.Machine.Cores, 100*e.Busy, e.LabCores, e.Unread, r.Setup)
+		add("machine", "%d cores, %.0f%% busy (%.0f%% stolen), %.1f of them with the lab; %d packets met full sockets; set-up took %.0f s",
+			r.Machine.Cores, 100*e.Busy, 100*e.Stolen, e.LabCores, e.Unread, r.Setup)
 	}
 	for _, note := range r.Notes {
 		add("note", "%s", note)

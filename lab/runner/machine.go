@@ -16,8 +16,8 @@ import (
 	"halden.example/halden/lab/scenario"
 )
 
-// What one witness needs, with its share of the switch. These are a little above
-// what runs at full size have measured.
+// What one witness needs, with its share of the switch. The processor time is a
+// bound below which no run has a chance; the report says how busy the machine was.
 const (
 	threadsEach = 6
 	memoryEach  = 20 << 20
@@ -68,9 +68,9 @@ func checkSize(s *scenario.Scenario, dir string) error {
 
 // A usage is what the machine has done since it started.
 type usage struct {
-	lab         time.Duration // this process's CPU
-	idle, total int64         // all cores' time
-	unread      int64         // UDP packets dropped at full sockets
+	lab                 time.Duration // this process's CPU
+	idle, stolen, total int64         // all cores' time
+	unread              int64         // UDP packets dropped at full sockets
 }
 
 func readUsage() (u usage) {
@@ -83,6 +83,9 @@ func readUsage() (u usage) {
 		n, _ := strconv.ParseInt(field, 10, 64)
 		if i <= 8 {
 			u.total += n
+		}
+		if i == 8 {
+			u.stolen = n
 		}
 		if i == 4 || i == 5 { // idle, and waiting for the disk
 			u.idle += n

@@ -48,12 +48,15 @@ func (r *run) account(result *report.Report) {
 
 	packets, before, after := r.after.packets.Since(r.before.packets), r.before.machine, r.after.machine
 	late := func(q float64) report.Millis { return report.Of(packets.Lateness(q)) }
+	share := func(time int64) float64 {
+		return math.Round(100*float64(time)/float64(max(after.total-before.total, 1))) / 100
+	}
 	result.Emulator = &report.Emulator{
 		Packets: packets.Packets, Lost: packets.Lost, OverCap: packets.OverCap, Blocked: packets.Blocked,
 		Overrun: packets.Overrun, Unread: after.unread - before.unread,
 		Lateness: report.Spread{P50: late(0.5), P99: late(0.99), Max: late(1)},
 		LabCores: math.Round(100*(after.lab-before.lab).Seconds()/float64(r.Duration)) / 100,
-		Busy:     1 - math.Round(100*float64(after.idle-before.idle)/float64(max(after.total-before.total, 1)))/100,
+		Busy:     share(after.total - before.total - (after.idle - before.idle)), Stolen: share(after.stolen - before.stolen),
 	}
 
 	crashes := r.fleet.crashed()

@@ -12,7 +12,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/witness"
+	"halden.example/halden/internal/zone"
 	"halden.example/halden/lab/cosi"
 	"halden.example/halden/lab/emulator"
 	"halden.example/halden/lab/load"
@@ -83,7 +86,28 @@ func (r *run) layOut(ctx context.Context) (*config.Network, error) {
 	if buildErr := <-built; buildErr != nil {
 		return nil, buildErr
 	}
+	if err == nil && !r.SpreadZone {
+		err = r.handOutZone(network)
+	}
 	return network, err
+}
+
+// handOutZone gives every witness the first statement's batch, as if it had been
+// spread already. That is gigabytes through one switch and onto one disk, all before
+// time 0. A witness that loses its folder has to fetch it like anything else.
+func (r *run) handOutZone(network *config.Network) error {
+	batch, path := zone.FirstChanges(r.zone), filepath.Join(r.nodesDir(), "first.batch")
+	err, name := os.WriteFile(path, batch, 0o400), witness.BatchFile(cosign.DigestOf(batch))
+	for _, m := range network.Witnesses {
+		if err == nil {
+			err = os.Link(path, filepath.Join(m.Data, name))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("handing out the first zone (--spread-zone does without): %w", err)
+	}
+	r.note("the witnesses were given the first zone's batch as a file, before time 0")
+	return os.Remove(path)
 }
 
 // useLabBuild swaps the program of the nodes that may have to lie or keep a wrong clock.
