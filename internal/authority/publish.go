@@ -23,6 +23,8 @@ const (
 
 // An attempt is the present leader's progress with one statement.
 type attempt struct {
+	committed, signed time.Time // by the wall clock, for the operator
+
 	restampAt   time.Time
 	certificate *cosign.Certificate
 	logged      bool // the certificate has been proposed to the replicas
@@ -49,7 +51,9 @@ func (r *Replica) collect() {
 			continue
 		}
 		if !r.now.Before(l.restampAt) {
-			if !l.restampAt.IsZero() {
+			if l.restampAt.IsZero() {
+				l.committed = r.env.Clock.Wall()
+			} else {
 				r.counters.Restamps++
 			}
 			l.restampAt = r.now.Add(restampEvery)
@@ -71,6 +75,7 @@ func (r *Replica) publish() {
 	for _, result := range r.root.Finished() {
 		if l := r.link(result.Stamp.Number); l != nil && l.certificate == nil && l.tip.Checkpoint == result.Stamp.Checkpoint {
 			l.certificate = r.keyFor(r.head.Roster).Certify(r.head.Roster, &result.Stamp, result.Aggregate)
+			l.signed = r.env.Clock.Wall()
 		}
 	}
 	// A witness that has seen a later certificate will not sign an earlier number

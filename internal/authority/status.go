@@ -76,10 +76,13 @@ func (w *Waits) add(ms float64) {
 
 // A Publication says how one statement fared.
 type Publication struct {
-	Number  uint64  `json:"number"`
-	WaitMS  float64 `json:"wait_ms"` // from its tick until this replica served it; 0 if unknown
-	Signers int     `json:"signers"`
-	Changes int     `json:"changes"`
+	Number uint64  `json:"number"`
+	WaitMS float64 `json:"wait_ms"` // from its tick until this replica served it; 0 if unknown
+	// On the leader, how much of that wait had passed when it was committed, and when signed.
+	CommittedMS float64 `json:"committed_ms,omitempty"`
+	SignedMS    float64 `json:"signed_ms,omitempty"`
+	Signers     int     `json:"signers"`
+	Changes     int     `json:"changes"`
 }
 
 const recentPublications = 64
@@ -87,7 +90,10 @@ const recentPublications = 64
 func (c *Counters) note(l *link, certificate *cosign.Certificate, wall time.Time) {
 	p := Publication{Number: l.Number, Signers: certificate.Aggregate.Signers.Count(), Changes: len(l.Batch) + len(l.Inline)}
 	if l.Tick != 0 {
-		p.WaitMS = float64(wall.Sub(time.Unix(0, l.Tick)).Microseconds()) / 1000
+		sinceTick := func(t time.Time) float64 { return float64(t.Sub(time.Unix(0, l.Tick)).Microseconds()) / 1000 }
+		if p.WaitMS = sinceTick(wall); !l.committed.IsZero() && !l.signed.IsZero() {
+			p.CommittedMS, p.SignedMS = sinceTick(l.committed), sinceTick(l.signed)
+		}
 		c.Waits.add(max(p.WaitMS, 0))
 	}
 	c.Published++
