@@ -2,7 +2,7 @@
 //
 // The machines know nothing of it. They keep plain counters, and each scrape
 // turns one status into metrics and forgets them, so a node that nobody scrapes
-// spends neither time nor memory here. docs/monitoring.md lists the names.
+// spends neither time nor memory here. See docs/monitoring.md.
 package metrics
 
 import (

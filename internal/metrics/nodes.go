@@ -6,22 +6,24 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"halden.example/halden/internal/authority"
+	"halden.example/halden/internal/catchup"
 	"halden.example/halden/internal/transport"
 	"halden.example/halden/internal/witness"
 )
 
 // node writes what witnesses and replicas have in common.
-func (m Sheet) node(serving bool, head, generation uint64, evidence int, clockOffset float64) {
+func (m Sheet) node(serving bool, head, generation uint64, evidence int, clockOffset float64, c catchup.Status) {
 	flag(m, "serving", "1 once the node has caught up, and serves the log.", serving)
 	gauge(m, "head", "Number of the newest published statement that the node holds.", head)
 	gauge(m, "roster_generation", "Generation of the roster in office.", generation)
 	gauge(m, "evidence", "Proofs held that the authority's key has cheated.", evidence)
 	gauge(m, "clock_offset_seconds", "How far this clock is ahead of other nodes'.", clockOffset)
+	gauge(m, "missing_statements", "Statements below the head that are still to be fetched.", c.MissingStatements)
 }
 
 // Witness writes the metrics of a witness.
 func (m Sheet) Witness(s witness.Status) {
-	m.node(s.Serving, s.Head, s.Generation, s.Evidence, s.ClockOffset.Seconds())
+	m.node(s.Serving, s.Head, s.Generation, s.Evidence, s.ClockOffset.Seconds(), s.Catchup)
 	flag(m, "witness_able", "1 while the witness would sign a good statement.", s.Obstacle == "")
 	if s.Obstacle != "" {
 		labelled(m, prometheus.GaugeValue, "witness_obstacle", "Why the witness cannot sign at all.", "reason", map[witness.Refusal]int{s.Obstacle: 1})
@@ -46,7 +48,7 @@ func (m Sheet) Witness(s witness.Status) {
 
 // Replica writes the metrics of a replica of the authority.
 func (m Sheet) Replica(s authority.Status) {
-	m.node(s.Serving, s.Head, s.Generation, s.Evidence, seconds(s.ClockOffsetMS))
+	m.node(s.Serving, s.Head, s.Generation, s.Evidence, seconds(s.ClockOffsetMS), s.Catchup)
 	inTouch := 0
 	for _, r := range s.Replicas {
 		if r.InTouch {

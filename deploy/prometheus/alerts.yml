@@ -1,0 +1,124 @@
+# Alert rules for witnesses and replicas: see docs/monitoring.md. They expect the
+# nodes to be scraped as the job "halden", every 15 seconds or more often.
+groups:
+  - name: halden-node
+    rules:
+      - alert: HaldenEvidence
+        expr: halden_evidence > 0
+        labels: {severity: critical}
+        annotations:
+          summary: There is proof that the authority's key has cheated.
+          action: Save /evidence from this node, check it with halden verify, and publish it.
+      - alert: HaldenDown
+        expr: up{job="halden"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The node does not answer.
+          action: Start it, or look for a stuck disk.
+      # For an interval of well under a minute.
+      - alert: HaldenNotAdvancing
+        expr: changes(halden_head[1m]) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The node has seen no new statement for two minutes.
+          action: Compare its head with the authority's. If that stands still too, the network has stalled.
+      - alert: HaldenClockOff
+        expr: abs(halden_clock_offset_seconds) > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The clock is off. At five seconds, nothing is signed.
+          action: Check that it is synchronized.
+
+  - name: halden-witness
+    rules:
+      - alert: HaldenWitnessCannotSign
+        expr: halden_witness_able == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The witness cannot sign.
+          action: halden status says why.
+      - alert: HaldenStatementPending
+        expr: halden_witness_pending_alarm == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A statement that the witness knows of has no certificate.
+          action: Either too few witnesses are up, this one is cut off, or the authority is withholding it.
+      - alert: HaldenWitnessRefusesStale
+        expr: rate(halden_witness_refusals_total{reason="stale"}[2m]) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The witness keeps refusing stamps for their time.
+          action: Check its clock. If that is right, the authority's is not.
+      - alert: HaldenWitnessRefusedCheating
+        expr: increase(halden_witness_refusals_total{reason=~"fork|hidden_change|signed_another"}[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The witness refused a statement that an honest authority does not propose.
+          action: Keep its log and its data folder, and look at /evidence.
+      - alert: HaldenSlowDisk
+        expr: rate(halden_witness_sync_seconds_sum[5m]) / rate(halden_witness_sync_seconds_count[5m]) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A sync takes over 100 ms, so the pieces of this witness come too late to count.
+          action: Give its data folder a faster or a quieter disk.
+
+  - name: halden-authority
+    rules:
+      - alert: HaldenNoLeader
+        expr: max without (instance) (halden_authority_leading) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No replica leads.
+          action: Bring a majority of the replicas back in touch.
+      - alert: HaldenStalled
+        expr: halden_authority_pending_seconds > 10 and halden_authority_leading == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A statement has waited ten seconds for its certificate.
+          action: The status page shows which witnesses are absent.
+      # Prometheus 3 spells the bound 3.0.
+      - alert: HaldenLateStatements
+        expr: >
+          increase(halden_authority_wait_seconds_count[5m])
+          > ignoring (le) increase(halden_authority_wait_seconds_bucket{le=~"3|3.0"}[5m])
+          and halden_authority_leading == 1
+        labels: {severity: warning}
+        annotations:
+          summary: A statement took over three seconds.
+          action: Look at the margin, at reroutes and at changes of leader.
+      # 100 at a threshold of 1,400.
+      - alert: HaldenThinMargin
+        expr: halden_authority_margin < halden_authority_threshold / 14 and halden_authority_leading == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Few more witnesses can be lost before publishing stops.
+          action: "The status page shows which are absent: call their operators."
+      - alert: HaldenReplicaMissing
+        expr: halden_authority_replicas_in_touch < halden_authority_replicas
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: This replica does not hear all the others.
+          action: halden status says which.
+      - alert: HaldenReplicaUnfit
+        expr: halden_authority_fit == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: This replica could not take over.
+          action: halden status says why.
+      - alert: HaldenWitnessLying
+        expr: halden_authority_witnesses{state="lying"} > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A witness was caught sending wrong pieces or reports. They are left out.
+          action: "The status page shows which: tell its operator."

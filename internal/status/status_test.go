@@ -1,0 +1,43 @@
+package status
+
+import (
+	"strings"
+	"testing"
+)
+
+var cases = []struct{ json, want string }{
+	{`{"role":"witness","name":"w","refusals":{"stale":2,"forged":1}}`, "1 forged, 2 stale"},
+	{`{"role":"witness","syncs":4,"sync_time_ns":8000000}`, "a sync takes 2ms"},
+	{`{"role":"witness"}`, "All is well."},
+	{`{"role":"witness","obstacle":"not_listed"}`, "! It cannot sign (not_listed): the roster"},
+	{`{"role":"witness","clock_offset_ns":-4000000000}`, "! The clock is off"},
+	{`{"role":"witness","evidence":1}`, "! THERE IS PROOF"},
+	{`{"role":"witness","name":"\u001b[2J"}`, "witness    ?[2J"},
+	{`{"role":"authority","leader":"@a","threshold":7,"witnesses":{"able":9}}`, "+2: 9 witnesses can sign"},
+	{`{"role":"authority","leader":"@a","threshold":7,"witnesses":{"able":6}}`, "! Too few witnesses"},
+	{`{"role":"authority","counters":{"recent":[{"wait_ms":900},{"wait_ms":0},{"wait_ms":200},{"wait_ms":300}]}}`, "median 300 ms, worst 900 ms of the last 3"},
+	{`{"role":"authority","replicas":[{"address":"b:1"}]}`, "! The replica b:1 is out of touch"},
+	{`{"role":"authority"}`, "! There is no leader"},
+}
+
+func TestSummarize(t *testing.T) {
+	for _, c := range cases {
+		if s, err := Summarize([]byte(c.json)); err != nil || !strings.Contains(s.String(), c.want) {
+			t.Errorf("%s: want %q, have %v:\n%v", c.json, c.want, err, s)
+		}
+	}
+	if _, err := Summarize([]byte(`{"status":"ok"}`)); err == nil {
+		t.Error("some other server passes for a node")
+	}
+}
+
+func FuzzSummarize(f *testing.F) {
+	for _, c := range cases {
+		f.Add([]byte(c.json))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if s, err := Summarize(data); err == nil && strings.ContainsAny(s.String(), "\x1b\r\a") {
+			t.Errorf("control characters in %q", s)
+		}
+	})
+}
