@@ -59,10 +59,12 @@ func (c *crew) start(members []config.Member) error {
 		}
 		cmd := exec.Command(m.Argv[0], m.Argv[1:]...)
 		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, dieWithParent()
-		if m.Role == "witness" {
-			// Threads count as processes, of which a machine has a limited number.
-			cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
+		// Threads count as processes, of which a machine has a limited number.
+		processors := 1
+		if m.Role == "authority" {
+			processors = min(8, runtime.NumCPU())
 		}
+		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", processors))
 		err = cmd.Start()
 		log.Close()
 		if err != nil {

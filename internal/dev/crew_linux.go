@@ -1,6 +1,10 @@
 package dev
 
-import "syscall"
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
 
 func dieWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
 
@@ -9,6 +13,6 @@ func dieWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsi
 // take each other for dead. And Go's monitor thread naps for 20 µs at a time,
 // unless its timers are allowed to be late.
 func giveWay() {
-	syscall.Setpriority(syscall.PRIO_PROCESS, 0, 10)
-	syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, 2_000_000, 0)
+	unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: 10}, 0)
+	unix.Prctl(unix.PR_SET_TIMERSLACK, 2_000_000, 0, 0, 0)
 }
