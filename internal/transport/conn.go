@@ -1,10 +1,7 @@
 package transport
 
 import (
-	"context"
 	"crypto/ed25519"
-	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -24,18 +21,22 @@ const (
 // the sender keeps this connection. It also serves as a keep-alive.
 var keepFrames = map[bool][]byte{false: frame([]byte{0, 0}), true: frame([]byte{0, 1})}
 
+func isKeep(data []byte) bool { return len(data) == 2 && data[0] == 0 }
+
 // A conn is one QUIC connection to a peer.
 type conn struct {
 	*quic.Conn
-	name      core.Peer
-	key       ed25519.PublicKey
-	born      time.Time
-	keepAlive time.Duration // within a NAT's 30 s, and jittered so that only one end pings
+	name core.Peer
+	key  ed25519.PublicKey
+	born time.Time
+	session
 
 	peer     *peer
 	streams  [wire.Bulk + 1]*quic.SendStream // each belongs to its lane's writer
 	writing  [wire.Bulk + 1]bool
 	used     time.Time // when a message last went either way
+	spoke    time.Time // when one was last sent
+	streamed time.Time // and on a stream
 	theyKeep bool
 	closing  bool
 
@@ -47,11 +48,13 @@ type conn struct {
 	mute         bool                 // it is overdue, so messages are held back
 }
 
-func newConn(q *quic.Conn) *conn {
+func newConn(q *quic.Conn, called bool) *conn {
 	// The handshake has already refused a bad claim.
 	name, key, _ := claim(q.ConnectionState().TLS)
 	now := time.Now()
-	return &conn{Conn: q, name: name, key: key, born: now, used: now, keepAlive: 24*time.Second + rand.N(5*time.Second)}
+	c := &conn{Conn: q, name: name, key: key, born: now, used: now, spoke: now}
+	c.openSession(called)
+	return c
 }
 
 // close ends the connection without waiting for it to end.
@@ -67,7 +70,7 @@ func (c *conn) expectAck(now time.Time) {
 	if c.acknowledged() {
 		c.waitingSince, c.before = now, c.ConnectionStats()
 	}
-	c.used = now
+	c.peer.stir()
 }
 
 // acknowledged reports whether the far end has been heard to receive anything
@@ -83,16 +86,14 @@ func (c *conn) acknowledged() bool {
 // watch makes up for what acknowledged cannot tell: that the acknowledgement was
 // for an earlier message than the last. The last is still on its way if a writer
 // is blocked, or if QUIC has retransmitted since the last sweep and heard nothing.
-func (c *conn) watch(now time.Time) {
-	blocked := slices.Contains(c.writing[:], true)
-	if !blocked && now.Sub(c.used) > 3*time.Second {
-		return
-	}
-	s := c.ConnectionStats()
+// It reports whether to look again.
+func (c *conn) watch(now time.Time) bool {
+	blocked, s := slices.Contains(c.writing[:], true), c.ConnectionStats()
 	retransmits := s.PacketsReceived == c.swept.PacketsReceived && s.PacketsSent > c.swept.PacketsSent+1
 	if c.swept = s; blocked || retransmits {
 		c.expectAck(now)
 	}
+	return !c.acknowledged() || now.Sub(c.streamed) < sweepEvery+4*s.SmoothedRTT
 }
 
 // overdue reports whether so many retransmissions have gone unanswered that the
@@ -105,7 +106,7 @@ func (c *conn) overdue(now time.Time) bool {
 // nothing more can be sent until QUIC's next, ever later, retransmission.
 func (c *conn) stuck() bool {
 	s := c.ConnectionStats()
-	return slices.Contains(c.writing[:], true) || s.BytesSent-c.before.BytesSent+2*maxDatagram >= s.CongestionWindow
+	return slices.Contains(c.writing[:], true) || s.BytesSent-c.before.BytesSent+2*packetSize >= s.CongestionWindow
 }
 
 // write empties a lane's queue into c, for as long as c is the one to use.
@@ -130,9 +131,6 @@ func (c *conn) write(lane wire.Lane) {
 }
 
 func (c *conn) writeOne(m outgoing) (err error) {
-	if m.lane == wire.Datagram {
-		return c.SendDatagram(m.frame[headerSize:])
-	}
 	if c.streams[m.lane] == nil {
 		if c.streams[m.lane], err = c.OpenUniStream(); err != nil {
 			return err
@@ -142,85 +140,4 @@ func (c *conn) writeOne(m outgoing) (err error) {
 	}
 	_, err = c.streams[m.lane].Write(m.frame)
 	return err
-}
-
-// serve reads from c until it ends.
-func (c *conn) serve() {
-	go func() {
-		for {
-			stream, err := c.AcceptUniStream(context.Background())
-			if err != nil {
-				return
-			}
-			go c.readStream(stream)
-		}
-	}()
-	for {
-		data, err := c.ReceiveDatagram(context.Background())
-		if err != nil || !c.receive(data) {
-			break
-		}
-	}
-	<-c.Context().Done()
-	c.peer.mu.Lock()
-	defer c.peer.mu.Unlock()
-	c.peer.lose(c, context.Cause(c.Context()))
-}
-
-func (c *conn) readStream(stream *quic.ReceiveStream) {
-	var header [headerSize]byte
-	for {
-		data, err := readFrame(stream, &header)
-		if _, ok := errors.AsType[oversizedError](err); ok {
-			c.peer.shutOut(err)
-		}
-		if err != nil || !c.receive(data) {
-			// A lane lasts as long as its connection.
-			c.CloseWithError(codeDone, "a stream has ended")
-			return
-		}
-	}
-}
-
-// receive takes one message, and reports whether to go on reading.
-func (c *conn) receive(data []byte) bool {
-	p, t := c.peer, c.peer.t
-	var m wire.Message
-	lane := wire.Stream
-	if own := len(data) == 2 && data[0] == 0; !own {
-		var err error
-		if m, err = wire.Decode(data); err != nil {
-			p.shutOut(err)
-			return false
-		}
-		lane = wire.LaneOf(m)
-	}
-	now := time.Now()
-	p.mu.Lock()
-	if c.used = now; m == nil {
-		c.theyKeep = data[1] != 0
-	}
-	p.heard(now)
-	wait, shutOut := p.charge(lane, len(data), now), now.Before(p.shutOutUntil)
-	p.mu.Unlock()
-	if shutOut {
-		return false
-	}
-	// While this reader waits, QUIC holds back the sender's streams and drops its
-	// datagrams, and the machine hears from everyone else.
-	time.Sleep(wait)
-	return m == nil || t.deliver(Delivery{p.name, m})
-}
-
-func (t *Transport) deliver(d Delivery) bool {
-	inbox := t.inbox
-	if t.self.IsReplica() && d.From.IsReplica() {
-		inbox = t.urgent
-	}
-	select {
-	case inbox <- d:
-		return true
-	case <-t.ctx.Done():
-		return false
-	}
 }

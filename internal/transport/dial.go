@@ -53,7 +53,7 @@ func (p *peer) locate(address string) {
 	}
 	if c := p.current(); moved && p.abandon != nil {
 		p.abandon()
-	} else if moved && c != nil && c.mute {
+	} else if moved && c != nil && c.remote != p.addr {
 		p.dial(now)
 	}
 	p.flush(now)
@@ -96,7 +96,7 @@ func (p *peer) dial(now time.Time) {
 		q, err := t.quic.Dial(ctx, addr, t.identity.config(p.name), quicConfig)
 		var c *conn
 		if err == nil {
-			c = newConn(q)
+			c = newConn(q, false)
 		}
 		p.mu.Lock()
 		defer p.mu.Unlock()

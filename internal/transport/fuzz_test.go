@@ -37,6 +37,8 @@ func FuzzPacket(f *testing.F) {
 	f.Add(append([]byte{echoByte}, make([]byte, len(nonce{}))...))
 	f.Add(append([]byte{0x40}, make([]byte, 60)...))
 	f.Add(append([]byte{0xc0, 0, 0, 0, 1, 8, 1, 2, 3, 4, 5, 6, 7, 8, 0, 0, 0x44, 0xb0}, make([]byte, 1200)...))
+	f.Add(append([]byte{expressByte}, make([]byte, 60)...))
+	f.Add(append([]byte{unknownByte}, make([]byte, len(sessionID{}))...))
 	n := witness(f, 0)
 	c := testnet.Must(net.Dial("udp", n.Address()))
 	f.Cleanup(func() { c.Close() })

@@ -73,7 +73,7 @@ func (t *Transport) accept(listener *quic.Listener) {
 
 func (t *Transport) welcome(q *quic.Conn) {
 	t.gate.leave(q)
-	c := newConn(q)
+	c := newConn(q, true)
 	t.with(c.name, func(p *peer) {
 		switch {
 		case time.Now().Before(p.shutOutUntil):

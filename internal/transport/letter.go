@@ -173,22 +173,19 @@ func (t *Transport) receiveLetter(packet []byte, from netip.AddrPort) {
 		t.gate.refused.Add(1)
 		return
 	}
-	var sender *peer
-	var data []byte
-	t.with(l.from, func(p *peer) { sender, data = p, p.collate(&l, from, time.Now()) })
-	if data == nil {
-		return
-	}
-	m, err := wire.Decode(data)
-	switch m.(type) {
-	case *wire.AskPending, *wire.Pending:
-		select {
-		case t.inbox <- Delivery{l.from, m}:
-		default: // it will be asked for again
+	t.with(l.from, func(p *peer) {
+		now := time.Now()
+		data := p.collate(&l, from, now)
+		if data == nil {
+			return
 		}
-	default:
-		sender.shutOut(errors.Join(errors.New("a letter of the wrong kind"), err))
-	}
+		switch m, err := wire.Decode(data); m.(type) {
+		case *wire.AskPending, *wire.Pending:
+			p.hand(m)
+		default:
+			p.shutOut(errors.Join(errors.New("a letter of the wrong kind"), err), now)
+		}
+	})
 }
 
 // collate takes a genuine letter, and returns its message if that is new and whole.

@@ -2,22 +2,14 @@ package transport
 
 import (
 	"bytes"
-	"net"
 	"net/netip"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/wire"
-)
-
-const (
-	idleTimeout = 8 * time.Second // of a connection that neither end keeps
-	maxRecent   = 32
 )
 
 // A peer is all that the transport knows of another node. Its methods, and those
@@ -28,20 +20,19 @@ type peer struct {
 
 	mu        sync.Mutex
 	forgotten bool // it is no longer among the transport's peers
+	restless  bool // it is due to be swept soon
 	kept      bool
 	used      time.Time // when it last had a connection or a message to send
 
-	conns  []*conn // the newest is last
-	queues [wire.Bulk + 1]queue
+	conns  []*conn              // the newest is last
+	queues [wire.Bulk + 1]queue // that of the Datagram lane stays empty
 	// recent holds the last messages that were written. If their connection turns
 	// out to have been dead, they are sent again on the next.
 	recent queue
 
 	dialler
 	correspondence
-
-	allowance    [2]*rate.Limiter // for the Bulk lane and for the others
-	shutOutUntil time.Time
+	intake
 }
 
 func newPeer(t *Transport, name core.Peer) *peer {
@@ -99,6 +90,9 @@ func (p *peer) waiting() bool {
 // flush gets the queued messages moving, if it can.
 func (p *peer) flush(now time.Time) {
 	c := p.current()
+	if p.waiting() || c == nil && p.kept {
+		p.stir()
+	}
 	if c == nil {
 		if p.failures == 0 && p.abandon == nil && (p.kept || p.waiting()) {
 			p.resolve(now)
@@ -116,6 +110,7 @@ func (p *peer) flush(now time.Time) {
 		if p.queues[lane].empty() {
 			continue
 		}
+		c.used, c.spoke, c.streamed = now, now, now
 		if c.expectAck(now); !c.writing[lane] {
 			c.writing[lane] = true
 			go c.write(wire.Lane(lane))
@@ -131,12 +126,16 @@ func (p *peer) next(lane wire.Lane) (outgoing, bool) {
 	}
 	m := q.pop()
 	if lane != wire.Bulk {
-		if len(p.recent.messages) == maxRecent {
-			p.recent.pop()
-		}
-		p.recent.push(m)
+		p.remember(m)
 	}
 	return m, true
+}
+
+func (p *peer) remember(m outgoing) {
+	if p.recent.expire(m.at); len(p.recent.messages) == 32 {
+		p.recent.pop()
+	}
+	p.recent.push(m)
 }
 
 // ping tells the far end whether this one keeps the connection.
@@ -172,11 +171,15 @@ func (p *peer) adopt(c *conn) {
 		}
 	}
 	if !p.addr.IsValid() || p.address == "" {
-		p.addr = unmap(c.RemoteAddr().(*net.UDPAddr).AddrPort())
+		p.addr = c.remote
 	}
 	c.peer, p.conns = p, append(p.conns, c)
 	p.t.connections.Add(1)
+	p.t.mu.Lock()
+	p.t.sessions[c.in], p.t.sessions[c.out] = c, c
+	p.t.mu.Unlock()
 	go c.serve()
+	p.stir()
 	p.switched(c.born)
 }
 
@@ -186,6 +189,10 @@ func (p *peer) lose(c *conn, cause error) {
 	newest := p.conns[len(p.conns)-1] == c
 	p.conns = slices.DeleteFunc(p.conns, func(other *conn) bool { return other == c })
 	p.t.connections.Add(-1)
+	p.t.mu.Lock()
+	delete(p.t.sessions, c.in)
+	delete(p.t.sessions, c.out)
+	p.t.mu.Unlock()
 	p.used = now
 	if p.current() == nil {
 		p.ended(c, cause, now)
@@ -197,11 +204,11 @@ func (p *peer) lose(c *conn, cause error) {
 
 // switched starts afresh after the connection to use has changed.
 func (p *peer) switched(now time.Time) {
-	unsent := p.queues
-	p.queues[wire.Datagram], p.queues[wire.Stream] = queue{}, queue{}
-	for _, m := range slices.Concat(p.recent.messages, unsent[wire.Datagram].messages, unsent[wire.Stream].messages) {
-		if own := len(m.frame) == headerSize+2 && m.frame[headerSize] == 0; !own && !m.stale(now) {
-			p.t.dropped.Add(p.queues[m.lane].push(m))
+	unsent := p.queues[wire.Stream]
+	p.queues[wire.Stream] = queue{}
+	for _, m := range slices.Concat(p.recent.messages, unsent.messages) {
+		if !isKeep(m.frame[headerSize:]) && !m.stale(now) {
+			p.t.dropped.Add(p.queues[wire.Stream].push(m))
 		}
 	}
 	p.recent = queue{}
@@ -209,86 +216,5 @@ func (p *peer) switched(now time.Time) {
 		p.ping(now)
 	} else {
 		p.flush(now)
-	}
-}
-
-// sweep does what is due.
-func (p *peer) sweep(now time.Time) {
-	p.recent.expire(now)
-	for lane := range p.queues {
-		p.t.dropped.Add(p.queues[lane].expire(now))
-	}
-	c := p.current()
-	if c == nil {
-		p.flush(now)
-		return
-	}
-	c.watch(now)
-	if now.Sub(c.born) > 3*time.Second {
-		for _, old := range p.conns {
-			if old != c {
-				old.close(codeDone, "replaced")
-			}
-		}
-	}
-	switch idle := now.Sub(c.used); {
-	case idle > idleTimeout && !p.kept && !c.theyKeep && !p.waiting():
-		c.close(codeDone, "idle")
-	case c.overdue(now):
-		c.mute = c.mute || !now.Before(p.verdictAt)
-		p.seek(now)
-	case idle > c.keepAlive && p.kept:
-		p.ping(now)
-	default:
-		if c.acknowledged() && now.Sub(c.born) > time.Second {
-			p.failures = 0
-		}
-		p.flush(now)
-	}
-}
-
-// forgettable reports whether nothing would be lost with p.
-func (p *peer) forgettable(now time.Time) bool {
-	located := p.address != "" && !p.name.IsReplica()
-	return len(p.conns) == 0 && !p.kept && !located && p.abandon == nil && now.Sub(p.used) > time.Minute
-}
-
-// charge counts a message against the peer's allowance, and returns how long it
-// must wait. A message costs one unit, and one more for each 4 KiB.
-func (p *peer) charge(lane wire.Lane, size int, now time.Time) time.Duration {
-	return p.limiter(lane).ReserveN(now, 1+size>>12).DelayFrom(now)
-}
-
-func (p *peer) limiter(lane wire.Lane) *rate.Limiter {
-	i, perSecond := 0, 500
-	if lane == wire.Bulk {
-		i, perSecond = 1, 4000
-	}
-	if p.allowance[i] == nil {
-		if p.name.IsReplica() && p.t.self.IsReplica() {
-			perSecond *= 100 // every change that clients submit passes here
-		}
-		p.allowance[i] = rate.NewLimiter(rate.Limit(perSecond), 2*perSecond)
-	}
-	return p.allowance[i]
-}
-
-// shutOut closes the connections of a peer that has broken the protocol, and
-// refuses it for a while. It takes the lock itself.
-func (p *peer) shutOut(err error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	now := time.Now()
-	if now.Before(p.shutOutUntil) {
-		return
-	}
-	p.t.log.Warn("shutting out a peer for a malformed message", "peer", p.name, "error", err)
-	p.t.malformed.Add(1)
-	p.shutOutUntil = now.Add(10 * time.Second)
-	if p.name.IsReplica() {
-		p.shutOutUntil = now.Add(time.Second) // there is no doing without them
-	}
-	for _, c := range p.conns {
-		c.close(codeRefused, err.Error())
 	}
 }

@@ -12,14 +12,6 @@ import (
 // On a stream, a message follows its length in four bytes.
 const headerSize = 4
 
-const (
-	// maxDatagram is the most that fits in a packet beside an acknowledgement.
-	maxDatagram = 1250
-	// minDatagram is the least that makes a packet large enough for a peer which
-	// has restarted to answer it with a reset. On a stream, every message does.
-	minDatagram = 4
-)
-
 func frame(data []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(make([]byte, 0, headerSize+len(data)), uint32(len(data))), data...)
 }

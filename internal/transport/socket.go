@@ -78,32 +78,49 @@ func (t *Transport) echoed(n nonce) {
 		} else {
 			p.echoed(sent.at, now)
 		}
+		if sent.purpose == forMachine {
+			p.hand(&wire.Echo{RoundTrip: now.Sub(sent.at)})
+		}
 	})
-	if sent.purpose == forMachine {
-		// The socket's only reader cannot wait for the machine.
-		go t.deliver(Delivery{sent.peer.name, &wire.Echo{RoundTrip: now.Sub(sent.at)}})
+}
+
+// receive takes a packet that is not QUIC's. It runs on the socket's only reader,
+// so it must not wait or keep packet.
+func (t *Transport) receive(packet []byte, from netip.AddrPort) {
+	switch kind := packet[0]; {
+	case kind == expressByte:
+		t.receiveExpress(packet, from)
+	case kind == unknownByte:
+		t.receiveUnknown(packet)
+	case kind == questionByte || kind == answerByte:
+		t.receiveLetter(packet, from)
+	case kind == probeByte && len(packet) == probeSize:
+		packet[0] = echoByte
+		t.socket.reply(packet, from)
+	case kind == echoByte && len(packet) == probeSize:
+		t.echoed(nonce(packet[1:]))
 	}
 }
 
-// A socket is what QUIC sees of the UDP socket: everything but probes and letters.
+// A socket is what QUIC sees of the UDP socket: the packets whose first byte
+// has one of its top two bits set.
 //
 // It has only the methods of a [net.PacketConn] on purpose. QUIC would use the
 // others for ECN and batching, which cost more than they save on connections
 // that carry a few packets a second.
 type socket struct {
 	net.PacketConn
-	udp    *net.UDPConn
-	calls  *socketCalls
-	echoes *rate.Limiter
-	echoed func(nonce)
-	letter func([]byte, netip.AddrPort)
-	opened chan struct{} // until it is closed, packets wait in the kernel
-	open   func()
+	udp     *net.UDPConn
+	calls   *socketCalls
+	replies *rate.Limiter
+	other   func([]byte, netip.AddrPort) // gets the rest
+	opened  chan struct{}                // until it is closed, packets wait in the kernel
+	open    func()
 
 	packetsSent, bytesSent, bytesReceived atomic.Uint64
 }
 
-func openSocket(address string, echoed func(nonce), letter func([]byte, netip.AddrPort)) (*socket, error) {
+func openSocket(address string, other func([]byte, netip.AddrPort)) (*socket, error) {
 	c, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return nil, err
@@ -111,7 +128,7 @@ func openSocket(address string, echoed func(nonce), letter func([]byte, netip.Ad
 	udp := c.(*net.UDPConn)
 	s := &socket{
 		PacketConn: c, udp: udp, calls: newSocketCalls(udp),
-		echoes: rate.NewLimiter(20_000, 20_000), echoed: echoed, letter: letter, opened: make(chan struct{}),
+		replies: rate.NewLimiter(20_000, 20_000), other: other, opened: make(chan struct{}),
 	}
 	s.open = sync.OnceFunc(func() { close(s.opened) })
 	return s, nil
@@ -128,19 +145,18 @@ func (s *socket) ReadFrom(packet []byte) (int, net.Addr, error) {
 			return 0, nil, err
 		}
 		s.bytesReceived.Add(uint64(n))
-		switch {
-		case n == probeSize && packet[0] == probeByte:
-			if s.echoes.Allow() {
-				packet[0] = echoByte
-				s.write(packet[:n], from)
-			}
-		case n == probeSize && packet[0] == echoByte:
-			s.echoed(nonce(packet[1:n]))
-		case n > 0 && (packet[0] == questionByte || packet[0] == answerByte):
-			s.letter(packet[:n], from)
-		default:
+		if n > 0 && packet[0]>>6 != 0 {
 			return n, net.UDPAddrFromAddrPort(from), nil
+		} else if n > 0 {
+			s.other(packet[:n], from)
 		}
+	}
+}
+
+// reply answers a packet that could have come from anyone.
+func (s *socket) reply(packet []byte, to netip.AddrPort) {
+	if s.replies.Allow() {
+		s.write(packet, to)
 	}
 }
 

@@ -1,17 +1,20 @@
-// Package transport carries messages between nodes over QUIC. It is the real
-// [core.Net].
+// Package transport carries messages between nodes. It is the real [core.Net].
 //
-// A node has one UDP socket, and one connection to each peer that it talks to.
-// Both ends prove a key from the roster (identity.go). Each [wire.Lane] has a
-// short queue that drops its oldest message (queue.go), and a writer that runs
-// only while the queue is not empty (conn.go), so no peer can hold up a sender.
+// A node has one UDP socket (socket.go), and one QUIC connection to each peer that
+// it talks to. Both ends prove a key from the roster (identity.go). A message
+// travels in one of three ways:
+//
+//   - On a QUIC stream: the Stream lane and the Bulk lane each have one. A lane has
+//     a queue that drops its oldest message (queue.go) and a writer that runs only
+//     while that is not empty (conn.go), so no peer can hold up a sender.
+//   - In express packets (express.go): what every witness sends and receives for
+//     every statement borrows the connection's keys, and nothing else of it.
+//   - In a signed letter (letter.go), for one exchange between strangers.
 //
 // QUIC retransmits ever more rarely to a peer that does not answer, and would
 // stay silent for up to a minute after an outage has ended. So the transport
 // watches for acknowledgements itself. When they stop, it asks with tiny probes
-// (socket.go) until the peer is back (dial.go).
-//
-// One exchange needs no connection at all (letter.go).
+// until the peer is back (dial.go).
 package transport
 
 import (
@@ -73,10 +76,12 @@ type Transport struct {
 
 	// Each peer has a lock of its own, which is taken before this one. With one lock
 	// for all, a leader's every Send would queue behind 2,000 readers and writers.
-	mu     sync.Mutex
-	peers  map[core.Peer]*peer
-	probes map[nonce]probe
-	sent   map[reflect.Type]uint64
+	mu       sync.Mutex
+	peers    map[core.Peer]*peer
+	sessions map[sessionID]*conn
+	restless []*peer // to be swept soon
+	probes   map[nonce]probe
+	sent     map[reflect.Type]uint64
 }
 
 // Stats counts what a transport has done since it started.
@@ -99,13 +104,12 @@ const packetSize = 1350
 // quicConfig is the same for both ends.
 var quicConfig = &quic.Config{
 	Versions:                []quic.Version{quic.Version1},
-	EnableDatagrams:         true,
 	InitialPacketSize:       packetSize,
 	DisablePathMTUDiscovery: true,
 	// Giving up on a handshake wastes it, just when processors are short.
 	HandshakeIdleTimeout: 10 * time.Second,
-	// Long enough that most cuts end without 2,000 new handshakes.
-	MaxIdleTimeout:                 90 * time.Second,
+	// QUIC does not see express packets, so it cannot tell what is idle.
+	MaxIdleTimeout:                 1000 * 24 * time.Hour,
 	MaxIncomingStreams:             -1,
 	MaxIncomingUniStreams:          2, // the Stream lane and the Bulk lane
 	InitialStreamReceiveWindow:     256 << 10,
@@ -130,9 +134,10 @@ func Listen(c Config) (*Transport, error) {
 		oneProcessor: runtime.GOMAXPROCS(0) == 1,
 		peers:        map[core.Peer]*peer{},
 		sent:         map[reflect.Type]uint64{},
+		sessions:     map[sessionID]*conn{},
 		probes:       map[nonce]probe{},
 	}
-	if t.socket, err = openSocket(c.Listen, t.echoed, t.receiveLetter); err != nil {
+	if t.socket, err = openSocket(c.Listen, t.receive); err != nil {
 		return nil, fmt.Errorf("cannot listen for other nodes: %w", err)
 	}
 	t.serial.Store(uint64(time.Now().UnixNano()))
@@ -156,7 +161,7 @@ func Listen(c Config) (*Transport, error) {
 		return nil, err
 	}
 	go t.accept(listener)
-	go t.sweep()
+	go t.sweepAll()
 	return t, nil
 }
 
@@ -190,28 +195,37 @@ func (t *Transport) SendRaw(lane wire.Lane, data []byte, to ...core.Peer) {
 }
 
 func (t *Transport) send(m wire.Message, lane wire.Lane, data []byte, to []core.Peer) {
-	if lane == wire.Datagram && (len(data) > maxDatagram || len(data) < minDatagram) {
-		lane = wire.Stream
-	}
-	out := outgoing{frame(data), lane, time.Now()}
 	if m != nil {
 		t.mu.Lock()
 		t.sent[reflect.TypeOf(m)] += uint64(len(to))
 		t.mu.Unlock()
 	}
+	// Two relays and the leader stand ready to send a proposal, so it need not be
+	// reliable; and a congestion window would cost it whole round trips.
+	var express [][]byte
+	var buffer []byte
+	if _, proposal := m.(*wire.Proposal); lane == wire.Datagram && len(data) <= maxShard || proposal && len(data) <= maxShards*maxShard {
+		express = fragments(data)
+		buffer = make([]byte, 0, expressHead+len(express[0])+tagSize)
+	}
+	out, queued := outgoing{frame(data), max(lane, wire.Stream), time.Now()}, false
 	for _, name := range to {
 		t.with(name, func(p *peer) {
-			if !p.post(m, data, out.at) {
+			if c := p.current(); express != nil && c != nil && c.confirmed {
+				c.express(express, buffer, out.at)
+				p.remember(out)
+			} else if !p.post(m, data, out.at) {
 				p.send(out)
+				queued = true
 			}
 		})
 	}
-	if t.oneProcessor && lane != wire.Bulk {
+	if queued && t.oneProcessor && lane != wire.Bulk {
 		t.yield()
 	}
 }
 
-// yield lets what was just sent reach the socket. A packet passes through three
+// yield lets what was just queued reach the socket. A packet passes through three
 // goroutines, and with one processor none of them would run while the caller
 // goes on to a pairing or an fdatasync: a relay would sign before it relays.
 func (t *Transport) yield() {
@@ -314,31 +328,5 @@ func (t *Transport) withEach(f func(*peer)) {
 	t.mu.Unlock()
 	for _, p := range peers {
 		p.use(f)
-	}
-}
-
-// sweepEvery is the grain of all the transport's timeouts. One timer for all
-// peers wakes an idle witness less often than a timer for each would.
-const sweepEvery = 500 * time.Millisecond
-
-func (t *Transport) sweep() {
-	ticker := time.NewTicker(sweepEvery)
-	defer ticker.Stop()
-	for range ticker.C {
-		if t.ctx.Err() != nil {
-			return
-		}
-		now := time.Now()
-		t.mu.Lock()
-		maps.DeleteFunc(t.probes, func(_ nonce, p probe) bool { return now.Sub(p.at) > probeTimeout })
-		t.mu.Unlock()
-		t.withEach(func(p *peer) {
-			if p.sweep(now); p.forgettable(now) {
-				p.forgotten = true
-				t.mu.Lock()
-				delete(t.peers, p.name)
-				t.mu.Unlock()
-			}
-		})
 	}
 }

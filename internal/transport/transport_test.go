@@ -20,7 +20,7 @@ func TestEveryLaneBothWays(t *testing.T) {
 	_, port, _ := net.SplitHostPort(b.Address())
 	a.Locate(b.self, "localhost:"+port) // and b learns a's address from the connection
 	large := &wire.Published{Certificate: bytes.Repeat([]byte{7}, wire.MaxCertificate)}
-	fitsJust := &wire.Published{Certificate: bytes.Repeat([]byte{7}, maxDatagram-4)}
+	fitsJust := &wire.Published{Certificate: bytes.Repeat([]byte{7}, maxShard-4)}
 	for _, m := range []wire.Message{datagram(1), stream(2), bulk(3), large, fitsJust} {
 		a.insist(t, b, m)
 		b.insist(t, a, m)
@@ -123,9 +123,8 @@ func TestRestartIsNoticedAtTheFirstPacket(t *testing.T) {
 	b.crash()
 	b = witness(t, 1)
 	l.plug(1, b)
-	smallest := &wire.Held{Number: 2}
-	a.Send(smallest, b.self) // once, and into the dead connection
-	b.await(t, a, smallest)
+	a.Send(stream(2), b.self) // once, and into the dead connection
+	b.await(t, a, stream(2))
 	if cause := context.Cause(old.Context()); cause == nil || !strings.Contains(cause.Error(), "stateless reset") {
 		t.Errorf("the old connection ended with %v", cause)
 	}
@@ -224,7 +223,7 @@ func TestOnlyUnkeptConnectionsClose(t *testing.T) {
 		}
 	}
 	eventually(t, "the idle connection closes", func() bool { return passing.Stats().Connections == 0 })
-	time.Sleep(2 * sweepEvery)
+	time.Sleep(sweepAllEvery + sweepEvery)
 	if s := hub.Stats(); s.Connections != 2 || s.Dials+keeper.Stats().Dials+kept.Stats().Dials != 2 {
 		t.Errorf("a kept connection was closed: %+v", s)
 	}
@@ -304,7 +303,7 @@ func TestProbe(t *testing.T) {
 	t.Parallel()
 	a, b := witness(t, 0), witness(t, 1)
 	(&link{delay: 20 * time.Millisecond}).join(t, a, b)
-	a.socket.echoed(nonce{1}) // a guess
+	a.echoed(nonce{1}) // a guess
 	a.Probe(b.self)
 	select {
 	case d := <-a.Inbox():
