@@ -85,6 +85,12 @@ func (p *process) fork() error {
 	if p.Role != "witness" {
 		processors = min(8, runtime.NumCPU())
 	}
+	// The child inherits this, as it would TimerSlackNSec from the units in deploy.
+	slack := 2 * time.Millisecond
+	if p.Role != "witness" {
+		slack = 500 * time.Microsecond
+	}
+	unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
 	p.pid, err = syscall.ForkExec(p.Argv[0], p.Argv, &syscall.ProcAttr{
 		Env:   append([]string{"GOMAXPROCS=" + strconv.Itoa(processors)}, os.Environ()...),
 		Files: []uintptr{stdin.Fd(), log.Fd(), log.Fd()},
