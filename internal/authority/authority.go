@@ -104,6 +104,7 @@ type Replica struct {
 
 // A reign is what a leader knows beyond the agenda. It ends with its term.
 type reign struct {
+	pace
 	term      uint64
 	forwarded map[cosign.Hash]bool // entries that it has proposed for others, and not yet applied
 	issuer

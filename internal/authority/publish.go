@@ -21,6 +21,17 @@ const (
 	holdPatience  = 60 * time.Millisecond
 )
 
+// pace keeps a leader from smothering witnesses that are slow. Each stamp costs
+// every one of them a signature, and a full window restamped every two seconds is
+// four times the usual load. So once nothing has been signed for that long, only
+// the lowest number goes out, and then four, and then the whole window again.
+type pace struct {
+	signed  time.Time // when a statement last reached the threshold
+	caution int       // how often the window is halved
+}
+
+const mostCaution = 3
+
 // An attempt is the present leader's progress with one statement.
 type attempt struct {
 	committed, signed time.Time // by the wall clock, for the operator
@@ -46,15 +57,19 @@ func (r *Replica) collect() {
 		r.complain("the roster names another key for the authority: restart this replica with it", "key", r.head.Roster.Authority)
 		return
 	}
+	g, inFlight := r.reign, 0
 	for _, l := range r.links {
 		if l.certificate != nil || l.Certificate != nil {
 			continue
 		}
+		if inFlight++; inFlight > cosign.Window>>g.caution {
+			break
+		}
 		if !r.now.Before(l.restampAt) {
 			if l.restampAt.IsZero() {
 				l.committed = r.env.Clock.Wall()
-			} else {
-				r.counters.Restamps++
+			} else if r.counters.Restamps++; inFlight == 1 && r.now.Sub(g.signed) >= restampEvery {
+				g.caution = mostCaution
 			}
 			l.restampAt = r.now.Add(restampEvery)
 			r.root.Collect(r.proposal(key, l, r.env.Clock.Wall().UnixMilli()))
@@ -76,6 +91,7 @@ func (r *Replica) publish() {
 		if l := r.link(result.Stamp.Number); l != nil && l.certificate == nil && l.tip.Checkpoint == result.Stamp.Checkpoint {
 			l.certificate = r.keyFor(r.head.Roster).Certify(r.head.Roster, &result.Stamp, result.Aggregate)
 			l.signed = r.env.Clock.Wall()
+			r.reign.signed, r.reign.caution = r.now, max(r.reign.caution-2, 0)
 		}
 	}
 	// A witness that has seen a later certificate will not sign an earlier number

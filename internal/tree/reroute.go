@@ -35,7 +35,7 @@ func (r *Root) watch(o *round, now time.Time) time.Time {
 			r.chase(o, t, now)
 		}
 	}
-	if !o.done && !o.alarmed && o.short >= r.groupSize() && o.short*100 >= o.overdue*alarmPercent {
+	if !o.done && !o.alarmed && o.slack < longestSlack && o.short >= r.groupSize() && o.short*100 >= o.overdue*alarmPercent {
 		o.alarmed = true
 		r.counters.Alarms++
 		for _, t := range o.tallies {
@@ -66,6 +66,11 @@ func (r *Root) chase(o *round, t *tally, now time.Time) {
 		o.short += max(0, t.expected-t.count)
 	}
 	switch age := now.Sub(o.began); {
+	case r.restamped(o):
+		t.askAt = core.Never
+	case t.direct > 0 && slices.ContainsFunc(r.rounds, func(lower *round) bool { return !lower.done && lower.id.Number < o.id.Number && age > stuckAfter }):
+		// Statements are published in order, so this one can wait its turn.
+		t.askAt = now.Add(t.patience / 2)
 	case o.done:
 		// Every witness should see every statement, so a group that nobody has
 		// reached is still asked, once, and without hurry.
@@ -82,6 +87,11 @@ func (r *Root) chase(o *round, t *tally, now time.Time) {
 	default:
 		r.askMissing(o, t, now)
 	}
+}
+
+// restamped reports whether a later round has taken o's place. Answers to o still count.
+func (r *Root) restamped(o *round) bool {
+	return slices.ContainsFunc(r.rounds, func(later *round) bool { return later.id.Number == o.id.Number && later.began.After(o.began) })
 }
 
 // usual is the time by which a round in which nothing has failed is over.
@@ -110,15 +120,14 @@ func (r *Root) askMissing(o *round, t *tally, now time.Time) {
 	}
 	r.counters.AskedDirectly += uint64(len(missing))
 	t.direct++
-	t.askAt = now.Add(min(t.patience*time.Duration(t.direct), longestRetry))
+	t.askAt = now.Add(min(t.patience*time.Duration(t.direct), max(t.patience, longestRetry)))
 }
 
 // askLatecomer gives a witness that has just come back the rounds that are
 // waiting for it, so that an outage ends the moment that it can.
 func (r *Root) askLatecomer(w *witness) {
-	for i, o := range r.rounds {
-		restamped := slices.ContainsFunc(r.rounds[i+1:], func(later *round) bool { return later.id.Number == o.id.Number })
-		if !o.done && !restamped && o.pieceOf[w.index] == nil {
+	for _, o := range r.rounds {
+		if !o.done && o.pieceOf[w.index] == nil && !r.restamped(o) {
 			r.env.Net.Send(o.proposal, w.peer)
 		}
 	}
