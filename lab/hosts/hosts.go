@@ -34,7 +34,8 @@ type Host struct {
 	Name    string `json:"name"`
 	Address string `json:"address,omitempty"` // by default, its name
 	Site    string `json:"site,omitempty"`
-	Role    string `json:"role"` // "witness" or "authority"
+	Country string `json:"country,omitempty"` // for the roster; large batches spread country by country
+	Role    string `json:"role"`              // "witness" or "authority"
 }
 
 // A RoundTrip is the time between two sites, or within one.
@@ -105,7 +106,7 @@ func (l *List) deal(s *scenario.Scenario) (places []place) {
 
 func (p place) site() config.Site {
 	host, port := cmp.Or(p.host.Address, p.host.Name), strconv.Itoa(p.port)
-	site := config.Site{Advertise: net.JoinHostPort(host, port), Listen: "0.0.0.0:" + port}
+	site := config.Site{Advertise: net.JoinHostPort(host, port), Listen: "0.0.0.0:" + port, Country: p.host.Country}
 	// Pretend hosts share one machine, and must each keep to their own address.
 	if ip, err := netip.ParseAddr(host); err == nil && (ip.IsLoopback() || ip.Is6()) {
 		site.Listen = site.Advertise

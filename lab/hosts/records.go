@@ -28,6 +28,7 @@ const (
 	configFile = "node.toml"
 	auditFile  = "audit.log"
 	costsFile  = "costs.jsonl"
+	pidFile    = "pid" // of its last process, so that the owner can hit one node of several
 )
 
 // openLines opens a file of lines for appending. A power cut may have torn the

@@ -138,6 +138,9 @@ func (l *Layout) keep(ctx context.Context, node int, records string, crowd int) 
 		if err := cmd.Start(); err != nil {
 			return err
 		}
+		if err := os.WriteFile(filepath.Join(records, pidFile), fmt.Appendln(nil, cmd.Process.Pid), 0o644); err != nil {
+			log.Print(err) // a full disk must not keep the node from running
+		}
 		life, end := context.WithCancel(ctx)
 		go meter(life, cmd.Process.Pid, l.url(node), costs)
 		err := cmd.Wait()
