@@ -20,7 +20,7 @@ func init() {
 		Example: `  halden keygen witness alice --country NL --address alice.example:7400 --authorities a.root.example:7400
   halden keygen authority halden.example/root --authorities a.root.example:7400`,
 	}
-	keygen.AddCommand(keygenWitness(), keygenAuthority())
+	keygen.AddCommand(keygenWitness(), keygenAuthority(), keygenNext())
 	root.AddCommand(keygen)
 }
 
@@ -82,7 +82,7 @@ it in the roster. Nothing else ever needs to leave this machine.`,
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), key.Listing())
-			cmd.PrintErrf("Send the roster line to the authority. Save the roster that comes back as %s, then run:\n  halden witness --config %s\n",
+			cmd.PrintErrf("Send the roster line to the authority. Save the present roster as %s, then run:\n  halden witness --config %s\n",
 				filepath.Join(place.dir, "roster"), file)
 			return nil
 		},

@@ -17,7 +17,11 @@ import (
 
 var rosterCommand = &cobra.Command{
 	Use:   "roster",
-	Short: "Build, check and show the list of witnesses",
+	Short: "Build, check and change the list of witnesses",
+	Long: `A roster lists the witnesses, the threshold and the authority's key. To change it,
+the authority writes the "next" one and may "propose" it. Operators read the
+"proposal" and "approve" it at their own pace. Once a threshold of them have, the
+log is handed over without a pause, and nodes and clients follow by themselves.`,
 	Example: `  halden roster build authority.line *.witness > roster
   halden roster check roster`,
 }
@@ -29,11 +33,10 @@ func init() {
 
 func rosterBuild() *cobra.Command {
 	var origin string
-	var generation uint64
 	var threshold int
 	cmd := &cobra.Command{
 		Use:   "build FILE...",
-		Short: "Join the public lines that keygen printed into a roster",
+		Short: "Join the public lines that keygen printed into the first roster",
 		Long: `Join the authority's line and the witnesses' lines, as "halden keygen" printed
 them, into a roster. Every key's proof of possession is checked. No secret is
 needed.`,
@@ -44,8 +47,11 @@ needed.`,
 			if err != nil {
 				return err
 			}
+			if authority == "" || len(listings) == 0 {
+				return errors.New("a roster needs the authority's line and at least one witness's")
+			}
 			keyName, _, _ := strings.Cut(authority, "+")
-			r, err := cosign.ParseRoster(cosign.FormatRoster(cmp.Or(origin, keyName), generation, authority,
+			r, err := cosign.ParseRoster(cosign.FormatRoster(cmp.Or(origin, keyName), 1, authority,
 				cmp.Or(threshold, config.DefaultThreshold(len(listings))), listings))
 			if err != nil {
 				return err
@@ -57,7 +63,6 @@ needed.`,
 	}
 	cmd.Flags().IntVar(&threshold, "threshold", 0, "how many witnesses must sign (default 70%, rounded up)")
 	cmd.Flags().StringVar(&origin, "origin", "", "the log's `name` (default that of the authority's key)")
-	cmd.Flags().Uint64Var(&generation, "generation", 1, "one more than that of the roster which this one replaces")
 	return cmd
 }
 
@@ -86,9 +91,6 @@ func readRosterLines(files []string) (authority string, listings []cosign.Listin
 				return "", nil, fmt.Errorf(`%s:%d: not a line that "halden keygen" printed`, file, i+1)
 			}
 		}
-	}
-	if authority == "" || len(listings) == 0 {
-		return "", nil, errors.New("a roster needs the authority's line and at least one witness's")
 	}
 	return authority, listings, nil
 }

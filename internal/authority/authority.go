@@ -357,5 +357,8 @@ func (r *Replica) Serving() bool { return r.serving.Load() }
 // Want fetches a published statement that the ledger lacks.
 func (r *Replica) Want(number uint64) { r.catchup.Want(number) }
 
+// AddressOf returns the address that a witness last announced, or "".
+func (r *Replica) AddressOf(witness string) string { return r.root.AddressOf(core.Peer(witness)) }
+
 // View describes the tree, as this replica sees it.
 func (r *Replica) View() tree.View { return r.root.View() }

@@ -83,7 +83,7 @@ func (r *Replica) ProposeRoster(next *cosign.Roster, done func(error)) {
 		done(fmt.Errorf("%w: the next roster must be generation %d of %s", ErrInvalid, present.Generation+1, present.Origin))
 		return
 	case r.keyFor(next) == nil:
-		done(fmt.Errorf("%w: the roster names a new key for the authority: first restart each replica with it as next_key", ErrInvalid))
+		done(fmt.Errorf("%w: the roster names a new key for the authority: first restart each replica with it in authority.key.next", ErrInvalid))
 		return
 	default:
 		file = next.Bytes()

@@ -26,9 +26,6 @@ type Node struct {
 	Roster string `toml:"roster"` // the roster with which the log began
 	Data   string `toml:"data"`   // the data folder
 
-	// NextKey names the keys that take over when a handover installs them.
-	NextKey string `toml:"next_key,omitempty"`
-
 	Listen    string `toml:"listen"`              // the UDP address for other nodes
 	Advertise string `toml:"advertise,omitempty"` // where they reach it; by default, Listen
 	HTTP      string `toml:"http"`                // the TCP address for clients
@@ -77,6 +74,21 @@ func ReadWitness(path string) (*Witness, error) { return read(path, parseWitness
 
 // ReadReplica reads a replica's configuration file.
 func ReadReplica(path string) (*Replica, error) { return read(path, parseReplica) }
+
+// ReadNode reads either kind of configuration file. Only a replica's has a token.
+func ReadNode(path string) (n *Node, isReplica bool, err error) {
+	n, err = read(path, func(text, dir string) (*Node, error) {
+		var settings map[string]any
+		toml.Decode(text, &settings) // the parsers below report what is wrong
+		if _, isReplica = settings["token"]; isReplica {
+			c, err := parseReplica(text, dir)
+			return &cmp.Or(c, new(Replica)).Node, err
+		}
+		c, err := parseWitness(text, dir)
+		return &cmp.Or(c, new(Witness)).Node, err
+	})
+	return n, isReplica, err
+}
 
 // Write writes a [Witness] or a [Replica] to a configuration file.
 func Write[C Witness | Replica](path string, c *C) error {
@@ -146,7 +158,7 @@ func (n *Node) parse(text, dir string, whole any, paths ...*string) error {
 			return fmt.Errorf("%s is not set", s[0])
 		}
 	}
-	for _, p := range append(paths, &n.Key, &n.NextKey, &n.Roster, &n.Data) {
+	for _, p := range append(paths, &n.Key, &n.Roster, &n.Data) {
 		if *p != "" && !filepath.IsAbs(*p) {
 			*p = filepath.Join(dir, *p)
 		}

@@ -48,6 +48,16 @@ func (k *WitnessKey) Listing() cosign.Listing {
 	return k.Signing.Listing(cosign.Witness{Name: k.Name, Country: k.Country, TransportKey: k.Transport.Public().(ed25519.PublicKey)})
 }
 
+// ListedIn returns the one of keys that r lists, or nil.
+func ListedIn(r *cosign.Roster, keys []*WitnessKey) *WitnessKey {
+	for _, k := range keys {
+		if i, ok := r.Index(k.Name); ok && r.Key(i) == k.Signing.PublicKey() && r.Witnesses[i].TransportKey.Equal(k.Transport.Public()) {
+			return k
+		}
+	}
+	return nil
+}
+
 // Write writes the keys to a new file.
 func (k *WitnessKey) Write(path string) error {
 	b64 := base64.StdEncoding.EncodeToString
@@ -80,6 +90,23 @@ func parseWitnessKey(text string) (*WitnessKey, error) {
 // ReadAuthorityKey reads a file that holds [cosign.AuthorityKey.Secret].
 func ReadAuthorityKey(path string) (*cosign.AuthorityKey, error) {
 	return readSecret(path, cosign.ParseAuthorityKey)
+}
+
+// NextKeyFile returns where the keys wait that take over when a roster lists them.
+// Moving that file over the present one ends the change, and destroys the old keys.
+func (n *Node) NextKeyFile() string { return n.Key + ".next" }
+
+// ReadKeys returns a node's present keys, and then its next ones if it has any.
+func ReadKeys[K any](n *Node, read func(path string) (K, error)) ([]K, error) {
+	present, err := read(n.Key)
+	if err != nil {
+		return nil, err
+	}
+	next, err := read(n.NextKeyFile())
+	if errors.Is(err, fs.ErrNotExist) {
+		return []K{present}, nil
+	}
+	return []K{present, next}, err
 }
 
 // ReadToken reads the token that changes must carry.

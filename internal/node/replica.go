@@ -101,13 +101,12 @@ func replicaConfig(c *config.Replica) (m authority.Config, err error) {
 	if m.Shape, err = tree.ParseShape(c.Tree); err != nil {
 		return m, err
 	}
-	if m.Key, err = config.ReadAuthorityKey(c.Key); err != nil {
+	keys, err := config.ReadKeys(&c.Node, config.ReadAuthorityKey)
+	if err != nil {
 		return m, err
 	}
-	if c.NextKey != "" {
-		if m.NextKey, err = config.ReadAuthorityKey(c.NextKey); err != nil {
-			return m, err
-		}
+	if m.Key = keys[0]; len(keys) > 1 {
+		m.NextKey = keys[1]
 	}
 	if c.Zone != "" {
 		first, err := zone.LoadFile(c.Zone)

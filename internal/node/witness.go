@@ -37,17 +37,14 @@ func (s WitnessStatus) Measure(m metrics.Sheet) {
 // RunWitness runs a witness until ctx ends. It tunes the garbage collector, and
 // so expects to have the process to itself.
 func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
-	key, err := config.ReadWitnessKey(c.Key)
+	secrets, err := config.ReadKeys(&c.Node, config.ReadWitnessKey)
 	if err != nil {
 		return err
 	}
+	key := secrets[0]
 	machine := witness.Config{Signer: key.Signing, TransportKey: key.Transport, Address: c.Advertise}
 	keys := []ed25519.PrivateKey{key.Transport}
-	if c.NextKey != "" {
-		next, err := config.ReadWitnessKey(c.NextKey)
-		if err != nil {
-			return err
-		}
+	for _, next := range secrets[1:] {
 		machine.NextSigner, keys = next.Signing, append(keys, next.Transport)
 	}
 	if c.AuditLog != "" {

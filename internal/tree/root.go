@@ -239,6 +239,14 @@ func (r *Root) Nearest(k int, among cosign.Set) []core.Peer {
 	return peersOf(nearest)
 }
 
+// AddressOf returns the address that a witness last announced, or "".
+func (r *Root) AddressOf(p core.Peer) string {
+	if w := r.byPeer[p]; w != nil {
+		return w.contact.Address
+	}
+	return ""
+}
+
 // Reachable counts the witnesses that this replica has lately heard from, and
 // that have not ignored it since.
 func (r *Root) Reachable() int {

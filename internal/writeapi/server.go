@@ -37,6 +37,7 @@ func Register(mux *http.ServeMux, s Server) {
 		"POST /changes":              s.guarded(s.postChange),
 		"GET /changes/{key}":         s.guarded(s.getChange),
 		"GET /tree":                  paced(s.getTree),
+		"GET /reach/{witness}":       s.getReach(newPacer(20 * time.Millisecond)),
 		"PUT /handover":              s.guarded(s.putHandover),
 		"DELETE /handover":           s.guarded(s.deleteHandover),
 		"GET /handover":              paced(s.getHandover),

@@ -4,6 +4,7 @@
 //	POST   /changes            * make a change; with ?wait=1, wait for its statement
 //	GET    /changes/KEY        * what became of a change; also takes ?wait=1
 //	GET    /tree                 the groups, relays and witnesses as this replica sees them
+//	GET    /reach/WITNESS        whether a witness answers at its address, and this replica's clock
 //	PUT    /handover           * propose the roster in the body as the next
 //	DELETE /handover           * withdraw the proposal
 //	GET    /handover             the proposal, and who has approved it

@@ -1,0 +1,169 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/succession"
+	"halden.example/halden/internal/writeapi"
+)
+
+func init() {
+	rosterCommand.AddCommand(rosterFetch(), rosterPropose(), rosterWithdraw(), rosterProposal(), rosterApprove())
+}
+
+// presentRoster follows the handovers from the roster in a file.
+func presentRoster(ctx context.Context, file string, replicas *writeapi.Client) (*cosign.Roster, error) {
+	pinned, err := config.ReadRoster(file)
+	if err != nil {
+		return nil, err
+	}
+	return succession.Present(ctx, pinned, replicas.Servers)
+}
+
+func rosterFetch() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "fetch",
+		Short:   "Print the present roster, verified from an earlier one",
+		Example: "  halden roster fetch --roster roster --server https://root.example > roster.now",
+		Args:    cobra.NoArgs,
+	}
+	pinned := cmd.Flags().String("roster", "roster", "the `file` of the roster to trust")
+	return asking(cmd, false, func(ctx context.Context, replicas *writeapi.Client, _ []string) error {
+		present, err := presentRoster(ctx, *pinned, replicas)
+		if err != nil {
+			return err
+		}
+		describeRoster(cmd.ErrOrStderr(), present)
+		_, err = cmd.OutOrStdout().Write(present.Bytes())
+		return err
+	})
+}
+
+func rosterPropose() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "propose FILE",
+		Short: "Put a roster up for the operators' approval",
+		Long: `Propose the roster that "halden roster next" wrote, in place of any other
+proposal and its approvals. Its new witnesses can connect and catch up from now on.`,
+		Example: "  halden roster propose roster.next --server http://127.0.0.1:7480 --token-file token",
+		Args:    cobra.ExactArgs(1),
+	}
+	return asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
+		next, err := parseRosterFile(args[0], cosign.PeekRoster)
+		if err != nil {
+			return err
+		}
+		if err := replicas.ProposeRoster(ctx, next.Bytes()); err != nil {
+			return err
+		}
+		fmt.Fprintln(cmd.OutOrStdout(), next.ID())
+		cmd.PrintErrf("Roster %d is proposed. Tell the operators this id, and follow their approvals with \"halden roster proposal\".\n", next.Generation)
+		return nil
+	})
+}
+
+func rosterWithdraw() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "withdraw",
+		Short:   "Drop the proposed roster",
+		Example: "  halden roster withdraw --server http://127.0.0.1:7480 --token-file token",
+		Args:    cobra.NoArgs,
+	}
+	return asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, _ []string) error {
+		return replicas.WithdrawRoster(ctx)
+	})
+}
+
+func rosterProposal() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "proposal",
+		Short:   "Show what the proposed roster would change, and how many have approved it",
+		Example: "  halden roster proposal --roster roster --server https://root.example",
+		Args:    cobra.NoArgs,
+	}
+	pinned := cmd.Flags().String("roster", "roster", "the `file` of the roster to trust")
+	missing := cmd.Flags().Bool("missing", false, "only list the witnesses that have not approved")
+	return asking(cmd, false, func(ctx context.Context, replicas *writeapi.Client, _ []string) error {
+		out := cmd.OutOrStdout()
+		present, err := presentRoster(ctx, *pinned, replicas)
+		if err != nil {
+			return err
+		}
+		next, progress, err := succession.Proposed(ctx, present, replicas)
+		switch {
+		case errors.Is(err, succession.ErrNoProposal):
+			fmt.Fprintf(out, "roster %d is in office, and no other is proposed\n", present.Generation)
+		case err != nil:
+			return err
+		case *missing:
+			for _, w := range present.Witnesses {
+				if !slices.Contains(progress.Approved, w.Name) {
+					fmt.Fprintln(out, w.Name)
+				}
+			}
+		default:
+			fmt.Fprintf(out, "%s\napproved by %d operators (it takes %d)\n%d of its witnesses are ready (it takes %d)\n",
+				succession.Describe(present, next), len(progress.Approved), progress.Needed, progress.Ready, progress.ReadyNeeded)
+		}
+		return nil
+	})
+}
+
+func rosterApprove() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "approve ID",
+		Short: "Agree to the proposed roster, as a witness's operator",
+		Long: `Sign an approval of the roster with that id, and send it to the authority. Read
+"halden roster proposal" first: approvals are all that keeps the authority from
+replacing the witnesses with puppets, and one cannot be taken back. The witness
+may be running or not.`,
+		Example: `  halden roster approve 4Xk0mPq7ZcT1vN8yHs2LwE5uRb9JdA6oFg3iKxYtC0M= \
+      --config witness.toml --server https://root.example`,
+		Args: cobra.ExactArgs(1),
+	}
+	file := cmd.Flags().String("config", "witness.toml", "the witness's configuration `file`")
+	return asking(cmd, false, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
+		c, err := config.ReadWitness(*file)
+		if err != nil {
+			return err
+		}
+		keys, err := config.ReadKeys(&c.Node, config.ReadWitnessKey)
+		if err != nil {
+			return err
+		}
+		present, err := presentRoster(ctx, c.Roster, replicas)
+		if err != nil {
+			return err
+		}
+		if present.ID().String() == args[0] {
+			cmd.PrintErrf("Roster %d is in office already.\n", present.Generation)
+			return nil
+		}
+		next, _, err := succession.Proposed(ctx, present, replicas)
+		if err != nil {
+			return err
+		}
+		if next.ID().String() != args[0] {
+			return errors.New(`the proposed roster has another id: read "halden roster proposal" again`)
+		}
+		key, name := config.ListedIn(present, keys), keys[0].Name
+		if key == nil {
+			return fmt.Errorf("roster %d does not list %s with these keys, and only its witnesses can approve the next", present.Generation, name)
+		}
+		if _, stays := next.Index(name); stays && config.ListedIn(next, keys) == nil {
+			return fmt.Errorf("the proposed roster lists %s with keys that are neither in %s nor in %s: unless you made them, someone is taking your place", name, c.Key, c.NextKeyFile())
+		}
+		if err := replicas.Approve(ctx, name, key.Signing.Sign(cosign.ApprovalMessage(present.ID(), next.ID()))); err != nil {
+			return err
+		}
+		cmd.PrintErrf("%s has approved roster %d.\n", name, next.Generation)
+		return nil
+	})
+}

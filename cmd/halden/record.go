@@ -1,0 +1,127 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/disk"
+	"halden.example/halden/internal/witness"
+)
+
+func init() {
+	witnessCommand.AddCommand(witnessExport(), witnessImport(), witnessRestored(), witnessEndSitOut())
+}
+
+// onRecord makes cmd one that works on the data folder of a witness that is not running.
+func onRecord(cmd *cobra.Command, done string, run func(folder disk.FS, args []string) error) *cobra.Command {
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		c, err := config.ReadWitness(witnessConfigFile)
+		if err != nil {
+			return err
+		}
+		folder, err := disk.OpenFolder(c.Data)
+		if errors.Is(err, disk.ErrInUse) {
+			return fmt.Errorf("%s is in use: stop the witness first", c.Data)
+		} else if err != nil {
+			return err
+		}
+		defer folder.Close()
+		if err := run(folder, args); err != nil {
+			return err
+		}
+		cmd.PrintErrln(done)
+		return nil
+	}
+	return cmd
+}
+
+func witnessExport() *cobra.Command {
+	return onRecord(&cobra.Command{
+		Use:   "export FILE",
+		Short: "Take the signing record out, to move the witness to another machine",
+		Long: `Write the signing record to a new file, for "halden witness import". The witness
+will not start from this data folder again, because two copies of it could sign
+two statements at one number. The file holds no secret.`,
+		Example: "  halden witness export alice.record --config witness.toml",
+		Args:    cobra.ExactArgs(1),
+	}, "Exported. Take the file, the key, the roster and the configuration to the new machine, and run \"halden witness import\" there.",
+		func(folder disk.FS, args []string) error {
+			// The file comes first, so that a mistyped path does not retire the folder.
+			f, err := os.OpenFile(args[0], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+			if err != nil {
+				return err
+			}
+			record, err := witness.Export(folder)
+			if err == nil {
+				_, err = f.Write(record)
+			}
+			if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+				os.Remove(args[0])
+			}
+			return err
+		})
+}
+
+func witnessImport() *cobra.Command {
+	return onRecord(&cobra.Command{
+		Use:   "import FILE",
+		Short: "Put an exported signing record in an empty data folder",
+		Long: `Let a witness that has moved sign again as soon as it has caught up, without
+sitting out. The file is deleted, for it is out of date from the next signature
+on. Never import a copy of it: start with an empty data folder instead.`,
+		Example: "  halden witness import alice.record --config witness.toml",
+		Args:    cobra.ExactArgs(1),
+	}, "Imported, and the file is deleted. Delete its copies too, and start the witness.",
+		func(folder disk.FS, args []string) error {
+			record, err := os.ReadFile(args[0])
+			if err != nil {
+				return err
+			}
+			if err := witness.Import(folder, record); err != nil {
+				return err
+			}
+			if err := os.Remove(args[0]); err != nil {
+				return fmt.Errorf("the record is imported, but you must delete its file yourself: %w", err)
+			}
+			return nil
+		})
+}
+
+func witnessRestored() *cobra.Command {
+	return onRecord(&cobra.Command{
+		Use:   "restored",
+		Short: "Declare that the data folder came from a backup",
+		Long: `A backup has forgotten what was signed since, and looks intact all the same. Run
+this after every restore, before the witness starts. It will then sit out until
+the log has passed all that it could have signed: about half a minute.`,
+		Example: "  halden witness restored --config witness.toml",
+		Args:    cobra.NoArgs,
+	}, "Declared. Start the witness: it will sit out, and then sign again by itself.",
+		func(folder disk.FS, _ []string) error { return witness.DeclareRestore(folder) })
+}
+
+func witnessEndSitOut() *cobra.Command {
+	var accepted bool
+	cmd := onRecord(&cobra.Command{
+		Use:   "end-sit-out",
+		Short: "Let a witness that lost its signing record sign, although the log has stopped",
+		Long: `A sit-out ends by itself when the log moves on. This is for when it cannot,
+because too many witnesses lost their disks at once. If the authority has shown
+two statements at one number, and no peer tells this witness, it may sign the
+second, and will count as dishonest. Agree on it with the other operators first.`,
+		Example: "  halden witness end-sit-out --accept-the-risk --config witness.toml",
+		Args:    cobra.NoArgs,
+	}, "The sit-out is ended. Start the witness.",
+		func(folder disk.FS, _ []string) error {
+			if !accepted {
+				return errors.New(`this witness might then sign two statements at one number: read "halden witness end-sit-out --help", and add --accept-the-risk`)
+			}
+			return witness.EndSitOut(folder)
+		})
+	cmd.Flags().BoolVar(&accepted, "accept-the-risk", false, "say that you have read this (required)")
+	return cmd
+}

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/config"
+)
+
+func keygenNext() *cobra.Command {
+	var file string
+	cmd := &cobra.Command{
+		Use:   "next",
+		Short: "Make the keys that are to replace a node's, and print their roster line",
+		Long: `Make new keys for a witness or for the authority, in a file beside the present
+ones with ".next" after its name. A node that is started with both uses whichever
+the roster in office lists. If that file exists, its line is printed again.
+
+After the handover, move it over the old file, which destroys the retired keys.`,
+		Example: "  halden keygen next --config witness.toml > alice.line",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, isReplica, err := config.ReadNode(file)
+			if err != nil {
+				return err
+			}
+			makeNext, advice := nextWitnessLine, "Restart the witness, and send the line to the authority."
+			if isReplica {
+				makeNext, advice = nextAuthorityLine, `Copy that file to every replica, restart each in turn, and give the line to "halden roster next".`
+			}
+			if _, err := os.Stat(c.NextKeyFile()); !errors.Is(err, fs.ErrNotExist) {
+				advice = "They were made earlier. If a roster has taken office with them, move them over the old ones first."
+			}
+			line, err := makeNext(c)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), line)
+			cmd.PrintErrf("The next keys are in %s.\n%s\n", c.NextKeyFile(), advice)
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&file, "config", "witness.toml", "the configuration `file` of a witness or a replica")
+	return cmd
+}
+
+func nextWitnessLine(c *config.Node) (string, error) {
+	keys, err := config.ReadKeys(c, config.ReadWitnessKey)
+	if err != nil {
+		return "", err
+	}
+	if len(keys) > 1 {
+		return keys[1].Listing().String(), nil
+	}
+	next, err := config.GenerateWitnessKey(keys[0].Name, keys[0].Country)
+	if err != nil {
+		return "", err
+	}
+	return next.Listing().String(), next.Write(c.NextKeyFile())
+}
+
+func nextAuthorityLine(c *config.Node) (string, error) {
+	keys, err := config.ReadKeys(c, config.ReadAuthorityKey)
+	if err != nil {
+		return "", err
+	}
+	if len(keys) > 1 {
+		return "authority " + keys[1].Verifier(), nil
+	}
+	name, _, _ := strings.Cut(keys[0].Verifier(), "+")
+	next, err := cosign.GenerateAuthorityKey(rand.Reader, name)
+	if err != nil {
+		return "", err
+	}
+	return "authority " + next.Verifier(), config.WriteSecret(c.NextKeyFile(), next.Secret())
+}

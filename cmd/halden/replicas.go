@@ -1,0 +1,124 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/writeapi"
+)
+
+// asking makes cmd one that talks to the authority's replicas, and gives it the flags for that.
+func asking(cmd *cobra.Command, needsToken bool, run func(ctx context.Context, replicas *writeapi.Client, args []string) error) *cobra.Command {
+	var replicas writeapi.Client
+	var tokenFile string
+	flags := cmd.Flags()
+	flags.StringSliceVar(&replicas.Servers, "server", nil, "the `URL` of a replica (required; may be repeated)")
+	cmd.MarkFlagRequired("server")
+	if needsToken {
+		flags.StringVar(&tokenFile, "token-file", "token", "the `file` of the authority's token")
+	}
+	timeout := flags.Duration("timeout", 30*time.Second, "how long to keep trying")
+	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
+		if needsToken {
+			if replicas.Token, err = config.ReadToken(tokenFile); err != nil {
+				return fmt.Errorf("%w: name the authority's token with --token-file", err)
+			}
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
+		defer cancel()
+		return run(ctx, &replicas, args)
+	}
+	return cmd
+}
+
+func init() {
+	replica := &cobra.Command{
+		Use:     "replica",
+		Short:   "List, add and remove the authority's replicas while it runs",
+		Example: "  halden replica list --server http://127.0.0.1:7480 --token-file token",
+	}
+	replica.AddCommand(replicaList(), replicaAdd(), replicaRemove())
+	root.AddCommand(replica)
+}
+
+func replicaList() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "list",
+		Short:   "List the replicas, and which of them vote",
+		Example: "  halden replica list --server http://127.0.0.1:7480 --token-file token",
+		Args:    cobra.NoArgs,
+	}
+	return asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, _ []string) error {
+		all, err := replicas.Replicas(ctx)
+		if err != nil {
+			return err
+		}
+		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "address\tstate\thead")
+		for _, s := range all {
+			state := "catching up"
+			switch {
+			case !s.InTouch:
+				state = "out of touch"
+			case s.Leader:
+				state = "leads"
+			case s.Voter:
+				state = "votes"
+			}
+			fmt.Fprintf(table, "%s\t%s\t%d\n", s.Address, state, s.Head)
+		}
+		return table.Flush()
+	})
+}
+
+func replicaAdd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add ADDRESS",
+		Short: "Let a new replica join",
+		Long: `Let the replica at a UDP address join. Start it with an empty data folder and a
+list of all the replicas, itself included. It votes once it has caught up.`,
+		Example: "  halden replica add d.root.example:7400 --server http://127.0.0.1:7480 --token-file token",
+		Args:    cobra.ExactArgs(1),
+	}
+	return asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
+		if err := config.CheckAddress(args[0]); err != nil {
+			return err
+		}
+		err := replicas.AddReplica(ctx, args[0])
+		if err == nil {
+			cmd.PrintErrf("%s may join. Start it, and wait until \"halden replica list\" says that it votes.\n", args[0])
+		}
+		return err
+	})
+}
+
+func replicaRemove() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "remove ADDRESS",
+		Short:   "Take a replica out, unless the rest could not go on without it",
+		Example: "  halden replica remove a.root.example:7400 --server http://127.0.0.1:7480 --token-file token",
+		Args:    cobra.ExactArgs(1),
+	}
+	return asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
+		// To the replicas, removing a stranger is a request that has been met already.
+		all, err := replicas.Replicas(ctx)
+		if err != nil {
+			return err
+		}
+		for _, s := range all {
+			if s.Address != args[0] {
+				continue
+			}
+			if err = replicas.RemoveReplica(ctx, s.Address); err == nil {
+				cmd.PrintErrf("%s is removed. Stop it, and destroy its copy of the authority's key.\n", s.Address)
+			}
+			return err
+		}
+		return fmt.Errorf("%s is not a replica: spell it as \"halden replica list\" does", args[0])
+	})
+}

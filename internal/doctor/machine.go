@@ -1,0 +1,104 @@
+package doctor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+)
+
+const (
+	// The log grows by about 20 GB a year.
+	lowSpace, noSpace = 5 << 30, 256 << 20
+	// A witness syncs before it signs, so a slow disk makes it one of the late.
+	slowSync = 100 * time.Millisecond
+
+	// A clock that is off by more makes a witness unable, and a replica unfit to lead.
+	witnessClock, replicaClock = 2 * time.Second, 250 * time.Millisecond
+)
+
+func (e *exam) checkDisk(context.Context) Finding {
+	dir := e.config.Data
+	_, err := os.Stat(dir)
+	missing := errors.Is(err, fs.ErrNotExist)
+	if missing {
+		dir = filepath.Dir(dir)
+	}
+	var stat syscall.Statfs_t
+	took, err := timeSync(dir)
+	if err == nil {
+		err = syscall.Statfs(dir, &stat)
+	}
+	if err != nil {
+		return found(Bad, "%v", err).fix("make %s writable for the user that runs the node", dir)
+	}
+	free := stat.Bavail * uint64(stat.Bsize)
+	f := found(Good, "%.1f GB are free in %s, and a sync takes %v", float64(free)/1e9, dir, took.Round(10*time.Microsecond))
+	switch {
+	case free < lowSpace:
+		if f.Verdict = Note; free < noSpace {
+			f.Verdict = Bad
+		}
+		return f.fix("make room: the log grows by about 20 GB a year")
+	case took > slowSync:
+		f.Verdict = Note
+		return f.fix("use a faster disk: every signature waits for a sync")
+	case missing && !e.isReplica:
+		return found(Note, "%s does not exist, so the witness will sit out", e.config.Data).fix(`mount its disk or, after a move, run "halden witness import"`)
+	}
+	return f
+}
+
+// timeSync returns the median time of a few small durable writes in dir.
+func timeSync(dir string) (time.Duration, error) {
+	f, err := os.CreateTemp(dir, "doctor")
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	os.Remove(f.Name()) // at once, so that nothing is left if this is interrupted
+	times := make([]time.Duration, 5)
+	for i := range times {
+		began := time.Now()
+		if _, err := f.WriteAt(make([]byte, 4096), 0); err != nil {
+			return 0, err
+		}
+		if err := f.Sync(); err != nil {
+			return 0, err
+		}
+		times[i] = time.Since(began)
+	}
+	slices.Sort(times)
+	return times[len(times)/2], nil
+}
+
+func (e *exam) checkClock(ctx context.Context) Finding {
+	if len(e.replicas.Servers) == 0 {
+		return needsServer
+	}
+	// Any name gets the time, and none that a roster can list has an underscore.
+	reach, ahead, doubt, err := e.replicas.Reach(ctx, cmp.Or(e.name(), "_"))
+	if err != nil {
+		return found(Bad, "cannot ask a replica: %v", err).fix("check that --server is the URL of a replica, and not of a witness or a cache")
+	}
+	e.reach = &reach
+	limit := witnessClock
+	if e.isReplica {
+		limit = replicaClock
+	}
+	way := "ahead of"
+	if ahead < 0 {
+		way = "behind"
+	}
+	f := found(Good, "it is %v %s the replica's, give or take %v", ahead.Abs().Round(time.Millisecond), way, doubt.Round(time.Millisecond))
+	if ahead.Abs()-doubt > limit {
+		f.Verdict = Bad
+		return f.fix(`keep it within %v: run chrony, or "timedatectl set-ntp true"`, limit)
+	}
+	return f
+}

@@ -1,0 +1,56 @@
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"halden.example/halden/internal/transport"
+)
+
+func (e *exam) checkReplicas(ctx context.Context) Finding {
+	// A replica's own address is for checkProcess.
+	addresses := slices.DeleteFunc(slices.Clone(e.config.Authorities), func(a string) bool { return a == e.config.Advertise })
+	silent := make([]string, len(addresses))
+	var pings sync.WaitGroup
+	for i, address := range addresses {
+		pings.Go(func() {
+			if _, err := transport.Ping(ctx, address); err != nil {
+				silent[i] = fmt.Sprintf("%s: %v", address, err)
+			}
+		})
+	}
+	pings.Wait()
+	silent = slices.DeleteFunc(silent, func(s string) bool { return s == "" })
+	if len(silent) == 0 {
+		return found(Good, "all %d answer", len(addresses))
+	}
+	f := found(Note, "%s", strings.Join(silent, "; "))
+	if len(silent) == len(addresses) {
+		f.Verdict = Bad
+	}
+	return f.fix("check authorities in the configuration, and that the firewall lets UDP out; or else they are down")
+}
+
+func (e *exam) checkOutside(context.Context) Finding {
+	address := e.config.Advertise
+	switch {
+	case e.isReplica:
+		return found(Skipped, "run this on another replica, which probes this one")
+	case len(e.replicas.Servers) == 0:
+		return needsServer
+	case e.reach == nil || e.name() == "" || !e.running:
+		return found(Skipped, "it takes a running witness, and a replica that answers")
+	case e.reach.Address == "":
+		return found(Bad, "the replica has not heard from %s", e.name()).
+			fix("it listens only to witnesses of the present or the proposed roster; if that is so, look for \"cannot connect\" in the witness's log")
+	case e.reach.Address != address:
+		return found(Bad, "the witness announces %s, not %s", e.reach.Address, address).fix("restart it, and make sure that no other machine runs these keys")
+	case !e.reach.Answered:
+		return found(Bad, "the replica gets no answer at %s", address).
+			fix("let UDP in from everywhere at that port, forward it to %s, or correct advertise", e.config.Listen)
+	}
+	return found(Good, "the replica reaches this witness at %s", address)
+}

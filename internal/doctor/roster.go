@@ -1,0 +1,84 @@
+package doctor
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/succession"
+)
+
+func (e *exam) checkKeys(context.Context) Finding {
+	var err error
+	if e.isReplica {
+		e.authorityKeys, err = config.ReadKeys(e.config, config.ReadAuthorityKey)
+	} else {
+		e.witnessKeys, err = config.ReadKeys(e.config, config.ReadWitnessKey)
+	}
+	if err != nil {
+		e.authorityKeys, e.witnessKeys = nil, nil
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return found(Bad, "%v", err).fix("restore it from a backup; new keys need a new roster")
+	case errors.Is(err, fs.ErrPermission):
+		return found(Bad, "%v", err).fix("run this as the user that runs the node")
+	case err != nil:
+		return found(Bad, "%v", err)
+	case len(e.witnessKeys)+len(e.authorityKeys) > 1:
+		return found(Good, "%s and its next keys are sound and private", e.config.Key)
+	}
+	return found(Good, "%s is sound and private", e.config.Key)
+}
+
+// listed returns which of the node's keys r lists: 0 for the present, 1 for the next, or -1.
+func (e *exam) listed(r *cosign.Roster) int {
+	if e.isReplica {
+		return slices.IndexFunc(e.authorityKeys, func(k *cosign.AuthorityKey) bool { return k.Verifier() == r.Authority })
+	}
+	return slices.Index(e.witnessKeys, config.ListedIn(r, e.witnessKeys))
+}
+
+func (e *exam) checkRoster(ctx context.Context) Finding {
+	var err error
+	if e.pinned, err = config.ReadRoster(e.config.Roster); err != nil {
+		return found(Bad, "%v", err)
+	}
+	if len(e.witnessKeys)+len(e.authorityKeys) == 0 {
+		return found(Skipped, "it takes the keys")
+	}
+	if len(e.replicas.Servers) > 0 {
+		e.present, err = succession.Present(ctx, e.pinned, e.replicas.Servers)
+	}
+	if e.present == nil {
+		f := found(Note, "roster %d, in %s, lists these keys, but a later one may be in office", e.pinned.Generation, e.config.Roster)
+		if e.listed(e.pinned) < 0 {
+			f = found(Bad, "roster %d, in %s, does not list these keys, though a later one may", e.pinned.Generation, e.config.Roster)
+		}
+		if err != nil {
+			return f.fix("check --server, and that the file is this log's roster and not one that is only proposed (%v)", err)
+		}
+		return f.fix("%s", needsServer.Fix)
+	}
+
+	// The proposal only adds to what is said, so a failure to read it is no finding.
+	next, _, _ := succession.Proposed(ctx, e.present, e.replicas)
+	generation := e.present.Generation
+	switch which := e.listed(e.present); {
+	case which < 0 && next != nil && e.listed(next) >= 0:
+		return found(Note, "only the proposed roster %d lists these keys", next.Generation).fix("keep the node running: it starts to sign at the handover")
+	case which < 0:
+		return found(Bad, "roster %d is in office, and does not list these keys", generation).
+			fix(`if you are joining, send the authority the line that "halden keygen" printed; if the keys were replaced, install the new ones`)
+	case which > 0:
+		return found(Note, "roster %d is in office, and lists the next keys", generation).fix("destroy the retired ones: mv %s %s", e.config.NextKeyFile(), e.config.Key)
+	case next != nil && e.listed(next) < 0:
+		return found(Note, "roster %d lists these keys, but the proposed one does not", generation).fix(`read "halden roster proposal"`)
+	case next != nil:
+		return found(Note, "roster %d lists these keys, and another is proposed", generation).fix(`read "halden roster proposal"`)
+	}
+	return found(Good, "roster %d is in office, and lists these keys", generation)
+}

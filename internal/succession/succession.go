@@ -1,0 +1,88 @@
+// Package succession is a change of roster as people deal with it: it drafts the
+// next roster, and says what differs, so that operators know what they approve.
+package succession
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"halden.example/halden/cosign"
+)
+
+// An Amendment says how the next roster is to differ from the present one.
+type Amendment struct {
+	Listings  []cosign.Listing // each is added, or replaces the one of its name
+	Remove    []string
+	Authority string // if empty, it stays
+	Threshold int    // if 0, it stays the same share of the witnesses, rounded up
+}
+
+// Draft returns the roster that follows present.
+func Draft(present *cosign.Roster, a Amendment) (*cosign.Roster, error) {
+	listings, mentioned := present.Listings(), slices.Clone(a.Remove)
+	for _, name := range a.Remove {
+		if _, listed := present.Index(name); !listed {
+			return nil, fmt.Errorf("cannot remove %q: the roster has no such witness", name)
+		}
+	}
+	for _, l := range a.Listings {
+		if slices.Contains(mentioned, l.Name) {
+			return nil, fmt.Errorf("witness %s is named twice: give one line for it, or remove it", l.Name)
+		}
+		mentioned = append(mentioned, l.Name)
+		if i, listed := present.Index(l.Name); listed {
+			listings[i] = l
+		} else {
+			listings = append(listings, l)
+		}
+	}
+	listings = slices.DeleteFunc(listings, func(l cosign.Listing) bool { return slices.Contains(a.Remove, l.Name) })
+	n := len(present.Witnesses)
+	threshold := cmp.Or(a.Threshold, (present.Threshold*len(listings)+n-1)/n)
+	return present.ParseSuccessor(cosign.FormatRoster(present.Origin, present.Generation+1, cmp.Or(a.Authority, present.Authority), threshold, listings))
+}
+
+// Describe returns all that differs between two rosters, and what that means.
+func Describe(old, next *cosign.Roster) string {
+	var text strings.Builder
+	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
+	line("from roster %d  %s", old.Generation, old.ID())
+	line("to   roster %d  %s\n", next.Generation, next.ID())
+	if old.Origin != next.Origin {
+		line("! another log: %s, was %s", next.Origin, old.Origin)
+	}
+	if old.Authority != next.Authority {
+		line("! the authority's key: %s, was %s", next.Authority, old.Authority)
+	}
+	was, fresh := old.Listings(), 0
+	for _, l := range was {
+		if _, stays := next.Index(l.Name); !stays {
+			line("- %s (%s)", l.Name, l.Country)
+		}
+	}
+	for _, l := range next.Listings() {
+		switch i, known := old.Index(l.Name); {
+		case !known:
+			fresh++
+			line("+ %s (%s)", l.Name, l.Country)
+		case l.Key != was[i].Key || !l.TransportKey.Equal(was[i].TransportKey):
+			// A name proves nothing: whoever holds the new keys is the witness.
+			fresh++
+			line("~ %s (%s) has new keys", l.Name, l.Country)
+		case l.Country != was[i].Country:
+			line("~ %s (%s) was in %s", l.Name, l.Country, was[i].Country)
+		}
+	}
+	line("\n%d of %d witnesses must sign (was %d of %d)", next.Threshold, len(next.Witnesses), old.Threshold, len(old.Witnesses))
+	line("the log goes on with %d absent (was %d)", len(next.Witnesses)-next.Threshold, len(old.Witnesses)-old.Threshold)
+	line("forking it takes the authority and %d dishonest witnesses (was %d)", forkers(next), forkers(old))
+	if fresh >= forkers(next) {
+		line("! the %d with new keys are enough for that: make sure that they are independent", fresh)
+	}
+	return text.String()
+}
+
+// forkers returns how many signers any two certificates have in common.
+func forkers(r *cosign.Roster) int { return 2*r.Threshold - len(r.Witnesses) }
