@@ -29,8 +29,11 @@ func presentRoster(ctx context.Context, file string, replicas *writeapi.Client) 
 
 func rosterFetch() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "fetch",
-		Short:   "Print the present roster, verified from an earlier one",
+		Use:   "fetch",
+		Short: "Print the present roster, verified from an earlier one",
+		Long: `Follow the handovers from a roster that you trust, and print the one in office.
+Any server of the log will do. A node that is new, or has been away, needs the
+output beside its roster, with ".now" after that name, to know the others' keys.`,
 		Example: "  halden roster fetch --roster roster --server https://root.example > roster.now",
 		Args:    cobra.NoArgs,
 	}

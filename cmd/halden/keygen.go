@@ -82,7 +82,7 @@ it in the roster. Nothing else ever needs to leave this machine.`,
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), key.Listing())
-			cmd.PrintErrf("Send the roster line to the authority. Save the present roster as %s, then run:\n  halden witness --config %s\n",
+			cmd.PrintErrf("Send the roster line to the authority. Save the log's first roster as %s, then run:\n  halden witness --config %s\n",
 				filepath.Join(place.dir, "roster"), file)
 			return nil
 		},

@@ -21,6 +21,7 @@
 package authority
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -43,8 +44,11 @@ import (
 // Config is what a replica needs.
 type Config struct {
 	Roster *cosign.Roster
-	FS     disk.FS
-	Key    *cosign.AuthorityKey
+	// Later, if not nil, is a roster that has taken office since. Its nodes are
+	// admitted until the replica has caught up with it.
+	Later *cosign.Roster
+	FS    disk.FS
+	Key   *cosign.AuthorityKey
 	// NextKey, if not nil, is the key that a coming roster names.
 	NextKey *cosign.AuthorityKey
 	// Replicas lists them all, this one too, in the same order everywhere. It
@@ -136,8 +140,9 @@ func New(env core.Env, c Config) (*Replica, error) {
 	if c.NextKey != nil {
 		r.keys[c.NextKey.Verifier()] = c.NextKey
 	}
-	if r.keyFor(r.head.Roster) == nil && r.keyFor(c.Roster) == nil {
-		return nil, fmt.Errorf("the roster's authority is %s, but this replica's key is %s", r.head.Roster.Authority, c.Key.Verifier())
+	if r.keyFor(r.head.Roster) == nil && r.keyFor(cmp.Or(c.Later, c.Roster)) == nil {
+		return nil, fmt.Errorf("the roster's authority is %s, but this replica's key is %s: if the key was changed, save the output of \"halden roster fetch\" as roster.now",
+			r.head.Roster.Authority, c.Key.Verifier())
 	}
 	r.root = tree.NewRoot(env, tree.RootConfig{Roster: r.head.Roster, Shape: c.Shape})
 	r.spread = spread.New(env, spread.Config{Find: r.find})
@@ -252,6 +257,7 @@ func (r *Replica) chores() {
 	r.followNeighbours()
 	r.tendShelf()
 	r.tendRosters()
+	r.seekLater()
 	r.pollWitnesses()
 	r.saveEvidence()
 	r.judgeServing()

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -8,11 +9,8 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/authority/agenda"
 	"halden.example/halden/internal/authority/consensus"
+	"halden.example/halden/internal/core"
 )
-
-// retirement is how long the last roster may still connect, so that its witnesses,
-// and replicas that still use its key, can learn of the handover.
-const retirement = time.Minute
 
 // rosters is what a replica knows of those before and after the present one.
 type rosters struct {
@@ -155,7 +153,7 @@ func (r *Replica) tendRosters() {
 			}
 		}
 	}
-	expired := r.retired != nil && r.now.Sub(r.retiredAt) > retirement
+	expired := r.retired != nil && r.now.Sub(r.retiredAt) > core.Retirement
 	if expired {
 		r.retired = nil
 	}
@@ -168,12 +166,23 @@ func (r *Replica) tendRosters() {
 	}
 }
 
+// seekLater asks a witness of the later roster for the log. After a rebuild, all
+// those that this replica's own roster lists may be gone.
+func (r *Replica) seekLater() {
+	if later := core.Awaited(r.config.Later, r.head.Roster); later != nil {
+		if p := core.Witness(later, r.env.Rand.IntN(len(later.Witnesses))); r.root.AddressOf(p) != "" {
+			r.catchup.Hint(r.head.Number+1, p)
+		}
+	}
+}
+
 // excuseRoster allows for checking a roster in which every key is new.
 func (r *Replica) excuseRoster(file []byte) { r.excuse(50 * len(file)) }
 
 func (r *Replica) admit() {
-	r.root.SetRoster(r.head.Roster, r.next)
-	r.env.Net.Admit(slices.DeleteFunc([]*cosign.Roster{r.head.Roster, r.next, r.retired}, func(o *cosign.Roster) bool { return o == nil })...)
+	later := core.Awaited(r.config.Later, r.head.Roster)
+	r.root.SetRoster(r.head.Roster, cmp.Or(later, r.next))
+	r.env.Net.Admit(slices.DeleteFunc([]*cosign.Roster{later, r.head.Roster, r.next, r.retired}, func(o *cosign.Roster) bool { return o == nil })...)
 }
 
 // handedOver is called when the ledger has passed from old to another roster.

@@ -1,7 +1,9 @@
 package config
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -32,6 +34,29 @@ func ReadRoster(path string) (*cosign.Roster, error) {
 	}
 	keepChecked(path+".checked", r.Checked())
 	return r, nil
+}
+
+// LaterRosterFile returns where an operator may keep a more recent roster. The log
+// is verified from the first all the same, so that the node can lead clients through
+// every handover. The later one only says who is to be found on the network today.
+func (n *Node) LaterRosterFile() string { return n.Roster + ".now" }
+
+// ReadLaterRoster returns nil if there is no such file.
+func (n *Node) ReadLaterRoster(first *cosign.Roster) (*cosign.Roster, error) {
+	data, err := os.ReadFile(n.LaterRosterFile())
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 { // as a failed fetch leaves it
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	later, err := cosign.PeekRoster(data)
+	if err == nil && later.Origin != first.Origin {
+		err = errors.New("it is the roster of another log")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w: replace it by the output of \"halden roster fetch\"", n.LaterRosterFile(), err)
+	}
+	return later, nil
 }
 
 // keepChecked ignores errors: in a read-only folder, starts are only slower.

@@ -86,6 +86,18 @@ type Net interface {
 	Admit(rosters ...*cosign.Roster)
 }
 
+// Retirement is how long a roster may still connect after the next has taken over,
+// so that its nodes can learn of that, and connections can move to the new keys.
+const Retirement = 2 * time.Minute
+
+// Awaited returns later, unless it is nil or present has caught up with it.
+func Awaited(later, present *cosign.Roster) *cosign.Roster {
+	if later == nil || later.Generation <= present.Generation {
+		return nil
+	}
+	return later
+}
+
 // Never is later than any time at which work is due.
 var Never = time.Unix(1<<40, 0)
 

@@ -61,9 +61,9 @@ func (e *exam) judgeWitness(s *node.WitnessStatus) Finding {
 	switch {
 	case s.Evidence > 0:
 		return found(Bad, "it holds evidence that the authority cheated").fix(onEvidence)
-	case e.present != nil && s.Generation < e.present.Generation && e.present.Authority != e.pinned.Authority:
-		return found(Bad, "it is at roster %d, and may not know the authority's new key", s.Generation).
-			fix(`if this lasts: stop it, replace its roster by the output of "halden roster fetch", empty its data folder, and start it`)
+	case e.present != nil && s.Generation < e.present.Generation:
+		return found(Bad, "it has only got to roster %d, and may not know the keys of the others", s.Generation).
+			fix(`if this lasts, save the output of "halden roster fetch" as %s, and restart it`, e.config.LaterRosterFile())
 	case s.Obstacle == witness.DiskFailed:
 		return found(Bad, "it cannot write: %s", s.Trouble).fix("%s", remedies[s.Obstacle])
 	case s.Obstacle != "":

@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -47,6 +48,10 @@ func (e *exam) checkRoster(ctx context.Context) Finding {
 	if e.pinned, err = config.ReadRoster(e.config.Roster); err != nil {
 		return found(Bad, "%v", err)
 	}
+	later, err := e.config.ReadLaterRoster(e.pinned)
+	if err != nil {
+		return found(Bad, "%v", err)
+	}
 	if len(e.witnessKeys)+len(e.authorityKeys) == 0 {
 		return found(Skipped, "it takes the keys")
 	}
@@ -54,9 +59,10 @@ func (e *exam) checkRoster(ctx context.Context) Finding {
 		e.present, err = succession.Present(ctx, e.pinned, e.replicas.Servers)
 	}
 	if e.present == nil {
-		f := found(Note, "roster %d, in %s, lists these keys, but a later one may be in office", e.pinned.Generation, e.config.Roster)
-		if e.listed(e.pinned) < 0 {
-			f = found(Bad, "roster %d, in %s, does not list these keys, though a later one may", e.pinned.Generation, e.config.Roster)
+		newest := cmp.Or(later, e.pinned)
+		f := found(Note, "roster %d lists these keys, but a later one may be in office", newest.Generation)
+		if e.listed(newest) < 0 {
+			f = found(Bad, "roster %d does not list these keys, though a later one may", newest.Generation)
 		}
 		if err != nil {
 			return f.fix("check --server, and that the file is this log's roster and not one that is only proposed (%v)", err)
@@ -79,6 +85,9 @@ func (e *exam) checkRoster(ctx context.Context) Finding {
 		return found(Note, "roster %d lists these keys, but the proposed one does not", generation).fix(`read "halden roster proposal"`)
 	case next != nil:
 		return found(Note, "roster %d lists these keys, and another is proposed", generation).fix(`read "halden roster proposal"`)
+	case e.pinned.Generation > 1:
+		return found(Note, "roster %d lists these keys, but the node serves no client that pinned one before %d", generation, e.pinned.Generation).
+			fix("to serve them, start from an empty data folder with the first roster, and the present one as %s", e.config.LaterRosterFile())
 	}
 	return found(Good, "roster %d is in office, and lists these keys", generation)
 }

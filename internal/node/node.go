@@ -28,6 +28,7 @@ type node struct {
 	hooks  Hooks
 
 	roster    *cosign.Roster // the first
+	later     *cosign.Roster // or nil
 	replicas  []core.Peer
 	folder    *disk.Folder
 	listener  net.Listener
@@ -45,6 +46,9 @@ func open(c *config.Node, self core.Peer, keys []ed25519.PrivateKey, hooks Hooks
 		}
 	}()
 	if n.roster, err = config.ReadRoster(c.Roster); err != nil {
+		return nil, err
+	}
+	if n.later, err = c.ReadLaterRoster(n.roster); err != nil {
 		return nil, err
 	}
 	for _, address := range c.Authorities {

@@ -67,7 +67,7 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 		return err
 	}
 	defer n.close()
-	machine.Roster, machine.FS, machine.Replicas = n.roster, n.folder, n.replicas
+	machine.Roster, machine.Later, machine.FS, machine.Replicas = n.roster, n.later, n.folder, n.replicas
 	r, err := authority.New(n.env, machine)
 	if err != nil {
 		return err

@@ -45,7 +45,8 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 	machine := witness.Config{Signer: key.Signing, TransportKey: key.Transport, Address: c.Advertise}
 	keys := []ed25519.PrivateKey{key.Transport}
 	for _, next := range secrets[1:] {
-		machine.NextSigner, keys = next.Signing, append(keys, next.Transport)
+		machine.NextSigner, machine.NextTransportKey = next.Signing, next.Transport
+		keys = append(keys, next.Transport)
 	}
 	if c.AuditLog != "" {
 		log, err := os.OpenFile(c.AuditLog, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
@@ -65,7 +66,7 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 		return err
 	}
 	defer n.close()
-	machine.Roster, machine.FS, machine.Replicas = n.roster, n.folder, n.replicas
+	machine.Roster, machine.Later, machine.FS, machine.Replicas = n.roster, n.later, n.folder, n.replicas
 	w, err := witness.New(n.env, machine)
 	if err != nil {
 		return err

@@ -24,6 +24,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"reflect"
 	"runtime"
 	"slices"
@@ -263,10 +264,17 @@ func (t *Transport) Probe(name core.Peer) {
 
 // Admit implements [core.Net]. It closes the connections of those who are left out.
 func (t *Transport) Admit(rosters ...*cosign.Roster) {
+	shown := t.identity.key()
 	t.identity.rosters.Store(&rosters)
 	t.socket.open()
+	rekeyed, now := !shown.Equal(t.identity.key()), time.Now()
 	t.withEach(func(p *peer) {
 		for _, c := range p.conns {
+			// Peers will drop the old key all at once. Before that, its connections
+			// are replaced one by one, and each stays in use until then.
+			if rekeyed {
+				c.renewAt = now.Add(core.Retirement/24 + rand.N(core.Retirement/2))
+			}
 			if err := t.identity.check(p.name, c.key); err != nil {
 				c.close(codeRefused, err.Error())
 			}

@@ -22,6 +22,8 @@ type MemberConfig struct {
 	Replicas     []core.Peer
 	Address      string // where others can reach this witness
 	TransportKey ed25519.PrivateKey
+	// NextTransportKey, if not nil, takes over under the first roster that lists it.
+	NextTransportKey ed25519.PrivateKey
 }
 
 // A Member is a witness's place in the tree. It keeps the replicas informed of
@@ -60,7 +62,6 @@ func NewMember(env core.Env, config MemberConfig) *Member {
 		asks:     env.Rand.IntN(len(config.Replicas)),
 	}
 	contact := wire.Contact{Name: string(env.Self), Address: config.Address, Time: max(0, env.Clock.Wall().UnixMilli())}
-	copy(contact.Signature[:], ed25519.Sign(config.TransportKey, contactMessage(config.Roster.Origin, &contact)))
 	m.hello = wire.Hello{Contact: contact, Boot: env.Rand.Uint64()}
 	for _, p := range config.Replicas {
 		m.links = append(m.links, &link{replica: p})
@@ -75,10 +76,33 @@ func (m *Member) SetRoster(r *cosign.Roster) {
 		return
 	}
 	m.book.roster = r
+	m.signContact()
 	for _, l := range m.links {
 		l.duty = nil // its indices were the old roster's
 	}
 	m.keep()
+}
+
+// signContact announces the address under the key that the roster lists.
+func (m *Member) signContact() {
+	i, listed := m.book.roster.Index(string(m.env.Self))
+	key, before := m.config.TransportKey, m.hello.Contact
+	m.hello.NextKey = nil
+	for _, held := range []ed25519.PrivateKey{key, m.config.NextTransportKey} {
+		switch {
+		case held == nil || !listed:
+		case m.book.roster.Witnesses[i].TransportKey.Equal(held.Public()):
+			key = held
+		default:
+			m.hello.NextKey = held.Public().(ed25519.PublicKey)
+		}
+	}
+	c := &m.hello.Contact
+	if copy(c.Signature[:], ed25519.Sign(key, contactMessage(m.book.roster.Origin, c))); *c != before {
+		for _, l := range m.links {
+			l.hasNews()
+		}
+	}
 }
 
 // SetStatus says whether the witness could sign now, and its newest certified number.

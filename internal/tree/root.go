@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -147,7 +148,7 @@ func (r *Root) Receive(from core.Peer, m wire.Message) bool {
 
 func (r *Root) onHello(w *witness, h *wire.Hello) {
 	now := r.env.Clock.Now()
-	if h.Contact.Address != w.contact.Address {
+	if rekeyed := h.Boot == w.boot && h.Contact != w.contact; rekeyed || h.Contact.Address != w.contact.Address {
 		r.env.Net.Locate(w.peer, h.Contact.Address)
 		if w.group != nil {
 			r.changed(w.group)
@@ -259,13 +260,25 @@ func (r *Root) Reachable() int {
 	return n
 }
 
-// Ready counts the witnesses of roster that are reachable and about at head.
+// Ready counts the witnesses of roster that are reachable, about at head, and in
+// possession of the keys that it lists.
 func (r *Root) Ready(roster *cosign.Roster, head uint64) int {
 	now, n := r.env.Clock.Now(), 0
-	for i := range roster.Witnesses {
-		// A hello is up to helloEvery old, and so is the head in it.
+	for i, listing := range roster.Witnesses {
 		w := r.byPeer[core.Witness(roster, i)]
-		if w != nil && w.reachable(now) && (w.expected(now) || w.index < 0 && w.head+32*cosign.Window >= head && w.head > 0) {
+		if w == nil || !w.reachable(now) {
+			continue
+		}
+		// A hello is up to helloEvery old, and so is the head in it.
+		ready := w.head > 0 && w.head+32*cosign.Window >= head
+		switch {
+		case w.index < 0: // it could not have connected without its key
+		case listing.TransportKey.Equal(r.roster.Witnesses[w.index].TransportKey):
+			ready = w.expected(now)
+		default:
+			ready = bytes.Equal(w.nextKey, listing.TransportKey) && (w.expected(now) || ready && !w.able)
+		}
+		if ready {
 			n++
 		}
 	}

@@ -30,6 +30,7 @@ type witness struct {
 	boot      uint64
 	able      bool
 	head      uint64
+	nextKey   []byte
 	roundTrip time.Duration
 
 	heard  time.Time
@@ -69,7 +70,7 @@ func (w *witness) shunned(now time.Time) bool {
 // from before: the witness is most likely where it was.
 func (w *witness) hear(h *wire.Hello, now time.Time) {
 	w.contact, w.boot, w.able, w.head, w.heard = h.Contact, h.Boot, h.Able, h.Head, now
-	if h.Able {
+	if w.nextKey = h.NextKey; h.Able {
 		w.misses = min(w.misses, missesUntilGone-1)
 	}
 	if h.RoundTrip > 0 {

@@ -55,6 +55,7 @@ type Hello struct {
 	Unheard bool   // the witness wants a [Welcome]
 	Able    bool   // it could sign now
 	Head    uint64
+	NextKey []byte // a transport key that it holds, and that its roster does not list
 
 	RoundTrip time.Duration // to this replica; 0 until measured
 }
@@ -65,6 +66,7 @@ func (m *Hello) Code(c *Codec) {
 	c.Bool(&m.Unheard)
 	c.Bool(&m.Able)
 	Number(c, &m.Head)
+	c.Bytes(&m.NextKey, ed25519.PublicKeySize)
 	Number(c, &m.RoundTrip)
 }
 

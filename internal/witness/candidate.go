@@ -185,7 +185,7 @@ func (w *Witness) examine(c *candidate) bool {
 		w.lastStamp = c.Stamp
 	}
 	if c.statement.Handover != nil {
-		w.env.Net.Admit(w.roster, c.tip.Roster) // the newcomers will soon be sampling
+		w.admitRosters(c.tip.Roster) // the newcomers will soon be sampling
 	}
 	return true
 }

@@ -60,6 +60,7 @@ func (w *Witness) everySecond(now time.Time) time.Time {
 	w.tellFriend()
 	w.askReplicas()
 	w.keepInTouch()
+	w.retire(now)
 	w.recheckClocks()
 	w.soundAlarm(now)
 	w.debts.forgive(now)

@@ -10,6 +10,7 @@
 //   - sign.go puts requests to the rules, and is the only way to a signature;
 //   - record.go and batches.go remember on disk what was signed;
 //   - publish.go moves the head when a certificate comes;
+//   - office.go goes from one roster to the next;
 //   - startup.go and sample.go ask peers what an old disk may have forgotten;
 //   - gossip.go and evidence.go find out a cheating authority, and keep the proof.
 //
@@ -39,12 +40,16 @@ type Config struct {
 	// Roster is the one that the operator pinned. The witness follows handovers
 	// from there, and need not be a member until a later one.
 	Roster *cosign.Roster
-	FS     disk.FS
+	// Later, if not nil, is a roster that may have taken office since. Its nodes
+	// are admitted until the witness has caught up with it.
+	Later *cosign.Roster
+	FS    disk.FS
 
-	Signer core.Signer
-	// NextSigner, if not nil, takes over under the first roster that lists it.
-	NextSigner   *cosign.SecretKey
+	Signer       core.Signer
 	TransportKey ed25519.PrivateKey
+	// The next keys, if not nil, take over under the first roster that lists them.
+	NextSigner       *cosign.SecretKey
+	NextTransportKey ed25519.PrivateKey
 
 	Replicas []core.Peer
 	Address  string // where others can reach this witness
@@ -91,6 +96,9 @@ type Witness struct {
 	roster *cosign.Roster // that signs the statement after head
 	signer core.Signer    // nil unless that roster lists this witness
 
+	retired   *cosign.Roster // the one before, while it may still connect
+	retiresAt time.Time
+
 	pool       pool
 	lastStamp  cosign.Stamp // of the last statement signed, or found valid
 	eagerUntil time.Time    // missing payloads are fetched until then
@@ -135,13 +143,16 @@ func New(env core.Env, config Config) (*Witness, error) {
 	treeEnv.Net = addressNoter{env.Net, w}
 	w.member = tree.NewMember(treeEnv, tree.MemberConfig{
 		Roster: w.head.Roster, Replicas: config.Replicas, Address: config.Address,
-		TransportKey: config.TransportKey,
+		TransportKey: config.TransportKey, NextTransportKey: config.NextTransportKey,
 	})
 	w.spread = spread.New(env, spread.Config{Find: w.find, Keep: w.keepBatch})
 	w.catchup = catchup.New(env, catchup.Config{
 		Ledger: w.ledger, Spread: w.spread, Replicas: config.Replicas, Far: config.Far,
 		Near: w.near, Locate: w.member.Locate, Known: w.known,
 	})
+	if w.head.Number > 0 && w.head.Statement.Handover != nil {
+		w.retired, _ = w.ledger.RosterAt(w.head.Number) // nil if the ledger began with this handover
+	}
 	w.takeOffice(w.head.Roster)
 	for _, vote := range w.record.votes {
 		if vote.Stamp.Number <= w.head.Number {
@@ -199,38 +210,6 @@ func (w *Witness) Close() error {
 		errs = append(errs, w.record.log.Close())
 	}
 	return errors.Join(errs...)
-}
-
-// takeOffice switches to the roster that signs from now on.
-func (w *Witness) takeOffice(roster *cosign.Roster) {
-	if w.roster != nil {
-		w.member.SetRoster(roster)
-		w.env.Log.Info("the log was handed over", "generation", roster.Generation, "witnesses", len(roster.Witnesses))
-	}
-	w.roster = roster
-	w.env.Net.Admit(roster)
-	var err error
-	if w.signer, err = w.signerIn(roster); err != nil {
-		w.env.Log.Warn("not signing", "because", err)
-	}
-	if _, listed := roster.Index(string(w.env.Self)); listed && !w.sampled() {
-		w.sample, w.nextRound = newSample(w.env, roster), time.Time{}
-	}
-	w.gossip.friends = nil
-}
-
-func (w *Witness) signerIn(roster *cosign.Roster) (core.Signer, error) {
-	i, listed := roster.Index(string(w.env.Self))
-	if !listed {
-		return nil, fmt.Errorf("the roster of generation %d does not list this witness", roster.Generation)
-	}
-	if next := w.config.NextSigner; next != nil && next.PublicKey() == roster.Key(i) {
-		return next, nil
-	}
-	if key, ok := w.config.Signer.(*cosign.SecretKey); ok && key.PublicKey() != roster.Key(i) {
-		return nil, fmt.Errorf("the roster of generation %d lists another key for this witness: configure that one", roster.Generation)
-	}
-	return w.config.Signer, nil
 }
 
 // Receive implements [core.Machine].
