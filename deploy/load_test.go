@@ -1,0 +1,90 @@
+package deploy
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/writeapi"
+	"halden.example/halden/internal/zone"
+	"halden.example/halden/snapshot"
+)
+
+var onTime = flag.Duration("on-time", 0, "fail if a tick waits longer than this under load; it takes a quiet machine")
+
+// load submits ten changes a second, and follows the log from the first roster.
+// The function that it returns ends that, and checks that every acknowledged
+// change was published once, and that no number was skipped.
+func (n *byHand) load() (finish func()) {
+	t := n.t
+	writing, stopWriting := context.WithCancel(t.Context())
+	reading, stopReading := context.WithCancel(t.Context())
+	var writer, reader sync.WaitGroup
+	var mu sync.Mutex
+	published := map[[16]byte]int{}
+	var keys []string
+	api := &writeapi.Client{Servers: slices.Clone(n.servers), Token: must(config.ReadToken(n.path("token")))}
+	writer.Go(func() {
+		for ; writing.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			key := fmt.Sprint("load", len(keys))
+			if _, err := api.Submit(reading, key, must(zone.ParseEdits(strings.NewReader("add "+key+". TXT x")))); err != nil {
+				t.Errorf("change %s: %v", key, err)
+				return
+			}
+			keys = append(keys, key)
+		}
+	})
+	follower, worst, worstAt := n.client().FollowFrom(1), time.Duration(0), uint64(0)
+	reader.Go(func() {
+		// A tick waits until the client has verified a statement from no earlier.
+		tick := time.Now().Truncate(time.Second).Add(time.Second)
+		for want := uint64(1); ; want++ {
+			e, err := follower.Next(reading)
+			if err != nil || e.Number != want {
+				if reading.Err() == nil {
+					t.Errorf("following statement %d: %v", want, err)
+				}
+				return
+			}
+			if !e.Time().Before(tick) {
+				if wait := time.Since(tick); wait > worst {
+					worst, worstAt = wait, e.Number
+				}
+				tick = e.Time().Truncate(time.Second).Add(time.Second)
+			}
+			mu.Lock()
+			for _, id := range must(snapshot.ChangeIDs(e.Changes())) {
+				published[id]++
+			}
+			mu.Unlock()
+		}
+	})
+	t.Cleanup(func() { writer.Wait(); reader.Wait() })
+	return func() {
+		t.Helper()
+		defer stopReading()
+		stopWriting()
+		writer.Wait()
+		eventually(t, func() error {
+			mu.Lock()
+			defer mu.Unlock()
+			for _, key := range keys {
+				if times := published[snapshot.ChangeID(key)]; times != 1 {
+					return fmt.Errorf("change %s was published %d times", key, times)
+				}
+			}
+			return nil
+		})
+		stopReading()
+		reader.Wait()
+		t.Logf("%d changes; the longest wait was %v, for statement %d", len(keys), worst.Round(time.Millisecond), worstAt)
+		if *onTime > 0 && worst > *onTime {
+			t.Errorf("that is over %v", *onTime)
+		}
+	}
+}

@@ -1,0 +1,176 @@
+package deploy
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"halden.example/halden/internal/config"
+)
+
+func (n *byHand) awaitObstacle(name, want string) {
+	n.t.Helper()
+	n.await("does not sign yet: "+want, "doctor", n.as(name), n.server())
+}
+
+func TestAWitnessMovesWithoutANewRoster(t *testing.T) {
+	t.Parallel()
+	n := setUp(t, "a", 3, "ann", "bob", "cat", "dan")
+	finish, old := n.load(), n.hosts["ann"]
+	n.refused("stop the witness first", "witness", "export", "ann.record", n.as("ann"))
+	n.stop("ann")
+	n.halden("witness", "export", "ann.record", n.as("ann"))
+	n.refused("was exported", "witness", n.as("ann"))
+
+	moved := n.place("ann", "witness")
+	n.copy(old.path("witness.key"), moved.dir)
+	n.copy(old.path("roster"), moved.dir)
+	write(t, moved.config(), adapt(t, old.config(), old.address, moved.address, old.http, moved.http))
+	n.await(`run "halden witness import"`, "doctor", n.as("ann"))
+	n.halden("witness", "import", "ann.record", n.as("ann"))
+	n.refused("no such file", "witness", "import", "ann.record", n.as("ann"))
+	n.start("ann")
+	n.awaitSigning("ann")
+	if strings.Contains(moved.log(), "sitting out") {
+		t.Error("it sat out, although it had its record")
+	}
+	n.await("the replica reaches this witness at "+moved.address, "doctor", n.as("ann"), n.server())
+	n.halden("doctor", n.as("ann"), n.server())
+
+	// Now there is no threshold without it, and bob's sample needs its answer.
+	n.restart("bob")
+	n.stop("dan")
+	n.awaitSigning("ann", "bob", "cat")
+	finish()
+	n.restart("bob")
+
+	// It can dial out from a wrong address, and only the doctor's probe shows that.
+	c := must(config.ReadWitness(moved.config()))
+	c.Advertise = freeAddress()
+	n.check(config.Write(moved.config(), c))
+	n.stop("ann")
+	n.start("ann")
+	n.await("FAIL  outside   the replica gets no answer at "+c.Advertise, "doctor", n.as("ann"), n.server())
+}
+
+func TestARestoredWitnessSitsOut(t *testing.T) {
+	t.Parallel()
+	n := setUp(t, "a", 2, "ann", "bob", "cat")
+	ann := n.hosts["ann"]
+	n.stop("ann")
+	n.copy(ann.path("data"), ann.path("backup"))
+	n.start("ann")
+	n.awaitSigning("ann")
+	n.stop("ann")
+	signed := must(n.client().Head(t.Context())).Number
+	n.check(os.RemoveAll(ann.path("data")))
+	n.copy(ann.path("backup"), ann.path("data"))
+	n.halden("witness", "restored", n.as("ann"))
+	n.start("ann")
+	n.awaitObstacle("ann", "sitting_out")
+	n.awaitSigning("ann")
+	if s := must(ann.status()); s.HighestSigned-s.Signed < signed+16 {
+		t.Errorf("it signed %d times up to %d, after a backup from before %d", s.Signed, s.HighestSigned, signed)
+	}
+}
+
+func TestOperatorsEndASitOutThatStopsTheLog(t *testing.T) {
+	t.Parallel()
+	n := setUp(t, "a", 3, "ann", "bob", "cat", "dan")
+	n.stop("ann", "bob")
+	for _, name := range []string{"ann", "bob"} {
+		n.check(os.RemoveAll(n.hosts[name].path("data")))
+		n.start(name)
+	}
+	n.awaitObstacle("ann", "sitting_out")
+	n.await("has been pending", "doctor", n.as("cat"), n.server())
+	n.stop("ann")
+	n.refused("--accept-the-risk", "witness", "end-sit-out", n.as("ann"))
+	n.halden("witness", "end-sit-out", "--accept-the-risk", n.as("ann"))
+	n.start("ann")
+	n.awaitSigning("ann")
+}
+
+func TestEveryReplicaIsReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
+	n := setUp(t, "abc", 2, "ann", "bob", "cat")
+	for _, name := range []string{"d", "e", "f"} {
+		n.placeReplica(name)
+	}
+	n.authorities = n.authorities[:3]
+	finish := n.load()
+	n.refused("is not a replica", "replica", "remove", "127.0.0.1:1", n.server())
+	for _, pair := range []string{"ad", "be", "cf"} {
+		old, fresh := n.hosts[pair[:1]], n.hosts[pair[1:]]
+		n.authorities = append(n.authorities, fresh.address)
+		n.cloneReplica(old, fresh)
+		n.copy(old.path("roster"), fresh.dir)
+		n.halden("replica", "add", fresh.address, n.server())
+		n.start(fresh.name)
+		n.await(fresh.address+"  votes", "replica", "list", n.server())
+		n.halden("replica", "remove", old.address, n.server())
+		n.awaitSigning("ann")
+		n.stop(old.name)
+		n.authorities = n.authorities[1:]
+	}
+	n.awaitSigning("ann", "bob", "cat")
+	finish()
+
+	// A witness whose configuration lists only replicas that are gone is told so.
+	n.stop("ann")
+	n.start("ann")
+	n.await("FAIL  replicas", "doctor", n.as("ann"), n.server())
+}
+
+func TestTheAuthorityIsRebuiltAfterEveryDiskIsLost(t *testing.T) {
+	t.Parallel()
+	n := setUp(t, "abc", 2, "ann", "bob", "cat")
+	// None of the keys in the first roster is left, so it alone would find nobody.
+	replicas, witnesses := []string{"a", "b", "c"}, []string{"dan", "eve", "fay"}
+	args := []string{"--remove", "ann,bob,cat", n.nextAuthorityKey(replicas...)}
+	for _, name := range witnesses {
+		args = append(args, n.keygen(name))
+		n.copy(n.path("roster"), n.hosts[name].dir)
+		n.start(name)
+	}
+	n.handOver([]string{"ann", "bob"}, args...)
+	n.awaitSigning(witnesses...)
+	n.stop("ann", "bob", "cat")
+	submit := func(key string) string {
+		return n.halden("submit", "--token-file", "token", n.server(), "--wait", "--key", key, "add "+key+". TXT kept")
+	}
+	receipt := submit("before")
+	lookup := func(name string) {
+		n.await("kept", "lookup", name, "--roster", "roster", "--state", "seen", n.server())
+	}
+	lookup("before.")
+
+	n.stop(replicas...)
+	for _, name := range replicas {
+		n.check(os.RemoveAll(n.hosts[name].path("data")))
+	}
+	present := n.save("roster.now", "roster", "fetch", "--server", n.hosts["dan"].url())
+	for _, name := range replicas {
+		h := n.hosts[name]
+		n.check(os.Rename(h.path("authority.key.next"), h.path("authority.key")))
+		n.copy(present, h.dir)
+		n.start(name, "--rebuild")
+	}
+	n.awaitSigning(witnesses...)
+	if again := submit("before"); again != receipt {
+		t.Errorf("a change that was sent again got the receipt %q, after %q", again, receipt)
+	}
+	submit("after")
+	lookup("before.")
+	lookup("after.")
+	for _, name := range replicas {
+		n.restart(name)
+	}
+	if log := n.halden("follow", "--roster", "roster", "--from", "1", "--count", fmt.Sprint(must(n.client().Head(t.Context())).Number), n.server()); !strings.Contains(log, "hands over") {
+		t.Errorf("the rebuilt replicas serve a log without the handover:\n%s", log)
+	}
+	for _, name := range witnesses {
+		n.halden("doctor", n.as(name), n.server()) // which fails if it holds evidence
+	}
+}
