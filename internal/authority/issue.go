@@ -73,6 +73,11 @@ func (r *Replica) issue() {
 		return
 	}
 
+	// The first statement is a whole zone, and others would only queue behind it.
+	if top.Number > 0 && r.head.Number == 0 {
+		return
+	}
+
 	var batch []*agenda.Change
 	handover, batchData := r.readyHandover()
 	if handover == nil && g.batch != nil && r.isSpread(g.batchDigest) {

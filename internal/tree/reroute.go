@@ -9,14 +9,14 @@ import (
 )
 
 const (
-	// A group that is this complete by its deadline is left alone. The rest of
-	// it is asked only if the round drags on.
-	completePercent = 85
+	// A group that has this share of its signers by its own deadline has relays that
+	// work. The rest of it is asked only once the whole round is overdue.
+	workingPercent = 40
 
-	// When the groups that are due lack this share of their signers, something
+	// When this share of the signers that are due is in groups that fail, something
 	// large has happened, and the distant groups will have suffered it as well.
 	// Waiting for their deadlines to show that would cost a whole round trip.
-	alarmPercent = 15
+	alarmPercent = 25
 
 	stuckAfter   = 700 * time.Millisecond // then even the witnesses thought dead are asked
 	longestRetry = time.Second
@@ -25,6 +25,10 @@ const (
 // watch asks around the relays of overdue groups and judges finished ones. It
 // returns when to look again.
 func (r *Root) watch(o *round, now time.Time) time.Time {
+	if !o.done && !o.dragging && now.Sub(o.began) >= o.usual {
+		o.dragging = true
+		r.requeue(o)
+	}
 	for _, t := range o.tallies {
 		if !now.Before(t.hearAt) {
 			if t.hearAt = core.Never; t.direct == 0 {
@@ -63,7 +67,9 @@ func (r *Root) chase(o *round, t *tally, now time.Time) {
 		t.chased = true
 		r.sample(o, t)
 		o.overdue += t.expected
-		o.short += max(0, t.expected-t.count)
+		if !t.working() {
+			o.short += t.expected - t.count
+		}
 	}
 	switch age := now.Sub(o.began); {
 	case r.restamped(o):
@@ -74,7 +80,7 @@ func (r *Root) chase(o *round, t *tally, now time.Time) {
 	case o.done:
 		// Every witness should see every statement, so a group that nobody has
 		// reached is still asked, once, and without hurry.
-		if t.askAt = core.Never; t.direct > 0 || 2*t.count >= t.expected {
+		if t.askAt = core.Never; t.direct > 0 || t.working() {
 			return
 		}
 		if age < t.patience*3/2 {
@@ -82,8 +88,8 @@ func (r *Root) chase(o *round, t *tally, now time.Time) {
 			return
 		}
 		r.askMissing(o, t, now)
-	case t.count*100 >= t.expected*completePercent && age < r.usual(o):
-		t.askAt = o.began.Add(r.usual(o))
+	case t.working() && age < o.usual:
+		t.askAt = o.began.Add(o.usual)
 	default:
 		r.askMissing(o, t, now)
 	}
@@ -94,18 +100,16 @@ func (r *Root) restamped(o *round) bool {
 	return slices.ContainsFunc(r.rounds, func(later *round) bool { return later.id.Number == o.id.Number && later.began.After(o.began) })
 }
 
-// usual is the time by which a round in which nothing has failed is over.
-func (r *Root) usual(o *round) time.Duration {
-	if o.usual == 0 {
-		tallies := slices.SortedStableFunc(slices.Values(o.tallies), func(a, b *tally) int { return cmp.Compare(a.patience, b.patience) })
-		signers := 0
-		for _, t := range tallies {
-			if signers < r.roster.Threshold {
-				signers, o.usual = signers+t.expected, t.patience
-			}
+func (t *tally) working() bool { return t.count*100 >= t.expected*workingPercent }
+
+// usualLength is the time by which a round in which nothing fails is over.
+func usualLength(tallies []*tally, threshold int) (usual time.Duration) {
+	for _, t := range slices.SortedFunc(slices.Values(tallies), func(a, b *tally) int { return cmp.Compare(a.patience, b.patience) }) {
+		if threshold > 0 {
+			threshold, usual = threshold-t.expected, t.patience
 		}
 	}
-	return o.usual
+	return usual
 }
 
 // askMissing asks the members whose pieces the leader cannot use yet.

@@ -31,9 +31,10 @@ type round struct {
 	sampled  bool    // a report has been checked at random
 	queue    []*part // parts that must be checked before they count
 
-	overdue, short int // of the signers expected by deadlines now past: all, and the missing
+	overdue, short int  // of the signers expected by deadlines now past: all, and the missing
+	dragging       bool // it has lasted longer than usual
 	alarmed        bool
-	usual          time.Duration // see [Root.usual]
+	usual          time.Duration // see [usualLength]
 	wakeAt         time.Time
 }
 
@@ -71,6 +72,10 @@ func (r *Root) Collect(p *wire.Proposal) {
 		}
 		o.tallies = append(o.tallies, t)
 	}
+	o.usual = usualLength(o.tallies, r.roster.Threshold)
+	for _, t := range o.tallies {
+		t.judgeAt = now.Add(min(max(2*t.patience, o.usual)+deadlineSlack, roundLasts*3/4))
+	}
 	direct = append(direct, those(o.scouts, func(w *witness) bool { return w.group.trusted() })...)
 	carried := *p
 	carried.Relay = true
@@ -103,7 +108,7 @@ func (o *round) newTally(members []*witness) *tally {
 	t.patience += 2 * detour // at worst, the relay lies the opposite way
 	// A connection that loses packets passes only a few in each round trip.
 	t.patience += t.patience * time.Duration(len(o.proposal.Changes)) / (16 << 10)
-	t.askAt, t.judgeAt = now.Add(t.patience), now.Add(min(2*t.patience+deadlineSlack, roundLasts*3/4))
+	t.askAt = now.Add(t.patience)
 	for _, w := range members {
 		if w.expected(now) {
 			t.expected++
@@ -176,7 +181,7 @@ func (r *Root) onReport(o *round, w *witness, m *wire.Report) {
 	}
 	o.queue = slices.DeleteFunc(o.queue, func(p *part) bool { return p == c.report })
 	c.report = &part{from: w.index, tally: t, signers: m.Signers, signature: m.Signature}
-	if r.env.Clock.Now().Sub(o.began) <= t.patience {
+	if r.env.Clock.Now().Sub(o.began) <= max(t.patience, o.usual) { // a near group has time to spare
 		c.onTime = len(m.Signers)
 	}
 	r.take(o, t, c.report)
@@ -188,7 +193,8 @@ func (r *Root) take(o *round, t *tally, p *part) {
 			r.witnesses[i].misses = 0 // it was only slow
 		}
 	}
-	if !r.counts(o)(p) {
+	// An unproven relay's group is covered in another way, so its reports can wait.
+	if !r.counts(o)(p) && (p == o.pieceOf[p.from] || o.failures > 0 || o.dragging) {
 		o.queue = append(o.queue, p)
 	}
 	r.recount(o, t)
