@@ -92,10 +92,11 @@ func (w *World) after(d time.Duration, do func()) {
 
 // A node is a machine and its [core.Net], in which everyone can reach everyone.
 type node struct {
-	world   *World
-	self    core.Peer
-	machine core.Machine
-	wakeAt  time.Time
+	world    *World
+	self     core.Peer
+	machine  core.Machine
+	wakeAt   time.Time
+	admitted []*cosign.Roster
 }
 
 func (n *node) Send(m wire.Message, to ...core.Peer) {
@@ -116,7 +117,11 @@ func (n *node) Probe(p core.Peer) {
 
 func (*node) Locate(core.Peer, string) {}
 func (*node) Keep([]core.Peer)         {}
-func (*node) Admit(...*cosign.Roster)  {}
+
+func (n *node) Admit(rosters ...*cosign.Roster) { n.admitted = rosters }
+
+// Admitted returns the rosters that p admits. The world does not enforce that.
+func (w *World) Admitted(p core.Peer) []*cosign.Roster { return w.nodes[p].admitted }
 
 func (w *World) deliver(from, to core.Peer, m wire.Message, delay time.Duration) {
 	w.after(delay, func() {

@@ -37,7 +37,6 @@ type conn struct {
 	used     time.Time // when a message last went either way
 	spoke    time.Time // when one was last sent
 	streamed time.Time // and on a stream
-	renewAt  time.Time // zero unless this end showed a key that has retired since
 	theyKeep bool
 	closing  bool
 

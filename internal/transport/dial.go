@@ -113,6 +113,17 @@ func (p *peer) dial(now time.Time) {
 	}()
 }
 
+// renew replaces a connection on which this node showed a key that has retired.
+// Left alone, all of those would be closed in the same second, by their far ends.
+// This way each stays in use until the next is there. It takes the lock itself.
+func (p *peer) renew(c *conn) {
+	p.use(func(p *peer) {
+		if p.current() == c {
+			p.dial(time.Now())
+		}
+	})
+}
+
 // ended decides how soon to dial again after the last connection has ended.
 func (p *peer) ended(c *conn, cause error, now time.Time) {
 	// A caller's side of the handshake ends before it hears that it is refused.

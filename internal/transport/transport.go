@@ -68,6 +68,7 @@ type Transport struct {
 	ctx      context.Context // ends at Close
 	cancel   context.CancelFunc
 
+	renewWithin  time.Duration // after this node's key has changed
 	oneProcessor bool
 	handedOver   atomic.Uint64 // messages given to QUIC
 
@@ -132,6 +133,7 @@ func Listen(c Config) (*Transport, error) {
 		// the shorter it is, the less a flood can put ahead of an honest peer.
 		inbox:        make(chan Delivery, 128),
 		urgent:       make(chan Delivery, 128),
+		renewWithin:  core.Retirement * 3 / 4,
 		oneProcessor: runtime.GOMAXPROCS(0) == 1,
 		peers:        map[core.Peer]*peer{},
 		sent:         map[reflect.Type]uint64{},
@@ -267,13 +269,11 @@ func (t *Transport) Admit(rosters ...*cosign.Roster) {
 	shown := t.identity.key()
 	t.identity.rosters.Store(&rosters)
 	t.socket.open()
-	rekeyed, now := !shown.Equal(t.identity.key()), time.Now()
+	rekeyed := !shown.Equal(t.identity.key())
 	t.withEach(func(p *peer) {
 		for _, c := range p.conns {
-			// Peers will drop the old key all at once. Before that, its connections
-			// are replaced one by one, and each stays in use until then.
 			if rekeyed {
-				c.renewAt = now.Add(core.Retirement/24 + rand.N(core.Retirement/2))
+				time.AfterFunc(t.renewWithin/16+rand.N(t.renewWithin), func() { p.renew(c) })
 			}
 			if err := t.identity.check(p.name, c.key); err != nil {
 				c.close(codeRefused, err.Error())

@@ -97,6 +97,23 @@ func TestHandoverChangesWhoIsAdmitted(t *testing.T) {
 	b.insist(t, a, stream(2))
 }
 
+func TestConnectionsMoveToANewKeyBeforeTheOldIsDropped(t *testing.T) {
+	t.Parallel()
+	next := testnet.Generation(2, 2, 2)
+	a, b := start(t, "w0", "127.0.0.1:0", network.TransportKeys[0], next.TransportKeys[0]), witness(t, 1)
+	b.Locate(a.self, a.Address())
+	b.Keep([]core.Peer{a.self})
+	b.insist(t, a, stream(1))
+	a.renewWithin = 100 * time.Millisecond
+	b.Admit(next.Roster, network.Roster)
+	a.Admit(next.Roster, network.Roster)
+	eventually(t, "the new key is shown", func() (shown bool) {
+		b.with(a.self, func(p *peer) { shown = p.current() != nil && p.current().key.Equal(next.TransportKeys[0].Public()) })
+		return shown
+	})
+	b.insist(t, a, stream(2))
+}
+
 func TestSimultaneousDialsLoseNothing(t *testing.T) {
 	t.Parallel()
 	for i := 0; i < 20; i += 2 {

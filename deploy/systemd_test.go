@@ -1,0 +1,23 @@
+package deploy
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestUnitsAreValidAndHardened(t *testing.T) {
+	need(t, "systemd-analyze")
+	for _, unit := range must(filepath.Glob("*.service")) {
+		path := write(t, filepath.Join(t.TempDir(), unit), adapt(t, unit, "/usr/local/bin", scratch))
+		os.Chmod(path, 0o644)
+		// It warns of a setting that it does not know, and still exits with 0.
+		if out, err := output("systemd-analyze", "verify", path); err != nil || out != "" {
+			t.Errorf("%s: %v\n%s", unit, err, out)
+		}
+		// Exposure is out of 100, and a unit with no hardening scores 96.
+		if out, err := output("systemd-analyze", "security", "--offline=true", "--threshold=20", path); err != nil {
+			t.Errorf("%s: %v\n%s", unit, err, out)
+		}
+	}
+}

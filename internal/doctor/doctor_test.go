@@ -1,0 +1,31 @@
+package doctor
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/writeapi"
+)
+
+// The other checks are tried on real nodes, in package deploy.
+func TestClock(t *testing.T) {
+	for _, c := range []struct {
+		replicaAhead time.Duration
+		verdict      Verdict
+		seen         string
+	}{{0, Good, ""}, {time.Hour, Bad, "behind"}, {-time.Hour, Bad, "ahead of"}} {
+		replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			now := time.Now().Add(c.replicaAhead)
+			json.NewEncoder(w).Encode(writeapi.Reach{Began: now, Ended: now})
+		}))
+		defer replica.Close()
+		e := &exam{replicas: &writeapi.Client{Servers: []string{replica.URL}}}
+		if f := e.checkClock(t.Context()); f.Verdict != c.verdict || !strings.Contains(f.Seen, c.seen) {
+			t.Errorf("with a replica that is %v ahead: %+v", c.replicaAhead, f)
+		}
+	}
+}
