@@ -28,12 +28,14 @@ func (r *Root) watch(o *round, now time.Time) time.Time {
 	if !o.done && !o.dragging && now.Sub(o.began) >= o.usual {
 		o.dragging = true
 		r.requeue(o)
+		if !o.alarmed {
+			r.askGivenUp(o, now)
+		}
 	}
 	for _, t := range o.tallies {
 		if !now.Before(t.hearAt) {
-			if t.hearAt = core.Never; t.direct == 0 {
-				r.askMissing(o, t, now)
-			}
+			t.hearAt = core.Never
+			r.prompt(o, t, now)
 		}
 		if !now.Before(t.askAt) {
 			r.chase(o, t, now)
@@ -47,8 +49,7 @@ func (r *Root) watch(o *round, now time.Time) time.Time {
 				r.askMissing(o, t, now)
 			}
 		}
-		// Those who were given up may be back, and may be needed now.
-		r.ask(o.proposal, those(r.witnesses, func(w *witness) bool { return !w.expected(now) && w.contact.Address != "" }))
+		r.askGivenUp(o, now)
 	}
 	next := core.Never
 	for _, t := range o.tallies {
@@ -58,7 +59,25 @@ func (r *Root) watch(o *round, now time.Time) time.Time {
 		}
 		next = core.Earliest(next, t.hearAt, t.askAt, t.judgeAt)
 	}
+	if !o.done && !o.dragging {
+		next = core.Earliest(next, o.began.Add(o.usual))
+	}
 	return next
+}
+
+// prompt deals with relays that have not said that they have the proposal. One is
+// most likely a lost packet. If it is all of them, the group cannot wait to see.
+func (r *Root) prompt(o *round, t *tally, now time.Time) {
+	var silent []*witness
+	for _, c := range t.carriers {
+		if !c.heard {
+			silent = append(silent, c.witness)
+		}
+	}
+	r.ask(o.carried, silent)
+	if t.direct == 0 && !slices.ContainsFunc(t.carriers, func(c *carrier) bool { return c.heard && c.proven }) {
+		r.askMissing(o, t, now)
+	}
 }
 
 // chase deals with a group whose time is up.
@@ -125,6 +144,11 @@ func (r *Root) askMissing(o *round, t *tally, now time.Time) {
 	r.counters.AskedDirectly += uint64(len(missing))
 	t.direct++
 	t.askAt = now.Add(min(t.patience*time.Duration(t.direct), max(t.patience, longestRetry)))
+}
+
+// askGivenUp asks those who were not expected to sign. They may be back, and needed.
+func (r *Root) askGivenUp(o *round, now time.Time) {
+	r.ask(o.proposal, those(r.witnesses, func(w *witness) bool { return !w.expected(now) && w.contact.Address != "" }))
 }
 
 // askLatecomer gives a witness that has just come back the rounds that are

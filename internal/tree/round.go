@@ -15,6 +15,7 @@ type round struct {
 	adder
 	id       wire.Round
 	proposal *wire.Proposal
+	carried  *wire.Proposal // as relays get it
 	began    time.Time
 	slack    time.Duration // see [strain]
 	scouts   []*witness
@@ -79,7 +80,8 @@ func (r *Root) Collect(p *wire.Proposal) {
 	direct = append(direct, those(o.scouts, func(w *witness) bool { return w.group.trusted() })...)
 	carried := *p
 	carried.Relay = true
-	r.ask(&carried, relays)
+	o.carried = &carried
+	r.ask(o.carried, relays)
 	r.ask(p, direct)
 	r.counters.Rounds++
 	r.counters.AskedDirectly += uint64(len(direct))
@@ -169,7 +171,7 @@ func (r *Root) onReport(o *round, w *witness, m *wire.Report) {
 		return
 	}
 	t := c.tally
-	t.hearAt = core.Never
+	c.heard = true
 	if len(m.Signers) == 0 || c.report != nil && (!c.usable() || len(m.Signers) <= len(c.report.signers)) {
 		return
 	}
@@ -224,13 +226,14 @@ func (r *Root) recount(o *round, t *tally) {
 func (r *Root) wakeRounds() time.Time {
 	next := core.Never
 	for _, o := range r.rounds {
-		// The threshold first, and again after each batch of checks.
+		// Any check can bring the round to its threshold.
 		r.finish(o)
 		r.checkQueue(o)
 		r.finish(o)
 		now := r.env.Clock.Now()
 		if !now.Before(o.wakeAt) {
 			o.wakeAt = r.watch(o, now)
+			r.finish(o)
 		}
 		if next = core.Earliest(next, o.wakeAt); len(o.queue) > 0 {
 			next = now

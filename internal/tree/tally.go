@@ -28,6 +28,7 @@ type tally struct {
 type carrier struct {
 	*relay
 	tally  *tally
+	heard  bool  // it has acknowledged the proposal
 	report *part // its latest, and so its largest
 	onTime int   // the signers that it had reported by the group's deadline
 }
