@@ -59,6 +59,10 @@ func (r *run) account(result *report.Report) {
 		Busy:     share(after.total - before.total - (after.idle - before.idle)), Stolen: share(after.stolen - before.stolen),
 	}
 
+	if late(0.99) > 20 || packets.Overrun > 0 {
+		r.note("the emulator could not keep up, so the network was worse than the scenario's: the times overstate")
+	}
+
 	crashes := r.fleet.crashed()
 	result.Crashes = len(crashes)
 	for _, crash := range crashes[:min(len(crashes), 5)] {

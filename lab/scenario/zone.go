@@ -15,10 +15,11 @@ import (
 	"halden.example/halden/snapshot"
 )
 
+const apex snapshot.Name = "\x00"
+
 const (
-	apex            snapshot.Name = "\x00"
-	rootDelegations               = 1438
-	ttl                           = 172800
+	rootDelegations = 1438
+	ttl             = 172800
 )
 
 // FirstZone returns the zone from which the changes start, and says where it came
