@@ -205,7 +205,9 @@ func (w *Witness) planSettling() {
 // settle makes room in the signing record, by moving the duty to keep certified
 // statements to the ledger. A crash between the two steps leaves them in both.
 func (w *Witness) settle() {
-	if w.head.Number <= w.record.Settled || w.record.size < w.settleAt && !w.record.log.Full() {
+	// The first statement is a whole zone, and is best flushed before the log is in use.
+	first := w.record.Settled == 0 && w.batches.stored != nil
+	if w.head.Number <= w.record.Settled || w.record.size < w.settleAt && !w.record.log.Full() && !first {
 		return
 	}
 	if err := w.ledger.Sync(); err != nil {
