@@ -23,6 +23,7 @@ type chain struct {
 	known   uint64            // the highest number known to be published
 	unfit   *agenda.Statement // one that does not extend the chain
 
+	servesFrom  *uint64   // the head that it must reach to answer clients, once that is known
 	ledgerRetry time.Time // set while the ledger refuses writes
 }
 
@@ -281,11 +282,22 @@ func (r *Replica) judgeServing() {
 	// A replica that was removed hears of nothing new, and would not know that it lags.
 	if r.head.Number+cosign.Window < r.known || !slices.Contains(r.replicas(), r.env.Self) {
 		r.serving.Store(false)
+		r.servesFrom = nil
 		return
 	}
-	// A certificate in the agenda may have been served by the leader.
-	next := r.agenda.Statement(r.head.Number + 1)
-	if r.log.CaughtUp() && !r.log.Doubt() && r.head.Number >= r.known && (next == nil || next.Certificate == nil) {
+	if !r.log.CaughtUp() || r.log.Doubt() {
+		return
+	}
+	if r.servesFrom == nil {
+		// A certificate in the agenda may have been served by the leader. The mark
+		// is set once, because on a busy log there is always one more.
+		mark := max(r.head.Number, r.known)
+		for s := r.agenda.Statement(mark + 1); s != nil && s.Certificate != nil; s = r.agenda.Statement(mark + 1) {
+			mark++
+		}
+		r.servesFrom = &mark
+	}
+	if r.head.Number >= *r.servesFrom {
 		r.serving.Store(true)
 	}
 }
