@@ -67,10 +67,10 @@ var mutants = []mutant{
 // TestMutants shows that the simulator can fail. It builds the lab once for each
 // mutant, so it runs only when asked:
 //
-//	go test ./lab/sim -run Mutants -mutants 20000 -v
+//	go test ./lab/sim -run Mutants -mutants 200000 -v
 func TestMutants(t *testing.T) {
 	if *mutantSeeds == 0 {
-		t.Skip("run with -mutants 20000")
+		t.Skip("run with -mutants 200000")
 	}
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
