@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -39,6 +40,9 @@ type node struct {
 
 // open takes hold of all that a machine needs. The caller must close the node.
 func open(c *config.Node, self core.Peer, keys []ed25519.PrivateKey, hooks Hooks) (_ *node, err error) {
+	if !c.Profile {
+		runtime.MemProfileRate = 0 // its tables grow to a tenth of a witness's memory
+	}
 	n := &node{config: c, hooks: hooks}
 	defer func() {
 		if err != nil {
