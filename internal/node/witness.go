@@ -8,12 +8,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime/debug"
-	"time"
 
 	"golang.org/x/net/netutil"
 
 	"halden.example/halden/internal/config"
 	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/ledger"
 	"halden.example/halden/internal/metrics"
 	"halden.example/halden/internal/readapi"
 	"halden.example/halden/internal/transport"
@@ -72,7 +72,7 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 		return err
 	}
 	n.attach(w)
-	keepHeapSmall()
+	go keepHeapSmall(ctx, w.Ledger())
 
 	mux := n.newMux(w.Serving, func() metrics.Source { return WitnessStatus{"witness", key.Name, w.Status(), n.transport.Stats()} })
 	readapi.Register(mux, readapi.Config{
@@ -86,15 +86,20 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 
 // keepHeapSmall trades a little time for memory. Most of a witness's heap is the
 // snapshot and the roster, which stay, and a statement leaves little garbage. By
-// default that garbage would pile up until it had doubled the heap. Starting is
-// different: it is all handshakes, and everyone may be doing it at once.
-func keepHeapSmall() {
+// default that garbage would pile up until it had doubled the heap. Catching up is
+// different, so this waits until the log has moved a few times.
+func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	debug.SetGCPercent(300)
-	time.AfterFunc(20*time.Second+rand.N(20*time.Second), func() {
-		debug.SetGCPercent(25)
-		debug.FreeOSMemory()
-	})
+	// Not the same number everywhere, for those that share a machine.
+	for range 3 + rand.N(7) {
+		select {
+		case <-l.Changed():
+		case <-ctx.Done():
+			return
+		}
+	}
+	debug.SetGCPercent(25)
+	debug.FreeOSMemory()
 }
