@@ -16,6 +16,7 @@ import (
 const (
 	packetPayload  = 1250
 	packetOverhead = 80 // IP, UDP and QUIC
+	expressPackets = 16 // a proposal of up to this many goes as datagrams, with one for parity
 	windowPackets  = 10 // what a connection that loses packets passes in a round trip
 	ackDelay       = 25 * time.Millisecond
 	firstTimeout   = 200 * time.Millisecond // of a handshake
@@ -93,7 +94,9 @@ func (n *node) SendRaw(lane wire.Lane, data []byte, to ...core.Peer) {
 }
 
 func (n *node) post(p parcel, to []core.Peer) {
-	if p.lane == wire.Datagram && p.size > packetPayload {
+	if _, proposal := p.message.(*wire.Proposal); proposal && p.size <= expressPackets*packetPayload {
+		p.lane = wire.Datagram
+	} else if p.lane == wire.Datagram && p.size > packetPayload {
 		p.lane = wire.Stream
 	}
 	for _, name := range to {
@@ -195,11 +198,18 @@ func (n *node) flush(l *link) {
 
 func (n *node) transmit(l *link, p parcel) {
 	w, peer := n.world, l.peer
+	if n.time() < l.conn.ready {
+		p.lane = max(p.lane, wire.Stream) // there are no keys for datagrams yet
+	}
 	if l.window[p.lane]-p.sent > p.patience() {
 		return // it went stale in the queue
 	}
 	packets := 1 + p.size/packetPayload
-	size := p.size + packets*packetOverhead
+	parity := 0
+	if p.lane == wire.Datagram && packets >= 3 {
+		parity = 1
+	}
+	size := p.size + packets*packetOverhead + parity*packetPayload
 	n.sentBytes += size
 	n.sentMessages++
 	if p.lane != wire.Datagram {
@@ -217,8 +227,12 @@ func (n *node) transmit(l *link, p parcel) {
 	}
 	arrives := leaves + way + w.jitter(w.scenario.Network.Jitter.D())
 	if p.lane == wire.Datagram {
-		if w.lost(n, peer) {
-			return
+		for range packets + parity {
+			if w.lost(n, peer) {
+				if parity--; parity < 0 {
+					return
+				}
+			}
 		}
 	} else {
 		var held time.Duration
