@@ -363,6 +363,9 @@ func (r *Replica) Serving() bool { return r.serving.Load() }
 // Want fetches a published statement that the ledger lacks.
 func (r *Replica) Want(number uint64) { r.catchup.Want(number) }
 
+// Address returns this replica's own. It is safe for concurrent use.
+func (r *Replica) Address() string { return string(r.env.Self[1:]) }
+
 // AddressOf returns the address that a witness last announced, or "".
 func (r *Replica) AddressOf(witness string) string { return r.root.AddressOf(core.Peer(witness)) }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/config"
 	"halden.example/halden/internal/writeapi"
 )
 
@@ -23,7 +24,7 @@ func TestClock(t *testing.T) {
 			json.NewEncoder(w).Encode(writeapi.Reach{Began: now, Ended: now})
 		}))
 		defer replica.Close()
-		e := &exam{replicas: &writeapi.Client{Servers: []string{replica.URL}}}
+		e := &exam{config: &config.Node{Advertise: "alice.example:7400"}, replicas: &writeapi.Client{Servers: []string{replica.URL}}}
 		if f := e.checkClock(t.Context()); f.Verdict != c.verdict || !strings.Contains(f.Seen, c.seen) {
 			t.Errorf("with a replica that is %v ahead: %+v", c.replicaAhead, f)
 		}

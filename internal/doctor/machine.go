@@ -86,7 +86,9 @@ func (e *exam) checkClock(ctx context.Context) Finding {
 	if err != nil {
 		return found(Bad, "cannot ask a replica: %v", err).fix("check that --server is the URL of a replica, and not of a witness or a cache")
 	}
-	e.reach = &reach
+	if e.reach = &reach; reach.Replica == e.config.Advertise {
+		return found(Skipped, "--server is this replica itself").fix("give the URL of another")
+	}
 	limit := witnessClock
 	if e.isReplica {
 		limit = replicaClock

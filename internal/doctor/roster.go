@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/config"
@@ -65,7 +66,7 @@ func (e *exam) checkRoster(ctx context.Context) Finding {
 			f = found(Bad, "roster %d does not list these keys, though a later one may", newest.Generation)
 		}
 		if err != nil {
-			return f.fix("check --server, and that the file is this log's roster and not one that is only proposed (%v)", err)
+			return f.fix("if the log has begun, check --server, and that %s is its first roster: %s", e.config.Roster, strings.ReplaceAll(err.Error(), "\n", " "))
 		}
 		return f.fix("%s", needsServer.Fix)
 	}

@@ -11,6 +11,7 @@ import (
 
 // A Reach is how a witness looks from outside, which it cannot find out alone.
 type Reach struct {
+	Replica  string `json:"replica"` // the address of the one that looked
 	Address  string `json:"address"` // that it announced; empty if it has not been heard from
 	Answered bool   `json:"answered"`
 
@@ -34,7 +35,7 @@ func (c *Client) Reach(ctx context.Context, witness string) (r Reach, ahead, dou
 // cannot aim it.
 func (s Server) getReach(turns *pacer) handler {
 	return func(r *http.Request) (any, error) {
-		reach, name := Reach{Began: time.Now()}, r.PathValue("witness")
+		reach, name := Reach{Replica: s.Replica.Address(), Began: time.Now()}, r.PathValue("witness")
 		err := turns.wait(r.Context())
 		if err != nil {
 			return nil, err
