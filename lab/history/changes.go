@@ -8,6 +8,14 @@ import (
 	"halden.example/halden/snapshot"
 )
 
+// Guest is the one name, in wire form, that clients outside the lab may change
+// during a run. The lab's own traffic never touches it.
+const Guest snapshot.Name = "\x09lab-guest\x00"
+
+func byGuest(change snapshot.Change) bool {
+	return len(change.Edits) == 1 && change.Edits[0].Name == Guest
+}
+
 // noteChanges checks that each change in a statement is there for the first
 // time, and is what a client sent. The first changes of all load the zone, and
 // no client sent them. It returns when the newest was sent.
@@ -21,7 +29,7 @@ func (c *checker) noteChanges(number uint64, list []byte, loading bool) (newest 
 		c.numberOf[change.ID] = number
 		s := c.submissions[change.ID]
 		switch {
-		case s == nil && !loading && !c.equivocated():
+		case s == nil && !loading && !byGuest(change) && !c.equivocated():
 			c.violate(Durable, "statement %d has change %x, which nobody submitted", number, change.ID)
 		case s == nil:
 		case s.Change != nil && !bytes.Equal(s.Change, snapshot.AppendChange(nil, change)):

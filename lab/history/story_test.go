@@ -37,6 +37,14 @@ func marker(key string) []byte {
 	}}})
 }
 
+func guest(key string, names ...snapshot.Name) []byte {
+	change := snapshot.Change{ID: snapshot.ChangeID(key)}
+	for _, name := range names {
+		change.Edits = append(change.Edits, snapshot.Edit{Op: snapshot.Remove, Name: name, Type: 1})
+	}
+	return snapshot.AppendChange(nil, change)
+}
+
 func (s *story) tell() *History {
 	s.Recorder, s.snapshot = NewRecorder(network.Roster, 3, 1000), snapshot.Empty()
 	for n := uint64(1); n <= ticks; n++ {
