@@ -133,7 +133,8 @@ func (w *world) undo(s *scenario.Strike) {
 // witnesses, in a scenario that can wipe a majority of its replicas.
 func (w *world) mayRebuild() bool {
 	return slices.ContainsFunc(w.scenario.Faults, func(f scenario.Fault) bool {
-		return f.Do == scenario.Wipe && f.Who.Pick == scenario.Authorities && (f.Who.Count == nil || 2**f.Who.Count > len(w.replicas))
+		return f.Do == scenario.Wipe && (f.Who.Pick == scenario.Leader && len(w.replicas) == 1 ||
+			f.Who.Pick == scenario.Authorities && (f.Who.Count == nil || 2**f.Who.Count > len(w.replicas)))
 	})
 }
 
