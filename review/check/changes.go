@@ -1,0 +1,123 @@
+package check
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"halden.example/review/format"
+)
+
+// A place is where in the log a change is.
+type place struct {
+	number uint64
+	order  int // among all changes
+}
+
+// ownSubmissions works out, from the text that the recorder sent, the bytes that
+// the log must hold.
+func (c *checker) ownSubmissions() (all []*Submission) {
+	const typeTXT = 16
+	byKey := map[string]*Submission{}
+	for _, e := range c.Exchanges {
+		if e.Key == "" {
+			continue
+		}
+		s := byKey[e.Key]
+		if s == nil {
+			var name, text string
+			r := format.Record{Type: typeTXT}
+			if _, err := fmt.Sscanf(e.Sent, "replace %s %d TXT %q", &name, &r.TTL, &text); err != nil {
+				continue // then the change will be found to come from nobody
+			}
+			r.Data = append([]byte{byte(len(text))}, text...)
+			s = &Submission{Key: e.Key, Change: format.Replacement(e.Key, wireName(name), r), Sent: e.Began}
+			byKey[e.Key], all = s, append(all, s)
+		}
+		s.Sent = min(s.Sent, e.Began)
+		if e.Status/100 == 4 {
+			c.violate(Durable, "%s refused the good change %q with %d: %s", e.Server, e.Key, e.Status, e.Body)
+		}
+		var receipt struct{ Number uint64 }
+		if e.Status/100 == 2 && json.Unmarshal(e.Body, &receipt) == nil {
+			s.Acked = min(cmp.Or(s.Acked, never), e.Ended)
+			if s.Number = cmp.Or(s.Number, receipt.Number); receipt.Number != 0 && receipt.Number != s.Number {
+				c.violate(Durable, "change %q has receipts for statements %d and %d", e.Key, s.Number, receipt.Number)
+			}
+		}
+	}
+	return all
+}
+
+// checkChanges requires the log to have each acknowledged change once, as it was
+// sent, and nothing else.
+func (c *checker) checkChanges() {
+	own := c.ownSubmissions()
+	all, byID := slices.Clone(own), map[[16]byte]*Submission{}
+	for i := range c.Submissions {
+		all = append(all, &c.Submissions[i])
+	}
+	for _, s := range all {
+		byID[format.ChangeID(s.Key)] = s
+	}
+	equivocated := c.first("equivocate")
+	for number := uint64(1); number <= c.head(); number++ {
+		var newest int64
+		for _, change := range c.log[number].changes {
+			if before, twice := c.places[change.ID]; twice {
+				c.violate(Durable, "change %x is in statement %d, and again in %d", change.ID, before.number, number)
+				continue
+			}
+			c.places[change.ID] = place{number, len(c.places)}
+			if s := byID[change.ID]; s != nil {
+				c.require("changes held against what was sent", bytes.Equal(s.Change, change.Bytes), Durable, "statement %d has change %q, but not as it was sent", number, s.Key)
+				newest = max(newest, s.Sent)
+			} else if len(c.Submissions) > 0 && len(c.places) > 1 && c.log[number].seen < equivocated {
+				// Only with the lab's history are all the senders known. The first change is the zone.
+				c.violate(Durable, "statement %d has change %x, which nobody sent", number, change.ID)
+			}
+		}
+		c.checkFreshness(number, newest)
+	}
+	for _, s := range all {
+		at, published := c.places[format.ChangeID(s.Key)]
+		if s.Number != 0 && s.Number <= c.head() && s.Number != at.number {
+			c.violate(Durable, "change %q has a receipt for statement %d, and is not in it", s.Key, s.Number)
+		}
+		if s.Acked != 0 {
+			c.require("acknowledged changes", published || !c.overtaken(s, equivocated), Durable, "change %q was acknowledged at %s, and is lost", s.Key, clock(s.Acked))
+		}
+	}
+	c.checkOrder(own)
+}
+
+// overtaken reports whether the honest log has gone on for so long after a change
+// was acknowledged, that the change cannot still be waiting.
+func (c *checker) overtaken(s *Submission, until int64) bool {
+	from, later := s.Acked, 0
+	if s.Burst {
+		from += 30 * second
+	}
+	for _, p := range c.log {
+		if p.seen > from && p.seen < until {
+			later++
+		}
+	}
+	return later > window+2
+}
+
+// checkOrder requires changes to one name to take effect in the order of their
+// acknowledgements, where one was acknowledged before the other was sent.
+func (c *checker) checkOrder(own []*Submission) {
+	own = slices.DeleteFunc(own, func(s *Submission) bool { return c.places[format.ChangeID(s.Key)].number == 0 })
+	slices.SortFunc(own, func(a, b *Submission) int {
+		return c.places[format.ChangeID(a.Key)].order - c.places[format.ChangeID(b.Key)].order
+	})
+	var sent int64 // the latest of those so far
+	for _, s := range own {
+		c.require("changes held against their order", s.Acked == 0 || s.Acked >= sent, InOrder, "change %q follows one that was sent after it was acknowledged", s.Key)
+		sent = max(sent, s.Sent)
+	}
+}

@@ -1,0 +1,132 @@
+package check
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"halden.example/review/format"
+)
+
+// Each case plants one thing in a sound story. There is one for every violation
+// that the checker can report. Those without a promise must be let through.
+func TestPlanted(t *testing.T) {
+	other := format.Sum([]byte("another"))
+	rival := func(witnesses byte) Release { return Release{9, at(9), other[:], other[:], []byte{witnesses}} }
+	adding := func(key string) tale {
+		return tale{payload: func(p []byte) []byte { return append(p, change(key)...) }}
+	}
+	for _, c := range []struct {
+		name, promise, detail string
+		tale                  tale
+		plant                 func(*tale)
+	}{
+		{"nothing", "", "", tale{}, nil},
+
+		{"too few signers", Threshold, "2 signed", tale{}, func(t *tale) { t.Documents[8].Data = certify(9, t.roots[9], at(9), 0, 1) }},
+		{"one signer's piece twice", Threshold, "not that of its signers", tale{}, func(t *tale) { t.Documents[8].Data = certify(9, t.roots[9], at(9), 0, 1, 2, 2) }},
+		{"no authority", Threshold, "authority did not sign", tale{}, func(t *tale) {
+			t.serve("w1", "/checkpoint", 20, 200, bytes.Replace(t.certificates[20], []byte("log\n20\n"), []byte("log\n21\n"), 1))
+		}},
+		{"an older certificate", Threshold, "on a certificate of 8", tale{}, func(t *tale) { t.Reads[8].Certificate = t.Reads[7].Certificate }},
+		{"a signer that did not sign", Threshold, "released no such", tale{}, func(t *tale) { t.Releases[8].Witnesses = []byte{3} }},
+
+		{"signing twice", OneStatement, "w1 signed two", tale{}, func(t *tale) { t.lie("equivocate", 9); t.Releases = append(t.Releases, rival(2)) }},
+		{"signing a fork", OneStatement, "signed a rival", tale{}, func(t *tale) { t.lie("fork", 9); t.Releases = append(t.Releases, rival(8)) }},
+		{"two certificates", OneStatement, "another log", tale{}, func(t *tale) { t.serve("w1", "/certificate/9", 20, 200, certify(9, other, at(9), 1, 2, 3)) }},
+		{"two certificates, one refused", OneStatement, "another log", tale{}, func(t *tale) {
+			t.Reads = append(t.Reads, Read{Kind: "lookup", Error: "refused", Certificate: t.document(certify(9, other, at(9), 1, 2, 3))})
+		}},
+		{"two entries", OneStatement, "two statements numbered 9", tale{}, func(t *tale) {
+			t.Entries = append(t.Entries, Entry{[]byte(rewrite("snapshot", other)(string(t.Entries[8].Statement))), t.Entries[8].Payload})
+		}},
+		{"another statement served", OneStatement, "served a statement 4", tale{}, func(t *tale) { t.serve("w1", "/statement/4", 20, 200, t.Entries[2].Statement) }},
+		{"another statement accepted", OneStatement, "accepted a statement 9", tale{}, func(t *tale) { t.Reads[8].Statement = other[:] }},
+
+		{"a change lost", Durable, "is lost", tale{}, func(t *tale) { t.post("lost", at(5), 202, "{}") }},
+		{"a change never acknowledged", "", "", tale{}, func(t *tale) { t.post("lost", at(5), 503, "") }},
+		{"a change twice", Durable, "again in 9", adding("c3"), nil},
+		{"a change invented", Durable, "nobody sent", adding("x"), nil},
+		{"a change altered", Durable, "not as it was sent", tale{payload: func(p []byte) []byte { return bytes.Replace(p, []byte("\x02c9"), []byte("\x02c0"), 1) }}, nil},
+		{"a change refused", Durable, "refused the good", tale{}, func(t *tale) { t.post("c3", at(20), 409, "") }},
+		{"a wrong receipt", Durable, "is not in it", tale{}, func(t *tale) { t.post("c3", at(20), 200, `{"number": 4}`) }},
+		{"two receipts", Durable, "3 and 4", tale{}, func(t *tale) { t.post("c3", at(20), 200, `{"number": 3}`); t.post("c3", at(21), 200, `{"number": 4}`) }},
+		{"a signer forgets", Durable, "with 404", tale{}, func(t *tale) { t.serve("w2", "/certificate/3", 20, 404, nil) }},
+		{"a signer is cut off", "", "", tale{}, func(t *tale) {
+			t.serve("w2", "/certificate/3", 20, 404, nil)
+			t.Faults = []Fault{{Do: "cut", Victims: []string{"w2"}, From: at(2)}}
+		}},
+		{"a replica never catches up", Durable, "with 503", tale{}, func(t *tale) { t.serve("r1", "/statement/3", 9, 503, nil); t.serve("r1", "/statement/3", 29, 503, nil) }},
+		{"the lab's fetch fails", Durable, "after the run", tale{}, func(t *tale) { t.Reads = append(t.Reads, Read{Kind: "fetch", Error: "404"}) }},
+		{"the log has a hole", Durable, "only up to 30", tale{}, func(t *tale) { t.serve("w1", "/checkpoint", 40, 200, certify(40, other, at(40), 0, 1, 2)) }},
+
+		{"a fork", InOrder, "does not extend", tale{statement: rewrite("history", other)}, nil},
+		{"a malformed statement", InOrder, "malformed", tale{}, func(t *tale) { t.Entries = append(t.Entries, Entry{Statement: []byte("x")}) }},
+		{"a gap", InOrder, "10 after 8", tale{}, func(t *tale) { t.Reads[8].Error = "skipped" }},
+		{"a client goes back", InOrder, "resolver went back", tale{}, func(t *tale) { t.lookUp(14, 12, "c12") }},
+		{"a server goes back", InOrder, "w1 went back", tale{}, func(t *tale) { t.serve("w1", "/checkpoint", 20, 200, t.certificates[5]) }},
+		{"another number", InOrder, "with number 5", tale{}, func(t *tale) { t.serve("w1", "/certificate/6", 20, 200, t.certificates[5]) }},
+		{"a bad excerpt", InOrder, "bad excerpt", tale{}, func(t *tale) {
+			t.certificates[6] = t.certificates[5]
+			t.serve("w1", "/entry/6", 20, 200, t.excerpt(6, nil))
+		}},
+		{"changes swapped", InOrder, "follows one", adding("early"), func(t *tale) { t.post("early", at(3), 202, "{}") }},
+
+		{"a late tick", OnTime, "3001 ms", tale{}, func(t *tale) { t.Reads[8].At = at(9) + 3001 }},
+		{"a tick just in time", "", "", tale{}, func(t *tale) { t.Reads[8].At = at(9) + 3000 }},
+		{"a tick never served", OnTime, "never", tale{}, func(t *tale) { t.Ticks[8].Marker = "lost" }},
+		{"an outage made up", OnTime, "do not bear out", tale{}, func(t *tale) { t.Ticks[8].Covered = false }},
+		{"a stall", OnTime, "stalled", tale{}, func(t *tale) { t.Run.End += 10 * second }},
+
+		{"a hidden change", NothingHidden, "do not give its snapshot", tale{statement: rewrite("snapshot", other)}, nil},
+		{"another payload", NothingHidden, "another's payload", tale{}, func(t *tale) { t.serve("w1", "/entry/6", 20, 200, t.excerpt(6, change("x"))) }},
+		{"a false answer", NothingHidden, "does not have", tale{}, func(t *tale) { t.lookUp(14, 14, "c13") }},
+		{"a false proof", NothingHidden, "bad proof", tale{}, func(t *tale) { t.serve("w1", "/lookup/guest.", 14, 200, t.excerpt(14, proof("c13"))) }},
+		{"backdated", NothingHidden, "is dated", tale{}, func(t *tale) { t.Documents[8].Data = certify(9, t.roots[9], at(3), 0, 1, 2) }},
+		{"postdated", NothingHidden, "before its time", tale{}, func(t *tale) { t.Documents[8].Data, t.Exchanges = certify(9, t.roots[9], at(15), 0, 1, 2), nil }},
+		{"empty evidence", NothingHidden, "does not hold", tale{}, func(t *tale) { t.serve("w1", "/evidence", 20, 200, twoStamps(other, other)) }},
+		{"framed", NothingHidden, "not told to cheat", tale{}, func(t *tale) { t.serve("w1", "/evidence", 20, 200, twoStamps(other, t.roots[9])) }},
+		{"no evidence", NothingHidden, "had no evidence", tale{}, func(t *tale) { t.lie("fork", 9) }},
+		{"caught", "", "", tale{}, func(t *tale) {
+			t.lie("equivocate", 19)
+			t.Polls = []Poll{{"w1", at(29), []string{t.document(twoStamps(other, t.roots[9]))}}}
+		}},
+
+		{"a handover", "", "", tale{}, func(t *tale) { t.handOver(0, 1, 3) }},
+		{"a handover without consent", Consent, "2 signed", tale{}, func(t *tale) { t.handOver(0, 1) }},
+		{"another roster", Consent, "not in office", tale{statement: rewrite("roster", other)}, nil},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			if c.tale.tell(); c.plant != nil {
+				c.plant(&c.tale)
+			}
+			r, err := Check(&c.tale.Story)
+			if err != nil {
+				t.Fatal(err)
+			}
+			found := slices.ContainsFunc(r.Violations, func(v Violation) bool { return v.Promise == c.promise && strings.Contains(v.Detail, c.detail) })
+			if !found && (c.promise != "" || len(r.Violations) > 0) {
+				t.Errorf("want %q of %q, got %v", c.detail, c.promise, r.Violations)
+			}
+		})
+	}
+}
+
+func FuzzAuditLog(f *testing.F) {
+	f.Add("9 1800000009000 AAAA AAAA\n9 1800000009000 AAAA AAAB\n")
+	f.Fuzz(func(t *testing.T, log string) {
+		dir := t.TempDir()
+		if os.Mkdir(filepath.Join(dir, "witness-0"), 0o755) != nil || os.WriteFile(filepath.Join(dir, "witness-0", "audit.log"), []byte(log), 0o644) != nil {
+			t.Fatal("cannot write the log")
+		}
+		var s Story
+		err := s.loadAudits(dir)
+		if err == nil && (len(s.Releases) > 0) != (log != "") || slices.ContainsFunc(s.Releases, func(r Release) bool { return !r.has(0) }) {
+			t.Errorf("read %v", s.Releases)
+		}
+	})
+}

@@ -1,0 +1,139 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"halden.example/review/format"
+)
+
+// checkReleases holds the audit logs against each other, the log and its certificates.
+func (c *checker) checkReleases() {
+	if !c.Audited {
+		return
+	}
+	byNumber := map[uint64][]Release{}
+	for _, r := range c.Releases {
+		byNumber[r.Number] = append(byNumber[r.Number], r)
+	}
+	equivocated := c.first("equivocate")
+	for number, releases := range byNumber {
+		var unpublished format.Hash // what was first signed at a number that is still open
+		for i, r := range releases {
+			for w := range c.Run.Witnesses {
+				if r.has(w) {
+					twice := slices.ContainsFunc(releases[:i], func(o Release) bool { return o.has(w) && hashOf(o.Root) != hashOf(r.Root) })
+					c.require("pieces in audit logs", !twice || c.liar(fmt.Sprint("w", w), never), OneStatement, "w%d signed two statements numbered %d", w, number)
+				}
+			}
+			if i == 0 {
+				unpublished = hashOf(r.Root)
+			}
+			want := unpublished
+			if number <= c.head() {
+				want = c.log[number].frontier.Root()
+			}
+			// A fork and a hidden change can be seen for what they are; only an equivocation can fool a witness.
+			if hashOf(r.Root) != want && (equivocated == never || r.Time < equivocated-freshness) {
+				c.violate(OneStatement, "witnesses signed a rival of statement %d, though the authority was not told to equivocate", number)
+			}
+		}
+	}
+	for _, p := range c.log {
+		for _, cert := range p.certificates {
+			releases := slices.DeleteFunc(slices.Clone(byNumber[cert.Number]), func(r Release) bool { return r.Time != cert.Time || hashOf(r.Root) != cert.Root })
+			for _, signer := range cert.Signers {
+				w := c.position(cert.Number, signer)
+				released := w < 0 || slices.ContainsFunc(releases, func(r Release) bool { return r.has(w) })
+				c.require("signers held against audit logs", released || c.liar(fmt.Sprint("w", w), never), Threshold, "a certificate of %d lists w%d, which released no such piece", cert.Number, w)
+			}
+		}
+	}
+}
+
+// skew returns how far the clocks of all the signers of a certificate can have
+// been off, at some time: not at all, if one of them was right.
+func (c *checker) skew(cert *format.Certificate, at int64) int64 {
+	least := int64(never)
+	for _, signer := range cert.Signers {
+		var most int64
+		for _, f := range c.faultsOf[fmt.Sprint("w", c.position(cert.Number, signer))] {
+			if f.during(0, at) {
+				most = max(most, f.Offset, -f.Offset)
+			}
+		}
+		least = min(least, most)
+	}
+	return least
+}
+
+// checkFreshness bounds a certificate's time. Its signers cannot have signed before
+// the statement's changes were sent, nor its first certificate after it was seen.
+func (c *checker) checkFreshness(number uint64, sent int64) {
+	p, earliest := c.log[number], int64(never)
+	for _, cert := range p.certificates {
+		slack := freshness + c.skew(cert, p.seen)
+		c.require("times of certificates", cert.Time >= sent-slack, NothingHidden, "statement %d is dated %s, but has a change that was sent at %s", number, clock(cert.Time), clock(sent))
+		earliest = min(earliest, cert.Time-slack)
+	}
+	if len(p.certificates) > 0 && earliest > p.seen {
+		c.violate(NothingHidden, "statement %d was served at %s, over 5 s before its time", number, clock(p.seen))
+	}
+}
+
+// checkEvidence requires that evidence holds, that there is none against an honest
+// authority, and that an authority which cheated in plain sight has left some.
+func (c *checker) checkEvidence() {
+	type poll struct {
+		server string
+		at     int64
+		files  [][]byte
+	}
+	var polls []poll
+	for _, p := range c.Polls {
+		var files [][]byte
+		for _, id := range p.Evidence {
+			files = append(files, c.documents[id])
+		}
+		polls = append(polls, poll{p.Server, p.At, files})
+	}
+	for _, e := range c.Exchanges {
+		if kindOf(e) == "evidence" && e.Status/100 == 2 {
+			polls = append(polls, poll{e.Server, e.Began, format.SplitEvidence(e.Body)})
+		}
+	}
+
+	cheated, due, checked := c.first("equivocate", "fork", "hidden_change"), c.evidenceDue(), map[string]bool{}
+	for _, p := range polls {
+		for _, file := range p.files {
+			if checked[string(file)] {
+				continue
+			}
+			checked[string(file)] = true
+			kind, err := c.log[0].roster.CheckEvidence(file)
+			if err != nil {
+				kind, err = c.log[c.head()].roster.CheckEvidence(file)
+			}
+			if c.require("files of evidence: "+kind, err == nil, NothingHidden, "%s served evidence that does not hold: %v", p.server, err) && cheated == never {
+				c.violate(NothingHidden, "%s has evidence (%s) against an authority that was not told to cheat", p.server, kind)
+			}
+		}
+		if p.at > due && p.server[0] == 'w' && !c.faulty(p.server, cheated-calm, p.at) {
+			c.require("witnesses that had to have evidence", len(p.files) > 0, NothingHidden, "%s had no evidence at %s, though the authority cheated at %s", p.server, clock(p.at), clock(cheated))
+		}
+	}
+}
+
+// evidenceDue returns the time from which every witness without a fault must have
+// evidence: five seconds and a tick into a lie of all replicas, in a network that was well.
+func (c *checker) evidenceDue() int64 {
+	due := int64(never)
+	for _, f := range c.Faults {
+		at := f.From + c.Run.Interval + 5*second
+		well := slices.ContainsFunc(c.Ticks, func(t Tick) bool { return t.Covered && t.At < f.From && t.At >= f.From-deadline-c.Run.Interval })
+		if f.byAuthority() && f.How != "backdate" && len(f.Victims) == c.Run.Replicas && f.during(at, never) && well {
+			due = min(due, at)
+		}
+	}
+	return due
+}

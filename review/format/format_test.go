@@ -1,0 +1,87 @@
+package format
+
+import (
+	"encoding/hex"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// examples returns the blocks of a specification's last section.
+func examples(t testing.TB, file string) (blocks [][]byte) {
+	text, err := os.ReadFile("../../docs/" + file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, section, _ := strings.Cut(string(text), "## Example\n")
+	for i, block := range strings.Split(section, "```\n") {
+		if data, err := hex.DecodeString(strings.Join(strings.Fields(block), "")); i%2 == 1 && err == nil {
+			blocks = append(blocks, data)
+		} else if i%2 == 1 {
+			blocks = append(blocks, []byte(block))
+		}
+	}
+	return blocks
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func TestExampleLog(t *testing.T) {
+	e := examples(t, "spec.md")
+	roster, first, c := must(ParseRoster(e[0])), must(ParseStatement(e[1])), must(ParseCertificate(e[4]))
+	snapshot := must((*Trie)(nil).Apply(must(first.ChangesIn(e[2]))))
+	if !first.Owns(e[2]) || snapshot.Root() != first.Snapshot || first.Roster != roster.ID {
+		t.Errorf("statement 1 does not match: %+v", first)
+	}
+	root := Frontier{}.Append(Leaf(e[1])).Append(Leaf(e[3])).Root()
+	if err := roster.Verify(c); err != nil || c.Root != root || !slices.Equal(c.Signers, []int{0, 1}) || c.Message(roster.ID, c.Time) != string(e[5]) {
+		t.Errorf("%v: %+v", err, c)
+	}
+}
+
+func TestExampleSnapshot(t *testing.T) {
+	e := examples(t, "spec-snapshot.md")
+	changes := must(ParseChanges(e[0]))
+	root := must((*Trie)(nil).Apply(changes)).Root()
+	if changes[0].ID != ChangeID("example") || fmt.Sprintf("%x", root[:8]) != "89cd40422532e3cf" {
+		t.Errorf("got root %x", root[:])
+	}
+	proof := must(ParseProof(e[1], root))
+	if records := must(proof.Lookup("\x01a\x00")); !Equal(records, []Record{{1, 300, []byte{192, 0, 2, 1}}}) {
+		t.Errorf("got %v", records)
+	}
+	if _, err := proof.Lookup("\x01b\x00"); err == nil {
+		t.Error("the proof for a. spoke of b.")
+	}
+}
+
+// FuzzParse gives the same bytes to every parser. None may crash.
+func FuzzParse(f *testing.F) {
+	seeds := append(examples(f, "spec.md"), examples(f, "spec-snapshot.md")...)
+	roster := must(ParseRoster(seeds[0]))
+	for _, seed := range append(seeds, []byte("halden-excerpt/v1\n\x00\x00\x00\x08"), []byte(evidenceHeader+"kind fork\nnumber 1\nstamp a 1 b c d 1 e\n")) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		ParseRoster(data)
+		ParseStatement(data)
+		ParseExcerpt(data)
+		ParseProof(data, Hash{})
+		for _, file := range SplitEvidence(data) {
+			roster.CheckEvidence(file)
+		}
+		if c, err := ParseCertificate(data); err == nil {
+			roster.Verify(c)
+		}
+		if changes, err := ParseChanges(data); err == nil {
+			must((*Trie)(nil).Apply(changes))
+		}
+	})
+}

@@ -1,0 +1,91 @@
+// Review records what a Halden network serves to clients of its own, and checks
+// that record against the promises. It shares no code with Halden: see README.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"halden.example/review/check"
+	"halden.example/review/record"
+)
+
+const usage = `usage: review record --out FILE (--dir DIR | --replicas URL,… [--witnesses URL,…] [--token-file FILE])
+       review check [--record FILE] [--history DIR] [--roster FILE] [--audits DIR]
+Each command takes --help. The exit status is 1 if a promise was broken, and 2 after any other failure.`
+
+var errBroken = errors.New("a promise was broken")
+
+func main() {
+	err := errors.New(usage)
+	if len(os.Args) > 1 && os.Args[1] == "record" {
+		err = runRecord(os.Args[2:])
+	} else if len(os.Args) > 1 && os.Args[1] == "check" {
+		err = runCheck(os.Args[2:])
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		if err == errBroken {
+			os.Exit(1)
+		}
+		os.Exit(2)
+	}
+}
+
+func runRecord(args []string) error {
+	var c record.Config
+	flags := flag.NewFlagSet("record", flag.ExitOnError)
+	out := flags.String("out", "", "the `file` to write")
+	dir := flags.String("dir", "", "the `folder` of halden dev, or the --out of halden-lab run; waits for its nodes.json")
+	flags.Func("replicas", "the replicas' `URLs`, in order, with commas", record.List(&c.Replicas))
+	flags.Func("witnesses", "the witnesses' `URLs`, in the roster's order, with commas", record.List(&c.Witnesses))
+	flags.StringVar(&c.TokenFile, "token-file", "", "the `file` with the authority's token")
+	flags.Float64Var(&c.Writes, "writes", 2, "changes a second; 0 for none")
+	flags.Float64Var(&c.Reads, "reads", 20, "requests a second to random nodes, besides following")
+	flags.StringVar(&c.Name, "name", "lab-guest.", "the one `name` that is changed, in lower case")
+	flags.DurationVar(&c.For, "for", 0, "how long to record (default: until interrupted, or the lab's run is over)")
+	flags.Parse(args)
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if *dir != "" {
+		if err := c.Attach(ctx, *dir); err != nil {
+			return err
+		}
+	}
+	if *out == "" || len(c.Replicas) == 0 {
+		return errors.New(usage)
+	}
+	file, err := os.Create(*out)
+	if err != nil {
+		return err
+	}
+	return errors.Join(record.Run(ctx, c, file), file.Close())
+}
+
+func runCheck(args []string) error {
+	flags := flag.NewFlagSet("check", flag.ExitOnError)
+	recorded := flags.String("record", "", "a `file` of review record")
+	history := flags.String("history", "", "the lab's history `folder`")
+	roster := flags.String("roster", "", "the first roster's `file`, unless there is a history")
+	audits := flags.String("audits", "", "a `folder` that has witness-N/audit.log")
+	flags.Parse(args)
+
+	s, err := check.Load(*roster, *history, *recorded, *audits)
+	if err != nil {
+		return err
+	}
+	r, err := check.Check(s)
+	if err != nil {
+		return err
+	}
+	if r.Print(os.Stdout); len(r.Violations) > 0 {
+		return errBroken
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package record
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"halden.example/review/format"
+)
+
+const pause = 250 * time.Millisecond
+
+func (r *recorder) get(node int, path ...any) Exchange {
+	return r.ask(node, Exchange{Path: fmt.Sprint(path...)})
+}
+
+// anyNode picks a replica a third of the time, and else a witness.
+func (r *recorder) anyNode() int {
+	if len(r.Witnesses) == 0 || rand.IntN(3) == 0 {
+		return rand.IntN(len(r.Replicas))
+	}
+	return len(r.Replicas) + rand.IntN(len(r.Witnesses))
+}
+
+// followReplica keeps a request for the next statement waiting at one replica.
+// Together, these followers collect the whole log with its payloads.
+func (r *recorder) followReplica(node int) {
+	for r.ctx.Err() == nil {
+		if next := r.head.Load() + 1; r.entry(node, next) {
+			r.head.CompareAndSwap(next-1, next)
+		} else {
+			r.sleep(pause)
+		}
+	}
+}
+
+func (r *recorder) entry(node int, number uint64) bool {
+	answer := r.get(node, "/entry/", number)
+	e, err := format.ParseExcerpt(answer.Body)
+	if answer.Status != http.StatusOK || err != nil {
+		return false
+	}
+	s, _ := format.ParseStatement(e.Statements[0]) // the excerpt has parsed
+	return s.Owns(e.Attachments[0]) || r.head.Load() >= number || r.get(node, "/payload/", number).Status == http.StatusOK
+}
+
+// followAnyone asks another node for each statement, by the plainest of the URLs.
+func (r *recorder) followAnyone() {
+	for next := uint64(1); r.sleep(pause / 2); {
+		node := r.anyNode()
+		if next <= r.head.Load() && r.get(node, "/certificate/", next).Status == http.StatusOK && r.get(node, "/statement/", next).Status == http.StatusOK {
+			next++
+		}
+	}
+}
+
+// submit sends one change until it is acknowledged. It sends it again, at once and
+// much later, as a client would that had missed the answer.
+func (r *recorder) submit(count int) {
+	key := fmt.Sprint(r.prefix, "-", count)
+	change := Exchange{Path: "/changes", Key: key, Sent: fmt.Sprintf("replace %s 60 TXT %q\n", r.Name, key)}
+	anyReplica := func() int { return rand.IntN(len(r.Replicas)) }
+	if count%4 == 0 {
+		r.all.Go(func() { r.ask(anyReplica(), change) })
+	}
+	for status := 0; status/100 != 2 && status/100 != 4; {
+		if status = r.ask(anyReplica(), change).Status; !r.sleep(2 * pause) {
+			return
+		}
+	}
+	if r.sleep(rand.N(20 * time.Second)) {
+		r.ask(anyReplica(), change)
+	}
+}
+
+// read asks one random node one random thing.
+func (r *recorder) read(count int) {
+	node, head := r.anyNode(), r.head.Load()
+	old := 1 + rand.Uint64N(head)
+	if rand.IntN(2) == 0 {
+		old = head - rand.Uint64N(min(head, 10))
+	}
+	switch count % 8 {
+	case 0, 1:
+		r.get(node, "/checkpoint")
+	case 2:
+		r.get(node, "/lookup/", r.Name)
+	case 3:
+		r.get(node, "/lookup/", []string{"com", "no", "a.root-servers.net", fmt.Sprint("absent-", count)}[rand.IntN(4)])
+	case 4:
+		r.insist(node, fmt.Sprint("/certificate/", old))
+	case 5:
+		r.insist(node, fmt.Sprint("/statement/", old))
+	case 6:
+		r.get(node, "/certificate/", head+1+rand.Uint64N(2))
+	case 7:
+		r.get(node, "/evidence")
+	}
+}
+
+// insist gives a node that is catching up half a minute to find something.
+func (r *recorder) insist(node int, path string) {
+	for try := 0; try < 10 && r.get(node, path).Status == http.StatusServiceUnavailable && r.sleep(3*time.Second); try++ {
+	}
+}

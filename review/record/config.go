@@ -1,0 +1,60 @@
+package record
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// Config says whom to ask, and how much.
+type Config struct {
+	Replicas, Witnesses []string // URLs
+	TokenFile           string
+	Writes, Reads       float64 // a second
+	Name                string  // the one name that is changed
+	For                 time.Duration
+
+	endFile string // the recording ends when this exists
+}
+
+// List returns a flag's parser for a list with commas.
+func List(into *[]string) func(string) error {
+	return func(s string) error { *into = strings.Split(s, ","); return nil }
+}
+
+// Attach waits for the nodes.json in dir, and takes the network from it.
+func (c *Config) Attach(ctx context.Context, dir string) error {
+	var nodes []struct{ Role, URL string }
+	for {
+		data, err := os.ReadFile(filepath.Join(dir, "nodes.json"))
+		if err == nil {
+			err = json.Unmarshal(data, &nodes)
+		}
+		if err == nil {
+			break
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("no network in %s: %w", dir, err)
+		case <-time.After(200 * time.Millisecond):
+		}
+	}
+	for _, n := range nodes {
+		if n.Role == "witness" {
+			c.Witnesses = append(c.Witnesses, n.URL)
+		} else {
+			c.Replicas = append(c.Replicas, n.URL)
+		}
+	}
+	for _, file := range []string{filepath.Join(dir, "token"), filepath.Join(dir, "nodes", "token")} {
+		if _, err := os.Stat(file); err == nil && c.TokenFile == "" {
+			c.TokenFile = file
+		}
+	}
+	c.endFile = filepath.Join(dir, "history", "run.jsonl")
+	return nil
+}

@@ -1,0 +1,143 @@
+// Package record is a set of clients that write down all that they send and are
+// sent. They verify nothing, which keeps them light; package check does that later.
+package record
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Version numbers the format of a record, which is one [Exchange] a line.
+const Version = 1
+
+// An Exchange is one request and its answer. Times are Unix milliseconds.
+type Exchange struct {
+	Version int    `json:"v"`
+	Server  string `json:"server"` // r0, w17, and so on
+	Path    string `json:"path"`
+	Key     string `json:"key,omitempty"`  // of a change
+	Sent    string `json:"sent,omitempty"` // the body of a POST
+	Began   int64  `json:"began_ms"`
+	Ended   int64  `json:"ended_ms"`
+	Status  int    `json:"status,omitempty"` // 0 if no whole answer came
+	Body    []byte `json:"body,omitempty"`
+	Error   string `json:"error,omitempty"`
+}
+
+type recorder struct {
+	Config
+	ctx    context.Context
+	client *http.Client
+	token  string
+	prefix string        // of this record's keys
+	head   atomic.Uint64 // up to here, every statement has been fetched
+	all    sync.WaitGroup
+
+	mu  sync.Mutex
+	out *json.Encoder
+	err error
+}
+
+// Run records until ctx ends, or c says so.
+func Run(ctx context.Context, c Config, out io.Writer) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	r := &recorder{Config: c, ctx: ctx, out: json.NewEncoder(out), prefix: "review-" + rand.Text()[:8]}
+	r.client = &http.Client{Timeout: 6 * time.Second, Transport: &http.Transport{MaxIdleConns: 32, MaxIdleConnsPerHost: 4, IdleConnTimeout: 3 * time.Second}}
+	if c.Writes > 0 {
+		token, err := os.ReadFile(c.TokenFile)
+		if err != nil {
+			return fmt.Errorf("give --token-file, or --writes 0: %w", err)
+		}
+		r.token = strings.TrimSpace(string(token))
+	}
+
+	for i := range c.Replicas {
+		r.all.Go(func() { r.followReplica(i) })
+	}
+	r.all.Go(r.followAnyone)
+	r.all.Go(func() { r.every(c.Writes, r.submit) })
+	r.all.Go(func() { r.every(c.Reads, r.read) })
+	for began := time.Now(); r.sleep(200 * time.Millisecond); {
+		if _, err := os.Stat(c.endFile); err == nil || c.For > 0 && time.Since(began) > c.For {
+			stop()
+		}
+	}
+	r.all.Wait()
+	return r.err
+}
+
+// every starts f so many times a second, once something has been published.
+func (r *recorder) every(perSecond float64, f func(count int)) {
+	const atOnce = 200
+	busy := make(chan struct{}, atOnce)
+	for count := 0; perSecond > 0 && r.sleep(time.Duration(float64(time.Second)/perSecond)); count++ {
+		if r.head.Load() > 0 && len(busy) < atOnce {
+			busy <- struct{}{}
+			r.all.Go(func() { f(count); <-busy })
+		}
+	}
+}
+
+// sleep reports whether the recording goes on.
+func (r *recorder) sleep(d time.Duration) bool {
+	select {
+	case <-r.ctx.Done():
+	case <-time.After(d):
+	}
+	return r.ctx.Err() == nil
+}
+
+// ask makes the request in e, and records it. Nodes are numbered replicas first.
+func (r *recorder) ask(node int, e Exchange) Exchange {
+	var url string
+	if i := node - len(r.Replicas); i < 0 {
+		e.Server, url = fmt.Sprint("r", node), r.Replicas[node]
+	} else {
+		e.Server, url = fmt.Sprint("w", i), r.Witnesses[i]
+	}
+	e.Version, e.Began = Version, time.Now().UnixMilli()
+	if err := r.send(url, &e); err != nil {
+		e.Status, e.Body, e.Error = 0, nil, err.Error()
+	}
+	e.Ended = time.Now().UnixMilli()
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.err == nil {
+		r.err = r.out.Encode(e)
+	}
+	return e
+}
+
+func (r *recorder) send(url string, e *Exchange) error {
+	method := http.MethodGet
+	if e.Sent != "" {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(r.ctx, method, url+e.Path, strings.NewReader(e.Sent))
+	if err != nil {
+		return err
+	}
+	if e.Key != "" {
+		request.Header.Set("Authorization", "Bearer "+r.token)
+		request.Header.Set("Idempotency-Key", e.Key)
+	}
+	response, err := r.client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	e.Status = response.StatusCode
+	e.Body, err = io.ReadAll(io.LimitReader(response.Body, 1<<29))
+	return err
+}
