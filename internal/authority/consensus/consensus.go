@@ -139,7 +139,7 @@ func (n *Node) restart() {
 	if err != nil {
 		panic(err) // the configuration above is wrong
 	}
-	n.role, n.lead, n.sender = raft.StateFollower, raft.None, sender{}
+	n.role, n.lead, n.sender = raft.StateFollower, raft.None, sender{streamed: map[uint64]stretch{}}
 	n.campaignAt = n.now.Add(n.retryTime())
 }
 

@@ -178,8 +178,18 @@ func (n *Node) Excuse(d time.Duration) {
 
 // Transfer asks another replica to lead.
 func (n *Node) Transfer(to core.Peer) {
-	if p := n.peers[to]; p != nil && n.role == raft.StateLeader {
+	p := n.live(to)
+	switch {
+	case p == nil || n.role != raft.StateLeader:
+	case p.trip() < transferBeats*heartbeat/4:
 		n.raft.TransferLeader(p.ID)
+	default:
+		// Raft would first wait for every entry to be acknowledged, which over this
+		// path may never happen in time. If the successor turns out to lack some, the
+		// others have been told that this leader resigned, and elect one of their own.
+		n.drain()
+		n.send(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(n.store.id), To: new(p.ID), Term: new(n.Term())})
+		n.restart()
 	}
 }
 

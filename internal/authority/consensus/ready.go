@@ -22,6 +22,8 @@ const (
 	// would only wait behind the original.
 	onePacket = 1100
 	maxResend = 4 << 10
+	// streamWindow is about what a stream that loses packets passes in a round trip.
+	streamWindow = 6 << 10
 )
 
 // sender is what a node remembers about messages, within one run of Raft.
@@ -29,7 +31,8 @@ type sender struct {
 	urgent   bool      // an entry that has not been sent yet is holding up a statement
 	resendAt time.Time // when entries that are still uncommitted count as lost
 	resends  int
-	early    []*raftpb.Message // appends that overtook the one before them
+	early    []*raftpb.Message  // appends that overtook the one before them
+	streamed map[uint64]stretch // by member
 	images
 }
 
@@ -78,6 +81,9 @@ func (n *Node) send(m *raftpb.Message) {
 	if to == "" {
 		return
 	}
+	if m.GetType() == raftpb.MsgApp && !n.trimStreamed(to, m) {
+		return
+	}
 	body, err := proto.Marshal(m)
 	must(err)
 	out := &wire.Raft{Group: n.store.group, Body: body, Doubt: n.doubt, Busy: max(0, n.busyUntil.Sub(n.now))}
@@ -100,6 +106,38 @@ func (n *Node) send(m *raftpb.Message) {
 	for range copies {
 		n.env.Net.Send(out, to)
 	}
+}
+
+// A stretch is the entries past one index and up to another, on their way over a stream.
+type stretch struct {
+	after, last uint64
+	due         time.Time
+}
+
+// trimStreamed takes from an append the entries that a stream is still carrying,
+// and reports whether to send the rest. Raft repeats a follower's whole backlog at
+// every heartbeat and every refusal, which is faster than a lossy stream can pass
+// it: a replica that had been away would never catch up.
+func (n *Node) trimStreamed(to core.Peer, m *raftpb.Message) bool {
+	if len(m.GetEntries()) == 0 {
+		return true
+	}
+	s := n.streamed[m.GetTo()]
+	if index := m.GetIndex(); n.now.After(s.due) || index < s.after || index > s.last {
+		s = stretch{index, index, n.now}
+	}
+	carried := s.last - m.GetIndex()
+	if carried >= uint64(len(m.GetEntries())) {
+		return false
+	} else if carried > 0 {
+		m.Index, m.LogTerm, m.Entries = m.Entries[carried-1].Index, m.Entries[carried-1].Term, m.Entries[carried:]
+	}
+	if size, p := proto.Size(m), n.live(to); size > onePacket && p != nil {
+		s.last += uint64(len(m.GetEntries()))
+		s.due = later(s.due, n.now.Add(2*p.trip())).Add(p.trip() * time.Duration(size) / streamWindow)
+		n.streamed[m.GetTo()] = s
+	}
+	return true
 }
 
 func (n *Node) progress(id uint64) (p tracker.Progress) {

@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"halden.example/halden/internal/testnet"
+	"halden.example/halden/lab/scenario"
+)
+
+// Each of these once made ticks late: see journal/independent-review.md.
+func TestReplicasOnPoorLinks(t *testing.T) {
+	for name, rest := range map[string]string{
+		"a slow leader hands over": `"duration_s": 18,
+			"network": {"rtt": "cities", "authority_sites": ["Amsterdam", "London", "Frankfurt"], "loss_percent": 1, "jitter_ms": 10},
+			"faults": [{"at_s": 2.1, "do": "degrade", "delay_ms": 300, "loss_percent": 10, "who": {"pick": "leader"}}]`,
+		"a far replica catches up before it is needed": `"duration_s": 38, "interval_ms": 437.5,
+			"network": {"rtt": "clouds", "authority_sites": ["us-east-1", "eu-west-1", "ap-northeast-1"], "loss_percent": 2, "jitter_ms": 20},
+			"faults": [{"at_s": 1.1, "for_s": 5, "every_s": 11.3, "do": "kill", "who": {"pick": "leader"}}]`,
+	} {
+		for seed := range 4 {
+			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+				if t.Parallel(); brief() && seed > 0 {
+					t.Skip("one seed is enough for a brief run")
+				}
+				text := fmt.Sprintf(`{"seed": %d, "witnesses": 20, "changes": {"per_s": 5}, %s}`, seed, rest)
+				if r, _ := play(t, testnet.Must(scenario.Parse([]byte(text)))); r.Failed() {
+					t.Errorf("%d ticks were late, by up to %v: %v", r.Late, r.Publish.Max, r.Violations)
+				}
+			})
+		}
+	}
+}
