@@ -33,6 +33,7 @@ const (
 	// does not fit in a packet takes the Stream lane.
 	Datagram Lane = iota
 	// Stream is for messages that are on a statement's way to being published.
+	// Of these, a [Proposal] of up to 16 packets is sent once and may be lost.
 	Stream
 	// Bulk is for transfers, which must never hold up the other lanes.
 	Bulk
