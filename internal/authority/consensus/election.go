@@ -26,9 +26,10 @@ const (
 type elections struct {
 	wakeAt time.Time // when the node asked to be woken
 
-	campaignAt  time.Time
-	leaderHeard time.Time
-	candidacies int // since there was last a leader
+	campaignAt   time.Time
+	leaderHeard  time.Time
+	candidacies  int       // since there was last a leader
+	patientUntil time.Time // before this, silence may be only a slow disk
 
 	beatAt    time.Time
 	heard     map[uint64]time.Time // a leader's last word from each member
@@ -37,6 +38,14 @@ type elections struct {
 }
 
 func (n *Node) timeout() time.Duration { return silence + 2*n.QuorumTrip() }
+
+// noteSync gives the others as long for their disks as this one has just taken,
+// and half again. Disks often stall together, and an election, which takes a sync
+// at each end, would then fail over and over.
+func (n *Node) noteSync(began time.Time) {
+	now := n.env.Clock.Now()
+	n.patientUntil = later(n.patientUntil, now.Add(now.Sub(began)*3/2))
+}
 
 // retryTime is the wait between campaigns. It grows if they fail, in case the
 // voters' disks are slow.
@@ -114,7 +123,7 @@ func (n *Node) runTimers() {
 		// It is this replica that was silent. The leader's messages are probably queued.
 		n.campaignAt = later(n.campaignAt, n.now.Add(2*heartbeat+n.scatter()))
 	}
-	if n.now.Before(n.campaignAt) {
+	if n.campaignAt = later(n.campaignAt, n.patientUntil); n.now.Before(n.campaignAt) {
 		return
 	}
 	n.campaignAt = n.now.Add(n.retryTime())
@@ -137,7 +146,7 @@ func (n *Node) beat() {
 		}
 	}
 	slices.SortFunc(heard, time.Time.Compare)
-	if n.now.Sub(heard[(len(heard)-1)/2]) > 2*n.timeout() {
+	if n.now.Sub(heard[(len(heard)-1)/2]) > 2*n.timeout() && n.now.After(n.patientUntil) {
 		// They may still hear this replica, and then would never elect another.
 		n.env.Log.Warn("no longer leading: a majority of replicas does not answer")
 		n.restart()

@@ -57,10 +57,12 @@ func (n *Node) drain() {
 		if !raft.IsEmptySnap(rd.Snapshot) && !n.restoreImage(rd.Snapshot) {
 			return
 		}
+		before := n.env.Clock.Now()
 		if err := n.store.save(rd.HardState, rd.Entries); err != nil {
 			n.fail(err)
 			return
 		}
+		n.noteSync(before)
 		for _, m := range afterSync {
 			n.send(m)
 		}
