@@ -52,6 +52,9 @@ func (h *host) status() (s node.WitnessStatus, err error) {
 
 // setUp starts a replica for each letter of replicas, and the named witnesses.
 func setUp(t *testing.T, replicas string, threshold int, witnesses ...string) *byHand {
+	if testing.Short() {
+		t.Skip("it runs a network of processes for up to a minute")
+	}
 	need(t)
 	n := &byHand{t: t, dir: t.TempDir(), hosts: map[string]*host{}}
 	for _, name := range replicas {

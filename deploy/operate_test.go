@@ -85,6 +85,7 @@ func TestOperatorsEndASitOutThatStopsTheLog(t *testing.T) {
 	}
 	n.awaitObstacle("ann", "sitting_out")
 	n.await("has been pending", "doctor", n.as("cat"), n.server())
+	n.await("FAIL  process", "doctor", n.as("a"))
 	n.stop("ann")
 	n.refused("--accept-the-risk", "witness", "end-sit-out", n.as("ann"))
 	n.halden("witness", "end-sit-out", "--accept-the-risk", n.as("ann"))

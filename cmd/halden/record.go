@@ -71,8 +71,10 @@ func witnessImport() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Put an exported signing record in an empty data folder",
 		Long: `Let a witness that has moved sign again as soon as it has caught up, without
-sitting out. The file is deleted, for it is out of date from the next signature
-on. Never import a copy of it: start with an empty data folder instead.`,
+sitting out. It needs its keys, the first roster and a fresh roster.now.
+
+The file is deleted, for it is out of date from the next signature on. Never
+import a copy of it: start with an empty data folder instead.`,
 		Example: "  halden witness import alice.record --config witness.toml",
 		Args:    cobra.ExactArgs(1),
 	}, "Imported, and the file is deleted. Delete its copies too, and start the witness.",

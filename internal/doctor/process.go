@@ -6,10 +6,14 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"time"
 
 	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/witness"
 )
+
+// stalled is far longer than any fail-over takes.
+const stalled = 10 * time.Second
 
 const onEvidence = `save /evidence, and check it with "halden verify"`
 
@@ -85,6 +89,9 @@ func judgeReplica(s *node.ReplicaStatus) Finding {
 		return found(Bad, "it cannot lead, because %s", s.Problem)
 	case s.Reachable < s.Threshold:
 		return found(Bad, "it reaches %d witnesses, and needs %d", s.Reachable, s.Threshold).fix("check its network; if the other replicas say the same, call the operators")
+	case s.StalledMS > stalled.Milliseconds():
+		return found(Bad, "the log has stood at statement %d for %d s", s.Head, s.StalledMS/1000).
+			fix("too few of the witnesses that it reaches can sign: ask the operators to run \"halden doctor\"")
 	}
 	return found(Good, "it is at statement %d, and reaches %d witnesses, of which it needs %d", s.Head, s.Reachable, s.Threshold)
 }
