@@ -80,6 +80,9 @@ func (f *Follower) fetch(ctx context.Context) error {
 		// keeps a server from adding a little delay each time.
 		onTime := f.interval + publishing
 		p.due = max(p.hedge, min(onTime-age, onTime))
+		// A server that lost its power has forgotten the request, and says nothing
+		// until it is sent something. That looks just like waiting.
+		p.remind = time.Second
 	} else if f.head-first >= cosign.Window {
 		// Everyone who catches up ends a run at the same numbers, for caches' sake.
 		path = fmt.Sprintf("/entries/%d/%d", first, min(f.head, (after.Number/cosign.MaxEntries+1)*cosign.MaxEntries))

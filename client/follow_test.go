@@ -216,3 +216,40 @@ func offering(log *testlog.Log, body []byte, paths ...string) http.HandlerFunc {
 		}
 	}
 }
+
+// A power cut closes no connection. In virtual time: every server has one while the
+// follower waits, and comes back with the next statement.
+func TestFollowerOutlivesPowerCut(t *testing.T) {
+	for _, parallel := range []int{1, 3} {
+		synctest.Test(t, func(t *testing.T) {
+			log := logOf(1)
+			var cut atomic.Bool
+			honest := testlog.Handler(log.Config())
+			servers := direct{http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if cut.Load() {
+					<-r.Context().Done()
+					return
+				}
+				honest.ServeHTTP(w, r)
+			})}
+			f := must(client.New(client.Config{
+				Roster: network.Roster, Servers: []string{"http://a", "http://b", "http://c"},
+				Parallel: parallel, HTTP: &http.Client{Transport: servers},
+			})).FollowFrom(1)
+			expect(t, f, log, 1, 1)
+
+			const down = 2500 * time.Millisecond
+			cut.Store(true)
+			time.AfterFunc(down, func() {
+				log.Publish()
+				cut.Store(false)
+			})
+			began := time.Now()
+			expect(t, f, log, 2, 2)
+			if lag := time.Since(began) - down; lag > time.Second {
+				t.Errorf("asking %d at once, it had the statement %v after the servers", parallel, lag)
+			}
+			time.Sleep(time.Minute) // for the requests that lost
+		})
+	}
+}

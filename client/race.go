@@ -15,19 +15,22 @@ type plan struct {
 	hedge    time.Duration // until each further one
 	timeout  time.Duration // for one try
 	tries    int           // of each server; 0 for no limit
+	// Once all have been asked, one of them is asked a second time every so often,
+	// while the first request still waits. Zero means never.
+	remind time.Duration
 }
 
 // quick is the plan for a small answer that servers have at hand. A server that
 // is just behind the mark will have caught up by its last try.
 func (c *Client) quick() plan {
-	return plan{c.config.Parallel, c.config.Hedge, c.config.Hedge, 10 * time.Second, 5}
+	return plan{parallel: c.config.Parallel, due: c.config.Hedge, hedge: c.config.Hedge, timeout: 10 * time.Second, tries: 5}
 }
 
 // bulk is the plan for about size bytes: a server has the field to itself for as
 // long as they take at a megabyte a second.
 func (c *Client) bulk(size int, timeout time.Duration) plan {
 	expected := c.config.Hedge + time.Duration(size)*time.Microsecond
-	return plan{1, expected, expected, timeout, 3}
+	return plan{parallel: 1, due: expected, hedge: expected, timeout: timeout, tries: 3}
 }
 
 const (
@@ -64,7 +67,7 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 		}
 	}()
 
-	run := func(index int) {
+	run := func(index int, once bool) {
 		for n, pause := 1, firstPause; ; n, pause = n+1, min(2*pause, longestPause) {
 			ctx, cancel := context.WithTimeout(requests, p.timeout)
 			// The pause counts from the start, so a wait that ran out is renewed at once.
@@ -76,7 +79,7 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 			case <-over:
 				return
 			}
-			if err == nil || n == p.tries {
+			if err == nil || once || n == p.tries {
 				return
 			}
 			select {
@@ -86,10 +89,10 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 			}
 		}
 	}
-	first, started, finished := int(c.preferred.Load()), 0, 0
+	first, started, reminded, finished := int(c.preferred.Load()), 0, 0, 0
 	start := func() {
 		if started < len(c.servers) {
-			go run((first + started) % len(c.servers))
+			go run((first+started)%len(c.servers), false)
 			started++
 		}
 	}
@@ -105,8 +108,14 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 		case <-ctx.Done():
 			return none, errors.Join(ctx.Err(), errors.Join(errs...))
 		case <-overdue.C:
-			start()
-			overdue.Reset(p.hedge)
+			if started < len(c.servers) {
+				start()
+				overdue.Reset(p.hedge)
+			} else if p.remind > 0 {
+				go run((first+reminded)%len(c.servers), true)
+				reminded++
+				overdue.Reset(p.remind)
+			}
 		case o := <-outcomes:
 			if o.err == nil {
 				c.preferred.Store(int64(o.index))
