@@ -49,7 +49,7 @@ func (r *Replica) offer(d cosign.Digest, data []byte) {
 		if r.spread.Get(d) == nil {
 			r.spread.Put(data)
 		}
-		r.spread.Offer(d, r.root.Cells())
+		r.spread.Offer(d, r.root.Routes())
 		r.again()
 	}
 	r.isSpread(d)

@@ -5,15 +5,12 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
-	"runtime/debug"
 
 	"golang.org/x/net/netutil"
 
 	"halden.example/halden/internal/config"
 	"halden.example/halden/internal/core"
-	"halden.example/halden/internal/ledger"
 	"halden.example/halden/internal/metrics"
 	"halden.example/halden/internal/readapi"
 	"halden.example/halden/internal/transport"
@@ -82,24 +79,4 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 	})
 	err = n.run(ctx, mux, meter(netutil.LimitListener(n.listener, readapi.WitnessLimits.Requests), 8000))
 	return errors.Join(err, w.Close())
-}
-
-// keepHeapSmall trades a little time for memory. Most of a witness's heap is the
-// snapshot and the roster, which stay, and a statement leaves little garbage. By
-// default that garbage would pile up until it had doubled the heap. Catching up is
-// different, so this waits until the log has moved a few times.
-func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
-	if os.Getenv("GOGC") != "" {
-		return
-	}
-	// Not the same number everywhere, for those that share a machine.
-	for range 3 + rand.N(7) {
-		select {
-		case <-l.Changed():
-		case <-ctx.Done():
-			return
-		}
-	}
-	debug.SetGCPercent(25)
-	debug.FreeOSMemory()
 }

@@ -11,11 +11,12 @@ import (
 const (
 	maxSources = 64
 
-	// Chunks asked of one source at a time: a little more than a lossy
-	// connection carries in a round trip. Replicas have several connections.
-	window        = 4
+	// Chunks asked of one source at a time. Chunks do not wait for a congestion
+	// window, so this is what bounds their rate on a path.
+	window        = 6
 	replicaWindow = 24
 
+	lostAfter         = time.Second            // a chunk, if its source has sent others since
 	askElsewhereAfter = 400 * time.Millisecond // a chunk, if a source has nothing else to do
 	silentAfter       = 2 * time.Second        // a source that owes chunks and sends none
 	lackingFor        = 300 * time.Millisecond
@@ -30,8 +31,7 @@ type fetch struct {
 	askedAt []time.Time // when each chunk was last asked for
 	first   int         // no chunk before this one is missing
 
-	owners  []core.Peer // of the stripes, in a cell
-	adopted []bool      // the stripes that this node fetches from the leader
+	relays  []core.Peer // that the leader's offer named
 	waiting []waiter    // peers that asked for chunks before they came
 
 	stirred bool // something has happened since the last look
@@ -41,7 +41,7 @@ type fetch struct {
 // A source is a peer that is asked for chunks.
 type source struct {
 	peer    core.Peer
-	general bool // it may be asked for any chunk, and not just for a stripe
+	general bool // it may be asked for any chunk, and not only as an offer says
 	owed    []int
 	heard   time.Time // its last chunk, or when it began to owe one
 	restsTo time.Time
@@ -94,7 +94,7 @@ func (f *fetch) rest(source *source, until time.Time) {
 func (f *fetch) onLack(from core.Peer, now time.Time) {
 	if source := f.find(from); source != nil && len(source.owed) > 0 {
 		f.rest(source, now.Add(lackingFor))
-		// A member of the cell may just not have had its own offer yet.
+		// A relay may just not have had its own offer yet.
 		source.lacks++
 		source.failed = source.general || source.lacks > 2
 	}
@@ -150,6 +150,13 @@ func (s *Spread) wakeFetch(b *batch, now time.Time) time.Time {
 		f.first++
 	}
 	for _, source := range f.sources {
+		source.owed = slices.DeleteFunc(source.owed, func(i int) bool {
+			lost := !f.askedAt[i].IsZero() && source.heard.Sub(f.askedAt[i]) >= lostAfter
+			if lost {
+				f.askedAt[i] = time.Time{}
+			}
+			return lost
+		})
 		if len(source.owed) > 0 && now.Sub(source.heard) >= silentAfter {
 			f.rest(source, now.Add(lackingFor))
 			source.failed = true
@@ -172,18 +179,19 @@ func (s *Spread) ask(b *batch, source *source, now time.Time) {
 	if source.peer.IsReplica() && s.env.Self.IsReplica() {
 		limit = replicaWindow
 	}
-	// Asking for two chunks at a time halves the requests.
+	// Asking for several chunks at a time saves requests.
 	if len(source.owed) > limit/2 {
 		return
 	}
 	var chunks []int
+	supplies := b.supplies(source.peer)
 	for i := f.first; i < len(b.has) && len(source.owed)+len(chunks) < limit; i++ {
 		if b.has[i] || slices.Contains(source.owed, i) {
 			continue
 		}
 		unasked := f.askedAt[i].IsZero()
 		if source.general && (unasked || len(source.owed) == 0 && now.Sub(f.askedAt[i]) >= askElsewhereAfter) ||
-			unasked && s.supplierOf(b, i) == source.peer {
+			unasked && supplies {
 			chunks, f.askedAt[i] = append(chunks, i), now
 		}
 	}

@@ -89,7 +89,7 @@ func (v *server) wake(now time.Time) time.Time {
 func (s *Spread) onWant(from core.Peer, m *wire.Want) {
 	now := s.env.Clock.Now()
 	b := s.find(m.Digest)
-	if (b == nil || !b.whole() && len(b.fetch.cell()) == 0) && s.config.Find != nil && s.server.reads.TokensAt(now) > cosign.MaxBatch-witnessRate {
+	if (b == nil || !b.whole() && !b.coming()) && s.config.Find != nil && s.server.reads.TokensAt(now) > cosign.MaxBatch-witnessRate {
 		// Even a search that finds nothing costs a read.
 		data := s.config.Find(m.Number, m.Digest)
 		s.server.reads.ReserveN(now, max(len(data), cosign.ChunkSize))
@@ -98,9 +98,7 @@ func (s *Spread) onWant(from core.Peer, m *wire.Want) {
 			s.fill(b, data)
 		}
 	}
-	// Only in a cell is a missing chunk sure to come. Two nodes that were both
-	// merely fetching would wait for each other.
-	if b == nil || !b.whole() && len(b.fetch.cell()) == 0 {
+	if b == nil || !b.whole() && !b.coming() {
 		s.env.Net.Send(&wire.Lack{Digest: m.Digest}, from)
 		return
 	}
@@ -118,17 +116,8 @@ func (s *Spread) onWant(from core.Peer, m *wire.Want) {
 	}
 }
 
-// cell returns the owners of the stripes, if this is a fetch in a cell.
-func (f *fetch) cell() []core.Peer {
-	if f == nil {
-		return nil
-	}
-	return f.owners
-}
-
 // await notes that a peer wants chunk i as soon as it comes.
 func (f *fetch) await(p core.Peer, i int) {
-	f.adopt(p, i)
 	places := 0
 	for _, w := range f.waiting {
 		if w.peer == p {

@@ -1,14 +1,10 @@
 // Package spread moves batches between nodes, in chunks that are verified one by
 // one against the batch's digest.
 //
-// On a path that loses packets, one connection carries a few of them in each
-// round trip, whatever its bandwidth: a megabyte would take most of a minute to
-// cross the world. So a batch always comes over many connections at once.
-//
-// To spread a batch ahead of its statement, the leader offers it to cells of a
-// dozen neighbours. Each member fetches every twelfth chunk from the leader and
-// the rest from the others, as they get them. A node that merely lacks a batch
-// fetches it from whichever peers are quickest to answer.
+// To spread a batch ahead of its statement, the leader offers it to one group
+// after another, as fast as the ticks allow. The group's relays fetch it from the
+// leader, and the members fetch it from the relays as they get it. A node that
+// merely lacks a batch fetches it from whichever peers are quickest to answer.
 //
 // Chunks move only when asked for, so the receiver sets the pace, and a node
 // never has to hold anything that it did not want.
@@ -134,7 +130,7 @@ func (s *Spread) Drop(d cosign.Digest) {
 func (s *Spread) Receive(from core.Peer, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Offer:
-		if from.IsReplica() && len(m.Owners) > 0 && m.Digest.Size > 0 && m.Digest.Size <= cosign.MaxBatch {
+		if from.IsReplica() && m.Digest.Size > 0 && m.Digest.Size <= cosign.MaxBatch {
 			s.onOffer(from, m)
 		}
 	case *wire.Have:

@@ -58,14 +58,11 @@ func newNetwork(witnesses int, config Config) *network {
 	return n
 }
 
-// offer offers the batch every second, to one cell, until so many hold it.
+// offer offers the batch every second, to one group with relays w0 and w1, until so many hold it.
 func (n *network) offer(holders, seconds int) bool {
-	cell := wire.Cell{Owners: len(n.witnesses)}
-	for _, p := range n.witnesses {
-		cell.Members = append(cell.Members, wire.Contact{Name: string(p)})
-	}
+	routes := Routes{Groups: []Group{{Relays: n.witnesses[:2], Members: n.witnesses[2:]}}}
 	for range seconds {
-		n.nodes[leader].Offer(n.digest, []wire.Cell{cell})
+		n.nodes[leader].Offer(n.digest, routes)
 		n.Wake(leader)
 		if n.RunUntil(time.Second, func() bool { return n.nodes[leader].Holders(n.digest) >= holders }) {
 			return true
@@ -88,32 +85,32 @@ func corrupt(liar core.Peer) func(core.Peer, wire.Message) wire.Message {
 	}
 }
 
-func TestLeaderSendsOneCopyToACell(t *testing.T) {
+func TestLeaderSendsACopyToEachRelay(t *testing.T) {
 	n := newNetwork(12, Config{})
 	if !n.offer(12, 1) || !n.holds("w5") {
-		t.Fatal("the cell does not hold the batch")
+		t.Fatal("the group does not hold the batch")
 	}
-	if n.chunks[leader] != 61 {
-		t.Errorf("the leader sent %d chunks of 61", n.chunks[leader])
+	if n.chunks[leader] != 2*61 {
+		t.Errorf("the leader sent %d chunks, want 61 twice", n.chunks[leader])
 	}
 }
 
-func TestCellOutlastsDeadAndLyingOwners(t *testing.T) {
+func TestGroupOutlastsADeadRelayAndALyingOne(t *testing.T) {
 	n := newNetwork(12, Config{})
-	n.Kill("w2")
+	n.Kill("w0")
 	n.Kill("w3")
-	n.tamper = corrupt("w7")
+	n.tamper = corrupt("w1")
 	if !n.offer(10, 6) {
 		t.Fatalf("only %d hold the batch", n.nodes[leader].Holders(n.digest))
 	}
 	for _, p := range n.witnesses {
-		if p != "w2" && p != "w3" && !n.holds(p) {
+		if p != "w0" && p != "w3" && !n.holds(p) {
 			t.Errorf("%s does not hold the batch", p)
 		}
 	}
 }
 
-func TestCellOutlastsLostMessages(t *testing.T) {
+func TestGroupOutlastsLostMessages(t *testing.T) {
 	n := newNetwork(12, Config{})
 	n.tamper = func(_ core.Peer, m wire.Message) wire.Message {
 		if n.Rand.IntN(10) == 0 {
@@ -155,7 +152,7 @@ func TestFetchFindsTheOnePeerThatHelps(t *testing.T) {
 
 func TestOnlyTheAuthorityOffers(t *testing.T) {
 	n := newNetwork(2, Config{})
-	n.nodes["w0"].Receive("w1", &wire.Offer{Digest: n.digest, Owners: []string{"w1"}})
+	n.nodes["w0"].Receive("w1", &wire.Offer{Digest: n.digest, Relays: []string{"w1"}})
 	if len(n.nodes["w0"].batches) > 0 {
 		t.Error("a witness's offer was taken up")
 	}

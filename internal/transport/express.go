@@ -11,7 +11,7 @@ import (
 	"halden.example/halden/internal/wire"
 )
 
-// Express packets carry the Datagram lane, and proposals. They are sealed with
+// Express packets carry the Datagram lane, proposals and chunks. They are sealed with
 // keys from a QUIC connection's handshake, but do not pass through QUIC:
 //
 //	kind, session (8), counter (8), AES-GCM of a fragment (fragment.go)

@@ -17,7 +17,7 @@ import (
 const (
 	fragmentHead = 4
 	maxShard     = packetSize - expressHead - fragmentHead - tagSize
-	maxShards    = 16
+	maxShards    = 40
 )
 
 // fragments cuts up a message of at most maxShards*maxShard bytes.

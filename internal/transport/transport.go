@@ -203,11 +203,9 @@ func (t *Transport) send(m wire.Message, lane wire.Lane, data []byte, to []core.
 		t.sent[reflect.TypeOf(m)] += uint64(len(to))
 		t.mu.Unlock()
 	}
-	// Two relays and the leader stand ready to send a proposal, so it need not be
-	// reliable; and a congestion window would cost it whole round trips.
 	var express [][]byte
 	var buffer []byte
-	if _, proposal := m.(*wire.Proposal); lane == wire.Datagram && len(data) <= maxShard || proposal && len(data) <= maxShards*maxShard {
+	if lane == wire.Datagram && len(data) <= maxShard || paced(m) && len(data) <= maxShards*maxShard {
 		express = fragments(data)
 		buffer = make([]byte, 0, expressHead+len(express[0])+tagSize)
 	}
@@ -216,7 +214,9 @@ func (t *Transport) send(m wire.Message, lane wire.Lane, data []byte, to []core.
 		t.with(name, func(p *peer) {
 			if c := p.current(); express != nil && c != nil && c.confirmed {
 				c.express(express, buffer, out.at)
-				p.remember(out)
+				if lane != wire.Bulk {
+					p.remember(out)
+				}
 			} else if !p.post(m, data, out.at) {
 				p.send(out)
 				queued = true
@@ -226,6 +226,16 @@ func (t *Transport) send(m wire.Message, lane wire.Lane, data []byte, to []core.
 	if queued && t.oneProcessor && lane != wire.Bulk {
 		t.yield()
 	}
+}
+
+// paced reports whether the sender of m bounds its rate, and repeats it if it must.
+// A congestion window would cost such a message whole round trips.
+func paced(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Proposal, *wire.Chunk:
+		return true
+	}
+	return false
 }
 
 // yield lets what was just queued reach the socket. A packet passes through three

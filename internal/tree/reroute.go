@@ -75,6 +75,13 @@ func (r *Root) prompt(o *round, t *tally, now time.Time) {
 		}
 	}
 	r.ask(o.carried, silent)
+	if y := t.spare; y != nil && len(silent) > 0 && o.carrierOf[y.witness] == nil {
+		c := &carrier{relay: y, tally: t}
+		t.carriers, t.spare, o.carrierOf[y.witness] = append(t.carriers, c), nil, c
+		t.hearAt = now.Add(y.trip() + o.slack/2)
+		r.ask(o.carried, []*witness{y.witness})
+		return
+	}
 	if t.direct == 0 && !slices.ContainsFunc(t.carriers, func(c *carrier) bool { return c.heard && c.proven }) {
 		r.askMissing(o, t, now)
 	}

@@ -97,8 +97,9 @@ func (o *round) newTally(members []*witness) *tally {
 	t := &tally{group: members[0].group, members: members, patience: patience(members) - deadlineSlack + o.slack}
 	detour := time.Duration(0)
 	if t.group != nil {
+		t.spare = o.spareOf(t.group)
 		for _, y := range t.group.relays {
-			if y.warm(now) {
+			if y.warm(now) && y != t.spare {
 				t.carriers = append(t.carriers, &carrier{relay: y, tally: t})
 				detour = max(detour, y.trip())
 			}
@@ -108,8 +109,8 @@ func (o *round) newTally(members []*witness) *tally {
 		t.hearAt = now.Add(detour*5/4 + o.slack/2)
 	}
 	t.patience += 2 * detour // at worst, the relay lies the opposite way
-	// A connection that loses packets passes only a few in each round trip.
-	t.patience += t.patience * time.Duration(len(o.proposal.Changes)) / (16 << 10)
+	// Changes take time to send and to apply.
+	t.patience += deadlineSlack * time.Duration(len(o.proposal.Changes)) / (8 << 10)
 	t.askAt = now.Add(t.patience)
 	for _, w := range members {
 		if w.expected(now) {
@@ -117,6 +118,18 @@ func (o *round) newTally(members []*witness) *tally {
 		}
 	}
 	return t
+}
+
+// largeProposal is the size from which a second copy to every witness costs more
+// time than it saves.
+const largeProposal = 6 << 10
+
+// spareOf returns the relay of g that is held in reserve this round, if any.
+func (o *round) spareOf(g *group) *relay {
+	if len(o.proposal.Changes) < largeProposal || len(g.relays) < 2 || slices.ContainsFunc(g.relays, func(y *relay) bool { return !y.proven }) {
+		return nil
+	}
+	return g.relays[o.id.Number%uint64(len(g.relays))]
 }
 
 func (r *Root) ask(p *wire.Proposal, witnesses []*witness) {

@@ -12,6 +12,7 @@ type tally struct {
 	expected int
 	patience time.Duration
 	carriers []*carrier
+	spare    *relay // held back, unless the others are silent
 
 	pieces []*part // sent directly
 	best   *part   // the report that makes the most of them, or nil

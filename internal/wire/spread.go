@@ -5,7 +5,7 @@ import "halden.example/halden/cosign"
 func init() {
 	register(20, Stream, new(Offer))
 	register(21, Stream, new(Have))
-	register(22, Stream, new(Want))
+	register(22, Datagram, new(Want))
 	register(23, Bulk, new(Chunk))
 	register(24, Stream, new(Lack))
 }
@@ -13,23 +13,16 @@ func init() {
 // MaxWanted bounds the chunks that one [Want] may ask for.
 const MaxWanted = 32
 
-// A Cell is a few witnesses, close to each other, that fetch a batch together.
-type Cell struct {
-	Members []Contact
-	// Owners is how many of the first members share the work of fetching from
-	// the leader. The rest are relays, whose links to it must stay clear.
-	Owners int
-}
-
 // An Offer tells a witness to fetch a batch ahead of its statement.
 type Offer struct {
 	Digest cosign.Digest
-	Owners []string // chunk i comes from the leader by way of Owners[i % len(Owners)]
+	// Relays take turns to supply the chunks. With none, they come from the leader.
+	Relays []string
 }
 
 func (m *Offer) Code(c *Codec) {
 	c.Digest(&m.Digest)
-	c.names(&m.Owners, MaxContacts)
+	c.names(&m.Relays, MaxContacts)
 }
 
 // Have answers an [Offer]: the whole batch is on the sender's disk.

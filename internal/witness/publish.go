@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/core"
@@ -199,6 +200,7 @@ func (w *Witness) sendCertificate(to core.Peer, number uint64) {
 // planSettling picks when next to settle. All witnesses write the same votes, so
 // without chance in it they would all sync their ledgers in the same second.
 func (w *Witness) planSettling() {
+	w.flushAfter = time.Duration(w.env.Rand.Int64N(int64(30 * time.Second)))
 	w.settleAt = recordSize/4 + w.env.Rand.IntN(recordSize/2)
 }
 
@@ -207,6 +209,9 @@ func (w *Witness) planSettling() {
 func (w *Witness) settle() {
 	// The first statement is a whole zone, and is best flushed before the log is in use.
 	first := w.record.Settled == 0 && w.batches.stored != nil
+	if !first && w.batches.fresh(w.env.Clock.Now().Add(-w.flushAfter)) {
+		return
+	}
 	if w.head.Number <= w.record.Settled || w.record.size < w.settleAt && !w.record.log.Full() && !first {
 		return
 	}

@@ -16,7 +16,7 @@ import (
 const (
 	packetPayload  = 1250
 	packetOverhead = 80 // IP, UDP and QUIC
-	expressPackets = 16 // a proposal of up to this many goes as datagrams, with one for parity
+	expressPackets = 40 // a proposal or a chunk of up to this many goes as datagrams, with one for parity
 	windowPackets  = 10 // what a connection that loses packets passes in a round trip
 	ackDelay       = 25 * time.Millisecond
 	firstTimeout   = 200 * time.Millisecond // of a handshake
@@ -94,7 +94,8 @@ func (n *node) SendRaw(lane wire.Lane, data []byte, to ...core.Peer) {
 }
 
 func (n *node) post(p parcel, to []core.Peer) {
-	if _, proposal := p.message.(*wire.Proposal); proposal && p.size <= expressPackets*packetPayload {
+	_, proposal := p.message.(*wire.Proposal)
+	if _, chunk := p.message.(*wire.Chunk); (proposal || chunk) && p.size <= expressPackets*packetPayload {
 		p.lane = wire.Datagram
 	} else if p.lane == wire.Datagram && p.size > packetPayload {
 		p.lane = wire.Stream
