@@ -1,13 +1,12 @@
 package tree
 
-import "time"
-
 // A relay has carried its group well if it reported this share of those who signed.
 const carriedPercent = 75
 
 // judge learns from a group's share of a round, well after its deadline: who is
 // alive, and which relays can be trusted with the next.
-func (r *Root) judge(o *round, t *tally, now time.Time) {
+func (r *Root) judge(o *round, t *tally) {
+	now := r.env.Clock.Now()
 	// Trust is earned with a report that is known to be good. After that the
 	// round's one sum vouches for a relay, or finds it out.
 	var unproven []*part
@@ -43,7 +42,7 @@ func (r *Root) judge(o *round, t *tally, now time.Time) {
 			c.strikes = 0
 		case signed == 0:
 			// Nobody there would sign, which is not the relay's fault.
-		case c.usable() && max(o.slack, r.strain.slack()) > 3*deadlineSlack:
+		case c.usable() && o.slack+o.excuse() > 2*deadlineSlack:
 			// Everyone is slow, and a new relay's handshakes would make it worse.
 		case c.usable() && enough(len(c.report.signers)):
 			c.strikes += lateStrikes

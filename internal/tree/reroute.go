@@ -25,6 +25,12 @@ const (
 // watch asks around the relays of overdue groups and judges finished ones. It
 // returns when to look again.
 func (r *Root) watch(o *round, now time.Time) time.Time {
+	// Deadlines run on a clock that is behind by however slow this round's scouts are.
+	excuse := o.excuse()
+	return r.keepDeadlines(o, now.Add(-excuse)).Add(excuse)
+}
+
+func (r *Root) keepDeadlines(o *round, now time.Time) time.Time {
 	if !o.done && !o.dragging && now.Sub(o.began) >= o.usual {
 		o.dragging = true
 		r.requeue(o)
@@ -55,7 +61,7 @@ func (r *Root) watch(o *round, now time.Time) time.Time {
 	for _, t := range o.tallies {
 		if !now.Before(t.judgeAt) {
 			t.judgeAt = core.Never
-			r.judge(o, t, now)
+			r.judge(o, t)
 		}
 		next = core.Earliest(next, t.hearAt, t.askAt, t.judgeAt)
 	}

@@ -17,7 +17,8 @@ type round struct {
 	proposal *wire.Proposal
 	carried  *wire.Proposal // as relays get it
 	began    time.Time
-	slack    time.Duration // see [strain]
+	slack    time.Duration   // see [strain]
+	delays   []time.Duration // of the scouts that have answered, beyond their round trips
 	scouts   []*witness
 
 	tallies   []*tally
@@ -171,7 +172,9 @@ func (r *Root) onPiece(o *round, w *witness, m *wire.Piece) {
 	o.pieceOf[w.index], p.tally = p, t
 	t.pieces = append(t.pieces, p)
 	if slices.Contains(o.scouts, w) {
-		r.strain.note(r.env.Clock.Now().Sub(o.began) - w.trip())
+		delay := r.env.Clock.Now().Sub(o.began) - w.trip()
+		r.strain.note(delay)
+		o.delays = append(o.delays, delay)
 	}
 	r.take(o, t, p)
 }
@@ -196,7 +199,7 @@ func (r *Root) onReport(o *round, w *witness, m *wire.Report) {
 	}
 	o.queue = slices.DeleteFunc(o.queue, func(p *part) bool { return p == c.report })
 	c.report = &part{from: w.index, tally: t, signers: m.Signers, signature: m.Signature}
-	if r.env.Clock.Now().Sub(o.began) <= max(t.patience, o.usual) { // a near group has time to spare
+	if r.env.Clock.Now().Sub(o.began) <= max(t.patience, o.usual)+o.excuse() { // a near group has time to spare
 		c.onTime = len(m.Signers)
 	}
 	r.take(o, t, c.report)

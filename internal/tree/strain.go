@@ -34,8 +34,20 @@ func (s *strain) slack() time.Duration {
 	if len(s.samples) < scoutsEach {
 		return deadlineSlack
 	}
-	median := slices.Sorted(slices.Values(s.samples))[len(s.samples)/2]
+	return slackFor(s.samples)
+}
+
+func slackFor(delays []time.Duration) time.Duration {
+	median := slices.Sorted(slices.Values(delays))[len(delays)/2]
 	return min(max(3*median, deadlineSlack), longestSlack)
+}
+
+// excuse is how much more slack the round's own scouts show that it needs.
+func (o *round) excuse() time.Duration {
+	if len(o.delays) < 3 {
+		return 0
+	}
+	return max(0, slackFor(o.delays)-o.slack)
 }
 
 // scouts draws the witnesses whose answers will be timed in the next round.

@@ -116,7 +116,7 @@ func (r *Root) check(o *round, parts []*part) {
 		}
 		// The relay that lied had seemed to cover its group, so nobody is asking.
 		if t.direct == 0 && p != o.pieceOf[p.from] && !t.group.trusted() {
-			t.askAt, o.wakeAt = now, now
+			t.askAt, o.wakeAt = o.began, now
 		}
 	}
 }
