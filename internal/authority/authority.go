@@ -95,15 +95,16 @@ type Replica struct {
 	reign    *reign // nil unless it leads
 	requests []*request
 	rosters
-	poll     poll
-	evidence evidence
-	keys     map[string]*cosign.AuthorityKey // by verifier
-	apex     snapshot.Name
-	others   []core.Peer
-	muted    map[core.Peer]time.Time // witnesses that sent something costly and false
-	choresAt time.Time
-	serving  atomic.Bool
-	counters Counters
+	poll      poll
+	evidence  evidence
+	keys      map[string]*cosign.AuthorityKey // by verifier
+	apex      snapshot.Name
+	others    []core.Peer
+	muted     map[core.Peer]time.Time // witnesses that sent something costly and false
+	choresAt  time.Time
+	serving   atomic.Bool
+	published atomic.Uint64 // known, for other threads
+	counters  Counters
 }
 
 // A reign is what a leader knows beyond the agenda. It ends with its term.
@@ -359,6 +360,10 @@ func (r *Replica) Ledger() *ledger.Ledger { return r.ledger }
 
 // Serving reports whether the replica has caught up. It is safe for concurrent use.
 func (r *Replica) Serving() bool { return r.serving.Load() }
+
+// Published returns the highest number that the replica knows to be published. It
+// is safe for concurrent use.
+func (r *Replica) Published() uint64 { return r.published.Load() }
 
 // Want fetches a published statement that the ledger lacks.
 func (r *Replica) Want(number uint64) { r.catchup.Want(number) }

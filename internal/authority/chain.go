@@ -279,6 +279,7 @@ func (r *Replica) onCertificate(from core.Peer, data []byte) {
 
 // judgeServing decides whether the ledger is recent enough to answer clients.
 func (r *Replica) judgeServing() {
+	r.published.Store(r.known)
 	// A replica that was removed hears of nothing new, and would not know that it lags.
 	if r.head.Number+cosign.Window < r.known || !slices.Contains(r.replicas(), r.env.Self) {
 		r.serving.Store(false)

@@ -33,6 +33,9 @@ type Config struct {
 	// MayHaveSigned, which may be nil, reports whether a number past the head could
 	// have been published with this node's signature.
 	MayHaveSigned func(number uint64) bool
+	// Published, which may be nil, returns a number that the node knows to be
+	// published, though its ledger may not have got that far.
+	Published func() uint64
 	// Want has the node ask others for a statement and its certificate.
 	Want   func(number uint64)
 	Limits Limits

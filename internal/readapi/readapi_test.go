@@ -147,6 +147,20 @@ func TestSignerAsksOthersFirst(t *testing.T) {
 	})
 }
 
+func TestNodeThatKnowsItLagsDoesNotDenyAStatement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := someLog()
+		config := log.Config()
+		config.Published = func() uint64 { return 7 }
+		h := testlog.Handler(config)
+		time.AfterFunc(time.Second, func() { log.Grow(6) })
+		status(t, h, "/certificate/6", 200)
+		status(t, h, "/certificate/7", 503)
+		status(t, h, "/certificate/8", 404)
+		status(t, h, "/certificate/0", 404)
+	})
+}
+
 func TestFloodIsHeldToTheBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := someLog().Config()

@@ -30,6 +30,9 @@ func await[T any](a *api, r *request, number uint64, patience, limit time.Durati
 	for {
 		changed := a.Ledger.Changed()
 		value, err := read(number)
+		if errors.Is(err, ledger.ErrUnpublished) && a.Published != nil && 0 < number && number <= a.Published() {
+			err = ledger.ErrMissing
+		}
 		missing, unpublished := errors.Is(err, ledger.ErrMissing), errors.Is(err, ledger.ErrUnpublished)
 		signed := unpublished && a.MayHaveSigned != nil && a.MayHaveSigned(number)
 		waited := time.Since(start)

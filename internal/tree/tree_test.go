@@ -29,7 +29,7 @@ func TestQuietRoundCostsTheLeaderLittle(t *testing.T) {
 	if want := 2 * len(n.root.groups); n.leaderSent < want || n.leaderSent > want+scoutsEach || want > size/5 {
 		t.Errorf("the leader sent %d proposals to %d groups", n.leaderSent, len(n.root.groups))
 	}
-	if n.crypto.pairings > 2 {
+	if n.crypto.pairings < 1 || n.crypto.pairings > 2 {
 		t.Errorf("the leader verified %d times, want the total and at most one report", n.crypto.pairings)
 	}
 }
