@@ -17,6 +17,11 @@ const (
 	// of it is worth reporting at once.
 	mostPercent = 90
 
+	// Nothing else paces proposals. A link of 100 Mbit/s takes this many bytes a
+	// second, and an ordinary proposal fits in one slice for a whole group.
+	relayRate  = 10 << 20
+	sliceBytes = 256 << 10
+
 	roundLasts = 4 * time.Second
 	dutyLapses = 30 * time.Second
 	maxRounds  = 3 * cosign.Window
@@ -32,6 +37,14 @@ type duty struct {
 	used    time.Time
 
 	errands []*errand // oldest first
+	outbox  []parcel
+	postAt  time.Time
+}
+
+// A parcel is a proposal, and the members that have yet to be sent it.
+type parcel struct {
+	proposal *wire.Proposal
+	to       []core.Peer
 }
 
 // An errand is a relay's part in one round.
@@ -78,7 +91,10 @@ func (d *duty) carry(p *wire.Proposal) {
 	d.env.Net.Send(&wire.Report{Round: round}, d.leader)
 	down := *p
 	down.Relay = false
-	d.env.Net.Send(&down, d.members...)
+	if !slices.ContainsFunc(d.outbox, func(o parcel) bool { return o.proposal.Stamp == p.Stamp }) && len(d.outbox) < maxRounds {
+		d.outbox = append(d.outbox, parcel{&down, d.members})
+	}
+	d.post(d.used)
 
 	if d.find(round) != nil {
 		return
@@ -98,6 +114,24 @@ func (d *duty) carry(p *wire.Proposal) {
 	for len(d.errands) > maxRounds || d.used.Sub(d.errands[0].began) > roundLasts {
 		d.errands = slices.Delete(d.errands, 0, 1)
 	}
+}
+
+// post sends the next slice of the outbox.
+func (d *duty) post(now time.Time) {
+	if now.Before(d.postAt) {
+		return
+	}
+	sent := 0
+	for len(d.outbox) > 0 && sent < sliceBytes {
+		p := &d.outbox[0]
+		size := len(p.proposal.Statement) + len(p.proposal.Changes) + 1
+		n := min(len(p.to), 1+(sliceBytes-sent)/size)
+		d.env.Net.Send(p.proposal, p.to[:n]...)
+		if sent, p.to = sent+n*size, p.to[n:]; len(p.to) == 0 {
+			d.outbox = slices.Delete(d.outbox, 0, 1)
+		}
+	}
+	d.postAt = now.Add(time.Duration(sent) * time.Second / relayRate)
 }
 
 func (d *duty) find(round wire.Round) *errand {
@@ -137,6 +171,9 @@ func (d *duty) gather(piece *wire.Piece, from int) {
 
 func (d *duty) wake(now time.Time) time.Time {
 	next := core.Never
+	if d.post(now); len(d.outbox) > 0 {
+		next = d.postAt
+	}
 	for _, e := range d.errands {
 		if !now.Before(e.reportAt) {
 			d.report(e)

@@ -169,7 +169,7 @@ func (r *Root) askGivenUp(o *round, now time.Time) {
 func (r *Root) askLatecomer(w *witness) {
 	for _, o := range r.rounds {
 		if !o.done && o.pieceOf[w.index] == nil && !r.restamped(o) {
-			r.env.Net.Send(o.proposal, w.peer)
+			r.ask(o.proposal, []*witness{w})
 		}
 	}
 }

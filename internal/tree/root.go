@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/wire"
@@ -44,6 +46,7 @@ type Root struct {
 	relayAt  time.Time // when the leader may next pass on a rally
 	rounds   []*round  // oldest first
 	finished []Result
+	copies   *rate.Limiter // the bytes of large proposals that may be sent directly
 	strain   strain
 	counters Counters
 }
@@ -56,7 +59,7 @@ type Result struct {
 
 // NewRoot returns the root for the replica env.Self, as a standby.
 func NewRoot(env core.Env, config RootConfig) *Root {
-	r := &Root{env: env, shape: config.Shape, version: env.Rand.Uint64() >> 1}
+	r := &Root{env: env, shape: config.Shape, copies: rate.NewLimiter(4<<20, 3<<20), version: env.Rand.Uint64() >> 1}
 	r.SetRoster(config.Roster, nil)
 	return r
 }

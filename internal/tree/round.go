@@ -133,10 +133,17 @@ func (o *round) spareOf(g *group) *relay {
 	return g.relays[o.id.Number%uint64(len(g.relays))]
 }
 
+// ask sends p to witnesses. A large proposal for many would fill the leader's link
+// and keep it from Raft, so that goes without its changes. The witnesses fetch
+// those, from each other if they can, and at a pace that the leader can keep.
 func (r *Root) ask(p *wire.Proposal, witnesses []*witness) {
-	if len(witnesses) > 0 {
-		r.env.Net.Send(p, peersOf(witnesses)...)
+	if len(witnesses) == 0 {
+		return
 	}
+	if size := len(p.Changes); size >= largeProposal && !p.Relay && !r.copies.AllowN(r.env.Clock.Now(), size*len(witnesses)) {
+		p = &wire.Proposal{Stamp: p.Stamp, Statement: p.Statement}
+	}
+	r.env.Net.Send(p, peersOf(witnesses)...)
 }
 
 // Finished returns the rounds that have reached the threshold since the last call.

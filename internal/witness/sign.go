@@ -205,7 +205,11 @@ func (w *Witness) obtain(c *candidate, d cosign.Digest) []byte {
 	if data == nil && w.env.Clock.Now().Before(w.eagerUntil) {
 		from := w.near()
 		if c.from != "" && !slices.Contains(from, c.from) {
-			from = slices.Insert(from, 0, c.from)
+			at := 0
+			if c.from.IsReplica() {
+				at = min(1, len(from)) // it has everyone to serve
+			}
+			from = slices.Insert(from, at, c.from)
 		}
 		w.spread.Fetch(d, c.number(), from)
 	}
