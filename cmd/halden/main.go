@@ -32,7 +32,25 @@ type exitError struct {
 	error
 }
 
+// finish does for the commands, once all are added, what cobra leaves undone.
+func finish() {
+	root.InitDefaultCompletionCmd()
+	for _, cmd := range root.Commands() {
+		if cmd.Name() == "completion" {
+			cmd.Example = "  halden completion bash > /etc/bash_completion.d/halden"
+			for _, shell := range cmd.Commands() {
+				shell.Example = fmt.Sprintf("  halden completion %[1]s > halden.%[1]s", shell.Name())
+			}
+		}
+		// Or a mistyped "halden roster aprove" would print help, and succeed.
+		if !cmd.Runnable() {
+			cmd.Args, cmd.RunE = cobra.NoArgs, func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+		}
+	}
+}
+
 func main() {
+	finish()
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w: see %q", err, cmd.CommandPath()+" --help")
 	})

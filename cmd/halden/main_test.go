@@ -29,5 +29,6 @@ func TestEveryCommandHasAnExample(t *testing.T) {
 			check(sub)
 		}
 	}
+	finish()
 	check(root)
 }
