@@ -5,7 +5,7 @@
 Handovers passed their tests on virtual time, and in the simulator. But the world of those tests lets everyone reach everyone,
 and the simulator only swaps one witness. A roster also says whose TLS keys are believed, and nothing had changed a key while
 real connections were open. So [a test](../deploy/handover_test.go) now does every kind of change with the operators' own
-commands, on three replicas and six witnesses, at ten changes a second. The first runs found the following.
+commands, on three replicas and six witnesses, at ten changes a second. Writing and running it found the following.
 
 ## A new key for the authority stopped the log for good
 
@@ -30,9 +30,9 @@ witness holds, and a re-keyed witness counts only with that. Only its word is ta
 
 ## Nobody could find a re-keyed witness
 
-It signed its address once, at the start, with the key that had since retired. Those who knew it already went on as before, so all
-looked well until another witness restarted and could not finish its sample (3 answers of 5, for as long as the test waited). It now signs
-again at each handover.
+It signed its address once, at the start, with the key that had since retired. Those who knew it already went on as before, and the
+first runs passed that step; we saw it by reading. It now signs again at each handover, and the test restarts a witness that needs to find it.
+With the fix taken out, that one never finishes its sample (3 answers of 5).
 
 ## A rebuilt authority was of no use to old clients
 
