@@ -17,7 +17,7 @@ import (
 
 const usage = `usage: review record --out FILE (--dir DIR | --replicas URL,… [--witnesses URL,…] [--token-file FILE])
        review check [--record FILE] [--history DIR] [--roster FILE] [--audits DIR]
-Each command takes --help. The exit status is 1 if a promise was broken, and 2 after any other failure.`
+each command takes --help; the exit status is 1 if a promise was broken, and 2 after any other failure`
 
 var errBroken = errors.New("a promise was broken")
 
