@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// restampEvery keeps a stamp well within [cosign.Freshness].
-	restampEvery = 2 * time.Second
+	// restampEvery keeps a stamp within [cosign.Freshness] on a clock that is two
+	// seconds ahead. Any sooner, and it would double the work of rounds that are only slow.
+	restampEvery = 2700 * time.Millisecond
 
 	// Of the holdersAsked nearest signers, holdersNeeded must have a certificate on
 	// disk before anyone is served it. Then it outlives the whole authority.
@@ -22,8 +23,8 @@ const (
 )
 
 // pace keeps a leader from smothering witnesses that are slow. Each stamp costs
-// every one of them a signature, and a full window restamped every two seconds is
-// four times the usual load. So once nothing has been signed for that long, only
+// every one of them a signature, and a full window restamped that often is
+// three times the usual load. So once nothing has been signed for that long, only
 // the lowest number goes out, and then four, and then the whole window again.
 type pace struct {
 	signed  time.Time // when a statement last reached the threshold

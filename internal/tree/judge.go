@@ -37,13 +37,18 @@ func (r *Root) judge(o *round, t *tally) {
 	}
 	for _, c := range t.carriers {
 		enough := func(n int) bool { return c.usable() && n*100 >= signed*carriedPercent }
+		if c.usable() && o.strained() && (c.proven || enough(len(c.report.signers))) {
+			// Asking around it, or a new relay's handshakes, would make things worse.
+			c.proven = c.strikes < enoughStrikes
+			continue
+		}
 		switch c.proven = enough(c.onTime) && c.onTime > 0 && c.strikes < enoughStrikes; {
 		case c.proven:
 			c.strikes = 0
 		case signed == 0:
 			// Nobody there would sign, which is not the relay's fault.
-		case c.usable() && o.slack+o.excuse() > 2*deadlineSlack:
-			// Everyone is slow, and a new relay's handshakes would make it worse.
+		case c.heard && o.strained():
+			c.strikes += lateStrikes
 		case c.usable() && enough(len(c.report.signers)):
 			c.strikes += lateStrikes
 		default:

@@ -22,7 +22,7 @@ const (
 	relayRate  = 10 << 20
 	sliceBytes = 256 << 10
 
-	roundLasts = 4 * time.Second
+	roundLasts = 5 * time.Second
 	dutyLapses = 30 * time.Second
 	maxRounds  = 3 * cosign.Window
 )

@@ -20,6 +20,9 @@ const (
 
 	stuckAfter   = 700 * time.Millisecond // then even the witnesses thought dead are asked
 	longestRetry = time.Second
+	// While all witnesses are slow, a relay that is there is left alone for this
+	// long, unless it falls far behind the others.
+	leeway = 2 * time.Second
 )
 
 // watch asks around the relays of overdue groups and judges finished ones. It
@@ -47,7 +50,7 @@ func (r *Root) keepDeadlines(o *round, now time.Time) time.Time {
 			r.chase(o, t, now)
 		}
 	}
-	if !o.done && !o.alarmed && o.slack < longestSlack && o.short >= r.groupSize() && o.short*100 >= o.overdue*alarmPercent {
+	if !o.done && !o.alarmed && !o.strained() && o.short >= r.groupSize() && o.short*100 >= o.overdue*alarmPercent {
 		o.alarmed = true
 		r.counters.Alarms++
 		for _, t := range o.tallies {
@@ -122,6 +125,9 @@ func (r *Root) chase(o *round, t *tally, now time.Time) {
 		r.askMissing(o, t, now)
 	case t.working() && age < o.usual:
 		t.askAt = o.began.Add(o.usual)
+	case o.strained() && t.direct == 0 && age < leeway && (t.working() || 2*o.count < r.roster.Threshold) &&
+		slices.ContainsFunc(t.carriers, func(c *carrier) bool { return c.heard && c.proven }):
+		t.askAt = now.Add(deadlineSlack)
 	default:
 		r.askMissing(o, t, now)
 	}

@@ -40,7 +40,7 @@ type round struct {
 	wakeAt         time.Time
 }
 
-// Collect begins a round, which reroutes and retries by itself for four seconds.
+// Collect begins a round, which reroutes and retries by itself for five seconds.
 // The caller stamps the statement anew and calls again, until [Root.Finished]
 // has its aggregate.
 func (r *Root) Collect(p *wire.Proposal) {
@@ -81,6 +81,9 @@ func (r *Root) Collect(p *wire.Proposal) {
 	direct = append(direct, those(o.scouts, func(w *witness) bool { return w.group.trusted() })...)
 	carried := *p
 	carried.Relay = true
+	if len(p.Changes) >= largeProposal && r.mostlySigned(o.id.Number) {
+		carried.Changes = nil // most have them from the last round
+	}
 	o.carried = &carried
 	r.ask(o.carried, relays)
 	r.ask(p, direct)
@@ -91,6 +94,11 @@ func (r *Root) Collect(p *wire.Proposal) {
 	if len(r.rounds) > 2*maxRounds {
 		r.rounds = slices.Delete(r.rounds, 0, 1)
 	}
+}
+
+// mostlySigned reports whether an open round of that number has got over half way.
+func (r *Root) mostlySigned(number uint64) bool {
+	return slices.ContainsFunc(r.rounds, func(o *round) bool { return o.id.Number == number && 2*o.count > r.roster.Threshold })
 }
 
 func (o *round) newTally(members []*witness) *tally {
@@ -127,10 +135,16 @@ const largeProposal = 6 << 10
 
 // spareOf returns the relay of g that is held in reserve this round, if any.
 func (o *round) spareOf(g *group) *relay {
-	if len(o.proposal.Changes) < largeProposal || len(g.relays) < 2 || slices.ContainsFunc(g.relays, func(y *relay) bool { return !y.proven }) {
+	if len(o.proposal.Changes) < largeProposal || len(g.relays) < 2 {
 		return nil
 	}
-	return g.relays[o.id.Number%uint64(len(g.relays))]
+	// They take turns. One that is unproven cannot carry alone, and has to show
+	// what it can do beside the other.
+	spare := g.relays[o.id.Number%uint64(len(g.relays))]
+	if !slices.ContainsFunc(g.relays, func(y *relay) bool { return y != spare && y.proven }) {
+		return nil
+	}
+	return spare
 }
 
 // ask sends p to witnesses. A large proposal for many would fill the leader's link

@@ -50,6 +50,10 @@ func (o *round) excuse() time.Duration {
 	return max(0, slackFor(o.delays)-o.slack)
 }
 
+// strained reports whether witnesses are so slow that more messages would only
+// slow them further. Relays, which have the most to do, then get more leeway.
+func (o *round) strained() bool { return o.slack+o.excuse() > 2*deadlineSlack }
+
 // scouts draws the witnesses whose answers will be timed in the next round.
 func (r *Root) scouts(now time.Time) []*witness {
 	var scouts []*witness

@@ -104,12 +104,6 @@ func (b *batches) read(d cosign.Digest) []byte {
 	return data
 }
 
-// fresh reports whether the oldest batch that a vote needs is large, and came after t.
-func (b *batches) fresh(t time.Time) bool {
-	i := slices.IndexFunc(b.stored, func(s storedBatch) bool { return s.neededBy > 0 })
-	return i >= 0 && b.stored[i].Size > recordSize && b.stored[i].since.After(t)
-}
-
 // sweep removes the batches of settled statements, and those that came to nothing.
 func (b *batches) sweep(settled uint64, now time.Time) {
 	for i := len(b.stored) - 1; i >= 0; i-- {

@@ -200,7 +200,7 @@ func (w *Witness) sendCertificate(to core.Peer, number uint64) {
 // planSettling picks when next to settle. All witnesses write the same votes, so
 // without chance in it they would all sync their ledgers in the same second.
 func (w *Witness) planSettling() {
-	w.flushAfter = time.Duration(w.env.Rand.Int64N(int64(30 * time.Second)))
+	w.settleAfter = w.env.Clock.Now().Add(time.Duration(w.env.Rand.Int64N(int64(40 * time.Second))))
 	w.settleAt = recordSize/4 + w.env.Rand.IntN(recordSize/2)
 }
 
@@ -209,7 +209,8 @@ func (w *Witness) planSettling() {
 func (w *Witness) settle() {
 	// The first statement is a whole zone, and is best flushed before the log is in use.
 	first := w.record.Settled == 0 && w.batches.stored != nil
-	if !first && w.batches.fresh(w.env.Clock.Now().Add(-w.flushAfter)) {
+	// On a busy log the record would be due every second, and may grow instead.
+	if !first && w.env.Clock.Now().Before(w.settleAfter) && w.record.size < 16*recordSize {
 		return
 	}
 	if w.head.Number <= w.record.Settled || w.record.size < w.settleAt && !w.record.log.Full() && !first {

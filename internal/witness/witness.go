@@ -104,11 +104,11 @@ type Witness struct {
 	eagerUntil time.Time    // missing payloads are fetched until then
 	gap        gap
 
-	published  uint64                // the number of the newest certificate verified
-	early      []*cosign.Certificate // verified, but ahead of their statements; in order
-	holds      []hold
-	flushAfter time.Duration // the wait after a large batch before the ledger is synced
-	settleAt   int           // the size of the record at which its votes are dropped
+	published   uint64                // the number of the newest certificate verified
+	early       []*cosign.Certificate // verified, but ahead of their statements; in order
+	holds       []hold
+	settleAt    int       // the size of the record at which its votes are dropped
+	settleAfter time.Time // and not before this
 
 	started   time.Time
 	firstHead uint64  // the head that was on disk
