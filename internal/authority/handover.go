@@ -210,6 +210,9 @@ func (r *Replica) nextIsReady() bool {
 // readyHandover returns the handover and its batch if it can be issued without a
 // gap. There is no way back from it, so every replica must have the key that it names.
 func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
+	if r.head.Number == 0 {
+		return nil, nil // a statement has one batch, and the first one's is the zone
+	}
 	if r.next == nil || !r.approved() || !r.isSpread(r.agenda.Proposed.File) || !r.nextIsReady() || r.keyFor(r.next) == nil {
 		return nil, nil
 	}
