@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/testlog"
+	"halden.example/halden/internal/testnet"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/scenario"
 	"halden.example/halden/snapshot"
@@ -144,4 +146,20 @@ func FuzzFiles(f *testing.F) {
 		}
 		l.parseMeasurement(data)
 	})
+}
+
+// A client that starts late is served the first statements without their certificates.
+func TestRootsNeedNoCertificate(t *testing.T) {
+	l := example(t)
+	log := testlog.New(testnet.New(4, 3))
+	log.Grow(3)
+	h := new(history.History)
+	for n := range uint64(3) {
+		h.Entries = append(h.Entries, history.Entry{Statement: testnet.Must(log.Ledger.Statement(n + 1))})
+	}
+	leaf, root := cosign.LeafHash(h.Entries[1].Statement), testnet.Must(log.Ledger.RootAt(2))
+	p := &pack{Rounds: []round{{Number: 2, Statement: leaf[:hashPrefix], Root: root[:hashPrefix], Witnesses: []int{0}}}}
+	if err := l.addReleases(h, []*pack{p}); err != nil || h.Releases[0].Root != root {
+		t.Errorf("got %+v, %v; want the root %v", h.Releases, err, root)
+	}
 }

@@ -114,6 +114,10 @@ func (l *Layout) addReleases(h *history.History, packs []*pack) error {
 	for _, e := range h.Entries {
 		leaf := cosign.LeafHash(e.Statement)
 		known[string(leaf[:hashPrefix])] = leaf
+		// Clients that catch up see few certificates, so most early roots are only here.
+		if s, err := cosign.ParseStatement(e.Statement); err == nil {
+			known[string(s.History[:hashPrefix])] = s.History
+		}
 	}
 	for _, d := range h.Documents {
 		if c, err := cosign.PeekCheckpoint(d.Data); err == nil {
