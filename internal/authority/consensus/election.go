@@ -13,7 +13,7 @@ import (
 
 const (
 	heartbeat = 80 * time.Millisecond
-	// silence is five heartbeats. With two round trips more, it is how long
+	// silence is five heartbeats. With a round trip more, it is how long
 	// followers wait for a leader.
 	silence = 5 * heartbeat
 	// transferBeats is how long a leader waits for its chosen successor.
@@ -37,7 +37,7 @@ type elections struct {
 	resigned  uint64
 }
 
-func (n *Node) timeout() time.Duration { return silence + 2*n.QuorumTrip() }
+func (n *Node) timeout() time.Duration { return silence + n.QuorumTrip() }
 
 // noteSync gives the others as long for their disks as this one has just taken,
 // and half again. Disks often stall together, and an election, which takes a sync
@@ -56,7 +56,7 @@ func (n *Node) retryTime() time.Duration {
 
 // scatter keeps two replicas from campaigning at once, and lets the able go first.
 func (n *Node) scatter() time.Duration {
-	d := time.Duration(n.env.Rand.Int64N(int64(heartbeat + 2*n.QuorumTrip())))
+	d := time.Duration(n.env.Rand.Int64N(int64(heartbeat + n.QuorumTrip()/2)))
 	if !n.able {
 		d += 2*heartbeat + 4*n.QuorumTrip()
 	}

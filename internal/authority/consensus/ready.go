@@ -124,9 +124,12 @@ func (n *Node) trimStreamed(to core.Peer, m *raftpb.Message) bool {
 	if len(m.GetEntries()) == 0 {
 		return true
 	}
-	s := n.streamed[m.GetTo()]
+	s, trip := n.streamed[m.GetTo()], n.QuorumTrip()
+	if p := n.live(to); p != nil {
+		trip = p.trip()
+	}
 	if index := m.GetIndex(); n.now.After(s.due) || index < s.after || index > s.last {
-		s = stretch{index, index, n.now}
+		s = stretch{index, index, n.now.Add(2 * trip)}
 	}
 	carried := s.last - m.GetIndex()
 	if carried >= uint64(len(m.GetEntries())) {
@@ -134,9 +137,11 @@ func (n *Node) trimStreamed(to core.Peer, m *raftpb.Message) bool {
 	} else if carried > 0 {
 		m.Index, m.LogTerm, m.Entries = m.Entries[carried-1].Index, m.Entries[carried-1].Term, m.Entries[carried:]
 	}
-	if size, p := proto.Size(m), n.live(to); size > onePacket && p != nil {
+	if size := proto.Size(m); size > onePacket {
 		s.last += uint64(len(m.GetEntries()))
-		s.due = later(s.due, n.now.Add(2*p.trip())).Add(p.trip() * time.Duration(size) / streamWindow)
+		// Only by the time that these bytes take, so that a stretch which the
+		// follower has dropped is not kept alive by those behind it.
+		s.due = s.due.Add(trip * time.Duration(size) / streamWindow)
 		n.streamed[m.GetTo()] = s
 	}
 	return true
