@@ -102,6 +102,20 @@ func (p *process) fork() error {
 	return err
 }
 
+// crowdCores are the cores that witnesses may use: all but one in eight. Priority
+// alone does not keep the switch on time among thousands of threads that wake often.
+var crowdCores = sync.OnceValue(func() *unix.CPUSet {
+	var cores unix.CPUSet
+	unix.SchedGetaffinity(os.Getpid(), &cores)
+	for core, spare := 0, cores.Count()/8; spare > 0; core++ {
+		if cores.IsSet(core) {
+			cores.Clear(core)
+			spare--
+		}
+	}
+	return &cores
+})
+
 // giveWay lets a process run only on cores that nothing else wants. The switch,
 // the clients and the replicas would have machines of their own, and must not queue
 // behind a crowd of witnesses. Niceness is too weak for that: see
@@ -114,6 +128,7 @@ func giveWay(pid int) {
 		for _, thread := range threads {
 			if id, _ := strconv.Atoi(thread.Name()); !done[thread.Name()] {
 				unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0)
+				unix.SchedSetaffinity(id, crowdCores())
 				done[thread.Name()], more = true, true
 			}
 		}
