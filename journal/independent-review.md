@@ -1,0 +1,108 @@
+# An independent review
+
+Halden's own checker shares its parsers, its trie and its authors' assumptions with the thing that it checks. So a reviewer
+who wrote none of the code listed the promises, wrote a second checker from the specifications, and played faults that the
+authors had not. The checker and the commands to repeat this are in [review/](../review/README.md).
+
+## The promises
+
+From the design, the threat model and the guides. The last column is how each was checked here.
+
+| promise | by |
+| --- | --- |
+| A statement is published only with a threshold of signers, and those listed did sign | record |
+| No honest witness signs two statements at a number, across crashes, wipes and rollbacks; no two certificates conflict | record |
+| Replicas and signers serve what is published; a lagging node says 503, not 404 | record |
+| An acknowledged change is published once, as sent, in order with others to its name, however often it is repeated | record |
+| Followers have no gaps, clients never go back, and a node on an old or empty disk catches up before it answers | record |
+| With 3/4 of the witnesses and a majority of replicas able, each statement is out in 3 s; publishing resumes by itself | record |
+| Every snapshot is what its published changes give, every lookup is of that snapshot, and stamps are fresh | record |
+| Cheating leaves evidence that holds offline and reaches every witness; an honest authority cannot be framed | record |
+| The roster changes only with a threshold of approvals | planted cases only |
+| A piece leaves only after a sync; a wiped witness sits out two windows | reading only |
+| Caches, tiles, the resolver, the hidden primary, and bounds on what a liar can cost | not checked |
+
+## Method
+
+The recorder's clients write down each request and answer while the lab plays faults under its usual load. The check reads that
+record, the lab's history and the audit logs. A planted violation shows that each of its checks can fail.
+
+Five public scenarios and ten of the reviewer's thirteen were played with 40 real witnesses: about 1,900 certificates, 14,800
+acknowledged changes, 131,000 pieces and 316,000 lookups. Two histories made by others were checked as well, one of 2,000 processes
+and one of 20 machines with power cuts. All thirteen scenarios, and 70 with random overlapping faults, were simulated.
+
+**No run had a bad certificate, a double signature, a gap, a head that went back, a false lookup or a crash.** The second
+implementation agreed with the first at its first try, on every root, proof and file of evidence.
+
+The real runs shared four cores at the lowest priority, and a disk whose syncs sometimes took seconds, so their waits prove
+nothing: most had late ticks. The five public scenarios had none when simulated at the same size. Numbers below are simulated
+unless they say otherwise.
+
+## Findings
+
+**1. A slow leader could not hand over. Fixed.** With 300 ms and 10% loss added it still counts as able, and ticks waited 13 s
+and more. It knew that it was slow, but Raft gives up a transfer after 640 ms, which was less than its round trip, and drops proposals
+meanwhile. Over such a path it now names its successor and resigns at once. The worst wait is 2.0 s.
+
+**2. A far replica never caught up. Fixed, at the third try.** Raft sent the whole backlog again at each heartbeat, faster than a lossy
+stream passes it. The replica stayed without its vote, so the next fail-over took 4 to 7 s. With replicas on three continents and the
+leader killed every 11 s:
+
+| | runs with a late tick | mean of the worst wait |
+| --- | --- | --- |
+| at first | 51 of 60 | 9.6 s |
+| send nothing that a stream is still carrying | 9 of 60 | 2.80 s |
+| and hold back refusals for 40 ms (dropped) | 11 of 60 | 2.86 s |
+| the second row again, after changes elsewhere | 7 of 24 | 2.85 s |
+| and election timers with fewer round trips in them | 1 of 24 | 2.65 s |
+| and what a stream carries is forgotten on time | 0 of 24 | 2.56 s |
+
+The third row made the new test pass, and the other seeds showed that this was luck. The last row mends the first fix, which
+could hold back for ever entries that the follower had dropped.
+
+**3. Slow disks prevented elections. Fixed.** In a real run all three replicas stalled for 2.9 s, and then there was no leader for
+9 s. An election needs a sync at each end, and the retry timer never grew past about 1.2 s: with syncs of 2 s, a test went through 15
+terms in a minute and elected nobody. A leader also blamed its followers for its own stall. A replica now waits for the others
+half as long again as its own last sync took.
+
+**4. A lagging replica denied a published statement. Fixed.** In a real run it said 404, 3.5 s after publication. A replica now waits for
+any number that it knows to be published, and then says 503.
+
+**5. The promise of 3 s does not hold at the very edge of "able". Open.** With a quarter of the witnesses dead and *all* the rest
+slowed by 300 ms and 10%, ticks wait 6 to 10 s (22 s in a real run). With 5% dead and all the rest slowed it is 3.4 s, and with half slowed, 1.1 s. When
+every possible majority of replicas includes one so slowed, they wait 8 to 16 s: a change needs three commits in a row, each a round trip of
+0.6 to 1.2 s. A fail-over to a majority in which one replica has 150 ms and 5% added takes 2.8 to 3.3 s. Publishing resumed by itself each time.
+
+**6. Rolling back every replica loses the last changes. A limit, now stated.** Changes that were acknowledged, and in no statement
+yet, were lost: two or three, from the last 0.4 s. The threat model spoke only of lost disks. It also said that a certificate is served
+only once it is safe, but the witnesses asked to hold it serve it at once. Both sentences are corrected.
+
+**7. A large batch is slow while leaders keep dying. Open.** With the leader killed every 11 s, a real run ended 45 s after
+acknowledging a burst of 1.4 MB without having published it, or the later changes to its names. After the last fix of finding 2 it took
+28 s. That run also had one fail-over of 6.2 s while the burst was on its way, which is not explained; simulated, the worst is 2.3 s.
+
+**8. The simulator refused to rebuild** after overlapping wipes of leaders, where a real run would. Fixed.
+
+Reading the signing and start-up rules, the takeover, the guard around Raft, certificates, the client, and the transport's sealed
+packets and letters turned up no hole in safety. The sealed packets never change keys within a connection; the data is public,
+and the bound on forgeries is far off.
+
+## Where the specifications fell short
+
+They were enough for all verifying. They do not cover `POST /changes`, its text or its receipts, nor the audit log's lines, nor how a
+log's first zone appears in it (as one change that nobody sent). They do not say how to split `/evidence` into files, or which
+roster checks evidence after a handover.
+
+## Tests that were changed
+
+| change | verdict |
+| --- | --- |
+| the tree's `try` verifies every finished round against its own stamp | stricter: it has the same 3 s, and checks more aggregates |
+| a quiet round costs 2 pairings, not 1 | as exact, for a dearer design. Later eased to "at most 2", which let 0 pass; now 1 or 2 |
+| a cut-off witness may sign held-up proposals after the heal | sound: it still must be in no certificate of that time, and killed, skewed or full ones still may not sign |
+| transport: a full window, a flood, a restart noticed by the smallest packet | the last two are as strict. The first now injects the echo that ends a cut, so it no longer shows that probing alone leads to the new dial |
+| batches go through relays, not cells | as strict: the same limits, with both relays faulty where two of twelve owners were |
+| simulator: 200 seeds to 120, and 12 replays to 6, in the ordinary tests | looser, for time; the long run is separate |
+| simulator: a sit-out is judged by the slowest that the clock ever was | looser for a witness whose clock was wrong at another time |
+| the lab's checker waives lost and invented changes in any run with an equivocation | looser than need be. The second checker waives them only from the equivocation on |
+| the lab's checker lets others change `lab-guest.` (made for this review) | it still objects to a repeat, or to any other name; the second checker knows each such change's sender |
