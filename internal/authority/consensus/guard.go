@@ -113,12 +113,19 @@ func (n *Node) maySupport(lastTerm, lastIndex uint64) bool {
 	if n.restarted {
 		return false
 	}
-	if !n.doubt || n.leaderless.IsZero() || n.now.Sub(n.leaderless) >= grace {
+	if !n.doubt {
 		return true
 	}
+	patient := !n.leaderless.IsZero() && n.now.Sub(n.leaderless) < grace
 	for _, name := range n.electorate() {
-		p := n.live(name)
-		if p != nil && p.Group == n.store.group && cmp.Or(cmp.Compare(p.LastTerm, lastTerm), cmp.Compare(p.LastIndex, lastIndex)) > 0 {
+		p := n.peers[name]
+		if p == nil || p.Group != n.store.group || cmp.Or(cmp.Compare(p.LastTerm, lastTerm), cmp.Compare(p.LastIndex, lastIndex)) <= 0 {
+			continue
+		}
+		// The better log may hold the only copy of an acknowledged change. So while
+		// its replica is there and could lead, no time is too long to wait for it.
+		there := n.now.Sub(p.at) < liveFor && n.now.Sub(p.confirmed) < maxTrip
+		if !n.caughtUp && there && p.Fitness.Able || patient && n.live(name) != nil {
 			return false
 		}
 	}
