@@ -152,9 +152,13 @@ func sleep(d time.Duration) {
 	}
 }
 
-// askForPromptWakeUps asks for short turns on the processor for this thread,
-// which since Linux 6.12 also come sooner. If it fails, the lateness will show it.
+// askForPromptWakeUps asks for real-time priority for this thread. Without the right
+// to that, it asks for short turns on the processor, which since Linux 6.12 also
+// come sooner. If both fail, the lateness will show it.
 func askForPromptWakeUps() {
+	if unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_RR, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0) == nil {
+		return
+	}
 	if attr, err := unix.SchedGetAttr(0, 0); err == nil {
 		attr.Runtime = uint64(2 * step)
 		unix.SchedSetAttr(0, attr, 0)

@@ -102,12 +102,12 @@ func (p *process) fork() error {
 	return err
 }
 
-// crowdCores are the cores that witnesses may use: all but one in eight. Priority
-// alone does not keep the switch on time among thousands of threads that wake often.
+// crowdCores are the cores that witnesses may use: all but one in sixteen. Priority
+// alone does not keep the replicas on time among thousands of threads that wake often.
 var crowdCores = sync.OnceValue(func() *unix.CPUSet {
 	var cores unix.CPUSet
 	unix.SchedGetaffinity(os.Getpid(), &cores)
-	for core, spare := 0, cores.Count()/8; spare > 0; core++ {
+	for core, spare := 0, cores.Count()/16; spare > 0; core++ {
 		if cores.IsSet(core) {
 			cores.Clear(core)
 			spare--
