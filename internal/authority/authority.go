@@ -102,6 +102,7 @@ type Replica struct {
 	others    []core.Peer
 	muted     map[core.Peer]time.Time // witnesses that sent something costly and false
 	choresAt  time.Time
+	taken     [4 * time.Second / choresEvery]uint64 // how many changes had been acknowledged at each of the last chores
 	serving   atomic.Bool
 	published atomic.Uint64 // known, for other threads
 	counters  Counters
@@ -251,6 +252,8 @@ func (r *Replica) step() {
 }
 
 func (r *Replica) chores() {
+	copy(r.taken[:], r.taken[1:])
+	r.taken[len(r.taken)-1] = r.agenda.Taken
 	if others := r.log.Others(); !slices.Equal(others, r.others) {
 		r.others = others
 		r.root.SetReplicas(others)

@@ -115,7 +115,7 @@ func (r *Replica) issue() {
 
 // queue returns the backlog, less what statements on their way have taken.
 func (r *Replica) queue() agenda.Queue {
-	q := agenda.Queue{Changes: r.agenda.Backlog, Load: r.shelf.get}
+	q := agenda.Queue{Changes: r.agenda.Backlog, Old: r.taken[0], Load: r.shelf.get}
 	if len(r.reign.drafts) > 0 {
 		taken := map[*agenda.Change]bool{}
 		for _, d := range r.reign.drafts {

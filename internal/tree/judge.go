@@ -35,9 +35,10 @@ func (r *Root) judge(o *round, t *tally) {
 			signed++
 		}
 	}
+	lenient := o.strained() || r.troubled(now)
 	for _, c := range t.carriers {
 		enough := func(n int) bool { return c.usable() && n*100 >= signed*carriedPercent }
-		if c.usable() && o.strained() && (c.proven || enough(len(c.report.signers))) {
+		if c.usable() && lenient && (c.proven || enough(len(c.report.signers))) {
 			// Asking around it, or a new relay's handshakes, would make things worse.
 			c.proven = c.strikes < enoughStrikes
 			continue
@@ -45,10 +46,8 @@ func (r *Root) judge(o *round, t *tally) {
 		switch c.proven = enough(c.onTime) && c.onTime > 0 && c.strikes < enoughStrikes; {
 		case c.proven:
 			c.strikes = 0
-		case signed == 0:
-			// Nobody there would sign, which is not the relay's fault.
-		case c.heard && o.strained():
-			c.strikes += lateStrikes
+		case signed == 0, c.heard && lenient && (c.usable() || !o.done):
+			// That nobody there would sign, or that all are slow, is not the relay's fault.
 		case c.usable() && enough(len(c.report.signers)):
 			c.strikes += lateStrikes
 		default:

@@ -28,6 +28,11 @@ func (r *Root) tend(now time.Time) {
 	switch {
 	case len(r.groups) == 0 && len(all) < r.roster.Threshold:
 		return
+	case len(r.groups) > 0 && r.troubled(now):
+		// Round trips that are measured now say little.
+		for _, w := range those(strays, func(w *witness) bool { return w.group == nil }) {
+			r.fit(w)
+		}
 	case len(strays)*100 > len(all)*replanPercent:
 		r.plan(all)
 		r.planAt = now.Add(replanAfter)

@@ -38,17 +38,18 @@ type Root struct {
 	witnesses []*witness // by roster index
 	byPeer    map[core.Peer]*witness
 
-	groups   []*group
-	version  uint64 // of the last change to any group
-	planAt   time.Time
-	tendAt   time.Time
-	rallyAt  time.Time
-	relayAt  time.Time // when the leader may next pass on a rally
-	rounds   []*round  // oldest first
-	finished []Result
-	copies   *rate.Limiter // the bytes of large proposals that may be sent directly
-	strain   strain
-	counters Counters
+	groups      []*group
+	version     uint64 // of the last change to any group
+	planAt      time.Time
+	tendAt      time.Time
+	rallyAt     time.Time
+	relayAt     time.Time // when the leader may next pass on a rally
+	rounds      []*round  // oldest first
+	finished    []Result
+	copies      *rate.Limiter // the bytes of large proposals that may be sent directly
+	restampedAt time.Time     // when a number last needed a second round
+	strain      strain
+	counters    Counters
 }
 
 // A Result is a verified aggregate of at least a threshold of witnesses.

@@ -48,6 +48,9 @@ func (r *Root) Collect(p *wire.Proposal) {
 		return
 	}
 	now := r.env.Clock.Now()
+	if slices.ContainsFunc(r.rounds, func(o *round) bool { return o.id.Number == p.Stamp.Number }) {
+		r.restampedAt = now
+	}
 	o := &round{
 		adder:     adder{r.env.Crypto, r.roster, p.Stamp.Message()},
 		id:        wire.RoundOf(&p.Stamp),

@@ -54,6 +54,12 @@ func (o *round) excuse() time.Duration {
 // slow them further. Relays, which have the most to do, then get more leeway.
 func (o *round) strained() bool { return o.slack+o.excuse() > 2*deadlineSlack }
 
+// troubled reports whether this is no time to rebuild the tree: the witnesses are
+// slow, or are working off the statements of an outage.
+func (r *Root) troubled(now time.Time) bool {
+	return r.strain.slack() > 2*deadlineSlack || now.Sub(r.restampedAt) < 2*roundLasts
+}
+
 // scouts draws the witnesses whose answers will be timed in the next round.
 func (r *Root) scouts(now time.Time) []*witness {
 	var scouts []*witness

@@ -120,7 +120,7 @@ func TestAnyScheduleGivesTheSnapshotOfAcknowledgementOrder(t *testing.T) {
 					arrived[c.Stored] = stored[c.Stored]
 				}
 			}
-			q := Queue{a.Backlog, func(d cosign.Digest) []byte { return arrived[d] }}
+			q := Queue{Changes: a.Backlog, Load: func(d cosign.Digest) []byte { return arrived[d] }}
 			var issued []*Change
 			if random.IntN(3) == 0 {
 				issued = batch

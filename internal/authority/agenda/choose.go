@@ -12,9 +12,11 @@ const (
 	// to the witnesses as a batch.
 	Large = 16 << 10
 
-	// inlineBudget bounds what one proposal carries of the oldest changes, and again
-	// of the newest. Having two budgets keeps a backlog from delaying what comes after it.
-	inlineBudget = 24 << 10
+	// What one proposal carries of the newest changes, and of older ones. Having two
+	// budgets keeps a backlog from delaying what comes after it. The second is small,
+	// since there is a backlog just when the witnesses have most to do.
+	newBudget = 24 << 10
+	oldBudget = 6 << 10
 
 	bundleChanges = 2048
 	bundleBytes   = 16 << 20
@@ -27,6 +29,8 @@ const (
 // the changes had been made in order.
 type Queue struct {
 	Changes []*Change
+	// Old is the Seq up to which changes have waited for several seconds.
+	Old uint64
 	// Load returns a stored change, or nil if this replica does not have it yet.
 	// Nothing overtakes such a change, since its names are not known.
 	Load func(cosign.Digest) []byte
@@ -111,12 +115,12 @@ func (q Queue) Inline(batch []*Change, issued bool) []*Change {
 	}
 	newest, size := uint64(0), 0 // the changes after newest fit in one budget
 	for _, c := range slices.Backward(q.Changes) {
-		if size += len(c.Data); size > inlineBudget {
+		if size += len(c.Data); size > newBudget || c.Seq <= q.Old {
 			newest = c.Seq
 			break
 		}
 	}
-	budget := inlineBudget
+	budget := max(oldBudget, q.firstSize())
 	return q.choose(batch, func(c *Change) bool {
 		if c.Stored.Size > 0 || inBatch[c] || c.Seq <= newest && len(c.Data) > budget {
 			return false
@@ -126,6 +130,16 @@ func (q Queue) Inline(batch []*Change, issued bool) []*Change {
 		}
 		return true
 	})
+}
+
+// firstSize is the size of the oldest small change, which must fit however large it is.
+func (q Queue) firstSize() int {
+	for _, c := range q.Changes {
+		if c.Stored.Size == 0 {
+			return len(c.Data)
+		}
+	}
+	return 0
 }
 
 // Batch chooses the changes to spread ahead of a statement: the large ones, and
@@ -141,7 +155,7 @@ func (q Queue) Batch(seen uint64) []*Change {
 	count, size := 0, 0
 	return q.choose(nil, func(c *Change) bool {
 		own := len(c.Data) + c.Stored.Size
-		if c.Stored.Size == 0 && (c.Seq > seen || leftOver <= inlineBudget) || count >= bundleChanges || count > 0 && size+own > bundleBytes {
+		if c.Stored.Size == 0 && (c.Seq > seen || leftOver <= 2*oldBudget) || count >= bundleChanges || count > 0 && size+own > bundleBytes {
 			return false
 		}
 		count, size = count+1, size+own
