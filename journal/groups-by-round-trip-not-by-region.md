@@ -55,6 +55,11 @@ The real cores on virtual time, with loss and jitter, in ms:
 The fourth row is a second gain that we had not looked for. A relay is 10 ms from the leader, so its silence shows
 after 55 ms, however far away its group is. A dead relay in Sydney takes 350 ms to show.
 
+The whole system in the simulator, `steady` for 60 s, from the tick to a client: p50 281 and p99 293 ms with regions,
+252 and 263 ms with bands (floor 177), and the leader received 919 messages a statement against 763. The regional
+planner was then removed, because its probes cost every witness at every start. Commit `93c9336` is the last that has it, as
+`--tree regions`; it was never run with 2,000 real processes.
+
 ## What it costs
 
 - When the leader's whole neighbourhood is down, the next nearest relay, and rounds are about 18 ms slower than with

@@ -23,6 +23,9 @@ Every witness keeps a connection to every replica, which the design needs anyway
 There is no code for a new leader, a change of plan or a chain of bad stand-ins. In each of them no relay has carried
 the last round, so the first rule makes it a star until one has. A standby needs only its open connections.
 
+Those were the first thresholds. Real processes [made us loosen them](overload-must-not-feed-itself.md): the slack is
+now measured, a group with 40% of its signers is left alone until the whole round is overdue, and the alarm needs 25%.
+
 ## What it does
 
 The real cores on virtual time, 2,000 witnesses on `cities.csv`. Each cell is a round: its length in ms, and in brackets
@@ -40,7 +43,8 @@ The last row shows the point. It takes ten rounds to work through the liars to h
 ## Liars
 
 A relay verifies each sum before it reports it, so a bad report convicts its sender, and the leader verifies only the
-total: one pairing a round. If that fails, the round turns wary, and nothing counts until it has been checked singly.
+total: one pairing a round. If that fails, nothing counts until it has been checked: reports singly, and pieces 64 at a
+time, or singly if that fails too. One report is also checked early in every round, in case the relays have turned together.
 
 - We do not bisect. With a quarter of the pieces wrong, information theory allows no search better than 0.81 tests a
   piece. The single checks run on all the leader's cores, 64 between two looks at Raft.
