@@ -77,6 +77,7 @@ func parseSectors(data []byte) []sector {
 type epoch struct {
 	number    uint32 // 0 if no sector tells
 	base, end int    // where its first and its last whole frame end
+	lastFrame []byte // the sectors before end, as they were read
 	records   [][]byte
 	err       error
 }
@@ -98,6 +99,7 @@ func readEpoch(data []byte) epoch {
 			}
 			records, e.base = records[1:], next
 		}
+		e.lastFrame = data[e.end*sectorSize : next*sectorSize]
 		e.records, e.end = append(e.records, records...), next
 	}
 

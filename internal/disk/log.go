@@ -89,8 +89,13 @@ func (l *Log) recover() ([][]byte, error) {
 	}
 	l.epoch, l.base, l.end = newest.number, newest.base, newest.end
 	// If the process was killed between a write and its sync, the last records
-	// are only in the page cache, and the caller is about to rely on them.
-	return newest.records, l.files[l.epoch%2].Sync()
+	// are only in the page cache, and the caller is about to rely on them. They
+	// are written again, because after a sync has failed the next one skips them.
+	f := l.files[l.epoch%2]
+	if _, err := f.WriteAt(newest.lastFrame, int64(l.end*sectorSize-len(newest.lastFrame))); err != nil {
+		return nil, err
+	}
+	return newest.records, f.Sync()
 }
 
 // Append adds records, all or none, with one write and one sync.
