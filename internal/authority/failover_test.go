@@ -174,21 +174,27 @@ func TestAFollowerThatHearsNothingCannotDeposeTheLeader(t *testing.T) {
 	}
 }
 
-func TestAnOutageFillsTheWindowAndThenTicksMerge(t *testing.T) {
-	n := newNetwork(t, 3)
-	n.untilPhase(900 * time.Millisecond)
-	head := n.head()
-	n.silenceWitnesses()
-	n.Run(15 * time.Second)
-	n.insist(n.change("a"))
-	n.kill(n.leader())
-	term := n.leader().Status().Term
-	n.Run(15 * time.Second)
-	if s := n.leader().Status(); s.Head != head || s.Pending != cosign.Window || s.Term != term {
-		t.Fatalf("after the outage: %+v", s)
+// Statements are issued until the window is full or the oldest is overdue.
+func TestTicksMergeInAnOutage(t *testing.T) {
+	for interval, pending := range map[time.Duration]int{time.Second: 3, 250 * time.Millisecond: cosign.Window} {
+		t.Run(interval.String(), func(t *testing.T) {
+			n := newNetwork(t, 3, func(n *network) { n.config.Interval = interval })
+			n.untilPhase(900 * time.Millisecond)
+			n.RunUntil(10*time.Second, func() bool { return n.leader().Status().Pending == 0 })
+			head := n.head()
+			n.silenceWitnesses()
+			n.Run(15 * time.Second)
+			n.insist(n.change("a"))
+			n.kill(n.leader())
+			term := n.leader().Status().Term
+			n.Run(15 * time.Second)
+			if s := n.leader().Status(); s.Head != head || s.Pending != pending || s.Term != term {
+				t.Fatalf("after the outage: %+v", s)
+			}
+			n.drop = nil
+			n.publishes(pending+1, 3*time.Second)
+		})
 	}
-	n.drop = nil
-	n.publishes(cosign.Window+1, 3*time.Second)
 }
 
 func TestTenStatementsASecondAreReleasedInOrder(t *testing.T) {

@@ -47,7 +47,7 @@ func (g *reign) applied(entry agenda.Entry) {
 }
 
 // issue proposes a statement if one is due. A tick that has passed is due until the
-// next: so a new leader makes up for it at once, and ticks merge while the window is full.
+// next: so a new leader makes up for it at once, and ticks merge while it must wait.
 func (r *Replica) issue() {
 	g, interval := r.reign, int64(r.config.Interval)
 	wall := r.env.Clock.Wall().UnixNano()
@@ -73,8 +73,9 @@ func (r *Replica) issue() {
 		return
 	}
 
-	// The first statement is a whole zone, and others would only queue behind it.
-	if top.Number > 0 && r.head.Number == 0 {
+	// Behind a statement that is overdue, or behind the first, which is a whole zone,
+	// others would only queue. Each would lengthen the way back to being on time.
+	if r.stalledFor() > restampEvery || top.Number > 0 && r.head.Number == 0 {
 		return
 	}
 
