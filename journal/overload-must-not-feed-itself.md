@@ -22,6 +22,7 @@ does the backlog of an outage.
 | Late relays are replaced, and each new one shakes hands with 45 members | 237 relays in 15 rounds; a handshake costs about as much as a statement | While scouts are slow, or for ten seconds after a restamp, a relay that answers is left in office, and no new plan is made |
 | A full window is restamped every 2 s, and each stamp costs every witness a signature | 171 rounds for 13 statements | When nothing has been signed for 2.7 s, only the lowest number goes out; then four; then all |
 | An outage leaves a full window, which 2,000 witnesses on one machine work off at about 2.2 statements a second while new ones keep coming | late ticks for 8 s after a cut was healed | No statement is issued while the oldest is 2.7 s overdue, so an outage leaves three. The design lets ticks merge only when the window is full |
+| A relay that acknowledges late is sent the proposal again, and sends it to its whole group again | about three pieces sent for each signature | It only acknowledges again |
 | A late witness is taken for dead, gets no certificate, and has to catch up | 942 of 2,000 thought reachable, with none dead | A late answer counts as a sign of life, and certificates go to all who are reachable |
 | A proposal with 16 KB of changes goes directly to 2,000 witnesses: 32 MB, on the thread that runs Raft | replicas stalled for 1.4 to 2.4 s; term 45 after 70 s | A large proposal goes to a crowd without its changes, which witnesses fetch at a bounded rate, from relays first |
 | The first statement after an outage carries the whole backlog | 45 KB; that statement took 5 to 10 s | Changes that have waited over 4 s get 6 KB a statement, and the rest goes as a batch |

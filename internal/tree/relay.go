@@ -89,16 +89,14 @@ func (d *duty) carry(p *wire.Proposal) {
 	round := wire.RoundOf(&p.Stamp)
 	// An empty report at once tells the leader that this relay is alive.
 	d.env.Net.Send(&wire.Report{Round: round}, d.leader)
+	if d.find(round) != nil {
+		return // the leader has only missed that answer
+	}
 	down := *p
 	down.Relay = false
-	if !slices.ContainsFunc(d.outbox, func(o parcel) bool { return o.proposal.Stamp == p.Stamp }) && len(d.outbox) < maxRounds {
-		d.outbox = append(d.outbox, parcel{&down, d.members})
-	}
+	d.outbox = append(d.outbox[max(0, len(d.outbox)+1-maxRounds):], parcel{&down, d.members})
 	d.post(d.used)
 
-	if d.find(round) != nil {
-		return
-	}
 	e := &errand{
 		adder:    adder{d.env.Crypto, d.roster, p.Stamp.Message()},
 		round:    round,

@@ -85,13 +85,12 @@ func (r *Root) prompt(o *round, t *tally, now time.Time) {
 	}
 	r.ask(o.carried, silent)
 	if y := t.spare; y != nil && len(silent) > 0 && o.carrierOf[y.witness] == nil {
-		c := &carrier{relay: y, tally: t}
-		t.carriers, t.spare, o.carrierOf[y.witness] = append(t.carriers, c), nil, c
+		o.addCarrier(t, y)
 		t.hearAt = now.Add(y.trip() + o.slack/2)
 		r.ask(o.carried, []*witness{y.witness})
 		return
 	}
-	if t.direct == 0 && !slices.ContainsFunc(t.carriers, func(c *carrier) bool { return c.heard && c.proven }) {
+	if t.direct == 0 && !t.carried() {
 		r.askMissing(o, t, now)
 	}
 }
@@ -109,7 +108,7 @@ func (r *Root) chase(o *round, t *tally, now time.Time) {
 	switch age := now.Sub(o.began); {
 	case r.restamped(o):
 		t.askAt = core.Never
-	case t.direct > 0 && slices.ContainsFunc(r.rounds, func(lower *round) bool { return !lower.done && lower.id.Number < o.id.Number && age > stuckAfter }):
+	case t.direct > 0 && age > stuckAfter && r.waitsForLower(o):
 		// Statements are published in order, so this one can wait its turn.
 		t.askAt = now.Add(t.patience / 2)
 	case o.done:
@@ -125,8 +124,7 @@ func (r *Root) chase(o *round, t *tally, now time.Time) {
 		r.askMissing(o, t, now)
 	case t.working() && age < o.usual:
 		t.askAt = o.began.Add(o.usual)
-	case o.strained() && t.direct == 0 && age < leeway && (t.working() || 2*o.count < r.roster.Threshold) &&
-		slices.ContainsFunc(t.carriers, func(c *carrier) bool { return c.heard && c.proven }):
+	case o.strained() && t.direct == 0 && age < leeway && (t.working() || 2*o.count < r.roster.Threshold) && t.carried():
 		t.askAt = now.Add(deadlineSlack)
 	default:
 		r.askMissing(o, t, now)
@@ -136,6 +134,15 @@ func (r *Root) chase(o *round, t *tally, now time.Time) {
 // restamped reports whether a later round has taken o's place. Answers to o still count.
 func (r *Root) restamped(o *round) bool {
 	return slices.ContainsFunc(r.rounds, func(later *round) bool { return later.id.Number == o.id.Number && later.began.After(o.began) })
+}
+
+func (r *Root) waitsForLower(o *round) bool {
+	return slices.ContainsFunc(r.rounds, func(lower *round) bool { return !lower.done && lower.id.Number < o.id.Number })
+}
+
+// carried reports whether a proven relay has the proposal.
+func (t *tally) carried() bool {
+	return slices.ContainsFunc(t.carriers, func(c *carrier) bool { return c.heard && c.proven })
 }
 
 func (t *tally) working() bool { return t.count*100 >= t.expected*workingPercent }

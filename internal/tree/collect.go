@@ -1,0 +1,141 @@
+package tree
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/wire"
+)
+
+// Collect begins a round, which reroutes and retries by itself for five seconds.
+// The caller stamps the statement anew and calls again, until [Root.Finished]
+// has its aggregate.
+func (r *Root) Collect(p *wire.Proposal) {
+	if !r.leading || p.Stamp.Roster != r.roster.ID() || r.findRound(wire.RoundOf(&p.Stamp)) != nil {
+		return
+	}
+	o := r.newRound(p)
+	var relays, direct []*witness
+	for _, t := range o.tallies {
+		for _, c := range t.carriers {
+			relays = append(relays, c.witness)
+		}
+		if !t.group.trusted() {
+			t.direct++
+			direct = append(direct, those(t.members, func(w *witness) bool { return w.expected(o.began) })...)
+		}
+	}
+	direct = append(direct, those(o.scouts, func(w *witness) bool { return w.group.trusted() })...)
+	r.ask(o.carried, relays)
+	r.ask(p, direct)
+	r.counters.Rounds++
+	r.counters.AskedDirectly += uint64(len(direct))
+
+	if r.rounds = append(r.rounds, o); len(r.rounds) > 2*maxRounds {
+		r.rounds = slices.Delete(r.rounds, 0, 1)
+	}
+}
+
+func (r *Root) newRound(p *wire.Proposal) *round {
+	now := r.env.Clock.Now()
+	if slices.ContainsFunc(r.rounds, func(o *round) bool { return o.id.Number == p.Stamp.Number }) {
+		r.restampedAt = now
+	}
+	o := &round{
+		adder:     adder{r.env.Crypto, r.roster, p.Stamp.Message()},
+		id:        wire.RoundOf(&p.Stamp),
+		proposal:  p,
+		carried:   &wire.Proposal{Stamp: p.Stamp, Statement: p.Statement, Changes: p.Changes, Relay: true},
+		began:     now,
+		slack:     r.strain.slack(),
+		scouts:    r.scouts(now),
+		tallyOf:   make([]*tally, len(r.witnesses)),
+		pieceOf:   make([]*part, len(r.witnesses)),
+		carrierOf: map[*witness]*carrier{},
+	}
+	if len(p.Changes) >= largeProposal && r.mostlySigned(o.id.Number) {
+		o.carried.Changes = nil // most have them from the last round
+	}
+	hearWithin := o.slack / 2
+	if r.troubled(now) {
+		hearWithin = max(hearWithin, 3*deadlineSlack) // the scouts may not have shown it yet
+	}
+	for _, members := range r.crowds() {
+		o.addTally(members, hearWithin)
+	}
+	o.usual = usualLength(o.tallies, r.roster.Threshold)
+	for _, t := range o.tallies {
+		t.judgeAt = now.Add(min(max(2*t.patience, o.usual)+deadlineSlack, roundLasts*3/4))
+	}
+	return o
+}
+
+// mostlySigned reports whether an open round of that number has got over half way.
+func (r *Root) mostlySigned(number uint64) bool {
+	return slices.ContainsFunc(r.rounds, func(o *round) bool { return o.id.Number == number && 2*o.count > r.roster.Threshold })
+}
+
+func (o *round) addTally(members []*witness, hearWithin time.Duration) {
+	now := o.began
+	t := &tally{group: members[0].group, members: members, patience: patience(members) - deadlineSlack + o.slack}
+	detour := time.Duration(0)
+	if t.group != nil {
+		t.spare = o.spareOf(t.group)
+		for _, y := range t.group.relays {
+			if y.warm(now) && y != t.spare {
+				o.addCarrier(t, y)
+				detour = max(detour, y.trip())
+			}
+		}
+	}
+	if t.hearAt = core.Never; t.group.trusted() {
+		t.hearAt = now.Add(detour*5/4 + hearWithin)
+	}
+	t.patience += 2 * detour // at worst, the relay lies the opposite way
+	// Changes take time to send and to apply.
+	t.patience += deadlineSlack * time.Duration(len(o.proposal.Changes)) / (8 << 10)
+	t.askAt = now.Add(t.patience)
+	for _, w := range members {
+		if o.tallyOf[w.index] = t; w.expected(now) {
+			t.expected++
+		}
+	}
+	o.tallies = append(o.tallies, t)
+}
+
+func (o *round) addCarrier(t *tally, y *relay) {
+	c := &carrier{relay: y, tally: t}
+	t.carriers, o.carrierOf[y.witness] = append(t.carriers, c), c
+}
+
+// largeProposal is the size from which a second copy to every witness costs more
+// time than it saves.
+const largeProposal = 6 << 10
+
+// spareOf returns the relay of g that is held in reserve this round, if any.
+func (o *round) spareOf(g *group) *relay {
+	if len(o.proposal.Changes) < largeProposal || len(g.relays) < 2 {
+		return nil
+	}
+	// They take turns. One that is unproven cannot carry alone, and has to show
+	// what it can do beside the other.
+	spare := g.relays[o.id.Number%uint64(len(g.relays))]
+	if !slices.ContainsFunc(g.relays, func(y *relay) bool { return y != spare && y.proven }) {
+		return nil
+	}
+	return spare
+}
+
+// ask sends p to witnesses. A large proposal for many would fill the leader's link
+// and keep it from Raft, so that goes without its changes. The witnesses fetch
+// those, from each other if they can, and at a pace that the leader can keep.
+func (r *Root) ask(p *wire.Proposal, witnesses []*witness) {
+	if len(witnesses) == 0 {
+		return
+	}
+	if size := len(p.Changes); size >= largeProposal && !p.Relay && !r.copies.AllowN(r.env.Clock.Now(), size*len(witnesses)) {
+		p = &wire.Proposal{Stamp: p.Stamp, Statement: p.Statement}
+	}
+	r.env.Net.Send(p, peersOf(witnesses)...)
+}
