@@ -37,6 +37,25 @@ func TestAnOldDiskCatchesUpBeforeItSignsOrServes(t *testing.T) {
 	}
 }
 
+func TestALostLedgerIsFetchedThoughNoPeerIsAhead(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, first := n.nodes[0], after(n.genesis, "a")
+	n.propose(first, n.nodes...)
+	n.check(w.record.settle(first.Number)) // as if its ledger had once held the certificate
+	n.restart(w, w.disk)
+	n.Run(time.Second)
+
+	asked := received[*wire.AskEntries](n, w)
+	if len(asked) == 0 {
+		t.Fatalf("it waits for a certificate that it does not ask for: %+v", w.Status())
+	}
+	n.send(&wire.Entries{
+		Call: wire.Call{ID: asked[len(asked)-1].ID, Head: first.Number}, Before: n.genesis.Frontier.Bytes(),
+		List: []wire.Entry{{Statement: first.Bytes, Payload: first.Payload}}, Certificate: n.certificate(first).Certificate,
+	}, w)
+	n.wantPiece(w, n.propose(after(first, "a"), w))
+}
+
 func TestAnOldDiskAdoptsWhatItsPeersSigned(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	w, a := n.nodes[0], after(n.genesis, "a")

@@ -151,6 +151,9 @@ func New(env core.Env, config Config) (*Witness, error) {
 		Ledger: w.ledger, Spread: w.spread, Replicas: config.Replicas, Far: config.Far,
 		Near: w.near, Locate: w.member.Locate, Known: w.known,
 	})
+	// It signs nothing until the ledger is back where it once was, and its peers
+	// may have lost that certificate too.
+	w.catchup.Reach(w.record.Settled, "")
 	if w.head.Number > 0 && w.head.Statement.Handover != nil {
 		w.retired, _ = w.ledger.RosterAt(w.head.Number) // nil if the ledger began with this handover
 	}
