@@ -100,6 +100,7 @@ func (m *Member) wakeLink(l *link, now time.Time) time.Time {
 		return core.Earliest(l.probeAt, l.helloAt, silentAt)
 	}
 	l.welcomed = l.welcomed && now.Before(silentAt)
+	m.hello.Serial++
 	hello := m.hello
 	hello.Unheard, hello.RoundTrip = !l.welcomed, l.roundTrip
 	m.env.Net.Send(&hello, l.replica)

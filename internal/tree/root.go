@@ -151,6 +151,9 @@ func (r *Root) Receive(from core.Peer, m wire.Message) bool {
 }
 
 func (r *Root) onHello(w *witness, h *wire.Hello) {
+	if h.Boot == w.boot && h.Serial < w.serial {
+		return // it was overtaken, and what it says may no longer be true
+	}
 	now := r.env.Clock.Now()
 	if rekeyed := h.Boot == w.boot && h.Contact != w.contact; rekeyed || h.Contact.Address != w.contact.Address {
 		r.env.Net.Locate(w.peer, h.Contact.Address)

@@ -101,6 +101,25 @@ func TestRestartedReplicaHearsFromEveryoneAgain(t *testing.T) {
 	}
 }
 
+func TestALateHelloDoesNotUndoALaterOne(t *testing.T) {
+	n := newNetwork(t, 4, Shape{}, twelveCities(4))
+	var first *wire.Hello
+	n.loss, n.tamper = 0, func(from int, _ core.Peer, m wire.Message) wire.Message {
+		if h, ok := m.(*wire.Hello); ok && from == 0 && first == nil {
+			first = h
+		}
+		return m
+	}
+	n.startMember(0, new(standin.Crypto))
+	n.Run(4 * time.Second)
+
+	first.Able = false // as a witness is when it has just started
+	n.root.Receive(core.Witness(n.Roster, 0), first)
+	if ready := n.root.Ready(n.Roster, 0); ready != 4 {
+		t.Errorf("%d of 4 witnesses count as ready", ready)
+	}
+}
+
 func negate(s cosign.Signature) cosign.Signature {
 	s[0] ^= 0x20
 	return s

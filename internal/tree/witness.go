@@ -28,6 +28,7 @@ type witness struct {
 	// What it says of itself. None of it bears on what counts as signed.
 	contact   wire.Contact
 	boot      uint64
+	serial    uint64
 	able      bool
 	head      uint64
 	nextKey   []byte
@@ -69,7 +70,7 @@ func (w *witness) shunned(now time.Time) bool {
 // hear takes in a hello. What is not measured yet, after a restart, is kept
 // from before: the witness is most likely where it was.
 func (w *witness) hear(h *wire.Hello, now time.Time) {
-	w.contact, w.boot, w.able, w.head, w.heard = h.Contact, h.Boot, h.Able, h.Head, now
+	w.contact, w.boot, w.serial, w.able, w.head, w.heard = h.Contact, h.Boot, h.Serial, h.Able, h.Head, now
 	if w.nextKey = h.NextKey; h.Able {
 		w.misses = min(w.misses, missesUntilGone-1)
 	}

@@ -52,6 +52,7 @@ func (c *Codec) names(v *[]string, limit int) {
 type Hello struct {
 	Contact Contact
 	Boot    uint64 // differs each time that the witness starts
+	Serial  uint64 // grows with each hello since then
 	Unheard bool   // the witness wants a [Welcome]
 	Able    bool   // it could sign now
 	Head    uint64
@@ -63,6 +64,7 @@ type Hello struct {
 func (m *Hello) Code(c *Codec) {
 	m.Contact.Code(c)
 	Number(c, &m.Boot)
+	Number(c, &m.Serial)
 	c.Bool(&m.Unheard)
 	c.Bool(&m.Able)
 	Number(c, &m.Head)
