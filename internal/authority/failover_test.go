@@ -143,6 +143,20 @@ func TestALeaderThatCannotReachTheWitnessesHandsOver(t *testing.T) {
 	n.publishes(1, 3*time.Second)
 }
 
+func TestALeaderThatGetsPiecesButNoHoldersHandsOver(t *testing.T) {
+	n := newNetwork(t, 3)
+	old := n.leader()
+	n.untilPhase(999 * time.Millisecond)
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		switch m.(type) {
+		case *wire.Held, *wire.Pending:
+			return to == old.peer
+		}
+		return false
+	}
+	n.publishes(1, 3*time.Second)
+}
+
 func TestALeaderOnASlowLinkHandsOver(t *testing.T) {
 	n := newNetwork(t, 3)
 	old := n.leader()

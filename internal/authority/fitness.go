@@ -63,7 +63,7 @@ func (r *Replica) considerSuccessor() {
 	}
 	// In an outage no replica does better, and handing over would only make work.
 	own := r.poll.answers()
-	if deaf := r.stuck() && r.now.Sub(g.signed) > time.Second && own < enough && best.Answers >= max(enough, own+2); !deaf || g.deafSince.IsZero() {
+	if deaf := r.stuck() && (r.now.Sub(g.signed) > time.Second || r.lacksHolders()) && own < enough && best.Answers >= max(enough, own+2); !deaf || g.deafSince.IsZero() {
 		g.deafSince = r.now
 	}
 	reason := r.inability()

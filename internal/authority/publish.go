@@ -153,6 +153,13 @@ func (r *Replica) askToHold(l *link, earlier []*link) {
 	r.due(l.askAgain)
 }
 
+// lacksHolders reports whether the next certificate has been offered beyond the
+// nearest signers, in vain. Relays bring pieces from witnesses that the leader
+// cannot reach, but holders must answer it themselves.
+func (r *Replica) lacksHolders() bool {
+	return len(r.links) > 0 && r.links[0].asked > 3 && !r.links[0].held()
+}
+
 func (r *Replica) onHeld(from core.Peer, number uint64) {
 	if l := r.link(number); l != nil && l.askedFrom[from] && !slices.Contains(l.holders, from) {
 		l.holders = append(l.holders, from)
