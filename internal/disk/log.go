@@ -95,7 +95,17 @@ func (l *Log) recover() ([][]byte, error) {
 	if _, err := f.WriteAt(newest.lastFrame, int64(l.end*sectorSize-len(newest.lastFrame))); err != nil {
 		return nil, err
 	}
-	return newest.records, f.Sync()
+	if err := f.Sync(); err != nil || other.end > 0 {
+		return newest.records, err
+	}
+	// A failed Rewrite may be whole on the disk, and struck out only in the page cache.
+	return newest.records, l.strikeOut()
+}
+
+// strikeOut makes sure that the file not in use holds no newer epoch, which after
+// a crash would win over all that is appended to this one.
+func (l *Log) strikeOut() error {
+	return writeSectors(l.files[(l.epoch+1)%2], 0, make([]byte, sectorSize))
 }
 
 // Append adds records, all or none, with one write and one sync.
@@ -107,8 +117,7 @@ func (l *Log) Append(records ...[]byte) error {
 		return l.Rewrite(records...)
 	}
 	if l.unsure {
-		// The newer epoch would win over all that is appended to this one.
-		if err := writeSectors(l.files[(l.epoch+1)%2], 0, make([]byte, sectorSize)); err != nil {
+		if err := l.strikeOut(); err != nil {
 			return err
 		}
 		l.unsure = false

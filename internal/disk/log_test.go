@@ -148,6 +148,32 @@ func TestLogOnlyOverwrites(t *testing.T) {
 	}
 }
 
+// The Rewrite reaches the disk though it reports failure, and the process is
+// restarted with its page cache before the power goes.
+func TestAFailedRewriteDoesNotComeBackOverLaterRecords(t *testing.T) {
+	m, records := filledLog(t)
+	l, _, err := OpenLog(m, "log", testLogSize)
+	check(t, err)
+	m.OnWrite(func(op Op) Fault {
+		if op.Kind == "sync" {
+			return Hidden
+		}
+		return Works
+	})
+	if l.Rewrite([]byte("failed")) == nil {
+		t.Fatal("the Rewrite did not fail")
+	}
+	m.OnWrite(nil)
+
+	l, _, err = OpenLog(m, "log", testLogSize)
+	check(t, err)
+	check(t, l.Append([]byte("later")))
+	m.Crash(nil)
+	if _, got, err := OpenLog(m, "log", testLogSize); err != nil || !sameRecords(got, append(records, []byte("later"))) {
+		t.Errorf("the log came back with %.12q and error %v", got, err)
+	}
+}
+
 func TestLogOfAnotherVersion(t *testing.T) {
 	m := new(Memory)
 	check(t, WriteFile(m, "log.0", nil))
