@@ -89,10 +89,10 @@ func awaitText(t *testing.T, want string, get func() string) {
 var takenPorts sync.Map
 
 // freeAddress returns a loopback address that is free for TCP and UDP. Its port
-// lies below those that the system hands out, so no connection takes it first.
+// lies below those that the system and "halden dev" hand out, so neither takes it first.
 func freeAddress() string {
 	for {
-		address := fmt.Sprint("127.0.0.1:", 20000+rand.N(10000))
+		address := fmt.Sprint("127.0.0.1:", 7600+rand.N(2400))
 		if _, taken := takenPorts.LoadOrStore(address, true); taken {
 			continue
 		}

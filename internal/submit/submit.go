@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -35,12 +36,27 @@ func Published(ctx context.Context, c *writeapi.Client) (func(context.Context) (
 	}
 	reader, err := client.New(client.Config{Roster: roster, Servers: c.Servers, HTTP: c.HTTP})
 	return func(ctx context.Context) (*snapshot.Snapshot, uint64, error) {
+		catchUp(ctx, reader)
 		s, head, err := reader.Snapshot(ctx)
 		if err != nil {
 			return nil, 0, fmt.Errorf("reading the published zone: %w", err)
 		}
 		return s, head.Number, nil
 	}, err
+}
+
+// catchUp raises the reader's mark past all that was published before now. A replica
+// may lag, and even the leader serves a statement a moment after the first witnesses.
+// If the log stands still, the head that there is will do.
+func catchUp(ctx context.Context, reader *client.Client) {
+	survey, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	reader.Survey(survey)
+	if mark := reader.Mark(); mark != nil {
+		next, cancel := context.WithTimeout(ctx, 3*time.Second)
+		defer cancel()
+		reader.Follow(mark.Checkpoint).Next(next)
+	}
 }
 
 // lookup does without the roster, which takes seconds to check.

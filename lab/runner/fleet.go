@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -36,8 +37,10 @@ func newFleet(network *config.Network, fail func(error)) *fleet {
 	f := &fleet{spawner: newSpawner(), fail: fail}
 	idle := make(chan struct{})
 	close(idle)
+	// A few witnesses harm nobody, and should not starve when the machine has other work.
+	crowd := len(network.Witnesses) > max(100, 4*runtime.NumCPU())
 	for _, m := range slices.Concat(network.Witnesses, network.Replicas) {
-		f.processes = append(f.processes, &process{Member: m, queued: idle})
+		f.processes = append(f.processes, &process{Member: m, queued: idle, crowded: crowd && m.Role == "witness"})
 	}
 	return f
 }

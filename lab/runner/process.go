@@ -25,6 +25,7 @@ import (
 type process struct {
 	config.Member
 	labBuild bool // takes orders on its standard input
+	crowded  bool // it is one of many witnesses to a core
 	piped    bool // writes no regular file outside its data folder
 
 	queued chan struct{} // closed when all that was asked of it is done
@@ -96,7 +97,7 @@ func (p *process) fork() error {
 		Files: []uintptr{stdin.Fd(), log.Fd(), log.Fd()},
 		Sys:   &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL},
 	})
-	if err == nil && p.Role == "witness" {
+	if err == nil && p.crowded {
 		giveWay(p.pid)
 	}
 	return err
