@@ -29,8 +29,8 @@ func (c *checker) noteChanges(number uint64, list []byte, loading bool) (newest 
 		c.numberOf[change.ID] = number
 		s := c.submissions[change.ID]
 		switch {
-		case s == nil && !loading && !byGuest(change) && !c.equivocated():
-			c.violate(Durable, "statement %d has change %x, which nobody submitted", number, change.ID)
+		case s == nil && !loading && !byGuest(change):
+			c.unsent = append(c.unsent, change.ID)
 		case s == nil:
 		case s.Change != nil && !bytes.Equal(s.Change, snapshot.AppendChange(nil, change)):
 			c.violate(Durable, "statement %d has change %q, but not as it was submitted", number, s.Key)
@@ -45,10 +45,17 @@ func (c *checker) noteChanges(number uint64, list []byte, loading bool) (newest 
 // witnesses, before the burst counts as lost.
 const spreadingMS = 15_000
 
-// checkChanges looks for acknowledged changes that were lost. A run can end
-// with changes still queued, so one is lost when it is missing although the log
-// has since moved past everything that could have been in flight before it.
+// checkChanges looks for changes that were invented, or acknowledged and lost,
+// before any equivocation. A run can end with changes still queued, so one is lost
+// when it is missing although the log has since moved past everything that could
+// have been in flight before it.
 func (c *checker) checkChanges() {
+	honest := c.honestLog()
+	for _, id := range c.unsent {
+		if number := c.numberOf[id]; number <= uint64(len(honest)) {
+			c.violate(Durable, "statement %d has change %x, which nobody submitted", number, id)
+		}
+	}
 	var missing []*Submission
 	for i := range c.Submissions {
 		s := &c.Submissions[i]
@@ -66,9 +73,9 @@ func (c *checker) checkChanges() {
 	if slices.ContainsFunc(missing, func(s *Submission) bool { return s.Burst }) {
 		patience += int(spreadingMS / c.Run.Interval)
 	}
-	if last := len(c.findings.Published) - patience; last >= 0 && !c.equivocated() {
+	if last := len(honest) - patience; last >= 0 {
 		for _, s := range missing {
-			if c.findings.Published[last].At > s.Acked {
+			if honest[last].At > s.Acked {
 				c.violate(Durable, "change %q was acknowledged at %s, and %d statements later it is not published", s.Key, c.clock(s.Acked), patience)
 			}
 		}

@@ -81,8 +81,8 @@ func CheckWith(h *History, roster *cosign.Roster, crypto core.Crypto) (*Findings
 	c.index()
 	c.replay(roster)
 	c.checkCertificates()
-	c.checkReleases()
 	c.checkReads()
+	c.checkReleases()
 	c.checkChanges()
 	c.checkTicks()
 	c.checkStalled(roster)
@@ -103,6 +103,7 @@ type checker struct {
 
 	log          []link              // log[n] is statement n; log[0] is the empty log
 	numberOf     map[[16]byte]uint64 // where each change was published
+	unsent       [][16]byte          // published changes that nobody submitted
 	certificates map[ID]certificate
 	probed       []int64 // probed[n] is when the probe accepted statement n
 }

@@ -59,6 +59,15 @@ func TestPlanted(t *testing.T) {
 	lie := func(how string, from, until int64, victims ...Node) Fault {
 		return Fault{Do: "lie", How: how, From: from, Until: until, Victims: victims}
 	}
+	splitAt := func(n uint64) func(*story, *History) {
+		return func(s *story, h *History) {
+			s.split(n)
+			s.prove(n, at(n))
+			for i := n - 1; i < ticks; i++ {
+				h.Ticks[i].Covered = false
+			}
+		}
+	}
 	for _, c := range []struct {
 		name    string
 		promise Promise
@@ -81,6 +90,10 @@ func TestPlanted(t *testing.T) {
 			h.Releases[8].Witnesses.Remove(2)
 			h.Faults = append(h.Faults, lie("sign_anything", at(8), at(10), "w2"))
 		}},
+		{"past liar, and a fast clock at another time", Threshold, "w2, which never", story{}, func(_ *story, h *History) {
+			h.Releases[8].Witnesses.Remove(2)
+			h.Faults = append(h.Faults, lie("sign_anything", at(1), at(2), "w2"), Fault{Do: "skew", Offset: 7000, From: at(20), Victims: []Node{"r0"}})
+		}},
 		{"no certificate", Threshold, "without a certificate", story{}, func(_ *story, h *History) { follow(h, 9).Certificate = "" }},
 		{"older certificate", Threshold, "certificate of 8", story{}, func(_ *story, h *History) { follow(h, 9).Certificate = follow(h, 8).Certificate }},
 
@@ -93,11 +106,16 @@ func TestPlanted(t *testing.T) {
 			s.Read(Read{Kind: Lookup, Error: "refused", Certificate: s.Document(network.Certify(s.rival(9).Checkpoint, at(9)).Bytes())})
 		}},
 		{"honest authority equivocates", OneStatement, "rival", story{}, func(s *story, h *History) { s.split(9); h.Faults = nil }},
+		{"rival before a split", OneStatement, "rival", story{}, func(s *story, h *History) { s.split(9); h.Faults[0].From = at(20) }},
 		{"client takes another statement", OneStatement, "another statement", story{}, func(_ *story, h *History) { follow(h, 9).Statement[0]++ }},
 
 		{"change lost", Durable, "not published", only(9, func([]byte) []byte { return nil }), nil},
 		{"change twice", Durable, "again", only(9, func(c []byte) []byte { return append(c, marker("m03")...) }), nil},
 		{"change invented", Durable, "nobody submitted", only(9, func(c []byte) []byte { return append(c, marker("xyz")...) }), nil},
+		{"change lost before a split", Durable, "not published", only(9, func([]byte) []byte { return nil }), splitAt(29)},
+		{"change lost after a split", "", "", only(9, func([]byte) []byte { return nil }), splitAt(9)},
+		{"change invented before a split", Durable, "nobody submitted", only(9, func(c []byte) []byte { return append(c, marker("xyz")...) }), splitAt(10)},
+		{"change invented in a split", "", "", only(9, func(c []byte) []byte { return append(c, marker("xyz")...) }), splitAt(9)},
 		{"guest's change", "", "", only(9, func(c []byte) []byte { return append(c, guest("g", Guest)...) }), nil},
 		{"guest's change twice", Durable, "again", only(9, func(c []byte) []byte { return slices.Concat(c, guest("g", Guest), guest("g", Guest)) }), nil},
 		{"guest changes more", Durable, "nobody submitted", only(9, func(c []byte) []byte { return append(c, guest("g", Guest, name)...) }), nil},

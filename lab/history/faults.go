@@ -34,17 +34,37 @@ func (c *checker) lag(n Node) (ms int64) {
 	return ms
 }
 
-// lead returns the most by which a replica's clock was ever set forward. A liar
-// can sign a stamp that long before its time.
-func (c *checker) lead() (ms int64) {
+// lead returns how long before its time a stamp can have been made, by a replica
+// whose clock was then set forward.
+func (c *checker) lead(stamped int64) (ms int64) {
 	for i := range c.Run.Replicas {
 		for _, f := range c.faultsOf[Replica(i)] {
-			ms = max(ms, f.Offset)
+			if f.overlaps(stamped-f.Offset, stamped) {
+				ms = max(ms, f.Offset)
+			}
 		}
 	}
 	return ms
 }
 
-func (c *checker) equivocated() bool {
-	return slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.How == "equivocate" })
+// equivocation returns when the authority was first made to equivocate, or forever.
+func (c *checker) equivocation() int64 {
+	at := int64(forever)
+	for _, f := range c.Faults {
+		if f.How == "equivocate" {
+			at = min(at, f.From)
+		}
+	}
+	return at
+}
+
+func (c *checker) equivocated() bool { return c.equivocation() != forever }
+
+// honestLog returns the statements that are known to come before any equivocation.
+func (c *checker) honestLog() []Publication {
+	log, until := c.findings.Published, c.equivocation()
+	if i := slices.IndexFunc(log, func(p Publication) bool { return p.At == 0 || p.At >= until }); i >= 0 && c.equivocated() {
+		return log[:i]
+	}
+	return log
 }

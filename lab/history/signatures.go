@@ -66,7 +66,7 @@ func (c *checker) checkCertificates() {
 			w, ok := position[roster.Witnesses[i].Name]
 			if !ok {
 				c.violate(Incomplete, "the run does not list witness %s", roster.Witnesses[i].Name)
-			} else if !slices.ContainsFunc(sets, func(s cosign.Set) bool { return s.Has(w) }) && !c.lied(Witness(w), cert.Time-freshness-c.lead(), read.At) {
+			} else if !slices.ContainsFunc(sets, func(s cosign.Set) bool { return s.Has(w) }) && !c.lied(Witness(w), cert.Time-freshness-c.lead(cert.Time), read.At) {
 				c.violate(Threshold, "certificate %s of statement %d lists %s, which never released that piece", read.Certificate, cert.Number, Witness(w))
 			}
 		}
@@ -116,6 +116,7 @@ func (c *checker) checkReleases() {
 	}
 	signers := map[key]cosign.Set{}
 	statements := map[uint64][]cosign.Hash{}
+	honest := uint64(len(c.honestLog()))
 	for _, r := range c.Releases {
 		k := key{r.Number, r.Statement}
 		if signers[k] == nil {
@@ -140,9 +141,9 @@ func (c *checker) checkReleases() {
 		}
 		if onLog {
 			c.checkFreshRelease(r)
-		} else if !c.equivocated() && (r.Number <= c.head() || len(statements[r.Number]) > 1) {
+		} else if r.Number <= honest && r.Time < c.equivocation() || !c.equivocated() && len(statements[r.Number]) > 1 {
 			// Either an honest authority equivocated, or a fork or a hidden change got through.
-			c.violate(OneStatement, "%d witnesses signed a rival statement at number %d, although the authority was not made to equivocate", r.Witnesses.Count(), r.Number)
+			c.violate(OneStatement, "%d witnesses signed a rival statement at number %d, although the authority had not been made to equivocate", r.Witnesses.Count(), r.Number)
 		}
 	}
 }
