@@ -14,6 +14,8 @@ const (
 	calm = 15 * time.Second
 	// proof is for how long it must keep that up.
 	proof = 3 * time.Second
+	// patientSeeds is how many of the first seeds wait out the whole calm in any case.
+	patientSeeds = 200
 )
 
 func (st *storm) schedule(w *world) {
@@ -34,7 +36,9 @@ func (st *storm) schedule(w *world) {
 		}
 		w.note("RECOVERED")
 		st.recovered = w.now - w.zero
-		w.scenario.Duration = scenario.Seconds((st.recovered + proof).Seconds())
+		if st.scenario.Seed > patientSeeds {
+			w.scenario.Duration = scenario.Seconds((st.recovered + proof).Seconds())
+		}
 		return false
 	})
 }
@@ -62,7 +66,7 @@ func (st *storm) settle(w *world, strikes []*scenario.Strike, ticks []scenario.T
 
 // whole reports whether the storm has left no trace: every node is serving the
 // head, every witness is signing, and all that was sent in the storm is published.
-// Nothing is then learnt by waiting out the rest of the calm.
+// Little is then learnt by waiting out the rest of the calm.
 func (st *storm) whole(w *world) bool {
 	for _, sent := range w.clients.awaited {
 		if sent < w.now-w.scenario.Interval.D()-time.Second || sent < w.zero+st.length {

@@ -37,8 +37,7 @@ type past struct {
 	memory
 	signed     map[uint64]cosign.Hash // ever, on any disk
 	rolledBack bool
-	unreliable bool          // it has lied, or had a wrong clock
-	slowest    time.Duration // the most that its clock was ever behind
+	unreliable bool // it has lied, or had a wrong clock
 
 	// Since it last started:
 	nonce    uint64
@@ -52,8 +51,9 @@ type memory struct {
 	remembers map[uint64]bool
 	highest   uint64
 
-	wiped bool  // and it has not signed since
-	woke  int64 // when it then started
+	wiped   bool          // and it has not signed since
+	woke    int64         // when it then started
+	slowest time.Duration // the most that its clock has been behind since
 }
 
 func (m memory) clone() memory {
@@ -65,8 +65,9 @@ func (o *observer) starting(n *node) {
 	p := &n.past
 	p.nonce, p.answered, p.reported, p.told = 0, nil, nil, 0
 	if p.wiped && p.woke == 0 {
-		p.woke = unix(o.now)
+		p.woke, p.slowest = unix(o.now), 0
 	}
+	p.slowest = max(p.slowest, -n.orders.Skew)
 }
 
 func (o *observer) sent(from, to *node, m wire.Message) {

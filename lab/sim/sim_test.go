@@ -29,7 +29,7 @@ func requireSound(t *testing.T, o Outcome) {
 }
 
 func TestSeeds(t *testing.T) {
-	count := uint64(120)
+	count := uint64(patientSeeds)
 	if brief() {
 		count = 20
 	}
@@ -47,7 +47,7 @@ func TestSeedsThatFailed(t *testing.T) {
 }
 
 func TestSeedReplays(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var first, second bytes.Buffer
