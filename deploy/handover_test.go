@@ -48,6 +48,7 @@ func TestEveryKindOfRosterChangeUnderLoad(t *testing.T) {
 	n.await("destroy the retired ones: mv", "doctor", n.as("ann"), n.server())
 	n.restart("cat") // its sample needs ann or bob, whose addresses must now be under their new keys
 	n.retireKey("ann")
+	n.restart("cat")
 
 	t.Log("the authority gets a new key, while eve is down")
 	line = n.save("authority.line", "keygen", "next", n.as("a"))

@@ -206,12 +206,13 @@ func TestFullWindowIsAbandoned(t *testing.T) {
 		}
 		return a.inspect(b, func(p *peer) bool { return isMute(p) && p.current().stuck() && !p.silent.IsZero() })
 	})
-	// The first echo after the cut, made to come before QUIC's own timer.
-	a.inspect(b, func(p *peer) bool { p.echoed(time.Now(), time.Now()); return true })
+	// The path comes back for probes first, so that QUIC's own timer cannot win.
+	l.probesPass.Store(true)
+	eventually(t, "a dials anew", func() bool {
+		a.Send(stream(2), b.self)
+		return a.Stats().Dials > 1
+	})
 	l.setCut(false, false)
-	if dials := a.Stats().Dials; dials != 2 {
-		t.Errorf("%d dials", dials)
-	}
 	a.insist(t, b, stream(3))
 }
 

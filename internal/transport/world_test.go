@@ -65,6 +65,7 @@ func (n *testNode) crash() { n.socket.Close() }
 // A link stands between two nodes, and treats their packets as it is told to.
 type link struct {
 	cut           [2]atomic.Bool // what the first node sends, and the second
+	probesPass    atomic.Bool    // through a cut
 	to            [2]atomic.Pointer[netip.AddrPort]
 	loss          float64
 	delay, jitter time.Duration
@@ -89,7 +90,7 @@ func (l *link) join(t testing.TB, a, b *testNode) *link {
 				}
 				forward := func() { sockets[1-to].WriteToUDPAddrPort(packet[:n], *l.to[to].Load()) }
 				switch {
-				case l.cut[1-to].Load() || rand.Float64() < l.loss:
+				case l.cut[1-to].Load() && !(l.probesPass.Load() && packet[0] == probeByte), rand.Float64() < l.loss:
 				case l.delay == 0:
 					forward()
 				default:
