@@ -30,6 +30,7 @@ No node crashed. The checker lists at most 21 violations of one promise.
 - `liars` was late at 140-143 s, while 500 relays flooded. The five other kinds of lie made no tick late.
 - `lying-authority` was late at 21-27, 41-46 and 61-65 s; `resume_ms` was 146 and `recover_ms` 3,121. Its 39 violations
   are more than lateness can account for. Only the first, a late tick, was kept, so which other promise broke is not known.
+  [A later reconstruction](independent-review.md#the-second-review) points to a false alarm about missing evidence.
 - `quarter` was late on every tick from 1 to 130 s.
 - `bursts` was late on every tick from 30 s to the end, and none of its three bursts reached the probe: `batch_ms` is never.
 - `outage` was late at 59-77 and 106-150 s; `resume_ms` was 20,558 and `recover_ms` 6,453.
