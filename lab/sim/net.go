@@ -109,7 +109,8 @@ func (n *node) post(p parcel, to []core.Peer) {
 		p.sent = n.time()
 		n.world.observer.sent(n, peer, p.message)
 		l := n.linkTo(peer)
-		if l.conn == nil && n.mail(l, p) {
+		// The transport mails during any handshake. Here a short one is waited for.
+		if (l.conn == nil || l.conn.ready > p.sent+staleAfter) && n.mail(l, p) {
 			continue
 		}
 		if len(l.waiting) == 0 && n.connect(l) {
