@@ -33,9 +33,10 @@ const (
 	// does not fit in a packet takes the Stream lane.
 	Datagram Lane = iota
 	// Stream is for messages that are on a statement's way to being published.
-	// Of these, a [Proposal] of up to 16 packets is sent once and may be lost.
+	// Of these, a [Proposal] that is not very large is sent once and may be lost.
 	Stream
-	// Bulk is for transfers, which must never hold up the other lanes.
+	// Bulk is for transfers, which must never hold up the other lanes. Of these,
+	// a [Chunk] is sent once and may be lost.
 	Bulk
 )
 
