@@ -39,7 +39,8 @@ that collecting garbage only at a memory limit would be quickest, but it spent 7
 
 ## Bugs that it found
 
-Each seed is in `TestSeedsThatFailed`. That is a weak guard, since a seed's story drifts with the code.
+Each seed is in `TestSeedsThatFailed`. That is a weak guard, since a seed's story drifts with the code, so the last
+four bugs also have a test in the package at fault, which fails without the fix.
 
 | seed | what happened | cause |
 | --- | --- | --- |
@@ -52,6 +53,10 @@ Each seed is in `TestSeedsThatFailed`. That is a weak guard, since a seed's stor
 | 14241, 16942 | the log never began | A roster approved before the first statement took the place of the first zone, which then could never be issued. |
 | 23698 | **an acknowledged change was lost** | The leader was rolled back, in heavy packet loss. After 1.5 s without a leader it voted for the shorter of the other two logs, although it could hear the longer. It now waits for as long as that replica is there and able. |
 | 30231 | **a piece left before its vote was safe** | A start failed on the sync of a vote that was only in the page cache. After a failed sync the kernel takes such pages for clean, so the next start's sync skipped them, and later votes were written past a hole. Opening now writes the last frame again. |
+| 42996 | the log stopped for good | No witness had the last certificate any more. One whose record said that its lost ledger had held it would sign nothing until it had it again, and never asked: it only followed peers that were ahead. It now asks from its start, and the replicas answer. |
+| 65382 | an approved roster never took office | Hellos that had been held up arrived after later ones, and the leader took the newcomer to be at number 0 again. Hellos are now numbered. |
+| 80683 | a tick 4.3 s late | The leader had shut out two witnesses of four. Relays still brought their pieces, so it did not think itself deaf, but it could not get three to store a certificate. That now counts as a reason to hand over. |
+| 91169, 7176 | **a power cut would have lost votes** | A rewrite of the record reached the disk but reported failure, and was struck out only in the page cache. The process restarted, forgot its doubt, and appended to the older file, over which the newer would have won. Opening now strikes it out on the disk. |
 
 The fix for 23698 leaves a limit. If the replica with the only other copy of a change falls silent for a second just
 as a rolled-back one returns, the other two elect a leader without it. They cannot tell that from a death and an ordinary
@@ -67,6 +72,7 @@ is not. The replica that held it could submit it again when it finds its entries
 | 2921, 3129, 3148 | left its sit-out early | The observer allowed for a clock that was slow at the start, and not for one that was set back later. |
 | 867, 3366, 3823, 3880 | stalled | The model let a slow connection queue messages without limit. The transport drops them after 2.5 s. |
 | 71 and 14 more | stalled after a majority of replicas were wiped | The simulated operator had given `--rebuild` to the empty replicas, and it is the survivor that needs it. |
+| 59015 | stalled for 20 s after a storm | The model priced a whole handshake at a fault's loss and delay, so it ended 14 s after the fault, and a sample's questions queued behind it. The transport sends those as letters until it has a connection. The model now does so if a handshake has over 2.5 s to go, which is still harsher. |
 
 Seed 2921 shows a real weakness too. A witness works out its start by its peers' clocks as if their answers had taken no
 time, which errs on the early side. With its own clock slow as well, its 10 s margin shrinks by that delay.
@@ -74,34 +80,35 @@ time, which errs on the early side. With its own clock slow as well, its 10 s ma
 ## Mutants
 
 `TestMutants` removes one safeguard from the source, in an overlay of the build. It passes only if a seed then shows the
-violation that belongs to that safeguard, and the unchanged code passes the same seed. At dfbdd00:
+violation that belongs to that safeguard, and the unchanged code passes the same seed. At 8a8089f:
 
-| removed | first seed | what showed |
+| removed | seed | what showed |
 | --- | --- | --- |
 | rule 1: the authority signed it | 28 | a stamp that the authority never made |
 | rule 1: the stamp is fresh | 1 | a stamp far from the signer's clock |
-| rule 2: it extends the chain | 17 | promise 6: a certified fork |
-| rule 2: it is not published | 1 | signed what it had seen published |
+| rule 2: it extends the chain | 24 | promise 6: a certified fork |
+| rule 2: it is not published | 2 | signed what it had seen published |
 | rule 3: the changes give the snapshot | 143 | promise 6: a certified hidden change |
 | rule 4: not far ahead | 68 | over a window past any certificate |
-| rule 4: not far behind | 539 | over a window behind its highest |
+| rule 4: not far behind | 803 | over a window behind its highest |
 | rule 5: no other statement | 29 | promise 2: two statements at one number |
-| rule 5: the record is written | 1 | not on a copy of the disk that lost power |
-| rule 5: the record is synced | 1 | the same |
-| start: catch up with the sample's certificates | 539 | signed what its sample had shown to be published |
-| start: catch up with its own record | 20896 | over a window behind its highest |
-| start: wait for the sample | 1 | too few answers |
-| start: two thirds of it | 1 | too few answers |
-| start: adopt what it reports | 176 | its sample had signed another |
+| rule 5: the record is written | 2 | not on a copy of the disk that lost power |
+| rule 5: the record is synced | 2 | the same |
+| start: catch up with the sample's certificates | 556 | signed what its sample had shown to be published |
+| start: catch up with its own record | 82400 | over a window behind its highest |
+| start: wait for the sample | 2 | too few answers |
+| start: two thirds of it | 2 | too few answers |
+| start: adopt what it reports | 278 | its sample had signed another |
 | start: nothing at a disputed number | 8 | its sample had signed another |
-| empty disk: sit out | 3 | signed too early |
-| empty disk: a certificate from after the start | 3 | signed too early |
-| empty disk: two windows past it | 3 | signed too early |
+| empty disk: sit out | 7 | signed too early |
+| empty disk: a certificate from after the start | 7 | signed too early |
+| empty disk: two windows past it | 7 | signed too early |
 
 At first "not far behind" and "catch up" survived, and the fork and the hidden change were caught only as stalls. The
 two survivors matter only when a witness keeps its record but loses its ledger, the witnesses that stored the
 certificates all keep quiet, and the authority stamps an old statement anew. No random schedule did that, so one kind of
-storm now aims at it. The mutants were the only sign that the storms had this gap.
+storm now aims at it. The mutants were the only sign that the storms had this gap. "Catch up with its own record" is
+still rare: at three commits it took until seeds 20896, 30546 and 82400, and the last cost ten minutes of a core.
 
 ## Growth
 
@@ -117,8 +124,8 @@ Twenty times the witnesses cost the leader 5.9 times the messages. The square ro
 
 ## Seeds played
 
-The protocol was changing throughout, so these are not of one commit, and **they fall short of the 100,000** that
-we set ourselves: the machine's other cores were taken by measurements.
+**Seeds 1 to 100,000 pass at 8a8089f.** They took 7 min 26 s on 32 shared cores, and published 4,143,159 statements.
+Thirty witnesses in all came under the known limit for old disks. On the way there:
 
 | seeds | commit | failed |
 | --- | --- | --- |
@@ -129,6 +136,12 @@ we set ourselves: the machine's other cores were taken by measurements.
 | 5,911 from 14,000 | c6b4e57 | 4, of one cause |
 | 8,345 from 21,000 | 1351443 | 1 |
 | 2,096 from 30,000 that have a rollback | e9ad753 | 1 |
+| 12,227 from 38,000 | 65bf1c6 | 1 |
+| 12,696 from 46,001 | 13bf975 | 0 |
+| 20,584 from 54,001 | a376171 | 1 |
+| 37,949 from 74,001, going on from 1 | fe706db | 3, of two causes |
+| 72,008 from 1 | 63e4639 | 1, the test's fault |
+| **1 to 100,000** | **8a8089f** | **0** |
 
-The last three runs each found something new, so more seeds will too. Nine witnesses in all came under the known limit
-for old disks.
+A clean pass does not show that no bug is left. Four turned up in the 83,456 runs from 65bf1c6 to fe706db, and most of the
+last pass repeats storms that had already been played and mended. Other seeds, or any change of timing, may find more.
