@@ -18,6 +18,10 @@ const (
 	newBudget = 24 << 10
 	oldBudget = 6 << 10
 
+	// A smaller backlog is left to the proposals. A batch costs every witness a file
+	// and its syncs, just after the outage that the backlog comes from.
+	bundleFrom = 16 * oldBudget
+
 	bundleChanges = 2048
 	bundleBytes   = 16 << 20
 )
@@ -143,7 +147,7 @@ func (q Queue) firstSize() int {
 }
 
 // Batch chooses the changes to spread ahead of a statement: the large ones, and
-// those that the last statement left over, if the next could not carry them either.
+// those that the last statement left over, if there are many.
 // Changes up to the Seq seen were there at the last statement.
 func (q Queue) Batch(seen uint64) []*Change {
 	leftOver := 0
@@ -155,7 +159,7 @@ func (q Queue) Batch(seen uint64) []*Change {
 	count, size := 0, 0
 	return q.choose(nil, func(c *Change) bool {
 		own := len(c.Data) + c.Stored.Size
-		if c.Stored.Size == 0 && (c.Seq > seen || leftOver <= 2*oldBudget) || count >= bundleChanges || count > 0 && size+own > bundleBytes {
+		if c.Stored.Size == 0 && (c.Seq > seen || leftOver <= bundleFrom) || count >= bundleChanges || count > 0 && size+own > bundleBytes {
 			return false
 		}
 		count, size = count+1, size+own
