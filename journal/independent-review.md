@@ -106,3 +106,58 @@ roster checks evidence after a handover.
 | simulator: a sit-out is judged by the slowest that the clock ever was | looser for a witness whose clock was wrong at another time |
 | the lab's checker waives lost and invented changes in any run with an equivocation | looser than need be. The second checker waives them only from the equivocation on |
 | the lab's checker lets others change `lab-guest.` (made for this review) | it still objects to a repeat, or to any other name; the second checker knows each such change's sender |
+
+## The second review
+
+Another reviewer, who also wrote none of the code, went over the promises again and repeated the check at `e24d999`. One change to
+the product came later, and these runs do not cover it: `26b6e2a`, on when a backlog goes as a batch.
+
+### Runs
+
+Each was played once with the recorder attached: 2,000 real witnesses on one machine of 32 cores, of which the hypervisor took 5 to 7%.
+Waits are in milliseconds. The two checkers agreed on every wait below, and on every violation.
+
+| scenario | p50 / p99 / max | floor | covered | late | violations | emulator's p99 lateness |
+| --- | --- | --- | --- | --- | --- | --- |
+| `outage` | 382 / 4,626 / 4,626 | 161 | 71 | **4** | **4, all of promise 5** | 5 |
+| `lying-authority` | 282 / 599 / 599 | 161 | 28 | 0 | 0 | 58, and 5,395 packets overrun |
+| `amnesia` | 329 / 653 / 714 | 237 | 150 | 0 | 0 | 3 |
+| `failover` | 336 / 964 / 1,047 | 228 | 150 | 0 | 0 | 6 |
+
+That is 495 certificates, 4,576 acknowledged changes, 1.66 million pieces and 100,618 lookups, with no other promise broken.
+The three histories [from real machines](../docs/real-machines.md) pass too; two of them need the recorder's own record beside them.
+
+### What it found
+
+**9. `outage` failed. Open.** The ticks at 107 to 110 s, 12 s after all 2,003 nodes were started together, waited 3.0 to 4.6 s. All
+2,000 witnesses signed the first stamp of that statement, but the three replicas stalled together for 1.0 to 1.9 s, and it was stamped
+again after 3.3 s. The one disk that all share is a guess at the cause. A profiler was also sampling the machine at 49 Hz, for 18 s after
+the restart. The ticks after the cut of 800 were on time. The run was not repeated.
+
+**10. The baseline's unexplained violations were very likely a false alarm.** In its `lying-authority` the tick at 21 s was served at
+41.9 s, so the log stood still through the lie of 30 to 38 s. The liar alters only a statement that is next and not yet proposed, so it
+had nothing to show, while the checker takes a lie as shown at its first tick. We simulated the baseline with such a stall, and left the
+stall's cause out of the history, as overload would be. The checker gave 21 violations of promise 6, "had no evidence", and the first
+evidence came with the next lie. The original text is lost, so this is a reconstruction. Such an alarm is left in: it errs on the strict side.
+
+**11. Three documents said too much. Corrected.** A restarted replica does vote without catching up when there is no leader. Promise 5
+needs a majority of replicas too. And it was not met in `bursts`.
+
+### Tests that were changed, again
+
+| change | verdict |
+| --- | --- |
+| an outage leaves three statements, not a window | as strict: the same outage, and the same 3 s for the backlog and one more. The full window is kept, at 250 ms |
+| 120 seeds and 6 replays | 200 and 12 again |
+| the calm ends early | it was looser: a relapse after 3 s, or a lack of evidence, could go unseen. The first 200 seeds now wait it out. **Later seeds are still looser** |
+| a liar may have signed early by any replica's greatest skew | now only by a skew in force when that stamp was made, with a planted case |
+| a sit-out is judged by the slowest that the clock ever was | now by the slowest since the wipe. **Still looser than the design:** a witness whose clock was slow is allowed that much, up to 10 s, for the delay of its peers' answers, or all of it if most of them may be wrong |
+| the simulator's other three corrections | sound: they mend the observer, the model of the transport and the operator, and no check |
+| a rolled-back witness may sign again what its sample never saw | not a loosening: it is limit L1, its sample is still checked, and scenario files get no such excuse |
+| a sample's letter does not wait for a long handshake in the simulator | sound: the transport mails it during a handshake too. No check or limit changed |
+| the transport's test injected an echo | replaced: the link lets probes through first, and only a real echo can cause the new dial |
+| an equivocation waived lost and invented changes, and rival signatures, for the whole run | now only from then on, with five planted cases |
+| the test of a rebuild | stricter: every key has changed, and the whole log is followed, not five statements |
+| the test of roster changes restarts a witness earlier | stricter, since the restart of the re-keyed one can no longer hide a stale contact. It now does both. These tests **time ticks only with `-on-time`** |
+
+Seeds 1 to 3,200 passed under the tightened checks.
