@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"halden.example/halden/internal/transport"
 )
@@ -34,7 +35,17 @@ func (e *exam) checkReplicas(ctx context.Context) Finding {
 	return f.fix("check authorities in the configuration, and that the firewall lets UDP out; or else they are down")
 }
 
-func (e *exam) checkOutside(context.Context) Finding {
+// awaitHello gives a replica that has only just started time to hear from the witness.
+func (e *exam) awaitHello(ctx context.Context) {
+	for e.reach.Address == "" && ctx.Err() == nil {
+		time.Sleep(250 * time.Millisecond)
+		if reach, _, _, err := e.replicas.Reach(ctx, e.name()); err == nil {
+			e.reach = &reach
+		}
+	}
+}
+
+func (e *exam) checkOutside(ctx context.Context) Finding {
 	address := e.config.Advertise
 	switch {
 	case e.isReplica:
@@ -43,6 +54,8 @@ func (e *exam) checkOutside(context.Context) Finding {
 		return needsServer
 	case e.reach == nil || e.name() == "" || !e.running:
 		return found(Skipped, "it takes a running witness, and a replica that answers")
+	}
+	switch e.awaitHello(ctx); {
 	case e.reach.Address == "":
 		return found(Bad, "the replica has not heard from %s", e.name()).
 			fix("it listens only to witnesses of the present or the proposed roster; if that is so, look for \"cannot connect\" in the witness's log")
