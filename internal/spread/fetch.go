@@ -13,8 +13,9 @@ const (
 
 	// Chunks asked of one source at a time. Chunks do not wait for a congestion
 	// window, so this is what bounds their rate on a path.
-	window        = 6
-	replicaWindow = 24
+	// It must stay below the number of messages that the transport can put together
+	// at once, or reordered packets would keep pushing each other out.
+	window = 6
 
 	lostAfter         = time.Second            // a chunk, if its source has sent others since
 	askElsewhereAfter = 400 * time.Millisecond // a chunk, if a source has nothing else to do
@@ -175,17 +176,14 @@ func (s *Spread) wakeFetch(b *batch, now time.Time) time.Time {
 }
 
 func (s *Spread) ask(b *batch, source *source, now time.Time) {
-	f, limit := b.fetch, window
-	if source.peer.IsReplica() && s.env.Self.IsReplica() {
-		limit = replicaWindow
-	}
+	f := b.fetch
 	// Asking for several chunks at a time saves requests.
-	if len(source.owed) > limit/2 {
+	if len(source.owed) > window/2 {
 		return
 	}
 	var chunks []int
 	supplies := b.supplies(source.peer)
-	for i := f.first; i < len(b.has) && len(source.owed)+len(chunks) < limit; i++ {
+	for i := f.first; i < len(b.has) && len(source.owed)+len(chunks) < window; i++ {
 		if b.has[i] || slices.Contains(source.owed, i) {
 			continue
 		}
