@@ -161,3 +161,9 @@ needs a majority of replicas too. And it was not met in `bursts`.
 | the test of roster changes restarts a witness earlier | stricter, since the restart of the re-keyed one can no longer hide a stale contact. It now does both. These tests **time ticks only with `-on-time`** |
 
 Seeds 1 to 3,200 passed under the tightened checks.
+
+### After the last fixes
+
+Two fixes to the product came after the second review, and so did one to `halden doctor`. Their author, not a reviewer, then ran
+`review/play` at full size, once each. `outage` at `26b6e2a` had no violation. `bursts` at `7387cfb` had seven late ticks and no
+other violation. The two checkers agreed on both.

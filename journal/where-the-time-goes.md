@@ -31,9 +31,10 @@ In ms. The aim is always no late tick and no violation.
 | | `26b6e2a` | D | 276 / 1,501 / 1,501 | 154 | 0 | | passed, after a fix |
 | `bursts` | `bc725ca` | Q | 1,842 / never / never | 171 | **49** | p99 ≤ 513, batches ≤ 10 s | **failed**; batches 9.8 s, 46 s, never |
 | | `b6e21ce` | Q | 445 / 5,081 / 5,639 | 171 | **6** | | **failed**; batches 7.4 s, 40 s, never |
+| | `7387cfb` | D | 473 / 7,000 / 13,777 | 171 | **7** | | **failed**; batches 8.7 s, 23 s, 21 s |
 | with 1,000 | `b6e21ce` | Q | 325 / never / never | 174 | **28** | | **failed**; batches 4.7 s, 17 s, never |
 
-No run gave a wrong answer, and no node crashed. The failed runs of `bursts` also broke promise 3 as the checker reads it:
+No run gave a wrong answer, and no node crashed. The runs of `bursts` before `7387cfb` also broke promise 3 as the checker reads it:
 acknowledged changes were still unpublished when the run ended. The switch was at most 12 ms late at p99, except in D's
 `lying-authority` (58 ms), but on Q its worst packet was up to a second late, and we do not know why.
 
@@ -80,7 +81,8 @@ own processor, and [there](rival-trees.md) `quarter` and `liars` meet their aims
   idle. **That was a bug.** Replicas asked each other for 24 chunks at a time, the transport puts together eight messages
   at a time, and jitter interleaved them so that few were ever whole. A leader could lack an acknowledged batch for half a
   minute, and no change may overtake one whose names it does not know. With six at a time, acknowledging 1 MB went from
-  4.1 to 0.56 s. The simulator does not model fragments, and could not have found it.
+  4.1 to 0.56 s. The simulator does not model fragments, and could not have found it. Since that fix every change is
+  published, but the ticks from 76 to 82 s, as the 1 MB batch came out, were still late. We have not found out why.
 - **A witness's CPU** is 4.5 ms in `steady`, against 4. About half is checking the certificate and signing.
 - **The leader's CPU** is 210 ms against 60. In a profile a quarter was Go's scheduler waking for single packets, and
   nearly a fifth sending them. It also serves readers and takes changes. On a machine of its own it used 102 ms.
