@@ -21,8 +21,8 @@
 //	certificate, err := roster.OpenCertificate(certificateFile)
 //
 // Functions named Parse or Peek check form only, except for [ParseRoster] and
-// [Roster.ParseSuccessor]. Those named Check, Open or Verify check the truth.
-// Every format is written out in docs/spec.md.
+// [Roster.ParseSuccessor]. Those named Check, Open, Vet or Verify check the
+// truth. Every format is written out in docs/spec.md.
 package cosign
 
 import (

@@ -1,11 +1,10 @@
 package cosign
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-
-	blst "github.com/supranational/blst/bindings/go"
 )
 
 // A Handover passes the log to a new roster. The old roster signs the statement
@@ -48,6 +47,22 @@ func (r *Roster) OpenHandover(h *Handover, data []byte) (*Roster, error) {
 // checks only the keys that are new. If r came from [PeekRoster], its successor
 // is as good as peeked too.
 func (r *Roster) ParseSuccessor(data []byte) (*Roster, error) {
+	if vetted := r.vetted.Load(); vetted != nil {
+		if next := vetted.Value(); next != nil && bytes.Equal(next.data, data) {
+			return next, nil
+		}
+	}
+	v, err := r.VetSuccessor(data)
+	if err != nil {
+		return nil, err
+	}
+	return v.Continue(MaxWitnesses)
+}
+
+// VetSuccessor begins the work of [Roster.ParseSuccessor], for a caller that
+// cannot stop for seconds. Once it is finished, and for as long as the caller holds
+// the outcome, neither that nor [Roster.OpenHandover] does it again.
+func (r *Roster) VetSuccessor(data []byte) (*Vetting, error) {
 	next, listings, err := peekRoster(data)
 	if err != nil {
 		return nil, err
@@ -57,14 +72,7 @@ func (r *Roster) ParseSuccessor(data []byte) (*Roster, error) {
 			next.Generation, next.Origin, r.Generation+1, r.Origin)
 	}
 	if r.keys == nil {
-		return next, nil
+		return &Vetting{roster: next}, nil
 	}
-	known := make(map[provenKey]*blst.P2Affine, len(r.keys))
-	for i, l := range r.Listings() {
-		known[provenKey{l.Key, l.Proof}] = &r.keys[i]
-	}
-	if err := next.openKeys(listings, known); err != nil {
-		return nil, err
-	}
-	return next, nil
+	return newVetting(next, listings, r), nil
 }

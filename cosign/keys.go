@@ -5,13 +5,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"runtime"
-	"sync"
 
 	blst "github.com/supranational/blst/bindings/go"
 )
 
-// ParseRoster checks a roster in full. Each proof of possession costs about a
+// ParseRoster checks a roster in full. Each proof of possession costs over half a
 // millisecond, so do it once, and keep [Roster.Checked] for [LoadRoster]. The
 // roster keeps data.
 func ParseRoster(data []byte) (*Roster, error) {
@@ -19,53 +17,14 @@ func ParseRoster(data []byte) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := r.openKeys(listings, nil); err != nil {
-		return nil, err
-	}
-	return r, nil
+	return newVetting(r, listings, nil).Continue(MaxWitnesses)
 }
 
 // Check verifies the listing's key and its proof of possession.
-func (l Listing) Check() error { return l.open(new(blst.P2Affine)) }
-
-func (l Listing) open(point *blst.P2Affine) error {
-	if err := openKey(point, l.Key, l.Proof); err != nil {
+func (l Listing) Check() error {
+	if err := openKey(new(blst.P2Affine), l.Key, l.Proof); err != nil {
 		return fmt.Errorf("witness %s: %w", l.Name, err)
 	}
-	return nil
-}
-
-// A provenKey is a key with the proof that was checked for it.
-type provenKey struct {
-	key   PublicKey
-	proof Signature
-}
-
-// openKeys decodes and checks, on every processor, the keys that are not known.
-func (r *Roster) openKeys(listings []Listing, known map[provenKey]*blst.P2Affine) error {
-	r.keys = make([]blst.P2Affine, len(listings))
-	errs := make([]error, len(listings))
-	stride := min(runtime.GOMAXPROCS(0), len(listings))
-	var workers sync.WaitGroup
-	for first := range stride {
-		workers.Go(func() {
-			for i := first; i < len(listings); i += stride {
-				if point := known[provenKey{listings[i].Key, listings[i].Proof}]; point != nil {
-					r.keys[i] = *point
-				} else if errs[i] = listings[i].open(&r.keys[i]); errs[i] != nil {
-					return
-				}
-			}
-		})
-	}
-	workers.Wait()
-	for _, err := range errs {
-		if err != nil {
-			return fmt.Errorf("invalid roster: %w", err)
-		}
-	}
-	all := Set(nil).Complement(len(r.keys))
-	r.everybody = &keySum{all, *r.sumKeys(all, nil)}
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
+	"weak"
 
 	blst "github.com/supranational/blst/bindings/go"
 )
@@ -37,6 +38,9 @@ type Roster struct {
 	keys       []blst.P2Affine // nil after PeekRoster
 	everybody  *keySum
 	lastQuorum atomic.Pointer[keySum]
+	// vetted is the last successor found valid. Were it not weak, a pinned roster
+	// would hold every later one in memory.
+	vetted atomic.Pointer[weak.Pointer[Roster]]
 }
 
 // A Witness is the part of a roster's line that is needed every day. For the

@@ -39,6 +39,7 @@ func TestBadKeysAreRefused(t *testing.T) {
 		"outside subgroup":    {func(l []cosign.Listing) { l[3].Key = cosign.PublicKey(outside) }, "w3: its key is not"},
 		"not a point":         {func(l []cosign.Listing) { l[3].Key = cosign.PublicKey{} }, "w3: its key is not"},
 		"another's proof":     {func(l []cosign.Listing) { l[3].Proof = l[4].Proof }, "w3: its proof"},
+		"proofs that cancel":  {func(l []cosign.Listing) { l[3].Proof, l[4].Proof = l[4].Proof, l[3].Proof }, "w3: its proof"},
 		"signature for proof": {func(l []cosign.Listing) { l[3].Proof = small.Keys[3].Sign(l[3].Key[:]) }, "w3: its proof"},
 		"repeated key":        {func(l []cosign.Listing) { l[3].Key, l[3].Proof = l[2].Key, l[2].Proof }, "w3 repeats a key of w2"},
 		"repeated transport":  {func(l []cosign.Listing) { l[3].TransportKey = l[2].TransportKey }, "w3 repeats a key of w2"},
@@ -144,6 +145,33 @@ func TestHandover(t *testing.T) {
 	refused(t, "a generation skipped", err, "must be generation 2")
 	_, err = small.Roster.ParseSuccessor(replaced(data, "origin halden", "origin other"))
 	refused(t, "another log", err, "must be generation 2 of halden")
+}
+
+func TestAVettedSuccessorIsNotCheckedAgain(t *testing.T) {
+	old, fresh := testnet.New(10, 7), testnet.Generation(2, 10, 7)
+	v := must(old.Roster.VetSuccessor(fresh.Roster.Bytes()))
+	if next := must(v.Continue(9)); next != nil {
+		t.Fatal("the roster came with a key unchecked")
+	}
+	next := must(v.Continue(1))
+	if !bytes.Equal(next.Checked(), fresh.Roster.Checked()) {
+		t.Error("its keys differ from those that ParseRoster finds")
+	}
+	if must(old.Roster.OpenHandover(old.Approve(next), fresh.Roster.Bytes())) != next {
+		t.Error("the handover checked it again")
+	}
+
+	bad := replaced(fresh.Roster.Bytes(), fresh.Roster.Listings()[9].String(), cosign.Listing{
+		Witness: fresh.Roster.Witnesses[9], Key: fresh.Roster.Key(9), Proof: old.Keys[9].ProvePossession(),
+	}.String())
+	v = must(old.Roster.VetSuccessor(bad))
+	must(v.Continue(9))
+	for range 2 {
+		_, err := v.Continue(1)
+		refused(t, "a bad last proof", err, "w9: its proof")
+	}
+	_, err := old.Roster.ParseSuccessor(bad)
+	refused(t, "a roster whose vetting failed", err, "w9: its proof")
 }
 
 func TestSecretsSurviveTheirEncoding(t *testing.T) {

@@ -30,7 +30,7 @@ func (r *Replica) inability() string {
 		return "its disk refuses writes"
 	case r.poll.offset.Abs() > clockTolerance:
 		return "its clock is wrong"
-	case r.keyFor(r.head.Roster) == nil || r.next != nil && r.keyFor(r.next) == nil:
+	case r.keyFor(r.head.Roster) == nil || r.peeked != nil && r.keyFor(r.peeked) == nil:
 		return "it lacks the authority's new key"
 	case !r.log.CaughtUp() || r.head.Number+cosign.Window < r.known:
 		return "it is catching up"

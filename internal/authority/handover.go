@@ -10,11 +10,14 @@ import (
 	"halden.example/halden/internal/authority/agenda"
 	"halden.example/halden/internal/authority/consensus"
 	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/ledger"
 )
 
 // rosters is what a replica knows of those before and after the present one.
 type rosters struct {
 	next      *cosign.Roster // the proposed one, once its file is here and checked
+	peeked    *cosign.Roster // the same, as soon as its file is here
+	vetter    ledger.Vetter
 	rejected  cosign.Hash
 	nextReady margin
 
@@ -143,13 +146,18 @@ func (r *Replica) tendRosters() {
 	if p == nil || p.From != r.head.Roster.ID() || next != nil && next.ID() != p.Roster {
 		next = nil
 	}
+	if p == nil || r.peeked != nil && r.peeked.ID() != p.Roster {
+		r.peeked = nil
+	}
 	if p != nil && next == nil && p.From == r.head.Roster.ID() && p.Roster != r.rejected {
 		if file := r.shelf.get(p.File); file != nil {
-			r.excuseRoster(file)
+			if r.peeked == nil {
+				r.peeked, _ = cosign.PeekRoster(file) // the vetter reports the error
+			}
 			var err error
-			if next, err = r.head.Roster.ParseSuccessor(file); err != nil {
+			if next, err = r.vetter.Vet(r.head.Roster, file, r.now); err != nil {
 				r.env.Log.Error("the proposed roster is invalid", "error", err)
-				next, r.rejected = nil, p.Roster
+				r.rejected = p.Roster
 			}
 		}
 	}
@@ -175,9 +183,6 @@ func (r *Replica) seekLater() {
 		}
 	}
 }
-
-// excuseRoster allows for checking a roster in which every key is new.
-func (r *Replica) excuseRoster(file []byte) { r.excuse(50 * len(file)) }
 
 func (r *Replica) admit() {
 	later := core.Awaited(r.config.Later, r.head.Roster)
@@ -233,6 +238,5 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 		r.complain("cannot add the approvals", "error", err)
 		return nil, nil
 	}
-	r.excuseRoster(r.next.Bytes())
 	return h, r.next.Bytes()
 }

@@ -1,13 +1,27 @@
 package witness
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/ledger"
 )
+
+var errVetting = errors.New("the roster's new keys are still being checked")
+
+// keepOffered stores a batch that the leader spreads, and so tells it that a
+// statement may name it. A roster must be vetted first. What is no valid roster is
+// stored all the same, and judged with its statement.
+func (w *Witness) keepOffered(d cosign.Digest, data []byte) error {
+	if next, err := w.vetter.Vet(w.roster, data, w.env.Clock.Now()); next == nil && err == nil {
+		return errVetting
+	}
+	return w.keepBatch(d, data)
+}
 
 // takeOffice switches to the roster that signs from now on.
 func (w *Witness) takeOffice(roster *cosign.Roster) {
@@ -16,7 +30,7 @@ func (w *Witness) takeOffice(roster *cosign.Roster) {
 		w.retired, w.retiresAt = w.roster, time.Time{}
 		w.env.Log.Info("the log was handed over", "generation", roster.Generation, "witnesses", len(roster.Witnesses))
 	}
-	w.roster = roster
+	w.roster, w.vetter = roster, ledger.Vetter{}
 	w.admitRosters(nil)
 	var err error
 	if w.signer, err = w.signerIn(roster); err != nil {

@@ -3,6 +3,7 @@ package witness
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/core"
@@ -41,4 +42,17 @@ func TestTheOldRosterMayConnectUntilTheNewOneHasPublished(t *testing.T) {
 	wantOld(true, "soon after the new roster's first statement")
 	n.Run(core.Retirement)
 	wantOld(false, "in the end")
+}
+
+// Checking thousands of new keys takes seconds, for which a statement must not wait.
+func TestAnOfferedRosterIsConfirmedOnlyOnceItIsVetted(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, next := n.nodes[0], testnet.Generation(2, 60, 42).Roster
+	n.advance(n.genesis, 1, n.nodes...)
+	d := cosign.DigestOf(next.Bytes())
+	if err := w.keepOffered(d, next.Bytes()); err != errVetting {
+		t.Fatalf("at once, keeping it gives %v", err)
+	}
+	n.Run(2 * time.Second)
+	n.check(w.keepOffered(d, next.Bytes()))
 }

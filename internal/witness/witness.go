@@ -98,6 +98,7 @@ type Witness struct {
 
 	retired   *cosign.Roster // the one before, while it may still connect
 	retiresAt time.Time
+	vetter    ledger.Vetter // of a roster that has been offered
 
 	pool       pool
 	lastStamp  cosign.Stamp // of the last statement signed, or found valid
@@ -146,7 +147,7 @@ func New(env core.Env, config Config) (*Witness, error) {
 		Roster: w.head.Roster, Replicas: config.Replicas, Address: config.Address,
 		TransportKey: config.TransportKey, NextTransportKey: config.NextTransportKey,
 	})
-	w.spread = spread.New(env, spread.Config{Find: w.find, Keep: w.keepBatch})
+	w.spread = spread.New(env, spread.Config{Find: w.find, Keep: w.keepOffered})
 	w.catchup = catchup.New(env, catchup.Config{
 		Ledger: w.ledger, Spread: w.spread, Replicas: config.Replicas, Far: config.Far,
 		Near: w.near, Locate: w.member.Locate, Known: w.known,
@@ -253,7 +254,7 @@ func (w *Witness) Wake() time.Time {
 	w.followHead()
 	w.review()
 	w.answerHolds()
-	next := core.Earliest(w.fillGap(now), w.startUp(now), w.everySecond(now))
+	next := core.Earliest(w.fillGap(now), w.startUp(now), w.everySecond(now), w.vetter.Wake(now))
 	w.updateReadiness()
 	// The lines above may have given the parts new work, with new deadlines.
 	next = core.Earliest(next, w.catchup.Wake(), w.spread.Wake(), w.member.Wake())

@@ -1,0 +1,111 @@
+package cosign
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"weak"
+
+	blst "github.com/supranational/blst/bindings/go"
+)
+
+// A Vetting is the check of a roster's keys and proofs, part of the way through.
+type Vetting struct {
+	roster, predecessor *Roster
+	listings            []Listing
+	unchecked           []int // indexes of listings
+}
+
+// A provenKey is a key with the proof that was checked for it.
+type provenKey struct {
+	key   PublicKey
+	proof Signature
+}
+
+// newVetting takes over what predecessor, which may be nil, has checked already.
+func newVetting(r *Roster, listings []Listing, predecessor *Roster) *Vetting {
+	known := map[provenKey]*blst.P2Affine{}
+	if predecessor != nil {
+		for i, l := range predecessor.Listings() {
+			known[provenKey{l.Key, l.Proof}] = &predecessor.keys[i]
+		}
+	}
+	v := &Vetting{roster: r, predecessor: predecessor, listings: listings}
+	r.keys = make([]blst.P2Affine, len(listings))
+	for i, l := range listings {
+		if point := known[provenKey{l.Key, l.Proof}]; point != nil {
+			r.keys[i] = *point
+		} else {
+			v.unchecked = append(v.unchecked, i)
+		}
+	}
+	return v
+}
+
+// Continue checks up to so many more keys. It returns the roster if they were the
+// last, and nil if there are others. After an error, it returns that again.
+func (v *Vetting) Continue(keys int) (*Roster, error) {
+	keys = min(keys, len(v.unchecked))
+	if err := v.check(v.unchecked[:keys]); err != nil {
+		return nil, fmt.Errorf("invalid roster: %w", err)
+	}
+	if v.unchecked = v.unchecked[keys:]; len(v.unchecked) > 0 {
+		return nil, nil
+	}
+	r := v.roster
+	if r.keys != nil && r.everybody == nil {
+		all := Set(nil).Complement(len(r.keys))
+		r.everybody = &keySum{all, *r.sumKeys(all, nil)}
+	}
+	if v.predecessor != nil {
+		v.predecessor.vetted.Store(new(weak.Make(r)))
+	}
+	return r, nil
+}
+
+// check shares some listings out among the processors.
+func (v *Vetting) check(indexes []int) error {
+	const leastShare = 16 // fewer would not repay the sum's own pairing
+	shares := slices.Collect(slices.Chunk(indexes, max(leastShare, len(indexes)/runtime.GOMAXPROCS(0)+1)))
+	valid := make([]bool, len(shares))
+	var workers sync.WaitGroup
+	for i, share := range shares {
+		workers.Go(func() { valid[i] = v.openTogether(share) })
+	}
+	workers.Wait()
+	bad := slices.Index(valid, false)
+	if bad < 0 {
+		return nil
+	}
+	for _, i := range shares[bad] {
+		if err := v.listings[i].Check(); err != nil {
+			return err
+		}
+	}
+	return errors.New("its proofs of possession fail together")
+}
+
+// openTogether decodes some keys, and checks all their proofs in one product of
+// pairings, at half the cost. Wrong proofs could be made to cancel, so each is first
+// multiplied by a factor that whoever wrote the roster could not foresee.
+func (v *Vetting) openTogether(indexes []int) bool {
+	const factorBits = 128
+	pairing := blst.PairingCtx(true, possessionDomain)
+	for _, i := range indexes {
+		l, key := &v.listings[i], &v.roster.keys[i]
+		proof := new(blst.P1Affine).Uncompress(l.Proof[:])
+		if key.Uncompress(l.Key[:]) == nil || !key.KeyValidate() || proof == nil || !proof.SigValidate(true) {
+			return false
+		}
+		seed := sha256.Sum256(fmt.Appendf(nil, "halden-vetting/v1 %s %d", v.roster.id, i))
+		factor := new(blst.Scalar).FromBEndian(seed[:])
+		if factor == nil || blst.PairingMulNAggregatePkInG2(pairing, key, false, proof, false, factor, factorBits, l.Key[:]) != 0 {
+			return false
+		}
+	}
+	blst.PairingCommit(pairing)
+	return blst.PairingFinalVerify(pairing)
+}
