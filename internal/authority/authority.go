@@ -259,6 +259,7 @@ func (r *Replica) chores() {
 		r.root.SetReplicas(others)
 	}
 	r.followNeighbours()
+	r.tendLedger()
 	r.tendShelf()
 	r.tendRosters()
 	r.seekLater()

@@ -24,7 +24,8 @@ type chain struct {
 	unfit   *agenda.Statement // one that does not extend the chain
 
 	servesFrom  *uint64   // the head that it must reach to answer clients, once that is known
-	ledgerRetry time.Time // set while the ledger refuses writes
+	unwritten   bool      // the ledger holds statements that the disk has refused
+	ledgerRetry time.Time // set while it can hold no more
 }
 
 type link struct {
@@ -213,6 +214,18 @@ func (r *Replica) serve(c *cosign.Certificate) bool {
 	r.counters.note(l, c, r.env.Clock.Wall())
 	r.noteHead()
 	return true
+}
+
+// tendLedger notices a full disk early. Raft's log has its space already, and the
+// ledger bears with a full disk for many minutes, so nothing else would.
+func (r *Replica) tendLedger() {
+	err := r.ledger.Flush()
+	if err != nil && !r.unwritten {
+		r.env.Log.Error("the disk refuses writes, and published statements wait in memory: free some space, or replace it", "error", err)
+	} else if err == nil && r.unwritten {
+		r.env.Log.Info("the published statements are on the disk again")
+	}
+	r.unwritten = err != nil
 }
 
 // serveCommitted publishes the first link with the certificate in the agenda. The

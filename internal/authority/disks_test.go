@@ -3,6 +3,7 @@ package authority_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -217,6 +218,25 @@ func TestADamagedLogIsTakenForAnOldOne(t *testing.T) {
 		}
 	}
 	n.start(r)
+	n.recovers()
+}
+
+// On a real disk that is full, only the files that grow refuse writes.
+func TestALeaderWithAFullDiskSaysSoAndHandsOver(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })
+	full := n.leader()
+	full.disk.OnWrite(func(op disk.Op) disk.Fault {
+		if op.Kind == "write" && !strings.HasPrefix(op.Name, "raft") {
+			return disk.Lost
+		}
+		return disk.Works
+	})
+	n.publishes(4, 4500*time.Millisecond)
+	if problem := full.Status().Problem; n.leader() == full || !strings.Contains(problem, "disk") {
+		t.Errorf("%s leads, and the problem of %s is %q", n.leader().peer, full.peer, problem)
+	}
+	full.disk.OnWrite(nil)
+	n.await(time.Second, "the problem to pass", func() bool { return full.Status().Problem == "" })
 	n.recovers()
 }
 

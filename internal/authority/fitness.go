@@ -26,7 +26,7 @@ func (r *Replica) fitness() wire.Fitness {
 // inability says why this replica should not lead, if there is a reason.
 func (r *Replica) inability() string {
 	switch {
-	case !r.log.Sound() || !r.ledgerRetry.IsZero():
+	case !r.log.Sound() || r.unwritten || !r.ledgerRetry.IsZero():
 		return "its disk refuses writes"
 	case r.poll.offset.Abs() > clockTolerance:
 		return "its clock is wrong"

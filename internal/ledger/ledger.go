@@ -220,6 +220,10 @@ func (l *Ledger) wrote() {
 	l.saveIfDue()
 }
 
+// Flush writes what waits in memory, which is nothing unless the disk has refused
+// it. It does not sync.
+func (l *Ledger) Flush() error { return l.store.flush() }
+
 // Sync makes all that the ledger holds durable. After an error it may be called
 // again, and then makes up for the failure.
 func (l *Ledger) Sync() error {
