@@ -1,11 +1,5 @@
 package snapshot
 
-import (
-	"cmp"
-	"slices"
-	"sort"
-)
-
 // Apply returns the snapshot that a list of encoded changes makes of s. It
 // fails only if they are malformed. Its cost follows the changes and not the
 // snapshot, with which the result shares all that they do not touch; nothing
@@ -26,36 +20,6 @@ func (s *Snapshot) Apply(changes []byte) (*Snapshot, error) {
 	return &next, nil
 }
 
-// A step is an edit with its place in the trie and in the list of changes.
-type step struct {
-	rawEdit
-	key   key
-	order int
-}
-
-// plan sorts edits by their path, so that one descent serves them all and each
-// node is hashed once. Edits of different names commute.
-func plan(changes []byte) ([]*step, error) {
-	count := 0
-	if err := scanChanges(changes, func([16]byte) {}, func(rawEdit) { count++ }); err != nil {
-		return nil, err
-	}
-	all, steps := make([]step, 0, count), make([]*step, 0, count)
-	err := scanChanges(changes, func([16]byte) {}, func(e rawEdit) {
-		all = append(all, step{e, keyOf(e.name), len(all)})
-		steps = append(steps, &all[len(all)-1])
-	})
-	slices.SortFunc(steps, func(a, b *step) int {
-		return cmp.Or(a.key.compare(&b.key), a.order-b.order)
-	})
-	return steps, err
-}
-
-func splitSteps(steps []*step, depth int) [2][]*step {
-	i := sort.Search(len(steps), func(i int) bool { return steps[i].key.bit(depth) == 1 })
-	return [2][]*step{steps[:i], steps[i:]}
-}
-
 // An applier is the state of one Apply.
 type applier struct {
 	Snapshot      // the result
@@ -67,7 +31,7 @@ type applier struct {
 	records    [2][]byte
 }
 
-func (a *applier) apply(n *node, depth int, steps []*step) *node {
+func (a *applier) apply(n *node, depth int, steps []step) *node {
 	switch {
 	case len(steps) == 0:
 		return n
@@ -116,31 +80,35 @@ func (a *applier) join(left, right *node, depth int) *node {
 
 // merge returns the entries that steps make of a run or an empty subtree. They
 // are valid until the next call.
-func (a *applier) merge(n *node, steps []*step) []entry {
+func (a *applier) merge(n *node, steps []step) []entry {
 	a.olds, a.news, a.edited = a.olds[:0], a.news[:0], a.edited[:0]
 	if n != nil {
 		a.olds = appendEntries(a.olds, n.run)
 	}
 	olds := a.olds
 	for len(steps) > 0 {
-		k, name := steps[0].key, steps[0].name
-		for len(olds) > 0 && olds[0].key.compare(&k) < 0 {
+		k, name := &steps[0].key, steps[0].name()
+		for len(olds) > 0 && olds[0].key.compare(k) < 0 {
 			a.news, olds = append(a.news, olds[0]), olds[1:]
 		}
 		var records []byte
-		if len(olds) > 0 && olds[0].key == k {
+		if len(olds) > 0 && olds[0].key.compare(k) == 0 {
 			_, records, _ = nextEntry(olds[0].data)
 			a.names, a.size = a.names-1, a.size-len(olds[0].data)
 			olds = olds[1:]
 		}
-		for turn := 0; len(steps) > 0 && steps[0].key == k; turn ^= 1 {
-			a.records[turn] = steps[0].apply(a.records[turn][:0], records)
-			records, steps = a.records[turn], steps[1:]
+		for turn := 0; len(steps) > 0 && steps[0].key.compare(k) == 0; steps = steps[1:] {
+			for edits := steps[0].edits; len(edits) > 0; turn ^= 1 {
+				var e rawEdit
+				edits = e.cut(edits, len(name))
+				a.records[turn] = e.apply(a.records[turn][:0], records)
+				records = a.records[turn]
+			}
 		}
 		if len(records) > 0 {
 			start := len(a.edited)
 			a.edited = appendBytes(append(a.edited, name...), records)
-			a.news = append(a.news, entry{k, a.edited[start:]})
+			a.news = append(a.news, entry{*k, a.edited[start:]})
 			a.names, a.size = a.names+1, a.size+len(a.edited)-start
 		}
 	}

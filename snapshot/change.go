@@ -105,7 +105,7 @@ func ParseChanges(data []byte) ([]Change, error) {
 	var changes []Change
 	err := scanChanges(data,
 		func(id [16]byte) { changes = append(changes, Change{ID: id}) },
-		func(e rawEdit) {
+		func(e rawEdit, _ []byte) {
 			last := &changes[len(changes)-1]
 			last.Edits = append(last.Edits, e.decode())
 		})
@@ -119,7 +119,7 @@ func ParseChanges(data []byte) ([]Change, error) {
 // their IDs, which is much cheaper.
 func ChangeIDs(data []byte) ([][16]byte, error) {
 	var ids [][16]byte
-	if err := scanChanges(data, func(id [16]byte) { ids = append(ids, id) }, func(rawEdit) {}); err != nil {
+	if err := scanChanges(data, func(id [16]byte) { ids = append(ids, id) }, func(rawEdit, []byte) {}); err != nil {
 		return nil, err
 	}
 	return ids, nil
@@ -140,15 +140,16 @@ func ParseEdits(data []byte) ([]Edit, error) {
 
 // scanChanges checks a list of changes without allocating, and reports the
 // start of each change and each edit.
-func scanChanges(data []byte, begin func(id [16]byte), edit func(rawEdit)) error {
+func scanChanges(data []byte, begin func(id [16]byte), edit func(e rawEdit, encoded []byte)) error {
 	c := cursor{data: data}
 	for c.more() {
 		var id [16]byte
 		copy(id[:], c.take(len(id)))
 		begin(id)
 		for n := c.number(math.MaxUint32); n > 0 && c.err == nil; n-- {
+			rest := c.data
 			if e := c.edit(); c.err == nil {
-				edit(e)
+				edit(e, rest[:len(rest)-len(c.data)])
 			}
 		}
 	}
@@ -190,12 +191,26 @@ func (c *cursor) edit() rawEdit {
 	return e
 }
 
+// cut makes e the first of some checked edits, whose name has that length, and
+// returns the others.
+func (e *rawEdit) cut(edits []byte, name int) []byte {
+	e.op = Op(edits[0])
+	rrtype, at := numberAt(edits, 1+name)
+	var covers uint64
+	if rrtype == typeRRSIG {
+		covers, at = numberAt(edits, at)
+	}
+	size, at := numberAt(edits, at)
+	e.selection, e.records = selection{uint16(rrtype), uint16(covers)}, edits[at:][:size]
+	return edits[at:][size:]
+}
+
 func (e rawEdit) decode() Edit {
 	return Edit{e.op, Name(e.name), e.rrtype, e.covers, decodeRecords(e.records)}
 }
 
 // apply appends to dst what the edit makes of a name's encoded records.
-func (e rawEdit) apply(dst, records []byte) []byte {
+func (e *rawEdit) apply(dst, records []byte) []byte {
 	start := len(dst)
 	if e.op == Advance {
 		dst = append(dst, records...)
@@ -203,23 +218,28 @@ func (e rawEdit) apply(dst, records []byte) []byte {
 		return dst
 	}
 	clears := e.op == Replace || len(e.records) == 0
-	// Both lists are sorted, and no record has type 0, which marks the end of one.
-	olds, news := cursor{data: records}, cursor{data: e.records}
-	for old, named := olds.record(), news.record(); old.Type != 0 || named.Type != 0; {
-		order := compareRecords(old, named)
-		if named.Type == 0 || old.Type != 0 && order < 0 {
-			if !clears || !e.has(old) {
-				dst = appendRecord(dst, old)
+	olds, news := records, e.records
+	for len(olds) > 0 {
+		old, size := nextRecord(olds)
+		kept := !clears || !e.has(old)
+		for len(news) > 0 {
+			named, size := nextRecord(news)
+			order := compareRecords(named, old)
+			if order > 0 {
+				break
 			}
-			old = olds.record()
-			continue
+			if e.op != Remove {
+				dst = append(dst, news[:size]...)
+			}
+			news, kept = news[size:], kept && order != 0
 		}
-		if e.op != Remove {
-			dst = appendRecord(dst, named)
+		if kept {
+			dst = append(dst, olds[:size]...)
 		}
-		if named = news.record(); order == 0 {
-			old = olds.record()
-		}
+		olds = olds[size:]
+	}
+	if e.op != Remove {
+		dst = append(dst, news...)
 	}
 	if len(dst)-start > MaxRecords {
 		return append(dst[:start], records...)

@@ -15,7 +15,7 @@ var errHidden = errors.New("it hides a subtree that is needed")
 // Prove returns a proof of the records of a name, or that it has none.
 func (s *Snapshot) Prove(name Name) []byte {
 	var proof bytes.Buffer
-	writePaths(&proof, s.root, 0, []*step{{key: keyOf([]byte(name))}}, false)
+	writePaths(&proof, s.root, 0, []step{{key: keyOf([]byte(name))}}, false)
 	return proof.Bytes()
 }
 
@@ -59,7 +59,7 @@ func CheckApply(root Hash, changes, proof []byte) (Hash, error) {
 // writePaths writes the paths of steps through n, and hides the rest. With
 // siblings, it also shows whether each subtree beside a path is a leaf, which
 // would move up if the path were emptied.
-func writePaths(w sink, n *node, depth int, steps []*step, siblings bool) {
+func writePaths(w sink, n *node, depth int, steps []step, siblings bool) {
 	switch {
 	case len(steps) == 0 && !siblings:
 		writeHidden(w, n)

@@ -68,10 +68,31 @@ func appendBytes(dst, data []byte) []byte {
 
 // decodeRecords decodes records that were checked when they arrived.
 func decodeRecords(data []byte) (records []Record) {
-	for c := (cursor{data: data}); c.more(); {
-		records = append(records, c.record())
+	for len(data) > 0 {
+		r, size := nextRecord(data)
+		records, data = append(records, r), data[size:]
 	}
 	return records
+}
+
+// nextRecord returns the first of some checked records, and its encoded size.
+func nextRecord(data []byte) (Record, int) {
+	rrtype, at := numberAt(data, 0)
+	ttl, at := numberAt(data, at)
+	size, at := numberAt(data, at)
+	end := at + int(size)
+	return Record{uint16(rrtype), uint32(ttl), data[at:end:end]}, end
+}
+
+// numberAt returns a checked number, and where it ends.
+func numberAt(data []byte, at int) (v uint64, end int) {
+	for shift := 0; ; shift += 7 {
+		b := data[at]
+		v |= uint64(b&0x7f) << (shift & 63)
+		if at++; b < 0x80 {
+			return v, at
+		}
+	}
 }
 
 var (
@@ -105,6 +126,10 @@ func (c *cursor) take(n int) []byte {
 }
 
 func (c *cursor) number(limit uint64) uint64 {
+	if data := c.data; len(data) > 0 && uint64(data[0]) <= min(limit, 0x7f) { // nearly all
+		c.data = data[1:]
+		return uint64(data[0])
+	}
 	v, n := binary.Uvarint(c.data)
 	switch {
 	case n == 0:

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"sort"
 )
 
@@ -17,7 +18,18 @@ func (k *key) bit(depth int) int { return int(k[depth/8] >> (7 - depth%8) & 1) }
 
 func (k *key) set(depth int) { k[depth/8] |= 0x80 >> (depth % 8) }
 
-func (k *key) compare(other *key) int { return bytes.Compare(k[:], other[:]) }
+// start returns the first 64 bits, which tell nearly any two keys apart.
+func (k *key) start() uint64 { return binary.BigEndian.Uint64(k[:]) }
+
+func (k *key) compare(other *key) int {
+	switch a, b := k.start(), other.start(); {
+	case a < b:
+		return -1
+	case a > b:
+		return 1
+	}
+	return bytes.Compare(k[:], other[:])
+}
 
 // An entry is a name with its records: a leaf of the trie.
 type entry struct {
@@ -27,13 +39,18 @@ type entry struct {
 
 // nextEntry cuts the first entry off a run that was checked when it arrived.
 func nextEntry(run []byte) (name, records, rest []byte) {
+	name = nextName(run)
+	size, at := numberAt(run, len(name))
+	return name, run[at:][:size:size], run[at:][size:]
+}
+
+// nextName returns the checked name with which data starts.
+func nextName(data []byte) []byte {
 	n := 1
-	for run[n-1] != 0 {
-		n += 1 + int(run[n-1])
+	for data[n-1] != 0 {
+		n += 1 + int(data[n-1])
 	}
-	c := cursor{data: run[n:]}
-	records = c.bytes()
-	return run[:n], records, c.data
+	return data[:n]
 }
 
 func appendEntries(dst []entry, run []byte) []entry {

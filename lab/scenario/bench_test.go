@@ -1,0 +1,40 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/testnet"
+)
+
+// BenchmarkBursts times what the changes of that scenario cost each copy of the zone.
+func BenchmarkBursts(b *testing.B) {
+	s := testnet.Must(Load("../scenarios/bursts.json"))
+	zone, _, err := s.FirstZone(sharedData)
+	if err != nil {
+		b.Skip("this needs the root zone in ../shared/data: ", err)
+	}
+	seconds := make([][]byte, s.Due()+1)
+	var bursts [][]byte
+	for _, change := range NewTraffic(s, zone).Submissions() {
+		if i := change.At / time.Second; change.Burst {
+			bursts = append(bursts, change.Bytes())
+		} else {
+			seconds[i] = append(seconds[i], change.Bytes()...)
+		}
+	}
+	run := func(name string, f func(i int)) {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for i := 0; b.Loop(); i++ {
+				f(i % s.Due())
+			}
+		})
+	}
+	next := zone
+	run("second", func(i int) { next = testnet.Must(next.Apply(seconds[i])) })
+	for _, burst := range bursts {
+		run(fmt.Sprintf("%dkB", len(burst)/1000), func(int) { testnet.Must(next.Apply(burst)) })
+	}
+}
