@@ -1,6 +1,7 @@
 package emulator
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"net"
@@ -8,6 +9,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const ms = time.Millisecond
@@ -139,6 +142,42 @@ func TestCaps(t *testing.T) {
 				t.Errorf("%d bytes were counted, want %d", got, packets*1250)
 			}
 		})
+	}
+}
+
+// A node may hand the kernel many packets at once. That must not make them one.
+func TestRunsOfPacketsAreTakenApart(t *testing.T) {
+	t.Parallel()
+	const runs, each, size, jitter = 20, 40, 1000, 400 * ms
+	n := start(t, Config{Nodes: make([]Node, 2), Delays: [][]time.Duration{{0}}, Jitter: jitter, Loss: 0.25})
+	raw, _ := n.conns[0].SyscallConn()
+	raw.Control(func(fd uintptr) {
+		if err := unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT, size); err != nil {
+			t.Skipf("this kernel cannot cut up writes: %v", err)
+		}
+	})
+	for run := range runs {
+		n.conns[0].WriteToUDPAddrPort(bytes.Repeat([]byte{byte(run)}, each*size), n.Advertise(1))
+	}
+	var arrived [runs]int
+	changes := 0 // from one run's packets to another's
+	for data, last := make([]byte, 1<<16), byte(0); ; last = data[0] {
+		n.conns[1].SetReadDeadline(time.Now().Add(time.Second))
+		got, err := n.conns[1].Read(data)
+		if err != nil {
+			break
+		} else if got != size {
+			t.Fatalf("a packet of %d bytes", got)
+		}
+		if arrived[data[0]]++; data[0] != last {
+			changes++
+		}
+	}
+	if slices.Contains(arrived[:], 0) || slices.Min(arrived[:]) == each || changes < 2*runs {
+		t.Errorf("runs were lost or delayed as one: %v arrived, with %d changes", arrived, changes)
+	}
+	if got := n.Sent(0); got != runs*each*(size+headers) {
+		t.Errorf("%d bytes were counted", got)
 	}
 }
 

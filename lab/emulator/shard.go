@@ -3,6 +3,7 @@ package emulator
 import (
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 )
@@ -64,16 +65,12 @@ func newShard(s *Switch, sock *socket) *shard {
 func (s *shard) run() {
 	runtime.LockOSThread() // and the thread ends with the goroutine
 	askForPromptWakeUps()
-	var inbox [batchSize]*packet
-	for i := range inbox {
-		inbox[i] = s.allocate()
-	}
 	for !s.closed.Load() {
 		// Taking packets in is cheap and a socket's buffer is small, so it goes
 		// before handing them out.
 		for range 32 {
-			n := s.socket.receive(&inbox)
-			s.admit(inbox[:n])
+			n := s.socket.receive()
+			s.admit(n)
 			if n < batchSize {
 				break
 			}
@@ -89,40 +86,47 @@ func (s *shard) run() {
 	}
 }
 
-// admit sends packets on their way, and replaces those that it keeps.
-func (s *shard) admit(inbox []*packet) {
+// admit sends the packets of that many arrivals on their way, each on its own.
+func (s *shard) admit(arrivals int) {
 	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for i, p := range inbox {
-		envelope := s.socket.envelope(i)
-		from, knownFrom := s.nodeAt(listenNet, envelope.from)
-		to, knownTo := s.nodeAt(advertiseNet, envelope.to)
+	for i := range arrivals {
+		a := s.socket.take(i)
+		from, knownFrom := s.nodeAt(listenNet, a.from)
+		to, knownTo := s.nodeAt(advertiseNet, a.to)
 		if !knownFrom || !knownTo {
 			continue
 		}
-		s.counts.Packets++
-		s.ports[from].sent.Add(int64(envelope.size + headers))
-		a, b := s.ports[from].condition.Load(), s.ports[to].condition.Load()
-		waited := min(max(now.Sub(envelope.at), 0), time.Second) // whatever the wall clock does
-		left, queued := s.ports[from].out.pass(now.Sub(s.epoch)-waited, envelope.size)
-		switch {
-		case !queued:
-			s.counts.OverCap++
-		case !a.reaches(b):
-			s.counts.Blocked++
-		case envelope.size > maxPacket || s.rand.Float64() < s.config.Loss+a.Loss+b.Loss:
-			s.counts.Lost++
-		case s.inFlight >= maxInFlight:
-			s.counts.Overrun++
-		default:
-			p.from, p.to, p.size, p.arrived = from, to, envelope.size, false
-			p.due = left + s.config.Delays[s.config.Nodes[from].Site][s.config.Nodes[to].Site] +
-				time.Duration(s.rand.Int64N(int64(s.config.Jitter)+1)) + a.Delay + b.Delay
-			s.inFlight++
-			s.schedule(p)
-			inbox[i] = s.allocate()
+		waited := min(max(now.Sub(a.at), 0), time.Second) // whatever the wall clock does
+		for data := range slices.Chunk(a.data, a.size) {
+			s.depart(data, from, to, now.Sub(s.epoch)-waited)
 		}
+	}
+}
+
+// depart decides the fate of a packet that was sent at that time.
+func (s *shard) depart(data []byte, from, to int, at time.Duration) {
+	s.counts.Packets++
+	s.ports[from].sent.Add(int64(len(data) + headers))
+	a, b := s.ports[from].condition.Load(), s.ports[to].condition.Load()
+	left, queued := s.ports[from].out.pass(at, len(data))
+	switch {
+	case !queued:
+		s.counts.OverCap++
+	case !a.reaches(b):
+		s.counts.Blocked++
+	case len(data) > maxPacket || s.rand.Float64() < s.config.Loss+a.Loss+b.Loss:
+		s.counts.Lost++
+	case s.inFlight >= maxInFlight:
+		s.counts.Overrun++
+	default:
+		p := s.allocate()
+		p.from, p.to, p.size, p.arrived = from, to, copy(p.data[:], data), false
+		p.due = left + s.config.Delays[s.config.Nodes[from].Site][s.config.Nodes[to].Site] +
+			time.Duration(s.rand.Int64N(int64(s.config.Jitter)+1)) + a.Delay + b.Delay
+		s.inFlight++
+		s.schedule(p)
 	}
 }
 

@@ -15,9 +15,10 @@ import (
 // golang.org/x/net/ipv4 can do that too, but allocates an address for each packet
 // and sleeps in Go's poller, whose timers are good to a millisecond.
 type socket struct {
-	fd      int
-	port    uint16
-	in, out batch
+	fd       int
+	port     uint16
+	in, out  batch
+	arrivals [batchSize][1 << 16]byte
 }
 
 type batch struct {
@@ -30,20 +31,16 @@ type batch struct {
 	controls [batchSize]control
 }
 
-// A control is a packet's control messages, in the kernel's order. Only the
-// second is sent.
-type control struct {
-	timeHeader unix.Cmsghdr
-	time       unix.Timespec
-	infoHeader unix.Cmsghdr
-	info       unix.Inet4Pktinfo
-}
+// A control has room for a packet's control messages.
+type control [12]uint64
 
-// An envelope describes a received packet.
-type envelope struct {
+// An arrival is what a node sent with one system call: a packet, or a run of them
+// that the kernel has left uncut because this socket asked for that.
+type arrival struct {
 	from, to [4]byte
 	at       time.Time
-	size     int // even if the packet was too long to keep
+	data     []byte
+	size     int // of each packet but the last
 }
 
 // openSocket opens a socket on a new port, or joins those on the given one.
@@ -62,6 +59,7 @@ func openSocket(port uint16) (*socket, error) {
 		// might be given another switch's.
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, int(min(port, 1))),
 	)
+	unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1) // without it, they come one by one
 	if err == nil {
 		err = errors.Join(
 			unix.Bind(fd, &unix.SockaddrInet4{Port: int(port)}),
@@ -74,37 +72,51 @@ func openSocket(port uint16) (*socket, error) {
 		return nil, fmt.Errorf("emulator: %w (it needs Linux 5.7 or later)", err)
 	}
 	s.port = uint16(name.(*unix.SockaddrInet4).Port)
+	for i := range s.arrivals {
+		s.in.prepare(i, s.arrivals[i][:], int(unsafe.Sizeof(control{})))
+	}
 	return s, nil
 }
 
 func (s *socket) close() { unix.Close(s.fd) }
 
-func (b *batch) prepare(i int, data []byte, control *unix.Cmsghdr, controlSize uintptr) {
+func (b *batch) prepare(i int, data []byte, controlSize int) {
 	b.vectors[i].Base = unsafe.SliceData(data)
 	b.vectors[i].SetLen(len(data))
 	h := &b.headers[i]
 	h.Name, h.Namelen = (*byte)(unsafe.Pointer(&b.peers[i])), unix.SizeofSockaddrInet4
 	h.Iov, h.Iovlen = &b.vectors[i], 1
-	h.Control = (*byte)(unsafe.Pointer(control))
-	h.SetControllen(int(controlSize))
+	h.Control = (*byte)(unsafe.Pointer(&b.controls[i]))
+	h.SetControllen(controlSize)
 }
 
-// receive fills packets with what is waiting, and returns how many.
-func (s *socket) receive(packets *[batchSize]*packet) int {
-	for i, p := range packets {
-		s.in.prepare(i, p.data[:], &s.in.controls[i].timeHeader, unsafe.Sizeof(control{}))
-	}
-	n, _, errno := unix.Syscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&s.in.headers)), batchSize, unix.MSG_TRUNC, 0, 0)
+// receive takes in what is waiting, and returns the number of arrivals.
+func (s *socket) receive() int {
+	n, _, errno := unix.Syscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&s.in.headers)), batchSize, 0, 0, 0)
 	if errno != 0 {
 		return 0
 	}
 	return int(n)
 }
 
-// envelope describes packet i of the last receive.
-func (s *socket) envelope(i int) envelope {
-	c := &s.in.controls[i]
-	return envelope{from: s.in.peers[i].Addr, to: c.info.Addr, at: time.Unix(c.time.Unix()), size: int(s.in.headers[i].size)}
+// take returns arrival i of the last receive, and readies its place for the next.
+func (s *socket) take(i int) arrival {
+	h := &s.in.headers[i]
+	a := arrival{from: s.in.peers[i].Addr, data: s.arrivals[i][:h.size], size: max(int(h.size), 1)}
+	for rest := unsafe.Slice(h.Control, h.Controllen); len(rest) >= unix.SizeofCmsghdr; {
+		header := (*unix.Cmsghdr)(unsafe.Pointer(&rest[0]))
+		switch data := unsafe.Pointer(&rest[unix.CmsgLen(0)]); header.Level {
+		case unix.SOL_SOCKET:
+			a.at = time.Unix((*unix.Timespec)(data).Unix())
+		case unix.IPPROTO_IP:
+			a.to = (*unix.Inet4Pktinfo)(data).Addr
+		case unix.SOL_UDP:
+			a.size = int(*(*int32)(data))
+		}
+		rest = rest[unix.CmsgSpace(int(header.Len)-unix.CmsgLen(0)):]
+	}
+	h.SetControllen(int(unsafe.Sizeof(control{})))
+	return a
 }
 
 // send delivers packets to the nodes that listen on port, and returns how many
@@ -112,13 +124,16 @@ func (s *socket) envelope(i int) envelope {
 func (s *socket) send(packets []*packet, port uint16) (failed int) {
 	for chunk := range slices.Chunk(packets, batchSize) {
 		for i, p := range chunk {
-			peer, c := &s.out.peers[i], &s.out.controls[i]
+			peer := &s.out.peers[i]
 			peer.Family, peer.Addr = unix.AF_INET, address(listenNet, p.to)
 			binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&peer.Port))[:], port)
-			c.infoHeader = unix.Cmsghdr{Level: unix.IPPROTO_IP, Type: unix.IP_PKTINFO}
-			c.infoHeader.SetLen(unix.CmsgLen(unix.SizeofInet4Pktinfo))
-			c.info.Spec_dst = address(advertiseNet, p.from)
-			s.out.prepare(i, p.data[:p.size], &c.infoHeader, uintptr(unix.CmsgSpace(unix.SizeofInet4Pktinfo)))
+			source := (*struct {
+				unix.Cmsghdr
+				unix.Inet4Pktinfo
+			})(unsafe.Pointer(&s.out.controls[i]))
+			source.Level, source.Type, source.Spec_dst = unix.IPPROTO_IP, unix.IP_PKTINFO, address(advertiseNet, p.from)
+			source.SetLen(unix.CmsgLen(unix.SizeofInet4Pktinfo))
+			s.out.prepare(i, p.data[:p.size], unix.CmsgSpace(unix.SizeofInet4Pktinfo))
 		}
 		for i := 0; i < len(chunk); {
 			n, _, errno := unix.Syscall6(unix.SYS_SENDMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&s.out.headers[i])), uintptr(len(chunk)-i), 0, 0, 0)
