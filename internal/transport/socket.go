@@ -85,8 +85,9 @@ func (t *Transport) echoed(n nonce) {
 }
 
 // receive takes a packet that is not QUIC's. It runs on the socket's only reader,
-// so it must not wait or keep packet.
-func (t *Transport) receive(packet []byte, from netip.AddrPort) {
+// so it must not wait or keep packet. It reports whether the reader can save
+// wake-ups by letting the next packets gather.
+func (t *Transport) receive(packet []byte, from netip.AddrPort) (moreComing bool) {
 	switch kind := packet[0]; {
 	case kind == expressByte:
 		t.receiveExpress(packet, from)
@@ -100,56 +101,67 @@ func (t *Transport) receive(packet []byte, from netip.AddrPort) {
 	case kind == echoByte && len(packet) == probeSize:
 		t.echoed(nonce(packet[1:]))
 	}
+	return false
 }
 
 // A socket is what QUIC sees of the UDP socket: the packets whose first byte
 // has one of its top two bits set.
 //
-// It has only the methods of a [net.PacketConn] on purpose. QUIC would use the
-// others for ECN and batching, which cost more than they save on connections
-// that carry a few packets a second.
+// It is no more than a [net.PacketConn] on purpose. QUIC would use a real socket's
+// other methods for ECN and batching, which cost more than they save on
+// connections that carry a few packets a second.
 type socket struct {
-	net.PacketConn
-	udp     *net.UDPConn
-	calls   *socketCalls
+	port    *port
+	address net.Addr
 	replies *rate.Limiter
-	other   func([]byte, netip.AddrPort) // gets the rest
-	opened  chan struct{}                // until it is closed, packets wait in the kernel
+	other   func([]byte, netip.AddrPort) (moreComing bool) // gets the rest
+	opened  chan struct{}                                  // until it is closed, packets wait in the kernel
 	open    func()
 
 	packetsSent, bytesSent, bytesReceived atomic.Uint64
 }
 
-func openSocket(address string, other func([]byte, netip.AddrPort)) (*socket, error) {
+const (
+	maxPacket    = 1452    // the most that is read of one
+	socketBuffer = 7 << 20 // asked for each way; the kernel may allow less
+)
+
+func openSocket(address string, other func([]byte, netip.AddrPort) bool) (*socket, error) {
 	c, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return nil, err
 	}
 	udp := c.(*net.UDPConn)
-	s := &socket{
-		PacketConn: c, udp: udp, calls: newSocketCalls(udp),
-		replies: rate.NewLimiter(20_000, 20_000), other: other, opened: make(chan struct{}),
-	}
+	udp.SetReadBuffer(socketBuffer)
+	udp.SetWriteBuffer(socketBuffer)
+	s := &socket{address: udp.LocalAddr(), replies: rate.NewLimiter(20_000, 20_000), other: other, opened: make(chan struct{})}
 	s.open = sync.OnceFunc(func() { close(s.opened) })
-	return s, nil
+	s.port, err = openPort(udp)
+	return s, err
 }
 
-func (s *socket) SetReadBuffer(n int) error  { return s.udp.SetReadBuffer(n) }
-func (s *socket) SetWriteBuffer(n int) error { return s.udp.SetWriteBuffer(n) }
+func (s *socket) LocalAddr() net.Addr               { return s.address }
+func (s *socket) Close() error                      { return s.port.Close() }
+func (s *socket) SetDeadline(t time.Time) error     { return s.SetReadDeadline(t) }
+func (s *socket) SetReadDeadline(t time.Time) error { return s.port.SetReadDeadline(t) }
 
-func (s *socket) ReadFrom(packet []byte) (int, net.Addr, error) {
+// Writes never wait, and the buffers are set already. QUIC complains if it cannot ask.
+func (*socket) SetWriteDeadline(time.Time) error { return nil }
+func (*socket) SetReadBuffer(int) error          { return nil }
+func (*socket) SetWriteBuffer(int) error         { return nil }
+
+func (s *socket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	<-s.opened
-	for {
-		n, from, err := s.calls.read(packet)
+	for moreComing := false; ; {
+		packet, from, err := s.port.read(moreComing)
 		if err != nil {
 			return 0, nil, err
 		}
-		s.bytesReceived.Add(uint64(n))
-		if n > 0 && packet[0]>>6 != 0 {
-			return n, net.UDPAddrFromAddrPort(from), nil
-		} else if n > 0 {
-			s.other(packet[:n], from)
+		s.bytesReceived.Add(uint64(len(packet)))
+		if len(packet) > 0 && packet[0]>>6 != 0 {
+			return copy(buffer, packet), net.UDPAddrFromAddrPort(from), nil
 		}
+		moreComing = len(packet) > 0 && s.other(packet, from)
 	}
 }
 
@@ -165,12 +177,15 @@ func (s *socket) WriteTo(packet []byte, to net.Addr) (int, error) {
 	return len(packet), nil
 }
 
-// write treats an error, such as a missing route or a firewall's refusal, as a
-// lost packet. QUIC would end the connection over it.
-func (s *socket) write(packet []byte, to netip.AddrPort) {
-	s.calls.write(packet, unmap(to))
-	s.packetsSent.Add(1)
-	s.bytesSent.Add(uint64(len(packet)))
+func (s *socket) write(packet []byte, to netip.AddrPort) { s.writeMany(packet, len(packet), to) }
+
+// writeMany sends packets that lie end to end and each have that size. It treats an
+// error, such as a missing route or a firewall's refusal, as their loss. QUIC
+// would end the connection over it.
+func (s *socket) writeMany(packets []byte, size int, to netip.AddrPort) {
+	s.port.write(packets, size, unmap(to))
+	s.packetsSent.Add(uint64(len(packets) / size))
+	s.bytesSent.Add(uint64(len(packets)))
 }
 
 func unmap(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }

@@ -1,0 +1,142 @@
+//go:build amd64 || arm64
+
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A port moves packets through the kernel, several to a system call.
+//
+// An ordinary system call might block, so it wakes the runtime's monitor thread,
+// which then polls for a while. On a node that sleeps between packets, that costs
+// more than the packet does (journal/transport.md). The socket is non-blocking,
+// so these calls are raw ones, of which Go's scheduler is not told.
+type port struct {
+	*bell
+	fd       int
+	ipv4     bool // otherwise the socket speaks both versions, in IPv6's form
+	segments bool // the kernel can cut one write into packets
+	Close    func() error
+
+	// These belong to the reader.
+	headers        [readBatch]messageHeader
+	vectors        [readBatch]unix.Iovec
+	senders        [readBatch]sockaddr
+	packets        [readBatch][maxPacket]byte
+	next, received int
+}
+
+const readBatch = 16
+
+// A messageHeader is the kernel's mmsghdr.
+type messageHeader struct {
+	unix.Msghdr
+	size uint32
+}
+
+// A sockaddr is the kernel's sockaddr_in or sockaddr_in6: the family and the
+// port, then the IPv4 address at offset 4 or the IPv6 address at offset 8.
+type sockaddr [unix.SizeofSockaddrInet6]byte
+
+// openPort takes udp's socket away from Go's poller.
+func openPort(udp *net.UDPConn) (_ *port, err error) {
+	defer udp.Close()
+	p := &port{ipv4: udp.LocalAddr().(*net.UDPAddr).IP.To4() != nil}
+	raw, _ := udp.SyscallConn() // it fails only on a nil connection
+	raw.Control(func(fd uintptr) { p.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	if err != nil {
+		return nil, err
+	}
+	if p.bell, err = newBell(p.fd); err != nil {
+		unix.Close(p.fd)
+		return nil, err
+	}
+	// Every use of the socket holds the bell open, so none outlasts this.
+	p.Close = sync.OnceValue(func() error { return errors.Join(p.bell.close(), unix.Close(p.fd)) })
+	_, err = unix.GetsockoptInt(p.fd, unix.SOL_UDP, unix.UDP_SEGMENT)
+	p.segments = err == nil
+	for i := range p.headers {
+		p.vectors[i] = unix.Iovec{Base: &p.packets[i][0], Len: maxPacket}
+		p.headers[i].Msghdr = unix.Msghdr{Name: &p.senders[i][0], Namelen: uint32(len(sockaddr{})), Iov: &p.vectors[i], Iovlen: 1}
+	}
+	return p, nil
+}
+
+// read returns the next packet, which is good until the next call. If it has to
+// wait and more is known to be coming, it lets that gather for a moment.
+func (p *port) read(moreComing bool) (packet []byte, from netip.AddrPort, err error) {
+	for p.next == p.received {
+		p.next, p.received = 0, 0
+		if err := p.await(p.receive, moreComing); err != nil {
+			return nil, from, err
+		}
+	}
+	a, packet := &p.senders[p.next], p.packets[p.next][:p.headers[p.next].size]
+	p.next++
+	ip := netip.AddrFrom16([16]byte(a[8:]))
+	if p.ipv4 {
+		ip = netip.AddrFrom4([4]byte(a[4:]))
+	}
+	return packet, netip.AddrPortFrom(ip, binary.BigEndian.Uint16(a[2:])), nil
+}
+
+// receive reports false if the socket is empty. Any other error is a lost packet.
+func (p *port) receive() bool {
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(p.fd), uintptr(unsafe.Pointer(&p.headers)), readBatch, 0, 0, 0)
+	p.received = max(int(n), 0)
+	return errno != unix.EAGAIN
+}
+
+// write sends packets, which lie end to end and each have that size. It drops
+// them if the socket is full.
+func (p *port) write(packets []byte, size int, to netip.AddrPort) {
+	var a sockaddr
+	binary.BigEndian.PutUint16(a[2:], to.Port())
+	switch {
+	case !p.ipv4:
+		binary.NativeEndian.PutUint16(a[:], unix.AF_INET6)
+		*(*[16]byte)(a[8:]) = to.Addr().As16()
+	case to.Addr().Is4():
+		binary.NativeEndian.PutUint16(a[:], unix.AF_INET)
+		*(*[4]byte)(a[4:]) = to.Addr().As4()
+	default:
+		return
+	}
+	p.raw.Control(func(uintptr) {
+		if len(packets) > size && p.segments {
+			// These come from a device that cannot do it, and a path too narrow for it.
+			if errno := p.sendSegments(packets, size, &a); errno != unix.EIO && errno != unix.EINVAL && errno != unix.EMSGSIZE {
+				return
+			}
+		}
+		for packet := range slices.Chunk(packets, size) {
+			unix.RawSyscall6(unix.SYS_SENDTO, uintptr(p.fd), uintptr(unsafe.Pointer(&packet[0])), uintptr(len(packet)),
+				0, uintptr(unsafe.Pointer(&a)), uintptr(len(a)))
+		}
+	})
+}
+
+// sendSegments takes packets through the network stack as one, to be cut apart
+// as late as possible.
+func (p *port) sendSegments(packets []byte, size int, to *sockaddr) unix.Errno {
+	control := struct {
+		unix.Cmsghdr
+		size uint16
+	}{unix.Cmsghdr{Len: uint64(unix.CmsgLen(2)), Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}, uint16(size)}
+	message := unix.Msghdr{
+		Name: &to[0], Namelen: uint32(len(to)),
+		Iov: &unix.Iovec{Base: &packets[0], Len: uint64(len(packets))}, Iovlen: 1,
+		Control: (*byte)(unsafe.Pointer(&control)), Controllen: uint64(unsafe.Sizeof(control)),
+	}
+	_, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(p.fd), uintptr(unsafe.Pointer(&message)), 0)
+	return errno
+}
