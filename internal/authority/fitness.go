@@ -74,7 +74,7 @@ func (r *Replica) considerSuccessor() {
 	case r.now.Sub(g.deafSince) > pollEvery+2*choresEvery:
 		reason = "it cannot reach the witnesses"
 	case r.now.Sub(g.slowSince) > time.Second && best.Answers >= own:
-		reason = "its network is slow"
+		reason = "its disk or its network is slow"
 	}
 	if reason != "" && !r.now.Before(g.successorAt) {
 		g.successorAt = r.now.Add(successorEvery)

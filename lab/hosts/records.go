@@ -69,7 +69,9 @@ func meter(ctx context.Context, pid int, url string, costs io.Writer) {
 	var before report.Cost
 	client := &http.Client{Timeout: time.Second}
 	for load.SleepUntil(ctx, time.Now().Add(samplePeriod)) == nil {
-		now := report.Cost{CPU: report.CPU(pid), PSS: report.PSS(pid), Sent: before.Sent}
+		// Digits that mean nothing do not compress, and were a quarter of a crowded host's pack.
+		at := time.Now().Round(time.Second)
+		now := report.Cost{CPU: report.CPU(pid).Round(100 * time.Microsecond), PSS: (report.PSS(pid) + 1<<15) &^ (1<<16 - 1), Sent: before.Sent}
 		if response, err := client.Get(url + "/status"); err == nil {
 			status, _ := io.ReadAll(io.LimitReader(response.Body, 1<<20))
 			response.Body.Close()
@@ -78,7 +80,7 @@ func meter(ctx context.Context, pid int, url string, costs io.Writer) {
 			}
 		}
 		if now.PSS > 0 {
-			appendSample(costs, sample{At: time.Now().UnixMilli(), CPU: (now.CPU - before.CPU).Microseconds(), Sent: now.Sent - before.Sent, PSS: now.PSS >> 10})
+			appendSample(costs, sample{At: at.UnixMilli(), CPU: (now.CPU - before.CPU).Microseconds(), Sent: now.Sent - before.Sent, PSS: now.PSS >> 10})
 			before = now
 		}
 	}
