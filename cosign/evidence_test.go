@@ -46,7 +46,7 @@ func accusations(tips []*ledger.Tip, proposed *ledger.Tip) map[string]*cosign.Ev
 		"mixed":        cosign.NewStampAgainstCertificate(stamp, certificate.Bytes()),
 		"certificates": cosign.NewTwoCertificates(certificate, certificateBy(small, proposed.Checkpoint, 3, 10)),
 		"fork":         cosign.NewFork(stamp, proposed.Bytes, previous.Frontier, nil, nil),
-		"hidden":       cosign.NewHiddenChange(stamp, proposed.Bytes, proposed.Payload, previous.Bytes, tips[max(n, 2)-2].Frontier, previous.Snapshot),
+		"hidden":       cosign.NewHiddenChange(stamp, proposed.Bytes, proposed.Payload(), previous.Bytes, tips[max(n, 2)-2].Frontier, previous.Snapshot),
 	}
 	all["fork2"] = all["fork"]
 	if n > 1 {
@@ -62,7 +62,7 @@ func TestEvidenceShowsExactlyWhatHappened(t *testing.T) {
 	for n := 1; n <= 4; n++ {
 		wrongRoot, junk := *tips[n], forged(tips, n, func(s *cosign.Statement) { s.Changes = cosign.DigestOf([]byte("junk")) })
 		wrongRoot.Root[0]++
-		junk.Payload = []byte("junk")
+		junk.Changes = []byte("junk")
 		for name, c := range map[string]struct {
 			proposed *ledger.Tip
 			proved   []string
@@ -102,8 +102,8 @@ func TestHonestAuthorityCannotBeFramed(t *testing.T) {
 					cosign.NewFork(stamp, accused.Bytes, a.Frontier, nil, nil), cosign.NewFork(stamp, a.Bytes, other.Frontier, earlier, nil))
 				for _, b := range append(parts, tips[0]) {
 					framings = append(framings,
-						cosign.NewHiddenChange(stamp, accused.Bytes, other.Payload, a.Bytes, b.Frontier, a.Snapshot),
-						cosign.NewHiddenChange(stamp, accused.Bytes, accused.Payload, a.Bytes, b.Frontier, other.Snapshot))
+						cosign.NewHiddenChange(stamp, accused.Bytes, other.Payload(), a.Bytes, b.Frontier, a.Snapshot),
+						cosign.NewHiddenChange(stamp, accused.Bytes, accused.Payload(), a.Bytes, b.Frontier, other.Snapshot))
 				}
 			}
 		}

@@ -72,7 +72,7 @@ func TestFrontierAndDigestAgreeWithTlog(t *testing.T) {
 func excerptOf(before *ledger.Tip, tips ...*ledger.Tip) *cosign.Excerpt {
 	x := &cosign.Excerpt{Before: before.Frontier, Certificate: small.Certify(tips[len(tips)-1].Checkpoint, now).Bytes()}
 	for _, tip := range tips {
-		x.Entries = append(x.Entries, cosign.Entry{Statement: tip.Bytes, Attachment: tip.Payload})
+		x.Entries = append(x.Entries, cosign.Entry{Statement: tip.Bytes, Attachment: tip.Payload()})
 	}
 	return x
 }

@@ -16,8 +16,7 @@ func (s *Snapshot) Apply(changes []byte) (*Snapshot, error) {
 	if a.root = a.apply(s.root, 0, steps); a.blind {
 		return nil, errHidden
 	}
-	next := a.Snapshot // a copy, which lets go of the scratch space
-	return &next, nil
+	return a.result(), nil
 }
 
 // An applier is the state of one Apply.
@@ -30,6 +29,9 @@ type applier struct {
 	edited     []byte
 	records    [2][]byte
 }
+
+// result returns a copy, which lets go of the scratch space.
+func (a *applier) result() *Snapshot { return new(a.Snapshot) }
 
 func (a *applier) apply(n *node, depth int, steps []step) *node {
 	switch {

@@ -159,6 +159,22 @@ func TestAgainstModel(t *testing.T) {
 	})
 }
 
+func TestPreparedChangesMoveToAnySnapshot(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		draw := func(most int) []byte { return encode(rapid.SliceOfN(edits, 0, most).Draw(t, "edits")...) }
+		s, batch := must(Empty().Apply(slices.Concat(draw(60), draw(60), draw(60)))), slices.Concat(draw(60), draw(60))
+		p := must(s.Prepare(batch))
+		for range 8 {
+			got, want := p.Result(), must(s.Apply(batch))
+			if whole := measure(got.root); got.Root() != want.Root() || got.Len() != want.Len() || *got != *whole {
+				t.Fatal("preparing changes has another effect than applying them")
+			}
+			s = must(s.Apply(draw(20)))
+			p = p.On(s)
+		}
+	})
+}
+
 // The example in docs/spec-snapshot.md.
 func TestSpecExample(t *testing.T) {
 	a := func(name string, last byte) Edit {

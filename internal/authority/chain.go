@@ -35,8 +35,8 @@ type link struct {
 	attempt
 }
 
-func (l *link) batch() []byte   { return l.tip.Payload[:l.tip.Statement.Batch.Size] }
-func (l *link) changes() []byte { return l.tip.Payload[l.tip.Statement.Batch.Size:] }
+func (l *link) batch() []byte   { return l.tip.Batch }
+func (l *link) changes() []byte { return l.tip.Changes }
 
 // top returns the last tip of the chain.
 func (c *chain) top() *ledger.Tip {

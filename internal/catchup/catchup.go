@@ -41,6 +41,11 @@ type Config struct {
 	// Replicas are asked when nobody else helps.
 	Replicas []core.Peer
 
+	// Prepare, if not nil, takes over the work on a large batch past the head, which
+	// the node may have begun when the batch was spread. It reports false until that is
+	// done, and calls obtain if it needs the bytes.
+	Prepare func(d cosign.Digest, obtain func() []byte) (ledger.Batch, bool)
+
 	// Far is the number of missed statements above which it jumps. The default, 512,
 	// is about where they outweigh a zone like the root.
 	Far int

@@ -34,6 +34,11 @@ type entries struct {
 
 	large   *cosign.Statement // the one whose payload is still to come, if any
 	fetcher fetcher
+
+	// If batchAt is not 0, that statement's batch has been prepared, and its entry
+	// holds only the changes.
+	batchAt uint64
+	batch   ledger.Batch
 }
 
 // chain checks that an answer hangs together. It is the published log if its
@@ -99,6 +104,28 @@ func (c *Catchup) complete(now time.Time, e *entries) bool {
 		batch = slices.Concat(batch, changes)
 	}
 	e.list[s.Number-e.before.Size()-1].Payload, e.large = batch, nil
+	return true
+}
+
+// prepare is complete for statements that are to be applied.
+func (c *Catchup) prepare(now time.Time, e *entries) bool {
+	if c.config.Prepare == nil {
+		return c.complete(now, e)
+	}
+	s := e.large
+	defer e.fetcher.asked(now)
+	changes := c.fetch(now, &e.fetcher, s.Number, s.Changes)
+	if e.batchAt == 0 {
+		batch, ok := c.config.Prepare(s.Batch, func() []byte { return c.fetch(now, &e.fetcher, s.Number, s.Batch) })
+		if !ok {
+			return false
+		}
+		e.batchAt, e.batch = s.Number, batch
+	}
+	if len(changes) < s.Changes.Size {
+		return false
+	}
+	e.list[s.Number-e.before.Size()-1].Payload, e.large = changes, nil
 	return true
 }
 

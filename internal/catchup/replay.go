@@ -106,7 +106,7 @@ func (c *Catchup) applyRuns(now time.Time) {
 		if e == nil || e.before.Size() > head.Number {
 			return
 		}
-		if e.large != nil && e.large.Number > head.Number && !c.complete(now, e) {
+		if e.large != nil && e.large.Number > head.Number && !c.prepare(now, e) {
 			return
 		}
 		if err := c.publish(head, e); err != nil {
@@ -119,7 +119,12 @@ func (c *Catchup) applyRuns(now time.Time) {
 func (c *Catchup) publish(tip *ledger.Tip, e *entries) (err error) {
 	var tips []*ledger.Tip
 	for _, entry := range e.list[tip.Number-e.before.Size():] {
-		if tip, err = tip.Extend(entry.Statement, entry.Payload); err != nil {
+		if tip.Number+1 == e.batchAt {
+			tip, err = tip.ExtendWith(entry.Statement, e.batch, entry.Payload)
+		} else {
+			tip, err = tip.Extend(entry.Statement, entry.Payload)
+		}
+		if err != nil {
 			return err
 		}
 		tips = append(tips, tip)

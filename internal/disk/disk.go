@@ -1,4 +1,4 @@
-// Package disk is all that a node knows of storage: one flat folder of files,
+// Package disk is all that a node knows of storage: one folder of files,
 // and two ways to make bytes in it outlast a power cut.
 //
 // [WriteFile] replaces a whole file atomically, at the price of two syncs and
@@ -32,10 +32,19 @@ type FS interface {
 	List() ([]string, error)
 	// Sync makes what Create, Rename and Remove have done durable.
 	Sync() error
+	// Link gives a file a second name, which starts with [Archive], in place of any
+	// file of that name. Not every file system can.
+	Link(name, archived string) error
+	// SyncArchive makes what Link has done durable.
+	SyncArchive() error
 	// Background runs work on files that nobody should have to wait for. A real
 	// folder starts a goroutine; a simulated one does the work before it returns.
 	Background(work func())
 }
+
+// Archive starts the names of files that are kept for good. They can be opened, but
+// are not listed, so that listing does not get slower as a node gets older.
+const Archive = "archive/"
 
 // A File is an open file. A write that reports an error may have happened in
 // whole, in part or not at all.

@@ -96,6 +96,29 @@ func (d *Folder) Remove(name string) error {
 	return nil
 }
 
+// Link implements [FS].
+func (d *Folder) Link(name, archived string) error {
+	if err := os.Mkdir(d.path(Archive), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if err := d.Remove(archived); err != nil {
+		return err
+	}
+	return os.Link(d.path(name), d.path(archived))
+}
+
+// SyncArchive implements [FS].
+func (d *Folder) SyncArchive() error {
+	archive, err := os.Open(d.path(Archive))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer archive.Close()
+	return errors.Join(archive.Sync(), d.Sync()) // the archive may itself be new
+}
+
 // List implements [FS].
 func (d *Folder) List() ([]string, error) {
 	entries, err := os.ReadDir(d.dir.Name())

@@ -161,10 +161,10 @@ func (l *Log) Rewrite(records ...[]byte) error {
 	return nil
 }
 
-// shrink gives back the space that a burst of large records took.
+// shrink gives back the space that a burst of large records took, once it is over.
 func (l *Log) shrink(f File) error {
 	size, err := f.Size()
-	if want := int64(l.size) * sectorSize; err == nil && size > 2*want {
+	if want := int64(l.size) * sectorSize; err == nil && size > 2*want && l.end <= l.size {
 		return f.Truncate(want)
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 )
@@ -16,6 +17,7 @@ type Memory struct {
 	mu      sync.Mutex
 	names   map[string]*inode
 	renames []rename // since the last Sync, oldest first
+	links   []rename // the same, since the last SyncArchive
 	boot    int      // handles from before a crash are dead
 	hook    func(Op) Fault
 	counts  Counts
@@ -30,8 +32,8 @@ type rename struct {
 
 // An Op is a call that changes a [Memory].
 type Op struct {
-	Kind string // "create", "rename", "remove", "write", "truncate" or "sync"
-	Name string // of the file; empty for a sync of the folder
+	Kind string // "create", "rename", "remove", "link", "write", "truncate" or "sync"
+	Name string // of the file; for a sync of the folder, empty or [Archive]
 }
 
 // A Fault is what happens to an [Op].
@@ -89,19 +91,26 @@ func (m *Memory) change(op Op, do func(lost bool) error) error {
 func (m *Memory) Crash(r *rand.Rand) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	kept := 0
-	if r != nil {
-		kept = r.IntN(len(m.renames) + 1)
+	m.undo(r, m.renames)
+	if len(m.links) > 0 {
+		m.undo(r, m.links)
 	}
-	for _, u := range slices.Backward(m.renames[kept:]) {
-		m.link(u.to, u.replaced)
-		m.link(u.from, u.moved)
-	}
-	m.renames = nil
+	m.renames, m.links = nil, nil
 	for _, name := range slices.Sorted(maps.Keys(m.names)) {
 		m.names[name].crash(r)
 	}
 	m.boot++
+}
+
+func (m *Memory) undo(r *rand.Rand, changes []rename) {
+	kept := 0
+	if r != nil {
+		kept = r.IntN(len(changes) + 1)
+	}
+	for _, u := range slices.Backward(changes[kept:]) {
+		m.link(u.to, u.replaced)
+		m.link(u.from, u.moved)
+	}
 }
 
 // Clone returns an independent copy, with the same writes unsynced and no hook.
@@ -121,6 +130,9 @@ func (m *Memory) Clone() *Memory {
 	}
 	for _, u := range m.renames {
 		c.renames = append(c.renames, rename{u.from, u.to, clone(u.moved), clone(u.replaced)})
+	}
+	for _, u := range m.links {
+		c.links = append(c.links, rename{to: u.to, replaced: clone(u.replaced)})
 	}
 	return c
 }
@@ -193,11 +205,38 @@ func (m *Memory) Remove(name string) error {
 	})
 }
 
+// Link implements [FS].
+func (m *Memory) Link(name, archived string) error {
+	return m.change(Op{"link", archived}, func(lost bool) error {
+		if m.names[name] == nil {
+			return fs.ErrNotExist
+		}
+		if !lost {
+			m.links = append(m.links, rename{to: archived, replaced: m.names[archived]})
+			m.link(archived, m.names[name])
+		}
+		return nil
+	})
+}
+
+// SyncArchive implements [FS].
+func (m *Memory) SyncArchive() error {
+	return m.change(Op{"sync", Archive}, func(lost bool) error {
+		if len(m.links) > 0 {
+			m.counts.Syncs++
+		}
+		if !lost {
+			m.links = nil
+		}
+		return nil
+	})
+}
+
 // List implements [FS].
 func (m *Memory) List() ([]string, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return slices.Sorted(maps.Keys(m.names)), nil
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.names)), func(name string) bool { return strings.HasPrefix(name, Archive) }), nil
 }
 
 // Background implements [FS].

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"testing"
@@ -57,6 +58,7 @@ func TestCrashAtEveryWrite(t *testing.T) {
 			case 2:
 				fillHoles(t, l)
 			case 3, 4, 5:
+				l.Presync()
 				if l.Sync() == nil {
 					synced, held = head, nil
 					for n := range head {
@@ -66,7 +68,7 @@ func TestCrashAtEveryWrite(t *testing.T) {
 					}
 				}
 			default:
-				if l.Publish(g.Tips[head+1:to+1], g.Certificates[to]) != nil {
+				if l.Publish(withFiles(m, g.Tips[head:to+1]), g.Certificates[to]) != nil {
 					check(t, g.Publish(l, to)) // there was a handover among them
 				}
 			}
@@ -75,6 +77,45 @@ func TestCrashAtEveryWrite(t *testing.T) {
 		fillHoles(t, l)
 		check(t, l.Sync())
 		expect(t, reopen(m), 60, 0)
+	}
+}
+
+// withFiles returns the tips after the first, made again with their batches in files.
+func withFiles(m *disk.Memory, tips []*ledger.Tip) (again []*ledger.Tip) {
+	for i, tip := range tips[1:] {
+		batch := tips[0].Prepare(tip.Batch)
+		if name := fmt.Sprint("batch-", tip.Number); len(tip.Batch) > 0 && disk.WriteFile(m, name, tip.Batch) == nil {
+			batch.File = name
+		}
+		again = append(again, testnet.Must(tips[i].ExtendWith(tip.Bytes, batch, tip.Changes)))
+	}
+	return again
+}
+
+func TestABatchInAFileIsNotWrittenAgain(t *testing.T) {
+	g, m := ledgertest.New(testnet.New(4, 3)), new(disk.Memory)
+	g.Batch(500)
+	g.Grow(1)
+	reopen := func() *ledger.Ledger { return testnet.Must(ledger.Open(m, g.Network.Roster, ledger.Config{})) }
+	l, tips := reopen(), withFiles(m, g.Tips[:2])
+	before := m.Counts().BytesWritten
+	check(t, errors.Join(l.Publish(tips, g.Certificates[1]), g.Publish(l, 2), l.Sync(), m.Remove("batch-1"), m.Sync()))
+	if written := m.Counts().BytesWritten - before; written > len(tips[0].Batch)/10 {
+		t.Errorf("publishing wrote %d bytes", written)
+	}
+	m.Crash(nil)
+	l = reopen()
+	if incomplete, err := g.Check(l); l.Head().Number != 2 || incomplete > 0 || err != nil {
+		t.Fatalf("opened at %d, with %d incomplete, error %v", l.Head().Number, incomplete, err)
+	}
+
+	testnet.Must(testnet.Must(m.Open("archive/batch-1")).WriteAt([]byte("rot"), 50_000))
+	if _, err := l.Payload(1); !errors.Is(err, ledger.ErrMissing) || l.Holes(ledger.Statements) != 1 {
+		t.Fatalf("a damaged batch gives error %v", err)
+	}
+	check(t, l.Fill(cosign.Frontier{}, []ledger.Entry{{Statement: tips[0].Bytes, Payload: tips[0].Payload()}}))
+	if incomplete, err := g.Check(l); incomplete > 0 || err != nil {
+		t.Errorf("after it was fetched again, %d are incomplete, error %v", incomplete, err)
 	}
 }
 
@@ -205,7 +246,7 @@ func FuzzOpen(f *testing.F) {
 
 func FuzzExtend(f *testing.F) {
 	for _, n := range []int{1, 11, 22} {
-		f.Add(uint8(n-1), sample().Tips[n].Bytes, sample().Tips[n].Payload)
+		f.Add(uint8(n-1), sample().Tips[n].Bytes, sample().Tips[n].Payload())
 	}
 	f.Fuzz(func(t *testing.T, n uint8, statement, payload []byte) {
 		tip := sample().Tips[n%60]

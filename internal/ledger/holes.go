@@ -77,7 +77,9 @@ func (l *Ledger) Fill(before cosign.Frontier, entries []Entry) error {
 	records := l.appendFrontier(nil, before)
 	for _, e := range entries {
 		if l.lacks(Statements, before.Size()+1) {
-			records = appendEntry(records, before, e)
+			if records = appendStatement(records, before, e.Statement); len(e.Payload) > 0 {
+				records = append(records, record{kindPayload, before.Size() + 1, e.Payload})
+			}
 		}
 		before = before.Append(cosign.LeafHash(e.Statement))
 	}

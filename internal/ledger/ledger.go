@@ -7,6 +7,9 @@
 //	index    for each number, where its records are in history
 //	state    the head with its whole snapshot, as of some place in history
 //
+// A batch that the node already has in a file of its own is not copied into history:
+// that file gets a second name, archive/batch-N.
+//
 // Publishing is one write to history, and [Ledger.Sync] one sync of it. The other
 // two files are saved every few minutes, in the background. Opening loads state
 // and reads the history after it, so neither that nor memory grows with the log.
@@ -63,8 +66,9 @@ type Ledger struct {
 	changed     chan struct{}
 	retired     *cosign.Roster // the last earlier roster that was asked for
 
-	saving sync.Mutex // held while state is written
-	plan   savePlan   // under mu
+	saving    sync.Mutex // held while state is written, or history in the background
+	presynced bool       // under saving
+	plan      savePlan   // under mu
 }
 
 type version struct {
@@ -121,10 +125,13 @@ func (l *Ledger) Publish(tips []*Tip, c *cosign.Certificate) error {
 		if t.Number != last.Number+1 || t.Statement.History != last.Root {
 			return fmt.Errorf("statement %d: %w", t.Number, ErrFork)
 		}
-		if t.Statement.Roster != head.Roster.ID() || len(t.Payload) != t.Statement.PayloadSize() {
+		if t.Statement.Roster != head.Roster.ID() || t.payloadSize() != t.Statement.PayloadSize() {
 			return fmt.Errorf("statement %d lacks its payload, or follows a handover that lacks its certificate", t.Number)
 		}
-		records, last = appendEntry(records, last.Frontier, Entry{t.Bytes, t.Payload}), t
+		records = appendStatement(records, last.Frontier, t.Bytes)
+		if last = t; t.payloadSize() > 0 {
+			records = append(records, record{kindPayload, t.Number, l.payloadToStore(t)})
+		}
 	}
 	if last.Statement.Handover != nil {
 		if err := l.AddRoster(last.Roster, last.Number); err != nil {
@@ -149,9 +156,9 @@ func (l *Ledger) Publish(tips []*Tip, c *cosign.Certificate) error {
 
 // setHead needs l.mu.
 func (l *Ledger) setHead(t *Tip, certificate []byte) {
-	if len(t.Payload) > largePayload {
+	if t.payloadSize() > largePayload {
 		light := *t
-		light.Payload, t = nil, &light
+		light.Batch, light.Changes, t = nil, nil, &light
 	}
 	l.head, l.certificate = t, certificate
 	if len(l.recent) == l.config.Recent {
@@ -177,7 +184,7 @@ func (l *Ledger) Jump(before cosign.Frontier, statement []byte, snap *snapshot.S
 		return fmt.Errorf("certificate %d is not of a later statement with that snapshot", c.Number)
 	}
 	certificate := c.Bytes()
-	records := appendEntry(l.appendFrontier(nil, before), before, Entry{Statement: statement})
+	records := appendStatement(l.appendFrontier(nil, before), before, statement)
 	if err := l.store.append(append(records, record{kindCertificate, c.Number, certificate})...); err != nil {
 		return err
 	}
@@ -238,4 +245,21 @@ func (l *Ledger) Sync() error {
 		}
 	}
 	return l.store.sync()
+}
+
+// Presync lets a caller that is in no hurry keep [Ledger.Sync] short. The first call
+// syncs in the background, and a later one reports that this is over.
+func (l *Ledger) Presync() bool {
+	if !l.saving.TryLock() {
+		return false
+	}
+	if l.presynced = !l.presynced; !l.presynced {
+		l.saving.Unlock()
+		return true
+	}
+	l.fsys.Background(func() {
+		defer l.saving.Unlock()
+		l.store.sync() // a failure is for Sync to make up for, or to report
+	})
+	return false
 }

@@ -68,7 +68,7 @@ func fillHoles(t *testing.T, l *ledger.Ledger) {
 		if first, count, _ := l.Hole(ledger.Statements, math.MaxUint64, 7); count > 0 {
 			var entries []ledger.Entry
 			for _, tip := range g.Tips[first:][:count] {
-				entries = append(entries, ledger.Entry{Statement: tip.Bytes, Payload: tip.Payload})
+				entries = append(entries, ledger.Entry{Statement: tip.Bytes, Payload: tip.Payload()})
 			}
 			check(t, l.Fill(g.Tips[first-1].Frontier, entries))
 		}
@@ -94,7 +94,7 @@ func jump(l *ledger.Ledger, to uint64) error {
 func TestExtend(t *testing.T) {
 	g := sample()
 	for n, tip := range g.Tips[1:] {
-		next, err := g.Tips[n].Extend(tip.Bytes, tip.Payload)
+		next, err := g.Tips[n].Extend(tip.Bytes, tip.Payload())
 		if err != nil || next.Checkpoint != tip.Checkpoint || next.Roster.ID() != tip.Roster.ID() {
 			t.Fatalf("statement %d: %v", tip.Number, err)
 		}
@@ -114,7 +114,7 @@ func TestExtend(t *testing.T) {
 	} {
 		s := testnet.Must(cosign.ParseStatement(g.Tips[c.number].Bytes))
 		c.change(s)
-		if _, err := g.Tips[c.number-1].Extend(s.Bytes(), g.Tips[c.number].Payload); err == nil || !strings.Contains(err.Error(), c.want) {
+		if _, err := g.Tips[c.number-1].Extend(s.Bytes(), g.Tips[c.number].Payload()); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v, want %q", err, c.want)
 		}
 	}

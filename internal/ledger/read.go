@@ -48,15 +48,20 @@ func (l *Ledger) Changed() <-chan struct{} {
 	return l.changed
 }
 
-// read returns a record of a published number. What it cannot read it lists as
-// a hole, whether it was never there or the disk has damaged it.
+// read returns a record of a published number.
 func (l *Ledger) read(k kind, n uint64) ([]byte, error) {
 	if n == 0 || n > l.Head().Number {
 		return nil, fmt.Errorf("%v %d: %w", k, n, ErrUnpublished)
 	}
 	data, err := l.store.get(k, n)
+	return data, l.noteMissing(k, n, err)
+}
+
+// noteMissing lists what could not be read as a hole, whether it was never there or
+// the disk has damaged it.
+func (l *Ledger) noteMissing(k kind, n uint64, err error) error {
 	if err == nil {
-		return data, nil
+		return nil
 	}
 	lack := Statements
 	if k == kindCertificate {
@@ -68,7 +73,7 @@ func (l *Ledger) read(k kind, n uint64) ([]byte, error) {
 	if isNew && err != errAbsent {
 		l.config.Log.Warn("a record cannot be read, and will be fetched again", "kind", k.String(), "number", n, "error", err)
 	}
-	return nil, fmt.Errorf("%v %d: %w", k, n, ErrMissing)
+	return fmt.Errorf("%v %d: %w", k, n, ErrMissing)
 }
 
 // Statement returns the bytes of statement n.
@@ -93,13 +98,15 @@ func (l *Ledger) Parsed(n uint64) (*cosign.Statement, error) {
 
 // Payload returns the payload of statement n.
 func (l *Ledger) Payload(n uint64) ([]byte, error) {
-	if head := l.Head(); n == head.Number && head.Payload != nil {
-		return head.Payload, nil
+	if head := l.Head(); n == head.Number && head.payloadSize() > 0 {
+		return head.Payload(), nil
 	}
-	if s, err := l.Parsed(n); err != nil || s.PayloadSize() == 0 {
+	s, err := l.Parsed(n)
+	if err != nil {
 		return nil, err
 	}
-	return l.read(kindPayload, n)
+	payload, err := l.storedPayload(s)
+	return payload, l.noteMissing(kindPayload, n, err)
 }
 
 // Find returns the part of statement n's payload that d names, or nil.

@@ -32,7 +32,7 @@ type kind byte
 
 const (
 	kindStatement kind = iota
-	kindPayload        // left out if it is empty
+	kindPayload        // left out if it is empty; only the changes, if the batch is archived
 	kindCertificate
 	// kindHashes holds the roots of the complete subtrees that end with this
 	// number, largest first. At the edge of a hole only the largest is known.
@@ -72,22 +72,18 @@ func parseRecord(data []byte) (record, error) {
 // An Entry is a statement with its payload.
 type Entry struct{ Statement, Payload []byte }
 
-// appendEntry adds the records of the entry that follows before.
-func appendEntry(records []record, before cosign.Frontier, e Entry) []record {
+// appendStatement adds the records of the statement that follows before, but for its payload.
+func appendStatement(records []record, before cosign.Frontier, statement []byte) []record {
 	n, left := before.Size()+1, before.Hashes()
 	hashes := make([]byte, (bits.TrailingZeros64(n)+1)*tlog.HashSize)
-	hash := cosign.LeafHash(e.Statement)
+	hash := cosign.LeafHash(statement)
 	for at := len(hashes) - tlog.HashSize; ; at -= tlog.HashSize {
 		if copy(hashes[at:], hash[:]); at == 0 {
 			break
 		}
 		hash, left = tlog.NodeHash(left[len(left)-1], hash), left[:len(left)-1]
 	}
-	records = append(records, record{kindHashes, n, hashes}, record{kindStatement, n, e.Statement})
-	if len(e.Payload) > 0 {
-		records = append(records, record{kindPayload, n, e.Payload})
-	}
-	return records
+	return append(records, record{kindHashes, n, hashes}, record{kindStatement, n, statement})
 }
 
 // appendFrontier adds records for those of f's hashes that the ledger lacks. They

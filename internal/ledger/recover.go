@@ -154,6 +154,8 @@ func (l *Ledger) replay() error {
 			}
 		}
 	}
+	// A crash can keep the start of a run of statements, and lose its certificate.
+	l.holes[Certificates].remove(head.Frontier.Size()+1, frontier.Size())
 	if err := apply(); err != nil || head.Statement == nil {
 		return err
 	}
@@ -178,11 +180,8 @@ func (l *Ledger) storedEntry(n uint64) (s *cosign.Statement, e Entry, err error)
 	if e.Statement, err = l.store.get(kindStatement, n); err != nil {
 		return nil, e, err
 	}
-	if s, err = cosign.ParseStatement(e.Statement); err != nil || s.PayloadSize() == 0 {
-		return s, e, err
-	}
-	if e.Payload, err = l.store.get(kindPayload, n); err == nil && len(e.Payload) != s.PayloadSize() {
-		err = disk.ErrCorrupt
+	if s, err = cosign.ParseStatement(e.Statement); err == nil {
+		e.Payload, err = l.storedPayload(s)
 	}
 	return s, e, err
 }

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"halden.example/halden/internal/disk"
 )
@@ -45,12 +46,16 @@ type store struct {
 	synced  int64
 	doubted bool // a sync failed, so the disk may lack anything after synced
 	named   bool // the folder has been synced
+
+	// Counts of the names given in the archive. An earlier process may have left one.
+	links       atomic.Int64
+	syncedLinks int64 // under syncing
 }
 
 func slotOf(k kind, n uint64) uint64 { return n*indexedKinds + uint64(k) }
 
 func openStore(fsys disk.FS) (s *store, err error) {
-	s = &store{fsys: fsys, places: map[uint64]int64{}}
+	s = &store{fsys: fsys, places: map[uint64]int64{}, syncedLinks: -1}
 	if s.history, err = fsys.Create(historyFile); err != nil {
 		return nil, err
 	}
@@ -157,6 +162,12 @@ func (s *store) flush() error {
 	return nil
 }
 
+// archive keeps a file for good, under a name that the next sync makes durable.
+func (s *store) archive(file, as string) error {
+	defer s.links.Add(1)
+	return s.fsys.Link(file, as)
+}
+
 // sync makes what has been written durable.
 func (s *store) sync() error {
 	s.syncing.Lock()
@@ -164,6 +175,12 @@ func (s *store) sync() error {
 	s.mu.RLock()
 	end := s.written
 	s.mu.RUnlock()
+	if links := s.links.Load(); links != s.syncedLinks {
+		if err := s.fsys.SyncArchive(); err != nil {
+			return err
+		}
+		s.syncedLinks = links
+	}
 	if s.doubted {
 		// The kernel now takes the pages that it failed to write for clean.
 		again := io.NewSectionReader(s.history, s.synced, end-s.synced)

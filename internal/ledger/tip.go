@@ -22,10 +22,13 @@ type Tip struct {
 	cosign.Checkpoint
 	Statement *cosign.Statement // nil at number 0
 	Bytes     []byte            // of the statement
-	Payload   []byte            // may be nil on a ledger's head: see [Ledger.Payload]
 	Frontier  cosign.Frontier
 	Snapshot  *snapshot.Snapshot
 	Roster    *cosign.Roster // signs the next statement
+
+	// The parts of the payload. They may be nil on a ledger's head: see [Ledger.Payload].
+	Batch, Changes []byte
+	batchFile      string
 }
 
 // Genesis returns the tip of the empty log.
@@ -40,6 +43,19 @@ func newTip(s *cosign.Statement, data []byte, f cosign.Frontier, snap *snapshot.
 	}
 }
 
+// Payload returns the batch followed by the changes.
+func (t *Tip) Payload() []byte {
+	switch {
+	case len(t.Batch) == 0:
+		return t.Changes
+	case len(t.Changes) == 0:
+		return t.Batch
+	}
+	return slices.Concat(t.Batch, t.Changes)
+}
+
+func (t *Tip) payloadSize() int { return len(t.Batch) + len(t.Changes) }
+
 // Extend checks all that a statement claims, and returns the tip after it. The
 // tip keeps both arguments.
 func (t *Tip) Extend(statement, payload []byte) (*Tip, error) {
@@ -47,55 +63,70 @@ func (t *Tip) Extend(statement, payload []byte) (*Tip, error) {
 	if err != nil {
 		return nil, err
 	}
-	next, err := t.extend(s, statement, payload)
+	at := min(s.Batch.Size, len(payload))
+	return t.extend(s, statement, newBatch(payload[:at:at]), payload[at:])
+}
+
+// ExtendWith is [Tip.Extend] for a payload whose batch has been prepared, on any tip.
+// The zero Batch is none.
+func (t *Tip) ExtendWith(statement []byte, batch Batch, changes []byte) (*Tip, error) {
+	s, err := cosign.ParseStatement(statement)
+	if err != nil {
+		return nil, err
+	}
+	return t.extend(s, statement, batch, changes)
+}
+
+func (t *Tip) extend(s *cosign.Statement, statement []byte, batch Batch, changes []byte) (*Tip, error) {
+	snap, roster, err := t.check(s, batch, changes)
 	if err != nil {
 		return nil, fmt.Errorf("statement %d: %w", s.Number, err)
 	}
-	return next, nil
+	return t.child(s, statement, batch, changes, snap, roster), nil
 }
 
-func (t *Tip) extend(s *cosign.Statement, statement, payload []byte) (*Tip, error) {
-	if s.Origin != t.Origin || s.Number != t.Number+1 || s.History != t.Root {
-		return nil, ErrFork
-	}
-	if s.Roster != t.Roster.ID() {
-		return nil, cosign.ErrOtherRoster
-	}
-	batch, changes, err := s.SplitPayload(payload)
-	if err != nil {
-		return nil, err
+func (t *Tip) check(s *cosign.Statement, batch Batch, changes []byte) (*snapshot.Snapshot, *cosign.Roster, error) {
+	switch {
+	case s.Origin != t.Origin || s.Number != t.Number+1 || s.History != t.Root:
+		return nil, nil, ErrFork
+	case s.Roster != t.Roster.ID():
+		return nil, nil, cosign.ErrOtherRoster
+	case batch.digest != s.Batch || cosign.DigestOf(changes) != s.Changes:
+		return nil, nil, errors.New("the payload is not the one that the statement names")
 	}
 	snap, roster, err := t.apply(batch, changes, s.Handover)
-	if err != nil {
-		return nil, err
+	if err == nil && snap.Root() != s.Snapshot {
+		err = ErrHiddenChange
 	}
-	if snap.Root() != s.Snapshot {
-		return nil, ErrHiddenChange
-	}
-	return t.child(s, statement, payload, snap, roster), nil
+	return snap, roster, err
 }
 
-// Next makes the statement that follows t, and returns the tip after it. With a
-// handover, batch is the new roster's file.
+// Next makes the statement that follows t, and returns the tip after it, which keeps
+// the payload. With a handover, batch is the new roster's file.
 func (t *Tip) Next(batch, changes []byte, handover *cosign.Handover) (*Tip, error) {
+	return t.NextWith(newBatch(batch), changes, handover)
+}
+
+// NextWith is [Tip.Next] for a batch that has been prepared, on any tip.
+func (t *Tip) NextWith(batch Batch, changes []byte, handover *cosign.Handover) (*Tip, error) {
 	snap, roster, err := t.apply(batch, changes, handover)
 	if err != nil {
 		return nil, fmt.Errorf("statement %d: %w", t.Number+1, err)
 	}
 	s := &cosign.Statement{
 		Origin: t.Origin, Number: t.Number + 1, History: t.Root, Snapshot: snap.Root(),
-		Batch: cosign.DigestOf(batch), Changes: cosign.DigestOf(changes),
+		Batch: batch.digest, Changes: cosign.DigestOf(changes),
 		Roster: t.Roster.ID(), Handover: handover,
 	}
-	return t.child(s, s.Bytes(), slices.Concat(batch, changes), snap, roster), nil
+	return t.child(s, s.Bytes(), batch, changes, snap, roster), nil
 }
 
-func (t *Tip) apply(batch, changes []byte, h *cosign.Handover) (snap *snapshot.Snapshot, roster *cosign.Roster, err error) {
+func (t *Tip) apply(batch Batch, changes []byte, h *cosign.Handover) (snap *snapshot.Snapshot, roster *cosign.Roster, err error) {
 	snap, roster = t.Snapshot, t.Roster
 	if h != nil {
-		roster, err = roster.OpenHandover(h, batch)
+		roster, err = roster.OpenHandover(h, batch.data)
 	} else {
-		snap, err = snap.Apply(batch)
+		snap, err = batch.apply(snap)
 	}
 	if err == nil {
 		snap, err = snap.Apply(changes)
@@ -103,8 +134,8 @@ func (t *Tip) apply(batch, changes []byte, h *cosign.Handover) (snap *snapshot.S
 	return snap, roster, err
 }
 
-func (t *Tip) child(s *cosign.Statement, statement, payload []byte, snap *snapshot.Snapshot, r *cosign.Roster) *Tip {
+func (t *Tip) child(s *cosign.Statement, statement []byte, batch Batch, changes []byte, snap *snapshot.Snapshot, r *cosign.Roster) *Tip {
 	next := newTip(s, statement, t.Frontier.Append(cosign.LeafHash(statement)), snap, r)
-	next.Payload = payload
+	next.Batch, next.Changes, next.batchFile = batch.data, changes, batch.File
 	return next
 }

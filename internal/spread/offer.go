@@ -120,13 +120,22 @@ func (s *Spread) onOffer(leader core.Peer, m *wire.Offer) {
 	}
 }
 
+// Confirm calls [Config.Keep] again for the batches that it has not kept yet.
+func (s *Spread) Confirm() {
+	for _, b := range s.batches {
+		if b.whole() && !b.kept {
+			s.confirm(b)
+		}
+	}
+}
+
 // confirm tells the leader, if there is one, that a whole batch is safe here.
 func (s *Spread) confirm(b *batch) {
 	if b.leader == "" {
 		return
 	}
 	if !b.kept && s.config.Keep != nil && s.config.Keep(b.digest, b.data) != nil {
-		return // the next offer tries again
+		return // the next offer, or Confirm, tries again
 	}
 	b.kept = true
 	s.env.Net.Send(&wire.Have{Digest: b.digest}, b.leader)

@@ -24,12 +24,15 @@ const (
 type batches struct {
 	fsys   disk.FS
 	stored []storedBatch // oldest first
+	// writing is the batch whose file belongs to a [preparation], if any.
+	writing cosign.Digest
 }
 
 type storedBatch struct {
 	cosign.Digest
 	since    time.Time
 	neededBy uint64 // the highest number whose vote names it, or 0
+	prepared bool   // at some time since the witness started
 }
 
 // BatchFile names the file in which a data folder holds a batch. A witness that
@@ -68,6 +71,19 @@ func (b *batches) keep(d cosign.Digest, data []byte, now time.Time) error {
 	if b.index(d) >= 0 {
 		return nil
 	}
+	if b.writing == d {
+		return errPreparing
+	}
+	b.makeRoom()
+	if err := disk.WriteFile(b.fsys, BatchFile(d), data); err != nil {
+		return fmt.Errorf("storing a batch: %w", err)
+	}
+	b.stored = append(b.stored, storedBatch{Digest: d, since: now})
+	return nil
+}
+
+// makeRoom makes room for one more spare batch.
+func (b *batches) makeRoom() {
 	spare := 0
 	for i := len(b.stored) - 1; i >= 0; i-- {
 		if b.stored[i].neededBy == 0 {
@@ -76,11 +92,6 @@ func (b *batches) keep(d cosign.Digest, data []byte, now time.Time) error {
 			}
 		}
 	}
-	if err := disk.WriteFile(b.fsys, BatchFile(d), data); err != nil {
-		return fmt.Errorf("storing a batch: %w", err)
-	}
-	b.stored = append(b.stored, storedBatch{Digest: d, since: now})
-	return nil
 }
 
 // need keeps a batch until the statement with that number is settled.
@@ -118,10 +129,6 @@ func (b *batches) remove(i int) {
 	b.stored = slices.Delete(b.stored, i, i+1)
 }
 
-func (w *Witness) keepBatch(d cosign.Digest, data []byte) error {
-	return w.batches.keep(d, data, w.env.Clock.Now())
-}
-
 // find returns the batch or the changes that a peer asks for, or nil.
 func (w *Witness) find(number uint64, d cosign.Digest) []byte {
 	for _, c := range w.pool {
@@ -129,7 +136,7 @@ func (w *Witness) find(number uint64, d cosign.Digest) []byte {
 			return c.Changes
 		}
 		if c.statement.Batch == d && c.tip != nil {
-			return c.tip.Payload[:d.Size]
+			return c.tip.Batch
 		}
 	}
 	if data := w.ledger.Find(number, d); data != nil {

@@ -165,12 +165,13 @@ func (w *Witness) examine(c *candidate) bool {
 	if parent == nil {
 		return false
 	}
-	var payload []byte
+	var batch ledger.Batch
+	var ok bool
 	if c.statement.History != parent.Root {
 		c.fault = ledger.ErrFork // no need to wait for a payload
-	} else if payload = w.payloadOf(c); len(payload) != c.statement.PayloadSize() {
+	} else if batch, ok = w.batchOf(c); !ok {
 		return false
-	} else if tip, err := parent.Extend(c.Statement, payload); err != nil {
+	} else if tip, err := parent.ExtendWith(c.Statement, batch, c.Changes); err != nil {
 		c.fault = err
 	} else if tip.Checkpoint != c.Stamp.Checkpoint || c.statement.Roster != c.Stamp.Roster {
 		c.fault = errWrongStamp
@@ -178,7 +179,7 @@ func (w *Witness) examine(c *candidate) bool {
 		c.tip = tip
 	}
 	if c.fault != nil {
-		w.condemn(c, parent, payload)
+		w.condemn(c, parent, slices.Concat(batch.Data(), c.Changes))
 		return true
 	}
 	if c.number() > w.lastStamp.Number {

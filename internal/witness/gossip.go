@@ -66,6 +66,7 @@ func (w *Witness) everySecond(now time.Time) time.Time {
 	w.debts.forgive(now)
 	w.retryDisk(now)
 	w.settle()
+	w.tendPrepared(now)
 	w.evidence.save()
 	return g.next
 }

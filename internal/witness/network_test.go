@@ -49,6 +49,22 @@ type node struct {
 	skew     time.Duration
 	config   Config
 	released []Release
+	slow     bool     // work in the background waits,
+	waiting  []func() // here
+}
+
+// A slowDisk is a node's disk, with work in the background that the test can hold up.
+type slowDisk struct {
+	*disk.Memory
+	node *node
+}
+
+func (d slowDisk) Background(work func()) {
+	if d.node.slow {
+		d.node.waiting = append(d.node.waiting, work)
+	} else {
+		work()
+	}
 }
 
 // newNetwork returns a network whose witnesses have all finished starting.
@@ -100,7 +116,7 @@ func (n *network) start(w *node) {
 	n.Start(w.name, new(core.BLS), func(env core.Env) core.Machine {
 		env.Clock = skewed{env.Clock, &w.skew}
 		config := w.config
-		config.Roster, config.FS, config.Replicas, config.Address = n.genesis.Roster, w.disk, []core.Peer{replica}, string(w.name)+":1"
+		config.Roster, config.FS, config.Replicas, config.Address = n.genesis.Roster, slowDisk{w.disk, w}, []core.Peer{replica}, string(w.name)+":1"
 		config.Audit = func(r Release) error {
 			for _, earlier := range w.released {
 				if earlier.Number == r.Number && earlier.Statement != r.Statement {
@@ -193,7 +209,7 @@ func altered(parent, tip *ledger.Tip, change func(*cosign.Statement)) *ledger.Ti
 // proposal returns tip's statement with a stamp of that age.
 func (n *network) proposal(tip *ledger.Tip, age time.Duration) *wire.Proposal {
 	stamp := n.keys.Authority.Stamp(tip.Checkpoint, cosign.LeafHash(tip.Bytes), tip.Statement.Roster, n.Wall().Add(-age).UnixMilli())
-	return &wire.Proposal{Stamp: stamp, Statement: tip.Bytes, Changes: tip.Payload[tip.Statement.Batch.Size:]}
+	return &wire.Proposal{Stamp: stamp, Statement: tip.Bytes, Changes: tip.Changes}
 }
 
 // send gives a message from the authority to witnesses, and lets them answer.

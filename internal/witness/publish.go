@@ -207,13 +207,11 @@ func (w *Witness) planSettling() {
 // settle makes room in the signing record, by moving the duty to keep certified
 // statements to the ledger. A crash between the two steps leaves them in both.
 func (w *Witness) settle() {
-	// The first statement is a whole zone, and is best flushed before the log is in use.
-	first := w.record.Settled == 0 && w.batches.stored != nil
 	// On a busy log the record would be due every second, and may grow instead.
-	if !first && w.env.Clock.Now().Before(w.settleAfter) && w.record.size < 16*recordSize {
+	if w.env.Clock.Now().Before(w.settleAfter) && w.record.size < 16*recordSize {
 		return
 	}
-	if w.head.Number <= w.record.Settled || w.record.size < w.settleAt && !w.record.log.Full() && !first {
+	if w.head.Number <= w.record.Settled || w.record.size < w.settleAt && !w.record.log.Full() || !w.ledger.Presync() {
 		return
 	}
 	if err := w.ledger.Sync(); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/ledger"
 	"halden.example/halden/internal/wire"
 )
 
@@ -170,7 +171,7 @@ func (w *Witness) putOnDisk(branch []*candidate) error {
 		}
 		// Normally the batch was stored when it was spread, and this costs nothing.
 		if d := c.statement.Batch; d.Size > 0 && c.tip != nil {
-			if err := w.keepBatch(d, c.tip.Payload[:d.Size]); err != nil {
+			if err := w.batches.keep(d, c.tip.Batch, w.env.Clock.Now()); err != nil {
 				return err
 			}
 			w.batches.need(d, c.number())
@@ -186,15 +187,15 @@ func (w *Witness) putOnDisk(branch []*candidate) error {
 	return err
 }
 
-// payloadOf returns c's payload if the witness has it, and else sends for it.
-func (w *Witness) payloadOf(c *candidate) []byte {
+// batchOf returns c's batch once the witness has all of c's payload, ready to apply.
+// Until then it sends for what is missing.
+func (w *Witness) batchOf(c *candidate) (ledger.Batch, bool) {
 	if !c.hasChanges() {
-		c.Changes = w.obtain(c, c.statement.Changes)
+		if c.Changes = w.obtain(c, c.statement.Changes); !c.hasChanges() {
+			return ledger.Batch{}, false
+		}
 	}
-	if !c.hasChanges() || c.statement.Batch.Size == 0 {
-		return c.Changes
-	}
-	return slices.Concat(w.obtain(c, c.statement.Batch), c.Changes)
+	return w.takeBatch(c.statement.Batch, func() []byte { return w.obtain(c, c.statement.Batch) })
 }
 
 func (w *Witness) obtain(c *candidate, d cosign.Digest) []byte {

@@ -51,7 +51,7 @@ func TestALostLedgerIsFetchedThoughNoPeerIsAhead(t *testing.T) {
 	}
 	n.send(&wire.Entries{
 		Call: wire.Call{ID: asked[len(asked)-1].ID, Head: first.Number}, Before: n.genesis.Frontier.Bytes(),
-		List: []wire.Entry{{Statement: first.Bytes, Payload: first.Payload}}, Certificate: n.certificate(first).Certificate,
+		List: []wire.Entry{{Statement: first.Bytes, Payload: first.Payload()}}, Certificate: n.certificate(first).Certificate,
 	}, w)
 	n.wantPiece(w, n.propose(after(first, "a"), w))
 }

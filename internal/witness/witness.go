@@ -9,6 +9,7 @@
 //     whatever order they arrived, and applies each to its parent;
 //   - sign.go puts requests to the rules, and is the only way to a signature;
 //   - record.go and batches.go remember on disk what was signed;
+//   - prepare.go does the heavy work on a batch ahead of its statement;
 //   - publish.go moves the head when a certificate comes;
 //   - office.go goes from one roster to the next;
 //   - startup.go and sample.go ask peers what an old disk may have forgotten;
@@ -100,6 +101,9 @@ type Witness struct {
 	retiresAt time.Time
 	vetter    ledger.Vetter // of a roster that has been offered
 
+	preparing *preparation   // in the background, or nil
+	prepared  []*preparation // oldest first
+
 	pool       pool
 	lastStamp  cosign.Stamp // of the last statement signed, or found valid
 	eagerUntil time.Time    // missing payloads are fetched until then
@@ -150,7 +154,7 @@ func New(env core.Env, config Config) (*Witness, error) {
 	w.spread = spread.New(env, spread.Config{Find: w.find, Keep: w.keepOffered})
 	w.catchup = catchup.New(env, catchup.Config{
 		Ledger: w.ledger, Spread: w.spread, Replicas: config.Replicas, Far: config.Far,
-		Near: w.near, Locate: w.member.Locate, Known: w.known,
+		Near: w.near, Locate: w.member.Locate, Known: w.known, Prepare: w.takeBatch,
 	})
 	// It signs nothing until the ledger is back where it once was, and its peers
 	// may have lost that certificate too.
@@ -249,6 +253,10 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 // Wake implements [core.Machine].
 func (w *Witness) Wake() time.Time {
 	now := w.env.Clock.Now()
+	if w.collect() {
+		w.spread.Confirm()
+		w.review() // before catching up fetches what a candidate already has
+	}
 	w.spread.Wake()
 	w.catchup.Wake()
 	w.followHead()
@@ -257,7 +265,7 @@ func (w *Witness) Wake() time.Time {
 	next := core.Earliest(w.fillGap(now), w.startUp(now), w.everySecond(now), w.vetter.Wake(now))
 	w.updateReadiness()
 	// The lines above may have given the parts new work, with new deadlines.
-	next = core.Earliest(next, w.catchup.Wake(), w.spread.Wake(), w.member.Wake())
+	next = core.Earliest(next, w.catchup.Wake(), w.spread.Wake(), w.member.Wake(), w.awaitPreparation(now))
 	if w.ledger.Head() != w.head {
 		return now
 	}

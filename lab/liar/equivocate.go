@@ -33,7 +33,7 @@ func (c *cheat) equivocate(head *ledger.Tip, next *wire.Proposal) {
 		}
 		c.split = &split{head, [2]side{
 			{statement: next.Statement, changes: next.Changes},
-			{statement: rival.Bytes, changes: rival.Payload},
+			{statement: rival.Bytes, changes: rival.Payload()},
 		}}
 	}
 	s, roster := c.split, c.split.head.Roster

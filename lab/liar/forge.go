@@ -45,7 +45,7 @@ func (f forger) proposal(p *wire.Proposal) *wire.Proposal {
 	if stamp.Number%2 == 0 {
 		stamp.Signature[0]++ // or it is taken for the honest round
 	}
-	return &wire.Proposal{Stamp: stamp, Statement: rival.Bytes, Changes: rival.Payload}
+	return &wire.Proposal{Stamp: stamp, Statement: rival.Bytes, Changes: rival.Payload()}
 }
 
 // certificate returns the same certificate with a later time, which the

@@ -97,7 +97,7 @@ func (r *run) layOut(ctx context.Context) (*config.Network, error) {
 // time 0. A witness that loses its folder has to fetch it like anything else.
 func (r *run) handOutZone(network *config.Network) error {
 	batch, path := zone.FirstChanges(r.zone), filepath.Join(r.nodesDir(), "first.batch")
-	err, name := os.WriteFile(path, batch, 0o400), witness.BatchFile(cosign.DigestOf(batch))
+	err, name := os.WriteFile(path, batch, 0o600), witness.BatchFile(cosign.DigestOf(batch))
 	for _, m := range network.Witnesses {
 		if err == nil {
 			err = os.Link(path, filepath.Join(m.Data, name))

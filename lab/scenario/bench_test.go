@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,5 +37,8 @@ func BenchmarkBursts(b *testing.B) {
 	run("second", func(i int) { next = testnet.Must(next.Apply(seconds[i])) })
 	for _, burst := range bursts {
 		run(fmt.Sprintf("%dkB", len(burst)/1000), func(int) { testnet.Must(next.Apply(burst)) })
+		prepared := testnet.Must(next.Prepare(burst))
+		later := testnet.Must(next.Apply(slices.Concat(seconds[0], seconds[1])))
+		run(fmt.Sprintf("%dkB-prepared", len(burst)/1000), func(int) { prepared.On(later) })
 	}
 }

@@ -95,7 +95,7 @@ func (g *Log) Check(l *ledger.Ledger) (incomplete int, err error) {
 		data, missing := l.Statement(n)
 		judge("statement", bytes.Equal(data, tip.Bytes), missing)
 		data, missing = l.Payload(n)
-		judge("payload", bytes.Equal(data, tip.Payload), missing)
+		judge("payload", bytes.Equal(data, tip.Payload()), missing)
 		data, missing = l.CertificateAt(n)
 		judge("certificate", bytes.Equal(data, g.Certificates[n].Bytes()), missing)
 		root, missing := l.RootAt(n)

@@ -1,0 +1,49 @@
+package snapshot
+
+// A Prepared is a list of changes that has been applied to one snapshot, and so is
+// cheap to apply to others that are much the same. It never changes, and refers to
+// the changes for as long as it lives.
+type Prepared struct {
+	steps        []step
+	base, result *Snapshot
+}
+
+// Prepare is [Snapshot.Apply], for changes that may turn out to belong after others.
+func (s *Snapshot) Prepare(changes []byte) (*Prepared, error) {
+	steps, err := plan(changes)
+	if err != nil {
+		return nil, err
+	}
+	a := applier{Snapshot: *s}
+	a.root = a.apply(s.root, 0, steps)
+	return &Prepared{steps, s, a.result()}, nil
+}
+
+// Result returns the snapshot after the changes.
+func (p *Prepared) Result() *Snapshot { return p.result }
+
+// On returns what s.Prepare would, at a cost that follows the differences between
+// s and the snapshot on which p was prepared.
+func (p *Prepared) On(s *Snapshot) *Prepared {
+	a := applier{Snapshot: *p.result}
+	a.root = a.reapply(s.root, p.base.root, p.result.root, 0, p.steps)
+	return &Prepared{p.steps, s, a.result()}
+}
+
+// reapply is apply, knowing that the steps make done of base. What they make of a
+// subtree depends on nothing outside it, and equal hashes are equal subtrees.
+func (a *applier) reapply(n, base, done *node, depth int, steps []step) *node {
+	switch {
+	case n.sum() == base.sum():
+		return done
+	case n.isBranch() && base.isBranch() && done.isBranch():
+		half := splitSteps(steps, depth)
+		left := a.reapply(n.child[0], base.child[0], done.child[0], depth+1, half[0])
+		right := a.reapply(n.child[1], base.child[1], done.child[1], depth+1, half[1])
+		return a.join(left, right, depth)
+	}
+	// The counts so far are as if done stayed, and apply will count on from n.
+	gone, come := measure(done), measure(n)
+	a.names, a.size = a.names-gone.names+come.names, a.size-gone.size+come.size
+	return a.apply(n, depth, steps)
+}
