@@ -1,10 +1,11 @@
 package tree
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
-	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/wire"
 )
 
@@ -16,21 +17,23 @@ func (r *Root) Collect(p *wire.Proposal) {
 		return
 	}
 	o := r.newRound(p)
-	var relays, direct []*witness
+	var relays []*witness
 	for _, t := range o.tallies {
 		for _, c := range t.carriers {
 			relays = append(relays, c.witness)
 		}
-		if !t.group.trusted() {
-			t.direct++
-			direct = append(direct, those(t.members, func(w *witness) bool { return w.expected(o.began) })...)
+	}
+	r.ask(o.carried, relays)
+	scouts := slices.SortedFunc(maps.Keys(o.scouts), func(a, b *witness) int { return a.index - b.index })
+	r.ask(p, slices.Concat(scouts, scouts))
+	// The distant ones first, since the round will be waiting for them.
+	for _, t := range slices.Backward(o.tallies) {
+		if o.star || !t.group.trusted() {
+			r.askMissing(o, t, o.began)
 		}
 	}
-	direct = append(direct, those(o.scouts, func(w *witness) bool { return w.group.trusted() })...)
-	r.ask(o.carried, relays)
-	r.ask(p, direct)
 	r.counters.Rounds++
-	r.counters.AskedDirectly += uint64(len(direct))
+	r.counters.AskedDirectly += uint64(len(scouts))
 
 	if r.rounds = append(r.rounds, o); len(r.rounds) > 2*maxRounds {
 		r.rounds = slices.Delete(r.rounds, 0, 1)
@@ -49,13 +52,22 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 		carried:   &wire.Proposal{Stamp: p.Stamp, Statement: p.Statement, Changes: p.Changes, Relay: true},
 		began:     now,
 		slack:     r.strain.slack(),
-		scouts:    r.scouts(now),
+		delay:     r.strain.delay(),
+		scouts:    r.drawScouts(now),
 		tallyOf:   make([]*tally, len(r.witnesses)),
 		pieceOf:   make([]*part, len(r.witnesses)),
 		carrierOf: map[*witness]*carrier{},
 	}
 	if len(p.Changes) >= largeProposal && r.mostlySigned(o.id.Number) {
 		o.carried.Changes = nil // most have them from the last round
+	}
+	for _, w := range r.witnesses {
+		if w.expected(now) {
+			o.expected++
+		}
+	}
+	if o.star = r.wantsStar(o); o.star {
+		o.slack = min(max(o.delay*3/2, deadlineSlack), longestSlack)
 	}
 	hearWithin := o.slack / 2
 	if r.troubled(now) {
@@ -65,10 +77,17 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 		o.addTally(members, hearWithin)
 	}
 	o.usual = usualLength(o.tallies, r.roster.Threshold)
-	for _, t := range o.tallies {
-		t.judgeAt = now.Add(min(max(2*t.patience, o.usual)+deadlineSlack, roundLasts*3/4))
-	}
 	return o
+}
+
+// usualLength is the time by which a round in which nothing fails is over.
+func usualLength(tallies []*tally, threshold int) (usual time.Duration) {
+	for _, t := range slices.SortedFunc(slices.Values(tallies), func(a, b *tally) int { return cmp.Compare(a.patience, b.patience) }) {
+		if threshold > 0 {
+			threshold, usual = threshold-t.expected, t.patience
+		}
+	}
+	return usual
 }
 
 // mostlySigned reports whether an open round of that number has got over half way.
@@ -89,13 +108,12 @@ func (o *round) addTally(members []*witness, hearWithin time.Duration) {
 			}
 		}
 	}
-	if t.hearAt = core.Never; t.group.trusted() {
-		t.hearAt = now.Add(detour*5/4 + hearWithin)
+	if t.group.trusted() && !o.star {
+		t.hearBy = detour*5/4 + hearWithin
 	}
 	t.patience += 2 * detour // at worst, the relay lies the opposite way
 	// Changes take time to send and to apply.
 	t.patience += deadlineSlack * time.Duration(len(o.proposal.Changes)) / (8 << 10)
-	t.askAt = now.Add(t.patience)
 	for _, w := range members {
 		if o.tallyOf[w.index] = t; w.expected(now) {
 			t.expected++
@@ -113,9 +131,10 @@ func (o *round) addCarrier(t *tally, y *relay) {
 // time than it saves.
 const largeProposal = 6 << 10
 
-// spareOf returns the relay of g that is held in reserve this round, if any.
+// spareOf returns the relay of g that is held in reserve this round, if any. In a
+// star, the leader's own ask takes its place, so that witnesses get no more than usual.
 func (o *round) spareOf(g *group) *relay {
-	if len(o.proposal.Changes) < largeProposal || len(g.relays) < 2 {
+	if len(o.proposal.Changes) < largeProposal && !o.star || len(g.relays) < 2 {
 		return nil
 	}
 	// They take turns. One that is unproven cannot carry alone, and has to show
@@ -134,7 +153,7 @@ func (r *Root) ask(p *wire.Proposal, witnesses []*witness) {
 	if len(witnesses) == 0 {
 		return
 	}
-	if size := len(p.Changes); size >= largeProposal && !p.Relay && !r.copies.AllowN(r.env.Clock.Now(), size*len(witnesses)) {
+	if size := len(p.Changes); size >= largeProposal && !p.Relay && !r.allowance.AllowN(r.env.Clock.Now(), size*len(witnesses)) {
 		p = &wire.Proposal{Stamp: p.Stamp, Statement: p.Statement}
 	}
 	r.env.Net.Send(p, peersOf(witnesses)...)

@@ -21,9 +21,10 @@
 // alike, with no code for any of them. So a relay can delay its group for part of
 // one round, and can never suppress it.
 //
-// Both rules send more, which is the wrong cure when it is the witnesses that are
-// slow. So the leader times a few of them directly in every round, and stretches
-// its deadlines by what it sees (strain.go).
+// Both rules send more, which is the cure for lost packets and the wrong one for slow
+// witnesses. So the leader asks a few of them directly in every round, in a way that
+// tells the two apart (strain.go). Slowness stretches its deadlines. Loss makes it ask
+// several times at once. Much of either makes the whole round a star.
 //
 // Both halves, [Root] on a replica and [Member] on a witness, are deterministic
 // parts of a core.Machine: it offers them each message, and wakes them with itself.

@@ -1,12 +1,20 @@
 package tree
 
+import "time"
+
 // A relay has carried its group well if it reported this share of those who signed.
 const carriedPercent = 75
+
+// judgeAfter is long enough for the answers to a second ask.
+func (o *round) judgeAfter(t *tally) time.Duration {
+	return min(max(2*t.patience, o.usual)+deadlineSlack, roundLasts*3/4-o.excuse)
+}
 
 // judge learns from a group's share of a round, well after its deadline: who is
 // alive, and which relays can be trusted with the next.
 func (r *Root) judge(o *round, t *tally) {
 	now := r.env.Clock.Now()
+	t.judged = true
 	// Trust is earned with a report that is known to be good. After that the
 	// round's one sum vouches for a relay, or finds it out.
 	var unproven []*part
@@ -35,7 +43,7 @@ func (r *Root) judge(o *round, t *tally) {
 			signed++
 		}
 	}
-	lenient := o.strained() || r.troubled(now)
+	lenient := o.star || o.strained() || r.troubled(now)
 	for _, c := range t.carriers {
 		enough := func(n int) bool { return c.usable() && n*100 >= signed*carriedPercent }
 		if c.usable() && lenient && (c.proven || enough(len(c.report.signers))) {

@@ -202,7 +202,8 @@ func (m *Member) onProposal(from core.Peer, p *wire.Proposal) (answered bool) {
 		}
 	case q.piece != nil:
 		m.env.Net.Send(q.piece, from)
-	case !slices.Contains(q.askers, from) && (len(q.askers) < maxAskers || from.IsReplica()):
+	case from.IsReplica() && len(q.askers) < 2*maxAskers, // each of its asks is answered: see [scout]
+		!slices.Contains(q.askers, from) && (len(q.askers) < maxAskers || from.IsReplica()):
 		q.askers = append(q.askers, from)
 	}
 	return q.piece != nil

@@ -155,14 +155,17 @@ func (d *duty) gather(piece *wire.Piece, from int) {
 		return
 	}
 	e.heard[from] = true
-	now := d.env.Clock.Now()
-	e.reportAt = core.Earliest(e.reportAt, now.Add(reportAfter))
-	if *doubt > 0 {
-		e.doubted = append(e.doubted, newPiece(from, piece.Signature))
+	switch p := newPiece(from, piece.Signature); {
+	case *doubt == 0:
+		e.fresh = append(e.fresh, p)
+	case doubt.hasTurn(e.round.Number, from):
+		e.doubted = append(e.doubted, p)
+	default:
 		return
 	}
-	e.fresh = append(e.fresh, newPiece(from, piece.Signature))
-	if n := e.signed(); n == e.expected*mostPercent/100 || len(e.heard) == len(d.doubts) {
+	now := d.env.Clock.Now()
+	e.reportAt = core.Earliest(e.reportAt, now.Add(reportAfter))
+	if *doubt == 0 && e.signed() == e.expected*mostPercent/100 || len(e.heard) == len(d.doubts) {
 		e.reportAt = now
 	}
 }
@@ -181,18 +184,20 @@ func (d *duty) wake(now time.Time) time.Time {
 	return next
 }
 
-// report sends up a verified sum. Known liars cost a pairing each, so their
-// pieces wait for a moment when there is nothing else to report.
+// report sends up a verified sum. The pieces of known liars are likely to spoil
+// one, so they wait for a moment when there is nothing else to report.
 func (d *duty) report(e *errand) {
 	e.reportAt = core.Never
 	parts := e.fresh
 	if len(parts) == 0 {
-		parts, e.doubted = d.sift(e, e.doubted), nil
+		parts, e.doubted = e.doubted, nil
 	} else if len(e.doubted) > 0 {
 		e.reportAt = d.env.Clock.Now().Add(reportAfter)
 	}
 	e.fresh = nil
-	if !e.extend(parts) && !e.extend(d.sift(e, parts)) {
+	if e.extend(parts) {
+		d.learn(parts)
+	} else if !e.extend(d.sift(e, parts)) {
 		return
 	}
 	d.env.Net.Send(&wire.Report{Round: e.round, Signers: e.sum.signers, Signature: e.sum.signature}, d.leader)
@@ -216,10 +221,14 @@ func (e *errand) extend(parts []*part) bool {
 // sift checks pieces one by one, remembers who lied, and returns the rest.
 func (d *duty) sift(e *errand, pieces []*part) []*part {
 	e.check(pieces)
+	d.learn(pieces)
+	return slices.DeleteFunc(pieces, func(p *part) bool { return p.verdict == wrong })
+}
+
+func (d *duty) learn(pieces []*part) {
 	for _, p := range pieces {
 		if doubt := d.doubts[p.from]; doubt != nil {
 			doubt.learn(p.verdict)
 		}
 	}
-	return slices.DeleteFunc(pieces, func(p *part) bool { return p.verdict == wrong })
 }

@@ -46,7 +46,7 @@ type Root struct {
 	relayAt     time.Time // when the leader may next pass on a rally
 	rounds      []*round  // oldest first
 	finished    []Result
-	copies      *rate.Limiter // the bytes of large proposals that may be sent directly
+	allowance   *rate.Limiter // the bytes of large proposals that may be sent directly
 	restampedAt time.Time     // when a number last needed a second round
 	strain      strain
 	counters    Counters
@@ -60,7 +60,7 @@ type Result struct {
 
 // NewRoot returns the root for the replica env.Self, as a standby.
 func NewRoot(env core.Env, config RootConfig) *Root {
-	r := &Root{env: env, shape: config.Shape, copies: rate.NewLimiter(4<<20, 3<<20), version: env.Rand.Uint64() >> 1}
+	r := &Root{env: env, shape: config.Shape, allowance: rate.NewLimiter(4<<20, 3<<20), version: env.Rand.Uint64() >> 1}
 	r.SetRoster(config.Roster, nil)
 	return r
 }

@@ -17,14 +17,20 @@ type round struct {
 	proposal *wire.Proposal
 	carried  *wire.Proposal // as relays get it
 	began    time.Time
-	slack    time.Duration   // see [strain]
-	delays   []time.Duration // of the scouts that have answered, beyond their round trips
-	scouts   []*witness
+
+	// What the scouts of earlier rounds showed: see [strain].
+	delay, slack time.Duration
+	star         bool // see [Root.wantsStar]
+
+	scouts map[*witness]*scout
+	strain strain        // those of them that have answered
+	excuse time.Duration // how much more slack they show that it needs
 
 	tallies   []*tally
 	tallyOf   []*tally // by roster index
 	pieceOf   []*part  // likewise
 	carrierOf map[*witness]*carrier
+	expected  int  // how many witnesses are likely to sign
 	count     int  // the sum of the tallies' counts
 	done      bool // it reached the threshold, or is no longer needed
 	signers   cosign.Set
@@ -36,7 +42,7 @@ type round struct {
 	overdue, short int  // of the signers expected by deadlines now past: all, and the missing
 	dragging       bool // it has lasted longer than usual
 	alarmed        bool
-	usual          time.Duration // see [usualLength]
+	usual          time.Duration // by when it is over if nothing fails
 	wakeAt         time.Time
 }
 
@@ -66,17 +72,12 @@ func (r *Root) findRound(id wire.Round) *round {
 }
 
 func (r *Root) onPiece(o *round, w *witness, m *wire.Piece) {
-	if o.pieceOf[w.index] != nil {
+	if r.noteAnswer(o, w); o.pieceOf[w.index] != nil {
 		return
 	}
 	t, p := o.tallyOf[w.index], newPiece(w.index, m.Signature)
 	o.pieceOf[w.index], p.tally = p, t
 	t.pieces = append(t.pieces, p)
-	if slices.Contains(o.scouts, w) {
-		delay := r.env.Clock.Now().Sub(o.began) - w.trip()
-		r.strain.note(delay)
-		o.delays = append(o.delays, delay)
-	}
 	r.take(o, t, p)
 }
 
@@ -100,20 +101,19 @@ func (r *Root) onReport(o *round, w *witness, m *wire.Report) {
 	}
 	o.queue = slices.DeleteFunc(o.queue, func(p *part) bool { return p == c.report })
 	c.report = &part{from: w.index, tally: t, signers: m.Signers, signature: m.Signature}
-	if r.env.Clock.Now().Sub(o.began) <= max(t.patience, o.usual)+o.excuse() { // a near group has time to spare
+	if r.env.Clock.Now().Sub(o.began) <= max(t.patience, o.usual)+o.excuse { // a near group has time to spare
 		c.onTime = len(m.Signers)
 	}
 	r.take(o, t, c.report)
 }
 
 func (r *Root) take(o *round, t *tally, p *part) {
-	if t.judgeAt == core.Never {
+	if t.judged {
 		for _, i := range p.signers {
 			r.witnesses[i].misses = 0 // it was only slow
 		}
 	}
-	// An unproven relay's group is covered in another way, so its reports can wait.
-	if !r.counts(o)(p) && (p == o.pieceOf[p.from] || o.failures > 0 || o.dragging) {
+	if r.needsCheck(o, p) {
 		o.queue = append(o.queue, p)
 	}
 	r.recount(o, t)

@@ -7,12 +7,12 @@ import (
 	"halden.example/halden/internal/spread"
 )
 
-// strainedAbove is the slack beyond which a batch must make way for the ticks.
-const strainedAbove = 600 * time.Millisecond
+// strainedAbove is the delay beyond which a batch must make way for the ticks.
+const strainedAbove = 200 * time.Millisecond
 
 // Routes returns the ways by which a batch can reach the witnesses, nearest first.
 func (r *Root) Routes() spread.Routes {
-	routes := spread.Routes{Strained: r.strain.slack() > strainedAbove}
+	routes := spread.Routes{Strained: r.strain.delay() > strainedAbove}
 	if len(r.groups) == 0 && r.shape.relays() > 0 {
 		return routes // there is about to be a plan
 	}

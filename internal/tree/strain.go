@@ -6,67 +6,134 @@ import (
 )
 
 const (
-	// Each round, this many witnesses are asked directly for no other reason than
-	// to see how long an answer takes.
+	// Each round, a few witnesses are asked directly for no other reason than to
+	// see how they answer. After a bad round there are enough to replace all that
+	// is known.
 	scoutsEach   = 8
-	scoutSamples = 3 * scoutsEach
+	scoutSamples = 4 * scoutsEach
 
-	longestSlack = 1200 * time.Millisecond
+	// Two answers that are further apart than this are not to the same two asks.
+	twinsWithin = 45 * time.Millisecond
+	mostCopies  = 4
+
+	// Beyond this delay, more messages would only slow the witnesses further.
+	strainedDelay = 60 * time.Millisecond
+	// Beyond this one there is no time for a relay, which suffers it three times.
+	directDelay  = 250 * time.Millisecond
+	longestSlack = 1600 * time.Millisecond
 )
 
-// A strain is how long witnesses have lately taken to answer, beyond their round
-// trips. When all are slow, because of a large statement or busy machines, going
-// around their relays would only give them more to do.
-//
-// It is measured without relays, or stalling ones could stretch their own
-// deadlines, and by the median, which a minority of liars cannot move far.
-type strain struct {
-	samples []time.Duration
+// A scout is a witness that is asked directly, and twice at once. Silence can
+// mean that a witness is slow, or dead, or that a packet was lost, and only the
+// last is cured by asking again. Scouts tell them apart: a slow one answers twice,
+// however late, a dead one not at all, and only loss makes one answer once.
+type scout struct {
+	answered time.Time
+	delay    time.Duration // beyond its round trip
+	twice    bool
 }
 
-func (s *strain) note(delay time.Duration) {
-	s.samples = append(s.samples[max(0, len(s.samples)+1-scoutSamples):], delay)
+// A strain is some scouts that have answered. It is measured without relays, or
+// stalling ones could stretch their own deadlines.
+type strain []*scout
+
+// delay is the median, which a minority of liars cannot move far.
+func (s strain) delay() time.Duration {
+	if len(s) < 3 {
+		return 0
+	}
+	delays := make([]time.Duration, len(s))
+	for i, scout := range s {
+		delays[i] = scout.delay
+	}
+	slices.Sort(delays)
+	return delays[len(delays)/2]
 }
 
 // slack is what a deadline allows beyond the round trip. On the way through a
-// relay, a piece waits for a busy machine three times.
-func (s *strain) slack() time.Duration {
-	if len(s.samples) < scoutsEach {
-		return deadlineSlack
+// relay, a piece waits for a busy machine three times. When all are strained,
+// relays, which have the most to do, are the slowest.
+func (s strain) slack() time.Duration {
+	delay := s.delay()
+	return min(max(3*delay+3*max(0, delay-strainedDelay), deadlineSlack), longestSlack)
+}
+
+// loss is the share of asks that get no answer from a witness that is there. Up
+// to the few that chance would put in so small a sample, it is taken to be none.
+func (s strain) loss() float64 {
+	once := 0
+	for _, scout := range s {
+		if !scout.twice {
+			once++
+		}
 	}
-	return slackFor(s.samples)
-}
-
-func slackFor(delays []time.Duration) time.Duration {
-	median := slices.Sorted(slices.Values(delays))[len(delays)/2]
-	return min(max(3*median, deadlineSlack), longestSlack)
-}
-
-// excuse is how much more slack the round's own scouts show that it needs.
-func (o *round) excuse() time.Duration {
-	if len(o.delays) < 3 {
+	if once <= scoutSamples/8 {
 		return 0
 	}
-	return max(0, slackFor(o.delays)-o.slack)
+	// Of those that answer at all, a share of 2p/(1+p) answers once.
+	return float64(once) / float64(2*len(s)-once)
 }
 
-// strained reports whether witnesses are so slow that more messages would only
-// slow them further. Relays, which have the most to do, then get more leeway.
-func (o *round) strained() bool { return o.slack+o.excuse() > 2*deadlineSlack }
+// copies is how many times witnesses must be asked if loss is to take no more than
+// a third of those that the round can spare.
+func (r *Root) copies(o *round) int {
+	spare := 1 - float64(r.roster.Threshold)/float64(max(o.expected, r.roster.Threshold))
+	n, loss := 1, r.strain.loss()
+	for missed := loss; missed > spare/3 && n < mostCopies; missed *= loss {
+		n++
+	}
+	return n
+}
+
+// wantsStar reports whether the witnesses are too slow, or lose too many packets,
+// to be left to their relays. Two relays are no cure for loss, since only one of
+// their reports can be used. Loss is easily imagined, so a round must have felt it.
+func (r *Root) wantsStar(o *round) bool {
+	if len(o.proposal.Changes) >= largeProposal {
+		return false
+	}
+	return o.delay > directDelay || r.lastRoundWasBad() && r.copies(o) > 1
+}
+
+func (r *Root) lastRoundWasBad() bool {
+	last := len(r.rounds) - 1
+	return last >= 0 && (r.rounds[last].dragging || r.rounds[last].star)
+}
+
+func (o *round) strained() bool { return max(o.delay, o.strain.delay()) > strainedDelay }
 
 // troubled reports whether this is no time to rebuild the tree: the witnesses are
 // slow, or are working off the statements of an outage.
 func (r *Root) troubled(now time.Time) bool {
-	return r.strain.slack() > 2*deadlineSlack || now.Sub(r.restampedAt) < 2*roundLasts
+	return r.strain.delay() > strainedDelay || now.Sub(r.restampedAt) < 2*roundLasts
 }
 
-// scouts draws the witnesses whose answers will be timed in the next round.
-func (r *Root) scouts(now time.Time) []*witness {
-	var scouts []*witness
-	for range min(scoutsEach, len(r.witnesses)/smallestGroup) {
-		if w := r.witnesses[r.env.Rand.IntN(len(r.witnesses))]; w.expected(now) && !slices.Contains(scouts, w) {
-			scouts = append(scouts, w)
+// drawScouts chooses the scouts of the next round.
+func (r *Root) drawScouts(now time.Time) map[*witness]*scout {
+	n := scoutsEach
+	if r.lastRoundWasBad() {
+		n = scoutSamples
+	}
+	scouts := map[*witness]*scout{}
+	for range min(n, len(r.witnesses)/smallestGroup) {
+		if w := r.witnesses[r.env.Rand.IntN(len(r.witnesses))]; w.expected(now) {
+			scouts[w] = new(scout)
 		}
 	}
 	return scouts
+}
+
+// noteAnswer learns from a piece that w has sent, if w is a scout.
+func (r *Root) noteAnswer(o *round, w *witness) {
+	switch s, now := o.scouts[w], r.env.Clock.Now(); {
+	case s == nil:
+	case s.answered.IsZero():
+		s.answered, s.delay = now, now.Sub(o.began)-w.trip()
+		if o.strain = append(o.strain, s); !o.star {
+			o.excuse = max(0, o.strain.slack()-o.slack)
+		}
+		r.strain = append(r.strain[max(0, len(r.strain)+1-scoutSamples):], s)
+	case now.Sub(s.answered) < twinsWithin:
+		s.twice = true
+	}
 }

@@ -83,6 +83,12 @@ type doubt uint8
 
 const fullDoubt doubt = 8
 
+// hasTurn reports whether a witness's piece is looked at in this round. One whose
+// last was wrong gets a pairing in every fourth: a repair shows soon enough.
+func (d doubt) hasTurn(number uint64, index int) bool {
+	return d < fullDoubt || (number+uint64(index))%4 == 0
+}
+
 func (d *doubt) learn(v verdict) {
 	switch {
 	case v == wrong:

@@ -18,11 +18,12 @@ type tally struct {
 	best   *part   // the report that makes the most of them, or nil
 	count  int     // the signers in best and pieces together
 
-	chased  bool      // its first deadline has passed
-	direct  int       // how many times the members have been asked directly
-	hearAt  time.Time // by when a relay must have said that it has the proposal
-	askAt   time.Time
-	judgeAt time.Time // core.Never once it is judged
+	hearBy  time.Duration // when a relay must have said that it has the proposal, or 0
+	overdue bool          // its first deadline has passed
+	direct  int           // how many volleys the members have been sent
+	owed    int           // the copies that the last volley still lacks
+	askedAt time.Time     // when its last copy went
+	judged  bool
 }
 
 // A carrier is a relay that was given a round.

@@ -26,7 +26,7 @@ func TestQuietRoundCostsTheLeaderLittle(t *testing.T) {
 	n.loss = 0
 	n.publish()
 	n.publishWithin(furthest)
-	if want := 2 * len(n.root.groups); n.leaderSent < want || n.leaderSent > want+scoutsEach || want > size/5 {
+	if want := 2 * len(n.root.groups); n.leaderSent < want || n.leaderSent > want+2*scoutsEach || want > size/5 {
 		t.Errorf("the leader sent %d proposals to %d groups", n.leaderSent, len(n.root.groups))
 	}
 	if n.crypto.pairings < 1 || n.crypto.pairings > 2 {

@@ -35,7 +35,6 @@ func (r *Root) finish(o *round) {
 // requeue recounts a round, and lines up all that cannot count unchecked:
 // reports first, since one pairing settles a whole group.
 func (r *Root) requeue(o *round) {
-	counts := r.counts(o)
 	var reports, pieces []*part
 	for _, t := range o.tallies {
 		r.recount(o, t)
@@ -46,7 +45,22 @@ func (r *Root) requeue(o *round) {
 		}
 		pieces = append(pieces, t.pieces...)
 	}
-	o.queue = slices.DeleteFunc(append(reports, pieces...), func(p *part) bool { return p.verdict == wrong || counts(p) })
+	o.queue = slices.DeleteFunc(append(reports, pieces...), func(p *part) bool { return !r.needsCheck(o, p) })
+}
+
+// needsCheck reports whether p cannot count as it is, and is worth a pairing now.
+// What is unlikely to be good waits until the round cannot do without it.
+func (r *Root) needsCheck(o *round, p *part) bool {
+	switch {
+	case p.verdict == wrong || r.counts(o)(p):
+		return false
+	case o.dragging:
+		return true
+	case p == o.pieceOf[p.from]:
+		return r.witnesses[p.from].doubt.hasTurn(o.id.Number, p.from)
+	}
+	// An unproven relay's group is covered in another way.
+	return o.failures > 0
 }
 
 // checkQueue checks the next parts in line, unless the round no longer needs them.
@@ -116,7 +130,8 @@ func (r *Root) check(o *round, parts []*part) {
 		}
 		// The relay that lied had seemed to cover its group, so nobody is asking.
 		if t.direct == 0 && p != o.pieceOf[p.from] && !t.group.trusted() {
-			t.askAt, o.wakeAt = o.began, now
+			r.askMissing(o, t, now)
+			o.wakeAt = now
 		}
 	}
 }
