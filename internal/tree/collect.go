@@ -123,7 +123,7 @@ func (o *round) addTally(members []*witness, hearWithin time.Duration) {
 }
 
 func (o *round) addCarrier(t *tally, y *relay) {
-	c := &carrier{relay: y, tally: t}
+	c := &carrier{relay: y, tally: t, vouched: y.proven}
 	t.carriers, o.carrierOf[y.witness] = append(t.carriers, c), c
 }
 

@@ -126,7 +126,7 @@ func (r *Root) counts(o *round) counts {
 		w := r.witnesses[p.from]
 		switch p.verdict {
 		case unchecked:
-			return o.failures == 0 && w.doubt == 0 && (p == o.pieceOf[p.from] || o.carrierOf[w].proven)
+			return o.failures == 0 && w.doubt == 0 && (p == o.pieceOf[p.from] || o.carrierOf[w].vouched)
 		case plausible:
 			return o.failures <= 1
 		}

@@ -29,10 +29,11 @@ type tally struct {
 // A carrier is a relay that was given a round.
 type carrier struct {
 	*relay
-	tally  *tally
-	heard  bool  // it has acknowledged the proposal
-	report *part // its latest, and so its largest
-	onTime int   // the signers that it had reported by the group's deadline
+	tally   *tally
+	vouched bool  // it was proven when it was given the round
+	heard   bool  // it has acknowledged the proposal
+	report  *part // its latest, and so its largest
+	onTime  int   // the signers that it had reported by the group's deadline
 }
 
 func (c *carrier) usable() bool { return c.report != nil && c.report.verdict != wrong }
