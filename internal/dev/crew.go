@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/slack"
 )
 
 // An Exit says that a node has ended.
@@ -60,10 +61,11 @@ func (c *crew) start(members []config.Member) error {
 		cmd := exec.Command(m.Argv[0], m.Argv[1:]...)
 		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, dieWithParent()
 		// Threads count as processes, of which a machine has a limited number.
-		processors := 1
+		processors, late := 1, slack.Witness
 		if m.Role == "authority" {
-			processors = min(8, runtime.NumCPU())
+			processors, late = min(8, runtime.NumCPU()), slack.Replica
 		}
+		slack.Bequeath(late)
 		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", processors))
 		err = cmd.Start()
 		log.Close()

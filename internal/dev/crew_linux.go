@@ -10,9 +10,5 @@ func dieWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsi
 
 // giveWay makes the calling thread a better neighbour. In earnest the replicas
 // have machines of their own; here they would queue behind 2,000 witnesses, and
-// take each other for dead. And Go's monitor thread naps for 20 µs at a time,
-// unless its timers are allowed to be late.
-func giveWay() {
-	unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: 10}, 0)
-	unix.Prctl(unix.PR_SET_TIMERSLACK, 2_000_000, 0, 0, 0)
-}
+// take each other for dead.
+func giveWay() { unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: 10}, 0) }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/slack"
 	"halden.example/halden/internal/transport"
 )
 
@@ -46,6 +47,7 @@ func (d *driver) run(ctx context.Context) {
 		now := d.env.Clock.Now()
 		d.noteTurn(now.Sub(began), now)
 		timer.Reset(min(due.Sub(now), time.Hour))
+		slack.Shed()
 
 		var m transport.Delivery
 		var call func()

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/slack"
 	"halden.example/halden/lab/liar"
 )
 
@@ -82,16 +83,11 @@ func (p *process) fork() error {
 
 	// At the default, each process would take a thread for every core, and a
 	// crowd would use up the machine's process ids.
-	processors := 1
+	processors, late := 1, slack.Witness
 	if p.Role != "witness" {
-		processors = min(8, runtime.NumCPU())
+		processors, late = min(8, runtime.NumCPU()), slack.Replica
 	}
-	// The child inherits this, as it would TimerSlackNSec from the units in deploy.
-	slack := 2 * time.Millisecond
-	if p.Role != "witness" {
-		slack = 500 * time.Microsecond
-	}
-	unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
+	slack.Bequeath(late)
 	p.pid, err = syscall.ForkExec(p.Argv[0], p.Argv, &syscall.ProcAttr{
 		Env:   append([]string{"GOMAXPROCS=" + strconv.Itoa(processors)}, os.Environ()...),
 		Files: []uintptr{stdin.Fd(), log.Fd(), log.Fd()},

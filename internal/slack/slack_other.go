@@ -1,0 +1,7 @@
+//go:build !linux
+
+package slack
+
+import "time"
+
+func set(time.Duration) {}
