@@ -100,7 +100,7 @@ func TestTheOnlyOtherCopyOfABatchIsOnAFollower(t *testing.T) {
 	}
 	n.must(n.submit(leader, n.largeChange("a")))
 	n.wipe(leader)
-	n.insist(n.change("a1"))
+	n.commit(n.leader(), n.change("a1"))
 }
 
 func TestABacklogIsBundledAndNewChangesPassIt(t *testing.T) {

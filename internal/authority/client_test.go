@@ -38,6 +38,16 @@ func (n *network) submit(r *replica, c snapshot.Change) error {
 	return err
 }
 
+// commit submits a change, and holds the authority to it as soon as a majority have
+// it. That is sooner than it is acknowledged, and so asks more of what follows.
+func (n *network) commit(r *replica, c snapshot.Change) {
+	n.t.Helper()
+	r.Submit(c, func(error) {})
+	n.Wake(r.peer)
+	n.await(3*time.Second, "a commit", func() bool { _, known := r.Receipt(c.ID); return known })
+	n.acked = append(n.acked, c)
+}
+
 // change makes a new change that replaces the records of each name.
 func (n *network) change(names ...string) snapshot.Change {
 	n.sent++

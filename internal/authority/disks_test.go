@@ -38,7 +38,7 @@ func TestAnOldDiskDoesNotElectTheReplicaThatMissedAChange(t *testing.T) {
 				old = leader.disk.Clone()
 			}
 			n.cut(lacks)
-			n.must(n.submit(leader, n.change("a")))
+			n.commit(leader, n.change("a"))
 			n.kill(leader)
 			leader.disk = old
 			n.start(leader)
@@ -54,7 +54,7 @@ func TestAnEmptyDiskHasNoVote(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader, has, lacks := n.leader(), n.followers()[0], n.followers()[1]
 	n.cut(lacks)
-	n.must(n.submit(leader, n.change("a")))
+	n.commit(leader, n.change("a"))
 	n.wipe(leader)
 	n.start(leader)
 	n.cut(has)

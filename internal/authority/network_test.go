@@ -201,8 +201,11 @@ func (n *network) resume(r *replica) {
 	r.inbox = nil
 }
 
-func (n *network) cut(r *replica) {
-	n.drop = func(from, to core.Peer, _ wire.Message) bool { return from == r.peer || to == r.peer }
+// cut cuts off each of the replicas from everyone.
+func (n *network) cut(replicas ...*replica) {
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return slices.ContainsFunc(replicas, func(r *replica) bool { return r.peer == from || r.peer == to })
+	}
 }
 
 // silenceWitnesses makes an outage.

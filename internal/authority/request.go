@@ -35,7 +35,7 @@ const (
 // to whoever leads until it shows up there, so a fail-over needs no special case.
 type request struct {
 	entry []byte
-	// outcome looks in the agenda, and returns errWaiting until there is an answer.
+	// outcome looks in the agenda, and returns errWaiting until the entry is there.
 	outcome  func() error
 	done     func(error)
 	deadline time.Time
@@ -49,12 +49,18 @@ type request struct {
 	term   uint64 // in which it was last forwarded
 }
 
-var errWaiting = errors.New("waiting")
+// These outcomes are not final until the request's deadline.
+var (
+	errWaiting  = fmt.Errorf("%w: a majority of the replicas did not answer in time", ErrUnavailable)
+	errInsecure = fmt.Errorf("%w: a replica is away, and the change has not been published yet", ErrUnavailable)
+)
+
+func undecided(outcome error) bool { return outcome == errWaiting || outcome == errInsecure }
 
 // request sees an entry into the agenda, after storing data if that is not nil.
 func (r *Replica) request(e agenda.Entry, d cosign.Digest, data []byte, outcome func() error, done func(error)) {
 	r.now = r.env.Clock.Now()
-	if err := outcome(); err != errWaiting {
+	if err := outcome(); !undecided(err) {
 		done(err)
 		return
 	}
@@ -81,16 +87,15 @@ func (r *Replica) tendRequests() {
 	r.requests = nil // done may make new ones
 	requests = slices.DeleteFunc(requests, func(q *request) bool {
 		err := q.outcome()
-		if err == errWaiting && r.now.Before(q.deadline) {
+		if !undecided(err) || !r.now.Before(q.deadline) {
+			q.done(err)
+			return true
+		}
+		if r.due(q.deadline); err == errWaiting {
 			r.advance(q)
-			r.due(core.Earliest(q.sendAt, q.deadline))
-			return false
+			r.due(q.sendAt)
 		}
-		if err == errWaiting {
-			err = fmt.Errorf("%w: a majority of the replicas did not answer in time", ErrUnavailable)
-		}
-		q.done(err)
-		return true
+		return false
 	})
 	r.requests = append(requests, r.requests...)
 }

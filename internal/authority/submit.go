@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"fmt"
 
 	"halden.example/halden/cosign"
@@ -19,9 +20,10 @@ const (
 const typeSOA = 6
 
 // Submit takes a change, and calls done exactly once, now or within a few seconds.
-// With no error, the change is on a majority of the replicas' disks and will be
-// published once, however often it is submitted: see [agenda.Retention]. Any error
-// is [ErrInvalid], [ErrConflict] or [ErrUnavailable].
+// With no error, the change will be published once, however often it is submitted
+// (see [agenda.Retention]), and whatever befalls any one replica's disk: it is on
+// one replica more than a majority or, if too many are away for that, it has been
+// published. Any error is [ErrInvalid], [ErrConflict] or [ErrUnavailable].
 func (r *Replica) Submit(c snapshot.Change, done func(error)) {
 	if !r.log.CaughtUp() || r.head.Number == 0 || r.agenda.Last() == 0 {
 		done(fmt.Errorf("%w: this replica is catching up, or has nothing published yet", ErrUnavailable))
@@ -51,12 +53,18 @@ func (r *Replica) submit(data []byte, large bool, done func(error)) {
 	} else {
 		e.Data, data = data, nil
 	}
+	var entered uint64 // the log has the change by this index
 	r.request(e, e.Stored, data, func() error {
 		sum, _, known := r.agenda.Receipt(e.ID)
 		if !known {
+			entered = 0
 			return errWaiting
 		} else if sum != e.Sum {
 			return fmt.Errorf("%w: this idempotency key was used for a different change", ErrConflict)
+		}
+		entered = cmp.Or(entered, r.log.Applied())
+		if published, _ := r.Receipt(e.ID); published == 0 && r.log.Secured() < entered {
+			return errInsecure
 		}
 		return nil
 	}, done)
@@ -111,7 +119,7 @@ func (r *Replica) vet(c snapshot.Change, data []byte) error {
 	return nil
 }
 
-// Receipt reports whether a change has been acknowledged, and in which statement it
+// Receipt reports whether a majority have taken a change, and in which statement it
 // was published, or 0 if it has not been yet. A replica that is behind knows less.
 func (r *Replica) Receipt(id [16]byte) (number uint64, known bool) {
 	_, number, known = r.agenda.Receipt(id)

@@ -22,6 +22,8 @@ type Raft struct {
 	Doubt bool
 	// Match and MatchTerm name the last entry that a leader believes the receiver to hold.
 	Match, MatchTerm uint64
+	// Secured is how many of those would outlast the rollback of any one replica.
+	Secured uint64
 	// Busy is how long a leader expects to be silent.
 	Busy time.Duration
 }
@@ -32,6 +34,7 @@ func (m *Raft) Code(c *Codec) {
 	c.Bool(&m.Doubt)
 	Number(c, &m.Match)
 	Number(c, &m.MatchTerm)
+	Number(c, &m.Secured)
 	Number(c, &m.Busy)
 }
 

@@ -23,7 +23,7 @@
 // failure the request may or may not have taken effect, and is safe to repeat.
 package writeapi
 
-// A Receipt says that a change is replicated, and so will be published once.
+// A Receipt for a POST acknowledges the change, which will be published once.
 type Receipt struct {
 	Key string `json:"key"`
 	// Number is the statement that published it, or 0 while it waits.

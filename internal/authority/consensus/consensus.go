@@ -9,7 +9,8 @@
 //   - election.go: timers that follow measured round trips, and come from the
 //     machine's seeded randomness instead of the library's.
 //   - members.go: founding the group, and replacing a replica that lost its disk.
-//   - guard.go: disks that have gone back in time.
+//   - guard.go: disks that have gone back in time, and secure.go: which entries
+//     outlast one of those.
 //   - pulse.go: what replicas know of each other, whoever leads.
 //
 // A [Node] is part of a [core.Machine], and as deterministic.
@@ -173,6 +174,7 @@ func (n *Node) Wake() time.Time {
 		n.tendMembers()
 		n.runTimers()
 		n.drain()
+		n.noteSecured()
 		next = core.Earliest(n.nextTimer(), n.resend())
 	}
 	n.wakeAt = core.Earliest(next, n.pulse())

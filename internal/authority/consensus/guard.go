@@ -29,6 +29,7 @@ type guard struct {
 	leaderless time.Time // since when it has heard a majority, but no leader
 	doubt      bool
 	caughtUp   bool
+	secured    uint64 // see [Node.Secured]
 }
 
 // Doubt reports whether the log may have lost committed entries. Doubt spreads
@@ -204,6 +205,7 @@ func (n *Node) follow(from core.Peer, m *raftpb.Message, envelope *wire.Raft) {
 			n.skipTo(m.GetTerm() + 1)
 			return
 		}
+		n.secured = max(n.secured, envelope.Secured)
 		n.step(m)
 	}
 }

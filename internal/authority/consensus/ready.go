@@ -93,7 +93,7 @@ func (n *Node) send(m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgHeartbeat:
 		out.Match = n.progress(m.GetTo()).Match
-		out.MatchTerm = n.store.termAt(out.Match)
+		out.MatchTerm, out.Secured = n.store.termAt(out.Match), min(n.secured, out.Match)
 	case raftpb.MsgApp:
 		// Each copy is acknowledged, which hides the loss of an answer too.
 		if len(body) <= onePacket && len(m.GetEntries()) > 0 && (n.urgent || !n.appliedThisTerm()) {
