@@ -93,11 +93,14 @@ func (m *Held) Code(c *Codec) { Number(c, &m.Number) }
 type AskPending struct {
 	Nonce     uint64
 	Published uint64 // the asker needs nothing up to this number, not even the certificate
+	// Uptime is how long the asker has been running. The answer repeats it.
+	Uptime time.Duration
 }
 
 func (m *AskPending) Code(c *Codec) {
 	Number(c, &m.Nonce)
 	Number(c, &m.Published)
+	Number(c, &m.Uptime)
 }
 
 // MaxPending bounds the proposals in a [Pending]. It is many windows, because a
@@ -107,8 +110,9 @@ const MaxPending = 32 * cosign.Window
 // Pending answers [AskPending].
 type Pending struct {
 	Nonce       uint64
-	Wall        int64  // the sender's clock, in Unix milliseconds
-	Certificate []byte // of its head, unless the asker needs none
+	Uptime      time.Duration // from the question
+	Wall        int64         // the sender's clock, in Unix milliseconds
+	Certificate []byte        // of its head, unless the asker needs none
 	// Signed lists what it has signed past that certificate, and valid proposals
 	// that it has seen conflict there, lowest first. Changes may be left out: they
 	// can be fetched by the digests in each statement.
@@ -117,6 +121,7 @@ type Pending struct {
 
 func (m *Pending) Code(c *Codec) {
 	Number(c, &m.Nonce)
+	Number(c, &m.Uptime)
 	Number(c, &m.Wall)
 	c.Bytes(&m.Certificate, MaxCertificate)
 	List(c, &m.Signed, MaxPending, func(p *Proposal) { p.Code(c) })

@@ -61,7 +61,7 @@ func (w *Witness) startUp(now time.Time) time.Time {
 
 // askPending asks for the sample, or with a nonce of 0, to fill a gap.
 func (w *Witness) askPending(nonce uint64, peers ...core.Peer) {
-	w.env.Net.Send(&wire.AskPending{Nonce: nonce, Published: w.head.Number}, peers...)
+	w.env.Net.Send(&wire.AskPending{Nonce: nonce, Published: w.head.Number, Uptime: w.sinceStart()}, peers...)
 }
 
 // receiveAskPending answers at once, even while this witness is starting itself,
@@ -85,7 +85,7 @@ func (w *Witness) receiveAskPending(from core.Peer, m *wire.AskPending) {
 			signed[i].Changes = nil
 		}
 	}
-	answer := &wire.Pending{Nonce: m.Nonce, Wall: w.env.Clock.Wall().UnixMilli(), Signed: signed}
+	answer := &wire.Pending{Nonce: m.Nonce, Uptime: m.Uptime, Wall: w.env.Clock.Wall().UnixMilli(), Signed: signed}
 	if w.head.Number > m.Published {
 		answer.Certificate = w.ledger.Certificate()
 	}
@@ -132,7 +132,9 @@ func (w *Witness) receivePending(from core.Peer, m *wire.Pending) {
 	if w.acquaintances.count(from); member == nil {
 		return
 	}
-	member.start = time.UnixMilli(m.Wall).Add(-w.sinceStart())
+	// The peer read its clock after the question left, and rounded it down. So
+	// however slow the network, this errs only towards a longer sit-out.
+	member.start = time.UnixMilli(m.Wall + 1).Add(-m.Uptime)
 	if !member.answered {
 		was := s.complete
 		if s.count(member); s.complete && !was {

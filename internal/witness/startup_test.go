@@ -249,6 +249,31 @@ func TestASlowClockDoesNotShortenTheSitOut(t *testing.T) {
 	n.wantSitOut(w, head)
 }
 
+// A peer's clock is read before its answer sets out, so the answer's delay must
+// not count as time that has passed since the start.
+func TestNorDoSlowAnswersWithASlowClock(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, quick := n.nodes[0], n.Path
+	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if _, answer := m.(*wire.Pending); answer {
+			return m, 4 * time.Second
+		}
+		return quick(from, to, m)
+	}
+	w.skew = -2 * time.Minute
+	n.restart(w, new(disk.Memory))
+	n.Run(sitOutMargin - 2*time.Second)
+	head := n.advance(n.genesis, 1, n.nodes...)
+	if until := w.Status().SitsOutUntil; until != 0 {
+		t.Fatalf("a certificate from 9 s after its start ends the sit-out, at %d", until)
+	}
+	w.skew, n.Path = 0, quick
+	n.Run(2 * time.Second)
+	if n.advance(head, 1, n.nodes...); w.Status().SitsOutUntil == 0 {
+		t.Error("a certificate from 11 s after its start does not")
+	}
+}
+
 func TestPeersWhoseClocksWereFastDoNotStretchIt(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	w := n.nodes[0]

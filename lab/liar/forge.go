@@ -22,7 +22,7 @@ func (f forger) send(m wire.Message, to []core.Peer) {
 			f.env.Net.Send(&wire.Published{Certificate: c}, to...)
 		}
 	case *wire.Pending:
-		told := wire.Pending{Nonce: honest.Nonce, Wall: honest.Wall - 60_000, Certificate: f.certificate(honest.Certificate)}
+		told := wire.Pending{Nonce: honest.Nonce, Uptime: honest.Uptime, Wall: honest.Wall - 60_000, Certificate: f.certificate(honest.Certificate)}
 		for i := range honest.Signed {
 			if p := f.proposal(&honest.Signed[i]); p != nil {
 				told.Signed = append(told.Signed, *p)

@@ -214,7 +214,7 @@ func (a accomplice) send(m wire.Message, to []core.Peer) {
 	switch m := m.(type) {
 	case *wire.Gossip, *wire.Evidence:
 	case *wire.Pending:
-		a.env.Net.Send(&wire.Pending{Nonce: m.Nonce, Wall: m.Wall}, to...)
+		a.env.Net.Send(&wire.Pending{Nonce: m.Nonce, Uptime: m.Uptime, Wall: m.Wall}, to...)
 	default:
 		a.env.Net.Send(m, to...)
 	}

@@ -12,10 +12,8 @@ const (
 	// calm is how long a network gets to recover from a storm. Then every tick that
 	// is covered must be on time, and every node must serve the whole log.
 	calm = 15 * time.Second
-	// proof is for how long it must keep that up.
+	// proof is for how long after the calm it must keep that up.
 	proof = 3 * time.Second
-	// patientSeeds is how many of the first seeds wait out the whole calm in any case.
-	patientSeeds = 200
 )
 
 func (st *storm) schedule(w *world) {
@@ -36,9 +34,6 @@ func (st *storm) schedule(w *world) {
 		}
 		w.note("RECOVERED")
 		st.recovered = w.now - w.zero
-		if st.scenario.Seed > patientSeeds {
-			w.scenario.Duration = scenario.Seconds((st.recovered + proof).Seconds())
-		}
 		return false
 	})
 }
@@ -66,7 +61,7 @@ func (st *storm) settle(w *world, strikes []*scenario.Strike, ticks []scenario.T
 
 // whole reports whether the storm has left no trace: every node is serving the
 // head, every witness is signing, and all that was sent in the storm is published.
-// Little is then learnt by waiting out the rest of the calm.
+// From then on its ticks must be on time, even if the calm is not over.
 func (st *storm) whole(w *world) bool {
 	for _, sent := range w.clients.awaited {
 		if sent < w.now-w.scenario.Interval.D()-time.Second || sent < w.zero+st.length {

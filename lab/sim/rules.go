@@ -42,6 +42,7 @@ type past struct {
 	// Since it last started:
 	nonce    uint64
 	answered []*node
+	clocks   clocks
 	reported []stampKey // by the honest among the first that it had to wait for
 	told     uint64     // the newest certificate among those answers
 }
@@ -54,6 +55,7 @@ type memory struct {
 	wiped   bool          // and it has not signed since
 	woke    int64         // when it then started
 	slowest time.Duration // the most that its clock has been behind since
+	misled  time.Duration // and the median of the clocks in a sample
 }
 
 func (m memory) clone() memory {
@@ -63,15 +65,18 @@ func (m memory) clone() memory {
 
 func (o *observer) starting(n *node) {
 	p := &n.past
-	p.nonce, p.answered, p.reported, p.told = 0, nil, nil, 0
+	p.nonce, p.answered, p.reported, p.told, p.clocks = 0, nil, nil, 0, clocks{}
 	if p.wiped && p.woke == 0 {
-		p.woke, p.slowest = unix(o.now), 0
+		p.woke, p.slowest, p.misled = unix(o.now), 0, 0
 	}
 	p.slowest = max(p.slowest, -n.orders.Skew)
 }
 
 func (o *observer) sent(from, to *node, m wire.Message) {
 	o.traceMessage(from, "sends to", to, m)
+	if answer, ok := m.(*wire.Pending); ok && to.past.wiped && answer.Nonce == to.past.nonce {
+		to.past.clocks.read(from)
+	}
 	if m == o.last {
 		return
 	}
@@ -96,7 +101,7 @@ type tap struct {
 // Send notes each new sample. A change of roster can call for a second one.
 func (t tap) Send(m wire.Message, to ...core.Peer) {
 	if ask, ok := m.(*wire.AskPending); ok && ask.Nonce != 0 && ask.Nonce != t.past.nonce {
-		t.past.nonce, t.past.answered, t.past.reported = ask.Nonce, nil, nil
+		t.past.nonce, t.past.answered, t.past.reported, t.past.clocks = ask.Nonce, nil, nil, clocks{}
 	}
 	t.Net.Send(m, to...)
 }
@@ -107,7 +112,13 @@ func (o *observer) delivered(from, to *node, m wire.Message) {
 
 	answer, ok := m.(*wire.Pending)
 	p := &to.past
-	if !ok || answer.Nonce != p.nonce || from.isReplica() || len(p.answered) >= o.sampleNeeds() || slices.Contains(p.answered, from) {
+	if !ok || answer.Nonce != p.nonce || from.isReplica() {
+		return
+	}
+	if behind := p.clocks.hear(from); len(behind) >= max(1, o.sampleNeeds()) {
+		p.misled = max(p.misled, behind[len(behind)/2])
+	}
+	if len(p.answered) >= o.sampleNeeds() || slices.Contains(p.answered, from) {
 		return
 	}
 	if p.answered = append(p.answered, from); from.past.unreliable {
@@ -182,21 +193,9 @@ func (o *observer) excuse(n *node) {
 // sitsOutUntil returns two windows past the first number that was stamped over
 // 10 s after a wiped witness started.
 func (o *observer) sitsOutUntil(n *node) uint64 {
-	woke := n.past.woke
-	if byOwn := woke - n.past.slowest.Milliseconds(); byOwn < woke {
-		// Its own clock has been slow. Its peers' tell it so, if most of them can be
-		// believed, and less the time that their answers took.
-		unreliable := 0
-		for _, peer := range o.nodes[:o.scenario.Witnesses] {
-			if peer != n && peer.past.unreliable {
-				unreliable++
-			}
-		}
-		if woke -= 2 * cosign.Freshness.Milliseconds(); 2*unreliable >= o.sampleNeeds() {
-			woke = byOwn
-		}
-		woke = max(woke, byOwn)
-	}
+	// Its start can seem early only by as much as its own clock and most of its
+	// sample's were slow. It has no other way to tell the time.
+	woke := n.past.woke - min(n.past.slowest, n.past.misled).Milliseconds()
 	first := uint64(1 << 62)
 	for s := range o.stamped {
 		if s.time > woke+2*cosign.Freshness.Milliseconds() {
