@@ -31,11 +31,13 @@ statement, whose sending the lab timed itself. It checks the 32,609 reads of `am
 design's measured prices for BLS. The other prices are round guesses, and low: in `steady` the simulator charged a witness
 2.4 ms a statement, and real processes took 8 to 11 ms.
 
-**The calm ends early.** A seed first took 300 ms, spread thinly: the largest parts were allocation (19%), Ed25519 (10%) and
-applying changes (9%). About half of a run was a calm in which nothing happened. It now ends 3 s after every node serves
+**The calm ended early, for a while.** A seed first took 300 ms, spread thinly: the largest parts were allocation (19%), Ed25519 (10%) and
+applying changes (9%). About half of a run was a calm in which nothing happened. It was made to end 3 s after every node serves
 the head, every witness signs and every change is out. That took a seed from 19,500 steps to 14,000. We had guessed
 that collecting garbage only at a memory limit would be quickest, but it spent 7 s of 18 in the kernel, and `GOGC=400`
 0.3 s of 8.4. A seed now takes 135 ms on a busy machine, against the 57 ms that 100,000 in three minutes on 32 cores need.
+A reviewer pointed out that a relapse after those 3 s would go unseen, so every seed waits out the calm again. Seeds 201 to 800
+then took 22% more steps, and 120 s of CPU instead of 85.
 
 ## Bugs that it found
 

@@ -92,8 +92,8 @@ type Replica struct {
 	shelf   *shelf
 
 	chain
-	reign    *reign // nil unless it leads
-	requests []*request
+	reign *reign // nil unless it leads
+	inbox
 	rosters
 	poll      poll
 	evidence  evidence
@@ -113,6 +113,7 @@ type reign struct {
 	pace
 	term      uint64
 	forwarded map[cosign.Hash]bool // entries that it has proposed for others, and not yet applied
+	proposed  []*agenda.Change     // the changes among them, in order
 	issuer
 	offers   []*offer
 	inquiry  *inquiry
@@ -238,17 +239,17 @@ func (r *Replica) step() {
 	r.extendChain()
 	if r.reign != nil {
 		r.publish()
-		if r.takeOver() {
-			r.collect()
-			r.issue()
-		}
 	}
-	r.tendRequests()
+	r.tendRequests() // first, so that a new leader's first statement has them
+	if r.reign != nil && r.takeOver() {
+		r.collect()
+		r.issue()
+	}
 	if !r.now.Before(r.choresAt) {
 		r.choresAt = r.now.Add(choresEvery)
 		r.chores()
 	}
-	r.due(r.choresAt)
+	r.due(core.Earliest(r.choresAt, r.tendAt))
 }
 
 func (r *Replica) chores() {

@@ -39,7 +39,10 @@ func (g *reign) built(s *agenda.Statement) *ledger.Tip {
 
 // applied notes an entry that was committed in this reign.
 func (g *reign) applied(entry agenda.Entry) {
-	if e, ok := entry.(*agenda.Adopt); ok {
+	switch e := entry.(type) {
+	case *agenda.Change:
+		g.proposed = g.proposed[min(1, len(g.proposed)):]
+	case *agenda.Adopt:
 		if g.issuer = (issuer{}); e.Number == g.adopting {
 			g.adopting = 0
 		}
@@ -88,7 +91,9 @@ func (r *Replica) issue() {
 		r.begin()
 		return
 	}
-	queue := r.queue()
+	// If the statement is ever committed, so are the entries before it. It need not
+	// wait to see that.
+	queue := r.queue(r.agenda.Foresee(g.proposed))
 	inline := queue.Inline(g.batch, batch != nil)
 	inlineData, _ := queue.Join(inline)
 	r.excuse(len(batchData))
@@ -114,17 +119,17 @@ func (r *Replica) issue() {
 	}
 }
 
-// queue returns the backlog, less what statements on their way have taken.
-func (r *Replica) queue() agenda.Queue {
-	q := agenda.Queue{Changes: r.agenda.Backlog, Old: r.taken[0], Load: r.shelf.get}
+// queue returns changes, less what statements on their way have taken.
+func (r *Replica) queue(changes []*agenda.Change) agenda.Queue {
+	q := agenda.Queue{Changes: changes, Old: r.taken[0], Load: r.shelf.get}
 	if len(r.reign.drafts) > 0 {
-		taken := map[*agenda.Change]bool{}
+		taken := map[uint64]bool{}
 		for _, d := range r.reign.drafts {
 			for _, c := range d.changes {
-				taken[c] = true
+				taken[c.Seq] = true
 			}
 		}
-		q.Changes = slices.DeleteFunc(slices.Clone(q.Changes), func(c *agenda.Change) bool { return taken[c] })
+		q.Changes = slices.DeleteFunc(slices.Clone(q.Changes), func(c *agenda.Change) bool { return taken[c.Seq] })
 	}
 	return q
 }

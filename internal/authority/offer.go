@@ -76,7 +76,7 @@ func (r *Replica) tendOffers() {
 		g.batch = nil // crowded out; it is put together again
 	}
 	if g.batch == nil && !r.log.Doubt() {
-		queue := r.queue()
+		queue := r.queue(r.agenda.Backlog)
 		if batch := queue.Batch(g.seen); len(batch) > 0 {
 			data, _ := queue.Join(batch)
 			g.batch, g.batchDigest = batch, r.spread.Put(data)

@@ -31,6 +31,21 @@ const (
 	copyPerByte = 30 * time.Microsecond
 )
 
+// inbox is the requests that wait. There may be thousands, and the replica steps
+// for every packet, so they are looked at only when there can be news.
+type inbox struct {
+	requests []*request
+	tendAt   time.Time
+	tended   progress
+}
+
+// progress is what the requests wait for, besides time and the shelf.
+type progress struct {
+	term, applied, secured, published uint64
+	leader                            core.Peer
+	reigning                          bool
+}
+
 // A request is an entry that this replica wants to see in the agenda. It is sent
 // to whoever leads until it shows up there, so a fail-over needs no special case.
 type request struct {
@@ -78,22 +93,26 @@ func (r *Replica) request(e agenda.Entry, d cosign.Digest, data []byte, outcome 
 			r.offer(d, data)
 		}
 	}
-	r.requests = append(r.requests, q)
+	r.requests, r.tendAt = append(r.requests, q), r.now
 	r.again()
 }
 
 func (r *Replica) tendRequests() {
+	now := progress{r.log.Term(), r.log.Applied(), r.log.Secured(), min(r.matched, r.head.Number), r.log.Leader(), r.reign != nil}
+	if now == r.tended && r.now.Before(r.tendAt) {
+		return
+	}
 	requests := r.requests
-	r.requests = nil // done may make new ones
+	r.inbox = inbox{tendAt: core.Never, tended: now} // done may make new requests
 	requests = slices.DeleteFunc(requests, func(q *request) bool {
 		err := q.outcome()
 		if !undecided(err) || !r.now.Before(q.deadline) {
 			q.done(err)
 			return true
 		}
-		if r.due(q.deadline); err == errWaiting {
+		if r.tendAt = core.Earliest(r.tendAt, q.deadline); err == errWaiting {
 			r.advance(q)
-			r.due(q.sendAt)
+			r.tendAt = core.Earliest(r.tendAt, q.sendAt)
 		}
 		return false
 	})
@@ -119,7 +138,8 @@ func (r *Replica) advance(q *request) {
 	if r.now.Before(q.sendAt) && q.sendAt != q.deadline {
 		return
 	}
-	wait := 40*time.Millisecond + 2*r.log.QuorumTrip() + time.Duration(len(q.entry))*5*time.Microsecond
+	// The first few copies do not wait to see whether one was lost: the leader may be far.
+	wait := 50*time.Millisecond + time.Duration(len(q.entry))*5*time.Microsecond
 	q.sendAt = r.now.Add(wait << min(q.sends/2, 3))
 	q.sends++
 	if leader == r.env.Self {
@@ -146,7 +166,7 @@ func (r *Replica) isStored(q *request) bool {
 func (r *Replica) onStored(from core.Peer, d cosign.Digest) {
 	for _, q := range r.requests {
 		if q.item != nil && q.item.digest == d && !slices.Contains(q.stored, from) {
-			q.stored = append(q.stored, from)
+			q.stored, r.tendAt = append(q.stored, from), r.now
 		}
 	}
 }
@@ -169,6 +189,9 @@ func (r *Replica) onForward(data []byte) {
 	}
 	if r.log.Propose(data, false) {
 		r.reign.forwarded[key] = true
+		if change, ok := entry.(*agenda.Change); ok {
+			r.reign.proposed = append(r.reign.proposed, change)
+		}
 		r.again()
 	}
 }

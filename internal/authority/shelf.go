@@ -129,7 +129,7 @@ func (r *Replica) receiveStored() {
 			}
 		}
 		if !it.durable && !r.now.Before(it.retryAt) {
-			it.retryAt = r.now.Add(500 * time.Millisecond)
+			it.retryAt, r.tendAt = r.now.Add(500*time.Millisecond), r.now
 			it.durable = disk.WriteFile(r.config.FS, it.file(), disk.Seal(shelfFormat, it.data)) == nil
 		}
 		if it.durable && len(it.askers) > 0 {

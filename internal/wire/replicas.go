@@ -24,6 +24,8 @@ type Raft struct {
 	Match, MatchTerm uint64
 	// Secured is how many of those would outlast the rollback of any one replica.
 	Secured uint64
+	// Heir is the member that a leader would have stand first if it fell silent.
+	Heir uint64
 	// Busy is how long a leader expects to be silent.
 	Busy time.Duration
 }
@@ -35,6 +37,7 @@ func (m *Raft) Code(c *Codec) {
 	Number(c, &m.Match)
 	Number(c, &m.MatchTerm)
 	Number(c, &m.Secured)
+	Number(c, &m.Heir)
 	Number(c, &m.Busy)
 }
 

@@ -29,7 +29,7 @@ func requireSound(t *testing.T, o Outcome) {
 }
 
 func TestSeeds(t *testing.T) {
-	count := uint64(patientSeeds)
+	count := uint64(200)
 	if brief() {
 		count = 20
 	}

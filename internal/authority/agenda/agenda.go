@@ -129,6 +129,19 @@ func (a *Agenda) Apply(entry Entry) (released []*Statement) {
 	return nil
 }
 
+// Foresee returns the backlog as it will be once changes have been applied, if no
+// other change and no [Adopt] comes before them. It gives them their Seq.
+func (a *Agenda) Foresee(changes []*Change) []*Change {
+	backlog, seen := slices.Clip(a.Backlog), map[[16]byte]bool{}
+	for _, c := range changes {
+		if _, known := a.receipts[c.ID]; !known && !seen[c.ID] {
+			seen[c.ID] = true
+			c.Seq, backlog = a.Taken+uint64(len(seen)), append(backlog, c)
+		}
+	}
+	return backlog
+}
+
 // Approved reports whether the operator of a witness has approved the proposed roster.
 func (a *Agenda) Approved(witness int) bool {
 	_, found := a.approval(witness)

@@ -4,10 +4,11 @@
 // to its user, and what it assumes will never happen:
 //
 //   - storage.go: the log on disk, and its compaction.
-//   - ready.go: sending and storing, arranged so that neither the leader's own
-//     sync nor one lost packet adds to the wait for a commit.
+//   - ready.go, feed.go and appends.go: sending and storing, arranged so that neither
+//     the leader's own sync nor a lost packet adds much to the wait for a commit.
 //   - election.go: timers that follow measured round trips, and come from the
-//     machine's seeded randomness instead of the library's.
+//     machine's seeded randomness instead of the library's. heir.go says who
+//     stands first, and hands over.
 //   - members.go: founding the group, and replacing a replica that lost its disk.
 //   - guard.go: disks that have gone back in time, and secure.go: which entries
 //     outlast one of those.
@@ -73,8 +74,9 @@ type Node struct {
 	raft  *raft.RawNode
 	now   time.Time
 
-	role raft.StateType
-	lead uint64 // in this term, if known and not yet given up on
+	role      raft.StateType
+	lead      uint64 // in this term, if known and not yet given up on
+	inherited uint64 // the last index when it was elected
 
 	// repairAt is set while the disk refuses writes, and the node takes no part.
 	repairAt time.Time
@@ -127,8 +129,8 @@ func (n *Node) restart() {
 		Storage:                   raftStorage{n.store, n},
 		Applied:                   n.store.applied,
 		HeartbeatTick:             1,
-		ElectionTick:              transferBeats, // only a leader is ever ticked
-		MaxSizePerMsg:             maxAppend,
+		ElectionTick:              2, // unused: only a leader is ever ticked
+		MaxSizePerMsg:             onePacket,
 		MaxInflightMsgs:           256,
 		MaxInflightBytes:          1 << 20,
 		MaxUncommittedEntriesSize: 4 << 20,
@@ -140,7 +142,7 @@ func (n *Node) restart() {
 	if err != nil {
 		panic(err) // the configuration above is wrong
 	}
-	n.role, n.lead, n.sender = raft.StateFollower, raft.None, sender{streamed: map[uint64]stretch{}}
+	n.role, n.lead, n.sender = raft.StateFollower, raft.None, sender{}
 	n.campaignAt = n.now.Add(n.retryTime())
 }
 
@@ -169,13 +171,15 @@ func (n *Node) Wake() time.Time {
 	}
 	next := n.repairAt
 	if n.Sound() {
+		n.takeAppends()
 		n.installImage()
 		n.watchRestart()
 		n.tendMembers()
 		n.runTimers()
-		n.drain()
-		n.noteSecured()
-		next = core.Earliest(n.nextTimer(), n.resend())
+		if n.drain(); !n.now.Before(n.feedAt) {
+			n.feedAll(nil)
+		}
+		next = core.Earliest(n.nextTimer(), n.feedAt)
 	}
 	n.wakeAt = core.Earliest(next, n.pulse())
 	return n.wakeAt
@@ -184,15 +188,16 @@ func (n *Node) Wake() time.Time {
 // Propose offers an entry, and reports whether it was taken. It is on its way
 // after the next Wake. An urgent entry is worth sending twice.
 func (n *Node) Propose(entry []byte, urgent bool) bool {
-	if !n.Leading() || n.raft.Propose(entry) != nil {
+	if !n.Leading() || n.transferring() || n.raft.Propose(entry) != nil {
 		return false
 	}
 	n.urgent = n.urgent || urgent
 	return true
 }
 
-// Leading reports whether this replica leads, and has applied every entry of earlier leaders.
-func (n *Node) Leading() bool { return n.role == raft.StateLeader && n.appliedThisTerm() }
+// Leading reports whether this replica leads, and has applied every entry of earlier
+// leaders. From then on it applies only what it proposes, in that order.
+func (n *Node) Leading() bool { return n.role == raft.StateLeader && n.store.applied >= n.inherited }
 
 func (n *Node) appliedThisTerm() bool { return n.store.termAt(n.store.applied) == n.Term() }
 

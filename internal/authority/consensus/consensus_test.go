@@ -107,6 +107,7 @@ func TestAnAppendThatOvertakesAnotherIsNotWasted(t *testing.T) {
 		return m, 10 * time.Millisecond
 	}
 	group[0].Propose([]byte("slow"), false)
+	w.Wake(group[0].env.Self)
 	if took := commitTime(w, group[0], "quick", false); took != 22*time.Millisecond {
 		t.Errorf("committed after %v of virtual time", took)
 	}

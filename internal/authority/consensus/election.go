@@ -8,17 +8,15 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/wire"
 )
 
 const (
 	heartbeat = 80 * time.Millisecond
-	// silence is five heartbeats. With a round trip more, it is how long
-	// followers wait for a leader.
+	// silence is how long followers wait for a leader. Its heartbeats come at the
+	// same pace however far away it is.
 	silence = 5 * heartbeat
-	// transferBeats is how long a leader waits for its chosen successor.
-	transferBeats = 8
-	maxBusy       = time.Minute
+	maxBusy = time.Minute
 )
 
 // elections is the state of the timers. Raft's own draw from a global source of
@@ -28,15 +26,18 @@ type elections struct {
 
 	campaignAt   time.Time
 	leaderHeard  time.Time
+	heir         uint64    // as the leader last said: see heir.go
 	candidacies  int       // since there was last a leader
 	patientUntil time.Time // before this, silence may be only a slow disk
 
-	beatAt    time.Time
+	beatAt time.Time
+	transfer
 	heard     map[uint64]time.Time // a leader's last word from each member
 	busyUntil time.Time
 	resigned  uint64
 }
 
+// timeout is how long a leader waits for an answer.
 func (n *Node) timeout() time.Duration { return silence + n.QuorumTrip() }
 
 // noteSync gives the others as long for their disks as this one has just taken,
@@ -69,6 +70,8 @@ func (n *Node) changeRole(s *raft.SoftState) {
 	switch {
 	case n.role == raft.StateLeader:
 		n.heard, n.beatAt, n.candidacies, n.changing = map[uint64]time.Time{}, n.now.Add(heartbeat), 0, 0
+		n.feeds, n.inherited = feeds{urgent: true, fed: map[uint64]*feed{}}, n.store.last()
+		n.heir, n.transfer = raft.None, transfer{}
 		for _, m := range n.store.members {
 			n.heard[m.ID] = n.now
 		}
@@ -81,9 +84,11 @@ func (n *Node) changeRole(s *raft.SoftState) {
 }
 
 // hearLeader is called for each message of the current leader.
-func (n *Node) hearLeader(busy time.Duration) {
-	n.leaderHeard, n.candidacies = n.now.Add(min(busy, maxBusy)), 0
-	n.campaignAt = n.leaderHeard.Add(n.timeout() + n.scatter())
+func (n *Node) hearLeader(m *wire.Raft) {
+	n.leaderHeard, n.candidacies, n.heir = n.now.Add(min(m.Busy, maxBusy)), 0, m.Heir
+	if n.campaignAt = n.leaderHeard.Add(silence); n.heir != n.store.id {
+		n.campaignAt = n.campaignAt.Add(heartbeat/2 + n.scatter())
+	}
 }
 
 // loyal reports whether a request for a vote is to be ignored because the leader
@@ -92,17 +97,21 @@ func (n *Node) loyal(m *raftpb.Message) bool {
 	if m.GetFrom() == n.lead || len(m.GetContext()) > 0 { // the context marks a chosen successor
 		return false
 	}
-	return n.role == raft.StateLeader || n.lead != raft.None && n.now.Sub(n.leaderHeard) < n.timeout()*3/4
+	return n.role == raft.StateLeader || n.lead != raft.None && n.now.Sub(n.leaderHeard) < silence*3/4
 }
 
-// yield reports whether to answer a pre-vote, and keeps out of its sender's way.
+// yield reports whether to answer a request for a vote, and keeps out of its sender's way.
 // Raft lets two replicas whose pre-votes cross encourage each other, and then they
 // split the vote. Here the one with the lesser log, or else the lesser ID, withdraws.
 func (n *Node) yield(m *raftpb.Message) bool {
 	last := n.store.last()
 	order := cmp.Or(cmp.Compare(m.GetLogTerm(), n.store.termAt(last)), cmp.Compare(m.GetIndex(), last))
 	if order < 0 || m.GetTerm() <= n.Term() {
-		return true // with a refusal
+		return true // with a refusal, or as before
+	}
+	if m.GetType() == raftpb.MsgVote {
+		n.campaignAt = later(n.campaignAt, n.now.Add(n.retryTime()))
+		return true
 	}
 	if n.role == raft.StatePreCandidate {
 		if order == 0 && m.GetFrom() < n.store.id {
@@ -126,9 +135,17 @@ func (n *Node) runTimers() {
 	if n.campaignAt = later(n.campaignAt, n.patientUntil); n.now.Before(n.campaignAt) {
 		return
 	}
-	n.campaignAt = n.now.Add(n.retryTime())
+	if p := n.peers[n.Leader()]; p != nil {
+		p.confirmed = time.Time{} // so that the timers follow the replicas that are left
+	}
+	hurry := n.mayHurry()
+	n.campaignAt, n.heir = n.now.Add(n.retryTime()), raft.None
 	must(n.raft.ForgetLeader())
-	if last := n.store.last(); last > 0 && n.maySupport(n.store.termAt(last), last) {
+	switch last := n.store.last(); {
+	case last == 0 || !n.maySupport(n.store.termAt(last), last):
+	case hurry:
+		n.step(n.message(raftpb.MsgTimeoutNow, n.store.id))
+	default:
 		must(n.raft.Campaign())
 	}
 }
@@ -154,6 +171,8 @@ func (n *Node) beat() {
 	}
 	n.beatAt = n.now.Add(heartbeat)
 	n.tendImages()
+	n.nameHeir()
+	n.urgeSuccessor()
 	n.raft.Tick()
 }
 
@@ -178,27 +197,10 @@ func (n *Node) Excuse(d time.Duration) {
 	for _, m := range n.store.members {
 		if m.ID != n.store.id {
 			// Not by way of Raft, which may be in the middle of applying an entry.
-			beat := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(n.store.id), To: new(m.ID), Term: new(n.Term())}
+			beat := n.message(raftpb.MsgHeartbeat, m.ID)
 			n.send(beat)
 			n.send(beat)
 		}
-	}
-}
-
-// Transfer asks another replica to lead.
-func (n *Node) Transfer(to core.Peer) {
-	p := n.live(to)
-	switch {
-	case p == nil || n.role != raft.StateLeader:
-	case p.trip() < transferBeats*heartbeat/4:
-		n.raft.TransferLeader(p.ID)
-	default:
-		// Raft would first wait for every entry to be acknowledged, which over this
-		// path may never happen in time. If the successor turns out to lack some, the
-		// others have been told that this leader resigned, and elect one of their own.
-		n.drain()
-		n.send(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(n.store.id), To: new(p.ID), Term: new(n.Term())})
-		n.restart()
 	}
 }
 

@@ -139,6 +139,9 @@ func (n *Node) receiveRaft(from core.Peer, envelope *wire.Raft) {
 	if !n.Sound() || proto.Unmarshal(envelope.Body, m) != nil || m.GetTo() != n.store.id || m.GetTerm() == 0 || m.GetTerm() > math.MaxInt64 {
 		return
 	}
+	if m.GetType() != raftpb.MsgApp && m.GetType() != raftpb.MsgHeartbeat {
+		n.takeAppends()
+	}
 	if n.drain(); !n.enter(envelope.Group) || !n.note(from, m.GetFrom()) {
 		return
 	}
@@ -147,24 +150,22 @@ func (n *Node) receiveRaft(from core.Peer, envelope *wire.Raft) {
 		if n.loyal(m) || !n.maySupport(m.GetLogTerm(), m.GetIndex()) {
 			return
 		}
-		if m.GetType() == raftpb.MsgVote {
-			n.campaignAt = later(n.campaignAt, n.now.Add(n.retryTime()))
-		} else if !n.yield(m) {
+		if !n.yield(m) {
 			return
 		}
 	case raftpb.MsgVoteResp:
 		n.doubt = n.doubt || envelope.Doubt && n.role == raft.StateCandidate && !m.GetReject()
 	case raftpb.MsgPreVoteResp:
 	case raftpb.MsgTimeoutNow:
-		if n.restarted {
-			return
+		if n.restarted || m.GetIndex() > n.store.last() {
+			return // it would lose, and will be asked again
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if n.role == raft.StateLeader && m.GetTerm() == n.Term() {
 			if m.GetIndex() > n.store.last() {
 				return
 			}
-			n.heard[m.GetFrom()] = n.now
+			n.heard[m.GetFrom()], n.feedAt = n.now, n.now
 		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if m.GetTerm() >= n.Term() {
@@ -179,12 +180,12 @@ func (n *Node) receiveRaft(from core.Peer, envelope *wire.Raft) {
 
 // follow takes a message of the current leader.
 func (n *Node) follow(from core.Peer, m *raftpb.Message, envelope *wire.Raft) {
-	n.hearLeader(envelope.Busy)
+	n.hearLeader(envelope)
 	n.doubt = envelope.Doubt || n.doubt && !n.level()
 	switch m.GetType() {
 	case raftpb.MsgApp:
 		if wellFormed(m) {
-			n.stepAppend(m)
+			n.receiveAppend(m, envelope.Match == 0)
 		}
 	case raftpb.MsgSnap:
 		at := m.GetSnapshot().GetMetadata()

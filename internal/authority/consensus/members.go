@@ -55,7 +55,7 @@ func (n *Node) tendMembers() {
 		return
 	}
 	n.tendAt = n.now.Add(heartbeat / 4)
-	if n.Leading() && n.store.applied >= n.changing {
+	if n.Leading() && n.appliedThisTerm() && !n.transferring() && n.store.applied >= n.changing {
 		if m, kind, ok := n.nextChange(); ok {
 			// Raft turns the change into an empty entry if another is under way.
 			n.drain()

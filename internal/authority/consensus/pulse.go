@@ -73,7 +73,9 @@ func (n *Node) Others() []core.Peer {
 }
 
 // QuorumTrip returns the round trip within which a majority answers, or last did.
-func (n *Node) QuorumTrip() time.Duration {
+func (n *Node) QuorumTrip() time.Duration { return n.quorumBy((*peer).trip) }
+
+func (n *Node) quorumBy(trip func(*peer) time.Duration) time.Duration {
 	var trips []time.Duration
 	var slowest time.Duration
 	voters := 0
@@ -83,9 +85,9 @@ func (n *Node) QuorumTrip() time.Duration {
 		}
 		voters++
 		if p := n.peers[m.Peer]; p != nil && len(p.trips) > 0 {
-			slowest = max(slowest, p.trip())
+			slowest = max(slowest, trip(p))
 			if n.live(m.Peer) != nil {
-				trips = append(trips, p.trip())
+				trips = append(trips, trip(p))
 			}
 		}
 	}
@@ -94,6 +96,15 @@ func (n *Node) QuorumTrip() time.Duration {
 		return trips[need-1]
 	}
 	return slowest
+}
+
+// copiesFor returns how often to send a small message. On a long path more
+// packets are lost, and an election that a few losses set off takes longer.
+func (n *Node) copiesFor(name core.Peer) int {
+	if p := n.peers[name]; p != nil && len(p.trips) > 0 && p.trip() > longTrip {
+		return 2
+	}
+	return 1
 }
 
 func (n *Node) startPulses() {
@@ -155,14 +166,17 @@ func (n *Node) pulse() time.Time {
 	n.now = n.env.Clock.Now() // a sync may have come between
 	own := n.ownPulse()
 	own.Sent, own.Wall, own.Fitness = n.now.Sub(n.epoch), max(0, n.env.Clock.Wall().UnixMilli()), n.App.Fitness()
-	own.Fitness.Quorum = n.QuorumTrip()
+	// The latest, or a leader would hand over to a replica that has just become as slow.
+	own.Fitness.Quorum = n.quorumBy(func(p *peer) time.Duration { return p.trips[len(p.trips)-1] })
 	n.able = own.Fitness.Able
 	for _, name := range n.Others() {
 		m := *own
 		if p := n.peers[name]; p != nil && !p.at.IsZero() {
 			m.Echo = p.Sent + n.now.Sub(p.at)
 		}
-		n.env.Net.Send(&m, name)
+		for range n.copiesFor(name) {
+			n.env.Net.Send(&m, name)
+		}
 	}
 	if n.pulseAt = n.now.Add(pulseEvery); !own.Led {
 		n.pulseAt = n.now.Add(pulseHurried)

@@ -1,10 +1,6 @@
 package consensus
 
-import (
-	"slices"
-
-	"go.etcd.io/raft/v3"
-)
+import "slices"
 
 // Applied returns the index of the last entry that the application was given.
 func (n *Node) Applied() uint64 { return n.store.applied }
@@ -20,7 +16,7 @@ func (n *Node) Secured() uint64 { return min(n.secured, n.store.applied) }
 
 // noteSecured is for a leader, which alone knows what the others hold.
 func (n *Node) noteSecured() {
-	if n.role != raft.StateLeader || n.secured >= n.store.applied {
+	if n.secured >= n.store.applied {
 		return
 	}
 	var held []uint64
