@@ -1,16 +1,16 @@
 package snapshot
 
-// Apply returns the snapshot that a list of encoded changes makes of s. It
-// fails only if they are malformed. Its cost follows the changes and not the
-// snapshot, with which the result shares all that they do not touch; nothing
-// refers to changes afterwards.
-func (s *Snapshot) Apply(changes []byte) (*Snapshot, error) {
-	if len(changes) == 0 {
-		return s, nil
-	}
-	steps, err := plan(changes)
+// Apply returns the snapshot that lists of encoded changes make of s, one after
+// another. It fails only if they are malformed. Its cost follows the changes and
+// not the snapshot, with which the result shares all that they do not touch;
+// nothing refers to the lists afterwards.
+func (s *Snapshot) Apply(lists ...[]byte) (*Snapshot, error) {
+	steps, err := plan(lists...)
 	if err != nil {
 		return nil, err
+	}
+	if len(steps) == 0 {
+		return s, nil
 	}
 	a := applier{Snapshot: *s}
 	if a.root = a.apply(s.root, 0, steps); a.blind {
@@ -18,6 +18,10 @@ func (s *Snapshot) Apply(changes []byte) (*Snapshot, error) {
 	}
 	return a.result(), nil
 }
+
+// manySteps are split before they are merged, so that the scratch space stays small
+// when a whole zone is applied to nothing.
+const manySteps = 128
 
 // An applier is the state of one Apply.
 type applier struct {
@@ -47,6 +51,9 @@ func (a *applier) apply(n *node, depth int, steps []step) *node {
 			return n
 		}
 		return a.join(left, right, depth)
+	case n == nil && len(steps) > manySteps && steps[0].key != steps[len(steps)-1].key:
+		half := splitSteps(steps, depth)
+		return a.join(a.apply(nil, depth+1, half[0]), a.apply(nil, depth+1, half[1]), depth)
 	}
 	if next := build(a.merge(n, steps), depth); next.sum() != n.sum() {
 		return next

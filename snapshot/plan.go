@@ -19,19 +19,28 @@ func (s *step) name() []byte { return nextName(s.edits[1:]) }
 // plan checks changes, and sorts their edits by path, so that one descent serves
 // them all and each node is hashed once. Edits of different names commute, and
 // those of one name keep their order.
-func plan(changes []byte) ([]step, error) {
-	steps := make([]step, 0, 1+min(len(changes), 1<<20)/128)
-	var name []byte // of the last step, while that may grow
-	err := scanChanges(changes, func([16]byte) { name = nil }, func(e rawEdit, encoded []byte) {
-		if bytes.Equal(e.name, name) {
-			last := &steps[len(steps)-1]
-			last.edits = last.edits[:len(last.edits)+len(encoded)]
-		} else {
-			name, steps = e.name, append(steps, step{keyOf(e.name), encoded})
+func plan(lists ...[]byte) ([]step, error) {
+	size := 0
+	for _, changes := range lists {
+		size += len(changes)
+	}
+	if size == 0 {
+		return nil, nil
+	}
+	steps := make([]step, 0, 1+min(size, 4<<20)/128) // enough, for a zone like the root
+	for _, changes := range lists {
+		var name []byte // of the last step, while that may grow
+		err := scanChanges(changes, func([16]byte) { name = nil }, func(e rawEdit, encoded []byte) {
+			if bytes.Equal(e.name, name) {
+				last := &steps[len(steps)-1]
+				last.edits = last.edits[:len(last.edits)+len(encoded)]
+			} else {
+				name, steps = e.name, append(steps, step{keyOf(e.name), encoded})
+			}
+		})
+		if err != nil {
+			return nil, err
 		}
-	})
-	if err != nil {
-		return nil, err
 	}
 	return sortSteps(steps), nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 )
 
 // One write to a log is a frame, which fills whole sectors:
@@ -28,19 +29,21 @@ func makeFrame(epoch uint32, at int, records [][]byte) []byte {
 	for _, r := range records {
 		length += 4 + len(r)
 	}
-	body := make([]byte, frameHeader, length)
+	frame := make([]byte, frameHeader, (length+sectorBody-1)/sectorBody*sectorSize)
 	for _, r := range records {
-		body = append(be.AppendUint32(body, uint32(len(r))), r...)
+		frame = append(be.AppendUint32(frame, uint32(len(r))), r...)
 	}
-	be.PutUint32(body, uint32(length))
-	be.PutUint32(body[4:], Checksum(body[frameHeader:]))
+	be.PutUint32(frame, uint32(length))
+	be.PutUint32(frame[4:], Checksum(frame[frameHeader:]))
 
-	frame := make([]byte, (length+sectorBody-1)/sectorBody*sectorSize)
-	for rest := frame; len(rest) > 0; rest = rest[sectorSize:] {
-		body = body[copy(rest[sectorHeader:sectorSize], body):]
-		be.PutUint32(rest[4:], epoch)
-		be.PutUint32(rest[8:], uint32(at))
-		be.PutUint32(rest, Checksum(rest[4:sectorSize]))
+	// Each sector's part moves up to make room for the headers, the last one first.
+	frame = frame[:cap(frame)]
+	for i := len(frame)/sectorSize - 1; i >= 0; i-- {
+		s := frame[i*sectorSize:][:sectorSize]
+		copy(s[sectorHeader:], frame[i*sectorBody:])
+		be.PutUint32(s[4:], epoch)
+		be.PutUint32(s[8:], uint32(at))
+		be.PutUint32(s, Checksum(s[4:]))
 	}
 	return frame
 }
@@ -133,14 +136,18 @@ func checkPreamble(records [][]byte, fileSize int) error {
 // readFrame returns the records of the frame that starts at sector at, and where
 // the next one starts. If the frame is not whole, next is at.
 func readFrame(sectors []sector, epoch uint32, at int) (records [][]byte, next int) {
-	var body []byte
-	for next = at; len(body) == 0 || len(body) < int(be.Uint32(body)); next++ {
-		if next == len(sectors) || sectors[next].epoch != epoch || sectors[next].frame != at {
-			return nil, at
-		}
-		body = append(body, sectors[next].body...)
+	if at == len(sectors) || sectors[at].epoch != epoch {
+		return nil, at
 	}
-	length := int(be.Uint32(body))
+	length := int(be.Uint32(sectors[at].body))
+	next = at + (length+sectorBody-1)/sectorBody
+	if next > len(sectors) || slices.ContainsFunc(sectors[at:next], func(s sector) bool { return s.epoch != epoch || s.frame != at }) {
+		return nil, at
+	}
+	body := make([]byte, 0, (next-at)*sectorBody)
+	for _, s := range sectors[at:next] {
+		body = append(body, s.body...)
+	}
 	// Good sectors can still come from two attempts to write at this place.
 	if length < frameHeader || be.Uint32(body[4:]) != Checksum(body[frameHeader:length]) {
 		return nil, at

@@ -15,7 +15,7 @@ import (
 const maxRescan = 64 << 20
 
 // applyBytes of changes are collected before they are applied.
-const applyBytes = 1 << 20
+const applyBytes = 4 << 20
 
 // recover rebuilds the head from the saved state and the history after it.
 func (l *Ledger) recover() error {
@@ -121,13 +121,14 @@ func (l *Ledger) replay() error {
 	var (
 		head     = *l.head
 		frontier = head.Frontier
-		changes  []byte // not yet applied
-		covered  int    // how much of changes leads to head
+		changes  [][]byte // not yet applied
+		size     int      // of changes, in bytes
+		covered  int      // how many of changes lead to head
 		moved    bool
 	)
 	apply := func() (err error) {
-		head.Snapshot, err = head.Snapshot.Apply(changes[:covered])
-		changes, covered = nil, 0
+		head.Snapshot, err = head.Snapshot.Apply(changes[:covered]...)
+		changes, size, covered = nil, 0, 0
 		return err
 	}
 	for n := head.Number + 1; l.store.unindexed(kindStatement, n); n++ {
@@ -135,20 +136,14 @@ func (l *Ledger) replay() error {
 		if err != nil || s.History != frontier.Root() || !l.hasRoster(nextRoster(s)) {
 			break
 		}
-		if s.Handover != nil {
-			e.Payload = e.Payload[s.Batch.Size:]
-		}
-		if frontier = frontier.Append(cosign.LeafHash(e.Statement)); changes == nil {
-			changes = e.Payload
-		} else {
-			changes = append(changes, e.Payload...)
-		}
+		frontier = frontier.Append(cosign.LeafHash(e.Statement))
+		changes, size = append(changes, s.ChangesIn(e.Payload)), size+len(e.Payload)
 		if !l.store.unindexed(kindCertificate, n) {
 			l.holes[Certificates].add(n, n)
 			continue
 		}
 		head.Statement, head.Bytes, head.Frontier, covered, moved = s, e.Statement, frontier, len(changes), true
-		if covered > applyBytes {
+		if size > applyBytes {
 			if err := apply(); err != nil {
 				return err
 			}
