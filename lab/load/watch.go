@@ -42,6 +42,9 @@ func (l *Load) Watch(ctx context.Context) {
 
 func (l *Load) watchReplica(ctx context.Context, node int) {
 	for SleepUntil(ctx, time.Now().Add(100*time.Millisecond)) == nil {
+		if l.Leaders().At(time.Now()) == node {
+			continue // only its successor has news, and asking would add to its measured cost
+		}
 		var status struct {
 			Leading bool `json:"leading"`
 		}
