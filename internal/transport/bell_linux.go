@@ -12,9 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// doze is how long packets may gather. It is what a message of many packets can
-// lose on each hop.
-const doze = 3 * time.Millisecond
+// doze is how long packets may gather. It is the most that one of them can lose.
+const doze = 2 * time.Millisecond
 
 // A bell wakes a socket's reader. It is an epoll instance that stands between the
 // socket and Go's poller, which would otherwise wake a thread for every packet
