@@ -65,29 +65,27 @@ type Clock interface {
 
 // A Net carries messages between authenticated peers. No method blocks.
 type Net interface {
-	// Send delivers m to each peer, connecting first if it must. Messages may be
-	// lost, repeated or reordered: whoever needs an answer asks again. The caller
-	// must not change m afterwards.
+	// Send delivers m to each peer. Messages may be lost, repeated or reordered:
+	// whoever needs an answer asks again. The caller must not change m afterwards.
 	Send(m wire.Message, to ...Peer)
 
-	// Locate says where a witness can be dialled.
+	// Locate says where a witness listens. One that has spoken can be answered without.
 	Locate(p Peer, address string)
 
-	// Keep replaces the set of peers to which connections are held open, and
-	// dialled again when they break. Other connections close when idle, unless
-	// the far end keeps them.
+	// Keep replaces the set of peers that must be able to reach this node at any
+	// time, also through a router that forgets idle paths.
 	Keep(peers []Peer)
 
-	// Probe measures the round trip to p without a connection. If p answers, the
-	// machine receives a [wire.Echo] from it.
+	// Probe measures the round trip to p. If p answers, the machine
+	// receives a [wire.Echo] from it.
 	Probe(p Peer)
 
-	// Admit replaces the rosters whose witnesses and authorities may connect.
+	// Admit replaces the rosters whose witnesses and authorities are listened to.
 	Admit(rosters ...*cosign.Roster)
 }
 
-// Retirement is how long a roster may still connect after the next has taken over,
-// so that its nodes can learn of that, and connections can move to the new keys.
+// Retirement is how long a roster is still admitted after the next has taken over,
+// so that its nodes can learn of that, and move to their new keys.
 const Retirement = 2 * time.Minute
 
 // Awaited returns later, unless it is nil or present has caught up with it.

@@ -96,9 +96,9 @@ func (m Sheet) statements(c authority.Counters) {
 
 // Transport writes the metrics of a node's socket.
 func (m Sheet) Transport(s transport.Stats) {
-	gauge(m, "transport_connections", "Open connections to other nodes.", s.Connections)
-	counter(m, "transport_dials_total", "Connections attempted.", s.Dials)
-	counter(m, "transport_refused_total", "Handshakes of strangers, and those over the limits.", s.Refused)
+	gauge(m, "transport_peers", "Nodes heard from in the last minute.", s.Peers)
+	counter(m, "transport_resent_packets_total", "Packets taken for lost, and sent again.", s.PacketsResent)
+	counter(m, "transport_refused_total", "Packets that no admitted key opens.", s.Refused)
 	counter(m, "transport_malformed_total", "Messages for which a peer was shut out.", s.Malformed)
 	counter(m, "transport_dropped_total", "Messages that went stale or overflowed a queue.", s.Dropped)
 	counter(m, "transport_sent_packets_total", "Packets sent.", s.PacketsSent)

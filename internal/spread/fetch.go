@@ -13,9 +13,7 @@ const (
 
 	// Chunks asked of one source at a time. Chunks do not wait for a congestion
 	// window, so this is what bounds their rate on a path.
-	// It must stay below the number of messages that the transport can put together
-	// at once, or reordered packets would keep pushing each other out.
-	window = 6
+	window = wire.MaxInTransit / 4
 
 	lostAfter         = time.Second            // a chunk, if its source has sent others since
 	askElsewhereAfter = 400 * time.Millisecond // a chunk, if a source has nothing else to do

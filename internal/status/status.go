@@ -77,7 +77,7 @@ func (s *Summary) troubleIf(troubled bool, format string, args ...any) {
 // common adds what witnesses and replicas both say.
 func (s *Summary) common(evidence int, clockOffset time.Duration, t transport.Stats) {
 	s.line("clock", "%v ahead of other nodes'", clockOffset.Round(time.Millisecond))
-	s.line("network", "%d connections, %.1f MB sent, %.1f MB received", t.Connections, float64(t.BytesSent)/1e6, float64(t.BytesReceived)/1e6)
+	s.line("network", "%d peers, %.1f MB sent, %.1f MB received", t.Peers, float64(t.BytesSent)/1e6, float64(t.BytesReceived)/1e6)
 	s.Evidence = evidence > 0
 	s.troubleIf(s.Evidence, `THERE IS PROOF THAT THE AUTHORITY'S KEY HAS CHEATED. Save this node's /evidence, and check it with "halden verify".`)
 	s.troubleIf(clockOffset.Abs() > 2*time.Second, "The clock is off: check that it is synchronized.")

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -16,36 +15,21 @@ func harsh(roundTrip time.Duration) *link {
 	return &link{loss: 0.01, delay: roundTrip / 2, jitter: 10 * time.Millisecond}
 }
 
-// BenchmarkBatch sends 1.6 MB in chunks over a harsh link, split over several
-// connections, and times small messages on the first of them meanwhile.
+// BenchmarkBatch sends 1.6 MB on the Bulk lane of a harsh link, and times small
+// messages meanwhile.
 func BenchmarkBatch(b *testing.B) {
 	for _, roundTrip := range []time.Duration{10 * time.Millisecond, 150 * time.Millisecond} {
-		for _, connections := range []int{1, 4} {
-			b.Run(fmt.Sprintf("%v/%d", roundTrip, connections), func(b *testing.B) {
-				var pairs [][2]*testNode
-				for i := range connections {
-					from, to := witness(b, 2*i), witness(b, 2*i+1)
-					harsh(roundTrip).join(b, from, to)
-					from.insist(b, to, stream(0))
-					pairs = append(pairs, [2]*testNode{from, to})
-				}
-				var delays []time.Duration
-				for b.Loop() {
-					var transfers sync.WaitGroup
-					for i, p := range pairs {
-						transfers.Go(func() {
-							if d := transfer(p[0], p[1], 200/connections); i == 0 {
-								delays = append(delays, d...)
-							}
-						})
-					}
-					transfers.Wait()
-				}
-				slices.Sort(delays)
-				b.ReportMetric(delays[len(delays)/2].Seconds()*1000, "ms-small-p50")
-				b.ReportMetric(delays[len(delays)*99/100].Seconds()*1000, "ms-small-p99")
-			})
-		}
+		b.Run(roundTrip.String(), func(b *testing.B) {
+			from, to := witness(b, 0), witness(b, 1)
+			harsh(roundTrip).join(b, from, to)
+			var delays []time.Duration
+			for b.Loop() {
+				delays = append(delays, transfer(from, to, 200)...)
+			}
+			slices.Sort(delays)
+			b.ReportMetric(delays[len(delays)/2].Seconds()*1000, "ms-small-p50")
+			b.ReportMetric(delays[len(delays)*99/100].Seconds()*1000, "ms-small-p99")
+		})
 	}
 }
 

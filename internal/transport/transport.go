@@ -1,38 +1,30 @@
 // Package transport carries messages between nodes. It is the real [core.Net].
 //
-// A node has one UDP socket (socket.go), and one QUIC connection to each peer that
-// it talks to. Both ends prove a key from the roster (identity.go). A message
-// travels in one of three ways:
+// There are no connections. Any two nodes of a roster share a key without ever
+// having met (keys.go), so the first packet between them can carry a message, and
+// a restart or a cut leaves nothing to set up again. From the bottom:
 //
-//   - On a QUIC stream: the Stream lane and the Bulk lane each have one. A lane has
-//     a queue that drops its oldest message (queue.go) and a writer that runs only
-//     while that is not empty (conn.go), so no peer can hold up a sender.
-//   - In express packets (express.go): what every witness sends and receives for
-//     every statement borrows the connection's keys, and nothing else of it.
-//   - In a signed letter (letter.go), for one exchange between strangers.
-//
-// QUIC retransmits ever more rarely to a peer that does not answer, and would
-// stay silent for up to a minute after an outage has ended. So the transport
-// watches for acknowledgements itself. When they stop, it asks with tiny probes
-// until the peer is back (dial.go).
+//   - socket.go has the node's one UDP socket;
+//   - seal.go wraps a frame in a packet that only the two ends can make or read;
+//   - replay.go tells a new packet from one that somebody has recorded;
+//   - path.go decides where a peer's packets go, and how many may;
+//   - shard.go and assemble.go cut messages into frames, and put them together;
+//   - resend.go repeats what is lost, for the lanes that want that;
+//   - intake.go bounds what one peer's messages can cost.
 package transport
 
 import (
-	"context"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"reflect"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/quic-go/quic-go"
+	"golang.org/x/time/rate"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/core"
@@ -43,7 +35,7 @@ import (
 type Config struct {
 	Self core.Peer
 	// Keys holds a witness's transport key or the authority's key, and then the one
-	// that is to replace it, if any. The admitted rosters decide which is shown.
+	// that is to replace it, if any. The admitted rosters decide which is used.
 	Keys   []ed25519.PrivateKey
 	Listen string // a UDP address
 	Log    *slog.Logger
@@ -57,114 +49,67 @@ type Delivery struct {
 
 // A Transport is a node's end of the network. It is safe for concurrent use.
 type Transport struct {
-	self     core.Peer
-	log      *slog.Logger
-	identity *identity
-	socket   *socket
-	quic     *quic.Transport
-	gate     *gate
-	inbox    chan Delivery
-	urgent   chan Delivery
-	ctx      context.Context // ends at Close
-	cancel   context.CancelFunc
+	self    core.Peer
+	log     *slog.Logger
+	keyring *keyring
+	socket  *socket
+	inbox   chan Delivery
+	urgent  chan Delivery
+	begin   func() // to read the socket
+	closed  chan struct{}
+	close   func()
 
-	renewWithin  time.Duration // after this node's key has changed
-	oneProcessor bool
-	handedOver   atomic.Uint64 // messages given to QUIC
+	scratch   [packetSize]byte // the socket's reader opens packets into this
+	warnings  *rate.Limiter
+	inquiries *rate.Limiter // into refusals, each of which looks at every peer
 
-	serial                    atomic.Uint64 // of the last letter
-	connections               atomic.Int64
-	dials, malformed, dropped atomic.Uint64
+	serial                              atomic.Uint32 // of the last message
+	assembling                          atomic.Int64  // bytes, from all peers
+	resent, refused, malformed, dropped atomic.Uint64
 
 	// Each peer has a lock of its own, which is taken before this one. With one lock
-	// for all, a leader's every Send would queue behind 2,000 readers and writers.
-	mu       sync.Mutex
-	peers    map[core.Peer]*peer
-	sessions map[sessionID]*conn
-	restless []*peer // to be swept soon
-	probes   map[nonce]probe
-	sent     map[reflect.Type]uint64
+	// for all, a leader could not read while it sends to 2,000.
+	mu    sync.Mutex
+	peers map[core.Peer]*peer
+	sent  map[reflect.Type]uint64
 }
 
 // Stats counts what a transport has done since it started.
 type Stats struct {
-	Connections   int    `json:"connections"` // open now
-	Dials         uint64 `json:"dials"`
-	Refused       uint64 `json:"refused"`   // handshakes of strangers, and those over the limits
+	Peers         int    `json:"peers"`     // heard from in the last minute
+	Refused       uint64 `json:"refused"`   // packets that no admitted key opens
 	Malformed     uint64 `json:"malformed"` // messages for which a peer was shut out
 	Dropped       uint64 `json:"dropped"`   // messages that went stale or overflowed a queue
 	PacketsSent   uint64 `json:"packets_sent"`
+	PacketsResent uint64 `json:"packets_resent"`
 	BytesSent     uint64 `json:"bytes_sent"`
 	BytesReceived uint64 `json:"bytes_received"`
 
 	Sent map[string]uint64 `json:"sent"` // messages, by kind
 }
 
-// packetSize still fits in 1,500 bytes with IPv6 and a WireGuard tunnel around it.
-const packetSize = 1350
-
-// quicConfig is the same for both ends.
-var quicConfig = &quic.Config{
-	Versions:                []quic.Version{quic.Version1},
-	InitialPacketSize:       packetSize,
-	DisablePathMTUDiscovery: true,
-	// Giving up on a handshake wastes it, just when processors are short.
-	HandshakeIdleTimeout: 10 * time.Second,
-	// QUIC does not see express packets, so it cannot tell what is idle.
-	MaxIdleTimeout:                 1000 * 24 * time.Hour,
-	MaxIncomingStreams:             -1,
-	MaxIncomingUniStreams:          2, // the Stream lane and the Bulk lane
-	InitialStreamReceiveWindow:     256 << 10,
-	MaxStreamReceiveWindow:         512 << 10,
-	InitialConnectionReceiveWindow: 1 << 20,
-	MaxConnectionReceiveWindow:     1 << 20,
-}
-
 // Listen opens the node's socket. It answers nobody until Admit is called, so that
 // those who call while the node is starting are not taken for strangers.
 func Listen(c Config) (*Transport, error) {
-	id, err := newIdentity(c.Self, c.Keys)
-	if err != nil {
-		return nil, err
-	}
 	t := &Transport{
-		self: c.Self, log: c.Log, identity: id, gate: newGate(c.Self),
-		// Readers wait their turn when this is full, each with one message. So
-		// the shorter it is, the less a flood can put ahead of an honest peer.
-		inbox:        make(chan Delivery, 128),
-		urgent:       make(chan Delivery, 128),
-		renewWithin:  core.Retirement * 3 / 4,
-		oneProcessor: runtime.GOMAXPROCS(0) == 1,
-		peers:        map[core.Peer]*peer{},
-		sent:         map[reflect.Type]uint64{},
-		sessions:     map[sessionID]*conn{},
-		probes:       map[nonce]probe{},
+		self: c.Self, log: c.Log, keyring: newKeyring(c.Self, c.Keys),
+		// Each peer's messages wait apart when this is full. So the shorter it is,
+		// the less a flood can put ahead of an honest peer.
+		inbox:     make(chan Delivery, 128),
+		urgent:    make(chan Delivery, 128),
+		closed:    make(chan struct{}),
+		warnings:  rate.NewLimiter(rate.Every(30*time.Second), 3),
+		inquiries: rate.NewLimiter(1, 4),
+		peers:     map[core.Peer]*peer{},
+		sent:      map[reflect.Type]uint64{},
 	}
-	if t.socket, err = openSocket(c.Listen, t.receive); err != nil {
+	var err error
+	if t.socket, err = openSocket(c.Listen); err != nil {
 		return nil, fmt.Errorf("cannot listen for other nodes: %w", err)
 	}
-	t.serial.Store(uint64(time.Now().UnixNano()))
-	t.ctx, t.cancel = context.WithCancel(context.Background())
-	// The same key after a restart lets this node tell its old peers, at their
-	// first packet, that their connections are gone. Replicas share a secret, so
-	// the name keeps one of them from resetting another's connections.
-	resetKey := quic.StatelessResetKey(sha256.Sum256(fmt.Appendf(nil, "halden stateless reset\n%s\n%x", c.Self, c.Keys[0].Seed())))
-	t.quic = &quic.Transport{
-		Conn:              t.socket,
-		StatelessResetKey: &resetKey,
-		// Only packets of over 42 bytes are answered with a reset. With the
-		// longest ids, every packet that holds a message is.
-		ConnectionIDLength:  20,
-		VerifySourceAddress: t.gate.crowded,
-		ConnContext:         t.gate.enter,
-	}
-	listener, err := t.quic.Listen(id.config(""), quicConfig)
-	if err != nil {
-		t.Close()
-		return nil, err
-	}
-	go t.accept(listener)
-	go t.sweepAll()
+	t.begin = sync.OnceFunc(func() { go t.socket.serve(t.receive) })
+	t.close = sync.OnceFunc(func() { close(t.closed) })
+	go t.sweep()
 	return t, nil
 }
 
@@ -176,7 +121,7 @@ func (t *Transport) Urgent() <-chan Delivery { return t.urgent }
 func (t *Transport) Inbox() <-chan Delivery { return t.inbox }
 
 // Address returns the address of the socket.
-func (t *Transport) Address() string { return t.socket.LocalAddr().String() }
+func (t *Transport) Address() string { return t.socket.address.String() }
 
 // Send implements [core.Net].
 func (t *Transport) Send(m wire.Message, to ...core.Peer) {
@@ -189,74 +134,25 @@ func (t *Transport) Send(m wire.Message, to ...core.Peer) {
 		t.log.Error("not sending an oversized message", "type", fmt.Sprintf("%T", m), "bytes", len(data))
 		return
 	}
-	t.send(m, wire.LaneOf(m), data, to)
+	t.mu.Lock()
+	t.sent[reflect.TypeOf(m)] += uint64(len(to))
+	t.mu.Unlock()
+	t.SendRaw(wire.LaneOf(m), data, to...)
 }
 
 // SendRaw is Send for bytes that are already encoded.
 func (t *Transport) SendRaw(lane wire.Lane, data []byte, to ...core.Peer) {
-	t.send(nil, lane, data, to)
-}
-
-func (t *Transport) send(m wire.Message, lane wire.Lane, data []byte, to []core.Peer) {
-	if m != nil {
-		t.mu.Lock()
-		t.sent[reflect.TypeOf(m)] += uint64(len(to))
-		t.mu.Unlock()
-	}
-	var express [][]byte
-	var buffer []byte
-	if lane == wire.Datagram && len(data) <= maxShard || paced(m) && len(data) <= maxShards*maxShard {
-		express = fragments(data)
-		buffer = make([]byte, 0, expressHead+len(express[0])+tagSize)
-	}
-	out, queued := outgoing{frame(data), max(lane, wire.Stream), time.Now()}, false
+	room, now := shardRoom(t.self), time.Now()
+	lane = lane.For(len(data))
+	frames := shardFrames(t.serial.Add(1), data, room, lane.Resent())
 	for _, name := range to {
-		t.with(name, func(p *peer) {
-			if c := p.current(); express != nil && c != nil && c.confirmed {
-				c.express(express, buffer, out.at)
-				if lane != wire.Bulk {
-					p.remember(out)
-				}
-			} else if !p.post(m, data, out.at) {
-				p.send(out)
-				queued = true
-			}
-		})
-	}
-	if queued && t.oneProcessor && lane != wire.Bulk {
-		t.yield()
-	}
-}
-
-// paced reports whether the sender of m bounds its rate, and repeats it if it must.
-// A congestion window would cost such a message whole round trips.
-func paced(m wire.Message) bool {
-	switch m.(type) {
-	case *wire.Proposal, *wire.Chunk:
-		return true
-	}
-	return false
-}
-
-// yield lets what was just queued reach the socket. A packet passes through three
-// goroutines, and with one processor none of them would run while the caller
-// goes on to a pairing or an fdatasync: a relay would sign before it relays.
-func (t *Transport) yield() {
-	progress := func() uint64 { return t.handedOver.Load() + t.socket.packetsSent.Load() }
-	// The scheduler now and then resumes a goroutine that has yielded ahead of
-	// the others, so one quiet turn does not show that they are done.
-	for turns, quiet := 0, 0; turns < 32 && quiet < 2; turns++ {
-		before := progress()
-		runtime.Gosched()
-		if quiet++; progress() != before {
-			quiet = 0
-		}
+		t.with(name, func(p *peer) { p.send(lane, frames, now) })
 	}
 }
 
 // Locate implements [core.Net].
 func (t *Transport) Locate(name core.Peer, address string) {
-	t.with(name, func(p *peer) { p.locate(address) })
+	t.with(name, func(p *peer) { p.locate(address, time.Now()) })
 }
 
 // Keep implements [core.Net].
@@ -271,37 +167,30 @@ func (t *Transport) Keep(names []core.Peer) {
 
 // Probe implements [core.Net].
 func (t *Transport) Probe(name core.Peer) {
-	t.with(name, func(p *peer) { p.probe(p.addr, forMachine) })
+	t.with(name, func(p *peer) { p.ping(p.addr, forMachine, time.Now()) })
 }
 
-// Admit implements [core.Net]. It closes the connections of those who are left out.
+// Admit implements [core.Net].
 func (t *Transport) Admit(rosters ...*cosign.Roster) {
-	shown := t.identity.key()
-	t.identity.rosters.Store(&rosters)
-	t.socket.open()
-	rekeyed := !shown.Equal(t.identity.key())
-	t.withEach(func(p *peer) {
-		for _, c := range p.conns {
-			if rekeyed {
-				time.AfterFunc(t.renewWithin/16+rand.N(t.renewWithin), func() { p.renew(c) })
-			}
-			if err := t.identity.check(p.name, c.key); err != nil {
-				c.close(codeRefused, err.Error())
-			}
-		}
-	})
+	t.keyring.admit(rosters)
+	t.withEach(func(p *peer) { p.rekey() })
+	t.begin()
 }
 
 // Stats returns the transport's counters.
 func (t *Transport) Stats() Stats {
 	s := Stats{
-		Connections: int(t.connections.Load()), Dials: t.dials.Load(),
-		Refused:   t.gate.refused.Load() + t.identity.refused.Load(),
-		Malformed: t.malformed.Load(), Dropped: t.dropped.Load(),
-		PacketsSent: t.socket.packetsSent.Load(),
-		BytesSent:   t.socket.bytesSent.Load(), BytesReceived: t.socket.bytesReceived.Load(),
+		Refused: t.refused.Load(), Malformed: t.malformed.Load(), Dropped: t.dropped.Load(),
+		PacketsSent: t.socket.packetsSent.Load(), PacketsResent: t.resent.Load(),
+		BytesSent: t.socket.bytesSent.Load(), BytesReceived: t.socket.bytesReceived.Load(),
 		Sent: map[string]uint64{},
 	}
+	lately := time.Now().Add(-time.Minute)
+	t.withEach(func(p *peer) {
+		if p.heard.After(lately) {
+			s.Peers++
+		}
+	})
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for kind, n := range t.sent {
@@ -310,19 +199,10 @@ func (t *Transport) Stats() Stats {
 	return s
 }
 
-// Close says goodbye to every peer and closes the socket.
+// Close closes the socket.
 func (t *Transport) Close() {
-	t.cancel()
-	var closing sync.WaitGroup
-	t.withEach(func(p *peer) {
-		for _, c := range p.conns {
-			closing.Go(func() { c.CloseWithError(codeDone, "shutting down") })
-		}
-	})
-	closing.Wait()
-	t.socket.open()
-	t.quic.Close()
-	t.socket.Close()
+	t.close()
+	t.socket.port.Close()
 }
 
 // with calls f with the peer of that name locked, and makes it if there is none.
@@ -346,5 +226,12 @@ func (t *Transport) withEach(f func(*peer)) {
 	t.mu.Unlock()
 	for _, p := range peers {
 		p.use(f)
+	}
+}
+
+// warn tells the operator of something that others can make happen at will.
+func (t *Transport) warn(what string, details ...any) {
+	if t.warnings.Allow() {
+		t.log.Warn(what, details...)
 	}
 }

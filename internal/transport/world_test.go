@@ -43,15 +43,19 @@ func (n *testNode) hasLogged(text string) bool {
 	return strings.Contains(n.logged.String(), text)
 }
 
-func start(t testing.TB, self core.Peer, listen string, keys ...ed25519.PrivateKey) *testNode {
-	t.Helper()
+func start(t testing.TB, self core.Peer, address string, keys ...ed25519.PrivateKey) *testNode {
+	n := listen(t, self, address, keys...)
+	n.Admit(network.Roster)
+	return n
+}
+
+func listen(t testing.TB, self core.Peer, address string, keys ...ed25519.PrivateKey) *testNode {
 	n := new(testNode)
 	var err error
-	if n.Transport, err = Listen(Config{Self: self, Keys: keys, Listen: listen, Log: slog.New(slog.NewTextHandler(n, nil))}); err != nil {
+	if n.Transport, err = Listen(Config{Self: self, Keys: keys, Listen: address, Log: slog.New(slog.NewTextHandler(n, nil))}); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(n.Close)
-	n.Admit(network.Roster)
 	return n
 }
 
@@ -59,13 +63,18 @@ func witness(t testing.TB, i int) *testNode {
 	return start(t, core.Peer(fmt.Sprint("w", i)), "127.0.0.1:0", network.TransportKeys[i])
 }
 
-// crash ends n without a word to its peers.
-func (n *testNode) crash() { n.socket.Close() }
+func replica(t testing.TB) *testNode {
+	c := testnet.Must(net.ListenPacket("udp", "127.0.0.1:0"))
+	address := c.LocalAddr().String()
+	c.Close()
+	return start(t, core.Replica(address), address, network.Authority.PrivateKey())
+}
+
+func (n *testNode) addr() netip.AddrPort { return netip.MustParseAddrPort(n.Address()) }
 
 // A link stands between two nodes, and treats their packets as it is told to.
 type link struct {
 	cut           [2]atomic.Bool // what the first node sends, and the second
-	probesPass    atomic.Bool    // through a cut
 	to            [2]atomic.Pointer[netip.AddrPort]
 	loss          float64
 	delay, jitter time.Duration
@@ -90,7 +99,7 @@ func (l *link) join(t testing.TB, a, b *testNode) *link {
 				}
 				forward := func() { sockets[1-to].WriteToUDPAddrPort(packet[:n], *l.to[to].Load()) }
 				switch {
-				case l.cut[1-to].Load() && !(l.probesPass.Load() && packet[0] == probeByte), rand.Float64() < l.loss:
+				case l.cut[1-to].Load(), rand.Float64() < l.loss:
 				case l.delay == 0:
 					forward()
 				default:
@@ -106,7 +115,7 @@ func (l *link) join(t testing.TB, a, b *testNode) *link {
 
 // plug puts n at one end of the link.
 func (l *link) plug(end int, n *testNode) {
-	address := netip.MustParseAddrPort(n.Address())
+	address := n.addr()
 	l.to[end].Store(&address)
 }
 
@@ -119,8 +128,15 @@ func pair(t testing.TB) (a, b *testNode, l *link) {
 
 // One message for each lane, numbered n.
 func datagram(n uint64) wire.Message { return &wire.Piece{Round: wire.Round{Number: n}} }
-func stream(n uint64) wire.Message   { return &wire.Want{Number: n} }
-func bulk(n uint64) wire.Message     { return &wire.Chunk{Index: int(n), Data: make([]byte, 8<<10)} }
+func paced(n uint64) wire.Message    { return &wire.Chunk{Index: int(n), Data: make([]byte, 8<<10)} }
+func stream(n uint64) wire.Message   { return &wire.Assigned{Version: n} }
+func bulk(n uint64) wire.Message     { return part(n, 8<<10) }
+
+func part(n uint64, size int) wire.Message {
+	data := make([]byte, size)
+	rand.NewChaCha8([32]byte{byte(n)}).Read(data)
+	return &wire.Part{Call: wire.Call{Head: n}, Data: data}
+}
 
 // await returns once n has received m from that peer, and discards all before it.
 func (n *testNode) await(t testing.TB, from *testNode, m wire.Message) {
@@ -170,4 +186,40 @@ func (n *testNode) inspect(other *testNode, look func(*peer) bool) (ok bool) {
 	return ok
 }
 
-func isMute(p *peer) bool { return p.current() != nil && p.current().mute }
+func (n *testNode) known() (peers int) {
+	n.withEach(func(*peer) { peers++ })
+	return peers
+}
+
+// A tap is a bare socket, which sees what is sent to it and can send anything.
+type tap struct{ *net.UDPConn }
+
+func newTap(t testing.TB) tap {
+	c := testnet.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	c.SetReadBuffer(4 << 20)
+	t.Cleanup(func() { c.Close() })
+	return tap{c}
+}
+
+func (c tap) next() []byte {
+	packet := make([]byte, 1500)
+	c.SetReadDeadline(time.Now().Add(patience))
+	return packet[:testnet.Must(c.Read(packet))]
+}
+
+// record returns the packet in which n sends m to a peer.
+func (c tap) record(n *testNode, to core.Peer, m wire.Message) []byte {
+	n.Locate(to, c.LocalAddr().String())
+	n.Send(m, to)
+	return c.next()
+}
+
+// play sends packets, and returns once n has dealt with them.
+func (c tap) play(n *testNode, packets ...[]byte) {
+	probe := append([]byte{probeByte}, make([]byte, probeSize-1)...)
+	for _, packet := range append(packets, probe) {
+		c.WriteToUDPAddrPort(packet, n.addr())
+	}
+	for c.next()[0] != echoByte {
+	}
+}

@@ -7,12 +7,12 @@ import (
 )
 
 func init() {
-	register(1, Stream, new(Proposal))
+	register(1, Paced, new(Proposal))
 	register(2, Datagram, new(Piece))
 	register(3, Datagram, new(Published))
 	register(4, Datagram, new(Held))
-	register(5, Stream, new(AskPending))
-	register(6, Stream, new(Pending))
+	register(5, Datagram, new(AskPending))
+	register(6, Datagram, new(Pending))
 }
 
 // MaxInline bounds the changes that ride in a proposal.

@@ -6,7 +6,7 @@ func init() {
 	register(20, Stream, new(Offer))
 	register(21, Stream, new(Have))
 	register(22, Datagram, new(Want))
-	register(23, Bulk, new(Chunk))
+	register(23, Paced, new(Chunk))
 	register(24, Stream, new(Lack))
 }
 

@@ -13,8 +13,16 @@ import (
 	"reflect"
 )
 
-// Protocol names this version of the messages in the TLS handshake.
-const Protocol = "halden/1"
+// Version counts the changes to these messages, and to the packets that carry
+// them, that an older node could not follow. Protocol is its name.
+const (
+	Version  = 2
+	Protocol = "halden/2"
+)
+
+// MaxInTransit is how many of one peer's messages a node puts together at a time.
+// If more are on their way, reordered packets keep pushing each other out.
+const MaxInTransit = 32
 
 // MaxSize bounds an encoded message. Anything larger travels in chunks.
 const MaxSize = 256 << 10
@@ -29,16 +37,29 @@ type Message interface {
 type Lane uint8
 
 const (
-	// Datagram is for small messages that are better lost than late. One that
-	// does not fit in a packet takes the Stream lane.
+	// Datagram is for small messages that are better lost than late.
 	Datagram Lane = iota
-	// Stream is for messages that are on a statement's way to being published.
-	// Of these, a [Proposal] that is not very large is sent once and may be lost.
+	// Paced is for larger ones whose sender bounds their rate, and repeats them if
+	// it must. A congestion window would cost them whole round trips.
+	Paced
+	// Stream is for messages that are worth repeating for a moment until they
+	// have arrived. They may still overtake each other.
 	Stream
-	// Bulk is for transfers, which must never hold up the other lanes. Of these,
-	// a [Chunk] is sent once and may be lost.
+	// Bulk is the same for transfers, which must never hold up the other lanes.
 	Bulk
 )
+
+// For returns the lane that a message of that size really takes. One of too many
+// packets would too often be lost if it were sent only once.
+func (l Lane) For(size int) Lane {
+	if l == Datagram && size > 1200 || l == Paced && size > 48<<10 {
+		return Stream
+	}
+	return l
+}
+
+// Resent reports whether the transport repeats what is lost in this lane.
+func (l Lane) Resent() bool { return l >= Stream }
 
 type kind struct {
 	tag  byte

@@ -13,16 +13,16 @@ import (
 // singly is as late here as it would be on a real processor. The prices of BLS
 // are the design's measurements; the others are round figures.
 const (
-	signCost      = 190 * time.Microsecond
-	verifyCost    = 1040 * time.Microsecond
-	decodeCost    = 17 * time.Microsecond // of a piece
-	keyCost       = 900 * time.Nanosecond // to add one to a sum
-	ed25519Cost   = 50 * time.Microsecond
-	sendCost      = 20 * time.Microsecond
-	receiveCost   = 20 * time.Microsecond
-	wakeCost      = 2 * time.Microsecond
-	handshakeCost = time.Millisecond
-	syncWait      = 2 * time.Millisecond
+	signCost    = 190 * time.Microsecond
+	verifyCost  = 1040 * time.Microsecond
+	decodeCost  = 17 * time.Microsecond // of a piece
+	keyCost     = 900 * time.Nanosecond // to add one to a sum
+	ed25519Cost = 50 * time.Microsecond
+	sendCost    = 20 * time.Microsecond
+	receiveCost = 20 * time.Microsecond
+	wakeCost    = 2 * time.Microsecond
+	meetingCost = 100 * time.Microsecond // working out the key for a peer
+	syncWait    = 2 * time.Millisecond
 
 	replicaCores = 4 // among which a replica shares a search for liars
 )

@@ -9,20 +9,17 @@ import (
 	"halden.example/halden/internal/wire"
 )
 
-// The network is a model of package transport over a scenario's packets. A
-// connection costs a round trip to open, and one more to find out that the old
-// one is dead. On it, a lost datagram is gone, while a lost packet of a stream
-// holds that stream up until it has been sent again.
+// The network is a model of package transport over a scenario's packets. A message
+// that is sent once is gone if it loses more packets than its parity makes up for.
+// Any other is late by as many timeouts as its unluckiest packet needs.
 const (
-	packetPayload  = 1250
-	packetOverhead = 80 // IP, UDP and QUIC
-	expressPackets = 40 // a proposal or a chunk of up to this many goes as datagrams, with one for parity
-	windowPackets  = 10 // what a connection that loses packets passes in a round trip
-	ackDelay       = 25 * time.Millisecond
-	firstTimeout   = 200 * time.Millisecond // of a handshake
-	idleTimeout    = 8 * time.Second
+	packetPayload  = 1280
+	packetOverhead = 90  // IP, UDP and the seal
+	receiptSize    = 100 // with those
+	windowPackets  = 64  // what a lane that resends passes in a round trip
+	receiptSlack   = 40 * time.Millisecond
 	staleAfter     = 2500 * time.Millisecond // in a queue
-	probeEvery     = 500 * time.Millisecond  // how soon such a peer is found to be back
+	retryEvery     = time.Second             // at the slowest, to a peer that does not answer
 	maxWaiting     = 64
 )
 
@@ -30,22 +27,11 @@ const (
 type link struct {
 	peer     *node
 	located  bool
-	kept     bool
-	conn     *conn
+	met      bool
 	waiting  []parcel
 	shutOut  time.Duration // until when, for a malformed message
 	flushing bool
-	lanes
-}
-
-// lanes says when each may next send, and when its last message arrives.
-type lanes struct{ window, tail [wire.Bulk + 1]time.Duration }
-
-// A conn is shared by the links at its two ends.
-type conn struct {
-	boots       int // the sum of its ends' boots
-	ready, used time.Duration
-	ends        [2]*link
+	window   [wire.Bulk + 1]time.Duration // when each lane may next send
 }
 
 // A parcel is a message on its way. It has been encoded and decoded once, and
@@ -69,7 +55,7 @@ func (n *node) linkTo(peer *node) *link {
 	l := n.linkOf[peer.id]
 	if l == nil {
 		l = &link{peer: peer, located: peer.isReplica()}
-		n.linkOf[peer.id], n.links = l, append(n.links, l)
+		n.linkOf[peer.id] = l
 	}
 	return l
 }
@@ -94,82 +80,33 @@ func (n *node) SendRaw(lane wire.Lane, data []byte, to ...core.Peer) {
 }
 
 func (n *node) post(p parcel, to []core.Peer) {
-	_, proposal := p.message.(*wire.Proposal)
-	if _, chunk := p.message.(*wire.Chunk); (proposal || chunk) && p.size <= expressPackets*packetPayload {
-		p.lane = wire.Datagram
-	} else if p.lane == wire.Datagram && p.size > packetPayload {
-		p.lane = wire.Stream
-	}
+	p.lane = p.lane.For(p.size)
 	for _, name := range to {
 		peer := n.world.byName[name]
 		if peer == nil || peer == n {
 			continue
 		}
-		n.spend(sendCost)
+		l := n.linkTo(peer)
+		if n.spend(sendCost); !l.met {
+			n.spend(meetingCost)
+			l.met = true
+		}
 		p.sent = n.time()
 		n.world.observer.sent(n, peer, p.message)
-		l := n.linkTo(peer)
-		// The transport mails during any handshake. Here a short one is waited for.
-		if (l.conn == nil || l.conn.ready > p.sent+staleAfter) && n.mail(l, p) {
-			continue
-		}
-		if len(l.waiting) == 0 && n.connect(l) {
+		if n.passes(l) {
 			n.transmit(l, p)
-		} else if p.lane != wire.Datagram || l.conn == nil || peer.down() {
+		} else if p.lane.Resent() || !l.located {
 			l.waiting = append(l.waiting[max(0, len(l.waiting)-maxWaiting):], p)
 			n.retry(l)
+		} else {
+			n.emit(p.size)
 		}
 	}
 }
 
-// mail sends a sample's question or answer between witnesses as signed packets,
-// which need no connection. It reports whether p is one of those.
-func (n *node) mail(l *link, p parcel) bool {
-	_, question := p.message.(*wire.AskPending)
-	_, answer := p.message.(*wire.Pending)
-	w, peer := n.world, l.peer
-	if n.isReplica() || peer.isReplica() || !answer && !(question && l.located) {
-		return false
-	}
-	n.spend(ed25519Cost)
-	n.sentBytes += p.size + packetOverhead
-	for range 1 + p.size/packetPayload {
-		if peer.down() || !n.reaches(peer) || !peer.admits(n) || w.lost(n, peer) {
-			return true
-		}
-	}
-	n.dispatch(peer, p, n.time()+w.delay(n, peer)+w.jitter(w.scenario.Network.Jitter.D()))
-	return true
-}
-
-// connect reports whether l has a connection, which it opens if it can.
-func (n *node) connect(l *link) bool {
-	w, peer, now := n.world, l.peer, n.time()
-	if peer.down() || !n.reaches(peer) || now < l.shutOut {
-		return false
-	}
-	c := l.conn
-	if c != nil && c.boots == n.boot+peer.boot && (now < c.used+idleTimeout || c.ends[0].kept || c.ends[1].kept) {
-		return true
-	}
-	if !l.located || !peer.reaches(n) || !n.admits(peer) || !peer.admits(n) {
-		return false
-	}
-	trip := w.delay(n, peer) + w.delay(peer, n)
-	ready := now + trip + handshakeCost
-	if c != nil && c.boots != n.boot+peer.boot {
-		ready += trip
-	}
-	for range 4 { // the packets of a handshake
-		ready += w.resends(n, peer, firstTimeout)
-	}
-	back := peer.linkTo(n)
-	l.conn = &conn{boots: n.boot + peer.boot, ready: ready, used: now, ends: [2]*link{l, back}}
-	back.conn, back.located = l.conn, true
-	l.lanes, back.lanes = lanes{}, lanes{}
-	n.sentBytes += 3 * packetPayload
-	peer.sentBytes += 2 * packetPayload
-	return true
+// passes reports whether what is sent on l can be heard at its far end.
+func (n *node) passes(l *link) bool {
+	return l.located && !l.peer.down() && n.reaches(l.peer) && n.admits(l.peer) && l.peer.admits(n)
 }
 
 // retry looks again for a peer that is out of reach, while messages wait for it.
@@ -178,7 +115,7 @@ func (n *node) retry(l *link) {
 		return
 	}
 	l.flushing = true
-	n.world.push(n.time()+probeEvery/2+n.world.jitter(probeEvery/2), event{node: n, boot: n.boot, do: func() {
+	n.world.push(n.time()+retryEvery/2+n.world.jitter(retryEvery/2), event{node: n, boot: n.boot, do: func() {
 		l.flushing = false
 		n.flush(l)
 	}})
@@ -188,7 +125,7 @@ func (n *node) flush(l *link) {
 	l.waiting = slices.DeleteFunc(l.waiting, func(p parcel) bool { return n.time()-p.sent > p.patience() })
 	switch {
 	case len(l.waiting) == 0:
-	case n.paused() || !n.connect(l):
+	case n.paused() || !n.passes(l):
 		n.retry(l)
 	default:
 		for _, p := range l.waiting {
@@ -198,54 +135,47 @@ func (n *node) flush(l *link) {
 	}
 }
 
+// emit charges the node's uplink for a message, and returns its size in packets and bytes.
+func (n *node) emit(size int) (packets, bytes int) {
+	packets = 1 + size/packetPayload
+	bytes = size + packets*packetOverhead
+	n.sentBytes += bytes
+	n.sentMessages++
+	n.uplink = max(n.uplink, n.time()) + n.timeToPass(bytes)
+	return packets, bytes
+}
+
 func (n *node) transmit(l *link, p parcel) {
 	w, peer := n.world, l.peer
-	if n.time() < l.conn.ready {
-		p.lane = max(p.lane, wire.Stream) // there are no keys for datagrams yet
-	}
 	if l.window[p.lane]-p.sent > p.patience() {
 		return // it went stale in the queue
 	}
-	packets := 1 + p.size/packetPayload
 	parity := 0
-	if p.lane == wire.Datagram && packets >= 3 {
+	if !p.lane.Resent() && p.size >= 2*packetPayload {
 		parity = 1
 	}
-	size := p.size + packets*packetOverhead + parity*packetPayload
-	n.sentBytes += size
-	n.sentMessages++
-	if p.lane != wire.Datagram {
-		peer.sentBytes += packetOverhead * (packets + 1) / 2 // acknowledgements
-	}
-
-	way := w.delay(n, peer)
-	trip := way + w.delay(peer, n)
-	n.uplink = max(n.uplink, n.time()) + n.timeToPass(size)
-	leaves := max(n.uplink, l.conn.ready)
-	l.conn.used = leaves
-	if w.loss(n, peer) > 0 && p.lane != wire.Datagram {
+	var packets int
+	packets, p.size = n.emit(p.size + parity*packetPayload)
+	way, leaves := w.delay(n, peer), n.uplink
+	if p.lane.Resent() {
+		trip := way + w.delay(peer, n)
+		peer.sentBytes += receiptSize
 		l.window[p.lane] = max(l.window[p.lane], leaves-trip) + time.Duration(packets)*trip/windowPackets
-		leaves = max(leaves, l.window[p.lane])
-	}
-	arrives := leaves + way + w.jitter(w.scenario.Network.Jitter.D())
-	if p.lane == wire.Datagram {
-		for range packets + parity {
+		var held time.Duration
+		for range packets {
+			held = max(held, w.resends(n, peer, trip*5/4+receiptSlack))
+		}
+		leaves = max(leaves, l.window[p.lane]) + held
+	} else {
+		for range packets {
 			if w.lost(n, peer) {
 				if parity--; parity < 0 {
 					return
 				}
 			}
 		}
-	} else {
-		var held time.Duration
-		for range packets {
-			held = max(held, w.resends(n, peer, trip+2*w.scenario.Network.Jitter.D()+ackDelay))
-		}
-		arrives = max(arrives+held, l.tail[p.lane])
-		l.tail[p.lane] = arrives
 	}
-	p.size = size
-	n.dispatch(peer, p, arrives)
+	n.dispatch(peer, p, leaves+way+w.jitter(w.scenario.Network.Jitter.D()))
 }
 
 // dispatch has p arrive, as often and as late as the weather likes.
@@ -263,9 +193,10 @@ func (n *node) arrive(e event) {
 		return
 	} else if e.message == nil {
 		l.shutOut = w.now + 10*time.Second
-		back := e.from.linkTo(n)
-		l.conn, back.conn, back.shutOut = nil, nil, l.shutOut
 		return
+	} else if _, echo := e.message.(*wire.Echo); !echo && !l.located {
+		l.located = true
+		n.flush(l)
 	}
 	n.downlink = max(n.downlink, w.now) + n.timeToPass(e.size)
 	if e.size > 0 && n.downlink > w.now+time.Millisecond {
@@ -291,46 +222,19 @@ func (n *node) timeToPass(bytes int) time.Duration {
 func (n *node) Locate(name core.Peer, address string) {
 	if peer := n.world.byName[name]; peer != nil && peer != n && address == peer.address() {
 		l := n.linkTo(peer)
-		if l.located = true; l.kept {
-			n.connect(l)
-		}
+		l.located = true
 		n.flush(l)
 	}
 }
 
-// Keep implements [core.Net].
-func (n *node) Keep(peers []core.Peer) {
-	for _, l := range n.kept {
-		if l.kept = false; l.conn != nil {
-			l.conn.used = n.time()
-		}
-	}
-	n.kept = n.kept[:0]
-	for _, name := range peers {
-		if peer := n.world.byName[name]; peer != nil && peer != n {
-			l := n.linkTo(peer)
-			l.kept, n.kept = true, append(n.kept, l)
-			n.connect(l)
-		}
-	}
-}
-
-// redial has those who keep a connection to n open it again, now that n is back.
-func (n *node) redial() {
-	w := n.world
-	for _, old := range n.links {
-		peer := old.peer
-		if l := peer.linkOf[n.id]; l != nil && l.kept {
-			w.push(w.now+w.jitter(4*probeEvery), event{node: peer, boot: peer.boot, do: func() { peer.connect(l) }})
-		}
-	}
-}
+// Keep implements [core.Net]. No simulated router forgets a path.
+func (n *node) Keep([]core.Peer) {}
 
 // Probe implements [core.Net].
 func (n *node) Probe(name core.Peer) {
 	w, peer := n.world, n.world.byName[name]
-	if peer == nil || peer == n || peer.down() || peer.paused() || !n.linkTo(peer).located ||
-		!n.reaches(peer) || !peer.reaches(n) || w.lost(n, peer) || w.lost(peer, n) {
+	if peer == nil || peer == n || peer.paused() || !n.passes(n.linkTo(peer)) ||
+		!peer.reaches(n) || w.lost(n, peer) || w.lost(peer, n) {
 		return
 	}
 	jitter := w.scenario.Network.Jitter.D()
@@ -339,14 +243,7 @@ func (n *node) Probe(name core.Peer) {
 }
 
 // Admit implements [core.Net].
-func (n *node) Admit(rosters ...*cosign.Roster) {
-	n.admitted = rosters
-	for _, l := range n.links {
-		if l.conn != nil && !n.admits(l.peer) {
-			l.conn, l.peer.linkTo(n).conn = nil, nil
-		}
-	}
-}
+func (n *node) Admit(rosters ...*cosign.Roster) { n.admitted = rosters }
 
 func (n *node) admits(peer *node) bool {
 	return slices.ContainsFunc(n.admitted, func(r *cosign.Roster) bool {

@@ -51,7 +51,6 @@ type node struct {
 	spins   int
 
 	linkOf           map[int]*link
-	links, kept      []*link
 	admitted         []*cosign.Roster
 	uplink, downlink time.Duration // until when they are taken
 
@@ -106,8 +105,7 @@ func (n *node) start() {
 	w.note("%s starts", n)
 	n.boot++
 	n.inbox, n.wakeAt, n.alarmAt, n.offered = nil, 0, never, 0
-	n.redial()
-	n.linkOf, n.links, n.kept, n.admitted = map[int]*link{}, nil, nil, nil
+	n.linkOf, n.admitted = map[int]*link{}, nil
 	n.disk.OnWrite(n.onWrite)
 	w.observer.starting(n)
 	n.guard(func() {
