@@ -22,6 +22,7 @@ type simulateFlags struct {
 	playFlags
 	out, trace, with string
 	wholeZone        bool
+	cores            uint
 	first, seeds     uint64
 }
 
@@ -45,6 +46,7 @@ and replays exactly. With a file it plays that scenario, to the same report as r
 	flags := cmd.Flags()
 	flags.StringVar(&f.out, "out", "", "with a file: the `folder` for the report and the history")
 	flags.BoolVar(&f.wholeZone, "whole-zone", false, "with a file: give every witness the whole zone, at several MiB each")
+	flags.UintVar(&f.cores, "cores", 0, "with a file: make the witnesses share `N` processors (default: one each)")
 	flags.Uint64Var(&f.first, "seed", 1, "the first `seed`")
 	flags.Uint64Var(&f.seeds, "seeds", 1, "how many seeds to play")
 	flags.StringVar(&f.with, "with", "", "skip the seeds that have no such `fault`, such as wipe or equivocate")
@@ -84,7 +86,9 @@ func (f *simulateFlags) playFile(cmd *cobra.Command, path string, trace io.Write
 	if err != nil {
 		return err
 	}
-	r, h, err := sim.Play(cmd.Context(), s, sim.Options{Data: f.data, Shape: shape, CoSi: f.tree == cosi.Name, WholeZone: f.wholeZone, Trace: trace})
+	r, h, err := sim.Play(cmd.Context(), s, sim.Options{
+		Data: f.data, Shape: shape, CoSi: f.tree == cosi.Name, WholeZone: f.wholeZone, Cores: int(f.cores), Trace: trace,
+	})
 	if err != nil {
 		return err
 	}

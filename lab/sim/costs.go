@@ -30,6 +30,11 @@ const (
 func (n *node) spend(cpu time.Duration) {
 	n.cpu += cpu
 	n.busy = n.time() + cpu
+	if w := n.world; len(w.cores) > 0 && !n.isReplica() {
+		free := &w.cores[n.id%len(w.cores)]
+		*free = max(*free, w.now) + cpu
+		n.busy = max(n.busy, *free)
+	}
 }
 
 // pricedCrypto is the stand-in, at the price of BLS.

@@ -23,7 +23,10 @@ type Options struct {
 	// WholeZone starts the log from all of the scenario's zone. Every witness
 	// holds its own copy, so by default the log starts from a few names of it.
 	WholeZone bool
-	Trace     io.Writer
+	// Cores, if not 0, is how many processors the witnesses share, as they do on one
+	// machine. Then whatever makes work for some of them slows them all.
+	Cores int
+	Trace io.Writer
 }
 
 // fewNames is the size of the first snapshot, unless it is the whole zone.
@@ -46,6 +49,7 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report,
 	w := newWorld(plan{
 		scenario: s, places: places, keys: standin.NewNetwork(s.Witnesses, s.Threshold),
 		zone: first, names: names, shape: o.Shape, cosi: o.CoSi, trace: o.Trace, warmUp: 10,
+		cores: make([]time.Duration, o.Cores),
 	})
 	w.every(0, 100*time.Millisecond, func() bool {
 		if ctx.Err() != nil {

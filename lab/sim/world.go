@@ -50,6 +50,7 @@ type plan struct {
 	shape    tree.Shape
 	cosi     bool
 	trace    io.Writer
+	cores    []time.Duration // if witnesses share processors: until when each is taken
 
 	tuning     tuning
 	succession *succession // nil unless the roster changes
