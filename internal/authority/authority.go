@@ -115,6 +115,7 @@ type reign struct {
 	forwarded map[cosign.Hash]bool // entries that it has proposed for others, and not yet applied
 	proposed  []*agenda.Change     // the changes among them, in order
 	issuer
+	holders  []core.Peer // who were the first to hold the last certificate
 	offers   []*offer
 	inquiry  *inquiry
 	adopting uint64 // the last number that it has proposed to adopt, until that is applied

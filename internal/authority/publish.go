@@ -15,9 +15,9 @@ const (
 	// seconds ahead. Any sooner, and it would double the work of rounds that are only slow.
 	restampEvery = 2700 * time.Millisecond
 
-	// Of the holdersAsked nearest signers, holdersNeeded must have a certificate on
-	// disk before anyone is served it. Then it outlives the whole authority.
-	holdersAsked  = 6
+	// A certificate is served once holdersNeeded witnesses have it on disk. Then it
+	// outlives the whole authority.
+	holdersAsked  = 4 // of the nearest signers, and as many from further off
 	holdersNeeded = 3
 	holdPatience  = 60 * time.Millisecond
 )
@@ -120,20 +120,10 @@ func (r *Replica) publish() {
 
 func (r *Replica) askToHold(l *link, earlier []*link) {
 	if !r.now.Before(l.askAgain) {
-		signers := l.certificate.Aggregate.Signers
-		ask := r.root.Nearest(holdersAsked, signers)
 		if l.asked == 0 {
 			l.askedFrom = map[core.Peer]bool{}
-		} else {
-			// The nearest may all have failed together, and in a small roster too few
-			// signers may be left. Any witness holds a certificate as well as they do.
-			for range holdersAsked {
-				if p := core.Witness(r.head.Roster, r.env.Rand.IntN(len(r.head.Roster.Witnesses))); !slices.Contains(ask, p) {
-					ask = append(ask, p)
-				}
-			}
 		}
-		ask = slices.DeleteFunc(ask, func(p core.Peer) bool { return slices.Contains(l.holders, p) })
+		ask := r.likelyHolders(l)
 		for _, p := range ask {
 			l.askedFrom[p] = true
 		}
@@ -153,6 +143,21 @@ func (r *Replica) askToHold(l *link, earlier []*link) {
 	r.due(l.askAgain)
 }
 
+// likelyHolders chooses whom to ask. The nearest may all have failed together, or be
+// stalling, so some others are always tried, and those who were quickest are kept.
+func (r *Replica) likelyHolders(l *link) []core.Peer {
+	signers := l.certificate.Aggregate.Signers
+	ask := slices.Concat(r.reign.holders, r.root.Nearest(holdersAsked, signers), r.root.Nearby(holdersAsked, signers))
+	if l.asked > 0 {
+		// In a small roster too few signers may be left. Any witness will do as well.
+		for range 2 * holdersNeeded {
+			ask = append(ask, core.Witness(r.head.Roster, r.env.Rand.IntN(len(r.head.Roster.Witnesses))))
+		}
+	}
+	slices.Sort(ask)
+	return slices.DeleteFunc(slices.Compact(ask), func(p core.Peer) bool { return slices.Contains(l.holders, p) })
+}
+
 // lacksHolders reports whether the next certificate has been offered beyond the
 // nearest signers, in vain. Relays bring pieces from witnesses that the leader
 // cannot reach, but holders must answer it themselves.
@@ -162,6 +167,8 @@ func (r *Replica) lacksHolders() bool {
 
 func (r *Replica) onHeld(from core.Peer, number uint64) {
 	if l := r.link(number); l != nil && l.askedFrom[from] && !slices.Contains(l.holders, from) {
-		l.holders = append(l.holders, from)
+		if l.holders = append(l.holders, from); len(l.holders) == holdersNeeded && r.reign != nil {
+			r.reign.holders = slices.Clone(l.holders)
+		}
 	}
 }

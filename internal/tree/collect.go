@@ -23,9 +23,9 @@ func (r *Root) Collect(p *wire.Proposal) {
 			relays = append(relays, c.witness)
 		}
 	}
-	r.ask(o.carried, relays)
+	r.askRelays(o, relays...)
 	scouts := slices.SortedFunc(maps.Keys(o.scouts), func(a, b *witness) int { return a.index - b.index })
-	r.ask(p, slices.Concat(scouts, scouts))
+	r.ask(o, slices.Concat(scouts, scouts)...)
 	// The distant ones first, since the round will be waiting for them.
 	for _, t := range slices.Backward(o.tallies) {
 		if o.star || !t.group.trusted() {
@@ -33,7 +33,6 @@ func (r *Root) Collect(p *wire.Proposal) {
 		}
 	}
 	r.counters.Rounds++
-	r.counters.AskedDirectly += uint64(len(scouts))
 
 	if r.rounds = append(r.rounds, o); len(r.rounds) > 2*maxRounds {
 		r.rounds = slices.Delete(r.rounds, 0, 1)
@@ -66,6 +65,7 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 			o.expected++
 		}
 	}
+	o.slow = o.delay+r.relayTrip() > directDelay
 	if o.star = r.wantsStar(o); o.star {
 		o.slack = min(max(o.delay*3/2, deadlineSlack), longestSlack)
 	}
@@ -146,15 +146,24 @@ func (o *round) spareOf(g *group) *relay {
 	return spare
 }
 
-// ask sends p to witnesses. A large proposal for many would fill the leader's link
+// askRelays gives relays the round to carry.
+func (r *Root) askRelays(o *round, relays ...*witness) {
+	if len(relays) > 0 {
+		r.env.Net.Send(o.carried, peersOf(relays)...)
+	}
+}
+
+// ask sends the proposal directly. A large one for many would fill the leader's link
 // and keep it from Raft, so that goes without its changes. The witnesses fetch
 // those, from each other if they can, and at a pace that the leader can keep.
-func (r *Root) ask(p *wire.Proposal, witnesses []*witness) {
+func (r *Root) ask(o *round, witnesses ...*witness) {
 	if len(witnesses) == 0 {
 		return
 	}
-	if size := len(p.Changes); size >= largeProposal && !p.Relay && !r.allowance.AllowN(r.env.Clock.Now(), size*len(witnesses)) {
+	p := o.proposal
+	if size := len(p.Changes); size >= largeProposal && !o.star && !r.allowance.AllowN(r.env.Clock.Now(), size*len(witnesses)) {
 		p = &wire.Proposal{Stamp: p.Stamp, Statement: p.Statement}
 	}
+	r.counters.AskedDirectly += uint64(len(witnesses))
 	r.env.Net.Send(p, peersOf(witnesses)...)
 }

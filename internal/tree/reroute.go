@@ -29,13 +29,13 @@ const (
 // the one is in the group's patience, and the other in the size of a volley.
 func (r *Root) askAt(o *round, t *tally) time.Time {
 	switch {
-	case t.owed > 0:
-		return t.askedAt.Add(copyGap)
 	case t.direct == 0 && !t.working():
 		// Even if the round is done: every witness should see every statement.
 		return o.after(t.patience)
 	case o.done || r.restamped(o):
 		return core.Never
+	case o.owesCopy(t):
+		return t.askedAt.Add(copyGap)
 	case t.direct == 0:
 		return o.after(max(t.patience, o.usual))
 	case t.direct < quickVolleys:
@@ -43,6 +43,12 @@ func (r *Root) askAt(o *round, t *tally) time.Time {
 	default:
 		return latest(t.askedAt.Add(max(t.patience, slowRetry)), r.turnOf(o))
 	}
+}
+
+// owesCopy reports whether t's last volley is unfinished. A group that has to be
+// asked again although many of it have answered is not slow, and gets two at least.
+func (o *round) owesCopy(t *tally) bool {
+	return t.direct > 0 && t.copies < o.copies || t.direct > 1 && t.copies < 2 && t.working()
 }
 
 // after returns a deadline, which moves if the round's own scouts are slow.
@@ -78,6 +84,9 @@ func (r *Root) watch(o *round, now time.Time) time.Time {
 			next = core.Earliest(next, at)
 		}
 		return !now.Before(at)
+	}
+	if o.copies = r.copies(o); o.slow && !o.done {
+		next = now.Add(copyGap) // the scouts of earlier rounds may yet show a loss
 	}
 	if !o.done && !o.dragging && due(o.after(o.usual)) {
 		o.dragging = true
@@ -124,11 +133,11 @@ func (r *Root) prompt(o *round, t *tally, now time.Time) {
 			silent = append(silent, c.witness)
 		}
 	}
-	r.ask(o.carried, silent)
+	r.askRelays(o, silent...)
 	if y := t.spare; y != nil && len(silent) > 0 && o.carrierOf[y.witness] == nil {
 		o.addCarrier(t, y)
 		t.hearBy = now.Sub(o.after(0)) + y.trip() + o.slack/2
-		r.ask(o.carried, []*witness{y.witness})
+		r.askRelays(o, y.witness)
 		return
 	}
 	if t.direct == 0 && !t.carried() {
@@ -145,35 +154,21 @@ func (t *tally) working() bool { return t.count*100 >= t.expected*workingPercent
 
 // askMissing begins or continues a volley to the members whose pieces the leader cannot use yet.
 func (r *Root) askMissing(o *round, t *tally, now time.Time) {
-	first := t.owed == 0
-	if first {
-		t.owed = r.copies(o)
-		if t.direct > 0 && t.working() {
-			t.owed = max(t.owed, 2) // their neighbours have answered, so it is not slowness
+	if !o.owesCopy(t) {
+		if t.direct == 0 && now.After(o.began) {
+			r.counters.Reroutes++
 		}
-		t.direct++
+		t.direct, t.copies = t.direct+1, 0
 	}
-	t.owed, t.askedAt = t.owed-1, now
+	t.copies, t.askedAt = t.copies+1, now
 
 	// Those who were given up may be back, and needed.
 	anyone := !o.done && (o.dragging || o.alarmed || o.star)
-	var missing []*witness
-	for _, w := range t.members {
-		switch {
-		case o.pieceOf[w.index] != nil || covers(t.best, w.index):
-		case o.scouts[w] == nil:
-			if w.expected(now) || anyone && w.contact.Address != "" {
-				missing = append(missing, w)
-			}
-		case first && now.Sub(o.began) > copyGap:
-			missing = append(missing, w, w) // always twice, or its answers would mean nothing
-		}
-	}
-	r.ask(o.proposal, missing)
-	if len(missing) > 0 && first && t.direct == 1 && now.After(o.began) {
-		r.counters.Reroutes++
-	}
-	r.counters.AskedDirectly += uint64(len(missing))
+	missing := those(t.members, func(w *witness) bool {
+		return o.pieceOf[w.index] == nil && !covers(t.best, w.index) && (w.expected(now) || anyone && w.contact.Address != "") &&
+			(o.scouts[w] == nil || t.direct > quickVolleys) // a third ask would spoil what a scout is for
+	})
+	r.ask(o, missing...)
 }
 
 // askLatecomer gives a witness that has just come back the rounds that are
@@ -181,7 +176,7 @@ func (r *Root) askMissing(o *round, t *tally, now time.Time) {
 func (r *Root) askLatecomer(w *witness) {
 	for _, o := range r.rounds {
 		if !o.done && o.pieceOf[w.index] == nil && !r.restamped(o) {
-			r.ask(o.proposal, []*witness{w})
+			r.ask(o, w)
 		}
 	}
 }

@@ -247,6 +247,21 @@ func (r *Root) Nearest(k int, among cosign.Set) []core.Peer {
 	return peersOf(nearest)
 }
 
+// Nearby draws k witnesses from among, each the nearest of a few. What has struck
+// all the nearest is unlikely to have struck these as well.
+func (r *Root) Nearby(k int, among cosign.Set) []core.Peer {
+	const few = 6
+	candidates := slices.Collect(among.All())
+	nearby := make([]*witness, k)
+	for i := range k * few {
+		w := r.witnesses[candidates[r.env.Rand.IntN(len(candidates))]]
+		if best := &nearby[i/few]; *best == nil || w.trip() < (*best).trip() {
+			*best = w
+		}
+	}
+	return peersOf(nearby)
+}
+
 // AddressOf returns the address that a witness last announced, or "".
 func (r *Root) AddressOf(p core.Peer) string {
 	if w := r.byPeer[p]; w != nil {

@@ -20,6 +20,8 @@ type round struct {
 
 	// What the scouts of earlier rounds showed: see [strain].
 	delay, slack time.Duration
+	slow         bool // the way through a relay would take too long
+	copies       int  // in a volley; this one is kept up to date
 	star         bool // see [Root.wantsStar]
 
 	scouts map[*witness]*scout

@@ -12,9 +12,10 @@ const (
 	scoutsEach   = 8
 	scoutSamples = 4 * scoutsEach
 
-	// Two answers that are further apart than this are not to the same two asks.
+	// A scout's second answer may come this long after its first, and later if it is slow.
 	twinsWithin = 45 * time.Millisecond
 	mostCopies  = 4
+	heavyLoss   = 0.2
 
 	// Beyond this delay, more messages would only slow the witnesses further.
 	strainedDelay = 60 * time.Millisecond
@@ -42,6 +43,7 @@ func (s strain) delay() time.Duration {
 	if len(s) < 3 {
 		return 0
 	}
+	s = s[max(0, len(s)-scoutSamples):]
 	delays := make([]time.Duration, len(s))
 	for i, scout := range s {
 		delays[i] = scout.delay
@@ -59,28 +61,34 @@ func (s strain) slack() time.Duration {
 }
 
 // loss is the share of asks that get no answer from a witness that is there. Up
-// to the few that chance would put in so small a sample, it is taken to be none.
-func (s strain) loss() float64 {
-	once := 0
-	for _, scout := range s {
-		if !scout.twice {
-			once++
+// to the few that chance would put in so small a sample, it is taken to be none,
+// and beyond that it is put on the high side.
+func (s strain) loss(now time.Time) float64 {
+	once, all := 0, 0
+	for _, scout := range slices.Backward(s) {
+		if all < scoutSamples && now.Sub(scout.answered) > twinsWithin+scout.delay/4 {
+			if all++; !scout.twice {
+				once++
+			}
 		}
 	}
 	if once <= scoutSamples/8 {
 		return 0
 	}
 	// Of those that answer at all, a share of 2p/(1+p) answers once.
-	return float64(once) / float64(2*len(s)-once)
+	return float64(once+2) / float64(2*all-once+2)
 }
 
 // copies is how many times witnesses must be asked if loss is to take no more than
 // a third of those that the round can spare.
 func (r *Root) copies(o *round) int {
 	spare := 1 - float64(r.roster.Threshold)/float64(max(o.expected, r.roster.Threshold))
-	n, loss := 1, r.strain.loss()
+	n, loss := 1, r.strain.loss(r.env.Clock.Now())
 	for missed := loss; missed > spare/3 && n < mostCopies; missed *= loss {
 		n++
+	}
+	if loss > 0 && o.slow {
+		return max(n, mostCopies-1) // there would be no time for a second volley
 	}
 	return n
 }
@@ -90,9 +98,20 @@ func (r *Root) copies(o *round) int {
 // their reports can be used. Loss is easily imagined, so a round must have felt it.
 func (r *Root) wantsStar(o *round) bool {
 	if len(o.proposal.Changes) >= largeProposal {
-		return false
+		// This would fill the leader's link, so it is only for when nothing else can be in time.
+		return o.slow && r.strain.loss(o.began) > heavyLoss
 	}
-	return o.delay > directDelay || r.lastRoundWasBad() && r.copies(o) > 1
+	return o.slow || r.lastRoundWasBad() && r.copies(o) > 1
+}
+
+// relayTrip is the median round trip to a relay. A lasting delay moves from the
+// scouts' figures into this one, as witnesses measure their round trips again.
+func (r *Root) relayTrip() time.Duration {
+	relays := byTrip(those(r.witnesses, func(w *witness) bool { return w.relay != nil }))
+	if len(relays) == 0 {
+		return 0
+	}
+	return relays[len(relays)/2].trip()
 }
 
 func (r *Root) lastRoundWasBad() bool {
@@ -132,8 +151,8 @@ func (r *Root) noteAnswer(o *round, w *witness) {
 		if o.strain = append(o.strain, s); !o.star {
 			o.excuse = max(0, o.strain.slack()-o.slack)
 		}
-		r.strain = append(r.strain[max(0, len(r.strain)+1-scoutSamples):], s)
-	case now.Sub(s.answered) < twinsWithin:
+		r.strain = append(r.strain[max(0, len(r.strain)+1-2*scoutSamples):], s)
+	default:
 		s.twice = true
 	}
 }

@@ -21,7 +21,7 @@ type tally struct {
 	hearBy  time.Duration // when a relay must have said that it has the proposal, or 0
 	overdue bool          // its first deadline has passed
 	direct  int           // how many volleys the members have been sent
-	owed    int           // the copies that the last volley still lacks
+	copies  int           // and how many copies of the last
 	askedAt time.Time     // when its last copy went
 	judged  bool
 }
