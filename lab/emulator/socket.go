@@ -167,15 +167,18 @@ func sleep(d time.Duration) {
 	}
 }
 
-// askForPromptWakeUps asks for real-time priority for this thread. Without the right
-// to that, it asks for short turns on the processor, which since Linux 6.12 also
-// come sooner. If both fail, the lateness will show it.
+// askForPromptWakeUps asks for short turns on the processor for this thread, which
+// since Linux 6.12 also come sooner, and if it has the right, for the greatest
+// weight. If both fail, the lateness will show it.
+//
+// Real-time priority would be worse. Go's runtime now and then spins until another
+// of its threads is done, and a real-time thread would keep that one from running.
 func askForPromptWakeUps() {
-	if unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_RR, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0) == nil {
-		return
-	}
 	if attr, err := unix.SchedGetAttr(0, 0); err == nil {
-		attr.Runtime = uint64(2 * step)
+		attr.Runtime, attr.Flags = uint64(2*step), unix.SCHED_FLAG_RESET_ON_FORK
+		unix.SchedSetAttr(0, attr, 0)
+		attr.Nice = -20
 		unix.SchedSetAttr(0, attr, 0)
 	}
+	unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
 }
