@@ -148,6 +148,7 @@ func (l *Ledger) Publish(tips []*Tip, c *cosign.Certificate) error {
 	l.plan.advance(head.Number, last.Number, l.config.SaveEvery)
 	for _, t := range tips {
 		l.setHead(t, certificate)
+		l.plan.batches += int64(len(t.Batch))
 	}
 	l.mu.Unlock()
 	l.wrote()

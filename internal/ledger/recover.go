@@ -138,6 +138,7 @@ func (l *Ledger) replay() error {
 		}
 		frontier = frontier.Append(cosign.LeafHash(e.Statement))
 		changes, size = append(changes, s.ChangesIn(e.Payload)), size+len(e.Payload)
+		l.plan.batches += int64(s.Batch.Size)
 		if !l.store.unindexed(kindCertificate, n) {
 			l.holes[Certificates].add(n, n)
 			continue

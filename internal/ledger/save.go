@@ -17,7 +17,7 @@ const (
 	stateFile = "ledger.state"
 	format    = "halden-ledger/v1"
 
-	// saveBytes, or up to twice that, of new history cause a save even when few
+	// saveBytes, or up to twice that, of new history and batches cause a save even when few
 	// statements have been published, as while a hole is being filled.
 	saveBytes = 8 << 20
 	// retryAfter is the number of writes after a failed save until the next try.
@@ -26,10 +26,11 @@ const (
 
 // A savePlan says when to save the state.
 type savePlan struct {
-	phase uint64 // a save is due at the numbers that leave this remainder
-	due   bool
-	end   int64 // of history at the last save
-	wait  int   // writes to go before a failed save is tried again
+	phase   uint64 // a save is due at the numbers that leave this remainder
+	due     bool
+	end     int64 // of history at the last save
+	batches int64 // bytes of those published since, which may not be in history
+	wait    int   // writes to go before a failed save is tried again
 	// History alone cannot lead past a jump: that takes a save.
 	jumps, savedJumps int
 }
@@ -52,7 +53,7 @@ func (l *Ledger) saveIfDue() {
 	p := &l.plan
 	limit := saveBytes + saveBytes*int64(p.phase)/int64(l.config.SaveEvery)
 	p.wait = max(0, p.wait-1)
-	due := p.wait == 0 && (p.due || p.jumps > p.savedJumps || l.store.end()-p.end > limit)
+	due := p.wait == 0 && (p.due || p.jumps > p.savedJumps || max(l.store.end()-p.end, p.batches) > limit)
 	l.mu.Unlock()
 	if !due || len(l.store.unwritten) > 0 || !l.saving.TryLock() {
 		return
@@ -112,7 +113,7 @@ func (l *Ledger) capture() *state {
 		snapshot: l.head.Snapshot, jumps: l.plan.jumps,
 	}
 	s.end, s.places = l.store.capture()
-	l.plan.due = false
+	l.plan.due, l.plan.batches = false, 0
 	return s
 }
 
