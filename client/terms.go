@@ -22,6 +22,16 @@ func (c *Client) Roster() *cosign.Roster {
 	return c.terms[len(c.terms)-1].roster
 }
 
+// Rosters returns the pinned roster, and then all that it has been handed over to.
+func (c *Client) Rosters() (rosters []*cosign.Roster) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, t := range c.terms {
+		rosters = append(rosters, t.roster)
+	}
+	return rosters
+}
+
 // rosterFor returns the only known roster that may certify a number. It needs mu.
 func (c *Client) rosterFor(number uint64) *cosign.Roster {
 	i := len(c.terms) - 1

@@ -44,6 +44,11 @@ func init() {
 		log.Evidence.Store(cosign.NewTwoStamps(stamp(cosign.Hash{1}), stamp(cosign.Hash{2})))
 		ts.Check(os.WriteFile(ts.MkAbs("evidence.txt"), log.Evidence.Load().Bytes(), 0o644))
 	}
+	// handover NAME passes the log to a roster in which every key is new.
+	scriptCommands["handover"] = func(ts *testscript.TestScript, _ bool, args []string) {
+		log := logNamed(ts, args[0])
+		log.HandOver(testnet.Generation(log.Network.Roster.Generation+1, 4, 3))
+	}
 	// status N ARG... runs halden, which must exit with that status.
 	scriptCommands["status"] = func(ts *testscript.TestScript, _ bool, args []string) {
 		err := ts.Exec("halden", args[1:]...)

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/succession"
 )
 
 func init() {
@@ -23,27 +25,35 @@ func init() {
 The file - is standard input. Given two conflicting certificates, it names the
 witnesses that signed both.
 
+That must be the roster that was in office at the time. For evidence, you can give
+an earlier one and --server, from which the later ones are fetched and verified.
+
 The exit status is 0 if every file is valid, and 1 if not. Valid evidence means
 that the authority has cheated.`,
 		Example: `  curl -s https://cache.example/checkpoint | halden verify --roster roster.txt -
-  halden verify --roster roster.txt evidence.txt
+  halden verify --roster roster.txt --server https://cache.example evidence.txt
   halden verify --roster roster.txt mine.txt theirs.txt`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: v.run,
 	}
 	cmd.Flags().StringVar(&v.rosterFile, "roster", "", "the `file` of the roster to trust (required)")
+	cmd.Flags().StringSliceVar(&v.servers, "server", nil, "the `URL` of a replica, witness or cache that has the later rosters (may be repeated)")
 	cmd.Flags().DurationVar(&v.maxAge, "max-age", 0, "refuse a certificate that is older than this")
 	cmd.Flags().BoolVar(&v.json, "json", false, "print JSON, one object a line")
 	cmd.MarkFlagRequired("roster")
 	root.AddCommand(cmd)
 }
 
+const handedOver = "If the roster has been handed over, give the generation that signed it or, for evidence, --server"
+
 type verifyCommand struct {
 	rosterFile string
+	servers    []string
 	maxAge     time.Duration
 	json       bool
 
 	roster *cosign.Roster
+	line   []*cosign.Roster // roster and its successors
 	seen   map[uint64]*cosign.Certificate
 	out    io.Writer
 }
@@ -52,10 +62,15 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) (err error) {
 	if v.roster, err = config.ReadRoster(v.rosterFile); err != nil {
 		return err
 	}
+	if v.line = []*cosign.Roster{v.roster}; len(v.servers) > 0 {
+		if v.line, err = succession.Line(cmd.Context(), v.roster, v.servers); err != nil {
+			return err
+		}
+	}
 	v.seen, v.out = map[uint64]*cosign.Certificate{}, cmd.OutOrStdout()
 	for _, path := range args {
 		if err := v.file(path, cmd.InOrStdin()); errors.Is(err, cosign.ErrOtherRoster) {
-			return fmt.Errorf("%s: %w\nIf the roster has been handed over, give the generation that signed it", path, err)
+			return fmt.Errorf("%s: %w\n%s", path, err, handedOver)
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
@@ -112,17 +127,32 @@ func (v *verifyCommand) certificate(data []byte) error {
 	return nil
 }
 
+// accused returns the latest roster against whose authority e holds.
+func (v *verifyCommand) accused(e *cosign.Evidence) (r *cosign.Roster, err error) {
+	for _, r = range slices.Backward(v.line) {
+		if err = r.CheckEvidence(e); err == nil {
+			return r, nil
+		}
+	}
+	if len(v.servers) == 0 && !errors.Is(err, cosign.ErrOtherRoster) {
+		err = fmt.Errorf("%w\n%s", err, handedOver)
+	}
+	return nil, err
+}
+
 func (v *verifyCommand) evidence(e *cosign.Evidence) error {
-	if err := v.roster.CheckEvidence(e); err != nil {
+	roster, err := v.accused(e)
+	if err != nil {
 		return err
 	}
-	result := validEvidence{Valid: "evidence", Kind: e.Kind.String(), Number: e.Number, Text: e.String()}
+	result := validEvidence{Valid: "evidence", Kind: e.Kind.String(), Number: e.Number, Text: e.String(), Generation: roster.Generation}
+	result.Retired = roster.Authority != v.line[len(v.line)-1].Authority
 	if e.Kind == cosign.TwoCertificates {
-		both, err := v.roster.DoubleSigners(e)
+		both, err := roster.DoubleSigners(e)
 		if err != nil {
 			return err
 		}
-		result.DoubleSigners = v.roster.Names(both)
+		result.DoubleSigners = roster.Names(both)
 	}
 	return show(v.out, v.json, result)
 }
@@ -140,11 +170,16 @@ type validEvidence struct {
 	Kind          string   `json:"kind"`
 	Number        uint64   `json:"number"`
 	Text          string   `json:"text"`
+	Generation    uint64   `json:"generation"`        // of the roster that it holds against
+	Retired       bool     `json:"retired,omitempty"` // a later roster has another key for the authority
 	DoubleSigners []string `json:"double_signers,omitempty"`
 }
 
 func (e validEvidence) String() string {
 	text := fmt.Sprintf("valid evidence (%s): %s", e.Kind, e.Text)
+	if e.Retired {
+		text += fmt.Sprintf("\nthe key that did so was retired after roster %d", e.Generation)
+	}
 	if len(e.DoubleSigners) > 0 {
 		text += fmt.Sprintf("\nthese %d witnesses signed both:%s", len(e.DoubleSigners), indented("  ", e.DoubleSigners))
 	}

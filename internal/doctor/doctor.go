@@ -53,6 +53,7 @@ type exam struct {
 	authorityKeys []*cosign.AuthorityKey
 	pinned        *cosign.Roster
 	present       *cosign.Roster // nil unless a server has shown it
+	stranger      bool           // neither that nor the proposed one lists its keys
 	running       bool
 	reach         *writeapi.Reach
 }

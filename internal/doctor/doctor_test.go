@@ -30,3 +30,18 @@ func TestClock(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaIsAskedAboutItsOwnClock(t *testing.T) {
+	for status, want := range map[string]Verdict{
+		`{"leader":"@a:1"}`:                        Good,
+		`{"leader":"@a:1","clock_offset_ms":-400}`: Bad,
+		`{}`: Skipped,
+	} {
+		replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte(status)) }))
+		defer replica.Close()
+		e := &exam{config: &config.Node{HTTP: replica.Listener.Addr().String()}, isReplica: true}
+		if f := e.checkClock(t.Context()); f.Verdict != want {
+			t.Errorf("with the status %s: %+v", status, f)
+		}
+	}
+}

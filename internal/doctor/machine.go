@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
+
+	"halden.example/halden/internal/node"
 )
 
 const (
@@ -77,7 +80,32 @@ func timeSync(dir string) (time.Duration, error) {
 	return times[len(times)/2], nil
 }
 
+const setClock = `keep it within %v: run chrony, or "timedatectl set-ntp true"`
+
+// checkReplicaClock asks the replica, which compares its clock with the other
+// replicas' all the time, and has the witnesses settle any dispute.
+func (e *exam) checkReplicaClock(ctx context.Context) Finding {
+	var s node.ReplicaStatus
+	if e.status(ctx, &s) != nil || s.Leader == "" {
+		return found(Skipped, "it takes a replica that runs, and is in touch with the others")
+	}
+	if ahead := time.Duration(s.ClockOffsetMS) * time.Millisecond; ahead.Abs() > replicaClock {
+		return found(Bad, "it is %s the witnesses'", aheadOf(ahead)).fix(setClock, replicaClock)
+	}
+	return found(Good, "the replica finds no fault with it")
+}
+
+func aheadOf(ahead time.Duration) string {
+	if ahead < 0 {
+		return fmt.Sprint(-ahead.Round(time.Millisecond), " behind")
+	}
+	return fmt.Sprint(ahead.Round(time.Millisecond), " ahead of")
+}
+
 func (e *exam) checkClock(ctx context.Context) Finding {
+	if e.isReplica {
+		return e.checkReplicaClock(ctx)
+	}
 	if len(e.replicas.Servers) == 0 {
 		return needsServer
 	}
@@ -86,21 +114,11 @@ func (e *exam) checkClock(ctx context.Context) Finding {
 	if err != nil {
 		return found(Bad, "cannot ask a replica: %v", err).fix("check that --server is the URL of a replica, and not of a witness or a cache")
 	}
-	if e.reach = &reach; reach.Replica == e.config.Advertise {
-		return found(Skipped, "--server is this replica itself").fix("give the URL of another")
-	}
-	limit := witnessClock
-	if e.isReplica {
-		limit = replicaClock
-	}
-	way := "ahead of"
-	if ahead < 0 {
-		way = "behind"
-	}
-	f := found(Good, "it is %v %s the replica's, give or take %v", ahead.Abs().Round(time.Millisecond), way, doubt.Round(time.Millisecond))
-	if ahead.Abs()-doubt > limit {
+	e.reach = &reach
+	f := found(Good, "it is %s the replica's, give or take %v", aheadOf(ahead), doubt.Round(time.Millisecond))
+	if ahead.Abs()-doubt > witnessClock {
 		f.Verdict = Bad
-		return f.fix(`keep it within %v: run chrony, or "timedatectl set-ntp true"`, limit)
+		return f.fix(setClock, witnessClock)
 	}
 	return f
 }

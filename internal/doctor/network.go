@@ -52,13 +52,15 @@ func (e *exam) checkOutside(ctx context.Context) Finding {
 		return found(Skipped, "run this on another replica, which probes this one")
 	case len(e.replicas.Servers) == 0:
 		return needsServer
+	case e.stranger:
+		return found(Skipped, "replicas listen only to witnesses of the present or the proposed roster")
 	case e.reach == nil || e.name() == "" || !e.running:
 		return found(Skipped, "it takes a running witness, and a replica that answers")
 	}
 	switch e.awaitHello(ctx); {
 	case e.reach.Address == "":
 		return found(Bad, "the replica has not heard from %s", e.name()).
-			fix("it listens only to witnesses of the present or the proposed roster; if that is so, look for \"cannot connect\" in the witness's log")
+			fix("check that the witness has the keys of the roster in office, and look for warnings in its log")
 	case e.reach.Address != address:
 		return found(Bad, "the witness announces %s, not %s", e.reach.Address, address).fix("restart it, and make sure that no other machine runs these keys")
 	case !e.reach.Answered:

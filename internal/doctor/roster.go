@@ -78,6 +78,7 @@ func (e *exam) checkRoster(ctx context.Context) Finding {
 	case which < 0 && next != nil && e.listed(next) >= 0:
 		return found(Note, "only the proposed roster %d lists these keys", next.Generation).fix("keep the node running: it starts to sign at the handover")
 	case which < 0:
+		e.stranger = true
 		return found(Bad, "roster %d is in office, and does not list these keys", generation).
 			fix(`if you are joining, send the authority the line that "halden keygen" printed; if the keys were replaced, install the new ones`)
 	case which > 0:

@@ -76,7 +76,14 @@ func (s *Summary) troubleIf(troubled bool, format string, args ...any) {
 
 // common adds what witnesses and replicas both say.
 func (s *Summary) common(evidence int, clockOffset time.Duration, t transport.Stats) {
-	s.line("clock", "%v ahead of other nodes'", clockOffset.Round(time.Millisecond))
+	switch offset := clockOffset.Round(time.Millisecond); {
+	case offset > 0:
+		s.line("clock", "%v ahead of other nodes'", offset)
+	case offset < 0:
+		s.line("clock", "%v behind other nodes'", -offset)
+	default:
+		s.line("clock", "not known to be off")
+	}
 	s.line("network", "%d peers, %.1f MB sent, %.1f MB received", t.Peers, float64(t.BytesSent)/1e6, float64(t.BytesReceived)/1e6)
 	s.Evidence = evidence > 0
 	s.troubleIf(s.Evidence, `THERE IS PROOF THAT THE AUTHORITY'S KEY HAS CHEATED. Save this node's /evidence, and check it with "halden verify".`)

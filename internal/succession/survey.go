@@ -13,8 +13,17 @@ import (
 	"halden.example/halden/internal/writeapi"
 )
 
-// Present follows the handovers from a pinned roster, trusting no server.
+// Present returns the last roster of the [Line].
 func Present(ctx context.Context, pinned *cosign.Roster, servers []string) (*cosign.Roster, error) {
+	line, err := Line(ctx, pinned, servers)
+	if err != nil {
+		return nil, err
+	}
+	return line[len(line)-1], nil
+}
+
+// Line returns a pinned roster and all its successors, trusting no server.
+func Line(ctx context.Context, pinned *cosign.Roster, servers []string) ([]*cosign.Roster, error) {
 	// An old head will do, for operators need the roster most when the log has stopped.
 	c, err := client.New(client.Config{Roster: pinned, Servers: servers, MaxAge: math.MaxInt64})
 	if err != nil {
@@ -23,7 +32,7 @@ func Present(ctx context.Context, pinned *cosign.Roster, servers []string) (*cos
 	if _, err := c.Head(ctx); err != nil {
 		return nil, fmt.Errorf("following the log from roster %d: %w", pinned.Generation, err)
 	}
-	return c.Roster(), nil
+	return c.Rosters(), nil
 }
 
 // ErrNoProposal means that no roster is up for approval.
