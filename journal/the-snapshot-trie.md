@@ -33,6 +33,9 @@ quarter, and the rest is parsing, copying and the cost of many short hashes. A r
 pays for the whole zone. Keeping each name's key and hash would save some of that for 470 kB more in every witness. It
 happens once a day, so we kept the memory.
 
+That table is from before we made `Apply` a third quicker and [took batches off the path of their
+statements](a-batch-is-paid-for-before-its-statement.md).
+
 **Edits cannot fail,** so that a change can be acknowledged before its place in the log is known. The price is one silent
 rule: an edit that would take a name past 65,535 bytes does nothing. Without it, proofs would have no bound.
 
