@@ -97,3 +97,13 @@ func heal(leader, relay *testNode, l *link, cut time.Duration) time.Duration {
 		}
 	}
 }
+
+// BenchmarkMeeting times what one end pays before it can talk to a new peer.
+func BenchmarkMeeting(b *testing.B) {
+	k := newKeyring("w0", network.TransportKeys[:1])
+	k.admit([]*cosign.Roster{network.Roster})
+	for b.Loop() {
+		clear(k.secrets)
+		k.sharedWith("w1")
+	}
+}
