@@ -77,7 +77,7 @@ func (k *AuthorityKey) Secret() string { return k.secret }
 // Verifier returns the public key, as a roster's authority line has it.
 func (k *AuthorityKey) Verifier() string { return k.verifier }
 
-// PrivateKey returns the key with which replicas authenticate connections.
+// PrivateKey returns the key with which replicas authenticate their packets.
 func (k *AuthorityKey) PrivateKey() ed25519.PrivateKey { return k.key }
 
 // Stamp proposes the statement with that leaf hash, at a time in Unix milliseconds.

@@ -1,7 +1,7 @@
-# What is left of QUIC
+# Getting out of QUIC's way
 
-The design asked for QUIC throughout. It still authenticates every pair of nodes and carries the streams, but the messages
-of an ordinary statement no longer pass through it. This is how that came about. All figures are from one 32-core virtual
+The design asked for QUIC throughout. This is how the messages of an ordinary statement came to bypass it, as of `12ef3dc`,
+whose files it names. [The rest went later](no-connections.md). All figures are from one 32-core virtual
 machine that was busy with other work, so compare them only within a table.
 
 ## Waking up is the cost

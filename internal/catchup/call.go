@@ -88,7 +88,7 @@ func (t *task) giveUpWaiting(now time.Time) {
 
 func (c *Catchup) owes(s *source, t *task) bool {
 	return slices.ContainsFunc(c.calls, func(k *call) bool {
-		// The question or its answer may have been lost with a connection.
+		// The question or its answer may have been lost.
 		return k.source == s && k.task == t && c.env.Clock.Now().Sub(k.at) < 2*s.patience()
 	})
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// largePayload is the most that travels with its statement. A lossy connection
+	// largePayload is the most that travels with its statement. One path
 	// would take many round trips over more, so that comes from many peers instead.
 	largePayload = 16 << 10
 

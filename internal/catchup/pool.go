@@ -16,7 +16,7 @@ const (
 	replicaTrip  = 20 * time.Millisecond // between two replicas
 	nearTrip     = 60 * time.Millisecond
 	heardTrip    = 150 * time.Millisecond
-	strangerTrip = 400 * time.Millisecond // with a handshake
+	strangerTrip = 300 * time.Millisecond // until it has been measured
 
 	shortestRest = 100 * time.Millisecond
 	liarRestsFor = time.Minute

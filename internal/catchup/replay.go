@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// runLength statements, with their usual payloads, are about what a lossy
-	// connection carries in two round trips.
+	// runLength statements, with their usual payloads, are about what a new
+	// path carries in one round trip.
 	runLength = 16
 	maxRuns   = 8
 )

@@ -8,7 +8,7 @@
 // come, verifies the sum, and reports it; neither waits for the dead. The leader
 // takes the best report of every group, and stops at the threshold.
 //
-// Under the tree lies a star: every witness keeps a connection to every replica.
+// Under the tree lies a star: every replica knows where every witness is.
 // The tree is only a way to save the leader work, and is used only where it is
 // seen to work:
 //

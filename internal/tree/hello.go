@@ -138,7 +138,7 @@ func (m *Member) onRally(from core.Peer, r *wire.Rally) {
 		return
 	}
 	if l := m.linkTo(core.Peer(r.Replica)); l != nil {
-		// Spread over a second, since each hello may need a handshake first.
+		// Spread over a second, or they would all wake the replica at once.
 		l.welcomed = false
 		l.helloAt = m.env.Clock.Now().Add(time.Duration(m.env.Rand.Int64N(int64(time.Second))))
 	}

@@ -47,7 +47,7 @@ func (r *Root) judge(o *round, t *tally) {
 	for _, c := range t.carriers {
 		enough := func(n int) bool { return c.usable() && n*100 >= signed*carriedPercent }
 		if c.usable() && lenient && (c.proven || enough(len(c.report.signers))) {
-			// Asking around it, or a new relay's handshakes, would make things worse.
+			// Asking around it, or around a new relay, would make things worse.
 			c.proven = c.strikes < enoughStrikes
 			continue
 		}

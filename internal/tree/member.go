@@ -118,7 +118,7 @@ func (m *Member) SetStatus(able bool, head uint64) {
 // Locate looks up the addresses of peers. Sending to one works once it is [Member.Known].
 func (m *Member) Locate(peers ...core.Peer) { m.book.want(peers...) }
 
-// Known reports whether p can be dialled.
+// Known reports whether p can be sent to.
 func (m *Member) Known(p core.Peer) bool { return p.IsReplica() || m.book.known(p) }
 
 // Befriend replaces the peers that are kept warm besides the tree's own.
@@ -127,7 +127,7 @@ func (m *Member) Befriend(peers []core.Peer) {
 	m.keep()
 }
 
-// Neighbours returns the witnesses to which the tree keeps connections open.
+// Neighbours returns the witnesses that the tree has to do with: its own relays, and those it relays for.
 func (m *Member) Neighbours() []core.Peer {
 	neighbours := slices.Clone(m.relays)
 	for _, l := range m.links {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A new plan costs thousands of handshakes and a round or two of asking
+	// A new plan costs thousands of new keys and a round or two of asking
 	// directly, so it is made only when this share of the witnesses has arrived
 	// or moved since the last. Fewer are fitted into the groups that there are.
 	replanPercent = 25

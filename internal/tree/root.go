@@ -114,7 +114,7 @@ func (r *Root) Lead(leading bool) {
 		w.misses = 0
 	}
 	// The first statement is late already, and must not share the machines with
-	// thousands of handshakes.
+	// thousands of witnesses meeting their relays.
 	r.planAt = r.env.Clock.Now().Add(replanAfter / 2)
 }
 

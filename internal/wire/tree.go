@@ -73,7 +73,7 @@ func (m *Hello) Code(c *Codec) {
 }
 
 // A Welcome answers a [Hello]. The leader's names the witness's relays, so that
-// one which has just started need not wait for them to dial it.
+// one which has just started has peers to catch up from.
 type Welcome struct{ Relays []Contact }
 
 func (m *Welcome) Code(c *Codec) { c.Contacts(&m.Relays, MaxContacts) }

@@ -103,7 +103,7 @@ func (w *Witness) keepInTouch() {
 	}
 }
 
-// known reports whether p can be dialled.
+// known reports whether p can be sent to.
 func (w *Witness) known(p core.Peer) bool {
 	return w.member.Known(p) || slices.Contains(w.acquaintances.answered, p)
 }

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A witness gossips with a few friends, one each second, because a handshake
-	// with a new peer costs as much as signing does. It replaces the oldest friend
+	// A witness gossips with a few friends, one each second, because a new peer
+	// costs a lookup and a key. It replaces the oldest friend
 	// every friendTurn seconds, so that dead and dishonest ones do not last.
 	friends    = 4
 	friendTurn = 20
@@ -101,7 +101,7 @@ func (w *Witness) chooseFriends() {
 	if len(g.friends) == friends && g.turn%friendTurn == 0 {
 		g.friends = slices.Delete(g.friends, 0, 1)
 	}
-	// One at a time, for after a restart of everything, handshakes are what is scarce.
+	// One at a time, to spare the replicas after a restart of everything.
 	had := len(g.friends)
 	want := min(had+1, friends, len(w.roster.Witnesses)-1)
 	befriend := func(p core.Peer) {

@@ -90,7 +90,7 @@ func (s *sample) nextRound() []*sampled {
 	if quiet := s.round - s.lastNews; quiet >= 2 && s.couldBeBadLuck() {
 		s.grow(len(s.members))
 	} else if quiet >= 5 {
-		s.grow(2) // an outage, it seems, which no number of handshakes would end
+		s.grow(2) // an outage, it seems, which no number of questions would end
 	}
 	// The first in the order suffice once an outage ends, so they are asked most.
 	var silent []*sampled

@@ -217,7 +217,7 @@ func (w *Witness) obtain(c *candidate, d cosign.Digest) []byte {
 	return data
 }
 
-// near returns peers that can be asked for things without a handshake.
+// near returns peers that are likely to be up, and whose addresses are known.
 func (w *Witness) near() []core.Peer {
 	peers := slices.Clone(w.member.Neighbours())
 	for _, friend := range w.gossip.friends {

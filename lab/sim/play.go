@@ -82,7 +82,7 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report,
 	}
 	r.Notes = append(r.Notes,
 		"Simulated: the real machines in one process on virtual time, with stand-in signatures in place of BLS.",
-		"QUIC, HTTP and the time that work takes are modelled, so CPU and bytes are estimates, and memory is not measured.",
+		"Packets, HTTP and the time that work takes are modelled, so CPU and bytes are estimates, and memory is not measured.",
 		fmt.Sprintf("Round trips are from %s, and the log started from %s.", places.Source, source))
 	return r, h, nil
 }

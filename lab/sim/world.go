@@ -8,7 +8,7 @@
 // the design words them (rules.go). A run is a function of its seed: it replays
 // exactly, and can be traced.
 //
-// What is not real: sockets and QUIC (net.go models them), HTTP (clients.go
+// What is not real: sockets and packets (net.go models them), HTTP (clients.go
 // reads the ledgers), BLS (package standin), and the time that work takes
 // (node.go charges measured prices for it).
 package sim
