@@ -131,15 +131,12 @@ func (r *Replica) addLink(s *agenda.Statement) bool {
 	}
 	tip := r.reign.built(s)
 	if tip == nil || tip.Statement.History != r.top().Root {
-		payload, ok := r.payload(s)
-		if !ok {
-			return false
-		}
-		r.excuse(len(payload))
 		var err error
-		if tip, err = r.top().Extend(s.Bytes, payload); err != nil {
+		if tip, err = r.extend(s); err != nil {
 			r.env.Log.Error("a committed statement does not follow the published log", "error", err)
 			r.unfit = s
+		}
+		if tip == nil {
 			return false
 		}
 	}
@@ -147,11 +144,11 @@ func (r *Replica) addLink(s *agenda.Statement) bool {
 	return true
 }
 
-// payload puts together a statement's payload, if all of it is at hand.
-func (r *Replica) payload(s *agenda.Statement) ([]byte, bool) {
+// extend returns the tip after s, or nil if not all of its payload is at hand.
+func (r *Replica) extend(s *agenda.Statement) (*ledger.Tip, error) {
 	parsed, err := cosign.ParseStatement(s.Bytes)
 	if err != nil {
-		return nil, true // for Extend to refuse
+		return nil, err
 	}
 	part := func(d cosign.Digest, changes []*agenda.Change) []byte {
 		if s.Tick == 0 || len(changes) == 0 {
@@ -162,9 +159,13 @@ func (r *Replica) payload(s *agenda.Statement) ([]byte, bool) {
 	}
 	batch, inline := part(parsed.Batch, s.Batch), part(parsed.Changes, s.Inline)
 	if len(batch)+len(inline) != parsed.PayloadSize() {
-		return nil, false
+		return nil, nil
 	}
-	return slices.Concat(batch, inline), true
+	if prepared, ok := r.shelf.prepared(parsed.Batch); ok && parsed.Handover == nil {
+		return r.top().ExtendWith(s.Bytes, prepared, inline)
+	}
+	r.excuse(parsed.PayloadSize())
+	return r.top().Extend(s.Bytes, slices.Concat(batch, inline))
 }
 
 // excuse warns the followers before the leader works through so many bytes.

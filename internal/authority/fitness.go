@@ -34,6 +34,8 @@ func (r *Replica) inability() string {
 		return "it lacks the authority's new key"
 	case !r.log.CaughtUp() || r.head.Number+cosign.Window < r.known:
 		return "it is catching up"
+	case r.shelf.lacking:
+		return "it is fetching a large change"
 	}
 	return ""
 }

@@ -96,8 +96,14 @@ func (r *Replica) issue() {
 	queue := r.queue(r.agenda.Foresee(g.proposed))
 	inline := queue.Inline(g.batch, batch != nil)
 	inlineData, _ := queue.Join(inline)
-	r.excuse(len(batchData))
-	tip, err := top.Next(batchData, inlineData, handover)
+	var tip *ledger.Tip
+	var err error
+	if prepared, ok := r.shelf.prepared(g.batchDigest); ok && batch != nil {
+		tip, err = top.NextWith(prepared, inlineData, nil)
+	} else {
+		r.excuse(len(batchData))
+		tip, err = top.Next(batchData, inlineData, handover)
+	}
 	if err != nil {
 		r.complain("cannot make a statement", "error", err)
 		g.tick = tick

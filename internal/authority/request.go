@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,6 +27,7 @@ var (
 
 const (
 	maxRequests    = 4096
+	maxRepeats     = 64 // of one request
 	requestTimeout = 3 * time.Second
 	// copyPerByte is the time that a large request gets to reach the other replicas.
 	copyPerByte = 30 * time.Microsecond
@@ -52,7 +54,7 @@ type request struct {
 	entry []byte
 	// outcome looks in the agenda, and returns errWaiting until the entry is there.
 	outcome  func() error
-	done     func(error)
+	done     []func(error) // one for each time that it was made
 	deadline time.Time
 
 	// The entry may name an item that a majority must store first.
@@ -79,11 +81,17 @@ func (r *Replica) request(e agenda.Entry, d cosign.Digest, data []byte, outcome 
 		done(err)
 		return
 	}
+	// Clients repeat what is slow, and must not crowd out new requests that way.
+	entry := agenda.Encode(e)
+	if i := slices.IndexFunc(r.requests, func(q *request) bool { return bytes.Equal(q.entry, entry) }); i >= 0 && len(r.requests[i].done) < maxRepeats {
+		r.requests[i].done = append(r.requests[i].done, done)
+		return
+	}
 	if len(r.requests) >= maxRequests {
 		done(fmt.Errorf("%w: %d requests are waiting at this replica", ErrUnavailable, maxRequests))
 		return
 	}
-	q := &request{entry: agenda.Encode(e), outcome: outcome, done: done}
+	q := &request{entry: entry, outcome: outcome, done: []func(error){done}}
 	q.deadline = r.now.Add(requestTimeout + time.Duration(len(data))*copyPerByte)
 	if data != nil {
 		if q.item = r.shelf.name(d); q.item.data == nil {
@@ -107,7 +115,9 @@ func (r *Replica) tendRequests() {
 	requests = slices.DeleteFunc(requests, func(q *request) bool {
 		err := q.outcome()
 		if !undecided(err) || !r.now.Before(q.deadline) {
-			q.done(err)
+			for _, done := range q.done {
+				done(err)
+			}
 			return true
 		}
 		if r.tendAt = core.Earliest(r.tendAt, q.deadline); err == errWaiting {
@@ -150,17 +160,18 @@ func (r *Replica) advance(q *request) {
 }
 
 // isStored reports whether a majority of the voters have a request's item on disk.
+// The leader must be one, since it can let no change pass one that it has not seen.
 func (r *Replica) isStored(q *request) bool {
+	has := func(p core.Peer) bool { return p == r.env.Self && q.item.durable || slices.Contains(q.stored, p) }
 	voters, have := 0, 0
 	for _, m := range r.log.Members() {
 		if m.Voter {
-			voters++
-			if m.Peer == r.env.Self && q.item.durable || slices.Contains(q.stored, m.Peer) {
+			if voters++; has(m.Peer) {
 				have++
 			}
 		}
 	}
-	return have > voters/2
+	return have > voters/2 && has(r.log.Leader())
 }
 
 func (r *Replica) onStored(from core.Peer, d cosign.Digest) {

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/authority/agenda"
 	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/disk"
+	"halden.example/halden/internal/ledger"
 	"halden.example/halden/internal/spread"
 	"halden.example/halden/internal/wire"
 )
@@ -21,6 +23,8 @@ const (
 
 	// shelfLife is how long an item is kept after anything last named it.
 	shelfLife = 30 * time.Second
+	// lookEvery is how often the replica looks whether an item has been written.
+	lookEvery = 10 * time.Millisecond
 	// abandonAfter is how long every replica must have failed to supply a change.
 	abandonAfter = time.Minute
 )
@@ -29,20 +33,52 @@ const (
 // by digest. In the replicated log they would hold up every statement behind them
 // for as long as they took to copy.
 type shelf struct {
-	env    core.Env
-	fs     disk.FS
-	spread *spread.Spread
-	items  []*item
+	env     core.Env
+	fs      disk.FS
+	spread  *spread.Spread
+	items   []*item
+	lacking bool // something that the agenda names is still being fetched
 }
 
 type item struct {
 	digest  cosign.Digest
 	data    []byte // nil while it is fetched
 	durable bool
-	retryAt time.Time // of the fetch or the write
+	batch   *ledger.Batch // nil until it has been prepared
+	work    *work         // nil unless that is under way
+	retryAt time.Time     // of the fetch or the write
 	named   time.Time
 	sought  time.Time   // since when all other replicas have been there to ask
 	askers  []core.Peer // wait to hear that it is durable
+}
+
+// work is the writing of an item and its preparation as a batch. That is done in
+// the background, so that statements go on meanwhile, and its own is not slow.
+type work struct {
+	done    atomic.Bool // until then, the rest belongs to the background
+	durable bool
+	batch   *ledger.Batch
+}
+
+func (s *shelf) store(it *item, on *ledger.Tip) {
+	w, file, data := new(work), it.file(), it.data
+	it.work = w
+	s.fs.Background(func() {
+		defer w.done.Store(true)
+		if w.durable = disk.WriteFile(s.fs, file, disk.Seal(shelfFormat, data)) == nil; w.durable {
+			w.batch = new(on.Prepare(data))
+		}
+	})
+}
+
+// prepared returns the batch d, if that has been done.
+func (s *shelf) prepared(d cosign.Digest) (ledger.Batch, bool) {
+	for _, it := range s.items {
+		if it.digest == d && it.batch != nil {
+			return *it.batch, true
+		}
+	}
+	return ledger.Batch{}, false
 }
 
 func (it *item) file() string { return shelfPrefix + hex.EncodeToString(it.digest.Root[:]) }
@@ -128,9 +164,14 @@ func (r *Replica) receiveStored() {
 				r.offer(it.digest, it.data) // a head start, before it is even acknowledged
 			}
 		}
-		if !it.durable && !r.now.Before(it.retryAt) {
-			it.retryAt, r.tendAt = r.now.Add(500*time.Millisecond), r.now
-			it.durable = disk.WriteFile(r.config.FS, it.file(), disk.Seal(shelfFormat, it.data)) == nil
+		if !it.durable && it.work == nil && !r.now.Before(it.retryAt) {
+			it.retryAt = r.now.Add(500 * time.Millisecond)
+			r.shelf.store(it, r.top())
+		}
+		if w := it.work; w != nil && w.done.Load() {
+			it.durable, it.batch, it.work, r.tendAt = w.durable, w.batch, nil, r.now
+		} else if w != nil {
+			r.due(r.now.Add(lookEvery))
 		}
 		if it.durable && len(it.askers) > 0 {
 			r.env.Net.Send(&wire.Stored{Digest: it.digest}, it.askers...)
@@ -141,11 +182,14 @@ func (r *Replica) receiveStored() {
 
 // tendShelf fetches all that the agenda names, and clears away the rest.
 func (r *Replica) tendShelf() {
+	r.shelf.lacking = false
 	need := func(d cosign.Digest, number uint64) {
-		if d.Size > 0 && number == 0 {
-			r.shelf.fetch(d, 0, r.neighbours)
-		} else if d.Size > 0 {
-			r.shelf.fetch(d, number, r.sources)
+		from := r.sources
+		if number == 0 {
+			from = r.neighbours
+		}
+		if d.Size > 0 && r.shelf.fetch(d, number, from).data == nil {
+			r.shelf.lacking = true
 		}
 	}
 	if r.agenda.StoredBytes > 0 {
@@ -177,7 +221,8 @@ func (r *Replica) tendShelf() {
 	}
 	r.shelf.items = slices.DeleteFunc(r.shelf.items, func(it *item) bool {
 		// The ledger's copy must be durable before this one goes.
-		return r.now.Sub(it.named) > shelfLife && (it.data == nil || r.ledger.Sync() == nil && r.config.FS.Remove(it.file()) == nil)
+		return r.now.Sub(it.named) > shelfLife && it.work == nil &&
+			(it.data == nil || r.ledger.Presync() && r.ledger.Sync() == nil && r.config.FS.Remove(it.file()) == nil)
 	})
 }
 
