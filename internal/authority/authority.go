@@ -12,6 +12,7 @@
 //
 //	submit.go    changes come in, at any replica (request.go gets them to the leader)
 //	shelf.go     large ones are replicated beside the log, and offer.go spreads them
+//	reign.go     a replica that Raft has elected begins as soon as it knows what it inherits
 //	takeover.go  a leader that doubts its log learns from the witnesses what it has issued
 //	fitness.go   a leader that another replica would outdo hands over, as poll.go helps to judge
 //	handover.go  the roster changes, and in replicas.go the replicas do
@@ -106,21 +107,6 @@ type Replica struct {
 	serving   atomic.Bool
 	published atomic.Uint64 // known, for other threads
 	counters  Counters
-}
-
-// A reign is what a leader knows beyond the agenda. It ends with its term.
-type reign struct {
-	pace
-	term      uint64
-	forwarded map[cosign.Hash]bool // entries that it has proposed for others, and not yet applied
-	proposed  []*agenda.Change     // the changes among them, in order
-	issuer
-	holders  []core.Peer // who were the first to hold the last certificate
-	offers   []*offer
-	inquiry  *inquiry
-	adopting uint64 // the last number that it has proposed to adopt, until that is applied
-	succession
-	complainAt time.Time
 }
 
 // New opens the replica's data, or starts from none.
@@ -283,41 +269,6 @@ func (r *Replica) due(t time.Time) { r.wakeAt = core.Earliest(r.wakeAt, t) }
 
 // again asks for another step at once, because a part has been given work.
 func (r *Replica) again() { r.due(r.now) }
-
-// noteReign begins or ends a reign, as Raft has decided.
-func (r *Replica) noteReign() {
-	if r.reign != nil && (!r.log.Leading() || r.reign.term != r.log.Term()) {
-		r.env.Log.Info("this replica no longer leads")
-		r.reign = nil
-		r.root.Lead(false)
-		for _, l := range r.links {
-			l.attempt = attempt{}
-		}
-	}
-	if r.reign == nil && r.log.Leading() {
-		r.env.Log.Info("this replica leads", "term", r.log.Term())
-		r.reign = &reign{term: r.log.Term(), forwarded: map[cosign.Hash]bool{}}
-		r.root.Lead(true)
-		r.counters.Reigns++
-	}
-}
-
-// propose offers an entry to the replicated log, and reports whether it was taken.
-func (r *Replica) propose(e agenda.Entry) bool {
-	taken := r.log.Propose(agenda.Encode(e), true)
-	if taken {
-		r.again()
-	}
-	return taken
-}
-
-// complain logs what keeps a leader from publishing, now and then.
-func (r *Replica) complain(problem string, args ...any) {
-	if !r.now.Before(r.reign.complainAt) {
-		r.reign.complainAt = r.now.Add(30 * time.Second)
-		r.env.Log.Error(problem, args...)
-	}
-}
 
 // mute ignores a witness's certificates and evidence for a while. Checking them is costly.
 func (r *Replica) mute(p core.Peer) { r.muted[p] = r.now.Add(10 * time.Second) }

@@ -50,6 +50,71 @@ func TestAChangeIsNotAcknowledgedByOneReplicaAlone(t *testing.T) {
 	}
 }
 
+// Here a commit takes 400 ms. The changes come just before a tick, or before their
+// leader dies, with a repeat and a rival that must not be counted.
+func TestAStatementDoesNotWaitForItsChangesToBeCommitted(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.trip = 400 * time.Millisecond })
+	for round := range 6 {
+		n.untilPhase(950 * time.Millisecond)
+		leader, dies := n.leader(), round%2 == 1
+		if dies {
+			n.untilPhase(300 * time.Millisecond)
+		}
+		first, rival, second := n.change("a"), n.change("a"), n.change("a")
+		rival.ID = first.ID
+		for _, c := range []snapshot.Change{first, rival, first, second} {
+			leader.Submit(c, func(error) {})
+			n.Wake(leader.peer)
+		}
+		n.acked = append(n.acked, first, second)
+		if dies {
+			n.Run(320 * time.Millisecond) // the followers have them, and do not know it is enough
+		}
+		next := leader.head() + uint64(leader.Status().Pending) + 1
+		if dies {
+			n.kill(leader)
+		}
+		if number := n.awaitPublished(second, 5*time.Second); number != next {
+			t.Errorf("round %d: published in statement %d, not %d", round, number, next)
+		}
+		if dies {
+			n.start(leader)
+		}
+		n.recovers()
+	}
+}
+
+func TestRepeatsDoNotCrowdOutNewChanges(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.kill(n.followers()[0])
+	n.untilPhase(400 * time.Millisecond)
+	leader, slow := n.leader(), n.change("a")
+	for range 10_000 {
+		leader.Submit(slow, func(error) {})
+	}
+	n.must(n.submit(leader, n.change("b")))
+	n.insist(slow)
+}
+
+func TestAReplicaThatLacksABatchDoesNotStayLeader(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader, lacks := n.leader(), n.followers()[0]
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		_, chunk := m.(*wire.Chunk)
+		return chunk && (to == lacks.peer || !to.IsReplica())
+	}
+	for range 4 {
+		n.must(n.submit(leader, n.largeChange("a")))
+		n.kill(leader)
+		free := n.change("b")
+		n.commit(n.leader(), free)
+		n.awaitPublished(free, 2*time.Second)
+		n.start(leader)
+		n.recovers()
+		leader = n.leader()
+	}
+}
+
 func TestChangesThatWouldBreakTheZone(t *testing.T) {
 	n := newNetwork(t, 1)
 	const soa = " 60 SOA ns.test. admin.test. 2 1 1 1 1\n"

@@ -42,8 +42,8 @@ func (r *Replica) inability() string {
 
 // succession is a leader's state for deciding to hand over.
 type succession struct {
-	slowSince, deafSince time.Time
-	successorAt          time.Time // no other attempt before this
+	slowSince, farSince, deafSince time.Time
+	successorAt                    time.Time // no other attempt before this
 }
 
 // considerSuccessor hands over to a replica that would do better.
@@ -60,8 +60,12 @@ func (r *Replica) considerSuccessor() {
 	best := slices.MinFunc(able, func(a, b consensus.Neighbour) int {
 		return cmp.Or(cmp.Compare(min(b.Answers, enough), min(a.Answers, enough)), cmp.Compare(a.Quorum, b.Quorum))
 	})
-	if slow := r.log.QuorumTrip() > 2*best.Quorum+150*time.Millisecond; !slow || g.slowSince.IsZero() {
+	if slow := r.log.QuorumTrip() > best.Quorum*3/2+150*time.Millisecond; !slow || g.slowSince.IsZero() {
 		g.slowSince = r.now
+	}
+	// A lesser gain is worth having too, as when the nearest replicas have come back.
+	if far := r.log.QuorumTrip() > best.Quorum*3/2+40*time.Millisecond; !far || g.farSince.IsZero() {
+		g.farSince = r.now
 	}
 	// In an outage no replica does better, and handing over would only make work.
 	own := r.poll.answers()
@@ -77,6 +81,8 @@ func (r *Replica) considerSuccessor() {
 		reason = "it cannot reach the witnesses"
 	case r.now.Sub(g.slowSince) > time.Second && best.Answers >= own:
 		reason = "its disk or its network is slow"
+	case r.now.Sub(g.farSince) > 3*time.Second && r.matched == r.agenda.Last() && len(g.drafts) == 0:
+		reason = "another replica is nearer to the rest"
 	}
 	if reason != "" && !r.now.Before(g.successorAt) {
 		g.successorAt = r.now.Add(successorEvery)

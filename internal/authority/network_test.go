@@ -153,7 +153,7 @@ func (n *network) path(from, to core.Peer, m wire.Message) (wire.Message, time.D
 
 func isDatagram(m wire.Message) bool {
 	_, echo := m.(*wire.Echo)
-	return echo || wire.LaneOf(m) == wire.Datagram
+	return echo || wire.LaneOf(m) <= wire.Paced
 }
 
 func (n *network) start(replicas ...*replica) {

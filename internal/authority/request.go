@@ -83,8 +83,12 @@ func (r *Replica) request(e agenda.Entry, d cosign.Digest, data []byte, outcome 
 	}
 	// Clients repeat what is slow, and must not crowd out new requests that way.
 	entry := agenda.Encode(e)
-	if i := slices.IndexFunc(r.requests, func(q *request) bool { return bytes.Equal(q.entry, entry) }); i >= 0 && len(r.requests[i].done) < maxRepeats {
-		r.requests[i].done = append(r.requests[i].done, done)
+	if i := slices.IndexFunc(r.requests, func(q *request) bool { return bytes.Equal(q.entry, entry) }); i >= 0 {
+		if q := r.requests[i]; len(q.done) < maxRepeats {
+			q.done = append(q.done, done)
+		} else {
+			done(fmt.Errorf("%w: the same request is waiting %d times already", ErrUnavailable, maxRepeats))
+		}
 		return
 	}
 	if len(r.requests) >= maxRequests {

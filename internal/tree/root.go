@@ -3,6 +3,7 @@ package tree
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,7 +16,9 @@ import (
 
 const (
 	tendEvery  = 250 * time.Millisecond
-	rallyEvery = 5 * time.Second
+	rallyEvery = time.Second
+	// The leader passes on no more than one of each replica in this time.
+	rallyPassedEvery = 2500 * time.Millisecond
 )
 
 // RootConfig configures a [Root].
@@ -43,8 +46,8 @@ type Root struct {
 	planAt      time.Time
 	tendAt      time.Time
 	rallyAt     time.Time
-	relayAt     time.Time // when the leader may next pass on a rally
-	rounds      []*round  // oldest first
+	rallied     map[core.Peer]time.Time // when the leader last passed one on
+	rounds      []*round                // oldest first
 	finished    []Result
 	allowance   *rate.Limiter // the bytes of large proposals that may be sent directly
 	restampedAt time.Time     // when a number last needed a second round
@@ -60,7 +63,7 @@ type Result struct {
 
 // NewRoot returns the root for the replica env.Self, as a standby.
 func NewRoot(env core.Env, config RootConfig) *Root {
-	r := &Root{env: env, shape: config.Shape, allowance: rate.NewLimiter(4<<20, 3<<20), version: env.Rand.Uint64() >> 1}
+	r := &Root{env: env, rallied: map[core.Peer]time.Time{}, shape: config.Shape, allowance: rate.NewLimiter(4<<20, 3<<20), version: env.Rand.Uint64() >> 1}
 	r.SetRoster(config.Roster, nil)
 	return r
 }
@@ -199,10 +202,11 @@ func (r *Root) onWhere(from core.Peer, m *wire.Where) {
 
 func (r *Root) onRally(lost core.Peer) {
 	now := r.env.Clock.Now()
-	if !r.leading || now.Before(r.relayAt) {
+	maps.DeleteFunc(r.rallied, func(_ core.Peer, at time.Time) bool { return now.Sub(at) >= rallyPassedEvery })
+	if _, lately := r.rallied[lost]; lately || !r.leading {
 		return
 	}
-	r.relayAt = now.Add(rallyEvery / 2)
+	r.rallied[lost] = now
 	reachable := those(r.witnesses, func(w *witness) bool { return w.reachable(now) })
 	r.env.Net.Send(&wire.Rally{Replica: string(lost)}, peersOf(reachable)...)
 }

@@ -7,9 +7,9 @@ import (
 )
 
 func init() {
-	register(80, Datagram, new(Raft))
+	register(80, Paced, new(Raft))
 	register(81, Datagram, new(Pulse))
-	register(82, Datagram, new(Forward))
+	register(82, Paced, new(Forward))
 	register(83, Datagram, new(Store))
 	register(84, Datagram, new(Stored))
 }

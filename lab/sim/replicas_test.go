@@ -17,6 +17,17 @@ func TestReplicasOnPoorLinks(t *testing.T) {
 		"a far replica catches up before it is needed": `"duration_s": 38, "interval_ms": 437.5,
 			"network": {"rtt": "clouds", "authority_sites": ["us-east-1", "eu-west-1", "ap-northeast-1"], "loss_percent": 2, "jitter_ms": 20},
 			"faults": [{"at_s": 1.1, "for_s": 5, "every_s": 11.3, "do": "kill", "who": {"pick": "leader"}}]`,
+		"the only majority has a slow follower": `"duration_s": 25,
+			"network": {"rtt": "cities", "authority_sites": ["Amsterdam", "London", "Frankfurt"], "loss_percent": 1, "jitter_ms": 10},
+			"faults": [{"at_s": 1, "do": "degrade", "delay_ms": 300, "loss_percent": 10, "who": {"pick": "leader"}},
+				{"at_s": 8.1, "do": "kill", "who": {"pick": "leader"}}]`,
+		"the only majority has a slow leader": `"duration_s": 25,
+			"network": {"rtt": "cities", "authority_sites": ["Amsterdam", "London", "Frankfurt"], "loss_percent": 1, "jitter_ms": 10},
+			"faults": [{"at_s": 1, "do": "kill", "who": {"pick": "leader"}},
+				{"at_s": 6.1, "do": "degrade", "delay_ms": 300, "loss_percent": 10, "who": {"pick": "leader"}}]`,
+		"five far replicas die and return two at a time": `"duration_s": 30, "authorities": 5,
+			"network": {"rtt": "cities", "authority_sites": ["Amsterdam", "NewYork", "Tokyo", "London", "Sydney"], "loss_percent": 1, "jitter_ms": 10},
+			"faults": [{"at_s": 3.4, "for_s": 4, "every_s": 9.37, "do": "kill", "who": {"pick": "authorities", "count": 2}}]`,
 	} {
 		for seed := range 4 {
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {

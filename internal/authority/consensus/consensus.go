@@ -21,9 +21,11 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/core"
@@ -186,9 +188,10 @@ func (n *Node) Wake() time.Time {
 }
 
 // Propose offers an entry, and reports whether it was taken. It is on its way
-// after the next Wake. An urgent entry is worth sending twice.
+// after the next Wake. An urgent entry is worth sending twice. If the entry is ever
+// applied, then so are first those that were inherited or proposed before it.
 func (n *Node) Propose(entry []byte, urgent bool) bool {
-	if !n.Leading() || n.transferring() || n.raft.Propose(entry) != nil {
+	if !n.Elected() || n.transferring() || n.raft.Propose(entry) != nil {
 		return false
 	}
 	n.urgent = n.urgent || urgent
@@ -196,8 +199,21 @@ func (n *Node) Propose(entry []byte, urgent bool) bool {
 }
 
 // Leading reports whether this replica leads, and has applied every entry of earlier
-// leaders. From then on it applies only what it proposes, in that order.
-func (n *Node) Leading() bool { return n.role == raft.StateLeader && n.store.applied >= n.inherited }
+// leaders.
+func (n *Node) Leading() bool { return n.Elected() && n.store.applied >= n.inherited }
+
+// Elected reports whether this replica has won the present term, and not stepped down.
+func (n *Node) Elected() bool { return n.role == raft.StateLeader }
+
+// Inherited returns the entries of earlier leaders that an elected replica has yet to apply.
+func (n *Node) Inherited() (entries [][]byte) {
+	for _, e := range n.store.after(n.store.applied, math.MaxUint64) {
+		if e.GetIndex() <= n.inherited && e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
+			entries = append(entries, e.GetData())
+		}
+	}
+	return entries
+}
 
 func (n *Node) appliedThisTerm() bool { return n.store.termAt(n.store.applied) == n.Term() }
 

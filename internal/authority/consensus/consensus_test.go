@@ -113,6 +113,60 @@ func TestAnAppendThatOvertakesAnotherIsNotWasted(t *testing.T) {
 	}
 }
 
+// Raft left to itself takes many round trips here, and falls further and further behind.
+func TestLossesOnALongPathCostNoRoundTrips(t *testing.T) {
+	w, group := newGroup(t)
+	const way = 150 * time.Millisecond
+	w.Path = func(_, _ core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if w.Rand.IntN(10) == 0 {
+			return nil, 0
+		}
+		return m, way
+	}
+	w.Run(3 * time.Second)
+	w.Kill("@c")
+	for i := range 100 {
+		for range 10 {
+			group[0].Propose(make([]byte, 600), false)
+			w.Wake(group[0].env.Self)
+			w.Run(20 * time.Millisecond)
+		}
+		if took := commitTime(w, group[0], fmt.Sprint("entry ", i), true); took >= 3*way {
+			t.Fatalf("entry %d was committed after %v of virtual time", i, took)
+		}
+		group[0].state, group[1].state = nil, nil
+	}
+}
+
+func TestAppendsThatComeTogetherShareASync(t *testing.T) {
+	w, group := newGroup(t)
+	leader, follower, syncs := group[0], group[1], 0
+	var held []wire.Message
+	w.Path = func(_, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if to == follower.env.Self {
+			held = append(held, m)
+		}
+		return nil, 0
+	}
+	for range 10 {
+		leader.Propose([]byte("entry"), false)
+		w.Wake(leader.env.Self)
+	}
+	follower.FS.(*disk.Memory).OnWrite(func(op disk.Op) disk.Fault {
+		if op.Kind == "sync" {
+			syncs++
+		}
+		return disk.Works
+	})
+	w.Rand.Shuffle(len(held), func(i, j int) { held[i], held[j] = held[j], held[i] })
+	for _, m := range held {
+		follower.Receive(leader.env.Self, m)
+	}
+	if follower.Wake(); follower.store.last() != leader.store.last() || syncs != 1 {
+		t.Errorf("it has %d entries of %d, after %d syncs", follower.store.last(), leader.store.last(), syncs)
+	}
+}
+
 func TestALeaderThatExcusedItselfIsWaitedFor(t *testing.T) {
 	w, group := newGroup(t)
 	term := group[1].Term()
