@@ -12,9 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// doze is how long packets may gather. It is the most that one of them can lose.
-const doze = 2 * time.Millisecond
-
 // A bell wakes a socket's reader. It is an epoll instance that stands between the
 // socket and Go's poller, which would otherwise wake a thread for every packet
 // that arrives, wanted or not, and again for every packet that leaves.

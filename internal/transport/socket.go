@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -13,6 +14,9 @@ const (
 	maxPacket    = 1452    // the most that is read of one
 	maxRun       = 48      // packets that the kernel takes in one write
 	socketBuffer = 7 << 20 // asked for each way; the kernel may allow less
+
+	// doze is how long packets may gather, and so the most that one of them can lose.
+	doze = 2 * time.Millisecond
 )
 
 // A socket is the node's UDP socket, and the count of what has passed it.
@@ -38,15 +42,19 @@ func openSocket(address string) (*socket, error) {
 }
 
 // serve hands each packet to receive, until the socket is closed. That reports
-// whether the reader can save wake-ups by letting the next packets gather.
+// whether more of a message is coming. Then, and whenever packets come thick and
+// fast, the reader saves wake-ups by letting the next ones gather.
 func (s *socket) serve(receive func(packet []byte, from netip.AddrPort) (moreComing bool)) {
+	var last, beforeLast time.Time // when packets were read
 	for moreComing := false; ; {
 		packet, from, err := s.port.read(moreComing)
 		if err != nil {
 			return
 		}
 		s.bytesReceived.Add(uint64(len(packet)))
-		moreComing = len(packet) > 0 && receive(packet, unmap(from))
+		now := time.Now()
+		moreComing = len(packet) > 0 && receive(packet, unmap(from)) || now.Sub(beforeLast) < 2*doze
+		last, beforeLast = now, last
 	}
 }
 
