@@ -57,7 +57,7 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 		pieceOf:   make([]*part, len(r.witnesses)),
 		carrierOf: map[*witness]*carrier{},
 	}
-	if len(p.Changes) >= largeProposal && r.mostlySigned(o.id.Number) {
+	if o.large() && r.mostlySigned(o.id.Number) {
 		o.carried.Changes = nil // most have them from the last round
 	}
 	for _, w := range r.witnesses {
@@ -102,7 +102,7 @@ func (o *round) addTally(members []*witness, hearWithin time.Duration) {
 	if t.group != nil {
 		t.spare = o.spareOf(t.group)
 		for _, y := range t.group.relays {
-			if y.warm(now) && y != t.spare {
+			if y.briefed() && y != t.spare {
 				o.addCarrier(t, y)
 				detour = max(detour, y.trip())
 			}
@@ -131,10 +131,12 @@ func (o *round) addCarrier(t *tally, y *relay) {
 // time than it saves.
 const largeProposal = 6 << 10
 
+func (o *round) large() bool { return len(o.proposal.Changes) >= largeProposal }
+
 // spareOf returns the relay of g that is held in reserve this round, if any. In a
 // star, the leader's own ask takes its place, so that witnesses get no more than usual.
 func (o *round) spareOf(g *group) *relay {
-	if len(o.proposal.Changes) < largeProposal && !o.star || len(g.relays) < 2 {
+	if !o.large() && !o.star || len(g.relays) < 2 {
 		return nil
 	}
 	// They take turns. One that is unproven cannot carry alone, and has to show
@@ -161,7 +163,7 @@ func (r *Root) ask(o *round, witnesses ...*witness) {
 		return
 	}
 	p := o.proposal
-	if size := len(p.Changes); size >= largeProposal && !o.star && !r.allowance.AllowN(r.env.Clock.Now(), size*len(witnesses)) {
+	if size := len(p.Changes); o.large() && !r.largeAsks.AllowN(r.env.Clock.Now(), size*len(witnesses)) {
 		p = &wire.Proposal{Stamp: p.Stamp, Statement: p.Statement}
 	}
 	r.counters.AskedDirectly += uint64(len(witnesses))

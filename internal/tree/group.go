@@ -34,13 +34,12 @@ type relay struct {
 	carries   *group
 	sent      uint64 // the version of the group that it was last sent
 	sentAt    time.Time
-	confirmed uint64
-	warmAt    time.Time // zero until it has confirmed any version
-	proven    bool      // it carried the last round well
+	confirmed uint64 // the last that it has acknowledged, or 0
+	proven    bool   // it carried the last round well
 	strikes   int
 }
 
-func (y *relay) warm(now time.Time) bool { return !y.warmAt.IsZero() && !now.Before(y.warmAt) }
+func (y *relay) briefed() bool { return y.confirmed != 0 }
 
 func (g *group) relayWitnesses() []*witness {
 	witnesses := make([]*witness, len(g.relays))
@@ -53,17 +52,6 @@ func (g *group) relayWitnesses() []*witness {
 // trusted reports whether g can be left to its relays.
 func (g *group) trusted() bool {
 	return g != nil && slices.ContainsFunc(g.relays, func(y *relay) bool { return y.proven })
-}
-
-func (y *relay) confirm(version uint64, now time.Time) {
-	if version != y.sent {
-		return
-	}
-	y.confirmed = version
-	if y.warmAt.IsZero() {
-		// By then it has shaken hands with the members.
-		y.warmAt = now.Add(patience(y.carries.members))
-	}
 }
 
 // restarted notes that the relay has forgotten its duty.

@@ -7,7 +7,8 @@ const carriedPercent = 75
 
 // judgeAfter is long enough for the answers to a second ask.
 func (o *round) judgeAfter(t *tally) time.Duration {
-	return min(max(2*t.patience, o.usual)+deadlineSlack, roundLasts*3/4-o.excuse)
+	// Rounded, so that one wake serves many groups.
+	return min((max(2*t.patience, o.usual) + deadlineSlack).Round(deadlineSlack), roundLasts*3/4-o.excuse)
 }
 
 // judge learns from a group's share of a round, well after its deadline: who is
@@ -56,7 +57,7 @@ func (r *Root) judge(o *round, t *tally) {
 			c.strikes = 0
 		case signed == 0, c.heard && lenient && (c.usable() || !o.done):
 			// That nobody there would sign, or that all are slow, is not the relay's fault.
-		case c.usable() && enough(len(c.report.signers)):
+		case c.heard && lenient, c.usable() && enough(len(c.report.signers)):
 			c.strikes += lateStrikes
 		default:
 			c.strikes += missedStrikes

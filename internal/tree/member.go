@@ -121,7 +121,7 @@ func (m *Member) Locate(peers ...core.Peer) { m.book.want(peers...) }
 // Known reports whether p can be sent to.
 func (m *Member) Known(p core.Peer) bool { return p.IsReplica() || m.book.known(p) }
 
-// Befriend replaces the peers that are kept warm besides the tree's own.
+// Befriend replaces the peers that can always reach this witness, besides the tree's own.
 func (m *Member) Befriend(peers []core.Peer) {
 	m.friends = slices.Clone(peers)
 	m.keep()

@@ -14,13 +14,17 @@ const (
 	// directly, so it is made only when this share of the witnesses has arrived
 	// or moved since the last. Fewer are fitted into the groups that there are.
 	replanPercent = 25
-	replanAfter   = 2 * time.Second
 	movedBy       = 15 * time.Millisecond
+
+	// Busy machines seem to move, and a new plan makes them busier. So each plan
+	// is kept at least twice as long as the one before.
+	firstPlanGap = 2 * time.Second
+	lastPlanGap  = 5 * time.Minute
 )
 
 // tend keeps the plan in step with the world.
 func (r *Root) tend(now time.Time) {
-	if r.shape.relays() == 0 || now.Before(r.planAt) {
+	if r.shape.relays() == 0 {
 		return
 	}
 	all := those(r.witnesses, func(w *witness) bool { return w.roundTrip > 0 })
@@ -33,9 +37,9 @@ func (r *Root) tend(now time.Time) {
 		for _, w := range those(strays, func(w *witness) bool { return w.group == nil }) {
 			r.fit(w)
 		}
-	case len(strays)*100 > len(all)*replanPercent:
+	case len(strays)*100 > len(all)*replanPercent && (len(r.groups) == 0 || !now.Before(r.planAt)):
 		r.plan(all)
-		r.planAt = now.Add(replanAfter)
+		r.planAt, r.planGap = now.Add(r.planGap), min(2*r.planGap, lastPlanGap)
 	default:
 		for _, w := range strays {
 			r.fit(w)

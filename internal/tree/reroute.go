@@ -20,6 +20,8 @@ const (
 	copyGap      = 80 * time.Millisecond
 	quickVolleys = 3
 	slowRetry    = time.Second
+
+	stampAndHeaders = 500 // bytes, roughly
 )
 
 // askAt is the rule for going around the relays. The missing members of a group are
@@ -93,16 +95,17 @@ func (r *Root) watch(o *round, now time.Time) time.Time {
 		r.requeue(o)
 	}
 	for _, t := range o.tallies {
-		if !t.overdue && due(o.after(t.patience)) {
+		if !t.overdue && !o.done && due(o.after(t.patience)) {
 			r.sample(o, t)
 			o.noteOverdue(t)
 		}
 	}
-	if !o.done && !o.alarmed && !o.strained() && o.short >= r.groupSize() && o.short*100 >= o.overdue*alarmPercent {
+	if !o.done && !o.alarmed && r.alarming(o) {
 		o.alarmed = true
 		r.counters.Alarms++
 	}
-	for _, t := range o.tallies {
+	// The distant groups first, since the round will be waiting for them.
+	for _, t := range slices.Backward(o.tallies) {
 		for t.hearBy > 0 && due(o.after(t.hearBy)) {
 			r.prompt(o, t, now)
 		}
@@ -114,6 +117,15 @@ func (r *Root) watch(o *round, now time.Time) time.Time {
 		}
 	}
 	return next
+}
+
+// alarming reports whether the round should not wait for any more of its relays:
+// many have failed, or its own scouts are so slow that it should have been a star.
+func (r *Root) alarming(o *round) bool {
+	if o.strained() {
+		return !o.star && o.strain.delay() > directDelay && !o.large()
+	}
+	return o.short >= r.groupSize() && o.short*100 >= o.overdue*alarmPercent
 }
 
 func (o *round) noteOverdue(t *tally) {
@@ -163,12 +175,16 @@ func (r *Root) askMissing(o *round, t *tally, now time.Time) {
 	t.copies, t.askedAt = t.copies+1, now
 
 	// Those who were given up may be back, and needed.
-	anyone := !o.done && (o.dragging || o.alarmed || o.star)
+	anyone := t.copies == 1 && !o.done && (o.dragging || o.alarmed || o.star)
 	missing := those(t.members, func(w *witness) bool {
 		return o.pieceOf[w.index] == nil && !covers(t.best, w.index) && (w.expected(now) || anyone && w.contact.Address != "") &&
 			(o.scouts[w] == nil || t.direct > quickVolleys) // a third ask would spoil what a scout is for
 	})
-	r.ask(o, missing...)
+	// The loss may be of the leader's own making, at a full link or a full machine.
+	size := stampAndHeaders + len(o.proposal.Statement) + len(o.proposal.Changes)
+	if t.copies == 1 || r.extraAsks.AllowN(now, size*len(missing)) {
+		r.ask(o, missing...)
+	}
 }
 
 // askLatecomer gives a witness that has just come back the rounds that are

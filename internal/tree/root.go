@@ -42,14 +42,16 @@ type Root struct {
 	byPeer    map[core.Peer]*witness
 
 	groups      []*group
-	version     uint64 // of the last change to any group
-	planAt      time.Time
+	version     uint64    // of the last change to any group
+	planAt      time.Time // no new plan before this
+	planGap     time.Duration
 	tendAt      time.Time
 	rallyAt     time.Time
 	rallied     map[core.Peer]time.Time // when the leader last passed one on
 	rounds      []*round                // oldest first
 	finished    []Result
-	allowance   *rate.Limiter // the bytes of large proposals that may be sent directly
+	largeAsks   *rate.Limiter // the bytes of large proposals that may be sent directly
+	extraAsks   *rate.Limiter // and of the copies in volleys, after the first
 	restampedAt time.Time     // when a number last needed a second round
 	strain      strain
 	counters    Counters
@@ -63,7 +65,8 @@ type Result struct {
 
 // NewRoot returns the root for the replica env.Self, as a standby.
 func NewRoot(env core.Env, config RootConfig) *Root {
-	r := &Root{env: env, rallied: map[core.Peer]time.Time{}, shape: config.Shape, allowance: rate.NewLimiter(4<<20, 3<<20), version: env.Rand.Uint64() >> 1}
+	r := &Root{env: env, rallied: map[core.Peer]time.Time{}, shape: config.Shape, version: env.Rand.Uint64() >> 1}
+	r.largeAsks, r.extraAsks = rate.NewLimiter(4<<20, 3<<20), rate.NewLimiter(12<<20, 12<<20)
 	r.SetRoster(config.Roster, nil)
 	return r
 }
@@ -118,7 +121,7 @@ func (r *Root) Lead(leading bool) {
 	}
 	// The first statement is late already, and must not share the machines with
 	// thousands of witnesses meeting their relays.
-	r.planAt = r.env.Clock.Now().Add(replanAfter / 2)
+	r.tendAt, r.planAt, r.planGap = r.env.Clock.Now().Add(firstPlanGap/2), time.Time{}, firstPlanGap
 }
 
 // Receive reports whether it has dealt with a message.
@@ -140,8 +143,8 @@ func (r *Root) Receive(from core.Peer, m wire.Message) bool {
 	case *wire.Where:
 		r.onWhere(from, m)
 	case *wire.Assigned:
-		if w != nil && w.relay != nil {
-			w.relay.confirm(m.Version, r.env.Clock.Now())
+		if w != nil && w.relay != nil && m.Version == w.relay.sent {
+			w.relay.confirmed = m.Version
 		}
 	case *wire.Rally:
 		if from.IsReplica() {

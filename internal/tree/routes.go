@@ -20,14 +20,14 @@ func (r *Root) Routes() spread.Routes {
 	for _, crowd := range r.crowds() {
 		var relays []*witness
 		if g := crowd[0].group; g != nil && len(g.relays) > 0 {
-			if !slices.ContainsFunc(g.relays, func(y *relay) bool { return y.warm(now) }) {
+			if !slices.ContainsFunc(g.relays, func(y *relay) bool { return y.briefed() }) {
 				continue
 			}
-			relays = those(g.relayWitnesses(), func(w *witness) bool { return w.relay.warm(now) })
+			relays = those(g.relayWitnesses(), func(w *witness) bool { return w.relay.briefed() })
 		}
 		// A relay gets the batch for the group that it carries, and so not from its own.
 		members := those(crowd, func(w *witness) bool {
-			return w.reachable(now) && (w.relay == nil || !w.relay.warm(now))
+			return w.reachable(now) && (w.relay == nil || !w.relay.briefed())
 		})
 		routes.Groups = append(routes.Groups, spread.Group{Members: peersOf(members), Relays: peersOf(relays)})
 	}

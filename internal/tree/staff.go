@@ -97,7 +97,9 @@ func (r *Root) relieve(y *relay) {
 func (r *Root) brief(y *relay, now time.Time) {
 	g := y.carries
 	overdue := y.confirmed != y.sent && now.Sub(y.sentAt) > assignAgainIn+y.trip()
-	if overdue {
+	if overdue && r.troubled(now) {
+		y.strikes += lateStrikes
+	} else if overdue {
 		y.strikes += missedStrikes
 	}
 	if overdue || y.sent != g.version {

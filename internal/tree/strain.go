@@ -12,10 +12,9 @@ const (
 	scoutsEach   = 8
 	scoutSamples = 4 * scoutsEach
 
-	// A scout's second answer may come this long after its first, and later if it is slow.
+	// A scout's second answer is awaited this long, and longer if others' have been slow.
 	twinsWithin = 45 * time.Millisecond
 	mostCopies  = 4
-	heavyLoss   = 0.2
 
 	// Beyond this delay, more messages would only slow the witnesses further.
 	strainedDelay = 60 * time.Millisecond
@@ -32,6 +31,7 @@ type scout struct {
 	answered time.Time
 	delay    time.Duration // beyond its round trip
 	twice    bool
+	gap      time.Duration // between its two answers
 }
 
 // A strain is some scouts that have answered. It is measured without relays, or
@@ -40,16 +40,25 @@ type strain []*scout
 
 // delay is the median, which a minority of liars cannot move far.
 func (s strain) delay() time.Duration {
+	return s[max(0, len(s)-scoutSamples):].percentile(50, func(s *scout) time.Duration { return s.delay })
+}
+
+// gap is how far apart a scout's two answers may be. A busy machine can keep
+// the second waiting as long as the first.
+func (s strain) gap() time.Duration {
+	return s.percentile(90, func(s *scout) time.Duration { return s.gap })
+}
+
+func (s strain) percentile(percent int, of func(*scout) time.Duration) time.Duration {
 	if len(s) < 3 {
 		return 0
 	}
-	s = s[max(0, len(s)-scoutSamples):]
-	delays := make([]time.Duration, len(s))
+	times := make([]time.Duration, len(s))
 	for i, scout := range s {
-		delays[i] = scout.delay
+		times[i] = of(scout)
 	}
-	slices.Sort(delays)
-	return delays[len(delays)/2]
+	slices.Sort(times)
+	return times[len(times)*percent/100]
 }
 
 // slack is what a deadline allows beyond the round trip. On the way through a
@@ -64,9 +73,9 @@ func (s strain) slack() time.Duration {
 // to the few that chance would put in so small a sample, it is taken to be none,
 // and beyond that it is put on the high side.
 func (s strain) loss(now time.Time) float64 {
-	once, all := 0, 0
+	once, all, wait := 0, 0, twinsWithin+2*s.gap()
 	for _, scout := range slices.Backward(s) {
-		if all < scoutSamples && now.Sub(scout.answered) > twinsWithin+scout.delay/4 {
+		if all < scoutSamples && now.Sub(scout.answered) > wait {
 			if all++; !scout.twice {
 				once++
 			}
@@ -82,6 +91,9 @@ func (s strain) loss(now time.Time) float64 {
 // copies is how many times witnesses must be asked if loss is to take no more than
 // a third of those that the round can spare.
 func (r *Root) copies(o *round) int {
+	if o.large() {
+		return 1
+	}
 	spare := 1 - float64(r.roster.Threshold)/float64(max(o.expected, r.roster.Threshold))
 	n, loss := 1, r.strain.loss(r.env.Clock.Now())
 	for missed := loss; missed > spare/3 && n < mostCopies; missed *= loss {
@@ -97,11 +109,7 @@ func (r *Root) copies(o *round) int {
 // to be left to their relays. Two relays are no cure for loss, since only one of
 // their reports can be used. Loss is easily imagined, so a round must have felt it.
 func (r *Root) wantsStar(o *round) bool {
-	if len(o.proposal.Changes) >= largeProposal {
-		// This would fill the leader's link, so it is only for when nothing else can be in time.
-		return o.slow && r.strain.loss(o.began) > heavyLoss
-	}
-	return o.slow || r.lastRoundWasBad() && r.copies(o) > 1
+	return !o.large() && (o.slow || r.lastRoundWasBad() && r.copies(o) > 1)
 }
 
 // relayTrip is the median round trip to a relay. A lasting delay moves from the
@@ -149,10 +157,10 @@ func (r *Root) noteAnswer(o *round, w *witness) {
 	case s.answered.IsZero():
 		s.answered, s.delay = now, now.Sub(o.began)-w.trip()
 		if o.strain = append(o.strain, s); !o.star {
-			o.excuse = max(0, o.strain.slack()-o.slack)
+			o.excuse, o.wakeAt = max(0, o.strain.slack()-o.slack), now
 		}
 		r.strain = append(r.strain[max(0, len(r.strain)+1-2*scoutSamples):], s)
-	default:
-		s.twice = true
+	case !s.twice:
+		s.twice, s.gap = true, min(now.Sub(s.answered), s.delay+deadlineSlack)
 	}
 }

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"halden.example/halden/internal/testnet"
+	"halden.example/halden/lab/scenario"
+)
+
+func resized(path string, witnesses int) *scenario.Scenario {
+	s := testnet.Must(scenario.Load(path))
+	s.Resize(witnesses)
+	return s
+}
+
+// Each of these stays just inside the promise of three seconds.
+func TestRoughNetworks(t *testing.T) {
+	paths := testnet.Must(filepath.Glob("../scenarios/rough/*.json"))
+	if brief() {
+		paths = paths[:2]
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			if r, _ := play(t, resized(path, 120)); r.Failed() || r.Covered < r.Due/2 {
+				t.Errorf("%d of %d ticks covered, waits %+v, violations %v", r.Covered, r.Due, r.Publish, r.Violations)
+			}
+		})
+	}
+}
+
+// Witnesses that stall must not slow every statement by being nearest, and so
+// the first that are asked to hold its certificate.
+func TestStallingNeighboursAreOutrun(t *testing.T) {
+	t.Parallel()
+	r, _ := play(t, sixty(`{"at_s": 0.5, "do": "lie", "how": "stall", "who": {"pick": "nearest", "count": 8}}`))
+	if honest := honestRun().Publish.P50; r.Failed() || r.Publish.P50 > honest+120 {
+		t.Errorf("waits %+v, against a median of %v without liars", r.Publish, honest)
+	}
+}
+
+// On one processor, 400 witnesses are busy for five sixths of the time. A fault
+// then leaves a backlog, and whatever the leader does about it adds to that.
+func TestOverloadPasses(t *testing.T) {
+	if brief() {
+		t.Skip("it needs hundreds of witnesses")
+	}
+	for _, fault := range []string{`"do": "kill"`, `"do": "lie", "how": "swallow"`} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			s := testnet.Must(scenario.Parse(fmt.Appendf(nil, `{"name": "crowded", "witnesses": 400, "threshold": 280, "authorities": 3,
+				"duration_s": 24, "interval_ms": 1000, "network": {"rtt": "cities", "loss_percent": 1, "jitter_ms": 10},
+				"faults": [{"at_s": 2.05, "for_s": 4, %s, "who": {"pick": "relays", "count": 100}}]}`, fault)))
+			r, _, err := Play(t.Context(), s, Options{Cores: 1})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if first, last := r.Ticks[0].Wait, r.Ticks[len(r.Ticks)-1].Wait; r.Failed() || last > 2*first {
+				t.Errorf("the first wait is %v and the last %v; violations %v", first, last, r.Violations)
+			}
+		})
+	}
+}
