@@ -174,10 +174,14 @@ func (r *Root) askMissing(o *round, t *tally, now time.Time) {
 	}
 	t.copies, t.askedAt = t.copies+1, now
 
-	// Those who were given up may be back, and needed.
-	anyone := t.copies == 1 && !o.done && (o.dragging || o.alarmed || o.star)
+	// Those who were given up may be back, and needed. If it was only just now, they
+	// may never have been away, and are worth every copy.
+	worthAsking := func(w *witness) bool {
+		return w.expected(now) || !o.done && (o.dragging || o.alarmed || o.star) && w.contact.Address != "" &&
+			(t.copies == 1 || now.Sub(w.heard) < roundLasts)
+	}
 	missing := those(t.members, func(w *witness) bool {
-		return o.pieceOf[w.index] == nil && !covers(t.best, w.index) && (w.expected(now) || anyone && w.contact.Address != "") &&
+		return o.pieceOf[w.index] == nil && !covers(t.best, w.index) && worthAsking(w) &&
 			(o.scouts[w] == nil || t.direct > quickVolleys) // a third ask would spoil what a scout is for
 	})
 	// The loss may be of the leader's own making, at a full link or a full machine.
