@@ -57,9 +57,10 @@ type Config struct {
 
 // A Client is safe for concurrent use.
 type Client struct {
-	config    Config
-	servers   []string
-	preferred atomic.Int64 // the server that last answered first
+	config     Config
+	servers    []string
+	preferred  atomic.Int64 // the server that last answered first
+	complaints sync.Map     // the servers whose failure was lately logged
 
 	mu    sync.Mutex
 	terms []term              // the pinned roster, then one for each handover

@@ -125,7 +125,7 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 				return none, f.error
 			}
 			if errs[o.index] == nil {
-				c.config.Log.Warn("server passed over", "server", c.servers[o.index], "reason", o.err)
+				c.complain(o.index, o.err)
 				start()
 			}
 			errs[o.index] = fmt.Errorf("%s: %w", c.servers[o.index], o.err)
@@ -135,5 +135,14 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 				}
 			}
 		}
+	}
+}
+
+// complain logs a server's failure, at most once a minute: a follower may find
+// a spare server dead at every statement.
+func (c *Client) complain(server int, err error) {
+	if _, lately := c.complaints.LoadOrStore(server, nil); !lately {
+		time.AfterFunc(time.Minute, func() { c.complaints.Delete(server) })
+		c.config.Log.Warn("server passed over", "server", c.servers[server], "reason", err)
 	}
 }

@@ -26,13 +26,17 @@ var remedies = map[witness.Refusal]string{
 	witness.DiskFailed: "free some space, or replace the disk",
 }
 
-// status reads the node's own /status into s.
-func (e *exam) status(ctx context.Context, s any) error {
+func (e *exam) ownURL() string {
 	address := e.config.HTTP
 	if host, port, err := net.SplitHostPort(address); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
 		address = net.JoinHostPort("localhost", port)
 	}
-	request, err := http.NewRequestWithContext(ctx, "GET", "http://"+address+"/status", nil)
+	return "http://" + address
+}
+
+// status reads the node's own /status into s.
+func (e *exam) status(ctx context.Context, s any) error {
+	request, err := http.NewRequestWithContext(ctx, "GET", e.ownURL()+"/status", nil)
 	if err != nil {
 		return err
 	}

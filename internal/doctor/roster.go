@@ -44,6 +44,15 @@ func (e *exam) listed(r *cosign.Roster) int {
 	return slices.Index(e.witnessKeys, config.ListedIn(r, e.witnessKeys))
 }
 
+// ownRoster returns the roster that the node itself has got to, or nil.
+func (e *exam) ownRoster(ctx context.Context) *cosign.Roster {
+	if e.status(ctx, new(struct{})) != nil {
+		return nil // a client would keep trying
+	}
+	r, _ := succession.Present(ctx, e.pinned, []string{e.ownURL()})
+	return r
+}
+
 func (e *exam) checkRoster(ctx context.Context) Finding {
 	var err error
 	if e.pinned, err = config.ReadRoster(e.config.Roster); err != nil {
@@ -61,6 +70,9 @@ func (e *exam) checkRoster(ctx context.Context) Finding {
 	}
 	if e.present == nil {
 		newest := cmp.Or(later, e.pinned)
+		if own := e.ownRoster(ctx); own != nil && own.Generation > newest.Generation {
+			newest = own
+		}
 		f := found(Note, "roster %d lists these keys, but a later one may be in office", newest.Generation)
 		if e.listed(newest) < 0 {
 			f = found(Bad, "roster %d does not list these keys, though a later one may", newest.Generation)

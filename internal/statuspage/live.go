@@ -23,6 +23,8 @@ type report struct {
 
 var letters = map[tree.State]byte{tree.Signed: 's', tree.Late: 'l', tree.Absent: 'a', tree.Lying: 'x'}
 
+const promisedMS = 3000
+
 type exhibit struct {
 	Kind  string `json:"kind"`
 	Shows string `json:"shows"`
@@ -30,17 +32,34 @@ type exhibit struct {
 
 func (p *Page) report() *report {
 	r := &report{From: p.Self, Status: p.Replica.Status(), Evidence: p.exhibits()}
-	if r.Status.Leading {
-		var states []byte
-		for _, w := range p.Replica.View().Witnesses {
-			states = append(states, letters[w.State])
-		}
-		r.States = string(states)
-	}
-	if c := p.certificate(r.Status.Head); c != nil {
+	c := p.certificate(r.Status.Head)
+	if c != nil {
 		r.AgeMS = time.Now().UnixMilli() - c.Time
 	}
+	if r.Status.Leading {
+		if max(r.AgeMS, r.Status.StalledMS) > promisedMS {
+			c = nil // it says nothing of who is there now
+		}
+		r.States = spell(p.Replica.View().Witnesses, c)
+	}
 	return r
+}
+
+// spell returns the witnesses' letters. The tree judges each group at its own time,
+// and so mixes two rounds. If there is a certificate, that says who has signed.
+func spell(witnesses []tree.WitnessView, c *cosign.Certificate) string {
+	states := make([]byte, len(witnesses))
+	for i, w := range witnesses {
+		switch {
+		case c == nil || len(c.Roster().Witnesses) != len(witnesses) || w.State == tree.Lying:
+		case c.Aggregate.Signers.Has(i):
+			w.State = tree.Signed
+		case w.State == tree.Signed:
+			w.State = tree.Late
+		}
+		states[i] = letters[w.State]
+	}
+	return string(states)
 }
 
 func (p *Page) exhibits() (all []exhibit) {

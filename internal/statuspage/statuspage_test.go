@@ -234,3 +234,15 @@ func FuzzUnpack(f *testing.F) {
 		}
 	})
 }
+
+func TestTheCertificateSaysWhoSigned(t *testing.T) {
+	p := newPair()
+	p.states[0], p.states[14] = tree.Late, tree.Signed // as judged in the round before
+	if got, want := p.leader.page.report().States, "sssssssssssssslllaax"; got != want {
+		t.Errorf("the states are %s, not %s", got, want)
+	}
+	p.states[0], p.stalledMS = tree.Absent, 5000
+	if got, want := p.leader.page.report().States, "assssssssssssssllaax"; got != want {
+		t.Errorf("in an outage the states are %s, not %s", got, want)
+	}
+}

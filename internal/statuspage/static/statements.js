@@ -16,14 +16,15 @@ export function showStatements({status, age_ms}) {
   $("wait-note").textContent = waits.length ?
     `median ${duration(sorted[sorted.length >> 1])} · worst ${duration(worst)} of the last ${waits.length}` : "";
 
-  const top = [10, 20, 50, 100, 200, 400, 600, 1000, 2000, promised].find(ms => ms >= worst) ?? worst;
+  // The scale ends at the promise, or one outage would flatten all the other bars.
+  const top = [10, 20, 50, 100, 200, 400, 600, 1000, 2000].find(ms => ms >= worst) ?? promised;
   $("chart").dataset.top = duration(top);
   $("chart").replaceChildren(...recent.slice(-bars).map(s => {
     const bar = el("i", {
       className: s.wait_ms > promised ? "overdue" : "",
       title: `${count(s.number)}: ${waitOf(s)}` + (s.changes ? `, changes: ${count(s.changes)}` : ""),
     });
-    bar.style.height = `${100 * s.wait_ms / top}%`;
+    bar.style.height = `${100 * Math.min(s.wait_ms / top, 1)}%`;
     return bar;
   }));
   $("recent").replaceChildren(...recent.slice(-rows).reverse().map(s => el("tr", {},
