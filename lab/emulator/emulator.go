@@ -14,10 +14,9 @@ package emulator
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
-	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -61,51 +60,11 @@ func (c *Condition) reaches(to *Condition) bool {
 // A Switch carries packets until it is closed. Its methods are safe for
 // concurrent use.
 type Switch struct {
-	config Config
-	port   uint16
-	epoch  time.Time
-	ports  []port // by node
-	shards []*shard
-	closed atomic.Bool
-	done   sync.WaitGroup
-}
+	port uint16
 
-// A port is the state of one node. Any shard may carry any node's packets.
-type port struct {
-	condition atomic.Pointer[Condition]
-	out, in   link
-	sent      atomic.Int64 // bytes
-}
-
-// A link sends one packet at a time.
-type link struct {
-	perByte float64 // nanoseconds
-
-	mu     sync.Mutex
-	latest time.Duration // when the latest packet came
-	queued time.Duration // how long the link was then busy for
-}
-
-// pass queues a packet that comes at the given time, and returns when it will
-// have passed, or false if the queue is full.
-//
-// A shard that runs late brings packets from the link's past. They wait for the
-// queue as it is now, but not for the time in between, or the switch's own lateness
-// would look like a full queue.
-func (l *link) pass(at time.Duration, size int) (time.Duration, bool) {
-	if l.perByte == 0 {
-		return at, true
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if at > l.latest {
-		l.latest, l.queued = at, max(l.queued-(at-l.latest), 0)
-	}
-	if l.queued > maxQueue {
-		return 0, false
-	}
-	l.queued += time.Duration(l.perByte * float64(size+headers))
-	return at + l.queued, true
+	mu      sync.Mutex
+	process *process
+	err     error
 }
 
 // Start starts a switch.
@@ -113,66 +72,61 @@ func Start(c Config) (*Switch, error) {
 	if len(c.Nodes) > maxNodes {
 		return nil, errors.New("emulator: too many nodes")
 	}
-	s := &Switch{config: c, epoch: time.Now(), ports: make([]port, len(c.Nodes))}
-	for i, node := range c.Nodes {
-		s.Set(i, Condition{})
-		if node.Mbit > 0 {
-			s.ports[i].out.perByte = 8000 / node.Mbit
-			s.ports[i].in.perByte = 8000 / node.Mbit
-		}
+	p, err := startProcess()
+	if err != nil {
+		return nil, fmt.Errorf("emulator: %w", err)
 	}
-	// The kernel spreads the flows over sockets that share a port.
-	for range max(1, min(runtime.GOMAXPROCS(0)/3, len(c.Nodes)/50)) {
-		sock, err := openSocket(s.port)
-		if err != nil {
-			s.Close()
-			return nil, err
-		}
-		s.port = sock.port
-		s.shards = append(s.shards, newShard(s, sock))
+	var started greeting
+	if err = p.ask(c, &started); err == nil && started.Error != "" {
+		err = errors.New(started.Error)
 	}
-	for _, shard := range s.shards {
-		s.done.Go(shard.run)
+	if err != nil {
+		p.stop()
+		return nil, fmt.Errorf("emulator: %w", err)
 	}
-	return s, nil
+	return &Switch{port: started.Port, process: p}, nil
 }
 
 // Close stops the switch, and drops what is on its way.
-func (s *Switch) Close() {
-	if s.closed.Swap(true) {
-		return
-	}
-	s.done.Wait()
-	for _, shard := range s.shards {
-		shard.socket.close()
-	}
-}
+func (s *Switch) Close() { s.process.stop() }
 
 // Listen returns the address at which a node must listen, and from which it must
 // send. It lies below the ephemeral ports, so nothing takes it while the node is
 // dead, and follows from the switch's port, so that two switches can run at once.
 func (s *Switch) Listen(node int) netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom4(address(listenNet, node)), s.listenPort())
+	return netip.AddrPortFrom(netip.AddrFrom4(address(listenNet, node)), listenPort(s.port))
 }
 
-func (s *Switch) listenPort() uint16 { return 10_000 + s.port%22_000 }
+func listenPort(port uint16) uint16 { return 10_000 + port%22_000 }
 
 // Advertise returns the address at which other nodes reach a node.
 func (s *Switch) Advertise(node int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4(address(advertiseNet, node)), s.port)
 }
 
-// Set replaces a node's condition.
-func (s *Switch) Set(node int, c Condition) { s.ports[node].condition.Store(&c) }
-
-// Sent returns how many bytes a node has sent, with their IP and UDP headers.
-func (s *Switch) Sent(node int) int64 { return s.ports[node].sent.Load() }
-
 func address(net byte, node int) [4]byte {
 	return [4]byte{127, net, byte((node + 1) >> 8), byte(node + 1)}
 }
 
-func (s *Switch) nodeAt(net byte, ip [4]byte) (int, bool) {
-	node := int(ip[2])<<8 + int(ip[3]) - 1
-	return node, ip[0] == 127 && ip[1] == net && 0 <= node && node < len(s.ports)
+// Set replaces the condition of nodes.
+func (s *Switch) Set(c Condition, nodes ...int) { s.give(order{c, nodes}) }
+
+// Stats returns the counts so far.
+func (s *Switch) Stats() Stats { return s.give(order{}) }
+
+// Err reports whether the switch has failed. Since then, Set has done nothing and
+// Stats has been empty.
+func (s *Switch) Err() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.err
+}
+
+func (s *Switch) give(o order) (stats Stats) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.process.ask(o, &stats); err != nil && s.err == nil {
+		s.err = fmt.Errorf("the emulator's process has ended (was it killed for want of memory?): %w", err)
+	}
+	return stats
 }

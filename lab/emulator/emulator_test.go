@@ -18,6 +18,7 @@ const ms = time.Millisecond
 type network struct {
 	*Switch
 	conns []*net.UDPConn
+	epoch time.Time
 }
 
 func start(t testing.TB, c Config) *network {
@@ -26,7 +27,7 @@ func start(t testing.TB, c Config) *network {
 		t.Fatal(err)
 	}
 	t.Cleanup(s.Close)
-	n := &network{Switch: s}
+	n := &network{Switch: s, epoch: time.Now()}
 	for i := range c.Nodes {
 		conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(s.Listen(i)))
 		if err != nil {
@@ -85,12 +86,12 @@ func TestRoundTripsAndLoss(t *testing.T) {
 				Nodes: []Node{{Site: 0}, {Site: 1}}, Delays: [][]time.Duration{{0, 70 * ms}, {30 * ms, 0}},
 				Jitter: jitter, Loss: 0.05,
 			})
-			n.Set(1, c.degrade)
+			n.Set(c.degrade, 1)
 			go n.echo(1)
 			go func() {
 				for range pings {
 					n.send(0, 1, 100)
-					sleep(ms / 2)
+					unix.Nanosleep(new(unix.NsecToTimespec(int64(ms/2))), nil)
 				}
 			}()
 			trips := n.collect(0)
@@ -138,7 +139,7 @@ func TestCaps(t *testing.T) {
 			if got := n.Stats().OverCap; got != int64(packets-len(ages)) {
 				t.Errorf("%d packets were counted as over the cap, want %d", got, packets-len(ages))
 			}
-			if got := n.Sent(0); got != packets*1250 {
+			if got := n.Stats().Sent[0]; got != packets*1250 {
 				t.Errorf("%d bytes were counted, want %d", got, packets*1250)
 			}
 		})
@@ -176,8 +177,20 @@ func TestRunsOfPacketsAreTakenApart(t *testing.T) {
 	if slices.Contains(arrived[:], 0) || slices.Min(arrived[:]) == each || changes < 2*runs {
 		t.Errorf("runs were lost or delayed as one: %v arrived, with %d changes", arrived, changes)
 	}
-	if got := n.Sent(0); got != runs*each*(size+headers) {
+	if got := n.Stats().Sent[0]; got != runs*each*(size+headers) {
 		t.Errorf("%d bytes were counted", got)
+	}
+}
+
+func TestFailureIsReported(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{Nodes: make([]Node, 2), Delays: [][]time.Duration{{0}}})
+	if n.Set(Condition{}, 0); n.Err() != nil {
+		t.Fatal(n.Err())
+	}
+	n.process.stop()
+	if n.Set(Condition{}, 0); n.Err() == nil {
+		t.Error("nothing is said of an order that was not carried out")
 	}
 }
 
@@ -195,7 +208,7 @@ func TestCuts(t *testing.T) {
 	heard := []int{1, 1, 1, 1, 2, 0} // from the nodes that are up
 	n := start(t, Config{Nodes: make([]Node, len(conditions)), Delays: [][]time.Duration{{ms}}})
 	for node, c := range conditions {
-		n.Set(node, c)
+		n.Set(c, node)
 	}
 	var all sync.WaitGroup
 	for to := range conditions {

@@ -2,7 +2,6 @@ package emulator
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -42,9 +41,9 @@ func (q *queue) push(p *packet) {
 	q.last = p
 }
 
-// A shard carries the packets that come to one socket, on one thread.
+// A shard carries the packets that come to one socket.
 type shard struct {
-	*Switch
+	*fabric
 	socket *socket
 	rand   *rand.Rand
 
@@ -58,14 +57,12 @@ type shard struct {
 	counts Stats
 }
 
-func newShard(s *Switch, sock *socket) *shard {
-	return &shard{Switch: s, socket: sock, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+func newShard(f *fabric, sock *socket) *shard {
+	return &shard{fabric: f, socket: sock, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 }
 
 func (s *shard) run() {
-	runtime.LockOSThread() // and the thread ends with the goroutine
-	askForPromptWakeUps()
-	for !s.closed.Load() {
+	for {
 		// Taking packets in is cheap and a socket's buffer is small, so it goes
 		// before handing them out.
 		for range 32 {
@@ -151,7 +148,7 @@ func (s *shard) deliver() bool {
 	if len(s.outbox) == 0 {
 		return false
 	}
-	failed := s.socket.send(s.outbox, s.listenPort())
+	failed := s.socket.send(s.outbox, listenPort(s.port))
 
 	// The last packet's time stands for all, so lateness is never understated.
 	now = time.Since(s.epoch)

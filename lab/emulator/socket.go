@@ -47,7 +47,7 @@ type arrival struct {
 func openSocket(port uint16) (*socket, error) {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil, fmt.Errorf("emulator: %w", err)
+		return nil, err
 	}
 	s := &socket{fd: fd}
 	err = errors.Join(
@@ -68,8 +68,8 @@ func openSocket(port uint16) (*socket, error) {
 	}
 	name, nameErr := unix.Getsockname(fd)
 	if err = errors.Join(err, nameErr); err != nil {
-		s.close()
-		return nil, fmt.Errorf("emulator: %w (it needs Linux 5.7 or later)", err)
+		unix.Close(fd)
+		return nil, fmt.Errorf("%w (it needs Linux 5.7 or later)", err)
 	}
 	s.port = uint16(name.(*unix.SockaddrInet4).Port)
 	for i := range s.arrivals {
@@ -77,8 +77,6 @@ func openSocket(port uint16) (*socket, error) {
 	}
 	return s, nil
 }
-
-func (s *socket) close() { unix.Close(s.fd) }
 
 func (b *batch) prepare(i int, data []byte, controlSize int) {
 	b.vectors[i].Base = unsafe.SliceData(data)
@@ -92,7 +90,7 @@ func (b *batch) prepare(i int, data []byte, controlSize int) {
 
 // receive takes in what is waiting, and returns the number of arrivals.
 func (s *socket) receive() int {
-	n, _, errno := unix.Syscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&s.in.headers)), batchSize, 0, 0, 0)
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&s.in.headers)), batchSize, 0, 0, 0)
 	if errno != 0 {
 		return 0
 	}
@@ -136,7 +134,7 @@ func (s *socket) send(packets []*packet, port uint16) (failed int) {
 			s.out.prepare(i, p.data[:p.size], unix.CmsgSpace(unix.SizeofInet4Pktinfo))
 		}
 		for i := 0; i < len(chunk); {
-			n, _, errno := unix.Syscall6(unix.SYS_SENDMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&s.out.headers[i])), uintptr(len(chunk)-i), 0, 0, 0)
+			n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&s.out.headers[i])), uintptr(len(chunk)-i), 0, 0, 0)
 			if errno != 0 {
 				n = 1
 				failed++
@@ -157,28 +155,13 @@ func (s *socket) dropped() int64 {
 
 // wait returns when a packet has come, or earlier.
 func (s *socket) wait(limit time.Duration) {
-	unix.Poll([]unix.PollFd{{Fd: int32(s.fd), Events: unix.POLLIN}}, int(limit.Milliseconds()))
+	events, timeout := unix.PollFd{Fd: int32(s.fd), Events: unix.POLLIN}, unix.NsecToTimespec(int64(limit))
+	unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&events)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 }
 
 // sleep sleeps for d, or less.
 func sleep(d time.Duration) {
-	if d > 0 {
-		unix.Nanosleep(new(unix.NsecToTimespec(int64(d))), nil)
+	if span := unix.NsecToTimespec(int64(d)); d > 0 {
+		unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&span)), 0, 0)
 	}
-}
-
-// askForPromptWakeUps asks for short turns on the processor for this thread, which
-// since Linux 6.12 also come sooner, and if it has the right, for the greatest
-// weight. If both fail, the lateness will show it.
-//
-// Real-time priority would be worse. Go's runtime now and then spins until another
-// of its threads is done, and a real-time thread would keep that one from running.
-func askForPromptWakeUps() {
-	if attr, err := unix.SchedGetAttr(0, 0); err == nil {
-		attr.Runtime, attr.Flags = uint64(2*step), unix.SCHED_FLAG_RESET_ON_FORK
-		unix.SchedSetAttr(0, attr, 0)
-		attr.Nice = -20
-		unix.SchedSetAttr(0, attr, 0)
-	}
-	unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
 }

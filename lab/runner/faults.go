@@ -57,8 +57,8 @@ func (r *run) begin(strike *scenario.Strike) {
 	if f.Do == scenario.Cut {
 		condition.Side = len(r.director.Strikes)
 	}
+	r.network.Set(condition, strike.Victims...)
 	for _, node := range strike.Victims {
-		r.network.Set(node, condition)
 		r.road.set(node, &f)
 	}
 	for _, node := range strike.Victims {
@@ -125,8 +125,8 @@ func (r *run) instructAuthority() {
 }
 
 func (r *run) undo(strike *scenario.Strike) {
+	r.network.Set(emulator.Condition{}, strike.Victims...)
 	for _, node := range strike.Victims {
-		r.network.Set(node, emulator.Condition{})
 		r.road.set(node, nil)
 		p := r.fleet.processes[node]
 		r.fleet.do(p, func() error {

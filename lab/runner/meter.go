@@ -30,7 +30,7 @@ func (r *run) readMeter() meter {
 	m := meter{costs: make([]report.Cost, r.Nodes()), packets: r.network.Stats(), machine: readUsage()}
 	for node, p := range r.fleet.processes {
 		p.mu.Lock()
-		m.costs[node] = report.Cost{CPU: p.spent + report.CPU(p.pid), Sent: r.network.Sent(node)}
+		m.costs[node] = report.Cost{CPU: p.spent + report.CPU(p.pid), Sent: m.packets.Sent[node]}
 		p.mu.Unlock()
 	}
 	return m
@@ -55,7 +55,7 @@ func (r *run) account(result *report.Report) {
 		Packets: packets.Packets, Lost: packets.Lost, OverCap: packets.OverCap, Blocked: packets.Blocked,
 		Overrun: packets.Overrun, Unread: after.unread - before.unread,
 		Lateness: report.Spread{P50: late(0.5), P99: late(0.99), Max: late(1)},
-		LabCores: math.Round(100*(after.lab-before.lab).Seconds()/float64(r.Duration)) / 100,
+		LabCores: math.Round(100*(after.lab-before.lab+packets.CPU).Seconds()/float64(r.Duration)) / 100,
 		Busy:     share(after.total - before.total - (after.idle - before.idle)), Stolen: share(after.stolen - before.stolen),
 	}
 

@@ -8,6 +8,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -193,7 +194,7 @@ func (r *run) play(ctx context.Context) error {
 	r.fleet.each(func(node int, p *process) error { r.after.costs[node].PSS = report.PSS(p.pid); return nil })
 	r.say("fetching old and new statements from replicas and signers")
 	r.load.Fetch(ctx, r.Settled(r.director.Strikes))
-	return ctx.Err()
+	return cmp.Or(ctx.Err(), r.network.Err())
 }
 
 func (r *run) say(format string, args ...any) {
