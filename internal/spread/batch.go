@@ -26,6 +26,8 @@ type batch struct {
 	offer  *offer    // nil unless this node is offering it
 	leader core.Peer // who offered it to this node, if anyone
 	kept   bool
+	// toConfirm says that it is whole, and that the leader has yet to be told.
+	toConfirm bool
 }
 
 func newBatch(d cosign.Digest) *batch {

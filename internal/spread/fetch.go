@@ -30,8 +30,7 @@ type fetch struct {
 	askedAt []time.Time // when each chunk was last asked for
 	first   int         // no chunk before this one is missing
 
-	relays  []core.Peer // that the leader's offer named
-	waiting []waiter    // peers that asked for chunks before they came
+	waiting []waiter // peers that asked for chunks before they came
 
 	stirred bool // something has happened since the last look
 	lookAt  time.Time
@@ -39,13 +38,14 @@ type fetch struct {
 
 // A source is a peer that is asked for chunks.
 type source struct {
-	peer    core.Peer
-	general bool // it may be asked for any chunk, and not only as an offer says
-	owed    []int
-	heard   time.Time // its last chunk, or when it began to owe one
-	restsTo time.Time
-	lacks   int
-	failed  bool // it was silent, had nothing or lied, and has sent nothing good since
+	peer     core.Peer
+	general  bool // it may be asked at any time, because something waits for the batch
+	supplier bool // the leader's offer named it
+	owed     []int
+	heard    time.Time // its last chunk, or when it began to owe one
+	restsTo  time.Time
+	lacks    int
+	failed   bool // it was silent, had nothing or lied, and has sent nothing good since
 }
 
 type waiter struct {
@@ -93,7 +93,7 @@ func (f *fetch) rest(source *source, until time.Time) {
 func (f *fetch) onLack(from core.Peer, now time.Time) {
 	if source := f.find(from); source != nil && len(source.owed) > 0 {
 		f.rest(source, now.Add(lackingFor))
-		// A relay may just not have had its own offer yet.
+		// A supplier may just not have had its own offer yet.
 		source.lacks++
 		source.failed = source.general || source.lacks > 2
 	}
@@ -135,8 +135,7 @@ func (s *Spread) complete(b *batch) {
 			s.server.enqueue(w.peer, b, w.chunk)
 		}
 	}
-	b.fetch = nil
-	s.confirm(b)
+	b.fetch, b.toConfirm = nil, true
 }
 
 // wakeFetch fills every source's window.
@@ -161,15 +160,18 @@ func (s *Spread) wakeFetch(b *batch, now time.Time) time.Time {
 			source.failed = true
 		}
 	}
+	busyFor := s.busyFor()
 	// A source that has let this node down is asked after those that have not.
 	for _, failed := range []bool{false, true} {
 		for _, source := range f.sources {
-			if source.failed == failed && !now.Before(source.restsTo) {
+			if source.failed == failed && !now.Before(source.restsTo) && (source.general || busyFor == 0 && b.supplies(source)) {
 				s.ask(b, source, now)
 			}
 		}
 	}
-	f.stirred, f.lookAt = false, now.Add(lookEvery)
+	if f.stirred, f.lookAt = false, now.Add(lookEvery); busyFor > 0 && !slices.ContainsFunc(f.sources, func(s *source) bool { return s.general }) {
+		f.lookAt = now.Add(busyFor)
+	}
 	return f.lookAt
 }
 
@@ -180,14 +182,11 @@ func (s *Spread) ask(b *batch, source *source, now time.Time) {
 		return
 	}
 	var chunks []int
-	supplies := b.supplies(source.peer)
 	for i := f.first; i < len(b.has) && len(source.owed)+len(chunks) < window; i++ {
 		if b.has[i] || slices.Contains(source.owed, i) {
 			continue
 		}
-		unasked := f.askedAt[i].IsZero()
-		if source.general && (unasked || len(source.owed) == 0 && now.Sub(f.askedAt[i]) >= askElsewhereAfter) ||
-			unasked && supplies {
+		if f.askedAt[i].IsZero() || len(source.owed) == 0 && now.Sub(f.askedAt[i]) >= askElsewhereAfter {
 			chunks, f.askedAt[i] = append(chunks, i), now
 		}
 	}

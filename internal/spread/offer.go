@@ -1,6 +1,7 @@
 package spread
 
 import (
+	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -9,36 +10,52 @@ import (
 )
 
 const (
-	// The bytes a second, to all witnesses together, at which a batch is offered.
-	// The pace is cut while the witnesses are slow to sign, since the ticks come
-	// first, and rises while they are not.
-	firstPace   = 96 << 20
-	slowestPace = 24 << 20
-	fastestPace = 1 << 30
+	// The first witnesses fetch from the leader, and each of the others from a few
+	// that came before it. So no node sends many copies, and none is relied on.
+	seeds         = 24
+	suppliersEach = 3
+	maxSupplied   = 4 * suppliersEach // at a time, by one witness
 
-	offerAgain = 3 * time.Second
+	// How many may be fetching at once. That is cut while the witnesses are slow to
+	// sign, since the ticks come first, and rises while they are not.
+	firstAtOnce  = 384
+	fewestAtOnce = 128
+
+	// An offer lapses after this long, and the time that the batch takes at slowestRate.
+	lapsesAfter = 3 * time.Second
+	slowestRate = 1 << 20
+	offerGap    = 25 * time.Millisecond
 )
 
 // Routes are the leader's ways to the witnesses.
 type Routes struct {
-	Groups   []Group
-	Strained bool // the witnesses are slow to answer
+	Witnesses []wire.Contact // those that a round needs most come first
+	Strained  bool           // they are slow to answer
 }
-
-// A Group is some witnesses, and the relays that supply them, if any.
-type Group struct{ Members, Relays []core.Peer }
 
 // An offer is the leader's record of spreading one batch.
 type offer struct {
-	holders map[core.Peer]bool
-	told    map[core.Peer]time.Time
-	groups  []Group // still to be looked at
-	pace    float64
+	witnesses []wire.Contact
+	takers    map[core.Peer]*taker
+	fetching  []*taker // oldest first
+	holders   []*taker
+	atOnce    int
+
+	stirred bool // there may be room for more
 	nextAt  time.Time
 }
 
+// A taker is a witness that has been offered the batch.
+type taker struct {
+	contact   wire.Contact
+	lapsesAt  time.Time // zero unless it is fetching
+	holds     bool
+	suppliers []*taker
+	supplied  int
+}
+
 // Offer spreads the batch d, which [Spread.Put] has been given. The leader calls
-// it again every second, to reach witnesses that have come back or lost the offer.
+// it again every second, to reach witnesses that have come back.
 func (s *Spread) Offer(d cosign.Digest, routes Routes) {
 	if s.Get(d) == nil {
 		return
@@ -46,13 +63,13 @@ func (s *Spread) Offer(d cosign.Digest, routes Routes) {
 	b := s.want(d)
 	switch o := b.offer; {
 	case o == nil:
-		b.offer = &offer{holders: map[core.Peer]bool{}, told: map[core.Peer]time.Time{}, pace: firstPace}
+		b.offer = &offer{takers: map[core.Peer]*taker{}, atOnce: firstAtOnce}
 	case routes.Strained:
-		o.pace = max(o.pace/2, slowestPace)
-	case len(o.told) > 0:
-		o.pace = min(o.pace*1.3, fastestPace)
+		o.atOnce = max(o.atOnce*2/3, fewestAtOnce)
+	default:
+		o.atOnce = min(o.atOnce*5/4, max(len(routes.Witnesses), firstAtOnce))
 	}
-	b.offer.groups = routes.Groups
+	b.offer.witnesses, b.offer.stirred = routes.Witnesses, true
 }
 
 // Holders counts the witnesses that have said that they hold the offered batch d.
@@ -63,99 +80,72 @@ func (s *Spread) Holders(d cosign.Digest) int {
 	return 0
 }
 
+func (o *offer) onHave(from core.Peer) {
+	if t := o.takers[from]; t != nil && !t.holds {
+		o.release(t)
+		t.holds, o.holders = true, append(o.holders, t)
+	}
+}
+
+// release frees the places that t took while it was fetching.
+func (o *offer) release(t *taker) {
+	for _, supplier := range t.suppliers {
+		supplier.supplied--
+	}
+	t.suppliers, t.lapsesAt, o.stirred = nil, time.Time{}, true
+	o.fetching = slices.DeleteFunc(o.fetching, func(other *taker) bool { return other == t })
+}
+
 func (s *Spread) wakeOffer(b *batch, now time.Time) time.Time {
 	o := b.offer
-	for ; len(o.groups) > 0; o.groups = o.groups[1:] {
-		if now.Before(o.nextAt) {
-			return o.nextAt
+	for len(o.fetching) > 0 && !now.Before(o.fetching[0].lapsesAt) {
+		o.release(o.fetching[0])
+	}
+	if o.stirred && !now.Before(o.nextAt) {
+		o.stirred, o.nextAt = false, now.Add(offerGap)
+		// Those whose offers have lapsed may be dead, and wait until all have had one.
+		for _, again := range []bool{false, true} {
+			for _, c := range o.witnesses {
+				t := o.takers[core.Peer(c.Name)]
+				if len(o.fetching) < o.atOnce && (t == nil || again && !t.holds && t.lapsesAt.IsZero()) {
+					s.offerTo(b, c, now)
+				}
+			}
 		}
-		g := o.groups[0]
-		offer := &wire.Offer{Digest: b.digest}
-		for _, p := range g.Relays {
-			offer.Relays = append(offer.Relays, string(p))
-		}
-		fresh := s.tell(o, &wire.Offer{Digest: b.digest}, g.Relays, now) + s.tell(o, offer, g.Members, now)
-		o.nextAt = now.Add(time.Duration(float64(fresh) * float64(b.digest.Size) / o.pace * float64(time.Second)))
+	}
+	switch {
+	case o.stirred:
+		return o.nextAt
+	case len(o.fetching) > 0:
+		return o.fetching[0].lapsesAt
 	}
 	return core.Never
 }
 
-// tell sends m to those of peers who need it, and returns how many had not had it before.
-func (s *Spread) tell(o *offer, m *wire.Offer, peers []core.Peer, now time.Time) (fresh int) {
-	var to []core.Peer
-	for _, p := range peers {
-		told, ok := o.told[p]
-		if !ok {
-			fresh++
-		}
-		if !o.holders[p] && (!ok || now.Sub(told) >= offerAgain) {
-			to, o.told[p] = append(to, p), now
-		}
+func (s *Spread) offerTo(b *batch, c wire.Contact, now time.Time) {
+	o, p := b.offer, core.Peer(c.Name)
+	t, again := o.takers[p]
+	if !again {
+		t = new(taker)
+		o.takers[p] = t
 	}
-	if len(to) > 0 {
-		s.env.Net.Send(m, to...)
-	}
-	return fresh
-}
-
-func (s *Spread) onOffer(leader core.Peer, m *wire.Offer) {
-	b := s.want(m.Digest)
-	b.leader = leader
-	if !b.whole() && b.fetch == nil && s.config.Find != nil {
-		if data := s.config.Find(0, m.Digest); data != nil {
-			b.fill(data)
-		}
-	}
-	if b.whole() {
-		s.confirm(b)
-		return
-	}
-	f := s.fetchOf(b)
-	f.sourceOf(leader)
-	f.relays = nil
-	for _, name := range m.Relays {
-		if p := core.Peer(name); p != s.env.Self && f.sourceOf(p) != nil {
-			f.relays = append(f.relays, p)
-		}
-	}
-}
-
-// Confirm calls [Config.Keep] again for the batches that it has not kept yet.
-func (s *Spread) Confirm() {
-	for _, b := range s.batches {
-		if b.whole() && !b.kept {
-			s.confirm(b)
-		}
-	}
-}
-
-// confirm tells the leader, if there is one, that a whole batch is safe here.
-func (s *Spread) confirm(b *batch) {
-	if b.leader == "" {
-		return
-	}
-	if !b.kept && s.config.Keep != nil && s.config.Keep(b.digest, b.data) != nil {
-		return // the next offer, or Confirm, tries again
-	}
-	b.kept = true
-	s.env.Net.Send(&wire.Have{Digest: b.digest}, b.leader)
-}
-
-// supplies reports whether p is to be asked for an offered batch: it is a relay
-// that works, or it is the leader and none does.
-func (b *batch) supplies(p core.Peer) bool {
-	working := false
-	for _, relay := range b.fetch.relays {
-		if !b.fetch.find(relay).failed {
-			if working = true; relay == p {
-				return true
+	m := &wire.Offer{Digest: b.digest}
+	enlist := func(candidates []*taker, first int) {
+		for i := 0; i < len(candidates) && len(t.suppliers) < suppliersEach; i++ {
+			if supplier := candidates[(first+i)%len(candidates)]; supplier.supplied < maxSupplied {
+				supplier.supplied++
+				t.suppliers, m.Suppliers = append(t.suppliers, supplier), append(m.Suppliers, supplier.contact)
 			}
 		}
 	}
-	return !working && p == b.leader
+	// Holders are drawn by chance, or liars would take every place by answering first.
+	enlist(o.holders, s.env.Rand.IntN(len(o.holders)+1))
+	// One that is still fetching can pass chunks on as they come, but only to those
+	// that are offered the batch after it, or two could wait for each other.
+	if !again && len(o.takers) > seeds {
+		enlist(o.fetching, 0)
+	}
+	t.contact, t.lapsesAt = c, now.Add(lapsesAfter+time.Duration(b.digest.Size)*time.Second/slowestRate)
+	o.fetching = append(o.fetching, t)
+	s.env.Net.Send(m, p)
 }
-
-// coming reports whether b's missing chunks are on their way from the leader, so
-// that a peer may wait here for them. If any fetch would do, two nodes could wait
-// for each other.
-func (b *batch) coming() bool { return b.fetch != nil && b.leader != "" && len(b.fetch.relays) == 0 }

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// Bytes a second that a node spends on batches: about half of the link that
+	// Bytes a second that a node spends on batches: about two thirds of the link that
 	// each kind is expected to have, so that proposals never queue behind chunks.
-	witnessRate = 6 << 20
-	replicaRate = 40 << 20
+	witnessRate = 7 << 20
+	replicaRate = 64 << 20
 
 	maxWaiting = 1024
 	maxQueued  = 1 << 15

@@ -1,9 +1,9 @@
 // Package spread moves batches between nodes, in chunks that are verified one by
 // one against the batch's digest.
 //
-// To spread a batch ahead of its statement, the leader offers it to one group
-// after another, as fast as the ticks allow. The group's relays fetch it from the
-// leader, and the members fetch it from the relays as they get it. A node that
+// To spread a batch ahead of its statement, the leader offers it to the witnesses,
+// nearest first, and as many at a time as the ticks allow. Each is told of a few
+// others from which to fetch it, and is soon asked to supply it in turn. A node that
 // merely lacks a batch fetches it from whichever peers are quickest to answer.
 //
 // Chunks move only when asked for, so the receiver sets the pace, and a node
@@ -33,6 +33,13 @@ type Config struct {
 	// Keep, if not nil, stores an offered batch durably. The leader is told only
 	// once that has worked.
 	Keep func(d cosign.Digest, data []byte) error
+
+	// Meet, if not nil, is told where the suppliers of an offered batch are.
+	Meet func([]wire.Contact)
+
+	// BusyFor, if not nil, says for how long the node has more urgent things to do
+	// than to fetch and keep an offered batch.
+	BusyFor func() time.Duration
 }
 
 // A Spread is a deterministic part of a core.Machine that fetches and serves batches.
@@ -134,8 +141,8 @@ func (s *Spread) Receive(from core.Peer, m wire.Message) bool {
 			s.onOffer(from, m)
 		}
 	case *wire.Have:
-		if b := s.find(m.Digest); b != nil && b.offer != nil && !from.IsReplica() {
-			b.offer.holders[from] = true
+		if b := s.find(m.Digest); b != nil && b.offer != nil {
+			b.offer.onHave(from)
 		}
 	case *wire.Want:
 		s.onWant(from, m)
@@ -165,6 +172,9 @@ func (s *Spread) Wake() time.Time {
 		next = core.Earliest(next, b.used.Add(keptFor))
 		if b.fetch != nil {
 			next = core.Earliest(next, s.wakeFetch(b, now))
+		}
+		if b.toConfirm {
+			next = core.Earliest(next, s.wakeWhole(b, now))
 		}
 		if b.offer != nil {
 			next = core.Earliest(next, s.wakeOffer(b, now))

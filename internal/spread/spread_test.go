@@ -58,9 +58,12 @@ func newNetwork(witnesses int, config Config) *network {
 	return n
 }
 
-// offer offers the batch every second, to one group with relays w0 and w1, until so many hold it.
+// offer offers the batch every second, until so many hold it.
 func (n *network) offer(holders, seconds int) bool {
-	routes := Routes{Groups: []Group{{Relays: n.witnesses[:2], Members: n.witnesses[2:]}}}
+	var routes Routes
+	for _, p := range n.witnesses {
+		routes.Witnesses = append(routes.Witnesses, wire.Contact{Name: string(p)})
+	}
 	for range seconds {
 		n.nodes[leader].Offer(n.digest, routes)
 		n.Wake(leader)
@@ -73,10 +76,10 @@ func (n *network) offer(holders, seconds int) bool {
 
 func (n *network) holds(p core.Peer) bool { return bytes.Equal(n.nodes[p].Get(n.digest), n.data) }
 
-func corrupt(liar core.Peer) func(core.Peer, wire.Message) wire.Message {
+func corrupt(liars ...core.Peer) func(core.Peer, wire.Message) wire.Message {
 	return func(from core.Peer, m wire.Message) wire.Message {
 		c, ok := m.(*wire.Chunk)
-		if !ok || from != liar {
+		if !ok || !slices.Contains(liars, from) {
 			return m
 		}
 		bad := *c
@@ -85,41 +88,57 @@ func corrupt(liar core.Peer) func(core.Peer, wire.Message) wire.Message {
 	}
 }
 
-func TestLeaderSendsACopyToEachRelay(t *testing.T) {
-	n := newNetwork(12, Config{})
-	if !n.offer(12, 1) || !n.holds("w5") {
-		t.Fatal("the group does not hold the batch")
+func TestNoNodeSendsManyCopies(t *testing.T) {
+	n := newNetwork(300, Config{})
+	if !n.offer(300, 1) || !n.holds("w299") {
+		t.Fatal("the witnesses do not hold the batch")
 	}
-	if n.chunks[leader] != 2*61 {
-		t.Errorf("the leader sent %d chunks, want 61 twice", n.chunks[leader])
+	for p, chunks := range n.chunks {
+		if copies := chunks / 61; p == leader && chunks != seeds*61 || p != leader && copies > 2*maxSupplied/suppliersEach {
+			t.Errorf("%s sent %d chunks of 61", p, chunks)
+		}
 	}
 }
 
-func TestGroupOutlastsADeadRelayAndALyingOne(t *testing.T) {
-	n := newNetwork(12, Config{})
-	n.Kill("w0")
-	n.Kill("w3")
-	n.tamper = corrupt("w1")
-	if !n.offer(10, 6) {
+func TestSpreadingOutlastsDeadSeedsAndLyingOnes(t *testing.T) {
+	n := newNetwork(100, Config{})
+	dead := append(slices.Clone(n.witnesses[:seeds/2]), "w50")
+	for _, p := range dead {
+		n.Kill(p)
+	}
+	n.tamper = corrupt(n.witnesses[seeds/2 : seeds]...)
+	if !n.offer(100-len(dead), 6) {
 		t.Fatalf("only %d hold the batch", n.nodes[leader].Holders(n.digest))
 	}
 	for _, p := range n.witnesses {
-		if p != "w0" && p != "w3" && !n.holds(p) {
+		if !slices.Contains(dead, p) && !n.holds(p) {
 			t.Errorf("%s does not hold the batch", p)
 		}
 	}
 }
 
-func TestGroupOutlastsLostMessages(t *testing.T) {
-	n := newNetwork(12, Config{})
+func TestSpreadingOutlastsLostMessages(t *testing.T) {
+	n := newNetwork(100, Config{})
 	n.tamper = func(_ core.Peer, m wire.Message) wire.Message {
 		if n.Rand.IntN(10) == 0 {
 			return nil
 		}
 		return m
 	}
-	if !n.offer(12, 25) {
+	if !n.offer(100, 25) {
 		t.Fatalf("only %d hold the batch", n.nodes[leader].Holders(n.digest))
+	}
+}
+
+func TestOfferedBatchWaitsForALull(t *testing.T) {
+	busyFor := 100 * time.Millisecond
+	n := newNetwork(2, Config{BusyFor: func() time.Duration { return busyFor }})
+	n.nodes["w1"].Fetch(n.digest, 7, []core.Peer{leader}) // a statement is waiting here
+	if n.Wake("w1"); n.offer(1, 2) || n.holds("w0") || !n.holds("w1") {
+		t.Fatal("the busy witnesses did the wrong work")
+	}
+	if busyFor = 0; !n.offer(2, 1) {
+		t.Fatal("the lull went unused")
 	}
 }
 
@@ -152,7 +171,7 @@ func TestFetchFindsTheOnePeerThatHelps(t *testing.T) {
 
 func TestOnlyTheAuthorityOffers(t *testing.T) {
 	n := newNetwork(2, Config{})
-	n.nodes["w0"].Receive("w1", &wire.Offer{Digest: n.digest, Relays: []string{"w1"}})
+	n.nodes["w0"].Receive("w1", &wire.Offer{Digest: n.digest, Suppliers: []wire.Contact{{Name: "w1"}}})
 	if len(n.nodes["w0"].batches) > 0 {
 		t.Error("a witness's offer was taken up")
 	}

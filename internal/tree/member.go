@@ -118,6 +118,9 @@ func (m *Member) SetStatus(able bool, head uint64) {
 // Locate looks up the addresses of peers. Sending to one works once it is [Member.Known].
 func (m *Member) Locate(peers ...core.Peer) { m.book.want(peers...) }
 
+// Meet learns the addresses of those contacts that are genuine.
+func (m *Member) Meet(contacts []wire.Contact) { m.book.learn(contacts) }
+
 // Known reports whether p can be sent to.
 func (m *Member) Known(p core.Peer) bool { return p.IsReplica() || m.book.known(p) }
 

@@ -8,28 +8,16 @@ import (
 )
 
 // strainedAbove is the delay beyond which a batch must make way for the ticks.
-const strainedAbove = 200 * time.Millisecond
+const strainedAbove = 150 * time.Millisecond
 
-// Routes returns the ways by which a batch can reach the witnesses, nearest first.
+// Routes returns the witnesses that a batch can reach: those that are likely to
+// sign before the others, and the nearest first.
 func (r *Root) Routes() spread.Routes {
-	routes := spread.Routes{Strained: r.strain.delay() > strainedAbove}
-	if len(r.groups) == 0 && r.shape.relays() > 0 {
-		return routes // there is about to be a plan
-	}
 	now := r.env.Clock.Now()
-	for _, crowd := range r.crowds() {
-		var relays []*witness
-		if g := crowd[0].group; g != nil && len(g.relays) > 0 {
-			if !slices.ContainsFunc(g.relays, func(y *relay) bool { return y.briefed() }) {
-				continue
-			}
-			relays = those(g.relayWitnesses(), func(w *witness) bool { return w.relay.briefed() })
-		}
-		// A relay gets the batch for the group that it carries, and so not from its own.
-		members := those(crowd, func(w *witness) bool {
-			return w.reachable(now) && (w.relay == nil || !w.relay.briefed())
-		})
-		routes.Groups = append(routes.Groups, spread.Group{Members: peersOf(members), Relays: peersOf(relays)})
+	likely := those(r.witnesses, func(w *witness) bool { return w.expected(now) })
+	others := those(r.witnesses, func(w *witness) bool { return w.reachable(now) && !w.expected(now) })
+	return spread.Routes{
+		Witnesses: contactsOf(slices.Concat(byTrip(likely), byTrip(others))),
+		Strained:  r.strain.delay() > strainedAbove,
 	}
-	return routes
 }

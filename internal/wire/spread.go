@@ -16,13 +16,13 @@ const MaxWanted = 32
 // An Offer tells a witness to fetch a batch ahead of its statement.
 type Offer struct {
 	Digest cosign.Digest
-	// Relays take turns to supply the chunks. With none, they come from the leader.
-	Relays []string
+	// Suppliers take turns to supply the chunks. With none, they come from the leader.
+	Suppliers []Contact
 }
 
 func (m *Offer) Code(c *Codec) {
 	c.Digest(&m.Digest)
-	c.names(&m.Relays, MaxContacts)
+	c.Contacts(&m.Suppliers, 8)
 }
 
 // Have answers an [Offer]: the whole batch is on the sender's disk.

@@ -47,6 +47,7 @@ func (w *Witness) receiveProposal(from core.Peer, p *wire.Proposal) {
 		return
 	}
 	c.live = true
+	w.rhythm.note(&p.Stamp)
 	if c.asked == nil || c.asked.Time <= p.Stamp.Time {
 		c.asked = &p.Stamp
 	}

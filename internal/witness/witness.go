@@ -108,6 +108,7 @@ type Witness struct {
 	lastStamp  cosign.Stamp // of the last statement signed, or found valid
 	eagerUntil time.Time    // missing payloads are fetched until then
 	gap        gap
+	rhythm     rhythm
 
 	published   uint64                // the number of the newest certificate verified
 	early       []*cosign.Certificate // verified, but ahead of their statements; in order
@@ -151,7 +152,10 @@ func New(env core.Env, config Config) (*Witness, error) {
 		Roster: w.head.Roster, Replicas: config.Replicas, Address: config.Address,
 		TransportKey: config.TransportKey, NextTransportKey: config.NextTransportKey,
 	})
-	w.spread = spread.New(env, spread.Config{Find: w.find, Keep: w.keepOffered})
+	w.spread = spread.New(env, spread.Config{
+		Find: w.find, Keep: w.keepOffered, Meet: w.member.Meet,
+		BusyFor: func() time.Duration { return w.rhythm.busyFor(env.Clock.Wall()) },
+	})
 	w.catchup = catchup.New(env, catchup.Config{
 		Ledger: w.ledger, Spread: w.spread, Replicas: config.Replicas, Far: config.Far,
 		Near: w.near, Locate: w.member.Locate, Known: w.known, Prepare: w.takeBatch,

@@ -1,0 +1,42 @@
+package witness
+
+import (
+	"time"
+
+	"halden.example/halden/cosign"
+)
+
+// A round is under way for about this long before and after its stamp, or for less
+// if statements come faster.
+const (
+	busyBefore = 150 * time.Millisecond
+	busyAfter  = 350 * time.Millisecond
+)
+
+// A rhythm is when statements have lately been stamped. A batch is fetched and
+// prepared in the lulls between them, so that it never fills a link, a processor or
+// a disk just when a proposal needs it. A wrong guess costs only time.
+type rhythm struct {
+	number   uint64
+	stamped  time.Time
+	interval time.Duration
+}
+
+func (r *rhythm) note(s *cosign.Stamp) {
+	if stamped := time.UnixMilli(s.Time); s.Number > r.number {
+		*r = rhythm{s.Number, stamped, stamped.Sub(r.stamped) / time.Duration(s.Number-r.number)}
+	}
+}
+
+// busyFor returns the time until the next lull, or 0 in one.
+func (r *rhythm) busyFor(wall time.Time) time.Duration {
+	before, after := min(busyBefore, r.interval/6), min(busyAfter, r.interval*2/5)
+	switch since := wall.Sub(r.stamped); {
+	case since < 0:
+	case since < after:
+		return after - since
+	case since > r.interval-before && since < r.interval+after:
+		return r.interval + after - since
+	}
+	return 0
+}
