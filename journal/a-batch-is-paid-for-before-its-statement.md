@@ -67,10 +67,6 @@ a run of statements but not its certificate left holes listed above the head, wh
 - Before a witness drops its votes it syncs the ledger, up to 2 MB of it. That now starts in the background a second earlier.
 - A busy signing record was cut back to 128 KiB at every rewrite, and grew again with every vote, so that each sync had a size to
   record. It now shrinks only after a quiet turn.
-- **Smaller runs** in the trie make an ordinary second cheaper: 182, 127 and 107 kB allocated with runs of 2,048, 1,024 and 640 bytes, and
-  about 0.8, 0.65 and 0.55 ms. But the zone takes 0.2 and 0.6 MB more, and a start and a large batch two and four times the objects.
-  A witness spends 8 ms on such a second, so we left it. Splitting only the runs that small changes touch, and letting a large batch
-  join them again, cut that second to 106 kB, but the 1 MB batch then allocated 7.5 MB instead of 2.7.
 - **Padding short hashes ourselves,** and reading the state out of `crypto/sha256`, takes 66 ns against 130 for one block.
   That would be about a tenth of `Apply`, for leaning on a format that is not ours.
 - **Ordinary changes are still written twice,** in the vote and in the ledger. Once would take a second sync before signing.

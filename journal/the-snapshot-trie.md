@@ -36,6 +36,20 @@ happens once a day, so we kept the memory.
 That table is from before we made `Apply` a third quicker and [took batches off the path of their
 statements](a-batch-is-paid-for-before-its-statement.md).
 
+**Runs that change are smaller.** At 50 changes a second, `Apply` was still 18% of what 2,000 witnesses did, and its garbage more.
+Smaller runs throughout cost 0.2 to 0.6 MB, and two to four times the objects in every start and every large batch. But changes
+come back to the same names. So a list of up to 512 steps leaves runs of up to 640 bytes, and loading and large batches still make
+them of 2 KiB. Playing the changes of `bursts`, with 32 snapshots kept (CPU time, the least of three runs on a busy machine):
+
+| edited runs of up to | a second, µs | the three batches, ms | heap at the end, MB | with the 32, MB |
+| --- | --- | --- | --- | --- |
+| 2,048 bytes | 751 | 32.3 | 1.8 | 7.8 |
+| 1,024 | 626 | 34.4 | 2.0 | 6.4 |
+| **640** | 551 | 33.9 | 2.4 | 6.2 |
+| 384 | 523 | 31.7 | 2.5 | 6.2 |
+
+Our first try let a large batch join the small runs again. It rebuilt them at every level on the way up, and allocated 7.5 MB instead of 2.7.
+
 **Edits cannot fail,** so that a change can be acknowledged before its place in the log is known. The price is one silent
 rule: an edit that would take a name past 65,535 bytes does nothing. Without it, proofs would have no bound.
 

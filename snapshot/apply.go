@@ -12,7 +12,7 @@ func (s *Snapshot) Apply(lists ...[]byte) (*Snapshot, error) {
 	if len(steps) == 0 {
 		return s, nil
 	}
-	a := applier{Snapshot: *s}
+	a := newApplier(s, steps)
 	if a.root = a.apply(s.root, 0, steps); a.blind {
 		return nil, errHidden
 	}
@@ -27,11 +27,19 @@ const manySteps = 128
 type applier struct {
 	Snapshot      // the result
 	blind    bool // it needed a subtree that a proof has hidden
+	runSize  int
 
 	// Scratch space, used again for each run.
 	olds, news []entry
 	edited     []byte
 	records    [2][]byte
+}
+
+func newApplier(s *Snapshot, steps []step) applier {
+	if len(steps) <= fewEdits {
+		return applier{Snapshot: *s, runSize: editedRunSize}
+	}
+	return applier{Snapshot: *s, runSize: runSize}
 }
 
 // result returns a copy, which lets go of the scratch space.
@@ -55,7 +63,7 @@ func (a *applier) apply(n *node, depth int, steps []step) *node {
 		half := splitSteps(steps, depth)
 		return a.join(a.apply(nil, depth+1, half[0]), a.apply(nil, depth+1, half[1]), depth)
 	}
-	if next := build(a.merge(n, steps), depth); next.sum() != n.sum() {
+	if next := build(a.merge(n, steps), depth, a.runSize); next.sum() != n.sum() {
 		return next
 	}
 	return n
@@ -75,7 +83,7 @@ func (a *applier) join(left, right *node, depth int) *node {
 			size += len(n.run)
 		}
 	}
-	if size > runSize && left != nil && right != nil {
+	if size > editedRunSize && left != nil && right != nil {
 		return branch(left, right)
 	}
 	a.news = a.news[:0]
@@ -84,7 +92,7 @@ func (a *applier) join(left, right *node, depth int) *node {
 			a.news = appendEntries(a.news, n.run)
 		}
 	}
-	return build(a.news, depth)
+	return build(a.news, depth, a.runSize)
 }
 
 // merge returns the entries that steps make of a run or an empty subtree. They

@@ -203,5 +203,5 @@ func (d *decoder) run(run []byte, path *key, depth int) *node {
 			return d.fail(errShape)
 		}
 	}
-	return build(d.entries, depth)
+	return build(d.entries, depth, runSize)
 }

@@ -14,7 +14,7 @@ func (s *Snapshot) Prepare(changes []byte) (*Prepared, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := applier{Snapshot: *s}
+	a := newApplier(s, steps)
 	a.root = a.apply(s.root, 0, steps)
 	return &Prepared{steps, s, a.result()}, nil
 }
@@ -25,7 +25,7 @@ func (p *Prepared) Result() *Snapshot { return p.result }
 // On returns what s.Prepare would, at a cost that follows the differences between
 // s and the snapshot on which p was prepared.
 func (p *Prepared) On(s *Snapshot) *Prepared {
-	a := applier{Snapshot: *p.result}
+	a := newApplier(p.result, p.steps)
 	a.root = a.reapply(s.root, p.base.root, p.result.root, 0, p.steps)
 	return &Prepared{p.steps, s, a.result()}
 }

@@ -101,10 +101,15 @@ func hashBranch(left, right Hash) Hash {
 	return sha256.Sum256(data[:])
 }
 
-// runSize is the size up to which a whole subtree is stored as one run. Hashing
-// it again after an edit takes a few microseconds, and the garbage collector
-// has a seventh of the objects to visit that a node for each hash would make.
-const runSize = 2 << 10
+const (
+	// runSize is the size up to which a whole subtree is stored as one run. The garbage
+	// collector then has a seventh of the objects to visit that a node for each hash would make.
+	runSize = 2 << 10
+	// Each edit copies and hashes its whole run, and the same names tend to change again.
+	// So a few edits leave smaller runs behind, and only runs that small are joined.
+	editedRunSize = 640
+	fewEdits      = 512
+)
 
 // A node is an immutable subtree. It is one of:
 //
@@ -141,16 +146,17 @@ func branch(left, right *node) *node {
 	return &node{child: [2]*node{left, right}, hash: hashBranch(left.sum(), right.sum())}
 }
 
-// build returns the subtree at depth that holds copies of the sorted entries.
-func build(entries []entry, depth int) *node {
+// build returns the subtree at depth that holds copies of the sorted entries, in
+// runs of up to limit bytes.
+func build(entries []entry, depth, limit int) *node {
 	if len(entries) == 0 {
 		return nil
 	}
 	size := 0
 	for _, e := range entries {
-		if size += len(e.data); size > runSize && len(entries) > 1 {
+		if size += len(e.data); size > limit && len(entries) > 1 {
 			left, right := halves(entries, depth)
-			return branch(build(left, depth+1), build(right, depth+1))
+			return branch(build(left, depth+1, limit), build(right, depth+1, limit))
 		}
 	}
 	run := make([]byte, 0, size)
@@ -166,7 +172,7 @@ func (n *node) children(depth int) [2]*node {
 		return n.child
 	}
 	left, right := halves(appendEntries(nil, n.run), depth)
-	return [2]*node{build(left, depth+1), build(right, depth+1)}
+	return [2]*node{build(left, depth+1, runSize), build(right, depth+1, runSize)}
 }
 
 // runs yields the runs under n from left to right, and nil for what is hidden.
