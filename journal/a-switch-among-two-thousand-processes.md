@@ -1,7 +1,7 @@
 # A switch among two thousand processes
 
-Delay and loss must hit single packets, outside the nodes, without root. So every packet passes a UDP switch in the lab's
-process, which shares 32 cores with the nodes that it is meant to time. All figures are from one 32-core virtual machine,
+Delay and loss must hit single packets, outside the nodes, without root. So every packet passes a UDP switch,
+which shares 32 cores with the nodes that it is meant to time. All figures are from one 32-core virtual machine,
 on which other work was running; at times the hypervisor took 25 to 40% of it.
 
 ## Addresses
@@ -17,7 +17,8 @@ The switch is not woken by packets. While any are on their way it looks every 25
 sending from the kernel, so looking late adds nothing to a delay. With a floor of 100 ms and 40 ms of jitter each way, the
 three quantiles that the test checks came out at 120.5, 141.4 and 160.9 ms, against 120, 140 and 160 in theory. Eight
 threads that sent as fast as they could got 440,000 to 530,000 packets a second through, with a p99 lateness of 11 to
-113 ms: that is its limit. Four fifths of the time went into system calls, spread evenly, so we left it.
+113 ms: that is its limit. Four fifths of the time went into system calls, spread evenly. It has since learned to take
+in [runs of packets](what-a-packet-costs.md).
 
 ## Who waits for a core
 
@@ -30,6 +31,27 @@ Witnesses now run under `SCHED_IDLE` (weight 3). With that the switch stayed at 
 runnable threads its p99 lateness was 4 to 27 ms in most periods of five seconds. The transport's handshakes were made
 fewer at the same time, so this change alone does not get the credit for the start. The price is that any other job on
 the machine, however nice, takes cores from the witnesses.
+
+## A second late, on an idle machine
+
+The switch began as a few threads of the lab's process, later at real-time priority. Yet in some runs its worst packet was
+nearly a second late, even with 36 witnesses. A profile showed those threads spinning as they came back from a system call.
+Go's monitor thread locks a goroutine's state for a moment to look at it, and the goroutine spins until that is over. If it
+wakes on the same core at real-time priority, the monitor thread does not get that core back.
+
+Our first cure was to give up real-time priority for niceness -20. It looked better in small runs (worst packets of 22 to
+165 ms against 136 to 518), and was far worse among 2,000 witnesses on a crowded machine: 689 ms late at p99. The second was to make
+only raw system calls, which the runtime does not watch. That was not enough either. Every 10 ms the runtime interrupts a
+goroutine that is locked to its thread, and it takes an ordinary thread to start it again. No thread of a Go program can be more
+punctual than the rest.
+
+So the switch is now a process of its own, every thread of which has real-time priority. It is also out of reach of the lab's
+garbage collector. Three small networks with each switch, side by side on eight overloaded cores:
+
+| ms late | p99 | worst |
+| --- | --- | --- |
+| real-time threads in the lab's process | 758, 0.7, 626 | 1,009, 136, 1,009 |
+| a real-time process | 0.4, 0.4, 0.5 | 4.0, 1.9, 2.5 |
 
 ## A bug of our own
 
