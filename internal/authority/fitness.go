@@ -15,6 +15,10 @@ const (
 	// makes every tick late by as much, and one that is ahead makes it early.
 	clockTolerance = 250 * time.Millisecond
 
+	// A leader can do without its own disk for a while. When all stall together, it
+	// must hear that the others have before it thinks of handing over.
+	followerStall, leaderStall = 500 * time.Millisecond, 2 * time.Second
+
 	successorEvery = 1500 * time.Millisecond
 )
 
@@ -28,6 +32,8 @@ func (r *Replica) inability() string {
 	switch {
 	case !r.log.Sound() || r.unwritten || !r.ledgerRetry.IsZero():
 		return "its disk refuses writes"
+	case r.log.Stalled() > followerStall && r.reign == nil, r.log.Stalled() > leaderStall:
+		return "its disk is slow"
 	case r.poll.offset.Abs() > clockTolerance:
 		return "its clock is wrong"
 	case r.keyFor(r.head.Roster) == nil || r.peeked != nil && r.keyFor(r.peeked) == nil:

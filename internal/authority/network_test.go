@@ -55,6 +55,8 @@ type replica struct {
 	delay              time.Duration
 	paused             bool
 	inbox              []func()
+	syncTime           time.Duration // of the replicated log
+	syncs              []pendingSync
 	world              *testworld.World
 }
 
@@ -73,7 +75,15 @@ func (r *replica) Wake() time.Time {
 	if r.paused {
 		return core.Never
 	}
-	return r.Replica.Wake()
+	for len(r.syncs) > 0 && !r.Now().Before(r.syncs[0].at) {
+		r.syncs[0].work()
+		r.syncs = r.syncs[1:]
+	}
+	next := r.Replica.Wake()
+	if len(r.syncs) > 0 {
+		return core.Earliest(next, r.syncs[0].at)
+	}
+	return next
 }
 
 func (r *replica) head() uint64 { return r.Ledger().Head().Number }
@@ -168,7 +178,8 @@ func (n *network) start(replicas ...*replica) {
 				}}))
 			}
 			c := n.config
-			c.FS = r.disk
+			c.FS = laggingDisk{r.disk, r}
+			r.syncs = nil
 			r.Replica, r.paused, r.inbox = testnet.Must(authority.New(env, c)), false, nil
 			return r
 		})

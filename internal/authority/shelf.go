@@ -23,8 +23,6 @@ const (
 
 	// shelfLife is how long an item is kept after anything last named it.
 	shelfLife = 30 * time.Second
-	// lookEvery is how often the replica looks whether an item has been written.
-	lookEvery = 10 * time.Millisecond
 	// abandonAfter is how long every replica must have failed to supply a change.
 	abandonAfter = time.Minute
 )
@@ -170,8 +168,6 @@ func (r *Replica) receiveStored() {
 		}
 		if w := it.work; w != nil && w.done.Load() {
 			it.durable, it.batch, it.work, r.tendAt = w.durable, w.batch, nil, r.now
-		} else if w != nil {
-			r.due(r.now.Add(lookEvery))
 		}
 		if it.durable && len(it.askers) > 0 {
 			r.env.Net.Send(&wire.Stored{Digest: it.digest}, it.askers...)

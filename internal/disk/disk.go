@@ -38,7 +38,8 @@ type FS interface {
 	// SyncArchive makes what Link has done durable.
 	SyncArchive() error
 	// Background runs work on files that nobody should have to wait for. A real
-	// folder starts a goroutine; a simulated one does the work before it returns.
+	// folder starts a goroutine, and its machine is woken when that ends. A
+	// simulated one does the work before it returns.
 	Background(work func())
 }
 

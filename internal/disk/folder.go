@@ -17,6 +17,7 @@ var ErrInUse = errors.New("in use by another process: stop that one, or choose a
 type Folder struct {
 	dir     *os.File
 	working sync.WaitGroup
+	worked  chan struct{}
 }
 
 // OpenFolder locks the folder at path, making it if need be. The lock ends with
@@ -37,7 +38,7 @@ func OpenFolder(path string) (*Folder, error) {
 		}
 		return nil, fmt.Errorf("locking data folder %s: %w", path, err)
 	}
-	return &Folder{dir: dir}, nil
+	return &Folder{dir: dir, worked: make(chan struct{}, 1)}, nil
 }
 
 // makeFolder is [os.MkdirAll], but the new names survive a power cut.
@@ -132,7 +133,18 @@ func (d *Folder) List() ([]string, error) {
 }
 
 // Background implements [FS].
-func (d *Folder) Background(work func()) { d.working.Go(work) }
+func (d *Folder) Background(work func()) {
+	d.working.Go(func() {
+		work()
+		select {
+		case d.worked <- struct{}{}:
+		default:
+		}
+	})
+}
+
+// Worked has a value whenever some work in the background has ended.
+func (d *Folder) Worked() <-chan struct{} { return d.worked }
 
 // Sync implements [FS].
 func (d *Folder) Sync() error { return d.dir.Sync() }

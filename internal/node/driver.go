@@ -23,8 +23,9 @@ type driver struct {
 	env     core.Env
 	urgent  <-chan transport.Delivery
 	inbox   <-chan transport.Delivery
-	calls   chan func() // whose callers wait
-	posts   chan func() // whose callers do not
+	calls   chan func()     // whose callers wait
+	posts   chan func()     // whose callers do not
+	worked  <-chan struct{} // in the background
 	stopped chan struct{}
 	warned  time.Time
 }
@@ -55,6 +56,7 @@ func (d *driver) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
+		case <-d.worked:
 		case m = <-d.urgent:
 		case m = <-d.inbox:
 		case call = <-d.calls:

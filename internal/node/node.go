@@ -88,6 +88,7 @@ func (n *node) attach(m core.Machine) {
 		m = n.hooks.Machine(m)
 	}
 	n.driver = newDriver(m, n.env, n.transport.Urgent(), n.transport.Inbox())
+	n.driver.worked = n.folder.Worked()
 }
 
 // run drives the machine and serves HTTP until ctx ends.

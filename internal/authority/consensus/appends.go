@@ -8,8 +8,7 @@ import (
 const maxEarly = 4 * feedWindow
 
 // appends is a follower's state for taking entries. All that arrive between two
-// wakes become one append, and so cost one sync: a slow disk then makes the
-// follower late, but never leaves it further and further behind.
+// wakes become one append, whatever their order.
 type appends struct {
 	joined *raftpb.Message // what Raft will be given next, or nil
 

@@ -3,7 +3,7 @@
 // The algorithm is go.etcd.io/raft. This package adds what that library leaves
 // to its user, and what it assumes will never happen:
 //
-//   - storage.go: the log on disk, and its compaction.
+//   - storage.go: the log on disk and its compaction, and writer.go: its syncs.
 //   - ready.go, feed.go and appends.go: sending and storing, arranged so that neither
 //     the leader's own sync nor a lost packet adds much to the wait for a commit.
 //   - election.go: timers that follow measured round trips, and come from the
@@ -120,7 +120,7 @@ func New(env core.Env, c Config) (*Node, error) {
 }
 
 // restart makes a follower from what is stored. Besides starting, it is the way
-// to stop leading, and to forget what a failed write left in Raft's memory.
+// to stop leading or standing.
 func (n *Node) restart() {
 	if n.role == raft.StateLeader {
 		n.resigned, n.pulseAt = n.store.hard.GetTerm(), n.now
@@ -136,6 +136,7 @@ func (n *Node) restart() {
 		MaxInflightMsgs:           256,
 		MaxInflightBytes:          1 << 20,
 		MaxUncommittedEntriesSize: 4 << 20,
+		AsyncStorageWrites:        true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
@@ -179,7 +180,7 @@ func (n *Node) Wake() time.Time {
 		n.tendMembers()
 		n.runTimers()
 		if n.drain(); !n.now.Before(n.feedAt) {
-			n.feedAll(nil)
+			n.feedAll()
 		}
 		next = core.Earliest(n.nextTimer(), n.feedAt)
 	}
@@ -232,7 +233,7 @@ func (n *Node) Members() []Member { return n.store.members }
 // Compact forgets applied entries, if there are enough of them. It writes the
 // whole state, so the caller picks a moment at which nothing waits.
 func (n *Node) Compact() {
-	if n.Sound() && n.store.log.Full() {
+	if n.store.writer.full && n.write(true) {
 		n.rewrite()
 	}
 }
@@ -251,12 +252,13 @@ func (n *Node) rewrite() {
 	}
 }
 
-// fail withdraws from the group until a rewrite succeeds. Nothing that was not
-// stored has been acknowledged, so Raft may simply forget it.
+// fail withdraws from the group until a rewrite has put on disk all that is in
+// memory. Nothing that was not stored has been acknowledged.
 func (n *Node) fail(err error) {
 	if n.Sound() {
 		n.env.Log.Error("cannot write the replicated log, so this replica stands aside: free or repair its disk", "error", err)
 	}
+	n.store.writer.abandon()
 	n.repairAt = n.now.Add(500 * time.Millisecond)
 	n.restart()
 }

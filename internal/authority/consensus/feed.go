@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -58,8 +57,8 @@ func (n *Node) shared(id uint64) uint64 {
 	return index
 }
 
-// feedAll sends the followers what is due. The fresh entries are not stored yet.
-func (n *Node) feedAll(fresh []*raftpb.Entry) {
+// feedAll sends the followers what is due.
+func (n *Node) feedAll() {
 	if n.feedAt = core.Never; n.role != raft.StateLeader {
 		return
 	}
@@ -76,17 +75,14 @@ func (n *Node) feedAll(fresh []*raftpb.Entry) {
 		if n.fed[m.ID] == nil {
 			n.fed[m.ID] = new(feed)
 		}
-		n.feed(m.ID, from, fresh)
+		n.feed(m.ID, from)
 		n.tell(m.ID)
 	}
 	n.urgent = false
 }
 
-func (n *Node) feed(id, from uint64, fresh []*raftpb.Entry) {
+func (n *Node) feed(id, from uint64) {
 	f, owed := n.fed[id], n.store.after(from, feedWindow)
-	if from+uint64(len(owed)) == n.store.last() {
-		owed = slices.Concat(owed, fresh)
-	}
 	if len(owed) == 0 {
 		return
 	}
@@ -94,26 +90,21 @@ func (n *Node) feed(id, from uint64, fresh []*raftpb.Entry) {
 		f.sent, f.repeatAt = from, n.now.Add(repeatEvery)
 	}
 	gone := min(int(f.sent-from), len(owed))
-	n.sendEntries(id, owed, gone, len(owed))
+	n.sendEntries(id, owed[gone:])
 	f.sent = from + uint64(len(owed))
 	if n.urgent || !n.now.Before(f.repeatAt) {
-		n.sendEntries(id, owed, 0, fitting(owed, repeatWindow))
+		n.sendEntries(id, owed[:fitting(owed, repeatWindow)])
 		f.repeatAt = n.now.Add(repeatEvery)
 	}
 	n.feedAt = core.Earliest(n.feedAt, f.repeatAt)
 }
 
-// sendEntries sends entries[i:end].
-func (n *Node) sendEntries(id uint64, entries []*raftpb.Entry, i, end int) {
-	for i < end {
-		m := n.message(raftpb.MsgApp, id)
-		m.Index, m.Commit = new(entries[i].GetIndex()-1), new(n.store.applied)
-		if m.LogTerm = new(n.store.termAt(m.GetIndex())); i > 0 {
-			m.LogTerm = entries[i-1].Term // which may be fresh
-		}
-		m.Entries = entries[i : i+fitting(entries[i:end], onePacket)]
+func (n *Node) sendEntries(id uint64, entries []*raftpb.Entry) {
+	for len(entries) > 0 {
+		m, before, count := n.message(raftpb.MsgApp, id), entries[0].GetIndex()-1, fitting(entries, onePacket)
+		m.Index, m.LogTerm, m.Commit = &before, new(n.store.termAt(before)), new(n.store.applied)
+		m.Entries, entries = entries[:count], entries[count:]
 		n.send(m)
-		i += len(m.Entries)
 	}
 }
 

@@ -103,9 +103,8 @@ func (n *Node) electorate() (peers []core.Peer) {
 // skipTo moves to a term, and casts no vote in it.
 func (n *Node) skipTo(term uint64) {
 	hard := &raftpb.HardState{Term: &term, Vote: new(n.store.id), Commit: n.store.hard.Commit}
-	if err := n.store.save(hard, nil); err != nil {
-		n.fail(err)
-	}
+	n.store.save(hard, nil)
+	n.write(true)
 	n.restart()
 }
 
@@ -262,7 +261,7 @@ func (n *Node) admitAppend(m *raftpb.Message) bool {
 }
 
 func (n *Node) acknowledge(m *raftpb.Message, index uint64) {
-	n.send(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: m.To, To: m.From, Term: m.Term, Index: &index})
+	n.answer(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: m.To, To: m.From, Term: m.Term, Index: &index})
 }
 
 // discard drops a log that the group has left behind. That takes two faults at

@@ -25,37 +25,43 @@ type sender struct {
 
 // drain does all that Raft asks for.
 func (n *Node) drain() {
-	for n.Sound() && n.raft.HasReady() {
+	for n.write(false) && n.raft.HasReady() {
 		rd := n.raft.Ready()
 		if rd.SoftState != nil {
 			n.changeRole(rd.SoftState)
 		}
-		// A leader's disk is only one of the majority, and Raft does not count it
-		// until Advance. So its entries travel while it syncs (Ongaro's thesis, 10.2.1).
-		if len(rd.Entries) > 0 {
-			n.feedAll(rd.Entries)
-		}
-		var afterSync []*raftpb.Message
-		for _, m := range rd.Messages {
-			if m.GetType() != raftpb.MsgApp {
-				afterSync = append(afterSync, m)
-			} else if n.shared(m.GetTo()) == 0 {
-				n.send(m)
-			}
-		}
 		if !raft.IsEmptySnap(rd.Snapshot) && !n.restoreImage(rd.Snapshot) {
 			return
 		}
-		before := n.env.Clock.Now()
-		if err := n.store.save(rd.HardState, rd.Entries); err != nil {
-			n.fail(err)
-			return
+		voted := !raft.IsEmptyHardState(rd.HardState) && raft.MustSync(rd.HardState, n.store.hard, 0)
+		n.store.save(rd.HardState, rd.Entries)
+		// A leader's disk is only one of the majority, so its entries travel while it
+		// syncs (Ongaro's thesis, 10.2.1).
+		if len(rd.Entries) > 0 {
+			n.feedAll()
 		}
-		n.noteSync(before)
-		for _, m := range afterSync {
-			n.send(m)
+		for _, m := range rd.Messages {
+			n.route(m)
 		}
-		for _, e := range rd.CommittedEntries {
+		if voted && !n.write(true) {
+			return // the election's timers allow for this wait: see noteSync
+		}
+	}
+}
+
+// route acts on one of the messages in which Raft asks for things to be done.
+func (n *Node) route(m *raftpb.Message) {
+	switch m.GetType() {
+	case raftpb.MsgStorageAppend:
+		for _, answer := range m.GetResponses() {
+			if answer.GetType() == raftpb.MsgStorageAppendResp {
+				n.step(answer) // it only says that the entries can be read
+			} else {
+				n.answer(answer)
+			}
+		}
+	case raftpb.MsgStorageApply:
+		for _, e := range m.GetEntries() {
 			if e.GetType() == raftpb.EntryConfChange {
 				n.applyMembers(e)
 			} else if len(e.GetData()) > 0 {
@@ -63,8 +69,49 @@ func (n *Node) drain() {
 			}
 			n.store.applied, n.feedAt = e.GetIndex(), n.now
 		}
-		n.raft.Advance(rd)
+		for _, answer := range m.GetResponses() {
+			n.step(answer)
+		}
+	default:
+		if m.GetType() != raftpb.MsgApp || n.shared(m.GetTo()) == 0 {
+			n.send(m)
+		}
 	}
+}
+
+// answer sends m once all that the log holds now is on disk.
+func (n *Node) answer(m *raftpb.Message) {
+	if !n.store.writer.hold(m) {
+		n.deliver(m)
+	}
+}
+
+func (n *Node) deliver(m *raftpb.Message) {
+	if m.GetTo() == n.store.id {
+		n.step(m)
+		n.feedAt = n.now
+	} else {
+		n.send(m)
+	}
+}
+
+// write moves the log towards the disk or, with wait, all the way. It reports
+// whether the node is sound.
+func (n *Node) write(wait bool) bool {
+	if w := n.store.writer; !n.Sound() || w.writing == nil && w.next == nil {
+		return n.Sound()
+	}
+	began := n.env.Clock.Now()
+	answers, err := n.store.writer.advance(began, wait)
+	if err != nil {
+		n.fail(err)
+		return false
+	}
+	n.noteSync(began)
+	for _, m := range answers {
+		n.deliver(m)
+	}
+	return true
 }
 
 // message begins one that does not come from Raft itself.

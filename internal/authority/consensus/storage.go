@@ -79,7 +79,7 @@ func encodeUpdate(hard *raftpb.HardState, entries []*raftpb.Entry) []byte {
 // storage is the log on disk, with a copy in memory for Raft to read.
 type storage struct {
 	*raft.MemoryStorage
-	log       *disk.Log
+	writer    *writer
 	group, id uint64
 	hard      *raftpb.HardState
 	applied   uint64
@@ -95,7 +95,7 @@ func openStorage(fs disk.FS, size int) (s *storage, state []byte, damage, err er
 	} else if err != nil {
 		return nil, nil, nil, err
 	}
-	s = &storage{log: log}
+	s = &storage{writer: &writer{fs: fs, log: log, full: log.Full()}}
 	s.reset(0, 0)
 	if len(records) > 0 {
 		if state, err = s.load(records); err != nil {
@@ -139,7 +139,7 @@ func (s *storage) load(records [][]byte) (state []byte, err error) {
 
 // reset empties the copy in memory. Like jump, it is followed by a rewrite.
 func (s *storage) reset(group, id uint64) {
-	*s = storage{MemoryStorage: raft.NewMemoryStorage(), log: s.log, group: group, id: id, hard: &raftpb.HardState{}}
+	*s = storage{MemoryStorage: raft.NewMemoryStorage(), writer: s.writer, group: group, id: id, hard: &raftpb.HardState{}}
 }
 
 // jump drops all entries, and goes on from a state that stands for those up to index.
@@ -151,26 +151,23 @@ func (s *storage) jump(index, term uint64, members []Member) {
 	}
 }
 
-// save makes entries and a new term or vote durable. A new commit index alone
-// waits for the next write: it can always be learned again.
-func (s *storage) save(hard *raftpb.HardState, entries []*raftpb.Entry) error {
+// save takes entries and a new term or vote, and queues them for the disk. A new
+// commit index alone waits for the next write: it can always be learned again.
+func (s *storage) save(hard *raftpb.HardState, entries []*raftpb.Entry) {
 	if raft.IsEmptyHardState(hard) {
 		hard = s.hard
 	}
 	if raft.MustSync(hard, s.hard, len(entries)) {
-		if err := s.log.Append(encodeUpdate(hard, entries)); err != nil {
-			return err
-		}
+		s.writer.queue(encodeUpdate(hard, entries))
 	}
 	s.hard = hard
 	must(s.Append(entries))
-	return nil
 }
 
 // rewrite replaces the file by state, which is as of s.applied, and what follows it.
 func (s *storage) rewrite(state []byte) error {
 	b := base{s.group, s.id, s.applied, s.termAt(s.applied), image{s.members, state}}
-	err := s.log.Rewrite(disk.Seal(logFormat, wire.Marshal(&b)), encodeUpdate(s.hard, s.after(s.applied, math.MaxUint64)))
+	err := s.writer.rewrite(disk.Seal(logFormat, wire.Marshal(&b)), encodeUpdate(s.hard, s.after(s.applied, math.MaxUint64)))
 	if first, _ := s.FirstIndex(); s.applied > first+keptEntries {
 		must(s.MemoryStorage.Compact(s.applied - keptEntries))
 	}
