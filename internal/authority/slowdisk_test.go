@@ -42,6 +42,20 @@ func TestALeaderDoesNotWaitForItsOwnDisk(t *testing.T) {
 	n.await(3*time.Second, "another leader", func() bool { return n.leader() != old })
 }
 
+// At 20 operations a second a real disk takes half a second over each sync. That is
+// too little to hand over for, and it must not add up.
+func TestASluggishDiskDelaysNoStatement(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader := n.leader()
+	leader.syncTime = 500 * time.Millisecond
+	for range 15 {
+		n.insist(n.change("a"))
+		n.untilPhase(999 * time.Millisecond)
+		n.publishes(1, 490*time.Millisecond)
+	}
+	leader.syncTime = 0
+}
+
 func TestNothingIsCommittedBeforeAMajorityHaveSyncedIt(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.untilPhase(900 * time.Millisecond)
