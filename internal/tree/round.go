@@ -37,9 +37,10 @@ type round struct {
 	done      bool // it reached the threshold, or is no longer needed
 	signers   cosign.Set
 
-	failures int     // how often the total has failed to verify
-	sampled  bool    // a report has been checked at random
-	queue    []*part // parts that must be checked before they count
+	failures           int     // how often the total has failed to verify
+	sampled            bool    // a report has been checked at random
+	inLots, spoiltLots int     // the pieces that have been checked by the lot, and the lots that failed
+	queue              []*part // parts that must be checked before they count
 
 	overdue, short int  // of the signers expected by deadlines now past: all, and the missing
 	dragging       bool // it has lasted longer than usual

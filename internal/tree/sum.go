@@ -1,6 +1,8 @@
 package tree
 
 import (
+	"slices"
+
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/core"
 )
@@ -21,6 +23,7 @@ type verdict uint8
 const (
 	unchecked verdict = iota
 	plausible         // a sum that it was in has verified
+	suspect           // or has failed to
 	valid
 	wrong
 )
@@ -59,16 +62,27 @@ func (a adder) sum(parts []*part) (_ cosign.Aggregate, ok bool) {
 	return sum, err == nil && a.crypto.Verify(a.roster, a.message, sum)[0]
 }
 
-// check gives each part its own verdict: one pairing each.
+// verify reports for each lot of parts whether their sum is valid: one pairing each.
+func (a adder) verify(lots [][]*part) []bool {
+	valid := make([]bool, len(lots))
+	var sums []cosign.Aggregate
+	var of []int
+	for i, lot := range lots {
+		if sum, err := a.add(lot...); err == nil {
+			sums, of = append(sums, sum), append(of, i)
+		}
+	}
+	if len(sums) > 0 {
+		for i, ok := range a.crypto.Verify(a.roster, a.message, sums...) {
+			valid[of[i]] = ok
+		}
+	}
+	return valid
+}
+
+// check gives each part its own verdict.
 func (a adder) check(parts []*part) {
-	if len(parts) == 0 {
-		return
-	}
-	aggregates := make([]cosign.Aggregate, len(parts))
-	for i, p := range parts {
-		aggregates[i], _ = a.add(p) // a single part is not decoded, so this cannot fail
-	}
-	for i, ok := range a.crypto.Verify(a.roster, a.message, aggregates...) {
+	for i, ok := range a.verify(slices.Collect(slices.Chunk(parts, 1))) {
 		parts[i].verdict = wrong
 		if ok {
 			parts[i].verdict = valid

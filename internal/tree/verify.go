@@ -1,10 +1,16 @@
 package tree
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
-// checksAtOnce bounds the pairings between two wakes, so that a search for liars
-// never keeps the leader from its heartbeats.
-const checksAtOnce = 64
+// These bound the pairings, and the pieces added, between two wakes, so that a
+// search for liars never keeps the leader from its heartbeats.
+const (
+	checksAtOnce = 64
+	piecesAtOnce = 512
+)
 
 // finish adds up a round that has enough signers, and verifies the sum. In a
 // round without liars, this and [Root.sample] are the leader's only pairings.
@@ -68,34 +74,44 @@ func (r *Root) checkQueue(o *round) {
 	if o.done {
 		o.queue = nil
 	}
-	var reports, pieces []*part
-	for len(o.queue) > 0 && len(reports)+len(pieces) < checksAtOnce {
+	var singly, together []*part
+	size := o.lotSize()
+	for len(o.queue) > 0 && len(singly)+len(together)/min(size, piecesAtOnce/checksAtOnce) < checksAtOnce {
 		p := o.queue[0]
 		switch o.queue = o.queue[1:]; {
 		case p.verdict == valid || p.verdict == wrong:
-		case p != o.pieceOf[p.from]:
-			reports = append(reports, p)
+		case p != o.pieceOf[p.from] || p.verdict == suspect || o.failures > 1 || r.witnesses[p.from].doubt == fullDoubt:
+			singly = append(singly, p)
 		default:
-			pieces = append(pieces, p)
+			together = append(together, p)
 		}
 	}
-	// Often it is only relays that lie, and one pairing clears all these pieces.
-	if len(pieces) > 2 && o.failures <= 1 && r.clear(o, pieces) {
-		pieces = nil
-	}
-	r.check(o, append(reports, pieces...))
+	r.clear(o, slices.Collect(slices.Chunk(together, size)))
+	r.check(o, singly)
 }
 
-func (r *Root) clear(o *round, pieces []*part) bool {
-	if _, ok := o.sum(pieces); !ok {
-		return false
+// lotSize is how many pieces to check with one pairing. If one in n is wrong, lots of
+// √n take the fewest pairings, counting those for going through the lots that fail.
+func (o *round) lotSize() int {
+	return int(math.Ceil(math.Sqrt(float64(o.inLots+16) / float64(o.spoiltLots+1))))
+}
+
+// clear checks pieces by the lot. Those of a lot that fails go to the back of the
+// line, where the round may never need them.
+func (r *Root) clear(o *round, lots [][]*part) {
+	for i, ok := range o.verify(lots) {
+		if o.inLots += len(lots[i]); !ok {
+			o.spoiltLots++
+			o.queue = append(o.queue, lots[i]...)
+		}
+		for _, p := range lots[i] {
+			if p.verdict = suspect; ok {
+				p.verdict = plausible
+				r.witnesses[p.from].doubt.learn(plausible)
+			}
+			r.recount(o, p.tally)
+		}
 	}
-	for _, p := range pieces {
-		p.verdict = plausible
-		r.witnesses[p.from].doubt.learn(plausible)
-		r.recount(o, p.tally)
-	}
-	return true
 }
 
 // sample checks the first report that is due. If the relays have turned
