@@ -56,8 +56,11 @@ type Config struct {
 	// counts only until replicas are first added or removed.
 	Replicas []core.Peer
 	Interval time.Duration
-	Zone     []byte // the changes of the first statement
 	Shape    tree.Shape
+
+	// Zone, if not nil, returns the changes of the first statement. Reading a zone is
+	// slow, so it is called only if the ledger is empty.
+	Zone func() ([]byte, error)
 
 	// Rebuild lets the authority go on from what the witnesses hold, after a majority
 	// of the replicas have lost their disks. Changes that were acknowledged but in
@@ -81,6 +84,7 @@ const choresEvery = 100 * time.Millisecond
 type Replica struct {
 	env    core.Env
 	config Config
+	zone   []byte // the changes of the first statement, if they may be needed
 	now    time.Time
 	wakeAt time.Time
 
@@ -140,6 +144,9 @@ func New(env core.Env, c Config) (*Replica, error) {
 	if r.shelf, err = openShelf(env, c.FS, r.spread); err != nil {
 		return nil, err
 	}
+	if err := r.loadZone(); err != nil {
+		return nil, err
+	}
 	if err := r.loadEvidence(); err != nil {
 		return nil, err
 	}
@@ -153,11 +160,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 
 func (c *Config) check(self core.Peer) error {
 	distinct := slices.Compact(slices.Sorted(slices.Values(c.Replicas)))
-	switch _, err := snapshot.ChangeIDs(c.Zone); {
-	case err != nil:
-		return fmt.Errorf("the first zone: %w", err)
-	case len(c.Zone) > cosign.MaxBatch:
-		return fmt.Errorf("the first zone takes %d bytes, and the limit is %d", len(c.Zone), cosign.MaxBatch)
+	switch {
 	case c.Interval < time.Millisecond:
 		return errors.New("the interval must be at least a millisecond")
 	case !slices.Contains(c.Replicas, self):

@@ -1,7 +1,6 @@
 package authority_test
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -133,7 +132,7 @@ func (n *network) audit() {
 			}
 		}
 	}
-	changes := bytes.Clone(n.config.Zone)
+	changes := testnet.Must(n.config.Zone())
 	for i, c := range n.acked {
 		if changes = snapshot.AppendChange(changes, c); times[c.ID] != 1 {
 			n.t.Errorf("acknowledged change %d was published %d times", i, times[c.ID])

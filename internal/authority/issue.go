@@ -2,12 +2,14 @@ package authority
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/authority/agenda"
 	"halden.example/halden/internal/ledger"
+	"halden.example/halden/snapshot"
 )
 
 // issuer is a leader's state for making statements.
@@ -87,7 +89,7 @@ func (r *Replica) issue() {
 	if handover == nil && g.batch != nil && r.isSpread(g.batchDigest) {
 		batch, batchData = g.batch, r.spread.Get(g.batchDigest)
 	}
-	if top.Number == 0 && len(r.config.Zone) > 0 && batch == nil {
+	if top.Number == 0 && len(r.zone) > 0 && batch == nil {
 		r.begin()
 		return
 	}
@@ -140,10 +142,27 @@ func (r *Replica) queue(changes []*agenda.Change) agenda.Queue {
 	return q
 }
 
+// loadZone reads the first zone, if the log may still have to begin.
+func (r *Replica) loadZone() (err error) {
+	if r.config.Zone == nil || r.ledger.Head().Number > 0 {
+		return nil
+	}
+	if r.zone, err = r.config.Zone(); err != nil {
+		return fmt.Errorf("loading the zone: %w", err)
+	}
+	if _, err := snapshot.ChangeIDs(r.zone); err != nil {
+		return fmt.Errorf("the first zone: %w", err)
+	}
+	if len(r.zone) > cosign.MaxBatch {
+		return fmt.Errorf("the first zone takes %d bytes, and the limit is %d", len(r.zone), cosign.MaxBatch)
+	}
+	return nil
+}
+
 // begin makes the first zone the first change.
 func (r *Replica) begin() {
 	if g := r.reign; !g.begun && len(r.agenda.Backlog) == 0 {
 		g.begun = true
-		r.submit(r.config.Zone, true, func(error) { g.begun = false })
+		r.submit(r.zone, true, func(error) { g.begun = false })
 	}
 }

@@ -101,7 +101,9 @@ func newSeeded(t *testing.T, seed uint64, replicas int, options ...func(*network
 		trip: 10 * time.Millisecond, loss: 0.01, stamped: map[uint64]cosign.Hash{},
 		config: authority.Config{
 			Interval: time.Second, LogSize: 32 << 10,
-			Zone: zone.FirstChanges(testnet.Must(zone.Load(strings.NewReader(firstZone), "test"))),
+			Zone: func() ([]byte, error) {
+				return zone.FirstChanges(testnet.Must(zone.Load(strings.NewReader(firstZone), "test"))), nil
+			},
 		},
 	}
 	for range replicas {

@@ -141,7 +141,7 @@ func (r *Replica) onStore(from core.Peer, d cosign.Digest) {
 		return
 	}
 	it := r.shelf.name(d)
-	if first := r.config.Zone; it.data == nil && len(first) == d.Size && cosign.DigestOf(first) == d {
+	if first := r.zone; it.data == nil && len(first) == d.Size && cosign.DigestOf(first) == d {
 		it.data = first
 	}
 	r.shelf.fetch(d, 0, func() []core.Peer { return []core.Peer{from} })

@@ -50,7 +50,7 @@ type Witness struct {
 type Replica struct {
 	Node
 	Token    string        `toml:"token"`             // the file of the token that changes must carry
-	Zone     string        `toml:"zone,omitempty"`    // the zone file of the first snapshot
+	Zone     string        `toml:"zone,omitempty"`    // the zone file of the first snapshot; read only while the log is empty
 	Interval time.Duration `toml:"interval,omitzero"` // between statements; by default, a second
 	Tree     string        `toml:"tree,omitempty"`    // the tree's shape; by default, groups with two relays
 

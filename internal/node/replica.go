@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 
 	"golang.org/x/net/netutil"
 
@@ -109,11 +108,13 @@ func replicaConfig(c *config.Replica) (m authority.Config, err error) {
 		m.NextKey = keys[1]
 	}
 	if c.Zone != "" {
-		first, err := zone.LoadFile(c.Zone)
-		if err != nil {
-			return m, fmt.Errorf("loading the zone: %w", err)
+		m.Zone = func() ([]byte, error) {
+			first, err := zone.LoadFile(c.Zone)
+			if err != nil {
+				return nil, err
+			}
+			return zone.FirstChanges(first), nil
 		}
-		m.Zone = zone.FirstChanges(first)
 	}
 	return m, nil
 }

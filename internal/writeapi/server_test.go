@@ -30,7 +30,8 @@ func newAPI(t *testing.T) (*Client, *testnet.Network) {
 	var replica *authority.Replica
 	w.Start("@r", new(core.BLS), func(env core.Env) core.Machine {
 		replica = testnet.Must(authority.New(env, authority.Config{
-			Roster: keys.Roster, FS: new(disk.Memory), Key: keys.Authority, Replicas: replicas, Interval: time.Second, Zone: zone.FirstChanges(first),
+			Roster: keys.Roster, FS: new(disk.Memory), Key: keys.Authority, Replicas: replicas, Interval: time.Second,
+			Zone: func() ([]byte, error) { return zone.FirstChanges(first), nil },
 		}))
 		return replica
 	})

@@ -137,7 +137,8 @@ func (n *node) assemble() (err error) {
 		n.instruct()
 		s, err = authority.New(rival.WrapEnv(n.liar.WrapEnv(env, n)), authority.Config{
 			Roster: w.keys.Roster, FS: n.disk, Key: w.keys.Authority, Replicas: w.replicas,
-			Interval: w.scenario.Interval.D(), Zone: w.zone, Shape: w.shape, Rebuild: w.mayRebuild(),
+			Interval: w.scenario.Interval.D(), Shape: w.shape, Rebuild: w.mayRebuild(),
+			Zone:   func() ([]byte, error) { return w.zone, nil },
 			Ledger: ledger.Config{SaveEvery: w.tuning.saveEvery}, LogSize: w.tuning.logSize,
 		})
 	} else {
