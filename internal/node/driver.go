@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"runtime"
 	"time"
 
 	"halden.example/halden/internal/core"
@@ -40,7 +39,6 @@ func newDriver(m core.Machine, env core.Env, urgent, inbox <-chan transport.Deli
 // run drives the machine until ctx ends.
 func (d *driver) run(ctx context.Context) {
 	defer close(d.stopped)
-	oneProcessor := runtime.GOMAXPROCS(0) == 1
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for began := d.env.Clock.Now(); ; {
@@ -66,11 +64,6 @@ func (d *driver) run(ctx context.Context) {
 			call()
 		} else if m.Message != nil {
 			d.machine.Receive(m.From, m.Message)
-		}
-		if oneProcessor {
-			// Let packets that came with this one be decrypted, so that a single
-			// Wake, and a single sync or report, serves them all.
-			runtime.Gosched()
 		}
 		d.drain()
 	}
