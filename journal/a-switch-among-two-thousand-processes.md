@@ -53,6 +53,9 @@ garbage collector. Three small networks with each switch, side by side on eight 
 | real-time threads in the lab's process | 758, 0.7, 626 | 1,009, 136, 1,009 |
 | a real-time process | 0.4, 0.4, 0.5 | 4.0, 1.9, 2.5 |
 
+Among 2,000 witnesses in `bursts`, on a machine that was 83% busy and had 6% stolen, it was 18 ms late at p99 and 93 at worst.
+The run before, with the switch in the lab's process, had 1,343 and 1,966 ms, but also twice the packets.
+
 ## A bug of our own
 
 A link was one number: the time at which it would be free. A shard that had stalled for 100 ms brought packets from before
