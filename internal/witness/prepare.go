@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/disk"
 	"halden.example/halden/internal/ledger"
 )
@@ -21,9 +20,6 @@ const (
 	// own statement has little left to do. Doing so after each would cost more in all,
 	// since changes keep coming back to the same names.
 	staleAfter = 4
-
-	// lookEvery is how often the witness looks whether a batch has been prepared.
-	lookEvery = 25 * time.Millisecond
 )
 
 var errPreparing = errors.New("the batch is still being prepared")
@@ -88,14 +84,6 @@ func (w *Witness) collect() bool {
 		w.batches.stored[i].prepared = true
 	}
 	return i >= 0
-}
-
-// awaitPreparation returns when to look again.
-func (w *Witness) awaitPreparation(now time.Time) time.Time {
-	if w.preparing == nil {
-		return core.Never
-	}
-	return now.Add(lookEvery)
 }
 
 func (w *Witness) preparedIndex(d cosign.Digest) int {

@@ -2,16 +2,19 @@ package witness
 
 import (
 	"testing"
+	"time"
 
 	"halden.example/halden/internal/disk"
 	"halden.example/halden/internal/wire"
 )
 
-func (w *node) finishWork() {
+func (n *network) finishWork(w *node) {
 	for _, work := range w.waiting {
 		work()
 	}
 	w.slow, w.waiting = false, nil
+	n.World.Wake(w.name)
+	n.Run(100 * time.Millisecond)
 }
 
 func TestTicksGoOnWhileABatchIsPrepared(t *testing.T) {
@@ -25,8 +28,7 @@ func TestTicksGoOnWhileABatchIsPrepared(t *testing.T) {
 	if len(received[*wire.Have](n, w)) > 0 {
 		t.Fatal("it says that it holds a batch that is not on disk")
 	}
-	w.finishWork()
-	n.Run(2 * lookEvery)
+	n.finishWork(w)
 	if len(received[*wire.Have](n, w)) != 1 {
 		t.Fatal("it does not say that it holds the batch")
 	}
@@ -58,8 +60,7 @@ func TestAStatementWaitsForItsBatchToBeOnDisk(t *testing.T) {
 		if len(w.released) > 0 {
 			t.Fatal("it signed first")
 		}
-		w.finishWork()
-		n.Run(2 * lookEvery)
+		n.finishWork(w)
 		if signed := len(w.released) > 0; signed != (fault == disk.Works) {
 			t.Errorf("with fault %d, signed is %v", fault, signed)
 		}

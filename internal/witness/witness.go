@@ -272,7 +272,7 @@ func (w *Witness) Wake() time.Time {
 	next := core.Earliest(w.fillGap(now), w.startUp(now), w.everySecond(now), w.vetter.Wake(now))
 	w.updateReadiness()
 	// The lines above may have given the parts new work, with new deadlines.
-	next = core.Earliest(next, w.catchup.Wake(), w.spread.Wake(), w.member.Wake(), w.awaitPreparation(now))
+	next = core.Earliest(next, w.catchup.Wake(), w.spread.Wake(), w.member.Wake())
 	if w.ledger.Head() != w.head {
 		return now
 	}
