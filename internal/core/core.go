@@ -81,6 +81,7 @@ type Net interface {
 	Probe(p Peer)
 
 	// Admit replaces the rosters whose witnesses and authorities are listened to.
+	// Where they give a node different keys, those of the first are preferred.
 	Admit(rosters ...*cosign.Roster)
 }
 

@@ -92,27 +92,40 @@ func keyOf(r *cosign.Roster, name core.Peer) ed25519.PublicKey {
 }
 
 // sharedWith returns the keys for a peer: none unless an admitted roster lists it.
+// The first is made of the keys that the foremost rosters give to the two ends.
 func (k *keyring) sharedWith(name core.Peer) (keys []sharedKey) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	listed := func(own ownKey) bool { return k.lists(k.self, own.public) }
 	unlisted := !slices.ContainsFunc(k.own, listed) // perhaps it is in a roster that it has yet to see
+	foremost := k.foremost()
 	for _, r := range k.rosters {
 		theirs := keyOf(r, name)
 		if theirs == nil || name == k.self {
 			continue
 		}
-		for i, own := range k.own {
+		for j := range k.own {
+			i := (foremost + j) % len(k.own)
 			pair := keyPair{i, [ed25519.PublicKeySize]byte(theirs)}
 			if slices.ContainsFunc(keys, func(key sharedKey) bool { return key.keyPair == pair }) {
 				continue
 			}
 			if s := k.secretOf(pair, name); s != nil {
-				keys = append(keys, sharedKey{pair, derive(s, k.self, name), derive(s, name, k.self), unlisted || listed(own)})
+				keys = append(keys, sharedKey{pair, derive(s, k.self, name), derive(s, name, k.self), unlisted || listed(k.own[i])})
 			}
 		}
 	}
 	return keys
+}
+
+// foremost returns the place in own of the key that the earliest of the rosters lists.
+func (k *keyring) foremost() int {
+	for _, r := range k.rosters {
+		if i := slices.IndexFunc(k.own, func(own ownKey) bool { return own.public.Equal(keyOf(r, k.self)) }); i >= 0 {
+			return i
+		}
+	}
+	return 0
 }
 
 func (k *keyring) secretOf(pair keyPair, owner core.Peer) []byte {

@@ -30,6 +30,8 @@ const (
 //
 // Packets go to the address that the peer has announced. If it is heard from
 // another, as it is from behind a router, they go there once it has answered there.
+// A pong takes the way of all other packets, not the way that its ping came, so
+// whoever passes a ping on cannot answer it from the address that was asked.
 type path struct {
 	announced string // it may be a host name
 	resolved  time.Time
@@ -40,8 +42,9 @@ type path struct {
 	unaddressed [][][]byte // the last few messages, while there is no addr
 
 	pings     []ping
-	pinged    time.Time     // for the path's own sake
 	roundTrip time.Duration // smoothed; 0 until measured
+	// For the path's own sake. Anyone with a recording can use up the second ration.
+	pingedHere, pingedElsewhere time.Time
 }
 
 // A ping's body is a nonce, which its pong repeats. It cannot be guessed, so a pong
@@ -69,6 +72,14 @@ func (p *peer) locate(address string, now time.Time) {
 	p.announced, p.resolved = address, time.Time{}
 	if addr, err := netip.ParseAddrPort(address); err == nil {
 		p.resolved = forever
+		p.moveTo(unmap(addr), now)
+	}
+}
+
+// seekAtHome is for a peer that has fallen silent at another address than it has
+// announced. After a restart it may be waiting there to be spoken to.
+func (p *peer) seekAtHome(now time.Time) {
+	if addr, err := netip.ParseAddrPort(p.announced); err == nil {
 		p.moveTo(unmap(addr), now)
 	}
 }
@@ -132,10 +143,14 @@ func (p *peer) afford(frames [][]byte, now time.Time) bool {
 
 func (p *peer) ping(to netip.AddrPort, why purpose, now time.Time) {
 	if p.resolve(now); why == forPath {
-		if now.Sub(p.pinged) < pingEvery {
+		last := &p.pingedElsewhere
+		if to == p.addr {
+			last = &p.pingedHere
+		}
+		if now.Sub(*last) < pingEvery {
 			return
 		}
-		p.pinged = now
+		*last = now
 	}
 	sent := ping{to: to, at: now, purpose: why}
 	rand.Read(sent.nonce[:])
@@ -149,13 +164,16 @@ func (p *peer) findPing(nonce []byte) int {
 
 func (p *peer) awaits(nonce []byte) bool { return p.findPing(nonce) >= 0 }
 
-func (p *peer) receivePong(nonce []byte, now time.Time) {
+func (p *peer) receivePong(nonce []byte, from netip.AddrPort, now time.Time) {
 	i := p.findPing(nonce)
 	if i < 0 {
 		return
 	}
-	// A late answer to an earlier ping must not bring an old address back.
 	sent := p.pings[i]
+	if sent.purpose == forPath && sent.to != p.addr && sent.to != from {
+		return
+	}
+	// A late answer to an earlier ping must not bring an old address back.
 	p.pings = slices.DeleteFunc(p.pings, func(other ping) bool {
 		return other.purpose == sent.purpose && !other.at.After(sent.at)
 	})

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 	"strings"
@@ -85,25 +86,28 @@ func (p *peer) receive(s sealed, frame []byte, key keyPair, from netip.AddrPort,
 		p.forgetAssemblies()
 		p.proven = p.proven && (from == p.addr || p.announced != "")
 	}
+	if fresh {
+		p.heard, p.lastKey = now, key
+		p.cameFrom(from, now)
+	}
 	if kind == pingFrame && (fresh || doubt) {
 		// Even in doubt, or two replicas would each wait for the other.
 		frame[0] = pongFrame
-		p.emit(from, now, frame)
+		p.emit(cmp.Or(p.addr, from), now, frame)
 	}
 	if doubt {
+		p.ping(cmp.Or(p.addr, from), forPath, now)
 		p.ping(from, forPath, now)
 	}
 	if !fresh {
 		return
 	}
-	p.heard, p.lastKey = now, key
-	p.cameFrom(from, now)
 
 	var err error
 	switch kind {
 	case keepFrame, pingFrame:
 	case pongFrame:
-		p.receivePong(body, now)
+		p.receivePong(body, from, now)
 	case onceFrame, resentFrame:
 		err = p.receiveShard(frame, now)
 	case receiptFrame:

@@ -47,19 +47,18 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 // emit sends frames, which must be of one length.
 //
 // While a peer has two keys, or this node has, there is no telling which the peer
-// holds or knows of. So unless it has lately used one, each gets a copy.
+// holds or knows of. So unless it has lately used one, each gets a copy. The first
+// always does, or two nodes would stay with an old key until one of them retired it.
 func (p *peer) emit(to netip.AddrPort, now time.Time, frames ...[]byte) {
 	if !to.IsValid() || len(frames) == 0 {
 		return
 	}
 	keys, self := p.sharedKeys(), p.t.self
-	if i := slices.IndexFunc(keys, func(k sharedKey) bool { return k.keyPair == p.lastKey }); i >= 0 && now.Sub(p.heard) < trustKeyFor {
-		keys = keys[i : i+1]
-	}
+	trusted := now.Sub(p.heard) < trustKeyFor && slices.ContainsFunc(keys, func(k sharedKey) bool { return k.keyPair == p.lastKey })
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
-	for _, key := range keys {
-		if !key.offered && len(keys) > 1 {
+	for rank, key := range keys {
+		if wanted := rank == 0 || trusted && key.keyPair == p.lastKey || !trusted && key.offered; !wanted {
 			continue
 		}
 		packets := (*buffer)[:0]

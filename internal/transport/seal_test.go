@@ -105,6 +105,27 @@ func TestNewKeyLosesNothing(t *testing.T) {
 	}
 }
 
+// Two nodes that have always used the old keys shut the old roster out at different times.
+func TestRetiringAKeyLosesNothing(t *testing.T) {
+	t.Parallel()
+	next := testnet.Generation(2, 2, 2)
+	a := start(t, "w0", "127.0.0.1:0", network.TransportKeys[0], next.TransportKeys[0])
+	b := start(t, "w1", "127.0.0.1:0", network.TransportKeys[1], next.TransportKeys[1])
+	new(link).join(t, a, b)
+	exchange := func(n uint64) {
+		a.Send(datagram(n), b.self)
+		b.await(t, a, datagram(n))
+		b.Send(datagram(n), a.self)
+		a.await(t, b, datagram(n))
+	}
+	exchange(1)
+	a.Admit(next.Roster, network.Roster)
+	b.Admit(next.Roster, network.Roster)
+	exchange(2)
+	b.Admit(next.Roster)
+	exchange(3)
+}
+
 func TestForgedAndReplayedPackets(t *testing.T) {
 	t.Parallel()
 	a, b, c, attacker := witness(t, 0), witness(t, 1), witness(t, 2), newTap(t)

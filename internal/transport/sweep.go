@@ -27,6 +27,9 @@ func (t *Transport) sweep() {
 func (p *peer) tidy(now time.Time) {
 	p.expireAssemblies(now.Add(-sweepEvery))
 	p.unaddressed = nil
+	if now.Sub(p.heard) > keepAlive+2*sweepEvery {
+		p.seekAtHome(now)
+	}
 	if p.kept && now.Sub(p.spoke) > keepAlive {
 		p.holdOpen(now)
 	}

@@ -201,6 +201,8 @@ func newTap(t testing.TB) tap {
 	return tap{c}
 }
 
+func (c tap) addr() netip.AddrPort { return netip.MustParseAddrPort(c.LocalAddr().String()) }
+
 func (c tap) next() []byte {
 	packet := make([]byte, 1500)
 	c.SetReadDeadline(time.Now().Add(patience))
