@@ -262,7 +262,7 @@ func (r *Replica) chores() {
 		r.considerSuccessor()
 	}
 	// Just after a statement is published, the next is furthest away.
-	if idle := r.now.Sub(r.movedAt); idle < 2*choresEvery || idle > 2*time.Second {
+	if idle := r.now.Sub(r.movedAt); (idle < 2*choresEvery || idle > 2*time.Second) && r.log.Full() && r.ledger.Presync() {
 		r.log.Compact()
 	}
 	r.again()

@@ -230,10 +230,13 @@ func (n *Node) Sound() bool { return n.repairAt.IsZero() }
 // Members returns the group as of the last entry applied. The caller must not change it.
 func (n *Node) Members() []Member { return n.store.members }
 
+// Full reports whether it is time for [Node.Compact].
+func (n *Node) Full() bool { return n.store.writer.full }
+
 // Compact forgets applied entries, if there are enough of them. It writes the
 // whole state, so the caller picks a moment at which nothing waits.
 func (n *Node) Compact() {
-	if n.store.writer.full && n.write(true) {
+	if n.Full() && n.write(true) {
 		n.rewrite()
 	}
 }

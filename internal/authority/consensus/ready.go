@@ -18,6 +18,7 @@ const longTrip = 100 * time.Millisecond
 
 // sender is what a node remembers about messages, within one run of Raft.
 type sender struct {
+	answeredAt time.Time // when the leader was last shown that this follower is there
 	feeds
 	appends
 	images
@@ -138,6 +139,12 @@ func (n *Node) send(m *raftpb.Message) {
 	case raftpb.MsgSnap:
 		// Raft would wait for ever to hear how it went. This way it asks again.
 		n.imagesSent = append(n.imagesSent, m.GetTo())
+	case raftpb.MsgHeartbeatResp:
+		// Each packet wakes the leader, and heartbeats that bring news need no answer.
+		if n.now.Sub(n.answeredAt) < heartbeat*3/4 {
+			return
+		}
+		copies, n.answeredAt = n.copiesFor(to), n.now
 	case raftpb.MsgAppResp:
 		copies = 2
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
