@@ -14,6 +14,9 @@ itself woken late waits a little longer. Pre-votes are ignored while the leader 
 nobody. A leader that is about to apply many megabytes says so first; otherwise work that outlasts the timeout would
 depose each leader in turn.
 
+Since then the leader has come to name an heir, and the wait no longer includes a round trip:
+see [replicas on long and lossy paths](replicas-on-long-and-lossy-paths.md).
+
 ## What went wrong
 
 **Pre-vote does not prevent split votes.** We took the first test that passed as enough. After an unrelated change moved

@@ -47,3 +47,11 @@ never to sign: a list that an old disk supplies is not a fresh draw. (`TestSigne
 
 **A newcomer cannot sample early,** because the old roster does not let it connect. It draws its sample when it verifies the
 handover's certificate, and the proposal that arrives meanwhile waits for it.
+
+**A slow answer shortened the sit-out.** A wiped witness worked out its start by a peer's clock as that clock, less its own uptime when
+the answer *arrived*. So the answer's delay counted as time sat out. Its own clock normally covers for that, but not if it is slow, and
+we had taught the simulator to allow for it instead of mending it. The question now carries the uptime, and the answer repeats it,
+so delay can only lengthen the wait (`TestNorDoSlowAnswersWithASlowClock`). The simulator allows nothing for delay any more. It excuses only as
+much as the witness's own clock *and* the median of the answers that it really got were both slow, which no witness could see through.
+The stricter check did not find the old mistake in 600 seeds: only the test does. It does catch a witness that ignores its
+peers' clocks, in `TestClocksGoSlowDuringASitOut`.

@@ -68,7 +68,7 @@ half as long again as its own last sync took.
 **4. A lagging replica denied a published statement. Fixed.** In a real run it said 404, 3.5 s after publication. A replica now waits for
 any number that it knows to be published, and then says 503.
 
-**5. The promise of 3 s does not hold at the very edge of "able". Open.** With a quarter of the witnesses dead and *all* the rest
+**5. The promise of 3 s does not hold at the very edge of "able".** (As found. For the replicas, see [what became of it](replicas-on-long-and-lossy-paths.md).) With a quarter of the witnesses dead and *all* the rest
 slowed by 300 ms and 10%, ticks wait 6 to 10 s (22 s in a real run). With 5% dead and all the rest slowed it is 3.4 s, and with half slowed, 1.1 s. When
 every possible majority of replicas includes one so slowed, they wait 8 to 16 s: a change needs three commits in a row, each a round trip of
 0.6 to 1.2 s. A fail-over to a majority in which one replica has 150 ms and 5% added takes 2.8 to 3.3 s. Publishing resumed by itself each time.
@@ -77,7 +77,7 @@ every possible majority of replicas includes one so slowed, they wait 8 to 16 s:
 yet, were lost: two or three, from the last 0.4 s. The threat model spoke only of lost disks. It also said that a certificate is served
 only once it is safe, but the witnesses asked to hold it serve it at once. Both sentences are corrected.
 
-**7. A large batch is slow while leaders keep dying. Open.** With the leader killed every 11 s, a real run ended 45 s after
+**7. A large batch is slow while leaders keep dying.** (As found. It [now takes 9 s](replicas-on-long-and-lossy-paths.md#with-real-processes).) With the leader killed every 11 s, a real run ended 45 s after
 acknowledging a burst of 1.4 MB without having published it, or the later changes to its names. After the last fix of finding 2 it took
 28 s. That run also had one fail-over of 6.2 s while the burst was on its way, which is not explained; simulated, the worst is 2.3 s.
 
@@ -149,9 +149,9 @@ needs a majority of replicas too. And it was not met in `bursts`.
 | --- | --- |
 | an outage leaves three statements, not a window | as strict: the same outage, and the same 3 s for the backlog and one more. The full window is kept, at 250 ms |
 | 120 seeds and 6 replays | 200 and 12 again |
-| the calm ends early | it was looser: a relapse after 3 s, or a lack of evidence, could go unseen. The first 200 seeds now wait it out. **Later seeds are still looser** |
+| the calm ends early | it was looser: a relapse after 3 s, or a lack of evidence, could go unseen. The first 200 seeds now wait it out. Later seeds were still looser; now all wait it out |
 | a liar may have signed early by any replica's greatest skew | now only by a skew in force when that stamp was made, with a planted case |
-| a sit-out is judged by the slowest that the clock ever was | now by the slowest since the wipe. **Still looser than the design:** a witness whose clock was slow is allowed that much, up to 10 s, for the delay of its peers' answers, or all of it if most of them may be wrong |
+| a sit-out is judged by the slowest that the clock ever was | now by the slowest since the wipe. That was still looser than the design, by up to 10 s for the delay of its peers' answers. [The witness has been mended](how-a-starting-witness-samples-its-peers.md), and that allowance is gone |
 | the simulator's other three corrections | sound: they mend the observer, the model of the transport and the operator, and no check |
 | a rolled-back witness may sign again what its sample never saw | not a loosening: it is limit L1, its sample is still checked, and scenario files get no such excuse |
 | a sample's letter does not wait for a long handshake in the simulator | sound: the transport mails it during a handshake too. No check or limit changed |

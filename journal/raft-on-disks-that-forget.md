@@ -30,10 +30,34 @@ That pointed to a case inside the promise. A disk from the first moments of a re
 it knows no voters, so it had "heard from all" at once and voted for a replica that had missed an acknowledged change.
 One rollback and a 1.2 s cut lost the change. Such a replica now assumes that every configured replica votes. Both are tests.
 
+## Committed is not enough
+
+We first called this two faults and accepted it: A and B hold a change, A returns without it, and B is silent for 1.5 s just then.
+A and C elect a leader that never had it. But a silent replica is an ordinary thing, and the promise is about *any* one disk. A test
+lost the change at its first try, in all eight of its forms (three or five replicas, small or large, sent to the leader or not).
+
+A and C cannot do better. What they see is just what they would after a restart of everything with B gone for good, and then they
+must go on. So the remedy has to come before the acknowledgement.
+
+| acknowledge when | |
+| --- | --- |
+| every replica has the change | safe, but one dead replica stops all changes |
+| a majority and a few witnesses have it | the new leader hears from a threshold, which can miss any 600: a few are not enough |
+| a majority have it, having told the witnesses that C is behind | A and C must then wait for B even when A's disk is good |
+| it is published | safe, and a second slower, always |
+| **one more than a majority have it, or else it is published** | as quick as the last of those replicas; a second slower while too many are away |
+
+With one more than a majority, every later majority includes two holders. The leader knows that from Raft's own counts, and tells the
+followers in its heartbeats. No statement waits for an acknowledgement, so no tick is later for it. There are two prices. A client that
+sends one change after another gets one a tick while a replica of three is down. And with that replica down *and* the witnesses
+out, nothing is acknowledged, though changes are still taken.
+
+Slow answers make clients repeat themselves, and each repeat took one of a replica's 4,096 places for requests. At 50 changes a
+second, a simulated run stopped serving its ticks' own changes. Repeats now share one place.
+
 ## Limits
 
-- An old disk *and* 1.5 s without the only other replica that holds a change are two faults, and can lose that change, if
-  it is in no statement yet. A statement that a witness of the answering threshold has seen is taken over.
-- After two such faults, a statement that reached only witnesses outside the first threshold to answer, or that was still
-  on its way to them, can be issued differently. That is an equivocation.
+- Two old disks can lose a change that is in no statement yet.
+- One old disk, with the other holders silent, can still forget a *statement*. If it reached only witnesses outside the first threshold
+  to answer, or was still on its way to them, it can be issued differently. That is an equivocation, and limit L11 of the threat model.
 - A rebuilt authority recognises repeated changes from the last 1,024 statements only.

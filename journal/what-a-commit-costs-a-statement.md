@@ -30,12 +30,37 @@ We expected loss to be the enemy. Reordering costs as much, and the second copy 
 draw of the jitter. The resend does nothing for an entry that is sent twice; it stays for changes, which are sent once
 because there are many more of them.
 
+The last two have since been replaced by [something that also works on a long path](replicas-on-long-and-lossy-paths.md).
+
+## A sync must not stop the replica
+
+A replica is one thread, and it synced Raft's log on that thread. That takes a millisecond or two on an idle disk. But in `bursts`
+with 2,000 witnesses on the same disk, a trace of the leader showed it in `fdatasync` for 3.1 s of 6, and deaf to witnesses and
+followers for as long. On real machines, a leader whose disk was held to 20 operations a second made two ticks late.
+
+The log is now written in the background, one write at a time, and what arrives meanwhile shares the next. Raft is told at once
+that the entries can be read. Only the answers which promise that they are on disk wait, the leader's answer to itself among them. So a leader with
+a slow disk commits on two followers' disks, and heartbeats go on through a stall. No sync is dropped: tests hold the syncs back,
+and cut the power during them. Votes and compactions still wait on the thread. A large change is written, and applied to a recent
+snapshot, in the background too.
+
+The simulator does background work at once, so it does not exercise this. The tests in `slowdisk_test.go` do.
+
+## What we left
+
+On an idle machine a commit is the round trip, the least of a few draws of jitter, and one sync, and we saw nothing there worth
+its packets. Serving a certificate before its commit would save 17 ms by dropping a sync. In a profile of a leader with 100 witnesses and the
+public scenarios' readers (90 ms of CPU a second), all HTTP was 19 ms, of which making the lookups' answers was 3, and Raft was 5.
+
 ## Large changes stay out of the log
 
 The log is one line, so a megabyte in it would hold up every statement behind it for as long as it took to copy. A change
 over 16 KiB is copied beside the log, and its entry, which holds a digest, is proposed only when a majority have it on
 disk. Other changes pass it unless they touch one of its names. Edits of different names commute, so the result is that
 of the order of acknowledgement; a test checks that against random schedules.
+
+No change may pass one whose names are unknown, so a leader that lacks a large change can publish nothing new. The majority must
+therefore include the leader, and a replica that is still fetching one stands last for election, and hands over if it wins.
 
 Our first rule gave a proposal one budget for the changes that were new since the last statement and one for those left
 over. After an outage everything is new, so a change that came as the outage ended was bundled with the backlog and waited

@@ -61,7 +61,6 @@ var mutants = []mutant{
 	{"start: nothing at a disputed number", "equivocate", "sample had signed another", []edit{startRule("noConflictingReports")}},
 	{"empty disk: sit out", "wipe", "sat out", []edit{startRule("notSittingOut")}},
 	{"empty disk: a certificate from after the start", "wipe", "sat out", []edit{returns("witness/startrules.go", "stampedAfterStart", "true")}},
-	{"empty disk: by its peers' clocks too", "wipe", "sat out", []edit{returns("witness/sample.go", "startByPeers", "time.Time{}")}},
 	{"empty disk: two windows past it", "wipe", "sat out", []edit{returns("witness/startrules.go", "barredAfter", "c.Number")}},
 }
 
