@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// A witness gossips with a few friends, one each second, because a new peer
+	// A witness gossips with a few friends, one at each turn, because a new peer
 	// costs a lookup and a key. It replaces the oldest friend
-	// every friendTurn seconds, so that dead and dishonest ones do not last.
+	// every friendTurn turns, so that dead and dishonest ones do not last.
 	friends    = 4
 	friendTurn = 20
 
@@ -25,6 +25,7 @@ const (
 type gossip struct {
 	next    time.Time
 	turn    int
+	head    uint64      // at the last turn
 	friends []core.Peer // oldest first
 	cursor  int         // in the sample, where the next friend is looked for
 
@@ -54,8 +55,11 @@ func (w *Witness) everySecond(now time.Time) time.Time {
 		g.turn = w.env.Rand.IntN(friendTurn) // so that not all change friends at once
 		return g.next
 	}
+	if w.allIsWell() {
+		g.next = g.next.Add(time.Second) // waking up twice to gossip is a tenth of a statement's cost
+	}
 	g.turn++
-	g.shared = false
+	g.shared, g.head = false, w.head.Number
 
 	w.tellFriend()
 	w.askReplicas()
@@ -69,6 +73,13 @@ func (w *Witness) everySecond(now time.Time) time.Time {
 	w.tendPrepared(now)
 	w.evidence.save()
 	return g.next
+}
+
+// allIsWell reports whether gossip can slow down. Of two sides of a split view, one
+// gets no certificates, and so goes on at the full pace.
+func (w *Witness) allIsWell() bool {
+	return w.head.Number > w.gossip.head && len(w.pool) == 0 && len(w.gossip.friends) == friends &&
+		w.obstacle() == "" && w.evidence.fingerprint == 0
 }
 
 func (w *Witness) tellFriend() {
