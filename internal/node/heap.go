@@ -30,8 +30,10 @@ func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 	debug.SetGCPercent(25)
 	debug.FreeOSMemory()
 
-	// A busy log makes so much garbage that time is dearer than memory.
+	// A busy log makes so much garbage that time is dearer than memory. Going back
+	// and forth would be dearest, for each time the pages are returned and fetched again.
 	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	var busyUntil time.Time
 	for metrics.Read(allocated); ; {
 		before, percent := allocated[0].Value.Uint64(), 25
 		select {
@@ -40,6 +42,9 @@ func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 			return
 		}
 		if metrics.Read(allocated); allocated[0].Value.Uint64()-before > 1<<20 {
+			busyUntil = time.Now().Add(time.Minute)
+		}
+		if time.Now().Before(busyUntil) {
 			percent = 150
 		}
 		debug.SetGCPercent(percent)

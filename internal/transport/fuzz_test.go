@@ -41,7 +41,7 @@ func idle(t testing.TB) *testNode {
 func FuzzFrames(f *testing.F) {
 	for _, resent := range []bool{false, true} {
 		var frames []byte
-		for _, frame := range shardFrames(1, wire.Encode(part(1, 300)), 100, resent) {
+		for _, frame := range shardFrames(new([]byte), 1, wire.Encode(part(1, 300)), 100, resent) {
 			frames = append(append(frames, byte(len(frame))), frame...)
 		}
 		f.Add(frames)
@@ -51,7 +51,7 @@ func FuzzFrames(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		p, now := newPeer(n.Transport, "w1"), time.Now()
 		p.use(func(p *peer) {
-			p.send(wire.Bulk, shardFrames(7, make([]byte, 5000), 1000, true), now)
+			p.send(wire.Bulk, shardFrames(new([]byte), 7, make([]byte, 5000), 1000, true), now)
 			nonce := append(bytes.Repeat([]byte{1}, len(life{})), make([]byte, 8)...)
 			for len(frames) > 1 && frames[0] > 0 {
 				size := min(int(frames[0]), len(frames)-1)
@@ -82,7 +82,7 @@ func FuzzShards(f *testing.F) {
 		if len(data) > 250*room {
 			return
 		}
-		frames := shardFrames(1, data, room, seed%2 == 0)
+		frames := shardFrames(new([]byte), 1, data, room, seed%2 == 0)
 		var a assembly
 		for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(len(frames)) {
 			s, err := parseShard(frames[i])

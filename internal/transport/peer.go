@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -61,12 +62,13 @@ func (p *peer) use(f func(*peer)) bool {
 	return true
 }
 
-// send sends the frames of one message.
+// send sends the frames of one message. It may keep them only if the lane resends.
 func (p *peer) send(lane wire.Lane, frames [][]byte, now time.Time) {
 	if p.resolve(now); lane.Resent() {
 		p.enqueue(lane, frames, now)
 	} else if !p.addr.IsValid() {
-		p.unaddressed = append(p.unaddressed[max(0, len(p.unaddressed)-3):], frames)
+		own := slices.Collect(slices.Chunk(slices.Concat(frames...), len(frames[0])))
+		p.unaddressed = append(p.unaddressed[max(0, len(p.unaddressed)-3):], own)
 	} else if p.afford(frames, now) {
 		p.emit(p.addr, now, frames...)
 	}

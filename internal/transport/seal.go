@@ -42,6 +42,7 @@ const (
 // overhead returns how much longer than its frame a packet of that sender is.
 func overhead(sender core.Peer) int { return nonceEnd + 1 + len(sender) + chacha20poly1305.Overhead }
 
+// buffers spares the collector three copies of every chunk that is served.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // emit sends frames, which must be of one length.

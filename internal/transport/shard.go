@@ -44,10 +44,12 @@ func (s shape) frames() int {
 	return s.shards
 }
 
-func shardFrames(serial uint32, data []byte, room int, resent bool) [][]byte {
+// shardFrames cuts data up into buffer, which it enlarges if it must.
+func shardFrames(buffer *[]byte, serial uint32, data []byte, room int, resent bool) [][]byte {
 	s := shape{resent, serial, len(data), max(1, (len(data)+room-1)/room)}
 	size, frames := shardHead+s.shardSize(), make([][]byte, s.frames())
-	all := make([]byte, len(frames)*size)
+	all := append((*buffer)[:0], make([]byte, len(frames)*size)...)
+	*buffer = all
 	for i := range frames {
 		f := all[i*size:][:size]
 		if frames[i], f[0] = f, onceFrame; resent {

@@ -128,7 +128,10 @@ func (t *Transport) Send(m wire.Message, to ...core.Peer) {
 	if len(to) == 0 {
 		return
 	}
-	data := wire.Encode(m)
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	data := wire.Append((*buffer)[:0], m)
+	*buffer = data
 	if len(data) > wire.MaxSize {
 		// The receiver would rightly shut us out.
 		t.log.Error("not sending an oversized message", "type", fmt.Sprintf("%T", m), "bytes", len(data))
@@ -142,9 +145,12 @@ func (t *Transport) Send(m wire.Message, to ...core.Peer) {
 
 // SendRaw is Send for bytes that are already encoded.
 func (t *Transport) SendRaw(lane wire.Lane, data []byte, to ...core.Peer) {
-	room, now := shardRoom(t.self), time.Now()
-	lane = lane.For(len(data))
-	frames := shardFrames(t.serial.Add(1), data, room, lane.Resent())
+	now, buffer := time.Now(), new([]byte)
+	if lane = lane.For(len(data)); !lane.Resent() {
+		buffer = buffers.Get().(*[]byte)
+		defer buffers.Put(buffer)
+	}
+	frames := shardFrames(buffer, t.serial.Add(1), data, shardRoom(t.self), lane.Resent())
 	for _, name := range to {
 		t.with(name, func(p *peer) { p.send(lane, frames, now) })
 	}

@@ -85,8 +85,11 @@ func register(tag byte, lane Lane, m Message) {
 func LaneOf(m Message) Lane { return kindByType[reflect.TypeOf(m)].lane }
 
 // Encode returns the bytes of m.
-func Encode(m Message) []byte {
-	c := Codec{data: append(make([]byte, 0, 128), kindByType[reflect.TypeOf(m)].tag)}
+func Encode(m Message) []byte { return Append(make([]byte, 0, 128), m) }
+
+// Append appends the bytes of m to dst.
+func Append(dst []byte, m Message) []byte {
+	c := Codec{data: append(dst, kindByType[reflect.TypeOf(m)].tag)}
 	m.Code(&c)
 	return c.data
 }
