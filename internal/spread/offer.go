@@ -130,21 +130,23 @@ func (s *Spread) offerTo(b *batch, c wire.Contact, now time.Time) {
 		o.takers[p] = t
 	}
 	m := &wire.Offer{Digest: b.digest}
-	enlist := func(candidates []*taker, first int) {
-		for i := 0; i < len(candidates) && len(t.suppliers) < suppliersEach; i++ {
-			if supplier := candidates[(first+i)%len(candidates)]; supplier.supplied < maxSupplied {
+	enlist := func(candidates []*taker, first, upTo int) {
+		for i := 0; i < len(candidates) && len(t.suppliers) < upTo; i++ {
+			if supplier := candidates[(first+i)%len(candidates)]; supplier.supplied < maxSupplied && !slices.Contains(t.suppliers, supplier) {
 				supplier.supplied++
 				t.suppliers, m.Suppliers = append(t.suppliers, supplier), append(m.Suppliers, supplier.contact)
 			}
 		}
 	}
-	// Holders are drawn by chance, or liars would take every place by answering first.
-	enlist(o.holders, s.env.Rand.IntN(len(o.holders)+1))
+	// Liars can say at once that they hold the batch, and for a while be the only
+	// holders. So those are drawn by chance, and one place is kept from them.
+	enlist(o.holders, s.env.Rand.IntN(len(o.holders)+1), suppliersEach-1)
 	// One that is still fetching can pass chunks on as they come, but only to those
 	// that are offered the batch after it, or two could wait for each other.
 	if !again && len(o.takers) > seeds {
-		enlist(o.fetching, 0)
+		enlist(o.fetching, 0, suppliersEach)
 	}
+	enlist(o.holders, s.env.Rand.IntN(len(o.holders)+1), suppliersEach)
 	t.contact, t.lapsesAt = c, now.Add(lapsesAfter+time.Duration(b.digest.Size)*time.Second/slowestRate)
 	o.fetching = append(o.fetching, t)
 	s.env.Net.Send(m, p)

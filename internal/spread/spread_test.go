@@ -117,6 +117,32 @@ func TestSpreadingOutlastsDeadSeedsAndLyingOnes(t *testing.T) {
 	}
 }
 
+// A quarter say at once that they hold the batch, and so are named as suppliers.
+// Then they send just enough not to be given up.
+func TestSpreadingOutlastsSuppliersThatTrickle(t *testing.T) {
+	const witnesses = 900 // enough for most to be offered it after the liars have answered
+	n := newNetwork(witnesses, Config{})
+	liars, lastAt, honest := map[core.Peer]bool{}, map[[2]core.Peer]time.Time{}, n.Path
+	for _, i := range n.Rand.Perm(witnesses)[:witnesses/4] {
+		liars[n.witnesses[i]] = true
+	}
+	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if _, want := m.(*wire.Want); want && liars[from] {
+			n.nodes[leader].Receive(from, &wire.Have{Digest: n.digest})
+		}
+		if _, chunk := m.(*wire.Chunk); chunk && liars[from] && !liars[to] {
+			pair := [2]core.Peer{from, to}
+			wait := max(0, lastAt[pair].Sub(n.Now())) + silentAfter/2
+			lastAt[pair] = n.Now().Add(wait)
+			return m, wait
+		}
+		return honest(from, to, m)
+	}
+	if !n.offer(len(liars)+witnesses*7/10, 3) {
+		t.Fatalf("only %d honest witnesses hold the batch", n.nodes[leader].Holders(n.digest)-len(liars))
+	}
+}
+
 func TestSpreadingOutlastsLostMessages(t *testing.T) {
 	n := newNetwork(100, Config{})
 	n.tamper = func(_ core.Peer, m wire.Message) wire.Message {
