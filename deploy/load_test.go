@@ -43,7 +43,7 @@ func (n *byHand) load() (finish func()) {
 	reader.Go(func() {
 		// A tick waits until the client has verified a statement from no earlier.
 		tick := time.Now().Truncate(time.Second).Add(time.Second)
-		for want := uint64(1); ; want++ {
+		for want, afterHandover := uint64(1), false; ; want++ {
 			e, err := follower.Next(reading)
 			if err != nil || e.Number != want {
 				if reading.Err() == nil {
@@ -51,7 +51,10 @@ func (n *byHand) load() (finish func()) {
 				}
 				return
 			}
-			if !e.Time().Before(tick) {
+			if afterHandover || e.Statement.Handover != nil {
+				t.Logf("at a handover, statement %d took %v", e.Number, time.Since(tick).Round(time.Millisecond))
+			}
+			if afterHandover = e.Statement.Handover != nil; !e.Time().Before(tick) {
 				if wait := time.Since(tick); wait > worst {
 					worst, worstAt = wait, e.Number
 				}
