@@ -21,6 +21,7 @@ replica for that long, which lets it disturb the tree but not stamp.
 The burst would then come after two minutes, when 2,000 witnesses drop the old key in the same second. So a node whose key has changed
 replaces its connections one by one over 90 s, each in use until the next is there. That was followed for 140 statements across a change
 of key, with four witnesses: the longest gap between stamps was 1.37 s, during a stall of the whole machine. It has not been run at 2,000.
+(That went with QUIC: there are now [no connections](no-connections.md) to replace. The two minutes remain.)
 
 ## The authority handed over to keys that nobody had loaded
 

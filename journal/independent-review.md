@@ -91,7 +91,7 @@ and the bound on forgeries is far off.
 
 They were enough for all verifying. They do not cover `POST /changes`, its text or its receipts, nor the audit log's lines, nor how a
 log's first zone appears in it (as one change that nobody sent). They do not say how to split `/evidence` into files, or which
-roster checks evidence after a handover.
+roster checks evidence after a handover. All five have since been added to [the specification](../docs/spec.md).
 
 ## Tests that were changed
 

@@ -22,7 +22,8 @@ true time, which is what decides whether a stamp is refused.
 Both guides were run block by block, as their users, with a mount namespace for each machine and a script in place of `systemctl`. Two of
 the doctor's checks turned out to be unable to fail:
 
-- On a replica, the guide's `--server` is that replica, whose clock agreed with itself. That check now says that it was skipped.
+- On a replica, the guide's `--server` is that replica, whose clock agreed with itself. For a while that check said that it was skipped,
+  which was honest and of no use. It now asks the replica, which compares its clock with the others' all the time.
 - With the log stopped for over two minutes, a replica was `ok`, because it reached a threshold of witnesses. One of them was sitting out.
   It now looks at how long the oldest statement has waited.
 
