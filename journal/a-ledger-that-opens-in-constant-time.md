@@ -31,6 +31,46 @@ Each saves at a phase of its own, and off the machine's thread, so that no tick 
 
 Nothing grows: at 2,100 and at 100,100 statements the test's heap is 990 and 1,004 KiB, and opening reads 298 and 299 KiB.
 
+## The same, for whole processes
+
+`lab/long-run.sh ./halden /dev/shm/run ../shared/data/root-zone/root-2026082102.zone` runs three replicas and eight witnesses at up to
+100 statements a second, with a few changes a second to 200 names. Every 10,000 statements it reads the private memory of nodes that
+stay up, and kills and restarts a witness and a replica. One run, of 28 minutes. Its cores were crowded with other work, so
+the times, which are by the clock, are several times the processor's and vary by chance.
+
+| statement | witness, MiB | two replicas, MiB | a witness opens / signs, ms | a replica opens / is ready, ms |
+| --- | --- | --- | --- | --- |
+| 10,000 | 13.6 | 18.8, 16.7 | 100 / 163 | 540 / 788 |
+| 20,000 | 12.5 | 19.1, 17.2 | 131 / 217 | 598 / 860 |
+| 30,000 | 10.7 | 19.4, 18.0 | 48 / 85 | 309 / 532 |
+| 40,000 | 10.4 | 19.4, 17.7 | 131 / 290 | 764 / 1,119 |
+| 50,000 | 13.4 | 19.4, 18.8 | 64 / 211 | 381 / 522 |
+| 60,000 | 11.1 | 20.0, 19.3 | 175 / 568 | 849 / 1,049 |
+| 70,000 | 10.5 | 20.0, 19.8 | 57 / 178 | 445 / 783 |
+| 80,000 | 12.7 | 19.9, 19.4 | 64 / 210 | 488 / 747 |
+| 90,000 | 11.5 | 20.2, 18.6 | 80 / 143 | 550 / 806 |
+| 100,000 | 11.0 | 20.4, 18.6 | 70 / 229 | 600 / 830 |
+
+A witness is flat, and no start gets slower. The replicas gain nearly 2 MiB. They remember the keys of the last 65,536 changes, a
+limit that this run did not reach; that would explain it, but we took no heap profile.
+
+In the same run a witness was stopped at statement 1,012 and started again **86,400 statements later. It signed after 517 ms,** on
+loopback, of which the jump took 267.
+
+The replica's column showed something else: it parsed the first zone's file at every start, though only an empty log has a use for
+it. Now it does not, and on the same crowded cores it opens in 100 to 170 ms.
+
+## What a restart costs
+
+Of 143 ms of CPU that a witness spent in its first four seconds (37 restarting among 150, still on QUIC), opening the ledger took 19.
+A young ledger has no saved snapshot and replays the first zone, and we had meant to save one early, since loading took 10 ms against 29.
+But most of that difference was garbage: the payloads were joined into one slice, which was copied again and again as it grew, and
+`Apply` built the whole zone in its scratch space. Without those, and with the quicker `Apply`, opening allocates 6 MB and not 15, and takes 15 ms against
+12.5 for loading. So we do not have 2,000 witnesses write their snapshots at once.
+
+The rest is hashing the zone. A state file that held the trie's hashes would avoid that, by trusting a checksum where we now
+check the certified root. We kept the check.
+
 ## When the disk fails
 
 - **Full.** Publishing goes on in memory for up to 8 MiB, and only `Sync` fails. The witness abstains, but stays at the

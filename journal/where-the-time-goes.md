@@ -92,7 +92,8 @@ Met: a witness sends 6 KiB of 16 and takes 10.8 MiB of 12; the leader sends unde
 
 A statement's cost follows its changes and not the zone. With 30 witnesses for 60 s, a zone of 1,400 delegations cost a
 witness 6.57 ms a statement, and one of 100,000 cost 6.72 ms; the waits were 300 and 302 ms. Growth in witnesses has been
-measured only [in the simulator](simulator.md#growth), and flat memory over 100,000 statements only for the ledger.
+measured only [in the simulator](simulator.md#growth). Memory and start-up over 100,000 statements are
+[with the ledger](a-ledger-that-opens-in-constant-time.md#the-same-for-whole-processes).
 
 ## What to try next
 
