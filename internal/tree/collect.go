@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/wire"
 )
 
@@ -21,6 +22,9 @@ func (r *Root) Collect(p *wire.Proposal) {
 	for _, t := range o.tallies {
 		for _, c := range t.carriers {
 			relays = append(relays, c.witness)
+		}
+		if t.spare != nil && o.large() {
+			r.env.Net.Probe(t.spare.peer)
 		}
 	}
 	r.askRelays(o, relays...)
@@ -69,12 +73,11 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 	if o.star = r.wantsStar(o); o.star {
 		o.slack = min(max(o.delay*3/2, deadlineSlack), longestSlack)
 	}
-	hearWithin := o.slack / 2
-	if r.troubled(now) {
-		hearWithin = max(hearWithin, 3*deadlineSlack) // the scouts may not have shown it yet
+	if o.silence = o.slack / 2; r.troubled(now) {
+		o.silence = max(o.silence, 3*deadlineSlack) // the scouts may not have shown it yet
 	}
 	for _, members := range r.crowds() {
-		o.addTally(members, hearWithin)
+		o.addTally(members)
 	}
 	o.usual = usualLength(o.tallies, r.roster.Threshold)
 	return o
@@ -95,21 +98,21 @@ func (r *Root) mostlySigned(number uint64) bool {
 	return slices.ContainsFunc(r.rounds, func(o *round) bool { return o.id.Number == number && 2*o.count > r.roster.Threshold })
 }
 
-func (o *round) addTally(members []*witness, hearWithin time.Duration) {
+func (o *round) addTally(members []*witness) {
 	now := o.began
 	t := &tally{group: members[0].group, members: members, patience: patience(members) - deadlineSlack + o.slack}
 	detour := time.Duration(0)
 	if t.group != nil {
 		t.spare = o.spareOf(t.group)
 		for _, y := range t.group.relays {
-			if y.briefed() && y != t.spare {
+			if (y.briefed() || y.proven) && y != t.spare {
 				o.addCarrier(t, y)
 				detour = max(detour, y.trip())
 			}
 		}
 	}
-	if t.group.trusted() && !o.star {
-		t.hearBy = detour*5/4 + hearWithin
+	if t.hearFrom = core.Never; t.group.trusted() && !o.star {
+		t.hearFrom = now.Add(detour * 5 / 4)
 	}
 	t.patience += 2 * detour // at worst, the relay lies the opposite way
 	// Changes take time to send and to apply.

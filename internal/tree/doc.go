@@ -21,6 +21,9 @@
 // alike, with no code for any of them. So a relay can delay its group for part of
 // one round, and can never suppress it.
 //
+// A proposal with many changes is too large for that. It goes through one relay a
+// group, and if that is silent through another, appointed on the spot (prompt.go).
+//
 // Both rules send more, which is the cure for lost packets and the wrong one for slow
 // witnesses. So the leader asks a few of them directly in every round, in a way that
 // tells the two apart (strain.go). Slowness stretches its deadlines. Loss makes it ask

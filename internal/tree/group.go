@@ -37,6 +37,7 @@ type relay struct {
 	confirmed uint64 // the last that it has acknowledged, or 0
 	proven    bool   // it carried the last round well
 	strikes   int
+	echoed    time.Time // when it last answered a probe
 }
 
 func (y *relay) briefed() bool { return y.confirmed != 0 }

@@ -22,10 +22,11 @@ const (
 // A link is a member's dealings with one replica.
 type link struct {
 	replica  core.Peer
-	welcomed bool      // since the last news
-	said     time.Time // the last hello
-	helloAt  time.Time // the next
-	duty     *duty     // nil unless this replica has made the witness a relay
+	welcomed bool           // since the last news
+	said     time.Time      // the last hello
+	helloAt  time.Time      // the next
+	early    *wire.Proposal // one to carry that has overtaken the duty
+	duty     *duty          // nil unless this replica has made the witness a relay
 
 	// Queues only ever add to a round trip, so of the last few samples the least is the best.
 	samples   []time.Duration

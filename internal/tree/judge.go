@@ -58,6 +58,8 @@ func (r *Root) judge(o *round, t *tally) {
 		case signed == 0, c.heard && lenient && (c.usable() || !o.done):
 			// That nobody there would sign, or that all are slow, is not the relay's fault.
 		case c.heard && lenient, c.usable() && enough(len(c.report.signers)):
+			// Once may be a stall of the leader's own, which is no reason for a star.
+			c.proven = c.vouched && c.usable() && c.strikes == 0
 			c.strikes += lateStrikes
 		default:
 			c.strikes += missedStrikes

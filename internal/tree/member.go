@@ -197,7 +197,11 @@ func (m *Member) onProposal(from core.Peer, p *wire.Proposal) (answered bool) {
 		}
 		m.asked = m.env.Clock.Now()
 	}
-	switch l := m.linkTo(from); {
+	l := m.linkTo(from)
+	if p.Relay && l != nil && l.duty == nil {
+		l.early = p
+	}
+	switch {
 	case p.Relay && l != nil && l.duty != nil:
 		l.duty.carry(p)
 		if q.piece != nil {
@@ -304,6 +308,10 @@ func (m *Member) onAssign(from core.Peer, a *wire.Assign) {
 	}
 	m.keep()
 	m.env.Net.Send(&wire.Assigned{Version: a.Version}, from)
+	if p := l.early; p != nil && l.duty != nil && p.Stamp.Number > m.hello.Head {
+		m.onProposal(from, p)
+	}
+	l.early = nil
 }
 
 // Wake does what is due, and returns when there will be more.

@@ -28,6 +28,7 @@ type network struct {
 	loss   float64
 	tamper func(from int, to core.Peer, m wire.Message) wire.Message
 
+	changes    []byte // in every proposal
 	number     uint64
 	leaderSent int // proposals
 	leaderGot  int // pieces and reports
@@ -146,7 +147,7 @@ func (n *network) try() (wait time.Duration, ok bool) {
 	n.leaderSent, n.leaderGot, n.crypto.pairings = 0, 0, 0
 	began := n.Now()
 	stamp := n.Authority.Stamp(cosign.Checkpoint{Origin: n.Roster.Origin, Number: n.number}, cosign.Hash{}, n.Roster.ID(), began.UnixMilli())
-	n.root.Collect(&wire.Proposal{Stamp: stamp})
+	n.root.Collect(&wire.Proposal{Stamp: stamp, Changes: n.changes})
 	n.Wake(leader)
 	// An earlier round that is still open may finish too.
 	finished := func() (current bool) {

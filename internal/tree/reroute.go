@@ -106,7 +106,7 @@ func (r *Root) watch(o *round, now time.Time) time.Time {
 	}
 	// The distant groups first, since the round will be waiting for them.
 	for _, t := range slices.Backward(o.tallies) {
-		for t.hearBy > 0 && due(o.after(t.hearBy)) {
+		for due(o.hearAt(t)) {
 			r.prompt(o, t, now)
 		}
 		for o.alarmed && t.direct == 0 || due(r.askAt(o, t)) {
@@ -133,33 +133,6 @@ func (o *round) noteOverdue(t *tally) {
 	if o.overdue += t.expected; !t.working() {
 		o.short += t.expected - t.count
 	}
-}
-
-// prompt deals with relays that have not said that they have the proposal. One is
-// most likely a lost packet. If it is all of them, the group cannot wait to see.
-func (r *Root) prompt(o *round, t *tally, now time.Time) {
-	t.hearBy = 0
-	var silent []*witness
-	for _, c := range t.carriers {
-		if !c.heard {
-			silent = append(silent, c.witness)
-		}
-	}
-	r.askRelays(o, silent...)
-	if y := t.spare; y != nil && len(silent) > 0 && o.carrierOf[y.witness] == nil {
-		o.addCarrier(t, y)
-		t.hearBy = now.Sub(o.after(0)) + y.trip() + o.slack/2
-		r.askRelays(o, y.witness)
-		return
-	}
-	if t.direct == 0 && !t.carried() {
-		r.askMissing(o, t, now)
-	}
-}
-
-// carried reports whether a proven relay has the proposal.
-func (t *tally) carried() bool {
-	return slices.ContainsFunc(t.carriers, func(c *carrier) bool { return c.heard && c.proven })
 }
 
 func (t *tally) working() bool { return t.count*100 >= t.expected*workingPercent }

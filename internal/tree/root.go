@@ -146,6 +146,10 @@ func (r *Root) Receive(from core.Peer, m wire.Message) bool {
 		if w != nil && w.relay != nil && m.Version == w.relay.sent {
 			w.relay.confirmed = m.Version
 		}
+	case *wire.Echo:
+		if w != nil && w.relay != nil {
+			w.relay.echoed = r.env.Clock.Now()
+		}
 	case *wire.Rally:
 		if from.IsReplica() {
 			r.onRally(from)

@@ -28,6 +28,11 @@ type round struct {
 	strain strain        // those of them that have answered
 	excuse time.Duration // how much more slack they show that it needs
 
+	silence    time.Duration // how long a relay may take to answer, beyond its round trip
+	heard      int           // how many have
+	hearWithin time.Duration // how long they have shown that they need, or 0
+	standIns   []*witness    // nil until one is needed
+
 	tallies   []*tally
 	tallyOf   []*tally // by roster index
 	pieceOf   []*part  // likewise
@@ -92,7 +97,7 @@ func (r *Root) onReport(o *round, w *witness, m *wire.Report) {
 		return
 	}
 	t := c.tally
-	c.heard = true
+	r.noteHeard(o, c)
 	if len(m.Signers) == 0 || c.report != nil && (!c.usable() || len(m.Signers) <= len(c.report.signers)) {
 		return
 	}

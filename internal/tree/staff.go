@@ -40,9 +40,7 @@ func (r *Root) staff(now time.Time) {
 	for _, g := range slices.Backward(r.groups) {
 		for _, y := range slices.Clone(g.relays) {
 			if y.strikes >= enoughStrikes || len(g.members) == 0 {
-				y.failed = now
-				r.counters.RelaysRelieved++
-				r.relieve(y)
+				r.dismiss(y, now)
 			}
 		}
 		for len(g.relays) < r.shape.relays() && len(g.members) > 0 {
@@ -80,11 +78,19 @@ func (r *Root) exchangeOne(now time.Time) {
 	}
 }
 
-func (r *Root) appoint(w *witness, g *group) {
+func (r *Root) appoint(w *witness, g *group) *relay {
 	w.relay = &relay{witness: w, carries: g}
 	g.relays = append(g.relays, w.relay)
 	r.version++
 	g.staffed = r.version
+	return w.relay
+}
+
+// dismiss relieves a relay that has failed.
+func (r *Root) dismiss(y *relay, now time.Time) {
+	y.failed = now
+	r.counters.RelaysRelieved++
+	r.relieve(y)
 }
 
 func (r *Root) relieve(y *relay) {

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -68,6 +69,36 @@ func TestAllRelaysDieAtOnce(t *testing.T) {
 	}
 	if n.leaderSent > size/3 {
 		t.Errorf("the tree has not grown back: the leader still sends %d proposals", n.leaderSent)
+	}
+}
+
+// A large proposal cannot go to a group directly, so one that has lost both its
+// relays gets another within the round, in whichever order its messages arrive.
+func TestStandInsCarryALargeProposal(t *testing.T) {
+	for name, late := range map[string]wire.Message{"assignment late": new(wire.Assign), "proposal late": new(wire.Proposal)} {
+		t.Run(name, func(t *testing.T) {
+			n := newTree(t)
+			n.loss, n.changes = 0, make([]byte, 2*largeProposal)
+			dead, direct := n.relaysFirst(len(n.root.groups)), 0
+			n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+				if p, ok := m.(*wire.Proposal); ok && from == leader && !p.Relay && !slices.Contains(dead, n.index(to)) {
+					direct++
+				}
+				m, delay := n.path(from, to, m)
+				if from == leader && reflect.TypeOf(m) == reflect.TypeOf(late) {
+					delay += 15 * time.Millisecond
+				}
+				return m, delay
+			}
+			n.publish()
+			n.kill(dead)
+			for range 5 {
+				direct = 0
+				if n.publishWithin(furthest + 150*time.Millisecond); direct > 2*scoutsEach {
+					t.Errorf("round %d: %d proposals went directly to the living, which is more than the scouts need", n.number, direct)
+				}
+			}
+		})
 	}
 }
 

@@ -1,0 +1,96 @@
+package tree
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/core"
+)
+
+// A relay answers a proposal at once, with an empty report. This file is about
+// those that do not.
+
+// hearAt is when a relay of t must have said that it has the proposal.
+func (o *round) hearAt(t *tally) time.Time {
+	switch {
+	case t.hearFrom == core.Never:
+		return core.Never
+	case t.prompted || o.hearWithin == 0:
+		return t.hearFrom.Add(o.silence + o.excuse)
+	}
+	return t.hearFrom.Add(min(o.hearWithin, o.silence))
+}
+
+// noteHeard learns how long relays take to answer from the first third that do.
+// They are asked before any witness has work, so that is much less than the slack
+// that a large proposal needs.
+func (r *Root) noteHeard(o *round, c *carrier) {
+	if c.heard {
+		return
+	}
+	c.heard = true
+	if o.heard++; o.large() && o.hearWithin == 0 && 3*o.heard >= len(o.carrierOf) {
+		o.wakeAt = r.env.Clock.Now()
+		o.hearWithin = max(3*(o.wakeAt.Sub(o.began)-c.trip()), deadlineSlack/2)
+	}
+}
+
+// prompt deals with a group's silent relays. One is most likely a lost packet. If it
+// is all of them, the group cannot wait to see: it gets another, or is asked directly.
+func (r *Root) prompt(o *round, t *tally, now time.Time) {
+	var silent []*witness
+	for _, c := range t.carriers {
+		if !c.heard {
+			silent = append(silent, c.witness)
+		}
+	}
+	r.askRelays(o, silent...)
+	first := !t.prompted
+	if t.hearFrom, t.prompted = core.Never, true; t.direct > 0 || t.carried() {
+		return
+	}
+	if first && o.large() {
+		if y := r.substitute(o, t, now); y != nil {
+			o.addCarrier(t, y)
+			t.hearFrom = now.Add(2 * y.trip())
+			t.patience += t.hearFrom.Sub(o.began)
+			r.askRelays(o, y.witness)
+			return
+		}
+	}
+	r.askMissing(o, t, now)
+}
+
+// substitute finds another relay for a proposal that is too large to send directly:
+// the spare if it has answered its probe, or else a stand-in, who takes its place.
+func (r *Root) substitute(o *round, t *tally, now time.Time) *relay {
+	if t.spare != nil && !t.spare.echoed.Before(o.began) {
+		return t.spare
+	}
+	if o.standIns == nil {
+		o.standIns = r.standIns(now)
+	}
+	o.standIns = slices.DeleteFunc(o.standIns, func(w *witness) bool { return w.relay != nil || o.carrierOf[w] != nil })
+	// If hardly any relay has answered while all are slow, a new one would do no better.
+	if len(o.standIns) == 0 || o.hearWithin == 0 && r.troubled(now) || len(t.group.relays) == 0 || !slices.Contains(r.groups, t.group) {
+		return t.spare
+	}
+	for _, y := range t.group.relays {
+		y.proven = false
+	}
+	if slices.Contains(t.group.relays, t.spare) {
+		r.dismiss(t.spare, now)
+	} else {
+		r.dismiss(t.group.relays[0], now)
+	}
+	// It is trusted in advance. The round's sum will vouch for it, or find it out.
+	y := r.appoint(o.standIns[0], t.group)
+	y.proven = true
+	r.brief(y, now)
+	return y
+}
+
+// carried reports whether a relay that is trusted has the proposal.
+func (t *tally) carried() bool {
+	return slices.ContainsFunc(t.carriers, func(c *carrier) bool { return c.heard && c.proven })
+}
