@@ -30,6 +30,8 @@ type elections struct {
 	candidacies  int       // since there was last a leader
 	patientUntil time.Time // before this, silence may be only a slow disk
 
+	canvass []*raftpb.Message // a candidate's requests for votes, which it repeats at each beat
+
 	beatAt time.Time
 	transfer
 	heard     map[uint64]time.Time // a leader's last word from each member
@@ -76,7 +78,7 @@ func (n *Node) changeRole(s *raft.SoftState) {
 			n.heard[m.ID] = n.now
 		}
 	case n.role == raft.StateCandidate:
-		n.campaignAt = n.now.Add(n.retryTime())
+		n.campaignAt, n.beatAt, n.canvass = n.now.Add(n.retryTime()), n.now.Add(heartbeat), nil
 		n.candidacies++
 	case was == raft.StateLeader && n.lead == raft.None:
 		n.campaignAt = n.now.Add(n.retryTime())
@@ -128,6 +130,12 @@ func (n *Node) runTimers() {
 		n.beat()
 		return
 	}
+	if n.role == raft.StateCandidate && !n.now.Before(n.beatAt) {
+		n.beatAt = n.now.Add(heartbeat)
+		for _, m := range n.canvass {
+			n.send(m)
+		}
+	}
 	if !n.wakeAt.IsZero() && n.now.Sub(n.wakeAt) > 2*heartbeat {
 		// It is this replica that was silent. The leader's messages are probably queued.
 		n.campaignAt = later(n.campaignAt, n.now.Add(2*heartbeat+n.scatter()))
@@ -163,8 +171,9 @@ func (n *Node) beat() {
 		}
 	}
 	slices.SortFunc(heard, time.Time.Compare)
-	if n.now.Sub(heard[(len(heard)-1)/2]) > 2*n.timeout() && n.now.After(n.patientUntil) {
-		// They may still hear this replica, and then would never elect another.
+	if n.now.Sub(heard[(len(heard)-1)/2]) > 2*n.timeout()+silence && n.now.After(n.patientUntil) {
+		// They may still hear this replica, and then would never elect another. But a
+		// path that has just become slow is silent for its new round trip, and no reason to go.
 		n.env.Log.Warn("no longer leading: a majority of replicas does not answer")
 		n.restart()
 		return
@@ -181,6 +190,8 @@ func (n *Node) nextTimer() time.Time {
 	case !n.Sound():
 		return n.repairAt
 	case n.role == raft.StateLeader:
+		return n.beatAt
+	case n.role == raft.StateCandidate && n.beatAt.Before(n.campaignAt):
 		return n.beatAt
 	}
 	return n.campaignAt

@@ -73,6 +73,9 @@ func (n *Node) route(m *raftpb.Message) {
 		for _, answer := range m.GetResponses() {
 			n.step(answer)
 		}
+	case raftpb.MsgVote:
+		n.canvass = append(n.canvass, m)
+		n.send(m)
 	default:
 		if m.GetType() != raftpb.MsgApp || n.shared(m.GetTo()) == 0 {
 			n.send(m)
