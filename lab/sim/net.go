@@ -16,7 +16,7 @@ const (
 	packetPayload  = 1280
 	packetOverhead = 90  // IP, UDP and the seal
 	receiptSize    = 100 // with those
-	windowPackets  = 64  // what a lane that resends passes in a round trip
+	windowPackets  = 32  // what a lane that resends passes in a round trip, at 1% loss
 	receiptSlack   = 40 * time.Millisecond
 	staleAfter     = 2500 * time.Millisecond // in a queue
 	retryEvery     = time.Second             // at the slowest, to a peer that does not answer
@@ -31,7 +31,10 @@ type link struct {
 	waiting  []parcel
 	shutOut  time.Duration // until when, for a malformed message
 	flushing bool
-	window   [wire.Bulk + 1]time.Duration // when each lane may next send
+	// One replica hears another's boot only once it has answered a ping.
+	boot       int
+	believedAt time.Duration
+	window     [wire.Bulk + 1]time.Duration // when each lane may next send
 }
 
 // A parcel is a message on its way. It has been encoded and decoded once, and
@@ -191,6 +194,8 @@ func (n *node) arrive(e event) {
 	w := n.world
 	if l := n.linkTo(e.from); w.now < l.shutOut {
 		return
+	} else if n.isReplica() && e.from.isReplica() && !n.believes(l) {
+		return
 	} else if e.message == nil {
 		l.shutOut = w.now + 10*time.Second
 		return
@@ -205,6 +210,14 @@ func (n *node) arrive(e event) {
 		return
 	}
 	n.enqueue(e)
+}
+
+func (n *node) believes(l *link) bool {
+	w, peer := n.world, l.peer
+	if l.boot != peer.boot && n.reaches(peer) {
+		l.boot, l.believedAt = peer.boot, w.now+w.delay(n, peer)+w.delay(peer, n)
+	}
+	return l.boot == peer.boot && w.now >= l.believedAt
 }
 
 func (n *node) timeToPass(bytes int) time.Duration {
