@@ -45,7 +45,7 @@ func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 			busyUntil = time.Now().Add(time.Minute)
 		}
 		if time.Now().Before(busyUntil) {
-			percent = 150
+			percent = 80
 		}
 		debug.SetGCPercent(percent)
 	}

@@ -16,10 +16,12 @@ const (
 	suppliersEach = 3
 	maxSupplied   = 4 * suppliersEach // at a time, by one witness
 
-	// How many may be fetching at once. That is cut while the witnesses are slow to
-	// sign, since the ticks come first, and rises while they are not.
-	firstAtOnce  = 384
-	fewestAtOnce = 128
+	// How many may be fetching at once. That rises while the witnesses sign promptly.
+	// Once they are slower than strainedAbove it falls, the more the slower they are:
+	// the ticks come first.
+	firstAtOnce    = 448
+	strainedAtOnce = 320
+	strainedAbove  = 120 * time.Millisecond
 
 	// An offer lapses after this long, and the time that the batch takes at slowestRate.
 	lapsesAfter = 3 * time.Second
@@ -30,7 +32,7 @@ const (
 // Routes are the leader's ways to the witnesses.
 type Routes struct {
 	Witnesses []wire.Contact // those that a round needs most come first
-	Strained  bool           // they are slow to answer
+	Delay     time.Duration  // how long they take to answer, beyond their round trips
 }
 
 // An offer is the leader's record of spreading one batch.
@@ -64,8 +66,8 @@ func (s *Spread) Offer(d cosign.Digest, routes Routes) {
 	switch o := b.offer; {
 	case o == nil:
 		b.offer = &offer{takers: map[core.Peer]*taker{}, atOnce: firstAtOnce}
-	case routes.Strained:
-		o.atOnce = max(o.atOnce*2/3, fewestAtOnce)
+	case routes.Delay > strainedAbove:
+		o.atOnce = seeds + int(strainedAtOnce*strainedAbove/routes.Delay)
 	default:
 		o.atOnce = min(o.atOnce*5/4, max(len(routes.Witnesses), firstAtOnce))
 	}

@@ -6,11 +6,11 @@ import (
 	"halden.example/halden/cosign"
 )
 
-// A round is under way for about this long before and after its stamp, or for less
-// if statements come faster.
+// A round is under way for about this long after its stamp, and work that begins
+// this long before would run into it. Both are less if statements come faster.
 const (
-	busyBefore = 150 * time.Millisecond
-	busyAfter  = 350 * time.Millisecond
+	busyBefore = 250 * time.Millisecond
+	busyAfter  = 300 * time.Millisecond
 )
 
 // A rhythm is when statements have lately been stamped. A batch is fetched and
@@ -30,7 +30,7 @@ func (r *rhythm) note(s *cosign.Stamp) {
 
 // busyFor returns the time until the next lull, or 0 in one.
 func (r *rhythm) busyFor(wall time.Time) time.Duration {
-	before, after := min(busyBefore, r.interval/6), min(busyAfter, r.interval*2/5)
+	before, after := min(busyBefore, r.interval/4), min(busyAfter, r.interval/3)
 	switch since := wall.Sub(r.stamped); {
 	case since < 0:
 	case since < after:
