@@ -3,7 +3,7 @@
 ## The problem
 
 A daily re-signing is 1.2 MB, which 2,000 witnesses must hold before a statement can name it, while the ticks go on.
-With 1% loss and jitter that reorders packets, one QUIC connection passes five to ten packets a round trip. Sent down the
+With 1% loss and jitter that reorders packets, one QUIC connection passed five to ten packets a round trip. Sent down the
 tree as a stream, a megabyte would need about 20 s to cross an ocean.
 
 ## First: cells
@@ -16,26 +16,61 @@ a batch, and QUIC acknowledges nearly every reordered packet. For the first zone
 where 27,000 would have done, because members that were only slow were taken for dead, and the statement came after 40
 to 65 s. In `bursts` a batch of 140 KB was enough to start a collapse.
 
-## Now: through the relays
+## Second: through the relays
 
-Once proposals travelled in sealed packets beside QUIC ([transport](transport.md)), the reason for cells was gone: there
-is no congestion window to stripe around. So a batch takes the tree's own way. A group's two relays fetch it from the
-leader, and the members fetch it from both relays as they get it, six chunks at a time from each, which is what bounds
-the rate on a path. There are no new connections and no acknowledgements, the leader sends 90 copies in place of 170, and
-the code lost its stripes, owners and stand-ins.
+Once proposals travelled in sealed packets beside QUIC ([transport](transport.md)), there was no congestion window to stripe
+around, and a batch could take the tree's own way. A group's two relays fetched it from the leader and the members from both
+relays, with no new connections. The leader offered it to one group after another, at 96 MB/s for all together to begin with.
 
-Every chunk comes with its proof under the digest in the statement, so a lying relay is found at its first wrong chunk.
-With both relays gone, members turn to the leader.
+That could not be quick enough anywhere. Two relays need 3.6 s of their links to give 45 members a megabyte, and twice that if one
+dies, which in `bursts` is just what happens. The three batches of `bursts` (140, 956 and 410 kB) took 6.7, 13.6 and 9.5 s at `ce4ec54`.
 
-The leader offers the batch to one group after another, at 96 MB/s for all witnesses together to begin with. It halves
-that when [the scouts](overload-must-not-feed-itself.md) are slow, and raises it by 30% a second when they are not. The
-ticks come first.
+## Now: everyone supplies, between the rounds
+
+[Without handshakes](no-connections.md) the objection to cells is gone, and so is the need for any fixed structure. The leader offers
+the batch to the witnesses, nearest first. The first 24 fetch it from the leader. Each of the others is told of three that came before
+it, and is soon named to others in turn. Suppliers pass chunks on as they get them, and since they always came earlier, nobody waits in
+a circle. Every chunk has its proof under the statement's digest, so a liar is found at its first wrong one. With all three gone, a
+witness turns to the leader.
+
+Two things keep the ticks first:
+
+- **Lulls.** A witness knows from the stamps when the next round is due. From 250 ms before until 300 ms after, it asks for no chunks
+  and does not begin [to prepare](a-batch-is-paid-for-before-its-statement.md) the batch. A statement that is waiting for one overrides this.
+- **The leader lets only so many fetch at once:** 448 at first, a quarter more each second, and fewer the slower its scouts are.
+
+We tried the settings on `bursts` cut down to its large batch, with no relays dying: 2,000 processes, one run each, on a machine whose
+host took a different share of the processors each time. So these show directions, and no more.
+
+| | batch, s | worst tick meanwhile, ms | the host kept processors waiting, s |
+| --- | --- | --- | --- |
+| pause 150 ms before and 350 after; 384 at first | never | 6,940 | 319 |
+| the same again | 10.4 | 480 | 54 |
+| suppliers only among the first 200 | 9.4 | 530 | 136 |
+| hold back from a delay of 70 ms, not 150 | 9.4 | 460 | 24 |
+| never more than 250 at once | 14.4 | 440 | 42 |
+| pause 320 ms before and 280 after | 10.4 | 410 | 17 |
+| collect garbage at 70% of growth, not 150% | 8.5 | 460 | 0 |
+| no pause, and never more than 140 at once | 13.4 | 420 | 0 |
+
+We took values between the sixth and seventh rows and the second. The first row is the warning: that run was already at 600 to 960 ms
+before the batch, with a slow disk, and 128 witnesses at a time were still too many. The number now falls in proportion to the delay.
 
 Inline changes got the same care. From 6 KB up, a proposal goes through only one relay of each group, with the other in
 reserve, and relays pace it at 80 Mbit/s.
 
-## What it cannot do
+## What it costs
 
-On one machine, 2,000 copies of 1 MB are 1.8 million packets through the switch, 2 GB onto one disk that takes 400 MB/s,
-and 2,000 rebuildings of the trie. The machine passes about 300,000 packets a second when it does nothing else. No way of
-spreading fits that into ten seconds beside the ticks; see [the results](where-the-time-goes.md).
+On one machine the megabyte is about 200 seconds of processor time, by `vmstat`: 100 ms a witness, where applying it takes 18.
+In a profile, half of it was moving 1.7 million packets one by one through the switch, and a fifth was the kernel clearing pages
+that the witnesses had never touched before. That is why a smaller heap was quicker than fewer collections.
+
+## Wrong guesses
+
+- That member-to-member spreading would help at once. Its first run was no quicker than the relays' (13.0 s), and the ticks were
+  worse (1,590 ms): every witness now made the garbage that only 90 had. It paid only with pooled buffers and a steady heap.
+- That holders drawn by chance were safe from liars. A reviewer showed that those who claim the batch at once are, for a while,
+  the only holders: 7.5 s on virtual time, against 0.9. One of the three places now goes to a witness that is still fetching (1.7 s).
+  If all 24 seeds lie by trickling, it still takes 16 s.
+- That compression might be worth it. The lab's batches shrink to 63%, which would save two packets in eight and cost the inflating.
+  We did not build it.
