@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/disk"
 	"halden.example/halden/internal/wire"
+	"halden.example/halden/snapshot"
 )
 
 func TestAStatementAtEveryTickAndNeverBefore(t *testing.T) {
@@ -270,4 +271,52 @@ func TestTheSameSeedGivesTheSameRun(t *testing.T) {
 	if !slices.Equal(run(), run()) {
 		t.Error("two runs differ")
 	}
+}
+
+// Ticks come faster than commits here, so every leader leaves statements that are not
+// committed yet. One that its successor built without them would stop the log.
+func TestASuccessorBuildsOnTheStatementsThatItInherits(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.trip, n.config.Interval = 400*time.Millisecond, 250*time.Millisecond })
+	var sent []snapshot.Change
+	for range 6 {
+		leader := n.leader()
+		for range 5 {
+			for _, r := range n.replicas {
+				c := n.change(fmt.Sprint("n", n.sent))
+				r.Submit(c, func(error) {})
+				n.Wake(r.peer)
+				sent = append(sent, c)
+			}
+			n.Run(130 * time.Millisecond)
+		}
+		n.kill(leader)
+		n.Run(3 * time.Second)
+		n.publishes(4, 3*time.Second)
+		n.start(leader)
+		n.Run(3 * time.Second)
+	}
+	for _, c := range sent {
+		n.insist(c)
+	}
+}
+
+// A commit takes longer here than a pulse counts for, and there is always another.
+func TestARestartedReplicaCatchesUpWithABusyLog(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.trip = 400 * time.Millisecond })
+	leader, restarted := n.leader(), n.followers()[0]
+	n.kill(restarted)
+	for i := range 120 {
+		if i == 20 {
+			n.start(restarted)
+		}
+		c := n.change("a")
+		leader.Submit(c, func(error) {})
+		n.Wake(leader.peer)
+		n.acked = append(n.acked, c)
+		n.Run(50 * time.Millisecond)
+	}
+	if s := restarted.Status(); !s.Serving || s.Problem != "" {
+		t.Errorf("after 5 s: %+v", s)
+	}
+	n.recovers()
 }

@@ -69,3 +69,29 @@ func TestAStatementWaitsForItsBatchToBeOnDisk(t *testing.T) {
 		}
 	}
 }
+
+// The first write fails, so the statement is known to be good while the second is under way.
+func TestNorIsItSignedWhileItsBatchIsWrittenAgain(t *testing.T) {
+	n := newNetwork(t, 1, 1)
+	w, batch := n.nodes[0], manyChanges(300)
+	d := w.spread.Put(batch)
+	w.disk.OnWrite(func(op disk.Op) disk.Fault {
+		if op.Name == BatchFile(d) {
+			return disk.Lost
+		}
+		return disk.Works
+	})
+	tip := must(n.genesis.Next(batch, nil, nil))
+	n.propose(tip, w)
+	n.Run(2 * time.Second)
+	w.slow = true
+	n.send(&wire.Offer{Digest: d}, w)
+	w.disk.OnWrite(nil)
+	n.Run(2 * time.Second)
+	if n.propose(tip, w); len(w.waiting) == 0 || len(w.released) > 0 {
+		t.Fatalf("it has released %d pieces, with %d writes under way", len(w.released), len(w.waiting))
+	}
+	n.finishWork(w)
+	n.Run(2 * time.Second)
+	n.wantPiece(w, n.propose(tip, w))
+}

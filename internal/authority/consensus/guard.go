@@ -30,6 +30,14 @@ type guard struct {
 	doubt      bool
 	caughtUp   bool
 	secured    uint64 // see [Node.Secured]
+	goal       goal
+}
+
+// A goal is where the leader's log ended a moment ago. Its latest word will not do:
+// on a long path, a busy leader is always further on than anything committed.
+type goal struct {
+	term, index uint64
+	until       time.Time
 }
 
 // Doubt reports whether the log may have lost committed entries. Doubt spreads
@@ -50,7 +58,13 @@ func (n *Node) level() bool {
 		return n.Leading()
 	}
 	p := n.live(n.Leader())
-	return p != nil && p.Term == n.Term() && n.store.applied >= p.LastIndex && n.appliedThisTerm()
+	if p == nil || p.Term != n.Term() {
+		return false
+	}
+	if n.goal.term != p.Term || n.now.After(n.goal.until) {
+		n.goal = goal{p.Term, p.LastIndex, n.now.Add(maxTrip)}
+	}
+	return n.store.applied >= n.goal.index && n.appliedThisTerm()
 }
 
 func (n *Node) watchRestart() {
@@ -180,6 +194,9 @@ func (n *Node) receiveRaft(from core.Peer, envelope *wire.Raft) {
 // follow takes a message of the current leader.
 func (n *Node) follow(from core.Peer, m *raftpb.Message, envelope *wire.Raft) {
 	n.hearLeader(envelope)
+	if envelope.Doubt {
+		n.goal = goal{} // the entries that settle it are still to come
+	}
 	n.doubt = envelope.Doubt || n.doubt && !n.level()
 	switch m.GetType() {
 	case raftpb.MsgApp:
