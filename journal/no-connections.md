@@ -63,7 +63,7 @@ At 2,000, with other changes landing between the two runs:
 
 - **A stolen key reads the past,** and lets the thief pose as any peer to its owner. The first is harmless. The second gains nothing
   over the signing key, which is in the same file.
-- **A witness that has just restarted can be shown a recording,** once. Between replicas that is not good enough, since an old
+- **A node that has restarted, or forgotten an idle peer, can be shown a recording.** Between replicas that is not good enough, since an old
   acknowledgement could speak for a disk that has since been rolled back. They accept nothing from a peer until it has answered a ping.
 - **Congestion control is crude.** The window of the resending lanes holds up to a loss of about 20%, which is unfair to TCP on a shared
   bottleneck. It is at most 130 KB a round trip, and carries only what was asked for.
@@ -74,3 +74,4 @@ At 2,000, with other changes landing between the two runs:
 
 - That "use a library for the transport" was the cautious choice. We ended with more code to keep QUIC from hurting than it took to do without it.
 - That a pong could retire all earlier pings. A test in which the peer was heard from two addresses lost its measurement of the round trip that way.
+- That a recording could do no more than be delivered twice. [A review](review-of-the-second-design.md#findings) used one to divert a peer.
