@@ -68,7 +68,7 @@ half as long again as its own last sync took.
 **4. A lagging replica denied a published statement. Fixed.** In a real run it said 404, 3.5 s after publication. A replica now waits for
 any number that it knows to be published, and then says 503.
 
-**5. The promise of 3 s does not hold at the very edge of "able".** (As found. For the replicas, see [what became of it](replicas-on-long-and-lossy-paths.md).) With a quarter of the witnesses dead and *all* the rest
+**5. The promise of 3 s does not hold at the very edge of "able".** (As found. For the replicas, see [what became of it](replicas-on-long-and-lossy-paths.md), and for the witnesses [here](loss-is-not-slowness.md).) With a quarter of the witnesses dead and *all* the rest
 slowed by 300 ms and 10%, ticks wait 6 to 10 s (22 s in a real run). With 5% dead and all the rest slowed it is 3.4 s, and with half slowed, 1.1 s. When
 every possible majority of replicas includes one so slowed, they wait 8 to 16 s: a change needs three commits in a row, each a round trip of
 0.6 to 1.2 s. A fail-over to a majority in which one replica has 150 ms and 5% added takes 2.8 to 3.3 s. Publishing resumed by itself each time.

@@ -31,6 +31,15 @@ does the backlog of an outage.
 The scouts are asked directly because the obvious measure, how long groups have lately taken, is in the relays' hands:
 stalling relays could stretch their own deadlines round by round. A quarter of liars cannot move a median far.
 
+Two more came later. Busy machines measure longer round trips, which looked like witnesses that had moved: one run that collapsed made
+six plans. Each plan is now kept at least twice as long as the one before. And a leader [can cause the loss that it
+measures](loss-is-not-slowness.md#what-is-still-late).
+
+`halden-lab simulate --cores N` now has the witnesses share processors, so that such loops can be replayed. With 800 witnesses on two,
+which is five sixths busy, a quarter signing wrongly took the waits to 2.7 s and rising under the rules above. With a star in place of
+the second relay when all are slow, and fewer pairings spent on known liars, they peaked at 1.3 s and came down. At 98% busy, with large
+proposals and dying relays, ticks are late under either.
+
 ## The lab's own loop
 
 Part of the trouble was the instrument. The switch was up to 1.8 s late at the 99th percentile when the machine was full,

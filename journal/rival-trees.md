@@ -35,6 +35,21 @@ Cost a statement, in `steady` and in `bursts`:
 | **two relays** | 374 and 5,755 | 28 and 55 | 6.3 and 22.0 | 2.32 and 2.24 |
 | three relays | 491 and 5,089 | 35 and 54 | 8.7 and 39.9 | 2.53 and 2.49 |
 
+### Again, later
+
+At `7558788`, after the transport, [the holders and the search for liars](the-slowest-rounds.md) had changed. `steady` ran for 40 s. CoSi
+and `bursts` were not played again.
+
+| tree | `steady` | `quarter` | `liars` | in `steady`: leader, KiB | leader, ms | witness, KiB | witness, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| star | 271 / 281 / 281 | 353 / 437 / 438 | 303 / 605 / 778 | 5,702 | 149 | 0.4 | 1.94 |
+| one relay | 257 / 267 / 267 | 354 / 521 / 629 | 311 / 669 / 789 | 350 | 23 | 3.4 | 2.11 |
+| **two relays** | 246 / 261 / 261 | 345 / 516 / 725 | 352 / 713 / 796 | 366 | 27 | 5.7 | 2.30 |
+| three relays | 246 / 264 / 264 | 344 / 514 / 667 | 372 / 810 / 813 | 482 | 33 | 8.1 | 2.50 |
+
+One relay has caught up in the tail, and is now only 11 ms slower on an ordinary day, for 8% less of a witness's CPU. That makes it
+a closer rival than the choice below says. We have kept two, since one run each cannot part them and processes have only been run with two.
+
 ## The choice: two
 
 - **One** saves 8% of a witness's CPU, and pays for it in the tail whenever relays die: 608 against 498 ms in `quarter`,

@@ -25,6 +25,7 @@ the last round, so the first rule makes it a star until one has. A standby needs
 
 Those were the first thresholds. Real processes [made us loosen them](overload-must-not-feed-itself.md): the slack is
 now measured, a group with 40% of its signers is left alone until the whole round is overdue, and the alarm needs 25%.
+Later, [loss was told from slowness](loss-is-not-slowness.md), and the search for liars [changed](the-slowest-rounds.md#the-search-for-wrong-pieces).
 
 ## What it does
 

@@ -100,6 +100,4 @@ measured only [in the simulator](simulator.md#growth). Memory and start-up over 
 1. Save the snapshot after a large statement, so that a start loads it (11 ms) and does not replay it (about 28 ms).
 2. Resume sessions after a restart, or let more of the start-up go as signed packets. A handshake costs as much as a statement.
 3. Read and write the socket in batches, at the leader and the relays.
-4. When the leader's whole region is gone, stay a star: distant relays cost 40 to 100 ms more than asking directly.
-5. Repeat direct asks sooner when scouts are *lost* and not only slow. With every witness at 300 ms and 10% loss, which
-   still counts as able, [the review](independent-review.md) saw waits of 6 to 22 s.
+4. Pace direct asks by the leader's link, and keep proposals small while the network is rough: see [what is still late](loss-is-not-slowness.md#what-is-still-late).

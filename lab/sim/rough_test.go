@@ -57,7 +57,7 @@ func TestOverloadPasses(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if first, last := r.Ticks[0].Wait, r.Ticks[len(r.Ticks)-1].Wait; r.Failed() || last > 2*first {
+			if first, last := r.Ticks[0].Wait, r.Ticks[len(r.Ticks)-1].Wait; r.Failed() || last > first*5/4 {
 				t.Errorf("the first wait is %v and the last %v; violations %v", first, last, r.Violations)
 			}
 		})
