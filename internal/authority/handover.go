@@ -155,7 +155,7 @@ func (r *Replica) tendRosters() {
 				r.peeked, _ = cosign.PeekRoster(file) // the vetter reports the error
 			}
 			var err error
-			if next, err = r.vetter.Vet(r.head.Roster, file, r.now); err != nil {
+			if next, err = r.vetter.Vet(r.head.Roster, file, choresEvery, r.now); err != nil {
 				r.env.Log.Error("the proposed roster is invalid", "error", err)
 				r.rejected = p.Roster
 			}

@@ -8,11 +8,8 @@ import (
 	"halden.example/halden/internal/core"
 )
 
-// A step takes about 10 ms, and 2,000 new keys take 13 s.
-const (
-	vetKeys  = 16
-	vetEvery = 100 * time.Millisecond
-)
+// vetKeys make one step, of about 10 ms. 2,000 new keys take 125 steps.
+const vetKeys = 16
 
 // A Vetter checks the next roster ahead of its handover, a few keys at a time.
 // Otherwise [Tip.Extend] would check them all at once, while the statement waits.
@@ -21,6 +18,7 @@ type Vetter struct {
 	present *cosign.Roster
 	file    []byte
 	vetting *cosign.Vetting
+	every   time.Duration
 	stepAt  time.Time
 
 	next *cosign.Roster
@@ -28,14 +26,15 @@ type Vetter struct {
 }
 
 // Vet returns what present.ParseSuccessor(file) would, or nil and no error if that
-// is not known yet. It works on one roster at a time, the last that it was given.
-func (v *Vetter) Vet(present *cosign.Roster, file []byte, now time.Time) (*cosign.Roster, error) {
+// is not known yet. It works on the last roster that it was given, taking a step
+// every so often.
+func (v *Vetter) Vet(present *cosign.Roster, file []byte, every time.Duration, now time.Time) (*cosign.Roster, error) {
 	if present != v.present || !bytes.Equal(file, v.file) {
 		vetting, err := present.VetSuccessor(file)
 		if err != nil {
 			return nil, err
 		}
-		*v = Vetter{present: present, file: file, vetting: vetting, stepAt: now}
+		*v = Vetter{present: present, file: file, vetting: vetting, every: every, stepAt: now}
 	}
 	v.Wake(now)
 	return v.next, v.err
@@ -44,7 +43,7 @@ func (v *Vetter) Vet(present *cosign.Roster, file []byte, now time.Time) (*cosig
 // Wake takes a step if one is due, and returns when the next will be.
 func (v *Vetter) Wake(now time.Time) time.Time {
 	if v.vetting != nil && !now.Before(v.stepAt) {
-		v.stepAt = now.Add(vetEvery)
+		v.stepAt = now.Add(v.every)
 		if v.next, v.err = v.vetting.Continue(vetKeys); v.next != nil || v.err != nil {
 			v.vetting = nil
 		}

@@ -19,7 +19,7 @@ func BenchmarkHandover(b *testing.B) {
 				b.StopTimer()
 				present := testnet.Must(cosign.LoadRoster(old.Roster.Bytes(), old.Roster.Checked()))
 				var v ledger.Vetter
-				for now := time.Now(); name == "vetted" && testnet.Must(v.Vet(present, file, now)) == nil; {
+				for now := time.Now(); name == "vetted" && testnet.Must(v.Vet(present, file, time.Second, now)) == nil; {
 					now = v.Wake(now)
 				}
 				b.StartTimer()

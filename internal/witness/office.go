@@ -11,13 +11,17 @@ import (
 	"halden.example/halden/internal/ledger"
 )
 
+// All witnesses vet a roster at the same time, and many may share a processor, so
+// each spends half a percent of one. Operators take longer to approve than that does.
+const vetEvery = 2 * time.Second
+
 var errVetting = errors.New("the roster's new keys are still being checked")
 
 // keepOffered stores a batch that the leader spreads, and so tells it that a
 // statement may name it. A roster must be vetted first. What is no valid roster is
 // stored all the same, and judged with its statement.
 func (w *Witness) keepOffered(d cosign.Digest, data []byte) error {
-	if next, err := w.vetter.Vet(w.roster, data, w.env.Clock.Now()); next == nil && err == nil {
+	if next, err := w.vetter.Vet(w.roster, data, vetEvery, w.env.Clock.Now()); next == nil && err == nil {
 		return errVetting
 	}
 	return w.keepBatch(d, data)

@@ -3,7 +3,6 @@ package witness
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/core"
@@ -53,6 +52,6 @@ func TestAnOfferedRosterIsConfirmedOnlyOnceItIsVetted(t *testing.T) {
 	if err := w.keepOffered(d, next.Bytes()); err != errVetting {
 		t.Fatalf("at once, keeping it gives %v", err)
 	}
-	n.Run(2 * time.Second)
+	n.Run(4 * vetEvery)
 	n.check(w.keepOffered(d, next.Bytes()))
 }
