@@ -64,7 +64,8 @@ func (r *Replica) isSpread(d cosign.Digest) bool {
 	holders, threshold := r.spread.Holders(d), r.head.Roster.Threshold
 	possible := threshold
 	if holders >= threshold {
-		possible = r.root.Reachable()
+		// Half the usual margin will do, since most of the others are fetching already.
+		possible = (threshold + r.root.Reachable() + 1) / 2
 	}
 	return r.reign.offers[i].ready(r.now, holders, threshold, possible)
 }
