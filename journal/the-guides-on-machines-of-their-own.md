@@ -31,6 +31,9 @@ The guides did:
 | The doctor skipped every replica's clock, failed a newcomer twice for one reason, and without `--server` failed a healthy witness that was not in the first roster | see [the doctor](what-the-doctor-can-know.md); it asks the node itself |
 | A resolver logged a dead spare server at nearly every statement | once a minute |
 
+With those mended it was all done again on fresh machines, after QUIC had gone, adding wrong clocks and a reboot. Nothing failed. It showed
+that the resolver's data folder, which the guide says to move away, is only a link.
+
 Reading the Dockerfile's flags raised the question why the guides did without them. Under an emulated processor without ADX, which
 is what some hosts give their guests, the guides' build died with `SIGILL` before `main`, and the Dockerfile's ran.
 
