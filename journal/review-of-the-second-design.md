@@ -25,7 +25,7 @@ Finding 6 turned up in a test that was written for something else.
 
 ### Left open
 
-- **If the first 24 takers of a batch all trickle it,** the same spreading takes 16 s. Ticks go on meanwhile. Asking the leader once an offer has lapsed made that 7 s, but
+- **If the first 24 takers of a batch all trickle it,** the same spreading took 16 s. Ticks go on meanwhile. Asking the leader once an offer has lapsed made that 7 s, but
   cost it 526 copies, and it would do the same when the witnesses are merely overloaded.
 - **A recording still costs something.** It can use up the pings with which a node follows a peer to an address that the peer has not announced. And it can be played
   again to a node that has forgotten an idle peer, not only to one that has restarted. The threat model now says both.
@@ -40,13 +40,16 @@ Finding 6 turned up in a test that was written for something else.
   `Welcome` or `Offer` misleads until the peer next speaks.
 - **Batches on disk.** A file is linked only after its sync, is never written in place, and its new name is synced before the history that needs it.
 - **Raft in the background.** Votes wait for the disk, and so does every acknowledgement, the leader's own included. Only committed statements are stamped, so beginning early cannot equivocate.
+- **Proofs of possession, checked together.** Each key and proof is still checked for its subgroup. The factors have 128 bits and come from the hash of the whole file, so its author cannot choose them,
+  and a test swaps two proofs. A roster is remembered as vetted only after its last key, and only for the same bytes. Witnesses begin only once it is approved.
+- **A certificate that a new leader's inquiry turns up** is verified, must be of its own committed statement, and is held and committed like any other.
 
 Eight guards were removed, one at a time. Existing tests noticed six. The other two now have tests: a piece must wait for a batch that is being written a second time, and a new leader
 for an inherited statement.
 
 ## Tests that were changed since `12ef3dc`
 
-Changes of a name or a signature only are left out.
+This goes up to `4655a70`. Changes of a name or a signature only are left out.
 
 | change | verdict |
 | --- | --- |
@@ -67,6 +70,8 @@ Changes of a name or a signature only are left out.
 | simulator: no connections | obsolete, but **looser** in two ways: a lane passed 64 packets a round trip, where [the measurements](no-connections.md#numbers) come to under 40, and replicas believed each other at once. Now 32, and a round trip. It still has no ration for unproven addresses |
 | emulator: runs of packets, and a process of its own | as strict: each packet has its own loss, delay and share of the cap, which is tested. A switch that fails now fails the run |
 | lab: the leader is not asked whether it still leads | as strict: only another's answer ever changed the record |
+| overload must pass to within a quarter of the first wait, not twice it; one more seed that once failed | stricter |
+| a witness has 8 s, not 2, to vet 60 keys | follows the design, which is twenty times slower. No fault test |
 | liars repeat the asker's uptime | as strict: the forger still lies by a minute about its clock |
 
 `lab/history` and `review/` did not change.

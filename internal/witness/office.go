@@ -12,7 +12,8 @@ import (
 )
 
 // All witnesses vet a roster at the same time, and many may share a processor, so
-// each spends half a percent of one. Operators take longer to approve than that does.
+// each spends half a percent of one. With 2,000 new keys, the handover then comes
+// four minutes after its last approval.
 const vetEvery = 2 * time.Second
 
 var errVetting = errors.New("the roster's new keys are still being checked")
