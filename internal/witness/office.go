@@ -61,7 +61,7 @@ func (w *Witness) signerIn(roster *cosign.Roster) (core.Signer, error) {
 	return w.config.Signer, nil
 }
 
-// admitRosters says who may connect. next is that of a pending handover, or nil.
+// admitRosters says who is listened to. next is that of a pending handover, or nil.
 func (w *Witness) admitRosters(next *cosign.Roster) {
 	rosters := []*cosign.Roster{core.Awaited(w.config.Later, w.roster), w.roster, next, w.retired}
 	w.env.Net.Admit(slices.DeleteFunc(rosters, func(r *cosign.Roster) bool { return r == nil })...)
