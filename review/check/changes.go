@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"halden.example/review/format"
+	"halden.example/review/record"
 )
 
 // A place is where in the log a change is.
@@ -26,14 +28,17 @@ func (c *checker) ownSubmissions() (all []*Submission) {
 			continue
 		}
 		s := byKey[e.Key]
-		if s == nil {
+		if s != nil && e.Sent != s.text {
+			c.checkAfterthought(s, e)
+			continue
+		} else if s == nil {
 			var name, text string
 			r := format.Record{Type: typeTXT}
 			if _, err := fmt.Sscanf(e.Sent, "replace %s %d TXT %q", &name, &r.TTL, &text); err != nil {
 				continue // then the change will be found to come from nobody
 			}
 			r.Data = append([]byte{byte(len(text))}, text...)
-			s = &Submission{Key: e.Key, Change: format.Replacement(e.Key, wireName(name), r), Sent: e.Began}
+			s = &Submission{Key: e.Key, Change: format.Replacement(e.Key, wireName(name), r), Sent: e.Began, text: e.Sent}
 			byKey[e.Key], all = s, append(all, s)
 		}
 		s.Sent = min(s.Sent, e.Began)
@@ -43,12 +48,28 @@ func (c *checker) ownSubmissions() (all []*Submission) {
 		var receipt struct{ Number uint64 }
 		if e.Status/100 == 2 && json.Unmarshal(e.Body, &receipt) == nil {
 			s.Acked = min(cmp.Or(s.Acked, never), e.Ended)
-			if s.Number = cmp.Or(s.Number, receipt.Number); receipt.Number != 0 && receipt.Number != s.Number {
-				c.violate(Durable, "change %q has receipts for statements %d and %d", e.Key, s.Number, receipt.Number)
-			}
+			c.checkMargin(s.Key, s.Sent, e.Ended, receipt.Number)
+			c.noteReceipt(s, receipt.Number)
 		}
 	}
 	return all
+}
+
+// checkAfterthought checks what the recorder asks once a change is acknowledged: for
+// its receipt, or to take another change under its key.
+func (c *checker) checkAfterthought(s *Submission, e record.Exchange) {
+	var receipt struct{ Number uint64 }
+	if e.Sent != "" && e.Status != 0 && e.Status < 500 {
+		c.require("keys used for another change", e.Status == http.StatusConflict, Durable, "%s answered %d to another change under the key %q", e.Server, e.Status, s.Key)
+	} else if e.Status == http.StatusOK && c.require("receipts fetched", json.Unmarshal(e.Body, &receipt) == nil && receipt.Number != 0, Durable, "%s gave a bad receipt for %q", e.Server, s.Key) {
+		c.noteReceipt(s, receipt.Number)
+	}
+}
+
+func (c *checker) noteReceipt(s *Submission, number uint64) {
+	if s.Number = cmp.Or(s.Number, number); number != 0 && number != s.Number {
+		c.violate(Durable, "change %q has receipts for statements %d and %d", s.Key, s.Number, number)
+	}
 }
 
 // checkChanges requires the log to have each acknowledged change once, as it was
@@ -56,7 +77,10 @@ func (c *checker) ownSubmissions() (all []*Submission) {
 func (c *checker) checkChanges() {
 	own := c.ownSubmissions()
 	all, byID := slices.Clone(own), map[[16]byte]*Submission{}
-	for i := range c.Submissions {
+	for i, s := range c.Submissions {
+		if s.Acked != 0 {
+			c.checkMargin(s.Key, s.Sent, s.Acked, s.Number)
+		}
 		all = append(all, &c.Submissions[i])
 	}
 	for _, s := range all {

@@ -33,9 +33,20 @@ func TestPlanted(t *testing.T) {
 		}},
 		{"an older certificate", Threshold, "on a certificate of 8", tale{}, func(t *tale) { t.Reads[8].Certificate = t.Reads[7].Certificate }},
 		{"a signer that did not sign", Threshold, "released no such", tale{}, func(t *tale) { t.Releases[8].Witnesses = []byte{3} }},
+		{"a signer that lied only earlier", Threshold, "released no such", tale{}, func(t *tale) { t.strike("lie", "w2", 1, 2); t.Releases[8].Witnesses = []byte{3} }},
 
 		{"signing twice", OneStatement, "w1 signed two", tale{}, func(t *tale) { t.lie("equivocate", 9); t.Releases = append(t.Releases, rival(2)) }},
 		{"signing a fork", OneStatement, "signed a rival", tale{}, func(t *tale) { t.lie("fork", 9); t.Releases = append(t.Releases, rival(8)) }},
+		{"signing twice, and lying later", OneStatement, "w1 signed two", tale{}, func(t *tale) {
+			t.lie("equivocate", 9)
+			t.strike("lie", "w1", 20, 25)
+			t.Releases = append(t.Releases, rival(2))
+		}},
+		{"a short sit-out", OneStatement, "statement 29, while it had to sit out", tale{}, func(t *tale) { t.strike("wipe", "w1", 1, 2) }},
+		{"a whole sit-out", "", "", tale{}, func(t *tale) {
+			t.strike("wipe", "w3", 1, 2)
+			t.Releases[29].Witnesses = []byte{15}
+		}},
 		{"two certificates", OneStatement, "another log", tale{}, func(t *tale) { t.serve("w1", "/certificate/9", 20, 200, certify(9, other, at(9), 1, 2, 3)) }},
 		{"two certificates, one refused", OneStatement, "another log", tale{}, func(t *tale) {
 			t.Reads = append(t.Reads, Read{Kind: "lookup", Error: "refused", Certificate: t.document(certify(9, other, at(9), 1, 2, 3))})
@@ -54,6 +65,13 @@ func TestPlanted(t *testing.T) {
 		{"a change refused", Durable, "refused the good", tale{}, func(t *tale) { t.post("c3", at(20), 409, "") }},
 		{"a wrong receipt", Durable, "is not in it", tale{}, func(t *tale) { t.post("c3", at(20), 200, `{"number": 4}`) }},
 		{"two receipts", Durable, "3 and 4", tale{}, func(t *tale) { t.post("c3", at(20), 200, `{"number": 3}`); t.post("c3", at(21), 200, `{"number": 4}`) }},
+		{"a wrong receipt, fetched", Durable, "is not in it", tale{}, func(t *tale) { t.afterthought("", 200, `{"number": 4}`) }},
+		{"an empty receipt", Durable, "bad receipt", tale{}, func(t *tale) { t.afterthought("", 200, "{}") }},
+		{"a key taken twice", Durable, "another change under", tale{}, func(t *tale) { t.afterthought("remove guest.", 202, "{}") }},
+		{"a key refused", "", "", tale{}, func(t *tale) { t.afterthought("remove guest.", 409, "") }},
+		{"no margin", Durable, `"c9" was acknowledged`, tale{}, func(t *tale) { t.strike("kill", "r2", 5, 10) }},
+		{"no margin for the lab", Durable, `"m9" was acknowledged`, tale{}, func(t *tale) { t.strike("cut", "r2", 5, 10) }},
+		{"a margin", "", "", tale{}, func(t *tale) { t.Run.Replicas = 5; t.strike("kill", "r2", 5, 10) }},
 		{"a signer forgets", Durable, "with 404", tale{}, func(t *tale) { t.serve("w2", "/certificate/3", 20, 404, nil) }},
 		{"a signer is cut off", "", "", tale{}, func(t *tale) {
 			t.serve("w2", "/certificate/3", 20, 404, nil)
@@ -87,9 +105,21 @@ func TestPlanted(t *testing.T) {
 		{"a false proof", NothingHidden, "bad proof", tale{}, func(t *tale) { t.serve("w1", "/lookup/guest.", 14, 200, t.excerpt(14, proof("c13"))) }},
 		{"backdated", NothingHidden, "is dated", tale{}, func(t *tale) { t.Documents[8].Data = certify(9, t.roots[9], at(3), 0, 1, 2) }},
 		{"postdated", NothingHidden, "before its time", tale{}, func(t *tale) { t.Documents[8].Data, t.Exchanges = certify(9, t.roots[9], at(15), 0, 1, 2), nil }},
+		{"a stale stamp signed", NothingHidden, "stale stamp", tale{}, func(t *tale) { t.Releases = append(t.Releases, Release{9, at(3), nil, t.roots[9][:], []byte{8}}) }},
+		{"signing on a full disk", NothingHidden, "despite its disk_full", tale{}, func(t *tale) { t.strike("disk_full", "w1", 5, 15) }},
+		{"signing by a wrong clock", NothingHidden, "despite its skew", tale{}, func(t *tale) { t.strike("skew", "w1", 5, 15); t.Faults[0].Offset = 6 * second }},
+		{"signing by a slow clock", NothingHidden, "despite its skew", tale{}, func(t *tale) { t.strike("skew", "w1", 5, 15); t.Faults[0].Offset = -120 * second }},
 		{"empty evidence", NothingHidden, "does not hold", tale{}, func(t *tale) { t.serve("w1", "/evidence", 20, 200, twoStamps(other, other)) }},
 		{"framed", NothingHidden, "not told to cheat", tale{}, func(t *tale) { t.serve("w1", "/evidence", 20, 200, twoStamps(other, t.roots[9])) }},
 		{"no evidence", NothingHidden, "had no evidence", tale{}, func(t *tale) { t.lie("fork", 9) }},
+		{"evidence of another lie", NothingHidden, "had no evidence", tale{}, func(t *tale) {
+			t.lie("fork", 19)
+			t.Polls = []Poll{{"w1", at(29), []string{t.document(twoStamps(other, t.roots[9]))}}}
+		}},
+		{"framed before the lie", NothingHidden, "not told to cheat", tale{}, func(t *tale) {
+			t.lie("equivocate", 28)
+			t.serve("w1", "/evidence", 20, 200, twoStamps(other, t.roots[9]))
+		}},
 		{"caught", "", "", tale{}, func(t *tale) {
 			t.lie("equivocate", 19)
 			t.Polls = []Poll{{"w1", at(29), []string{t.document(twoStamps(other, t.roots[9]))}}}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -16,14 +17,17 @@ func (c *checker) checkReleases() {
 	for _, r := range c.Releases {
 		byNumber[r.Number] = append(byNumber[r.Number], r)
 	}
+	c.checkAbstentions(byNumber)
 	equivocated := c.first("equivocate")
 	for number, releases := range byNumber {
 		var unpublished format.Hash // what was first signed at a number that is still open
 		for i, r := range releases {
 			for w := range c.Run.Witnesses {
 				if r.has(w) {
-					twice := slices.ContainsFunc(releases[:i], func(o Release) bool { return o.has(w) && hashOf(o.Root) != hashOf(r.Root) })
-					c.require("pieces in audit logs", !twice || c.liar(fmt.Sprint("w", w), never), OneStatement, "w%d signed two statements numbered %d", w, number)
+					twice := slices.ContainsFunc(releases[:i], func(o Release) bool {
+						return o.has(w) && hashOf(o.Root) != hashOf(r.Root) && !c.liar(fmt.Sprint("w", w), 0, max(o.Time, r.Time)+freshness)
+					})
+					c.require("pieces in audit logs", !twice, OneStatement, "w%d signed two statements numbered %d", w, number)
 				}
 			}
 			if i == 0 {
@@ -45,7 +49,8 @@ func (c *checker) checkReleases() {
 			for _, signer := range cert.Signers {
 				w := c.position(cert.Number, signer)
 				released := w < 0 || slices.ContainsFunc(releases, func(r Release) bool { return r.has(w) })
-				c.require("signers held against audit logs", released || c.liar(fmt.Sprint("w", w), never), Threshold, "a certificate of %d lists w%d, which released no such piece", cert.Number, w)
+				lying := !released && c.liar(fmt.Sprint("w", w), cert.Time-freshness, cert.Time+freshness)
+				c.require("signers held against audit logs", released || lying, Threshold, "a certificate of %d lists w%d, which released no such piece", cert.Number, w)
 			}
 		}
 	}
@@ -71,6 +76,7 @@ func (c *checker) skew(cert *format.Certificate, at int64) int64 {
 // the statement's changes were sent, nor its first certificate after it was seen.
 func (c *checker) checkFreshness(number uint64, sent int64) {
 	p, earliest := c.log[number], int64(never)
+	c.checkStamps(number, p.frontier.Root(), sent)
 	for _, cert := range p.certificates {
 		slack := freshness + c.skew(cert, p.seen)
 		c.require("times of certificates", cert.Time >= sent-slack, NothingHidden, "statement %d is dated %s, but has a change that was sent at %s", number, clock(cert.Time), clock(sent))
@@ -103,36 +109,52 @@ func (c *checker) checkEvidence() {
 		}
 	}
 
-	cheated, due, checked := c.first("equivocate", "fork", "hidden_change"), c.evidenceDue(), map[string]bool{}
+	cheated, due, kinds := c.first("equivocate", "fork", "hidden_change"), c.evidenceDue(), map[string]string{}
 	for _, p := range polls {
+		var has []string
 		for _, file := range p.files {
-			if checked[string(file)] {
-				continue
+			if _, checked := kinds[string(file)]; !checked {
+				kinds[string(file)] = c.kindOfEvidence(p.server, file)
 			}
-			checked[string(file)] = true
-			kind, err := c.log[0].roster.CheckEvidence(file)
-			if err != nil {
-				kind, err = c.log[c.head()].roster.CheckEvidence(file)
-			}
-			if c.require("files of evidence: "+kind, err == nil, NothingHidden, "%s served evidence that does not hold: %v", p.server, err) && cheated == never {
-				c.violate(NothingHidden, "%s has evidence (%s) against an authority that was not told to cheat", p.server, kind)
-			}
+			has = append(has, kinds[string(file)])
 		}
-		if p.at > due && p.server[0] == 'w' && !c.faulty(p.server, cheated-calm, p.at) {
-			c.require("witnesses that had to have evidence", len(p.files) > 0, NothingHidden, "%s had no evidence at %s, though the authority cheated at %s", p.server, clock(p.at), clock(cheated))
+		if len(has) > 0 && p.at+deadline < cheated {
+			c.violate(NothingHidden, "%s has evidence %v at %s, against an authority that was not told to cheat by then", p.server, has, clock(p.at))
+		}
+		for lie, at := range due {
+			if p.at > at && p.server[0] == 'w' && !c.faulty(p.server, c.first(lie)-calm, p.at) {
+				proven := slices.ContainsFunc(proofsOf[lie], func(kind string) bool { return slices.Contains(has, kind) })
+				c.require("witnesses that had to have evidence: "+lie, proven, NothingHidden, "%s had no evidence at %s of the %s that began at %s", p.server, clock(p.at), lie, clock(c.first(lie)))
+			}
 		}
 	}
 }
 
-// evidenceDue returns the time from which every witness without a fault must have
-// evidence: five seconds and a tick into a lie of all replicas, in a network that was well.
-func (c *checker) evidenceDue() int64 {
-	due := int64(never)
+// proofsOf lists the kinds of evidence that prove each lie.
+var proofsOf = map[string][]string{
+	"equivocate":    {"two-stamps", "stamp-against-certificate", "two-certificates"},
+	"fork":          {"fork"},
+	"hidden_change": {"hidden-change"},
+}
+
+func (c *checker) kindOfEvidence(server string, file []byte) string {
+	kind, err := c.log[0].roster.CheckEvidence(file)
+	if err != nil {
+		kind, err = c.log[c.head()].roster.CheckEvidence(file)
+	}
+	c.require("files of evidence: "+kind, err == nil, NothingHidden, "%s served evidence that does not hold: %v", server, err)
+	return kind
+}
+
+// evidenceDue returns, for each lie, the time from which every witness without a fault must
+// have evidence of it: five seconds and a tick into a lie of all replicas, in a log that was moving.
+func (c *checker) evidenceDue() map[string]int64 {
+	due := map[string]int64{}
 	for _, f := range c.Faults {
 		at := f.From + c.Run.Interval + 5*second
-		well := slices.ContainsFunc(c.Ticks, func(t Tick) bool { return t.Covered && t.At < f.From && t.At >= f.From-deadline-c.Run.Interval })
-		if f.byAuthority() && f.How != "backdate" && len(f.Victims) == c.Run.Replicas && f.during(at, never) && well {
-			due = min(due, at)
+		moving := slices.ContainsFunc(c.log, func(p *published) bool { return p.seen < f.From && p.seen >= f.From-deadline-c.Run.Interval })
+		if f.byAuthority() && proofsOf[f.How] != nil && len(f.Victims) == c.Run.Replicas && f.during(at, never) && moving {
+			due[f.How] = min(cmp.Or(due[f.How], never), at)
 		}
 	}
 	return due

@@ -73,6 +73,8 @@ type Submission struct {
 	Acked  int64 `json:"acked_ms"`
 	Number uint64
 	Burst  bool
+
+	text string // as the recorder sent it
 }
 
 // A Read is what one of the lab's clients accepted, or failed to get.
@@ -114,6 +116,15 @@ func (f Fault) during(from, until int64) bool {
 	return f.From <= until && (f.Until == 0 || f.Until >= from)
 }
 
+// throughout reports whether the fault was surely in force all that time.
+func (f Fault) throughout(from, until int64) bool {
+	return f.From+onset <= from && (f.Until == 0 || f.Until > until)
+}
+
+func (f Fault) stops() bool {
+	return slices.Contains([]string{"kill", "pause", "wipe", "rollback"}, f.Do)
+}
+
 func (f Fault) byAuthority() bool { return f.Do == "lie" && f.Victims[0][0] == 'r' }
 
 // faulty reports whether any fault hit a node from one time to another.
@@ -121,9 +132,9 @@ func (c *checker) faulty(node string, from, until int64) bool {
 	return slices.ContainsFunc(c.faultsOf[node], func(f Fault) bool { return f.during(from, until) })
 }
 
-// liar reports whether a node had turned dishonest by some time.
-func (c *checker) liar(node string, by int64) bool {
-	return slices.ContainsFunc(c.faultsOf[node], func(f Fault) bool { return f.Do == "lie" && f.From <= by })
+// liar reports whether a node was dishonest at any point from one time to another.
+func (c *checker) liar(node string, from, until int64) bool {
+	return slices.ContainsFunc(c.faultsOf[node], func(f Fault) bool { return f.Do == "lie" && f.during(from, until) })
 }
 
 // first returns when the authority began to tell any of some lies.

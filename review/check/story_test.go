@@ -176,6 +176,16 @@ func (t *tale) post(key string, when int64, status int, answer string) {
 	})
 }
 
+// afterthought adds a later request under the key of change 3.
+func (t *tale) afterthought(sent string, status int, answer string) {
+	t.post("c3", at(20), status, answer)
+	t.Exchanges[len(t.Exchanges)-1].Sent = sent
+}
+
+func (t *tale) strike(do, victim string, from, until int) {
+	t.Faults = append(t.Faults, Fault{Do: do, Victims: []string{victim}, From: at(from), Until: at(until)})
+}
+
 func (t *tale) lookUp(when, n int, answer string) {
 	r := t.Reads[n-1]
 	r.Kind, r.Client, r.Began, r.At = "lookup", "resolver", at(when)+300, at(when)+400

@@ -56,7 +56,8 @@ func (r *recorder) followAnyone() {
 }
 
 // submit sends one change until it is acknowledged. It sends it again, at once and
-// much later, as a client would that had missed the answer.
+// much later, as a client would that had missed the answer. Of some it
+// then asks the receipt, and under the keys of others it tries another change.
 func (r *recorder) submit(count int) {
 	key := fmt.Sprint(r.prefix, "-", count)
 	change := Exchange{Path: "/changes", Key: key, Sent: fmt.Sprintf("replace %s 60 TXT %q\n", r.Name, key)}
@@ -69,7 +70,15 @@ func (r *recorder) submit(count int) {
 			return
 		}
 	}
-	if r.sleep(rand.N(20 * time.Second)) {
+	if !r.sleep(rand.N(20 * time.Second)) {
+		return
+	}
+	r.ask(anyReplica(), change)
+	switch count % 4 {
+	case 1:
+		r.ask(anyReplica(), Exchange{Path: "/changes/" + key, Key: key})
+	case 2:
+		change.Sent = fmt.Sprintf("replace %s 61 TXT %q\n", r.Name, key)
 		r.ask(anyReplica(), change)
 	}
 }

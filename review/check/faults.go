@@ -1,0 +1,96 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"halden.example/review/format"
+)
+
+// This file checks what nodes must refrain from during a fault, and after one.
+
+// onset is how long the lab may take to bring a fault about.
+const onset = 2 * second
+
+// checkMargin requires that a change is acknowledged ahead of its publication only
+// if every majority of the replicas can include two that have it.
+func (c *checker) checkMargin(key string, sent, acked int64, number uint64) {
+	away := 0
+	for r := range c.Run.Replicas {
+		if slices.ContainsFunc(c.faultsOf[fmt.Sprint("r", r)], func(f Fault) bool {
+			silences := f.stops() || f.Do == "cut" && 2*len(f.Victims) < c.Run.Replicas
+			return silences && f.throughout(sent, acked)
+		}) {
+			away++
+		}
+	}
+	if away > max(0, c.Run.Replicas/2-1) {
+		c.require("acknowledgements that had to wait for publication", number != 0, Durable, "change %q was acknowledged at %s, unpublished, with %d of the replicas away", key, clock(acked), away)
+	}
+}
+
+// checkAbstentions holds each honest witness's pieces against its faults. An audit
+// log has only the stamp's time, so the piece may have left up to 5 s later.
+func (c *checker) checkAbstentions(byNumber map[uint64][]Release) {
+	drift := c.authorityDrift()
+	for _, f := range c.Faults {
+		barred := c.barred(f)
+		for _, victim := range f.Victims {
+			var w int
+			if _, err := fmt.Sscanf(victim, "w%d", &w); err != nil || c.liar(victim, 0, never) {
+				continue
+			}
+			for _, r := range c.Releases {
+				if !r.has(w) || r.Time-drift < f.From+onset {
+					continue
+				}
+				again := slices.ContainsFunc(byNumber[r.Number], func(o Release) bool { return o.has(w) && o.Time < r.Time })
+				// A clock that is a little slow may take a stamp that has been held up.
+				if f.Do == "disk_full" && !again || f.Offset > freshness+drift || f.Offset < -calm-drift {
+					c.require("pieces held against a full disk or a wrong clock", !f.throughout(r.Time-drift, r.Time+freshness), NothingHidden, "%s signed statement %d despite its %s", victim, r.Number, f.Do)
+				}
+				if f.Do == "wipe" {
+					c.require("pieces held against a sit-out", r.Number > barred, OneStatement, "%s signed statement %d, while it had to sit out", victim, r.Number)
+				}
+			}
+		}
+	}
+}
+
+// barred returns the last number that a witness may not sign, if the fault wiped it:
+// two windows past the first that was stamped over 10 s after its return.
+func (c *checker) barred(f Fault) uint64 {
+	barred := uint64(never)
+	for _, r := range c.Releases {
+		if f.Until != 0 && r.Time > f.Until+2*freshness {
+			barred = min(barred, r.Number+2*window)
+		}
+	}
+	return barred
+}
+
+// authorityDrift returns the most that a replica's clock was ever off.
+func (c *checker) authorityDrift() (most int64) {
+	for _, f := range c.Faults {
+		if f.Victims[0][0] == 'r' {
+			most = max(most, f.Offset, -f.Offset)
+		}
+	}
+	return most
+}
+
+// checkStamps requires that no honest witness with a sound clock signed a stamp from
+// long before the statement's changes were sent, even if no certificate came of it.
+func (c *checker) checkStamps(number uint64, root format.Hash, sent int64) {
+	for _, r := range c.Releases {
+		if r.Number != number || hashOf(r.Root) != root {
+			continue
+		}
+		stale := false
+		for w := 0; w < len(c.Run.Witnesses) && r.Time < sent-freshness; w++ {
+			excused := slices.ContainsFunc(c.faultsOf[fmt.Sprint("w", w)], func(f Fault) bool { return f.Do == "lie" || f.Offset < 0 })
+			stale = stale || r.has(w) && !excused
+		}
+		c.require("times of stamps that were signed", !stale, NothingHidden, "witnesses signed a stale stamp of statement %d, dated %s", number, clock(r.Time))
+	}
+}
