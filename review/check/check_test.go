@@ -43,6 +43,12 @@ func TestPlanted(t *testing.T) {
 			t.Releases = append(t.Releases, rival(2))
 		}},
 		{"a short sit-out", OneStatement, "statement 29, while it had to sit out", tale{}, func(t *tale) { t.strike("wipe", "w1", 1, 2) }},
+		{"a wipe undone by a rollback", "", "", tale{}, func(t *tale) {
+			t.strike("wipe", "w3", 1, 2)
+			t.strike("rollback", "w3", 3, 4)
+			t.Releases[8].Witnesses = []byte{15}
+		}},
+		{"a sit-out before a rollback", OneStatement, "statement 9, while", tale{}, func(t *tale) { t.strike("wipe", "w1", 1, 2); t.strike("rollback", "w1", 20, 21) }},
 		{"a whole sit-out", "", "", tale{}, func(t *tale) {
 			t.strike("wipe", "w3", 1, 2)
 			t.Releases[29].Witnesses = []byte{15}

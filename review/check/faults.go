@@ -9,8 +9,11 @@ import (
 
 // This file checks what nodes must refrain from during a fault, and after one.
 
-// onset is how long the lab may take to bring a fault about.
-const onset = 2 * second
+const (
+	onset = 2 * second // how long the lab may take to bring a fault about
+	// On real machines, the end that is written down is the latest that it can have been.
+	undoing = 300
+)
 
 // checkMargin requires that a change is acknowledged ahead of its publication only
 // if every majority of the replicas can include two that have it.
@@ -19,7 +22,7 @@ func (c *checker) checkMargin(key string, sent, acked int64, number uint64) {
 	for r := range c.Run.Replicas {
 		if slices.ContainsFunc(c.faultsOf[fmt.Sprint("r", r)], func(f Fault) bool {
 			silences := f.stops() || f.Do == "cut" && 2*len(f.Victims) < c.Run.Replicas
-			return silences && f.throughout(sent, acked)
+			return silences && f.throughout(sent, acked+undoing)
 		}) {
 			away++
 		}
@@ -49,12 +52,18 @@ func (c *checker) checkAbstentions(byNumber map[uint64][]Release) {
 				if f.Do == "disk_full" && !again || f.Offset > freshness+drift || f.Offset < -calm-drift {
 					c.require("pieces held against a full disk or a wrong clock", !f.throughout(r.Time-drift, r.Time+freshness), NothingHidden, "%s signed statement %d despite its %s", victim, r.Number, f.Do)
 				}
-				if f.Do == "wipe" {
+				if f.Do == "wipe" && !c.rolledBack(victim, f.From, r.Time+freshness) {
 					c.require("pieces held against a sit-out", r.Number > barred, OneStatement, "%s signed statement %d, while it had to sit out", victim, r.Number)
 				}
 			}
 		}
 	}
+}
+
+// rolledBack reports whether a node got an old disk in that time. One from before a
+// wipe has a signing record, and knows of no sit-out: limit L1.
+func (c *checker) rolledBack(node string, from, until int64) bool {
+	return slices.ContainsFunc(c.faultsOf[node], func(f Fault) bool { return f.Do == "rollback" && f.during(from, until) })
 }
 
 // barred returns the last number that a witness may not sign, if the fault wiped it:
