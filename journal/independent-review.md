@@ -129,7 +129,7 @@ The three histories [from real machines](../docs/real-machines.md) pass too; two
 
 ### What it found
 
-**9. `outage` failed. Open.** The ticks at 107 to 110 s, 12 s after all 2,003 nodes were started together, waited 3.0 to 4.6 s. All
+**9. `outage` failed.** (As found. See [the third review](#the-third-review).) The ticks at 107 to 110 s, 12 s after all 2,003 nodes were started together, waited 3.0 to 4.6 s. All
 2,000 witnesses signed the first stamp of that statement, but the three replicas stalled together for 1.0 to 1.9 s, and it was stamped
 again after 3.3 s. The one disk that all share is a guess at the cause. A profiler was also sampling the machine at 49 Hz, for 18 s after
 the restart. The ticks after the cut of 800 were on time. The run was not repeated.
@@ -167,3 +167,71 @@ Seeds 1 to 3,200 passed under the tightened checks.
 Two fixes to the product came after the second review, and so did one to `halden doctor`. Their author, not a reviewer, then ran
 `review/play` at full size, once each. `outage` at `26b6e2a` had no violation. `bursts` at `7387cfb` had seven late ticks and no
 other violation. The two checkers agreed on both.
+
+## The third review
+
+After [the second design](review-of-the-second-design.md) and its last fixes, a reviewer who wrote none of it repeated the check. The product was
+that of `e185223`; only a comment has changed since.
+
+### The promises
+
+They are those of the table at the top, with one change: an acknowledged change now outlasts the rollback of any one replica. The checker fell short of
+them in these ways, and now has a check and a planted case for each.
+
+| promise | before |
+| --- | --- |
+| While a replica of three is away, a change is acknowledged only once it is published | new |
+| A key is refused to another change, and a fetched receipt agrees with the log | never asked |
+| A wiped witness sits out; one with a full disk or a wrong clock abstains | left to reading, and to the lab's checker |
+| No honest witness signs a stale stamp | seen only if a certificate came of it |
+| Each kind of cheating leaves its own evidence, and there is none before it | evidence of the first lie passed for all, and at any time |
+| A witness is held to the rules until it lies | one lie excused it for the whole run |
+
+Still not in any record: a handover, the order of a sync and a piece, what a restarted replica knew when it voted, caches, and the resolver.
+
+### Runs
+
+Each was played once, with the recorder attached: 2,000 real witnesses on one machine of 32 cores. Times are in milliseconds.
+
+| scenario | p50 / p99 / max | floor | covered | late | violations | stolen | emulator late, p99 / max |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `outage` | 254 / 285 / 285 | 154 | 71 | 0 | 0 | 0% | 0.4 / 10 |
+| `failover` | 326 / 838 / 965 | 231 | 150 | 0 | 0 | 0% | 70 / 136 |
+| `amnesia` | 301 / 403 / 460 | 237 | 150 | 0 | 0 | 0% | 0.8 / 17 |
+| `liars` | 341 / 760 / 770 | 272 | 165 | 0 | 0 | 0% | 181 / 292 |
+| `lying-authority` | 254 / 949 / 949 | 161 | 28 | 0 | 0 | 2% | 136 / 321 |
+| `bursts` | 348 / 576 / 615 | 171 | 120 | 0 | 0 | 3% | 2.5 / 36 |
+| `quarter` | 341 / 598 / 741 | 263 | 150 | 0 | 0 | 1% | 124 / 181 |
+
+That is 984 certificates, 13,536 acknowledged changes and 185,870 lookups, and the two checkers agreed on every figure. The batches of `bursts` took 4.4, 9.4 and 6.5 s.
+
+The thirteen scenarios of `review/` were played once too, side by side, with 40 witnesses. Two failed, both as expected. In `forgetful-majority`, two changes were lost
+that had been acknowledged 29 ms before all three replicas were rolled back. In `barely-able`, 13 ticks were late, waiting up to 7.5 s, while all the replicas were slowed.
+The worst wait in the other eleven was 2.3 s.
+
+Three histories from real machines, of earlier commits of this design, were checked again. Those of `2d8de09` (2,000 witnesses on 100 machines) and `bffa3f0` (power cuts) pass.
+That of `58a78d3` has only its two known late ticks, from a slow disk.
+
+### What it found
+
+**12. The emulator was late in four of the seven runs. Open.** One packet in a hundred was 70 to 181 ms late, though the machine was two thirds idle on average and
+none was overrun. The cause was not found. That is delay on top of the scenario's, so the verdicts stand, but those runs' slowest waits are not exact.
+
+**13. Two of the new checks gave false alarms, and were narrowed after the fact.** Each record was checked again; nothing was played again.
+
+- In `outage-with-amnesia` one witness signed 17 times during its sit-out. It had been wiped, and then rolled back to a disk from before the wipe, which knew of no sit-out.
+  That is limit L1. The check now ends at such a rollback.
+- In the two histories with power cuts, 137 acknowledgements seemed to come while a replica was cut off. All fell in the last 0.2 s of a cut as written down, and
+  those ends were written 0.3 s after the planned heal. The replica that was cut off gave some of them itself. The check now leaves out those 0.3 s.
+
+**The last review's own changes are sound.** With its eight fixes taken out, each of its eight tests for them fails. Its change to the simulator's network only
+makes runs harder: half the window, and a restarted replica is not heard for a round trip. That round trip is never lost, though a real one can be.
+
+| earlier finding | now |
+| --- | --- |
+| 5, slow witnesses | closed for these scenarios at 40 witnesses: 1.9 s at worst. The threat model has the cases that are left |
+| 5, slow replicas | a fail-over to a majority with a slow one takes 1.3 s. **Open** when all are slow |
+| 6, every replica rolled back | still a stated limit |
+| 7, a batch while leaders die | closed: 16 s, and no tick over 1.6 s |
+| 9, late ticks in `outage` | did not recur. The cause was never shown, but Raft now syncs in the background |
+| 11, late ticks in `bursts` | closed, on a machine whose cores are not taken from it |

@@ -112,7 +112,7 @@ func TestPlanted(t *testing.T) {
 		{"backdated", NothingHidden, "is dated", tale{}, func(t *tale) { t.Documents[8].Data = certify(9, t.roots[9], at(3), 0, 1, 2) }},
 		{"postdated", NothingHidden, "before its time", tale{}, func(t *tale) { t.Documents[8].Data, t.Exchanges = certify(9, t.roots[9], at(15), 0, 1, 2), nil }},
 		{"a stale stamp signed", NothingHidden, "stale stamp", tale{}, func(t *tale) { t.Releases = append(t.Releases, Release{9, at(3), nil, t.roots[9][:], []byte{8}}) }},
-		{"signing on a full disk", NothingHidden, "despite its disk_full", tale{}, func(t *tale) { t.strike("disk_full", "w1", 5, 15) }},
+		{"signing on a full disk", Durable, "despite its full disk", tale{}, func(t *tale) { t.strike("disk_full", "w1", 5, 15) }},
 		{"signing by a wrong clock", NothingHidden, "despite its skew", tale{}, func(t *tale) { t.strike("skew", "w1", 5, 15); t.Faults[0].Offset = 6 * second }},
 		{"signing by a slow clock", NothingHidden, "despite its skew", tale{}, func(t *tale) { t.strike("skew", "w1", 5, 15); t.Faults[0].Offset = -120 * second }},
 		{"empty evidence", NothingHidden, "does not hold", tale{}, func(t *tale) { t.serve("w1", "/evidence", 20, 200, twoStamps(other, other)) }},

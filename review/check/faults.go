@@ -49,8 +49,13 @@ func (c *checker) checkAbstentions(byNumber map[uint64][]Release) {
 				}
 				again := slices.ContainsFunc(byNumber[r.Number], func(o Release) bool { return o.has(w) && o.Time < r.Time })
 				// A clock that is a little slow may take a stamp that has been held up.
-				if f.Do == "disk_full" && !again || f.Offset > freshness+drift || f.Offset < -calm-drift {
-					c.require("pieces held against a full disk or a wrong clock", !f.throughout(r.Time-drift, r.Time+freshness), NothingHidden, "%s signed statement %d despite its %s", victim, r.Number, f.Do)
+				wrongClock := f.Offset > freshness+drift || f.Offset < -calm-drift
+				outside := !f.throughout(r.Time-drift, r.Time+freshness)
+				if wrongClock {
+					c.require("pieces held against a wrong clock", outside, NothingHidden, "%s signed statement %d despite its skew", victim, r.Number)
+				}
+				if f.Do == "disk_full" && !again {
+					c.require("pieces held against a full disk", outside, Durable, "%s signed statement %d despite its full disk", victim, r.Number)
 				}
 				if f.Do == "wipe" && !c.rolledBack(victim, f.From, r.Time+freshness) {
 					c.require("pieces held against a sit-out", r.Number > barred, OneStatement, "%s signed statement %d, while it had to sit out", victim, r.Number)
