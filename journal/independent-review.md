@@ -209,8 +209,8 @@ The thirteen scenarios of `review/` were played once too, side by side, with 40 
 that had been acknowledged 29 ms before all three replicas were rolled back. In `barely-able`, 13 ticks were late, waiting up to 7.5 s, while all the replicas were slowed.
 The worst wait in the other eleven was 2.3 s.
 
-Three histories from real machines, of earlier commits of this design, were checked again. Those of `2d8de09` (2,000 witnesses on 100 machines) and `bffa3f0` (power cuts) pass.
-That of `58a78d3` has only its two known late ticks, from a slow disk.
+Four histories from real machines were checked as well. That of `e185223`, with 2,000 witnesses on 100 machines, passes: 256 / 456 / 705 over 613 covered ticks.
+So do the earlier ones of `2d8de09` (the same size) and `bffa3f0` (power cuts). That of `58a78d3` has only its two known late ticks, from a slow disk.
 
 ### What it found
 
@@ -222,7 +222,7 @@ none was overrun. The cause was not found. That is delay on top of the scenario'
 - In `outage-with-amnesia` one witness signed 17 times during its sit-out. It had been wiped, and then rolled back to a disk from before the wipe, which knew of no sit-out.
   That is limit L1. The check now ends at such a rollback.
 - In the two histories with power cuts, 137 acknowledgements seemed to come while a replica was cut off. All fell in the last 0.2 s of a cut as written down, and
-  those ends were written 0.3 s after the planned heal. The replica that was cut off gave some of them itself. The check now leaves out those 0.3 s.
+  those ends were written 0.3 s late, to allow for the plan's timing. The replica that was cut off gave some of them itself. The check now leaves out those 0.3 s.
 
 **The last review's own changes are sound.** With its eight fixes taken out, each of its eight tests for them fails. Its change to the simulator's network only
 makes runs harder: half the window, and a restarted replica is not heard for a round trip. That round trip is never lost, though a real one can be.
