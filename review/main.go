@@ -16,7 +16,7 @@ import (
 )
 
 const usage = `usage: review record --out FILE (--dir DIR | --replicas URL,… [--witnesses URL,…] [--token-file FILE])
-       review check [--record FILE] [--history DIR] [--roster FILE] [--audits DIR]
+       review check [--record FILE] [--history DIR] [--roster FILE] [--audits DIR] [--healed-early TIME]
 each command takes --help; the exit status is 1 if a promise was broken, and 2 after any other failure`
 
 var errBroken = errors.New("a promise was broken")
@@ -74,12 +74,14 @@ func runCheck(args []string) error {
 	history := flags.String("history", "", "the lab's history `folder`")
 	roster := flags.String("roster", "", "the first roster's `file`, unless there is a history")
 	audits := flags.String("audits", "", "a `folder` that has witness-N/audit.log")
+	healedEarly := flags.Duration("healed-early", 0, "how long before its written end a cut on real machines may have been over")
 	flags.Parse(args)
 
 	s, err := check.Load(*roster, *history, *recorded, *audits)
 	if err != nil {
 		return err
 	}
+	s.HealedEarly = healedEarly.Milliseconds()
 	r, err := check.Check(s)
 	if err != nil {
 		return err

@@ -84,6 +84,7 @@ type Fault struct {
 	From    int64  `json:"from_ms"`
 	Until   int64  `json:"until_ms,omitempty"`  // when it was undone
 	Offset  int64  `json:"offset_ms,omitempty"` // of a skew
+	Age     int64  `json:"age_ms,omitempty"`    // of a rollback
 }
 
 // A Tick is a moment at which a statement was due.

@@ -27,7 +27,7 @@ func Annotate(h *history.History, s *scenario.Scenario, start time.Time, strikes
 	for _, strike := range strikes {
 		f := history.Fault{
 			Do: string(strike.Fault.Do), How: strike.Fault.How,
-			From: unix(strike.From), Offset: strike.Fault.Offset.D().Milliseconds(),
+			From: unix(strike.From), Offset: strike.Fault.Offset.D().Milliseconds(), Age: strike.Fault.Age.D().Milliseconds(),
 		}
 		if strike.Until < s.End() {
 			f.Until = unix(strike.Until)

@@ -45,10 +45,11 @@ func TestPlanted(t *testing.T) {
 		{"a short sit-out", OneStatement, "statement 29, while it had to sit out", tale{}, func(t *tale) { t.strike("wipe", "w1", 1, 2) }},
 		{"a wipe undone by a rollback", "", "", tale{}, func(t *tale) {
 			t.strike("wipe", "w3", 1, 2)
-			t.strike("rollback", "w3", 3, 4)
+			t.rollBack("w3", 3, 4, 5)
 			t.Releases[8].Witnesses = []byte{15}
 		}},
-		{"a sit-out before a rollback", OneStatement, "statement 9, while", tale{}, func(t *tale) { t.strike("wipe", "w1", 1, 2); t.strike("rollback", "w1", 20, 21) }},
+		{"a rollback into a sit-out", OneStatement, "statement 29, while", tale{}, func(t *tale) { t.strike("wipe", "w1", 1, 2); t.rollBack("w1", 8, 9, 3) }},
+		{"a sit-out before a rollback", OneStatement, "statement 9, while", tale{}, func(t *tale) { t.strike("wipe", "w1", 1, 2); t.rollBack("w1", 20, 21, 25) }},
 		{"a whole sit-out", "", "", tale{}, func(t *tale) {
 			t.strike("wipe", "w3", 1, 2)
 			t.Releases[29].Witnesses = []byte{15}
@@ -77,6 +78,7 @@ func TestPlanted(t *testing.T) {
 		{"a key refused", "", "", tale{}, func(t *tale) { t.afterthought("remove guest.", 409, "") }},
 		{"no margin", Durable, `"c9" was acknowledged`, tale{}, func(t *tale) { t.strike("kill", "r2", 5, 10) }},
 		{"no margin for the lab", Durable, `"m9" was acknowledged`, tale{}, func(t *tale) { t.strike("cut", "r2", 5, 10) }},
+		{"no margin as a cut ends", Durable, `"c9" was acknowledged`, tale{}, func(t *tale) { t.strike("cut", "r2", 5, 9) }},
 		{"a margin", "", "", tale{}, func(t *tale) { t.Run.Replicas = 5; t.strike("kill", "r2", 5, 10) }},
 		{"a signer forgets", Durable, "with 404", tale{}, func(t *tale) { t.serve("w2", "/certificate/3", 20, 404, nil) }},
 		{"a signer is cut off", "", "", tale{}, func(t *tale) {

@@ -10,9 +10,8 @@ import (
 // This file checks what nodes must refrain from during a fault, and after one.
 
 const (
-	onset = 2 * second // how long the lab may take to bring a fault about
-	// On real machines, the end that is written down is the latest that it can have been.
-	undoing = 300
+	onset   = 2 * second // how long the lab may take to bring a fault about
+	copying = second     // how far from its age the lab may copy a folder for a rollback
 )
 
 // checkMargin requires that a change is acknowledged ahead of its publication only
@@ -21,8 +20,10 @@ func (c *checker) checkMargin(key string, sent, acked int64, number uint64) {
 	away := 0
 	for r := range c.Run.Replicas {
 		if slices.ContainsFunc(c.faultsOf[fmt.Sprint("r", r)], func(f Fault) bool {
-			silences := f.stops() || f.Do == "cut" && 2*len(f.Victims) < c.Run.Replicas
-			return silences && f.throughout(sent, acked+undoing)
+			if f.Do == "cut" {
+				return 2*len(f.Victims) < c.Run.Replicas && f.throughout(sent, acked+c.HealedEarly)
+			}
+			return f.stops() && f.throughout(sent, acked)
 		}) {
 			away++
 		}
@@ -57,7 +58,7 @@ func (c *checker) checkAbstentions(byNumber map[uint64][]Release) {
 				if f.Do == "disk_full" && !again {
 					c.require("pieces held against a full disk", outside, Durable, "%s signed statement %d despite its full disk", victim, r.Number)
 				}
-				if f.Do == "wipe" && !c.rolledBack(victim, f.From, r.Time+freshness) {
+				if f.Do == "wipe" && !c.unwiped(victim, f.From, r.Time+freshness) {
 					c.require("pieces held against a sit-out", r.Number > barred, OneStatement, "%s signed statement %d, while it had to sit out", victim, r.Number)
 				}
 			}
@@ -65,10 +66,12 @@ func (c *checker) checkAbstentions(byNumber map[uint64][]Release) {
 	}
 }
 
-// rolledBack reports whether a node got an old disk in that time. One from before a
-// wipe has a signing record, and knows of no sit-out: limit L1.
-func (c *checker) rolledBack(node string, from, until int64) bool {
-	return slices.ContainsFunc(c.faultsOf[node], func(f Fault) bool { return f.Do == "rollback" && f.during(from, until) })
+// unwiped reports whether, by some time, a node had come back with a disk from before
+// its wipe. That disk has a signing record, and knows of no sit-out: limit L1.
+func (c *checker) unwiped(node string, wiped, by int64) bool {
+	return slices.ContainsFunc(c.faultsOf[node], func(f Fault) bool {
+		return f.Do == "rollback" && f.From-f.Age-copying < wiped && wiped < f.From && f.Until != 0 && f.Until <= by
+	})
 }
 
 // barred returns the last number that a witness may not sign, if the fault wiped it:

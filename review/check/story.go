@@ -17,6 +17,8 @@ type Story struct {
 	Exchanges []record.Exchange
 	Releases  []Release
 	Audited   bool // the releases are all that there were
+	// HealedEarly is how long before its written end a cut may have been over.
+	HealedEarly int64
 
 	// The rest is from the lab's history, whose package documents it.
 	Run         Run
@@ -56,6 +58,7 @@ type Fault struct {
 	From    int64 `json:"from_ms"`
 	Until   int64 `json:"until_ms"`
 	Offset  int64 `json:"offset_ms"`
+	Age     int64 `json:"age_ms"`
 }
 
 // A Tick is a moment at which a statement was due, with its marker's key.

@@ -186,6 +186,11 @@ func (t *tale) strike(do, victim string, from, until int) {
 	t.Faults = append(t.Faults, Fault{Do: do, Victims: []string{victim}, From: at(from), Until: at(until)})
 }
 
+func (t *tale) rollBack(victim string, from, until int, seconds int64) {
+	t.strike("rollback", victim, from, until)
+	t.Faults[len(t.Faults)-1].Age = seconds * second
+}
+
 func (t *tale) lookUp(when, n int, answer string) {
 	r := t.Reads[n-1]
 	r.Kind, r.Client, r.Began, r.At = "lookup", "resolver", at(when)+300, at(when)+400
