@@ -224,6 +224,11 @@ none was overrun. The cause was not found. That is delay on top of the scenario'
 - In the two histories with power cuts, 137 acknowledgements seemed to come while a replica was cut off. All fell in the last 0.2 s of a cut as written down, and
   those ends were written 0.3 s late, to allow for the plan's timing. The replica that was cut off gave some of them itself. The check now leaves out those 0.3 s.
 
+Another reviewer found that both alarms were false and hid no bug, but that both replacements excused too much: any rollback, and the last 0.3 s of any replica's absence in any run.
+Now only a disk from before the wipe ends a sit-out, and the 0.3 s applies only to cuts, when `--healed-early 300ms` asks for it; the twenty runs above and the three real histories that were checked again
+keep their verdicts (histories did not have a rollback's age, so it was copied from the scenario for `outage-with-amnesia`). A new history of `e185223`, with 112 power cuts, passes with that flag at
+255 / 465 / 1,110 over 502 covered ticks, and without it has 77 of the same alarms, all after the time at which the plan healed the cut.
+
 **The last review's own changes are sound.** With its eight fixes taken out, each of its eight tests for them fails. Its change to the simulator's network only
 makes runs harder: half the window, and a restarted replica is not heard for a round trip. That round trip is never lost, though a real one can be.
 
