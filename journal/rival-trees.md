@@ -10,8 +10,7 @@ second a level and adopts the children of the dead between rounds. All can be pl
 
 These are from **the simulator**, at 2,000 witnesses on `cities.csv`, one run each at `13bf975`. Every node has a processor
 of its own there, as in the world and unlike in the lab. Its CPU figures are a model, and two to four times too low.
-`steady` ran for 60 s, and `bursts` for 45 s, which takes in its first burst only. The rivals have not been compared with
-real processes.
+`steady` ran for 60 s, and `bursts` for 45 s, which takes in its first burst only.
 
 Wait in ms, as p50 / p99 / worst:
 
@@ -48,7 +47,25 @@ and `bursts` were not played again.
 | three relays | 246 / 264 / 264 | 344 / 514 / 667 | 372 / 810 / 813 | 482 | 33 | 8.1 | 2.50 |
 
 One relay has caught up in the tail, and is now only 11 ms slower on an ordinary day, for 8% less of a witness's CPU. That makes it
-a closer rival than the choice below says. We have kept two, since one run each cannot part them and processes have only been run with two.
+a closer rival than the choice below says.
+
+### With real processes
+
+At `e185223`, 2,000 processes, one run each of the start of each scenario: 25 s of `steady`, 55 of `quarter` (two of its four faults), 50 of
+`liars` (two lies) and 45 of `bursts` (one batch). For two relays these are the same ticks of longer runs. The host stole up to 7% in
+some, and the switch was late whenever the leader asked everyone, which is hard on the star. Wait in ms, as p50 / worst:
+
+| tree | `steady` | `quarter` | `liars` | `bursts` | in `steady`: leader, KiB | leader, ms | witness, KiB | witness, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| CoSi | 2,136 / 2,341 | 2,488 / never | never | 2,203 / 15,776 | 247 | 279 | 3.9 | 4.7 |
+| star | 285 / 735 | 364 / 639 | 343 / 694 | 687 / 797 | 11,200 | 239 | 0.6 | 3.8 |
+| one relay | 267 / 292 | 329 / 726 | 300 / 882 | 358 / 813 | 415 | 136 | 3.2 | 3.6 |
+| **two relays** | 257 / 388 | 329 / 522 | 315 / 760 | 348 / 615 | 793 | 130 | 6.2 | 3.7 |
+| three relays | 257 / 283 | 339 / 516 | 333 / 840 | 342 / 461 | 581 | 106 | 7.6 | 3.7 |
+
+CoSi had 26, 42 and 8 late ticks in the last three, and the others none. One relay has the worst tail in all three scenarios with faults, as in
+the first simulation. Three is level with two, and ahead in `bursts`, where a witness then sends 41 KiB a statement against one relay's 24.
+One short run each cannot part two from three, and all the long runs were made with two.
 
 ## The choice: two
 

@@ -126,8 +126,8 @@ Twenty times the witnesses cost the leader 5.9 times the messages. The square ro
 
 ## Seeds played
 
-**Seeds 1 to 100,000 pass at 8a8089f.** They took 7 min 26 s on 32 shared cores, and published 4,143,159 statements.
-Thirty witnesses in all came under the known limit for old disks. On the way there:
+**Seeds 1 to 100,000 pass at e185223.** They took 14 min 30 s on 32 cores, and published 5,652,461 statements.
+Fifty-two witnesses in all came under the known limit for old disks. On the way there:
 
 | seeds | commit | failed |
 | --- | --- | --- |
@@ -143,7 +143,9 @@ Thirty witnesses in all came under the known limit for old disks. On the way the
 | 20,584 from 54,001 | a376171 | 1 |
 | 37,949 from 74,001, going on from 1 | fe706db | 3, of two causes |
 | 72,008 from 1 | 63e4639 | 1, the test's fault |
-| **1 to 100,000** | **8a8089f** | **0** |
+| 1 to 100,000 | 8a8089f | 0 |
+| 1 to 12,000, after the transport, the tree and Raft had changed | e79288c | 1: a new leader dropped a certificate that it was shown, and then waited for it (6597) |
+| **1 to 100,000** | **e185223** | **0** |
 
 A clean pass does not show that no bug is left. Four turned up in the 83,456 runs from 65bf1c6 to fe706db, and most of the
 last pass repeats storms that had already been played and mended. Other seeds, or any change of timing, may find more.

@@ -1,52 +1,58 @@
 # Where the time goes
 
-The state of the main job: every full-size run since the tree took its present form, against what we set out to reach.
-The lab ran on 32 virtual cores with the real root zone and `cities.csv`. **Q** is a machine that ran nothing else; **D**
-is a developer's machine, from which the host stole about 5%, with the independent recorder attached. We meant to take
-the worst of three runs of each scenario on the last commit, and have not: most have one or two, on neighbouring commits.
-Runs made while tuning, many of them far worse, are in [the entry on overload](overload-must-not-feed-itself.md).
+The state of the main job, at `e185223`; the product's code has changed only in comments since. [The first results](the-first-results.md)
+and [the baseline](baseline.md) show where we came from.
+
+The lab ran on 32 virtual cores with the real root zone and `cities.csv`. Every full run of that code is here, and none was repeated for
+a better result. The first two columns are from machines that ran nothing else. The third is too for `steady`, `five-relays` and `ten-hertz`,
+and for the rest it is from a developer's machine, with [the independent recorder](independent-review.md) attached.
 
 ## Waits
 
-In ms. The aim is always no late tick and no violation.
+As p50 / p99 / worst, in ms. **No run had a late tick, a violation or a crash.**
 
-| scenario | commit | on | p50 / p99 / worst | floor | late | aim | |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| `steady` | `b6e21ce` | Q | 270 / 368 / 388 | 177 | 0 | p50 ≤ 283, p99 ≤ 354 | p99 missed by 14 |
-| `five-relays` | `a376171` | Q | 261 / 308 / 312 | 171 | 0 | p50 ≤ 274, p99 ≤ 342 | met |
-| `quarter` | `bc725ca` | Q | 412 / 1,247 / 1,256 | 263 | 0 | p50 ≤ 421, worst ≤ 1,000 | worst missed by 256 |
-| | `b6e21ce` | Q | 369 / 914 / 956 | 263 | 0 | | met |
-| `liars` | `bc725ca` | Q | 412 / 1,365 / 1,445 | 272 | 0 | p99 ≤ 1,200 | missed by 165 |
-| | `a376171` | Q | 425 / 2,160 / 2,314 | 272 | 0 | | missed by 960 |
-| `failover` | `a376171` | Q | 331 / 957 / 1,130 | 231 | 0 | worst ≤ 2,000 | met |
-| | `e24d999` | D | 336 / 964 / 1,047 | 228 | 0 | | met |
-| `amnesia` | `a376171` | Q | 322 / 1,030 / 1,590 | 237 | 0 | p99 ≤ 711 | missed by 319 |
-| | `e24d999` | D | 329 / 653 / 714 | 237 | 0 | | met |
-| `ten-hertz` | `bc725ca` | Q | 524 / 933 / 1,055 | 171 | 0 | p99 ≤ 513 | missed by 420 |
-| | `b6e21ce` | Q | 294 / 506 / 719 | 171 | 0 | | met |
-| `lying-authority` | `a376171` | Q | 264 / 914 / 914 | 161 | 0 | | |
-| | `e24d999` | D | 282 / 599 / 599 | 161 | 0 | | |
-| `outage` | `a376171` | Q | 327 / 3,630 / 3,630 | 161 | **5** | | **failed** |
-| | `e24d999` | D | 382 / 4,626 / 4,626 | 161 | **4** | | **failed** |
-| | `26b6e2a` | D | 276 / 1,501 / 1,501 | 154 | 0 | | passed, after a fix |
-| `bursts` | `bc725ca` | Q | 1,842 / never / never | 171 | **49** | p99 ≤ 513, batches ≤ 10 s | **failed**; batches 9.8 s, 46 s, never |
-| | `b6e21ce` | Q | 445 / 5,081 / 5,639 | 171 | **6** | | **failed**; batches 7.4 s, 40 s, never |
-| | `7387cfb` | D | 473 / 7,000 / 13,777 | 171 | **7** | | **failed**; batches 8.7 s, 23 s, 21 s |
-| with 1,000 | `b6e21ce` | Q | 325 / never / never | 174 | **28** | | **failed**; batches 4.7 s, 17 s, never |
+| scenario | floor | first | second | third |
+| --- | --- | --- | --- | --- |
+| `steady` | 177 | 263 / 357 / 439 | 262 / 291 / 305 |  |
+| `five-relays` | 171 | 259 / 309 / 581 | 274 / 373 / 387 |  |
+| `quarter` | 263 | 371 / 628 / 711 | 373 / 980 / 1,500 | 341 / 598 / 741 |
+| `liars` | 272 | 368 / 803 / 878 | 351 / 697 / 789 | 341 / 760 / 770 |
+| `failover` | 231 | 332 / 895 / 988 | 329 / 863 / 959 | 326 / 838 / 965 |
+| `bursts` | 171 | 376 / 1,558 / 1,592 | 353 / 473 / 692 | 348 / 576 / 615 |
+| `ten-hertz` | 171 | 282 / 385 / 656 | 287 / 391 / 641 |  |
+| `amnesia` | 237 | 291 / 449 / 539 | 306 / 541 / 589 | 301 / 403 / 460 |
+| `outage` | 161 | 254 / 367 / 367 | 252 / 324 / 324 | 254 / 285 / 285 |
+| `lying-authority` | 161 | 251 / 518 / 518 | 251 / 373 / 373 | 254 / 949 / 949 |
+| `smoke` | 160 | 335 / 664 / 664 | 303 / 658 / 658 |  |
 
-No run gave a wrong answer, and no node crashed. The runs of `bursts` before `7387cfb` also broke promise 3 as the checker reads it:
-acknowledged changes were still unpublished when the run ended. The switch was at most 12 ms late at p99, except in D's
-`lying-authority` (58 ms), but on Q its worst packet was up to a second late, and we do not know why.
+The worst run counts:
 
-Baseline and `e24d999` in turn on Q, `steady` for 30 s, three times each:
+| scenario | aim | |
+| --- | --- | --- |
+| `steady` | p50 ≤ 283, p99 ≤ 354 | p50 met. **p99 missed by 3** in one run |
+| `five-relays` | p50 ≤ 274, p99 ≤ 342 | p50 at the limit. **p99 missed by 31** in one run |
+| `quarter` | p50 ≤ 421, worst ≤ 1,000 | p50 met. **The worst missed by 500** in one run |
+| `liars` | p99 ≤ 1,200 | met |
+| `failover` | worst ≤ 2,000 | met |
+| `ten-hertz` | p99 ≤ 513 | met |
+| `amnesia` | p99 ≤ 711 | met |
+| `bursts` | p99 ≤ 513 | **missed by 1,045 and by 63**, and met once |
+| | batches ≤ 10 s | 140 kB in 4.4 s and 410 kB in 6.5 to 7.4 s. The one that changes 1,400 of the 1,438 delegations, 956 kB, took **11.8, 10.4** and 9.4 s |
 
-| | p50 | worst | witness, ms | leader, ms | leader, KiB |
-| --- | --- | --- | --- | --- | --- |
-| [baseline](baseline.md) | 401, 321, 327 | 745, 472, 478 | 9.6, 8.1, 8.3 | 792, 853, 821 | 2,034, 2,829, 2,625 |
-| `e24d999` | 264, 259, 262 | 381, 328, 337 | 4.7, 4.3, 4.4 | 226, 172, 185 | 676, 341, 370 |
+In `outage`, publishing resumed at most 306 ms after the outage ended.
 
-Each commit brought its own lab, and the later lab's switch is more punctual (0.5 against 2 to 3 ms late at p99), so a few
-milliseconds of that gain are the instrument's.
+| a statement in `steady` | aim | measured |
+| --- | --- | --- |
+| a witness's CPU | 4 ms | 3.8 to 3.9 |
+| what it sends | 16 KiB | 6.2 |
+| its memory | 12 MiB | 9.5 |
+| the leader's CPU | 60 ms | **99 to 112** |
+| what it sends | 1 MiB | 0.43 |
+
+A client [verifies in 1.3 ms](what-a-certificate-costs-to-check.md). [Memory and start-up are flat](a-ledger-that-opens-in-constant-time.md#the-same-for-whole-processes)
+over 100,000 statements, but for 2 MiB on a replica. Growth has [its own page](../docs/growth/README.md), and [the rivals](rival-trees.md) theirs.
+A statement's cost [follows its changes and not the zone](the-first-results.md#what-is-missed-and-why).
+
 
 ## An ordinary statement
 
@@ -56,48 +62,41 @@ The leader's `/status` splits each wait. Of about 260 ms, with a floor of 177:
 | --- | --- |
 | Raft commits the statement | 15 |
 | the floor | 177 |
-| jitter on four hops, the detour through a relay, and 2,000 witnesses queueing for 30 cores and one disk | about 40 |
-| Raft commits the certificate while three witnesses store it | 17 |
-| the client, which may be in another city, fetches and verifies | about 10 |
+| jitter on four hops, the detour through a relay, and 2,000 witnesses queueing for 30 cores and one disk | about 45 |
+| Raft commits the certificate while three witnesses store it | 18 |
+| the client fetches and verifies | about 5 |
 
 ## What is missed, and why
 
-Much of it has one cause. The machine can give 2,000 witnesses about three statements a second, and anything else
-that they do comes out of the same 32 cores, which behave like 16 when all are busy. The simulator gives each node its
-own processor, and [there](rival-trees.md) `quarter` and `liars` meet their aims. So did the faults of `quarter`'s kind on
-[100 real machines](../docs/real-machines.md). That explains the misses. It does not excuse them: the aims were set for this lab.
+**The tails follow the host.** These are virtual machines, whose host reports how long their processors were kept waiting. Each run with a
+missed tail was in a stretch when that was high. That is a correlation, over few runs:
 
-- **`quarter`, `amnesia`:** the worst ticks come not when witnesses die but when hundreds start again. Each replays its
-  zone, samples 32 peers and shakes hands with about a dozen, while the rest must all sign.
-- **`liars`:** the worst ticks come when 500 liars, shut out for garbage, all shake hands again, and during the flood,
-  which they pay for on the same cores.
-- **`outage`:** recovery from the cut is on time. After the restart of everything, opening 2,000 ledgers is a third
-  of the first eight seconds. The late ticks came after that, when a backlog of 50 KB went out as a batch. With small
-  backlogs left to the proposals, the one run since was on time, and published 6.2 s after the restart.
-- **`ten-hertz`:** 500 witnesses at 3.5 ms, ten times a second, are 18 cores before any queueing. About half is BLS.
-- **`bursts`:** 50 changes a second are 16 KB a statement, and take two thirds of the machine before any burst.
-  [A batch](spreading-a-batch.md) then competes for the rest. A batch that rewrites the whole root zone was not tried at 2,000.
-  We blamed the machine for all of this, until the run with 1,000 witnesses failed on a machine that was three quarters
-  idle. **That was a bug.** Replicas asked each other for 24 chunks at a time, the transport puts together eight messages
-  at a time, and jitter interleaved them so that few were ever whole. A leader could lack an acknowledged batch for half a
-  minute, and no change may overtake one whose names it does not know. With six at a time, acknowledging 1 MB went from
-  4.1 to 0.56 s. The simulator does not model fragments, and could not have found it. Since that fix every change is
-  published, but the ticks from 76 to 82 s, as the 1 MB batch came out, were still late. We have not found out why.
-- **A witness's CPU** is 4.5 ms in `steady`, against 4. About half is checking the certificate and signing.
-- **The leader's CPU** is 210 ms against 60. In a profile a quarter was Go's scheduler waking for single packets, and
-  nearly a fifth sending them. It also serves readers and takes changes. On a machine of its own it used 102 ms.
+| | kept waiting, s | p99 or worst | kept waiting, s | p99 or worst |
+| --- | --- | --- | --- | --- |
+| `steady` | 36 | 357 | 3 | 291 |
+| `bursts` (with `amnesia`) | 32 | 1,558 | 4 | 473 |
+| `quarter` and `five-relays` | 178 | 1,500 and 373 | 143 | 711 and 309 |
 
-Met: a witness sends 6 KiB of 16 and takes 10.8 MiB of 12; the leader sends under 0.5 MiB of 1; a client
-[verifies in 1.3 ms](what-a-certificate-costs-to-check.md) of 2.
+It is still our miss: the margin is too thin for a machine that has a bad second. With a third of the processors stolen, a run
+of `bursts` an hour before this commit published next to nothing.
 
-A statement's cost follows its changes and not the zone. With 30 witnesses for 60 s, a zone of 1,400 delegations cost a
-witness 6.57 ms a statement, and one of 100,000 cost 6.72 ms; the waits were 300 and 302 ms. Growth in witnesses has been
-measured only [in the simulator](simulator.md#growth). Memory and start-up over 100,000 statements are
-[with the ledger](a-ledger-that-opens-in-constant-time.md#the-same-for-whole-processes).
+- **`quarter`:** the tick of 1,500 ms came a second after 500 witnesses were started together.
+- **`bursts`:** 50 changes a second take 40% of the machine, and [a megabyte takes 200 s of processor time](spreading-a-batch.md#what-it-costs)
+  more. That is nine seconds of all that is left. The slow ticks of the first run were at 67 to 71 s, when most witnesses were
+  finishing the batch. With [fewer at a time](spreading-a-batch.md) the ticks stay under 450 ms and the batch takes 14 s.
+- **The leader's CPU** hardly depends on the witnesses: with 250 it is 99 ms. In a profile of 25 s, the protocol's own thread was 0.85 s, of which
+  pairings were 0.13. Reading packets was 0.82, Go's scheduler 0.57 and HTTP 0.26. It is woken hundreds of times a second, by
+  lookups, Raft and reports, and [each time costs](what-a-packet-costs.md) more than the work. On a machine of its own it used 78 ms.
+- **The instrument.** In runs in which the leader often asks everyone (`quarter`, `liars`, `failover`, `lying-authority`), the switch delivered its
+  slowest 1% of packets 70 to 180 ms late, against 1 ms in `steady`. We have not found out why. It only adds to the waits, so those tails are
+  pessimistic, by an amount that we do not know.
+
+Three cases outside the public scenarios still break the promise of 3 s: [every replica slowed to the limit](replicas-on-long-and-lossy-paths.md#what-is-still-late),
+and [a busy zone with every witness so slowed, or a leader on 100 Mbit/s that loses its relays](loss-is-not-slowness.md#what-is-still-late).
 
 ## What to try next
 
-1. Save the snapshot after a large statement, so that a start loads it (11 ms) and does not replay it (about 28 ms).
-2. Resume sessions after a restart, or let more of the start-up go as signed packets. A handshake costs as much as a statement.
-3. Read and write the socket in batches, at the leader and the relays.
-4. Pace direct asks by the leader's link, and keep proposals small while the network is rough: see [what is still late](loss-is-not-slowness.md#what-is-still-late).
+1. Pace the leader's direct asks by what its link passes. That is the third of those cases, and may be the switch's lateness too.
+2. Let the protocol's thread read the socket itself. Handing each message over costs the leader a wake-up.
+3. Send a busy zone's changes down the tree in the lull before their tick. Proposals would be small again, which is the second case.
+4. Three relays a group, which did best with real processes in `quarter` and `bursts`, in one short run each.
