@@ -53,6 +53,13 @@ A client [verifies in 1.3 ms](what-a-certificate-costs-to-check.md). [Memory and
 over 100,000 statements, but for 2 MiB on a replica. Growth has [its own page](../docs/growth/README.md), and [the rivals](rival-trees.md) theirs.
 A statement's cost [follows its changes and not the zone](the-first-results.md#what-is-missed-and-why).
 
+The baseline and the final code in turn, `steady` for 30 s, three times each. The host was busier than in the runs above, and the new
+code's figures show it too. Each commit brought its own lab.
+
+| | p50 | worst | witness, ms | leader, ms | leader, KiB | leader, MiB of memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| `947d9cb` | 407, 994, 332 | 1,324, 2,610, 641 | 9.0, 12.1, 8.8 | 744, 1,314, 833 | 1,919, 5,057, 2,586 | 300 to 320 |
+| now | 277, 286, 272 | 385, 378, 390 | 4.6, 4.6, 4.2 | 175, 167, 137 | 602, 462, 444 | 32 to 33 |
 
 ## An ordinary statement
 
@@ -78,12 +85,12 @@ missed tail was in a stretch when that was high. That is a correlation, over few
 | `quarter` and `five-relays` | 178 | 1,500 and 373 | 143 | 711 and 309 |
 
 It is still our miss: the margin is too thin for a machine that has a bad second. With a third of the processors stolen, a run
-of `bursts` an hour before this commit published next to nothing.
+of `bursts` shortly before this commit published next to nothing.
 
 - **`quarter`:** the tick of 1,500 ms came a second after 500 witnesses were started together.
 - **`bursts`:** 50 changes a second take 40% of the machine, and [a megabyte takes 200 s of processor time](spreading-a-batch.md#what-it-costs)
-  more. That is nine seconds of all that is left. The slow ticks of the first run were at 67 to 71 s, when most witnesses were
-  finishing the batch. With [fewer at a time](spreading-a-batch.md) the ticks stay under 450 ms and the batch takes 14 s.
+  more. That is about ten seconds of all that is left. The slow ticks of the first run were the batch's last five.
+  With [fewer at a time](spreading-a-batch.md) the ticks stay under 450 ms and the batch takes 14 s.
 - **The leader's CPU** hardly depends on the witnesses: with 250 it is 99 ms. In a profile of 25 s, the protocol's own thread was 0.85 s, of which
   pairings were 0.13. Reading packets was 0.82, Go's scheduler 0.57 and HTTP 0.26. It is woken hundreds of times a second, by
   lookups, Raft and reports, and [each time costs](what-a-packet-costs.md) more than the work. On a machine of its own it used 78 ms.
@@ -93,6 +100,20 @@ of `bursts` an hour before this commit published next to nothing.
 
 Three cases outside the public scenarios still break the promise of 3 s: [every replica slowed to the limit](replicas-on-long-and-lossy-paths.md#what-is-still-late),
 and [a busy zone with every witness so slowed, or a leader on 100 Mbit/s that loses its relays](loss-is-not-slowness.md#what-is-still-late).
+
+## On the way
+
+Runs between `12ef3dc` and `e185223` on machines that ran nothing else. At `ce4ec54` the switch was late in all of them.
+
+| commit | what had changed | |
+| --- | --- | --- |
+| `ce4ec54` | [no connections](no-connections.md), batches prepared ahead | `steady` 264 / 495 (40 s); `quarter` 348 / 652 / 665; `liars` 346 / 915 / 923; `bursts` 413 / 896 / 1,037, and 13.6 s |
+| `c6abfb4` | a punctual switch; every witness supplies batches | `steady` 260 / 320 (60 s); `amnesia` 304 / 498 / 585; `ten-hertz` 277 / 386 / 652; `bursts` 421 / 1,023 / 1,594, and 13.0 s |
+| `e79288c` | Raft syncs in the background; stand-ins within the round; a smaller heap | `steady` 264 / 355 (35 s); `outage` 271 / 345; `failover` 332 / 876 / 953; `bursts` 374 / 580 / 659 and 349 / 459 / 459, and 10.5 and 12.4 s |
+
+Runs of `bursts` on the developer's machine in that time, beside compilers and simulations, collapsed four times out of six, with dozens of
+late ticks. They found two real faults: a leader that took its own full link for a lossy network, and sent 70 MB a statement, and Raft's syncs on the
+leader's only thread. We also lost time tuning against them, when the cause was a busy host.
 
 ## What to try next
 
