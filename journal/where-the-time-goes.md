@@ -13,13 +13,13 @@ As p50 / p99 / worst, in ms. **No run had a late tick, a violation or a crash.**
 
 | scenario | floor | first | second | third |
 | --- | --- | --- | --- | --- |
-| `steady` | 177 | 263 / 357 / 439 | 262 / 291 / 305 |  |
-| `five-relays` | 171 | 259 / 309 / 581 | 274 / 373 / 387 |  |
+| `steady` | 177 | 263 / 357 / 439 | 262 / 291 / 305 | 261 / 306 / 332 |
+| `five-relays` | 171 | 259 / 309 / 581 | 274 / 373 / 387 | 261 / 314 / 323 |
 | `quarter` | 263 | 371 / 628 / 711 | 373 / 980 / 1,500 | 341 / 598 / 741 |
 | `liars` | 272 | 368 / 803 / 878 | 351 / 697 / 789 | 341 / 760 / 770 |
 | `failover` | 231 | 332 / 895 / 988 | 329 / 863 / 959 | 326 / 838 / 965 |
 | `bursts` | 171 | 376 / 1,558 / 1,592 | 353 / 473 / 692 | 348 / 576 / 615 |
-| `ten-hertz` | 171 | 282 / 385 / 656 | 287 / 391 / 641 |  |
+| `ten-hertz` | 171 | 282 / 385 / 656 | 287 / 391 / 641 | 291 / 392 / 619 |
 | `amnesia` | 237 | 291 / 449 / 539 | 306 / 541 / 589 | 301 / 403 / 460 |
 | `outage` | 161 | 254 / 367 / 367 | 252 / 324 / 324 | 254 / 285 / 285 |
 | `lying-authority` | 161 | 251 / 518 / 518 | 251 / 373 / 373 | 254 / 949 / 949 |
@@ -46,7 +46,7 @@ In `outage`, publishing resumed at most 306 ms after the outage ended.
 | a witness's CPU | 4 ms | 3.8 to 3.9 |
 | what it sends | 16 KiB | 6.2 |
 | its memory | 12 MiB | 9.5 |
-| the leader's CPU | 60 ms | **99 to 112** |
+| the leader's CPU | 60 ms | **98 to 112** |
 | what it sends | 1 MiB | 0.43 |
 
 A client [verifies in 1.3 ms](what-a-certificate-costs-to-check.md). [Memory and start-up are flat](a-ledger-that-opens-in-constant-time.md#the-same-for-whole-processes)
