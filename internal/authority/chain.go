@@ -53,6 +53,21 @@ func (c *chain) link(number uint64) *link {
 	return c.links[number-c.head.Number-1]
 }
 
+// linkAt returns the link that a stamp or a certificate of that checkpoint is for, if any.
+func (c *chain) linkAt(checkpoint cosign.Checkpoint) *link {
+	if l := c.link(checkpoint.Number); l != nil && l.tip.Checkpoint == checkpoint {
+		return l
+	}
+	return nil
+}
+
+// keep gives a verified certificate to its link, unless there is none or it has one.
+func (c *chain) keep(certificate *cosign.Certificate) {
+	if l := c.linkAt(certificate.Checkpoint); l != nil && l.certificate == nil {
+		l.certificate = certificate
+	}
+}
+
 // stalledFor returns how long the oldest statement has waited for its certificate.
 func (r *Replica) stalledFor() time.Duration {
 	if len(r.links) == 0 {
@@ -268,8 +283,8 @@ func (r *Replica) onCertificate(from core.Peer, data []byte) {
 		r.catchup.Hint(claim.Number, from) // it may be of a later roster
 		return
 	}
-	l := r.link(c.Number)
-	ours := l != nil && l.tip.Checkpoint == c.Checkpoint
+	l := r.linkAt(c.Checkpoint)
+	ours := l != nil
 	if from.IsReplica() && ours {
 		// A replica sends only what it has verified and released, and the pairing
 		// would add to every client's wait.
@@ -284,7 +299,7 @@ func (r *Replica) onCertificate(from core.Peer, data []byte) {
 	if r.env.Crypto.CheckCertificate(r.head.Roster, c) != nil {
 		r.mute(from)
 	} else if ours && l == r.links[0] && r.reign != nil {
-		l.certificate = c
+		r.keep(c)
 	} else {
 		r.known = c.Number
 		r.catchup.Reach(c.Number, from)

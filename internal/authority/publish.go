@@ -89,7 +89,7 @@ func (r *Replica) proposal(key *cosign.AuthorityKey, l *link, time int64) *wire.
 // publish turns aggregates into certificates, and releases those strictly in order.
 func (r *Replica) publish() {
 	for _, result := range r.root.Finished() {
-		if l := r.link(result.Stamp.Number); l != nil && l.certificate == nil && l.tip.Checkpoint == result.Stamp.Checkpoint {
+		if l := r.linkAt(result.Stamp.Checkpoint); l != nil && l.certificate == nil {
 			l.certificate = r.keyFor(r.head.Roster).Certify(r.head.Roster, &result.Stamp, result.Aggregate)
 			l.signed = r.env.Clock.Wall()
 			r.reign.signed, r.reign.caution = r.now, max(r.reign.caution-2, 0)

@@ -111,9 +111,7 @@ func (r *Replica) onPending(from core.Peer, m *wire.Pending) {
 		}
 		if r.env.Crypto.CheckCertificate(q.roster, c) == nil {
 			// The inquiry cannot end below it, so it is kept: whoever showed it may yet lose it.
-			if l := r.link(c.Number); l != nil && l.tip.Checkpoint == c.Checkpoint && l.certificate == nil {
-				l.certificate = c
-			}
+			r.keep(c)
 			r.known = c.Number
 			r.catchup.Reach(c.Number, from)
 		}

@@ -70,16 +70,14 @@ func (p *peer) locate(address string, now time.Time) {
 		return
 	}
 	p.announced, p.resolved = address, time.Time{}
-	if addr, err := netip.ParseAddrPort(address); err == nil {
-		p.resolved = forever
-		p.moveTo(unmap(addr), now)
-	}
+	p.seekAtHome(now)
 }
 
-// seekAtHome is for a peer that has fallen silent at another address than it has
-// announced. After a restart it may be waiting there to be spoken to.
+// seekAtHome turns to the address that the peer has announced, unless that is a host
+// name. One that has fallen silent elsewhere may have restarted, and be waiting there.
 func (p *peer) seekAtHome(now time.Time) {
 	if addr, err := netip.ParseAddrPort(p.announced); err == nil {
+		p.resolved = forever
 		p.moveTo(unmap(addr), now)
 	}
 }

@@ -121,12 +121,16 @@ func (s sealed) open(buffer []byte, keys []sharedKey) ([]byte, keyPair) {
 // receiveSealed reports whether the packet was of a node that is admitted, and
 // whether the rest of its message is still on the way.
 func (t *Transport) receiveSealed(s sealed, from netip.AddrPort) (genuine, moreComing bool) {
+	var frame []byte
+	var key keyPair
 	take := func(p *peer) {
 		now := time.Now()
 		if genuine = true; now.Before(p.shutOutUntil) {
 			return
 		}
-		frame, key := s.open(t.scratch[:], p.sharedKeys())
+		if frame == nil {
+			frame, key = s.open(t.scratch[:], p.sharedKeys())
+		}
 		if genuine = frame != nil; genuine {
 			p.receive(s, frame, key, from, now)
 			moreComing = p.awaitsShards(frame)
@@ -140,7 +144,7 @@ func (t *Transport) receiveSealed(s sealed, from netip.AddrPort) (genuine, moreC
 	}
 	// A forgery must leave nothing behind.
 	name := core.Peer(s.sender)
-	if frame, _ := s.open(t.scratch[:], t.keyring.sharedWith(name)); frame != nil {
+	if frame, key = s.open(t.scratch[:], t.keyring.sharedWith(name)); frame != nil {
 		t.with(name, take)
 	}
 	return genuine, moreComing

@@ -38,9 +38,9 @@ type clockReading struct {
 	ahead time.Duration // of this witness's clock over the peer's
 }
 
-// everySecond does all that is not urgent. Ticks fall on whole seconds, so it
-// runs late in the second, when the statement is done and the next is not due.
-func (w *Witness) everySecond(now time.Time) time.Time {
+// doChores does all that is not urgent: every second, or every other while all is well. Ticks fall
+// on whole seconds, so it runs late in the second, when the statement is done and the next is not due.
+func (w *Witness) doChores(now time.Time) time.Time {
 	g := &w.gossip
 	if now.Before(g.next) {
 		return g.next

@@ -269,7 +269,7 @@ func (w *Witness) Wake() time.Time {
 	w.followHead()
 	w.review()
 	w.answerHolds()
-	next := core.Earliest(w.fillGap(now), w.startUp(now), w.everySecond(now), w.vetter.Wake(now))
+	next := core.Earliest(w.fillGap(now), w.startUp(now), w.doChores(now), w.vetter.Wake(now))
 	w.updateReadiness()
 	// The lines above may have given the parts new work, with new deadlines.
 	next = core.Earliest(next, w.catchup.Wake(), w.spread.Wake(), w.member.Wake())
