@@ -5,6 +5,7 @@ import (
 
 	"halden.example/halden/internal/config"
 	"halden.example/halden/internal/node"
+	"halden.example/halden/internal/procs"
 )
 
 var authorityCommand = &cobra.Command{
@@ -28,6 +29,7 @@ func init() {
 			return err
 		}
 		c.Rebuild = c.Rebuild || *rebuild
+		go procs.Ration(cmd.Context())
 		return node.RunReplica(cmd.Context(), c, node.Hooks{})
 	}
 	root.AddCommand(authorityCommand)

@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/authority/agenda"
 	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/ledger"
+	"halden.example/halden/internal/procs"
 	"halden.example/halden/internal/wire"
 )
 
@@ -184,7 +185,11 @@ func (r *Replica) extend(s *agenda.Statement) (*ledger.Tip, error) {
 }
 
 // excuse warns the followers before the leader works through so many bytes.
-func (r *Replica) excuse(size int) { r.log.Excuse(time.Duration(size) * 150 * time.Nanosecond) }
+func (r *Replica) excuse(size int) {
+	work := time.Duration(size) * 150 * time.Nanosecond
+	procs.Expect(work)
+	r.log.Excuse(work)
+}
 
 // noteHead catches up with the ledger, whoever has moved it.
 func (r *Replica) noteHead() {

@@ -13,6 +13,7 @@ import (
 	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/disk"
 	"halden.example/halden/internal/ledger"
+	"halden.example/halden/internal/procs"
 	"halden.example/halden/internal/spread"
 	"halden.example/halden/internal/wire"
 )
@@ -61,6 +62,7 @@ type work struct {
 func (s *shelf) store(it *item, on *ledger.Tip) {
 	w, file, data := new(work), it.file(), it.data
 	it.work = w
+	procs.Expect(procs.Heavy)
 	s.fs.Background(func() {
 		defer w.done.Store(true)
 		if w.durable = disk.WriteFile(s.fs, file, disk.Seal(shelfFormat, data)) == nil; w.durable {

@@ -4,8 +4,10 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/procs"
 )
 
 // Crypto is the costly arithmetic, for which the simulator may use a stand-in.
@@ -45,6 +47,7 @@ func (*BLS) Add(signatures []cosign.Signature) (cosign.Signature, error) {
 // Verify implements [Crypto]. A search for liars can mean a pairing for every
 // witness, so it uses all the processors that it is allowed.
 func (*BLS) Verify(r *cosign.Roster, message []byte, aggregates ...cosign.Aggregate) []bool {
+	procs.Expect(time.Duration(len(aggregates)) * time.Millisecond)
 	valid := make([]bool, len(aggregates))
 	var next atomic.Int64
 	work := func() {

@@ -9,6 +9,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/disk"
+	"halden.example/halden/internal/procs"
 	"halden.example/halden/internal/wire"
 	"halden.example/halden/snapshot"
 )
@@ -59,6 +60,7 @@ func (l *Ledger) saveIfDue() {
 		return
 	}
 	s := l.capture()
+	procs.Expect(procs.Heavy)
 	l.fsys.Background(func() {
 		defer l.saving.Unlock()
 		if err := l.save(s); err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/procs"
 	"halden.example/halden/internal/slack"
 	"halden.example/halden/internal/transport"
 )
@@ -45,6 +46,7 @@ func (d *driver) run(ctx context.Context) {
 		due := d.machine.Wake()
 		now := d.env.Clock.Now()
 		d.noteTurn(now.Sub(began), now)
+		procs.Turn(now)
 		timer.Reset(min(due.Sub(now), time.Hour))
 		slack.Shed()
 

@@ -28,6 +28,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/procs"
 	"halden.example/halden/internal/wire"
 )
 
@@ -143,6 +144,9 @@ func (t *Transport) Send(m wire.Message, to ...core.Peer) {
 	t.SendRaw(wire.LaneOf(m), data, to...)
 }
 
+// What a message takes for each peer, roughly.
+const sendCost, frameCost = 10 * time.Microsecond, 2 * time.Microsecond
+
 // SendRaw is Send for bytes that are already encoded.
 func (t *Transport) SendRaw(lane wire.Lane, data []byte, to ...core.Peer) {
 	now, buffer := time.Now(), new([]byte)
@@ -151,6 +155,7 @@ func (t *Transport) SendRaw(lane wire.Lane, data []byte, to ...core.Peer) {
 		defer buffers.Put(buffer)
 	}
 	frames := shardFrames(buffer, t.serial.Add(1), data, shardRoom(t.self), lane.Resent())
+	procs.Expect(time.Duration(len(to)) * (sendCost + time.Duration(len(frames))*frameCost))
 	for _, name := range to {
 		t.with(name, func(p *peer) { p.send(lane, frames, now) })
 	}

@@ -1,0 +1,93 @@
+package procs
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const ceiling = 3
+
+// narrowed runs Ration for the rest of a test, and returns once it has found a calm.
+func narrowed(t *testing.T) {
+	before := runtime.GOMAXPROCS(ceiling)
+	ctx, stop := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { Ration(ctx) })
+	t.Cleanup(func() {
+		stop()
+		running.Wait()
+		if n := runtime.GOMAXPROCS(before); n != ceiling {
+			t.Errorf("left with %d processors", n)
+		}
+	})
+	until(t, 1, idle)
+}
+
+func idle() { time.Sleep(10 * time.Millisecond) }
+
+func until(t *testing.T, processors int, meanwhile func()) {
+	t.Helper()
+	for began := time.Now(); runtime.GOMAXPROCS(0) != processors || narrow.Load() != (processors == 1); meanwhile() {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("%d processors, want %d", runtime.GOMAXPROCS(0), processors)
+		}
+	}
+}
+
+func TestOnlyHeavyWorkWidens(t *testing.T) {
+	narrowed(t)
+	for range 10 {
+		Expect(Heavy / 2)
+		Turn(time.Now())
+		idle()
+	}
+	if n := runtime.GOMAXPROCS(0); n != 1 {
+		t.Fatalf("light turns took %d processors", n)
+	}
+	Expect(Heavy / 2)
+	Expect(Heavy / 2)
+	until(t, ceiling, idle)
+	until(t, 1, idle)
+}
+
+func TestUnannouncedWorkWidens(t *testing.T) {
+	narrowed(t)
+	// The turns' clock moves only with the time used, so that a busy machine changes nothing.
+	var m meter
+	start := time.Now()
+	until(t, ceiling, func() {
+		m.share(start)
+		Turn(start.Add(m.used))
+	})
+}
+
+func TestFdatasyncOnOneProcessor(t *testing.T) {
+	narrowed(t)
+	f, err := os.Create(filepath.Join(t.TempDir(), "file"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	var all sync.WaitGroup
+	for range 4 {
+		all.Go(func() {
+			for range 10 {
+				f.WriteString("more")
+				if err := Fdatasync(int(f.Fd())); err != nil {
+					t.Error(err)
+				}
+				runtime.GC()
+			}
+		})
+	}
+	all.Wait()
+	if err := Fdatasync(-1); err != syscall.EBADF {
+		t.Errorf("syncing no file: %v", err)
+	}
+}
