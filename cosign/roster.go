@@ -144,13 +144,12 @@ func scanRoster(data []byte, witness func(*scanner) Witness) (*Roster, error) {
 	}
 	s := &scanner{rest: data}
 	s.expect(rosterHeader)
-	r := &Roster{data: data, id: sha256.Sum256(data)}
+	r := &Roster{data: data}
 	r.Origin = s.origin(s.field("origin"))
 	r.Generation = s.number(s.field("generation"), 1, maxNumber)
 	r.Authority = string(s.field("authority"))
 	r.authority = s.authority(r.Authority)
 	r.Threshold = int(s.number(s.field("threshold"), 1, MaxWitnesses))
-	r.cosigners = cosignersKey(r.Origin, r.id)
 
 	const shortestLine = 250
 	room := min(len(s.rest)/shortestLine, MaxWitnesses)
@@ -172,6 +171,9 @@ func scanRoster(data []byte, witness func(*scanner) Witness) (*Roster, error) {
 	if n := len(r.Witnesses); r.Threshold <= n/2 || r.Threshold > n {
 		return nil, fmt.Errorf("invalid roster: threshold %d must be more than half of its %d witnesses, and not more than all", r.Threshold, n)
 	}
+	// Last, since a witness finds out here that a batch of changes is no roster.
+	r.id = sha256.Sum256(data)
+	r.cosigners = cosignersKey(r.Origin, r.id)
 	return r, nil
 }
 
