@@ -5,14 +5,14 @@ package snapshot
 // not the snapshot, with which the result shares all that they do not touch;
 // nothing refers to the lists afterwards.
 func (s *Snapshot) Apply(lists ...[]byte) (*Snapshot, error) {
-	steps, err := plan(lists...)
+	script, steps, err := plan(lists...)
 	if err != nil {
 		return nil, err
 	}
 	if len(steps) == 0 {
 		return s, nil
 	}
-	a := newApplier(s, steps)
+	a := newApplier(s, script, steps)
 	if a.root = a.apply(s.root, 0, steps); a.blind {
 		return nil, errHidden
 	}
@@ -27,6 +27,7 @@ const manySteps = 128
 type applier struct {
 	Snapshot      // the result
 	blind    bool // it needed a subtree that a proof has hidden
+	script   script
 	runSize  int
 
 	// Scratch space, used again for each run.
@@ -35,11 +36,11 @@ type applier struct {
 	records    [2][]byte
 }
 
-func newApplier(s *Snapshot, steps []step) applier {
+func newApplier(s *Snapshot, c script, steps []step) applier {
 	if len(steps) <= fewEdits {
-		return applier{Snapshot: *s, runSize: editedRunSize}
+		return applier{Snapshot: *s, script: c, runSize: editedRunSize}
 	}
-	return applier{Snapshot: *s, runSize: runSize}
+	return applier{Snapshot: *s, script: c, runSize: runSize}
 }
 
 // result returns a copy, which lets go of the scratch space.
@@ -53,14 +54,16 @@ func (a *applier) apply(n *node, depth int, steps []step) *node {
 		a.blind = true
 		return n
 	case n.isBranch():
-		half := splitSteps(steps, depth)
+		// Both children are needed in the end. Read together, they cost one wait for memory.
+		before := [2]Hash{n.child[0].sum(), n.child[1].sum()}
+		half := a.script.split(steps, depth)
 		left, right := a.apply(n.child[0], depth+1, half[0]), a.apply(n.child[1], depth+1, half[1])
-		if n.child == [2]*node{left, right} {
+		if left.sum() == before[0] && right.sum() == before[1] {
 			return n
 		}
 		return a.join(left, right, depth)
-	case n == nil && len(steps) > manySteps && steps[0].key != steps[len(steps)-1].key:
-		half := splitSteps(steps, depth)
+	case n == nil && len(steps) > manySteps && steps[0].start != steps[len(steps)-1].start:
+		half := a.script.split(steps, depth)
 		return a.join(a.apply(nil, depth+1, half[0]), a.apply(nil, depth+1, half[1]), depth)
 	}
 	if next := build(a.merge(n, steps), depth, a.runSize); next.sum() != n.sum() {
@@ -80,7 +83,7 @@ func (a *applier) join(left, right *node, depth int) *node {
 		case n.isHidden() || n.isBranch():
 			return branch(left, right)
 		case n != nil:
-			size += len(n.run)
+			size += len(*n.run) // with its marks, which errs towards small runs
 		}
 	}
 	if size > editedRunSize && left != nil && right != nil {
@@ -89,7 +92,7 @@ func (a *applier) join(left, right *node, depth int) *node {
 	a.news = a.news[:0]
 	for _, n := range [2]*node{left, right} {
 		if n != nil {
-			a.news = appendEntries(a.news, n.run)
+			a.news = n.run.appendEntries(a.news)
 		}
 	}
 	return build(a.news, depth, a.runSize)
@@ -100,22 +103,23 @@ func (a *applier) join(left, right *node, depth int) *node {
 func (a *applier) merge(n *node, steps []step) []entry {
 	a.olds, a.news, a.edited = a.olds[:0], a.news[:0], a.edited[:0]
 	if n != nil {
-		a.olds = appendEntries(a.olds, n.run)
+		a.olds = n.run.appendEntries(a.olds)
 	}
 	olds := a.olds
 	for len(steps) > 0 {
-		k, name := &steps[0].key, steps[0].name()
-		for len(olds) > 0 && olds[0].key.compare(k) < 0 {
+		k := a.script.keyed(steps[0])
+		name := k.name()
+		for len(olds) > 0 && olds[0].compare(k) < 0 {
 			a.news, olds = append(a.news, olds[0]), olds[1:]
 		}
 		var records []byte
-		if len(olds) > 0 && olds[0].key.compare(k) == 0 {
+		if len(olds) > 0 && olds[0].compare(k) == 0 {
 			_, records, _ = nextEntry(olds[0].data)
 			a.names, a.size = a.names-1, a.size-len(olds[0].data)
 			olds = olds[1:]
 		}
-		for turn := 0; len(steps) > 0 && steps[0].key.compare(k) == 0; steps = steps[1:] {
-			for edits := steps[0].edits; len(edits) > 0; turn ^= 1 {
+		for turn := 0; len(steps) > 0 && a.script.keyed(steps[0]).compare(k) == 0; steps = steps[1:] {
+			for edits := a.script.edits(steps[0]); len(edits) > 0; turn ^= 1 {
 				var e rawEdit
 				edits = e.cut(edits, len(name))
 				a.records[turn] = e.apply(a.records[turn][:0], records)
@@ -125,7 +129,7 @@ func (a *applier) merge(n *node, steps []step) []entry {
 		if len(records) > 0 {
 			start := len(a.edited)
 			a.edited = appendBytes(append(a.edited, name...), records)
-			a.news = append(a.news, entry{*k, a.edited[start:]})
+			a.news = append(a.news, entry{k.start, a.edited[start:]})
 			a.names, a.size = a.names+1, a.size+len(a.edited)-start
 		}
 	}

@@ -105,7 +105,7 @@ func ParseChanges(data []byte) ([]Change, error) {
 	var changes []Change
 	err := scanChanges(data,
 		func(id [16]byte) { changes = append(changes, Change{ID: id}) },
-		func(e rawEdit, _ []byte) {
+		func(e rawEdit, _, _ int) {
 			last := &changes[len(changes)-1]
 			last.Edits = append(last.Edits, e.decode())
 		})
@@ -119,7 +119,7 @@ func ParseChanges(data []byte) ([]Change, error) {
 // their IDs, which is much cheaper.
 func ChangeIDs(data []byte) ([][16]byte, error) {
 	var ids [][16]byte
-	if err := scanChanges(data, func(id [16]byte) { ids = append(ids, id) }, func(rawEdit, []byte) {}); err != nil {
+	if err := scanChanges(data, func(id [16]byte) { ids = append(ids, id) }, func(rawEdit, int, int) {}); err != nil {
 		return nil, err
 	}
 	return ids, nil
@@ -139,17 +139,17 @@ func ParseEdits(data []byte) ([]Edit, error) {
 }
 
 // scanChanges checks a list of changes without allocating, and reports the
-// start of each change and each edit.
-func scanChanges(data []byte, begin func(id [16]byte), edit func(e rawEdit, encoded []byte)) error {
+// start of each change, and each edit with its place.
+func scanChanges(data []byte, begin func(id [16]byte), edit func(e rawEdit, from, to int)) error {
 	c := cursor{data: data}
 	for c.more() {
 		var id [16]byte
 		copy(id[:], c.take(len(id)))
 		begin(id)
 		for n := c.number(math.MaxUint32); n > 0 && c.err == nil; n-- {
-			rest := c.data
+			from := c.at
 			if e := c.edit(); c.err == nil {
-				edit(e, rest[:len(rest)-len(c.data)])
+				edit(e, from, c.at)
 			}
 		}
 	}

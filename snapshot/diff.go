@@ -27,8 +27,8 @@ func differences(a, b *node, yield func(Difference) bool) bool {
 	}
 	olds, news := a.entries(), b.entries()
 	for len(olds) > 0 || len(news) > 0 {
-		inOld := len(news) == 0 || len(olds) > 0 && olds[0].key.compare(&news[0].key) <= 0
-		inNew := !inOld || len(news) > 0 && olds[0].key == news[0].key
+		inOld := len(news) == 0 || len(olds) > 0 && olds[0].compare(news[0]) <= 0
+		inNew := !inOld || len(news) > 0 && olds[0].compare(news[0]) == 0
 		var name, old, next []byte
 		if inOld {
 			name, old, _ = nextEntry(olds[0].data)
@@ -46,8 +46,8 @@ func differences(a, b *node, yield func(Difference) bool) bool {
 }
 
 func (n *node) entries() (entries []entry) {
-	n.runs(func(run []byte) bool {
-		entries = appendEntries(entries, run)
+	n.runs(func(r *run) bool {
+		entries = r.appendEntries(entries)
 		return true
 	})
 	return entries

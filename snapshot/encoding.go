@@ -40,10 +40,11 @@ func writeWhole(w sink, n *node) {
 		writeWhole(w, n.child[0])
 		writeWhole(w, n.child[1])
 	default:
-		for _, b := range [4]byte{tagRun, byte(len(n.run) >> 16), byte(len(n.run) >> 8), byte(len(n.run))} {
+		entries := n.run.bytes()
+		for _, b := range [4]byte{tagRun, byte(len(entries) >> 16), byte(len(entries) >> 8), byte(len(entries))} {
 			w.WriteByte(b)
 		}
-		w.Write(n.run)
+		w.Write(entries)
 	}
 }
 
@@ -180,24 +181,26 @@ func (d *decoder) subtree(path key, depth int) *node {
 	return d.fail(errShape)
 }
 
-func (d *decoder) run(run []byte, path *key, depth int) *node {
-	for c := (cursor{data: run}); c.more() && d.err == nil; {
-		c.name()
+func (d *decoder) run(data []byte, path *key, depth int) *node {
+	d.entries = d.entries[:0]
+	for c := (cursor{data: data}); c.more() && d.err == nil; {
+		from := c.at
+		name := c.name()
 		if len(c.records(selection{})) == 0 {
 			c.fail(errShape)
 		}
 		d.fail(c.err)
+		d.entries = append(d.entries, entry{startOf(name), data[from:c.at]})
 	}
 	if d.err != nil {
 		return nil
 	}
-	d.entries = appendEntries(d.entries[:0], run)
 	for i := 1; i < len(d.entries); i++ {
-		if d.entries[i-1].key.compare(&d.entries[i].key) >= 0 {
+		if d.entries[i-1].compare(d.entries[i]) >= 0 {
 			return d.fail(errShape)
 		}
 	}
-	first, last := &d.entries[0].key, &d.entries[len(d.entries)-1].key
+	first, last := d.entries[0], d.entries[len(d.entries)-1]
 	for i := range depth {
 		if first.bit(i) != path.bit(i) || last.bit(i) != path.bit(i) {
 			return d.fail(errShape)

@@ -80,7 +80,7 @@ func (a *Assembler) Add(i int, part []byte) error {
 	for levels, _ := partDepth(len(a.have)); levels > 0 && n.isBranch(); levels-- {
 		n = n.child[i>>(levels-1)&1]
 	}
-	if !n.runs(func(run []byte) bool { return run != nil }) {
+	if !n.runs(func(r *run) bool { return r != nil }) {
 		return fmt.Errorf("bad part %d of a snapshot: %w", i, errHidden)
 	}
 	if !a.have[i] {

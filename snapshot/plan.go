@@ -2,78 +2,90 @@ package snapshot
 
 import (
 	"bytes"
+	"cmp"
 	"math/bits"
 	"slices"
 	"sort"
 )
 
-// A step is some edits of one name that follow one another in a change, with the
-// place of that name in the trie.
+// A step is some edits of one name that follow one another in a change. A batch has
+// thousands, so it is small and has no pointer for the garbage collector to follow.
 type step struct {
-	key   key
-	edits []byte // checked, and still encoded
+	at    int    // where they are in the script
+	size  uint32 // up to maxStep and one more edit
+	start uint32 // of the name's key
 }
 
-func (s *step) name() []byte { return nextName(s.edits[1:]) }
+const maxStep = 1 << 20
+
+// A script is the checked changes that some steps refer to.
+type script []byte
+
+func (c script) edits(s step) []byte { return c[s.at:][:s.size] }
+
+func (c script) keyed(s step) keyed { return keyed{s.start, c[s.at+1:]} }
 
 // plan checks changes, and sorts their edits by path, so that one descent serves
 // them all and each node is hashed once. Edits of different names commute, and
 // those of one name keep their order.
-func plan(lists ...[]byte) ([]step, error) {
-	size := 0
-	for _, changes := range lists {
-		size += len(changes)
+func plan(lists ...[]byte) (script, []step, error) {
+	var all script
+	if len(lists) == 1 {
+		all = lists[0]
+	} else {
+		all = slices.Concat(lists...)
 	}
-	if size == 0 {
-		return nil, nil
+	if len(all) == 0 {
+		return nil, nil, nil
 	}
-	steps := make([]step, 0, 1+min(size, 4<<20)/128) // enough, for a zone like the root
+	steps := make([]step, 0, 1+min(len(all), 4<<20)/128) // enough, for a zone like the root
+	listAt := 0
 	for _, changes := range lists {
 		var name []byte // of the last step, while that may grow
-		err := scanChanges(changes, func([16]byte) { name = nil }, func(e rawEdit, encoded []byte) {
-			if bytes.Equal(e.name, name) {
-				last := &steps[len(steps)-1]
-				last.edits = last.edits[:len(last.edits)+len(encoded)]
-			} else {
-				name, steps = e.name, append(steps, step{keyOf(e.name), encoded})
+		err := scanChanges(changes, func([16]byte) { name = nil }, func(e rawEdit, from, to int) {
+			if !bytes.Equal(e.name, name) || steps[len(steps)-1].size > maxStep {
+				name, steps = e.name, append(steps, step{at: listAt + from, start: startOf(e.name)})
 			}
+			steps[len(steps)-1].size += uint32(to - from)
 		})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
+		listAt += len(changes)
 	}
-	return sortSteps(steps), nil
+	return all, all.sort(steps), nil
 }
 
-// sortSteps deals steps out by their first bits, which leaves one or two to each
-// place unless the names were chosen to collide.
-func sortSteps(steps []step) []step {
-	width := bits.Len(uint(len(steps)))
-	place := func(s *step) uint64 { return s.key.start() >> (64 - width) }
+// sort deals steps out by their first bits, which leaves one or two to each place
+// unless the names were chosen to collide.
+func (c script) sort(steps []step) []step {
+	width := min(bits.Len(uint(len(steps))), startBits)
+	place := func(s step) int { return int(s.start >> (startBits - width)) }
 	next := make([]int32, 1<<width+1) // where each place's next step goes
-	for i := range steps {
-		next[place(&steps[i])+1]++
+	for _, s := range steps {
+		next[place(s)+1]++
 	}
 	for i := 1; i < len(next); i++ {
 		next[i] += next[i-1]
 	}
 	sorted := make([]step, len(steps))
-	for i := range steps {
-		at := &next[place(&steps[i])]
-		sorted[*at] = steps[i]
+	for _, s := range steps {
+		at := &next[place(s)]
+		sorted[*at] = s
 		*at++
 	}
 	var from int32
 	for _, to := range next {
 		if to-from > 1 {
-			slices.SortStableFunc(sorted[from:to], func(a, b step) int { return a.key.compare(&b.key) })
+			slices.SortFunc(sorted[from:to], func(a, b step) int { return cmp.Or(c.keyed(a).compare(c.keyed(b)), a.at-b.at) })
 		}
 		from = to
 	}
 	return sorted
 }
 
-func splitSteps(steps []step, depth int) [2][]step {
-	i := sort.Search(len(steps), func(i int) bool { return steps[i].key.bit(depth) == 1 })
+// split divides sorted steps, whose keys agree above depth, by the next bit.
+func (c script) split(steps []step, depth int) [2][]step {
+	i := sort.Search(len(steps), func(i int) bool { return c.keyed(steps[i]).bit(depth) == 1 })
 	return [2][]step{steps[:i], steps[i:]}
 }

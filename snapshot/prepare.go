@@ -4,19 +4,20 @@ package snapshot
 // cheap to apply to others that are much the same. It never changes, and refers to
 // the changes for as long as it lives.
 type Prepared struct {
+	script       script
 	steps        []step
 	base, result *Snapshot
 }
 
 // Prepare is [Snapshot.Apply], for changes that may turn out to belong after others.
 func (s *Snapshot) Prepare(changes []byte) (*Prepared, error) {
-	steps, err := plan(changes)
+	script, steps, err := plan(changes)
 	if err != nil {
 		return nil, err
 	}
-	a := newApplier(s, steps)
+	a := newApplier(s, script, steps)
 	a.root = a.apply(s.root, 0, steps)
-	return &Prepared{steps, s, a.result()}, nil
+	return &Prepared{script, steps, s, a.result()}, nil
 }
 
 // Result returns the snapshot after the changes.
@@ -25,9 +26,9 @@ func (p *Prepared) Result() *Snapshot { return p.result }
 // On returns what s.Prepare would, at a cost that follows the differences between
 // s and the snapshot on which p was prepared.
 func (p *Prepared) On(s *Snapshot) *Prepared {
-	a := newApplier(p.result, p.steps)
+	a := newApplier(p.result, p.script, p.steps)
 	a.root = a.reapply(s.root, p.base.root, p.result.root, 0, p.steps)
-	return &Prepared{p.steps, s, a.result()}
+	return &Prepared{p.script, p.steps, s, a.result()}
 }
 
 // reapply is apply, knowing that the steps make done of base. What they make of a
@@ -37,7 +38,7 @@ func (a *applier) reapply(n, base, done *node, depth int, steps []step) *node {
 	case n.sum() == base.sum():
 		return done
 	case n.isBranch() && base.isBranch() && done.isBranch():
-		half := splitSteps(steps, depth)
+		half := a.script.split(steps, depth)
 		left := a.reapply(n.child[0], base.child[0], done.child[0], depth+1, half[0])
 		right := a.reapply(n.child[1], base.child[1], done.child[1], depth+1, half[1])
 		return a.join(left, right, depth)

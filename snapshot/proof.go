@@ -15,8 +15,24 @@ var errHidden = errors.New("it hides a subtree that is needed")
 // Prove returns a proof of the records of a name, or that it has none.
 func (s *Snapshot) Prove(name Name) []byte {
 	var proof bytes.Buffer
-	writePaths(&proof, s.root, 0, []step{{key: keyOf([]byte(name))}}, false)
+	writePath(&proof, s.root, 0, new(keyOf([]byte(name))))
 	return proof.Bytes()
+}
+
+// writePath writes one path through n, and hides the rest.
+func writePath(w sink, n *node, depth int, path *key) {
+	if n == nil || n.isLeaf() {
+		writeWhole(w, n)
+		return
+	}
+	w.WriteByte(tagBranch)
+	for side, child := range n.children(depth) {
+		if side == path.bit(depth) {
+			writePath(w, child, depth+1, path)
+		} else {
+			writeHidden(w, child)
+		}
+	}
 }
 
 // CheckLookup returns all the records of a name in the snapshot with the given
@@ -36,9 +52,9 @@ func CheckLookup(root Hash, name Name, proof []byte) ([]Record, error) {
 // ProveApply returns as much of s as [CheckApply] needs to apply the changes.
 // If they are malformed, that is only the root.
 func (s *Snapshot) ProveApply(changes []byte) []byte {
-	steps, _ := plan(changes)
+	script, steps, _ := plan(changes)
 	var proof bytes.Buffer
-	writePaths(&proof, s.root, 0, steps, len(steps) > 0)
+	script.writePaths(&proof, s.root, 0, steps, len(steps) > 0)
 	return proof.Bytes()
 }
 
@@ -56,20 +72,19 @@ func CheckApply(root Hash, changes, proof []byte) (Hash, error) {
 	return next.Root(), nil
 }
 
-// writePaths writes the paths of steps through n, and hides the rest. With
-// siblings, it also shows whether each subtree beside a path is a leaf, which
-// would move up if the path were emptied.
-func writePaths(w sink, n *node, depth int, steps []step, siblings bool) {
+// writePaths writes the paths of steps through n. It also shows whether each subtree
+// beside a path is a leaf, which would move up if the path were emptied, and hides the rest.
+func (c script) writePaths(w sink, n *node, depth int, steps []step, shown bool) {
 	switch {
-	case len(steps) == 0 && !siblings:
+	case !shown:
 		writeHidden(w, n)
 	case n == nil || n.isLeaf():
 		writeWhole(w, n)
 	default:
 		w.WriteByte(tagBranch)
-		half := splitSteps(steps, depth)
+		half := c.split(steps, depth)
 		for side, child := range n.children(depth) {
-			writePaths(w, child, depth+1, half[side], siblings && len(steps) > 0)
+			c.writePaths(w, child, depth+1, half[side], len(steps) > 0)
 		}
 	}
 }

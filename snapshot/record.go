@@ -104,49 +104,50 @@ var (
 // A cursor reads fields. After its first error it is empty, and returns zeros.
 type cursor struct {
 	data []byte
+	at   int
 	err  error
 }
 
-func (c *cursor) more() bool { return len(c.data) > 0 }
+func (c *cursor) more() bool { return c.at < len(c.data) }
 
 func (c *cursor) fail(err error) {
 	if c.err == nil && err != nil {
-		c.data, c.err = nil, err
+		c.at, c.err = len(c.data), err
 	}
 }
 
 func (c *cursor) take(n int) []byte {
-	if n > len(c.data) {
+	if n > len(c.data)-c.at {
 		c.fail(errShort)
 		return nil
 	}
-	taken := c.data[:n:n]
-	c.data = c.data[n:]
-	return taken
+	c.at += n
+	return c.data[c.at-n : c.at : c.at]
 }
 
+// number reads a number, whose limit is below 2^35.
 func (c *cursor) number(limit uint64) uint64 {
-	if data := c.data; len(data) > 0 && uint64(data[0]) <= min(limit, 0x7f) { // nearly all
-		c.data = data[1:]
-		return uint64(data[0])
+	var v uint64
+	for at, shift := c.at, 0; at < len(c.data); at, shift = at+1, shift+7 {
+		b := c.data[at]
+		v |= uint64(b&0x7f) << (shift & 63)
+		if v > limit || shift > 28 || b == 0 && shift > 0 {
+			c.fail(errNumber)
+			return 0
+		}
+		if b < 0x80 {
+			c.at = at + 1
+			return v
+		}
 	}
-	v, n := binary.Uvarint(c.data)
-	switch {
-	case n == 0:
-		c.fail(errShort)
-	case n < 0 || n > 1 && c.data[n-1] == 0 || v > limit:
-		c.fail(errNumber)
-	default:
-		c.data = c.data[n:]
-		return v
-	}
+	c.fail(errShort)
 	return 0
 }
 
 func (c *cursor) bytes() []byte { return c.take(int(c.number(MaxRecords))) }
 
 func (c *cursor) name() []byte {
-	n := nameLength(c.data)
+	n := nameLength(c.data[c.at:])
 	if n == 0 {
 		c.fail(errName)
 	}

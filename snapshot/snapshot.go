@@ -41,15 +41,13 @@ func Empty() *Snapshot { return &Snapshot{} }
 // measure makes a snapshot of a trie in which nothing is hidden.
 func measure(root *node) *Snapshot {
 	s := &Snapshot{root: root}
-	for run := range s.runs {
-		for s.size += len(run); len(run) > 0; s.names++ {
-			_, _, run = nextEntry(run)
-		}
+	for r := range s.runs {
+		s.names, s.size = s.names+r.count(), s.size+len(r.bytes())
 	}
 	return s
 }
 
-func (s *Snapshot) runs(yield func([]byte) bool) { s.root.runs(yield) }
+func (s *Snapshot) runs(yield func(*run) bool) { s.root.runs(yield) }
 
 // Root returns the hash that commits to all of s.
 func (s *Snapshot) Root() Hash { return s.root.sum() }
@@ -69,10 +67,10 @@ func (s *Snapshot) Lookup(name Name) []Record {
 // All yields every name with its records, in the order of the names' hashes.
 func (s *Snapshot) All() iter.Seq2[Name, []Record] {
 	return func(yield func(Name, []Record) bool) {
-		for run := range s.runs {
-			for len(run) > 0 {
-				name, records, rest := nextEntry(run)
-				if run = rest; !yield(Name(name), decodeRecords(records)) {
+		for r := range s.runs {
+			for entries := r.bytes(); len(entries) > 0; {
+				name, records, rest := nextEntry(entries)
+				if entries = rest; !yield(Name(name), decodeRecords(records)) {
 					return
 				}
 			}

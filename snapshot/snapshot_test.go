@@ -82,14 +82,29 @@ func (m model) hash(names []Name, depth int) Hash {
 	return sha256.Sum256(slices.Concat([]byte{3}, left[:], right[:]))
 }
 
-const modelNames = 40
+// modelNames are few, so that edits meet. The keys of the first two pairs start alike.
+var modelNames = func() []Name {
+	names := []Name{nameOf(8251), nameOf(115747), nameOf(48236), nameOf(126090)}
+	for i := range 41 {
+		names = append(names, nameOf(i))
+	}
+	return names
+}()
+
+func TestModelHasNamesThatCollide(t *testing.T) {
+	for pair := range slices.Chunk(modelNames[:4], 2) {
+		if startOf([]byte(pair[0])) != startOf([]byte(pair[1])) {
+			t.Errorf("the starts of their keys tell %v apart", pair)
+		}
+	}
+}
 
 // edits draws from few names and records, so that they collide, and in sizes
 // that make runs split and merge.
 var edits = rapid.Custom(func(t *rapid.T) Edit {
 	e := Edit{
 		Op:   rapid.SampledFrom([]Op{Add, Replace, Remove}).Draw(t, "op"),
-		Name: nameOf(rapid.IntRange(0, modelNames).Draw(t, "name")),
+		Name: rapid.SampledFrom(modelNames).Draw(t, "name"),
 		Type: rapid.SampledFrom([]uint16{0, 0, 1, typeRRSIG}).Draw(t, "type"),
 	}
 	if e.Type == typeRRSIG {
@@ -128,8 +143,7 @@ func TestAgainstModel(t *testing.T) {
 			if s.Root() != m.hash(slices.Collect(maps.Keys(m)), 0) || s.Len() != len(m) {
 				t.Fatal("the snapshot and the model disagree")
 			}
-			for i := range modelNames + 2 {
-				name := nameOf(i)
+			for _, name := range append(modelNames, nameOf(99)) {
 				proved := must(CheckLookup(s.Root(), name, s.Prove(name)))
 				if !reflect.DeepEqual(proved, m[name]) || !reflect.DeepEqual(s.Lookup(name), m[name]) {
 					t.Fatalf("%v has %v, want %v", name, proved, m[name])
@@ -155,6 +169,19 @@ func TestAgainstModel(t *testing.T) {
 				}
 			}
 			s = rapid.SampledFrom(copies).Draw(t, "copy")
+		}
+	})
+}
+
+func TestListsApplyOneAfterAnother(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		draw := func() []byte { return encode(rapid.SliceOfN(edits, 1, 20).Draw(t, "edits")...) }
+		a, b := draw(), draw()
+		if must(Empty().Apply(a, nil, b)).Root() != must(must(Empty().Apply(a)).Apply(b)).Root() {
+			t.Fatal("together they have another effect")
+		}
+		if _, err := Empty().Apply(a[:len(a)-1], a[len(a)-1:]); err == nil {
+			t.Fatal("a change may run from one list into the next")
 		}
 	})
 }

@@ -1,105 +1,6 @@
 package snapshot
 
-import (
-	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
-	"sort"
-)
-
-// A key is the path of a name through the trie, from the highest bit down.
-type key [sha256.Size]byte
-
-const keyBits = 8 * sha256.Size
-
-func keyOf(name []byte) key { return sha256.Sum256(name) }
-
-func (k *key) bit(depth int) int { return int(k[depth/8] >> (7 - depth%8) & 1) }
-
-func (k *key) set(depth int) { k[depth/8] |= 0x80 >> (depth % 8) }
-
-// start returns the first 64 bits, which tell nearly any two keys apart.
-func (k *key) start() uint64 { return binary.BigEndian.Uint64(k[:]) }
-
-func (k *key) compare(other *key) int {
-	switch a, b := k.start(), other.start(); {
-	case a < b:
-		return -1
-	case a > b:
-		return 1
-	}
-	return bytes.Compare(k[:], other[:])
-}
-
-// An entry is a name with its records: a leaf of the trie.
-type entry struct {
-	key  key
-	data []byte // the name, then the encoded records with their length
-}
-
-// nextEntry cuts the first entry off a run that was checked when it arrived.
-func nextEntry(run []byte) (name, records, rest []byte) {
-	name = nextName(run)
-	size, at := numberAt(run, len(name))
-	return name, run[at:][:size:size], run[at:][size:]
-}
-
-// nextName returns the checked name with which data starts.
-func nextName(data []byte) []byte {
-	n := 1
-	for data[n-1] != 0 {
-		n += 1 + int(data[n-1])
-	}
-	return data[:n]
-}
-
-func appendEntries(dst []entry, run []byte) []entry {
-	for len(run) > 0 {
-		name, _, rest := nextEntry(run)
-		dst = append(dst, entry{keyOf(name), run[:len(run)-len(rest)]})
-		run = rest
-	}
-	return dst
-}
-
-// halves splits sorted entries, whose keys agree above depth, by the next bit.
-func halves(entries []entry, depth int) (left, right []entry) {
-	i := sort.Search(len(entries), func(i int) bool { return entries[i].key.bit(depth) == 1 })
-	return entries[:i], entries[i:]
-}
-
-// hashEntries defines the trie: it returns the hash of the subtree at depth
-// that holds the given sorted entries.
-func hashEntries(entries []entry, depth int) Hash {
-	switch len(entries) {
-	case 0:
-		return Hash{}
-	case 1:
-		return hashLeaf(entries[0].data)
-	}
-	left, right := halves(entries, depth)
-	return hashBranch(hashEntries(left, depth+1), hashEntries(right, depth+1))
-}
-
-// The prefixes differ from those of RFC 6962, so that no node of a snapshot can
-// pass for a node of the log.
-const (
-	leafPrefix   = 2
-	branchPrefix = 3
-)
-
-func hashLeaf(data []byte) Hash {
-	var stack [1024]byte // enough for nearly all, without allocating
-	return sha256.Sum256(append(append(stack[:0], leafPrefix), data...))
-}
-
-func hashBranch(left, right Hash) Hash {
-	var data [1 + 2*len(left)]byte
-	data[0] = branchPrefix
-	copy(data[1:], left[:])
-	copy(data[1+len(left):], right[:])
-	return sha256.Sum256(data[:])
-}
+import "sort"
 
 const (
 	// runSize is the size up to which a whole subtree is stored as one run. The garbage
@@ -114,12 +15,12 @@ const (
 // A node is an immutable subtree. It is one of:
 //
 //   - nil, which is empty;
-//   - a run: entries packed in the order of their keys, without inner hashes;
+//   - a run;
 //   - a branch, with children that hold at least two entries between them;
 //   - hidden: only a hash, in a trie that came from a proof.
 type node struct {
 	child [2]*node
-	run   []byte
+	run   *run // not a slice, so that a branch fits one line of the cache
 	hash  Hash
 }
 
@@ -127,13 +28,7 @@ func (n *node) isBranch() bool { return n != nil && n.child != [2]*node{} }
 func (n *node) isHidden() bool { return n != nil && n.run == nil && !n.isBranch() }
 
 // isLeaf reports whether n is a run of one entry.
-func (n *node) isLeaf() bool {
-	if n == nil || n.run == nil {
-		return false
-	}
-	_, _, rest := nextEntry(n.run)
-	return len(rest) == 0
-}
+func (n *node) isLeaf() bool { return n != nil && n.run != nil && n.run.count() == 1 }
 
 func (n *node) sum() Hash {
 	if n == nil {
@@ -155,15 +50,22 @@ func build(entries []entry, depth, limit int) *node {
 	size := 0
 	for _, e := range entries {
 		if size += len(e.data); size > limit && len(entries) > 1 {
-			left, right := halves(entries, depth)
-			return branch(build(left, depth+1, limit), build(right, depth+1, limit))
+			half := buildHalves(entries, depth, limit)
+			return branch(half[0], half[1])
 		}
 	}
-	run := make([]byte, 0, size)
-	for _, e := range entries {
-		run = append(run, e.data...)
-	}
-	return &node{run: run, hash: hashEntries(entries, depth)}
+	both := &struct { // one allocation
+		node
+		entries run
+	}{entries: newRun(entries, size)}
+	both.run, both.hash = &both.entries, both.entries.hash(0, len(entries), depth)
+	return &both.node
+}
+
+// buildHalves returns the children of what [build] would.
+func buildHalves(entries []entry, depth, limit int) [2]*node {
+	i := sort.Search(len(entries), func(i int) bool { return entries[i].bit(depth) == 1 })
+	return [2]*node{build(entries[:i], depth+1, limit), build(entries[i:], depth+1, limit)}
 }
 
 // children returns the halves of a branch, or of a run of several entries.
@@ -171,13 +73,12 @@ func (n *node) children(depth int) [2]*node {
 	if n.isBranch() {
 		return n.child
 	}
-	left, right := halves(appendEntries(nil, n.run), depth)
-	return [2]*node{build(left, depth+1, runSize), build(right, depth+1, runSize)}
+	return buildHalves(n.run.appendEntries(nil), depth, runSize)
 }
 
 // runs yields the runs under n from left to right, and nil for what is hidden.
 // It returns false if it was stopped.
-func (n *node) runs(yield func(run []byte) bool) bool {
+func (n *node) runs(yield func(*run) bool) bool {
 	if n.isBranch() {
 		return n.child[0].runs(yield) && n.child[1].runs(yield)
 	}
@@ -190,15 +91,15 @@ func (n *node) find(name Name) (records []Record, ok bool) {
 	for depth := 0; n.isBranch(); depth++ {
 		n = n.child[k.bit(depth)]
 	}
-	if n == nil {
-		return nil, true
+	if n == nil || n.isHidden() {
+		return nil, n == nil
 	}
-	for run := n.run; len(run) > 0; {
-		owner, data, rest := nextEntry(run)
+	for entries := n.run.bytes(); len(entries) > 0; {
+		owner, data, rest := nextEntry(entries)
 		if string(owner) == string(name) {
 			return decodeRecords(data), true
 		}
-		run = rest
+		entries = rest
 	}
-	return nil, !n.isHidden()
+	return nil, true
 }
