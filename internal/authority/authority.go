@@ -138,7 +138,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 		return nil, fmt.Errorf("the roster's authority is %s, but this replica's key is %s: if the key was changed, save the output of \"halden roster fetch\" as roster.now",
 			r.head.Roster.Authority, c.Key.Verifier())
 	}
-	r.root = tree.NewRoot(env, tree.RootConfig{Roster: r.head.Roster, Shape: c.Shape})
+	r.root = tree.NewRoot(env, tree.RootConfig{Roster: r.head.Roster, Shape: c.Shape, ReplicaTrip: func() time.Duration { return r.log.QuorumTrip() }})
 	r.spread = spread.New(env, spread.Config{Find: r.find})
 	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Spread: r.spread, Near: r.sources, Far: c.Far})
 	if r.shelf, err = openShelf(env, c.FS, r.spread); err != nil {

@@ -18,6 +18,9 @@ func (r *Root) Collect(p *wire.Proposal) {
 		return
 	}
 	o := r.newRound(p)
+	if r.rounds = append(r.rounds, o); len(r.rounds) > 2*maxRounds {
+		r.rounds = slices.Delete(r.rounds, 0, 1)
+	}
 	var relays []*witness
 	for _, t := range o.tallies {
 		for _, c := range t.carriers {
@@ -37,10 +40,6 @@ func (r *Root) Collect(p *wire.Proposal) {
 		}
 	}
 	r.counters.Rounds++
-
-	if r.rounds = append(r.rounds, o); len(r.rounds) > 2*maxRounds {
-		r.rounds = slices.Delete(r.rounds, 0, 1)
-	}
 }
 
 func (r *Root) newRound(p *wire.Proposal) *round {
@@ -154,7 +153,7 @@ func (o *round) spareOf(g *group) *relay {
 // askRelays gives relays the round to carry.
 func (r *Root) askRelays(o *round, relays ...*witness) {
 	if len(relays) > 0 {
-		r.env.Net.Send(o.carried, peersOf(relays)...)
+		r.send(o.carried, relays)
 	}
 }
 
@@ -170,5 +169,5 @@ func (r *Root) ask(o *round, witnesses ...*witness) {
 		p = &wire.Proposal{Stamp: p.Stamp, Statement: p.Statement}
 	}
 	r.counters.AskedDirectly += uint64(len(witnesses))
-	r.env.Net.Send(p, peersOf(witnesses)...)
+	r.send(p, witnesses)
 }

@@ -20,8 +20,6 @@ const (
 	copyGap      = 80 * time.Millisecond
 	quickVolleys = 3
 	slowRetry    = time.Second
-
-	stampAndHeaders = 500 // bytes, roughly
 )
 
 // askAt is the rule for going around the relays. The missing members of a group are
@@ -31,6 +29,8 @@ const (
 // the one is in the group's patience, and the other in the size of a volley.
 func (r *Root) askAt(o *round, t *tally) time.Time {
 	switch {
+	case t.waiting:
+		return core.Never
 	case t.direct == 0 && !t.working():
 		// Even if the round is done: every witness should see every statement.
 		return o.after(t.patience)
@@ -112,7 +112,7 @@ func (r *Root) watch(o *round, now time.Time) time.Time {
 		for o.alarmed && t.direct == 0 || due(r.askAt(o, t)) {
 			r.askMissing(o, t, now)
 		}
-		if !t.judged && due(o.after(o.judgeAfter(t))) {
+		if !t.judged && !t.waiting && due(latest(o.after(o.judgeAfter(t)), t.firstAsked.Add(t.patience))) {
 			r.judge(o, t)
 		}
 	}
@@ -145,7 +145,18 @@ func (r *Root) askMissing(o *round, t *tally, now time.Time) {
 		}
 		t.direct, t.copies = t.direct+1, 0
 	}
-	t.copies, t.askedAt = t.copies+1, now
+	t.copies, t.waiting = t.copies+1, true
+	r.outlet.waiting = append(r.outlet.waiting, volley{o, t})
+	r.release()
+}
+
+// sendVolley sends the copy that t has waited for. The time that the leader's link has
+// kept the first is no fault of the members.
+func (r *Root) sendVolley(o *round, t *tally, now time.Time) {
+	t.waiting, t.askedAt, o.wakeAt = false, now, now
+	if t.direct == 1 && t.copies == 1 {
+		t.firstAsked = now
+	}
 
 	// Those who were given up may be back, and needed. If it was only just now, they
 	// may never have been away, and are worth every copy.
@@ -158,8 +169,7 @@ func (r *Root) askMissing(o *round, t *tally, now time.Time) {
 			(o.scouts[w] == nil || t.direct > quickVolleys) // a third ask would spoil what a scout is for
 	})
 	// The loss may be of the leader's own making, at a full link or a full machine.
-	size := stampAndHeaders + len(o.proposal.Statement) + len(o.proposal.Changes)
-	if t.copies == 1 || r.extraAsks.AllowN(now, size*len(missing)) {
+	if t.copies == 1 || r.extraAsks.AllowN(now, sizeOf(o.proposal)*len(missing)) {
 		r.ask(o, missing...)
 	}
 }

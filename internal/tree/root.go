@@ -25,6 +25,8 @@ const (
 type RootConfig struct {
 	Roster *cosign.Roster
 	Shape  Shape
+	// ReplicaTrip, if not nil, returns the round trip to the other replicas.
+	ReplicaTrip func() time.Duration
 }
 
 // A Root is a replica's end of the tree. On a standby it only keeps in touch with
@@ -37,6 +39,9 @@ type Root struct {
 	next     *cosign.Roster
 	replicas []core.Peer
 	leading  bool
+
+	replicaTrip func() time.Duration
+	outlet      outlet
 
 	witnesses []*witness // by roster index
 	byPeer    map[core.Peer]*witness
@@ -65,7 +70,7 @@ type Result struct {
 
 // NewRoot returns the root for the replica env.Self, as a standby.
 func NewRoot(env core.Env, config RootConfig) *Root {
-	r := &Root{env: env, rallied: map[core.Peer]time.Time{}, shape: config.Shape, version: env.Rand.Uint64() >> 1}
+	r := &Root{env: env, rallied: map[core.Peer]time.Time{}, shape: config.Shape, replicaTrip: config.ReplicaTrip, version: env.Rand.Uint64() >> 1}
 	r.largeAsks, r.extraAsks = rate.NewLimiter(4<<20, 3<<20), rate.NewLimiter(12<<20, 12<<20)
 	r.SetRoster(config.Roster, nil)
 	return r
@@ -147,7 +152,9 @@ func (r *Root) Receive(from core.Peer, m wire.Message) bool {
 			w.relay.confirmed = m.Version
 		}
 	case *wire.Echo:
-		if w != nil && w.relay != nil {
+		if from.IsReplica() {
+			r.outlet.passed(r.env.Clock.Now().Add(-m.RoundTrip))
+		} else if w != nil && w.relay != nil {
 			w.relay.echoed = r.env.Clock.Now()
 		}
 	case *wire.Rally:

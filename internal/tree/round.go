@@ -149,7 +149,7 @@ func (r *Root) recount(o *round, t *tally) {
 }
 
 func (r *Root) wakeRounds() time.Time {
-	next := core.Never
+	r.release()
 	for _, o := range r.rounds {
 		// Any check can bring the round to its threshold.
 		r.finish(o)
@@ -160,8 +160,11 @@ func (r *Root) wakeRounds() time.Time {
 			o.wakeAt = r.watch(o, now)
 			r.finish(o)
 		}
+	}
+	next := r.release()
+	for _, o := range r.rounds {
 		if next = core.Earliest(next, o.wakeAt); len(o.queue) > 0 {
-			next = now
+			next = r.env.Clock.Now()
 		}
 	}
 	now := r.env.Clock.Now()

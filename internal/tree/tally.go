@@ -18,13 +18,15 @@ type tally struct {
 	best   *part   // the report that makes the most of them, or nil
 	count  int     // the signers in best and pieces together
 
-	hearFrom time.Time // when its relays could have answered, or core.Never: see [round.hearAt]
-	prompted bool
-	overdue  bool      // its first deadline has passed
-	direct   int       // how many volleys the members have been sent
-	copies   int       // and how many copies of the last
-	askedAt  time.Time // when its last copy went
-	judged   bool
+	hearFrom   time.Time // when its relays could have answered, or core.Never: see [round.hearAt]
+	prompted   bool
+	overdue    bool      // its first deadline has passed
+	direct     int       // how many volleys the members have been sent
+	copies     int       // and how many copies of the last
+	askedAt    time.Time // when its last copy went
+	waiting    bool      // the next is in the outlet
+	firstAsked time.Time
+	judged     bool
 }
 
 // A carrier is a relay that was given a round.

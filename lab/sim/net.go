@@ -251,7 +251,7 @@ func (n *node) Probe(name core.Peer) {
 		return
 	}
 	jitter := w.scenario.Network.Jitter.D()
-	trip := w.delay(n, peer) + w.delay(peer, n) + w.jitter(jitter) + w.jitter(jitter)
+	trip := max(0, n.uplink-n.time()) + w.delay(n, peer) + w.delay(peer, n) + w.jitter(jitter) + w.jitter(jitter)
 	w.push(n.time()+trip, event{node: n, boot: n.boot, from: peer, message: &wire.Echo{RoundTrip: trip}})
 }
 

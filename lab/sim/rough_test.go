@@ -63,3 +63,15 @@ func TestOverloadPasses(t *testing.T) {
 		})
 	}
 }
+
+// A star of 2,000 takes a thin link longer than the other replicas wait for a heartbeat.
+func TestAStarDoesNotFillAThinLink(t *testing.T) {
+	if t.Parallel(); brief() {
+		t.Skip("it needs thousands of witnesses")
+	}
+	s := testnet.Must(scenario.Load("../scenarios/rough/thin-links.json"))
+	s.Duration = 9
+	if r, _ := play(t, s); r.Failed() || r.Covered < r.Due {
+		t.Errorf("%d of %d ticks covered, waits %+v, violations %v", r.Covered, r.Due, r.Publish, r.Violations)
+	}
+}

@@ -1,0 +1,106 @@
+package tree
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/wire"
+)
+
+const (
+	// A link of 100 Mbit/s passes a window in 70 ms, which costs Raft no heartbeat.
+	window     = 832 << 10
+	probeEvery = window / 4 // bytes
+	// A probe that is not answered this long after its round trip is taken as lost.
+	probeLapses = 100 * time.Millisecond
+	// Far replicas answer late on any link. The window grows with their round trip,
+	// so that they never hold the leader below this many bytes a second.
+	leastRate = 48 << 20
+	// Raft's round trips say how far the replicas are once the link has rested this long.
+	restedAfter = 300 * time.Millisecond
+
+	stampAndHeaders = 500 // bytes, roughly
+)
+
+// An outlet keeps volleys from filling the leader's link. A star is megabytes, and
+// Raft's heartbeats would wait behind it until another replica took over, and began
+// with a star of its own.
+//
+// Nothing says how fast the link is. But a probe to another replica queues behind
+// what was sent before it, so its echo shows that all of that has left. Volleys wait
+// while a window of bytes is not known to have.
+type outlet struct {
+	trip     time.Duration // to the other replicas
+	marks    []mark        // oldest first
+	unmarked int           // bytes sent since the last
+	markedAt time.Time
+	waiting  []volley // oldest first
+}
+
+// A mark is a probe, and the bytes that were sent between it and the one before.
+type mark struct {
+	at    time.Time
+	bytes int
+}
+
+// A volley names the group that is to be asked. Who is missing is seen when it goes.
+type volley struct {
+	round *round
+	tally *tally
+}
+
+func sizeOf(p *wire.Proposal) int {
+	size := stampAndHeaders + len(p.Statement) + len(p.Changes)
+	if size > 2<<10 {
+		size += 1 << 10 // the transport adds a packet of parity
+	}
+	return size
+}
+
+// send is the way of every proposal that the leader sends.
+func (r *Root) send(p *wire.Proposal, to []*witness) {
+	r.env.Net.Send(p, peersOf(to)...)
+	l, now := &r.outlet, r.env.Clock.Now()
+	if l.unmarked += sizeOf(p) * len(to); l.unmarked < probeEvery || len(r.replicas) == 0 {
+		return
+	}
+	if r.replicaTrip != nil && now.Sub(l.markedAt) > restedAfter {
+		l.trip = r.replicaTrip()
+	}
+	l.marks, l.unmarked, l.markedAt = append(l.marks, mark{now, l.unmarked}), 0, now
+	for _, replica := range r.replicas {
+		r.env.Net.Probe(replica)
+	}
+}
+
+// passed notes that all which was sent by that time has left.
+func (l *outlet) passed(at time.Time) {
+	l.marks = slices.DeleteFunc(l.marks, func(m mark) bool { return !m.at.After(at) })
+}
+
+func (l *outlet) full(now time.Time) bool {
+	l.passed(now.Add(-l.trip - probeLapses))
+	bytes := 0
+	for _, m := range l.marks {
+		bytes += m.bytes
+	}
+	return bytes >= max(window, int(l.trip.Seconds()*leastRate))
+}
+
+// release sends the volleys for which there is room, and returns when to try again.
+func (r *Root) release() time.Time {
+	l := &r.outlet
+	for len(l.waiting) > 0 {
+		now := r.env.Clock.Now()
+		if l.full(now) {
+			return l.marks[0].at.Add(l.trip + probeLapses)
+		}
+		v := l.waiting[0]
+		if l.waiting = l.waiting[1:]; slices.Contains(r.rounds, v.round) {
+			r.sendVolley(v.round, v.tally, now)
+		}
+	}
+	l.waiting = nil
+	return core.Never
+}
