@@ -30,7 +30,8 @@ func (p *peer) tidy(now time.Time) {
 	if now.Sub(p.heard) > keepAlive+2*sweepEvery {
 		p.seekAtHome(now)
 	}
-	if p.kept && now.Sub(p.spoke) > keepAlive {
+	// A witness says hello to each replica often enough, and at a better moment.
+	if p.kept && !p.name.IsReplica() && now.Sub(p.spoke) > keepAlive {
 		p.holdOpen(now)
 	}
 	located := p.announced != "" && !p.name.IsReplica()

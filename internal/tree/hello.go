@@ -17,6 +17,10 @@ const (
 	// busy when it starts and the first samples are too long.
 	firstProbeGap = 500 * time.Millisecond
 	lastProbeGap  = time.Minute
+
+	// With shorter gaps, the crowd would be large enough to lengthen its own round trips.
+	companyFrom = 8 * time.Second
+	companyAt   = 800 * time.Millisecond
 )
 
 // A link is a member's dealings with one replica.
@@ -86,10 +90,22 @@ func (m *Member) around(d time.Duration) time.Time {
 	return m.env.Clock.Now().Add(d*3/4 + time.Duration(m.env.Rand.Int64N(int64(d/2)+1)))
 }
 
+// inCompany is [Member.around] for what is in no hurry. A replica takes a hundred
+// packets that arrive together for the price of a few that each wake it. So the
+// witnesses whose turn falls in one second all aim at one moment, late in that second.
+func (m *Member) inCompany(l *link, d time.Duration) time.Time {
+	at := m.around(d)
+	if d < companyFrom {
+		return at
+	}
+	arrival := m.env.Clock.Wall().Add(at.Sub(m.env.Clock.Now()) + l.roundTrip/2)
+	return at.Add(companyAt - time.Duration(arrival.Nanosecond()))
+}
+
 func (m *Member) wakeLink(l *link, now time.Time) time.Time {
 	if !now.Before(l.probeAt) {
 		m.env.Net.Probe(l.replica)
-		l.probeAt = m.around(max(l.probeGap, firstProbeGap))
+		l.probeAt = m.inCompany(l, max(l.probeGap, firstProbeGap))
 	}
 	// When proposals stop coming, the replica may have restarted, or may take this
 	// witness for dead.
@@ -107,7 +123,7 @@ func (m *Member) wakeLink(l *link, now time.Time) time.Time {
 	m.env.Net.Send(&hello, l.replica)
 	l.said, l.helloAt = now, m.around(helloRetry)
 	if l.welcomed {
-		l.helloAt = m.around(helloEvery)
+		l.helloAt = m.inCompany(l, helloEvery)
 	}
 	return core.Earliest(l.probeAt, l.helloAt, now.Add(longSilence))
 }
@@ -117,10 +133,12 @@ func (m *Member) onWelcome(from core.Peer, w *wire.Welcome) {
 	if l == nil {
 		return
 	}
-	if !l.welcomed && !l.helloAt.IsZero() {
-		l.welcomed, l.helloAt = true, m.around(helloEvery)
+	if !l.welcomed { // or all would turn to the leader, which alone speaks unasked
+		m.book.answers(from)
 	}
-	m.book.answers(from)
+	if !l.welcomed && !l.helloAt.IsZero() {
+		l.welcomed, l.helloAt = true, m.inCompany(l, helloEvery)
+	}
 	if len(w.Relays) == 0 {
 		return
 	}
