@@ -29,9 +29,21 @@ func (a *api) headWith(attachment func(*ledger.Tip) []byte) (response, error) {
 	if certificate == nil {
 		return response{}, ledger.ErrUnpublished
 	}
-	before, err := a.Ledger.FrontierAt(tip.Number - 1)
+	before, err := a.frontierBefore(tip)
 	x := cosign.Excerpt{Before: before, Certificate: certificate, Entries: []cosign.Entry{{Statement: tip.Bytes, Attachment: attachment(tip)}}}
 	return response{cache: forASecond, kind: binary, body: x.Bytes()}, err
+}
+
+// frontierBefore reads the disk once for each head, and not for each lookup.
+func (a *api) frontierBefore(tip *ledger.Tip) (cosign.Frontier, error) {
+	if last := a.before.Load(); last != nil && last.Size() == tip.Number-1 {
+		return *last, nil
+	}
+	before, err := a.Ledger.FrontierAt(tip.Number - 1)
+	if err == nil {
+		a.before.Store(&before)
+	}
+	return before, err
 }
 
 func (a *api) entry(r *request) (response, error) {

@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ledger"
@@ -51,6 +52,7 @@ type api struct {
 		number uint64
 		body   []byte
 	}
+	before atomic.Pointer[cosign.Frontier] // of the log without its head
 }
 
 // Register adds the read API's URLs to mux.

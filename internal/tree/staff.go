@@ -1,7 +1,7 @@
 package tree
 
 import (
-	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -25,8 +25,18 @@ func (w *witness) cost(now time.Time) time.Duration {
 
 // standIns lists who could become relays, best first.
 func (r *Root) standIns(now time.Time) []*witness {
-	free := those(r.witnesses, func(w *witness) bool { return w.relay == nil && w.expected(now) })
-	slices.SortStableFunc(free, func(a, b *witness) int { return cmp.Compare(a.cost(now), b.cost(now)) })
+	// Sorting plain numbers, each a cost and then an index, is much the quickest.
+	n, ranks := int64(len(r.witnesses)), make([]int64, 0, len(r.witnesses))
+	for i, w := range r.witnesses {
+		if w.relay == nil && w.expected(now) {
+			ranks = append(ranks, int64(w.cost(now))*n+int64(i))
+		}
+	}
+	slices.Sort(ranks)
+	free := make([]*witness, len(ranks))
+	for i, rank := range ranks {
+		free[i] = r.witnesses[rank%n]
+	}
 	return free
 }
 
@@ -64,15 +74,16 @@ func (r *Root) staff(now time.Time) {
 func (r *Root) exchangeOne(now time.Time) {
 	var worst *relay
 	var best *witness
+	least := time.Duration(math.MaxInt64)
 	for _, w := range r.witnesses {
 		switch y := w.relay; {
-		case y == nil && w.expected(now) && (best == nil || w.cost(now) < best.cost(now)):
-			best = w
+		case y == nil && w.trip() < least && w.expected(now) && w.cost(now) < least:
+			best, least = w, w.cost(now)
 		case y != nil && (worst == nil || w.trip() > worst.trip()) && !slices.ContainsFunc(y.carries.relays, func(y *relay) bool { return !y.proven }):
 			worst = y
 		}
 	}
-	if worst != nil && best != nil && best.cost(now)+worthExchanging < worst.trip() {
+	if worst != nil && best != nil && least+worthExchanging < worst.trip() {
 		r.relieve(worst)
 		r.appoint(best, worst.carries)
 	}

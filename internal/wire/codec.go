@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"halden.example/halden/cosign"
 )
@@ -74,9 +75,12 @@ func Number[T ~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, v 
 // List codes at most limit elements, each of which takes at least one byte.
 func List[T any](c *Codec, v *[]T, limit int, element func(*T)) {
 	n := c.length(len(*v), limit)
+	if c.decoding {
+		// Growing further only as elements arrive keeps a false length from costing memory.
+		*v = slices.Grow(*v, min(n, len(c.data), 64))
+	}
 	for i := 0; i < n && c.err == nil; i++ {
 		if c.decoding {
-			// Growing as elements arrive keeps a false length from costing memory.
 			*v = append(*v, *new(T))
 		}
 		element(&(*v)[i])
