@@ -334,5 +334,13 @@ func (r *Replica) Address() string { return string(r.env.Self[1:]) }
 // AddressOf returns the address that a witness last announced, or "".
 func (r *Replica) AddressOf(witness string) string { return r.root.AddressOf(core.Peer(witness)) }
 
+// Lull returns until when no statement and no change is likely to wait for a message.
+func (r *Replica) Lull() time.Time {
+	if g := r.reign; g == nil || len(g.drafts)+len(g.proposed) > 0 || len(r.links) > 0 && r.links[0].certificate != nil {
+		return time.Time{}
+	}
+	return r.root.Lull()
+}
+
 // View describes the tree, as this replica sees it.
 func (r *Replica) View() tree.View { return r.root.View() }

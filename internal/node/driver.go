@@ -23,9 +23,10 @@ type driver struct {
 	env     core.Env
 	urgent  <-chan transport.Delivery
 	inbox   <-chan transport.Delivery
-	calls   chan func()     // whose callers wait
-	posts   chan func()     // whose callers do not
-	worked  <-chan struct{} // in the background
+	calls   chan func()           // whose callers wait
+	posts   chan func()           // whose callers do not
+	worked  <-chan struct{}       // in the background
+	resting func(until time.Time) // if not nil, is told before each wait
 	stopped chan struct{}
 	warned  time.Time
 }
@@ -47,6 +48,9 @@ func (d *driver) run(ctx context.Context) {
 		now := d.env.Clock.Now()
 		d.noteTurn(now.Sub(began), now)
 		procs.Turn(now)
+		if d.resting != nil {
+			d.resting(due)
+		}
 		timer.Reset(min(due.Sub(now), time.Hour))
 		slack.Shed()
 

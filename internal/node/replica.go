@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"time"
 
 	"golang.org/x/net/netutil"
 
@@ -76,6 +77,8 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 		Do: func(ctx context.Context, f func()) error { return n.driver.do(ctx, f) },
 	})
 	n.attach(watchedReplica{r, page})
+	// What has gathered must be in before the machine's next deadline is judged.
+	n.driver.resting = func(until time.Time) { n.transport.Lull(core.Earliest(r.Lull(), until)) }
 	stopPrimary, err := n.followPrimary(c.Primary, r, token)
 	if err != nil {
 		return err

@@ -43,9 +43,10 @@ func newBell(socket int) (*bell, error) {
 	return b, nil
 }
 
-// await calls receive until it reports true. If patient, its first wait lasts for
-// [doze] whatever arrives.
-func (b *bell) await(receive func() bool, patient bool) error {
+// await calls receive until it reports true. Unless gather is 0, its first wait
+// lasts that long whatever arrives.
+func (b *bell) await(receive func() bool, gather time.Duration) error {
+	patient := gather > 0
 	return b.raw.Read(func(epoll uintptr) bool {
 		if receive() {
 			return true
@@ -58,7 +59,7 @@ func (b *bell) await(receive func() bool, patient bool) error {
 			unix.RawSyscall6(unix.SYS_EPOLL_CTL, epoll, unix.EPOLL_CTL_MOD, uintptr(b.socket), uintptr(unsafe.Pointer(&event)), 0, 0)
 		}
 		if patient {
-			after := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(doze))}
+			after := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(gather))}
 			unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(b.timer), 0, uintptr(unsafe.Pointer(&after)), 0, 0, 0)
 		}
 		patient = false

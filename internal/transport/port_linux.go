@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -72,11 +73,11 @@ func openPort(udp *net.UDPConn) (_ *port, err error) {
 }
 
 // read returns the next packet, which is good until the next call. If it has to
-// wait and more is known to be coming, it lets that gather for a moment.
-func (p *port) read(moreComing bool) (packet []byte, from netip.AddrPort, err error) {
+// wait, it first lets packets gather for that long.
+func (p *port) read(gather time.Duration) (packet []byte, from netip.AddrPort, err error) {
 	for p.next == p.received {
 		p.next, p.received = 0, 0
-		if err := p.await(p.receive, moreComing); err != nil {
+		if err := p.await(p.receive, gather); err != nil {
 			return nil, from, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 )
 
 // A port moves packets through the kernel, one at a time.
@@ -16,7 +17,7 @@ type port struct {
 
 func openPort(udp *net.UDPConn) (*port, error) { return &port{UDPConn: udp}, nil }
 
-func (p *port) read(bool) ([]byte, netip.AddrPort, error) {
+func (p *port) read(time.Duration) ([]byte, netip.AddrPort, error) {
 	n, from, err := p.ReadFromUDPAddrPort(p.packet[:])
 	return p.packet[:max(n, 0)], from, err
 }

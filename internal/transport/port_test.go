@@ -32,7 +32,7 @@ func TestOneWriteArrivesAsPackets(t *testing.T) {
 		}
 		a.write(run, 1000, to)
 		for want := range slices.Chunk(run, 1000) {
-			if got, sender, err := b.read(false); err != nil || sender != from || !bytes.Equal(got, want) {
+			if got, sender, err := b.read(0); err != nil || sender != from || !bytes.Equal(got, want) {
 				t.Fatalf("of %d bytes, got %d from %v: %v", length, len(got), sender, err)
 			}
 		}
@@ -45,12 +45,12 @@ func TestReaderWakesWhetherOrNotItDozed(t *testing.T) {
 	b, to := testPort(t)
 	for i, delay := range []time.Duration{0, 1, 1, 20, 20, 1} {
 		time.AfterFunc(delay*time.Millisecond, func() { a.write([]byte{byte(i)}, 1, to) })
-		if got, _, err := b.read(i%3 != 2); err != nil || got[0] != byte(i) {
+		if got, _, err := b.read([]time.Duration{doze, nap, 0}[i%3]); err != nil || got[0] != byte(i) {
 			t.Fatalf("packet %d: got %v, %v", i, got, err)
 		}
 	}
 	time.AfterFunc(time.Millisecond, func() { b.Close() })
-	if _, _, err := b.read(true); err == nil {
+	if _, _, err := b.read(doze); err == nil {
 		t.Error("a closed port gave a packet")
 	}
 }

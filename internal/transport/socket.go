@@ -16,7 +16,8 @@ const (
 	socketBuffer = 7 << 20 // asked for each way; the kernel may allow less
 
 	// doze is how long packets may gather, and so the most that one of them can lose.
-	doze = 2 * time.Millisecond
+	// In a lull they may gather for a nap.
+	doze, nap = 2 * time.Millisecond, 12 * time.Millisecond
 )
 
 // A socket is the node's UDP socket, and the count of what has passed it.
@@ -24,6 +25,8 @@ type socket struct {
 	port    *port
 	address net.Addr
 	replies *rate.Limiter
+	opened  time.Time
+	lull    atomic.Int64 // how long after that it ends
 
 	packetsSent, bytesSent, bytesReceived atomic.Uint64
 }
@@ -36,7 +39,7 @@ func openSocket(address string) (*socket, error) {
 	udp := c.(*net.UDPConn)
 	udp.SetReadBuffer(socketBuffer)
 	udp.SetWriteBuffer(socketBuffer)
-	s := &socket{address: udp.LocalAddr(), replies: rate.NewLimiter(2000, 2000)}
+	s := &socket{address: udp.LocalAddr(), replies: rate.NewLimiter(2000, 2000), opened: time.Now()}
 	s.port, err = openPort(udp)
 	return s, err
 }
@@ -46,14 +49,16 @@ func openSocket(address string) (*socket, error) {
 // fast, the reader saves wake-ups by letting the next ones gather.
 func (s *socket) serve(receive func(packet []byte, from netip.AddrPort) (moreComing bool)) {
 	var last, beforeLast time.Time // when packets were read
-	for moreComing := false; ; {
-		packet, from, err := s.port.read(moreComing)
+	for gather := time.Duration(0); ; {
+		packet, from, err := s.port.read(gather)
 		if err != nil {
 			return
 		}
 		s.bytesReceived.Add(uint64(len(packet)))
 		now := time.Now()
-		moreComing = len(packet) > 0 && receive(packet, unmap(from)) || now.Sub(beforeLast) < 2*doze
+		if gather = 0; len(packet) > 0 && receive(packet, unmap(from)) || now.Sub(beforeLast) < 2*doze {
+			gather = max(doze, min(s.opened.Add(time.Duration(s.lull.Load())).Sub(now), nap))
+		}
 		last, beforeLast = now, last
 	}
 }

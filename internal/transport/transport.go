@@ -121,6 +121,12 @@ func (t *Transport) Urgent() <-chan Delivery { return t.urgent }
 // Inbox returns all other messages that arrive.
 func (t *Transport) Inbox() <-chan Delivery { return t.inbox }
 
+// Lull says that nothing that arrives before that time is urgent, so that packets may
+// gather for longer. Each call replaces the last.
+func (t *Transport) Lull(until time.Time) {
+	t.socket.lull.Store(int64(until.Sub(t.socket.opened)))
+}
+
 // Address returns the address of the socket.
 func (t *Transport) Address() string { return t.socket.address.String() }
 

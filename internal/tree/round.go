@@ -41,6 +41,7 @@ type round struct {
 	count     int  // the sum of the tallies' counts
 	done      bool // it reached the threshold, or is no longer needed
 	signers   cosign.Set
+	took      time.Duration // to reach the threshold, or 0
 
 	failures           int     // how often the total has failed to verify
 	sampled            bool    // a report has been checked at random

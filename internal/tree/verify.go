@@ -34,7 +34,7 @@ func (r *Root) finish(o *round) {
 		r.requeue(o)
 		return
 	}
-	o.done, o.signers = true, sum.Signers
+	o.done, o.signers, o.took = true, sum.Signers, r.env.Clock.Now().Sub(o.began)
 	r.finished = append(r.finished, Result{o.proposal.Stamp, sum})
 }
 
