@@ -64,7 +64,6 @@ func startFabric(c Config) (*fabric, error) {
 			f.ports[i].in.perByte = 8000 / node.Mbit
 		}
 	}
-	// The kernel spreads the flows over sockets that share a port.
 	for range max(1, min(runtime.NumCPU()/3, len(c.Nodes)/50)) {
 		sock, err := openSocket(f.port)
 		if err != nil {
@@ -72,6 +71,9 @@ func startFabric(c Config) (*fabric, error) {
 		}
 		f.port = sock.port
 		f.shards = append(f.shards, newShard(f, sock))
+	}
+	if err := f.shards[0].socket.shareByPair(len(f.shards)); err != nil {
+		return nil, err
 	}
 	// A shard makes only raw system calls, and so keeps its processor while it sleeps.
 	runtime.GOMAXPROCS(len(f.shards) + 2)

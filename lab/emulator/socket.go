@@ -78,6 +78,23 @@ func openSocket(port uint16) (*socket, error) {
 	return s, nil
 }
 
+// shareByPair has the kernel deal packets out to the n sockets on s's port by their
+// sender and receiver. Left to itself it goes by the sender alone, and one shard would
+// have to carry all that the leader sends.
+func (s *socket) shareByPair(n int) error {
+	const ipHeader, source, destination = 1<<32 - 0x100000, 12, 16 // the first is SKF_NET_OFF
+	program := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: ipHeader + source},
+		{Code: unix.BPF_MISC | unix.BPF_TAX},
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: ipHeader + destination},
+		{Code: unix.BPF_ALU | unix.BPF_ADD | unix.BPF_X},
+		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(n)},
+		{Code: unix.BPF_RET | unix.BPF_A},
+	}
+	return unix.SetsockoptSockFprog(s.fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF,
+		&unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+}
+
 func (b *batch) prepare(i int, data []byte, controlSize int) {
 	b.vectors[i].Base = unsafe.SliceData(data)
 	b.vectors[i].SetLen(len(data))
