@@ -32,7 +32,9 @@ func (r *Root) Collect(p *wire.Proposal) {
 	}
 	r.askRelays(o, relays...)
 	scouts := slices.SortedFunc(maps.Keys(o.scouts), func(a, b *witness) int { return a.index - b.index })
-	r.ask(o, slices.Concat(scouts, scouts)...)
+	// Two messages: the packets of one that is sent twice would be put together once.
+	r.ask(o, scouts...)
+	r.ask(o, scouts...)
 	// The distant ones first, since the round will be waiting for them.
 	for _, t := range slices.Backward(o.tallies) {
 		if o.star || !t.group.trusted() {
