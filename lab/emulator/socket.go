@@ -82,6 +82,9 @@ func openSocket(port uint16) (*socket, error) {
 // sender and receiver. Left to itself it goes by the sender alone, and one shard would
 // have to carry all that the leader sends.
 func (s *socket) shareByPair(n int) error {
+	if n == 1 {
+		return nil // the kernel would refuse
+	}
 	const ipHeader, source, destination = 1<<32 - 0x100000, 12, 16 // the first is SKF_NET_OFF
 	program := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: ipHeader + source},
