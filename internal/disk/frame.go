@@ -24,12 +24,14 @@ const (
 
 var be = binary.BigEndian
 
-func makeFrame(epoch uint32, at int, records [][]byte) []byte {
+// makeFrame uses the memory of space, if that is enough.
+func makeFrame(space []byte, epoch uint32, at int, records [][]byte) []byte {
 	length := frameHeader
 	for _, r := range records {
 		length += 4 + len(r)
 	}
-	frame := make([]byte, frameHeader, (length+sectorBody-1)/sectorBody*sectorSize)
+	size := (length + sectorBody - 1) / sectorBody * sectorSize
+	frame := slices.Grow(space[:0], size)[:frameHeader]
 	for _, r := range records {
 		frame = append(be.AppendUint32(frame, uint32(len(r))), r...)
 	}
@@ -37,7 +39,8 @@ func makeFrame(epoch uint32, at int, records [][]byte) []byte {
 	be.PutUint32(frame[4:], Checksum(frame[frameHeader:]))
 
 	// Each sector's part moves up to make room for the headers, the last one first.
-	frame = frame[:cap(frame)]
+	frame = frame[:size]
+	clear(frame[length:])
 	for i := len(frame)/sectorSize - 1; i >= 0; i-- {
 		s := frame[i*sectorSize:][:sectorSize]
 		copy(s[sectorHeader:], frame[i*sectorBody:])

@@ -26,10 +26,14 @@ type Log struct {
 	epoch uint32  // 0 until something has been written
 	base  int     // sectors that the last Rewrite took
 	end   int     // sectors in use
+	space []byte  // the memory of an earlier frame, for the next
 
 	damage error // why Append is refused until the next Rewrite
 	unsure bool  // a Rewrite failed, and may yet be found after a crash
 }
+
+// keptSpace bounds the memory that a log keeps between writes.
+const keptSpace = 64 << 10
 
 // OpenLog returns the log of that name and its records, none if it is new. Each
 // of its two files takes size bytes, and more only while the records need it.
@@ -122,7 +126,10 @@ func (l *Log) Append(records ...[]byte) error {
 		}
 		l.unsure = false
 	}
-	frame := makeFrame(l.epoch, l.end, records)
+	frame := makeFrame(l.space, l.epoch, l.end, records)
+	if len(frame) <= keptSpace {
+		l.space = frame
+	}
 	if err := writeSectors(l.files[l.epoch%2], l.end, frame); err != nil {
 		return err
 	}
@@ -147,7 +154,7 @@ func (l *Log) Rewrite(records ...[]byte) error {
 		return err
 	}
 	size = min(size, int64(l.size)*sectorSize)
-	frame := makeFrame(l.epoch+1, 0, append([][]byte{makePreamble(size)}, records...))
+	frame := makeFrame(nil, l.epoch+1, 0, append([][]byte{makePreamble(size)}, records...))
 	l.unsure = true
 	if err := l.shrink(next); err != nil {
 		return err

@@ -177,7 +177,7 @@ func TestAFailedRewriteDoesNotComeBackOverLaterRecords(t *testing.T) {
 func TestLogOfAnotherVersion(t *testing.T) {
 	m := new(Memory)
 	check(t, WriteFile(m, "log.0", nil))
-	check(t, WriteFile(m, "log.1", makeFrame(1, 0, [][]byte{Seal("halden-log/v2", nil)})))
+	check(t, WriteFile(m, "log.1", makeFrame(nil, 1, 0, [][]byte{Seal("halden-log/v2", nil)})))
 	if _, _, err := OpenLog(m, "log", testLogSize); !errors.Is(err, ErrVersion) {
 		t.Fatal(err)
 	}
@@ -186,7 +186,7 @@ func TestLogOfAnotherVersion(t *testing.T) {
 func FuzzLog(f *testing.F) {
 	m, _ := filledLog(f)
 	f.Add(must(ReadFile(m, "log.0")), must(ReadFile(m, "log.1")), true)
-	f.Add([]byte{}, makeFrame(1, 0, [][]byte{makePreamble(0), []byte("record")}), false)
+	f.Add([]byte{}, makeFrame(nil, 1, 0, [][]byte{makePreamble(0), []byte("record")}), false)
 	f.Fuzz(func(t *testing.T, first, second []byte, mend bool) {
 		m := new(Memory)
 		for i, data := range [][]byte{slices.Clone(first), slices.Clone(second)} {
