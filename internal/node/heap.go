@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -11,42 +12,63 @@ import (
 	"halden.example/halden/internal/ledger"
 )
 
-// keepHeapSmall trades a little time for memory. Most of a witness's heap is the
-// snapshot and the roster, which stay, and a statement leaves little garbage. By
-// default that garbage would pile up until it had doubled the heap. Catching up is
-// different, so this waits until the log has moved a few times.
+const (
+	// Every one to two times this long, a witness looks at its garbage, and collects it
+	// if it has come to a fifth of what is live.
+	lookEvery = time.Second
+	// It waits for a certificate to do so, but no longer than this.
+	stalled = 5 * time.Second
+	// Go's own trigger is left for what cannot wait. It is far enough away for a batch
+	// to be applied, which makes almost no garbage, without a collection in the middle.
+	gcPercent = 150
+)
+
+// keepHeapSmall collects garbage early, and between rounds. Most of a witness's heap is
+// the snapshot and the roster, which stay. By default garbage would pile up until it had
+// doubled the heap, and be collected when the next was made: while a proposal waits.
+// Just after a certificate, nothing does.
+//
+// Witnesses that share a machine all make the same garbage, so every wait has chance in it.
 func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	// Not the same number everywhere, for those that share a machine.
+	// Catching up is different, so this waits until the log has moved a few times.
 	for range 3 + rand.N(7) {
-		select {
-		case <-l.Changed():
-		case <-ctx.Done():
+		if !await(ctx, l.Changed()) {
 			return
 		}
 	}
-	debug.SetGCPercent(25)
+	debug.SetGCPercent(gcPercent)
 	debug.FreeOSMemory()
 
-	// A busy log makes so much garbage that time is dearer than memory. Going back
-	// and forth would be dearest, for each time the pages are returned and fetched again.
-	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	var busyUntil time.Time
-	for metrics.Read(allocated); ; {
-		before, percent := allocated[0].Value.Uint64(), 25
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	for next := time.Now(); ; {
 		select {
-		case <-time.After(4 * time.Second):
+		case <-l.Changed():
+		case <-time.After(stalled):
 		case <-ctx.Done():
 			return
 		}
-		if metrics.Read(allocated); allocated[0].Value.Uint64()-before > 1<<20 {
-			busyUntil = time.Now().Add(time.Minute)
+		if time.Now().Before(next) {
+			continue
 		}
-		if time.Now().Before(busyUntil) {
-			percent = 80
+		next = time.Now().Add(lookEvery + rand.N(lookEvery))
+		metrics.Read(heap)
+		live, all := heap[0].Value.Uint64(), heap[1].Value.Uint64()
+		// The pause lets the certificate be passed on first.
+		if all > live+live/5 && await(ctx, time.After(20*time.Millisecond+rand.N(200*time.Millisecond))) {
+			runtime.GC()
 		}
-		debug.SetGCPercent(percent)
+	}
+}
+
+// await reports whether c had a value, or was closed, before ctx ended.
+func await[T any](ctx context.Context, c <-chan T) bool {
+	select {
+	case <-c:
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }
