@@ -16,6 +16,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/authority"
+	"halden.example/halden/internal/procs"
 	"halden.example/halden/internal/zone"
 	"halden.example/halden/snapshot"
 )
@@ -91,6 +92,9 @@ func statusOf(err error) int {
 	return http.StatusServiceUnavailable
 }
 
+// heavyBody is a request, such as a zone or a roster, that takes long to read and check.
+const heavyBody = 32 << 10
+
 func (s Server) guarded(h handler) handler {
 	want := sha256.Sum256([]byte(s.Token))
 	return func(r *http.Request) (any, error) {
@@ -98,6 +102,9 @@ func (s Server) guarded(h handler) handler {
 		got := sha256.Sum256([]byte(token))
 		if subtle.ConstantTimeCompare(got[:], want[:]) != 1 || token == "" || !strings.EqualFold(scheme, "Bearer") {
 			return nil, &Refusal{http.StatusUnauthorized, "this needs the authority's token, as \"Authorization: Bearer TOKEN\""}
+		}
+		if r.ContentLength < 0 || r.ContentLength > heavyBody {
+			procs.Expect(procs.Heavy)
 		}
 		return h(r)
 	}
