@@ -109,16 +109,16 @@ func (a *applier) merge(n *node, steps []step) []entry {
 	for len(steps) > 0 {
 		k := a.script.keyed(steps[0])
 		name := k.name()
+		var records []byte
 		for len(olds) > 0 && olds[0].compare(k) < 0 {
 			a.news, olds = append(a.news, olds[0]), olds[1:]
 		}
-		var records []byte
-		if len(olds) > 0 && olds[0].compare(k) == 0 {
+		if len(olds) > 0 && olds[0].has(name) {
 			_, records, _ = nextEntry(olds[0].data)
 			a.names, a.size = a.names-1, a.size-len(olds[0].data)
 			olds = olds[1:]
 		}
-		for turn := 0; len(steps) > 0 && a.script.keyed(steps[0]).compare(k) == 0; steps = steps[1:] {
+		for turn := 0; len(steps) > 0 && a.script.keyed(steps[0]).has(name); steps = steps[1:] {
 			for edits := a.script.edits(steps[0]); len(edits) > 0; turn ^= 1 {
 				var e rawEdit
 				edits = e.cut(edits, len(name))

@@ -166,6 +166,24 @@ func (s selection) has(r Record) bool {
 	return s.rrtype == 0 || s.rrtype == r.Type && (s.covers == 0 || s.covers == r.Covers())
 }
 
+// ofType cuts out of some checked records those of the selected type.
+func (s selection) ofType(records []byte) (before, within, after []byte) {
+	if s.rrtype == 0 {
+		return nil, records, nil
+	}
+	from, to := 0, 0
+	for to < len(records) {
+		r, size := nextRecord(records[to:])
+		if r.Type > s.rrtype {
+			break
+		}
+		if to += size; r.Type < s.rrtype {
+			from = to
+		}
+	}
+	return records[:from], records[from:to], records[to:]
+}
+
 // A rawEdit is a checked edit whose name and records are still encoded.
 type rawEdit struct {
 	name, records []byte
@@ -218,7 +236,8 @@ func (e *rawEdit) apply(dst, records []byte) []byte {
 		return dst
 	}
 	clears := e.op == Replace || len(e.records) == 0
-	olds, news := records, e.records
+	before, olds, after := e.ofType(records)
+	dst, news := append(dst, before...), e.records
 	for len(olds) > 0 {
 		old, size := nextRecord(olds)
 		kept := !clears || !e.has(old)
@@ -241,7 +260,7 @@ func (e *rawEdit) apply(dst, records []byte) []byte {
 	if e.op != Remove {
 		dst = append(dst, news...)
 	}
-	if len(dst)-start > MaxRecords {
+	if dst = append(dst, after...); len(dst)-start > MaxRecords {
 		return append(dst[:start], records...)
 	}
 	return dst

@@ -35,6 +35,9 @@ type keyed struct {
 
 func (k keyed) name() []byte { return nextName(k.data) }
 
+// has reports whether that is k's name. No name is the beginning of another.
+func (k keyed) has(name []byte) bool { return bytes.HasPrefix(k.data, name) }
+
 func (k keyed) bit(depth int) int {
 	if depth >= startBits {
 		return laterBit(k.data, depth)
@@ -53,7 +56,7 @@ func (k keyed) compare(other keyed) int {
 		return cmp.Compare(k.start, other.start)
 	}
 	name := k.name()
-	if bytes.HasPrefix(other.data, name) {
+	if other.has(name) {
 		return 0
 	}
 	a, b := keyOf(name), keyOf(other.name())
