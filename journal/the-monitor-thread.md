@@ -35,11 +35,11 @@ twice the slack. Replicas get 10 ms, because a thread that has not yet run the d
 
 - **Fewer processors for the leader.** A fifth to a quarter of its time is Go's scheduler, waking a second thread for each
   message. With 36 witnesses, side by side, once: 105 ms a statement with 8 processors, 101 with 4, 96 with 2 and 72 with 1.
-  But with one, every sync of Raft's log would stop the readers and the socket. It keeps 8.
+  But with one, every sync of Raft's log would stop the readers and the socket. It kept 8, [until we found a way](the-leaders-wake-ups.md).
 - **Collecting garbage half as often** (50% of growth instead of 25%): 4.15 against 4.18 ms a statement, and 1 MiB more.
 - **A quicker start.** In a witness that replayed a long history, the packages' `init` was 2% of the start, and loading a
   roster of 2,000 was 3%. The ledger was 72%.
 
-That run of 36 also shows why a leader is far from 60 ms on this machine: most of its cost does not depend on the witnesses.
+That run of 36 also shows why a leader was far from 60 ms on this machine: most of its cost does not depend on the witnesses.
 With 150 it took about 280 turns a second, of which 123 began with a report, 58 with a message from a replica and 52 with a
 timer, and it used 80 to 90 ms. The lab itself caused ten of them, by asking it whether it still led. It now asks only the others.

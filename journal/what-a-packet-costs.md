@@ -36,7 +36,8 @@ no CPU was saved, we think because only the first wake-up finds cold caches, and
 | 30 witnesses, 50 changes a second | 8.06 / 8.07 | 120 / 112 |
 | 30 witnesses, a batch of 1 MB | 8.93 / 8.94 | 57 / 51 |
 
-It stays for the leader, where each wake-up rouses a second thread. 5 ms did no better than 2.
+It stays for the leader, where each wake-up roused a second thread. 5 ms did no better than 2 in those small networks. With 2,000
+witnesses [longer waits do pay](the-leaders-wake-ups.md), at the right moments.
 
 ## Left alone
 
