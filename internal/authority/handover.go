@@ -209,7 +209,7 @@ func (r *Replica) approved() bool {
 }
 
 func (r *Replica) nextIsReady() bool {
-	return r.nextReady.ready(r.now, r.root.Ready(r.next, r.head.Number), r.next.Threshold, len(r.next.Witnesses))
+	return r.nextReady.ready(r.now, r.root.Ready(r.next, r.head.Number), r.next.Threshold, (r.next.Threshold+len(r.next.Witnesses)+1)/2)
 }
 
 // readyHandover returns the handover and its batch if it can be issued without a

@@ -25,7 +25,7 @@ type offer struct {
 // threshold, the statement would wait for the slowest of them, or on one death.
 type margin struct{ enoughSince time.Time }
 
-func (m *margin) ready(now time.Time, have, threshold, possible int) bool {
+func (m *margin) ready(now time.Time, have, threshold, comfortable int) bool {
 	if have < threshold {
 		m.enoughSince = time.Time{}
 		return false
@@ -33,7 +33,7 @@ func (m *margin) ready(now time.Time, have, threshold, possible int) bool {
 	if m.enoughSince.IsZero() {
 		m.enoughSince = now
 	}
-	return have >= (threshold+possible+1)/2 || now.Sub(m.enoughSince) >= marginGrace
+	return have >= comfortable || now.Sub(m.enoughSince) >= marginGrace
 }
 
 // offer spreads data, and goes on doing so for as long as it is called.
@@ -62,12 +62,12 @@ func (r *Replica) isSpread(d cosign.Digest) bool {
 		return false
 	}
 	holders, threshold := r.spread.Holders(d), r.head.Roster.Threshold
-	possible := threshold
+	comfortable := threshold
 	if holders >= threshold {
-		// Half the usual margin will do, since most of the others are fetching already.
-		possible = (threshold + r.root.Reachable() + 1) / 2
+		// A quarter of the rest will do, since most of them are fetching already.
+		comfortable += (r.root.Reachable() - threshold + 3) / 4
 	}
-	return r.reign.offers[i].ready(r.now, holders, threshold, possible)
+	return r.reign.offers[i].ready(r.now, holders, threshold, comfortable)
 }
 
 // tendOffers chooses the next batch, and keeps spreading all that a statement will name.
