@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/wire"
 )
@@ -47,6 +48,12 @@ func (s *source) works() bool { return s.supplier && !s.failed }
 // coming reports whether b's missing chunks are on their way by the leader's plan,
 // so that a peer may wait here for them.
 func (b *batch) coming() bool { return b.fetch != nil && b.leader != "" }
+
+// Offered reports whether the leader has offered d. The next lull then begins with a wake.
+func (s *Spread) Offered(d cosign.Digest) bool {
+	b := s.find(d)
+	return b != nil && b.leader != "" && (b.fetch != nil || b.toConfirm)
+}
 
 // busyFor returns how long work that no statement waits for should be put off.
 func (s *Spread) busyFor() time.Duration {

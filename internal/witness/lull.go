@@ -28,6 +28,12 @@ func (r *rhythm) note(s *cosign.Stamp) {
 	}
 }
 
+// inRound reports whether that number is the newest, and its round may still be under way.
+func (r *rhythm) inRound(number uint64, wall time.Time) bool {
+	since := wall.Sub(r.stamped)
+	return number == r.number && since >= 0 && since < min(busyAfter, r.interval/3)
+}
+
 // busyFor returns the time until the next lull, or 0 in one.
 func (r *rhythm) busyFor(wall time.Time) time.Duration {
 	before, after := min(busyBefore, r.interval/4), min(busyAfter, r.interval/3)

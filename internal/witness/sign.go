@@ -196,6 +196,11 @@ func (w *Witness) batchOf(c *candidate) (ledger.Batch, bool) {
 			return ledger.Batch{}, false
 		}
 	}
+	// The statement was issued because enough others are ready. This witness would be
+	// too late for its round in any case, and would only get in their way.
+	if w.spread.Offered(c.statement.Batch) && w.rhythm.inRound(c.number(), w.env.Clock.Wall()) {
+		return ledger.Batch{}, false
+	}
 	return w.takeBatch(c.statement.Batch, func() []byte { return w.obtain(c, c.statement.Batch) })
 }
 
