@@ -151,8 +151,8 @@ func TestOnlyChangesToTheSameNamesWaitForABatch(t *testing.T) {
 	}
 	n.kill(n.leader())
 	n.drop = nil
-	if n.awaitPublished(batch, 10*time.Second) != n.numberOf(behindThat) {
-		t.Error("those behind the batch did not ride with it")
+	if number := n.awaitPublished(batch, 10*time.Second); n.awaitPublished(behindThat, 2*time.Second) != number+1 {
+		t.Error("those behind the batch did not ride in the statement after it")
 	}
 }
 

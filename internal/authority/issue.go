@@ -96,7 +96,7 @@ func (r *Replica) issue() {
 	// If the statement is ever committed, so are the entries before it. It need not
 	// wait to see that.
 	queue := r.queue(r.agenda.Foresee(g.proposed))
-	inline := queue.Inline(g.batch, batch != nil)
+	inline := queue.Inline(g.batch)
 	inlineData, _ := queue.Join(inline)
 	var tip *ledger.Tip
 	var err error

@@ -125,7 +125,7 @@ func TestAnyScheduleGivesTheSnapshotOfAcknowledgementOrder(t *testing.T) {
 			if random.IntN(3) == 0 {
 				issued = batch
 			}
-			inline := q.Inline(batch, issued != nil)
+			inline := q.Inline(batch)
 			batchData, _ := q.Join(issued)
 			inlineData, _ := q.Join(inline)
 			if len(inlineData) > wire.MaxInline || number > 1000 {

@@ -60,15 +60,10 @@ func (q Queue) Join(changes []*Change) (data []byte, ok bool) {
 	return data, true
 }
 
-// choose returns the changes that want accepts and that overtake none they must
-// not. Those in gone count as made already.
-func (q Queue) choose(gone []*Change, want func(*Change) bool) (chosen []*Change) {
+// choose returns the changes that want accepts and that overtake none they must not.
+func (q Queue) choose(want func(*Change) bool) (chosen []*Change) {
 	passed := map[snapshot.Name]bool{}
 	for i, c := range q.Changes {
-		if len(gone) > 0 && c == gone[0] {
-			gone = gone[1:]
-			continue
-		}
 		blocked := false
 		if len(passed) > 0 {
 			names, known := q.names(c)
@@ -108,14 +103,12 @@ func (q Queue) names(c *Change) ([]snapshot.Name, bool) {
 }
 
 // Inline chooses the changes that ride in the next proposal. batch is the one that
-// is being spread, if any, and issued says whether this statement names it.
-func (q Queue) Inline(batch []*Change, issued bool) []*Change {
+// is being spread, if any. Those that wait for it do not ride even in the statement that
+// names it, whose round has enough to do.
+func (q Queue) Inline(batch []*Change) []*Change {
 	inBatch := make(map[*Change]bool, len(batch))
 	for _, c := range batch {
 		inBatch[c] = true
-	}
-	if !issued {
-		batch = nil
 	}
 	newest, size := uint64(0), 0 // the changes after newest fit in one budget
 	for _, c := range slices.Backward(q.Changes) {
@@ -125,7 +118,7 @@ func (q Queue) Inline(batch []*Change, issued bool) []*Change {
 		}
 	}
 	budget := max(oldBudget, q.firstSize())
-	return q.choose(batch, func(c *Change) bool {
+	return q.choose(func(c *Change) bool {
 		if c.Stored.Size > 0 || inBatch[c] || c.Seq <= newest && len(c.Data) > budget {
 			return false
 		}
@@ -157,7 +150,7 @@ func (q Queue) Batch(seen uint64) []*Change {
 		}
 	}
 	count, size := 0, 0
-	return q.choose(nil, func(c *Change) bool {
+	return q.choose(func(c *Change) bool {
 		own := len(c.Data) + c.Stored.Size
 		if c.Stored.Size == 0 && (c.Seq > seen || leftOver <= bundleFrom) || count >= bundleChanges || count > 0 && size+own > bundleBytes {
 			return false
