@@ -171,3 +171,21 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+// With a fixed share for old changes, the backlog of a popular name would only grow.
+func TestABacklogOnOneNameIsWorkedOff(t *testing.T) {
+	a := New()
+	arrive := func(count int) {
+		for range count {
+			a.Apply(change(fmt.Sprint(a.Taken), 300, "popular."))
+		}
+	}
+	arrive(200)
+	for number := uint64(1); number <= 20; number++ {
+		arrive(40)
+		a.Apply(&Issue{Number: number, Tick: 1, Inline: Seqs(Queue{Changes: a.Backlog}.Inline(nil)), Released: number - 1})
+	}
+	if len(a.Backlog) > 0 {
+		t.Errorf("%d changes are still waiting", len(a.Backlog))
+	}
+}

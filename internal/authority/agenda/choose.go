@@ -110,23 +110,37 @@ func (q Queue) Inline(batch []*Change) []*Change {
 	for _, c := range batch {
 		inBatch[c] = true
 	}
-	newest, size := uint64(0), 0 // the changes after newest fit in one budget
+	newest, newSize := uint64(0), 0 // the changes after newest fit in one budget
 	for _, c := range slices.Backward(q.Changes) {
-		if size += len(c.Data); size > newBudget || c.Seq <= q.Old {
+		if newSize+len(c.Data) > newBudget || c.Seq <= q.Old {
 			newest = c.Seq
 			break
 		}
+		newSize += len(c.Data)
 	}
-	budget := max(oldBudget, q.firstSize())
-	return q.choose(func(c *Change) bool {
-		if c.Stored.Size > 0 || inBatch[c] || c.Seq <= newest && len(c.Data) > budget {
-			return false
-		}
-		if c.Seq <= newest {
-			budget -= len(c.Data)
-		}
-		return true
-	})
+	within := func(budget int, free func(*Change) bool) []*Change {
+		return q.choose(func(c *Change) bool {
+			if c.Stored.Size > 0 || inBatch[c] || !free(c) && len(c.Data) > budget {
+				return false
+			}
+			if !free(c) {
+				budget -= len(c.Data)
+			}
+			return true
+		})
+	}
+	chosen := within(max(oldBudget, q.firstSize()), func(c *Change) bool { return c.Seq > newest })
+
+	// New changes that wait behind old ones leave them their room. Or on a busy zone, more
+	// would join the backlog of a popular name than leave it.
+	riding, room := make(map[*Change]bool, len(chosen)), newSize
+	for _, c := range chosen {
+		riding[c], room = true, room-len(c.Data)
+	}
+	if room <= 0 {
+		return chosen
+	}
+	return within(room, func(c *Change) bool { return riding[c] })
 }
 
 // firstSize is the size of the oldest small change, which must fit however large it is.
