@@ -48,6 +48,9 @@ records instead of decoding and encoding them. What is left is flat: a third is 
 The batch is still hashed twice, once in chunks and once whole. That is 1 ms in the background, and it means that a `ledger.Batch`
 cannot have a wrong digest, wherever its bytes came from.
 
+It used to be hashed a third time without our knowing. A witness asks of every offered batch whether it is a roster, and the parser
+took the roster's id before it looked at the first line. That was 0.85% of the machine while a batch was spread.
+
 ## Writing once
 
 - **Put the batch into the ledger's history when it arrives,** and refer to it later. One that is never published would stay there

@@ -50,6 +50,26 @@ them of 2 KiB. Playing the changes of `bursts`, with 32 snapshots kept (CPU time
 
 Our first try let a large batch join the small runs again. It rebuilt them at every level on the way up, and allocated 7.5 MB instead of 2.7.
 
+**We set out to halve `Apply` once more, and got a fifth.** It was 14% of the whole machine while the large batch of `bursts`
+was spread, and 5% between batches, where every proposal waits for it. Each run now starts with eight bytes for each entry: its
+place, and the first 32 bits of its key. So an edit neither parses its neighbours nor hashes their names, and where 32 bits do
+not tell two names apart they are hashed again. That few make the rare path testable: the model's names include two pairs that
+collide. The plan of a batch has no pointers and takes 16 bytes a step instead of 56, a leaf is hashed where it lies, and a
+branch fits one line of the cache. Both programs in one process, in turn, the first quartile of 90 runs:
+
+| | a second's changes, µs | 137 kB, ms | 409 kB, ms | 956 kB, ms | allocated: a second, kB | 956 kB, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 334 | 4.4 | 8.6 | 12.7 | 108 | 3.1 |
+| now | 257 | 3.7 | 7.3 | 10.9 | 85 | 2.5 |
+
+With 30 zones taking turns, so that the caches are cold as in the lab, a second's changes went from 641 to 528 µs. Two fifths of what is
+left is SHA-256, of some 40,000 short strings that the format asks for. What we tried beyond that:
+
+- **Walking all the paths ahead, a level at a time,** so that the waits for memory overlap: 632 µs against 644. Not worth 25 lines.
+- **Padding the hashes ourselves:** 123 ns a branch against 160, or less than a tenth of the whole. Left, as before.
+- **Huge pages for the heap,** given from outside to every other witness of 80: 5 to 7% less processor time in all, for 3.5 MB more each.
+- **Hashing sixteen strings at a time** is the only large gain that we can see. It would put assembly of our own into the package that verifiers trust.
+
 **Edits cannot fail,** so that a change can be acknowledged before its place in the log is known. The price is one silent
 rule: an edit that would take a name past 65,535 bytes does nothing. Without it, proofs would have no bound.
 
