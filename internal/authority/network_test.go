@@ -165,7 +165,7 @@ func (n *network) path(from, to core.Peer, m wire.Message) (wire.Message, time.D
 
 func isDatagram(m wire.Message) bool {
 	_, echo := m.(*wire.Echo)
-	return echo || wire.LaneOf(m) <= wire.Paced
+	return echo || !wire.LaneOf(m).Resent()
 }
 
 func (n *network) start(replicas ...*replica) {

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"crypto/subtle"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -66,7 +65,7 @@ func (p *peer) receiveShard(frame []byte, now time.Time) error {
 		p.dropAssembly(i)
 		return p.finish(a.shape, a.message(), now)
 	}
-	if a.receipt = a.resent; a.receipt {
+	if a.receipt = a.lane.Resent(); a.receipt {
 		p.remind(now.Add(receiptDelay), now)
 	}
 	return nil
@@ -122,26 +121,15 @@ func (a *assembly) add(s shard) {
 	}
 }
 
-// message needs all frames but one, if there is a parity, and else all.
+// message needs as many frames as there are shards.
 func (a *assembly) message() []byte {
-	size := a.shardSize()
-	for missing := range a.shards {
-		if a.has.has(missing) {
-			continue
-		}
-		rebuilt := a.data[missing*size:][:size]
-		for i := range a.frames() {
-			if i != missing {
-				subtle.XORBytes(rebuilt, rebuilt, a.data[i*size:][:size])
-			}
-		}
-	}
+	a.rebuild()
 	return a.data[:a.length:a.length]
 }
 
 // finish deals with a whole message.
 func (p *peer) finish(s shape, data []byte, now time.Time) error {
-	if s.resent || s.shards > 1 {
+	if s.lane.Resent() || s.shards > 1 {
 		p.whole = append(p.whole[max(0, len(p.whole)+1-2*wire.MaxInTransit):], s.serial)
 	}
 	p.confirm(s, now)
@@ -155,7 +143,7 @@ func (p *peer) finish(s shape, data []byte, now time.Time) error {
 
 // confirm tells the peer, if it cares, that all of a message is here.
 func (p *peer) confirm(s shape, now time.Time) {
-	if s.resent {
+	if s.lane.Resent() {
 		p.sendReceipt(s.serial, bytes.Repeat([]byte{0xff}, (s.shards+7)/8), now)
 	}
 }

@@ -36,12 +36,14 @@ func idle(t testing.TB) *testNode {
 	return n
 }
 
+var shardedLanes = []wire.Lane{wire.Paced, wire.Padded, wire.Stream}
+
 // FuzzFrames hands a node whatever frames a dishonest peer cares to seal, each
 // after its length, while it is sending that peer a message.
 func FuzzFrames(f *testing.F) {
-	for _, resent := range []bool{false, true} {
+	for _, lane := range shardedLanes {
 		var frames []byte
-		for _, frame := range shardFrames(new([]byte), 1, wire.Encode(part(1, 300)), 100, resent) {
+		for _, frame := range shardFrames(new([]byte), 1, wire.Encode(part(1, 300)), 100, lane) {
 			frames = append(append(frames, byte(len(frame))), frame...)
 		}
 		f.Add(frames)
@@ -51,7 +53,7 @@ func FuzzFrames(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		p, now := newPeer(n.Transport, "w1"), time.Now()
 		p.use(func(p *peer) {
-			p.send(wire.Bulk, shardFrames(new([]byte), 7, make([]byte, 5000), 1000, true), now)
+			p.send(wire.Bulk, shardFrames(new([]byte), 7, make([]byte, 5000), 1000, wire.Bulk), now)
 			nonce := append(bytes.Repeat([]byte{1}, len(life{})), make([]byte, 8)...)
 			for len(frames) > 1 && frames[0] > 0 {
 				size := min(int(frames[0]), len(frames)-1)
@@ -70,19 +72,21 @@ func FuzzFrames(f *testing.F) {
 	})
 }
 
-// FuzzShards sends a message with its shards shuffled, and one lost if there is a parity.
+// FuzzShards sends a message with its shards shuffled, and as many lost as there are parities.
 func FuzzShards(f *testing.F) {
 	const room = 100
 	for _, size := range []int{1, room, room + 1, 2*room + 1, 40 * room} {
 		data := make([]byte, size)
 		rand.NewChaCha8([32]byte{}).Read(data)
-		f.Add(data, uint64(size))
+		for seed := range uint64(60) {
+			f.Add(data, seed)
+		}
 	}
 	f.Fuzz(func(t *testing.T, data []byte, seed uint64) {
-		if len(data) > 250*room {
+		if len(data) > 248*room {
 			return
 		}
-		frames := shardFrames(new([]byte), 1, data, room, seed%2 == 0)
+		frames := shardFrames(new([]byte), 1, data, room, shardedLanes[seed%3])
 		var a assembly
 		for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(len(frames)) {
 			s, err := parseShard(frames[i])

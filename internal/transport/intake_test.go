@@ -74,7 +74,7 @@ func TestUnfinishedMessagesAreBounded(t *testing.T) {
 	for i := range len(network.Roster.Witnesses) - 1 {
 		n.with(core.Witness(network.Roster, i+1), func(p *peer) {
 			for serial := range uint32(12) {
-				p.receiveShard(shardFrames(new([]byte), serial, make([]byte, wire.MaxSize), 1200, false)[0], now)
+				p.receiveShard(shardFrames(new([]byte), serial, make([]byte, wire.MaxSize), 1200, wire.Paced)[0], now)
 			}
 			if p.held > amplyAssembled {
 				t.Errorf("one peer holds %d bytes", p.held)

@@ -110,7 +110,7 @@ func (p *peer) receive(s sealed, frame []byte, key keyPair, from netip.AddrPort,
 	case keepFrame, pingFrame:
 	case pongFrame:
 		p.receivePong(body, from, now)
-	case onceFrame, resentFrame:
+	case onceFrame, paddedFrame, resentFrame:
 		err = p.receiveShard(frame, now)
 	case receiptFrame:
 		err = p.receiveReceipt(body, now)

@@ -37,6 +37,7 @@ const (
 	onceFrame           // a shard of a message that is sent once (shard.go)
 	resentFrame         // a shard of one that is sent until it has arrived
 	receiptFrame        // resend.go
+	paddedFrame         // like onceFrame, with more parities
 )
 
 // overhead returns how much longer than its frame a packet of that sender is.

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 
@@ -13,8 +12,8 @@ import (
 //
 //	kind, the message's serial (4), its length (4), shards, index, the shard
 //
-// If it is sent only once, three or more shards are followed by their exclusive or,
-// which can stand in for any one that is lost.
+// If it is sent only once, the shards may be followed by parities, each of which
+// can stand in for any one that is lost (parity.go).
 type shard struct {
 	shape
 	index int
@@ -23,7 +22,7 @@ type shard struct {
 
 // A shape is what all shards of one message say.
 type shape struct {
-	resent         bool
+	lane           wire.Lane // as far as the kind of frame tells
 	serial         uint32
 	length, shards int
 }
@@ -36,48 +35,55 @@ func shardRoom(sender core.Peer) int { return packetSize - overhead(sender) - sh
 
 func (s shape) shardSize() int { return (s.length + s.shards - 1) / s.shards }
 
-// frames returns the number of frames, with the parity.
-func (s shape) frames() int {
-	if !s.resent && s.shards >= 3 {
-		return s.shards + 1
+// frames returns the number of frames, with the parities.
+func (s shape) frames() int { return s.shards + s.lane.Parities(s.shards) }
+
+// kindOf returns the kind of frame that a lane uses.
+func kindOf(lane wire.Lane) byte {
+	switch {
+	case lane.Resent():
+		return resentFrame
+	case lane == wire.Padded:
+		return paddedFrame
 	}
-	return s.shards
+	return onceFrame
 }
 
+var laneOf = map[byte]wire.Lane{onceFrame: wire.Paced, paddedFrame: wire.Padded, resentFrame: wire.Stream}
+
 // shardFrames cuts data up into buffer, which it enlarges if it must.
-func shardFrames(buffer *[]byte, serial uint32, data []byte, room int, resent bool) [][]byte {
-	s := shape{resent, serial, len(data), max(1, (len(data)+room-1)/room)}
+func shardFrames(buffer *[]byte, serial uint32, data []byte, room int, lane wire.Lane) [][]byte {
+	s := shape{lane, serial, len(data), max(1, (len(data)+room-1)/room)}
 	size, frames := shardHead+s.shardSize(), make([][]byte, s.frames())
 	all := append((*buffer)[:0], make([]byte, len(frames)*size)...)
 	*buffer = all
 	for i := range frames {
 		f := all[i*size:][:size]
-		if frames[i], f[0] = f, onceFrame; resent {
-			f[0] = resentFrame
-		}
+		frames[i], f[0] = f, kindOf(lane)
 		binary.BigEndian.PutUint32(f[1:], serial)
 		binary.BigEndian.PutUint32(f[5:], uint32(s.length))
 		if f[9], f[10] = byte(s.shards), byte(i); i < s.shards {
 			copy(f[shardHead:], data[i*s.shardSize():])
 			continue
 		}
-		for _, other := range frames[:i] {
-			subtle.XORBytes(f[shardHead:], f[shardHead:], other[shardHead:])
+		for j, other := range frames[:s.shards] {
+			addTimes(f[shardHead:], other[shardHead:], factor(i-s.shards, j))
 		}
 	}
 	return frames
 }
 
 func parseShard(frame []byte) (shard, error) {
-	if len(frame) < shardHead || frame[0] != onceFrame && frame[0] != resentFrame {
+	if len(frame) < shardHead {
 		return shard{}, errFrame
 	}
+	lane, known := laneOf[frame[0]]
 	length := binary.BigEndian.Uint32(frame[5:])
 	if length > wire.MaxSize {
 		return shard{}, fmt.Errorf("message of %d bytes: the limit is %d", length, wire.MaxSize)
 	}
-	s := shard{shape{frame[0] == resentFrame, serialOf(frame), int(length), int(frame[9])}, int(frame[10]), frame[shardHead:]}
-	if s.index >= s.frames() || len(s.data) != s.shardSize() {
+	s := shard{shape{lane, serialOf(frame), int(length), int(frame[9])}, int(frame[10]), frame[shardHead:]}
+	if !known || s.shards == 0 || s.frames() > 256 || s.index >= s.frames() || len(s.data) != s.shardSize() {
 		return shard{}, errFrame
 	}
 	return s, nil

@@ -8,7 +8,7 @@
 //   - seal.go wraps a frame in a packet that only the two ends can make or read;
 //   - replay.go tells a new packet from one that somebody has recorded;
 //   - path.go decides where a peer's packets go, and how many may;
-//   - shard.go and assemble.go cut messages into frames, and put them together;
+//   - shard.go, parity.go and assemble.go cut messages into frames, and put them together;
 //   - resend.go repeats what is lost, for the lanes that want that;
 //   - intake.go bounds what one peer's messages can cost.
 package transport
@@ -160,7 +160,7 @@ func (t *Transport) SendRaw(lane wire.Lane, data []byte, to ...core.Peer) {
 		buffer = buffers.Get().(*[]byte)
 		defer buffers.Put(buffer)
 	}
-	frames := shardFrames(buffer, t.serial.Add(1), data, shardRoom(t.self), lane.Resent())
+	frames := shardFrames(buffer, t.serial.Add(1), data, shardRoom(t.self), lane)
 	procs.Expect(time.Duration(len(to)) * (sendCost + time.Duration(len(frames))*frameCost))
 	for _, name := range to {
 		t.with(name, func(p *peer) { p.send(lane, frames, now) })

@@ -25,6 +25,7 @@ type Proposal struct {
 	Statement []byte
 	Changes   []byte // what the statement's changes line names
 	Relay     bool   // the leader wants the receiver to carry it to its group
+	Padded    bool   // it is to go in that lane; this is not sent
 }
 
 func (m *Proposal) Code(c *Codec) {

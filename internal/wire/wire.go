@@ -42,6 +42,8 @@ const (
 	// Paced is for larger ones whose sender bounds their rate, and repeats them if
 	// it must. A congestion window would cost them whole round trips.
 	Paced
+	// Padded is the same for a path that is lossy, and too long for a second try.
+	Padded
 	// Stream is for messages that are worth repeating for a moment until they
 	// have arrived. They may still overtake each other.
 	Stream
@@ -52,10 +54,22 @@ const (
 // For returns the lane that a message of that size really takes. One of too many
 // packets would too often be lost if it were sent only once.
 func (l Lane) For(size int) Lane {
-	if l == Datagram && size > 1200 || l == Paced && size > 48<<10 {
+	if l == Datagram && size > 1200 || (l == Paced || l == Padded) && size > 48<<10 {
 		return Stream
 	}
 	return l
+}
+
+// Parities returns how many packets the transport adds to a message of so many.
+// As many may then be lost.
+func (l Lane) Parities(packets int) int {
+	switch {
+	case l == Padded && packets >= 2:
+		return min(2+packets/5, 8) // at a loss of 10%, 24 such messages in 25 arrive
+	case l.Resent() || packets < 3:
+		return 0
+	}
+	return 1
 }
 
 // Resent reports whether the transport repeats what is lost in this lane.
@@ -82,7 +96,12 @@ func register(tag byte, lane Lane, m Message) {
 }
 
 // LaneOf returns the lane on which m travels.
-func LaneOf(m Message) Lane { return kindByType[reflect.TypeOf(m)].lane }
+func LaneOf(m Message) Lane {
+	if p, ok := m.(*Proposal); ok && p.Padded {
+		return Padded
+	}
+	return kindByType[reflect.TypeOf(m)].lane
+}
 
 // Encode returns the bytes of m.
 func Encode(m Message) []byte { return Append(make([]byte, 0, 128), m) }

@@ -153,10 +153,7 @@ func (n *node) transmit(l *link, p parcel) {
 	if l.window[p.lane]-p.sent > p.patience() {
 		return // it went stale in the queue
 	}
-	parity := 0
-	if !p.lane.Resent() && p.size >= 2*packetPayload {
-		parity = 1
-	}
+	parity := p.lane.Parities(1 + p.size/packetPayload)
 	var packets int
 	packets, p.size = n.emit(p.size + parity*packetPayload)
 	way, leaves := w.delay(n, peer), n.uplink
