@@ -18,6 +18,9 @@ func (r *Root) Collect(p *wire.Proposal) {
 		return
 	}
 	o := r.newRound(p)
+	if o.large() || r.lastRoundWasBad() {
+		r.sound(o.began)
+	}
 	if r.rounds = append(r.rounds, o); len(r.rounds) > 2*maxRounds {
 		r.rounds = slices.Delete(r.rounds, 0, 1)
 	}
@@ -71,6 +74,9 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 		}
 	}
 	o.slow = o.delay+r.relayTrip() > directDelay
+	if delay, needed := r.remoteness(o); needed && (o.slow || o.large()) {
+		o.delay, o.slow, o.remote = max(o.delay, delay), true, true
+	}
 	if o.star = r.wantsStar(o); o.star {
 		o.slack = min(max(o.delay*3/2, deadlineSlack), longestSlack)
 	}
@@ -103,7 +109,8 @@ func (o *round) addTally(members []*witness) {
 	now := o.began
 	t := &tally{group: members[0].group, members: members, patience: patience(members) - deadlineSlack + o.slack}
 	detour := time.Duration(0)
-	if t.group != nil {
+	// In a remote round, relays would double the witnesses' work on a large proposal, and be too late.
+	if t.group != nil && !(o.remote && o.large()) {
 		t.spare = o.spareOf(t.group)
 		for _, y := range t.group.relays {
 			if (y.briefed() || y.proven) && y != t.spare {
@@ -118,6 +125,9 @@ func (o *round) addTally(members []*witness) {
 	t.patience += 2 * detour // at worst, the relay lies the opposite way
 	// Changes take time to send and to apply.
 	t.patience += deadlineSlack * time.Duration(len(o.proposal.Changes)) / (8 << 10)
+	if o.remote && len(t.carriers) == 0 {
+		t.patience = patience(members) + o.delay // with more, a second volley would be too late
+	}
 	for _, w := range members {
 		if o.tallyOf[w.index] = t; w.expected(now) {
 			t.expected++
@@ -136,6 +146,9 @@ func (o *round) addCarrier(t *tally, y *relay) {
 const largeProposal = 6 << 10
 
 func (o *round) large() bool { return len(o.proposal.Changes) >= largeProposal }
+
+// frugal reports whether the proposal costs too much to send to everyone.
+func (o *round) frugal() bool { return o.large() && !o.remote }
 
 // spareOf returns the relay of g that is held in reserve this round, if any. In a
 // star, the leader's own ask takes its place, so that witnesses get no more than usual.
@@ -162,14 +175,25 @@ func (r *Root) askRelays(o *round, relays ...*witness) {
 // ask sends the proposal directly. A large one for many would fill the leader's link
 // and keep it from Raft, so that goes without its changes. The witnesses fetch
 // those, from each other if they can, and at a pace that the leader can keep.
+// Only a remote round has no time for that.
 func (r *Root) ask(o *round, witnesses ...*witness) {
-	if len(witnesses) == 0 {
-		return
-	}
 	p := o.proposal
-	if size := len(p.Changes); o.large() && !r.largeAsks.AllowN(r.env.Clock.Now(), size*len(witnesses)) {
-		p = &wire.Proposal{Stamp: p.Stamp, Statement: p.Statement}
+	if o.remote {
+		p = &wire.Proposal{Stamp: p.Stamp, Statement: p.Statement, Changes: p.Changes, Padded: true}
+	} else if o.large() && !r.largeAsks.AllowN(r.env.Clock.Now(), len(p.Changes)*len(witnesses)) {
+		p = o.bare()
 	}
-	r.counters.AskedDirectly += uint64(len(witnesses))
-	r.send(p, witnesses)
+	r.askWith(o, p, witnesses)
+}
+
+func (r *Root) askWith(o *round, p *wire.Proposal, witnesses []*witness) {
+	if len(witnesses) > 0 {
+		r.counters.AskedDirectly += uint64(len(witnesses))
+		r.send(p, witnesses)
+	}
+}
+
+// bare returns the proposal without its changes.
+func (o *round) bare() *wire.Proposal {
+	return &wire.Proposal{Stamp: o.proposal.Stamp, Statement: o.proposal.Statement}
 }

@@ -23,11 +23,13 @@
 //
 // A proposal with many changes is too large for that. It goes through one relay a
 // group, and if that is silent through another, appointed on the spot (prompt.go).
+// Only if the witnesses' paths have grown too long for relays is it sent to all (remote.go).
 //
 // Both rules send more, which is the cure for lost packets and the wrong one for slow
 // witnesses. So the leader asks a few of them directly in every round, in a way that
 // tells the two apart (strain.go). Slowness stretches its deadlines. Loss makes it ask
-// several times at once. Much of either makes the whole round a star.
+// several times at once. Much of either makes the whole round a star. Whatever
+// goes around the relays goes at the pace of the leader's link (outlet.go).
 //
 // Both halves, [Root] on a replica and [Member] on a witness, are deterministic
 // parts of a core.Machine: it offers them each message, and wakes them with itself.

@@ -20,7 +20,10 @@ const (
 	// Raft's round trips say how far the replicas are once the link has rested this long.
 	restedAfter = 300 * time.Millisecond
 
-	stampAndHeaders = 500 // bytes, roughly
+	// A link that has passed more than a window in this time is given as much again.
+	widenWithin = 40 * time.Millisecond
+
+	stampAndHeaders, packetSize = 500, 1300 // bytes, roughly
 )
 
 // An outlet keeps volleys from filling the leader's link. A star is megabytes, and
@@ -33,9 +36,11 @@ const (
 type outlet struct {
 	trip     time.Duration // to the other replicas
 	marks    []mark        // oldest first
+	echoed   []mark        // of the last moments, with the times of their echoes
 	unmarked int           // bytes sent since the last
 	markedAt time.Time
-	waiting  []volley // oldest first
+	promptAt time.Time // when an echo last came within [directDelay]
+	waiting  []volley  // oldest first
 }
 
 // A mark is a probe, and the bytes that were sent between it and the one before.
@@ -52,10 +57,7 @@ type volley struct {
 
 func sizeOf(p *wire.Proposal) int {
 	size := stampAndHeaders + len(p.Statement) + len(p.Changes)
-	if size > 2<<10 {
-		size += 1 << 10 // the transport adds a packet of parity
-	}
-	return size
+	return size + packetSize*wire.LaneOf(p).Parities(1+size/packetSize)
 }
 
 // send is the way of every proposal that the leader sends.
@@ -69,23 +71,43 @@ func (r *Root) send(p *wire.Proposal, to []*witness) {
 		l.trip = r.replicaTrip()
 	}
 	l.marks, l.unmarked, l.markedAt = append(l.marks, mark{now, l.unmarked}), 0, now
+	r.probeReplicas()
+}
+
+func (r *Root) probeReplicas() {
 	for _, replica := range r.replicas {
 		r.env.Net.Probe(replica)
 	}
 }
 
-// passed notes that all which was sent by that time has left.
-func (l *outlet) passed(at time.Time) {
-	l.marks = slices.DeleteFunc(l.marks, func(m mark) bool { return !m.at.After(at) })
+// echo notes that all which was sent a round trip ago has left.
+func (l *outlet) echo(now time.Time, roundTrip time.Duration) {
+	if roundTrip < directDelay {
+		l.promptAt = now
+	}
+	gone := forget(&l.marks, now.Add(-roundTrip))
+	forget(&l.echoed, now.Add(-widenWithin))
+	l.echoed = append(l.echoed, mark{now, gone})
 }
 
 func (l *outlet) full(now time.Time) bool {
-	l.passed(now.Add(-l.trip - probeLapses))
-	bytes := 0
-	for _, m := range l.marks {
+	forget(&l.marks, now.Add(-l.trip-probeLapses))
+	forget(&l.echoed, now.Add(-widenWithin))
+	return bytesOf(l.marks) >= max(window, bytesOf(l.echoed), int(l.trip.Seconds()*leastRate))
+}
+
+// forget drops the marks up to that time, and returns their bytes.
+func forget(marks *[]mark, upTo time.Time) int {
+	before := bytesOf(*marks)
+	*marks = slices.DeleteFunc(*marks, func(m mark) bool { return !m.at.After(upTo) })
+	return before - bytesOf(*marks)
+}
+
+func bytesOf(marks []mark) (bytes int) {
+	for _, m := range marks {
 		bytes += m.bytes
 	}
-	return bytes >= max(window, int(l.trip.Seconds()*leastRate))
+	return bytes
 }
 
 // release sends the volleys for which there is room, and returns when to try again.

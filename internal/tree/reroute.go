@@ -90,6 +90,10 @@ func (r *Root) watch(o *round, now time.Time) time.Time {
 	if o.copies = r.copies(o); o.slow && !o.done {
 		next = now.Add(copyGap) // the scouts of earlier rounds may yet show a loss
 	}
+	if o.frugal() && !o.done && !o.resounded && due(o.began.Add(o.usual)) {
+		o.resounded = true // the paths may have changed since it began
+		r.sound(now)
+	}
 	if !o.done && !o.dragging && due(o.after(o.usual)) {
 		o.dragging = true
 		r.requeue(o)
@@ -168,9 +172,15 @@ func (r *Root) sendVolley(o *round, t *tally, now time.Time) {
 		return o.pieceOf[w.index] == nil && !covers(t.best, w.index) && worthAsking(w) &&
 			(o.scouts[w] == nil || t.direct > quickVolleys) // a third ask would spoil what a scout is for
 	})
+	again := o.proposal
+	if o.remote {
+		again = o.bare() // the first copy was padded, so most likely it is only the piece that was lost
+	}
 	// The loss may be of the leader's own making, at a full link or a full machine.
-	if t.copies == 1 || r.extraAsks.AllowN(now, sizeOf(o.proposal)*len(missing)) {
+	if t.copies == 1 {
 		r.ask(o, missing...)
+	} else if r.extraAsks.AllowN(now, sizeOf(again)*len(missing)) {
+		r.askWith(o, again, missing)
 	}
 }
 

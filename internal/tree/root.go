@@ -59,6 +59,7 @@ type Root struct {
 	extraAsks   *rate.Limiter // and of the copies in volleys, after the first
 	restampedAt time.Time     // when a number last needed a second round
 	strain      strain
+	soundings   []time.Duration // the delays of the latest probes: see remote.go
 	counters    Counters
 }
 
@@ -153,9 +154,9 @@ func (r *Root) Receive(from core.Peer, m wire.Message) bool {
 		}
 	case *wire.Echo:
 		if from.IsReplica() {
-			r.outlet.passed(r.env.Clock.Now().Add(-m.RoundTrip))
-		} else if w != nil && w.relay != nil {
-			w.relay.echoed = r.env.Clock.Now()
+			r.outlet.echo(r.env.Clock.Now(), m.RoundTrip)
+		} else if w != nil {
+			r.onEcho(w, m.RoundTrip)
 		}
 	case *wire.Rally:
 		if from.IsReplica() {

@@ -21,6 +21,7 @@ type round struct {
 	// What the scouts of earlier rounds showed: see [strain].
 	delay, slack time.Duration
 	slow         bool // the way through a relay would take too long
+	remote       bool // it needs witnesses whose paths have grown long: see remote.go
 	copies       int  // in a volley; this one is kept up to date
 	star         bool // see [Root.wantsStar]
 
@@ -50,6 +51,7 @@ type round struct {
 
 	overdue, short int  // of the signers expected by deadlines now past: all, and the missing
 	dragging       bool // it has lasted longer than usual
+	resounded      bool
 	alarmed        bool
 	usual          time.Duration // by when it is over if nothing fails
 	wakeAt         time.Time

@@ -91,7 +91,7 @@ func (s strain) loss(now time.Time) float64 {
 // copies is how many times witnesses must be asked if loss is to take no more than
 // a third of those that the round can spare.
 func (r *Root) copies(o *round) int {
-	if o.large() {
+	if o.frugal() {
 		return 1
 	}
 	spare := 1 - float64(r.roster.Threshold)/float64(max(o.expected, r.roster.Threshold))
@@ -99,7 +99,7 @@ func (r *Root) copies(o *round) int {
 	for missed := loss; missed > spare/3 && n < mostCopies; missed *= loss {
 		n++
 	}
-	if loss > 0 && o.slow {
+	if loss > 0 && o.slow || o.remote && o.large() {
 		return max(n, mostCopies-1) // there would be no time for a second volley
 	}
 	return n
@@ -109,7 +109,7 @@ func (r *Root) copies(o *round) int {
 // to be left to their relays. Two relays are no cure for loss, since only one of
 // their reports can be used. Loss is easily imagined, so a round must have felt it.
 func (r *Root) wantsStar(o *round) bool {
-	return !o.large() && (o.slow || r.lastRoundWasBad() && r.copies(o) > 1)
+	return !o.frugal() && (o.slow || r.lastRoundWasBad() && r.copies(o) > 1)
 }
 
 // relayTrip is the median round trip to a relay. A lasting delay moves from the

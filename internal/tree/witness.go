@@ -34,12 +34,13 @@ type witness struct {
 	nextKey   []byte
 	roundTrip time.Duration
 
-	heard  time.Time
-	misses int
-	state  State
-	doubt  doubt
-	caught time.Time // last seen to lie
-	failed time.Time // last relieved as a relay
+	heard   time.Time
+	sounded bool // a probe of [Root.sound] is unanswered
+	misses  int
+	state   State
+	doubt   doubt
+	caught  time.Time // last seen to lie
+	failed  time.Time // last relieved as a relay
 
 	group   *group        // nil until it is placed, and on a standby
 	relay   *relay        // nil unless it is one
