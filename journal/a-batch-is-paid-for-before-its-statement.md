@@ -72,4 +72,8 @@ a run of statements but not its certificate left holes listed above the head, wh
   record. It now shrinks only after a quiet turn.
 - **Padding short hashes ourselves,** and reading the state out of `crypto/sha256`, takes 66 ns against 130 for one block.
   That would be about a tenth of `Apply`, for leaning on a format that is not ours.
+- **Applying at a low priority,** on a thread of its own with a second processor, while the file is being written. With 2,000 witnesses, two
+  runs each, the batch took 9.4 and 9.4 s against 11.4 and 9.4, and the worst tick 521 and 440 ms against 629 and 486. That is within the noise,
+  and it could hardly be otherwise: we had overlooked that the lab's witnesses all run at the idle priority, where niceness means nothing. So only
+  the overlap was tried, and we did not keep it.
 - **Ordinary changes are still written twice,** in the vote and in the ledger. Once would take a second sync before signing.
