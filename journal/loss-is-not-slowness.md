@@ -44,30 +44,72 @@ The files of [`lab/scenarios/rough`](../lab/scenarios/rough), simulated, once ea
 | `hunted-relays` | 497 | 564 | 345 / 397 |
 | `one-way` | 442 | 451 | 353 / 429 |
 | `no-distance` | 275 | 234 | 67 / 726 |
-| `thin-links` | 589 | 582 | 2,390 / **never** |
+| `thin-links` | 589 | 582 | 2,390 / **never**, [since mended](#a-leader-on-a-thin-link) |
 | `slow-from-the-start` |  |  | 1,463 / 1,763 |
 
 With all degraded, the floor is 1.5 s: 0.9 s for the round and 0.6 s to store the certificate. The worst tick is the second or
 third after the degradation begins, before any scout has shown it.
 
+## A busy zone on long paths
+
+At 30 changes a second a proposal is 10 KB. Such proposals stayed with the relays, and with all witnesses degraded ten ticks in a row
+waited 3 to 10 s. Degrading only half of them was as bad, if a quarter were dead. A proposal of ten packets reaches seven in ten,
+and whoever misses one statement is late for the next too.
+
+We had once let them go as a star when scouts were both slow and lossy. With 2,000 real processes on a noisy machine that was a disaster: the
+leader sent 70 MB a statement. **A leader can cause the loss that it measures**, and so every copy beyond the first comes out of a budget
+of 12 MB a second. Two things had to be found, then: a cheaper way to reach everyone, and a safer sign that it is called for.
+
+**Parities, not copies.** Copies do not fill each other's gaps. Three or four of them filled all that the leader could send, and
+the worst wait was 3.3 s at 30 changes a second and 15.3 s at 50. One copy with two parities, and one more for every five packets, reaches 24 in 25.
+The later copies of its volley go without the changes, for they only make up for lost pieces. That gave 1.8 and 3.0 s.
+
+**Probes, not scouts.** A scout answers late if it is busy, or has missed a statement, so its delay ran to 2.3 s and said little. And the median
+hides a slow half. A probe takes no work to answer. A round with a large proposal sends 32, and is *remote* if more of them are
+slow than it can spare, those are slow alike, as no queue would make them, and a replica has answered promptly meanwhile.
+
+Simulated with 2,000 witnesses, once each; waits in ms:
+
+| changes a second | witnesses | before: late ticks, worst | after: p50, worst |
+| --- | --- | --- | --- |
+| 30 | 100 dead, the rest degraded | 10 of 24, 9,872 | 1,552, 2,039 |
+| 50 | the same | | 1,664, 1,812 |
+| 50 | 500 dead, 750 degraded | 11 of 16, never | 1,124, 1,705 |
+| 50 | 500 dead, 1,500 degraded | | 1,903, 2,574 |
+
+The price is 40 to 50 MB a second from the leader while it lasts, at 50 changes a second. `bursts` had no remote round in the simulator.
+We did not build smaller proposals, which had been our guess at the cure: what they leave out must travel as a batch, over the same paths and
+with more round trips, so one change would be on time at the cost of the rest.
+
+## A leader on a thin link
+
+A star of 2,000 is 5 MB or more. At 100 Mbit/s that kept Raft's heartbeats waiting for over 400 ms, another replica took over, and it began with a star.
+In `thin-links`, 14 ticks of 18 were late. A fixed pace for such a link would add 400 ms to every star, and a measured one is
+wrong whenever the machine is busy.
+
+So the leader does not estimate a rate at all. It sends a probe to the other replicas after every 208 KiB, and **volleys wait while 832 KiB
+are not known to have left**. The echoes then set the pace, whatever the link. A group that has answered while it waited is not asked.
+With only that, a gigabit link passed about 50 MB a second, too little for a remote round, so the window also grows to what was confirmed in the last 40 ms.
+
+Now no tick of `thin-links` is late, and the worst takes 669 ms. It took 986 ms when we made the simulator's link drop what has waited 100 ms, as the lab's does.
+With the leader killed as well it took 1.3 s. Shortened public scenarios, simulated, in ms:
+
+| | before: p50, worst | after |
+| --- | --- | --- |
+| `quarter` | 341, 682 | 344, 776 |
+| `liars` | 366, 764 | 371, 820 |
+| `bursts` | 300, 343 | 299, 338 |
+
+Each worst is one tick of one run. In `quarter` the slowest round took 499 ms before the window and 502 with it.
+
 ## What is still late
 
-**A busy zone with all witnesses degraded.** At 30 changes a second a proposal is 10 KB, and three copies for everyone are 60 MB.
-Such proposals stay with the relays, ticks wait over 3 s, the backlog makes the next proposal larger still, and within a few
-statements nothing more is published while the fault lasts. It was so before, too.
-
-We did let them go as a star when scouts were both slow and lossy. Simulated, that settled at 1.5 s after one or two late ticks.
-With 2,000 real processes on a noisy machine it was a disaster: the machine was slow, the leader's own link lost what it sent,
-the loss kept the star going, and it sent 70 MB a statement. **A leader can cause the loss that it measures.** So every copy
-beyond the first now comes out of a budget of 12 MB a second, and a large proposal gets none. The cure is more likely to be
-smaller proposals while the network is rough. That is not built.
-
-**A leader on a thin link.** A star of 2,000 is 5 MB. At 100 Mbit/s that keeps Raft's heartbeats waiting for 400 ms, another replica
-takes over, and it begins with a star. So once 500 relays have died, one leader follows another, and 9 ticks of 16 are
-late, with the earlier rules as with these. `thin-links` fails in that way at full size (8 late ticks, and 3 before), although it passes with 500. It is no better
-if the link drops what has waited 100 ms, as the lab's does. With 250 Mbit/s for the authority and 20 for the witnesses the worst wait is
-585 ms, and with 1,000 and 5 it is 556. The cure is to pace direct asks by what the link passes, which the leader would have to measure.
-A fixed pace that suits 100 Mbit/s would add 400 ms to every star. That is not built either.
+- **A thin link and a busy zone together.** On 100 Mbit/s, at 50 changes a second, the death of 500 relays made 14 ticks of 18 late. Witnesses that are asked without the
+  changes fetch them from the leader, and those answers do not wait for the window.
+- **A thin link and far replicas.** Their echoes are late on any link, so the window grows with their round trip, and then it protects little.
+  With replicas on three continents, one run of `thin-links` had no late tick and an earlier one had five.
+- **The first ticks after everything goes wrong at once.** With a busy zone, a quarter dead and all the rest degraded in one instant, a round that is under way loses a
+  round trip to finding that out. Of eight seeds, one had a tick of 3.0 s with 500 witnesses, and two had ticks of 3.0 and 4.3 s with 120.
 
 ## Wrong guesses
 

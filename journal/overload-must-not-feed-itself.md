@@ -33,7 +33,7 @@ stalling relays could stretch their own deadlines round by round. A quarter of l
 
 Two more came later. Busy machines measure longer round trips, which looked like witnesses that had moved: one run that collapsed made
 six plans. Each plan is now kept at least twice as long as the one before. And a leader [can cause the loss that it
-measures](loss-is-not-slowness.md#what-is-still-late).
+measures](loss-is-not-slowness.md#a-busy-zone-on-long-paths).
 
 `halden-lab simulate --cores N` now has the witnesses share processors, so that such loops can be replayed. With 800 witnesses on two,
 which is five sixths busy, a quarter signing wrongly took the waits to 2.7 s and rising under the rules above. With a star in place of

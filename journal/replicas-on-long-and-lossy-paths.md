@@ -51,7 +51,8 @@ and tree, so not all of its gain is the authority's.
 
 - **All three slow.** Both ends add their delay, so a commit is 1.2 s. Two of those and a round of 0.8 s make every tick 3.2 s. Only serving
   a certificate before it is committed would help, and we will not. The 7 s is at the onset, when the leader takes the sudden silence for
-  deafness and resigns.
+  deafness and resigns. Eight more seeds showed the same: 3.14 to 3.29 s once it has settled, and 7 s at the onset in five of them. More patience
+  would only turn those into 3.2 s too, and would slow every fail-over from a leader that really is deaf, so we left it.
 - **A slow leader, when no other has a quicker majority.** A statement then takes 2.0 to 2.5 s, so a change that misses its tick is late. It
   can, if it is first sent to the other slow replica. Handing over to a healthy replica would save 0.6 s a tick from then on, but by our count
   costs one tick 3 s.

@@ -29,7 +29,8 @@ versions side by side, once, for 25 s:
 | and timer slack | 6.9 ms | 102 ms |
 
 The price: a record layer of our own (AES-GCM, a counter and a replay window, `express.go`), no congestion control for those
-messages, and nothing retransmits a lost proposal but the tree. One of three or more packets gets a parity packet.
+messages, and nothing retransmits a lost proposal but the tree. One of three or more packets gets a parity packet, or
+[several on a long and lossy path](loss-is-not-slowness.md#a-busy-zone-on-long-paths).
 
 ## Loss and reordering: one connection is enough
 

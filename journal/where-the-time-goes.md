@@ -99,7 +99,7 @@ of `bursts` shortly before this commit published next to nothing.
   pessimistic, by an amount that we do not know.
 
 Three cases outside the public scenarios still break the promise of 3 s: [every replica slowed to the limit](replicas-on-long-and-lossy-paths.md#what-is-still-late),
-and [a busy zone with every witness so slowed, or a leader on 100 Mbit/s that loses its relays](loss-is-not-slowness.md#what-is-still-late).
+and [a leader on 100 Mbit/s that loses its relays while the zone is busy or the replicas far, or the moment when a busy zone's last 1,500 witnesses are all so slowed](loss-is-not-slowness.md#what-is-still-late).
 
 ## On the way
 

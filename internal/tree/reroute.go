@@ -154,8 +154,8 @@ func (r *Root) askMissing(o *round, t *tally, now time.Time) {
 	r.release()
 }
 
-// sendVolley sends the copy that t has waited for. The time that the leader's link has
-// kept the first is no fault of the members.
+// sendVolley sends the copy that t has waited for. The wait is no fault of the
+// members, so they are not judged until they have had time to answer.
 func (r *Root) sendVolley(o *round, t *tally, now time.Time) {
 	t.waiting, t.askedAt, o.wakeAt = false, now, now
 	if t.direct == 1 && t.copies == 1 {

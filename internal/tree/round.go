@@ -51,7 +51,7 @@ type round struct {
 
 	overdue, short int  // of the signers expected by deadlines now past: all, and the missing
 	dragging       bool // it has lasted longer than usual
-	resounded      bool
+	resounded      bool // it has sent its probes a second time
 	alarmed        bool
 	usual          time.Duration // by when it is over if nothing fails
 	wakeAt         time.Time

@@ -24,8 +24,8 @@ type tally struct {
 	direct     int       // how many volleys the members have been sent
 	copies     int       // and how many copies of the last
 	askedAt    time.Time // when its last copy went
-	waiting    bool      // the next is in the outlet
-	firstAsked time.Time
+	firstAsked time.Time // and its first
+	waiting    bool      // another is in the [outlet]
 	judged     bool
 }
 
