@@ -100,7 +100,9 @@ With the leader killed as well it took 1.3 s. Shortened public scenarios, simula
 | `liars` | 366, 764 | 371, 820 |
 | `bursts` | 300, 343 | 299, 338 |
 
-Each worst is one tick of one run. In `quarter` the slowest round took 499 ms before the window and 502 with it.
+Each worst is one tick of one run, so we played those two ticks with five more seeds, with and without the window. When the nearest 500 pause, the means are 695 and 691 ms.
+When the relays begin to sign wrongly they are 817 and 787: **there the window costs 30 ms.** Remembering the widest window gave 814, and putting
+off the leader's checks while volleys wait gave 819, so we kept neither.
 
 ## What is still late
 
