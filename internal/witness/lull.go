@@ -9,8 +9,8 @@ import (
 // A round is under way for about this long after its stamp, and work that begins
 // this long before would run into it. Both are less if statements come faster.
 const (
-	busyBefore = 250 * time.Millisecond
-	busyAfter  = 300 * time.Millisecond
+	busyBefore = 200 * time.Millisecond
+	busyAfter  = 280 * time.Millisecond
 )
 
 // A rhythm is when statements have lately been stamped. A batch is fetched and

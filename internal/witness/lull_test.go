@@ -9,10 +9,10 @@ import (
 
 func TestLulls(t *testing.T) {
 	for _, c := range []struct{ interval, since, want int64 }{ // in milliseconds
-		{1000, 100, 200},
+		{1000, 100, 180},
 		{1000, 500, 0},
-		{1000, 800, 500},
-		{1000, 1200, 100}, // the proposal is still on its way
+		{1000, 850, 430},
+		{1000, 1200, 80}, // the proposal is still on its way
 		{1000, 2100, 0},   // the log stands still
 		{1000, -120_000, 0},
 		{100, 50, 0},
