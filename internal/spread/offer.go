@@ -16,10 +16,11 @@ const (
 	suppliersEach = 3
 	maxSupplied   = 4 * suppliersEach // at a time, by one witness
 
-	// How many may be fetching at once. That rises while the witnesses sign promptly.
-	// Once they are slower than strainedAbove it falls, the more the slower they are:
-	// the ticks come first.
-	firstAtOnce    = 448
+	// How many may be fetching at once: this share of the witnesses, or in a small network
+	// all. Once they are slower to sign than strainedAbove it is fewer, the slower they
+	// are: the ticks come first.
+	atOncePercent  = 45
+	smallNetwork   = 400
 	strainedAtOnce = 320
 	strainedAbove  = 120 * time.Millisecond
 
@@ -31,7 +32,7 @@ const (
 
 // Routes are the leader's ways to the witnesses.
 type Routes struct {
-	Witnesses []wire.Contact // those that a round needs most come first
+	Witnesses []wire.Contact // in the order in which to offer it
 	Delay     time.Duration  // how long they take to answer, beyond their round trips
 }
 
@@ -63,13 +64,14 @@ func (s *Spread) Offer(d cosign.Digest, routes Routes) {
 		return
 	}
 	b := s.want(d)
+	most := max(smallNetwork, len(routes.Witnesses)*atOncePercent/100)
 	switch o := b.offer; {
 	case o == nil:
-		b.offer = &offer{takers: map[core.Peer]*taker{}, atOnce: firstAtOnce}
+		b.offer = &offer{takers: map[core.Peer]*taker{}, atOnce: most}
 	case routes.Delay > strainedAbove:
 		o.atOnce = seeds + int(strainedAtOnce*strainedAbove/routes.Delay)
 	default:
-		o.atOnce = min(o.atOnce*5/4, max(len(routes.Witnesses), firstAtOnce))
+		o.atOnce = min(o.atOnce*3/2, most)
 	}
 	b.offer.witnesses, b.offer.stirred = routes.Witnesses, true
 }
@@ -102,6 +104,9 @@ func (s *Spread) wakeOffer(b *batch, now time.Time) time.Time {
 	o := b.offer
 	for len(o.fetching) > 0 && !now.Before(o.fetching[0].lapsesAt) {
 		o.release(o.fetching[0])
+	}
+	if wait := s.busyFor(); wait > 0 {
+		o.nextAt = now.Add(min(wait, offerGap))
 	}
 	if o.stirred && !now.Before(o.nextAt) {
 		o.stirred, o.nextAt = false, now.Add(offerGap)

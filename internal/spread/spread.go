@@ -1,8 +1,8 @@
 // Package spread moves batches between nodes, in chunks that are verified one by
 // one against the batch's digest.
 //
-// To spread a batch ahead of its statement, the leader offers it to the witnesses,
-// nearest first, and as many at a time as the ticks allow. Each is told of a few
+// To spread a batch ahead of its statement, the leader offers it to the witnesses
+// that a round needs, as many at a time as the ticks allow. Each is told of a few
 // others from which to fetch it, and is soon asked to supply it in turn. A node that
 // merely lacks a batch fetches it from whichever peers are quickest to answer.
 //
@@ -38,7 +38,7 @@ type Config struct {
 	Meet func([]wire.Contact)
 
 	// BusyFor, if not nil, says for how long the node has more urgent things to do
-	// than to fetch and keep an offered batch.
+	// than to offer a batch, or to fetch and keep an offered one.
 	BusyFor func() time.Duration
 }
 

@@ -231,7 +231,8 @@ func TestStrainSlowsTheOffers(t *testing.T) {
 		n.Wake(leader)
 		n.Run(time.Second)
 	}
-	if offered := len(n.nodes[leader].find(n.digest).offer.takers); offered <= firstAtOnce || offered > firstAtOnce+200 {
+	first := len(routes.Witnesses) * atOncePercent / 100
+	if offered := len(n.nodes[leader].find(n.digest).offer.takers); offered <= first || offered > first+200 {
 		t.Errorf("%d witnesses were offered the batch", offered)
 	}
 }

@@ -2,21 +2,42 @@ package tree
 
 import (
 	"slices"
+	"time"
 
 	"halden.example/halden/internal/spread"
 )
 
-// Routes returns the witnesses that a batch can reach: those that are likely to
-// sign before the others, and the nearest first. The first will supply all the rest,
-// so relays, which have enough to do, come a little later.
+// Routes returns the witnesses that a batch can reach, in the order in which to offer it.
+// A few of the nearest come first, and will supply all the rest. Relays have enough to do
+// without that. Then come those that a round needs, from the furthest inwards, since
+// the furthest take longest.
 func (r *Root) Routes() spread.Routes {
 	now := r.env.Clock.Now()
 	likely := byTrip(those(r.witnesses, func(w *witness) bool { return w.expected(now) && w.relay == nil }))
 	relays := those(r.witnesses, func(w *witness) bool { return w.expected(now) && w.relay != nil })
 	others := byTrip(those(r.witnesses, func(w *witness) bool { return w.reachable(now) && !w.expected(now) }))
-	first := len(likely) / 4
+	first := len(likely) / 12
+	needed := min(len(likely), r.roster.Threshold*9/8) // with some to spare
+	slices.Reverse(likely[first:max(first, needed)])
 	return spread.Routes{
 		Witnesses: contactsOf(slices.Concat(likely[:first], relays, likely[first:], others)),
 		Delay:     r.strain[max(0, len(r.strain)-scoutsEach):].delay(),
 	}
+}
+
+// roundComesFirst is how long a round can keep offers back. One that takes longer
+// may be waiting for the batch.
+const roundComesFirst = 350 * time.Millisecond
+
+// BusyFor returns for how much longer, at most, the newest round should be left to itself.
+// An offer gives a witness several contacts to check.
+func (r *Root) BusyFor() time.Duration {
+	if len(r.rounds) == 0 {
+		return 0
+	}
+	o := r.rounds[len(r.rounds)-1]
+	if o.done || len(r.rounds) > 1 && !r.rounds[len(r.rounds)-2].done {
+		return 0 // where rounds overlap, there is no better time
+	}
+	return max(0, o.began.Add(roundComesFirst).Sub(r.env.Clock.Now()))
 }
