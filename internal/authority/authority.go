@@ -4,6 +4,7 @@
 // The life of a statement, on the leader:
 //
 //	issue.go     at the tick it is made of the waiting changes, and proposed to the replicas
+//	preview.go   on a busy zone, most of those have been sent to the witnesses already
 //	chain.go     once committed, and only then, it may be shown to a witness
 //	publish.go   it is stamped and collected; its certificate is committed and, at the
 //	             same time, stored by a few witnesses; then it is served

@@ -14,6 +14,7 @@ import (
 
 // issuer is a leader's state for making statements.
 type issuer struct {
+	previewer
 	drafts []draft // proposed, and not yet on the chain
 	tick   int64   // of the last draft
 	seen   uint64  // the changes that had been acknowledged by then
@@ -63,6 +64,7 @@ func (r *Replica) issue() {
 	}
 	// Not "later than", or a leader whose clock was ahead would stop all that follow it.
 	if tick == g.tick {
+		r.preview(tick+interval, time.Duration(tick+interval-wall))
 		return
 	}
 	top := r.top()
@@ -96,7 +98,7 @@ func (r *Replica) issue() {
 	// If the statement is ever committed, so are the entries before it. It need not
 	// wait to see that.
 	queue := r.queue(r.agenda.Foresee(g.proposed))
-	inline := queue.Inline(g.batch)
+	inline := g.inline(queue, tick)
 	inlineData, _ := queue.Join(inline)
 	var tip *ledger.Tip
 	var err error

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,6 +30,9 @@ type Tip struct {
 	// The parts of the payload. They may be nil on a ledger's head: see [Ledger.Payload].
 	Batch, Changes []byte
 	batchFile      string
+
+	foreseen []byte             // see [Tip.Foresee]
+	ahead    *snapshot.Snapshot // after those, or nil
 }
 
 // Genesis returns the tip of the empty log.
@@ -55,6 +59,15 @@ func (t *Tip) Payload() []byte {
 }
 
 func (t *Tip) payloadSize() int { return len(t.Batch) + len(t.Changes) }
+
+// Foresee returns an equal of t that is quicker to extend by changes that begin with
+// these, which it keeps.
+func (t *Tip) Foresee(changes []byte) *Tip {
+	equal := *t
+	equal.foreseen = changes
+	equal.ahead, _ = t.Snapshot.Apply(changes) // if that fails, there is no head start
+	return &equal
+}
 
 // Extend checks all that a statement claims, and returns the tip after it. The
 // tip keeps both arguments.
@@ -127,6 +140,9 @@ func (t *Tip) apply(batch Batch, changes []byte, h *cosign.Handover) (snap *snap
 		roster, err = roster.OpenHandover(h, batch.data)
 	} else {
 		snap, err = batch.apply(snap)
+	}
+	if rest, ok := bytes.CutPrefix(changes, t.foreseen); ok && t.ahead != nil && snap == t.Snapshot {
+		snap, changes = t.ahead, rest
 	}
 	if err == nil {
 		snap, err = snap.Apply(changes)

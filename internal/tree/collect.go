@@ -65,7 +65,7 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 		pieceOf:   make([]*part, len(r.witnesses)),
 		carrierOf: map[*witness]*carrier{},
 	}
-	if o.large() && r.mostlySigned(o.id.Number) {
+	if r.usePreview(o); o.large() && r.mostlySigned(o.id.Number) {
 		o.carried.Changes = nil // most have them from the last round
 	}
 	for _, w := range r.witnesses {
@@ -108,10 +108,13 @@ func (r *Root) mostlySigned(number uint64) bool {
 func (o *round) addTally(members []*witness) {
 	now := o.began
 	t := &tally{group: members[0].group, members: members, patience: patience(members) - deadlineSlack + o.slack}
-	detour := time.Duration(0)
+	detour, size := time.Duration(0), len(o.proposal.Changes)
+	if t.light = o.previewed(t.group) && !o.remote; t.light {
+		size = len(o.rest)
+	}
 	// In a remote round, relays would double the witnesses' work on a large proposal, and be too late.
 	if t.group != nil && !(o.remote && o.large()) {
-		t.spare = o.spareOf(t.group)
+		t.spare = o.spareOf(t)
 		for _, y := range t.group.relays {
 			if (y.briefed() || y.proven) && y != t.spare {
 				o.addCarrier(t, y)
@@ -124,7 +127,7 @@ func (o *round) addTally(members []*witness) {
 	}
 	t.patience += 2 * detour // at worst, the relay lies the opposite way
 	// Changes take time to send and to apply.
-	t.patience += deadlineSlack * time.Duration(len(o.proposal.Changes)) / (8 << 10)
+	t.patience += deadlineSlack * time.Duration(size) / (8 << 10)
 	if o.remote && len(t.carriers) == 0 {
 		t.patience = patience(members) + o.delay // with more, a second volley would be too late
 	}
@@ -150,10 +153,11 @@ func (o *round) large() bool { return len(o.proposal.Changes) >= largeProposal }
 // frugal reports whether the proposal costs too much to send to everyone.
 func (o *round) frugal() bool { return o.large() && !o.remote }
 
-// spareOf returns the relay of g that is held in reserve this round, if any. In a
+// spareOf returns the relay of t that is held in reserve this round, if any. In a
 // star, the leader's own ask takes its place, so that witnesses get no more than usual.
-func (o *round) spareOf(g *group) *relay {
-	if !o.large() && !o.star || len(g.relays) < 2 {
+func (o *round) spareOf(t *tally) *relay {
+	g := t.group
+	if (!o.large() || t.light) && !o.star || len(g.relays) < 2 {
 		return nil
 	}
 	// They take turns. One that is unproven cannot carry alone, and has to show
@@ -167,8 +171,13 @@ func (o *round) spareOf(g *group) *relay {
 
 // askRelays gives relays the round to carry.
 func (r *Root) askRelays(o *round, relays ...*witness) {
-	if len(relays) > 0 {
-		r.send(o.carried, relays)
+	if light := those(relays, func(w *witness) bool { return o.carrierOf[w].tally.light }); len(light) > 0 {
+		p := o.bare()
+		p.Relay = true
+		r.send(p, light)
+	}
+	if others := those(relays, func(w *witness) bool { return !o.carrierOf[w].tally.light }); len(others) > 0 {
+		r.send(o.carried, others)
 	}
 }
 
@@ -193,7 +202,7 @@ func (r *Root) askWith(o *round, p *wire.Proposal, witnesses []*witness) {
 	}
 }
 
-// bare returns the proposal without its changes.
+// bare returns the proposal without its changes, but for the few that a preview has left.
 func (o *round) bare() *wire.Proposal {
-	return &wire.Proposal{Stamp: o.proposal.Stamp, Statement: o.proposal.Statement}
+	return &wire.Proposal{Stamp: o.proposal.Stamp, Statement: o.proposal.Statement, Changes: o.rest}
 }

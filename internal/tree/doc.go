@@ -23,6 +23,7 @@
 //
 // A proposal with many changes is too large for that. It goes through one relay a
 // group, and if that is silent through another, appointed on the spot (prompt.go).
+// That is avoided where most of its changes have been sent ahead (preview.go).
 // Only if the witnesses' paths have grown too long for relays is it sent to all (remote.go).
 //
 // Both rules send more, which is the cure for lost packets and the wrong one for slow

@@ -147,13 +147,16 @@ func (m *Member) keep() {
 }
 
 // Receive reports whether it has dealt with a message. Proposals that are not
-// answered yet, and certificates, are passed on and left for the witness as well.
+// answered yet, previews and certificates are passed on and left for the witness as well.
 func (m *Member) Receive(from core.Peer, msg wire.Message) bool {
 	switch msg := msg.(type) {
 	case *wire.Proposal:
 		return m.onProposal(from, msg)
 	case *wire.Published:
 		m.onPublished(from, msg)
+		return false
+	case *wire.Preview:
+		m.carryPreview(from, msg)
 		return false
 	case *wire.Piece:
 		if i, ok := m.book.roster.Index(string(from)); ok {

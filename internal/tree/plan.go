@@ -82,7 +82,7 @@ func (r *Root) disband() {
 			w.group, w.planned = nil, 0
 		}
 	}
-	r.groups = nil
+	r.groups, r.preview = nil, nil
 }
 
 func (r *Root) changed(g *group) {

@@ -41,10 +41,11 @@ type duty struct {
 	postAt  time.Time
 }
 
-// A parcel is a proposal, and the members that have yet to be sent it.
+// A parcel is a proposal or a preview, and the members that have yet to be sent it.
 type parcel struct {
-	proposal *wire.Proposal
-	to       []core.Peer
+	message wire.Message
+	size    int
+	to      []core.Peer
 }
 
 // An errand is a relay's part in one round.
@@ -94,8 +95,7 @@ func (d *duty) carry(p *wire.Proposal) {
 	}
 	down := *p
 	down.Relay = false
-	d.outbox = append(d.outbox[max(0, len(d.outbox)+1-maxRounds):], parcel{&down, d.members})
-	d.post(d.used)
+	d.forward(&down, len(p.Statement)+len(p.Changes))
 
 	e := &errand{
 		adder:    adder{d.env.Crypto, d.roster, p.Stamp.Message()},
@@ -114,6 +114,12 @@ func (d *duty) carry(p *wire.Proposal) {
 	}
 }
 
+// forward sends m to the members, as fast as the link allows.
+func (d *duty) forward(m wire.Message, size int) {
+	d.outbox = append(d.outbox[max(0, len(d.outbox)+1-maxRounds):], parcel{m, size + 1, d.members})
+	d.post(d.env.Clock.Now())
+}
+
 // post sends the next slice of the outbox.
 func (d *duty) post(now time.Time) {
 	if now.Before(d.postAt) {
@@ -122,10 +128,9 @@ func (d *duty) post(now time.Time) {
 	sent := 0
 	for len(d.outbox) > 0 && sent < sliceBytes {
 		p := &d.outbox[0]
-		size := len(p.proposal.Statement) + len(p.proposal.Changes) + 1
-		n := min(len(p.to), 1+(sliceBytes-sent)/size)
-		d.env.Net.Send(p.proposal, p.to[:n]...)
-		if sent, p.to = sent+n*size, p.to[n:]; len(p.to) == 0 {
+		n := min(len(p.to), 1+(sliceBytes-sent)/p.size)
+		d.env.Net.Send(p.message, p.to[:n]...)
+		if sent, p.to = sent+n*p.size, p.to[n:]; len(p.to) == 0 {
 			d.outbox = slices.Delete(d.outbox, 0, 1)
 		}
 	}

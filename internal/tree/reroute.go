@@ -177,9 +177,12 @@ func (r *Root) sendVolley(o *round, t *tally, now time.Time) {
 		again = o.bare() // the first copy was padded, so most likely it is only the piece that was lost
 	}
 	// The loss may be of the leader's own making, at a full link or a full machine.
-	if t.copies == 1 {
+	switch {
+	case t.copies == 1 && t.direct == 1 && t.light && !o.remote:
+		r.askWith(o, o.bare(), missing)
+	case t.copies == 1:
 		r.ask(o, missing...)
-	} else if r.extraAsks.AllowN(now, sizeOf(again)*len(missing)) {
+	case r.extraAsks.AllowN(now, sizeOf(again)*len(missing)):
 		r.askWith(o, again, missing)
 	}
 }

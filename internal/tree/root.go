@@ -54,6 +54,7 @@ type Root struct {
 	rallyAt     time.Time
 	rallied     map[core.Peer]time.Time // when the leader last passed one on
 	rounds      []*round                // oldest first
+	preview     *preview                // of the next round, or nil
 	finished    []Result
 	largeAsks   *rate.Limiter // the bytes of large proposals that may be sent directly
 	extraAsks   *rate.Limiter // and of the copies in volleys, after the first
@@ -151,6 +152,10 @@ func (r *Root) Receive(from core.Peer, m wire.Message) bool {
 	case *wire.Assigned:
 		if w != nil && w.relay != nil && m.Version == w.relay.sent {
 			w.relay.confirmed = m.Version
+		}
+	case *wire.Previewed:
+		if w != nil && w.relay != nil {
+			r.onPreviewed(w.relay, m.Number)
 		}
 	case *wire.Echo:
 		if from.IsReplica() {
@@ -339,5 +344,5 @@ func (r *Root) Wake() time.Time {
 			r.env.Net.Send(&wire.Rally{Replica: string(r.env.Self)}, r.replicas...)
 		}
 	}
-	return core.Earliest(next, r.tendAt)
+	return core.Earliest(next, r.wakePreview(now), r.tendAt)
 }

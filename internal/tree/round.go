@@ -18,6 +18,9 @@ type round struct {
 	carried  *wire.Proposal // as relays get it
 	began    time.Time
 
+	previewedBy map[*group]uint64 // see [round.previewed]
+	rest        []byte            // the changes that those groups lack
+
 	// What the scouts of earlier rounds showed: see [strain].
 	delay, slack time.Duration
 	slow         bool // the way through a relay would take too long

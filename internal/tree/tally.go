@@ -10,6 +10,7 @@ type tally struct {
 	group    *group // nil for witnesses that are not placed
 	members  []*witness
 	expected int
+	light    bool // they have been sent the preview, and need only the rest
 	patience time.Duration
 	carriers []*carrier
 	spare    *relay // held back, unless the others are silent

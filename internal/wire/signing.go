@@ -23,7 +23,7 @@ const MaxInline = 64 << 10
 type Proposal struct {
 	Stamp     cosign.Stamp
 	Statement []byte
-	Changes   []byte // what the statement's changes line names
+	Changes   []byte // what the statement's changes line names, or what a [Preview] left of that
 	Relay     bool   // the leader wants the receiver to carry it to its group
 	Padded    bool   // it is to go in that lane; this is not sent
 }

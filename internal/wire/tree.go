@@ -2,6 +2,8 @@ package wire
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -16,6 +18,8 @@ func init() {
 	register(15, Stream, new(Assign))
 	register(16, Stream, new(Assigned))
 	register(17, Datagram, new(Report))
+	register(18, Paced, new(Preview))
+	register(19, Datagram, new(Previewed))
 }
 
 // Limits on the lists in the tree's messages.
@@ -109,6 +113,32 @@ func (m *Assign) Code(c *Codec) {
 type Assigned struct{ Version uint64 }
 
 func (m *Assigned) Code(c *Codec) { Number(c, &m.Version) }
+
+// A Preview is changes that the statement of that number is likely to begin with. Its
+// proposal may then carry only the rest.
+type Preview struct {
+	Number    uint64
+	Changes   []byte
+	Signature [ed25519.SignatureSize]byte // by the authority, of [Preview.Message]
+	Relay     bool                        // the leader wants the receiver to carry it to its group
+}
+
+func (m *Preview) Code(c *Codec) {
+	Number(c, &m.Number)
+	c.Bytes(&m.Changes, MaxInline)
+	c.Fixed(m.Signature[:])
+	c.Bool(&m.Relay)
+}
+
+// Message returns what the authority of that roster signs.
+func (m *Preview) Message(roster cosign.Hash) []byte {
+	return fmt.Appendf(nil, "halden-preview/v1\n%x\n%d\n%x\n", roster[:], m.Number, sha256.Sum256(m.Changes))
+}
+
+// Previewed tells the leader that a relay is carrying a [Preview].
+type Previewed struct{ Number uint64 }
+
+func (m *Previewed) Code(c *Codec) { Number(c, &m.Number) }
 
 // A Report is the aggregate of all the pieces that a relay has so far. The
 // relay has verified it, so one that fails convicts the relay.

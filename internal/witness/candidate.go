@@ -109,8 +109,10 @@ func (w *Witness) admit(from core.Peer, p *wire.Proposal) *candidate {
 	}
 	// The stamp does not cover the changes. Wrong ones are the sender's doing, and
 	// must neither count against the authority nor keep out the right ones.
-	if !c.hasChanges() && cosign.DigestOf(p.Changes) == c.statement.Changes {
-		c.Changes = p.Changes
+	if !c.hasChanges() {
+		if changes := w.preview.complete(c.statement, p.Changes); cosign.DigestOf(changes) == c.statement.Changes {
+			c.Changes = changes
+		}
 	}
 	c.from, w.eagerUntil = from, w.env.Clock.Now().Add(cosign.Freshness)
 	return c
@@ -171,7 +173,7 @@ func (w *Witness) examine(c *candidate) bool {
 		c.fault = ledger.ErrFork // no need to wait for a payload
 	} else if batch, ok = w.batchOf(c); !ok {
 		return false
-	} else if tip, err := parent.ExtendWith(c.Statement, batch, c.Changes); err != nil {
+	} else if tip, err := w.preview.headStart(parent).ExtendWith(c.Statement, batch, c.Changes); err != nil {
 		c.fault = err
 	} else if tip.Checkpoint != c.Stamp.Checkpoint || c.statement.Roster != c.Stamp.Roster {
 		c.fault = errWrongStamp

@@ -13,7 +13,7 @@ func TestLulls(t *testing.T) {
 		{1000, 500, 0},
 		{1000, 850, 430},
 		{1000, 1200, 80}, // the proposal is still on its way
-		{1000, 2100, 0},   // the log stands still
+		{1000, 2100, 0},  // the log stands still
 		{1000, -120_000, 0},
 		{100, 50, 0},
 		{60_000, 59_000, 0},

@@ -9,7 +9,8 @@
 //     whatever order they arrived, and applies each to its parent;
 //   - sign.go puts requests to the rules, and is the only way to a signature;
 //   - record.go and batches.go remember on disk what was signed;
-//   - prepare.go does the heavy work on a batch ahead of its statement;
+//   - prepare.go does the heavy work on a batch ahead of its statement, and
+//     preview.go the same for the changes of a busy zone;
 //   - publish.go moves the head when a certificate comes;
 //   - office.go goes from one roster to the next;
 //   - startup.go and sample.go ask peers what an old disk may have forgotten;
@@ -110,6 +111,7 @@ type Witness struct {
 	eagerUntil time.Time    // missing payloads are fetched until then
 	gap        gap
 	rhythm     rhythm
+	preview    preview
 
 	published   uint64                // the number of the newest certificate verified
 	early       []*cosign.Certificate // verified, but ahead of their statements; in order
@@ -244,6 +246,8 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Proposal:
 		w.receiveProposal(from, m)
+	case *wire.Preview:
+		w.receivePreview(from, m)
 	case *wire.Published:
 		w.receivePublished(from, m)
 	case *wire.AskPending:

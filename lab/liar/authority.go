@@ -63,6 +63,9 @@ func (c *cheat) send(m wire.Message, to []core.Peer) {
 	if c.obeyed.How == Restamp && isNews(m) && len(to) > 0 && !to[0].IsReplica() {
 		return
 	}
+	if _, preview := m.(*wire.Preview); preview {
+		return // so that the proposals which it withholds have all their changes
+	}
 	p, ok := m.(*wire.Proposal)
 	if !ok || p.Stamp.Number <= c.sparing {
 		c.honest.send(m, to)

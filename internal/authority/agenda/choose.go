@@ -106,10 +106,7 @@ func (q Queue) names(c *Change) ([]snapshot.Name, bool) {
 // is being spread, if any. Those that wait for it do not ride even in the statement that
 // names it, whose round has enough to do.
 func (q Queue) Inline(batch []*Change) []*Change {
-	inBatch := make(map[*Change]bool, len(batch))
-	for _, c := range batch {
-		inBatch[c] = true
-	}
+	inBatch := setOf(batch)
 	newest, newSize := uint64(0), 0 // the changes after newest fit in one budget
 	for _, c := range slices.Backward(q.Changes) {
 		if newSize+len(c.Data) > newBudget || c.Seq <= q.Old {
@@ -133,14 +130,40 @@ func (q Queue) Inline(batch []*Change) []*Change {
 
 	// New changes that wait behind old ones leave them their room. Or on a busy zone, more
 	// would join the backlog of a popular name than leave it.
-	riding, room := make(map[*Change]bool, len(chosen)), newSize
+	riding, room := setOf(chosen), newSize
 	for _, c := range chosen {
-		riding[c], room = true, room-len(c.Data)
+		room -= len(c.Data)
 	}
 	if room <= 0 {
 		return chosen
 	}
 	return within(room, func(c *Change) bool { return riding[c] })
+}
+
+// Continue is [Queue.Inline] for a proposal that should begin with the changes whose Seqs
+// are in first, chosen when seen was the newest. It fails if too many have come since.
+func (q Queue) Continue(batch []*Change, first []uint64, seen uint64) ([]*Change, bool) {
+	inBatch, room := setOf(batch), oldBudget
+	chosen := q.choose(func(c *Change) bool {
+		if c.Stored.Size > 0 || inBatch[c] {
+			return false
+		}
+		if c.Seq > seen {
+			room -= len(c.Data)
+			return true
+		}
+		_, found := slices.BinarySearch(first, c.Seq)
+		return found
+	})
+	return chosen, room >= 0
+}
+
+func setOf(changes []*Change) map[*Change]bool {
+	set := make(map[*Change]bool, len(changes))
+	for _, c := range changes {
+		set[c] = true
+	}
+	return set
 }
 
 // firstSize is the size of the oldest small change, which must fit however large it is.
