@@ -134,6 +134,13 @@ func (n *Node) Send(m wire.Message, to ...core.Peer) {
 	n.Net.Send(m, to...)
 }
 
+// Probe keeps the leader from sounding witnesses, which is no part of this tree.
+func (n *Node) Probe(p core.Peer) {
+	if n.place != top || p.IsReplica() {
+		n.Net.Probe(p)
+	}
+}
+
 // Receive implements [core.Machine].
 func (n *Node) Receive(from core.Peer, m wire.Message) {
 	if from.IsReplica() {
