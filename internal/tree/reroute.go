@@ -56,6 +56,8 @@ func (o *round) owesCopy(t *tally) bool {
 // after returns a deadline, which moves if the round's own scouts are slow.
 func (o *round) after(d time.Duration) time.Time { return o.began.Add(d + o.excuse) }
 
+func (o *round) nearlyDone(threshold int) bool { return !o.done && o.count*10 >= threshold*9 }
+
 func latest(a, b time.Time) time.Time {
 	if a.After(b) {
 		return a
@@ -93,6 +95,9 @@ func (r *Root) watch(o *round, now time.Time) time.Time {
 	if o.frugal() && !o.done && !o.resounded && due(o.began.Add(o.usual)) {
 		o.resounded = true // the paths may have changed since it began
 		r.sound(now)
+	}
+	if o.excuse > 0 && o.nearlyDone(r.roster.Threshold) && due(latest(o.grewAt.Add(deadlineSlack), o.began.Add(o.usual))) {
+		o.excuse = min(o.excuse, now.Sub(o.began)-o.usual) // those who were only slow have answered
 	}
 	if !o.done && !o.dragging && due(o.after(o.usual)) {
 		o.dragging = true

@@ -41,9 +41,10 @@ type round struct {
 	tallyOf   []*tally // by roster index
 	pieceOf   []*part  // likewise
 	carrierOf map[*witness]*carrier
-	expected  int  // how many witnesses are likely to sign
-	count     int  // the sum of the tallies' counts
-	done      bool // it reached the threshold, or is no longer needed
+	expected  int       // how many witnesses are likely to sign
+	count     int       // the sum of the tallies' counts
+	done      bool      // it reached the threshold, or is no longer needed
+	grewAt    time.Time // when a part last came
 	signers   cosign.Set
 	took      time.Duration // to reach the threshold, or 0
 
@@ -131,6 +132,9 @@ func (r *Root) take(o *round, t *tally, p *part) {
 		o.queue = append(o.queue, p)
 	}
 	r.recount(o, t)
+	if o.grewAt = r.env.Clock.Now(); o.excuse > 0 && o.nearlyDone(r.roster.Threshold) {
+		o.wakeAt = core.Earliest(o.wakeAt, o.grewAt.Add(deadlineSlack))
+	}
 }
 
 // counts is optimistic until it has a reason not to be. After one failed total
