@@ -131,6 +131,7 @@ func (o *round) addTally(members []*witness) {
 	if o.remote && len(t.carriers) == 0 {
 		t.patience = patience(members) + o.delay // with more, a second volley would be too late
 	}
+	t.patience = t.patience.Round(deadlineStep)
 	for _, w := range members {
 		if o.tallyOf[w.index] = t; w.expected(now) {
 			t.expected++

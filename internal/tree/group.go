@@ -9,6 +9,9 @@ const (
 	// Added to a group's round trip for jitter, syncs and busy machines.
 	deadlineSlack = 90 * time.Millisecond
 
+	// Deadlines are rounded to this, so that one wake serves several groups.
+	deadlineStep = 10 * time.Millisecond
+
 	// A relay is relieved after two rounds missed in a row, or five late.
 	lateStrikes   = 1
 	missedStrikes = 3
