@@ -34,6 +34,7 @@ func TestSeeds(t *testing.T) {
 		count = 20
 	}
 	TryMany(t.Context(), 1, count, "", func(o Outcome) { requireSound(t, o) })
+	TryMany(t.Context(), BusySeeds, count/4, "", func(o Outcome) { requireSound(t, o) })
 }
 
 // Each of these once exposed a bug: see journal/simulator.md.

@@ -66,6 +66,10 @@ func (st *storm) odds(in int) bool { return st.IntN(in) == 0 }
 // upTo returns a number from 1 to limit, and the limit itself more often than others.
 func (st *storm) upTo(limit int) int { return min(1+st.IntN(limit+1), limit) }
 
+// BusySeeds is the first seed whose zone is busy enough for previews and large proposals.
+// Those take several times as long.
+const BusySeeds = 1_000_000
+
 func newStorm(seed uint64) *storm {
 	st := &storm{Rand: rand.New(rand.NewPCG(seed, 0x73746f726d))}
 	witnesses := pick(st, 4, 4, 5, 5, 7, 7, 7, 10, 10, 13)
@@ -85,7 +89,9 @@ func newStorm(seed uint64) *storm {
 		Changes: scenario.Changes{PerSecond: 0.5, Zipf: 1.1},
 		Readers: scenario.Readers{Followers: 1, LookupsPerSecond: 1, Zipf: 1.1},
 	}
-	st.scenario = s
+	if st.scenario = s; seed >= BusySeeds {
+		s.Changes.PerSecond = pick(st, 25.0, 50)
+	}
 	if st.odds(20) {
 		s.Changes.Bursts = []scenario.Burst{{At: st.moment(), Delegations: pick(st, 20, 120)}}
 	}
