@@ -56,6 +56,15 @@ garbage collector. Three small networks with each switch, side by side on eight 
 Among 2,000 witnesses in `bursts`, on a machine that was 83% busy and had 6% stolen, it was 18 ms late at p99 and 93 at worst.
 The run before, with the switch in the lab's process, had 1,343 and 1,966 ms, but also twice the packets.
 
+## Late whenever the leader asked everyone
+
+For a long time the slowest 1% of packets were 70 to 220 ms late in every run with stars, and under 1 ms in the others. We first blamed
+the lock on the leader's link, and made it free of locks. That changed nothing (150 ms before, 220 after), and was taken out again.
+
+Then we had the switch print a sample of its late packets, with the shard. They were all the leader's, and all in one shard. The sockets are
+bound to every address, and the kernel then picks among them by the sender alone. So one thread had to deliver a star, and wake 2,000
+processes. A filter of six instructions now picks by sender and receiver, and the same 40 s of `quarter` were 1.0 ms late at p99.
+
 ## A bug of our own
 
 A link was one number: the time at which it would be free. A shard that had stalled for 100 ms brought packets from before

@@ -123,3 +123,15 @@ off the leader's checks while volleys wait gave 819, so we kept neither.
   reports out of the count with them. That old bug was a wait of 2.4 s under loss with no delay at all.
 - That the median would do for a network of which half is slow. It flips from round to round, and a round that began as fast and
   then found its scouts slow waited 1.5 s more for its relays: 3,001 ms, in one of the new tests. Such a round now asks everyone.
+
+## Twins that were one message
+
+With real processes the leader sent 6 to 11 MB a statement in `quarter` and `liars`, and in the simulator 1.4 and 2.4. A trace of each round
+showed why: after one bad round, every round was a star of three or four copies, for as long as 28 s, on a network that lost 1%.
+
+The scouts had been asked by naming each twice in one `Send`. That makes one message, sent twice. If it fits in a packet it arrives twice. But
+from about 1.2 kB it has two, jitter mixes the four, and the transport rightly puts one message together. So the scout answered once, which is the very
+sign of loss, and a star counts as a bad round, so it never ended. The simulator delivers messages whole, and could not show it.
+
+They are now two messages. In the next run in which 500 died and came back, the leader sent 1.6 MB a statement, against 9.7 in a like one before. We had
+blamed these stars on the host, on the switch and on the leader's link, and had read the code more than once.

@@ -28,7 +28,7 @@ dies, which in `bursts` is just what happens. The three batches of `bursts` (140
 ## Now: everyone supplies, between the rounds
 
 [Without handshakes](no-connections.md) the objection to cells is gone, and so is the need for any fixed structure. The leader offers
-the batch to the witnesses, nearest first. The first 24 fetch it from the leader. Each of the others is told of three that came before
+the batch to the witnesses, at first nearest first. The first 24 fetch it from the leader. Each of the others is told of three that came before
 it, and is soon named to others in turn. Suppliers pass chunks on as they get them, and since they always came earlier, nobody waits in
 a circle. Every chunk has its proof under the statement's digest, so a liar is found at its first wrong one. With all three gone, a
 witness turns to the leader.
@@ -59,11 +59,41 @@ before the batch, with a slow disk, and 128 witnesses at a time were still too m
 Inline changes got the same care. From 6 KB up, a proposal goes through only one relay of each group, with the other in
 reserve, and relays pace it at 80 Mbit/s.
 
+The settings have [changed since](#furthest-first).
+
 ## What it costs
 
 On one machine the megabyte is about 200 seconds of processor time, by `vmstat`: 100 ms a witness, where applying it takes 18.
 In a profile, half of it was moving 1.7 million packets one by one through the switch, and a fifth was the kernel clearing pages
 that the witnesses had never touched before. That is why a smaller heap was quicker than fewer collections.
+
+## Furthest first
+
+The large batch still took 9.3 to 12.6 s. We had the leader print its holders each second, and saw two phases. While the near witnesses fetched,
+the machine was full and the ticks suffered. Then came the far ones, who each need 3 to 4 s of round trips whatever the machine does, and it
+was a third idle. So the far ones that a round needs now come first, after a few near ones to supply them, and the quick ones come last.
+One run each of the large batch, with relays dying as it began. Other jobs were running, by different amounts:
+
+| order | pause before / after, ms | at once | batch, s | worst tick, ms |
+| --- | --- | --- | --- | --- |
+| nearest first | 250 / 300 | 448, growing | 9.3 | 550 |
+| | 150 / 250 | | 11.3 | 619 |
+| | 120 / 220 | | 9.4 | 776 |
+| | 40 / 160 | | 8.3 | 575 |
+| | 120 / 220 | 700 | 11.3 | 714 |
+| furthest first | 250 / 300 | 800, growing | 8.3 | 360 |
+| | 150 / 250 | 700, growing | 7.3 | 503 |
+
+We took furthest first, 200 / 280 ms, and 45% of the witnesses at once. Three more things came out of the same traces.
+
+- **Offers wait for the round.** An offer gives a witness three contacts to check and three keys to derive, and 900 of them arrived in the middle of one.
+- **The batch's own round is kept small.** It took 530 to 1,020 ms. The 300 witnesses that were not ready all hurried to finish, though the statement is
+  issued only when the round can do without them; they now wait for the lull. And the changes that had queued behind the batch rode with it; they
+  now go a second later. In the next run it took 286 ms.
+- **A backlog that never went away.** After a batch, proposals stayed at 10 to 16 kB while 16 kB came in each second. Old changes had 6 kB a statement,
+  and new changes to a popular name may not pass them, so those grew old in turn, until there were enough for another batch. No promise was
+  broken and no figure showed it, since the lab's markers have names of their own. But changes to popular names waited ten seconds from then on.
+  New changes that have to wait now leave their room to the old.
 
 ## Wrong guesses
 
@@ -72,5 +102,7 @@ that the witnesses had never touched before. That is why a smaller heap was quic
 - That holders drawn by chance were safe from liars. A reviewer showed that those who claim the batch at once are, for a while,
   the only holders: 7.5 s on virtual time, against 0.9. One of the three places now goes to a witness that is still fetching (1.7 s).
   If all 24 seeds lie by trickling, it still takes 16 s.
+- That the seconds in which the kernel took half the machine belonged to the batch's statement. They came right after it in two runs, seven seconds later in
+  a third, and not at all in a fourth. We suspect the host's price for pages that it has taken back, and could not show it.
 - That compression might be worth it. The lab's batches shrink to 63%, which would save two packets in eight and cost the inflating.
   We did not build it.
