@@ -64,6 +64,10 @@ func (r *Root) remoteness(o *round) (delay time.Duration, needed bool) {
 	if spare := max(0, o.expected-r.roster.Threshold) * 2 / 3; len(delays)*o.expected <= spare*len(r.soundings) {
 		return 0, false
 	}
+	// So few probes cannot tell a quarter, who may be lying, from too many. A round must have felt it.
+	if len(r.rounds) > 0 && !r.lastRoundWasBad() && 2*len(delays) <= len(r.soundings) {
+		return 0, false
+	}
 	slices.Sort(delays)
 	delay, alike := delays[len(delays)/2], 0
 	for _, d := range delays {
@@ -71,7 +75,7 @@ func (r *Root) remoteness(o *round) (delay time.Duration, needed bool) {
 			alike++
 		}
 	}
-	return delay, delay > directDelay && alike >= enoughAlike && 2*alike >= len(delays)
+	return min(delay, longestSlack), delay > directDelay && alike >= enoughAlike && 2*alike >= len(delays)
 }
 
 // reconsider begins a round again as a remote one, if it should have been.
