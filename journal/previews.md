@@ -52,3 +52,9 @@ left to answer. A round that is nine tenths done and has heard nothing for 90 ms
 
 One more wake-up and one signature check for each witness, on a busy zone only. A relay that acknowledges a preview and drops it costs its group one round trip.
 There are no previews when ticks are under half a second apart, or while rounds are slow.
+
+## How it is tested
+
+No seed of the simulator had enough changes for a preview, so those from 1,000,000 on now do. Two of the first 2,500 failed. In both, the authority began
+to lie between a preview and its tick, and the lab's liar gave the recorder only the proposal's part of the changes. The witnesses had the whole. The liar now
+joins the two, and goes on sending previews while it lies.

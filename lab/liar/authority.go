@@ -63,9 +63,6 @@ func (c *cheat) send(m wire.Message, to []core.Peer) {
 	if c.obeyed.How == Restamp && isNews(m) && len(to) > 0 && !to[0].IsReplica() {
 		return
 	}
-	if _, preview := m.(*wire.Preview); preview {
-		return // so that the proposals which it withholds have all their changes
-	}
 	p, ok := m.(*wire.Proposal)
 	if !ok || p.Stamp.Number <= c.sparing {
 		c.honest.send(m, to)
@@ -73,8 +70,17 @@ func (c *cheat) send(m wire.Message, to []core.Peer) {
 	}
 	c.proposed = c.env.Clock.Now()
 	if c.held[p.Stamp.Number] == nil {
-		c.held[p.Stamp.Number] = p
+		c.held[p.Stamp.Number] = c.whole(p)
 	}
+}
+
+// whole puts back the changes that p leaves to the machine's preview.
+func (c *cheat) whole(p *wire.Proposal) *wire.Proposal {
+	s, err := cosign.ParseStatement(p.Statement)
+	if err != nil || c.preview == nil || len(c.preview.Changes)+len(p.Changes) != s.Changes.Size {
+		return p
+	}
+	return &wire.Proposal{Stamp: p.Stamp, Statement: p.Statement, Changes: slices.Concat(c.preview.Changes, p.Changes)}
 }
 
 func (c *cheat) receive(from core.Peer, m wire.Message) bool {

@@ -73,7 +73,8 @@ type Liar struct {
 	machine core.Machine
 	obeyed  *Orders
 	conduct conduct
-	shown   uint64 // the highest number that the machine has proposed in the open
+	shown   uint64        // the highest number that the machine has proposed in the open
+	preview *wire.Preview // the last that the machine has sent
 }
 
 // A conduct is one way to behave.
@@ -170,8 +171,11 @@ func (m machine) Wake() time.Time {
 type honest struct{ *Liar }
 
 func (h honest) send(m wire.Message, to []core.Peer) {
-	if p, ok := m.(*wire.Proposal); ok {
-		h.shown = max(h.shown, p.Stamp.Number)
+	switch m := m.(type) {
+	case *wire.Proposal:
+		h.shown = max(h.shown, m.Stamp.Number)
+	case *wire.Preview:
+		h.preview = m
 	}
 	h.env.Net.Send(m, to...)
 }
