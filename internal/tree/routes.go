@@ -32,12 +32,12 @@ const roundComesFirst = 350 * time.Millisecond
 // BusyFor returns for how much longer, at most, the newest round should be left to itself.
 // An offer gives a witness several contacts to check.
 func (r *Root) BusyFor() time.Duration {
-	if len(r.rounds) == 0 {
+	if len(r.rounds) < 2 {
 		return 0
 	}
-	o := r.rounds[len(r.rounds)-1]
-	if o.done || len(r.rounds) > 1 && !r.rounds[len(r.rounds)-2].done {
-		return 0 // where rounds overlap, there is no better time
+	before, o := r.rounds[len(r.rounds)-2], r.rounds[len(r.rounds)-1]
+	if o.done || o.began.Sub(before.began) < 2*roundComesFirst {
+		return 0 // where rounds follow so closely, there may be no better time
 	}
 	return max(0, o.began.Add(roundComesFirst).Sub(r.env.Clock.Now()))
 }
