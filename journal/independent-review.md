@@ -240,3 +240,57 @@ makes runs harder: half the window, and a restarted replica is not heard for a r
 | 7, a batch while leaders die | closed: 16 s, and no tick over 1.6 s |
 | 9, late ticks in `outage` | did not recur. The cause was never shown, but Raft now syncs in the background |
 | 11, late ticks in `bursts` | closed, on a machine whose cores are not taken from it |
+
+## The fourth review
+
+After previews, pacing and their last fixes, another reviewer who wrote none of the code repeated the check at `e0e7960`.
+
+### The promises
+
+The table at the top, with the third review's additions, is still complete. Since `c01b0e9` no promise has been added, but one is wider and two have a new way to fail.
+
+| promise | what is new | by |
+| --- | --- | --- |
+| 5. On time | It now covers a busy zone with nearly all witnesses slowed, and a thin link by itself | not checked: none of these scenarios slows anyone |
+| 3 and 4. Once, and in order | A preview chooses changes before their tick | record, in `bursts` |
+| 6. Nothing hidden | A witness joins a preview to a proposal | record, in `bursts`, and reading |
+| No statement is begun before its tick | Previews come close | the first stamp that anyone signed was 8 to 40 ms after the tick, for all 834 covered ticks |
+
+### Runs
+
+Each was played once, with the recorder attached: 2,000 real witnesses on one machine of 32 cores. Times are in milliseconds.
+
+| scenario | p50 / p99 / max | floor | covered | late | violations | stolen | emulator late, p99 / max |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `bursts` | 270 / 389 / 396 | 171 | 120 | 0 | 0 | 0% | 0.4 / 20 |
+| `quarter` | 392 / 713 / 730 | 263 | 150 | 0 | 0 | 7% | 3.6 / 33 |
+| `liars` | 389 / 678 / 697 | 272 | 165 | 0 | 0 | 5% | 2.7 / 22 |
+| `failover` | 329 / 856 / 986 | 231 | 150 | 0 | 0 | 4% | 2.3 / 20 |
+| `amnesia` | 308 / 476 / 542 | 237 | 150 | 0 | 0 | 2% | 1.3 / 15 |
+| `outage` | 255 / 369 / 369 | 154 | 71 | 0 | 0 | 1% | 1.3 / 17 |
+| `lying-authority` | 255 / 414 / 414 | 161 | 28 | 0 | 0 | 2% | 2.7 / 20 |
+
+That is 982 certificates, 13,538 acknowledged changes, 3.5 million pieces and 185,375 lookups. Nothing crashed, and the two checkers agreed on every wait above. The batches of
+`bursts` took 3.3, 8.3 and 5.3 s. The emulator's lateness, finding 12, did not recur.
+
+**What the record does not show.** Only `bursts` has a zone busy enough for previews, and its only faults are deaths of witnesses. So previews have met a fail-over, a liar or a lost
+disk only in the simulator, and a client cannot see whether one was used. Nothing here has slow paths, a thin link or a handover. A killed process loses no unsynced write, so the order
+of a sync and a piece is not tested. The last one or two changes of each run were too young to judge, and those after the equivocation are waived. Caches and the resolver are still
+in no record, and the scenarios of `review/` were not played again.
+
+### Two late changes, judged by reading
+
+**The liar that joins a proposal to its preview (`7480250`): the test was at fault, and no check is looser.** When the lab's cheating authority wins a certificate, it gives the checker its
+own proposal's changes as the payload. If it began to lie just after a preview, those were only the rest. A witness takes changes only if they have the statement's digest, so every
+honest signer had the whole. The checker, the limits and the seeds are unchanged, and both seeds are now in the ordinary tests. A wrong join could only raise a false alarm.
+
+It is harder in one way: previews go on during a lie, so a witness may hold one that does not fit the rival statement. It is narrower in another: the joined changes are also what the liar *sends*, so no
+witness has to complete a cheat's proposal from a preview, as those two seeds did by accident. That, and a preview that itself lies, are left to the witness's unit tests. Joining only for
+the checker would have kept the first.
+
+**Offers where rounds leave no gap (`e0e7960`): no hole was found.** A round now holds offers back for at most 350 ms, and only if it began 700 ms or more after the one before. So they are free at least
+half of the time, whatever the interval. A witness's own lulls are at least five twelfths of each interval, so that side cannot starve either. The rule decides only when an offer leaves, never
+what is signed. Rounds that overlap, a second apart, now hold offers back too, which can slow a batch under overload. Seed 4402 is in the ordinary tests, but 27616 is not, and the rule has no test of its own.
+
+**14. That fault broke promises, and had been listed as a small thing.** In seed 27616, with ticks 250 ms apart, an acknowledged batch was never offered and so never published. No public scenario has both
+a burst and such ticks, so the runs above could not have found it, and do not test its fix.
