@@ -41,7 +41,7 @@ waits of 1,446 and 1,790 ms, against 1,435 and 1,836 without. Liars that do make
 ## Small things that remain
 
 - A preview may show witnesses a change that is not committed yet, and that a fail-over then drops.
-- If every round ends within 25 ms before the next begins, no offer of a batch goes out. That needs an interval of under 375 ms, and almost no jitter. Seed 4402 then did just that, and never handed over to its new roster. Offers no longer wait where rounds are under 700 ms apart.
+- If every round ends within 25 ms before the next begins, no offer of a batch goes out. That needs an interval of under 375 ms, and almost no jitter. Seed 4402 then did just that, and never handed over to its new roster; in seed 27616 an acknowledged batch was never published. So it was no small thing, and is mended. Offers no longer wait where rounds are under 700 ms apart.
 - The first offers of a batch now go to 900 of 2,000 witnesses, not 448, however strained they are.
 - On one processor, only `fdatasync` lets go of it at once. Another call that blocks keeps the replica waiting for up to 20 ms.
 

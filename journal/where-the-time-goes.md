@@ -1,11 +1,11 @@
 # Where the time goes
 
-The state of the main job, at `e185223`; the product's code has changed only in comments since. [The first results](the-first-results.md)
-and [the baseline](baseline.md) show where we came from.
+The state of the main job at `e0e7960`; the product's code has not changed since. [The second results](the-second-results.md),
+[the first](the-first-results.md) and [the baseline](baseline.md) show where we came from.
 
-The lab ran on 32 virtual cores with the real root zone and `cities.csv`. Every full run of that code is here, and none was repeated for
-a better result. The first two columns are from machines that ran nothing else. The third is too for `steady`, `five-relays` and `ten-hertz`,
-and for the rest it is from a developer's machine, with [the independent recorder](independent-review.md) attached.
+The lab ran on 32 virtual cores with the real root zone and `cities.csv`. Every full run of that code is here, and none was repeated for a better
+result. The machine ran nothing else, but its host did: in brackets is the share of the processors' time that it took away. The last run of each scenario from
+`quarter` to `lying-authority`, but for `ten-hertz`, had [the independent recorder](independent-review.md) attached.
 
 ## Waits
 
@@ -13,57 +13,57 @@ As p50 / p99 / worst, in ms. **No run had a late tick, a violation or a crash.**
 
 | scenario | floor | first | second | third |
 | --- | --- | --- | --- | --- |
-| `steady` | 177 | 263 / 357 / 439 | 262 / 291 / 305 | 261 / 306 / 332 |
-| `five-relays` | 171 | 259 / 309 / 581 | 274 / 373 / 387 | 261 / 314 / 323 |
-| `quarter` | 263 | 371 / 628 / 711 | 373 / 980 / 1,500 | 341 / 598 / 741 |
-| `liars` | 272 | 368 / 803 / 878 | 351 / 697 / 789 | 341 / 760 / 770 |
-| `failover` | 231 | 332 / 895 / 988 | 329 / 863 / 959 | 326 / 838 / 965 |
-| `bursts` | 171 | 376 / 1,558 / 1,592 | 353 / 473 / 692 | 348 / 576 / 615 |
-| `ten-hertz` | 171 | 282 / 385 / 656 | 287 / 391 / 641 | 291 / 392 / 619 |
-| `amnesia` | 237 | 291 / 449 / 539 | 306 / 541 / 589 | 301 / 403 / 460 |
-| `outage` | 161 | 254 / 367 / 367 | 252 / 324 / 324 | 254 / 285 / 285 |
-| `lying-authority` | 161 | 251 / 518 / 518 | 251 / 373 / 373 | 254 / 949 / 949 |
-| `smoke` | 160 | 335 / 664 / 664 | 303 / 658 / 658 |  |
+| `steady` | 177 | 286 / 616 / 716 (9%) | 260 / 352 / 403 (2%) | 266 / 469 / 574 (6%) |
+| `five-relays` | 171 | 262 / 306 / 335 (0%) | 258 / 328 / 328 (1%) | 266 / 431 / 452 (5%) |
+| `quarter` | 263 | 355 / 651 / 772 (3%) | 350 / 627 / 812 (1%) | 392 / 713 / 730 (7%) |
+| `liars` | 272 | 367 / 669 / 672 (3%) | 368 / 677 / 697 (2%) | 389 / 678 / 697 (5%) |
+| `failover` | 231 | 327 / 851 / 973 (1%) | 327 / 846 / 981 (2%) | 329 / 856 / 986 (4%) |
+| `bursts` | 171 | 295 / 449 / 470 (4%) | 282 / 420 / 469 (2%) | 270 / 389 / 396 (0%) |
+| `ten-hertz` | 171 | 271 / 418 / 642 (10%) | 271 / 381 / 641 (4%) | 277 / 414 / 644 (12%) |
+| `amnesia` | 237 | 315 / 503 / 543 (2%) | 330 / 887 / 995 (11%) | 308 / 476 / 542 (2%) |
+| `outage` | 154 | 255 / 369 / 369 (1%) |  |  |
+| `lying-authority` | 161 | 255 / 414 / 414 (2%) |  |  |
+| `smoke` | 160 | 299 / 673 / 673 (0%) |  |  |
 
 The worst run counts:
 
 | scenario | aim | |
 | --- | --- | --- |
-| `steady` | p50 ≤ 283, p99 ≤ 354 | p50 met. **p99 missed by 3** in one run |
-| `five-relays` | p50 ≤ 274, p99 ≤ 342 | p50 at the limit. **p99 missed by 31** in one run |
-| `quarter` | p50 ≤ 421, worst ≤ 1,000 | p50 met. **The worst missed by 500** in one run |
+| `steady` | p50 ≤ 283, p99 ≤ 354 | **p50 missed by 3** in one run, and **p99 by 262 and 115** |
+| `five-relays` | p50 ≤ 274, p99 ≤ 342 | p50 met. **p99 missed by 89** in one run |
+| `quarter` | p50 ≤ 421, worst ≤ 1,000 | met |
 | `liars` | p99 ≤ 1,200 | met |
 | `failover` | worst ≤ 2,000 | met |
+| `bursts` | p99 ≤ 513 | met, with [previews](previews.md) |
+| | batches ≤ 10 s | met: 140 kB in 3.3 s, 410 kB in 5.3 s, and the 956 kB that change 1,400 of the 1,438 delegations in 8.3 s, each time |
 | `ten-hertz` | p99 ≤ 513 | met |
-| `amnesia` | p99 ≤ 711 | met |
-| `bursts` | p99 ≤ 513 | **missed by 1,045 and by 63**, and met once |
-| | batches ≤ 10 s | 140 kB in 4.4 s and 410 kB in 6.5 to 7.4 s. The one that changes 1,400 of the 1,438 delegations, 956 kB, took **11.8, 10.4** and 9.4 s |
+| `amnesia` | p99 ≤ 711 | **missed by 176** in one run |
 
-In `outage`, publishing resumed at most 306 ms after the outage ended.
-
-| a statement in `steady` | aim | measured |
+| a statement in `steady` | aim | the three runs |
 | --- | --- | --- |
-| a witness's CPU | 4 ms | 3.8 to 3.9 |
+| a witness's CPU | 4 ms | **4.2**, 3.5, 3.9 |
 | what it sends | 16 KiB | 6.2 |
-| its memory | 12 MiB | 9.5 |
-| the leader's CPU | 60 ms | **98 to 112** |
-| what it sends | 1 MiB | 0.43 |
+| its memory | 12 MiB | 9.8 to 9.9 |
+| the leader's CPU | 60 ms | **81, 63, 78** |
+| what it sends | 1 MiB | 0.77, 0.40, 0.61 |
 
-A client [verifies in 1.3 ms](what-a-certificate-costs-to-check.md). [Memory and start-up are flat](a-ledger-that-opens-in-constant-time.md#the-same-for-whole-processes)
-over 100,000 statements, but for 2 MiB on a replica. Growth has [its own page](../docs/growth/README.md), and [the rivals](rival-trees.md) theirs.
-A statement's cost [follows its changes and not the zone](the-first-results.md#what-is-missed-and-why).
+These were measured on earlier code, and not again: a client [verifies in 1.3 ms](what-a-certificate-costs-to-check.md); [memory and start-up are
+flat](a-ledger-that-opens-in-constant-time.md#the-same-for-whole-processes) over 100,000 statements, but for 2 MiB on a replica; a statement's cost
+[follows its changes and not the zone](the-first-results.md#what-is-missed-and-why); and [the rivals](rival-trees.md). Growth has [its own page](../docs/growth/README.md).
 
-The baseline and the final code in turn, `steady` for 30 s, three times each. The host was busier than in the runs above, and the new
-code's figures show it too. Each commit brought its own lab.
+## Against the baseline
+
+In turn, `steady` for 30 s, three times each, on another machine, of which the host took under 1%. Each commit brought its own lab; the
+baseline's switch was 3 ms late at p99, and the present one 0.4.
 
 | | p50 | worst | witness, ms | leader, ms | leader, KiB | leader, MiB of memory |
 | --- | --- | --- | --- | --- | --- | --- |
-| `947d9cb` | 407, 994, 332 | 1,324, 2,610, 641 | 9.0, 12.1, 8.8 | 744, 1,314, 833 | 1,919, 5,057, 2,586 | 300 to 320 |
-| now | 277, 286, 272 | 385, 378, 390 | 4.6, 4.6, 4.2 | 175, 167, 137 | 602, 462, 444 | 32 to 33 |
+| `947d9cb` | 337, 314, 309 | 516, 457, 430 | 8.1, 7.5, 7.4 | 857, 711, 717 | 3,014, 2,407, 2,459 | 250 to 378 |
+| now | 258, 262, 257 | 305, 292, 285 | 3.7, 3.6, 3.6 | 57, 53, 52 | 425, 443, 427 | 28 to 30 |
 
 ## An ordinary statement
 
-The leader's `/status` splits each wait. Of about 260 ms, with a floor of 177:
+Of about 260 ms, with a floor of 177:
 
 | | ms |
 | --- | --- |
@@ -75,49 +75,42 @@ The leader's `/status` splits each wait. Of about 260 ms, with a floor of 177:
 
 ## What is missed, and why
 
-**The tails follow the host.** These are virtual machines, whose host reports how long their processors were kept waiting. Each run with a
-missed tail was in a stretch when that was high. That is a correlation, over few runs:
+**Every missed wait was in a run from which the host took 5% or more.** Here is `steady` in that order, with the short runs above and one of 100 s from
+shortly before this commit:
 
-| | kept waiting, s | p99 or worst | kept waiting, s | p99 or worst |
-| --- | --- | --- | --- | --- |
-| `steady` | 36 | 357 | 3 | 291 |
-| `bursts` (with `amnesia`) | 32 | 1,558 | 4 | 473 |
-| `quarter` and `five-relays` | 178 | 1,500 and 373 | 143 | 711 and 309 |
+| taken by the host | length, s | p50 / p99 | the leader, ms | the leader, KiB | the switch's lateness at p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 0% | 30, three times | 257 to 262 / 285 to 305 | 52 to 57 | 425 to 443 | 0.4 |
+| 0% | 100 | 256 / 311 | 55 | 411 | 0.5 |
+| 2% | 300 | 260 / 352 | 63 | 413 | 1.7 |
+| 6% | 300 | 266 / 469 | 78 | 629 | 4.0 |
+| 9% | 300 | 286 / 616 | 81 | 792 | 7.8 |
 
-It is still our miss: the margin is too thin for a machine that has a bad second. With a third of the processors stolen, a run
-of `bursts` shortly before this commit published next to nothing.
+The share is a mean over the whole run, and the machine is idle for most of each second. We think that much more is taken in the tenth of a second when
+2,000 witnesses all want a core. The leader's bytes show that it then goes around its relays, which is also work for it. We did not trace these runs. **We have no
+full run of `steady` on a quiet host,** so that it would meet its aims there is an inference from shorter ones. The leader's CPU has a tenth to spare at best.
 
-- **`quarter`:** the tick of 1,500 ms came a second after 500 witnesses were started together.
-- **`bursts`:** 50 changes a second take 40% of the machine, and [a megabyte takes 200 s of processor time](spreading-a-batch.md#what-it-costs)
-  more. That is about ten seconds of all that is left. The slow ticks of the first run were the batch's last five.
-  With [fewer at a time](spreading-a-batch.md) the ticks stay under 450 ms and the batch takes 14 s.
-- **The leader's CPU** hardly depends on the witnesses: with 250 it is 99 ms. In a profile of 25 s, the protocol's own thread was 0.85 s, of which
-  pairings were 0.13. Reading packets was 0.82, Go's scheduler 0.57 and HTTP 0.26. It is woken hundreds of times a second, by
-  lookups, Raft and reports, and [each time costs](what-a-packet-costs.md) more than the work. On a machine of its own it used 78 ms.
-- **The instrument.** In runs in which the leader often asks everyone (`quarter`, `liars`, `failover`, `lying-authority`), the switch delivered its
-  slowest 1% of packets 70 to 180 ms late, against 1 ms in `steady`. We have not found out why. It only adds to the waits, so those tails are
-  pessimistic, by an amount that we do not know.
-
-Three cases outside the public scenarios still break the promise of 3 s: [every replica slowed to the limit](replicas-on-long-and-lossy-paths.md#what-is-still-late),
-and [a leader on 100 Mbit/s that loses its relays while the zone is busy or the replicas far, or the moment when a busy zone's last 1,500 witnesses are all so slowed](loss-is-not-slowness.md#what-is-still-late).
+Promise 5 still breaks outside the public scenarios: with [every replica slowed to the limit](replicas-on-long-and-lossy-paths.md#what-is-still-late),
+and in [three cases of thin links or sudden slowness](loss-is-not-slowness.md#what-is-still-late).
 
 ## On the way
 
-Runs between `12ef3dc` and `e185223` on machines that ran nothing else. At `ce4ec54` the switch was late in all of them.
+Full runs of `bursts` between `c01b0e9` and this commit. All but the first and the last ran beside other jobs.
 
-| commit | what had changed | |
+| what had changed | p50 / p99 / worst | the large batch, s |
 | --- | --- | --- |
-| `ce4ec54` | [no connections](no-connections.md), batches prepared ahead | `steady` 264 / 495 (40 s); `quarter` 348 / 652 / 665; `liars` 346 / 915 / 923; `bursts` 413 / 896 / 1,037, and 13.6 s |
-| `c6abfb4` | a punctual switch; every witness supplies batches | `steady` 260 / 320 (60 s); `amnesia` 304 / 498 / 585; `ten-hertz` 277 / 386 / 652; `bursts` 421 / 1,023 / 1,594, and 13.0 s |
-| `e79288c` | Raft syncs in the background; stand-ins within the round; a smaller heap | `steady` 264 / 355 (35 s); `outage` 271 / 345; `failover` 332 / 876 / 953; `bursts` 374 / 580 / 659 and 349 / 459 / 459, and 10.5 and 12.4 s |
+| nothing | 330 / 1,021 / 1,123 | 11.0 |
+| [scouts that are asked twice](loss-is-not-slowness.md#twins-that-were-one-message), and a lighter round for the batch | 333 / 7,012 / 7,529, with **11 late ticks** | 17.5 |
+| [furthest first](spreading-a-batch.md#furthest-first) | 334 / 651 / 754 | 8.3 |
+| [previews](previews.md) | 280 / 389 / 416 | 8.3 |
 
-Runs of `bursts` on the developer's machine in that time, beside compilers and simulations, collapsed four times out of six, with dozens of
-late ticks. They found two real faults: a leader that took its own full link for a lossy network, and sent 70 MB a statement, and Raft's syncs on the
-leader's only thread. We also lost time tuning against them, when the cause was a busy host.
+In the second, the one disk that all nodes share all but stood still for 13 s, with 1,000 to 1,800 processes waiting for it, and the ticks were on time again as soon as
+it moved. We do not know what stopped it. A shortened run of the unchanged code had 8 late ticks: the kernel took most of the machine for several seconds,
+and false loss then kept the leader sending stars.
 
 ## What to try next
 
-1. Pace the leader's direct asks by what its link passes. That is the third of those cases, and may be the switch's lateness too.
-2. Let the protocol's thread read the socket itself. Handing each message over costs the leader a wake-up.
-3. Send a busy zone's changes down the tree in the lull before their tick. Proposals would be small again, which is the second case.
-4. Three relays a group, which did best with real processes in `quarter` and `bursts`, in one short run each.
+1. Trace rounds while the host takes its share, and see whether going around the relays then helps or harms.
+2. Appoint a stand-in during a preview, for the tick after relays have died.
+3. Have a relay of a near group report once. The leader gets 500 reports a second, and each costs a relay a pairing.
+4. Pace the changes that witnesses fetch from the leader, as its asks are paced.
