@@ -95,7 +95,7 @@ and in [three cases of thin links or sudden slowness](loss-is-not-slowness.md#wh
 
 ## On the way
 
-Full runs of `bursts` between `c01b0e9` and this commit. All but the first and the last ran beside other jobs.
+Full runs of `bursts` between `c01b0e9` and this commit. All but the first ran beside other jobs.
 
 | what had changed | p50 / p99 / worst | the large batch, s |
 | --- | --- | --- |
