@@ -36,8 +36,8 @@ func (r *Root) Collect(p *wire.Proposal) {
 	r.askRelays(o, relays...)
 	scouts := slices.SortedFunc(maps.Keys(o.scouts), func(a, b *witness) int { return a.index - b.index })
 	// Two messages: the packets of one that is sent twice would be put together once.
-	r.ask(o, scouts...)
-	r.ask(o, scouts...)
+	r.ask(o, toAsk, scouts...)
+	r.ask(o, toAsk, scouts...)
 	// The distant ones first, since the round will be waiting for them.
 	for _, t := range slices.Backward(o.tallies) {
 		if o.star || !t.group.trusted() {
@@ -56,7 +56,6 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 		adder:     adder{r.env.Crypto, r.roster, p.Stamp.Message()},
 		id:        wire.RoundOf(&p.Stamp),
 		proposal:  p,
-		carried:   &wire.Proposal{Stamp: p.Stamp, Statement: p.Statement, Changes: p.Changes, Relay: true},
 		began:     now,
 		slack:     r.strain.slack(),
 		delay:     r.strain.delay(),
@@ -65,9 +64,8 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 		pieceOf:   make([]*part, len(r.witnesses)),
 		carrierOf: map[*witness]*carrier{},
 	}
-	if r.usePreview(o); o.large() && r.mostlySigned(o.id.Number) {
-		o.carried.Changes = nil // most have them from the last round
-	}
+	r.usePreview(o)
+	o.mostlyHeld = o.large() && r.mostlySigned(o.id.Number)
 	for _, w := range r.witnesses {
 		if w.expected(now) {
 			o.expected++
@@ -109,7 +107,8 @@ func (o *round) addTally(members []*witness) {
 	now := o.began
 	t := &tally{group: members[0].group, members: members, patience: patience(members) - deadlineSlack + o.slack}
 	detour, size := time.Duration(0), len(o.proposal.Changes)
-	if t.light = o.previewed(t.group) && !o.remote; t.light {
+	t.previewed = o.previewed(t.group) && !o.remote
+	if t.previewed {
 		size = len(o.rest)
 	}
 	// In a remote round, relays would double the witnesses' work on a large proposal, and be too late.
@@ -145,20 +144,11 @@ func (o *round) addCarrier(t *tally, y *relay) {
 	t.carriers, o.carrierOf[y.witness] = append(t.carriers, c), c
 }
 
-// largeProposal is the size from which a second copy to every witness costs more
-// time than it saves.
-const largeProposal = 6 << 10
-
-func (o *round) large() bool { return len(o.proposal.Changes) >= largeProposal }
-
-// frugal reports whether the proposal costs too much to send to everyone.
-func (o *round) frugal() bool { return o.large() && !o.remote }
-
 // spareOf returns the relay of t that is held in reserve this round, if any. In a
 // star, the leader's own ask takes its place, so that witnesses get no more than usual.
 func (o *round) spareOf(t *tally) *relay {
 	g := t.group
-	if (!o.large() || t.light) && !o.star || len(g.relays) < 2 {
+	if (!o.large() || t.previewed) && !o.star || len(g.relays) < 2 {
 		return nil
 	}
 	// They take turns. One that is unproven cannot carry alone, and has to show
@@ -168,42 +158,4 @@ func (o *round) spareOf(t *tally) *relay {
 		return nil
 	}
 	return spare
-}
-
-// askRelays gives relays the round to carry.
-func (r *Root) askRelays(o *round, relays ...*witness) {
-	if light := those(relays, func(w *witness) bool { return o.carrierOf[w].tally.light }); len(light) > 0 {
-		p := o.bare()
-		p.Relay = true
-		r.send(p, light)
-	}
-	if others := those(relays, func(w *witness) bool { return !o.carrierOf[w].tally.light }); len(others) > 0 {
-		r.send(o.carried, others)
-	}
-}
-
-// ask sends the proposal directly. A large one for many would fill the leader's link
-// and keep it from Raft, so that goes without its changes. The witnesses fetch
-// those, from each other if they can, and at a pace that the leader can keep.
-// Only a remote round has no time for that.
-func (r *Root) ask(o *round, witnesses ...*witness) {
-	p := o.proposal
-	if o.remote {
-		p = &wire.Proposal{Stamp: p.Stamp, Statement: p.Statement, Changes: p.Changes, Padded: true}
-	} else if o.large() && !r.largeAsks.AllowN(r.env.Clock.Now(), len(p.Changes)*len(witnesses)) {
-		p = o.bare()
-	}
-	r.askWith(o, p, witnesses)
-}
-
-func (r *Root) askWith(o *round, p *wire.Proposal, witnesses []*witness) {
-	if len(witnesses) > 0 {
-		r.counters.AskedDirectly += uint64(len(witnesses))
-		r.send(p, witnesses)
-	}
-}
-
-// bare returns the proposal without its changes, but for the few that a preview has left.
-func (o *round) bare() *wire.Proposal {
-	return &wire.Proposal{Stamp: o.proposal.Stamp, Statement: o.proposal.Statement, Changes: o.rest}
 }

@@ -25,6 +25,7 @@
 // group, and if that is silent through another, appointed on the spot (prompt.go).
 // That is avoided where most of its changes have been sent ahead (preview.go).
 // Only if the witnesses' paths have grown too long for relays is it sent to all (remote.go).
+// Who is sent how much of it is decided in one place (form.go).
 //
 // Both rules send more, which is the cure for lost packets and the wrong one for slow
 // witnesses. So the leader asks a few of them directly in every round, in a way that

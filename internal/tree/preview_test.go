@@ -48,7 +48,7 @@ func TestOnlyThoseWhoHadThePreviewAreSentTheRest(t *testing.T) {
 		}
 	}
 	check("all is well", ahead, 0)
-	if o := n.root.rounds[len(n.root.rounds)-1]; !o.tallies[0].light || len(o.tallies[0].carriers) != 2 {
+	if o := n.root.rounds[len(n.root.rounds)-1]; !o.tallies[0].previewed || len(o.tallies[0].carriers) != 2 {
 		t.Error("the rest did not go through both relays")
 	}
 	check("other changes were previewed", bytes.Repeat([]byte{1}, len(ahead)), 0)

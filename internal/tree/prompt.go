@@ -49,7 +49,7 @@ func (r *Root) prompt(o *round, t *tally, now time.Time) {
 	if t.hearFrom, t.prompted = core.Never, true; t.direct > 0 || t.carried() {
 		return
 	}
-	if first && o.large() && !t.light {
+	if first && o.large() && !t.previewed {
 		if y := r.substitute(o, t, now); y != nil {
 			o.addCarrier(t, y)
 			t.hearFrom = now.Add(2 * y.trip())

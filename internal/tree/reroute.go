@@ -177,18 +177,13 @@ func (r *Root) sendVolley(o *round, t *tally, now time.Time) {
 		return o.pieceOf[w.index] == nil && !covers(t.best, w.index) && worthAsking(w) &&
 			(o.scouts[w] == nil || t.direct > quickVolleys) // a third ask would spoil what a scout is for
 	})
-	again := o.proposal
-	if o.remote {
-		again = o.bare() // the first copy was padded, so most likely it is only the piece that was lost
-	}
-	// The loss may be of the leader's own making, at a full link or a full machine.
 	switch {
-	case t.copies == 1 && t.direct == 1 && t.light && !o.remote:
-		r.askWith(o, o.bare(), missing)
-	case t.copies == 1:
-		r.ask(o, missing...)
-	case r.extraAsks.AllowN(now, sizeOf(again)*len(missing)):
-		r.askWith(o, again, missing)
+	case t.copies > 1:
+		r.ask(o, toRepeat, missing...)
+	case t.previewed && t.direct == 1:
+		r.ask(o, toAskRest, missing...)
+	default:
+		r.ask(o, toAsk, missing...)
 	}
 }
 
@@ -197,7 +192,7 @@ func (r *Root) sendVolley(o *round, t *tally, now time.Time) {
 func (r *Root) askLatecomer(w *witness) {
 	for _, o := range r.rounds {
 		if !o.done && o.pieceOf[w.index] == nil && !r.restamped(o) {
-			r.ask(o, w)
+			r.ask(o, toAsk, w)
 		}
 	}
 }

@@ -56,8 +56,8 @@ type Root struct {
 	rounds      []*round                // oldest first
 	preview     *preview                // of the next round, or nil
 	finished    []Result
-	largeAsks   *rate.Limiter // the bytes of large proposals that may be sent directly
-	extraAsks   *rate.Limiter // and of the copies in volleys, after the first
+	largeAsks   *rate.Limiter // see [largeAskRate]
+	repeats     *rate.Limiter // see [repeatRate]
 	restampedAt time.Time     // when a number last needed a second round
 	strain      strain
 	soundings   []time.Duration // the delays of the latest probes: see remote.go
@@ -72,8 +72,15 @@ type Result struct {
 
 // NewRoot returns the root for the replica env.Self, as a standby.
 func NewRoot(env core.Env, config RootConfig) *Root {
-	r := &Root{env: env, rallied: map[core.Peer]time.Time{}, shape: config.Shape, replicaTrip: config.ReplicaTrip, version: env.Rand.Uint64() >> 1}
-	r.largeAsks, r.extraAsks = rate.NewLimiter(4<<20, 3<<20), rate.NewLimiter(12<<20, 12<<20)
+	r := &Root{
+		env:         env,
+		shape:       config.Shape,
+		replicaTrip: config.ReplicaTrip,
+		version:     env.Rand.Uint64() >> 1,
+		rallied:     map[core.Peer]time.Time{},
+		largeAsks:   rate.NewLimiter(largeAskRate, largeAskBurst),
+		repeats:     rate.NewLimiter(repeatRate, repeatBurst),
+	}
 	r.SetRoster(config.Roster, nil)
 	return r
 }

@@ -15,11 +15,11 @@ type round struct {
 	adder
 	id       wire.Round
 	proposal *wire.Proposal
-	carried  *wire.Proposal // as relays get it
 	began    time.Time
 
 	previewedBy map[*group]uint64 // see [round.previewed]
 	rest        []byte            // the changes that those groups lack
+	mostlyHeld  bool              // it is large, and most witnesses have its changes from an earlier stamp
 
 	// What the scouts of earlier rounds showed: see [strain].
 	delay, slack time.Duration

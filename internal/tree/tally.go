@@ -7,13 +7,13 @@ import (
 
 // A tally is one group's share of one round, at the leader.
 type tally struct {
-	group    *group // nil for witnesses that are not placed
-	members  []*witness
-	expected int
-	light    bool // they have been sent the preview, and need only the rest
-	patience time.Duration
-	carriers []*carrier
-	spare    *relay // held back, unless the others are silent
+	group     *group // nil for witnesses that are not placed
+	members   []*witness
+	expected  int
+	previewed bool // they have been sent the preview, and need only the rest
+	patience  time.Duration
+	carriers  []*carrier
+	spare     *relay // held back, unless the others are silent
 
 	pieces []*part // sent directly
 	best   *part   // the report that makes the most of them, or nil
