@@ -21,7 +21,8 @@ func (r *Root) Collect(p *wire.Proposal) {
 	if o.large() || r.lastRoundWasBad() {
 		r.sound(o.began)
 	}
-	if r.rounds = append(r.rounds, o); len(r.rounds) > 2*maxRounds {
+	r.rounds = append(r.rounds, o)
+	if len(r.rounds) > 2*maxRounds {
 		r.rounds = slices.Delete(r.rounds, 0, 1)
 	}
 	var relays []*witness
@@ -57,8 +58,6 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 		id:        wire.RoundOf(&p.Stamp),
 		proposal:  p,
 		began:     now,
-		slack:     r.strain.slack(),
-		delay:     r.strain.delay(),
 		scouts:    r.drawScouts(now),
 		tallyOf:   make([]*tally, len(r.witnesses)),
 		pieceOf:   make([]*part, len(r.witnesses)),
@@ -71,21 +70,31 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 			o.expected++
 		}
 	}
-	o.slow = o.delay+r.relayTrip() > directDelay
-	if delay, needed := r.remoteness(o); needed && (o.slow || o.large()) {
-		o.delay, o.slow, o.remote = max(o.delay, delay), true, true
-	}
-	if o.star = r.wantsStar(o); o.star {
-		o.slack = min(max(o.delay*3/2, deadlineSlack), longestSlack)
-	}
-	if o.silence = o.slack / 2; r.troubled(now) {
-		o.silence = max(o.silence, 3*deadlineSlack) // the scouts may not have shown it yet
-	}
+	r.forecast(o)
 	for _, members := range r.crowds() {
 		o.addTally(members)
 	}
 	o.usual = usualLength(o.tallies, r.roster.Threshold)
 	return o
+}
+
+// forecast decides, from what earlier scouts and probes have shown, how far a new
+// round can be left to the relays, and how much time it must allow.
+func (r *Root) forecast(o *round) {
+	o.delay, o.slack = r.strain.delay(), r.strain.slack()
+	o.slow = o.delay+r.relayTrip() > directDelay
+	if delay, needed := r.remoteness(o); needed && (o.slow || o.large()) {
+		o.delay, o.slow, o.remote = max(o.delay, delay), true, true
+	}
+	o.star = r.wantsStar(o)
+	if o.star {
+		// Without a relay, the delay is suffered once rather than three times.
+		o.slack = min(max(o.delay*3/2, deadlineSlack), longestSlack)
+	}
+	o.silence = o.slack / 2
+	if r.troubled(o.began) {
+		o.silence = max(o.silence, 3*deadlineSlack) // the scouts may not have shown it yet
+	}
 }
 
 // usualLength is the time by which a round in which nothing fails is over.
@@ -103,14 +112,17 @@ func (r *Root) mostlySigned(number uint64) bool {
 	return slices.ContainsFunc(r.rounds, func(o *round) bool { return o.id.Number == number && 2*o.count > r.roster.Threshold })
 }
 
+// addTally gives a crowd its share of the round: its relays, and its deadlines.
 func (o *round) addTally(members []*witness) {
-	now := o.began
-	t := &tally{group: members[0].group, members: members, patience: patience(members) - deadlineSlack + o.slack}
-	detour, size := time.Duration(0), len(o.proposal.Changes)
+	t := &tally{group: members[0].group, members: members, hearFrom: core.Never}
 	t.previewed = o.previewed(t.group) && !o.remote
-	if t.previewed {
-		size = len(o.rest)
+	for _, w := range members {
+		o.tallyOf[w.index] = t
+		if w.expected(o.began) {
+			t.expected++
+		}
 	}
+	var detour time.Duration // the round trip to its furthest relay
 	// In a remote round, relays would double the witnesses' work on a large proposal, and be too late.
 	if t.group != nil && !(o.remote && o.large()) {
 		t.spare = o.spareOf(t)
@@ -121,22 +133,28 @@ func (o *round) addTally(members []*witness) {
 			}
 		}
 	}
-	if t.hearFrom = core.Never; t.group.trusted() && !o.star {
-		t.hearFrom = now.Add(detour * 5 / 4)
+	if t.group.trusted() && !o.star {
+		t.hearFrom = o.began.Add(detour * 5 / 4)
 	}
-	t.patience += 2 * detour // at worst, the relay lies the opposite way
-	// Changes take time to send and to apply.
-	t.patience += deadlineSlack * time.Duration(size) / (8 << 10)
-	if o.remote && len(t.carriers) == 0 {
-		t.patience = patience(members) + o.delay // with more, a second volley would be too late
-	}
-	t.patience = t.patience.Round(deadlineStep)
-	for _, w := range members {
-		if o.tallyOf[w.index] = t; w.expected(now) {
-			t.expected++
-		}
-	}
+	t.patience = o.patienceWith(t, detour).Round(deadlineStep)
 	o.tallies = append(o.tallies, t)
+}
+
+// Changes take time to send and to apply: a [deadlineSlack] for so many bytes.
+const bytesPerSlack = 8 << 10
+
+// patienceWith is how long t's pieces may take, by way of a relay that is detour away.
+func (o *round) patienceWith(t *tally, detour time.Duration) time.Duration {
+	if o.remote && len(t.carriers) == 0 {
+		return patience(t.members) + o.delay // with more, a second volley would be too late
+	}
+	changes := o.proposal.Changes
+	if t.previewed {
+		changes = o.rest
+	}
+	way := patience(t.members) - deadlineSlack + 2*detour // at worst, the relay lies the opposite way
+	work := deadlineSlack * time.Duration(len(changes)) / bytesPerSlack
+	return way + work + o.slack
 }
 
 func (o *round) addCarrier(t *tally, y *relay) {

@@ -26,12 +26,24 @@ func (r *Root) judge(o *round, t *tally) {
 	}
 	r.check(o, unproven)
 
-	signed := 0
+	signed := o.callRoll(t, now)
+	lenient := o.star || o.strained() || r.troubled(now)
+	for _, c := range t.carriers {
+		o.judgeRelay(c, signed, lenient)
+	}
+}
+
+// callRoll notes which of t's members have signed, and returns how many of those
+// a relay should have reported.
+func (o *round) callRoll(t *tally, now time.Time) (signed int) {
+	missed := 1
+	if t.direct > 0 && len(t.carriers) > 0 {
+		missed = 2 // silence towards both a relay and the leader is not one lost packet
+	}
 	for _, w := range t.members {
 		switch {
 		case !t.claimed(w):
-			// Silence towards both a relay and the leader is not one lost packet.
-			w.misses, w.state = min(w.misses+1+min(t.direct, len(t.carriers), 1), missesUntilGone), Absent
+			w.misses, w.state = min(w.misses+missed, missesUntilGone), Absent
 			continue
 		case o.signers == nil || o.signers.Has(w.index):
 			w.state = Signed
@@ -44,25 +56,30 @@ func (r *Root) judge(o *round, t *tally) {
 			signed++
 		}
 	}
-	lenient := o.star || o.strained() || r.troubled(now)
-	for _, c := range t.carriers {
-		enough := func(n int) bool { return c.usable() && n*100 >= signed*carriedPercent }
-		if c.usable() && lenient && (c.proven || enough(len(c.report.signers))) {
-			// Asking around it, or around a new relay, would make things worse.
-			c.proven = c.strikes < enoughStrikes
-			continue
-		}
-		switch c.proven = enough(c.onTime) && c.onTime > 0 && c.strikes < enoughStrikes; {
-		case c.proven:
-			c.strikes = 0
-		case signed == 0, c.heard && lenient && (c.usable() || !o.done):
-			// That nobody there would sign, or that all are slow, is not the relay's fault.
-		case c.heard && lenient, c.usable() && enough(len(c.report.signers)):
-			// Once may be a stall of the leader's own, which is no reason for a star.
-			c.proven = c.vouched && c.usable() && c.strikes == 0
-			c.strikes += lateStrikes
-		default:
-			c.strikes += missedStrikes
-		}
+	return signed
+}
+
+// judgeRelay decides whether c is proven for the next round, and gives it its strikes.
+// It is lenient when all are slow.
+func (o *round) judgeRelay(c *carrier, signed int, lenient bool) {
+	enough := func(n int) bool { return n*100 >= signed*carriedPercent }
+	carried := c.usable() && enough(len(c.report.signers))
+	punctual := c.usable() && c.onTime > 0 && enough(c.onTime)
+	switch {
+	case lenient && (carried || c.proven && c.usable()):
+		// Asking around it, or around a new relay, would make things worse.
+		c.proven = c.strikes < enoughStrikes
+	case punctual && c.strikes < enoughStrikes:
+		c.proven, c.strikes = true, 0
+	case signed == 0, lenient && c.heard && (c.usable() || !o.done):
+		// That nobody there would sign, or that all are slow, is not the relay's fault.
+		c.proven = false
+	case carried, lenient && c.heard:
+		// Once may be a stall of the leader's own, which is no reason for a star.
+		c.proven = c.vouched && c.usable() && c.strikes == 0
+		c.strikes += lateStrikes
+	default:
+		c.proven = false
+		c.strikes += missedStrikes
 	}
 }

@@ -10,10 +10,21 @@ import (
 // A relay answers a proposal at once, with an empty report. This file is about
 // those that do not.
 
+// silent returns the relays of t that have not said that they have the proposal.
+func (t *tally) silent() []*witness {
+	var silent []*witness
+	for _, c := range t.carriers {
+		if !c.heard {
+			silent = append(silent, c.witness)
+		}
+	}
+	return silent
+}
+
 // hearAt is when a relay of t must have said that it has the proposal.
 func (o *round) hearAt(t *tally) time.Time {
 	switch {
-	case t.hearFrom == core.Never, t.carried() && !slices.ContainsFunc(t.carriers, func(c *carrier) bool { return !c.heard }):
+	case t.hearFrom == core.Never, t.carried() && len(t.silent()) == 0:
 		return core.Never
 	case t.prompted || o.hearWithin == 0:
 		return t.hearFrom.Add(o.silence + o.excuse)
@@ -29,7 +40,8 @@ func (r *Root) noteHeard(o *round, c *carrier) {
 		return
 	}
 	c.heard = true
-	if o.heard++; o.large() && o.hearWithin == 0 && 3*o.heard >= len(o.carrierOf) {
+	o.heard++
+	if o.large() && o.hearWithin == 0 && 3*o.heard >= len(o.carrierOf) {
 		o.wakeAt = r.env.Clock.Now()
 		o.hearWithin = max(3*(o.wakeAt.Sub(o.began)-c.trip()), deadlineSlack/2)
 	}
@@ -38,15 +50,10 @@ func (r *Root) noteHeard(o *round, c *carrier) {
 // prompt deals with a group's silent relays. One is most likely a lost packet. If it
 // is all of them, the group cannot wait to see: it gets another, or is asked directly.
 func (r *Root) prompt(o *round, t *tally, now time.Time) {
-	var silent []*witness
-	for _, c := range t.carriers {
-		if !c.heard {
-			silent = append(silent, c.witness)
-		}
-	}
-	r.askRelays(o, silent...)
+	r.askRelays(o, t.silent()...)
 	first := !t.prompted
-	if t.hearFrom, t.prompted = core.Never, true; t.direct > 0 || t.carried() {
+	t.hearFrom, t.prompted = core.Never, true
+	if t.direct > 0 || t.carried() {
 		return
 	}
 	if first && o.large() && !t.previewed {

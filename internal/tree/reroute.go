@@ -11,11 +11,6 @@ const (
 	// A group that has this share of its signers has relays that work.
 	workingPercent = 40
 
-	// When this share of the signers that are due is in groups that fail, something
-	// large has happened, and the distant groups will have suffered it as well.
-	// Waiting for their deadlines to show that would cost a whole round trip.
-	alarmPercent = 25
-
 	// A volley is as many direct asks as the loss calls for, this far apart.
 	copyGap      = 80 * time.Millisecond
 	quickVolleys = 3
@@ -77,71 +72,6 @@ func (r *Root) turnOf(o *round) time.Time {
 		return r.env.Clock.Now().Add(deadlineSlack)
 	}
 	return o.began
-}
-
-// watch does what is due in a round, and returns when to look again.
-func (r *Root) watch(o *round, now time.Time) time.Time {
-	next := core.Never
-	// due reports whether at has come, and else remembers to be back by then.
-	due := func(at time.Time) bool {
-		if now.Before(at) {
-			next = core.Earliest(next, at)
-		}
-		return !now.Before(at)
-	}
-	if o.copies = r.copies(o); o.slow && !o.done {
-		next = now.Add(copyGap) // the scouts of earlier rounds may yet show a loss
-	}
-	if o.frugal() && !o.done && !o.resounded && due(o.began.Add(o.usual)) {
-		o.resounded = true // the paths may have changed since it began
-		r.sound(now)
-	}
-	if o.excuse > 0 && o.nearlyDone(r.roster.Threshold) && due(latest(o.grewAt.Add(deadlineSlack), o.began.Add(o.usual))) {
-		o.excuse = min(o.excuse, now.Sub(o.began)-o.usual) // those who were only slow have answered
-	}
-	if !o.done && !o.dragging && due(o.after(o.usual)) {
-		o.dragging = true
-		r.requeue(o)
-	}
-	for _, t := range o.tallies {
-		if !t.overdue && !o.done && due(o.after(t.patience)) {
-			r.sample(o, t)
-			o.noteOverdue(t)
-		}
-	}
-	if !o.done && !o.alarmed && r.alarming(o) {
-		o.alarmed = true
-		r.counters.Alarms++
-	}
-	// The distant groups first, since the round will be waiting for them.
-	for _, t := range slices.Backward(o.tallies) {
-		for due(o.hearAt(t)) {
-			r.prompt(o, t, now)
-		}
-		for o.alarmed && t.direct == 0 || due(r.askAt(o, t)) {
-			r.askMissing(o, t, now)
-		}
-		if !t.judged && !t.waiting && due(latest(o.after(o.judgeAfter(t)), t.firstAsked.Add(t.patience))) {
-			r.judge(o, t)
-		}
-	}
-	return next
-}
-
-// alarming reports whether the round should not wait for any more of its relays:
-// many have failed, or its own scouts are so slow that it should have been a star.
-func (r *Root) alarming(o *round) bool {
-	if o.strained() {
-		return !o.star && o.strain.delay() > directDelay && !o.large()
-	}
-	return o.short >= r.groupSize() && o.short*100 >= o.overdue*alarmPercent
-}
-
-func (o *round) noteOverdue(t *tally) {
-	t.overdue = true
-	if o.overdue += t.expected; !t.working() {
-		o.short += t.expected - t.count
-	}
 }
 
 func (t *tally) working() bool { return t.count*100 >= t.expected*workingPercent }
