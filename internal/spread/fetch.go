@@ -48,6 +48,9 @@ type source struct {
 	failed   bool // it was silent, had nothing or lied, and has sent nothing good since
 }
 
+// lied reports whether s is resting for a wrong chunk. No other rest is so long.
+func (s *source) lied(now time.Time) bool { return s.restsTo.Sub(now) > silentAfter }
+
 type waiter struct {
 	peer  core.Peer
 	chunk int
@@ -102,7 +105,7 @@ func (f *fetch) onLack(from core.Peer, now time.Time) {
 func (s *Spread) onChunk(b *batch, from core.Peer, c *wire.Chunk) {
 	f, now := b.fetch, s.env.Clock.Now()
 	source := f.find(from)
-	if source == nil || c.Index >= len(b.has) || source.restsTo.Sub(now) > silentAfter {
+	if source == nil || c.Index >= len(b.has) || source.lied(now) {
 		return
 	}
 	fresh := !b.has[c.Index]
@@ -148,17 +151,7 @@ func (s *Spread) wakeFetch(b *batch, now time.Time) time.Time {
 		f.first++
 	}
 	for _, source := range f.sources {
-		source.owed = slices.DeleteFunc(source.owed, func(i int) bool {
-			lost := !f.askedAt[i].IsZero() && source.heard.Sub(f.askedAt[i]) >= lostAfter
-			if lost {
-				f.askedAt[i] = time.Time{}
-			}
-			return lost
-		})
-		if len(source.owed) > 0 && now.Sub(source.heard) >= silentAfter {
-			f.rest(source, now.Add(lackingFor))
-			source.failed = true
-		}
+		f.writeOff(source, now)
 	}
 	busyFor := s.busyFor()
 	// A source that has let this node down is asked after those that have not.
@@ -169,10 +162,26 @@ func (s *Spread) wakeFetch(b *batch, now time.Time) time.Time {
 			}
 		}
 	}
-	if f.stirred, f.lookAt = false, now.Add(lookEvery); busyFor > 0 && !slices.ContainsFunc(f.sources, func(s *source) bool { return s.general }) {
+	f.stirred, f.lookAt = false, now.Add(lookEvery)
+	if busyFor > 0 && !slices.ContainsFunc(f.sources, func(s *source) bool { return s.general }) {
 		f.lookAt = now.Add(busyFor)
 	}
 	return f.lookAt
+}
+
+// writeOff stops waiting for the chunks that a source has skipped, and for all if it is silent.
+func (f *fetch) writeOff(source *source, now time.Time) {
+	source.owed = slices.DeleteFunc(source.owed, func(i int) bool {
+		lost := !f.askedAt[i].IsZero() && source.heard.Sub(f.askedAt[i]) >= lostAfter
+		if lost {
+			f.askedAt[i] = time.Time{}
+		}
+		return lost
+	})
+	if len(source.owed) > 0 && now.Sub(source.heard) >= silentAfter {
+		f.rest(source, now.Add(lackingFor))
+		source.failed = true
+	}
 }
 
 func (s *Spread) ask(b *batch, source *source, now time.Time) {

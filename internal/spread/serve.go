@@ -17,8 +17,11 @@ const (
 	witnessRate = 7 << 20
 	replicaRate = 64 << 20
 
-	maxWaiting = 1024
-	maxQueued  = 1 << 15
+	// How soon a server that has spent its budget looks again.
+	budgetRetry = 4 * time.Millisecond
+
+	maxWaiting = 1024    // requests for chunks of one batch that have not come yet
+	maxQueued  = 1 << 15 // chunks to send
 )
 
 // A server sends the chunks that peers have asked for, in turn and at a bounded
@@ -74,11 +77,12 @@ func (v *server) enqueue(to core.Peer, b *batch, chunk int) {
 func (v *server) wake(now time.Time) time.Time {
 	for len(v.queue) > 0 {
 		if !v.budget.AllowN(now, cosign.ChunkSize) {
-			return now.Add(4 * time.Millisecond)
+			return now.Add(budgetRetry)
 		}
 		d := v.queue[0]
 		v.queue[0], v.queue = delivery{}, v.queue[1:]
-		if v.queued[d.to]--; v.queued[d.to] == 0 {
+		v.queued[d.to]--
+		if v.queued[d.to] == 0 {
 			delete(v.queued, d.to)
 		}
 		v.net.Send(d.batch.chunk(d.chunk), d.to)
@@ -86,10 +90,14 @@ func (v *server) wake(now time.Time) time.Time {
 	return core.Never
 }
 
+// servable reports whether b, which may be nil, is whole. Or else whether its missing
+// chunks are on their way by the leader's plan, so that a peer may wait here for them.
+func (b *batch) servable() bool { return b != nil && (b.whole() || b.fetch != nil && b.leader != "") }
+
 func (s *Spread) onWant(from core.Peer, m *wire.Want) {
 	now := s.env.Clock.Now()
 	b := s.find(m.Digest)
-	if (b == nil || !b.whole() && !b.coming()) && s.config.Find != nil && s.server.reads.TokensAt(now) > cosign.MaxBatch-witnessRate {
+	if !b.servable() && s.config.Find != nil && s.server.reads.TokensAt(now) > cosign.MaxBatch-witnessRate {
 		// Even a search that finds nothing costs a read.
 		data := s.config.Find(m.Number, m.Digest)
 		s.server.reads.ReserveN(now, max(len(data), cosign.ChunkSize))
@@ -98,7 +106,7 @@ func (s *Spread) onWant(from core.Peer, m *wire.Want) {
 			s.fill(b, data)
 		}
 	}
-	if b == nil || !b.whole() && !b.coming() {
+	if !b.servable() {
 		s.env.Net.Send(&wire.Lack{Digest: m.Digest}, from)
 		return
 	}

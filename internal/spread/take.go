@@ -45,10 +45,6 @@ func (b *batch) supplies(s *source) bool {
 
 func (s *source) works() bool { return s.supplier && !s.failed }
 
-// coming reports whether b's missing chunks are on their way by the leader's plan,
-// so that a peer may wait here for them.
-func (b *batch) coming() bool { return b.fetch != nil && b.leader != "" }
-
 // Offered reports whether the leader has offered d. The next lull then begins with a wake.
 func (s *Spread) Offered(d cosign.Digest) bool {
 	b := s.find(d)
@@ -83,7 +79,8 @@ func (s *Spread) wakeWhole(b *batch, now time.Time) time.Time {
 
 // confirm tells the leader, if there is one, that a whole batch is safe here.
 func (s *Spread) confirm(b *batch) {
-	if b.toConfirm = false; b.leader == "" {
+	b.toConfirm = false
+	if b.leader == "" {
 		return
 	}
 	if !b.kept && s.config.Keep != nil && s.config.Keep(b.digest, b.data) != nil {

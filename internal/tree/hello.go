@@ -17,6 +17,7 @@ const (
 	// busy when it starts and the first samples are too long.
 	firstProbeGap = 500 * time.Millisecond
 	lastProbeGap  = time.Minute
+	probeSamples  = 8
 
 	// With shorter gaps, the crowd would be large enough to lengthen its own round trips.
 	companyFrom = 8 * time.Second
@@ -43,13 +44,14 @@ type link struct {
 func (l *link) hasNews() { l.welcomed, l.helloAt = false, time.Time{} }
 
 func (l *link) measured(sample time.Duration) {
-	l.samples = append(l.samples[max(0, len(l.samples)-7):], max(sample, time.Microsecond))
+	l.samples = newest(probeSamples, append(l.samples, max(sample, time.Microsecond)))
 	least := slices.Min(l.samples)
 	if l.roundTrip == 0 || (least-l.roundTrip).Abs() > movedBy {
 		l.probeGap = 0
 		l.hasNews()
 	}
-	if l.roundTrip = least; len(l.samples) > 1 {
+	l.roundTrip = least
+	if len(l.samples) > 1 {
 		l.probeGap = min(2*max(l.probeGap, firstProbeGap), lastProbeGap)
 	}
 }

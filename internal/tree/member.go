@@ -98,7 +98,8 @@ func (m *Member) signContact() {
 		}
 	}
 	c := &m.hello.Contact
-	if copy(c.Signature[:], ed25519.Sign(key, contactMessage(m.book.roster.Origin, c))); *c != before {
+	copy(c.Signature[:], ed25519.Sign(key, contactMessage(m.book.roster.Origin, c)))
+	if *c != before {
 		for _, l := range m.links {
 			l.hasNews()
 		}

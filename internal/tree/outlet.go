@@ -64,7 +64,8 @@ func sizeOf(p *wire.Proposal) int {
 func (r *Root) send(p *wire.Proposal, to []*witness) {
 	r.env.Net.Send(p, peersOf(to)...)
 	l, now := &r.outlet, r.env.Clock.Now()
-	if l.unmarked += sizeOf(p) * len(to); l.unmarked < probeEvery || len(r.replicas) == 0 {
+	l.unmarked += sizeOf(p) * len(to)
+	if l.unmarked < probeEvery || len(r.replicas) == 0 {
 		return
 	}
 	if r.replicaTrip != nil && now.Sub(l.markedAt) > restedAfter {
@@ -119,7 +120,8 @@ func (r *Root) release() time.Time {
 			return l.marks[0].at.Add(l.trip + probeLapses)
 		}
 		v := l.waiting[0]
-		if l.waiting = l.waiting[1:]; slices.Contains(r.rounds, v.round) {
+		l.waiting = l.waiting[1:]
+		if slices.Contains(r.rounds, v.round) {
 			r.sendVolley(v.round, v.tally, now)
 		}
 	}

@@ -57,7 +57,8 @@ func (r *Root) wakePreview(now time.Time) time.Time {
 			relays, p.untried[g] = append(relays, untried[0].witness), untried[1:]
 		}
 	}
-	if p.tryAt = core.Never; len(relays) > 0 {
+	p.tryAt = core.Never
+	if len(relays) > 0 {
 		r.env.Net.Send(p.Preview, peersOf(relays)...)
 		p.tryAt = now.Add(r.relayTrip() + previewPatience)
 	}
@@ -74,7 +75,8 @@ func (r *Root) onPreviewed(y *relay, number uint64) {
 // usePreview tells a new round which groups need only the rest of its changes.
 func (r *Root) usePreview(o *round) {
 	p := r.preview
-	if r.preview = nil; p == nil || p.Number != o.id.Number {
+	r.preview = nil
+	if p == nil || p.Number != o.id.Number {
 		return
 	}
 	if rest, ok := bytes.CutPrefix(o.proposal.Changes, p.Changes); ok && len(rest) < largeProposal {

@@ -49,7 +49,7 @@ func (r *Root) onEcho(w *witness, roundTrip time.Duration) {
 	if len(r.replicas) > 0 && now.Sub(r.outlet.promptAt) > roundTrip {
 		delay = 0 // no replica has answered promptly meanwhile, so it may be the leader's own
 	}
-	r.soundings = append(r.soundings[max(0, len(r.soundings)+1-soundingsEach):], delay)
+	r.soundings = newest(soundingsEach, append(r.soundings, delay))
 	for _, o := range r.rounds {
 		if delay > directDelay && o.frugal() && !o.done && !r.restamped(o) {
 			r.reconsider(o, now)
@@ -87,7 +87,8 @@ func (r *Root) reconsider(o *round, now time.Time) {
 	o.slow, o.remote, o.star, o.alarmed = true, true, true, true
 	o.delay, o.excuse, o.wakeAt = delay, now.Sub(o.began), now
 	for _, t := range o.tallies {
-		if t.patience = patience(t.members) + delay; !t.waiting {
+		t.patience = patience(t.members) + delay
+		if !t.waiting {
 			t.direct = 0 // whoever was asked has most likely been asked without the changes
 		}
 	}

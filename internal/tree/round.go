@@ -87,7 +87,8 @@ func (r *Root) findRound(id wire.Round) *round {
 }
 
 func (r *Root) onPiece(o *round, w *witness, m *wire.Piece) {
-	if r.noteAnswer(o, w); o.pieceOf[w.index] != nil {
+	r.noteAnswer(o, w)
+	if o.pieceOf[w.index] != nil {
 		return
 	}
 	t, p := o.tallyOf[w.index], newPiece(w.index, m.Signature)
@@ -132,7 +133,8 @@ func (r *Root) take(o *round, t *tally, p *part) {
 		o.queue = append(o.queue, p)
 	}
 	r.recount(o, t)
-	if o.grewAt = r.env.Clock.Now(); o.excuse > 0 && o.nearlyDone(r.roster.Threshold) {
+	o.grewAt = r.env.Clock.Now()
+	if o.excuse > 0 && o.nearlyDone(r.roster.Threshold) {
 		o.wakeAt = core.Earliest(o.wakeAt, o.grewAt.Add(deadlineSlack))
 	}
 }
@@ -173,7 +175,8 @@ func (r *Root) wakeRounds() time.Time {
 	}
 	next := r.release()
 	for _, o := range r.rounds {
-		if next = core.Earliest(next, o.wakeAt); len(o.queue) > 0 {
+		next = core.Earliest(next, o.wakeAt)
+		if len(o.queue) > 0 {
 			next = r.env.Clock.Now()
 		}
 	}

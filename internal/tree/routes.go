@@ -7,6 +7,9 @@ import (
 	"halden.example/halden/internal/spread"
 )
 
+// One witness in so many is offered a batch ahead of the relays.
+const firstOneIn = 12
+
 // Routes returns the witnesses that a batch can reach, in the order in which to offer it.
 // A few of the nearest come first, and will supply all the rest. Relays have enough to do
 // without that. Then come those that a round needs, from the furthest inwards, since
@@ -16,12 +19,12 @@ func (r *Root) Routes() spread.Routes {
 	likely := byTrip(those(r.witnesses, func(w *witness) bool { return w.expected(now) && w.relay == nil }))
 	relays := those(r.witnesses, func(w *witness) bool { return w.expected(now) && w.relay != nil })
 	others := byTrip(those(r.witnesses, func(w *witness) bool { return w.reachable(now) && !w.expected(now) }))
-	first := len(likely) / 12
+	first := len(likely) / firstOneIn
 	needed := min(len(likely), r.roster.Threshold*9/8) // with some to spare
 	slices.Reverse(likely[first:max(first, needed)])
 	return spread.Routes{
 		Witnesses: contactsOf(slices.Concat(likely[:first], relays, likely[first:], others)),
-		Delay:     r.strain[max(0, len(r.strain)-scoutsEach):].delay(),
+		Delay:     newest(scoutsEach, r.strain).delay(),
 	}
 }
 

@@ -40,7 +40,7 @@ type strain []*scout
 
 // delay is the median, which a minority of liars cannot move far.
 func (s strain) delay() time.Duration {
-	return s[max(0, len(s)-scoutSamples):].percentile(50, func(s *scout) time.Duration { return s.delay })
+	return newest(scoutSamples, s).percentile(50, func(s *scout) time.Duration { return s.delay })
 }
 
 // gap is how far apart a scout's two answers may be. A busy machine can keep
@@ -76,7 +76,8 @@ func (s strain) loss(now time.Time) float64 {
 	once, all, wait := 0, 0, twinsWithin+2*s.gap()
 	for _, scout := range slices.Backward(s) {
 		if all < scoutSamples && now.Sub(scout.answered) > wait {
-			if all++; !scout.twice {
+			all++
+			if !scout.twice {
 				once++
 			}
 		}
@@ -156,11 +157,15 @@ func (r *Root) noteAnswer(o *round, w *witness) {
 	case s == nil:
 	case s.answered.IsZero():
 		s.answered, s.delay = now, now.Sub(o.began)-w.trip()
-		if o.strain = append(o.strain, s); !o.star {
+		o.strain = append(o.strain, s)
+		if !o.star {
 			o.excuse, o.wakeAt = max(0, o.strain.slack()-o.slack), now
 		}
-		r.strain = append(r.strain[max(0, len(r.strain)+1-2*scoutSamples):], s)
+		r.strain = newest(2*scoutSamples, append(r.strain, s))
 	case !s.twice:
 		s.twice, s.gap = true, min(now.Sub(s.answered), s.delay+deadlineSlack)
 	}
 }
+
+// newest returns the last n samples, or all if there are fewer.
+func newest[S ~[]E, E any](n int, samples S) S { return samples[max(0, len(samples)-n):] }

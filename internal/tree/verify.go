@@ -78,7 +78,8 @@ func (r *Root) checkQueue(o *round) {
 	size := o.lotSize()
 	for len(o.queue) > 0 && len(singly)+len(together)/min(size, piecesAtOnce/checksAtOnce) < checksAtOnce {
 		p := o.queue[0]
-		switch o.queue = o.queue[1:]; {
+		o.queue = o.queue[1:]
+		switch {
 		case p.verdict == valid || p.verdict == wrong:
 		case p != o.pieceOf[p.from] || p.verdict == suspect || o.failures > 1 || r.witnesses[p.from].doubt == fullDoubt:
 			singly = append(singly, p)
@@ -100,12 +101,14 @@ func (o *round) lotSize() int {
 // line, where the round may never need them.
 func (r *Root) clear(o *round, lots [][]*part) {
 	for i, ok := range o.verify(lots) {
-		if o.inLots += len(lots[i]); !ok {
+		o.inLots += len(lots[i])
+		if !ok {
 			o.spoiltLots++
 			o.queue = append(o.queue, lots[i]...)
 		}
 		for _, p := range lots[i] {
-			if p.verdict = suspect; ok {
+			p.verdict = suspect
+			if ok {
 				p.verdict = plausible
 				r.witnesses[p.from].doubt.learn(plausible)
 			}
@@ -122,7 +125,8 @@ func (r *Root) sample(o *round, t *tally) {
 	}
 	o.sampled = true
 	report := t.best
-	if r.check(o, []*part{report}); report.verdict == wrong {
+	r.check(o, []*part{report})
+	if report.verdict == wrong {
 		o.failures = max(o.failures, 1)
 		r.requeue(o)
 	}

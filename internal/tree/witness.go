@@ -72,7 +72,8 @@ func (w *witness) shunned(now time.Time) bool {
 // from before: the witness is most likely where it was.
 func (w *witness) hear(h *wire.Hello, now time.Time) {
 	w.contact, w.boot, w.serial, w.able, w.head, w.heard = h.Contact, h.Boot, h.Serial, h.Able, h.Head, now
-	if w.nextKey = h.NextKey; h.Able {
+	w.nextKey = h.NextKey
+	if h.Able {
 		w.misses = min(w.misses, missesUntilGone-1)
 	}
 	if h.RoundTrip > 0 {
