@@ -25,7 +25,10 @@ type Proposal struct {
 	Statement []byte
 	Changes   []byte // what the statement's changes line names, or what a [Preview] left of that
 	Relay     bool   // the leader wants the receiver to carry it to its group
-	Padded    bool   // it is to go in that lane; this is not sent
+
+	// Padded asks the sender's transport for the lane of that name. It is not encoded,
+	// so a proposal that is received and passed on takes the usual lane.
+	Padded bool
 }
 
 func (m *Proposal) Code(c *Codec) {

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -133,6 +134,14 @@ func (m *Preview) Code(c *Codec) {
 // Message returns what the authority of that roster signs.
 func (m *Preview) Message(roster cosign.Hash) []byte {
 	return fmt.Appendf(nil, "halden-preview/v1\n%x\n%d\n%x\n", roster[:], m.Number, sha256.Sum256(m.Changes))
+}
+
+// Complete returns a proposal's changes, after the previewed ones if that is what s lacks.
+func (m *Preview) Complete(s *cosign.Statement, changes []byte) []byte {
+	if m.Number == s.Number && len(m.Changes)+len(changes) == s.Changes.Size {
+		return slices.Concat(m.Changes, changes)
+	}
+	return changes
 }
 
 // Previewed tells the leader that a relay is carrying a [Preview].

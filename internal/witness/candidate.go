@@ -110,7 +110,7 @@ func (w *Witness) admit(from core.Peer, p *wire.Proposal) *candidate {
 	// The stamp does not cover the changes. Wrong ones are the sender's doing, and
 	// must neither count against the authority nor keep out the right ones.
 	if !c.hasChanges() {
-		if changes := w.preview.complete(c.statement, p.Changes); cosign.DigestOf(changes) == c.statement.Changes {
+		if changes := w.preview.Complete(c.statement, p.Changes); cosign.DigestOf(changes) == c.statement.Changes {
 			c.Changes = changes
 		}
 	}

@@ -28,21 +28,24 @@ func (r *rhythm) note(s *cosign.Stamp) {
 	}
 }
 
+// before and after return how long the busy time around a stamp is at this rhythm.
+func (r *rhythm) before() time.Duration { return min(busyBefore, r.interval/4) }
+func (r *rhythm) after() time.Duration  { return min(busyAfter, r.interval/3) }
+
 // inRound reports whether that number is the newest, and its round may still be under way.
 func (r *rhythm) inRound(number uint64, wall time.Time) bool {
 	since := wall.Sub(r.stamped)
-	return number == r.number && since >= 0 && since < min(busyAfter, r.interval/3)
+	return number == r.number && since >= 0 && since < r.after()
 }
 
 // busyFor returns the time until the next lull, or 0 in one.
 func (r *rhythm) busyFor(wall time.Time) time.Duration {
-	before, after := min(busyBefore, r.interval/4), min(busyAfter, r.interval/3)
-	switch since := wall.Sub(r.stamped); {
-	case since < 0:
-	case since < after:
-		return after - since
-	case since > r.interval-before && since < r.interval+after:
-		return r.interval + after - since
+	since := wall.Sub(r.stamped)
+	switch {
+	case r.inRound(r.number, wall):
+		return r.after() - since
+	case since > r.interval-r.before() && since < r.interval+r.after():
+		return r.interval + r.after() - since // the next is about to be stamped, or may have been
 	}
 	return 0
 }

@@ -2,9 +2,7 @@ package witness
 
 import (
 	"crypto/ed25519"
-	"slices"
 
-	"halden.example/halden/cosign"
 	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/ledger"
 	"halden.example/halden/internal/wire"
@@ -33,14 +31,6 @@ func (w *Witness) receivePreview(from core.Peer, p *wire.Preview) {
 	if tip := w.newestTip(); tip.Number+1 == p.Number {
 		w.preview.on = tip.Foresee(p.Changes)
 	}
-}
-
-// complete returns changes, after the previewed ones if that is what s lacks.
-func (p *preview) complete(s *cosign.Statement, changes []byte) []byte {
-	if p.Number == s.Number && len(p.Changes)+len(changes) == s.Changes.Size {
-		return slices.Concat(p.Changes, changes)
-	}
-	return changes
 }
 
 // headStart returns parent, or its equal on which some of the work has been done.

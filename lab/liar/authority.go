@@ -77,10 +77,10 @@ func (c *cheat) send(m wire.Message, to []core.Peer) {
 // whole puts back the changes that p leaves to the machine's preview.
 func (c *cheat) whole(p *wire.Proposal) *wire.Proposal {
 	s, err := cosign.ParseStatement(p.Statement)
-	if err != nil || c.preview == nil || len(c.preview.Changes)+len(p.Changes) != s.Changes.Size {
+	if err != nil || c.preview == nil {
 		return p
 	}
-	return &wire.Proposal{Stamp: p.Stamp, Statement: p.Statement, Changes: slices.Concat(c.preview.Changes, p.Changes)}
+	return &wire.Proposal{Stamp: p.Stamp, Statement: p.Statement, Changes: c.preview.Complete(s, p.Changes)}
 }
 
 func (c *cheat) receive(from core.Peer, m wire.Message) bool {
