@@ -174,7 +174,7 @@ func (s *Spread) Wake() time.Time {
 			next = core.Earliest(next, s.wakeFetch(b, now))
 		}
 		if b.toConfirm {
-			next = core.Earliest(next, s.wakeWhole(b, now))
+			next = core.Earliest(next, s.confirmInLull(b, now))
 		}
 		if b.offer != nil {
 			next = core.Earliest(next, s.wakeOffer(b, now))

@@ -59,22 +59,24 @@ func (s *Spread) busyFor() time.Duration {
 	return s.config.BusyFor()
 }
 
-// Confirm calls [Config.Keep] again for the batches that it has not kept yet.
+// confirmInLull is the first try for a batch that has become whole, or was offered again.
+// Keeping it is work, which waits for a lull.
+func (s *Spread) confirmInLull(b *batch, now time.Time) time.Time {
+	if wait := s.busyFor(); wait > 0 && !b.kept {
+		return now.Add(wait)
+	}
+	s.confirm(b)
+	return core.Never
+}
+
+// Confirm calls [Config.Keep] for the batches that it has not kept yet. It is for when
+// what Keep was waiting for has happened, and so does not wait for another lull.
 func (s *Spread) Confirm() {
 	for _, b := range s.batches {
 		if b.whole() && !b.kept {
 			s.confirm(b)
 		}
 	}
-}
-
-// wakeWhole has a batch that has just become whole kept, once there is a lull.
-func (s *Spread) wakeWhole(b *batch, now time.Time) time.Time {
-	if wait := s.busyFor(); wait > 0 && !b.kept {
-		return now.Add(wait)
-	}
-	s.confirm(b)
-	return core.Never
 }
 
 // confirm tells the leader, if there is one, that a whole batch is safe here.
