@@ -98,6 +98,18 @@ func TestOnlyRecentChangesAreRemembered(t *testing.T) {
 	}
 }
 
+// issue puts changes of q into a statement, and returns what that makes of a snapshot.
+func issue(t *testing.T, seed uint64, a *Agenda, q Queue, number uint64, batch, inline []*Change, before *snapshot.Snapshot) *snapshot.Snapshot {
+	t.Helper()
+	batchData, _ := q.Join(batch)
+	inlineData, _ := q.Join(inline)
+	if len(inlineData) > wire.MaxInline || number > 1000 {
+		t.Fatalf("seed %d: %d bytes inline in statement %d", seed, len(inlineData), number)
+	}
+	a.Apply(&Issue{Number: number, Tick: 1, Batch: Seqs(batch), Inline: Seqs(inline), Released: number - 1})
+	return testnet.Must(before.Apply(slices.Concat(batchData, inlineData)))
+}
+
 // Batches take random times to spread, and stored changes to arrive.
 func TestAnyScheduleGivesTheSnapshotOfAcknowledgementOrder(t *testing.T) {
 	for seed := range uint64(40) {
@@ -126,13 +138,7 @@ func TestAnyScheduleGivesTheSnapshotOfAcknowledgementOrder(t *testing.T) {
 				issued = batch
 			}
 			inline := q.Inline(batch)
-			batchData, _ := q.Join(issued)
-			inlineData, _ := q.Join(inline)
-			if len(inlineData) > wire.MaxInline || number > 1000 {
-				t.Fatalf("seed %d: %d bytes inline in statement %d", seed, len(inlineData), number)
-			}
-			got = testnet.Must(got.Apply(slices.Concat(batchData, inlineData)))
-			a.Apply(&Issue{Number: number, Tick: 1, Batch: Seqs(issued), Inline: Seqs(inline), Released: number - 1})
+			got = issue(t, seed, a, q, number, issued, inline, got)
 			if q.Changes = a.Backlog; issued != nil || batch == nil {
 				batch = q.Batch(a.Taken)
 			}

@@ -3,11 +3,9 @@ package agenda
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"halden.example/halden/internal/testnet"
-	"halden.example/halden/internal/wire"
 	"halden.example/halden/snapshot"
 )
 
@@ -45,13 +43,7 @@ func TestPreviewsKeepTheOrderOfAcknowledgement(t *testing.T) {
 			if random.IntN(3) == 0 {
 				issued, batch = batch, nil
 			}
-			batchData, _ := q.Join(issued)
-			inlineData, _ := q.Join(inline)
-			if len(inlineData) > wire.MaxInline || number > 1000 {
-				t.Fatalf("seed %d: %d bytes inline in statement %d", seed, len(inlineData), number)
-			}
-			got = testnet.Must(got.Apply(slices.Concat(batchData, inlineData)))
-			a.Apply(&Issue{Number: number, Tick: 1, Batch: Seqs(issued), Inline: Seqs(inline), Released: number - 1})
+			got = issue(t, seed, a, q, number, issued, inline, got)
 		}
 		if got.Root() != want.Root() {
 			t.Fatalf("seed %d: another snapshot", seed)
