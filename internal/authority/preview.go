@@ -45,6 +45,7 @@ func (r *Replica) preview(tick int64, in time.Duration) {
 		return
 	}
 	copy(m.Signature[:], ed25519.Sign(key.PrivateKey(), m.Message(r.head.Roster.ID())))
+	// The statement goes on from this choice even if the tree declines to send it.
 	g.previewed, g.previewSeen = agenda.Seqs(inline), queue.Changes[len(queue.Changes)-1].Seq
 	r.root.Preview(m)
 	r.again()

@@ -4,10 +4,12 @@ import "halden.example/halden/internal/wire"
 
 // Every proposal of a round has the same stamp and statement. They differ in form:
 //
-//	whole   with all the changes
-//	padded  whole, and with enough parity for a long and lossy path (remote.go)
-//	rest    with only the changes that the preview has left; without a preview, none
-//	empty   with none
+//	form    changes                            for
+//	whole   all                                anyone, as a rule
+//	padded  all, and parity for a lossy path   the witnesses of a remote round (remote.go)
+//	rest    those that the preview has left,   a group that has had the preview, and
+//	        or none if there was no preview    direct asks that would cost too much whole
+//	empty   none                               relays, once most have signed an earlier stamp
 //
 // A witness that is left short of changes fetches them, from other witnesses if it
 // can, and at a pace that the leader can keep. So the wrong form costs only time.
