@@ -14,6 +14,7 @@ package disk
 import (
 	"errors"
 	"io"
+	"unsafe"
 )
 
 // An FS is a folder. Its methods, and those of its files, are safe for
@@ -57,6 +58,17 @@ type File interface {
 	Truncate(size int64) error
 	// Sync makes the file's contents and size durable, but not its name.
 	Sync() error
+	// WriteSectors writes one or more whole sectors, and makes those durable. It is
+	// quickest with memory from [newSectors].
+	WriteSectors(sectors []byte, offset int64) error
+}
+
+// writeAndSync is the plain way to do [File.WriteSectors].
+func writeAndSync(f File, sectors []byte, offset int64) error {
+	if _, err := f.WriteAt(sectors, offset); err != nil {
+		return err
+	}
+	return f.Sync()
 }
 
 var (
@@ -67,3 +79,9 @@ var (
 )
 
 const sectorSize = 512
+
+// newSectors returns that many bytes of zeros, at an address from which a disk can take them.
+func newSectors(size int) []byte {
+	memory := make([]byte, size+sectorSize)
+	return memory[-uintptr(unsafe.Pointer(&memory[0]))%sectorSize:][:size]
+}

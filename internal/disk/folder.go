@@ -18,6 +18,9 @@ type Folder struct {
 	dir     *os.File
 	working sync.WaitGroup
 	worked  chan struct{}
+
+	opening sync.Once
+	chute   *chute // nil until it is needed, and if the system has none
 }
 
 // OpenFolder locks the folder at path, making it if need be. The lock ends with
@@ -67,7 +70,16 @@ func makeFolder(path string) error {
 // Close waits for the work in the background, and releases the lock.
 func (d *Folder) Close() error {
 	d.working.Wait()
+	d.opening.Do(func() {})
+	if d.chute != nil {
+		d.chute.close()
+	}
 	return d.dir.Close()
+}
+
+func (d *Folder) hasChute() bool {
+	d.opening.Do(func() { d.chute = openChute() })
+	return d.chute != nil
 }
 
 func (d *Folder) path(name string) string { return filepath.Join(d.dir.Name(), name) }
@@ -83,7 +95,7 @@ func (d *Folder) open(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return folderFile{f}, nil
+	return &folderFile{File: f, folder: d}, nil
 }
 
 // Rename implements [FS].
@@ -148,13 +160,3 @@ func (d *Folder) Worked() <-chan struct{} { return d.worked }
 
 // Sync implements [FS].
 func (d *Folder) Sync() error { return d.dir.Sync() }
-
-type folderFile struct{ *os.File }
-
-func (f folderFile) Size() (int64, error) {
-	info, err := f.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
-}

@@ -3,15 +3,13 @@ package disk
 import (
 	"io/fs"
 	"syscall"
-
-	"halden.example/halden/internal/procs"
 )
 
 // Sync is fdatasync, which does not wait for the file system's journal when only
 // the file's times have changed. Elsewhere it is [os.File.Sync].
-func (f folderFile) Sync() error {
+func (f *folderFile) Sync() error {
 	for {
-		switch err := procs.Fdatasync(int(f.Fd())); err {
+		switch err := syscall.Fdatasync(int(f.Fd())); err {
 		case nil:
 			return nil
 		case syscall.EINTR:

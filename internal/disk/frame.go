@@ -31,7 +31,10 @@ func makeFrame(space []byte, epoch uint32, at int, records [][]byte) []byte {
 		length += 4 + len(r)
 	}
 	size := (length + sectorBody - 1) / sectorBody * sectorSize
-	frame := slices.Grow(space[:0], size)[:frameHeader]
+	if cap(space) < size {
+		space = newSectors(size)
+	}
+	frame := space[:frameHeader]
 	for _, r := range records {
 		frame = append(be.AppendUint32(frame, uint32(len(r))), r...)
 	}

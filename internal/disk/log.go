@@ -109,7 +109,7 @@ func (l *Log) recover() ([][]byte, error) {
 // strikeOut makes sure that the file not in use holds no newer epoch, which after
 // a crash would win over all that is appended to this one.
 func (l *Log) strikeOut() error {
-	return writeSectors(l.files[(l.epoch+1)%2], 0, make([]byte, sectorSize))
+	return writeSectors(l.files[(l.epoch+1)%2], 0, newSectors(sectorSize))
 }
 
 // Append adds records, all or none, with one write and one sync.
@@ -191,7 +191,7 @@ func (l *Log) create() error {
 	if err := l.fsys.Sync(); err != nil {
 		return err
 	}
-	zeros := make([]byte, l.size*sectorSize)
+	zeros := newSectors(l.size * sectorSize)
 	for i := range l.files {
 		f, err := l.fsys.Create(l.fileName(i))
 		if err != nil {
@@ -207,10 +207,7 @@ func (l *Log) create() error {
 
 func writeSectors(f File, at int, data []byte) error {
 	offset := int64(at) * sectorSize
-	_, err := f.WriteAt(data, offset)
-	if err == nil {
-		err = f.Sync()
-	}
+	err := f.WriteSectors(data, offset)
 	if err != nil {
 		// The page cache may now show what the disk will never hold. Try to keep a
 		// restarted process from believing it.

@@ -128,6 +128,10 @@ func (f *memoryFile) Sync() error {
 	})
 }
 
+func (f *memoryFile) WriteSectors(sectors []byte, offset int64) error {
+	return writeAndSync(f, sectors, offset)
+}
+
 func (f *memoryFile) ReadAt(p []byte, offset int64) (int, error) {
 	f.m.mu.Lock()
 	defer f.m.mu.Unlock()

@@ -2,11 +2,8 @@ package procs
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"runtime"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 )
@@ -65,29 +62,4 @@ func TestUnannouncedWorkWidens(t *testing.T) {
 		m.share(start)
 		Turn(start.Add(m.used))
 	})
-}
-
-func TestFdatasyncOnOneProcessor(t *testing.T) {
-	narrowed(t)
-	f, err := os.Create(filepath.Join(t.TempDir(), "file"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer f.Close()
-	var all sync.WaitGroup
-	for range 4 {
-		all.Go(func() {
-			for range 10 {
-				f.WriteString("more")
-				if err := Fdatasync(int(f.Fd())); err != nil {
-					t.Error(err)
-				}
-				runtime.GC()
-			}
-		})
-	}
-	all.Wait()
-	if err := Fdatasync(-1); err != syscall.EBADF {
-		t.Errorf("syncing no file: %v", err)
-	}
 }

@@ -51,7 +51,10 @@ var mutants = []mutant{
 		{"disk/log.go", `writeSectors\(l.files\[l.epoch%2\], l.end, frame\)`, "writeSectors(unsynced{l.files[l.epoch%2], l.name}, l.end, frame)"},
 		{"disk/log.go", `\z`, `
 			type unsynced struct { File; name string }
-			func (u unsynced) Sync() error { if u.name == "record" { return nil }; return u.File.Sync() }`},
+			func (u unsynced) WriteSectors(p []byte, at int64) error {
+				if u.name == "record" { _, err := u.WriteAt(p, at); return err }
+				return u.File.WriteSectors(p, at)
+			}`},
 	}},
 	{"start: catch up with the sample", "restamp", "shown it to be published", []edit{{"witness/startup.go", `if len\(m.Certificate\) > 0 \{`, "if false {"}}},
 	{"start: catch up with its own record", "restamp", "window behind", []edit{startRule("caughtUp")}},

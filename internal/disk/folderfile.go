@@ -1,0 +1,76 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"sync"
+)
+
+// A folderFile is a [File] of a [Folder].
+type folderFile struct {
+	*os.File
+	folder *Folder
+
+	mu     sync.Mutex
+	tried  bool     // to open it for the folder's chute
+	direct *os.File // nil unless that works
+}
+
+func (f *folderFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f *folderFile) WriteSectors(sectors []byte, offset int64) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.tried {
+		f.tried, f.direct = true, f.openDirect()
+	}
+	if f.direct != nil {
+		switch err := f.folder.chute.write(f.direct, sectors, offset); {
+		case err == nil:
+			return nil
+		case !errors.Is(err, errors.ErrUnsupported):
+			return &fs.PathError{Op: "write", Path: f.Name(), Err: err}
+		}
+		f.closeDirect()
+	}
+	return writeAndSync(f, sectors, offset)
+}
+
+// openDirect opens the file a second time. It returns nil if the system has no chute,
+// or if the name has since been given to another file.
+func (f *folderFile) openDirect() *os.File {
+	if !f.folder.hasChute() {
+		return nil
+	}
+	direct, err := os.OpenFile(f.Name(), directFlags, 0)
+	if err != nil {
+		return nil
+	}
+	own, _ := f.Stat()
+	if other, _ := direct.Stat(); !os.SameFile(own, other) {
+		direct.Close()
+		return nil
+	}
+	return direct
+}
+
+func (f *folderFile) closeDirect() {
+	if f.direct != nil {
+		f.direct.Close() // every write to it has been waited for
+		f.direct = nil
+	}
+}
+
+func (f *folderFile) Close() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.closeDirect()
+	return f.File.Close()
+}
