@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"sync"
 	"syscall"
+
+	"halden.example/halden/internal/slack"
 )
 
 // ErrInUse means that another process has the folder open.
@@ -147,6 +149,7 @@ func (d *Folder) List() ([]string, error) {
 // Background implements [FS].
 func (d *Folder) Background(work func()) {
 	d.working.Go(func() {
+		slack.Rouse()
 		work()
 		select {
 		case d.worked <- struct{}{}:

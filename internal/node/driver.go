@@ -17,10 +17,17 @@ const maxBurst = 128
 
 const slowTurn = 300 * time.Millisecond
 
+// An alarm is a [slack.Alarm].
+type alarm interface {
+	Set(time.Duration)
+	Rung() <-chan struct{}
+}
+
 // A driver is the one goroutine that touches a machine.
 type driver struct {
 	machine core.Machine
 	env     core.Env
+	alarm   alarm
 	urgent  <-chan transport.Delivery
 	inbox   <-chan transport.Delivery
 	calls   chan func()           // whose callers wait
@@ -31,9 +38,9 @@ type driver struct {
 	warned  time.Time
 }
 
-func newDriver(m core.Machine, env core.Env, urgent, inbox <-chan transport.Delivery) *driver {
+func newDriver(m core.Machine, env core.Env, alarm alarm, urgent, inbox <-chan transport.Delivery) *driver {
 	return &driver{
-		machine: m, env: env, urgent: urgent, inbox: inbox,
+		machine: m, env: env, alarm: alarm, urgent: urgent, inbox: inbox,
 		calls: make(chan func()), posts: make(chan func(), 64), stopped: make(chan struct{}),
 	}
 }
@@ -41,8 +48,6 @@ func newDriver(m core.Machine, env core.Env, urgent, inbox <-chan transport.Deli
 // run drives the machine until ctx ends.
 func (d *driver) run(ctx context.Context) {
 	defer close(d.stopped)
-	timer := time.NewTimer(0)
-	defer timer.Stop()
 	for began := d.env.Clock.Now(); ; {
 		due := d.machine.Wake()
 		now := d.env.Clock.Now()
@@ -51,7 +56,7 @@ func (d *driver) run(ctx context.Context) {
 		if d.resting != nil {
 			d.resting(due)
 		}
-		timer.Reset(min(due.Sub(now), time.Hour))
+		d.alarm.Set(min(due.Sub(now), time.Hour))
 		slack.Shed()
 
 		var m transport.Delivery
@@ -59,7 +64,7 @@ func (d *driver) run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-timer.C:
+		case <-d.alarm.Rung():
 		case <-d.worked:
 		case m = <-d.urgent:
 		case m = <-d.inbox:

@@ -32,6 +32,20 @@ func (c *counter) Wake() time.Time {
 	return c.due
 }
 
+// A timer is an alarm that keeps a test's time.
+type timer struct {
+	*time.Timer
+	rung chan struct{}
+}
+
+func newTimer() timer {
+	rung := make(chan struct{}, 1)
+	return timer{time.AfterFunc(time.Hour, func() { rung <- struct{}{} }), rung}
+}
+
+func (t timer) Set(d time.Duration)   { t.Reset(d) }
+func (t timer) Rung() <-chan struct{} { return t.rung }
+
 func TestDriver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		inbox := make(chan transport.Delivery, 10*maxBurst)
@@ -39,7 +53,7 @@ func TestDriver(t *testing.T) {
 			inbox <- transport.Delivery{Message: new(wire.Held)}
 		}
 		machine := &counter{due: core.Never}
-		d := newDriver(machine, core.Env{Clock: systemClock{}}, nil, inbox)
+		d := newDriver(machine, core.Env{Clock: systemClock{}}, newTimer(), nil, inbox)
 		ctx, stop := context.WithCancel(t.Context())
 		go d.run(ctx)
 		synctest.Wait()

@@ -20,6 +20,7 @@ import (
 	"halden.example/halden/internal/config"
 	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/disk"
+	"halden.example/halden/internal/slack"
 	"halden.example/halden/internal/transport"
 )
 
@@ -34,6 +35,7 @@ type node struct {
 	folder    *disk.Folder
 	listener  net.Listener
 	transport *transport.Transport
+	alarm     *slack.Alarm
 	env       core.Env
 	driver    *driver
 }
@@ -70,6 +72,10 @@ func open(c *config.Node, self core.Peer, keys []ed25519.PrivateKey, hooks Hooks
 	if n.transport, err = transport.Listen(transport.Config{Self: self, Keys: keys, Listen: c.Listen, Log: log}); err != nil {
 		return nil, err
 	}
+	if n.alarm, err = slack.NewAlarm(); err != nil {
+		return nil, err
+	}
+
 	var seed [32]byte
 	crand.Read(seed[:])
 	n.env = core.Env{
@@ -87,7 +93,7 @@ func (n *node) attach(m core.Machine) {
 	if n.hooks.Machine != nil {
 		m = n.hooks.Machine(m)
 	}
-	n.driver = newDriver(m, n.env, n.transport.Urgent(), n.transport.Inbox())
+	n.driver = newDriver(m, n.env, n.alarm, n.transport.Urgent(), n.transport.Inbox())
 	n.driver.worked = n.folder.Worked()
 }
 
@@ -113,6 +119,9 @@ func (n *node) run(ctx context.Context, handler http.Handler, listener net.Liste
 }
 
 func (n *node) close() {
+	if n.alarm != nil {
+		n.alarm.Close()
+	}
 	if n.transport != nil {
 		n.transport.Close()
 	}

@@ -10,6 +10,8 @@
 // may change another thread's slack. So whoever starts a node gives it much, and
 // the threads that do the node's work give it up. A node that is started with none
 // works the same, at a higher cost.
+//
+// Every timer of Go's wakes that thread too, so a node's machine has an [Alarm] instead.
 package slack
 
 import "time"
@@ -30,3 +32,18 @@ func Bequeath(d time.Duration) { set(d) }
 // is the last thread to have run one that waits for the next timer. So a goroutine
 // that cares calls this each time before it waits.
 func Shed() { set(working) }
+
+// Rouse wakes the monitor thread, which then watches until the process is idle again.
+// It sleeps through work that an [Alarm] or a packet has begun, so a goroutine that may
+// keep its processor for long, without an ordinary system call, must call this.
+func Rouse() { rouse() }
+
+// Rung has a value once the time has come, and now and then before.
+func (a *Alarm) Rung() <-chan struct{} { return a.rung }
+
+func ring(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

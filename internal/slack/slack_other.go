@@ -5,3 +5,5 @@ package slack
 import "time"
 
 func set(time.Duration) {}
+
+func rouse() {}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"halden.example/halden/internal/slack"
 )
 
 const (
@@ -18,6 +20,9 @@ const (
 	// doze is how long packets may gather, and so the most that one of them can lose.
 	// In a lull they may gather for a nap.
 	doze, nap = 2 * time.Millisecond, 12 * time.Millisecond
+
+	// In a flood the reader never waits, and would keep the only processor from the machine.
+	rouseEvery = 256 // packets
 )
 
 // A socket is the node's UDP socket, and the count of what has passed it.
@@ -49,10 +54,13 @@ func openSocket(address string) (*socket, error) {
 // fast, the reader saves wake-ups by letting the next ones gather.
 func (s *socket) serve(receive func(packet []byte, from netip.AddrPort) (moreComing bool)) {
 	var last, beforeLast time.Time // when packets were read
-	for gather := time.Duration(0); ; {
+	for gather, count := time.Duration(0), 1; ; count++ {
 		packet, from, err := s.port.read(gather)
 		if err != nil {
 			return
+		}
+		if count%rouseEvery == 0 {
+			slack.Rouse()
 		}
 		s.bytesReceived.Add(uint64(len(packet)))
 		now := time.Now()
