@@ -113,6 +113,11 @@ func (m *Member) SetStatus(able bool, head uint64) {
 			l.hasNews()
 		}
 	}
+	for _, l := range m.links {
+		if l.duty != nil && head > m.hello.Head {
+			l.duty.notePublished(head)
+		}
+	}
 	m.hello.Able, m.hello.Head = able, head
 }
 

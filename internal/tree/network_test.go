@@ -28,6 +28,8 @@ type network struct {
 	loss   float64
 	tamper func(from int, to core.Peer, m wire.Message) wire.Message
 
+	announces  bool // members hear at once that a round has ended
+	members    map[int]*Member
 	changes    []byte // in every proposal
 	number     uint64
 	leaderSent int // proposals
@@ -80,7 +82,7 @@ func twelveCities(witnesses int) func(from, to int) time.Duration {
 func newNetwork(t testing.TB, witnesses int, shape Shape, delay func(from, to int) time.Duration) *network {
 	n := &network{
 		World: testworld.New(1), Network: standin.NewNetwork(witnesses, (witnesses*7+9)/10),
-		t: t, crypto: new(countingCrypto), delay: delay, loss: 0.01,
+		t: t, crypto: new(countingCrypto), delay: delay, loss: 0.01, members: map[int]*Member{},
 	}
 	n.Path = n.path
 	n.startRoot(shape)
@@ -107,6 +109,7 @@ func (n *network) startMember(i int, crypto core.Crypto) {
 	n.Start(core.Witness(n.Roster, i), crypto, func(env core.Env) core.Machine {
 		m := NewMember(env, MemberConfig{Roster: n.Roster, Replicas: []core.Peer{leader}, Address: "somewhere", TransportKey: n.TransportKeys[i]})
 		m.SetStatus(true, 0)
+		n.members[i] = m
 		return yesMan{m, standin.SignerOf(n.Roster.Witnesses[i])}
 	})
 }
@@ -163,6 +166,11 @@ func (n *network) try() (wait time.Duration, ok bool) {
 		return 0, false
 	}
 	wait = n.Now().Sub(began)
+	if n.announces {
+		for _, m := range n.members {
+			m.SetStatus(true, n.number)
+		}
+	}
 	n.Run(max(0, time.Second-wait))
 	return wait, true
 }

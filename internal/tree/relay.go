@@ -16,6 +16,10 @@ const (
 	// With one piece in fifty lost on the way, a group is seldom complete. Most
 	// of it is worth reporting at once.
 	mostPercent = 90
+	// No round ends early on, and the near groups' pieces come then. For this share
+	// of a round's length they may wait for the rest of their group.
+	leisurePercent = 66
+	leisureWait    = 3 * reportAfter
 
 	// Nothing else paces proposals. A link of 100 Mbit/s takes this many bytes a
 	// second, and an ordinary proposal fits in one slice for a whole group.
@@ -53,7 +57,9 @@ type errand struct {
 	adder
 	round    wire.Round
 	began    time.Time
-	expected int // how many signed the errand before
+	expected int           // how many signed the errand before
+	leisure  time.Time     // until when no piece is likely to end the round
+	took     time.Duration // until the statement was known to be published, or 0
 
 	heard    map[int]bool
 	sum      *part   // what has been reported, verified as a whole
@@ -101,6 +107,7 @@ func (d *duty) carry(p *wire.Proposal) {
 		adder:    adder{d.env.Crypto, d.roster, p.Stamp.Message()},
 		round:    round,
 		began:    d.used,
+		leisure:  d.used.Add(d.quickest() * leisurePercent / 100),
 		heard:    make(map[int]bool, len(d.doubts)),
 		reportAt: core.Never,
 	}
@@ -111,6 +118,25 @@ func (d *duty) carry(p *wire.Proposal) {
 	d.errands = append(d.errands, e)
 	for len(d.errands) > maxRounds || d.used.Sub(d.errands[0].began) > roundLasts {
 		d.errands = slices.Delete(d.errands, 0, 1)
+	}
+}
+
+// quickest returns the least time that the last errands' statements took, or 0.
+func (d *duty) quickest() (least time.Duration) {
+	for _, e := range d.errands {
+		if e.took > 0 && (least == 0 || e.took < least) {
+			least = e.took
+		}
+	}
+	return least
+}
+
+// notePublished learns how long a statement takes, from the relay's own head.
+func (d *duty) notePublished(head uint64) {
+	for _, e := range d.errands {
+		if e.round.Number == head {
+			e.took = d.env.Clock.Now().Sub(e.began)
+		}
 	}
 }
 
@@ -169,10 +195,15 @@ func (d *duty) gather(piece *wire.Piece, from int) {
 		return
 	}
 	now := d.env.Clock.Now()
-	e.reportAt = core.Earliest(e.reportAt, now.Add(reportAfter))
-	if *doubt == 0 && e.signed() == e.expected*mostPercent/100 || len(e.heard) == len(d.doubts) {
-		e.reportAt = now
+	wait := min(max(e.leisure.Sub(now), reportAfter), leisureWait)
+	enough := e.expected
+	if wait == reportAfter {
+		enough = e.expected * mostPercent / 100
 	}
+	if *doubt == 0 && e.signed() == enough || len(e.heard) == len(d.doubts) {
+		wait = 0
+	}
+	e.reportAt = core.Earliest(e.reportAt, now.Add(wait))
 }
 
 func (d *duty) wake(now time.Time) time.Time {
