@@ -77,8 +77,12 @@ type Config struct {
 	Far    int
 }
 
-// choresEvery paces all that no statement waits for.
-const choresEvery = 100 * time.Millisecond
+const (
+	// choresEvery paces all that no statement waits for.
+	choresEvery = 100 * time.Millisecond
+	// Waking costs more than the chores do, so they wait this long for something else to.
+	choresMayWait = choresEvery / 2
+)
 
 // A Replica is a [core.Machine]. Its methods are for the machine's thread, unless
 // they say otherwise.
@@ -237,10 +241,10 @@ func (r *Replica) step() {
 		r.issue()
 	}
 	if !r.now.Before(r.choresAt) {
-		r.choresAt = r.now.Add(choresEvery)
+		r.choresAt = r.now.Add(choresEvery - min(r.now.Sub(r.choresAt), choresMayWait))
 		r.chores()
 	}
-	r.due(core.Earliest(r.choresAt, r.tendAt))
+	r.due(core.Earliest(r.choresAt.Add(choresMayWait), r.tendAt))
 }
 
 func (r *Replica) chores() {
@@ -335,9 +339,9 @@ func (r *Replica) Address() string { return string(r.env.Self[1:]) }
 // AddressOf returns the address that a witness last announced, or "".
 func (r *Replica) AddressOf(witness string) string { return r.root.AddressOf(core.Peer(witness)) }
 
-// Lull returns until when no statement and no change is likely to wait for a message.
+// Lull returns until when no statement is likely to wait for a message.
 func (r *Replica) Lull() time.Time {
-	if g := r.reign; g == nil || len(g.drafts)+len(g.proposed) > 0 || len(r.links) > 0 && r.links[0].certificate != nil {
+	if g := r.reign; g == nil || len(g.drafts) > 0 || len(r.links) > 0 && r.links[0].certificate != nil {
 		return time.Time{}
 	}
 	return r.root.Lull()

@@ -29,6 +29,7 @@ type book struct {
 	env      core.Env
 	roster   *cosign.Roster
 	replicas []core.Peer
+	leader   core.Peer // the last to have named this witness's relays
 
 	entries map[core.Peer]entry
 	wanted  map[core.Peer]time.Time // and when to give up
@@ -89,6 +90,9 @@ func (b *book) want(peers ...core.Peer) {
 	}
 }
 
+// next returns the replica to ask.
+func (b *book) next() core.Peer { return b.replicas[b.asks%len(b.replicas)] }
+
 func (b *book) wake(now time.Time) time.Time {
 	if len(b.wanted) == 0 {
 		return core.Never
@@ -102,8 +106,12 @@ func (b *book) wake(now time.Time) time.Time {
 		names = append(names, string(p))
 	}
 	slices.Sort(names)
+	// To hear that a known peer has not moved can wait, so the leader is spared that.
+	if b.next() == b.leader && !slices.ContainsFunc(names, func(name string) bool { return !b.known(core.Peer(name)) }) {
+		b.asks++
+	}
 	for page := range slices.Chunk(names, wire.MaxContacts) {
-		b.env.Net.Send(&wire.Where{Names: page}, b.replicas[b.asks%len(b.replicas)])
+		b.env.Net.Send(&wire.Where{Names: page}, b.next())
 	}
 	b.asks++
 	b.askAt = now.Add(askAgainAfter)

@@ -144,6 +144,7 @@ func (m *Member) onWelcome(from core.Peer, w *wire.Welcome) {
 	if len(w.Relays) == 0 {
 		return
 	}
+	m.book.leader = from
 	m.book.learn(w.Relays)
 	m.relays = nil
 	for _, c := range w.Relays {

@@ -2,6 +2,9 @@ package tree
 
 import "time"
 
+// burstFactor is how much faster than usual pieces may come, when they have been held up.
+const burstFactor = 4
+
 // Lull returns until when reports will keep coming, but none is likely to end a round.
 // That is for most of the time that the quickest of the last rounds took, and then
 // again while those come in that were not needed. In any trouble there is no lull.
@@ -24,5 +27,8 @@ func (r *Root) Lull() time.Time {
 	case last.done:
 		return last.began.Add(2 * last.took)
 	}
-	return last.began.Add(quickest * 9 / 10)
+	// A round that is slower than that cannot end before the pieces that it lacks have come.
+	lacking := time.Duration(r.roster.Threshold - last.count)
+	soonest := last.grewAt.Add(quickest * lacking / time.Duration(r.roster.Threshold) / burstFactor)
+	return latest(last.began.Add(quickest*9/10), soonest)
 }

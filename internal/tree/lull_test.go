@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/wire"
 )
 
@@ -19,6 +20,7 @@ func TestLullEndsBeforeARoundCan(t *testing.T) {
 	}{
 		"by the quickest":        {[]*round{past(300 * ms), past(200 * ms), past(400 * ms)}, round{proposal: small}, 180 * ms},
 		"after the threshold":    {[]*round{past(300 * ms)}, *past(200 * ms), 400 * ms},
+		"slow, and far short":    {[]*round{past(200 * ms)}, round{proposal: small, count: 600, grewAt: began.Add(250 * ms)}, 270 * ms},
 		"nothing to go by":       {nil, round{proposal: small}, 0},
 		"an earlier one is open": {[]*round{past(200 * ms), {proposal: small}}, round{proposal: small}, 0},
 		"large":                  {[]*round{past(200 * ms)}, round{proposal: large}, 0},
@@ -26,7 +28,7 @@ func TestLullEndsBeforeARoundCan(t *testing.T) {
 		"alarmed":                {[]*round{past(200 * ms)}, round{proposal: small, alarmed: true}, 0},
 	} {
 		c.last.began = began
-		got := (&Root{rounds: append(c.earlier, &c.last)}).Lull()
+		got := (&Root{roster: &cosign.Roster{Threshold: 1000}, rounds: append(c.earlier, &c.last)}).Lull()
 		if c.want == 0 && !got.IsZero() || c.want > 0 && got.Sub(began) != c.want {
 			t.Errorf("%s: the lull ends after %v, want %v", name, got.Sub(began), c.want)
 		}

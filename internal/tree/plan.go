@@ -20,6 +20,8 @@ const (
 	// is kept at least twice as long as the one before.
 	firstPlanGap = 2 * time.Second
 	lastPlanGap  = 5 * time.Minute
+
+	surveyRests = time.Second
 )
 
 // tend keeps the plan in step with the world.
@@ -27,6 +29,20 @@ func (r *Root) tend(now time.Time) {
 	if r.shape.relays() == 0 {
 		return
 	}
+	// A survey looks at every witness, so it rests while it finds nothing to change.
+	before := r.version
+	if len(r.groups) == 0 || now.Sub(r.settledAt) >= surveyRests {
+		r.survey(now)
+		r.settledAt = now
+	}
+	r.staff(now)
+	if r.version != before {
+		r.settledAt = time.Time{}
+	}
+}
+
+// survey puts witnesses into the groups in which they belong, and the nearest among the relays.
+func (r *Root) survey(now time.Time) {
 	all := those(r.witnesses, func(w *witness) bool { return w.roundTrip > 0 })
 	strays := those(all, func(w *witness) bool { return w.planned == 0 || (w.trip()-w.planned).Abs() > movedBy })
 	switch {
@@ -44,8 +60,8 @@ func (r *Root) tend(now time.Time) {
 		for _, w := range strays {
 			r.fit(w)
 		}
+		r.exchangeOne(now)
 	}
-	r.staff(now)
 }
 
 // smallestGroup is the fewest witnesses for which two relays save any work.

@@ -51,6 +51,7 @@ type Root struct {
 	planAt      time.Time // no new plan before this
 	planGap     time.Duration
 	tendAt      time.Time
+	settledAt   time.Time // when a survey last changed nothing
 	rallyAt     time.Time
 	rallied     map[core.Peer]time.Time // when the leader last passed one on
 	rounds      []*round                // oldest first

@@ -155,9 +155,12 @@ func (r *Root) counts(o *round) counts {
 }
 
 func (r *Root) recount(o *round, t *tally) {
-	o.count -= t.count
+	before := t.count
 	t.recount(r.counts(o))
-	o.count += t.count
+	o.count += t.count - before
+	if t.count < before {
+		o.wakeAt = o.began // the group may no longer be working
+	}
 }
 
 func (r *Root) wakeRounds() time.Time {

@@ -43,9 +43,6 @@ func (r *Root) standIns(now time.Time) []*witness {
 // staff relieves the relays that have failed, and appoints others. The distant
 // groups decide when a round ends, so they choose first.
 func (r *Root) staff(now time.Time) {
-	if !r.troubled(now) {
-		r.exchangeOne(now)
-	}
 	var standIns []*witness
 	for _, g := range slices.Backward(r.groups) {
 		for _, y := range slices.Clone(g.relays) {

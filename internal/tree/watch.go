@@ -58,7 +58,12 @@ func (r *Root) watchProgress(o *round, l *look) {
 		r.requeue(o)
 	}
 	for _, t := range o.tallies {
-		if !t.overdue && l.due(o.after(t.patience)) {
+		// The deadline of a group that works is only counted, which is not worth a wake.
+		at := o.after(t.patience)
+		if t.overdue || o.sampled && t.working() && l.now.Before(at) {
+			continue
+		}
+		if l.due(at) {
 			r.sample(o, t)
 			o.noteOverdue(t)
 		}
