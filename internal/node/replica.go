@@ -13,6 +13,7 @@ import (
 	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/metrics"
 	"halden.example/halden/internal/readapi"
+	"halden.example/halden/internal/slack"
 	"halden.example/halden/internal/statuspage"
 	"halden.example/halden/internal/transport"
 	"halden.example/halden/internal/tree"
@@ -93,7 +94,7 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 	})
 	page.Register(mux)
 	writeapi.Register(mux, writeapi.Server{Token: token, Replica: r, Do: n.driver.do})
-	err = n.run(ctx, mux, netutil.LimitListener(n.listener, readapi.ReplicaLimits.Requests))
+	err = n.run(ctx, mux, netutil.LimitListener(slack.Quiet(n.listener), readapi.ReplicaLimits.Requests))
 	return errors.Join(err, r.Ledger().Close())
 }
 

@@ -2,8 +2,14 @@
 
 package slack
 
-import "time"
+import (
+	"net"
+	"time"
+)
 
 func set(time.Duration) {}
 
 func rouse() {}
+
+// Quiet returns l itself on this system.
+func Quiet(l net.Listener) net.Listener { return l }
