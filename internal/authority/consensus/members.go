@@ -56,6 +56,7 @@ func (n *Node) tendMembers() {
 	}
 	n.tendAt = n.now.Add(heartbeat / 4)
 	if n.Leading() && n.appliedThisTerm() && !n.transferring() && n.store.applied >= n.changing {
+		n.tendAt = n.now.Add(heartbeat)
 		if m, kind, ok := n.nextChange(); ok {
 			// Raft turns the change into an empty entry if another is under way.
 			n.drain()

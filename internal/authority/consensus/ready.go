@@ -150,6 +150,9 @@ func (n *Node) send(m *raftpb.Message) {
 		copies, n.answeredAt = n.copiesFor(to), n.now
 	case raftpb.MsgAppResp:
 		copies = 2
+		if !m.GetReject() {
+			n.answeredAt = n.now
+		}
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
 		copies = 2 * n.copiesFor(to)
 	}
