@@ -4,14 +4,16 @@ package disk
 
 import (
 	"errors"
-	"io"
 	"os"
 	"runtime"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"halden.example/halden/internal/procs"
 )
 
 // A chute takes sectors to the disk with one request to the kernel, around the page
@@ -59,11 +61,22 @@ func openChute() *chute {
 	}
 	c := &chute{done: os.NewFile(uintptr(done), "chute")}
 	c.request = request{operation: operationWrite, flags: flagSignalDone, done: uint32(done)}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&c.context)), 0); errno != 0 {
+	err = c.done.SetReadDeadline(time.Time{}) // which fails if Go cannot poll it
+	if err == nil {
+		err = c.setUp()
+	}
+	if err != nil {
 		c.done.Close()
 		return nil
 	}
 	return c
+}
+
+func (c *chute) setUp() error {
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&c.context)), 0); errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 // write returns when sectors are durable in f, which was opened with [directFlags].
@@ -77,8 +90,15 @@ func (c *chute) write(f *os.File, sectors []byte, offset int64) error {
 	r := &c.request
 	r.fd, r.offset = uint32(f.Fd()), uint64(offset)
 	r.data, r.length = uint64(uintptr(unsafe.Pointer(&sectors[0]))), uint64(len(sectors))
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, c.context, 1, uintptr(unsafe.Pointer(&r))); errno != 0 {
-		return errors.Join(errors.ErrUnsupported, errno) // nothing was begun
+	began := time.Now()
+	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, c.context, 1, uintptr(unsafe.Pointer(&r)))
+	procs.Expect(time.Since(began)) // some file systems do the whole write in that call
+	switch errno {
+	case 0:
+	case unix.EAGAIN:
+		return errUnfinished
+	default:
+		return errors.ErrUnsupported
 	}
 	switch result := c.await(); {
 	case result == -int64(unix.EINVAL):
@@ -86,7 +106,7 @@ func (c *chute) write(f *os.File, sectors []byte, offset int64) error {
 	case result < 0:
 		return syscall.Errno(-result)
 	case result < int64(len(sectors)):
-		return io.ErrShortWrite
+		return errUnfinished
 	}
 	return nil
 }

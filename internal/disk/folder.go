@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 	"syscall"
+	"time"
 
 	"halden.example/halden/internal/slack"
 )
@@ -36,7 +37,7 @@ func OpenFolder(path string) (*Folder, error) {
 		return nil, fmt.Errorf("opening the data folder: %w", err)
 	}
 	// Locking the folder itself needs no write, so it works on a full disk.
-	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	if err := lock(dir); err != nil {
 		dir.Close()
 		if errors.Is(err, syscall.EWOULDBLOCK) {
 			return nil, fmt.Errorf("data folder %s is %w", path, ErrInUse)
@@ -44,6 +45,18 @@ func OpenFolder(path string) (*Folder, error) {
 		return nil, fmt.Errorf("locking data folder %s: %w", path, err)
 	}
 	return &Folder{dir: dir, worked: make(chan struct{}, 1)}, nil
+}
+
+// lock has a little patience, because the kernel takes a tenth of a second to be rid
+// of a killed process's chute, and only then lets go of its lock.
+func lock(dir *os.File) error {
+	for tries := 0; ; tries++ {
+		err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err != syscall.EWOULDBLOCK || tries == 20 {
+			return err
+		}
+		time.Sleep(25 * time.Millisecond)
+	}
 }
 
 // makeFolder is [os.MkdirAll], but the new names survive a power cut.

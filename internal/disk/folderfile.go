@@ -5,7 +5,14 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"time"
+
+	"halden.example/halden/internal/procs"
 )
+
+// errUnfinished is a chute's way to leave one write to the plain way, which will
+// finish it or say why not.
+var errUnfinished = errors.New("not all was written")
 
 // A folderFile is a [File] of a [Folder].
 type folderFile struct {
@@ -35,12 +42,16 @@ func (f *folderFile) WriteSectors(sectors []byte, offset int64) error {
 		switch err := f.folder.chute.write(f.direct, sectors, offset); {
 		case err == nil:
 			return nil
-		case !errors.Is(err, errors.ErrUnsupported):
+		case err == errors.ErrUnsupported:
+			f.closeDirect()
+		case err != errUnfinished:
 			return &fs.PathError{Op: "write", Path: f.Name(), Err: err}
 		}
-		f.closeDirect()
 	}
-	return writeAndSync(f, sectors, offset)
+	began := time.Now()
+	err := writeAndSync(f, sectors, offset)
+	procs.Expect(time.Since(began)) // it has kept its processor, and so will the next
+	return err
 }
 
 // openDirect opens the file a second time. It returns nil if the system has no chute,
