@@ -58,6 +58,9 @@ func (d *driver) run(ctx context.Context) {
 		}
 		d.alarm.Set(min(due.Sub(now), time.Hour))
 		slack.Shed()
+		if !due.After(now) {
+			slack.Rouse() // it will not wait, and others may want the processor
+		}
 
 		var m transport.Delivery
 		var call func()

@@ -29,6 +29,10 @@ func NewAlarm() (*Alarm, error) {
 		return nil, fmt.Errorf("making a timer: %w", err)
 	}
 	a := &Alarm{rung: make(chan struct{}, 1), file: os.NewFile(uintptr(fd), "alarm"), fd: uintptr(fd)}
+	if err := a.file.SetReadDeadline(time.Time{}); err != nil { // Go cannot poll it
+		a.Close()
+		return nil, fmt.Errorf("watching a timer: %w", err)
+	}
 	raw, _ := a.file.SyscallConn() // it fails only on a nil file
 	// Go's poller is woken by each expiry, so their count need never be read.
 	go raw.Read(func(uintptr) bool {

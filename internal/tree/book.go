@@ -81,6 +81,10 @@ func (b *book) answers(replica core.Peer) {
 
 // want looks up peers, known ones too: they may have moved.
 func (b *book) want(peers ...core.Peer) {
+	// To hear that a known peer has not moved can wait, so the leader is not asked first.
+	if len(b.wanted) == 0 && b.next() == b.leader && !slices.ContainsFunc(peers, func(p core.Peer) bool { return !b.known(p) }) {
+		b.asks++
+	}
 	now := b.env.Clock.Now()
 	for _, p := range peers {
 		if _, ok := b.wanted[p]; !ok && p != b.env.Self && len(b.wanted) < maxBook {
@@ -106,10 +110,6 @@ func (b *book) wake(now time.Time) time.Time {
 		names = append(names, string(p))
 	}
 	slices.Sort(names)
-	// To hear that a known peer has not moved can wait, so the leader is spared that.
-	if b.next() == b.leader && !slices.ContainsFunc(names, func(name string) bool { return !b.known(core.Peer(name)) }) {
-		b.asks++
-	}
 	for page := range slices.Chunk(names, wire.MaxContacts) {
 		b.env.Net.Send(&wire.Where{Names: page}, b.next())
 	}
