@@ -38,6 +38,8 @@ Overwrite, with plain fdatasync. We have not measured a file system with a journ
 - `O_DIRECT` was 9 to 13% ahead of buffered overwriting in both runs, but no better than appending in one of them. That is
   too near the noise to pay for alignment rules and a fall-back for file systems that refuse it.
 
+That was later overturned: [among processes that wait for cores, the way matters a great deal](the-queue-before-an-idle-disk.md).
+
 ## Telling a torn write from damage
 
 The usual log has one checksum a record, and drops a bad last record as torn. But a last record that rotted *after* its

@@ -31,7 +31,7 @@ waits of 1,446 and 1,790 ms, against 1,435 and 1,836 without. Liars that do make
 | A preview cannot change what is signed | The joined changes must have the statement's digest. The head start is used only on the same checkpoint, with no batch before it, and for a prefix that applied by itself, and so ends between two changes. The root is compared as before, and the vote stores the whole |
 | A preview cannot reorder or lose a change | `Continue` goes through the same `choose` as everything else, and only a committed statement takes changes from the agenda. It had no test of its own, and now has `TestPreviewsKeepTheOrderOfAcknowledgement` |
 | Forged and replayed previews | Each costs a signature check and is charged for. What the authority signs cannot be read as a checkpoint |
-| The sync that gives up its processor | Only a raw system call, which cannot grow the stack, lies between the runtime's two calls. It passes no pointer, and `EINTR` is retried. It rests on two names that Go does not export, so each new Go needs `TestFdatasyncOnOneProcessor` |
+| The sync that gives up its processor | Only a raw system call, which cannot grow the stack, lies between the runtime's two calls. It passes no pointer, and `EINTR` is retried. It rests on two names that Go does not export, so each new Go needs its test. It has [since been replaced](the-queue-before-an-idle-disk.md) |
 | The snapshot | Numbers are still refused if they are too large or not the shortest. Keys that start alike are compared whole. The byte that a leaf's hash borrows is in a run that nobody else has yet |
 | Parities | A message of no shards, or of over 256 frames, is refused before anything is divided or indexed. Within that, no factor divides by zero |
 | The log's reused frame | Its tail is cleared, so no old record reaches the disk |

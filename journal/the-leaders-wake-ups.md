@@ -45,7 +45,7 @@ cores, and the second run also had a tick of 910 ms before any flood.
 **A sync would keep the only processor** until the monitor thread had looked twice. So a sync hands it over first, through an entry
 to the runtime that is not exported but that Go has undertaken to keep. We did not try the kernel's asynchronous sync. It would
 need no second thread, but much of its gain would be time moved to the kernel's own threads, where the lab does not count it.
-Other calls that a bad disk can stall, such as a write, still keep the processor for up to 20 ms.
+(We [since have](the-queue-before-an-idle-disk.md), for another reason, and it moves under 1 ms.) Other calls that a bad disk can stall, such as a write, still keep the processor for up to 20 ms.
 
 ## Who wakes it
 
@@ -67,7 +67,7 @@ a few milliseconds slower than they are. With the shared lookups, the reader's w
 ## What did not help, and what is left
 
 - **Raw system calls for HTTP**, which [helped the UDP socket](transport.md) by leaving the monitor thread asleep. With 100 witnesses, side by side,
-  twice: 32 against 32 ms, and 46 against 47. Not kept.
+  twice: 32 against 32 ms, and 46 against 47. Not kept, [until the timers had gone](a-clock-that-go-does-not-know-of.md).
 - **Collecting garbage less often.** We did not try: the collector was about 1 ms a second.
 - **Fewer reports.** A relay sends five or six a round. Which of them ends the round is not known until it has, so holding any back costs time.
 - HTTP is about 13 ms a second, spread thinly over the kernel, `net/http` and proofs. A standby, which has little else to do, takes 34.
