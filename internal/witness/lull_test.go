@@ -26,3 +26,32 @@ func TestLulls(t *testing.T) {
 		}
 	}
 }
+
+func TestALatePieceGivesUpALull(t *testing.T) {
+	var r rhythm
+	var number uint64
+	// held reports whether the lull is lost after a piece that took so many milliseconds.
+	held := func(took int64) bool {
+		number++
+		s := &cosign.Stamp{Checkpoint: cosign.Checkpoint{Number: number}, Time: 1e12 + 1000*int64(number)}
+		r.note(s)
+		r.noteSigned(s, time.UnixMilli(s.Time+took))
+		return r.busyFor(time.UnixMilli(s.Time+750)) > 0
+	}
+	if held(100) || held(250) {
+		t.Error("a prompt piece has lost its lull")
+	}
+	if !held(700) || held(100) {
+		t.Error("a late piece should lose its own lull, and not the next")
+	}
+	lost := 0
+	for lost < 100 && held(700) {
+		lost++
+	}
+	if lost == 0 || lost > 10 {
+		t.Errorf("on a path that stays slow, %d lulls were lost", lost)
+	}
+	if held(100); !held(700) || r.busyFor(time.UnixMilli(0)) > 0 {
+		t.Error("a clock that is set back holds the batch")
+	}
+}

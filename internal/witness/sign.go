@@ -159,6 +159,7 @@ func (w *Witness) sign(r *request) error {
 	}
 	w.highest.Store(max(w.highest.Load(), s.Number))
 	w.lastStamp = *s
+	w.rhythm.noteSigned(s, w.env.Clock.Wall())
 	w.counters.signed++
 	w.member.Answer(s, w.signer.Sign(s.Message()))
 	return nil
