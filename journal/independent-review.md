@@ -294,3 +294,80 @@ what is signed. Rounds that overlap, a second apart, now hold offers back too, w
 
 **14. That fault broke promises, and had been listed as a small thing.** In seed 27616, with ticks 250 ms apart, an acknowledged batch was never offered and so never published. No public scenario has both
 a burst and such ticks, so the runs above could not have found it, and do not test its fix.
+
+## The fifth review
+
+After [the chute](the-queue-before-an-idle-disk.md), [the alarm](a-clock-that-go-does-not-know-of.md) and their last fixes, another reviewer who wrote none of the code
+repeated the check at `934cc4c`. **Six of its seven runs failed, while the host took 29 to 40% of the processors. None gave a false certificate, lookup or signature.**
+
+### The promises
+
+The tables above are still complete. Since `e0e7960` no promise has been added, but these have a new way to fail.
+
+| promise | what is new | by |
+| --- | --- | --- |
+| 2 and 3. On disk first | A record is one asynchronous write with `O_DSYNC`, and A3 now trusts that too | reading, and a test of the flag |
+| 3. Published once | A witness whose piece was late puts off a batch | record, in `bursts`, and reading |
+| 3 and 4. Served, and in order | Replicas read and write HTTP with raw system calls | record |
+| 5. On time | Timers are the kernel's, near pieces wait for each other, and fewer heartbeats are answered | record. In `failover` the leader changed five times for five faults |
+| No statement is begun before its tick | Another timer makes the tick | the first stamp that anyone signed was at least 8 ms after the tick, for all 815 covered ticks that were served |
+
+### Runs
+
+Each was played once, with the recorder attached: 2,000 real witnesses on one machine of 32 cores. Times are in milliseconds.
+
+| scenario | p50 / p99 / max | floor | covered | late | other violations | stolen | emulator late, p99 / max |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `failover` | 504 / 1,862 / 2,149 | 231 | 150 | 0 | 0 | 35% | 36 / 113 |
+| `amnesia` | 1,144 / 11,101 / 12,101 | 237 | 150 | **38** | 0 | 40% | 33 / 266 |
+| `quarter` | 630 / 3,953 / 4,291 | 263 | 150 | **6** | 0 | 29% | 27 / 165 |
+| `liars` | 772 / 3,337 / 3,350 | 272 | 165 | **4** | 0 | 33% | 33 / 124 |
+| `outage` | 637 / 3,347 / 3,347 | 161 | 71 | **3** | 0 | 30% | 30 / 102 |
+| `lying-authority` | 839 / 4,773 / 4,773 | 161 | 28 | **5** | 0 | 34% | 36 / 150 |
+| `bursts` | 9,788 / never / never | 171 | 120 | **86** | **370, all of promise 3** | 32% | 30 / 181 |
+
+That is 894 certificates, 13,107 acknowledged changes and 178,179 lookups. Nothing crashed, and no run was repeated. The two checkers agreed on every wait above, but only this one
+reports the 370. One leader was deposed without a fault of its own: in `lying-authority`, after the equivocation, when it stalled for 585 ms.
+
+**What the record does not show.** A killed process loses no unsynced write, so nothing here tests that the chute is durable, and no real power cut has been tried with it. Nor does
+it show whether a lull was given up. There are no slow paths, thin links, handovers, caches or resolver in it, and the scenarios of `review/` were not played again.
+
+### What it found
+
+**15. Promise 5 was broken, on a machine that had lost a third of its processors. Open.** Apart from `bursts`, most late ticks came while hundreds of witnesses were starting or catching up:
+`amnesia` at 16 to 42 s and 50 to 62 s, `quarter` at 32 to 35 s and 74 to 76 s, and `outage` at 110 to 112 s. The others came during bad signatures and the flood, 3 to 9 s after the authority
+stopped lying, and once, in `amnesia` at 2 s, with nothing but 100 dead. The evidence points to the machine: in `amnesia` and `quarter` many or most witnesses logged a stall of over 300 ms in nearly every
+ten seconds around them, and in every run the lab noted that its emulator could not keep up. Simulated with 100 witnesses, those five scenarios have no late tick, but the simulator has neither the chute nor the alarm. But no run was made on a quiet host, so **these runs cannot rule out that the new code is also slower under
+faults**. And slow rounds make more work: the busiest replica sent 1.3 MiB a statement in `failover`, and 6.1 in `amnesia`.
+
+**16. Under such a load a busy zone collapses, and changes are overdue. Open.** `bursts` collapsed, with the machine 89% busy. Ticks were late from 10 s on, before any batch; 23 were never served, and the busiest replica sent 34 MiB a statement.
+The batches took 26 s, 61 s, and longer than the run. The checker counts as lost 362 changes that were acknowledged at 63 to 73 s, behind the second batch, which came out only at the very end.
+
+An earlier run of `bursts` at this commit, by its authors and with 16% stolen, had 36 late ticks, of up to 12 s. Its second
+batch took 26 s, and the third was not out when the run ended, 30 s after it. Both checkers report promise 3 broken there: this one counts 1,328 acknowledged changes as lost. They look delayed, since they begin just after the second
+batch and no later batch was published, but neither record can prove that. Before the rule on late pieces, with 5% stolen, the batches took 4, 14 and 7 s, and one tick was 19 ms late.
+
+**17. Nodes denied a published certificate. Open.** In that collapse, all three replicas and four signers said 404, eight times in all, 3.1 to 6.1 s after a client had the certificate. They should have
+said 503. A node says that only for a number that it knows to be published (finding 4), so probably the news had not reached them; that was not confirmed.
+
+### The last changes, judged by reading
+
+No existing test was changed in `abb7588..934cc4c`, and no hole in safety was found.
+
+| change | verdict |
+| --- | --- |
+| A late witness gives up its lull | It cannot starve a batch: each new stamp ends the hold, lateness becomes usual, and a replayed proposal is not signed again. But one prompt piece makes promptness usual at once, so a witness can lose six lulls in seven if it is 700 ms late, and over twenty in a row if 5 s. That may be part of finding 16, and **no run shows that the rule helps** |
+| An acknowledgement stands for a heartbeat's answer | It cannot depose a leader, which counts both alike. A follower is silent for 140 ms at most, and a leader waits over 1.2 s. A refusal does not count, so probing goes on |
+| Raw HTTP connections | Deadlines, closing and partial writes still go through Go's poller, and `nettest` tries them |
+| The chute's errors | Success still needs the whole length. A short or refused write is done again in full, with a sync, and any other error reaches the caller |
+| The folder's lock | Two live nodes are still refused. If the last one's write hangs for over half a second, the new one exits and has to be started again |
+
+An earlier reader of `7ab1b83..abb7588` found no path that releases a piece early, and judged the changed tests as strict as before: the mutant that drops the record's sync was caught. That reader found five things.
+
+| | now |
+| --- | --- |
+| No test guarded `O_DSYNC` | mended. The test skips where there is no chute |
+| A killed node's lock lingered | mended, without a test of its own |
+| A busy machine could go uninterrupted | mended, without a test of its own |
+| A plain sync could keep a replica's only processor | mended for every slow sync but the first |
+| A witness that is busy in the background gets its processor back 20 ms after its sync | accepted |
