@@ -95,6 +95,38 @@ We took furthest first, 200 / 280 ms, and 45% of the witnesses at once. Three mo
   broken and no figure showed it, since the lab's markers have names of their own. But changes to popular names waited ten seconds from then on.
   New changes that have to wait now leave their room to the old.
 
+## A late piece gives up a lull
+
+In a full run of `bursts` at `64c29b2`, the ticks took 1 to 3 s for as long as the large batch was on its way, and one was late, at 3,019 ms. The host took 5% over the run,
+and in one second 800 witnesses complained of having stalled. We first suspected [the new way to sync](the-queue-before-an-idle-disk.md). But in shortened runs, in turn, with 15 to 17% stolen:
+
+| | p50, ms | worst tick, ms | batch, s |
+| --- | --- | --- | --- |
+| `e0e7960` | 472, 532 | 1,227, 2,250 | 10.4, 13.4 |
+| `64c29b2` | 374, 386 | 1,787, 763 | 11.6, 11.4 |
+
+And in one run that changed ways every three seconds, with 25% stolen, the median sync took 165 ms the old way and 54 the new.
+
+What we did find is that a lull began 280 ms after the stamp, whether or not the round was over. A witness that signed late was therefore already in its lull, and
+went straight on with the batch. So the later the rounds, the more of the batch's work fell into them. The leader makes fewer offers when its scouts are slow, but takes none back.
+
+Now a witness whose piece is 300 ms later than its usual leaves the batch alone until the next proposal, or for a second. A lasting delay becomes usual within about
+ten to twenty statements, so a slow path cannot starve a batch. But one prompt piece makes promptness usual again, and a reviewer worked out that a witness
+whose pieces are mostly late could keep only one lull in 7 to 22. Simulated, with the large batch and dying relays, once each:
+
+| witnesses to a processor | p50 / worst before, ms | after | late ticks | batch, s |
+| --- | --- | --- | --- | --- |
+| 250 | 259 / 298 | the same | none | 5.3 and 5.3 |
+| 400 | 312 / 988 | 310 / 857 | none | 11.4 and 10.3 |
+| 500 | 1,350 / 2,092 | 1,003 / 1,985 | none | not within 22 s |
+| 560 | 2,084 / 3,777 | 2,089 / 3,697 | 8 and 7 | not within 22 s |
+| 620 | 5,153 / never | 3,901 / 6,676 | 33 and 30 | not within 22 s |
+
+**That is a small gain, and no cure.** When the ticks alone need nearly all that there is, nothing that the batch gives up is enough. With processes we could not
+measure it: the three runs that we made had 39, 31 and 23% stolen, and nothing in common. [`bursts` has failed since](where-the-time-goes.md), on a host as busy as that.
+
+In the worst seconds the disk again stood idle behind its throttle, with up to 2,000 threads waiting. The batches' files are still written the plain way, so we suspect that their writers held the turns.
+
 ## Wrong guesses
 
 - That member-to-member spreading would help at once. Its first run was no quicker than the relays' (13.0 s), and the ticks were
