@@ -57,7 +57,7 @@ At 2,000, with other changes landing between the two runs:
 | a witness's memory in `steady` | 10.8 MiB | 8.8 MiB |
 | the leader's in `bursts` | 298 MiB | 68 MiB |
 
-[Where the time goes](where-the-time-goes.md) has the waits.
+[The third results](the-third-results.md) have the waits.
 
 ## What it gives up
 

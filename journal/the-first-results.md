@@ -1,6 +1,6 @@
 # The first results
 
-Every full-size run of the first design, up to `12ef3dc`, against what we set out to reach. [Today's](where-the-time-goes.md) are better.
+Every full-size run of the first design, up to `12ef3dc`, against what we set out to reach. [Later ones](the-third-results.md) are better.
 The lab ran on 32 virtual cores with the real root zone and `cities.csv`. **Q** is a machine that ran nothing else; **D**
 is a developer's machine, from which the host stole about 5%, with the independent recorder attached. We meant to take
 the worst of three runs of each scenario on the last commit, and have not: most have one or two, on neighbouring commits.

@@ -20,7 +20,7 @@ figure, which none of this changes. The rows marked † were profiled for part o
 
 The first half minute is the dearest, since witnesses are still measuring their round trips. In a run of 90 s, the calm
 stretches of five seconds after the first 40 took 52 to 65 ms, and the stretches in which the leader asked everyone 113 to 143.
-That run had stalls from outside, and came to 94 in all. So the target holds on a quiet machine, by little, and [not on a disturbed one](where-the-time-goes.md#what-is-missed-and-why).
+That run had stalls from outside, and came to 94 in all. So the target holds on a quiet machine, by little, and [not on a disturbed one](the-third-results.md#what-is-missed-and-why).
 
 ## One processor, while that is ample
 

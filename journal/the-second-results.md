@@ -1,6 +1,6 @@
 # The second results
 
-The main job as it stood at `e185223`, after [the first results](the-first-results.md) and before [the present ones](where-the-time-goes.md).
+The main job as it stood at `e185223`, after [the first results](the-first-results.md) and before [the third](the-third-results.md).
 The switch's lateness, which is unexplained below, has [since been found](a-switch-among-two-thousand-processes.md#late-whenever-the-leader-asked-everyone).
 
 The lab ran on 32 virtual cores with the real root zone and `cities.csv`. Every full run of that code is here, and none was repeated for

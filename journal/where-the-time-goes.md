@@ -1,69 +1,27 @@
 # Where the time goes
 
-The state of the main job at `e0e7960`; the product's code has not changed since. [The second results](the-second-results.md),
+The state of the main job at `934cc4c`; the product's code has not changed since. [The third results](the-third-results.md), [the second](the-second-results.md),
 [the first](the-first-results.md) and [the baseline](baseline.md) show where we came from.
 
-The lab ran on 32 virtual cores with the real root zone and `cities.csv`. Every full run of that code is here, and none was repeated for a better
-result. The machine ran nothing else, but its host did: in brackets is the share of the processors' time that it took away. The last run of each scenario from
-`quarter` to `lying-authority`, but for `ten-hertz`, had [the independent recorder](independent-review.md) attached.
+**This code has no set of three runs.** While it was being measured, the host of our virtual machine went from taking 3 to 5% of the processors to taking 30 to 40%,
+and stayed there. The last full set is in the third results. Every full run since is here, and none was repeated for a better result.
 
-## Waits
+## While the host took 3 to 5%
 
-As p50 / p99 / worst, in ms. **No run had a late tick, a violation or a crash.**
+`steady`, before and after [the sync was changed](the-queue-before-an-idle-disk.md) and [the leader's wakings were cut](a-clock-that-go-does-not-know-of.md).
+Waits are p50 / p99 / worst in ms, and the aims are 283 and 354. CPU is in ms a statement, and the aims are 60 and 4.
 
-| scenario | floor | first | second | third |
-| --- | --- | --- | --- | --- |
-| `steady` | 177 | 286 / 616 / 716 (9%) | 260 / 352 / 403 (2%) | 266 / 469 / 574 (6%) |
-| `five-relays` | 171 | 262 / 306 / 335 (0%) | 258 / 328 / 328 (1%) | 266 / 431 / 452 (5%) |
-| `quarter` | 263 | 355 / 651 / 772 (3%) | 350 / 627 / 812 (1%) | 392 / 713 / 730 (7%) |
-| `liars` | 272 | 367 / 669 / 672 (3%) | 368 / 677 / 697 (2%) | 389 / 678 / 697 (5%) |
-| `failover` | 231 | 327 / 851 / 973 (1%) | 327 / 846 / 981 (2%) | 329 / 856 / 986 (4%) |
-| `bursts` | 171 | 295 / 449 / 470 (4%) | 282 / 420 / 469 (2%) | 270 / 389 / 396 (0%) |
-| `ten-hertz` | 171 | 271 / 418 / 642 (10%) | 271 / 381 / 641 (4%) | 277 / 414 / 644 (12%) |
-| `amnesia` | 237 | 315 / 503 / 543 (2%) | 330 / 887 / 995 (11%) | 308 / 476 / 542 (2%) |
-| `outage` | 154 | 255 / 369 / 369 (1%) |  |  |
-| `lying-authority` | 161 | 255 / 414 / 414 (2%) |  |  |
-| `smoke` | 160 | 299 / 673 / 673 (0%) |  |  |
-
-The worst run counts:
-
-| scenario | aim | |
-| --- | --- | --- |
-| `steady` | p50 ≤ 283, p99 ≤ 354 | **p50 missed by 3** in one run, and **p99 by 262 and 115** |
-| `five-relays` | p50 ≤ 274, p99 ≤ 342 | p50 met. **p99 missed by 89** in one run |
-| `quarter` | p50 ≤ 421, worst ≤ 1,000 | met |
-| `liars` | p99 ≤ 1,200 | met |
-| `failover` | worst ≤ 2,000 | met |
-| `bursts` | p99 ≤ 513 | met, with [previews](previews.md) |
-| | batches ≤ 10 s | met: 140 kB in 3.3 s, 410 kB in 5.3 s, and the 956 kB that change 1,400 of the 1,438 delegations in 8.3 s, each time |
-| `ten-hertz` | p99 ≤ 513 | met |
-| `amnesia` | p99 ≤ 711 | **missed by 176** in one run |
-
-| a statement in `steady` | aim | the three runs |
-| --- | --- | --- |
-| a witness's CPU | 4 ms | **4.2**, 3.5, 3.9 |
-| what it sends | 16 KiB | 6.2 |
-| its memory | 12 MiB | 9.8 to 9.9 |
-| the leader's CPU | 60 ms | **81, 63, 78** |
-| what it sends | 1 MiB | 0.77, 0.40, 0.61 |
-
-These were measured on earlier code, and not again: a client [verifies in 1.3 ms](what-a-certificate-costs-to-check.md); [memory and start-up are
-flat](a-ledger-that-opens-in-constant-time.md#the-same-for-whole-processes) over 100,000 statements, but for 2 MiB on a replica; a statement's cost
-[follows its changes and not the zone](the-first-results.md#what-is-missed-and-why); and [the rivals](rival-trees.md). Growth has [its own page](../docs/growth/README.md).
-
-## Against the baseline
-
-In turn, `steady` for 30 s, three times each, on another machine, of which the host took under 1%. Each commit brought its own lab; the
-baseline's switch was 3 ms late at p99, and the present one 0.4.
-
-| | p50 | worst | witness, ms | leader, ms | leader, KiB | leader, MiB of memory |
+| code | length, s | stolen | wait | ticks over 354 ms | the leader | a witness |
 | --- | --- | --- | --- | --- | --- | --- |
-| `947d9cb` | 337, 314, 309 | 516, 457, 430 | 8.1, 7.5, 7.4 | 857, 711, 717 | 3,014, 2,407, 2,459 | 250 to 378 |
-| now | 258, 262, 257 | 305, 292, 285 | 3.7, 3.6, 3.6 | 57, 53, 52 | 425, 443, 427 | 28 to 30 |
+| `e0e7960`, printing its rounds | 150 | 5% | 271 / 489 / 531 | 29 | 79 | 4.0 |
+| `abb7588`, printing its rounds | 100 | 3% | 264 / 331 / 337 | 0 | 57 | 3.5 |
+| `abb7588`, with a trial of scheduling | 125 | 3% | 264 / 325 / 327 | 0 | 58 | 3.5 |
+| `64c29b2` | 300 | 4% | 262 / **376** / 494 | 6 | 53 | 3.4 |
 
-## An ordinary statement
+The last is the only full run, and **it missed p99 by 22 ms**. It met the other aims, with 6.2 KiB and 9.9 MiB a witness, and 456 KiB for the leader. It lacks only the last
+commit, which acts on batches, and `steady` has none. Three runs of a minute on the way, with 4 to 5% stolen, had worst ticks of 370, 381 and 415 ms, and leaders of 61 to 64.
 
-Of about 260 ms, with a floor of 177:
+Of an ordinary statement's 260 ms, with a floor of 177:
 
 | | ms |
 | --- | --- |
@@ -73,44 +31,52 @@ Of about 260 ms, with a floor of 177:
 | Raft commits the certificate while three witnesses store it | 18 |
 | the client fetches and verifies | about 5 |
 
-## What is missed, and why
+A slow one has lost its time in that queue, in one of two ways. In seven of the ten slowest of a traced run, the median witness waited 20 to 55 ms for its sync: the kernel ends all syncs on
+one core, which a round nearly fills. In the others, a tenth of the witnesses got the proposal 28 to 54 ms late.
 
-**Every missed wait was in a run from which the host took 5% or more.** Here is `steady` in that order, with the short runs above and one of 100 s from
-shortly before this commit:
+## On a starved machine
 
-| taken by the host | length, s | p50 / p99 | the leader, ms | the leader, KiB | the switch's lateness at p99, ms |
+The other full runs, in the order in which they were made. **Most of them failed.**
+
+| scenario | code | stolen | wait | late ticks | |
 | --- | --- | --- | --- | --- | --- |
-| 0% | 30, three times | 257 to 262 / 285 to 305 | 52 to 57 | 425 to 443 | 0.4 |
-| 0% | 100 | 256 / 311 | 55 | 411 | 0.5 |
-| 2% | 300 | 260 / 352 | 63 | 413 | 1.7 |
-| 6% | 300 | 266 / 469 | 78 | 629 | 4.0 |
-| 9% | 300 | 286 / 616 | 81 | 792 | 7.8 |
+| `bursts` | `64c29b2` | 5% | 288 / 2,867 / 3,019 | 1 | batches of 4, 14 and 7 s. This led to [the last commit](spreading-a-batch.md#a-late-piece-gives-up-a-lull) |
+| `ten-hertz` | `64c29b2` | 15% | 300 / 940 / 1,347 | 0 | |
+| `bursts` | `934cc4c` | 16% | 497 / never / never | 36 | the third batch was not out at the end, so changes were overdue |
+| `steady` | `934cc4c` | 35% | 530 / 1,376 / 1,755 | 0 | the leader took 168 ms, and a witness 6.1 |
+| seven more | `934cc4c` | 29 to 40% | medians of 504 and up | 0 to 86 | [the fifth review](independent-review.md#the-fifth-review): six failed, and `bursts` collapsed |
 
-The share is a mean over the whole run, and the machine is idle for most of each second. We think that much more is taken in the tenth of a second when
-2,000 witnesses all want a core. The leader's bytes show that it then goes around its relays, which is also work for it. We did not trace these runs. **We have no
-full run of `steady` on a quiet host,** so that it would meet its aims there is an inference from shorter ones. The leader's CPU has a tenth to spare at best.
+Two runs were broken off because of the run before, and `five-relays` was not played in full. No run gave a false certificate, lookup or signature.
 
-Promise 5 still breaks outside the public scenarios: with [every replica slowed to the limit](replicas-on-long-and-lossy-paths.md#what-is-still-late),
+Is that the machine, or the new code? We played the old code and the new side by side, so that each had the same host in each second. They had 200 witnesses each, and two
+scenarios ran at a time. Even so the host took 37 to 42%, and a witness needed twice its usual CPU. Neither had a late tick or a violation.
+
+| | `e0e7960` | `934cc4c` | the leader's CPU, old and new |
+| --- | --- | --- | --- |
+| `amnesia` | 481 / 2,067 / 2,878 | 477 / 2,048 / 2,897 | 116, 107 |
+| `bursts` | 571 / 2,601 / 2,869 | 567 / 2,041 / 2,786 | 284, 247 |
+| `quarter` | 545 / 1,545 / 1,590 | 537 / 1,557 / 1,589 | 127, 117 |
+| `liars` | 530 / 1,715 / 2,277 | 552 / 1,533 / 2,235 | 158, 147 |
+
+So it is the machine, at that size. The large batch took 6.4 s with the old code and 8.1 with the new, which may be the price of the lulls that late witnesses give up.
+With 2,000 witnesses we have only [two shortened pairs of `bursts`](spreading-a-batch.md#a-late-piece-gives-up-a-lull), in which the new sync did no worse.
+
+But starvation shows faults of ours too, and they are open. Slow rounds still make the leader go around its relays, which is more work for everyone: it sent 6 MiB a statement
+in `amnesia`, and 34 in `bursts`. And in the collapse, nodes that were behind said 404 for a certificate that a client already had.
+
+## Not measured on this code
+
+A client [verifies in 1.3 ms](what-a-certificate-costs-to-check.md); [memory and start-up are flat](a-ledger-that-opens-in-constant-time.md#the-same-for-whole-processes) over
+100,000 statements, but for 2 MiB on a replica; and a statement's cost [follows its changes and not the zone](the-first-results.md#what-is-missed-and-why). Those, [the rivals](rival-trees.md),
+[growth](../docs/growth/README.md) and [the comparison with the baseline](the-third-results.md#against-the-baseline) are of earlier code.
+
+Promise 5 also still breaks outside the public scenarios: with [every replica slowed to the limit](replicas-on-long-and-lossy-paths.md#what-is-still-late),
 and in [three cases of thin links or sudden slowness](loss-is-not-slowness.md#what-is-still-late).
-
-## On the way
-
-Full runs of `bursts` between `c01b0e9` and this commit. All but the first ran beside other jobs.
-
-| what had changed | p50 / p99 / worst | the large batch, s |
-| --- | --- | --- |
-| nothing | 330 / 1,021 / 1,123 | 11.0 |
-| [scouts that are asked twice](loss-is-not-slowness.md#twins-that-were-one-message), and a lighter round for the batch | 333 / 7,012 / 7,529, with **11 late ticks** | 17.5 |
-| [furthest first](spreading-a-batch.md#furthest-first) | 334 / 651 / 754 | 8.3 |
-| [previews](previews.md) | 280 / 389 / 416 | 8.3 |
-
-In the second, the one disk that all nodes share all but stood still for 13 s, with 1,000 to 1,800 processes waiting for it, and the ticks were on time again as soon as
-it moved. We do not know what stopped it. A shortened run of the unchanged code had 8 late ticks: the kernel took most of the machine for several seconds,
-and false loss then kept the leader sending stars.
 
 ## What to try next
 
-1. Trace rounds while the host takes its share, and see whether going around the relays then helps or harms.
-2. Appoint a stand-in during a preview, for the tick after relays have died.
-3. Have a relay of a near group report once. The leader gets 500 reports a second, and each costs a relay a pairing.
-4. Pace the changes that witnesses fetch from the leader, as its asks are paced.
+1. Play three runs of each scenario on a quiet host. Until then, that the new code meets the aims that the old one met is an inference.
+2. Keep the leader from going around its relays when its scouts are silent too. `simulate --cores 1 --witnesses 560` has late ticks in `bursts`, in half a minute and on any host.
+3. Write a batch's file around the page cache as well, and cut the power of real machines under the new sync.
+4. Appoint a stand-in during a preview, for the tick after relays have died.
+5. Pace the changes that witnesses fetch from the leader, as its asks are paced.
