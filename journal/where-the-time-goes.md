@@ -3,8 +3,8 @@
 The state of the main job at `934cc4c`; the product's code has not changed since. [The third results](the-third-results.md), [the second](the-second-results.md),
 [the first](the-first-results.md) and [the baseline](baseline.md) show where we came from.
 
-**This code has no set of three runs.** While it was being measured, the host of our virtual machine went from taking 3 to 5% of the processors to taking 30 to 40%,
-and stayed there. The last full set is in the third results. Every full run since is here, and none was repeated for a better result.
+**This code has no set of three runs.** While it was being measured, the host of our virtual machine went from taking 3 to 5% of the processors to taking 15 to 47%,
+and did not go back. The last full set is in the third results. Every full run since is here, and none was repeated for a better result.
 
 ## While the host took 3 to 5%
 
@@ -45,8 +45,14 @@ The other full runs, in the order in which they were made. **Most of them failed
 | `bursts` | `934cc4c` | 16% | 497 / never / never | 36 | the third batch was not out at the end, so changes were overdue |
 | `steady` | `934cc4c` | 35% | 530 / 1,376 / 1,755 | 0 | the leader took 168 ms, and a witness 6.1 |
 | seven more | `934cc4c` | 29 to 40% | medians of 504 and up | 0 to 86 | [the fifth review](independent-review.md#the-fifth-review): six failed, and `bursts` collapsed |
+| `bursts` | `934cc4c` | 15% | 538 / 5,168 / 5,411 | 2 | batches of 6, 17 and 14 s |
+| `amnesia` | `934cc4c` | 24% | 410 / 9,215 / 9,678 | 52 | late from 59 s to 112 s, which began soon after 300 disks were rolled back |
+| `quarter` | `934cc4c` | 16% | 474 / 2,481 / 2,609 | 0 | |
+| `five-relays` | `934cc4c` | 19% | 330 / 1,091 / 1,324 | 0 | |
+| `ten-hertz` | `934cc4c` | 47% | 1,752 / 3,040 / 3,159 | 11 | |
 
-Two runs were broken off because of the run before, and `five-relays` was not played in full. No run gave a false certificate, lookup or signature.
+The last five were begun when the host seemed to be calming down, and it did not. Two more were broken off because of the run before. No run gave a false certificate,
+lookup or signature. `amnesia` stayed late for almost a minute, with ticks of under 400 ms before and after, and we did not find out why. **A fault in the new code is not ruled out there.**
 
 Is that the machine, or the new code? We played the old code and the new side by side, so that each had the same host in each second. They had 200 witnesses each, and two
 scenarios ran at a time. Even so the host took 37 to 42%, and a witness needed twice its usual CPU. Neither had a late tick or a violation.
@@ -75,7 +81,7 @@ and in [three cases of thin links or sudden slowness](loss-is-not-slowness.md#wh
 
 ## What to try next
 
-1. Play three runs of each scenario on a quiet host. Until then, that the new code meets the aims that the old one met is an inference.
+1. Play three runs of each scenario on a quiet host, `amnesia` and `bursts` first. Until then, that the new code meets the aims that the old one met is an inference.
 2. Keep the leader from going around its relays when its scouts are silent too. `simulate --cores 1 --witnesses 560` has late ticks in `bursts`, in half a minute and on any host.
 3. Write a batch's file around the page cache as well, and cut the power of real machines under the new sync.
 4. Appoint a stand-in during a preview, for the tick after relays have died.
