@@ -14,4 +14,5 @@ const directFlags = os.O_WRONLY
 
 func openChute() *chute                            { return nil }
 func (*chute) write(*os.File, []byte, int64) error { return errors.ErrUnsupported }
+func (*chute) sync(*os.File, bool) error           { return errors.ErrUnsupported }
 func (*chute) close()                              {}

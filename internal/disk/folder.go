@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"halden.example/halden/internal/procs"
 	"halden.example/halden/internal/slack"
 )
 
@@ -22,8 +23,8 @@ type Folder struct {
 	working sync.WaitGroup
 	worked  chan struct{}
 
-	opening sync.Once
-	chute   *chute // nil until it is needed, and if the system has none
+	opening, closing sync.Once
+	chute            *chute // nil until it is needed, and if the system has none
 }
 
 // OpenFolder locks the folder at path, making it if need be. The lock ends with
@@ -87,7 +88,7 @@ func (d *Folder) Close() error {
 	d.working.Wait()
 	d.opening.Do(func() {})
 	if d.chute != nil {
-		d.chute.close()
+		d.closing.Do(d.chute.close)
 	}
 	return d.dir.Close()
 }
@@ -144,7 +145,7 @@ func (d *Folder) SyncArchive() error {
 		return err
 	}
 	defer archive.Close()
-	return errors.Join(archive.Sync(), d.Sync()) // the archive may itself be new
+	return errors.Join(d.sync(archive, false), d.Sync()) // the archive may itself be new
 }
 
 // List implements [FS].
@@ -175,4 +176,23 @@ func (d *Folder) Background(work func()) {
 func (d *Folder) Worked() <-chan struct{} { return d.worked }
 
 // Sync implements [FS].
-func (d *Folder) Sync() error { return d.dir.Sync() }
+func (d *Folder) Sync() error { return d.sync(d.dir, false) }
+
+// sync makes f durable, by way of the chute if it can. A sync that has failed there is
+// not repeated: Linux reports a failure only once, and the second try would succeed.
+func (d *Folder) sync(f *os.File, onlyData bool) error {
+	if d.hasChute() {
+		switch err := d.chute.sync(f, onlyData); err {
+		case nil:
+			return nil
+		case errors.ErrUnsupported, errUnfinished:
+		default:
+			return &fs.PathError{Op: "sync", Path: f.Name(), Err: err}
+		}
+	}
+	procs.Expect(procs.Heavy) // it keeps its processor for a while
+	if onlyData {
+		return syncData(f)
+	}
+	return f.Sync()
+}

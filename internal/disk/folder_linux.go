@@ -2,12 +2,11 @@ package disk
 
 import (
 	"io/fs"
+	"os"
 	"syscall"
 )
 
-// Sync is fdatasync, which does not wait for the file system's journal when only
-// the file's times have changed. Elsewhere it is [os.File.Sync].
-func (f *folderFile) Sync() error {
+func syncData(f *os.File) error {
 	for {
 		switch err := syscall.Fdatasync(int(f.Fd())); err {
 		case nil:

@@ -5,12 +5,9 @@ import (
 	"io/fs"
 	"os"
 	"sync"
-	"time"
-
-	"halden.example/halden/internal/procs"
 )
 
-// errUnfinished is a chute's way to leave one write to the plain way, which will
+// errUnfinished is a chute's way to leave one request to the plain way, which will
 // finish it or say why not.
 var errUnfinished = errors.New("not all was written")
 
@@ -48,11 +45,11 @@ func (f *folderFile) WriteSectors(sectors []byte, offset int64) error {
 			return &fs.PathError{Op: "write", Path: f.Name(), Err: err}
 		}
 	}
-	began := time.Now()
-	err := writeAndSync(f, sectors, offset)
-	procs.Expect(time.Since(began)) // it has kept its processor, and so will the next
-	return err
+	return writeAndSync(f, sectors, offset)
 }
+
+// Sync does not wait for the file system's journal when only the file's times have changed.
+func (f *folderFile) Sync() error { return f.folder.sync(f.File, true) }
 
 // openDirect opens the file a second time. It returns nil if the system has no chute,
 // or if the name has since been given to another file.

@@ -59,7 +59,7 @@ func BenchmarkCrowdSync(b *testing.B) {
 					all.Go(func() {
 						must(f.WriteAt(aligned[:1024], int64(round*1024%fileSize)))
 						if way.flags&syscall.O_DSYNC == 0 && way.name != "unsynced" {
-							must(0, (&folderFile{File: f}).Sync())
+							must(0, syncData(f))
 						}
 						waits[i] = time.Since(start)
 					})

@@ -32,7 +32,6 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/disk"
-	"halden.example/halden/internal/procs"
 	"halden.example/halden/snapshot"
 )
 
@@ -259,7 +258,6 @@ func (l *Ledger) Presync() bool {
 		l.saving.Unlock()
 		return true
 	}
-	procs.Expect(procs.Heavy) // a sync keeps its processor for a while
 	l.fsys.Background(func() {
 		defer l.saving.Unlock()
 		l.store.sync() // a failure is for Sync to make up for, or to report

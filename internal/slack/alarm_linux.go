@@ -2,7 +2,7 @@ package slack
 
 import (
 	"fmt"
-	"os"
+	"io"
 	"time"
 	"unsafe"
 
@@ -16,10 +16,10 @@ const leeway = 100 * time.Microsecond
 // monitor thread twice, and often the worker twice too, since Go sleeps for whole
 // milliseconds and rounds down. And if it is put off, they still wake at the old time.
 type Alarm struct {
-	rung chan struct{}
-	file *os.File // a timerfd, which Go polls
-	fd   uintptr
-	at   time.Time
+	rung  chan struct{}
+	timer io.Closer // a timerfd
+	fd    uintptr
+	at    time.Time
 }
 
 // NewAlarm returns an alarm that is not set. Its methods are for one goroutine.
@@ -28,17 +28,10 @@ func NewAlarm() (*Alarm, error) {
 	if err != nil {
 		return nil, fmt.Errorf("making a timer: %w", err)
 	}
-	a := &Alarm{rung: make(chan struct{}, 1), file: os.NewFile(uintptr(fd), "alarm"), fd: uintptr(fd)}
-	if err := a.file.SetReadDeadline(time.Time{}); err != nil { // Go cannot poll it
-		a.Close()
+	a := &Alarm{rung: make(chan struct{}, 1), fd: uintptr(fd)}
+	if a.timer, err = Watch(fd, "alarm", func() { ring(a.rung) }); err != nil {
 		return nil, fmt.Errorf("watching a timer: %w", err)
 	}
-	raw, _ := a.file.SyscallConn() // it fails only on a nil file
-	// Go's poller is woken by each expiry, so their count need never be read.
-	go raw.Read(func(uintptr) bool {
-		ring(a.rung)
-		return false
-	})
 	return a, nil
 }
 
@@ -58,4 +51,4 @@ func (a *Alarm) Set(d time.Duration) {
 }
 
 // Close frees the alarm.
-func (a *Alarm) Close() { a.file.Close() }
+func (a *Alarm) Close() { a.timer.Close() }
