@@ -4,11 +4,15 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
+	"sync"
 	"syscall"
 	"testing"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,6 +39,69 @@ func TestTheChuteIsUsedAndAsksForDurability(t *testing.T) {
 	if flags := must(unix.FcntlInt(f.direct.Fd(), unix.F_GETFL, 0)); flags&unix.O_DSYNC == 0 {
 		t.Errorf("a write with the flags %#x is not durable", flags)
 	}
+}
+
+// A pipe cannot be synced, and a closed file is nothing at all.
+func TestASyncThatFailsSaysSo(t *testing.T) {
+	d, _ := openScratchFolder(t)
+	r, w, err := os.Pipe()
+	check(t, err)
+	defer w.Close()
+	check(t, r.Close())
+	for _, f := range []*os.File{r, w} {
+		if d.sync(f, true) == nil || d.sync(f, false) == nil {
+			t.Errorf("%s was synced", f.Name())
+		}
+	}
+}
+
+func TestFilesAndFoldersAreSyncedByTheChute(t *testing.T) {
+	d, _ := openScratchFolder(t)
+	if !d.hasChute() {
+		t.Skip("this system syncs the plain way")
+	}
+	f := must(d.Create("file"))
+	defer f.Close()
+	// The slots take turns, so each sync leaves its request in the next.
+	check(t, f.Sync())
+	check(t, d.Sync())
+	for i, want := range []request{
+		{operation: operationSyncData, fd: uint32(f.(*folderFile).Fd())},
+		{operation: operationSync, fd: uint32(d.dir.Fd())},
+	} {
+		if got := d.chute.slots[i].request; got.operation != want.operation || got.fd != want.fd {
+			t.Errorf("request %d was %+v", i, got)
+		}
+	}
+}
+
+// Each writer has a length of its own, so one that is given another's result fails.
+func TestMoreRequestsThanSlotsEachGetTheirOwnResult(t *testing.T) {
+	d, _ := openScratchFolder(t)
+	if !d.hasChute() {
+		t.Skip("this system has no chute")
+	}
+	var all sync.WaitGroup
+	for i := range 3 * chuteSlots {
+		f := must(d.Create(fmt.Sprint(i))).(*folderFile)
+		defer f.Close()
+		all.Go(func() {
+			data := filled(1+i, 'a')
+			for range 20 {
+				written, err := d.chute.do(f.File, request{
+					operation: operationWrite, data: uint64(uintptr(unsafe.Pointer(&data[0]))), length: uint64(len(data)),
+				})
+				if err == nil && written != int64(len(data)) {
+					t.Errorf("wrote %d bytes of %d", written, len(data))
+				}
+				if err := f.Sync(); err != nil {
+					t.Error(err)
+				}
+			}
+			runtime.KeepAlive(data)
+		})
+	}
+	all.Wait()
 }
 
 func TestSectorsThatDoNotFitFail(t *testing.T) {
