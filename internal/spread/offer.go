@@ -16,14 +16,6 @@ const (
 	suppliersEach = 3
 	maxSupplied   = 4 * suppliersEach // at a time, by one witness
 
-	// How many may be fetching at once: this share of the witnesses, or in a small network
-	// all. Once they are slower to sign than strainedAbove it is fewer, the slower they
-	// are: the ticks come first.
-	atOncePercent  = 45
-	smallNetwork   = 400
-	strainedAtOnce = 320
-	strainedAbove  = 120 * time.Millisecond
-
 	// An offer lapses after this long, and the time that the batch takes at slowestRate.
 	lapsesAfter = 3 * time.Second
 	slowestRate = 1 << 20
@@ -42,9 +34,9 @@ type offer struct {
 	takers    map[core.Peer]*taker
 	fetching  []*taker // oldest first
 	holders   []*taker
-	atOnce    int
 
-	stirred bool // there may be room for more
+	renewed time.Time // see [Spread.Offer]
+	stirred bool      // there may be room for more
 	nextAt  time.Time
 }
 
@@ -58,22 +50,19 @@ type taker struct {
 }
 
 // Offer spreads the batch d, which [Spread.Put] has been given. The leader calls
-// it again every second, to reach witnesses that have come back.
+// it again every second, to reach witnesses that have come back. Once it stops, the batch
+// is offered to no more: a statement has named it and they fetch it anyway, or none will.
 func (s *Spread) Offer(d cosign.Digest, routes Routes) {
 	if s.Get(d) == nil {
 		return
 	}
 	b := s.want(d)
-	most := max(smallNetwork, len(routes.Witnesses)*atOncePercent/100)
-	switch o := b.offer; {
-	case o == nil:
-		b.offer = &offer{takers: map[core.Peer]*taker{}, atOnce: most}
-	case routes.Delay > strainedAbove:
-		o.atOnce = seeds + int(strainedAtOnce*strainedAbove/routes.Delay)
-	default:
-		o.atOnce = min(o.atOnce*3/2, most)
+	if b.offer == nil {
+		b.offer = &offer{takers: map[core.Peer]*taker{}}
 	}
+	s.pace.adjust(routes, s.env.Clock.Now())
 	b.offer.witnesses, b.offer.stirred = routes.Witnesses, true
+	b.offer.renewed = s.env.Clock.Now()
 }
 
 // Holders counts the witnesses that have said that they hold the offered batch d.
@@ -84,38 +73,47 @@ func (s *Spread) Holders(d cosign.Digest) int {
 	return 0
 }
 
-func (o *offer) onHave(from core.Peer) {
+func (s *Spread) onHave(o *offer, from core.Peer) {
 	if t := o.takers[from]; t != nil && !t.holds {
-		o.release(t)
+		s.release(o, t)
 		t.holds, o.holders = true, append(o.holders, t)
 	}
 }
 
 // release frees the places that t took while it was fetching.
-func (o *offer) release(t *taker) {
+func (s *Spread) release(o *offer, t *taker) {
 	for _, supplier := range t.suppliers {
 		supplier.supplied--
 	}
-	t.suppliers, t.lapsesAt, o.stirred = nil, time.Time{}, true
+	t.suppliers, t.lapsesAt = nil, time.Time{}
 	o.fetching = slices.DeleteFunc(o.fetching, func(other *taker) bool { return other == t })
+	for _, b := range s.batches {
+		if b.offer != nil {
+			b.offer.stirred = true
+		}
+	}
 }
 
 func (s *Spread) wakeOffer(b *batch, now time.Time) time.Time {
 	o := b.offer
 	for len(o.fetching) > 0 && !now.Before(o.fetching[0].lapsesAt) {
-		o.release(o.fetching[0])
+		s.release(o, o.fetching[0])
 	}
 	if wait := s.busyFor(); wait > 0 {
 		o.nextAt = now.Add(min(wait, offerGap))
 	}
+	o.stirred = o.stirred && now.Sub(o.renewed) < lapsesAfter
 	if o.stirred && !now.Before(o.nextAt) {
 		o.stirred, o.nextAt = false, now.Add(offerGap)
+		// No batch is shut out by the others: a statement may be waiting for it.
+		room := max(s.pace.atOnce-s.fetching(), seeds-len(o.fetching))
 		// Those whose offers have lapsed may be dead, and wait until all have had one.
 		for _, again := range []bool{false, true} {
 			for _, c := range o.witnesses {
 				t := o.takers[core.Peer(c.Name)]
-				if len(o.fetching) < o.atOnce && (t == nil || again && !t.holds && t.lapsesAt.IsZero()) {
+				if room > 0 && (t == nil || again && !t.holds && t.lapsesAt.IsZero()) {
 					s.offerTo(b, c, now)
+					room--
 				}
 			}
 		}

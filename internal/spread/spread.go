@@ -48,6 +48,7 @@ type Spread struct {
 	config  Config
 	batches []*batch
 	server  server
+	pace    pace
 }
 
 // New returns a Spread that holds nothing.
@@ -142,7 +143,7 @@ func (s *Spread) Receive(from core.Peer, m wire.Message) bool {
 		}
 	case *wire.Have:
 		if b := s.find(m.Digest); b != nil && b.offer != nil {
-			b.offer.onHave(from)
+			s.onHave(b.offer, from)
 		}
 	case *wire.Want:
 		s.onWant(from, m)

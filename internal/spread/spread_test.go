@@ -220,19 +220,3 @@ func TestBatchIsForgotten(t *testing.T) {
 		t.Error("a batch that nobody wants is still in memory")
 	}
 }
-
-func TestStrainSlowsTheOffers(t *testing.T) {
-	n, routes := newNetwork(0, Config{}), Routes{Delay: time.Second}
-	for i := range 2000 {
-		routes.Witnesses = append(routes.Witnesses, wire.Contact{Name: fmt.Sprint("silent", i)})
-	}
-	for range 10 {
-		n.nodes[leader].Offer(n.digest, routes)
-		n.Wake(leader)
-		n.Run(time.Second)
-	}
-	first := len(routes.Witnesses) * atOncePercent / 100
-	if offered := len(n.nodes[leader].find(n.digest).offer.takers); offered <= first || offered > first+200 {
-		t.Errorf("%d witnesses were offered the batch", offered)
-	}
-}

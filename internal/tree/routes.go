@@ -24,7 +24,7 @@ func (r *Root) Routes() spread.Routes {
 	slices.Reverse(likely[first:max(first, needed)])
 	return spread.Routes{
 		Witnesses: contactsOf(slices.Concat(likely[:first], relays, likely[first:], others)),
-		Delay:     newest(scoutsEach, r.strain).delay(),
+		Delay:     r.presentDelay(now),
 	}
 }
 

@@ -29,3 +29,22 @@ func TestARoundKeepsOffersBackOnlyWhereThereIsABetterTime(t *testing.T) {
 		}
 	}
 }
+
+func TestScoutsThatAreOverdueCountAsSlow(t *testing.T) {
+	const trip, age = 20 * time.Millisecond, 800 * time.Millisecond
+	root := newTree(t).root
+	now := root.env.Clock.Now()
+	for answered, want := range map[int]time.Duration{2: age - trip, 6: time.Millisecond} {
+		o := &round{began: now.Add(-age), scouts: map[*witness]*scout{}}
+		for i := range scoutsEach {
+			s := new(scout)
+			if i < answered {
+				s.answered, s.delay = now, time.Millisecond
+			}
+			o.scouts[&witness{roundTrip: trip}] = s
+		}
+		if root.rounds = []*round{o}; root.Routes().Delay != want {
+			t.Errorf("with %d answers the delay is %v, want %v", answered, root.Routes().Delay, want)
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package spread
+
+import "time"
+
+const (
+	// How many may be fetching at once: this share of the witnesses, or in a small network
+	// all. Once they are slower to sign than strainedAbove it is fewer, the slower they
+	// are: the ticks come first.
+	atOncePercent  = 45
+	smallNetwork   = 400
+	strainedAtOnce = 320
+	strainedAbove  = 120 * time.Millisecond
+
+	// When the strain has passed, the number grows by half in this time.
+	easesEvery = 900 * time.Millisecond
+)
+
+// A pace is how many witnesses may be fetching at once. It is one for all batches, since
+// one often follows another, whose last takers are then still at work.
+type pace struct {
+	atOnce int
+	setAt  time.Time
+}
+
+func (p *pace) adjust(routes Routes, now time.Time) {
+	most := max(smallNetwork, len(routes.Witnesses)*atOncePercent/100)
+	switch since := now.Sub(p.setAt); {
+	case since > lapsesAfter && routes.Delay <= 2*strainedAbove:
+		p.atOnce = most // one slow round is no reason for a slow start, which costs seconds
+	case routes.Delay > strainedAbove:
+		p.atOnce = seeds + int(strainedAtOnce*strainedAbove/routes.Delay)
+	case since >= easesEvery:
+		p.atOnce = min(p.atOnce*3/2, most)
+	default:
+		return
+	}
+	p.setAt = now
+}
+
+// fetching counts the offers that are open, of every batch.
+func (s *Spread) fetching() (n int) {
+	for _, b := range s.batches {
+		if b.offer != nil {
+			n += len(b.offer.fetching)
+		}
+	}
+	return n
+}

@@ -1,0 +1,69 @@
+package spread
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/wire"
+)
+
+const (
+	crowd     = 2000
+	firstWave = crowd * atOncePercent / 100
+)
+
+// offerToTheSilent offers batches once a second, under these delays, to witnesses that never
+// answer. It returns how many have been offered each.
+func offerToTheSilent(n *network, batches []cosign.Digest, delays ...time.Duration) (offered []int) {
+	var routes Routes
+	for i := range crowd {
+		routes.Witnesses = append(routes.Witnesses, wire.Contact{Name: fmt.Sprint("silent", i)})
+	}
+	for _, routes.Delay = range delays {
+		for _, d := range batches {
+			n.nodes[leader].Offer(d, routes)
+		}
+		n.Wake(leader)
+		n.Run(time.Second)
+	}
+	for _, d := range batches {
+		offered = append(offered, len(n.nodes[leader].find(d).offer.takers))
+	}
+	return offered
+}
+
+func TestStrainSlowsTheOffers(t *testing.T) {
+	n, delays := newNetwork(0, Config{}), make([]time.Duration, 10)
+	for i := range delays[1:] {
+		delays[1+i] = time.Second
+	}
+	if offered := offerToTheSilent(n, []cosign.Digest{n.digest}, delays...)[0]; offered <= firstWave || offered > firstWave+200 {
+		t.Errorf("%d witnesses were offered the batch", offered)
+	}
+}
+
+func TestABatchBeginsSlowlyUnderStrain(t *testing.T) {
+	n := newNetwork(0, Config{})
+	if offered := offerToTheSilent(n, []cosign.Digest{n.digest}, time.Second)[0]; offered < seeds || offered > 100 {
+		t.Errorf("%d witnesses were offered the batch", offered)
+	}
+}
+
+func TestBatchesShareOnePace(t *testing.T) {
+	n := newNetwork(0, Config{})
+	offered := offerToTheSilent(n, []cosign.Digest{n.digest, n.nodes[leader].Put([]byte("another"))}, 0, 0)
+	if offered[0] != firstWave || offered[1] != seeds {
+		t.Errorf("they were offered to %v witnesses", offered)
+	}
+}
+
+func TestAnOfferThatIsNotRenewedEnds(t *testing.T) {
+	n := newNetwork(0, Config{})
+	offerToTheSilent(n, []cosign.Digest{n.digest}, 0)
+	n.Run(keptFor / 2)
+	if s := n.nodes[leader]; s.fetching() > 0 || len(s.find(n.digest).offer.takers) != firstWave {
+		t.Errorf("%d offers are open, of %d", s.fetching(), len(s.find(n.digest).offer.takers))
+	}
+}
