@@ -14,7 +14,7 @@ import (
 const rouseEvery = 64
 
 // Quiet returns a listener whose connections are read and written without waking the
-// monitor thread. That would cost a quarter as much again as a small request does.
+// monitor thread. That would add noticeably to the cost of a small request.
 func Quiet(l net.Listener) net.Listener { return &quietListener{Listener: l} }
 
 type quietListener struct {

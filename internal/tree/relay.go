@@ -112,7 +112,7 @@ func (d *duty) carry(p *wire.Proposal) {
 		reportAt: core.Never,
 	}
 	// The last errand may still be under way, so the one before it counts too.
-	for _, earlier := range d.errands[max(0, len(d.errands)-2):] {
+	for _, earlier := range newest(2, d.errands) {
 		e.expected = max(e.expected, earlier.signed())
 	}
 	d.errands = append(d.errands, e)
@@ -142,7 +142,7 @@ func (d *duty) notePublished(head uint64) {
 
 // forward sends m to the members, as fast as the link allows.
 func (d *duty) forward(m wire.Message, size int) {
-	d.outbox = append(d.outbox[max(0, len(d.outbox)+1-maxRounds):], parcel{m, size + 1, d.members})
+	d.outbox = newest(maxRounds, append(d.outbox, parcel{m, size + 1, d.members}))
 	d.post(d.env.Clock.Now())
 }
 
