@@ -126,6 +126,36 @@ whose pieces are mostly late could keep only one lull in 7 to 22. Simulated, wit
 measure it: the three runs that we made had 39, 31 and 23% stolen, and nothing in common. [`bursts` has failed since](where-the-time-goes.md), on a host as busy as that.
 
 In the worst seconds the disk again stood idle behind its throttle, with up to 2,000 threads waiting. The batches' files are still written the plain way, so we suspect that their writers held the turns.
+([They did](a-sync-that-nobody-waits-for.md).)
+
+## One pace for all batches
+
+With the disk out of the way, `bursts` on 18 cores still ended with late ticks. The leader's trace showed three batches being spread at once: the backlog behind the first, the second burst, and that
+burst again with a newer backlog joined to it. Each had been offered to 900 witnesses. There were three faults.
+
+- **The allowance was each batch's own,** and each began with all of it, however slow the witnesses were. Now there is one, and a batch is sure only of its 24 seeds.
+- **An offer outlived the leader's interest.** It went on at its last allowance until everyone had the batch, even one that no statement would name. Now it ends 3 s after it was last renewed.
+- **The delay was that of the first eight scouts to answer.** In the middle of a slow round those are the quick ones: it read 74 ms while ticks took 2.4 s, and the allowance grew. Scouts that are
+  overdue now count, with their delay so far, but for as many as may be dead.
+
+Simulated, with batches of 961 and 410 kB and dying relays, once each. Waits are p50 / worst in ms, and batches are in seconds:
+
+| witnesses to a processor | before | late | batches | after | late | batches |
+| --- | --- | --- | --- | --- | --- | --- |
+| 440 | 343 / 943 | 0 | 15.6, 8.4 | 343 / 909 | 0 | 15.5, 7.4 |
+| 460 | 1,093 / 1,547 | 0 | 19.7, 36.3 | 856 / 1,409 | 0 | 19.3, 23.8 |
+| 480 | 1,458 / 2,548 | 0 | 27.2, 44.1 | 1,076 / 1,703 | 0 | 26.0, 38.2 |
+| 500 | 1,879 / never | 15 | 44.7, never | 1,434 / 1,857 | 0 | 35.8, never |
+| 520 | 2,199 / 4,380 | 25 | never, never | 1,908 / 4,174 | 2 | 62.6, never |
+
+A reviewer then showed that a few dead scouts could cut the pace for seven seconds, and that an old batch's repeated offers to the dead kept a new one at its 24 seeds. Both are mended; the table is from before that.
+
+We also tried giving a large change its head start only when no other batch is under way, so that none is spread twice. It was as often slower as quicker (the second batch took 10.5, 25.6 and
+35.2 s in the first three rows), and we took it out.
+
+With processes on 18 cores, one run with the first and third of these had no late tick (961 / 2,765 ms), and its worst came before any batch. The next, on 22 cores, met a host that took 21%, and
+collapsed before its first batch: 22 were late. **That is the limit which is left.** At 50 changes a second a witness needs about 6 ms a statement, and nothing can be shed: a change must ride in the
+next proposal. A machine with less than that for each falls behind, and the restamps then make it worse.
 
 ## Wrong guesses
 
