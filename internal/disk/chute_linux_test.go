@@ -55,6 +55,20 @@ func TestASyncThatFailsSaysSo(t *testing.T) {
 	}
 }
 
+// No test can make a real disk fail, so the failure is put where the kernel's result will go.
+func TestASyncThatFailsInTheChuteIsNotTriedAgain(t *testing.T) {
+	d, _ := openScratchFolder(t)
+	if !d.hasChute() {
+		t.Skip("this system syncs the plain way")
+	}
+	first := &d.chute.slots[0]
+	first.result <- -int64(unix.EIO)
+	if err := d.Sync(); !errors.Is(err, unix.EIO) {
+		t.Errorf("got %v", err)
+	}
+	<-first.result // the kernel's own
+}
+
 func TestFilesAndFoldersAreSyncedByTheChute(t *testing.T) {
 	d, _ := openScratchFolder(t)
 	if !d.hasChute() {
