@@ -65,6 +65,8 @@ func (s *Spread) Offer(d cosign.Digest, routes Routes) {
 	b.offer.renewed = s.env.Clock.Now()
 }
 
+func (o *offer) live(now time.Time) bool { return o != nil && now.Sub(o.renewed) < lapsesAfter }
+
 // Holders counts the witnesses that have said that they hold the offered batch d.
 func (s *Spread) Holders(d cosign.Digest) int {
 	if b := s.find(d); b != nil && b.offer != nil {
@@ -102,13 +104,12 @@ func (s *Spread) wakeOffer(b *batch, now time.Time) time.Time {
 	if wait := s.busyFor(); wait > 0 {
 		o.nextAt = now.Add(min(wait, offerGap))
 	}
-	o.stirred = o.stirred && now.Sub(o.renewed) < lapsesAfter
+	o.stirred = o.stirred && o.live(now)
 	if o.stirred && !now.Before(o.nextAt) {
 		o.stirred, o.nextAt = false, now.Add(offerGap)
-		// No batch is shut out by the others: a statement may be waiting for it.
-		room := max(s.pace.atOnce-s.fetching(), seeds-len(o.fetching))
 		// Those whose offers have lapsed may be dead, and wait until all have had one.
 		for _, again := range []bool{false, true} {
+			room := s.roomFor(b, again, now)
 			for _, c := range o.witnesses {
 				t := o.takers[core.Peer(c.Name)]
 				if room > 0 && (t == nil || again && !t.holds && t.lapsesAt.IsZero()) {

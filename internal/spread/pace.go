@@ -1,6 +1,9 @@
 package spread
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// How many may be fetching at once: this share of the witnesses, or in a small network
@@ -35,6 +38,18 @@ func (p *pace) adjust(routes Routes, now time.Time) {
 		return
 	}
 	p.setAt = now
+}
+
+// roomFor returns how many more may be offered b, for the first time or again. Older batches
+// come first, but their repeats, most of which are to the dead, give way to a later one.
+// None is shut out altogether: a statement may be waiting for it.
+func (s *Spread) roomFor(b *batch, again bool, now time.Time) int {
+	least := seeds - len(b.offer.fetching)
+	later := s.batches[slices.Index(s.batches, b)+1:]
+	if again && slices.ContainsFunc(later, func(l *batch) bool { return l.offer.live(now) }) {
+		return least
+	}
+	return max(s.pace.atOnce-s.fetching(), least)
 }
 
 // fetching counts the offers that are open, of every batch.

@@ -59,6 +59,24 @@ func TestBatchesShareOnePace(t *testing.T) {
 	}
 }
 
+func TestRepeatsGiveWayToALaterBatch(t *testing.T) {
+	n := newNetwork(0, Config{})
+	calm := make([]time.Duration, 14) // long enough for all to have been offered the first
+	offerToTheSilent(n, []cosign.Digest{n.digest}, calm...)
+	offered := offerToTheSilent(n, []cosign.Digest{n.digest, n.nodes[leader].Put([]byte("another"))}, calm[:4]...)
+	if offered[1] < firstWave-seeds {
+		t.Errorf("the later batch was offered to %d witnesses", offered[1])
+	}
+}
+
+func TestThePaceRecoversFromStrain(t *testing.T) {
+	n := newNetwork(0, Config{})
+	offerToTheSilent(n, []cosign.Digest{n.digest}, append([]time.Duration{time.Second}, make([]time.Duration, 7)...)...)
+	if atOnce := n.nodes[leader].pace.atOnce; atOnce != firstWave {
+		t.Errorf("only %d may fetch at once", atOnce)
+	}
+}
+
 func TestAnOfferThatIsNotRenewedEnds(t *testing.T) {
 	n := newNetwork(0, Config{})
 	offerToTheSilent(n, []cosign.Digest{n.digest}, 0)

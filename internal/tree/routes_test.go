@@ -34,7 +34,7 @@ func TestScoutsThatAreOverdueCountAsSlow(t *testing.T) {
 	const trip, age = 20 * time.Millisecond, 800 * time.Millisecond
 	root := newTree(t).root
 	now := root.env.Clock.Now()
-	for answered, want := range map[int]time.Duration{2: age - trip, 6: time.Millisecond} {
+	for answered, want := range map[int]time.Duration{2: age - trip, 4: time.Millisecond} {
 		o := &round{began: now.Add(-age), scouts: map[*witness]*scout{}}
 		for i := range scoutsEach {
 			s := new(scout)

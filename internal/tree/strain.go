@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -161,8 +162,9 @@ func (r *Root) drawScouts(now time.Time) map[*witness]*scout {
 
 // presentDelay is the median delay of the latest rounds' scouts. Those that are overdue count
 // with their delay so far, or the slower the witnesses were, the fewer of them would count.
+// But up to a third of all may be dead or lying, and so many of the silent are left out.
 func (r *Root) presentDelay(now time.Time) time.Duration {
-	var due strain
+	var due, silent strain
 	for _, o := range r.rounds {
 		if r.rounds[len(r.rounds)-1].began.Sub(o.began) > presentLasts {
 			continue
@@ -171,12 +173,14 @@ func (r *Root) presentDelay(now time.Time) time.Duration {
 			switch waited := now.Sub(o.began) - w.trip(); {
 			case waited < 2*strainedDelay: // only a quick one could have answered
 			case s.answered.IsZero():
-				due = append(due, &scout{delay: waited})
+				silent = append(silent, &scout{delay: waited})
 			default:
 				due = append(due, s)
 			}
 		}
 	}
+	slices.SortFunc(silent, func(a, b *scout) int { return cmp.Compare(a.delay, b.delay) })
+	due = append(due, silent[:max(0, len(silent)-(len(due)+len(silent))/3)]...)
 	if len(due) < fewestScouts {
 		return r.strain.delay()
 	}
