@@ -7,14 +7,15 @@ import (
 
 const (
 	// How many may be fetching at once: this share of the witnesses, or in a small network
-	// all. Once they are slower to sign than strainedAbove it is fewer, the slower they
-	// are: the ticks come first.
+	// all. But the ticks come first, so the slower the witnesses are to sign, the fewer:
+	// strainedAtOnce at a delay of strainedBy, and half as many at twice that.
 	atOncePercent  = 45
 	smallNetwork   = 400
 	strainedAtOnce = 320
-	strainedAbove  = 120 * time.Millisecond
+	strainedBy     = 120 * time.Millisecond
 
-	// When the strain has passed, the number grows by half in this time.
+	// Work that has been handed out shows in the delay only seconds later. So the number
+	// grows by no more than half in this time.
 	easesEvery = 900 * time.Millisecond
 )
 
@@ -26,18 +27,18 @@ type pace struct {
 }
 
 func (p *pace) adjust(routes Routes, now time.Time) {
-	most := max(smallNetwork, len(routes.Witnesses)*atOncePercent/100)
+	most := min(
+		max(smallNetwork, len(routes.Witnesses)*atOncePercent/100),
+		seeds+int(strainedAtOnce*strainedBy/max(routes.Delay, time.Millisecond)),
+	)
 	switch since := now.Sub(p.setAt); {
-	case since > lapsesAfter && routes.Delay <= 2*strainedAbove:
-		p.atOnce = most // one slow round is no reason for a slow start, which costs seconds
-	case routes.Delay > strainedAbove:
-		p.atOnce = seeds + int(strainedAtOnce*strainedAbove/routes.Delay)
+	case since > lapsesAfter:
+		p.atOnce, p.setAt = most, now
 	case since >= easesEvery:
-		p.atOnce = min(p.atOnce*3/2, most)
+		p.atOnce, p.setAt = min(p.atOnce*3/2, most), now
 	default:
-		return
+		p.atOnce = min(p.atOnce, most)
 	}
-	p.setAt = now
 }
 
 // roomFor returns how many more may be offered b, for the first time or again. Older batches

@@ -30,21 +30,27 @@ func TestARoundKeepsOffersBackOnlyWhereThereIsABetterTime(t *testing.T) {
 	}
 }
 
-func TestScoutsThatAreOverdueCountAsSlow(t *testing.T) {
-	const trip, age = 20 * time.Millisecond, 800 * time.Millisecond
+func TestLongRoundsSlowABatchWhateverTheScoutsSay(t *testing.T) {
+	const ms = time.Millisecond
 	root := newTree(t).root
 	now := root.env.Clock.Now()
-	for answered, want := range map[int]time.Duration{2: age - trip, 4: time.Millisecond} {
-		o := &round{began: now.Add(-age), scouts: map[*witness]*scout{}}
-		for i := range scoutsEach {
-			s := new(scout)
-			if i < answered {
-				s.answered, s.delay = now, time.Millisecond
-			}
-			o.scouts[&witness{roundTrip: trip}] = s
-		}
-		if root.rounds = []*round{o}; root.Routes().Delay != want {
-			t.Errorf("with %d answers the delay is %v, want %v", answered, root.Routes().Delay, want)
+	root.strain = nil
+	begun := func(age, took time.Duration) *round {
+		return &round{began: now.Add(-age), took: took, done: took > 0, usual: 400 * ms, slack: 100 * ms}
+	}
+	for name, c := range map[string]struct {
+		rounds []*round
+		want   time.Duration
+	}{
+		"on time":          {[]*round{begun(1100*ms, 250*ms), begun(100*ms, 0)}, 0},
+		"one late of two":  {[]*round{begun(1400*ms, 900*ms), begun(400*ms, 250*ms)}, 100 * ms},
+		"too young to say": {[]*round{begun(1100*ms, 900*ms), begun(100*ms, 0)}, 200 * ms},
+		"not over yet":     {[]*round{begun(900*ms, 0)}, 200 * ms},
+		"long ago":         {[]*round{begun(2400*ms, 900*ms), begun(400*ms, 250*ms)}, 0},
+		"none":             {nil, 0},
+	} {
+		if root.rounds = c.rounds; root.Routes().Delay != c.want {
+			t.Errorf("%s: the delay is %v, want %v", name, root.Routes().Delay, c.want)
 		}
 	}
 }

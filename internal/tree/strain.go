@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -12,7 +11,6 @@ const (
 	// is known.
 	scoutsEach   = 8
 	scoutSamples = 4 * scoutsEach
-	fewestScouts = 3 // from which anything is concluded
 
 	// A scout's second answer is awaited this long, and longer if others' have been slow.
 	twinsWithin = 45 * time.Millisecond
@@ -23,9 +21,6 @@ const (
 	// Beyond this one there is no time for a relay, which suffers it three times.
 	directDelay  = 250 * time.Millisecond
 	longestSlack = 1600 * time.Millisecond
-
-	// Rounds that began this long before the newest still show the present.
-	presentLasts = 1500 * time.Millisecond
 )
 
 // A scout is a witness that is asked directly, and twice at once. Silence can
@@ -45,11 +40,7 @@ type strain []*scout
 
 // delay is the median, which a minority of liars cannot move far.
 func (s strain) delay() time.Duration {
-	return newest(scoutSamples, s).median()
-}
-
-func (s strain) median() time.Duration {
-	return s.percentile(50, func(s *scout) time.Duration { return s.delay })
+	return newest(scoutSamples, s).percentile(50, func(s *scout) time.Duration { return s.delay })
 }
 
 // gap is how far apart a scout's two answers may be. A busy machine can keep
@@ -59,7 +50,7 @@ func (s strain) gap() time.Duration {
 }
 
 func (s strain) percentile(percent int, of func(*scout) time.Duration) time.Duration {
-	if len(s) < fewestScouts {
+	if len(s) < 3 {
 		return 0
 	}
 	times := make([]time.Duration, len(s))
@@ -158,33 +149,6 @@ func (r *Root) drawScouts(now time.Time) map[*witness]*scout {
 		}
 	}
 	return scouts
-}
-
-// presentDelay is the median delay of the latest rounds' scouts. Those that are overdue count
-// with their delay so far, or the slower the witnesses were, the fewer of them would count.
-// But up to a third of all may be dead or lying, and so many of the silent are left out.
-func (r *Root) presentDelay(now time.Time) time.Duration {
-	var due, silent strain
-	for _, o := range r.rounds {
-		if r.rounds[len(r.rounds)-1].began.Sub(o.began) > presentLasts {
-			continue
-		}
-		for w, s := range o.scouts {
-			switch waited := now.Sub(o.began) - w.trip(); {
-			case waited < 2*strainedDelay: // only a quick one could have answered
-			case s.answered.IsZero():
-				silent = append(silent, &scout{delay: waited})
-			default:
-				due = append(due, s)
-			}
-		}
-	}
-	slices.SortFunc(silent, func(a, b *scout) int { return cmp.Compare(a.delay, b.delay) })
-	due = append(due, silent[:max(0, len(silent)-(len(due)+len(silent))/3)]...)
-	if len(due) < fewestScouts {
-		return r.strain.delay()
-	}
-	return due.median()
 }
 
 // noteAnswer learns from a piece that w has sent, if w is a scout.
