@@ -135,27 +135,39 @@ burst again with a newer backlog joined to it. Each had been offered to 900 witn
 
 - **The allowance was each batch's own,** and each began with all of it, however slow the witnesses were. Now there is one, and a batch is sure only of its 24 seeds.
 - **An offer outlived the leader's interest.** It went on at its last allowance until everyone had the batch, even one that no statement would name. Now it ends 3 s after it was last renewed.
-- **The delay was that of the first eight scouts to answer.** In the middle of a slow round those are the quick ones: it read 74 ms while ticks took 2.4 s, and the allowance grew. Scouts that are
-  overdue now count, with their delay so far, but for as many as may be dead.
+- **The scouts' delay did not show the strain.** It read 74 ms while ticks took 2.4 s, and the allowance grew. In the middle of a slow round, the scouts that have answered are the quick ones.
+
+For the third we first counted the overdue scouts too. A reviewer showed that a few dead ones could then cut the pace for seven seconds, and a later trace still read 16 to 47 ms while ticks took 0.7 to 2.2 s:
+scouts are asked before the round has made anyone busy. So that is gone again, and the pace follows what it is there to protect, the length of the latest rounds. It also falls smoothly now,
+from a delay of 44 ms, where it had a step at 120. The same reviewer found that an old batch's repeated offers to the dead kept a new one at its seeds; they now give way.
 
 Simulated, with batches of 961 and 410 kB and dying relays, once each. Waits are p50 / worst in ms, and batches are in seconds:
 
-| witnesses to a processor | before | late | batches | after | late | batches |
-| --- | --- | --- | --- | --- | --- | --- |
-| 440 | 343 / 943 | 0 | 15.6, 8.4 | 343 / 909 | 0 | 15.5, 7.4 |
-| 460 | 1,093 / 1,547 | 0 | 19.7, 36.3 | 856 / 1,409 | 0 | 19.3, 23.8 |
-| 480 | 1,458 / 2,548 | 0 | 27.2, 44.1 | 1,076 / 1,703 | 0 | 26.0, 38.2 |
-| 500 | 1,879 / never | 15 | 44.7, never | 1,434 / 1,857 | 0 | 35.8, never |
-| 520 | 2,199 / 4,380 | 25 | never, never | 1,908 / 4,174 | 2 | 62.6, never |
+| witnesses to a processor | before | late | batches | one pace, by overdue scouts | late | batches | one pace, by the rounds | late | batches |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 250 | | | | 274 / 324 | 0 | 5.3, 3.3 | 274 / 324 | 0 | 5.3, 3.3 |
+| 460 | 1,093 / 1,547 | 0 | 19.7, 36.3 | 968 / 1,445 | 0 | 19.3, 32.0 | 659 / 1,499 | 0 | 20.1, 20.2 |
+| 500 | 1,879 / never | 15 | 44.7, never | 1,461 / 2,094 | 0 | 37.9, never | 1,427 / 1,927 | 0 | 37.8, never |
+| 520 | 2,199 / 4,380 | 25 | never, never | 2,064 / 4,042 | 3 | 57.7, never | 2,324 / 4,065 | 9 | 57.9, never |
 
-A reviewer then showed that a few dead scouts could cut the pace for seven seconds, and that an old batch's repeated offers to the dead kept a new one at its 24 seeds. Both are mended; the table is from before that.
+So one pace is a clear gain. Between its two signals the simulator does not decide, and we chose by the traces.
 
 We also tried giving a large change its head start only when no other batch is under way, so that none is spread twice. It was as often slower as quicker (the second batch took 10.5, 25.6 and
-35.2 s in the first three rows), and we took it out.
+35.2 s against 7.4, 23.8 and 38.2, at 440, 460 and 480 witnesses), and we took it out.
 
-With processes on 18 cores, one run with the first and third of these had no late tick (961 / 2,765 ms), and its worst came before any batch. The next, on 22 cores, met a host that took 21%, and
-collapsed before its first batch: 22 were late. **That is the limit which is left.** At 50 changes a second a witness needs about 6 ms a statement, and nothing can be shed: a change must ride in the
-next proposal. A machine with less than that for each falls behind, and the restamps then make it worse.
+With processes we could not compare them, because the host's share changed from each run to the next. These are all that we made, of 50 s each:
+
+| cores | pace | stolen | p50 / worst, ms | late | the large batch, s |
+| --- | --- | --- | --- | --- | --- |
+| 18 | each batch its own | 0% | 796 / 4,629 | 5 | 17.7 |
+| 18 | one, by overdue scouts | 0% | 961 / 2,765 | 0 | 19.3 |
+| 22 | each batch its own, and plain syncs | 2% | 803 / 1,726 | 0 | 15.3 |
+| 22 | one, by overdue scouts | 21% | 1,669 / 38,403 | 22 | 41.4 |
+| 22 | the same, falling smoothly | 6% | 878 / 2,157 | 0 | 22.0 |
+| 22 | one, by the rounds | 17% | 1,340 / 9,870 | 17 | 40.5 |
+
+The two that collapsed were late **before their first batch, and that is the limit which is left.** At 50 changes a second a witness needs about 6 ms a statement, against 3.4 in `steady`: 1.1 more to apply
+the changes and 0.4 to collect the garbage are the largest parts. None of it can be shed, since a change must ride in the next proposal. A machine with less than that for each witness falls behind.
 
 ## Wrong guesses
 
