@@ -7,12 +7,12 @@ import (
 
 const (
 	// How many may be fetching at once: this share of the witnesses, or in a small network
-	// all. But the ticks come first, so the slower the witnesses are to sign, the fewer:
-	// strainedAtOnce at a delay of strainedBy, and half as many at twice that.
+	// all. Once they are slower to sign than strainedAbove it is fewer, the slower they
+	// are: the ticks come first.
 	atOncePercent  = 45
 	smallNetwork   = 400
 	strainedAtOnce = 320
-	strainedBy     = 120 * time.Millisecond
+	strainedAbove  = 120 * time.Millisecond
 
 	// Work that has been handed out shows in the delay only seconds later. So the number
 	// grows by no more than half in this time.
@@ -27,18 +27,18 @@ type pace struct {
 }
 
 func (p *pace) adjust(routes Routes, now time.Time) {
-	most := min(
-		max(smallNetwork, len(routes.Witnesses)*atOncePercent/100),
-		seeds+int(strainedAtOnce*strainedBy/max(routes.Delay, time.Millisecond)),
-	)
+	most := max(smallNetwork, len(routes.Witnesses)*atOncePercent/100)
 	switch since := now.Sub(p.setAt); {
-	case since > lapsesAfter:
-		p.atOnce, p.setAt = most, now
+	case since > lapsesAfter && routes.Delay <= 2*strainedAbove:
+		p.atOnce = most // one slow round is no reason for a slow start, which costs seconds
+	case routes.Delay > strainedAbove:
+		p.atOnce = seeds + int(strainedAtOnce*strainedAbove/routes.Delay)
 	case since >= easesEvery:
-		p.atOnce, p.setAt = min(p.atOnce*3/2, most), now
+		p.atOnce = min(p.atOnce*3/2, most)
 	default:
-		p.atOnce = min(p.atOnce, most)
+		return
 	}
+	p.setAt = now
 }
 
 // roomFor returns how many more may be offered b, for the first time or again. Older batches
