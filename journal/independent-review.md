@@ -334,20 +334,20 @@ it show whether a lull was given up. There are no slow paths, thin links, handov
 
 ### What it found
 
-**15. Promise 5 was broken, on a machine that had lost a third of its processors. Open.** Apart from `bursts`, most late ticks came while hundreds of witnesses were starting or catching up:
+**15. Promise 5 was broken, on a machine that had lost a third of its processors.** (As found. See [the sixth review](#the-sixth-review).) Apart from `bursts`, most late ticks came while hundreds of witnesses were starting or catching up:
 `amnesia` at 16 to 42 s and 50 to 62 s, `quarter` at 32 to 35 s and 74 to 76 s, and `outage` at 110 to 112 s. The others came during bad signatures and the flood, 3 to 9 s after the authority
 stopped lying, and once, in `amnesia` at 2 s, with nothing but 100 dead. The evidence points to the machine: in `amnesia` and `quarter` many or most witnesses logged a stall of over 300 ms in nearly every
 ten seconds around them, and in every run the lab noted that its emulator could not keep up. Simulated with 100 witnesses, those five scenarios have no late tick, but the simulator has neither the chute nor the alarm. But no run was made on a quiet host, so **these runs cannot rule out that the new code is also slower under
 faults**. And slow rounds make more work: the busiest replica sent 1.3 MiB a statement in `failover`, and 6.1 in `amnesia`.
 
-**16. Under such a load a busy zone collapses, and changes are overdue. Open.** `bursts` collapsed, with the machine 89% busy. Ticks were late from 10 s on, before any batch; 23 were never served, and the busiest replica sent 34 MiB a statement.
+**16. Under such a load a busy zone collapses, and changes are overdue.** (As found. See [the sixth review](#the-sixth-review).) `bursts` collapsed, with the machine 89% busy. Ticks were late from 10 s on, before any batch; 23 were never served, and the busiest replica sent 34 MiB a statement.
 The batches took 26 s, 61 s, and longer than the run. The checker counts as lost 362 changes that were acknowledged at 63 to 73 s, behind the second batch, which came out only at the very end.
 
 An earlier run of `bursts` at this commit, by its authors and with 16% stolen, had 36 late ticks, of up to 12 s. Its second
 batch took 26 s, and the third was not out when the run ended, 30 s after it. Both checkers report promise 3 broken there: this one counts 1,328 acknowledged changes as lost. They look delayed, since they begin just after the second
 batch and no later batch was published, but neither record can prove that. Before the rule on late pieces, with 5% stolen, the batches took 4, 14 and 7 s, and one tick was 19 ms late.
 
-**17. Nodes denied a published certificate. Open.** In that collapse, all three replicas and four signers said 404, eight times in all, 3.1 to 6.1 s after a client had the certificate. They should have
+**17. Nodes denied a published certificate.** (As found. See [the sixth review](#the-sixth-review).) In that collapse, all three replicas and four signers said 404, eight times in all, 3.1 to 6.1 s after a client had the certificate. They should have
 said 503. A node says that only for a number that it knows to be published (finding 4), so probably the news had not reached them; that was not confirmed.
 
 ### The last changes, judged by reading
@@ -373,3 +373,46 @@ An earlier reader of `7ab1b83..abb7588` found no path that releases a piece earl
 | A witness that is busy in the background gets its processor back 20 ms after its sync | accepted |
 
 After this review, the authors played [the old code and the new side by side](where-the-time-goes.md#on-a-starved-machine), and [simulated the rule on late pieces](spreading-a-batch.md#a-late-piece-gives-up-a-lull).
+
+## The sixth review
+
+After [the other syncs](a-sync-that-nobody-waits-for.md) and [one pace for all batches](spreading-a-batch.md#one-pace-for-all-batches), another reviewer who wrote none of the code repeated the check at
+`eb0a4a1`. **No run broke a promise, but the host took at most 10% of the processors.** One change to the product came later, and these runs do not cover it: `490df28`, on the delay at which the pace falls.
+
+The tables of promises are still complete. Since `1a2a052` none has been added, but these have a new way to fail.
+
+| promise | what is new | by |
+| --- | --- | --- |
+| 2 and 3. On disk first | A node's syncs are asynchronous too, eight at a time, so a result could be lost or go to the wrong caller | reading, and unit tests. No power cut is in this record |
+| 3. Published once | Batches share one allowance, and an offer ends unless it is renewed | record, in `bursts`, and reading |
+| 5. On time | The pace follows the rounds' lengths, and every sync waits for the kernel's threads | record |
+
+Each scenario was played once, with the recorder attached: 2,000 real witnesses on one machine of 32 cores. Times are in milliseconds.
+
+| scenario | p50 / p99 / max | floor | covered | late | other violations | stolen | emulator late, p99 / max |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `bursts` | 356 / 1,327 / 2,100 | 171 | 120 | 0 | 0 | 10% | 7.8 / 70 |
+| `amnesia` | 321 / 572 / 730 | 237 | 150 | 0 | 0 | 1% | 1.3 / 18 |
+| `quarter` | 374 / 729 / 752 | 263 | 150 | 0 | 0 | 1% | 0.9 / 33 |
+| `liars` | 388 / 684 / 780 | 272 | 165 | 0 | 0 | 1% | 0.9 / 36 |
+| `failover` | 334 / 900 / 1,005 | 231 | 150 | 0 | 0 | 0% | 0.4 / 15 |
+| `outage` | 284 / 559 / 559 | 154 | 71 | 0 | 0 | 0% | 0.8 / 18 |
+| `lying-authority` | 272 / 502 / 502 | 161 | 28 | 0 | 0 | 2% | 9.5 / 43 |
+
+That is 982 certificates, 13,535 acknowledged changes, 3.5 million pieces and 184,955 lookups. Nothing crashed, and the two checkers agreed on every wait above. `bursts` kept its promises but missed
+its aims: its p99 was 7.8 times the floor, not 3, and its batches took 14.4, 10.3 and 7.4 s, not 10 at most. The record lacks what the fifth review's lacked.
+
+| earlier finding | now |
+| --- | --- |
+| 15, late ticks on a starved machine | None on a quiet host, so the new code keeps promise 5 under these faults. On a starved one it is a stated limit, and was not tried again |
+| 16, a busy zone collapses | It did not at 10% stolen, and no change was overdue. **Open** beyond that: the authors saw it again, with 22 cores and 17% stolen |
+| 17, a published certificate denied | Not in 3,072 requests that had to be served. **Open**: no rule has changed, and these runs never stalled as that one did |
+
+**18. Witnesses that sign but never confirm a batch can take all its repeated offers. Open; found by reading, and not reproduced.** Repeats go to the first in a fixed order that do not hold the batch. While
+a later offer is live, such as an approved roster that is waiting, an older batch has only 24 places for them, and heavy strain leaves few more. Enough such liars can keep those places. That holds
+a batch up only if the rest cannot make a threshold, as when a cut has lost the first offers. First offers cannot be starved: each batch always has 24 places, and they go before its repeats.
+
+Two things can only slow a batch. A round that is long because relays died or stalled now cuts the pace too. And, as before, so can four slow liars among the newest eight scouts.
+
+`TestScoutsThatAreOverdueCountAsSlow` went with its code. Its successor is as strict, with six exact cases for two, and no other test was changed after `3e959a8`. But no unit test shows that
+slow scouts alone cut the pace, that it grows by no more than half at a time, or that an older batch keeps its 24 repeats.
