@@ -377,7 +377,7 @@ After this review, the authors played [the old code and the new side by side](wh
 ## The sixth review
 
 After [the other syncs](a-sync-that-nobody-waits-for.md) and [one pace for all batches](spreading-a-batch.md#one-pace-for-all-batches), another reviewer who wrote none of the code repeated the check at
-`eb0a4a1`. **No run broke a promise, but the host took at most 10% of the processors.** One change to the product came later, and these runs do not cover it: `490df28`, on the delay at which the pace falls.
+`eb0a4a1`. **No run broke a promise, but the host took at most 10% of the processors.** One change to the product came later, so the check was [repeated](#after-the-last-change).
 
 The tables of promises are still complete. Since `1a2a052` none has been added, but these have a new way to fail.
 
@@ -416,3 +416,23 @@ Two things can only slow a batch. A round that is long because relays died or st
 
 `TestScoutsThatAreOverdueCountAsSlow` went with its code. Its successor is as strict, with six exact cases for two, and no other test was changed after `3e959a8`. But no unit test shows that
 slow scouts alone cut the pace, that it grows by no more than half at a time, or that an older batch keeps its 24 repeats.
+
+### After the last change
+
+Another reviewer who wrote none of the code played each scenario once more, in the same way, at `490df28`. **No run broke a promise, but the host took at most 9%.** The tables of promises are still complete.
+
+| scenario | p50 / p99 / max | floor | covered | late | other violations | stolen | emulator late, p99 / max |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `bursts` | 271 / 383 / 448 | 171 | 120 | 0 | 0 | 0% | 0.4 / 102 |
+| `amnesia` | 337 / 817 / 983 | 237 | 150 | 0 | 0 | 9% | 8.6 / 70 |
+| `quarter` | 369 / 664 / 676 | 263 | 150 | 0 | 0 | 2% | 1.5 / 25 |
+| `liars` | 394 / 699 / 748 | 272 | 165 | 0 | 0 | 2% | 1.4 / 22 |
+| `failover` | 338 / 921 / 1,013 | 231 | 150 | 0 | 0 | 2% | 1.5 / 15 |
+| `outage` | 284 / 364 / 364 | 154 | 71 | 0 | 0 | 1% | 1.2 / 18 |
+| `lying-authority` | 283 / 598 / 598 | 161 | 28 | 0 | 0 | 2% | 18.4 / 39 |
+
+That is 981 certificates, 13,535 acknowledged changes, 3.5 million pieces and 184,984 lookups. Nothing crashed, and the two checkers agreed on every wait above. `bursts` met its aims: its p99 was 2.2 times
+the floor, and its batches took 3.3, 8.4 and 5.3 s. But nothing was stolen from it, so this does not show that the change helped, or how the pace behaves on a starved machine. Findings 16 to 18 stay open.
+
+By reading, the change puts back the rule of `524d031` and alters no test. It decides only how many are offered a batch, and each batch keeps its 24 places. Its comment says too much: above a delay of
+120 ms the pace follows the delay at once, so it can grow by more than half, from 62 at 1 s to 319 at 130 ms.
