@@ -45,7 +45,8 @@ The queue was gone, and Raft's first commit was back at about 20 ms. The five la
 
 - More of a witness's CPU is in kernel threads, which the lab does not count. In `steady` that is a few syncs a minute.
 - A sync that has failed in the chute must not be tried again the plain way. Linux reports a failure once, so the second try would succeed. Only a request that the kernel has not begun falls back.
-- Witnesses with disks of their own gain nothing.
+- Each process takes eight of the kernel's 65,536 places for asynchronous requests. Past that limit, syncs go the plain way.
+- Witnesses with disks of their own gain nothing, and on a quiet machine [`steady` is as it was](where-the-time-goes.md#old-and-new-in-turn).
 
 ## What it may explain
 
@@ -55,4 +56,5 @@ Raft has committed it, which in this state took seconds. We think that was the c
 ## Wrong guesses
 
 - That the failures were the host's, because old and new code failed alike at a tenth of the size. A tenth of the witnesses do not fill the queue.
+- That a busy host could be kept off by never letting a core go idle, since it took far more from our runs than from a program that only spins. In the one run in which we tried that, it took 39%.
 - That the leader's stars were what fed the overload, since its bytes rose with it. They came after the disk had stopped, and cost a witness about as much as a second relay does.

@@ -372,7 +372,7 @@ An earlier reader of `7ab1b83..abb7588` found no path that releases a piece earl
 | A plain sync could keep a replica's only processor | mended for every slow sync but the first |
 | A witness that is busy in the background gets its processor back 20 ms after its sync | accepted |
 
-After this review, the authors played [the old code and the new side by side](where-the-time-goes.md#on-a-starved-machine), and [simulated the rule on late pieces](spreading-a-batch.md#a-late-piece-gives-up-a-lull).
+After this review, the authors played [the old code and the new side by side](the-fourth-results.md#on-a-starved-machine), and [simulated the rule on late pieces](spreading-a-batch.md#a-late-piece-gives-up-a-lull).
 
 ## The sixth review
 

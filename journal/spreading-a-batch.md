@@ -123,7 +123,7 @@ whose pieces are mostly late could keep only one lull in 7 to 22. Simulated, wit
 | 620 | 5,153 / never | 3,901 / 6,676 | 33 and 30 | not within 22 s |
 
 **That is a small gain, and no cure.** When the ticks alone need nearly all that there is, nothing that the batch gives up is enough. With processes we could not
-measure it: the three runs that we made had 39, 31 and 23% stolen, and nothing in common. [`bursts` has failed since](where-the-time-goes.md), on a host as busy as that.
+measure it: the three runs that we made had 39, 31 and 23% stolen, and nothing in common. [`bursts` has failed since](the-fourth-results.md#on-a-starved-machine), on a host as busy as that.
 
 In the worst seconds the disk again stood idle behind its throttle, with up to 2,000 threads waiting. The batches' files are still written the plain way, so we suspect that their writers held the turns.
 ([They did](a-sync-that-nobody-waits-for.md).)
@@ -138,8 +138,7 @@ burst again with a newer backlog joined to it. Each had been offered to 900 witn
 - **The scouts' delay did not show the strain.** It read 74 ms while ticks took 2.4 s, and the allowance grew. In the middle of a slow round, the scouts that have answered are the quick ones.
 
 For the third we first counted the overdue scouts too. A reviewer showed that a few dead ones could then cut the pace for seven seconds, and a later trace still read 16 to 47 ms while ticks took 0.7 to 2.2 s:
-scouts are asked before the round has made anyone busy. So that is gone again, and the pace follows what it is there to protect, the length of the latest rounds. It also falls smoothly now,
-from a delay of 44 ms, where it had a step at 120. The same reviewer found that an old batch's repeated offers to the dead kept a new one at its seeds; they now give way.
+scouts are asked before the round has made anyone busy. So that is gone again, and the pace follows what it is there to protect, the length of the latest rounds. The same reviewer found that an old batch's repeated offers to the dead kept a new one at its seeds; they now give way.
 
 Simulated, with batches of 961 and 410 kB and dying relays, once each. Waits are p50 / worst in ms, and batches are in seconds:
 
@@ -151,6 +150,9 @@ Simulated, with batches of 961 and 410 kB and dying relays, once each. Waits are
 | 520 | 2,199 / 4,380 | 25 | never, never | 2,064 / 4,042 | 3 | 57.7, never | 2,324 / 4,065 | 9 | 57.9, never |
 
 So one pace is a clear gain. Between its two signals the simulator does not decide, and we chose by the traces.
+
+In the last columns the pace also fell smoothly from a delay of 44 ms, instead of with a step at 120. The simulator showed no price for that, and processes did. In full runs of `bursts` with 1 to 2% stolen, the batches took
+4.3, 10.3 and 6.4 s with it and 3.4, 9.4 and 6.4 without, and p99 was 558 and 464 ms. That is one run each, but nothing spoke for it, and the step is back.
 
 We also tried giving a large change its head start only when no other batch is under way, so that none is spread twice. It was as often slower as quicker (the second batch took 10.5, 25.6 and
 35.2 s against 7.4, 23.8 and 38.2, at 440, 460 and 480 witnesses), and we took it out.
@@ -164,7 +166,7 @@ With processes we could not compare them, because the host's share changed from 
 | 22 | each batch its own, and plain syncs | 2% | 803 / 1,726 | 0 | 15.3 |
 | 22 | one, by overdue scouts | 21% | 1,669 / 38,403 | 22 | 41.4 |
 | 22 | the same, falling smoothly | 6% | 878 / 2,157 | 0 | 22.0 |
-| 22 | one, by the rounds | 17% | 1,340 / 9,870 | 17 | 40.5 |
+| 22 | one, by the rounds, falling smoothly | 17% | 1,340 / 9,870 | 17 | 40.5 |
 
 The two that collapsed were late **before their first batch, and that is the limit which is left.** At 50 changes a second a witness needs about 6 ms a statement, against 3.4 in `steady`: 1.1 more to apply
 the changes and 0.4 to collect the garbage are the largest parts. None of it can be shed, since a change must ride in the next proposal. A machine with less than that for each witness falls behind.

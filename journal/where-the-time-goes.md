@@ -1,25 +1,63 @@
 # Where the time goes
 
-The state of the main job at `934cc4c`; the product's code has not changed since. [The third results](the-third-results.md), [the second](the-second-results.md),
+The state of the main job at `490df28`. [The fourth results](the-fourth-results.md), [the third](the-third-results.md), [the second](the-second-results.md),
 [the first](the-first-results.md) and [the baseline](baseline.md) show where we came from.
 
-**This code has no set of three runs.** While it was being measured, the host of our virtual machine went from taking 3 to 5% of the processors to taking 15 to 47%,
-and did not go back. The last full set is in the third results. Every full run since is here, and none was repeated for a better result.
+The lab ran on 32 virtual cores with the real root zone and `cities.csv`. Before most runs we waited up to 45 s for a probe to show a quiet host, which did not always stay so. In brackets is the share of the
+processors' time that it took. Every full run of this code is here, and none was repeated for a better result.
 
-## While the host took 3 to 5%
+## Waits
 
-`steady`, before and after [the sync was changed](the-queue-before-an-idle-disk.md) and [the leader's wakings were cut](a-clock-that-go-does-not-know-of.md).
-Waits are p50 / p99 / worst in ms, and the aims are 283 and 354. CPU is in ms a statement, and the aims are 60 and 4.
+As p50 / p99 / worst, in ms. **No run had a late tick, a violation or a crash.** Those in italics are of `eb0a4a1`, which differs only in the pace of batches, and these scenarios have no bursts.
 
-| code | length, s | stolen | wait | ticks over 354 ms | the leader | a witness |
-| --- | --- | --- | --- | --- | --- | --- |
-| `e0e7960`, printing its rounds | 150 | 5% | 271 / 489 / 531 | 29 | 79 | 4.0 |
-| `abb7588`, printing its rounds | 100 | 3% | 264 / 331 / 337 | 0 | 57 | 3.5 |
-| `abb7588`, with a trial of scheduling | 125 | 3% | 264 / 325 / 327 | 0 | 58 | 3.5 |
-| `64c29b2` | 300 | 4% | 262 / **376** / 494 | 6 | 53 | 3.4 |
+| scenario | floor | | | |
+| --- | --- | --- | --- | --- |
+| `steady` | 177 | 292 / 427 / 509 (4%) | 284 / 483 / 546 (4%) |  |
+| `five-relays` | 171 | 296 / 404 / 420 (5%) | 282 / 365 / 371 (2%) |  |
+| `quarter` | 263 | 369 / 664 / 676 (2%) | *374 / 729 / 752 (1%)* |  |
+| `liars` | 272 | 394 / 699 / 748 (2%) | *388 / 684 / 780 (1%)* |  |
+| `failover` | 231 | 338 / 921 / 1,013 (2%) | *334 / 900 / 1,005 (0%)* |  |
+| `bursts` | 171 | 303 / 464 / 470 (1%) | 271 / 383 / 448 (0%) |  |
+| `ten-hertz` | 171 | 299 / 392 / 596 (1%) |  |  |
+| `amnesia` | 237 | 337 / 817 / 983 (9%) | *321 / 572 / 730 (1%)* |  |
+| `outage` | 154 | 284 / 364 / 364 (1%) | *284 / 559 / 559 (0%)* |  |
+| `lying-authority` | 161 | 283 / 598 / 598 (2%) | *272 / 502 / 502 (2%)* |  |
 
-The last is the only full run, and **it missed p99 by 22 ms**. It met the other aims, with 6.2 KiB and 9.9 MiB a witness, and 456 KiB for the leader. It lacks only the last
-commit, which acts on batches, and `steady` has none. Three runs of a minute on the way, with 4 to 5% stolen, had worst ticks of 370, 381 and 415 ms, and leaders of 61 to 64.
+The worst run counts:
+
+| scenario | aim | runs | |
+| --- | --- | --- | --- |
+| `steady` | p50 ≤ 283, p99 ≤ 354 | 2 | **missed: p50 by 9, and p99 by 129** |
+| `five-relays` | p50 ≤ 274, p99 ≤ 342 | 2 | **missed: p50 by 22, and p99 by 62** |
+| `quarter` | p50 ≤ 421, worst ≤ 1,000 | 2 | met |
+| `liars` | p99 ≤ 1,200 | 2 | met |
+| `failover` | worst ≤ 2,000 | 2 | met |
+| `bursts` | p99 ≤ 513 | 2 | met |
+| `ten-hertz` | p99 ≤ 513 | 1 | met |
+| `amnesia` | p99 ≤ 711 | 2 | **missed: p99 by 106** |
+
+The batch that rewrites nearly the whole zone took 9.4, 8.4 s, and the aim is 10.
+
+| a statement in `steady` | aim | each run |
+| --- | --- | --- |
+| a witness's CPU, ms | 4 | 4.4, 4.1 |
+| what it sends, KiB | 16 | 6.2, 6.2 |
+| its memory, MiB | 12 | 10.0, 9.9 |
+| the leader's CPU, ms | 60 | 85, 70 |
+| what it sends, KiB | 1,024 | 616, 481 |
+
+## Old and new in turn
+
+`steady` for 40 s, three times each, in six minutes in which the host took nothing:
+
+| | p50 | worst | a witness, ms | the leader, ms |
+| --- | --- | --- | --- | --- |
+| `934cc4c` | 261, 260, 269 | 322, 303, 322 | 3.4, 3.2, 3.4 | 61, 55, 62 |
+| `490df28` | 263, 260, 264 | 321, 324, 314 | 3.3, 3.3, 3.4 | 57, 55, 57 |
+
+The two are alike, and the new code met every aim of `steady` in all three. But these are short runs, and do not replace the full ones.
+
+## What is missed, and why
 
 Of an ordinary statement's 260 ms, with a floor of 177:
 
@@ -31,58 +69,39 @@ Of an ordinary statement's 260 ms, with a floor of 177:
 | Raft commits the certificate while three witnesses store it | 18 |
 | the client fetches and verifies | about 5 |
 
-A slow one has lost its time in that queue, in one of two ways. In seven of the ten slowest of a traced run, the median witness waited 20 to 55 ms for its sync: the kernel ends all syncs on
-one core, which a round nearly fills. In the others, a tenth of the witnesses got the proposal 28 to 54 ms late.
+The aims leave 20 ms at the median, and all that varies is that queue: [a slow tick](the-fourth-results.md#while-the-host-took-3-to-5) has waited for a core, or for the one core that ends all syncs. The same program
+needed 3.3 ms a witness in the short runs and over 4 in full runs with 4% stolen. So the stolen share understates what the host costs; we think that its other guests also share our cores' caches and hardware threads, and cannot see that from inside.
+`five-relays` missed its aims even with 1 to 2% stolen, where `e0e7960` once met them. We did not play the two in turn there, so **that it is the host is an inference** from `steady`.
 
 ## On a starved machine
 
-The other full runs, in the order in which they were made. **Most of them failed.**
+The other full runs since the fourth results, all with the new syncs:
 
-| scenario | code | stolen | wait | late ticks | |
+| scenario | code | stolen | wait | late ticks | batches, s |
 | --- | --- | --- | --- | --- | --- |
-| `bursts` | `64c29b2` | 5% | 288 / 2,867 / 3,019 | 1 | batches of 4, 14 and 7 s. This led to [the last commit](spreading-a-batch.md#a-late-piece-gives-up-a-lull) |
-| `ten-hertz` | `64c29b2` | 15% | 300 / 940 / 1,347 | 0 | |
-| `bursts` | `934cc4c` | 16% | 497 / never / never | 36 | the third batch was not out at the end, so changes were overdue |
-| `steady` | `934cc4c` | 35% | 530 / 1,376 / 1,755 | 0 | the leader took 168 ms, and a witness 6.1 |
-| seven more | `934cc4c` | 29 to 40% | medians of 504 and up | 0 to 86 | [the fifth review](independent-review.md#the-fifth-review): six failed, and `bursts` collapsed |
-| `bursts` | `934cc4c` | 15% | 538 / 5,168 / 5,411 | 2 | batches of 6, 17 and 14 s |
-| `amnesia` | `934cc4c` | 24% | 410 / 9,215 / 9,678 | 52 | late from 59 s to 112 s, which began soon after 300 disks were rolled back |
-| `quarter` | `934cc4c` | 16% | 474 / 2,481 / 2,609 | 0 | |
-| `five-relays` | `934cc4c` | 19% | 330 / 1,091 / 1,324 | 0 | |
-| `ten-hertz` | `934cc4c` | 47% | 1,752 / 3,040 / 3,159 | 11 | |
+| `bursts` | `524d031` | 24% | 708 / 3,705 / 4,692 | **5** | 9.7, 24.6, 19.5 |
+| `steady` | `524d031` | 23% | 400 / 667 / 969 | 0 | |
+| `steady` | `eb0a4a1` | 15% | 329 / 586 / 666 | 0 | |
+| `bursts` | `eb0a4a1` | 10% | 356 / 1,327 / 2,100 | 0 | 14.4, 10.3, 7.4 |
+| `bursts` | `eb0a4a1` | 2% | 315 / 558 / 568 | 0 | 4.3, 10.3, 6.4 |
+| `five-relays` | `eb0a4a1` | 1% | 278 / 380 / 427 | 0 | |
 
-The last five were begun when the host seemed to be calming down, and it did not. Two more were broken off because of the run before. No run gave a false certificate,
-lookup or signature. `amnesia` stayed late for almost a minute, with ticks of under 400 ms before and after, and we did not find out why. **A fault in the new code is not ruled out there.**
-
-Is that the machine, or the new code? We played the old code and the new side by side, so that each had the same host in each second. They had 200 witnesses each, and two
-scenarios ran at a time. Even so the host took 37 to 42%, and a witness needed twice its usual CPU. Neither had a late tick or a violation.
-
-| | `e0e7960` | `934cc4c` | the leader's CPU, old and new |
-| --- | --- | --- | --- |
-| `amnesia` | 481 / 2,067 / 2,878 | 477 / 2,048 / 2,897 | 116, 107 |
-| `bursts` | 571 / 2,601 / 2,869 | 567 / 2,041 / 2,786 | 284, 247 |
-| `quarter` | 545 / 1,545 / 1,590 | 537 / 1,557 / 1,589 | 127, 117 |
-| `liars` | 530 / 1,715 / 2,277 | 552 / 1,533 / 2,235 | 158, 147 |
-
-So it is the machine, at that size. The large batch took 6.4 s with the old code and 8.1 with the new, which may be the price of the lulls that late witnesses give up.
-With 2,000 witnesses we have only [two shortened pairs of `bursts`](spreading-a-batch.md#a-late-piece-gives-up-a-lull), in which the new sync did no worse.
-
-But starvation shows faults of ours too, and they are open. Slow rounds still make the leader go around its relays, which is more work for everyone: it sent 6 MiB a statement
-in `amnesia`, and 34 in `bursts`. And in the collapse, nodes that were behind said 404 for a certificate that a client already had.
+Before [those syncs](a-sync-that-nobody-waits-for.md) and [one pace for all batches](spreading-a-batch.md#one-pace-for-all-batches), `bursts` had late ticks at 5, 8, 15 and 16% stolen. It still had at 24%, and
+shortened runs on 22 cores collapsed at 17 and 21%: the busy zone's own changes then need more than the machine has. We changed the pace after the run at 24%, and have had no such host since to try it on at full size.
 
 ## Not measured on this code
 
 A client [verifies in 1.3 ms](what-a-certificate-costs-to-check.md); [memory and start-up are flat](a-ledger-that-opens-in-constant-time.md#the-same-for-whole-processes) over
 100,000 statements, but for 2 MiB on a replica; and a statement's cost [follows its changes and not the zone](the-first-results.md#what-is-missed-and-why). Those, [the rivals](rival-trees.md),
-[growth](../docs/growth/README.md) and [the comparison with the baseline](the-third-results.md#against-the-baseline) are of earlier code.
+[growth](../docs/growth/README.md) and [the comparison with the baseline](the-third-results.md#against-the-baseline) are of earlier code. No real power cut has been tried since the syncs became asynchronous.
 
 Promise 5 also still breaks outside the public scenarios: with [every replica slowed to the limit](replicas-on-long-and-lossy-paths.md#what-is-still-late),
 and in [three cases of thin links or sudden slowness](loss-is-not-slowness.md#what-is-still-late).
 
 ## What to try next
 
-1. Play three runs of each scenario on a quiet host, `amnesia` and `bursts` first. Until then, that the new code meets the aims that the old one met is an inference.
-2. Keep the leader from going around its relays when its scouts are silent too. `simulate --cores 1 --witnesses 560` has late ticks in `bursts`, in half a minute and on any host.
-3. Write a batch's file around the page cache as well, and cut the power of real machines under the new sync.
+1. Three full runs of each scenario on a machine that shares its processors with nobody.
+2. Make a busy zone cheaper for a witness. A change that rides in a proposal costs about four times what it does in a batch.
+3. Keep liars from taking all of a batch's repeated offers ([finding 18](independent-review.md#the-sixth-review)).
 4. Appoint a stand-in during a preview, for the tick after relays have died.
 5. Pace the changes that witnesses fetch from the leader, as its asks are paced.
