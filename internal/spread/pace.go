@@ -14,8 +14,8 @@ const (
 	strainedAtOnce = 320
 	strainedAbove  = 120 * time.Millisecond
 
-	// Work that has been handed out shows in the delay only seconds later. So the number
-	// grows by no more than half in this time.
+	// Work that has been handed out shows in the delay only seconds later. So once the strain
+	// has passed, the number grows by no more than half in this time.
 	easesEvery = 900 * time.Millisecond
 )
 
