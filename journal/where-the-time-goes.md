@@ -12,13 +12,13 @@ As p50 / p99 / worst, in ms. **No run had a late tick, a violation or a crash.**
 
 | scenario | floor | | | |
 | --- | --- | --- | --- | --- |
-| `steady` | 177 | 292 / 427 / 509 (4%) | 284 / 483 / 546 (4%) |  |
-| `five-relays` | 171 | 296 / 404 / 420 (5%) | 282 / 365 / 371 (2%) |  |
+| `steady` | 177 | 292 / 427 / 509 (4%) | 284 / 483 / 546 (4%) | 279 / 371 / 415 (2%) |
+| `five-relays` | 171 | 296 / 404 / 420 (5%) | 282 / 365 / 371 (2%) | 278 / 337 / 343 (1%) |
 | `quarter` | 263 | 369 / 664 / 676 (2%) | *374 / 729 / 752 (1%)* |  |
 | `liars` | 272 | 394 / 699 / 748 (2%) | *388 / 684 / 780 (1%)* |  |
 | `failover` | 231 | 338 / 921 / 1,013 (2%) | *334 / 900 / 1,005 (0%)* |  |
-| `bursts` | 171 | 303 / 464 / 470 (1%) | 271 / 383 / 448 (0%) |  |
-| `ten-hertz` | 171 | 299 / 392 / 596 (1%) |  |  |
+| `bursts` | 171 | 303 / 464 / 470 (1%) | 271 / 383 / 448 (0%) | 316 / 717 / 754 (1%) |
+| `ten-hertz` | 171 | 299 / 392 / 596 (1%) | 265 / 400 / 639 (3%) | 265 / 385 / 617 (1%) |
 | `amnesia` | 237 | 337 / 817 / 983 (9%) | *321 / 572 / 730 (1%)* |  |
 | `outage` | 154 | 284 / 364 / 364 (1%) | *284 / 559 / 559 (0%)* |  |
 | `lying-authority` | 161 | 283 / 598 / 598 (2%) | *272 / 502 / 502 (2%)* |  |
@@ -27,24 +27,24 @@ The worst run counts:
 
 | scenario | aim | runs | |
 | --- | --- | --- | --- |
-| `steady` | p50 ≤ 283, p99 ≤ 354 | 2 | **missed: p50 by 9, and p99 by 129** |
-| `five-relays` | p50 ≤ 274, p99 ≤ 342 | 2 | **missed: p50 by 22, and p99 by 62** |
+| `steady` | p50 ≤ 283, p99 ≤ 354 | 3 | **missed: p50 by 9, and p99 by 129** |
+| `five-relays` | p50 ≤ 274, p99 ≤ 342 | 3 | **missed: p50 by 22, and p99 by 62** |
 | `quarter` | p50 ≤ 421, worst ≤ 1,000 | 2 | met |
 | `liars` | p99 ≤ 1,200 | 2 | met |
 | `failover` | worst ≤ 2,000 | 2 | met |
-| `bursts` | p99 ≤ 513 | 2 | met |
-| `ten-hertz` | p99 ≤ 513 | 1 | met |
+| `bursts` | p99 ≤ 513 | 3 | **missed: p99 by 204** |
+| `ten-hertz` | p99 ≤ 513 | 3 | met |
 | `amnesia` | p99 ≤ 711 | 2 | **missed: p99 by 106** |
 
-The batch that rewrites nearly the whole zone took 9.4, 8.4 s, and the aim is 10.
+The batch that rewrites nearly the whole zone took 9.4, 8.4, 9.3 s, and the aim is 10.
 
 | a statement in `steady` | aim | each run |
 | --- | --- | --- |
-| a witness's CPU, ms | 4 | 4.4, 4.1 |
-| what it sends, KiB | 16 | 6.2, 6.2 |
-| its memory, MiB | 12 | 10.0, 9.9 |
-| the leader's CPU, ms | 60 | 85, 70 |
-| what it sends, KiB | 1,024 | 616, 481 |
+| a witness's CPU, ms | 4 | 4.4, 4.1, 4.2 |
+| what it sends, KiB | 16 | 6.2, 6.2, 6.2 |
+| its memory, MiB | 12 | 10.0, 9.9, 9.9 |
+| the leader's CPU, ms | 60 | 85, 70, 73 |
+| what it sends, KiB | 1,024 | 616, 481, 444 |
 
 ## Old and new in turn
 
