@@ -73,6 +73,9 @@ The aims leave 20 ms at the median, and all that varies is that queue: [a slow t
 needed 3.3 ms a witness in the short runs and over 4 in full runs with 4% stolen. So the stolen share understates what the host costs; we think that its other guests also share our cores' caches and hardware threads, and cannot see that from inside.
 `five-relays` missed its aims even with 1 to 2% stolen, where `e0e7960` once met them. We did not play the two in turn there, so **that it is the host is an inference** from `steady`.
 
+`bursts` missed in the five ticks of its third batch, with 1% stolen and 7.4 ms a witness, against 6.0 in its best run. That run was not traced. `e0e7960` met this aim three times, so the new pace is not cleared.
+`amnesia` missed while 300 wiped witnesses caught up, with 9% stolen.
+
 ## On a starved machine
 
 The other full runs since the fourth results, all with the new syncs:
