@@ -5,12 +5,12 @@ import (
 	"flag"
 	"fmt"
 	"net/http"
+	"os"
 	"os/user"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -21,13 +21,8 @@ import (
 
 var statements = flag.Int("statements", 6, "how many statements the crowd behind nginx follows")
 
-// startNginx runs the shipped configuration before three origins, and returns its URL.
-func startNginx(t *testing.T, origins []string) string {
-	dir, address := t.TempDir(), freeAddress()
-	pairs := []string{"listen 8053", "listen " + address, "/var/lib/nginx/halden", dir + "/cache"}
-	for i, origin := range origins {
-		pairs = append(pairs, fmt.Sprintf("192.0.2.%d:8080", i+1), strings.TrimPrefix(origin, "http://"))
-	}
+// runNginx runs an nginx whose folder is dir, and waits until it listens at address.
+func runNginx(t *testing.T, dir, address, servers string) {
 	var paths string
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		paths += fmt.Sprintf("%s_temp_path %s/%[1]s;\n", kind, dir)
@@ -39,9 +34,40 @@ func startNginx(t *testing.T, origins []string) string {
 		worker_processes 2;
 		worker_rlimit_nofile 16384;
 		events { worker_connections 16384; }
-		http { %s %s }`, must(user.Current()).Username, dir, paths, adapt(t, "nginx/halden.conf", pairs...))))
+		http { %s %s }`, must(user.Current()).Username, dir, paths, servers)))
 	awaitPort(t, address)
+}
+
+// startNginx runs the shipped configuration before three origins, and returns its URL.
+func startNginx(t *testing.T, origins []string) string {
+	dir, address := t.TempDir(), freeAddress()
+	pairs := []string{"listen 8053", "listen " + address, "/var/lib/nginx/halden", dir + "/cache"}
+	for i, origin := range origins {
+		pairs = append(pairs, fmt.Sprintf("192.0.2.%d:8080", i+1), strings.TrimPrefix(origin, "http://"))
+	}
+	runNginx(t, dir, address, adapt(t, "nginx/halden.conf", pairs...))
 	return "http://" + address
+}
+
+// startCounter passes requests on to origins. It returns a URL for each, and a
+// function that lists the paths of the requests that have arrived, answered or not.
+// It is a process of its own: inside the crowd's it would wait its turn among 5,000
+// followers, and the cache would take the origin for dead.
+func startCounter(t *testing.T, origins []string) (urls []string, arrived func() []string) {
+	dir := t.TempDir()
+	address, servers := "", "log_format path $request_uri; access_log off;"
+	for _, origin := range origins {
+		address = freeAddress()
+		urls = append(urls, "http://"+address)
+		servers += fmt.Sprintf(`
+			server {
+				listen %s;
+				location / { mirror /arrived; proxy_pass %s; }
+				location = /arrived { internal; log_subrequest on; access_log %s/arrived path; return 204; }
+			}`, address, origin, dir)
+	}
+	runNginx(t, dir, address, servers)
+	return urls, func() []string { return strings.Fields(string(must(os.ReadFile(dir + "/arrived")))) }
 }
 
 func TestACrowdBehindNginx(t *testing.T) {
@@ -52,14 +78,10 @@ func TestACrowdBehindNginx(t *testing.T) {
 		t.Skipf("this needs 16,384 open files, and the limit is %d", files.Max)
 	}
 	n := startNetwork(t)
-	var requests atomic.Int64
-	var origins []string
-	for _, replica := range n.urls("authority") {
-		origins = append(origins, startProxy(t, replica, &requests, nil))
-	}
+	origins, arrived := startCounter(t, n.urls("authority"))
 	cache, roster := startNginx(t, origins), must(config.ReadRoster(n.roster()))
 	for _, path := range []string{"/status", "/changes", "/tree", "/handover/roster", "/head?x"} {
-		if response := must(http.Get(cache + path)); response.Body.Close() != nil || requests.Load() != 0 {
+		if response := must(http.Get(cache + path)); response.Body.Close() != nil || len(arrived()) != 0 {
 			t.Errorf("%s reached the origin", path)
 		}
 	}
@@ -98,23 +120,41 @@ func TestACrowdBehindNginx(t *testing.T) {
 	if want := clients * followersEach * *statements; len(ages) != want {
 		t.Fatalf("the followers got %d statements of %d", len(ages), want)
 	}
-	// On a slow machine the crowd falls behind, and the log goes on meanwhile.
-	published := must(direct.Head(ctx)).Number - first + 1
 	slices.Sort(ages)
-	t.Logf("%d requests at the origin for %d statements; from stamp to follower: median %v, p99 %v, worst %v",
-		requests.Load(), published, ages[len(ages)/2], ages[len(ages)*99/100], ages[len(ages)-1])
-	if requests.Load() > allowed*int64(published) {
-		t.Errorf("that is over %d a statement", allowed)
+	t.Logf("from stamp to follower: median %v, p99 %v, worst %v", ages[len(ages)/2], ages[len(ages)*99/100], ages[len(ages)-1])
+	// On a slow machine the crowd falls behind, and the log goes on meanwhile.
+	checkCost := func(when string, head uint64) {
+		requests, published := arrived(), int(head-first+1)
+		t.Logf("%s: %d requests at the origin for %d statements", when, len(requests), published)
+		if len(requests) < *statements || len(requests) > allowed*published {
+			t.Errorf("want %d at least, and at most %d a statement: %q", *statements, allowed, requests[:min(len(requests), 300)])
+		}
 	}
+	checkCost("following", must(direct.Head(ctx)).Number)
 
-	// In an outage the origin says "not yet", which expires while all are asking.
 	for _, node := range n.nodes {
 		if node.Role == "witness" {
 			syscall.Kill(node.Pid, syscall.SIGKILL)
 		}
 	}
-	requests.Store(0)
-	began := time.Now()
+	// What the crowd has yet to fetch is a cost of those statements, not of the outage.
+	catchUp, stop := context.WithTimeout(t.Context(), patience)
+	defer stop()
+	head := must(direct.Head(catchUp)).Number
+	for _, follower := range followers {
+		crowd.Go(func() {
+			for range head - first + 1 - uint64(*statements) {
+				follower.Next(catchUp)
+			}
+		})
+	}
+	if crowd.Wait(); catchUp.Err() != nil {
+		t.Fatalf("the followers did not reach statement %d", head)
+	}
+	checkCost("caught up", head)
+
+	// In an outage the origin says "not yet", which expires while all are asking.
+	before, began := len(arrived()), time.Now()
 	outage, end := context.WithTimeout(t.Context(), 8*time.Second)
 	defer end()
 	for _, follower := range followers {
@@ -125,8 +165,9 @@ func TestACrowdBehindNginx(t *testing.T) {
 		})
 	}
 	crowd.Wait()
-	t.Logf("%d requests at the origin in %v of outage", requests.Load(), time.Since(began).Round(time.Second))
-	if float64(requests.Load()) > allowed*time.Since(began).Seconds() {
-		t.Errorf("that is over %d a second", allowed)
+	requests := arrived()[before:]
+	t.Logf("%d requests at the origin in %v of outage", len(requests), time.Since(began).Round(time.Second))
+	if float64(len(requests)) > allowed*time.Since(began).Seconds() {
+		t.Errorf("that is over %d a second: %q", allowed, requests[:min(len(requests), 300)])
 	}
 }

@@ -73,11 +73,10 @@ func ask(address string) func() string {
 
 func setAnswer(n *network, text string) { n.submit("replace *.halden. 300 TXT " + text) }
 
-// startProxy passes requests to origin, and counts them as they arrive. edit, if
-// not nil, may change the answers.
-func startProxy(t *testing.T, origin string, count *atomic.Int64, edit func(*http.Response) error) string {
+// startProxy passes requests to origin, and lets edit change the answers.
+func startProxy(t *testing.T, origin string, edit func(*http.Response) error) string {
 	server := httptest.NewServer(&httputil.ReverseProxy{
-		Rewrite:        func(r *httputil.ProxyRequest) { count.Add(1); r.SetURL(must(url.Parse(origin))) },
+		Rewrite:        func(r *httputil.ProxyRequest) { r.SetURL(must(url.Parse(origin))) },
 		ModifyResponse: edit,
 		ErrorLog:       log.New(io.Discard, "", 0),
 	})
@@ -121,7 +120,7 @@ func TestATamperingCacheGetsNothingThrough(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t)
 	var tampered atomic.Int64
-	cache := startProxy(t, n.urls("authority")[0], new(atomic.Int64), func(r *http.Response) error {
+	cache := startProxy(t, n.urls("authority")[0], func(r *http.Response) error {
 		body, err := io.ReadAll(r.Body)
 		if bytes.Contains(body, []byte("honest")) {
 			tampered.Add(1)

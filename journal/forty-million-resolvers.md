@@ -19,6 +19,25 @@ on a starved machine.
 **nginx costs up to half a second.** Those who wait for its lock look again every 500 ms, which cannot be set. From stamp to
 follower took 300 ms at the median and 526 ms at worst. A cache that wakes its waiters would not add this.
 
+## A test that measured itself
+
+Under the race detector, on a starved machine, the test failed once: 77 requests in 11 s of outage, where it allows 55. The crowd had fallen 31 statements behind,
+and two faults of the test did the rest.
+
+- It counted at a proxy **inside the crowd's process**. That waited its turn among 5,000 followers, so nginx took the origin for dead and asked again. On four cores we
+  saw 1,025 requests for one entry. The counter is now a second nginx, and on four cores no entry was asked for twice.
+- It charged **catching up** to the outage, which is allowed so much a second, and not to the statements. Now the crowd catches up first, that is held to the same 5 a statement, and then the outage is counted.
+
+The limits and the crowd are as they were. Catching up had not been measured by itself before:
+
+| cores, with the race detector | median lag | requests while following | with catching up | in the outage |
+| --- | --- | --- | --- | --- |
+| 20 | 7.6 s | 13 for 13 statements | 26 | 9 |
+| 8 | 7.9 s | 28 for 16 | 47 | 8 |
+
+So a scattered crowd does cost more. Followers at different numbers, who heard different heads, ask for `/entries/A/B` with every pair of those, and a cache cannot share them. Runs that
+begin and end at fixed numbers would be shared. We left it: a node that has itself caught up holds certificates only at multiples of 128, and a run that began early could cross a handover.
+
 ## What one core serves
 
 `wrk -t4 -c200 -d4s` for one `/entry/N` over plain HTTP on loopback, with the server held to one core by `taskset`. Three
