@@ -43,7 +43,7 @@ type offer struct {
 // A taker is a witness that has been offered the batch.
 type taker struct {
 	contact   wire.Contact
-	lapsesAt  time.Time // zero unless it is fetching
+	lapsesAt  time.Time // of its latest offer
 	holds     bool
 	suppliers []*taker
 	supplied  int
@@ -87,7 +87,7 @@ func (s *Spread) release(o *offer, t *taker) {
 	for _, supplier := range t.suppliers {
 		supplier.supplied--
 	}
-	t.suppliers, t.lapsesAt = nil, time.Time{}
+	t.suppliers = nil
 	o.fetching = slices.DeleteFunc(o.fetching, func(other *taker) bool { return other == t })
 	for _, b := range s.batches {
 		if b.offer != nil {
@@ -107,17 +107,7 @@ func (s *Spread) wakeOffer(b *batch, now time.Time) time.Time {
 	o.stirred = o.stirred && o.live(now)
 	if o.stirred && !now.Before(o.nextAt) {
 		o.stirred, o.nextAt = false, now.Add(offerGap)
-		// Those whose offers have lapsed may be dead, and wait until all have had one.
-		for _, again := range []bool{false, true} {
-			room := s.roomFor(b, again, now)
-			for _, c := range o.witnesses {
-				t := o.takers[core.Peer(c.Name)]
-				if room > 0 && (t == nil || again && !t.holds && t.lapsesAt.IsZero()) {
-					s.offerTo(b, c, now)
-					room--
-				}
-			}
-		}
+		s.makeOffers(b, now)
 	}
 	switch {
 	case o.stirred:
@@ -126,6 +116,27 @@ func (s *Spread) wakeOffer(b *batch, now time.Time) time.Time {
 		return o.fetching[0].lapsesAt
 	}
 	return core.Never
+}
+
+// makeOffers fills the room that b has. Those whose offers have lapsed may be dead, and
+// wait until all have had one.
+func (s *Spread) makeOffers(b *batch, now time.Time) {
+	o, room := b.offer, s.roomFor(b, false, now)
+	var lapsed []*taker
+	for _, c := range o.witnesses {
+		switch t := o.takers[core.Peer(c.Name)]; {
+		case t == nil && room > 0:
+			s.offerTo(b, c, now)
+			room--
+		case t != nil && !t.holds && !now.Before(t.lapsesAt):
+			t.contact, lapsed = c, append(lapsed, t)
+		}
+	}
+	// They take turns, or a few that never confirm the batch could have every repeat.
+	slices.SortStableFunc(lapsed, func(a, b *taker) int { return a.lapsesAt.Compare(b.lapsesAt) })
+	for _, t := range lapsed[:min(len(lapsed), max(0, s.roomFor(b, true, now)))] {
+		s.offerTo(b, t.contact, now)
+	}
 }
 
 func (s *Spread) offerTo(b *batch, c wire.Contact, now time.Time) {
