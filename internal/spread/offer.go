@@ -20,6 +20,9 @@ const (
 	lapsesAfter = 3 * time.Second
 	slowestRate = 1 << 20
 	offerGap    = 25 * time.Millisecond
+
+	// A leader that has not called [Spread.Offer] for this long has stopped renewing.
+	abandonedAfter = 3 * time.Second
 )
 
 // Routes are the leader's ways to the witnesses.
@@ -34,10 +37,7 @@ type offer struct {
 	takers    map[core.Peer]*taker
 	fetching  []*taker // oldest first
 	holders   []*taker
-
-	renewed time.Time // see [Spread.Offer]
-	stirred bool      // there may be room for more
-	nextAt  time.Time
+	renewed   time.Time // see [Spread.Offer]
 }
 
 // A taker is a witness that has been offered the batch.
@@ -61,11 +61,11 @@ func (s *Spread) Offer(d cosign.Digest, routes Routes) {
 		b.offer = &offer{takers: map[core.Peer]*taker{}}
 	}
 	s.pace.adjust(routes, s.env.Clock.Now())
-	b.offer.witnesses, b.offer.stirred = routes.Witnesses, true
-	b.offer.renewed = s.env.Clock.Now()
+	b.offer.witnesses, b.offer.renewed = routes.Witnesses, s.env.Clock.Now()
+	s.stirred = true
 }
 
-func (o *offer) live(now time.Time) bool { return o != nil && now.Sub(o.renewed) < lapsesAfter }
+func (o *offer) live(now time.Time) bool { return o != nil && now.Sub(o.renewed) < abandonedAfter }
 
 // Holders counts the witnesses that have said that they hold the offered batch d.
 func (s *Spread) Holders(d cosign.Digest) int {
@@ -89,31 +89,51 @@ func (s *Spread) release(o *offer, t *taker) {
 	}
 	t.suppliers = nil
 	o.fetching = slices.DeleteFunc(o.fetching, func(other *taker) bool { return other == t })
+	s.stirred = true
+}
+
+// wakeOffers ends the offers that have lapsed, and then makes new ones, since the room
+// that one batch leaves may go to another.
+func (s *Spread) wakeOffers(now time.Time) time.Time {
+	for b := range s.spreading {
+		for o := b.offer; len(o.fetching) > 0 && !now.Before(o.fetching[0].lapsesAt); {
+			s.release(o, o.fetching[0])
+		}
+	}
+	next := s.offerInLull(now)
+	for b := range s.spreading {
+		if o := b.offer; len(o.fetching) > 0 {
+			next = core.Earliest(next, o.fetching[0].lapsesAt)
+		}
+	}
+	return next
+}
+
+// spreading yields the batches that have an offer, oldest first.
+func (s *Spread) spreading(yield func(*batch) bool) {
 	for _, b := range s.batches {
-		if b.offer != nil {
-			b.offer.stirred = true
+		if b.offer != nil && !yield(b) {
+			return
 		}
 	}
 }
 
-func (s *Spread) wakeOffer(b *batch, now time.Time) time.Time {
-	o := b.offer
-	for len(o.fetching) > 0 && !now.Before(o.fetching[0].lapsesAt) {
-		s.release(o, o.fetching[0])
+// offerInLull makes offers if there may be room, or returns when to try again.
+func (s *Spread) offerInLull(now time.Time) time.Time {
+	if !s.stirred {
+		return core.Never
 	}
 	if wait := s.busyFor(); wait > 0 {
-		o.nextAt = now.Add(min(wait, offerGap))
+		s.offerAt = now.Add(min(wait, offerGap))
 	}
-	o.stirred = o.stirred && o.live(now)
-	if o.stirred && !now.Before(o.nextAt) {
-		o.stirred, o.nextAt = false, now.Add(offerGap)
-		s.makeOffers(b, now)
+	if now.Before(s.offerAt) {
+		return s.offerAt
 	}
-	switch {
-	case o.stirred:
-		return o.nextAt
-	case len(o.fetching) > 0:
-		return o.fetching[0].lapsesAt
+	s.stirred, s.offerAt = false, now.Add(offerGap)
+	for _, b := range s.batches {
+		if b.offer.live(now) {
+			s.makeOffers(b, now)
+		}
 	}
 	return core.Never
 }

@@ -3,7 +3,9 @@ package spread
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/wire"
 )
@@ -29,4 +31,14 @@ func TestWitnessesThatNeverConfirmCannotTakeAllTheRepeats(t *testing.T) {
 		}
 	}
 	t.Errorf("only %d hold the batch", n.nodes[leader].Holders(n.digest))
+}
+
+func TestRoomThatALaterBatchLeavesIsUsedAtOnce(t *testing.T) {
+	n := newNetwork(0, Config{})
+	offerToTheSilent(n, []cosign.Digest{n.nodes[leader].Put([]byte("another"))}, 0)
+	offerToTheSilent(n, []cosign.Digest{n.digest}, 0)
+	n.Run(lapsesAfter - 2*time.Second + offerGap) // the later one's offers have just lapsed
+	if offered := len(n.nodes[leader].find(n.digest).offer.takers); offered != firstWave {
+		t.Errorf("the older batch was offered to %d witnesses", offered)
+	}
 }

@@ -29,7 +29,7 @@ type pace struct {
 func (p *pace) adjust(routes Routes, now time.Time) {
 	most := max(smallNetwork, len(routes.Witnesses)*atOncePercent/100)
 	switch since := now.Sub(p.setAt); {
-	case since > lapsesAfter && routes.Delay <= 2*strainedAbove:
+	case since > abandonedAfter && routes.Delay <= 2*strainedAbove:
 		p.atOnce = most // one slow round is no reason for a slow start, which costs seconds
 	case routes.Delay > strainedAbove:
 		p.atOnce = seeds + int(strainedAtOnce*strainedAbove/routes.Delay)
@@ -55,10 +55,8 @@ func (s *Spread) roomFor(b *batch, again bool, now time.Time) int {
 
 // fetching counts the offers that are open, of every batch.
 func (s *Spread) fetching() (n int) {
-	for _, b := range s.batches {
-		if b.offer != nil {
-			n += len(b.offer.fetching)
-		}
+	for b := range s.spreading {
+		n += len(b.offer.fetching)
 	}
 	return n
 }

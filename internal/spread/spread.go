@@ -48,7 +48,10 @@ type Spread struct {
 	config  Config
 	batches []*batch
 	server  server
+
 	pace    pace
+	stirred bool      // there may be room for more offers
+	offerAt time.Time // but none are made before this
 }
 
 // New returns a Spread that holds nothing.
@@ -177,9 +180,6 @@ func (s *Spread) Wake() time.Time {
 		if b.toConfirm {
 			next = core.Earliest(next, s.confirmInLull(b, now))
 		}
-		if b.offer != nil {
-			next = core.Earliest(next, s.wakeOffer(b, now))
-		}
 	}
-	return next
+	return core.Earliest(next, s.wakeOffers(now))
 }
