@@ -85,3 +85,33 @@ func TestAnOfferThatIsNotRenewedEnds(t *testing.T) {
 		t.Errorf("%d offers are open, of %d", s.fetching(), len(s.find(n.digest).offer.takers))
 	}
 }
+
+func TestThePaceGrowsByNoMoreThanHalfAtATime(t *testing.T) {
+	var p pace
+	routes, now := Routes{Witnesses: make([]wire.Contact, crowd), Delay: time.Second}, time.Unix(0, 0)
+	p.adjust(routes, now)
+	routes.Delay = 0
+	for range 12 {
+		before := p.atOnce
+		for range 3 { // each of several batches renews its offer
+			now = now.Add(easesEvery / 3)
+			p.adjust(routes, now)
+		}
+		if p.atOnce > min(before*3/2, firstWave) {
+			t.Fatalf("it grew from %d to %d", before, p.atOnce)
+		}
+	}
+	if p.atOnce != firstWave {
+		t.Errorf("it grew only to %d", p.atOnce)
+	}
+}
+
+func TestAnOlderBatchKeepsSomeRepeats(t *testing.T) {
+	n := newNetwork(0, Config{})
+	calm := make([]time.Duration, 14) // long enough for all to have been offered the first
+	offerToTheSilent(n, []cosign.Digest{n.digest}, calm...)
+	offerToTheSilent(n, []cosign.Digest{n.digest, n.nodes[leader].Put([]byte("another"))}, calm[:5]...)
+	if o := n.nodes[leader].find(n.digest).offer; len(o.takers) != crowd || len(o.fetching) != seeds {
+		t.Errorf("of %d that were offered the older batch, %d have a repeat", len(o.takers), len(o.fetching))
+	}
+}

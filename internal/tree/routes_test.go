@@ -54,3 +54,25 @@ func TestLongRoundsSlowABatchWhateverTheScoutsSay(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowScoutsSlowABatchWhateverTheRoundsSay(t *testing.T) {
+	const slow = 500 * time.Millisecond
+	root := newTree(t).root
+	root.rounds, root.strain = nil, nil
+	answer := func(scouts int, delay time.Duration) time.Duration {
+		for range scouts {
+			root.strain = append(root.strain, &scout{delay: delay})
+		}
+		return root.Routes().Delay
+	}
+	answer(scoutSamples, 0)
+	if delay := answer(scoutsEach/2-1, slow); delay != 0 {
+		t.Errorf("a minority of one round's scouts made the delay %v", delay)
+	}
+	if delay := answer(1, slow); delay != slow {
+		t.Errorf("half of them made it %v", delay)
+	}
+	if delay := answer(scoutsEach, 0); delay != 0 {
+		t.Errorf("a round later it is still %v", delay)
+	}
+}
