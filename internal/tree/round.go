@@ -172,7 +172,7 @@ func (r *Root) wakeRounds() time.Time {
 		r.finish(o)
 		now := r.env.Clock.Now()
 		if !now.Before(o.wakeAt) {
-			o.wakeAt = r.watch(o, now)
+			r.watch(o, now)
 			r.finish(o)
 		}
 	}

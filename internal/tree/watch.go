@@ -27,9 +27,11 @@ func (l *look) due(at time.Time) bool {
 	return true
 }
 
-// watch does what is due in a round, and returns when to look again.
-func (r *Root) watch(o *round, now time.Time) time.Time {
+// watch does what is due in a round, and sets when to look again. That is at once if
+// what it does may have moved a deadline that it has passed over.
+func (r *Root) watch(o *round, now time.Time) {
 	l := &look{now: now, next: core.Never}
+	o.wakeAt = core.Never
 	o.copies = r.copies(o)
 	if !o.done {
 		r.watchProgress(o, l)
@@ -38,7 +40,7 @@ func (r *Root) watch(o *round, now time.Time) time.Time {
 	for _, t := range slices.Backward(o.tallies) {
 		r.watchGroup(o, t, l)
 	}
-	return l.next
+	o.wakeAt = core.Earliest(o.wakeAt, l.next)
 }
 
 // watchProgress notices that a round which is short of its threshold is falling behind.
