@@ -24,7 +24,7 @@ func (t *tally) silent() []*witness {
 // hearAt is when a relay of t must have said that it has the proposal.
 func (o *round) hearAt(t *tally) time.Time {
 	switch {
-	case t.hearFrom == core.Never, t.carried() && !slices.ContainsFunc(t.carriers, func(c *carrier) bool { return !c.heard }):
+	case t.hearFrom == core.Never, t.carried() && len(t.silent()) == 0:
 		return core.Never
 	case t.prompted || o.hearWithin == 0:
 		return t.hearFrom.Add(o.silence + o.excuse)

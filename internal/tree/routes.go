@@ -31,22 +31,29 @@ func (r *Root) Routes() spread.Routes {
 // Rounds that began this long before the newest still show the present.
 const presentLasts = 1500 * time.Millisecond
 
-// roundsDelay is the delay that the lengths of the latest rounds imply, if a piece suffers it
-// three times. Scouts can miss it: they are asked before the round has made anyone busy, and
-// those that have answered so far are the quick ones.
+// roundsDelay is the delay that the lengths of the latest rounds imply. Scouts can miss it:
+// they are asked before the round has made anyone busy, and those that have answered so far
+// are the quick ones.
 func (r *Root) roundsDelay(now time.Time) time.Duration {
 	var late, rounds time.Duration
-	for _, o := range r.rounds {
+	for _, o := range r.presentRounds() {
 		length := o.took
 		if !o.done {
 			length = now.Sub(o.began)
 		}
-		over := length - (o.usual - o.slack)
-		if r.rounds[len(r.rounds)-1].began.Sub(o.began) <= presentLasts && (o.done || over > 0) {
+		if over := length - (o.usual - o.slack); o.done || over > 0 {
 			late, rounds = late+max(over, 0), rounds+1
 		}
 	}
-	return late / max(rounds, 1) / 3
+	return late / max(rounds, 1) / relayedWaits
+}
+
+func (r *Root) presentRounds() []*round {
+	rounds := r.rounds
+	for len(rounds) > 0 && rounds[len(rounds)-1].began.Sub(rounds[0].began) > presentLasts {
+		rounds = rounds[1:]
+	}
+	return rounds
 }
 
 // roundComesFirst is how long a round can keep offers back. One that takes longer

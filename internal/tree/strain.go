@@ -16,9 +16,11 @@ const (
 	twinsWithin = 45 * time.Millisecond
 	mostCopies  = 4
 
+	// On the way through a relay, a piece waits for a busy machine this many times.
+	relayedWaits = 3
 	// Beyond this delay, more messages would only slow the witnesses further.
 	strainedDelay = 60 * time.Millisecond
-	// Beyond this one there is no time for a relay, which suffers it three times.
+	// Beyond this one there is no time for a relay.
 	directDelay  = 250 * time.Millisecond
 	longestSlack = 1600 * time.Millisecond
 )
@@ -61,12 +63,11 @@ func (s strain) percentile(percent int, of func(*scout) time.Duration) time.Dura
 	return times[len(times)*percent/100]
 }
 
-// slack is what a deadline allows beyond the round trip. On the way through a
-// relay, a piece waits for a busy machine three times. When all are strained,
+// slack is what a deadline allows beyond the round trip. When all are strained,
 // relays, which have the most to do, are the slowest.
 func (s strain) slack() time.Duration {
 	delay := s.delay()
-	return min(max(3*delay+3*max(0, delay-strainedDelay), deadlineSlack), longestSlack)
+	return min(max(relayedWaits*(delay+max(0, delay-strainedDelay)), deadlineSlack), longestSlack)
 }
 
 // loss is the share of asks that get no answer from a witness that is there. Up
