@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -31,6 +32,7 @@ type chute struct {
 	watch   io.Closer
 	slots   [chuteSlots]slot
 	free    chan *slot
+	closed  atomic.Bool
 }
 
 // chuteSlots is how many requests can be under way. Any more go the plain way.
@@ -160,7 +162,11 @@ func (c *chute) collect() {
 }
 
 // close waits for the requests that are under way, and leaves later ones to the plain way.
+// A second call does nothing.
 func (c *chute) close() {
+	if c.closed.Swap(true) {
+		return
+	}
 	for range c.slots {
 		<-c.free
 	}

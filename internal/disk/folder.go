@@ -23,8 +23,8 @@ type Folder struct {
 	working sync.WaitGroup
 	worked  chan struct{}
 
-	opening, closing sync.Once
-	chute            *chute // nil until it is needed, and if the system has none
+	opening sync.Once
+	chute   *chute // nil until it is needed, and if the system has none
 }
 
 // OpenFolder locks the folder at path, making it if need be. The lock ends with
@@ -88,7 +88,7 @@ func (d *Folder) Close() error {
 	d.working.Wait()
 	d.opening.Do(func() {})
 	if d.chute != nil {
-		d.closing.Do(d.chute.close)
+		d.chute.close()
 	}
 	return d.dir.Close()
 }

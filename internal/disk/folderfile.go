@@ -9,7 +9,7 @@ import (
 
 // errUnfinished is a chute's way to leave one request to the plain way, which will
 // finish it or say why not.
-var errUnfinished = errors.New("not all was written")
+var errUnfinished = errors.New("the chute did not finish the request")
 
 // A folderFile is a [File] of a [Folder].
 type folderFile struct {
