@@ -408,14 +408,14 @@ its aims: its p99 was 7.8 times the floor, not 3, and its batches took 14.4, 10.
 | 16, a busy zone collapses | It did not at 10% stolen, and no change was overdue. **Open** beyond that: the authors saw it again, with 22 cores and 17% stolen |
 | 17, a published certificate denied | Not in 3,072 requests that had to be served. **Open**: no rule has changed, and these runs never stalled as that one did |
 
-**18. Witnesses that sign but never confirm a batch can take all its repeated offers. Open; found by reading, and not reproduced.** Repeats go to the first in a fixed order that do not hold the batch. While
+**18. Witnesses that sign but never confirm a batch can take all its repeated offers. Found by reading; since reproduced and [fixed](spreading-a-batch.md#repeats-take-turns) by the authors.** As found: repeats go to the first in a fixed order that do not hold the batch. While
 a later offer is live, such as an approved roster that is waiting, an older batch has only 24 places for them, and heavy strain leaves few more. Enough such liars can keep those places. That holds
 a batch up only if the rest cannot make a threshold, as when a cut has lost the first offers. First offers cannot be starved: each batch always has 24 places, and they go before its repeats.
 
 Two things can only slow a batch. A round that is long because relays died or stalled now cuts the pace too. And, as before, so can four slow liars among the newest eight scouts.
 
 `TestScoutsThatAreOverdueCountAsSlow` went with its code. Its successor is as strict, with six exact cases for two, and no other test was changed after `3e959a8`. But no unit test shows that
-slow scouts alone cut the pace, that it grows by no more than half at a time, or that an older batch keeps its 24 repeats.
+slow scouts alone cut the pace, that it grows by no more than half at a time, or that an older batch keeps its 24 repeats. (The authors have since added all three.)
 
 ### After the last change
 
@@ -432,7 +432,7 @@ Another reviewer who wrote none of the code played each scenario once more, in t
 | `lying-authority` | 283 / 598 / 598 | 161 | 28 | 0 | 0 | 2% | 18.4 / 39 |
 
 That is 981 certificates, 13,535 acknowledged changes, 3.5 million pieces and 184,984 lookups. Nothing crashed, and the two checkers agreed on every wait above. `bursts` met its aims: its p99 was 2.2 times
-the floor, and its batches took 3.3, 8.4 and 5.3 s. But nothing was stolen from it, so this does not show that the change helped, or how the pace behaves on a starved machine. Findings 16 to 18 stay open.
+the floor, and its batches took 3.3, 8.4 and 5.3 s. But nothing was stolen from it, so this does not show that the change helped, or how the pace behaves on a starved machine. Findings 16 to 18 stayed open.
 
 By reading, the change puts back the rule of `524d031` and alters no test. It decides only how many are offered a batch, and each batch keeps its 24 places. Its comment says too much: above a delay of
 120 ms the pace follows the delay at once, so it can grow by more than half, from 62 at 1 s to 319 at 130 ms.

@@ -171,6 +171,18 @@ With processes we could not compare them, because the host's share changed from 
 The two that collapsed were late **before their first batch, and that is the limit which is left.** At 50 changes a second a witness needs about 6 ms a statement, against 3.4 in `steady`: 1.1 more to apply
 the changes and 0.4 to collect the garbage are the largest parts. None of it can be shed, since a change must ride in the next proposal. A machine with less than that for each witness falls behind.
 
+## Repeats take turns
+
+A witness whose offer has lapsed is offered the batch again, and those repeats went in the same order as the first offers. A reviewer saw that witnesses
+which sign but never confirm a batch could then have every one ([finding 18](independent-review.md#the-sixth-review)). On virtual time it was so. With 24 such liars ahead of 24 honest
+witnesses, the first offers lost, and a later batch leaving this one only 24 places, nobody held the batch after nine seconds.
+
+Now whoever lapsed first is offered it first, and in that test all the honest hold it after the second turn. This bounds the harm and does not remove it: while an older
+batch has only 24 places, each 24 liars, or dead witnesses, ahead of an honest one cost it a turn of three or four seconds.
+
+Tidying that code showed a lost wake as well. Each batch had its own flag for "there may be room". When a later batch's offers lapsed, an older one had already been passed over
+and slept on, or saw the later one take the room back. There is now one flag, and every batch's lapses are dealt with before any offer is made.
+
 ## Wrong guesses
 
 - That member-to-member spreading would help at once. Its first run was no quicker than the relays' (13.0 s), and the ticks were

@@ -105,6 +105,5 @@ and in [three cases of thin links or sudden slowness](loss-is-not-slowness.md#wh
 
 1. Three full runs of each scenario on a machine that shares its processors with nobody.
 2. Make a busy zone cheaper for a witness. A change that rides in a proposal costs about four times what it does in a batch.
-3. Keep liars from taking all of a batch's repeated offers ([finding 18](independent-review.md#the-sixth-review)).
-4. Appoint a stand-in during a preview, for the tick after relays have died.
-5. Pace the changes that witnesses fetch from the leader, as its asks are paced.
+3. Appoint a stand-in during a preview, for the tick after relays have died.
+4. Pace the changes that witnesses fetch from the leader, as its asks are paced.
