@@ -436,3 +436,31 @@ the floor, and its batches took 3.3, 8.4 and 5.3 s. But nothing was stolen from 
 
 By reading, the change puts back the rule of `524d031` and alters no test. It decides only how many are offered a batch, and each batch keeps its 24 places. Its comment says too much: above a delay of
 120 ms the pace follows the delay at once, so it can grow by more than half, from 62 at 1 s to 319 at 130 ms.
+
+## The crowd's test, replaced
+
+`TestACrowdBehindNginx` [failed once](forty-million-resolvers.md#a-test-that-measured-itself) and was replaced in `6f68a5d`. A reviewer who did not write that change checked it. **The old test was wrong, and the
+new one is as strict. Neither stalls the origin on purpose, and finding 19 is what happened when the old one did by accident.**
+
+The promise is 5 requests a statement. The old test credited the 31 statements that the crowd had not fetched to its first phase, and charged their fetching to the outage. In all, the failed run made 133 requests
+for at least 37 statements, which keeps the promise. The crowd, the kill, the 8 s and both limits are unchanged. Catching up now draws on what following left of the 5 a statement, and not on the outage's allowance,
+so that run's counts would pass; the sum allowed is no larger. Two checks are new: every follower must reach the head, and the counter must see a request for each statement followed. With both counters in series, each saw 54.
+
+| taken out of `halden.conf` | old test | new test |
+| --- | --- | --- |
+| nothing | passes: 14 for 17 statements, 4 in the outage | passes: 7 for 6, and 2 |
+| `proxy_cache_use_stale updating` | fails: 1,338 in the outage | fails: 5,335 |
+| `proxy_cache_lock on` | fails: 2,797 for 37 statements | fails: 7,014 for 18 |
+| `proxy_cache_min_uses 0` | fails three times: 37, 37 and 36 for 6 | **passes once**, with 27, and fails twice: 38 and 36 |
+
+These are all the runs but the one with both counters, which failed the last row with 36. They were on eight busy cores, without the race detector. The last fault costs 5 a statement, which is the limit itself, so
+either test catches it only by the few requests beyond that.
+
+**19. An origin that stalls gets the crowd. Open; seen in the author's logs, and not reproduced.** When the old counter starved, 1,683 requests for one entry reached it in one run, and 2,748 in another. The starving was the
+test's fault, but nginx's answer to it is that of the shipped configuration. The likely cause is `proxy_cache_lock_timeout`: after 15 s those who wait go around the lock. A replica that hangs could do the same.
+
+The author's table agrees with its logs, and the cost of a scattered crowd is real: one run here made 79 requests for 19 statements, in the second row. Three things in that account need correcting.
+
+- On four cores with the race detector the new test **failed**, as the old one did: the followers got 16,398 statements of 30,000 in the time allowed. It stopped before it counted, so its log does not show that no entry was asked for twice.
+- The run with 1,025 requests for one entry seems to have been read before its end: the logs have the larger counts above. The process had run out of open files too.
+- A node that has caught up does not hold certificates only at multiples of 128. It has one for each run of at most 64, and fetches the others in the background or when a reader asks.
