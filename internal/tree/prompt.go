@@ -21,10 +21,11 @@ func (t *tally) silent() []*witness {
 	return silent
 }
 
-// hearAt is when a relay of t must have said that it has the proposal.
+// hearAt is when a relay of t must have said that it has the proposal. Relays that have
+// done their part are not prompted when a later round finds them dead, and distrusts them.
 func (o *round) hearAt(t *tally) time.Time {
 	switch {
-	case t.hearFrom == core.Never, t.carried() && len(t.silent()) == 0:
+	case t.hearFrom == core.Never, len(t.silent()) == 0 && (t.carried() || t.working() || o.done):
 		return core.Never
 	case t.prompted || o.hearWithin == 0:
 		return t.hearFrom.Add(o.silence + o.excuse)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/wire"
 )
 
@@ -25,5 +26,24 @@ func TestAGroupIsAskedAsSoonAsJudgingShowsItsReportWrong(t *testing.T) {
 	other.report = nil
 	if n.Run(2 * time.Millisecond); far.working() || far.direct == 0 {
 		t.Errorf("it has %d signers, and has been asked %d times", far.count, far.direct)
+	}
+}
+
+// A round stays open for seconds. If it found stand-ins of its own, it would send
+// its large proposal again, and take the trust from those of the round that matters.
+func TestAnEndedRoundLeavesDeadRelaysToTheNext(t *testing.T) {
+	n := newTree(t)
+	n.loss, n.changes = 0, make([]byte, 2*largeProposal)
+	n.publish()
+	n.kill(n.relaysFirst(len(n.root.groups)))
+	ended, again := n.number, 0
+	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if p, ok := m.(*wire.Proposal); ok && p.Stamp.Number == ended {
+			again++
+		}
+		return n.path(from, to, m)
+	}
+	if n.publish(); again > 0 {
+		t.Errorf("its proposal was sent %d more times", again)
 	}
 }
