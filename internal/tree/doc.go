@@ -6,7 +6,8 @@
 // through those is hardly longer than the direct one, wherever it leads. Two
 // relays carry every proposal to a group at once. Each adds up the pieces as they
 // come, verifies the sum, and reports it; neither waits for the dead. The leader
-// takes the best report of every group, and stops at the threshold.
+// takes the best report of every group, and stops at the threshold. Relays report
+// seldom, but for the moments in which the round is likely to end (rush.go).
 //
 // Under the tree lies a star: every replica knows where every witness is.
 // The tree is only a way to save the leader work, and is used only where it is

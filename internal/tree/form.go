@@ -44,7 +44,9 @@ const (
 // there is a reason here.
 func (r *Root) formFor(o *round, why purpose, witnesses int) *wire.Proposal {
 	p := *o.proposal
-	p.Relay = why == toCarry || why == toCarryRest
+	if p.Relay = why == toCarry || why == toCarryRest; p.Relay {
+		p.EndsIn = uint16(r.endsIn(o).Milliseconds())
+	}
 	switch {
 	case o.remote && (why == toAsk || why == toAskRest):
 		p.Padded = true // there is no time to fetch anything

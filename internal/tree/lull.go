@@ -1,6 +1,9 @@
 package tree
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // burstFactor is how much faster than usual pieces may come, when they have been held up.
 const burstFactor = 4
@@ -9,18 +12,11 @@ const burstFactor = 4
 // That is for most of the time that the quickest of the last rounds took, and then
 // again while those come in that were not needed. In any trouble there is no lull.
 func (r *Root) Lull() time.Time {
-	if len(r.rounds) < 2 {
+	n := len(r.rounds)
+	if n < 2 || slices.ContainsFunc(r.rounds[:n-1], func(o *round) bool { return o.took == 0 }) {
 		return time.Time{}
 	}
-	last, quickest := r.rounds[len(r.rounds)-1], roundLasts
-	for _, o := range r.rounds {
-		switch {
-		case o.took > 0:
-			quickest = min(quickest, o.took)
-		case o != last:
-			return time.Time{}
-		}
-	}
+	last, quickest := r.rounds[n-1], r.quickest()
 	switch {
 	case last.large() || last.star || last.alarmed || last.dragging:
 		return time.Time{}

@@ -49,6 +49,9 @@ type question struct {
 	round  wire.Round
 	askers []core.Peer
 	piece  *wire.Piece // nil until the witness has answered
+
+	relayed bool        // the piece has gone to the witness's relays
+	unasked []core.Peer // those of them that have yet to ask for it
 }
 
 // NewMember returns the member for the witness env.Self.
@@ -216,8 +219,10 @@ func (m *Member) onProposal(from core.Peer, p *wire.Proposal) (answered bool) {
 		if q.piece != nil {
 			m.gatherOwn(q.piece)
 		}
+	case slices.Contains(q.unasked, from):
+		q.unasked = slices.DeleteFunc(q.unasked, func(p core.Peer) bool { return p == from })
 	case q.piece != nil:
-		m.env.Net.Send(q.piece, from)
+		m.give(q, from)
 	case from.IsReplica() && len(q.askers) < 2*maxAskers, // each of its asks is answered: see [scout]
 		!slices.Contains(q.askers, from) && (len(q.askers) < maxAskers || from.IsReplica()):
 		q.askers = append(q.askers, from)
@@ -266,11 +271,23 @@ func (m *Member) Answer(s *cosign.Stamp, signature cosign.Signature) {
 			return
 		}
 	}
-	if len(q.askers) > 0 {
-		m.env.Net.Send(piece, q.askers...)
-	}
-	q.piece, q.askers = piece, nil
+	q.piece = piece
+	m.give(q, q.askers...)
+	q.askers = nil
 	m.gatherOwn(piece)
+}
+
+// give sends q's piece to those who have asked. What one of the witness's relays asks for goes
+// to them all, so that each has it by the quickest way down, even if its own copy was lost.
+func (m *Member) give(q *question, to ...core.Peer) {
+	if !q.relayed && slices.ContainsFunc(to, func(p core.Peer) bool { return slices.Contains(m.relays, p) }) {
+		q.relayed = true
+		q.unasked = slices.DeleteFunc(slices.Clone(m.relays), func(p core.Peer) bool { return slices.Contains(to, p) })
+		to = slices.Concat(to, q.unasked)
+	}
+	if len(to) > 0 {
+		m.env.Net.Send(q.piece, to...)
+	}
 }
 
 func (m *Member) gatherOwn(piece *wire.Piece) {

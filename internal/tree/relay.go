@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -10,17 +11,6 @@ import (
 )
 
 const (
-	// A report costs the relay a pairing and the leader a packet, so a piece may
-	// wait this long for company.
-	reportAfter = 15 * time.Millisecond
-	// With one piece in fifty lost on the way, a group is seldom complete. Most
-	// of it is worth reporting at once.
-	mostPercent = 90
-	// No round ends early on, and the near groups' pieces come then. For this share
-	// of a round's length they may wait for the rest of their group.
-	leisurePercent = 66
-	leisureWait    = 3 * reportAfter
-
 	// Nothing else paces proposals. A link of 100 Mbit/s takes this many bytes a
 	// second, and an ordinary proposal fits in one slice for a whole group.
 	relayRate  = 10 << 20
@@ -40,7 +30,8 @@ type duty struct {
 	doubts  map[int]*doubt // for every member, by roster index
 	used    time.Time
 
-	errands []*errand // oldest first
+	errands []*errand           // oldest first
+	early   map[int]*wire.Piece // that came before their proposal: one for each member
 	outbox  []parcel
 	postAt  time.Time
 }
@@ -55,11 +46,11 @@ type parcel struct {
 // An errand is a relay's part in one round.
 type errand struct {
 	adder
-	round    wire.Round
-	began    time.Time
-	expected int           // how many signed the errand before
-	leisure  time.Time     // until when no piece is likely to end the round
-	took     time.Duration // until the statement was known to be published, or 0
+	round     wire.Round
+	began     time.Time
+	expected  int       // how many signed the errand before
+	rush      time.Time // from when a piece may end the round, or zero: see [errand.mayWait]
+	published bool      // its reports only show who is alive
 
 	heard    map[int]bool
 	sum      *part   // what has been reported, verified as a whole
@@ -69,11 +60,12 @@ type errand struct {
 }
 
 func newDuty(env core.Env, roster *cosign.Roster, leader core.Peer) *duty {
-	return &duty{env: env, roster: roster, leader: leader}
+	return &duty{env: env, roster: roster, leader: leader, early: map[int]*wire.Piece{}}
 }
 
 func (d *duty) assign(members []wire.Contact) {
 	old := d.doubts
+	clear(d.early)
 	d.members, d.doubts, d.used = nil, map[int]*doubt{}, d.env.Clock.Now()
 	for _, c := range members {
 		i, ok := d.roster.Index(c.Name)
@@ -100,16 +92,18 @@ func (d *duty) carry(p *wire.Proposal) {
 		return // the leader has only missed that answer
 	}
 	down := *p
-	down.Relay = false
+	down.Relay, down.EndsIn = false, 0
 	d.forward(&down, len(p.Statement)+len(p.Changes))
 
 	e := &errand{
 		adder:    adder{d.env.Crypto, d.roster, p.Stamp.Message()},
 		round:    round,
 		began:    d.used,
-		leisure:  d.used.Add(d.quickest() * leisurePercent / 100),
 		heard:    make(map[int]bool, len(d.doubts)),
 		reportAt: core.Never,
+	}
+	if p.EndsIn > 0 {
+		e.rush = d.used.Add(time.Duration(p.EndsIn)*time.Millisecond - rushBefore)
 	}
 	// The last errand may still be under way, so the one before it counts too.
 	for _, earlier := range newest(2, d.errands) {
@@ -119,24 +113,18 @@ func (d *duty) carry(p *wire.Proposal) {
 	for len(d.errands) > maxRounds || d.used.Sub(d.errands[0].began) > roundLasts {
 		d.errands = slices.Delete(d.errands, 0, 1)
 	}
-}
-
-// quickest returns the least time that the last errands' statements took, or 0.
-func (d *duty) quickest() (least time.Duration) {
-	for _, e := range d.errands {
-		if e.took > 0 && (least == 0 || e.took < least) {
-			least = e.took
+	for _, i := range slices.Sorted(maps.Keys(d.early)) {
+		if piece := d.early[i]; piece.Round == round {
+			delete(d.early, i)
+			d.gather(piece, i)
 		}
 	}
-	return least
 }
 
-// notePublished learns how long a statement takes, from the relay's own head.
+// notePublished marks the errands that no round waits for any more.
 func (d *duty) notePublished(head uint64) {
 	for _, e := range d.errands {
-		if e.round.Number == head {
-			e.took = d.env.Clock.Now().Sub(e.began)
-		}
+		e.published = e.round.Number <= head
 	}
 }
 
@@ -182,6 +170,9 @@ func (e *errand) signed() int {
 // gather takes a member's first piece of a round.
 func (d *duty) gather(piece *wire.Piece, from int) {
 	e, doubt := d.find(piece.Round), d.doubts[from]
+	if e == nil && doubt != nil {
+		d.early[from] = piece // the group's other relay asked for it: see [Member.give]
+	}
 	if e == nil || doubt == nil || e.heard[from] {
 		return
 	}
@@ -195,11 +186,7 @@ func (d *duty) gather(piece *wire.Piece, from int) {
 		return
 	}
 	now := d.env.Clock.Now()
-	wait := min(max(e.leisure.Sub(now), reportAfter), leisureWait)
-	enough := e.expected
-	if wait == reportAfter {
-		enough = e.expected * mostPercent / 100
-	}
+	wait, enough := e.mayWait(now)
 	if *doubt == 0 && e.signed() == enough || len(e.heard) == len(d.doubts) {
 		wait = 0
 	}
@@ -228,7 +215,7 @@ func (d *duty) report(e *errand) {
 	if len(parts) == 0 {
 		parts, e.doubted = e.doubted, nil
 	} else if len(e.doubted) > 0 {
-		e.reportAt = d.env.Clock.Now().Add(reportAfter)
+		e.reportAt = d.env.Clock.Now().Add(usualWait)
 	}
 	e.fresh = nil
 	if e.extend(parts) {

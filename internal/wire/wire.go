@@ -16,8 +16,8 @@ import (
 // Version counts the changes to these messages, and to the packets that carry
 // them, that an older node could not follow. Protocol is its name.
 const (
-	Version  = 3
-	Protocol = "halden/3"
+	Version  = 4
+	Protocol = "halden/4"
 )
 
 // MaxInTransit is how many of one peer's messages a node puts together at a time.

@@ -16,7 +16,7 @@ func FuzzDecode(f *testing.F) {
 			f.Add(Encode(reflect.New(k.typ.Elem()).Interface().(Message)))
 		}
 	}
-	f.Add(Encode(&Pending{Nonce: 300, Certificate: []byte("c"), Signed: []Proposal{{Statement: []byte("s"), Relay: true}}}))
+	f.Add(Encode(&Pending{Nonce: 300, Certificate: []byte("c"), Signed: []Proposal{{Statement: []byte("s"), Relay: true, EndsIn: 200}}}))
 	f.Add(Encode(&Chunk{Index: 1, Data: []byte("d"), Proof: make([]cosign.Hash, 2)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if m, err := Decode(data); err == nil && !bytes.Equal(Encode(m), data) {
