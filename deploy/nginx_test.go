@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/user"
 	"path/filepath"
@@ -143,7 +144,7 @@ func TestACrowdBehindNginx(t *testing.T) {
 	head := must(direct.Head(catchUp)).Number
 	for _, follower := range followers {
 		crowd.Go(func() {
-			for range head - first + 1 - uint64(*statements) {
+			for n := first + uint64(*statements); n <= head; n++ {
 				follower.Next(catchUp)
 			}
 		})
@@ -169,5 +170,28 @@ func TestACrowdBehindNginx(t *testing.T) {
 	t.Logf("%d requests at the origin in %v of outage", len(requests), time.Since(began).Round(time.Second))
 	if float64(len(requests)) > allowed*time.Since(began).Seconds() {
 		t.Errorf("that is over %d a second: %q", allowed, requests[:min(len(requests), 300)])
+	}
+}
+
+// Readers that do not give up must not pile onto an origin that has stopped answering.
+func TestAStalledOriginIsSparedTheCrowd(t *testing.T) {
+	const readers = 200
+	need(t, "nginx")
+	t.Parallel()
+	stalled := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
+	t.Cleanup(stalled.Close)
+	origins, arrived := startCounter(t, slices.Repeat([]string{stalled.URL}, 3))
+	cache := startNginx(t, origins)
+	reader := &http.Client{Timeout: 17 * time.Second}
+	var crowd sync.WaitGroup
+	for range readers {
+		crowd.Go(func() {
+			if response, err := reader.Get(cache + "/entry/1"); err == nil {
+				response.Body.Close()
+			}
+		})
+	}
+	if crowd.Wait(); len(arrived()) == 0 || len(arrived()) > readers/10 {
+		t.Errorf("%d requests of %d reached the origin", len(arrived()), readers)
 	}
 }

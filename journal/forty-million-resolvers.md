@@ -24,8 +24,8 @@ follower took 300 ms at the median and 526 ms at worst. A cache that wakes its w
 Under the race detector, on a starved machine, the test failed once: 77 requests in 11 s of outage, where it allows 55. The crowd had fallen 31 statements behind,
 and two faults of the test did the rest.
 
-- It counted at a proxy **inside the crowd's process**. That waited its turn among 5,000 followers, so nginx took the origin for dead and asked again. On four cores we
-  saw 1,025 requests for one entry. The counter is now a second nginx, and on four cores no entry was asked for twice.
+- It counted at a proxy **inside the crowd's process**. That waited its turn among 5,000 followers, so nginx took the origin for dead and asked again. Held to a few cores, it
+  let over 1,600 requests for one entry through. The counter is now a second nginx.
 - It charged **catching up** to the outage, which is allowed so much a second, and not to the statements. Now the crowd catches up first, that is held to the same 5 a statement, and then the outage is counted.
 
 The limits and the crowd are as they were. Catching up had not been measured by itself before:
@@ -35,8 +35,14 @@ The limits and the crowd are as they were. Catching up had not been measured by 
 | 20 | 7.6 s | 13 for 13 statements | 26 | 9 |
 | 8 | 7.9 s | 28 for 16 | 47 | 8 |
 
+On four cores the old test and the new both fail, because the crowd does not get its statements in the time allowed.
+
 So a scattered crowd does cost more. Followers at different numbers, who heard different heads, ask for `/entries/A/B` with every pair of those, and a cache cannot share them. Runs that
-begin and end at fixed numbers would be shared. We left it: a node that has itself caught up holds certificates only at multiples of 128, and a run that began early could cross a handover.
+begin and end at fixed numbers would be shared. We left it: it stayed within the 5 a statement, and a run that began early could cross a handover.
+
+**The starved counter had also shown a fault of ours,** which [the reviewer saw](independent-review.md#the-crowds-test-replaced) and we had not. nginx lets all who have waited for
+`proxy_cache_lock_timeout` go to the origin, and we had set it to 15 s. Our followers give up after 10, but other readers need not. With an origin that never answered, 200 readers made 202 requests. The timeout is now an hour, and
+`TestAStalledOriginIsSparedTheCrowd` allows them 20.
 
 ## What one core serves
 

@@ -456,10 +456,10 @@ so that run's counts would pass; the sum allowed is no larger. Two checks are ne
 These are all the runs but the one with both counters, which failed the last row with 36. They were on eight busy cores, without the race detector. The last fault costs 5 a statement, which is the limit itself, so
 either test catches it only by the few requests beyond that.
 
-**19. An origin that stalls gets the crowd. Open; seen in the author's logs, and not reproduced.** When the old counter starved, 1,683 requests for one entry reached it in one run, and 2,748 in another. The starving was the
+**19. An origin that stalls gets the crowd. Seen in the author's logs; since reproduced and [mended](forty-million-resolvers.md#a-test-that-measured-itself).** When the old counter starved, 1,683 requests for one entry reached it in one run, and 2,748 in another. The starving was the
 test's fault, but nginx's answer to it is that of the shipped configuration. The likely cause is `proxy_cache_lock_timeout`: after 15 s those who wait go around the lock. A replica that hangs could do the same.
 
-The author's table agrees with its logs, and the cost of a scattered crowd is real: one run here made 79 requests for 19 statements, in the second row. Three things in that account need correcting.
+The author's table agrees with its logs, and the cost of a scattered crowd is real: one run here made 79 requests for 19 statements, in the second row. Three things in that account needed correcting, and have been.
 
 - On four cores with the race detector the new test **failed**, as the old one did: the followers got 16,398 statements of 30,000 in the time allowed. It stopped before it counted, so its log does not show that no entry was asked for twice.
 - The run with 1,025 requests for one entry seems to have been read before its end: the logs have the larger counts above. The process had run out of open files too.
