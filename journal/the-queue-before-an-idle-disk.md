@@ -79,3 +79,39 @@ Other slow ticks are short of cores. We changed how the witnesses are scheduled 
 Keeping them off the disk's core gave 262, 308 and 323 against 265, 325 and 327, over 60 ticks each, which is too little to go by. The lab is unchanged.
 
 When the host takes 8 to 12%, the slowest ticks are late in every column of the first table. We know no cure for that but less work.
+
+## The ceiling
+
+We came back to this when the same program gave `steady` a median of 262 ms in one hour and 290 in another. In a traced run with 8% stolen, the eight slowest ticks had a median sync of 44 to 108 ms, while the proposal
+was 7 to 15 ms late and checking and signing took under 1. **What the host slows is the disk,** more than the processors.
+
+A program that does nothing else had 1,920 files written and made durable at once. Six times each, in turn:
+
+| way | ms | requests | of that time, the disk's core was busy |
+| --- | --- | --- | --- |
+| A: one request, as we do | 189 to 222 | 5,750 | all of it |
+| B: a direct write, then an asynchronous `fdatasync` | 112 to 131 | 5,700 | 70 to 100 ms |
+| D: a direct write, then `fdatasync` of *another*, unchanged file | 70 to 77, and once 110 | 3,840 | 40 to 70 ms |
+| the write alone, not durable | 36 to 42 | 1,920 | 20 to 40 ms |
+
+So that hour's ceiling was under 10 syncs a millisecond, not 14. The 1,400 that a round needs begin to arrive 25 ms after the tick, and the last, from the witnesses that end the round, at about 120. At 14 those wait
+10 ms, and at 10 they wait 45. That is the size of our misses.
+
+A third of the requests are for the inode. Each write changes the file's time, and ext4 without a journal writes the inode even for `fdatasync`. D avoids that, because any sync flushes the whole disk's cache.
+
+Then 2,000 witnesses, going from one way to the next with each second. C is a write to the page cache and an asynchronous `fdatasync`, and E is A or B by the toss of a coin. The median sync and the median wait, in ms:
+
+| stolen | ticks each | A | B | C | D | E |
+| --- | --- | --- | --- | --- | --- | --- |
+| 19% | 35 | 57, 403 | 35, 388 | | | |
+| 24% | 20 | 61, 387 | 50, 385 | 38, 442 | 17, 345 | 64, 420 |
+| 33% | 20 | 95, 465 | 72, 459 | | 33, 414 | 102, 469 |
+| 40% | 25 | 130, 818 | 98, 783 | 123, 803 | 57, 952 | 135, 802 |
+
+B's shorter sync is paid for in the other columns, and its waits are A's. We had no quieter host to try it on that day, and on one it had been no better. **A stays.**
+
+**D is 40 to 50 ms quicker, and we will not use it.** It never syncs the record. That the record is durable all the same is true of this file system today, and promised by none, and if it stopped being true an honest
+witness could sign twice after a power cut. A file system with a journal does not write the inode here in the first place, so it would help only the lab.
+
+For the same reason we did not make the near witnesses, who have 100 ms to spare, leave the disk to the distant ones. By the sums above it would be worth about 35 ms in the lab. Among witnesses with disks of their own it would only
+use up the time in which a near group's failure can be mended.
