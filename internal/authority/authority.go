@@ -144,7 +144,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 			r.head.Roster.Authority, c.Key.Verifier())
 	}
 	r.root = tree.NewRoot(env, tree.RootConfig{Roster: r.head.Roster, Shape: c.Shape, ReplicaTrip: func() time.Duration { return r.log.QuorumTrip() }})
-	r.spread = spread.New(env, spread.Config{Find: r.find, BusyFor: r.root.BusyFor})
+	r.spread = spread.New(env, spread.Config{Find: r.find, BusyFor: r.root.BusyFor, Link: r.root})
 	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Spread: r.spread, Near: r.sources, Far: c.Far})
 	if r.shelf, err = openShelf(env, c.FS, r.spread); err != nil {
 		return nil, err

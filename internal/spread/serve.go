@@ -29,6 +29,7 @@ const (
 // gets no more than its share.
 type server struct {
 	net    core.Net
+	link   Link // or nil
 	budget *rate.Limiter
 	queue  []delivery
 	queued map[core.Peer]int
@@ -43,13 +44,14 @@ type delivery struct {
 	chunk int
 }
 
-func newServer(env core.Env) server {
+func newServer(env core.Env, link Link) server {
 	perSecond := witnessRate
 	if env.Self.IsReplica() {
 		perSecond = replicaRate
 	}
 	return server{
 		net:    env.Net,
+		link:   link,
 		budget: rate.NewLimiter(rate.Limit(perSecond), perSecond/100),
 		queued: map[core.Peer]int{},
 		reads:  rate.NewLimiter(witnessRate, cosign.MaxBatch),
@@ -76,16 +78,19 @@ func (v *server) enqueue(to core.Peer, b *batch, chunk int) {
 
 func (v *server) wake(now time.Time) time.Time {
 	for len(v.queue) > 0 {
-		if !v.budget.AllowN(now, cosign.ChunkSize) {
+		d := v.queue[0]
+		if v.link != nil && !d.to.IsReplica() && !v.link.HasRoom() || !v.budget.AllowN(now, cosign.ChunkSize) {
 			return now.Add(budgetRetry)
 		}
-		d := v.queue[0]
 		v.queue[0], v.queue = delivery{}, v.queue[1:]
 		v.queued[d.to]--
 		if v.queued[d.to] == 0 {
 			delete(v.queued, d.to)
 		}
-		v.net.Send(d.batch.chunk(d.chunk), d.to)
+		chunk := d.batch.chunk(d.chunk)
+		if v.net.Send(chunk, d.to); v.link != nil {
+			v.link.Sent(len(chunk.Data))
+		}
 	}
 	return core.Never
 }

@@ -40,6 +40,15 @@ type Config struct {
 	// BusyFor, if not nil, says for how long the node has more urgent things to do
 	// than to offer a batch, or to fetch and keep an offered one.
 	BusyFor func() time.Duration
+
+	// Link, if not nil, holds back the chunks that witnesses have asked for.
+	Link Link
+}
+
+// A Link knows how much of what a node has sent is still waiting to leave it.
+type Link interface {
+	HasRoom() bool
+	Sent(bytes int)
 }
 
 // A Spread is a deterministic part of a core.Machine that fetches and serves batches.
@@ -56,7 +65,7 @@ type Spread struct {
 
 // New returns a Spread that holds nothing.
 func New(env core.Env, config Config) *Spread {
-	return &Spread{env: env, config: config, server: newServer(env)}
+	return &Spread{env: env, config: config, server: newServer(env, config.Link)}
 }
 
 func (s *Spread) find(d cosign.Digest) *batch {

@@ -63,8 +63,16 @@ func sizeOf(p *wire.Proposal) int {
 // send is the way of every proposal that the leader sends.
 func (r *Root) send(p *wire.Proposal, to []*witness) {
 	r.env.Net.Send(p, peersOf(to)...)
+	r.Sent(sizeOf(p) * len(to))
+}
+
+// HasRoom reports whether the link can take more that is in no great hurry.
+func (r *Root) HasRoom() bool { return !r.outlet.full(r.env.Clock.Now()) }
+
+// Sent notes bytes that have been given to the link.
+func (r *Root) Sent(bytes int) {
 	l, now := &r.outlet, r.env.Clock.Now()
-	l.unmarked += sizeOf(p) * len(to)
+	l.unmarked += bytes
 	if l.unmarked < probeEvery || len(r.replicas) == 0 {
 		return
 	}
