@@ -23,7 +23,7 @@
 // one round, and can never suppress it.
 //
 // A proposal with many changes is too large for that. It goes through one relay a
-// group, and if that is silent through another, appointed on the spot (prompt.go).
+// group, and if that is silent through another, appointed on the spot (standin.go).
 // That is avoided where most of its changes have been sent ahead (preview.go).
 // Only if the witnesses' paths have grown too long for relays is it sent to all (remote.go).
 // Who is sent how much of it is decided in one place (form.go).

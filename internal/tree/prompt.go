@@ -51,51 +51,16 @@ func (r *Root) noteHeard(o *round, c *carrier) {
 // prompt deals with a group's silent relays. One is most likely a lost packet. If it
 // is all of them, the group cannot wait to see: it gets another, or is asked directly.
 func (r *Root) prompt(o *round, t *tally, now time.Time) {
-	r.askRelays(o, t.silent()...)
 	first := !t.prompted
 	t.hearFrom, t.prompted = core.Never, true
-	if t.direct > 0 || t.carried() {
+	stranded := t.direct == 0 && !t.carried()
+	if stranded && o.large() && !t.previewed && r.replace(o, t, first, now) {
 		return
 	}
-	if first && o.large() && !t.previewed {
-		if y := r.substitute(o, t, now); y != nil {
-			o.addCarrier(t, y)
-			t.hearFrom = now.Add(2 * y.trip())
-			t.patience += t.hearFrom.Sub(o.began)
-			r.askRelays(o, y.witness)
-			return
-		}
+	t.vacant = false
+	if r.askRelays(o, t.silent()...); stranded {
+		r.askMissing(o, t, now)
 	}
-	r.askMissing(o, t, now)
-}
-
-// substitute finds another relay for a proposal that is too large to send directly:
-// the spare if it has answered its probe, or else a stand-in, who takes its place.
-func (r *Root) substitute(o *round, t *tally, now time.Time) *relay {
-	if t.spare != nil && !t.spare.echoed.Before(o.began) {
-		return t.spare
-	}
-	if o.standIns == nil {
-		o.standIns = r.standIns(now)
-	}
-	o.standIns = slices.DeleteFunc(o.standIns, func(w *witness) bool { return w.relay != nil || o.carrierOf[w] != nil })
-	// If hardly any relay has answered while all are slow, a new one would do no better.
-	if len(o.standIns) == 0 || o.hearWithin == 0 && r.troubled(now) || len(t.group.relays) == 0 || !slices.Contains(r.groups, t.group) {
-		return t.spare
-	}
-	for _, y := range t.group.relays {
-		y.proven = false
-	}
-	if slices.Contains(t.group.relays, t.spare) {
-		r.dismiss(t.spare, now)
-	} else {
-		r.dismiss(t.group.relays[0], now)
-	}
-	// It is trusted in advance. The round's sum will vouch for it, or find it out.
-	y := r.appoint(o.standIns[0], t.group)
-	y.proven = true
-	r.brief(y, now)
-	return y
 }
 
 // carried reports whether a relay that is trusted has the proposal.

@@ -37,6 +37,8 @@ func (r *Root) onEcho(w *witness, roundTrip time.Duration) {
 	now := r.env.Clock.Now()
 	if w.relay != nil {
 		w.relay.echoed = now
+	} else {
+		r.onAlive(w, now)
 	}
 	if !w.sounded {
 		return

@@ -35,7 +35,9 @@ type round struct {
 	silence    time.Duration // how long a relay may take to answer, beyond its round trip
 	heard      int           // how many have
 	hearWithin time.Duration // how long they have shown that they need, or 0
-	standIns   []*witness    // nil until one is needed
+
+	calledAt, answeredAt time.Time  // when it last probed for stand-ins, and by when all can answer
+	volunteers           []*witness // those that have, in that order
 
 	tallies   []*tally
 	tallyOf   []*tally // by roster index

@@ -21,12 +21,15 @@ type tally struct {
 
 	hearFrom   time.Time // when its relays could have answered, or core.Never: see [round.hearAt]
 	prompted   bool
-	overdue    bool      // its first deadline has passed
-	direct     int       // how many volleys the members have been sent
-	copies     int       // and how many copies of the last
-	askedAt    time.Time // when its last copy went
-	firstAsked time.Time // and its first
-	waiting    bool      // another is in the [outlet]
+	vacant     bool          // it waits for a stand-in
+	calls      int           // how often it has
+	lost       time.Duration // what its patience has been given for that
+	overdue    bool          // its first deadline has passed
+	direct     int           // how many volleys the members have been sent
+	copies     int           // and how many copies of the last
+	askedAt    time.Time     // when its last copy went
+	firstAsked time.Time     // and its first
+	waiting    bool          // another is in the [outlet]
 	judged     bool
 }
 
