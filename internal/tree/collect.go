@@ -133,7 +133,7 @@ func (o *round) addTally(members []*witness) {
 			}
 		}
 	}
-	if t.group.trusted() && !o.star {
+	if (t.group.trusted() || o.frugal() && len(t.carriers) > 0) && !o.star {
 		t.hearFrom = o.began.Add(detour * 5 / 4)
 	}
 	t.patience = o.patienceWith(t, detour).Round(deadlineStep)

@@ -54,7 +54,8 @@ func (r *Root) prompt(o *round, t *tally, now time.Time) {
 	first := !t.prompted
 	t.hearFrom, t.prompted = core.Never, true
 	stranded := t.direct == 0 && !t.carried()
-	if stranded && o.large() && !t.previewed && r.replace(o, t, first, now) {
+	queued := t.waiting && len(t.silent()) == len(t.carriers) // on a thin link, its volley may be long in coming
+	if (stranded || queued) && o.large() && !t.previewed && r.replace(o, t, first, now) {
 		return
 	}
 	t.vacant = false

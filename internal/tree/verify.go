@@ -65,8 +65,8 @@ func (r *Root) needsCheck(o *round, p *part) bool {
 	case p == o.pieceOf[p.from]:
 		return r.witnesses[p.from].doubt.hasTurn(o.id.Number, p.from)
 	}
-	// An unproven relay's group is covered in another way.
-	return o.failures > 0
+	// An unproven relay's group is covered in another way, unless its volley has yet to leave.
+	return o.failures > 0 || o.frugal() && p.tally.waiting
 }
 
 // checkQueue checks the next parts in line, unless the round no longer needs them.
