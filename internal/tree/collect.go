@@ -17,6 +17,9 @@ func (r *Root) Collect(p *wire.Proposal) {
 	if !r.leading || p.Stamp.Roster != r.roster.ID() || r.findRound(wire.RoundOf(&p.Stamp)) != nil {
 		return
 	}
+	if len(p.Changes) >= largeProposal && len(r.groups) == 0 {
+		r.planAtOnce()
+	}
 	o := r.newRound(p)
 	if o.large() || r.lastRoundWasBad() {
 		r.sound(o.began)

@@ -41,6 +41,17 @@ func (r *Root) tend(now time.Time) {
 	}
 }
 
+// planAtOnce is for a new leader whose proposal is too large to send to everyone. Its
+// relays are trusted in advance, as stand-ins are.
+func (r *Root) planAtOnce() {
+	r.tend(r.env.Clock.Now())
+	for _, g := range r.groups {
+		for _, y := range g.relays {
+			y.proven = true
+		}
+	}
+}
+
 // survey puts witnesses into the groups in which they belong, and the nearest among the relays.
 func (r *Root) survey(now time.Time) {
 	all := those(r.witnesses, func(w *witness) bool { return w.roundTrip > 0 })

@@ -253,6 +253,7 @@ func (r *Root) Announce(certificate []byte) {
 	r.env.Net.Send(&wire.Published{Certificate: certificate, Relay: true}, relays...)
 	direct := those(r.witnesses, func(w *witness) bool { return w.reachable(now) && !w.group.trusted() })
 	r.env.Net.Send(&wire.Published{Certificate: certificate}, peersOf(direct)...)
+	r.Sent(len(certificate) * (len(relays) + len(direct)))
 }
 
 // Nearest returns up to k of the nearest witnesses that are in among, or if
