@@ -42,7 +42,7 @@ other relays have answered, the spare takes over, or if that is silent too, a st
 20 of their 48 relays killed, the next three ticks went from 366, 364 and 296 to 364, 307 and 314, and the leader's
 messages over the run from 573 to 431 a statement. The gain should be larger with real processes, where fetching is dear and the slack is long. That has not been measured here.
 
-A roll call just before each tick would find such deaths sooner, but not those that come just after it, and it costs 180 packets a second.
+Stand-ins are [now probed first](a-busy-zone-on-a-thin-link.md). A roll call just before each tick would find such deaths sooner, but not those that come just after it, and it costs 180 packets a second.
 
 ## Tried and given up
 

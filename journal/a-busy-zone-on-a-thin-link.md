@@ -1,0 +1,54 @@
+# A busy zone on a thin link
+
+## The problem
+
+The threat model admitted that promise 5 breaks when a leader with 100 Mbit/s and a busy zone loses its relays. We played that again to see how badly, with some variations, and one was worse than we had
+admitted: **after a plain fail-over, publishing all but stopped, and did not recover.** The new leader sent 30 MB a statement into a link that passes 12 a second.
+
+All figures here are from the simulator: 2,000 witnesses, 50 changes a second, and so proposals of about 16 kB. We counted what the leader sent, by kind, for each quarter of a second.
+
+The sums decide it. A proposal to one relay of each group is 0.8 MB, or 64 ms of that link. To everyone it is 32 MB. **A large proposal has to go through relays, whatever has happened to them,** and in four ways it did not.
+
+## What we found, in order
+
+| the leader… | now |
+| --- | --- |
+| asked witnesses without the changes, at the pace of its link, and then sent them the changes as chunks at 64 MB/s, so that Raft lost its heartbeats | chunks for witnesses wait for the same window as asks, and certificates count against it |
+| replaced dead relays by the nearest witnesses, who had died with them, and then asked directly | it probes 180 witnesses from the nearer half, and appoints those that answer first ([`standin.go`](../internal/tree/standin.go)) |
+| left a group without a trusted relay to a volley that stood in the queue for seconds, and ignored its relays' reports meanwhile | while the volley waits, those reports are checked, and silent relays are replaced |
+| when new, made no plan for a second, so as not to slow its first statement | if that statement is large, it plans at once, and trusts the relays in advance |
+
+Late ticks, and the worst wait in ms, on 100 Mbit/s. The runs were 16 to 32 s long, so a count of late ticks means "from then on" unless it says otherwise:
+
+| | the leader dies | 500 die, relays first | 500 pause, just after a preview |
+| --- | --- | --- | --- |
+| before | 26; never | 8, then recovers; 6,227 | 26; never |
+| with the first change | 0; 1,826 | 10; never | 11; never |
+| and the second | 0; 1,826 | 0; 730 | 16; never |
+| and the third | 0; 1,795 | 0; 735 | 0; 1,014 |
+
+That looked like the end. Then we wrote the test, `thin-and-busy`, in which the leader dies and nine seconds later 500 pause, and it failed with two seeds of four, as the old code did with all. The fail-over's ticks
+had been 1.4 to 1.8 s, which was on time, but the tree had not grown back. With the fourth change, the fail-over costs one tick of 1.0 s with each of the four seeds, and the worst tick is 1.7 to 2.1 s.
+
+## What it costs on a gigabit
+
+| the first ticks after the fault, ms | before | after |
+| --- | --- | --- |
+| 500 die, relays first | 1,231, 647 | **519, 403** |
+| 500 swallow, relays first | 972, 852 | 976, 861 |
+| the leader dies | 926, 631 | 927, **294** |
+| the leader and the nearest 500 die | 1,048, 1,052 | **1,286**, 515 |
+| the leader dies, and the nearest 500 swallow | 920, 665 | **1,207**, 970 |
+
+Trust in advance is a bet, and the last two rows are where it is lost. Volunteers are also a little further off than the nearest living witnesses: after the fourth row, ticks stayed at 430 ms for the
+rest of the run, against 400. The degraded networks of `lab/scenarios/rough` are as they were, but for one tick of 1,291 ms that had been 987.
+
+## Tried and given up
+
+- **Chunks before volleys,** since witnesses that lack an earlier statement's changes cannot sign a later one. It was worse in both cases that it was meant for: 10 late ticks, and 9 against 3. The queue of chunks is
+  served in order, and much of it is for witnesses that have since been supplied by others.
+- **Never asking with the changes while the link is full.** Five late ticks in the third column, and then it recovered. It treats a symptom: with relays, the link is not full.
+
+## Left
+
+Far replicas still widen the window until it protects little. A fail-over and the loss of a quarter in the same second, on a thin link, has not been played.
