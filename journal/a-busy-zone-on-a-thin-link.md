@@ -45,7 +45,7 @@ rest of the run, against 400. The degraded networks of `lab/scenarios/rough` are
 
 ## Tried and given up
 
-- **Chunks before volleys,** since witnesses that lack an earlier statement's changes cannot sign a later one. It was worse in both cases that it was meant for: 10 late ticks, and 9 against 3. The queue of chunks is
+- **Chunks before volleys,** since witnesses that lack an earlier statement's changes cannot sign a later one. It did nothing for the second column, and in the third it made 9 ticks late, where a first draft of the probing had 3. The queue of chunks is
   served in order, and much of it is for witnesses that have since been supplied by others.
 - **Never asking with the changes while the link is full.** Five late ticks in the third column, and then it recovered. It treats a symptom: with relays, the link is not full.
 
