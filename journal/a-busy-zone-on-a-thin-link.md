@@ -43,6 +43,9 @@ had been 1.4 to 1.8 s, which was on time, but the tree had not grown back. With 
 Trust in advance is a bet, and the last two rows are where it is lost. Volunteers are also a little further off than the nearest living witnesses: after the fourth row, ticks stayed at 430 ms for the
 rest of the run, against 400. The degraded networks of `lab/scenarios/rough` are as they were, but for one tick of 1,291 ms that had been 987.
 
+A reviewer found that a volunteer could claim to be a second away, and so move its own group's deadline from 0.5 s to 2.6. Choosing the nearest had kept such a liar out, and choosing the first to answer did not.
+A volunteer must now claim no more than those that were called.
+
 ## Tried and given up
 
 - **Chunks before volleys,** since witnesses that lack an earlier statement's changes cannot sign a later one. It did nothing for the second column, and in the third it made 9 ticks late, where a first draft of the probing had 3. The queue of chunks is

@@ -41,8 +41,8 @@ func (r *Root) tend(now time.Time) {
 	}
 }
 
-// planAtOnce is for a new leader whose proposal is too large to send to everyone. Its
-// relays are trusted in advance, as stand-ins are.
+// planAtOnce is for a proposal that is too large to send to everyone, when a new leader or
+// a new roster has no plan yet. The relays are trusted in advance, as stand-ins are.
 func (r *Root) planAtOnce() {
 	r.tend(r.env.Clock.Now())
 	for _, g := range r.groups {

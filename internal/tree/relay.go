@@ -65,7 +65,6 @@ func newDuty(env core.Env, roster *cosign.Roster, leader core.Peer) *duty {
 
 func (d *duty) assign(members []wire.Contact) {
 	old := d.doubts
-	clear(d.early)
 	d.members, d.doubts, d.used = nil, map[int]*doubt{}, d.env.Clock.Now()
 	for _, c := range members {
 		i, ok := d.roster.Index(c.Name)
@@ -79,6 +78,7 @@ func (d *duty) assign(members []wire.Contact) {
 			d.members = append(d.members, p)
 		}
 	}
+	maps.DeleteFunc(d.early, func(i int, _ *wire.Piece) bool { return d.doubts[i] == nil })
 }
 
 // carry sends a proposal on before the relay has judged it itself. Every member

@@ -33,8 +33,8 @@ func TestRelaysRushOnlyWhenItCounts(t *testing.T) {
 	untold, untoldWait := play(false)
 	told, toldWait := play(true)
 	t.Logf("%d reports and %v, against %d and %v", told, toldWait, untold, untoldWait)
-	if told > untold*9/10 || toldWait >= untoldWait {
-		t.Error("want a tenth fewer reports, and a shorter wait")
+	if told > untold*8/10 || toldWait >= untoldWait {
+		t.Error("want a fifth fewer reports, and a shorter wait")
 	}
 }
 

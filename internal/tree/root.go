@@ -31,7 +31,7 @@ type RootConfig struct {
 
 // A Root is a replica's end of the tree. On a standby it only keeps in touch with
 // the witnesses, which is all that it needs to take over: it asks them directly
-// until it has relays of its own.
+// until it has relays of its own, or for a large proposal appoints some at once.
 type Root struct {
 	env      core.Env
 	shape    Shape
@@ -135,7 +135,7 @@ func (r *Root) Lead(leading bool) {
 		w.misses = 0
 	}
 	// The first statement is late already, and must not share the machines with
-	// thousands of witnesses meeting their relays.
+	// thousands of witnesses meeting their relays, unless it is large: see [Root.planAtOnce].
 	r.tendAt, r.planAt, r.planGap = r.env.Clock.Now().Add(firstPlanGap/2), time.Time{}, firstPlanGap
 }
 

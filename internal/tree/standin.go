@@ -51,7 +51,9 @@ func (r *Root) call(o *round, now time.Time) {
 // onAlive takes any witness that has answered a probe as a volunteer, for the rounds that have called.
 func (r *Root) onAlive(w *witness, now time.Time) {
 	for _, o := range r.rounds {
-		if !o.calledAt.IsZero() && w.expected(now) && !w.shunned(now) && len(o.volunteers) < len(o.tallies) {
+		// Its deadline will follow the round trip that it claims, so that must be like those of the called.
+		near := !o.calledAt.IsZero() && !o.calledAt.Add(w.trip()).After(o.answeredAt)
+		if near && w.expected(now) && !w.shunned(now) && len(o.volunteers) < len(o.tallies) {
 			o.volunteers = append(o.volunteers, w)
 			r.fillVacancies(o, now)
 		}

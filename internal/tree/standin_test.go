@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/wire"
 )
@@ -24,5 +25,24 @@ func TestStandInsAreFoundAmongTheLiving(t *testing.T) {
 	// The nearest groups have lost their members too, and are asked when their time is up.
 	if n.publishWithin(2 * furthest); direct > size/3 {
 		t.Errorf("%d proposals went directly", direct)
+	}
+}
+
+func TestAVolunteerCannotStretchItsOwnDeadline(t *testing.T) {
+	n := newTree(t)
+	n.loss, n.changes = 0, make([]byte, 2*largeProposal)
+	n.publish()
+	n.kill(n.relaysFirst(2 * len(n.root.groups)))
+	checkpoint := cosign.Checkpoint{Origin: n.Roster.Origin, Number: n.number + 1}
+	n.root.Collect(&wire.Proposal{Stamp: n.Authority.Stamp(checkpoint, cosign.Hash{}, n.Roster.ID(), n.Now().UnixMilli()), Changes: n.changes})
+	n.Wake(leader)
+	o := n.root.rounds[len(n.root.rounds)-1]
+	if !n.RunUntil(time.Second, func() bool { return !o.calledAt.IsZero() }) {
+		t.Fatal("there was no call")
+	}
+	liar := n.root.standIns(n.Now())[size/2]
+	liar.roundTrip = longestRoundTrip
+	if n.root.Receive(liar.peer, &wire.Echo{RoundTrip: time.Millisecond}); liar.relay != nil {
+		t.Error("a witness that claims to be a second away was appointed")
 	}
 }

@@ -179,6 +179,7 @@ func (w *Witness) putOnDisk(branch []*candidate) error {
 			w.batches.need(d, c.number())
 		}
 		vote := c.Proposal // a copy, which does not keep c's snapshot in memory
+		vote.Relay, vote.EndsIn = false, 0
 		votes = append(votes, &vote)
 	}
 	before := w.env.Clock.Now()
