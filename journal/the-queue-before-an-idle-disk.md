@@ -103,14 +103,16 @@ Then 2,000 witnesses, going from one way to the next with each second. C is a wr
 
 | stolen | ticks each | A | B | C | D | E |
 | --- | --- | --- | --- | --- | --- | --- |
+| 10% | 25 | 44, 346 | 26, 333 | | 13, 314 | 33, 340 |
 | 19% | 35 | 57, 403 | 35, 388 | | | |
 | 24% | 20 | 61, 387 | 50, 385 | 38, 442 | 17, 345 | 64, 420 |
 | 33% | 20 | 95, 465 | 72, 459 | | 33, 414 | 102, 469 |
 | 40% | 25 | 130, 818 | 98, 783 | 123, 803 | 57, 952 | 135, 802 |
 
-B's shorter sync is paid for in the other columns, and its waits are A's. We had no quieter host to try it on that day, and on one it had been no better. **A stays.**
+B's shorter sync is largely paid for by waking twice. In the quietest of these runs it did win: 13 ms at the median, and 46 at the 90th percentile. But on a quick day, in the first table of this page, it lost 4 and about 20,
+and it costs every witness in the world a second waking. **A stays,** on thin evidence. A witness could go over to B while its own syncs are slow, and we have not tried that.
 
-**D is 40 to 50 ms quicker, and we will not use it.** It never syncs the record. That the record is durable all the same is true of this file system today, and promised by none, and if it stopped being true an honest
+**D is 30 to 50 ms quicker in three runs of four, and we will not use it.** It never syncs the record. That the record is durable all the same is true of this file system today, and promised by none, and if it stopped being true an honest
 witness could sign twice after a power cut. A file system with a journal does not write the inode here in the first place, so it would help only the lab.
 
 For the same reason we did not make the near witnesses, who have 100 ms to spare, leave the disk to the distant ones. By the sums above it would be worth about 35 ms in the lab. Among witnesses with disks of their own it would only
