@@ -464,3 +464,53 @@ The author's table agrees with its logs, and the cost of a scattered crowd is re
 - On four cores with the race detector the new test **failed**, as the old one did: the followers got 16,398 statements of 30,000 in the time allowed. It stopped before it counted, so its log does not show that no entry was asked for twice.
 - The run with 1,025 requests for one entry seems to have been read before its end: the logs have the larger counts above. The process had run out of open files too.
 - A node that has caught up does not hold certificates only at multiples of 128. It has one for each run of at most 64, and fetches the others in the background or when a reader asks.
+
+## The seventh review
+
+After [the rush](the-last-thirty-milliseconds.md) and [stand-ins](a-busy-zone-on-a-thin-link.md), another reviewer who wrote none of the code repeated the check at `1df149b`.
+**The seven public scenarios kept every promise. The new `thin-and-busy` broke promise 5, on a quiet host. No run gave a wrong answer or lost anything.**
+
+The tables of promises are still complete. Since `490df28` none has been added, but one is wider and these have a new way to fail.
+
+| promise | what is new | by |
+| --- | --- | --- |
+| 5. On time | It now covers a busy zone on a thin link, with its relays lost | record: **not met** |
+| 5. On time | Stand-ins are whoever answers first, and they and a new leader's relays are trusted in advance | record, for deaths and pauses only: no run has liars in a busy zone |
+| 5. On time | Relays time their reports by the leader's hint, and a piece goes to both unasked | record |
+| 1. Threshold | A relay keeps pieces that come before their proposal | record, and reading: they are checked like any other |
+| 2 and 3. On disk first | Proposals, which signing records hold, are encoded anew | record, for restarts. That older records still read, by reading |
+| 3. Published once | Chunks wait for the leader's link, and repeated offers take turns | record, in `bursts`. No run has a burst on a thin link |
+| 5, across an upgrade | `halden/4` and `halden/3` cannot hear each other, so a network that is half upgraded waits. No guide says so | reading |
+| Caches | Behind a stalled origin, nginx holds readers for up to an hour | its own test, and in no record |
+
+Each scenario was played once, with the recorder attached: 2,000 real witnesses on one machine of 32 cores. Times are in milliseconds.
+
+| scenario | p50 / p99 / max | floor | covered | late | other violations | stolen | emulator late, p99 / max |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `bursts` | 594 / 1,897 / 1,993 | 171 | 120 | 0 | 0 | 16% | 7.1 / 53 |
+| `amnesia` | 325 / 925 / 1,081 | 237 | 150 | 0 | 0 | 3% | 2.3 / 22 |
+| `quarter` | 363 / 705 / 762 | 263 | 150 | 0 | 0 | 0% | 0.4 / 18 |
+| `liars` | 376 / 718 / 768 | 272 | 165 | 0 | 0 | 0% | 0.4 / 17 |
+| `failover` | 333 / 896 / 979 | 231 | 150 | 0 | 0 | 0% | 0.4 / 15 |
+| `outage` | 262 / 347 / 347 | 161 | 71 | 0 | 0 | 0% | 0.4 / 17 |
+| `lying-authority` | 327 / 460 / 460 | 161 | 28 | 0 | 0 | 0% | 1.3 / 27 |
+| `thin-and-busy` | 445 / 3,208 / 3,208 | 163 | 18 | **1** | 0 | 0% | 0.4 / 15 |
+
+That is 1,014 certificates, 14,444 acknowledged changes, 3.6 million pieces and 184,920 lookups. Nothing crashed, and the two checkers agreed on every wait above. `bursts` kept its promises but missed
+its aims: its p99 was 11 times the floor, and its batches took 7.7, 13.7 and 20.5 s. The record lacks what the fifth review's lacked, but for the thin link.
+
+**20. A busy zone on a thin link is still late once its relays are lost. Open.** The fail-over cost one tick of 1.0 s. But after 500 were paused, all eight remaining ticks waited 1.2 to 3.2 s, with no
+sign of recovery; the simulator's worst was 2.1 s. The late one was at 15 s. Only 1,113 witnesses ever signed its first stamp, so it waited 2.7 s for the second, which took 0.4 s. Of those that signed the next
+statement, stamped 0.9 s later, 365 never signed that first stamp, though they must have had its statement. So it seems that no ask reached them in a form that they could use, for over two seconds.
+
+That points to the system, not the machine: nothing was stolen, the emulator was on time, no replica stalled, and only 15 witnesses logged a stall during that round. (Another 541 did just after it, which may explain the last tick.)
+Links dropped 4,302 packets at their caps. Volleys leave in the order that they were queued, whatever their round, and now share their window with chunks; whether the asks waited there, or were dropped, the record cannot show.
+As found, the threat model no longer listed this case among those in which promise 5 is not met.
+
+Another reviewer read the changes since `490df28`, and found three defects. All are mended in `1df149b`, the first with a test of its own.
+
+- A volunteer for stand-in could stretch its deadline to 2.6 s, by claiming a long round trip.
+- A relay's vote stored the new hint, `EndsIn`.
+- An `Assign` cleared a relay's early pieces.
+
+That reviewer also judged `TestRelaysRushOnlyWhenItCounts` as strict as `TestNearGroupsAreReportedAtLeisure`, which it replaced, once its bar was a fifth fewer reports. It now is.
