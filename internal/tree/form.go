@@ -54,7 +54,7 @@ func (r *Root) formFor(o *round, why purpose, witnesses int) *wire.Proposal {
 		p.Changes = o.rest // the first copy was padded, so most likely it is only the piece that was lost
 	case why == toCarryRest || why == toAskRest:
 		p.Changes = o.rest
-	case why == toAsk && o.large() && !r.largeAsks.AllowN(r.env.Clock.Now(), len(p.Changes)*witnesses):
+	case (why == toAsk || why == toRepeat) && o.large() && !r.largeAsks.AllowN(r.env.Clock.Now(), len(p.Changes)*witnesses):
 		p.Changes = o.rest // more would fill the leader's link, and keep it from Raft
 	case why == toCarry && o.mostlyHeld:
 		p.Changes = nil

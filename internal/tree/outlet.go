@@ -20,6 +20,9 @@ const (
 	// Raft's round trips say how far the replicas are once the link has rested this long.
 	restedAfter = 300 * time.Millisecond
 
+	// An echo that is this late has waited behind what was sent.
+	behindAfter = 35 * time.Millisecond
+
 	// A link that has passed more than a window in this time is given as much again.
 	widenWithin = 40 * time.Millisecond
 
@@ -40,6 +43,7 @@ type outlet struct {
 	unmarked int           // bytes sent since the last
 	markedAt time.Time
 	promptAt time.Time // when an echo last came within [directDelay]
+	behindAt time.Time // and when one last came after [behindAfter]
 	waiting  []volley  // oldest first
 }
 
@@ -94,10 +98,16 @@ func (l *outlet) echo(now time.Time, roundTrip time.Duration) {
 	if roundTrip < directDelay {
 		l.promptAt = now
 	}
+	if roundTrip > l.trip+behindAfter && len(l.marks) > 0 {
+		l.behindAt = now
+	}
 	gone := forget(&l.marks, now.Add(-roundTrip))
 	forget(&l.echoed, now.Add(-widenWithin))
 	l.echoed = append(l.echoed, mark{now, gone})
 }
+
+// thin reports whether the link has lately fallen behind.
+func (l *outlet) thin(now time.Time) bool { return now.Sub(l.behindAt) < roundLasts }
 
 func (l *outlet) full(now time.Time) bool {
 	forget(&l.marks, now.Add(-l.trip-probeLapses))

@@ -33,6 +33,23 @@ func (r *Root) replace(o *round, t *tally, first bool, now time.Time) bool {
 	return true
 }
 
+// keepToRelays reports whether t must not be asked directly just now. A thin link cannot
+// carry a large proposal to many, so there a relay that acknowledged it and then failed is
+// replaced as a silent one is.
+func (r *Root) keepToRelays(o *round, t *tally, l *look) bool {
+	if !o.frugal() || o.done || t.direct > 0 || t.working() || !r.outlet.thin(l.now) {
+		return false
+	}
+	if t.vacant || !l.due(r.askAt(o, t)) && (!o.alarmed || t.calls > 0) {
+		return true
+	}
+	for _, c := range t.carriers {
+		c.proven = false
+	}
+	t.prompted, o.wakeAt = true, l.now
+	return r.replace(o, t, false, l.now)
+}
+
 func (r *Root) inOffice(g *group) bool { return slices.Contains(r.groups, g) && len(g.relays) > 0 }
 
 // call probes for stand-ins. Groups whose relays fall silent at about the same time share a call.

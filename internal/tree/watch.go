@@ -81,7 +81,7 @@ func (r *Root) watchGroup(o *round, t *tally, l *look) {
 	for l.due(o.hearAt(t)) {
 		r.prompt(o, t, l.now)
 	}
-	for o.alarmed && t.direct == 0 || l.due(r.askAt(o, t)) {
+	for !r.keepToRelays(o, t, l) && (o.alarmed && t.direct == 0 || l.due(r.askAt(o, t))) {
 		r.askMissing(o, t, l.now)
 	}
 	if !t.judged && !t.waiting && l.due(latest(o.after(o.judgeAfter(t)), t.firstAsked.Add(t.patience))) {
