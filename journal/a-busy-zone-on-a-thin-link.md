@@ -5,7 +5,7 @@
 The threat model admitted that promise 5 breaks when a leader with 100 Mbit/s and a busy zone loses its relays. We played that again to see how badly, with some variations, and one was worse than we had
 admitted: **after a plain fail-over, publishing all but stopped, and did not recover.** The new leader sent 30 MB a statement into a link that passes 12 a second.
 
-All figures here are from the simulator: 2,000 witnesses, 50 changes a second, and so proposals of about 16 kB. We counted what the leader sent, by kind, for each quarter of a second.
+Until [the last part](#with-real-processes), the figures are from the simulator: 2,000 witnesses, 50 changes a second, and so proposals of about 16 kB. We counted what the leader sent, by kind, for each quarter of a second.
 
 The sums decide it. A proposal to one relay of each group is 0.8 MB, or 64 ms of that link. To everyone it is 32 MB. **A large proposal has to go through relays, whatever has happened to them,** and in four ways it did not.
 
@@ -51,6 +51,28 @@ A volunteer must now claim no more than those that were called.
 - **Chunks before volleys,** since witnesses that lack an earlier statement's changes cannot sign a later one. It did nothing for the second column, and in the third it made 9 ticks late, where a first draft of the probing had 3. The queue of chunks is
   served in order, and much of it is for witnesses that have since been supplied by others.
 - **Never asking with the changes while the link is full.** Five late ticks in the third column, and then it recovered. It treats a symptom: with relays, the link is not full.
+
+## With real processes
+
+We called that mended, and had not seen it run: the one full-size try had half its processors stolen, and was late before any fault. [The independent check](independent-review.md#the-seventh-review) then played `thin-and-busy` on a quiet
+machine, and **one tick took 3.2 s.** The pause comes 50 ms after a tick. By then many relays have acknowledged the proposal, so they are not silent, and only their groups' deadlines show it. Those groups were asked
+directly, and again in repeats that had a budget of their own, the dead included. With the pause 30 ms later, the simulator took 2.9 s too.
+
+Each is the worst tick of one run of 2,000 processes, with nothing stolen, in ms:
+
+| | |
+| --- | --- |
+| as checked | **3,208**, 2,149 |
+| repeats share the budget of whole asks | 2,603, 1,501 |
+| and no changes in any ask while the link is behind, so that only the living fetch them | **3,064**, **3,088**, 1,481 |
+| repeats as above, and **a failed relay is replaced as a silent one is,** while the link is behind | 1,146, 2,103, and 1,339 with the later pause |
+
+The third row is the sums again: fetched or sent, 1,500 copies take two seconds. A link counts as behind for 5 s after an echo from another replica was 35 ms late.
+
+Our first form of the last row left out groups that had had a preview, and in the simulator the pause just after a preview had 6 late ticks again. With them it has none, and its worst takes 724 ms. That it could turn on so
+little shows that the leader **still has a state in which direct asks crowd out everything else;** we have made it harder to reach, and not removed it.
+
+On a gigabit, 500 that swallow in a busy zone now keep ticks at about 800 ms for at least eight seconds, where they had fallen to about 400 after six. We did not find out which of the two changes does that.
 
 ## Left
 

@@ -46,7 +46,7 @@ The queue was gone, and Raft's first commit was back at about 20 ms. The five la
 - More of a witness's CPU is in kernel threads, which the lab does not count. In `steady` that is a few syncs a minute.
 - A sync that has failed in the chute must not be tried again the plain way. Linux reports a failure once, so the second try would succeed. Only a request that the kernel has not begun falls back.
 - Each process takes eight of the kernel's 65,536 places for asynchronous requests. Past that limit, syncs go the plain way.
-- Witnesses with disks of their own gain nothing, and on a quiet machine [`steady` is as it was](where-the-time-goes.md#old-and-new-in-turn).
+- Witnesses with disks of their own gain nothing, and on a quiet machine [`steady` is as it was](the-fifth-results.md#old-and-new-in-turn).
 
 ## What it may explain
 

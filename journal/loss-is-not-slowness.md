@@ -107,7 +107,7 @@ off the leader's checks while volleys wait gave 819, so we kept neither.
 ## What is still late
 
 - **A thin link and a busy zone together.** On 100 Mbit/s, at 50 changes a second, the death of 500 relays made 14 ticks of 18 late. Witnesses that are asked without the
-  changes fetch them from the leader, and those answers do not wait for the window. [This has been mended.](a-busy-zone-on-a-thin-link.md)
+  changes fetch them from the leader, and those answers do not wait for the window. [Here is what we did about it.](a-busy-zone-on-a-thin-link.md)
 - **A thin link and far replicas.** Their echoes are late on any link, so the window grows with their round trip, and then it protects little.
   With replicas on three continents, one run of `thin-links` had no late tick and an earlier one had five.
 - **The first ticks after everything goes wrong at once.** With a busy zone, a quarter dead and all the rest degraded in one instant, a round that is under way loses a

@@ -62,7 +62,7 @@ Old and new, as mean / p50 / worst:
 The leader gets 4% more messages in `steady`. With real processes we switched both changes on and off from one statement to the next, 50 of each, while the host took 8%. The median round was 274 ms
 with them and 281 without, but the median wait was 320 against 319, and the rounds were spread over 80 ms by [the disk](the-queue-before-an-idle-disk.md#the-ceiling). So **the gain is shown in the simulator, and is within the noise on the machine.**
 
-The time rides in the proposal, so the protocol is now `halden/4`. Signing records hold proposals, and leave it out.
+The time rides in the proposal, so the protocol is now `halden/4`, which cannot hear `halden/3`. Signing records hold proposals, and leave it out.
 
 ## A bug that it shook loose
 
