@@ -499,7 +499,7 @@ Each scenario was played once, with the recorder attached: 2,000 real witnesses 
 That is 1,014 certificates, 14,444 acknowledged changes, 3.6 million pieces and 184,920 lookups. Nothing crashed, and the two checkers agreed on every wait above. `bursts` kept its promises but missed
 its aims: its p99 was 11 times the floor, and its batches took 7.7, 13.7 and 20.5 s. The record lacks what the fifth review's lacked, but for the thin link.
 
-**20. A busy zone on a thin link is still late once its relays are lost. Open.** The fail-over cost one tick of 1.0 s. But after 500 were paused, all eight remaining ticks waited 1.2 to 3.2 s, with no
+**20. A busy zone on a thin link is still late once its relays are lost.** (As found. See [what became of it](#after-the-last-change-1).) The fail-over cost one tick of 1.0 s. But after 500 were paused, all eight remaining ticks waited 1.2 to 3.2 s, with no
 sign of recovery; the simulator's worst was 2.1 s. The late one was at 15 s. Only 1,113 witnesses ever signed its first stamp, so it waited 2.7 s for the second, which took 0.4 s. Of those that signed the next
 statement, stamped 0.9 s later, 365 never signed that first stamp, though they must have had its statement. So it seems that no ask reached them in a form that they could use, for over two seconds.
 
@@ -514,3 +514,34 @@ Another reviewer read the changes since `490df28`, and found three defects. All 
 - An `Assign` cleared a relay's early pieces.
 
 That reviewer also judged `TestRelaysRushOnlyWhenItCounts` as strict as `TestNearGroupsAreReportedAtLeisure`, which it replaced, once its bar was a fifth fewer reports. It now is.
+
+### After the last change
+
+Another reviewer who wrote none of the code played each scenario once more, in the same way and unaltered, at `803327e`. **All eight kept every promise, but the host took at most 7%.**
+
+| scenario | p50 / p99 / max | floor | covered | late | other violations | stolen | emulator late, p99 / max |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `thin-and-busy` | 489 / 1,030 / 1,030 | 154 | 18 | 0 | 0 | 0% | 0.4 / 10 |
+| `bursts` | 292 / 438 / 443 | 171 | 120 | 0 | 0 | 0% | 0.5 / 64 |
+| `amnesia` | 314 / 527 / 619 | 237 | 150 | 0 | 0 | 0% | 0.4 / 15 |
+| `quarter` | 366 / 661 / 708 | 263 | 150 | 0 | 0 | 0% | 0.4 / 20 |
+| `liars` | 402 / 734 / 830 | 272 | 165 | 0 | 0 | 7% | 4.0 / 39 |
+| `failover` | 330 / 898 / 1,002 | 231 | 150 | 0 | 0 | 3% | 2.1 / 22 |
+| `outage` | 282 / 357 / 357 | 154 | 71 | 0 | 0 | 0% | 0.4 / 18 |
+| `lying-authority` | 288 / 422 / 422 | 161 | 28 | 0 | 0 | 0% | 5.9 / 36 |
+
+That is 1,014 certificates, 14,444 acknowledged changes, 3.6 million pieces and 185,223 lookups. Nothing crashed, and the two checkers agreed on every wait above. In `bursts` the p99 was 2.6 times
+the floor, and the batches took 4.3, 9.3 and 7.4 s. But nothing was stolen from it, against 16% before, so that gain cannot be put down to the change.
+
+**Finding 20 is mended, as far as one run shows.** After the 500 were paused, two ticks waited 893 and 824 ms, and the other six 489 to 541, where all eight had waited 1.2 to 3.2 s. The worst tick is now the fail-over's.
+Links dropped 2,034 packets at their caps, against 4,302, and nothing was stolen from either run. But this is the scenario and the seed that the change was made for, and the change brings no test of its own.
+[Its authors' runs](a-busy-zone-on-a-thin-link.md#with-real-processes) took up to 2.1 s, and they say that the state in which direct asks fill the link is harder to reach, not gone.
+
+The tables of promises are still complete. The change decides only who is asked, when, and with how much of the changes. It touches nothing that signs, checks or stores, so it gives a new way to fail only to promise 5.
+These were found by reading, and none has been shown in a run.
+
+- While the link counts as thin, a group whose relays fail gets up to two stand-ins before it is asked directly. Liars that answer probes first, acknowledge and then swallow can use up both. No run has liars on a thin link.
+- A group that is waiting for a stand-in is not asked directly. If its trusted relay then acknowledges after all, it gets no stand-in, and nothing ends the wait. Should that relay fail next, the group may be left out
+  until the next stamp, unless the link stops counting as thin.
+- One echo that is 35 ms later than the quorum's round trip makes the link count as thin for 5 s. One far replica, or a starved leader, can do that on a wide link.
+- On any link, repeated asks with a large proposal now draw on the same budget as first asks, so more of both may go without their changes.
