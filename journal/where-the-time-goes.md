@@ -12,18 +12,19 @@ As p50 / p99 / worst in ms, with the share that the host took. `1df149b` differs
 
 | scenario | `1df149b` | `803327e` | aim | the worse run |
 | --- | --- | --- | --- | --- |
-| `steady` |  |  | p50 ≤ 283, p99 ≤ 354 | not played |
-| `five-relays` |  |  | p50 ≤ 274, p99 ≤ 342 | not played |
-| `quarter` | 363 / 705 / 762 (0%) |  | p50 ≤ 421, worst ≤ 1,000 | met |
-| `liars` | 376 / 718 / 768 (0%) |  | p99 ≤ 1,200 | met |
-| `failover` | 333 / 896 / 979 (0%) |  | worst ≤ 2,000 | met |
-| `bursts` | 594 / 1,897 / 1,993 (16%) |  | p99 ≤ 513 | **missed: p99 by 1,384** |
+| `steady` |  | 274 / 359 / 382 (0%) | p50 ≤ 283, p99 ≤ 354 | **missed: p99 by 5** |
+| `five-relays` |  | 265 / 340 / 340 (0%) | p50 ≤ 274, p99 ≤ 342 | met |
+| `quarter` | 363 / 705 / 762 (0%) | 366 / 661 / 708 (0%) | p50 ≤ 421, worst ≤ 1,000 | met |
+| `liars` | 376 / 718 / 768 (0%) | 402 / 734 / 830 (7%) | p99 ≤ 1,200 | met |
+| `failover` | 333 / 896 / 979 (0%) | 330 / 898 / 1,002 (3%) | worst ≤ 2,000 | met |
+| `bursts` | 594 / 1,897 / 1,993 (16%) | 292 / 438 / 443 (0%) | p99 ≤ 513 | **missed: p99 by 1,384** |
 | `ten-hertz` |  |  | p99 ≤ 513 | not played |
-| `amnesia` | 325 / 925 / 1,081 (3%) |  | p99 ≤ 711 | **missed: p99 by 214** |
-| `outage` | 262 / 347 / 347 (0%) |  |  |  |
-| `lying-authority` | 327 / 460 / 460 (0%) |  |  |  |
+| `amnesia` | 325 / 925 / 1,081 (3%) | 314 / 527 / 619 (0%) | p99 ≤ 711 | **missed: p99 by 214** |
+| `outage` | 262 / 347 / 347 (0%) | 282 / 357 / 357 (0%) |  |  |
+| `lying-authority` | 327 / 460 / 460 (0%) | 288 / 422 / 422 (0%) |  |  |
 
-The slowest batch of `bursts` took 20.5 s, and the aim is 10. Outside the public scenarios, [`thin-and-busy`](a-busy-zone-on-a-thin-link.md#with-real-processes) had a late tick at `1df149b`.
+In `steady` a witness took 3.9 ms of CPU a statement (the aim is 4), sent 6.2 KiB (16) and had 9.9 MiB (12). The leader took 65 ms (60) and sent 415 KiB (1,024).
+The slowest batch of `bursts` took 20.5 and 9.3 s, and the aim is 10. Outside the public scenarios, [`thin-and-busy`](a-busy-zone-on-a-thin-link.md#with-real-processes) had a late tick at `1df149b`.
 
 ## What is missed, and why
 
