@@ -143,15 +143,21 @@ func (n *network) path(from, to core.Peer, m wire.Message) (wire.Message, time.D
 	return m, n.delay(n.index(from), n.index(to)) + time.Duration(n.Rand.Int64N(int64(10*time.Millisecond)))
 }
 
+// begin starts the next round.
+func (n *network) begin() cosign.Stamp {
+	n.number++
+	stamp := n.Authority.Stamp(cosign.Checkpoint{Origin: n.Roster.Origin, Number: n.number}, cosign.Hash{}, n.Roster.ID(), n.Now().UnixMilli())
+	n.root.Collect(&wire.Proposal{Stamp: stamp, Changes: n.changes})
+	n.Wake(leader)
+	return stamp
+}
+
 // try runs one round, and the rest of its second.
 func (n *network) try() (wait time.Duration, ok bool) {
 	n.t.Helper()
-	n.number++
 	n.leaderSent, n.leaderGot, n.crypto.pairings = 0, 0, 0
 	began := n.Now()
-	stamp := n.Authority.Stamp(cosign.Checkpoint{Origin: n.Roster.Origin, Number: n.number}, cosign.Hash{}, n.Roster.ID(), began.UnixMilli())
-	n.root.Collect(&wire.Proposal{Stamp: stamp, Changes: n.changes})
-	n.Wake(leader)
+	stamp := n.begin()
 	// An earlier round that is still open may finish too.
 	finished := func() (current bool) {
 		for _, result := range n.root.Finished() {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/cosign"
 	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/wire"
 )
@@ -33,9 +32,7 @@ func TestAVolunteerCannotStretchItsOwnDeadline(t *testing.T) {
 	n.loss, n.changes = 0, make([]byte, 2*largeProposal)
 	n.publish()
 	n.kill(n.relaysFirst(2 * len(n.root.groups)))
-	checkpoint := cosign.Checkpoint{Origin: n.Roster.Origin, Number: n.number + 1}
-	n.root.Collect(&wire.Proposal{Stamp: n.Authority.Stamp(checkpoint, cosign.Hash{}, n.Roster.ID(), n.Now().UnixMilli()), Changes: n.changes})
-	n.Wake(leader)
+	n.begin()
 	o := n.root.rounds[len(n.root.rounds)-1]
 	if !n.RunUntil(time.Second, func() bool { return !o.calledAt.IsZero() }) {
 		t.Fatal("there was no call")

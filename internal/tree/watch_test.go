@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/cosign"
 	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/wire"
 )
@@ -13,9 +12,7 @@ import (
 func TestAGroupIsAskedAsSoonAsJudgingShowsItsReportWrong(t *testing.T) {
 	n := newTree(t)
 	n.loss = 0
-	checkpoint := cosign.Checkpoint{Origin: n.Roster.Origin, Number: n.number + 1}
-	n.root.Collect(&wire.Proposal{Stamp: n.Authority.Stamp(checkpoint, cosign.Hash{}, n.Roster.ID(), n.Now().UnixMilli())})
-	n.Wake(leader)
+	n.begin()
 	o := n.root.rounds[len(n.root.rounds)-1]
 	far := o.tallies[len(o.tallies)-1]
 	liar, other := far.carriers[0], far.carriers[1]
