@@ -14,9 +14,9 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/testlog"
-	"halden.example/halden/internal/testnet"
-	"halden.example/halden/internal/zone"
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
 

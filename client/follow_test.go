@@ -14,9 +14,9 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/ledger"
-	"halden.example/halden/internal/testlog"
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 func manyEdits(n int) (edits []string) {

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"halden.example/halden/client"
-	"halden.example/halden/internal/testlog"
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
 

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 // This reads a certificate as the specification says, without package cosign.

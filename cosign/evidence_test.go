@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/ledger"
-	"halden.example/halden/internal/testlog"
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 // history returns an honest log's tips from 0 to n.

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 var (

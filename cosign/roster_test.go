@@ -9,7 +9,7 @@ import (
 	blst "github.com/supranational/blst/bindings/go"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 // edited returns small's roster as a later generation, after edit has had its way.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/ledger"
+	"halden.example/halden/internal/store/ledger"
 )
 
 // The example is also what keeps these formats from changing by accident.

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/ledger"
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 var fullStatement = cosign.Statement{

@@ -16,9 +16,9 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/node"
-	"halden.example/halden/internal/zone"
+	"halden.example/halden/internal/ops/config"
 )
 
 // A byHand is a network that is set up and run with the commands in the guides.

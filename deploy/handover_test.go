@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/config"
-	"halden.example/halden/internal/writeapi"
+	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/internal/ops/config"
 )
 
 func TestEveryKindOfRosterChangeUnderLoad(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/dnsserver"
+	"halden.example/halden/internal/dns/dnsserver"
 )
 
 // patience is generous, since these tests are about what happens and not how fast.

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"halden.example/halden/internal/config"
-	"halden.example/halden/internal/writeapi"
-	"halden.example/halden/internal/zone"
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/snapshot"
 )
 

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"halden.example/halden/client"
-	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/ops/config"
 )
 
 var statements = flag.Int("statements", 6, "how many statements the crowd behind nginx follows")

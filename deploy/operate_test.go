@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/ops/config"
 )
 
 func (n *byHand) awaitObstacle(name, want string) {

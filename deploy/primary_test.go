@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"halden.example/halden/internal/zone"
+	"halden.example/halden/internal/dns/zone"
 )
 
 func exampleWith(serial int, more string) string {

@@ -11,7 +11,7 @@ Three things showed, all about Go's timers.
 - A timer that has been put off still wakes the process at its old time.
 - Each timer also wakes [the monitor thread](the-monitor-thread.md), which then naps once more. In a witness that was about half of that thread's wakings.
 
-A machine has only one deadline at a time, so its driver now keeps that in a `timerfd`, which Go polls like a socket ([`slack.Alarm`](../internal/slack/alarm_linux.go)).
+A machine has only one deadline at a time, so its driver now keeps that in a `timerfd`, which Go polls like a socket ([`slack.Alarm`](../internal/node/slack/alarm_linux.go)).
 
 We had once tried serving HTTP with raw system calls, and seen no gain. We think that the timers kept the monitor thread awake anyway. Without them it does pay: that
 thread went from 2.3 ms a second to under 1.5.

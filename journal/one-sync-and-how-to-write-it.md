@@ -9,7 +9,7 @@ to its ledger.
 
 ## What we measured
 
-`go test ./internal/disk -run none -bench CrowdSync -benchtime 24x`: 2,000 threads each write 1 KiB to a file of their own
+`go test ./internal/store/disk -run none -bench CrowdSync -benchtime 24x`: 2,000 threads each write 1 KiB to a file of their own
 and make it durable, twice a second, and each appends 1.5 KB to another file that it never syncs. The figure is the time
 until 70% are done, median / worst of the rounds, in ms. The machine was not idle in either run.
 

@@ -25,7 +25,7 @@ That run had stalls from outside, and came to 94 in all. So the target holds on 
 ## One processor, while that is ample
 
 With a processor to spare, Go wakes a second thread whenever a goroutine becomes ready. We had known that one processor was
-cheaper, and [had rejected it](the-monitor-thread.md), for two reasons. [`internal/procs`](../internal/procs) answers both.
+cheaper, and [had rejected it](the-monitor-thread.md), for two reasons. [`internal/node/procs`](../internal/node/procs) answers both.
 
 **Heavy work would hold up the protocol.** But the number of processors can be changed while a process runs. A replica starts with
 all of them, and drops to one after two quiet seconds. It takes them back *before* work that it can foresee: a batch, a saved

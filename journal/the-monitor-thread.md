@@ -25,7 +25,7 @@ The starved rows are from networks that had all but stopped publishing. 2.4 ms a
 Go has no setting for this, and changing another thread's slack takes a privilege that a node should not have. But the
 monitor thread is the only one that never runs a goroutine. So a node is started with much slack, which every thread
 inherits, and the driver takes it off whichever thread it finds itself on, each time before it waits
-([`internal/slack`](../internal/slack)). The machine's own timers went from 2 ms of slack to 0.5 that way.
+([`internal/node/slack`](../internal/node/slack)). The machine's own timers went from 2 ms of slack to 0.5 that way.
 
 We chose 20 ms, though more is cheaper. The monitor thread needs two looks to take a processor away, and a witness has
 one processor and does some work in the background: preparing a batch, saving a snapshot. A proposal can wait for that for

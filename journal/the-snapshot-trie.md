@@ -18,7 +18,7 @@ trap is deletion: whether a sibling moves up depends on whether it is a leaf, wh
 guessed could compute a wrong root, and so frame an honest authority. It refuses instead, and `ProveApply` opens each
 sibling one level. `TestProofsThatHideTooMuch` holds this down.
 
-One core of a shared AMD EPYC, one run each (`go test -bench . -cpu 1 ./snapshot ./internal/zone`):
+One core of a shared AMD EPYC, one run each (`go test -bench . -cpu 1 ./snapshot ./internal/dns/zone`):
 
 | | |
 | --- | --- |

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/internal/config"
-	"halden.example/halden/internal/core"
 	"halden.example/halden/internal/node"
+	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/lab/cosi"
 	"halden.example/halden/lab/liar"
 )

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/internal/tree"
+	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/lab/cosi"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"

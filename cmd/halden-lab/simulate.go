@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/internal/tree"
+	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/lab/cosi"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/sim"

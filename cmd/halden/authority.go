@@ -3,9 +3,9 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/internal/config"
 	"halden.example/halden/internal/node"
-	"halden.example/halden/internal/procs"
+	"halden.example/halden/internal/node/procs"
+	"halden.example/halden/internal/ops/config"
 )
 
 var authorityCommand = &cobra.Command{

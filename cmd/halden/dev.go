@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/client"
-	"halden.example/halden/internal/dev"
+	"halden.example/halden/internal/ops/dev"
 )
 
 func init() {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/internal/doctor"
+	"halden.example/halden/internal/ops/doctor"
 )
 
 func init() {

@@ -13,7 +13,7 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/zone"
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
 

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/config"
-	"halden.example/halden/internal/succession"
-	"halden.example/halden/internal/writeapi"
+	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/protocol/succession"
 )
 
 func init() {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/ops/config"
 )
 
 func init() {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/internal/zone"
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
 

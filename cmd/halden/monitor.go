@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/internal/monitor"
+	"halden.example/halden/internal/dns/monitor"
 	"halden.example/halden/snapshot"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/ops/config"
 )
 
 // Statuses of the commands that read the log, besides 0 and 1.

@@ -11,8 +11,8 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/testlog"
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 // logs holds the logs that scripts have started, by their URLs.

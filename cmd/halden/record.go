@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/internal/config"
-	"halden.example/halden/internal/disk"
-	"halden.example/halden/internal/witness"
+	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/protocol/witness"
+	"halden.example/halden/internal/store/disk"
 )
 
 func init() {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/ops/config"
 )
 
 func keygenNext() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/internal/config"
-	"halden.example/halden/internal/writeapi"
+	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/internal/ops/config"
 )
 
 // asking makes cmd one that talks to the authority's replicas, and gives it the flags for that.

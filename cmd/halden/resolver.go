@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/internal/config"
-	"halden.example/halden/internal/resolver"
+	"halden.example/halden/internal/dns/resolver"
+	"halden.example/halden/internal/ops/config"
 )
 
 type resolverFlags struct {

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/succession"
+	"halden.example/halden/internal/protocol/succession"
 )
 
 func init() {

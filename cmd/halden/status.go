@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/internal/dev"
-	"halden.example/halden/internal/status"
+	"halden.example/halden/internal/ops/dev"
+	"halden.example/halden/internal/ops/status"
 )
 
 func init() {

@@ -13,11 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/internal/config"
-	"halden.example/halden/internal/primary"
-	"halden.example/halden/internal/submit"
-	"halden.example/halden/internal/writeapi"
-	"halden.example/halden/internal/zone"
+	"halden.example/halden/internal/dns/primary"
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/ops/submit"
 	"halden.example/halden/snapshot"
 )
 

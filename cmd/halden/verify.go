@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/config"
-	"halden.example/halden/internal/succession"
+	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/protocol/succession"
 )
 
 func init() {

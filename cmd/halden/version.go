@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/internal/wire"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 func init() {

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/internal/config"
 	"halden.example/halden/internal/node"
+	"halden.example/halden/internal/ops/config"
 )
 
 var witnessCommand = &cobra.Command{

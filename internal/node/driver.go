@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"halden.example/halden/internal/core"
-	"halden.example/halden/internal/procs"
-	"halden.example/halden/internal/slack"
-	"halden.example/halden/internal/transport"
+	"halden.example/halden/internal/net/transport"
+	"halden.example/halden/internal/node/procs"
+	"halden.example/halden/internal/node/slack"
+	"halden.example/halden/internal/protocol/core"
 )
 
 // maxBurst bounds the messages between two calls of Wake, so that timers are

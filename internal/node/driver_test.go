@@ -7,9 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"halden.example/halden/internal/core"
-	"halden.example/halden/internal/transport"
-	"halden.example/halden/internal/wire"
+	"halden.example/halden/internal/net/transport"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // A counter is a machine that notes how it is driven.

@@ -9,7 +9,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"halden.example/halden/internal/ledger"
+	"halden.example/halden/internal/store/ledger"
 )
 
 const (

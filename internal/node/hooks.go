@@ -1,8 +1,8 @@
 package node
 
 import (
-	"halden.example/halden/internal/core"
-	"halden.example/halden/internal/wire"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // Hooks let a test or the lab stand between a machine and the world. The

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"halden.example/halden/internal/metrics"
+	"halden.example/halden/internal/ops/metrics"
 )
 
 // patience is how long an operator's request waits for the machine.

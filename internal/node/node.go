@@ -17,11 +17,11 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/config"
-	"halden.example/halden/internal/core"
-	"halden.example/halden/internal/disk"
-	"halden.example/halden/internal/slack"
-	"halden.example/halden/internal/transport"
+	"halden.example/halden/internal/net/transport"
+	"halden.example/halden/internal/node/slack"
+	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/store/disk"
 )
 
 // A node is what a witness and a replica have in common.

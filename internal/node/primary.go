@@ -6,10 +6,10 @@ import (
 	"net/http"
 	"os"
 
-	"halden.example/halden/internal/authority"
-	"halden.example/halden/internal/config"
-	"halden.example/halden/internal/primary"
-	"halden.example/halden/internal/writeapi"
+	"halden.example/halden/internal/dns/primary"
+	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/snapshot"
 )
 

@@ -8,18 +8,18 @@ import (
 
 	"golang.org/x/net/netutil"
 
-	"halden.example/halden/internal/authority"
-	"halden.example/halden/internal/config"
-	"halden.example/halden/internal/core"
-	"halden.example/halden/internal/metrics"
-	"halden.example/halden/internal/readapi"
-	"halden.example/halden/internal/slack"
-	"halden.example/halden/internal/statuspage"
-	"halden.example/halden/internal/transport"
-	"halden.example/halden/internal/tree"
-	"halden.example/halden/internal/wire"
-	"halden.example/halden/internal/writeapi"
-	"halden.example/halden/internal/zone"
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/net/readapi"
+	"halden.example/halden/internal/net/transport"
+	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/internal/node/slack"
+	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/ops/metrics"
+	"halden.example/halden/internal/ops/statuspage"
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/tree"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // A ReplicaStatus is what a replica serves at /status.

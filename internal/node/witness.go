@@ -9,12 +9,12 @@ import (
 
 	"golang.org/x/net/netutil"
 
-	"halden.example/halden/internal/config"
-	"halden.example/halden/internal/core"
-	"halden.example/halden/internal/metrics"
-	"halden.example/halden/internal/readapi"
-	"halden.example/halden/internal/transport"
-	"halden.example/halden/internal/witness"
+	"halden.example/halden/internal/net/readapi"
+	"halden.example/halden/internal/net/transport"
+	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/ops/metrics"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/witness"
 )
 
 // A WitnessStatus is what a witness serves at /status.

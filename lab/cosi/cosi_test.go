@@ -3,8 +3,8 @@ package cosi_test
 import (
 	"testing"
 
-	"halden.example/halden/internal/testnet"
-	"halden.example/halden/internal/tree"
+	"halden.example/halden/internal/protocol/tree"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/cosi"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/report"

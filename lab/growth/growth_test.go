@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
 )

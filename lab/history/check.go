@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/lab/standin"
 )
 

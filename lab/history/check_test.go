@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/standin"
 )
 

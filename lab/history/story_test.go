@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
 

@@ -18,7 +18,7 @@ import (
 	"strconv"
 	"time"
 
-	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/lab/scenario"
 )
 

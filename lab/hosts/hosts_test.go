@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/testlog"
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/scenario"
 	"halden.example/halden/snapshot"

@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"halden.example/halden/internal/config"
-	"halden.example/halden/internal/disk"
-	"halden.example/halden/internal/witness"
+	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/protocol/witness"
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/lab/load"
 	"halden.example/halden/lab/scenario"
 	"halden.example/halden/snapshot"

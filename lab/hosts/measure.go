@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"halden.example/halden/internal/config"
-	"halden.example/halden/internal/zone"
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/lab/load"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/load"
 	"halden.example/halden/lab/report"

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/core"
-	"halden.example/halden/internal/ledger"
-	"halden.example/halden/internal/wire"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/snapshot"
 )
 

@@ -2,8 +2,8 @@ package liar
 
 import (
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/core"
-	"halden.example/halden/internal/wire"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // A forger plays the authority without its key. Ahead of each proposal and

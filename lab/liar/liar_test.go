@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/core"
-	"halden.example/halden/internal/disk"
-	"halden.example/halden/internal/ledger"
-	"halden.example/halden/internal/testnet"
-	"halden.example/halden/internal/wire"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 // What the lies achieve against the real machines is tested in package sim.

@@ -3,8 +3,8 @@ package liar
 import (
 	"time"
 
-	"halden.example/halden/internal/core"
-	"halden.example/halden/internal/wire"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // A garbler damages every message. Most then fail to decode; the rest are well

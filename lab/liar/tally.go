@@ -2,8 +2,8 @@ package liar
 
 import (
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/core"
-	"halden.example/halden/internal/wire"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // A tally collects the pieces for one of a cheating authority's proposals.

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/core"
-	"halden.example/halden/internal/tree"
-	"halden.example/halden/internal/wire"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/tree"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 func (l *Liar) witnessConduct(how string) conduct {

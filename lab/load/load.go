@@ -17,8 +17,8 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/tree"
-	"halden.example/halden/internal/writeapi"
+	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/scenario"
 	"halden.example/halden/snapshot"

@@ -5,8 +5,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"halden.example/halden/internal/config"
-	"halden.example/halden/internal/zone"
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/lab/scenario"
 	"halden.example/halden/snapshot"
 )

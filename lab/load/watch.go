@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/tree"
+	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/report"
 )

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/lab/history"
 )
 

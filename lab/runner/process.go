@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"halden.example/halden/internal/config"
-	"halden.example/halden/internal/slack"
+	"halden.example/halden/internal/node/slack"
+	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/lab/liar"
 )
 

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/config"
+	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/lab/scenario"
 )
 

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/config"
-	"halden.example/halden/internal/witness"
-	"halden.example/halden/internal/zone"
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/lab/cosi"
 	"halden.example/halden/lab/emulator"
 	"halden.example/halden/lab/load"

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 // BenchmarkBursts times what the changes of that scenario cost each copy of the zone.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/miekg/dns"
 
-	"halden.example/halden/internal/zone"
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
 

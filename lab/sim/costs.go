@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/core"
+	"halden.example/halden/internal/protocol/core"
 )
 
 // A node's clock moves on as it works, so that a leader which checks every piece

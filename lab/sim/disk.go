@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"halden.example/halden/internal/disk"
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 // The errors that this file ignores cannot happen: the node is down, and so its

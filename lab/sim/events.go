@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"halden.example/halden/internal/wire"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // An event is a function to call, a message's arrival, or a node's alarm.

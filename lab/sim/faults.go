@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/halden/internal/disk"
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/lab/liar"
 	"halden.example/halden/lab/scenario"
 )

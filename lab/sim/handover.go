@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/authority"
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/history"
 )
 

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 var mutantSeeds = flag.Int("mutants", 0, "give the simulator up to this many `seeds` to catch each mutant; 0 skips them")
@@ -34,11 +34,11 @@ func returns(file, function, result string) edit {
 	return edit{file, `(?m)^func (\(.*\) )?` + function + `\(.*\{$`, "${0}\nreturn " + result}
 }
 
-func rule(function string) edit      { return returns("witness/rules.go", function, `""`) }
-func startRule(function string) edit { return returns("witness/startrules.go", function, `""`) }
+func rule(function string) edit      { return returns("protocol/witness/rules.go", function, `""`) }
+func startRule(function string) edit { return returns("protocol/witness/startrules.go", function, `""`) }
 
 var mutants = []mutant{
-	{"rule 1: the authority signed it", "forge", "authority never made", []edit{returns("witness/rules.go", "authoritySigned", "true")}},
+	{"rule 1: the authority signed it", "forge", "authority never made", []edit{returns("protocol/witness/rules.go", "authoritySigned", "true")}},
 	{"rule 1: the stamp is fresh", "", "far from its clock", []edit{rule("stampIsFresh")}},
 	{"rule 2: it extends the chain", "fork", "does not extend", []edit{rule("extendsChain")}},
 	{"rule 2: it is not published", "", "seen it published", []edit{rule("notPublished")}},
@@ -46,25 +46,25 @@ var mutants = []mutant{
 	{"rule 4: not far ahead", "equivocate", "window past", []edit{rule("notFarAhead")}},
 	{"rule 4: not far behind", "restamp", "window behind", []edit{rule("notFarBehind")}},
 	{"rule 5: no other statement", "equivocate", "signed two statements", []edit{rule("noOtherStatement")}},
-	{"rule 5: the record is written", "", "safe on its disk", []edit{returns("witness/sign.go", "putOnDisk", "nil")}},
+	{"rule 5: the record is written", "", "safe on its disk", []edit{returns("protocol/witness/sign.go", "putOnDisk", "nil")}},
 	{"rule 5: the record is synced", "", "safe on its disk", []edit{
-		{"disk/log.go", `writeSectors\(l.files\[l.epoch%2\], l.end, frame\)`, "writeSectors(unsynced{l.files[l.epoch%2], l.name}, l.end, frame)"},
-		{"disk/log.go", `\z`, `
+		{"store/disk/log.go", `writeSectors\(l.files\[l.epoch%2\], l.end, frame\)`, "writeSectors(unsynced{l.files[l.epoch%2], l.name}, l.end, frame)"},
+		{"store/disk/log.go", `\z`, `
 			type unsynced struct { File; name string }
 			func (u unsynced) WriteSectors(p []byte, at int64) error {
 				if u.name == "record" { _, err := u.WriteAt(p, at); return err }
 				return u.File.WriteSectors(p, at)
 			}`},
 	}},
-	{"start: catch up with the sample", "restamp", "shown it to be published", []edit{{"witness/startup.go", `if len\(m.Certificate\) > 0 \{`, "if false {"}}},
+	{"start: catch up with the sample", "restamp", "shown it to be published", []edit{{"protocol/witness/startup.go", `if len\(m.Certificate\) > 0 \{`, "if false {"}}},
 	{"start: catch up with its own record", "restamp", "window behind", []edit{startRule("caughtUp")}},
 	{"start: wait for the sample", "", "enough of its sample", []edit{startRule("heardFromSample")}},
-	{"start: two thirds of it", "", "enough of its sample", []edit{returns("witness/startrules.go", "sampleSuffices", "answered > 0")}},
+	{"start: two thirds of it", "", "enough of its sample", []edit{returns("protocol/witness/startrules.go", "sampleSuffices", "answered > 0")}},
 	{"start: adopt what it reports", "equivocate", "sample had signed another", []edit{startRule("adoptsReported")}},
 	{"start: nothing at a disputed number", "equivocate", "sample had signed another", []edit{startRule("noConflictingReports")}},
 	{"empty disk: sit out", "wipe", "sat out", []edit{startRule("notSittingOut")}},
-	{"empty disk: a certificate from after the start", "wipe", "sat out", []edit{returns("witness/startrules.go", "stampedAfterStart", "true")}},
-	{"empty disk: two windows past it", "wipe", "sat out", []edit{returns("witness/startrules.go", "barredAfter", "c.Number")}},
+	{"empty disk: a certificate from after the start", "wipe", "sat out", []edit{returns("protocol/witness/startrules.go", "stampedAfterStart", "true")}},
+	{"empty disk: two windows past it", "wipe", "sat out", []edit{returns("protocol/witness/startrules.go", "barredAfter", "c.Number")}},
 }
 
 // TestMutants shows that the simulator can fail. It builds the lab once for each

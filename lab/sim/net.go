@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/core"
-	"halden.example/halden/internal/wire"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // The network is a model of package transport over a scenario's packets. A message

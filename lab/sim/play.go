@@ -6,8 +6,8 @@ import (
 	"io"
 	"time"
 
-	"halden.example/halden/internal/tree"
-	"halden.example/halden/internal/zone"
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"

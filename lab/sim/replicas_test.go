@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/scenario"
 )
 

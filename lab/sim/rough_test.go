@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/scenario"
 )
 

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/core"
-	"halden.example/halden/internal/wire"
-	"halden.example/halden/internal/witness"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/lab/standin"
 )
 

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/scenario"
 	"halden.example/halden/lab/standin"

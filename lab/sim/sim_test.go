@@ -10,7 +10,7 @@ import (
 	"sync"
 	"testing"
 
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"

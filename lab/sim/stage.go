@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/halden/internal/authority"
-	"halden.example/halden/internal/tree"
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/tree"
 )
 
 // A leadership says who has led since when.

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/wire"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/lab/history"
 )
 

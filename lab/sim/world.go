@@ -20,9 +20,9 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/core"
-	"halden.example/halden/internal/testnet"
-	"halden.example/halden/internal/tree"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/tree"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"

@@ -19,7 +19,7 @@ import (
 	"math/rand/v2"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/core"
-	"halden.example/halden/internal/testnet"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 // The simulator is worth something only if the stand-in answers as BLS would.

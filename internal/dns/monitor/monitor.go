@@ -1,0 +1,183 @@
+// Package monitor watches the log for the owner of a domain.
+//
+// Witnesses make sure that the authority changes nothing in secret. Whether a
+// change was wanted, only the owner can say. A monitor replays every statement on
+// its own copy of the snapshot, so it misses no change, not even one that was
+// undone a second later.
+package monitor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"halden.example/halden/client"
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/snapshot"
+)
+
+// A Kind is what an [Event] reports.
+type Kind string
+
+const (
+	Records  Kind = "records"  // those of a watched name, when watching starts
+	Change   Kind = "change"   // to a watched name, or one below it
+	Evidence Kind = "evidence" // that the authority cheated
+	Server   Kind = "server"   // one is down, stale or lying
+	Checked  Kind = "checked"  // the end of a pass
+)
+
+// An Event is something that the owner should hear of.
+type Event struct {
+	Kind    Kind      `json:"kind"`
+	Number  uint64    `json:"number,omitempty"`
+	Time    time.Time `json:"time,omitzero"` // by which the statement had been made
+	Name    string    `json:"name,omitempty"`
+	Removed []string  `json:"removed,omitempty"`
+	Added   []string  `json:"added,omitempty"`
+	Server  string    `json:"server,omitempty"`
+	Text    string    `json:"text,omitempty"`
+	File    string    `json:"file,omitempty"` // the evidence, for "halden verify"
+}
+
+// A Monitor is for one goroutine.
+type Monitor struct {
+	Client *client.Client
+	Names  []snapshot.Name
+	Store  client.Store // keeps its place between runs; may be nil
+	// Replay has a monitor without a place start at statement 1, not at the head.
+	Replay bool
+	Report func(Event)
+
+	at       cosign.Checkpoint
+	snapshot *snapshot.Snapshot
+	reported map[cosign.EvidenceKind]bool
+}
+
+// patience is how long a pass waits for a statement that is known to be published.
+const patience = 2 * time.Minute
+
+// Pass compares the servers, and reports what has happened up to the highest of
+// their heads. An error means that the owner cannot be told that all is well.
+func (m *Monitor) Pass(ctx context.Context) error {
+	head, fresh := m.survey(ctx)
+	if head == 0 {
+		return errors.New("no server has a valid head")
+	}
+	err := m.start(ctx)
+	if err == nil {
+		from := m.at.Number
+		// What has been reported is stored even if the rest could not be had.
+		if err = m.replay(ctx, head); m.at.Number > from {
+			err = errors.Join(err, m.save())
+		}
+	}
+	if fork, ok := errors.AsType[*client.ForkError](err); ok {
+		m.reportFork(fork, "")
+	}
+	if err != nil {
+		return err
+	}
+	if !fresh {
+		return fmt.Errorf("%w at every server: later changes may be hidden", client.ErrStale)
+	}
+	m.Report(Event{Kind: Checked, Number: m.at.Number})
+	return nil
+}
+
+// survey returns the highest number that a server has, and whether any is fresh.
+func (m *Monitor) survey(ctx context.Context) (head uint64, fresh bool) {
+	for _, view := range m.Client.Survey(ctx) {
+		for _, e := range view.Evidence {
+			m.reportEvidence(e, view.Server)
+		}
+		if fork, ok := errors.AsType[*client.ForkError](view.Err); ok {
+			m.reportFork(fork, view.Server)
+		} else if view.Err != nil && ctx.Err() == nil {
+			m.Report(Event{Kind: Server, Server: view.Server, Text: view.Err.Error()})
+		}
+		if view.Head != nil {
+			head, fresh = max(head, view.Head.Number), fresh || !errors.Is(view.Err, client.ErrStale)
+		}
+	}
+	return head, fresh
+}
+
+// reportEvidence reports one of each kind, since every server may have its own.
+func (m *Monitor) reportEvidence(e *cosign.Evidence, server string) {
+	if m.reported == nil {
+		m.reported = map[cosign.EvidenceKind]bool{}
+	}
+	if !m.reported[e.Kind] {
+		m.reported[e.Kind] = true
+		m.Report(Event{Kind: Evidence, Number: e.Number, Server: server, Text: e.String(), File: string(e.Bytes())})
+	}
+}
+
+func (m *Monitor) reportFork(fork *client.ForkError, server string) {
+	if fork.Evidence != nil {
+		m.reportEvidence(fork.Evidence, server)
+	} else {
+		m.Report(Event{Kind: Evidence, Number: fork.Number, Server: server, Text: fork.Error()})
+	}
+}
+
+// start finds the monitor's place, the first time.
+func (m *Monitor) start(ctx context.Context) error {
+	if m.snapshot != nil {
+		return nil
+	}
+	if err := m.load(); err != nil || m.snapshot != nil {
+		return err
+	}
+	if m.Replay {
+		m.snapshot = snapshot.Empty()
+		return nil
+	}
+	s, head, err := m.Client.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	m.at, m.snapshot = head.Checkpoint, s
+	for _, name := range m.Names {
+		m.Report(Event{Kind: Records, Number: head.Number, Time: head.Time().UTC(), Name: name.String(), Added: zone.Lines(name, s.Lookup(name))})
+	}
+	return m.save()
+}
+
+func (m *Monitor) replay(ctx context.Context, head uint64) error {
+	follower := m.Client.Follow(m.at)
+	for m.at.Number < head {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		e, err := follower.Next(ctx)
+		cancel()
+		if err != nil {
+			return fmt.Errorf("fetching statement %d: %w", m.at.Number+1, err)
+		}
+		next, err := e.Apply(m.snapshot)
+		if err != nil {
+			m.Report(Event{Kind: Evidence, Number: e.Number, Server: e.Server, Text: "a hidden change was certified: " + err.Error()})
+			return err
+		}
+		m.reportChanges(e, next)
+		m.at, m.snapshot = e.Checkpoint, next
+	}
+	return nil
+}
+
+func (m *Monitor) reportChanges(e *client.Entry, next *snapshot.Snapshot) {
+	var watched []snapshot.Difference
+	for d := range snapshot.Differences(m.snapshot, next) {
+		if slices.ContainsFunc(m.Names, d.Name.Within) {
+			watched = append(watched, d)
+		}
+	}
+	slices.SortFunc(watched, func(a, b snapshot.Difference) int { return zone.Compare(a.Name, b.Name) })
+	for _, d := range watched {
+		m.Report(Event{Kind: Change, Number: e.Number, Time: e.Time().UTC(), Name: d.Name.String(),
+			Removed: zone.Lines(d.Name, d.Removed()), Added: zone.Lines(d.Name, d.Added())})
+	}
+}

@@ -1,0 +1,217 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/internal/dns/dnsserver"
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/snapshot"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+var (
+	key      = must(ParseKey("hmac-sha256:Halden:c2l4dGVlbiBieXRlcyBvciBtb3Jl\n"))
+	wrongKey = must(ParseKey("hmac-sha256:halden:YW5vdGhlciBzaXh0ZWVuIGJ5dGVz"))
+)
+
+// records reads a shorthand: a number is an SOA record with that serial, and a
+// word is a name with a TXT record.
+func records(text string) (rrs []dns.RR) {
+	for _, word := range strings.Fields(text) {
+		line := word + ". 60 TXT x"
+		if word[0] <= '9' {
+			line = ". 60 SOA a. b. " + word + " 1 1 1 1"
+		}
+		rrs = append(rrs, must(dns.NewRR(line)))
+	}
+	return rrs
+}
+
+func zoneOf(text string) *snapshot.Snapshot { return must(collect(records(text))) }
+
+// An authority publishes each change at once, and once for each key.
+type authority struct {
+	history []*snapshot.Snapshot // that of statement 1 first
+	numbers map[string]uint64
+	before  func() // runs ahead of the next Submit
+}
+
+func newAuthority(first string) *authority {
+	return &authority{history: []*snapshot.Snapshot{zoneOf(first)}, numbers: map[string]uint64{}}
+}
+
+func (a *authority) head() *snapshot.Snapshot { return a.history[len(a.history)-1] }
+
+func (a *authority) Submit(_ context.Context, key string, edits []snapshot.Edit) (writeapi.Receipt, error) {
+	if before := a.before; before != nil {
+		a.before = nil
+		before()
+	}
+	if a.numbers[key] == 0 {
+		a.history = append(a.history, must(zone.Apply(a.head(), edits)))
+		a.numbers[key] = uint64(len(a.history))
+	}
+	return writeapi.Receipt{}, nil
+}
+
+func (a *authority) Wait(_ context.Context, key string) (uint64, error) { return a.numbers[key], nil }
+
+func (a *authority) api() Authority {
+	return Authority{Writer: a, Published: func(context.Context) (*snapshot.Snapshot, uint64, error) {
+		return a.head(), uint64(len(a.history)), nil
+	}}
+}
+
+func (a *authority) publish(text string, checkSerial bool) error {
+	target := zoneOf(text)
+	_, err := Publish(context.Background(), a.api(), target, func(published *snapshot.Snapshot) error {
+		if !checkSerial {
+			return nil
+		}
+		return CheckSerial(published, target, "\x00")
+	})
+	return err
+}
+
+func (a *authority) want(t *testing.T, zones ...string) {
+	t.Helper()
+	if !slices.EqualFunc(a.history, zones, func(s *snapshot.Snapshot, text string) bool { return s.Root() == zoneOf(text).Root() }) {
+		t.Errorf("the %d zones published are not %q", len(a.history), zones)
+	}
+}
+
+func TestRacingZonesDoNotMix(t *testing.T) {
+	a := newAuthority("1 a")
+	a.before = func() { a.publish("2 a b", true) }
+	if err := a.publish("3 a c", true); err != nil {
+		t.Error(err)
+	}
+	a.want(t, "1 a", "2 a b", "3 a c")
+
+	// A replica is paused on its way to publishing 4, and wakes up after 5.
+	a.before = func() { a.publish("5 e", true) }
+	if err := a.publish("4 d", true); err == nil {
+		t.Error("an old zone was reported as published")
+	}
+	a.want(t, "1 a", "2 a b", "3 a c", "5 e")
+}
+
+func TestAZoneCanComeBack(t *testing.T) {
+	zones := []string{"1 a", "1 b", "1 a", "1 c", "1 a", "1 b"}
+	a := newAuthority(zones[0])
+	for _, text := range zones {
+		if err := a.publish(text, false); err != nil {
+			t.Fatal(err)
+		}
+	}
+	a.want(t, zones...)
+}
+
+func TestTransfers(t *testing.T) {
+	// Each answer is its messages, between bars. The server hangs up after the last.
+	for _, c := range []struct {
+		name, copy, answer string
+		serverKey          Key
+		want, err          string
+	}{
+		{"whole", "", "2 b | c 2", key, "2 b c", ""},
+		{"whole for IXFR", "1 a", "2 b 2", key, "2 b", ""},
+		{"steps", "1 a", "3 1 a 2 b c | 2 b 3 d 3", key, "3 c d", ""},
+		{"nothing new", "1 a", "1", key, "", ""},
+		{"broken off", "", "2 b | c", key, "", "broke off after 3 records"},
+		{"broken off in steps", "1 a", "2 1 a 2 b", key, "", "broke off"},
+		{"wrong key", "", "2 b 2", wrongKey, "", "TSIG failed"},
+		{"unsigned", "", "2 b 2", Key{}, "", "TSIG failed"},
+		{"no SOA", "", "b c", key, "", "did not send the zone"},
+		{"another SOA at the end", "", "2 b 3", key, "", "does not end with"},
+		{"steps from elsewhere", "1 a", "3 2 3 b 3", key, "", "starts at serial 2"},
+		{"steps that do not fit", "1 a", "2 1 z 2 2", key, "", "do not fit"},
+		{"old serial", "", "0 b 0", key, "", "raise the serial"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			port := must(dnsserver.Listen("127.0.0.1:0"))
+			go port.Serve(t.Context(), dns.HandlerFunc(func(w dns.ResponseWriter, request *dns.Msg) {
+				defer w.Close()
+				for message := range strings.SplitSeq(c.answer, "|") {
+					reply := new(dns.Msg).SetReply(request)
+					if reply.Answer = records(message); c.serverKey != (Key{}) {
+						c.serverKey.sign(reply)
+					}
+					w.WriteMsg(reply)
+					w.TsigTimersOnly(true)
+				}
+			}), c.serverKey.secrets())
+			a := newAuthority("1 a")
+			f := Follower{config: Config{Address: port.Addr().String(), Zone: "\x00", Key: key, Authority: a.api(), Log: slog.New(slog.DiscardHandler)}}
+			if c.copy != "" {
+				f.copy = zoneOf(c.copy)
+			}
+			if err := f.refresh(t.Context()); (err == nil) != (c.err == "") || !strings.Contains(fmt.Sprint(err), c.err) {
+				t.Errorf("got %v, want %q", err, c.err)
+			}
+			if c.want == "" {
+				a.want(t, "1 a")
+			} else {
+				a.want(t, "1 a", c.want)
+			}
+		})
+	}
+}
+
+func TestNotifyNeedsTheKey(t *testing.T) {
+	f := must(Open(Config{Address: "127.0.0.1:1", Listen: "127.0.0.1:0", Zone: "\x00", Key: key}))
+	go f.port.Serve(t.Context(), dns.HandlerFunc(f.answer), key.secrets())
+	for _, k := range []Key{{}, wrongKey, key} {
+		request := new(dns.Msg).SetNotify(".")
+		if k != (Key{}) {
+			k.sign(request)
+		}
+		reply, _, err := (&dns.Client{Net: "tcp", TsigSecret: k.secrets()}).Exchange(request, f.port.Addr().String())
+		if taken := err == nil && reply.Rcode == dns.RcodeSuccess; taken != (k == key) || taken != (len(f.notified) == 1) {
+			t.Errorf("with the key %v: %v, %v", k, reply, err)
+		}
+	}
+}
+
+func FuzzParseKey(f *testing.F) {
+	f.Add("hmac-sha512:a.b:c2l4dGVlbiBieXRlcyBvciBtb3Jl")
+	f.Fuzz(func(t *testing.T, text string) {
+		if k, err := ParseKey(text); err == nil {
+			if _, _, err := dns.TsigGenerate(k.sign(new(dns.Msg)), k.secret, "", false); err != nil {
+				t.Fatalf("the key cannot sign: %v", err)
+			}
+		}
+	})
+}
+
+func FuzzAssemble(f *testing.F) {
+	for _, text := range []string{"1", "2 b c 2", "3 1 a 2 b c 2 b 3 d 3"} {
+		f.Add(must((&dns.Msg{Answer: records(text)}).Pack()))
+	}
+	old := zoneOf("1 a")
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var m dns.Msg
+		if m.Unpack(data) != nil {
+			return
+		}
+		for _, from := range []*snapshot.Snapshot{nil, old} {
+			if s, err := assemble(from, "\x00", m.Answer); err == nil && must(zone.Apex(s)) != "\x00" {
+				t.Fatal("another zone was accepted")
+			}
+		}
+	})
+}

@@ -1,0 +1,61 @@
+package resolver
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/snapshot"
+)
+
+func positionAfter(edits ...string) position {
+	return position{time: time.Now(), snapshot: must(snapshot.Empty().Apply(testlog.Changes(edits...)))}
+}
+
+func FuzzLoad(f *testing.F) {
+	seed := new(disk.Memory)
+	store(seed, positionAfter(firstSOA))
+	f.Add(must(disk.ReadFile(seed, snapshotFile)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		fsys := new(disk.Memory)
+		disk.WriteFile(fsys, snapshotFile, data)
+		if at, err := load(fsys, ""); err == nil && at.snapshot.Len() != 1 {
+			t.Fatal("a damaged file was accepted")
+		}
+	})
+}
+
+// A sink packs replies as a connection would.
+type sink struct {
+	dns.ResponseWriter
+	t *testing.T
+}
+
+func (sink) RemoteAddr() net.Addr { return new(net.TCPAddr) }
+func (sink) Close() error         { return nil }
+
+func (s sink) WriteMsg(m *dns.Msg) error {
+	if len(m.Answer) > 0 && m.Rcode != dns.RcodeSuccess {
+		s.t.Fatal("a refusal holds records")
+	}
+	_, err := m.Pack()
+	return err
+}
+
+func FuzzAnswer(f *testing.F) {
+	f.Add(must(new(dns.Msg).SetAxfr(".").Pack()))
+	f.Add(must(new(dns.Msg).SetIxfr(".", 2, "a.", "b.").SetEdns0(512, true).Pack()))
+	r := &Resolver{config: Config{MaxAge: 24 * time.Hour}}
+	for edits := []string{firstSOA}; len(edits) < 6; edits = append(edits, "advance .", "add a. TXT x") {
+		r.current.Store(must(r.current.Load().next(positionAfter(edits...))))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if request := new(dns.Msg); request.Unpack(data) == nil {
+			r.answer(sink{t: t}, request)
+		}
+	})
+}

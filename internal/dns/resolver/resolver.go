@@ -1,0 +1,129 @@
+// Package resolver runs beside an ordinary DNS resolver and gives it the
+// cosigned zone, as the local copy that RFC 8806 describes.
+//
+// One half follows the log and verifies it (follow.go). The other answers zone
+// transfers (transfer.go) and announces new serials (notify.go). All that passes
+// between them is a version: a snapshot that a certified statement names. No
+// record is ever made up or altered here, not even the serial.
+package resolver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/miekg/dns"
+	"golang.org/x/sync/errgroup"
+
+	"halden.example/halden/client"
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/dns/dnsserver"
+	"halden.example/halden/internal/store/disk"
+)
+
+// A Config says what to follow and where to serve it.
+type Config struct {
+	Roster  *cosign.Roster
+	Servers []string // any mix of replicas, caches and witnesses, the preferred first
+	Data    string   // the data folder
+
+	Listen netip.AddrPort   // for transfers; on loopback
+	Notify []netip.AddrPort // the DNS servers that take them
+
+	// MaxAge is the age of the newest statement at which serving stops. Warnings
+	// start at a quarter of it, or after a minute if that is sooner.
+	MaxAge time.Duration
+
+	Log *slog.Logger
+}
+
+// A Resolver follows one log and serves its zone.
+type Resolver struct {
+	config Config
+	client *client.Client
+	folder *disk.Folder
+	port   *dnsserver.Port
+
+	current atomic.Pointer[version] // nil until there is one
+	// changed has a channel for each of config.Notify.
+	changed []chan struct{}
+}
+
+// Open locks and reads the data folder, and opens the port.
+func Open(config Config) (_ *Resolver, err error) {
+	if !config.Listen.Addr().IsLoopback() {
+		return nil, fmt.Errorf("listen on a loopback address, not %v: nothing protects a transfer on its way to another machine", config.Listen)
+	}
+	if config.MaxAge <= 0 {
+		return nil, errors.New("the maximum age must be positive")
+	}
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	r := &Resolver{config: config}
+	if r.folder, err = disk.OpenFolder(config.Data); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			r.folder.Close()
+		}
+	}()
+	if err := disk.Claim(r.folder, config.Roster.Origin, "resolver"); err != nil {
+		return nil, err
+	}
+	if r.client, err = client.New(client.Config{
+		Roster: config.Roster, Servers: config.Servers, Store: client.Folder(config.Data), MaxAge: config.MaxAge,
+		Log: slog.New(&quiet{Handler: config.Log.Handler()}),
+	}); err != nil {
+		return nil, err
+	}
+	if r.port, err = dnsserver.Listen(config.Listen.String()); err != nil {
+		return nil, err
+	}
+	for range config.Notify {
+		r.changed = append(r.changed, make(chan struct{}, 1))
+	}
+	return r, nil
+}
+
+// Addr returns the address at which transfers are served.
+func (r *Resolver) Addr() string { return r.port.Addr().String() }
+
+// Run follows and serves until ctx ends, and then releases all that [Open] took.
+// Servers that are down or lie only delay it. It fails with a [*CheatError], or
+// if its port does.
+func (r *Resolver) Run(ctx context.Context) error {
+	defer r.folder.Close()
+	r.config.Log.Info("listening for zone transfers", "address", r.Addr())
+	f := newFollower(r) // before the first request, which the zone on disk may answer
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return f.run(ctx) })
+	group.Go(func() error { return r.port.Serve(ctx, dns.HandlerFunc(r.answer), nil) })
+	group.Go(func() error { r.watch(ctx); return nil })
+	for i, target := range r.config.Notify {
+		group.Go(func() error { r.notify(ctx, target, r.changed[i]); return nil })
+	}
+	return group.Wait()
+}
+
+// serving returns the version to serve, or nil if there is none that is fresh.
+func (r *Resolver) serving() *version {
+	if v := r.current.Load(); v != nil && time.Since(v.time) < r.config.MaxAge {
+		return v
+	}
+	return nil
+}
+
+// sleep reports whether ctx outlasted a pause.
+func sleep(ctx context.Context, pause time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(pause):
+		return true
+	}
+}

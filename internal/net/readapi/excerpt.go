@@ -1,0 +1,148 @@
+package readapi
+
+import (
+	"cmp"
+	"errors"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/snapshot"
+)
+
+// attachedInAll bounds the payloads that come along in one excerpt.
+const attachedInAll = 4 << 20
+
+func (a *api) head(*request) (response, error) {
+	return a.headWith(func(*ledger.Tip) []byte { return nil })
+}
+
+func (a *api) lookup(r *request) (response, error) {
+	name, err := snapshot.ParseName(cmp.Or(r.PathValue("name"), "."))
+	if err != nil {
+		return response{}, notFound("%v", err)
+	}
+	return a.headWith(func(tip *ledger.Tip) []byte { return tip.Snapshot.Prove(name) })
+}
+
+func (a *api) headWith(attachment func(*ledger.Tip) []byte) (response, error) {
+	tip, certificate := a.Ledger.Latest()
+	if certificate == nil {
+		return response{}, ledger.ErrUnpublished
+	}
+	before, err := a.frontierBefore(tip)
+	x := cosign.Excerpt{Before: before, Certificate: certificate, Entries: []cosign.Entry{{Statement: tip.Bytes, Attachment: attachment(tip)}}}
+	return response{cache: forASecond, kind: binary, body: x.Bytes()}, err
+}
+
+// frontierBefore reads the disk once for each head, and not for each lookup.
+func (a *api) frontierBefore(tip *ledger.Tip) (cosign.Frontier, error) {
+	if last := a.before.Load(); last != nil && last.Size() == tip.Number-1 {
+		return *last, nil
+	}
+	before, err := a.Ledger.FrontierAt(tip.Number - 1)
+	if err == nil {
+		a.before.Store(&before)
+	}
+	return before, err
+}
+
+func (a *api) entry(r *request) (response, error) {
+	number, err := r.number("n")
+	if err != nil {
+		return response{}, err
+	}
+	if number > a.Ledger.Head().Number+cosign.Window {
+		return response{}, ledger.ErrUnpublished
+	}
+	body, err := await(a, r, number, followerPatience, followerWait, a.single)
+	if errors.Is(err, ledger.ErrUnpublished) {
+		// If this could not be cached, an outage would send every follower that the
+		// cache was holding through to the origin, every few seconds.
+		return response{cache: forASecond}, nil
+	}
+	return response{cache: forEver, kind: binary, body: body}, err
+}
+
+// single returns the excerpt of one statement.
+func (a *api) single(number uint64) ([]byte, error) {
+	if number != a.Ledger.Head().Number {
+		return a.excerpt(number, number)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.newest.number != number {
+		body, err := a.excerpt(number, number)
+		if err != nil {
+			return nil, err
+		}
+		a.newest.number, a.newest.body = number, body
+	}
+	return a.newest.body, nil
+}
+
+func (a *api) entries(r *request) (response, error) {
+	first, last, err := r.span("first", "last")
+	if err != nil {
+		return response{}, err
+	}
+	if last-first >= cosign.MaxEntries {
+		return response{}, notFound("ask for at most %d statements at once", cosign.MaxEntries)
+	}
+	cache := forEver
+	if head := a.Ledger.Head().Number; first <= head && head < last {
+		last, cache = head, never
+	}
+	if err := r.enlarge(); err != nil {
+		return response{}, err
+	}
+	body, err := fetch(a, r, last, func(uint64) ([]byte, error) {
+		if err := r.spend(2 * readCost * int(last-first)); err != nil {
+			return nil, err
+		}
+		return a.excerpt(first, last)
+	})
+	return response{cache: cache, kind: binary, body: body}, err
+}
+
+func (a *api) handover(r *request) (response, error) {
+	generation, err := r.number("g")
+	if err != nil {
+		return response{}, err
+	}
+	number, err := a.Ledger.Handover(generation)
+	if err != nil {
+		return response{}, err
+	}
+	body, err := fetch(a, r, number, a.single)
+	return response{cache: forEver, kind: binary, body: body}, err
+}
+
+// excerpt returns statements first to last, or to a handover if one comes sooner.
+func (a *api) excerpt(first, last uint64) ([]byte, error) {
+	if last > a.Ledger.Head().Number {
+		return nil, ledger.ErrUnpublished
+	}
+	var x cosign.Excerpt
+	for number, room := first, attachedInAll; number <= last; number++ {
+		data, statement, err := a.readStatement(number)
+		entry := cosign.Entry{Statement: data}
+		if err == nil {
+			if size := statement.PayloadSize(); size > 0 && size <= min(largeSize, room) {
+				entry.Attachment, err = a.Ledger.Payload(number)
+				room -= size
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		if x.Entries = append(x.Entries, entry); statement.Handover != nil {
+			last = number
+		}
+	}
+	var err error
+	if x.Certificate, err = a.Ledger.CertificateAt(last); err != nil {
+		return nil, err
+	}
+	x.Before, err = a.Ledger.FrontierAt(first - 1)
+	return x.Bytes(), err
+}

@@ -1,0 +1,127 @@
+package readapi
+
+import (
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/store/ledger"
+)
+
+func (a *api) currentRoster(*request) (response, error) {
+	return response{cache: forASecond, kind: text, body: a.Ledger.Head().Roster.Bytes()}, nil
+}
+
+func (a *api) roster(r *request) (response, error) {
+	generation, err := r.number("g")
+	if err != nil {
+		return response{}, err
+	}
+	if current := a.Ledger.Head().Roster; current.Generation == generation {
+		return response{cache: forEver, kind: text, body: current.Bytes()}, nil
+	}
+	if err := r.enlarge(); err != nil {
+		return response{}, err
+	}
+	data, err := a.Ledger.Roster(generation)
+	return response{cache: forEver, kind: text, body: data}, err
+}
+
+func (a *api) checkpoint(*request) (response, error) {
+	certificate := a.Ledger.Certificate()
+	if certificate == nil {
+		return response{}, ledger.ErrUnpublished
+	}
+	return response{cache: forASecond, kind: text, body: certificate}, nil
+}
+
+// numbered answers with what read finds at the number in the path.
+func (a *api) numbered(r *request, kind string, read func(uint64) ([]byte, error)) (response, error) {
+	number, err := r.number("n")
+	if err != nil {
+		return response{}, err
+	}
+	data, err := fetch(a, r, number, read)
+	return response{cache: forEver, kind: kind, body: data}, err
+}
+
+func (a *api) certificate(r *request) (response, error) {
+	return a.numbered(r, text, a.Ledger.CertificateAt)
+}
+
+func (a *api) statement(r *request) (response, error) {
+	return a.numbered(r, text, a.Ledger.Statement)
+}
+
+func (a *api) payload(r *request) (response, error) {
+	return a.numbered(r, binary, func(number uint64) ([]byte, error) {
+		_, statement, err := a.readStatement(number)
+		if err == nil && statement.PayloadSize() > largeSize {
+			err = r.enlarge()
+		}
+		if err != nil {
+			return nil, err
+		}
+		return a.Ledger.Payload(number)
+	})
+}
+
+func (a *api) readStatement(number uint64) ([]byte, *cosign.Statement, error) {
+	data, err := a.Ledger.Statement(number)
+	if err != nil {
+		return nil, nil, err
+	}
+	statement, err := cosign.ParseStatement(data)
+	return data, statement, err
+}
+
+func (a *api) consistency(r *request) (response, error) {
+	low, high, err := r.span("old", "new")
+	if err != nil {
+		return response{}, err
+	}
+	body, err := fetch(a, r, high, func(uint64) (body []byte, err error) {
+		if high > a.Ledger.Head().Number {
+			return nil, ledger.ErrUnpublished
+		}
+		proof, err := a.Ledger.ProveTree(high, low)
+		for _, hash := range proof {
+			body = append(body, hash[:]...)
+		}
+		return body, err
+	})
+	return response{cache: forEver, kind: binary, body: body}, err
+}
+
+// span returns two numbers of the path, of which the first is not the higher.
+func (r *request) span(from, to string) (low, high uint64, err error) {
+	if low, err = r.number(from); err != nil {
+		return 0, 0, err
+	}
+	if high, err = r.number(to); err == nil && low > high {
+		err = notFound("the lower number must come first")
+	}
+	return low, high, err
+}
+
+func (a *api) snapshot(r *request) (response, error) {
+	number, err := r.number("n")
+	if err != nil {
+		return response{}, err
+	}
+	s := a.Ledger.SnapshotAt(number)
+	if s == nil {
+		return response{}, notFound("only recent snapshots are kept: take the number from /head")
+	}
+	return response{cache: forEver, kind: binary, stream: s, size: s.Size()}, r.enlarge()
+}
+
+func (a *api) evidence(r *request) (response, error) {
+	answer := response{cache: never, kind: text}
+	for _, e := range a.Evidence() {
+		if len(e.Payload)+len(e.Proof) > largeSize {
+			if err := r.enlarge(); err != nil {
+				return response{}, err
+			}
+		}
+		answer.body = append(answer.body, e.Bytes()...)
+	}
+	return answer, nil
+}

@@ -1,0 +1,187 @@
+// Package readapi serves the ledger over HTTP, alike on replicas and witnesses.
+//
+// Readers verify everything, so nothing here is secret or trusted, and it is all
+// made to sit behind caches. A URL with a number in it never changes its meaning
+// and may be kept for ever. Those of the head may be kept for a second. A follower
+// makes one request a statement, to a URL that is the same for all followers and
+// that answers the moment the statement is published, so a cache can collapse
+// them into one.
+//
+// docs/spec.md lists the URLs and what they return.
+package readapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/store/ledger"
+)
+
+// A Config connects the API to its node. The functions are called from many
+// goroutines, and must not block.
+type Config struct {
+	Ledger *ledger.Ledger
+	// Serving reports false while the node is catching up.
+	Serving  func() bool
+	Evidence func() []*cosign.Evidence
+	// MayHaveSigned, which may be nil, reports whether a number past the head could
+	// have been published with this node's signature.
+	MayHaveSigned func(number uint64) bool
+	// Published, which may be nil, returns a number that the node knows to be
+	// published, though its ledger may not have got that far.
+	Published func() uint64
+	// Want has the node ask others for a statement and its certificate.
+	Want   func(number uint64)
+	Limits Limits
+}
+
+type api struct {
+	Config
+	*budget
+
+	// A new statement wakes all followers at once, and they share one answer.
+	mu     sync.Mutex
+	newest struct {
+		number uint64
+		body   []byte
+	}
+	before atomic.Pointer[cosign.Frontier] // of the log without its head
+}
+
+// Register adds the read API's URLs to mux.
+func Register(mux *http.ServeMux, config Config) {
+	a := &api{Config: config, budget: newBudget(config.Limits)}
+	for pattern, e := range map[string]endpoint{
+		"/roster":                  a.currentRoster,
+		"/roster/{g}":              a.roster,
+		"/checkpoint":              a.checkpoint,
+		"/certificate/{n}":         a.certificate,
+		"/statement/{n}":           a.statement,
+		"/payload/{n}":             a.payload,
+		"/head":                    a.head,
+		"/lookup/{name...}":        a.lookup,
+		"/entry/{n}":               a.entry,
+		"/entries/{first}/{last}":  a.entries,
+		"/handover/{g}":            a.handover,
+		"/consistency/{old}/{new}": a.consistency,
+		"/snapshot/{n}":            a.snapshot,
+		"/tile/{level}/{index...}": a.tile,
+	} {
+		mux.Handle("GET "+pattern, a.handle(a.whenServing(e)))
+	}
+	// Evidence holds whatever the state of the node that has it.
+	mux.Handle("GET /evidence", a.handle(a.evidence))
+}
+
+// Values of Cache-Control and Content-Type.
+const (
+	forEver    = "public, max-age=31536000, immutable"
+	forASecond = "public, max-age=1"
+	never      = "no-store"
+
+	text   = "text/plain; charset=utf-8"
+	binary = "application/octet-stream"
+)
+
+// A response has a body, a stream or, if there is nothing to say yet, neither.
+type response struct {
+	cache, kind string
+	body        []byte
+	stream      io.WriterTo
+	size        int // about that of the stream
+}
+
+type endpoint func(*request) (response, error)
+
+// A failure is an error with its own status.
+type failure struct {
+	status int
+	text   string
+}
+
+func (f failure) Error() string { return f.text }
+
+func notFound(format string, args ...any) error {
+	return failure{http.StatusNotFound, fmt.Sprintf(format, args...)}
+}
+
+var (
+	errCatchingUp = failure{http.StatusServiceUnavailable, "this node is catching up: ask another"}
+	errBusy       = failure{http.StatusServiceUnavailable, "this node has too many readers: ask another, or a cache"}
+)
+
+func (a *api) whenServing(e endpoint) endpoint {
+	return func(r *request) (response, error) {
+		if !a.Serving() {
+			return response{}, errCatchingUp
+		}
+		return e(r)
+	}
+}
+
+func (a *api) handle(e endpoint) http.HandlerFunc {
+	return func(w http.ResponseWriter, hr *http.Request) {
+		r, err := a.admit(hr)
+		defer r.release()
+		var answer response
+		if err == nil {
+			answer, err = e(r)
+		}
+		header := w.Header()
+		header.Set("Access-Control-Allow-Origin", "*")
+		if err != nil {
+			refuse(w, err)
+			return
+		}
+		header.Set("Cache-Control", answer.cache)
+		if answer.kind == "" {
+			w.WriteHeader(http.StatusNoContent)
+			return
+		}
+		header.Set("Content-Type", answer.kind)
+		// A failed write means that the reader has gone, so there is no one to tell.
+		if out := r.writer(w, len(answer.body)+answer.size); answer.stream != nil {
+			_, _ = answer.stream.WriteTo(out)
+		} else {
+			header.Set("Content-Length", strconv.Itoa(len(answer.body)))
+			_, _ = out.Write(answer.body)
+		}
+	}
+}
+
+func refuse(w http.ResponseWriter, err error) {
+	f, ok := errors.AsType[failure](err)
+	switch {
+	case ok:
+	case errors.Is(err, ledger.ErrUnpublished):
+		f = failure{http.StatusNotFound, "not known here to be published"}
+	case errors.Is(err, ledger.ErrMissing), errors.Is(err, context.Canceled):
+		f = failure{http.StatusServiceUnavailable, "this node is still fetching that part of the log: ask another"}
+	default:
+		// The error may name the node's files, which are no business of a stranger's.
+		f = failure{http.StatusInternalServerError, "this node cannot read that part of its log: ask another"}
+	}
+	if f.status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	w.Header().Set("Cache-Control", never)
+	http.Error(w, f.text, f.status)
+}
+
+// number returns a part of the path. A number has only one spelling, so that a
+// cache holds each thing once.
+func (r *request) number(name string) (uint64, error) {
+	value := r.PathValue(name)
+	n, err := strconv.ParseUint(value, 10, 62)
+	if err != nil || value[0] == '0' {
+		return 0, notFound("%.30q is not a number from 1 up without leading zeros", value)
+	}
+	return n, nil
+}

@@ -1,0 +1,42 @@
+package readapi
+
+import (
+	"golang.org/x/mod/sumdb/tlog"
+
+	"halden.example/halden/internal/store/ledger"
+)
+
+// tile serves the log as c2sp.org/tlog-tiles, whose checkpoint is /checkpoint.
+// Those are the tiles of package tlog at height 8, under slightly other paths.
+func (a *api) tile(r *request) (response, error) {
+	level := r.PathValue("level")
+	path := "tile/8/" + level
+	if level == "entries" {
+		path = "tile/8/data"
+	}
+	tile, err := tlog.ParseTilePath(path + "/" + r.PathValue("index"))
+	if err != nil || level == "data" {
+		return response{}, notFound("not a path of c2sp.org/tlog-tiles")
+	}
+	// Shifting the head down cannot overflow, as shifting the tile up could.
+	hashes := a.Ledger.Head().Number >> (8 * min(max(tile.L, 0), 8))
+	if uint64(tile.N) > hashes>>8 || uint64(tile.N)<<8+uint64(tile.W) > hashes {
+		return response{}, ledger.ErrUnpublished
+	}
+	if err := r.spend(readCost * tile.W); err != nil {
+		return response{}, err
+	}
+	answer := response{cache: forEver, kind: binary}
+	if level != "entries" {
+		answer.body, err = tlog.ReadTileData(tile, a.Ledger)
+		return answer, err
+	}
+	for i := range uint64(tile.W) {
+		statement, err := fetch(a, r, uint64(tile.N)<<8+i+1, a.Ledger.Statement)
+		if err != nil {
+			return response{}, err
+		}
+		answer.body = append(append(answer.body, byte(len(statement)>>8), byte(len(statement))), statement...)
+	}
+	return answer, nil
+}

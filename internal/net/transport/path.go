@@ -1,0 +1,193 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/rand"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"halden.example/halden/internal/protocol/wire"
+)
+
+const (
+	// A dishonest witness can announce, or forge, a victim's address, and ask for
+	// something large. So until the peer has answered a ping there, an address gets
+	// only so many bytes at once, and so many a second.
+	unprovenBurst = 128 << 10
+	unprovenRate  = 4 << 10
+	pingAfter     = 8 << 10 // of that burst; less is not worth two more packets
+
+	pingEvery    = 200 * time.Millisecond
+	maxPings     = 16 // awaiting a pong
+	resolveEvery = 10 * time.Second
+)
+
+// A path is the part of a [peer] that knows where it is, and how far.
+//
+// Packets go to the address that the peer has announced. If it is heard from
+// another, as it is from behind a router, they go there once it has answered there.
+// A pong takes the way of all other packets, not the way that its ping came, so
+// whoever passes a ping on cannot answer it from the address that was asked.
+type path struct {
+	announced string // it may be a host name
+	resolved  time.Time
+	addr      netip.AddrPort
+	proven    bool
+	credit    *rate.Limiter // bytes, while addr is not proven
+
+	unaddressed [][][]byte // the last few messages, while there is no addr
+
+	pings     []ping
+	roundTrip time.Duration // smoothed; 0 until measured
+	// For the path's own sake. Anyone with a recording can use up the second ration.
+	pingedHere, pingedElsewhere time.Time
+}
+
+// A ping's body is a nonce, which its pong repeats. It cannot be guessed, so a pong
+// shows that the peer is alive, is at that address, and is no nearer than it seems.
+type ping struct {
+	nonce   [16]byte
+	to      netip.AddrPort
+	at      time.Time
+	purpose purpose
+}
+
+type purpose int
+
+const (
+	forPath purpose = iota
+	forMachine
+)
+
+func newPath() path { return path{credit: rate.NewLimiter(unprovenRate, unprovenBurst)} }
+
+func (p *peer) locate(address string, now time.Time) {
+	if address == p.announced {
+		return
+	}
+	p.announced, p.resolved = address, time.Time{}
+	p.seekAtHome(now)
+}
+
+// seekAtHome turns to the address that the peer has announced, unless that is a host
+// name. One that has fallen silent elsewhere may have restarted, and be waiting there.
+func (p *peer) seekAtHome(now time.Time) {
+	if addr, err := netip.ParseAddrPort(p.announced); err == nil {
+		p.resolved = forever
+		p.moveTo(unmap(addr), now)
+	}
+}
+
+var forever = time.Unix(1<<33, 0)
+
+// resolve looks up the peer's host name, if it has one, and is not being heard from.
+func (p *peer) resolve(now time.Time) {
+	address := p.announced
+	if address == "" || now.Sub(p.resolved) < resolveEvery || now.Sub(p.heard) < resolveEvery {
+		return
+	}
+	p.resolved = now
+	go func() {
+		addr, err := net.ResolveUDPAddr("udp", address)
+		if err != nil {
+			p.t.warn("cannot find a peer's address", "peer", p.name, "error", err)
+			return
+		}
+		p.use(func(p *peer) {
+			if p.announced == address {
+				p.moveTo(unmap(addr.AddrPort()), time.Now())
+			}
+		})
+	}()
+}
+
+func (p *peer) moveTo(addr netip.AddrPort, now time.Time) {
+	if addr == p.addr {
+		return
+	}
+	// Only the authority could lie about where a replica is.
+	p.addr, p.proven = addr, p.name.IsReplica()
+	for _, frames := range p.unaddressed {
+		p.send(wire.Datagram, frames, now)
+	}
+	p.unaddressed = nil
+	p.pump(now)
+}
+
+// cameFrom notes the source of a new packet.
+func (p *peer) cameFrom(from netip.AddrPort, now time.Time) {
+	if p.announced == "" && !p.proven || !p.addr.IsValid() {
+		p.moveTo(from, now)
+	} else if from != p.addr {
+		p.ping(from, forPath, now)
+	}
+}
+
+// afford reports whether frames, which are of one length, may go to the peer's address.
+func (p *peer) afford(frames [][]byte, now time.Time) bool {
+	if p.proven {
+		return true
+	}
+	allowed := p.credit.AllowN(now, len(frames)*(len(frames[0])+overhead(p.t.self)))
+	if !allowed || p.credit.TokensAt(now) < unprovenBurst-pingAfter {
+		p.ping(p.addr, forPath, now)
+	}
+	return allowed
+}
+
+func (p *peer) ping(to netip.AddrPort, why purpose, now time.Time) {
+	if p.resolve(now); why == forPath {
+		last := &p.pingedElsewhere
+		if to == p.addr {
+			last = &p.pingedHere
+		}
+		if now.Sub(*last) < pingEvery {
+			return
+		}
+		*last = now
+	}
+	sent := ping{to: to, at: now, purpose: why}
+	rand.Read(sent.nonce[:])
+	p.pings = append(p.pings[max(0, len(p.pings)+1-maxPings):], sent)
+	p.emit(to, now, append([]byte{pingFrame}, sent.nonce[:]...))
+}
+
+func (p *peer) findPing(nonce []byte) int {
+	return slices.IndexFunc(p.pings, func(sent ping) bool { return bytes.Equal(sent.nonce[:], nonce) })
+}
+
+func (p *peer) awaits(nonce []byte) bool { return p.findPing(nonce) >= 0 }
+
+func (p *peer) receivePong(nonce []byte, from netip.AddrPort, now time.Time) {
+	i := p.findPing(nonce)
+	if i < 0 {
+		return
+	}
+	sent := p.pings[i]
+	if sent.purpose == forPath && sent.to != p.addr && sent.to != from {
+		return
+	}
+	// A late answer to an earlier ping must not bring an old address back.
+	p.pings = slices.DeleteFunc(p.pings, func(other ping) bool {
+		return other.purpose == sent.purpose && !other.at.After(sent.at)
+	})
+	p.measured(now.Sub(sent.at))
+	if sent.purpose == forMachine {
+		p.hand(&wire.Echo{RoundTrip: now.Sub(sent.at)})
+	} else {
+		p.moveTo(sent.to, now)
+	}
+	p.proven = p.proven || sent.to == p.addr
+	p.pump(now)
+}
+
+func (p *path) measured(sample time.Duration) {
+	if p.roundTrip == 0 {
+		p.roundTrip = sample
+	}
+	p.roundTrip += (sample - p.roundTrip) / 4
+}

@@ -1,0 +1,151 @@
+package transport
+
+import (
+	"cmp"
+	"errors"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// A peer is all that the transport knows of another node. Its methods need its
+// lock, unless they say otherwise.
+type peer struct {
+	t    *Transport
+	name core.Peer
+
+	mu           sync.Mutex
+	forgotten    bool // it is no longer among the transport's peers
+	kept         bool
+	heard, spoke time.Time
+
+	keys    []sharedKey // nil until they are needed
+	lastKey keyPair     // that the peer used
+	life    life        // this node's
+	counter uint64      // of the next packet
+	guard   guard
+
+	path
+	outbox
+	assemblies
+	intake
+
+	timer *time.Timer // for receipts and resending
+	dueAt time.Time   // zero unless it is set
+}
+
+func newPeer(t *Transport, name core.Peer) *peer {
+	now := time.Now()
+	p := &peer{t: t, name: name, life: newLife(now), spoke: now, path: newPath(), outbox: newOutbox()}
+	p.intake = newIntake(p.bothReplicas())
+	if name.IsReplica() {
+		p.locate(strings.TrimPrefix(string(name), "@"), now)
+	}
+	return p
+}
+
+func (p *peer) bothReplicas() bool { return p.name.IsReplica() && p.t.self.IsReplica() }
+
+// use takes the lock and calls f, unless p has been forgotten.
+func (p *peer) use(f func(*peer)) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.forgotten {
+		return false
+	}
+	f(p)
+	return true
+}
+
+// send sends the frames of one message. It may keep them only if the lane resends.
+func (p *peer) send(lane wire.Lane, frames [][]byte, now time.Time) {
+	if p.resolve(now); lane.Resent() {
+		p.enqueue(lane, frames, now)
+	} else if !p.addr.IsValid() {
+		own := slices.Collect(slices.Chunk(slices.Concat(frames...), len(frames[0])))
+		p.unaddressed = append(p.unaddressed[max(0, len(p.unaddressed)-3):], own)
+	} else if p.afford(frames, now) {
+		p.emit(p.addr, now, frames...)
+	}
+}
+
+var errFrame = errors.New("a malformed frame")
+
+// receive takes the frame of a genuine packet. It must not keep it.
+func (p *peer) receive(s sealed, frame []byte, key keyPair, from netip.AddrPort, now time.Time) {
+	kind, body := frame[0], frame[1:]
+	before := p.guard.life
+	if kind == pongFrame && s.life() != before && p.awaits(body) {
+		p.guard.follow(s.life(), s.counter())
+	}
+	fresh, doubt := p.guard.admit(s.life(), s.counter(), !p.bothReplicas())
+	if p.guard.life != before { // it has restarted, perhaps elsewhere
+		p.forgetAssemblies()
+		p.proven = p.proven && (from == p.addr || p.announced != "")
+	}
+	if fresh {
+		p.heard, p.lastKey = now, key
+		p.cameFrom(from, now)
+	}
+	if kind == pingFrame && (fresh || doubt) {
+		// Even in doubt, or two replicas would each wait for the other.
+		frame[0] = pongFrame
+		p.emit(cmp.Or(p.addr, from), now, frame)
+	}
+	if doubt {
+		p.ping(cmp.Or(p.addr, from), forPath, now)
+		p.ping(from, forPath, now)
+	}
+	if !fresh {
+		return
+	}
+
+	var err error
+	switch kind {
+	case keepFrame, pingFrame:
+	case pongFrame:
+		p.receivePong(body, from, now)
+	case onceFrame, paddedFrame, resentFrame:
+		err = p.receiveShard(frame, now)
+	case receiptFrame:
+		err = p.receiveReceipt(body, now)
+	default:
+		err = errFrame
+	}
+	if err != nil {
+		p.shutOut(err, now)
+	}
+}
+
+// remind has the peer's timer go off by that time.
+func (p *peer) remind(at, now time.Time) {
+	if !p.dueAt.IsZero() && !at.Before(p.dueAt) {
+		return
+	}
+	if p.dueAt = at; p.timer != nil {
+		p.timer.Reset(at.Sub(now))
+		return
+	}
+	p.timer = time.AfterFunc(at.Sub(now), func() {
+		p.use(func(p *peer) {
+			now := time.Now()
+			p.dueAt = time.Time{}
+			p.sendReceipts(now)
+			p.pump(now)
+		})
+	})
+}
+
+// rest stops the timer if nothing is under way. Waking up is most of what a
+// witness's small messages cost.
+func (p *peer) rest() {
+	if !p.dueAt.IsZero() && p.outbox.empty() && !p.owesReceipts() {
+		p.timer.Stop()
+		p.dueAt = time.Time{}
+	}
+}

@@ -1,0 +1,98 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"net"
+	"net/netip"
+	"strconv"
+	"time"
+
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// These packets are not sealed, and are the same in every version of the protocol.
+// They serve operators, and decide nothing. No answer is larger than what it
+// answers, or is answered itself, so none can amplify an attack.
+const (
+	probeByte   = 0x01 // then a nonce
+	echoByte    = 0x02 // then the same nonce
+	refusalByte = 0x03 // then the refuser's version byte, and as much of its name as fits
+
+	probeSize = 1 + 16
+)
+
+// receive runs on the socket's only reader, so it must not wait or keep packet.
+func (t *Transport) receive(packet []byte, from netip.AddrPort) (moreComing bool) {
+	switch kind := packet[0]; {
+	case kind == versionByte:
+		s, genuine := parseSealed(packet)
+		if genuine {
+			genuine, moreComing = t.receiveSealed(s, from)
+		}
+		if !genuine {
+			t.refuse(len(packet), from)
+		}
+	case kind >= firstVersionByte:
+		t.refuse(len(packet), from)
+	case kind == probeByte && len(packet) == probeSize:
+		packet[0] = echoByte
+		t.socket.reply(packet, from)
+	case kind == refusalByte && len(packet) >= 2:
+		t.receiveRefusal(packet[1], packet[2:], from)
+	}
+	return moreComing
+}
+
+func (t *Transport) refuse(size int, to netip.AddrPort) {
+	t.refused.Add(1)
+	refusal := append([]byte{refusalByte, versionByte}, t.self...)
+	t.socket.reply(refusal[:min(len(refusal), size)], to)
+}
+
+// receiveRefusal explains a refusal, if it comes from a peer that has said nothing
+// else lately. Around a change of keys, some are to be expected.
+func (t *Transport) receiveRefusal(version byte, name []byte, from netip.AddrPort) {
+	if !t.inquiries.Allow() {
+		return
+	}
+	t.withEach(func(p *peer) {
+		if p.addr != from || time.Since(p.heard) < trustKeyFor || p.rekeying() {
+			return
+		}
+		why := "it takes this node for a stranger: check that both have the same roster, and that it lists this node's key"
+		if version != versionByte {
+			why = "it does not speak " + wire.Protocol + ": run the same version of halden on both nodes"
+		} else if !bytes.HasPrefix([]byte(p.name), name) {
+			why = "the node at that address calls itself " + strconv.Quote(string(name))
+		}
+		t.warn("cannot talk to a peer", "peer", p.name, "address", from, "because", why)
+	})
+}
+
+// Ping returns the round trip to whichever node is at address. It asks from a new
+// socket, so it does not get through a firewall that only lets answers in.
+func Ping(ctx context.Context, address string) (time.Duration, error) {
+	const tries, patience = 4, 500 * time.Millisecond
+	c, err := new(net.Dialer).DialContext(ctx, "udp", address)
+	if err != nil {
+		return 0, err
+	}
+	defer c.Close()
+	var n [probeSize - 1]byte
+	rand.Read(n[:])
+	packet, first := make([]byte, probeSize+1), time.Now()
+	for range tries {
+		if err := ctx.Err(); err != nil {
+			return 0, err
+		}
+		c.SetDeadline(time.Now().Add(patience))
+		c.Write(append([]byte{probeByte}, n[:]...)) // a failure is a lost packet
+		if size, _ := c.Read(packet); bytes.Equal(packet[:size], append([]byte{echoByte}, n[:]...)) {
+			return time.Since(first), nil
+		}
+	}
+	return 0, errors.New("no answer")
+}

@@ -1,0 +1,205 @@
+package transport
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// The Stream lane and the Bulk lane repeat each shard until a receipt lists it:
+//
+//	kind, the message's serial (4), a bit for each shard that is there
+//
+// Messages do not wait for each other, and may arrive in any order.
+const (
+	// A lane's window is the shards that it may have on their way. It grows by one for
+	// each that arrives and shrinks by four for each that does not, so the stray losses
+	// of a long path leave it open, and a full queue closes it. Nearly all that is sent
+	// was asked for, and the widest window is 130 KB a round trip.
+	narrowest, firstWindow, widest = 2, 32, 96
+	lossCosts                      = 4
+
+	firstRoundTrip = 300 * time.Millisecond // until one has been measured
+	// The wait for a receipt doubles, but only this far, so that the end of an outage
+	// is noticed soon.
+	longestBackoff = time.Second
+
+	maxQueued      = 1024
+	maxQueuedBytes = 4 << 20 // a whole root zone, with room to spare
+)
+
+// An outbox is the part of a [peer] that sends messages until they have arrived.
+type outbox struct {
+	stream, bulk queue
+	silences     int // timeouts since the last receipt
+}
+
+// A queue holds one lane's parcels, oldest first. When it is full, the oldest makes
+// room: after an outage it is the newest that matters.
+type queue struct {
+	parcels []*parcel
+	bytes   int
+	window  int
+	// After this long, whoever sent a message will have asked again.
+	staleAfter time.Duration
+}
+
+// A parcel is a message on its way to one peer.
+type parcel struct {
+	frames  [][]byte // shared with its other peers
+	queued  time.Time
+	sentAt  []time.Time // for each frame; zero unless it is on its way
+	arrived shardSet
+	resent  bool
+}
+
+func newOutbox() outbox {
+	return outbox{
+		stream: queue{window: firstWindow, staleAfter: 2500 * time.Millisecond},
+		bulk:   queue{window: firstWindow, staleAfter: 10 * time.Second},
+	}
+}
+
+func (o *outbox) queues() [2]*queue { return [2]*queue{&o.stream, &o.bulk} }
+func (o *outbox) empty() bool       { return len(o.stream.parcels)+len(o.bulk.parcels) == 0 }
+func (c *parcel) size() int         { return len(c.frames) * len(c.frames[0]) }
+
+func (q *queue) remove(i int) {
+	q.bytes -= q.parcels[i].size()
+	q.parcels = slices.Delete(q.parcels, i, i+1)
+}
+
+// underWay returns the parcels that may be sent: no more than the peer will assemble.
+func (q *queue) underWay() []*parcel {
+	size := 0
+	for i, c := range q.parcels {
+		if size += c.size(); i == wire.MaxInTransit/4 || i > 0 && size > wire.MaxSize {
+			return q.parcels[:i]
+		}
+	}
+	return q.parcels
+}
+
+func (p *peer) enqueue(lane wire.Lane, frames [][]byte, now time.Time) {
+	q, c := &p.stream, &parcel{frames: frames, queued: now, sentAt: make([]time.Time, len(frames))}
+	if lane == wire.Bulk {
+		q = &p.bulk
+	}
+	for len(q.parcels) >= maxQueued || len(q.parcels) > 0 && q.bytes+c.size() > maxQueuedBytes {
+		q.remove(0)
+		p.t.dropped.Add(1)
+	}
+	q.parcels, q.bytes = append(q.parcels, c), q.bytes+c.size()
+	p.pump(now)
+}
+
+// patience is how long a shard may be on its way before it counts as lost.
+func (p *peer) patience() time.Duration {
+	trip := p.roundTrip
+	if trip == 0 {
+		trip = firstRoundTrip
+	}
+	least := trip*5/4 + 2*receiptDelay
+	return max(least, min(least<<min(p.silences, 5), longestBackoff))
+}
+
+// pump sends what the windows have room for, and sets the timer.
+func (p *peer) pump(now time.Time) {
+	patience, timedOut := p.patience(), false
+	for _, q := range p.queues() {
+		for len(q.parcels) > 0 && now.Sub(q.parcels[0].queued) > q.staleAfter {
+			q.remove(0)
+			p.t.dropped.Add(1)
+		}
+		if len(q.parcels) == 0 {
+			continue
+		}
+		flying, lost, oldest := q.review(now, patience)
+		p.t.resent.Add(uint64(lost))
+		timedOut = timedOut || lost > 0
+		p.fill(q, q.window-flying, now)
+		p.remind(oldest.Add(patience), now)
+	}
+	if timedOut {
+		p.silences++
+	}
+	p.rest()
+}
+
+// review gives up on the shards that have been on their way for too long. It
+// returns how many still are, and since when.
+func (q *queue) review(now time.Time, patience time.Duration) (flying, lost int, oldest time.Time) {
+	oldest = now
+	for _, c := range q.underWay() {
+		for i, at := range c.sentAt {
+			switch {
+			case at.IsZero():
+			case now.Sub(at) >= patience:
+				c.sentAt[i], c.resent = time.Time{}, true
+				lost++
+			default:
+				if flying++; at.Before(oldest) {
+					oldest = at
+				}
+			}
+		}
+	}
+	q.window = max(narrowest, q.window-lossCosts*lost)
+	return flying, lost, oldest
+}
+
+// fill sends up to room of the shards that are neither there nor on their way.
+func (p *peer) fill(q *queue, room int, now time.Time) {
+	if !p.addr.IsValid() {
+		return
+	}
+	for _, c := range q.underWay() {
+		var frames [][]byte
+		for i, frame := range c.frames {
+			if len(frames) < room && c.sentAt[i].IsZero() && !c.arrived.has(i) {
+				frames, c.sentAt[i] = append(frames, frame), now
+			}
+		}
+		if room -= len(frames); len(frames) > 0 && p.afford(frames, now) {
+			p.emit(p.addr, now, frames...)
+		}
+	}
+}
+
+// receiveReceipt believes the receipt even where it lists less than the last did:
+// the peer may have restarted, or run out of room.
+func (p *peer) receiveReceipt(body []byte, now time.Time) error {
+	if len(body) < 5 || len(body) > 4+len(shardSet{}) {
+		return errFrame
+	}
+	serial, has := binary.BigEndian.Uint32(body), shardSet{}
+	copy(has[:], body[4:])
+	for _, q := range p.queues() {
+		at := slices.IndexFunc(q.underWay(), func(c *parcel) bool { return serialOf(c.frames[0]) == serial })
+		if at < 0 {
+			continue
+		}
+		c, whole, newest := q.parcels[at], true, time.Time{}
+		for i, sent := range c.sentAt {
+			if whole = whole && has.has(i); has.has(i) && !sent.IsZero() {
+				c.sentAt[i], q.window = time.Time{}, min(q.window+1, widest)
+				if sent.After(newest) {
+					newest = sent
+				}
+			}
+		}
+		if c.resent {
+			// There is no telling which copy has arrived, and the path may have got longer.
+			p.ping(p.addr, forPath, now)
+		} else if !newest.IsZero() {
+			p.measured(now.Sub(newest))
+		}
+		if c.arrived, p.silences = has, 0; whole {
+			q.remove(at)
+		}
+		p.pump(now)
+	}
+	return nil
+}

@@ -1,0 +1,159 @@
+package transport
+
+import (
+	"bytes"
+	"net"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+func TestEveryLaneBothWays(t *testing.T) {
+	t.Parallel()
+	a, b := witness(t, 0), witness(t, 1)
+	_, port, _ := net.SplitHostPort(b.Address())
+	a.Locate(b.self, "localhost:"+port) // and b answers where a's packets come from
+	large := &wire.Published{Certificate: bytes.Repeat([]byte{7}, wire.MaxCertificate)}
+	fitsJust := &wire.Published{Certificate: bytes.Repeat([]byte{7}, shardRoom(a.self)-6)}
+	for _, m := range []wire.Message{datagram(1), paced(2), stream(3), bulk(4), large, fitsJust, part(5, wire.MaxPart)} {
+		a.insist(t, b, m)
+		b.insist(t, a, m)
+	}
+}
+
+func TestTheFirstPacketIsTheMessage(t *testing.T) {
+	t.Parallel()
+	a, b, _ := pair(t)
+	a.Send(datagram(1), b.self)
+	b.await(t, a, datagram(1))
+	eventually(t, "it is counted", func() bool { return a.Stats().PacketsSent > 0 })
+	if sent := a.Stats().PacketsSent + b.Stats().PacketsSent; sent != 1 {
+		t.Errorf("it took %d packets", sent)
+	}
+}
+
+func TestMessagesWaitForAnAddress(t *testing.T) {
+	t.Parallel()
+	a, b := witness(t, 0), witness(t, 1)
+	a.Send(datagram(1), b.self)
+	a.Send(bulk(2), b.self)
+	a.Locate(b.self, b.Address())
+	b.await(t, a, datagram(1))
+	b.await(t, a, bulk(2))
+}
+
+func TestRestartsLoseNothing(t *testing.T) {
+	t.Parallel()
+	stays := witness(t, 0)
+	for i := range uint64(4) {
+		restarts := witness(t, 1) // at a new address each time
+		restarts.Locate(stays.self, stays.Address())
+		restarts.Send(datagram(i), stays.self)
+		stays.await(t, restarts, datagram(i))
+		stays.Send(paced(i), restarts.self)
+		restarts.await(t, stays, paced(i))
+		restarts.Close()
+	}
+
+	a, b, l := pair(t)
+	a.insist(t, b, stream(1))
+	b.Close()
+	b = witness(t, 1)
+	l.plug(1, b)
+	a.Send(datagram(2), b.self) // once, and unaware
+	b.await(t, a, datagram(2))
+}
+
+func TestPeerBehindARouter(t *testing.T) {
+	t.Parallel()
+	outside, inside := witness(t, 0), witness(t, 1)
+	outside.Locate(inside.self, newTap(t).LocalAddr().String()) // what it announces leads nowhere
+	inside.Locate(outside.self, outside.Address())
+	inside.Keep([]core.Peer{outside.self})
+	outside.insist(t, inside, datagram(1))
+}
+
+func TestOnlyKeptPathsAreHeldOpen(t *testing.T) {
+	t.Parallel()
+	n, kept, passing := witness(t, 0), newTap(t), newTap(t)
+	n.Locate("w1", kept.LocalAddr().String())
+	n.Locate("w2", passing.LocalAddr().String())
+	n.Send(datagram(1), "w3")
+	n.Keep([]core.Peer{"w1"})
+	kept.next()
+	n.withEach(func(p *peer) { p.tidy(time.Now().Add(2 * forgetAfter)) })
+	kept.next()
+	if sent := n.Stats().PacketsSent; sent != 2 || n.known() != 2 {
+		t.Errorf("%d packets were sent, and %d peers are remembered", sent, n.known())
+	}
+}
+
+func TestUnprovenAddressGetsLittle(t *testing.T) {
+	t.Parallel()
+	n, victim, began := witness(t, 0), newTap(t), time.Now()
+	n.Locate("w1", victim.LocalAddr().String())
+	for i := range uint64(200) {
+		n.Send(paced(i), "w1")
+		n.Send(bulk(i), "w1")
+	}
+	sent := float64(n.Stats().BytesSent)
+	if allowed := unprovenBurst + 2*unprovenRate*(1+time.Since(began).Seconds()); sent > allowed {
+		t.Errorf("%.0f bytes were sent, and %.0f allowed", sent, allowed)
+	}
+
+	a, b, _ := pair(t)
+	for i := range uint64(200) { // far more than that, to an address that answers
+		a.insist(t, b, paced(i))
+	}
+}
+
+func TestProbe(t *testing.T) {
+	t.Parallel()
+	a, b := witness(t, 0), witness(t, 1)
+	(&link{delay: 20 * time.Millisecond}).join(t, a, b)
+	a.Probe(b.self)
+	b.inspect(a, func(p *peer) bool { // a guess, to seem near
+		p.emit(a.addr(), time.Now(), append([]byte{pongFrame}, make([]byte, len(ping{}.nonce))...))
+		return true
+	})
+	select {
+	case d := <-a.Inbox():
+		if echo, ok := d.Message.(*wire.Echo); !ok || d.From != b.self || echo.RoundTrip < 40*time.Millisecond {
+			t.Errorf("got %+v from %s", d.Message, d.From)
+		}
+	case <-time.After(patience):
+		t.Fatal("no echo")
+	}
+}
+
+func TestPingCostsAnEchoOfItsOwnSize(t *testing.T) {
+	t.Parallel()
+	n := witness(t, 0)
+	if _, err := Ping(t.Context(), n.Address()); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "the two are equal", func() bool { s := n.Stats(); return s.BytesSent == s.BytesReceived })
+}
+
+func TestAddressFamilies(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ listen, host, caller string }{
+		{":0", "127.0.0.1", "127.0.0.1:0"},
+		{"0.0.0.0:0", "127.0.0.1", ":0"},
+		{":0", "::1", "[::1]:0"},
+	} {
+		probe, err := net.ListenPacket("udp", c.caller)
+		if err != nil {
+			t.Logf("this machine cannot use %s: %v", c.caller, err)
+			continue
+		}
+		probe.Close()
+		a, b := start(t, "w0", c.caller, network.TransportKeys[0]), start(t, "w1", c.listen, network.TransportKeys[1])
+		_, port, _ := net.SplitHostPort(b.Address())
+		a.Locate(b.self, net.JoinHostPort(c.host, port))
+		a.insist(t, b, stream(1))
+		b.insist(t, a, stream(2))
+	}
+}

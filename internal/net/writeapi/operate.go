@@ -1,0 +1,171 @@
+package writeapi
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority"
+)
+
+// This file has both ends of the operators' requests: for the roster, then for the replicas.
+
+// ProposeRoster puts a roster's file up for approval, in place of any other.
+func (c *Client) ProposeRoster(ctx context.Context, file []byte) error {
+	return c.call(ctx, request{method: "PUT", path: "/handover", body: file}, nil)
+}
+
+func (s Server) putHandover(r *http.Request) (any, error) {
+	file, err := readBody(r, cosign.MaxRoster)
+	if err != nil {
+		return nil, err
+	}
+	if !s.Replica.Serving() {
+		return nil, fmt.Errorf("%w: this replica is catching up", authority.ErrUnavailable)
+	}
+	next, err := s.Replica.Ledger().Head().Roster.ParseSuccessor(file)
+	if err != nil {
+		return nil, &Refusal{http.StatusUnprocessableEntity, err.Error()}
+	}
+	return struct{}{}, s.await(r.Context(), func(done func(error)) { s.Replica.ProposeRoster(next, done) })
+}
+
+// WithdrawRoster drops the proposal, and its approvals.
+func (c *Client) WithdrawRoster(ctx context.Context) error {
+	return c.call(ctx, request{method: "DELETE", path: "/handover"}, nil)
+}
+
+func (s Server) deleteHandover(r *http.Request) (any, error) {
+	return struct{}{}, s.await(r.Context(), func(done func(error)) { s.Replica.ProposeRoster(nil, done) })
+}
+
+// Handover returns the state of the proposal. If there is none, the refusal's status is 404.
+func (c *Client) Handover(ctx context.Context) (h authority.Handover, err error) {
+	err = c.call(ctx, request{method: "GET", path: "/handover"}, &h)
+	return h, err
+}
+
+func (s Server) getHandover(r *http.Request) (any, error) {
+	p, err := s.proposal(r)
+	return p.state, err
+}
+
+// ProposedRoster returns the proposed roster's file, unchecked.
+func (c *Client) ProposedRoster(ctx context.Context) ([]byte, error) {
+	return c.race(ctx, request{method: "GET", path: "/handover/roster"})
+}
+
+func (s Server) getProposedRoster(r *http.Request) (any, error) {
+	p, err := s.proposal(r)
+	if err != nil {
+		return nil, err
+	}
+	return p.roster.Bytes(), nil
+}
+
+type proposal struct {
+	state  *authority.Handover
+	roster *cosign.Roster
+	err    error
+}
+
+func (s Server) proposal(r *http.Request) (proposal, error) {
+	p, err := ask(r.Context(), s, func() (p proposal) { p.state, p.roster, p.err = s.Replica.Handover(); return p })
+	if err == nil && p.err == nil && p.state == nil {
+		err = &Refusal{http.StatusNotFound, "no roster is proposed"}
+	} else if err == nil {
+		err = p.err
+	}
+	return p, err
+}
+
+// Approve sends an operator's approval of the proposed roster. It needs no token.
+func (c *Client) Approve(ctx context.Context, witness string, signature cosign.Signature) error {
+	body, err := json.Marshal(Approval{witness, signature[:]})
+	if err != nil {
+		return err
+	}
+	return c.call(ctx, request{method: "POST", path: "/handover/approvals", body: body}, nil)
+}
+
+// postApproval takes a turn for each check of a signature. Anyone may send one,
+// and the checks share a thread with the statements.
+func (s Server) postApproval(turns *pacer) handler {
+	return func(r *http.Request) (any, error) {
+		body, err := readBody(r, 1<<10)
+		if err != nil {
+			return nil, err
+		}
+		var a Approval
+		if json.Unmarshal(body, &a) != nil || len(a.Signature) != len(cosign.Signature{}) {
+			return nil, &Refusal{http.StatusBadRequest, `an approval is {"witness": NAME, "signature": 48 BYTES IN BASE64}`}
+		}
+		if err := turns.wait(r.Context()); err != nil {
+			return nil, err
+		}
+		return struct{}{}, s.await(r.Context(), func(done func(error)) { s.Replica.Approve(a.Witness, cosign.Signature(a.Signature), done) })
+	}
+}
+
+// A pacer lets one caller through in each gap.
+type pacer struct {
+	gap  time.Duration
+	turn chan struct{}
+}
+
+func newPacer(gap time.Duration) *pacer { return &pacer{gap, make(chan struct{}, 1)} }
+
+func (p *pacer) wait(ctx context.Context) error {
+	select {
+	case p.turn <- struct{}{}:
+		time.AfterFunc(p.gap, func() { <-p.turn })
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// paced bounds the share of the machine's thread that strangers can take through h.
+func paced(h handler) handler {
+	turns := newPacer(20 * time.Millisecond)
+	return func(r *http.Request) (any, error) {
+		if err := turns.wait(r.Context()); err != nil {
+			return nil, err
+		}
+		return h(r)
+	}
+}
+
+// Replicas lists the replicas.
+func (c *Client) Replicas(ctx context.Context) (all []authority.Standing, err error) {
+	err = c.call(ctx, request{method: "GET", path: "/replicas"}, &all)
+	return all, err
+}
+
+func (s Server) getReplicas(r *http.Request) (any, error) {
+	return ask(r.Context(), s, s.Replica.Replicas)
+}
+
+// AddReplica lets the replica at address join. It votes once it has caught up.
+func (c *Client) AddReplica(ctx context.Context, address string) error {
+	return c.call(ctx, request{method: "PUT", path: "/replicas/" + url.PathEscape(address)}, nil)
+}
+
+func (s Server) putReplica(r *http.Request) (any, error) {
+	address := r.PathValue("address")
+	return struct{}{}, s.await(r.Context(), func(done func(error)) { s.Replica.AddReplica(address, done) })
+}
+
+// RemoveReplica takes the replica at address out of the authority.
+func (c *Client) RemoveReplica(ctx context.Context, address string) error {
+	return c.call(ctx, request{method: "DELETE", path: "/replicas/" + url.PathEscape(address)}, nil)
+}
+
+func (s Server) deleteReplica(r *http.Request) (any, error) {
+	address := r.PathValue("address")
+	return struct{}{}, s.await(r.Context(), func(done func(error)) { s.Replica.RemoveReplica(address, done) })
+}

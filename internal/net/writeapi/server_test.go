@@ -1,0 +1,180 @@
+package writeapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/witness"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/internal/testkit/testworld"
+	"halden.example/halden/snapshot"
+)
+
+// newAPI serves a replica that has one witness. Their time is virtual, and passes
+// for as long as the test runs.
+func newAPI(t *testing.T) (*Client, *testnet.Network) {
+	w, keys, replicas := testworld.New(1), testnet.New(1, 1), []core.Peer{"@r"}
+	first := testnet.Must(zone.Load(strings.NewReader("test. 60 SOA ns.test. admin.test. 1 1 1 1 1\n"), "test"))
+	var replica *authority.Replica
+	w.Start("@r", new(core.BLS), func(env core.Env) core.Machine {
+		replica = testnet.Must(authority.New(env, authority.Config{
+			Roster: keys.Roster, FS: new(disk.Memory), Key: keys.Authority, Replicas: replicas, Interval: time.Second,
+			Zone: func() ([]byte, error) { return zone.FirstChanges(first), nil },
+		}))
+		return replica
+	})
+	w.Start("w0", new(core.BLS), func(env core.Env) core.Machine {
+		fs := new(disk.Memory)
+		if err := witness.Create(fs, "w0"); err != nil {
+			t.Fatal(err)
+		}
+		return testnet.Must(witness.New(env, witness.Config{
+			Roster: keys.Roster, FS: fs, Signer: keys.Keys[0], TransportKey: keys.TransportKeys[0], Replicas: replicas, Address: "w0",
+		}))
+	})
+	w.Run(10 * time.Second)
+
+	var thread sync.Mutex
+	do := func(_ context.Context, f func()) error {
+		thread.Lock()
+		defer thread.Unlock()
+		f()
+		w.Wake("@r")
+		return nil
+	}
+	go func() {
+		for ctx := t.Context(); ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			_ = do(ctx, func() { w.Run(20 * time.Millisecond) })
+		}
+	}()
+	mux := http.NewServeMux()
+	Register(mux, Server{Token: "secret", Replica: replica, Do: do})
+	return &Client{Servers: []string{serve(t, mux.ServeHTTP)}, Token: "secret"}, keys
+}
+
+func status(err error) int {
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		return refusal.Status
+	}
+	return 0
+}
+
+func TestRequestsByHand(t *testing.T) {
+	c, _ := newAPI(t)
+	for _, r := range []struct {
+		request, token, key, body string
+		status                    int
+		answer                    string
+	}{
+		{"POST /changes", "", "k", "add a.test. TXT a", 401, "Authorization"},
+		{"POST /changes", "guess", "k", "add a.test. TXT a", 401, "Authorization"},
+		{"POST /changes", "secret", "", "add a.test. TXT a", 400, "Idempotency-Key"},
+		{"POST /changes", "secret", "k", "add a.test. A nonsense", 400, "line 1"},
+		{"POST /changes", "secret", "k", "add a.example. TXT a", 422, "outside the zone"},
+		{"GET /changes/k", "secret", "", "", 404, "no recent change"},
+		{"POST /changes?wait=1", "secret", "k", "add a.test. TXT a", 200, `"number"`},
+		{"POST /changes", "secret", "k", "add a.test. TXT a", 200, `"number"`},
+		{"POST /changes", "secret", "k", "add a.test. TXT b", 409, "different change"},
+		{"GET /changes/k", "secret", "", "", 200, `"number"`},
+		{"GET /changes/k", "", "", "", 401, "Authorization"},
+		{"GET /tree", "", "", "", 200, "{"},
+		{"PUT /handover", "", "", "", 401, "Authorization"},
+		{"DELETE /handover", "", "", "", 401, "Authorization"},
+		{"PUT /handover", "secret", "", "not a roster", 422, "roster"},
+		{"POST /handover/approvals", "", "", "{}", 400, "an approval is"},
+		{"POST /handover/approvals", "", "", strings.Repeat(" ", 2000), 413, "over"},
+		{"PUT /replicas/other:1", "", "", "", 401, "Authorization"},
+		{"DELETE /replicas/r", "", "", "", 401, "Authorization"},
+		{"DELETE /replicas/r", "secret", "", "", 409, "no majority"},
+	} {
+		method, path, _ := strings.Cut(r.request, " ")
+		request := testnet.Must(http.NewRequest(method, c.Servers[0]+path, strings.NewReader(r.body)))
+		request.Header.Set("Authorization", "Bearer "+r.token)
+		request.Header.Set(keyHeader, r.key)
+		response := testnet.Must(http.DefaultClient.Do(request))
+		answer := string(testnet.Must(io.ReadAll(response.Body)))
+		response.Body.Close()
+		if r.status == 200 && response.StatusCode == http.StatusAccepted {
+			testnet.Must(c.Wait(t.Context(), r.key)) // the machine is too busy for ?wait=1
+			continue
+		}
+		if response.StatusCode != r.status || !strings.Contains(answer, r.answer) {
+			t.Errorf("%s %q: %d %s", r.request, r.body, response.StatusCode, answer)
+		}
+	}
+}
+
+func TestSubmitAndWait(t *testing.T) {
+	c, _ := newAPI(t)
+	edits := testnet.Must(zone.ParseEdits(strings.NewReader("add a.test. TXT a")))
+	for _, key := range []string{"plain", "a/b?c d%", ".."} {
+		testnet.Must(c.Submit(t.Context(), key, edits))
+		if number, err := c.Wait(t.Context(), key); number == 0 || err != nil {
+			t.Errorf("%q: %d, %v", key, number, err)
+		}
+	}
+	edits[0].Records[0] = snapshot.Record{Type: 1, Data: []byte("no address")}
+	if _, err := c.Submit(t.Context(), "bad", edits); status(err) != http.StatusBadRequest {
+		t.Errorf("a record that no DNS server could load: %v", err)
+	}
+}
+
+func TestOperators(t *testing.T) {
+	c, keys := newAPI(t)
+	ctx := t.Context()
+	if _, err := c.Handover(ctx); status(err) != http.StatusNotFound {
+		t.Fatal(err)
+	}
+	// Its second witness never starts, so it stays a proposal.
+	listings := append(keys.Roster.Listings(), testnet.Generation(2, 2, 2).Roster.Listings()[1])
+	file := cosign.FormatRoster(testnet.Origin, 2, keys.Authority.Verifier(), 2, listings)
+	if err := c.ProposeRoster(ctx, file); err != nil {
+		t.Fatal(err)
+	}
+	stranger := &Client{Servers: c.Servers}
+	next := testnet.Must(keys.Roster.ParseSuccessor(testnet.Must(stranger.ProposedRoster(ctx))))
+	if err := stranger.Approve(ctx, "w0", keys.Keys[0].Sign([]byte("anything else"))); status(err) != http.StatusUnprocessableEntity {
+		t.Errorf("a wrong approval: %v", err)
+	}
+	if err := stranger.Approve(ctx, "w0", keys.Keys[0].Sign(cosign.ApprovalMessage(keys.Roster.ID(), next.ID()))); err != nil {
+		t.Fatal(err)
+	}
+	if h := testnet.Must(stranger.Handover(ctx)); h.Roster != next.ID() || !slices.Equal(h.Approved, []string{"w0"}) || h.Ready != 1 {
+		t.Errorf("%+v", h)
+	}
+	if err := errors.Join(c.WithdrawRoster(ctx), c.AddReplica(ctx, "[::1]:7000")); err != nil {
+		t.Fatal(err)
+	}
+	if all := testnet.Must(c.Replicas(ctx)); len(all) != 2 || all[1] != (authority.Standing{Address: "[::1]:7000"}) {
+		t.Errorf("%+v", all)
+	}
+	if err := c.RemoveReplica(ctx, "[::1]:7000"); err != nil {
+		t.Error(err)
+	}
+}
+
+// What the API accepts, witnesses must be able to apply.
+func FuzzChangeBody(f *testing.F) {
+	const text = "replace a.test. 60 NS ns.a.test.\nremove b.test."
+	f.Add("text/plain", []byte(text))
+	f.Add(binaryType, snapshot.AppendEdits(nil, testnet.Must(zone.ParseEdits(strings.NewReader(text)))))
+	f.Fuzz(func(t *testing.T, contentType string, body []byte) {
+		if edits, err := parseEdits(contentType, body); err == nil {
+			if _, err := snapshot.Empty().Apply(snapshot.AppendChange(nil, snapshot.Change{Edits: edits})); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}

@@ -1,0 +1,155 @@
+// Package dev runs a whole network on one machine, each node in a process of its
+// own, for "halden dev".
+package dev
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/store/disk"
+)
+
+const (
+	replicas = 3
+	// DefaultWitnesses is the size of a new network.
+	DefaultWitnesses = 10
+)
+
+// Options describe a network. Only Dir is needed.
+type Options struct {
+	Dir       string
+	Witnesses int    // by default as many as Dir has, or else [DefaultWitnesses]
+	Listen    string // the first replica's HTTP address
+	Zone      string // a zone file; by default, the example zone
+	Interval  time.Duration
+	Profile   bool
+}
+
+// A Network is running.
+type Network struct {
+	*config.Network
+	Dir string
+	// Exits reports each node that ends before [Network.Stop].
+	Exits <-chan Exit
+
+	lock *disk.Folder
+	crew *crew
+}
+
+// Start lays out a network, or resumes the one in o.Dir, and starts its nodes.
+// There can be one in a process, which must start no other children.
+func Start(o Options) (_ *Network, err error) {
+	n := new(Network)
+	if n.Dir, err = filepath.Abs(o.Dir); err != nil {
+		return nil, err
+	}
+	if n.lock, err = disk.OpenFolder(n.Dir); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			n.Stop()
+		}
+	}()
+	plan, err := n.plan(o)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.lock.Remove(nodesFile); err != nil {
+		return nil, err
+	}
+	var ports portPicker
+	err = ports.place(&plan, o.Listen)
+	if err == nil {
+		n.Network, err = config.LayOut(plan)
+	}
+	if ports.release(); err != nil {
+		return nil, err
+	}
+	n.crew, err = startCrew(n.members())
+	n.Exits = n.crew.exits
+	return n, err
+}
+
+func (n *Network) plan(o Options) (p config.Plan, err error) {
+	p = config.Plan{Dir: n.Dir, Replica: config.Replica{Interval: o.Interval}}
+	p.Replica.Profile, p.Witness.Profile = o.Profile, o.Profile
+	if p.Program, err = os.Executable(); err != nil {
+		return p, err
+	}
+	p.Replicas, p.Witnesses = config.SitesIn(n.Dir)
+	switch had := len(p.Witnesses); {
+	case o.Witnesses < 0 || o.Witnesses > maxWitnesses:
+		return p, fmt.Errorf("--witnesses must be from 1 to %d", maxWitnesses)
+	case had == 0:
+		p.Replicas, p.Witnesses = make([]config.Site, replicas), make([]config.Site, cmp.Or(o.Witnesses, DefaultWitnesses))
+	case len(p.Replicas) != replicas:
+		return p, fmt.Errorf("the configuration of authority %d in %s is missing or damaged: choose another --dir", len(p.Replicas), n.Dir)
+	case o.Witnesses != 0 && o.Witnesses != had:
+		return p, fmt.Errorf("%s holds a network of %d witnesses, not %d: choose another --dir", n.Dir, had, o.Witnesses)
+	}
+	countries := []string{"NL", "US", "JP", "BR", "DE", "IN", "ZA", "AU", "CA", "NO", "KE", "SG"}
+	for i := range p.Witnesses {
+		p.Witnesses[i].Country = countries[i%len(countries)]
+	}
+	if o.Zone == "" {
+		p.Replica.Zone = filepath.Join(n.Dir, "example.zone")
+		return p, os.WriteFile(p.Replica.Zone, []byte(zone.Example), 0o644)
+	}
+	if _, err := zone.LoadFile(o.Zone); err != nil {
+		return p, err
+	}
+	p.Replica.Zone, err = filepath.Abs(o.Zone)
+	return p, err
+}
+
+func (n *Network) members() []config.Member { return slices.Concat(n.Replicas, n.Witnesses) }
+
+const nodesFile = "nodes.json"
+
+// WriteNodes writes nodes.json, which tells people and programs where the nodes
+// are. It first gives those that are slow to start a moment to open their ports.
+func (n *Network) WriteNodes() error {
+	type node struct {
+		Role  string   `json:"role"`
+		Index int      `json:"index"`
+		PID   int      `json:"pid"`
+		URL   string   `json:"url"`
+		Data  string   `json:"data"`
+		Argv  []string `json:"argv"`
+	}
+	var nodes []node
+	deadline := time.Now().Add(3 * time.Second)
+	for i, m := range n.members() {
+		for !listening(m.HTTP) && time.Now().Before(deadline) {
+			time.Sleep(10 * time.Millisecond)
+		}
+		nodes = append(nodes, node{m.Role, m.Index, n.crew.pids[i], m.URL, m.Data, m.Argv})
+	}
+	text, err := json.MarshalIndent(nodes, "", "  ")
+	if err != nil {
+		return err
+	}
+	return disk.WriteFile(n.lock, nodesFile, append(text, '\n'))
+}
+
+func listening(address string) bool {
+	c, err := net.DialTimeout("tcp", address, time.Second)
+	return err == nil && c.Close() == nil
+}
+
+// Stop ends every node that Start started, and waits for them.
+func (n *Network) Stop() {
+	if n.crew != nil {
+		n.crew.stop()
+	}
+	n.lock.Close()
+}

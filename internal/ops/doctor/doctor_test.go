@@ -1,0 +1,47 @@
+package doctor
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/internal/ops/config"
+)
+
+// The other checks are tried on real nodes, in package deploy.
+func TestClock(t *testing.T) {
+	for _, c := range []struct {
+		replicaAhead time.Duration
+		verdict      Verdict
+		seen         string
+	}{{0, Good, ""}, {time.Hour, Bad, "behind"}, {-time.Hour, Bad, "ahead of"}} {
+		replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			now := time.Now().Add(c.replicaAhead)
+			json.NewEncoder(w).Encode(writeapi.Reach{Began: now, Ended: now})
+		}))
+		defer replica.Close()
+		e := &exam{config: &config.Node{Advertise: "alice.example:7400"}, replicas: &writeapi.Client{Servers: []string{replica.URL}}}
+		if f := e.checkClock(t.Context()); f.Verdict != c.verdict || !strings.Contains(f.Seen, c.seen) {
+			t.Errorf("with a replica that is %v ahead: %+v", c.replicaAhead, f)
+		}
+	}
+}
+
+func TestAReplicaIsAskedAboutItsOwnClock(t *testing.T) {
+	for status, want := range map[string]Verdict{
+		`{"leader":"@a:1"}`:                        Good,
+		`{"leader":"@a:1","clock_offset_ms":-400}`: Bad,
+		`{}`: Skipped,
+	} {
+		replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte(status)) }))
+		defer replica.Close()
+		e := &exam{config: &config.Node{HTTP: replica.Listener.Addr().String()}, isReplica: true}
+		if f := e.checkClock(t.Context()); f.Verdict != want {
+			t.Errorf("with the status %s: %+v", status, f)
+		}
+	}
+}

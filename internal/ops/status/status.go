@@ -1,0 +1,153 @@
+// Package status puts what a node serves at /status into words for its operator.
+package status
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"halden.example/halden/internal/net/transport"
+	"halden.example/halden/internal/node"
+	"halden.example/halden/internal/protocol/tree"
+	"halden.example/halden/internal/protocol/witness"
+)
+
+// A Summary is a node's status, in words.
+type Summary struct {
+	Evidence bool
+	Troubles []string // each with what to do
+	lines    []string
+}
+
+// Summarize reads the answer to GET /status.
+func Summarize(data []byte) (*Summary, error) {
+	var w node.WitnessStatus
+	var r node.ReplicaStatus
+	s := new(Summary)
+	switch {
+	case json.Unmarshal(data, &w) == nil && w.Role == "witness":
+		s.witness(w)
+	case json.Unmarshal(data, &r) == nil && r.Role == "authority":
+		s.replica(r)
+	default:
+		return nil, errors.New("that is neither a witness nor a replica of this release")
+	}
+	return s, nil
+}
+
+func (s *Summary) String() string {
+	lines := append(slices.Clip(s.lines), "")
+	for _, trouble := range s.Troubles {
+		lines = append(lines, "! "+trouble)
+	}
+	if len(s.Troubles) == 0 {
+		lines = append(lines, "All is well.")
+	}
+	var text strings.Builder
+	for _, line := range lines {
+		// The node may be a stranger's, and must not get to work the terminal.
+		text.WriteString(strings.Map(printable, line) + "\n")
+	}
+	return text.String()
+}
+
+func printable(r rune) rune {
+	if unicode.IsPrint(r) {
+		return r
+	}
+	return '?'
+}
+
+func (s *Summary) line(label, format string, args ...any) {
+	s.lines = append(s.lines, fmt.Sprintf("%-11s", label)+fmt.Sprintf(format, args...))
+}
+
+func (s *Summary) troubleIf(troubled bool, format string, args ...any) {
+	if troubled {
+		s.Troubles = append(s.Troubles, fmt.Sprintf(format, args...))
+	}
+}
+
+// common adds what witnesses and replicas both say.
+func (s *Summary) common(evidence int, clockOffset time.Duration, t transport.Stats) {
+	switch offset := clockOffset.Round(time.Millisecond); {
+	case offset > 0:
+		s.line("clock", "%v ahead of other nodes'", offset)
+	case offset < 0:
+		s.line("clock", "%v behind other nodes'", -offset)
+	default:
+		s.line("clock", "not known to be off")
+	}
+	s.line("network", "%d peers, %.1f MB sent, %.1f MB received", t.Peers, float64(t.BytesSent)/1e6, float64(t.BytesReceived)/1e6)
+	s.Evidence = evidence > 0
+	s.troubleIf(s.Evidence, `THERE IS PROOF THAT THE AUTHORITY'S KEY HAS CHEATED. Save this node's /evidence, and check it with "halden verify".`)
+	s.troubleIf(clockOffset.Abs() > 2*time.Second, "The clock is off: check that it is synchronized.")
+}
+
+var advice = map[witness.Refusal]string{
+	witness.Starting:   "it must first hear from other witnesses. If that lasts, check that UDP gets in and out",
+	witness.CatchingUp: "it is fetching the log, and will sign when it has",
+	witness.SittingOut: "it may have forgotten what it signed, and waits for a few statements to pass",
+	witness.NotListed:  "the roster in office does not have its name and key",
+	witness.DiskFailed: "free some space, or replace the disk",
+}
+
+func (s *Summary) witness(w node.WitnessStatus) {
+	s.line("witness", "%s", w.Name)
+	s.line("head", "statement %d, roster %d", w.Head, w.Generation)
+	s.line("signed", "up to %d; %d pieces since the start", w.HighestSigned, w.Signed)
+	var refusals []string
+	for _, reason := range slices.Sorted(maps.Keys(w.Refusals)) {
+		refusals = append(refusals, fmt.Sprint(w.Refusals[reason], " ", reason))
+	}
+	s.line("refused", "%s", cmp.Or(strings.Join(refusals, ", "), "nothing"))
+	if w.Syncs > 0 {
+		const precision = 10 * time.Microsecond
+		s.line("disk", "a sync takes %v, at worst %v", (w.SyncTime / time.Duration(w.Syncs)).Round(precision), w.SlowestSync.Round(precision))
+	}
+	s.common(w.Evidence, w.ClockOffset, w.Transport)
+	s.troubleIf(w.Obstacle != "", "It cannot sign (%s): %s.", w.Obstacle, cmp.Or(advice[w.Obstacle], "see its log"))
+	s.troubleIf(w.Trouble != "", "The disk says: %s", w.Trouble)
+	s.troubleIf(w.Alarm, "A statement has had no certificate for %v: the network has stalled, or this witness is cut off from it.", w.PendingFor.Round(time.Second))
+}
+
+func (s *Summary) replica(r node.ReplicaStatus) {
+	role := "a standby"
+	if r.Leading {
+		role = "the leader"
+	}
+	s.line("replica", "%s, %s in term %d", strings.TrimPrefix(string(r.Name), "@"), role, r.Term)
+	s.line("head", "statement %d, roster %d; %d pending, %d changes waiting", r.Head, r.Generation, r.Pending, r.Backlog)
+	var waits []float64
+	for _, p := range r.Counters.Recent {
+		if p.WaitMS > 0 {
+			waits = append(waits, p.WaitMS)
+		}
+	}
+	if slices.Sort(waits); len(waits) > 0 {
+		s.line("wait", "median %.0f ms, worst %.0f ms of the last %d", waits[len(waits)/2], waits[len(waits)-1], len(waits))
+	}
+	margin := r.Witnesses.Able - r.Threshold
+	s.line("margin", "%+d: %d witnesses can sign, and it takes %d", margin, r.Witnesses.Able, r.Threshold)
+	if states := r.Witnesses.States; r.Leading {
+		s.line("witnesses", "%d signed, %d answered after the threshold, %d absent, %d caught lying",
+			states[tree.Signed], states[tree.Late], states[tree.Absent], states[tree.Lying])
+		s.line("tree", "%d reroutes in %d rounds", r.Tree.Reroutes, r.Tree.Rounds)
+	} else {
+		s.line("leader", "%s", cmp.Or(strings.TrimPrefix(string(r.Leader), "@"), "none"))
+	}
+	s.common(r.Evidence, time.Duration(r.ClockOffsetMS)*time.Millisecond, r.Transport)
+	s.troubleIf(r.Leader == "", "There is no leader: it takes a majority of the replicas.")
+	s.troubleIf(r.StalledMS > 3000, "Statement %d has waited %d s.", r.Head+1, r.StalledMS/1000)
+	s.troubleIf(margin < 0, "Too few witnesses can sign: the status page shows which are absent.")
+	s.troubleIf(r.Problem != "", "This replica should not lead: %s.", r.Problem)
+	for _, other := range r.Replicas {
+		s.troubleIf(!other.InTouch, "The replica %s is out of touch: start it, or check the way there.", other.Address)
+	}
+}

@@ -1,0 +1,86 @@
+package statuspage
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/tree"
+)
+
+// places says where in the tree each witness of a roster stands.
+type places struct {
+	Generation   uint64           `json:"generation"`
+	Groups       []tree.GroupView `json:"groups"`
+	RoundTripsMS []int64          `json:"round_trips_ms"`
+}
+
+func (p *Page) placesNow() *places {
+	view := p.Replica.View()
+	all := &places{Generation: p.Replica.Ledger().Head().Roster.Generation, Groups: view.Groups}
+	for _, w := range view.Witnesses {
+		all.RoundTripsMS = append(all.RoundTripsMS, w.RoundTripMS)
+	}
+	return all
+}
+
+// A profile is what the page shows of one witness, besides its state.
+type profile struct {
+	Name        string `json:"name"`
+	Country     string `json:"country"`
+	Index       int    `json:"index"`
+	RoundTripMS int64  `json:"round_trip_ms"` // 0 if unknown
+	GroupSize   int    `json:"group_size"`    // 0 if it is in none
+	Relays      []int  `json:"relays"`        // of its group
+	Carries     int    `json:"carries"`       // the witnesses for which it is a relay
+	Marks       []mark `json:"marks"`
+}
+
+// A mark says whether a certificate has a witness among its signers.
+type mark struct {
+	Number uint64 `json:"number"`
+	Signed bool   `json:"signed"`
+}
+
+const marksShown = 60
+
+func (p *Page) witness(r *http.Request) (any, error) {
+	roster := p.Replica.Ledger().Head().Roster
+	i, ok := roster.Index(r.FormValue("q"))
+	if !ok {
+		return nil, notFound{fmt.Errorf("the roster has no witness named %.80q", r.FormValue("q"))}
+	}
+	w := profile{Name: roster.Witnesses[i].Name, Country: roster.Witnesses[i].Country, Index: i}
+	all, err := p.places.get()
+	if err != nil {
+		return nil, err
+	}
+	if all.Generation == roster.Generation && i < len(all.RoundTripsMS) {
+		w.RoundTripMS = all.RoundTripsMS[i]
+		for _, g := range all.Groups {
+			if slices.Contains(g.Members, i) {
+				w.GroupSize, w.Relays = len(g.Members), g.Relays
+			}
+			if slices.Contains(g.Relays, i) {
+				w.Carries += len(g.Members)
+			}
+		}
+	}
+	recent, _ := p.certificates.get(time.Second, func() (recent []*cosign.Certificate, _ error) {
+		head := p.Replica.Ledger().Head().Number
+		for n := head - min(head, marksShown) + 1; n <= head; n++ {
+			if c := p.certificate(n); c != nil {
+				recent = append(recent, c)
+			}
+		}
+		return recent, nil
+	})
+	for _, c := range recent {
+		if c.Roster().Generation == roster.Generation {
+			w.Marks = append(w.Marks, mark{c.Number, c.Aggregate.Signers.Has(i)})
+		}
+	}
+	return w, nil
+}

@@ -1,0 +1,197 @@
+package agenda
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/snapshot"
+)
+
+func change(key string, size int, names ...string) *Change {
+	c := snapshot.Change{ID: snapshot.ChangeID(key)}
+	for _, name := range names {
+		record := snapshot.Record{Type: 65280, Data: append(make([]byte, size), key...)}
+		c.Edits = append(c.Edits, snapshot.Edit{Op: snapshot.Replace, Name: testnet.Must(snapshot.ParseName(name)), Records: []snapshot.Record{record}})
+	}
+	data := snapshot.AppendChange(nil, c)
+	return &Change{Mark: MarkOf(data), Data: data}
+}
+
+func story() []Entry {
+	return []Entry{
+		change("a", 1, "a."), change("b", 1, "b."), &Change{Mark: Mark{ID: [16]byte{1}}, Stored: cosign.Digest{Size: 1 << 20}},
+		&Issue{Number: 1, Tick: 1, Bytes: []byte("one"), Inline: []uint64{1}},
+		&Certify{Number: 1, Certificate: []byte("certificate")},
+		&Issue{Number: 2, Tick: 2, Bytes: []byte("two"), Inline: []uint64{2}, Released: 1},
+		&SetReplicas{Replicas: []core.Peer{"@r"}},
+		&Proposed{Revision: 1, Roster: cosign.Hash{1}, File: cosign.Digest{Size: 1}},
+		&Approve{Roster: cosign.Hash{1}, Witness: 3},
+		&Adopt{Number: 3, Bytes: []byte("three"), Marks: []Mark{{ID: [16]byte{2}}}},
+		&Abandon{Seq: 3},
+	}
+}
+
+func play(entries ...Entry) *Agenda {
+	a := New()
+	for _, e := range entries {
+		a.Apply(testnet.Must(Decode(Encode(e))))
+	}
+	return a
+}
+
+func numberOf(a *Agenda, key string) uint64 {
+	_, number, _ := a.Receipt(snapshot.ChangeID(key))
+	return number
+}
+
+func TestARepeatedEntryDoesNothing(t *testing.T) {
+	var twice []Entry
+	for _, e := range story() {
+		twice = append(twice, e, e)
+	}
+	if !bytes.Equal(play(story()...).Bytes(), play(twice...).Bytes()) {
+		t.Error("the agendas differ")
+	}
+}
+
+func TestADelayedRequestCannotUndoALaterOne(t *testing.T) {
+	add := &SetReplicas{Replicas: []core.Peer{"@a", "@b"}}
+	if a := play(add, &SetReplicas{Revision: 1, Replicas: []core.Peer{"@a"}}, add); len(a.Replicas) != 1 {
+		t.Errorf("the replicas are %v", a.Replicas)
+	}
+}
+
+func TestAdoptingARivalReturnsOurChangesToTheBacklog(t *testing.T) {
+	c := change("c", 1, "c.")
+	a := play(change("a", 1, "a."), change("b", 1, "b."), c,
+		&Issue{Number: 1, Tick: 1, Bytes: []byte("ours"), Inline: []uint64{1, 2}},
+		&Issue{Number: 2, Tick: 2, Bytes: []byte("ours too")},
+		&Adopt{Number: 1, Bytes: []byte("theirs"), Marks: []Mark{change("b", 1, "b.").Mark, c.Mark, change("d", 1, "d.").Mark}},
+		change("d", 1, "d."))
+	if a.Last() != 1 || len(a.Backlog) != 1 || a.Backlog[0].Seq != 1 || a.InlineBytes != len(a.Backlog[0].Data) {
+		t.Fatalf("%+v", a)
+	}
+	for key, want := range map[string]uint64{"a": 0, "b": 1, "c": 1, "d": 1} {
+		if got := numberOf(a, key); got != want {
+			t.Errorf("change %s is in statement %d, want %d", key, got, want)
+		}
+	}
+}
+
+func TestOnlyRecentChangesAreRemembered(t *testing.T) {
+	a := New()
+	for n := uint64(1); n <= Retention+10; n++ {
+		a.Apply(change(fmt.Sprint(n), 0))
+		a.Apply(&Issue{Number: n, Tick: 1, Inline: []uint64{n}, Released: n - 1})
+	}
+	a = testnet.Must(Parse(a.Bytes()))
+	if len(a.receipts) != Retention+1 || numberOf(a, "9") != 0 || numberOf(a, "10") != 10 {
+		t.Errorf("%d receipts", len(a.receipts))
+	}
+}
+
+// issue puts changes of q into a statement, and returns what that makes of a snapshot.
+func issue(t *testing.T, seed uint64, a *Agenda, q Queue, number uint64, batch, inline []*Change, before *snapshot.Snapshot) *snapshot.Snapshot {
+	t.Helper()
+	batchData, _ := q.Join(batch)
+	inlineData, _ := q.Join(inline)
+	if len(inlineData) > wire.MaxInline || number > 1000 {
+		t.Fatalf("seed %d: %d bytes inline in statement %d", seed, len(inlineData), number)
+	}
+	a.Apply(&Issue{Number: number, Tick: 1, Batch: Seqs(batch), Inline: Seqs(inline), Released: number - 1})
+	return testnet.Must(before.Apply(slices.Concat(batchData, inlineData)))
+}
+
+// Batches take random times to spread, and stored changes to arrive.
+func TestAnyScheduleGivesTheSnapshotOfAcknowledgementOrder(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		a, stored, arrived := New(), map[cosign.Digest][]byte{}, map[cosign.Digest][]byte{}
+		want, got := snapshot.Empty(), snapshot.Empty()
+		var batch []*Change
+		for number := uint64(1); number < 30 || len(a.Backlog) > 0; number++ {
+			for i := random.IntN(40); i > 0 && number < 30; i-- {
+				size := []int{10, 10, 10, 10, 10, 1000, 3000, 9000}[random.IntN(8)]
+				c := change(fmt.Sprint(number, "-", i), size, fmt.Sprint(random.IntN(60)), fmt.Sprint(random.IntN(600)))
+				if want = testnet.Must(want.Apply(c.Data)); len(c.Data) > Large {
+					c.Stored = cosign.DigestOf(c.Data)
+					stored[c.Stored], c.Data = c.Data, nil
+				}
+				a.Apply(c)
+			}
+			for _, c := range a.Backlog {
+				if random.IntN(4) > 0 {
+					arrived[c.Stored] = stored[c.Stored]
+				}
+			}
+			q := Queue{Changes: a.Backlog, Load: func(d cosign.Digest) []byte { return arrived[d] }}
+			var issued []*Change
+			if random.IntN(3) == 0 {
+				issued = batch
+			}
+			inline := q.Inline(batch)
+			got = issue(t, seed, a, q, number, issued, inline, got)
+			if q.Changes = a.Backlog; issued != nil || batch == nil {
+				batch = q.Batch(a.Taken)
+			}
+		}
+		if got.Root() != want.Root() {
+			t.Fatalf("seed %d: another snapshot", seed)
+		}
+	}
+}
+
+// No list of entries may panic, or make an agenda that does not survive its encoding.
+func FuzzEntries(f *testing.F) {
+	entries := story()
+	for i := range len(entries) - 1 {
+		f.Add(uint8(i), Encode(entries[i]), Encode(entries[i+1]))
+	}
+	f.Fuzz(func(t *testing.T, prefix uint8, first, second []byte) {
+		a := play(entries[:int(prefix)%len(entries)]...)
+		for _, data := range [][]byte{first, second} {
+			if e, err := Decode(data); err == nil {
+				a.Apply(e)
+			}
+		}
+		if again, err := Parse(a.Bytes()); err != nil || !bytes.Equal(again.Bytes(), a.Bytes()) {
+			t.Fatalf("the agenda does not survive its encoding: %v", err)
+		}
+	})
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(testnet.Must(disk.Unseal(format, play(story()...).Bytes())))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if a, err := Parse(disk.Seal(format, data)); err == nil {
+			a.Apply(&Adopt{Number: a.Released + 1, Published: true})
+			a.Bytes()
+		}
+	})
+}
+
+// With a fixed share for old changes, the backlog of a popular name would only grow.
+func TestABacklogOnOneNameIsWorkedOff(t *testing.T) {
+	a := New()
+	arrive := func(count int) {
+		for range count {
+			a.Apply(change(fmt.Sprint(a.Taken), 300, "popular."))
+		}
+	}
+	arrive(200)
+	for number := uint64(1); number <= 20; number++ {
+		arrive(40)
+		a.Apply(&Issue{Number: number, Tick: 1, Inline: Seqs(Queue{Changes: a.Backlog}.Inline(nil)), Released: number - 1})
+	}
+	if len(a.Backlog) > 0 {
+		t.Errorf("%d changes are still waiting", len(a.Backlog))
+	}
+}

@@ -1,0 +1,165 @@
+package agenda
+
+import (
+	"errors"
+	"fmt"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/snapshot"
+)
+
+// MaxReplicas bounds the authority.
+const MaxReplicas = 9
+
+// MaxMarks bounds the changes of one statement, so that an [Adopt] fits in an entry.
+const MaxMarks = 5900
+
+// An Entry is one step of the replicated log: a pointer to one of the structs in this file.
+type Entry interface {
+	wire.Message
+	kind() byte
+}
+
+// A Change is acknowledged once it is applied.
+type Change struct {
+	Mark
+	// Either Data is the encoded change, or Stored names it, and it was on a
+	// majority of the replicas' disks before the entry was proposed.
+	Data   []byte
+	Stored cosign.Digest
+
+	Seq   uint64 // its place in the order of acknowledgement; 0 if only witnesses knew of it
+	names []snapshot.Name
+}
+
+// Issue adds the next statement. Its changes are named by Seq, in ascending
+// order, so that the entry which every statement waits for fits in one packet.
+type Issue struct {
+	Number        uint64
+	Tick          int64
+	Bytes         []byte
+	Batch, Inline []uint64
+	Released      uint64 // the leader has published this much
+}
+
+// Certify records a statement's certificate.
+type Certify struct {
+	Number      uint64
+	Certificate []byte
+}
+
+// Adopt takes over a statement that the witnesses know and the agenda has lost,
+// in place of any that it has from that number on.
+type Adopt struct {
+	Number    uint64
+	Bytes     []byte
+	Marks     []Mark
+	Published bool
+}
+
+// Abandon drops a stored change of which every copy has been lost.
+type Abandon struct{ Seq uint64 }
+
+// SetReplicas says which replicas there should be.
+type SetReplicas struct {
+	Revision uint64
+	Replicas []core.Peer
+}
+
+// Proposed puts a roster up for approval or, without a file, withdraws it.
+type Proposed struct {
+	Revision     uint64
+	From, Roster cosign.Hash // the ids of the present roster and the next
+	File         cosign.Digest
+}
+
+// Approve records an operator's verified approval.
+type Approve struct {
+	Roster    cosign.Hash
+	Witness   int
+	Signature cosign.Signature
+}
+
+func (*Change) kind() byte      { return 1 }
+func (*Issue) kind() byte       { return 2 }
+func (*Certify) kind() byte     { return 3 }
+func (*Adopt) kind() byte       { return 4 }
+func (*Abandon) kind() byte     { return 5 }
+func (*SetReplicas) kind() byte { return 6 }
+func (*Proposed) kind() byte    { return 7 }
+func (*Approve) kind() byte     { return 8 }
+
+// Encode returns the bytes of an entry.
+func Encode(e Entry) []byte { return append([]byte{e.kind()}, wire.Marshal(e)...) }
+
+// Decode is the inverse of [Encode].
+func Decode(data []byte) (Entry, error) {
+	if len(data) == 0 {
+		return nil, errors.New("an empty entry")
+	}
+	for _, e := range []Entry{new(Change), new(Issue), new(Certify), new(Adopt), new(Abandon), new(SetReplicas), new(Proposed), new(Approve)} {
+		if e.kind() == data[0] {
+			return e, wire.Unmarshal(data[1:], e)
+		}
+	}
+	return nil, fmt.Errorf("an entry of unknown kind %d", data[0])
+}
+
+func (m *Mark) code(c *wire.Codec) {
+	c.Fixed(m.ID[:])
+	c.Fixed(m.Sum[:])
+}
+
+func (e *Change) Code(c *wire.Codec) {
+	e.Mark.code(c)
+	if c.Bytes(&e.Data, wire.MaxInline); len(e.Data) == 0 {
+		c.Digest(&e.Stored)
+	}
+}
+
+func (e *Issue) Code(c *wire.Codec) {
+	wire.Number(c, &e.Number)
+	wire.Number(c, &e.Tick)
+	c.Bytes(&e.Bytes, wire.MaxStatement)
+	wire.List(c, &e.Batch, MaxMarks, func(seq *uint64) { wire.Number(c, seq) })
+	wire.List(c, &e.Inline, MaxMarks, func(seq *uint64) { wire.Number(c, seq) })
+	wire.Number(c, &e.Released)
+}
+
+func (e *Certify) Code(c *wire.Codec) {
+	wire.Number(c, &e.Number)
+	c.Bytes(&e.Certificate, wire.MaxCertificate)
+}
+
+func (e *Adopt) Code(c *wire.Codec) {
+	wire.Number(c, &e.Number)
+	c.Bytes(&e.Bytes, wire.MaxStatement)
+	wire.List(c, &e.Marks, MaxMarks, func(m *Mark) { m.code(c) })
+	c.Bool(&e.Published)
+}
+
+func (e *Abandon) Code(c *wire.Codec) { wire.Number(c, &e.Seq) }
+
+func (e *SetReplicas) Code(c *wire.Codec) {
+	wire.Number(c, &e.Revision)
+	codeReplicas(c, &e.Replicas)
+}
+
+func codeReplicas(c *wire.Codec, peers *[]core.Peer) {
+	wire.List(c, peers, MaxReplicas, func(p *core.Peer) { c.String((*string)(p), wire.MaxName) })
+}
+
+func (e *Proposed) Code(c *wire.Codec) {
+	wire.Number(c, &e.Revision)
+	c.Hash(&e.From)
+	c.Hash(&e.Roster)
+	c.Digest(&e.File)
+}
+
+func (e *Approve) Code(c *wire.Codec) {
+	c.Hash(&e.Roster)
+	wire.Number(c, &e.Witness)
+	c.Fixed(e.Signature[:])
+}

@@ -1,0 +1,351 @@
+// Package authority is one replica of the authority: it takes changes, issues a
+// statement at every tick, has the witnesses sign it, and publishes it.
+//
+// The life of a statement, on the leader:
+//
+//	issue.go     at the tick it is made of the waiting changes, and proposed to the replicas
+//	preview.go   on a busy zone, most of those have been sent to the witnesses already
+//	chain.go     once committed, and only then, it may be shown to a witness
+//	publish.go   it is stamped and collected; its certificate is committed and, at the
+//	             same time, stored by a few witnesses; then it is served
+//
+// Around that:
+//
+//	submit.go    changes come in, at any replica (request.go gets them to the leader)
+//	shelf.go     large ones are replicated beside the log, and offer.go spreads them
+//	reign.go     a replica that Raft has elected begins as soon as it knows what it inherits
+//	takeover.go  a leader that doubts its log learns from the witnesses what it has issued
+//	fitness.go   a leader that another replica would outdo hands over, as poll.go helps to judge
+//	handover.go  the roster changes, and in replicas.go the replicas do
+//
+// Package consensus keeps the replicated log, and package agenda says what its
+// entries mean. Like them, a [Replica] is deterministic: see [core.Machine].
+package authority
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/consensus"
+	"halden.example/halden/internal/protocol/catchup"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/spread"
+	"halden.example/halden/internal/protocol/tree"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/snapshot"
+)
+
+// Config is what a replica needs.
+type Config struct {
+	Roster *cosign.Roster
+	// Later, if not nil, is a roster that has taken office since. Its nodes are
+	// admitted until the replica has caught up with it.
+	Later *cosign.Roster
+	FS    disk.FS
+	Key   *cosign.AuthorityKey
+	// NextKey, if not nil, is the key that a coming roster names.
+	NextKey *cosign.AuthorityKey
+	// Replicas lists them all, this one too, in the same order everywhere. It
+	// counts only until replicas are first added or removed.
+	Replicas []core.Peer
+	Interval time.Duration
+	Shape    tree.Shape
+
+	// Zone, if not nil, returns the changes of the first statement. Reading a zone is
+	// slow, so it is called only if the ledger is empty.
+	Zone func() ([]byte, error)
+
+	// Rebuild lets the authority go on from what the witnesses hold, after a majority
+	// of the replicas have lost their disks. Changes that were acknowledged but in
+	// no statement may then be lost, which is why it takes an operator's word.
+	// While a majority of the disks is there it has no effect.
+	Rebuild bool
+
+	// LogSize is the bytes of replicated log between compactions; 0 means 4 MiB.
+	LogSize int
+	// Ledger and Far tune storage and catching up (see [catchup.Config]). The zero
+	// values are good.
+	Ledger ledger.Config
+	Far    int
+}
+
+const (
+	// choresEvery paces all that no statement waits for.
+	choresEvery = 100 * time.Millisecond
+	// Waking costs more than the chores do, so they wait this long for something else to.
+	choresMayWait = choresEvery / 2
+)
+
+// A Replica is a [core.Machine]. Its methods are for the machine's thread, unless
+// they say otherwise.
+type Replica struct {
+	env    core.Env
+	config Config
+	zone   []byte // the changes of the first statement, if they may be needed
+	now    time.Time
+	wakeAt time.Time
+
+	log     *consensus.Node
+	agenda  *agenda.Agenda
+	ledger  *ledger.Ledger
+	root    *tree.Root
+	spread  *spread.Spread
+	catchup *catchup.Catchup
+	shelf   *shelf
+
+	chain
+	reign *reign // nil unless it leads
+	inbox
+	rosters
+	poll      poll
+	evidence  evidence
+	keys      map[string]*cosign.AuthorityKey // by verifier
+	apex      snapshot.Name
+	others    []core.Peer
+	muted     map[core.Peer]time.Time // witnesses that sent something costly and false
+	choresAt  time.Time
+	taken     [4 * time.Second / choresEvery]uint64 // how many changes had been acknowledged at each of the last chores
+	serving   atomic.Bool
+	published atomic.Uint64 // known, for other threads
+	counters  Counters
+}
+
+// New opens the replica's data, or starts from none.
+func New(env core.Env, c Config) (*Replica, error) {
+	if err := c.check(env.Self); err != nil {
+		return nil, err
+	}
+	if err := disk.Claim(c.FS, c.Roster.Origin, "authority"); err != nil {
+		return nil, err
+	}
+	if c.LogSize == 0 {
+		c.LogSize = 4 << 20
+	}
+	c.Ledger.Rand, c.Ledger.Log = env.Rand, env.Log
+	r := &Replica{env: env, config: c, now: env.Clock.Now(), muted: map[core.Peer]time.Time{}}
+	var err error
+	if r.ledger, err = ledger.Open(c.FS, c.Roster, c.Ledger); err != nil {
+		return nil, err
+	}
+	r.head, r.keys = r.ledger.Head(), map[string]*cosign.AuthorityKey{c.Key.Verifier(): c.Key}
+	if c.NextKey != nil {
+		r.keys[c.NextKey.Verifier()] = c.NextKey
+	}
+	if r.keyFor(r.head.Roster) == nil && r.keyFor(cmp.Or(c.Later, c.Roster)) == nil {
+		return nil, fmt.Errorf("the roster's authority is %s, but this replica's key is %s: if the key was changed, save the output of \"halden roster fetch\" as roster.now",
+			r.head.Roster.Authority, c.Key.Verifier())
+	}
+	r.root = tree.NewRoot(env, tree.RootConfig{Roster: r.head.Roster, Shape: c.Shape, ReplicaTrip: func() time.Duration { return r.log.QuorumTrip() }})
+	r.spread = spread.New(env, spread.Config{Find: r.find, BusyFor: r.root.BusyFor, Link: r.root})
+	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Spread: r.spread, Near: r.sources, Far: c.Far})
+	if r.shelf, err = openShelf(env, c.FS, r.spread); err != nil {
+		return nil, err
+	}
+	if err := r.loadZone(); err != nil {
+		return nil, err
+	}
+	if err := r.loadEvidence(); err != nil {
+		return nil, err
+	}
+	r.log, err = consensus.New(env, consensus.Config{FS: c.FS, LogSize: c.LogSize, App: application{r}, Courier: r.spread, Refound: c.Rebuild})
+	if err != nil {
+		return nil, err
+	}
+	r.admit()
+	return r, nil
+}
+
+func (c *Config) check(self core.Peer) error {
+	distinct := slices.Compact(slices.Sorted(slices.Values(c.Replicas)))
+	switch {
+	case c.Interval < time.Millisecond:
+		return errors.New("the interval must be at least a millisecond")
+	case !slices.Contains(c.Replicas, self):
+		return fmt.Errorf("this replica, %s, must be in the list of replicas", self)
+	case len(distinct) != len(c.Replicas) || len(distinct) > agenda.MaxReplicas:
+		return fmt.Errorf("list each replica once, and at most %d", agenda.MaxReplicas)
+	}
+	return nil
+}
+
+// Receive implements [core.Machine].
+func (r *Replica) Receive(from core.Peer, m wire.Message) {
+	if r.root.Receive(from, m) {
+		return
+	}
+	r.now = r.env.Clock.Now()
+	if r.log.Receive(from, m) || r.spread.Receive(from, m) || r.catchup.Receive(from, m) {
+		return
+	}
+	r.noteReign()
+	switch m := m.(type) {
+	case *wire.Held:
+		r.onHeld(from, m.Number)
+	case *wire.Published:
+		r.onCertificate(from, m.Certificate)
+	case *wire.Pending:
+		r.onPending(from, m)
+	case *wire.Evidence:
+		r.onEvidence(from, m.Text)
+	case *wire.Forward:
+		if from.IsReplica() {
+			r.onForward(m.Entry)
+		}
+	case *wire.Store:
+		if from.IsReplica() {
+			r.onStore(from, m.Digest)
+		}
+	case *wire.Stored:
+		if from.IsReplica() {
+			r.onStored(from, m.Digest)
+		}
+	}
+}
+
+// Wake implements [core.Machine].
+func (r *Replica) Wake() time.Time {
+	// One step often makes work for a part that has had its turn, and a statement
+	// should not wait for the driver to come round again.
+	for range 8 {
+		r.wakeAt = core.Never
+		if r.step(); r.wakeAt.After(r.now) {
+			break
+		}
+	}
+	return r.wakeAt
+}
+
+func (r *Replica) step() {
+	r.due(r.log.Wake())
+	r.due(r.root.Wake())
+	r.due(r.spread.Wake())
+	r.due(r.catchup.Wake())
+	r.now = r.env.Clock.Now()
+	r.noteReign()
+	r.receiveStored()
+	r.extendChain()
+	if r.reign != nil {
+		r.publish()
+	}
+	r.tendRequests() // first, so that a new leader's first statement has them
+	if r.reign != nil && r.takeOver() {
+		r.collect()
+		r.issue()
+	}
+	if !r.now.Before(r.choresAt) {
+		r.choresAt = r.now.Add(choresEvery - min(r.now.Sub(r.choresAt), choresMayWait))
+		r.chores()
+	}
+	r.due(core.Earliest(r.choresAt.Add(choresMayWait), r.tendAt))
+}
+
+func (r *Replica) chores() {
+	copy(r.taken[:], r.taken[1:])
+	r.taken[len(r.taken)-1] = r.agenda.Taken
+	if others := r.log.Others(); !slices.Equal(others, r.others) {
+		r.others = others
+		r.root.SetReplicas(others)
+	}
+	r.followNeighbours()
+	r.tendLedger()
+	r.tendShelf()
+	r.tendRosters()
+	r.seekLater()
+	r.pollWitnesses()
+	r.saveEvidence()
+	r.judgeServing()
+	if r.reign != nil {
+		r.tendOffers()
+		r.considerSuccessor()
+	}
+	// Just after a statement is published, the next is furthest away.
+	if idle := r.now.Sub(r.movedAt); (idle < 2*choresEvery || idle > 2*time.Second) && r.log.Full() && r.ledger.Presync() {
+		r.log.Compact()
+	}
+	r.again()
+}
+
+func (r *Replica) due(t time.Time) { r.wakeAt = core.Earliest(r.wakeAt, t) }
+
+// again asks for another step at once, because a part has been given work.
+func (r *Replica) again() { r.due(r.now) }
+
+// mute ignores a witness's certificates and evidence for a while. Checking them is costly.
+func (r *Replica) mute(p core.Peer) { r.muted[p] = r.now.Add(10 * time.Second) }
+
+func (r *Replica) isMuted(p core.Peer) bool {
+	if r.now.Before(r.muted[p]) {
+		return true
+	}
+	delete(r.muted, p)
+	return false
+}
+
+// sources lists those from whom to fetch what this replica lacks, best first.
+func (r *Replica) sources() []core.Peer {
+	return append(r.neighbours(), r.root.Nearest(16, nil)...)
+}
+
+func (r *Replica) neighbours() (peers []core.Peer) {
+	for _, n := range r.log.Neighbours() {
+		peers = append(peers, n.Peer)
+	}
+	return peers
+}
+
+// find serves to others what d names.
+func (r *Replica) find(number uint64, d cosign.Digest) []byte {
+	if data := r.shelf.get(d); data != nil {
+		return data
+	}
+	for _, l := range r.links {
+		switch s := l.tip.Statement; d {
+		case s.Batch:
+			return l.batch()
+		case s.Changes:
+			return l.changes()
+		}
+	}
+	if data := r.log.Image(d); data != nil {
+		return data
+	}
+	return r.ledger.Find(number, d)
+}
+
+// Ledger returns the published log. It is safe for concurrent use.
+func (r *Replica) Ledger() *ledger.Ledger { return r.ledger }
+
+// Serving reports whether the replica has caught up. It is safe for concurrent use.
+func (r *Replica) Serving() bool { return r.serving.Load() }
+
+// Published returns the highest number that the replica knows to be published. It
+// is safe for concurrent use.
+func (r *Replica) Published() uint64 { return r.published.Load() }
+
+// Want fetches a published statement that the ledger lacks.
+func (r *Replica) Want(number uint64) { r.catchup.Want(number) }
+
+// Address returns this replica's own. It is safe for concurrent use.
+func (r *Replica) Address() string { return string(r.env.Self[1:]) }
+
+// AddressOf returns the address that a witness last announced, or "".
+func (r *Replica) AddressOf(witness string) string { return r.root.AddressOf(core.Peer(witness)) }
+
+// Lull returns until when no statement is likely to wait for a message.
+func (r *Replica) Lull() time.Time {
+	if g := r.reign; g == nil || len(g.drafts) > 0 || len(r.links) > 0 && r.links[0].certificate != nil {
+		return time.Time{}
+	}
+	return r.root.Lull()
+}
+
+// View describes the tree, as this replica sees it.
+func (r *Replica) View() tree.View { return r.root.View() }

@@ -1,0 +1,338 @@
+package authority
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/node/procs"
+	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/ledger"
+)
+
+// chain joins the agenda to the ledger. Every replica works out the snapshot after
+// each committed statement as it comes, so that it is ready to serve it or to lead.
+type chain struct {
+	head    *ledger.Tip
+	movedAt time.Time
+	links   []*link // the committed statements after head, as far as their payloads are at hand
+
+	matched uint64            // up to here, the agenda's statements are the ledger's
+	known   uint64            // the highest number known to be published
+	unfit   *agenda.Statement // one that does not extend the chain
+
+	servesFrom  *uint64   // the head that it must reach to answer clients, once that is known
+	unwritten   bool      // the ledger holds statements that the disk has refused
+	ledgerRetry time.Time // set while it can hold no more
+}
+
+type link struct {
+	*agenda.Statement
+	tip   *ledger.Tip
+	since time.Time
+	attempt
+}
+
+func (l *link) batch() []byte   { return l.tip.Batch }
+func (l *link) changes() []byte { return l.tip.Changes }
+
+// top returns the last tip of the chain.
+func (c *chain) top() *ledger.Tip {
+	if len(c.links) == 0 {
+		return c.head
+	}
+	return c.links[len(c.links)-1].tip
+}
+
+func (c *chain) link(number uint64) *link {
+	if number <= c.head.Number || number > c.top().Number {
+		return nil
+	}
+	return c.links[number-c.head.Number-1]
+}
+
+// linkAt returns the link that a stamp or a certificate of that checkpoint is for, if any.
+func (c *chain) linkAt(checkpoint cosign.Checkpoint) *link {
+	if l := c.link(checkpoint.Number); l != nil && l.tip.Checkpoint == checkpoint {
+		return l
+	}
+	return nil
+}
+
+// keep gives a verified certificate to its link, unless there is none or it has one.
+func (c *chain) keep(certificate *cosign.Certificate) {
+	if l := c.linkAt(certificate.Checkpoint); l != nil && l.certificate == nil {
+		l.certificate = certificate
+	}
+}
+
+// stalledFor returns how long the oldest statement has waited for its certificate.
+func (r *Replica) stalledFor() time.Duration {
+	if len(r.links) == 0 {
+		return 0
+	}
+	return r.now.Sub(r.links[0].since)
+}
+
+// application is the replica as the replicated log sees it.
+type application struct{ *Replica }
+
+func (r application) Apply(data []byte) {
+	entry, err := agenda.Decode(data)
+	if err != nil {
+		// Going on would leave this replica with another state than the rest.
+		panic("the replicated log was written by a newer release of halden: " + err.Error())
+	}
+	released := r.agenda.Apply(entry)
+	switch e := entry.(type) {
+	case *agenda.Adopt:
+		r.links, r.matched = nil, 0
+	case *agenda.Change:
+		if e.Stored.Size > 0 {
+			r.choresAt = time.Time{}
+		}
+	}
+	// After a restart this makes good whatever the ledger had not synced.
+	for _, s := range released {
+		if r.noteHead(); s.Number == r.head.Number+1 && s.Certificate != nil && (len(r.links) > 0 || r.addLink(s)) {
+			r.serveCommitted()
+		}
+	}
+	if r.reign != nil {
+		delete(r.reign.forwarded, cosign.LeafHash(data))
+		r.reign.applied(entry)
+	}
+}
+
+func (r application) State() []byte { return r.agenda.Bytes() }
+
+func (r application) Restore(state []byte) error {
+	a, err := agenda.Parse(state)
+	if err == nil {
+		r.agenda, r.links, r.matched = a, nil, 0
+	}
+	return err
+}
+
+func (r application) Flush() error { return r.ledger.Sync() }
+
+func (r application) Replicas() []core.Peer { return r.replicas() }
+
+func (r application) Fitness() wire.Fitness { return r.fitness() }
+
+func (r *Replica) extendChain() {
+	r.noteHead()
+	for s := r.agenda.Statement(r.top().Number + 1); s != nil && r.addLink(s); {
+		s = r.agenda.Statement(s.Number + 1)
+	}
+	r.match()
+}
+
+// match compares the agenda's open statements with the ledger's.
+func (r *Replica) match() {
+	for r.matched = max(r.matched, r.agenda.Released); r.matched < min(r.head.Number, r.agenda.Last()); r.matched++ {
+		if data, err := r.ledger.Statement(r.matched + 1); err != nil || !bytes.Equal(data, r.agenda.Statement(r.matched+1).Bytes) {
+			break
+		}
+	}
+}
+
+// addLink reports whether it could put s on the chain.
+func (r *Replica) addLink(s *agenda.Statement) bool {
+	if s == r.unfit {
+		return false
+	}
+	tip := r.reign.built(s)
+	if tip == nil || tip.Statement.History != r.top().Root {
+		var err error
+		if tip, err = r.extend(s); err != nil {
+			r.env.Log.Error("a committed statement does not follow the published log", "error", err)
+			r.unfit = s
+		}
+		if tip == nil {
+			return false
+		}
+	}
+	r.links = append(r.links, &link{Statement: s, tip: tip, since: r.now})
+	return true
+}
+
+// extend returns the tip after s, or nil if not all of its payload is at hand.
+func (r *Replica) extend(s *agenda.Statement) (*ledger.Tip, error) {
+	parsed, err := cosign.ParseStatement(s.Bytes)
+	if err != nil {
+		return nil, err
+	}
+	part := func(d cosign.Digest, changes []*agenda.Change) []byte {
+		if s.Tick == 0 || len(changes) == 0 {
+			return r.shelf.get(d)
+		}
+		data, _ := agenda.Queue{Load: r.shelf.get}.Join(changes)
+		return data
+	}
+	batch, inline := part(parsed.Batch, s.Batch), part(parsed.Changes, s.Inline)
+	if len(batch)+len(inline) != parsed.PayloadSize() {
+		return nil, nil
+	}
+	if prepared, ok := r.shelf.prepared(parsed.Batch); ok && parsed.Handover == nil {
+		return r.top().ExtendWith(s.Bytes, prepared, inline)
+	}
+	r.excuse(parsed.PayloadSize())
+	return r.top().Extend(s.Bytes, slices.Concat(batch, inline))
+}
+
+// excuse warns the followers before the leader works through so many bytes.
+func (r *Replica) excuse(size int) {
+	work := time.Duration(size) * 150 * time.Nanosecond
+	procs.Expect(work)
+	r.log.Excuse(work)
+}
+
+// noteHead catches up with the ledger, whoever has moved it.
+func (r *Replica) noteHead() {
+	head, certificate := r.ledger.Latest()
+	if head.Number == r.head.Number {
+		return
+	}
+	if l := r.link(head.Number); l != nil && l.tip.Root == head.Root {
+		r.links = slices.Delete(r.links, 0, int(head.Number-r.head.Number))
+	} else {
+		r.links = nil
+	}
+	old := r.head.Roster
+	r.head, r.movedAt, r.known = head, r.now, max(r.known, head.Number)
+	r.match()
+	if r.reign != nil {
+		// Twice, since a client at another replica would wait out any loss.
+		news := &wire.Published{Certificate: certificate}
+		r.env.Net.Send(news, r.others...)
+		r.env.Net.Send(news, r.others...)
+		r.root.Forget(head.Number)
+		r.root.Announce(certificate)
+	}
+	if head.Roster.ID() != old.ID() {
+		r.handedOver(old, certificate)
+	}
+}
+
+// serve publishes the first link, and reports whether it could.
+func (r *Replica) serve(c *cosign.Certificate) bool {
+	if r.now.Before(r.ledgerRetry) {
+		return false
+	}
+	l := r.links[0]
+	if err := r.ledger.Publish([]*ledger.Tip{l.tip}, c); err != nil {
+		if r.ledgerRetry.IsZero() {
+			r.env.Log.Error("cannot write the ledger: free or repair this replica's disk", "error", err)
+		}
+		r.ledgerRetry = r.now.Add(choresEvery)
+		return false
+	}
+	r.ledgerRetry = time.Time{}
+	r.counters.note(l, c, r.env.Clock.Wall())
+	r.noteHead()
+	return true
+}
+
+// tendLedger notices a full disk early. Raft's log has its space already, and the
+// ledger bears with a full disk for many minutes, so nothing else would.
+func (r *Replica) tendLedger() {
+	err := r.ledger.Flush()
+	if err != nil && !r.unwritten {
+		r.env.Log.Error("the disk refuses writes, and published statements wait in memory: free some space, or replace it", "error", err)
+	} else if err == nil && r.unwritten {
+		r.env.Log.Info("the published statements are on the disk again")
+	}
+	r.unwritten = err != nil
+}
+
+// serveCommitted publishes the first link with the certificate in the agenda. The
+// caller knows that a leader has released it.
+func (r *Replica) serveCommitted() bool {
+	if len(r.links) == 0 {
+		return false
+	}
+	c, err := cosign.ParseCertificate(r.head.Roster, r.links[0].Certificate)
+	return err == nil && c.Checkpoint == r.links[0].tip.Checkpoint && r.serve(c)
+}
+
+// reach brings the ledger up to a number that is published.
+func (r *Replica) reach(number uint64, from core.Peer) {
+	for r.head.Number < number && r.serveCommitted() {
+	}
+	if r.known = max(r.known, number); r.head.Number < number {
+		r.catchup.Reach(number, from)
+	}
+}
+
+// followNeighbours makes up for certificates that did not arrive.
+func (r *Replica) followNeighbours() {
+	for _, n := range r.log.Neighbours() {
+		r.reach(n.Head, n.Peer)
+	}
+	r.reach(r.agenda.Released, r.log.Leader())
+}
+
+// onCertificate takes a certificate from anyone.
+func (r *Replica) onCertificate(from core.Peer, data []byte) {
+	r.extendChain()
+	claim, err := cosign.PeekCheckpoint(data)
+	if err != nil || claim.Number <= r.head.Number || r.isMuted(from) {
+		return
+	}
+	c, err := cosign.ParseCertificate(r.head.Roster, data)
+	if err != nil {
+		r.catchup.Hint(claim.Number, from) // it may be of a later roster
+		return
+	}
+	l := r.linkAt(c.Checkpoint)
+	ours := l != nil
+	if from.IsReplica() && ours {
+		// A replica sends only what it has verified and released, and the pairing
+		// would add to every client's wait.
+		if r.reach(c.Number-1, from); r.link(c.Number) != l || l != r.links[0] || !r.serve(c) {
+			r.reach(c.Number, from)
+		}
+		return
+	}
+	if c.Number <= r.known || ours && l.certificate != nil {
+		return
+	}
+	if r.env.Crypto.CheckCertificate(r.head.Roster, c) != nil {
+		r.mute(from)
+	} else if ours && l == r.links[0] && r.reign != nil {
+		r.keep(c)
+	} else {
+		r.known = c.Number
+		r.catchup.Reach(c.Number, from)
+	}
+}
+
+// judgeServing decides whether the ledger is recent enough to answer clients.
+func (r *Replica) judgeServing() {
+	r.published.Store(r.known)
+	// A replica that was removed hears of nothing new, and would not know that it lags.
+	if r.head.Number+cosign.Window < r.known || !slices.Contains(r.replicas(), r.env.Self) {
+		r.serving.Store(false)
+		r.servesFrom = nil
+		return
+	}
+	if !r.log.CaughtUp() || r.log.Doubt() {
+		return
+	}
+	if r.servesFrom == nil {
+		// A certificate in the agenda may have been served by the leader. The mark
+		// is set once, because on a busy log there is always one more.
+		mark := max(r.head.Number, r.known)
+		for s := r.agenda.Statement(mark + 1); s != nil && s.Certificate != nil; s = r.agenda.Statement(mark + 1) {
+			mark++
+		}
+		r.servesFrom = &mark
+	}
+	if r.head.Number >= *r.servesFrom {
+		r.serving.Store(true)
+	}
+}

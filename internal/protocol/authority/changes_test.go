@@ -1,0 +1,221 @@
+package authority_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/snapshot"
+)
+
+func TestAChangeIsMadeOnceWhereverAndHoweverOftenItIsSent(t *testing.T) {
+	n := newNetwork(t, 3)
+	c := n.change("a")
+	for range 3 {
+		for _, r := range n.replicas {
+			n.must(n.submit(r, c))
+		}
+		n.Run(time.Second)
+	}
+	other := n.change("a")
+	other.ID = c.ID
+	if err := n.submit(n.replicas[1], other); !errors.Is(err, authority.ErrConflict) {
+		t.Errorf("the same key with other content: %v", err)
+	}
+	payload := testnet.Must(n.leader().Ledger().Payload(n.numberOf(c)))
+	if ids := testnet.Must(snapshot.ChangeIDs(payload)); len(ids) != 1 || ids[0] != c.ID {
+		t.Error("the receipt names another statement")
+	}
+}
+
+func TestAChangeIsNotAcknowledgedByOneReplicaAlone(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader, small, large := n.leader(), n.change("a"), n.largeChange("b")
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		_, chunk := m.(*wire.Chunk)
+		return chunk && to.IsReplica()
+	}
+	if err := n.submit(leader, large); !errors.Is(err, authority.ErrUnavailable) {
+		t.Errorf("a large change that no other replica could fetch: %v", err)
+	}
+	n.cut(leader)
+	if err := n.submit(leader, small); !errors.Is(err, authority.ErrUnavailable) {
+		t.Errorf("a change at a leader that is cut off: %v", err)
+	}
+}
+
+// Here a commit takes 400 ms. The changes come just before a tick, or before their
+// leader dies, with a repeat and a rival that must not be counted.
+func TestAStatementDoesNotWaitForItsChangesToBeCommitted(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.trip = 400 * time.Millisecond })
+	for round := range 6 {
+		n.untilPhase(950 * time.Millisecond)
+		leader, dies := n.leader(), round%2 == 1
+		if dies {
+			n.untilPhase(300 * time.Millisecond)
+		}
+		first, rival, second := n.change("a"), n.change("a"), n.change("a")
+		rival.ID = first.ID
+		for _, c := range []snapshot.Change{first, rival, first, second} {
+			leader.Submit(c, func(error) {})
+			n.Wake(leader.peer)
+		}
+		n.acked = append(n.acked, first, second)
+		if dies {
+			n.Run(320 * time.Millisecond) // the followers have them, and do not know it is enough
+		}
+		next := leader.head() + uint64(leader.Status().Pending) + 1
+		if dies {
+			n.kill(leader)
+		}
+		if number := n.awaitPublished(second, 5*time.Second); number != next {
+			t.Errorf("round %d: published in statement %d, not %d", round, number, next)
+		}
+		if dies {
+			n.start(leader)
+		}
+		n.recovers()
+	}
+}
+
+func TestRepeatsDoNotCrowdOutNewChanges(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.kill(n.followers()[0])
+	n.untilPhase(400 * time.Millisecond)
+	leader, slow := n.leader(), n.change("a")
+	for range 10_000 {
+		leader.Submit(slow, func(error) {})
+	}
+	n.must(n.submit(leader, n.change("b")))
+	n.insist(slow)
+}
+
+func TestAReplicaThatLacksABatchDoesNotStayLeader(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader, lacks := n.leader(), n.followers()[0]
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		_, chunk := m.(*wire.Chunk)
+		return chunk && (to == lacks.peer || !to.IsReplica())
+	}
+	for range 4 {
+		n.must(n.submit(leader, n.largeChange("a")))
+		n.kill(leader)
+		free := n.change("b")
+		n.commit(n.leader(), free)
+		n.awaitPublished(free, 2*time.Second)
+		n.start(leader)
+		n.recovers()
+		leader = n.leader()
+	}
+}
+
+func TestChangesThatWouldBreakTheZone(t *testing.T) {
+	n := newNetwork(t, 1)
+	const soa = " 60 SOA ns.test. admin.test. 2 1 1 1 1\n"
+	for text, allowed := range map[string]bool{
+		"add elsewhere. 60 TXT x":                 false,
+		"remove test.":                            false,
+		"remove test. SOA":                        false,
+		"add test." + soa:                         false,
+		"add below.test." + soa:                   false,
+		"replace test." + soa + "remove test.":    false,
+		"replace test." + soa:                     true,
+		"remove test. SOA\nadd test." + soa:       true,
+		"remove test. TXT\nadd a.test. 60 TXT ok": true,
+	} {
+		if err := n.submit(n.replicas[0], parseChange(text, text)); allowed && err != nil || !allowed && !errors.Is(err, authority.ErrInvalid) {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}
+
+func TestOnlyChangesToTheSameNamesWaitForABatch(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		_, chunk := m.(*wire.Chunk)
+		return chunk && !to.IsReplica()
+	}
+	before, batch, behind, behindThat, free := n.change("a1"), n.largeChange("a"), n.change("a7", "b"), n.change("b"), n.change("c")
+	for _, c := range []snapshot.Change{before, batch, behind, behindThat, free} {
+		n.insist(c)
+	}
+	n.publishes(5, 6*time.Second)
+	if n.numberOf(before) == 0 || n.numberOf(free) == 0 || n.numberOf(batch)+n.numberOf(behind)+n.numberOf(behindThat) != 0 {
+		t.Fatal("the wrong changes waited")
+	}
+	n.kill(n.leader())
+	n.drop = nil
+	if number := n.awaitPublished(batch, 10*time.Second); n.awaitPublished(behindThat, 2*time.Second) != number+1 {
+		t.Error("those behind the batch did not ride in the statement after it")
+	}
+}
+
+func TestTheOnlyOtherCopyOfABatchIsOnAFollower(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader, lacks := n.leader(), n.followers()[0]
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		_, chunk := m.(*wire.Chunk)
+		return chunk && (to == lacks.peer || !to.IsReplica())
+	}
+	n.must(n.submit(leader, n.largeChange("a")))
+	n.wipe(leader)
+	n.commit(n.leader(), n.change("a1"))
+}
+
+func TestABacklogIsBundledAndNewChangesPassIt(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.silenceWitnesses()
+	n.Run(10 * time.Second)
+	for i := range 600 {
+		n.insist(n.change(fmt.Sprint("a", i%50)))
+	}
+	last := n.acked[len(n.acked)-1]
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		_, chunk := m.(*wire.Chunk)
+		return chunk
+	}
+	fresh := n.change("b")
+	n.insist(fresh)
+	n.awaitPublished(fresh, 5*time.Second)
+	n.drop = nil
+	if s := testnet.Must(n.leader().Ledger().Parsed(n.awaitPublished(last, 10*time.Second))); s.Batch.Size == 0 {
+		t.Error("the backlog did not go as a batch")
+	}
+}
+
+func TestAFullBacklogSaysSo(t *testing.T) {
+	n := newNetwork(t, 1, func(n *network) { n.config.LogSize = 0 })
+	n.silenceWitnesses()
+	n.Run(10 * time.Second)
+	for i := 0; ; i++ {
+		c := snapshot.Change{ID: snapshot.ChangeID(fmt.Sprint(i))}
+		var err error
+		n.replicas[0].Submit(c, func(outcome error) { err = outcome })
+		if i%100 == 0 {
+			n.Wake(n.replicas[0].peer)
+		}
+		if err != nil {
+			if !errors.Is(err, authority.ErrUnavailable) || !strings.Contains(err.Error(), "backlog is full") {
+				t.Error(err)
+			}
+			return
+		}
+	}
+}
+
+func TestStoredChangesAreClearedAway(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.insist(n.largeChange("a"))
+	n.Run(time.Minute)
+	for _, r := range n.replicas {
+		if names := fmt.Sprint(testnet.Must(r.disk.List())); strings.Contains(names, "stored-") {
+			t.Errorf("%s still has %s", r.peer, names)
+		}
+	}
+}

@@ -1,0 +1,223 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"halden.example/halden/internal/protocol/wire"
+)
+
+const (
+	heartbeat = 80 * time.Millisecond
+	// silence is how long followers wait for a leader. Its heartbeats come at the
+	// same pace however far away it is.
+	silence = 5 * heartbeat
+	maxBusy = time.Minute
+)
+
+// elections is the state of the timers. Raft's own draw from a global source of
+// randomness, so a follower is never ticked: it is told when to campaign.
+type elections struct {
+	wakeAt time.Time // when the node asked to be woken
+
+	campaignAt   time.Time
+	leaderHeard  time.Time
+	heir         uint64    // as the leader last said: see heir.go
+	candidacies  int       // since there was last a leader
+	patientUntil time.Time // before this, silence may be only a slow disk
+
+	canvass []*raftpb.Message // a candidate's requests for votes, which it repeats at each beat
+
+	beatAt time.Time
+	transfer
+	heard     map[uint64]time.Time // a leader's last word from each member
+	busyUntil time.Time
+	resigned  uint64
+}
+
+// timeout is how long a leader waits for an answer.
+func (n *Node) timeout() time.Duration { return silence + n.QuorumTrip() }
+
+// noteSync gives the others as long for their disks as this one has just taken,
+// and half again. Disks often stall together, and an election, which takes a sync
+// at each end, would then fail over and over.
+func (n *Node) noteSync(began time.Time) {
+	now := n.env.Clock.Now()
+	n.patientUntil = later(n.patientUntil, now.Add(now.Sub(began)*3/2))
+}
+
+// retryTime is the wait between campaigns. It grows if they fail, in case the
+// voters' disks are slow.
+func (n *Node) retryTime() time.Duration {
+	trip := n.QuorumTrip()
+	return (heartbeat+2*trip)*time.Duration(1+min(n.candidacies, 10)) + n.scatter()
+}
+
+// scatter keeps two replicas from campaigning at once, and lets the able go first.
+func (n *Node) scatter() time.Duration {
+	d := time.Duration(n.env.Rand.Int64N(int64(heartbeat + n.QuorumTrip()/2)))
+	if !n.able {
+		d += 2*heartbeat + 4*n.QuorumTrip()
+	}
+	return d
+}
+
+func (n *Node) changeRole(s *raft.SoftState) {
+	was := n.role
+	n.role, n.lead = s.RaftState, s.Lead
+	switch {
+	case n.role == raft.StateLeader:
+		n.heard, n.beatAt, n.candidacies, n.changing = map[uint64]time.Time{}, n.now.Add(heartbeat), 0, 0
+		n.feeds, n.inherited = feeds{urgent: true, fed: map[uint64]*feed{}}, n.store.last()
+		n.heir, n.transfer = raft.None, transfer{}
+		for _, m := range n.store.members {
+			n.heard[m.ID] = n.now
+		}
+	case n.role == raft.StateCandidate:
+		n.campaignAt, n.beatAt, n.canvass = n.now.Add(n.retryTime()), n.now.Add(heartbeat), nil
+		n.candidacies++
+	case was == raft.StateLeader && n.lead == raft.None:
+		n.campaignAt = n.now.Add(n.retryTime())
+	}
+}
+
+// hearLeader is called for each message of the current leader.
+func (n *Node) hearLeader(m *wire.Raft) {
+	n.leaderHeard, n.candidacies, n.heir = n.now.Add(min(m.Busy, maxBusy)), 0, m.Heir
+	if n.campaignAt = n.leaderHeard.Add(silence); n.heir != n.store.id {
+		n.campaignAt = n.campaignAt.Add(heartbeat/2 + n.scatter())
+	}
+}
+
+// loyal reports whether a request for a vote is to be ignored because the leader
+// is alive. So one follower that misses heartbeats cannot depose it.
+func (n *Node) loyal(m *raftpb.Message) bool {
+	if m.GetFrom() == n.lead || len(m.GetContext()) > 0 { // the context marks a chosen successor
+		return false
+	}
+	return n.role == raft.StateLeader || n.lead != raft.None && n.now.Sub(n.leaderHeard) < silence*3/4
+}
+
+// yield reports whether to answer a request for a vote, and keeps out of its sender's way.
+// Raft lets two replicas whose pre-votes cross encourage each other, and then they
+// split the vote. Here the one with the lesser log, or else the lesser ID, withdraws.
+func (n *Node) yield(m *raftpb.Message) bool {
+	last := n.store.last()
+	order := cmp.Or(cmp.Compare(m.GetLogTerm(), n.store.termAt(last)), cmp.Compare(m.GetIndex(), last))
+	if order < 0 || m.GetTerm() <= n.Term() {
+		return true // with a refusal, or as before
+	}
+	if m.GetType() == raftpb.MsgVote {
+		n.campaignAt = later(n.campaignAt, n.now.Add(n.retryTime()))
+		return true
+	}
+	if n.role == raft.StatePreCandidate {
+		if order == 0 && m.GetFrom() < n.store.id {
+			return false
+		}
+		n.restart()
+	}
+	n.campaignAt = later(n.campaignAt, n.now.Add(n.QuorumTrip()*3/2+heartbeat/4))
+	return true
+}
+
+func (n *Node) runTimers() {
+	if n.role == raft.StateLeader {
+		n.beat()
+		return
+	}
+	if n.role == raft.StateCandidate && !n.now.Before(n.beatAt) {
+		n.beatAt = n.now.Add(heartbeat)
+		for _, m := range n.canvass {
+			n.send(m)
+		}
+	}
+	if !n.wakeAt.IsZero() && n.now.Sub(n.wakeAt) > 2*heartbeat {
+		// It is this replica that was silent. The leader's messages are probably queued.
+		n.campaignAt = later(n.campaignAt, n.now.Add(2*heartbeat+n.scatter()))
+	}
+	if n.campaignAt = later(n.campaignAt, n.patientUntil); n.now.Before(n.campaignAt) {
+		return
+	}
+	if p := n.peers[n.Leader()]; p != nil {
+		p.confirmed = time.Time{} // so that the timers follow the replicas that are left
+	}
+	hurry := n.mayHurry()
+	n.campaignAt, n.heir = n.now.Add(n.retryTime()), raft.None
+	must(n.raft.ForgetLeader())
+	switch last := n.store.last(); {
+	case last == 0 || !n.maySupport(n.store.termAt(last), last):
+	case hurry:
+		n.step(n.message(raftpb.MsgTimeoutNow, n.store.id))
+	default:
+		must(n.raft.Campaign())
+	}
+}
+
+func (n *Node) beat() {
+	if n.now.Before(n.beatAt) {
+		return
+	}
+	var heard []time.Time
+	for _, m := range n.store.members {
+		if m.ID == n.store.id {
+			heard = append(heard, n.now)
+		} else if m.Voter {
+			heard = append(heard, later(n.heard[m.ID], n.busyUntil))
+		}
+	}
+	slices.SortFunc(heard, time.Time.Compare)
+	if n.now.Sub(heard[(len(heard)-1)/2]) > 2*n.timeout()+silence && n.now.After(n.patientUntil) {
+		// They may still hear this replica, and then would never elect another. But a
+		// path that has just become slow is silent for its new round trip, and no reason to go.
+		n.env.Log.Warn("no longer leading: a majority of replicas does not answer")
+		n.restart()
+		return
+	}
+	n.beatAt = n.now.Add(heartbeat)
+	n.tendImages()
+	n.nameHeir()
+	n.urgeSuccessor()
+	n.raft.Tick()
+}
+
+func (n *Node) nextTimer() time.Time {
+	switch {
+	case !n.Sound():
+		return n.repairAt
+	case n.role == raft.StateLeader:
+		return n.beatAt
+	case n.role == raft.StateCandidate && n.beatAt.Before(n.campaignAt):
+		return n.beatAt
+	}
+	return n.campaignAt
+}
+
+// Excuse tells the followers that a leader is about to compute for up to d.
+// Otherwise work that outlasts their patience would depose each leader in turn.
+func (n *Node) Excuse(d time.Duration) {
+	if n.role != raft.StateLeader || d <= 2*heartbeat {
+		return
+	}
+	n.now = n.env.Clock.Now()
+	n.busyUntil = n.now.Add(d)
+	for _, m := range n.store.members {
+		if m.ID != n.store.id {
+			// Not by way of Raft, which may be in the middle of applying an entry.
+			beat := n.message(raftpb.MsgHeartbeat, m.ID)
+			n.send(beat)
+			n.send(beat)
+		}
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

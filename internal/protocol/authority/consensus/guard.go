@@ -1,0 +1,299 @@
+package consensus
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// grace is how long restarted replicas without a leader wait for the missing.
+const grace = 1500 * time.Millisecond
+
+// guard protects Raft, which trusts every disk, from one that has been rolled
+// back. Such a replica has forgotten entries that it acknowledged, and votes.
+//
+// So a restarted replica does not vote until a leader has brought it up to date.
+// If it is the only one in trouble the others elect that leader by themselves,
+// and nothing is lost. If there is no leader it must vote after all. It then
+// backs the best log in sight, in a term that it cannot have voted in, and the
+// leader that it elects is in doubt: see [Node.Doubt].
+type guard struct {
+	restarted  bool      // and has neither caught up nor given up on that
+	leaderless time.Time // since when it has heard a majority, but no leader
+	doubt      bool
+	caughtUp   bool
+	secured    uint64 // see [Node.Secured]
+	goal       goal
+}
+
+// A goal is where the leader's log ended a moment ago. Its latest word will not do:
+// on a long path, a busy leader is always further on than anything committed.
+type goal struct {
+	term, index uint64
+	until       time.Time
+}
+
+// Doubt reports whether the log may have lost committed entries. Doubt spreads
+// from voters to the leader and from there to its followers, until a leader that
+// has made up for any loss calls [Node.Settle].
+func (n *Node) Doubt() bool { return n.doubt }
+
+// Settle ends a leader's doubt.
+func (n *Node) Settle() { n.doubt = false }
+
+// CaughtUp reports whether the node is sound, and has at some time since it
+// started held all that a leader had.
+func (n *Node) CaughtUp() bool { return n.caughtUp && n.Sound() }
+
+// level reports whether the node has applied all that the leader lately had.
+func (n *Node) level() bool {
+	if n.role == raft.StateLeader {
+		return n.Leading()
+	}
+	p := n.live(n.Leader())
+	if p == nil || p.Term != n.Term() {
+		return false
+	}
+	if n.goal.term != p.Term || n.now.After(n.goal.until) {
+		n.goal = goal{p.Term, p.LastIndex, n.now.Add(maxTrip)}
+	}
+	return n.store.applied >= n.goal.index && n.appliedThisTerm()
+}
+
+func (n *Node) watchRestart() {
+	if !n.caughtUp && n.level() {
+		n.caughtUp, n.restarted = true, false
+	}
+	if n.caughtUp && n.lead != raft.None || !n.restarted && !n.doubt {
+		n.leaderless = time.Time{}
+		return
+	}
+	electorate := n.electorate()
+	voters, heard, term, led := len(electorate), 0, n.Term(), n.lead != raft.None
+	for _, name := range electorate {
+		if p := n.live(name); p != nil {
+			heard, term, led = heard+1, max(term, p.Term), led || p.Led
+		} else if name == n.env.Self {
+			heard++
+		}
+	}
+	if led || heard <= voters/2 {
+		n.leaderless = time.Time{}
+		return
+	}
+	if n.leaderless.IsZero() {
+		n.leaderless = n.now
+	}
+	if !n.restarted || heard < voters && n.now.Sub(n.leaderless) < grace {
+		return
+	}
+	if heard < voters {
+		term += 1000 + n.env.Rand.Uint64N(1_000_000) // far past the terms of those unheard
+	}
+	n.restarted = false
+	n.skipTo(term)
+}
+
+// electorate returns the replicas that vote. Without a log, it has to assume that all do.
+func (n *Node) electorate() (peers []core.Peer) {
+	for _, m := range n.store.members {
+		if m.Voter {
+			peers = append(peers, m.Peer)
+		}
+	}
+	if peers == nil {
+		return n.App.Replicas()
+	}
+	return peers
+}
+
+// skipTo moves to a term, and casts no vote in it.
+func (n *Node) skipTo(term uint64) {
+	hard := &raftpb.HardState{Term: &term, Vote: new(n.store.id), Commit: n.store.hard.Commit}
+	n.store.save(hard, nil)
+	n.write(true)
+	n.restart()
+}
+
+// maySupport reports whether the node may vote, or stand, for a log that ends so.
+func (n *Node) maySupport(lastTerm, lastIndex uint64) bool {
+	if n.restarted {
+		return false
+	}
+	if !n.doubt {
+		return true
+	}
+	patient := !n.leaderless.IsZero() && n.now.Sub(n.leaderless) < grace
+	for _, name := range n.electorate() {
+		p := n.peers[name]
+		if p == nil || p.Group != n.store.group || cmp.Or(cmp.Compare(p.LastTerm, lastTerm), cmp.Compare(p.LastIndex, lastIndex)) <= 0 {
+			continue
+		}
+		// The better log may hold the only copy of an acknowledged change. So while
+		// its replica is there and could lead, no time is too long to wait for it.
+		there := n.now.Sub(p.at) < liveFor && n.now.Sub(p.confirmed) < maxTrip
+		if !n.caughtUp && there && p.Fitness.Able || patient && n.live(name) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// receiveRaft passes on the messages that Raft can safely be shown.
+func (n *Node) receiveRaft(from core.Peer, envelope *wire.Raft) {
+	m := new(raftpb.Message)
+	if !n.Sound() || proto.Unmarshal(envelope.Body, m) != nil || m.GetTo() != n.store.id || m.GetTerm() == 0 || m.GetTerm() > math.MaxInt64 {
+		return
+	}
+	if m.GetType() != raftpb.MsgApp && m.GetType() != raftpb.MsgHeartbeat {
+		n.takeAppends()
+	}
+	if n.drain(); !n.enter(envelope.Group) || !n.note(from, m.GetFrom()) {
+		return
+	}
+	switch m.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if n.loyal(m) || !n.maySupport(m.GetLogTerm(), m.GetIndex()) {
+			return
+		}
+		if !n.yield(m) {
+			return
+		}
+	case raftpb.MsgVoteResp:
+		n.doubt = n.doubt || envelope.Doubt && n.role == raft.StateCandidate && !m.GetReject()
+	case raftpb.MsgPreVoteResp:
+	case raftpb.MsgTimeoutNow:
+		if n.restarted || m.GetIndex() > n.store.last() {
+			return // it would lose, and will be asked again
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if n.role == raft.StateLeader && m.GetTerm() == n.Term() {
+			if m.GetIndex() > n.store.last() {
+				return
+			}
+			n.heard[m.GetFrom()], n.feedAt = n.now, n.now
+		}
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if m.GetTerm() >= n.Term() {
+			n.follow(from, m, envelope)
+			return
+		}
+	default:
+		return
+	}
+	n.step(m)
+}
+
+// follow takes a message of the current leader.
+func (n *Node) follow(from core.Peer, m *raftpb.Message, envelope *wire.Raft) {
+	n.hearLeader(envelope)
+	if envelope.Doubt {
+		n.goal = goal{} // the entries that settle it are still to come
+	}
+	n.doubt = envelope.Doubt || n.doubt && !n.level()
+	switch m.GetType() {
+	case raftpb.MsgApp:
+		if wellFormed(m) {
+			n.receiveAppend(m, envelope.Match == 0)
+		}
+	case raftpb.MsgSnap:
+		at := m.GetSnapshot().GetMetadata()
+		if n.contradicts(at.GetIndex(), at.GetTerm()) {
+			n.discard()
+		}
+		if at.GetIndex() <= n.store.applied {
+			n.acknowledge(m, at.GetIndex())
+		} else {
+			n.fetchImage(from, m)
+		}
+	case raftpb.MsgHeartbeat:
+		match := max(envelope.Match, m.GetCommit())
+		if match > n.store.last() || match > n.store.applied && n.store.termAt(match) != envelope.MatchTerm {
+			// A leader never takes back what it believes a follower to hold, and
+			// Raft would panic at this heartbeat. A new term makes it look again.
+			n.env.Log.Warn("this replica's log has gone back in time; catching up again")
+			n.skipTo(m.GetTerm() + 1)
+			return
+		}
+		n.secured = max(n.secured, envelope.Secured)
+		n.step(m)
+	}
+}
+
+// wellFormed reports whether an append's entries could be part of a leader's log.
+func wellFormed(m *raftpb.Message) bool {
+	index, term := m.GetIndex(), m.GetLogTerm()
+	if index > math.MaxInt64 || term > m.GetTerm() || (index == 0) != (term == 0) {
+		return false
+	}
+	for _, e := range m.GetEntries() {
+		if e.GetIndex() != index+1 || e.GetTerm() < max(term, 1) || e.GetTerm() > m.GetTerm() {
+			return false
+		}
+		if _, valid := parseChange(e); !valid && e.GetType() != raftpb.EntryNormal {
+			return false
+		}
+		index, term = e.GetIndex(), e.GetTerm()
+	}
+	return true
+}
+
+// contradicts reports whether the leader has, at index, an entry of another term
+// than the one that this replica knows to be committed there.
+func (n *Node) contradicts(index, term uint64) bool {
+	if index > n.store.applied {
+		return false
+	}
+	own := n.store.termAt(index)
+	return own != 0 && own != term || term > n.store.termAt(n.store.applied)
+}
+
+// admitAppend reports whether Raft may see an append, and trims it. Raft takes on
+// trust whatever lies below its commit index, and ignores what follows that.
+func (n *Node) admitAppend(m *raftpb.Message) bool {
+	if m.GetTerm() < n.Term() {
+		return false
+	}
+	for {
+		if n.contradicts(m.GetIndex(), m.GetLogTerm()) {
+			n.discard()
+			return false
+		}
+		if m.GetIndex() >= n.store.applied {
+			return true
+		}
+		if len(m.GetEntries()) == 0 {
+			n.acknowledge(m, m.GetIndex())
+			return false
+		}
+		m.Index, m.LogTerm, m.Entries = m.Entries[0].Index, m.Entries[0].Term, m.Entries[1:]
+	}
+}
+
+func (n *Node) acknowledge(m *raftpb.Message, index uint64) {
+	n.answer(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: m.To, To: m.From, Term: m.Term, Index: &index})
+}
+
+// discard drops a log that the group has left behind. That takes two faults at
+// once: a leader elected by an old disk while this replica was away.
+func (n *Node) discard() {
+	n.env.Log.Error("the other replicas have lost entries that this one holds as committed; following them")
+	n.store.jump(0, 0, nil)
+	n.startEmpty()
+	n.restarted, n.doubt = true, true
+}
+
+// startEmpty goes on from a log that has just been emptied in memory.
+func (n *Node) startEmpty() {
+	must(n.App.Restore(nil))
+	n.guard = guard{}
+	n.rewrite()
+	n.restart()
+}

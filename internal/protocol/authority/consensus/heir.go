@@ -1,0 +1,74 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"halden.example/halden/internal/protocol/core"
+)
+
+// nameHeir chooses the follower that stands first if this leader falls silent. With
+// only one to go first, it needs no random wait, and the vote does not split. The
+// nearest is chosen, since it is the first to notice and has the most of the log.
+func (n *Node) nameHeir() {
+	heir, least := uint64(raft.None), time.Duration(0)
+	for _, m := range n.store.members {
+		p := n.live(m.Peer)
+		if !m.Voter || p == nil || p.ID != m.ID || !p.Fitness.Able || n.now.Sub(n.heard[m.ID]) > silence {
+			continue
+		}
+		trip := p.trip()
+		if m.ID == n.heir {
+			trip = trip*2/3 - heartbeat/4 // jitter is no reason to change
+		}
+		if heir == raft.None || trip < least {
+			heir, least = m.ID, trip
+		}
+	}
+	n.heir = heir
+}
+
+// mayHurry reports whether to ask for votes without a pre-vote. That saves a round
+// trip, but deposes the leader if it is alive after all. So it is only for an heir
+// that is far from a majority, and has heard them since it last heard the leader.
+func (n *Node) mayHurry() bool {
+	if n.heir != n.store.id || n.QuorumTrip() <= longTrip {
+		return false
+	}
+	electorate, heard := n.electorate(), 1
+	for _, name := range electorate {
+		if p := n.live(name); p != nil && p.at.Sub(n.leaderHeard) > silence-pulseEvery-heartbeat/4 {
+			heard++
+		}
+	}
+	return heard > len(electorate)/2
+}
+
+// A transfer is a leader's attempt to hand over. It takes no entries meanwhile.
+type transfer struct {
+	successor     uint64
+	transferUntil time.Time
+}
+
+func (n *Node) transferring() bool { return n.now.Before(n.transferUntil) }
+
+// Transfer asks another replica to lead. Raft's own way would first spend a round
+// trip on hearing that the successor has every entry. Here the request names the
+// last one, and the successor sees for itself.
+func (n *Node) Transfer(to core.Peer) {
+	if p := n.live(to); p != nil && n.role == raft.StateLeader && !n.transferring() {
+		n.drain()
+		n.transfer = transfer{p.ID, n.now.Add(silence + 2*p.trip())}
+		n.urgeSuccessor()
+	}
+}
+
+func (n *Node) urgeSuccessor() {
+	if n.transferring() {
+		m := n.message(raftpb.MsgTimeoutNow, n.successor)
+		m.Index = new(n.store.last())
+		n.send(m)
+	}
+}

@@ -1,0 +1,104 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// imageLife is how long the same image is offered, so that a slow fetch can finish.
+const imageLife = time.Minute
+
+// images is the state of sending a follower that is far behind an [image]
+// instead of entries. Raft's message carries only a digest, and the [Courier] the rest.
+type images struct {
+	offered      *raftpb.Snapshot
+	offeredBytes []byte
+	offeredAt    time.Time
+	imagesSent   []uint64 // to these members, since the last heartbeat
+
+	awaited       *raftpb.Message
+	awaitedDigest cosign.Digest
+}
+
+type digestOnly struct{ cosign.Digest }
+
+func (m *digestOnly) Code(c *wire.Codec) { c.Digest(&m.Digest) }
+
+func (n *Node) offerImage() *raftpb.Snapshot {
+	s := n.store
+	if n.offered == nil || s.termAt(n.offered.GetMetadata().GetIndex()) == 0 {
+		n.offeredBytes, n.offeredAt = wire.Marshal(&image{s.members, n.App.State()}), n.now
+		n.offered = &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+			Index: new(s.applied), Term: new(s.termAt(s.applied)), ConfState: confState(s.members),
+		}}
+	}
+	if n.offered.Data == nil {
+		n.offered.Data = wire.Marshal(&digestOnly{n.Courier.Put(n.offeredBytes)})
+	}
+	return n.offered
+}
+
+// Image returns the bytes that d names if a follower is meant to fetch them, or nil.
+func (n *Node) Image(d cosign.Digest) []byte {
+	if n.offered != nil && string(n.offered.Data) == string(wire.Marshal(&digestOnly{d})) {
+		return n.offeredBytes
+	}
+	return nil
+}
+
+// tendImages is called at each heartbeat of a leader.
+func (n *Node) tendImages() {
+	for _, id := range n.imagesSent {
+		n.raft.ReportSnapshot(id, raft.SnapshotFailure)
+	}
+	n.imagesSent = nil
+	if n.now.Sub(n.offeredAt) > imageLife {
+		n.offered, n.offeredBytes = nil, nil
+	}
+}
+
+func (n *Node) fetchImage(from core.Peer, m *raftpb.Message) {
+	var d digestOnly
+	if wire.Unmarshal(m.GetSnapshot().GetData(), &d) == nil {
+		n.awaited, n.awaitedDigest = m, d.Digest
+		n.Courier.Fetch(d.Digest, 0, []core.Peer{from})
+	}
+}
+
+// installImage gives Raft the awaited message once its image has come.
+func (n *Node) installImage() {
+	if n.awaited == nil {
+		return
+	}
+	data := n.Courier.Get(n.awaitedDigest)
+	if data == nil {
+		return
+	}
+	m := n.awaited
+	n.awaited = nil
+	if m.GetSnapshot().GetMetadata().GetIndex() > n.store.applied && wire.Unmarshal(data, new(image)) == nil {
+		m.Snapshot.Data = data
+		n.step(m)
+		n.drain()
+	}
+}
+
+// restoreImage replaces the state and the log, and reports whether it could.
+func (n *Node) restoreImage(s *raftpb.Snapshot) bool {
+	var im image
+	must(wire.Unmarshal(s.GetData(), &im))
+	if err := n.App.Restore(im.state); err != nil {
+		n.env.Log.Error("cannot read the leader's state: run the same release on every replica", "error", err)
+		n.restart()
+		return false
+	}
+	n.store.jump(s.GetMetadata().GetIndex(), s.GetMetadata().GetTerm(), im.members)
+	n.rewrite()
+	return n.Sound()
+}

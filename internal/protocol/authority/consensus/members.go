@@ -1,0 +1,213 @@
+package consensus
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// maxMembers leaves room for the old lives of replicas that are being replaced.
+const maxMembers = 32
+
+// A Member is one life of a replica, from an empty disk to the loss of that disk.
+// Its ID is random, so the next life cannot be taken for it, nor cast its vote.
+type Member struct {
+	ID    uint64    `json:"-"`
+	Peer  core.Peer `json:"peer"`
+	Voter bool      `json:"voter"`
+}
+
+func (m *Member) code(c *wire.Codec) {
+	wire.Number(c, &m.ID)
+	c.String((*string)(&m.Peer), wire.MaxName)
+	c.Bool(&m.Voter)
+}
+
+func confState(members []Member) *raftpb.ConfState {
+	s := raftpb.EnsureConfState(nil)
+	for _, m := range members {
+		if m.Voter {
+			s.Voters = append(s.Voters, m.ID)
+		} else {
+			s.Learners = append(s.Learners, m.ID)
+		}
+	}
+	return s
+}
+
+func (n *Node) newID() uint64 { return 1 + n.env.Rand.Uint64N(1<<48) }
+
+func (n *Node) isMember(id uint64) bool {
+	return slices.ContainsFunc(n.store.members, func(m Member) bool { return m.ID == id })
+}
+
+// tendMembers need not be prompt, and the node is woken for every witness's answer.
+func (n *Node) tendMembers() {
+	if n.now.Before(n.tendAt) {
+		return
+	}
+	n.tendAt = n.now.Add(heartbeat / 4)
+	if n.Leading() && n.appliedThisTerm() && !n.transferring() && n.store.applied >= n.changing {
+		n.tendAt = n.now.Add(heartbeat)
+		if m, kind, ok := n.nextChange(); ok {
+			// Raft turns the change into an empty entry if another is under way.
+			n.drain()
+			if n.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &m.ID, Context: []byte(m.Peer)}) == nil {
+				n.changing = n.store.last() + 1
+			}
+		}
+	} else if n.role != raft.StateLeader && n.lead == raft.None {
+		n.considerFounding()
+	}
+}
+
+// nextChange returns one step towards a voter for each replica that is wanted. A
+// new life joins without a vote, the old one goes, and the new one votes once it
+// has caught up.
+func (n *Node) nextChange() (Member, raftpb.ConfChangeType, bool) {
+	wanted := n.App.Replicas()
+	for _, m := range n.store.members {
+		p := n.live(m.Peer)
+		replaced := m.ID != n.store.id && (m.Peer == n.env.Self || p != nil && p.ID != m.ID && n.isMember(p.ID))
+		if m.ID != n.store.id && !slices.Contains(wanted, m.Peer) || replaced {
+			return m, raftpb.ConfChangeRemoveNode, true
+		}
+		if !m.Voter && p != nil && p.ID == m.ID {
+			if pr := n.progress(m.ID); pr.State == tracker.StateReplicate && pr.Match >= n.store.applied {
+				return m, raftpb.ConfChangeAddNode, true
+			}
+		}
+	}
+	for _, peer := range wanted {
+		if p := n.live(peer); p != nil && !n.isMember(p.ID) && p.Group <= n.store.group && len(n.store.members) < maxMembers {
+			return Member{ID: p.ID, Peer: peer}, raftpb.ConfChangeAddLearnerNode, true
+		}
+	}
+	return Member{}, 0, false
+}
+
+func parseChange(e *raftpb.Entry) (change *raftpb.ConfChange, valid bool) {
+	change = new(raftpb.ConfChange)
+	if e.GetType() != raftpb.EntryConfChange || proto.Unmarshal(e.GetData(), change) != nil {
+		return nil, false
+	}
+	kinds := []raftpb.ConfChangeType{raftpb.ConfChangeAddLearnerNode, raftpb.ConfChangeAddNode, raftpb.ConfChangeRemoveNode}
+	return change, change.GetNodeId() != raft.None && len(change.GetContext()) <= wire.MaxName && slices.Contains(kinds, change.GetType())
+}
+
+func (n *Node) applyMembers(e *raftpb.Entry) {
+	change, valid := parseChange(e)
+	if !valid {
+		return
+	}
+	m := Member{change.GetNodeId(), core.Peer(change.GetContext()), change.GetType() == raftpb.ConfChangeAddNode}
+	members := slices.DeleteFunc(slices.Clone(n.store.members), func(old Member) bool { return old.ID == m.ID })
+	if change.GetType() != raftpb.ConfChangeRemoveNode {
+		members = append(members, m)
+	}
+	if len(confState(members).Voters) == 0 {
+		return
+	}
+	n.store.members, n.store.applied, n.offered = members, e.GetIndex(), nil
+	n.raft.ApplyConfChange(change)
+	if n.role == raft.StateLeader {
+		n.heard[m.ID] = n.now
+		n.env.Log.Info("the replicas have changed", "replica", m.Peer, "member", n.isMember(m.ID), "votes", m.Voter)
+	}
+}
+
+// considerFounding starts a group. That takes word from every replica: an empty
+// disk alone cannot tell a first start from a loss, but if all are empty there
+// is no group to join. The replica with the best log founds, or else the first.
+func (n *Node) considerFounding() {
+	own := n.ownPulse()
+	var best *wire.Pulse
+	var founders []Member
+	newest, elsewhere, wanted := own.Group, 0, n.App.Replicas()
+	for _, peer := range wanted {
+		p := own
+		if live := n.live(peer); live != nil {
+			p = &live.Pulse
+		} else if peer != n.env.Self {
+			continue
+		}
+		if p.Led {
+			if p.Group != own.Group {
+				elsewhere++
+			}
+			continue
+		}
+		founders, newest = append(founders, Member{p.ID, peer, true}), max(newest, p.Group)
+		if best == nil || compareLogs(p, best) > 0 {
+			best = p
+		}
+	}
+	if own.Group != 0 && elsewhere > len(wanted)/2 {
+		n.env.Log.Warn("the other replicas have founded a new group; joining them")
+		n.store.reset(0, n.newID())
+		n.startEmpty()
+		return
+	}
+	if len(founders) < len(wanted) || best != own || own.LastIndex > 0 && !n.beyondRepair(founders) {
+		return
+	}
+	if own.LastIndex > 0 && !n.Refound {
+		n.complain("a majority of the replicas have lost their disks: start this one with --rebuild to go on from its log")
+		return
+	}
+	// What the old group may have committed is kept, in case it did.
+	for _, e := range n.store.after(n.store.applied, math.MaxUint64) {
+		if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
+			n.App.Apply(e.GetData())
+		}
+	}
+	n.store.reset(newest+1+n.env.Rand.Uint64N(1<<20), own.ID)
+	n.store.jump(1, 1, founders)
+	n.guard = guard{doubt: true}
+	n.rewrite()
+	n.restart()
+	n.campaignAt = n.now
+}
+
+func compareLogs(a, b *wire.Pulse) int {
+	if a.LastIndex == 0 || b.LastIndex == 0 {
+		return cmp.Compare(a.LastIndex, b.LastIndex)
+	}
+	return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
+}
+
+// beyondRepair reports whether too few of the voters are among the living for
+// there ever to be another election.
+func (n *Node) beyondRepair(living []Member) bool {
+	voters, left := 0, 0
+	for _, m := range n.store.members {
+		if m.Voter {
+			voters++
+			if slices.Contains(living, m) {
+				left++
+			}
+		}
+	}
+	return left <= voters/2
+}
+
+// enter reports whether the node belongs to a group from which it has a message.
+// It enters a newer group that knows its ID, unless its own is alive.
+func (n *Node) enter(group uint64) bool {
+	if group > n.store.group && n.lead == raft.None {
+		// A disk that does not know the group may have been rolled back from it.
+		restarted := n.restarted
+		n.store.reset(group, n.store.id)
+		n.startEmpty()
+		n.restarted, n.doubt = restarted, true
+	}
+	return group == n.store.group && n.Sound()
+}

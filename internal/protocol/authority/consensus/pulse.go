@@ -1,0 +1,212 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+const (
+	pulseEvery = 250 * time.Millisecond
+	// pulseHurried is the pace while there is no leader.
+	pulseHurried = 60 * time.Millisecond
+	// liveFor is how long a pulse counts, and maxTrip how old its echo may be.
+	liveFor = time.Second
+	maxTrip = 3 * time.Second
+)
+
+type pulses struct {
+	peers   map[core.Peer]*peer
+	pulseAt time.Time
+	epoch   time.Time // of the steady clock in pulses; random, so that no echo fits another run
+	able    bool      // as of the last pulse
+
+	complainAt time.Time
+}
+
+type peer struct {
+	wire.Pulse
+	at        time.Time // when the pulse came
+	confirmed time.Time // when one last showed that the peer hears this replica
+	trips     []time.Duration
+	offset    time.Duration
+	raftID    uint64 // from its last Raft message
+}
+
+// trip is the least of the last few round trips, which leaves out the peer's busy moments.
+func (p *peer) trip() time.Duration { return slices.Min(p.trips) }
+
+// A Neighbour is another replica that hears this one and is heard by it.
+type Neighbour struct {
+	wire.Fitness
+	Peer   core.Peer
+	Voter  bool
+	Trip   time.Duration
+	Offset time.Duration // how far its clock is ahead
+}
+
+// Neighbours returns the replicas that are in touch.
+func (n *Node) Neighbours() []Neighbour {
+	var all []Neighbour
+	for _, name := range n.Others() {
+		if p := n.live(name); p != nil {
+			voter := slices.Contains(n.store.members, Member{p.ID, name, true})
+			all = append(all, Neighbour{p.Fitness, name, voter, p.trip(), p.offset})
+		}
+	}
+	return all
+}
+
+// Others returns the other replicas that are members, or are meant to be.
+func (n *Node) Others() []core.Peer {
+	others := slices.Clone(n.App.Replicas())
+	for _, m := range n.store.members {
+		if !slices.Contains(others, m.Peer) {
+			others = append(others, m.Peer)
+		}
+	}
+	return slices.DeleteFunc(others, func(p core.Peer) bool { return p == n.env.Self })
+}
+
+// QuorumTrip returns the round trip within which a majority answers, or last did.
+func (n *Node) QuorumTrip() time.Duration { return n.quorumBy((*peer).trip) }
+
+func (n *Node) quorumBy(trip func(*peer) time.Duration) time.Duration {
+	var trips []time.Duration
+	var slowest time.Duration
+	voters := 0
+	for _, m := range n.store.members {
+		if !m.Voter {
+			continue
+		}
+		voters++
+		if p := n.peers[m.Peer]; p != nil && len(p.trips) > 0 {
+			slowest = max(slowest, trip(p))
+			if n.live(m.Peer) != nil {
+				trips = append(trips, trip(p))
+			}
+		}
+	}
+	if need := voters / 2; need > 0 && len(trips) >= need {
+		slices.Sort(trips)
+		return trips[need-1]
+	}
+	return slowest
+}
+
+// copiesFor returns how often to send a small message. On a long path more
+// packets are lost, and an election that a few losses set off takes longer.
+func (n *Node) copiesFor(name core.Peer) int {
+	if p := n.peers[name]; p != nil && len(p.trips) > 0 && p.trip() > longTrip {
+		return 2
+	}
+	return 1
+}
+
+func (n *Node) startPulses() {
+	n.peers = map[core.Peer]*peer{}
+	n.epoch = n.now.Add(-maxTrip - time.Duration(n.env.Rand.Int64N(1<<55)))
+}
+
+// live returns what is known of a replica that is in touch, or nil.
+func (n *Node) live(name core.Peer) *peer {
+	if p := n.peers[name]; p != nil && len(p.trips) > 0 && n.now.Sub(p.confirmed) < liveFor {
+		return p
+	}
+	return nil
+}
+
+func (n *Node) peer(name core.Peer) *peer {
+	if n.peers[name] == nil && len(n.peers) < 2*maxMembers {
+		n.peers[name] = new(peer)
+	}
+	return n.peers[name]
+}
+
+// note learns where a member is, which a replica without a log cannot look up.
+func (n *Node) note(from core.Peer, id uint64) bool {
+	p := n.peer(from)
+	if p != nil {
+		p.raftID = id
+	}
+	return p != nil && n.peerOf(id) == from
+}
+
+func (n *Node) peerOf(id uint64) core.Peer {
+	for _, m := range n.store.members {
+		if m.ID == id {
+			return m.Peer
+		}
+	}
+	var found core.Peer
+	for name, p := range n.peers {
+		if id != raft.None && p.raftID == id {
+			found = max(found, name)
+		}
+	}
+	return found
+}
+
+func (n *Node) ownPulse() *wire.Pulse {
+	s := n.store
+	return &wire.Pulse{
+		Group: s.group, ID: s.id, Term: n.Term(), LastTerm: s.termAt(s.last()), LastIndex: s.last(),
+		Led: n.lead != raft.None, Resigned: n.resigned,
+	}
+}
+
+func (n *Node) pulse() time.Time {
+	if n.now.Before(n.pulseAt) {
+		return n.pulseAt
+	}
+	n.now = n.env.Clock.Now() // a sync may have come between
+	own := n.ownPulse()
+	own.Sent, own.Wall, own.Fitness = n.now.Sub(n.epoch), max(0, n.env.Clock.Wall().UnixMilli()), n.App.Fitness()
+	// The latest, or a leader would hand over to a replica that has just become as slow.
+	own.Fitness.Quorum = n.quorumBy(func(p *peer) time.Duration { return p.trips[len(p.trips)-1] })
+	n.able = own.Fitness.Able
+	for _, name := range n.Others() {
+		m := *own
+		if p := n.peers[name]; p != nil && !p.at.IsZero() {
+			m.Echo = p.Sent + n.now.Sub(p.at)
+		}
+		for range n.copiesFor(name) {
+			n.env.Net.Send(&m, name)
+		}
+	}
+	if n.pulseAt = n.now.Add(pulseEvery); !own.Led {
+		n.pulseAt = n.now.Add(pulseHurried)
+	}
+	return n.pulseAt
+}
+
+func (n *Node) receivePulse(from core.Peer, m *wire.Pulse) {
+	p := n.peer(from)
+	if p == nil || m.ID == raft.None || m.Sent <= p.Sent && p.Sent-m.Sent < maxTrip {
+		return
+	}
+	if m.ID != p.ID {
+		p.confirmed = time.Time{}
+	}
+	p.Pulse, p.at = *m, n.now
+	if trip := n.now.Sub(n.epoch) - m.Echo; trip >= 0 && trip < maxTrip {
+		p.trips, p.confirmed = append(p.trips[max(0, len(p.trips)-3):], trip), n.now
+		p.offset = time.UnixMilli(m.Wall).Add(p.trip() / 2).Sub(n.env.Clock.Wall())
+	}
+	if m.ID == n.lead && m.Resigned == n.Term() && n.role == raft.StateFollower {
+		// Every pulse says so again, and must not put the campaign off.
+		n.leaderHeard, n.campaignAt = time.Time{}, core.Earliest(n.campaignAt, n.now.Add(n.scatter()))
+	}
+}
+
+// complain logs a lasting problem, now and then.
+func (n *Node) complain(problem string) {
+	if !n.now.Before(n.complainAt) {
+		n.complainAt = n.now.Add(30 * time.Second)
+		n.env.Log.Error(problem)
+	}
+}

@@ -1,0 +1,263 @@
+package authority_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+)
+
+func TestAFollowerIsRolledBackUnderALeaderThatRemembersMore(t *testing.T) {
+	n := newNetwork(t, 3)
+	r := n.followers()[0]
+	old := r.disk.Clone()
+	n.insist(n.change("a"))
+	n.publishes(3, 4*time.Second)
+	n.kill(r)
+	r.disk = old
+	n.start(r)
+	n.publishes(2, 3*time.Second)
+	n.recovers()
+}
+
+// The leader and one follower hold a change. The leader comes back without it, at
+// a moment when the follower that never had it is the first to ask for votes.
+func TestAnOldDiskDoesNotElectTheReplicaThatMissedAChange(t *testing.T) {
+	for _, age := range []string{"a moment old", "older than the group"} {
+		t.Run(age, func(t *testing.T) {
+			var old *disk.Memory
+			n := newNetwork(t, 3, func(n *network) { n.meddle = func() { old = n.replicas[0].disk.Clone() } })
+			leader, has, lacks := n.replicas[0], n.replicas[1], n.replicas[2]
+			if age == "a moment old" {
+				old = leader.disk.Clone()
+			}
+			n.cut(lacks)
+			n.commit(leader, n.change("a"))
+			n.kill(leader)
+			leader.disk = old
+			n.start(leader)
+			n.cut(has)
+			n.Run(1200 * time.Millisecond)
+			n.drop = nil
+			n.recovers()
+		})
+	}
+}
+
+func TestAnEmptyDiskHasNoVote(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader, has, lacks := n.leader(), n.followers()[0], n.followers()[1]
+	n.cut(lacks)
+	n.commit(leader, n.change("a"))
+	n.wipe(leader)
+	n.start(leader)
+	n.cut(has)
+	n.Run(20 * time.Second)
+	if leader.Status().Leading || lacks.Status().Leading || leader.Serving() {
+		t.Fatal("an empty replica took part")
+	}
+	n.drop = nil
+	n.recovers()
+	n.kill(has) // the new life has a vote now
+}
+
+func TestEachReplicaIsWipedInTurn(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
+			n := newNetwork(t, replicas)
+			for _, r := range n.replicas {
+				n.insist(n.change("a"))
+				n.wipe(r)
+				n.start(r)
+				n.insist(n.largeChange("b"))
+				n.recovers()
+			}
+		})
+	}
+}
+
+func TestThePowerFailsEverywhere(t *testing.T) {
+	for _, returning := range []int{2, 3} {
+		t.Run(fmt.Sprint(returning, " return"), func(t *testing.T) {
+			n := newNetwork(t, 3)
+			for _, phase := range []time.Duration{5, 50, 150, 200, 600} {
+				n.insist(n.change("a"))
+				n.insist(n.largeChange("b"))
+				n.untilPhase(phase * time.Millisecond)
+				served := n.head()
+				n.kill(n.replicas...)
+				n.start(n.replicas[:returning]...)
+				n.await(3*time.Second, "the replicas to serve", func() bool {
+					for _, r := range n.running() {
+						if r.Serving() && r.head() < served {
+							t.Fatalf("%s serves %d, and %d was published", r.peer, r.head(), served)
+						}
+					}
+					return n.allServe()
+				})
+				n.start(n.replicas[returning:]...)
+				n.recovers()
+			}
+		})
+	}
+}
+
+func TestAReplicaDiesAtEveryStageOfFounding(t *testing.T) {
+	t.Parallel()
+	for i := range 60 {
+		n := newSeeded(t, uint64(i), 3, func(n *network) {
+			n.meddle = func() {
+				n.Run(time.Duration(i) * 7 * time.Millisecond)
+				r := n.replicas[i%3]
+				if n.kill(r); i%2 == 0 {
+					n.wipe(r)
+				}
+				n.start(r)
+			}
+		})
+		n.recovers()
+	}
+}
+
+// pendStatements has three witnesses, too few to certify, sign statements that hold a change.
+func (n *network) pendStatements() {
+	n.untilPhase(900 * time.Millisecond)
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return !to.IsReplica() && to != "w0" && to != "w1" && to != "w2" || !from.IsReplica() && from > "w2"
+	}
+	n.insist(n.change("pending"))
+	n.Run(3 * time.Second)
+}
+
+func TestASoleReplicaIsRolledBackPastItsPendingStatements(t *testing.T) {
+	n := newNetwork(t, 1)
+	r := n.replicas[0]
+	n.silenceWitnesses()
+	early := n.change("early")
+	n.Run(10 * time.Second)
+	n.insist(early) // it is in the old disk's backlog, and published since
+	old := r.disk.Clone()
+	n.drop = nil
+	n.awaitPublished(early, 5*time.Second)
+	n.pendStatements()
+	n.kill(r)
+	r.disk = old
+	n.start(r)
+	if n.Run(5 * time.Second); r.Serving() || !r.Status().Inquiring {
+		t.Fatal("it went on without hearing from a threshold of witnesses")
+	}
+	n.drop = nil
+	n.recovers()
+}
+
+// Beyond the promise: two faults. The third replica holds entries as committed that
+// the group has lost, which would make Raft panic.
+func TestTwoOldDisksOutvoteTheGoodOne(t *testing.T) {
+	n := newNetwork(t, 3)
+	a, b, good := n.replicas[0], n.replicas[1], n.replicas[2]
+	oldA, oldB := a.disk.Clone(), b.disk.Clone()
+	n.insist(n.change("a"))
+	n.publishes(10, 11*time.Second)
+	n.pendStatements()
+	n.kill(a, b)
+	a.disk, b.disk = oldA, oldB
+	n.start(a, b)
+	n.cut(good)
+	n.await(6*time.Second, "new statements", func() bool { return a.head() > good.head()+3 })
+	n.drop = nil
+	n.recovers()
+}
+
+func TestRebuildingFromTheWitnesses(t *testing.T) {
+	for _, lost := range []int{2, 3} {
+		t.Run(fmt.Sprint(lost, " disks lost"), func(t *testing.T) {
+			n := newNetwork(t, 3)
+			published := n.largeChange("a")
+			n.insist(published)
+			number := n.awaitPublished(published, 5*time.Second)
+			n.pendStatements()
+			head := n.head()
+			n.wipe(n.replicas[:lost]...)
+			n.start(n.replicas[:lost]...)
+			n.drop = nil
+			if n.Run(15 * time.Second); n.head() > head {
+				t.Fatal("it went on without an operator's word")
+			}
+			if err := n.submit(n.replicas[0], n.change("b")); !errors.Is(err, authority.ErrUnavailable) {
+				t.Fatalf("a change meanwhile: %v", err)
+			}
+
+			n.config.Rebuild = true
+			n.kill(n.replicas...)
+			n.start(n.replicas...)
+			n.recovers()
+			if n.insist(published); n.awaitPublished(published, time.Second) != number {
+				t.Error("it forgot a published change")
+			}
+		})
+	}
+}
+
+func TestADamagedLogIsTakenForAnOldOne(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 1 << 20 })
+	n.insist(n.change("a"))
+	n.publishes(10, 11*time.Second)
+	r := n.followers()[0]
+	n.kill(r)
+	names, _ := r.disk.List()
+	for _, name := range names {
+		if f, _ := r.disk.Open(name); len(name) > 4 && name[:4] == "raft" {
+			_, err := f.WriteAt([]byte("rot"), 4200)
+			n.must(err)
+		}
+	}
+	n.start(r)
+	n.recovers()
+}
+
+// On a real disk that is full, only the files that grow refuse writes.
+func TestALeaderWithAFullDiskSaysSoAndHandsOver(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })
+	full := n.leader()
+	full.disk.OnWrite(func(op disk.Op) disk.Fault {
+		if op.Kind == "write" && !strings.HasPrefix(op.Name, "raft") {
+			return disk.Lost
+		}
+		return disk.Works
+	})
+	n.publishes(4, 4500*time.Millisecond)
+	if problem := full.Status().Problem; n.leader() == full || !strings.Contains(problem, "disk") {
+		t.Errorf("%s leads, and the problem of %s is %q", n.leader().peer, full.peer, problem)
+	}
+	full.disk.OnWrite(nil)
+	n.await(time.Second, "the problem to pass", func() bool { return full.Status().Problem == "" })
+	n.recovers()
+}
+
+func TestWritesFailAtRandomOnEveryReplica(t *testing.T) {
+	n := newNetwork(t, 3)
+	for _, r := range n.replicas {
+		r.disk.OnWrite(func(disk.Op) disk.Fault {
+			if n.Rand.IntN(25) > 0 {
+				return disk.Works
+			}
+			return disk.Lost + disk.Fault(n.Rand.IntN(2))
+		})
+	}
+	for range 60 {
+		n.insist(n.change("a"))
+		n.Run(300 * time.Millisecond)
+	}
+	for _, r := range n.replicas {
+		r.disk.OnWrite(nil)
+	}
+	n.kill(n.replicas...)
+	n.start(n.replicas...)
+	n.recovers()
+}

@@ -1,0 +1,88 @@
+package authority
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/store/disk"
+)
+
+const (
+	evidenceFile   = "evidence"
+	evidenceFormat = "halden-evidence-list/v1"
+)
+
+// evidence is the proof, one of each kind, that the authority's key has been
+// misused. An honest operator is the first who needs to know.
+type evidence struct {
+	kept    atomic.Pointer[[]*cosign.Evidence]
+	unsaved bool
+}
+
+// Evidence returns the proofs that witnesses have sent. It is safe for concurrent use.
+func (r *Replica) Evidence() []*cosign.Evidence {
+	if kept := r.evidence.kept.Load(); kept != nil {
+		return *kept
+	}
+	return nil
+}
+
+func (r *Replica) loadEvidence() error {
+	sealed, err := disk.ReadFile(r.config.FS, evidenceFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var text []byte
+	if err == nil {
+		text, err = disk.Unseal(evidenceFormat, sealed)
+	}
+	var kept []*cosign.Evidence
+	for _, file := range cosign.SplitEvidence(text) {
+		e, parseErr := cosign.ParseEvidence(file)
+		kept, err = append(kept, e), errors.Join(err, parseErr)
+	}
+	if err != nil {
+		return fmt.Errorf("the file %s: %w", evidenceFile, err)
+	}
+	r.evidence.kept.Store(&kept)
+	return nil
+}
+
+func (r *Replica) onEvidence(from core.Peer, text []byte) {
+	if r.isMuted(from) {
+		return
+	}
+	e, err := cosign.ParseEvidence(text)
+	if err == nil && slices.ContainsFunc(r.Evidence(), func(kept *cosign.Evidence) bool { return kept.Kind == e.Kind }) {
+		return
+	}
+	roster := r.head.Roster
+	if err == nil && e.Number <= r.head.Number {
+		roster, err = r.ledger.RosterAt(e.Number)
+	}
+	if err != nil || roster.CheckEvidence(e) != nil {
+		r.mute(from)
+		return
+	}
+	r.env.Log.Error("a witness has proof that the authority's key has cheated", "evidence", e.String(), "from", from)
+	kept := append(slices.Clone(r.Evidence()), e)
+	r.evidence.kept.Store(&kept)
+	r.evidence.unsaved = true
+	r.saveEvidence()
+}
+
+func (r *Replica) saveEvidence() {
+	if !r.evidence.unsaved {
+		return
+	}
+	var text []byte
+	for _, e := range r.Evidence() {
+		text = append(text, e.Bytes()...)
+	}
+	r.evidence.unsaved = disk.WriteFile(r.config.FS, evidenceFile, disk.Seal(evidenceFormat, text)) != nil
+}

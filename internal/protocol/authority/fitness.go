@@ -1,0 +1,98 @@
+package authority
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/consensus"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+const (
+	// clockTolerance is far inside what witnesses accept: a clock that is behind
+	// makes every tick late by as much, and one that is ahead makes it early.
+	clockTolerance = 250 * time.Millisecond
+
+	// A leader can do without its own disk for a while. When all stall together, it
+	// must hear that the others have before it thinks of handing over.
+	followerStall, leaderStall = 500 * time.Millisecond, 2 * time.Second
+
+	successorEvery = 1500 * time.Millisecond
+)
+
+// fitness says how well this replica could lead.
+func (r *Replica) fitness() wire.Fitness {
+	return wire.Fitness{Able: r.inability() == "", Head: r.head.Number, Answers: r.poll.answers()}
+}
+
+// inability says why this replica should not lead, if there is a reason.
+func (r *Replica) inability() string {
+	switch {
+	case !r.log.Sound() || r.unwritten || !r.ledgerRetry.IsZero():
+		return "its disk refuses writes"
+	case r.log.Stalled() > followerStall && r.reign == nil, r.log.Stalled() > leaderStall:
+		return "its disk is slow"
+	case r.poll.offset.Abs() > clockTolerance:
+		return "its clock is wrong"
+	case r.keyFor(r.head.Roster) == nil || r.peeked != nil && r.keyFor(r.peeked) == nil:
+		return "it lacks the authority's new key"
+	case !r.log.CaughtUp() || r.head.Number+cosign.Window < r.known:
+		return "it is catching up"
+	case r.shelf.lacking:
+		return "it is fetching a large change"
+	}
+	return ""
+}
+
+// succession is a leader's state for deciding to hand over.
+type succession struct {
+	slowSince, farSince, deafSince time.Time
+	successorAt                    time.Time // no other attempt before this
+}
+
+// considerSuccessor hands over to a replica that would do better.
+func (r *Replica) considerSuccessor() {
+	able := slices.DeleteFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool {
+		return !n.Voter || !n.Able || !slices.Contains(r.replicas(), n.Peer)
+	})
+	g := r.reign
+	if len(able) == 0 {
+		g.succession = succession{}
+		return
+	}
+	enough := r.poll.enough
+	best := slices.MinFunc(able, func(a, b consensus.Neighbour) int {
+		return cmp.Or(cmp.Compare(min(b.Answers, enough), min(a.Answers, enough)), cmp.Compare(a.Quorum, b.Quorum))
+	})
+	if slow := r.log.QuorumTrip() > best.Quorum*3/2+150*time.Millisecond; !slow || g.slowSince.IsZero() {
+		g.slowSince = r.now
+	}
+	// A lesser gain is worth having too, as when the nearest replicas have come back.
+	if far := r.log.QuorumTrip() > best.Quorum*3/2+40*time.Millisecond; !far || g.farSince.IsZero() {
+		g.farSince = r.now
+	}
+	// In an outage no replica does better, and handing over would only make work.
+	own := r.poll.answers()
+	if deaf := r.stuck() && (r.now.Sub(g.signed) > time.Second || r.lacksHolders()) && own < enough && best.Answers >= max(enough, own+2); !deaf || g.deafSince.IsZero() {
+		g.deafSince = r.now
+	}
+	reason := r.inability()
+	switch {
+	case reason != "":
+	case !slices.Contains(r.replicas(), r.env.Self):
+		reason = "it is being removed"
+	case r.now.Sub(g.deafSince) > pollEvery+2*choresEvery:
+		reason = "it cannot reach the witnesses"
+	case r.now.Sub(g.slowSince) > time.Second && best.Answers >= own:
+		reason = "its disk or its network is slow"
+	case r.now.Sub(g.farSince) > 3*time.Second && r.matched == r.agenda.Last() && len(g.drafts) == 0:
+		reason = "another replica is nearer to the rest"
+	}
+	if reason != "" && !r.now.Before(g.successorAt) {
+		g.successorAt = r.now.Add(successorEvery)
+		r.env.Log.Warn("this replica hands over, because "+reason, "to", best.Peer)
+		r.log.Transfer(best.Peer)
+	}
+}

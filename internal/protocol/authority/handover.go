@@ -1,0 +1,242 @@
+package authority
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/consensus"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/store/ledger"
+)
+
+// rosters is what a replica knows of those before and after the present one.
+type rosters struct {
+	next      *cosign.Roster // the proposed one, once its file is here and checked
+	peeked    *cosign.Roster // the same, as soon as its file is here
+	vetter    ledger.Vetter
+	rejected  cosign.Hash
+	nextReady margin
+
+	retired   *cosign.Roster
+	retiredAt time.Time
+}
+
+// A Handover is the state of a proposed change of roster.
+type Handover struct {
+	From       cosign.Hash `json:"from"`   // the id of the present roster
+	Roster     cosign.Hash `json:"roster"` // the id of the proposed one
+	Generation uint64      `json:"generation"`
+	Approved   []string    `json:"approved"` // witnesses of the present roster
+	Needed     int         `json:"needed"`
+	// Ready counts the witnesses of the proposed roster that are reachable and caught up.
+	Ready       int `json:"ready"`
+	ReadyNeeded int `json:"ready_needed"`
+}
+
+// Handover returns the proposed roster and how far it has got, or nil if there is none.
+func (r *Replica) Handover() (*Handover, *cosign.Roster, error) {
+	if err := r.knowsProposal(); err != nil || r.next == nil {
+		return nil, nil, err
+	}
+	present := r.head.Roster
+	h := &Handover{
+		From: present.ID(), Roster: r.next.ID(), Generation: r.next.Generation, Approved: []string{}, Needed: present.Threshold,
+		Ready: r.root.Ready(r.next, r.head.Number), ReadyNeeded: r.next.Threshold,
+	}
+	for _, a := range r.agenda.Approvals {
+		h.Approved = append(h.Approved, present.Witnesses[a.Witness].Name)
+	}
+	return h, r.next, nil
+}
+
+// knowsProposal returns an error unless r.next is up to date.
+func (r *Replica) knowsProposal() error {
+	r.tendRosters()
+	if p := r.agenda.Proposed; !r.Serving() || r.next == nil && p != nil && p.From == r.head.Roster.ID() {
+		return errCatchingUp
+	}
+	return nil
+}
+
+// ProposeRoster puts next up for the operators' approval, in place of any other
+// proposal. It must come from [cosign.Roster.ParseSuccessor]. With nil, it only
+// withdraws the proposal. done is called as for [Replica.Submit].
+func (r *Replica) ProposeRoster(next *cosign.Roster, done func(error)) {
+	present := r.head.Roster
+	e := &agenda.Proposed{Revision: r.agenda.Revision, From: present.ID()}
+	var file []byte
+	switch {
+	case !r.Serving():
+		done(errCatchingUp)
+		return
+	case next != nil && next.ID() == present.ID():
+		done(nil)
+		return
+	case r.top().Roster.ID() != present.ID():
+		done(fmt.Errorf("%w: the handover has been issued, and cannot be taken back", ErrConflict))
+		return
+	case next == nil:
+	case next.Origin != present.Origin || next.Generation != present.Generation+1:
+		done(fmt.Errorf("%w: the next roster must be generation %d of %s", ErrInvalid, present.Generation+1, present.Origin))
+		return
+	case r.keyFor(next) == nil:
+		done(fmt.Errorf("%w: the roster names a new key for the authority: first restart each replica with it in authority.key.next", ErrInvalid))
+		return
+	default:
+		file = next.Bytes()
+		e.Roster, e.File = next.ID(), cosign.DigestOf(file)
+	}
+	r.request(e, e.File, file, func() error {
+		if p := r.agenda.Proposed; p == nil && next == nil || p != nil && p.Roster == e.Roster {
+			return nil
+		}
+		return r.overtaken(e.Revision)
+	}, done)
+}
+
+// overtaken is the outcome of an operator's request that has not taken effect.
+func (r *Replica) overtaken(revision uint64) error {
+	if r.agenda.Revision != revision {
+		return fmt.Errorf("%w: another request came between", ErrUnavailable)
+	}
+	return errWaiting
+}
+
+// Approve records an operator's signature of [cosign.ApprovalMessage] for the
+// proposed roster. done is called as for [Replica.Submit].
+func (r *Replica) Approve(witness string, signature cosign.Signature, done func(error)) {
+	present := r.head.Roster
+	i, listed := present.Index(witness)
+	switch {
+	case r.knowsProposal() != nil:
+		done(errCatchingUp)
+		return
+	case r.next == nil:
+		done(fmt.Errorf("%w: no roster is proposed", ErrConflict))
+		return
+	case !listed:
+		done(fmt.Errorf("%w: %q is not a witness of the present roster", ErrInvalid, witness))
+		return
+	}
+	e := &agenda.Approve{Roster: r.next.ID(), Witness: i, Signature: signature}
+	piece := cosign.Aggregate{Signers: cosign.NewSet(len(present.Witnesses)), Signature: signature}
+	piece.Signers.Add(i)
+	if !r.agenda.Approved(i) && !r.env.Crypto.Verify(present, cosign.ApprovalMessage(present.ID(), e.Roster), piece)[0] {
+		done(fmt.Errorf("%w: that is not %s's approval of the roster that is proposed", ErrInvalid, witness))
+		return
+	}
+	r.request(e, cosign.Digest{}, nil, func() error {
+		switch p := r.agenda.Proposed; {
+		case r.head.Roster.ID() == e.Roster || p != nil && p.Roster == e.Roster && r.agenda.Approved(i):
+			return nil
+		case p == nil || p.Roster != e.Roster:
+			return fmt.Errorf("%w: that roster is no longer proposed", ErrConflict)
+		}
+		return errWaiting
+	}, done)
+}
+
+// tendRosters follows the agenda's proposal, so that new witnesses can connect and catch up.
+func (r *Replica) tendRosters() {
+	p, next := r.agenda.Proposed, r.next
+	if p == nil || p.From != r.head.Roster.ID() || next != nil && next.ID() != p.Roster {
+		next = nil
+	}
+	if p == nil || r.peeked != nil && r.peeked.ID() != p.Roster {
+		r.peeked = nil
+	}
+	if p != nil && next == nil && p.From == r.head.Roster.ID() && p.Roster != r.rejected {
+		if file := r.shelf.get(p.File); file != nil {
+			if r.peeked == nil {
+				r.peeked, _ = cosign.PeekRoster(file) // the vetter reports the error
+			}
+			var err error
+			if next, err = r.vetter.Vet(r.head.Roster, file, choresEvery, r.now); err != nil {
+				r.env.Log.Error("the proposed roster is invalid", "error", err)
+				r.rejected = p.Roster
+			}
+		}
+	}
+	expired := r.retired != nil && r.now.Sub(r.retiredAt) > core.Retirement
+	if expired {
+		r.retired = nil
+	}
+	if next != r.next || expired {
+		r.next, r.nextReady = next, margin{}
+		r.admit()
+	}
+	if r.reign != nil && r.next != nil && r.approved() {
+		r.nextIsReady()
+	}
+}
+
+// seekLater asks a witness of the later roster for the log. After a rebuild, all
+// those that this replica's own roster lists may be gone.
+func (r *Replica) seekLater() {
+	if later := core.Awaited(r.config.Later, r.head.Roster); later != nil {
+		if p := core.Witness(later, r.env.Rand.IntN(len(later.Witnesses))); r.root.AddressOf(p) != "" {
+			r.catchup.Hint(r.head.Number+1, p)
+		}
+	}
+}
+
+func (r *Replica) admit() {
+	later := core.Awaited(r.config.Later, r.head.Roster)
+	r.root.SetRoster(r.head.Roster, cmp.Or(later, r.next))
+	r.env.Net.Admit(slices.DeleteFunc([]*cosign.Roster{later, r.head.Roster, r.next, r.retired}, func(o *cosign.Roster) bool { return o == nil })...)
+}
+
+// handedOver is called when the ledger has passed from old to another roster.
+func (r *Replica) handedOver(old *cosign.Roster, certificate []byte) {
+	r.env.Log.Info("the roster has changed", "generation", r.head.Roster.Generation, "number", r.head.Number)
+	r.rosters = rosters{retired: old, retiredAt: r.now}
+	if r.admit(); r.reign != nil {
+		r.root.Announce(certificate) // to the newcomers too
+	}
+}
+
+func (r *Replica) keyFor(roster *cosign.Roster) *cosign.AuthorityKey {
+	return r.keys[roster.Authority]
+}
+
+func (r *Replica) approved() bool {
+	p := r.agenda.Proposed
+	return p != nil && p.Roster == r.next.ID() && len(r.agenda.Approvals) >= r.head.Roster.Threshold
+}
+
+func (r *Replica) nextIsReady() bool {
+	return r.nextReady.ready(r.now, r.root.Ready(r.next, r.head.Number), r.next.Threshold, (r.next.Threshold+len(r.next.Witnesses)+1)/2)
+}
+
+// readyHandover returns the handover and its batch if it can be issued without a
+// gap. There is no way back from it, so every replica must have the key that it names.
+func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
+	if r.head.Number == 0 {
+		return nil, nil // a statement has one batch, and the first one's is the zone
+	}
+	if r.next == nil || !r.approved() || !r.isSpread(r.agenda.Proposed.File) || !r.nextIsReady() || r.keyFor(r.next) == nil {
+		return nil, nil
+	}
+	if r.next.Authority != r.head.Roster.Authority {
+		able := slices.DeleteFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool { return !n.Able })
+		if len(able) < len(r.others) {
+			return nil, nil
+		}
+	}
+	h := &cosign.Handover{Roster: r.next.ID(), Approvals: cosign.Aggregate{Signers: cosign.NewSet(len(r.head.Roster.Witnesses))}}
+	var signatures []cosign.Signature
+	for _, a := range r.agenda.Approvals {
+		h.Approvals.Signers.Add(a.Witness)
+		signatures = append(signatures, a.Signature)
+	}
+	var err error
+	if h.Approvals.Signature, err = r.env.Crypto.Add(signatures); err != nil {
+		r.complain("cannot add the approvals", "error", err)
+		return nil, nil
+	}
+	return h, r.next.Bytes()
+}

@@ -1,0 +1,170 @@
+package authority
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/snapshot"
+)
+
+// issuer is a leader's state for making statements.
+type issuer struct {
+	previewer
+	drafts []draft // proposed, and not yet on the chain
+	tick   int64   // of the last draft
+	seen   uint64  // the changes that had been acknowledged by then
+
+	batch       []*agenda.Change // what is being spread ahead of its statement
+	batchDigest cosign.Digest
+	begun       bool // the first zone is on its way
+}
+
+type draft struct {
+	tip     *ledger.Tip
+	changes []*agenda.Change
+}
+
+// built returns the tip after s if this leader made s, so that it need not be
+// worked out again.
+func (g *reign) built(s *agenda.Statement) *ledger.Tip {
+	if g == nil || len(g.drafts) == 0 || !bytes.Equal(g.drafts[0].tip.Bytes, s.Bytes) {
+		return nil
+	}
+	tip := g.drafts[0].tip
+	g.drafts = slices.Delete(g.drafts, 0, 1)
+	return tip
+}
+
+// applied notes an entry that was committed in this reign.
+func (g *reign) applied(entry agenda.Entry) {
+	switch e := entry.(type) {
+	case *agenda.Change:
+		g.proposed = g.proposed[min(1, len(g.proposed)):]
+	case *agenda.Adopt:
+		if g.issuer = (issuer{}); e.Number == g.adopting {
+			g.adopting = 0
+		}
+	}
+}
+
+// issue proposes a statement if one is due. A tick that has passed is due until the
+// next: so a new leader makes up for it at once, and ticks merge while it must wait.
+func (r *Replica) issue() {
+	g, interval := r.reign, int64(r.config.Interval)
+	wall := r.env.Clock.Wall().UnixNano()
+	tick := wall - wall%interval
+	r.due(r.env.Clock.Now().Add(time.Duration(tick + interval - wall)))
+	if g.tick == 0 {
+		g.tick = r.agenda.Tick
+	}
+	// Not "later than", or a leader whose clock was ahead would stop all that follow it.
+	if tick == g.tick {
+		r.preview(tick+interval, time.Duration(tick+interval-wall))
+		return
+	}
+	top := r.top()
+	g.drafts = slices.DeleteFunc(g.drafts, func(d draft) bool { return d.tip.Number <= top.Number })
+	if top.Number < r.agenda.Last() {
+		return
+	}
+	if len(g.drafts) > 0 {
+		top = g.drafts[len(g.drafts)-1].tip
+	}
+	// The new roster signs nothing before it has seen the handover's certificate.
+	if top.Number >= r.head.Number+cosign.Window || top.Roster.ID() != r.head.Roster.ID() {
+		return
+	}
+
+	// Behind a statement that is overdue, or behind the first, which is a whole zone,
+	// others would only queue. Each would lengthen the way back to being on time.
+	if r.stalledFor() > restampEvery || top.Number > 0 && r.head.Number == 0 {
+		return
+	}
+
+	var batch []*agenda.Change
+	handover, batchData := r.readyHandover()
+	if handover == nil && g.batch != nil && r.isSpread(g.batchDigest) {
+		batch, batchData = g.batch, r.spread.Get(g.batchDigest)
+	}
+	if top.Number == 0 && len(r.zone) > 0 && batch == nil {
+		r.begin()
+		return
+	}
+	// If the statement is ever committed, so are the entries before it. It need not
+	// wait to see that.
+	queue := r.queue(r.agenda.Foresee(g.proposed))
+	inline := g.inline(queue, tick)
+	inlineData, _ := queue.Join(inline)
+	var tip *ledger.Tip
+	var err error
+	if prepared, ok := r.shelf.prepared(g.batchDigest); ok && batch != nil {
+		tip, err = top.NextWith(prepared, inlineData, nil)
+	} else {
+		r.excuse(len(batchData))
+		tip, err = top.Next(batchData, inlineData, handover)
+	}
+	if err != nil {
+		r.complain("cannot make a statement", "error", err)
+		g.tick = tick
+		return
+	}
+	if !r.propose(&agenda.Issue{
+		Number: tip.Number, Tick: tick, Bytes: tip.Bytes, Batch: agenda.Seqs(batch), Inline: agenda.Seqs(inline), Released: r.matched,
+	}) {
+		return
+	}
+	if g.tick != 0 && tick > g.tick {
+		r.counters.MergedTicks += uint64(max(1, (tick-g.tick)/interval) - 1)
+	}
+	r.counters.Issued++
+	g.drafts = append(g.drafts, draft{tip, slices.Concat(batch, inline)})
+	g.tick, g.seen = tick, r.agenda.Taken
+	if batch != nil {
+		g.batch = nil
+	}
+}
+
+// queue returns changes, less what statements on their way have taken.
+func (r *Replica) queue(changes []*agenda.Change) agenda.Queue {
+	q := agenda.Queue{Changes: changes, Old: r.taken[0], Load: r.shelf.get}
+	if len(r.reign.drafts) > 0 {
+		taken := map[uint64]bool{}
+		for _, d := range r.reign.drafts {
+			for _, c := range d.changes {
+				taken[c.Seq] = true
+			}
+		}
+		q.Changes = slices.DeleteFunc(slices.Clone(q.Changes), func(c *agenda.Change) bool { return taken[c.Seq] })
+	}
+	return q
+}
+
+// loadZone reads the first zone, if the log may still have to begin.
+func (r *Replica) loadZone() (err error) {
+	if r.config.Zone == nil || r.ledger.Head().Number > 0 {
+		return nil
+	}
+	if r.zone, err = r.config.Zone(); err != nil {
+		return fmt.Errorf("loading the zone: %w", err)
+	}
+	if _, err := snapshot.ChangeIDs(r.zone); err != nil {
+		return fmt.Errorf("the first zone: %w", err)
+	}
+	if len(r.zone) > cosign.MaxBatch {
+		return fmt.Errorf("the first zone takes %d bytes, and the limit is %d", len(r.zone), cosign.MaxBatch)
+	}
+	return nil
+}
+
+// begin makes the first zone the first change.
+func (r *Replica) begin() {
+	if g := r.reign; !g.begun && len(r.agenda.Backlog) == 0 {
+		g.begun = true
+		r.submit(r.zone, true, func(error) { g.begun = false })
+	}
+}

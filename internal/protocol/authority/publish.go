@@ -1,0 +1,174 @@
+package authority
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+const (
+	// restampEvery keeps a stamp within [cosign.Freshness] on a clock that is two
+	// seconds ahead. Any sooner, and it would double the work of rounds that are only slow.
+	restampEvery = 2700 * time.Millisecond
+
+	// A certificate is served once holdersNeeded witnesses have it on disk. Then it
+	// outlives the whole authority.
+	holdersAsked  = 4 // of the nearest signers, and as many from further off
+	holdersNeeded = 3
+	holdPatience  = 60 * time.Millisecond
+)
+
+// pace keeps a leader from smothering witnesses that are slow. Each stamp costs
+// every one of them a signature, and a full window restamped that often is
+// three times the usual load. So once nothing has been signed for that long, only
+// the lowest number goes out, and then four, and then the whole window again.
+type pace struct {
+	signed  time.Time // when a statement last reached the threshold
+	caution int       // how often the window is halved
+}
+
+const mostCaution = 3
+
+// An attempt is the present leader's progress with one statement.
+type attempt struct {
+	committed, signed time.Time // by the wall clock, for the operator
+
+	restampAt   time.Time
+	certificate *cosign.Certificate
+	logged      bool // the certificate has been proposed to the replicas
+
+	asked     int // how often signers have been asked to hold it
+	askAgain  time.Time
+	holders   []core.Peer
+	askedFrom map[core.Peer]bool
+}
+
+func (a *attempt) held() bool {
+	return a.certificate != nil && len(a.holders) >= min(holdersNeeded, a.certificate.Roster().Threshold)
+}
+
+// collect has the witnesses sign every committed statement that needs it.
+func (r *Replica) collect() {
+	key := r.keyFor(r.head.Roster)
+	if key == nil {
+		r.complain("the roster names another key for the authority: restart this replica with it", "key", r.head.Roster.Authority)
+		return
+	}
+	g, inFlight := r.reign, 0
+	for _, l := range r.links {
+		if l.certificate != nil || l.Certificate != nil {
+			continue
+		}
+		if inFlight++; inFlight > cosign.Window>>g.caution {
+			break
+		}
+		if !r.now.Before(l.restampAt) {
+			if l.restampAt.IsZero() {
+				l.committed = r.env.Clock.Wall()
+			} else if r.counters.Restamps++; inFlight == 1 && r.now.Sub(g.signed) >= restampEvery {
+				g.caution = mostCaution
+			}
+			l.restampAt = r.now.Add(restampEvery)
+			r.root.Collect(r.proposal(key, l, r.env.Clock.Wall().UnixMilli()))
+			r.again()
+		}
+		r.due(l.restampAt)
+	}
+}
+
+// proposal returns l's statement, stamped with a time in Unix milliseconds.
+func (r *Replica) proposal(key *cosign.AuthorityKey, l *link, time int64) *wire.Proposal {
+	stamp := key.Stamp(l.tip.Checkpoint, cosign.LeafHash(l.Bytes), l.tip.Statement.Roster, time)
+	return &wire.Proposal{Stamp: stamp, Statement: l.Bytes, Changes: l.changes()}
+}
+
+// publish turns aggregates into certificates, and releases those strictly in order.
+func (r *Replica) publish() {
+	for _, result := range r.root.Finished() {
+		if l := r.linkAt(result.Stamp.Checkpoint); l != nil && l.certificate == nil {
+			l.certificate = r.keyFor(r.head.Roster).Certify(r.head.Roster, &result.Stamp, result.Aggregate)
+			l.signed = r.env.Clock.Wall()
+			r.reign.signed, r.reign.caution = r.now, max(r.reign.caution-2, 0)
+		}
+	}
+	// A witness that has seen a later certificate will not sign an earlier number
+	// again, so none goes out without those before it that are not safe yet.
+	var unsafe []*link
+	for _, l := range r.links {
+		if l.certificate == nil && l.Certificate != nil {
+			// The last leader committed it, and may or may not have had it held.
+			l.certificate, _ = cosign.ParseCertificate(r.head.Roster, l.Certificate)
+		}
+		if l.certificate == nil {
+			break
+		}
+		if !l.held() {
+			r.askToHold(l, unsafe)
+			unsafe = append(unsafe, l)
+		}
+		if !l.logged && l.Certificate == nil {
+			l.logged = r.propose(&agenda.Certify{Number: l.Number, Certificate: l.certificate.Bytes()})
+		}
+	}
+	for len(r.links) > 0 && r.links[0].held() && r.links[0].Certificate != nil && r.serve(r.links[0].certificate) {
+	}
+}
+
+func (r *Replica) askToHold(l *link, earlier []*link) {
+	if !r.now.Before(l.askAgain) {
+		if l.asked == 0 {
+			l.askedFrom = map[core.Peer]bool{}
+		}
+		ask := r.likelyHolders(l)
+		for _, p := range ask {
+			l.askedFrom[p] = true
+		}
+		if key := r.keyFor(r.head.Roster); l.asked >= 2 && key != nil {
+			// The signers may all have lost the statement with their disks, and until
+			// it is served they can fetch it from nobody.
+			r.env.Net.Send(r.proposal(key, l, l.certificate.Time), ask...)
+		}
+		request := &wire.Published{Certificate: l.certificate.Bytes(), Hold: true}
+		for _, e := range earlier {
+			request.Earlier = append(request.Earlier, e.certificate.Bytes())
+		}
+		r.env.Net.Send(request, ask...)
+		l.askAgain = r.now.Add(holdPatience << min(l.asked, 2))
+		l.asked++
+	}
+	r.due(l.askAgain)
+}
+
+// likelyHolders chooses whom to ask. The nearest may all have failed together, or be
+// stalling, so some others are always tried, and those who were quickest are kept.
+func (r *Replica) likelyHolders(l *link) []core.Peer {
+	signers := l.certificate.Aggregate.Signers
+	ask := slices.Concat(r.reign.holders, r.root.Nearest(holdersAsked, signers), r.root.Nearby(holdersAsked, signers))
+	if l.asked > 0 {
+		// In a small roster too few signers may be left. Any witness will do as well.
+		for range 2 * holdersNeeded {
+			ask = append(ask, core.Witness(r.head.Roster, r.env.Rand.IntN(len(r.head.Roster.Witnesses))))
+		}
+	}
+	slices.Sort(ask)
+	return slices.DeleteFunc(slices.Compact(ask), func(p core.Peer) bool { return slices.Contains(l.holders, p) })
+}
+
+// lacksHolders reports whether the next certificate has been offered beyond the
+// nearest signers, in vain. Relays bring pieces from witnesses that the leader
+// cannot reach, but holders must answer it themselves.
+func (r *Replica) lacksHolders() bool {
+	return len(r.links) > 0 && r.links[0].asked > 3 && !r.links[0].held()
+}
+
+func (r *Replica) onHeld(from core.Peer, number uint64) {
+	if l := r.link(number); l != nil && l.askedFrom[from] && !slices.Contains(l.holders, from) {
+		if l.holders = append(l.holders, from); len(l.holders) == holdersNeeded && r.reign != nil {
+			r.reign.holders = slices.Clone(l.holders)
+		}
+	}
+}

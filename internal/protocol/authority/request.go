@@ -1,0 +1,212 @@
+package authority
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+var (
+	// ErrUnavailable means that the request may or may not take effect, and is
+	// worth repeating, at this replica or another.
+	ErrUnavailable = errors.New("the authority cannot take this now")
+	// ErrConflict means that the request contradicts an earlier one.
+	ErrConflict = errors.New("conflict")
+	// ErrInvalid means that the request can never be granted.
+	ErrInvalid = errors.New("refused")
+
+	errCatchingUp = fmt.Errorf("%w: this replica is catching up", ErrUnavailable)
+)
+
+const (
+	maxRequests    = 4096
+	maxRepeats     = 64 // of one request
+	requestTimeout = 3 * time.Second
+	// copyPerByte is the time that a large request gets to reach the other replicas.
+	copyPerByte = 30 * time.Microsecond
+)
+
+// inbox is the requests that wait. There may be thousands, and the replica steps
+// for every packet, so they are looked at only when there can be news.
+type inbox struct {
+	requests []*request
+	tendAt   time.Time
+	tended   progress
+}
+
+// progress is what the requests wait for, besides time and the shelf.
+type progress struct {
+	term, applied, secured, published uint64
+	leader                            core.Peer
+	reigning                          bool
+}
+
+// A request is an entry that this replica wants to see in the agenda. It is sent
+// to whoever leads until it shows up there, so a fail-over needs no special case.
+type request struct {
+	entry []byte
+	// outcome looks in the agenda, and returns errWaiting until the entry is there.
+	outcome  func() error
+	done     []func(error) // one for each time that it was made
+	deadline time.Time
+
+	// The entry may name an item that a majority must store first.
+	item   *item
+	stored []core.Peer
+
+	sendAt time.Time
+	sends  int
+	term   uint64 // in which it was last forwarded
+}
+
+// These outcomes are not final until the request's deadline.
+var (
+	errWaiting  = fmt.Errorf("%w: a majority of the replicas did not answer in time", ErrUnavailable)
+	errInsecure = fmt.Errorf("%w: a replica is away, and the change has not been published yet", ErrUnavailable)
+)
+
+func undecided(outcome error) bool { return outcome == errWaiting || outcome == errInsecure }
+
+// request sees an entry into the agenda, after storing data if that is not nil.
+func (r *Replica) request(e agenda.Entry, d cosign.Digest, data []byte, outcome func() error, done func(error)) {
+	r.now = r.env.Clock.Now()
+	if err := outcome(); !undecided(err) {
+		done(err)
+		return
+	}
+	// Clients repeat what is slow, and must not crowd out new requests that way.
+	entry := agenda.Encode(e)
+	if i := slices.IndexFunc(r.requests, func(q *request) bool { return bytes.Equal(q.entry, entry) }); i >= 0 {
+		if q := r.requests[i]; len(q.done) < maxRepeats {
+			q.done = append(q.done, done)
+		} else {
+			done(fmt.Errorf("%w: the same request is waiting %d times already", ErrUnavailable, maxRepeats))
+		}
+		return
+	}
+	if len(r.requests) >= maxRequests {
+		done(fmt.Errorf("%w: %d requests are waiting at this replica", ErrUnavailable, maxRequests))
+		return
+	}
+	q := &request{entry: entry, outcome: outcome, done: []func(error){done}}
+	q.deadline = r.now.Add(requestTimeout + time.Duration(len(data))*copyPerByte)
+	if data != nil {
+		if q.item = r.shelf.name(d); q.item.data == nil {
+			q.item.data, q.item.retryAt = data, time.Time{}
+		}
+		if r.reign != nil {
+			r.offer(d, data)
+		}
+	}
+	r.requests, r.tendAt = append(r.requests, q), r.now
+	r.again()
+}
+
+func (r *Replica) tendRequests() {
+	now := progress{r.log.Term(), r.log.Applied(), r.log.Secured(), min(r.matched, r.head.Number), r.log.Leader(), r.reign != nil}
+	if now == r.tended && r.now.Before(r.tendAt) {
+		return
+	}
+	requests := r.requests
+	r.inbox = inbox{tendAt: core.Never, tended: now} // done may make new requests
+	requests = slices.DeleteFunc(requests, func(q *request) bool {
+		err := q.outcome()
+		if !undecided(err) || !r.now.Before(q.deadline) {
+			for _, done := range q.done {
+				done(err)
+			}
+			return true
+		}
+		if r.tendAt = core.Earliest(r.tendAt, q.deadline); err == errWaiting {
+			r.advance(q)
+			r.tendAt = core.Earliest(r.tendAt, q.sendAt)
+		}
+		return false
+	})
+	r.requests = append(requests, r.requests...)
+}
+
+func (r *Replica) advance(q *request) {
+	if q.item != nil && !r.isStored(q) {
+		if !r.now.Before(q.sendAt) {
+			q.sendAt = r.now.Add(choresEvery)
+			r.env.Net.Send(&wire.Store{Digest: r.shelf.name(q.item.digest).digest}, r.others...)
+		}
+		return
+	}
+	leader := r.log.Leader()
+	if leader == "" || leader == r.env.Self && r.reign == nil {
+		q.sendAt = q.deadline
+		return
+	}
+	if q.term != r.log.Term() {
+		q.term, q.sends, q.sendAt = r.log.Term(), 0, r.now
+	}
+	if r.now.Before(q.sendAt) && q.sendAt != q.deadline {
+		return
+	}
+	// The first few copies do not wait to see whether one was lost: the leader may be far.
+	wait := 50*time.Millisecond + time.Duration(len(q.entry))*5*time.Microsecond
+	q.sendAt = r.now.Add(wait << min(q.sends/2, 3))
+	q.sends++
+	if leader == r.env.Self {
+		r.onForward(q.entry)
+	} else {
+		r.env.Net.Send(&wire.Forward{Entry: q.entry}, leader)
+	}
+}
+
+// isStored reports whether a majority of the voters have a request's item on disk.
+// The leader must be one, since it can let no change pass one that it has not seen.
+func (r *Replica) isStored(q *request) bool {
+	has := func(p core.Peer) bool { return p == r.env.Self && q.item.durable || slices.Contains(q.stored, p) }
+	voters, have := 0, 0
+	for _, m := range r.log.Members() {
+		if m.Voter {
+			if voters++; has(m.Peer) {
+				have++
+			}
+		}
+	}
+	return have > voters/2 && has(r.log.Leader())
+}
+
+func (r *Replica) onStored(from core.Peer, d cosign.Digest) {
+	for _, q := range r.requests {
+		if q.item != nil && q.item.digest == d && !slices.Contains(q.stored, from) {
+			q.stored, r.tendAt = append(q.stored, from), r.now
+		}
+	}
+}
+
+// onForward proposes an entry that another replica has checked.
+func (r *Replica) onForward(data []byte) {
+	entry, err := agenda.Decode(data)
+	key := cosign.LeafHash(data)
+	if err != nil || r.reign == nil || r.reign.forwarded[key] {
+		return
+	}
+	switch e := entry.(type) {
+	case *agenda.Change:
+		if _, _, known := r.agenda.Receipt(e.ID); known || r.backlogFull(0) {
+			return
+		}
+	case *agenda.SetReplicas, *agenda.Proposed, *agenda.Approve:
+	default:
+		return // the others are the leader's alone to make
+	}
+	if r.log.Propose(data, false) {
+		r.reign.forwarded[key] = true
+		if change, ok := entry.(*agenda.Change); ok {
+			r.reign.proposed = append(r.reign.proposed, change)
+		}
+		r.again()
+	}
+}

@@ -1,0 +1,96 @@
+package authority_test
+
+import (
+	"fmt"
+	"reflect"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/store/disk"
+)
+
+// A laggingDisk takes its replica's syncTime over each write of the replicated log.
+// One that has not ended when the power fails is lost.
+type laggingDisk struct {
+	*disk.Memory
+	r *replica
+}
+
+type pendingSync struct {
+	at   time.Time
+	work func()
+}
+
+func (d laggingDisk) Background(work func()) {
+	// The ledger may wait for its own work, which a test's one thread cannot.
+	name := runtime.FuncForPC(reflect.ValueOf(work).Pointer()).Name()
+	if d.r.syncTime == 0 || !strings.Contains(name, "consensus") {
+		work()
+	} else {
+		d.r.syncs = append(d.r.syncs, pendingSync{d.r.Now().Add(d.r.syncTime), work})
+	}
+}
+
+func TestALeaderDoesNotWaitForItsOwnDisk(t *testing.T) {
+	n := newNetwork(t, 3)
+	old := n.leader()
+	n.untilPhase(900 * time.Millisecond)
+	old.syncTime = time.Minute
+	n.publishes(1, 400*time.Millisecond)
+	n.await(3*time.Second, "another leader", func() bool { return n.leader() != old })
+}
+
+// At 20 operations a second a real disk takes half a second over each sync. That is
+// too little to hand over for, and it must not add up.
+func TestASluggishDiskDelaysNoStatement(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader := n.leader()
+	leader.syncTime = 500 * time.Millisecond
+	for range 15 {
+		n.insist(n.change("a"))
+		n.untilPhase(999 * time.Millisecond)
+		n.publishes(1, 490*time.Millisecond)
+	}
+	leader.syncTime = 0
+}
+
+func TestNothingIsCommittedBeforeAMajorityHaveSyncedIt(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.untilPhase(900 * time.Millisecond)
+	leader, head := n.leader(), n.head()
+	term := leader.Status().Term
+	leader.syncTime, n.followers()[0].syncTime = 1500*time.Millisecond, 1500*time.Millisecond
+	n.Run(1590 * time.Millisecond)
+	if _, stamped := n.stamped[head+1]; stamped {
+		t.Fatal("a statement was stamped that was on one disk")
+	}
+	if n.publishes(2, 6*time.Second); leader.Status().Term != term {
+		t.Error("there was an election")
+	}
+	for _, r := range n.replicas {
+		r.syncTime = 0
+	}
+}
+
+// Replicas apply entries that their own disks do not have yet, and then lose them.
+func TestThePowerFailsDuringSyncs(t *testing.T) {
+	for seed := range uint64(*storms) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			n := newSeeded(t, seed, 3+2*int(seed%3/2))
+			for range 10 {
+				for _, r := range n.replicas {
+					r.syncTime = time.Duration(n.Rand.IntN(4)*n.Rand.IntN(100)) * time.Millisecond
+				}
+				n.Run(time.Duration(n.Rand.IntN(1000)) * time.Millisecond)
+				n.insist(n.change("a"))
+				victims := n.replicas[n.Rand.IntN(len(n.replicas)):]
+				n.kill(victims...)
+				n.start(victims...)
+			}
+			n.recovers()
+		})
+	}
+}

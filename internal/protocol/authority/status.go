@@ -1,0 +1,117 @@
+package authority
+
+import (
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/catchup"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/tree"
+)
+
+// Status is a replica's state, for people and metrics.
+type Status struct {
+	Leading bool      `json:"leading"`
+	Leader  core.Peer `json:"leader"` // empty if none is known
+	Term    uint64    `json:"term"`
+	Serving bool      `json:"serving"`
+	// Problem says why this replica should not lead, if there is a reason.
+	Problem string `json:"problem,omitempty"`
+	// Inquiring says that the leader waits to hear from a threshold of witnesses.
+	Inquiring bool `json:"inquiring"`
+
+	Head         uint64 `json:"head"`
+	Generation   uint64 `json:"generation"`
+	Threshold    int    `json:"threshold"`
+	Reachable    int    `json:"reachable"` // witnesses
+	Pending      int    `json:"pending"`   // statements committed and not yet published
+	StalledMS    int64  `json:"stalled_ms"`
+	Backlog      int    `json:"backlog"` // changes acknowledged and in no statement yet
+	BacklogBytes int    `json:"backlog_bytes"`
+	// ClockOffsetMS is how far this clock was ahead of the witnesses', when last in question.
+	ClockOffsetMS int64 `json:"clock_offset_ms"`
+	Evidence      int   `json:"evidence"`
+
+	Replicas  []Standing     `json:"replicas"`
+	Witnesses tree.Census    `json:"witnesses"`
+	Counters  Counters       `json:"counters"`
+	Tree      tree.Counters  `json:"tree"`
+	Catchup   catchup.Status `json:"catchup"`
+}
+
+// Counters count what a replica has done since it started.
+type Counters struct {
+	Reigns      uint64 `json:"reigns"` // times that it began to lead
+	Issued      uint64 `json:"issued"`
+	MergedTicks uint64 `json:"merged_ticks"`
+	Restamps    uint64 `json:"restamps"`
+	Adopted     uint64 `json:"adopted"` // statements taken over from the witnesses
+	Refused     uint64 `json:"refused"` // changes
+	Published   uint64 `json:"published"`
+
+	Waits Waits `json:"waits"`
+	// Recent lists the last statements that it published, oldest first.
+	Recent []Publication `json:"recent"`
+}
+
+// WaitBoundsMS are the upper bounds of the buckets of [Waits]. The promise is 3,000.
+var WaitBoundsMS = [...]float64{25, 50, 100, 150, 200, 250, 300, 400, 500, 750, 1000, 1500, 2000, 3000, 5000, 10000}
+
+// Waits is a histogram of [Publication.WaitMS].
+type Waits struct {
+	Count  uint64                    `json:"count"`
+	SumMS  float64                   `json:"sum_ms"`
+	AtMost [len(WaitBoundsMS)]uint64 `json:"at_most"`
+}
+
+func (w *Waits) add(ms float64) {
+	w.Count++
+	w.SumMS += ms
+	for i, bound := range WaitBoundsMS {
+		if ms <= bound {
+			w.AtMost[i]++
+		}
+	}
+}
+
+// A Publication says how one statement fared.
+type Publication struct {
+	Number uint64  `json:"number"`
+	WaitMS float64 `json:"wait_ms"` // from its tick until this replica served it; 0 if unknown
+	// On the leader, how much of that wait had passed when it was committed, and when signed.
+	CommittedMS float64 `json:"committed_ms,omitempty"`
+	SignedMS    float64 `json:"signed_ms,omitempty"`
+	Signers     int     `json:"signers"`
+	Changes     int     `json:"changes"`
+}
+
+const recentPublications = 64
+
+func (c *Counters) note(l *link, certificate *cosign.Certificate, wall time.Time) {
+	p := Publication{Number: l.Number, Signers: certificate.Aggregate.Signers.Count(), Changes: len(l.Batch) + len(l.Inline)}
+	if l.Tick != 0 {
+		sinceTick := func(t time.Time) float64 { return float64(t.Sub(time.Unix(0, l.Tick)).Microseconds()) / 1000 }
+		if p.WaitMS = sinceTick(wall); !l.committed.IsZero() && !l.signed.IsZero() {
+			p.CommittedMS, p.SignedMS = sinceTick(l.committed), sinceTick(l.signed)
+		}
+		c.Waits.add(max(p.WaitMS, 0))
+	}
+	c.Published++
+	// Only ever appended to, so a Status may share it.
+	c.Recent = append(c.Recent[max(0, len(c.Recent)+1-recentPublications):], p)
+}
+
+// Status returns the replica's state.
+func (r *Replica) Status() Status {
+	r.now = r.env.Clock.Now()
+	return Status{
+		Leading: r.reign != nil, Leader: r.log.Leader(), Term: r.log.Term(), Serving: r.Serving(),
+		Problem: r.inability(), Inquiring: r.reign != nil && r.log.Doubt(),
+		Head: r.head.Number, Generation: r.head.Roster.Generation, Threshold: r.head.Roster.Threshold,
+		Reachable: r.root.Reachable(), Pending: len(r.links), StalledMS: r.stalledFor().Milliseconds(),
+		Backlog: len(r.agenda.Backlog), BacklogBytes: r.agenda.InlineBytes + r.agenda.StoredBytes,
+		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()),
+		Replicas: r.Replicas(), Witnesses: r.root.Census(),
+		Counters: r.counters, Tree: r.root.Counters(), Catchup: r.catchup.Status(),
+	}
+}

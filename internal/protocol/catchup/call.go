@@ -1,0 +1,154 @@
+package catchup
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+const (
+	callLasts = 5 * time.Second
+	// lookEvery is the pace of looking for a source while there is none.
+	lookEvery = 50 * time.Millisecond
+	// A replica is asked every third time, or when no witness has been there to ask
+	// for this long.
+	replicaAfter = 500 * time.Millisecond
+)
+
+// errUseless is an answer that does not help, but that an honest peer might give.
+// Any other error from a question's take is a lie.
+var errUseless = errors.New("the answer is of no use")
+
+// A message is a question or an answer.
+type message interface {
+	wire.Message
+	Header() *wire.Call
+}
+
+// A task is one thing that is needed, and may be asked of several peers.
+type task struct {
+	since, askAt time.Time
+	tries        int
+	latest       *call
+	done         bool // later answers are ignored
+}
+
+// A question is how to ask for a task.
+type question struct {
+	number   uint64 // that a peer must have reached
+	replicas bool   // they may be asked, in the end
+	message  message
+	take     func(*source, message) error
+}
+
+// A call is a question that has not been answered.
+type call struct {
+	id     uint32
+	source *source
+	task   *task
+	at     time.Time
+	late   bool
+	question
+}
+
+// ask puts a question to the best source, unless an answer is still to be
+// expected. It returns when to call it again.
+func (c *Catchup) ask(now time.Time, t *task, q question) time.Time {
+	if t.since.IsZero() {
+		t.since = now
+	}
+	if now.Before(t.askAt) {
+		return t.askAt
+	}
+	t.giveUpWaiting(now)
+	ready := slices.DeleteFunc(c.pool.ready(now, q.number, 1+min(t.tries, 3), q.replicas), func(s *source) bool { return c.owes(s, t) })
+	witness := slices.IndexFunc(ready, func(s *source) bool { return !c.pool.scarce(s) })
+	replica := slices.IndexFunc(ready, c.pool.scarce)
+	switch {
+	case replica >= 0 && (t.tries%3 == 2 || witness < 0 && (t.tries > 0 || now.Sub(t.since) >= replicaAfter)):
+		c.send(now, ready[replica], t, q)
+	case witness >= 0:
+		c.send(now, ready[witness], t, q)
+	default:
+		t.askAt = now.Add(lookEvery)
+	}
+	return t.askAt
+}
+
+// giveUpWaiting holds it against the last source asked that it has not answered.
+func (t *task) giveUpWaiting(now time.Time) {
+	if k := t.latest; k != nil && !k.late {
+		k.late = true
+		k.source.strike(now)
+	}
+}
+
+func (c *Catchup) owes(s *source, t *task) bool {
+	return slices.ContainsFunc(c.calls, func(k *call) bool {
+		// The question or its answer may have been lost.
+		return k.source == s && k.task == t && c.env.Clock.Now().Sub(k.at) < 2*s.patience()
+	})
+}
+
+func (c *Catchup) send(now time.Time, s *source, t *task, q question) {
+	k := &call{id: c.env.Rand.Uint32(), source: s, task: t, at: now, question: q}
+	*q.message.Header() = wire.Call{ID: k.id, Head: c.ledger.Head().Number}
+	c.calls = append(c.calls, k)
+	s.owed, s.seen = s.owed+1, now
+	t.tries, t.latest, t.askAt = t.tries+1, k, now.Add(s.patience())
+	c.env.Net.Send(q.message, s.peer)
+}
+
+func (c *Catchup) expireCalls(now time.Time) {
+	for len(c.calls) > 0 && now.Sub(c.calls[0].at) >= callLasts {
+		k := c.hangUp(0)
+		k.source.strike(now)
+	}
+}
+
+func (c *Catchup) hangUp(i int) *call {
+	k := c.calls[i]
+	c.calls = slices.Delete(c.calls, i, i+1)
+	k.source.owed--
+	if k.task.latest == k {
+		k.task.latest, k.task.askAt = nil, time.Time{}
+	}
+	return k
+}
+
+func (c *Catchup) onAnswer(from core.Peer, m message) {
+	i := slices.IndexFunc(c.calls, func(k *call) bool { return k.id == m.Header().ID && k.source.peer == from })
+	if i < 0 {
+		return
+	}
+	now, k := c.env.Clock.Now(), c.hangUp(i)
+	s := k.source
+	s.head, s.trip = m.Header().Head, max(time.Millisecond, (s.trip+now.Sub(k.at))/2)
+	if k.task.done {
+		return
+	}
+	switch err := k.take(s, m); {
+	case err == nil:
+		s.strikes, k.task.done = 0, true
+	case errors.Is(err, errUseless):
+		s.head, s.restsTo = min(s.head, k.number-1), now.Add(shortestRest<<min(s.standing(now), 3))
+		s.strike(now)
+	default:
+		s.strikes, s.struckAt, s.restsTo = maxStrikes, now, now.Add(liarRestsFor)
+		c.status.WrongAnswers++
+		c.env.Log.Debug("a peer gave a wrong answer", "peer", from, "error", err)
+	}
+}
+
+// taking adapts a function that takes the one kind of answer that is expected.
+func taking[M message](take func(*source, M) error) func(*source, message) error {
+	return func(s *source, m message) error {
+		if answer, ok := m.(M); ok {
+			return take(s, answer)
+		}
+		return errUseless
+	}
+}

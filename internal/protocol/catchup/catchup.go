@@ -1,0 +1,251 @@
+// Package catchup brings a ledger up to the published log, and serves it to the
+// peers that do the same. It is a deterministic part of a witness or a replica.
+//
+// There are three ways to get what is missing:
+//
+//   - Replay, when the head is near: runs of statements come from several peers at
+//     once, and are applied in order. One certificate vouches for each run.
+//   - A jump, when it is far: a recent certificate with a proof that it extends the
+//     head, and then its snapshot, in parts from many peers at once.
+//   - Filling, for the holes that those two leave behind: slowly in the background,
+//     and at once for a number that a reader wants.
+//
+// No peer is trusted. Every answer is verified before it is used, none is looked at
+// unless it was asked for, and a slow peer is never waited for: the question goes to
+// the next as well. Witnesses are asked first. Replicas are the last resort, because
+// there are so few of them.
+package catchup
+
+import (
+	"cmp"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/spread"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/ledger"
+)
+
+// Config configures a [Catchup].
+type Config struct {
+	Ledger *ledger.Ledger
+	Spread *spread.Spread // moves large payloads; the machine wakes it first
+
+	// Near returns peers that are quick to reach.
+	Near func() []core.Peer
+	// Locate looks up other witnesses, and Known says when they can be asked. If
+	// they are nil, only the peers from Near are used.
+	Locate func(...core.Peer)
+	Known  func(core.Peer) bool
+	// Replicas are asked when nobody else helps.
+	Replicas []core.Peer
+
+	// Prepare, if not nil, takes over the work on a large batch past the head, which
+	// the node may have begun when the batch was spread. It reports false until that is
+	// done, and calls obtain if it needs the bytes.
+	Prepare func(d cosign.Digest, obtain func() []byte) (ledger.Batch, bool)
+
+	// Far is the number of missed statements above which it jumps. The default, 512,
+	// is about where they outweigh a zone like the root.
+	Far int
+}
+
+const (
+	// An unverified claim of a later head is worth this many questions. If it comes
+	// to nothing, the next has to wait.
+	rumourTries = 3
+	rumourRest  = 300 * time.Millisecond
+
+	// stuckAfter is how long replay may get nowhere before a jump is tried. The
+	// peers may all have holes where it needs them.
+	stuckAfter = 10 * time.Second
+)
+
+// A Catchup keeps a ledger up to date. Its machine offers it every message, and
+// watches the ledger's head for the result.
+type Catchup struct {
+	env    core.Env
+	config Config
+	ledger *ledger.Ledger
+	server server
+	pool   pool
+	calls  []*call
+	status Status
+
+	target    uint64 // known to be published
+	rumour    rumour
+	head      uint64    // at the last Wake
+	wasBehind bool      // then
+	movedAt   time.Time // when the head last moved, or had no need to
+	pauseTo   time.Time // the ledger has refused something
+
+	runs    []*run
+	jump    *jump
+	fills   []*fill
+	tending [2]tending // by ledger.Lack
+}
+
+// A rumour is a claim that the log is longer than the target.
+type rumour struct {
+	number  uint64
+	tries   int  // left
+	replica bool // a replica may be asked about it
+	restsTo time.Time
+}
+
+// Status is the state of a [Catchup], and what it has done.
+type Status struct {
+	Target              uint64 `json:"target"`
+	Jumping             bool   `json:"jumping"`
+	MissingStatements   uint64 `json:"missing_statements"`
+	MissingCertificates uint64 `json:"missing_certificates"`
+	Replayed            int    `json:"replayed"`
+	Jumps               int    `json:"jumps"`
+	Filled              int    `json:"filled"`
+	WrongAnswers        int    `json:"wrong_answers"`
+	Served              int    `json:"served"`
+	Refused             int    `json:"refused"` // for lack of budget
+}
+
+// New returns a Catchup that knows of nothing past the ledger's head.
+func New(env core.Env, config Config) *Catchup {
+	config.Far = cmp.Or(config.Far, 512)
+	c := &Catchup{env: env, config: config, ledger: config.Ledger}
+	c.server = newServer(env, config.Ledger, &c.status)
+	c.pool = pool{env: env, config: &c.config}
+	return c
+}
+
+// Reach says that number is published, which the caller has verified. The ledger
+// will get there as soon as any peer helps. from, if not empty, is likely to.
+func (c *Catchup) Reach(number uint64, from core.Peer) {
+	if number > c.ledger.Head().Number {
+		c.target = max(c.target, number)
+		c.pool.heard(from, number)
+	}
+}
+
+// Hint says that from claims number to be published. It costs a few questions at
+// most, however often it is called.
+func (c *Catchup) Hint(number uint64, from core.Peer) {
+	if number <= c.ledger.Head().Number {
+		return
+	}
+	c.pool.heard(from, number)
+	r := &c.rumour
+	if r.tries == 0 && !c.env.Clock.Now().Before(r.restsTo) {
+		*r = rumour{tries: rumourTries}
+	}
+	r.number, r.replica = number, r.replica || from == "" || from.IsReplica()
+}
+
+// Want asks peers for what the ledger lacks of statement number, with a few tries.
+func (c *Catchup) Want(number uint64) {
+	if head := c.ledger.Head().Number; number > head {
+		c.Hint(min(number, head+cosign.Window), "")
+	} else {
+		c.wantOld(number)
+	}
+}
+
+// Behind reports whether the ledger lacks a statement that is known to be published.
+func (c *Catchup) Behind() bool { return c.ledger.Head().Number < c.target }
+
+// Status returns the state and the counters.
+func (c *Catchup) Status() Status {
+	s := c.status
+	s.Target, s.Jumping = max(c.target, c.ledger.Head().Number), c.jump != nil && c.jump.anchor != nil
+	s.MissingStatements, s.MissingCertificates = c.ledger.Holes(ledger.Statements), c.ledger.Holes(ledger.Certificates)
+	return s
+}
+
+// Receive reports whether it has dealt with a message.
+func (c *Catchup) Receive(from core.Peer, m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.AskEntries, *wire.AskCertificates, *wire.AskAnchor, *wire.AskPart:
+		c.server.serve(from, m.(message))
+	case *wire.Entries, *wire.Certificates, *wire.Anchor, *wire.Part, *wire.Unavailable:
+		c.onAnswer(from, m.(message))
+	default:
+		return false
+	}
+	return true
+}
+
+// Wake does what is due, and returns when there will be more.
+func (c *Catchup) Wake() time.Time {
+	now := c.env.Clock.Now()
+	c.expireCalls(now)
+	next := c.server.wake(now)
+	if now.Before(c.pauseTo) {
+		return core.Earliest(next, c.pauseTo)
+	}
+	return core.Earliest(next, c.advance(now), c.wakeFills(now))
+}
+
+// advance chooses between replay and a jump.
+func (c *Catchup) advance(now time.Time) time.Time {
+	if c.jump != nil {
+		c.land(now)
+	}
+	c.applyRuns(now)
+	head := c.ledger.Head()
+	if head.Number != c.head || !c.wasBehind {
+		c.movedAt = now
+	}
+	c.head, c.wasBehind = head.Number, head.Number < c.target
+	if c.rumour.number <= head.Number {
+		c.rumour.tries = 0
+	}
+	behind, rumoured := c.wasBehind, c.rumour.tries > 0
+	if !behind && !rumoured {
+		// The last question about a rumour may still be answered.
+		if len(c.calls) == 0 {
+			c.runs, c.jump = nil, nil
+		}
+		return core.Never
+	}
+
+	// A ledger that begins with a later roster cannot verify the first statements.
+	far := head.Number == 0 && head.Roster.Generation > 1 || behind && c.target-head.Number > uint64(c.config.Far)
+	// Asking for an anchor turns a rumour of a distant head into a target.
+	distant := !behind && c.rumour.number-head.Number > runLength
+	if far || distant {
+		return c.wakeJump(now, far)
+	}
+	next := c.movedAt.Add(c.replayPatience())
+	if !now.Before(next) || c.jump != nil && c.jump.anchor != nil {
+		next = c.wakeJump(now, true) // and whichever of the two ends first wins
+	} else {
+		c.jump = nil
+	}
+	return core.Earliest(next, c.wakeReplay(now))
+}
+
+// pursue asks about something past the head: for as long as it takes if that is
+// known to exist, and otherwise while the rumour lasts.
+func (c *Catchup) pursue(now time.Time, t *task, q question) time.Time {
+	if c.Behind() {
+		q.replicas = true
+		return c.ask(now, t, q)
+	}
+	q.replicas = c.rumour.replica
+	tries := t.tries
+	next := c.ask(now, t, q)
+	if t.tries > tries || now.Sub(t.since) > callLasts {
+		if c.rumour.tries--; c.rumour.tries == 0 {
+			c.rumour.restsTo, t.since = now.Add(rumourRest), time.Time{}
+		}
+	}
+	return next
+}
+
+// refused notes that the ledger did not take what a threshold has certified.
+// Either its disk is full, or the promises are broken.
+func (c *Catchup) refused(now time.Time, err error) {
+	if now.Sub(c.pauseTo) > time.Minute {
+		c.env.Log.Error("cannot store the published log", "error", err)
+	}
+	c.pauseTo = now.Add(time.Second)
+}

@@ -1,0 +1,208 @@
+package catchup
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/ledger"
+)
+
+const (
+	maxFills  = 16
+	fillTries = 4
+	// fillLasts bounds the wait for an old large payload, which may be gone.
+	fillLasts = 5 * time.Minute
+
+	// Filling in the background starts one to three times settleFor after a hole is
+	// found or a try has failed. Nodes that come back together then sign first, and
+	// do not all fill at once.
+	settleFor = 2 * time.Second
+	// tendEvery paces it to some 60 KB and 16 pairings a second.
+	tendEvery = 400 * time.Millisecond
+)
+
+// fillSize is how many numbers one question covers, by what they lack.
+var fillSize = [2]int{ledger.Statements: wire.MaxEntries, ledger.Certificates: wire.MaxCertificates}
+
+// A fill is the fetching of something below the head.
+type fill struct {
+	task
+	lack    ledger.Lack
+	first   uint64
+	count   int
+	wanted  bool     // by a reader, who needs the certificate too
+	entries *entries // verified, and waiting for a payload
+}
+
+// tending is the sweep, from the head down, over the holes of one kind.
+type tending struct {
+	at     time.Time // zero while there are none
+	cursor uint64    // 0 to start from the top
+	fill   *fill
+}
+
+func (c *Catchup) wantOld(n uint64) {
+	if len(c.fills) >= maxFills || slices.ContainsFunc(c.fills, func(f *fill) bool { return f.wanted && f.first == n }) {
+		return
+	}
+	if _, err := c.ledger.Payload(n); errors.Is(err, ledger.ErrMissing) {
+		c.fills = append(c.fills, &fill{lack: ledger.Statements, first: n, count: 1, wanted: true})
+	} else if _, err := c.ledger.CertificateAt(n); errors.Is(err, ledger.ErrMissing) {
+		c.fills = append(c.fills, &fill{lack: ledger.Certificates, first: n, count: 1, wanted: true})
+	}
+}
+
+func (c *Catchup) wakeFills(now time.Time) time.Time {
+	for lack := range c.tending {
+		c.tend(now, ledger.Lack(lack))
+	}
+	next := core.Never
+	for _, f := range slices.Clone(c.fills) {
+		if at, over := c.wakeFill(now, f); over {
+			c.endFill(now, f)
+		} else {
+			next = core.Earliest(next, at)
+		}
+	}
+	for _, t := range c.tending {
+		if t.fill == nil && !t.at.IsZero() {
+			next = core.Earliest(next, t.at)
+		}
+	}
+	return next
+}
+
+func (c *Catchup) settle(now time.Time) time.Time {
+	return now.Add(settleFor + time.Duration(c.env.Rand.Int64N(int64(2*settleFor))))
+}
+
+// tend starts on the next hole, if it is time.
+func (c *Catchup) tend(now time.Time, lack ledger.Lack) {
+	t := &c.tending[lack]
+	switch {
+	case t.fill != nil || now.Before(t.at):
+	case c.ledger.Holes(lack) == 0:
+		*t = tending{}
+	case t.at.IsZero() || c.target > c.head+cosign.Window:
+		t.at = c.settle(now)
+	default:
+		if t.cursor == 0 {
+			t.cursor = math.MaxUint64
+		}
+		f := &fill{lack: lack}
+		f.first, f.count, t.cursor = c.ledger.Hole(lack, t.cursor, fillSize[lack])
+		if t.at = now.Add(lookEvery); f.count > 0 {
+			t.fill, c.fills = f, append(c.fills, f)
+		}
+	}
+}
+
+func (c *Catchup) endFill(now time.Time, f *fill) {
+	c.fills = slices.DeleteFunc(c.fills, func(other *fill) bool { return other == f })
+	if t := &c.tending[f.lack]; t.fill == f {
+		t.fill, t.at = nil, c.settle(now)
+		if f.done {
+			// Going over it again tells the ledger what is whole, and finds what a
+			// short answer left out.
+			t.at, t.cursor = now.Add(tendEvery), f.first+uint64(f.count)-1
+		}
+	}
+	f.done = true
+}
+
+func (c *Catchup) wakeFill(now time.Time, f *fill) (next time.Time, over bool) {
+	if e := f.entries; e != nil {
+		if !c.complete(now, e) {
+			f.done = now.Sub(f.since) < fillLasts
+			return now.Add(recruitEvery), !f.done
+		}
+		if err := c.ledger.Fill(e.before, e.list); err != nil {
+			c.refused(now, err)
+		} else {
+			c.status.Filled += len(e.list)
+		}
+		return core.Never, true
+	}
+	if f.done || !now.Before(f.askAt) && (f.tries >= fillTries || !f.since.IsZero() && now.Sub(f.since) > callLasts) {
+		return core.Never, true
+	}
+	q := question{number: f.first + uint64(f.count) - 1, replicas: true}
+	if f.lack == ledger.Statements {
+		q.message = &wire.AskEntries{First: f.first, Count: f.count, Old: true}
+		q.take = taking(func(_ *source, m *wire.Entries) error { return c.takeOld(f, m) })
+	} else {
+		q.message = &wire.AskCertificates{First: f.first, Count: f.count}
+		q.take = taking(func(_ *source, m *wire.Certificates) error { return c.takeCertificates(f, m) })
+	}
+	return c.ask(now, &f.task, q), false
+}
+
+// takeOld verifies old statements against the ones after them. In the middle of a
+// hole there are none, and it takes their certificate.
+func (c *Catchup) takeOld(f *fill, m *wire.Entries) error {
+	e, err := chain(m.Before, m.List)
+	if err != nil {
+		return err
+	}
+	last := f.first + uint64(f.count) - 1
+	if e.checkpoint.Number != last || len(e.list) > f.count {
+		return errors.New("other statements than were asked for")
+	}
+	root, err := c.ledger.RootAt(last)
+	known := err == nil
+	if known && root != e.checkpoint.Root {
+		return errors.New("statements of another log")
+	}
+	if !known || f.wanted {
+		roster, err := c.ledger.RosterAt(last)
+		if err == nil {
+			err = c.certify(e, roster, m.Certificate)
+		} else {
+			err = errUseless
+		}
+		if err == nil {
+			c.addCertificate(e.certificate)
+		} else if !known || !errors.Is(err, errUseless) {
+			return err
+		}
+	}
+	f.entries = e
+	return nil
+}
+
+func (c *Catchup) takeCertificates(f *fill, m *wire.Certificates) error {
+	result, next := errUseless, f.first
+	for _, data := range m.List {
+		claim, err := cosign.PeekCheckpoint(data)
+		if err != nil || claim.Number < next || claim.Number-f.first >= uint64(f.count) {
+			return errors.New("other certificates than were asked for")
+		}
+		next = claim.Number + 1
+		roster, err := c.ledger.RosterAt(claim.Number)
+		if err != nil {
+			continue
+		}
+		certificate, err := cosign.ParseCertificate(roster, data)
+		if err == nil {
+			err = c.env.Crypto.CheckCertificate(roster, certificate)
+		}
+		if err == nil {
+			c.addCertificate(certificate)
+			result = nil
+		} else if !errors.Is(err, cosign.ErrOtherRoster) {
+			return err
+		}
+	}
+	return result
+}
+
+func (c *Catchup) addCertificate(certificate *cosign.Certificate) {
+	if err := c.ledger.AddCertificate(certificate); err != nil {
+		c.refused(c.env.Clock.Now(), err)
+	}
+}

@@ -1,0 +1,125 @@
+package catchup
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// anchorSlack is how far a snapshot may be behind the target. Peers keep only
+// recent ones, so an older one is a way to waste time.
+const anchorSlack = cosign.Window
+
+// A jump goes from the head to a recent statement by way of anchors: each handover
+// in between, and at last a peer's head. Each anchor is certified by the roster
+// that the one before it installed, and proved to extend it.
+type jump struct {
+	task
+	roster   *cosign.Roster
+	verified cosign.Checkpoint
+	landing  bool // the snapshot is wanted, and not just news of the target
+
+	anchor   *entries  // the last one, while its roster or its snapshot is on the way
+	transfer *transfer // of its snapshot
+}
+
+func (c *Catchup) wakeJump(now time.Time, landing bool) time.Time {
+	if c.jump == nil {
+		head := c.ledger.Head()
+		c.jump = &jump{roster: head.Roster, verified: head.Checkpoint}
+	}
+	j := c.jump
+	j.landing = landing
+	switch {
+	case j.transfer != nil:
+		return c.wakeTransfer(now, j.transfer)
+	case j.anchor != nil:
+		return now.Add(recruitEvery)
+	case now.Before(j.askAt):
+		return j.askAt
+	}
+	if landing {
+		c.pool.ready(now, c.target, manySources, false) // so that they are there for the parts
+	}
+	return c.pursue(now, &j.task, question{
+		number:  j.verified.Number + 1,
+		message: &wire.AskAnchor{Generation: j.roster.Generation, From: j.verified.Number},
+		take:    taking(func(s *source, m *wire.Anchor) error { return c.takeAnchor(j, s, m) }),
+	})
+}
+
+func (c *Catchup) takeAnchor(j *jump, s *source, m *wire.Anchor) error {
+	e, err := chain(m.Before, []wire.Entry{{Statement: m.Statement}})
+	if err != nil {
+		return err
+	}
+	n, from := e.checkpoint.Number, j.verified
+	recent := m.Parts > 0 && n+anchorSlack >= c.target
+	if c.jump != j || n <= from.Number || !recent && e.last.Handover == nil {
+		return errUseless
+	}
+	if from.Number > 0 && tlog.CheckTree(m.Proof, int64(n), e.checkpoint.Root, int64(from.Number), from.Root) != nil {
+		return errors.New("its log does not extend this one")
+	}
+	if err := c.certify(e, j.roster, m.Certificate); err != nil {
+		return err
+	}
+	c.target = max(c.target, n)
+	if !j.landing && n-c.ledger.Head().Number <= uint64(c.config.Far) {
+		c.jump = nil
+		return nil
+	}
+	if recent {
+		if j.transfer, err = newTransfer(c.env.Clock.Now(), e.last, m.Parts, s); err != nil {
+			return err
+		}
+	}
+	j.anchor = e
+	c.Hint(m.Head, s.peer)
+	return nil
+}
+
+// land takes the next step of a jump, once what it needs has come.
+func (c *Catchup) land(now time.Time) {
+	j := c.jump
+	e, t := j.anchor, j.transfer
+	switch {
+	case e == nil:
+		return
+	case e.checkpoint.Number <= c.ledger.Head().Number:
+		c.jump = nil
+		return
+	case t != nil && t.hopeless(now):
+		c.giveUp(now, t)
+		return
+	}
+	if h := e.last.Handover; h != nil && h.Roster != j.roster.ID() {
+		if !c.complete(now, e) {
+			return
+		}
+		next, err := j.roster.OpenHandover(h, e.list[0].Payload[:e.last.Batch.Size])
+		if err == nil {
+			err = c.ledger.AddRoster(next, e.checkpoint.Number)
+		}
+		if err != nil {
+			c.refused(now, err)
+			return
+		}
+		j.roster = next
+	}
+	if t == nil {
+		c.jump = &jump{roster: j.roster, verified: e.checkpoint}
+	} else if snap := t.assembler.Snapshot(); snap != nil {
+		if err := c.ledger.Jump(e.before, e.list[0].Statement, snap, e.certificate); err != nil {
+			c.refused(now, err)
+			return
+		}
+		c.jump = nil
+		c.status.Jumps++
+		c.env.Log.Info("jumped to a certified snapshot; history will follow", "number", e.checkpoint.Number, "took", now.Sub(t.began))
+	}
+}

@@ -1,0 +1,152 @@
+package catchup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+)
+
+const (
+	maxSources   = 64
+	recruitEvery = 200 * time.Millisecond
+
+	// What a source is expected to take until it has answered once.
+	replicaTrip  = 20 * time.Millisecond // between two replicas
+	nearTrip     = 60 * time.Millisecond
+	heardTrip    = 150 * time.Millisecond
+	strangerTrip = 300 * time.Millisecond // until it has been measured
+
+	shortestRest = 100 * time.Millisecond
+	liarRestsFor = time.Minute
+	// Strikes are forgiven at this pace, so that a peer that was down gets another turn.
+	forgiveEvery = 10 * time.Second
+	maxStrikes   = 5
+)
+
+// A source is a peer that can be asked.
+type source struct {
+	peer     core.Peer
+	unknown  bool          // its address is being looked up
+	trip     time.Duration // from question to answer, smoothed
+	head     uint64        // what it last claimed
+	owed     int
+	strikes  int // for answers that were late or of no use
+	struckAt time.Time
+	restsTo  time.Time
+	seen     time.Time
+}
+
+func (s *source) strike(now time.Time) {
+	s.strikes, s.struckAt = min(s.standing(now)+1, maxStrikes), now
+}
+
+func (s *source) standing(now time.Time) int {
+	return max(0, s.strikes-int(min(now.Sub(s.struckAt)/forgiveEvery, maxStrikes)))
+}
+
+// cost ranks sources for a question about a number.
+func (s *source) cost(now time.Time, number uint64) time.Duration {
+	cost := s.trip * time.Duration(1+s.owed) << (2 * s.standing(now))
+	if s.head >= number {
+		cost /= 2
+	}
+	return cost
+}
+
+// patience is how long to wait for s before asking another too.
+func (s *source) patience() time.Duration { return min(2*s.trip+100*time.Millisecond, 2*time.Second) }
+
+// A pool is the peers that a node has in mind for catching up.
+type pool struct {
+	env       core.Env
+	config    *Config
+	sources   []*source
+	recruited time.Time
+	drafted   time.Time
+}
+
+// add returns the source p, new if need be, or nil if p cannot be one.
+func (p *pool) add(peer core.Peer, trip time.Duration) *source {
+	if peer == "" || peer == p.env.Self {
+		return nil
+	}
+	now := p.env.Clock.Now()
+	if i := slices.IndexFunc(p.sources, func(s *source) bool { return s.peer == peer }); i >= 0 {
+		return p.sources[i]
+	}
+	if len(p.sources) >= maxSources {
+		oldest := slices.MinFunc(p.sources, func(a, b *source) int { return a.seen.Compare(b.seen) })
+		p.sources = slices.DeleteFunc(p.sources, func(s *source) bool { return s == oldest })
+	}
+	if peer.IsReplica() && p.env.Self.IsReplica() {
+		trip = replicaTrip
+	}
+	s := &source{peer: peer, trip: trip, seen: now}
+	p.sources = append(p.sources, s)
+	return s
+}
+
+// heard notes that a peer, which is therefore connected, claims a head.
+func (p *pool) heard(peer core.Peer, head uint64) {
+	if s := p.add(peer, heardTrip); s != nil {
+		s.head, s.unknown = head, false
+	}
+}
+
+// scarce reports whether s is to be spared while others can help.
+func (p *pool) scarce(s *source) bool { return s.peer.IsReplica() && !p.env.Self.IsReplica() }
+
+// ready returns the sources that can be asked about a number now, best first.
+// If fewer than want of them look sound, it finds more for next time.
+func (p *pool) ready(now time.Time, number uint64, want int, replicas bool) []*source {
+	if now.Sub(p.recruited) >= recruitEvery {
+		p.recruited = now
+		for _, peer := range p.config.Near() {
+			if s := p.add(peer, nearTrip); s != nil {
+				s.seen, s.unknown = now, false
+			}
+		}
+		for _, peer := range p.config.Replicas {
+			if s := p.add(peer, heardTrip); s != nil {
+				s.seen = now
+			}
+		}
+	}
+	var ready []*source
+	for _, s := range p.sources {
+		s.unknown = s.unknown && !p.config.Known(s.peer)
+		if !s.unknown && !now.Before(s.restsTo) && (replicas || !p.scarce(s)) {
+			ready = append(ready, s)
+		}
+		// A dead witness may have no address, so a lookup counts only for a while.
+		if !p.scarce(s) && s.standing(now) == 0 && (!s.unknown || now.Sub(s.seen) < time.Second) {
+			want--
+		}
+	}
+	slices.SortStableFunc(ready, func(a, b *source) int { return cmp.Compare(a.cost(now, number), b.cost(now, number)) })
+	if want > 0 && p.config.Locate != nil && now.Sub(p.drafted) >= recruitEvery {
+		p.drafted = now
+		p.draft(max(want, 3))
+	}
+	return ready
+}
+
+// draft adds up to n witnesses at random.
+func (p *pool) draft(n int) {
+	roster := p.config.Ledger.Head().Roster
+	var drafted []core.Peer
+	for range n {
+		peer := core.Witness(roster, p.env.Rand.IntN(len(roster.Witnesses)))
+		if slices.ContainsFunc(p.sources, func(s *source) bool { return s.peer == peer }) {
+			continue
+		}
+		if s := p.add(peer, strangerTrip); s != nil && !p.config.Known(peer) {
+			s.unknown, drafted = true, append(drafted, peer)
+		}
+	}
+	if len(drafted) > 0 {
+		p.config.Locate(drafted...)
+	}
+}

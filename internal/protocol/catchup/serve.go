@@ -1,0 +1,214 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/snapshot"
+)
+
+const (
+	// answerSize is where a run is cut short. The rest can come from another peer.
+	answerSize = 24 << 10
+
+	// A snapshot that peers are fetching is kept, though the log moves on.
+	maxPins   = 8
+	pinnedFor = 10 * time.Second
+)
+
+// A server answers questions from the ledger, within a budget.
+type server struct {
+	env    core.Env
+	ledger *ledger.Ledger
+	status *Status
+	budget budget
+	pins   []pin
+}
+
+type pin struct {
+	number   uint64
+	snapshot *snapshot.Snapshot
+	until    time.Time
+}
+
+func newServer(env core.Env, l *ledger.Ledger, status *Status) server {
+	v := server{env: env, ledger: l, status: status, budget: budget{rate: witnessRate}}
+	if env.Self.IsReplica() {
+		v.budget.rate = replicaRate
+	}
+	return v
+}
+
+func (v *server) serve(from core.Peer, question message) {
+	now := v.env.Clock.Now()
+	var answer message = &wire.Unavailable{Busy: true}
+	if v.budget.admits(now, from) {
+		var size int
+		if answer, size = v.answer(now, question); answer == nil {
+			answer = new(wire.Unavailable)
+		}
+		v.budget.charge(now, from, size)
+		v.status.Served++
+	} else {
+		v.status.Refused++
+	}
+	*answer.Header() = wire.Call{ID: question.Header().ID, Head: v.ledger.Head().Number}
+	v.env.Net.Send(answer, from)
+}
+
+// answer returns nil if the ledger cannot help, and the bytes that it read.
+func (v *server) answer(now time.Time, question message) (message, int) {
+	switch m := question.(type) {
+	case *wire.AskEntries:
+		return v.entries(m)
+	case *wire.AskCertificates:
+		return v.certificates(m)
+	case *wire.AskAnchor:
+		return v.anchor(now, m), answerSize // for the many small reads
+	case *wire.AskPart:
+		return v.part(now, m)
+	}
+	return nil, 0
+}
+
+func (v *server) entries(m *wire.AskEntries) (message, int) {
+	head := v.ledger.Head().Number
+	if m.First == 0 || m.First > head || m.Count == 0 {
+		return nil, 0
+	}
+	last := min(m.First+uint64(min(m.Count, wire.MaxEntries))-1, head)
+	if m.Old && last-m.First+1 != uint64(m.Count) {
+		return nil, 0
+	}
+	answer, size := new(wire.Entries), 0
+	for i, full := uint64(0), false; i <= last-m.First && !full; i++ {
+		n := m.First + i
+		if m.Old {
+			n = last - i
+		}
+		entry, s := v.entry(n)
+		if s == nil {
+			break
+		}
+		answer.List, size = append(answer.List, entry), size+len(entry.Statement)+len(entry.Payload)
+		full = size >= answerSize || s.PayloadSize() > largePayload || s.Handover != nil && !m.Old
+	}
+
+	first := m.First
+	if m.Old {
+		slices.Reverse(answer.List)
+		first = last + 1 - uint64(len(answer.List))
+		answer.Certificate, _ = v.ledger.CertificateAt(last)
+	}
+	for !m.Old && len(answer.List) > 0 && answer.Certificate == nil {
+		var err error
+		if answer.Certificate, err = v.ledger.CertificateAt(first + uint64(len(answer.List)) - 1); err != nil {
+			answer.List = answer.List[:len(answer.List)-1]
+		}
+	}
+	if len(answer.List) == 0 {
+		return nil, size
+	}
+	before, err := v.ledger.FrontierAt(first - 1)
+	if err != nil {
+		return nil, size
+	}
+	answer.Before = before.Bytes()
+	return answer, size
+}
+
+// entry returns no statement if the ledger lacks something.
+func (v *server) entry(n uint64) (e wire.Entry, s *cosign.Statement) {
+	var err error
+	if e.Statement, err = v.ledger.Statement(n); err == nil {
+		s, err = cosign.ParseStatement(e.Statement)
+	}
+	if err == nil && s.PayloadSize() > 0 && s.PayloadSize() <= largePayload {
+		e.Payload, err = v.ledger.Payload(n)
+	}
+	if err != nil {
+		return e, nil
+	}
+	return e, s
+}
+
+func (v *server) certificates(m *wire.AskCertificates) (message, int) {
+	answer, size := new(wire.Certificates), 0
+	for i := range uint64(min(m.Count, wire.MaxCertificates)) {
+		if certificate, err := v.ledger.CertificateAt(m.First + i); err == nil {
+			answer.List, size = append(answer.List, certificate), size+len(certificate)
+		}
+	}
+	return answer, size
+}
+
+func (v *server) anchor(now time.Time, m *wire.AskAnchor) message {
+	head := v.ledger.Head()
+	n := head.Number
+	if m.Generation < head.Roster.Generation {
+		n, _ = v.ledger.Handover(m.Generation + 1)
+	}
+	if n <= m.From || m.Generation > head.Roster.Generation {
+		return nil
+	}
+	answer := new(wire.Anchor)
+	before, err := v.ledger.FrontierAt(n - 1)
+	if err == nil {
+		answer.Statement, err = v.ledger.Statement(n)
+	}
+	if err == nil {
+		answer.Certificate, err = v.ledger.CertificateAt(n)
+	}
+	if err == nil {
+		answer.Proof, err = v.ledger.ProveTree(n, m.From)
+	}
+	if err != nil {
+		return nil
+	}
+	answer.Before = before.Bytes()
+	if n == head.Number {
+		answer.Parts = v.pin(now, n).Parts()
+	}
+	return answer
+}
+
+func (v *server) part(now time.Time, m *wire.AskPart) (message, int) {
+	snap := v.pin(now, m.Number)
+	if snap == nil || m.Parts == 0 {
+		return nil, 0
+	}
+	if snap.Size()/m.Parts > wire.MaxPart {
+		return new(wire.Part), 0
+	}
+	data := snap.Part(m.Index, m.Parts)
+	if len(data) > wire.MaxPart {
+		return new(wire.Part), len(data)
+	}
+	return &wire.Part{Data: data}, len(data)
+}
+
+// pin returns a recent snapshot, or nil, and keeps it for a while if there is room.
+func (v *server) pin(now time.Time, n uint64) *snapshot.Snapshot {
+	if i := slices.IndexFunc(v.pins, func(p pin) bool { return p.number == n }); i >= 0 {
+		v.pins[i].until = now.Add(pinnedFor)
+		return v.pins[i].snapshot
+	}
+	snap := v.ledger.SnapshotAt(n)
+	if snap != nil && len(v.pins) < maxPins {
+		v.pins = append(v.pins, pin{n, snap, now.Add(pinnedFor)})
+	}
+	return snap
+}
+
+func (v *server) wake(now time.Time) time.Time {
+	v.pins = slices.DeleteFunc(v.pins, func(p pin) bool { return !now.Before(p.until) })
+	next := core.Never
+	for _, p := range v.pins {
+		next = core.Earliest(next, p.until)
+	}
+	return next
+}

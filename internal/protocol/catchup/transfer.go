@@ -1,0 +1,158 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/snapshot"
+)
+
+const (
+	// Parts asked of one source at a time. A source gets its next question when it
+	// answers one, so the quickest do most of the work.
+	window        = 2
+	replicaWindow = 8 // between replicas
+
+	// A transfer that has had no part for so long turns to the replicas, and then
+	// gives up for a newer anchor.
+	starvedAfter  = time.Second
+	hopelessAfter = 4 * time.Second
+
+	// The number of parts is the word of one peer. If it turns out to make them far
+	// too small or too large, the transfer starts again with this many times fewer or more.
+	resizeBy = 8
+	tinyPart = 4 << 10 // on average, over the first sixteen
+)
+
+// A transfer is the fetching of one snapshot.
+type transfer struct {
+	number     uint64
+	root       cosign.Hash
+	anchorFrom *source
+	began, fed time.Time
+	starved    bool
+
+	assembler *snapshot.Assembler
+	parts     int
+	next      int     // the first part that has never been asked for
+	open      []*part // asked for, and not here yet
+	bytes     int     // received
+	grown     bool    // so it must not shrink again
+
+	suppliers, refusers map[core.Peer]bool
+}
+
+type part struct {
+	task
+	index    int
+	tooLarge int // how many peers have said so
+}
+
+func newTransfer(now time.Time, s *cosign.Statement, parts int, from *source) (*transfer, error) {
+	t := &transfer{
+		number: s.Number, root: s.Snapshot, anchorFrom: from, began: now, fed: now,
+		suppliers: map[core.Peer]bool{}, refusers: map[core.Peer]bool{},
+	}
+	if err := t.resize(parts); err != nil {
+		return nil, err
+	}
+	return t, nil
+}
+
+func (t *transfer) resize(parts int) error {
+	assembler, err := snapshot.NewAssembler(t.root, parts)
+	if err != nil {
+		return err
+	}
+	for _, p := range t.open {
+		p.done = true
+	}
+	t.assembler, t.parts, t.next, t.open, t.bytes = assembler, parts, 0, nil, 0
+	return nil
+}
+
+// hopeless reports whether the snapshot is one that honest peers no longer have.
+// A few liars could feed it for ever, a part at a time.
+func (t *transfer) hopeless(now time.Time) bool {
+	return t.assembler.Missing() > 0 &&
+		(now.Sub(t.fed) >= hopelessAfter || now.Sub(t.began) >= starvedAfter && len(t.refusers) > 4+2*len(t.suppliers))
+}
+
+// giveUp makes sure that the next anchor comes from a peer that has moved on.
+func (c *Catchup) giveUp(now time.Time, t *transfer) {
+	for _, s := range c.pool.sources {
+		if t.refusers[s.peer] {
+			s.strikes = 0
+		} else if s == t.anchorFrom || t.suppliers[s.peer] {
+			s.strikes, s.struckAt, s.restsTo = maxStrikes, now, now.Add(starvedAfter)
+		}
+	}
+	c.jump = nil
+}
+
+// wakeTransfer fills every source's window.
+func (c *Catchup) wakeTransfer(now time.Time, t *transfer) time.Time {
+	t.open = slices.DeleteFunc(t.open, func(p *part) bool { return p.done })
+	t.starved = t.starved || now.Sub(t.fed) >= starvedAfter
+	for _, s := range c.pool.ready(now, t.number, min(1+t.parts/4, manySources), t.starved) {
+		limit := window
+		if s.peer.IsReplica() && c.env.Self.IsReplica() {
+			limit = replicaWindow
+		}
+		for s.owed < limit {
+			p := c.nextPart(now, t, s)
+			if p == nil {
+				break
+			}
+			c.send(now, s, &p.task, question{
+				number:  t.number,
+				message: &wire.AskPart{Number: t.number, Index: p.index, Parts: t.parts},
+				take:    func(s *source, m message) error { return t.take(c.env.Clock.Now(), p, s, m) },
+			})
+		}
+	}
+	return now.Add(lookEvery)
+}
+
+// nextPart returns a part that nobody was asked for, or else one that is overdue.
+func (c *Catchup) nextPart(now time.Time, t *transfer, s *source) *part {
+	if t.next < t.parts {
+		t.open, t.next = append(t.open, &part{index: t.next}), t.next+1
+		return t.open[len(t.open)-1]
+	}
+	for _, p := range t.open {
+		if !now.Before(p.askAt) && !c.owes(s, &p.task) {
+			p.giveUpWaiting(now)
+			return p
+		}
+	}
+	return nil
+}
+
+func (t *transfer) take(now time.Time, p *part, s *source, m message) error {
+	answer, ok := m.(*wire.Part)
+	switch {
+	case !ok:
+		if u, ok := m.(*wire.Unavailable); ok && !u.Busy && u.Head > t.number {
+			t.refusers[s.peer] = true
+		}
+		return errUseless
+	case len(answer.Data) == 0:
+		if p.tooLarge++; p.tooLarge == 3 && t.parts < snapshot.MaxParts {
+			t.grown = true
+			t.resize(min(t.parts*resizeBy, snapshot.MaxParts))
+		}
+		return errUseless
+	}
+	if err := t.assembler.Add(p.index, answer.Data); err != nil {
+		return err
+	}
+	t.fed, t.bytes, t.suppliers[s.peer] = now, t.bytes+len(answer.Data), true
+	if have := t.parts - t.assembler.Missing(); have == 16 && t.bytes < have*tinyPart && t.parts > 4*resizeBy && !t.grown {
+		t.resize(t.parts / resizeBy)
+	}
+	return nil
+}

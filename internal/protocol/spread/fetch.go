@@ -1,0 +1,210 @@
+package spread
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+const (
+	maxSources = 64
+
+	// Chunks asked of one source at a time. Chunks do not wait for a congestion
+	// window, so this is what bounds their rate on a path.
+	window = wire.MaxInTransit / 4
+
+	lostAfter         = time.Second            // a chunk, if its source has sent others since
+	askElsewhereAfter = 400 * time.Millisecond // a chunk, if a source has nothing else to do
+	silentAfter       = 2 * time.Second        // a source that owes chunks and sends none
+	lackingFor        = 300 * time.Millisecond
+	liarRestsFor      = time.Hour
+	lookEvery         = 100 * time.Millisecond
+)
+
+// A fetch is the getting of one batch's missing chunks.
+type fetch struct {
+	number  uint64
+	sources []*source
+	askedAt []time.Time // when each chunk was last asked for
+	first   int         // no chunk before this one is missing
+
+	waiting []waiter // peers that asked for chunks before they came
+
+	stirred bool // something has happened since the last look
+	lookAt  time.Time
+}
+
+// A source is a peer that is asked for chunks.
+type source struct {
+	peer     core.Peer
+	general  bool // it may be asked at any time, because something waits for the batch
+	supplier bool // the leader's offer named it
+	owed     []int
+	heard    time.Time // its last chunk, or when it began to owe one
+	restsTo  time.Time
+	lacks    int
+	failed   bool // it was silent, had nothing or lied, and has sent nothing good since
+}
+
+// lied reports whether s is resting for a wrong chunk. No other rest is so long.
+func (s *source) lied(now time.Time) bool { return s.restsTo.Sub(now) > silentAfter }
+
+type waiter struct {
+	peer  core.Peer
+	chunk int
+}
+
+func (s *Spread) fetchOf(b *batch) *fetch {
+	if b.fetch == nil {
+		b.fetch = &fetch{askedAt: make([]time.Time, len(b.has))}
+	}
+	b.fetch.stirred = true
+	return b.fetch
+}
+
+func (f *fetch) find(p core.Peer) *source {
+	for _, source := range f.sources {
+		if source.peer == p {
+			return source
+		}
+	}
+	return nil
+}
+
+// sourceOf returns the source p, new if need be, or nil if there are too many.
+func (f *fetch) sourceOf(p core.Peer) *source {
+	if source := f.find(p); source != nil {
+		return source
+	}
+	if len(f.sources) >= maxSources && !p.IsReplica() {
+		return nil
+	}
+	f.sources = append(f.sources, &source{peer: p})
+	return f.sources[len(f.sources)-1]
+}
+
+// rest gives a source's chunks to the others, and leaves it alone for a while.
+func (f *fetch) rest(source *source, until time.Time) {
+	for _, i := range source.owed {
+		f.askedAt[i] = time.Time{}
+	}
+	source.owed, source.restsTo, f.stirred = nil, until, true
+}
+
+func (f *fetch) onLack(from core.Peer, now time.Time) {
+	if source := f.find(from); source != nil && len(source.owed) > 0 {
+		f.rest(source, now.Add(lackingFor))
+		// A supplier may just not have had its own offer yet.
+		source.lacks++
+		source.failed = source.general || source.lacks > 2
+	}
+}
+
+func (s *Spread) onChunk(b *batch, from core.Peer, c *wire.Chunk) {
+	f, now := b.fetch, s.env.Clock.Now()
+	source := f.find(from)
+	if source == nil || c.Index >= len(b.has) || source.lied(now) {
+		return
+	}
+	fresh := !b.has[c.Index]
+	if fresh && !b.add(c) {
+		f.rest(source, now.Add(liarRestsFor))
+		source.failed = true
+		return
+	}
+	if at := slices.Index(source.owed, c.Index); at >= 0 {
+		source.owed, source.heard, f.stirred = slices.Delete(source.owed, at, at+1), now, true
+	}
+	if !fresh {
+		return
+	}
+	b.used, source.failed = now, false
+	f.waiting = slices.DeleteFunc(f.waiting, func(w waiter) bool {
+		if w.chunk == c.Index {
+			s.server.enqueue(w.peer, b, w.chunk)
+		}
+		return w.chunk == c.Index
+	})
+	if b.whole() {
+		s.complete(b)
+	}
+}
+
+func (s *Spread) complete(b *batch) {
+	if f := b.fetch; f != nil {
+		for _, w := range f.waiting {
+			s.server.enqueue(w.peer, b, w.chunk)
+		}
+	}
+	b.fetch, b.toConfirm = nil, true
+}
+
+// wakeFetch fills every source's window.
+func (s *Spread) wakeFetch(b *batch, now time.Time) time.Time {
+	f := b.fetch
+	if !f.stirred && now.Before(f.lookAt) {
+		return f.lookAt
+	}
+	for b.has[f.first] {
+		f.first++
+	}
+	for _, source := range f.sources {
+		f.writeOff(source, now)
+	}
+	busyFor := s.busyFor()
+	// A source that has let this node down is asked after those that have not.
+	for _, failed := range []bool{false, true} {
+		for _, source := range f.sources {
+			if source.failed == failed && !now.Before(source.restsTo) && (source.general || busyFor == 0 && b.supplies(source)) {
+				s.ask(b, source, now)
+			}
+		}
+	}
+	f.stirred, f.lookAt = false, now.Add(lookEvery)
+	if busyFor > 0 && !slices.ContainsFunc(f.sources, func(s *source) bool { return s.general }) {
+		f.lookAt = now.Add(busyFor)
+	}
+	return f.lookAt
+}
+
+// writeOff stops waiting for the chunks that a source has skipped, and for all if it is silent.
+func (f *fetch) writeOff(source *source, now time.Time) {
+	source.owed = slices.DeleteFunc(source.owed, func(i int) bool {
+		lost := !f.askedAt[i].IsZero() && source.heard.Sub(f.askedAt[i]) >= lostAfter
+		if lost {
+			f.askedAt[i] = time.Time{}
+		}
+		return lost
+	})
+	if len(source.owed) > 0 && now.Sub(source.heard) >= silentAfter {
+		f.rest(source, now.Add(lackingFor))
+		source.failed = true
+	}
+}
+
+func (s *Spread) ask(b *batch, source *source, now time.Time) {
+	f := b.fetch
+	// Asking for several chunks at a time saves requests.
+	if len(source.owed) > window/2 {
+		return
+	}
+	var chunks []int
+	for i := f.first; i < len(b.has) && len(source.owed)+len(chunks) < window; i++ {
+		if b.has[i] || slices.Contains(source.owed, i) {
+			continue
+		}
+		if f.askedAt[i].IsZero() || len(source.owed) == 0 && now.Sub(f.askedAt[i]) >= askElsewhereAfter {
+			chunks, f.askedAt[i] = append(chunks, i), now
+		}
+	}
+	if len(chunks) == 0 {
+		return
+	}
+	if len(source.owed) == 0 {
+		source.heard = now
+	}
+	source.owed = append(source.owed, chunks...)
+	s.env.Net.Send(&wire.Want{Digest: b.digest, Number: f.number, Chunks: chunks}, source.peer)
+}

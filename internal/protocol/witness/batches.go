@@ -1,0 +1,146 @@
+package witness
+
+import (
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/store/disk"
+)
+
+const (
+	// A batch's file is its bytes, which the digest in its name checks.
+	batchName = "batch-v1-%d-%x"
+
+	// Bounds on the batches that no vote needs yet.
+	maxSpareBatches = 8
+	spareBatchLife  = 10 * time.Minute
+)
+
+// batches is the part of the signing record that is too large for the record's
+// log. Each is stored when it is spread, so that signing still takes one sync.
+type batches struct {
+	fsys   disk.FS
+	stored []storedBatch // oldest first
+	// writing is the batch whose file belongs to a [preparation], if any.
+	writing cosign.Digest
+}
+
+type storedBatch struct {
+	cosign.Digest
+	since    time.Time
+	neededBy uint64 // the highest number whose vote names it, or 0
+	prepared bool   // at some time since the witness started
+}
+
+// BatchFile names the file in which a data folder holds a batch. A witness that
+// finds it there at its start need not fetch the batch; it checks it all the same.
+func BatchFile(d cosign.Digest) string { return fmt.Sprintf(batchName, d.Size, d.Root[:]) }
+
+func openBatches(fsys disk.FS, files []string, now time.Time) *batches {
+	b := &batches{fsys: fsys}
+	for _, file := range files {
+		var d cosign.Digest
+		var root string
+		if n, _ := fmt.Sscanf(file, "batch-v1-%d-%64s", &d.Size, &root); n != 2 {
+			continue
+		}
+		hex.Decode(d.Root[:], []byte(root))
+		if file == BatchFile(d) {
+			b.stored = append(b.stored, storedBatch{Digest: d, since: now})
+		} else {
+			fsys.Remove(file) // a draft that a crash left behind
+		}
+	}
+	// A process that was killed before its sync can leave names that a power cut
+	// would still take.
+	if len(b.stored) > 0 && fsys.Sync() != nil {
+		b.stored = nil
+	}
+	return b
+}
+
+func (b *batches) index(d cosign.Digest) int {
+	return slices.IndexFunc(b.stored, func(s storedBatch) bool { return s.Digest == d })
+}
+
+// keep returns nil only if the batch is on disk.
+func (b *batches) keep(d cosign.Digest, data []byte, now time.Time) error {
+	if b.index(d) >= 0 {
+		return nil
+	}
+	if b.writing == d {
+		return errPreparing
+	}
+	b.makeRoom()
+	if err := disk.WriteFile(b.fsys, BatchFile(d), data); err != nil {
+		return fmt.Errorf("storing a batch: %w", err)
+	}
+	b.stored = append(b.stored, storedBatch{Digest: d, since: now})
+	return nil
+}
+
+// makeRoom makes room for one more spare batch.
+func (b *batches) makeRoom() {
+	spare := 0
+	for i := len(b.stored) - 1; i >= 0; i-- {
+		if b.stored[i].neededBy == 0 {
+			if spare++; spare >= maxSpareBatches {
+				b.remove(i)
+			}
+		}
+	}
+}
+
+// need keeps a batch until the statement with that number is settled.
+func (b *batches) need(d cosign.Digest, number uint64) {
+	if i := b.index(d); i >= 0 {
+		b.stored[i].neededBy = max(b.stored[i].neededBy, number)
+	}
+}
+
+// read returns a stored batch, or nil. One that is damaged is forgotten.
+func (b *batches) read(d cosign.Digest) []byte {
+	i := b.index(d)
+	if i < 0 {
+		return nil
+	}
+	data, err := disk.ReadFile(b.fsys, BatchFile(d))
+	if err != nil || cosign.DigestOf(data) != d {
+		b.remove(i)
+		return nil
+	}
+	return data
+}
+
+// sweep removes the batches of settled statements, and those that came to nothing.
+func (b *batches) sweep(settled uint64, now time.Time) {
+	for i := len(b.stored) - 1; i >= 0; i-- {
+		if s := b.stored[i]; s.neededBy <= settled && (s.neededBy > 0 || now.Sub(s.since) > spareBatchLife) {
+			b.remove(i)
+		}
+	}
+}
+
+func (b *batches) remove(i int) {
+	b.fsys.Remove(BatchFile(b.stored[i].Digest)) // if this fails, the next start finds it
+	b.stored = slices.Delete(b.stored, i, i+1)
+}
+
+// find returns the batch or the changes that a peer asks for, or nil.
+func (w *Witness) find(number uint64, d cosign.Digest) []byte {
+	for _, c := range w.pool {
+		if c.statement.Changes == d && c.hasChanges() {
+			return c.Changes
+		}
+		if c.statement.Batch == d && c.tip != nil {
+			return c.tip.Batch
+		}
+	}
+	if data := w.ledger.Find(number, d); data != nil {
+		return data
+	}
+	return w.batches.read(d)
+}

@@ -1,0 +1,221 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+const (
+	// A witness gossips with a few friends, one at each turn, because a new peer
+	// costs a lookup and a key. It replaces the oldest friend
+	// every friendTurn turns, so that dead and dishonest ones do not last.
+	friends    = 4
+	friendTurn = 20
+
+	// alarmAfter is how long a statement may be pending before the operator hears.
+	alarmAfter = 10 * time.Second
+
+	clockReadings = 15
+)
+
+// gossip is the state of the witness's one timer.
+type gossip struct {
+	next    time.Time
+	turn    int
+	head    uint64      // at the last turn
+	friends []core.Peer // oldest first
+	cursor  int         // in the sample, where the next friend is looked for
+
+	offsets []clockReading // the latest of each of a few peers, oldest first
+	shared  bool           // evidence has been sent to a peer in this turn
+}
+
+type clockReading struct {
+	peer  core.Peer
+	ahead time.Duration // of this witness's clock over the peer's
+}
+
+// doChores does all that is not urgent: every second, or every other while all is well. Ticks fall
+// on whole seconds, so it runs late in the second, when the statement is done and the next is not due.
+func (w *Witness) doChores(now time.Time) time.Time {
+	g := &w.gossip
+	if now.Before(g.next) {
+		return g.next
+	}
+	first := g.next.IsZero()
+	phase := 650*time.Millisecond + time.Duration(w.env.Rand.Int64N(int64(250*time.Millisecond)))
+	g.next = now.Add(time.Second + phase - time.Duration(w.env.Clock.Wall().Nanosecond()))
+	if g.next.Sub(now) > 1500*time.Millisecond {
+		g.next = g.next.Add(-time.Second)
+	}
+	if first {
+		g.turn = w.env.Rand.IntN(friendTurn) // so that not all change friends at once
+		return g.next
+	}
+	if w.allIsWell() {
+		g.next = g.next.Add(time.Second) // waking up twice to gossip is a tenth of a statement's cost
+	}
+	g.turn++
+	g.shared, g.head = false, w.head.Number
+
+	w.tellFriend()
+	w.askReplicas()
+	w.keepInTouch()
+	w.retire(now)
+	w.recheckClocks()
+	w.soundAlarm(now)
+	w.debts.forgive(now)
+	w.retryDisk(now)
+	w.settle()
+	w.tendPrepared(now)
+	w.evidence.save()
+	return g.next
+}
+
+// allIsWell reports whether gossip can slow down. Of two sides of a split view, one
+// gets no certificates, and so goes on at the full pace.
+func (w *Witness) allIsWell() bool {
+	return w.head.Number > w.gossip.head && len(w.pool) == 0 && len(w.gossip.friends) == friends &&
+		w.obstacle() == "" && w.evidence.fingerprint == 0
+}
+
+func (w *Witness) tellFriend() {
+	w.chooseFriends()
+	if g := &w.gossip; len(g.friends) > 0 {
+		friend := g.friends[g.turn%len(g.friends)]
+		if !w.member.Known(friend) {
+			w.member.Locate(friend)
+		}
+		w.env.Net.Send(w.view(), friend)
+	}
+}
+
+func (w *Witness) view() *wire.Gossip {
+	return &wire.Gossip{
+		Wall: w.env.Clock.Wall().UnixMilli(), Published: w.head.Number, Root: w.head.Root,
+		Stamp: w.lastStamp, Evidence: w.evidence.fingerprint,
+	}
+}
+
+// chooseFriends takes friends in turn from those who answered the sample. They
+// were drawn by the witness's own chance, and their addresses are known: if each
+// new friend were looked up, the authority could veto those on the far side of a
+// split until none was left.
+func (w *Witness) chooseFriends() {
+	g := &w.gossip
+	if _, listed := w.roster.Index(string(w.env.Self)); !listed || !w.sampled() {
+		return
+	}
+	if len(g.friends) == friends && g.turn%friendTurn == 0 {
+		g.friends = slices.Delete(g.friends, 0, 1)
+	}
+	// One at a time, to spare the replicas after a restart of everything.
+	had := len(g.friends)
+	want := min(had+1, friends, len(w.roster.Witnesses)-1)
+	befriend := func(p core.Peer) {
+		if _, listed := w.roster.Index(string(p)); listed && p != w.env.Self && !slices.Contains(g.friends, p) {
+			g.friends = append(g.friends, p)
+		}
+	}
+	for i, members := 0, w.sample.members; i < len(members) && len(g.friends) < want; i++ {
+		if m := members[g.cursor%len(members)]; m.answered {
+			befriend(m.peer)
+		}
+		g.cursor++
+	}
+	for len(g.friends) < want { // handovers have retired the sample
+		befriend(core.Witness(w.roster, w.env.Rand.IntN(len(w.roster.Witnesses))))
+	}
+	if len(g.friends) > had {
+		w.member.Locate(g.friends[had:]...) // they may have moved
+		w.member.Befriend(g.friends)
+	}
+}
+
+// askReplicas is for a witness that no peer will talk to: the roster that it
+// knows is long retired, or does not list it yet. It also repeats evidence to
+// the replicas, from a few witnesses each second, for any that was down.
+func (w *Witness) askReplicas() {
+	replicas := w.config.Replicas
+	if len(replicas) == 0 {
+		return
+	}
+	replica := replicas[w.gossip.turn%len(replicas)]
+	if w.sample == nil || !w.sample.complete && w.sample.answers == 0 && w.sinceStart() > 3*time.Second {
+		w.catchup.Hint(w.head.Number+1, replica)
+	}
+	if w.evidence.fingerprint != 0 && w.env.Rand.IntN(len(w.roster.Witnesses)) < friends {
+		w.shareEvidence(replica)
+	}
+}
+
+func (w *Witness) receiveGossip(from core.Peer, m *wire.Gossip) {
+	w.charge(from, smallFavour)
+	w.noteClock(from, m.Wall)
+	if e := w.contradict(&m.Stamp); !w.uphold(e) {
+		w.charge(from, wastedPairing)
+	}
+	switch root, known := w.rootAt(m.Published); {
+	case m.Published > w.head.Number:
+		// The peer will see that this witness is behind, and send its certificate.
+		if m.Published > w.published && !m.Reply {
+			reply := w.view()
+			reply.Reply = true
+			w.env.Net.Send(reply, from)
+		}
+	case known && root != m.Root && m.Published > 0:
+		w.sendCertificate(from, m.Published) // with its own, that makes evidence
+	case m.Published < w.head.Number:
+		w.sendCertificate(from, w.head.Number)
+	}
+	if m.Evidence != w.evidence.fingerprint && !w.gossip.shared {
+		w.gossip.shared = w.shareEvidence(from)
+	}
+}
+
+func (w *Witness) noteClock(from core.Peer, wall int64) {
+	offsets := slices.DeleteFunc(w.gossip.offsets, func(r clockReading) bool { return r.peer == from })
+	if len(offsets) == clockReadings {
+		offsets = slices.Delete(offsets, 0, 1)
+	}
+	w.gossip.offsets = append(offsets, clockReading{from, w.env.Clock.Wall().Sub(time.UnixMilli(wall))})
+}
+
+// clockOffset returns how far the witness's clock is ahead of the median of its
+// peers', counting the way here. It is for the operator, and decides nothing.
+func (w *Witness) clockOffset() time.Duration {
+	var offsets []time.Duration
+	for _, r := range w.gossip.offsets {
+		offsets = append(offsets, r.ahead)
+	}
+	if len(offsets) == 0 {
+		return 0
+	}
+	slices.Sort(offsets)
+	return offsets[len(offsets)/2]
+}
+
+// pendingFor returns how long the oldest valid statement has been uncertified.
+func (w *Witness) pendingFor(now time.Time) time.Duration {
+	for _, c := range w.pool {
+		if c.tip != nil && c.number() > w.published {
+			return now.Sub(c.since)
+		}
+	}
+	return 0
+}
+
+// soundAlarm warns once for each time that the log stands still. That is an
+// outage, or an authority that holds back certificates to show an old head.
+func (w *Witness) soundAlarm(now time.Time) {
+	alarm := w.pendingFor(now) >= alarmAfter
+	if alarm && !w.counters.alarm {
+		w.env.Log.Warn("a statement has been pending for too long", "number", w.published+1, "for", w.pendingFor(now).Round(time.Second))
+	} else if !alarm && w.counters.alarm {
+		w.env.Log.Info("the log is moving again", "head", w.head.Number)
+	}
+	w.counters.alarm = alarm
+}

@@ -1,0 +1,82 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/store/ledger"
+)
+
+// All witnesses vet a roster at the same time, and many may share a processor, so
+// each spends half a percent of one. With 2,000 new keys, the handover then comes
+// four minutes after its last approval.
+const vetEvery = 2 * time.Second
+
+var errVetting = errors.New("the roster's new keys are still being checked")
+
+// keepOffered stores a batch that the leader spreads, and so tells it that a
+// statement may name it. A roster must be vetted first. What is no valid roster is
+// stored all the same, and judged with its statement.
+func (w *Witness) keepOffered(d cosign.Digest, data []byte) error {
+	if next, err := w.vetter.Vet(w.roster, data, vetEvery, w.env.Clock.Now()); next == nil && err == nil {
+		return errVetting
+	}
+	return w.keepBatch(d, data)
+}
+
+// takeOffice switches to the roster that signs from now on.
+func (w *Witness) takeOffice(roster *cosign.Roster) {
+	if w.roster != nil {
+		w.member.SetRoster(roster)
+		w.retired, w.retiresAt = w.roster, time.Time{}
+		w.env.Log.Info("the log was handed over", "generation", roster.Generation, "witnesses", len(roster.Witnesses))
+	}
+	w.roster, w.vetter = roster, ledger.Vetter{}
+	w.admitRosters(nil)
+	var err error
+	if w.signer, err = w.signerIn(roster); err != nil {
+		w.env.Log.Warn("not signing", "because", err)
+	}
+	if _, listed := roster.Index(string(w.env.Self)); listed && !w.sampled() {
+		w.sample, w.nextRound = newSample(w.env, roster), time.Time{}
+	}
+	w.gossip.friends = nil
+}
+
+func (w *Witness) signerIn(roster *cosign.Roster) (core.Signer, error) {
+	i, listed := roster.Index(string(w.env.Self))
+	if !listed {
+		return nil, fmt.Errorf("the roster of generation %d does not list this witness", roster.Generation)
+	}
+	if next := w.config.NextSigner; next != nil && next.PublicKey() == roster.Key(i) {
+		return next, nil
+	}
+	if key, ok := w.config.Signer.(*cosign.SecretKey); ok && key.PublicKey() != roster.Key(i) {
+		return nil, fmt.Errorf("the roster of generation %d lists another key for this witness: configure that one", roster.Generation)
+	}
+	return w.config.Signer, nil
+}
+
+// admitRosters says who is listened to. next is that of a pending handover, or nil.
+func (w *Witness) admitRosters(next *cosign.Roster) {
+	rosters := []*cosign.Roster{core.Awaited(w.config.Later, w.roster), w.roster, next, w.retired}
+	w.env.Net.Admit(slices.DeleteFunc(rosters, func(r *cosign.Roster) bool { return r == nil })...)
+}
+
+// retire shuts out the last roster, but not before the new one has published. A
+// witness may hold a handover's certificate before any replica has served it, and
+// until then the replicas go by the old roster, and show the old key.
+func (w *Witness) retire(now time.Time) {
+	switch {
+	case w.retired == nil || w.head.Statement.Handover != nil:
+	case w.retiresAt.IsZero():
+		w.retiresAt = now.Add(core.Retirement)
+	case now.After(w.retiresAt):
+		w.retired = nil
+		w.admitRosters(nil)
+	}
+}

@@ -1,0 +1,57 @@
+package witness
+
+import (
+	"slices"
+	"testing"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// The replicas show the old key until they have served the handover, however long that takes.
+func TestTheOldRosterMayConnectUntilTheNewOneHasPublished(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	old, w := n.keys, n.nodes[0]
+	next := &testnet.Network{Authority: testnet.Generation(2, 1, 1).Authority, Keys: old.Keys}
+	next.Roster = testnet.Must(old.Roster.ParseSuccessor(cosign.FormatRoster(testnet.Origin, 2, next.Authority.Verifier(), 3, old.Roster.Listings())))
+	wantOld := func(want bool, when string) {
+		t.Helper()
+		if got := slices.ContainsFunc(n.Admitted(w.name), func(r *cosign.Roster) bool { return r.ID() == old.Roster.ID() }); got != want {
+			t.Fatalf("%s, the old roster is admitted: %v", when, got)
+		}
+	}
+	head := must(n.advance(n.genesis, 1, n.nodes...).Next(next.Roster.Bytes(), nil, old.Approve(next.Roster)))
+	for _, w := range n.nodes {
+		n.check(w.keepBatch(head.Statement.Batch, next.Roster.Bytes()))
+	}
+	n.wantPiece(w, n.propose(head, n.nodes...))
+	n.send(n.certificate(head), n.nodes...)
+	n.Run(2 * core.Retirement)
+	wantOld(true, "long after the handover")
+	n.check(w.ledger.Sync())
+	if n.restart(w, w.disk); w.roster.Generation != 2 {
+		t.Fatal("the witness has not kept the handover")
+	}
+	wantOld(true, "after a restart")
+
+	n.keys = next
+	n.advance(head, 1, n.nodes...)
+	n.Run(core.Retirement / 2)
+	wantOld(true, "soon after the new roster's first statement")
+	n.Run(core.Retirement)
+	wantOld(false, "in the end")
+}
+
+// Checking thousands of new keys takes seconds, for which a statement must not wait.
+func TestAnOfferedRosterIsConfirmedOnlyOnceItIsVetted(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, next := n.nodes[0], testnet.Generation(2, 60, 42).Roster
+	n.advance(n.genesis, 1, n.nodes...)
+	d := cosign.DigestOf(next.Bytes())
+	if err := w.keepOffered(d, next.Bytes()); err != errVetting {
+		t.Fatalf("at once, keeping it gives %v", err)
+	}
+	n.Run(4 * vetEvery)
+	n.check(w.keepOffered(d, next.Bytes()))
+}

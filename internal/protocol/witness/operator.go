@@ -1,0 +1,118 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+)
+
+// The functions in this file are for a witness that is not running.
+
+// Create makes the first signing record of the named witness. Only key
+// generation may call it, for it says that the key has never signed anything.
+func Create(fsys disk.FS, name string) error {
+	return install(fsys, newRecord(standing{Name: name}))
+}
+
+// install puts r in a folder that has no record in use.
+func install(fsys disk.FS, r *record) error {
+	old, err := openRecord(fsys)
+	if old == nil {
+		return err
+	}
+	defer old.log.Close()
+	if err == nil && !old.Exported {
+		return fmt.Errorf("the data folder already has a signing record, of witness %q: choose an empty folder", old.Name)
+	}
+	r.log = old.log
+	return r.save()
+}
+
+// amend changes the signing record on disk.
+func amend(fsys disk.FS, change func(*record) error) error {
+	r, err := openRecord(fsys)
+	if r == nil {
+		return err
+	}
+	defer r.log.Close()
+	if err := change(r); err != nil {
+		return err
+	}
+	return r.save()
+}
+
+// DeclareRestore says that the folder was restored from a backup, and so may
+// have forgotten signatures. The witness will sit out as if its disk were empty.
+func DeclareRestore(fsys disk.FS) error {
+	return amend(fsys, func(r *record) error {
+		r.SittingOut, r.Exported = true, false
+		return nil
+	})
+}
+
+// EndSitOut lets a witness that has lost its memory sign again, without waiting
+// for the log to move on. It is for when so many are sitting out that the log
+// cannot. The operator takes the risk that the authority has equivocated and no
+// sampled peer saw it.
+func EndSitOut(fsys disk.FS) error {
+	return amend(fsys, func(r *record) error {
+		if !r.SittingOut && r.Barred == 0 {
+			return errors.New("this witness is not sitting out")
+		}
+		r.SittingOut, r.Barred = false, 0
+		return nil
+	})
+}
+
+const exportFormat = "halden-signing-record-export/v1"
+
+// An export is a signing record as one file.
+type export struct{ entries [][]byte }
+
+func (e *export) Code(c *wire.Codec) {
+	wire.List(c, &e.entries, 1<<20, func(entry *[]byte) { c.Bytes(entry, wire.MaxSize) })
+}
+
+// Export returns the signing record as a file for [Import]. The witness will
+// not start from this folder again, for two copies could sign two statements.
+// If the file is lost before it is imported, Export can be repeated.
+func Export(fsys disk.FS) ([]byte, error) {
+	r, err := openRecord(fsys)
+	if r != nil {
+		defer r.log.Close()
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.Exported = false
+	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries()}))
+	r.Exported = true
+	if err := r.save(); err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+// Import puts an exported signing record in a folder that has none. A file must
+// be imported only once: after that it is a backup, which needs [DeclareRestore].
+func Import(fsys disk.FS, file []byte) error {
+	r, err := parseExport(file)
+	if err != nil {
+		return fmt.Errorf("not a whole exported signing record: %w", err)
+	}
+	return install(fsys, r)
+}
+
+func parseExport(file []byte) (*record, error) {
+	data, err := disk.Unseal(exportFormat, file)
+	if err != nil {
+		return nil, err
+	}
+	var e export
+	if err := wire.Unmarshal(data, &e); err != nil {
+		return nil, err
+	}
+	return parseRecord(e.entries)
+}

@@ -1,0 +1,137 @@
+package witness
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
+)
+
+const (
+	// Bounds on the prepared batches that wait for their statements.
+	maxPrepared  = 2
+	preparedLife = 2 * time.Minute
+
+	// staleAfter statements, a prepared batch is moved to the newest tip, so that its
+	// own statement has little left to do. Doing so after each would cost more in all,
+	// since changes keep coming back to the same names.
+	staleAfter = 4
+)
+
+var errPreparing = errors.New("the batch is still being prepared")
+
+// A preparation is the heavy work on a batch: applying it, and putting it on disk.
+// That is done in the background, one batch at a time, and normally before the
+// witness says that it holds the batch. So the ticks are signed meanwhile, and the
+// statement that names the batch costs little more than any other.
+type preparation struct {
+	digest cosign.Digest
+	since  time.Time
+	on     uint64 // the number of the tip to which the batch was applied
+	taken  bool   // its statement has come
+
+	done  atomic.Bool // until then, batch belongs to the work in the background
+	batch ledger.Batch
+}
+
+// prepare starts on a batch, unless the witness is busy with one.
+func (w *Witness) prepare(d cosign.Digest, data []byte) {
+	if w.preparing != nil {
+		return
+	}
+	fsys, tip, stored := w.config.FS, w.newestTip(), w.batches.index(d) >= 0
+	p := &preparation{digest: d, since: w.env.Clock.Now(), on: tip.Number}
+	w.preparing, w.batches.writing = p, d
+	if !stored {
+		w.batches.makeRoom()
+	}
+	fsys.Background(func() {
+		defer p.done.Store(true)
+		// A write that fails is tried again by whoever needs the batch on disk.
+		if p.batch = tip.Prepare(data); !stored && disk.WriteFile(fsys, BatchFile(d), data) == nil {
+			p.batch.File = BatchFile(d)
+		}
+	})
+	w.collect()
+}
+
+func (w *Witness) newestTip() *ledger.Tip {
+	for _, c := range slices.Backward(w.pool) {
+		if c.tip != nil {
+			return c.tip
+		}
+	}
+	return w.head
+}
+
+// collect takes over the batch that has been prepared, and reports whether it is on disk.
+func (w *Witness) collect() bool {
+	p := w.preparing
+	if p == nil || !p.done.Load() {
+		return false
+	}
+	w.preparing, w.batches.writing = nil, cosign.Digest{}
+	w.prepared = append(slices.Delete(w.prepared, 0, max(0, len(w.prepared)+1-maxPrepared)), p)
+	if p.batch.File != "" {
+		w.batches.stored = append(w.batches.stored, storedBatch{Digest: p.digest, since: p.since})
+	}
+	i := w.batches.index(p.digest)
+	if i >= 0 {
+		w.batches.stored[i].prepared = true
+	}
+	return i >= 0
+}
+
+func (w *Witness) preparedIndex(d cosign.Digest) int {
+	return slices.IndexFunc(w.prepared, func(p *preparation) bool { return p.digest == d })
+}
+
+// keepBatch returns nil once an offered batch is on disk and has been prepared.
+func (w *Witness) keepBatch(d cosign.Digest, data []byte) error {
+	if i := w.batches.index(d); i >= 0 && w.batches.stored[i].prepared {
+		return nil
+	}
+	if w.preparedIndex(d) < 0 {
+		if w.prepare(d, data); w.preparedIndex(d) < 0 {
+			return errPreparing
+		}
+	}
+	return w.batches.keep(d, data, w.env.Clock.Now())
+}
+
+// takeBatch returns the batch d if it has been prepared. If not, it starts on
+// what obtain returns, unless that is nil.
+func (w *Witness) takeBatch(d cosign.Digest, obtain func() []byte) (ledger.Batch, bool) {
+	if d.Size == 0 {
+		return ledger.Batch{}, true
+	}
+	if w.preparedIndex(d) < 0 && w.preparing == nil {
+		if data := obtain(); data != nil {
+			w.prepare(d, data)
+		}
+	}
+	i := w.preparedIndex(d)
+	if i < 0 {
+		return ledger.Batch{}, false
+	}
+	batch := w.prepared[i].batch
+	if batch.File = ""; w.batches.index(d) >= 0 {
+		batch.File = BatchFile(d)
+	}
+	w.prepared[i].taken = true
+	return batch, true
+}
+
+// tendPrepared keeps the prepared batches close to the newest tip.
+func (w *Witness) tendPrepared(now time.Time) {
+	w.prepared = slices.DeleteFunc(w.prepared, func(p *preparation) bool { return p.taken || now.Sub(p.since) > preparedLife })
+	for _, p := range w.prepared {
+		if tip := w.newestTip(); tip.Number >= p.on+staleAfter {
+			p.batch, p.on = p.batch.On(tip), tip.Number
+		}
+	}
+}

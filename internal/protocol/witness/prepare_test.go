@@ -1,0 +1,97 @@
+package witness
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+)
+
+func (n *network) finishWork(w *node) {
+	for _, work := range w.waiting {
+		work()
+	}
+	w.slow, w.waiting = false, nil
+	n.World.Wake(w.name)
+	n.Run(100 * time.Millisecond)
+}
+
+func TestTicksGoOnWhileABatchIsPrepared(t *testing.T) {
+	n := newNetwork(t, 1, 1)
+	w, batch := n.nodes[0], manyChanges(3000)
+	w.slow = true
+	n.send(&wire.Offer{Digest: w.spread.Put(batch)}, w)
+	tip := after(n.genesis, "a")
+	n.wantPiece(w, n.propose(tip, w))
+	n.send(n.certificate(tip), w)
+	if len(received[*wire.Have](n, w)) > 0 {
+		t.Fatal("it says that it holds a batch that is not on disk")
+	}
+	n.finishWork(w)
+	if len(received[*wire.Have](n, w)) != 1 {
+		t.Fatal("it does not say that it holds the batch")
+	}
+
+	tip = must(n.advance(tip, 2*staleAfter, w).Next(batch, changes("b"), nil))
+	before := w.disk.Counts().BytesWritten
+	w.slow = true // nothing may be left to do
+	n.wantPiece(w, n.propose(tip, w))
+	n.send(n.certificate(tip), w)
+	if written := w.disk.Counts().BytesWritten - before; w.head.Number != tip.Number || written > len(batch)/10 {
+		t.Errorf("the head is %d, after %d bytes were written for a batch of %d", w.head.Number, written, len(batch))
+	}
+}
+
+func TestAStatementWaitsForItsBatchToBeOnDisk(t *testing.T) {
+	for _, fault := range []disk.Fault{disk.Works, disk.Lost} {
+		n := newNetwork(t, 1, 1)
+		w, batch := n.nodes[0], manyChanges(300)
+		w.slow = true
+		d := w.spread.Put(batch)
+		w.disk.OnWrite(func(op disk.Op) disk.Fault {
+			if op.Name == BatchFile(d) {
+				return fault
+			}
+			return disk.Works
+		})
+		tip := must(n.genesis.Next(batch, nil, nil))
+		n.propose(tip, w)
+		if len(w.released) > 0 {
+			t.Fatal("it signed first")
+		}
+		n.finishWork(w)
+		if signed := len(w.released) > 0; signed != (fault == disk.Works) {
+			t.Errorf("with fault %d, signed is %v", fault, signed)
+		}
+		if n.send(n.certificate(tip), w); w.head.Number != 1 {
+			t.Errorf("with fault %d, it does not follow the log", fault)
+		}
+	}
+}
+
+// The first write fails, so the statement is known to be good while the second is under way.
+func TestNorIsItSignedWhileItsBatchIsWrittenAgain(t *testing.T) {
+	n := newNetwork(t, 1, 1)
+	w, batch := n.nodes[0], manyChanges(300)
+	d := w.spread.Put(batch)
+	w.disk.OnWrite(func(op disk.Op) disk.Fault {
+		if op.Name == BatchFile(d) {
+			return disk.Lost
+		}
+		return disk.Works
+	})
+	tip := must(n.genesis.Next(batch, nil, nil))
+	n.propose(tip, w)
+	n.Run(2 * time.Second)
+	w.slow = true
+	n.send(&wire.Offer{Digest: d}, w)
+	w.disk.OnWrite(nil)
+	n.Run(2 * time.Second)
+	if n.propose(tip, w); len(w.waiting) == 0 || len(w.released) > 0 {
+		t.Fatalf("it has released %d pieces, with %d writes under way", len(w.released), len(w.waiting))
+	}
+	n.finishWork(w)
+	n.Run(2 * time.Second)
+	n.wantPiece(w, n.propose(tip, w))
+}

@@ -1,0 +1,114 @@
+package witness
+
+import (
+	"cmp"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/store/ledger"
+)
+
+// This file is the signing rules, in the order and the words of the design. They
+// only look, and change nothing. What a witness that has just started must
+// observe besides is in startrules.go.
+
+// A request is all that the rules may know about a request to sign.
+type request struct {
+	stamp *cosign.Stamp
+	// branch leads from the certified head to the stamp's statement, inclusive. A
+	// piece signs the root of the log, and so every statement of the branch.
+	branch []*candidate
+
+	wall      time.Time
+	head      *ledger.Tip // the newest certified statement that the witness holds
+	published uint64      // the number of the newest certificate that it has verified
+	record    *record
+}
+
+// signingRules returns why the witness may not sign, or "". The first half of
+// rule 1 is checked before anything else looks at a proposal, and the second
+// half of rule 5 by [Witness.sign], which is the only way to a signature.
+func signingRules(r *request) Refusal {
+	return cmp.Or(
+		stampIsFresh(r),
+		notPublished(r),
+		extendsChain(r),
+		changesGiveSnapshot(r),
+		notFarAhead(r),
+		notFarBehind(r),
+		noOtherStatement(r),
+		rosterInOffice(r),
+	)
+}
+
+// Rule 1: the authority signed statement and stamp...
+func authoritySigned(c core.Crypto, roster *cosign.Roster, stamp *cosign.Stamp, statement []byte) bool {
+	return cosign.LeafHash(statement) == stamp.Statement && c.CheckStamp(roster, stamp) == nil
+}
+
+// ...and the stamp is within 5 s of the witness's own clock.
+func stampIsFresh(r *request) Refusal {
+	return when(r.wall.Sub(time.UnixMilli(r.stamp.Time)).Abs() > cosign.Freshness, Stale)
+}
+
+// Rule 2: the statement extends the witness's chain, or is already on it...
+func extendsChain(r *request) Refusal {
+	for _, c := range r.branch {
+		if c.fault != nil && !c.hidesChange() {
+			return Fork
+		}
+	}
+	return ""
+}
+
+// ...and is not known to be published, or an old snapshot could pass as fresh.
+func notPublished(r *request) Refusal {
+	return when(r.stamp.Number <= r.published, AlreadyPublished)
+}
+
+// Rule 3: the changes, applied to the witness's own copy, give the snapshot that
+// the statement names.
+func changesGiveSnapshot(r *request) Refusal {
+	for _, c := range r.branch {
+		if c.hidesChange() {
+			return HiddenChange
+		}
+	}
+	return ""
+}
+
+// Rule 4: the number is at most one window past the newest certificate that the
+// witness has verified...
+func notFarAhead(r *request) Refusal {
+	return when(r.stamp.Number > r.published+cosign.Window, FarAhead)
+}
+
+// ...and at most that far behind the highest that it has signed.
+func notFarBehind(r *request) Refusal {
+	return when(r.stamp.Number+cosign.Window < r.record.highest, FarBehind)
+}
+
+// Rule 5: the witness has signed no other statement at that number, nor at any
+// number that the statement builds on.
+func noOtherStatement(r *request) Refusal {
+	for _, c := range r.branch {
+		if voted, ok := r.record.voted[c.number()]; ok && voted != c.Stamp.Statement {
+			return SignedAnother
+		}
+	}
+	return ""
+}
+
+// At a handover, the old roster signs nothing later, and the new one nothing
+// before the witness has verified the handover's certificate.
+func rosterInOffice(r *request) Refusal {
+	return when(r.stamp.Roster != r.head.Roster.ID(), OtherRoster)
+}
+
+func when(broken bool, r Refusal) Refusal {
+	if broken {
+		return r
+	}
+	return ""
+}

@@ -1,0 +1,126 @@
+package witness
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+)
+
+// sampleRetry is the length of a round. The silent are asked again after two.
+const sampleRetry = 400 * time.Millisecond
+
+// A sample is the peers that a starting witness asks what they have signed: the
+// start of a random order of all its peers, fixed before any of them is heard.
+//
+// The witness may count any start of that order as its sample, from
+// [firstSample] up. That is the same as growing the sample one peer at a time
+// and waiting for all who will answer, but it never waits for the dead.
+type sample struct {
+	roster  *cosign.Roster
+	nonce   uint64
+	untried []int32 // the indexes of the peers not yet drawn
+	members []sampled
+	index   map[core.Peer]int
+
+	complete bool
+	answers  int
+	round    int
+	lastNews int // the round in which an answer last came, or the sample grew
+}
+
+type sampled struct {
+	peer     core.Peer
+	address  string // empty unless it came after the peer was drawn
+	asked    bool   // since its address has been known
+	answered bool
+	start    time.Time // when this witness started, by the peer's clock
+}
+
+func newSample(env core.Env, roster *cosign.Roster) *sample {
+	// The nonce is odd, to tell it from the zero with which predecessors are fetched.
+	s := &sample{roster: roster, nonce: env.Rand.Uint64() | 1, index: map[core.Peer]int{}}
+	for i := range roster.Witnesses {
+		if core.Witness(roster, i) != env.Self {
+			s.untried = append(s.untried, int32(i))
+		}
+	}
+	env.Rand.Shuffle(len(s.untried), func(i, j int) { s.untried[i], s.untried[j] = s.untried[j], s.untried[i] })
+	s.grow(firstSample)
+	s.complete = sampleSuffices(roster, len(s.members), 0) // a roster of one
+	return s
+}
+
+func (s *sample) grow(n int) {
+	n = min(n, len(s.untried))
+	for _, i := range s.untried[:n] {
+		peer := core.Witness(s.roster, int(i))
+		s.index[peer] = len(s.members)
+		s.members = append(s.members, sampled{peer: peer})
+	}
+	s.untried, s.lastNews = s.untried[n:], s.round
+}
+
+// member returns p's place in the sample, or nil.
+func (s *sample) member(p core.Peer) *sampled {
+	if i, ok := s.index[p]; ok {
+		return &s.members[i]
+	}
+	return nil
+}
+
+// count notes that m has answered.
+func (s *sample) count(m *sampled) {
+	m.answered, s.lastNews = true, s.round
+	s.answers++
+	answered := 0
+	for i := 0; i < len(s.members) && !s.complete; i++ {
+		if s.members[i].answered {
+			answered++
+		}
+		s.complete = sampleSuffices(s.roster, i+1, answered)
+	}
+}
+
+// nextRound grows the sample if that may help, and returns whom to ask again.
+func (s *sample) nextRound() []*sampled {
+	s.round++
+	if quiet := s.round - s.lastNews; quiet >= 2 && s.couldBeBadLuck() {
+		s.grow(len(s.members))
+	} else if quiet >= 5 {
+		s.grow(2) // an outage, it seems, which no number of questions would end
+	}
+	// The first in the order suffice once an outage ends, so they are asked most.
+	var silent []*sampled
+	for i := range s.members {
+		if m := &s.members[i]; !m.answered && (!m.asked || s.round%(2+i/firstSample) == 1) {
+			silent = append(silent, m)
+		}
+	}
+	return silent
+}
+
+// couldBeBadLuck reports whether the answers so far are within three standard
+// deviations of those from a network that has just its threshold alive.
+func (s *sample) couldBeBadLuck() bool {
+	size, alive := float64(len(s.members)), float64(s.roster.Threshold)/float64(len(s.roster.Witnesses))
+	return float64(s.answers) >= size*alive-3*math.Sqrt(size*alive*(1-alive))
+}
+
+// startByPeers returns when the witness started by the median of the clocks of
+// those who answered, or the zero time if it has no peers.
+func (s *sample) startByPeers() time.Time {
+	var starts []time.Time
+	for _, m := range s.members {
+		if m.answered {
+			starts = append(starts, m.start)
+		}
+	}
+	if len(starts) == 0 {
+		return time.Time{}
+	}
+	slices.SortFunc(starts, time.Time.Compare)
+	return starts[(len(starts)-1)/2]
+}

@@ -1,0 +1,240 @@
+package witness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+const (
+	// maxEnclosed bounds the changes that ride with a pending statement, to save
+	// the asker a round trip.
+	maxEnclosed = 2 << 10
+
+	// clockTolerance is how far peers' clocks may be ahead before a witness that
+	// sits out asks them again, in the hope of a shorter wait.
+	clockTolerance = 2 * time.Second
+)
+
+func (w *Witness) sampled() bool { return w.sample != nil && w.sample.complete }
+
+func (w *Witness) recollection() *recollection {
+	return &recollection{sampled: w.sampled(), reported: w.reported}
+}
+
+// startUp asks the sample until enough of it has answered.
+func (w *Witness) startUp(now time.Time) time.Time {
+	s := w.sample
+	if s == nil || s.complete {
+		return core.Never
+	}
+	var ask, unknown []core.Peer
+	due := !now.Before(w.nextRound)
+	if due {
+		w.nextRound = now.Add(sampleRetry)
+		for _, m := range s.nextRound() {
+			m.asked = false
+		}
+	}
+	// Addresses come in between rounds, and each peer is asked as soon as it can be.
+	for i := range s.members {
+		switch m := &s.members[i]; {
+		case m.asked || m.answered:
+		case w.member.Known(m.peer):
+			m.asked, ask = true, append(ask, m.peer)
+		case due:
+			unknown = append(unknown, m.peer)
+		}
+	}
+	if len(unknown) > 0 {
+		w.member.Locate(unknown...)
+	}
+	if len(ask) > 0 {
+		w.askPending(s.nonce, ask...)
+	}
+	return w.nextRound
+}
+
+// askPending asks for the sample, or with a nonce of 0, to fill a gap.
+func (w *Witness) askPending(nonce uint64, peers ...core.Peer) {
+	w.env.Net.Send(&wire.AskPending{Nonce: nonce, Published: w.head.Number, Uptime: w.sinceStart()}, peers...)
+}
+
+// receiveAskPending answers at once, even while this witness is starting itself,
+// or a restart of the whole network would never end.
+func (w *Witness) receiveAskPending(from core.Peer, m *wire.AskPending) {
+	w.charge(from, smallFavour)
+	var signed []wire.Proposal
+	for _, c := range w.pool {
+		// Passing on valid rivals too means that an asker learns of an equivocation
+		// from any peer that saw it, and not only from those on its own side.
+		rival := c.live && c.tip != nil && len(w.pool.at(c.number())) > 1
+		if c.number() > m.Published && (w.votedFor(c) || rival) {
+			signed = append(signed, c.Proposal)
+		}
+	}
+	signed = signed[max(0, len(signed)-wire.MaxPending):]
+	// A sample would get the same changes 32 times, and its answers should fit a packet.
+	forSample := m.Nonce != 0 && !from.IsReplica()
+	for i := range signed {
+		if forSample || len(signed[i].Changes) > maxEnclosed || i < len(signed)-2*cosign.Window {
+			signed[i].Changes = nil
+		}
+	}
+	answer := &wire.Pending{Nonce: m.Nonce, Uptime: m.Uptime, Wall: w.env.Clock.Wall().UnixMilli(), Signed: signed}
+	if w.head.Number > m.Published {
+		answer.Certificate = w.ledger.Certificate()
+	}
+	w.env.Net.Send(answer, from)
+
+	// A peer that asks has just come up. If it is in the sample, do not keep it waiting.
+	if w.sample != nil && !w.sample.complete {
+		if m := w.sample.member(from); m != nil && !m.answered {
+			m.asked = true
+			w.askPending(w.sample.nonce, from)
+		}
+	}
+}
+
+// receivePending takes what a peer knows: for the sample, or to fill a gap.
+func (w *Witness) receivePending(from core.Peer, m *wire.Pending) {
+	w.charge(from, smallFavour)
+	var member *sampled
+	s := w.sample
+	if s != nil && m.Nonce == s.nonce {
+		member = s.member(from)
+	}
+	// The peer leaves out all that its certificate covers, so its answer counts
+	// only if the witness knows that much to be published too.
+	if len(m.Certificate) > 0 {
+		claim, err := cosign.PeekCheckpoint(m.Certificate)
+		if err != nil {
+			return
+		}
+		if claim.Number > w.published {
+			if _, ok := w.takeCertificate(from, m.Certificate); !ok {
+				return
+			}
+		}
+	}
+	for i := range m.Signed {
+		if !w.takePending(from, &m.Signed[i], member != nil && !member.answered) {
+			return
+		}
+	}
+	if s != w.sample || s == nil || m.Nonce != s.nonce {
+		return
+	}
+	if w.acquaintances.count(from); member == nil {
+		return
+	}
+	// The peer read its clock after the question left, and rounded it down. So
+	// however slow the network, this errs only towards a longer sit-out.
+	member.start = time.UnixMilli(m.Wall + 1).Add(-m.Uptime)
+	if !member.answered {
+		was := s.complete
+		if s.count(member); s.complete && !was {
+			w.env.Log.Info("heard from the sample", "asked", len(s.members), "answered", s.answers, "took", w.sinceStart().Round(time.Millisecond))
+			w.tryEndSitOut()
+		}
+	}
+}
+
+// takePending makes a candidate of a proposal that a peer passed on, and reports
+// whether it was genuine.
+func (w *Witness) takePending(from core.Peer, p *wire.Proposal, isReport bool) bool {
+	number, statement := p.Stamp.Number, p.Stamp.Statement
+	if number <= w.head.Number {
+		return true
+	}
+	c := w.pool.find(&p.Stamp)
+	if c == nil {
+		w.charge(from, smallFavour)
+		roster := w.rosterFor(&p.Stamp)
+		if roster == nil || !authoritySigned(w.env.Crypto, roster, &p.Stamp, p.Statement) {
+			return false
+		}
+	}
+	if c = w.admit(from, p); c != nil {
+		c.live = true
+		w.examine(c)
+	}
+	if isReport && !slices.Contains(w.reported[number], statement) && (c == nil || !c.hidesChange()) {
+		w.reported[number] = append(w.reported[number], statement)
+	}
+	return true
+}
+
+func (w *Witness) sinceStart() time.Duration { return w.env.Clock.Now().Sub(w.started) }
+
+// tryEndSitOut looks whether the newest certificate shows how far a witness that
+// has lost its memory may have signed.
+func (w *Witness) tryEndSitOut() {
+	if !w.record.SittingOut || !w.sampled() {
+		return
+	}
+	c, err := cosign.ParseCertificate(w.rosterAt(w.head.Number), w.ledger.Certificate())
+	if n := len(w.early); n > 0 {
+		c, err = w.early[n-1], nil // the time spent catching up counts too
+	}
+	if err != nil || !stampedAfterStart(c, w.env.Clock.Wall().Add(-w.sinceStart()), w.sample.startByPeers()) {
+		return
+	}
+	w.record.SittingOut, w.record.Barred = false, max(w.record.Barred, barredAfter(c))
+	w.noteWrite(w.record.save())
+	w.env.Log.Info("sitting out a little longer", "signs_after", w.record.Barred)
+}
+
+// recheckClocks keeps peers whose clocks were fast for a while, or who lied, from
+// stretching a sit-out for ever.
+func (w *Witness) recheckClocks() {
+	if !w.record.SittingOut || !w.sampled() {
+		return
+	}
+	own := w.env.Clock.Wall().Add(-w.sinceStart())
+	if w.sample.startByPeers().Sub(own) <= clockTolerance {
+		return
+	}
+	w.sample.grow(1)
+	var ask, unknown []core.Peer
+	for _, m := range w.sample.members[max(0, len(w.sample.members)-2*firstSample):] {
+		if !w.member.Known(m.peer) {
+			unknown = append(unknown, m.peer)
+		} else if !m.answered || m.start.Sub(own) > clockTolerance {
+			ask = append(ask, m.peer)
+		}
+	}
+	w.member.Locate(unknown...)
+	w.askPending(w.sample.nonce, ask...)
+}
+
+// obstacle returns why the witness would refuse even a perfect proposal, or "".
+func (w *Witness) obstacle() Refusal {
+	r := &request{head: w.head, published: w.published, record: w.record}
+	if w.published <= w.head.Number+maxLag {
+		r.published = w.head.Number
+	}
+	return cmp.Or(
+		when(w.signer == nil, NotListed),
+		startRules(r, w.recollection()),
+		when(w.counters.trouble != nil, DiskFailed),
+	)
+}
+
+// maxLag is how far a certificate may overtake its statement before the witness
+// tells others that it is catching up.
+const maxLag = 2
+
+// updateReadiness tells the tree and the read API what they can expect.
+func (w *Witness) updateReadiness() {
+	w.member.SetStatus(w.obstacle() == "", w.head.Number)
+
+	// A witness that no roster lists has no sample, and goes by its head moving.
+	informed := w.sampled() || w.acquaintances.suffice() || w.sample == nil && w.head.Number > w.firstHead
+	lag := max(w.published, w.record.Settled, w.head.Number) - w.head.Number
+	w.serving.Store(informed && (lag == 0 || lag <= maxLag && w.serving.Load()))
+}

@@ -1,0 +1,166 @@
+package witness
+
+import (
+	"maps"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/catchup"
+)
+
+// A Refusal is a reason not to sign. It is spelled as in metrics and logs.
+type Refusal string
+
+// Reasons that are final for the stamp in question.
+const (
+	Forged           Refusal = "forged"            // rule 1: not the authority's, or tampered with
+	Stale            Refusal = "stale"             // rule 1: the stamp's time, or this clock, is off
+	Fork             Refusal = "fork"              // rule 2
+	AlreadyPublished Refusal = "already_published" // rule 2
+	HiddenChange     Refusal = "hidden_change"     // rule 3
+	FarBehind        Refusal = "far_behind"        // rule 4
+	SignedAnother    Refusal = "signed_another"    // rule 5
+	DiskFailed       Refusal = "disk_failed"       // rule 5: the record cannot be written
+	Unusable         Refusal = "unusable"          // malformed, or one of too many
+	NotListed        Refusal = "not_listed"        // the roster lacks this witness, or its key
+)
+
+// Reasons that may pass. They count as refusals only if they outlast the stamp.
+const (
+	Incomplete     Refusal = "incomplete"   // a predecessor or the payload is missing
+	FarAhead       Refusal = "far_ahead"    // rule 4
+	OtherRoster    Refusal = "other_roster" // the handover is not certified yet
+	CatchingUp     Refusal = "catching_up"
+	Starting       Refusal = "starting" // too little of the sample has answered
+	SittingOut     Refusal = "sitting_out"
+	AdoptedAnother Refusal = "adopted_another"
+	Disputed       Refusal = "disputed"
+)
+
+func (r Refusal) passes() bool {
+	switch r {
+	case Incomplete, FarAhead, OtherRoster, CatchingUp, Starting, SittingOut, AdoptedAnother, Disputed:
+		return true
+	}
+	return false
+}
+
+// A Status is what a witness says of itself. Counts are since it started.
+type Status struct {
+	// Obstacle is why the witness cannot sign at all just now, or empty.
+	Obstacle Refusal `json:"obstacle,omitempty"`
+	Trouble  string  `json:"trouble,omitempty"` // the error behind DiskFailed
+	Serving  bool    `json:"serving"`
+
+	Generation    uint64 `json:"generation"`
+	Head          uint64 `json:"head"`
+	Published     uint64 `json:"published"` // the newest certificate verified
+	HighestSigned uint64 `json:"highest_signed"`
+	SitsOutUntil  uint64 `json:"sits_out_until,omitempty"` // once that is known
+
+	SampleSize    int `json:"sample_size"`
+	SampleAnswers int `json:"sample_answers"`
+
+	// Alarm is raised when a statement has been pending for ten seconds.
+	Alarm      bool          `json:"alarm"`
+	PendingFor time.Duration `json:"pending_for_ns"`
+	// ClockOffset is how far the clock is ahead of the peers', plus the way here.
+	ClockOffset time.Duration `json:"clock_offset_ns"`
+
+	Signed       uint64             `json:"signed"`       // pieces released
+	Certificates uint64             `json:"certificates"` // verified
+	Refusals     map[Refusal]uint64 `json:"refusals"`
+	Ignored      uint64             `json:"ignored"` // messages from peers that had wasted too much
+	Evidence     int                `json:"evidence"`
+
+	Syncs       uint64        `json:"syncs"` // of the signing record, before a piece
+	SyncTime    time.Duration `json:"sync_time_ns"`
+	SlowestSync time.Duration `json:"slowest_sync_ns"`
+
+	Catchup catchup.Status `json:"catchup"`
+}
+
+type counters struct {
+	signed, certificates, ignored, syncs uint64
+	syncTime, slowestSync                time.Duration
+	refusals                             map[Refusal]uint64
+
+	trouble     error     // the last failure to write, until a write succeeds
+	lastFailure time.Time // of any write; zero once that is over
+	alarm       bool
+	lastWarned  time.Time
+}
+
+func (c *counters) noteSync(took time.Duration) {
+	c.syncs++
+	c.syncTime += took
+	c.slowestSync = max(c.slowestSync, took)
+}
+
+// Status returns the witness's state and counters.
+func (w *Witness) Status() Status {
+	c := &w.counters
+	s := Status{
+		Obstacle: w.obstacle(), Serving: w.Serving(),
+		Generation: w.roster.Generation, Head: w.head.Number, Published: w.published, HighestSigned: w.highest.Load(),
+		Alarm: c.alarm, PendingFor: w.pendingFor(w.env.Clock.Now()), ClockOffset: w.clockOffset(),
+		Signed: c.signed, Certificates: c.certificates, Refusals: maps.Clone(c.refusals), Ignored: c.ignored,
+		Evidence: len(w.evidence.exhibits),
+		Syncs:    c.syncs, SyncTime: c.syncTime, SlowestSync: c.slowestSync,
+		Catchup: w.catchup.Status(),
+	}
+	if c.trouble != nil {
+		s.Trouble = c.trouble.Error()
+	}
+	if w.record.Barred > w.head.Number {
+		s.SitsOutUntil = w.record.Barred
+	}
+	if w.sample != nil {
+		s.SampleSize, s.SampleAnswers = len(w.sample.members), w.sample.answers
+	}
+	return s
+}
+
+// refuse counts a refusal, and tells the operator, at most once a minute, of
+// those that mean a wrong clock or a cheating authority.
+func (w *Witness) refuse(reason Refusal, s *cosign.Stamp) {
+	c := &w.counters
+	c.refusals[reason]++
+	switch now := w.env.Clock.Now(); reason {
+	case Stale, Fork, HiddenChange, FarBehind, SignedAnother, AdoptedAnother, Disputed:
+		if c.lastWarned.IsZero() || now.Sub(c.lastWarned) >= time.Minute {
+			c.lastWarned = now
+			w.env.Log.Warn("refused to sign", "reason", string(reason), "number", s.Number,
+				"stamp_age", w.env.Clock.Wall().Sub(time.UnixMilli(s.Time)), "clock_offset", w.clockOffset())
+		}
+	}
+}
+
+// noteWrite returns err, the outcome of a write without which the witness cannot sign.
+func (w *Witness) noteWrite(err error) error {
+	if w.counters.trouble = err; err != nil {
+		w.complain(err)
+	}
+	return err
+}
+
+// complain tells the operator of a failed write. On a full disk some writes work
+// and others do not, so it says no more until none has failed for a while.
+func (w *Witness) complain(err error) {
+	if w.counters.lastFailure.IsZero() {
+		w.env.Log.Error("the disk refuses writes, and the witness signs nothing that it cannot store: free some space, or replace it", "because", err)
+	}
+	w.counters.lastFailure = w.env.Clock.Now()
+}
+
+// retryDisk lets a witness that is not asked to sign find out that it could again.
+func (w *Witness) retryDisk(now time.Time) {
+	c := &w.counters
+	if w.record.unsaved || c.trouble != nil {
+		w.noteWrite(w.record.save())
+	}
+	if !c.lastFailure.IsZero() && now.Sub(c.lastFailure) > 3*time.Second {
+		c.lastFailure = time.Time{}
+		w.env.Log.Info("the disk takes writes again")
+	}
+}

@@ -1,0 +1,303 @@
+// Package witness is the deterministic machine of one witness: it checks each
+// statement that the authority proposes against its own copy of the log, and
+// signs those that pass.
+//
+// What it may sign is decided in two short files, rules.go and startrules.go. The
+// rest exists to give those rules the facts, and to act on their verdict:
+//
+//   - candidate.go holds the stamped statements past the certified head, in
+//     whatever order they arrived, and applies each to its parent;
+//   - sign.go puts requests to the rules, and is the only way to a signature;
+//   - record.go and batches.go remember on disk what was signed;
+//   - prepare.go does the heavy work on a batch ahead of its statement, and
+//     preview.go the same for the changes of a busy zone;
+//   - publish.go moves the head when a certificate comes;
+//   - office.go goes from one roster to the next;
+//   - startup.go and sample.go ask peers what an old disk may have forgotten;
+//   - gossip.go and evidence.go find out a cheating authority, and keep the proof.
+//
+// Relaying, moving batches and catching up are left to the packages tree, spread
+// and catchup, which the machine embeds.
+package witness
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/catchup"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/spread"
+	"halden.example/halden/internal/protocol/tree"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
+)
+
+// A Config says who a witness is. Its name is the Self of its [core.Env].
+type Config struct {
+	// Roster is the one that the operator pinned. The witness follows handovers
+	// from there, and need not be a member until a later one.
+	Roster *cosign.Roster
+	// Later, if not nil, is a roster that may have taken office since. Its nodes
+	// are admitted until the witness has caught up with it.
+	Later *cosign.Roster
+	FS    disk.FS
+
+	Signer       core.Signer
+	TransportKey ed25519.PrivateKey
+	// The next keys, if not nil, take over under the first roster that lists them.
+	NextSigner       *cosign.SecretKey
+	NextTransportKey ed25519.PrivateKey
+
+	Replicas []core.Peer
+	Address  string // where others can reach this witness
+
+	// Audit, if not nil, is told of every piece before it is made. If it fails,
+	// the witness abstains.
+	Audit func(Release) error
+
+	// Ledger and Far tune storage and catching up (see [catchup.Config]). The
+	// zero values are good.
+	Ledger ledger.Config
+	Far    int
+}
+
+// A Release describes a piece that is about to leave the witness.
+type Release struct {
+	Number    uint64
+	Time      int64       // of the stamp, in Unix milliseconds
+	Statement cosign.Hash // its leaf hash
+	Root      cosign.Hash // of the log
+}
+
+// String returns the release as a line of the audit log, without the newline.
+func (r Release) String() string {
+	return fmt.Sprintf("%d %d %s %s", r.Number, r.Time, r.Statement, r.Root)
+}
+
+// A Witness is a [core.Machine]. Only the methods that say so are safe for
+// concurrent use.
+type Witness struct {
+	env    core.Env
+	config Config
+
+	member  *tree.Member
+	spread  *spread.Spread
+	catchup *catchup.Catchup
+
+	ledger   *ledger.Ledger
+	record   *record
+	batches  *batches
+	evidence *archive
+
+	head   *ledger.Tip    // the ledger's, when the witness last looked
+	roster *cosign.Roster // that signs the statement after head
+	signer core.Signer    // nil unless that roster lists this witness
+
+	retired   *cosign.Roster // the one before, while it may still connect
+	retiresAt time.Time
+	vetter    ledger.Vetter // of a roster that has been offered
+
+	preparing *preparation   // in the background, or nil
+	prepared  []*preparation // oldest first
+
+	pool       pool
+	lastStamp  cosign.Stamp // of the last statement signed, or found valid
+	eagerUntil time.Time    // missing payloads are fetched until then
+	gap        gap
+	rhythm     rhythm
+	preview    preview
+
+	published   uint64                // the number of the newest certificate verified
+	early       []*cosign.Certificate // verified, but ahead of their statements; in order
+	holds       []hold
+	settleAt    int       // the size of the record at which its votes are dropped
+	settleAfter time.Time // and not before this
+
+	started   time.Time
+	firstHead uint64  // the head that was on disk
+	sample    *sample // nil until a roster lists this witness
+	nextRound time.Time
+	reported  reports
+
+	acquaintances acquaintances
+
+	gossip   gossip
+	debts    debts
+	counters counters
+
+	serving atomic.Bool
+	highest atomic.Uint64
+}
+
+// New opens a witness's data folder. If that has no signing record, or a damaged
+// one, the witness will sit out.
+func New(env core.Env, config Config) (*Witness, error) {
+	w := &Witness{env: env, config: config, started: env.Clock.Now(), reported: reports{}, debts: debts{}}
+	w.counters.refusals = map[Refusal]uint64{}
+	if err := w.open(); err != nil {
+		w.Close()
+		return nil, err
+	}
+	w.head = w.ledger.Head()
+	w.published, w.firstHead = w.head.Number, w.head.Number
+	w.highest.Store(max(w.record.highest, w.record.Settled))
+	w.planSettling()
+
+	treeEnv := env
+	treeEnv.Net = addressNoter{env.Net, w}
+	w.member = tree.NewMember(treeEnv, tree.MemberConfig{
+		Roster: w.head.Roster, Replicas: config.Replicas, Address: config.Address,
+		TransportKey: config.TransportKey, NextTransportKey: config.NextTransportKey,
+	})
+	w.spread = spread.New(env, spread.Config{
+		Find: w.find, Keep: w.keepOffered, Meet: w.member.Meet,
+		BusyFor: func() time.Duration { return w.rhythm.busyFor(env.Clock.Wall()) },
+	})
+	w.catchup = catchup.New(env, catchup.Config{
+		Ledger: w.ledger, Spread: w.spread, Replicas: config.Replicas, Far: config.Far,
+		Near: w.near, Locate: w.member.Locate, Known: w.known, Prepare: w.takeBatch,
+	})
+	// It signs nothing until the ledger is back where it once was, and its peers
+	// may have lost that certificate too.
+	w.catchup.Reach(w.record.Settled, "")
+	if w.head.Number > 0 && w.head.Statement.Handover != nil {
+		w.retired, _ = w.ledger.RosterAt(w.head.Number) // nil if the ledger began with this handover
+	}
+	w.takeOffice(w.head.Roster)
+	for _, vote := range w.record.votes {
+		if vote.Stamp.Number <= w.head.Number {
+			continue
+		}
+		if c := w.admit("", vote); c != nil {
+			w.batches.need(c.statement.Batch, c.number())
+		}
+	}
+	return w, nil
+}
+
+func (w *Witness) open() (err error) {
+	fsys, name := w.config.FS, string(w.env.Self)
+	// An unmarked folder is as good as a stored duty to sit out, so it is safe to
+	// find out first whether this one belongs to someone else.
+	if err := disk.Claim(fsys, w.config.Roster.Origin, "witness "+name); err != nil {
+		return err
+	}
+	switch w.record, err = openRecord(fsys); {
+	case errors.Is(err, errNoRecord):
+		w.env.Log.Warn("sitting out until the log has passed all that this key may have signed", "because", err)
+		w.record.Name = name
+		w.noteWrite(w.record.save())
+	case err != nil:
+		return err
+	case w.record.Exported:
+		return errors.New("the signing record was exported from this data folder: run the witness where it was imported, or import it here again")
+	case w.record.Name != name && w.record.Name != "":
+		return fmt.Errorf("the signing record is that of witness %q, not of %q: choose another data folder", w.record.Name, name)
+	}
+	w.record.Name = name
+	tuning := w.config.Ledger
+	tuning.Rand, tuning.Log = w.env.Rand, w.env.Log
+	// Enough for a peer to jump to. On a busy log, more would be most of the heap.
+	tuning.Recent = cmp.Or(tuning.Recent, cosign.Window*3/2)
+	if w.ledger, err = ledger.Open(fsys, w.config.Roster, tuning); err != nil {
+		return err
+	}
+	files, err := fsys.List()
+	if err != nil {
+		return err
+	}
+	w.batches = openBatches(fsys, files, w.started)
+	w.acquaintances = readAcquaintances(fsys)
+	w.evidence = openArchive(fsys, files, w.env.Log)
+	return nil
+}
+
+// Close closes the witness's files.
+func (w *Witness) Close() error {
+	var errs []error
+	if w.ledger != nil {
+		errs = append(errs, w.ledger.Close())
+	}
+	if w.record != nil {
+		errs = append(errs, w.record.log.Close())
+	}
+	return errors.Join(errs...)
+}
+
+// Receive implements [core.Machine].
+func (w *Witness) Receive(from core.Peer, m wire.Message) {
+	if w.member.Receive(from, m) || w.spread.Receive(from, m) {
+		return
+	}
+	if w.catchup.Receive(from, m) {
+		w.followHead()
+		return
+	}
+	if !w.debts.tolerates(from, w.env.Clock.Now()) {
+		w.counters.ignored++
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Proposal:
+		w.receiveProposal(from, m)
+	case *wire.Preview:
+		w.receivePreview(from, m)
+	case *wire.Published:
+		w.receivePublished(from, m)
+	case *wire.AskPending:
+		w.receiveAskPending(from, m)
+	case *wire.Pending:
+		w.receivePending(from, m)
+	case *wire.Gossip:
+		w.receiveGossip(from, m)
+	case *wire.Evidence:
+		w.receiveEvidence(from, m)
+	}
+}
+
+// Wake implements [core.Machine].
+func (w *Witness) Wake() time.Time {
+	now := w.env.Clock.Now()
+	if w.collect() {
+		w.spread.Confirm()
+		w.review() // before catching up fetches what a candidate already has
+	}
+	w.spread.Wake()
+	w.catchup.Wake()
+	w.followHead()
+	w.review()
+	w.answerHolds()
+	next := core.Earliest(w.fillGap(now), w.startUp(now), w.doChores(now), w.vetter.Wake(now))
+	w.updateReadiness()
+	// The lines above may have given the parts new work, with new deadlines.
+	next = core.Earliest(next, w.catchup.Wake(), w.spread.Wake(), w.member.Wake())
+	if w.ledger.Head() != w.head {
+		return now
+	}
+	return next
+}
+
+// Ledger returns the published log. It is safe for concurrent use.
+func (w *Witness) Ledger() *ledger.Ledger { return w.ledger }
+
+// Serving reports whether the witness has caught up, and so may answer clients.
+// It is safe for concurrent use.
+func (w *Witness) Serving() bool { return w.serving.Load() }
+
+// Evidence returns what the witness holds against the authority. It is safe for
+// concurrent use.
+func (w *Witness) Evidence() []*cosign.Evidence { return w.evidence.all() }
+
+// MayHaveSigned reports whether the witness has signed that number or a later
+// one, and so should ask others before it says that there is no such
+// certificate. It is safe for concurrent use.
+func (w *Witness) MayHaveSigned(number uint64) bool { return number <= w.highest.Load() }
+
+// Want asks others for a certificate, or a statement, that the ledger lacks.
+func (w *Witness) Want(number uint64) { w.catchup.Want(number) }

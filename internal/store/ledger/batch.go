@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"fmt"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/snapshot"
+)
+
+// A Batch is the first part of a payload, with as much of the work on it as could
+// be done before its statement was known.
+type Batch struct {
+	// File, if not empty, names a synced file in the ledger's folder that holds the
+	// batch. The ledger then keeps that file, and need not write the batch again.
+	File string
+
+	data     []byte
+	digest   cosign.Digest
+	prepared *snapshot.Prepared // nil unless it has been prepared, and is changes
+}
+
+func newBatch(data []byte) Batch { return Batch{data: data, digest: cosign.DigestOf(data)} }
+
+// Prepare applies a batch to t, which makes it cheap to apply to the tips that soon
+// follow. The batch keeps data.
+func (t *Tip) Prepare(data []byte) Batch {
+	b := newBatch(data)
+	b.prepared, _ = t.Snapshot.Prepare(data) // it may be a roster; if it is nothing, Extend will say so
+	return b
+}
+
+// On returns b prepared on another tip.
+func (b Batch) On(t *Tip) Batch {
+	if b.prepared != nil {
+		b.prepared = b.prepared.On(t.Snapshot)
+	}
+	return b
+}
+
+// Data returns the bytes of the batch.
+func (b Batch) Data() []byte { return b.data }
+
+func (b Batch) apply(s *snapshot.Snapshot) (*snapshot.Snapshot, error) {
+	if b.prepared == nil {
+		return s.Apply(b.data)
+	}
+	return b.prepared.On(s).Result(), nil
+}
+
+func archivedBatch(n uint64) string { return fmt.Sprintf("%sbatch-%d", disk.Archive, n) }
+
+// payloadToStore returns what history must hold of t's payload: only the changes, if
+// the batch's file can be kept. Should a crash keep that record and lose the name,
+// the ledger opens before t, which it had not promised to hold.
+func (l *Ledger) payloadToStore(t *Tip) []byte {
+	if t.batchFile != "" && l.store.archive(t.batchFile, archivedBatch(t.Number)) == nil {
+		return t.Changes
+	}
+	return t.Payload()
+}
+
+// storedPayload reads the payload of s, whether or not s is past the head.
+func (l *Ledger) storedPayload(s *cosign.Statement) ([]byte, error) {
+	if s.PayloadSize() == 0 {
+		return nil, nil
+	}
+	stored, err := l.store.get(kindPayload, s.Number)
+	if err != nil || len(stored) == s.PayloadSize() {
+		return stored, err
+	}
+	if len(stored) != s.Changes.Size {
+		return nil, disk.ErrCorrupt
+	}
+	f, err := l.fsys.Open(archivedBatch(s.Number))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	payload := make([]byte, s.Batch.Size, s.PayloadSize())
+	if _, err := f.ReadAt(payload, 0); err != nil {
+		return nil, err
+	}
+	if cosign.DigestOf(payload) != s.Batch {
+		return nil, disk.ErrCorrupt
+	}
+	return append(payload, stored...), nil
+}

@@ -1,0 +1,266 @@
+// Package ledger keeps the published log on disk, the same way on witnesses and
+// replicas. It holds only what its caller has seen certified.
+//
+// There are three files:
+//
+//	history  every record, checksummed, in the order in which it arrived
+//	index    for each number, where its records are in history
+//	state    the head with its whole snapshot, as of some place in history
+//
+// A batch that the node already has in a file of its own is not copied into history:
+// that file gets a second name, archive/batch-N.
+//
+// Publishing is one write to history, and [Ledger.Sync] one sync of it. The other
+// two files are saved every few minutes, in the background. Opening loads state
+// and reads the history after it, so neither that nor memory grows with the log.
+//
+// Below the head there can be holes: after a jump, where one certificate vouched
+// for a run of statements, or where the disk has damaged a record. The ledger
+// lists them, and package catchup fills them.
+//
+// One goroutine writes to a ledger. Any number may read.
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/snapshot"
+)
+
+// Config tunes a ledger. The zero value is good.
+type Config struct {
+	// SaveEvery is the number of statements between two saves of the snapshot,
+	// and so the most that opening has to apply. The default is 600.
+	SaveEvery int
+	// Recent is the number of snapshots kept in memory. The default is 32.
+	Recent int
+	// Rand chooses when to save, so that nodes do not all pause together.
+	Rand *rand.Rand
+	Log  *slog.Logger
+}
+
+// largePayload is the most that the head keeps of its payload.
+const largePayload = 64 << 10
+
+// A Ledger is the published log.
+type Ledger struct {
+	fsys   disk.FS
+	config Config
+	pinned *cosign.Roster
+	store  *store
+
+	mu          sync.RWMutex
+	head        *Tip
+	certificate []byte // of the head
+	recent      []version
+	eras        []era
+	holes       [2]spans // by Lack; may include what is no longer missing
+	changed     chan struct{}
+	retired     *cosign.Roster // the last earlier roster that was asked for
+
+	saving    sync.Mutex // held while state is written, or history in the background
+	presynced bool       // under saving
+	plan      savePlan   // under mu
+}
+
+type version struct {
+	number   uint64
+	snapshot *snapshot.Snapshot
+}
+
+// Open opens or starts the ledger in a folder. roster is the one that the node
+// trusts; the ledger follows handovers from there. If it is not the first
+// generation, an empty ledger can only be started by [Ledger.Jump].
+func Open(fsys disk.FS, roster *cosign.Roster, config Config) (*Ledger, error) {
+	config.SaveEvery = cmp.Or(config.SaveEvery, 600)
+	config.Recent = cmp.Or(config.Recent, 32)
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	l := &Ledger{fsys: fsys, config: config, pinned: roster}
+	if config.Rand != nil {
+		l.plan.phase = config.Rand.Uint64N(uint64(config.SaveEvery))
+	}
+	var err error
+	if l.store, err = openStore(fsys); err == nil {
+		if err = l.recover(); err == nil {
+			return l, nil
+		}
+		l.store.close()
+	}
+	return nil, fmt.Errorf("opening the ledger: %w", err)
+}
+
+// Close closes the files. It does not sync them.
+func (l *Ledger) Close() error {
+	l.saving.Lock()
+	defer l.saving.Unlock()
+	return l.store.close()
+}
+
+// Publish moves the head along tips, which follow one another, to the one that c
+// certifies. The caller has verified c. Tips up to the head are skipped.
+//
+// Nothing is durable before [Ledger.Sync]. While the disk refuses writes, a few
+// megabytes wait in memory, and only then does Publish fail.
+func (l *Ledger) Publish(tips []*Tip, c *cosign.Certificate) error {
+	head := l.Head()
+	if len(tips) == 0 || tips[len(tips)-1].Checkpoint != c.Checkpoint {
+		return fmt.Errorf("certificate %d is not of the statement to be published", c.Number)
+	}
+	if c.Number <= head.Number {
+		return l.AddCertificate(c)
+	}
+	tips = tips[slices.IndexFunc(tips, func(t *Tip) bool { return t.Number > head.Number }):]
+
+	var records []record
+	last := head
+	for _, t := range tips {
+		if t.Number != last.Number+1 || t.Statement.History != last.Root {
+			return fmt.Errorf("statement %d: %w", t.Number, ErrFork)
+		}
+		if t.Statement.Roster != head.Roster.ID() || t.payloadSize() != t.Statement.PayloadSize() {
+			return fmt.Errorf("statement %d lacks its payload, or follows a handover that lacks its certificate", t.Number)
+		}
+		records = appendStatement(records, last.Frontier, t.Bytes)
+		if last = t; t.payloadSize() > 0 {
+			records = append(records, record{kindPayload, t.Number, l.payloadToStore(t)})
+		}
+	}
+	if last.Statement.Handover != nil {
+		if err := l.AddRoster(last.Roster, last.Number); err != nil {
+			return err
+		}
+	}
+	certificate := c.Bytes()
+	if err := l.store.append(append(records, record{kindCertificate, c.Number, certificate})...); err != nil {
+		return err
+	}
+
+	l.mu.Lock()
+	l.holes[Certificates].add(head.Number+1, last.Number-1)
+	l.plan.advance(head.Number, last.Number, l.config.SaveEvery)
+	for _, t := range tips {
+		l.setHead(t, certificate)
+		l.plan.batches += int64(len(t.Batch))
+	}
+	l.mu.Unlock()
+	l.wrote()
+	return nil
+}
+
+// setHead needs l.mu.
+func (l *Ledger) setHead(t *Tip, certificate []byte) {
+	if t.payloadSize() > largePayload {
+		light := *t
+		light.Batch, light.Changes, t = nil, nil, &light
+	}
+	l.head, l.certificate = t, certificate
+	if len(l.recent) == l.config.Recent {
+		l.recent = slices.Delete(l.recent, 0, 1)
+	}
+	l.recent = append(l.recent, version{t.Number, t.Snapshot})
+}
+
+// Jump moves the head straight to a statement, leaving a hole. before is the log
+// without that statement, and snap the snapshot after it. The caller has verified
+// c, and that it extends the head, and has added the rosters on the way.
+func (l *Ledger) Jump(before cosign.Frontier, statement []byte, snap *snapshot.Snapshot, c *cosign.Certificate) error {
+	s, err := cosign.ParseStatement(statement)
+	if err != nil {
+		return err
+	}
+	roster, err := l.rosterByID(nextRoster(s))
+	if err != nil {
+		return err
+	}
+	head, tip := l.Head(), newTip(s, statement, before.Append(cosign.LeafHash(statement)), snap, roster)
+	if tip.Checkpoint != c.Checkpoint || s.Number != c.Number || snap.Root() != s.Snapshot || c.Number <= head.Number {
+		return fmt.Errorf("certificate %d is not of a later statement with that snapshot", c.Number)
+	}
+	certificate := c.Bytes()
+	records := appendStatement(l.appendFrontier(nil, before), before, statement)
+	if err := l.store.append(append(records, record{kindCertificate, c.Number, certificate})...); err != nil {
+		return err
+	}
+
+	l.mu.Lock()
+	l.holes[Statements].add(head.Number+1, tip.Number)
+	l.holes[Certificates].add(head.Number+1, tip.Number-1)
+	l.recent = nil
+	l.setHead(tip, certificate)
+	l.plan.require()
+	l.mu.Unlock()
+	l.wrote()
+	return nil
+}
+
+// AddCertificate stores a verified certificate of a statement up to the head,
+// unless the ledger has one of that number.
+func (l *Ledger) AddCertificate(c *cosign.Certificate) error {
+	if _, err := l.CertificateAt(c.Number); !errors.Is(err, ErrMissing) {
+		return err
+	}
+	if root, err := l.RootAt(c.Number); err == nil && root != c.Root {
+		return fmt.Errorf("certificate %d: %w", c.Number, ErrFork)
+	}
+	if err := l.store.append(record{kindCertificate, c.Number, c.Bytes()}); err != nil {
+		return err
+	}
+	l.wrote()
+	return nil
+}
+
+// wrote wakes the readers that wait, and saves the state if it is time.
+func (l *Ledger) wrote() {
+	l.mu.Lock()
+	if l.changed != nil {
+		close(l.changed)
+		l.changed = nil
+	}
+	l.mu.Unlock()
+	l.saveIfDue()
+}
+
+// Flush writes what waits in memory, which is nothing unless the disk has refused
+// it. It does not sync.
+func (l *Ledger) Flush() error { return l.store.flush() }
+
+// Sync makes all that the ledger holds durable. After an error it may be called
+// again, and then makes up for the failure.
+func (l *Ledger) Sync() error {
+	if err := l.store.flush(); err != nil {
+		return err
+	}
+	if l.saveRequired() {
+		l.saving.Lock()
+		defer l.saving.Unlock()
+		if l.saveRequired() { // still, now that any save in the background has ended
+			return l.save(l.capture())
+		}
+	}
+	return l.store.sync()
+}
+
+// Presync lets a caller that is in no hurry keep [Ledger.Sync] short. The first call
+// syncs in the background, and a later one reports that this is over.
+func (l *Ledger) Presync() bool {
+	if !l.saving.TryLock() {
+		return false
+	}
+	if l.presynced = !l.presynced; !l.presynced {
+		l.saving.Unlock()
+		return true
+	}
+	l.fsys.Background(func() {
+		defer l.saving.Unlock()
+		l.store.sync() // a failure is for Sync to make up for, or to report
+	})
+	return false
+}

@@ -1,0 +1,182 @@
+package ledger
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/node/procs"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/snapshot"
+)
+
+const (
+	stateFile = "ledger.state"
+	format    = "halden-ledger/v1"
+
+	// saveBytes, or up to twice that, of new history and batches cause a save even when few
+	// statements have been published, as while a hole is being filled.
+	saveBytes = 8 << 20
+	// retryAfter is the number of writes after a failed save until the next try.
+	retryAfter = 16
+)
+
+// A savePlan says when to save the state.
+type savePlan struct {
+	phase   uint64 // a save is due at the numbers that leave this remainder
+	due     bool
+	end     int64 // of history at the last save
+	batches int64 // bytes of those published since, which may not be in history
+	wait    int   // writes to go before a failed save is tried again
+	// History alone cannot lead past a jump: that takes a save.
+	jumps, savedJumps int
+}
+
+func (p *savePlan) advance(from, to uint64, every int) {
+	period := func(n uint64) uint64 { return (n + uint64(every) - p.phase) / uint64(every) }
+	p.due = p.due || period(from) != period(to)
+}
+
+func (p *savePlan) require() { p.jumps++ }
+
+func (l *Ledger) saveRequired() bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.plan.jumps > l.plan.savedJumps
+}
+
+func (l *Ledger) saveIfDue() {
+	l.mu.Lock()
+	p := &l.plan
+	limit := saveBytes + saveBytes*int64(p.phase)/int64(l.config.SaveEvery)
+	p.wait = max(0, p.wait-1)
+	due := p.wait == 0 && (p.due || p.jumps > p.savedJumps || max(l.store.end()-p.end, p.batches) > limit)
+	l.mu.Unlock()
+	if !due || len(l.store.unwritten) > 0 || !l.saving.TryLock() {
+		return
+	}
+	s := l.capture()
+	procs.Expect(procs.Heavy)
+	l.fsys.Background(func() {
+		defer l.saving.Unlock()
+		if err := l.save(s); err != nil {
+			l.config.Log.Warn("cannot save the snapshot, so the next start will be slower", "error", err)
+		}
+	})
+}
+
+// A state is the ledger as of one place in history. Its file is the length of a
+// sealed header, that header, and the snapshot.
+type state struct {
+	end                    int64
+	statement, certificate []byte
+	frontier               []byte
+	eras                   []era
+	holes                  [2]spans
+	snapshot               *snapshot.Snapshot
+
+	// Not in the file.
+	places map[uint64]int64
+	jumps  int
+}
+
+// Code lists the fields of the header.
+func (s *state) Code(c *wire.Codec) {
+	wire.Number(c, &s.end)
+	c.Bytes(&s.statement, cosign.MaxStatement)
+	c.Bytes(&s.certificate, cosign.MaxCertificate)
+	c.Bytes(&s.frontier, wire.MaxFrontier)
+	wire.List(c, &s.eras, math.MaxInt32, func(e *era) {
+		wire.Number(c, &e.generation)
+		c.Hash(&e.id)
+		wire.Number(c, &e.handover)
+		wire.Number(c, &e.place)
+	})
+	for i := range s.holes {
+		wire.List(c, (*[]span)(&s.holes[i]), maxSpans, func(h *span) {
+			wire.Number(c, &h.first)
+			wire.Number(c, &h.last)
+		})
+	}
+}
+
+// capture is for the writing goroutine, when nothing is unwritten.
+func (l *Ledger) capture() *state {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := &state{
+		statement: l.head.Bytes, certificate: l.certificate, frontier: l.head.Frontier.Bytes(),
+		eras:     slices.Clone(l.eras),
+		holes:    [2]spans{slices.Clone(l.holes[0]), slices.Clone(l.holes[1])},
+		snapshot: l.head.Snapshot, jumps: l.plan.jumps,
+	}
+	s.end, s.places = l.store.capture()
+	l.plan.due, l.plan.batches = false, 0
+	return s
+}
+
+// save needs l.saving. A crash at any point leaves the old state, from which the
+// index is rebuilt, or the new one with all that it refers to.
+func (l *Ledger) save(s *state) error {
+	err := l.store.sync()
+	if err == nil {
+		err = l.store.saveIndex(s.places)
+	}
+	if err == nil {
+		err = disk.WriteStream(l.fsys, stateFile, s.write)
+	}
+	if err == nil {
+		l.store.forget(s.places)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err != nil {
+		l.plan.due, l.plan.wait = true, retryAfter
+		return err
+	}
+	l.plan.end, l.plan.savedJumps = s.end, s.jumps
+	return nil
+}
+
+func (s *state) write(w io.Writer) error {
+	header := disk.Seal(format, wire.Marshal(s))
+	if _, err := w.Write(append(be.AppendUint32(nil, uint32(len(header))), header...)); err != nil {
+		return err
+	}
+	_, err := s.snapshot.WriteTo(w)
+	return err
+}
+
+func readState(fsys disk.FS) (*state, error) {
+	f, err := fsys.Open(stateFile)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	in := bufio.NewReader(io.NewSectionReader(f, 0, size))
+	length, err := in.Peek(4)
+	if err != nil || int64(be.Uint32(length)) > size {
+		return nil, disk.ErrCorrupt
+	}
+	header := make([]byte, 4+int64(be.Uint32(length)))
+	if _, err := io.ReadFull(in, header); err != nil {
+		return nil, err
+	}
+	if header, err = disk.Unseal(format, header[4:]); err != nil {
+		return nil, fmt.Errorf("%s: %w", stateFile, err)
+	}
+	s := new(state)
+	if err := wire.Unmarshal(header, s); err != nil {
+		return nil, err
+	}
+	s.snapshot, err = snapshot.Read(in)
+	return s, err
+}

@@ -1,0 +1,155 @@
+// Package testworld runs a few machines on virtual time, for tests of one package.
+// The lab's simulator does the same for the whole system, with far more faults.
+package testworld
+
+import (
+	"container/heap"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// A World is a clock, and a network between machines.
+type World struct {
+	// Path decides the fate of each message. It may return another in its place,
+	// or nil to lose it. By default every message takes 10 ms.
+	Path func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration)
+	Rand *rand.Rand
+
+	now    time.Time
+	nodes  map[core.Peer]*node
+	events events
+	count  int
+}
+
+// New returns an empty world, at the start of a second.
+func New(seed uint64) *World {
+	return &World{
+		Path:  func(_, _ core.Peer, m wire.Message) (wire.Message, time.Duration) { return m, 10 * time.Millisecond },
+		Rand:  rand.New(rand.NewPCG(seed, 0)),
+		now:   time.Unix(1_800_000_000, 0),
+		nodes: map[core.Peer]*node{},
+	}
+}
+
+// Now implements [core.Clock].
+func (w *World) Now() time.Time { return w.now }
+
+// Wall implements [core.Clock].
+func (w *World) Wall() time.Time { return w.now }
+
+// Start runs the machine that build returns as p, in place of any earlier one.
+func (w *World) Start(p core.Peer, crypto core.Crypto, build func(core.Env) core.Machine) {
+	n := &node{world: w, self: p, wakeAt: core.Never}
+	w.nodes[p] = n
+	n.machine = build(core.Env{Self: p, Clock: w, Net: n, Crypto: crypto, Rand: w.Rand, Log: slog.New(slog.DiscardHandler)})
+	w.Wake(p)
+}
+
+// Kill ends the machine p.
+func (w *World) Kill(p core.Peer) { delete(w.nodes, p) }
+
+// Wake wakes p, as a test must after it has called the machine itself.
+func (w *World) Wake(p core.Peer) {
+	n := w.nodes[p]
+	if at := n.machine.Wake(); at.Before(n.wakeAt) {
+		n.wakeAt = at
+		w.after(at.Sub(w.now), func() {
+			if w.nodes[p] == n && n.wakeAt.Equal(at) {
+				n.wakeAt = core.Never
+				w.Wake(p)
+			}
+		})
+	}
+}
+
+// Run lets d pass.
+func (w *World) Run(d time.Duration) { w.RunUntil(d, func() bool { return false }) }
+
+// RunUntil lets time pass until done, or for d at most, and reports which.
+func (w *World) RunUntil(d time.Duration, done func() bool) bool {
+	end := w.now.Add(d)
+	for !done() {
+		if len(w.events) == 0 || w.events[0].at.After(end) {
+			w.now = end
+			return false
+		}
+		e := heap.Pop(&w.events).(event)
+		w.now = e.at
+		e.do()
+	}
+	return true
+}
+
+func (w *World) after(d time.Duration, do func()) {
+	w.count++
+	heap.Push(&w.events, event{w.now.Add(max(d, 0)), w.count, do})
+}
+
+// A node is a machine and its [core.Net], in which everyone can reach everyone.
+type node struct {
+	world    *World
+	self     core.Peer
+	machine  core.Machine
+	wakeAt   time.Time
+	admitted []*cosign.Roster
+}
+
+func (n *node) Send(m wire.Message, to ...core.Peer) {
+	for _, p := range to {
+		if m, delay := n.world.Path(n.self, p, m); m != nil {
+			n.world.deliver(n.self, p, m, delay)
+		}
+	}
+}
+
+func (n *node) Probe(p core.Peer) {
+	out, there := n.world.Path(n.self, p, new(wire.Echo))
+	in, back := n.world.Path(p, n.self, new(wire.Echo))
+	if out != nil && in != nil && n.world.nodes[p] != nil {
+		n.world.deliver(p, n.self, &wire.Echo{RoundTrip: there + back}, there+back)
+	}
+}
+
+func (*node) Locate(core.Peer, string) {}
+func (*node) Keep([]core.Peer)         {}
+
+func (n *node) Admit(rosters ...*cosign.Roster) { n.admitted = rosters }
+
+// Admitted returns the rosters that p admits. The world does not enforce that.
+func (w *World) Admitted(p core.Peer) []*cosign.Roster { return w.nodes[p].admitted }
+
+func (w *World) deliver(from, to core.Peer, m wire.Message, delay time.Duration) {
+	w.after(delay, func() {
+		if n := w.nodes[to]; n != nil {
+			n.machine.Receive(from, m)
+			w.Wake(to)
+		}
+	})
+}
+
+type event struct {
+	at    time.Time
+	order int
+	do    func()
+}
+
+type events []event
+
+func (e events) Len() int      { return len(e) }
+func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
+func (e *events) Push(x any)   { *e = append(*e, x.(event)) }
+
+func (e events) Less(i, j int) bool {
+	return e[i].at.Before(e[j].at) || e[i].at.Equal(e[j].at) && e[i].order < e[j].order
+}
+
+func (e *events) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}
