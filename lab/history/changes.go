@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"halden.example/halden/cosign"
@@ -67,6 +68,8 @@ func (c *checker) checkChanges() {
 		}
 		if s.Burst {
 			c.findings.Bursts = append(c.findings.Bursts, c.waitFor(s.Key, s.Sent))
+		} else if due := cmp.Or(s.Due, s.Sent); c.covered(due) {
+			c.findings.Changes = append(c.findings.Changes, c.waitFor(s.Key, due))
 		}
 	}
 	patience := 2 * cosign.Window

@@ -46,6 +46,9 @@ type Findings struct {
 	Numbers []uint64
 	// Bursts has, for each burst, the milliseconds from its submission until then.
 	Bursts []int64
+	// Changes has the same for each other change whose next tick is covered, from
+	// when it was due.
+	Changes []int64
 	// Published describes the log, from statement 1.
 	Published []Publication
 }

@@ -96,8 +96,9 @@ type Tick struct {
 
 // A Submission is a change that was sent to the authority, however many times.
 type Submission struct {
-	Key    string `json:"key"`    // the idempotency key, from which the change's id follows
-	Change []byte `json:"change"` // as it must appear in a payload, id included
+	Key    string `json:"key"`              // the idempotency key, from which the change's id follows
+	Change []byte `json:"change"`           // as it must appear in a payload, id included
+	Due    int64  `json:"due_ms,omitempty"` // when the scenario had it sent; Sent is later if the client was slow
 	Sent   int64  `json:"sent_ms"`
 	Acked  int64  `json:"acked_ms,omitempty"`
 	Number uint64 `json:"number,omitempty"` // the statement that holds it, if the authority said so

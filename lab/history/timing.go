@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"sort"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/snapshot"
@@ -27,6 +28,12 @@ func (c *checker) checkTicks() {
 			c.violate(OnTime, "the tick at %s was served after %d ms", c.clock(t.At), wait)
 		}
 	}
+}
+
+// covered reports whether the first tick from that time on is covered.
+func (c *checker) covered(at int64) bool {
+	i := sort.Search(len(c.Ticks), func(i int) bool { return c.Ticks[i].At >= at })
+	return i < len(c.Ticks) && c.Ticks[i].Covered
 }
 
 // checkStalled requires a run to end publishing, if its faults allow that.

@@ -103,7 +103,7 @@ func (l *Load) Play(ctx context.Context, start time.Time, say func(format string
 		writer := &writeapi.Client{Servers: l.replicas(), Token: l.Token, HTTP: l.road}
 		for _, submission := range l.submissions {
 			if SleepUntil(ctx, start.Add(submission.At)) == nil {
-				all.Go(func() { l.submit(ctx, writer, &submission, say) })
+				all.Go(func() { l.submit(ctx, writer, &submission, start, say) })
 			}
 		}
 	})
@@ -129,8 +129,8 @@ func (l *Load) Play(ctx context.Context, start time.Time, say func(format string
 	}
 }
 
-func (l *Load) submit(ctx context.Context, writer *writeapi.Client, s *scenario.Submission, say func(string, ...any)) {
-	record := history.Submission{Key: s.Key, Change: s.Bytes(), Sent: now(), Burst: s.Burst}
+func (l *Load) submit(ctx context.Context, writer *writeapi.Client, s *scenario.Submission, start time.Time, say func(string, ...any)) {
+	record := history.Submission{Key: s.Key, Change: s.Bytes(), Due: start.Add(s.At).UnixMilli(), Sent: now(), Burst: s.Burst}
 	l.Recorder.Submit(record)
 	receipt, err := writer.Submit(ctx, s.Key, s.Edits)
 	if err == nil {

@@ -83,6 +83,11 @@ func Measure(s *scenario.Scenario, ticks []scenario.Tick, h *history.History, fo
 	}
 	r.Signers = Signers{Min: quantile(signers, 0), P50: quantile(signers, 0.5)}
 
+	var changes []Millis
+	for _, wait := range found.Changes {
+		changes = append(changes, millis(wait))
+	}
+	r.Change = spreadOf(changes)
 	for _, wait := range found.Bursts {
 		r.Bursts = append(r.Bursts, millis(wait))
 		worsen(&r.Batch, millis(wait))
@@ -126,7 +131,11 @@ func (r *Report) measureTicks(ticks []scenario.Tick, h *history.History, found *
 		}
 	}
 	r.Covered, r.Floor = len(waits), quantile(floors, 0.5)
-	r.Publish = Spread{quantile(waits, 0.5), quantile(waits, 0.99), quantile(waits, 1)}
+	r.Publish = spreadOf(waits)
+}
+
+func spreadOf(waits []Millis) Spread {
+	return Spread{quantile(waits, 0.5), quantile(waits, 0.99), quantile(waits, 1)}
 }
 
 // measureOutages times the first statement after each outage. An outage ends at

@@ -26,6 +26,7 @@ type Report struct {
 	Covered    int                 `json:"covered"`
 	Late       int                 `json:"late"`
 	Publish    Spread              `json:"publish_ms"`
+	Change     Spread              `json:"change_ms"`
 	Batch      *Millis             `json:"batch_ms"`
 	Floor      Millis              `json:"floor_ms"`
 	Resume     *Millis             `json:"resume_ms"`

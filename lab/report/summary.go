@@ -13,6 +13,7 @@ func (r *Report) lines() []line {
 	add := func(label, format string, args ...any) { all = append(all, line{label, fmt.Sprintf(format, args...)}) }
 	add("ticks", "%d due, %d covered, %d late; %d statements published", r.Due, r.Covered, r.Late, r.Published)
 	add("wait", "p50 %v, p99 %v, max %v; floor %v", r.Publish.P50, r.Publish.P99, r.Publish.Max, r.Floor)
+	add("changes", "published after p50 %v, p99 %v, max %v", r.Change.P50, r.Change.P99, r.Change.Max)
 	if r.Batch != nil {
 		add("bursts", "published after %v", r.Bursts)
 	}

@@ -19,6 +19,8 @@ const (
 	maxSeconds = 1e6 // of a run
 	maxOffset  = 2e9 // of a clock: 63 years still fit a time.Duration
 	maxRepeats = 1e6
+
+	maxDelegations = 1_500_000 // a little more than .se has
 )
 
 // A checker keeps the first complaint.
@@ -66,6 +68,8 @@ func (s *Scenario) Check() error {
 	}
 
 	within(c, "changes.per_s", s.Changes.PerSecond, 0, 1e5)
+	within(c, "changes.delegations", s.Changes.Delegations, 0, maxDelegations)
+	c.require(s.Changes.Delegations == 0 || s.Zone+s.Changes.Zone == "", "changes.delegations", "a zone's file is given too; keep one")
 	within(c, "changes.zipf", s.Changes.Zipf, 0, 100)
 	for i, b := range s.Changes.Bursts {
 		path := fmt.Sprintf("changes.bursts[%d].", i)

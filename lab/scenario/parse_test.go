@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/csv"
 	"encoding/json"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -66,9 +67,14 @@ func TestOwnScenariosAreThePublicOnes(t *testing.T) {
 	if len(paths) == 0 {
 		t.Skip("the public scenarios are not in ../shared")
 	}
+	var names []string
 	for _, path := range paths {
-		public, err1 := Load(path)
-		own, err2 := Load(filepath.Join("../scenarios", filepath.Base(path)))
+		names = append(names, filepath.Base(path))
+	}
+	harder, _ := fs.Glob(os.DirFS("../scenarios"), "harder/*.json")
+	for _, name := range append(names, harder...) {
+		public, err1 := Load(filepath.Join(sharedData, "../scenarios", name))
+		own, err2 := Load(filepath.Join("../scenarios", name))
 		if err1 != nil || err2 != nil {
 			t.Fatal(err1, err2)
 		}

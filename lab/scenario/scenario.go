@@ -48,10 +48,11 @@ type Network struct {
 
 // Changes is the load on the authority's write API.
 type Changes struct {
-	PerSecond float64 `json:"per_s"`
-	Zipf      float64 `json:"zipf"`
-	Zone      string  `json:"zone,omitempty"`
-	Bursts    []Burst `json:"bursts,omitempty"`
+	PerSecond   float64 `json:"per_s"`
+	Zipf        float64 `json:"zipf"`
+	Zone        string  `json:"zone,omitempty"`        // the first zone's file
+	Delegations int     `json:"delegations,omitempty"` // or the number of names of a registry's zone, to be made up
+	Bursts      []Burst `json:"bursts,omitempty"`
 }
 
 // A Burst is one atomic batch. It changes a number of delegations or, with

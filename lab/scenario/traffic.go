@@ -43,16 +43,16 @@ func Marker(i int) string { return fmt.Sprintf("marker-%d", i) }
 type Traffic struct {
 	scenario *Scenario
 	zone     *snapshot.Snapshot
+	top      snapshot.Name   // the zone's own name
 	names    []snapshot.Name // the most popular first; one in 20 is not in the first zone
 }
 
 // NewTraffic returns the traffic of s, from its [Scenario.FirstZone].
 func NewTraffic(s *Scenario, zone *snapshot.Snapshot) *Traffic {
-	t := &Traffic{scenario: s, zone: zone}
-	top := apex
+	t := &Traffic{scenario: s, zone: zone, top: apex}
 	for name, records := range zone.All() {
 		if hasType(records, dns.TypeSOA) {
-			top = name
+			t.top = name
 		} else if hasType(records, dns.TypeNS) && len(name) < 240 { // leaves room for its servers' names
 			t.names = append(t.names, name)
 		}
@@ -62,7 +62,7 @@ func NewTraffic(s *Scenario, zone *snapshot.Snapshot) *Traffic {
 		want = max(want, b.Delegations)
 	}
 	for len(t.names) < want {
-		t.names = append(t.names, child(fmt.Sprintf("new%d", len(t.names)), top))
+		t.names = append(t.names, child(fmt.Sprintf("new%d", len(t.names)), t.top))
 	}
 	s.rand(zoneStream).Shuffle(len(t.names), func(i, j int) { t.names[i], t.names[j] = t.names[j], t.names[i] })
 	return t
@@ -77,16 +77,17 @@ func (t *Traffic) Submissions() []Submission {
 	s, m := t.scenario, maker{t.scenario.rand(changeStream)}
 	var all []Submission
 	for i := range s.Due() {
-		edit := replace(child(Marker(i), apex), dns.TypeNS, []byte(child("invalid", apex)))
+		edit := replace(child(Marker(i), t.top), dns.TypeNS, []byte(child("invalid", apex)))
 		at := time.Duration(i+1)*s.Interval.D() - s.Interval.D()/2
 		all = append(all, Submission{At: at, Key: Marker(i), Edits: []snapshot.Edit{edit}})
 	}
 	draw, present := zipf(m.Rand, t.names, s.Changes.Zipf), map[snapshot.Name]bool{}
-	for _, name := range t.names {
-		present[name] = len(t.zone.Lookup(name)) > 0
-	}
 	for at := range arrivals(m.Rand, s.Changes.PerSecond, s.Duration.D()) {
-		all = append(all, Submission{At: at, Key: fmt.Sprintf("change-%d", len(all)-s.Due()), Edits: m.change(draw(), present)})
+		name := draw()
+		if _, known := present[name]; !known {
+			present[name] = len(t.zone.Lookup(name)) > 0
+		}
+		all = append(all, Submission{At: at, Key: fmt.Sprintf("change-%d", len(all)-s.Due()), Edits: m.change(name, present)})
 	}
 	for i, b := range s.Changes.Bursts {
 		if b.At <= s.Duration {
@@ -166,11 +167,11 @@ func arrivals(rnd *rand.Rand, perSecond float64, until time.Duration) iter.Seq[t
 }
 
 // zipf draws names by their rank. Unlike rand.Zipf, it takes exponents up to 1.
-func zipf(rnd *rand.Rand, names []snapshot.Name, exponent float64) func() snapshot.Name {
+func zipf[T any](rnd *rand.Rand, names []T, exponent float64) func() T {
 	sums, total := make([]float64, len(names)), 0.0
 	for i := range names {
 		total += math.Pow(float64(i+1), -exponent)
 		sums[i] = total
 	}
-	return func() snapshot.Name { return names[sort.SearchFloat64s(sums, rnd.Float64()*total)] }
+	return func() T { return names[sort.SearchFloat64s(sums, rnd.Float64()*total)] }
 }

@@ -23,13 +23,16 @@ const (
 )
 
 // FirstZone returns the zone from which the changes start, and says where it came
-// from: the scenario's own file, else the newest in data/root-zone, else, if data
-// is empty, one made up to be like the root.
+// from: a registry's with the scenario's number of delegations, else the scenario's
+// own file, else the newest in data/root-zone, else, if data is empty, one made up
+// to be like the root.
 func (s *Scenario) FirstZone(data string) (z *snapshot.Snapshot, source string, err error) {
 	var paths []string
 	switch name := cmp.Or(s.Changes.Zone, s.Zone); {
+	case s.Changes.Delegations > 0:
+		return registry(maker{s.rand(zoneStream)}, s.Changes.Delegations, data)
 	case name != "":
-		paths = []string{filepath.Join(data, "root-zone", name), filepath.Join(data, name), filepath.Join(s.dir, name), name}
+		paths = []string{filepath.Join(data, name), filepath.Join(data, "root-zone", name), filepath.Join(s.dir, name), name}
 		paths = slices.DeleteFunc(paths, func(path string) bool { _, err := os.Stat(path); return err != nil })
 		if len(paths) == 0 {
 			return nil, "", fmt.Errorf("changes.zone: no file %s under --data, beside the scenario or here", name)
@@ -60,12 +63,16 @@ func rootLike(m maker) (*snapshot.Snapshot, error) {
 		}
 	}
 	server := child("a", child("root-servers", child("net", apex)))
+	return zone.Apply(snapshot.Empty(), append(edits, m.top(server)...))
+}
+
+// top makes the records of a root zone's apex, and of its one server.
+func (m maker) top(server snapshot.Name) []snapshot.Edit {
 	soa := slices.Concat([]byte(server), []byte(child("hostmaster", server)))
 	for _, v := range []uint32{1, 1800, 900, 604800, 86400} {
 		soa = binary.BigEndian.AppendUint32(soa, v)
 	}
-	edits = append(edits, replace(apex, dns.TypeSOA, soa), replace(apex, dns.TypeNS, []byte(server)))
-	return snapshot.Empty().Apply(snapshot.AppendChange(nil, snapshot.Change{Edits: append(edits, m.glue(server)...)}))
+	return append(m.glue(server), replace(apex, dns.TypeSOA, soa), replace(apex, dns.TypeNS, []byte(server)))
 }
 
 // A maker makes up records of realistic sizes.

@@ -34,8 +34,10 @@ func returns(file, function, result string) edit {
 	return edit{file, `(?m)^func (\(.*\) )?` + function + `\(.*\{$`, "${0}\nreturn " + result}
 }
 
-func rule(function string) edit      { return returns("protocol/witness/rules.go", function, `""`) }
-func startRule(function string) edit { return returns("protocol/witness/startrules.go", function, `""`) }
+func rule(function string) edit { return returns("protocol/witness/rules.go", function, `""`) }
+func startRule(function string) edit {
+	return returns("protocol/witness/startrules.go", function, `""`)
+}
 
 var mutants = []mutant{
 	{"rule 1: the authority signed it", "forge", "authority never made", []edit{returns("protocol/witness/rules.go", "authoritySigned", "true")}},
