@@ -25,10 +25,11 @@ const manySteps = 128
 
 // An applier is the state of one Apply.
 type applier struct {
-	Snapshot      // the result
-	blind    bool // it needed a subtree that a proof has hidden
-	script   script
-	runSize  int
+	Snapshot       // the result
+	blind     bool // it needed a subtree that a proof has hidden
+	script    script
+	runSize   int
+	reapplied int // see [Prepared.Reapplied]
 
 	// Scratch space, used again for each run.
 	olds, news []entry

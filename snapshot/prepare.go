@@ -7,6 +7,7 @@ type Prepared struct {
 	script       script
 	steps        []step
 	base, result *Snapshot
+	reapplied    int
 }
 
 // Prepare is [Snapshot.Apply], for changes that may turn out to belong after others.
@@ -17,18 +18,21 @@ func (s *Snapshot) Prepare(changes []byte) (*Prepared, error) {
 	}
 	a := newApplier(s, script, steps)
 	a.root = a.apply(s.root, 0, steps)
-	return &Prepared{script, steps, s, a.result()}, nil
+	return &Prepared{script, steps, s, a.result(), 0}, nil
 }
 
 // Result returns the snapshot after the changes.
 func (p *Prepared) Result() *Snapshot { return p.result }
+
+// Reapplied returns how many bytes of the changes [Prepared.On] had to apply again to make p.
+func (p *Prepared) Reapplied() int { return p.reapplied }
 
 // On returns what s.Prepare would, at a cost that follows the differences between
 // s and the snapshot on which p was prepared.
 func (p *Prepared) On(s *Snapshot) *Prepared {
 	a := newApplier(p.result, p.script, p.steps)
 	a.root = a.reapply(s.root, p.base.root, p.result.root, 0, p.steps)
-	return &Prepared{p.script, p.steps, s, a.result()}
+	return &Prepared{p.script, p.steps, s, a.result(), a.reapplied}
 }
 
 // reapply is apply, knowing that the steps make done of base. What they make of a
@@ -46,5 +50,8 @@ func (a *applier) reapply(n, base, done *node, depth int, steps []step) *node {
 	// The counts so far are as if done stayed, and apply will count on from n.
 	gone, come := measure(done), measure(n)
 	a.names, a.size = a.names-gone.names+come.names, a.size-gone.size+come.size
+	for _, s := range steps {
+		a.reapplied += int(s.size)
+	}
 	return a.apply(n, depth, steps)
 }

@@ -129,7 +129,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	if c.LogSize == 0 {
 		c.LogSize = 4 << 20
 	}
-	c.Ledger.Rand, c.Ledger.Log = env.Rand, env.Log
+	c.Ledger.Rand, c.Ledger.Log, c.Ledger.Work = env.Rand, env.Log, env.Work
 	r := &Replica{env: env, config: c, now: env.Clock.Now(), muted: map[core.Peer]time.Time{}}
 	var err error
 	if r.ledger, err = ledger.Open(c.FS, c.Roster, c.Ledger); err != nil {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -54,7 +53,7 @@ type item struct {
 // work is the writing of an item and its preparation as a batch. That is done in
 // the background, so that statements go on meanwhile, and its own is not slow.
 type work struct {
-	done    atomic.Bool // until then, the rest belongs to the background
+	job     *disk.Job // fills in the rest
 	durable bool
 	batch   *ledger.Batch
 }
@@ -63,8 +62,7 @@ func (s *shelf) store(it *item, on *ledger.Tip) {
 	w, file, data := new(work), it.file(), it.data
 	it.work = w
 	procs.Expect(procs.Heavy)
-	s.fs.Background(func() {
-		defer w.done.Store(true)
+	w.job = s.fs.Background(func() {
 		if w.durable = disk.WriteFile(s.fs, file, disk.Seal(shelfFormat, data)) == nil; w.durable {
 			w.batch = new(on.Prepare(data))
 		}
@@ -168,7 +166,7 @@ func (r *Replica) receiveStored() {
 			it.retryAt = r.now.Add(500 * time.Millisecond)
 			r.shelf.store(it, r.top())
 		}
-		if w := it.work; w != nil && w.done.Load() {
+		if w := it.work; w != nil && w.job.Done() {
 			it.durable, it.batch, it.work, r.tendAt = w.durable, w.batch, nil, r.now
 		}
 		if it.durable && len(it.askers) > 0 {

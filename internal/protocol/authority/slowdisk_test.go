@@ -23,14 +23,15 @@ type pendingSync struct {
 	work func()
 }
 
-func (d laggingDisk) Background(work func()) {
+func (d laggingDisk) Background(work func()) *disk.Job {
 	// The ledger may wait for its own work, which a test's one thread cannot.
 	name := runtime.FuncForPC(reflect.ValueOf(work).Pointer()).Name()
 	if d.r.syncTime == 0 || !strings.Contains(name, "consensus") {
-		work()
-	} else {
-		d.r.syncs = append(d.r.syncs, pendingSync{d.r.Now().Add(d.r.syncTime), work})
+		return d.Memory.Background(work)
 	}
+	job := new(disk.Job)
+	d.r.syncs = append(d.r.syncs, pendingSync{d.r.Now().Add(d.r.syncTime), func() { work(); job.Finish() }})
+	return job
 }
 
 func TestALeaderDoesNotWaitForItsOwnDisk(t *testing.T) {

@@ -38,6 +38,7 @@ type Env struct {
 	Clock  Clock
 	Net    Net
 	Crypto Crypto
+	Work   Work
 	Rand   *rand.Rand // unpredictable to others, except in the simulator
 	Log    *slog.Logger
 }

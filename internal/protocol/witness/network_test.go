@@ -59,12 +59,13 @@ type slowDisk struct {
 	node *node
 }
 
-func (d slowDisk) Background(work func()) {
-	if d.node.slow {
-		d.node.waiting = append(d.node.waiting, work)
-	} else {
-		work()
+func (d slowDisk) Background(work func()) *disk.Job {
+	if !d.node.slow {
+		return d.Memory.Background(work)
 	}
+	job := new(disk.Job)
+	d.node.waiting = append(d.node.waiting, func() { work(); job.Finish() })
+	return job
 }
 
 // newNetwork returns a network whose witnesses have all finished starting.

@@ -3,7 +3,6 @@ package witness
 import (
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -34,7 +33,7 @@ type preparation struct {
 	on     uint64 // the number of the tip to which the batch was applied
 	taken  bool   // its statement has come
 
-	done  atomic.Bool // until then, batch belongs to the work in the background
+	job   *disk.Job // fills in batch
 	batch ledger.Batch
 }
 
@@ -49,8 +48,7 @@ func (w *Witness) prepare(d cosign.Digest, data []byte) {
 	if !stored {
 		w.batches.makeRoom()
 	}
-	fsys.Background(func() {
-		defer p.done.Store(true)
+	p.job = fsys.Background(func() {
 		// A write that fails is tried again by whoever needs the batch on disk.
 		if p.batch = tip.Prepare(data); !stored && disk.WriteFile(fsys, BatchFile(d), data) == nil {
 			p.batch.File = BatchFile(d)
@@ -71,7 +69,7 @@ func (w *Witness) newestTip() *ledger.Tip {
 // collect takes over the batch that has been prepared, and reports whether it is on disk.
 func (w *Witness) collect() bool {
 	p := w.preparing
-	if p == nil || !p.done.Load() {
+	if p == nil || !p.job.Done() {
 		return false
 	}
 	w.preparing, w.batches.writing = nil, cosign.Digest{}

@@ -202,7 +202,7 @@ func (w *Witness) open() (err error) {
 	}
 	w.record.Name = name
 	tuning := w.config.Ledger
-	tuning.Rand, tuning.Log = w.env.Rand, w.env.Log
+	tuning.Rand, tuning.Log, tuning.Work = w.env.Rand, w.env.Log, w.env.Work
 	// Enough for a peer to jump to. On a busy log, more would be most of the heap.
 	tuning.Recent = cmp.Or(tuning.Recent, cosign.Window*3/2)
 	if w.ledger, err = ledger.Open(fsys, w.config.Roster, tuning); err != nil {

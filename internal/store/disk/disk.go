@@ -14,6 +14,7 @@ package disk
 import (
 	"errors"
 	"io"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -40,9 +41,20 @@ type FS interface {
 	SyncArchive() error
 	// Background runs work on files that nobody should have to wait for. A real
 	// folder starts a goroutine, and its machine is woken when that ends. A
-	// simulated one does the work before it returns.
-	Background(work func())
+	// simulated one does the work before it returns, but the job is done only when
+	// the time for it has passed.
+	Background(work func()) *Job
 }
+
+// A Job is some work in the background. Until it is done, all that the work writes
+// to belongs to it.
+type Job struct{ done atomic.Bool }
+
+// Done reports whether the work has ended.
+func (j *Job) Done() bool { return j.done.Load() }
+
+// Finish is for the [FS] that runs the work.
+func (j *Job) Finish() { j.done.Store(true) }
 
 // Archive starts the names of files that are kept for good. They can be opened, but
 // are not listed, so that listing does not get slower as a node gets older.

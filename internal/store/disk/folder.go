@@ -161,15 +161,18 @@ func (d *Folder) List() ([]string, error) {
 }
 
 // Background implements [FS].
-func (d *Folder) Background(work func()) {
+func (d *Folder) Background(work func()) *Job {
+	job := new(Job)
 	d.working.Go(func() {
 		slack.Rouse()
 		work()
+		job.Finish()
 		select {
 		case d.worked <- struct{}{}:
 		default:
 		}
 	})
+	return job
 }
 
 // Worked has a value whenever some work in the background has ended.

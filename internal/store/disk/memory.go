@@ -240,7 +240,12 @@ func (m *Memory) List() ([]string, error) {
 }
 
 // Background implements [FS].
-func (m *Memory) Background(work func()) { work() }
+func (m *Memory) Background(work func()) *Job {
+	job := new(Job)
+	work()
+	job.Finish()
+	return job
+}
 
 // Sync implements [FS].
 func (m *Memory) Sync() error {

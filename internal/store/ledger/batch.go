@@ -20,20 +20,23 @@ type Batch struct {
 	prepared *snapshot.Prepared // nil unless it has been prepared, and is changes
 }
 
-func newBatch(data []byte) Batch { return Batch{data: data, digest: cosign.DigestOf(data)} }
+func (t *Tip) newBatch(data []byte) Batch {
+	data = t.work.Share(data)
+	return Batch{data: data, digest: t.work.Digest(data)}
+}
 
 // Prepare applies a batch to t, which makes it cheap to apply to the tips that soon
 // follow. The batch keeps data.
 func (t *Tip) Prepare(data []byte) Batch {
-	b := newBatch(data)
-	b.prepared, _ = t.Snapshot.Prepare(data) // it may be a roster; if it is nothing, Extend will say so
+	b := t.newBatch(data)
+	b.prepared, _ = t.work.Prepare(t.Snapshot, b.data) // it may be a roster; if it is nothing, Extend will say so
 	return b
 }
 
 // On returns b prepared on another tip.
 func (b Batch) On(t *Tip) Batch {
 	if b.prepared != nil {
-		b.prepared = b.prepared.On(t.Snapshot)
+		b.prepared = t.work.Rebase(b.prepared, t.Snapshot)
 	}
 	return b
 }
@@ -41,11 +44,11 @@ func (b Batch) On(t *Tip) Batch {
 // Data returns the bytes of the batch.
 func (b Batch) Data() []byte { return b.data }
 
-func (b Batch) apply(s *snapshot.Snapshot) (*snapshot.Snapshot, error) {
+func (b Batch) apply(t *Tip) (*snapshot.Snapshot, error) {
 	if b.prepared == nil {
-		return s.Apply(b.data)
+		return t.work.Apply(t.Snapshot, b.data)
 	}
-	return b.prepared.On(s).Result(), nil
+	return b.On(t).prepared.Result(), nil
 }
 
 func archivedBatch(n uint64) string { return fmt.Sprintf("%sbatch-%d", disk.Archive, n) }
@@ -81,8 +84,8 @@ func (l *Ledger) storedPayload(s *cosign.Statement) ([]byte, error) {
 	if _, err := f.ReadAt(payload, 0); err != nil {
 		return nil, err
 	}
-	if cosign.DigestOf(payload) != s.Batch {
+	if l.config.Work.Digest(payload) != s.Batch {
 		return nil, disk.ErrCorrupt
 	}
-	return append(payload, stored...), nil
+	return l.config.Work.Share(append(payload, stored...)), nil
 }

@@ -182,7 +182,7 @@ func (f countingFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 // Background makes the saves fall on the same numbers in every run.
-func (counting) Background(work func()) { work() }
+func (counting) Background(work func()) *disk.Job { return new(disk.Memory).Background(work) }
 
 func TestNothingGrowsWithHistory(t *testing.T) {
 	folder := testnet.Must(disk.OpenFolder(t.TempDir()))

@@ -31,6 +31,7 @@ import (
 	"sync"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/snapshot"
 )
@@ -45,6 +46,7 @@ type Config struct {
 	// Rand chooses when to save, so that nodes do not all pause together.
 	Rand *rand.Rand
 	Log  *slog.Logger
+	Work core.Work
 }
 
 // largePayload is the most that the head keeps of its payload.
@@ -180,7 +182,7 @@ func (l *Ledger) Jump(before cosign.Frontier, statement []byte, snap *snapshot.S
 	if err != nil {
 		return err
 	}
-	head, tip := l.Head(), newTip(s, statement, before.Append(cosign.LeafHash(statement)), snap, roster)
+	head, tip := l.Head(), newTip(l.config.Work, s, statement, before.Append(cosign.LeafHash(statement)), snap, roster)
 	if tip.Checkpoint != c.Checkpoint || s.Number != c.Number || snap.Root() != s.Snapshot || c.Number <= head.Number {
 		return fmt.Errorf("certificate %d is not of a later statement with that snapshot", c.Number)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/disk"
 )
 
@@ -33,7 +34,7 @@ func (l *Ledger) recover() error {
 			limit = maxRescan
 			l.config.Log.Warn("the saved snapshot cannot be used, and will be made again", "error", err)
 		}
-		l.eras, l.holes, l.head = []era{first}, [2]spans{}, Genesis(l.pinned)
+		l.eras, l.holes, l.head = []era{first}, [2]spans{}, l.genesis()
 		if l.store.written > limit {
 			from, l.eras = l.store.written, []era{eraOf(l.pinned)}
 			l.plan.require()
@@ -55,6 +56,12 @@ func (l *Ledger) recover() error {
 		return l.store.append(record{kindFormat, l.pinned.Generation, disk.Seal(format, id[:])})
 	}
 	return nil
+}
+
+func (l *Ledger) genesis() *Tip {
+	t := Genesis(l.pinned)
+	t.work = l.config.Work
+	return t
 }
 
 // firstEra returns the roster with which the history was begun.
@@ -86,9 +93,10 @@ func (l *Ledger) loadState() (int64, error) {
 	if len(s.eras) == 0 {
 		return 0, disk.ErrCorrupt
 	}
+	l.config.Work.Charge(core.Loading, s.snapshot.Size())
 	l.eras, l.holes = s.eras, s.holes
 	if len(s.statement) == 0 {
-		l.head = Genesis(l.pinned)
+		l.head = l.genesis()
 		return s.end, nil
 	}
 	frontier, err := cosign.ParseFrontier(s.frontier)
@@ -110,7 +118,7 @@ func (l *Ledger) loadState() (int64, error) {
 	} else if err != nil {
 		roster = l.pinned
 	}
-	l.head, l.certificate = newTip(statement, s.statement, frontier, s.snapshot, roster), s.certificate
+	l.head, l.certificate = newTip(l.config.Work, statement, s.statement, frontier, s.snapshot, roster), s.certificate
 	return s.end, nil
 }
 
@@ -127,7 +135,7 @@ func (l *Ledger) replay() error {
 		moved    bool
 	)
 	apply := func() (err error) {
-		head.Snapshot, err = head.Snapshot.Apply(changes[:covered]...)
+		head.Snapshot, err = l.config.Work.Apply(head.Snapshot, slices.Concat(changes[:covered]...))
 		changes, size, covered = nil, 0, 0
 		return err
 	}
@@ -166,7 +174,7 @@ func (l *Ledger) replay() error {
 		return err
 	}
 	l.plan.advance(l.head.Number, head.Frontier.Size(), l.config.SaveEvery)
-	l.head = newTip(head.Statement, head.Bytes, head.Frontier, head.Snapshot, roster)
+	l.head = newTip(l.config.Work, head.Statement, head.Bytes, head.Frontier, head.Snapshot, roster)
 	l.certificate, err = l.store.get(kindCertificate, l.head.Number)
 	return err
 }

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/snapshot"
 )
 
@@ -31,19 +31,21 @@ type Tip struct {
 	Batch, Changes []byte
 	batchFile      string
 
+	work core.Work // does all that it takes to make the next tip
+
 	foreseen []byte             // see [Tip.Foresee]
 	ahead    *snapshot.Snapshot // after those, or nil
 }
 
 // Genesis returns the tip of the empty log.
 func Genesis(roster *cosign.Roster) *Tip {
-	return newTip(nil, nil, cosign.Frontier{}, snapshot.Empty(), roster)
+	return newTip(core.Work{}, nil, nil, cosign.Frontier{}, snapshot.Empty(), roster)
 }
 
-func newTip(s *cosign.Statement, data []byte, f cosign.Frontier, snap *snapshot.Snapshot, r *cosign.Roster) *Tip {
+func newTip(work core.Work, s *cosign.Statement, data []byte, f cosign.Frontier, snap *snapshot.Snapshot, r *cosign.Roster) *Tip {
 	return &Tip{
 		Checkpoint: cosign.Checkpoint{Origin: r.Origin, Number: f.Size(), Root: f.Root()},
-		Statement:  s, Bytes: data, Frontier: f, Snapshot: snap, Roster: r,
+		Statement:  s, Bytes: data, Frontier: f, Snapshot: snap, Roster: r, work: work,
 	}
 }
 
@@ -55,7 +57,7 @@ func (t *Tip) Payload() []byte {
 	case len(t.Changes) == 0:
 		return t.Batch
 	}
-	return slices.Concat(t.Batch, t.Changes)
+	return t.work.Concat(t.Batch, t.Changes)
 }
 
 func (t *Tip) payloadSize() int { return len(t.Batch) + len(t.Changes) }
@@ -65,7 +67,7 @@ func (t *Tip) payloadSize() int { return len(t.Batch) + len(t.Changes) }
 func (t *Tip) Foresee(changes []byte) *Tip {
 	equal := *t
 	equal.foreseen = changes
-	equal.ahead, _ = t.Snapshot.Apply(changes) // if that fails, there is no head start
+	equal.ahead, _ = t.work.Apply(t.Snapshot, changes) // if that fails, there is no head start
 	return &equal
 }
 
@@ -77,7 +79,7 @@ func (t *Tip) Extend(statement, payload []byte) (*Tip, error) {
 		return nil, err
 	}
 	at := min(s.Batch.Size, len(payload))
-	return t.extend(s, statement, newBatch(payload[:at:at]), payload[at:])
+	return t.extend(s, statement, t.newBatch(payload[:at:at]), payload[at:])
 }
 
 // ExtendWith is [Tip.Extend] for a payload whose batch has been prepared, on any tip.
@@ -104,7 +106,7 @@ func (t *Tip) check(s *cosign.Statement, batch Batch, changes []byte) (*snapshot
 		return nil, nil, ErrFork
 	case s.Roster != t.Roster.ID():
 		return nil, nil, cosign.ErrOtherRoster
-	case batch.digest != s.Batch || cosign.DigestOf(changes) != s.Changes:
+	case batch.digest != s.Batch || t.work.Digest(changes) != s.Changes:
 		return nil, nil, errors.New("the payload is not the one that the statement names")
 	}
 	snap, roster, err := t.apply(batch, changes, s.Handover)
@@ -117,7 +119,7 @@ func (t *Tip) check(s *cosign.Statement, batch Batch, changes []byte) (*snapshot
 // Next makes the statement that follows t, and returns the tip after it, which keeps
 // the payload. With a handover, batch is the new roster's file.
 func (t *Tip) Next(batch, changes []byte, handover *cosign.Handover) (*Tip, error) {
-	return t.NextWith(newBatch(batch), changes, handover)
+	return t.NextWith(t.newBatch(batch), changes, handover)
 }
 
 // NextWith is [Tip.Next] for a batch that has been prepared, on any tip.
@@ -128,7 +130,7 @@ func (t *Tip) NextWith(batch Batch, changes []byte, handover *cosign.Handover) (
 	}
 	s := &cosign.Statement{
 		Origin: t.Origin, Number: t.Number + 1, History: t.Root, Snapshot: snap.Root(),
-		Batch: batch.digest, Changes: cosign.DigestOf(changes),
+		Batch: batch.digest, Changes: t.work.Digest(changes),
 		Roster: t.Roster.ID(), Handover: handover,
 	}
 	return t.child(s, s.Bytes(), batch, changes, snap, roster), nil
@@ -139,19 +141,19 @@ func (t *Tip) apply(batch Batch, changes []byte, h *cosign.Handover) (snap *snap
 	if h != nil {
 		roster, err = roster.OpenHandover(h, batch.data)
 	} else {
-		snap, err = batch.apply(snap)
+		snap, err = batch.apply(t)
 	}
 	if rest, ok := bytes.CutPrefix(changes, t.foreseen); ok && t.ahead != nil && snap == t.Snapshot {
 		snap, changes = t.ahead, rest
 	}
 	if err == nil {
-		snap, err = snap.Apply(changes)
+		snap, err = t.work.Apply(snap, changes)
 	}
 	return snap, roster, err
 }
 
 func (t *Tip) child(s *cosign.Statement, statement []byte, batch Batch, changes []byte, snap *snapshot.Snapshot, r *cosign.Roster) *Tip {
-	next := newTip(s, statement, t.Frontier.Append(cosign.LeafHash(statement)), snap, r)
-	next.Batch, next.Changes, next.batchFile = batch.data, changes, batch.File
+	next := newTip(t.work, s, statement, t.Frontier.Append(cosign.LeafHash(statement)), snap, r)
+	next.Batch, next.Changes, next.batchFile = batch.data, t.work.Share(changes), batch.File
 	return next
 }

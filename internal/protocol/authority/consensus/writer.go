@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -30,9 +29,9 @@ type write struct {
 	answers []*raftpb.Message
 	began   time.Time
 
-	once sync.Once
-	done atomic.Bool
-	err  error
+	once       sync.Once
+	background *disk.Job // nil if the machine waits for it
+	err        error
 }
 
 // queue adds a record to the next write.
@@ -57,10 +56,7 @@ func (w *writer) hold(m *raftpb.Message) bool {
 
 // do returns once the write has been made, by this goroutine or by another.
 func (w *writer) do(job *write) {
-	job.once.Do(func() {
-		job.err = w.log.Append(job.records...)
-		job.done.Store(true)
-	})
+	job.once.Do(func() { job.err = w.log.Append(job.records...) })
 }
 
 // advance starts the next write if it can, and returns the answers that need wait
@@ -70,12 +66,12 @@ func (w *writer) advance(now time.Time, wait bool) (answers []*raftpb.Message, e
 		if w.writing == nil {
 			job := w.next
 			if w.writing, w.next, job.began = job, nil, now; !wait {
-				w.fs.Background(func() { w.do(job) })
+				job.background = w.fs.Background(func() { w.do(job) })
 			}
 		}
 		if wait {
 			w.do(w.writing)
-		} else if !w.writing.done.Load() {
+		} else if !w.writing.background.Done() {
 			break
 		}
 		if err := w.writing.err; err != nil {
@@ -105,7 +101,7 @@ func (w *writer) rewrite(records ...[]byte) error {
 
 // Stalled returns how long the write that is under way has taken.
 func (n *Node) Stalled() time.Duration {
-	if job := n.store.writer.writing; job != nil && !job.done.Load() {
+	if job := n.store.writer.writing; job != nil && !job.background.Done() {
 		return n.now.Sub(job.began)
 	}
 	return 0
