@@ -103,6 +103,12 @@ func openShelf(env core.Env, fs disk.FS, s *spread.Spread) (*shelf, error) {
 			env.Log.Warn("cannot remove a damaged file", "error", err)
 		}
 	}
+	// A process that was killed before its sync can leave names that a power cut would take.
+	if len(sh.items) > 0 && fs.Sync() != nil {
+		for _, it := range sh.items {
+			it.durable = false
+		}
+	}
 	return sh, nil
 }
 

@@ -2,7 +2,9 @@ package witness
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -21,8 +23,12 @@ const (
 
 // batches is the part of the signing record that is too large for the record's
 // log. Each is stored when it is spread, so that signing still takes one sync.
+//
+// A batch is deleted only if no vote names it. The ledger's head has no say in that,
+// for a power cut can take it back: a vote is dropped only after the ledger's sync.
 type batches struct {
 	fsys   disk.FS
+	record *record
 	stored []storedBatch // oldest first
 	// writing is the batch whose file belongs to a [preparation], if any.
 	writing cosign.Digest
@@ -31,16 +37,15 @@ type batches struct {
 type storedBatch struct {
 	cosign.Digest
 	since    time.Time
-	neededBy uint64 // the highest number whose vote names it, or 0
-	prepared bool   // at some time since the witness started
+	prepared bool // at some time since the witness started
 }
 
 // BatchFile names the file in which a data folder holds a batch. A witness that
 // finds it there at its start need not fetch the batch; it checks it all the same.
 func BatchFile(d cosign.Digest) string { return fmt.Sprintf(batchName, d.Size, d.Root[:]) }
 
-func openBatches(fsys disk.FS, files []string, now time.Time) *batches {
-	b := &batches{fsys: fsys}
+func openBatches(fsys disk.FS, r *record, files []string, now time.Time) *batches {
+	b := &batches{fsys: fsys, record: r}
 	for _, file := range files {
 		var d cosign.Digest
 		var root string
@@ -66,7 +71,8 @@ func (b *batches) index(d cosign.Digest) int {
 	return slices.IndexFunc(b.stored, func(s storedBatch) bool { return s.Digest == d })
 }
 
-// keep returns nil only if the batch is on disk.
+// keep returns nil only if the batch is on disk. It deletes none, for the votes that
+// will name the others may not have been cast yet.
 func (b *batches) keep(d cosign.Digest, data []byte, now time.Time) error {
 	if b.index(d) >= 0 {
 		return nil
@@ -74,7 +80,6 @@ func (b *batches) keep(d cosign.Digest, data []byte, now time.Time) error {
 	if b.writing == d {
 		return errPreparing
 	}
-	b.makeRoom()
 	if err := disk.WriteFile(b.fsys, BatchFile(d), data); err != nil {
 		return fmt.Errorf("storing a batch: %w", err)
 	}
@@ -86,18 +91,11 @@ func (b *batches) keep(d cosign.Digest, data []byte, now time.Time) error {
 func (b *batches) makeRoom() {
 	spare := 0
 	for i := len(b.stored) - 1; i >= 0; i-- {
-		if b.stored[i].neededBy == 0 {
+		if !b.record.names(b.stored[i].Digest) {
 			if spare++; spare >= maxSpareBatches {
 				b.remove(i)
 			}
 		}
-	}
-}
-
-// need keeps a batch until the statement with that number is settled.
-func (b *batches) need(d cosign.Digest, number uint64) {
-	if i := b.index(d); i >= 0 {
-		b.stored[i].neededBy = max(b.stored[i].neededBy, number)
 	}
 }
 
@@ -108,17 +106,21 @@ func (b *batches) read(d cosign.Digest) []byte {
 		return nil
 	}
 	data, err := disk.ReadFile(b.fsys, BatchFile(d))
-	if err != nil || cosign.DigestOf(data) != d {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil // the next read may work
+	}
+	if cosign.DigestOf(data) != d {
 		b.remove(i)
 		return nil
 	}
 	return data
 }
 
-// sweep removes the batches of settled statements, and those that came to nothing.
-func (b *batches) sweep(settled uint64, now time.Time) {
-	for i := len(b.stored) - 1; i >= 0; i-- {
-		if s := b.stored[i]; s.neededBy <= settled && (s.neededBy > 0 || now.Sub(s.since) > spareBatchLife) {
+// sweep removes the batches that only dropped votes named, and those that came to nothing.
+func (b *batches) sweep(formerVotes []*vote, now time.Time) {
+	for i, s := range slices.Backward(b.stored) {
+		wasNamed := slices.ContainsFunc(formerVotes, func(v *vote) bool { return v.Batch == s.Digest })
+		if !b.record.names(s.Digest) && (wasNamed || now.Sub(s.since) > spareBatchLife) {
 			b.remove(i)
 		}
 	}

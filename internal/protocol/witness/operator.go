@@ -3,6 +3,7 @@ package witness
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -61,18 +62,18 @@ func EndSitOut(fsys disk.FS) error {
 		if !r.SittingOut && r.Barred == 0 {
 			return errors.New("this witness is not sitting out")
 		}
-		r.SittingOut, r.Barred = false, 0
+		r.SittingOut, r.Barred, r.BarredBy = false, 0, 0
 		return nil
 	})
 }
 
-const exportFormat = "halden-signing-record-export/v1"
+const exportFormat = "halden-signing-record-export/v2"
 
 // An export is a signing record as one file.
 type export struct{ entries [][]byte }
 
 func (e *export) Code(c *wire.Codec) {
-	wire.List(c, &e.entries, 1<<20, func(entry *[]byte) { c.Bytes(entry, wire.MaxSize) })
+	wire.List(c, &e.entries, math.MaxInt, func(entry *[]byte) { c.Bytes(entry, math.MaxInt) })
 }
 
 // Export returns the signing record as a file for [Import]. The witness will

@@ -81,7 +81,7 @@ func (w *Witness) takeCertificate(from core.Peer, data []byte) (cosign.Checkpoin
 	w.review()
 	if w.head.Number < c.Number {
 		w.catchup.Reach(c.Number, from)
-		w.tryEndSitOut()
+		w.reviewSitOut()
 	}
 	return claim, true
 }
@@ -166,7 +166,7 @@ func (w *Witness) followHead() {
 		w.published = head.Number
 		w.takeOffice(head.Roster)
 	}
-	w.tryEndSitOut()
+	w.reviewSitOut()
 }
 
 // answerHolds tells replicas of the certificates that are now safe here.
@@ -218,8 +218,8 @@ func (w *Witness) settle() {
 		w.complain(err)
 		return
 	}
-	if w.noteWrite(w.record.settle(w.head.Number)) == nil {
-		w.batches.sweep(w.head.Number, w.env.Clock.Now())
+	if votes := slices.Clone(w.record.votes); w.noteWrite(w.record.settle(w.head.Number)) == nil {
+		w.batches.sweep(votes, w.env.Clock.Now())
 	}
 	w.planSettling()
 }

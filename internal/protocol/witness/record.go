@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"halden.example/halden/cosign"
@@ -13,7 +14,7 @@ import (
 
 const (
 	recordName   = "record"
-	recordFormat = "halden-signing-record/v1"
+	recordFormat = "halden-signing-record/v2"
 	// recordSize is the room set aside on disk: about a hundred quiet statements.
 	recordSize = 128 << 10
 )
@@ -26,9 +27,13 @@ type standing struct {
 	// ledger held those statements, certified and synced.
 	Settled uint64
 	// SittingOut says that the witness has lost its memory, and does not know yet
-	// how far it may have signed. Then Barred is set to that number.
+	// how far it may have signed.
 	SittingOut bool
-	Barred     uint64
+	// Barred is how far it may have signed, once a certificate has shown that, or 0.
+	Barred uint64
+	// BarredBy is the generation of that certificate's roster. It is 0 again once the
+	// head has reached Barred under that roster.
+	BarredBy uint64
 	// Exported says that the record has moved to another machine.
 	Exported bool
 }
@@ -38,16 +43,32 @@ func (s *standing) Code(c *wire.Codec) {
 	wire.Number(c, &s.Settled)
 	c.Bool(&s.SittingOut)
 	wire.Number(c, &s.Barred)
+	wire.Number(c, &s.BarredBy)
 	c.Bool(&s.Exported)
 }
 
-// A record is the witness's memory of what it has signed. A vote is a statement
-// that it signed or signed on top of, kept as the proposal that brought it.
+// A vote is a statement that the witness signed, or signed on top of.
+type vote struct {
+	Stamp     cosign.Stamp
+	Statement []byte
+	Changes   []byte        // all that the statement's changes line names
+	Batch     cosign.Digest // which is in a file of its own: see [batches]
+}
+
+// Code sets no limits, so that whatever the rules let the witness sign, it can read back.
+func (v *vote) Code(c *wire.Codec) {
+	c.Stamp(&v.Stamp)
+	c.Bytes(&v.Statement, math.MaxInt)
+	c.Bytes(&v.Changes, math.MaxInt)
+	c.Digest(&v.Batch)
+}
+
+// A record is the witness's memory of what it has signed.
 type record struct {
 	standing
 	log *disk.Log
 
-	votes   []*wire.Proposal       // in the order in which they were cast
+	votes   []*vote                // in the order in which they were cast
 	voted   map[uint64]cosign.Hash // the statement of each vote, by number
 	highest uint64                 // the highest number voted at
 	size    int                    // of the votes, in bytes
@@ -100,14 +121,14 @@ func parseRecord(entries [][]byte) (*record, error) {
 	}
 	for _, entry := range entries[1:] {
 		// A copy, so that one vote does not keep the whole file in memory.
-		vote := new(wire.Proposal)
-		if err := wire.Unmarshal(bytes.Clone(entry), vote); err != nil {
+		v := new(vote)
+		if err := wire.Unmarshal(bytes.Clone(entry), v); err != nil {
 			return nil, fmt.Errorf("a vote is malformed: %w", err)
 		}
-		if _, twice := r.voted[vote.Stamp.Number]; twice {
-			return nil, fmt.Errorf("it has two votes at number %d", vote.Stamp.Number)
+		if _, twice := r.voted[v.Stamp.Number]; twice {
+			return nil, fmt.Errorf("it has two votes at number %d", v.Stamp.Number)
 		}
-		r.remember(vote)
+		r.remember(v)
 	}
 	r.unsaved = false
 	return r, nil
@@ -115,27 +136,32 @@ func parseRecord(entries [][]byte) (*record, error) {
 
 func (r *record) entries() [][]byte {
 	entries := [][]byte{disk.Seal(recordFormat, wire.Marshal(&r.standing))}
-	for _, vote := range r.votes {
-		entries = append(entries, wire.Marshal(vote))
+	for _, v := range r.votes {
+		entries = append(entries, wire.Marshal(v))
 	}
 	return entries
 }
 
-func (r *record) remember(vote *wire.Proposal) {
-	r.votes = append(r.votes, vote)
-	r.voted[vote.Stamp.Number] = vote.Stamp.Statement
-	r.highest = max(r.highest, vote.Stamp.Number)
-	r.size += len(vote.Statement) + len(vote.Changes) + 512 // stamp and padding
+func (r *record) remember(v *vote) {
+	r.votes = append(r.votes, v)
+	r.voted[v.Stamp.Number] = v.Stamp.Statement
+	r.highest = max(r.highest, v.Stamp.Number)
+	r.size += len(v.Statement) + len(v.Changes) + 512 // stamp and padding
+}
+
+// names reports whether a vote names that batch.
+func (r *record) names(batch cosign.Digest) bool {
+	return slices.ContainsFunc(r.votes, func(v *vote) bool { return v.Batch == batch })
 }
 
 // cast adds the votes that are new, and returns nil only if all are on disk.
 // That takes one sync, or none if nothing is new.
-func (r *record) cast(votes []*wire.Proposal) error {
+func (r *record) cast(votes []*vote) error {
 	var fresh [][]byte
-	for _, vote := range votes {
-		if _, known := r.voted[vote.Stamp.Number]; !known {
-			r.remember(vote)
-			fresh = append(fresh, wire.Marshal(vote))
+	for _, v := range votes {
+		if _, known := r.voted[v.Stamp.Number]; !known {
+			r.remember(v)
+			fresh = append(fresh, wire.Marshal(v))
 		}
 	}
 	if r.unsaved {
@@ -160,14 +186,14 @@ func (r *record) save() error {
 // synced: a signer promises to keep what it signed.
 func (r *record) settle(head uint64) error {
 	r.Settled = max(r.Settled, head)
-	if r.Barred <= r.Settled {
+	if r.Barred <= r.Settled && r.BarredBy == 0 {
 		r.Barred = 0
 	}
-	kept := slices.DeleteFunc(r.votes, func(v *wire.Proposal) bool { return v.Stamp.Number <= head })
+	kept := slices.DeleteFunc(r.votes, func(v *vote) bool { return v.Stamp.Number <= head })
 	r.votes, r.size = nil, 0
 	clear(r.voted)
-	for _, vote := range kept {
-		r.remember(vote)
+	for _, v := range kept {
+		r.remember(v)
 	}
 	return r.save()
 }

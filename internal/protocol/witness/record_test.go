@@ -200,12 +200,12 @@ func TestMovingTheRecord(t *testing.T) {
 func FuzzRecord(f *testing.F) {
 	r := newRecord(standing{Name: "w0", Settled: 3, Barred: 20})
 	f.Add(wire.Marshal(&r.standing), []byte(nil), []byte(nil))
-	vote := func(number uint64) []byte {
-		p := wire.Proposal{Statement: []byte("statement"), Changes: changes("a")}
+	encoded := func(number uint64) []byte {
+		p := vote{Statement: []byte("statement"), Changes: changes("a")}
 		p.Stamp.Number = number
 		return wire.Marshal(&p)
 	}
-	f.Add(wire.Marshal(&r.standing), vote(4), vote(5))
+	f.Add(wire.Marshal(&r.standing), encoded(4), encoded(5))
 	f.Fuzz(func(t *testing.T, header, first, second []byte) {
 		parseExport(disk.Seal(exportFormat, header))
 		wire.Unmarshal(header, new(acquaintances))

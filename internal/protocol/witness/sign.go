@@ -166,21 +166,17 @@ func (w *Witness) sign(r *request) error {
 }
 
 func (w *Witness) putOnDisk(branch []*candidate) error {
-	var votes []*wire.Proposal
+	var votes []*vote
 	for _, c := range branch {
-		if w.votedFor(c) {
-			continue
-		}
 		// Normally the batch was stored when it was spread, and this costs nothing.
 		if d := c.statement.Batch; d.Size > 0 && c.tip != nil {
 			if err := w.batches.keep(d, c.tip.Batch, w.env.Clock.Now()); err != nil {
 				return err
 			}
-			w.batches.need(d, c.number())
 		}
-		vote := c.Proposal // a copy, which does not keep c's snapshot in memory
-		vote.Relay, vote.EndsIn = false, 0
-		votes = append(votes, &vote)
+		if !w.votedFor(c) {
+			votes = append(votes, &vote{c.Stamp, c.Statement, c.Changes, c.statement.Batch})
+		}
 	}
 	before := w.env.Clock.Now()
 	err := w.record.cast(votes)

@@ -17,8 +17,8 @@ const (
 	firstSample = 32
 
 	// sitOutMargin is how long after its start the certificate that a witness
-	// with an empty disk waits for must be stamped. Half of it is for how far a
-	// stamp may be ahead of its signers' clocks, and half for those clocks.
+	// with an empty disk waits for must be stamped. A stamp may be 5 s ahead of its
+	// signers' clocks, and those may be 5 s ahead of the clock that dates the start.
 	sitOutMargin = 2 * cosign.Freshness
 )
 
@@ -95,14 +95,23 @@ func stampedAfterStart(c *cosign.Certificate, byOwnClock, byPeers time.Time) boo
 	return stamped.Sub(byOwnClock) > sitOutMargin && stamped.Sub(byPeers) > sitOutMargin
 }
 
-// ...and then signs only numbers more than two windows past it. By rule 4, a
-// certificate made after its start is at most one window behind any made before,
-// and it cannot have signed more than one window past those.
+// ...and then signs only numbers more than two windows past it. Any two certificates
+// of one roster share an honest signer. So by rule 4, one made after the start is at
+// most a window behind any made before, and the witness cannot have signed more than
+// a window past those.
 func barredAfter(c *cosign.Certificate) uint64 {
 	return c.Number + 2*cosign.Window
 }
 
-// That goes for the whole branch, so it is the head that must have got there.
+// Two rosters need share no honest signer, so a certificate says nothing of how far
+// a later roster has gone. If the log is handed over before the head has reached the
+// bar, the witness sits out again, for a certificate of the new roster.
+func barIsVoid(barredBy uint64, inOffice *cosign.Roster) bool {
+	return barredBy != 0 && barredBy != inOffice.Generation
+}
+
+// The bar goes for the whole branch, so it is the head that must have reached it.
 func notSittingOut(r *request) Refusal {
-	return when(r.record.SittingOut || r.head.Number < r.record.Barred, SittingOut)
+	s := &r.record.standing
+	return when(s.SittingOut || barIsVoid(s.BarredBy, r.head.Roster) || r.head.Number < s.Barred, SittingOut)
 }

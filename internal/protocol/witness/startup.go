@@ -139,7 +139,7 @@ func (w *Witness) receivePending(from core.Peer, m *wire.Pending) {
 		was := s.complete
 		if s.count(member); s.complete && !was {
 			w.env.Log.Info("heard from the sample", "asked", len(s.members), "answered", s.answers, "took", w.sinceStart().Round(time.Millisecond))
-			w.tryEndSitOut()
+			w.reviewSitOut()
 		}
 	}
 }
@@ -171,22 +171,42 @@ func (w *Witness) takePending(from core.Peer, p *wire.Proposal, isReport bool) b
 
 func (w *Witness) sinceStart() time.Duration { return w.env.Clock.Now().Sub(w.started) }
 
-// tryEndSitOut looks whether the newest certificate shows how far a witness that
-// has lost its memory may have signed.
-func (w *Witness) tryEndSitOut() {
+// reviewSitOut moves a witness that has lost its memory through its sit-out. A step
+// that a crash takes back is taken again, or leaves the witness sitting out longer.
+func (w *Witness) reviewSitOut() {
+	s := &w.record.standing
+	before := *s
+	if barIsVoid(s.BarredBy, w.roster) {
+		s.SittingOut, s.BarredBy = true, 0
+		w.env.Log.Info("sitting out anew, because the log was handed over")
+	}
+	if c := w.certificateAfterStart(); c != nil {
+		s.SittingOut, s.Barred, s.BarredBy = false, barredAfter(c), c.Roster().Generation
+		w.env.Log.Info("sitting out a little longer", "signs_after", s.Barred)
+	}
+	if w.head.Number >= s.Barred {
+		s.BarredBy = 0 // from here on, a handover comes too late to matter
+	}
+	if *s != before {
+		w.noteWrite(w.record.save())
+	}
+}
+
+// certificateAfterStart returns the newest certificate, if the witness is sitting out
+// and that shows how far it may have signed under the roster in office.
+func (w *Witness) certificateAfterStart() *cosign.Certificate {
 	if !w.record.SittingOut || !w.sampled() {
-		return
+		return nil
 	}
 	c, err := cosign.ParseCertificate(w.rosterAt(w.head.Number), w.ledger.Certificate())
 	if n := len(w.early); n > 0 {
 		c, err = w.early[n-1], nil // the time spent catching up counts too
 	}
-	if err != nil || !stampedAfterStart(c, w.env.Clock.Wall().Add(-w.sinceStart()), w.sample.startByPeers()) {
-		return
+	if err != nil || barIsVoid(c.Roster().Generation, w.roster) ||
+		!stampedAfterStart(c, w.env.Clock.Wall().Add(-w.sinceStart()), w.sample.startByPeers()) {
+		return nil
 	}
-	w.record.SittingOut, w.record.Barred = false, max(w.record.Barred, barredAfter(c))
-	w.noteWrite(w.record.save())
-	w.env.Log.Info("sitting out a little longer", "signs_after", w.record.Barred)
+	return c
 }
 
 // recheckClocks keeps peers whose clocks were fast for a while, or who lied, from

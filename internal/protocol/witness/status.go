@@ -112,7 +112,7 @@ func (w *Witness) Status() Status {
 	if c.trouble != nil {
 		s.Trouble = c.trouble.Error()
 	}
-	if w.record.Barred > w.head.Number {
+	if !w.record.SittingOut && w.record.Barred > w.head.Number {
 		s.SitsOutUntil = w.record.Barred
 	}
 	if w.sample != nil {

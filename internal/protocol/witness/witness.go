@@ -170,12 +170,10 @@ func New(env core.Env, config Config) (*Witness, error) {
 		w.retired, _ = w.ledger.RosterAt(w.head.Number) // nil if the ledger began with this handover
 	}
 	w.takeOffice(w.head.Roster)
-	for _, vote := range w.record.votes {
-		if vote.Stamp.Number <= w.head.Number {
-			continue
-		}
-		if c := w.admit("", vote); c != nil {
-			w.batches.need(c.statement.Batch, c.number())
+	w.reviewSitOut()
+	for _, v := range w.record.votes {
+		if v.Stamp.Number > w.head.Number {
+			w.admit("", &wire.Proposal{Stamp: v.Stamp, Statement: v.Statement, Changes: v.Changes})
 		}
 	}
 	return w, nil
@@ -212,7 +210,7 @@ func (w *Witness) open() (err error) {
 	if err != nil {
 		return err
 	}
-	w.batches = openBatches(fsys, files, w.started)
+	w.batches = openBatches(fsys, w.record, files, w.started)
 	w.acquaintances = readAcquaintances(fsys)
 	w.evidence = openArchive(fsys, files, w.env.Log)
 	return nil

@@ -1,9 +1,9 @@
 package disk
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -15,21 +15,32 @@ import (
 // All numbers take four bytes. With one checksum a frame, damage to the last
 // frame would look like a write that a crash cut short. With one a sector they
 // differ: a crash leaves each sector intact, though some are still the old ones.
+//
+// A log writes a frame only over sectors that already have checksums, and are followed
+// by one more. Unused ones are blank: they have epoch 0. So a crash never leaves zeros
+// or the end of the file where a frame may be, and those are damage like any other.
 const (
 	sectorHeader = 12
 	sectorBody   = sectorSize - sectorHeader
 	frameHeader  = 8
-	logFormat    = "halden-log/v1"
+	logFormat    = "halden-log/v2"
+	maxFrame     = math.MaxInt32
 )
 
 var be = binary.BigEndian
 
+// frameLength returns the length of a frame, without the sectors' headers.
+func frameLength(records [][]byte) int64 {
+	length := int64(frameHeader)
+	for _, r := range records {
+		length += 4 + int64(len(r))
+	}
+	return length
+}
+
 // makeFrame uses the memory of space, if that is enough.
 func makeFrame(space []byte, epoch uint32, at int, records [][]byte) []byte {
-	length := frameHeader
-	for _, r := range records {
-		length += 4 + len(r)
-	}
+	length := int(frameLength(records))
 	size := (length + sectorBody - 1) / sectorBody * sectorSize
 	if cap(space) < size {
 		space = newSectors(size)
@@ -54,11 +65,17 @@ func makeFrame(space []byte, epoch uint32, at int, records [][]byte) []byte {
 	return frame
 }
 
-// makePreamble returns an epoch's first record: the format, and a size below
-// which the file must have been cut off.
-func makePreamble(size int64) []byte { return Seal(logFormat, be.AppendUint64(nil, uint64(size))) }
+// blanks returns that many blank sectors.
+func blanks(count int) []byte {
+	sectors := newSectors(count * sectorSize)
+	checksum := Checksum(sectors[4:sectorSize])
+	for s := range slices.Chunk(sectors, sectorSize) {
+		be.PutUint32(s, checksum)
+	}
+	return sectors
+}
 
-// A sector is a parsed header. A sector of zeros has epoch 0.
+// A sector is a parsed header.
 type sector struct {
 	damaged bool
 	epoch   uint32
@@ -66,14 +83,12 @@ type sector struct {
 	body    []byte
 }
 
+// parseSectors gives the end of the file as one more sector, which is damaged.
 func parseSectors(data []byte) []sector {
-	var zeros [sectorSize]byte
-	sectors := make([]sector, len(data)/sectorSize)
+	sectors := make([]sector, len(data)/sectorSize+1)
 	for i := range sectors {
-		s := data[i*sectorSize:][:sectorSize]
-		switch {
-		case bytes.Equal(s, zeros[:]):
-		case be.Uint32(s) != Checksum(s[4:]):
+		switch s := data[i*sectorSize : min((i+1)*sectorSize, len(data))]; {
+		case len(s) < sectorSize || be.Uint32(s) != Checksum(s[4:]):
 			sectors[i].damaged = true
 		default:
 			sectors[i] = sector{epoch: be.Uint32(s[4:]), frame: int(be.Uint32(s[8:])), body: s[sectorHeader:]}
@@ -85,7 +100,9 @@ func parseSectors(data []byte) []sector {
 // An epoch is what one of a log's files holds.
 type epoch struct {
 	number    uint32 // 0 if no sector tells
+	written   bool   // some sector is neither blank nor damaged
 	base, end int    // where its first and its last whole frame end
+	intact    int    // how many sectors there are before the first damaged one
 	lastFrame []byte // the sectors before end, as they were read
 	records   [][]byte
 	err       error
@@ -94,16 +111,18 @@ type epoch struct {
 func readEpoch(data []byte) epoch {
 	var e epoch
 	sectors := parseSectors(data)
+	e.intact = slices.IndexFunc(sectors, func(s sector) bool { return s.damaged })
 	for _, s := range sectors {
 		e.number = max(e.number, s.epoch)
 	}
+	e.written = e.number != 0
 	for e.number != 0 {
 		records, next := readFrame(sectors, e.number, e.end)
 		if next == e.end {
 			break
 		}
 		if e.end == 0 {
-			if e.err = checkPreamble(records, len(data)); e.err != nil {
+			if e.err = checkPreamble(records); e.err != nil {
 				return e
 			}
 			records, e.base = records[1:], next
@@ -118,31 +137,29 @@ func readEpoch(data []byte) epoch {
 	for i, s := range sectors[e.end:] {
 		if inFrame && s.damaged || s.epoch == e.number && s.frame > e.end {
 			e.err = fmt.Errorf("a record at or before sector %d is %w", e.end+i, ErrCorrupt)
-			if e.end == 0 && s.damaged {
+			if e.intact == 0 {
 				e.number = 0 // the other sectors may be from an older epoch
 			}
 			break
 		}
-		inFrame = inFrame && s.epoch == e.number && s.frame == e.end
+		inFrame = inFrame && e.written && s.epoch == e.number && s.frame == e.end
 	}
 	return e
 }
 
-func checkPreamble(records [][]byte, fileSize int) error {
+// checkPreamble checks an epoch's first record, which names the format.
+func checkPreamble(records [][]byte) error {
 	if len(records) == 0 {
 		return ErrCorrupt
 	}
-	size, err := Unseal(logFormat, records[0])
-	if err == nil && (len(size) != 8 || be.Uint64(size) > uint64(fileSize)) {
-		return fmt.Errorf("its file was cut short: %w", ErrCorrupt)
-	}
+	_, err := Unseal(logFormat, records[0])
 	return err
 }
 
 // readFrame returns the records of the frame that starts at sector at, and where
 // the next one starts. If the frame is not whole, next is at.
 func readFrame(sectors []sector, epoch uint32, at int) (records [][]byte, next int) {
-	if at == len(sectors) || sectors[at].epoch != epoch {
+	if sectors[at].epoch != epoch {
 		return nil, at
 	}
 	length := int(be.Uint32(sectors[at].body))

@@ -9,8 +9,8 @@ import (
 // A Log is a write-ahead log: a list of records that grows by [Log.Append] and
 // starts over at [Log.Rewrite].
 //
-// It lives in two files that are filled with zeros when they are made, and from
-// then on only overwritten, so a sync has no metadata to wait for. Each Rewrite
+// It lives in two files that are filled with blank sectors when they are made, and
+// from then on only overwritten, so a sync has no metadata to wait for. Each Rewrite
 // begins a new epoch in the file that is not in use.
 //
 // After an error from either method, the log may or may not come back with that
@@ -23,6 +23,7 @@ type Log struct {
 	name  string
 	size  int     // of each file, in sectors
 	files [2]File // files[epoch%2] is in use
+	room  [2]int  // for each file, the sectors at its start that are durable with checksums
 	epoch uint32  // 0 until something has been written
 	base  int     // sectors that the last Rewrite took
 	end   int     // sectors in use
@@ -32,8 +33,12 @@ type Log struct {
 	unsure bool  // a Rewrite failed, and may yet be found after a crash
 }
 
-// keptSpace bounds the memory that a log keeps between writes.
-const keptSpace = 64 << 10
+const (
+	// keptSpace bounds the memory that a log keeps between writes.
+	keptSpace = 64 << 10
+	// maxSpare bounds what a file grows by beyond its need: a few milliseconds of writing.
+	maxSpare = 2 << 20
+)
 
 // OpenLog returns the log of that name and its records, none if it is new. Each
 // of its two files takes size bytes, and more only while the records need it.
@@ -61,6 +66,7 @@ func (l *Log) fileName(i int) string { return fmt.Sprintf("%s.%d", l.name, i) }
 
 func (l *Log) recover() ([][]byte, error) {
 	var found [2]epoch
+	written := false // some sector has an epoch
 	for i := range l.files {
 		f, err := l.fsys.Open(l.fileName(i))
 		if errors.Is(err, fs.ErrNotExist) {
@@ -76,12 +82,17 @@ func (l *Log) recover() ([][]byte, error) {
 		if found[i] = readEpoch(data); found[i].number != 0 && int(found[i].number%2) != i {
 			return nil, fmt.Errorf("its files have been mixed up: %w", ErrCorrupt)
 		}
+		l.room[i], written = found[i].intact, written || found[i].written
 	}
 	newest, other := found[0], found[1]
 	if other.end > 0 && (newest.end == 0 || other.number > newest.number) {
 		newest, other = other, newest
 	}
 	switch {
+	case errors.Is(other.err, ErrVersion):
+		return nil, other.err
+	case !written:
+		return nil, nil // a crash may have cut [Log.create] short
 	case newest.err != nil:
 		return newest.records, newest.err
 	case other.err != nil && (other.number == 0 || other.number > newest.number):
@@ -99,7 +110,7 @@ func (l *Log) recover() ([][]byte, error) {
 	if _, err := f.WriteAt(newest.lastFrame, int64(l.end*sectorSize-len(newest.lastFrame))); err != nil {
 		return nil, err
 	}
-	if err := f.Sync(); err != nil || other.end > 0 {
+	if err := errors.Join(f.Sync(), l.files[(l.epoch+1)%2].Sync()); err != nil || other.end > 0 {
 		return newest.records, err
 	}
 	// A failed Rewrite may be whole on the disk, and struck out only in the page cache.
@@ -109,7 +120,7 @@ func (l *Log) recover() ([][]byte, error) {
 // strikeOut makes sure that the file not in use holds no newer epoch, which after
 // a crash would win over all that is appended to this one.
 func (l *Log) strikeOut() error {
-	return writeSectors(l.files[(l.epoch+1)%2], 0, newSectors(sectorSize))
+	return writeSectors(l.files[(l.epoch+1)%2], 0, blanks(1))
 }
 
 // Append adds records, all or none, with one write and one sync.
@@ -126,6 +137,9 @@ func (l *Log) Append(records ...[]byte) error {
 		}
 		l.unsure = false
 	}
+	if err := l.makeRoom(l.epoch%2, l.end, records); err != nil {
+		return err
+	}
 	frame := makeFrame(l.space, l.epoch, l.end, records)
 	if len(frame) <= keptSpace {
 		l.space = frame
@@ -134,6 +148,26 @@ func (l *Log) Append(records ...[]byte) error {
 		return err
 	}
 	l.end += len(frame) / sectorSize
+	return nil
+}
+
+// makeRoom makes sure that file i has sectors for a frame of records at that sector,
+// and one more. A file that grows gets as much again to spare, up to [maxSpare].
+func (l *Log) makeRoom(i uint32, at int, records [][]byte) error {
+	length := frameLength(records)
+	if length > maxFrame {
+		return fmt.Errorf("log %s: %d bytes are too many for one write", l.name, length)
+	}
+	need := at + int((length+sectorBody-1)/sectorBody) + 1
+	if need <= l.room[i] {
+		return nil
+	}
+	room, offset := max(l.size, need+min(need, maxSpare/sectorSize)), int64(l.room[i])*sectorSize
+	if err := l.files[i].WriteSectors(blanks(room-l.room[i]), offset); err != nil {
+		l.files[i].WriteAt(make([]byte, sectorSize), offset) // so that a restarted process does not count them
+		return err
+	}
+	l.room[i] = room
 	return nil
 }
 
@@ -148,18 +182,17 @@ func (l *Log) Rewrite(records ...[]byte) error {
 			return err
 		}
 	}
-	next := l.files[(l.epoch+1)%2]
-	size, err := next.Size()
-	if err != nil {
-		return err
-	}
-	size = min(size, int64(l.size)*sectorSize)
-	frame := makeFrame(nil, l.epoch+1, 0, append([][]byte{makePreamble(size)}, records...))
-	l.unsure = true
+	next := (l.epoch + 1) % 2
+	records = append([][]byte{Seal(logFormat, nil)}, records...)
 	if err := l.shrink(next); err != nil {
 		return err
 	}
-	if err := writeSectors(next, 0, frame); err != nil {
+	if err := l.makeRoom(next, 0, records); err != nil {
+		return err
+	}
+	frame := makeFrame(nil, l.epoch+1, 0, records)
+	l.unsure = true
+	if err := writeSectors(l.files[next], 0, frame); err != nil {
 		return err
 	}
 	l.epoch++
@@ -169,12 +202,16 @@ func (l *Log) Rewrite(records ...[]byte) error {
 }
 
 // shrink gives back the space that a burst of large records took, once it is over.
-func (l *Log) shrink(f File) error {
-	size, err := f.Size()
-	if want := int64(l.size) * sectorSize; err == nil && size > 2*want && l.end <= l.size {
-		return f.Truncate(want)
+func (l *Log) shrink(i uint32) error {
+	if l.room[i] <= 4*l.size || l.end > l.size {
+		return nil
 	}
-	return err
+	// Otherwise the cut could fall in the frame of a Rewrite that failed, and pass for damage.
+	if err := l.strikeOut(); err != nil {
+		return err
+	}
+	l.room[i] = l.size
+	return l.files[i].Truncate(int64(l.size) * sectorSize)
 }
 
 // create makes both files anew. A crash on the way leaves a log that is empty
@@ -191,14 +228,14 @@ func (l *Log) create() error {
 	if err := l.fsys.Sync(); err != nil {
 		return err
 	}
-	zeros := newSectors(l.size * sectorSize)
+	blank := blanks(l.size)
 	for i := range l.files {
 		f, err := l.fsys.Create(l.fileName(i))
 		if err != nil {
 			return err
 		}
-		l.files[i] = f
-		if err := writeSectors(f, 0, zeros); err != nil {
+		l.files[i], l.room[i] = f, l.size
+		if err := writeSectors(f, 0, blank); err != nil {
 			return err
 		}
 	}
@@ -211,7 +248,7 @@ func writeSectors(f File, at int, data []byte) error {
 	if err != nil {
 		// The page cache may now show what the disk will never hold. Try to keep a
 		// restarted process from believing it.
-		f.WriteAt(make([]byte, sectorSize), offset)
+		f.WriteAt(blanks(1), offset)
 	}
 	return err
 }

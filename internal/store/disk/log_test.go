@@ -87,6 +87,19 @@ func filledLog(t testing.TB) (*Memory, [][]byte) {
 // Even in the last record, damage must not pass for a write that was cut short.
 func TestLogNeverLosesARecordQuietly(t *testing.T) {
 	m, want := filledLog(t)
+	harmInEveryWay(t, m, want)
+
+	// The same once the file has grown, and when a Rewrite is all that it holds.
+	l, _, err := OpenLog(m, "log", testLogSize)
+	check(t, err)
+	more := [][]byte{make([]byte, testLogSize), []byte("past the first size")}
+	check(t, errors.Join(l.Append(more[0]), l.Append(more[1])))
+	harmInEveryWay(t, m, append(want, more...))
+	check(t, l.Rewrite(want[0]))
+	harmInEveryWay(t, m, want[:1])
+}
+
+func harmInEveryWay(t *testing.T, m *Memory, want [][]byte) {
 	try := func(what string, harm func(*Memory)) {
 		harmed := m.Clone()
 		harm(harmed)
@@ -102,8 +115,15 @@ func TestLogNeverLosesARecordQuietly(t *testing.T) {
 			})
 		}
 		try(name+" deleted", func(m *Memory) { check(t, m.Remove(name)) })
-		try(name+" cut short", func(m *Memory) { check(t, must(m.Open(name)).Truncate(4*sectorSize)) })
-		try(name+" with a sector of zeros", func(m *Memory) { must(must(m.Open(name)).WriteAt(make([]byte, sectorSize), sectorSize)) })
+		size := len(must(ReadFile(m, name)))
+		for from := 0; from < size; from += sectorSize / 2 {
+			try(fmt.Sprint(name, " cut short at ", from), func(m *Memory) { check(t, must(m.Open(name)).Truncate(int64(from))) })
+			for _, length := range []int{sectorSize, size - from} {
+				try(fmt.Sprint(name, " with ", length, " zeros at ", from), func(m *Memory) {
+					must(must(m.Open(name)).WriteAt(make([]byte, length), int64(from)))
+				})
+			}
+		}
 	}
 }
 
@@ -177,7 +197,7 @@ func TestAFailedRewriteDoesNotComeBackOverLaterRecords(t *testing.T) {
 func TestLogOfAnotherVersion(t *testing.T) {
 	m := new(Memory)
 	check(t, WriteFile(m, "log.0", nil))
-	check(t, WriteFile(m, "log.1", makeFrame(nil, 1, 0, [][]byte{Seal("halden-log/v2", nil)})))
+	check(t, WriteFile(m, "log.1", makeFrame(nil, 1, 0, [][]byte{Seal("halden-log/v3", nil)})))
 	if _, _, err := OpenLog(m, "log", testLogSize); !errors.Is(err, ErrVersion) {
 		t.Fatal(err)
 	}
@@ -186,7 +206,7 @@ func TestLogOfAnotherVersion(t *testing.T) {
 func FuzzLog(f *testing.F) {
 	m, _ := filledLog(f)
 	f.Add(must(ReadFile(m, "log.0")), must(ReadFile(m, "log.1")), true)
-	f.Add([]byte{}, makeFrame(nil, 1, 0, [][]byte{makePreamble(0), []byte("record")}), false)
+	f.Add([]byte{}, makeFrame(nil, 1, 0, [][]byte{Seal(logFormat, nil), []byte("record")}), false)
 	f.Fuzz(func(t *testing.T, first, second []byte, mend bool) {
 		m := new(Memory)
 		for i, data := range [][]byte{slices.Clone(first), slices.Clone(second)} {

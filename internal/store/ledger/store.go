@@ -100,6 +100,7 @@ func (s *store) scan(from int64, visit func(r record, place int64)) error {
 		s.written += n
 	}
 	s.ragged = s.written != size
+	s.doubted = s.written > s.synced // the process that wrote it may have seen a sync fail
 	return nil
 }
 
