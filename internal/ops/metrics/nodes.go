@@ -33,7 +33,7 @@ func (m Sheet) Witness(s witness.Status) {
 	gauge(m, "witness_highest_signed", "Highest number that the witness has signed.", s.HighestSigned)
 	counter(m, "witness_pieces_total", "Pieces released.", s.Signed)
 	counter(m, "witness_certificates_total", "Certificates verified.", s.Certificates)
-	counter(m, "witness_ignored_total", "Messages ignored because their senders had wasted too much work.", s.Ignored)
+	counter(m, "witness_ignored_total", "Messages ignored because their senders were over their budgets.", s.Ignored)
 
 	// Prometheus does not see the first step of a counter that appears from nowhere,
 	// and for these one step is worth an alert.

@@ -33,6 +33,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/agenda"
 	"halden.example/halden/internal/protocol/authority/consensus"
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/catchup"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/spread"
@@ -110,7 +111,7 @@ type Replica struct {
 	keys      map[string]*cosign.AuthorityKey // by verifier
 	apex      snapshot.Name
 	others    []core.Peer
-	muted     map[core.Peer]time.Time // witnesses that sent something costly and false
+	budget    *budget.Budget
 	choresAt  time.Time
 	taken     [4 * time.Second / choresEvery]uint64 // how many changes had been acknowledged at each of the last chores
 	serving   atomic.Bool
@@ -130,7 +131,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 		c.LogSize = 4 << 20
 	}
 	c.Ledger.Rand, c.Ledger.Log, c.Ledger.Work = env.Rand, env.Log, env.Work
-	r := &Replica{env: env, config: c, now: env.Clock.Now(), muted: map[core.Peer]time.Time{}}
+	r := &Replica{env: env, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock)}
 	var err error
 	if r.ledger, err = ledger.Open(c.FS, c.Roster, c.Ledger); err != nil {
 		return nil, err
@@ -178,7 +179,7 @@ func (c *Config) check(self core.Peer) error {
 
 // Receive implements [core.Machine].
 func (r *Replica) Receive(from core.Peer, m wire.Message) {
-	if r.root.Receive(from, m) {
+	if !r.budget.Admit(from, m) || r.root.Receive(from, m) {
 		return
 	}
 	r.now = r.env.Clock.Now()
@@ -196,17 +197,11 @@ func (r *Replica) Receive(from core.Peer, m wire.Message) {
 	case *wire.Evidence:
 		r.onEvidence(from, m.Text)
 	case *wire.Forward:
-		if from.IsReplica() {
-			r.onForward(m.Entry)
-		}
+		r.onForward(m.Entry)
 	case *wire.Store:
-		if from.IsReplica() {
-			r.onStore(from, m.Digest)
-		}
+		r.onStore(from, m.Digest)
 	case *wire.Stored:
-		if from.IsReplica() {
-			r.onStored(from, m.Digest)
-		}
+		r.onStored(from, m.Digest)
 	}
 }
 
@@ -277,17 +272,6 @@ func (r *Replica) due(t time.Time) { r.wakeAt = core.Earliest(r.wakeAt, t) }
 
 // again asks for another step at once, because a part has been given work.
 func (r *Replica) again() { r.due(r.now) }
-
-// mute ignores a witness's certificates and evidence for a while. Checking them is costly.
-func (r *Replica) mute(p core.Peer) { r.muted[p] = r.now.Add(10 * time.Second) }
-
-func (r *Replica) isMuted(p core.Peer) bool {
-	if r.now.Before(r.muted[p]) {
-		return true
-	}
-	delete(r.muted, p)
-	return false
-}
 
 // sources lists those from whom to fetch what this replica lacks, best first.
 func (r *Replica) sources() []core.Peer {

@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/node/procs"
 	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
@@ -280,7 +281,7 @@ func (r *Replica) followNeighbours() {
 func (r *Replica) onCertificate(from core.Peer, data []byte) {
 	r.extendChain()
 	claim, err := cosign.PeekCheckpoint(data)
-	if err != nil || claim.Number <= r.head.Number || r.isMuted(from) {
+	if err != nil || claim.Number <= r.head.Number {
 		return
 	}
 	c, err := cosign.ParseCertificate(r.head.Roster, data)
@@ -302,7 +303,7 @@ func (r *Replica) onCertificate(from core.Peer, data []byte) {
 		return
 	}
 	if r.env.Crypto.CheckCertificate(r.head.Roster, c) != nil {
-		r.mute(from)
+		r.budget.Fine(from, budget.Forgery)
 	} else if ours && l == r.links[0] && r.reign != nil {
 		r.keep(c)
 	} else {

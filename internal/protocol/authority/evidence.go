@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/disk"
 )
@@ -54,9 +55,6 @@ func (r *Replica) loadEvidence() error {
 }
 
 func (r *Replica) onEvidence(from core.Peer, text []byte) {
-	if r.isMuted(from) {
-		return
-	}
 	e, err := cosign.ParseEvidence(text)
 	if err == nil && slices.ContainsFunc(r.Evidence(), func(kept *cosign.Evidence) bool { return kept.Kind == e.Kind }) {
 		return
@@ -66,7 +64,7 @@ func (r *Replica) onEvidence(from core.Peer, text []byte) {
 		roster, err = r.ledger.RosterAt(e.Number)
 	}
 	if err != nil || roster.CheckEvidence(e) != nil {
-		r.mute(from)
+		r.budget.Fine(from, budget.Forgery)
 		return
 	}
 	r.env.Log.Error("a witness has proof that the authority's key has cheated", "evidence", e.String(), "from", from)

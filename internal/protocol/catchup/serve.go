@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
@@ -12,6 +13,13 @@ import (
 )
 
 const (
+	// Bytes a second that a node spends on answers: a third of the link that each role
+	// is expected to have. It can save up for only a moment, or a burst of answers would
+	// hold up a round.
+	witnessRate, replicaRate = 4 << 20, 40 << 20
+	answerBurst              = 60 * time.Millisecond
+	leastCharge              = 4 << 10 // any answer takes reads and a message
+
 	// answerSize is where a run is cut short. The rest can come from another peer.
 	answerSize = 24 << 10
 
@@ -25,7 +33,7 @@ type server struct {
 	env    core.Env
 	ledger *ledger.Ledger
 	status *Status
-	budget budget
+	budget *budget.Share
 	pins   []pin
 }
 
@@ -36,22 +44,25 @@ type pin struct {
 }
 
 func newServer(env core.Env, l *ledger.Ledger, status *Status) server {
-	v := server{env: env, ledger: l, status: status, budget: budget{rate: witnessRate}}
+	bytes := float64(witnessRate)
 	if env.Self.IsReplica() {
-		v.budget.rate = replicaRate
+		bytes = replicaRate
 	}
-	return v
+	// Half is for whoever asks first. The other half gives each of 500 greedy peers a
+	// part, and so cannot be drained by them.
+	share := budget.NewShare(wire.Rate{Sure: bytes / 2 / 512, Each: bytes / 2, All: bytes / 2}, bytes/2, answerBurst)
+	return server{env: env, ledger: l, status: status, budget: share}
 }
 
 func (v *server) serve(from core.Peer, question message) {
 	now := v.env.Clock.Now()
 	var answer message = &wire.Unavailable{Busy: true}
-	if v.budget.admits(now, from) {
+	if bill, ok := v.budget.Open(from, now); ok {
 		var size int
 		if answer, size = v.answer(now, question); answer == nil {
 			answer = new(wire.Unavailable)
 		}
-		v.budget.charge(now, from, size)
+		bill.Pay(max(size, leastCharge))
 		v.status.Served++
 	} else {
 		v.status.Refused++

@@ -53,8 +53,16 @@ func Replica(address string) Peer { return Peer("@" + address) }
 // Witness names the witness at index i of r.
 func Witness(r *cosign.Roster, i int) Peer { return Peer(r.Witnesses[i].Name) }
 
-// IsReplica reports whether p is a replica, and so holds the authority's key.
+// IsReplica reports whether p is a replica, and so speaks for the authority.
 func (p Peer) IsReplica() bool { return strings.HasPrefix(string(p), "@") }
+
+// Role returns the one role that p has.
+func (p Peer) Role() wire.Senders {
+	if p.IsReplica() {
+		return wire.Replicas
+	}
+	return wire.Witnesses
+}
 
 // A Clock tells two times, so that setting the date does not upset timers.
 type Clock interface {

@@ -3,15 +3,18 @@ package wire
 import "halden.example/halden/cosign"
 
 func init() {
-	register(40, Stream, new(AskEntries))
-	register(41, Bulk, new(Entries))
-	register(42, Stream, new(AskCertificates))
-	register(43, Bulk, new(Certificates))
-	register(44, Stream, new(AskAnchor))
-	register(45, Stream, new(Anchor))
-	register(46, Stream, new(AskPart))
-	register(47, Bulk, new(Part))
-	register(48, Stream, new(Unavailable))
+	// The bytes of the answers have a budget of their own, in package catchup. An answer
+	// that matches no open question is dropped unread.
+	askRate, answerRate := Rate{Sure: 5, Each: 1000, All: 10000}, Rate{Sure: 20, Each: 1000, All: 5000}
+	register(40, Stream, new(AskEntries), Rule{From: Anyone, Size: 64, Work: Transfer, Rate: askRate})
+	register(41, Bulk, new(Entries), Rule{From: Anyone, Size: MaxSize, Work: Pairing, Rate: answerRate})
+	register(42, Stream, new(AskCertificates), Rule{From: Anyone, Size: 64, Work: Transfer, Rate: askRate})
+	register(43, Bulk, new(Certificates), Rule{From: Anyone, Size: MaxSize, Work: Pairing, Rate: answerRate})
+	register(44, Stream, new(AskAnchor), Rule{From: Anyone, Size: 64, Work: Transfer, Rate: askRate})
+	register(45, Stream, new(Anchor), Rule{From: Anyone, Size: MaxSize, Work: Pairing, Rate: answerRate})
+	register(46, Stream, new(AskPart), Rule{From: Anyone, Size: 64, Work: Transfer, Rate: askRate})
+	register(47, Bulk, new(Part), Rule{From: Anyone, Size: MaxSize, Work: Transfer, Rate: answerRate})
+	register(48, Stream, new(Unavailable), Rule{From: Anyone, Size: 32, Work: Lookup, Rate: answerRate})
 }
 
 // Limits on the messages for catching up.

@@ -1,8 +1,8 @@
 package wire
 
 func init() {
-	register(100, Datagram, new(AskOverview))
-	register(101, Bulk, new(Overview))
+	register(100, Datagram, new(AskOverview), Rule{From: Replicas, Size: 16, Work: Transfer})
+	register(101, Bulk, new(Overview), Rule{From: Replicas, Size: MaxSize, Work: Transfer})
 }
 
 // AskOverview is how a standby whose status page is being watched asks the leader

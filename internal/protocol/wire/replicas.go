@@ -7,11 +7,11 @@ import (
 )
 
 func init() {
-	register(80, Paced, new(Raft))
-	register(81, Datagram, new(Pulse))
-	register(82, Paced, new(Forward))
-	register(83, Datagram, new(Store))
-	register(84, Datagram, new(Stored))
+	register(80, Paced, new(Raft), Rule{From: Replicas, Size: MaxSize, Work: Transfer})
+	register(81, Datagram, new(Pulse), Rule{From: Replicas, Size: OnePacket, Work: Lookup})
+	register(82, Paced, new(Forward), Rule{From: Replicas, Size: MaxSize, Work: Transfer})
+	register(83, Datagram, new(Store), Rule{From: Replicas, Size: 64, Work: Transfer})
+	register(84, Datagram, new(Stored), Rule{From: Replicas, Size: 64, Work: Lookup})
 }
 
 // Raft carries one message of the Raft library from one replica to another.

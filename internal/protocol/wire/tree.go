@@ -11,16 +11,16 @@ import (
 )
 
 func init() {
-	register(10, Datagram, new(Hello))
-	register(11, Stream, new(Welcome))
-	register(12, Stream, new(Rally))
-	register(13, Stream, new(Where))
-	register(14, Stream, new(Addresses))
-	register(15, Stream, new(Assign))
-	register(16, Stream, new(Assigned))
-	register(17, Datagram, new(Report))
-	register(18, Paced, new(Preview))
-	register(19, Datagram, new(Previewed))
+	register(10, Datagram, new(Hello), Rule{From: Witnesses, Size: OnePacket, Work: Signature, Rate: Rate{Sure: 2, Each: 20, All: 2000}})
+	register(11, Stream, new(Welcome), Rule{From: Replicas, Size: MaxSize, Work: Signature})
+	register(12, Stream, new(Rally), Rule{From: Replicas, Size: OnePacket, Work: Lookup})
+	register(13, Stream, new(Where), Rule{From: Witnesses, Size: MaxSize, Work: Transfer, Rate: Rate{Sure: 1, Each: 20, All: 500}})
+	register(14, Stream, new(Addresses), Rule{From: Replicas, Size: MaxSize, Work: Signature})
+	register(15, Stream, new(Assign), Rule{From: Replicas, Size: MaxSize, Work: Signature})
+	register(16, Stream, new(Assigned), Rule{From: Witnesses, Size: 16, Work: Lookup, Rate: Rate{Sure: 5, Each: 50, All: 500}})
+	register(17, Datagram, new(Report), Rule{From: Witnesses, Size: MaxSize, Work: Transfer, Rate: Rate{Sure: 100, Each: 1000, All: 20000}})
+	register(18, Paced, new(Preview), Rule{From: Anyone, Size: MaxSize, Work: Signature, Rate: Rate{Sure: 20, Each: 200, All: 2000}})
+	register(19, Datagram, new(Previewed), Rule{From: Witnesses, Size: 16, Work: Lookup, Rate: Rate{Sure: 20, Each: 200, All: 2000}})
 }
 
 // Limits on the lists in the tree's messages.

@@ -5,12 +5,13 @@
 // after their length. Every length has a limit, and nothing may follow the last
 // field. Decoding checks form only. Whether a message is true is for the machine
 // that receives it to find out.
+//
+// Each kind is registered once, beside its type, with the [Rule] that bounds its cost.
 package wire
 
 import (
 	"errors"
 	"fmt"
-	"reflect"
 )
 
 // Version counts the changes to these messages, and to the packets that carry
@@ -75,32 +76,12 @@ func (l Lane) Parities(packets int) int {
 // Resent reports whether the transport repeats what is lost in this lane.
 func (l Lane) Resent() bool { return l >= Stream }
 
-type kind struct {
-	tag  byte
-	lane Lane
-	typ  reflect.Type
-}
-
-var (
-	kindByTag  [256]*kind
-	kindByType = map[reflect.Type]*kind{}
-)
-
-// register gives a kind of message its first byte and its lane.
-func register(tag byte, lane Lane, m Message) {
-	if kindByTag[tag] != nil {
-		panic(fmt.Sprintf("wire: tag %d is used twice", tag))
-	}
-	k := &kind{tag, lane, reflect.TypeOf(m)}
-	kindByTag[tag], kindByType[k.typ] = k, k
-}
-
 // LaneOf returns the lane on which m travels.
 func LaneOf(m Message) Lane {
 	if p, ok := m.(*Proposal); ok && p.Padded {
 		return Padded
 	}
-	return kindByType[reflect.TypeOf(m)].lane
+	return KindOf(m).lane
 }
 
 // Encode returns the bytes of m.
@@ -108,23 +89,23 @@ func Encode(m Message) []byte { return Append(make([]byte, 0, 128), m) }
 
 // Append appends the bytes of m to dst.
 func Append(dst []byte, m Message) []byte {
-	c := Codec{data: append(dst, kindByType[reflect.TypeOf(m)].tag)}
+	c := Codec{data: append(dst, KindOf(m).Tag)}
 	m.Code(&c)
 	return c.data
 }
 
 // Decode parses a message, which then shares memory with data.
 func Decode(data []byte) (Message, error) {
-	if len(data) == 0 || len(data) > MaxSize {
-		return nil, fmt.Errorf("message of %d bytes: must be 1 to %d", len(data), MaxSize)
+	if len(data) == 0 {
+		return nil, errors.New("an empty message")
+	}
+	if err := Check(Anyone, data[0], len(data)); err != nil {
+		return nil, err
 	}
 	k := kindByTag[data[0]]
-	if k == nil {
-		return nil, fmt.Errorf("message of unknown kind %d", data[0])
-	}
-	m := reflect.New(k.typ.Elem()).Interface().(Message)
+	m := k.New()
 	if err := Unmarshal(data[1:], m); err != nil {
-		return nil, fmt.Errorf("malformed %s: %w", k.typ.Elem().Name(), err)
+		return nil, fmt.Errorf("malformed %s: %w", k.Name, err)
 	}
 	return m, nil
 }

@@ -11,10 +11,8 @@ import (
 // FuzzDecode checks that no input crashes the decoder, and that a message has
 // only one encoding.
 func FuzzDecode(f *testing.F) {
-	for _, k := range kindByTag {
-		if k != nil {
-			f.Add(Encode(reflect.New(k.typ.Elem()).Interface().(Message)))
-		}
+	for _, k := range Kinds() {
+		f.Add(Encode(k.New()))
 	}
 	f.Add(Encode(&Pending{Nonce: 300, Certificate: []byte("c"), Signed: []Proposal{{Statement: []byte("s"), Relay: true, EndsIn: 200}}}))
 	f.Add(Encode(&Chunk{Index: 1, Data: []byte("d"), Proof: make([]cosign.Hash, 2)}))

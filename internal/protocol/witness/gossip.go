@@ -67,7 +67,6 @@ func (w *Witness) doChores(now time.Time) time.Time {
 	w.retire(now)
 	w.recheckClocks()
 	w.soundAlarm(now)
-	w.debts.forgive(now)
 	w.retryDisk(now)
 	w.settle()
 	w.tendPrepared(now)
@@ -153,7 +152,6 @@ func (w *Witness) askReplicas() {
 }
 
 func (w *Witness) receiveGossip(from core.Peer, m *wire.Gossip) {
-	w.charge(from, smallFavour)
 	w.noteClock(from, m.Wall)
 	if e := w.contradict(&m.Stamp); !w.uphold(e) {
 		w.charge(from, wastedPairing)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -192,7 +193,7 @@ func FuzzReceive(f *testing.F) {
 			return
 		}
 		n.t = t
-		clear(w.debts)
+		w.budget = budget.New(w.env.Clock)
 		w.Receive(n.nodes[1].name, m)
 		w.Wake()
 		for _, r := range w.released {

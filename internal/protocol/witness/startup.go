@@ -67,7 +67,6 @@ func (w *Witness) askPending(nonce uint64, peers ...core.Peer) {
 // receiveAskPending answers at once, even while this witness is starting itself,
 // or a restart of the whole network would never end.
 func (w *Witness) receiveAskPending(from core.Peer, m *wire.AskPending) {
-	w.charge(from, smallFavour)
 	var signed []wire.Proposal
 	for _, c := range w.pool {
 		// Passing on valid rivals too means that an asker learns of an equivocation
@@ -102,7 +101,6 @@ func (w *Witness) receiveAskPending(from core.Peer, m *wire.AskPending) {
 
 // receivePending takes what a peer knows: for the sample, or to fill a gap.
 func (w *Witness) receivePending(from core.Peer, m *wire.Pending) {
-	w.charge(from, smallFavour)
 	var member *sampled
 	s := w.sample
 	if s != nil && m.Nonce == s.nonce {

@@ -81,9 +81,9 @@ type Status struct {
 }
 
 type counters struct {
-	signed, certificates, ignored, syncs uint64
-	syncTime, slowestSync                time.Duration
-	refusals                             map[Refusal]uint64
+	signed, certificates, syncs uint64
+	syncTime, slowestSync       time.Duration
+	refusals                    map[Refusal]uint64
 
 	trouble     error     // the last failure to write, until a write succeeds
 	lastFailure time.Time // of any write; zero once that is over
@@ -104,7 +104,7 @@ func (w *Witness) Status() Status {
 		Obstacle: w.obstacle(), Serving: w.Serving(),
 		Generation: w.roster.Generation, Head: w.head.Number, Published: w.published, HighestSigned: w.highest.Load(),
 		Alarm: c.alarm, PendingFor: w.pendingFor(w.env.Clock.Now()), ClockOffset: w.clockOffset(),
-		Signed: c.signed, Certificates: c.certificates, Refusals: maps.Clone(c.refusals), Ignored: c.ignored,
+		Signed: c.signed, Certificates: c.certificates, Refusals: maps.Clone(c.refusals), Ignored: w.budget.Refused(),
 		Evidence: len(w.evidence.exhibits),
 		Syncs:    c.syncs, SyncTime: c.syncTime, SlowestSync: c.slowestSync,
 		Catchup: w.catchup.Status(),

@@ -29,6 +29,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/catchup"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/spread"
@@ -128,7 +129,7 @@ type Witness struct {
 	acquaintances acquaintances
 
 	gossip   gossip
-	debts    debts
+	budget   *budget.Budget
 	counters counters
 
 	serving atomic.Bool
@@ -138,7 +139,7 @@ type Witness struct {
 // New opens a witness's data folder. If that has no signing record, or a damaged
 // one, the witness will sit out.
 func New(env core.Env, config Config) (*Witness, error) {
-	w := &Witness{env: env, config: config, started: env.Clock.Now(), reported: reports{}, debts: debts{}}
+	w := &Witness{env: env, config: config, started: env.Clock.Now(), reported: reports{}, budget: budget.New(env.Clock)}
 	w.counters.refusals = map[Refusal]uint64{}
 	if err := w.open(); err != nil {
 		w.Close()
@@ -230,15 +231,14 @@ func (w *Witness) Close() error {
 
 // Receive implements [core.Machine].
 func (w *Witness) Receive(from core.Peer, m wire.Message) {
+	if !w.budget.Admit(from, m) {
+		return
+	}
 	if w.member.Receive(from, m) || w.spread.Receive(from, m) {
 		return
 	}
 	if w.catchup.Receive(from, m) {
 		w.followHead()
-		return
-	}
-	if !w.debts.tolerates(from, w.env.Clock.Now()) {
-		w.counters.ignored++
 		return
 	}
 	switch m := m.(type) {

@@ -1,0 +1,97 @@
+package budget
+
+import (
+	"maps"
+	"math"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// A Share divides one resource, such as messages of a kind or bytes of answers, among
+// peers. Each peer first spends an allowance of its own, which nobody else can drain,
+// and then competes for the common one.
+type Share struct {
+	rate   wire.Rate
+	burst  time.Duration
+	common *rate.Limiter
+	sure   *rate.Limiter          // bounds the sum of the peers' own allowances; nil if only the roster does
+	peers  map[core.Peer]*account // none for a peer that has spent nothing lately
+	swept  time.Time
+}
+
+type account struct {
+	own    *rate.Limiter // at the rate Sure or more
+	common *rate.Limiter // at the rate Each; nil until own has run out
+}
+
+// NewShare returns a share in which each rate can be saved up for the time burst. If
+// allSure is not 0, it is the most a second that peers get from their own allowances
+// together. Half of it is then divided among those who are asking, if that gives each more than Sure.
+func NewShare(r wire.Rate, allSure float64, burst time.Duration) *Share {
+	s := &Share{rate: r, burst: burst, common: bucket(r.All, burst), peers: map[core.Peer]*account{}}
+	if allSure > 0 {
+		s.sure = bucket(allSure, burst)
+	}
+	return s
+}
+
+// A Bill names the allowances from which one piece of work is to be paid.
+type Bill struct {
+	peer, all *rate.Limiter
+	now       time.Time
+}
+
+// Open reports whether p has at least one unit left. If so, the caller does the work and pays the bill.
+func (s *Share) Open(p core.Peer, now time.Time) (Bill, bool) {
+	if now.Sub(s.swept) > 10*time.Second {
+		s.swept = now
+		maps.DeleteFunc(s.peers, func(_ core.Peer, a *account) bool { return full(a.own, now) && full(a.common, now) })
+	}
+	a := s.peers[p]
+	if a == nil {
+		a = &account{own: bucket(s.rate.Sure, s.burst)}
+		s.peers[p] = a
+	}
+	if s.sure != nil {
+		a.own.SetLimitAt(now, max(rate.Limit(s.rate.Sure), s.sure.Limit()/rate.Limit(2*len(s.peers))))
+	}
+	if b := (Bill{a.own, s.sure, now}); b.covered() {
+		return b, true
+	}
+	if a.common == nil {
+		a.common = bucket(s.rate.Each, s.burst)
+	}
+	b := Bill{a.common, s.common, now}
+	return b, b.covered()
+}
+
+func (b Bill) covered() bool {
+	return b.peer.TokensAt(b.now) >= 1 && (b.all == nil || b.all.TokensAt(b.now) >= 1)
+}
+
+// Pay takes so many units. If that is more than is left, the peer waits until it has made them up.
+func (b Bill) Pay(units int) {
+	if take(b.peer, units, b.now); b.all != nil {
+		take(b.all, units, b.now)
+	}
+}
+
+// bucket returns a limiter that holds what comes in during burst, and at least one unit.
+func bucket(perSecond float64, burst time.Duration) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(perSecond), int(math.Ceil(perSecond*burst.Seconds())))
+}
+
+// take takes units from l, even if that leaves it below zero.
+func take(l *rate.Limiter, units int, now time.Time) {
+	for ; units > 0; units -= l.Burst() {
+		l.ReserveN(now, min(units, l.Burst()))
+	}
+}
+
+func full(l *rate.Limiter, now time.Time) bool {
+	return l == nil || l.TokensAt(now) >= float64(l.Burst())
+}
