@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	blst "github.com/supranational/blst/bindings/go"
+	"halden.example/halden/internal/bls"
 )
 
 // An Aggregate is the sum of its signers' signatures of one message.
@@ -23,7 +23,7 @@ func (r *Roster) Verify(message []byte, a Aggregate) error {
 	if err := r.checkSigners(a.Signers, 1); err != nil {
 		return err
 	}
-	return verify(r.keyOf(a.Signers), message, signatureDomain, a.Signature)
+	return bls.Default.Verify(r.keyOf(a.Signers), message, signatureDomain, a.Signature)
 }
 
 func (r *Roster) checkSigners(signers Set, least int) error {
@@ -39,41 +39,36 @@ func (r *Roster) checkSigners(signers Set, least int) error {
 // A keySum is a set of witnesses and the sum of their keys. It never changes.
 type keySum struct {
 	members Set
-	key     blst.P2
+	key     bls.Key
 }
 
 // keyOf returns the sum of the signers' keys. It starts from the nearest sum
 // that it knows: nobody's, everybody's, or the last to reach the threshold,
 // since much the same witnesses sign one certificate after another.
-func (r *Roster) keyOf(signers Set) *blst.P2Affine {
+func (r *Roster) keyOf(signers Set) *bls.Key {
 	start := &keySum{members: NewSet(len(r.Witnesses))}
 	for _, known := range []*keySum{r.everybody, r.lastQuorum.Load()} {
 		if known != nil && known.members.distance(signers) < start.members.distance(signers) {
 			start = known
 		}
 	}
-	key := start.key
-	key.AddAssign(r.sumKeys(signers, start.members))
-	key.SubAssign(r.sumKeys(start.members, signers))
+	from := start.key // a copy, since C may not be given a part of a struct that holds pointers
+	key := bls.Default.Sum(append(r.keysOf(signers, start.members), &from), r.keysOf(start.members, signers))
 	if signers.Count() >= r.Threshold {
 		r.lastQuorum.Store(&keySum{slices.Clone(signers), key})
 	}
-	return key.ToAffine()
+	return &key
 }
 
-// sumKeys adds the keys of those that are in members but not in except. Adding
-// them all at once lets them share their field inversions.
-func (r *Roster) sumKeys(members, except Set) *blst.P2 {
+// keysOf returns the keys of those that are in members but not in except.
+func (r *Roster) keysOf(members, except Set) []*bls.Key {
 	only := slices.Clone(members)
 	for i := range except {
 		only[i] &^= except[i]
 	}
-	terms := make([]*blst.P2Affine, 0, only.Count())
+	terms := make([]*bls.Key, 0, only.Count()+1)
 	for i := range only.All() {
 		terms = append(terms, &r.keys[i])
 	}
-	if len(terms) == 0 {
-		return new(blst.P2)
-	}
-	return blst.P2AffinesAdd(terms)
+	return terms
 }

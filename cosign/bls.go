@@ -1,11 +1,12 @@
 package cosign
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 
-	blst "github.com/supranational/blst/bindings/go"
+	"halden.example/halden/internal/bls"
 )
 
 // The domains of the IETF draft's proof-of-possession scheme.
@@ -21,7 +22,7 @@ type Signature [48]byte
 type PublicKey [96]byte
 
 // A SecretKey is a witness's signing key.
-type SecretKey struct{ scalar *blst.SecretKey }
+type SecretKey struct{ scalar bls.Secret }
 
 // GenerateKey makes a key from 32 bytes of rand.
 func GenerateKey(rand io.Reader) (*SecretKey, error) {
@@ -29,91 +30,62 @@ func GenerateKey(rand io.Reader) (*SecretKey, error) {
 	if _, err := io.ReadFull(rand, seed[:]); err != nil {
 		return nil, fmt.Errorf("generating a signing key: %w", err)
 	}
-	return &SecretKey{blst.KeyGen(seed[:])}, nil
+	return &SecretKey{bls.KeyGen(seed)}, nil
 }
 
 // ParseSecretKey is the inverse of [SecretKey.Bytes].
 func ParseSecretKey(data []byte) (*SecretKey, error) {
-	scalar := new(blst.SecretKey).Deserialize(data)
-	if scalar == nil {
+	if len(data) != len(bls.Secret{}) || !(*bls.Secret)(data).Valid() {
 		return nil, errors.New("a signing key must be 32 bytes, above zero and below the group's order")
 	}
-	return &SecretKey{scalar}, nil
+	return &SecretKey{bls.Secret(data)}, nil
 }
 
 // Bytes returns the secret, as a big-endian number of 32 bytes.
-func (k *SecretKey) Bytes() []byte { return k.scalar.Serialize() }
+func (k *SecretKey) Bytes() []byte { return bytes.Clone(k.scalar[:]) }
 
 // PublicKey returns the key that the roster lists.
-func (k *SecretKey) PublicKey() PublicKey {
-	return PublicKey(new(blst.P2Affine).From(k.scalar).Compress())
-}
+func (k *SecretKey) PublicKey() PublicKey { return bls.Default.PublicKey(&k.scalar) }
 
 // Sign returns the key's signature of message, which is always the same.
-func (k *SecretKey) Sign(message []byte) Signature { return k.sign(message, signatureDomain) }
+func (k *SecretKey) Sign(message []byte) Signature {
+	return bls.Default.Sign(&k.scalar, message, signatureDomain)
+}
 
 // ProvePossession returns the proof that goes with the key in a roster. Without
 // it, a witness could list a key that cancels the others', and sign for them all.
 func (k *SecretKey) ProvePossession() Signature {
 	public := k.PublicKey()
-	return k.sign(public[:], possessionDomain)
-}
-
-func (k *SecretKey) sign(message, domain []byte) Signature {
-	return Signature(new(blst.P1Affine).Sign(k.scalar, message, domain).Compress())
+	return bls.Default.Sign(&k.scalar, public[:], possessionDomain)
 }
 
 // Add sums signatures. It fails if one is not a point of the curve. Whether the
 // sum is in the subgroup is left to [Roster.Verify], which then checks it once.
 func Add(signatures []Signature) (Signature, error) {
-	points := make([]blst.P1Affine, len(signatures))
-	terms := make([]*blst.P1Affine, len(signatures))
-	for i := range signatures {
-		if terms[i] = points[i].Uncompress(signatures[i][:]); terms[i] == nil {
-			return Signature{}, fmt.Errorf("signature %d is not a point of the curve", i)
-		}
+	terms := make([][bls.SignatureSize]byte, len(signatures))
+	for i, s := range signatures {
+		terms[i] = s
 	}
-	if len(terms) == 0 {
-		return Signature(new(blst.P1).Compress()), nil
+	sum, bad := bls.Default.Add(terms)
+	if bad >= 0 {
+		return Signature{}, fmt.Errorf("signature %d is not a point of the curve", bad)
 	}
-	return Signature(blst.P1AffinesAdd(terms).Compress()), nil
+	return sum, nil
 }
 
-var (
-	errBadKey     = errors.New("its key is not a point of the subgroup, or is its identity")
-	errNotInGroup = errors.New("the signature is not a point of the subgroup, or is its identity")
-	errMismatch   = errors.New("the signature does not match")
+// Library names the library that does the arithmetic on this machine: "blst" in a
+// build with cgo, if the processor can run it, and otherwise "gnark-crypto".
+func Library() string { return bls.Default.Name() }
 
-	minusGenerator = new(blst.P2).SubAssign(blst.P2Generator()).ToAffine()
-)
+var errBadKey = errors.New("its key is not a point of the subgroup, or is its identity")
 
-// verify checks that e(H(message), key) · e(signature, -generator) = 1. The
-// binding's own Verify is as fast, but starts goroutines, and so yields the
-// processor to whoever else wants it. key must be in the subgroup.
-func verify(key *blst.P2Affine, message, domain []byte, signature Signature) error {
-	point := new(blst.P1Affine).Uncompress(signature[:])
-	if point == nil || !point.SigValidate(true) {
-		return errNotInGroup
-	}
-	if *key == (blst.P2Affine{}) {
-		return errors.New("the signers' keys add up to the identity")
-	}
-	pairing := blst.PairingCtx(true, nil)
-	blst.PairingRawAggregate(pairing, key, blst.HashToG1(message, domain).ToAffine())
-	blst.PairingRawAggregate(pairing, minusGenerator, point)
-	blst.PairingCommit(pairing)
-	if !blst.PairingFinalVerify(pairing) {
-		return errMismatch
-	}
-	return nil
-}
-
-// openKey decodes a key into point, and checks its proof of possession.
-func openKey(point *blst.P2Affine, key PublicKey, proof Signature) error {
-	if point.Uncompress(key[:]) == nil || !point.KeyValidate() {
+// checkPossession checks a key, and its proof of possession.
+func checkPossession(key PublicKey, proof Signature) error {
+	var point bls.Key
+	if !bls.Default.Open(&point, (*[bls.KeySize]byte)(&key)) {
 		return errBadKey
 	}
-	if err := verify(point, key[:], possessionDomain, proof); err != nil {
+	if err := bls.Default.Verify(&point, key[:], possessionDomain, proof); err != nil {
 		return fmt.Errorf("its proof of possession fails: %w", err)
 	}
 	return nil

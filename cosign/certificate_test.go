@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -14,7 +13,8 @@ import (
 	"sync"
 	"testing"
 
-	blst "github.com/supranational/blst/bindings/go"
+	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	"golang.org/x/mod/sumdb/note"
 
 	"halden.example/halden/cosign"
@@ -36,12 +36,14 @@ func TestCertificateIsAsSpecified(t *testing.T) {
 		binary.BigEndian.Uint64(raw[4:]) != now || !bytes.Equal(raw[60:], []byte{0b1, 0b10}) {
 		t.Errorf("wrong line of the witnesses: %s %x", line.Name, raw)
 	}
-	var keys []*blst.P2Affine
+	var key curve.G2Affine
 	for _, line := range strings.Split(string(small.Roster.Bytes()), "\n")[5+1 : 5+9] {
-		keys = append(keys, new(blst.P2Affine).Uncompress(must(base64.StdEncoding.DecodeString(strings.Fields(line)[3]))))
+		key.Add(&key, onCurve[curve.G2Affine](must(base64.StdEncoding.DecodeString(strings.Fields(line)[3]))))
 	}
 	message := fmt.Appendf(nil, "halden-cosignature/v1\nroster %s\ntime %d\n%s", base64.StdEncoding.EncodeToString(id[:]), now, n.Text)
-	if !new(blst.P1Affine).Uncompress(raw[12:60]).FastAggregateVerify(true, keys, message, []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")) {
+	hash := must(curve.HashToG1(message, []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")))
+	_, _, _, generator := curve.Generators()
+	if !must(curve.PairingCheck([]curve.G1Affine{*hash.Neg(&hash), *onCurve[curve.G1Affine](raw[12:60])}, []curve.G2Affine{key, generator})) {
 		t.Error("the aggregate does not verify")
 	}
 }
@@ -60,7 +62,7 @@ func TestThreshold(t *testing.T) {
 }
 
 func TestFalseCertificatesAreRefused(t *testing.T) {
-	outside := cosign.Signature(offSubgroup(48, func(b []byte) bool { return new(blst.P1Affine).Uncompress(b) != nil }))
+	outside := cosign.Signature(offSubgroup[curve.G1Affine](48))
 	for name, c := range map[string]struct {
 		edit   func(*cosign.Certificate)
 		reason string
@@ -81,10 +83,13 @@ func TestFalseCertificatesAreRefused(t *testing.T) {
 		}, "authority did not sign"},
 		// The pairing cannot see this point, so only the check of the subgroup can.
 		"valid plus a point of small order": {func(c *cosign.Certificate) {
-			var sum blst.P1
-			sum.FromAffine(new(blst.P1Affine).Uncompress(outside[:]))
-			order := must(hex.DecodeString("01000000fffffffffe5bfeff02a4bd5305d8a10908d83933487d9d2953a7ed73"))
-			torsion := cosign.Signature(sum.Mult(order).Compress())
+			var point curve.G1Jac // times the subgroup's order, without the shortcuts that hold only in it
+			for order, bit := fr.Modulus(), fr.Bits-1; bit >= 0; bit-- {
+				if point.DoubleAssign(); order.Bit(bit) == 1 {
+					point.AddMixed(onCurve[curve.G1Affine](outside[:]))
+				}
+			}
+			torsion := cosign.Signature(new(curve.G1Affine).FromJacobian(&point).Bytes())
 			c.Aggregate.Signature = must(cosign.Add([]cosign.Signature{c.Aggregate.Signature, torsion}))
 		}, "subgroup"},
 	} {
@@ -217,21 +222,4 @@ func BenchmarkOpenCertificate(b *testing.B) {
 			}
 		})
 	}
-}
-
-// BenchmarkOnePiece compares Verify with the call that blst offers.
-func BenchmarkOnePiece(b *testing.B) {
-	message := []byte("message")
-	piece, public := small.Sign(message, 0, 1), small.Roster.Key(0)
-	b.Run("cosign", func(b *testing.B) {
-		for b.Loop() {
-			must(0, small.Roster.Verify(message, piece))
-		}
-	})
-	b.Run("blst", func(b *testing.B) {
-		key := new(blst.P2Affine).Uncompress(public[:])
-		for b.Loop() {
-			new(blst.P1Affine).Uncompress(piece.Signature[:]).Verify(true, key, false, message, []byte("domain"))
-		}
-	})
 }

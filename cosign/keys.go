@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	blst "github.com/supranational/blst/bindings/go"
+	"halden.example/halden/internal/bls"
 )
 
 // ParseRoster checks a roster in full. Each proof of possession costs over half a
@@ -22,16 +22,13 @@ func ParseRoster(data []byte) (*Roster, error) {
 
 // Check verifies the listing's key and its proof of possession.
 func (l Listing) Check() error {
-	if err := openKey(new(blst.P2Affine), l.Key, l.Proof); err != nil {
+	if err := checkPossession(l.Key, l.Proof); err != nil {
 		return fmt.Errorf("witness %s: %w", l.Name, err)
 	}
 	return nil
 }
 
-const (
-	checkedHeader = "halden-checked-roster/v1\n"
-	pointSize     = 192 // of G2, uncompressed
-)
+const checkedHeader = "halden-checked-roster/v1\n"
 
 // Checked returns the outcome of checking the roster: its id, its keys and their
 // sum uncompressed, and a checksum. Whoever can forge it can forge certificates
@@ -41,12 +38,12 @@ func (r *Roster) Checked() []byte {
 	if r.keys == nil {
 		return nil
 	}
-	out := make([]byte, 0, len(checkedHeader)+2*sha256.Size+pointSize*(len(r.keys)+1))
+	out := make([]byte, 0, len(checkedHeader)+2*sha256.Size+bls.SavedSize*(len(r.keys)+1))
 	out = append(append(out, checkedHeader...), r.id[:]...)
 	for i := range r.keys {
-		out = append(out, r.keys[i].Serialize()...)
+		out = append(out, new(bls.Default.Save(&r.keys[i]))[:]...)
 	}
-	out = append(out, r.everybody.key.Serialize()...)
+	out = append(out, new(bls.Default.Save(new(r.everybody.key)))[:]...)
 	sum := sha256.Sum256(out)
 	return append(out, sum[:]...)
 }
@@ -66,19 +63,18 @@ func LoadRoster(data, checked []byte) (*Roster, error) {
 	}
 	n := len(r.Witnesses)
 	points, ok := bytes.CutPrefix(checked, append([]byte(checkedHeader), r.id[:]...))
-	if !ok || len(points) != pointSize*(n+1)+sha256.Size {
+	if !ok || len(points) != bls.SavedSize*(n+1)+sha256.Size {
 		return nil, errChecked
 	}
 	if end := len(checked) - sha256.Size; sha256.Sum256(checked[:end]) != [sha256.Size]byte(checked[end:]) {
 		return nil, errChecked
 	}
-	keys := make([]blst.P2Affine, n+1)
+	keys := make([]bls.Key, n+1)
 	for i := range keys {
-		if keys[i].Deserialize(points[i*pointSize:][:pointSize]) == nil {
+		if !bls.Default.Load(&keys[i], (*[bls.SavedSize]byte)(points[i*bls.SavedSize:])) {
 			return nil, errChecked
 		}
 	}
-	r.keys, r.everybody = keys[:n], &keySum{members: Set(nil).Complement(n)}
-	r.everybody.key.FromAffine(&keys[n])
+	r.keys, r.everybody = keys[:n], &keySum{Set(nil).Complement(n), keys[n]}
 	return r, nil
 }

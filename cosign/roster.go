@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"weak"
 
-	blst "github.com/supranational/blst/bindings/go"
+	"halden.example/halden/internal/bls"
 )
 
 const (
@@ -35,7 +35,7 @@ type Roster struct {
 	authority authority
 	cosigners noteKey
 
-	keys       []blst.P2Affine // nil after PeekRoster
+	keys       []bls.Key // nil after PeekRoster
 	everybody  *keySum
 	lastQuorum atomic.Pointer[keySum]
 	// vetted is the last successor found valid. Were it not weak, a pinned roster
@@ -199,7 +199,7 @@ func (r *Roster) Listings() []Listing {
 }
 
 // Key returns the BLS key of witness i. It must not be called after [PeekRoster].
-func (r *Roster) Key(i int) PublicKey { return PublicKey(r.keys[i].Compress()) }
+func (r *Roster) Key(i int) PublicKey { return bls.Default.Compress(&r.keys[i]) }
 
 // Names returns the names of the witnesses in s, which must fit the roster.
 func (r *Roster) Names(s Set) []string {

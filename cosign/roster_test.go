@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	blst "github.com/supranational/blst/bindings/go"
+	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/testkit/testnet"
@@ -19,18 +19,27 @@ func edited(generation uint64, edit func(l []cosign.Listing)) []byte {
 	return cosign.FormatRoster(testnet.Origin, generation, small.Roster.Authority, 7, listings)
 }
 
+// onCurve decodes a point, which need not be in its subgroup, or returns nil.
+func onCurve[Point any](data []byte) *Point {
+	point := new(Point)
+	if curve.NewDecoder(bytes.NewReader(data), curve.NoSubgroupChecks()).Decode(point) != nil {
+		return nil
+	}
+	return point
+}
+
 // offSubgroup returns a point that is on a curve but, as nearly all are, outside
 // its subgroup.
-func offSubgroup(size int, onCurve func([]byte) bool) []byte {
+func offSubgroup[Point any](size int) []byte {
 	point := make([]byte, size)
-	for point[0] = 0x80; point[size-1] == 0 || !onCurve(point); {
+	for point[0] = 0x80; point[size-1] == 0 || onCurve[Point](point) == nil; {
 		point[size-1]++
 	}
 	return point
 }
 
 func TestBadKeysAreRefused(t *testing.T) {
-	outside := offSubgroup(96, func(b []byte) bool { return new(blst.P2Affine).Uncompress(b) != nil })
+	outside := offSubgroup[curve.G2Affine](96)
 	for name, c := range map[string]struct {
 		edit   func(l []cosign.Listing)
 		reason string
@@ -48,12 +57,11 @@ func TestBadKeysAreRefused(t *testing.T) {
 		"long name":           {func(l []cosign.Listing) { l[3].Name = strings.Repeat("a", 64) }, "1 to 63"},
 		// With this key, the sum of all keys would be w9's own.
 		"rogue": {func(l []cosign.Listing) {
-			var sum blst.P2
-			sum.FromAffine(new(blst.P2Affine).Uncompress(l[9].Key[:]))
+			sum := onCurve[curve.G2Affine](l[9].Key[:])
 			for _, other := range l[:9] {
-				sum.SubAssign(new(blst.P2Affine).Uncompress(other.Key[:]))
+				sum.Sub(sum, onCurve[curve.G2Affine](other.Key[:]))
 			}
-			l[9].Key = cosign.PublicKey(sum.Compress())
+			l[9].Key = sum.Bytes()
 		}, "w9: its proof"},
 	} {
 		_, err := cosign.ParseRoster(edited(1, c.edit))

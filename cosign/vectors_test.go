@@ -2,20 +2,19 @@ package cosign
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/hex"
 	"encoding/json"
-	"math/big"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 
-	blst "github.com/supranational/blst/bindings/go"
+	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"golang.org/x/mod/sumdb/tlog"
+
+	"halden.example/halden/internal/bls"
 )
 
 // vectors calls run with each file of others' test vectors that matches pattern.
@@ -49,8 +48,16 @@ func (h *hexBytes) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
+// withEachLibrary is vectors, once with each library that can run here.
+func withEachLibrary(t *testing.T, pattern string, run func(t *testing.T, data []byte)) {
+	defer func(l bls.Library) { bls.Default = l }(bls.Default)
+	for _, bls.Default = range bls.Available() {
+		t.Run(Library(), func(t *testing.T) { vectors(t, pattern, run) })
+	}
+}
+
 func TestSignatureVectors(t *testing.T) {
-	vectors(t, "bls-sigs-ref/*.json", func(t *testing.T, data []byte) {
+	withEachLibrary(t, "bls-sigs-ref/*.json", func(t *testing.T, data []byte) {
 		file := decode[struct {
 			DST     string
 			Vectors []struct{ SK, PK, Msg, Sig hexBytes }
@@ -63,7 +70,8 @@ func TestSignatureVectors(t *testing.T) {
 			if err != nil || key.PublicKey() != PublicKey(v.PK) || !bytes.Equal(key.Bytes(), v.SK) {
 				t.Fatalf("vector %d: wrong key: %v", i, err)
 			}
-			point, want := new(blst.P2Affine).Uncompress(v.PK), Signature(v.Sig)
+			point, want, verify := new(bls.Key), Signature(v.Sig), bls.Default.Verify
+			bls.Default.Open(point, (*[bls.KeySize]byte)(v.PK))
 			var got Signature
 			switch file.DST {
 			case string(possessionDomain):
@@ -71,7 +79,7 @@ func TestSignatureVectors(t *testing.T) {
 			case string(signatureDomain):
 				got, err = key.Sign(v.Msg), verify(point, v.Msg, signatureDomain, want)
 			default:
-				got, err = key.sign(v.Msg, []byte(file.DST)), verify(point, v.Msg, []byte(file.DST), want)
+				got, err = bls.Default.Sign(&key.scalar, v.Msg, []byte(file.DST)), verify(point, v.Msg, []byte(file.DST), want)
 				if verify(point, v.Msg, signatureDomain, want) == nil {
 					t.Errorf("vector %d: accepted from another scheme", i)
 				}
@@ -83,89 +91,42 @@ func TestSignatureVectors(t *testing.T) {
 	})
 }
 
+// The secret 1 signs a message with its hash, so this is also a test of
+// expand_message_xmd.
 func TestHashToCurveVectors(t *testing.T) {
-	vectors(t, "rfc9380/BLS*.json", func(t *testing.T, data []byte) {
+	withEachLibrary(t, "rfc9380/BLS12381G1*RO*.json", func(t *testing.T, data []byte) {
 		file := decode[struct {
-			DST, Curve   string
-			RandomOracle bool
-			Vectors      []struct {
+			DST     string
+			Vectors []struct {
 				Msg string
 				P   struct{ X, Y string }
 			}
 		}](t, data)
+		if len(file.Vectors) == 0 {
+			t.Fatal("no vectors")
+		}
 		for _, v := range file.Vectors {
-			var got []byte
-			switch message, domain, inG1 := []byte(v.Msg), []byte(file.DST), strings.HasSuffix(file.Curve, "G1"); {
-			case inG1 && file.RandomOracle:
-				got = blst.HashToG1(message, domain).Serialize()
-			case inG1:
-				got = blst.EncodeToG1(message, domain).Serialize()
-			case file.RandomOracle:
-				got = blst.HashToG2(message, domain).Serialize()
-			default:
-				got = blst.EncodeToG2(message, domain).Serialize()
-			}
-			want := ""
-			for _, coordinate := range []string{v.P.X, v.P.Y} {
-				for _, part := range slices.Backward(strings.Split(coordinate, ",")) {
-					want += strings.TrimPrefix(part, "0x")
-				}
-			}
-			if hex.EncodeToString(got) != want {
-				t.Errorf("%.20q: got %x, want %s", v.Msg, got, want)
+			hash := bls.Default.Sign(&bls.Secret{31: 1}, []byte(v.Msg), []byte(file.DST))
+			var point curve.G1Affine
+			_, err := point.SetBytes(hash[:])
+			if got := fmt.Sprintf("0x%x 0x%x", point.X.Bytes(), point.Y.Bytes()); err != nil || got != v.P.X+" "+v.P.Y {
+				t.Errorf("%.20q: got %s, want %v; decoding: %v", v.Msg, got, v.P, err)
 			}
 		}
 	})
-}
-
-// blst does not export expand_message_xmd, but it does hash to a scalar with 48
-// bytes of it. So the vectors check the RFC's definition, and that checks blst.
-func TestExpandMessageVectors(t *testing.T) {
-	order, _ := new(big.Int).SetString("73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001", 16)
-	vectors(t, "rfc9380/expand*.json", func(t *testing.T, data []byte) {
-		file := decode[struct {
-			DST   string
-			Tests []struct {
-				Msg     string
-				Domain  hexBytes `json:"DST_prime"`
-				Uniform hexBytes `json:"uniform_bytes"`
-			}
-		}](t, data)
-		for _, v := range file.Tests {
-			if got := expandMessage(v.Msg, v.Domain, len(v.Uniform)); !bytes.Equal(got, v.Uniform) {
-				t.Errorf("%.20q: got %x, want %x", v.Msg, got, v.Uniform)
-			}
-			want := new(big.Int).SetBytes(expandMessage(v.Msg, v.Domain, 48))
-			got := blst.HashToScalar([]byte(v.Msg), []byte(file.DST)).Serialize()
-			if want.Mod(want, order).Cmp(new(big.Int).SetBytes(got)) != 0 {
-				t.Errorf("%.20q: blst gives %x, want %x", v.Msg, got, want)
-			}
-		}
-	})
-}
-
-func expandMessage(message string, domain []byte, n int) (out []byte) {
-	first := sha256.Sum256(slices.Concat(make([]byte, 64), []byte(message), []byte{byte(n >> 8), byte(n), 0}, domain))
-	var block [32]byte
-	for i := byte(1); len(out) < n; i++ {
-		subtle.XORBytes(block[:], block[:], first[:])
-		block = sha256.Sum256(slices.Concat(block[:], []byte{i}, domain))
-		out = append(out, block[:]...)
-	}
-	return out[:n]
 }
 
 // The vectors count the identity as a good point, but it is no key or signature.
 func TestPointEncodingVectors(t *testing.T) {
-	vectors(t, "eth-deserialization/*/*.yaml", func(t *testing.T, data []byte) {
+	withEachLibrary(t, "eth-deserialization/*/*.yaml", func(t *testing.T, data []byte) {
 		point, _ := hex.DecodeString(string(regexp.MustCompile(`[0-9a-f]{80,}`).Find(data)))
 		want := bytes.Contains(data, []byte("output: true")) && point[0] != 0xc0
 		var got bool
 		switch len(point) {
 		case len(Signature{}):
-			got = verify(minusGenerator, nil, signatureDomain, Signature(point)) != errNotInGroup
+			got = bls.Default.Verify(new(bls.Key), nil, signatureDomain, Signature(point)) != bls.ErrNotInGroup
 		case len(PublicKey{}):
-			got = openKey(new(blst.P2Affine), PublicKey(point), Signature{}) != errBadKey
+			got = checkPossession(PublicKey(point), Signature{}) != errBadKey
 		default: // these never get past a parser
 			for _, into := range [][]byte{new(Signature)[:], new(PublicKey)[:]} {
 				var s scanner

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"weak"
 
-	blst "github.com/supranational/blst/bindings/go"
+	"halden.example/halden/internal/bls"
 )
 
 // A Vetting is the check of a roster's keys and proofs, part of the way through.
@@ -27,14 +27,14 @@ type provenKey struct {
 
 // newVetting takes over what predecessor, which may be nil, has checked already.
 func newVetting(r *Roster, listings []Listing, predecessor *Roster) *Vetting {
-	known := map[provenKey]*blst.P2Affine{}
+	known := map[provenKey]*bls.Key{}
 	if predecessor != nil {
 		for i, l := range predecessor.Listings() {
 			known[provenKey{l.Key, l.Proof}] = &predecessor.keys[i]
 		}
 	}
 	v := &Vetting{roster: r, predecessor: predecessor, listings: listings}
-	r.keys = make([]blst.P2Affine, len(listings))
+	r.keys = make([]bls.Key, len(listings))
 	for i, l := range listings {
 		if point := known[provenKey{l.Key, l.Proof}]; point != nil {
 			r.keys[i] = *point
@@ -58,7 +58,7 @@ func (v *Vetting) Continue(keys int) (*Roster, error) {
 	r := v.roster
 	if r.keys != nil && r.everybody == nil {
 		all := Set(nil).Complement(len(r.keys))
-		r.everybody = &keySum{all, *r.sumKeys(all, nil)}
+		r.everybody = &keySum{all, bls.Default.Sum(r.keysOf(all, nil), nil)}
 	}
 	if v.predecessor != nil {
 		v.predecessor.vetted.Store(new(weak.Make(r)))
@@ -92,20 +92,14 @@ func (v *Vetting) check(indexes []int) error {
 // pairings, at half the cost. Wrong proofs could be made to cancel, so each is first
 // multiplied by a factor that whoever wrote the roster could not foresee.
 func (v *Vetting) openTogether(indexes []int) bool {
-	const factorBits = 128
-	pairing := blst.PairingCtx(true, possessionDomain)
+	claims := make([]bls.Claim, 0, len(indexes))
 	for _, i := range indexes {
-		l, key := &v.listings[i], &v.roster.keys[i]
-		proof := new(blst.P1Affine).Uncompress(l.Proof[:])
-		if key.Uncompress(l.Key[:]) == nil || !key.KeyValidate() || proof == nil || !proof.SigValidate(true) {
+		compressed, key := [bls.KeySize]byte(v.listings[i].Key), &v.roster.keys[i]
+		if !bls.Default.Open(key, &compressed) {
 			return false
 		}
-		seed := sha256.Sum256(fmt.Appendf(nil, "halden-vetting/v1 %s %d", v.roster.id, i))
-		factor := new(blst.Scalar).FromBEndian(seed[:])
-		if factor == nil || blst.PairingMulNAggregatePkInG2(pairing, key, false, proof, false, factor, factorBits, l.Key[:]) != 0 {
-			return false
-		}
+		factor := sha256.Sum256(fmt.Appendf(nil, "halden-vetting/v1 %s %d", v.roster.id, i))
+		claims = append(claims, bls.Claim{Key: key, Message: compressed[:], Signature: v.listings[i].Proof, Weight: [16]byte(factor[:])})
 	}
-	blst.PairingCommit(pairing)
-	return blst.PairingFinalVerify(pairing)
+	return bls.Default.VerifyAll(claims, possessionDomain)
 }

@@ -40,7 +40,7 @@ func (e *exam) checkDisk(context.Context) Finding {
 	if err != nil {
 		return found(Bad, "%v", err).fix("make %s writable for the user that runs the node", dir)
 	}
-	free := stat.Bavail * uint64(stat.Bsize)
+	free := uint64(stat.Bavail) * uint64(stat.Bsize)
 	f := found(Good, "%.1f GB are free in %s, and a sync takes %v", float64(free)/1e9, dir, took.Round(10*time.Microsecond))
 	switch {
 	case free < lowSpace:

@@ -1,0 +1,5 @@
+//go:build cgo && !purego
+
+package bls
+
+func native() []Library { return []Library{blst{}} }
