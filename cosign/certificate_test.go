@@ -33,7 +33,7 @@ func TestCertificateIsAsSpecified(t *testing.T) {
 	line := n.UnverifiedSigs[0]
 	raw := must(base64.StdEncoding.DecodeString(line.Base64))
 	if line.Name != "halden.example/test/witnesses" || !bytes.Equal(raw[:4], keyID[:4]) ||
-		binary.BigEndian.Uint64(raw[4:]) != now || !bytes.Equal(raw[60:], []byte{0b1, 0b10}) {
+		binary.BigEndian.Uint64(raw[4:]) != uint64(now) || !bytes.Equal(raw[60:], []byte{0b1, 0b10}) {
 		t.Errorf("wrong line of the witnesses: %s %x", line.Name, raw)
 	}
 	var key curve.G2Affine

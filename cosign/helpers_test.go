@@ -18,7 +18,7 @@ var (
 	first = cosign.Checkpoint{Origin: testnet.Origin, Number: 1, Root: cosign.Hash{1}}
 )
 
-const now = 1_800_000_000_000
+const now int64 = 1_800_000_000_000
 
 func must[T any](v T, err error) T { return testnet.Must(v, err) }
 

@@ -15,7 +15,6 @@ import (
 	"context"
 	"runtime"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -96,9 +95,7 @@ type meter struct {
 
 // share returns how much of one processor has been used since the last call.
 func (m *meter) share(now time.Time) float64 {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only on wrong arguments
 	last := *m
-	*m = meter{now, time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+	*m = meter{now, timeUsed()}
 	return float64(m.used-last.used) / float64(now.Sub(last.at))
 }
