@@ -20,6 +20,9 @@
 //	roster, err := cosign.ParseRoster(rosterFile)
 //	certificate, err := roster.OpenCertificate(certificateFile)
 //
+// A verifier that wants more than the threshold, such as its own witness, then
+// holds the certificate against a [Policy].
+//
 // Functions named Parse or Peek check form only, except for [ParseRoster] and
 // [Roster.ParseSuccessor]. Those named Check, Open, Vet or Verify check the
 // truth. Every format is written out in docs/spec.md.

@@ -40,6 +40,5 @@ func replaced(data []byte, old, new string) []byte {
 
 // certificateBy returns a certificate of c by n's witnesses from low up to high.
 func certificateBy(n *testnet.Network, c cosign.Checkpoint, low, high int) *cosign.Certificate {
-	stamp := n.Authority.Stamp(c, cosign.Hash{}, n.Roster.ID(), now)
-	return n.Authority.Certify(n.Roster, &stamp, n.Sign(stamp.Message(), low, high))
+	return n.CertifyBy(c, now, low, high)
 }

@@ -89,10 +89,10 @@ func (s *scanner) listing() (l Listing) {
 
 func (s *scanner) witness(f [5][]byte) Witness {
 	w := Witness{string(f[0]), string(f[1]), make(ed25519.PublicKey, ed25519.PublicKeySize)}
-	if len(w.Name) > 63 || strings.Trim(w.Name, "abcdefghijklmnopqrstuvwxyz0123456789.-") != "" {
+	if !isWitnessName(w.Name) {
 		s.fail("name %.70q must be 1 to 63 of a-z, 0-9, dots and hyphens", w.Name)
 	}
-	if len(w.Country) != 2 || strings.Trim(w.Country, "ABCDEFGHIJKLMNOPQRSTUVWXYZ") != "" {
+	if !isCountry(w.Country) {
 		s.fail("country %.10q must be an ISO 3166 code of two capitals", w.Country)
 	}
 	s.fixed(w.TransportKey, f[4])

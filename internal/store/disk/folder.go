@@ -40,7 +40,7 @@ func OpenFolder(path string) (*Folder, error) {
 	// Locking the folder itself needs no write, so it works on a full disk.
 	if err := lock(dir); err != nil {
 		dir.Close()
-		if errors.Is(err, syscall.EWOULDBLOCK) {
+		if errors.Is(err, syscall.EAGAIN) {
 			return nil, fmt.Errorf("data folder %s is %w", path, ErrInUse)
 		}
 		return nil, fmt.Errorf("locking data folder %s: %w", path, err)
@@ -52,8 +52,8 @@ func OpenFolder(path string) (*Folder, error) {
 // of a killed process's chute, and only then lets go of its lock.
 func lock(dir *os.File) error {
 	for tries := 0; ; tries++ {
-		err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-		if err != syscall.EWOULDBLOCK || tries == 20 {
+		err := tryLock(dir)
+		if err != syscall.EAGAIN || tries == 20 {
 			return err
 		}
 		time.Sleep(25 * time.Millisecond)

@@ -43,6 +43,17 @@ func Generation(generation uint64, witnesses, threshold int) *Network {
 	return n
 }
 
+// Edited returns a generation of the network with the same keys, but with the names
+// and countries that edit gives them.
+func (n *Network) Edited(generation uint64, edit func(i int, w *cosign.Witness)) *Network {
+	next, listings := *n, n.Roster.Listings()
+	for i := range listings {
+		edit(i, &listings[i].Witness)
+	}
+	next.Roster = Must(cosign.ParseRoster(cosign.FormatRoster(Origin, generation, n.Roster.Authority, n.Roster.Threshold, listings)))
+	return &next
+}
+
 // Sign returns the aggregate of the witnesses from index first up to end.
 func (n *Network) Sign(message []byte, first, end int) cosign.Aggregate {
 	signers := cosign.NewSet(len(n.Keys))
@@ -56,8 +67,13 @@ func (n *Network) Sign(message []byte, first, end int) cosign.Aggregate {
 
 // Certify returns a certificate of c, signed by the first witnesses that suffice.
 func (n *Network) Certify(c cosign.Checkpoint, time int64) *cosign.Certificate {
+	return n.CertifyBy(c, time, 0, n.Roster.Threshold)
+}
+
+// CertifyBy returns a certificate of c, signed by the witnesses from first up to end.
+func (n *Network) CertifyBy(c cosign.Checkpoint, time int64, first, end int) *cosign.Certificate {
 	stamp := cosign.Stamp{Checkpoint: c, Roster: n.Roster.ID(), Time: time}
-	return n.Authority.Certify(n.Roster, &stamp, n.Sign(stamp.Message(), 0, n.Roster.Threshold))
+	return n.Authority.Certify(n.Roster, &stamp, n.Sign(stamp.Message(), first, end))
 }
 
 // Approve returns a handover to next, approved by the first witnesses that suffice.
