@@ -34,7 +34,7 @@ type applier struct {
 	// Scratch space, used again for each run.
 	olds, news []entry
 	edited     []byte
-	records    [2][]byte
+	reviser    reviser
 }
 
 func newApplier(s *Snapshot, c script, steps []step) applier {
@@ -116,22 +116,17 @@ func (a *applier) merge(n *node, steps []step) []entry {
 		}
 		if len(olds) > 0 && olds[0].has(name) {
 			_, records, _ = nextEntry(olds[0].data)
-			a.names, a.size = a.names-1, a.size-len(olds[0].data)
+			a.count(olds[0].data, -1)
 			olds = olds[1:]
 		}
-		for turn := 0; len(steps) > 0 && a.script.keyed(steps[0]).has(name); steps = steps[1:] {
-			for edits := a.script.edits(steps[0]); len(edits) > 0; turn ^= 1 {
-				var e rawEdit
-				edits = e.cut(edits, len(name))
-				a.records[turn] = e.apply(a.records[turn][:0], records)
-				records = a.records[turn]
-			}
+		for a.reviser.begin(records); len(steps) > 0 && a.script.keyed(steps[0]).has(name); steps = steps[1:] {
+			a.reviser.edit(a.script.edits(steps[0]), len(name))
 		}
-		if len(records) > 0 {
+		if records = a.reviser.end(); len(records) > 0 {
 			start := len(a.edited)
 			a.edited = appendBytes(append(a.edited, name...), records)
 			a.news = append(a.news, entry{k.start, a.edited[start:]})
-			a.names, a.size = a.names+1, a.size+len(a.edited)-start
+			a.count(a.edited[start:], 1)
 		}
 	}
 	a.news = append(a.news, olds...)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 )
 
 // A Change is a list of edits that take effect together, in order.
@@ -227,12 +226,15 @@ func (e rawEdit) decode() Edit {
 	return Edit{e.op, Name(e.name), e.rrtype, e.covers, decodeRecords(e.records)}
 }
 
-// apply appends to dst what the edit makes of a name's encoded records.
+// apply appends to dst what the edit makes of a name's encoded records, however many.
 func (e *rawEdit) apply(dst, records []byte) []byte {
-	start := len(dst)
 	if e.op == Advance {
 		dst = append(dst, records...)
-		advance(dst[start:])
+		if _, soas, _ := (selection{rrtype: typeSOA}).ofType(dst[len(dst)-len(records):]); len(soas) > 0 {
+			if soa, size := nextRecord(soas); size == len(soas) {
+				advance(soa.Data)
+			}
+		}
 		return dst
 	}
 	clears := e.op == Replace || len(e.records) == 0
@@ -260,18 +262,14 @@ func (e *rawEdit) apply(dst, records []byte) []byte {
 	if e.op != Remove {
 		dst = append(dst, news...)
 	}
-	if dst = append(dst, after...); len(dst)-start > MaxRecords {
-		return append(dst[:start], records...)
-	}
-	return dst
+	return append(dst, after...)
 }
 
-// advance adds one, in place, to the serial in a name's encoded records.
-func advance(records []byte) {
-	soas := slices.DeleteFunc(decodeRecords(records), func(r Record) bool { return r.Type != typeSOA })
-	// The serial is the first of the five 32-bit numbers that end an SOA record.
-	if len(soas) == 1 && len(soas[0].Data) >= 20 {
-		serial := soas[0].Data[len(soas[0].Data)-20:]
+// advance adds one, in place, to the serial in the data of an SOA record: the first
+// of the five 32-bit numbers that end it.
+func advance(soa []byte) {
+	if len(soa) >= 20 {
+		serial := soa[len(soa)-20:]
 		binary.BigEndian.PutUint32(serial, binary.BigEndian.Uint32(serial)+1)
 	}
 }

@@ -48,8 +48,8 @@ func (a *applier) reapply(n, base, done *node, depth int, steps []step) *node {
 		return a.join(left, right, depth)
 	}
 	// The counts so far are as if done stayed, and apply will count on from n.
-	gone, come := measure(done), measure(n)
-	a.names, a.size = a.names-gone.names+come.names, a.size-gone.size+come.size
+	a.add(measure(done).tally, -1)
+	a.add(measure(n).tally, 1)
 	for _, s := range steps {
 		a.reapplied += int(s.size)
 	}

@@ -24,7 +24,7 @@ type Record struct {
 // the size of a proof. DNS could not carry more in one answer.
 const MaxRecords = 65535
 
-// The data of a record is opaque to this package, except for two types.
+// Edits take the data of a record as opaque, except for two types.
 const (
 	typeSOA   = 6
 	typeRRSIG = 46 // all signatures share it, yet each belongs with the type that it covers

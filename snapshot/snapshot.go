@@ -31,8 +31,8 @@ type Hash = tlog.Hash
 
 // A Snapshot is an immutable set of records. It is safe for concurrent use.
 type Snapshot struct {
-	root        *node
-	names, size int
+	root *node
+	tally
 }
 
 // Empty returns the snapshot without records. Its root is all zeros.
@@ -42,7 +42,9 @@ func Empty() *Snapshot { return &Snapshot{} }
 func measure(root *node) *Snapshot {
 	s := &Snapshot{root: root}
 	for r := range s.runs {
-		s.names, s.size = s.names+r.count(), s.size+len(r.bytes())
+		for entries := r.bytes(); len(entries) > 0; {
+			entries = s.count(entries, 1)
+		}
 	}
 	return s
 }
