@@ -135,27 +135,19 @@ var (
 	ErrBehind = errors.New("behind what this client has seen")
 )
 
-// Head returns the newest statement of the first server that has a fresh one. It
-// jumps there from the mark with a consistency proof.
+// Head returns the newest statement of the first server that is up to date, or
+// else the newest that any has. It jumps there from the mark with a consistency proof.
 func (c *Client) Head(ctx context.Context) (*Entry, error) {
 	return race(ctx, c, c.quick(), func(s server) (*Entry, error) {
 		head, _, err := s.head("/head")
 		if err != nil {
 			return nil, err
 		}
-		return head, s.acceptHead(head)
+		return head, cmp.Or(s.acceptHead(head), s.checkLag(head))
 	})
 }
 
-// An Answer is all the records of a name. None means that it is proved absent.
-type Answer struct {
-	Name    snapshot.Name
-	Records []snapshot.Record
-	Proof   []byte
-	Head    *Entry
-}
-
-// Lookup returns the records of a name in the snapshot of a fresh head.
+// Lookup returns the records of exactly this name in the snapshot of a fresh head.
 func (c *Client) Lookup(ctx context.Context, name snapshot.Name) (*Answer, error) {
 	if !name.Valid() {
 		return nil, errors.New("the name is not in canonical form: make it with snapshot.ParseName")
@@ -170,7 +162,7 @@ func (c *Client) Lookup(ctx context.Context, name snapshot.Name) (*Answer, error
 		if err != nil {
 			return nil, err
 		}
-		return &Answer{name, records, proof, head}, s.acceptHead(head)
+		return &Answer{name, records, proof, head}, cmp.Or(s.acceptHead(head), s.checkLag(head))
 	})
 }
 
@@ -183,6 +175,10 @@ func (c *Client) Snapshot(ctx context.Context) (*snapshot.Snapshot, *Entry, erro
 	type result struct {
 		snapshot *snapshot.Snapshot
 		head     *Entry
+	}
+	// This raises the mark, so that a server which lags cannot offer its snapshot.
+	if _, err := c.Head(ctx); err != nil {
+		return nil, nil, err
 	}
 	r, err := race(ctx, c, c.bulk(4<<20, 10*time.Minute), func(s server) (r result, err error) {
 		if r.head, _, err = s.head("/head"); err != nil {
@@ -222,6 +218,18 @@ func (s server) acceptHead(head *Entry) error {
 		return err
 	}
 	return behind() // another call may have moved the mark meanwhile
+}
+
+// lagging is the age from which a statement suggests that there are later ones.
+// It allows for the authority's clock and for this one, each 5 s off.
+const lagging = 2 * cosign.Freshness
+
+// checkLag returns a [secondBest] for a head that other servers may have passed.
+func (c *Client) checkLag(head *Entry) error {
+	if c.config.Now().Sub(head.Time()) > lagging {
+		return secondBest(head.Number)
+	}
+	return nil
 }
 
 func (c *Client) checkAge(head *Entry) error {

@@ -13,6 +13,8 @@ const (
 	publishing = 750 * time.Millisecond
 	// A follower whose last statement is this old asks how far behind it is.
 	suspiciousAge = 3 * time.Second
+	// A payload up to this size normally comes along with its statement.
+	smallPayload = 64 << 10
 )
 
 // A Follower takes every statement in order, from whichever server has it first.
@@ -52,7 +54,7 @@ func (f *Follower) Next(ctx context.Context) (*Entry, error) {
 	}
 	e := f.fetched[0]
 	if len(e.Payload) < e.Statement.PayloadSize() {
-		payload, err := f.client.payload(ctx, e.Statement)
+		payload, err := f.client.payload(ctx, e.Statement, f.head >= e.Number+cosign.Window)
 		if err != nil {
 			return nil, err
 		}
@@ -74,7 +76,7 @@ func (f *Follower) fetch(ctx context.Context) error {
 
 	p := c.quick()
 	p.tries = 0
-	path := fmt.Sprint("/entry/", first)
+	path, last := fmt.Sprint("/entry/", first), first
 	if f.head < first {
 		// The server will wait. Going by the last stamp, not by when it arrived,
 		// keeps a server from adding a little delay each time.
@@ -85,9 +87,20 @@ func (f *Follower) fetch(ctx context.Context) error {
 		p.remind = time.Second
 	} else if f.head-first >= cosign.Window {
 		// Everyone who catches up ends a run at the same numbers, for caches' sake.
-		path = fmt.Sprintf("/entries/%d/%d", first, min(f.head, (after.Number/cosign.MaxEntries+1)*cosign.MaxEntries))
+		last = min(f.head, (after.Number/cosign.MaxEntries+1)*cosign.MaxEntries)
+		path = fmt.Sprintf("/entries/%d/%d", first, last)
 	}
-	entries, err := race(ctx, c, p, func(s server) ([]*Entry, error) { return s.entriesAfter(after, path) })
+	entries, err := race(ctx, c, p, func(s server) ([]*Entry, error) {
+		entries, err := s.entriesAfter(after, path)
+		if err != nil {
+			return nil, err
+		}
+		// Only a handover is a reason to end a run early.
+		if end := entries[len(entries)-1]; end.Number < last && end.Statement.Handover == nil {
+			return entries, secondBest(end.Number)
+		}
+		return entries, nil
+	})
 	if err != nil {
 		return err
 	}
@@ -106,7 +119,10 @@ func (f *Follower) askHead(ctx context.Context) {
 	p.tries, p.timeout = 1, 2*time.Second
 	head, err := race(ctx, f.client, p, func(s server) (*Entry, error) {
 		head, _, err := s.head("/head")
-		return head, err
+		if err != nil {
+			return nil, err
+		}
+		return head, s.checkLag(head)
 	})
 	if f.asked = time.Now(); err == nil {
 		f.head = max(f.head, head.Number)
@@ -140,10 +156,15 @@ func (s server) entriesAfter(after cosign.Checkpoint, path string) ([]*Entry, er
 	return entries, s.accept(entries...)
 }
 
-func (c *Client) payload(ctx context.Context, statement *cosign.Statement) ([]byte, error) {
+func (c *Client) payload(ctx context.Context, statement *cosign.Statement, behind bool) ([]byte, error) {
 	size := statement.PayloadSize()
 	p := c.bulk(size, time.Minute+time.Duration(size)*20*time.Microsecond)
 	p.tries = 0
+	// A server that leaves small payloads out of its runs, and sends each just before
+	// the hedge, would allow four statements a second. So the fastest server sends them.
+	if behind && size <= smallPayload {
+		p.parallel = len(c.servers)
+	}
 	return race(ctx, c, p, func(s server) ([]byte, error) {
 		payload, err := s.get(fmt.Sprint("/payload/", statement.Number), size)
 		if err == nil {

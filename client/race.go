@@ -5,10 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
-// A plan says how patient a race is.
+// A plan says when a race asks whom, and how long it waits.
 type plan struct {
 	parallel int           // servers asked at the start
 	due      time.Duration // until the next is asked
@@ -46,8 +47,24 @@ type fatal struct{ error }
 
 func (f fatal) Unwrap() error { return f.error }
 
+// A secondBest comes with a result that is valid, but that an up-to-date server
+// would have bettered. Its value is the statement that the result reaches.
+type secondBest uint64
+
+func (n secondBest) Error() string {
+	return fmt.Sprint("it has come only as far as statement ", uint64(n))
+}
+
+// hedgesToCompare is how long the other servers have to better a result: by
+// default a second, which is a TLS handshake and a request at 300 ms each.
+const hedgesToCompare = 4
+
 // race returns the first result that try gets from any server. It starts with
 // the one that won last, and brings in another whenever one fails or is overdue.
+//
+// A [secondBest] never wins by being first, or a server could hold the client in
+// the past by answering quickly. All the others are asked, and if none does better
+// in time, the result that reaches furthest wins.
 func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, error)) (T, error) {
 	type outcome struct {
 		index int
@@ -79,7 +96,7 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 			case <-over:
 				return
 			}
-			if err == nil || once || n == p.tries {
+			if _, valid := err.(secondBest); valid || err == nil || once || n == p.tries {
 				return
 			}
 			select {
@@ -103,8 +120,16 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 	errs := make([]error, len(c.servers))
 	overdue := time.NewTimer(p.due)
 	defer overdue.Stop()
-	for {
+	var best *outcome             // of those that are second best
+	var compared <-chan time.Time // when that is to be taken
+	win := func(o *outcome) (T, error) {
+		c.preferred.Store(int64(o.index))
+		return o.value, nil
+	}
+	for best == nil || slices.Contains(errs, nil) {
 		select {
+		case <-compared:
+			return win(best)
 		case <-ctx.Done():
 			return none, errors.Join(ctx.Err(), errors.Join(errs...))
 		case <-overdue.C:
@@ -118,8 +143,19 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 			}
 		case o := <-outcomes:
 			if o.err == nil {
-				c.preferred.Store(int64(o.index))
-				return o.value, nil
+				return win(&o)
+			}
+			if reach, ok := o.err.(secondBest); ok {
+				if best == nil {
+					compared = time.After(hedgesToCompare * c.config.Hedge)
+				}
+				if errs[o.index] = reach; best == nil || reach > best.err.(secondBest) {
+					best = &o
+				}
+				for range c.servers {
+					start()
+				}
+				continue
 			}
 			if f, ok := errors.AsType[fatal](o.err); ok {
 				return none, f.error
@@ -129,13 +165,14 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 				start()
 			}
 			errs[o.index] = fmt.Errorf("%s: %w", c.servers[o.index], o.err)
-			if o.last {
+			if o.last && best == nil {
 				if finished++; finished == len(c.servers) {
 					return none, fmt.Errorf("no server gave a good answer:\n%w", errors.Join(errs...))
 				}
 			}
 		}
 	}
+	return win(best)
 }
 
 // complain logs a server's failure, at most once a minute: a follower may find

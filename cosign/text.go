@@ -17,6 +17,7 @@ var b64 = base64.StdEncoding.Strict()
 
 // A scanner reads the lines of a text format, and accepts only one spelling of
 // each value. It keeps the first error, after which its results mean nothing.
+// Errors do not quote the input, which may be a secret that was named by mistake.
 type scanner struct {
 	rest  []byte
 	count int // of lines read
@@ -44,7 +45,7 @@ func (s *scanner) line() []byte {
 // expect reads a line that must be exactly text.
 func (s *scanner) expect(text string) {
 	if line := s.line(); string(line) != text {
-		s.fail("want %q, found %.40q", text, line)
+		s.fail("want %q", text)
 	}
 }
 
@@ -84,7 +85,7 @@ func (s *scanner) end() error {
 func (s *scanner) number(text []byte, least, most uint64) uint64 {
 	n, err := strconv.ParseUint(string(text), 10, 64)
 	if err != nil || len(text) > 1 && text[0] == '0' || n < least || n > most {
-		s.fail("%.30q is not a number from %d to %d without leading zeros", text, least, most)
+		s.fail("want a number from %d to %d without leading zeros", least, most)
 		return 0
 	}
 	return n
@@ -95,7 +96,7 @@ func (s *scanner) appendBase64(dst, text []byte) []byte {
 	out, err := b64.AppendDecode(dst, text)
 	// Even the strict decoder skips carriage returns, which the length betrays.
 	if err != nil || b64.EncodedLen(len(out)-len(dst)) != len(text) {
-		s.fail("%.30q is not standard padded base64", text)
+		s.fail("want standard padded base64")
 		return dst
 	}
 	return out
@@ -117,7 +118,7 @@ func (s *scanner) hash(text []byte) (h Hash) {
 func (s *scanner) origin(text []byte) string {
 	origin := string(text)
 	if len(origin) > maxOrigin || !isKeyName(origin) {
-		s.fail("origin %.40q must be 1 to %d bytes of UTF-8 without spaces or plus signs", origin, maxOrigin)
+		s.fail("the origin must be 1 to %d bytes of UTF-8 without spaces or plus signs", maxOrigin)
 	}
 	return origin
 }

@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/miekg/dns"
 	"github.com/spf13/cobra"
 
+	"halden.example/halden/client"
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/snapshot"
 )
 
 func init() {
@@ -15,13 +16,14 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "lookup NAME",
 		Short: "Look up a name, with proof",
-		Long: `Print the records that the newest statement holds for exactly this name, having
-checked the statement's certificate and the proof that they are all. A name
-without records is proved absent, which is not an error.`,
+		Long: `Print the records that the newest statement holds for this name, having checked
+the statement's certificate and the proof that they are all. A name without
+records is proved absent, which is not an error. If the name lies under a
+delegation, a DNAME or a wildcard, that is proved and printed too.`,
 		Example: `  halden lookup example. --roster roster.txt --server https://cache.example`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name, err := snapshot.ParseName(args[0])
+			name, err := zone.ParseName(args[0])
 			if err != nil {
 				return err
 			}
@@ -33,10 +35,16 @@ without records is proved absent, which is not an error.`,
 			if err != nil {
 				return withEvidence(err)
 			}
-			return show(cmd.OutOrStdout(), flags.json, lookedUp{
-				name.String(), len(answer.Records) > 0, zone.Lines(name, answer.Records),
-				describeCertificate(answer.Head.Certificate), answer.Head.Server,
-			})
+			result := describeAnswer(answer)
+			cover, err := c.Cover(cmd.Context(), answer)
+			if err != nil {
+				return withEvidence(err)
+			}
+			if cover != nil {
+				result.Cover = describeAnswer(cover)
+				result.Cover.Kind = kindOfCover(cover)
+			}
+			return show(cmd.OutOrStdout(), flags.json, result)
 		},
 	}
 	flags.addTo(cmd)
@@ -48,13 +56,38 @@ type lookedUp struct {
 	Present bool     `json:"present"`
 	Records []string `json:"records"`
 	certified
-	Server string `json:"server"`
+	Server string    `json:"server"`
+	Cover  *lookedUp `json:"cover,omitempty"` // the name that speaks for this one
+	Kind   string    `json:"kind,omitempty"`  // of a cover
+}
+
+func describeAnswer(a *client.Answer) *lookedUp {
+	return &lookedUp{
+		Name: a.Name.String(), Present: len(a.Records) > 0, Records: zone.Lines(a.Name, a.Records),
+		certified: describeCertificate(a.Head.Certificate), Server: a.Head.Server,
+	}
+}
+
+func kindOfCover(a *client.Answer) string {
+	switch {
+	case a.Has(dns.TypeDNAME):
+		return "DNAME"
+	case a.Has(dns.TypeNS):
+		return "delegation"
+	}
+	return "wildcard"
 }
 
 // String returns lines that are valid in a zone file.
 func (l lookedUp) String() string {
-	if !l.Present {
+	text := fmt.Sprintf("%s\n; proved to be in %v", strings.Join(l.Records, "\n"), l.certified)
+	switch {
+	case l.Cover != nil && l.Present:
+		return fmt.Sprintf("%s\n; but the %s at %s has the last word on it:\n%v", text, l.Cover.Kind, l.Cover.Name, l.Cover)
+	case l.Cover != nil:
+		return fmt.Sprintf("; %s has no records of its own in this zone, but lies under the %s at %s\n%v", l.Name, l.Cover.Kind, l.Cover.Name, l.Cover)
+	case !l.Present:
 		return fmt.Sprintf("; %s is proved absent from %v", l.Name, l.certified)
 	}
-	return fmt.Sprintf("%s\n; proved to be in %v", strings.Join(l.Records, "\n"), l.certified)
+	return text
 }

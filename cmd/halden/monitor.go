@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/internal/dns/monitor"
-	"halden.example/halden/snapshot"
+	"halden.example/halden/internal/dns/zone"
 )
 
 func init() {
@@ -53,7 +53,7 @@ func (m *monitorCommand) run(cmd *cobra.Command, args []string) error {
 		}
 	}}
 	for _, arg := range args {
-		name, err := snapshot.ParseName(arg)
+		name, err := zone.ParseName(arg)
 		if err != nil {
 			return err
 		}

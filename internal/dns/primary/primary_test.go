@@ -110,6 +110,34 @@ func TestRacingZonesDoNotMix(t *testing.T) {
 	a.want(t, "1 a", "2 a b", "3 a c", "5 e")
 }
 
+// An interruptedWriter gets a change through, and is interrupted before it hears so.
+type interruptedWriter struct {
+	*authority
+	acknowledged bool
+}
+
+func (w interruptedWriter) Submit(ctx context.Context, key string, edits []snapshot.Edit) (writeapi.Receipt, error) {
+	receipt, err := w.authority.Submit(ctx, key, edits)
+	if !w.acknowledged {
+		err = context.Canceled
+	}
+	return receipt, err
+}
+
+func (interruptedWriter) Wait(context.Context, string) (uint64, error) { return 0, context.Canceled }
+
+func TestAnInterruptionIsNotCalledAFailure(t *testing.T) {
+	for acknowledged, want := range map[bool]string{false: "may be published all the same", true: "will be published all the same"} {
+		a := newAuthority("1 a")
+		api := a.api()
+		api.Writer = interruptedWriter{a, acknowledged}
+		if _, err := Publish(t.Context(), api, zoneOf("2 b"), func(*snapshot.Snapshot) error { return nil }); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+		a.want(t, "1 a", "2 b")
+	}
+}
+
 func TestAZoneCanComeBack(t *testing.T) {
 	zones := []string{"1 a", "1 b", "1 a", "1 c", "1 a", "1 b"}
 	a := newAuthority(zones[0])

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -23,6 +24,8 @@ type Writer interface {
 	Submit(ctx context.Context, key string, edits []snapshot.Edit) (writeapi.Receipt, error)
 	Wait(ctx context.Context, key string) (number uint64, err error)
 }
+
+const inDoubt = "the zone may be published all the same; it is safe to send it again, which will tell: %w"
 
 // Publish makes target the published zone, with one change that holds the
 // difference. It returns the number of the statement that published the change,
@@ -47,18 +50,21 @@ func Publish(ctx context.Context, a Authority, target *snapshot.Snapshot, allow 
 		}
 		edits, key := snapshot.Diff(base, target), fmt.Sprintf("zone from %v after %d", base.Root(), used)
 		if _, err := a.Writer.Submit(ctx, key, edits); err != nil {
-			return 0, err
+			if _, refused := errors.AsType[*writeapi.Refusal](err); refused {
+				return 0, err
+			}
+			return 0, fmt.Errorf(inDoubt, err)
 		}
 		number, err := a.Writer.Wait(ctx, key)
 		if err != nil {
-			return 0, err
+			return 0, fmt.Errorf("the zone is acknowledged, and will be published all the same; to wait for that, send it again: %w", err)
 		}
 		if number <= baseNumber {
 			used = number
 			continue
 		}
 		if base, baseNumber, err = a.after(ctx, number); err != nil {
-			return 0, err
+			return 0, fmt.Errorf(inDoubt, err)
 		}
 		if again, err := zone.Apply(base, edits); err != nil {
 			return 0, err

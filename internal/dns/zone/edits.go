@@ -117,11 +117,11 @@ func parseEdit(line string) (e snapshot.Edit, err error) {
 	ops := []snapshot.Op{snapshot.Add, snapshot.Replace, snapshot.Remove, snapshot.Advance}
 	i := slices.IndexFunc(ops, func(op snapshot.Op) bool { return op.String() == verb })
 	if i < 0 {
-		return e, fmt.Errorf("%.40q is not add, replace, remove or advance", verb)
+		return e, errors.New("its first word is not add, replace, remove or advance") // unquoted, for it may be a secret
 	}
 	e.Op = ops[i]
 	owner, rest := cut(record)
-	if e.Name, err = snapshot.ParseName(owner); err != nil {
+	if e.Name, err = ParseName(owner); err != nil {
 		return e, err
 	}
 	first, rest := cut(rest)
@@ -194,9 +194,9 @@ func FormatEdit(e snapshot.Edit) []string {
 	}
 	for _, r := range e.Records {
 		if op == snapshot.Remove {
-			lines = append(lines, fmt.Sprintf("remove %v %s", e.Name, typeAndData(e.Name, r)))
+			lines = append(lines, fmt.Sprintf("remove %v %s", e.Name, typeAndData(r)))
 		} else {
-			lines = append(lines, fmt.Sprintf("%v %v %d %s", op, e.Name, r.TTL, typeAndData(e.Name, r)))
+			lines = append(lines, fmt.Sprintf("%v %v %d %s", op, e.Name, r.TTL, typeAndData(r)))
 		}
 	}
 	return lines

@@ -70,22 +70,11 @@ func header(name snapshot.Name, r snapshot.Record) dns.RR_Header {
 
 // Text returns a record as a line of a zone file, without the newline.
 func Text(name snapshot.Name, r snapshot.Record) string {
-	return fmt.Sprintf("%v %d IN %s", name, r.TTL, typeAndData(name, r))
+	return fmt.Sprintf("%v %v", name, r)
 }
 
-// typeAndData falls back on the form of RFC 3597 for data that its type's own
-// text would not bring back exactly.
-func typeAndData(name snapshot.Name, r snapshot.Record) string {
-	if rr, err := RR(name, r); err == nil {
-		if fields := strings.SplitN(rr.String(), "\t", 4); len(fields) == 4 {
-			text := strings.Replace(fields[3], "\t", " ", 1)
-			if back, err := parseRecord(name, text); err == nil && bytes.Equal(back.Data, r.Data) && !strings.Contains(text, "\n") {
-				return text
-			}
-		}
-	}
-	return fmt.Sprintf(`TYPE%d \# %d %x`, r.Type, len(r.Data), r.Data)
-}
+// typeAndData returns the text of a record without its TTL and class.
+func typeAndData(r snapshot.Record) string { return strings.SplitN(r.String(), " ", 3)[2] }
 
 // Lines returns the [Text] of each of a name's records.
 func Lines(name snapshot.Name, records []snapshot.Record) []string {

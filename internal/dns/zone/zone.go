@@ -13,6 +13,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/miekg/dns"
 
@@ -49,7 +50,11 @@ func Load(r io.Reader, file string) (*snapshot.Snapshot, error) {
 			return nil, fmt.Errorf("zone %s: %w", file, err)
 		}
 	}
-	if err := parser.Err(); err != nil {
+	if err := parser.Err(); err != nil && b.size == 0 {
+		// The parser quotes what it found, and this may be a secret that was named by mistake.
+		_, where, _ := strings.Cut(err.Error(), " at line: ")
+		return nil, fmt.Errorf("zone %s does not parse: its first record, at line %s, is not NAME TTL TYPE DATA", file, cmp.Or(where, "1"))
+	} else if err != nil {
 		return nil, fmt.Errorf("zone %s does not parse: %w", file, err)
 	}
 	s, err := b.Snapshot()

@@ -118,10 +118,13 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 	first, asked := int(c.favourite.Load()), 0
 	next := time.NewTimer(0)
 	defer next.Stop()
-	failure := errors.New("no replica answered")
+	failure := errors.New("the answer had not come")
 	for {
 		select {
 		case <-ctx.Done():
+			if req.method != "GET" && req.key == "" { // with a key, the caller knows better what to say
+				failure = fmt.Errorf("%w; the request may take effect all the same", failure)
+			}
 			return nil, fmt.Errorf("%w: %w", ctx.Err(), failure)
 		case <-next.C:
 			if asked < n {
@@ -169,6 +172,9 @@ func (c *Client) attempt(ctx context.Context, server string, req request) ([]byt
 		return body, err
 	}
 	reason, _, _ := strings.Cut(string(body[:min(len(body), 1000)]), "\n")
+	if reason == "404 page not found" { // from net/http, where a replica would have had a handler
+		reason = server + " is not a replica of the authority: witnesses and caches only serve the log"
+	}
 	if response.StatusCode/100 == 4 {
 		return nil, &Refusal{response.StatusCode, reason}
 	}
