@@ -18,14 +18,16 @@ func init() {
 		Use:   "monitor NAME...",
 		Short: "Report every change to your names, and any evidence",
 		Long: `Replay the log's changes, check every snapshot's root, compare the servers with
-each other, and report each change to these names or to names below them.
+each other, and report each change to these names, to names below them, or to a
+record that they rest on: the delegations above them, the addresses of their name
+servers, and in turn the delegations above those.
 
 The first run prints their records. With --state, each later run carries on where
 the last one stopped, and prints nothing if all is well. The exit status is
 
   0  nothing has changed
   1  it could not check: no server is valid and fresh
-  2  a watched name has changed
+  2  a watched name has changed, or a record that it rests on
   3  the authority has cheated`,
 		Example: `  halden monitor example. --roster roster.txt --state ~/.halden-monitor \
       --server https://cache.example --server https://witness.example`,
@@ -96,9 +98,15 @@ func (e monitored) String() string {
 		return fmt.Sprintf("checked up to statement %d", e.Number)
 	case monitor.Records:
 		head := fmt.Sprintf("watching %s, which has %d records in statement %d", e.Name, len(e.Added), e.Number)
+		if e.For != "" {
+			head = fmt.Sprintf("watching %s, on which %s rests", e.Name, e.For)
+		}
 		return head + indented("  ", e.Added)
 	}
 	head := fmt.Sprintf("%s changed in statement %d, by %s", e.Name, e.Number, e.Time.Format(stampLayout))
+	if e.For != "" {
+		head += fmt.Sprintf(", and %s rests on it", e.For)
+	}
 	return head + indented("- ", e.Removed) + indented("+ ", e.Added)
 }
 

@@ -3,19 +3,17 @@
 // Witnesses make sure that the authority changes nothing in secret. Whether a
 // change was wanted, only the owner can say. A monitor replays every statement on
 // its own copy of the snapshot, so it misses no change, not even one that was
-// undone a second later.
+// undone a second later. What counts as a change to a name is in bearing.go.
 package monitor
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
 
@@ -23,8 +21,8 @@ import (
 type Kind string
 
 const (
-	Records  Kind = "records"  // those of a watched name, when watching starts
-	Change   Kind = "change"   // to a watched name, or one below it
+	Records  Kind = "records"  // those of a watched name, and those that it rests on, when watching starts
+	Change   Kind = "change"   // to a watched name, one below it, or a record that they rest on
 	Evidence Kind = "evidence" // that the authority cheated
 	Server   Kind = "server"   // one is down, stale or lying
 	Checked  Kind = "checked"  // the end of a pass
@@ -36,6 +34,7 @@ type Event struct {
 	Number  uint64    `json:"number,omitempty"`
 	Time    time.Time `json:"time,omitzero"` // by which the statement had been made
 	Name    string    `json:"name,omitempty"`
+	For     string    `json:"for,omitempty"` // the watched name that rests on Name, if that is not watched itself
 	Removed []string  `json:"removed,omitempty"`
 	Added   []string  `json:"added,omitempty"`
 	Server  string    `json:"server,omitempty"`
@@ -52,13 +51,13 @@ type Monitor struct {
 	Replay bool
 	Report func(Event)
 
-	at       cosign.Checkpoint
-	snapshot *snapshot.Snapshot
+	at       cosign.Checkpoint // of the last statement that was reported on
+	view     *view             // of its snapshot; nil before the first pass
 	reported map[cosign.EvidenceKind]bool
 }
 
-// patience is how long a pass waits for a statement that is known to be published.
-const patience = 2 * time.Minute
+// timeout is how long a pass waits for a statement that is known to be published.
+const timeout = 2 * time.Minute
 
 // Pass compares the servers, and reports what has happened up to the highest of
 // their heads. An error means that the owner cannot be told that all is well.
@@ -127,57 +126,40 @@ func (m *Monitor) reportFork(fork *client.ForkError, server string) {
 
 // start finds the monitor's place, the first time.
 func (m *Monitor) start(ctx context.Context) error {
-	if m.snapshot != nil {
+	if m.view != nil {
 		return nil
 	}
-	if err := m.load(); err != nil || m.snapshot != nil {
+	if err := m.load(); err != nil || m.view != nil {
 		return err
 	}
 	if m.Replay {
-		m.snapshot = snapshot.Empty()
+		m.view = newView(snapshot.Empty(), m.Names)
 		return nil
 	}
 	s, head, err := m.Client.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
-	m.at, m.snapshot = head.Checkpoint, s
-	for _, name := range m.Names {
-		m.Report(Event{Kind: Records, Number: head.Number, Time: head.Time().UTC(), Name: name.String(), Added: zone.Lines(name, s.Lookup(name))})
-	}
+	m.at, m.view = head.Checkpoint, newView(s, m.Names)
+	m.reportRecords(head)
 	return m.save()
 }
 
 func (m *Monitor) replay(ctx context.Context, head uint64) error {
 	follower := m.Client.Follow(m.at)
 	for m.at.Number < head {
-		ctx, cancel := context.WithTimeout(ctx, patience)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		e, err := follower.Next(ctx)
 		cancel()
 		if err != nil {
 			return fmt.Errorf("fetching statement %d: %w", m.at.Number+1, err)
 		}
-		next, err := e.Apply(m.snapshot)
+		next, err := e.Apply(m.view.Snapshot)
 		if err != nil {
 			m.Report(Event{Kind: Evidence, Number: e.Number, Server: e.Server, Text: "a hidden change was certified: " + err.Error()})
 			return err
 		}
-		m.reportChanges(e, next)
-		m.at, m.snapshot = e.Checkpoint, next
+		m.advance(e, next)
 	}
 	return nil
-}
-
-func (m *Monitor) reportChanges(e *client.Entry, next *snapshot.Snapshot) {
-	var watched []snapshot.Difference
-	for d := range snapshot.Differences(m.snapshot, next) {
-		if slices.ContainsFunc(m.Names, d.Name.Within) {
-			watched = append(watched, d)
-		}
-	}
-	slices.SortFunc(watched, func(a, b snapshot.Difference) int { return zone.Compare(a.Name, b.Name) })
-	for _, d := range watched {
-		m.Report(Event{Kind: Change, Number: e.Number, Time: e.Time().UTC(), Name: d.Name.String(),
-			Removed: zone.Lines(d.Name, d.Removed()), Added: zone.Lines(d.Name, d.Added())})
-	}
 }

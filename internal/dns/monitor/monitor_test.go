@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,6 +56,45 @@ func TestHijackOfOneSecondIsReported(t *testing.T) {
 	expect(t, testnet.Must(pass(t, nil, true, url)), append([]string{"change 1 example.-0+1"}, changes...)...)
 }
 
+func TestWhatANameRestsOnIsWatched(t *testing.T) {
+	log := testlog.New(network)
+	log.Publish("add . SOA a. b. 1 1 1 1 1", "add . NS a.root.", "add a.root. A 192.0.2.1",
+		"add nl. NS NS.dns.nl.", "add nl. NS ns.host.net.", "add nl. DS 1 13 2 "+strings.Repeat("00", 32), "add ns.dns.nl. A 192.0.2.2",
+		"add net. NS ns.net.", "add ns.net. A 192.0.2.3", "add de. NS ns.de.", "add ns.de. A 192.0.2.4",
+		"add sub.mine. NS ns.org.", "add loop. DNAME a.loop.")
+	var got []string
+	m := Monitor{
+		Client: testnet.Must(client.New(client.Config{Roster: network.Roster, Servers: []string{log.Serve(t)}, MaxAge: time.Hour})),
+		Report: func(e Event) {
+			if e.For != "" {
+				got = append(got, fmt.Sprintf("%s-%d+%d for %s", e.Name, len(e.Removed), len(e.Added), e.For))
+			}
+		},
+	}
+	for _, name := range []string{"example.nl", "mine", "x.loop"} {
+		m.Names = append(m.Names, testnet.Must(snapshot.ParseName(name)))
+	}
+	for _, step := range []struct{ edits, want string }{
+		{"", "loop.-0+1 for x.loop.; net.-0+1 for example.nl.; ns.net.-0+1 for example.nl.; nl.-0+3 for example.nl.; ns.dns.nl.-0+1 for example.nl."},
+		{"advance .; replace a.root. A 192.0.2.9; replace de. NS ns.thief.; add nl. TXT x; add other.nl. NS ns.de.; add *.nl. TXT x", ""},
+		{"remove nl. DS", "nl.-1+0 for example.nl."},
+		{"add ns.dns.nl. AAAA 2001:db8::1", "ns.dns.nl.-0+1 for example.nl."},
+		{"add ns.host.net. A 203.0.113.1", "ns.host.net.-0+1 for example.nl."},
+		{"replace ns.net. A 203.0.113.1", "ns.net.-1+1 for example.nl."},
+		{"add ns.org. A 203.0.113.1", "ns.org.-0+1 for mine."},
+		{"add *. TXT x", "*.-0+1 for mine."},
+		{"replace nl. NS ns.de.; replace ns.de. A 203.0.113.1; remove ns.dns.nl. A", "ns.de.-1+1 for example.nl.; nl.-2+1 for example.nl.; ns.dns.nl.-1+0 for example.nl."},
+		{"remove ns.dns.nl.; remove ns.net.", ""},
+	} {
+		if got = nil; step.edits != "" {
+			log.Publish(strings.Split(step.edits, "; ")...)
+		}
+		if err := m.Pass(t.Context()); err != nil || strings.Join(got, "; ") != step.want {
+			t.Errorf("after %q: got %q, %v\nwant %q", step.edits, got, err, step.want)
+		}
+	}
+}
+
 func TestSplitViewIsReported(t *testing.T) {
 	a, b := testlog.New(network), testlog.New(network)
 	a.Publish("add example. NS ns.example.")
@@ -89,7 +129,7 @@ func TestStaleLogIsNotAllWell(t *testing.T) {
 func FuzzPlace(f *testing.F) {
 	store := client.Folder(f.TempDir())
 	m := Monitor{Store: store, at: cosign.Checkpoint{Origin: "o", Number: 1}}
-	m.snapshot = testnet.Must(snapshot.Empty().Apply(testlog.Changes("add example. NS ns.example.")))
+	m.view = newView(testnet.Must(snapshot.Empty().Apply(testlog.Changes("add example. NS ns.example."))), nil)
 	testnet.Must(0, m.save())
 	f.Add(testnet.Must(store.Load(placeName)))
 	f.Fuzz(func(t *testing.T, data []byte) {

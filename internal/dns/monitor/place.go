@@ -22,7 +22,7 @@ func (m *Monitor) save() error {
 		return nil
 	}
 	file := bytes.NewBufferString(placeHeader + m.at.Text() + "\n")
-	if _, err := m.snapshot.WriteTo(file); err != nil {
+	if _, err := m.view.WriteTo(file); err != nil {
 		return err
 	}
 	return m.Store.Save(placeName, file.Bytes())
@@ -38,9 +38,11 @@ func (m *Monitor) load() error {
 	} else if err != nil {
 		return err
 	}
-	if m.at, m.snapshot, err = parsePlace(data); err != nil {
+	at, s, err := parsePlace(data)
+	if err != nil {
 		return fmt.Errorf("the monitor's stored place is damaged or of an unknown version; remove it to start afresh: %w", err)
 	}
+	m.at, m.view = at, newView(s, m.Names)
 	return nil
 }
 
