@@ -2,7 +2,6 @@ package tree
 
 import (
 	"crypto/ed25519"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -17,11 +16,6 @@ const (
 	askFor        = 10 * time.Second       // and for this long
 	maxBook       = 1024
 )
-
-// contactMessage is what a witness signs to announce its address.
-func contactMessage(origin string, c *wire.Contact) []byte {
-	return fmt.Appendf(nil, "halden-contact/v1\n%s\n%s\n%s\n%d\n", origin, c.Name, c.Address, c.Time)
-}
 
 // A book holds the addresses of the few witnesses that a member talks to. The
 // replicas supply them, but cannot forge one or bring back an old one.
@@ -57,7 +51,7 @@ func (b *book) learn(contacts []wire.Contact) {
 			continue
 		}
 		i, ok := b.roster.Index(c.Name)
-		if !ok || !ed25519.Verify(b.roster.Witnesses[i].TransportKey[:], contactMessage(b.roster.Origin, &c), c.Signature[:]) {
+		if !ok || !ed25519.Verify(b.roster.Witnesses[i].TransportKey[:], c.Message(b.roster.Origin), c.Signature[:]) {
 			continue
 		}
 		if !known && len(b.entries) >= maxBook {

@@ -101,7 +101,7 @@ func (m *Member) signContact() {
 		}
 	}
 	c := &m.hello.Contact
-	copy(c.Signature[:], ed25519.Sign(key, contactMessage(m.book.roster.Origin, c)))
+	copy(c.Signature[:], ed25519.Sign(key, c.Message(m.book.roster.Origin)))
 	if *c != before {
 		for _, l := range m.links {
 			l.hasNews()

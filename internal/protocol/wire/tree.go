@@ -44,6 +44,11 @@ func (m *Contact) Code(c *Codec) {
 	c.Fixed(m.Signature[:])
 }
 
+// Message returns what a witness of the log with that origin signs.
+func (m *Contact) Message(origin string) []byte {
+	return fmt.Appendf(nil, "halden-contact/v1\n%s\n%s\n%s\n%d\n", origin, m.Name, m.Address, m.Time)
+}
+
 // Contacts codes a list of contacts.
 func (c *Codec) Contacts(v *[]Contact, limit int) {
 	List(c, v, limit, func(m *Contact) { m.Code(c) })
