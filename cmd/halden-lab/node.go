@@ -35,11 +35,11 @@ func runLyingWitness(ctx context.Context, path, tree string) error {
 	if err != nil {
 		return err
 	}
-	key, err := config.ReadWitnessKey(c.Key)
+	keys, err := liar.ReadKeys(c.Key)
 	if err != nil {
 		return err
 	}
-	hooks, err := obey(liar.NewWitness(key.Signing), tree, c.Roster)
+	hooks, err := obey(liar.NewWitness(keys), tree, c.Roster)
 	if err != nil {
 		return err
 	}

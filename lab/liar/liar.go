@@ -5,9 +5,13 @@
 // or invents messages as its [Orders] say. The machines know nothing of it, so
 // the same liars serve the simulator and the lab's build of the node, and none
 // of this is linked into halden.
+//
+// Most lies are short scripts (witness.go, authority.go). The schemer is none: it
+// plays whatever package strategy can describe, as one of a [Gang] (schemer.go).
 package liar
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +19,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/lab/strategy"
 )
 
 // The lies of a witness. Scenario files have all but the last two.
@@ -26,6 +31,9 @@ const (
 	Stall        = "stall"         // answers at the last moment
 	Flood        = "flood"         // repeats old and oversized messages
 	SignAnything = "sign_anything" // signs whatever it is shown, and covers for the authority
+	Misreport    = "misreport"     // plays [strategy.Misreporting]
+	Pester       = "pester"        // plays [strategy.Pestering]
+	Scheme       = "scheme"        // plays any strategy
 	Cancel       = "cancel"        // wrong pieces whose errors cancel an accomplice's
 	Forge        = "forge"         // passes on statements and certificates of its own making
 )
@@ -50,6 +58,13 @@ type Orders struct {
 	// Reveal has an equivocating authority publish the first certificate that it
 	// gets, instead of holding it back in the hope of the second.
 	Reveal bool `json:"reveal,omitempty"`
+
+	// A schemer plays Tactics, or if there are none, what it draws from Strategy.
+	Strategy int64  `json:"strategy,omitempty"`
+	Tactics  string `json:"tactics,omitempty"`
+	// It shares what it knows through Gang in one process, or else through the file Logbook.
+	Gang    *Gang  `json:"-"`
+	Logbook string `json:"logbook,omitempty"`
 }
 
 // A RawSender sends bytes as if they were an encoded message.
@@ -64,7 +79,7 @@ type Liar struct {
 	// behind its machine's back, with the statement and its changes.
 	Forged func(certificate []byte, p *wire.Proposal)
 
-	signer core.Signer
+	keys   Keys // of a witness
 	key    *cosign.AuthorityKey
 	orders atomic.Pointer[Orders]
 
@@ -75,6 +90,11 @@ type Liar struct {
 	conduct conduct
 	shown   uint64        // the highest number that the machine has proposed in the open
 	preview *wire.Preview // the last that the machine has sent
+
+	// A liar that turns schemer begins with what its machine has said so far.
+	lastSent map[*strategy.Kind]wire.Message // to a replica
+	replicas []core.Peer
+	located  map[core.Peer]string
 }
 
 // A conduct is one way to behave.
@@ -86,9 +106,9 @@ type conduct interface {
 	wake() time.Time
 }
 
-// NewWitness returns a liar for the witness whose key is signer.
-func NewWitness(signer core.Signer) *Liar {
-	l := &Liar{signer: signer}
+// NewWitness returns a liar for the witness with those keys.
+func NewWitness(keys Keys) *Liar {
+	l := &Liar{keys: keys, lastSent: map[*strategy.Kind]wire.Message{}, located: map[core.Peer]string{}}
 	l.Set(Orders{})
 	return l
 }
@@ -122,11 +142,11 @@ func (l *Liar) current() conduct {
 		return honest{l} // still being made
 	}
 	if o := l.orders.Load(); o != l.obeyed {
-		if l.obeyed == nil || o.How != l.obeyed.How {
+		if l.obeyed == nil || o.How != l.obeyed.How || o.Strategy != l.obeyed.Strategy || o.Tactics != l.obeyed.Tactics {
 			if l.key != nil {
 				l.conduct = l.authorityConduct(o.How)
 			} else {
-				l.conduct = l.witnessConduct(o.How)
+				l.conduct = l.witnessConduct(o)
 			}
 		}
 		l.obeyed = o
@@ -152,7 +172,22 @@ type network struct {
 	liar *Liar
 }
 
-func (n network) Send(m wire.Message, to ...core.Peer) { n.liar.current().send(m, to) }
+func (n network) Send(m wire.Message, to ...core.Peer) {
+	if l := n.liar; l.key == nil && len(to) > 0 && to[0].IsReplica() {
+		l.lastSent[strategy.KindOf(m)] = m
+		if !slices.Contains(l.replicas, to[0]) {
+			l.replicas = append(l.replicas, to[0])
+		}
+	}
+	n.liar.current().send(m, to)
+}
+
+func (n network) Locate(p core.Peer, address string) {
+	if n.liar.key == nil {
+		n.liar.located[p] = address
+	}
+	n.Net.Locate(p, address)
+}
 
 type machine struct{ liar *Liar }
 

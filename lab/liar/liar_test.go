@@ -33,7 +33,7 @@ type stage struct {
 }
 
 func newStage(index int) *stage {
-	s := &stage{liar: NewWitness(keys.Keys[index]), index: index, now: time.UnixMilli(1e12)}
+	s := &stage{liar: NewWitness(Keys{Signer: keys.Keys[index]}), index: index, now: time.UnixMilli(1e12)}
 	s.ledger = testnet.Must(ledger.Open(new(disk.Memory), keys.Roster, ledger.Config{}))
 	env := core.Env{Self: core.Witness(keys.Roster, index), Clock: s, Net: s, Crypto: new(core.BLS), Rand: rand.New(rand.NewPCG(1, 2))}
 	s.inner, s.outer = s.liar.WrapEnv(env, nil), s.liar.WrapMachine(s)

@@ -10,9 +10,11 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-func (l *Liar) witnessConduct(how string) conduct {
+func (l *Liar) witnessConduct(o *Orders) conduct {
 	h := honest{l}
-	switch how {
+	switch o.How {
+	case Misreport, Pester, Scheme:
+		return l.newSchemer(o)
 	case BadSignature:
 		return spoiler{h, l.otherMessage}
 	case Cancel:
@@ -59,7 +61,7 @@ func (s spoiler) send(m wire.Message, to []core.Peer) {
 	s.env.Net.Send(m, to...)
 }
 
-func (l *Liar) otherMessage(s cosign.Signature) cosign.Signature { return l.signer.Sign(s[:]) }
+func (l *Liar) otherMessage(s cosign.Signature) cosign.Signature { return l.keys.Signer.Sign(s[:]) }
 
 // generator is the compressed generator of G1. Its third bit is its sign.
 var generator = cosign.Signature([]byte("" +
@@ -205,7 +207,7 @@ type accomplice struct{ honest }
 
 func (a accomplice) receive(from core.Peer, m wire.Message) bool {
 	if p, ok := m.(*wire.Proposal); ok && !p.Relay {
-		a.env.Net.Send(&wire.Piece{Round: wire.RoundOf(&p.Stamp), Signature: a.signer.Sign(p.Stamp.Message())}, from)
+		a.env.Net.Send(&wire.Piece{Round: wire.RoundOf(&p.Stamp), Signature: a.keys.Signer.Sign(p.Stamp.Message())}, from)
 	}
 	return true
 }

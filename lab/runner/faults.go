@@ -3,6 +3,8 @@ package runner
 import (
 	"context"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -32,6 +34,7 @@ func (r *run) playFaults(ctx context.Context) {
 			}
 		}
 		if strike.Fault.Do == scenario.Lie {
+			r.instructGang(&strike.Fault)
 			r.instructAuthority()
 		}
 		behind = max(behind, time.Since(r.start)-e.At)
@@ -99,10 +102,30 @@ func (r *run) afflict(node int) error {
 		p.order(liar.Orders{Skew: f.Offset.D()})
 	case scenario.Lie:
 		if !r.IsReplica(node) {
-			p.order(liar.Orders{How: f.How, Accomplices: strike.Victims})
+			p.order(r.orders[node])
 		}
 	}
 	return nil
+}
+
+// instructGang gives their orders to all the witnesses that tell the same lie as f's victims.
+func (r *run) instructGang(f *scenario.Fault) {
+	gang, first := r.director.Gang(f)
+	if first == nil || f.Who.Pick.Replicas() {
+		return
+	}
+	orders := liar.Orders{
+		How: f.How, Accomplices: gang, Strategy: f.Strategy, Tactics: f.Tactics,
+		Logbook: filepath.Join(r.nodesDir(), fmt.Sprintf("gang-%d.jsonl", slices.Index(r.director.Strikes, first))),
+	}
+	for _, node := range gang {
+		p := r.fleet.processes[node]
+		r.fleet.do(p, func() error {
+			r.orders[node] = orders
+			p.order(orders)
+			return nil
+		})
+	}
 }
 
 // instructAuthority gives the lying replicas their orders, which name the
@@ -130,7 +153,7 @@ func (r *run) undo(strike *scenario.Strike) {
 		r.road.set(node, nil)
 		p := r.fleet.processes[node]
 		r.fleet.do(p, func() error {
-			r.afflictions[node] = nil
+			r.afflictions[node], r.orders[node] = nil, liar.Orders{}
 			switch strike.Fault.Do {
 			case scenario.Kill, scenario.Wipe, scenario.Rollback:
 				return p.start(r.fleet.spawner)

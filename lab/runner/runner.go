@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"halden.example/halden/lab/emulator"
+	"halden.example/halden/lab/liar"
 	"halden.example/halden/lab/load"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
@@ -55,6 +56,7 @@ type run struct {
 
 	start       time.Time          // time 0
 	afflictions []*scenario.Strike // by node, under each process's lock: what has been done to it
+	orders      []liar.Orders      // likewise: of the witnesses that lie
 	vault       *vault
 	rollbacks   map[*scenario.Strike]*rollback
 	diskTurns   chan struct{} // bounds the threads that copy and restore folders
@@ -72,6 +74,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, 
 	began := time.Now()
 	r := &run{
 		Scenario: s, Options: o, timeline: s.Timeline(), afflictions: make([]*scenario.Strike, s.Nodes()),
+		orders:    make([]liar.Orders, s.Nodes()),
 		diskTurns: make(chan struct{}, max(1, runtime.NumCPU()/4)),
 	}
 	if err := r.prepare(); err != nil {

@@ -5,13 +5,15 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"halden.example/halden/lab/strategy"
 )
 
 var (
 	actions       = []Action{Kill, Pause, Cut, Wipe, Rollback, Degrade, Skew, DiskFull, Lie}
 	picks         = []Pick{Random, Relays, Nearest, Continent, Leader, Authorities}
 	continents    = []string{"AF", "AS", "EU", "NA", "OC", "SA"}
-	witnessLies   = []string{"bad_signature", "garbage", "swallow", "false_signers", "stall", "flood", "sign_anything"}
+	witnessLies   = []string{"bad_signature", "garbage", "swallow", "false_signers", "stall", "flood", "sign_anything", "misreport", "pester", Scheme}
 	authorityLies = []string{Equivocate, "fork", "backdate", "hidden_change"}
 )
 
@@ -136,6 +138,12 @@ func (f *Fault) checkOptions(c *checker, path string) {
 		{"offset_s", f.Offset != 0, Skew}, {"how", f.How != "", Lie},
 	} {
 		c.require(!option.set || f.Do == option.of, path+option.name, "an option of %s, not of %s", option.of, f.Do)
+	}
+	c.require(f.Strategy == 0 || f.How == Scheme, path+"strategy", "an option of the lie %s", Scheme)
+	if f.Tactics != "" {
+		c.require(f.How == Scheme && f.Strategy == 0, path+"tactics", "an option of the lie %s, in place of strategy", Scheme)
+		_, err := strategy.Parse(f.Tactics)
+		c.require(err == nil, path+"tactics", "%v", err)
 	}
 	within(c, path+"age_s", f.Age, 0, maxSeconds)
 	within(c, path+"delay_ms", f.Delay, 0, 600_000)

@@ -114,6 +114,17 @@ func (d *Director) Undo(strike *Strike) {
 // Hit returns the strike that hits a node, or nil.
 func (d *Director) Hit(node int) *Strike { return d.hit[node] }
 
+// Gang returns the nodes that now tell the same lie as f's victims, and the first
+// strike that hits any of them.
+func (d *Director) Gang(f *Fault) (nodes []int, first *Strike) {
+	for _, strike := range d.Strikes {
+		if len(strike.Victims) > 0 && d.hit[strike.Victims[0]] == strike && strike.Fault.Colludes(f) {
+			nodes, first = append(nodes, strike.Victims...), cmp.Or(first, strike)
+		}
+	}
+	return nodes, first
+}
+
 func (d *Director) candidates(who Who, stage Stage) []int {
 	// Every strike draws the same amount, so that what the network was doing at
 	// one does not change the draws of the next.

@@ -85,6 +85,13 @@ type Fault struct {
 	LossPercent float64 `json:"loss_percent,omitempty"` // Degrade
 	Offset      Seconds `json:"offset_s,omitempty"`     // Skew
 	How         string  `json:"how,omitempty"`          // Lie
+	Strategy    int64   `json:"strategy,omitempty"`     // Scheme
+	Tactics     string  `json:"tactics,omitempty"`      // Scheme: a strategy in words, in place of its number
+}
+
+// Colludes reports whether the victims of two faults are one gang.
+func (f *Fault) Colludes(with *Fault) bool {
+	return f.Do == Lie && f.How == with.How && f.Strategy == with.Strategy && f.Tactics == with.Tactics
 }
 
 // Title names the fault in a word.
@@ -114,6 +121,9 @@ func (a Action) Silences() bool { return a.Kills() || a == Pause || a == Cut }
 
 // Equivocate is the one lie after which the log is not expected to go on.
 const Equivocate = "equivocate"
+
+// Scheme is the lie that plays a strategy.
+const Scheme = "scheme"
 
 // Who selects a fault's victims.
 type Who struct {

@@ -146,7 +146,7 @@ const startsWithin = 100 * time.Millisecond
 // reckon works out the conditions from the strikes.
 func (n *node) reckon() {
 	c := conditions{strikes: n.strikes, fuse: n.fuse}
-	c.orders.Accomplices = n.orders.Accomplices
+	c.orders.Accomplices, c.orders.Gang = n.orders.Accomplices, n.orders.Gang
 	for _, s := range n.strikes {
 		switch f := &s.Fault; f.Do {
 		case scenario.Kill, scenario.Wipe, scenario.Rollback:
@@ -164,7 +164,7 @@ func (n *node) reckon() {
 				c.diskFails = 0.25
 			}
 		case scenario.Lie:
-			c.orders.How = f.How
+			c.orders.How, c.orders.Strategy, c.orders.Tactics = f.How, f.Strategy, f.Tactics
 			if n.world.storm != nil {
 				n.world.storm.twist(&c.orders)
 			}
@@ -182,17 +182,28 @@ func (n *node) instruct() {
 	}
 }
 
-// brief tells each liar who its accomplices are.
+// A lie is what makes liars one gang.
+type lie struct {
+	how, tactics string
+	strategy     int64
+}
+
+func (c *conditions) lie() lie { return lie{c.orders.How, c.orders.Tactics, c.orders.Strategy} }
+
+// brief tells each liar who its accomplices are, and what they know.
 func (w *world) brief() {
-	gangs := map[string][]int{}
+	members := map[lie][]int{}
 	for _, n := range w.nodes[:w.scenario.Witnesses] {
 		if n.lying() {
-			gangs[n.orders.How] = append(gangs[n.orders.How], n.id)
+			members[n.lie()] = append(members[n.lie()], n.id)
+			if w.gangs[n.lie()] == nil {
+				w.gangs[n.lie()] = liar.NewGang()
+			}
 		}
 	}
 	for _, n := range w.nodes {
-		if n.orders.Accomplices = gangs[n.orders.How]; n.isReplica() {
-			n.orders.Accomplices = gangs[liar.SignAnything]
+		if n.orders.Accomplices, n.orders.Gang = members[n.lie()], w.gangs[n.lie()]; n.isReplica() {
+			n.orders.Accomplices = members[lie{how: liar.SignAnything}]
 		}
 		n.instruct()
 	}

@@ -143,7 +143,7 @@ func (n *node) assemble() (err error) {
 		})
 	} else {
 		signer := pricedSigner{n, standin.SignerOf(w.witnesses()[n.id])}
-		n.liar = liar.NewWitness(signer)
+		n.liar = liar.NewWitness(liar.Keys{Signer: signer, Transport: w.keys.TransportKeys[n.id]})
 		n.instruct()
 		config := n.witnessConfig(n.disk, signer)
 		config.Audit = func(r witness.Release) error {

@@ -24,6 +24,7 @@ import (
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/history"
+	"halden.example/halden/lab/liar"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
 	"halden.example/halden/lab/standin"
@@ -90,6 +91,7 @@ type world struct {
 	zero     time.Duration // the scenario's time 0
 	leaders  []leadership
 	backups  map[*scenario.Strike][]backup
+	gangs    map[lie]*liar.Gang
 	failures []history.Violation
 
 	steps       int
@@ -108,6 +110,7 @@ func newWorld(p plan) *world {
 		recorder: history.NewRecorder(p.keys.Roster, s.Authorities, s.Interval.D().Milliseconds(), joiners...),
 		director: scenario.NewDirector(s, p.places),
 		byName:   map[core.Peer]*node{},
+		gangs:    map[lie]*liar.Gang{},
 		backups:  map[*scenario.Strike][]backup{},
 	}
 	w.observer = observer{world: w, stamped: map[stampKey]bool{}}

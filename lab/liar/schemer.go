@@ -1,0 +1,282 @@
+package liar
+
+import (
+	"hash/fnv"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/lab/strategy"
+)
+
+// What a schemer adds to its machine's traffic is limited, since enough packets of
+// any sort fill any link. 500 of them send 50,000 messages and 400 Mbit a second,
+// and can save up two seconds of that for one burst.
+const (
+	messagesPerSecond = 100
+	bytesPerSecond    = 100_000
+
+	// A schemer looks at its tactics this often.
+	schemeStep = 20 * time.Millisecond
+)
+
+// A schemer plays a strategy, as one of a gang.
+type schemer struct {
+	honest
+	gang  *Gang
+	plays []*play
+	began time.Time
+	rank  int // 0 to 99: it plays the tactics whose share is greater
+
+	allies      map[core.Peer]bool
+	allyIndices []int
+	alliesAsOf  *Orders
+
+	head         uint64    // of its ledger
+	headSince    time.Time // when that last moved
+	honestRelays []core.Peer
+	postsHeld    int // by the gang
+	surveyedAt   time.Time
+	introduced   map[core.Peer]bool // its transport has been told where these listen
+
+	messages, bytes *rate.Limiter
+	held            []heldMessage
+	steppedAt       time.Time
+	signed          map[wire.Round]int // pieces made with the gang's keys
+}
+
+// A play is a tactic and its progress.
+type play struct {
+	strategy.Tactic
+	begun bool    // its wait is over
+	on    bool    // as of the last step
+	count int64   // of the messages that it has made
+	owed  float64 // messages that are due by its rate
+
+	made   wire.Message // the last that Send made
+	data   []byte       // and its encoding
+	madeAt time.Time
+
+	trial *trial // of Pester: the one under way
+}
+
+type heldMessage struct {
+	message wire.Message
+	to      []core.Peer
+	due     time.Time
+	extra   bool // it is a copy
+}
+
+func (l *Liar) newSchemer(o *Orders) conduct {
+	s := &schemer{
+		honest: honest{l}, gang: o.Gang, began: l.env.Clock.Now(), headSince: l.env.Clock.Now(),
+		rank: percentile(l.env.Self, 0), introduced: map[core.Peer]bool{}, signed: map[wire.Round]int{},
+		messages: rate.NewLimiter(messagesPerSecond, 2*messagesPerSecond), bytes: rate.NewLimiter(bytesPerSecond, wire.MaxSize),
+	}
+	tactics, err := o.strategy()
+	if s.gang == nil {
+		s.gang = NewGang()
+	}
+	if err == nil && o.Logbook != "" {
+		s.gang.logbook, err = openLogbook(o.Logbook)
+	}
+	if err != nil {
+		panic(err) // a run in which the liars stayed honest must not pass
+	}
+	for _, t := range tactics {
+		s.plays = append(s.plays, &play{Tactic: t})
+	}
+	s.gang.keys[l.env.Self] = &l.keys
+	s.tell(note{Peer: l.env.Self, KeyFile: l.keys.File})
+	for _, p := range slices.Sorted(maps.Keys(l.located)) {
+		s.tell(note{Peer: p, Address: l.located[p]})
+	}
+	return s
+}
+
+func (o *Orders) strategy() (strategy.Strategy, error) {
+	switch {
+	case o.How == Misreport:
+		return strategy.Misreporting(), nil
+	case o.How == Pester:
+		return strategy.Pestering(), nil
+	case o.Tactics != "":
+		return strategy.Parse(o.Tactics)
+	}
+	return strategy.Draw(o.Strategy), nil
+}
+
+// percentile gives a peer a number from 0 to 99, on which all liars agree.
+func percentile(p core.Peer, salt int64) int {
+	h := fnv.New64a()
+	h.Write([]byte(p))
+	return int((h.Sum64() ^ uint64(salt)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9 >> 32 % 100)
+}
+
+func (s *schemer) date() time.Time { return s.env.Clock.Wall() }
+
+func (s *schemer) tell(n note) {
+	n.At = s.date()
+	s.gang.tell(n)
+}
+
+// acts reports whether p does that act to a message from or to peer.
+func (s *schemer) acts(p *play, act strategy.Act, kind *strategy.Kind, peer core.Peer) bool {
+	return p.on && p.Act == act && (p.Kind == nil || p.Kind == kind) && s.has(p.To, peer) &&
+		percentile(peer, s.date().Unix()) < p.Peers && s.env.Rand.IntN(100) < p.Chance
+}
+
+func (s *schemer) receive(from core.Peer, m wire.Message) bool {
+	kind := strategy.KindOf(m)
+	if kind == nil {
+		return true
+	}
+	if !s.allies[from] {
+		s.observe(from, m)
+	}
+	return !slices.ContainsFunc(s.plays, func(p *play) bool { return s.acts(p, strategy.Ignore, kind, from) })
+}
+
+// observe learns from an honest node's message.
+func (s *schemer) observe(from core.Peer, m wire.Message) {
+	s.tell(note{Peer: from, Message: m})
+	if piece, ok := m.(*wire.Piece); ok {
+		s.tell(note{Peer: s.env.Self, Relay: true})
+		if i, ok := s.ledger().Head().Roster.Index(string(from)); ok && s.gang.pieces[piece.Round] != nil {
+			s.gang.pieces[piece.Round][i] = piece.Signature
+		}
+	}
+	for _, p := range s.plays {
+		if p.trial != nil && s.has(p.To, from) {
+			p.trial.Drawn += len(wire.Encode(m))
+		}
+	}
+}
+
+func (s *schemer) send(m wire.Message, to []core.Peer) {
+	if _, ok := m.(*wire.Piece); ok {
+		for _, peer := range to {
+			if !peer.IsReplica() {
+				s.tell(note{Peer: peer, Relay: true})
+			}
+		}
+	}
+	s.pass(m, to, s.plays)
+}
+
+// pass takes a message through the tactics. Each may split its receivers in two.
+func (s *schemer) pass(m wire.Message, to []core.Peer, plays []*play) {
+	kind, now := strategy.KindOf(m), s.env.Clock.Now()
+	for i, p := range plays {
+		if !p.on || p.Act == strategy.Ignore || p.Act == strategy.Send || p.Act == strategy.Pester {
+			continue
+		}
+		var hit, spared []core.Peer
+		for _, peer := range to {
+			if s.acts(p, p.Act, kind, peer) {
+				hit = append(hit, peer)
+			} else {
+				spared = append(spared, peer)
+			}
+		}
+		switch {
+		case len(hit) == 0:
+		case p.Act == strategy.Repeat:
+			for copy := 1; copy <= p.Rate && len(s.held) < 1000; copy++ {
+				s.held = append(s.held, heldMessage{m, hit, now.Add(time.Duration(copy) * p.Hold), true})
+			}
+			continue
+		case p.Act == strategy.Delay:
+			s.held = append(s.held, heldMessage{m, hit, now.Add(p.Hold), false})
+		case p.Act == strategy.Alter:
+			if altered := s.forge(p, m, false); s.affords(0, (len(wire.Encode(altered))-len(wire.Encode(m)))*len(hit)) {
+				s.pass(altered, hit, plays[i+1:])
+			}
+		}
+		to = spared
+	}
+	s.env.Net.Send(m, to...)
+}
+
+func (s *schemer) affords(messages, bytes int) bool {
+	now := s.env.Clock.Now()
+	return s.messages.TokensAt(now) >= float64(messages) && s.bytes.AllowN(now, max(bytes, 0)) && s.messages.AllowN(now, messages)
+}
+
+func (s *schemer) wake() time.Time {
+	now := s.env.Clock.Now()
+	if !now.Before(s.steppedAt.Add(schemeStep)) {
+		s.step(now)
+	}
+	next := s.steppedAt.Add(schemeStep)
+	s.held = slices.DeleteFunc(s.held, func(h heldMessage) bool {
+		if h.due.After(now) {
+			next = core.Earliest(next, h.due)
+			return false
+		}
+		if !h.extra || s.affords(len(h.to), len(h.to)*len(wire.Encode(h.message))) {
+			s.env.Net.Send(h.message, h.to...)
+		}
+		return true
+	})
+	return next
+}
+
+// step turns the tactics on and off, and sends what they owe.
+func (s *schemer) step(now time.Time) {
+	elapsed := min(now.Sub(s.steppedAt), 5*schemeStep)
+	s.steppedAt = now
+	if s.gang.logbook != nil {
+		s.gang.logbook.read(s.gang)
+	}
+	head := s.ledger().Head()
+	if head.Number != s.head {
+		s.head, s.headSince = head.Number, now
+	}
+	s.survey(now, head.Roster)
+	for _, p := range s.plays {
+		p.begun = p.begun || now.Sub(s.began) >= p.After && float64(100*s.postsHeld) >= float64(p.Posts)*math.Sqrt(float64(len(head.Roster.Witnesses)))
+		was := p.on
+		p.on = p.begun && s.rank < p.Share && s.has(p.By, s.env.Self) && p.Scheduled(s.date()) && now.Sub(s.headSince) >= p.Late
+		if p.owed += float64(p.Rate) * elapsed.Seconds(); !was {
+			p.owed = 1
+		}
+	}
+	// The allowance goes to the slow tactics first, or a flood would silence them.
+	for _, slow := range []bool{true, false} {
+		for _, p := range s.plays {
+			if p.on && (p.Act == strategy.Send || p.Act == strategy.Pester) && (p.Rate < messagesPerSecond) == slow {
+				s.inject(p, now)
+			}
+		}
+	}
+}
+
+func (s *schemer) inject(p *play, now time.Time) {
+	if p.Act == strategy.Pester {
+		s.tryRequests(p)
+	}
+	for ; p.owed >= 1 && s.messages.TokensAt(now) >= 1 && s.bytes.TokensAt(now) >= float64(len(p.data)); p.owed-- {
+		to, ok := s.aim(p.To)
+		if !ok {
+			break
+		}
+		if p.made == nil || p.Fresh() || now.Sub(p.madeAt) >= sampleEvery/2 {
+			s.make(p, now)
+		}
+		if !s.affords(1, len(p.data)) {
+			break
+		}
+		lane := wire.LaneOf(p.made)
+		if p.Once {
+			lane = wire.Paced
+		}
+		s.raw.SendRaw(lane, p.data, to)
+	}
+	p.owed -= math.Floor(p.owed)
+}
