@@ -44,8 +44,9 @@ type Report struct {
 	Reads    Reads     `json:"reads"`
 	Crashes  int       `json:"crashes"` // of nodes that no fault had killed
 	Emulator *Emulator `json:"emulator,omitempty"`
-	// LeaderMessages is counted only by the simulator.
+	// LeaderMessages and Busiest are counted only by the simulator.
 	LeaderMessages *Messages `json:"leader_messages,omitempty"`
+	Busiest        *Busiest  `json:"busiest,omitempty"`
 	Setup          float64   `json:"setup_s"`
 	Start          int64     `json:"start_unix_ms"`
 
@@ -95,6 +96,15 @@ type Signers struct {
 type Messages struct {
 	Sent     int `json:"sent"`
 	Received int `json:"received"`
+}
+
+// Busiest is the most that any replica, and any witness that never lied, used in
+// the mean second: milliseconds of CPU, and KiB sent.
+type Busiest struct {
+	ReplicaCPU float64 `json:"replica_cpu_ms"`
+	ReplicaKiB float64 `json:"replica_kib"`
+	WitnessCPU float64 `json:"witness_cpu_ms"`
+	WitnessKiB float64 `json:"witness_kib"`
 }
 
 // Reads counts what the verifying clients did.

@@ -80,11 +80,25 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report,
 		Sent:     busiest.sentMessages / max(r.Published, 1),
 		Received: busiest.receivedMessages / max(r.Published, 1),
 	}
+	r.Busiest = w.busiest()
 	r.Notes = append(r.Notes,
 		"Simulated: the real machines in one process on virtual time, with stand-in signatures in place of BLS.",
 		"Packets, HTTP and the time that work takes are modelled, so CPU and bytes are estimates, and memory is not measured.",
 		fmt.Sprintf("Round trips are from %s, and the log started from %s.", places.Source, source))
 	return r, h, nil
+}
+
+func (w *world) busiest() *report.Busiest {
+	b, seconds := new(report.Busiest), float64(w.scenario.Duration)
+	for _, n := range w.nodes {
+		cpu, kib := 1000*n.used.cpu.Seconds()/seconds, float64(n.used.sentBytes)/1024/seconds
+		if n.isReplica() {
+			b.ReplicaCPU, b.ReplicaKiB = max(b.ReplicaCPU, cpu), max(b.ReplicaKiB, kib)
+		} else if !n.past.unreliable {
+			b.WitnessCPU, b.WitnessKiB = max(b.WitnessCPU, cpu), max(b.WitnessKiB, kib)
+		}
+	}
+	return b
 }
 
 // someOf returns a change that makes the first few names of a zone.
