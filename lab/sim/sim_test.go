@@ -35,6 +35,7 @@ func TestSeeds(t *testing.T) {
 	}
 	TryMany(t.Context(), 1, count, "", func(o Outcome) { requireSound(t, o) })
 	TryMany(t.Context(), BusySeeds, count/4, "", func(o Outcome) { requireSound(t, o) })
+	TryMany(t.Context(), SchemeSeeds, count/4, "", func(o Outcome) { requireSound(t, o) })
 }
 
 // Each of these once exposed a bug: see journal/simulator.md.
@@ -89,6 +90,7 @@ func TestLiesHaveEffect(t *testing.T) {
 		shows    func(*report.Report, *history.History) bool
 	}{
 		{"bad_signature", "relays", blamed}, {"false_signers", "relays", blamed}, {"flood", "relays", busier},
+		{"misreport", "relays", busier}, {"pester", "relays", busier},
 		{"swallow", "relays", slower}, {"stall", "relays", slower}, {"garbage", "relays", slower},
 		{"fork", "authorities", proved}, {"hidden_change", "authorities", proved},
 		{"equivocate", "authorities", proved}, {"backdate", "authorities", stopped},

@@ -14,8 +14,8 @@ import (
 //
 //   - No more witnesses lose their disks than the threshold can spare, since they
 //     sit out until the others have published.
-//   - When the authority equivocates, its accomplices and the witnesses whose
-//     disks are rolled back are together too few to sign two certificates.
+//   - When the authority equivocates, its accomplices, the schemers and the witnesses
+//     whose disks are rolled back are together too few to sign two certificates.
 //   - A replica loses its disk, or gets an old one, only while the others are well.
 //     When most lose them at once the witnesses are well, and clients send their
 //     changes again, as the operator who rebuilds the authority tells them to.
@@ -70,6 +70,13 @@ func (st *storm) upTo(limit int) int { return min(1+st.IntN(limit+1), limit) }
 // Those take several times as long.
 const BusySeeds = 1_000_000
 
+// The storms from SchemeSeeds to BusySeeds, and the busy ones from BusySchemeSeeds on,
+// also have a gang. They are ranges of their own so that older seeds keep their faults.
+const (
+	SchemeSeeds     = 500_000
+	BusySchemeSeeds = 1_000_000_000_000
+)
+
 func newStorm(seed uint64) *storm {
 	st := &storm{Rand: rand.New(rand.NewPCG(seed, 0x73746f726d))}
 	witnesses := pick(st, 4, 4, 5, 5, 7, 7, 7, 10, 10, 13)
@@ -113,6 +120,9 @@ func newStorm(seed uint64) *storm {
 		forgetful = st.cheat()
 	} else if st.handover = witnesses < 10 && st.odds(8); st.handover {
 		s.Witnesses++ // the one that joins
+	}
+	if seed >= SchemeSeeds && seed < BusySeeds || seed >= BusySchemeSeeds {
+		st.scheme(&forgetful)
 	}
 	for range st.IntN(7) {
 		st.strikeWitnesses(&spare, &forgetful)
@@ -200,6 +210,20 @@ func (st *storm) strikeWitnesses(spare, forgetful *int) {
 	default:
 		st.add(st.mishap(who, st.upTo(pick(st, 1, s.Witnesses-s.Threshold, s.Witnesses))))
 	}
+}
+
+// scheme adds a gang. It may sign whatever it sees, so it counts with the forgetful.
+func (st *storm) scheme(forgetful *int) {
+	s := st.scenario
+	if *forgetful == 0 {
+		return
+	}
+	f := st.fault(scenario.Lie, st.moment()/2, pick(st, scenario.Random, scenario.Relays, scenario.Nearest), st.upTo(min(*forgetful, s.Witnesses-s.Threshold)))
+	*f.For, *forgetful = max(*f.For, 5), *forgetful-*f.Who.Count
+	if f.How = pick(st, liar.Misreport, liar.Pester, liar.Scheme, liar.Scheme, liar.Scheme, liar.Scheme); f.How == liar.Scheme {
+		f.Strategy = s.Seed
+	}
+	st.add(f)
 }
 
 func (st *storm) strikeReplicas() {

@@ -50,7 +50,10 @@ func Draw(number int64) Strategy {
 var central = []wire.Message{new(wire.Hello), new(wire.Hello), new(wire.Proposal), new(wire.Piece), new(wire.Report)}
 
 func (d dice) tactic() Tactic {
-	act, kind := pick(d, Ignore, Ignore, Drop, Delay, Delay, Repeat, Alter, Alter, Alter, Send, Send, Send, Send, Pester), pick(d, Kinds...)
+	act, kind := pick(d, Ignore, Ignore, Drop, Delay, Delay, Repeat, Alter, Alter, Alter, Send, Send, Send, Send, Pester), d.kind()
+	if act == Ignore {
+		kind = pick(d, Kinds...)
+	}
 	switch {
 	case act == Pester, act != Alter && act != Send && d.odds(4):
 		kind = nil
@@ -60,6 +63,15 @@ func (d dice) tactic() Tactic {
 	t := newTactic(act, kind)
 	d.fillIn(&t)
 	return t
+}
+
+// kind draws a kind to send. Those that no witness may send are tried less often.
+func (d dice) kind() *Kind {
+	for {
+		if k := pick(d, Kinds...); k.fromWitnesses() || d.odds(8) {
+			return k
+		}
+	}
 }
 
 // fillIn draws all of a tactic but its act and its kind.
@@ -212,7 +224,7 @@ func (d dice) vary(t *Tactic) {
 // Request returns a tactic that sends a made-up message, for [Pester] to try.
 func Request(number int64) Tactic {
 	d := diceFor(number)
-	t := newTactic(Send, pick(d, Kinds...))
+	t := newTactic(Send, d.kind())
 	t.Edits, t.Once = d.edits(t.Kind, true), true
 	return t
 }

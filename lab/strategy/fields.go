@@ -11,9 +11,8 @@ import (
 
 // A Kind is a kind of message, with all that can be altered in it.
 type Kind struct {
-	Name   string
+	*wire.Kind
 	Fields []*Field // each before the fields inside it
-	typ    reflect.Type
 }
 
 // A Field is a place in a kind of message: a struct, a list or a plain value.
@@ -35,25 +34,23 @@ func (f *Field) String() string { return f.Path }
 
 // Kinds lists every kind that package wire has registered.
 var Kinds = func() (kinds []*Kind) {
-	for _, m := range wire.Kinds() {
-		typ := reflect.TypeOf(m).Elem()
-		k := &Kind{Name: typ.Name(), typ: typ}
-		k.addMembers(typ, nil, "", nil)
-		kinds = append(kinds, k)
+	for _, registered := range wire.Kinds() {
+		k := &Kind{Kind: registered}
+		k.addMembers(reflect.TypeOf(k.New()).Elem(), nil, "", nil)
+		kinds, kindByTag[k.Tag] = append(kinds, k), k
 	}
 	return kinds
 }()
 
-var kindByType = func() map[reflect.Type]*Kind {
-	byType := map[reflect.Type]*Kind{}
-	for _, k := range Kinds {
-		byType[reflect.PointerTo(k.typ)] = k
-	}
-	return byType
-}()
+var kindByTag [256]*Kind
 
 // KindOf returns the kind of m, or nil if no peer can send it.
-func KindOf(m wire.Message) *Kind { return kindByType[reflect.TypeOf(m)] }
+func KindOf(m wire.Message) *Kind {
+	if k := wire.KindOf(m); k != nil {
+		return kindByTag[k.Tag]
+	}
+	return nil
+}
 
 func kindNamed(name string) *Kind {
 	if i := slices.IndexFunc(Kinds, func(k *Kind) bool { return k.Name == name }); i >= 0 {
@@ -62,8 +59,7 @@ func kindNamed(name string) *Kind {
 	return nil
 }
 
-// New returns an empty message.
-func (k *Kind) New() wire.Message { return reflect.New(k.typ).Interface().(wire.Message) }
+func (k *Kind) fromWitnesses() bool { return k.From&wire.Witnesses != 0 }
 
 func (k *Kind) addMembers(typ reflect.Type, parent *Field, prefix string, steps []int) {
 	for i := range typ.NumField() {

@@ -51,7 +51,7 @@ func Misreporting() Strategy {
 // isReceipt reports whether a kind does no more than name something, as those
 // do that say "I have it".
 func isReceipt(k *Kind) bool {
-	return k.typ.NumField() == 1 && (isNumber(k.Fields[0].Type) || k.Fields[0].Type.Kind() == reflect.Struct)
+	return k.From == wire.Witnesses && reflect.TypeOf(k.New()).Elem().NumField() == 1 && (isNumber(k.Fields[0].Type) || k.Fields[0].Type.Kind() == reflect.Struct)
 }
 
 func isDuration(f *Field) bool { return f.Type == reflect.TypeFor[time.Duration]() }
