@@ -166,8 +166,9 @@ func (c *Client) Lookup(ctx context.Context, name snapshot.Name) (*Answer, error
 	})
 }
 
-// maxSnapshot is over twice the size of a signed zone of 100,000 delegations.
-const maxSnapshot = 256 << 20
+// maxSnapshot allows for the trie's own bytes: about two branches and a run's header
+// for each name, which takes at least eight.
+const maxSnapshot = 2 * snapshot.MaxSize
 
 // Snapshot returns the whole snapshot of a fresh head. To keep it up to date,
 // follow after that head's checkpoint, and [Entry.Apply] each entry.

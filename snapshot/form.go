@@ -151,7 +151,7 @@ func parameters(rest []byte) (at int) {
 var (
 	errType  = errors.New("its type cannot be in a zone")
 	errTTL   = errors.New("its TTL is over 2147483647")
-	errData  = errors.New("its data is not what its type calls for")
+	errData  = errors.New("its data is missing or malformed")
 	errLarge = fmt.Errorf("its data takes over %d bytes", MaxData)
 
 	errAlias = errors.New("a CNAME record cannot stand beside other data")

@@ -46,7 +46,7 @@ func (f *Follower) transfer(ctx context.Context, old *snapshot.Snapshot) (*snaps
 		case err != nil:
 		case envelope.Error != nil:
 			err = f.explain(envelope.Error, len(rrs))
-		case size > 2*zone.MaxSize: // an IXFR can hold a zone twice
+		case size > 2*snapshot.MaxSize: // an IXFR can hold a zone twice
 			err = errors.New("the transfer is larger than any zone may be")
 			conn.Close()
 		default:

@@ -41,11 +41,10 @@ func pack(rr dns.RR) ([]byte, error) {
 	return wire[end-int(rr.Header().Rdlength) : end], nil
 }
 
-// RR decodes a record. It fails if the data is not what the type calls for,
-// which a snapshot does not check.
+// RR decodes a record. It fails if the data is not what the type calls for.
 func RR(name snapshot.Name, r snapshot.Record) (dns.RR, error) {
-	if r.Type == 0 || r.Type == dns.TypeOPT || 128 <= r.Type && r.Type <= 255 {
-		return nil, fmt.Errorf("a record of %v has type %v, which cannot be in a zone", name, dns.Type(r.Type))
+	if err := r.Check(); err != nil {
+		return nil, fmt.Errorf("bad %v record of %v: %w", dns.Type(r.Type), name, err)
 	}
 	rr, _, err := dns.UnpackRRWithHeader(header(name, r), r.Data, 0)
 	if err != nil {

@@ -1,6 +1,7 @@
 // Package zone translates between snapshots and the forms that DNS tools and
 // people use: zone files, the records of github.com/miekg/dns, and a text
-// format for edits.
+// format for edits. It also checks a zone as a DNS server would: begin at [CheckForm]
+// and [Verify].
 package zone
 
 import (
@@ -24,10 +25,6 @@ import (
 //
 //go:embed example.zone
 var Example string
-
-// MaxSize bounds the encoded size of a zone. It is over twice what 100,000
-// signed delegations take, and keeps an endless input from filling the memory.
-const MaxSize = 250 << 20
 
 // LoadFile is [Load] for the file at path.
 func LoadFile(path string) (*snapshot.Snapshot, error) {
@@ -76,11 +73,15 @@ func (b *Builder) Add(rr dns.RR) error {
 	if err != nil {
 		return err
 	}
-	if b.size += len(name) + len(r.Data) + 10; b.size > MaxSize {
-		return fmt.Errorf("it is over the limit of %d MiB", MaxSize>>20)
-	}
 	if b.records == nil {
 		b.records = map[snapshot.Name][]snapshot.Record{}
+	}
+	// This is the least that the snapshot will take. An endless input must not fill the memory.
+	if b.size += len(r.Data) + 3; b.records[name] == nil {
+		b.size += len(name)
+	}
+	if b.size > snapshot.MaxSize {
+		return fmt.Errorf("it is over the limit of %d MiB", snapshot.MaxSize>>20)
 	}
 	b.records[name] = append(b.records[name], r)
 	return nil
@@ -167,13 +168,8 @@ func Newer(a, b uint32) bool { return int32(a-b) > 0 }
 // Write writes s as a zone file, in the canonical order of RFC 4034 but with
 // the SOA record first.
 func Write(w io.Writer, s *snapshot.Snapshot) error {
-	var names []snapshot.Name
-	for name := range s.All() {
-		names = append(names, name)
-	}
-	slices.SortFunc(names, Compare)
 	buffered := bufio.NewWriter(w)
-	for _, name := range names {
+	for _, name := range sortedNames(s) {
 		records := s.Lookup(name)
 		if i := slices.IndexFunc(records, func(r snapshot.Record) bool { return r.Type == dns.TypeSOA }); i > 0 {
 			records = slices.Concat(records[i:i+1], records[:i], records[i+1:])
@@ -183,6 +179,15 @@ func Write(w io.Writer, s *snapshot.Snapshot) error {
 		}
 	}
 	return buffered.Flush()
+}
+
+func sortedNames(s *snapshot.Snapshot) []snapshot.Name {
+	names := make([]snapshot.Name, 0, s.Len())
+	for name := range s.All() {
+		names = append(names, name)
+	}
+	slices.SortFunc(names, Compare)
+	return names
 }
 
 // Compare orders names as RFC 4034 does: label by label, from the right.

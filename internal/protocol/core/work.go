@@ -93,7 +93,8 @@ type result[T any] struct {
 	err   error
 }
 
-// Apply is [snapshot.Snapshot.Apply], for changes that will not change.
+// Apply is [snapshot.Snapshot.Apply], for changes that will not change. It refuses
+// those that fail [snapshot.CheckWork], and so does [Work.Prepare].
 func (w Work) Apply(s *snapshot.Snapshot, changes []byte) (*snapshot.Snapshot, error) {
 	if len(changes) == 0 {
 		return s, nil
@@ -101,7 +102,9 @@ func (w Work) Apply(s *snapshot.Snapshot, changes []byte) (*snapshot.Snapshot, e
 	w.Charge(Applying, len(changes))
 	changes = w.Share(changes)
 	r := Once(w, application{s.Root(), contentOf(changes)}, func() (r result[*snapshot.Snapshot]) {
-		r.value, r.err = s.Apply(changes)
+		if r.err = snapshot.CheckWork(changes); r.err == nil {
+			r.value, r.err = s.Apply(changes)
+		}
 		return r
 	})
 	return r.value, r.err
@@ -113,7 +116,9 @@ func (w Work) Prepare(s *snapshot.Snapshot, changes []byte) (*snapshot.Prepared,
 	w.Charge(Applying, len(changes))
 	changes = w.Share(changes)
 	r := Once(w, preparation{s.Root(), contentOf(changes)}, func() (r result[*snapshot.Prepared]) {
-		r.value, r.err = s.Prepare(changes)
+		if r.err = snapshot.CheckWork(changes); r.err == nil {
+			r.value, r.err = s.Prepare(changes)
+		}
 		return r
 	})
 	return r.value, r.err

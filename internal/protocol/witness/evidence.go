@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/snapshot"
 )
 
 // contradict returns what would be evidence if s is genuine, or nil if s agrees
@@ -39,10 +40,13 @@ func (w *Witness) contradictPublished(s *cosign.Stamp) *cosign.Evidence {
 
 func (c *candidate) hidesChange() bool { return errors.Is(c.fault, ledger.ErrHiddenChange) }
 
+func (c *candidate) overworks() bool { return errors.Is(c.fault, snapshot.ErrTooManyEdits) }
+
 // condemn makes the evidence against a candidate that does not follow from parent.
 func (w *Witness) condemn(c *candidate, parent *ledger.Tip, payload []byte) {
 	number := c.number()
 	switch {
+	case c.overworks(): // evidence would cost the work that was refused
 	case c.hidesChange():
 		// No honest witness can have signed it, whoever says so.
 		if reported := w.reported[number]; reported != nil {

@@ -35,6 +35,7 @@ func signingRules(r *request) Refusal {
 		notPublished(r),
 		extendsChain(r),
 		changesGiveSnapshot(r),
+		wellFormed(r),
 		notFarAhead(r),
 		notFarBehind(r),
 		noOtherStatement(r),
@@ -55,7 +56,7 @@ func stampIsFresh(r *request) Refusal {
 // Rule 2: the statement extends the witness's chain, or is already on it...
 func extendsChain(r *request) Refusal {
 	for _, c := range r.branch {
-		if c.fault != nil && !c.hidesChange() {
+		if c.fault != nil && !c.hidesChange() && !c.overworks() {
 			return Fork
 		}
 	}
@@ -68,11 +69,23 @@ func notPublished(r *request) Refusal {
 }
 
 // Rule 3: the changes, applied to the witness's own copy, give the snapshot that
-// the statement names.
+// the statement names...
 func changesGiveSnapshot(r *request) Refusal {
 	for _, c := range r.branch {
 		if c.hidesChange() {
 			return HiddenChange
+		}
+	}
+	return ""
+}
+
+// ...and that snapshot and those changes keep the form and the bounds of the
+// specification. A certified statement is followed whatever it holds, so that one
+// which repairs it can be signed.
+func wellFormed(r *request) Refusal {
+	for _, c := range r.branch {
+		if c.overworks() || c.tip != nil && c.tip.Snapshot.Check() != nil {
+			return Malformed
 		}
 	}
 	return ""

@@ -18,6 +18,7 @@ const (
 	Fork             Refusal = "fork"              // rule 2
 	AlreadyPublished Refusal = "already_published" // rule 2
 	HiddenChange     Refusal = "hidden_change"     // rule 3
+	Malformed        Refusal = "malformed"         // rule 3
 	FarBehind        Refusal = "far_behind"        // rule 4
 	SignedAnother    Refusal = "signed_another"    // rule 5
 	DiskFailed       Refusal = "disk_failed"       // rule 5: the record cannot be written
@@ -127,7 +128,7 @@ func (w *Witness) refuse(reason Refusal, s *cosign.Stamp) {
 	c := &w.counters
 	c.refusals[reason]++
 	switch now := w.env.Clock.Now(); reason {
-	case Stale, Fork, HiddenChange, FarBehind, SignedAnother, AdoptedAnother, Disputed:
+	case Stale, Fork, HiddenChange, Malformed, FarBehind, SignedAnother, AdoptedAnother, Disputed:
 		if c.lastWarned.IsZero() || now.Sub(c.lastWarned) >= time.Minute {
 			c.lastWarned = now
 			w.env.Log.Warn("refused to sign", "reason", string(reason), "number", s.Number,

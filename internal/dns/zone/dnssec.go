@@ -1,0 +1,121 @@
+package zone
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+// maxAttempts bounds the signatures that are tried for one RRset, as validators have
+// since KeyTrap (CVE-2023-50387).
+const maxAttempts = 8
+
+// An authoritative is a name that is not below a delegation.
+type authoritative struct {
+	name    snapshot.Name
+	records []snapshot.Record
+	cut     bool // it is a delegation
+}
+
+// types lists the types for which the zone answers at a, less those of the proofs themselves.
+func (a authoritative) types() (types []uint16) {
+	for _, r := range a.records {
+		if r.Type != dns.TypeRRSIG && r.Type != dns.TypeNSEC && (!a.cut || r.Type == dns.TypeNS || r.Type == dns.TypeDS) {
+			types = append(types, r.Type)
+		}
+	}
+	return slices.Compact(types)
+}
+
+// authoritatives leaves out glue, and whatever else a delegation or a DNAME record hides.
+func authoritatives(s *snapshot.Snapshot, apex snapshot.Name) (all []authoritative) {
+	hides := map[snapshot.Name]bool{}
+	for name, records := range s.All() {
+		a := authoritative{name, records, name != apex && has(records, dns.TypeNS)}
+		if all = append(all, a); a.cut || has(records, dns.TypeDNAME) {
+			hides[name] = true
+		}
+	}
+	return slices.DeleteFunc(all, func(a authoritative) bool {
+		for name := a.name; len(name) > len(apex) && !has(a.records, dns.TypeNSEC3); {
+			if name = name.Parent(); hides[name] {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// verifyDNSSEC checks that a validating resolver could verify every answer from s.
+func verifyDNSSEC(s, verified *snapshot.Snapshot, apex snapshot.Name) error {
+	keys, names := keysOf(s, apex), authoritatives(s, apex)
+	passed := map[snapshot.Name][]snapshot.Record{}
+	// A key that was added takes nothing from the signatures of the others.
+	if verified != nil && SealsOf(verified).DNSSEC && !slices.ContainsFunc(keysOf(verified, apex), func(old key) bool {
+		return !slices.ContainsFunc(keys, func(k key) bool { return dns.IsDuplicate(k.DNSKEY, old.DNSKEY) })
+	}) {
+		for _, a := range authoritatives(verified, apex) {
+			passed[a.name] = a.records
+		}
+	}
+	for _, a := range names {
+		if slices.EqualFunc(a.records, passed[a.name], snapshot.Record.Equal) {
+			continue
+		}
+		for _, rrtype := range append(a.types(), dns.TypeNSEC) {
+			if has(a.records, rrtype) && !(a.cut && rrtype == dns.TypeNS) {
+				if err := verifyRRset(a.name, a.records, rrtype, keys); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if parameters := decode[*dns.NSEC3PARAM](apex, s.Lookup(apex), dns.TypeNSEC3PARAM); len(parameters) > 0 {
+		return verifyNSEC3(names, apex, parameters[0])
+	}
+	return verifyNSEC(names)
+}
+
+// Vouches reports whether a key of old signs the keys of next. If none does, resolvers
+// that trust old's keys cannot trust next's.
+func Vouches(old, next *snapshot.Snapshot) bool {
+	apex := FindApex(old)
+	return verifyRRset(apex, next.Lookup(apex), dns.TypeDNSKEY, keysOf(old, apex)) == nil
+}
+
+type key struct {
+	*dns.DNSKEY
+	tag uint16
+}
+
+func keysOf(s *snapshot.Snapshot, apex snapshot.Name) (keys []key) {
+	for _, k := range decode[*dns.DNSKEY](apex, s.Lookup(apex), dns.TypeDNSKEY) {
+		keys = append(keys, key{k, k.KeyTag()})
+	}
+	return keys
+}
+
+// verifyRRset asks for one good signature. One in an algorithm that the library lacks
+// is taken on trust, as a validator that lacked it would take the zone.
+func verifyRRset(name snapshot.Name, records []snapshot.Record, rrtype uint16, keys []key) error {
+	rrset, attempts := decode[dns.RR](name, records, rrtype), 0
+	for _, signature := range decode[*dns.RRSIG](name, records, dns.TypeRRSIG) {
+		for _, k := range keys {
+			if signature.TypeCovered != rrtype || signature.KeyTag != k.tag || signature.Algorithm != k.Algorithm || attempts == maxAttempts {
+				continue
+			}
+			attempts++
+			if err := signature.Verify(k.DNSKEY, rrset); err == nil || errors.Is(err, dns.ErrAlg) {
+				return nil
+			}
+		}
+	}
+	if attempts == 0 {
+		return fmt.Errorf("the %v records of %v have no signature by a key of the zone", dns.Type(rrtype), name)
+	}
+	return fmt.Errorf("the signature of the %v records of %v does not verify", dns.Type(rrtype), name)
+}

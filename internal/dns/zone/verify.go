@@ -1,0 +1,138 @@
+package zone
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+// FindApex returns the owner of the SOA record, in constant time, or "" if s is no
+// zone. Unlike [Apex], it does not check that all of s lies within that.
+func FindApex(s *snapshot.Snapshot) (apex snapshot.Name) {
+	for name := range s.All() {
+		for ; ; name = name.Parent() {
+			if has(s.Lookup(name), dns.TypeSOA) {
+				apex = name
+			}
+			if len(name) == 1 {
+				return apex
+			}
+		}
+	}
+	return ""
+}
+
+// Seals says by what a zone vouches for its own records.
+type Seals struct {
+	DNSSEC bool // the apex has keys and signatures
+	ZONEMD bool
+}
+
+// Any reports whether the zone is signed in either way.
+func (s Seals) Any() bool { return s.DNSSEC || s.ZONEMD }
+
+// SealsOf returns the seals of a zone, in constant time.
+func SealsOf(s *snapshot.Snapshot) Seals {
+	records := s.Lookup(FindApex(s))
+	return Seals{has(records, dns.TypeDNSKEY) && has(records, dns.TypeRRSIG), has(records, dns.TypeZONEMD)}
+}
+
+// Verify returns an error if s has a ZONEMD record that does not match it, or is signed
+// and has a missing or false signature or a broken chain of NSEC or NSEC3 records. It
+// ignores the dates of signatures: see [Expiry].
+//
+// verified is nil, or any snapshot that has passed; signatures that are the same in
+// both are not checked again. An unsigned zone passes in constant time.
+func Verify(s, verified *snapshot.Snapshot) error {
+	apex, seals := FindApex(s), SealsOf(s)
+	if seals.Any() && s.Check() != nil {
+		return s.Check()
+	}
+	if seals.DNSSEC {
+		if err := verifyDNSSEC(s, verified, apex); err != nil {
+			return err
+		}
+	}
+	if seals.ZONEMD {
+		return verifyDigest(s, apex)
+	}
+	return nil
+}
+
+// CheckForm returns an error unless the names that differ between two snapshots are
+// well-formed in next. That is stricter than [snapshot.Snapshot.Check], for it also
+// parses the types that the specification leaves opaque.
+func CheckForm(old, next *snapshot.Snapshot) error {
+	for d := range snapshot.Differences(old, next) {
+		if e, ok := errors.AsType[*snapshot.FormError](snapshot.CheckRecords(d.Name, d.New)); ok {
+			return fmt.Errorf("bad %v record of %v: %w", dns.Type(e.Type), e.Name, e.Err)
+		}
+		for _, r := range d.Added() {
+			if _, err := RR(d.Name, r); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Expiry returns when the first RRset of a signed zone loses its last signature, or
+// the zero time if the zone is not signed. It reads all of a signed zone.
+func Expiry(s *snapshot.Snapshot) (first time.Time) {
+	if !SealsOf(s).DNSSEC {
+		return first
+	}
+	for _, records := range s.All() {
+		first = Sooner(first, ExpiryOf(records))
+	}
+	return first
+}
+
+// ExpiryOf is [Expiry] for some records of one name.
+func ExpiryOf(records []snapshot.Record) (first time.Time) {
+	last := map[uint16]int64{}
+	for _, r := range records {
+		if r.Type == dns.TypeRRSIG && r.Check() == nil {
+			last[r.Covers()] = max(last[r.Covers()], int64(be.Uint32(r.Data[8:])))
+		}
+	}
+	seconds := int64(math.MaxInt64)
+	for _, t := range last {
+		seconds = min(seconds, t)
+	}
+	if len(last) == 0 {
+		return first
+	}
+	return time.Unix(seconds, 0).UTC()
+}
+
+// Sooner returns the earlier of two expiries, of which the zero time is never.
+func Sooner(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func has(records []snapshot.Record, rrtype uint16) bool {
+	return slices.ContainsFunc(records, func(r snapshot.Record) bool { return r.Type == rrtype })
+}
+
+// decode returns those of a name's records that have one type, and can be parsed.
+func decode[T dns.RR](name snapshot.Name, records []snapshot.Record, rrtype uint16) (all []T) {
+	for _, r := range records {
+		if r.Type != rrtype {
+			continue
+		}
+		if rr, err := RR(name, r); err == nil {
+			all = append(all, rr.(T))
+		}
+	}
+	return all
+}

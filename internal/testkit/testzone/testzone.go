@@ -1,0 +1,89 @@
+// Package testzone makes zones for tests, and signs them.
+package testzone
+
+import (
+	"crypto/ed25519"
+	"crypto/sha512"
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/snapshot"
+)
+
+// Expiry is when the signatures of [Sign] expire, in Unix seconds.
+const Expiry = 1_000_000_000
+
+// New returns the zone "test.", with the delegations d0.test. and so on.
+func New(delegations int) *snapshot.Snapshot {
+	var text strings.Builder
+	text.WriteString("test. 60 SOA ns.example. admin.example. 1 1800 900 604800 60\ntest. 60 NS ns.example.\n")
+	for i := range delegations {
+		fmt.Fprintf(&text, "d%d.test. 60 NS ns.example.\n", i)
+	}
+	return testnet.Must(zone.Load(strings.NewReader(text.String()), "test"))
+}
+
+// Edit returns what lines in [zone.EditSyntax] make of s.
+func Edit(s *snapshot.Snapshot, lines ...string) *snapshot.Snapshot {
+	return testnet.Must(zone.Apply(s, testnet.Must(zone.ParseEdits(strings.NewReader(strings.Join(lines, "\n"))))))
+}
+
+// Sign returns an unsigned zone without glue, signed with NSEC and ZONEMD by a key
+// that follows from seed.
+func Sign(s *snapshot.Snapshot, seed byte) *snapshot.Snapshot {
+	apex, secret := zone.FindApex(s), ed25519.NewKeyFromSeed(slices.Repeat([]byte{seed}, ed25519.SeedSize))
+	header := func(name snapshot.Name, rrtype uint16) dns.RR_Header {
+		return dns.RR_Header{Name: name.String(), Rrtype: rrtype, Class: dns.ClassINET, Ttl: 60}
+	}
+	replace := func(rr dns.RR) {
+		name, r, err := zone.Record(rr)
+		edit := snapshot.Edit{Op: snapshot.Replace, Name: name, Type: r.Type, Covers: r.Covers(), Records: []snapshot.Record{testnet.Must(r, err)}}
+		s = testnet.Must(zone.Apply(s, []snapshot.Edit{edit}))
+	}
+	key := &dns.DNSKEY{Hdr: header(apex, dns.TypeDNSKEY), Flags: 257, Protocol: 3, Algorithm: dns.ED25519}
+	key.PublicKey = base64.StdEncoding.EncodeToString(secret.Public().(ed25519.PublicKey))
+	sign := func(name snapshot.Name, rrtype uint16) {
+		var rrset []dns.RR
+		for _, r := range s.Lookup(name) {
+			if r.Type == rrtype {
+				rrset = append(rrset, testnet.Must(zone.RR(name, r)))
+			}
+		}
+		signature := &dns.RRSIG{Hdr: header(name, dns.TypeRRSIG), Algorithm: dns.ED25519, KeyTag: key.KeyTag(), SignerName: apex.String(), Expiration: Expiry}
+		replace(testnet.Must(signature, signature.Sign(secret, rrset)))
+	}
+	digest := &dns.ZONEMD{Hdr: header(apex, dns.TypeZONEMD), Serial: zone.SOA(apex, s.Lookup(apex)).Serial, Scheme: 1, Hash: 1, Digest: strings.Repeat("00", 48)}
+	replace(key)
+	replace(digest)
+
+	var names []snapshot.Name
+	for name := range s.All() {
+		names = append(names, name)
+	}
+	slices.SortFunc(names, zone.Compare)
+	for i, name := range names {
+		types := []uint16{dns.TypeNSEC, dns.TypeRRSIG}
+		for _, r := range s.Lookup(name) {
+			types = append(types, r.Type)
+		}
+		slices.Sort(types)
+		types = slices.Compact(types)
+		replace(&dns.NSEC{Hdr: header(name, dns.TypeNSEC), NextDomain: names[(i+1)%len(names)].String(), TypeBitMap: types})
+		for _, rrtype := range types {
+			if rrtype != dns.TypeRRSIG && (rrtype != dns.TypeNS || name == apex) {
+				sign(name, rrtype)
+			}
+		}
+	}
+	digest.Digest = hex.EncodeToString(zone.Digest(s, apex, sha512.New384()))
+	replace(digest)
+	sign(apex, dns.TypeZONEMD)
+	return s
+}
