@@ -239,6 +239,7 @@ func (s *schemer) step(now time.Time) {
 		s.head, s.headSince = head.Number, now
 	}
 	s.survey(now, head.Roster)
+	hello, restate := strategy.KindOf(new(wire.Hello)), false
 	for _, p := range s.plays {
 		p.begun = p.begun || now.Sub(s.began) >= p.After && float64(100*s.postsHeld) >= float64(p.Posts)*math.Sqrt(float64(len(head.Roster.Witnesses)))
 		was := p.on
@@ -246,6 +247,11 @@ func (s *schemer) step(now time.Time) {
 		if p.owed += float64(p.Rate) * elapsed.Seconds(); !was {
 			p.owed = 1
 		}
+		restate = restate || p.on != was && p.Act == strategy.Alter && p.Kind == hello
+	}
+	// A hello stands until the next, so one goes out whenever the story changes.
+	if m := s.lastSent[hello]; restate && m != nil && s.affords(len(s.replicas), 0) {
+		s.pass(m, s.replicas, s.plays)
 	}
 	// The allowance goes to the slow tactics first, or a flood would silence them.
 	for _, slow := range []bool{true, false} {

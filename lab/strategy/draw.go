@@ -30,8 +30,8 @@ func Draw(number int64) Strategy {
 	for i := range s {
 		s[i] = d.tactic()
 	}
-	// Half of the gangs strike together: after some time, or once they hold the posts.
-	if d.odds(2) {
+	// A third of the gangs strike together: after some time, or once they hold the posts.
+	if d.odds(3) {
 		var when Tactic
 		d.time(&when)
 		for i := range s {
@@ -41,26 +41,27 @@ func Draw(number int64) Strategy {
 		}
 	}
 	if d.odds(3) {
-		s = slices.Concat(claims(1, 100), s) // to be made relays
+		s = slices.Insert(s, 0, claim(1, pick(d, 100, 40))) // to be made relays
 	}
 	return s
 }
 
-// Half of all tactics are aimed at the messages that every round depends on.
-var central = []wire.Message{new(wire.Hello), new(wire.Hello), new(wire.Proposal), new(wire.Piece), new(wire.Report)}
+// Half of all tactics are aimed at the few messages that every round depends on:
+// those that a witness hears, or else those that it says.
+var (
+	heard = []wire.Message{new(wire.Proposal), new(wire.Piece), new(wire.Piece)}
+	said  = []wire.Message{new(wire.Proposal), new(wire.Piece), new(wire.Report), new(wire.Hello), new(wire.Hello)}
+)
 
 func (d dice) tactic() Tactic {
-	act, kind := pick(d, Ignore, Ignore, Drop, Delay, Delay, Repeat, Alter, Alter, Alter, Send, Send, Send, Send, Pester), d.kind()
-	if act == Ignore {
-		kind = pick(d, Kinds...)
-	}
+	t := newTactic(pick(d, Ignore, Ignore, Drop, Delay, Delay, Repeat, Alter, Alter, Alter, Send, Send, Send, Send, Pester), nil)
 	switch {
-	case act == Pester, act != Alter && act != Send && d.odds(4):
-		kind = nil
-	case d.odds(2):
-		kind = KindOf(pick(d, central...))
+	case t.Act == Pester, t.Act != Alter && t.Act != Send && d.odds(4):
+	case t.Act == Ignore:
+		t.Kind = pick(d, KindOf(pick(d, heard...)), pick(d, Kinds...))
+	default:
+		t.Kind = pick(d, KindOf(pick(d, said...)), d.kind())
 	}
-	t := newTactic(act, kind)
 	d.fillIn(&t)
 	return t
 }
@@ -82,7 +83,7 @@ func (d dice) fillIn(t *Tactic) {
 		t.To = pick(d, Leader, Leader, Leader, Replicas, Replicas, Standbys, Relays, Relays, Witnesses, Victim)
 		t.Rate, t.Once = pick(d, 1, 10, 30, 100, 100, maxRate), d.odds(2)
 	default:
-		if d.odds(3) {
+		if d.odds(4) {
 			t.To = pick(d, targets...)
 		}
 		t.Peers, t.Chance = pick(d, 100, 100, 100, 80, 50, 50, 20), pick(d, 100, 100, 100, 100, 50)
@@ -95,7 +96,7 @@ func (d dice) fillIn(t *Tactic) {
 	case Alter, Send:
 		t.Edits = d.edits(t.Kind, t.Act == Send)
 	}
-	if d.odds(2) {
+	if d.odds(3) {
 		d.time(t)
 	}
 }
@@ -112,7 +113,9 @@ func (d dice) time(t *Tactic) {
 	if d.odds(2) {
 		t.Every = d.millis(1000, 1000, 2000, 3000, 5000, 10_000)
 		t.For = t.Every / pick[time.Duration](d, 2, 2, 4, 10)
-		t.Phase = (t.Every * time.Duration(d.IntN(20)) / 20)
+		if t.Phase = t.Every * time.Duration(d.IntN(20)) / 20; d.odds(2) {
+			t.Phase = t.Every - d.millis(50, 100, 200) // to reach the leader as a round begins
+		}
 	}
 }
 
@@ -148,6 +151,9 @@ func (d dice) edit(k *Kind) Edit {
 
 func (d dice) value(f *Field) Value {
 	v := Value{way: pick(d, waysFor(f)...)}
+	if isDuration(f) && !d.odds(4) {
+		return mustEdit(f, pick(d, "set:1", "set:300", "set:1000", "set:60000")).Value
+	}
 	if v.way.fits(reflect.TypeFor[struct{}]()) { // the ways that fit anything do the least
 		v.way = pick(d, waysFor(f)...)
 	}
@@ -171,8 +177,8 @@ func (s Strategy) Vary(random *rand.Rand, other Strategy) Strategy {
 	d, s := dice{random}, slices.Clone(s)
 	for range 1 + d.IntN(3) {
 		switch i := d.IntN(len(s)); d.IntN(8) {
-		case 0, 1:
-			s = append(s, d.tactic())
+		case 0, 1: // most tactics do nothing, so several are tried at once
+			s = append(s, d.tactic(), d.tactic(), d.tactic())
 		case 2:
 			s = append(s, pick(d, other...))
 		case 3:
@@ -192,7 +198,7 @@ func (s Strategy) Vary(random *rand.Rand, other Strategy) Strategy {
 	return s
 }
 
-const maxTactics = 12
+const maxTactics = 16
 
 // vary changes one edit, or a few options.
 func (d dice) vary(t *Tactic) {

@@ -3,7 +3,6 @@ package strategy
 import (
 	"fmt"
 	"reflect"
-	"slices"
 	"time"
 
 	"halden.example/halden/internal/protocol/wire"
@@ -11,24 +10,22 @@ import (
 
 // Misreporting is the strategy of the lie misreport. Every signature is valid.
 //
-// All claim to be next to the leader, to be made relays. From then on, for 7 s in
-// every 10, 40% claim to be a second away, and the relays pass on half of their
-// groups' pieces. All the while, every figure in a hello is false for some liars:
-// numbers rise with each hello, as after a restart, and flags flip. Those who are
-// not relays also claim to hold whatever the gang has heard of.
+// Relays pass on half of their groups' pieces. From 100 ms before each tick until
+// 150 ms after it, while deadlines are set, 40% of the relays and all the others
+// claim to be a second away; then they take it back, to keep their posts. A tenth
+// say five hellos a second in which every number rises, as after a restart, and
+// every flag flips. Those who are not relays claim to hold whatever the gang has heard of.
 func Misreporting() Strategy {
-	strike := Tactic{After: 2 * time.Second, Every: 10 * time.Second, For: 7 * time.Second}
-	far, half := claims(1000, 40), newTactic(Ignore, KindOf(new(wire.Piece)))
-	half.Peers = 50
-	s := append(far, half)
-	for i := range s {
-		s[i].setTimes(&strike)
-	}
-	s = slices.Concat(claims(1, 100), s)
+	farRelays, farMembers, half := claim(1000, 40), claim(1000, 100), newTactic(Ignore, KindOf(new(wire.Piece)))
+	farRelays.By, farMembers.By, half.Peers = Relays, Members, 50
+	atTheTick := &Tactic{Every: time.Second, For: 250 * time.Millisecond, Phase: 900 * time.Millisecond}
+	farRelays.setTimes(atTheTick)
+	farMembers.setTimes(atTheTick)
+	s := Strategy{farRelays, farMembers, half}
 
 	hello := KindOf(new(wire.Hello))
 	restarts := newTactic(Send, hello)
-	restarts.To, restarts.Share, restarts.Rate = Replicas, 20, 10
+	restarts.To, restarts.Share, restarts.Rate = Replicas, 10, 5
 	for _, f := range hello.Fields {
 		if f.Parent == nil && isBool(f.Type) {
 			restarts.Edits = append(restarts.Edits, mustEdit(f, "flip"))
@@ -56,19 +53,17 @@ func isReceipt(k *Kind) bool {
 
 func isDuration(f *Field) bool { return f.Type == reflect.TypeFor[time.Duration]() }
 
-// claims has a share of the liars say, twice a second and in every hello of their
-// own, that each time which they have measured is so many milliseconds.
-func claims(millis, share int) Strategy {
-	alter := newTactic(Alter, KindOf(new(wire.Hello)))
-	alter.Share = share
-	for _, f := range alter.Kind.Fields {
+// claim has a share of the liars say, in their hellos, that each time which they
+// have measured is so many milliseconds.
+func claim(millis, share int) Tactic {
+	t := newTactic(Alter, KindOf(new(wire.Hello)))
+	t.Share = share
+	for _, f := range t.Kind.Fields {
 		if isDuration(f) {
-			alter.Edits = append(alter.Edits, mustEdit(f, fmt.Sprint("set:", millis)))
+			t.Edits = append(t.Edits, mustEdit(f, fmt.Sprint("set:", millis)))
 		}
 	}
-	send := alter
-	send.Act, send.To, send.Rate, send.Edits = Send, Leader, 2, nil
-	return Strategy{alter, send}
+	return t
 }
 
 // Pestering is the strategy of the lie pester. Each liar sends 100 requests a
