@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"runtime/pprof"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,10 +21,10 @@ import (
 
 type simulateFlags struct {
 	playFlags
-	out, trace, with string
-	wholeZone        bool
-	cores            uint
-	first, seeds     uint64
+	out, trace, with, profile string
+	spreadZone                bool
+	cores                     uint
+	first, seeds              uint64
 }
 
 func init() {
@@ -45,12 +46,13 @@ and replays exactly. With a file it plays that scenario, to the same report as r
 	f.add(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.out, "out", "", "with a file: the `folder` for the report and the history")
-	flags.BoolVar(&f.wholeZone, "whole-zone", false, "with a file: give every witness the whole zone, at several MiB each")
+	flags.BoolVar(&f.spreadZone, "spread-zone", false, "with a file: have the network spread the first zone, instead of giving each witness a copy")
 	flags.UintVar(&f.cores, "cores", 0, "with a file: make the witnesses share `N` processors (default: one each)")
 	flags.Uint64Var(&f.first, "seed", 1, "the first `seed`")
 	flags.Uint64Var(&f.seeds, "seeds", 1, "how many seeds to play")
 	flags.StringVar(&f.with, "with", "", "skip the seeds that have no such `fault`, such as wipe or equivocate")
 	flags.StringVar(&f.trace, "trace", "", "write everything that happens in one run to this `file`")
+	flags.StringVar(&f.profile, "cpuprofile", "", "write a profile of the simulator itself to this `file`")
 	root.AddCommand(cmd)
 }
 
@@ -67,6 +69,17 @@ func (f *simulateFlags) run(cmd *cobra.Command, args []string) (err error) {
 		buffered := bufio.NewWriter(file)
 		defer func() { err = errors.Join(err, buffered.Flush(), file.Close()) }()
 		trace = buffered
+	}
+	if f.profile != "" {
+		file, failed := os.Create(f.profile)
+		if failed != nil {
+			return failed
+		}
+		defer func() { err = errors.Join(err, file.Close()) }()
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
 	}
 	if len(args) == 1 {
 		return f.playFile(cmd, args[0], trace)
@@ -87,7 +100,7 @@ func (f *simulateFlags) playFile(cmd *cobra.Command, path string, trace io.Write
 		return err
 	}
 	r, h, err := sim.Play(cmd.Context(), s, sim.Options{
-		Data: f.data, Shape: shape, CoSi: f.tree == cosi.Name, WholeZone: f.wholeZone, Cores: int(f.cores), Trace: trace,
+		Data: f.data, Shape: shape, CoSi: f.tree == cosi.Name, SpreadZone: f.spreadZone, Cores: int(f.cores), Trace: trace,
 	})
 	if err != nil {
 		return err

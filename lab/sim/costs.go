@@ -7,34 +7,117 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/store/disk"
 )
 
 // A node's clock moves on as it works, so that a leader which checks every piece
-// singly is as late here as it would be on a real processor. The prices of BLS
-// are the design's measurements; the others are round figures.
+// singly is as late here as it would be on a real processor. BenchmarkCosts measures
+// the prices by the byte, and docs/simulator.md says where the others come from.
 const (
 	signCost    = 190 * time.Microsecond
 	verifyCost  = 1040 * time.Microsecond
 	decodeCost  = 17 * time.Microsecond // of a piece
 	keyCost     = 900 * time.Nanosecond // to add one to a sum
 	ed25519Cost = 50 * time.Microsecond
-	sendCost    = 20 * time.Microsecond
+	sendCost    = 20 * time.Microsecond // of a message to one peer, with its first packet
 	receiveCost = 20 * time.Microsecond
+	packetCost  = 3 * time.Microsecond // for each further packet, at either end
 	wakeCost    = 2 * time.Microsecond
 	meetingCost = 100 * time.Microsecond // working out the key for a peer
 	syncWait    = 2 * time.Millisecond
 
-	replicaCores = 4 // among which a replica shares a search for liars
+	// Nanoseconds a byte.
+	writeCost = 1.0 // into the page cache, with a checksum
+	syncCost  = 2.0 // of waiting, for what has been written since the last sync
+
+	replicaCores = 4 // among which a replica shares a search for liars; a witness has one
 )
 
+// taskCosts are in nanoseconds a byte.
+var taskCosts = [...]float64{
+	core.Hashing:  0.7,
+	core.Coding:   0.05,
+	core.Checking: 1,
+	core.Applying: 10,
+	core.Loading:  5,
+}
+
+// Charge implements [core.Meter].
+func (n *node) Charge(task core.Task, bytes int) {
+	n.spend(time.Duration(taskCosts[task] * float64(bytes)))
+}
+
+// spend takes the processor. While a witness's works in the background too, each
+// gets half of it.
 func (n *node) spend(cpu time.Duration) {
 	n.cpu += cpu
-	n.busy = n.time() + cpu
-	if w := n.world; len(w.cores) > 0 && !n.isReplica() {
-		free := &w.cores[n.id%len(w.cores)]
-		*free = max(*free, w.now) + cpu
-		n.busy = max(n.busy, *free)
+	if n.job != nil {
+		n.job.cpu += cpu
+		return
 	}
+	now := n.time()
+	if n.busy = now + cpu; now < n.jobsEnd {
+		n.busy += min(cpu, n.jobsEnd-now)
+		n.jobsEnd, n.displaced = n.jobsEnd+cpu, n.displaced+cpu
+	}
+	n.busy = max(n.busy, n.takeSharedCore(cpu))
+}
+
+// takeSharedCore returns when a processor that witnesses share will have done the work.
+func (n *node) takeSharedCore(cpu time.Duration) time.Duration {
+	w := n.world
+	if len(w.cores) == 0 || n.isReplica() {
+		return 0
+	}
+	free := &w.cores[n.id%len(w.cores)]
+	*free = max(*free, w.now) + cpu
+	return *free
+}
+
+// wait holds the caller up, but not the processor.
+func (n *node) wait(d time.Duration) {
+	if n.job != nil {
+		n.job.waits += d
+	} else {
+		n.busy = n.time() + d
+	}
+}
+
+// A job adds up what some work in the background takes.
+type job struct{ cpu, waits time.Duration }
+
+// A folder is a node's disk as its machine sees it.
+type folder struct {
+	*disk.Memory
+	n *node
+}
+
+// Background implements [disk.FS]. It does the work at once, and says so when the
+// time that it took has passed.
+func (f folder) Background(work func()) *disk.Job {
+	n, took, handle := f.n, new(job), new(disk.Job)
+	n.job = took
+	work()
+	n.job = nil
+	ends := n.time() + took.cpu
+	if !n.isReplica() {
+		ends = max(max(n.time(), n.jobsEnd)+took.cpu, n.takeSharedCore(took.cpu))
+		n.jobsEnd = ends
+	}
+	n.finish(handle, ends+took.waits)
+	return handle
+}
+
+// finish ends a job at a time, or as much later as the machine takes its processor meanwhile.
+func (n *node) finish(handle *disk.Job, at time.Duration) {
+	before := n.displaced
+	n.world.push(at, event{node: n, boot: n.boot, do: func() {
+		if more := n.displaced - before; more > 0 {
+			n.finish(handle, at+more)
+		} else {
+			n.call(handle.Finish)
+		}
+	}})
 }
 
 // pricedCrypto is the stand-in, at the price of BLS.

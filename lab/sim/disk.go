@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+	"time"
 
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
@@ -20,7 +21,8 @@ func (n *node) onWrite(op disk.Op) disk.Fault {
 		}
 	}
 	if op.Kind == "sync" {
-		n.busy = n.time() + syncWait
+		n.wait(syncWait + time.Duration(syncCost*float64(n.unsynced)))
+		n.unsynced = 0
 	}
 	if !n.world.chance(n.diskFails) {
 		return disk.Works
@@ -30,6 +32,14 @@ func (n *node) onWrite(op disk.Op) disk.Fault {
 		return disk.Hidden
 	}
 	return disk.Lost
+}
+
+// keep is the disk's [disk.Memory.Keep].
+func (n *node) keep(data []byte) []byte {
+	data = n.world.shared.bytes(data[:firstPiece(data)])
+	n.unsynced += len(data)
+	n.spend(time.Duration(writeCost * float64(len(data))))
+	return data
 }
 
 func (n *node) loseLedger() {

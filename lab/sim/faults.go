@@ -208,27 +208,3 @@ func (w *world) brief() {
 		n.instruct()
 	}
 }
-
-// reaches reports whether n's packets get to peer.
-func (n *node) reaches(peer *node) bool {
-	return n.cut == peer.cut || n.cut == nil && peer.cut.Fault.OneWay
-}
-
-func (w *world) delay(from, to *node) time.Duration {
-	return w.places.Delay(from.id, to.id) + from.extraDelay + to.extraDelay
-}
-
-func (w *world) loss(from, to *node) float64 {
-	return 1 - (1-w.scenario.Network.LossPercent/100)*max(1-from.extraLoss, 0)*max(1-to.extraLoss, 0)
-}
-
-func (w *world) lost(from, to *node) bool { return w.chance(w.loss(from, to)) }
-
-// resends returns how long one packet is held up by being lost, with a timeout
-// that doubles each time.
-func (w *world) resends(from, to *node, timeout time.Duration) (held time.Duration) {
-	for ; held < staleAfter*2 && w.lost(from, to); timeout *= 2 {
-		held += timeout
-	}
-	return held
-}

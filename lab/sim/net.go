@@ -9,56 +9,73 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// The network is a model of package transport over a scenario's packets. A message
-// that is sent once is gone if it loses more packets than its parity makes up for.
-// Any other is late by as many timeouts as its unluckiest packet needs.
+// This file models package transport, packet.go the network under it, and resend.go
+// the lanes that repeat what is lost. A message that is sent once is gone if it
+// loses more packets than its parity makes up for.
 const (
-	packetPayload  = 1280
-	packetOverhead = 90  // IP, UDP and the seal
-	receiptSize    = 100 // with those
-	windowPackets  = 32  // what a lane that resends passes in a round trip, at 1% loss
-	receiptSlack   = 40 * time.Millisecond
-	staleAfter     = 2500 * time.Millisecond // in a queue
-	retryEvery     = time.Second             // at the slowest, to a peer that does not answer
-	maxWaiting     = 64
+	packetPayload  = 1164
+	packetOverhead = 100 // IP, UDP, the seal and the frame's head
+	maxWaiting     = 64  // messages, for a peer's address
+	shutOutFor     = 10 * time.Second
 )
 
 // A link is one run of a node's view of one peer.
 type link struct {
-	peer     *node
-	located  bool
-	met      bool
-	waiting  []parcel
-	shutOut  time.Duration // until when, for a malformed message
-	flushing bool
+	from, peer *node
+	back       *link // the peer's view of from, in its run backBoot
+	backBoot   int
+
+	located    bool
+	met        bool
+	admitted   bool // by both ends, when their admissions added up to admissions
+	admissions int
+	waiting    []*flight     // until it is located
+	shutOut    time.Duration // until when, for a malformed message
 	// One replica hears another's boot only once it has answered a ping.
 	boot       int
 	believedAt time.Duration
-	window     [wire.Bulk + 1]time.Duration // when each lane may next send
+	outbox     *outbox // nil until a lane that resends is used
 }
 
-// A parcel is a message on its way. It has been encoded and decoded once, and
+// A parcel is a message as it travels. It has been encoded and decoded once, and
 // all its receivers share the result, which they must not change.
 type parcel struct {
-	message wire.Message
+	message wire.Message // nil if it does not decode
 	lane    wire.Lane
-	size    int
+	size    int // encoded
+	// It takes so many packets, of so many bytes each, of which any needed will do.
+	packets, bytes, needed int
+}
+
+func newParcel(m wire.Message, lane wire.Lane, size int) *parcel {
+	p := &parcel{message: m, lane: lane.For(size), size: size, needed: max(1, (size+packetPayload-1)/packetPayload)}
+	p.packets, p.bytes = p.needed+p.lane.Parities(p.needed), size/p.needed+packetOverhead
+	return p
+}
+
+// A flight is a parcel on its way to one peer.
+type flight struct {
+	*parcel
 	sent    time.Duration
+	arrived int // packets
 }
 
-// patience is how long p may wait in a queue.
-func (p parcel) patience() time.Duration {
-	if p.lane == wire.Bulk {
-		return 4 * staleAfter
+// stale reports whether whoever sent f will have asked again.
+func (f *flight) stale(now time.Duration) bool {
+	if f.lane == wire.Bulk {
+		return now-f.sent > 10*time.Second
 	}
-	return staleAfter
+	return now-f.sent > 2500*time.Millisecond
 }
 
-func (n *node) linkTo(peer *node) *link {
-	l := n.linkOf[peer.id]
+// linkTo returns nil if there is no such peer.
+func (n *node) linkTo(name core.Peer) *link {
+	l := n.links[name]
 	if l == nil {
-		l = &link{peer: peer, located: peer.isReplica()}
-		n.linkOf[peer.id] = l
+		if peer := n.world.byName[name]; peer != nil && peer != n {
+			l = &link{from: n, peer: peer, located: peer.isReplica()}
+			n.links[name] = l
+		}
 	}
 	return l
 }
@@ -68,145 +85,120 @@ func (n *node) Send(m wire.Message, to ...core.Peer) {
 	if len(to) == 0 {
 		return
 	}
+	// A message that is passed on as it came has been through its encoding.
+	for _, e := range n.inbox[:min(len(n.inbox), 16)] {
+		if e.parcel != nil && e.parcel.message == m && e.parcel.lane == wire.LaneOf(m).For(e.parcel.size) {
+			n.post(e.parcel, to)
+			return
+		}
+	}
 	data := wire.Encode(m)
 	decoded, err := wire.Decode(data)
 	if err != nil && !n.lying() {
 		n.world.fail(Broken, "%s sent a message that nobody can read: %v", n, err)
 	}
-	n.post(parcel{message: decoded, lane: wire.LaneOf(m), size: len(data)}, to)
+	n.post(newParcel(decoded, wire.LaneOf(m), len(data)), to)
 }
 
 // SendRaw implements [liar.RawSender].
 func (n *node) SendRaw(lane wire.Lane, data []byte, to ...core.Peer) {
 	m, _ := wire.Decode(data)
-	n.post(parcel{message: m, lane: lane, size: len(data)}, to)
+	n.post(newParcel(m, lane, len(data)), to)
 }
 
-func (n *node) post(p parcel, to []core.Peer) {
-	p.lane = p.lane.For(p.size)
+func (n *node) post(p *parcel, to []core.Peer) {
 	for _, name := range to {
-		peer := n.world.byName[name]
-		if peer == nil || peer == n {
+		l := n.linkTo(name)
+		if l == nil {
 			continue
 		}
-		l := n.linkTo(peer)
-		if n.spend(sendCost); !l.met {
+		if n.spend(sendCost + time.Duration(p.packets-1)*packetCost); !l.met {
 			n.spend(meetingCost)
 			l.met = true
 		}
-		p.sent = n.time()
-		n.world.observer.sent(n, peer, p.message)
-		if n.passes(l) {
-			n.transmit(l, p)
-		} else if p.lane.Resent() || !l.located {
-			l.waiting = append(l.waiting[max(0, len(l.waiting)-maxWaiting):], p)
-			n.retry(l)
-		} else {
-			n.emit(p.size)
+		n.sentMessages++
+		n.world.observer.sent(n, l.peer, p.message)
+		switch {
+		case !l.located:
+			l.waiting = append(l.waiting[max(0, len(l.waiting)-maxWaiting):], &flight{parcel: p, sent: n.time()})
+		case p.packets == 1 && !p.lane.Resent():
+			l.launch(p.bytes, event{parcel: p})
+		default:
+			l.transmit(&flight{parcel: p, sent: n.time()})
 		}
 	}
+}
+
+func (l *link) transmit(f *flight) {
+	if f.lane.Resent() {
+		l.enqueue(f)
+		return
+	}
+	for range f.packets {
+		l.launch(f.bytes, event{parcel: f.parcel, flight: f})
+	}
+}
+
+func (l *link) locate() {
+	l.located = true
+	for _, f := range l.waiting {
+		if !f.stale(l.from.time()) {
+			l.transmit(f)
+		}
+	}
+	l.waiting = nil
 }
 
 // passes reports whether what is sent on l can be heard at its far end.
-func (n *node) passes(l *link) bool {
-	return l.located && !l.peer.down() && n.reaches(l.peer) && n.admits(l.peer) && l.peer.admits(n)
-}
-
-// retry looks again for a peer that is out of reach, while messages wait for it.
-func (n *node) retry(l *link) {
-	if l.flushing {
-		return
+func (l *link) passes() bool {
+	n, peer := l.from, l.peer
+	if sum := n.admissions + peer.admissions; sum != l.admissions {
+		l.admitted, l.admissions = n.admits(peer) && peer.admits(n), sum
 	}
-	l.flushing = true
-	n.world.push(n.time()+retryEvery/2+n.world.jitter(retryEvery/2), event{node: n, boot: n.boot, do: func() {
-		l.flushing = false
-		n.flush(l)
-	}})
+	return l.located && l.admitted && !peer.down() && n.reaches(peer)
 }
 
-func (n *node) flush(l *link) {
-	l.waiting = slices.DeleteFunc(l.waiting, func(p parcel) bool { return n.time()-p.sent > p.patience() })
-	switch {
-	case len(l.waiting) == 0:
-	case n.paused() || !n.passes(l):
-		n.retry(l)
-	default:
-		for _, p := range l.waiting {
-			n.transmit(l, p)
-		}
-		l.waiting = nil
-	}
-}
-
-// emit charges the node's uplink for a message, and returns its size in packets and bytes.
-func (n *node) emit(size int) (packets, bytes int) {
-	packets = 1 + size/packetPayload
-	bytes = size + packets*packetOverhead
-	n.sentBytes += bytes
-	n.sentMessages++
-	n.uplink = max(n.uplink, n.time()) + n.timeToPass(bytes)
-	return packets, bytes
-}
-
-func (n *node) transmit(l *link, p parcel) {
-	w, peer := n.world, l.peer
-	if l.window[p.lane]-p.sent > p.patience() {
-		return // it went stale in the queue
-	}
-	parity := p.lane.Parities(1 + p.size/packetPayload)
-	var packets int
-	packets, p.size = n.emit(p.size + parity*packetPayload)
-	way, leaves := w.delay(n, peer), n.uplink
-	if p.lane.Resent() {
-		trip := way + w.delay(peer, n)
-		peer.sentBytes += receiptSize
-		l.window[p.lane] = max(l.window[p.lane], leaves-trip) + time.Duration(packets)*trip/windowPackets
-		var held time.Duration
-		for range packets {
-			held = max(held, w.resends(n, peer, trip*5/4+receiptSlack))
-		}
-		leaves = max(leaves, l.window[p.lane]) + held
-	} else {
-		for range packets {
-			if w.lost(n, peer) {
-				if parity--; parity < 0 {
-					return
-				}
-			}
-		}
-	}
-	n.dispatch(peer, p, leaves+way+w.jitter(w.scenario.Network.Jitter.D()))
-}
-
-// dispatch has p arrive, as often and as late as the weather likes.
-func (n *node) dispatch(peer *node, p parcel, arrives time.Duration) {
-	w, e := n.world, event{node: peer, boot: peer.boot, from: n, message: p.message, size: p.size}
-	for range w.weather.copies(w) {
-		w.push(arrives+w.weather.detour(w), e)
-	}
-}
-
-// arrive takes a message off the wire.
+// arrive takes a packet of a message that is sent once.
 func (n *node) arrive(e event) {
+	passed, ok := n.downlink.pass(n.world.now, e.parcel.bytes)
+	if ok && e.flight != nil {
+		e.flight.arrived++
+		ok = e.flight.arrived == e.parcel.needed
+	}
+	if ok {
+		n.assembled(e.link, e.parcel, passed)
+	}
+}
+
+// assembled delivers a message that is whole at that time, as often and as late as
+// the weather likes.
+func (n *node) assembled(l *link, p *parcel, at time.Duration) {
 	w := n.world
-	if l := n.linkTo(e.from); w.now < l.shutOut {
-		return
-	} else if n.isReplica() && e.from.isReplica() && !n.believes(l) {
-		return
-	} else if e.message == nil {
-		l.shutOut = w.now + 10*time.Second
-		return
-	} else if _, echo := e.message.(*wire.Echo); !echo && !l.located {
-		l.located = true
-		n.flush(l)
+	for range w.weather.copies(w) {
+		// Up to a millisecond in the downlink is not worth an event of its own.
+		if at := at + w.weather.detour(w); at > w.now+time.Millisecond {
+			w.push(at, event{node: n, boot: n.boot, do: func() { n.deliver(l, p) }})
+		} else {
+			n.deliver(l, p)
+		}
 	}
-	n.downlink = max(n.downlink, w.now) + n.timeToPass(e.size)
-	if e.size > 0 && n.downlink > w.now+time.Millisecond {
-		e.size = 0
-		w.push(n.downlink, e)
-		return
+}
+
+func (n *node) deliver(in *link, p *parcel) {
+	if in.backBoot != n.boot {
+		in.back, in.backBoot = n.linkTo(in.from.name), n.boot
 	}
-	n.enqueue(e)
+	switch l := in.back; {
+	case n.down() || n.world.now < l.shutOut:
+	case n.isReplica() && in.from.isReplica() && !n.believes(l):
+	case p.message == nil:
+		l.shutOut = n.world.now + shutOutFor
+	default:
+		if _, echo := p.message.(*wire.Echo); !echo && !l.located {
+			l.locate()
+		}
+		n.enqueue(event{link: in, parcel: p})
+	}
 }
 
 func (n *node) believes(l *link) bool {
@@ -217,23 +209,10 @@ func (n *node) believes(l *link) bool {
 	return l.boot == peer.boot && w.now >= l.believedAt
 }
 
-func (n *node) timeToPass(bytes int) time.Duration {
-	mbit := n.world.scenario.Network.WitnessMbit
-	if n.isReplica() {
-		mbit = n.world.scenario.Network.AuthorityMbit
-	}
-	if mbit == 0 {
-		return 0
-	}
-	return time.Duration(float64(bytes) * 8000 / mbit)
-}
-
 // Locate implements [core.Net].
 func (n *node) Locate(name core.Peer, address string) {
-	if peer := n.world.byName[name]; peer != nil && peer != n && address == peer.address() {
-		l := n.linkTo(peer)
-		l.located = true
-		n.flush(l)
+	if l := n.linkTo(name); l != nil && address == l.peer.address() {
+		l.locate()
 	}
 }
 
@@ -242,18 +221,30 @@ func (n *node) Keep([]core.Peer) {}
 
 // Probe implements [core.Net].
 func (n *node) Probe(name core.Peer) {
-	w, peer := n.world, n.world.byName[name]
-	if peer == nil || peer == n || peer.paused() || !n.passes(n.linkTo(peer)) ||
-		!peer.reaches(n) || w.lost(n, peer) || w.lost(peer, n) {
+	w, l := n.world, n.linkTo(name)
+	if l == nil {
 		return
 	}
-	jitter := w.scenario.Network.Jitter.D()
-	trip := max(0, n.uplink-n.time()) + w.delay(n, peer) + w.delay(peer, n) + w.jitter(jitter) + w.jitter(jitter)
-	w.push(n.time()+trip, event{node: n, boot: n.boot, from: peer, message: &wire.Echo{RoundTrip: trip}})
+	peer, sent := l.peer, n.time()
+	l.launch(smallPacket, event{do: func() {
+		if _, ok := peer.downlink.pass(w.now, smallPacket); !ok || peer.paused() || n.links[name] != l {
+			return
+		}
+		back := &link{from: peer, peer: n, located: true}
+		back.launchAt(w.now+peer.downlink.delay(w.now), smallPacket, event{do: func() {
+			if passed, ok := n.downlink.pass(w.now, smallPacket); ok {
+				echo := newParcel(&wire.Echo{RoundTrip: passed - sent}, wire.Datagram, 0)
+				w.push(passed, event{node: n, boot: n.boot, do: func() { n.deliver(back, echo) }})
+			}
+		}})
+	}})
 }
 
 // Admit implements [core.Net].
-func (n *node) Admit(rosters ...*cosign.Roster) { n.admitted = rosters }
+func (n *node) Admit(rosters ...*cosign.Roster) {
+	n.admitted = rosters
+	n.admissions++
+}
 
 func (n *node) admits(peer *node) bool {
 	return slices.ContainsFunc(n.admitted, func(r *cosign.Roster) bool {

@@ -31,10 +31,11 @@ type server interface {
 // A node is a machine with its disk and its end of the network. It is the
 // machine's [core.Net] and [core.Clock], and drives it as package node would.
 type node struct {
-	world *world
-	id    int
-	name  core.Peer
-	disk  *disk.Memory
+	world   *world
+	id      int
+	name    core.Peer
+	replica bool
+	disk    *disk.Memory
 	conditions
 	past past // what the observer knows of a witness
 
@@ -50,9 +51,15 @@ type node struct {
 	alarmAt time.Duration // the earliest alarm on the timeline
 	spins   int
 
-	linkOf           map[int]*link
+	job       *job          // nil unless work in the background is running now
+	jobsEnd   time.Duration // until when such work takes a witness's processor
+	displaced time.Duration // by how much the machine has held it up, in all
+	unsynced  int           // bytes written since the last sync
+
+	links            map[core.Peer]*link
 	admitted         []*cosign.Roster
-	uplink, downlink time.Duration // until when they are taken
+	admissions       int // counts the calls of Admit
+	uplink, downlink queue
 
 	meter
 	used meter // from time 0 to the end of the scenario
@@ -67,12 +74,16 @@ type meter struct {
 const never = time.Duration(1 << 62)
 
 func newNode(w *world, id int) *node {
-	n := &node{world: w, id: id, disk: new(disk.Memory)}
+	n := &node{world: w, id: id, disk: new(disk.Memory), replica: w.scenario.IsReplica(id)}
+	n.uplink, n.downlink = newQueue(n), newQueue(n)
 	if n.isReplica() {
 		n.name = core.Replica(n.String())
 		return n
 	}
 	n.name = core.Peer(w.witnesses()[id].Name)
+	if w.handedOut != nil {
+		n.disk = w.handedOut.Clone()
+	}
 	if err := witness.Create(n.disk, string(n.name)); err != nil {
 		w.fail(Broken, "%s cannot make its first record: %v", n, err)
 	}
@@ -82,7 +93,7 @@ func newNode(w *world, id int) *node {
 func (n *node) String() string      { return string(n.label()) }
 func (n *node) label() history.Node { return report.Node(n.world.scenario, n.id) }
 func (n *node) address() string     { return string(n.name) }
-func (n *node) isReplica() bool     { return n.world.scenario.IsReplica(n.id) }
+func (n *node) isReplica() bool     { return n.replica }
 func (n *node) down() bool          { return n.boot%2 == 0 }
 
 // serving reports whether a client would get an answer.
@@ -105,7 +116,8 @@ func (n *node) start() {
 	w.note("%s starts", n)
 	n.boot++
 	n.inbox, n.wakeAt, n.alarmAt, n.offered = nil, 0, never, 0
-	n.linkOf, n.admitted = map[int]*link{}, nil
+	n.links, n.jobsEnd, n.disk.Keep = map[core.Peer]*link{}, 0, n.keep
+	n.Admit()
 	n.disk.OnWrite(n.onWrite)
 	w.observer.starting(n)
 	n.guard(func() {
@@ -126,7 +138,7 @@ func (n *node) start() {
 func (n *node) assemble() (err error) {
 	w := n.world
 	env := core.Env{
-		Self: n.name, Clock: n, Net: n, Crypto: pricedCrypto{n}, Log: w.logger(n),
+		Self: n.name, Clock: n, Net: n, Crypto: pricedCrypto{n}, Work: core.Work{Meter: n}, Log: w.logger(n),
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64())),
 	}
 	rival := cosi.If(w.cosi, w.keys.Roster)
@@ -136,7 +148,7 @@ func (n *node) assemble() (err error) {
 		n.liar.Forged = w.clients.forged
 		n.instruct()
 		s, err = authority.New(rival.WrapEnv(n.liar.WrapEnv(env, n)), authority.Config{
-			Roster: w.keys.Roster, FS: n.disk, Key: w.keys.Authority, Replicas: w.replicas,
+			Roster: w.keys.Roster, FS: folder{n.disk, n}, Key: w.keys.Authority, Replicas: w.replicas,
 			Interval: w.scenario.Interval.D(), Shape: w.shape, Rebuild: w.mayRebuild(),
 			Zone:   func() ([]byte, error) { return w.zone, nil },
 			Ledger: ledger.Config{SaveEvery: w.tuning.saveEvery}, LogSize: w.tuning.logSize,
@@ -145,7 +157,7 @@ func (n *node) assemble() (err error) {
 		signer := pricedSigner{n, standin.SignerOf(w.witnesses()[n.id])}
 		n.liar = liar.NewWitness(liar.Keys{Signer: signer, Transport: w.keys.TransportKeys[n.id]})
 		n.instruct()
-		config := n.witnessConfig(n.disk, signer)
+		config := n.witnessConfig(folder{n.disk, n}, signer)
 		config.Audit = func(r witness.Release) error {
 			w.observer.released(n, r)
 			return nil
@@ -173,8 +185,9 @@ func (n *node) stop(power bool) {
 	if !n.down() {
 		n.boot++
 	}
-	n.server, n.machine, n.liar, n.inbox, n.fuse = nil, nil, nil, nil, 0
+	n.server, n.machine, n.liar, n.inbox, n.fuse, n.job = nil, nil, nil, nil, 0, nil
 	n.disk.OnWrite(nil)
+	n.disk.Keep = nil
 	if power {
 		n.disk.Crash(n.world.rand)
 	}
@@ -257,16 +270,15 @@ func (n *node) work() {
 			e.do()
 			continue
 		}
-		n.spend(receiveCost)
+		n.spend(receiveCost + time.Duration(e.parcel.needed-1)*packetCost)
 		n.receivedMessages++
-		w.observer.delivered(e.from, n, e.message)
-		n.machine.Receive(e.from.name, e.message)
+		w.observer.delivered(e.link.from, n, e.parcel.message)
+		n.machine.Receive(e.link.from.name, e.parcel.message)
 	}
-	clear(n.inbox)
-	n.inbox = n.inbox[:0]
-
 	n.spend(wakeCost)
 	n.wakeAt = min(n.machine.Wake().Sub(epoch), never)
+	clear(n.inbox)
+	n.inbox = n.inbox[:0]
 	if n.spins++; n.wakeAt > n.time() {
 		n.spins = 0
 	} else if n.spins > maxSpins {

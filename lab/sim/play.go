@@ -6,13 +6,15 @@ import (
 	"io"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/tree"
+	"halden.example/halden/internal/protocol/witness"
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
 	"halden.example/halden/lab/standin"
-	"halden.example/halden/snapshot"
 )
 
 // Options say how a scenario is played.
@@ -20,17 +22,14 @@ type Options struct {
 	Data  string // the folder of zones and matrices, or "" for the built-in ones
 	Shape tree.Shape
 	CoSi  bool // wrap the nodes in the plain CoSi tree
-	// WholeZone starts the log from all of the scenario's zone. Every witness
-	// holds its own copy, so by default the log starts from a few names of it.
-	WholeZone bool
+	// SpreadZone has the network spread the first zone. By default each witness is
+	// given it as a file, as in a run of processes.
+	SpreadZone bool
 	// Cores, if not 0, is how many processors the witnesses share, as they do on one
 	// machine. Then whatever makes work for some of them slows them all.
 	Cores int
 	Trace io.Writer
 }
-
-// fewNames is the size of the first snapshot, unless it is the whole zone.
-const fewNames = 20
 
 // Play plays a scenario, and returns its report and its history.
 func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, *history.History, error) {
@@ -43,12 +42,15 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report,
 		return nil, nil, err
 	}
 	first := zone.FirstChanges(names)
-	if !o.WholeZone {
-		first, source = someOf(names), fmt.Sprintf("%d names of %s", fewNames, source)
+	handedOut := new(disk.Memory)
+	if !o.SpreadZone {
+		if err := disk.WriteFile(handedOut, witness.BatchFile(cosign.DigestOf(first)), first); err != nil {
+			return nil, nil, err
+		}
 	}
 	w := newWorld(plan{
 		scenario: s, places: places, keys: standin.NewNetwork(s.Witnesses, s.Threshold),
-		zone: first, names: names, shape: o.Shape, cosi: o.CoSi, trace: o.Trace, warmUp: 10,
+		zone: first, handedOut: handedOut, names: names, shape: o.Shape, cosi: o.CoSi, trace: o.Trace, warmUp: 10,
 		cores: make([]time.Duration, o.Cores),
 	})
 	w.every(0, 100*time.Millisecond, func() bool {
@@ -84,6 +86,7 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report,
 	r.Notes = append(r.Notes,
 		"Simulated: the real machines in one process on virtual time, with stand-in signatures in place of BLS.",
 		"Packets, HTTP and the time that work takes are modelled, so CPU and bytes are estimates, and memory is not measured.",
+		fmt.Sprintf("Of %d packets, %d were dropped at full queues.", w.packets, w.overCap),
 		fmt.Sprintf("Round trips are from %s, and the log started from %s.", places.Source, source))
 	return r, h, nil
 }
@@ -99,15 +102,4 @@ func (w *world) busiest() *report.Busiest {
 		}
 	}
 	return b
-}
-
-// someOf returns a change that makes the first few names of a zone.
-func someOf(z *snapshot.Snapshot) []byte {
-	var edits []snapshot.Edit
-	for name, records := range z.All() {
-		if edits = append(edits, snapshot.Edit{Op: snapshot.Add, Name: name, Records: records}); len(edits) == fewNames {
-			break
-		}
-	}
-	return snapshot.AppendChange(nil, snapshot.Change{Edits: edits})
 }

@@ -10,7 +10,7 @@
 //
 // What is not real: sockets and packets (net.go models them), HTTP (clients.go
 // reads the ledgers), BLS (package standin), and the time that work takes
-// (node.go charges measured prices for it).
+// (costs.go charges measured prices for it, and share.go has it done only once).
 package sim
 
 import (
@@ -22,6 +22,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/tree"
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/liar"
@@ -43,15 +44,16 @@ var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // A plan is all that decides a run.
 type plan struct {
-	scenario *scenario.Scenario
-	places   *scenario.World
-	keys     *testnet.Network
-	zone     []byte             // the first changes
-	names    *snapshot.Snapshot // from which the traffic is drawn
-	shape    tree.Shape
-	cosi     bool
-	trace    io.Writer
-	cores    []time.Duration // if witnesses share processors: until when each is taken
+	scenario  *scenario.Scenario
+	places    *scenario.World
+	keys      *testnet.Network
+	zone      []byte             // the first changes
+	handedOut *disk.Memory       // what each witness's folder starts with, or nil
+	names     *snapshot.Snapshot // from which the traffic is drawn
+	shape     tree.Shape
+	cosi      bool
+	trace     io.Writer
+	cores     []time.Duration // if witnesses share processors: until when each is taken
 
 	tuning     tuning
 	succession *succession // nil unless the roster changes
@@ -83,6 +85,7 @@ type world struct {
 	observer observer
 	clients  clients
 	weather  weather
+	shared   shared
 
 	nodes    []*node // as a scenario numbers them
 	byName   map[core.Peer]*node
@@ -93,6 +96,8 @@ type world struct {
 	backups  map[*scenario.Strike][]backup
 	gangs    map[lie]*liar.Gang
 	failures []history.Violation
+
+	packets, overCap int // since time 0: sent, and dropped at a full queue
 
 	steps       int
 	fingerprint uint64 // of every delivery so far
@@ -133,6 +138,7 @@ func (w *world) play() {
 	for _, n := range w.nodes {
 		w.at(w.jitter(time.Second), n.start)
 	}
+	w.every(forgetAfter, forgetAfter, w.shared.age)
 	interval := w.scenario.Interval.D()
 	w.run(time.Second)
 	for w.clients.probed < w.warmUp && w.sound() {
@@ -147,6 +153,7 @@ func (w *world) play() {
 	for _, n := range w.nodes {
 		n.meter = meter{}
 	}
+	w.packets, w.overCap = 0, 0
 	w.scheduleFaults()
 	w.clients.schedule()
 	for w.now < w.zero+w.scenario.Duration.D() && w.sound() {
@@ -168,7 +175,7 @@ func (w *world) run(until time.Duration) {
 		case e.node != nil && e.node.boot != e.boot:
 		case e.do != nil:
 			e.do()
-		case e.from != nil:
+		case e.parcel != nil:
 			e.node.arrive(e)
 		default:
 			e.node.alarm()

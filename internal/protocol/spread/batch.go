@@ -1,6 +1,7 @@
 package spread
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -14,7 +15,8 @@ import (
 type batch struct {
 	digest  cosign.Digest
 	data    []byte
-	proofs  [][]cosign.Hash // of the chunks that came from peers
+	chunks  []*wire.Chunk // those that came from peers, until it is whole
+	work    core.Work
 	has     []bool
 	missing int
 	tree    []cosign.Hash // tlog's stored hashes, built when a batch that came whole is first served
@@ -30,9 +32,9 @@ type batch struct {
 	toConfirm bool
 }
 
-func newBatch(d cosign.Digest) *batch {
+func newBatch(d cosign.Digest, work core.Work) *batch {
 	chunks := (d.Size + cosign.ChunkSize - 1) / cosign.ChunkSize
-	return &batch{digest: d, has: make([]bool, chunks), missing: chunks}
+	return &batch{digest: d, work: work, has: make([]bool, chunks), missing: chunks}
 }
 
 func (b *batch) whole() bool { return b.missing == 0 }
@@ -42,7 +44,7 @@ func (b *batch) bounds(i int) (from, to int) {
 }
 
 func (b *batch) fill(data []byte) {
-	b.data, b.missing = data, 0
+	b.data, b.chunks, b.missing = b.work.Share(data), nil, 0
 	for i := range b.has {
 		b.has[i] = true
 	}
@@ -51,35 +53,46 @@ func (b *batch) fill(data []byte) {
 // add stores a chunk that is still missing, if its proof holds.
 func (b *batch) add(c *wire.Chunk) bool {
 	from, to := b.bounds(c.Index)
-	if len(c.Data) != to-from || tlog.CheckRecord(c.Proof, int64(len(b.has)), b.digest.Root, int64(c.Index), tlog.RecordHash(c.Data)) != nil {
+	kept := &wire.Chunk{Digest: b.digest, Index: c.Index, Data: b.work.Share(c.Data), Proof: c.Proof}
+	if len(c.Data) != to-from || tlog.CheckRecord(c.Proof, int64(len(b.has)), b.digest.Root, int64(c.Index), b.work.Digest(kept.Data).Root) != nil {
 		return false
 	}
-	if b.data == nil {
-		b.data, b.proofs = make([]byte, b.digest.Size), make([][]cosign.Hash, len(b.has))
+	if b.chunks == nil {
+		b.chunks = make([]*wire.Chunk, len(b.has))
 	}
-	copy(b.data[from:], c.Data)
-	b.has[c.Index], b.proofs[c.Index] = true, c.Proof
-	b.missing--
+	b.has[c.Index], b.chunks[c.Index] = true, kept
+	if b.missing--; b.whole() {
+		var parts [][]byte
+		for _, c := range b.chunks {
+			parts = append(parts, c.Data)
+		}
+		b.fill(slices.Concat(parts...))
+	}
 	return true
 }
 
 // chunk returns chunk i, which must be here.
 func (b *batch) chunk(i int) *wire.Chunk {
+	if !b.whole() {
+		return b.chunks[i]
+	}
 	from, to := b.bounds(i)
 	return &wire.Chunk{Digest: b.digest, Index: i, Data: b.data[from:to], Proof: b.proof(i)}
 }
 
 func (b *batch) proof(i int) []cosign.Hash {
-	if b.proofs != nil && b.proofs[i] != nil {
-		return b.proofs[i]
-	}
 	// Reading hashes from a slice cannot fail, so neither can tlog.
 	if b.tree == nil {
-		for j := range b.has {
-			from, to := b.bounds(j)
-			hashes, _ := tlog.StoredHashes(int64(j), b.data[from:to], b)
-			b.tree = append(b.tree, hashes...)
-		}
+		type treeOf cosign.Digest
+		b.work.Charge(core.Hashing, len(b.data))
+		b.tree = core.Once(b.work, treeOf(b.digest), func() []cosign.Hash {
+			for j := range b.has {
+				from, to := b.bounds(j)
+				hashes, _ := tlog.StoredHashes(int64(j), b.data[from:to], b)
+				b.tree = append(b.tree, hashes...)
+			}
+			return b.tree
+		})
 	}
 	proof, _ := tlog.ProveRecord(int64(len(b.has)), int64(i), b)
 	return proof

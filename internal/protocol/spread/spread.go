@@ -85,7 +85,7 @@ func (s *Spread) open(d cosign.Digest) *batch {
 			// Peers' requests must not push out what this node wants for itself.
 			s.Drop(slices.MinFunc(s.batches, func(a, b *batch) int { return a.wanted.Compare(b.wanted) }).digest)
 		}
-		b = newBatch(d)
+		b = newBatch(d, s.env.Work)
 		s.batches = append(s.batches, b)
 	}
 	b.used = s.env.Clock.Now()
@@ -101,7 +101,7 @@ func (s *Spread) want(d cosign.Digest) *batch {
 
 // Put holds data, which must not change afterwards, for peers to fetch.
 func (s *Spread) Put(data []byte) cosign.Digest {
-	d := cosign.DigestOf(data)
+	d := s.env.Work.Digest(data)
 	if b := s.want(d); !b.whole() {
 		s.fill(b, data)
 	}

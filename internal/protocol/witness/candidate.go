@@ -110,8 +110,8 @@ func (w *Witness) admit(from core.Peer, p *wire.Proposal) *candidate {
 	// The stamp does not cover the changes. Wrong ones are the sender's doing, and
 	// must neither count against the authority nor keep out the right ones.
 	if !c.hasChanges() {
-		if changes := w.preview.Complete(c.statement, p.Changes); cosign.DigestOf(changes) == c.statement.Changes {
-			c.Changes = changes
+		if changes := w.preview.Complete(c.statement, p.Changes); w.env.Work.Digest(changes) == c.statement.Changes {
+			c.Changes = w.env.Work.Share(changes)
 		}
 	}
 	c.from, w.eagerUntil = from, w.env.Clock.Now().Add(cosign.Freshness)

@@ -14,6 +14,10 @@ import (
 // package comment allows, and does it the same way for the same seed. The zero
 // Memory is an empty folder.
 type Memory struct {
+	// Keep, if set, is given all that is written. It returns a copy of the first byte or
+	// more, which nobody will change, and which other folders may hold too.
+	Keep func(data []byte) []byte
+
 	mu      sync.Mutex
 	names   map[string]*inode
 	renames []rename // since the last Sync, oldest first
@@ -61,6 +65,13 @@ func (m *Memory) Counts() Counts {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.counts
+}
+
+func (m *Memory) keep(data []byte) []byte {
+	if m.Keep == nil {
+		return slices.Clone(data)
+	}
+	return m.Keep(data)
 }
 
 // change runs do under the lock, and reports the fault that the hook chose.

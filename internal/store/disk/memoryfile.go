@@ -3,62 +3,55 @@ package disk
 import (
 	"io"
 	"io/fs"
-	"maps"
 	"math/rand/v2"
 	"slices"
 )
 
-// An inode is a file of a [Memory]: what readers see, and how the disk differs.
+// An inode is a file of a [Memory].
 type inode struct {
-	data       []byte
-	syncedSize int
-	unsynced   map[int]oldSector
+	seen, synced rope // by readers, and on the disk
+	// dirty has the sectors that the next sync will write. After one that failed it is
+	// empty, although the disk may lack them: later ones will not try again.
+	dirty []sectors
 }
 
-// An oldSector is what the disk holds where readers see something newer.
-type oldSector struct {
-	data      []byte // short for trailing zeros; never changed
-	forgotten bool   // a sync failed, and later ones will not try again
-}
+// sectors are those from first up to last.
+type sectors struct{ first, last int }
 
 func (n *inode) clone() *inode {
-	return &inode{slices.Clone(n.data), n.syncedSize, maps.Clone(n.unsynced)}
-}
-
-// sector returns as much of sector i as is within the file.
-func (n *inode) sector(i int) []byte {
-	return n.data[min(i*sectorSize, len(n.data)):min((i+1)*sectorSize, len(n.data))]
+	return &inode{n.seen.clone(), n.synced.clone(), slices.Clone(n.dirty)}
 }
 
 // touch notes that the bytes from start to end are about to change.
 func (n *inode) touch(start, end int) {
-	if n.unsynced == nil {
-		n.unsynced = map[int]oldSector{}
-	}
-	for i := start / sectorSize; i*sectorSize < end; i++ {
-		old, ok := n.unsynced[i]
-		if !ok {
-			old.data = slices.Clone(n.sector(i))
-		}
-		n.unsynced[i] = oldSector{data: old.data}
+	s := sectors{start / sectorSize, (end + sectorSize - 1) / sectorSize}
+	if i := len(n.dirty) - 1; i >= 0 && n.dirty[i].first <= s.first && s.first <= n.dirty[i].last {
+		n.dirty[i].last = max(n.dirty[i].last, s.last)
+	} else {
+		n.dirty = append(n.dirty, s)
 	}
 }
 
-func (n *inode) resize(size int) {
-	n.data = append(n.data[:min(size, len(n.data))], make([]byte, max(0, size-len(n.data)))...)
+func (n *inode) write(data []byte, at int, keep func([]byte) []byte) {
+	var pieces []piece
+	end := at
+	for len(data) > 0 {
+		p := piece{end, keep(data)}
+		pieces, data, end = append(pieces, p), data[len(p.data):], p.end()
+	}
+	n.touch(at, end)
+	n.seen.resize(max(end, n.seen.size))
+	n.seen.replace(at, end, pieces...)
 }
 
 func (n *inode) sync(lost bool) {
-	for i, old := range n.unsynced {
-		if lost {
-			n.unsynced[i] = oldSector{old.data, true}
-		} else if !old.forgotten {
-			delete(n.unsynced, i)
+	if !lost {
+		n.synced.resize(n.seen.size)
+		for _, s := range n.dirty {
+			n.synced.copyFrom(&n.seen, s.first*sectorSize, s.last*sectorSize)
 		}
 	}
-	if !lost {
-		n.syncedSize = len(n.data)
-	}
+	n.dirty = n.dirty[:0]
 }
 
 func (n *inode) crash(r *rand.Rand) {
@@ -67,16 +60,19 @@ func (n *inode) crash(r *rand.Rand) {
 		chance = []float64{0, 0.5, 0.9, 1}[r.IntN(4)]
 	}
 	kept := func() bool { return chance > 0 && r.Float64() < chance }
-	if !kept() {
-		n.resize(n.syncedSize)
+	if kept() {
+		n.synced.resize(n.seen.size)
 	}
-	for _, i := range slices.Sorted(maps.Keys(n.unsynced)) {
-		if old := n.unsynced[i]; old.forgotten || !kept() {
-			clear(n.sector(i))
-			copy(n.sector(i), old.data)
+	slices.SortFunc(n.dirty, func(a, b sectors) int { return a.first - b.first })
+	next := 0
+	for _, s := range n.dirty {
+		for next = max(next, s.first); next < s.last; next++ {
+			if kept() {
+				n.synced.copyFrom(&n.seen, next*sectorSize, (next+1)*sectorSize)
+			}
 		}
 	}
-	n.unsynced, n.syncedSize = nil, len(n.data)
+	n.seen, n.dirty = n.synced.clone(), nil
 }
 
 type memoryFile struct {
@@ -100,10 +96,8 @@ func (f *memoryFile) WriteAt(p []byte, offset int64) (int, error) {
 	err := f.change("write", func(lost bool) {
 		f.m.counts.Writes++
 		f.m.counts.BytesWritten += len(p)
-		if start, end := int(offset), int(offset)+len(p); !lost && start < end {
-			f.n.touch(start, end)
-			f.n.resize(max(end, len(f.n.data)))
-			copy(f.n.data[start:], p)
+		if !lost && len(p) > 0 {
+			f.n.write(p, int(offset), f.m.keep)
 		}
 	})
 	if err != nil {
@@ -115,8 +109,10 @@ func (f *memoryFile) WriteAt(p []byte, offset int64) (int, error) {
 func (f *memoryFile) Truncate(size int64) error {
 	return f.change("truncate", func(lost bool) {
 		if !lost {
-			f.n.touch(int(size), len(f.n.data))
-			f.n.resize(int(size))
+			if int(size) < f.n.seen.size {
+				f.n.touch(int(size), f.n.seen.size)
+			}
+			f.n.seen.resize(int(size))
 		}
 	})
 }
@@ -138,7 +134,7 @@ func (f *memoryFile) ReadAt(p []byte, offset int64) (int, error) {
 	if f.boot != f.m.boot {
 		return 0, fs.ErrClosed
 	}
-	n := copy(p, f.n.data[min(offset, int64(len(f.n.data))):])
+	n := f.n.seen.read(p, int(offset))
 	f.m.counts.Reads++
 	f.m.counts.BytesRead += n
 	if n < len(p) {
@@ -153,7 +149,7 @@ func (f *memoryFile) Size() (int64, error) {
 	if f.boot != f.m.boot {
 		return 0, fs.ErrClosed
 	}
-	return int64(len(f.n.data)), nil
+	return int64(f.n.seen.size), nil
 }
 
 func (f *memoryFile) Close() error {

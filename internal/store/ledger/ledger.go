@@ -68,9 +68,9 @@ type Ledger struct {
 	changed     chan struct{}
 	retired     *cosign.Roster // the last earlier roster that was asked for
 
-	saving    sync.Mutex // held while state is written, or history in the background
-	presynced bool       // under saving
-	plan      savePlan   // under mu
+	saving  sync.Mutex // held while state is written, or history in the background
+	presync *disk.Job  // see [Ledger.Presync]; for the writing goroutine
+	plan    savePlan   // under mu
 }
 
 type version struct {
@@ -253,14 +253,14 @@ func (l *Ledger) Sync() error {
 // Presync lets a caller that is in no hurry keep [Ledger.Sync] short. The first call
 // syncs in the background, and a later one reports that this is over.
 func (l *Ledger) Presync() bool {
-	if !l.saving.TryLock() {
-		return false
-	}
-	if l.presynced = !l.presynced; !l.presynced {
-		l.saving.Unlock()
+	if l.presync != nil && l.presync.Done() {
+		l.presync = nil
 		return true
 	}
-	l.fsys.Background(func() {
+	if l.presync != nil || !l.saving.TryLock() {
+		return false
+	}
+	l.presync = l.fsys.Background(func() {
 		defer l.saving.Unlock()
 		l.store.sync() // a failure is for Sync to make up for, or to report
 	})

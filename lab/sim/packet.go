@@ -1,0 +1,72 @@
+package sim
+
+import "time"
+
+// The network treats each packet as the switch of package emulator does: it waits
+// for the sender's link, may be lost, takes half a round trip and some jitter, and
+// waits for the receiver's link.
+const (
+	maxQueue    = 100 * time.Millisecond // a packet that would wait longer for a link is dropped
+	smallPacket = 100                    // bytes of a ping or a receipt
+)
+
+// A queue is one direction of a node's connection to the network.
+type queue struct {
+	world   *world
+	perByte float64       // nanoseconds; 0 if there is no cap
+	free    time.Duration // when all that waits will have passed
+}
+
+func newQueue(n *node) queue {
+	q, mbit := queue{world: n.world}, n.world.scenario.Network.WitnessMbit
+	if n.isReplica() {
+		mbit = n.world.scenario.Network.AuthorityMbit
+	}
+	if mbit > 0 {
+		q.perByte = 8000 / mbit
+	}
+	return q
+}
+
+// delay is how long a packet that comes at that time waits.
+func (q *queue) delay(at time.Duration) time.Duration { return max(q.free-at, 0) }
+
+// pass returns when a packet that comes at that time will have passed, or false if
+// the queue is full.
+func (q *queue) pass(at time.Duration, bytes int) (time.Duration, bool) {
+	if q.perByte == 0 {
+		return at, true
+	}
+	if q.delay(at) > maxQueue {
+		q.world.overCap++
+		return 0, false
+	}
+	q.free = max(q.free, at) + time.Duration(q.perByte*float64(bytes))
+	return q.free, true
+}
+
+// launch sends a packet now. If it gets as far as the peer's downlink, e happens.
+func (l *link) launch(bytes int, e event) { l.launchAt(l.from.time(), bytes, e) }
+
+func (l *link) launchAt(at time.Duration, bytes int, e event) {
+	n, w := l.from, l.from.world
+	w.packets++
+	n.sentBytes += bytes
+	if left, ok := n.uplink.pass(at, bytes); ok && l.passes() && !w.lost(n, l.peer) {
+		e.node, e.boot, e.link = l.peer, l.peer.boot, l
+		w.push(left+w.delay(n, l.peer)+w.jitter(w.scenario.Network.Jitter.D()), e)
+	}
+}
+
+// reaches reports whether n's packets get to peer.
+func (n *node) reaches(peer *node) bool {
+	return n.cut == peer.cut || n.cut == nil && peer.cut.Fault.OneWay
+}
+
+func (w *world) delay(from, to *node) time.Duration {
+	return w.places.Delay(from.id, to.id) + from.extraDelay + to.extraDelay
+}
+
+func (w *world) lost(from, to *node) bool {
+	return w.chance(1 - (1-w.scenario.Network.LossPercent/100)*max(1-from.extraLoss, 0)*max(1-to.extraLoss, 0))
+}

@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// The numbers of package transport. A lane's window of packets grows by one for each
+// that arrives, and shrinks by four for each that does not.
+const (
+	narrowest, firstWindow, widest = 2, 32, 96
+	lossCosts                      = 4
+	receiptSlack                   = 40 * time.Millisecond
+	longestBackoff                 = time.Second
+)
+
+// An outbox holds what one node repeats to one peer until it has arrived.
+type outbox struct {
+	stream, bulk lane
+	silences     int           // timeouts since the last receipt
+	timedOut     time.Duration // when the last was
+}
+
+type lane struct {
+	waiting        []*shard
+	flying, window int
+}
+
+// A shard is one packet of a flight.
+type shard struct {
+	*flight
+	flying, there, confirmed bool
+}
+
+func (l *link) enqueue(f *flight) {
+	if l.outbox == nil {
+		l.outbox = &outbox{stream: lane{window: firstWindow}, bulk: lane{window: firstWindow}}
+	}
+	q := &l.outbox.stream
+	if f.lane == wire.Bulk {
+		q = &l.outbox.bulk
+	}
+	for range f.packets {
+		q.waiting = append(q.waiting, &shard{flight: f})
+	}
+	l.pump(q)
+}
+
+// pump sends what the window has room for.
+func (l *link) pump(q *lane) {
+	for len(q.waiting) > 0 && q.flying < q.window {
+		s := q.waiting[0]
+		if q.waiting[0], q.waiting = nil, q.waiting[1:]; !s.confirmed && !s.stale(l.from.time()) {
+			l.try(q, s)
+		}
+	}
+}
+
+// try sends a shard, and has it sent again unless its receipt comes in time.
+func (l *link) try(q *lane, s *shard) {
+	n, w, box := l.from, l.from.world, l.outbox
+	now, boot := n.time(), n.boot
+	trip := 2*w.delay(n, l.peer) + w.scenario.Network.Jitter.D() + n.uplink.delay(now) + l.peer.downlink.delay(now)
+	timeout := trip*5/4 + receiptSlack
+	timeout = max(timeout, min(timeout<<min(box.silences, 5), longestBackoff))
+
+	s.flying = true
+	q.flying++
+	if !n.paused() {
+		l.launch(s.bytes, event{do: func() { l.land(q, s, boot) }})
+	}
+	w.push(now+timeout, event{node: n, boot: boot, do: func() {
+		if !s.flying {
+			return
+		}
+		if w.now-box.timedOut > receiptSlack {
+			box.silences++
+		}
+		box.timedOut, s.flying = w.now, false
+		q.flying, q.window, q.waiting = q.flying-1, max(narrowest, q.window-lossCosts), slices.Insert(q.waiting, 0, s)
+		l.pump(q)
+	}})
+}
+
+// land takes a shard at the peer's end, and sends its receipt to that run of the sender.
+func (l *link) land(q *lane, s *shard, boot int) {
+	n, peer, w := l.from, l.peer, l.from.world
+	passed, ok := peer.downlink.pass(w.now, s.bytes)
+	if !ok {
+		return
+	}
+	if !s.there {
+		s.there = true
+		if s.arrived++; s.arrived == s.needed {
+			peer.sentBytes += smallPacket
+			peer.assembled(l, s.parcel, passed)
+		}
+	}
+	// Each receipt lists all the shards so far, so only the last can be missed.
+	if !peer.reaches(n) || s.arrived == s.needed && w.lost(peer, n) {
+		return
+	}
+	w.push(passed+w.delay(peer, n)+w.jitter(w.scenario.Network.Jitter.D()), event{node: n, boot: boot, do: func() {
+		if s.flying {
+			q.flying, q.window = q.flying-1, min(q.window+1, widest)
+		}
+		s.flying, s.confirmed, l.outbox.silences = false, true, 0
+		l.pump(q)
+	}})
+}
