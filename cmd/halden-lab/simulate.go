@@ -70,6 +70,11 @@ func (f *simulateFlags) run(cmd *cobra.Command, args []string) (err error) {
 		defer func() { err = errors.Join(err, buffered.Flush(), file.Close()) }()
 		trace = buffered
 	}
+	// A run makes much garbage and keeps little.
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetGCPercent(400)
+		debug.SetMemoryLimit(12 << 30)
+	}
 	if f.profile != "" {
 		file, failed := os.Create(f.profile)
 		if failed != nil {
@@ -99,6 +104,7 @@ func (f *simulateFlags) playFile(cmd *cobra.Command, path string, trace io.Write
 	if err != nil {
 		return err
 	}
+	useHugePages()
 	r, h, err := sim.Play(cmd.Context(), s, sim.Options{
 		Data: f.data, Shape: shape, CoSi: f.tree == cosi.Name, SpreadZone: f.spreadZone, Cores: int(f.cores), Trace: trace,
 	})
@@ -113,11 +119,6 @@ func (f *simulateFlags) playFile(cmd *cobra.Command, path string, trace io.Write
 }
 
 func (f *simulateFlags) playSeeds(cmd *cobra.Command, trace io.Writer) error {
-	// A seed makes much garbage and keeps little.
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(400)
-	}
-
 	out, began := cmd.OutOrStdout(), time.Now()
 	var played, failed, published, steps, excused int
 	count := func(o sim.Outcome) {

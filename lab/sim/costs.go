@@ -27,24 +27,26 @@ const (
 	syncWait    = 2 * time.Millisecond
 
 	// Nanoseconds a byte.
-	writeCost = 1.0 // into the page cache, with a checksum
-	syncCost  = 2.0 // of waiting, for what has been written since the last sync
+	writeCost = 2.0 // into the page cache, with a checksum
+	syncCost  = 1.5 // of waiting, for what has been written since the last sync
 
 	replicaCores = 4 // among which a replica shares a search for liars; a witness has one
 )
 
-// taskCosts are in nanoseconds a byte.
+// taskCosts are in nanoseconds, for each byte or whatever else a task is counted in.
 var taskCosts = [...]float64{
-	core.Hashing:  0.7,
-	core.Coding:   0.05,
-	core.Checking: 1,
-	core.Applying: 10,
-	core.Loading:  5,
+	core.Hashing:   0.6,
+	core.Coding:    0.05,
+	core.Checking:  1,
+	core.Applying:  8,
+	core.Rehashing: 700,
+	core.Verifying: float64(ed25519Cost),
+	core.Loading:   6,
 }
 
 // Charge implements [core.Meter].
-func (n *node) Charge(task core.Task, bytes int) {
-	n.spend(time.Duration(taskCosts[task] * float64(bytes)))
+func (n *node) Charge(task core.Task, size int) {
+	n.spend(time.Duration(taskCosts[task] * float64(size)))
 }
 
 // spend takes the processor. While a witness's works in the background too, each

@@ -13,7 +13,6 @@ import (
 // the lanes that repeat what is lost. A message that is sent once is gone if it
 // loses more packets than its parity makes up for.
 const (
-	packetPayload  = 1164
 	packetOverhead = 100 // IP, UDP, the seal and the frame's head
 	maxWaiting     = 64  // messages, for a peer's address
 	shutOutFor     = 10 * time.Second
@@ -48,7 +47,7 @@ type parcel struct {
 }
 
 func newParcel(m wire.Message, lane wire.Lane, size int) *parcel {
-	p := &parcel{message: m, lane: lane.For(size), size: size, needed: max(1, (size+packetPayload-1)/packetPayload)}
+	p := &parcel{message: m, lane: lane.For(size), size: size, needed: max(1, (size+wire.OnePacket-1)/wire.OnePacket)}
 	p.packets, p.bytes = p.needed+p.lane.Parities(p.needed), size/p.needed+packetOverhead
 	return p
 }

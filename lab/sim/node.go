@@ -84,6 +84,7 @@ func newNode(w *world, id int) *node {
 	if w.handedOut != nil {
 		n.disk = w.handedOut.Clone()
 	}
+	n.disk.Keep = n.keep
 	if err := witness.Create(n.disk, string(n.name)); err != nil {
 		w.fail(Broken, "%s cannot make its first record: %v", n, err)
 	}

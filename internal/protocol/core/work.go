@@ -1,6 +1,8 @@
 package core
 
 import (
+	"crypto/ed25519"
+	"math/bits"
 	"slices"
 
 	"halden.example/halden/cosign"
@@ -14,30 +16,33 @@ type Work struct{ Meter Meter }
 
 // A Meter keeps the accounts of one simulated node.
 type Meter interface {
-	// Charge takes the time that a task needs for so many bytes.
-	Charge(task Task, bytes int)
+	// Charge takes the time that a task needs at that size.
+	Charge(task Task, size int)
 	// Share returns bytes that are equal to data, and that other nodes may hold too.
 	Share(data []byte) []byte
 	// Once returns what compute would, which depends on nothing but the key.
 	Once(key any, compute func() any) any
 }
 
-// A Task is a kind of work that takes a time in proportion to its bytes.
+// A Task is a kind of work that takes a time in proportion to its size, which is
+// in bytes unless it says otherwise.
 type Task int
 
 // The tasks.
 const (
-	Hashing  Task = iota
-	Coding        // Reed-Solomon: the data's bytes, times the number of shards that are computed
-	Checking      // the form of changes
-	Applying      // changes to a snapshot
-	Loading       // a snapshot, from its file or from its parts
+	Hashing   Task = iota
+	Coding         // Reed-Solomon: the data's bytes, times the number of shards that are computed
+	Checking       // the form of changes
+	Applying       // changes to a snapshot
+	Rehashing      // counted not in bytes, but in the levels of a snapshot's trie that changes reach
+	Verifying      // counted in Ed25519 signatures
+	Loading        // a snapshot, from its file or from its parts
 )
 
 // Charge accounts for work that the caller does itself.
-func (w Work) Charge(task Task, bytes int) {
+func (w Work) Charge(task Task, size int) {
 	if w.Meter != nil {
-		w.Meter.Charge(task, bytes)
+		w.Meter.Charge(task, size)
 	}
 }
 
@@ -83,14 +88,14 @@ func (w Work) Digest(data []byte) cosign.Digest {
 	return Once(w, contentOf(data), func() cosign.Digest { return cosign.DigestOf(data) })
 }
 
-type application struct {
-	base    snapshot.Hash
-	changes content
-}
-
-type result[T any] struct {
-	value T
-	err   error
+// Verify is [ed25519.Verify].
+func (w Work) Verify(key ed25519.PublicKey, message, signature []byte) bool {
+	if w.Meter == nil {
+		return ed25519.Verify(key, message, signature)
+	}
+	type claim struct{ key, message, signature string }
+	w.Charge(Verifying, 1)
+	return Once(w, claim{string(key), string(message), string(signature)}, func() bool { return ed25519.Verify(key, message, signature) })
 }
 
 // Apply is [snapshot.Snapshot.Apply], for changes that will not change. It refuses
@@ -99,29 +104,46 @@ func (w Work) Apply(s *snapshot.Snapshot, changes []byte) (*snapshot.Snapshot, e
 	if len(changes) == 0 {
 		return s, nil
 	}
-	w.Charge(Applying, len(changes))
-	changes = w.Share(changes)
-	r := Once(w, application{s.Root(), contentOf(changes)}, func() (r result[*snapshot.Snapshot]) {
-		if r.err = snapshot.CheckWork(changes); r.err == nil {
-			r.value, r.err = s.Apply(changes)
-		}
-		return r
-	})
-	return r.value, r.err
+	p, err := w.Prepare(s, changes)
+	if err != nil {
+		return nil, err
+	}
+	return p.Result(), nil
 }
 
 // Prepare is [snapshot.Snapshot.Prepare].
 func (w Work) Prepare(s *snapshot.Snapshot, changes []byte) (*snapshot.Prepared, error) {
-	type preparation application
-	w.Charge(Applying, len(changes))
+	type key struct {
+		base    snapshot.Hash
+		changes content
+	}
+	type result struct {
+		prepared *snapshot.Prepared
+		err      error
+		levels   int
+	}
 	changes = w.Share(changes)
-	r := Once(w, preparation{s.Root(), contentOf(changes)}, func() (r result[*snapshot.Prepared]) {
+	r := Once(w, key{s.Root(), contentOf(changes)}, func() (r result) {
 		if r.err = snapshot.CheckWork(changes); r.err == nil {
-			r.value, r.err = s.Prepare(changes)
+			r.prepared, r.err = s.Prepare(changes)
+		}
+		if r.err == nil && w.Meter != nil {
+			r.levels = levels(s, r.prepared.Result())
 		}
 		return r
 	})
-	return r.value, r.err
+	w.Charge(Applying, len(changes))
+	w.Charge(Rehashing, r.levels)
+	return r.prepared, r.err
+}
+
+// levels adds up, for each name that differs, the part of its path that no other shares.
+func levels(old, next *snapshot.Snapshot) int {
+	names := 0
+	for range snapshot.Differences(old, next) {
+		names++
+	}
+	return names * bits.Len(uint(next.Len()/max(names, 1)))
 }
 
 // Rebase is [snapshot.Prepared.On].

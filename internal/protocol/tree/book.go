@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"crypto/ed25519"
 	"maps"
 	"slices"
 	"time"
@@ -51,7 +50,7 @@ func (b *book) learn(contacts []wire.Contact) {
 			continue
 		}
 		i, ok := b.roster.Index(c.Name)
-		if !ok || !ed25519.Verify(b.roster.Witnesses[i].TransportKey[:], c.Message(b.roster.Origin), c.Signature[:]) {
+		if !ok || !b.env.Work.Verify(b.roster.Witnesses[i].TransportKey[:], c.Message(b.roster.Origin), c.Signature[:]) {
 			continue
 		}
 		if !known && len(b.entries) >= maxBook {

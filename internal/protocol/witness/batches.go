@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/disk"
 )
 
@@ -28,6 +29,7 @@ const (
 // for a power cut can take it back: a vote is dropped only after the ledger's sync.
 type batches struct {
 	fsys   disk.FS
+	work   core.Work
 	record *record
 	stored []storedBatch // oldest first
 	// writing is the batch whose file belongs to a [preparation], if any.
@@ -44,8 +46,8 @@ type storedBatch struct {
 // finds it there at its start need not fetch the batch; it checks it all the same.
 func BatchFile(d cosign.Digest) string { return fmt.Sprintf(batchName, d.Size, d.Root[:]) }
 
-func openBatches(fsys disk.FS, r *record, files []string, now time.Time) *batches {
-	b := &batches{fsys: fsys, record: r}
+func openBatches(fsys disk.FS, work core.Work, r *record, files []string, now time.Time) *batches {
+	b := &batches{fsys: fsys, work: work, record: r}
 	for _, file := range files {
 		var d cosign.Digest
 		var root string
@@ -109,7 +111,7 @@ func (b *batches) read(d cosign.Digest) []byte {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil // the next read may work
 	}
-	if cosign.DigestOf(data) != d {
+	if data = b.work.Share(data); b.work.Digest(data) != d {
 		b.remove(i)
 		return nil
 	}

@@ -1,8 +1,6 @@
 package witness
 
 import (
-	"crypto/ed25519"
-
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
@@ -23,7 +21,7 @@ func (w *Witness) receivePreview(from core.Peer, p *wire.Preview) {
 		w.charge(from, smallFavour) // only a new leader has reason to send another
 	}
 	// Without the signature, any liar could push out the real one.
-	if !ed25519.Verify(w.roster.AuthorityKey(), p.Message(w.roster.ID()), p.Signature[:]) {
+	if !w.env.Work.Verify(w.roster.AuthorityKey(), p.Message(w.roster.ID()), p.Signature[:]) {
 		w.charge(from, smallFavour)
 		return
 	}

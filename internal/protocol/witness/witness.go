@@ -211,7 +211,7 @@ func (w *Witness) open() (err error) {
 	if err != nil {
 		return err
 	}
-	w.batches = openBatches(fsys, w.record, files, w.started)
+	w.batches = openBatches(fsys, w.env.Work, w.record, files, w.started)
 	w.acquaintances = readAcquaintances(fsys)
 	w.evidence = openArchive(fsys, files, w.env.Log)
 	return nil
