@@ -42,7 +42,8 @@ func TestStallingNeighboursAreOutrun(t *testing.T) {
 }
 
 // On one processor, 400 witnesses are busy for five sixths of the time. A fault
-// then leaves a backlog, and whatever the leader does about it adds to that.
+// then leaves a backlog, and whatever the leader does about it adds to that. The zone is
+// small: a hundred witnesses that load the root's at once would take the processor for 2 s.
 func TestOverloadPasses(t *testing.T) {
 	if brief() {
 		t.Skip("it needs hundreds of witnesses")
@@ -52,6 +53,7 @@ func TestOverloadPasses(t *testing.T) {
 			t.Parallel()
 			s := testnet.Must(scenario.Parse(fmt.Appendf(nil, `{"name": "crowded", "witnesses": 400, "threshold": 280, "authorities": 3,
 				"duration_s": 24, "interval_ms": 1000, "network": {"rtt": "cities", "loss_percent": 1, "jitter_ms": 10},
+				"changes": {"delegations": 20},
 				"faults": [{"at_s": 2.05, "for_s": 4, %s, "who": {"pick": "relays", "count": 100}}]}`, fault)))
 			r, _, err := Play(t.Context(), s, Options{Cores: 1})
 			if err != nil {
