@@ -86,7 +86,7 @@ func TestALinkQueuesPacketsAndDropsTheRest(t *testing.T) {
 		from.linkTo(to.name).launch(1250, event{do: func() { to.receivedMessages++ }})
 	}
 	// Each takes a millisecond.
-	if w.run(w.now + 50*time.Millisecond); to.receivedMessages != 49 {
+	if w.run(w.now + 50*time.Millisecond); to.receivedMessages != 50 {
 		t.Errorf("%d packets came in 50 ms", to.receivedMessages)
 	}
 	if w.run(w.now + time.Second); to.receivedMessages != 101 {
