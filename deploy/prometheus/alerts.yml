@@ -41,6 +41,13 @@ groups:
         annotations:
           summary: The witness cannot sign.
           action: halden status says why.
+      - alert: HaldenWitnessNotCounted
+        expr: halden_witness_counted == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The witness is not in the full certificates, so clients that depend on it are standing still.
+          action: See halden status. If the witness signs, its pieces are lost or over a second late, or the authority leaves them out.
       - alert: HaldenStatementPending
         expr: halden_witness_pending_alarm == 1
         for: 1m
@@ -66,7 +73,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: A sync takes over 100 ms, so the pieces of this witness come too late to count.
+          summary: A sync takes over 100 ms, so the pieces of this witness come too late for the threshold.
           action: Give its data folder a faster or a quieter disk.
 
   - name: halden-authority

@@ -34,6 +34,8 @@ tests:
       - {series: 'halden_witness_refusals_total{instance="well", reason="starting"}', values: 0+1x80}
       - {series: 'halden_witness_sync_seconds_sum{instance="well"}', values: 0+0.15x80}
       - {series: 'halden_witness_sync_seconds_count{instance="well"}', values: 0+15x80}
+      - {series: 'halden_witness_counted{instance="well"}', values: 1x60 0x19}
+      - {series: 'halden_witness_counted{instance="ill"}', values: 1x30 0x49}
       - {series: 'halden_witness_able{instance="ill"}', values: 0x80}
       - {series: 'halden_witness_pending_alarm{instance="ill"}', values: 0x70 1x9}
       - {series: 'halden_witness_refusals_total{instance="ill", reason="stale"}', values: 0+15x80}
@@ -45,6 +47,7 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="HaldenWitnessCannotSign", instance="ill"}', value: 1}
+          - {labels: '{alertname="HaldenWitnessNotCounted", instance="ill"}', value: 1}
           - {labels: '{alertname="HaldenStatementPending", instance="ill"}', value: 1}
           - {labels: '{alertname="HaldenWitnessRefusesStale", instance="ill"}', value: 1}
           - {labels: '{alertname="HaldenWitnessRefusedCheating", instance="ill"}', value: 1}

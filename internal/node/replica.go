@@ -88,7 +88,7 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 
 	mux := n.newMux(r.Serving, func() metrics.Source { return ReplicaStatus{"authority", n.env.Self, r.Status(), n.transport.Stats()} })
 	readapi.Register(mux, readapi.Config{
-		Ledger: r.Ledger(), Serving: r.Serving, Evidence: r.Evidence, Published: r.Published,
+		Ledger: r.Ledger(), Serving: r.Serving, Evidence: r.Evidence, Published: r.Published, Full: r.Full(),
 		Want:   func(number uint64) { n.driver.post(func() { r.Want(number) }) },
 		Limits: readapi.ReplicaLimits,
 	})

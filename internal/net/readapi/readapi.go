@@ -37,6 +37,8 @@ type Config struct {
 	// Published, which may be nil, returns a number that the node knows to be
 	// published, though its ledger may not have got that far.
 	Published func() uint64
+	// Full is nil on a witness.
+	Full Full
 	// Want has the node ask others for a statement and its certificate.
 	Want   func(number uint64)
 	Limits Limits
@@ -63,6 +65,8 @@ func Register(mux *http.ServeMux, config Config) {
 		"/roster/{g}":              a.roster,
 		"/checkpoint":              a.checkpoint,
 		"/certificate/{n}":         a.certificate,
+		"/full/checkpoint":         a.fullCheckpoint,
+		"/full/certificate/{n}":    a.fullCertificate,
 		"/statement/{n}":           a.statement,
 		"/payload/{n}":             a.payload,
 		"/head":                    a.head,
@@ -172,6 +176,10 @@ func refuse(w http.ResponseWriter, err error) {
 		w.Header().Set("Retry-After", "1")
 	}
 	w.Header().Set("Cache-Control", never)
+	if err == errNoFull {
+		// A cache has held all its readers on this one request, and must give them all the answer.
+		w.Header().Set("Cache-Control", forASecond)
+	}
 	http.Error(w, f.text, f.status)
 }
 

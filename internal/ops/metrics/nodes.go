@@ -34,6 +34,13 @@ func (m Sheet) Witness(s witness.Status) {
 	counter(m, "witness_pieces_total", "Pieces released.", s.Signed)
 	counter(m, "witness_certificates_total", "Certificates verified.", s.Certificates)
 	counter(m, "witness_ignored_total", "Messages ignored because their senders were over their budgets.", s.Ignored)
+	if c := s.Counted; c != nil {
+		gauge(m, "witness_counted_ratio", "The part of the last hour's full certificates that list this witness, as the leader last said.", float64(c.Signed)/float64(max(c.Certificates, 1)))
+		gauge(m, "witness_counted_missed", "The newest full certificates in a row that do not list it.", c.Missed)
+		gauge(m, "witness_counted_age_seconds", "How long ago the leader said so. It does once a minute.", s.CountedAge.Seconds())
+	}
+	// Without the leader's word, nothing shows that it is counted.
+	flag(m, "witness_counted", "1 while the leader has lately said that this witness is in one of the last ten full certificates.", s.IsCounted())
 
 	// Prometheus does not see the first step of a counter that appears from nowhere,
 	// and for these one step is worth an alert.
@@ -67,6 +74,12 @@ func (m Sheet) Replica(s authority.Status) {
 	gauge(m, "authority_threshold", "Witnesses that must sign.", s.Threshold)
 	gauge(m, "authority_margin", "Witnesses able to sign, less the threshold. A standby's figure can lag by most of a minute.", s.Witnesses.Able-s.Threshold)
 	labelled(m, prometheus.GaugeValue, "authority_witnesses", "Witnesses by their part in the last round, on the leader.", "state", s.Witnesses.States)
+
+	gauge(m, "authority_full_head", "Number of the newest full certificate.", s.Full.Number)
+	gauge(m, "authority_full_signers", "Its signers.", s.Full.Signers)
+	gauge(m, "authority_full_countries", "Countries with a signer in it.", s.Full.Countries)
+	gauge(m, "authority_countries_to_stop", "The fewest countries whose loss would leave it short of the threshold.", len(s.Full.ToStop))
+	gauge(m, "authority_countries_to_fork", "The fewest countries whose witnesses could fork the log with the authority.", len(s.Full.ToFork))
 
 	m.statements(s.Counters)
 	counter(m, "authority_rounds_total", "Rounds of signing begun.", s.Tree.Rounds)

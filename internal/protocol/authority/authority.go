@@ -19,7 +19,8 @@
 //	handover.go  the roster changes, and in replicas.go the replicas do
 //
 // Package consensus keeps the replicated log, and package agenda says what its
-// entries mean. Like them, a [Replica] is deterministic: see [core.Machine].
+// entries mean. Package full keeps the full certificates. Like them,
+// a [Replica] is deterministic: see [core.Machine].
 package authority
 
 import (
@@ -33,6 +34,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/agenda"
 	"halden.example/halden/internal/protocol/authority/consensus"
+	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/catchup"
 	"halden.example/halden/internal/protocol/core"
@@ -101,6 +103,7 @@ type Replica struct {
 	spread  *spread.Spread
 	catchup *catchup.Catchup
 	shelf   *shelf
+	full    *full.Keeper
 
 	chain
 	reign *reign // nil unless it leads
@@ -147,6 +150,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	r.root = tree.NewRoot(env, tree.RootConfig{Roster: r.head.Roster, Shape: c.Shape, ReplicaTrip: func() time.Duration { return r.log.QuorumTrip() }})
 	r.spread = spread.New(env, spread.Config{Find: r.find, BusyFor: r.root.BusyFor, Link: r.root})
 	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Spread: r.spread, Near: r.sources, Far: c.Far})
+	r.full = full.Open(env, c.FS, r.ledger, c.Interval)
 	if r.shelf, err = openShelf(env, c.FS, r.spread); err != nil {
 		return nil, err
 	}
@@ -183,7 +187,7 @@ func (r *Replica) Receive(from core.Peer, m wire.Message) {
 		return
 	}
 	r.now = r.env.Clock.Now()
-	if r.log.Receive(from, m) || r.spread.Receive(from, m) || r.catchup.Receive(from, m) {
+	if r.log.Receive(from, m) || r.spread.Receive(from, m) || r.catchup.Receive(from, m) || r.full.Receive(from, m) {
 		return
 	}
 	r.noteReign()
@@ -235,6 +239,7 @@ func (r *Replica) step() {
 		r.collect()
 		r.issue()
 	}
+	r.due(r.full.Wake(r.now))
 	if !r.now.Before(r.choresAt) {
 		r.choresAt = r.now.Add(choresEvery - min(r.now.Sub(r.choresAt), choresMayWait))
 		r.chores()
@@ -256,6 +261,7 @@ func (r *Replica) chores() {
 	r.seekLater()
 	r.pollWitnesses()
 	r.saveEvidence()
+	r.full.Tend(r.now, r.others, r.reign != nil)
 	r.judgeServing()
 	if r.reign != nil {
 		r.tendOffers()
@@ -306,6 +312,9 @@ func (r *Replica) find(number uint64, d cosign.Digest) []byte {
 
 // Ledger returns the published log. It is safe for concurrent use.
 func (r *Replica) Ledger() *ledger.Ledger { return r.ledger }
+
+// Full returns the full certificates. It is safe for concurrent use.
+func (r *Replica) Full() *full.Store { return r.full.Store }
 
 // Serving reports whether the replica has caught up. It is safe for concurrent use.
 func (r *Replica) Serving() bool { return r.serving.Load() }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/protocol/catchup"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/tree"
@@ -34,6 +35,7 @@ type Status struct {
 
 	Replicas  []Standing     `json:"replicas"`
 	Witnesses tree.Census    `json:"witnesses"`
+	Full      full.Summary   `json:"full"`
 	Counters  Counters       `json:"counters"`
 	Tree      tree.Counters  `json:"tree"`
 	Catchup   catchup.Status `json:"catchup"`
@@ -111,7 +113,7 @@ func (r *Replica) Status() Status {
 		Reachable: r.root.Reachable(), Pending: len(r.links), StalledMS: r.stalledFor().Milliseconds(),
 		Backlog: len(r.agenda.Backlog), BacklogBytes: r.agenda.InlineBytes + r.agenda.StoredBytes,
 		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()),
-		Replicas: r.Replicas(), Witnesses: r.root.Census(),
+		Replicas: r.Replicas(), Witnesses: r.root.Census(), Full: r.full.Summarize(r.head.Roster),
 		Counters: r.counters, Tree: r.root.Counters(), Catchup: r.catchup.Status(),
 	}
 }

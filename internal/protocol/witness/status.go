@@ -6,6 +6,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/catchup"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // A Refusal is a reason not to sign. It is spelled as in metrics and logs.
@@ -68,6 +69,11 @@ type Status struct {
 	// ClockOffset is how far the clock is ahead of the peers', plus the way here.
 	ClockOffset time.Duration `json:"clock_offset_ns"`
 
+	// Counted is the leader's last word on this witness's place in the full certificates,
+	// or nil if there has been none. CountedAge is how long ago that came.
+	Counted    *wire.Counted `json:"counted,omitempty"`
+	CountedAge time.Duration `json:"counted_age_ns,omitempty"`
+
 	Signed       uint64             `json:"signed"`       // pieces released
 	Certificates uint64             `json:"certificates"` // verified
 	Refusals     map[Refusal]uint64 `json:"refusals"`
@@ -81,10 +87,20 @@ type Status struct {
 	Catchup catchup.Status `json:"catchup"`
 }
 
+// IsCounted reports whether the witness is in one of the last ten full certificates,
+// by a word from the leader that is about three minutes old at most. So neither one lost
+// piece nor two lost words make it false.
+func (s *Status) IsCounted() bool {
+	return s.Counted != nil && s.Counted.Signed > 0 && s.Counted.Missed < 10 && s.CountedAge < 3*time.Minute+10*time.Second
+}
+
 type counters struct {
 	signed, certificates, syncs uint64
 	syncTime, slowestSync       time.Duration
 	refusals                    map[Refusal]uint64
+
+	counted   *wire.Counted // the leader's last, or nil
+	countedAt time.Time     // when it came
 
 	trouble     error     // the last failure to write, until a write succeeds
 	lastFailure time.Time // of any write; zero once that is over
@@ -109,6 +125,9 @@ func (w *Witness) Status() Status {
 		Evidence: len(w.evidence.exhibits),
 		Syncs:    c.syncs, SyncTime: c.syncTime, SlowestSync: c.slowestSync,
 		Catchup: w.catchup.Status(),
+	}
+	if c.counted != nil {
+		s.Counted, s.CountedAge = c.counted, w.env.Clock.Now().Sub(c.countedAt)
 	}
 	if c.trouble != nil {
 		s.Trouble = c.trouble.Error()

@@ -252,6 +252,8 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 		w.receiveAskPending(from, m)
 	case *wire.Pending:
 		w.receivePending(from, m)
+	case *wire.Counted:
+		w.counters.counted, w.counters.countedAt = m, w.env.Clock.Now()
 	case *wire.Gossip:
 		w.receiveGossip(from, m)
 	case *wire.Evidence:

@@ -1,0 +1,64 @@
+package readapi
+
+import (
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/store/ledger"
+)
+
+// Full is a replica's full certificates.
+type Full interface {
+	Certificate(number uint64) []byte // or nil
+	Newest() (number uint64, certificate []byte)
+	Changed() <-chan struct{} // closed when there is one more
+}
+
+// fullWait is how long a request waits for a full certificate that is yet to be
+// closed. That normally takes a second from the statement's publication.
+const fullWait = 2 * time.Second
+
+var (
+	errOnlyReplicas = notFound("a witness has no full certificates: ask a replica of the authority, or a cache of one")
+	errNoFull       = notFound("no full certificate of that statement is here: they are kept for an hour, and a change of leader can skip a few")
+)
+
+func (a *api) fullCheckpoint(*request) (response, error) {
+	if a.Full == nil {
+		return response{}, errOnlyReplicas
+	}
+	_, certificate := a.Full.Newest()
+	if certificate == nil {
+		return response{}, notFound("no full certificate is here yet")
+	}
+	return response{cache: forASecond, kind: text, body: certificate}, nil
+}
+
+func (a *api) fullCertificate(r *request) (response, error) {
+	number, err := r.number("n")
+	switch {
+	case err != nil:
+		return response{}, err
+	case a.Full == nil:
+		return response{}, errOnlyReplicas
+	case number > a.Ledger.Head().Number && (a.Published == nil || number > a.Published()):
+		return response{}, ledger.ErrUnpublished
+	}
+	for timeout := time.After(fullWait); ; a.owe(readCost) {
+		changed := a.Full.Changed()
+		if certificate := a.Full.Certificate(number); certificate != nil {
+			return response{cache: forEver, kind: text, body: certificate}, nil
+		}
+		// Rounds that are open together may be closed in any order.
+		if newest, _ := a.Full.Newest(); newest >= number+cosign.Window {
+			return response{}, errNoFull
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			return response{}, errNoFull
+		case <-r.Context().Done():
+			return response{}, r.Context().Err()
+		}
+	}
+}

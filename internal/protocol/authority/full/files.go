@@ -1,0 +1,97 @@
+package full
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+)
+
+const (
+	fileFormat = "halden-full/v1"
+	fileCount  = 64 // one for each minute of keptFor, and a few to spare
+	// saveEvery bounds what is lost if all the replicas stop at once.
+	saveEvery = 5 * time.Second
+)
+
+// files keeps each minute's certificates in a file of their own, and uses it again
+// 64 minutes later. Nothing is synced, since that would slow the syncs that statements
+// wait for. A file that a crash has torn fails its checksum, and like one that could
+// not be written, it leaves a gap that the other replicas fill.
+type files struct {
+	fs     disk.FS
+	dirty  map[int64]bool // the minutes that have gained a certificate since they were saved
+	saveAt time.Time
+	saving *disk.Job // nil before the first
+}
+
+func minuteOf(unixMilli int64) int64 { return unixMilli / time.Minute.Milliseconds() }
+
+func fileOf(minute int64) string { return fmt.Sprintf("full.%02d", minute%fileCount) }
+
+// A file is the contents of one.
+type file []*held
+
+func (f *file) Code(c *wire.Codec) {
+	wire.List(c, (*[]*held)(f), 1<<16, func(h **held) {
+		if *h == nil {
+			*h = new(held)
+		}
+		wire.Number(c, &(*h).number)
+		wire.Number(c, &(*h).time)
+		c.Hash(&(*h).roster)
+		c.Bytes((*[]byte)(&(*h).absent), cosign.MaxWitnesses/8)
+		c.Bytes(&(*h).bytes, cosign.MaxCertificate)
+	})
+}
+
+// load returns what the intact files hold, in rising order. They were checked before
+// they were written, and a certificate does not become false with age.
+func (f *files) load() (all []*held) {
+	for minute := range int64(fileCount) {
+		data, err := disk.ReadFile(f.fs, fileOf(minute))
+		if err == nil {
+			data, err = disk.Unseal(fileFormat, data)
+		}
+		var contents file
+		if err == nil && wire.Unmarshal(data, &contents) == nil {
+			all = append(all, contents...)
+		}
+	}
+	slices.SortFunc(all, func(a, b *held) int { return cmp.Compare(a.number, b.number) })
+	return all
+}
+
+func (f *files) save(now time.Time, s *Store) {
+	if len(f.dirty) == 0 || now.Before(f.saveAt) || f.saving != nil && !f.saving.Done() {
+		return
+	}
+	minutes, all := slices.Sorted(maps.Keys(f.dirty)), s.since(0)
+	clear(f.dirty)
+	f.saveAt = now.Add(saveEvery)
+	f.saving = f.fs.Background(func() {
+		for _, minute := range minutes {
+			contents := file(slices.DeleteFunc(slices.Clone(all), func(h *held) bool { return minuteOf(h.time) != minute }))
+			if len(contents) > 0 {
+				overwrite(f.fs, fileOf(minute), disk.Seal(fileFormat, wire.Marshal(&contents)))
+			}
+		}
+	})
+}
+
+// overwrite does not empty the file first, since ext4 would then flush it on closing.
+func overwrite(fsys disk.FS, name string, data []byte) {
+	f, err := fsys.Create(name)
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	if _, err := f.WriteAt(data, 0); err == nil {
+		_ = f.Truncate(int64(len(data)))
+	}
+}

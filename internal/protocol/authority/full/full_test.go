@@ -1,0 +1,182 @@
+package full_test
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/full"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/internal/testkit/testworld"
+)
+
+// network has four witnesses in the United States, three in Germany, two in Japan and one in Norway.
+var network = testnet.New(10, 7).Edited(1, func(i int, w *cosign.Witness) { w.Country = strings.Fields("US US US US DE DE DE JP JP NO")[i] })
+
+const leader, standby = core.Peer("@leader"), core.Peer("@standby")
+
+// A replica is a keeper with no more around it than it needs.
+type replica struct {
+	*full.Keeper
+	env core.Env
+}
+
+func (r *replica) Receive(from core.Peer, m wire.Message) { r.Keeper.Receive(from, m) }
+
+func (r *replica) Wake() time.Time {
+	now := r.env.Clock.Now()
+	r.Tend(now, slices.DeleteFunc([]core.Peer{leader, standby}, func(p core.Peer) bool { return p == r.env.Self }), r.env.Self == leader)
+	return core.Earliest(r.Keeper.Wake(now), now.Add(100*time.Millisecond))
+}
+
+// A pair is two replicas that share a ledger.
+type pair struct {
+	*testworld.World
+	log      *testlog.Log
+	replicas map[core.Peer]*replica
+	disks    map[core.Peer]*disk.Memory
+}
+
+func newPair() *pair {
+	p := &pair{testworld.New(1), testlog.New(network), map[core.Peer]*replica{}, map[core.Peer]*disk.Memory{leader: {}, standby: {}}}
+	p.start(leader)
+	p.start(standby)
+	return p
+}
+
+func (p *pair) start(self core.Peer) {
+	p.Start(self, new(core.BLS), func(env core.Env) core.Machine {
+		p.replicas[self] = &replica{full.Open(env, p.disks[self], p.log.Ledger, time.Second), env}
+		return p.replicas[self]
+	})
+}
+
+// close has the leader close a checkpoint, with the signers up to end.
+func (p *pair) close(c cosign.Checkpoint, end int) {
+	stamp := &cosign.Stamp{Checkpoint: c, Roster: network.Roster.ID(), Time: p.Wall().UnixMilli()}
+	p.replicas[leader].Close(stamp, network.Sign(stamp.Message(), 0, end))
+}
+
+// play publishes and closes a statement each second.
+func (p *pair) play(statements, signers int) {
+	for range statements {
+		p.close(p.log.Publish().Checkpoint, signers)
+		p.Run(time.Second)
+	}
+}
+
+// holds checks that a replica has valid full certificates of just these numbers.
+func (p *pair) holds(t *testing.T, self core.Peer, first, last uint64) {
+	t.Helper()
+	for n := uint64(1); n <= p.log.Ledger.Head().Number+1; n++ {
+		data := p.replicas[self].Certificate(n)
+		if c, err := network.Roster.OpenCertificate(data); first <= n && n <= last && (err != nil || c.Number != n) {
+			t.Fatalf("%s, statement %d: %v", self, n, err)
+		} else if (n < first || last < n) && data != nil {
+			t.Fatalf("%s has a full certificate of statement %d", self, n)
+		}
+	}
+}
+
+func TestNothingIsServedBeforeItsStatement(t *testing.T) {
+	p := newPair()
+	tip := testnet.Must(p.log.Ledger.Head().Next(nil, nil, nil))
+	p.close(tip.Checkpoint, 10)
+	p.Run(time.Second)
+	p.holds(t, leader, 0, 0)
+	p.log.Certify(tip)
+	p.Run(time.Second)
+	p.holds(t, leader, 1, 1)
+	p.holds(t, standby, 1, 1)
+}
+
+func TestFalseCertificatesAreRefused(t *testing.T) {
+	p := newPair()
+	tip := p.log.Publish()
+	padded := network.CertifyBy(tip.Checkpoint, 1, 0, 9)
+	padded.Aggregate.Signers.Add(9)
+	rival := cosign.Checkpoint{Origin: tip.Origin, Number: 1, Root: cosign.Hash{1}}
+	for _, c := range []*cosign.Certificate{padded, network.CertifyBy(rival, 1, 0, 10), network.CertifyBy(tip.Checkpoint, 1, 0, 6)} {
+		p.replicas[standby].Receive(leader, &wire.Full{Certificate: c.Bytes()})
+		p.Run(time.Second)
+		p.holds(t, standby, 0, 0)
+	}
+	p.close(rival, 10)
+	p.Run(time.Second)
+	p.holds(t, leader, 0, 0)
+}
+
+func TestGapsAreFilledAndRestartsLoseNothing(t *testing.T) {
+	p := newPair()
+	p.play(3, 10)
+	p.Kill(standby)
+	p.play(80, 10)
+	p.disks[standby] = new(disk.Memory)
+	p.start(standby)
+	p.play(10, 10)
+	p.holds(t, standby, 1, 93)
+
+	p.Run(5 * time.Second)
+	p.Kill(leader)
+	p.start(standby)
+	p.holds(t, standby, 1, 93)
+
+	// A torn file costs its minute, and no more.
+	testnet.Must(testnet.Must(p.disks[standby].Open(fmt.Sprintf("full.%02d", (p.Wall().Unix()/60-1)%64))).WriteAt([]byte("torn"), 100))
+	p.start(standby)
+	p.holds(t, standby, 61, 93)
+}
+
+func TestAnHourIsKept(t *testing.T) {
+	s, start := full.NewStore(), time.Now()
+	for n, age := range []time.Duration{62 * time.Minute, time.Hour, 0} {
+		s.Add(network.Certify(cosign.Checkpoint{Origin: testnet.Origin, Number: uint64(n + 1)}, start.Add(-age).UnixMilli()))
+	}
+	if s.Certificate(1) != nil || s.Certificate(2) == nil {
+		t.Error("want the certificate of an hour ago, and not that of 62 minutes ago")
+	}
+}
+
+func TestShares(t *testing.T) {
+	p := newPair()
+	told := map[core.Peer]wire.Counted{}
+	p.Path = func(_, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if counted, ok := m.(*wire.Counted); ok {
+			told[to] = *counted
+		}
+		return m, time.Millisecond
+	}
+	p.play(3, 10)
+	p.play(2, 9)
+	p.Run(time.Minute)
+	if len(told) != 10 || told["w0"] != (wire.Counted{Certificates: 5, Signed: 5}) || told["w9"] != (wire.Counted{Certificates: 5, Signed: 3, Missed: 2}) {
+		t.Errorf("the witnesses were told %v", told)
+	}
+	shares := p.replicas[standby].Shares(network.Roster)
+	if want := (full.Summary{Number: 5, Signers: 9, Countries: 3, ToStop: []string{"US"}, ToFork: []string{"US"}}); !reflect.DeepEqual(shares.Summary, want) {
+		t.Errorf("got %+v, want %+v", shares.Summary, want)
+	}
+	if got := fmt.Sprint(shares.Certificates, shares.ByCountry, shares.ByWitness[8:]); got != "5 [{ 4 US 20} { 3 DE 15} { 2 JP 10} { 1 NO 3}] [{w8 0 JP 5} {w9 0 NO 3}]" {
+		t.Errorf("got %s", got)
+	}
+}
+
+// With a country each, 4 of 10 stop a threshold of 7, and 7+7-10 fork it.
+func TestFewestCountries(t *testing.T) {
+	n := network.Edited(1, func(i int, w *cosign.Witness) { w.Country = fmt.Sprintf("A%c", 'A'+i) })
+	s := full.NewStore()
+	for i, signers := range []int{10, 8, 7} {
+		s.Add(n.CertifyBy(cosign.Checkpoint{Origin: testnet.Origin, Number: uint64(i + 1)}, 1, 0, signers))
+		if got := s.Summarize(n.Roster); len(got.ToStop) != signers-6 || len(got.ToFork) != 4 {
+			t.Errorf("%d signers: %+v", signers, got)
+		}
+	}
+}

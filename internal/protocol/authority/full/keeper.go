@@ -1,0 +1,219 @@
+// Package full keeps a replica's full certificates: ordinary certificates, closed
+// about a second after the first, that list every witness that answered.
+//
+// They are outside Raft and the ledger, and no statement waits for them. So one may
+// be missing, but none is wrong: each is checked against the ledger, and is served
+// only once its statement is published.
+//
+//	keeper.go  the leader makes them, and the replicas pass them on. Begin here
+//	store.go   the last hour of them, for readers on any goroutine
+//	files.go   the same on disk, so that they outlast a restart
+//	shares.go  what they say of each witness and each country
+package full
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
+)
+
+const (
+	// A check takes 1 ms, and they are this far apart, so that filling a long gap takes
+	// 5% of the machine's time and delays no statement by more than one check.
+	checkEvery = 20 * time.Millisecond
+	// A replica with gaps asks one other each second, and gets as many as can be in transit.
+	askEvery  = time.Second
+	perAnswer = wire.MaxInTransit
+	// A full certificate is overdue this long after its tick: 3 s for the first, and 1 s more.
+	overdue = 4 * time.Second
+	// tellEvery is how often the leader tells each witness whether it is counted.
+	tellEvery = time.Minute
+)
+
+// A Keeper is the part of a replica's machine that fills its [Store].
+type Keeper struct {
+	*Store
+	env      core.Env
+	ledger   *ledger.Ledger
+	interval time.Duration
+	files    files
+
+	// waiting holds those that are not in the store yet, in rising order, each number once.
+	waiting []arrival
+	others  []core.Peer // the other replicas
+	checkAt time.Time   // no signature is checked before this
+	askAt   time.Time   // no gap is asked for before this
+	asked   int         // counts the questions, so that the other replicas take turns
+	tellAt  time.Time   // when the next witness is told
+	told    int         // counts those told, so that the witnesses take turns
+}
+
+// An arrival is a full certificate from another replica, or the leader's own aggregate.
+type arrival struct {
+	cosign.Checkpoint
+	certificate []byte // nil for the leader's own
+
+	time      int64
+	aggregate cosign.Aggregate
+}
+
+// Open returns a keeper with what fsys still has of the last hour.
+func Open(env core.Env, fsys disk.FS, l *ledger.Ledger, interval time.Duration) *Keeper {
+	k := &Keeper{Store: NewStore(), env: env, ledger: l, interval: interval, files: files{fs: fsys, dirty: map[int64]bool{}}}
+	for _, c := range k.files.load() {
+		k.insert(c)
+	}
+	return k
+}
+
+// Close takes the leader's verified aggregate of all who have answered a stamp.
+func (k *Keeper) Close(stamp *cosign.Stamp, a cosign.Aggregate) {
+	k.enqueue(arrival{Checkpoint: stamp.Checkpoint, time: stamp.Time, aggregate: a})
+}
+
+// Receive handles m if it is about full certificates, and reports whether it was.
+func (k *Keeper) Receive(from core.Peer, m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Full:
+		if claimed, err := cosign.PeekCheckpoint(m.Certificate); err == nil && from.IsReplica() {
+			k.enqueue(arrival{Checkpoint: claimed, certificate: slices.Clone(m.Certificate)})
+		}
+	case *wire.AskFull:
+		if from.IsReplica() {
+			k.answer(from, m)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// enqueue keeps the lowest numbers if there are too many. A replica whose ledger is
+// behind will get to those first, and asks for the others later.
+func (k *Keeper) enqueue(a arrival) {
+	i, found := slices.BinarySearchFunc(k.waiting, a.Number, func(a arrival, n uint64) int { return cmp.Compare(a.Number, n) })
+	if !found && k.Certificate(a.Number) == nil {
+		k.waiting = slices.Insert(k.waiting, i, a)
+		k.waiting = k.waiting[:min(len(k.waiting), 4*perAnswer)]
+	}
+}
+
+// Wake stores the arrivals whose statements are published, the newest first. It
+// must be called whenever the ledger has grown, and at the time that it returns.
+func (k *Keeper) Wake(now time.Time) time.Time {
+	for i := len(k.waiting) - 1; i >= 0; i-- {
+		a := k.waiting[i]
+		if a.Number > k.ledger.Head().Number {
+			continue
+		}
+		if a.certificate != nil {
+			if now.Before(k.checkAt) {
+				return k.checkAt
+			}
+			k.checkAt = now.Add(checkEvery)
+		}
+		k.waiting = slices.Delete(k.waiting, i, i+1)
+		if c, err := k.open(a); err == nil {
+			added := k.Add(c)
+			k.files.dirty[minuteOf(c.Time)] = true
+			if a.certificate == nil {
+				k.env.Net.Send(&wire.Full{Certificate: added}, k.others...)
+			}
+		} else if !errors.Is(err, ledger.ErrMissing) {
+			k.env.Log.Warn("a full certificate was refused", "number", a.Number, "because", err)
+		}
+	}
+	return core.Never
+}
+
+// open returns the certificate of an arrival, if it is valid and of the ledger's statement.
+func (k *Keeper) open(a arrival) (*cosign.Certificate, error) {
+	roster, err := k.ledger.RosterAt(a.Number)
+	if err != nil {
+		return nil, err
+	}
+	if root, err := k.ledger.RootAt(a.Number); err != nil || root != a.Root {
+		return nil, cmp.Or(err, errors.New("it is not of the statement that was published"))
+	}
+	if a.certificate != nil {
+		c, err := cosign.ParseCertificate(roster, a.certificate)
+		if err != nil {
+			return nil, err
+		}
+		return c, k.env.Crypto.CheckCertificate(roster, c)
+	}
+	// The authority signs only the checkpoint, so the first certificate's signature will do.
+	first, err := k.ledger.CertificateAt(a.Number)
+	if err != nil {
+		return nil, err
+	}
+	c, err := cosign.ParseCertificate(roster, first)
+	if err != nil {
+		return nil, err
+	}
+	if a.aggregate.Signers.Count() < roster.Threshold {
+		return nil, errors.New("it has fewer signers than the threshold")
+	}
+	c.Time, c.Aggregate = a.time, a.aggregate
+	return c, nil
+}
+
+// Tend does all that can wait. It should be called about ten times a second.
+func (k *Keeper) Tend(now time.Time, others []core.Peer, leading bool) {
+	k.others = others
+	k.files.save(now, k.Store)
+	if len(others) > 0 && !now.Before(k.askAt) {
+		if ask := k.gaps(); ask != nil {
+			k.asked++
+			k.env.Net.Send(ask, others[k.asked%len(others)])
+		}
+		k.askAt = now.Add(askEvery)
+	}
+	if !leading || now.Sub(k.tellAt) > time.Second {
+		k.tellAt = now // what a pause has missed is not made up in a burst
+	}
+	roster := k.ledger.Head().Roster
+	for n := len(roster.Witnesses); leading && !now.Before(k.tellAt); k.tellAt = k.tellAt.Add(tellEvery / time.Duration(n)) {
+		k.told = (k.told + 1) % n
+		if m := k.counted(roster, k.told); m.Certificates > 0 {
+			k.env.Net.Send(m, core.Witness(roster, k.told))
+		}
+	}
+}
+
+// gaps returns a request for the overdue certificates of the last hour, or nil.
+func (k *Keeper) gaps() *wire.AskFull {
+	head := k.ledger.Head().Number
+	end := head - min(head, uint64(overdue/k.interval)) + 1
+	first := end - min(end-1, uint64(Kept/k.interval), wire.MaxAskFull)
+	wanted := cosign.Set(nil).Complement(int(end - first))
+	for _, c := range k.since(first) {
+		if c.number < end {
+			wanted.Remove(int(c.number - first))
+		}
+	}
+	for len(wanted) > 0 && wanted[0] == 0 {
+		first, wanted = first+8, wanted[1:]
+	}
+	if len(wanted) == 0 {
+		return nil
+	}
+	return &wire.AskFull{First: first, Wanted: wanted}
+}
+
+func (k *Keeper) answer(to core.Peer, ask *wire.AskFull) {
+	left := perAnswer
+	for _, c := range slices.Backward(k.since(ask.First)) {
+		if i := c.number - ask.First; i < wire.MaxAskFull && ask.Wanted.Has(int(i)) && left > 0 {
+			k.env.Net.Send(&wire.Full{Certificate: c.bytes}, to)
+			left--
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package full
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"halden.example/halden/cosign"
+)
+
+// Kept is how long a full certificate is served, at least.
+const Kept = time.Hour
+
+// A certificate is dropped once a newer one is stamped this much later. The extra
+// minute covers the time from a stamp to its certificate, and the leaders' clocks.
+const keptFor = Kept + time.Minute
+
+// A Store holds the last hour's full certificates: 2.3 MB for 2,000 witnesses. Any
+// goroutine may read it, and one may add to it.
+type Store struct{ contents atomic.Pointer[contents] }
+
+// contents never change.
+type contents struct {
+	held     []*held // in rising order
+	outdated chan struct{}
+}
+
+// A held is one full certificate.
+type held struct {
+	number uint64
+	time   int64       // of its stamp, in Unix milliseconds
+	roster cosign.Hash // the id of the one that signed it
+	absent cosign.Set  // those who did not, who are the fewer
+	bytes  []byte
+}
+
+// NewStore returns an empty store.
+func NewStore() *Store {
+	s := new(Store)
+	s.contents.Store(&contents{outdated: make(chan struct{})})
+	return s
+}
+
+// Add stores a certificate that has been checked, unless there is one of its number.
+// It returns its bytes.
+func (s *Store) Add(c *cosign.Certificate) []byte {
+	r := c.Roster()
+	h := &held{c.Number, c.Time, r.ID(), c.Aggregate.Signers.Complement(len(r.Witnesses)), c.Bytes()}
+	s.insert(h)
+	return h.bytes
+}
+
+func (s *Store) insert(h *held) {
+	old := s.contents.Load()
+	all := old.held
+	switch i, found := search(all, h.number); {
+	case found:
+		return
+	case i == len(all):
+		all = append(all, h) // readers of the old contents never look that far
+	default:
+		all = slices.Concat(all[:i], []*held{h}, all[i:])
+	}
+	for newest := all[len(all)-1]; newest.time-all[0].time > keptFor.Milliseconds(); {
+		all = all[1:]
+	}
+	s.contents.Store(&contents{all, make(chan struct{})})
+	close(old.outdated)
+}
+
+func search(all []*held, number uint64) (int, bool) {
+	return slices.BinarySearchFunc(all, number, func(h *held, n uint64) int { return cmp.Compare(h.number, n) })
+}
+
+// since returns the certificates from a number on.
+func (s *Store) since(number uint64) []*held {
+	all := s.contents.Load().held
+	i, _ := search(all, number)
+	return all[i:]
+}
+
+// Certificate returns the full certificate of a statement, or nil.
+func (s *Store) Certificate(number uint64) []byte {
+	if later := s.since(number); len(later) > 0 && later[0].number == number {
+		return later[0].bytes
+	}
+	return nil
+}
+
+// Newest returns the full certificate with the highest number, or 0 and nil.
+func (s *Store) Newest() (uint64, []byte) {
+	all := s.contents.Load().held
+	if len(all) == 0 {
+		return 0, nil
+	}
+	return all[len(all)-1].number, all[len(all)-1].bytes
+}
+
+// Changed returns a channel that is closed when the next certificate is added.
+func (s *Store) Changed() <-chan struct{} { return s.contents.Load().outdated }
+
+// signedBy returns the certificates since r took office.
+func (s *Store) signedBy(r *cosign.Roster) []*held {
+	all := s.contents.Load().held
+	i := len(all)
+	for id := r.ID(); i > 0 && all[i-1].roster == id; {
+		i--
+	}
+	return all[i:]
+}
