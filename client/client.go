@@ -41,6 +41,12 @@ type Config struct {
 	Servers []string // base URLs, the preferred first
 	Store   Store
 
+	// Policy, if not nil, is asked of the signers on top of the roster's threshold. The
+	// client then waits for full certificates, which come about a second later and only
+	// from replicas and their caches. While none meets the policy it stays where it
+	// is, and its errors are [cosign.ErrPolicy] and say what is missing.
+	Policy *cosign.Policy
+
 	// MaxAge is the age beyond which a head is stale.
 	MaxAge time.Duration
 	// Parallel is the number of servers that are asked at once, by default one.
@@ -59,8 +65,9 @@ type Config struct {
 type Client struct {
 	config     Config
 	servers    []string
-	preferred  atomic.Int64 // the server that last answered first
-	complaints sync.Map     // the servers whose failure was lately logged
+	preferred  atomic.Int64          // the server that last answered first
+	unmet      atomic.Pointer[error] // what the policy is waiting for, or nil
+	complaints sync.Map              // the servers whose failure was lately logged
 
 	mu    sync.Mutex
 	terms []term              // the pinned roster, then one for each handover
@@ -94,6 +101,9 @@ func New(config Config) (*Client, error) {
 	if err := c.restore(); err != nil {
 		return nil, err
 	}
+	if err := c.checkPolicyFits(); err != nil {
+		return nil, err
+	}
 	return c, nil
 }
 
@@ -102,7 +112,8 @@ type Entry struct {
 	cosign.Link        // the statement, and the checkpoint of the log that ends with it
 	Bytes       []byte // of the statement
 	// Certificate is the statement's own or, while a follower is catching up, that
-	// of a later one.
+	// of a later one. Under a policy, either it meets the policy, or a later
+	// certificate of the same log has.
 	Certificate *cosign.Certificate
 	Payload     []byte // only from a [Follower]
 	Server      string // where it came from
@@ -218,7 +229,8 @@ func (s server) acceptHead(head *Entry) error {
 	if err := s.accept(head); err != nil {
 		return err
 	}
-	return behind() // another call may have moved the mark meanwhile
+	// Another call may have moved the mark meanwhile, and a policy may have changed the certificate.
+	return cmp.Or(behind(), s.checkAge(head))
 }
 
 // lagging is the age from which a statement suggests that there are later ones.

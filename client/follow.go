@@ -81,7 +81,7 @@ func (f *Follower) fetch(ctx context.Context) error {
 		// The server will wait. Going by the last stamp, not by when it arrived,
 		// keeps a server from adding a little delay each time.
 		onTime := f.interval + publishing
-		p.due = max(p.hedge, min(onTime-age, onTime))
+		p.due = max(p.hedge, min(onTime-age, onTime)) + c.policyWait()
 		// A server that lost its power has forgotten the request, and says nothing
 		// until it is sent something. That looks just like waiting.
 		p.remind = time.Second

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -36,6 +37,10 @@ func (s server) accept(entries ...*Entry) error {
 	next, err := s.successor(last)
 	if err != nil {
 		return err
+	}
+	if err := s.meetPolicy(entries, next); err != nil {
+		// A fork is the more important news.
+		return cmp.Or(s.connect(s.Mark(), path, last.Certificate), err)
 	}
 	for {
 		mark := s.Mark()

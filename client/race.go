@@ -24,13 +24,13 @@ type plan struct {
 // quick is the plan for a small answer that servers have at hand. A server that
 // is just behind the mark will have caught up by its last try.
 func (c *Client) quick() plan {
-	return plan{parallel: c.config.Parallel, due: c.config.Hedge, hedge: c.config.Hedge, timeout: 10 * time.Second, tries: 5}
+	return plan{parallel: c.config.Parallel, due: c.config.Hedge + c.policyWait(), hedge: c.config.Hedge, timeout: 10 * time.Second, tries: 5}
 }
 
 // bulk is the plan for about size bytes: a server has the field to itself for as
 // long as they take at a megabyte a second.
 func (c *Client) bulk(size int, timeout time.Duration) plan {
-	expected := c.config.Hedge + time.Duration(size)*time.Microsecond
+	expected := c.config.Hedge + c.policyWait() + time.Duration(size)*time.Microsecond
 	return plan{parallel: 1, due: expected, hedge: expected, timeout: timeout, tries: 3}
 }
 

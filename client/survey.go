@@ -61,9 +61,12 @@ func (c *Client) Survey(ctx context.Context) []View {
 func (c *Client) compare(ctx context.Context, view *View) {
 	head, p := view.Head, c.quick()
 	p.tries = 1
-	_, err := race(ctx, c, p, func(s server) (struct{}, error) { return struct{}{}, s.accept(head) })
+	accepted, err := race(ctx, c, p, func(s server) (*Entry, error) {
+		own := *head // a policy may give it another certificate
+		return &own, s.accept(&own)
+	})
 	if err == nil {
-		view.Err = errors.Join(view.Err, c.checkAge(head))
+		view.Head, view.Err = accepted, errors.Join(view.Err, c.checkAge(accepted))
 		return
 	}
 	view.Head, view.Err = nil, err

@@ -97,6 +97,15 @@ func (s server) successor(e *Entry) (*cosign.Roster, error) {
 	if e.Statement.Handover == nil || old != s.Roster() {
 		return nil, nil
 	}
+	return s.handedTo(e)
+}
+
+// handedTo fetches and checks the roster of a certified handover.
+func (s server) handedTo(e *Entry) (*cosign.Roster, error) {
+	old := e.Certificate.Roster()
+	if e.Statement.Handover == nil {
+		return nil, fmt.Errorf("statement %d is no handover", e.Number)
+	}
 	data, err := s.get(fmt.Sprint("/roster/", old.Generation+1), e.Statement.Batch.Size)
 	if err != nil {
 		return nil, err

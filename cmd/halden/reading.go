@@ -24,6 +24,7 @@ const (
 // readingFlags are those of every command that reads the log.
 type readingFlags struct {
 	roster  string
+	policy  policyFlag
 	servers []string
 	state   string
 	maxAge  time.Duration
@@ -33,6 +34,7 @@ type readingFlags struct {
 func (f *readingFlags) addTo(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.roster, "roster", "", "the `file` of the roster to trust (required)")
+	f.policy.addTo(cmd)
 	flags.StringSliceVar(&f.servers, "server", nil, "the `URL` of a replica, witness or cache (required; may be repeated)")
 	flags.StringVar(&f.state, "state", "", "a `folder` in which to remember how far the log has come, so that no server can turn it back")
 	flags.DurationVar(&f.maxAge, "max-age", client.DefaultMaxAge, "the age at which a head is stale")
@@ -55,7 +57,7 @@ func (f *readingFlags) client(log *slog.Logger) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{Roster: roster, Servers: f.servers, Store: f.store(), MaxAge: f.maxAge, Log: log})
+	return client.New(client.Config{Roster: roster, Policy: f.policy.Policy, Servers: f.servers, Store: f.store(), MaxAge: f.maxAge, Log: log})
 }
 
 // show prints a result as a line of JSON, or else in its own words.

@@ -18,6 +18,7 @@ import (
 type resolverFlags struct {
 	resolver.Config
 	roster, listen, http string
+	policy               policyFlag
 	notify               []string
 }
 
@@ -39,6 +40,7 @@ authority could have had made. docs/resolver.md is the operator's guide.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.roster, "roster", "", "the `file` of the roster to trust (required)")
+	f.policy.addTo(cmd)
 	flags.StringSliceVar(&f.Servers, "server", nil, "the `URL` of a cache, witness or replica (required; may be repeated, the preferred first)")
 	flags.StringVar(&f.Data, "data", "", "the `folder` for the snapshot and the place in the log (required)")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:5300", "the loopback `address` for zone transfers")
@@ -65,6 +67,7 @@ func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
 	if f.Roster, err = config.ReadRoster(f.roster); err != nil {
 		return err
 	}
+	f.Policy = f.policy.Policy
 	f.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	r, err := resolver.Open(f.Config)
 	if err != nil {

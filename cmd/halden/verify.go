@@ -32,11 +32,13 @@ The exit status is 0 if every file is valid, and 1 if not. Valid evidence means
 that the authority has cheated.`,
 		Example: `  curl -s https://cache.example/checkpoint | halden verify --roster roster.txt -
   halden verify --roster roster.txt --server https://cache.example evidence.txt
+  curl -s https://cache.example/full/checkpoint | halden verify --roster roster.txt --policy policy.txt -
   halden verify --roster roster.txt mine.txt theirs.txt`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: v.run,
 	}
 	cmd.Flags().StringVar(&v.rosterFile, "roster", "", "the `file` of the roster to trust (required)")
+	v.policy.addTo(cmd)
 	cmd.Flags().StringSliceVar(&v.servers, "server", nil, "the `URL` of a replica, witness or cache that has the later rosters (may be repeated)")
 	cmd.Flags().DurationVar(&v.maxAge, "max-age", 0, "refuse a certificate that is older than this")
 	cmd.Flags().BoolVar(&v.json, "json", false, "print JSON, one object a line")
@@ -48,6 +50,7 @@ const handedOver = "If the roster has been handed over, give the generation that
 
 type verifyCommand struct {
 	rosterFile string
+	policy     policyFlag
 	servers    []string
 	maxAge     time.Duration
 	json       bool
@@ -61,6 +64,11 @@ type verifyCommand struct {
 func (v *verifyCommand) run(cmd *cobra.Command, args []string) (err error) {
 	if v.roster, err = config.ReadRoster(v.rosterFile); err != nil {
 		return err
+	}
+	if v.policy.Policy != nil {
+		if err := v.policy.Fits(v.roster); err != nil {
+			return err
+		}
 	}
 	if v.line = []*cosign.Roster{v.roster}; len(v.servers) > 0 {
 		if v.line, err = succession.Line(cmd.Context(), v.roster, v.servers); err != nil {
@@ -115,6 +123,11 @@ func (v *verifyCommand) certificate(data []byte) error {
 	}
 	if age := time.Since(time.UnixMilli(c.Time)); v.maxAge > 0 && age > v.maxAge {
 		return fmt.Errorf("certificate %d is stale: it is %v old", c.Number, age.Round(time.Second))
+	}
+	if v.policy.Policy != nil {
+		if err := v.policy.Check(c); err != nil {
+			return fmt.Errorf("%w\nA replica has a certificate with everyone who answered, at /full/certificate/%d", err, c.Number)
+		}
 	}
 	absent := v.roster.Names(c.Aggregate.Signers.Complement(len(v.roster.Witnesses)))
 	if err := show(v.out, v.json, validCertificate{"certificate", describeCertificate(c), absent}); err != nil {

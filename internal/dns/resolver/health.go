@@ -54,6 +54,9 @@ func (r *Resolver) watch(ctx context.Context) {
 		if v != nil {
 			log = log.With("statement", v.Number, "serial", v.soa.Serial, "age", time.Since(v.time).Round(time.Second))
 		}
+		if unmet := r.client.Unmet(); unmet != nil {
+			log = log.With("because", unmet)
+		}
 		switch now {
 		case none:
 			log.Info("the zone is up to date")
@@ -83,6 +86,7 @@ func (r *Resolver) Handler() http.Handler {
 	gauge("serial", "Serial of the zone.", 0, func(v *version) float64 { return float64(v.soa.Serial) })
 	gauge("serving", "1 while the zone is served.", 0, func(*version) float64 { return flag[r.serving() != nil] })
 	gauge("serial_stuck", "1 while the zone has changed without a higher serial.", 0, func(v *version) float64 { return flag[v.stuck] })
+	gauge("policy_unmet", "1 while no certificate of the next statement meets the policy.", 0, func(*version) float64 { return flag[r.client.Unmet() != nil] })
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
@@ -90,6 +94,9 @@ func (r *Resolver) Handler() http.Handler {
 		v := r.current.Load()
 		if t := r.trouble(v); t != none {
 			http.Error(w, string(t), http.StatusServiceUnavailable)
+			if unmet := r.client.Unmet(); unmet != nil {
+				fmt.Fprintln(w, unmet)
+			}
 			return
 		}
 		fmt.Fprintf(w, "serving %v with serial %d, from statement %d\n", v.apex, v.soa.Serial, v.Number)

@@ -29,8 +29,9 @@ import (
 // A Config says what to follow and where to serve it.
 type Config struct {
 	Roster  *cosign.Roster
-	Servers []string // any mix of replicas, caches and witnesses, the preferred first
-	Data    string   // the data folder
+	Policy  *cosign.Policy // may be nil
+	Servers []string       // any mix of replicas, caches and witnesses, the preferred first
+	Data    string         // the data folder
 
 	Listen netip.AddrPort   // for transfers; on loopback
 	Notify []netip.AddrPort // the DNS servers that take them
@@ -76,7 +77,7 @@ func Open(config Config) (_ *Resolver, err error) {
 		return nil, err
 	}
 	if r.client, err = client.New(client.Config{
-		Roster: config.Roster, Servers: config.Servers, Store: client.Folder(config.Data), MaxAge: config.MaxAge,
+		Roster: config.Roster, Policy: config.Policy, Servers: config.Servers, Store: client.Folder(config.Data), MaxAge: config.MaxAge,
 		Log: slog.New(&quiet{Handler: config.Log.Handler()}),
 	}); err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/net/readapi"
+	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testnet"
@@ -23,13 +24,14 @@ import (
 type Log struct {
 	Network  *testnet.Network // that signs the next statement
 	Ledger   *ledger.Ledger
+	Full     *full.Store   // empty, but for what [Log.Close] adds
 	Age      time.Duration // of the certificates that it makes
 	Evidence atomic.Pointer[cosign.Evidence]
 }
 
 // New returns an empty log.
 func New(n *testnet.Network) *Log {
-	return &Log{Network: n, Ledger: testnet.Must(ledger.Open(new(disk.Memory), n.Roster, ledger.Config{}))}
+	return &Log{Network: n, Full: full.NewStore(), Ledger: testnet.Must(ledger.Open(new(disk.Memory), n.Roster, ledger.Config{}))}
 }
 
 // Changes encodes lines of [zone.EditSyntax] as one change, or none.
@@ -69,10 +71,16 @@ func (l *Log) Certify(tips ...*ledger.Tip) *ledger.Tip {
 	return testnet.Must(last, l.Ledger.Publish(tips, l.Network.Certify(last.Checkpoint, time.Now().Add(-l.Age).UnixMilli())))
 }
 
+// Close gives the head a full certificate, signed by the witnesses from first up to end.
+func (l *Log) Close(first, end int) {
+	l.Full.Add(l.Network.CertifyBy(l.Ledger.Head().Checkpoint, time.Now().Add(-l.Age).UnixMilli(), first, end))
+}
+
 // Config returns that of a replica which serves the log, and can fetch nothing.
 func (l *Log) Config() readapi.Config {
 	return readapi.Config{
 		Ledger:  l.Ledger,
+		Full:    l.Full,
 		Serving: func() bool { return true },
 		Want:    func(uint64) {},
 		Limits:  readapi.ReplicaLimits,

@@ -1,0 +1,165 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"halden.example/halden/cosign"
+)
+
+// Under a policy, the mark moves only to a statement that a certificate which meets
+// the policy vouches for: the statement's own, or a later one of the same log, since
+// its signers have checked all that came before. Nothing is returned that is past
+// the mark, so this file holds the one gate for heads, lookups and followers.
+
+// closing is how much later than its statement a full certificate is still on time.
+const closing = 1500 * time.Millisecond
+
+// policyWait is what a policy adds to the time that a good server takes.
+func (c *Client) policyWait() time.Duration {
+	if c.config.Policy == nil {
+		return 0
+	}
+	return closing
+}
+
+// checkPolicyFits accepts a policy that was written for the pinned roster, or for the
+// newest in the store.
+func (c *Client) checkPolicyFits() error {
+	if p := c.config.Policy; p != nil && p.Fits(c.config.Roster) != nil {
+		return p.Fits(c.Roster())
+	}
+	return nil
+}
+
+// Unmet says what the policy is waiting for, in an error that is [cosign.ErrPolicy].
+// It returns nil if the last statement that was offered met the policy.
+func (c *Client) Unmet() error {
+	if err := c.unmet.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// meetPolicy returns nil once a run of entries is vouched for, provided that it is
+// of the same log as the mark. If the last entry's own full certificate does that,
+// the entries are given it. next is the roster that they hand over to, or nil.
+func (s server) meetPolicy(entries []*Entry, next *cosign.Roster) error {
+	policy, last := s.config.Policy, entries[len(entries)-1]
+	if policy == nil {
+		return nil
+	}
+	certificate := last.Certificate
+	// A stored mark may be from before the policy.
+	if mark := s.Mark(); mark != nil && mark.Number >= last.Number && policy.Check(mark) == nil {
+		if mark.Checkpoint == last.Checkpoint {
+			certificate = mark
+		}
+	} else if err := policy.Check(certificate); err != nil {
+		if certificate, err = s.seek(last, next, err); err != nil {
+			if errors.Is(err, cosign.ErrPolicy) && s.ctx.Err() == nil {
+				s.unmet.Store(&err)
+			}
+			return err
+		}
+		s.unmet.Store(nil)
+	} else {
+		s.unmet.Store(nil)
+	}
+	for _, e := range entries {
+		e.Certificate = certificate
+	}
+	return nil
+}
+
+// seek looks for a certificate that vouches for e, whose own has failed with unmet. It
+// returns the certificate that e should have.
+func (s server) seek(e *Entry, next *cosign.Roster, unmet error) (*cosign.Certificate, error) {
+	policy := s.config.Policy
+	data, err := s.get(fmt.Sprint("/full/certificate/", e.Number), cosign.MaxCertificate)
+	var full *cosign.Certificate
+	if err == nil {
+		full, err = e.Certificate.Roster().OpenCertificate(data)
+	}
+	switch {
+	case errors.Is(err, errLate):
+		return nil, err
+	case err == nil && full.Number != e.Number:
+		return nil, fmt.Errorf("it sent the full certificate of statement %d for %d", full.Number, e.Number)
+	case err == nil && full.Root != e.Root:
+		return nil, fatal{&ForkError{e.Number, s.evidenceAgainst(e.Certificate, full)}}
+	case err == nil:
+		if unmet = policy.Check(full); unmet == nil {
+			return full, nil
+		}
+	default:
+		unmet = fmt.Errorf("%w, and there is no full certificate of it: %w", unmet, err)
+	}
+
+	if data, err = s.get("/full/checkpoint", cosign.MaxCertificate); err == nil {
+		if later, _ := cosign.PeekCheckpoint(data); later.Number <= e.Number {
+			err = unmet
+		} else if next != nil {
+			err = s.vouchForHandover(e, next, data)
+		} else {
+			err = s.advanceTo(data)
+		}
+	}
+	if _, isFatal := errors.AsType[fatal](err); err == nil || isFatal {
+		return e.Certificate, err
+	}
+	if errors.Is(err, cosign.ErrPolicy) {
+		unmet = err // the newer news
+	}
+	if next == nil {
+		next = s.Roster()
+	}
+	if never := policy.CanBeMet(next); never != nil {
+		return nil, fmt.Errorf("%w since a handover: %w", cosign.ErrPolicy, never)
+	}
+	return nil, unmet
+}
+
+// advanceTo moves the mark to a full certificate, if that meets the policy.
+func (s server) advanceTo(data []byte) error {
+	full, err := s.openCertificate(data)
+	if err == nil {
+		err = s.config.Policy.Check(full)
+	}
+	if err != nil {
+		return err
+	}
+	entries, err := s.excerpt(fmt.Sprint("/entry/", full.Number), func([]byte) (*cosign.Certificate, error) { return full, nil })
+	if err != nil {
+		return err
+	}
+	return s.accept(entries...)
+}
+
+// vouchForHandover checks that a later full certificate extends the handover e, and
+// meets the policy by keys that were trusted before it: see [cosign.Policy.CheckAfter].
+func (s server) vouchForHandover(e *Entry, next *cosign.Roster, data []byte) error {
+	full, err := next.OpenCertificate(data)
+	for errors.Is(err, cosign.ErrOtherRoster) {
+		var entries []*Entry
+		if entries, err = s.excerpt(fmt.Sprint("/handover/", next.Generation+1), next.OpenCertificate); err == nil {
+			next, err = s.handedTo(entries[len(entries)-1])
+		}
+		if err != nil {
+			return err
+		}
+		full, err = next.OpenCertificate(data)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.config.Policy.CheckAfter(e.Certificate.Roster(), full); err != nil {
+		return fmt.Errorf("%w; so the handover at statement %d is not followed: if its keys are right, pin the new roster", err, e.Number)
+	}
+	proof, err := s.get(fmt.Sprintf("/consistency/%d/%d", e.Number, full.Number), cosign.MaxConsistency)
+	if err != nil {
+		return err
+	}
+	return cosign.CheckConsistency(e.Checkpoint, full.Checkpoint, proof)
+}

@@ -1,0 +1,195 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"halden.example/halden/client"
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// In these tests the first certificate of a statement is signed by w0 to w2, and the
+// policy demands w3. They run on virtual time.
+const demandW3 = "quorum w3"
+
+func under(policy string, store client.Store, h http.Handler) *client.Client {
+	return must(client.New(client.Config{
+		Roster: network.Roster, Policy: must(cosign.ParsePolicy([]byte(policy))), Store: store, MaxAge: 30 * time.Minute,
+		Servers: []string{"http://replica.example"}, HTTP: &http.Client{Transport: direct{h}},
+	}))
+}
+
+func virtually(t *testing.T, test func(*testing.T)) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // for the requests that lost a race
+		test(t)
+	})
+}
+
+// stays checks that neither a follower nor a lookup gets past a number, and that each says why.
+func stays(t *testing.T, c *client.Client, f *client.Follower, at uint64, missing string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	_, following := f.Next(ctx)
+	_, looking := c.Lookup(t.Context(), example)
+	for _, err := range []error{following, looking, c.Unmet()} {
+		if !errors.Is(err, cosign.ErrPolicy) || !strings.Contains(err.Error(), missing) {
+			t.Fatalf("got %v, want the policy to be missing %q", err, missing)
+		}
+	}
+	if mark := c.Mark(); mark.Number != at {
+		t.Fatalf("the mark is at %d, not %d", mark.Number, at)
+	}
+}
+
+// A lookup that one's own witness has signed for.
+func ExampleConfig_policy() {
+	published := logOf(1) // stands in for the network
+	published.Close(0, 4)
+
+	policy, err := cosign.ParsePolicy([]byte("quorum w3\n"))
+	if err != nil {
+		log.Fatal(err)
+	}
+	c, err := client.New(client.Config{
+		Roster: network.Roster, Policy: policy, Servers: []string{"https://cache.example"},
+		HTTP: &http.Client{Transport: direct{testlog.Handler(published.Config())}},
+	})
+	if err != nil {
+		log.Fatal(err)
+	}
+	answer, err := c.Lookup(context.Background(), example)
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Println("signed by", network.Roster.Names(answer.Head.Certificate.Aggregate.Signers))
+	// Output: signed by [w0 w1 w2 w3]
+}
+
+func TestAPolicyWaitsStaysAndResumes(t *testing.T) {
+	virtually(t, func(t *testing.T) {
+		log, store := logOf(1), client.Folder(t.TempDir())
+		server := testlog.Handler(log.Config())
+		c := under(demandW3, store, server)
+		f := c.FollowFrom(1)
+		time.AfterFunc(time.Second, func() { log.Close(0, 4) })
+		if e := must(f.Next(t.Context())); !e.Certificate.Aggregate.Signers.Has(3) {
+			t.Fatal("statement 1 did not wait for its full certificate")
+		}
+
+		log.Publish(moveExample)
+		stays(t, c, f, 1, "no full certificate")
+		log.Close(0, 3)
+		stays(t, c, f, 1, "line 1 asks for w3, which is absent")
+		c = under(demandW3, store, server) // a restart changes nothing
+		f = c.FollowFrom(2)
+		stays(t, c, f, 1, "w3")
+
+		// Its signature of statement 40 covers those that it missed.
+		log.Grow(40)
+		log.Close(1, 4)
+		expect(t, f, log, 2, 40)
+		if err := c.Unmet(); err != nil {
+			t.Error(err)
+		}
+		must(c.Head(t.Context()))
+	})
+}
+
+func TestAPolicyIsNotMetByAnotherLog(t *testing.T) {
+	// A threshold has forked the log, and shows the honest one's full certificates.
+	for _, honestHead := range []uint64{2, 5} {
+		virtually(t, func(t *testing.T) {
+			honest, forged := logOf(honestHead), logOf(1)
+			honest.Close(0, 4)
+			forged.Publish(moveExample)
+			mux := http.NewServeMux()
+			mux.Handle("/", testlog.Handler(honest.Config()))
+			for _, path := range []string{"/lookup/", "/entry/2"} {
+				mux.Handle(path, testlog.Handler(forged.Config()))
+			}
+			c := under(demandW3, nil, mux)
+			if answer, err := c.Lookup(t.Context(), example); err == nil {
+				t.Errorf("accepted %v", answer)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			if e, err := c.FollowFrom(2).Next(ctx); err == nil {
+				t.Errorf("accepted statement %d", e.Number)
+			}
+		})
+	}
+}
+
+func TestAPolicyJudgesAgeByTheCertificateThatMeetsIt(t *testing.T) {
+	virtually(t, func(t *testing.T) {
+		log := logOf(1) // which a threshold has stamped again
+		log.Age = time.Hour
+		log.Close(0, 4)
+		if _, err := under(demandW3, nil, testlog.Handler(log.Config())).Head(t.Context()); !errors.Is(err, client.ErrStale) {
+			t.Errorf("got %v, want a stale head", err)
+		}
+	})
+}
+
+func TestAPolicyAcrossHandovers(t *testing.T) {
+	renamed := func(generation uint64, pairs ...string) *testnet.Network {
+		return network.Edited(generation, func(_ int, w *cosign.Witness) { w.Name = strings.NewReplacer(pairs...).Replace(w.Name) })
+	}
+	for name, c := range map[string]struct {
+		rosters []*testnet.Network
+		signed  bool   // the first handover has a full certificate with w3
+		signers int    // of the statement after the last
+		missing string // "" if the client should follow
+		stayAt  uint64
+	}{
+		"w3 stays":                    {rosters: []*testnet.Network{renamed(2), renamed(3)}, signers: 4},
+		"w3 signs away its key":       {rosters: []*testnet.Network{testnet.Generation(2, 4, 3)}, signed: true, signers: 4},
+		"w3's key is replaced":        {[]*testnet.Network{testnet.Generation(2, 4, 3)}, false, 4, "pin the new roster", 1},
+		"w0 takes the name of w3":     {[]*testnet.Network{renamed(2, "w0", "w3", "w3", "w0")}, false, 3, "whose keys are in roster 1", 1},
+		"w3 is dropped":               {[]*testnet.Network{renamed(2, "w3", "w4")}, false, 4, "roster 2 cannot meet the policy", 1},
+		"w3 signs that it is dropped": {[]*testnet.Network{renamed(2, "w3", "w4")}, true, 4, "roster 2 cannot meet the policy", 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtually(t, func(t *testing.T) {
+				log := logOf(1)
+				log.Close(0, 4)
+				reader := under(demandW3, nil, testlog.Handler(log.Config()))
+				f := reader.FollowFrom(1)
+				expect(t, f, log, 1, 1)
+				for _, next := range c.rosters {
+					old := log.Network
+					if tip := log.HandOver(next); c.signed {
+						log.Full.Add(old.CertifyBy(tip.Checkpoint, time.Now().UnixMilli(), 0, 4))
+					}
+				}
+				head := log.Publish().Number
+				log.Close(0, c.signers)
+				if c.missing != "" {
+					expect(t, f, log, 2, c.stayAt)
+					stays(t, reader, f, c.stayAt, c.missing)
+					return
+				}
+				expect(t, f, log, 2, head)
+				must(under(demandW3, nil, testlog.Handler(log.Config())).Head(t.Context()))
+			})
+		})
+	}
+}
+
+func TestAPolicyThatDoesNotFitIsRefused(t *testing.T) {
+	_, err := client.New(client.Config{Roster: network.Roster, Policy: must(cosign.ParsePolicy([]byte("quorum w4"))), Servers: []string{"http://a.example"}})
+	if err == nil || !strings.Contains(err.Error(), "line 1: roster 1 has no witness or country w4") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"halden.example/halden/cosign"
+)
+
+// A policyFlag reads the file that --policy names. Without that flag, Policy is nil.
+type policyFlag struct {
+	*cosign.Policy
+	path string
+}
+
+func (f *policyFlag) addTo(cmd *cobra.Command) {
+	cmd.Flags().Var(f, "policy", "a `file` that asks for more signers than the roster's threshold: see docs/policies.md")
+}
+
+func (f *policyFlag) String() string { return f.path }
+func (f *policyFlag) Type() string   { return "file" }
+
+func (f *policyFlag) Set(path string) error {
+	if f.Policy != nil {
+		return errors.New("give one policy: put the lines of both in one file")
+	}
+	data, err := os.ReadFile(path)
+	if err == nil {
+		f.path = path
+		f.Policy, err = cosign.ParsePolicy(data)
+	}
+	return err
+}
