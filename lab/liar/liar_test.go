@@ -33,10 +33,10 @@ type stage struct {
 }
 
 func newStage(index int) *stage {
-	s := &stage{liar: NewWitness(Keys{Signer: keys.Keys[index]}), index: index, now: time.UnixMilli(1e12)}
+	s := &stage{liar: NewWitness(Keys{Signer: keys.Keys[index], Transport: keys.TransportKeys[index]}), index: index, now: time.UnixMilli(1e12)}
 	s.ledger = testnet.Must(ledger.Open(new(disk.Memory), keys.Roster, ledger.Config{}))
 	env := core.Env{Self: core.Witness(keys.Roster, index), Clock: s, Net: s, Crypto: new(core.BLS), Rand: rand.New(rand.NewPCG(1, 2))}
-	s.inner, s.outer = s.liar.WrapEnv(env, nil), s.liar.WrapMachine(s)
+	s.inner, s.outer = s.liar.WrapEnv(env, s), s.liar.WrapMachine(s)
 	return s
 }
 
@@ -47,8 +47,9 @@ func (s *stage) Ledger() *ledger.Ledger              { return s.ledger }
 func (s *stage) Wake() time.Time                     { return core.Never }
 
 func (s *stage) Receive(from core.Peer, m wire.Message) {
-	stamp := &m.(*wire.Proposal).Stamp
-	s.inner.Net.Send(&wire.Piece{Round: wire.RoundOf(stamp), Signature: keys.Keys[s.index].Sign(stamp.Message())}, from)
+	if p, ok := m.(*wire.Proposal); ok {
+		s.inner.Net.Send(&wire.Piece{Round: wire.RoundOf(&p.Stamp), Signature: keys.Keys[s.index].Sign(p.Stamp.Message())}, from)
+	}
 }
 
 var proposal = &wire.Proposal{Stamp: keys.Authority.Stamp(cosign.Checkpoint{Origin: testnet.Origin, Number: 1}, cosign.Hash{}, keys.Roster.ID(), 1e12)}

@@ -1,0 +1,61 @@
+package search
+
+import (
+	"slices"
+	"testing"
+
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/lab/strategy"
+)
+
+var small = Arena{Witnesses: 40, Duration: 6, Changes: 5}
+
+func harm(name string) Harm {
+	return Harms[slices.IndexFunc(Harms, func(h Harm) bool { return h.Name == name })]
+}
+
+func given(tactics string) Attack {
+	return Attack{"given", 1, allSeats[0], testnet.Must(strategy.Parse(tactics))}
+}
+
+func TestSearchKeepsTheWorst(t *testing.T) {
+	t.Parallel()
+	var played []Result
+	s := Search{Arena: small, First: 1, Count: 6, More: func() bool { return len(played) < 16 }}
+	s.Played = func(r Result) { played = append(played, r) }
+	worst := testnet.Must(s.Run(t.Context(), 1))
+	for _, r := range played {
+		if r.Late > 0 || r.Violation != "" {
+			t.Error(r)
+		}
+		for _, h := range Harms {
+			if h.Measure(r) > h.Measure(worst[h.Name]) {
+				t.Errorf("for %s it kept\n%v\nand not\n%v", h, worst[h.Name], r)
+			}
+		}
+	}
+	final := played[len(played)-1]
+	again := testnet.Must(small.Play(t.Context(), final.Attack))
+	if again.Took = final.Took; len(played) != 16 || again.String() != final.String() {
+		t.Errorf("the last of %d was\n%v\nand replays as\n%v", len(played), final, again)
+	}
+}
+
+func TestShrinkKeepsOnlyWhatHarms(t *testing.T) {
+	t.Parallel()
+	const flood = "send AskPending rate=100 to=leader"
+	r := testnet.Must(small.Play(t.Context(), given("drop Evidence; "+flood+"; delay Anchor hold=1s")))
+	if r = testnet.Must(small.Shrink(t.Context(), r, harm("replica-cpu"), func(Result) {})); r.Strategy.String() != flood {
+		t.Errorf("got %v", r)
+	}
+}
+
+// A pesterer is not told what to ask for, and must find something that draws more than it sends.
+func TestPesterersLearn(t *testing.T) {
+	t.Parallel()
+	idle := testnet.Must(small.Play(t.Context(), given("drop Evidence")))
+	pestered := testnet.Must(small.Play(t.Context(), given("pester * to=leader rate=20")))
+	if pestered.ReplicaKiB < 2*idle.ReplicaKiB {
+		t.Errorf("idle: %v\npestered: %v", idle, pestered)
+	}
+}
