@@ -50,6 +50,7 @@ Any number is a strategy. To share the work among machines, give each its own nu
 	flags.IntVar(&f.Witnesses, "witnesses", 2000, "play with `N` witnesses")
 	flags.Float64Var((*float64)(&f.Duration), "duration", 30, "play each strategy for this many `seconds`")
 	flags.Float64Var(&f.Changes, "changes", 20, "submit this `many` changes a second")
+	flags.IntVar(&f.Burst, "burst", 0, "also submit one batch of this `many` delegations, 5 s in")
 	flags.BoolVar(&f.Edge, "edge", false, "put every honest witness at the limit of able: 300 ms and 10% each way")
 	flags.Int64Var(&f.first, "strategy", 1, "the `number` of the first strategy, and the seed of the network for --tactics")
 	flags.Int64Var(&f.count, "strategies", 0, "how many strategies to draw (default 1, or none with --tactics)")

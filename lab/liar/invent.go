@@ -16,7 +16,7 @@ func (s *schemer) facts(count int64) *strategy.Facts {
 	head := s.ledger().Head()
 	return &strategy.Facts{
 		Rand: s.env.Rand, Roster: head.Roster, Self: s.env.Self, Gang: s.allyIndices,
-		Head: head.Number, Wall: s.date(), Count: count, Seen: s.gang.seen,
+		Head: head.Number, Wall: s.date(), Count: count, Seen: s.gang.seen, Told: s.told,
 	}
 }
 

@@ -33,6 +33,9 @@ type schemer struct {
 	began time.Time
 	rank  int // 0 to 99: it plays the tactics whose share is greater
 
+	turn float64                         // 0 to 1: its place in a spread
+	told map[*strategy.Kind]wire.Message // the last from a replica
+
 	allies      map[core.Peer]bool
 	allyIndices []int
 	alliesAsOf  *Orders
@@ -75,7 +78,8 @@ type heldMessage struct {
 func (l *Liar) newSchemer(o *Orders) conduct {
 	s := &schemer{
 		honest: honest{l}, gang: o.Gang, began: l.env.Clock.Now(), headSince: l.env.Clock.Now(),
-		rank: percentile(l.env.Self, 0), introduced: map[core.Peer]bool{}, signed: map[wire.Round]int{},
+		rank: percentile(l.env.Self, 0), turn: l.env.Rand.Float64(),
+		told: map[*strategy.Kind]wire.Message{}, introduced: map[core.Peer]bool{}, signed: map[wire.Round]int{},
 		messages: rate.NewLimiter(messagesPerSecond, 2*messagesPerSecond), bytes: rate.NewLimiter(bytesPerSecond, wire.MaxSize),
 	}
 	tactics, err := o.strategy()
@@ -145,6 +149,9 @@ func (s *schemer) receive(from core.Peer, m wire.Message) bool {
 // observe learns from an honest node's message.
 func (s *schemer) observe(from core.Peer, m wire.Message) {
 	s.tell(note{Peer: from, Message: m})
+	if from.IsReplica() {
+		s.told[strategy.KindOf(m)] = m
+	}
 	if piece, ok := m.(*wire.Piece); ok {
 		s.tell(note{Peer: s.env.Self, Relay: true})
 		if i, ok := s.ledger().Head().Roster.Index(string(from)); ok && s.gang.pieces[piece.Round] != nil {
@@ -192,7 +199,7 @@ func (s *schemer) pass(m wire.Message, to []core.Peer, plays []*play) {
 			}
 			continue
 		case p.Act == strategy.Delay:
-			s.held = append(s.held, heldMessage{m, hit, now.Add(p.Hold), false})
+			s.held = append(s.held, heldMessage{m, hit, now.Add(p.Hold + time.Duration(s.turn*float64(p.Spread))), false})
 		case p.Act == strategy.Alter:
 			if altered := s.forge(p, m, false); s.affords(0, (len(wire.Encode(altered))-len(wire.Encode(m)))*len(hit)) {
 				s.pass(altered, hit, plays[i+1:])

@@ -17,11 +17,13 @@ import (
 	"halden.example/halden/lab/strategy"
 )
 
-// An Arena is the network that is attacked: that of harder/schemers.json.
+// An Arena is the network that is attacked: that of harder/schemers.json. In a smaller
+// one the replicas' links are thinner, down to 100 Mbit/s, so that a quarter can fill them as soon.
 type Arena struct {
 	Witnesses int
 	Duration  scenario.Seconds
 	Changes   float64 // a second
+	Burst     int     // delegations in one batch, 5 s in; or 0
 	// Edge puts every honest witness at the limit of able: 300 ms and 10% each way.
 	Edge bool
 	Data string // see [sim.Options]
@@ -58,8 +60,12 @@ func (a Arena) Scenario(attack Attack) *scenario.Scenario {
 		Duration: a.Duration, Interval: 1000, Changes: scenario.Changes{PerSecond: a.Changes, Zipf: 1.1},
 		Network: scenario.Network{
 			RTT: "cities", Continents: map[string]float64{"EU": 30, "NA": 25, "AS": 25, "SA": 8, "OC": 6, "AF": 6},
-			AuthoritySites: []string{"Amsterdam", "London", "Frankfurt"}, LossPercent: 1, Jitter: 10, WitnessMbit: 100, AuthorityMbit: 1000,
+			AuthoritySites: []string{"Amsterdam", "London", "Frankfurt"}, LossPercent: 1, Jitter: 10, WitnessMbit: 100,
+			AuthorityMbit: min(max(float64(a.Witnesses)/2, 100), 1000),
 		},
+	}
+	if a.Burst > 0 {
+		s.Changes.Bursts = []scenario.Burst{{At: 5, Delegations: a.Burst}}
 	}
 	gang := a.Witnesses / 4
 	picked := gang * attack.Seats.Percent / 100
@@ -79,6 +85,7 @@ func (a Arena) Scenario(attack Attack) *scenario.Scenario {
 type Result struct {
 	Attack
 	Worst, Mean report.Millis // of the waits; the mean counts none as over [longestWait]
+	Change      report.Millis // the longest that a change took, or the burst
 	Late        int
 	Violation   string // the first, if there was one
 
@@ -103,6 +110,9 @@ func (a Arena) Play(ctx context.Context, attack Attack) (Result, error) {
 		Attack: attack, Worst: r.Publish.Max, Late: r.Late, Took: time.Since(began),
 		Busiest: *r.Busiest,
 	}
+	if result.Change = r.Change.Max; r.Batch != nil {
+		result.Change = max(result.Change, *r.Batch)
+	}
 	for _, tick := range r.Ticks {
 		result.Mean += min(tick.Wait, longestWait) / report.Millis(len(r.Ticks))
 	}
@@ -116,8 +126,8 @@ func (a Arena) Play(ctx context.Context, attack Attack) (Result, error) {
 
 // String returns one line, which begins with the worst wait so that lines can be sorted.
 func (r Result) String() string {
-	line := fmt.Sprintf("%5.0f ms worst, %4.0f mean, %2d late | replica %4.0f ms %6.0f KiB | witness %3.0f ms %5.0f KiB | %3.0f s | %s, seed %d, %d%% %s: %s",
-		min(r.Worst, 99_999), r.Mean, r.Late, r.ReplicaCPU, r.ReplicaKiB, r.WitnessCPU, r.WitnessKiB, r.Took.Seconds(),
+	line := fmt.Sprintf("%5.0f ms worst, %4.0f mean, %2d late, change %5.0f | replica %4.0f ms %6.0f KiB | witness %3.0f ms %5.0f KiB | %3.0f s | %s, seed %d, %d%% %s: %s",
+		min(r.Worst, 99_999), r.Mean, r.Late, min(r.Change, 99_999), r.ReplicaCPU, r.ReplicaKiB, r.WitnessCPU, r.WitnessKiB, r.Took.Seconds(),
 		r.Name, r.Seed, r.Seats.Percent, r.Seats.Pick, r.Strategy)
 	if r.Violation != "" {
 		line += fmt.Sprintf(" | VIOLATION %.300q", r.Violation)

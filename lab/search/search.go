@@ -23,6 +23,7 @@ func (h Harm) String() string { return h.Name }
 var Harms = []Harm{
 	{"worst-wait", func(r Result) float64 { return float64(min(r.Worst, longestWait) + r.Mean/10) }, 4},
 	{"mean-wait", func(r Result) float64 { return float64(r.Mean) }, 4},
+	{"change-wait", func(r Result) float64 { return float64(r.Change) }, 1},
 	{"replica-cpu", func(r Result) float64 { return r.ReplicaCPU }, 1},
 	{"replica-bytes", func(r Result) float64 { return r.ReplicaKiB }, 1},
 	{"witness-cpu", func(r Result) float64 { return r.WitnessCPU }, 1},
@@ -111,11 +112,12 @@ func (s *Search) record(r Result, err error) {
 	}
 	s.Played(r)
 	for _, harm := range Harms {
-		// Of two that do the same harm, the shorter says more about why.
+		// Of two that do the same harm, the shorter says more about why, and the other is dropped.
 		results := append(s.worst[harm.Name], r)
 		slices.SortStableFunc(results, func(a, b Result) int {
 			return cmp.Or(cmp.Compare(harm.Measure(b), harm.Measure(a)), len(a.Strategy)-len(b.Strategy))
 		})
+		results = slices.CompactFunc(results, func(a, b Result) bool { return harm.Measure(a) == harm.Measure(b) })
 		s.worst[harm.Name] = results[:min(len(results), kept)]
 	}
 }

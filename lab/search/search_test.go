@@ -53,6 +53,7 @@ func TestShrinkKeepsOnlyWhatHarms(t *testing.T) {
 // A pesterer is not told what to ask for, and must find something that draws more than it sends.
 func TestPesterersLearn(t *testing.T) {
 	t.Parallel()
+	small := Arena{Witnesses: 100, Duration: 10, Changes: 5}
 	idle := testnet.Must(small.Play(t.Context(), given("drop Evidence")))
 	pestered := testnet.Must(small.Play(t.Context(), given("pester * to=leader rate=20")))
 	if pestered.ReplicaKiB < 2*idle.ReplicaKiB {

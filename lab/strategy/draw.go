@@ -90,7 +90,7 @@ func (d dice) fillIn(t *Tactic) {
 	}
 	switch t.Act {
 	case Delay:
-		t.Hold = d.millis(30, 80, 150, 300, 550, 1000, 2500)
+		t.Hold, t.Spread = d.millis(30, 80, 150, 300, 450, 550, 1000, 2500), d.millis(0, 0, 100, 1000)
 	case Repeat:
 		t.Hold, t.Rate = d.millis(0, 10, 100, 1000), pick(d, 1, 8, 64)
 	case Alter, Send:
@@ -231,6 +231,11 @@ func (d dice) vary(t *Tactic) {
 func Request(number int64) Tactic {
 	d := diceFor(number)
 	t := newTactic(Send, d.kind())
-	t.Edits, t.Once = d.edits(t.Kind, true), true
+	for _, f := range t.Kind.Fields {
+		if f.Parent == nil && isNumber(f.Type) { // a request is mostly a place in the log, and a count
+			t.Edits = append(t.Edits, mustEdit(f, pick(d, "zero", "seen", "set:1", "set:8", "set:64", "head:-8", "head:0")))
+		}
+	}
+	t.Edits, t.Once = append(t.Edits, d.edits(t.Kind, true)...), true
 	return t
 }

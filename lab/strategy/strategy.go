@@ -73,9 +73,10 @@ type Tactic struct {
 	Peers  int  // the percentage of those, drawn anew each second, alike by all liars
 	Chance int  // the percentage of the messages that are left
 
-	Rate int           // messages a second from each liar, or for Repeat the copies
-	Hold time.Duration // of Delay, and between the copies of Repeat
-	Once bool          // Send bypasses the lane's congestion window and retries
+	Rate   int           // messages a second from each liar, or for Repeat the copies
+	Hold   time.Duration // of Delay, and between the copies of Repeat
+	Spread time.Duration // Delay holds the liars' messages up to this much longer, evenly, so that they trickle in
+	Once   bool          // Send bypasses the lane's congestion window and retries
 
 	// The tactic waits until the gang has lied for After, and has held at least
 	// Posts percent of √n relays' posts. There are about 2√n.
@@ -106,7 +107,7 @@ func (t *Tactic) options() *flag.FlagSet {
 	for name, p := range map[string]*int{"share": &t.Share, "peers": &t.Peers, "chance": &t.Chance, "rate": &t.Rate, "posts": &t.Posts} {
 		set.IntVar(p, name, *p, "")
 	}
-	for name, p := range map[string]*time.Duration{"hold": &t.Hold, "after": &t.After, "every": &t.Every, "for": &t.For, "phase": &t.Phase, "late": &t.Late} {
+	for name, p := range map[string]*time.Duration{"hold": &t.Hold, "spread": &t.Spread, "after": &t.After, "every": &t.Every, "for": &t.For, "phase": &t.Phase, "late": &t.Late} {
 		set.DurationVar(p, name, *p, "")
 	}
 	set.BoolVar(&t.Once, "once", t.Once, "")

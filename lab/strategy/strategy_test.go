@@ -94,7 +94,7 @@ func TestErrorsNameTheFault(t *testing.T) {
 		"send Letter":                  "Letter is no kind",
 		"send *":                       "* is no kind",
 		"alter Piece Colour=zero":      "Piece has only the fields [Round Round.Number",
-		"alter Piece Signature=flip":   "want one of [zero seen stale corrupt]",
+		"alter Piece Signature=flip":   "want one of [zero seen stale told corrupt]",
 		"drop Piece; drop * by=leader": "by: want one of",
 		"drop Piece loudly=true":       "loudly",
 	} {

@@ -33,6 +33,8 @@ type Facts struct {
 	Count  int64 // of the messages that this tactic has made
 	// Seen returns the newest, or the oldest, that the gang has seen in such a field.
 	Seen func(f *Field, oldest bool) (reflect.Value, bool)
+	// Told holds the last message of each kind that a replica has sent to this liar.
+	Told map[*Kind]wire.Message
 }
 
 // A place is one field of one message, about to be given a value.
@@ -61,6 +63,7 @@ var ways = []*way{
 	{name: "zero", fits: anything, write: func(p place) { p.SetZero() }},
 	{name: "seen", fits: anything, write: func(p place) { p.recall(false) }},
 	{name: "stale", fits: anything, write: func(p place) { p.recall(true) }},
+	{name: "told", fits: anything, write: place.told},
 
 	{name: "true", fits: isBool, write: func(p place) { p.SetBool(true) }},
 	{name: "flip", fits: isBool, fresh: true, write: func(p place) { p.SetBool(p.Count%2 == 0) }},
@@ -142,6 +145,27 @@ func (k *Kind) Invent(facts *Facts) wire.Message {
 func (p place) recall(oldest bool) {
 	if v, ok := p.Seen(p.field, oldest); ok {
 		p.Set(Clone(v))
+	}
+}
+
+// told copies the first value of the same type that a replica has sent to this liar. So
+// a relay can report the very group that it was given.
+func (p place) told() {
+	for _, k := range Kinds {
+		for _, f := range k.Fields {
+			found := false
+			if m := p.Told[k]; m != nil && f.Type == p.Type() {
+				f.Each(m, func(v reflect.Value) bool {
+					if found = !v.IsZero(); found {
+						p.Set(Clone(v))
+					}
+					return !found
+				})
+			}
+			if found {
+				return
+			}
+		}
 	}
 }
 
