@@ -44,7 +44,11 @@ then be published exactly once, however often it is sent with the same --key.
 DNS servers notice a change only by its serial, so the change also advances that,
 unless it sets the SOA record itself or the zone is signed.
 
-With --zone, make the published zone equal to a zone file, and wait for that.`,
+With --zone, make the published zone equal to a zone file, and wait for that.
+
+The authority refuses malformed records, a CNAME beside other data and too large a
+zone. Without --force it also refuses to break a signed zone, or to remove over a
+tenth of the delegations. A change that is refused changes nothing.`,
 		Example: `  halden submit --server http://127.0.0.1:8080 --token-file token --wait \
     'replace example. 3600 NS a.nic.example.' 'remove b.nic.example.'
   halden submit --server http://127.0.0.1:8080 --zone root.zone --dry-run`,
@@ -57,6 +61,7 @@ With --zone, make the published zone equal to a zone file, and wait for that.`,
 	flags.StringVar(&f.zone, "zone", "", "a zone `file` to publish whole")
 	flags.StringVar(&f.key, "key", "", "the idempotency key (default a random one)")
 	flags.StringVar(&f.serial, "serial", "auto", `"auto"; "keep" to take the serial as it is; "advance" even if that breaks its signature`)
+	flags.BoolVar(&f.client.Force, "force", false, "send it even if it breaks the zone's signatures, or removes many delegations")
 	flags.BoolVar(&f.wait, "wait", false, "wait for the statement that publishes the change")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "show the difference, and send nothing")
 	flags.BoolVar(&f.json, "json", false, "print the receipt as JSON")
@@ -142,10 +147,11 @@ func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err 
 	}
 	receipt, err := f.client.Submit(ctx, f.key, edits)
 	if _, refused := errors.AsType[*writeapi.Refusal](err); refused {
-		return fmt.Errorf("the change was refused: %w", err)
+		return fmt.Errorf("nothing was changed: %w", err)
 	} else if err != nil {
 		return fmt.Errorf("the change may or may not be made; it is safe to send it again with --key %q: %w", f.key, err)
 	}
+	warn(cmd, receipt.Warning)
 	if f.wait && receipt.Number == 0 {
 		if receipt.Number, err = f.client.Wait(ctx, f.key); err != nil {
 			return fmt.Errorf("the change is acknowledged, but not yet published; to wait on, send it again with --key %q: %w", f.key, err)
@@ -189,6 +195,7 @@ func (f *submitFlags) sendZone(cmd *cobra.Command) error {
 		}
 		return nil
 	}
+	warn(cmd, zone.ExpiryWarning(zone.Expiry(target), time.Now()))
 	if f.dryRun {
 		published, _, err := read(ctx)
 		if err == nil {
@@ -200,10 +207,18 @@ func (f *submitFlags) sendZone(cmd *cobra.Command) error {
 		return allow(published)
 	}
 	number, err := primary.Publish(ctx, primary.Authority{Published: read, Writer: &f.client}, target, allow)
-	if err != nil {
+	if _, refused := errors.AsType[*writeapi.Refusal](err); refused {
+		return fmt.Errorf("nothing was changed: %w", err)
+	} else if err != nil {
 		return err
 	}
 	return show(cmd.OutOrStdout(), f.json, zoneSubmitted{apex.String(), zone.SOA(apex, target.Lookup(apex)).Serial, number})
+}
+
+func warn(cmd *cobra.Command, warning string) {
+	if warning != "" {
+		fmt.Fprintln(cmd.ErrOrStderr(), "halden: warning:", warning)
+	}
 }
 
 type submitted writeapi.Receipt

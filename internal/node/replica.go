@@ -100,7 +100,7 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 
 // replicaConfig reads the files that c names for the machine.
 func replicaConfig(c *config.Replica) (m authority.Config, err error) {
-	m.Interval, m.Rebuild = c.Interval, c.Rebuild
+	m.Interval, m.Rebuild, m.Policy = c.Interval, c.Rebuild, c.Policy
 	if m.Shape, err = tree.ParseShape(c.Tree); err != nil {
 		return m, err
 	}

@@ -20,6 +20,7 @@ func Plan(s *scenario.Scenario, first *snapshot.Snapshot, dir, shape string) (co
 	plan := config.Plan{Dir: dir, Threshold: s.Threshold, Audit: true}
 	plan.Replica = config.Replica{Zone: filepath.Join(dir, ZoneFile), Interval: s.Interval.D(), Tree: shape}
 	plan.Replica.Rebuild = s.MayWipeMajority()
+	plan.Replica.Policy.Off = true // the lab's signatures are made up
 	var text bytes.Buffer
 	if err := zone.Write(&text, first); err != nil {
 		return plan, err

@@ -8,6 +8,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
@@ -150,7 +151,7 @@ func (n *node) assemble() (err error) {
 		n.instruct()
 		s, err = authority.New(rival.WrapEnv(n.liar.WrapEnv(env, n)), authority.Config{
 			Roster: w.keys.Roster, FS: folder{n.disk, n}, Key: w.keys.Authority, Replicas: w.replicas,
-			Interval: w.scenario.Interval.D(), Shape: w.shape, Rebuild: w.mayRebuild(),
+			Interval: w.scenario.Interval.D(), Shape: w.shape, Rebuild: w.mayRebuild(), Policy: gate.Policy{Off: true},
 			Zone:   func() ([]byte, error) { return w.zone, nil },
 			Ledger: ledger.Config{SaveEvery: w.tuning.saveEvery}, LogSize: w.tuning.logSize,
 		})

@@ -112,6 +112,22 @@ func ExpiryOf(records []snapshot.Record) (first time.Time) {
 	return time.Unix(seconds, 0).UTC()
 }
 
+// ExpiresSoon is how long before its expiry a signature is worth a warning. It is the
+// TTL of a delegation in the root zone, for which a cache may keep one.
+const ExpiresSoon = 48 * time.Hour
+
+// ExpiryWarning returns what to say of an expiry, or "" if it is far off.
+func ExpiryWarning(expiry, now time.Time) string {
+	if expiry.IsZero() || expiry.Sub(now) > ExpiresSoon {
+		return ""
+	}
+	verb := "expire"
+	if expiry.Before(now) {
+		verb = "expired"
+	}
+	return fmt.Sprintf("some DNSSEC signatures %s at %s, and validating resolvers refuse those: sign the zone again", verb, expiry.Format(time.RFC3339))
+}
+
 // Sooner returns the earlier of two expiries, of which the zero time is never.
 func Sooner(a, b time.Time) time.Time {
 	if a.IsZero() || !b.IsZero() && b.Before(a) {

@@ -36,6 +36,7 @@ type Client struct {
 	Servers []string // the replicas' URLs
 	Token   string
 	HTTP    *http.Client // nil means [http.DefaultClient]
+	Force   bool         // exempts its changes from the gate's policy
 
 	favourite atomic.Int32 // the server that answered last
 }
@@ -49,7 +50,11 @@ func (c *Client) Submit(ctx context.Context, key string, edits []snapshot.Edit) 
 		}
 	}
 	var receipt Receipt
-	err := c.call(ctx, request{method: "POST", path: "/changes", key: key, body: snapshot.AppendEdits(nil, edits)}, &receipt)
+	req := request{method: "POST", path: "/changes", key: key, body: snapshot.AppendEdits(nil, edits)}
+	if c.Force {
+		req.path += "?force=1"
+	}
+	err := c.call(ctx, req, &receipt)
 	return receipt, err
 }
 

@@ -18,6 +18,7 @@ import (
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/node/procs"
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/snapshot"
 )
 
@@ -167,11 +168,26 @@ func (s Server) postChange(r *http.Request) (any, error) {
 	if change.Edits, err = parseEdits(r.Header.Get("Content-Type"), body); err != nil {
 		return nil, err
 	}
-	if err := s.await(r.Context(), func(done func(error)) { s.Replica.Submit(change, done) }); err != nil {
+	submission, err := authority.NewSubmission(core.Work{}, change, r.URL.Query().Get("force") == "1")
+	if err != nil {
+		return nil, err
+	}
+	if err := s.await(r.Context(), func(done func(error)) { s.Replica.Take(submission, done) }); err != nil {
 		return nil, err
 	}
 	receipt, _, _ := s.receipt(r, key) // it is acknowledged, whatever happens now
+	receipt.Warning = zone.ExpiryWarning(expiryOf(change.Edits), time.Now())
 	return receipt, nil
+}
+
+// expiryOf returns when the first of the signatures that edits add expires.
+func expiryOf(edits []snapshot.Edit) (first time.Time) {
+	for _, e := range edits {
+		if e.Op != snapshot.Remove {
+			first = zone.Sooner(first, zone.ExpiryOf(e.Records))
+		}
+	}
+	return first
 }
 
 func (s Server) getChange(r *http.Request) (any, error) {
@@ -197,7 +213,7 @@ func (s Server) receipt(r *http.Request, key string) (receipt Receipt, known boo
 	for {
 		changed := s.Replica.Ledger().Changed()
 		a, err := ask(r.Context(), s, func() (a answer) { a.number, a.known = s.Replica.Receipt(id); return a })
-		receipt = Receipt{key, a.number}
+		receipt = Receipt{Key: key, Number: a.number}
 		if err != nil || a.number != 0 || r.URL.Query().Get("wait") != "1" {
 			return receipt, a.known, err
 		}

@@ -16,7 +16,8 @@
 //
 // Requests marked * need "Authorization: Bearer TOKEN". A change also needs an
 // Idempotency-Key, and is either text as package zone reads it or, with the type
-// application/octet-stream, what [snapshot.AppendEdits] writes.
+// application/octet-stream, what [snapshot.AppendEdits] writes. The status 422
+// means that the gate has refused it; ?force=1 overrides the gate's policy.
 //
 // Answers are JSON, and errors are one line of text. A status from 400 to 499
 // means that nothing was done and that asking again is no use. After any other
@@ -28,6 +29,8 @@ type Receipt struct {
 	Key string `json:"key"`
 	// Number is the statement that published it, or 0 while it waits.
 	Number uint64 `json:"number,omitempty"`
+	// Warning says if the change has DNSSEC signatures that have expired, or soon will.
+	Warning string `json:"warning,omitempty"`
 }
 
 // An Approval is an operator's consent to the proposed roster.

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/BurntSushi/toml"
+
+	"halden.example/halden/internal/protocol/authority/gate"
 )
 
 // Node is what every configuration file says. Paths are relative to the file.
@@ -58,7 +60,8 @@ type Replica struct {
 	// a majority of the replicas have lost their disks.
 	Rebuild bool `toml:"rebuild,omitempty"`
 
-	Primary Primary `toml:"primary,omitempty"`
+	Policy  gate.Policy `toml:"policy,omitempty"`
+	Primary Primary     `toml:"primary,omitempty"`
 }
 
 // Primary names a DNS server whose zone the authority publishes. It is optional.
@@ -135,6 +138,8 @@ func parseReplica(text, dir string) (*Replica, error) {
 		return nil, errors.New("token is not set")
 	case c.Interval < 10*time.Millisecond:
 		return nil, errors.New(`interval must be at least "10ms"`)
+	case !(0 <= c.Policy.RemovalPercent && c.Policy.RemovalPercent <= 100):
+		return nil, errors.New("policy.removal_percent must be from 0 to 100")
 	case c.Primary != Primary{} && slices.Contains([]string{c.Primary.Address, c.Primary.Zone, c.Primary.Key, c.Primary.Notify}, ""):
 		return nil, errors.New("primary needs all of address, zone, tsig_key and notify")
 	case !slices.Contains(c.Authorities, c.Advertise):

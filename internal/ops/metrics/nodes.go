@@ -44,7 +44,7 @@ func (m Sheet) Witness(s witness.Status) {
 
 	// Prometheus does not see the first step of a counter that appears from nowhere,
 	// and for these one step is worth an alert.
-	refusals := map[witness.Refusal]uint64{witness.Stale: 0, witness.Fork: 0, witness.HiddenChange: 0, witness.SignedAnother: 0, witness.DiskFailed: 0}
+	refusals := map[witness.Refusal]uint64{witness.Stale: 0, witness.Fork: 0, witness.HiddenChange: 0, witness.Malformed: 0, witness.SignedAnother: 0, witness.DiskFailed: 0}
 	maps.Copy(refusals, s.Refusals)
 	labelled(m, prometheus.CounterValue, "witness_refusals_total", "Proposals not signed.", "reason", refusals)
 
@@ -61,6 +61,9 @@ func (m Sheet) Replica(s authority.Status) {
 		if r.InTouch {
 			inTouch++
 		}
+	}
+	if !s.SignaturesExpire.IsZero() {
+		gauge(m, "authority_signatures_expire_timestamp_seconds", "When the first DNSSEC signature of the published zone expires.", float64(s.SignaturesExpire.Unix()))
 	}
 	flag(m, "authority_leading", "1 on the leader.", s.Leading)
 	flag(m, "authority_fit", "1 while this replica's disk, clock, key and ledger would let it lead.", s.Problem == "")

@@ -12,6 +12,7 @@
 // Around that:
 //
 //	submit.go    changes come in, at any replica (request.go gets them to the leader)
+//	judge.go     the leader's gate takes or refuses each
 //	shelf.go     large ones are replicated beside the log, and offer.go spreads them
 //	reign.go     a replica that Raft has elected begins as soon as it knows what it inherits
 //	takeover.go  a leader that doubts its log learns from the witnesses what it has issued
@@ -35,6 +36,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/agenda"
 	"halden.example/halden/internal/protocol/authority/consensus"
 	"halden.example/halden/internal/protocol/authority/full"
+	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/catchup"
 	"halden.example/halden/internal/protocol/core"
@@ -43,7 +45,6 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/snapshot"
 )
 
 // Config is what a replica needs.
@@ -61,6 +62,9 @@ type Config struct {
 	Replicas []core.Peer
 	Interval time.Duration
 	Shape    tree.Shape
+
+	// Policy is what the gate refuses beyond what the witnesses would. The leader's counts.
+	Policy gate.Policy
 
 	// Zone, if not nil, returns the changes of the first statement. Reading a zone is
 	// slow, so it is called only if the ledger is empty.
@@ -112,7 +116,7 @@ type Replica struct {
 	poll      poll
 	evidence  evidence
 	keys      map[string]*cosign.AuthorityKey // by verifier
-	apex      snapshot.Name
+	expiry    expiry
 	others    []core.Peer
 	budget    *budget.Budget
 	choresAt  time.Time
@@ -235,6 +239,7 @@ func (r *Replica) step() {
 		r.publish()
 	}
 	r.tendRequests() // first, so that a new leader's first statement has them
+	r.judge()
 	if r.reign != nil && r.takeOver() {
 		r.collect()
 		r.issue()
@@ -263,6 +268,7 @@ func (r *Replica) chores() {
 	r.saveEvidence()
 	r.full.Tend(r.now, r.others, r.reign != nil)
 	r.judgeServing()
+	r.watchExpiry()
 	if r.reign != nil {
 		r.tendOffers()
 		r.considerSuccessor()

@@ -105,6 +105,7 @@ func (r application) Apply(data []byte) {
 	if r.reign != nil {
 		delete(r.reign.forwarded, cosign.LeafHash(data))
 		r.reign.applied(entry)
+		r.reign.gate.Applied(entry)
 	}
 }
 

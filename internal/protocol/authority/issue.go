@@ -9,7 +9,6 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/agenda"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/snapshot"
 )
 
 // issuer is a leader's state for making statements.
@@ -45,6 +44,8 @@ func (g *reign) applied(entry agenda.Entry) {
 	switch e := entry.(type) {
 	case *agenda.Change:
 		g.proposed = g.proposed[min(1, len(g.proposed)):]
+	case *agenda.Abandon:
+		g.batch = nil
 	case *agenda.Adopt:
 		if g.issuer = (issuer{}); e.Number == g.adopting {
 			g.adopting = 0
@@ -108,6 +109,9 @@ func (r *Replica) issue() {
 		r.excuse(len(batchData))
 		tip, err = top.Next(batchData, inlineData, handover)
 	}
+	if err == nil {
+		err = r.checkDraft(top, tip, slices.Concat(batch, inline))
+	}
 	if err != nil {
 		r.complain("cannot make a statement", "error", err)
 		g.tick = tick
@@ -152,7 +156,7 @@ func (r *Replica) loadZone() (err error) {
 	if r.zone, err = r.config.Zone(); err != nil {
 		return fmt.Errorf("loading the zone: %w", err)
 	}
-	if _, err := snapshot.ChangeIDs(r.zone); err != nil {
+	if err := r.config.Policy.CheckZone(r.env.Work, r.zone); err != nil {
 		return fmt.Errorf("the first zone: %w", err)
 	}
 	if len(r.zone) > cosign.MaxBatch {
@@ -165,6 +169,6 @@ func (r *Replica) loadZone() (err error) {
 func (r *Replica) begin() {
 	if g := r.reign; !g.begun && len(r.agenda.Backlog) == 0 {
 		g.begun = true
-		r.submit(r.zone, true, func(error) { g.begun = false })
+		r.submit(newSubmission(r.env.Work, r.zone, true, true), func(error) { g.begun = false })
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/internal/protocol/core"
 )
 
@@ -14,6 +15,7 @@ type reign struct {
 	term      uint64
 	forwarded map[cosign.Hash]bool // entries that it has proposed for others, and not yet applied
 	proposed  []*agenda.Change     // the changes in its log that are not applied yet, in order
+	gate      *gate.Gate
 	issuer
 	holders  []core.Peer // who were the first to hold the last certificate
 	offers   []*offer
@@ -39,6 +41,7 @@ func (r *Replica) noteReign() {
 	if changes, ready := r.inheritance(); ready {
 		r.env.Log.Info("this replica leads", "term", r.log.Term())
 		r.reign = &reign{term: r.log.Term(), proposed: changes, forwarded: map[cosign.Hash]bool{}}
+		r.reign.gate = gate.New(r.env, r.config.FS, gated{r}, r.config.Policy)
 		r.root.Lead(true)
 		r.counters.Reigns++
 	}

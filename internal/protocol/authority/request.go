@@ -186,7 +186,8 @@ func (r *Replica) onStored(from core.Peer, d cosign.Digest) {
 	}
 }
 
-// onForward proposes an entry that another replica has checked.
+// onForward takes a change to the gate, and proposes an operator's entry, which the
+// sender has checked.
 func (r *Replica) onForward(data []byte) {
 	entry, err := agenda.Decode(data)
 	key := cosign.LeafHash(data)
@@ -195,18 +196,17 @@ func (r *Replica) onForward(data []byte) {
 	}
 	switch e := entry.(type) {
 	case *agenda.Change:
-		if _, _, known := r.agenda.Receipt(e.ID); known || r.backlogFull(0) {
-			return
+		if !r.backlogFull(0) {
+			r.reign.gate.Offer(e)
+			r.judge()
 		}
+		return
 	case *agenda.SetReplicas, *agenda.Proposed, *agenda.Approve:
 	default:
 		return // the others are the leader's alone to make
 	}
 	if r.log.Propose(data, false) {
 		r.reign.forwarded[key] = true
-		if change, ok := entry.(*agenda.Change); ok {
-			r.reign.proposed = append(r.reign.proposed, change)
-		}
 		r.again()
 	}
 }

@@ -32,6 +32,8 @@ type Status struct {
 	// ClockOffsetMS is how far this clock was ahead of the witnesses', when last in question.
 	ClockOffsetMS int64 `json:"clock_offset_ms"`
 	Evidence      int   `json:"evidence"`
+	// SignaturesExpire is when the first DNSSEC signature of the published zone does.
+	SignaturesExpire time.Time `json:"signatures_expire,omitzero"`
 
 	Replicas  []Standing     `json:"replicas"`
 	Witnesses tree.Census    `json:"witnesses"`
@@ -112,7 +114,7 @@ func (r *Replica) Status() Status {
 		Head: r.head.Number, Generation: r.head.Roster.Generation, Threshold: r.head.Roster.Threshold,
 		Reachable: r.root.Reachable(), Pending: len(r.links), StalledMS: r.stalledFor().Milliseconds(),
 		Backlog: len(r.agenda.Backlog), BacklogBytes: r.agenda.InlineBytes + r.agenda.StoredBytes,
-		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()),
+		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()), SignaturesExpire: r.expiry.first,
 		Replicas: r.Replicas(), Witnesses: r.root.Census(), Full: r.full.Summarize(r.head.Roster),
 		Counters: r.counters, Tree: r.root.Counters(), Catchup: r.catchup.Status(),
 	}

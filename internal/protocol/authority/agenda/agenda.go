@@ -39,6 +39,9 @@ type Agenda struct {
 	Proposed  *Proposed
 	Approvals []Approve // of Proposed, by witness
 
+	Average  Average // as the last change set it
+	refusals refusals
+
 	receipts map[[16]byte]receipt
 	released [][16]byte // the receipts that may be forgotten, oldest first
 }
@@ -98,7 +101,10 @@ func (a *Agenda) Apply(entry Entry) (released []*Statement) {
 			e.Seq, a.receipts[e.ID] = a.Taken, receipt{sum: e.Sum}
 			a.Backlog = append(a.Backlog, e)
 			a.count(e, 1)
+			a.Average = cmp.Or(e.Average, a.Average)
 		}
+	case *Refuse:
+		a.refusals.add(e, a.Tick)
 	case *Issue:
 		a.issue(e)
 		return a.release(e.Released)

@@ -94,6 +94,8 @@ func (e *encoded) Code(c *wire.Codec) {
 	codeReplicas(c, &e.Replicas)
 	pointers(c, &e.proposed, 1, func(p *Proposed) { p.Code(c) })
 	wire.List(c, &e.Approvals, wire.MaxWitnesses, func(a *Approve) { a.Code(c) })
+	e.Average.code(c)
+	e.refusals.code(c)
 	wire.List(c, &e.done, Retention, func(d *done) {
 		d.Mark.code(c)
 		wire.Number(c, &d.number)

@@ -16,7 +16,7 @@ const MaxReplicas = 9
 // MaxMarks bounds the changes of one statement, so that an [Adopt] fits in an entry.
 const MaxMarks = 5900
 
-// An Entry is one step of the replicated log: a pointer to one of the structs in this file.
+// An Entry is one step of the replicated log: a pointer to one of the structs in this file, or to a [Refuse].
 type Entry interface {
 	wire.Message
 	kind() byte
@@ -29,6 +29,10 @@ type Change struct {
 	// majority of the replicas' disks before the entry was proposed.
 	Data   []byte
 	Stored cosign.Digest
+	// Force exempts it from the gate's policy.
+	Force bool
+	// Average is set by the gate, if the change alters the number of delegations.
+	Average Average
 
 	Seq   uint64 // its place in the order of acknowledgement; 0 if only witnesses knew of it
 	names []snapshot.Name
@@ -59,7 +63,8 @@ type Adopt struct {
 	Published bool
 }
 
-// Abandon drops a stored change of which every copy has been lost.
+// Abandon drops a stored change of which every copy has been lost, or a change that
+// is wrong without one that was lost.
 type Abandon struct{ Seq uint64 }
 
 // SetReplicas says which replicas there should be.
@@ -90,6 +95,7 @@ func (*Abandon) kind() byte     { return 5 }
 func (*SetReplicas) kind() byte { return 6 }
 func (*Proposed) kind() byte    { return 7 }
 func (*Approve) kind() byte     { return 8 }
+func (*Refuse) kind() byte      { return 9 }
 
 // Encode returns the bytes of an entry.
 func Encode(e Entry) []byte { return append([]byte{e.kind()}, wire.Marshal(e)...) }
@@ -99,7 +105,7 @@ func Decode(data []byte) (Entry, error) {
 	if len(data) == 0 {
 		return nil, errors.New("an empty entry")
 	}
-	for _, e := range []Entry{new(Change), new(Issue), new(Certify), new(Adopt), new(Abandon), new(SetReplicas), new(Proposed), new(Approve)} {
+	for _, e := range []Entry{new(Change), new(Issue), new(Certify), new(Adopt), new(Abandon), new(SetReplicas), new(Proposed), new(Approve), new(Refuse)} {
 		if e.kind() == data[0] {
 			return e, wire.Unmarshal(data[1:], e)
 		}
@@ -117,6 +123,8 @@ func (e *Change) Code(c *wire.Codec) {
 	if c.Bytes(&e.Data, wire.MaxInline); len(e.Data) == 0 {
 		c.Digest(&e.Stored)
 	}
+	c.Bool(&e.Force)
+	e.Average.code(c)
 }
 
 func (e *Issue) Code(c *wire.Codec) {

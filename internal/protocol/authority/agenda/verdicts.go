@@ -1,0 +1,97 @@
+package agenda
+
+import (
+	"time"
+
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// This file is what the gate must remember when its leader is gone.
+
+const (
+	// A refusal is remembered for refusalLife by the statements' ticks, or until there
+	// are maxRefusals later ones. A client gives up on one attempt after seconds.
+	refusalLife = time.Minute
+	maxRefusals = 4096
+
+	maxReason = 900
+)
+
+// Refuse records that the gate has refused a change. A client sends copies of a change
+// to several replicas. Were the refusal not in the log, one of them could pass a moment
+// later or under the next leader, after the client had been told that nothing was done.
+type Refuse struct {
+	attempt
+	Reason string
+	tick   int64 // of the last statement, when it was applied
+}
+
+// An attempt is what is refused. The same key with other edits, or forced, is another.
+type attempt struct {
+	Mark
+	force bool
+}
+
+// NewRefuse returns the entry that refuses c.
+func NewRefuse(c *Change, reason error) *Refuse {
+	text := reason.Error()
+	return &Refuse{attempt: attempt{c.Mark, c.Force}, Reason: text[:min(len(text), maxReason)]}
+}
+
+func (e *Refuse) Code(c *wire.Codec) {
+	e.Mark.code(c)
+	c.Bool(&e.force)
+	c.String(&e.Reason, maxReason)
+}
+
+// refusals are the recent ones.
+type refusals struct {
+	list  []*Refuse           // oldest first
+	index map[attempt]*Refuse // the newest of each attempt in list
+}
+
+func (r *refusals) add(e *Refuse, tick int64) {
+	if r.index == nil {
+		r.index = map[attempt]*Refuse{}
+	}
+	e.tick, r.list, r.index[e.attempt] = tick, append(r.list, e), e
+	for ; len(r.list) > maxRefusals || r.list[0].over(tick); r.list = r.list[1:] {
+		if old := r.list[0]; r.index[old.attempt] == old {
+			delete(r.index, old.attempt)
+		}
+	}
+}
+
+func (e *Refuse) over(tick int64) bool { return time.Duration(tick-e.tick).Abs() > refusalLife }
+
+func (r *refusals) code(c *wire.Codec) {
+	pointers(c, &r.list, maxRefusals, func(e *Refuse) {
+		e.Code(c)
+		wire.Number(c, &e.tick)
+	})
+	if r.index == nil && len(r.list) > 0 {
+		r.index = map[attempt]*Refuse{}
+		for _, e := range r.list {
+			r.index[e.attempt] = e
+		}
+	}
+}
+
+// Refusal returns why a change was refused, or "" if it was not, lately.
+func (a *Agenda) Refusal(c *Change) string {
+	if e := a.refusals.index[attempt{c.Mark, c.Force}]; e != nil && !e.over(a.Tick) {
+		return e.Reason
+	}
+	return ""
+}
+
+// An Average is the moving average of the number of delegations, at one moment.
+type Average struct {
+	Millionths int64
+	Time       int64 // in Unix milliseconds
+}
+
+func (a *Average) code(c *wire.Codec) {
+	wire.Number(c, &a.Millionths)
+	wire.Number(c, &a.Time)
+}

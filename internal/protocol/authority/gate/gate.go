@@ -1,0 +1,229 @@
+// Package gate decides which changes the authority takes, before it acknowledges them.
+// Begin at rules.go, which says what is refused.
+//
+// Two changes can each be fine and yet be wrong together, so there is one gate, on the
+// leader, and it tries each change on the zone as all earlier entries of the replicated
+// log will leave it. If an entry is ever committed, so are those before it, and so the
+// verdict still holds. Refusals go into the log too: see [agenda.Refuse].
+//
+// A small change to an unsigned zone is decided at once. Others are examined in the
+// background, one at a time, while small ones pass them.
+package gate
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/snapshot"
+)
+
+// A Log is the replicated log, as its leader sees it.
+type Log interface {
+	// Ahead returns the snapshot of the last statement, and the changes that are in no
+	// statement, committed or not. The snapshot is nil while that is not known.
+	Ahead() (*snapshot.Snapshot, []*agenda.Change)
+	// Data returns the encoding of a change, or nil if it is not at hand.
+	Data(*agenda.Change) []byte
+	// Propose offers an entry, and reports whether it was taken.
+	Propose(agenda.Entry) bool
+	// Agenda returns the state after the committed entries.
+	Agenda() *agenda.Agenda
+}
+
+const (
+	// maxWaiting bounds the changes that wait. More are dropped, and will be offered again.
+	maxWaiting = 4096
+	// quickBytes bounds the changes that one [Gate.Wake] examines, and those that the
+	// replica waits for when the gate opens. That is about 10 ms of work.
+	quickBytes = 256 << 10
+	// reopenAfter bounds how long the gate has a trie of its own. That comes to share less
+	// and less memory with the statements' trie.
+	reopenAfter = time.Minute
+)
+
+// A Gate is one leader's, and ends with its term. It is part of a [core.Machine].
+type Gate struct {
+	env    core.Env
+	fs     disk.FS
+	log    Log
+	policy Policy
+
+	state                      // after all changes in the log; its snapshot is nil until the gate has opened
+	opened   time.Time         // when the snapshot was last made from the log
+	ceiling  int               // no statement made of the changes in the log has a larger snapshot
+	waiting  []*waiter         // in order of arrival
+	offered  map[[16]byte]bool // the IDs of those
+	proposed map[[16]byte]bool // the IDs of the changes and refusals that are in the log, until they are applied
+
+	job     *disk.Job // nil unless there is work in the background
+	finish  func()    // takes over its result
+	halting bool      // no change may pass that work
+}
+
+type waiter struct {
+	*agenda.Change
+	slow  bool // it must be examined in the background
+	stale bool // that was in vain once, so the next time none may pass it
+}
+
+// New returns the gate of a leader. fs runs its work in the background.
+func New(env core.Env, fs disk.FS, log Log, policy Policy) *Gate {
+	return &Gate{env: env, fs: fs, log: log, policy: policy, offered: map[[16]byte]bool{}, proposed: map[[16]byte]bool{}}
+}
+
+// Offer asks for a change or its refusal to be put in the log. That may come to nothing,
+// so the sender repeats it until one of them is there.
+func (g *Gate) Offer(c *agenda.Change) {
+	if !g.offered[c.ID] && !g.decided(c) && len(g.waiting) < maxWaiting {
+		g.waiting, g.offered[c.ID] = append(g.waiting, &waiter{Change: c}), true
+	}
+}
+
+func (g *Gate) decided(c *agenda.Change) bool {
+	_, _, known := g.log.Agenda().Receipt(c.ID)
+	return known || g.proposed[c.ID] || g.log.Agenda().Refusal(c) != ""
+}
+
+// Applied tells the gate of a committed entry.
+func (g *Gate) Applied(entry agenda.Entry) {
+	switch e := entry.(type) {
+	case *agenda.Change:
+		delete(g.proposed, e.ID)
+	case *agenda.Refuse:
+		delete(g.proposed, e.ID)
+	case *agenda.Adopt, *agenda.Abandon:
+		// The zone will not be as the gate foresaw. Changes that wait are offered again.
+		g.snapshot, g.job, g.halting, g.waiting = nil, nil, false, nil
+		clear(g.offered)
+	}
+}
+
+// Wake decides what it can, and reports whether it should be called again at once.
+func (g *Gate) Wake() (again bool) {
+	if g.job != nil && g.job.Done() {
+		g.job, g.halting = nil, false
+		g.finish()
+	}
+	if g.snapshot != nil && g.job == nil && g.env.Clock.Now().Sub(g.opened) > reopenAfter {
+		if g.opened = g.env.Clock.Now(); g.pendingBytes() <= 4*quickBytes {
+			g.snapshot = nil
+		}
+	}
+	if g.snapshot == nil && g.job == nil && len(g.waiting) > 0 {
+		g.open()
+	}
+	budget := quickBytes
+	g.waiting = slices.DeleteFunc(g.waiting, func(w *waiter) bool {
+		if g.snapshot == nil || g.halting || budget <= 0 || w.slow && g.job != nil {
+			return false
+		}
+		budget -= len(w.Data)
+		return g.try(w)
+	})
+	return budget <= 0 || g.job != nil && g.job.Done()
+}
+
+func (g *Gate) pendingBytes() (size int) {
+	_, changes := g.log.Ahead()
+	for _, c := range changes {
+		size += len(c.Data) + c.Stored.Size
+	}
+	return size
+}
+
+// open works out the state from the log, once all of that is at hand.
+func (g *Gate) open() {
+	base, changes := g.log.Ahead()
+	if base == nil {
+		return
+	}
+	g.average = g.log.Agenda().Average
+	var lists [][]byte
+	for _, c := range changes {
+		if lists = append(lists, g.log.Data(c)); lists[len(lists)-1] == nil {
+			return
+		}
+		if _, _, applied := g.log.Agenda().Receipt(c.ID); !applied {
+			g.proposed[c.ID], g.average = true, cmp.Or(c.Average, g.average)
+		}
+	}
+	var ahead *snapshot.Snapshot
+	size := g.pendingBytes()
+	g.ceiling = base.Size() + size // no change adds more than its own size
+	apply := func() {
+		g.env.Work.Charge(core.Applying, size)
+		ahead, _ = base.Apply(lists...) // each has been applied before
+	}
+	g.finish = func() { g.snapshot, g.opened = ahead, g.env.Clock.Now() }
+	if size > quickBytes {
+		g.job = g.fs.Background(apply)
+		return
+	}
+	apply()
+	g.finish()
+}
+
+// try examines a change or begins to, and reports whether it has done waiting.
+func (g *Gate) try(w *waiter) bool {
+	data, policy, s := g.log.Data(w.Change), g.policy, g.state
+	policy.Off = policy.Off || w.Force
+	if data == nil || g.decided(w.Change) {
+		delete(g.offered, w.ID)
+		return true
+	}
+	if !w.slow {
+		if x := s.examine(g.env.Work, policy, data, true); x.err != errSlow {
+			g.conclude(w, x)
+			return true
+		}
+	}
+	if w.slow = true; g.job != nil {
+		return false
+	}
+	var x *examination
+	g.job, g.halting = g.fs.Background(func() { x = s.examine(g.env.Work, policy, data, false) }), w.stale
+	g.finish = func() { g.conclude(w, x) }
+	return true
+}
+
+// conclude puts the verdict in the log.
+func (g *Gate) conclude(w *waiter, x *examination) {
+	next, err := x.decide(g.env.Work, g.state, g.env.Clock.Wall())
+	if err == errStale {
+		w.stale, g.waiting = true, slices.Insert(g.waiting, 0, w)
+		return
+	}
+	delete(g.offered, w.ID)
+	if err != nil {
+		if g.log.Propose(agenda.NewRefuse(w.Change, err)) {
+			g.proposed[w.ID] = true
+		}
+		return
+	}
+	if next.average != g.average {
+		w.Average = next.average
+	}
+	if g.fitsInAnyOrder(next.snapshot) && g.log.Propose(w.Change) {
+		g.ceiling += max(0, next.snapshot.Size()-g.snapshot.Size())
+		g.state, g.proposed[w.ID] = next, true
+	}
+}
+
+// fitsInAnyOrder reports whether the zone stays within its bound even if a change that
+// makes room is published after one that needs it. If not, the change must wait.
+func (g *Gate) fitsInAnyOrder(next *snapshot.Snapshot) bool {
+	growth := next.Size() - g.snapshot.Size()
+	if growth <= 0 {
+		return true
+	}
+	if g.ceiling+growth > snapshot.MaxSize {
+		if base, _ := g.log.Ahead(); base != nil {
+			g.ceiling = min(g.ceiling, base.Size()+g.pendingBytes())
+		}
+	}
+	return g.ceiling+growth <= snapshot.MaxSize
+}

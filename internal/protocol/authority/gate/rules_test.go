@@ -1,0 +1,216 @@
+package gate
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/internal/testkit/testzone"
+	"halden.example/halden/snapshot"
+)
+
+var (
+	start  = time.Unix(1_800_000_000, 0)
+	forced = Policy{Off: true}
+)
+
+func encode(edits []snapshot.Edit) []byte {
+	return snapshot.AppendChange(nil, snapshot.Change{Edits: edits})
+}
+
+func parse(lines ...string) []byte {
+	return encode(testnet.Must(zone.ParseEdits(strings.NewReader(strings.Join(lines, "\n")))))
+}
+
+// take moves s on by a change, unless that is refused.
+func (s *state) take(p Policy, change []byte, now time.Time) (err error) {
+	*s, err = s.examine(core.Work{}, p, change, false).decide(core.Work{}, *s, now)
+	return err
+}
+
+func (s *state) become(p Policy, next *snapshot.Snapshot) error {
+	return s.take(p, encode(snapshot.Diff(s.snapshot, next)), start)
+}
+
+func wantError(t *testing.T, err error, want string) {
+	t.Helper()
+	if want == "" && err != nil || want != "" && (err == nil || !strings.Contains(err.Error(), want)) {
+		t.Errorf("got %v, want %q", err, want)
+	}
+}
+
+func removals(from, to int) (lines []string) {
+	for i := from; i < to; i++ {
+		lines = append(lines, fmt.Sprintf("remove d%d.test.", i))
+	}
+	return lines
+}
+
+func TestWhatIsRefusedAndWhatForceOverrides(t *testing.T) {
+	plain := testzone.New(100)
+	var large []string
+	for i := range 6 {
+		large = append(large, fmt.Sprintf(`add large%d.test. TYPE65280 \# 60000 %s`, i, strings.Repeat("00", 60000)))
+	}
+	heavy, signed := testzone.Edit(plain, large...), testzone.Sign(plain, 1)
+	to := func(from, next *snapshot.Snapshot) []byte { return encode(snapshot.Diff(from, next)) }
+	raw := func(rrtype uint16, data string) []byte {
+		return encode([]snapshot.Edit{{Op: snapshot.Add, Name: "\x01a\x04test\x00", Records: []snapshot.Record{{Type: rrtype, Data: []byte(data)}}}})
+	}
+	for _, c := range []struct {
+		on       *snapshot.Snapshot
+		change   []byte
+		refusal  string
+		forcible bool
+	}{
+		{plain, raw(2, "\xff\xff"), "bad NS record of a.test.", false},
+		{plain, raw(42, "\x00\x01\x21\x09"), "bad APL record", false}, // opaque to the witnesses
+		{plain, parse("add d1.test. CNAME example."), "beside other data", false},
+		{plain, parse("remove d1.test.", "add d1.test. CNAME example."), "", true},
+		{heavy, parse(`add large0.test. TYPE65281 \# 6000 ` + strings.Repeat("00", 6000)), "over 65535 bytes", false},
+		{heavy, parse("advance large0.test.", "advance large1.test.", "advance large2.test.", "advance large3.test.", "advance large4.test."), "too much work", false},
+		{plain, parse(removals(0, 10)...), "", true},
+		{plain, parse(removals(0, 11)...), "removes 11 of the 100", true},
+		{plain, parse("remove test. NS"), "no NS records", true},
+		{testzone.New(8), parse(removals(0, 5)...), "", true},
+		{snapshot.Empty(), parse("add a. TXT x"), "", true},
+		{snapshot.Empty(), parse("add a. SOA a. a. 1 1 1 1 1", "add b. TXT x"), "outside the zone", false},
+
+		{plain, to(plain, signed), "", true},
+		{signed, to(signed, testzone.Sign(testzone.Edit(plain, "add new.test. NS example.", "advance test."), 1)), "", true},
+		{signed, parse("add hello.test. TXT x"), "no signature", true},
+		{signed, parse("advance test."), "does not verify", true},
+		{signed, parse("replace d1.test. NS elsewhere."), "ZONEMD record does not match", true},
+		{signed, parse("remove d1.test."), "leads to d1.test.", true},
+		{signed, parse("remove test. ZONEMD"), "lose its ZONEMD", true},
+		{signed, to(signed, plain), "lose its DNSSEC", true},
+		{signed, to(signed, testzone.Sign(plain, 2)), "no present key", true},
+		{plain, parse("add test. ZONEMD 1 1 1 " + strings.Repeat("00", 48)), "does not match", true},
+	} {
+		s := state{snapshot: c.on, verified: c.on.Root()}
+		err := s.take(Policy{}, c.change, start)
+		if wantError(t, err, c.refusal); err != nil && (s.snapshot != c.on || strings.Contains(err.Error(), "--force") != c.forcible) {
+			t.Errorf("%q changes the zone, or gives the wrong advice: %v", c.refusal, err)
+		}
+		s = state{snapshot: c.on}
+		if err := s.take(forced, c.change, start); (err == nil) != c.forcible {
+			t.Errorf("%q with force: %v", c.refusal, err)
+		}
+	}
+}
+
+func TestASignatureThatWasBrokenByForceIsNotTakenAsVerified(t *testing.T) {
+	signed := testzone.Sign(testzone.New(3), 1)
+	s := state{snapshot: signed, verified: signed.Root()}
+	wantError(t, s.take(forced, parse("add d1.test. DS 1 13 2 "+strings.Repeat("00", 32)), start), "")
+	wantError(t, s.take(Policy{}, parse("replace d2.test. NS elsewhere."), start), "d1.test.")
+	wantError(t, s.become(Policy{}, signed), "")
+}
+
+func TestRemovalsAddUpOverAnHour(t *testing.T) {
+	s, gone := state{snapshot: testzone.New(1000)}, 0
+	drain := func(now time.Time) (count int) {
+		for ; s.take(Policy{}, parse(removals(gone, gone+1)...), now) == nil; gone++ {
+			count++
+		}
+		return count
+	}
+	// After an hour the average has fallen from 1,000 to 937, and 93 may be missing from that.
+	if first, second := drain(start), drain(start.Add(time.Hour)); first != 100 || second != 56 {
+		t.Errorf("%d could be removed, and an hour later %d", first, second)
+	}
+	wantError(t, s.take(Policy{}, parse("add new.test. NS example."), start.Add(time.Hour)), "")
+	wantError(t, s.take(forced, parse(removals(500, 945)...), start.Add(time.Hour)), "")
+	if count := drain(start.Add(time.Hour)); count != 40 {
+		t.Errorf("%d of 400 could be removed after a forced change", count)
+	}
+}
+
+func TestAnExaminationIsHeldToTheChangesThatPassedIt(t *testing.T) {
+	blob := func(rrtype int) string {
+		return fmt.Sprintf(`add a.test. TYPE%d \# 40000 %s`, rrtype, strings.Repeat("00", 40000))
+	}
+	plain := testzone.New(100)
+	for _, c := range []struct {
+		slow, quick []byte
+		refusal     string
+	}{
+		{parse("add a.test. TXT x"), parse("add a.test. A 192.0.2.1"), ""},
+		{parse("add a.test. CNAME example."), parse("add a.test. A 192.0.2.1"), "beside other data"},
+		{parse(removals(0, 8)...), parse(removals(8, 16)...), "16 fewer"},
+		{parse(blob(65280)), parse(blob(65281)), errStale.Error()},
+		{encode(snapshot.Diff(plain, testzone.Sign(plain, 1))), parse("add a.test. TXT x"), errStale.Error()},
+	} {
+		s := state{snapshot: plain}
+		x := s.examine(core.Work{}, Policy{}, c.slow, false)
+		wantError(t, s.take(Policy{}, c.quick, start), "")
+		next, err := x.decide(core.Work{}, s, start)
+		if wantError(t, err, c.refusal); err == nil && next.snapshot.Root() != testnet.Must(plain.Apply(c.quick, c.slow)).Root() {
+			t.Error("the gate has lost a change")
+		}
+	}
+}
+
+func readData(t *testing.T, pattern string) (texts []string) {
+	paths, _ := filepath.Glob("../../../../../shared/data/" + pattern)
+	if len(paths) == 0 {
+		t.Skipf("%s is not in ../shared/data", pattern)
+	}
+	for _, path := range paths {
+		texts = append(texts, string(testnet.Must(os.ReadFile(path))))
+	}
+	return texts
+}
+
+func load(text string) *snapshot.Snapshot {
+	return testnet.Must(zone.Load(strings.NewReader(text), "zone"))
+}
+
+func TestEveryRealRootZonePassesAndOneCutShortDoesNot(t *testing.T) {
+	t.Parallel()
+	s, texts := state{snapshot: snapshot.Empty()}, readData(t, "root-zone/*.zone")
+	for _, text := range append(texts, texts[0], texts[len(texts)-1]) {
+		wantError(t, s.become(Policy{}, load(text)), "")
+	}
+	lines := strings.SplitAfter(texts[len(texts)-1], "\n")
+	wantError(t, s.become(Policy{}, load(strings.Join(lines[:3000], ""))), "check that the zone file is whole")
+	wantError(t, s.become(Policy{}, load(strings.Join(lines[:len(lines)-2], ""))), "would not verify")
+	wantError(t, Policy{}.CheckZone(core.Work{}, zone.FirstChanges(testzone.Edit(s.snapshot, "add hello. TXT x"))), "does not verify")
+}
+
+func TestAYearOfGovPassesInNoTime(t *testing.T) {
+	t.Parallel()
+	first := load(readData(t, "gov-zone/*.zone")[0])
+	s, days := state{snapshot: first}, strings.Split(readData(t, "gov-zone/days.diff")[0], "@ ")[1:]
+	for _, day := range days {
+		var lines []string
+		for _, line := range strings.Split(strings.TrimSpace(day), "\n")[1:] {
+			lines = append(lines, map[byte]string{'-': "remove ", '+': "add "}[line[0]]+line[1:])
+		}
+		wantError(t, s.take(Policy{}, parse(lines...), start), "")
+	}
+	atOnce := state{snapshot: first}
+	wantError(t, atOnce.become(Policy{}, s.snapshot), "")
+	t.Logf("%d days, from %d delegations to %d, of which %d were removed", len(days), first.Delegations(), s.snapshot.Delegations(), testnet.Must(checkNames(first, s.snapshot)))
+}
+
+// BenchmarkASmallChange should take much the same time in a zone of any size.
+func BenchmarkASmallChange(b *testing.B) {
+	for _, delegations := range []int{1000, 1_000_000} {
+		b.Run(fmt.Sprint(delegations), func(b *testing.B) {
+			s, changes := state{snapshot: testzone.New(delegations)}, [][]byte{}
+			for i := range 2000 {
+				changes = append(changes, parse(fmt.Sprintf("replace d%d.test. NS ns%d.example.", i%1000, i), "advance test."))
+			}
+			for i := 0; b.Loop(); i++ {
+				s = testnet.Must(s.examine(core.Work{}, Policy{}, changes[i%len(changes)], true).decide(core.Work{}, s, start))
+			}
+		})
+	}
+}

@@ -1,0 +1,93 @@
+package authority
+
+import (
+	"encoding/hex"
+	"time"
+
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/snapshot"
+)
+
+// gated is a leader as its gate sees it.
+type gated struct{ *Replica }
+
+func (r gated) Ahead() (*snapshot.Snapshot, []*agenda.Change) {
+	changes := r.agenda.Foresee(r.reign.proposed)
+	if r.extendChain(); r.top().Number != r.agenda.Last() || r.reign.adopting != 0 {
+		return nil, changes
+	}
+	return r.top().Snapshot, changes
+}
+
+func (r gated) Data(c *agenda.Change) []byte { return agenda.Queue{Load: r.shelf.get}.Data(c) }
+
+func (r gated) Agenda() *agenda.Agenda { return r.agenda }
+
+func (r gated) Propose(e agenda.Entry) bool {
+	if !r.log.Propose(agenda.Encode(e), false) {
+		return false
+	}
+	if c, ok := e.(*agenda.Change); ok {
+		r.reign.proposed = append(r.reign.proposed, c)
+	}
+	r.again()
+	return true
+}
+
+// judge lets the gate decide on the changes that wait.
+func (r *Replica) judge() {
+	if r.reign != nil && r.reign.gate.Wake() {
+		r.again()
+	}
+}
+
+// checkDraft returns an error if no witness would sign tip, which changes make of top.
+// Once committed, that statement would stop the log for good. The gate rules this out,
+// unless a change that it counted on was lost with the replicas' disks. Then the first
+// change that is wrong without it is dropped too.
+func (r *Replica) checkDraft(top, tip *ledger.Tip, changes []*agenda.Change) error {
+	err, s := tip.Snapshot.Check(), top.Snapshot
+	for i := 0; err != nil && s != nil && s.Check() == nil && i < len(changes); i++ {
+		c := changes[i]
+		if s, _ = r.env.Work.Apply(s, gated{r}.Data(c)); s != nil && s.Check() != nil && r.propose(&agenda.Abandon{Seq: c.Seq}) {
+			r.env.Log.Error("an acknowledged change is dropped, because it is wrong without one that was lost with the replicas' disks", "id", hex.EncodeToString(c.ID[:]), "reason", s.Check())
+		}
+	}
+	return err
+}
+
+// expiry is when the published zone's first signature expires.
+type expiry struct {
+	first    time.Time     // zero if the zone is not signed
+	of       snapshot.Hash // the root of the snapshot that was last read for it
+	readAt   time.Time     // no other is read before this
+	job      *disk.Job     // nil unless one is being read
+	found    *time.Time    // belongs to the job
+	warnedAt time.Time
+}
+
+// watchExpiry reads a signed zone that has changed, at most every 10 s, and warns each hour.
+func (r *Replica) watchExpiry() {
+	e, s := &r.expiry, r.head.Snapshot
+	if e.job == nil && s.Root() != e.of && !r.now.Before(e.readAt) {
+		found := new(time.Time)
+		e.of, e.readAt, e.found = s.Root(), r.now.Add(10*time.Second), found
+		if !zone.SealsOf(s).DNSSEC {
+			e.first, e.readAt = time.Time{}, r.now
+		} else {
+			e.job = r.config.FS.Background(func() { *found = zone.Expiry(s) })
+		}
+	}
+	if e.job != nil && e.job.Done() {
+		e.first, e.job = *e.found, nil
+	}
+	if e.warnedAt.IsZero() || r.now.Sub(e.warnedAt) >= time.Hour {
+		if warning := zone.ExpiryWarning(e.first, r.env.Clock.Wall()); warning != "" {
+			e.warnedAt = r.now
+			r.env.Log.Warn(warning)
+		}
+	}
+}
