@@ -32,7 +32,7 @@ func (s *schemer) make(p *play, now time.Time) {
 		m = p.Kind.Invent(s.facts(p.count))
 	}
 	for _, other := range s.plays {
-		if other.on && other.Act == strategy.Alter && other.Kind == p.Kind {
+		if other.on && other.Act == strategy.Alter && other.Kind == p.Kind && (other.To == strategy.All || other.To == p.To) {
 			m = s.forge(other, m, false)
 		}
 	}

@@ -34,6 +34,7 @@ func (s *schemer) tryRequests(p *play) {
 		if s.date().Sub(p.trial.Began) < trialLasts {
 			return
 		}
+		s.env.Log.Debug("pestered", "drawn", p.trial.Drawn, "with", p.Tactic)
 		s.tell(note{Trial: p.trial})
 	}
 	p.trial = &trial{To: p.To, Request: s.env.Rand.Int64(), Began: s.date()}
