@@ -18,7 +18,7 @@ import (
 
 func init() {
 	var server string
-	var asJSON bool
+	var asJSON, withShares bool
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show how a witness or a replica is doing",
@@ -28,16 +28,25 @@ node's own word: nothing is verified.
 The exit status is 0 if all is well, 1 if the node does not answer or something
 needs attention, and 3 if it holds evidence that the authority has cheated.`,
 		Example: `  halden status
+  halden status --shares
   halden status --server http://127.0.0.1:7480 --json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			data, err := fetchStatus(cmd.Context(), server)
+			data, err := fetchStatus(cmd.Context(), server, "/status")
 			if err != nil {
 				return fmt.Errorf("%w: --server takes the \"http\" address in a running node's configuration", err)
 			}
 			s, err := status.Summarize(data)
 			if err != nil {
 				return fmt.Errorf("%s: %w", server, err)
+			}
+			if withShares {
+				if data, err = fetchStatus(cmd.Context(), server, "/page/shares"); err != nil {
+					return fmt.Errorf("%w: only a replica has the shares", err)
+				}
+				if err := s.AddShares(data); err != nil {
+					return fmt.Errorf("%s: %w", server, err)
+				}
 			}
 			if asJSON {
 				err = json.NewEncoder(cmd.OutOrStdout()).Encode(json.RawMessage(data))
@@ -55,16 +64,17 @@ needs attention, and 3 if it holds evidence that the authority has cheated.`,
 	}
 	cmd.Flags().StringVar(&server, "server", "http://"+dev.DefaultListen, "the `URL` of the node")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print all that the node says, as one line of JSON")
+	cmd.Flags().BoolVar(&withShares, "shares", false, "on a replica, list each country's and each witness's share of the last hour (with --json, only that)")
 	root.AddCommand(cmd)
 }
 
-func fetchStatus(ctx context.Context, server string) ([]byte, error) {
+func fetchStatus(ctx context.Context, server, path string) ([]byte, error) {
 	if !strings.Contains(server, "://") {
 		server = "http://" + server
 	}
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(server, "/")+"/status", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(server, "/")+path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -76,5 +86,5 @@ func fetchStatus(ctx context.Context, server string) ([]byte, error) {
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s answers %s", request.URL, response.Status)
 	}
-	return io.ReadAll(io.LimitReader(response.Body, 1<<20))
+	return io.ReadAll(io.LimitReader(response.Body, 16<<20))
 }

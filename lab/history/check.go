@@ -58,6 +58,10 @@ type Publication struct {
 	Number  uint64
 	At      int64 // when a client first accepted it, or a later one
 	Signers int   // of the first certificate of it in the record, or 0 if there is none
+	// FullAt is when a valid full certificate of it was first served, or 0. FullSigners
+	// is the fewest signers of any.
+	FullAt      int64
+	FullSigners int
 }
 
 // Check tests h against the promises. It trusts nothing in h that it can work
@@ -85,6 +89,7 @@ func CheckWith(h *History, roster *cosign.Roster, crypto core.Crypto) (*Findings
 	c.replay(roster)
 	c.checkCertificates()
 	c.checkReads()
+	c.checkFulls()
 	c.checkReleases()
 	c.checkChanges()
 	c.checkTicks()

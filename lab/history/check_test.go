@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -24,8 +25,32 @@ func TestSoundHistory(t *testing.T) {
 		t.Error("the history changed on its way through the disk")
 	}
 	f := testnet.Must(Check(loaded))
-	if len(f.Violations) != 0 || len(f.Waits) != ticks || f.Waits[7] != 200 || f.Published[7] != (Publication{8, at(8) + 200, 4}) {
+	if len(f.Violations) != 0 || len(f.Waits) != ticks || f.Waits[7] != 200 || f.Published[7] != (Publication{Number: 8, At: at(8) + 200, Signers: 4}) {
 		t.Errorf("got %+v", f)
+	}
+}
+
+func TestFullCertificates(t *testing.T) {
+	for want, edit := range map[string]func(s *story, c *cosign.Certificate){
+		"":                       func(*story, *cosign.Certificate) {},
+		"false full certificate": func(_ *story, c *cosign.Certificate) { c.Aggregate.Signers.Remove(0) },
+		"never released":         func(s *story, _ *cosign.Certificate) { s.h.Releases[8].Witnesses.Remove(4) },
+		"of statement 8 for 9":   func(s *story, c *cosign.Certificate) { *c = *network.Certify(s.stamps[7].Checkpoint, at(8)) },
+		"conflicts":              func(s *story, c *cosign.Certificate) { *c = *network.Certify(s.rival(9).Checkpoint, at(9)) },
+	} {
+		s := new(story)
+		h, stamp := s.tell(), s.stamps[8]
+		s.Release(4, 9, stamp.Time, stamp.Statement, stamp.Root)
+		c := network.CertifyBy(stamp.Checkpoint, stamp.Time, 0, 5)
+		edit(s, c)
+		s.Full(Replica(1), at(9)+1300, 9, c.Bytes())
+		f := testnet.Must(Check(h))
+		if got := fmt.Sprint(f.Violations); !strings.Contains(got, want) || want == "" && got != "[]" {
+			t.Errorf("want %q, got %s", want, got)
+		}
+		if p := f.Published[8]; want == "" && p != (Publication{9, at(9) + 200, 4, at(9) + 1300, 5}) {
+			t.Errorf("got %+v", p)
+		}
 	}
 }
 

@@ -52,6 +52,7 @@ func (h *History) tables() []table {
 		tableOf("reads", &h.Reads),
 		tableOf("entries", &h.Entries),
 		tableOf("documents", &h.Documents),
+		tableOf("fulls", &h.Fulls),
 		tableOf("releases", &h.Releases),
 		tableOf("polls", &h.Polls),
 		tableOf("blames", &h.Blames),

@@ -14,6 +14,7 @@
 //	reads.jsonl        each [Read]: what a client was served, and if it accepted it
 //	entries.jsonl      each distinct statement that was served, as an [Entry]
 //	documents.jsonl    each distinct certificate and evidence file, as a [Document]
+//	fulls.jsonl        each [Full] certificate that a replica served
 //	releases.jsonl     the pieces that witnesses released, one [Release] a round
 //	polls.jsonl        each [Poll] of a witness for evidence
 //	blames.jsonl       each [Blame]: whom a leader accused of lying
@@ -41,6 +42,7 @@ type History struct {
 	Reads       []Read
 	Entries     []Entry
 	Documents   []Document
+	Fulls       []Full
 	Releases    []Release
 	Polls       []Poll
 	Blames      []Blame
@@ -152,6 +154,15 @@ type ID string
 type Document struct {
 	ID   ID     `json:"id"`
 	Data []byte `json:"data"`
+}
+
+// A Full is a replica's answer to a request for a statement's full certificate.
+// Requests that it had none for are left out.
+type Full struct {
+	Server      Node   `json:"server"`
+	At          int64  `json:"at_ms"` // when a client at the first authority site had verified it
+	Number      uint64 `json:"number"`
+	Certificate ID     `json:"certificate"`
 }
 
 // A Release lists the witnesses whose audit logs say that they released a piece

@@ -108,6 +108,14 @@ func (r *Recorder) Read(read Read) {
 	r.h.Reads = append(r.h.Reads, read)
 }
 
+// Full records the full certificate that a replica served for a statement.
+func (r *Recorder) Full(server Node, at int64, number uint64, certificate []byte) {
+	f := Full{server, at, number, r.Document(certificate)}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.h.Fulls = append(r.h.Fulls, f)
+}
+
 // Poll records the evidence files that a witness served, which may be none.
 func (r *Recorder) Poll(server Node, at int64, evidence ...[]byte) {
 	p := Poll{Server: server, At: at}

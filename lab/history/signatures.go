@@ -40,7 +40,11 @@ func (c *checker) checkCertificates() {
 	}
 
 	c.certificates = map[ID]certificate{}
-	for _, read := range c.Reads {
+	served := slices.Clip(c.Reads)
+	for _, f := range c.Fulls {
+		served = append(served, Read{At: f.At, Certificate: f.Certificate})
+	}
+	for i, read := range served {
 		if _, done := c.certificates[read.Certificate]; done || read.Certificate == "" {
 			continue
 		}
@@ -53,7 +57,7 @@ func (c *checker) checkCertificates() {
 			c.violate(OneStatement, "certificate %s is valid, and conflicts with another statement at number %d", read.Certificate, cert.Number)
 		} else if cert.Number <= c.head() {
 			c.checkFresh(cert)
-			if p := &c.findings.Published[cert.Number-1]; p.Signers == 0 {
+			if p := &c.findings.Published[cert.Number-1]; p.Signers == 0 && i < len(c.Reads) {
 				p.Signers = cert.Aggregate.Signers.Count()
 			}
 		} else {
@@ -69,6 +73,25 @@ func (c *checker) checkCertificates() {
 			} else if !slices.ContainsFunc(sets, func(s cosign.Set) bool { return s.Has(w) }) && !c.lied(Witness(w), cert.Time-freshness-c.lead(cert.Time), read.At) {
 				c.violate(Threshold, "certificate %s of statement %d lists %s, which never released that piece", read.Certificate, cert.Number, Witness(w))
 			}
+		}
+	}
+}
+
+// checkFulls requires every full certificate to be valid, and of the statement that was
+// asked for. Like any other, each has been held against the log and the released pieces.
+func (c *checker) checkFulls() {
+	for _, f := range c.Fulls {
+		switch cert, ok := c.certificates[f.Certificate]; {
+		case !ok || cert.err != nil:
+			c.violate(Threshold, "%s served a false full certificate %s of statement %d: %v", f.Server, f.Certificate, f.Number, cert.err)
+		case cert.Number != f.Number:
+			c.violate(Threshold, "%s served a full certificate of statement %d for %d", f.Server, cert.Number, f.Number)
+		case f.Number <= c.head():
+			p, signers := &c.findings.Published[f.Number-1], cert.Aggregate.Signers.Count()
+			if p.FullAt == 0 {
+				p.FullAt, p.FullSigners = f.At, signers
+			}
+			p.FullAt, p.FullSigners = min(p.FullAt, f.At), min(p.FullSigners, signers)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"halden.example/halden/client"
@@ -33,7 +34,14 @@ func must(c *client.Client, err error) *client.Client {
 // fail-over costs it nothing more than it costs the authority.
 func (l *Load) probe(ctx context.Context) {
 	follower := l.newClient(l.replicas(), l.Scenario.Authorities).FollowFrom(1)
+	var asking sync.WaitGroup
+	defer asking.Wait()
 	l.follow(ctx, history.Probe, follower, func(e *client.Entry) {
+		if e.Certificate.Number == e.Number {
+			for node := l.Scenario.Witnesses; node < l.Scenario.Nodes(); node++ {
+				asking.Go(func() { l.fetchFull(ctx, node, e) })
+			}
+		}
 		if ids, _ := snapshot.ChangeIDs(e.Changes()); slices.Contains(ids, snapshot.ChangeID(scenario.Marker(0))) {
 			l.marked.Store(true)
 		}
@@ -41,6 +49,25 @@ func (l *Load) probe(ctx context.Context) {
 		defer l.mu.Unlock()
 		l.probed = append(l.probed, e.Certificate)
 	})
+}
+
+// fetchFull records the full certificate that a replica has of a statement within 5 s.
+func (l *Load) fetchFull(ctx context.Context, node int, e *client.Entry) {
+	const limit = 5 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for {
+		data, err := Get(ctx, l.road, fmt.Sprint(l.URLs[node], "/full/certificate/", e.Number), limit)
+		if err == nil {
+			// The wait includes a client's check. The verdict is the checker's.
+			_, _ = e.Certificate.Roster().OpenCertificate(data)
+			l.Recorder.Full(report.Node(l.Scenario, node), now(), e.Number, data)
+			return
+		}
+		if SleepUntil(ctx, time.Now().Add(500*time.Millisecond)) != nil {
+			return
+		}
+	}
 }
 
 // Head returns the number of the last statement that the probe has verified.

@@ -67,6 +67,7 @@ func Measure(s *scenario.Scenario, ticks []scenario.Tick, h *history.History, fo
 		Notes: []string{}, Violations: append([]history.Violation{}, found.Violations...),
 	}
 	r.measureTicks(ticks, h, found)
+	r.measureFull(h, found)
 	r.measureOutages(h, found)
 
 	// The statement of time 0 comes out just after it, and is no more one of the
@@ -132,6 +133,25 @@ func (r *Report) measureTicks(ticks []scenario.Tick, h *history.History, found *
 	}
 	r.Covered, r.Floor = len(waits), quantile(floors, 0.5)
 	r.Publish = spreadOf(waits)
+}
+
+// measureFull measures the full certificates of the statements that served covered ticks.
+func (r *Report) measureFull(h *history.History, found *history.Findings) {
+	var waits []Millis
+	var signers []int
+	for i := range r.Ticks {
+		row, wait := &r.Ticks[i], Infinite
+		if row.Number > 0 && found.Published[row.Number-1].FullAt != 0 {
+			p := found.Published[row.Number-1]
+			row.FullSigners, wait = p.FullSigners, Millis(p.FullAt-h.Ticks[i].At)
+		}
+		if row.Covered {
+			if waits, signers = append(waits, wait), append(signers, row.FullSigners); wait == Infinite {
+				r.FullMissing++
+			}
+		}
+	}
+	r.Full, r.FullSigners = spreadOf(waits), Signers{Min: quantile(signers, 0), P50: quantile(signers, 0.5)}
 }
 
 func spreadOf(waits []Millis) Spread {

@@ -20,19 +20,22 @@ type Report struct {
 	Machine  Machine            `json:"machine"`
 	Notes    []string           `json:"notes"` // how it was played, and what went oddly
 
-	Processes  int                 `json:"processes"`
-	Due        int                 `json:"due"`
-	Published  int                 `json:"published"`
-	Covered    int                 `json:"covered"`
-	Late       int                 `json:"late"`
-	Publish    Spread              `json:"publish_ms"`
-	Change     Spread              `json:"change_ms"`
-	Batch      *Millis             `json:"batch_ms"`
-	Floor      Millis              `json:"floor_ms"`
-	Resume     *Millis             `json:"resume_ms"`
-	Recover    *Millis             `json:"recover_ms"` // as Resume, but from the undoing of the fault
-	Signers    Signers             `json:"signers"`
-	Violations []history.Violation `json:"violations"`
+	Processes   int                 `json:"processes"`
+	Due         int                 `json:"due"`
+	Published   int                 `json:"published"`
+	Covered     int                 `json:"covered"`
+	Late        int                 `json:"late"`
+	Publish     Spread              `json:"publish_ms"`
+	Change      Spread              `json:"change_ms"`
+	Batch       *Millis             `json:"batch_ms"`
+	Floor       Millis              `json:"floor_ms"`
+	Resume      *Millis             `json:"resume_ms"`
+	Recover     *Millis             `json:"recover_ms"` // as Resume, but from the undoing of the fault
+	Signers     Signers             `json:"signers"`
+	FullSigners Signers             `json:"full_signers"` // 0 for a covered statement that has no full certificate
+	Full        Spread              `json:"full_ms"`
+	FullMissing int                 `json:"full_missing"` // covered ticks whose statement has none
+	Violations  []history.Violation `json:"violations"`
 
 	WitnessCPU   float64 `json:"witness_cpu_ms"`
 	AuthorityCPU float64 `json:"authority_cpu_ms"`
@@ -141,13 +144,14 @@ type Fault struct {
 
 // A Tick is one row of the run.
 type Tick struct {
-	At      float64 `json:"at_s"`
-	Covered bool    `json:"covered"`
-	Able    int     `json:"able"`
-	Floor   Millis  `json:"floor_ms"`
-	Wait    Millis  `json:"wait_ms"`
-	Number  uint64  `json:"number,omitempty"` // of the statement that served it
-	Signers int     `json:"signers,omitempty"`
+	At          float64 `json:"at_s"`
+	Covered     bool    `json:"covered"`
+	Able        int     `json:"able"`
+	Floor       Millis  `json:"floor_ms"`
+	Wait        Millis  `json:"wait_ms"`
+	Number      uint64  `json:"number,omitempty"` // of the statement that served it
+	Signers     int     `json:"signers,omitempty"`
+	FullSigners int     `json:"full_signers,omitempty"`
 }
 
 // Failed reports whether the run broke a promise.

@@ -33,6 +33,7 @@ type clients struct {
 	resend int // counts the times that acknowledgements were declared void
 	// awaited has the changes that are not in the log yet, and when each was sent.
 	awaited map[[16]byte]time.Duration
+	fulls   map[*node]*fullsSeen // by replica
 }
 
 func (c *clients) schedule() {
@@ -96,6 +97,9 @@ func (c *clients) submit(s scenario.Submission) {
 // look is called whenever a node has worked. It sees every head that any node
 // ever has, and lets the probe know of a replica's.
 func (c *clients) look(n *node) {
+	if n.isReplica() {
+		c.lookForFull(n)
+	}
 	head := n.server.Ledger().Head()
 	if head.Number <= n.offered {
 		return

@@ -102,6 +102,12 @@ func (s *Summary) witness(w node.WitnessStatus) {
 	s.line("witness", "%s", w.Name)
 	s.line("head", "statement %d, roster %d", w.Head, w.Generation)
 	s.line("signed", "up to %d; %d pieces since the start", w.HighestSigned, w.Signed)
+	if c := w.Counted; c != nil {
+		s.line("counted", "in %d of the last hour's %d full certificates, said the leader %v ago", c.Signed, c.Certificates, w.CountedAge.Round(time.Second))
+		s.troubleIf(!w.IsCounted(), "It is not known to be in the full certificates: it had missed the last %d. If it signs, its pieces are lost or over a second late, or the leader cannot be heard.", c.Missed)
+	} else {
+		s.line("counted", "not known yet: the leader says so once a minute")
+	}
 	var refusals []string
 	for _, reason := range slices.Sorted(maps.Keys(w.Refusals)) {
 		refusals = append(refusals, fmt.Sprint(w.Refusals[reason], " ", reason))
@@ -142,10 +148,12 @@ func (s *Summary) replica(r node.ReplicaStatus) {
 	} else {
 		s.line("leader", "%s", cmp.Or(strings.TrimPrefix(string(r.Leader), "@"), "none"))
 	}
+	s.full(r.Full)
 	s.common(r.Evidence, time.Duration(r.ClockOffsetMS)*time.Millisecond, r.Transport)
 	s.troubleIf(r.Leader == "", "There is no leader: it takes a majority of the replicas.")
 	s.troubleIf(r.StalledMS > 3000, "Statement %d has waited %d s.", r.Head+1, r.StalledMS/1000)
 	s.troubleIf(margin < 0, "Too few witnesses can sign: the status page shows which are absent.")
+	s.troubleIf(margin == 0, "There is no margin: the log stops if one more witness does. The status page shows which are absent.")
 	s.troubleIf(r.Problem != "", "This replica should not lead: %s.", r.Problem)
 	for _, other := range r.Replicas {
 		s.troubleIf(!other.InTouch, "The replica %s is out of touch: start it, or check the way there.", other.Address)

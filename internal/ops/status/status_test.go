@@ -17,6 +17,11 @@ var cases = []struct{ json, want string }{
 	{`{"role":"authority","leader":"@a","threshold":7,"witnesses":{"able":6}}`, "! Too few witnesses"},
 	{`{"role":"authority","counters":{"recent":[{"wait_ms":900},{"wait_ms":0},{"wait_ms":200},{"wait_ms":300}]}}`, "median 300 ms, worst 900 ms of the last 3"},
 	{`{"role":"authority","replicas":[{"address":"b:1"}]}`, "! The replica b:1 is out of touch"},
+	{`{"role":"authority","leader":"@a","threshold":7,"witnesses":{"able":7}}`, "! There is no margin"},
+	{`{"role":"authority","full":{"number":5,"to_stop":["US","DE"],"to_fork":["US"]}}`, "the loss of 2 countries: US DE\nto fork    the authority and 1 country: US"},
+	{`{"role":"witness","counted":{"certificates":60,"signed":59,"missed":1}}`, "in 59 of the last hour's 60 full certificates"},
+	{`{"role":"witness","counted":{"certificates":60,"signed":50,"missed":10}}`, "! It is not known to be in the full certificates"},
+	{`{"role":"witness","counted":{"certificates":60,"signed":60},"counted_age_ns":300000000000}`, "! It is not known to be in the full certificates"},
 	{`{"role":"authority"}`, "! There is no leader"},
 }
 

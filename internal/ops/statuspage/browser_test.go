@@ -124,14 +124,17 @@ func TestInABrowser(t *testing.T) {
 	b.sees(".country h3", "Norway\n15/15,Japan\n2/5")
 	b.await(`[...document.querySelectorAll(".country:last-child a")].map(a => a.className)`, "late,late,absent,absent,lying")
 	b.await(`document.getElementById("evidence").checkVisibility()`, "false")
+	b.sees("#full", "17", "statement 3, in 2 countries", "1 country", "Norway")
+	b.sees("#shares li", "Norway\n81.1%\n100%,Japan\n18.9%\n70.0%")
+	b.sees("#least-counted", "all of them: 17", "w19 50.0%")
 	p.change(func() { p.log.Publish() })
 	b.sees("#recent tr:first-child", "4\t204 ms\t14")
 
 	t.Log("a witness, and then its relay")
 	b.do(chromedp.Click(".cells a.lying"))
-	b.sees("#detail", "w19", "Japan", "aught lying", "119 ms", "0 of the last 4 certificates")
+	b.sees("#detail", "w19", "Japan", "aught lying", "119 ms", "50.0%: 1 of 2 full certificates", "1 of the last 2 full certificates")
 	b.do(chromedp.Click("#detail dd a"))
-	b.sees("#detail", "for 3 witnesses", "4 of the last 4 certificates")
+	b.sees("#detail", "for 3 witnesses", "2 of the last 2 full certificates")
 	b.search("#find-witness", "nobody")
 	b.sees("#detail", `no witness named "nobody"`)
 
@@ -140,6 +143,10 @@ func TestInABrowser(t *testing.T) {
 	b.sees("#detail", `example. 60 IN TXT "<img src=x>"`, "statement 4")
 	b.search("#find-name", "missing.")
 	b.sees("#detail", "no records")
+
+	t.Log("no margin")
+	p.change(func() { copy(p.states, slices.Repeat([]tree.State{tree.Absent}, 3)) })
+	b.sees("#notice", "no margin")
 
 	t.Log("a stall")
 	p.change(func() { p.stalledMS = 9000; copy(p.states, slices.Repeat([]tree.State{tree.Absent}, 5)) })

@@ -21,6 +21,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
@@ -36,6 +37,7 @@ type Replica interface {
 	Status() authority.Status
 	View() tree.View
 	Ledger() *ledger.Ledger
+	Full() *full.Store
 	Evidence() []*cosign.Evidence
 }
 
@@ -56,8 +58,8 @@ type Page struct {
 	places    feed[places]
 	answering chan struct{} // has a value for each answer to a standby that is being made
 
-	live, roster shared[[]byte]
-	certificates shared[[]*cosign.Certificate]
+	live, roster, packedShares shared[[]byte]
+	shares                     shared[*full.Shares]
 }
 
 // New returns a page, which does nothing until it is asked.
@@ -77,6 +79,9 @@ func (p *Page) Register(mux *http.ServeMux) {
 	}))
 	mux.Handle("GET /page/roster", endpoint(func(*http.Request) ([]byte, error) {
 		return p.roster.get(5*time.Second, packed(p.rosterNow))
+	}))
+	mux.Handle("GET /page/shares", endpoint(func(*http.Request) ([]byte, error) {
+		return p.packedShares.get(time.Second, packed(p.sharesNow))
 	}))
 	mux.Handle("GET /page/witness", plainEndpoint(p.witness))
 	mux.Handle("GET /page/name", plainEndpoint(p.name))

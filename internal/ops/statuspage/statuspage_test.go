@@ -15,6 +15,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
@@ -52,7 +53,10 @@ func newPair() *pair {
 	p := &pair{log: testlog.New(n)}
 	p.states = append(slices.Repeat([]tree.State{tree.Signed}, 14), tree.Late, tree.Late, tree.Late, tree.Absent, tree.Absent, tree.Lying)
 	p.log.Publish(`add example. 60 TXT "<img src=x>"`)
+	p.log.Grow(2)
+	p.log.Close(0, 20)
 	p.log.Grow(3)
+	p.log.Close(0, 17)
 	p.leader, p.standby = p.newReplica("@leader:1"), p.newReplica("@standby:1")
 	return p
 }
@@ -85,6 +89,8 @@ func (p *pair) change(f func()) {
 
 func (r *replica) Ledger() *ledger.Ledger { return r.log.Ledger }
 
+func (r *replica) Full() *full.Store { return r.log.Full }
+
 // Evidence is called with and without the machines' lock, as the real one is.
 func (r *replica) Evidence() []*cosign.Evidence {
 	if e := r.log.Evidence.Load(); e != nil {
@@ -97,6 +103,7 @@ func (r *replica) Status() authority.Status {
 	s := authority.Status{
 		Leading: r == r.leader, Leader: r.leader.page.Self, Head: r.Ledger().Head().Number,
 		Generation: r.Ledger().Head().Roster.Generation, Threshold: 14, StalledMS: r.stalledMS,
+		Full: r.Full().Summarize(r.Ledger().Head().Roster),
 	}
 	for _, state := range r.states {
 		if state == tree.Signed || state == tree.Late {

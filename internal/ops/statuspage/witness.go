@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/protocol/tree"
 )
 
@@ -35,16 +35,20 @@ type profile struct {
 	GroupSize   int    `json:"group_size"`    // 0 if it is in none
 	Relays      []int  `json:"relays"`        // of its group
 	Carries     int    `json:"carries"`       // the witnesses for which it is a relay
-	Marks       []mark `json:"marks"`
-}
-
-// A mark says whether a certificate has a witness among its signers.
-type mark struct {
-	Number uint64 `json:"number"`
-	Signed bool   `json:"signed"`
+	// It is in Signed of the last hour's full Certificates, of which Marks has the newest.
+	Signed       int         `json:"signed"`
+	Certificates int         `json:"certificates"`
+	Marks        []full.Mark `json:"marks"`
 }
 
 const marksShown = 60
+
+// sharesNow goes by this replica's own full certificates, which are the leader's too.
+func (p *Page) sharesNow() (*full.Shares, error) {
+	return p.shares.get(2*time.Second, func() (*full.Shares, error) {
+		return p.Replica.Full().Shares(p.Replica.Ledger().Head().Roster), nil
+	})
+}
 
 func (p *Page) witness(r *http.Request) (any, error) {
 	roster := p.Replica.Ledger().Head().Roster
@@ -68,19 +72,9 @@ func (p *Page) witness(r *http.Request) (any, error) {
 			}
 		}
 	}
-	recent, _ := p.certificates.get(time.Second, func() (recent []*cosign.Certificate, _ error) {
-		head := p.Replica.Ledger().Head().Number
-		for n := head - min(head, marksShown) + 1; n <= head; n++ {
-			if c := p.certificate(n); c != nil {
-				recent = append(recent, c)
-			}
-		}
-		return recent, nil
-	})
-	for _, c := range recent {
-		if c.Roster().Generation == roster.Generation {
-			w.Marks = append(w.Marks, mark{c.Number, c.Aggregate.Signers.Has(i)})
-		}
+	if shares, _ := p.sharesNow(); shares.Generation == roster.Generation {
+		w.Signed, w.Certificates = shares.ByWitness[i].Signed, shares.Certificates
 	}
+	w.Marks = p.Replica.Full().Marks(roster, i, marksShown)
 	return w, nil
 }

@@ -15,6 +15,9 @@ export async function get(path) {
 
 export const count = n => n.toLocaleString("en");
 
+// percent never rounds to none or to all.
+export const percent = part => `${(part > 0 && part < 1 ? Math.min(Math.max(100 * part, 0.1), 99.9).toFixed(1) : 100 * part)}%`;
+
 export function duration(ms) {
   if (ms < 1000) return `${ms < 10 ? ms.toFixed(1) : Math.round(ms)} ms`;
   return ms < 120000 ? `${(ms / 1000).toFixed(1)} s` : `${count(Math.round(ms / 60000))} min`;

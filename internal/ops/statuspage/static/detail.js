@@ -1,4 +1,4 @@
-import {$, count, countryName, el, get, linkTo, stateOf} from "./common.js";
+import {$, count, countryName, el, get, linkTo, percent, stateOf} from "./common.js";
 
 let shown = ""; // what the panel was last made from
 
@@ -38,7 +38,7 @@ function describeName({name, number, records, omitted}) {
 
 const meanings = {
   signed: "Its piece is in the certificate of the last round.",
-  late: "It signed too, but the certificate was complete by then. That is no fault: it is further away.",
+  late: "It signed too, but the certificate was complete by then. That is no fault: it is further away, and the full certificate lists it.",
   absent: "Nothing came from it in the last round. Its operator can ask it why, with “halden status”.",
   lying: "It lately sent a wrong piece or report. That is left out, and it is not trusted as a relay.",
   unknown: "Only a leader knows.",
@@ -51,6 +51,7 @@ function describeWitness(w, live, roster) {
     "Country": [countryName(w.country)],
     "Round trip to the leader": [w.round_trip_ms ? `${w.round_trip_ms} ms` : "not measured, or under 1 ms"],
     "Group": w.group_size ? [`${w.group_size} witnesses`, ...(relays.length ? [", through ", ...relays] : [])] : ["none"],
+    "Share of the last hour": [w.certificates ? `${percent(w.signed / w.certificates)}: ${count(w.signed)} of ${count(w.certificates)} full certificates` : "no full certificates yet"],
     "Relay": [w.carries ? `for ${w.carries} witnesses` : "no"],
   };
   return [
@@ -59,6 +60,6 @@ function describeWitness(w, live, roster) {
     el("p", {className: "lead"}, el("i", {className}), el("b", {}, label), ". ", meanings[className]),
     el("dl", {}, ...Object.entries(facts).map(([term, value]) => el("div", {}, el("dt", {}, term), el("dd", {}, ...value)))),
     el("div", {className: "marks"}, ...marks.map(m => el("i", {className: m.signed ? "signed" : "unknown", title: count(m.number)}))),
-    el("p", {}, `A signer of ${marks.filter(m => m.signed).length} of the last ${marks.length} certificates.`),
+    el("p", {}, `A signer of ${marks.filter(m => m.signed).length} of the last ${marks.length} full certificates.`),
   ];
 }

@@ -1,5 +1,6 @@
 import {$, count, duration, el, get, linkTo} from "./common.js";
 import {showDetail} from "./detail.js";
+import {showFull, showShares} from "./shares.js";
 import {showStatements} from "./statements.js";
 import {layOut, showWitnesses} from "./witnesses.js";
 
@@ -20,7 +21,9 @@ async function refresh() {
   showStatements(live);
   showWitnesses(live, roster);
   showReplicas(live);
+  showFull(live.status);
   await showDetail(live, roster);
+  await showShares();
 }
 
 function showEvidence(exhibits) {
@@ -46,6 +49,8 @@ function showHealth({status, evidence}) {
       (missing > 0 ? `It needs ${count(missing)} more of the witnesses.` : status.problem ?? ""));
   } else if (status.inquiring || status.head === 0) {
     say("warn", "Starting", "The leader is waiting to hear from a threshold of the witnesses.");
+  } else if (missing >= 0) {
+    say("warn", "Publishing", "There is no margin: the log stops if one more witness does.");
   } else {
     say(evidence?.length ? "warn" : "good", "Publishing");
   }
