@@ -49,6 +49,7 @@ func TestCertificateIsAsSpecified(t *testing.T) {
 }
 
 func TestThreshold(t *testing.T) {
+	skipIfSlow(t)
 	r := full().Roster
 	if _, err := r.OpenCertificate(certificateBy(full(), first, 600, 2000).Bytes()); err != nil {
 		t.Error(err)

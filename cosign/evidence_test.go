@@ -116,6 +116,7 @@ func TestHonestAuthorityCannotBeFramed(t *testing.T) {
 }
 
 func TestTwoCertificatesNameAtLeast800(t *testing.T) {
+	skipIfSlow(t)
 	other := first
 	other.Root[0]++
 	e := cosign.NewTwoCertificates(certificateBy(full(), first, 0, 1400), certificateBy(full(), other, 600, 2000))

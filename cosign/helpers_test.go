@@ -2,6 +2,7 @@ package cosign_test
 
 import (
 	"bytes"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -21,6 +22,14 @@ var (
 const now int64 = 1_800_000_000_000
 
 func must[T any](v T, err error) T { return testnet.Must(v, err) }
+
+// skipIfSlow skips a short run's test of the full roster in wasm, where making and
+// using its 2,000 keys takes a minute.
+func skipIfSlow(t *testing.T) {
+	if testing.Short() && runtime.GOARCH == "wasm" {
+		t.Skip("too slow for a short run in wasm")
+	}
+}
 
 // refused checks that there is an error, and that it gives the right reason.
 func refused(t *testing.T, what string, err error, reason string) {
