@@ -5,7 +5,6 @@ package node
 
 import (
 	"context"
-	"crypto/ed25519"
 	crand "crypto/rand"
 	"fmt"
 	"log/slog"
@@ -40,8 +39,9 @@ type node struct {
 	driver    *driver
 }
 
-// open takes hold of all that a machine needs. The caller must close the node.
-func open(c *config.Node, self core.Peer, keys []ed25519.PrivateKey, hooks Hooks) (_ *node, err error) {
+// open takes hold of all that a machine needs. who has the node's name and keys.
+// The caller must close the node.
+func open(c *config.Node, who transport.Config, hooks Hooks) (_ *node, err error) {
 	if !c.Profile {
 		runtime.MemProfileRate = 0 // its tables grow to a tenth of a witness's memory
 	}
@@ -69,7 +69,8 @@ func open(c *config.Node, self core.Peer, keys []ed25519.PrivateKey, hooks Hooks
 		return nil, fmt.Errorf("cannot listen for clients: %w", err)
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel}))
-	if n.transport, err = transport.Listen(transport.Config{Self: self, Keys: keys, Listen: c.Listen, Log: log}); err != nil {
+	who.Dir, who.Listen, who.Log = c.Data, c.Listen, log
+	if n.transport, err = transport.Listen(who); err != nil {
 		return nil, err
 	}
 	if n.alarm, err = slack.NewAlarm(); err != nil {
@@ -79,7 +80,7 @@ func open(c *config.Node, self core.Peer, keys []ed25519.PrivateKey, hooks Hooks
 	var seed [32]byte
 	crand.Read(seed[:])
 	n.env = core.Env{
-		Self: self, Clock: systemClock{}, Net: n.transport, Crypto: new(core.BLS),
+		Self: who.Self, Clock: systemClock{}, Net: n.transport, Crypto: new(core.BLS),
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: log,
 	}
 	if hooks.Env != nil {

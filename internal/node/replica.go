@@ -2,7 +2,7 @@ package node
 
 import (
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"time"
 
@@ -58,12 +58,12 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 	if err != nil {
 		return err
 	}
-	keys := []ed25519.PrivateKey{machine.Key.PrivateKey()}
+	keys := []crypto.Signer{machine.Key.PrivateKey()}
 	if machine.NextKey != nil {
 		keys = append(keys, machine.NextKey.PrivateKey())
 	}
 
-	n, err := open(&c.Node, core.Replica(c.Advertise), keys, hooks)
+	n, err := open(&c.Node, transport.Config{Self: core.Replica(c.Advertise), Authority: keys}, hooks)
 	if err != nil {
 		return err
 	}

@@ -58,7 +58,7 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 		}
 	}
 
-	n, err := open(&c.Node, core.Peer(key.Name), keys, hooks)
+	n, err := open(&c.Node, transport.Config{Self: core.Peer(key.Name), Keys: keys}, hooks)
 	if err != nil {
 		return err
 	}

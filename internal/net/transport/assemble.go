@@ -9,31 +9,22 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-const (
-	// What one peer's unfinished messages may take: the first while all peers'
-	// together take less than the last, and else the second. Replicas always have
-	// the first, so liars cannot keep a node from catching up.
-	amplyAssembled  = 4 * wire.MaxSize
-	barelyAssembled = 64 << 10
-	allAssembled    = 32 << 20
-
-	// A receipt for part of a message waits this long for shards that were overtaken.
-	receiptDelay = 20 * time.Millisecond
-)
+// A receipt for part of a message waits this long for shards that were overtaken.
+const receiptDelay = 20 * time.Millisecond
 
 // assemblies is the part of a [peer] that puts its messages together.
 type assemblies struct {
 	partial []*assembly // oldest first
-	held    int         // their bytes
 	whole   []uint32    // the serials of the last few that may have shards to come
 }
 
+// An assembly takes memory only as its shards arrive, so a false length costs nothing.
 type assembly struct {
 	shape
 	began   time.Time
-	data    []byte // every frame's shard, in order
+	arrived []byte // the shards, in the order in which they came
+	order   []byte // their indices
 	has     shardSet
-	count   int
 	receipt bool // one is owed
 }
 
@@ -44,25 +35,27 @@ func (p *peer) receiveShard(frame []byte, now time.Time) error {
 		return err
 	}
 	if slices.Contains(p.whole, s.serial) {
-		p.confirm(s.shape, now) // the first receipt may have been lost
+		if s.lane.Resent() && p.allows(0, now) {
+			p.confirm(s.shape, now) // the first receipt may have been lost
+		}
 		return nil
 	}
+	// What is refused gets no receipt, and so comes again later.
 	i := slices.IndexFunc(p.partial, func(a *assembly) bool { return a.serial == s.serial })
-	if i < 0 && (s.frames()*s.shardSize() > p.room() || !p.allows(s.length, now)) {
-		return nil // without a receipt it comes again, later
-	}
-	if s.shards == 1 {
+	switch {
+	case i >= 0 && p.partial[i].shape != s.shape:
+		return errFrame
+	case i >= 0 && p.partial[i].has.has(s.index):
+	case i < 0 && (s.length > p.room() || !p.allows(s.length, now)):
+		return nil
+	case !p.makeRoom(len(s.data), s.serial):
+		return nil
+	case s.shards == 1:
 		return p.finish(s.shape, bytes.Clone(s.data), now)
 	}
-	if i < 0 {
-		i = p.beginAssembly(s.shape, now)
-	}
-	a := p.partial[i]
-	if a.shape != s.shape {
-		return errFrame
-	}
-	if a.add(s); a.count == a.shards {
-		p.dropAssembly(i)
+	a := p.assemblyOf(s.shape, now)
+	if p.hold(a.add(s)); len(a.order) == a.shards {
+		p.dropAssembly(slices.Index(p.partial, a))
 		return p.finish(a.shape, a.message(), now)
 	}
 	if a.receipt = a.lane.Resent(); a.receipt {
@@ -74,30 +67,37 @@ func (p *peer) receiveShard(frame []byte, now time.Time) error {
 // awaitsShards reports whether frame is of a message that lacks several more.
 func (p *peer) awaitsShards(frame []byte) bool {
 	s, err := parseShard(frame)
-	return err == nil && slices.ContainsFunc(p.partial, func(a *assembly) bool { return a.shape == s.shape && a.count+1 < a.shards })
+	return err == nil && slices.ContainsFunc(p.partial, func(a *assembly) bool { return a.shape == s.shape && len(a.order)+1 < a.shards })
 }
 
-func (p *peer) room() int {
-	if p.t.assembling.Load() > allAssembled && !p.name.IsReplica() {
-		return barelyAssembled
+// makeRoom reports whether the peer may hold so many more bytes, if need be without
+// its oldest unfinished messages. That of the given serial stays.
+func (p *peer) makeRoom(bytes int, serial uint32) bool {
+	for p.held+bytes > p.room() {
+		i := slices.IndexFunc(p.partial, func(a *assembly) bool { return a.serial != serial })
+		if i < 0 {
+			return false
+		}
+		p.dropAssembly(i)
 	}
-	return amplyAssembled
+	return true
 }
 
-func (p *peer) beginAssembly(s shape, now time.Time) int {
-	a := &assembly{shape: s, began: now, data: make([]byte, s.frames()*s.shardSize())}
-	for len(p.partial) >= wire.MaxInTransit || len(p.partial) > 0 && p.held+len(a.data) > p.room() {
+// assemblyOf begins one if there is none.
+func (p *peer) assemblyOf(s shape, now time.Time) *assembly {
+	if i := slices.IndexFunc(p.partial, func(a *assembly) bool { return a.shape == s }); i >= 0 {
+		return p.partial[i]
+	}
+	if len(p.partial) == wire.MaxInTransit {
 		p.dropAssembly(0)
 	}
-	p.partial, p.held = append(p.partial, a), p.held+len(a.data)
-	p.t.assembling.Add(int64(len(a.data)))
-	return len(p.partial) - 1
+	p.partial = append(p.partial, &assembly{shape: s, began: now})
+	return p.partial[len(p.partial)-1]
 }
 
 func (p *peer) dropAssembly(i int) {
-	size := len(p.partial[i].data)
-	p.partial, p.held = slices.Delete(p.partial, i, i+1), p.held-size
-	p.t.assembling.Add(-int64(size))
+	p.hold(-len(p.partial[i].arrived))
+	p.partial = slices.Delete(p.partial, i, i+1)
 }
 
 // expireAssemblies drops those that began before that time.
@@ -107,24 +107,31 @@ func (p *peer) expireAssemblies(before time.Time) {
 	}
 }
 
-// forgetAssemblies is for a peer's new life, in which serials start again.
+// forgetAssemblies is for a peer's new life.
 func (p *peer) forgetAssemblies() {
 	p.expireAssemblies(forever)
 	p.whole = nil
 }
 
-func (a *assembly) add(s shard) {
-	if !a.has.has(s.index) {
-		copy(a.data[s.index*len(s.data):], s.data)
-		a.has.add(s.index)
-		a.count++
+// add returns the bytes that it took.
+func (a *assembly) add(s shard) int {
+	if a.has.has(s.index) {
+		return 0
 	}
+	a.has.add(s.index)
+	a.arrived, a.order = append(a.arrived, s.data...), append(a.order, byte(s.index))
+	return len(s.data)
 }
 
 // message needs as many frames as there are shards.
 func (a *assembly) message() []byte {
-	a.rebuild()
-	return a.data[:a.length:a.length]
+	size := a.shardSize()
+	data := make([]byte, a.frames()*size)
+	for i, index := range a.order {
+		copy(data[int(index)*size:], a.arrived[i*size:][:size])
+	}
+	a.rebuild(data)
+	return data[:a.length:a.length]
 }
 
 // finish deals with a whole message.
@@ -136,7 +143,7 @@ func (p *peer) finish(s shape, data []byte, now time.Time) error {
 	p.rest()
 	m, err := wire.Decode(data)
 	if err == nil {
-		p.hand(m)
+		p.hand(m, len(data))
 	}
 	return err
 }

@@ -46,8 +46,8 @@ func transfer(from, to *testNode, chunks int) (delays []time.Duration) {
 		case <-ticker.C:
 			from.Send(datagram(uint64(time.Now().UnixNano())), to.self)
 		case d := <-to.Inbox():
-			if small, ok := d.Message.(*wire.Piece); ok {
-				delays = append(delays, time.Since(time.Unix(0, int64(small.Round.Number))))
+			if small, ok := d.Message.(*wire.Held); ok {
+				delays = append(delays, time.Since(time.Unix(0, int64(small.Number))))
 			} else if received++; received+window <= chunks {
 				from.Send(bulk(uint64(received)), to.self)
 			}
@@ -104,6 +104,7 @@ func BenchmarkMeeting(b *testing.B) {
 	k.admit([]*cosign.Roster{network.Roster})
 	for b.Loop() {
 		clear(k.secrets)
-		k.sharedWith("w1")
+		clear(k.shared)
+		k.lookUp(idOf("w1"))
 	}
 }

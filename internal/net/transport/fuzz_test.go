@@ -18,12 +18,14 @@ func FuzzPacket(f *testing.F) {
 	f.Add([]byte{refusalByte, versionByte, 'w'})
 	f.Add(other.record(witness(f, 1), "w2", datagram(1)))
 	f.Add(other.record(replica(f), "w2", stream(1)))
+	f.Add(askPacket(askNonce{}))
+	f.Add(append(append([]byte{introByte}, make([]byte, 16)...), wire.Marshal(&credential{name: "@x", endorsements: make([]endorsement, 1)})...))
 	from := netip.MustParseAddrPort(other.LocalAddr().String())
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		if len(packet) > 0 {
-			n.receive(bytes.Clone(packet), from)
+			n.receive(n.socket, bytes.Clone(packet), from)
 		}
-		if len(n.Inbox()) > 0 || n.known() > 0 {
+		if len(n.Inbox())+len(n.Urgent()) > 0 || n.known() > 0 {
 			t.Fatal("a packet without a key got through")
 		}
 	})
@@ -59,7 +61,7 @@ func FuzzFrames(f *testing.F) {
 				size := min(int(frames[0]), len(frames)-1)
 				nonce[len(nonce)-1]++
 				p.receive(sealed{nonce: nonce}, bytes.Clone(frames[1:1+size]), keyPair{}, from, now)
-				if frames = frames[1+size:]; len(p.partial) > wire.MaxInTransit || p.held > amplyAssembled {
+				if frames = frames[1+size:]; len(p.partial) > wire.MaxInTransit || p.held > ampleRoom {
 					t.Fatalf("%d messages hold %d bytes", len(p.partial), p.held)
 				}
 			}
@@ -93,10 +95,8 @@ func FuzzShards(f *testing.F) {
 			if err != nil || len(s.data) > room {
 				t.Fatalf("a shard of %d bytes: %v", len(s.data), err)
 			}
-			if a.data == nil {
-				a = assembly{shape: s.shape, data: make([]byte, s.frames()*s.shardSize())}
-			}
-			if a.add(s); a.count == a.shards {
+			a.shape = s.shape
+			if a.add(s); len(a.order) == a.shards {
 				break
 			}
 		}

@@ -8,36 +8,70 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
+const (
+	// The messages and pings a second that are taken from one peer. Each 8 KiB of a
+	// message counts as one more. The machine's budget then holds each kind to its own rate.
+	witnessAllowance, replicaAllowance = 1000, 50_000
+
+	// The bytes that one peer's messages may take while they are unfinished or wait for
+	// the machine. A witness has ampleRoom until all peers together hold allRoom, and then
+	// bareRoom. A replica always has replicaRoom, so liars cannot crowd out the authority.
+	ampleRoom, bareRoom, allRoom = 4 * wire.MaxSize, 32 << 10, 4 << 20
+	replicaRoom                  = 8 << 20
+
+	messageCost = 512 // bytes that a message takes besides its own, roughly
+)
+
 // An intake is the part of a [peer] that bounds what its messages can cost.
 type intake struct {
-	allowance    *rate.Limiter  // messages, of which a large one counts as several
-	backlog      []wire.Message // waiting for room in the inbox
+	allowance    *rate.Limiter
+	held         int       // bytes, of assemblies and backlog
+	backlog      []waiting // for room in the inbox, oldest first
 	shutOutUntil time.Time
 }
 
-func newIntake(bothReplicas bool) intake {
-	perSecond := 1000
-	if bothReplicas {
-		perSecond *= 50 // every change that clients submit passes here
+type waiting struct {
+	message wire.Message
+	bytes   int
+}
+
+func newIntake(isReplica bool) intake {
+	perSecond := witnessAllowance
+	if isReplica {
+		perSecond = replicaAllowance
 	}
 	return intake{allowance: rate.NewLimiter(rate.Limit(perSecond), perSecond)}
 }
 
-// allows reports whether the peer may begin another message of that length.
-func (p *peer) allows(length int, now time.Time) bool {
-	return len(p.backlog) < p.allowance.Burst()/32 && p.allowance.AllowN(now, 1+length>>13)
+// allows charges the peer for a message of that length, and reports whether it could pay.
+func (p *peer) allows(length int, now time.Time) bool { return p.allowance.AllowN(now, 1+length>>13) }
+
+func (p *peer) room() int {
+	switch {
+	case p.name.IsReplica():
+		return replicaRoom
+	case p.t.held.Load() > allRoom:
+		return bareRoom
+	}
+	return ampleRoom
+}
+
+// hold counts bytes that are taken, or if negative, freed.
+func (p *peer) hold(bytes int) {
+	p.held += bytes
+	p.t.held.Add(int64(bytes))
 }
 
 func (p *peer) inbox() chan<- Delivery {
-	if p.bothReplicas() {
+	if p.name.IsReplica() {
 		return p.t.urgent
 	}
 	return p.t.inbox
 }
 
-// hand passes m to the machine without waiting. When the inbox is full, each
-// peer's messages wait apart, so that a flood loses only its own.
-func (p *peer) hand(m wire.Message) {
+// hand passes m, which was encoded in that many bytes, to the machine without waiting.
+// When the inbox is full, each peer's messages wait apart, so that a flood loses only its own.
+func (p *peer) hand(m wire.Message, length int) {
 	if len(p.backlog) == 0 {
 		select {
 		case p.inbox() <- Delivery{p.name, m}:
@@ -46,7 +80,8 @@ func (p *peer) hand(m wire.Message) {
 			go p.handBacklog(m)
 		}
 	}
-	p.backlog = append(p.backlog, m)
+	p.backlog = append(p.backlog, waiting{m, length + messageCost})
+	p.hold(length + messageCost)
 }
 
 // handBacklog, whose first message is m, takes the lock itself.
@@ -58,8 +93,10 @@ func (p *peer) handBacklog(m wire.Message) {
 			return
 		}
 		p.mu.Lock()
+		p.hold(-p.backlog[0].bytes)
+		p.backlog[0] = waiting{}
 		if m, p.backlog = nil, p.backlog[1:]; len(p.backlog) > 0 {
-			m = p.backlog[0]
+			m = p.backlog[0].message
 		} else {
 			p.backlog = nil
 		}

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,18 +76,88 @@ func TestUnfinishedMessagesAreBounded(t *testing.T) {
 	for i := range len(network.Roster.Witnesses) - 1 {
 		n.with(core.Witness(network.Roster, i+1), func(p *peer) {
 			for serial := range uint32(12) {
-				p.receiveShard(shardFrames(new([]byte), serial, make([]byte, wire.MaxSize), 1200, wire.Paced)[0], now)
+				for _, frame := range shardFrames(new([]byte), serial, make([]byte, wire.MaxSize), 1200, wire.Paced)[2:] {
+					p.receiveShard(frame, now)
+				}
 			}
-			if p.held > amplyAssembled {
+			if p.held > ampleRoom {
 				t.Errorf("one peer holds %d bytes", p.held)
 			}
 		})
 	}
-	if held := n.assembling.Load(); held > allAssembled+amplyAssembled {
+	if held := n.held.Load(); held < allRoom || held > allRoom+40*bareRoom {
 		t.Errorf("all hold %d bytes", held)
 	}
 	n.withEach(func(p *peer) { p.tidy(now.Add(2 * sweepEvery)) })
-	if held := n.assembling.Load(); held != 0 {
+	if held := n.held.Load(); held != 0 {
 		t.Errorf("%d bytes were never freed", held)
+	}
+}
+
+// The machine takes nothing meanwhile.
+func TestAnOpenSerialSkipsNoLimit(t *testing.T) {
+	t.Parallel()
+	n, now := idle(t), time.Now()
+	data := wire.Encode(part(1, 1000))
+	n.with("w1", func(p *peer) {
+		p.receiveShard(shardFrames(new([]byte), 7, make([]byte, 20), 10, wire.Paced)[0], now) // one shard of two
+		for i := range 20_000 {
+			// A second apart, so that only the bound on memory stands in the way.
+			p.receiveShard(shardFrames(new([]byte), 7, data, shardRoom, wire.Datagram)[0], now.Add(time.Duration(i)*time.Second))
+			p.receiveShard(shardFrames(new([]byte), 8, data, shardRoom, wire.Datagram)[0], now.Add(time.Duration(i)*time.Second))
+		}
+		if waiting := len(p.backlog) * len(data); waiting == 0 || waiting > ampleRoom {
+			t.Errorf("%d bytes wait for the machine", waiting)
+		}
+	})
+}
+
+func TestAFalseLengthTakesNoMemory(t *testing.T) {
+	t.Parallel()
+	n, first := idle(t), shardFrames(new([]byte), 1, make([]byte, wire.MaxSize), shardRoom, wire.Stream)[0]
+	n.with("w1", func(p *peer) {
+		if p.receiveShard(first, time.Now()); len(p.partial) != 1 || cap(p.partial[0].arrived) > 2*len(first) {
+			t.Error("one shard took the room of its whole message")
+		}
+	})
+}
+
+func TestPingsAndRepeatsAreRationed(t *testing.T) {
+	t.Parallel()
+	repeated := shardFrames(new([]byte), 1, wire.Encode(stream(1)), shardRoom, wire.Stream)[0]
+	for _, frame := range [][]byte{{pingFrame, 1}, repeated} {
+		n, from, now := idle(t), newTap(t).addr(), time.Now()
+		n.with("w1", func(p *peer) {
+			l := newLife(now)
+			for counter := range uint64(3 * witnessAllowance) {
+				p.receive(sealed{nonce: binary.BigEndian.AppendUint64(l[:], counter)}, slices.Clone(frame), keyPair{}, from, now)
+			}
+		})
+		if sent := n.Stats().PacketsSent; sent != witnessAllowance {
+			t.Errorf("frames of kind %d drew %d packets", frame[0], sent)
+		}
+	}
+}
+
+func TestLiarsCannotCrowdOutTheLeader(t *testing.T) {
+	t.Parallel()
+	n, leader, now := witness(t, 0), replica(t), time.Now()
+	data := wire.Encode(part(1, 1000))
+	for i := 1; i < len(network.Roster.Witnesses); i++ {
+		n.with(core.Witness(network.Roster, i), func(p *peer) {
+			for serial := range uint32(witnessAllowance) {
+				p.receiveShard(shardFrames(new([]byte), serial, data, shardRoom, wire.Datagram)[0], now)
+			}
+		})
+	}
+	if held := n.held.Load(); held < allRoom || held > allRoom+40*bareRoom {
+		t.Errorf("the liars hold %d bytes", held)
+	}
+	leader.Locate(n.self, n.Address())
+	leader.Send(part(2, wire.MaxPart), n.self)
+	select {
+	case <-n.Urgent():
+	case <-time.After(patience):
+		t.Fatal("the leader was not heard")
 	}
 }

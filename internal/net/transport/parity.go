@@ -49,9 +49,9 @@ func addTimes(dst, src []byte, f byte) {
 }
 
 // rebuild fills in the missing shards, which must be zeros. It needs as many parities, and spoils them.
-func (a *assembly) rebuild() {
+func (a *assembly) rebuild(data []byte) {
 	size := a.shardSize()
-	frame := func(i int) []byte { return a.data[i*size:][:size] }
+	frame := func(i int) []byte { return data[i*size:][:size] }
 	var missing []int
 	for i := range a.shards {
 		if !a.has.has(i) {

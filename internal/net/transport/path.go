@@ -3,7 +3,6 @@ package transport
 import (
 	"bytes"
 	"crypto/rand"
-	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -21,9 +20,8 @@ const (
 	unprovenRate  = 4 << 10
 	pingAfter     = 8 << 10 // of that burst; less is not worth two more packets
 
-	pingEvery    = 200 * time.Millisecond
-	maxPings     = 16 // awaiting a pong
-	resolveEvery = 10 * time.Second
+	pingEvery = 200 * time.Millisecond
+	maxPings  = 16 // awaiting a pong
 )
 
 // A path is the part of a [peer] that knows where it is, and how far.
@@ -33,13 +31,16 @@ const (
 // A pong takes the way of all other packets, not the way that its ping came, so
 // whoever passes a ping on cannot answer it from the address that was asked.
 type path struct {
-	announced string // it may be a host name
-	resolved  time.Time
+	announced string
+	named     bool      // announced has a host name
+	resolved  time.Time // when that was last looked up
 	addr      netip.AddrPort
+	followed  bool           // addr is where the peer has answered, and not what it announced
+	heardFrom netip.AddrPort // the source of its last packet
 	proven    bool
 	credit    *rate.Limiter // bytes, while addr is not proven
 
-	unaddressed [][][]byte // the last few messages, while there is no addr
+	unsent [][][]byte // the last few messages, while the peer is not reachable
 
 	pings     []ping
 	roundTrip time.Duration // smoothed; 0 until measured
@@ -65,45 +66,7 @@ const (
 
 func newPath() path { return path{credit: rate.NewLimiter(unprovenRate, unprovenBurst)} }
 
-func (p *peer) locate(address string, now time.Time) {
-	if address == p.announced {
-		return
-	}
-	p.announced, p.resolved = address, time.Time{}
-	p.seekAtHome(now)
-}
-
-// seekAtHome turns to the address that the peer has announced, unless that is a host
-// name. One that has fallen silent elsewhere may have restarted, and be waiting there.
-func (p *peer) seekAtHome(now time.Time) {
-	if addr, err := netip.ParseAddrPort(p.announced); err == nil {
-		p.resolved = forever
-		p.moveTo(unmap(addr), now)
-	}
-}
-
 var forever = time.Unix(1<<33, 0)
-
-// resolve looks up the peer's host name, if it has one, and is not being heard from.
-func (p *peer) resolve(now time.Time) {
-	address := p.announced
-	if address == "" || now.Sub(p.resolved) < resolveEvery || now.Sub(p.heard) < resolveEvery {
-		return
-	}
-	p.resolved = now
-	go func() {
-		addr, err := net.ResolveUDPAddr("udp", address)
-		if err != nil {
-			p.t.warn("cannot find a peer's address", "peer", p.name, "error", err)
-			return
-		}
-		p.use(func(p *peer) {
-			if p.announced == address {
-				p.moveTo(unmap(addr.AddrPort()), time.Now())
-			}
-		})
-	}()
-}
 
 func (p *peer) moveTo(addr netip.AddrPort, now time.Time) {
 	if addr == p.addr {
@@ -111,16 +74,13 @@ func (p *peer) moveTo(addr netip.AddrPort, now time.Time) {
 	}
 	// Only the authority could lie about where a replica is.
 	p.addr, p.proven = addr, p.name.IsReplica()
-	for _, frames := range p.unaddressed {
-		p.send(wire.Datagram, frames, now)
-	}
-	p.unaddressed = nil
-	p.pump(now)
+	p.connect()
+	p.flush(now)
 }
 
 // cameFrom notes the source of a new packet.
 func (p *peer) cameFrom(from netip.AddrPort, now time.Time) {
-	if p.announced == "" && !p.proven || !p.addr.IsValid() {
+	if p.heardFrom = from; p.announced == "" && !p.proven || !p.addr.IsValid() {
 		p.moveTo(from, now)
 	} else if from != p.addr {
 		p.ping(from, forPath, now)
@@ -132,7 +92,7 @@ func (p *peer) afford(frames [][]byte, now time.Time) bool {
 	if p.proven {
 		return true
 	}
-	allowed := p.credit.AllowN(now, len(frames)*(len(frames[0])+overhead(p.t.self)))
+	allowed := p.credit.AllowN(now, len(frames)*(len(frames[0])+overhead))
 	if !allowed || p.credit.TokensAt(now) < unprovenBurst-pingAfter {
 		p.ping(p.addr, forPath, now)
 	}
@@ -177,8 +137,9 @@ func (p *peer) receivePong(nonce []byte, from netip.AddrPort, now time.Time) {
 	})
 	p.measured(now.Sub(sent.at))
 	if sent.purpose == forMachine {
-		p.hand(&wire.Echo{RoundTrip: now.Sub(sent.at)})
-	} else {
+		p.hand(&wire.Echo{RoundTrip: now.Sub(sent.at)}, 0)
+	} else if sent.to != p.addr {
+		p.followed = true
 		p.moveTo(sent.to, now)
 	}
 	p.proven = p.proven || sent.to == p.addr

@@ -10,6 +10,7 @@ import (
 func TestRecordingsCannotKeepReplicasApart(t *testing.T) {
 	t.Parallel()
 	a, b, attacker := replica(t), replica(t), newTap(t)
+	meet(a, b)
 	recorded, _ := parseSealed(attacker.record(a, b.self, datagram(1)))
 	a.Locate(b.self, b.Address())
 	// It is as if the recording came every moment for the next hour.

@@ -18,19 +18,22 @@ import (
 type peer struct {
 	t    *Transport
 	name core.Peer
+	id   id
 
 	mu           sync.Mutex
 	forgotten    bool // it is no longer among the transport's peers
 	kept         bool
 	heard, spoke time.Time
 
-	keys    []sharedKey // nil until they are needed
-	lastKey keyPair     // that the peer used
-	life    life        // this node's
-	counter uint64      // of the next packet
+	socket  *socket // nil unless it has one of its own (connect.go)
+	lastKey keyPair // that the peer used
+	life    life    // this node's
+	counter uint64  // of the next packet
 	guard   guard
 
+	asker
 	path
+	detour
 	outbox
 	assemblies
 	intake
@@ -41,8 +44,8 @@ type peer struct {
 
 func newPeer(t *Transport, name core.Peer) *peer {
 	now := time.Now()
-	p := &peer{t: t, name: name, life: newLife(now), spoke: now, path: newPath(), outbox: newOutbox()}
-	p.intake = newIntake(p.bothReplicas())
+	p := &peer{t: t, name: name, id: idOf(name), life: newLife(now), spoke: now, path: newPath(), outbox: newOutbox()}
+	p.intake = newIntake(name.IsReplica())
 	if name.IsReplica() {
 		p.locate(strings.TrimPrefix(string(name), "@"), now)
 	}
@@ -66,18 +69,36 @@ func (p *peer) use(f func(*peer)) bool {
 func (p *peer) send(lane wire.Lane, frames [][]byte, now time.Time) {
 	if p.resolve(now); lane.Resent() {
 		p.enqueue(lane, frames, now)
-	} else if !p.addr.IsValid() {
+	} else if !p.reachable(now) {
 		own := slices.Collect(slices.Chunk(slices.Concat(frames...), len(frames[0])))
-		p.unaddressed = append(p.unaddressed[max(0, len(p.unaddressed)-3):], own)
+		p.unsent = append(p.unsent[max(0, len(p.unsent)-3):], own)
 	} else if p.afford(frames, now) {
-		p.emit(p.addr, now, frames...)
+		if p.emit(p.addr, now, frames...); p.name.IsReplica() && len(frames) == 1 {
+			p.lastFrame = append(p.lastFrame[:0], frames[0]...)
+		}
 	}
+}
+
+// reachable reports whether the peer's address is known, and if it is a replica, its key.
+func (p *peer) reachable(now time.Time) bool {
+	p.tendCredential(now)
+	return p.addr.IsValid() && (!p.name.IsReplica() || len(p.sharedKeys()) > 0)
+}
+
+// flush sends what has been waiting for the peer to be reachable.
+func (p *peer) flush(now time.Time) {
+	unsent := p.unsent
+	p.unsent = nil
+	for _, frames := range unsent {
+		p.send(wire.Datagram, frames, now)
+	}
+	p.pump(now)
 }
 
 var errFrame = errors.New("a malformed frame")
 
-// receive takes the frame of a genuine packet. It must not keep it.
-func (p *peer) receive(s sealed, frame []byte, key keyPair, from netip.AddrPort, now time.Time) {
+// receive takes the frame of a genuine packet, and reports whether it was new. It must not keep it.
+func (p *peer) receive(s sealed, frame []byte, key keyPair, from netip.AddrPort, now time.Time) bool {
 	kind, body := frame[0], frame[1:]
 	before := p.guard.life
 	if kind == pongFrame && s.life() != before && p.awaits(body) {
@@ -89,10 +110,10 @@ func (p *peer) receive(s sealed, frame []byte, key keyPair, from netip.AddrPort,
 		p.proven = p.proven && (from == p.addr || p.announced != "")
 	}
 	if fresh {
-		p.heard, p.lastKey = now, key
+		p.heard, p.lastKey, p.detour = now, key, detour{}
 		p.cameFrom(from, now)
 	}
-	if kind == pingFrame && (fresh || doubt) {
+	if kind == pingFrame && (fresh && p.allows(0, now) || doubt) {
 		// Even in doubt, or two replicas would each wait for the other.
 		frame[0] = pongFrame
 		p.emit(cmp.Or(p.addr, from), now, frame)
@@ -102,12 +123,12 @@ func (p *peer) receive(s sealed, frame []byte, key keyPair, from netip.AddrPort,
 		p.ping(from, forPath, now)
 	}
 	if !fresh {
-		return
+		return false
 	}
 
 	var err error
 	switch kind {
-	case keepFrame, pingFrame:
+	case keepFrame, pingFrame, detourFrame:
 	case pongFrame:
 		p.receivePong(body, from, now)
 	case onceFrame, paddedFrame, resentFrame:
@@ -120,6 +141,7 @@ func (p *peer) receive(s sealed, frame []byte, key keyPair, from netip.AddrPort,
 	if err != nil {
 		p.shutOut(err, now)
 	}
+	return true
 }
 
 // remind has the peer's timer go off by that time.

@@ -10,51 +10,56 @@ import (
 	"strconv"
 	"time"
 
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
 
 // These packets are not sealed, and are the same in every version of the protocol.
-// They serve operators, and decide nothing. No answer is larger than what it
-// answers, or is answered itself, so none can amplify an attack.
+// The first three serve operators, and decide nothing. None of those is larger than
+// what it answers, so none can amplify an attack.
 const (
 	probeByte   = 0x01 // then a nonce
 	echoByte    = 0x02 // then the same nonce
 	refusalByte = 0x03 // then the refuser's version byte, and as much of its name as fits
+	askByte     = 0x04 // introduce.go
+	introByte   = 0x05 //
 
 	probeSize = 1 + 16
 )
 
-// receive runs on the socket's only reader, so it must not wait or keep packet.
-func (t *Transport) receive(packet []byte, from netip.AddrPort) (moreComing bool) {
+// receive runs on a socket's only reader, so it must not wait or keep packet.
+func (t *Transport) receive(in *socket, packet []byte, from netip.AddrPort) (moreComing bool) {
 	switch kind := packet[0]; {
 	case kind == versionByte:
-		s, genuine := parseSealed(packet)
-		if genuine {
-			genuine, moreComing = t.receiveSealed(s, from)
-		}
-		if !genuine {
-			t.refuse(len(packet), from)
-		}
+		return t.receiveSealed(in, packet, from)
 	case kind >= firstVersionByte:
-		t.refuse(len(packet), from)
+		t.refuse(in, len(packet), from)
 	case kind == probeByte && len(packet) == probeSize:
 		packet[0] = echoByte
-		t.socket.reply(packet, from)
+		in.reply(packet, from)
 	case kind == refusalByte && len(packet) >= 2:
 		t.receiveRefusal(packet[1], packet[2:], from)
+	case kind == askByte && len(packet) == askSize:
+		in.receiveAsk(packet, from, t.credential.Load())
+	case kind == introByte && len(packet) > len(askNonce{}):
+		t.receiveIntro(in, packet, from)
 	}
-	return moreComing
+	return false
 }
 
-func (t *Transport) refuse(size int, to netip.AddrPort) {
+func (t *Transport) refuse(in *socket, size int, to netip.AddrPort) {
 	t.refused.Add(1)
-	refusal := append([]byte{refusalByte, versionByte}, t.self...)
-	t.socket.reply(refusal[:min(len(refusal), size)], to)
+	in.reply(t.refusal[:min(len(t.refusal), size)], to)
 }
 
 // receiveRefusal explains a refusal, if it comes from a peer that has said nothing
 // else lately. Around a change of keys, some are to be expected.
 func (t *Transport) receiveRefusal(version byte, name []byte, from netip.AddrPort) {
+	if bytes.HasPrefix(name, []byte("@")) {
+		if h := t.keyring.heldFor(idOf(core.Peer(name))); h.name != "" {
+			t.doubtKey(h.peer())
+		}
+	}
 	if !t.inquiries.Allow() {
 		return
 	}

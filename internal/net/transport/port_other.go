@@ -3,6 +3,7 @@
 package transport
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -18,12 +19,20 @@ type port struct {
 func openPort(udp *net.UDPConn) (*port, error) { return &port{UDPConn: udp}, nil }
 
 func (p *port) read(time.Duration) ([]byte, netip.AddrPort, error) {
-	n, from, err := p.ReadFromUDPAddrPort(p.packet[:])
-	return p.packet[:max(n, 0)], from, err
+	for {
+		// A connected socket also reports that a packet of its own was refused.
+		if n, from, err := p.ReadFromUDPAddrPort(p.packet[:]); err == nil || errors.Is(err, net.ErrClosed) {
+			return p.packet[:max(n, 0)], from, err
+		}
+	}
 }
 
 func (p *port) write(packets []byte, size int, to netip.AddrPort) {
 	for packet := range slices.Chunk(packets, size) {
-		p.WriteToUDPAddrPort(packet, to)
+		if p.RemoteAddr() != nil {
+			p.Write(packet)
+		} else {
+			p.WriteToUDPAddrPort(packet, to)
+		}
 	}
 }

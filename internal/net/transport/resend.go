@@ -26,8 +26,11 @@ const (
 	// is noticed soon.
 	longestBackoff = time.Second
 
-	maxQueued      = 1024
-	maxQueuedBytes = 4 << 20 // a whole root zone, with room to spare
+	// One lane's queue for one peer holds a whole root zone. But a liar can ask for much
+	// and never confirm it, so once all queues together hold allQueuedBytes, that of a
+	// witness holds only bareRoom, or one message.
+	maxQueued                      = 1024
+	maxQueuedBytes, allQueuedBytes = 4 << 20, 8 << 20
 )
 
 // An outbox is the part of a [peer] that sends messages until they have arrived.
@@ -66,8 +69,9 @@ func (o *outbox) queues() [2]*queue { return [2]*queue{&o.stream, &o.bulk} }
 func (o *outbox) empty() bool       { return len(o.stream.parcels)+len(o.bulk.parcels) == 0 }
 func (c *parcel) size() int         { return len(c.frames) * len(c.frames[0]) }
 
-func (q *queue) remove(i int) {
+func (p *peer) remove(q *queue, i int) {
 	q.bytes -= q.parcels[i].size()
+	p.t.queued.Add(-int64(q.parcels[i].size()))
 	q.parcels = slices.Delete(q.parcels, i, i+1)
 }
 
@@ -87,8 +91,12 @@ func (p *peer) enqueue(lane wire.Lane, frames [][]byte, now time.Time) {
 	if lane == wire.Bulk {
 		q = &p.bulk
 	}
-	for len(q.parcels) >= maxQueued || len(q.parcels) > 0 && q.bytes+c.size() > maxQueuedBytes {
-		q.remove(0)
+	room := maxQueuedBytes
+	if p.t.queued.Add(int64(c.size())) > allQueuedBytes && !p.name.IsReplica() {
+		room = bareRoom
+	}
+	for len(q.parcels) >= maxQueued || len(q.parcels) > 0 && q.bytes+c.size() > room {
+		p.remove(q, 0)
 		p.t.dropped.Add(1)
 	}
 	q.parcels, q.bytes = append(q.parcels, c), q.bytes+c.size()
@@ -110,7 +118,7 @@ func (p *peer) pump(now time.Time) {
 	patience, timedOut := p.patience(), false
 	for _, q := range p.queues() {
 		for len(q.parcels) > 0 && now.Sub(q.parcels[0].queued) > q.staleAfter {
-			q.remove(0)
+			p.remove(q, 0)
 			p.t.dropped.Add(1)
 		}
 		if len(q.parcels) == 0 {
@@ -152,7 +160,7 @@ func (q *queue) review(now time.Time, patience time.Duration) (flying, lost int,
 
 // fill sends up to room of the shards that are neither there nor on their way.
 func (p *peer) fill(q *queue, room int, now time.Time) {
-	if !p.addr.IsValid() {
+	if !p.reachable(now) {
 		return
 	}
 	for _, c := range q.underWay() {
@@ -197,7 +205,7 @@ func (p *peer) receiveReceipt(body []byte, now time.Time) error {
 			p.measured(now.Sub(newest))
 		}
 		if c.arrived, p.silences = has, 0; whole {
-			q.remove(at)
+			p.remove(q, at)
 		}
 		p.pump(now)
 	}

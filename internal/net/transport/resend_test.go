@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"encoding/binary"
 	"reflect"
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
 
@@ -31,7 +33,7 @@ func TestResentMessagesArriveOnceOverABadLink(t *testing.T) {
 		}
 	}
 	eventually(t, "the sender rests", func() bool { return a.inspect(b, func(p *peer) bool { return p.empty() && p.dueAt.IsZero() }) })
-	if held := b.assembling.Load(); held != 0 || len(b.Inbox()) > 0 {
+	if held := b.held.Load(); held != 0 || len(b.Inbox()) > 0 {
 		t.Errorf("%d bytes and %d messages are left over", held, len(b.Inbox()))
 	}
 }
@@ -114,4 +116,36 @@ func TestStalledPeerHoldsUpNobody(t *testing.T) {
 	if a.Stats().Dropped == 0 {
 		t.Error("nothing was dropped")
 	}
+}
+
+func TestPeersThatNeverConfirmPinLittle(t *testing.T) {
+	t.Parallel()
+	n, deaf := replica(t), newTap(t).LocalAddr().String()
+	for i := range network.Roster.Witnesses {
+		liar := core.Witness(network.Roster, i)
+		n.Locate(liar, deaf)
+		for range 100 {
+			n.Send(part(1, 40<<10), liar)
+		}
+	}
+	if queued := n.queued.Load(); queued > allQueuedBytes+40*(48<<10) {
+		t.Errorf("%d bytes are queued", queued)
+	}
+}
+
+// One who has seen an earlier message, but none of this one, cannot confirm it.
+func TestReceiptsCannotBeGuessed(t *testing.T) {
+	t.Parallel()
+	n := witness(t, 0)
+	n.Send(bulk(1), "w1")
+	n.Send(bulk(2), "w1")
+	n.with("w1", func(p *peer) {
+		seen := serialOf(p.bulk.parcels[0].frames[0])
+		for guess := range uint32(10) {
+			p.receiveReceipt(append(binary.BigEndian.AppendUint32(nil, seen+guess), 0xff), time.Now())
+		}
+		if len(p.bulk.parcels) != 1 {
+			t.Errorf("%d messages are still unconfirmed", len(p.bulk.parcels))
+		}
+	})
 }

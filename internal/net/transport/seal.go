@@ -9,24 +9,25 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
 
 // A sealed packet is
 //
-//	version, life (16), counter (8), length of the sender's name, that name, a sealed frame
+//	version, life (16), counter (8), the sender's id (16), a sealed frame
 //
 // The seal is XChaCha20-Poly1305, with the life and the counter as its nonce
-// (replay.go). The version and the name choose the key, so the seal covers them too.
+// (replay.go). The version and the id choose the key, so the seal covers them too.
 const (
-	// packetSize still fits in 1,500 bytes with IPv6 and a WireGuard tunnel around it.
-	packetSize = 1350
+	// packetSize fits in the smallest MTU that IPv6 allows, after its header and UDP's.
+	packetSize = 1280 - 40 - 8
 
 	firstVersionByte = 0x20 // those below are for the packets in plain.go
 	versionByte      = firstVersionByte + wire.Version
 
 	nonceEnd = 1 + chacha20poly1305.NonceSizeX
+	// overhead is how much longer a packet is than its frame.
+	overhead = nonceEnd + len(id{}) + chacha20poly1305.Overhead
 )
 
 // A frame's first byte says what it is.
@@ -37,25 +38,28 @@ const (
 	onceFrame           // a shard of a message that is sent once (shard.go)
 	resentFrame         // a shard of one that is sent until it has arrived
 	receiptFrame        // resend.go
+	detourFrame         // detour.go
 	paddedFrame         // like onceFrame, with more parities
 )
-
-// overhead returns how much longer than its frame a packet of that sender is.
-func overhead(sender core.Peer) int { return nonceEnd + 1 + len(sender) + chacha20poly1305.Overhead }
 
 // buffers spares the collector three copies of every chunk that is served.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // emit sends frames, which must be of one length.
+func (p *peer) emit(to netip.AddrPort, now time.Time, frames ...[]byte) {
+	if p.tendCredential(now); to.IsValid() && len(frames) > 0 {
+		p.seal(frames, now, func(packets []byte, size int) { p.write(packets, size, to) })
+		p.spoke = now
+	}
+}
+
+// seal calls use with the packets of frames, end to end, and the size of each.
 //
 // While a peer has two keys, or this node has, there is no telling which the peer
 // holds or knows of. So unless it has lately used one, each gets a copy. The first
 // always does, or two nodes would stay with an old key until one of them retired it.
-func (p *peer) emit(to netip.AddrPort, now time.Time, frames ...[]byte) {
-	if !to.IsValid() || len(frames) == 0 {
-		return
-	}
-	keys, self := p.sharedKeys(), p.t.self
+func (p *peer) seal(frames [][]byte, now time.Time, use func(packets []byte, size int)) {
+	keys := p.sharedKeys()
 	trusted := now.Sub(p.heard) < trustKeyFor && slices.ContainsFunc(keys, func(k sharedKey) bool { return k.keyPair == p.lastKey })
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
@@ -68,42 +72,37 @@ func (p *peer) emit(to netip.AddrPort, now time.Time, frames ...[]byte) {
 			start := len(packets)
 			packets = append(append(packets, versionByte), p.life[:]...)
 			packets = binary.BigEndian.AppendUint64(packets, p.counter+uint64(i))
-			packets = append(append(packets, byte(len(self))), self...)
+			packets = append(packets, p.t.id[:]...)
 			packets = key.seals.Seal(packets, packets[start+1:start+nonceEnd], frame, nil)
 		}
-		p.t.socket.write(packets, len(packets)/len(frames), to)
+		use(packets, len(packets)/len(frames))
 		*buffer = packets
 	}
-	p.counter, p.spoke = p.counter+uint64(len(frames)), now
+	p.counter += uint64(len(frames))
 }
 
 // trustKeyFor is longer than the time between a witness's hellos.
 const trustKeyFor = 30 * time.Second
 
 func (p *peer) sharedKeys() []sharedKey {
-	if p.keys == nil {
-		p.keys = p.t.keyring.sharedWith(p.name)
-	}
-	return p.keys
+	_, keys := p.t.keyring.lookUp(p.id)
+	return keys
 }
 
-func (p *peer) rekey()         { p.keys = nil }
 func (p *peer) rekeying() bool { return len(p.sharedKeys()) > len(p.t.keyring.own) }
 
 // A sealed is a packet that has been taken apart, but not yet opened.
 type sealed struct {
-	nonce, sender, box []byte
+	nonce  []byte
+	sender id
+	box    []byte
 }
 
 func parseSealed(packet []byte) (s sealed, ok bool) {
-	if len(packet) <= nonceEnd || len(packet) > packetSize {
+	if len(packet) <= overhead || len(packet) > packetSize {
 		return s, false
 	}
-	rest, n := packet[nonceEnd+1:], int(packet[nonceEnd])
-	if len(rest) <= n+chacha20poly1305.Overhead {
-		return s, false
-	}
-	return sealed{packet[1:nonceEnd], rest[:n], rest[n:]}, true
+	return sealed{packet[1:nonceEnd], id(packet[nonceEnd:]), packet[nonceEnd+len(id{}):]}, true
 }
 
 func (s sealed) life() life      { return life(s.nonce) }
@@ -119,34 +118,38 @@ func (s sealed) open(buffer []byte, keys []sharedKey) ([]byte, keyPair) {
 	return nil, keyPair{}
 }
 
-// receiveSealed reports whether the packet was of a node that is admitted, and
-// whether the rest of its message is still on the way.
-func (t *Transport) receiveSealed(s sealed, from netip.AddrPort) (genuine, moreComing bool) {
-	var frame []byte
-	var key keyPair
-	take := func(p *peer) {
-		now := time.Now()
-		if genuine = true; now.Before(p.shutOutUntil) {
-			return
+// receiveSealed reports whether the rest of the packet's message is still on the way.
+//
+// A forgery costs a lookup and, if it claims an admitted name, the check of its seal. It
+// leaves nothing behind but that name's keys.
+func (t *Transport) receiveSealed(in *socket, packet []byte, from netip.AddrPort) (moreComing bool) {
+	s, ok := parseSealed(packet)
+	name, keys := t.keyring.lookUp(s.sender)
+	frame, key := s.open(in.scratch[:], keys)
+	switch {
+	case frame != nil:
+	case !ok || !s.sender.isReplica() || name == t.self:
+		t.refuse(in, len(packet), from)
+		return false
+	case name == "":
+		if t.refused.Add(1); in.replies.Allow() {
+			in.write(askPacket(askNonce{}), askSize, from)
 		}
-		if frame == nil {
-			frame, key = s.open(t.scratch[:], p.sharedKeys())
-		}
-		if genuine = frame != nil; genuine {
-			p.receive(s, frame, key, from, now)
+		return false
+	default:
+		t.refuse(in, len(packet), from)
+		t.doubtKey(name)
+		return false
+	}
+	now, taken := time.Now(), false
+	t.with(name, func(p *peer) {
+		if !now.Before(p.shutOutUntil) {
+			taken = p.receive(s, frame, key, from, now)
 			moreComing = p.awaitsShards(frame)
 		}
+	})
+	if taken && frame[0] == detourFrame {
+		t.receiveDetour(name, frame, now)
 	}
-	t.mu.Lock()
-	p := t.peers[core.Peer(s.sender)]
-	t.mu.Unlock()
-	if p != nil && p.use(take) {
-		return genuine, moreComing
-	}
-	// A forgery must leave nothing behind.
-	name := core.Peer(s.sender)
-	if frame, key = s.open(t.scratch[:], t.keyring.sharedWith(name)); frame != nil {
-		t.with(name, take)
-	}
-	return genuine, moreComing
+	return moreComing
 }

@@ -37,7 +37,7 @@ func TestStrangersAreRefused(t *testing.T) {
 			honest.Keep([]core.Peer{who.self})
 			honest.Send(stream(2), who.self)
 			newTap(t).play(stranger)
-			if s := honest.Stats(); s.Refused == 0 || s.Peers+stranger.Stats().Peers > 0 || len(honest.Inbox())+len(stranger.Inbox()) > 0 {
+			if s := honest.Stats(); s.Refused == 0 || s.Peers+stranger.Stats().Peers > 0 || len(honest.Inbox())+len(honest.Urgent())+len(stranger.Inbox()) > 0 {
 				t.Errorf("something got through: %+v", s)
 			}
 		})
@@ -173,6 +173,7 @@ func TestEarlierLifeMustProveItself(t *testing.T) {
 func TestReplicasTakeNoRecordingAfterARestart(t *testing.T) {
 	t.Parallel()
 	a, b, attacker := replica(t), replica(t), newTap(t)
+	meet(a, b)
 	recorded := attacker.record(a, b.self, datagram(1))
 	attacker.play(b, recorded) // to a replica that has never heard of a
 	a.Locate(b.self, b.Address())

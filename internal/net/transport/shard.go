@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
 
@@ -12,7 +11,8 @@ import (
 //
 //	kind, the message's serial (4), its length (4), shards, index, the shard
 //
-// If it is sent only once, the shards may be followed by parities, each of which
+// The serial is random, so only one who has seen a shard can make a receipt.
+// If the message is sent only once, the shards may be followed by parities, each of which
 // can stand in for any one that is lost (parity.go).
 type shard struct {
 	shape
@@ -27,11 +27,11 @@ type shape struct {
 	length, shards int
 }
 
-const shardHead = 1 + 4 + 4 + 1 + 1
-
-// shardRoom returns the size of the largest shard that fits in sender's packets.
-// Even with the longest name, the longest message has under 256 of them.
-func shardRoom(sender core.Peer) int { return packetSize - overhead(sender) - shardHead }
+const (
+	shardHead = 1 + 4 + 4 + 1 + 1
+	// shardRoom is the size of the largest shard. The longest message has under 256.
+	shardRoom = packetSize - overhead - shardHead
+)
 
 func (s shape) shardSize() int { return (s.length + s.shards - 1) / s.shards }
 

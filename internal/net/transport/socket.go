@@ -25,34 +25,60 @@ const (
 	rouseEvery = 256 // packets
 )
 
-// A socket is the node's UDP socket, and the count of what has passed it.
+// A socket is one of the node's UDP sockets: the main one, or one for another replica.
 type socket struct {
 	port    *port
-	address net.Addr
-	replies *rate.Limiter
+	address *net.UDPAddr
+	counts  *counts
+	scratch [packetSize]byte // its reader opens packets into this
 	opened  time.Time
 	lull    atomic.Int64 // how long after that it ends
 
-	packetsSent, bytesSent, bytesReceived atomic.Uint64
+	// These ration the answers to packets that could have come from anyone: a replica's
+	// credential, which every witness may need at once, and all others.
+	intros, replies *rate.Limiter
 }
 
-func openSocket(address string) (*socket, error) {
+// counts is what has passed all of a node's sockets.
+type counts struct{ packetsSent, bytesSent, bytesReceived atomic.Uint64 }
+
+func listenUDP(address string, shared bool, counts *counts) (*socket, error) {
 	c, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return nil, err
 	}
 	udp := c.(*net.UDPConn)
+	if raw, _ := udp.SyscallConn(); shared { // it fails only on a nil connection
+		sharePort(raw) // if this fails, so does connecting, which says so
+	}
+	return newSocket(udp, counts)
+}
+
+func newSocket(udp *net.UDPConn, counts *counts) (s *socket, err error) {
 	udp.SetReadBuffer(socketBuffer)
 	udp.SetWriteBuffer(socketBuffer)
-	s := &socket{address: udp.LocalAddr(), replies: rate.NewLimiter(2000, 2000), opened: time.Now()}
-	s.port, err = openPort(udp)
-	return s, err
+	s = &socket{
+		address: udp.LocalAddr().(*net.UDPAddr), counts: counts, opened: time.Now(),
+		intros: rate.NewLimiter(20_000, 20_000), replies: rate.NewLimiter(2000, 2000),
+	}
+	if s.port, err = openPort(udp); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// local returns the address to which another socket binds, to have s's IP address and that port.
+func (s *socket) local(port int) *net.UDPAddr {
+	if s.address.IP.IsUnspecified() {
+		return &net.UDPAddr{Port: port}
+	}
+	return &net.UDPAddr{IP: s.address.IP, Zone: s.address.Zone, Port: port}
 }
 
 // serve hands each packet to receive, until the socket is closed. That reports
 // whether more of a message is coming. Then, and whenever packets come thick and
 // fast, the reader saves wake-ups by letting the next ones gather.
-func (s *socket) serve(receive func(packet []byte, from netip.AddrPort) (moreComing bool)) {
+func (s *socket) serve(receive func(in *socket, packet []byte, from netip.AddrPort) (moreComing bool)) {
 	var last, beforeLast time.Time // when packets were read
 	for gather, count := time.Duration(0), 1; ; count++ {
 		packet, from, err := s.port.read(gather)
@@ -62,9 +88,9 @@ func (s *socket) serve(receive func(packet []byte, from netip.AddrPort) (moreCom
 		if count%rouseEvery == 0 {
 			slack.Rouse()
 		}
-		s.bytesReceived.Add(uint64(len(packet)))
+		s.counts.bytesReceived.Add(uint64(len(packet)))
 		now := time.Now()
-		if gather = 0; len(packet) > 0 && receive(packet, unmap(from)) || now.Sub(beforeLast) < 2*doze {
+		if gather = 0; len(packet) > 0 && receive(s, packet, unmap(from)) || now.Sub(beforeLast) < 2*doze {
 			gather = max(doze, min(s.opened.Add(time.Duration(s.lull.Load())).Sub(now), nap))
 		}
 		last, beforeLast = now, last
@@ -84,8 +110,8 @@ func (s *socket) write(packets []byte, size int, to netip.AddrPort) {
 	for run := range slices.Chunk(packets, maxRun*size) {
 		s.port.write(run, size, to)
 	}
-	s.packetsSent.Add(uint64(len(packets) / size))
-	s.bytesSent.Add(uint64(len(packets)))
+	s.counts.packetsSent.Add(uint64(len(packets) / size))
+	s.counts.bytesSent.Add(uint64(len(packets)))
 }
 
 func unmap(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }

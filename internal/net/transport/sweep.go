@@ -19,6 +19,7 @@ func (t *Transport) sweep() {
 		case <-t.closed:
 			return
 		case <-ticker.C:
+			t.keyring.expire(time.Now())
 			t.withEach(func(p *peer) { p.tidy(time.Now()) })
 		}
 	}
@@ -26,8 +27,8 @@ func (t *Transport) sweep() {
 
 func (p *peer) tidy(now time.Time) {
 	p.expireAssemblies(now.Add(-sweepEvery))
-	p.unaddressed = nil
-	if now.Sub(p.heard) > keepAlive+2*sweepEvery {
+	p.unsent = nil
+	if now.Sub(p.heard) > followFor {
 		p.seekAtHome(now)
 	}
 	// A witness says hello to each replica often enough, and at a better moment.
@@ -35,8 +36,10 @@ func (p *peer) tidy(now time.Time) {
 		p.holdOpen(now)
 	}
 	located := p.announced != "" && !p.name.IsReplica()
-	if !p.kept && !located && len(p.backlog) == 0 && now.Sub(p.spoke) > forgetAfter && now.Sub(p.heard) > forgetAfter {
+	if !p.kept && !located && len(p.backlog) == 0 && p.outbox.empty() && now.Sub(p.spoke) > forgetAfter && now.Sub(p.heard) > forgetAfter {
 		p.forgotten = true
+		p.disconnect()
+		p.stopAsking()
 		p.t.mu.Lock()
 		delete(p.t.peers, p.name)
 		p.t.mu.Unlock()

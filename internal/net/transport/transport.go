@@ -1,24 +1,28 @@
 // Package transport carries messages between nodes. It is the real [core.Net].
 //
-// There are no connections. Any two nodes of a roster share a key without ever
-// having met (keys.go), so the first packet between them can carry a message, and
-// a restart or a cut leaves nothing to set up again. From the bottom:
+// There are no connections. Any two witnesses of a roster share a key without ever
+// having met, so the first packet between them can carry a message, and a restart or a
+// cut leaves nothing to set up again. A replica's key is fetched once. From the bottom:
 //
-//   - socket.go has the node's one UDP socket;
+//   - socket.go has the node's UDP socket, and connect.go those between replicas;
+//   - keys.go works out the key for each peer;
+//   - credential.go, identity.go and introduce.go do for replicas what the roster does for witnesses;
 //   - seal.go wraps a frame in a packet that only the two ends can make or read;
 //   - replay.go tells a new packet from one that somebody has recorded;
-//   - path.go decides where a peer's packets go, and how many may;
+//   - address.go and path.go decide where a peer's packets go, and how many may;
+//   - detour.go goes by way of a replica where two witnesses have no path;
 //   - shard.go, parity.go and assemble.go cut messages into frames, and put them together;
 //   - resend.go repeats what is lost, for the lanes that want that;
 //   - intake.go bounds what one peer's messages can cost.
 package transport
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
 	"maps"
-	"reflect"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +32,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/node/procs"
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -35,9 +40,15 @@ import (
 // Config says who a node is.
 type Config struct {
 	Self core.Peer
-	// Keys holds a witness's transport key or the authority's key, and then the one
-	// that is to replace it, if any. The admitted rosters decide which is used.
-	Keys   []ed25519.PrivateKey
+	// Keys holds a witness's transport key, and then the one that is to replace it,
+	// if any. The admitted rosters decide which is used.
+	Keys []ed25519.PrivateKey
+	// Authority is for a replica, which makes its own key: the authority's Ed25519 key
+	// that vouches for it, and then the one that is to replace that, if any. They are
+	// called about once a day, and may fail or hang.
+	Authority []crypto.Signer
+	// Dir is the folder in which to keep a replica's key and others' credentials, or "".
+	Dir    string
 	Listen string // a UDP address
 	Log    *slog.Logger
 }
@@ -50,29 +61,37 @@ type Delivery struct {
 
 // A Transport is a node's end of the network. It is safe for concurrent use.
 type Transport struct {
-	self    core.Peer
-	log     *slog.Logger
-	keyring *keyring
-	socket  *socket
-	inbox   chan Delivery
-	urgent  chan Delivery
-	begin   func() // to read the socket
-	closed  chan struct{}
-	close   func()
+	self         core.Peer
+	id           id
+	log          *slog.Logger
+	keyring      *keyring
+	credential   atomic.Pointer[credential] // nil unless this is a replica
+	refusal      []byte                     // the packet
+	socket       *socket
+	inbox        chan Delivery
+	urgent       chan Delivery
+	admitted     chan struct{} // closed once sockets may be read
+	closed       chan struct{}
+	begin, close func()
 
-	scratch   [packetSize]byte // the socket's reader opens packets into this
+	dir   string
+	files sync.Mutex
+
 	warnings  *rate.Limiter
 	inquiries *rate.Limiter // into refusals, each of which looks at every peer
+	unasked   *rate.Limiter // credentials, each of which is verified
 
-	serial                              atomic.Uint32 // of the last message
-	assembling                          atomic.Int64  // bytes, from all peers
-	resent, refused, malformed, dropped atomic.Uint64
+	counts                                        counts
+	held, queued                                  atomic.Int64 // bytes, from and for all peers
+	resent, refused, malformed, dropped, detoured atomic.Uint64
 
 	// Each peer has a lock of its own, which is taken before this one. With one lock
 	// for all, a leader could not read while it sends to 2,000.
-	mu    sync.Mutex
-	peers map[core.Peer]*peer
-	sent  map[reflect.Type]uint64
+	mu      sync.Mutex
+	peers   map[core.Peer]*peer
+	sent    map[*wire.Kind]uint64
+	asks    map[askNonce]core.Peer // that await a credential
+	detours *budget.Share
 }
 
 // Stats counts what a transport has done since it started.
@@ -81,6 +100,7 @@ type Stats struct {
 	Refused       uint64 `json:"refused"`   // packets that no admitted key opens
 	Malformed     uint64 `json:"malformed"` // messages for which a peer was shut out
 	Dropped       uint64 `json:"dropped"`   // messages that went stale or overflowed a queue
+	Detoured      uint64 `json:"detoured"`  // packets passed on between witnesses that have no path
 	PacketsSent   uint64 `json:"packets_sent"`
 	PacketsResent uint64 `json:"packets_resent"`
 	BytesSent     uint64 `json:"bytes_sent"`
@@ -93,29 +113,44 @@ type Stats struct {
 // those who call while the node is starting are not taken for strangers.
 func Listen(c Config) (*Transport, error) {
 	t := &Transport{
-		self: c.Self, log: c.Log, keyring: newKeyring(c.Self, c.Keys),
+		self: c.Self, id: idOf(c.Self), log: c.Log, dir: c.Dir,
+		refusal: append([]byte{refusalByte, versionByte}, c.Self...),
 		// Each peer's messages wait apart when this is full. So the shorter it is,
 		// the less a flood can put ahead of an honest peer.
 		inbox:     make(chan Delivery, 128),
 		urgent:    make(chan Delivery, 128),
+		admitted:  make(chan struct{}),
 		closed:    make(chan struct{}),
 		warnings:  rate.NewLimiter(rate.Every(30*time.Second), 3),
 		inquiries: rate.NewLimiter(1, 4),
 		peers:     map[core.Peer]*peer{},
-		sent:      map[reflect.Type]uint64{},
+		sent:      map[*wire.Kind]uint64{},
+		unasked:   rate.NewLimiter(100, 20),
+		asks:      map[askNonce]core.Peer{},
+		detours:   budget.NewShare(detourRate, 0, 3*time.Second),
 	}
 	var err error
-	if t.socket, err = openSocket(c.Listen); err != nil {
+	if t.socket, err = listenUDP(c.Listen, c.Self.IsReplica(), &t.counts); err != nil {
 		return nil, fmt.Errorf("cannot listen for other nodes: %w", err)
 	}
-	t.begin = sync.OnceFunc(func() { go t.socket.serve(t.receive) })
+	if c.Self.IsReplica() {
+		c.Keys = []ed25519.PrivateKey{t.takeIdentity(c.Authority)}
+	}
+	t.keyring = newKeyring(c.Self, c.Keys)
+	if saved := new(credentials); wire.Unmarshal(t.readFile(credentialsFile), saved) == nil {
+		t.keyring.remember(*saved)
+	}
+	t.begin = sync.OnceFunc(func() {
+		close(t.admitted)
+		go t.socket.serve(t.receive)
+	})
 	t.close = sync.OnceFunc(func() { close(t.closed) })
 	go t.sweep()
 	return t, nil
 }
 
-// Urgent returns the messages that one replica gets from another. They have their
-// own way in, or a heartbeat would wait behind 2,000 pieces.
+// Urgent returns the messages that come from replicas. They have their own way in, or
+// a heartbeat would wait behind 2,000 pieces, and a proposal behind 500 liars.
 func (t *Transport) Urgent() <-chan Delivery { return t.urgent }
 
 // Inbox returns all other messages that arrive.
@@ -139,15 +174,16 @@ func (t *Transport) Send(m wire.Message, to ...core.Peer) {
 	defer buffers.Put(buffer)
 	data := wire.Append((*buffer)[:0], m)
 	*buffer = data
-	if len(data) > wire.MaxSize {
+	if err := wire.Check(wire.Anyone, data[0], len(data)); err != nil {
 		// The receiver would rightly shut us out.
-		t.log.Error("not sending an oversized message", "type", fmt.Sprintf("%T", m), "bytes", len(data))
+		t.log.Error("not sending an oversized message", "error", err)
 		return
 	}
+	kind := wire.KindOf(m)
 	t.mu.Lock()
-	t.sent[reflect.TypeOf(m)] += uint64(len(to))
+	t.sent[kind] += uint64(len(to))
 	t.mu.Unlock()
-	t.SendRaw(wire.LaneOf(m), data, to...)
+	t.send(wire.LaneOf(m), kind.Detour, data, to)
 }
 
 // What a message takes for each peer, roughly.
@@ -155,15 +191,26 @@ const sendCost, frameCost = 10 * time.Microsecond, 2 * time.Microsecond
 
 // SendRaw is Send for bytes that are already encoded.
 func (t *Transport) SendRaw(lane wire.Lane, data []byte, to ...core.Peer) {
+	t.send(lane, wire.Direct, data, to)
+}
+
+func (t *Transport) send(lane wire.Lane, detour wire.Detour, data []byte, to []core.Peer) {
 	now, buffer := time.Now(), new([]byte)
 	if lane = lane.For(len(data)); !lane.Resent() {
 		buffer = buffers.Get().(*[]byte)
 		defer buffers.Put(buffer)
 	}
-	frames := shardFrames(buffer, t.serial.Add(1), data, shardRoom(t.self), lane)
+	frames := shardFrames(buffer, rand.Uint32(), data, shardRoom, lane)
 	procs.Expect(time.Duration(len(to)) * (sendCost + time.Duration(len(frames))*frameCost))
 	for _, name := range to {
-		t.with(name, func(p *peer) { p.send(lane, frames, now) })
+		via, needed := core.Peer(""), false
+		t.with(name, func(p *peer) {
+			p.send(lane, frames, now)
+			via, needed = p.needsDetour(detour)
+		})
+		if needed {
+			t.sendByDetour(data, name, via, now)
+		}
 	}
 }
 
@@ -190,17 +237,17 @@ func (t *Transport) Probe(name core.Peer) {
 // Admit implements [core.Net].
 func (t *Transport) Admit(rosters ...*cosign.Roster) {
 	t.keyring.admit(rosters)
-	t.withEach(func(p *peer) { p.rekey() })
 	t.begin()
+	t.withEach(func(p *peer) { p.tendCredential(time.Now()) })
 }
 
 // Stats returns the transport's counters.
 func (t *Transport) Stats() Stats {
 	s := Stats{
 		Refused: t.refused.Load(), Malformed: t.malformed.Load(), Dropped: t.dropped.Load(),
-		PacketsSent: t.socket.packetsSent.Load(), PacketsResent: t.resent.Load(),
-		BytesSent: t.socket.bytesSent.Load(), BytesReceived: t.socket.bytesReceived.Load(),
-		Sent: map[string]uint64{},
+		PacketsSent: t.counts.packetsSent.Load(), PacketsResent: t.resent.Load(),
+		BytesSent: t.counts.bytesSent.Load(), BytesReceived: t.counts.bytesReceived.Load(),
+		Detoured: t.detoured.Load(), Sent: map[string]uint64{},
 	}
 	lately := time.Now().Add(-time.Minute)
 	t.withEach(func(p *peer) {
@@ -211,14 +258,17 @@ func (t *Transport) Stats() Stats {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for kind, n := range t.sent {
-		s.Sent[kind.Elem().Name()] = n
+		s.Sent[kind.Name] = n
 	}
 	return s
 }
 
-// Close closes the socket.
+// Close closes the sockets. No file is written after it has returned.
 func (t *Transport) Close() {
+	t.files.Lock()
 	t.close()
+	t.files.Unlock()
+	t.withEach((*peer).disconnect)
 	t.socket.port.Close()
 }
 
@@ -233,6 +283,16 @@ func (t *Transport) with(name core.Peer, f func(*peer)) {
 		}
 		t.mu.Unlock()
 		done = p.use(f)
+	}
+}
+
+// withKnown is like with, but does nothing if there is no such peer.
+func (t *Transport) withKnown(name core.Peer, f func(*peer)) {
+	t.mu.Lock()
+	p := t.peers[name]
+	t.mu.Unlock()
+	if p != nil {
+		p.use(f)
 	}
 }
 

@@ -16,7 +16,7 @@ func TestEveryLaneBothWays(t *testing.T) {
 	_, port, _ := net.SplitHostPort(b.Address())
 	a.Locate(b.self, "localhost:"+port) // and b answers where a's packets come from
 	large := &wire.Published{Certificate: bytes.Repeat([]byte{7}, wire.MaxCertificate)}
-	fitsJust := &wire.Published{Certificate: bytes.Repeat([]byte{7}, shardRoom(a.self)-6)}
+	fitsJust := &wire.Published{Certificate: bytes.Repeat([]byte{7}, shardRoom-6)}
 	for _, m := range []wire.Message{datagram(1), paced(2), stream(3), bulk(4), large, fitsJust, part(5, wire.MaxPart)} {
 		a.insist(t, b, m)
 		b.insist(t, a, m)
@@ -155,5 +155,15 @@ func TestAddressFamilies(t *testing.T) {
 		a.Locate(b.self, net.JoinHostPort(c.host, port))
 		a.insist(t, b, stream(1))
 		b.insist(t, a, stream(2))
+	}
+}
+
+func TestOnePacketFitsTheSmallestMTU(t *testing.T) {
+	t.Parallel()
+	n, other := witness(t, 0), newTap(t)
+	n.Locate("w1", other.LocalAddr().String())
+	n.SendRaw(wire.Datagram, make([]byte, wire.OnePacket), "w1")
+	if size := len(other.next()); 40+8+size != 1280 || n.Stats().PacketsSent > 1 {
+		t.Errorf("a packet of %d bytes", size)
 	}
 }

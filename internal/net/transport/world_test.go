@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -49,10 +51,25 @@ func start(t testing.TB, self core.Peer, address string, keys ...ed25519.Private
 	return n
 }
 
+// listen takes keys for the authority's, if self is a replica.
 func listen(t testing.TB, self core.Peer, address string, keys ...ed25519.PrivateKey) *testNode {
+	c := Config{Self: self, Keys: keys, Listen: address}
+	for _, key := range keys {
+		c.Authority = append(c.Authority, crypto.Signer(key))
+	}
+	n := open(t, c)
+	eventually(t, "it has a credential", func() bool {
+		own := n.credential.Load()
+		return own == nil || !slices.Contains(own.endorsements, endorsement{})
+	})
+	return n
+}
+
+func open(t testing.TB, c Config) *testNode {
 	n := new(testNode)
+	c.Log = slog.New(slog.NewTextHandler(n, nil))
 	var err error
-	if n.Transport, err = Listen(Config{Self: self, Keys: keys, Listen: address, Log: slog.New(slog.NewTextHandler(n, nil))}); err != nil {
+	if n.Transport, err = Listen(c); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(n.Close)
@@ -63,11 +80,30 @@ func witness(t testing.TB, i int) *testNode {
 	return start(t, core.Peer(fmt.Sprint("w", i)), "127.0.0.1:0", network.TransportKeys[i])
 }
 
-func replica(t testing.TB) *testNode {
-	c := testnet.Must(net.ListenPacket("udp", "127.0.0.1:0"))
-	address := c.LocalAddr().String()
-	c.Close()
-	return start(t, core.Replica(address), address, network.Authority.PrivateKey())
+// freeAddress returns one that is this caller's alone: 127/8 has plenty.
+func freeAddress() string {
+	c, err := net.ListenPacket("udp", fmt.Sprintf("127.99.%d.%d:0", rand.N(256), 1+rand.N(254)))
+	if err != nil {
+		c = testnet.Must(net.ListenPacket("udp", "127.0.0.1:0"))
+	}
+	defer c.Close()
+	return c.LocalAddr().String()
+}
+
+func replica(t testing.TB) *testNode { return replicaWith(t, network.Authority.PrivateKey()) }
+
+func replicaWith(t testing.TB, keys ...ed25519.PrivateKey) *testNode {
+	address := freeAddress()
+	return start(t, core.Replica(address), address, keys...)
+}
+
+// meet gives each of two nodes the other's credential, if it has one, without a packet.
+func meet(a, b *testNode) {
+	for from, to := range map[*testNode]*testNode{a: b, b: a} {
+		if c := from.credential.Load(); c != nil {
+			to.keyring.offer(*c, time.Now())
+		}
+	}
 }
 
 func (n *testNode) addr() netip.AddrPort { return netip.MustParseAddrPort(n.Address()) }
@@ -127,9 +163,9 @@ func pair(t testing.TB) (a, b *testNode, l *link) {
 }
 
 // One message for each lane, numbered n.
-func datagram(n uint64) wire.Message { return &wire.Piece{Round: wire.Round{Number: n}} }
+func datagram(n uint64) wire.Message { return &wire.Held{Number: n} }
 func paced(n uint64) wire.Message    { return &wire.Chunk{Index: int(n), Data: make([]byte, 8<<10)} }
-func stream(n uint64) wire.Message   { return &wire.Assigned{Version: n} }
+func stream(n uint64) wire.Message   { return &wire.AskEntries{First: n} }
 func bulk(n uint64) wire.Message     { return part(n, 8<<10) }
 
 func part(n uint64, size int) wire.Message {
@@ -142,13 +178,15 @@ func part(n uint64, size int) wire.Message {
 func (n *testNode) await(t testing.TB, from *testNode, m wire.Message) {
 	t.Helper()
 	for timeout := time.After(patience); ; {
+		var d Delivery
 		select {
-		case d := <-n.Inbox():
-			if d.From == from.self && reflect.DeepEqual(d.Message, m) {
-				return
-			}
+		case d = <-n.Inbox():
+		case d = <-n.Urgent():
 		case <-timeout:
 			t.Fatalf("%s never got a %T from %s\n%+v\n%+v", n.self, m, from.self, n.Stats(), from.Stats())
+		}
+		if d.From == from.self && reflect.DeepEqual(d.Message, m) {
+			return
 		}
 	}
 }
@@ -213,7 +251,11 @@ func (c tap) next() []byte {
 func (c tap) record(n *testNode, to core.Peer, m wire.Message) []byte {
 	n.Locate(to, c.LocalAddr().String())
 	n.Send(m, to)
-	return c.next()
+	for {
+		if packet := c.next(); packet[0] == versionByte {
+			return packet
+		}
+	}
 }
 
 // play sends packets, and returns once n has dealt with them.

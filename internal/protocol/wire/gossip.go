@@ -3,8 +3,8 @@ package wire
 import "halden.example/halden/cosign"
 
 func init() {
-	register(60, Datagram, new(Gossip), Rule{From: Anyone, Size: OnePacket, Work: Signature, Rate: Rate{Sure: 2, Each: 20, All: 500}})
-	register(61, Bulk, new(Evidence), Rule{From: Anyone, Size: MaxSize, Work: Pairing, Rate: Rate{Sure: 0.02, Each: 5, All: 20}})
+	register(60, Datagram, new(Gossip), Rule{From: Anyone, Size: OnePacket, Work: Signature, Rate: Rate{Sure: 2, Each: 20, All: 500}, Detour: Follow})
+	register(61, Bulk, new(Evidence), Rule{From: Anyone, Size: MaxSize, Work: Pairing, Rate: Rate{Sure: 0.02, Each: 5, All: 20}, Detour: Follow})
 }
 
 // Gossip is what one witness tells another of its view of the log, so that the

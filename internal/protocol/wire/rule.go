@@ -18,7 +18,20 @@ type Rule struct {
 	Size int  // the most bytes, encoded
 	Work Work // the dearest thing that one message can make its receiver do
 	Rate Rate // of messages from witnesses; zero if only replicas send it
+
+	Detour Detour
 }
+
+// A Detour says when a message from one witness to another also goes by way of a
+// replica. That is for the few kinds which a replica cannot answer in a witness's place.
+type Detour uint8
+
+// The choices.
+const (
+	Direct Detour = iota // never
+	Follow               // if the peer's last packet came that way
+	Seek                 // also if the peer has said nothing since the last such message
+)
 
 // Senders is a set of roles.
 type Senders uint8

@@ -12,8 +12,8 @@ func init() {
 	register(2, Datagram, new(Piece), Rule{From: Witnesses, Size: 128, Work: Lookup, Rate: Rate{Sure: 50, Each: 500, All: 50000}})
 	register(3, Datagram, new(Published), Rule{From: Anyone, Size: MaxSize, Work: Pairing, Rate: Rate{Sure: 50, Each: 500, All: 5000}})
 	register(4, Datagram, new(Held), Rule{From: Witnesses, Size: 16, Work: Lookup, Rate: Rate{Sure: 50, Each: 500, All: 5000}})
-	register(5, Datagram, new(AskPending), Rule{From: Anyone, Size: 32, Work: Transfer, Rate: Rate{Sure: 2, Each: 20, All: 500}})
-	register(6, Datagram, new(Pending), Rule{From: Witnesses, Size: MaxSize, Work: Pairing, Rate: Rate{Sure: 2, Each: 20, All: 5000}})
+	register(5, Datagram, new(AskPending), Rule{From: Anyone, Size: 32, Work: Transfer, Rate: Rate{Sure: 2, Each: 20, All: 500}, Detour: Seek})
+	register(6, Datagram, new(Pending), Rule{From: Witnesses, Size: MaxSize, Work: Pairing, Rate: Rate{Sure: 2, Each: 20, All: 5000}, Detour: Follow})
 }
 
 // MaxInline bounds the changes that ride in a proposal.

@@ -17,8 +17,8 @@ import (
 // Version counts the changes to these messages, and to the packets that carry
 // them, that an older node could not follow. Protocol is its name.
 const (
-	Version  = 4
-	Protocol = "halden/4"
+	Version  = 5
+	Protocol = "halden/5"
 )
 
 // MaxInTransit is how many of one peer's messages a node puts together at a time.
@@ -55,7 +55,7 @@ const (
 // For returns the lane that a message of that size really takes. One of too many
 // packets would too often be lost if it were sent only once.
 func (l Lane) For(size int) Lane {
-	if l == Datagram && size > 1200 || (l == Paced || l == Padded) && size > 48<<10 {
+	if l == Datagram && size > OnePacket || (l == Paced || l == Padded) && size > 48<<10 {
 		return Stream
 	}
 	return l

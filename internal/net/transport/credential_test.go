@@ -1,0 +1,148 @@
+package transport
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// A hung is a signer that does not answer until its test ends.
+type hung struct {
+	crypto.Signer
+	t testing.TB
+}
+
+func (h hung) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) {
+	<-h.t.Context().Done()
+	return nil, io.EOF
+}
+
+func startIn(t *testing.T, dir string, c Config) *testNode {
+	c.Dir = dir
+	n := open(t, c)
+	n.Admit(network.Roster)
+	return n
+}
+
+func awaitFile(t *testing.T, dir, name string) {
+	eventually(t, name+" is written", func() bool { data, _ := os.ReadFile(filepath.Join(dir, name)); return len(data) > 0 })
+}
+
+func TestEachReplicaHasAKeyOfItsOwn(t *testing.T) {
+	t.Parallel()
+	a, b, w := replica(t), replica(t), witness(t, 0)
+	if key := a.credential.Load().key; key == b.credential.Load().key || network.Roster.AuthorityKey().Equal(ed25519.PublicKey(key[:])) {
+		t.Fatal("a key is shared")
+	}
+	w.Send(datagram(1), a.self) // once: it waits for the credential
+	a.await(t, w, datagram(1))
+	b.Locate(w.self, w.Address())
+	b.Send(stream(2), w.self) // which has never heard of b
+	w.await(t, b, stream(2))
+	a.Send(stream(3), b.self)
+	b.await(t, a, stream(3))
+}
+
+func TestRestartsNeedNeitherTheSignerNorARoundTrip(t *testing.T) {
+	t.Parallel()
+	address, dir, witnessDir := freeAddress(), t.TempDir(), t.TempDir()
+	c := Config{Self: core.Replica(address), Listen: address, Authority: []crypto.Signer{network.Authority.PrivateKey()}}
+	wc := Config{Self: "w0", Listen: "127.0.0.1:0", Keys: network.TransportKeys[:1]}
+	r, w := startIn(t, dir, c), startIn(t, witnessDir, wc)
+	w.insist(t, r, datagram(1))
+	awaitFile(t, dir, keyFile)
+	awaitFile(t, witnessDir, credentialsFile)
+	r.Close()
+	w.Close()
+
+	c.Authority = []crypto.Signer{hung{c.Authority[0], t}}
+	r, w = startIn(t, dir, c), startIn(t, witnessDir, wc)
+	r.with(w.self, func(*peer) {})
+	if _, keys := w.keyring.lookUp(r.id); len(keys) == 0 {
+		t.Error("the witness has forgotten the credential")
+	}
+	w.Send(datagram(2), r.self)
+	r.await(t, w, datagram(2))
+	witness(t, 1).insist(t, r, datagram(3)) // and a newcomer can still be shown it
+}
+
+func TestAReplicaThatLostItsKeyLosesNoMessage(t *testing.T) {
+	t.Parallel()
+	r, w := replica(t), witness(t, 0)
+	w.insist(t, r, datagram(1))
+	r.insist(t, w, datagram(1))
+	old := *r.credential.Load()
+	r.Close()
+	r = start(t, r.self, r.Address(), network.Authority.PrivateKey())
+	w.inspect(r, func(p *peer) bool { p.asked = time.Time{}; return true })
+	w.Send(datagram(2), r.self) // once, and under the old key
+	r.await(t, w, datagram(2))
+
+	// The old credential is still good, but only the replica itself can bring it back.
+	newTap(t).play(w, slices.Concat([]byte{introByte}, make([]byte, len(askNonce{})), wire.Marshal(&old)))
+	if w.keyring.heldFor(r.id).key == old.key {
+		t.Error("a recording has replaced the replica's key")
+	}
+}
+
+func TestCredentialsAreBoundToNameKeyAndTime(t *testing.T) {
+	t.Parallel()
+	good, now := *replica(t).credential.Load(), time.Now()
+	renamed, rekeyed, extended := good, good, good
+	renamed.name += "0"
+	rekeyed.key[0]++
+	extended.endorsements = []endorsement{{good.endorsements[0].expires + 1, good.endorsements[0].signature}}
+	k := idle(t).keyring
+	if k.offer(renamed, now) || k.offer(rekeyed, now) || k.offer(extended, now) || k.offer(good, now.Add(credentialLasts)) || !k.offer(good, now) {
+		t.Fatal("a credential was misjudged")
+	}
+	k.lookUp(idOf(good.peer()))
+	k.expire(now.Add(credentialLasts))
+	if _, keys := k.lookUp(idOf(good.peer())); len(keys) > 0 {
+		t.Error("an expired key is still in use")
+	}
+
+	longest := credential{name: string(make([]byte, wire.MaxName)), endorsements: slices.Repeat(good.endorsements, maxEndorsements)}
+	if intro := 1 + len(askNonce{}) + len(wire.Marshal(&longest)); intro > 3*askSize || askSize > 3*(overhead+1) {
+		t.Errorf("an answer of %d bytes amplifies", intro)
+	}
+}
+
+func TestReplicasBelieveNoRetiredAuthority(t *testing.T) {
+	t.Parallel()
+	old := network.Roster
+	key := testnet.Generation(2, 1, 1).Authority
+	next := testnet.Must(cosign.ParseRoster(cosign.FormatRoster(old.Origin, 2, key.Verifier(), old.Threshold, old.Listings())))
+	both := []ed25519.PrivateKey{network.Authority.PrivateKey(), key.PrivateKey()}
+	door, lagging, thief, w := replicaWith(t, both...), replicaWith(t, both...), replica(t), witness(t, 0)
+	door.Admit(old, next)
+	thief.insist(t, door, stream(1)) // the key is still in office
+
+	door.Admit(next, old)
+	lagging.insist(t, door, stream(2))
+	door.insist(t, lagging, stream(3))
+	for len(door.Urgent()) > 0 {
+		<-door.Urgent()
+	}
+	thief.Send(stream(4), door.self)
+	door.Send(stream(5), thief.self)
+	eventually(t, "the thief is turned away", func() bool { return door.hasLogged("does not vouch for it") })
+	for len(door.Urgent()) > 0 {
+		if d := <-door.Urgent(); d.From == thief.self {
+			t.Fatalf("the retired key was heard: %+v", d.Message)
+		}
+	}
+
+	w.Admit(next, old)
+	w.insist(t, thief, datagram(6)) // an authority that has yet to hear of its own handover
+}
