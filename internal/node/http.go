@@ -36,12 +36,10 @@ func newServer(ctx context.Context, handler http.Handler, log *slog.Logger) *htt
 // status on the machine's goroutine.
 func (n *node) newMux(serving func() bool, status func() metrics.Source) *http.ServeMux {
 	mux := http.NewServeMux()
-	handle := func(pattern string, answer func(context.Context) ([]byte, error)) {
-		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			ctx, cancel := context.WithTimeout(r.Context(), patience)
-			defer cancel()
+	plain := func(answer func(context.Context) ([]byte, error)) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Cache-Control", "no-store")
-			body, err := answer(ctx)
+			body, err := answer(r.Context())
 			if err != nil {
 				http.Error(w, err.Error(), http.StatusServiceUnavailable)
 				return
@@ -50,31 +48,29 @@ func (n *node) newMux(serving func() bool, status func() metrics.Source) *http.S
 				w.Header().Set("Content-Type", "application/json")
 			}
 			fmt.Fprintf(w, "%s\n", body)
-		})
+		}
 	}
-	handle("GET /status", func(ctx context.Context) ([]byte, error) {
+	mux.Handle("GET /status", shared(plain(func(ctx context.Context) ([]byte, error) {
 		var s any
 		if err := n.driver.do(ctx, func() { s = status() }); err != nil {
 			return nil, err
 		}
 		return json.MarshalIndent(s, "", "  ")
-	})
-	mux.Handle("GET /metrics", metrics.Handler(func(ctx context.Context) (s metrics.Source, err error) {
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
+	})))
+	mux.Handle("GET /metrics", shared(metrics.Handler(func(ctx context.Context) (s metrics.Source, err error) {
 		err = n.driver.do(ctx, func() { s = status() })
 		return s, err
-	}))
+	})))
 	// Healthy means that the machine is not stuck, on a disk for example.
-	handle("GET /healthz", func(ctx context.Context) ([]byte, error) {
+	mux.Handle("GET /healthz", shared(plain(func(ctx context.Context) ([]byte, error) {
 		return []byte("ok"), n.driver.do(ctx, func() {})
-	})
-	handle("GET /readyz", func(context.Context) ([]byte, error) {
+	})))
+	mux.Handle("GET /readyz", plain(func(context.Context) ([]byte, error) {
 		if !serving() {
 			return nil, errors.New("catching up")
 		}
 		return []byte("ok"), nil
-	})
+	}))
 	if n.config.Profile {
 		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

@@ -37,6 +37,7 @@ type node struct {
 	alarm     *slack.Alarm
 	env       core.Env
 	driver    *driver
+	crowd     *crowd // nil on a witness, which meters its sockets instead
 }
 
 // open takes hold of all that a machine needs. who has the node's name and keys.
@@ -102,6 +103,9 @@ func (n *node) attach(m core.Machine) {
 func (n *node) run(ctx context.Context, handler http.Handler, listener net.Listener) error {
 	running, stop := context.WithCancelCause(ctx)
 	server := newServer(running, handler, n.env.Log)
+	if n.crowd != nil {
+		n.crowd.govern(server)
+	}
 	go func() { stop(server.Serve(listener)) }()
 	n.env.Log.Info("started", "node", n.env.Self, "origin", n.roster.Origin, "address", n.config.Advertise, "http", n.listener.Addr())
 

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/net/readapi"
 	"halden.example/halden/internal/net/transport"
@@ -93,8 +91,10 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 		Limits: readapi.ReplicaLimits,
 	})
 	page.Register(mux)
-	writeapi.Register(mux, writeapi.Server{Token: token, Replica: r, Do: n.driver.do})
-	err = n.run(ctx, mux, netutil.LimitListener(slack.Quiet(n.listener), readapi.ReplicaLimits.Requests))
+	writes := writeapi.Server{Token: token, Replica: r, Do: n.driver.do}
+	writeapi.Register(mux, writes)
+	n.crowd = newCrowd(readapi.ReplicaLimits.Requests, readerRequests, writes.Authorized)
+	err = n.run(ctx, mux, slack.Quiet(n.listener))
 	return errors.Join(err, r.Ledger().Close())
 }
 

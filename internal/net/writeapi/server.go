@@ -96,12 +96,19 @@ func statusOf(err error) int {
 // heavyBody is a request, such as a zone or a roster, that takes long to read and check.
 const heavyBody = 32 << 10
 
+// Authorized reports whether r carries a valid token.
+func (s Server) Authorized(r *http.Request) bool {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if token == "" || !strings.EqualFold(scheme, "Bearer") {
+		return false
+	}
+	got, want := sha256.Sum256([]byte(token)), sha256.Sum256([]byte(s.Token))
+	return subtle.ConstantTimeCompare(got[:], want[:]) == 1
+}
+
 func (s Server) guarded(h handler) handler {
-	want := sha256.Sum256([]byte(s.Token))
 	return func(r *http.Request) (any, error) {
-		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		got := sha256.Sum256([]byte(token))
-		if subtle.ConstantTimeCompare(got[:], want[:]) != 1 || token == "" || !strings.EqualFold(scheme, "Bearer") {
+		if !s.Authorized(r) {
 			return nil, &Refusal{http.StatusUnauthorized, "this needs the authority's token, as \"Authorization: Bearer TOKEN\""}
 		}
 		if r.ContentLength < 0 || r.ContentLength > heavyBody {
