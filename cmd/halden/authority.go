@@ -19,6 +19,12 @@ the configuration file.`,
 	Args:    cobra.NoArgs,
 }
 
+const rebuildWarning = `a rebuild goes on from what the first threshold of witnesses to answer have signed.
+If a statement was pending and only the others signed it, this authority will issue a second one at
+its number, and they will hold evidence against it. No client can be misled by that. To make it
+unlikely, have as many witnesses reachable as you can, above all after an outage. Changes that were
+acknowledged but in no statement may be lost. See "Rebuild" in docs/authority.md.`
+
 func init() {
 	flags := authorityCommand.Flags()
 	file := flags.String("config", "authority.toml", "the configuration `file`")
@@ -28,7 +34,9 @@ func init() {
 		if err != nil {
 			return err
 		}
-		c.Rebuild = c.Rebuild || *rebuild
+		if c.Rebuild = c.Rebuild || *rebuild; c.Rebuild {
+			warn(cmd, rebuildWarning)
+		}
 		go procs.Ration(cmd.Context())
 		return node.RunReplica(cmd.Context(), c, node.Hooks{})
 	}

@@ -72,7 +72,8 @@ type Config struct {
 
 	// Rebuild lets the authority go on from what the witnesses hold, after a majority
 	// of the replicas have lost their disks. Changes that were acknowledged but in
-	// no statement may then be lost, which is why it takes an operator's word.
+	// no statement may then be lost, and a statement that few witnesses had signed
+	// may be contradicted, which is why it takes an operator's word.
 	// While a majority of the disks is there it has no effect.
 	Rebuild bool
 
@@ -187,6 +188,9 @@ func (c *Config) check(self core.Peer) error {
 
 // Receive implements [core.Machine].
 func (r *Replica) Receive(from core.Peer, m wire.Message) {
+	if from.IsReplica() && !r.hears(from, m) {
+		return
+	}
 	if !r.budget.Admit(from, m) || r.root.Receive(from, m) {
 		return
 	}

@@ -29,6 +29,17 @@ func (r *Replica) replicas() []core.Peer {
 	return r.config.Replicas
 }
 
+// hears reports whether a replica's message counts. The transport lets in any replica
+// for which the authority's key has vouched, also one that has been removed since. But a
+// replica that has been away may not know who has joined, and must follow whoever leads.
+func (r *Replica) hears(from core.Peer, m wire.Message) bool {
+	if slices.Contains(r.others, from) || slices.Contains(r.log.Others(), from) || from == r.log.Leader() {
+		return true
+	}
+	_, raft := m.(*wire.Raft)
+	return raft && r.log.Leader() == ""
+}
+
 // A Standing is one replica's place in the authority, as another sees it.
 type Standing struct {
 	Address string `json:"address"`

@@ -26,8 +26,9 @@ const (
 // replicated log may have forgotten some of it. To issue anything else at those
 // numbers would be to equivocate.
 //
-// Any statement that can still be certified, or has been, is known to some of a
-// threshold of witnesses, so that is how many must answer.
+// Any statement that has been certified is known to some of a threshold of witnesses,
+// so that is how many must answer. One that only the others have signed is missed: that
+// is limit L11 of the threat model. To wait for all would let one witness stop the log.
 type inquiry struct {
 	roster   *cosign.Roster
 	nonce    uint64
@@ -63,7 +64,8 @@ func (r *Replica) takeOver() bool {
 		if !r.adoptPending() {
 			return false
 		}
-		r.env.Log.Info("a threshold of witnesses agree with the replicated log", "published", r.head.Number, "pending", len(r.links))
+		r.env.Log.Info("a threshold of witnesses agree with the replicated log", "published", r.head.Number, "pending", len(r.links),
+			"unheard", len(r.head.Roster.Witnesses)-g.inquiry.count)
 		r.log.Settle()
 		g.inquiry, r.choresAt = nil, time.Time{}
 	}

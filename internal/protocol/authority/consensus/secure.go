@@ -15,17 +15,31 @@ func (n *Node) Applied() uint64 { return n.store.applied }
 func (n *Node) Secured() uint64 { return min(n.secured, n.store.applied) }
 
 // noteSecured is for a leader, which alone knows what the others hold.
+//
+// It counts twice: among the voters, and among the replicas that there should be. One
+// that has lost its disk is no voter until it has caught up, and the number of copies
+// must not fall just then.
 func (n *Node) noteSecured() {
 	if n.secured >= n.store.applied {
 		return
 	}
-	var held []uint64
+	wanted := n.App.Replicas()
+	voters, replicas := []uint64(nil), make([]uint64, len(wanted))
 	for _, m := range n.store.members {
+		match := n.progress(m.ID).Match
 		if m.Voter {
-			held = append(held, n.progress(m.ID).Match)
+			voters = append(voters, match)
+		}
+		if i := slices.Index(wanted, m.Peer); i >= 0 {
+			replicas[i] = max(replicas[i], match)
 		}
 	}
+	n.secured = max(n.secured, min(heldByEnough(voters), heldByEnough(replicas), n.store.applied))
+}
+
+// heldByEnough returns the highest of some indexes that one more than a majority have reached.
+func heldByEnough(held []uint64) uint64 {
 	slices.Sort(held)
 	mayLack := max(0, len(held)/2-1) // two fewer than a majority
-	n.secured = max(n.secured, min(held[mayLack], n.store.applied))
+	return held[mayLack]
 }
