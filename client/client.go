@@ -67,7 +67,7 @@ type Client struct {
 	servers    []string
 	preferred  atomic.Int64          // the server that last answered first
 	unmet      atomic.Pointer[error] // what the policy is waiting for, or nil
-	complaints sync.Map              // the servers whose failure was lately logged
+	complaints sync.Map              // the keys of the warnings that were lately logged
 
 	mu    sync.Mutex
 	terms []term              // the pinned roster, then one for each handover

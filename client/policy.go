@@ -42,6 +42,12 @@ func (c *Client) Unmet() error {
 	return nil
 }
 
+// noteUnmet keeps err for [Client.Unmet], and logs it at most once a minute.
+func (c *Client) noteUnmet(err error) {
+	c.unmet.Store(&err)
+	c.warn(cosign.ErrPolicy, "waiting for a certificate that meets the policy", "reason", err)
+}
+
 // meetPolicy returns nil once a run of entries is vouched for, provided that it is
 // of the same log as the mark. If the last entry's own full certificate does that,
 // the entries are given it. next is the roster that they hand over to, or nil.
@@ -51,6 +57,12 @@ func (s server) meetPolicy(entries []*Entry, next *cosign.Roster) error {
 		return nil
 	}
 	certificate := last.Certificate
+	if next != nil {
+		if err := policy.CheckHandover(certificate.Roster(), next, last.Statement.Handover); err != nil {
+			s.noteUnmet(err)
+			return err
+		}
+	}
 	// A stored mark may be from before the policy.
 	if mark := s.Mark(); mark != nil && mark.Number >= last.Number && policy.Check(mark) == nil {
 		if mark.Checkpoint == last.Checkpoint {
@@ -59,7 +71,7 @@ func (s server) meetPolicy(entries []*Entry, next *cosign.Roster) error {
 	} else if err := policy.Check(certificate); err != nil {
 		if certificate, err = s.seek(last, next, err); err != nil {
 			if errors.Is(err, cosign.ErrPolicy) && s.ctx.Err() == nil {
-				s.unmet.Store(&err)
+				s.noteUnmet(err)
 			}
 			return err
 		}

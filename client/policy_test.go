@@ -147,24 +147,25 @@ func TestAPolicyAcrossHandovers(t *testing.T) {
 		return network.Edited(generation, func(_ int, w *cosign.Witness) { w.Name = strings.NewReplacer(pairs...).Replace(w.Name) })
 	}
 	for name, c := range map[string]struct {
+		policy  string
 		rosters []*testnet.Network
 		signed  bool   // the first handover has a full certificate with w3
 		signers int    // of the statement after the last
 		missing string // "" if the client should follow
 		stayAt  uint64
 	}{
-		"w3 stays":                    {rosters: []*testnet.Network{renamed(2), renamed(3)}, signers: 4},
-		"w3 signs away its key":       {rosters: []*testnet.Network{testnet.Generation(2, 4, 3)}, signed: true, signers: 4},
-		"w3's key is replaced":        {[]*testnet.Network{testnet.Generation(2, 4, 3)}, false, 4, "pin the new roster", 1},
-		"w0 takes the name of w3":     {[]*testnet.Network{renamed(2, "w0", "w3", "w3", "w0")}, false, 3, "whose keys are in roster 1", 1},
-		"w3 is dropped":               {[]*testnet.Network{renamed(2, "w3", "w4")}, false, 4, "roster 2 cannot meet the policy", 1},
-		"w3 signs that it is dropped": {[]*testnet.Network{renamed(2, "w3", "w4")}, true, 4, "roster 2 cannot meet the policy", 2},
+		"w3 stays":                    {demandW3, []*testnet.Network{renamed(2), renamed(3)}, false, 4, "", 0},
+		"new keys, seen by the old":   {"signers 4", []*testnet.Network{testnet.Generation(2, 4, 3)}, true, 4, "", 0},
+		"new keys, in secret":         {"signers 4", []*testnet.Network{testnet.Generation(2, 4, 3)}, false, 4, "whose keys are in roster 1", 1},
+		"w0 takes the name of w3":     {demandW3, []*testnet.Network{renamed(2, "w0", "w3", "w3", "w0")}, true, 4, "a key that it has not approved", 1},
+		"w3 is dropped":               {demandW3, []*testnet.Network{renamed(2, "w3", "w4")}, false, 4, "roster 2 cannot meet the policy", 1},
+		"w3 signs that it is dropped": {demandW3, []*testnet.Network{renamed(2, "w3", "w4")}, true, 4, "roster 2 cannot meet the policy", 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			virtually(t, func(t *testing.T) {
 				log := logOf(1)
 				log.Close(0, 4)
-				reader := under(demandW3, nil, testlog.Handler(log.Config()))
+				reader := under(c.policy, nil, testlog.Handler(log.Config()))
 				f := reader.FollowFrom(1)
 				expect(t, f, log, 1, 1)
 				for _, next := range c.rosters {
@@ -181,7 +182,7 @@ func TestAPolicyAcrossHandovers(t *testing.T) {
 					return
 				}
 				expect(t, f, log, 2, head)
-				must(under(demandW3, nil, testlog.Handler(log.Config())).Head(t.Context()))
+				must(under(c.policy, nil, testlog.Handler(log.Config())).Head(t.Context()))
 			})
 		})
 	}

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"halden.example/halden/cosign"
 )
 
 // A plan says when a race asks whom, and how long it waits.
@@ -178,8 +180,15 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 // complain logs a server's failure, at most once a minute: a follower may find
 // a spare server dead at every statement.
 func (c *Client) complain(server int, err error) {
-	if _, lately := c.complaints.LoadOrStore(server, nil); !lately {
-		time.AfterFunc(time.Minute, func() { c.complaints.Delete(server) })
-		c.config.Log.Warn("server passed over", "server", c.servers[server], "reason", err)
+	if !errors.Is(err, cosign.ErrPolicy) { // that is no fault of the server's, and has its own line
+		c.warn(server, "server passed over", "server", c.servers[server], "reason", err)
+	}
+}
+
+// warn logs a line, unless it has logged one under that key in the last minute.
+func (c *Client) warn(key any, message string, args ...any) {
+	if _, lately := c.complaints.LoadOrStore(key, nil); !lately {
+		time.AfterFunc(time.Minute, func() { c.complaints.Delete(key) })
+		c.config.Log.Warn(message, args...)
 	}
 }

@@ -127,7 +127,8 @@ func (p *policyParser) parse(r *rule, words []string) (err error) {
 	case "witness", "log":
 		return fmt.Errorf(`the roster has the keys, so remove this line: "quorum NAME" demands a witness`)
 	}
-	return fmt.Errorf("%.40q is no rule: begin with %s, %s, %s, %s or %s", r.kind, groupRule, quorumRule, signersRule, countriesRule, withoutRule)
+	// The line is not quoted, since the file may be a secret that was given by mistake.
+	return fmt.Errorf("this is no rule: begin with %s, %s, %s, %s or %s", groupRule, quorumRule, signersRule, countriesRule, withoutRule)
 }
 
 func (p *policyParser) parseGroup(r *rule, name, need string, members []string) (err error) {

@@ -77,7 +77,7 @@ func TestPolicies(t *testing.T) {
 func TestBadPoliciesAreRefused(t *testing.T) {
 	for text, reason := range map[string]string{
 		"# nothing":                          "asks for nothing: add a line",
-		"\nthreshold 5":                      `line 2: "threshold" is no rule: begin with`,
+		"\nthreshold 5":                      "line 2: this is no rule: begin with",
 		"witness w1 key":                     "line 1: the roster has the keys",
 		"signers":                            `line 1: write "signers NUMBER"`,
 		"signers 0":                          "write a number from 1",
@@ -123,7 +123,17 @@ func TestAHandoverCannotWeakenAPolicy(t *testing.T) {
 		}
 	}
 
+	handover := func(approvers int) *cosign.Handover {
+		return &cosign.Handover{Approvals: spread.Sign(nil, 0, approvers)}
+	}
+	p := policy("group g any w9 JP\nquorum g")
+	refused(t, "w9 has not approved", p.CheckHandover(spread.Roster, stolen.Roster, handover(9)), "roster 2 gives w9 a key")
+	if err := errors.Join(p.CheckHandover(spread.Roster, stolen.Roster, handover(10)), p.CheckHandover(spread.Roster, small.Roster, handover(7))); err != nil {
+		t.Error(err)
+	}
+
 	gone := small.Edited(2, func(i int, w *cosign.Witness) { w.Name = strings.Replace(w.Name, "w9", "other", 1) })
+	refused(t, "a name that comes back", p.CheckHandover(gone.Roster, small.Roster, handover(10)), "gives w9 a key")
 	refused(t, "all, less one", policy("group g all w8 w9\nquorum g").CanBeMet(gone.Roster), "roster 2 cannot meet")
 	refused(t, "all, less a country", policy("group g all NO JP\nquorum g").CanBeMet(gone.Roster), "(absent: JP)")
 	if err := policy("group g any w8 w9\nquorum g").CanBeMet(gone.Roster); err != nil {

@@ -13,7 +13,7 @@ var ErrPolicy = errors.New("the policy is not met")
 // Check reports whether the signers of c meet the policy, and if not, what is
 // missing. It checks no signature: c must come from [Roster.OpenCertificate], of a
 // roster that the caller trusts to say who is who. After a handover, see
-// [Policy.CheckAfter].
+// [Policy.CheckHandover] and [Policy.CheckAfter].
 func (p *Policy) Check(c *Certificate) error {
 	if missing := p.fit(c.roster).missing(c.Aggregate.Signers); missing != "" {
 		return fmt.Errorf("%w by statement %d: %s", ErrPolicy, c.Number, missing)
@@ -21,11 +21,28 @@ func (p *Policy) Check(c *Certificate) error {
 	return nil
 }
 
-// CheckAfter is Check for a certificate of a later roster than trusted. A handover
-// takes only the threshold, so those whom the policy distrusts could write a roster
-// that gives their own keys any names and countries. Hence the policy must also be
-// met by the signers whose keys trusted lists, under the names that it gives them.
-// They have checked the handovers, and so c's roster may be trusted from then on.
+// CheckHandover refuses a handover that gives another key to a witness which the
+// policy names, unless that witness has approved it. Its signature of the statement
+// would not do, since a witness signs every handover that a threshold has approved.
+// The handover must have passed [Roster.OpenHandover].
+func (p *Policy) CheckHandover(old, next *Roster, h *Handover) error {
+	for _, r := range p.rules {
+		for _, m := range r.members {
+			i, was := old.Index(m.name)
+			j, is := next.Index(m.name)
+			if m.group < 0 && is && !(was && (old.Key(i) == next.Key(j) || h.Approvals.Signers.Has(i))) {
+				return fmt.Errorf("%w: line %d: roster %d gives %s a key that it has not approved: if the key is right, pin that roster",
+					ErrPolicy, r.line, next.Generation, m.name)
+			}
+		}
+	}
+	return nil
+}
+
+// CheckAfter is Check for a certificate of a later roster than trusted. A threshold
+// could have made that roster in secret, and given its own keys any names and
+// countries. So the policy must also be met by the signers whose keys trusted lists,
+// as it describes them. That shows that they have seen the handovers in between.
 func (p *Policy) CheckAfter(trusted *Roster, c *Certificate) error {
 	if err := p.Check(c); err != nil {
 		return err

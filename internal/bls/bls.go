@@ -49,10 +49,10 @@ type Library interface {
 	VerifyAll(claims []Claim, domain []byte) bool
 }
 
-// Default is the faster of the libraries that can run on this machine.
+// Default is blst if that can run on this machine, since it signs in constant time.
 var Default = Available()[0]
 
-// Available returns the libraries that can run on this machine, the faster first.
+// Available returns the libraries that can run on this machine, the default first.
 func Available() []Library { return append(native(), gnark{}) }
 
 // The sizes of encoded points.
