@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
@@ -70,9 +71,9 @@ func TestAKillAndThenAPowerCutLoseNoBatch(t *testing.T) {
 			tips = append(tips, tip)
 		}
 	}
-	signBatches(3)
-	n.start(w)
 	signBatches(maxSpareBatches + 1)
+	n.start(w)
+	signBatches(1)
 	n.restart(w, w.disk)
 	for _, tip := range tips[1:] {
 		if n.send(n.certificate(tip), w); w.head.Number < tip.Number {
@@ -102,7 +103,12 @@ func TestARetiredRosterDoesNotEndASitOut(t *testing.T) {
 				n.send(certificate, w)
 			}
 
-			// Only w is told anything.
+			// Only w is told anything, and it hears from its peers only for its sample.
+			n.lose = func(from, to core.Peer, m wire.Message) bool {
+				_, asks := m.(*wire.AskPending)
+				_, answers := m.(*wire.Pending)
+				return !from.IsReplica() && !to.IsReplica() && !(asks && from == w.name || answers && to == w.name)
+			}
 			tips, certificates := []*ledger.Tip{first, handover}, []*wire.Published{n.certificate(first), n.certificate(handover)}
 			for n.keys = next; len(tips) < 3*cosign.Window; {
 				tip := after(tips[len(tips)-1], "a")

@@ -261,3 +261,21 @@ func FuzzExtend(f *testing.F) {
 		}
 	})
 }
+
+// Linux reports a failed sync once, and to the process that is about to be killed.
+func TestASyncMakesUpForOneThatFailedBeforeARestart(t *testing.T) {
+	m := new(disk.Memory)
+	l := open(t, m)
+	check(t, l.Sync())
+	check(t, sample().Publish(l, 3))
+	m.OnWrite(func(disk.Op) disk.Fault { return disk.Lost })
+	if l.Sync() == nil {
+		t.Fatal("the sync did not fail")
+	}
+	m.OnWrite(nil)
+	check(t, open(t, m).Sync())
+	m.Crash(nil)
+	if head := open(t, m).Head().Number; head != 3 {
+		t.Errorf("opened at %d after a sync at 3", head)
+	}
+}
