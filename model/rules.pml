@@ -1,0 +1,79 @@
+/*
+ * The rules, under the names that they have in rules.go and startrules.go of
+ * internal/protocol/witness, and in the same order. There a rule returns a reason to
+ * refuse; here it is true if the request may go on.
+ *
+ * A request is: witness w, whose certified head is statement number `head`, is asked
+ * to sign statement `number` of `side` with a stamp made at `time`. Its branch is the
+ * statements after the head, up to that one. world.pml defines the rest.
+ */
+
+/* ---- rules.go ---- */
+
+#define signingRules (stampIsFresh && notPublished && extendsChain && changesGiveSnapshot && \
+	notFarAhead && notFarBehind && noOtherStatement && rosterInOffice)
+
+/* Rule 1: the authority signed statement and stamp. Here it signs whatever it likes... */
+#define authoritySigned true
+
+/* ...and the stamp is not from the future. The model lets an old one pass. */
+#define stampIsFresh (time <= now)
+
+/* Rule 2: the statement extends the witness's chain... */
+#define extendsChain (head < fork || number <= head || side == certifiedSide)
+
+/* ...and is not known to be published. */
+#define notPublished (number > head)
+
+/* Rule 3: the changes give the snapshot. The model's statements have no contents. */
+#define changesGiveSnapshot true
+
+/* Rule 4: the number is at most a window past the newest certificate verified... */
+#define notFarAhead (number <= head + WINDOW)
+
+/* ...and at most a window behind the highest that the witness has signed. */
+#define notFarBehind (number + WINDOW >= record[w].highest)
+
+/* Rule 5: the witness has signed no other statement at any number of the branch... */
+#define noOtherStatement ((rivalsOf(branch) & record[w].voted) == 0)
+
+/* ...and the whole branch is in its record before the piece leaves. */
+#define putOnDisk branch
+
+/* The old roster signs nothing after a handover, and the new one nothing before its certificate. */
+#define rosterInOffice (rosterOf(number, side) == inOffice)
+
+/* ---- startrules.go ---- */
+
+#define startRules (caughtUp && heardFromSample && notSittingOut && adoptsReported && noConflictingReports)
+
+/* The head has reached every certificate heard of, and what the ledger once held. */
+#define caughtUp (head >= sample[w].told && head >= record[w].settled)
+
+/* The witness has asked its peers what they have signed... */
+#define heardFromSample (!sample[w].waiting)
+
+/* ...and two thirds of its three peers have answered. */
+#define sampleSuffices(answered) (3 * (answered) >= 2 * 3)
+
+/* Where they report statements, it signs one of those... */
+#define adoptsReported ((rivalsOf(branch & ~sample[w].reported) & sample[w].reported) == 0)
+
+/* ...and where they report two, none. */
+#define noConflictingReports ((branch & sample[w].reported & rivalsOf(sample[w].reported)) == 0)
+
+/* With an empty disk, or one declared restored, it sits out... */
+#define emptyDiskRecord true
+
+/* ...until a certificate is stamped well after its start... */
+#define stampedAfterStart(stamped) ((stamped) >= started[w])
+
+/* ...and then signs only numbers more than two windows past it. */
+#define barredAfter(certified) ((certified) + 2 * WINDOW)
+
+/* If the log is handed over before the head has reached the bar, it sits out again. */
+#define barIsVoid(barredBy) ((barredBy) != 0 && (barredBy) != inOffice)
+
+/* It is the head that must have reached the bar. */
+#define pastTheBar (head >= record[w].barred)
+#define notSittingOut (!record[w].sittingOut && !barIsVoid(record[w].barredBy) && pastTheBar)
