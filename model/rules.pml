@@ -10,7 +10,7 @@
 
 /* ---- rules.go ---- */
 
-#define signingRules (stampIsFresh && notPublished && extendsChain && changesGiveSnapshot && \
+#define signingRules (stampIsFresh && notPublished && extendsChain && changesGiveSnapshot && wellFormed && \
 	notFarAhead && notFarBehind && noOtherStatement && rosterInOffice)
 
 /* Rule 1: the authority signed statement and stamp. Here it signs whatever it likes... */
@@ -25,8 +25,9 @@
 /* ...and is not known to be published. */
 #define notPublished (number > head)
 
-/* Rule 3: the changes give the snapshot. The model's statements have no contents. */
+/* Rule 3: the changes give the snapshot, and that is well formed. The model's statements have no contents. */
 #define changesGiveSnapshot true
+#define wellFormed true
 
 /* Rule 4: the number is at most a window past the newest certificate verified... */
 #define notFarAhead (number <= head + WINDOW)

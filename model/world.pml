@@ -71,9 +71,9 @@ byte unfinished;               /* how many rounds have one */
 
 byte released[HONEST]; /* the contested statements that each has ever signed, on any disk */
 
-/* A new round gains nothing by an old time, nor the authority by a piece that is neither contested nor of use. */
+/* A piece is worth keeping if it finishes a round, or begins one that is of use, with no old time. */
 #define worthAsking (pieceOf(number, side, time) != 0 || \
-	(SILENT -> time == 0 : time >= now) && (number >= fork || !useless(number, side, time) && unfinished < ROUNDS))
+	(SILENT -> time == 0 : time >= now) && !useless(number, side, time) && unfinished < ROUNDS)
 
 /* Losses are harmless unless one of them takes a contested vote. Witnesses 0 and 2 are alike until the first. */
 bool forgotten;
@@ -85,6 +85,7 @@ bool forgotten;
 
 /* The step in hand. All are 0 between steps. */
 byte w, number, side, time, head, each, epoch, answered;
+bool discard; /* the authority only wants the witness to have signed, and keeps no piece */
 #define branch between(head, number, side)
 #define asked between(number - 1, number, side)
 #define inOffice rosterOf(head + 1, certifiedSide)
@@ -128,9 +129,8 @@ inline sign() {
 	promise((released[w] & rivalsOf(asked)) == 0, "BROKEN: it has signed two statements at one number\n");
 	released[w] = released[w] | (SILENT && started[w] > 0 -> 0 : asked);
 	if
-	:: pieceOf(number, side, time) == 0 && !useless(number, side, time) && unfinished < ROUNDS ->
-		pieceOf(number, side, time) = 1 + w; unfinished++
-	:: pieceOf(number, side, time) != 0 && pieceOf(number, side, time) != 1 + w -> certify()
+	:: !discard && pieceOf(number, side, time) == 0 -> pieceOf(number, side, time) = 1 + w; unfinished++
+	:: !discard && pieceOf(number, side, time) != 0 && pieceOf(number, side, time) != 1 + w -> certify()
 	:: else
 	fi
 }
@@ -250,7 +250,11 @@ active proctype authority() {
 			do :: number + 1 < fork + WINDOW -> number++ :: break od;
 			do :: time < LOSSES -> time++ :: break od;
 			if
-			:: worthAsking -> d_step { ask(); skip }
+			:: number >= fork && time == 0 -> discard = true
+			:: skip
+			fi;
+			if
+			:: discard || worthAsking -> d_step { ask(); skip }
 			:: else
 			fi
 		:: record[w].sittingOut || record[w].barredBy != 0 ->
@@ -269,7 +273,7 @@ active proctype authority() {
 			fi
 		:: sample[w].waiting -> hearSample()
 		fi;
-		d_step { w = 0; number = 0; side = 0; time = 0; head = 0; each = 0; epoch = 0; answered = 0 }
+		d_step { w = 0; number = 0; side = 0; time = 0; head = 0; each = 0; epoch = 0; answered = 0; discard = false }
 	}
 	od
 }

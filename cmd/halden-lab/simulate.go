@@ -38,6 +38,7 @@ stand-in signatures, and checks the promises and the signing rules.
 Without a file it plays seeds. Each stands for a small network and a storm of faults,
 and replays exactly. With a file it plays that scenario, to the same report as run.`,
 		Example: `  halden-lab simulate --seeds 100000
+  halden-lab simulate --seeds 10000 --with thinking
   halden-lab simulate --seed 4711 --trace 4711.txt
   halden-lab simulate lab/scenarios/steady.json --witnesses 10000 --duration 30 --out out/large`,
 		Args: cobra.MaximumNArgs(1),
@@ -50,7 +51,7 @@ and replays exactly. With a file it plays that scenario, to the same report as r
 	flags.UintVar(&f.cores, "cores", 0, "with a file: make the witnesses share `N` processors (default: one each)")
 	flags.Uint64Var(&f.first, "seed", 1, "the first `seed`")
 	flags.Uint64Var(&f.seeds, "seeds", 1, "how many seeds to play")
-	flags.StringVar(&f.with, "with", "", "skip the seeds that have no such `fault`, such as wipe or equivocate")
+	flags.StringVar(&f.with, "with", "", "skip the seeds that have no such `fault`, such as wipe or equivocate; with \"thinking\", play an authority that thinks")
 	flags.StringVar(&f.trace, "trace", "", "write everything that happens in one run to this `file`")
 	flags.StringVar(&f.profile, "cpuprofile", "", "write a profile of the simulator itself to this `file`")
 	root.AddCommand(cmd)
@@ -138,14 +139,16 @@ func (f *simulateFlags) playSeeds(cmd *cobra.Command, trace io.Writer) error {
 		}
 	}
 	if trace != nil {
-		count(sim.Try(f.first, trace))
+		if outcome, played := sim.TryWith(f.first, f.with, trace); played {
+			count(outcome)
+		}
 	} else {
 		sim.TryMany(cmd.Context(), f.first, f.seeds, f.with, count)
 	}
 	fmt.Fprintf(out, "%d seeds from %d, with stand-in signatures, in %v: %d failed.\n", played, f.first, time.Since(began).Round(time.Millisecond), failed)
 	fmt.Fprintf(out, "%d statements were published in %d steps; %d witnesses came under the known limit for old disks.\n", published, steps, excused)
 	if failed > 0 {
-		fmt.Fprintln(out, "To see why, play one again with --seed N --trace FILE.")
+		fmt.Fprintln(out, "To see why, play one again with --seed N --trace FILE, and any --with as before.")
 		return errFailed
 	}
 	return cmd.Context().Err()

@@ -13,6 +13,7 @@ import (
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/scenario"
+	"halden.example/halden/lab/sim/thinker"
 	"halden.example/halden/lab/standin"
 	"halden.example/halden/snapshot"
 )
@@ -34,6 +35,25 @@ type Outcome struct {
 // for everything that happens.
 func Try(seed uint64, trace io.Writer) Outcome {
 	return newStorm(seed).try(trace)
+}
+
+// Thinking names the authority of package thinker, which any seed can stand for in place of its storm.
+const Thinking = "thinking"
+
+// TryWith is [Try], but if with is not empty, it skips a storm that has no fault of that name.
+func TryWith(seed uint64, with string, trace io.Writer) (o Outcome, played bool) {
+	if with == Thinking {
+		thought := thinker.Try(seed, trace)
+		if o = (Outcome{Seed: seed, Published: thought.Certified}); thought.Broken != "" {
+			o.Violations = []history.Violation{{Promise: history.OneStatement, Detail: thought.Broken}}
+		}
+		return o, true
+	}
+	st := newStorm(seed)
+	if with != "" && !slices.ContainsFunc(st.scenario.Faults, func(f scenario.Fault) bool { return string(f.Do) == with || f.How == with }) {
+		return o, false
+	}
+	return st.try(trace), true
 }
 
 func (st *storm) try(trace io.Writer) Outcome {
@@ -85,8 +105,8 @@ func keysFor(s *scenario.Scenario) *testnet.Network {
 }
 
 // TryMany plays count seeds from first on every processor, and calls done with
-// each outcome, one at a time and in no set order. If with is not empty, it skips the
-// storms that have no fault of that name. It stops early if ctx ends.
+// each outcome, one at a time and in no set order. with is as for [TryWith]. It stops
+// early if ctx ends.
 func TryMany(ctx context.Context, first, count uint64, with string, done func(Outcome)) {
 	var (
 		taken   atomic.Uint64
@@ -96,14 +116,11 @@ func TryMany(ctx context.Context, first, count uint64, with string, done func(Ou
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := taken.Add(1) - 1; i < count && ctx.Err() == nil; i = taken.Add(1) - 1 {
-				st := newStorm(first + i)
-				if with != "" && !slices.ContainsFunc(st.scenario.Faults, func(f scenario.Fault) bool { return string(f.Do) == with || f.How == with }) {
-					continue
+				if outcome, played := TryWith(first+i, with, nil); played {
+					mu.Lock()
+					done(outcome)
+					mu.Unlock()
 				}
-				outcome := st.try(nil)
-				mu.Lock()
-				done(outcome)
-				mu.Unlock()
 			}
 		})
 	}
