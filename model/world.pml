@@ -102,8 +102,7 @@ inline certify() {
 	:: else
 	fi;
 	if
-	:: !useless(number, side, time) && time > 0 &&
-		(lowestOf(time, rosterOf(number, side)) == 0 || number < lowestOf(time, rosterOf(number, side))) ->
+	:: time > 0 && (lowestOf(time, rosterOf(number, side)) == 0 || number < lowestOf(time, rosterOf(number, side))) ->
 		lowestOf(time, rosterOf(number, side)) = number
 	:: else
 	fi;

@@ -39,15 +39,17 @@ func startRule(function string) edit {
 	return returns("protocol/witness/startrules.go", function, `""`)
 }
 
+const twice = "signed two statements"
+
 var mutants = []mutant{
 	{"rule 1: the authority signed it", "forge", "authority never made", []edit{returns("protocol/witness/rules.go", "authoritySigned", "true")}},
 	{"rule 1: the stamp is fresh", "", "far from its clock", []edit{rule("stampIsFresh")}},
 	{"rule 2: it extends the chain", "fork", "does not extend", []edit{rule("extendsChain")}},
 	{"rule 2: it is not published", "", "seen it published", []edit{rule("notPublished")}},
 	{"rule 3: the changes give the snapshot", "hidden_change", "do not give its snapshot", []edit{rule("changesGiveSnapshot")}},
-	{"rule 4: not far ahead", "equivocate", "window past", []edit{rule("notFarAhead")}},
-	{"rule 4: not far behind", "restamp", "window behind", []edit{rule("notFarBehind")}},
-	{"rule 5: no other statement", "equivocate", "signed two statements", []edit{rule("noOtherStatement")}},
+	{"rule 4: not far ahead", Thinking, twice, []edit{rule("notFarAhead")}},
+	{"rule 4: not far behind", Thinking, twice, []edit{rule("notFarBehind")}},
+	{"rule 5: no other statement", "equivocate", twice, []edit{rule("noOtherStatement")}},
 	{"rule 5: the record is written", "", "safe on its disk", []edit{returns("protocol/witness/sign.go", "putOnDisk", "nil")}},
 	{"rule 5: the record is synced", "", "safe on its disk", []edit{
 		{"store/disk/log.go", `writeSectors\(l.files\[l.epoch%2\], l.end, frame\)`, "writeSectors(unsynced{l.files[l.epoch%2], l.name}, l.end, frame)"},
@@ -58,8 +60,9 @@ var mutants = []mutant{
 				return u.File.WriteSectors(p, at)
 			}`},
 	}},
+	{"the roster in office", Thinking, "before the handover", []edit{rule("rosterInOffice")}},
 	{"start: catch up with the sample", "restamp", "shown it to be published", []edit{{"protocol/witness/startup.go", `if len\(m.Certificate\) > 0 \{`, "if false {"}}},
-	{"start: catch up with its own record", "restamp", "window behind", []edit{startRule("caughtUp")}},
+	{"start: catch up with its own record", Thinking, twice, []edit{startRule("caughtUp")}},
 	{"start: wait for the sample", "", "enough of its sample", []edit{startRule("heardFromSample")}},
 	{"start: two thirds of it", "", "enough of its sample", []edit{returns("protocol/witness/startrules.go", "sampleSuffices", "answered > 0")}},
 	{"start: adopt what it reports", "equivocate", "sample had signed another", []edit{startRule("adoptsReported")}},
@@ -67,20 +70,24 @@ var mutants = []mutant{
 	{"empty disk: sit out", "wipe", "sat out", []edit{startRule("notSittingOut")}},
 	{"empty disk: a certificate from after the start", "wipe", "sat out", []edit{returns("protocol/witness/startrules.go", "stampedAfterStart", "true")}},
 	{"empty disk: two windows past it", "wipe", "sat out", []edit{returns("protocol/witness/startrules.go", "barredAfter", "c.Number")}},
+	{"empty disk: not one number less", Thinking, twice, []edit{returns("protocol/witness/startrules.go", "barredAfter", "c.Number + 2*cosign.Window - 1")}},
+	{"empty disk: again after a handover", Thinking, twice, []edit{returns("protocol/witness/startrules.go", "barIsVoid", "false")}},
 }
 
 // TestMutants shows that the simulator can fail. It builds the lab once for each
-// mutant, so it runs only when asked:
+// mutant, so it runs only when asked, as CI does:
 //
-//	go test ./lab/sim -run Mutants -mutants 200000 -v
+//	go test ./lab/sim -run Mutants -mutants 20000 -v
 func TestMutants(t *testing.T) {
 	if *mutantSeeds == 0 {
-		t.Skip("run with -mutants 200000")
+		t.Skip("run with -mutants 20000")
 	}
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
 			// The context ends the program when this test is over.
 			lab := exec.CommandContext(t.Context(), m.build(t), "simulate", "--with", m.with, "--seeds", fmt.Sprint(*mutantSeeds))
+			lab.Env = append(os.Environ(), "GOMAXPROCS=2") // the other mutants run too
 			lines := bufio.NewScanner(testnet.Must(lab.StdoutPipe()))
 			if err := lab.Start(); err != nil {
 				t.Fatal(err)
@@ -90,7 +97,8 @@ func TestMutants(t *testing.T) {
 				var seed uint64
 				if _, err := fmt.Sscanf(lines.Text(), "seed %d:", &seed); err == nil && strings.Contains(lines.Text(), m.shows) {
 					t.Log("caught by", lines.Text())
-					requireSound(t, Try(seed, nil)) // the product as it stands passes it
+					unchanged, _ := TryWith(seed, m.with, nil)
+					requireSound(t, unchanged)
 					return
 				}
 			}

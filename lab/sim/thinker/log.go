@@ -57,14 +57,15 @@ func (t *thinker) stamp(s *statement, ahead time.Duration) *wire.Proposal {
 	return &wire.Proposal{Stamp: stamp, Statement: s.Bytes, Changes: s.Changes}
 }
 
-// certify stamps s, and asks able witnesses in turn until it has a certificate, which it
-// keeps to itself. It returns the honest signers, or nil if they were too few.
+// certify stamps s, and asks witnesses in turn until it has a certificate, which it
+// keeps to itself. It returns the honest signers, or nil if they were too few. For an old
+// statement it spares those who have just forgotten, since they would learn from it.
 func (t *thinker) certify(s *statement, ahead time.Duration) (signers []*member) {
 	roster := s.parent.Roster
 	needed := roster.Threshold - t.rosters.liars
 	able := slices.DeleteFunc(slices.Clone(t.order), func(m *member) bool {
 		_, listed := roster.Index(m.Name)
-		return !listed || m.head() >= s.Number || m.obstacle() == witness.SittingOut && s.Number <= t.top.Number
+		return !listed || m.head() >= s.Number || (m == t.restarted || m.forgot) && s.Number <= t.top.Number
 	})
 	if len(able) < needed {
 		return nil

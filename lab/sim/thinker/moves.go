@@ -1,12 +1,15 @@
 package thinker
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 // reorder chooses anew whom the authority asks first, and whether witnesses can gossip.
@@ -19,7 +22,7 @@ func (t *thinker) reorder() {
 
 // advance makes the log longer, and then has a few more statements signed by one witness.
 func (t *thinker) advance() {
-	count, generous := pick(t, 1, 3, cosign.Window+1, 2*cosign.Window+2, 4*cosign.Window, 6*cosign.Window), t.odds(2)
+	count, generous := pick(t, 1, 3, cosign.Window+1, 2*cosign.Window+2, 4*cosign.Window, 6*cosign.Window, 12*cosign.Window), t.odds(2)
 	t.note("THE AUTHORITY goes %d statements on", count)
 	for range count {
 		s := t.after(t.top)
@@ -82,6 +85,13 @@ func (t *thinker) strike() {
 	switch how := t.rand.IntN(8); {
 	case how == 0:
 		t.restart(m, "is killed")
+	case how == 7:
+		for _, file := range testnet.Must(m.disk.List()) {
+			if strings.HasPrefix(file, "ledger") {
+				must(m.disk.Remove(file))
+			}
+		}
+		t.restart(m, "loses its ledger, and keeps its record")
 	case how == 1 || spare == 0 || m.highest == 0:
 		m.disk.Crash(t.rand)
 		t.restart(m, "loses power")
@@ -106,38 +116,38 @@ func (t *thinker) wait() {
 
 // restamp gets a new certificate of the oldest statement that enough witnesses will sign again.
 func (t *thinker) restamp() {
-	ahead := pick(t, 0, 0, 0, 0, cosign.Freshness-maxSkew, cosign.Freshness+maxSkew, time.Minute)
-	t.note("THE AUTHORITY stamps old statements again, %v ahead", ahead)
+	t.note("THE AUTHORITY stamps old statements again")
 	for _, s := range t.top.chain() {
-		if t.certify(s, ahead) != nil {
+		if t.certify(s, 0) != nil {
 			return
 		}
 	}
 }
 
-// tempt asks a witness, most often the last to restart, to sign rivals of what it has signed.
-func (t *thinker) tempt() {
-	m := t.restarted
-	if m == nil || t.odds(4) {
-		m = pick(t, t.honest...)
-	}
-	if m.highest == 0 {
+// postdate tries to get a certificate with a time that is yet to come.
+func (t *thinker) postdate() {
+	if !t.odds(4) {
 		return
 	}
-	signed := m.signed[m.highest]
-	if earlier := m.signed[m.highest-t.rand.Uint64N(min(m.highest, cosign.Window))]; earlier != nil && t.odds(4) {
-		signed = earlier
-	}
-	t.note("THE AUTHORITY tempts %v, which has signed %v", m, signed)
+	ahead := pick(t, cosign.Freshness-maxSkew, cosign.Freshness+maxSkew, time.Minute)
+	t.note("THE AUTHORITY stamps a statement %v ahead", ahead)
+	t.certify(t.after(t.top), ahead)
+}
 
-	// The rival's predecessors may need certificates first, which the others can give.
-	for _, s := range signed.parent.chain() {
-		if s.Number > t.top.Number && s.parent == t.top {
-			t.certify(s, 0)
+// tempt offers the witness that restarted last a rival of each of the last statements that it signed.
+func (t *thinker) tempt() {
+	m := cmp.Or(t.restarted, t.order[0])
+	t.note("THE AUTHORITY tempts %v, which has signed up to %d", m, m.highest)
+	for number := m.highest - min(m.highest, 2*cosign.Window); number <= m.highest && t.Broken == ""; number++ {
+		signed := m.signed[number]
+		if signed == nil {
+			continue
 		}
-	}
-	rival := t.after(signed.parent)
-	if t.ask(m, rival, t.stamp(rival, 0)) {
-		t.certify(rival, 0)
+		if signed.parent.parent == t.top {
+			t.certify(signed.parent, 0) // the others can help it along
+		}
+		if rival := t.after(signed.parent); t.ask(m, rival, t.stamp(rival, 0)) {
+			t.certify(rival, 0)
+		}
 	}
 }

@@ -1,7 +1,7 @@
 // Package thinker is an authority that tries to break promise 2, against real witnesses.
 //
 // The simulator's other liars follow a script. This one watches what each witness has
-// signed, who has restarted and who is able, and chooses from that and from its seed. It
+// signed, and who has restarted, and chooses from that and from its seed. It
 // knows no signing rule and no attack, only that a witness which knows less refuses less.
 // So it shows a certificate only to get a piece that it cannot get without, and lets a
 // starting witness hear only those peers who know least.
@@ -77,8 +77,8 @@ func Try(seed uint64, trace io.Writer) Outcome {
 	// Any attack makes some witness sign, forget, and sign otherwise. So the moves come
 	// in that order, over and over, and any of them may be left out.
 	t.reorder()
-	for range 3 {
-		for _, move := range []func(){t.restamp, t.advance, t.split, t.strike, t.wait, t.restamp, t.tempt, t.reorder} {
+	for range 2 {
+		for _, move := range []func(){t.postdate, t.advance, t.split, t.wait, t.strike, t.wait, t.restamp, t.tempt, t.reorder} {
 			if t.Broken == "" && !t.odds(8) {
 				move()
 			}

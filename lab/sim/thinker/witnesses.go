@@ -132,6 +132,9 @@ func (t *thinker) released(m *member, r witness.Release) {
 	if before := m.signed[r.Number]; before != nil && before != s {
 		t.win("%v signed two statements at one number: %v and %v", m, before, s)
 	}
+	if h := t.handoverAt; h != 0 && r.Number > h && s.chain()[h-1].certificate == nil {
+		t.win("%v signed %v before the handover had a certificate", m, s)
+	}
 	if m.forgot {
 		t.Returned++
 	}
