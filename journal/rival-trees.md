@@ -3,7 +3,7 @@
 ## The question
 
 Two relays a group was the design's choice, from a model of the network alone. We built the others to see whether it
-holds for the whole system: one and three relays, the star, and [the plain 16-way CoSi tree](../lab/cosi), which waits a
+holds for the whole system: one and three relays, the star, and the plain 16-way CoSi tree (`lab/cosi`, at commit `64e21c0`), which waits a
 second a level and adopts the children of the dead between rounds. All can be played with `--tree`.
 
 ## The figures

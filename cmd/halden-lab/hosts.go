@@ -54,7 +54,7 @@ func layoutCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := hosts.LayOut(dir, s, list, zone, play.tree); err != nil {
+			if err := hosts.LayOut(dir, s, list, zone); err != nil {
 				return err
 			}
 			bin := filepath.Join(dir, "bin")

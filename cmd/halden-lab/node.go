@@ -11,26 +11,25 @@ import (
 	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/lab/cosi"
 	"halden.example/halden/lab/liar"
 )
 
 func init() {
 	root.AddCommand(&cobra.Command{
-		Use:    "node witness|authority CONFIG TREE",
+		Use:    "node witness|authority CONFIG",
 		Short:  "Run the lab's build of a node, which lies as its standard input says",
 		Hidden: true,
-		Args:   cobra.ExactArgs(3),
+		Args:   cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if args[0] == "witness" {
-				return runLyingWitness(cmd.Context(), args[1], args[2])
+				return runLyingWitness(cmd.Context(), args[1])
 			}
-			return runLyingReplica(cmd.Context(), args[1], args[2])
+			return runLyingReplica(cmd.Context(), args[1])
 		},
 	})
 }
 
-func runLyingWitness(ctx context.Context, path, tree string) error {
+func runLyingWitness(ctx context.Context, path string) error {
 	c, err := config.ReadWitness(path)
 	if err != nil {
 		return err
@@ -39,14 +38,10 @@ func runLyingWitness(ctx context.Context, path, tree string) error {
 	if err != nil {
 		return err
 	}
-	hooks, err := obey(liar.NewWitness(keys), tree, c.Roster)
-	if err != nil {
-		return err
-	}
-	return node.RunWitness(ctx, c, hooks)
+	return node.RunWitness(ctx, c, obey(liar.NewWitness(keys)))
 }
 
-func runLyingReplica(ctx context.Context, path, tree string) error {
+func runLyingReplica(ctx context.Context, path string) error {
 	c, err := config.ReadReplica(path)
 	if err != nil {
 		return err
@@ -55,24 +50,11 @@ func runLyingReplica(ctx context.Context, path, tree string) error {
 	if err != nil {
 		return err
 	}
-	hooks, err := obey(liar.NewAuthority(key), tree, c.Roster)
-	if err != nil {
-		return err
-	}
-	return node.RunReplica(ctx, c, hooks)
+	return node.RunReplica(ctx, c, obey(liar.NewAuthority(key)))
 }
 
-// obey passes the orders on the standard input to l, and puts the node into the
-// CoSi tree if that is the one being played.
-func obey(l *liar.Liar, tree, rosterPath string) (node.Hooks, error) {
-	var rival *cosi.Node
-	if tree == cosi.Name {
-		roster, err := config.ReadRoster(rosterPath)
-		if err != nil {
-			return node.Hooks{}, err
-		}
-		rival = cosi.If(true, roster)
-	}
+// obey passes the orders on the standard input to l.
+func obey(l *liar.Liar) node.Hooks {
 	syscall.SetNonblock(0, true) // so that waiting for them takes no thread
 	go func() {
 		for input := json.NewDecoder(os.NewFile(0, "orders")); ; {
@@ -84,7 +66,7 @@ func obey(l *liar.Liar, tree, rosterPath string) (node.Hooks, error) {
 		}
 	}()
 	return node.Hooks{
-		Env:     func(env core.Env, raw node.RawSender) core.Env { return rival.WrapEnv(l.WrapEnv(env, raw)) },
-		Machine: func(m core.Machine) core.Machine { return l.WrapMachine(rival.WrapMachine(m)) },
-	}, nil
+		Env:     func(env core.Env, raw node.RawSender) core.Env { return l.WrapEnv(env, raw) },
+		Machine: l.WrapMachine,
+	}
 }

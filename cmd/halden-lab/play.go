@@ -5,17 +5,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/internal/protocol/tree"
-	"halden.example/halden/lab/cosi"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
 )
 
 // playFlags are the flags of every command that takes a scenario file.
 type playFlags struct {
-	data, tree string
-	witnesses  int
-	duration   float64
+	data      string
+	witnesses int
+	duration  float64
 
 	notes []string // how the flags made the scenario differ from its file
 }
@@ -23,7 +21,6 @@ type playFlags struct {
 func (f *playFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.data, "data", "", "the `folder` with root-zone/ and rtt/ (default: a built-in zone and distance model)")
-	flags.StringVar(&f.tree, "tree", "", "the tree's `shape`: groups:1, groups:2, groups:3, star or cosi (default groups:2)")
 	flags.IntVar(&f.witnesses, "witnesses", 0, "play with `N` witnesses; the threshold and the faults' counts follow")
 	flags.Float64Var(&f.duration, "duration", 0, "play for this many `seconds`")
 }
@@ -33,12 +30,6 @@ func (f *playFlags) load(path string) (*scenario.Scenario, error) {
 	s, err := scenario.Load(path)
 	if err != nil {
 		return nil, err
-	}
-	if f.tree != "" {
-		if _, err := tree.ParseShape(cosi.Inside(f.tree)); err != nil {
-			return nil, fmt.Errorf("--tree: %w", err)
-		}
-		f.notes = append(f.notes, "the tree's shape was set to "+f.tree)
 	}
 	if f.witnesses != 0 && f.witnesses != s.Witnesses {
 		f.notes = append(f.notes, fmt.Sprintf("resized from the file's %d witnesses to %d", s.Witnesses, f.witnesses))

@@ -24,7 +24,7 @@ func init() {
 			}
 			// The switch stands still whenever the collector stops the world.
 			debug.SetGCPercent(400)
-			o.Data, o.Tree, o.Progress = play.data, play.tree, cmd.ErrOrStderr()
+			o.Data, o.Progress = play.data, cmd.ErrOrStderr()
 			r, err := runner.Run(cmd.Context(), s, o)
 			if err != nil {
 				return err

@@ -13,8 +13,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/internal/protocol/tree"
-	"halden.example/halden/lab/cosi"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/sim"
 )
@@ -101,13 +99,9 @@ func (f *simulateFlags) playFile(cmd *cobra.Command, path string, trace io.Write
 	if err != nil {
 		return err
 	}
-	shape, err := tree.ParseShape(cosi.Inside(f.tree))
-	if err != nil {
-		return err
-	}
 	useHugePages()
 	r, h, err := sim.Play(cmd.Context(), s, sim.Options{
-		Data: f.data, Shape: shape, CoSi: f.tree == cosi.Name, SpreadZone: f.spreadZone, Cores: int(f.cores), Trace: trace,
+		Data: f.data, SpreadZone: f.spreadZone, Cores: int(f.cores), Trace: trace,
 	})
 	if err != nil {
 		return err

@@ -100,7 +100,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A statement took over three seconds.
-          action: Look at the margin, at reroutes and at changes of leader.
+          action: Look at the margin, at replaced relays and at changes of leader.
       # 100 at a threshold of 1,400.
       - alert: HaldenThinMargin
         expr: halden_authority_margin < halden_authority_threshold / 14 and halden_authority_leading == 1

@@ -30,10 +30,9 @@ type driver struct {
 	alarm   alarm
 	urgent  <-chan transport.Delivery
 	inbox   <-chan transport.Delivery
-	calls   chan func()           // whose callers wait
-	posts   chan func()           // whose callers do not
-	worked  <-chan struct{}       // in the background
-	resting func(until time.Time) // if not nil, is told before each wait
+	calls   chan func()     // whose callers wait
+	posts   chan func()     // whose callers do not
+	worked  <-chan struct{} // in the background
 	stopped chan struct{}
 	warned  time.Time
 }
@@ -53,9 +52,6 @@ func (d *driver) run(ctx context.Context) {
 		now := d.env.Clock.Now()
 		d.noteTurn(now.Sub(began), now)
 		procs.Turn(now)
-		if d.resting != nil {
-			d.resting(due)
-		}
 		d.alarm.Set(min(due.Sub(now), time.Hour))
 		slack.Shed()
 		if !due.After(now) {

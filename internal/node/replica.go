@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto"
 	"errors"
-	"time"
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/net/readapi"
@@ -16,7 +15,6 @@ import (
 	"halden.example/halden/internal/ops/statuspage"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
 )
 
@@ -77,7 +75,6 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 	})
 	n.attach(watchedReplica{r, page})
 	// What has gathered must be in before the machine's next deadline is judged.
-	n.driver.resting = func(until time.Time) { n.transport.Lull(core.Earliest(r.Lull(), until)) }
 	stopPrimary, err := n.followPrimary(c.Primary, r, token)
 	if err != nil {
 		return err
@@ -101,9 +98,6 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 // replicaConfig reads the files that c names for the machine.
 func replicaConfig(c *config.Replica) (m authority.Config, err error) {
 	m.Interval, m.Rebuild, m.Policy = c.Interval, c.Rebuild, c.Policy
-	if m.Shape, err = tree.ParseShape(c.Tree); err != nil {
-		return m, err
-	}
 	keys, err := config.ReadKeys(&c.Node, config.ReadAuthorityKey)
 	if err != nil {
 		return m, err

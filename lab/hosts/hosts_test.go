@@ -32,7 +32,7 @@ func example(t testing.TB) *Layout {
 		t.Fatal(err1, err2)
 	}
 	dir := t.TempDir()
-	if err := LayOut(dir, s, list, snapshot.Empty(), ""); err != nil {
+	if err := LayOut(dir, s, list, snapshot.Empty()); err != nil {
 		t.Fatal(err)
 	}
 	l, err := Open(dir)

@@ -39,14 +39,14 @@ type Layout struct {
 }
 
 // LayOut writes a layout, but for its programs, into a new or empty folder.
-func LayOut(dir string, s *scenario.Scenario, list *List, zone *snapshot.Snapshot, shape string) error {
+func LayOut(dir string, s *scenario.Scenario, list *List, zone *snapshot.Snapshot) error {
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty: every run needs new keys, so remove it or choose another", dir)
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	plan, err := load.Plan(s, zone, dir, shape)
+	plan, err := load.Plan(s, zone, dir)
 	if err != nil {
 		return err
 	}

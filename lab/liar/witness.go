@@ -160,7 +160,7 @@ func (s *staller) receive(from core.Peer, m wire.Message) bool {
 	}
 	// The stamp tells when the round began, and so how long the way here took.
 	way := min(max(s.wall().Sub(time.UnixMilli(round.Time)), 0), time.Second)
-	deadline := tree.Patience(2 * way)
+	deadline := tree.Timeout(2*way, 0)
 	if round.Number%4 == 0 {
 		deadline *= 2
 	}
@@ -206,7 +206,7 @@ func (s *staller) wake() time.Time {
 type accomplice struct{ honest }
 
 func (a accomplice) receive(from core.Peer, m wire.Message) bool {
-	if p, ok := m.(*wire.Proposal); ok && !p.Relay {
+	if p, ok := m.(*wire.Proposal); ok && len(p.Group) == 0 {
 		a.env.Net.Send(&wire.Piece{Round: wire.RoundOf(&p.Stamp), Signature: a.keys.Signer.Sign(p.Stamp.Message())}, from)
 	}
 	return true

@@ -16,9 +16,9 @@ const ZoneFile = "first.zone"
 
 // Plan writes the first zone into dir, and returns the plan of a network that the
 // scenario's load can be played against, but for where its nodes run.
-func Plan(s *scenario.Scenario, first *snapshot.Snapshot, dir, shape string) (config.Plan, error) {
+func Plan(s *scenario.Scenario, first *snapshot.Snapshot, dir string) (config.Plan, error) {
 	plan := config.Plan{Dir: dir, Threshold: s.Threshold, Audit: true}
-	plan.Replica = config.Replica{Zone: filepath.Join(dir, ZoneFile), Interval: s.Interval.D(), Tree: shape}
+	plan.Replica = config.Replica{Zone: filepath.Join(dir, ZoneFile), Interval: s.Interval.D()}
 	plan.Replica.Rebuild = s.MayWipeMajority()
 	plan.Replica.Policy.Off = true // the lab's signatures are made up
 	var text bytes.Buffer

@@ -93,8 +93,8 @@ func (l *Load) Relays() (witnesses []int) {
 	for rank, more := 0, true; more; rank++ {
 		more = false
 		for _, g := range groups {
-			if rank < len(g.StandIns) {
-				witnesses, more = append(witnesses, g.StandIns[rank]), true
+			if rank < len(g.Next) {
+				witnesses, more = append(witnesses, g.Next[rank]), true
 			}
 		}
 	}

@@ -33,11 +33,10 @@ type Options struct {
 	Out        string // gets history/, nodes.json, and nodes/ with each node's files and log
 	Data       string // holds zones and matrices; empty for the built-in ones
 	Halden     string // the program; empty to build it
-	Tree       string
-	Profile    bool // have the nodes serve /debug/pprof/
-	SpreadZone bool // have the network spread the first zone, instead of handing it out
-	Keep       bool // leave the nodes' data folders
-	Force      bool // even if the machine seems too small
+	Profile    bool   // have the nodes serve /debug/pprof/
+	SpreadZone bool   // have the network spread the first zone, instead of handing it out
+	Keep       bool   // leave the nodes' data folders
+	Force      bool   // even if the machine seems too small
 	Progress   io.Writer
 }
 

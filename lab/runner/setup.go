@@ -16,7 +16,6 @@ import (
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/protocol/witness"
-	"halden.example/halden/lab/cosi"
 	"halden.example/halden/lab/emulator"
 	"halden.example/halden/lab/load"
 	"halden.example/halden/lab/scenario"
@@ -56,7 +55,7 @@ func (r *run) startSwitch() (err error) {
 // layOut makes the program, keys and configuration, all new.
 func (r *run) layOut(ctx context.Context) (*config.Network, error) {
 	dir := r.nodesDir()
-	plan, err := load.Plan(r.Scenario, r.zone, dir, cosi.Inside(r.Tree))
+	plan, err := load.Plan(r.Scenario, r.zone, dir)
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +112,7 @@ func (r *run) handOutZone(network *config.Network) error {
 // useLabBuild swaps the program of the nodes that may have to lie or keep a wrong clock.
 func (r *run) useLabBuild() error {
 	for _, replicas := range []bool{false, true} {
-		if r.Tree != cosi.Name && !slices.ContainsFunc(r.Faults, func(f scenario.Fault) bool {
+		if !slices.ContainsFunc(r.Faults, func(f scenario.Fault) bool {
 			return (f.Do == scenario.Lie || f.Do == scenario.Skew) && f.Who.Pick.Replicas() == replicas
 		}) {
 			continue
@@ -125,7 +124,7 @@ func (r *run) useLabBuild() error {
 		role := ""
 		for node, p := range r.fleet.processes {
 			if r.IsReplica(node) == replicas {
-				p.labBuild, p.Argv, role = true, []string{self, "node", p.Role, p.Config, r.Tree}, p.Role
+				p.labBuild, p.Argv, role = true, []string{self, "node", p.Role, p.Config}, p.Role
 			}
 		}
 		r.note("each %s process was the lab's build, which can lie and keep a wrong clock", role)

@@ -13,7 +13,6 @@ import (
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/lab/cosi"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/liar"
 	"halden.example/halden/lab/report"
@@ -143,15 +142,14 @@ func (n *node) assemble() (err error) {
 		Self: n.name, Clock: n, Net: n, Crypto: pricedCrypto{n}, Work: core.Work{Meter: n}, Log: w.logger(n),
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64())),
 	}
-	rival := cosi.If(w.cosi, w.keys.Roster)
 	var s server
 	if n.isReplica() {
 		n.liar = liar.NewAuthority(w.keys.Authority)
 		n.liar.Forged = w.clients.forged
 		n.instruct()
-		s, err = authority.New(rival.WrapEnv(n.liar.WrapEnv(env, n)), authority.Config{
+		s, err = authority.New(n.liar.WrapEnv(env, n), authority.Config{
 			Roster: w.keys.Roster, FS: folder{n.disk, n}, Key: w.keys.Authority, Replicas: w.replicas,
-			Interval: w.scenario.Interval.D(), Shape: w.shape, Rebuild: w.mayRebuild(), Policy: gate.Policy{Off: true},
+			Interval: w.scenario.Interval.D(), Rebuild: w.mayRebuild(), Policy: gate.Policy{Off: true},
 			Zone:   func() ([]byte, error) { return w.zone, nil },
 			Ledger: ledger.Config{SaveEvery: w.tuning.saveEvery}, LogSize: w.tuning.logSize,
 		})
@@ -166,10 +164,10 @@ func (n *node) assemble() (err error) {
 		}
 		env = n.liar.WrapEnv(env, n)
 		env.Net = tap{env.Net, &n.past}
-		s, err = witness.New(rival.WrapEnv(env), config)
+		s, err = witness.New(env, config)
 	}
 	if err == nil {
-		n.server, n.machine = s, n.liar.WrapMachine(rival.WrapMachine(s))
+		n.server, n.machine = s, n.liar.WrapMachine(s)
 	}
 	return err
 }

@@ -8,7 +8,6 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/lab/history"
@@ -19,9 +18,7 @@ import (
 
 // Options say how a scenario is played.
 type Options struct {
-	Data  string // the folder of zones and matrices, or "" for the built-in ones
-	Shape tree.Shape
-	CoSi  bool // wrap the nodes in the plain CoSi tree
+	Data string // the folder of zones and matrices, or "" for the built-in ones
 	// SpreadZone has the network spread the first zone. By default each witness is
 	// given it as a file, as in a run of processes.
 	SpreadZone bool
@@ -50,7 +47,7 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report,
 	}
 	w := newWorld(plan{
 		scenario: s, places: places, keys: standin.NewNetwork(s.Witnesses, s.Threshold),
-		zone: first, handedOut: handedOut, names: names, shape: o.Shape, cosi: o.CoSi, trace: o.Trace, warmUp: 10,
+		zone: first, handedOut: handedOut, names: names, trace: o.Trace, warmUp: 10,
 		cores: make([]time.Duration, o.Cores),
 	})
 	w.every(0, 100*time.Millisecond, func() bool {

@@ -55,9 +55,9 @@ func (w *world) view() (*node, tree.View) {
 func (w *world) Relays() (relays []int) {
 	_, view := w.view()
 	slices.SortStableFunc(view.Groups, func(a, b tree.GroupView) int { return b.Signers - a.Signers })
-	var standIns []int
+	var next []int
 	for _, g := range view.Groups {
-		relays, standIns = append(relays, g.Relays...), append(standIns, g.StandIns...)
+		relays, next = append(relays, g.Relays...), append(next, g.Next...)
 	}
-	return append(relays, standIns...)
+	return append(relays, next...)
 }

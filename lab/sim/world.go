@@ -21,7 +21,6 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/history"
@@ -50,8 +49,6 @@ type plan struct {
 	zone      []byte             // the first changes
 	handedOut *disk.Memory       // what each witness's folder starts with, or nil
 	names     *snapshot.Snapshot // from which the traffic is drawn
-	shape     tree.Shape
-	cosi      bool
 	trace     io.Writer
 	cores     []time.Duration // if witnesses share processors: until when each is taken
 

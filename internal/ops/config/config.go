@@ -54,7 +54,6 @@ type Replica struct {
 	Token    string        `toml:"token"`             // the file of the token that changes must carry
 	Zone     string        `toml:"zone,omitempty"`    // the zone file of the first snapshot; read only while the log is empty
 	Interval time.Duration `toml:"interval,omitzero"` // between statements; by default, a second
-	Tree     string        `toml:"tree,omitempty"`    // the tree's shape; by default, groups with two relays
 
 	// Rebuild lets the authority start again from what the witnesses hold, after
 	// a majority of the replicas have lost their disks.

@@ -86,7 +86,6 @@ func (m Sheet) Replica(s authority.Status) {
 
 	m.statements(s.Counters)
 	counter(m, "authority_rounds_total", "Rounds of signing begun.", s.Tree.Rounds)
-	counter(m, "authority_reroutes_total", "Groups that were overdue, and were routed around.", s.Tree.Reroutes)
 	counter(m, "authority_asked_directly_total", "Proposals sent around the relays.", s.Tree.AskedDirectly)
 	counter(m, "authority_relays_relieved_total", "Relays replaced.", s.Tree.RelaysRelieved)
 	counter(m, "authority_lies_total", "Wrong pieces and reports traced to their senders.", s.Tree.Lies)

@@ -144,7 +144,7 @@ func (s *Summary) replica(r node.ReplicaStatus) {
 	if states := r.Witnesses.States; r.Leading {
 		s.line("witnesses", "%d signed, %d answered after the threshold, %d absent, %d caught lying",
 			states[tree.Signed], states[tree.Late], states[tree.Absent], states[tree.Lying])
-		s.line("tree", "%d reroutes in %d rounds", r.Tree.Reroutes, r.Tree.Rounds)
+		s.line("tree", "%d relays replaced in %d rounds", r.Tree.RelaysRelieved, r.Tree.Rounds)
 	} else {
 		s.line("leader", "%s", cmp.Or(strings.TrimPrefix(string(r.Leader), "@"), "none"))
 	}

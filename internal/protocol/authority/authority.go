@@ -40,6 +40,8 @@ import (
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/catchup"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/directory"
+	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/spread"
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
@@ -61,7 +63,6 @@ type Config struct {
 	// counts only until replicas are first added or removed.
 	Replicas []core.Peer
 	Interval time.Duration
-	Shape    tree.Shape
 
 	// Policy is what the gate refuses beyond what the witnesses would. The leader's counts.
 	Policy gate.Policy
@@ -101,14 +102,16 @@ type Replica struct {
 	now    time.Time
 	wakeAt time.Time
 
-	log     *consensus.Node
-	agenda  *agenda.Agenda
-	ledger  *ledger.Ledger
-	root    *tree.Root
-	spread  *spread.Spread
-	catchup *catchup.Catchup
-	shelf   *shelf
-	full    *full.Keeper
+	log       *consensus.Node
+	agenda    *agenda.Agenda
+	ledger    *ledger.Ledger
+	pacer     *pacer.Pacer
+	directory *directory.Server
+	root      *tree.Root
+	spread    *spread.Spread
+	catchup   *catchup.Catchup
+	shelf     *shelf
+	full      *full.Keeper
 
 	chain
 	reign *reign // nil unless it leads
@@ -152,8 +155,10 @@ func New(env core.Env, c Config) (*Replica, error) {
 		return nil, fmt.Errorf("the roster's authority is %s, but this replica's key is %s: if the key was changed, save the output of \"halden roster fetch\" as roster.now",
 			r.head.Roster.Authority, c.Key.Verifier())
 	}
-	r.root = tree.NewRoot(env, tree.RootConfig{Roster: r.head.Roster, Shape: c.Shape, ReplicaTrip: func() time.Duration { return r.log.QuorumTrip() }})
-	r.spread = spread.New(env, spread.Config{Find: r.find, BusyFor: r.root.BusyFor, Link: r.root})
+	r.pacer = pacer.New(env)
+	r.directory = directory.NewServer(env, r.pacer, r.head.Roster)
+	r.root = tree.NewRoot(env, r.directory, r.pacer)
+	r.spread = spread.New(env, spread.Config{Find: r.find})
 	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Spread: r.spread, Near: r.sources, Far: c.Far})
 	r.full = full.Open(env, c.FS, r.ledger, c.Interval)
 	if r.shelf, err = openShelf(env, c.FS, r.spread); err != nil {
@@ -191,7 +196,13 @@ func (r *Replica) Receive(from core.Peer, m wire.Message) {
 	if from.IsReplica() && !r.hears(from, m) {
 		return
 	}
-	if !r.budget.Admit(from, m) || r.root.Receive(from, m) {
+	if !r.budget.Admit(from, m) || r.root.Receive(from, m) || r.directory.Receive(from, m) {
+		return
+	}
+	if echo, ok := m.(*wire.Echo); ok {
+		if from.IsReplica() {
+			r.pacer.Echo(echo.RoundTrip)
+		}
 		return
 	}
 	r.now = r.env.Clock.Now()
@@ -233,6 +244,7 @@ func (r *Replica) Wake() time.Time {
 func (r *Replica) step() {
 	r.due(r.log.Wake())
 	r.due(r.root.Wake())
+	r.due(r.directory.Wake())
 	r.due(r.spread.Wake())
 	r.due(r.catchup.Wake())
 	r.now = r.env.Clock.Now()
@@ -261,7 +273,8 @@ func (r *Replica) chores() {
 	r.taken[len(r.taken)-1] = r.agenda.Taken
 	if others := r.log.Others(); !slices.Equal(others, r.others) {
 		r.others = others
-		r.root.SetReplicas(others)
+		r.directory.SetReplicas(others)
+		r.pacer.SetReplicas(others)
 	}
 	r.followNeighbours()
 	r.tendLedger()
@@ -340,15 +353,7 @@ func (r *Replica) Want(number uint64) { r.catchup.Want(number) }
 func (r *Replica) Address() string { return string(r.env.Self[1:]) }
 
 // AddressOf returns the address that a witness last announced, or "".
-func (r *Replica) AddressOf(witness string) string { return r.root.AddressOf(core.Peer(witness)) }
-
-// Lull returns until when no statement is likely to wait for a message.
-func (r *Replica) Lull() time.Time {
-	if g := r.reign; g == nil || len(g.drafts) > 0 || len(r.links) > 0 && r.links[0].certificate != nil {
-		return time.Time{}
-	}
-	return r.root.Lull()
-}
+func (r *Replica) AddressOf(witness string) string { return r.directory.AddressOf(core.Peer(witness)) }
 
 // View describes the tree, as this replica sees it.
 func (r *Replica) View() tree.View { return r.root.View() }

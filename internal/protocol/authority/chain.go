@@ -212,8 +212,7 @@ func (r *Replica) noteHead() {
 		news := &wire.Published{Certificate: certificate}
 		r.env.Net.Send(news, r.others...)
 		r.env.Net.Send(news, r.others...)
-		r.root.Forget(head.Number)
-		r.root.Announce(certificate)
+		r.root.Announce(head.Number, certificate)
 	}
 	if head.Roster.ID() != old.ID() {
 		r.handedOver(old, certificate)

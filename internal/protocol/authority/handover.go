@@ -45,7 +45,7 @@ func (r *Replica) Handover() (*Handover, *cosign.Roster, error) {
 	present := r.head.Roster
 	h := &Handover{
 		From: present.ID(), Roster: r.next.ID(), Generation: r.next.Generation, Approved: []string{}, Needed: present.Threshold,
-		Ready: r.root.Ready(r.next, r.head.Number), ReadyNeeded: r.next.Threshold,
+		Ready: r.directory.Ready(r.next, r.head.Number), ReadyNeeded: r.next.Threshold,
 	}
 	for _, a := range r.agenda.Approvals {
 		h.Approved = append(h.Approved, present.Witnesses[a.Witness].Name)
@@ -178,7 +178,7 @@ func (r *Replica) tendRosters() {
 // those that this replica's own roster lists may be gone.
 func (r *Replica) seekLater() {
 	if later := core.Awaited(r.config.Later, r.head.Roster); later != nil {
-		if p := core.Witness(later, r.env.Rand.IntN(len(later.Witnesses))); r.root.AddressOf(p) != "" {
+		if p := core.Witness(later, r.env.Rand.IntN(len(later.Witnesses))); r.directory.AddressOf(p) != "" {
 			r.catchup.Hint(r.head.Number+1, p)
 		}
 	}
@@ -186,7 +186,8 @@ func (r *Replica) seekLater() {
 
 func (r *Replica) admit() {
 	later := core.Awaited(r.config.Later, r.head.Roster)
-	r.root.SetRoster(r.head.Roster, cmp.Or(later, r.next))
+	r.directory.SetRoster(r.head.Roster, cmp.Or(later, r.next))
+	r.root.FollowRoster()
 	r.env.Net.Admit(slices.DeleteFunc([]*cosign.Roster{later, r.head.Roster, r.next, r.retired}, func(o *cosign.Roster) bool { return o == nil })...)
 }
 
@@ -195,7 +196,7 @@ func (r *Replica) handedOver(old *cosign.Roster, certificate []byte) {
 	r.env.Log.Info("the roster has changed", "generation", r.head.Roster.Generation, "number", r.head.Number)
 	r.rosters = rosters{retired: old, retiredAt: r.now}
 	if r.admit(); r.reign != nil {
-		r.root.Announce(certificate) // to the newcomers too
+		r.root.Announce(r.head.Number, certificate) // to the newcomers too
 	}
 }
 
@@ -209,7 +210,7 @@ func (r *Replica) approved() bool {
 }
 
 func (r *Replica) nextIsReady() bool {
-	return r.nextReady.ready(r.now, r.root.Ready(r.next, r.head.Number), r.next.Threshold, (r.next.Threshold+len(r.next.Witnesses)+1)/2)
+	return r.nextReady.ready(r.now, r.directory.Ready(r.next, r.head.Number), r.next.Threshold, (r.next.Threshold+len(r.next.Witnesses)+1)/2)
 }
 
 // readyHandover returns the handover and its batch if it can be issued without a

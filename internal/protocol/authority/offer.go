@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/spread"
 )
 
 const (
@@ -49,7 +50,11 @@ func (r *Replica) offer(d cosign.Digest, data []byte) {
 		if r.spread.Get(d) == nil {
 			r.spread.Put(data)
 		}
-		r.spread.Offer(d, r.root.Routes())
+		var routes spread.Routes
+		for _, p := range r.root.Nearest(len(r.head.Roster.Witnesses), nil) {
+			routes.Witnesses = append(routes.Witnesses, r.directory.Find(p).Contact)
+		}
+		r.spread.Offer(d, routes)
 		r.again()
 	}
 	r.isSpread(d)
@@ -65,7 +70,7 @@ func (r *Replica) isSpread(d cosign.Digest) bool {
 	comfortable := threshold
 	if holders >= threshold {
 		// A quarter of the rest will do, since most of them are fetching already.
-		comfortable += (r.root.Reachable() - threshold + 3) / 4
+		comfortable += (r.directory.Reachable() - threshold + 3) / 4
 	}
 	return r.reign.offers[i].ready(r.now, holders, threshold, comfortable)
 }

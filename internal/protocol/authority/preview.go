@@ -16,7 +16,7 @@ const (
 	previewFrom = 5 << 10
 )
 
-// previewer is a leader's state for sending changes ahead: see [tree.Root.Preview].
+// previewer is a leader's state for sending changes ahead.
 type previewer struct {
 	previewTick int64    // for which it last looked
 	previewed   []uint64 // the Seqs of the changes that it sent for that tick
@@ -47,7 +47,6 @@ func (r *Replica) preview(tick int64, in time.Duration) {
 	copy(m.Signature[:], ed25519.Sign(key.PrivateKey(), m.Message(r.head.Roster.ID())))
 	// The statement goes on from this choice even if the tree declines to send it.
 	g.previewed, g.previewSeen = agenda.Seqs(inline), queue.Changes[len(queue.Changes)-1].Seq
-	r.root.Preview(m)
 	r.again()
 }
 

@@ -17,9 +17,10 @@ const (
 
 	// A certificate is served once holdersNeeded witnesses have it on disk. Then it
 	// outlives the whole authority.
-	holdersAsked  = 4 // of the nearest signers, and as many from further off
 	holdersNeeded = 3
-	holdPatience  = 60 * time.Millisecond
+	holdersAsked  = holdersNeeded + 1
+	// holdTimeout is the round trip to a near witness, and a slow sync. It doubles twice.
+	holdTimeout = 60 * time.Millisecond
 )
 
 // pace keeps a leader from smothering witnesses that are slow. Each stamp costs
@@ -95,6 +96,9 @@ func (r *Replica) publish() {
 			r.reign.signed, r.reign.caution = r.now, max(r.reign.caution-2, 0)
 		}
 	}
+	for _, result := range r.root.Full() {
+		r.full.Close(&result.Stamp, result.Aggregate)
+	}
 	// A witness that has seen a later certificate will not sign an earlier number
 	// again, so none goes out without those before it that are not safe yet.
 	var unsafe []*link
@@ -137,17 +141,23 @@ func (r *Replica) askToHold(l *link, earlier []*link) {
 			request.Earlier = append(request.Earlier, e.certificate.Bytes())
 		}
 		r.env.Net.Send(request, ask...)
-		l.askAgain = r.now.Add(holdPatience << min(l.asked, 2))
+		l.askAgain = r.now.Add(holdTimeout << min(l.asked, 2))
 		l.asked++
 	}
 	r.due(l.askAgain)
 }
 
-// likelyHolders chooses whom to ask. The nearest may all have failed together, or be
-// stalling, so some others are always tried, and those who were quickest are kept.
+// likelyHolders chooses whom to ask: those who were quickest last time, and the nearest
+// signers. Those may all have died or be lying, so it adds the nearest of 32 that it
+// draws at random: 4 of them at first, then 16, and then all.
 func (r *Replica) likelyHolders(l *link) []core.Peer {
+	const drawn = 8 * holdersAsked
 	signers := l.certificate.Aggregate.Signers
-	ask := slices.Concat(r.reign.holders, r.root.Nearest(holdersAsked, signers), r.root.Nearby(holdersAsked, signers))
+	all, sample := slices.Collect(signers.All()), make(cosign.Set, len(signers))
+	for range drawn {
+		sample.Add(all[r.env.Rand.IntN(len(all))])
+	}
+	ask := slices.Concat(r.reign.holders, r.root.Nearest(holdersAsked, signers), r.root.Nearest(holdersAsked<<min(2*l.asked, 3), sample))
 	if l.asked > 0 {
 		// In a small roster too few signers may be left. Any witness will do as well.
 		for range 2 * holdersNeeded {

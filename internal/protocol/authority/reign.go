@@ -30,6 +30,7 @@ func (r *Replica) noteReign() {
 	if r.reign != nil && (!r.log.Elected() || r.reign.term != r.log.Term()) {
 		r.env.Log.Info("this replica no longer leads")
 		r.reign = nil
+		r.directory.Lead(false)
 		r.root.Lead(false)
 		for _, l := range r.links {
 			l.attempt = attempt{}
@@ -42,6 +43,7 @@ func (r *Replica) noteReign() {
 		r.env.Log.Info("this replica leads", "term", r.log.Term())
 		r.reign = &reign{term: r.log.Term(), proposed: changes, forwarded: map[cosign.Hash]bool{}}
 		r.reign.gate = gate.New(r.env, r.config.FS, gated{r}, r.config.Policy)
+		r.directory.Lead(true)
 		r.root.Lead(true)
 		r.counters.Reigns++
 	}

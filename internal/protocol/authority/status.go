@@ -112,7 +112,7 @@ func (r *Replica) Status() Status {
 		Leading: r.reign != nil, Leader: r.log.Leader(), Term: r.log.Term(), Serving: r.Serving(),
 		Problem: r.inability(), Inquiring: r.reign != nil && r.log.Doubt(),
 		Head: r.head.Number, Generation: r.head.Roster.Generation, Threshold: r.head.Roster.Threshold,
-		Reachable: r.root.Reachable(), Pending: len(r.links), StalledMS: r.stalledFor().Milliseconds(),
+		Reachable: r.directory.Reachable(), Pending: len(r.links), StalledMS: r.stalledFor().Milliseconds(),
 		Backlog: len(r.agenda.Backlog), BacklogBytes: r.agenda.InlineBytes + r.agenda.StoredBytes,
 		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()), SignaturesExpire: r.expiry.first,
 		Replicas: r.Replicas(), Witnesses: r.root.Census(), Full: r.full.Summarize(r.head.Roster),

@@ -8,6 +8,8 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/directory"
+	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
@@ -20,17 +22,19 @@ var leader = core.Replica("leader")
 type network struct {
 	*testworld.World
 	*testnet.Network
-	t      testing.TB
-	root   *Root
-	crypto *countingCrypto // the root's
+	t         testing.TB
+	root      *Root
+	directory *directory.Server // the root's
+	crypto    *countingCrypto   // the root's
 
 	delay  func(from, to int) time.Duration // by index; the leader's is the last
 	loss   float64
+	jitter time.Duration
 	tamper func(from int, to core.Peer, m wire.Message) wire.Message
 
-	announces  bool // members hear at once that a round has ended
-	members    map[int]*Member
-	changes    []byte // in every proposal
+	drop func(from, to core.Peer, m wire.Message) bool
+	sent func(from, to core.Peer, m wire.Message, lost bool) // if not nil, sees every message
+
 	number     uint64
 	leaderSent int // proposals
 	leaderGot  int // pieces and reports
@@ -46,21 +50,32 @@ func (c *countingCrypto) Verify(r *cosign.Roster, message []byte, aggregates ...
 	return c.Crypto.Verify(r, message, aggregates...)
 }
 
-type rootMachine struct{ *Root }
+type rootMachine struct {
+	*Root
+	directory *directory.Server
+}
 
-func (r rootMachine) Receive(from core.Peer, m wire.Message) { r.Root.Receive(from, m) }
+func (r rootMachine) Receive(from core.Peer, m wire.Message) {
+	_ = r.Root.Receive(from, m) || r.directory.Receive(from, m)
+}
 
+// A yesMan is a witness without rules.
 type yesMan struct {
 	*Member
 	signer standin.Signer
 }
 
 func (y yesMan) Receive(from core.Peer, m wire.Message) {
-	if p, ok := m.(*wire.Proposal); !y.Member.Receive(from, m) && ok {
-		y.SetStatus(true, max(p.Stamp.Number, cosign.Window)-cosign.Window)
+	if y.directory.Receive(from, m) || y.Member.Receive(from, m) {
+		return
+	}
+	if p, ok := m.(*wire.Proposal); ok {
+		y.directory.SetStatus(true, max(p.Stamp.Number, cosign.Window)-cosign.Window)
 		y.Answer(&p.Stamp, y.signer.Sign(p.Stamp.Message()))
 	}
 }
+
+func (y yesMan) Wake() time.Time { return core.Earliest(y.Member.Wake(), y.directory.Wake()) }
 
 // twelveCities spreads witnesses over a plane, with the leader in one corner
 // and the furthest city 280 ms from it.
@@ -79,37 +94,40 @@ func twelveCities(witnesses int) func(from, to int) time.Duration {
 }
 
 // newNetwork returns a network that has run long enough to have a tree.
-func newNetwork(t testing.TB, witnesses int, shape Shape, delay func(from, to int) time.Duration) *network {
+func newNetwork(t testing.TB, witnesses int, delay func(from, to int) time.Duration) *network {
 	n := &network{
 		World: testworld.New(1), Network: standin.NewNetwork(witnesses, (witnesses*7+9)/10),
-		t: t, crypto: new(countingCrypto), delay: delay, loss: 0.01, members: map[int]*Member{},
+		t: t, crypto: new(countingCrypto), delay: delay, loss: 0.01, jitter: 10 * time.Millisecond,
 	}
 	n.Path = n.path
-	n.startRoot(shape)
+	n.startRoot()
 	shared := new(standin.Crypto)
 	for i := range witnesses {
 		n.startMember(i, shared)
 	}
 	n.Run(4 * time.Second)
-	for range 6 {
+	for range 2 * trustAfter {
 		n.publish()
 	}
 	return n
 }
 
-func (n *network) startRoot(shape Shape) {
+func (n *network) startRoot() {
 	n.Start(leader, n.crypto, func(env core.Env) core.Machine {
-		n.root = NewRoot(env, RootConfig{Roster: n.Roster, Shape: shape})
+		link := pacer.New(env)
+		n.directory = directory.NewServer(env, link, n.Roster)
+		n.directory.Lead(true)
+		n.root = NewRoot(env, n.directory, link)
 		n.root.Lead(true)
-		return rootMachine{n.root}
+		return rootMachine{n.root, n.directory}
 	})
 }
 
 func (n *network) startMember(i int, crypto core.Crypto) {
 	n.Start(core.Witness(n.Roster, i), crypto, func(env core.Env) core.Machine {
-		m := NewMember(env, MemberConfig{Roster: n.Roster, Replicas: []core.Peer{leader}, Address: "somewhere", TransportKey: n.TransportKeys[i]})
-		m.SetStatus(true, 0)
-		n.members[i] = m
+		d := directory.NewClient(env, directory.Config{Roster: n.Roster, Replicas: []core.Peer{leader}, Address: "somewhere", TransportKey: n.TransportKeys[i]})
+		d.SetStatus(true, 0)
+		m := NewMember(env, d)
 		return yesMan{m, standin.SignerOf(n.Roster.Witnesses[i])}
 	})
 }
@@ -137,17 +155,21 @@ func (n *network) path(from, to core.Peer, m wire.Message) (wire.Message, time.D
 			n.leaderGot++
 		}
 	}
-	if n.Rand.Float64() < n.loss {
+	lost := n.Rand.Float64() < n.loss || n.drop != nil && n.drop(from, to, m)
+	if n.sent != nil {
+		n.sent(from, to, m, lost)
+	}
+	if lost {
 		return nil, 0
 	}
-	return m, n.delay(n.index(from), n.index(to)) + time.Duration(n.Rand.Int64N(int64(10*time.Millisecond)))
+	return m, n.delay(n.index(from), n.index(to)) + time.Duration(n.Rand.Int64N(int64(n.jitter)+1))
 }
 
 // begin starts the next round.
 func (n *network) begin() cosign.Stamp {
 	n.number++
 	stamp := n.Authority.Stamp(cosign.Checkpoint{Origin: n.Roster.Origin, Number: n.number}, cosign.Hash{}, n.Roster.ID(), n.Now().UnixMilli())
-	n.root.Collect(&wire.Proposal{Stamp: stamp, Changes: n.changes})
+	n.root.Collect(&wire.Proposal{Stamp: stamp})
 	n.Wake(leader)
 	return stamp
 }
@@ -172,11 +194,6 @@ func (n *network) try() (wait time.Duration, ok bool) {
 		return 0, false
 	}
 	wait = n.Now().Sub(began)
-	if n.announces {
-		for _, m := range n.members {
-			m.SetStatus(true, n.number)
-		}
-	}
 	n.Run(max(0, time.Second-wait))
 	return wait, true
 }
@@ -198,14 +215,14 @@ func (n *network) publishWithin(limit time.Duration) {
 	}
 }
 
-// relaysFirst returns count witnesses: the relays, their stand-ins, then any.
+// relaysFirst returns count witnesses: the relays, those next in line, then any.
 func (n *network) relaysFirst(count int) []int {
-	var relays, standIns []int
+	var relays, next []int
 	for _, g := range n.root.View().Groups {
-		relays, standIns = append(relays, g.Relays...), append(standIns, g.StandIns...)
+		relays, next = append(relays, g.Relays...), append(next, g.Next...)
 	}
 	var victims []int
-	for _, i := range slices.Concat(relays, standIns, n.Rand.Perm(len(n.Roster.Witnesses))) {
+	for _, i := range slices.Concat(relays, next, n.Rand.Perm(len(n.Roster.Witnesses))) {
 		if len(victims) < count && !slices.Contains(victims, i) {
 			victims = append(victims, i)
 		}
@@ -221,5 +238,5 @@ func (n *network) kill(witnesses []int) {
 
 // blamed returns the witnesses that the root has ever caught.
 func (n *network) blamed() []int {
-	return indicesOf(those(n.root.witnesses, func(w *witness) bool { return !w.caught.IsZero() }))
+	return indicesOf(slices.DeleteFunc(slices.Clone(n.root.witnesses), func(w *witness) bool { return w.mark.earned.IsZero() }))
 }

@@ -6,152 +6,159 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/internal/protocol/directory"
 	"halden.example/halden/internal/protocol/wire"
 )
 
 const (
-	// A new plan costs thousands of new keys and a round or two of asking
-	// directly, so it is made only when this share of the witnesses has arrived
-	// or moved since the last. Fewer are fitted into the groups that there are.
-	replanPercent = 25
-	movedBy       = 15 * time.Millisecond
+	// relaysPerGroup is the fewest with which a lost packet or one death costs a round nothing.
+	relaysPerGroup = 2
 
-	// Busy machines seem to move, and a new plan makes them busier. So each plan
-	// is kept at least twice as long as the one before.
-	firstPlanGap = 2 * time.Second
-	lastPlanGap  = 5 * time.Minute
+	tendEvery = time.Second
 
-	surveyRests = time.Second
+	// A new plan costs [trustAfter] rounds of asking everyone. It is made when the share of
+	// the witnesses that have moved, times the age of the plan, reaches replanAfter:
+	// after 2 s if all have, after 8 s if a quarter have, and after 200 s if one in a hundred has.
+	replanAfter = 2 * time.Second
+
+	// smallestGroup is the fewest witnesses for which two relays save any work.
+	smallestGroup = 6
 )
 
-// tend keeps the plan in step with the world.
-func (r *Root) tend(now time.Time) {
-	if r.shape.relays() == 0 {
-		return
-	}
-	// A survey looks at every witness, so it rests while it finds nothing to change.
-	before := r.version
-	if len(r.groups) == 0 || now.Sub(r.settledAt) >= surveyRests {
-		r.survey(now)
-		r.settledAt = now
-	}
-	r.staff(now)
-	if r.version != before {
-		r.settledAt = time.Time{}
-	}
+// A group is witnesses that are about equally far from the leader.
+type group struct {
+	members []*witness    // replaced by a new plan, and never changed in place
+	indices []int         // theirs, ascending
+	trip    time.Duration // to the furthest, when the plan was made
+	posts   []*post
 }
 
-// planAtOnce is for a proposal that is too large to send to everyone, when a new leader or
-// a new roster has no plan yet. The relays are trusted in advance, as stand-ins are.
-func (r *Root) planAtOnce() {
-	r.tend(r.env.Clock.Now())
-	for _, g := range r.groups {
-		for _, y := range g.relays {
-			y.proven = true
-		}
-	}
+// A post is a witness's time as a relay of one group.
+type post struct {
+	relay *witness
+	trip  time.Duration // the relay's when it was chosen, so it cannot buy time afterwards
+
+	proven       bool      // it did not fail in the last round that was judged
+	failingSince time.Time // the first of the rounds in a row in which it has failed, or zero
+	ended        bool      // it has failed for too long, or lied, and is about to be replaced
 }
 
-// survey puts witnesses into the groups in which they belong, and the nearest among the relays.
-func (r *Root) survey(now time.Time) {
-	all := those(r.witnesses, func(w *witness) bool { return w.roundTrip > 0 })
-	strays := those(all, func(w *witness) bool { return w.planned == 0 || (w.trip()-w.planned).Abs() > movedBy })
-	switch {
-	case len(r.groups) == 0 && len(all) < r.roster.Threshold:
-		return
-	case len(r.groups) > 0 && r.troubled(now):
-		// Round trips that are measured now say little.
-		for _, w := range those(strays, func(w *witness) bool { return w.group == nil }) {
-			r.fit(w)
-		}
-	case len(strays)*100 > len(all)*replanPercent && (len(r.groups) == 0 || !now.Before(r.planAt)):
-		r.plan(all)
-		r.planAt, r.planGap = now.Add(r.planGap), min(2*r.planGap, lastPlanGap)
-	default:
-		for _, w := range strays {
-			r.fit(w)
-		}
-		r.exchangeOne(now)
+// detour is the round trip to the further of the group's relays.
+func (g *group) detour() (detour time.Duration) {
+	for _, p := range g.posts {
+		detour = max(detour, p.trip)
 	}
+	return detour
 }
 
-// smallestGroup is the fewest witnesses for which two relays save any work.
-const smallestGroup = 6
+// Timeout is how long the leader waits for a group, given the round trips to it and to
+// its relay. At worst, the relay lies the opposite way.
+func Timeout(group, relay time.Duration) time.Duration { return min(group+2*relay+slack, sweepFrom) }
 
 // groupSize makes the leader's work and a relay's grow alike, as √n.
 func (r *Root) groupSize() int {
-	return max(smallestGroup, int(math.Sqrt(float64(len(r.witnesses)))))
+	return min(max(smallestGroup, int(math.Ceil(math.Sqrt(float64(len(r.witnesses)))))), wire.MaxGroup)
 }
 
-func (r *Root) largestGroup() int { return min(2*r.groupSize(), wire.MaxGroup) }
+// tend keeps the groups and their relays in step with the world.
+func (r *Root) tend(now time.Time) {
+	r.tendAt = now.Add(tendEvery)
+	moved := 0
+	for _, w := range r.witnesses {
+		if (w.Trip() - w.plannedTrip).Abs() > directory.MovedBy {
+			moved++
+		}
+	}
+	if moved > 0 && now.Sub(r.planned) >= replanAfter*time.Duration(len(r.witnesses))/time.Duration(moved) {
+		r.plan(now)
+	}
+	r.staff(now)
+}
 
-func (r *Root) plan(witnesses []*witness) {
-	r.disband()
+// plan sorts the witnesses into groups. The relays keep their posts.
+func (r *Root) plan(now time.Time) {
+	r.planned = now
 	r.counters.Plans++
-	// Those who are not here yet will fill the groups up.
-	size := max(1, r.groupSize()*len(witnesses)/len(r.witnesses))
-	for members := range slices.Chunk(byTrip(witnesses), size) {
-		g := &group{members: members, centre: members[len(members)/2].trip()}
+	sorted := slices.SortedStableFunc(slices.Values(r.witnesses), func(a, b *witness) int { return cmp.Compare(a.Trip(), b.Trip()) })
+	for i, members := range slices.Collect(slices.Chunk(sorted, r.groupSize())) {
+		if i == len(r.groups) {
+			r.groups = append(r.groups, new(group))
+		}
+		g := r.groups[i]
+		g.members, g.indices, g.trip = members, indicesOf(members), min(members[len(members)-1].Trip(), sweepFrom)
+		slices.Sort(g.indices)
 		for _, w := range members {
-			w.group, w.planned = g, w.trip()
+			w.plannedTrip, w.streak = w.Trip(), 0 // its new relays have yet to look it up
 		}
-		r.changed(g)
-		r.groups = append(r.groups, g)
 	}
 }
 
-func (r *Root) disband() {
-	for _, g := range r.groups {
-		for len(g.relays) > 0 {
-			r.relieve(g.relays[0])
-		}
-		for _, w := range g.members {
-			w.group, w.planned = nil, 0
-		}
+// rank orders witnesses as relays: the nearest first, but after all those the benched,
+// and then the marked. No round trip counts for more than [sweepFrom].
+func (w *witness) rank(now time.Time) time.Duration {
+	rank := min(w.Trip(), sweepFrom)
+	if w.benched.holds(now) || w.Missed > 0 {
+		rank += sweepFrom
 	}
-	r.groups, r.preview = nil, nil
+	if w.mark.holds(now) {
+		rank += 2 * sweepFrom
+	}
+	return rank
 }
 
-func (r *Root) changed(g *group) {
-	r.version++
-	g.version = r.version
+// candidates lists the best of those who could become relays, best first: enough for every post.
+func (r *Root) candidates(now time.Time) []*witness {
+	return r.best(len(r.groups)*relaysPerGroup, now, func(w *witness) bool { return w.post == nil && w.Expected(now) })
 }
 
-// fit puts one witness into the nearest group that has room. It goes on counting
-// towards a new plan.
-func (r *Root) fit(w *witness) {
-	cost := func(g *group) time.Duration {
-		switch d := (w.trip() - g.centre).Abs(); {
-		case g == w.group:
-			return d - movedBy // or a witness on a border would go to and fro
-		case len(g.members) >= r.largestGroup():
-			return math.MaxInt64
-		default:
-			return d
+// best returns the k witnesses of least rank among those that pass a test.
+func (r *Root) best(k int, now time.Time, test func(*witness) bool) (best []*witness) {
+	for _, w := range r.witnesses {
+		if k == 0 || !test(w) {
+			continue
 		}
+		rank := w.rank(now)
+		if len(best) == k && rank >= best[k-1].rank(now) {
+			continue
+		}
+		at, _ := slices.BinarySearchFunc(best, rank+1, func(v *witness, rank time.Duration) int { return cmp.Compare(v.rank(now), rank) })
+		best = slices.Insert(best[:min(len(best), k-1)], at, w)
 	}
-	best := slices.MinFunc(r.groups, func(a, b *group) int { return cmp.Compare(cost(a), cost(b)) })
-	if best == w.group || len(best.members) >= r.largestGroup() {
-		return
-	}
-	if old := w.group; old != nil {
-		old.members = those(old.members, func(m *witness) bool { return m != w })
-		r.changed(old)
-	}
-	best.members = append(slices.Clip(best.members), w)
-	w.group = best
-	r.changed(best)
+	return best
 }
 
-// crowds divides all the witnesses into those who are asked together: the
-// groups, and then the unplaced, by their distance from the leader.
-func (r *Root) crowds() [][]*witness {
-	var crowds [][]*witness
-	for _, g := range r.groups {
-		if len(g.members) > 0 {
-			crowds = append(crowds, g.members)
+// staff fills the posts, for the furthest groups first, since they decide when a round
+// ends. A relay that works gives way to one that is clearly nearer, but only while
+// the group's others are proven, so the tree drifts back to its best without a gap.
+func (r *Root) staff(now time.Time) {
+	candidates := r.candidates(now)
+	for _, g := range slices.Backward(r.groups) {
+		spare := len(g.posts) > 1 && !slices.ContainsFunc(g.posts, func(p *post) bool { return !p.proven || p.ended })
+		g.posts = slices.DeleteFunc(g.posts, func(p *post) bool {
+			switch {
+			case p.ended:
+				p.relay.benched.impose(now, benchFor)
+				r.counters.RelaysRelieved++
+			case spare && len(candidates) > 0 && candidates[0].rank(now)+directory.MovedBy < p.relay.Trip():
+				spare = false
+			default:
+				return false
+			}
+			p.relay.post = nil
+			return true
+		})
+		for len(g.posts) < relaysPerGroup && len(candidates) > 0 {
+			w := candidates[0]
+			w.post, candidates = &post{relay: w, trip: min(w.Trip(), sweepFrom)}, candidates[1:]
+			g.posts = append(g.posts, w.post)
 		}
 	}
-	loose := byTrip(those(r.witnesses, func(w *witness) bool { return w.group == nil }))
-	return slices.AppendSeq(crowds, slices.Chunk(loose, r.groupSize()))
+}
+
+func indicesOf(witnesses []*witness) []int {
+	indices := make([]int, len(witnesses))
+	for i, w := range witnesses {
+		indices[i] = w.Index
+	}
+	return indices
 }

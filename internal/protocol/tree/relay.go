@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -11,247 +10,142 @@ import (
 )
 
 const (
-	// Nothing else paces proposals. A link of 100 Mbit/s takes this many bytes a
-	// second, and an ordinary proposal fits in one slice for a whole group.
-	relayRate  = 10 << 20
-	sliceBytes = 256 << 10
+	// A report costs the relay a pairing and the leader a packet, so a piece waits
+	// reportAfter for others. That is about the jitter of one hop. It doubles
+	// after every second report, so pieces that trickle in cost ten pairings at most.
+	reportAfter = 8 * time.Millisecond
 
-	roundLasts = 5 * time.Second
-	dutyLapses = 30 * time.Second
-	maxRounds  = 3 * cosign.Window
+	// refreshEvery is how often a relay looks up the members that do not answer, in case
+	// they have moved. Until then the leader asks them itself.
+	refreshEvery = 30 * time.Second
 )
 
-// A duty is a witness's work as the relay of one group, for one replica.
-type duty struct {
-	env     core.Env
-	roster  *cosign.Roster
+// relay is what a member keeps of its work as a relay. It needs none of it to begin.
+type relay struct {
+	jobs      []*job                 // oldest first; at most maxRounds
+	marks     map[core.Peer]*penalty // members whose pieces it leaves to the leader
+	refreshAt time.Time
+	announced uint64 // the number of the last certificate that it has passed down
+}
+
+// A job is a relay's part in one round.
+type job struct {
+	*sum
+	round   wire.Round
 	leader  core.Peer
-	members []core.Peer    // without the relay itself
-	doubts  map[int]*doubt // for every member, by roster index
-	used    time.Time
+	began   time.Time
+	reached []core.Peer       // the members to whom it has sent the proposal
+	waiting map[core.Peer]int // the members that it has yet to hear from, with their indices
 
-	errands []*errand           // oldest first
-	early   map[int]*wire.Piece // that came before their proposal: one for each member
-	outbox  []parcel
-	postAt  time.Time
-}
-
-// A parcel is a proposal or a preview, and the members that have yet to be sent it.
-type parcel struct {
-	message wire.Message
-	size    int
-	to      []core.Peer
-}
-
-// An errand is a relay's part in one round.
-type errand struct {
-	adder
-	round     wire.Round
-	began     time.Time
-	expected  int       // how many signed the errand before
-	rush      time.Time // from when a piece may end the round, or zero: see [errand.mayWait]
-	published bool      // its reports only show who is alive
-
-	heard    map[int]bool
-	sum      *part   // what has been reported, verified as a whole
-	fresh    []*part // what has come since
-	doubted  []*part // likewise, from members that have lied
+	fresh    []*part // the pieces that have come since the last report
 	reportAt time.Time
+	reports  int // so far
 }
 
-func newDuty(env core.Env, roster *cosign.Roster, leader core.Peer) *duty {
-	return &duty{env: env, roster: roster, leader: leader, early: map[int]*wire.Piece{}}
-}
-
-func (d *duty) assign(members []wire.Contact) {
-	old := d.doubts
-	d.members, d.doubts, d.used = nil, map[int]*doubt{}, d.env.Clock.Now()
-	for _, c := range members {
-		i, ok := d.roster.Index(c.Name)
-		if !ok {
-			continue
-		}
-		if d.doubts[i] = old[i]; old[i] == nil {
-			d.doubts[i] = new(doubt)
-		}
-		if p := core.Peer(c.Name); p != d.env.Self {
-			d.members = append(d.members, p)
-		}
-	}
-	maps.DeleteFunc(d.early, func(i int, _ *wire.Piece) bool { return d.doubts[i] == nil })
-}
-
-// carry sends a proposal on before the relay has judged it itself. Every member
-// does that anyway, and a relay that cannot sign can still relay.
-func (d *duty) carry(p *wire.Proposal) {
-	d.used = d.env.Clock.Now()
-	round := wire.RoundOf(&p.Stamp)
-	// An empty report at once tells the leader that this relay is alive.
-	d.env.Net.Send(&wire.Report{Round: round}, d.leader)
-	if d.find(round) != nil {
-		return // the leader has only missed that answer
-	}
-	down := *p
-	down.Relay, down.EndsIn = false, 0
-	d.forward(&down, len(p.Statement)+len(p.Changes))
-
-	e := &errand{
-		adder:    adder{d.env.Crypto, d.roster, p.Stamp.Message()},
-		round:    round,
-		began:    d.used,
-		heard:    make(map[int]bool, len(d.doubts)),
-		reportAt: core.Never,
-	}
-	if p.EndsIn > 0 {
-		e.rush = d.used.Add(time.Duration(p.EndsIn)*time.Millisecond - rushBefore)
-	}
-	// The last errand may still be under way, so the one before it counts too.
-	for _, earlier := range newest(2, d.errands) {
-		e.expected = max(e.expected, earlier.signed())
-	}
-	d.errands = append(d.errands, e)
-	for len(d.errands) > maxRounds || d.used.Sub(d.errands[0].began) > roundLasts {
-		d.errands = slices.Delete(d.errands, 0, 1)
-	}
-	for _, i := range slices.Sorted(maps.Keys(d.early)) {
-		if piece := d.early[i]; piece.Round == round {
-			delete(d.early, i)
-			d.gather(piece, i)
-		}
-	}
-}
-
-// notePublished marks the errands that no round waits for any more.
-func (d *duty) notePublished(head uint64) {
-	for _, e := range d.errands {
-		e.published = e.round.Number <= head
-	}
-}
-
-// forward sends m to the members, as fast as the link allows.
-func (d *duty) forward(m wire.Message, size int) {
-	d.outbox = newest(maxRounds, append(d.outbox, parcel{m, size + 1, d.members}))
-	d.post(d.env.Clock.Now())
-}
-
-// post sends the next slice of the outbox.
-func (d *duty) post(now time.Time) {
-	if now.Before(d.postAt) {
+// carry sends a proposal on before the relay has judged it itself. Every member does
+// that anyway, and a relay that cannot sign can still relay.
+func (m *Member) carry(leader core.Peer, p *wire.Proposal) {
+	round, roster, now := wire.RoundOf(&p.Stamp), m.directory.Roster(), m.env.Clock.Now()
+	if m.findJob(round) != nil {
 		return
 	}
-	sent := 0
-	for len(d.outbox) > 0 && sent < sliceBytes {
-		p := &d.outbox[0]
-		n := min(len(p.to), 1+(sliceBytes-sent)/p.size)
-		d.env.Net.Send(p.message, p.to[:n]...)
-		if sent, p.to = sent+n*p.size, p.to[n:]; len(p.to) == 0 {
-			d.outbox = slices.Delete(d.outbox, 0, 1)
+	j := &job{
+		sum: newSum(m.env.Crypto, roster, &p.Stamp), round: round, leader: leader, began: now,
+		waiting: make(map[core.Peer]int, len(p.Group)), reportAt: core.Never,
+	}
+	var unknown []core.Peer
+	for _, i := range p.Group {
+		if i >= len(roster.Witnesses) {
+			return
+		}
+		member := core.Witness(roster, i)
+		switch {
+		case member == m.env.Self:
+		case m.directory.Known(member):
+			j.reached = append(j.reached, member)
+		default:
+			unknown = append(unknown, member)
+			continue
+		}
+		if mark := m.marks[member]; mark == nil || !mark.holds(now) {
+			j.waiting[member] = i
 		}
 	}
-	d.postAt = now.Add(time.Duration(sent) * time.Second / relayRate)
+	down := *p
+	down.Group = nil
+	m.env.Net.Send(&down, j.reached...)
+	m.env.Net.Send(&wire.Report{Round: round}, leader) // an empty report says that the relay is alive
+
+	if n := len(m.jobs); n > 0 && !now.Before(m.refreshAt) {
+		m.refreshAt = now.Add(refreshEvery)
+		last := m.jobs[n-1]
+		unknown = append(unknown, slices.DeleteFunc(slices.Clone(last.reached), func(p core.Peer) bool { return !last.awaits(p) })...)
+	}
+	m.directory.Locate(unknown...)
+	m.jobs = slices.DeleteFunc(m.jobs, func(j *job) bool { return now.Sub(j.began) > roundLasts })
+	m.jobs = append(m.jobs[max(0, len(m.jobs)+1-maxRounds):], j)
 }
 
-func (d *duty) find(round wire.Round) *errand {
-	for _, e := range slices.Backward(d.errands) {
-		if e.round == round {
-			return e
+func (j *job) awaits(p core.Peer) bool {
+	_, ok := j.waiting[p]
+	return ok
+}
+
+func (m *Member) findJob(round wire.Round) *job {
+	for _, j := range slices.Backward(m.jobs) {
+		if j.round == round {
+			return j
 		}
 	}
 	return nil
 }
 
-func (e *errand) signed() int {
-	if e.sum == nil {
-		return len(e.fresh)
-	}
-	return len(e.sum.signers) + len(e.fresh)
-}
-
 // gather takes a member's first piece of a round.
-func (d *duty) gather(piece *wire.Piece, from int) {
-	e, doubt := d.find(piece.Round), d.doubts[from]
-	if e == nil && doubt != nil {
-		d.early[from] = piece // the group's other relay asked for it: see [Member.give]
-	}
-	if e == nil || doubt == nil || e.heard[from] {
+func (m *Member) gather(from core.Peer, piece *wire.Piece) {
+	j, now := m.findJob(piece.Round), m.env.Clock.Now()
+	// After sweepFrom the leader asks for itself, and a pairing here would only add to the load.
+	if j == nil || !j.awaits(from) || now.Sub(j.began) > sweepFrom {
 		return
 	}
-	e.heard[from] = true
-	switch p := newPiece(from, piece.Signature); {
-	case *doubt == 0:
-		e.fresh = append(e.fresh, p)
-	case doubt.hasTurn(e.round.Number, from):
-		e.doubted = append(e.doubted, p)
-	default:
-		return
+	j.fresh = append(j.fresh, newPiece(j.waiting[from], piece.Signature))
+	delete(j.waiting, from)
+	if j.reportAt = core.Earliest(j.reportAt, now.Add(reportAfter<<(j.reports/2))); len(j.waiting) == 0 {
+		j.reportAt = now
 	}
-	now := d.env.Clock.Now()
-	wait, enough := e.mayWait(now)
-	if *doubt == 0 && e.signed() == enough || len(e.heard) == len(d.doubts) {
-		wait = 0
-	}
-	e.reportAt = core.Earliest(e.reportAt, now.Add(wait))
 }
 
-func (d *duty) wake(now time.Time) time.Time {
-	next := core.Never
-	if d.post(now); len(d.outbox) > 0 {
-		next = d.postAt
-	}
-	for _, e := range d.errands {
-		if !now.Before(e.reportAt) {
-			d.report(e)
+// report sends up all that the relay has so far. It has verified that, so a report that
+// is wrong convicts the relay.
+func (m *Member) report(j *job, now time.Time) {
+	before, fresh := j.count, take(&j.fresh)
+	j.reportAt = core.Never
+	j.reports++
+	if j.add(fresh) != nil {
+		for _, p := range j.addSingly(fresh) {
+			m.markOf(core.Witness(j.roster, p.from)).impose(now, markFor)
 		}
-		next = core.Earliest(next, e.reportAt)
 	}
-	return next
+	if j.count > before {
+		a := j.aggregate()
+		m.env.Net.Send(&wire.Report{Round: j.round, Signers: slices.Collect(a.Signers.All()), Signature: a.Signature}, j.leader)
+	}
 }
 
-// report sends up a verified sum. The pieces of known liars are likely to spoil
-// one, so they wait for a moment when there is nothing else to report.
-func (d *duty) report(e *errand) {
-	e.reportAt = core.Never
-	parts := e.fresh
-	if len(parts) == 0 {
-		parts, e.doubted = e.doubted, nil
-	} else if len(e.doubted) > 0 {
-		e.reportAt = d.env.Clock.Now().Add(usualWait)
+func (m *Member) markOf(p core.Peer) *penalty {
+	if m.marks == nil {
+		m.marks = map[core.Peer]*penalty{}
 	}
-	e.fresh = nil
-	if e.extend(parts) {
-		d.learn(parts)
-	} else if !e.extend(d.sift(e, parts)) {
-		return
+	if m.marks[p] == nil {
+		m.marks[p] = new(penalty)
 	}
-	d.env.Net.Send(&wire.Report{Round: e.round, Signers: e.sum.signers, Signature: e.sum.signature}, d.leader)
+	return m.marks[p]
 }
 
-// extend adds parts to the errand's sum, if there are any and the result verifies.
-func (e *errand) extend(parts []*part) bool {
-	if len(parts) == 0 {
-		return false
-	}
-	if e.sum != nil {
-		parts = append(slices.Clip(parts), e.sum)
-	}
-	sum, ok := e.adder.sum(parts)
-	if ok {
-		e.sum = &part{signers: slices.Collect(sum.Signers.All()), signature: sum.Signature}
-	}
-	return ok
-}
-
-// sift checks pieces one by one, remembers who lied, and returns the rest.
-func (d *duty) sift(e *errand, pieces []*part) []*part {
-	e.check(pieces)
-	d.learn(pieces)
-	return slices.DeleteFunc(pieces, func(p *part) bool { return p.verdict == wrong })
-}
-
-func (d *duty) learn(pieces []*part) {
-	for _, p := range pieces {
-		if doubt := d.doubts[p.from]; doubt != nil {
-			doubt.learn(p.verdict)
-		}
+// passCertificate sends a certificate to the relay's last group, unverified. It came from
+// the authority itself, and every member verifies it.
+func (m *Member) passCertificate(certificate []byte) {
+	if c, err := cosign.PeekCheckpoint(certificate); err == nil && c.Number != m.announced && len(m.jobs) > 0 {
+		m.announced = c.Number
+		m.env.Net.Send(&wire.Published{Certificate: certificate}, m.jobs[len(m.jobs)-1].reached...)
 	}
 }

@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -9,185 +8,225 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// A round is the leader's attempt to get one proposal signed. It stays open
-// after the threshold, to learn who is alive and which relays do their work.
+const (
+	// A round that is done stays open for fullAfter, which is over the round trip of any
+	// able witness. One that is not is given up after roundLasts, when its stamp is stale.
+	fullAfter  = time.Second
+	roundLasts = cosign.Freshness
+)
+
+// A round is the leader's attempt to have one stamp signed.
+//
+// It hopes that all parts are right, counts them unverified, and spends one pairing on the
+// total. If that fails, or [sweepFrom] comes first, it goes over to an [audit].
 type round struct {
-	adder
 	id       wire.Round
 	proposal *wire.Proposal
 	began    time.Time
+	closeAt  time.Time
 
-	previewedBy map[*group]uint64 // see [round.previewed]
-	rest        []byte            // the changes that those groups lack
-	mostlyHeld  bool              // it is large, and most witnesses have its changes from an earlier stamp
+	// A handover's round outlasts its roster, to make its full certificate.
+	roster    *cosign.Roster
+	witnesses []*witness
 
-	// What the scouts of earlier rounds showed: see [strain].
-	delay, slack time.Duration
-	slow         bool // the way through a relay would take too long
-	remote       bool // it needs witnesses whose paths have grown long: see remote.go
-	copies       int  // in a volley; this one is kept up to date
-	star         bool // see [Root.wantsStar]
+	tallies []*tally // one for each group, nearest first
+	tallyOf []*tally // by roster index
+	pieces  []*part  // by roster index: the first that came directly, or nil
+	count   int      // the sum of the tallies' counts
+	marked  []*part  // the pieces of marked witnesses, which are in no tally
+	audit   *audit   // nil while the round hopes
 
-	scouts map[*witness]*scout
-	strain strain        // those of them that have answered
-	excuse time.Duration // how much more slack they show that it needs
+	result *cosign.Aggregate // the first that reached the threshold, or nil
 
-	silence    time.Duration // how long a relay may take to answer, beyond its round trip
-	heard      int           // how many have
-	hearWithin time.Duration // how long they have shown that they need, or 0
-
-	calledAt, answeredAt time.Time  // when it last probed for stand-ins, and by when all can answer
-	volunteers           []*witness // those that have, in that order
-
-	tallies   []*tally
-	tallyOf   []*tally // by roster index
-	pieceOf   []*part  // likewise
-	carrierOf map[*witness]*carrier
-	expected  int       // how many witnesses are likely to sign
-	count     int       // the sum of the tallies' counts
-	done      bool      // it reached the threshold, or is no longer needed
-	grewAt    time.Time // when a part last came
-	signers   cosign.Set
-	took      time.Duration // to reach the threshold, or 0
-
-	failures           int     // how often the total has failed to verify
-	sampled            bool    // a report has been checked at random
-	inLots, spoiltLots int     // the pieces that have been checked by the lot, and the lots that failed
-	queue              []*part // parts that must be checked before they count
-
-	overdue, short int  // of the signers expected by deadlines now past: all, and the missing
-	dragging       bool // it has lasted longer than usual
-	resounded      bool // it has sent its probes a second time
-	alarmed        bool
-	usual          time.Duration // by when it is over if nothing fails
-	wakeAt         time.Time
+	superseded bool // its statement has a newer stamp
+	judged     bool // see [Root.judge]
 }
 
-// Finished returns the rounds that have reached the threshold since the last call.
-func (r *Root) Finished() []Result {
-	finished := r.finished
-	r.finished = nil
-	return finished
+// A tally is one group's share of a round.
+type tally struct {
+	members  []*witness
+	indices  []int // theirs, ascending
+	carriers []*carrier
+
+	best  *part // the report with the most signers, or nil
+	count int   // the members that are in best, or have an unmarked piece
+
+	// The second step of the ladder is due at timeout, or sooner if no relay even acknowledges
+	// the proposal. Neither is ever after [sweepFrom].
+	due, timeout time.Time
+	askAt        time.Time // the next step
+	overdue      bool      // the second step has been taken
 }
 
-// Forget says that no number up to this one needs signatures any more.
-func (r *Root) Forget(number uint64) {
-	for _, o := range r.rounds {
-		if o.id.Number <= number {
-			o.done = true
-		}
+// A carrier is one relay's share of a round.
+type carrier struct {
+	*post
+	report *part // its largest, or nil
+	onTime *part // the same, as it was at judgeAt
+	// judgeAt is a [slack] after the group was due.
+	judgeAt time.Time
+}
+
+func (o *round) done() bool { return o.result != nil }
+
+func (r *Root) newRound(p *wire.Proposal) *round {
+	now, n := r.env.Clock.Now(), len(r.witnesses)
+	o := &round{
+		id: wire.RoundOf(&p.Stamp), proposal: p, began: now, closeAt: now.Add(roundLasts),
+		roster: r.roster, witnesses: r.witnesses, tallyOf: make([]*tally, n), pieces: make([]*part, n),
 	}
+	for _, g := range r.groups {
+		detour := g.detour()
+		t := &tally{members: g.members, indices: g.indices, askAt: now, due: now.Add(Timeout(detour, 0)), timeout: now.Add(Timeout(g.trip, detour))}
+		for _, p := range g.posts {
+			t.carriers = append(t.carriers, &carrier{post: p, judgeAt: t.timeout.Add(slack)})
+		}
+		for _, w := range g.members {
+			o.tallyOf[w.Index] = t
+		}
+		o.tallies = append(o.tallies, t)
+	}
+	return o
 }
 
-func (r *Root) findRound(id wire.Round) *round {
-	for _, o := range slices.Backward(r.rounds) {
-		if o.id == id {
-			return o
-		}
+// has reports whether there is no need to ask the witness at index i, a member of t.
+// Its own piece excuses it even if that is wrong. In an audit, only a verified report does.
+func (o *round) has(t *tally, i int) bool {
+	if o.audit != nil {
+		return o.pieces[i] != nil || o.audit.signers.Has(i)
 	}
-	return nil
+	return o.pieces[i] != nil || t.reported(i)
 }
+
+func (t *tally) reported(i int) bool { return t.best.lists(i) }
 
 func (r *Root) onPiece(o *round, w *witness, m *wire.Piece) {
-	r.noteAnswer(o, w)
-	if o.pieceOf[w.index] != nil {
+	if o.pieces[w.Index] != nil {
 		return
 	}
-	t, p := o.tallyOf[w.index], newPiece(w.index, m.Signature)
-	o.pieceOf[w.index], p.tally = p, t
-	t.pieces = append(t.pieces, p)
-	r.take(o, t, p)
+	p, t := newPiece(w.Index, m.Signature), o.tallyOf[w.Index]
+	o.pieces[w.Index] = p
+	switch {
+	case w.mark.holds(r.env.Clock.Now()):
+		p.marked, o.marked = true, append(o.marked, p)
+	case o.audit != nil:
+		o.audit.offer(p)
+	case !t.reported(w.Index):
+		t.count++
+		o.count++
+	}
 }
 
-// onReport takes a report only from a relay of this round, only about its own
-// group, and only if it says more than its last. That bounds what a liar can cost.
+// onReport takes a relay's sum of some of its own group, if that is its largest yet.
 func (r *Root) onReport(o *round, w *witness, m *wire.Report) {
-	c := o.carrierOf[w]
-	if c == nil {
-		return
-	}
-	t := c.tally
-	r.noteHeard(o, c)
-	if len(m.Signers) == 0 || c.report != nil && (!c.usable() || len(m.Signers) <= len(c.report.signers)) {
-		return
-	}
-	for i, signer := range m.Signers {
-		// An honest relay can name a stranger too, if the group has just changed.
-		if signer >= len(o.tallyOf) || o.tallyOf[signer] != t || i > 0 && signer <= m.Signers[i-1] {
-			return
+	for _, t := range o.tallies {
+		for _, c := range t.carriers {
+			if c.relay != w || c.ended {
+				continue
+			}
+			if t.acknowledged(); len(m.Signers) <= c.report.size() || !ascendingWithin(m.Signers, t.indices) {
+				continue
+			}
+			c.report = &part{from: w.Index, signers: m.Signers, signature: m.Signature}
+			if !r.env.Clock.Now().After(c.judgeAt) {
+				c.onTime = c.report
+			}
+			if o.audit == nil && c.report.size() > t.best.size() {
+				t.best = c.report
+				o.recount(t)
+			}
 		}
-	}
-	o.queue = slices.DeleteFunc(o.queue, func(p *part) bool { return p == c.report })
-	c.report = &part{from: w.index, tally: t, signers: m.Signers, signature: m.Signature}
-	if r.env.Clock.Now().Sub(o.began) <= max(t.patience, o.usual)+o.excuse { // a near group has time to spare
-		c.onTime = len(m.Signers)
-	}
-	r.take(o, t, c.report)
-}
-
-func (r *Root) take(o *round, t *tally, p *part) {
-	if t.judged {
-		for _, i := range p.signers {
-			r.witnesses[i].misses = 0 // it was only slow
-		}
-	}
-	if r.needsCheck(o, p) {
-		o.queue = append(o.queue, p)
-	}
-	r.recount(o, t)
-	o.grewAt = r.env.Clock.Now()
-	if o.excuse > 0 && o.nearlyDone(r.roster.Threshold) {
-		o.wakeAt = core.Earliest(o.wakeAt, o.grewAt.Add(deadlineSlack))
 	}
 }
 
-// counts is optimistic until it has a reason not to be. After one failed total
-// nothing counts unchecked, and after two nothing but what was checked alone.
-func (r *Root) counts(o *round) counts {
-	return func(p *part) bool {
-		w := r.witnesses[p.from]
-		switch p.verdict {
-		case unchecked:
-			return o.failures == 0 && w.doubt == 0 && (p == o.pieceOf[p.from] || o.carrierOf[w].vouched)
-		case plausible:
-			return o.failures <= 1
+// ascendingWithin reports whether some is a subsequence of all.
+func ascendingWithin(some, all []int) bool {
+	for _, i := range all {
+		if len(some) > 0 && some[0] == i {
+			some = some[1:]
 		}
-		return p.verdict == valid
 	}
+	return len(some) == 0
 }
 
-func (r *Root) recount(o *round, t *tally) {
-	before := t.count
-	t.recount(r.counts(o))
-	o.count += t.count - before
-	if t.count < before {
-		o.wakeAt = o.began // the group may no longer be working
+func (o *round) recount(t *tally) {
+	o.count -= t.count
+	t.count = 0
+	for _, p := range o.parts(nil, t) {
+		t.count += p.size()
 	}
+	o.count += t.count
 }
 
-func (r *Root) wakeRounds() time.Time {
-	r.release()
-	for _, o := range r.rounds {
-		// Any check can bring the round to its threshold.
-		r.finish(o)
-		r.checkQueue(o)
-		r.finish(o)
-		now := r.env.Clock.Now()
-		if !now.Before(o.wakeAt) {
-			r.watch(o, now)
-			r.finish(o)
+// parts appends what counts in t: its best report, and the unmarked pieces beside that.
+func (o *round) parts(parts []*part, t *tally) []*part {
+	if t.best != nil {
+		parts = append(parts, t.best)
+	}
+	for _, i := range t.indices {
+		if p := o.pieces[i]; p != nil && !p.marked && !t.reported(i) {
+			parts = append(parts, p)
 		}
 	}
-	next := r.release()
-	for _, o := range r.rounds {
-		next = core.Earliest(next, o.wakeAt)
-		if len(o.queue) > 0 {
-			next = r.env.Clock.Now()
-		}
-	}
+	return parts
+}
+
+// advance does all that is due in a round, and returns when there will be more.
+func (r *Root) advance(o *round) time.Time {
 	now := r.env.Clock.Now()
-	r.rounds = slices.DeleteFunc(r.rounds, func(o *round) bool {
-		return now.Sub(o.began) > roundLasts
-	})
+	sweepAt, closing := o.began.Add(sweepFrom), !now.Before(o.closeAt)
+	if closing && !o.done() {
+		r.close(o, nil)
+		return core.Never
+	}
+	total := r.total(o, now, closing)
+	switch {
+	case total != nil && !o.done():
+		a := total.aggregate()
+		o.result, o.closeAt = &a, now.Add(fullAfter)
+		r.finished = append(r.finished, Result{o.proposal.Stamp, a})
+	case total != nil:
+		r.close(o, total)
+		return core.Never
+	}
+	next := core.Earliest(r.climb(o, now), o.closeAt)
+	if !o.judged && now.Before(sweepAt) {
+		next = core.Earliest(next, sweepAt)
+	} else if !o.judged {
+		r.judge(o, now)
+	}
+	if o.audit != nil && o.audit.busy {
+		// Not at once, so that the replica reads its messages between two slices.
+		return r.env.Clock.Now().Add(time.Millisecond)
+	}
 	return next
+}
+
+// total returns a verified sum if the round needs one now and can have it: one that
+// reaches the threshold for the first time or, at closing, one of everybody.
+func (r *Root) total(o *round, now time.Time, closing bool) *sum {
+	needed := !o.done() && o.count >= o.roster.Threshold || closing
+	if o.audit == nil && needed {
+		var parts []*part
+		for _, t := range o.tallies {
+			parts = o.parts(parts, t)
+		}
+		if total := newSum(r.env.Crypto, o.roster, &o.proposal.Stamp); total.add(parts) == nil {
+			return total
+		}
+		r.counters.Searches++
+		r.beginAudit(o, now)
+	}
+	// Nor is it worth waiting for relays once the marked could make up the threshold.
+	if o.audit == nil && !o.done() && (now.Sub(o.began) >= sweepFrom || o.count+o.repairable(now) >= o.roster.Threshold) {
+		r.beginAudit(o, now)
+	}
+	if o.audit == nil {
+		return nil
+	}
+	r.continueAudit(o, now, closing)
+	if !o.done() && o.audit.count >= o.roster.Threshold || closing && !o.audit.busy {
+		return o.audit.sum
+	}
+	return nil
 }

@@ -9,105 +9,104 @@ import (
 
 // A part is something to be added: a witness's piece, or a relay's report.
 type part struct {
-	from      int    // the authenticated sender, who alone is blamed if it is wrong
-	tally     *tally // at the leader, the one that it belongs to
-	signers   []int
+	from      int   // the roster index of its authenticated sender, who alone is blamed for it
+	signers   []int // ascending
 	signature cosign.Signature
-	verdict   verdict
+	marked    bool // its sender was, when it came
 }
-
-// A verdict is what is known of a part by itself. That a sum is valid says
-// nothing of its parts, since wrong pieces can cancel.
-type verdict uint8
-
-const (
-	unchecked verdict = iota
-	plausible         // a sum that it was in has verified
-	suspect           // or has failed to
-	valid
-	wrong
-)
 
 func newPiece(from int, signature cosign.Signature) *part {
 	return &part{from: from, signers: []int{from}, signature: signature}
 }
 
-// An adder adds and checks the parts of one round.
-type adder struct {
+// lists reports whether i is a signer of p, which may be nil.
+func (p *part) lists(i int) bool {
+	if p == nil {
+		return false
+	}
+	_, found := slices.BinarySearch(p.signers, i)
+	return found
+}
+
+func (p *part) size() int {
+	if p == nil {
+		return 0
+	}
+	return len(p.signers)
+}
+
+// A sum is a valid aggregate that grows. What has been added is never taken out again,
+// because wrong pieces can cancel: a valid sum says nothing about any one of its parts.
+type sum struct {
 	crypto  core.Crypto
 	roster  *cosign.Roster
 	message []byte
+
+	signers cosign.Set
+	count   int                // of signers
+	terms   []cosign.Signature // each is valid for some of the signers, and all add up to the aggregate
 }
 
-// add sums parts whose signers are disjoint. It fails if one is not a point.
-func (a adder) add(parts ...*part) (cosign.Aggregate, error) {
-	signers := cosign.NewSet(len(a.roster.Witnesses))
-	signatures := make([]cosign.Signature, len(parts))
-	for i, p := range parts {
+func newSum(crypto core.Crypto, roster *cosign.Roster, stamp *cosign.Stamp) *sum {
+	return &sum{crypto: crypto, roster: roster, message: stamp.Message(), signers: cosign.NewSet(len(roster.Witnesses))}
+}
+
+// add verifies each lot with one pairing, adds those that are valid, and returns the
+// rest. No signer may be in two parts, or in the sum already.
+func (s *sum) add(lots ...[]*part) (wrong [][]*part) {
+	var points [][]*part
+	var aggregates []cosign.Aggregate
+	for _, lot := range lots {
+		if a, err := s.combine(lot); err == nil {
+			points, aggregates = append(points, lot), append(aggregates, a)
+		} else {
+			wrong = append(wrong, lot)
+		}
+	}
+	if len(aggregates) == 0 {
+		return wrong
+	}
+	for i, valid := range s.crypto.Verify(s.roster, s.message, aggregates...) {
+		if !valid {
+			wrong = append(wrong, points[i])
+			continue
+		}
+		s.terms = append(s.terms, aggregates[i].Signature)
+		for signer := range aggregates[i].Signers.All() {
+			s.signers.Add(signer)
+			s.count++
+		}
+	}
+	return wrong
+}
+
+// addSingly adds the parts that are valid by themselves, and returns the rest.
+// It is the only way in which anyone comes to be blamed.
+func (s *sum) addSingly(parts []*part) (wrong []*part) {
+	return slices.Concat(s.add(slices.Collect(slices.Chunk(parts, 1))...)...)
+}
+
+// combine fails if a signature is not a point of the curve.
+func (s *sum) combine(lot []*part) (a cosign.Aggregate, err error) {
+	a.Signers = cosign.NewSet(len(s.roster.Witnesses))
+	signatures := make([]cosign.Signature, len(lot))
+	for i, p := range lot {
 		signatures[i] = p.signature
 		for _, signer := range p.signers {
-			signers.Add(signer)
+			a.Signers.Add(signer)
 		}
 	}
-	if len(parts) == 1 {
-		return cosign.Aggregate{Signers: signers, Signature: signatures[0]}, nil
+	if a.Signature = signatures[0]; len(lot) > 1 {
+		a.Signature, err = s.crypto.Add(signatures)
 	}
-	sum, err := a.crypto.Add(signatures)
-	return cosign.Aggregate{Signers: signers, Signature: sum}, err
+	return a, err
 }
 
-// sum adds parts and verifies the result: one pairing, however many they are.
-func (a adder) sum(parts []*part) (_ cosign.Aggregate, ok bool) {
-	sum, err := a.add(parts...)
-	return sum, err == nil && a.crypto.Verify(a.roster, a.message, sum)[0]
-}
-
-// verify reports for each lot of parts whether their sum is valid: one pairing each.
-func (a adder) verify(lots [][]*part) []bool {
-	valid := make([]bool, len(lots))
-	var sums []cosign.Aggregate
-	var of []int
-	for i, lot := range lots {
-		if sum, err := a.add(lot...); err == nil {
-			sums, of = append(sums, sum), append(of, i)
-		}
+// aggregate returns the sum so far, which must not be empty.
+func (s *sum) aggregate() cosign.Aggregate {
+	if len(s.terms) > 1 {
+		total, _ := s.crypto.Add(s.terms) // each has verified, so each is a point
+		s.terms = append(s.terms[:0], total)
 	}
-	if len(sums) > 0 {
-		for i, ok := range a.crypto.Verify(a.roster, a.message, sums...) {
-			valid[of[i]] = ok
-		}
-	}
-	return valid
-}
-
-// check gives each part its own verdict.
-func (a adder) check(parts []*part) {
-	for i, ok := range a.verify(slices.Collect(slices.Chunk(parts, 1))) {
-		parts[i].verdict = wrong
-		if ok {
-			parts[i].verdict = valid
-		}
-	}
-}
-
-// A doubt counts the valid parts that a caught liar must send before its parts
-// are again added unchecked. Its pieces are never simply dropped: machines get
-// repaired, and the threshold may need them.
-type doubt uint8
-
-const fullDoubt doubt = 8
-
-// hasTurn reports whether a witness's piece is looked at in this round. One whose
-// last was wrong gets a pairing in every fourth: a repair shows soon enough.
-func (d doubt) hasTurn(number uint64, index int) bool {
-	return d < fullDoubt || (number+uint64(index))%4 == 0
-}
-
-func (d *doubt) learn(v verdict) {
-	switch {
-	case v == wrong:
-		*d = fullDoubt
-	case *d > 0:
-		*d--
-	}
+	return cosign.Aggregate{Signers: slices.Clone(s.signers), Signature: s.terms[0]}
 }

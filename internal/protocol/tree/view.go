@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A State is how a witness took part in the last round that was judged.
+// A State is how a witness took part in the last round that closed.
 type State string
 
 // The states of a witness.
@@ -14,14 +14,12 @@ const (
 	Signed State = "signed"
 	Late   State = "late" // it answered after the threshold was reached, which is no fault
 	Absent State = "absent"
-	Lying  State = "lying" // it was lately caught sending a wrong piece or report
+	Lying  State = "lying" // it is marked, for a wrong piece or report
 )
 
 // Counters count what a root has done since it started.
 type Counters struct {
 	Rounds         uint64 `json:"rounds"`
-	Reroutes       uint64 `json:"reroutes"`       // groups that were overdue
-	Alarms         uint64 `json:"alarms"`         // rounds in which so many were that all were asked
 	AskedDirectly  uint64 `json:"asked_directly"` // proposals sent around the relays
 	Searches       uint64 `json:"searches"`       // sums that failed to verify
 	Lies           uint64 `json:"lies"`
@@ -31,19 +29,17 @@ type Counters struct {
 
 // A View is the tree as one replica sees it. Witnesses are named by roster index.
 type View struct {
-	Groups    []GroupView   `json:"groups"`
+	Groups    []GroupView   `json:"groups"` // furthest first
 	Witnesses []WitnessView `json:"witnesses"`
-	SlackMS   int64         `json:"slack_ms"` // what deadlines now allow beyond a round trip
 	Counters  Counters      `json:"counters"`
 }
 
 // A GroupView is one group of a [View].
 type GroupView struct {
-	Members  []int `json:"members"`
-	Relays   []int `json:"relays"`
-	StandIns []int `json:"stand_ins"` // the next relays, if every group lost its own
-	Signers  int   `json:"signers"`   // the members that are answering
-	Trusted  bool  `json:"trusted"`   // if not, the leader asks the members directly as well
+	Members []int `json:"members"`
+	Relays  []int `json:"relays"`
+	Next    []int `json:"next"`    // its relays, if every group lost its own
+	Signers int   `json:"signers"` // the members that are answering
 }
 
 // A WitnessView is one witness of a [View].
@@ -67,16 +63,16 @@ type Census struct {
 // Census counts what a [View] would list.
 func (r *Root) Census() Census {
 	var c Census
-	if r.leading {
+	if r.groups != nil {
 		c.States = map[State]int{Signed: 0, Late: 0, Absent: 0, Lying: 0}
 	}
 	now := r.env.Clock.Now()
 	for _, w := range r.witnesses {
 		state := w.shownAs(now)
-		if w.expected(now) && state != Lying {
+		if w.Expected(now) && state != Lying {
 			c.Able++
 		}
-		if r.leading {
+		if c.States != nil {
 			c.States[state]++
 		}
 	}
@@ -84,7 +80,7 @@ func (r *Root) Census() Census {
 }
 
 func (w *witness) shownAs(now time.Time) State {
-	if w.doubt > 0 && w.shunned(now) {
+	if w.mark.holds(now) {
 		return Lying
 	}
 	return cmp.Or(w.state, Absent)
@@ -93,29 +89,24 @@ func (w *witness) shownAs(now time.Time) State {
 // View returns a description that shares no memory with the root.
 func (r *Root) View() View {
 	now := r.env.Clock.Now()
-	v := View{Counters: r.counters, SlackMS: r.strain.slack().Milliseconds(), Witnesses: make([]WitnessView, len(r.witnesses))}
+	v := View{Counters: r.counters, Witnesses: make([]WitnessView, len(r.witnesses))}
 	for i, w := range r.witnesses {
-		v.Witnesses[i] = WitnessView{w.shownAs(now), int64(w.roundTrip.Round(time.Millisecond) / time.Millisecond)}
+		v.Witnesses[i] = WitnessView{w.shownAs(now), w.RoundTrip.Round(time.Millisecond).Milliseconds()}
 	}
-	standIns := r.standIns(now)
+	candidates := indicesOf(r.candidates(now))
 	for _, g := range slices.Backward(r.groups) {
-		next := standIns[:min(len(standIns), r.shape.relays())]
-		standIns = standIns[len(next):]
-		v.Groups = append(v.Groups, GroupView{
-			Members:  indicesOf(g.members),
-			Relays:   indicesOf(g.relayWitnesses()),
-			StandIns: indicesOf(next),
-			Signers:  len(those(g.members, func(w *witness) bool { return w.expected(now) })),
-			Trusted:  g.trusted(),
-		})
+		n := min(len(candidates), relaysPerGroup)
+		view := GroupView{Members: slices.Clone(g.indices), Relays: []int{}, Next: candidates[:n:n]}
+		candidates = candidates[n:]
+		for _, p := range g.posts {
+			view.Relays = append(view.Relays, p.relay.Index)
+		}
+		for _, w := range g.members {
+			if w.Expected(now) {
+				view.Signers++
+			}
+		}
+		v.Groups = append(v.Groups, view)
 	}
 	return v
-}
-
-func indicesOf(witnesses []*witness) []int {
-	indices := make([]int, len(witnesses))
-	for i, w := range witnesses {
-		indices[i] = w.index
-	}
-	return indices
 }

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"math"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -25,28 +24,15 @@ type Proposal struct {
 	Stamp     cosign.Stamp
 	Statement []byte
 	Changes   []byte // what the statement's changes line names, or what a [Preview] left of that
-	Relay     bool   // the leader wants the receiver to carry it to its group
-	// EndsIn tells a relay in how many milliseconds the report that ends the round
-	// may have to leave. It is 0 if the leader cannot tell.
-	EndsIn uint16
-
-	// Padded asks the sender's transport for the lane of that name. It is not encoded,
-	// so a proposal that is received and passed on takes the usual lane.
-	Padded bool
+	// Group, from the leader, makes the receiver a relay of those roster indices for this round.
+	Group []int
 }
 
 func (m *Proposal) Code(c *Codec) {
 	c.Stamp(&m.Stamp)
 	c.Bytes(&m.Statement, MaxStatement)
 	c.Bytes(&m.Changes, MaxInline)
-	// One number holds both, so that the proposals in older signing records still read.
-	relay := 0
-	if m.Relay {
-		relay = 1 + int(m.EndsIn)
-	}
-	if relay = c.length(relay, 1+math.MaxUint16); c.decoding {
-		m.Relay, m.EndsIn = relay > 0, uint16(max(relay-1, 0))
-	}
+	c.group(&m.Group)
 }
 
 // A Round is one attempt to certify a statement. Pieces from different rounds

@@ -78,9 +78,6 @@ func (l Lane) Resent() bool { return l >= Stream }
 
 // LaneOf returns the lane on which m travels.
 func LaneOf(m Message) Lane {
-	if p, ok := m.(*Proposal); ok && p.Padded {
-		return Padded
-	}
 	return KindOf(m).lane
 }
 

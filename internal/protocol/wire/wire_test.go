@@ -14,7 +14,7 @@ func FuzzDecode(f *testing.F) {
 	for _, k := range Kinds() {
 		f.Add(Encode(k.New()))
 	}
-	f.Add(Encode(&Pending{Nonce: 300, Certificate: []byte("c"), Signed: []Proposal{{Statement: []byte("s"), Relay: true, EndsIn: 200}}}))
+	f.Add(Encode(&Pending{Nonce: 300, Certificate: []byte("c"), Signed: []Proposal{{Statement: []byte("s"), Group: []int{1}}}}))
 	f.Add(Encode(&Chunk{Index: 1, Data: []byte("d"), Proof: make([]cosign.Hash, 2)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if m, err := Decode(data); err == nil && !bytes.Equal(Encode(m), data) {

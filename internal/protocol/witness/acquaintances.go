@@ -65,7 +65,7 @@ func (a *acquaintances) count(p core.Peer) {
 
 func (a *acquaintances) suffice() bool { return len(a.list) > 0 && 3*len(a.answered) >= 2*len(a.list) }
 
-// An addressNoter is the tree's [core.Net]. It overhears the sample's addresses.
+// An addressNoter is the directory's [core.Net]. It overhears the sample's addresses.
 type addressNoter struct {
 	core.Net
 	w *Witness
@@ -105,5 +105,5 @@ func (w *Witness) keepInTouch() {
 
 // known reports whether p can be sent to.
 func (w *Witness) known(p core.Peer) bool {
-	return w.member.Known(p) || slices.Contains(w.acquaintances.answered, p)
+	return w.directory.Known(p) || slices.Contains(w.acquaintances.answered, p)
 }

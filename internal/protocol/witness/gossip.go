@@ -85,8 +85,8 @@ func (w *Witness) tellFriend() {
 	w.chooseFriends()
 	if g := &w.gossip; len(g.friends) > 0 {
 		friend := g.friends[g.turn%len(g.friends)]
-		if !w.member.Known(friend) {
-			w.member.Locate(friend)
+		if !w.directory.Known(friend) {
+			w.directory.Locate(friend)
 		}
 		w.env.Net.Send(w.view(), friend)
 	}
@@ -129,8 +129,8 @@ func (w *Witness) chooseFriends() {
 		befriend(core.Witness(w.roster, w.env.Rand.IntN(len(w.roster.Witnesses))))
 	}
 	if len(g.friends) > had {
-		w.member.Locate(g.friends[had:]...) // they may have moved
-		w.member.Befriend(g.friends)
+		w.directory.Locate(g.friends[had:]...) // they may have moved
+		w.directory.Befriend(g.friends)
 	}
 }
 

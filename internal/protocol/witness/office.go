@@ -31,7 +31,7 @@ func (w *Witness) keepOffered(d cosign.Digest, data []byte) error {
 // takeOffice switches to the roster that signs from now on.
 func (w *Witness) takeOffice(roster *cosign.Roster) {
 	if w.roster != nil {
-		w.member.SetRoster(roster)
+		w.directory.SetRoster(roster)
 		w.retired, w.retiresAt = w.roster, time.Time{}
 		w.env.Log.Info("the log was handed over", "generation", roster.Generation, "witnesses", len(roster.Witnesses))
 	}

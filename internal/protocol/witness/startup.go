@@ -44,14 +44,14 @@ func (w *Witness) startUp(now time.Time) time.Time {
 	for i := range s.members {
 		switch m := &s.members[i]; {
 		case m.asked || m.answered:
-		case w.member.Known(m.peer):
+		case w.directory.Known(m.peer):
 			m.asked, ask = true, append(ask, m.peer)
 		case due:
 			unknown = append(unknown, m.peer)
 		}
 	}
 	if len(unknown) > 0 {
-		w.member.Locate(unknown...)
+		w.directory.Locate(unknown...)
 	}
 	if len(ask) > 0 {
 		w.askPending(s.nonce, ask...)
@@ -220,13 +220,13 @@ func (w *Witness) recheckClocks() {
 	w.sample.grow(1)
 	var ask, unknown []core.Peer
 	for _, m := range w.sample.members[max(0, len(w.sample.members)-2*firstSample):] {
-		if !w.member.Known(m.peer) {
+		if !w.directory.Known(m.peer) {
 			unknown = append(unknown, m.peer)
 		} else if !m.answered || m.start.Sub(own) > clockTolerance {
 			ask = append(ask, m.peer)
 		}
 	}
-	w.member.Locate(unknown...)
+	w.directory.Locate(unknown...)
 	w.askPending(w.sample.nonce, ask...)
 }
 
@@ -249,7 +249,7 @@ const maxLag = 2
 
 // updateReadiness tells the tree and the read API what they can expect.
 func (w *Witness) updateReadiness() {
-	w.member.SetStatus(w.obstacle() == "", w.head.Number)
+	w.directory.SetStatus(w.obstacle() == "", w.head.Number)
 
 	// A witness that no roster lists has no sample, and goes by its head moving.
 	informed := w.sampled() || w.acquaintances.suffice() || w.sample == nil && w.head.Number > w.firstHead

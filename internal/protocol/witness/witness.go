@@ -32,6 +32,7 @@ import (
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/catchup"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/directory"
 	"halden.example/halden/internal/protocol/spread"
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
@@ -87,9 +88,10 @@ type Witness struct {
 	env    core.Env
 	config Config
 
-	member  *tree.Member
-	spread  *spread.Spread
-	catchup *catchup.Catchup
+	directory *directory.Client
+	member    *tree.Member
+	spread    *spread.Spread
+	catchup   *catchup.Catchup
 
 	ledger   *ledger.Ledger
 	record   *record
@@ -150,19 +152,20 @@ func New(env core.Env, config Config) (*Witness, error) {
 	w.highest.Store(max(w.record.highest, w.record.Settled))
 	w.planSettling()
 
-	treeEnv := env
-	treeEnv.Net = addressNoter{env.Net, w}
-	w.member = tree.NewMember(treeEnv, tree.MemberConfig{
+	noting := env
+	noting.Net = addressNoter{env.Net, w}
+	w.directory = directory.NewClient(noting, directory.Config{
 		Roster: w.head.Roster, Replicas: config.Replicas, Address: config.Address,
 		TransportKey: config.TransportKey, NextTransportKey: config.NextTransportKey,
 	})
+	w.member = tree.NewMember(env, w.directory)
 	w.spread = spread.New(env, spread.Config{
-		Find: w.find, Keep: w.keepOffered, Meet: w.member.Meet,
+		Find: w.find, Keep: w.keepOffered, Meet: w.directory.Meet,
 		BusyFor: func() time.Duration { return w.rhythm.busyFor(env.Clock.Wall()) },
 	})
 	w.catchup = catchup.New(env, catchup.Config{
 		Ledger: w.ledger, Spread: w.spread, Replicas: config.Replicas, Far: config.Far,
-		Near: w.near, Locate: w.member.Locate, Known: w.known, Prepare: w.takeBatch,
+		Near: w.near, Locate: w.directory.Locate, Known: w.known, Prepare: w.takeBatch,
 	})
 	// It signs nothing until the ledger is back where it once was, and its peers
 	// may have lost that certificate too.
@@ -234,7 +237,7 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 	if !w.budget.Admit(from, m) {
 		return
 	}
-	if w.member.Receive(from, m) || w.spread.Receive(from, m) {
+	if w.directory.Receive(from, m) || w.member.Receive(from, m) || w.spread.Receive(from, m) {
 		return
 	}
 	if w.catchup.Receive(from, m) {
@@ -276,7 +279,7 @@ func (w *Witness) Wake() time.Time {
 	next := core.Earliest(w.fillGap(now), w.startUp(now), w.doChores(now), w.vetter.Wake(now))
 	w.updateReadiness()
 	// The lines above may have given the parts new work, with new deadlines.
-	next = core.Earliest(next, w.catchup.Wake(), w.spread.Wake(), w.member.Wake())
+	next = core.Earliest(next, w.catchup.Wake(), w.spread.Wake(), w.member.Wake(), w.directory.Wake())
 	if w.ledger.Head() != w.head {
 		return now
 	}

@@ -1,0 +1,137 @@
+package directory
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// Config configures a [Client].
+type Config struct {
+	Roster       *cosign.Roster
+	Replicas     []core.Peer
+	Address      string // where others can reach this witness
+	TransportKey ed25519.PrivateKey
+	// NextTransportKey, if not nil, takes over under the first roster that lists it.
+	NextTransportKey ed25519.PrivateKey
+}
+
+// A Client keeps the replicas informed of where a witness is, and finds its peers.
+// It is a deterministic part of a core.Machine.
+type Client struct {
+	env    core.Env
+	config Config
+	roster *cosign.Roster
+	hello  wire.Hello // the fields that are the same for every replica
+
+	replicas []*replica // never empty; those of the configuration first
+	friends  []core.Peer
+	asked    time.Time // when the last new proposal came
+	book
+}
+
+// NewClient returns the client for the witness env.Self.
+func NewClient(env core.Env, config Config) *Client {
+	c := &Client{env: env, config: config, asked: env.Clock.Now()}
+	c.book = book{known: map[core.Peer]address{}, wanted: map[core.Peer]time.Time{}, turn: env.Rand.IntN(len(config.Replicas))}
+	contact := wire.Contact{Name: string(env.Self), Address: config.Address, Time: max(0, env.Clock.Wall().UnixMilli())}
+	c.hello = wire.Hello{Contact: contact, Boot: env.Rand.Uint64()}
+	for _, p := range config.Replicas {
+		c.replicas = append(c.replicas, &replica{peer: p})
+	}
+	c.SetRoster(config.Roster)
+	c.keep()
+	return c
+}
+
+// Roster returns the roster that signs the next statement.
+func (c *Client) Roster() *cosign.Roster { return c.roster }
+
+// SetRoster replaces that roster, and signs the witness's contact with the key that it lists.
+func (c *Client) SetRoster(r *cosign.Roster) {
+	if c.roster == r {
+		return
+	}
+	c.roster = r
+	i, listed := r.Index(string(c.env.Self))
+	key, before := c.config.TransportKey, c.hello.Contact
+	c.hello.NextKey = nil
+	for _, held := range []ed25519.PrivateKey{key, c.config.NextTransportKey} {
+		switch {
+		case held == nil || !listed:
+		case r.Witnesses[i].TransportKey.Equal(held.Public()):
+			key = held
+		default:
+			c.hello.NextKey = held.Public().(ed25519.PublicKey)
+		}
+	}
+	contact := &c.hello.Contact
+	copy(contact.Signature[:], ed25519.Sign(key, contact.Message(r.Origin)))
+	if *contact != before {
+		c.tellAll()
+	}
+}
+
+// Head returns the witness's newest certified number.
+func (c *Client) Head() uint64 { return c.hello.Head }
+
+// SetStatus says whether the witness could sign now, and its newest certified number.
+func (c *Client) SetStatus(able bool, head uint64) {
+	if able != c.hello.Able {
+		c.tellAll()
+	}
+	c.hello.Able, c.hello.Head = able, head
+}
+
+// Asked notes that a new proposal has come, and so that the leader knows of this witness.
+func (c *Client) Asked() { c.asked = c.env.Clock.Now() }
+
+// Befriend replaces the witnesses that can always reach this one, as the replicas can.
+func (c *Client) Befriend(peers []core.Peer) {
+	c.friends = slices.Clone(peers)
+	c.keep()
+}
+
+func (c *Client) keep() {
+	peers := slices.Clone(c.friends)
+	for _, r := range c.replicas {
+		peers = append(peers, r.peer)
+	}
+	c.env.Net.Keep(peers)
+}
+
+// Receive reports whether it has dealt with a message. It listens to replicas only, and
+// greets one that was added after the witness was configured when that first speaks.
+func (c *Client) Receive(from core.Peer, m wire.Message) bool {
+	if !from.IsReplica() {
+		return false
+	}
+	r := c.replica(from)
+	switch m := m.(type) {
+	case *wire.Echo:
+		r.measured(m.RoundTrip)
+	case *wire.Welcome:
+		c.onWelcome(r)
+	case *wire.Rally:
+		c.onRally(core.Peer(m.Replica))
+	case *wire.Addresses:
+		c.Meet(m.Contacts)
+	default:
+		return false
+	}
+	return true
+}
+
+// Wake does what is due, and returns when there will be more.
+func (c *Client) Wake() time.Time {
+	now := c.env.Clock.Now()
+	next := c.lookUp(now)
+	for _, r := range c.replicas {
+		next = core.Earliest(next, c.greet(r, now))
+	}
+	return next
+}

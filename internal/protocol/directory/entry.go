@@ -1,0 +1,64 @@
+package directory
+
+import (
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+const (
+	// forgottenAfter allows for one lost hello, and for the spread of the next.
+	forgottenAfter = 2 * helloEvery * 5 / 4
+	// unknownTrip stands in until a witness has measured its own: about the furthest on Earth.
+	unknownTrip = 300 * time.Millisecond
+)
+
+// An Entry is what a replica knows of one witness.
+type Entry struct {
+	Peer  core.Peer
+	Index int // in the roster that signs, or -1 if it is only in the next
+
+	// Missed counts the rounds in a row that it has not answered. The leader's tree
+	// keeps it, and on a standby it is 0.
+	Missed int
+	heard  time.Time // when its last hello came
+
+	// The rest is from that hello, and may be false.
+	Contact      wire.Contact // its Address is "" until the first
+	boot, serial uint64
+	able         bool
+	head         uint64
+	nextKey      []byte
+	RoundTrip    time.Duration // 0 until it has been measured, and kept across a restart
+}
+
+func (e *Entry) hear(h *wire.Hello, now time.Time) {
+	e.Contact, e.boot, e.serial, e.able, e.head, e.nextKey = h.Contact, h.Boot, h.Serial, h.Able, h.Head, h.NextKey
+	e.heard = now
+	if h.Able {
+		e.Missed = min(e.Missed, 1) // it is worth one more ask
+	}
+	if h.RoundTrip > 0 {
+		e.RoundTrip = h.RoundTrip
+	}
+}
+
+func (e *Entry) heardLately(now time.Time) bool {
+	return e.Contact.Address != "" && now.Sub(e.heard) < forgottenAfter
+}
+
+// Reachable reports whether the witness has lately said hello, and has answered one of
+// the last two rounds. To miss one takes only a lost packet.
+func (e *Entry) Reachable(now time.Time) bool { return e.heardLately(now) && e.Missed < 2 }
+
+// Expected reports whether the witness is likely to sign the next statement.
+func (e *Entry) Expected(now time.Time) bool { return e.able && e.Reachable(now) }
+
+// Trip returns the round trip that the witness claims, or a guess.
+func (e *Entry) Trip() time.Duration {
+	if e.RoundTrip == 0 {
+		return unknownTrip
+	}
+	return e.RoundTrip
+}

@@ -1,0 +1,218 @@
+package directory
+
+import (
+	"bytes"
+	"maps"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/pacer"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// rallyEvery is how often a standby that has lost touch has the leader call on the
+// witnesses. Their hellos take a second, so it is the same as their own [longSilence].
+const rallyEvery = longSilence
+
+// A Server is a replica's list of the witnesses. It is a deterministic part of a core.Machine.
+type Server struct {
+	env  core.Env
+	link *pacer.Pacer
+
+	roster, next *cosign.Roster // next is nil unless a handover is being prepared
+	entries      []*Entry       // by index in roster
+	byPeer       map[core.Peer]*Entry
+
+	replicas []core.Peer // the others
+	leading  bool
+	rallyAt  time.Time               // when a standby next looks whether it has lost touch
+	rallied  map[core.Peer]time.Time // when the leader last called on the witnesses for a standby
+}
+
+// NewServer returns a standby's server, which has heard from nobody.
+func NewServer(env core.Env, link *pacer.Pacer, roster *cosign.Roster) *Server {
+	s := &Server{env: env, link: link, rallied: map[core.Peer]time.Time{}}
+	s.SetRoster(roster, nil)
+	return s
+}
+
+// SetRoster names the roster that signs, and the one that is about to, if any.
+// A witness that stays keeps its [Entry].
+func (s *Server) SetRoster(current, next *cosign.Roster) {
+	if current == s.roster && next == s.next {
+		return
+	}
+	old := s.byPeer
+	s.roster, s.next, s.byPeer = current, next, map[core.Peer]*Entry{}
+	enrol := func(p core.Peer, index int) *Entry {
+		e := old[p]
+		if e == nil {
+			e = &Entry{Peer: p}
+		}
+		e.Index, s.byPeer[p] = index, e
+		return e
+	}
+	if next != nil {
+		for i := range next.Witnesses {
+			enrol(core.Witness(next, i), -1)
+		}
+	}
+	s.entries = make([]*Entry, len(current.Witnesses))
+	for i := range s.entries {
+		s.entries[i] = enrol(core.Witness(current, i), i)
+	}
+}
+
+// SetReplicas names the other replicas.
+func (s *Server) SetReplicas(others []core.Peer) {
+	s.replicas = others
+	s.env.Net.Keep(others)
+}
+
+// Lead says whether this replica leads. Either way, it forgets who missed its rounds.
+func (s *Server) Lead(leading bool) {
+	s.leading = leading
+	for _, e := range s.entries {
+		e.Missed = 0
+	}
+}
+
+// Roster returns the roster that signs.
+func (s *Server) Roster() *cosign.Roster { return s.roster }
+
+// Entries returns that roster's witnesses, by index. The caller must not change the slice.
+func (s *Server) Entries() []*Entry { return s.entries }
+
+// Find returns the entry of a witness of either roster, or nil.
+func (s *Server) Find(p core.Peer) *Entry { return s.byPeer[p] }
+
+// AddressOf returns the address that a witness last announced, or "".
+func (s *Server) AddressOf(p core.Peer) string {
+	if e := s.byPeer[p]; e != nil {
+		return e.Contact.Address
+	}
+	return ""
+}
+
+// Reachable counts the witnesses that are [Entry.Reachable].
+func (s *Server) Reachable() (n int) {
+	now := s.env.Clock.Now()
+	for _, e := range s.entries {
+		if e.Reachable(now) {
+			n++
+		}
+	}
+	return n
+}
+
+// Ready counts the witnesses of roster that are reachable, about at head, and in
+// possession of the keys that it lists.
+func (s *Server) Ready(roster *cosign.Roster, head uint64) (n int) {
+	now := s.env.Clock.Now()
+	for i, listing := range roster.Witnesses {
+		e := s.byPeer[core.Witness(roster, i)]
+		if e == nil || !e.heardLately(now) {
+			continue
+		}
+		// A hello is up to helloEvery old, and so is the head in it.
+		ready := e.head > 0 && e.head+32*cosign.Window >= head
+		switch {
+		case e.Index < 0: // it could not have been heard without its key
+		case listing.TransportKey.Equal(s.roster.Witnesses[e.Index].TransportKey):
+			ready = e.Expected(now)
+		default:
+			ready = bytes.Equal(e.nextKey, listing.TransportKey) && (e.Expected(now) || ready && !e.able)
+		}
+		if ready {
+			n++
+		}
+	}
+	return n
+}
+
+// Receive reports whether it has dealt with a message.
+func (s *Server) Receive(from core.Peer, m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Hello:
+		if e := s.byPeer[from]; e != nil && m.Contact.Name == string(from) && m.Contact.Address != "" {
+			s.onHello(e, m)
+		}
+	case *wire.Where:
+		s.onWhere(from, m)
+	case *wire.Rally:
+		if from.IsReplica() {
+			s.onRally(from)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// onHello costs one small reply at most, whatever the hello says.
+func (s *Server) onHello(e *Entry, h *wire.Hello) {
+	if h.Boot == e.boot && h.Serial < e.serial {
+		return // it was overtaken, and what it says may no longer be true
+	}
+	if h.Contact != e.Contact {
+		s.env.Net.Locate(e.Peer, h.Contact.Address)
+	}
+	e.hear(h, s.env.Clock.Now())
+	if h.Unheard {
+		s.link.Send(new(wire.Welcome), e.Peer)
+	}
+}
+
+// onWhere answers in single packets, which are never repeated and so hold no memory.
+// If the link has no room it does not answer, and the witness asks the next replica.
+func (s *Server) onWhere(from core.Peer, m *wire.Where) {
+	if !s.link.Ready(pacer.Change) {
+		return
+	}
+	reply := new(wire.Addresses)
+	for _, name := range m.Names {
+		e := s.byPeer[core.Peer(name)]
+		if e == nil || e.Contact.Address == "" {
+			continue
+		}
+		longer := &wire.Addresses{Contacts: append(reply.Contacts, e.Contact)}
+		if len(wire.Encode(longer)) > wire.OnePacket {
+			break // the witness asks again for the rest
+		}
+		reply = longer
+	}
+	if len(reply.Contacts) > 0 {
+		s.link.Send(reply, from)
+	}
+}
+
+func (s *Server) onRally(lost core.Peer) {
+	now := s.env.Clock.Now()
+	maps.DeleteFunc(s.rallied, func(_ core.Peer, at time.Time) bool { return now.Sub(at) >= rallyEvery })
+	if _, lately := s.rallied[lost]; lately || !s.leading {
+		return
+	}
+	s.rallied[lost] = now
+	var to []core.Peer
+	for _, e := range s.entries {
+		if e.heardLately(now) {
+			to = append(to, e.Peer)
+		}
+	}
+	s.link.Send(&wire.Rally{Replica: string(lost)}, to...)
+}
+
+// Wake does what is due, and returns when there will be more.
+func (s *Server) Wake() time.Time {
+	if s.leading {
+		return core.Never
+	}
+	if now := s.env.Clock.Now(); !now.Before(s.rallyAt) {
+		s.rallyAt = now.Add(helloRetry)
+		if len(s.replicas) > 0 && s.Reachable() < s.roster.Threshold {
+			s.env.Net.Send(&wire.Rally{Replica: string(s.env.Self)}, s.replicas...)
+		}
+	}
+	return s.rallyAt
+}

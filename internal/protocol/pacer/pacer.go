@@ -1,0 +1,142 @@
+// Package pacer keeps a replica from queueing more on its link than the link can
+// pass in a few tens of milliseconds.
+//
+// Asking every witness directly takes megabytes, and a batch takes hundreds. If they
+// were sent at once, Raft's heartbeats would wait behind them until another replica
+// took over, and that one would begin by sending the same.
+//
+// Nobody configures the link's speed. The pacer assumes [leastRate], and learns of more
+// from probes to the other replicas: a probe queues behind what was sent before it, so
+// its echo proves that all of that has left. No witness has a say in this.
+package pacer
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// A Priority is the longest queue behind which a kind of message is still sent. So
+// what comes first always finds room, and Raft, which is not paced, waits about 50 ms.
+type Priority time.Duration
+
+// The priorities, first to last.
+const (
+	Ask    = Priority(50 * time.Millisecond) // proposals
+	Change = Priority(35 * time.Millisecond) // small changes, certificates and addresses
+	Batch  = Priority(20 * time.Millisecond)
+)
+
+const (
+	// leastRate, in bytes a second, is 100 Mbit/s less a tenth for what is not paced.
+	leastRate = 11_250_000
+	// probeEvery, in bytes, is half of what a [Batch] may queue at that rate, so that one
+	// probe is on its way before the sender has to stop.
+	probeEvery = leastRate * int64(Batch) / int64(time.Second) / 2
+	// packetOverhead is the bytes of IPv6, UDP and the seal.
+	packetOverhead = 100
+)
+
+// A Pacer is a deterministic part of a replica. Its positions count bytes since it began.
+type Pacer struct {
+	env      core.Env
+	replicas []core.Peer   // the others
+	trip     time.Duration // the least round trip to any of them, or 0 before an echo
+
+	sent   int64     // all that has been given to the link
+	gone   int64     // how much of that had left by goneAt; never more than sent
+	goneAt time.Time // when gone was last brought up to date
+	probed mark      // the last probe
+	proved int64     // the position of the last probe that was echoed
+
+	probes []mark // unanswered, oldest first: when each left, and its position
+	echoes []mark // recent, oldest first: when each came, and the position that it proved
+}
+
+type mark struct {
+	at    time.Time
+	bytes int64
+}
+
+// maxProbes bounds the probes that are remembered while no echo comes.
+const maxProbes = 1024
+
+// New returns a pacer whose link is idle.
+func New(env core.Env) *Pacer { return &Pacer{env: env, goneAt: env.Clock.Now()} }
+
+// SetReplicas names the other replicas.
+func (p *Pacer) SetReplicas(others []core.Peer) { p.replicas, p.trip = others, 0 }
+
+// ReadyAt returns when a message of that priority may be sent. That is the present if
+// there is room, and an echo can bring it forward.
+func (p *Pacer) ReadyAt(priority Priority) time.Time {
+	now := p.drain()
+	// What the link has just passed in a round trip and that queue, it can pass again.
+	// The first echo in that time only starts the clock: what it proves may have taken longer.
+	var passed int64
+	if i := slices.IndexFunc(p.echoes, func(e mark) bool { return now.Sub(e.at) <= p.trip+time.Duration(priority) }); i >= 0 {
+		passed = p.proved - p.echoes[i].bytes
+	}
+	excess := p.sent - p.gone - bytesIn(time.Duration(priority))
+	if excess < 0 || p.sent-p.proved < passed {
+		return now
+	}
+	return now.Add(time.Millisecond + time.Duration(excess)*time.Second/leastRate)
+}
+
+// probe asks the other replicas whether all that has been sent has left.
+func (p *Pacer) probe() {
+	now := p.env.Clock.Now()
+	p.probed = mark{now, p.sent}
+	p.probes = append(p.probes[max(0, len(p.probes)-maxProbes):], p.probed)
+	for _, replica := range p.replicas {
+		p.env.Net.Probe(replica)
+	}
+}
+
+// Ready reports whether a message of that priority may be sent now.
+func (p *Pacer) Ready(priority Priority) bool { return p.ReadyAt(priority).Equal(p.goneAt) }
+
+// Send sends m to each peer, whether or not there is room, and charges the link for it.
+func (p *Pacer) Send(m wire.Message, to ...core.Peer) {
+	if len(to) == 0 {
+		return
+	}
+	// Only a probe on an idle link shows the bare round trip. One in ten seconds will do.
+	if now := p.drain(); p.gone == p.sent && now.Sub(p.probed.at) > 10*time.Second {
+		p.probe()
+	}
+	p.env.Net.Send(m, to...)
+	p.sent += int64(len(wire.Encode(m))+packetOverhead) * int64(len(to))
+	if p.sent-p.probed.bytes >= probeEvery {
+		p.probe()
+	}
+}
+
+// Echo takes the round trip of a probe to another replica, whoever sent the probe.
+func (p *Pacer) Echo(roundTrip time.Duration) {
+	now := p.drain()
+	if p.trip == 0 || roundTrip < p.trip {
+		p.trip = roundTrip
+	}
+	before, left := p.proved, now.Add(-roundTrip)
+	for len(p.probes) > 0 && !p.probes[0].at.After(left) {
+		p.proved, p.probes = p.probes[0].bytes, p.probes[1:]
+	}
+	p.gone = max(p.gone, p.proved)
+	p.echoes = slices.DeleteFunc(p.echoes, func(e mark) bool { return now.Sub(e.at) > p.trip+time.Duration(Ask) })
+	if p.proved > before {
+		p.echoes = append(p.echoes, mark{now, p.proved})
+	}
+}
+
+// drain takes off what even the slowest link has passed since the last call, and returns the time.
+func (p *Pacer) drain() time.Time {
+	now := p.env.Clock.Now()
+	p.gone, p.goneAt = min(p.sent, p.gone+bytesIn(now.Sub(p.goneAt))), now
+	return now
+}
+
+func bytesIn(d time.Duration) int64 { return int64(d.Seconds() * leastRate) }

@@ -1,0 +1,134 @@
+package tree
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// lotSize pieces share a pairing, and those of a lot that fails get one each. It is
+	// about √1,400, at which one liar costs as many pairings as the lots themselves.
+	// Searching deeper would not help: with a quarter wrong, no search saves over a fifth.
+	lotSize = 32
+
+	// sliceOpen is the pairings between two looks at the replica's messages: 70 ms on
+	// one core, which costs Raft no election. A round that is done gets an eighth of that.
+	sliceOpen, sliceDone = 64, 8
+
+	// repairTakes is how long after a wrong piece the next is presumed wrong as well, and is
+	// left until [sweepFrom]. So one who keeps lying costs a pairing in every fifth round.
+	repairTakes = 4500 * time.Millisecond
+)
+
+// An audit counts a round the careful way: nothing before it has been verified. It has
+// no use for reports that come later, since the leader is by then asking everyone itself.
+// At worst it takes a pairing for every witness, and one for every lot and relay.
+type audit struct {
+	*sum
+	fresh   []*part // unmarked pieces that wait for a lot to fill
+	suspect []*part // the pieces of lots that failed
+	busy    bool    // the last slice did work, so there may be more
+}
+
+func (a *audit) offer(p *part) {
+	if !a.signers.Has(p.from) {
+		a.fresh = append(a.fresh, p)
+	}
+}
+
+// beginAudit verifies a report of each group, and has everyone else asked at once.
+func (r *Root) beginAudit(o *round, now time.Time) {
+	a := &audit{sum: newSum(r.env.Crypto, o.roster, &o.proposal.Stamp)}
+	o.audit = a
+	for open := slices.Clone(o.tallies); len(open) > 0; {
+		var reports []*part
+		for _, t := range open {
+			if t.best != nil {
+				reports = append(reports, t.best)
+			}
+		}
+		open = open[:0]
+		for _, p := range a.addSingly(reports) {
+			t := o.tallyOf[p.signers[0]]
+			r.blame(o, p, now)
+			t.discard(p)
+			t.overdue = false // those whom it listed have not been asked
+			open = append(open, t)
+		}
+	}
+	for _, p := range o.pieces {
+		if p != nil && !p.marked {
+			a.offer(p)
+		}
+	}
+	o.askAll(now)
+}
+
+// discard forgets what the sender of a wrong report has said, and falls back on the next best.
+func (t *tally) discard(wrong *part) {
+	t.best = nil
+	for _, c := range t.carriers {
+		if c.relay.Index == wrong.from {
+			c.report, c.onTime = nil, nil
+		} else if c.report.size() > t.best.size() {
+			t.best = c.report
+		}
+	}
+}
+
+// continueAudit spends one slice of pairings, on what is most likely to be valid.
+func (r *Root) continueAudit(o *round, now time.Time, closing bool) {
+	a, slice := o.audit, sliceOpen
+	if o.done() {
+		slice = sliceDone
+	}
+	hoped := a.count + len(a.fresh) + len(a.suspect)
+	n := len(a.fresh) / lotSize * lotSize
+	if closing || !o.done() && hoped+o.repairable(now) >= o.roster.Threshold {
+		n = len(a.fresh) // no lot needs to be full any more
+	}
+	lots := slices.Collect(slices.Chunk(shift(&a.fresh, min(n, slice*lotSize)), lotSize))
+	a.suspect = append(a.suspect, slices.Concat(a.add(lots...)...)...)
+
+	singles := shift(&a.suspect, slice-len(lots))
+	if repairable := o.repairable(now); len(singles) == 0 && !o.done() && a.count < o.roster.Threshold && a.count+repairable >= o.roster.Threshold {
+		slices.SortStableFunc(o.marked, func(p, q *part) int {
+			return o.witnesses[p.from].mark.earned.Compare(o.witnesses[q.from].mark.earned)
+		})
+		singles = shift(&o.marked, min(slice-len(lots), repairable))
+	}
+	a.busy = len(lots)+len(singles) > 0
+	for _, p := range a.addSingly(slices.DeleteFunc(singles, func(p *part) bool { return a.signers.Has(p.from) })) {
+		r.blame(o, p, now)
+	}
+}
+
+// repairable counts the pieces of marked witnesses that are worth a pairing by now.
+func (o *round) repairable(now time.Time) (n int) {
+	if now.Sub(o.began) >= sweepFrom {
+		return len(o.marked)
+	}
+	for _, p := range o.marked {
+		if now.Sub(o.witnesses[p.from].mark.earned) >= repairTakes {
+			n++
+		}
+	}
+	return n
+}
+
+func (r *Root) blame(o *round, p *part, now time.Time) {
+	w := o.witnesses[p.from]
+	w.mark.impose(now, markFor)
+	r.counters.Lies++
+	if w.post != nil {
+		w.post.ended = true
+	}
+}
+
+// shift takes up to n from the front of a queue.
+func shift(queue *[]*part, n int) []*part {
+	n = min(n, len(*queue))
+	front := (*queue)[:n:n]
+	*queue = (*queue)[n:]
+	return front
+}

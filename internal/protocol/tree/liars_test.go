@@ -1,0 +1,200 @@
+package tree
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/lab/standin"
+)
+
+func negate(s cosign.Signature) cosign.Signature {
+	s[0] ^= 0x20
+	return s
+}
+
+// lies says what a liar sends in place of a message.
+var lies = map[string]func(n *network, m wire.Message) wire.Message{
+	"wrong signatures": func(_ *network, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Piece:
+			return &wire.Piece{Round: m.Round, Signature: negate(m.Signature)}
+		case *wire.Report:
+			return &wire.Report{Round: m.Round, Signers: m.Signers, Signature: negate(m.Signature)}
+		}
+		return m
+	},
+	"not points": func(_ *network, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Piece:
+			return &wire.Piece{Round: m.Round}
+		case *wire.Report:
+			return &wire.Report{Round: m.Round, Signers: m.Signers}
+		}
+		return m
+	},
+	"a signer left out": func(_ *network, m wire.Message) wire.Message {
+		if r, ok := m.(*wire.Report); ok && len(r.Signers) > 0 {
+			return &wire.Report{Round: r.Round, Signers: r.Signers[1:], Signature: r.Signature}
+		}
+		return m
+	},
+	"other groups' signers": func(n *network, m wire.Message) wire.Message {
+		if r, ok := m.(*wire.Report); ok {
+			return &wire.Report{Round: r.Round, Signers: n.Rand.Perm(size + 1), Signature: r.Signature}
+		}
+		return m
+	},
+	"swallowed proposals": func(_ *network, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Proposal); ok {
+			return nil
+		}
+		return m
+	},
+}
+
+func TestLiarsDelayOneRoundAndNobodyElseIsBlamed(t *testing.T) {
+	for name, lie := range lies {
+		t.Run(name, func(t *testing.T) {
+			n := newTree(t)
+			liars := n.relaysFirst(size / 4)
+			n.everyLiarSays(liars, func(m wire.Message) wire.Message { return lie(n, m) })
+			n.publishWithin(4 * furthest)
+			for range 15 {
+				n.publishWithin(3 * furthest)
+				if n.crypto.pairings > 2*size {
+					t.Errorf("round %d cost the leader %d pairings", n.number, n.crypto.pairings)
+				}
+			}
+			for _, i := range n.blamed() {
+				if !slices.Contains(liars, i) {
+					t.Errorf("honest witness %d was blamed", i)
+				}
+			}
+		})
+	}
+}
+
+func TestRepairedLiarsCountAgain(t *testing.T) {
+	n := newTree(t)
+	liars := n.relaysFirst(size / 4)
+	n.everyLiarSays(liars, func(m wire.Message) wire.Message { return lies["wrong signatures"](n, m) })
+	n.publish()
+	if len(n.blamed()) == 0 {
+		t.Fatal("no liar was caught")
+	}
+	// Now the threshold cannot be reached without them.
+	n.tamper = nil
+	n.kill(slices.DeleteFunc(n.Rand.Perm(size), func(i int) bool { return slices.Contains(liars, i) })[:size/4])
+	n.publishWithin(4 * furthest)
+}
+
+// Two accomplices shift their pieces by opposite amounts, so that a sum with
+// both is valid. One of them then stops answering.
+func TestPiecesThatCancel(t *testing.T) {
+	n := newTree(t)
+	n.loss = 0
+	pair := n.root.View().Groups[0].Members[:2]
+	shift := standin.Signer(7).Sign([]byte("shift"))
+	shifts := map[int]cosign.Signature{pair[0]: shift, pair[1]: negate(shift)}
+	silent := -1
+	n.tamper = func(from int, _ core.Peer, m wire.Message) wire.Message {
+		piece, ok := m.(*wire.Piece)
+		if _, lying := shifts[from]; !ok || !lying {
+			return m
+		}
+		if from == silent {
+			return nil
+		}
+		shifted, _ := n.crypto.Add([]cosign.Signature{piece.Signature, shifts[from]})
+		return &wire.Piece{Round: piece.Round, Signature: shifted}
+	}
+	n.publishWithin(2 * furthest)
+	silent = pair[1]
+	n.publishWithin(2 * furthest)
+	if blamed := slices.DeleteFunc(n.blamed(), func(i int) bool { return i == pair[0] }); len(blamed) > 0 {
+		t.Errorf("%v were blamed", blamed)
+	}
+}
+
+// everyLiarSays makes some witnesses' messages pass through lie.
+func (n *network) everyLiarSays(liars []int, lie func(m wire.Message) wire.Message) {
+	n.tamper = func(from int, _ core.Peer, m wire.Message) wire.Message {
+		if slices.Contains(liars, from) {
+			return lie(m)
+		}
+		return m
+	}
+}
+
+// The liars misreport their distance and their restarts, and do no work.
+func TestNothingThatLiarsSayPutsOffTheSweep(t *testing.T) {
+	for _, claim := range []time.Duration{time.Microsecond, time.Second, time.Hour} {
+		n := newNetwork(t, size, twelveCities(size))
+		n.everyLiarSays(n.relaysFirst(size/4), func(m wire.Message) wire.Message {
+			switch m := m.(type) {
+			case *wire.Hello:
+				h := *m
+				h.RoundTrip, h.Boot = claim, n.Rand.Uint64()
+				return &h
+			case *wire.Where:
+				return m
+			}
+			return nil
+		})
+		for range 60 {
+			n.publishWithin(sweepFrom + furthest + 40*time.Millisecond)
+		}
+	}
+}
+
+// A report that lists honest members is no reason to leave them unasked, even if the
+// count never gets as far as a sum that could fail.
+func TestAFalseReportExcusesNobody(t *testing.T) {
+	n := newTree(t)
+	n.loss = 0
+	liars, groups := n.relaysFirst(size/4), n.root.View().Groups
+	n.everyLiarSays(liars, func(wire.Message) wire.Message { return nil })
+	began, stamp := n.Now(), n.begin()
+	for _, g := range groups[:2] {
+		honest := slices.DeleteFunc(g.Members, func(i int) bool { return slices.Contains(liars, i) })
+		n.root.Receive(core.Witness(n.Roster, g.Relays[0]), &wire.Report{Round: wire.RoundOf(&stamp), Signers: honest})
+	}
+	if !n.RunUntil(sweepFrom+furthest+40*time.Millisecond, func() bool { return len(n.root.Finished()) > 0 }) {
+		t.Errorf("no aggregate after %v", n.Now().Sub(began))
+	}
+}
+
+// Both relays of a group do their work, except that they never pass anything to one member.
+func TestRelaysCannotKeepAMemberOutOfFullCertificates(t *testing.T) {
+	n := newTree(t)
+	n.loss = 0
+	victim := n.root.View().Groups[0].Members[0]
+	n.drop = func(from, to core.Peer, _ wire.Message) bool { return from != leader && n.index(to) == victim }
+	n.publish()
+	n.root.Full()
+	for range 10 {
+		n.publish()
+		full := n.root.Full()
+		if len(full) != 1 || full[0].Aggregate.Signers.Count() != size || !n.crypto.Verify(n.Roster, full[0].Stamp.Message(), full[0].Aggregate)[0] {
+			t.Fatalf("after round %d, the full aggregates are %+v", n.number, full)
+		}
+	}
+}
+
+func TestMarksLapseEverMoreSlowly(t *testing.T) {
+	var m penalty
+	start, spoilt := time.Unix(1e9, 0), 0
+	for now := start; now.Sub(start) < time.Hour; now = now.Add(time.Second) {
+		if !m.holds(now) {
+			m.impose(now, markFor)
+			spoilt++
+		}
+	}
+	if spoilt != 7 {
+		t.Errorf("a witness that lies whenever it is unmarked did so %d times in an hour", spoilt)
+	}
+}

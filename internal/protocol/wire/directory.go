@@ -1,0 +1,92 @@
+package wire
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"time"
+)
+
+func init() {
+	register(10, Datagram, new(Hello), Rule{From: Witnesses, Size: OnePacket, Work: Signature, Rate: Rate{Sure: 2, Each: 20, All: 2000}})
+	register(11, Datagram, new(Welcome), Rule{From: Replicas, Size: 1, Work: Lookup})
+	register(12, Datagram, new(Rally), Rule{From: Replicas, Size: OnePacket, Work: Lookup})
+	register(13, Datagram, new(Where), Rule{From: Witnesses, Size: OnePacket, Work: Lookup, Rate: Rate{Sure: 2, Each: 20, All: 2000}})
+	register(14, Datagram, new(Addresses), Rule{From: Replicas, Size: OnePacket, Work: Signature})
+}
+
+// MaxWhere is about as many contacts as fit in one packet.
+const MaxWhere = 10
+
+// A Contact is a witness's word, under its transport key, of where it listens.
+type Contact struct {
+	Name      string
+	Address   string
+	Time      int64 // Unix milliseconds; the later of two contacts counts
+	Signature [ed25519.SignatureSize]byte
+}
+
+func (m *Contact) Code(c *Codec) {
+	c.String(&m.Name, MaxName)
+	c.String(&m.Address, MaxName)
+	Number(c, &m.Time)
+	c.Fixed(m.Signature[:])
+}
+
+// Message returns what a witness of the log with that origin signs.
+func (m *Contact) Message(origin string) []byte {
+	return fmt.Appendf(nil, "halden-contact/v1\n%s\n%s\n%s\n%d\n", origin, m.Name, m.Address, m.Time)
+}
+
+// Contacts codes a list of contacts.
+func (c *Codec) Contacts(v *[]Contact, limit int) {
+	List(c, v, limit, func(m *Contact) { m.Code(c) })
+}
+
+func (c *Codec) names(v *[]string, limit int) {
+	List(c, v, limit, func(name *string) { c.String(name, MaxName) })
+}
+
+// A Hello tells a replica that a witness is there, and how far away.
+type Hello struct {
+	Contact Contact
+	Boot    uint64 // differs each time that the witness starts
+	Serial  uint64 // grows with each hello since then
+	Unheard bool   // the witness wants a [Welcome]
+	Able    bool   // it could sign now
+	Head    uint64
+	NextKey []byte // a transport key that it holds, and that its roster does not list
+
+	RoundTrip time.Duration // to this replica; 0 until measured
+}
+
+func (m *Hello) Code(c *Codec) {
+	m.Contact.Code(c)
+	Number(c, &m.Boot)
+	Number(c, &m.Serial)
+	c.Bool(&m.Unheard)
+	c.Bool(&m.Able)
+	Number(c, &m.Head)
+	c.Bytes(&m.NextKey, ed25519.PublicKeySize)
+	Number(c, &m.RoundTrip)
+}
+
+// A Welcome answers a [Hello] that asks for it.
+type Welcome struct{}
+
+func (*Welcome) Code(*Codec) {}
+
+// A Rally asks every witness to say hello to a replica that has lost touch with
+// them. That replica sends it to the leader, which tells the witnesses.
+type Rally struct{ Replica string }
+
+func (m *Rally) Code(c *Codec) { c.String(&m.Replica, MaxName) }
+
+// Where asks a replica for the [Addresses] of some witnesses.
+type Where struct{ Names []string }
+
+func (m *Where) Code(c *Codec) { c.names(&m.Names, MaxWhere) }
+
+// Addresses carries contacts from a replica to a witness.
+type Addresses struct{ Contacts []Contact }
+
+func (m *Addresses) Code(c *Codec) { c.Contacts(&m.Contacts, MaxWhere) }
