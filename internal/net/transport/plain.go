@@ -2,10 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"context"
-	"crypto/rand"
-	"errors"
-	"net"
 	"net/netip"
 	"strconv"
 	"time"
@@ -18,7 +14,7 @@ import (
 // The first three serve operators, and decide nothing. None of those is larger than
 // what it answers, so none can amplify an attack.
 const (
-	probeByte   = 0x01 // then a nonce
+	probeByte   = 0x01 // then a nonce, of any length (ping.go)
 	echoByte    = 0x02 // then the same nonce
 	refusalByte = 0x03 // then the refuser's version byte, and as much of its name as fits
 	askByte     = 0x04 // introduce.go
@@ -34,7 +30,7 @@ func (t *Transport) receive(in *socket, packet []byte, from netip.AddrPort) (mor
 		return t.receiveSealed(in, packet, from)
 	case kind >= firstVersionByte:
 		t.refuse(in, len(packet), from)
-	case kind == probeByte && len(packet) == probeSize:
+	case kind == probeByte && len(packet) >= probeSize:
 		packet[0] = echoByte
 		in.reply(packet, from)
 	case kind == refusalByte && len(packet) >= 2:
@@ -75,29 +71,4 @@ func (t *Transport) receiveRefusal(version byte, name []byte, from netip.AddrPor
 		}
 		t.warn("cannot talk to a peer", "peer", p.name, "address", from, "because", why)
 	})
-}
-
-// Ping returns the round trip to whichever node is at address. It asks from a new
-// socket, so it does not get through a firewall that only lets answers in.
-func Ping(ctx context.Context, address string) (time.Duration, error) {
-	const tries, patience = 4, 500 * time.Millisecond
-	c, err := new(net.Dialer).DialContext(ctx, "udp", address)
-	if err != nil {
-		return 0, err
-	}
-	defer c.Close()
-	var n [probeSize - 1]byte
-	rand.Read(n[:])
-	packet, first := make([]byte, probeSize+1), time.Now()
-	for range tries {
-		if err := ctx.Err(); err != nil {
-			return 0, err
-		}
-		c.SetDeadline(time.Now().Add(patience))
-		c.Write(append([]byte{probeByte}, n[:]...)) // a failure is a lost packet
-		if size, _ := c.Read(packet); bytes.Equal(packet[:size], append([]byte{echoByte}, n[:]...)) {
-			return time.Since(first), nil
-		}
-	}
-	return 0, errors.New("no answer")
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	maxPacket    = 1452    // the most that is read of one
+	maxPacket    = 1472    // the most that is read of one
 	maxRun       = 48      // packets that the kernel takes in one write
 	socketBuffer = 7 << 20 // asked for each way; the kernel may allow less
 

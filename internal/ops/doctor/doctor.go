@@ -55,6 +55,7 @@ type exam struct {
 	present       *cosign.Roster // nil unless a server has shown it
 	stranger      bool           // neither that nor the proposed one lists its keys
 	running       bool
+	answering     string // the address of a replica that does, or ""
 	reach         *writeapi.Reach
 }
 
@@ -75,6 +76,8 @@ func Examine(ctx context.Context, file string, servers []string, report func(Fin
 		{"roster", e.checkRoster},
 		{"disk", e.checkDisk},
 		{"replicas", e.checkReplicas},
+		{"ip", e.checkFamilies},
+		{"mtu", e.checkWidth},
 		{"clock", e.checkClock},
 		{"process", e.checkProcess},
 		{"outside", e.checkOutside},
