@@ -40,6 +40,7 @@ standard input, one a line:
 
 Replicas are tried until one acknowledges that the change is replicated. It will
 then be published exactly once, however often it is sent with the same --key.
+If the authority has more changes than it can publish, this waits and says so.
 
 DNS servers notice a change only by its serial, so the change also advances that,
 unless it sets the SOA record itself or the zone is signed.
@@ -87,6 +88,9 @@ func (f *submitFlags) run(cmd *cobra.Command, args []string) (err error) {
 		}
 	case !f.dryRun:
 		return errors.New("a change needs the authority's token: name its file with --token-file")
+	}
+	f.client.Waiting = func(b *writeapi.Busy) {
+		warn(cmd, fmt.Sprintf("%s; trying again in %.1f s", b.Reason, b.Wait.Seconds()))
 	}
 	if f.zone != "" {
 		return f.sendZone(cmd)

@@ -74,13 +74,21 @@ func (c *cheat) send(m wire.Message, to []core.Peer) {
 	}
 }
 
-// whole puts back the changes that p leaves to the machine's preview.
+// whole puts back the changes that p leaves to the stream. If they are too many for a
+// proposal it carries none, and witnesses fetch them.
 func (c *cheat) whole(p *wire.Proposal) *wire.Proposal {
 	s, err := cosign.ParseStatement(p.Statement)
-	if err != nil || c.preview == nil {
+	replica, ok := c.machine.(interface {
+		Find(uint64, cosign.Digest) []byte
+	})
+	if err != nil || !ok || len(p.Parts) == 0 {
 		return p
 	}
-	return &wire.Proposal{Stamp: p.Stamp, Statement: p.Statement, Changes: c.preview.Complete(s, p.Changes)}
+	whole := &wire.Proposal{Stamp: p.Stamp, Statement: p.Statement}
+	if s.Changes.Size <= wire.MaxInline {
+		whole.Changes = replica.Find(s.Number, s.Changes)
+	}
+	return whole
 }
 
 func (c *cheat) receive(from core.Peer, m wire.Message) bool {

@@ -88,8 +88,7 @@ type Liar struct {
 	machine core.Machine
 	obeyed  *Orders
 	conduct conduct
-	shown   uint64        // the highest number that the machine has proposed in the open
-	preview *wire.Preview // the last that the machine has sent
+	shown   uint64 // the highest number that the machine has proposed in the open
 
 	// A liar that turns schemer begins with what its machine has said so far.
 	lastSent map[*strategy.Kind]wire.Message // to a replica
@@ -206,11 +205,8 @@ func (m machine) Wake() time.Time {
 type honest struct{ *Liar }
 
 func (h honest) send(m wire.Message, to []core.Peer) {
-	switch m := m.(type) {
-	case *wire.Proposal:
-		h.shown = max(h.shown, m.Stamp.Number)
-	case *wire.Preview:
-		h.preview = m
+	if p, ok := m.(*wire.Proposal); ok {
+		h.shown = max(h.shown, p.Stamp.Number)
 	}
 	h.env.Net.Send(m, to...)
 }

@@ -125,7 +125,7 @@ func (swallower) receive(_ core.Peer, m wire.Message) bool {
 
 func (s swallower) send(m wire.Message, to []core.Peer) {
 	switch m.(type) {
-	case *wire.Proposal, *wire.Preview, *wire.Published, *wire.Chunk, *wire.Offer, *wire.Evidence:
+	case *wire.Proposal, *wire.Symbol, *wire.Published, *wire.Chunk, *wire.Offer, *wire.Evidence:
 	default:
 		s.env.Net.Send(m, to...)
 	}

@@ -192,7 +192,7 @@ func (c *clients) lookUp(n *node, name snapshot.Name) {
 // forged records a certificate that a lying authority has shown to someone.
 func (c *clients) forged(certificate []byte, p *wire.Proposal) {
 	c.note("the authority has a certificate of %d %.8s behind its machine's back", p.Stamp.Number, p.Stamp.Statement)
-	if s, err := cosign.ParseStatement(p.Statement); err == nil && s.Batch.Size == 0 {
+	if s, err := cosign.ParseStatement(p.Statement); err == nil && s.PayloadSize() == len(p.Changes) {
 		c.recorder.Entry(p.Statement, p.Changes)
 	}
 	c.recorder.Read(history.Read{

@@ -8,8 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -37,8 +39,25 @@ type Client struct {
 	Token   string
 	HTTP    *http.Client // nil means [http.DefaultClient]
 	Force   bool         // exempts its changes from the gate's policy
+	// Waiting, if not nil, is told each time that the authority asks the client to wait.
+	Waiting func(*Busy)
 
 	favourite atomic.Int32 // the server that answered last
+}
+
+// Busy is the answer of an authority that has more changes than it can soon publish.
+type Busy struct {
+	Reason string
+	Wait   time.Duration // before the client asks again
+}
+
+func (b *Busy) Error() string { return b.Reason }
+
+// busy reads a 429. It adds up to half to the wait, so that not all come back at once.
+func busy(response *http.Response, reason string) *Busy {
+	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
+	wait := time.Duration(min(max(seconds, 1), 60)) * time.Second
+	return &Busy{reason, wait + rand.N(wait/2)}
 }
 
 // Submit makes edits as one change, and returns once it is replicated. Changes
@@ -111,7 +130,11 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 			body, err := c.attempt(ctx, c.Servers[server], req)
 			select {
 			case answers <- answer{server, body, err}:
-				time.Sleep(retryPause)
+				if busy, ok := errors.AsType[*Busy](err); ok {
+					time.Sleep(busy.Wait)
+				} else {
+					time.Sleep(retryPause)
+				}
 			case <-ctx.Done():
 			}
 			if ctx.Err() != nil {
@@ -145,7 +168,11 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 			if ctx.Err() == nil {
 				failure = a.err
 			}
-			next.Reset(0)
+			if busy, ok := errors.AsType[*Busy](a.err); !ok {
+				next.Reset(0)
+			} else if next.Stop(); c.Waiting != nil { // the other replicas would say the same
+				c.Waiting(busy)
+			}
 		}
 	}
 }
@@ -179,6 +206,9 @@ func (c *Client) attempt(ctx context.Context, server string, req request) ([]byt
 	reason, _, _ := strings.Cut(string(body[:min(len(body), 1000)]), "\n")
 	if reason == "404 page not found" { // from net/http, where a replica would have had a handler
 		reason = server + " is not a replica of the authority: witnesses and caches only serve the log"
+	}
+	if response.StatusCode == http.StatusTooManyRequests {
+		return nil, busy(response, reason)
 	}
 	if response.StatusCode/100 == 4 {
 		return nil, &Refusal{response.StatusCode, reason}

@@ -10,6 +10,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority"
 )
 
 func serve(t *testing.T, h http.HandlerFunc) string {
@@ -52,5 +55,20 @@ func TestTheClientSaysWhyItGaveUp(t *testing.T) {
 	})}}
 	if _, err := c.Submit(ctx, "k", nil); !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), "backlog is full") {
 		t.Error(err)
+	}
+}
+
+func TestTheClientWaitsWhenItIsToldTo(t *testing.T) {
+	var asked atomic.Int32
+	url := serve(t, handler(func(*http.Request) (any, error) {
+		if asked.Add(1) == 1 {
+			return nil, authority.ErrBusy
+		}
+		return Receipt{Key: "k"}, nil
+	}).ServeHTTP)
+	var told []*Busy
+	c, began := &Client{Servers: []string{url}, Waiting: func(b *Busy) { told = append(told, b) }}, time.Now()
+	if _, err := c.Submit(t.Context(), "k", nil); err != nil || len(told) != 1 || told[0].Wait < time.Second || time.Since(began) < told[0].Wait {
+		t.Errorf("after %v, and being told %v: %v", time.Since(began), told, err)
 	}
 }

@@ -63,6 +63,8 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		status := statusOf(err)
 		if status == http.StatusUnauthorized {
 			w.Header().Set("WWW-Authenticate", "Bearer")
+		} else if status == http.StatusTooManyRequests {
+			w.Header().Set("Retry-After", "1") // the next statement makes room
 		}
 		http.Error(w, err.Error(), status)
 		return
@@ -87,6 +89,8 @@ func statusOf(err error) int {
 	switch {
 	case errors.Is(err, authority.ErrInvalid):
 		return http.StatusUnprocessableEntity
+	case errors.Is(err, authority.ErrBusy):
+		return http.StatusTooManyRequests
 	case errors.Is(err, authority.ErrConflict):
 		return http.StatusConflict
 	}

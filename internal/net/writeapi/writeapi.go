@@ -19,9 +19,10 @@
 // application/octet-stream, what [snapshot.AppendEdits] writes. The status 422
 // means that the gate has refused it; ?force=1 overrides the gate's policy.
 //
-// Answers are JSON, and errors are one line of text. A status from 400 to 499
-// means that nothing was done and that asking again is no use. After any other
-// failure the request may or may not have taken effect, and is safe to repeat.
+// Answers are JSON, and errors are one line of text. The status 429 means that changes
+// are coming faster than they can be published: send it again after Retry-After. Any other
+// from 400 to 499 means that nothing was done and that asking again is no use. After any
+// other failure the request may or may not have taken effect, and is safe to repeat.
 package writeapi
 
 // A Receipt for a POST acknowledges the change, which will be published once.

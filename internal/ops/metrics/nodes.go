@@ -106,6 +106,7 @@ func (m Sheet) statements(c authority.Counters) {
 	counter(m, "authority_restamps_total", "Statements stamped again for want of a threshold.", c.Restamps)
 	counter(m, "authority_adopted_total", "Statements taken over from the witnesses.", c.Adopted)
 	counter(m, "authority_refused_changes_total", "Changes refused.", c.Refused)
+	counter(m, "authority_deferred_changes_total", "Times that a sender was told to wait, because the backlog was full.", c.Deferred)
 	counter(m, "authority_reigns_total", "Times that this replica began to lead.", c.Reigns)
 }
 

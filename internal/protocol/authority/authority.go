@@ -4,7 +4,7 @@
 // The life of a statement, on the leader:
 //
 //	issue.go     at the tick it is made of the waiting changes, and proposed to the replicas
-//	preview.go   on a busy zone, most of those have been sent to the witnesses already
+//	ahead.go     all but the newest few of those have been sent to the witnesses already
 //	chain.go     once committed, and only then, it may be shown to a witness
 //	publish.go   it is stamped and collected; its certificate is committed and, at the
 //	             same time, stored by a few witnesses; then it is served
@@ -13,7 +13,8 @@
 //
 //	submit.go    changes come in, at any replica (request.go gets them to the leader)
 //	judge.go     the leader's gate takes or refuses each
-//	shelf.go     large ones are replicated beside the log, and offer.go spreads them
+//	shelf.go     large ones are replicated beside the log
+//	busy.go      when too many wait, their senders are told to
 //	reign.go     a replica that Raft has elected begins as soon as it knows what it inherits
 //	takeover.go  a leader that doubts its log learns from the witnesses what it has issued
 //	fitness.go   a leader that another replica would outdo hands over, as poll.go helps to judge
@@ -41,8 +42,8 @@ import (
 	"halden.example/halden/internal/protocol/catchup"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/directory"
+	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/pacer"
-	"halden.example/halden/internal/protocol/spread"
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -108,7 +109,7 @@ type Replica struct {
 	pacer     *pacer.Pacer
 	directory *directory.Server
 	root      *tree.Root
-	spread    *spread.Spread
+	fetcher   *fetch.Fetcher
 	catchup   *catchup.Catchup
 	shelf     *shelf
 	full      *full.Keeper
@@ -124,7 +125,6 @@ type Replica struct {
 	others    []core.Peer
 	budget    *budget.Budget
 	choresAt  time.Time
-	taken     [4 * time.Second / choresEvery]uint64 // how many changes had been acknowledged at each of the last chores
 	serving   atomic.Bool
 	published atomic.Uint64 // known, for other threads
 	counters  Counters
@@ -143,6 +143,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	}
 	c.Ledger.Rand, c.Ledger.Log, c.Ledger.Work = env.Rand, env.Log, env.Work
 	r := &Replica{env: env, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock)}
+	r.byEntry = map[string]*request{}
 	var err error
 	if r.ledger, err = ledger.Open(c.FS, c.Roster, c.Ledger); err != nil {
 		return nil, err
@@ -158,10 +159,10 @@ func New(env core.Env, c Config) (*Replica, error) {
 	r.pacer = pacer.New(env)
 	r.directory = directory.NewServer(env, r.pacer, r.head.Roster)
 	r.root = tree.NewRoot(env, r.directory, r.pacer)
-	r.spread = spread.New(env, spread.Config{Find: r.find})
-	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Spread: r.spread, Near: r.sources, Far: c.Far})
+	r.fetcher = fetch.New(env, fetch.Config{Find: r.Find, Link: r.pacer})
+	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Fetcher: r.fetcher, Near: r.sources, Far: c.Far})
 	r.full = full.Open(env, c.FS, r.ledger, c.Interval)
-	if r.shelf, err = openShelf(env, c.FS, r.spread); err != nil {
+	if r.shelf, err = openShelf(env, c.FS, r.fetcher); err != nil {
 		return nil, err
 	}
 	if err := r.loadZone(); err != nil {
@@ -170,7 +171,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	if err := r.loadEvidence(); err != nil {
 		return nil, err
 	}
-	r.log, err = consensus.New(env, consensus.Config{FS: c.FS, LogSize: c.LogSize, App: application{r}, Courier: r.spread, Refound: c.Rebuild})
+	r.log, err = consensus.New(env, consensus.Config{FS: c.FS, LogSize: c.LogSize, App: application{r}, Courier: r.fetcher, Refound: c.Rebuild})
 	if err != nil {
 		return nil, err
 	}
@@ -206,10 +207,12 @@ func (r *Replica) Receive(from core.Peer, m wire.Message) {
 		return
 	}
 	r.now = r.env.Clock.Now()
-	if r.log.Receive(from, m) || r.spread.Receive(from, m) || r.catchup.Receive(from, m) || r.full.Receive(from, m) {
+	if r.log.Receive(from, m) || r.fetcher.Receive(from, m) || r.catchup.Receive(from, m) || r.full.Receive(from, m) {
 		return
 	}
-	r.noteReign()
+	if r.noteReign(); r.reign != nil && r.sender().Receive(from, m) {
+		return
+	}
 	switch m := m.(type) {
 	case *wire.Held:
 		r.onHeld(from, m.Number)
@@ -245,7 +248,7 @@ func (r *Replica) step() {
 	r.due(r.log.Wake())
 	r.due(r.root.Wake())
 	r.due(r.directory.Wake())
-	r.due(r.spread.Wake())
+	r.due(r.fetcher.Wake())
 	r.due(r.catchup.Wake())
 	r.now = r.env.Clock.Now()
 	r.noteReign()
@@ -258,7 +261,10 @@ func (r *Replica) step() {
 	r.judge()
 	if r.reign != nil && r.takeOver() {
 		r.collect()
-		r.issue()
+		r.keepTime()
+	}
+	if r.reign != nil {
+		r.due(r.sender().Wake())
 	}
 	r.due(r.full.Wake(r.now))
 	if !r.now.Before(r.choresAt) {
@@ -269,8 +275,6 @@ func (r *Replica) step() {
 }
 
 func (r *Replica) chores() {
-	copy(r.taken[:], r.taken[1:])
-	r.taken[len(r.taken)-1] = r.agenda.Taken
 	if others := r.log.Others(); !slices.Equal(others, r.others) {
 		r.others = others
 		r.directory.SetReplicas(others)
@@ -314,8 +318,9 @@ func (r *Replica) neighbours() (peers []core.Peer) {
 	return peers
 }
 
-// find serves to others what d names.
-func (r *Replica) find(number uint64, d cosign.Digest) []byte {
+// Find returns the bytes that d names, if the replica has them. The number is that of
+// the statement said to name them, or 0.
+func (r *Replica) Find(number uint64, d cosign.Digest) []byte {
 	if data := r.shelf.get(d); data != nil {
 		return data
 	}

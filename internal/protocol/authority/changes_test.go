@@ -8,11 +8,19 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/agenda"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
+
+// carriesBatch reports whether m is part of a large change, by whichever way.
+func carriesBatch(m wire.Message) bool {
+	symbol, streamed := m.(*wire.Symbol)
+	_, fetched := m.(*wire.Chunk)
+	return fetched || streamed && symbol.Segment.Size > agenda.Large
+}
 
 func TestAChangeIsMadeOnceWhereverAndHoweverOftenItIsSent(t *testing.T) {
 	n := newNetwork(t, 3)
@@ -100,8 +108,7 @@ func TestAReplicaThatLacksABatchDoesNotStayLeader(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader, lacks := n.leader(), n.followers()[0]
 	n.drop = func(_, to core.Peer, m wire.Message) bool {
-		_, chunk := m.(*wire.Chunk)
-		return chunk && (to == lacks.peer || !to.IsReplica())
+		return carriesBatch(m) && (to == lacks.peer || !to.IsReplica())
 	}
 	for range 4 {
 		n.must(n.submit(leader, n.largeChange("a")))
@@ -138,8 +145,7 @@ func TestChangesThatWouldBreakTheZone(t *testing.T) {
 func TestOnlyChangesToTheSameNamesWaitForABatch(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.drop = func(_, to core.Peer, m wire.Message) bool {
-		_, chunk := m.(*wire.Chunk)
-		return chunk && !to.IsReplica()
+		return carriesBatch(m) && !to.IsReplica()
 	}
 	before, batch, behind, behindThat, free := n.change("a1"), n.largeChange("a"), n.change("a7", "b"), n.change("b"), n.change("c")
 	for _, c := range []snapshot.Change{before, batch, behind, behindThat, free} {
@@ -160,32 +166,27 @@ func TestTheOnlyOtherCopyOfABatchIsOnAFollower(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader, lacks := n.leader(), n.followers()[0]
 	n.drop = func(_, to core.Peer, m wire.Message) bool {
-		_, chunk := m.(*wire.Chunk)
-		return chunk && (to == lacks.peer || !to.IsReplica())
+		return carriesBatch(m) && (to == lacks.peer || !to.IsReplica())
 	}
 	n.must(n.submit(leader, n.largeChange("a")))
 	n.wipe(leader)
 	n.commit(n.leader(), n.change("a1"))
 }
 
-func TestABacklogIsBundledAndNewChangesPassIt(t *testing.T) {
+// The backlog is more than one statement can take.
+func TestABacklogIsWorkedOffAndNewChangesPassIt(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.silenceWitnesses()
 	n.Run(10 * time.Second)
 	for i := range 600 {
-		n.insist(n.change(fmt.Sprint("a", i%50)))
+		n.insist(n.change(strings.Fields(fmt.Sprint("a", i%50, " c d e f g h i j k l m n o"))...))
 	}
 	last := n.acked[len(n.acked)-1]
-	n.drop = func(_, _ core.Peer, m wire.Message) bool {
-		_, chunk := m.(*wire.Chunk)
-		return chunk
-	}
+	n.drop = nil
 	fresh := n.change("b")
 	n.insist(fresh)
-	n.awaitPublished(fresh, 5*time.Second)
-	n.drop = nil
-	if s := testnet.Must(n.leader().Ledger().Parsed(n.awaitPublished(last, 10*time.Second))); s.Batch.Size == 0 {
-		t.Error("the backlog did not go as a batch")
+	if n.awaitPublished(fresh, 5*time.Second) >= n.awaitPublished(last, 10*time.Second) {
+		t.Error("the new change waited for the backlog")
 	}
 }
 
@@ -201,7 +202,7 @@ func TestAFullBacklogSaysSo(t *testing.T) {
 			n.Wake(n.replicas[0].peer)
 		}
 		if err != nil {
-			if !errors.Is(err, authority.ErrUnavailable) || !strings.Contains(err.Error(), "backlog is full") {
+			if !errors.Is(err, authority.ErrUnavailable) || !errors.Is(err, authority.ErrBusy) {
 				t.Error(err)
 			}
 			return

@@ -13,6 +13,24 @@ import (
 	"halden.example/halden/internal/store/ledger"
 )
 
+// marginGrace is how long a bare threshold waits to become a comfortable one.
+const marginGrace = time.Second
+
+// A margin decides when enough of the next roster's witnesses are ready. With a bare
+// threshold, its first statement would wait for the slowest of them, or on one death.
+type margin struct{ enoughSince time.Time }
+
+func (m *margin) ready(now time.Time, have, threshold, comfortable int) bool {
+	if have < threshold {
+		m.enoughSince = time.Time{}
+		return false
+	}
+	if m.enoughSince.IsZero() {
+		m.enoughSince = now
+	}
+	return have >= comfortable || now.Sub(m.enoughSince) >= marginGrace
+}
+
 // rosters is what a replica knows of those before and after the present one.
 type rosters struct {
 	next      *cosign.Roster // the proposed one, once its file is here and checked
@@ -219,7 +237,7 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 	if r.head.Number == 0 {
 		return nil, nil // a statement has one batch, and the first one's is the zone
 	}
-	if r.next == nil || !r.approved() || !r.isSpread(r.agenda.Proposed.File) || !r.nextIsReady() || r.keyFor(r.next) == nil {
+	if r.next == nil || !r.approved() || !r.sender().Kept(r.agenda.Proposed.File) || !r.nextIsReady() || r.keyFor(r.next) == nil {
 		return nil, nil
 	}
 	if r.next.Authority != r.head.Roster.Authority {

@@ -13,14 +13,11 @@ import (
 
 // issuer is a leader's state for making statements.
 type issuer struct {
-	previewer
+	ahead
 	drafts []draft // proposed, and not yet on the chain
 	tick   int64   // of the last draft
 	seen   uint64  // the changes that had been acknowledged by then
-
-	batch       []*agenda.Change // what is being spread ahead of its statement
-	batchDigest cosign.Digest
-	begun       bool // the first zone is on its way
+	begun  bool    // the first zone is on its way
 }
 
 type draft struct {
@@ -45,7 +42,7 @@ func (g *reign) applied(entry agenda.Entry) {
 	case *agenda.Change:
 		g.proposed = g.proposed[min(1, len(g.proposed)):]
 	case *agenda.Abandon:
-		g.batch = nil
+		g.ahead = ahead{}
 	case *agenda.Adopt:
 		if g.issuer = (issuer{}); e.Number == g.adopting {
 			g.adopting = 0
@@ -53,9 +50,10 @@ func (g *reign) applied(entry agenda.Entry) {
 	}
 }
 
-// issue proposes a statement if one is due. A tick that has passed is due until the
-// next: so a new leader makes up for it at once, and ticks merge while it must wait.
-func (r *Replica) issue() {
+// keepTime issues a statement if one is due, and sends ahead the changes of the next.
+// A tick that has passed is due until the next: so a new leader makes up for it at once,
+// and ticks merge while it must wait.
+func (r *Replica) keepTime() {
 	g, interval := r.reign, int64(r.config.Interval)
 	wall := r.env.Clock.Wall().UnixNano()
 	tick := wall - wall%interval
@@ -64,10 +62,15 @@ func (r *Replica) issue() {
 		g.tick = r.agenda.Tick
 	}
 	// Not "later than", or a leader whose clock was ahead would stop all that follow it.
-	if tick == g.tick {
-		r.preview(tick+interval, time.Duration(tick+interval-wall))
-		return
+	if tick != g.tick {
+		r.issue(tick)
 	}
+	r.cut(wall, tick+interval)
+}
+
+// issue proposes the statement of that tick, unless it has to wait.
+func (r *Replica) issue(tick int64) {
+	g, interval := r.reign, int64(r.config.Interval)
 	top := r.top()
 	g.drafts = slices.DeleteFunc(g.drafts, func(d draft) bool { return d.tip.Number <= top.Number })
 	if top.Number < r.agenda.Last() {
@@ -87,26 +90,23 @@ func (r *Replica) issue() {
 		return
 	}
 
-	var batch []*agenda.Change
 	handover, batchData := r.readyHandover()
-	if handover == nil && g.batch != nil && r.isSpread(g.batchDigest) {
-		batch, batchData = g.batch, r.spread.Get(g.batchDigest)
-	}
-	if top.Number == 0 && len(r.zone) > 0 && batch == nil {
+	queue := r.queue()
+	p := r.choose(queue, handover)
+	if p.batch != nil {
+		batchData = g.batchData
+	} else if top.Number == 0 && len(r.zone) > 0 {
 		r.begin()
 		return
 	}
-	// If the statement is ever committed, so are the entries before it. It need not
-	// wait to see that.
-	queue := r.queue(r.agenda.Foresee(g.proposed))
-	inline := g.inline(queue, tick)
+	batch, inline := p.batch, append(changesOf(p.segments), p.riders...)
 	inlineData, _ := queue.Join(inline)
 	var tip *ledger.Tip
 	var err error
 	if prepared, ok := r.shelf.prepared(g.batchDigest); ok && batch != nil {
 		tip, err = top.NextWith(prepared, inlineData, nil)
 	} else {
-		r.excuse(len(batchData))
+		r.excuse(len(batchData) + len(inlineData))
 		tip, err = top.Next(batchData, inlineData, handover)
 	}
 	if err == nil {
@@ -118,7 +118,8 @@ func (r *Replica) issue() {
 		return
 	}
 	if !r.propose(&agenda.Issue{
-		Number: tip.Number, Tick: tick, Bytes: tip.Bytes, Batch: agenda.Seqs(batch), Inline: agenda.Seqs(inline), Released: r.matched,
+		Number: tip.Number, Tick: tick, Bytes: tip.Bytes, Batch: agenda.Seqs(batch), Inline: agenda.Seqs(inline),
+		Parts: p.parts(), Released: r.matched,
 	}) {
 		return
 	}
@@ -128,24 +129,17 @@ func (r *Replica) issue() {
 	r.counters.Issued++
 	g.drafts = append(g.drafts, draft{tip, slices.Concat(batch, inline)})
 	g.tick, g.seen = tick, r.agenda.Taken
-	if batch != nil {
-		g.batch = nil
-	}
+	g.named(p)
 }
 
-// queue returns changes, less what statements on their way have taken.
-func (r *Replica) queue(changes []*agenda.Change) agenda.Queue {
-	q := agenda.Queue{Changes: changes, Old: r.taken[0], Load: r.shelf.get}
-	if len(r.reign.drafts) > 0 {
-		taken := map[uint64]bool{}
-		for _, d := range r.reign.drafts {
-			for _, c := range d.changes {
-				taken[c.Seq] = true
-			}
-		}
-		q.Changes = slices.DeleteFunc(slices.Clone(q.Changes), func(c *agenda.Change) bool { return taken[c.Seq] })
+// queue returns the changes that no statement has taken. It includes those that are not
+// committed yet: if a statement is ever committed, so are the entries before it.
+func (r *Replica) queue() agenda.Queue {
+	var taken [][]*agenda.Change
+	for _, d := range r.reign.drafts {
+		taken = append(taken, d.changes)
 	}
-	return q
+	return agenda.Queue{Changes: r.agenda.Foresee(r.reign.proposed), Load: r.shelf.get}.Without(taken...)
 }
 
 // loadZone reads the first zone, if the log may still have to begin.

@@ -84,7 +84,14 @@ func (r *Replica) collect() {
 // proposal returns l's statement, stamped with a time in Unix milliseconds.
 func (r *Replica) proposal(key *cosign.AuthorityKey, l *link, time int64) *wire.Proposal {
 	stamp := key.Stamp(l.tip.Checkpoint, cosign.LeafHash(l.Bytes), l.tip.Statement.Roster, time)
-	return &wire.Proposal{Stamp: stamp, Statement: l.Bytes, Changes: l.changes()}
+	p := &wire.Proposal{Stamp: stamp, Statement: l.Bytes, Parts: l.Parts, Changes: l.changes()}
+	for _, part := range l.Parts {
+		p.Changes = p.Changes[part.Size:]
+	}
+	if len(p.Changes) > wire.OnePacket {
+		p.Changes = nil // it was adopted, so its parts are not known: witnesses fetch it whole
+	}
+	return p
 }
 
 // publish turns aggregates into certificates, and releases those strictly in order.

@@ -7,6 +7,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/agenda"
 	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/stream"
 )
 
 // A reign is what a leader knows beyond the agenda. It ends with its term.
@@ -17,8 +18,8 @@ type reign struct {
 	proposed  []*agenda.Change     // the changes in its log that are not applied yet, in order
 	gate      *gate.Gate
 	issuer
-	holders  []core.Peer // who were the first to hold the last certificate
-	offers   []*offer
+	holders  []core.Peer    // who were the first to hold the last certificate
+	sender   *stream.Sender // see [Replica.sender]
 	inquiry  *inquiry
 	adopting uint64 // the last number that it has proposed to adopt, until that is applied
 	succession

@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,7 +25,7 @@ var (
 )
 
 const (
-	maxRequests    = 4096
+	maxRequests    = maxBacklogChanges
 	maxRepeats     = 64 // of one request
 	requestTimeout = 3 * time.Second
 	// copyPerByte is the time that a large request gets to reach the other replicas.
@@ -36,7 +35,10 @@ const (
 // inbox is the requests that wait. There may be thousands, and the replica steps
 // for every packet, so they are looked at only when there can be news.
 type inbox struct {
-	requests []*request
+	requests []*request          // those that are not in the agenda yet, or are large
+	entered  []*request          // the rest, which wait until that is safe; oldest first
+	byEntry  map[string]*request // all of both
+	storing  int                 // the bytes of their items
 	tendAt   time.Time
 	tended   progress
 }
@@ -83,16 +85,16 @@ func (r *Replica) request(e agenda.Entry, d cosign.Digest, data []byte, outcome 
 	}
 	// Clients repeat what is slow, and must not crowd out new requests that way.
 	entry := agenda.Encode(e)
-	if i := slices.IndexFunc(r.requests, func(q *request) bool { return bytes.Equal(q.entry, entry) }); i >= 0 {
-		if q := r.requests[i]; len(q.done) < maxRepeats {
+	if q := r.byEntry[string(entry)]; q != nil {
+		if len(q.done) < maxRepeats {
 			q.done = append(q.done, done)
 		} else {
 			done(fmt.Errorf("%w: the same request is waiting %d times already", ErrUnavailable, maxRepeats))
 		}
 		return
 	}
-	if len(r.requests) >= maxRequests {
-		done(fmt.Errorf("%w: %d requests are waiting at this replica", ErrUnavailable, maxRequests))
+	if len(r.byEntry) >= maxRequests {
+		done(fmt.Errorf("%w: %d requests are waiting at this replica", ErrBusy, maxRequests))
 		return
 	}
 	q := &request{entry: entry, outcome: outcome, done: []func(error){done}}
@@ -101,11 +103,8 @@ func (r *Replica) request(e agenda.Entry, d cosign.Digest, data []byte, outcome 
 		if q.item = r.shelf.name(d); q.item.data == nil {
 			q.item.data, q.item.retryAt = data, time.Time{}
 		}
-		if r.reign != nil {
-			r.offer(d, data)
-		}
 	}
-	r.requests, r.tendAt = append(r.requests, q), r.now
+	r.requests, r.byEntry[string(entry)], r.storing, r.tendAt = append(r.requests, q), q, r.storing+len(data), r.now
 	r.again()
 }
 
@@ -114,23 +113,49 @@ func (r *Replica) tendRequests() {
 	if now == r.tended && r.now.Before(r.tendAt) {
 		return
 	}
-	requests := r.requests
-	r.inbox = inbox{tendAt: core.Never, tended: now} // done may make new requests
-	requests = slices.DeleteFunc(requests, func(q *request) bool {
-		err := q.outcome()
-		if !undecided(err) || !r.now.Before(q.deadline) {
-			for _, done := range q.done {
-				done(err)
-			}
-			return true
+	// Those that have entered wait in the order of the log, so unless that has changed or a
+	// statement has come, none can be decided behind the first that is not.
+	all := now.term != r.tended.term || now.published != r.tended.published
+	requests, entered := r.requests, r.entered
+	r.requests, r.entered, r.tendAt, r.tended = nil, nil, core.Never, now // done may make new requests
+	for len(entered) > 0 && r.tend(entered[0], all) {
+		entered = entered[1:]
+	}
+	if len(r.entered) == 0 {
+		r.entered = entered
+	} else {
+		r.entered = append(r.entered, entered...)
+	}
+	for _, q := range requests {
+		r.tend(q, true)
+	}
+}
+
+// tend answers q or puts it back in the inbox. Unless told to, it does not put back one that
+// has entered the agenda, and then it reports false.
+func (r *Replica) tend(q *request, putBack bool) bool {
+	err := q.outcome()
+	if !undecided(err) || !r.now.Before(q.deadline) {
+		if delete(r.byEntry, string(q.entry)); q.item != nil {
+			r.storing -= q.item.digest.Size
 		}
-		if r.tendAt = core.Earliest(r.tendAt, q.deadline); err == errWaiting {
-			r.advance(q)
-			r.tendAt = core.Earliest(r.tendAt, q.sendAt)
+		for _, done := range q.done {
+			done(err)
 		}
+		return true
+	}
+	switch r.tendAt = core.Earliest(r.tendAt, q.deadline); {
+	case err == errWaiting:
+		r.advance(q)
+		r.requests, r.tendAt = append(r.requests, q), core.Earliest(r.tendAt, q.sendAt)
+	case q.item != nil: // its deadline is out of order
+		r.requests = append(r.requests, q)
+	case putBack:
+		r.entered = append(r.entered, q)
+	default:
 		return false
-	})
-	r.requests = append(requests, r.requests...)
+	}
+	return true
 }
 
 func (r *Replica) advance(q *request) {

@@ -11,7 +11,7 @@ import (
 	"halden.example/halden/internal/node/procs"
 	"halden.example/halden/internal/protocol/authority/agenda"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/spread"
+	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
@@ -33,7 +33,7 @@ const (
 type shelf struct {
 	env     core.Env
 	fs      disk.FS
-	spread  *spread.Spread
+	fetcher *fetch.Fetcher
 	items   []*item
 	lacking bool // something that the agenda names is still being fetched
 }
@@ -81,12 +81,12 @@ func (s *shelf) prepared(d cosign.Digest) (ledger.Batch, bool) {
 
 func (it *item) file() string { return shelfPrefix + hex.EncodeToString(it.digest.Root[:]) }
 
-func openShelf(env core.Env, fs disk.FS, s *spread.Spread) (*shelf, error) {
+func openShelf(env core.Env, fs disk.FS, s *fetch.Fetcher) (*shelf, error) {
 	names, err := fs.List()
 	if err != nil {
 		return nil, err
 	}
-	sh := &shelf{env: env, fs: fs, spread: s}
+	sh := &shelf{env: env, fs: fs, fetcher: s}
 	for _, name := range names {
 		if !strings.HasPrefix(name, shelfPrefix) {
 			continue
@@ -136,7 +136,7 @@ func (s *shelf) fetch(d cosign.Digest, number uint64, from func() []core.Peer) *
 	it := s.name(d)
 	if now := s.env.Clock.Now(); it.data == nil && d.Size > 0 && !now.Before(it.retryAt) {
 		it.retryAt = now.Add(500 * time.Millisecond)
-		s.spread.Fetch(d, number, from())
+		s.fetcher.Fetch(d, number, from())
 	}
 	return it
 }
@@ -160,13 +160,10 @@ func (r *Replica) onStore(from core.Peer, d cosign.Digest) {
 func (r *Replica) receiveStored() {
 	for _, it := range r.shelf.items {
 		if it.data == nil {
-			if it.data = r.spread.Get(it.digest); it.data == nil {
+			if it.data = r.fetcher.Get(it.digest); it.data == nil {
 				continue
 			}
 			it.retryAt, r.choresAt = time.Time{}, time.Time{}
-			if r.reign != nil && len(it.askers) > 0 {
-				r.offer(it.digest, it.data) // a head start, before it is even acknowledged
-			}
 		}
 		if !it.durable && it.work == nil && !r.now.Before(it.retryAt) {
 			it.retryAt = r.now.Add(500 * time.Millisecond)

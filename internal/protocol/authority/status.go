@@ -49,8 +49,9 @@ type Counters struct {
 	Issued      uint64 `json:"issued"`
 	MergedTicks uint64 `json:"merged_ticks"`
 	Restamps    uint64 `json:"restamps"`
-	Adopted     uint64 `json:"adopted"` // statements taken over from the witnesses
-	Refused     uint64 `json:"refused"` // changes
+	Adopted     uint64 `json:"adopted"`  // statements taken over from the witnesses
+	Refused     uint64 `json:"refused"`  // changes
+	Deferred    uint64 `json:"deferred"` // changes whose senders were told to wait
 	Published   uint64 `json:"published"`
 
 	Waits Waits `json:"waits"`

@@ -10,13 +10,6 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// The backlog grows only while nothing can be published.
-const (
-	maxBacklog       = 20_000
-	maxBacklogInline = 16 << 20
-	maxBacklogStored = 2 * cosign.MaxBatch
-)
-
 // A Submission is a change that is ready for [Replica.Take].
 type Submission struct {
 	entry agenda.Change
@@ -67,7 +60,8 @@ func (r *Replica) Take(s *Submission, done func(error)) {
 		return
 	}
 	if _, _, known := r.agenda.Receipt(s.entry.ID); !known && r.backlogFull(len(s.entry.Data)+len(s.data)) {
-		done(fmt.Errorf("%w: the backlog is full, with %d changes waiting to be published", ErrUnavailable, len(r.agenda.Backlog)))
+		r.counters.Deferred++
+		done(fmt.Errorf("%w: %d are waiting", ErrBusy, len(r.agenda.Backlog)))
 		return
 	}
 	r.submit(s, done)
@@ -93,16 +87,6 @@ func (r *Replica) submit(s *Submission, done func(error)) {
 		}
 		return nil
 	}, done)
-}
-
-func (r *Replica) backlogFull(adding int) bool {
-	stored := r.agenda.StoredBytes + adding
-	for _, q := range r.requests {
-		if q.item != nil && adding > agenda.Large {
-			stored += q.item.digest.Size
-		}
-	}
-	return len(r.agenda.Backlog) >= maxBacklog || r.agenda.InlineBytes >= maxBacklogInline || stored > maxBacklogStored
 }
 
 // Receipt reports whether a majority have taken a change, and in which statement it

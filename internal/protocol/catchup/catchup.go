@@ -22,15 +22,15 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/spread"
+	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
 )
 
 // Config configures a [Catchup].
 type Config struct {
-	Ledger *ledger.Ledger
-	Spread *spread.Spread // moves large payloads; the machine wakes it first
+	Ledger  *ledger.Ledger
+	Fetcher *fetch.Fetcher // moves large payloads; the machine wakes it first
 
 	// Near returns peers that are quick to reach.
 	Near func() []core.Peer
@@ -42,7 +42,7 @@ type Config struct {
 	Replicas []core.Peer
 
 	// Prepare, if not nil, takes over the work on a large batch past the head, which
-	// the node may have begun when the batch was spread. It reports false until that is
+	// the node may have begun when the batch was offered. It reports false until that is
 	// done, and calls obtain if it needs the bytes.
 	Prepare func(d cosign.Digest, obtain func() []byte) (ledger.Batch, bool)
 

@@ -129,7 +129,7 @@ func (c *Catchup) prepare(now time.Time, e *entries) bool {
 	return true
 }
 
-// A fetcher paces the requests to package spread.
+// A fetcher paces the requests to package fetch.
 type fetcher struct{ since, askAt time.Time }
 
 func (f *fetcher) asked(now time.Time) {
@@ -140,13 +140,13 @@ func (f *fetcher) asked(now time.Time) {
 
 // fetch returns what d names if it is here, and otherwise offers spread more peers.
 func (c *Catchup) fetch(now time.Time, f *fetcher, number uint64, d cosign.Digest) []byte {
-	if data := c.config.Spread.Get(d); data != nil || d.Size == 0 || now.Before(f.askAt) {
+	if data := c.config.Fetcher.Get(d); data != nil || d.Size == 0 || now.Before(f.askAt) {
 		return data
 	}
 	if f.since.IsZero() {
 		f.since = now
 	}
-	// Spread does not say which peers fail it, so the longer it takes, the more it gets.
+	// The fetcher does not say which peers fail it, so the longer it takes, the more it gets.
 	waited := now.Sub(f.since)
 	want := min(2+d.Size/bytesPerSource+int(waited/time.Second), manySources)
 	overdue := waited > time.Second+slowTransfer(d.Size)
@@ -154,6 +154,6 @@ func (c *Catchup) fetch(now time.Time, f *fetcher, number uint64, d cosign.Diges
 	for _, s := range c.pool.ready(now, number, want, overdue) {
 		peers = append(peers, s.peer)
 	}
-	c.config.Spread.Fetch(d, number, peers)
+	c.config.Fetcher.Fetch(d, number, peers)
 	return nil
 }

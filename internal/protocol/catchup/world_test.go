@@ -9,7 +9,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/spread"
+	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
@@ -43,15 +43,15 @@ var sample = sync.OnceValue(func() *ledgertest.Log {
 // A node is the least machine that can hold a Catchup.
 type node struct {
 	*Catchup
-	disk   *disk.Memory
-	spread *spread.Spread
+	disk    *disk.Memory
+	fetcher *fetch.Fetcher
 }
 
 func (n *node) Receive(from core.Peer, m wire.Message) {
-	_ = n.spread.Receive(from, m) || n.Catchup.Receive(from, m)
+	_ = n.fetcher.Receive(from, m) || n.Catchup.Receive(from, m)
 }
 
-func (n *node) Wake() time.Time { return core.Earliest(n.spread.Wake(), n.Catchup.Wake()) }
+func (n *node) Wake() time.Time { return core.Earliest(n.fetcher.Wake(), n.Catchup.Wake()) }
 
 func (n *node) number() uint64 { return n.ledger.Head().Number }
 
@@ -94,9 +94,9 @@ func (w *world) start(p core.Peer, pinned *cosign.Roster, head uint64) *node {
 	testnet.Must(0, sample().Publish(l, head))
 	w.Start(p, new(core.BLS), func(env core.Env) core.Machine {
 		var located []core.Peer
-		n.spread = spread.New(env, spread.Config{Find: l.Find})
+		n.fetcher = fetch.New(env, fetch.Config{Find: l.Find})
 		n.Catchup = New(env, Config{
-			Ledger: l, Spread: n.spread, Replicas: []core.Peer{replica}, Far: far,
+			Ledger: l, Fetcher: n.fetcher, Replicas: []core.Peer{replica}, Far: far,
 			Near:   func() []core.Peer { return []core.Peer{"w1", "w2"} },
 			Locate: func(peers ...core.Peer) { located = append(located, peers...) },
 			Known:  func(p core.Peer) bool { return slices.Contains(located, p) },

@@ -23,7 +23,10 @@ const MaxInline = 64 << 10
 type Proposal struct {
 	Stamp     cosign.Stamp
 	Statement []byte
-	Changes   []byte // what the statement's changes line names, or what a [Preview] left of that
+	// What the statement's changes line names is the segments Parts, which the stream has
+	// carried ahead, and then Changes. The stamp covers neither, but that line checks both.
+	Parts   []cosign.Digest
+	Changes []byte
 	// Group, from the leader, makes the receiver a relay of those roster indices for this round.
 	Group []int
 }
@@ -31,6 +34,7 @@ type Proposal struct {
 func (m *Proposal) Code(c *Codec) {
 	c.Stamp(&m.Stamp)
 	c.Bytes(&m.Statement, MaxStatement)
+	List(c, &m.Parts, MaxParts, c.Digest)
 	c.Bytes(&m.Changes, MaxInline)
 	c.group(&m.Group)
 }

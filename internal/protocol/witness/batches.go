@@ -23,7 +23,7 @@ const (
 )
 
 // batches is the part of the signing record that is too large for the record's
-// log. Each is stored when it is spread, so that signing still takes one sync.
+// log. Each is stored when it is offered, so that signing still takes one sync.
 //
 // A batch is deleted only if no vote names it. The ledger's head has no say in that,
 // for a power cut can take it back: a vote is dropped only after the ledger's sync.

@@ -23,7 +23,8 @@ const (
 type candidate struct {
 	wire.Proposal // Changes is nil until they are known
 	statement     *cosign.Statement
-	from          core.Peer // who last sent it, and may have what it lacks
+	listed        *wire.Proposal // one whose Parts are not all here yet, or nil
+	from          core.Peer      // who last sent it, and may have what it lacks
 	since         time.Time
 	// live says that someone may have signed it: it came with a fresh stamp, or a
 	// peer reported it.
@@ -107,13 +108,7 @@ func (w *Witness) admit(from core.Peer, p *wire.Proposal) *candidate {
 		}
 		w.pool = slices.Insert(w.pool, w.pool.upTo(c.number()), c)
 	}
-	// The stamp does not cover the changes. Wrong ones are the sender's doing, and
-	// must neither count against the authority nor keep out the right ones.
-	if !c.hasChanges() {
-		if changes := w.preview.Complete(c.statement, p.Changes); w.env.Work.Digest(changes) == c.statement.Changes {
-			c.Changes = w.env.Work.Share(changes)
-		}
-	}
+	w.takeChanges(c, from, p)
 	c.from, w.eagerUntil = from, w.env.Clock.Now().Add(cosign.Freshness)
 	return c
 }
@@ -173,7 +168,7 @@ func (w *Witness) examine(c *candidate) bool {
 		c.fault = ledger.ErrFork // no need to wait for a payload
 	} else if batch, ok = w.batchOf(c); !ok {
 		return false
-	} else if tip, err := w.preview.headStart(parent).ExtendWith(c.Statement, batch, c.Changes); err != nil {
+	} else if tip, err := parent.ExtendWith(c.Statement, batch, c.Changes); err != nil {
 		c.fault = err
 	} else if tip.Checkpoint != c.Stamp.Checkpoint || c.statement.Roster != c.Stamp.Roster {
 		c.fault = errWrongStamp

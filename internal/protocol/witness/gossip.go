@@ -70,6 +70,7 @@ func (w *Witness) doChores(now time.Time) time.Time {
 	w.retryDisk(now)
 	w.settle()
 	w.tendPrepared(now)
+	w.stream.Tidy()
 	w.evidence.save()
 	return g.next
 }

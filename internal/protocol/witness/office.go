@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -16,18 +15,6 @@ import (
 // four minutes after its last approval.
 const vetEvery = 2 * time.Second
 
-var errVetting = errors.New("the roster's new keys are still being checked")
-
-// keepOffered stores a batch that the leader spreads, and so tells it that a
-// statement may name it. A roster must be vetted first. What is no valid roster is
-// stored all the same, and judged with its statement.
-func (w *Witness) keepOffered(d cosign.Digest, data []byte) error {
-	if next, err := w.vetter.Vet(w.roster, data, vetEvery, w.env.Clock.Now()); next == nil && err == nil {
-		return errVetting
-	}
-	return w.keepBatch(d, data)
-}
-
 // takeOffice switches to the roster that signs from now on.
 func (w *Witness) takeOffice(roster *cosign.Roster) {
 	if w.roster != nil {
@@ -37,6 +24,7 @@ func (w *Witness) takeOffice(roster *cosign.Roster) {
 	}
 	w.roster, w.vetter = roster, ledger.Vetter{}
 	w.admitRosters(nil)
+	w.stream.SetRoster(roster)
 	var err error
 	if w.signer, err = w.signerIn(roster); err != nil {
 		w.env.Log.Warn("not signing", "because", err)

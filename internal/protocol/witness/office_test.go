@@ -6,6 +6,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -48,10 +49,12 @@ func TestAnOfferedRosterIsConfirmedOnlyOnceItIsVetted(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	w, next := n.nodes[0], testnet.Generation(2, 60, 42).Roster
 	n.advance(n.genesis, 1, n.nodes...)
-	d := cosign.DigestOf(next.Bytes())
-	if err := w.keepOffered(d, next.Bytes()); err != errVetting {
-		t.Fatalf("at once, keeping it gives %v", err)
+	offer := &wire.Offer{Batch: w.fetcher.Put(next.Bytes())}
+	if n.send(offer, w); saysKept(n, w) {
+		t.Fatal("it says at once that it has kept the roster")
 	}
 	n.Run(4 * vetEvery)
-	n.check(w.keepOffered(d, next.Bytes()))
+	if n.send(offer, w); !saysKept(n, w) {
+		t.Error("it never says that it has kept the roster")
+	}
 }

@@ -88,19 +88,6 @@ func (w *Witness) preparedIndex(d cosign.Digest) int {
 	return slices.IndexFunc(w.prepared, func(p *preparation) bool { return p.digest == d })
 }
 
-// keepBatch returns nil once an offered batch is on disk and has been prepared.
-func (w *Witness) keepBatch(d cosign.Digest, data []byte) error {
-	if i := w.batches.index(d); i >= 0 && w.batches.stored[i].prepared {
-		return nil
-	}
-	if w.preparedIndex(d) < 0 {
-		if w.prepare(d, data); w.preparedIndex(d) < 0 {
-			return errPreparing
-		}
-	}
-	return w.batches.keep(d, data, w.env.Clock.Now())
-}
-
 // takeBatch returns the batch d if it has been prepared. If not, it starts on
 // what obtain returns, unless that is nil.
 func (w *Witness) takeBatch(d cosign.Digest, obtain func() []byte) (ledger.Batch, bool) {

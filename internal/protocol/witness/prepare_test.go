@@ -1,9 +1,11 @@
 package witness
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 )
@@ -17,19 +19,23 @@ func (n *network) finishWork(w *node) {
 	n.Run(100 * time.Millisecond)
 }
 
+func saysKept(n *network, w *node) bool {
+	return slices.ContainsFunc(received[*wire.Have](n, w), func(m *wire.Have) bool { return m.Kept })
+}
+
 func TestTicksGoOnWhileABatchIsPrepared(t *testing.T) {
 	n := newNetwork(t, 1, 1)
 	w, batch := n.nodes[0], manyChanges(3000)
 	w.slow = true
-	n.send(&wire.Offer{Digest: w.spread.Put(batch)}, w)
+	n.send(&wire.Offer{Batch: w.fetcher.Put(batch)}, w)
 	tip := after(n.genesis, "a")
 	n.wantPiece(w, n.propose(tip, w))
 	n.send(n.certificate(tip), w)
-	if len(received[*wire.Have](n, w)) > 0 {
+	if saysKept(n, w) {
 		t.Fatal("it says that it holds a batch that is not on disk")
 	}
 	n.finishWork(w)
-	if len(received[*wire.Have](n, w)) != 1 {
+	if !saysKept(n, w) {
 		t.Fatal("it does not say that it holds the batch")
 	}
 
@@ -48,7 +54,7 @@ func TestAStatementWaitsForItsBatchToBeOnDisk(t *testing.T) {
 		n := newNetwork(t, 1, 1)
 		w, batch := n.nodes[0], manyChanges(300)
 		w.slow = true
-		d := w.spread.Put(batch)
+		d := w.fetcher.Put(batch)
 		w.disk.OnWrite(func(op disk.Op) disk.Fault {
 			if op.Name == BatchFile(d) {
 				return fault
@@ -74,7 +80,7 @@ func TestAStatementWaitsForItsBatchToBeOnDisk(t *testing.T) {
 func TestNorIsItSignedWhileItsBatchIsWrittenAgain(t *testing.T) {
 	n := newNetwork(t, 1, 1)
 	w, batch := n.nodes[0], manyChanges(300)
-	d := w.spread.Put(batch)
+	d := w.fetcher.Put(batch)
 	w.disk.OnWrite(func(op disk.Op) disk.Fault {
 		if op.Name == BatchFile(d) {
 			return disk.Lost
@@ -85,7 +91,7 @@ func TestNorIsItSignedWhileItsBatchIsWrittenAgain(t *testing.T) {
 	n.propose(tip, w)
 	n.Run(2 * time.Second)
 	w.slow = true
-	n.send(&wire.Offer{Digest: d}, w)
+	n.send(&wire.Offer{Batch: d}, w)
 	w.disk.OnWrite(nil)
 	n.Run(2 * time.Second)
 	if n.propose(tip, w); len(w.waiting) == 0 || len(w.released) > 0 {
@@ -94,4 +100,10 @@ func TestNorIsItSignedWhileItsBatchIsWrittenAgain(t *testing.T) {
 	n.finishWork(w)
 	n.Run(2 * time.Second)
 	n.wantPiece(w, n.propose(tip, w))
+}
+
+// keepBatch leaves w as an offer of that batch would, without letting time pass.
+func (w *node) keepBatch(d cosign.Digest, data []byte) error {
+	w.prepare(d, data)
+	return w.batches.keep(d, data, w.env.Clock.Now())
 }

@@ -37,7 +37,7 @@ func TestAPowerCutAtAnyMomentForgetsNothingSigned(t *testing.T) {
 		var batch []byte
 		if tip.Number%4 == 1 {
 			batch = manyChanges(300 + int(tip.Number))
-			w.spread.Put(batch)
+			w.fetcher.Put(batch)
 		}
 		tip = must(tip.Next(batch, manyChanges(200+int(tip.Number)), nil))
 		n.wantPiece(w, n.propose(tip, w))

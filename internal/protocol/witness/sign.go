@@ -9,7 +9,6 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/store/ledger"
 )
 
 // receiveProposal is the start of the path that every statement waits for. With
@@ -47,7 +46,6 @@ func (w *Witness) receiveProposal(from core.Peer, p *wire.Proposal) {
 		return
 	}
 	c.live = true
-	w.rhythm.note(&p.Stamp)
 	if c.asked == nil || c.asked.Time <= p.Stamp.Time {
 		c.asked = &p.Stamp
 	}
@@ -159,7 +157,6 @@ func (w *Witness) sign(r *request) error {
 	}
 	w.highest.Store(max(w.highest.Load(), s.Number))
 	w.lastStamp = *s
-	w.rhythm.noteSigned(s, w.env.Clock.Wall())
 	w.counters.signed++
 	w.member.Answer(s, w.signer.Sign(s.Message()))
 	return nil
@@ -168,7 +165,7 @@ func (w *Witness) sign(r *request) error {
 func (w *Witness) putOnDisk(branch []*candidate) error {
 	var votes []*vote
 	for _, c := range branch {
-		// Normally the batch was stored when it was spread, and this costs nothing.
+		// Normally the batch was stored when it was offered, and this costs nothing.
 		if d := c.statement.Batch; d.Size > 0 && c.tip != nil {
 			if err := w.batches.keep(d, c.tip.Batch, w.env.Clock.Now()); err != nil {
 				return err
@@ -184,41 +181,6 @@ func (w *Witness) putOnDisk(branch []*candidate) error {
 		w.counters.noteSync(w.env.Clock.Now().Sub(before))
 	}
 	return err
-}
-
-// batchOf returns c's batch once the witness has all of c's payload, ready to apply.
-// Until then it sends for what is missing.
-func (w *Witness) batchOf(c *candidate) (ledger.Batch, bool) {
-	if !c.hasChanges() {
-		if c.Changes = w.obtain(c, c.statement.Changes); !c.hasChanges() {
-			return ledger.Batch{}, false
-		}
-	}
-	// The statement was issued because enough others are ready. This witness would be
-	// too late for its round in any case, and would only get in their way.
-	if w.spread.Offered(c.statement.Batch) && w.rhythm.inRound(c.number(), w.env.Clock.Wall()) {
-		return ledger.Batch{}, false
-	}
-	return w.takeBatch(c.statement.Batch, func() []byte { return w.obtain(c, c.statement.Batch) })
-}
-
-func (w *Witness) obtain(c *candidate, d cosign.Digest) []byte {
-	data := w.spread.Get(d)
-	if data == nil {
-		data = w.batches.read(d)
-	}
-	if data == nil && w.env.Clock.Now().Before(w.eagerUntil) {
-		from := w.near()
-		if c.from != "" && !slices.Contains(from, c.from) {
-			at := 0
-			if c.from.IsReplica() {
-				at = min(1, len(from)) // it has everyone to serve
-			}
-			from = slices.Insert(from, at, c.from)
-		}
-		w.spread.Fetch(d, c.number(), from)
-	}
-	return data
 }
 
 // near returns peers that are likely to be up, and whose addresses are known.

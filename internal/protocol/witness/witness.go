@@ -9,15 +9,15 @@
 //     whatever order they arrived, and applies each to its parent;
 //   - sign.go puts requests to the rules, and is the only way to a signature;
 //   - record.go and batches.go remember on disk what was signed;
-//   - prepare.go does the heavy work on a batch ahead of its statement, and
-//     preview.go the same for the changes of a busy zone;
+//   - payload.go puts a statement's changes together from what the stream has brought;
+//   - prepare.go does the heavy work on a batch ahead of its statement;
 //   - publish.go moves the head when a certificate comes;
 //   - office.go goes from one roster to the next;
 //   - startup.go and sample.go ask peers what an old disk may have forgotten;
 //   - gossip.go and evidence.go find out a cheating authority, and keep the proof.
 //
-// Relaying, moving batches and catching up are left to the packages tree, spread
-// and catchup, which the machine embeds.
+// Relaying, moving changes and catching up are left to the packages tree, stream,
+// fetch and catchup, which the machine embeds.
 package witness
 
 import (
@@ -33,7 +33,8 @@ import (
 	"halden.example/halden/internal/protocol/catchup"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/directory"
-	"halden.example/halden/internal/protocol/spread"
+	"halden.example/halden/internal/protocol/fetch"
+	"halden.example/halden/internal/protocol/stream"
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -90,7 +91,8 @@ type Witness struct {
 
 	directory *directory.Client
 	member    *tree.Member
-	spread    *spread.Spread
+	stream    *stream.Receiver
+	fetcher   *fetch.Fetcher
 	catchup   *catchup.Catchup
 
 	ledger   *ledger.Ledger
@@ -113,8 +115,6 @@ type Witness struct {
 	lastStamp  cosign.Stamp // of the last statement signed, or found valid
 	eagerUntil time.Time    // missing payloads are fetched until then
 	gap        gap
-	rhythm     rhythm
-	preview    preview
 
 	published   uint64                // the number of the newest certificate verified
 	early       []*cosign.Certificate // verified, but ahead of their statements; in order
@@ -159,12 +159,12 @@ func New(env core.Env, config Config) (*Witness, error) {
 		TransportKey: config.TransportKey, NextTransportKey: config.NextTransportKey,
 	})
 	w.member = tree.NewMember(env, w.directory)
-	w.spread = spread.New(env, spread.Config{
-		Find: w.find, Keep: w.keepOffered, Meet: w.directory.Meet,
-		BusyFor: func() time.Duration { return w.rhythm.busyFor(env.Clock.Wall()) },
+	w.stream = stream.NewReceiver(env, stream.ReceiverConfig{
+		Budget: w.budget, Locate: w.directory.Locate, Known: w.directory.Known, Keep: w.keepOffered,
 	})
+	w.fetcher = fetch.New(env, fetch.Config{Find: w.find})
 	w.catchup = catchup.New(env, catchup.Config{
-		Ledger: w.ledger, Spread: w.spread, Replicas: config.Replicas, Far: config.Far,
+		Ledger: w.ledger, Fetcher: w.fetcher, Replicas: config.Replicas, Far: config.Far,
 		Near: w.near, Locate: w.directory.Locate, Known: w.known, Prepare: w.takeBatch,
 	})
 	// It signs nothing until the ledger is back where it once was, and its peers
@@ -237,7 +237,7 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 	if !w.budget.Admit(from, m) {
 		return
 	}
-	if w.directory.Receive(from, m) || w.member.Receive(from, m) || w.spread.Receive(from, m) {
+	if w.stream.Receive(from, m) || w.directory.Receive(from, m) || w.member.Receive(from, m) || w.fetcher.Receive(from, m) {
 		return
 	}
 	if w.catchup.Receive(from, m) {
@@ -247,8 +247,6 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Proposal:
 		w.receiveProposal(from, m)
-	case *wire.Preview:
-		w.receivePreview(from, m)
 	case *wire.Published:
 		w.receivePublished(from, m)
 	case *wire.AskPending:
@@ -268,10 +266,10 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 func (w *Witness) Wake() time.Time {
 	now := w.env.Clock.Now()
 	if w.collect() {
-		w.spread.Confirm()
+		w.stream.Confirm()
 		w.review() // before catching up fetches what a candidate already has
 	}
-	w.spread.Wake()
+	w.fetcher.Wake()
 	w.catchup.Wake()
 	w.followHead()
 	w.review()
@@ -279,7 +277,7 @@ func (w *Witness) Wake() time.Time {
 	next := core.Earliest(w.fillGap(now), w.startUp(now), w.doChores(now), w.vetter.Wake(now))
 	w.updateReadiness()
 	// The lines above may have given the parts new work, with new deadlines.
-	next = core.Earliest(next, w.catchup.Wake(), w.spread.Wake(), w.member.Wake(), w.directory.Wake())
+	next = core.Earliest(next, w.catchup.Wake(), w.stream.Wake(), w.fetcher.Wake(), w.member.Wake(), w.directory.Wake())
 	if w.ledger.Head() != w.head {
 		return now
 	}

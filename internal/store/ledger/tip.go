@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
@@ -32,9 +31,6 @@ type Tip struct {
 	batchFile      string
 
 	work core.Work // does all that it takes to make the next tip
-
-	foreseen []byte             // see [Tip.Foresee]
-	ahead    *snapshot.Snapshot // after those, or nil
 }
 
 // Genesis returns the tip of the empty log.
@@ -61,15 +57,6 @@ func (t *Tip) Payload() []byte {
 }
 
 func (t *Tip) payloadSize() int { return len(t.Batch) + len(t.Changes) }
-
-// Foresee returns an equal of t that is quicker to extend by changes that begin with
-// these, which it keeps.
-func (t *Tip) Foresee(changes []byte) *Tip {
-	equal := *t
-	equal.foreseen = changes
-	equal.ahead, _ = t.work.Apply(t.Snapshot, changes) // if that fails, there is no head start
-	return &equal
-}
 
 // Extend checks all that a statement claims, and returns the tip after it. The
 // tip keeps both arguments.
@@ -142,9 +129,6 @@ func (t *Tip) apply(batch Batch, changes []byte, h *cosign.Handover) (snap *snap
 		roster, err = roster.OpenHandover(h, batch.data)
 	} else {
 		snap, err = batch.apply(t)
-	}
-	if rest, ok := bytes.CutPrefix(changes, t.foreseen); ok && t.ahead != nil && snap == t.Snapshot {
-		snap, changes = t.ahead, rest
 	}
 	if err == nil {
 		snap, err = t.work.Apply(snap, changes)

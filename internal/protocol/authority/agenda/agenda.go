@@ -68,6 +68,7 @@ type Statement struct {
 	// Batch and Inline make up its payload. If it was adopted they only list what
 	// is in it, and the bytes have to be found by their digests.
 	Batch, Inline []*Change
+	Parts         []cosign.Digest // the segments with which Inline begins
 	Certificate   []byte
 }
 
@@ -182,12 +183,17 @@ func (a *Agenda) issue(e *Issue) {
 	if e.Number != a.Last()+1 {
 		return
 	}
-	among := func(seqs []uint64) func(*Change) bool {
-		return func(c *Change) bool { _, found := slices.BinarySearch(seqs, c.Seq); return found }
+	inOrder := func(seqs []uint64) []*Change {
+		place := make(map[uint64]int, len(seqs))
+		for i, seq := range seqs {
+			place[seq] = i + 1
+		}
+		changes := a.take(func(c *Change) bool { return place[c.Seq] > 0 }, e.Number)
+		slices.SortFunc(changes, func(a, b *Change) int { return place[a.Seq] - place[b.Seq] })
+		return changes
 	}
 	a.Tick, a.Open = e.Tick, append(a.Open, &Statement{
-		Number: e.Number, Bytes: e.Bytes, Tick: e.Tick,
-		Batch: a.take(among(e.Batch), e.Number), Inline: a.take(among(e.Inline), e.Number),
+		Number: e.Number, Bytes: e.Bytes, Tick: e.Tick, Batch: inOrder(e.Batch), Inline: inOrder(e.Inline), Parts: e.Parts,
 	})
 }
 

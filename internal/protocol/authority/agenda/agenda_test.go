@@ -9,7 +9,6 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
@@ -103,20 +102,24 @@ func issue(t *testing.T, seed uint64, a *Agenda, q Queue, number uint64, batch, 
 	t.Helper()
 	batchData, _ := q.Join(batch)
 	inlineData, _ := q.Join(inline)
-	if len(inlineData) > wire.MaxInline || number > 1000 {
-		t.Fatalf("seed %d: %d bytes inline in statement %d", seed, len(inlineData), number)
+	if number > 1000 {
+		t.Fatalf("seed %d: changes are still waiting at statement %d", seed, number)
 	}
-	a.Apply(&Issue{Number: number, Tick: 1, Batch: Seqs(batch), Inline: Seqs(inline), Released: number - 1})
+	a.Apply(testnet.Must(Decode(Encode(&Issue{Number: number, Tick: 1, Batch: Seqs(batch), Inline: Seqs(inline), Released: number - 1}))))
+	if s := a.Statement(number); !slices.Equal(s.Batch, batch) || !slices.Equal(s.Inline, inline) {
+		t.Fatalf("seed %d: the followers would make another payload of statement %d", seed, number)
+	}
 	return testnet.Must(before.Apply(slices.Concat(batchData, inlineData)))
 }
 
-// Batches take random times to spread, and stored changes to arrive.
+// Batches and segments take random times to reach the witnesses, and stored changes to arrive.
 func TestAnyScheduleGivesTheSnapshotOfAcknowledgementOrder(t *testing.T) {
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		a, stored, arrived := New(), map[cosign.Digest][]byte{}, map[cosign.Digest][]byte{}
 		want, got := snapshot.Empty(), snapshot.Empty()
 		var batch []*Change
+		var segments [][]*Change
 		for number := uint64(1); number < 30 || len(a.Backlog) > 0; number++ {
 			for i := random.IntN(40); i > 0 && number < 30; i-- {
 				size := []int{10, 10, 10, 10, 10, 1000, 3000, 9000}[random.IntN(8)]
@@ -133,14 +136,23 @@ func TestAnyScheduleGivesTheSnapshotOfAcknowledgementOrder(t *testing.T) {
 				}
 			}
 			q := Queue{Changes: a.Backlog, Load: func(d cosign.Digest) []byte { return arrived[d] }}
+			const budget = 20 << 10
+			cut := q.Without(segments...).Small(budget, 30)
+			if data, _ := q.Join(cut); len(data) > budget || len(cut) > 30 {
+				t.Fatalf("seed %d: a segment of %d changes and %d bytes", seed, len(cut), len(data))
+			}
+			segments = append(segments, cut)
 			var issued []*Change
-			if random.IntN(3) == 0 {
+			if random.IntN(3) == 0 && q.MayGoFirst(batch) {
 				issued = batch
 			}
-			inline := q.Inline(batch)
+			named := random.IntN(len(segments) + 1)
+			inline := slices.Concat(segments[:named]...)
+			segments = segments[named:]
+			inline = append(inline, q.Without(issued, inline).Smallest(600, 30, segments...)...)
 			got = issue(t, seed, a, q, number, issued, inline, got)
 			if q.Changes = a.Backlog; issued != nil || batch == nil {
-				batch = q.Batch(a.Taken)
+				batch = q.Batch()
 			}
 		}
 		if got.Root() != want.Root() {
@@ -189,9 +201,42 @@ func TestABacklogOnOneNameIsWorkedOff(t *testing.T) {
 	arrive(200)
 	for number := uint64(1); number <= 20; number++ {
 		arrive(40)
-		a.Apply(&Issue{Number: number, Tick: 1, Inline: Seqs(Queue{Changes: a.Backlog}.Inline(nil)), Released: number - 1})
+		a.Apply(&Issue{Number: number, Tick: 1, Inline: Seqs(Queue{Changes: a.Backlog}.Small(30<<10, MaxMarks)), Released: number - 1})
 	}
 	if len(a.Backlog) > 0 {
 		t.Errorf("%d changes are still waiting", len(a.Backlog))
+	}
+}
+
+func TestAShortChangePassesABacklogAndABatch(t *testing.T) {
+	batch := change("batch", 20<<10, "moved.")
+	data := batch.Data
+	batch.Stored, batch.Data = cosign.DigestOf(data), nil
+	a := play(batch)
+	for i := range 1000 {
+		a.Apply(change(fmt.Sprint(i), 300, fmt.Sprint("name", i%70)))
+	}
+	behindBatch, behindBacklog, free := change("a", 1, "moved."), change("b", 1, "name7."), change("c", 1, "free.")
+	for _, c := range []*Change{behindBatch, behindBacklog, free} {
+		a.Apply(c)
+	}
+	q := Queue{Changes: a.Backlog, Load: func(cosign.Digest) []byte { return data }}
+	for how, chosen := range map[string][]*Change{"segment": q.Small(20<<10, MaxMarks), "proposal": q.Smallest(500, MaxMarks)} {
+		if !slices.Contains(chosen, free) || slices.Contains(chosen, behindBatch) || slices.Contains(chosen, behindBacklog) {
+			t.Errorf("the %s has the changes %v", how, Seqs(chosen))
+		}
+	}
+}
+
+func TestAdvancingTheSerialWaitsOnlyForOtherEditsOfTheApex(t *testing.T) {
+	advance := func(key string) *Change {
+		data := snapshot.AppendChange(nil, snapshot.Change{ID: snapshot.ChangeID(key), Edits: []snapshot.Edit{{Op: snapshot.Advance, Name: "\x00"}}})
+		return &Change{Mark: MarkOf(data), Data: data}
+	}
+	q := Queue{Changes: play(advance("a"), advance("b"), change("c", 1, "."), advance("d")).Backlog}
+	for i, want := range []bool{true, true, false, false} {
+		if q.MayGoFirst(q.Changes[i:i+1]) != want {
+			t.Errorf("that change %d may go first is %v", i, !want)
+		}
 	}
 }

@@ -1,6 +1,8 @@
 package agenda
 
 import (
+	"cmp"
+	"hash/fnv"
 	"slices"
 
 	"halden.example/halden/cosign"
@@ -8,33 +10,22 @@ import (
 )
 
 const (
-	// Large is the size above which a change is stored beside the log, and goes
-	// to the witnesses as a batch.
+	// Large is the size above which a change is stored beside the log, where it would
+	// hold up the statements behind it, and goes to the witnesses as a batch.
 	Large = 16 << 10
 
-	// What one proposal carries of the newest changes, and of older ones. Having two
-	// budgets keeps a backlog from delaying what comes after it. The second is small,
-	// since there is a backlog just when the witnesses have most to do.
-	newBudget = 24 << 10
-	oldBudget = 6 << 10
-
-	// A smaller backlog is left to the proposals. A batch costs every witness a file
-	// and its syncs, just after the outage that the backlog comes from.
-	bundleFrom = 16 * oldBudget
-
-	bundleChanges = 2048
-	bundleBytes   = 16 << 20
+	// maxBundle bounds several changes that go as one batch, so that they have fewer
+	// edits than a statement may.
+	maxBundle = 16 << 20
 )
 
 // A Queue is the changes that no statement has taken, in order of acknowledgement.
 //
 // A change may overtake others, but never one that touches a name that it touches
-// too. Edits of different names commute, so the result is always the same as if
-// the changes had been made in order.
+// too, unless both only advance its serial. Those edits commute, as do edits of
+// different names, so the result is always the same as if the changes had been made in order.
 type Queue struct {
 	Changes []*Change
-	// Old is the Seq up to which changes have waited for several seconds.
-	Old uint64
 	// Load returns a stored change, or nil if this replica does not have it yet.
 	// Nothing overtakes such a change, since its names are not known.
 	Load func(cosign.Digest) []byte
@@ -60,141 +51,142 @@ func (q Queue) Join(changes []*Change) (data []byte, ok bool) {
 	return data, true
 }
 
-// choose returns the changes that want accepts and that overtake none they must not.
-func (q Queue) choose(want func(*Change) bool) (chosen []*Change) {
-	passed := map[snapshot.Name]bool{}
-	for i, c := range q.Changes {
-		blocked := false
-		if len(passed) > 0 {
-			names, known := q.names(c)
-			blocked = !known || slices.ContainsFunc(names, func(n snapshot.Name) bool { return passed[n] })
+// Without returns q less some changes, which go ahead of all that are left.
+func (q Queue) Without(gone ...[]*Change) Queue {
+	if set := setOf(gone...); len(set) > 0 {
+		q.Changes = slices.DeleteFunc(slices.Clone(q.Changes), func(c *Change) bool { return set[c.Seq] })
+	}
+	return q
+}
+
+// Small chooses up to count small changes of so many bytes in all, to go ahead of the rest.
+// It takes none of those held, which are on their way by other means.
+//
+// If not all fit, the oldest get three quarters of the room and the smallest the rest. So
+// a backlog drains in order, and yet does not hold up a short change to another name.
+func (q Queue) Small(bytes, count int, held ...[]*Change) []*Change {
+	isHeld := setOf(held...)
+	size, full := 0, false
+	chosen := q.choose(func(c *Change, taken int) bool {
+		if c.IsBatch() || isHeld[c.Seq] {
+			return false
 		}
-		if !blocked && q.Data(c) != nil && want(c) {
+		if full = full || taken >= count*3/4 || size+c.Size() > bytes*3/4 && taken > 0; full {
+			return false
+		}
+		size += c.Size()
+		return true
+	})
+	if !full {
+		return chosen
+	}
+	return append(chosen, q.Without(chosen).Smallest(bytes-size, count-len(chosen), held...)...)
+}
+
+// Smallest chooses as many changes as fit in so many bytes, up to count. None is among those held.
+func (q Queue) Smallest(bytes, count int, held ...[]*Change) []*Change {
+	isHeld := setOf(held...)
+	fits := func(c *Change, _ int) bool { return c.Size() <= bytes && !c.IsBatch() && !isHeld[c.Seq] }
+	bySize := q.choose(fits)
+	slices.SortStableFunc(bySize, func(a, b *Change) int { return cmp.Compare(a.Size(), b.Size()) })
+	n := 0
+	for ; n < min(len(bySize), count) && bySize[n].Size() <= bytes; n++ {
+		bytes -= bySize[n].Size()
+	}
+	// One of these may have to wait for a larger one that did not fit.
+	wanted := setOf(bySize[:n])
+	return q.choose(func(c *Change, _ int) bool { return wanted[c.Seq] })
+}
+
+// Batch chooses the next batch: the oldest change that is large, and
+// the later ones that can go with it. Small changes may still have to go before it.
+func (q Queue) Batch() []*Change {
+	first := slices.IndexFunc(q.Changes, (*Change).IsBatch)
+	if first < 0 {
+		return nil
+	}
+	size := 0
+	q.Changes = q.Changes[first:]
+	return q.choose(func(c *Change, taken int) bool {
+		if !c.IsBatch() || taken > 0 && size+c.Size() > maxBundle {
+			return false
+		}
+		size += c.Size()
+		return true
+	})
+}
+
+// MayGoFirst reports whether these changes may overtake all the others.
+func (q Queue) MayGoFirst(changes []*Change) bool {
+	set := setOf(changes)
+	return len(q.choose(func(c *Change, _ int) bool { return set[c.Seq] })) == len(changes)
+}
+
+// choose returns the changes that want accepts and that overtake none they must not.
+// want is told how many have been chosen so far.
+func (q Queue) choose(want func(c *Change, taken int) bool) (chosen []*Change) {
+	// The names of the changes that were passed over. A batch's are searched where they are.
+	passed, batches := map[uint64]bool{}, [][]uint64(nil)
+	isPassed := func(name uint64) bool {
+		return passed[name] || slices.ContainsFunc(batches, func(names []uint64) bool {
+			_, found := slices.BinarySearch(names, name)
+			return found
+		})
+	}
+	for i, c := range q.Changes {
+		if q.Data(c) == nil {
+			break
+		}
+		blocked := len(passed)+len(batches) > 0 && slices.ContainsFunc(q.names(c), func(name uint64) bool {
+			return isPassed(name&^advanced) || name&advanced == 0 && isPassed(name|advanced)
+		})
+		switch {
+		case !blocked && want(c, len(chosen)):
 			chosen = append(chosen, c)
-		} else if i < len(q.Changes)-1 {
-			names, known := q.names(c)
-			if !known {
-				break
-			}
-			for _, n := range names {
-				passed[n] = true
+		case i == len(q.Changes)-1: // nothing can overtake it, and it may be a whole zone
+		case c.IsBatch():
+			batches = append(batches, q.names(c))
+		default:
+			for _, name := range q.names(c) {
+				passed[name] = true
 			}
 		}
 	}
 	return chosen
 }
 
-func (q Queue) names(c *Change) ([]snapshot.Name, bool) {
+// advanced marks the hash of a name whose serial is advanced. Most changes do that to the apex.
+const advanced = 1
+
+// names returns the sorted hashes of the names that c touches. If two collide, a change
+// waits that need not have.
+func (q Queue) names(c *Change) []uint64 {
 	if c.names == nil {
-		data := q.Data(c)
-		if data == nil {
-			return nil, false
-		}
-		changes, _ := snapshot.ParseChanges(data) // checked before it was proposed
-		c.names = []snapshot.Name{}
-		for _, change := range changes {
-			for _, e := range change.Edits {
-				c.names = append(c.names, e.Name)
+		h, names := fnv.New64a(), []uint64{}
+		snapshot.EditedNames(q.Data(c), func(name []byte, op snapshot.Op) { // it was checked before it was proposed
+			h.Reset()
+			h.Write(name)
+			if op == snapshot.Advance {
+				names = append(names, h.Sum64()|advanced)
+			} else {
+				names = append(names, h.Sum64()&^advanced)
 			}
-		}
-		c.names = slices.Compact(c.names)
-	}
-	return c.names, true
-}
-
-// Inline chooses the changes that ride in the next proposal. batch is the one that
-// is being spread, if any. Those that wait for it do not ride even in the statement that
-// names it, whose round has enough to do.
-func (q Queue) Inline(batch []*Change) []*Change {
-	inBatch := setOf(batch)
-	newest, newSize := uint64(0), 0 // the changes after newest fit in one budget
-	for _, c := range slices.Backward(q.Changes) {
-		if newSize+len(c.Data) > newBudget || c.Seq <= q.Old {
-			newest = c.Seq
-			break
-		}
-		newSize += len(c.Data)
-	}
-	within := func(budget int, free func(*Change) bool) []*Change {
-		return q.choose(func(c *Change) bool {
-			if c.Stored.Size > 0 || inBatch[c] || !free(c) && len(c.Data) > budget {
-				return false
-			}
-			if !free(c) {
-				budget -= len(c.Data)
-			}
-			return true
 		})
+		slices.Sort(names)
+		c.names = slices.Compact(names)
 	}
-	chosen := within(max(oldBudget, q.firstSize()), func(c *Change) bool { return c.Seq > newest })
-
-	// New changes that wait behind old ones leave them their room. Or on a busy zone, more
-	// would join the backlog of a popular name than leave it.
-	riding, room := setOf(chosen), newSize
-	for _, c := range chosen {
-		room -= len(c.Data)
-	}
-	if room <= 0 {
-		return chosen
-	}
-	return within(room, func(c *Change) bool { return riding[c] })
+	return c.names
 }
 
-// Continue is [Queue.Inline] for a proposal that should begin with the changes whose Seqs
-// are in first, chosen when seen was the newest. It fails if too many have come since.
-func (q Queue) Continue(batch []*Change, first []uint64, seen uint64) ([]*Change, bool) {
-	inBatch, room := setOf(batch), oldBudget
-	chosen := q.choose(func(c *Change) bool {
-		if c.Stored.Size > 0 || inBatch[c] {
-			return false
+// setOf goes by Seq, because a leader knows a change by another pointer until it is applied.
+func setOf(lists ...[]*Change) map[uint64]bool {
+	set := map[uint64]bool{}
+	for _, list := range lists {
+		for _, c := range list {
+			set[c.Seq] = true
 		}
-		if c.Seq > seen {
-			room -= len(c.Data)
-			return true
-		}
-		_, found := slices.BinarySearch(first, c.Seq)
-		return found
-	})
-	return chosen, room >= 0
-}
-
-func setOf(changes []*Change) map[*Change]bool {
-	set := make(map[*Change]bool, len(changes))
-	for _, c := range changes {
-		set[c] = true
 	}
 	return set
-}
-
-// firstSize is the size of the oldest small change, which must fit however large it is.
-func (q Queue) firstSize() int {
-	for _, c := range q.Changes {
-		if c.Stored.Size == 0 {
-			return len(c.Data)
-		}
-	}
-	return 0
-}
-
-// Batch chooses the changes to spread ahead of a statement: the large ones, and
-// those that the last statement left over, if there are many.
-// Changes up to the Seq seen were there at the last statement.
-func (q Queue) Batch(seen uint64) []*Change {
-	leftOver := 0
-	for _, c := range q.Changes {
-		if c.Seq <= seen {
-			leftOver += len(c.Data)
-		}
-	}
-	count, size := 0, 0
-	return q.choose(func(c *Change) bool {
-		own := len(c.Data) + c.Stored.Size
-		if c.Stored.Size == 0 && (c.Seq > seen || leftOver <= bundleFrom) || count >= bundleChanges || count > 0 && size+own > bundleBytes {
-			return false
-		}
-		count, size = count+1, size+own
-		return true
-	})
 }
 
 // Seqs returns how an [Issue] names changes.

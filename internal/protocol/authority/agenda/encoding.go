@@ -9,7 +9,7 @@ import (
 	"halden.example/halden/internal/store/disk"
 )
 
-const format = "halden-agenda/v1"
+const format = "halden-agenda/v2"
 
 // encoded is an agenda without what can be worked out from the rest.
 type encoded struct {
@@ -87,6 +87,7 @@ func (e *encoded) Code(c *wire.Codec) {
 		wire.Number(c, &s.Tick)
 		changes(&s.Batch)
 		changes(&s.Inline)
+		wire.List(c, &s.Parts, wire.MaxParts, c.Digest)
 		c.Bytes(&s.Certificate, wire.MaxCertificate)
 	})
 	wire.Number(c, &e.Tick)

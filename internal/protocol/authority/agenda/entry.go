@@ -3,11 +3,11 @@ package agenda
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/snapshot"
 )
 
 // MaxReplicas bounds the authority.
@@ -34,18 +34,25 @@ type Change struct {
 	// Average is set by the gate, if the change alters the number of delegations.
 	Average Average
 
-	Seq   uint64 // its place in the order of acknowledgement; 0 if only witnesses knew of it
-	names []snapshot.Name
+	Seq   uint64   // its place in the order of acknowledgement; 0 if only witnesses knew of it
+	names []uint64 // see [Queue.names]; nil until they are needed
 }
 
-// Issue adds the next statement. Its changes are named by Seq, in ascending
-// order, so that the entry which every statement waits for fits in one packet.
+// Size returns the length of the encoded change.
+func (c *Change) Size() int { return len(c.Data) + c.Stored.Size }
+
+// IsBatch reports whether c goes to the witnesses as a batch, for which no tick waits.
+func (c *Change) IsBatch() bool { return c.Stored.Size > 0 }
+
+// Issue adds the next statement. Its changes are named by Seq, in the order of its
+// payload. Those are coded as runs, so that the entry which every statement waits for is short.
 type Issue struct {
 	Number        uint64
 	Tick          int64
 	Bytes         []byte
 	Batch, Inline []uint64
-	Released      uint64 // the leader has published this much
+	Parts         []cosign.Digest // the segments with which Inline begins
+	Released      uint64          // the leader has published this much
 }
 
 // Certify records a statement's certificate.
@@ -131,9 +138,37 @@ func (e *Issue) Code(c *wire.Codec) {
 	wire.Number(c, &e.Number)
 	wire.Number(c, &e.Tick)
 	c.Bytes(&e.Bytes, wire.MaxStatement)
-	wire.List(c, &e.Batch, MaxMarks, func(seq *uint64) { wire.Number(c, seq) })
-	wire.List(c, &e.Inline, MaxMarks, func(seq *uint64) { wire.Number(c, seq) })
+	codeSeqs(c, &e.Batch)
+	codeSeqs(c, &e.Inline)
+	wire.List(c, &e.Parts, wire.MaxParts, c.Digest)
 	wire.Number(c, &e.Released)
+}
+
+// codeSeqs codes a list of Seqs as runs of up to 256 that follow one another.
+func codeSeqs(c *wire.Codec, seqs *[]uint64) {
+	type run struct {
+		first uint64
+		more  uint8
+	}
+	var runs []run
+	for _, seq := range *seqs {
+		if n := len(runs) - 1; n >= 0 && runs[n].more < math.MaxUint8 && seq == runs[n].first+uint64(runs[n].more)+1 {
+			runs[n].more++
+		} else {
+			runs = append(runs, run{first: seq})
+		}
+	}
+	wire.List(c, &runs, MaxMarks, func(r *run) {
+		wire.Number(c, &r.first)
+		wire.Number(c, &r.more)
+	})
+	if len(*seqs) == 0 { // it is being decoded
+		for _, r := range runs {
+			for i := range uint64(r.more) + 1 {
+				*seqs = append(*seqs, r.first+i)
+			}
+		}
+	}
 }
 
 func (e *Certify) Code(c *wire.Codec) {

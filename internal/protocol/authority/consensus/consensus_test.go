@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/spread"
+	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
@@ -23,9 +23,9 @@ import (
 // A member's state is its entries, one after another.
 type member struct {
 	*Node
-	spread *spread.Spread
-	state  []byte
-	peers  []core.Peer
+	fetcher *fetch.Fetcher
+	state   []byte
+	peers   []core.Peer
 }
 
 func (m *member) Apply(entry []byte)         { m.state = append(m.state, entry...) }
@@ -36,12 +36,12 @@ func (m *member) Replicas() []core.Peer      { return m.peers }
 func (m *member) Fitness() wire.Fitness      { return wire.Fitness{Able: true} }
 
 func (m *member) Receive(from core.Peer, message wire.Message) {
-	_ = m.Node.Receive(from, message) || m.spread.Receive(from, message)
+	_ = m.Node.Receive(from, message) || m.fetcher.Receive(from, message)
 }
 
 func (m *member) Wake() time.Time {
 	m.Compact()
-	return core.Earliest(m.Node.Wake(), m.spread.Wake())
+	return core.Earliest(m.Node.Wake(), m.fetcher.Wake())
 }
 
 // newGroup returns three replicas, the leader first, that are 10 ms from each other each way.
@@ -50,8 +50,8 @@ func newGroup(t testing.TB) (*testworld.World, []*member) {
 	var group []*member
 	for _, p := range peers {
 		w.Start(p, nil, func(env core.Env) core.Machine {
-			m := &member{spread: spread.New(env, spread.Config{}), peers: peers}
-			m.Node = testnet.Must(New(env, Config{FS: new(disk.Memory), LogSize: 16 << 10, App: m, Courier: m.spread}))
+			m := &member{fetcher: fetch.New(env, fetch.Config{}), peers: peers}
+			m.Node = testnet.Must(New(env, Config{FS: new(disk.Memory), LogSize: 16 << 10, App: m, Courier: m.fetcher}))
 			group = append(group, m)
 			return m
 		})

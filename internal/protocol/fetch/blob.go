@@ -1,4 +1,4 @@
-package spread
+package fetch
 
 import (
 	"slices"
@@ -11,39 +11,34 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// A batch is the bytes of one digest, whole or in part.
-type batch struct {
+// A blob is the bytes of one digest, whole or in part.
+type blob struct {
 	digest  cosign.Digest
 	data    []byte
 	chunks  []*wire.Chunk // those that came from peers, until it is whole
 	work    core.Work
 	has     []bool
 	missing int
-	tree    []cosign.Hash // tlog's stored hashes, built when a batch that came whole is first served
+	tree    []cosign.Hash // tlog's stored hashes, built when a blob that came whole is first served
 
 	used   time.Time // by anyone
 	wanted time.Time // by this node
 
-	fetch  *fetch    // nil unless chunks are being fetched
-	offer  *offer    // nil unless this node is offering it
-	leader core.Peer // who offered it to this node, if anyone
-	kept   bool
-	// toConfirm says that it is whole, and that the leader has yet to be told.
-	toConfirm bool
+	fetch *download // nil unless chunks are being fetched
 }
 
-func newBatch(d cosign.Digest, work core.Work) *batch {
+func newBlob(d cosign.Digest, work core.Work) *blob {
 	chunks := (d.Size + cosign.ChunkSize - 1) / cosign.ChunkSize
-	return &batch{digest: d, work: work, has: make([]bool, chunks), missing: chunks}
+	return &blob{digest: d, work: work, has: make([]bool, chunks), missing: chunks}
 }
 
-func (b *batch) whole() bool { return b.missing == 0 }
+func (b *blob) whole() bool { return b.missing == 0 }
 
-func (b *batch) bounds(i int) (from, to int) {
+func (b *blob) bounds(i int) (from, to int) {
 	return i * cosign.ChunkSize, min((i+1)*cosign.ChunkSize, b.digest.Size)
 }
 
-func (b *batch) fill(data []byte) {
+func (b *blob) fill(data []byte) {
 	b.data, b.chunks, b.missing = b.work.Share(data), nil, 0
 	for i := range b.has {
 		b.has[i] = true
@@ -51,7 +46,7 @@ func (b *batch) fill(data []byte) {
 }
 
 // add stores a chunk that is still missing, if its proof holds.
-func (b *batch) add(c *wire.Chunk) bool {
+func (b *blob) add(c *wire.Chunk) bool {
 	from, to := b.bounds(c.Index)
 	kept := &wire.Chunk{Digest: b.digest, Index: c.Index, Data: b.work.Share(c.Data), Proof: c.Proof}
 	if len(c.Data) != to-from || tlog.CheckRecord(c.Proof, int64(len(b.has)), b.digest.Root, int64(c.Index), b.work.Digest(kept.Data).Root) != nil {
@@ -72,7 +67,7 @@ func (b *batch) add(c *wire.Chunk) bool {
 }
 
 // chunk returns chunk i, which must be here.
-func (b *batch) chunk(i int) *wire.Chunk {
+func (b *blob) chunk(i int) *wire.Chunk {
 	if !b.whole() {
 		return b.chunks[i]
 	}
@@ -80,7 +75,7 @@ func (b *batch) chunk(i int) *wire.Chunk {
 	return &wire.Chunk{Digest: b.digest, Index: i, Data: b.data[from:to], Proof: b.proof(i)}
 }
 
-func (b *batch) proof(i int) []cosign.Hash {
+func (b *blob) proof(i int) []cosign.Hash {
 	// Reading hashes from a slice cannot fail, so neither can tlog.
 	if b.tree == nil {
 		type treeOf cosign.Digest
@@ -99,7 +94,7 @@ func (b *batch) proof(i int) []cosign.Hash {
 }
 
 // ReadHashes implements [tlog.HashReader].
-func (b *batch) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
+func (b *blob) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 	hashes := make([]tlog.Hash, len(indexes))
 	for i, index := range indexes {
 		hashes[i] = b.tree[index]

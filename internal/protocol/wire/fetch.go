@@ -3,8 +3,6 @@ package wire
 import "halden.example/halden/cosign"
 
 func init() {
-	register(20, Stream, new(Offer), Rule{From: Replicas, Size: MaxSize, Work: Signature})
-	register(21, Stream, new(Have), Rule{From: Witnesses, Size: 64, Work: Lookup, Rate: Rate{Sure: 20, Each: 200, All: 20000}})
 	register(22, Datagram, new(Want), Rule{From: Anyone, Size: OnePacket, Work: Transfer, Rate: Rate{Sure: 100, Each: 2000, All: 50000}})
 	register(23, Paced, new(Chunk), Rule{From: Anyone, Size: MaxSize, Work: Transfer, Rate: Rate{Sure: 1000, Each: 10000, All: 50000}})
 	register(24, Stream, new(Lack), Rule{From: Anyone, Size: 64, Work: Lookup, Rate: Rate{Sure: 100, Each: 2000, All: 5000}})
@@ -12,23 +10,6 @@ func init() {
 
 // MaxWanted bounds the chunks that one [Want] may ask for.
 const MaxWanted = 32
-
-// An Offer tells a witness to fetch a batch ahead of its statement.
-type Offer struct {
-	Digest cosign.Digest
-	// Suppliers take turns to supply the chunks. With none, they come from the leader.
-	Suppliers []Contact
-}
-
-func (m *Offer) Code(c *Codec) {
-	c.Digest(&m.Digest)
-	c.Contacts(&m.Suppliers, 8)
-}
-
-// Have answers an [Offer]: the whole batch is on the sender's disk.
-type Have struct{ Digest cosign.Digest }
-
-func (m *Have) Code(c *Codec) { c.Digest(&m.Digest) }
 
 // Want asks for some chunks of a batch.
 type Want struct {

@@ -1,4 +1,4 @@
-package spread
+package fetch
 
 import (
 	"slices"
@@ -23,14 +23,12 @@ const (
 	lookEvery         = 100 * time.Millisecond
 )
 
-// A fetch is the getting of one batch's missing chunks.
-type fetch struct {
+// A download is the getting of one blob's missing chunks.
+type download struct {
 	number  uint64
 	sources []*source
 	askedAt []time.Time // when each chunk was last asked for
 	first   int         // no chunk before this one is missing
-
-	waiting []waiter // peers that asked for chunks before they came
 
 	stirred bool // something has happened since the last look
 	lookAt  time.Time
@@ -38,33 +36,25 @@ type fetch struct {
 
 // A source is a peer that is asked for chunks.
 type source struct {
-	peer     core.Peer
-	general  bool // it may be asked at any time, because something waits for the batch
-	supplier bool // the leader's offer named it
-	owed     []int
-	heard    time.Time // its last chunk, or when it began to owe one
-	restsTo  time.Time
-	lacks    int
-	failed   bool // it was silent, had nothing or lied, and has sent nothing good since
+	peer    core.Peer
+	owed    []int
+	heard   time.Time // its last chunk, or when it began to owe one
+	restsTo time.Time
+	failed  bool // it was silent, had nothing or lied, and has sent nothing good since
 }
 
 // lied reports whether s is resting for a wrong chunk. No other rest is so long.
 func (s *source) lied(now time.Time) bool { return s.restsTo.Sub(now) > silentAfter }
 
-type waiter struct {
-	peer  core.Peer
-	chunk int
-}
-
-func (s *Spread) fetchOf(b *batch) *fetch {
+func (s *Fetcher) fetchOf(b *blob) *download {
 	if b.fetch == nil {
-		b.fetch = &fetch{askedAt: make([]time.Time, len(b.has))}
+		b.fetch = &download{askedAt: make([]time.Time, len(b.has))}
 	}
 	b.fetch.stirred = true
 	return b.fetch
 }
 
-func (f *fetch) find(p core.Peer) *source {
+func (f *download) find(p core.Peer) *source {
 	for _, source := range f.sources {
 		if source.peer == p {
 			return source
@@ -73,36 +63,29 @@ func (f *fetch) find(p core.Peer) *source {
 	return nil
 }
 
-// sourceOf returns the source p, new if need be, or nil if there are too many.
-func (f *fetch) sourceOf(p core.Peer) *source {
-	if source := f.find(p); source != nil {
-		return source
+// add makes p a source, unless it is one or there are too many.
+func (f *download) add(p core.Peer) {
+	if f.find(p) == nil && (len(f.sources) < maxSources || p.IsReplica()) {
+		f.sources = append(f.sources, &source{peer: p})
 	}
-	if len(f.sources) >= maxSources && !p.IsReplica() {
-		return nil
-	}
-	f.sources = append(f.sources, &source{peer: p})
-	return f.sources[len(f.sources)-1]
 }
 
 // rest gives a source's chunks to the others, and leaves it alone for a while.
-func (f *fetch) rest(source *source, until time.Time) {
+func (f *download) rest(source *source, until time.Time) {
 	for _, i := range source.owed {
 		f.askedAt[i] = time.Time{}
 	}
 	source.owed, source.restsTo, f.stirred = nil, until, true
 }
 
-func (f *fetch) onLack(from core.Peer, now time.Time) {
+func (f *download) onLack(from core.Peer, now time.Time) {
 	if source := f.find(from); source != nil && len(source.owed) > 0 {
 		f.rest(source, now.Add(lackingFor))
-		// A supplier may just not have had its own offer yet.
-		source.lacks++
-		source.failed = source.general || source.lacks > 2
+		source.failed = true
 	}
 }
 
-func (s *Spread) onChunk(b *batch, from core.Peer, c *wire.Chunk) {
+func (s *Fetcher) onChunk(b *blob, from core.Peer, c *wire.Chunk) {
 	f, now := b.fetch, s.env.Clock.Now()
 	source := f.find(from)
 	if source == nil || c.Index >= len(b.has) || source.lied(now) {
@@ -121,28 +104,13 @@ func (s *Spread) onChunk(b *batch, from core.Peer, c *wire.Chunk) {
 		return
 	}
 	b.used, source.failed = now, false
-	f.waiting = slices.DeleteFunc(f.waiting, func(w waiter) bool {
-		if w.chunk == c.Index {
-			s.server.enqueue(w.peer, b, w.chunk)
-		}
-		return w.chunk == c.Index
-	})
 	if b.whole() {
-		s.complete(b)
+		b.fetch = nil
 	}
-}
-
-func (s *Spread) complete(b *batch) {
-	if f := b.fetch; f != nil {
-		for _, w := range f.waiting {
-			s.server.enqueue(w.peer, b, w.chunk)
-		}
-	}
-	b.fetch, b.toConfirm = nil, true
 }
 
 // wakeFetch fills every source's window.
-func (s *Spread) wakeFetch(b *batch, now time.Time) time.Time {
+func (s *Fetcher) wakeFetch(b *blob, now time.Time) time.Time {
 	f := b.fetch
 	if !f.stirred && now.Before(f.lookAt) {
 		return f.lookAt
@@ -153,24 +121,20 @@ func (s *Spread) wakeFetch(b *batch, now time.Time) time.Time {
 	for _, source := range f.sources {
 		f.writeOff(source, now)
 	}
-	busyFor := s.busyFor()
 	// A source that has let this node down is asked after those that have not.
 	for _, failed := range []bool{false, true} {
 		for _, source := range f.sources {
-			if source.failed == failed && !now.Before(source.restsTo) && (source.general || busyFor == 0 && b.supplies(source)) {
+			if source.failed == failed && !now.Before(source.restsTo) {
 				s.ask(b, source, now)
 			}
 		}
 	}
 	f.stirred, f.lookAt = false, now.Add(lookEvery)
-	if busyFor > 0 && !slices.ContainsFunc(f.sources, func(s *source) bool { return s.general }) {
-		f.lookAt = now.Add(busyFor)
-	}
 	return f.lookAt
 }
 
 // writeOff stops waiting for the chunks that a source has skipped, and for all if it is silent.
-func (f *fetch) writeOff(source *source, now time.Time) {
+func (f *download) writeOff(source *source, now time.Time) {
 	source.owed = slices.DeleteFunc(source.owed, func(i int) bool {
 		lost := !f.askedAt[i].IsZero() && source.heard.Sub(f.askedAt[i]) >= lostAfter
 		if lost {
@@ -184,7 +148,7 @@ func (f *fetch) writeOff(source *source, now time.Time) {
 	}
 }
 
-func (s *Spread) ask(b *batch, source *source, now time.Time) {
+func (s *Fetcher) ask(b *blob, source *source, now time.Time) {
 	f := b.fetch
 	// Asking for several chunks at a time saves requests.
 	if len(source.owed) > window/2 {

@@ -1,4 +1,4 @@
-package spread
+package fetch
 
 import (
 	"slices"
@@ -8,11 +8,12 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
 )
 
 const (
-	// Bytes a second that a node spends on batches: about two thirds of the link that
+	// Bytes a second that a node spends on blobs: about two thirds of the link that
 	// each kind is expected to have, so that proposals never queue behind chunks.
 	witnessRate = 7 << 20
 	replicaRate = 64 << 20
@@ -20,8 +21,7 @@ const (
 	// How soon a server that has spent its budget looks again.
 	budgetRetry = 4 * time.Millisecond
 
-	maxWaiting = 1024    // requests for chunks of one batch that have not come yet
-	maxQueued  = 1 << 15 // chunks to send
+	maxQueued = 1 << 15 // chunks to send
 )
 
 // A server sends the chunks that peers have asked for, in turn and at a bounded
@@ -29,22 +29,22 @@ const (
 // gets no more than its share.
 type server struct {
 	net    core.Net
-	link   Link // or nil
+	link   *pacer.Pacer // or nil
 	budget *rate.Limiter
 	queue  []delivery
 	queued map[core.Peer]int
-	// Reading and hashing a batch for a peer has its own, smaller budget, or
-	// asking for one chunk each of many batches would be a cheap attack.
+	// Reading and hashing a blob for a peer has its own, smaller budget, or
+	// asking for one chunk each of many blobs would be a cheap attack.
 	reads *rate.Limiter
 }
 
 type delivery struct {
 	to    core.Peer
-	batch *batch
+	blob  *blob
 	chunk int
 }
 
-func newServer(env core.Env, link Link) server {
+func newServer(env core.Env, link *pacer.Pacer) server {
 	perSecond := witnessRate
 	if env.Self.IsReplica() {
 		perSecond = replicaRate
@@ -58,7 +58,7 @@ func newServer(env core.Env, link Link) server {
 	}
 }
 
-func (v *server) enqueue(to core.Peer, b *batch, chunk int) {
+func (v *server) enqueue(to core.Peer, b *blob, chunk int) {
 	d := delivery{to, b, chunk}
 	switch {
 	case to.IsReplica() && v.queued[to] < wire.MaxWanted:
@@ -79,7 +79,7 @@ func (v *server) enqueue(to core.Peer, b *batch, chunk int) {
 func (v *server) wake(now time.Time) time.Time {
 	for len(v.queue) > 0 {
 		d := v.queue[0]
-		if v.link != nil && !d.to.IsReplica() && !v.link.HasRoom() || !v.budget.AllowN(now, cosign.ChunkSize) {
+		if v.link != nil && !d.to.IsReplica() && !v.link.Ready(pacer.Batch) || !v.budget.AllowN(now, cosign.ChunkSize) {
 			return now.Add(budgetRetry)
 		}
 		v.queue[0], v.queue = delivery{}, v.queue[1:]
@@ -87,22 +87,19 @@ func (v *server) wake(now time.Time) time.Time {
 		if v.queued[d.to] == 0 {
 			delete(v.queued, d.to)
 		}
-		chunk := d.batch.chunk(d.chunk)
-		if v.net.Send(chunk, d.to); v.link != nil {
-			v.link.Sent(len(chunk.Data))
+		if chunk := d.blob.chunk(d.chunk); v.link != nil {
+			v.link.Send(chunk, d.to)
+		} else {
+			v.net.Send(chunk, d.to)
 		}
 	}
 	return core.Never
 }
 
-// servable reports whether b, which may be nil, is whole. Or else whether its missing
-// chunks are on their way by the leader's plan, so that a peer may wait here for them.
-func (b *batch) servable() bool { return b != nil && (b.whole() || b.fetch != nil && b.leader != "") }
-
-func (s *Spread) onWant(from core.Peer, m *wire.Want) {
+func (s *Fetcher) onWant(from core.Peer, m *wire.Want) {
 	now := s.env.Clock.Now()
 	b := s.find(m.Digest)
-	if !b.servable() && s.config.Find != nil && s.server.reads.TokensAt(now) > cosign.MaxBatch-witnessRate {
+	if (b == nil || !b.whole()) && s.config.Find != nil && s.server.reads.TokensAt(now) > cosign.MaxBatch-witnessRate {
 		// Even a search that finds nothing costs a read.
 		data := s.config.Find(m.Number, m.Digest)
 		s.server.reads.ReserveN(now, max(len(data), cosign.ChunkSize))
@@ -111,33 +108,14 @@ func (s *Spread) onWant(from core.Peer, m *wire.Want) {
 			s.fill(b, data)
 		}
 	}
-	if !b.servable() {
+	if b == nil || !b.whole() {
 		s.env.Net.Send(&wire.Lack{Digest: m.Digest}, from)
 		return
 	}
-	if b.whole() {
-		b.used = now
-	}
+	b.used = now
 	for _, i := range m.Chunks {
-		switch {
-		case i >= len(b.has):
-		case b.has[i]:
+		if i >= 0 && i < len(b.has) {
 			s.server.enqueue(from, b, i)
-		default:
-			b.fetch.await(from, i)
 		}
-	}
-}
-
-// await notes that a peer wants chunk i as soon as it comes.
-func (f *fetch) await(p core.Peer, i int) {
-	places := 0
-	for _, w := range f.waiting {
-		if w.peer == p {
-			places++
-		}
-	}
-	if w := (waiter{p, i}); places < 2*window && len(f.waiting) < maxWaiting && !slices.Contains(f.waiting, w) {
-		f.waiting = append(f.waiting, w)
 	}
 }

@@ -1,0 +1,184 @@
+package authority
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/stream"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+const (
+	// The last segment for a tick is cut lead before it: [stream.Transit], and 150 ms for
+	// the largest to leave a link of 1 Gbit/s. On a busy zone, others are cut cutEvery and
+	// twice that before, so that each is shorter.
+	lead     = 400 * time.Millisecond
+	cutEvery = lead / 2
+	maxCuts  = 3
+
+	// maxSegment bounds one cut. Coded for 16 groups it is 12.6 MB, or 100 ms at 1 Gbit/s.
+	// So the stream's capacity for small changes is 1.1 MB a second.
+	maxSegment = 384 << 10
+	capacity   = maxCuts * maxSegment
+
+	// riderRoom is what the stamp and the statement leave of a proposal's one packet, with
+	// an origin of usual length. The true room is worked out for each statement.
+	riderRoom = 512
+)
+
+// ahead is what a leader has sent to the witnesses before the statement that will name it.
+type ahead struct {
+	segments []segment // in no statement yet, in the order in which they must be named
+	cutAt    int64     // the time for which the last cut was planned, in Unix nanoseconds
+
+	batch       []*agenda.Change // the one that is being offered, or nil
+	batchData   []byte
+	batchDigest cosign.Digest
+}
+
+// A segment is small changes that were sent together.
+type segment struct {
+	*stream.Transfer
+	changes []*agenda.Change
+	cut     time.Time
+}
+
+func changesOf(segments []segment) (changes []*agenda.Change) {
+	for _, s := range segments {
+		changes = append(changes, s.changes...)
+	}
+	return changes
+}
+
+// sender returns the leader's side of the stream, for the roster in office.
+func (r *Replica) sender() *stream.Sender {
+	g, roster := r.reign, r.head.Roster
+	if g.sender == nil || g.sender.Roster().ID() != roster.ID() {
+		g.segments = nil
+		g.sender = stream.NewSender(r.env, stream.SenderConfig{
+			Roster: roster, Link: r.pacer,
+			Alive: func(i int) bool { return r.directory.Entries()[i].Reachable(r.now) },
+			Sign: func(message []byte) []byte {
+				if key := r.keyFor(roster); key != nil {
+					return ed25519.Sign(key.PrivateKey(), message)
+				}
+				return nil
+			},
+		})
+	}
+	return g.sender
+}
+
+// cut sends a segment if one is due. The next tick is at that wall time.
+func (r *Replica) cut(wall, tick int64) {
+	g, interval := r.reign, int64(r.config.Interval)
+	// Where ticks are closer than the lead, the one cut follows each statement.
+	last := max(tick-int64(lead), tick-interval)
+	cuts := min(maxCuts, 1+max(last-(tick-interval)-1, 0)/int64(cutEvery))
+	at := last - (cuts-1)*int64(cutEvery)
+	for ; at <= last && at <= wall; at += int64(cutEvery) {
+	}
+	if at <= last {
+		r.due(r.now.Add(time.Duration(at - wall)))
+	}
+	at -= int64(cutEvery)
+	// A cut that was missed is made up for, unless that would only keep changes from riding.
+	if at < last-(cuts-1)*int64(cutEvery) || at == g.cutAt || r.sender().Busy() ||
+		interval > int64(lead) && tick-wall < int64(stream.Transit) {
+		return
+	}
+	g.cutAt = at
+
+	// Witnesses forget a segment, and during an outage they would not even get it.
+	if len(g.segments) > 0 && r.now.Sub(g.segments[0].cut) > stream.Retention/2 {
+		g.segments = nil
+	}
+	if r.stalledFor() > restampEvery || len(g.segments) == wire.MaxParts {
+		return
+	}
+	share := float64(min(interval, int64(time.Second))) / float64(time.Second) / float64(cuts)
+	queue := r.queue().Without(changesOf(g.segments))
+	changes := queue.Small(min(int(capacity*share), maxSegment), int(agenda.MaxMarks*0.9*share))
+	data, _ := queue.Join(changes)
+	// Each segment wakes every witness several times. An early one must fill a block, and
+	// the last is left out if its changes are new and can ride in the proposal.
+	if len(data) == 0 || at < last && len(data) < stream.BlockSize || len(data) <= riderRoom && changes[0].Seq > g.seen {
+		return
+	}
+	g.segments = append(g.segments, segment{r.sender().Send(data), changes, r.now})
+	r.again()
+}
+
+// A payload is the changes of one statement.
+type payload struct {
+	batch    []*agenda.Change
+	segments []segment
+	riders   []*agenda.Change // these go in the proposal itself
+}
+
+// choose returns what the next statement can name without making any witness wait.
+func (r *Replica) choose(queue agenda.Queue, handover *cosign.Handover) (p payload) {
+	g := r.reign
+	if handover == nil && g.batch != nil && r.sender().Kept(g.batchDigest) && queue.MayGoFirst(g.batch) {
+		p.batch = g.batch
+	}
+	count := len(p.batch)
+	for i, s := range g.segments {
+		if !s.Arrived(r.now) || count+len(s.changes) > agenda.MaxMarks {
+			break
+		}
+		p.segments, count = g.segments[:i+1], count+len(s.changes)
+	}
+	waiting := changesOf(g.segments[len(p.segments):])
+	p.riders = queue.Without(p.batch, changesOf(p.segments)).Smallest(r.roomBeside(p, handover), agenda.MaxMarks-count, waiting)
+	return p
+}
+
+func (p payload) parts() (parts []cosign.Digest) {
+	for _, s := range p.segments {
+		parts = append(parts, s.Digest)
+	}
+	return parts
+}
+
+// roomBeside returns how many bytes of changes a proposal of p can carry in one packet.
+func (r *Replica) roomBeside(p payload, handover *cosign.Handover) int {
+	top, longest := r.top(), cosign.Digest{Size: cosign.MaxBatch}
+	s := cosign.Statement{Origin: top.Origin, Number: top.Number + cosign.Window, Changes: longest, Handover: handover}
+	if p.batch != nil || handover != nil {
+		s.Batch = longest
+	}
+	stamp := cosign.Stamp{Checkpoint: cosign.Checkpoint{Origin: s.Origin, Number: s.Number}, Time: r.env.Clock.Wall().UnixMilli()}
+	const unset = 8 // the length of the changes, and the fields that the tree fills in
+	return wire.OnePacket - unset - len(wire.Encode(&wire.Proposal{Stamp: stamp, Statement: s.Bytes(), Parts: p.parts()}))
+}
+
+// named notes that a statement has taken p.
+func (a *ahead) named(p payload) {
+	if a.segments = slices.Clone(a.segments[len(p.segments):]); p.batch != nil {
+		a.batch, a.batchData = nil, nil
+	}
+}
+
+// tendOffers chooses the next batch, and goes on offering it, and the next roster.
+func (r *Replica) tendOffers() {
+	g := r.reign
+	if g.batch == nil && r.agenda.StoredBytes > 0 && !r.log.Doubt() {
+		queue := r.queue()
+		if g.batch = queue.Batch(); len(g.batch) == 1 {
+			g.batchData, g.batchDigest = queue.Data(g.batch[0]), g.batch[0].Stored
+		} else if g.batch != nil {
+			g.batchData, _ = queue.Join(g.batch)
+			g.batchDigest = r.env.Work.Digest(g.batchData)
+		}
+	}
+	if g.batch != nil {
+		r.sender().Offer(g.batchDigest, g.batchData)
+	}
+	if r.next != nil && r.approved() {
+		r.sender().Offer(r.agenda.Proposed.File, r.shelf.get(r.agenda.Proposed.File))
+	}
+}

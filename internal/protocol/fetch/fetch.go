@@ -1,0 +1,158 @@
+// Package fetch gets bytes by their digest from whichever peers have them, in chunks
+// that are verified one by one. It is how a node gets what it has missed: the payload
+// of a statement, a change that another replica has stored, or an image of Raft's log.
+//
+// Chunks move only when asked for, so the receiver sets the pace, and a node
+// never has to hold anything that it did not want. Begin with [Fetcher.Fetch];
+// download.go is the side that asks, and serve.go the side that answers.
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/pacer"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+const (
+	maxBlobs = 32
+	keptFor  = 30 * time.Second // after anyone last cared about a blob
+)
+
+// Config configures a [Fetcher].
+type Config struct {
+	// Find returns a blob that the node holds elsewhere, or nil. The number is
+	// that of the statement said to name it, or 0.
+	Find func(number uint64, d cosign.Digest) []byte
+
+	// Link, if not nil, paces the chunks that witnesses have asked for.
+	Link *pacer.Pacer
+}
+
+// A Fetcher is a deterministic part of a core.Machine that fetches and serves blobs.
+type Fetcher struct {
+	env    core.Env
+	config Config
+	blobs  []*blob
+	server server
+}
+
+// New returns a Fetcher that holds nothing.
+func New(env core.Env, config Config) *Fetcher {
+	return &Fetcher{env: env, config: config, server: newServer(env, config.Link)}
+}
+
+func (s *Fetcher) find(d cosign.Digest) *blob {
+	for _, b := range s.blobs {
+		if b.digest == d {
+			return b
+		}
+	}
+	return nil
+}
+
+// open returns the blob d, new if need be, and keeps it for a while longer.
+func (s *Fetcher) open(d cosign.Digest) *blob {
+	b := s.find(d)
+	if b == nil {
+		if len(s.blobs) >= maxBlobs {
+			// Peers' requests must not push out what this node wants for itself.
+			s.Drop(slices.MinFunc(s.blobs, func(a, b *blob) int { return a.wanted.Compare(b.wanted) }).digest)
+		}
+		b = newBlob(d, s.env.Work)
+		s.blobs = append(s.blobs, b)
+	}
+	b.used = s.env.Clock.Now()
+	return b
+}
+
+// want is open for a blob that this node cares about.
+func (s *Fetcher) want(d cosign.Digest) *blob {
+	b := s.open(d)
+	b.wanted = b.used
+	return b
+}
+
+// Put holds data, which must not change afterwards, for peers to fetch.
+func (s *Fetcher) Put(data []byte) cosign.Digest {
+	d := s.env.Work.Digest(data)
+	if b := s.want(d); !b.whole() {
+		s.fill(b, data)
+	}
+	return d
+}
+
+func (s *Fetcher) fill(b *blob, data []byte) {
+	b.fill(data)
+	b.fetch = nil
+}
+
+// Get returns the blob d, or nil if it is not all here.
+func (s *Fetcher) Get(d cosign.Digest) []byte {
+	if b := s.find(d); b != nil && b.whole() {
+		return b.data
+	}
+	return nil
+}
+
+// Fetch gets the blob d from any of the given peers, best first. The caller must
+// know that the authority named d, since its size is taken on trust. Calling
+// again adds to the peers.
+func (s *Fetcher) Fetch(d cosign.Digest, number uint64, from []core.Peer) {
+	b := s.want(d)
+	if b.whole() {
+		return
+	}
+	f := s.fetchOf(b)
+	f.number = max(f.number, number)
+	for _, p := range from {
+		if p != s.env.Self {
+			f.add(p)
+		}
+	}
+}
+
+// Drop forgets the blob d. One that is not dropped is forgotten half a minute
+// after it was last asked for.
+func (s *Fetcher) Drop(d cosign.Digest) {
+	s.blobs = slices.DeleteFunc(s.blobs, func(b *blob) bool { return b.digest == d })
+}
+
+// Receive reports whether it has dealt with a message.
+func (s *Fetcher) Receive(from core.Peer, m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Want:
+		s.onWant(from, m)
+	case *wire.Chunk:
+		if b := s.find(m.Digest); b != nil && b.fetch != nil {
+			s.onChunk(b, from, m)
+		}
+	case *wire.Lack:
+		if b := s.find(m.Digest); b != nil && b.fetch != nil {
+			b.fetch.onLack(from, s.env.Clock.Now())
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// Wake does what is due, and returns when there will be more.
+func (s *Fetcher) Wake() time.Time {
+	if len(s.blobs) == 0 {
+		return core.Never
+	}
+	now := s.env.Clock.Now()
+	s.blobs = slices.DeleteFunc(s.blobs, func(b *blob) bool { return !now.Before(b.used.Add(keptFor)) })
+	next := s.server.wake(now)
+	for _, b := range s.blobs {
+		next = core.Earliest(next, b.used.Add(keptFor))
+		if b.fetch != nil {
+			next = core.Earliest(next, s.wakeFetch(b, now))
+		}
+	}
+	return next
+}

@@ -1,0 +1,138 @@
+package fetch
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/pacer"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/testworld"
+)
+
+var leader = core.Replica("leader")
+
+type machine struct{ *Fetcher }
+
+func (m machine) Receive(from core.Peer, msg wire.Message) { m.Fetcher.Receive(from, msg) }
+
+// A network is a leader that holds a blob, and witnesses that do not.
+type network struct {
+	*testworld.World
+	data      []byte
+	digest    cosign.Digest
+	nodes     map[core.Peer]*Fetcher
+	witnesses []core.Peer
+	chunks    map[core.Peer]int // sent by each
+	tamper    func(from core.Peer, m wire.Message) wire.Message
+}
+
+func newNetwork(witnesses int, config Config) *network {
+	n := &network{World: testworld.New(1), data: make([]byte, 60*cosign.ChunkSize+1), nodes: map[core.Peer]*Fetcher{}, chunks: map[core.Peer]int{}}
+	for i := range n.data {
+		n.data[i] = byte(n.Rand.Uint32())
+	}
+	n.Path = func(from, _ core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if _, ok := m.(*wire.Chunk); ok {
+			n.chunks[from]++
+		}
+		if n.tamper != nil {
+			m = n.tamper(from, m)
+		}
+		return m, time.Duration(20+n.Rand.IntN(20)) * time.Millisecond
+	}
+	for i := range witnesses {
+		n.witnesses = append(n.witnesses, core.Peer(fmt.Sprint("w", i)))
+	}
+	for _, p := range append(slices.Clone(n.witnesses), leader) {
+		n.Start(p, nil, func(env core.Env) core.Machine {
+			n.nodes[p] = New(env, config)
+			return machine{n.nodes[p]}
+		})
+	}
+	n.digest = n.nodes[leader].Put(n.data)
+	return n
+}
+
+func (n *network) holds(p core.Peer) bool { return bytes.Equal(n.nodes[p].Get(n.digest), n.data) }
+
+func corrupt(liars ...core.Peer) func(core.Peer, wire.Message) wire.Message {
+	return func(from core.Peer, m wire.Message) wire.Message {
+		c, ok := m.(*wire.Chunk)
+		if !ok || !slices.Contains(liars, from) {
+			return m
+		}
+		bad := *c
+		bad.Data = make([]byte, len(c.Data))
+		return &bad
+	}
+}
+
+func TestFetchFindsTheOnePeerThatHelps(t *testing.T) {
+	n := newNetwork(5, Config{})
+	n.Kill("w1")
+	n.nodes["w2"].Put(n.data)
+	n.tamper = corrupt("w2")
+	n.nodes["w4"].config.Find = func(number uint64, _ cosign.Digest) []byte { return map[uint64][]byte{7: n.data}[number] }
+	n.nodes["w0"].Fetch(n.digest, 7, n.witnesses)
+	n.Wake("w0")
+	if !n.RunUntil(4*time.Second, func() bool { return n.holds("w0") }) {
+		t.Fatal("the blob was not fetched")
+	}
+	if n.chunks["w2"] > window {
+		t.Errorf("the liar was asked for %d chunks", n.chunks["w2"])
+	}
+}
+
+func TestGreedyPeerGetsOnlyItsShare(t *testing.T) {
+	n := newNetwork(1, Config{})
+	for range 1000 {
+		n.nodes[leader].Receive("w0", &wire.Want{Digest: n.digest, Chunks: []int{0, 1, 2, 1 << 30}})
+	}
+	if queued := len(n.nodes[leader].server.queue); queued > 2*window {
+		t.Errorf("%d chunks are queued for one peer", queued)
+	}
+}
+
+func TestABlobIsForgotten(t *testing.T) {
+	n := newNetwork(1, Config{})
+	n.Wake(leader)
+	if n.Run(keptFor + time.Second); n.holds(leader) {
+		t.Error("a blob that nobody wants is still in memory")
+	}
+}
+
+func TestFetchOutlastsLostMessages(t *testing.T) {
+	n := newNetwork(1, Config{})
+	n.tamper = func(_ core.Peer, m wire.Message) wire.Message {
+		if n.Rand.IntN(5) == 0 {
+			return nil
+		}
+		return m
+	}
+	n.nodes["w0"].Fetch(n.digest, 0, []core.Peer{leader})
+	if n.Wake("w0"); !n.RunUntil(20*time.Second, func() bool { return n.holds("w0") }) {
+		t.Error("the blob was not fetched")
+	}
+}
+
+func TestChunksWaitForTheLink(t *testing.T) {
+	n := newNetwork(1, Config{})
+	link := pacer.New(n.nodes[leader].env)
+	n.nodes[leader].server.link = link
+	for range 1000 { // three quarters of a second of the slowest link
+		link.Send(&wire.Chunk{Data: make([]byte, cosign.ChunkSize)}, "elsewhere")
+	}
+	n.nodes["w0"].Fetch(n.digest, 0, []core.Peer{leader})
+	n.Wake("w0")
+	if n.Run(500 * time.Millisecond); n.chunks[leader] != 1000 {
+		t.Fatalf("%d chunks were sent on a full link", n.chunks[leader]-1000)
+	}
+	if !n.RunUntil(3*time.Second, func() bool { return n.holds("w0") }) {
+		t.Error("they did not follow")
+	}
+}

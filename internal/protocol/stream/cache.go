@@ -1,0 +1,113 @@
+package stream
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+const (
+	// Retention is how long a node keeps a segment after it last had news of it: twice
+	// the time for which the stamp of the statement that names it is fresh.
+	Retention = 2 * cosign.Freshness
+
+	// maxSegments is more than an honest leader sends in that time, at ten a second.
+	maxSegments = 128
+)
+
+// A cache holds the segments that are on their way, and those that lately were.
+type cache struct {
+	segments []*segment // oldest first
+}
+
+// A segment is what a node holds of one.
+type segment struct {
+	digest  cosign.Digest
+	blocks  []block
+	expires time.Time
+	served  map[core.Peer]int // symbols, in answer to each peer's repairs
+	assembly
+}
+
+// A block is what a node holds of one. Its symbols have all been authenticated.
+type block struct {
+	root    wire.Node      // set with the first symbol
+	symbols []*wire.Symbol // on a witness at most k, which complete any peer's set
+	have    uint64         // bit i is set if symbols has index i
+	data    []byte         // from the k'th symbol until the segment is whole
+	asks    int            // how often more have been asked for
+	askAt   time.Time      // when to ask for more; zero until it is known to have been sent
+}
+
+func (b *block) add(m *wire.Symbol, root wire.Node) {
+	b.root, b.symbols, b.have = root, append(b.symbols, m), b.have|1<<m.Index
+}
+
+func (c *cache) find(d cosign.Digest) *segment {
+	for _, s := range slices.Backward(c.segments) {
+		if s.digest == d {
+			return s
+		}
+	}
+	return nil
+}
+
+// open returns the segment d, new if need be, and keeps it for another [Retention].
+func (c *cache) open(d cosign.Digest, now time.Time) *segment {
+	s := c.find(d)
+	if s == nil {
+		if c.expire(now); len(c.segments) == maxSegments {
+			first := slices.MinFunc(c.segments, func(a, b *segment) int { return a.expires.Compare(b.expires) })
+			first.expires = now
+			c.expire(now)
+		}
+		s = &segment{digest: d, blocks: make([]block, blocksIn(d.Size))}
+		s.missing = len(s.blocks)
+		c.segments = append(c.segments, s)
+	}
+	s.expires = now.Add(Retention)
+	return s
+}
+
+func (c *cache) expire(now time.Time) {
+	c.segments = slices.DeleteFunc(c.segments, func(s *segment) bool { return !now.Before(s.expires) })
+}
+
+// serve answers a repair, for as long as send reports that it could afford a symbol.
+//
+// It sends a quarter more than the peer lacks, for a fifth of them may be lost. However
+// often a peer asks, it gets at most one coded copy of a segment.
+func (c *cache) serve(env core.Env, to core.Peer, m *wire.Repair, send func(*wire.Symbol) bool) {
+	s := c.find(m.Segment)
+	if s == nil {
+		return
+	}
+	if s.served == nil {
+		s.served = map[core.Peer]int{}
+	}
+	allowance := len(s.blocks) * shapeOf(s.digest.Size, 0).n
+	for _, gap := range m.Gaps {
+		if gap.Block < 0 || gap.Block >= len(s.blocks) || len(s.blocks[gap.Block].symbols) == 0 {
+			continue
+		}
+		lacks := shapeOf(s.digest.Size, gap.Block).k - bits.OnesCount64(gap.Have)
+		// Two who are asked should not both begin with the same symbol.
+		symbols := s.blocks[gap.Block].symbols
+		first, owed := env.Rand.IntN(len(symbols)), lacks+divideUp(lacks, 4)
+		for i := 0; i < len(symbols) && owed > 0; i++ {
+			symbol := symbols[(first+i)%len(symbols)]
+			if gap.Have&(1<<symbol.Index) != 0 {
+				continue
+			}
+			if s.served[to] >= allowance || !send(symbol) {
+				return
+			}
+			s.served[to]++
+			owed--
+		}
+	}
+}

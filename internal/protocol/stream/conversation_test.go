@@ -1,0 +1,137 @@
+package stream
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+var update = flag.Bool("update", false, "rewrite the conversations in testdata")
+
+// The conversations are among eight witnesses, numbered from 0, of whom six must sign.
+// Every message takes 40 ms, and nothing is lost by chance.
+//
+// In a file, a command begins at the margin, and what follows from it is indented.
+func TestConversations(t *testing.T) {
+	for _, path := range testnet.Must(filepath.Glob("testdata/*.txt")) {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			want := string(testnet.Must(os.ReadFile(path)))
+			c := &conversation{network: newNetwork(t, 8)}
+			c.tamper, c.began = c.overhear, c.Now()
+			for line := range strings.Lines(want) {
+				if strings.HasPrefix(line, "    ") {
+					continue
+				}
+				c.out.WriteString(line)
+				if words := strings.Fields(line); len(words) > 0 && words[0] != "#" {
+					c.obey(words[0], words[1:])
+				}
+			}
+			if *update {
+				if err := os.WriteFile(path, []byte(c.out.String()), 0o644); err != nil {
+					t.Fatal(err)
+				}
+			} else if c.out.String() != want {
+				t.Errorf("run with -update if the conversation should now be:\n%s", &c.out)
+			}
+		})
+	}
+}
+
+type conversation struct {
+	*network
+	out   strings.Builder
+	began time.Time
+	data  []byte // the last segment
+
+	silent, deaf []int // whose symbols are lost, and to whom
+	brief        bool  // sum up each run, and do not list its messages
+	heard        []utterance
+}
+
+// An utterance is the messages of one kind that were sent at one time.
+type utterance struct {
+	at       time.Duration
+	text     string
+	from, to []int
+	count    int
+}
+
+func (c *conversation) obey(command string, words []string) {
+	var numbers []int
+	for _, w := range words {
+		numbers = append(numbers, testnet.Must(strconv.Atoi(w)))
+	}
+	switch command {
+	case "brief":
+		c.brief = true
+	case "lose-symbols-from":
+		c.silent = numbers
+	case "lose-symbols-to":
+		c.deaf = numbers
+	case "send":
+		c.data = c.random(numbers[0])
+		c.send(c.data)
+	case "offer":
+		c.data = c.random(numbers[0])
+		c.offer(c.data)
+	case "propose":
+		c.need(c.sender.env.Work.Digest(c.data), leader)
+	case "run":
+		c.Run(time.Duration(numbers[0]) * time.Millisecond)
+		c.report()
+	default:
+		c.t.Fatalf("unknown command %q", command)
+	}
+}
+
+func (c *conversation) overhear(from, to int, m wire.Message) wire.Message {
+	u := utterance{at: c.Now().Sub(c.began)}
+	switch m := m.(type) {
+	case *wire.Symbol:
+		if u.text = "symbols"; m.Pass {
+			u.text = "symbols to pass on"
+		}
+	case *wire.Repair:
+		u.text = fmt.Sprintf("repair, having the symbols %07b", m.Gaps[0].Have)
+	}
+	_, symbol := m.(*wire.Symbol)
+	if symbol && (slices.Contains(c.silent, from) || slices.Contains(c.deaf, to)) {
+		u.text, m = u.text+" LOST", nil
+	}
+	i := slices.IndexFunc(c.heard, func(o utterance) bool { return o.at == u.at && o.text == u.text })
+	if i < 0 {
+		i, c.heard = len(c.heard), append(c.heard, u)
+	}
+	h := &c.heard[i]
+	h.from, h.to, h.count = append(h.from, from), append(h.to, to), h.count+1
+	return m
+}
+
+func (c *conversation) report() {
+	names := func(nodes []int) string {
+		slices.Sort(nodes)
+		return strings.ReplaceAll(strings.Trim(fmt.Sprint(slices.Compact(nodes)), "[]"), "-1", "leader")
+	}
+	for _, u := range c.heard {
+		if !c.brief {
+			fmt.Fprintf(&c.out, "    %4d ms  %s -> %s: %d × %s\n", u.at.Milliseconds(), names(u.from), names(u.to), u.count, u.text)
+		}
+	}
+	c.heard = nil
+	fmt.Fprintf(&c.out, "    %4d ms  ", c.Now().Sub(c.began).Milliseconds())
+	for _, o := range c.sender.offers {
+		fmt.Fprintf(&c.out, "%d of %d blocks sent, %d arrived; kept by %d; may be named: %v; ",
+			o.sent(), blocksIn(o.Digest.Size), o.arrived, o.kept.Count(), c.sender.Kept(o.Digest))
+	}
+	fmt.Fprintf(&c.out, "lacking: %v\n", c.lacking(c.data, nil))
+}

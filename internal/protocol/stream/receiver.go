@@ -1,0 +1,253 @@
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/budget"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// A ReceiverConfig is what a [Receiver] needs of its witness.
+type ReceiverConfig struct {
+	Budget *budget.Budget // in which forgers are fined
+	// Locate looks up addresses, and Known reports whether one has been found.
+	Locate func(...core.Peer)
+	Known  func(core.Peer) bool
+	// Keep is called for a batch that the leader has offered, whenever there is news of
+	// it. It reports whether the witness has the bytes from elsewhere than the stream,
+	// and whether it has stored and applied them.
+	Keep func(d cosign.Digest, leader core.Peer) (held, kept bool)
+}
+
+// A Receiver is a witness's side of the stream.
+type Receiver struct {
+	env    core.Env
+	config ReceiverConfig
+	roster *cosign.Roster
+	cache  cache
+
+	group      []core.Peer // the other members; none unless the roster lists this witness
+	neighbours []core.Peer
+	strangers  []core.Peer // those of both that it has not greeted yet
+	greetAt    time.Time
+	since      time.Time // when the roster was set
+
+	lookAt time.Time // when to look for gaps; zero while no segment has one
+	turn   int       // among the neighbours, who is asked next
+
+	answers *budget.Share // the symbols that it sends to neighbours
+}
+
+// An assembly is a witness's progress with one segment.
+type assembly struct {
+	missing int       // blocks that have fewer than k symbols
+	data    []byte    // the whole, checked against the digest, or nil
+	heard   time.Time // when it was first wanted, or last gained a symbol
+	named   bool      // a proposal is waiting for it
+
+	leader core.Peer // the replica that offered it or proposed it, if any
+	batch  bool      // it has been offered
+	held   bool      // the witness has the batch from elsewhere
+	kept   bool      // the leader has been told that it is stored and applied
+}
+
+// NewReceiver returns a Receiver, which needs [Receiver.SetRoster] before anything else.
+func NewReceiver(env core.Env, config ReceiverConfig) *Receiver {
+	return &Receiver{env: env, config: config, answers: budget.NewShare(answerRate, 0, askEvery)}
+}
+
+// SetRoster moves the witness to its group in the roster that signs from now on.
+func (r *Receiver) SetRoster(roster *cosign.Roster) {
+	r.roster, r.group, r.neighbours = roster, nil, nil
+	if self, listed := roster.Index(string(r.env.Self)); listed {
+		for _, i := range groupOf(self, len(roster.Witnesses)) {
+			r.group = append(r.group, core.Witness(roster, i))
+		}
+		for _, i := range neighboursOf(self, len(roster.Witnesses)) {
+			r.neighbours = append(r.neighbours, core.Witness(roster, i))
+		}
+	}
+	r.strangers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.group, r.neighbours))))
+	r.since, r.greetAt = r.env.Clock.Now(), time.Time{}
+}
+
+// Neighbours returns peers in other groups, whose addresses have been looked up.
+func (r *Receiver) Neighbours() []core.Peer { return r.neighbours }
+
+// Get returns the segment d, or nil if it is not all here.
+func (r *Receiver) Get(d cosign.Digest) []byte {
+	if s := r.cache.find(d); s != nil {
+		return s.data
+	}
+	return nil
+}
+
+// Receive reports whether it has dealt with a message.
+func (r *Receiver) Receive(from core.Peer, m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Symbol:
+		r.onSymbol(from, m)
+	case *wire.Offer:
+		if from.IsReplica() && m.Batch.Size > 0 && m.Batch.Size <= cosign.MaxBatch {
+			r.onOffer(from, m)
+		}
+	case *wire.Repair:
+		r.onRepair(from, m)
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *Receiver) onSymbol(from core.Peer, m *wire.Symbol) {
+	if !wellFormed(m) {
+		return
+	}
+	s, shape := r.cache.find(m.Segment), shapeOf(m.Segment.Size, m.Block)
+	b := new(block)
+	if s != nil {
+		b = &s.blocks[m.Block]
+	}
+	// An old symbol that is sent again must not bring back a segment that has expired.
+	wanted := s == nil && r.env.Clock.Wall().Sub(time.UnixMilli(m.Sent)).Abs() < Retention ||
+		s != nil && !s.held && len(b.symbols) < shape.k && b.have&(1<<m.Index) == 0
+	pass := m.Pass && from.IsReplica()
+	if !wanted && !pass {
+		return
+	}
+	root, genuine := r.authenticate(from, m, b)
+	if !genuine {
+		return
+	}
+	if m.Pass {
+		passed := *m
+		passed.Pass, m = false, &passed
+	}
+	if pass {
+		// A thin link drops the end of such a burst, which must not always be the same members.
+		first := r.env.Rand.IntN(len(r.group) + 1)
+		r.env.Net.Send(m, slices.Concat(r.group[first:], r.group[:first])...)
+	}
+	if wanted {
+		r.store(m, root, shape)
+	}
+}
+
+// authenticate reports whether the authority made m, and returns its block's root. Of a
+// block's signatures only the first is verified.
+func (r *Receiver) authenticate(from core.Peer, m *wire.Symbol, b *block) (wire.Node, bool) {
+	r.env.Work.Charge(core.Hashing, len(m.Data))
+	root := rootOf(m)
+	if len(b.symbols) > 0 && root == b.root && m.Sent == b.symbols[0].Sent && m.Signature == b.symbols[0].Signature {
+		return root, true
+	}
+	if !r.env.Work.Verify(r.roster.AuthorityKey(), signed(r.roster.Origin, m, root), m.Signature[:]) {
+		r.config.Budget.Fine(from, budget.Trifle)
+		return root, false
+	}
+	// A new leader signs the same block again, at another time.
+	return root, len(b.symbols) == 0 || root == b.root
+}
+
+// store adds a symbol that its block lacks.
+func (r *Receiver) store(m *wire.Symbol, root wire.Node, shape shape) {
+	now := r.env.Clock.Now()
+	s := r.cache.open(m.Segment, now)
+	b := &s.blocks[m.Block]
+	b.add(m, root)
+	if s.heard = now; len(b.symbols) < shape.k {
+		r.expectBy(b, now.Add(askEvery))
+		return
+	}
+	r.env.Work.Charge(core.Coding, (shape.to-shape.from)*(shape.n-shape.k)*shape.k/shape.n)
+	type decoding struct {
+		root     wire.Node
+		from, to int
+	}
+	b.data = core.Once(r.env.Work, decoding{root, shape.from, shape.to}, func() []byte { return shape.decode(b.symbols) })
+	if s.missing--; s.missing == 0 {
+		r.assemble(s)
+	}
+}
+
+// assemble joins a segment's blocks. If the authority has signed blocks that do not make
+// the digest, the segment stays without data until it expires.
+func (r *Receiver) assemble(s *segment) {
+	parts := make([][]byte, len(s.blocks))
+	for i := range s.blocks {
+		parts[i], s.blocks[i].data = s.blocks[i].data, nil
+	}
+	if data := r.env.Work.Concat(parts...); r.env.Work.Digest(data) == s.digest {
+		s.data = data
+	}
+	if !slices.ContainsFunc(r.cache.segments, (*segment).hasGaps) {
+		r.lookAt = time.Time{}
+	}
+	r.Confirm()
+}
+
+func (s *segment) hasGaps() bool { return s.missing > 0 && !s.held }
+
+// onOffer notes how much of a batch should have arrived, and says how much has.
+func (r *Receiver) onOffer(leader core.Peer, m *wire.Offer) {
+	s := r.expect(m.Batch, m.Sent)
+	s.batch, s.leader = true, leader
+	if !s.kept {
+		s.held, s.kept = r.config.Keep(s.digest, leader)
+	}
+	r.report(s)
+}
+
+// Confirm tells the leader of each offered batch that has now been stored and applied.
+func (r *Receiver) Confirm() {
+	for _, s := range slices.Clone(r.cache.segments) { // Keep may open others
+		if s.batch && !s.kept {
+			if s.held, s.kept = r.config.Keep(s.digest, s.leader); s.kept {
+				r.report(s)
+			}
+		}
+	}
+}
+
+func (r *Receiver) report(s *segment) {
+	have := &wire.Have{Batch: s.digest, Blocks: len(s.blocks), Kept: s.kept}
+	if !s.held {
+		have.Blocks -= s.missing
+	}
+	r.env.Net.Send(have, s.leader)
+}
+
+// Wake does what is due, and returns when there will be more.
+func (r *Receiver) Wake() time.Time {
+	now := r.env.Clock.Now()
+	return core.Earliest(r.greet(now), r.look(now))
+}
+
+// Tidy frees the segments that have expired. It is for the witness's own timer.
+func (r *Receiver) Tidy() { r.cache.expire(r.env.Clock.Now()) }
+
+// greet looks up the group and the neighbours, and sends each an empty repair. From that
+// they learn where this witness is, so only the later of two to start has to find the other.
+// It tries again after as long as it has been trying, and at least every minute.
+func (r *Receiver) greet(now time.Time) time.Time {
+	if len(r.strangers) > 0 && !now.Before(r.greetAt) {
+		var found []core.Peer
+		r.strangers = slices.DeleteFunc(r.strangers, func(p core.Peer) bool {
+			if !r.config.Known(p) {
+				return false
+			}
+			found = append(found, p)
+			return true
+		})
+		r.env.Net.Send(new(wire.Repair), found...)
+		r.config.Locate(r.strangers...)
+		r.greetAt = now.Add(min(max(now.Sub(r.since), askEvery), time.Minute))
+	}
+	if len(r.strangers) == 0 {
+		return core.Never
+	}
+	return r.greetAt
+}

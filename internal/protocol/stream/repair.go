@@ -1,0 +1,163 @@
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+const (
+	// askEvery is how long a block may go without a symbol before more are asked for. A
+	// block's symbols take different ways, which differ by up to this much.
+	askEvery  = 200 * time.Millisecond
+	lookEvery = askEvery / 2
+
+	// repairRate is what a witness asks for at most, in bytes a second: a third of 100 Mbit/s.
+	repairRate = 4 << 20
+)
+
+// answerRate is in symbols a second. All 16 neighbours together get about repairRate.
+// Half of that is divided equally, so liars cannot take an honest neighbour's part.
+var answerRate = wire.Rate{Sure: 100, Each: 500, All: 1600}
+
+// Need says that a proposal from that peer is waiting for the segment d, so that all that
+// is missing is asked for at once.
+func (r *Receiver) Need(d cosign.Digest, from core.Peer) {
+	if d.Size <= 0 || d.Size > cosign.MaxBatch {
+		return
+	}
+	s := r.cache.find(d)
+	if s == nil || !s.named {
+		s = r.expect(d, blocksIn(d.Size))
+		now := r.env.Clock.Now()
+		for i := range s.blocks {
+			s.blocks[i].askAt = now
+		}
+		s.named, s.heard, r.lookAt = true, now, now
+	}
+	if from.IsReplica() {
+		s.leader = from
+	}
+}
+
+// Stalled reports whether the stream has failed to bring d, which is then worth fetching
+// whole: no symbol has come for the horizon and the time that such a fetch takes, or for
+// two of the slowest round trips.
+func (r *Receiver) Stalled(d cosign.Digest) bool {
+	s := r.cache.find(d)
+	return s == nil || s.data == nil && r.env.Clock.Now().Sub(s.heard) >= min(horizon+timeToRepair(d), 2*slowestTrip)
+}
+
+func timeToRepair(d cosign.Digest) time.Duration {
+	return time.Duration(d.Size) * time.Second / repairRate
+}
+
+// expect notes that so many of d's first blocks should be here by now.
+func (r *Receiver) expect(d cosign.Digest, blocks int) *segment {
+	now := r.env.Clock.Now()
+	s := r.cache.open(d, now)
+	if s.heard.IsZero() || blocks <= len(s.blocks)-s.missing {
+		s.heard = now
+	}
+	for i := range max(min(blocks, len(s.blocks)), 0) {
+		if b := &s.blocks[i]; b.askAt.IsZero() && s.hasGaps() {
+			r.expectBy(b, now)
+		}
+	}
+	return s
+}
+
+// expectBy puts off asking for more of b until then.
+func (r *Receiver) expectBy(b *block, at time.Time) {
+	if b.askAt = at; r.lookAt.IsZero() {
+		r.lookAt = at
+	}
+}
+
+// look asks for the blocks that are overdue, small changes first, as far as repairRate allows.
+func (r *Receiver) look(now time.Time) time.Time {
+	if r.lookAt.IsZero() {
+		return core.Never
+	}
+	if now.Before(r.lookAt) {
+		return r.lookAt
+	}
+	r.cache.expire(now)
+	room := repairRate / wire.SymbolPacket / int(time.Second/lookEvery)
+	for _, batch := range [2]bool{false, true} {
+		for _, s := range r.cache.segments {
+			if s.batch == batch && s.hasGaps() {
+				room = r.repair(s, room, now)
+			}
+		}
+	}
+	if r.lookAt = (time.Time{}); !slices.ContainsFunc(r.cache.segments, (*segment).hasGaps) {
+		return core.Never
+	}
+	r.lookAt = now.Add(lookEvery)
+	return r.lookAt
+}
+
+// repair asks for up to room symbols of s, and returns the room that is left. Each
+// request is for at most a block's worth, which is what a neighbour's share allows.
+func (r *Receiver) repair(s *segment, room int, now time.Time) int {
+	m, asked := &wire.Repair{Segment: s.digest}, 0
+	for i := 0; i < len(s.blocks) && room > 0; i++ {
+		b := &s.blocks[i]
+		lacks := shapeOf(s.digest.Size, i).k - len(b.symbols)
+		if lacks == 0 || b.askAt.IsZero() || now.Before(b.askAt) {
+			continue
+		}
+		if asked+lacks > wire.MaxSymbols || len(m.Gaps) == wire.MaxGaps {
+			r.ask(s, m)
+			m, asked = &wire.Repair{Segment: s.digest}, 0
+		}
+		m.Gaps, asked, room = append(m.Gaps, wire.Gap{Block: i, Have: b.have}), asked+lacks, room-lacks
+		b.asks++
+		// No tick waits for a batch that has not been named, so its answers get longer.
+		if b.askAt = now.Add(askEvery); s.batch && !s.named {
+			b.askAt = now.Add(2 * askEvery)
+		}
+	}
+	if asked > 0 {
+		r.ask(s, m)
+	}
+	return room
+}
+
+// ask sends m to the next neighbour, and if a tick is waiting, to a second one too. The
+// leader has all the symbols but everyone to serve, so it is asked only if a tick is waiting
+// or two neighbours have failed: they may all lack what no forwarder was given.
+func (r *Receiver) ask(s *segment, m *wire.Repair) {
+	var to []core.Peer
+	copies, urgent := 1, s.named && !s.batch
+	if urgent {
+		copies = 2
+	}
+	if s.leader != "" && (urgent || slices.ContainsFunc(m.Gaps, func(g wire.Gap) bool { return s.blocks[g.Block].asks > 2 })) {
+		to = append(to, s.leader)
+	}
+	for range min(copies, len(r.neighbours)) {
+		r.turn = (r.turn + 1) % len(r.neighbours)
+		to = append(to, r.neighbours[r.turn])
+	}
+	r.env.Net.Send(m, to...)
+}
+
+func (r *Receiver) onRepair(from core.Peer, m *wire.Repair) {
+	if !slices.Contains(r.neighbours, from) {
+		return
+	}
+	now := r.env.Clock.Now()
+	r.cache.serve(r.env, from, m, func(symbol *wire.Symbol) bool {
+		bill, ok := r.answers.Open(from, now)
+		if ok {
+			bill.Pay(1)
+			r.env.Net.Send(symbol, from)
+		}
+		return ok
+	})
+}

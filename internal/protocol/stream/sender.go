@@ -1,0 +1,189 @@
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/pacer"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// Transit is how long after its last symbol has left a statement may name a segment. A
+// symbol takes two hops of up to 150 ms, and the ask that follows it at least 50.
+const Transit = 250 * time.Millisecond
+
+// blocksKept is how many of a batch's last blocks the leader can repair: what [batchRate]
+// passes in two of the slowest round trips. Witnesses can repair the older ones.
+const blocksKept = int(batchRate * 2 * slowestTrip / time.Second / (wire.MaxSymbols * wire.SymbolPacket))
+
+// A SenderConfig is what a [Sender] needs of its replica.
+type SenderConfig struct {
+	Roster *cosign.Roster
+	// Sign signs with the key that the roster gives the authority. It returns nil if it cannot.
+	Sign func(message []byte) []byte
+	// Alive reports whether the witness at that index has been heard from lately.
+	Alive func(index int) bool
+	Link  *pacer.Pacer
+}
+
+// A Sender is the leader's side of the stream. It lasts for one term and one roster.
+type Sender struct {
+	env    core.Env
+	config SenderConfig
+
+	small  []*Transfer // segments of small changes that have not all left, oldest first
+	offers []*offer    // batches, oldest first
+	cache  cache       // the symbols that it has lately sent, for repairs
+
+	turn      []int         // in each group, the index of the next member to be dealt a symbol
+	batchPace *rate.Limiter // bytes on each witness's link
+}
+
+// A Transfer is the dealing out of one segment.
+type Transfer struct {
+	Digest cosign.Digest
+	data   []byte
+	coded  int            // how many blocks have been coded
+	queue  []*wire.Symbol // of the last of those, the symbols that have not left
+	sentAt time.Time      // when the latest symbol left
+}
+
+// sent returns how many blocks have left.
+func (t *Transfer) sent() int { return t.coded - min(len(t.queue), 1) }
+
+func (t *Transfer) finished() bool { return t.sent() == blocksIn(t.Digest.Size) }
+
+// Arrived reports whether the segment left [Transit] ago. No witness has a say in that.
+func (t *Transfer) Arrived(now time.Time) bool { return t.finished() && now.Sub(t.sentAt) >= Transit }
+
+// NewSender returns a Sender with nothing to send.
+func NewSender(env core.Env, config SenderConfig) *Sender {
+	s := &Sender{env: env, config: config, batchPace: rate.NewLimiter(batchRate, wire.MaxSymbols*wire.SymbolPacket)}
+	for group := range groupsIn(len(config.Roster.Witnesses)) {
+		s.turn = append(s.turn, group)
+	}
+	return s
+}
+
+// Roster returns the roster that s sends to.
+func (s *Sender) Roster() *cosign.Roster { return s.config.Roster }
+
+// Send queues a segment of small changes, which must not be empty or change afterwards.
+func (s *Sender) Send(data []byte) *Transfer {
+	t := &Transfer{Digest: s.env.Work.Digest(data), data: data}
+	s.small = append(s.small, t)
+	return t
+}
+
+// Busy reports whether small changes are still waiting for the link.
+func (s *Sender) Busy() bool { return len(s.small) > 0 }
+
+// Receive reports whether it has dealt with a message.
+func (s *Sender) Receive(from core.Peer, m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Have:
+		s.onHave(from, m)
+	case *wire.Repair:
+		// Repairs get only the room that nothing else wants. Neighbours answer them too.
+		s.cache.serve(s.env, from, m, func(symbol *wire.Symbol) bool {
+			room := s.config.Link.Ready(pacer.Batch)
+			if room {
+				s.config.Link.Send(symbol, from)
+			}
+			return room
+		})
+	default:
+		return false
+	}
+	return true
+}
+
+// Wake sends what the link has room for, and returns when there will be more to do.
+func (s *Sender) Wake() time.Time {
+	return core.Earliest(s.sendOffers(s.env.Clock.Now()), s.deal())
+}
+
+// deal sends the next symbol to every group, again and again, small changes first.
+func (s *Sender) deal() time.Time {
+	for {
+		t, priority := s.next()
+		if t == nil {
+			return core.Never
+		}
+		if !s.config.Link.Ready(priority) {
+			return s.config.Link.ReadyAt(priority)
+		}
+		now := s.env.Clock.Now()
+		if priority == pacer.Batch && !s.batchPace.AllowN(now, wire.SymbolPacket) {
+			return now.Add(time.Second * time.Duration(s.batchPace.Burst()/2) / batchRate)
+		}
+		if len(t.queue) == 0 && !s.code(t) {
+			return now.Add(offerStep)
+		}
+		dealt := *t.queue[0]
+		dealt.Pass = true
+		s.config.Link.Send(&dealt, s.forwarders()...)
+		if t.queue, t.sentAt = t.queue[1:], now; priority == pacer.Change && t.finished() {
+			s.small = slices.Delete(s.small, 0, 1)
+		}
+	}
+}
+
+func (s *Sender) next() (*Transfer, pacer.Priority) {
+	if len(s.small) > 0 {
+		return s.small[0], pacer.Change
+	}
+	for _, o := range s.offers {
+		if o.hasRoom() {
+			return &o.Transfer, pacer.Batch
+		}
+	}
+	return nil, 0
+}
+
+// code queues the symbols of t's next block, and reports whether it could sign them.
+func (s *Sender) code(t *Transfer) bool {
+	symbols, root := encode(t.Digest, t.data, t.coded)
+	shape := shapeOf(t.Digest.Size, t.coded)
+	s.env.Work.Charge(core.Coding, (shape.to-shape.from)*(shape.n-shape.k))
+	s.env.Work.Charge(core.Hashing, shape.n*shape.size)
+	symbols[0].Sent = s.env.Clock.Wall().UnixMilli()
+	signature := s.config.Sign(signed(s.config.Roster.Origin, symbols[0], root))
+	if signature == nil {
+		return false
+	}
+	for _, m := range symbols {
+		m.Sent = symbols[0].Sent
+		copy(m.Signature[:], signature)
+	}
+	blocks := s.cache.open(t.Digest, s.env.Clock.Now()).blocks
+	if blocks[t.coded].symbols = symbols; t.coded >= blocksKept {
+		blocks[t.coded-blocksKept].symbols = nil
+	}
+	t.coded, t.queue = t.coded+1, symbols
+	return true
+}
+
+// forwarders returns the next live member of each group. Taking turns spreads the
+// work evenly, and gives liars no more of a block than their share of the group.
+func (s *Sender) forwarders() []core.Peer {
+	n, groups := len(s.config.Roster.Witnesses), len(s.turn)
+	peers := make([]core.Peer, 0, groups)
+	for group := range s.turn {
+		for range groupSize {
+			i := s.turn[group]
+			if s.turn[group] += groups; s.turn[group] >= n {
+				s.turn[group] = group
+			}
+			if s.config.Alive(i) {
+				peers = append(peers, core.Witness(s.config.Roster, i))
+				break
+			}
+		}
+	}
+	return peers
+}
