@@ -81,11 +81,12 @@ func (d *driver) run(ctx context.Context) {
 
 // drain hands the machine what else is waiting.
 func (d *driver) drain() {
-	for range len(d.urgent) {
-		m := <-d.urgent
-		d.machine.Receive(m.From, m.Message)
-	}
 	for range maxBurst {
+		// Replicas go first, and wait for at most one message of a witness.
+		for range len(d.urgent) {
+			m := <-d.urgent
+			d.machine.Receive(m.From, m.Message)
+		}
 		select {
 		case m := <-d.inbox:
 			d.machine.Receive(m.From, m.Message)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -126,11 +127,19 @@ func (a *assembly) add(s shard) int {
 // message needs as many frames as there are shards.
 func (a *assembly) message() []byte {
 	size := a.shardSize()
-	data := make([]byte, a.frames()*size)
+	data := make([]byte, a.shards*size)
 	for i, index := range a.order {
-		copy(data[int(index)*size:], a.arrived[i*size:][:size])
+		if int(index) < a.shards {
+			copy(data[int(index)*size:], a.arrived[i*size:][:size])
+		}
 	}
-	a.rebuild(data)
+	for i := range a.shards {
+		if missing := data[i*size:][:size]; !a.has.has(i) { // it is the sum of all that came
+			for shard := range slices.Chunk(a.arrived, max(size, 1)) {
+				subtle.XORBytes(missing, missing, shard)
+			}
+		}
+	}
 	return data[:a.length:a.length]
 }
 

@@ -38,7 +38,7 @@ func idle(t testing.TB) *testNode {
 	return n
 }
 
-var shardedLanes = []wire.Lane{wire.Paced, wire.Padded, wire.Stream}
+var shardedLanes = []wire.Lane{wire.Paced, wire.Stream}
 
 // FuzzFrames hands a node whatever frames a dishonest peer cares to seal, each
 // after its length, while it is sending that peer a message.
@@ -88,7 +88,7 @@ func FuzzShards(f *testing.F) {
 		if len(data) > 248*room {
 			return
 		}
-		frames := shardFrames(new([]byte), 1, data, room, shardedLanes[seed%3])
+		frames := shardFrames(new([]byte), 1, data, room, shardedLanes[seed%2])
 		var a assembly
 		for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(len(frames)) {
 			s, err := parseShard(frames[i])

@@ -21,7 +21,8 @@ const (
 	pingAfter     = 8 << 10 // of that burst; less is not worth two more packets
 
 	pingEvery = 200 * time.Millisecond
-	maxPings  = 16 // awaiting a pong
+	// The pings that may await a pong. A replica's pacer sends up to 1,200 a second to each other replica.
+	maxPings, maxReplicaPings = 16, 1024
 )
 
 // A path is the part of a [peer] that knows where it is, and how far.
@@ -112,8 +113,18 @@ func (p *peer) ping(to netip.AddrPort, why purpose, now time.Time) {
 	}
 	sent := ping{to: to, at: now, purpose: why}
 	rand.Read(sent.nonce[:])
-	p.pings = append(p.pings[max(0, len(p.pings)+1-maxPings):], sent)
-	p.emit(to, now, append([]byte{pingFrame}, sent.nonce[:]...))
+	most := maxPings
+	if p.bothReplicas() {
+		most = maxReplicaPings
+	}
+	p.pings = append(p.pings[max(0, len(p.pings)+1-most):], sent)
+	frame := append([]byte{pingFrame}, sent.nonce[:]...)
+	if why == forMachine && p.socket != nil {
+		// The pacer learns from it that what was sent to witnesses has left, so it must queue behind that.
+		p.seal([][]byte{frame}, now, func(packets []byte, size int) { p.t.socket.write(packets, size, to) })
+		return
+	}
+	p.emit(to, now, frame)
 }
 
 func (p *peer) findPing(nonce []byte) int {

@@ -131,7 +131,7 @@ func (p *peer) receive(s sealed, frame []byte, key keyPair, from netip.AddrPort,
 	case keepFrame, pingFrame, detourFrame:
 	case pongFrame:
 		p.receivePong(body, from, now)
-	case onceFrame, paddedFrame, resentFrame:
+	case onceFrame, resentFrame:
 		err = p.receiveShard(frame, now)
 	case receiptFrame:
 		err = p.receiveReceipt(body, now)

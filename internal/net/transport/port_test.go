@@ -45,7 +45,7 @@ func TestReaderWakesWhetherOrNotItDozed(t *testing.T) {
 	b, to := testPort(t)
 	for i, delay := range []time.Duration{0, 1, 1, 20, 20, 1} {
 		time.AfterFunc(delay*time.Millisecond, func() { a.write([]byte{byte(i)}, 1, to) })
-		if got, _, err := b.read([]time.Duration{doze, nap, 0}[i%3]); err != nil || got[0] != byte(i) {
+		if got, _, err := b.read([]time.Duration{doze, 6 * doze, 0}[i%3]); err != nil || got[0] != byte(i) {
 			t.Fatalf("packet %d: got %v, %v", i, got, err)
 		}
 	}

@@ -39,7 +39,6 @@ const (
 	resentFrame         // a shard of one that is sent until it has arrived
 	receiptFrame        // resend.go
 	detourFrame         // detour.go
-	paddedFrame         // like onceFrame, with more parities
 )
 
 // buffers spares the collector three copies of every chunk that is served.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 
@@ -12,8 +13,8 @@ import (
 //	kind, the message's serial (4), its length (4), shards, index, the shard
 //
 // The serial is random, so only one who has seen a shard can make a receipt.
-// If the message is sent only once, the shards may be followed by parities, each of which
-// can stand in for any one that is lost (parity.go).
+// If the message is sent only once, the shards may be followed by their exclusive or,
+// which can stand in for any one that is lost.
 type shard struct {
 	shape
 	index int
@@ -35,21 +36,18 @@ const (
 
 func (s shape) shardSize() int { return (s.length + s.shards - 1) / s.shards }
 
-// frames returns the number of frames, with the parities.
+// frames returns the number of frames, with the parity.
 func (s shape) frames() int { return s.shards + s.lane.Parities(s.shards) }
 
 // kindOf returns the kind of frame that a lane uses.
 func kindOf(lane wire.Lane) byte {
-	switch {
-	case lane.Resent():
+	if lane.Resent() {
 		return resentFrame
-	case lane == wire.Padded:
-		return paddedFrame
 	}
 	return onceFrame
 }
 
-var laneOf = map[byte]wire.Lane{onceFrame: wire.Paced, paddedFrame: wire.Padded, resentFrame: wire.Stream}
+var laneOf = map[byte]wire.Lane{onceFrame: wire.Paced, resentFrame: wire.Stream}
 
 // shardFrames cuts data up into buffer, which it enlarges if it must.
 func shardFrames(buffer *[]byte, serial uint32, data []byte, room int, lane wire.Lane) [][]byte {
@@ -66,8 +64,8 @@ func shardFrames(buffer *[]byte, serial uint32, data []byte, room int, lane wire
 			copy(f[shardHead:], data[i*s.shardSize():])
 			continue
 		}
-		for j, other := range frames[:s.shards] {
-			addTimes(f[shardHead:], other[shardHead:], factor(i-s.shards, j))
+		for _, other := range frames[:s.shards] {
+			subtle.XORBytes(f[shardHead:], f[shardHead:], other[shardHead:])
 		}
 	}
 	return frames

@@ -18,8 +18,7 @@ const (
 	socketBuffer = 7 << 20 // asked for each way; the kernel may allow less
 
 	// doze is how long packets may gather, and so the most that one of them can lose.
-	// In a lull they may gather for a nap.
-	doze, nap = 2 * time.Millisecond, 12 * time.Millisecond
+	doze = 2 * time.Millisecond
 
 	// In a flood the reader never waits, and would keep the only processor from the machine.
 	rouseEvery = 256 // packets
@@ -31,8 +30,6 @@ type socket struct {
 	address *net.UDPAddr
 	counts  *counts
 	scratch [packetSize]byte // its reader opens packets into this
-	opened  time.Time
-	lull    atomic.Int64 // how long after that it ends
 
 	// These ration the answers to packets that could have come from anyone: a replica's
 	// credential, which every witness may need at once, and all others.
@@ -58,7 +55,7 @@ func newSocket(udp *net.UDPConn, counts *counts) (s *socket, err error) {
 	udp.SetReadBuffer(socketBuffer)
 	udp.SetWriteBuffer(socketBuffer)
 	s = &socket{
-		address: udp.LocalAddr().(*net.UDPAddr), counts: counts, opened: time.Now(),
+		address: udp.LocalAddr().(*net.UDPAddr), counts: counts,
 		intros: rate.NewLimiter(20_000, 20_000), replies: rate.NewLimiter(2000, 2000),
 	}
 	if s.port, err = openPort(udp); err != nil {
@@ -91,7 +88,7 @@ func (s *socket) serve(receive func(in *socket, packet []byte, from netip.AddrPo
 		s.counts.bytesReceived.Add(uint64(len(packet)))
 		now := time.Now()
 		if gather = 0; len(packet) > 0 && receive(s, packet, unmap(from)) || now.Sub(beforeLast) < 2*doze {
-			gather = max(doze, min(s.opened.Add(time.Duration(s.lull.Load())).Sub(now), nap))
+			gather = doze
 		}
 		last, beforeLast = now, last
 	}

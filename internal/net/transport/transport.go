@@ -11,7 +11,7 @@
 //   - replay.go tells a new packet from one that somebody has recorded;
 //   - address.go and path.go decide where a peer's packets go, and how many may;
 //   - detour.go goes by way of a replica where two witnesses have no path;
-//   - shard.go, parity.go and assemble.go cut messages into frames, and put them together;
+//   - shard.go and assemble.go cut messages into frames, and put them together;
 //   - resend.go repeats what is lost, for the lanes that want that;
 //   - intake.go bounds what one peer's messages can cost.
 package transport
@@ -155,12 +155,6 @@ func (t *Transport) Urgent() <-chan Delivery { return t.urgent }
 
 // Inbox returns all other messages that arrive.
 func (t *Transport) Inbox() <-chan Delivery { return t.inbox }
-
-// Lull says that nothing that arrives before that time is urgent, so that packets may
-// gather for longer. Each call replaces the last.
-func (t *Transport) Lull(until time.Time) {
-	t.socket.lull.Store(int64(until.Sub(t.socket.opened)))
-}
 
 // Address returns the address of the socket.
 func (t *Transport) Address() string { return t.socket.address.String() }

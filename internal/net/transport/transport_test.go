@@ -167,3 +167,26 @@ func TestOnePacketFitsTheSmallestMTU(t *testing.T) {
 		t.Errorf("a packet of %d bytes", size)
 	}
 }
+
+func TestAReplicasProbesMayOverlap(t *testing.T) {
+	t.Parallel()
+	a, b := replica(t), replica(t)
+	a.insist(t, b, stream(1))
+	b.insist(t, a, stream(1))
+	b.inspect(a, func(*peer) bool { // none is answered until all have left
+		for range 100 {
+			a.Probe(b.self)
+		}
+		return true
+	})
+	for echoes, timeout := 0, time.After(patience); echoes < 100; {
+		select {
+		case d := <-a.Urgent():
+			if _, ok := d.Message.(*wire.Echo); ok {
+				echoes++
+			}
+		case <-timeout:
+			t.Fatalf("%d were answered", echoes)
+		}
+	}
+}

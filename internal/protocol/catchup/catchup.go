@@ -23,6 +23,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/fetch"
+	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
 )
@@ -31,6 +32,8 @@ import (
 type Config struct {
 	Ledger  *ledger.Ledger
 	Fetcher *fetch.Fetcher // moves large payloads; the machine wakes it first
+	// Link, if not nil, paces the answers to witnesses, as the last of its priorities.
+	Link *pacer.Pacer
 
 	// Near returns peers that are quick to reach.
 	Near func() []core.Peer
@@ -112,7 +115,7 @@ type Status struct {
 func New(env core.Env, config Config) *Catchup {
 	config.Far = cmp.Or(config.Far, 512)
 	c := &Catchup{env: env, config: config, ledger: config.Ledger}
-	c.server = newServer(env, config.Ledger, &c.status)
+	c.server = newServer(env, config.Ledger, config.Link, &c.status)
 	c.pool = pool{env: env, config: &c.config}
 	return c
 }

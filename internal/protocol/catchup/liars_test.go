@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger/ledgertest"
 	"halden.example/halden/internal/testkit/testnet"
@@ -169,6 +170,26 @@ func TestFloodLeavesRoomForOthers(t *testing.T) {
 	}
 	if w.nodes[self].number() != 30 || sent > witnessRate*12/10 || server.Status().Refused == 0 {
 		t.Errorf("the honest peer is at %d, and the flood got %d bytes", w.nodes[self].number(), sent)
+	}
+}
+
+// The replica's own budget is 40 MiB a second, and its link may have only 100 Mbit/s.
+func TestAnswersDoNotFillAReplicasLink(t *testing.T) {
+	w := newWorld(t, 30, 30)
+	server, sent := w.nodes[replica], 0
+	server.server.link = pacer.New(server.env)
+	w.tamper = func(_, _ core.Peer, m wire.Message) wire.Message {
+		sent += len(wire.Encode(m))
+		return nil
+	}
+	for ms := range 1000 {
+		for i := range witnesses {
+			server.Receive(witness(i), &wire.AskPart{Number: 30, Index: ms % 4, Parts: 4})
+		}
+		w.Run(time.Millisecond)
+	}
+	if sent < 5e6 || sent > 100e6/8 {
+		t.Errorf("it sent %d bytes in a second", sent)
 	}
 }
 

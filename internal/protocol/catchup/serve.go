@@ -7,6 +7,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/snapshot"
@@ -32,6 +33,7 @@ const (
 type server struct {
 	env    core.Env
 	ledger *ledger.Ledger
+	link   *pacer.Pacer // or nil
 	status *Status
 	budget *budget.Share
 	pins   []pin
@@ -43,7 +45,7 @@ type pin struct {
 	until    time.Time
 }
 
-func newServer(env core.Env, l *ledger.Ledger, status *Status) server {
+func newServer(env core.Env, l *ledger.Ledger, link *pacer.Pacer, status *Status) server {
 	bytes := float64(witnessRate)
 	if env.Self.IsReplica() {
 		bytes = replicaRate
@@ -51,13 +53,17 @@ func newServer(env core.Env, l *ledger.Ledger, status *Status) server {
 	// Half is for whoever asks first. The other half gives each of 500 greedy peers a
 	// part, and so cannot be drained by them.
 	share := budget.NewShare(wire.Rate{Sure: bytes / 2 / 512, Each: bytes / 2, All: bytes / 2}, bytes/2, answerBurst)
-	return server{env: env, ledger: l, status: status, budget: share}
+	return server{env: env, ledger: l, link: link, status: status, budget: share}
 }
 
 func (v *server) serve(from core.Peer, question message) {
 	now := v.env.Clock.Now()
 	var answer message = &wire.Unavailable{Busy: true}
-	if bill, ok := v.budget.Open(from, now); ok {
+	send, room := v.env.Net.Send, true
+	if v.link != nil && !from.IsReplica() {
+		send, room = v.link.Send, v.link.Ready(pacer.Batch)
+	}
+	if bill, ok := v.budget.Open(from, now); ok && room {
 		var size int
 		if answer, size = v.answer(now, question); answer == nil {
 			answer = new(wire.Unavailable)
@@ -68,7 +74,7 @@ func (v *server) serve(from core.Peer, question message) {
 		v.status.Refused++
 	}
 	*answer.Header() = wire.Call{ID: question.Header().ID, Head: v.ledger.Head().Number}
-	v.env.Net.Send(answer, from)
+	send(answer, from)
 }
 
 // answer returns nil if the ledger cannot help, and the bytes that it read.

@@ -3,9 +3,9 @@ package wire
 import "halden.example/halden/cosign"
 
 func init() {
-	register(22, Datagram, new(Want), Rule{From: Anyone, Size: OnePacket, Work: Transfer, Rate: Rate{Sure: 100, Each: 2000, All: 50000}})
-	register(23, Paced, new(Chunk), Rule{From: Anyone, Size: MaxSize, Work: Transfer, Rate: Rate{Sure: 1000, Each: 10000, All: 50000}})
-	register(24, Stream, new(Lack), Rule{From: Anyone, Size: 64, Work: Lookup, Rate: Rate{Sure: 100, Each: 2000, All: 5000}})
+	register(22, Datagram, new(Want), Rule{From: Anyone, Size: OnePacket, Work: Transfer, Rate: Rate{Sure: 20, Each: 1000, All: 10000}})
+	register(23, Paced, new(Chunk), Rule{From: Anyone, Size: cosign.ChunkSize + OnePacket, Work: Transfer, Rate: Rate{Sure: 50, Each: 1000, All: 10000}})
+	register(24, Stream, new(Lack), Rule{From: Anyone, Size: 64, Work: Lookup, Rate: Rate{Sure: 20, Each: 1000, All: 5000}})
 }
 
 // MaxWanted bounds the chunks that one [Want] may ask for.

@@ -43,8 +43,6 @@ const (
 	// Paced is for larger ones whose sender bounds their rate, and repeats them if
 	// it must. A congestion window would cost them whole round trips.
 	Paced
-	// Padded is the same for a path that is lossy, and too long for a second try.
-	Padded
 	// Stream is for messages that are worth repeating for a moment until they
 	// have arrived. They may still overtake each other.
 	Stream
@@ -55,19 +53,17 @@ const (
 // For returns the lane that a message of that size really takes. One of too many
 // packets would too often be lost if it were sent only once.
 func (l Lane) For(size int) Lane {
-	if l == Datagram && size > OnePacket || (l == Paced || l == Padded) && size > 48<<10 {
+	if l == Datagram && size > OnePacket || l == Paced && size > 48<<10 {
 		return Stream
 	}
 	return l
 }
 
-// Parities returns how many packets the transport adds to a message of so many.
-// As many may then be lost.
+// Parities returns how many packets the transport adds to a message of so many, and so
+// how many may be lost. At a loss of 1%, one saves 24 in 25 of the messages of eight
+// packets that would be lost without it.
 func (l Lane) Parities(packets int) int {
-	switch {
-	case l == Padded && packets >= 2:
-		return min(2+packets/5, 8) // at a loss of 10%, 24 such messages in 25 arrive
-	case l.Resent() || packets < 3:
+	if l.Resent() || packets < 3 {
 		return 0
 	}
 	return 1
