@@ -62,6 +62,9 @@ type Publication struct {
 	// is the fewest signers of any.
 	FullAt      int64
 	FullSigners int
+	// LeftOut is the most full certificates in a row, up to this one, that lack one
+	// witness although it has been free of faults for 15 s.
+	LeftOut int
 }
 
 // Check tests h against the promises. It trusts nothing in h that it can work

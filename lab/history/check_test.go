@@ -48,9 +48,21 @@ func TestFullCertificates(t *testing.T) {
 		if got := fmt.Sprint(f.Violations); !strings.Contains(got, want) || want == "" && got != "[]" {
 			t.Errorf("want %q, got %s", want, got)
 		}
-		if p := f.Published[8]; want == "" && p != (Publication{9, at(9) + 200, 4, at(9) + 1300, 5}) {
+		if p := f.Published[8]; want == "" && p != (Publication{9, at(9) + 200, 4, at(9) + 1300, 5, 0}) {
 			t.Errorf("got %+v", p)
 		}
+	}
+}
+
+func TestLeftOut(t *testing.T) {
+	s := new(story)
+	h := s.tell()
+	for n := uint64(9); n <= 12; n++ {
+		s.Full(Replica(0), at(n)+1300, n, network.Certify(s.stamps[n-1].Checkpoint, at(n)).Bytes()) // without w4
+	}
+	h.Faults = append(h.Faults, Fault{Do: "kill", Victims: []Node{"w4"}, From: at(13)})
+	if f := testnet.Must(Check(h)); f.Published[10].LeftOut != 3 || f.Published[11].LeftOut != 0 {
+		t.Errorf("got %+v", f.Published[8:12])
 	}
 }
 

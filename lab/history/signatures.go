@@ -29,10 +29,7 @@ func (c *checker) checkCertificates() {
 		k := key{r.Number, r.Time, r.Root}
 		released[k] = append(released[k], r.Witnesses)
 	}
-	position := map[string]int{}
-	for i, name := range c.Run.Witnesses {
-		position[name] = i
-	}
+	position := c.positions()
 	roots := map[uint64]cosign.Hash{}
 	for n := uint64(1); n <= c.head(); n++ {
 		roots[n] = c.log[n].frontier.Root()
@@ -77,23 +74,13 @@ func (c *checker) checkCertificates() {
 	}
 }
 
-// checkFulls requires every full certificate to be valid, and of the statement that was
-// asked for. Like any other, each has been held against the log and the released pieces.
-func (c *checker) checkFulls() {
-	for _, f := range c.Fulls {
-		switch cert, ok := c.certificates[f.Certificate]; {
-		case !ok || cert.err != nil:
-			c.violate(Threshold, "%s served a false full certificate %s of statement %d: %v", f.Server, f.Certificate, f.Number, cert.err)
-		case cert.Number != f.Number:
-			c.violate(Threshold, "%s served a full certificate of statement %d for %d", f.Server, cert.Number, f.Number)
-		case f.Number <= c.head():
-			p, signers := &c.findings.Published[f.Number-1], cert.Aggregate.Signers.Count()
-			if p.FullAt == 0 {
-				p.FullAt, p.FullSigners = f.At, signers
-			}
-			p.FullAt, p.FullSigners = min(p.FullAt, f.At), min(p.FullSigners, signers)
-		}
+// positions returns each witness's place in [Run.Witnesses], by name.
+func (c *checker) positions() map[string]int {
+	position := map[string]int{}
+	for i, name := range c.Run.Witnesses {
+		position[name] = i
 	}
+	return position
 }
 
 func (c *checker) open(data []byte) (*cosign.Certificate, error) {

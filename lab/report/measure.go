@@ -144,6 +144,9 @@ func (r *Report) measureFull(h *history.History, found *history.Findings) {
 		if row.Number > 0 && found.Published[row.Number-1].FullAt != 0 {
 			p := found.Published[row.Number-1]
 			row.FullSigners, wait = p.FullSigners, Millis(p.FullAt-h.Ticks[i].At)
+			if row.Covered {
+				r.FullLeftOut = max(r.FullLeftOut, p.LeftOut)
+			}
 		}
 		if row.Covered {
 			if waits, signers = append(waits, wait), append(signers, row.FullSigners); wait == Infinite {

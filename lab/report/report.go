@@ -34,7 +34,8 @@ type Report struct {
 	Signers     Signers             `json:"signers"`
 	FullSigners Signers             `json:"full_signers"` // 0 for a covered statement that has no full certificate
 	Full        Spread              `json:"full_ms"`
-	FullMissing int                 `json:"full_missing"` // covered ticks whose statement has none
+	FullMissing int                 `json:"full_missing"`  // covered ticks whose statement has none
+	FullLeftOut int                 `json:"full_left_out"` // the most in a row that lack one witness which is free of faults
 	Violations  []history.Violation `json:"violations"`
 
 	WitnessCPU   float64 `json:"witness_cpu_ms"`

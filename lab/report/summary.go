@@ -21,7 +21,8 @@ func (r *Report) lines() []line {
 		add("outages", "resumed at worst %v after one ended, and %v after its fault was undone", *r.Resume, *r.Recover)
 	}
 	add("signers", "at least %d, p50 %d; threshold %d of %d", r.Signers.Min, r.Signers.P50, r.Scenario.Threshold, r.Scenario.Witnesses)
-	add("full", "at least %d signers, p50 %d; after p50 %v, p99 %v; %d missing", r.FullSigners.Min, r.FullSigners.P50, r.Full.P50, r.Full.P99, r.FullMissing)
+	add("full", "at least %d signers, p50 %d; after p50 %v, p99 %v; %d missing; no sound witness left out of over %d in a row",
+		r.FullSigners.Min, r.FullSigners.P50, r.Full.P50, r.Full.P99, r.FullMissing, r.FullLeftOut)
 	if r.WitnessCPU+r.WitnessKiB > 0 {
 		add("mean witness", "%.2f ms of CPU and %.1f KiB sent a statement; %.1f MiB", r.WitnessCPU, r.WitnessKiB, r.WitnessPSS)
 		add("busiest replica", "%.1f ms of CPU and %.0f KiB sent a statement; %.0f MiB", r.AuthorityCPU, r.AuthorityKiB, r.AuthorityPSS)

@@ -1,0 +1,90 @@
+package deploy
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"halden.example/halden/internal/ops/config"
+)
+
+func TestUnboundStopsAndResumesWithOneWitness(t *testing.T) {
+	need(t, "unbound", "dig", "nginx")
+	t.Parallel()
+	n, unbound, health := startNetwork(t), freeAddress(), freeAddress()
+	ours := must(config.ReadRoster(n.roster())).Witnesses[3].Name
+	policy := write(t, filepath.Join(t.TempDir(), "policy"), "quorum "+ours+"\n")
+	cache := startNginx(t, n.urls("authority"))
+	s := n.startResolver(freeAddress(), []string{cache}, "--notify", unbound, "--policy", policy, "--http", health)
+	startUnbound(t, unbound, s.address, "")
+	setAnswer(n, "before")
+	awaitText(t, "before", ask(unbound))
+
+	n.replace(witness3)
+	setAnswer(n, "unwitnessed")
+	awaitText(t, "unwitnessed", func() string { return n.lookup("*.halden.") })
+	missing := "line 1 asks for " + ours + ", which is absent"
+	if out, err := output("halden", "lookup", "*.halden.", "--roster", n.roster(), "--server", cache, "--policy", policy); err == nil || !strings.Contains(out, missing) {
+		t.Errorf("a lookup under the policy: %v\n%s", err, out)
+	}
+	awaitText(t, missing, s.log)
+	awaitText(t, "halden_resolver_policy_unmet 1", func() string { return fetch("http://" + health + "/metrics") })
+	if answer := ask(unbound)(); !strings.Contains(answer, "before") {
+		t.Fatalf("Unbound did not stay where it was:\n%s", answer)
+	}
+
+	n.restart(witness3, "halden")
+	awaitText(t, "unwitnessed", ask(unbound))
+	setAnswer(n, "after")
+	awaitText(t, "after", ask(unbound))
+}
+
+func TestEveryReplicaServesFullCertificates(t *testing.T) {
+	need(t)
+	t.Parallel()
+	n := startNetwork(t)
+	roster, dir := must(config.ReadRoster(n.roster())), t.TempDir()
+	everyone := write(t, filepath.Join(dir, "policy"), "signers 4\n")
+	reading := []string{"--roster", n.roster(), "--policy", everyone}
+	var number uint64
+	var file string
+	eventually(t, func() error {
+		file = fetch(n.nodes[replica0].URL + "/full/checkpoint")
+		if out, err := output(append([]string{"halden", "verify", write(t, filepath.Join(dir, "full"), file)}, reading...)...); err != nil {
+			return fmt.Errorf("%v: %s", err, out)
+		}
+		number = must(roster.OpenCertificate([]byte(file))).Number
+		return nil
+	})
+	path := fmt.Sprint("/full/certificate/", number)
+	for _, url := range n.urls("authority") {
+		awaitText(t, file, func() string { return fetch(url + path) })
+		awaitText(t, roster.Witnesses[3].Name, func() string { out, _ := output("halden", "status", "--shares", "--server", url); return out })
+	}
+	for url, want := range map[string]string{
+		n.nodes[replica1].URL + path:                       "200 public, max-age=31536000, immutable",
+		n.nodes[replica1].URL + "/full/checkpoint":         "200 public, max-age=1",
+		n.nodes[replica1].URL + "/full/certificate/999999": "404 no-store",
+		n.nodes[witness0].URL + path:                       "404 no-store",
+	} {
+		response := must(http.Get(url))
+		response.Body.Close()
+		if got := fmt.Sprint(response.StatusCode, " ", response.Header.Get("Cache-Control")); got != want {
+			t.Errorf("%s: got %s, want %s", url, got, want)
+		}
+	}
+
+	// A witness, which has none, is passed over.
+	reading = append(reading, "--server", n.nodes[witness0].URL+","+n.nodes[replica2].URL)
+	for command, want := range map[string]string{"lookup": "signed by 4 of 4", "monitor": "watching halden."} {
+		awaitText(t, want, func() string {
+			out, _ := output(append([]string{"halden", command, "halden."}, reading...)...)
+			return out
+		})
+	}
+
+	n.replace(replica1, "halden")
+	awaitText(t, file, func() string { return fetch(n.nodes[replica1].URL + path) })
+}
