@@ -59,7 +59,7 @@ func (r *Root) close(o *round, total *sum) {
 	}
 	for i, w := range o.witnesses {
 		switch {
-		case first.Has(i):
+		case first.Has(i), total == nil && o.has(o.tallyOf[i], i):
 			w.state, w.Missed = Signed, 0
 		case o.has(o.tallyOf[i], i):
 			w.state, w.Missed = Late, 0

@@ -62,9 +62,7 @@ type tally struct {
 type carrier struct {
 	*post
 	report *part // its largest, or nil
-	onTime *part // the same, as it was at judgeAt
-	// judgeAt is a [slack] after the group was due.
-	judgeAt time.Time
+	onTime *part // the same, as it was at the group's timeout
 }
 
 func (o *round) done() bool { return o.result != nil }
@@ -75,11 +73,15 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 		id: wire.RoundOf(&p.Stamp), proposal: p, began: now, closeAt: now.Add(roundLasts),
 		roster: r.roster, witnesses: r.witnesses, tallyOf: make([]*tally, n), pieces: make([]*part, n),
 	}
+	// No group is due before the one that a healthy round ends with. To ask a nearer one
+	// sooner would not make the round shorter.
+	last := r.groups[(r.roster.Threshold-1)/r.groupSize()]
+	soonest := Timeout(last.trip, last.detour())
 	for _, g := range r.groups {
 		detour := g.detour()
-		t := &tally{members: g.members, indices: g.indices, askAt: now, due: now.Add(Timeout(detour, 0)), timeout: now.Add(Timeout(g.trip, detour))}
+		t := &tally{members: g.members, indices: g.indices, askAt: now, due: now.Add(Timeout(detour, 0)), timeout: now.Add(max(soonest, Timeout(g.trip, detour)))}
 		for _, p := range g.posts {
-			t.carriers = append(t.carriers, &carrier{post: p, judgeAt: t.timeout.Add(slack)})
+			t.carriers = append(t.carriers, &carrier{post: p})
 		}
 		for _, w := range g.members {
 			o.tallyOf[w.Index] = t
@@ -128,7 +130,7 @@ func (r *Root) onReport(o *round, w *witness, m *wire.Report) {
 				continue
 			}
 			c.report = &part{from: w.Index, signers: m.Signers, signature: m.Signature}
-			if !r.env.Clock.Now().After(c.judgeAt) {
+			if !r.env.Clock.Now().After(t.timeout) {
 				c.onTime = c.report
 			}
 			if o.audit == nil && c.report.size() > t.best.size() {
