@@ -67,6 +67,12 @@ func TestFollowingKnot(t *testing.T) {
 		t.Errorf("the published zone is not the primary's:\n%s", out)
 	}
 
+	// The primary meets the same gate as everyone.
+	reload(strings.SplitAfter(exampleWith(4, ""), "cosigned\"\n")[0])
+	awaitText(t, "removes 8 of the 8 delegations", replicas[0].log)
+	reload(exampleWith(5, "third. TXT whole"))
+	awaitText(t, "third", s.axfr)
+
 	paths, _ := filepath.Glob("../../shared/data/root-zone/root-*.zone")
 	for _, path := range paths {
 		text := string(must(os.ReadFile(path)))
@@ -86,12 +92,12 @@ func TestSubmit(t *testing.T) {
 	file := func(text string) string { return write(t, filepath.Join(dir, rand.Text()), text) }
 
 	for want, args := range map[string][]string{
-		"does not parse":    {"--zone", file(exampleWith(2, "a. A nonsense"))},
-		"has no SOA record": {"--zone", file("a. 60 A 192.0.2.1")},
-		"raise the serial":  {"--zone", file(exampleWith(1, "a. A 192.0.2.1"))},
-		"line 2: ":          {"add a. A 192.0.2.1", "add b. A nonsense"},
-		"exactly one SOA":   {"remove ."},
-		"refused":           {"--token-file", file(rand.Text()), "add a. A 192.0.2.1"},
+		"does not parse":          {"--zone", file(exampleWith(2, "a. A nonsense"))},
+		"has no SOA record":       {"--zone", file("a. 60 A 192.0.2.1")},
+		"raise the serial":        {"--zone", file(exampleWith(1, "a. A 192.0.2.1"))},
+		"line 2: ":                {"add a. A 192.0.2.1", "add b. A nonsense"},
+		"no SOA record: to alter": {"remove ."},
+		"the token is wrong":      {"--token-file", file(rand.Text()), "add a. A 192.0.2.1"},
 	} {
 		if out, err := n.trySubmit(args...); err == nil || !strings.Contains(out, want) {
 			t.Errorf("%q: want %q, have %v: %s", args, want, err, out)

@@ -132,7 +132,9 @@ func ParseEdits(data []byte) ([]Edit, error) {
 		if c.err != nil {
 			return nil, fmt.Errorf("malformed edit %d: %w", len(edits)+1, c.err)
 		}
-		edits = append(edits, e.decode())
+		if edits = append(edits, e.decode()); len(edits) > MaxEdits {
+			return nil, ErrTooManyEdits
+		}
 	}
 	return edits, nil
 }

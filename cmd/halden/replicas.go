@@ -20,7 +20,8 @@ func asking(cmd *cobra.Command, needsToken bool, run func(ctx context.Context, r
 	flags.StringSliceVar(&replicas.Servers, "server", nil, "the `URL` of a replica (required; may be repeated)")
 	cmd.MarkFlagRequired("server")
 	if needsToken {
-		flags.StringVar(&tokenFile, "token-file", "token", "the `file` of the authority's token")
+		flags.StringVar(&tokenFile, "token-file", "token", "the `file` of the authority's main token")
+		addPlainHTTP(cmd, &replicas)
 	}
 	timeout := flags.Duration("timeout", 30*time.Second, "how long to keep trying")
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
@@ -34,6 +35,10 @@ func asking(cmd *cobra.Command, needsToken bool, run func(ctx context.Context, r
 		return run(ctx, &replicas, args)
 	}
 	return cmd
+}
+
+func addPlainHTTP(cmd *cobra.Command, c *writeapi.Client) {
+	cmd.Flags().BoolVar(&c.PlainHTTP, "plain-http", false, "send the token to another host even without TLS")
 }
 
 func init() {

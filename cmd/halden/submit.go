@@ -57,7 +57,8 @@ tenth of the delegations. A change that is refused changes nothing.`,
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.client.Servers, "server", nil, "the `URL` of a replica (required; may be repeated)")
-	flags.StringVar(&f.tokenFile, "token-file", "", "the `file` of the authority's token (required, except for a dry run)")
+	flags.StringVar(&f.tokenFile, "token-file", "", "the `file` of a token (required, except for a dry run)")
+	addPlainHTTP(cmd, &f.client)
 	flags.StringVar(&f.file, "file", "", "a `file` of edits")
 	flags.StringVar(&f.zone, "zone", "", "a zone `file` to publish whole")
 	flags.StringVar(&f.key, "key", "", "the idempotency key (default a random one)")
@@ -91,6 +92,9 @@ func (f *submitFlags) run(cmd *cobra.Command, args []string) (err error) {
 	}
 	f.client.Waiting = func(b *writeapi.Busy) {
 		warn(cmd, fmt.Sprintf("%s; trying again in %.1f s", b.Reason, b.Wait.Seconds()))
+	}
+	if err := f.client.CheckServers(); err != nil {
+		return err
 	}
 	if f.zone != "" {
 		return f.sendZone(cmd)

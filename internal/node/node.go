@@ -100,13 +100,16 @@ func (n *node) attach(m core.Machine) {
 }
 
 // run drives the machine and serves HTTP until ctx ends.
-func (n *node) run(ctx context.Context, handler http.Handler, listener net.Listener) error {
+func (n *node) run(ctx context.Context, handler http.Handler, listeners ...net.Listener) error {
 	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	server := newServer(running, handler, n.env.Log)
 	if n.crowd != nil {
 		n.crowd.govern(server)
 	}
-	go func() { stop(server.Serve(listener)) }()
+	for _, l := range listeners {
+		go func() { stop(server.Serve(l)) }()
+	}
 	n.env.Log.Info("started", "node", n.env.Self, "origin", n.roster.Origin, "address", n.config.Advertise, "http", n.listener.Addr())
 
 	n.driver.run(running)

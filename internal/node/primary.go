@@ -3,18 +3,16 @@ package node
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"os"
 
 	"halden.example/halden/internal/dns/primary"
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/ops/config"
-	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/snapshot"
 )
 
 // followPrimary starts to follow the hidden primary, if c names one, until stop.
-func (n *node) followPrimary(c config.Primary, r *authority.Replica, token string) (stop func(), err error) {
+func (n *node) followPrimary(c config.Primary, writes writeapi.Server) (stop func(), err error) {
 	if c == (config.Primary{}) {
 		return func() {}, nil
 	}
@@ -29,11 +27,8 @@ func (n *node) followPrimary(c config.Primary, r *authority.Replica, token strin
 	if p.Key, err = primary.ParseKey(string(text)); err != nil {
 		return nil, fmt.Errorf("%s: %w", c.Key, err)
 	}
-	// Its changes come in by the same door as everyone's, and meet the same checks.
-	p.Authority.Writer = &writeapi.Client{
-		Servers: []string{"http://" + n.listener.Addr().String()}, Token: token,
-		HTTP: &http.Client{Transport: new(http.Transport)}, // never through a proxy
-	}
+	r := writes.Replica
+	p.Authority.Writer = writeapi.Primary{Server: writes, Address: c.Address}
 	p.Authority.Published = func(context.Context) (*snapshot.Snapshot, uint64, error) {
 		if !r.Serving() {
 			return nil, 0, nil

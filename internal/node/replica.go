@@ -3,7 +3,11 @@ package node
 import (
 	"context"
 	"crypto"
+	"crypto/tls"
 	"errors"
+	"fmt"
+	"log/slog"
+	"net"
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/net/readapi"
@@ -50,10 +54,6 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 	if err != nil {
 		return err
 	}
-	token, err := config.ReadToken(c.Token)
-	if err != nil {
-		return err
-	}
 	keys := []crypto.Signer{machine.Key.PrivateKey()}
 	if machine.NextKey != nil {
 		keys = append(keys, machine.NextKey.PrivateKey())
@@ -64,6 +64,19 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 		return err
 	}
 	defer n.close()
+	token, err := config.WatchToken(c.Token, n.env.Log)
+	if err != nil {
+		return err
+	}
+	listeners := []net.Listener{slack.Quiet(n.listener)}
+	if c.HTTPS.Listen != "" {
+		secure, err := listenTLS(c.HTTPS, n.env.Log)
+		if err != nil {
+			return err
+		}
+		defer secure.Close()
+		listeners = append(listeners, secure)
+	}
 	machine.Roster, machine.Later, machine.FS, machine.Replicas = n.roster, n.later, n.folder, n.replicas
 	r, err := authority.New(n.env, machine)
 	if err != nil {
@@ -75,7 +88,8 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 	})
 	n.attach(watchedReplica{r, page})
 	// What has gathered must be in before the machine's next deadline is judged.
-	stopPrimary, err := n.followPrimary(c.Primary, r, token)
+	writes := writeapi.Server{Token: token, Log: n.env.Log, Replica: r, Do: n.driver.do}
+	stopPrimary, err := n.followPrimary(c.Primary, writes)
 	if err != nil {
 		return err
 	}
@@ -88,11 +102,22 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 		Limits: readapi.ReplicaLimits,
 	})
 	page.Register(mux)
-	writes := writeapi.Server{Token: token, Replica: r, Do: n.driver.do}
 	writeapi.Register(mux, writes)
 	n.crowd = newCrowd(readapi.ReplicaLimits.Requests, readerRequests, writes.Authorized)
-	err = n.run(ctx, mux, slack.Quiet(n.listener))
+	err = n.run(ctx, mux, listeners...)
 	return errors.Join(err, r.Ledger().Close())
+}
+
+func listenTLS(c config.HTTPS, log *slog.Logger) (net.Listener, error) {
+	settings, err := c.Watch(log)
+	if err != nil {
+		return nil, err
+	}
+	l, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen for clients with TLS: %w", err)
+	}
+	return tls.NewListener(slack.Quiet(l), settings), nil
 }
 
 // replicaConfig reads the files that c names for the machine.

@@ -100,7 +100,7 @@ func (l *Load) Play(ctx context.Context, start time.Time, say func(format string
 	defer all.Wait()
 
 	all.Go(func() {
-		writer := &writeapi.Client{Servers: l.replicas(), Token: l.Token, HTTP: l.road}
+		writer := &writeapi.Client{Servers: l.replicas(), Token: l.Token, PlainHTTP: true, HTTP: l.road}
 		for _, submission := range l.submissions {
 			if SleepUntil(ctx, start.Add(submission.At)) == nil {
 				all.Go(func() { l.submit(ctx, writer, &submission, start, say) })

@@ -10,6 +10,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strconv"
 	"strings"
@@ -41,6 +42,8 @@ type Client struct {
 	Force   bool         // exempts its changes from the gate's policy
 	// Waiting, if not nil, is told each time that the authority asks the client to wait.
 	Waiting func(*Busy)
+	// PlainHTTP lets the token go unencrypted to another host.
+	PlainHTTP bool
 
 	favourite atomic.Int32 // the server that answered last
 }
@@ -116,6 +119,9 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 	n := len(c.Servers)
 	if n == 0 {
 		return nil, errors.New("no replica to ask: give the URL of at least one")
+	}
+	if err := c.CheckServers(); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -194,7 +200,12 @@ func (c *Client) attempt(ctx context.Context, server string, req request) ([]byt
 		r.Header.Set(keyHeader, req.key)
 		r.Header.Set("Content-Type", binaryType)
 	}
-	response, err := cmp.Or(c.HTTP, http.DefaultClient).Do(r)
+	client := *cmp.Or(c.HTTP, http.DefaultClient)
+	if c.Token != "" {
+		// It would take the token along, even from https to http.
+		client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	}
+	response, err := client.Do(r)
 	if err != nil {
 		return nil, err
 	}
@@ -214,6 +225,20 @@ func (c *Client) attempt(ctx context.Context, server string, req request) ([]byt
 		return nil, &Refusal{response.StatusCode, reason}
 	}
 	return nil, fmt.Errorf("%s: %s", server, cmp.Or(reason, response.Status))
+}
+
+// CheckServers returns a [*Refusal] if the token would cross a network in the clear.
+func (c *Client) CheckServers() error {
+	for _, server := range c.Servers {
+		u, err := url.Parse(server)
+		if err != nil || c.Token == "" || c.PlainHTTP || u.Scheme != "http" {
+			continue
+		}
+		if address, _ := netip.ParseAddr(u.Hostname()); !address.IsLoopback() && u.Hostname() != "localhost" {
+			return &Refusal{http.StatusBadRequest, fmt.Sprintf("the token would go to %s unencrypted: use https://, or --plain-http if that network is private", u.Host)}
+		}
+	}
+	return nil
 }
 
 func checkKey(key string) error {

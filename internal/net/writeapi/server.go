@@ -1,33 +1,23 @@
 package writeapi
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"mime"
+	"log/slog"
 	"net/http"
-	"strings"
 	"time"
 
-	"halden.example/halden/cosign"
-	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/node/procs"
 	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/snapshot"
 )
-
-// waitLimit is how long ?wait=1 waits, before it answers 202 without a number.
-const waitLimit = 3 * time.Second
 
 // A Server is what the API needs of a replica.
 type Server struct {
-	Token   string // if empty, nobody is let in
+	Token   func() string // returns the main token, or "" if there is none
+	Log     *slog.Logger
 	Replica *authority.Replica
 	// Do runs f on the machine's thread, and returns once it has run.
 	Do func(ctx context.Context, f func()) error
@@ -36,8 +26,8 @@ type Server struct {
 // Register adds the API to mux.
 func Register(mux *http.ServeMux, s Server) {
 	for pattern, h := range map[string]handler{
-		"POST /changes":              s.guarded(s.postChange),
-		"GET /changes/{key}":         s.guarded(s.getChange),
+		"POST /changes":              s.forBearers(s.postChange),
+		"GET /changes/{key}":         s.forBearers(s.getChange),
 		"GET /tree":                  paced(s.getTree),
 		"GET /reach/{witness}":       s.getReach(newPacer(20 * time.Millisecond)),
 		"PUT /handover":              s.guarded(s.putHandover),
@@ -48,6 +38,9 @@ func Register(mux *http.ServeMux, s Server) {
 		"GET /replicas":              s.guarded(s.getReplicas),
 		"PUT /replicas/{address}":    s.guarded(s.putReplica),
 		"DELETE /replicas/{address}": s.guarded(s.deleteReplica),
+		"GET /tokens":                s.guarded(s.getTokens),
+		"POST /tokens":               s.guarded(s.postToken),
+		"DELETE /tokens/{name}":      s.guarded(s.deleteToken),
 	} {
 		mux.Handle(pattern, h)
 	}
@@ -100,26 +93,31 @@ func statusOf(err error) int {
 // heavyBody is a request, such as a zone or a roster, that takes long to read and check.
 const heavyBody = 32 << 10
 
-// Authorized reports whether r carries a valid token.
-func (s Server) Authorized(r *http.Request) bool {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if token == "" || !strings.EqualFold(scheme, "Bearer") {
-		return false
-	}
-	got, want := sha256.Sum256([]byte(token)), sha256.Sum256([]byte(s.Token))
-	return subtle.ConstantTimeCompare(got[:], want[:]) == 1
-}
-
-func (s Server) guarded(h handler) handler {
+// forBearers lets in any valid token.
+func (s Server) forBearers(h func(*http.Request, bearer) (any, error)) handler {
 	return func(r *http.Request) (any, error) {
-		if !s.Authorized(r) {
-			return nil, &Refusal{http.StatusUnauthorized, "this needs the authority's token, as \"Authorization: Bearer TOKEN\""}
+		by, err := s.bearerOf(r)
+		if err != nil {
+			return nil, err
 		}
 		if r.ContentLength < 0 || r.ContentLength > heavyBody {
 			procs.Expect(procs.Heavy)
 		}
-		return h(r)
+		return h(r, by)
 	}
+}
+
+// guarded lets in only the main token, and logs what it does.
+func (s Server) guarded(h handler) handler {
+	return s.forBearers(func(r *http.Request, by bearer) (any, error) {
+		if by != mainToken {
+			return nil, &Refusal{http.StatusForbidden, fmt.Sprintf("the token %s can only submit changes: this needs the main token", by.label)}
+		}
+		if r.Method != http.MethodGet {
+			s.Log.Info("an operator's request", "token", by.label, "from", r.RemoteAddr, "request", r.Method+" "+r.URL.Path)
+		}
+		return h(r)
+	})
 }
 
 // await starts a request on the machine's thread, and waits for its outcome.
@@ -151,91 +149,6 @@ func readBody(r *http.Request, limit int) ([]byte, error) {
 		return nil, &Refusal{http.StatusRequestEntityTooLarge, fmt.Sprintf("the body is over %d bytes", limit)}
 	}
 	return body, err
-}
-
-// parseEdits reads the body of a change.
-func parseEdits(contentType string, body []byte) (edits []snapshot.Edit, err error) {
-	if media, _, _ := mime.ParseMediaType(contentType); media != binaryType {
-		edits, err = zone.ParseEdits(bytes.NewReader(body))
-	} else if edits, err = snapshot.ParseEdits(body); err == nil {
-		err = zone.Check(edits)
-	}
-	if err != nil {
-		return nil, &Refusal{http.StatusBadRequest, err.Error()}
-	}
-	return edits, nil
-}
-
-func (s Server) postChange(r *http.Request) (any, error) {
-	key := r.Header.Get(keyHeader)
-	if err := checkKey(key); err != nil {
-		return nil, err
-	}
-	body, err := readBody(r, cosign.MaxBatch)
-	if err != nil {
-		return nil, err
-	}
-	change := snapshot.Change{ID: snapshot.ChangeID(key)}
-	if change.Edits, err = parseEdits(r.Header.Get("Content-Type"), body); err != nil {
-		return nil, err
-	}
-	submission, err := authority.NewSubmission(core.Work{}, change, r.URL.Query().Get("force") == "1")
-	if err != nil {
-		return nil, err
-	}
-	if err := s.await(r.Context(), func(done func(error)) { s.Replica.Take(submission, done) }); err != nil {
-		return nil, err
-	}
-	receipt, _, _ := s.receipt(r, key) // it is acknowledged, whatever happens now
-	receipt.Warning = zone.ExpiryWarning(expiryOf(change.Edits), time.Now())
-	return receipt, nil
-}
-
-// expiryOf returns when the first of the signatures that edits add expires.
-func expiryOf(edits []snapshot.Edit) (first time.Time) {
-	for _, e := range edits {
-		if e.Op != snapshot.Remove {
-			first = zone.Sooner(first, zone.ExpiryOf(e.Records))
-		}
-	}
-	return first
-}
-
-func (s Server) getChange(r *http.Request) (any, error) {
-	receipt, known, err := s.receipt(r, r.PathValue("key"))
-	if err != nil || known {
-		return receipt, err
-	}
-	// Only a replica that is in step can say that there is no such change.
-	status, err := ask(r.Context(), s, s.Replica.Status)
-	if err != nil || !status.Serving || status.Leader == "" {
-		return nil, fmt.Errorf("%w: this replica is catching up", authority.ErrUnavailable)
-	}
-	return nil, &Refusal{http.StatusNotFound, "no recent change has this key"}
-}
-
-// receipt looks up a change and, if the request says so, waits for its number.
-func (s Server) receipt(r *http.Request, key string) (receipt Receipt, known bool, err error) {
-	type answer struct {
-		number uint64
-		known  bool
-	}
-	id, limit := snapshot.ChangeID(key), time.After(waitLimit)
-	for {
-		changed := s.Replica.Ledger().Changed()
-		a, err := ask(r.Context(), s, func() (a answer) { a.number, a.known = s.Replica.Receipt(id); return a })
-		receipt = Receipt{Key: key, Number: a.number}
-		if err != nil || a.number != 0 || r.URL.Query().Get("wait") != "1" {
-			return receipt, a.known, err
-		}
-		select {
-		case <-changed:
-		case <-limit:
-			return receipt, a.known, nil
-		case <-r.Context().Done():
-			return receipt, a.known, r.Context().Err()
-		}
-	}
 }
 
 func (s Server) getTree(r *http.Request) (any, error) { return ask(r.Context(), s, s.Replica.View) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
@@ -60,7 +61,7 @@ func newAPI(t *testing.T) (*Client, *testnet.Network) {
 		}
 	}()
 	mux := http.NewServeMux()
-	Register(mux, Server{Token: "secret", Replica: replica, Do: do})
+	Register(mux, Server{Token: func() string { return "secret" }, Log: slog.New(slog.DiscardHandler), Replica: replica, Do: do})
 	return &Client{Servers: []string{serve(t, mux.ServeHTTP)}, Token: "secret"}, keys
 }
 

@@ -1,8 +1,8 @@
 // Package writeapi is the authority's HTTP API for everything but reading the
 // log, and its client. Any replica answers.
 //
-//	POST   /changes            * make a change; with ?wait=1, wait for its statement
-//	GET    /changes/KEY        * what became of a change; also takes ?wait=1
+//	POST   /changes            + make a change; with ?wait=1, wait for its statement
+//	GET    /changes/KEY        + what became of a change; also takes ?wait=1
 //	GET    /tree                 the groups, relays and witnesses as this replica sees them
 //	GET    /reach/WITNESS        whether a witness answers at its address, and this replica's clock
 //	PUT    /handover           * propose the roster in the body as the next
@@ -13,8 +13,12 @@
 //	GET    /replicas           * the replicas, and which of them vote
 //	PUT    /replicas/ADDRESS   * add a replica
 //	DELETE /replicas/ADDRESS   * remove one
+//	GET    /tokens             * the named tokens
+//	POST   /tokens             * add the [Token] in the body
+//	DELETE /tokens/NAME        * revoke one
 //
-// Requests marked * need "Authorization: Bearer TOKEN". A change also needs an
+// Requests marked * need "Authorization: Bearer TOKEN" with the main token, and those
+// marked + with any. Each named token has idempotency keys of its own. A change also needs an
 // Idempotency-Key, and is either text as package zone reads it or, with the type
 // application/octet-stream, what [snapshot.AppendEdits] writes. The status 422
 // means that the gate has refused it; ?force=1 overrides the gate's policy.

@@ -51,7 +51,7 @@ type Witness struct {
 // Replica configures a replica of the authority.
 type Replica struct {
 	Node
-	Token    string        `toml:"token"`             // the file of the token that changes must carry
+	Token    string        `toml:"token"`             // the file of the main token, which may do anything
 	Zone     string        `toml:"zone,omitempty"`    // the zone file of the first snapshot; read only while the log is empty
 	Interval time.Duration `toml:"interval,omitzero"` // between statements; by default, a second
 
@@ -59,6 +59,7 @@ type Replica struct {
 	// a majority of the replicas have lost their disks.
 	Rebuild bool `toml:"rebuild,omitempty"`
 
+	HTTPS   HTTPS       `toml:"https,omitempty"`
 	Policy  gate.Policy `toml:"policy,omitempty"`
 	Primary Primary     `toml:"primary,omitempty"`
 }
@@ -130,7 +131,7 @@ func parseWitness(text, dir string) (*Witness, error) {
 
 func parseReplica(text, dir string) (*Replica, error) {
 	c := &Replica{Interval: time.Second}
-	switch err := c.parse(text, dir, c, &c.Token, &c.Zone, &c.Primary.Key); {
+	switch err := c.parse(text, dir, c, &c.Token, &c.Zone, &c.Primary.Key, &c.HTTPS.Certificate, &c.HTTPS.Key); {
 	case err != nil:
 		return nil, err
 	case c.Token == "":
@@ -139,6 +140,8 @@ func parseReplica(text, dir string) (*Replica, error) {
 		return nil, errors.New(`interval must be at least "10ms"`)
 	case !(0 <= c.Policy.RemovalPercent && c.Policy.RemovalPercent <= 100):
 		return nil, errors.New("policy.removal_percent must be from 0 to 100")
+	case c.HTTPS != HTTPS{} && slices.Contains([]string{c.HTTPS.Listen, c.HTTPS.Certificate, c.HTTPS.Key}, ""):
+		return nil, errors.New("https needs all of listen, certificate and key")
 	case c.Primary != Primary{} && slices.Contains([]string{c.Primary.Address, c.Primary.Zone, c.Primary.Key, c.Primary.Notify}, ""):
 		return nil, errors.New("primary needs all of address, zone, tsig_key and notify")
 	case !slices.Contains(c.Authorities, c.Advertise):

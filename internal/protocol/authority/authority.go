@@ -127,6 +127,7 @@ type Replica struct {
 	choresAt  time.Time
 	serving   atomic.Bool
 	published atomic.Uint64 // known, for other threads
+	bearers   atomic.Pointer[bearers]
 	counters  Counters
 }
 
@@ -289,6 +290,7 @@ func (r *Replica) chores() {
 	r.saveEvidence()
 	r.full.Tend(r.now, r.others, r.reign != nil)
 	r.judgeServing()
+	r.noteTokens()
 	r.watchExpiry()
 	if r.reign != nil {
 		r.tendOffers()

@@ -89,6 +89,8 @@ func (r application) Apply(data []byte) {
 	}
 	released := r.agenda.Apply(entry)
 	switch e := entry.(type) {
+	case *agenda.SetToken:
+		r.choresAt = time.Time{}
 	case *agenda.Adopt:
 		r.links, r.matched = nil, 0
 	case *agenda.Change:
@@ -115,6 +117,7 @@ func (r application) Restore(state []byte) error {
 	a, err := agenda.Parse(state)
 	if err == nil {
 		r.agenda, r.links, r.matched = a, nil, 0
+		r.bearers.Store(nil)
 	}
 	return err
 }

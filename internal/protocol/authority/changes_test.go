@@ -126,15 +126,15 @@ func TestChangesThatWouldBreakTheZone(t *testing.T) {
 	n := newNetwork(t, 1)
 	const soa = " 60 SOA ns.test. admin.test. 2 1 1 1 1\n"
 	for text, allowed := range map[string]bool{
-		"add elsewhere. 60 TXT x":                 false,
-		"remove test.":                            false,
-		"remove test. SOA":                        false,
-		"add test." + soa:                         false,
-		"add below.test." + soa:                   false,
-		"replace test." + soa + "remove test.":    false,
-		"replace test." + soa:                     true,
-		"remove test. SOA\nadd test." + soa:       true,
-		"remove test. TXT\nadd a.test. 60 TXT ok": true,
+		"add elsewhere. 60 TXT x": false,
+		"remove test.":            false,
+		"remove test. SOA":        false,
+		"add test. 60 SOA ns.test. admin.test. 3 1 1 1 1": false,
+		"add below.test." + soa:                           false,
+		"replace test." + soa + "remove test.":            false,
+		"replace test." + soa:                             true,
+		"remove test. SOA\nadd test." + soa:               true,
+		"remove test. TXT\nadd a.test. 60 TXT ok":         true,
 	} {
 		if err := n.submit(n.replicas[0], parseChange(text, text)); allowed && err != nil || !allowed && !errors.Is(err, authority.ErrInvalid) {
 			t.Errorf("%q: %v", text, err)

@@ -226,7 +226,7 @@ func (r *Replica) onForward(data []byte) {
 			r.judge()
 		}
 		return
-	case *agenda.SetReplicas, *agenda.Proposed, *agenda.Approve:
+	case *agenda.SetReplicas, *agenda.Proposed, *agenda.Approve, *agenda.SetToken:
 	default:
 		return // the others are the leader's alone to make
 	}

@@ -38,6 +38,7 @@ type Agenda struct {
 	Replicas  []core.Peer // empty until it is first changed
 	Proposed  *Proposed
 	Approvals []Approve // of Proposed, by witness
+	Tokens    []*Token  // oldest first
 
 	Average  Average // as the last change set it
 	refusals refusals
@@ -104,6 +105,8 @@ func (a *Agenda) Apply(entry Entry) (released []*Statement) {
 			a.count(e, 1)
 			a.Average = cmp.Or(e.Average, a.Average)
 		}
+	case *SetToken:
+		a.setToken(e)
 	case *Refuse:
 		a.refusals.add(e, a.Tick)
 	case *Issue:

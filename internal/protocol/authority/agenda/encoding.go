@@ -95,6 +95,7 @@ func (e *encoded) Code(c *wire.Codec) {
 	codeReplicas(c, &e.Replicas)
 	pointers(c, &e.proposed, 1, func(p *Proposed) { p.Code(c) })
 	wire.List(c, &e.Approvals, wire.MaxWitnesses, func(a *Approve) { a.Code(c) })
+	pointers(c, &e.Tokens, MaxTokens, func(t *Token) { t.code(c) })
 	e.Average.code(c)
 	e.refusals.code(c)
 	wire.List(c, &e.done, Retention, func(d *done) {

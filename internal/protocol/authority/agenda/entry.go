@@ -16,7 +16,8 @@ const MaxReplicas = 9
 // MaxMarks bounds the changes of one statement, so that an [Adopt] fits in an entry.
 const MaxMarks = 5900
 
-// An Entry is one step of the replicated log: a pointer to one of the structs in this file, or to a [Refuse].
+// An Entry is one step of the replicated log: a pointer to one of the structs in this file,
+// or to a [Refuse] or a [SetToken].
 type Entry interface {
 	wire.Message
 	kind() byte
@@ -29,6 +30,8 @@ type Change struct {
 	// majority of the replicas' disks before the entry was proposed.
 	Data   []byte
 	Stored cosign.Digest
+	// Token names the one that it was sent with, unless that was the authority's own.
+	Token string
 	// Force exempts it from the gate's policy.
 	Force bool
 	// Average is set by the gate, if the change alters the number of delegations.
@@ -103,6 +106,7 @@ func (*SetReplicas) kind() byte { return 6 }
 func (*Proposed) kind() byte    { return 7 }
 func (*Approve) kind() byte     { return 8 }
 func (*Refuse) kind() byte      { return 9 }
+func (*SetToken) kind() byte    { return 10 }
 
 // Encode returns the bytes of an entry.
 func Encode(e Entry) []byte { return append([]byte{e.kind()}, wire.Marshal(e)...) }
@@ -112,7 +116,7 @@ func Decode(data []byte) (Entry, error) {
 	if len(data) == 0 {
 		return nil, errors.New("an empty entry")
 	}
-	for _, e := range []Entry{new(Change), new(Issue), new(Certify), new(Adopt), new(Abandon), new(SetReplicas), new(Proposed), new(Approve), new(Refuse)} {
+	for _, e := range []Entry{new(Change), new(Issue), new(Certify), new(Adopt), new(Abandon), new(SetReplicas), new(Proposed), new(Approve), new(Refuse), new(SetToken)} {
 		if e.kind() == data[0] {
 			return e, wire.Unmarshal(data[1:], e)
 		}
@@ -130,6 +134,7 @@ func (e *Change) Code(c *wire.Codec) {
 	if c.Bytes(&e.Data, wire.MaxInline); len(e.Data) == 0 {
 		c.Digest(&e.Stored)
 	}
+	c.String(&e.Token, MaxTokenName)
 	c.Bool(&e.Force)
 	e.Average.code(c)
 }

@@ -12,6 +12,7 @@ package gate
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -193,6 +194,9 @@ func (g *Gate) try(w *waiter) bool {
 // conclude puts the verdict in the log.
 func (g *Gate) conclude(w *waiter, x *examination) {
 	next, err := x.decide(g.env.Work, g.state, g.env.Clock.Wall())
+	if w.Token != "" && g.log.Agenda().Token(w.Token) == nil {
+		err = fmt.Errorf("the token %s has been revoked: ask the authority for another", w.Token)
+	}
 	if err == errStale {
 		w.stale, g.waiting = true, slices.Insert(g.waiting, 0, w)
 		return

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/internal/ops/config"
+)
+
+func init() {
+	token := &cobra.Command{
+		Use:   "token",
+		Short: "Give, list and revoke the tokens of those who submit changes",
+		Long: `A named token lets its bearer submit changes, to the whole zone or to some names, and
+nothing else. The replicas log each change with the name of its token. These
+commands need the main token, and take effect on all replicas at once.`,
+		Example: "  halden token list --server http://127.0.0.1:7480 --token-file token",
+	}
+	token.AddCommand(tokenAdd(), tokenList(), tokenRevoke())
+	root.AddCommand(token)
+}
+
+func tokenAdd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add NAME",
+		Short: "Make a token, and write its secret to NAME.token",
+		Long: `Make a token, and write its secret to NAME.token. If that file exists, its secret is
+used, so a command that was interrupted can be repeated.`,
+		Example: "  halden token add sidn --only nl.,amsterdam. --server http://127.0.0.1:7480 --token-file token",
+		Args:    cobra.ExactArgs(1),
+	}
+	only := cmd.Flags().StringSlice("only", nil, "the `names` that it may edit, with all below them (default: the whole zone)")
+	return asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
+		if cmd.Flags().Changed("only") && len(*only) == 0 {
+			return errors.New("--only names nothing: leave it out if the token is for the whole zone")
+		}
+		file := args[0] + ".token"
+		secret, err := config.ReadToken(file)
+		isNew := errors.Is(err, fs.ErrNotExist)
+		if isNew {
+			secret = rand.Text()
+			err = config.WriteSecret(file, secret)
+		}
+		if err != nil {
+			return err
+		}
+		err = replicas.AddToken(ctx, args[0], secret, *only)
+		if _, refused := errors.AsType[*writeapi.Refusal](err); refused && isNew {
+			os.Remove(file)
+		} else if err == nil {
+			cmd.PrintErrf("The secret is in %s. Hand it over, and delete this copy.\n", file)
+		}
+		return err
+	})
+}
+
+func tokenList() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "list",
+		Short:   "List the named tokens, and what each may edit",
+		Example: "  halden token list --server http://127.0.0.1:7480 --token-file token",
+		Args:    cobra.NoArgs,
+	}
+	return asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, _ []string) error {
+		all, err := replicas.Tokens(ctx)
+		if err != nil {
+			return err
+		}
+		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "name\tmay edit")
+		for _, t := range all {
+			fmt.Fprintf(table, "%s\t%s\n", t.Name, cmp.Or(strings.Join(t.Names, " "), "the whole zone"))
+		}
+		return table.Flush()
+	})
+}
+
+func tokenRevoke() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "revoke NAME",
+		Short:   "End a named token",
+		Example: "  halden token revoke sidn --server http://127.0.0.1:7480 --token-file token",
+		Args:    cobra.ExactArgs(1),
+	}
+	return asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
+		all, err := replicas.Tokens(ctx)
+		if err != nil {
+			return err
+		}
+		i := slices.IndexFunc(all, func(t writeapi.Token) bool { return t.Name == args[0] })
+		if i < 0 {
+			return fmt.Errorf("there is no token called %s: spell it as \"halden token list\" does", args[0])
+		}
+		if err := replicas.RevokeToken(ctx, args[0]); err != nil {
+			return err
+		}
+		cmd.PrintErrf("%s is revoked. Changes that were acknowledged before now will still be published.\n", args[0])
+		// Or "token add" would bring the same secret back.
+		if secret, err := config.ReadToken(args[0] + ".token"); err == nil && sha256.Sum256([]byte(secret)) == [sha256.Size]byte(all[i].SHA256) {
+			return os.Remove(args[0] + ".token")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,176 @@
+package writeapi
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/snapshot"
+)
+
+// This file says who a request is from and what they may do, and has both ends of the
+// requests for named tokens.
+
+// A bearer is the sender of a request.
+type bearer struct {
+	label string        // for the log
+	token *agenda.Token // nil for the authority itself
+}
+
+// No token can have these names.
+var (
+	mainToken     = bearer{label: "(main)"}
+	hiddenPrimary = bearer{label: "(primary)"}
+)
+
+var tokenName = regexp.MustCompile(fmt.Sprintf(`^[a-z0-9][a-z0-9.-]{0,%d}$`, agenda.MaxTokenName-1))
+
+func (s Server) bearerOf(r *http.Request) (bearer, error) {
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if secret == "" || !strings.EqualFold(scheme, "Bearer") {
+		return bearer{}, errNoToken
+	}
+	got, want := sha256.Sum256([]byte(secret)), sha256.Sum256([]byte(s.Token()))
+	if subtle.ConstantTimeCompare(got[:], want[:]) == 1 {
+		return mainToken, nil
+	}
+	switch t, sure := s.Replica.Bearer(got); {
+	case t != nil:
+		return bearer{t.Name, t}, nil
+	case !sure:
+		return bearer{}, errUnsure
+	}
+	return bearer{}, errBadToken
+}
+
+var (
+	errNoToken  = &Refusal{http.StatusUnauthorized, `this needs a token, as "Authorization: Bearer TOKEN"`}
+	errBadToken = &Refusal{http.StatusUnauthorized, "the token is wrong, or has been revoked: check the Authorization header, or the token's file"}
+	errUnsure   = fmt.Errorf("%w: this replica does not know the token, and is catching up", authority.ErrUnavailable)
+)
+
+// Authorized reports whether r carries a valid token.
+func (s Server) Authorized(r *http.Request) bool {
+	_, err := s.bearerOf(r)
+	return err == nil
+}
+
+// changeID keeps each token's idempotency keys apart, so that nobody can use up another's.
+func (b bearer) changeID(key string) [16]byte {
+	if b.token != nil {
+		key = b.token.Name + "\n" + key
+	}
+	return snapshot.ChangeID(key)
+}
+
+// allows checks a change against the bearer's scope. Any bearer may advance the serial
+// by one, or DNS servers would not notice its changes.
+func (b bearer) allows(edits []snapshot.Edit, force bool) error {
+	if b.token == nil || len(b.token.Scope) == 0 {
+		return nil
+	}
+	if force {
+		return &Refusal{http.StatusForbidden, fmt.Sprintf("the token %s is limited to some names, and cannot force a change", b.label)}
+	}
+	advanced := false
+	for _, e := range edits {
+		if e.Op == snapshot.Advance && !advanced {
+			advanced = true
+		} else if !slices.ContainsFunc(b.token.Scope, e.Name.Within) {
+			return &Refusal{http.StatusForbidden, fmt.Sprintf("the token %s may not edit %v", b.label, e.Name)}
+		}
+	}
+	return nil
+}
+
+// A Token is a named token. The replicas never see its secret until it is used.
+type Token struct {
+	Name   string   `json:"name"`
+	SHA256 []byte   `json:"sha256"`          // of the secret
+	Names  []string `json:"names,omitempty"` // it may edit these and those below them; if there are none, all
+}
+
+// AddToken lets whoever has the secret submit changes, to some names or else to all.
+func (c *Client) AddToken(ctx context.Context, name, secret string, names []string) error {
+	hash := sha256.Sum256([]byte(secret))
+	body, err := json.Marshal(Token{name, hash[:], names})
+	if err != nil {
+		return err
+	}
+	return c.call(ctx, request{method: "POST", path: "/tokens", body: body}, nil)
+}
+
+func (s Server) postToken(r *http.Request) (any, error) {
+	body, err := readBody(r, 1<<20)
+	if err != nil {
+		return nil, err
+	}
+	var t Token
+	switch {
+	case json.Unmarshal(body, &t) != nil || len(t.SHA256) != sha256.Size || [sha256.Size]byte(t.SHA256) == [sha256.Size]byte{}:
+		return nil, &Refusal{http.StatusBadRequest, `a token is {"name": NAME, "sha256": 32 BYTES IN BASE64, "names": [NAME, ...]}`}
+	case !tokenName.MatchString(t.Name):
+		return nil, &Refusal{http.StatusBadRequest, fmt.Sprintf("a token's name has up to %d of a-z, 0-9, dots and hyphens, and begins with a letter or a digit", agenda.MaxTokenName)}
+	case len(t.Names) > agenda.MaxScope:
+		return nil, &Refusal{http.StatusBadRequest, fmt.Sprintf("a token can be limited to at most %d names: make several", agenda.MaxScope)}
+	}
+	token := agenda.Token{Name: t.Name, Hash: [sha256.Size]byte(t.SHA256)}
+	for _, text := range t.Names {
+		name, err := snapshot.ParseName(text)
+		if err != nil {
+			return nil, &Refusal{http.StatusBadRequest, err.Error()}
+		}
+		token.Scope = append(token.Scope, name)
+	}
+	s.Log.Info("a token is to be added", "name", token.Name, "names", token.Scope)
+	return struct{}{}, s.await(r.Context(), func(done func(error)) { s.Replica.AddToken(token, done) })
+}
+
+// RevokeToken ends a named token, on all replicas.
+func (c *Client) RevokeToken(ctx context.Context, name string) error {
+	return c.call(ctx, request{method: "DELETE", path: "/tokens/" + url.PathEscape(name)}, nil)
+}
+
+func (s Server) deleteToken(r *http.Request) (any, error) {
+	name := r.PathValue("name")
+	if !tokenName.MatchString(name) {
+		return nil, &Refusal{http.StatusNotFound, "no token can have that name"}
+	}
+	return struct{}{}, s.await(r.Context(), func(done func(error)) { s.Replica.RevokeToken(name, done) })
+}
+
+// Tokens lists the named tokens.
+func (c *Client) Tokens(ctx context.Context) (all []Token, err error) {
+	err = c.call(ctx, request{method: "GET", path: "/tokens"}, &all)
+	return all, err
+}
+
+func (s Server) getTokens(r *http.Request) (any, error) {
+	var tokens []*agenda.Token
+	err := s.await(r.Context(), func(done func(error)) {
+		var err error
+		tokens, err = s.Replica.Tokens()
+		done(err)
+	})
+	if err != nil {
+		return nil, err
+	}
+	all := []Token{}
+	for _, t := range tokens {
+		listed := Token{Name: t.Name, SHA256: t.Hash[:]}
+		for _, name := range t.Scope {
+			listed.Names = append(listed.Names, name.String())
+		}
+		all = append(all, listed)
+	}
+	return all, nil
+}

@@ -1,0 +1,80 @@
+package config
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+)
+
+// rereadAfter is how soon a secret that has been replaced takes effect.
+const rereadAfter = time.Second
+
+// rereading returns a function that gives what read last did, and calls that again
+// when rereadAfter has passed. read gets its last result.
+func rereading[T any](first T, read func(last T) T) func() T {
+	var mu sync.Mutex
+	value, readAt := first, time.Now()
+	return func() T {
+		mu.Lock()
+		defer mu.Unlock()
+		if time.Since(readAt) >= rereadAfter {
+			value, readAt = read(value), time.Now()
+		}
+		return value
+	}
+}
+
+// WatchToken returns a function that gives the token which is in a file now. If the file
+// has gone or is bad, that is "": whoever removed it meant to revoke it.
+func WatchToken(path string, log *slog.Logger) (func() string, error) {
+	first, err := ReadToken(path)
+	return rereading(first, func(last string) string {
+		token, err := ReadToken(path)
+		if err != nil && last != "" {
+			log.Error("the main token cannot be read, and lets nobody in", "error", err)
+		} else if token != last {
+			log.Info("the main token has been replaced")
+		}
+		return token
+	}), err
+}
+
+// HTTPS is a second address for clients, with TLS. It is optional.
+type HTTPS struct {
+	Listen      string `toml:"listen"`
+	Certificate string `toml:"certificate"` // the file of the chain, in PEM
+	Key         string `toml:"key"`         // the file of its key, in PEM
+}
+
+func (h HTTPS) read() (*tls.Certificate, error) {
+	chain, err := os.ReadFile(h.Certificate)
+	if err != nil {
+		return nil, fmt.Errorf("https.certificate: %w", err)
+	}
+	pair, err := readSecret(h.Key, func(key string) (tls.Certificate, error) { return tls.X509KeyPair(chain, []byte(key)) })
+	if err != nil {
+		return nil, fmt.Errorf("https.key: %w", err)
+	}
+	return &pair, nil
+}
+
+// Watch returns the settings of a server that takes up a renewed certificate by itself.
+// While the two files do not match, as they may between two writes, it keeps the old.
+func (h HTTPS) Watch(log *slog.Logger) (*tls.Config, error) {
+	first, err := h.read()
+	if err != nil {
+		return nil, err
+	}
+	present := rereading(first, func(last *tls.Certificate) *tls.Certificate {
+		next, err := h.read()
+		if err != nil {
+			log.Warn("keeping the TLS certificate that was read earlier", "error", err)
+			return last
+		}
+		return next
+	})
+	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return present(), nil }}, nil
+}

@@ -1,0 +1,58 @@
+package agenda
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/snapshot"
+)
+
+// Bounds on the tokens. A large registry has a few thousand registrars.
+const (
+	MaxTokens    = 10_000
+	MaxTokenName = 63
+	MaxScope     = 500 // names of one token, which keeps an entry within a message
+)
+
+// A Token lets its bearer submit changes.
+type Token struct {
+	Name  string
+	Hash  [sha256.Size]byte // of the secret
+	Scope []snapshot.Name   // it may edit these names and those below them; if there are none, all
+}
+
+// SetToken adds a token or, without a hash, revokes the one of that name.
+type SetToken struct {
+	Revision uint64
+	Token
+}
+
+func (t *Token) code(c *wire.Codec) {
+	c.String(&t.Name, MaxTokenName)
+	c.Fixed(t.Hash[:])
+	wire.List(c, &t.Scope, MaxScope, func(n *snapshot.Name) { c.String((*string)(n), 255) })
+}
+
+func (e *SetToken) Code(c *wire.Codec) {
+	wire.Number(c, &e.Revision)
+	e.Token.code(c)
+}
+
+// Token returns the token of that name, or nil.
+func (a *Agenda) Token(name string) *Token {
+	if i := slices.IndexFunc(a.Tokens, func(t *Token) bool { return t.Name == name }); i >= 0 {
+		return a.Tokens[i]
+	}
+	return nil
+}
+
+func (a *Agenda) setToken(e *SetToken) {
+	if e.Revision != a.Revision {
+		return
+	}
+	a.Revision, a.Tokens = a.Revision+1, slices.DeleteFunc(a.Tokens, func(t *Token) bool { return t.Name == e.Name })
+	if e.Hash != [sha256.Size]byte{} && len(a.Tokens) < MaxTokens {
+		a.Tokens = append(a.Tokens, &e.Token)
+	}
+}

@@ -1,0 +1,52 @@
+package authority_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+func TestARevokedTokenIsNoUseAtAReplicaThatHasNotHeard(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 1 << 10 })
+	token, kept := agenda.Token{Name: "alice", Hash: [32]byte{1}}, agenda.Token{Name: "bob", Hash: [32]byte{2}}
+	leader, behind := n.leader(), n.followers()[0]
+	for _, token := range []agenda.Token{token, token, kept} {
+		n.must(n.call(behind, func(done func(error)) { behind.AddToken(token, done) }))
+	}
+	for _, rival := range []agenda.Token{{Name: "alice", Hash: [32]byte{3}}, {Name: "eve", Hash: token.Hash}} {
+		if err := n.call(behind, func(done func(error)) { behind.AddToken(rival, done) }); !errors.Is(err, authority.ErrConflict) {
+			t.Errorf("%s: %v", rival.Name, err)
+		}
+	}
+
+	n.cut(behind)
+	n.must(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) }))
+	if known, _ := behind.Bearer(token.Hash); known == nil {
+		t.Fatal("the replica that is cut off has heard")
+	}
+	s := testnet.Must(authority.NewSubmission(core.Work{}, n.change("a"), false))
+	s.SentWith("alice")
+	if err := n.call(behind, func(done func(error)) { behind.Take(s, done); n.drop = nil }); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("a change with the revoked token: %v", err)
+	}
+
+	n.publishes(10, 15*time.Second)
+	n.kill(n.replicas...)
+	n.start(n.replicas...)
+	if _, sure := behind.Bearer(kept.Hash); sure {
+		t.Error("a replica that has just started is sure of the tokens")
+	}
+	n.recovers()
+	for _, r := range n.replicas {
+		alice, sure := r.Bearer(token.Hash)
+		if bob, _ := r.Bearer(kept.Hash); alice != nil || !sure || bob == nil {
+			t.Errorf("after a restart, %s has %v and %v", r.peer, alice, bob)
+		}
+	}
+}
