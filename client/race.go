@@ -149,7 +149,7 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 			}
 			if reach, ok := o.err.(secondBest); ok {
 				if best == nil {
-					compared = time.After(hedgesToCompare * c.config.Hedge)
+					compared = time.After(hedgesToCompare*c.config.Hedge + c.policyWait())
 				}
 				if errs[o.index] = reach; best == nil || reach > best.err.(secondBest) {
 					best = &o

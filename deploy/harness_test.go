@@ -173,6 +173,7 @@ func start(t *testing.T, argv ...string) *process {
 
 func (p *process) stop(signal syscall.Signal) {
 	p.cmd.Process.Signal(signal)
+	p.cmd.Process.Signal(syscall.SIGCONT) // it may be paused
 	p.cmd.Wait()
 }
 

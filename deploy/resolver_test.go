@@ -29,9 +29,9 @@ var (
 
 // startUnbound runs the shipped configuration, with further server options and
 // pairs of edits. It can send to nothing but loopback.
-func startUnbound(t *testing.T, address, primary, options string, edits ...string) {
+func startUnbound(t *testing.T, address, primary, options string, edits ...string) *process {
 	dir := t.TempDir()
-	start(t, "unbound", "-d", "-c", write(t, filepath.Join(dir, "unbound.conf"), fmt.Sprintf(`server:
+	p := start(t, "unbound", "-d", "-c", write(t, filepath.Join(dir, "unbound.conf"), fmt.Sprintf(`server:
 		interface: %s
 		outgoing-interface: 127.0.0.1
 		do-ip6: no
@@ -44,10 +44,11 @@ func startUnbound(t *testing.T, address, primary, options string, edits ...strin
 		%s
 	%s`, at(address), dir, options, adapt(t, "unbound/halden.conf", append(edits, "127.0.0.1@5300", at(primary))...))))
 	awaitPort(t, address)
+	return p
 }
 
 // startBIND is like startUnbound.
-func startBIND(t *testing.T, address, primary string) *process {
+func startBIND(t *testing.T, address, primary string, edits ...string) *process {
 	dir := t.TempDir()
 	p := start(t, "named", "-g", "-4", "-n", "1", "-c", write(t, filepath.Join(dir, "named.conf"), fmt.Sprintf(`options {
 		listen-on port %s { 127.0.0.1; };
@@ -58,7 +59,7 @@ func startBIND(t *testing.T, address, primary string) *process {
 		directory %q;
 	};
 	controls { };
-	%s`, portOf(address), dir, adapt(t, "bind/halden.conf", "port 5300", "port "+portOf(primary)))))
+	%s`, portOf(address), dir, adapt(t, "bind/halden.conf", append(edits, "port 5300", "port "+portOf(primary))...))))
 	awaitPort(t, address)
 	return p
 }

@@ -18,7 +18,7 @@ const (
 	// Further behind than this, a whole snapshot is fetched instead of changes.
 	maxReplay = 600
 	// With no statement for this long, the servers may lack the one that is next.
-	patience = 30 * time.Second
+	statementTimeout = 30 * time.Second
 	// A snapshot that keeps changing is written this often, and at the end.
 	saveEvery = time.Minute
 
@@ -31,13 +31,18 @@ type CheatError struct{ error }
 
 func (e *CheatError) Unwrap() error { return e.error }
 
+// A refusal says why a cosigned snapshot is not offered.
+type refusal struct {
+	stated
+	reason error
+}
+
 // A follower is the goroutine that turns the log into versions.
 type follower struct {
 	*Resolver
-	at        position // its snapshot is nil at first
-	refused   snapshot.Hash
-	savedRoot snapshot.Hash
-	savedAt   time.Time
+	at        position      // the last statement taken, sound or not; its snapshot is nil at first
+	savedRoot snapshot.Hash // of the snapshot on disk
+	savedAt   time.Time     // when that was last tried
 }
 
 func newFollower(r *Resolver) *follower {
@@ -106,7 +111,7 @@ func (f *follower) jump(ctx context.Context, replay bool) error {
 func (f *follower) follow(ctx context.Context) error {
 	statements := f.client.Follow(f.at.Checkpoint)
 	for old := 0; old <= maxReplay; old++ {
-		wait, cancel := context.WithTimeout(ctx, patience)
+		wait, cancel := context.WithTimeout(ctx, statementTimeout)
 		e, err := statements.Next(wait)
 		if cancel(); err != nil {
 			return err
@@ -115,56 +120,82 @@ func (f *follower) follow(ctx context.Context) error {
 		if err != nil {
 			return &CheatError{fmt.Errorf("a hidden change was certified: %w", err)}
 		}
-		if f.reach(position{e.Checkpoint, e.Time(), s}); time.Since(e.Time()) < patience {
+		if f.reach(position{e.Checkpoint, e.Time(), s}); time.Since(e.Time()) < statementTimeout {
 			old = 0
 		}
 	}
 	return nil
 }
 
-// reach moves to a verified position, and serves it.
+// reach moves to a verified position, and offers it if it is a sound zone.
 func (f *follower) reach(at position) {
 	f.at = at
-	// Up to the mark, an earlier process may have served something newer.
-	if at.Number < f.client.Mark().Number {
+	root, offered := at.snapshot.Root(), f.served.state().Offered
+	if at.Number < offered.Number && root != offered.Root {
+		return // an earlier process offered something newer
+	}
+	if broken := f.broken.Load(); broken != nil && broken.Root == root {
 		return
 	}
-	if at.snapshot.Root() == f.refused && f.refused != (snapshot.Hash{}) {
+	old, resumed := f.current.Load(), f.serving() == nil
+	changed := old == nil || old.snapshot.Root() != root
+	v := new(version)
+	if !changed {
+		*v = *old
+		v.position = at
+	} else if v = f.admit(at, old); v == nil {
 		return
 	}
-	old := f.current.Load()
-	v, err := old.next(at)
-	if err != nil {
-		f.config.Log.Error("cannot serve a statement as a zone; keeping the last, which will age", "statement", at.Number, "reason", err)
-		f.refused = at.snapshot.Root()
-		return
-	}
-	resumed := f.serving() == nil
+	f.broken.Store(nil)
 	f.current.Store(v)
-	if resumed || v.snapshot.Root() != old.snapshot.Root() {
+	if resumed || changed {
 		f.config.Log.Info("verified the zone", "zone", v.apex.String(), "serial", v.soa.Serial, "statement", v.Number)
-		for _, changed := range f.changed {
+		for _, server := range f.servers {
 			select {
-			case changed <- struct{}{}:
+			case server.changed <- struct{}{}:
 			default:
 			}
 		}
 	}
-	if at.snapshot.Root() != f.savedRoot && time.Since(f.savedAt) > saveEvery {
+	if root != f.savedRoot && time.Since(f.savedAt) > saveEvery {
 		f.save()
 	}
 }
 
+// admit returns the version of a snapshot that is to replace old, or nil if it must not.
+func (f *follower) admit(at position, old *version) *version {
+	v, err := newVersion(at, old)
+	if err == nil && at.snapshot.Root() != f.served.state().Offered.Root { // which passed then
+		err = v.check(old)
+	}
+	if err != nil {
+		if old != nil && old.snapshot.Root() != f.savedRoot {
+			f.save() // so that the last good zone outlasts a crash
+		}
+		f.broken.Store(&refusal{at.stated(), err})
+		return nil
+	}
+	unspent, err := f.served.offer(old, v)
+	if err != nil {
+		f.config.Log.Error("cannot record a new serial, and so cannot offer it; still trying", "reason", err)
+		return nil
+	}
+	v.inherit(old, unspent)
+	return v
+}
+
+// save stores the version that is served.
 func (f *follower) save() {
-	if f.at.snapshot == nil {
+	v := f.current.Load()
+	if v == nil {
 		return
 	}
 	f.savedAt = time.Now()
-	if err := store(f.folder, f.at); err != nil {
+	if err := store(f.folder, v.position); err != nil {
 		f.config.Log.Error("cannot store the snapshot; the next start will fetch one", "reason", err)
 		return
 	}
-	f.savedRoot = f.at.snapshot.Root()
+	f.savedRoot = v.snapshot.Root()
 }
 
 func (f *follower) keepEvidence(fork *client.ForkError) error {

@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"log/slog"
 	"net"
 	"testing"
 	"time"
@@ -49,9 +50,10 @@ func (s sink) WriteMsg(m *dns.Msg) error {
 func FuzzAnswer(f *testing.F) {
 	f.Add(must(new(dns.Msg).SetAxfr(".").Pack()))
 	f.Add(must(new(dns.Msg).SetIxfr(".", 2, "a.", "b.").SetEdns0(512, true).Pack()))
-	r := &Resolver{config: Config{MaxAge: 24 * time.Hour}}
+	quiet := slog.New(slog.DiscardHandler)
+	r := &Resolver{config: Config{MaxAge: 24 * time.Hour}, served: openServed(new(disk.Memory), 1, 0, quiet)}
 	for edits := []string{firstSOA}; len(edits) < 6; edits = append(edits, "advance .", "add a. TXT x") {
-		r.current.Store(must(r.current.Load().next(positionAfter(edits...))))
+		r.current.Store((&follower{Resolver: r}).admit(positionAfter(edits...), r.current.Load()))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if request := new(dns.Msg); request.Unpack(data) == nil {

@@ -21,31 +21,73 @@ type trouble string
 
 const (
 	none    trouble = ""
+	broken  trouble = "the newest cosigned zone is broken, and is held back until the authority repairs it"
 	empty   trouble = "NOT SERVING: there is no verified zone yet"
 	expired trouble = "NOT SERVING: the newest statement is past the maximum age"
 	ageing  trouble = "the zone is growing old: no newer statement can be had, or this machine's clock is wrong"
 	stuck   trouble = "the authority changed the zone without raising its serial, so DNS servers keep an older one"
+	untaken trouble = "the zone is verified, but a DNS server has not taken it: see that server's log, or restart it"
 )
 
+// freshFor is the age up to which the DNS servers' copy counts as fresh.
+func (r *Resolver) freshFor() time.Duration { return min(r.config.MaxAge/4, time.Minute) }
+
+// checkEvery is how often troubles are looked for.
+func (r *Resolver) checkEvery() time.Duration { return min(r.freshFor()/4, time.Second) }
+
+// trouble returns the gravest trouble while v, which may be nil, is current.
 func (r *Resolver) trouble(v *version) trouble {
+	t := r.troubleWith(v)
+	refused := r.broken.Load()
+	if refused == nil {
+		return t
+	}
+	why := trouble(fmt.Sprintf("%s: in statement %d, %v", broken, refused.Number, refused.reason))
+	if t == empty || t == expired {
+		return "NOT SERVING: " + why
+	}
+	return why
+}
+
+func (r *Resolver) troubleWith(v *version) trouble {
 	switch {
 	case v == nil:
 		return empty
 	case time.Since(v.time) >= r.config.MaxAge:
 		return expired
-	case time.Since(v.time) >= min(r.config.MaxAge/4, time.Minute):
+	case time.Since(v.time) >= r.freshFor():
 		return ageing
-	case v.stuck:
+	}
+	if _, isStuck := r.served.judge(v); isStuck {
 		return stuck
 	}
+	if r.copyAge(v) >= r.freshFor() {
+		return untaken
+	}
 	return none
+}
+
+// copyAge returns how long ago the copy of every DNS server was last the newest.
+// While none has been named or has asked, that is the age of v.
+func (r *Resolver) copyAge(v *version) time.Duration {
+	if len(r.servers) == 0 && !r.served.state().Known {
+		return time.Since(v.time)
+	}
+	current, _ := r.served.judge(v)
+	age := time.Since(current)
+	for _, server := range r.servers {
+		if since := server.stalled.Load(); since != nil {
+			age = max(age, time.Since(*since))
+		}
+	}
+	return age
 }
 
 // watch logs each trouble when it begins, while it lasts and when it ends.
 func (r *Resolver) watch(ctx context.Context) {
 	// Having no zone is not news at the start.
 	last, said := empty, time.Now()
-	for sleep(ctx, min(r.config.MaxAge/16, time.Second)) {
+	for sleep(ctx, r.checkEvery()) {
 		v := r.current.Load()
 		now, log := r.trouble(v), r.config.Log
 		if now == last && (now == none || time.Since(said) < repeatEvery) {
@@ -85,8 +127,13 @@ func (r *Resolver) Handler() http.Handler {
 	gauge("statement", "Number of the newest verified statement.", 0, func(v *version) float64 { return float64(v.Number) })
 	gauge("serial", "Serial of the zone.", 0, func(v *version) float64 { return float64(v.soa.Serial) })
 	gauge("serving", "1 while the zone is served.", 0, func(*version) float64 { return flag[r.serving() != nil] })
-	gauge("serial_stuck", "1 while the zone has changed without a higher serial.", 0, func(v *version) float64 { return flag[v.stuck] })
 	gauge("policy_unmet", "1 while no certificate of the next statement meets the policy.", 0, func(*version) float64 { return flag[r.client.Unmet() != nil] })
+	gauge("serial_stuck", "1 while the zone has changed without a higher serial.", 0, func(v *version) float64 {
+		_, stuck := r.served.judge(v)
+		return flag[stuck]
+	})
+	gauge("copy_age_seconds", "Time since every DNS server last held the newest zone.", math.Inf(1), func(v *version) float64 { return r.copyAge(v).Seconds() })
+	gauge("zone_broken", "1 while the last good zone is served in place of a broken one.", 0, func(*version) float64 { return flag[r.broken.Load() != nil] })
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))

@@ -4,7 +4,9 @@
 // One half follows the log and verifies it (follow.go). The other answers zone
 // transfers (transfer.go) and announces new serials (notify.go). All that passes
 // between them is a version: a snapshot that a certified statement names. No
-// record is ever made up or altered here, not even the serial.
+// record is ever made up, altered or left out here, not even the serial: a snapshot
+// that could not go out as it is does not go out at all (version.go). What the DNS
+// servers hold is in served.go, and what that means for /readyz in health.go.
 package resolver
 
 import (
@@ -34,10 +36,10 @@ type Config struct {
 	Data    string         // the data folder
 
 	Listen netip.AddrPort   // for transfers; on loopback
-	Notify []netip.AddrPort // the DNS servers that take them
+	Notify []netip.AddrPort // all the DNS servers that take them
 
-	// MaxAge is the age of the newest statement at which serving stops. Warnings
-	// start at a quarter of it, or after a minute if that is sooner.
+	// MaxAge is the age of the newest statement at which serving stops. A zone is
+	// fresh for a quarter of it, or for a minute if that is less.
 	MaxAge time.Duration
 
 	Log *slog.Logger
@@ -51,8 +53,9 @@ type Resolver struct {
 	port   *dnsserver.Port
 
 	current atomic.Pointer[version] // nil until there is one
-	// changed has a channel for each of config.Notify.
-	changed []chan struct{}
+	broken  atomic.Pointer[refusal] // nil unless the newest snapshot is not current, for its own fault
+	served  *served
+	servers []*dnsServer // one for each of config.Notify
 }
 
 // Open locks and reads the data folder, and opens the port.
@@ -85,8 +88,13 @@ func Open(config Config) (_ *Resolver, err error) {
 	if r.port, err = dnsserver.Listen(config.Listen.String()); err != nil {
 		return nil, err
 	}
-	for range config.Notify {
-		r.changed = append(r.changed, make(chan struct{}, 1))
+	var mark uint64
+	if c := r.client.Mark(); c != nil {
+		mark = c.Number
+	}
+	r.served = openServed(r.folder, len(config.Notify), mark, config.Log)
+	for _, address := range config.Notify {
+		r.servers = append(r.servers, &dnsServer{address: address, changed: make(chan struct{}, 1)})
 	}
 	return r, nil
 }
@@ -105,8 +113,9 @@ func (r *Resolver) Run(ctx context.Context) error {
 	group.Go(func() error { return f.run(ctx) })
 	group.Go(func() error { return r.port.Serve(ctx, dns.HandlerFunc(r.answer), nil) })
 	group.Go(func() error { r.watch(ctx); return nil })
-	for i, target := range r.config.Notify {
-		group.Go(func() error { r.notify(ctx, target, r.changed[i]); return nil })
+	for _, server := range r.servers {
+		group.Go(func() error { r.notify(ctx, server); return nil })
+		group.Go(func() error { r.audit(ctx, server); return nil })
 	}
 	return group.Wait()
 }

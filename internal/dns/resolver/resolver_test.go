@@ -129,7 +129,7 @@ func TestTransfers(t *testing.T) {
 	if !strings.Contains(r.get("/readyz"), string(stuck)) || !strings.Contains(r.get("/metrics"), "serial_stuck 1") {
 		t.Error("a change without a new serial raises no alarm")
 	}
-	publish("advance .", "add x. SOA a. b. 9 9 9 9 9")
+	publish("advance .")
 	r.want(4, "5 b c d 5")
 	r.want(3, "5 3 b 5 b d 5")
 	if ready := r.get("/readyz"); !strings.HasPrefix(ready, "serving . with serial 5") {
@@ -146,17 +146,6 @@ func TestItFollowsAHandover(t *testing.T) {
 	r.reaches(l.Publish("add b. TXT x", "advance .").Number)
 	r.stop()
 	run(t, config).want(0, "2 a b 2") // with the first roster still pinned
-}
-
-func TestASnapshotThatIsNoZoneIsNotServed(t *testing.T) {
-	l := newLog()
-	r := run(t, configFor(t, l, l.Serve(t)))
-	r.reaches(1)
-	l.Publish("remove .", "add b. TXT x")
-	eventually(t, "the next statement", func() bool { return r.client.Mark().Number == 2 })
-	r.want(0, "1 a 1")
-	r.reaches(l.Publish(firstSOA, "advance .").Number)
-	r.want(0, "2 a b 2")
 }
 
 // gate serves a log while it is open, and notes what is asked for.
@@ -253,7 +242,7 @@ func TestNotifyIsRepeated(t *testing.T) {
 	l, port := newLog(), must(dnsserver.Listen("127.0.0.1:0"))
 	var heard, serial atomic.Uint32
 	go port.Serve(t.Context(), dns.HandlerFunc(func(w dns.ResponseWriter, request *dns.Msg) {
-		if heard.Add(1) > 1 { // the first is lost
+		if request.Opcode == dns.OpcodeNotify && heard.Add(1) > 1 { // the first is lost
 			serial.Store(request.Answer[0].(*dns.SOA).Serial)
 			w.WriteMsg(new(dns.Msg).SetReply(request))
 		}
@@ -264,6 +253,8 @@ func TestNotifyIsRepeated(t *testing.T) {
 	eventually(t, "serial 1", func() bool { return serial.Load() == 1 })
 	l.Publish("advance .")
 	eventually(t, "serial 2", func() bool { return serial.Load() == 2 })
+	serial.Store(0) // it acknowledged that, and fetched nothing
+	eventually(t, "serial 2 again", func() bool { return serial.Load() == 2 })
 }
 
 func TestAForkStopsItWithEvidence(t *testing.T) {

@@ -18,13 +18,17 @@ const messageSize = 16 << 10
 func (r *Resolver) answer(w dns.ResponseWriter, request *dns.Msg) {
 	reply := new(dns.Msg).SetReply(request)
 	reply.Compress = true
-	records, rcode := r.serving().answer(request, w.RemoteAddr())
+	v := r.serving()
+	records, transfer, rcode := v.answer(request, w.RemoteAddr(), r.served.state().Known)
 	if reply.Rcode = rcode; request.IsEdns0() != nil {
 		reply.SetEdns0(1232, false)
 	}
 	if rcode != dns.RcodeSuccess {
 		w.WriteMsg(reply)
 		return
+	}
+	if transfer {
+		r.served.begin(v)
 	}
 	reply.Authoritative = true
 	size := 0
@@ -39,46 +43,51 @@ func (r *Resolver) answer(w dns.ResponseWriter, request *dns.Msg) {
 		}
 		reply.Answer = append(reply.Answer, zone.Opaque(name, record))
 	}
+	// This goes first, so that whoever has the last message finds it recorded.
+	if transfer {
+		r.served.end(v, request.Question[0].Qtype == dns.TypeIXFR)
+	}
 	w.WriteMsg(reply)
 }
 
 // records is what an answer holds, in order.
 type records = iter.Seq2[snapshot.Name, snapshot.Record]
 
-// answer returns the records that a request asks of v, which may be nil.
-func (v *version) answer(request *dns.Msg, from net.Addr) (records, int) {
+// answer returns the records that a request asks of v, which may be nil, and whether
+// they transfer the zone. That is by a difference only if the servers' serials are known.
+func (v *version) answer(request *dns.Msg, from net.Addr, known bool) (_ records, transfer bool, rcode int) {
 	if request.Opcode != dns.OpcodeQuery || len(request.Question) != 1 {
-		return nil, dns.RcodeRefused
+		return nil, false, dns.RcodeRefused
 	}
 	if v == nil {
-		return nil, dns.RcodeServerFailure
+		return nil, false, dns.RcodeServerFailure
 	}
 	q, tcp := request.Question[0], from.Network() == "tcp"
 	if name, _ := snapshot.ParseName(q.Name); name != v.apex || q.Qclass != dns.ClassINET {
-		return nil, dns.RcodeRefused
+		return nil, false, dns.RcodeRefused
 	}
 	switch {
 	case q.Qtype == dns.TypeSOA, q.Qtype == dns.TypeIXFR && !tcp:
-		return v.onlySOA, dns.RcodeSuccess
+		return v.onlySOA, false, dns.RcodeSuccess
 	case q.Qtype == dns.TypeAXFR && tcp:
-		return v.whole, dns.RcodeSuccess
+		return v.whole, true, dns.RcodeSuccess
 	case q.Qtype != dns.TypeIXFR:
-		return nil, dns.RcodeRefused
+		return nil, false, dns.RcodeRefused
 	}
 	if len(request.Ns) != 1 {
-		return nil, dns.RcodeFormatError
+		return nil, false, dns.RcodeFormatError
 	}
 	theirs, ok := request.Ns[0].(*dns.SOA)
 	if !ok {
-		return nil, dns.RcodeFormatError
+		return nil, false, dns.RcodeFormatError
 	}
 	if !zone.Newer(v.soa.Serial, theirs.Serial) {
-		return v.onlySOA, dns.RcodeSuccess
+		return v.onlySOA, false, dns.RcodeSuccess
 	}
-	if i := slices.IndexFunc(v.bases, func(b base) bool { return b.serial == theirs.Serial }); i >= 0 {
-		return v.since(v.bases[i].snapshot), dns.RcodeSuccess
+	if i := slices.IndexFunc(v.bases, func(b base) bool { return b.serial == theirs.Serial }); i >= 0 && known {
+		return v.since(v.bases[i].snapshot), true, dns.RcodeSuccess
 	}
-	return v.whole, dns.RcodeSuccess
+	return v.whole, true, dns.RcodeSuccess
 }
 
 func (v *version) soaIn(s *snapshot.Snapshot) (snapshot.Name, snapshot.Record) {
@@ -86,11 +95,10 @@ func (v *version) soaIn(s *snapshot.Snapshot) (snapshot.Name, snapshot.Record) {
 	return v.apex, records[slices.IndexFunc(records, func(r snapshot.Record) bool { return r.Type == dns.TypeSOA })]
 }
 
-// body yields a name's records, except those that have no place inside a
-// transfer: SOA records, which mark its parts, and those of other zones.
-func (v *version) body(name snapshot.Name, list []snapshot.Record, yield func(snapshot.Name, snapshot.Record) bool) bool {
+// body yields a name's records, except the SOA record, which marks the parts of a transfer.
+func body(name snapshot.Name, list []snapshot.Record, yield func(snapshot.Name, snapshot.Record) bool) bool {
 	for _, r := range list {
-		if r.Type != dns.TypeSOA && name.Within(v.apex) && !yield(name, r) {
+		if r.Type != dns.TypeSOA && !yield(name, r) {
 			return false
 		}
 	}
@@ -107,7 +115,7 @@ func (v *version) whole(yield func(snapshot.Name, snapshot.Record) bool) {
 		return
 	}
 	for name, list := range v.snapshot.All() {
-		if !v.body(name, list, yield) {
+		if !body(name, list, yield) {
 			return
 		}
 	}
@@ -115,6 +123,9 @@ func (v *version) whole(yield func(snapshot.Name, snapshot.Record) bool) {
 }
 
 // since yields the difference from an older snapshot as RFC 1995 has it, in one step.
+//
+// An RRset that differs is removed and added whole. To BIND, "NS a." and "NS A." are
+// one record, so removing only the one would take away the other too.
 func (v *version) since(old *snapshot.Snapshot) records {
 	return func(yield func(snapshot.Name, snapshot.Record) bool) {
 		half := func(s *snapshot.Snapshot, pick func(snapshot.Difference) []snapshot.Record) bool {
@@ -122,13 +133,20 @@ func (v *version) since(old *snapshot.Snapshot) records {
 				return false
 			}
 			for d := range snapshot.Differences(old, v.snapshot) {
-				if !v.body(d.Name, pick(d), yield) {
+				changed := map[[2]uint16]bool{}
+				for _, r := range slices.Concat(d.Removed(), d.Added()) {
+					changed[[2]uint16{r.Type, r.Covers()}] = true
+				}
+				unchanged := func(r snapshot.Record) bool { return !changed[[2]uint16{r.Type, r.Covers()}] }
+				if !body(d.Name, slices.DeleteFunc(pick(d), unchanged), yield) {
 					return false
 				}
 			}
 			return true
 		}
-		if yield(v.soaIn(v.snapshot)) && half(old, snapshot.Difference.Removed) && half(v.snapshot, snapshot.Difference.Added) {
+		before := func(d snapshot.Difference) []snapshot.Record { return slices.Clone(d.Old) }
+		after := func(d snapshot.Difference) []snapshot.Record { return slices.Clone(d.New) }
+		if yield(v.soaIn(v.snapshot)) && half(old, before) && half(v.snapshot, after) {
 			yield(v.soaIn(v.snapshot))
 		}
 	}

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -19,21 +20,17 @@ type position struct {
 	snapshot *snapshot.Snapshot
 }
 
-// A version is a position whose snapshot can be served as a zone. It is immutable.
+func (p position) stated() stated { return stated{p.Number, p.snapshot.Root()} }
+
+// A version is a position whose snapshot is a zone that DNS servers can load, whole
+// and unaltered. It is immutable once it is offered.
 type version struct {
 	position
 	apex snapshot.Name
 	soa  *dns.SOA
 
-	// DNS servers know a zone only by its serial. If the authority changes the zone
-	// without taking a serial higher than all before, they do not hear of it.
-	highest uint32
-	stuck   bool
-
-	// bases are the recent snapshots that IXFR may start from. Each is the only
-	// one that was ever served under its serial: the difference from any other
-	// would leave the receiver with a zone that nobody cosigned. That rules out
-	// the first, since an earlier process may have served its serial.
+	// bases are the recent snapshots that IXFR may start from. Each is the only one
+	// that was ever offered under its serial: see [served].
 	bases []base
 }
 
@@ -45,45 +42,54 @@ type base struct {
 // maxBases is plenty for servers on this machine, which are told of each serial.
 const maxBases = 8
 
-// next returns the version at a later position than v, which may be nil.
-func (v *version) next(at position) (*version, error) {
-	if v != nil && v.snapshot.Root() == at.snapshot.Root() {
-		next := *v
-		next.position = at
-		return &next, nil
+// newVersion keeps the apex of old, which may be nil, if that is still one.
+func newVersion(at position, old *version) (*version, error) {
+	v := &version{position: at}
+	if old != nil && has(at.snapshot.Lookup(old.apex), dns.TypeSOA) {
+		v.apex = old.apex
+	} else {
+		v.apex = zone.FindApex(at.snapshot)
 	}
-	next := &version{position: at}
-	if v != nil {
-		next.apex, next.soa = v.apex, zone.SOA(v.apex, at.snapshot.Lookup(v.apex))
+	if v.soa = zone.SOA(v.apex, at.snapshot.Lookup(v.apex)); v.soa == nil {
+		return nil, errors.New("not all of its names lie under one SOA record")
 	}
-	if next.soa == nil {
-		next.apex, next.soa = findApex(at.snapshot)
-	}
-	if next.soa == nil {
-		return nil, errors.New("its snapshot has no SOA record, or two at its top")
-	}
-	serial := next.soa.Serial
-	switch {
-	case v == nil || v.apex != next.apex:
-		next.highest = serial
-	case zone.Newer(serial, v.highest):
-		next.highest = serial
-		next.bases = append(slices.Clone(v.bases[max(len(v.bases)-maxBases, 0):]), base{serial, at.snapshot})
-	default:
-		next.highest, next.stuck = v.highest, true
-		next.bases = slices.DeleteFunc(slices.Clone(v.bases), func(b base) bool { return b.serial == serial })
-	}
-	return next, nil
+	return v, nil
 }
 
-// findApex returns the shortest name that has an SOA record.
-func findApex(s *snapshot.Snapshot) (apex snapshot.Name, soa *dns.SOA) {
-	for name, records := range s.All() {
-		if apex == "" || len(name) < len(apex) {
-			if found := zone.SOA(name, records); found != nil {
-				apex, soa = name, found
-			}
+// check returns an error if a DNS server would refuse v, load only part of it, or find
+// its signatures false. It looks at what differs from good, which has passed or is nil.
+func (v *version) check(good *version) error {
+	old := snapshot.Empty()
+	if good != nil && good.apex == v.apex {
+		old = good.snapshot
+	}
+	for d := range snapshot.Differences(old, v.snapshot) {
+		switch {
+		case len(d.New) > 0 && !d.Name.Within(v.apex):
+			return fmt.Errorf("%v is outside the zone %v", d.Name, v.apex)
+		case d.Name != v.apex && has(d.New, dns.TypeSOA):
+			return fmt.Errorf("%v has a second SOA record", d.Name)
+		case d.Name == v.apex && has(d.Old, dns.TypeNS) && !has(d.New, dns.TypeNS):
+			return fmt.Errorf("%v has lost its NS records", d.Name)
 		}
 	}
-	return apex, soa
+	if err := zone.CheckForm(old, v.snapshot); err != nil {
+		return err
+	}
+	return zone.Verify(v.snapshot, old)
+}
+
+// inherit gives v the bases of old, which may be nil, and itself if its serial is new.
+func (v *version) inherit(old *version, unspent bool) {
+	if old == nil || old.apex != v.apex {
+		return
+	}
+	v.bases = slices.DeleteFunc(slices.Clone(old.bases), func(b base) bool { return b.serial == v.soa.Serial })
+	if unspent {
+		v.bases = append(v.bases[max(len(v.bases)-maxBases, 0):], base{v.soa.Serial, v.snapshot})
+	}
+}
+
+func has(records []snapshot.Record, rrtype uint16) bool {
+	return slices.ContainsFunc(records, func(r snapshot.Record) bool { return r.Type == rrtype })
 }
