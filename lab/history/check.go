@@ -63,7 +63,7 @@ type Publication struct {
 	FullAt      int64
 	FullSigners int
 	// LeftOut is the most full certificates in a row, up to this one, that lack one
-	// witness although it has been free of faults for 15 s.
+	// witness although it has never lied, and has been free of faults for 15 s.
 	LeftOut int
 }
 
