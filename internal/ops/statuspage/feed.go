@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	machinePatience = 3 * time.Second
-	leaderPatience  = 700 * time.Millisecond
+	machineTimeout = 3 * time.Second
+	leaderTimeout  = 700 * time.Millisecond
 	// leadersWordLasts rides out a lost message, and not a lost leader.
 	leadersWordLasts = 3 * time.Second
 )
@@ -36,7 +36,7 @@ func (f *feed[T]) init(p *Page, tree bool, period time.Duration, take func() *T)
 }
 
 func (p *Page) do(f func()) error {
-	ctx, cancel := context.WithTimeout(context.Background(), machinePatience)
+	ctx, cancel := context.WithTimeout(context.Background(), machineTimeout)
 	defer cancel()
 	return p.Do(ctx, f)
 }
@@ -75,7 +75,7 @@ func (f *feed[T]) ask(leader core.Peer) *T {
 			if v := new(T); unpack(body, v) == nil {
 				f.heard, f.heardAt = v, time.Now()
 			}
-		case <-time.After(leaderPatience):
+		case <-time.After(leaderTimeout):
 		}
 	}
 	if time.Since(f.heardAt) > f.period+leadersWordLasts {

@@ -196,7 +196,7 @@ func TestWitnessesAreNotHeard(t *testing.T) {
 		}
 		p.cut = true
 		forged := &wire.Overview{Body: testnet.Must(pack(report{From: "@leader:1", States: "forged"}))}
-		time.AfterFunc(leaderPatience/2, func() { p.standby.page.Receive("w1", forged) })
+		time.AfterFunc(leaderTimeout/2, func() { p.standby.page.Receive("w1", forged) })
 		if l := p.standby.live(); l.States != "" {
 			t.Errorf("the standby shows %q", l.States)
 		}
