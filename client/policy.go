@@ -150,8 +150,12 @@ func (s server) advanceTo(data []byte) error {
 }
 
 // vouchForHandover checks that a later full certificate extends the handover e, and
-// meets the policy by keys that were trusted before it: see [cosign.Policy.CheckAfter].
+// meets the policy by keys that can be trusted: see [cosign.Policy.CheckAfter].
 func (s server) vouchForHandover(e *Entry, next *cosign.Roster, data []byte) error {
+	trusted := e.Certificate.Roster()
+	if s.config.Policy.Approves(trusted, e.Statement.Handover) {
+		trusted = next
+	}
 	full, err := next.OpenCertificate(data)
 	for errors.Is(err, cosign.ErrOtherRoster) {
 		var entries []*Entry
@@ -166,7 +170,7 @@ func (s server) vouchForHandover(e *Entry, next *cosign.Roster, data []byte) err
 	if err != nil {
 		return err
 	}
-	if err := s.config.Policy.CheckAfter(e.Certificate.Roster(), full); err != nil {
+	if err := s.config.Policy.CheckAfter(trusted, full); err != nil {
 		return fmt.Errorf("%w; so the handover at statement %d is not followed: if its keys are right, pin the new roster", err, e.Number)
 	}
 	proof, err := s.get(fmt.Sprintf("/consistency/%d/%d", e.Number, full.Number), cosign.MaxConsistency)

@@ -156,6 +156,7 @@ func TestAPolicyAcrossHandovers(t *testing.T) {
 	}{
 		"w3 stays":                    {demandW3, []*testnet.Network{renamed(2), renamed(3)}, false, 4, "", 0},
 		"new keys, seen by the old":   {"signers 4", []*testnet.Network{testnet.Generation(2, 4, 3)}, true, 4, "", 0},
+		"w0 approves its new key":     {"quorum w0", []*testnet.Network{testnet.Generation(2, 4, 3)}, false, 4, "", 0},
 		"new keys, in secret":         {"signers 4", []*testnet.Network{testnet.Generation(2, 4, 3)}, false, 4, "whose keys are in roster 1", 1},
 		"w0 takes the name of w3":     {demandW3, []*testnet.Network{renamed(2, "w0", "w3", "w3", "w0")}, true, 4, "a key that it has not approved", 1},
 		"w3 is dropped":               {demandW3, []*testnet.Network{renamed(2, "w3", "w4")}, false, 4, "roster 2 cannot meet the policy", 1},

@@ -39,6 +39,12 @@ func (p *Policy) CheckHandover(old, next *Roster, h *Handover) error {
 	return nil
 }
 
+// Approves reports whether those who approved a handover from old meet the policy.
+// Then the new roster can be trusted as old was, whoever signed the statement.
+func (p *Policy) Approves(old *Roster, h *Handover) bool {
+	return p.fit(old).missing(h.Approvals.Signers) == ""
+}
+
 // CheckAfter is Check for a certificate of a later roster than trusted. A threshold
 // could have made that roster in secret, and given its own keys any names and
 // countries. So the policy must also be met by the signers whose keys trusted lists,

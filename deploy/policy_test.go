@@ -4,9 +4,13 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
 )
 
@@ -87,4 +91,57 @@ func TestEveryReplicaServesFullCertificates(t *testing.T) {
 
 	n.replace(replica1, "halden")
 	awaitText(t, file, func() string { return fetch(n.nodes[replica1].URL + path) })
+}
+
+func TestPoliciesAcrossAHandover(t *testing.T) {
+	t.Parallel()
+	n := setUp(t, "a", 3, "ann", "bob", "cat", "dan")
+	n.awaitSigning("ann", "bob", "cat", "dan")
+	follow := func(policy string) *process {
+		p := start(t, "halden", "follow", "--roster", n.path("roster"), n.server(), "--policy", write(t, filepath.Join(t.TempDir(), "policy"), policy))
+		awaitText(t, " signers ", p.log)
+		return p
+	}
+	ann, dan := follow("quorum ann"), follow("quorum dan")
+
+	// Ann approves her own new key, and dan is replaced.
+	lines := []string{n.save("ann.line", "keygen", "next", n.as("ann")), n.keygen("eve")}
+	n.restart("ann")
+	n.copy(n.path("roster"), n.hosts["eve"].dir)
+	n.start("eve")
+	n.handOver([]string{"ann", "bob", "cat"}, append(lines, "--remove", "dan")...)
+	n.awaitSigning("ann", "eve")
+	awaitText(t, fmt.Sprintf("statement %d ", must(n.client().Head(t.Context())).Number+1), ann.log)
+	awaitText(t, "roster 2 cannot meet the policy", dan.log)
+}
+
+// All who wait for a full certificate ask for the same URL, so a cache asks only once.
+func TestNginxCollapsesRequestsForFullCertificates(t *testing.T) {
+	const readers, allowed = 300, 5
+	need(t, "nginx")
+	t.Parallel()
+	n := startNetwork(t)
+	origins, arrived := startCounter(t, n.urls("authority"))
+	cache := startNginx(t, origins)
+	// With a witness away, a round stays open for its whole second, and the readers must wait.
+	n.replace(witness3)
+	number := must(cosign.PeekCheckpoint([]byte(fetch(cache+"/checkpoint")))).Number + 2
+	path := fmt.Sprint("/full/certificate/", number)
+	awaitText(t, "halden-excerpt", func() string { return fetch(fmt.Sprint(cache, "/entry/", number)) })
+	var crowd sync.WaitGroup
+	for range readers {
+		crowd.Go(func() {
+			// A replica may not have heard of the statement yet.
+			for deadline := time.Now().Add(patience); !strings.Contains(fetch(cache+path), "/witnesses "); time.Sleep(time.Second) {
+				if time.Now().After(deadline) {
+					t.Error("a reader got no full certificate")
+					return
+				}
+			}
+		})
+	}
+	crowd.Wait()
+	if got := len(slices.DeleteFunc(arrived(), func(p string) bool { return p != path })); got == 0 || got > allowed {
+		t.Errorf("%d of %d requests reached a replica", got, readers)
+	}
 }
