@@ -3,6 +3,7 @@ package witness
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"halden.example/halden/cosign"
@@ -144,4 +145,25 @@ func TestARetiredRosterDoesNotEndASitOut(t *testing.T) {
 			n.wantPiece(w, n.propose(after(n.advance(head, 2*cosign.Window+1, w), "a"), w))
 		})
 	}
+}
+
+// An exported record has the votes, but not their batches.
+func TestAMovedWitnessStoresABatchBeforeItSignsAgain(t *testing.T) {
+	n := newNetwork(t, 1, 1)
+	w, batch := n.nodes[0], changes("batch")
+	tip := must(n.genesis.Next(batch, nil, nil))
+	n.check(w.keepBatch(tip.Statement.Batch, batch))
+	n.wantPiece(w, n.propose(tip, w))
+	moved := new(disk.Memory)
+	n.check(Import(moved, testnet.Must(Export(w.disk))))
+	n.restart(w, moved)
+
+	w.disk.OnWrite(func(op disk.Op) disk.Fault {
+		if strings.HasPrefix(op.Name, "batch") {
+			return disk.Lost
+		}
+		return disk.Works
+	})
+	w.prepare(tip.Statement.Batch, batch) // as if it had been fetched
+	n.wantRefusal(w, n.proposal(tip, 0), DiskFailed)
 }
