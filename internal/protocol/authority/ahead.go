@@ -24,9 +24,9 @@ const (
 	maxSegment = 384 << 10
 	capacity   = maxCuts * maxSegment
 
-	// riderRoom is what the stamp and the statement leave of a proposal's one packet, with
-	// an origin of usual length. The true room is worked out for each statement.
-	riderRoom = 512
+	// riderRoom is about what the rest of a proposal leaves of its one packet.
+	// The true room is worked out for each statement.
+	riderRoom = 384
 )
 
 // ahead is what a leader has sent to the witnesses before the statement that will name it.
@@ -152,7 +152,7 @@ func (r *Replica) roomBeside(p payload, handover *cosign.Handover) int {
 		s.Batch = longest
 	}
 	stamp := cosign.Stamp{Checkpoint: cosign.Checkpoint{Origin: s.Origin, Number: s.Number}, Time: r.env.Clock.Wall().UnixMilli()}
-	const unset = 8 // the length of the changes, and the fields that the tree fills in
+	const unset = 110 // the length of the changes, and the group that the tree gives a relay
 	return wire.OnePacket - unset - len(wire.Encode(&wire.Proposal{Stamp: stamp, Statement: s.Bytes(), Parts: p.parts()}))
 }
 

@@ -144,7 +144,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	}
 	c.Ledger.Rand, c.Ledger.Log, c.Ledger.Work = env.Rand, env.Log, env.Work
 	r := &Replica{env: env, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock)}
-	r.byEntry = map[string]*request{}
+	r.inbox = inbox{byEntry: map[string]*request{}, intake: newIntake()}
 	var err error
 	if r.ledger, err = ledger.Open(c.FS, c.Roster, c.Ledger); err != nil {
 		return nil, err

@@ -3,27 +3,56 @@ package authority
 import (
 	"fmt"
 
+	"golang.org/x/time/rate"
+
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/agenda"
 )
 
-// ErrBusy means that the change was not taken, because more are waiting than the stream
-// can soon carry. It is an [ErrUnavailable], but another replica would say the same.
+// ErrBusy means that the change was not taken, because more have come than can soon be
+// published. It is an [ErrUnavailable], but another replica would say the same.
 var ErrBusy = fmt.Errorf("%w: changes are coming faster than they can be published", ErrUnavailable)
 
 const (
+	// maxRate is the changes a second that the authority takes. Each costs the leader's
+	// thread about a third of a millisecond, for the gate, Raft and the stream's 16 copies,
+	// and a third of that thread must stay free for the ticks. Half a second's worth can be
+	// saved up, which is what piles up during a fail-over.
+	maxRate  = 2000
+	maxBurst = maxRate / 2
+
 	// A change waits for up to 1.4 s even on an idle stream, so the backlog must hold that
 	// much of its capacity. It holds two seconds' worth.
 	maxBacklogBytes   = 2 * capacity
 	maxBacklogChanges = 2 * agenda.MaxMarks
 	maxBacklogBatches = 2 * cosign.MaxBatch
 
-	// A short change is taken until the backlog is twice as long. Several can ride in any
+	// A short change is taken up to twice these limits. Several can ride in any
 	// proposal, so they need not wait for those who have filled the stream.
-	shortChange = riderRoom / 4
+	shortChange = riderRoom / 3
 )
 
-// backlogFull reports whether a change of that size has to wait. Batches and small changes
+// newIntake returns the measure of the changes that enter the log, through whichever replica. Every
+// replica keeps one, so they all begin to refuse together, before the leader has any work.
+func newIntake() *rate.Limiter { return rate.NewLimiter(maxRate, maxBurst) }
+
+// noteChange counts a change. A replica that replays its log owes no more than one burst.
+func (r *Replica) noteChange() {
+	if r.intake.TokensAt(r.now) > -maxBurst {
+		r.intake.ReserveN(r.now, 1)
+	}
+}
+
+// busy reports whether the sender of a new change of that size must be told to wait.
+func (r *Replica) busy(size int) bool {
+	room := int(r.intake.TokensAt(r.env.Clock.Now())) - len(r.requests)
+	if size <= shortChange || size > agenda.Large {
+		room += maxBurst
+	}
+	return room <= 0 || r.backlogFull(size)
+}
+
+// backlogFull reports whether the backlog has no room for a change of that size. Batches and small changes
 // are counted apart, so neither keeps the other out.
 func (r *Replica) backlogFull(size int) bool {
 	if size > agenda.Large {

@@ -94,7 +94,7 @@ func (r application) Apply(data []byte) {
 	case *agenda.Adopt:
 		r.links, r.matched = nil, 0
 	case *agenda.Change:
-		if e.Stored.Size > 0 {
+		if r.noteChange(); e.Stored.Size > 0 {
 			r.choresAt = time.Time{}
 		}
 	}

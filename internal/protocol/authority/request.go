@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/agenda"
 	"halden.example/halden/internal/protocol/core"
@@ -39,6 +41,7 @@ type inbox struct {
 	entered  []*request          // the rest, which wait until that is safe; oldest first
 	byEntry  map[string]*request // all of both
 	storing  int                 // the bytes of their items
+	intake   *rate.Limiter       // see [newIntake]
 	tendAt   time.Time
 	tended   progress
 }

@@ -63,9 +63,9 @@ func (r *Replica) Take(s *Submission, done func(error)) {
 		done(fmt.Errorf("%w: this replica is catching up, or has nothing published yet", ErrUnavailable))
 		return
 	}
-	if _, _, known := r.agenda.Receipt(s.entry.ID); !known && r.backlogFull(len(s.entry.Data)+len(s.data)) {
+	if _, _, known := r.agenda.Receipt(s.entry.ID); !known && r.busy(len(s.entry.Data)+len(s.data)) {
 		r.counters.Deferred++
-		done(fmt.Errorf("%w: %d are waiting", ErrBusy, len(r.agenda.Backlog)))
+		done(ErrBusy)
 		return
 	}
 	r.submit(s, done)
