@@ -94,7 +94,9 @@ func (d dice) fillIn(t *Tactic) {
 	case Repeat:
 		t.Hold, t.Rate = d.millis(0, 10, 100, 1000), pick(d, 1, 8, 64)
 	case Alter, Send:
-		t.Edits = d.edits(t.Kind, t.Act == Send)
+		if t.Edits = d.edits(t.Kind, t.Act == Send); d.odds(4) {
+			t.Edits = slices.DeleteFunc(restless(t.Kind), func(Edit) bool { return d.odds(3) })
+		}
 	}
 	if d.odds(3) {
 		d.time(t)

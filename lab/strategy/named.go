@@ -26,13 +26,7 @@ func Misreporting() Strategy {
 	hello := KindOf(new(wire.Hello))
 	restarts := newTactic(Send, hello)
 	restarts.To, restarts.Share, restarts.Rate = Replicas, 10, 5
-	for _, f := range hello.Fields {
-		if f.Parent == nil && isBool(f.Type) {
-			restarts.Edits = append(restarts.Edits, mustEdit(f, "flip"))
-		} else if f.Parent == nil && isNumber(f.Type) && !isDuration(f) {
-			restarts.Edits = append(restarts.Edits, mustEdit(f, "count"))
-		}
-	}
+	restarts.Edits = restless(hello)
 	s = append(s, restarts)
 
 	for _, k := range Kinds {
@@ -43,6 +37,18 @@ func Misreporting() Strategy {
 		}
 	}
 	return s
+}
+
+// restless makes each message contradict the last: its flags flip, and its counters rise.
+func restless(k *Kind) (edits []Edit) {
+	for _, f := range k.Fields {
+		if f.Parent == nil && isBool(f.Type) {
+			edits = append(edits, mustEdit(f, "flip"))
+		} else if f.Parent == nil && isNumber(f.Type) && !isDuration(f) {
+			edits = append(edits, mustEdit(f, "count"))
+		}
+	}
+	return edits
 }
 
 // isReceipt reports whether a kind does no more than name something, as those
