@@ -92,7 +92,7 @@ func appendEdit(dst []byte, e Edit) []byte {
 	if dst = binary.AppendUvarint(dst, uint64(e.Type)); e.Type == typeRRSIG {
 		dst = binary.AppendUvarint(dst, uint64(e.Covers))
 	}
-	var records []byte
+	records := make([]byte, 0, 512) // on the stack
 	for _, r := range sorted(e.Records) {
 		records = appendRecord(records, r)
 	}

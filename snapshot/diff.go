@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 	"slices"
 )
@@ -106,4 +107,19 @@ func Diff(old, next *Snapshot) []Edit {
 		edits = append(edits, d.Edits()...)
 	}
 	return edits
+}
+
+// AsChange returns the encoding of the change whose edits are Diff(Empty(), s).
+func (s *Snapshot) AsChange(id [16]byte) []byte {
+	change := make([]byte, 0, len(id)+binary.MaxVarintLen64+s.size+2*s.names)
+	change = binary.AppendUvarint(append(change, id[:]...), uint64(s.names))
+	for r := range s.runs {
+		for entries := r.bytes(); len(entries) > 0; {
+			name, records, rest := nextEntry(entries)
+			const allTypes = 0
+			change = append(append(append(change, byte(Replace)), name...), allTypes)
+			change, entries = appendBytes(change, records), rest
+		}
+	}
+	return change
 }

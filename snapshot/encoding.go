@@ -22,7 +22,8 @@ const (
 // maxRun admits the largest entry.
 const maxRun = maxName + 3 + MaxRecords
 
-const fileHeader = "halden-snapshot/v1\n"
+// FileHeader starts what [Snapshot.WriteTo] writes.
+const FileHeader = "halden-snapshot/v1\n"
 
 // A sink is a writer that keeps its error for the end, or has none.
 type sink interface {
@@ -63,7 +64,7 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	counted := counter{w: w}
 	buffered := bufio.NewWriterSize(&counted, 32<<10)
 	root := s.Root()
-	buffered.WriteString(fileHeader)
+	buffered.WriteString(FileHeader)
 	buffered.Write(root[:])
 	writeWhole(buffered, s.root)
 	err := buffered.Flush()
@@ -86,11 +87,11 @@ func (c *counter) Write(p []byte) (int, error) {
 // the result's root with a certified one.
 func Read(r io.Reader) (*Snapshot, error) {
 	d := decoder{r: bufio.NewReaderSize(r, 32<<10), whole: true}
-	header := d.read(len(fileHeader) + len(Hash{}))
-	if d.err == nil && string(header[:len(fileHeader)]) != fileHeader {
+	header := d.read(len(FileHeader) + len(Hash{}))
+	if d.err == nil && string(header[:len(FileHeader)]) != FileHeader {
 		return nil, errors.New("not a snapshot, or one in a format that needs a newer program")
 	}
-	root, err := d.trie(Hash(header[len(fileHeader):]))
+	root, err := d.trie(Hash(header[len(FileHeader):]))
 	if err != nil {
 		return nil, fmt.Errorf("damaged snapshot: %w", err)
 	}

@@ -38,7 +38,7 @@ func plan(lists ...[]byte) (script, []step, error) {
 	if len(all) == 0 {
 		return nil, nil, nil
 	}
-	steps := make([]step, 0, 1+min(len(all), 4<<20)/128) // enough, for a zone like the root
+	steps := make([]step, 0, 1+len(all)/100) // enough for most delegations
 	listAt := 0
 	for _, changes := range lists {
 		var name []byte // of the last step, while that may grow

@@ -51,6 +51,9 @@ func compareRecords(a, b Record) int {
 // sorted returns records in canonical order. Of two that are the same, the
 // first is kept.
 func sorted(records []Record) []Record {
+	if len(records) < 2 {
+		return records
+	}
 	records = slices.Clone(records)
 	slices.SortStableFunc(records, compareRecords)
 	return slices.CompactFunc(records, func(a, b Record) bool { return compareRecords(a, b) == 0 })

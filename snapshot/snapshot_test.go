@@ -332,3 +332,10 @@ func BenchmarkApply(b *testing.B) {
 		})
 	}
 }
+
+func TestAsChange(t *testing.T) {
+	s, id := sample(1000), ChangeID("all")
+	if !bytes.Equal(s.AsChange(id), AppendChange(nil, Change{id, Diff(Empty(), s)})) {
+		t.Error("it is not the difference from nothing")
+	}
+}

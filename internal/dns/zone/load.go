@@ -1,0 +1,182 @@
+package zone
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+// LoadFile is [Load] for the file at path.
+func LoadFile(path string) (*snapshot.Snapshot, error) { return LoadFileSaying(path, func(string) {}) }
+
+// LoadFileSaying is [LoadFile], and says every two seconds how far it has got.
+func LoadFileSaying(path string, say func(progress string)) (*snapshot.Snapshot, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the zone: %w", err)
+	}
+	defer f.Close()
+	return Load(&narrator{file: f, say: say, said: time.Now()}, path)
+}
+
+type narrator struct {
+	file *os.File
+	say  func(string)
+	read int64
+	said time.Time
+}
+
+func (r *narrator) Read(p []byte) (int, error) {
+	n, err := r.file.Read(p)
+	if r.read += int64(n); time.Since(r.said) >= 2*time.Second {
+		of := ""
+		if info, err := r.file.Stat(); err == nil && info.Size() >= r.read {
+			of = fmt.Sprint(" of ", info.Size()/1e6)
+		}
+		r.say(fmt.Sprintf("read %d%s MB of the zone %s", r.read/1e6, of, r.file.Name()))
+		r.said = time.Now()
+	}
+	return n, err
+}
+
+// Load reads a zone file, which must pass [Apex]. Names are relative to the
+// root until $ORIGIN says otherwise; $INCLUDE is refused. The file's name is
+// used only in errors. It also takes what [snapshot.Snapshot.WriteTo] wrote, which
+// is ten times quicker.
+func Load(r io.Reader, file string) (s *snapshot.Snapshot, err error) {
+	in := bufio.NewReaderSize(r, 64<<10)
+	if start, _ := in.Peek(len(snapshot.FileHeader)); string(start) == snapshot.FileHeader {
+		if s, err = snapshot.Read(in); err == nil {
+			_, err = Apex(s)
+		}
+	} else {
+		var b Builder
+		parser := dns.NewZoneParser(in, ".", "")
+		if err = b.addAll(parser); err == nil && parser.Err() != nil {
+			return nil, parseError(parser.Err(), file, b.count)
+		} else if err == nil {
+			s, err = b.Snapshot()
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("zone %s: %w", file, err)
+	}
+	return s, nil
+}
+
+func parseError(err error, file string, after int) error {
+	if after == 0 {
+		// The parser quotes what it found, and this may be a secret that was named by mistake.
+		_, where, _ := strings.Cut(err.Error(), " at line: ")
+		return fmt.Errorf("zone %s does not parse: its first record, at line %s, is not NAME TTL TYPE DATA", file, cmp.Or(where, "1"))
+	}
+	return fmt.Errorf("zone %s does not parse: %w", file, err)
+}
+
+// addAll parses on another goroutine, since that takes as long as all the rest.
+func (b *Builder) addAll(parser *dns.ZoneParser) (err error) {
+	const together = 512
+	parsed, failed := make(chan []dns.RR, 8), make(chan struct{})
+	go func() {
+		defer close(parsed)
+		for more := true; more; {
+			rrs := make([]dns.RR, 0, together)
+			for more && len(rrs) < together {
+				var rr dns.RR
+				if rr, more = parser.Next(); more {
+					rrs = append(rrs, rr)
+				}
+			}
+			select {
+			case parsed <- rrs:
+			case <-failed:
+				return
+			}
+		}
+	}()
+	for rrs := range parsed {
+		for i := 0; i < len(rrs) && err == nil; i++ {
+			if err = b.Add(rrs[i]); err != nil {
+				close(failed)
+			}
+		}
+	}
+	return err
+}
+
+// A Builder collects the records of a whole zone. The zero value is empty.
+type Builder struct {
+	// blocks hold an edit for each record, which leaves the collector nothing to visit.
+	// They are filled from the end, so that of two equal records the first sets the TTL.
+	blocks  [][]byte
+	free    int // bytes at the start of the last block
+	count   int // of edits
+	size    int // the least that the snapshot will take, if no record is repeated
+	scratch []byte
+}
+
+const blockSize = 128 << 10 // holds the largest edit
+
+var errTooLarge = fmt.Errorf("it is over the limit of %d MiB", snapshot.MaxSize>>20)
+
+// Add adds a record. One that is there already is ignored.
+func (b *Builder) Add(rr dns.RR) error {
+	name, r, err := Record(rr)
+	if err != nil {
+		return err
+	}
+	// An endless input must not fill the memory.
+	if b.size += len(r.Data) + 3; b.size > snapshot.MaxSize || len(b.blocks) > 3*snapshot.MaxSize/blockSize {
+		return errTooLarge
+	}
+	b.scratch = snapshot.AppendEdits(b.scratch[:0], []snapshot.Edit{{Op: snapshot.Add, Name: name, Records: []snapshot.Record{r}}})
+	if len(b.scratch) > b.free {
+		b.trim()
+		b.blocks, b.free = append(b.blocks, make([]byte, blockSize)), blockSize
+	}
+	b.count, b.free = b.count+1, b.free-len(b.scratch)
+	copy(b.blocks[len(b.blocks)-1][b.free:], b.scratch)
+	return nil
+}
+
+func (b *Builder) trim() {
+	if last := len(b.blocks) - 1; last >= 0 {
+		b.blocks[last], b.free = b.blocks[last][b.free:], 0
+	}
+}
+
+// Snapshot returns the zone, which must pass [Apex]. It leaves b empty.
+func (b *Builder) Snapshot() (*snapshot.Snapshot, error) {
+	b.trim()
+	parts := append(b.blocks, binary.AppendUvarint(make([]byte, len(snapshot.Change{}.ID)), uint64(b.count)))
+	slices.Reverse(parts)
+	change := slices.Concat(parts...)
+	*b = Builder{}
+
+	overflow := make(chan error, 1)
+	go func() {
+		_, err := snapshot.Empty().Weigh(change, 0)
+		overflow <- err
+	}()
+	s, err := snapshot.Empty().Apply(change)
+	if err = cmp.Or(<-overflow, err); err != nil {
+		return nil, err
+	}
+	if s.Size() > snapshot.MaxSize {
+		return nil, errTooLarge
+	}
+	if _, err := Apex(s); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
