@@ -161,7 +161,7 @@ func TestFullDiskAndDamage(t *testing.T) {
 	w.mend()
 	testnet.Must(0, n.ledger.Sync())
 
-	history := testnet.Must(n.disk.Open("ledger.history"))
+	history := testnet.Must(n.disk.Open("ledger.history.0"))
 	testnet.Must(history.WriteAt(make([]byte, 8000), testnet.Must(history.Size())-20_000))
 	if w.check() == 0 || n.ledger.Holes(ledger.Statements)+n.ledger.Holes(ledger.Certificates) == 0 {
 		t.Fatal("the damage went unnoticed")

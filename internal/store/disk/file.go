@@ -45,10 +45,30 @@ func overwrite(fsys FS, name string, write func(io.Writer) error) error {
 	if err := f.Truncate(0); err != nil {
 		return err
 	}
-	if err := write(io.NewOffsetWriter(f, 0)); err != nil {
+	if err := write(&pacedWriter{f: f}); err != nil {
 		return err
 	}
 	return f.Sync()
+}
+
+// syncEvery bytes, a large file is synced. On ext4 the sync of a vote can have to wait
+// for all that another file has written.
+const syncEvery = 4 << 20
+
+type pacedWriter struct {
+	f  File
+	at int64
+}
+
+func (w *pacedWriter) Write(p []byte) (written int, err error) {
+	for written < len(p) && err == nil {
+		var n int
+		n, err = w.f.WriteAt(p[written:min(len(p), written+int(syncEvery-w.at%syncEvery))], w.at)
+		if written, w.at = written+n, w.at+int64(n); err == nil && w.at%syncEvery == 0 {
+			err = w.f.Sync()
+		}
+	}
+	return written, err
 }
 
 // ReadFile returns the contents of a file.

@@ -53,11 +53,16 @@ func (b Batch) apply(t *Tip) (*snapshot.Snapshot, error) {
 
 func archivedBatch(n uint64) string { return fmt.Sprintf("%sbatch-%d", disk.Archive, n) }
 
+func (l *Ledger) isArchived(n uint64) bool {
+	f, err := l.fsys.Open(archivedBatch(n))
+	return err == nil && f.Close() == nil
+}
+
 // payloadToStore returns what history must hold of t's payload: only the changes, if
 // the batch's file can be kept. Should a crash keep that record and lose the name,
 // the ledger opens before t, which it had not promised to hold.
 func (l *Ledger) payloadToStore(t *Tip) []byte {
-	if t.batchFile != "" && l.store.archive(t.batchFile, archivedBatch(t.Number)) == nil {
+	if t.batchFile != "" && l.store.archive(t.batchFile, archivedBatch(t.Number), len(t.Batch)) == nil {
 		return t.Changes
 	}
 	return t.Payload()

@@ -223,7 +223,7 @@ func TestNothingGrowsWithHistory(t *testing.T) {
 }
 
 func FuzzOpen(f *testing.F) {
-	names := []string{"ledger.history", "ledger.index", "ledger.state"}
+	names := []string{"ledger.history.0", "ledger.index.0", "ledger.state"}
 	for _, head := range []uint64{2, 17, 24} {
 		m, _ := published(f, head)
 		var files [3][]byte

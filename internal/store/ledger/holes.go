@@ -43,6 +43,9 @@ func (l *Ledger) Hole(lack Lack, from uint64, limit int) (first uint64, count in
 
 // lacks looks at the disk itself, and not at the head's copies in memory.
 func (l *Ledger) lacks(lack Lack, n uint64) bool {
+	if n < l.Floor() {
+		return false
+	}
 	if lack == Certificates {
 		if _, err := l.store.get(kindCertificate, n); err == nil {
 			return false

@@ -1,7 +1,7 @@
 // Package ledger keeps the published log on disk, the same way on witnesses and
 // replicas. It holds only what its caller has seen certified.
 //
-// There are three files:
+// There are three kinds of file:
 //
 //	history  every record, checksummed, in the order in which it arrived
 //	index    for each number, where its records are in history
@@ -11,12 +11,14 @@
 // that file gets a second name, archive/batch-N.
 //
 // Publishing is one write to history, and [Ledger.Sync] one sync of it. The other
-// two files are saved every few minutes, in the background. Opening loads state
+// two are saved every few minutes, in the background. Opening loads state
 // and reads the history after it, so neither that nor memory grows with the log.
 //
 // Below the head there can be holes: after a jump, where one certificate vouched
 // for a run of statements, or where the disk has damaged a record. The ledger
 // lists them, and package catchup fills them.
+//
+// With [Limits], the oldest history is pruned (prune.go).
 //
 // One goroutine writes to a ledger. Any number may read.
 package ledger
@@ -39,14 +41,16 @@ import (
 // Config tunes a ledger. The zero value is good.
 type Config struct {
 	// SaveEvery is the number of statements between two saves of the snapshot,
-	// and so the most that opening has to apply. The default is 600.
+	// and so the most that opening has to apply. The default is 600. A snapshot
+	// of over 8 MiB is saved less often, in proportion.
 	SaveEvery int
 	// Recent is the number of snapshots kept in memory. The default is 32.
 	Recent int
 	// Rand chooses when to save, so that nodes do not all pause together.
-	Rand *rand.Rand
-	Log  *slog.Logger
-	Work core.Work
+	Rand   *rand.Rand
+	Limits Limits
+	Log    *slog.Logger
+	Work   core.Work
 }
 
 // largePayload is the most that the head keeps of its payload.
@@ -62,6 +66,9 @@ type Ledger struct {
 	mu          sync.RWMutex
 	head        *Tip
 	certificate []byte // of the head
+	time        int64  // in that
+	segments    segments
+	growth      growth
 	recent      []version
 	eras        []era
 	holes       [2]spans // by Lack; may include what is no longer missing
@@ -89,14 +96,12 @@ func Open(fsys disk.FS, roster *cosign.Roster, config Config) (*Ledger, error) {
 	if config.Rand != nil {
 		l.plan.phase = config.Rand.Uint64N(uint64(config.SaveEvery))
 	}
-	var err error
-	if l.store, err = openStore(fsys); err == nil {
-		if err = l.recover(); err == nil {
-			return l, nil
-		}
+	l.store = newStore(fsys)
+	if err := l.recover(); err != nil {
 		l.store.close()
+		return nil, fmt.Errorf("opening the ledger: %w", err)
 	}
-	return nil, fmt.Errorf("opening the ledger: %w", err)
+	return l, nil
 }
 
 // Close closes the files. It does not sync them.
@@ -122,7 +127,7 @@ func (l *Ledger) Publish(tips []*Tip, c *cosign.Certificate) error {
 	tips = tips[slices.IndexFunc(tips, func(t *Tip) bool { return t.Number > head.Number }):]
 
 	var records []record
-	last := head
+	last, weight := head, l.store.weight
 	for _, t := range tips {
 		if t.Number != last.Number+1 || t.Statement.History != last.Root {
 			return fmt.Errorf("statement %d: %w", t.Number, ErrFork)
@@ -150,8 +155,11 @@ func (l *Ledger) Publish(tips []*Tip, c *cosign.Certificate) error {
 	l.plan.advance(head.Number, last.Number, l.config.SaveEvery)
 	for _, t := range tips {
 		l.setHead(t, certificate)
-		l.plan.batches += int64(len(t.Batch))
 	}
+	if l.time != 0 && c.Time > l.time {
+		l.growth.add(l.store.weight-weight+int64(len(tips))*indexedKinds*placeSize, c.Time-l.time)
+	}
+	l.time = c.Time
 	l.mu.Unlock()
 	l.wrote()
 	return nil
@@ -198,7 +206,10 @@ func (l *Ledger) Jump(before cosign.Frontier, statement []byte, snap *snapshot.S
 	l.recent = nil
 	l.setHead(tip, certificate)
 	l.plan.require()
+	since := l.time
+	l.time = c.Time
 	l.mu.Unlock()
+	l.skip(head, since, c)
 	l.wrote()
 	return nil
 }
@@ -206,7 +217,9 @@ func (l *Ledger) Jump(before cosign.Frontier, statement []byte, snap *snapshot.S
 // AddCertificate stores a verified certificate of a statement up to the head,
 // unless the ledger has one of that number.
 func (l *Ledger) AddCertificate(c *cosign.Certificate) error {
-	if _, err := l.CertificateAt(c.Number); !errors.Is(err, ErrMissing) {
+	if _, err := l.CertificateAt(c.Number); errors.Is(err, ErrPruned) {
+		return nil
+	} else if !errors.Is(err, ErrMissing) {
 		return err
 	}
 	if root, err := l.RootAt(c.Number); err == nil && root != c.Root {
@@ -227,6 +240,7 @@ func (l *Ledger) wrote() {
 		l.changed = nil
 	}
 	l.mu.Unlock()
+	l.tendSegments()
 	l.saveIfDue()
 }
 

@@ -60,8 +60,11 @@ func (l *Ledger) read(k kind, n uint64) ([]byte, error) {
 // noteMissing lists what could not be read as a hole, whether it was never there or
 // the disk has damaged it.
 func (l *Ledger) noteMissing(k kind, n uint64, err error) error {
+	floor := l.Floor()
 	if err == nil {
 		return nil
+	} else if n < floor {
+		return l.absent(k, n)
 	}
 	lack := Statements
 	if k == kindCertificate {
@@ -69,11 +72,15 @@ func (l *Ledger) noteMissing(k kind, n uint64, err error) error {
 	}
 	l.mu.Lock()
 	isNew := l.holes[lack].add(n, n)
+	if k.isText() && err != errAbsent {
+		// Its neighbours may be differences from it, or from the same base.
+		l.holes[lack].add(max(n, floor+baseServes)-baseServes, min(n+baseServes, l.head.Number))
+	}
 	l.mu.Unlock()
 	if isNew && err != errAbsent {
 		l.config.Log.Warn("a record cannot be read, and will be fetched again", "kind", k.String(), "number", n, "error", err)
 	}
-	return fmt.Errorf("%v %d: %w", k, n, ErrMissing)
+	return l.absent(k, n)
 }
 
 // Statement returns the bytes of statement n.
@@ -183,7 +190,7 @@ func (l *Ledger) subtree(end uint64, level int) (cosign.Hash, error) {
 	}
 	at := (bits.TrailingZeros64(end) - level) * tlog.HashSize
 	if at+tlog.HashSize > len(hashes) {
-		return cosign.Hash{}, fmt.Errorf("%v %d: %w", kindHashes, end, ErrMissing)
+		return cosign.Hash{}, l.absent(kindHashes, end)
 	}
 	return cosign.Hash(hashes[at:]), nil
 }

@@ -11,9 +11,9 @@ import (
 	"halden.example/halden/internal/store/disk"
 )
 
-// A record is the unit of the history file:
+// A record is the unit of history:
 //
-//	checksum of the rest (4), length of the body (4), kind (1), number (8), body
+//	checksum of the rest (4), kind (1), number (varint), length of the body (varint), body
 //
 // It says what it is, so a stale or damaged index can hide a record, but can
 // never pass one off as another.
@@ -24,8 +24,8 @@ type record struct {
 }
 
 const (
-	recordHeader = 17
-	maxRecord    = recordHeader + 2*cosign.MaxBatch
+	maxRecordHeader = 4 + 1 + 2*binary.MaxVarintLen64
+	maxRecord       = maxRecordHeader + 2*cosign.MaxBatch
 )
 
 type kind byte
@@ -40,8 +40,8 @@ const (
 
 	indexedKinds = 4
 
-	kindRoster kind = 0x10 // its number is the generation
-	kindFormat kind = 0x11 // the first record of all
+	kindRoster  kind = 0x10 // its number is the generation
+	kindPreface kind = 0x11 // starts a segment, whose number it has
 )
 
 func (k kind) String() string {
@@ -50,23 +50,84 @@ func (k kind) String() string {
 
 var be = binary.BigEndian
 
+// isText reports whether records of this kind are stored as squeeze.go says.
+func (k kind) isText() bool { return k == kindStatement || k == kindCertificate }
+
 func (r record) appendTo(dst []byte) []byte {
 	start := len(dst)
-	dst = be.AppendUint32(be.AppendUint32(dst, 0), uint32(len(r.body)))
-	dst = append(be.AppendUint64(append(dst, byte(r.kind)), r.number), r.body...)
+	dst = binary.AppendUvarint(append(dst, 0, 0, 0, 0, byte(r.kind)), r.number)
+	dst = append(binary.AppendUvarint(dst, uint64(len(r.body))), r.body...)
 	be.PutUint32(dst[start:], disk.Checksum(dst[start+4:]))
 	return dst
 }
 
-// recordSize returns the size of the record that starts with header.
-func recordSize(header []byte) int64 { return recordHeader + int64(be.Uint32(header[4:])) }
+// measureRecord returns where the body starts, and ends, of the record with which data
+// starts. Both are 0 if its header is malformed or cut short.
+func measureRecord(data []byte) (from, to int64) {
+	_, n := binary.Uvarint(data[min(5, len(data)):])
+	if n <= 0 {
+		return 0, 0
+	}
+	size, m := binary.Uvarint(data[5+n:])
+	if m <= 0 || size > maxRecord {
+		return 0, 0
+	}
+	return int64(5 + n + m), int64(5+n+m) + int64(size)
+}
 
 // parseRecord takes exactly one record.
 func parseRecord(data []byte) (record, error) {
-	if be.Uint32(data) != disk.Checksum(data[4:]) {
+	from, to := measureRecord(data)
+	if to == 0 || to != int64(len(data)) || be.Uint32(data) != disk.Checksum(data[4:]) {
 		return record{}, disk.ErrCorrupt
 	}
-	return record{kind(data[8]), be.Uint64(data[9:]), data[recordHeader:]}, nil
+	number, _ := binary.Uvarint(data[5:])
+	return record{kind(data[4]), number, data[from:]}, nil
+}
+
+// baseServes is how many records may be differences from one base. Damage to the base
+// takes them all with it.
+const baseServes = 64
+
+// A base is the last record of a kind that was stored whole.
+type base struct {
+	place    place
+	squeezed []byte
+	served   int
+}
+
+// pack returns the body of a record of text at a place. That is a zero and the squeezed
+// text, or else how many bytes back the base is, the text's checksum, and the difference.
+func (b *base) pack(text []byte, at place) []byte {
+	squeezed := squeeze(text)
+	if b.served++; b.squeezed != nil && b.place.segment() == at.segment() && b.served <= baseServes {
+		body := be.AppendUint32(binary.AppendUvarint(nil, uint64(at-b.place)), disk.Checksum(text))
+		if body = appendDifference(body, b.squeezed, squeezed); len(body) < len(squeezed)*7/8 {
+			return body
+		}
+	}
+	*b = base{place: at, squeezed: squeezed}
+	return append([]byte{0}, squeezed...)
+}
+
+// unpack is the inverse of pack. read returns the body that lies so many bytes back.
+func unpack(body []byte, read func(back place) []byte) ([]byte, error) {
+	var text []byte
+	switch back, n := binary.Uvarint(body); {
+	case n <= 0:
+	case back == 0:
+		text = unsqueeze(body[n:])
+	case len(body) >= n+4:
+		if whole := read(place(back)); len(whole) > 0 {
+			if text = unsqueeze(applyDifference(whole[1:], body[n+4:])); disk.Checksum(text) != be.Uint32(body[n:]) {
+				text = nil
+			}
+		}
+	}
+	if text == nil {
+		return nil, disk.ErrCorrupt
+	}
+	return text, nil
 }
 
 // An Entry is a statement with its payload.

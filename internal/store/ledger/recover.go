@@ -20,7 +20,15 @@ const applyBytes = 4 << 20
 
 // recover rebuilds the head from the saved state and the history after it.
 func (l *Ledger) recover() error {
-	first, err := l.firstEra()
+	names, err := l.fsys.List()
+	if err != nil {
+		return err
+	}
+	if slices.Contains(names, "ledger.history") {
+		return fmt.Errorf("its format is older than %s: %w; or delete the files ledger.*, and the log will be fetched again", format, disk.ErrVersion)
+	}
+	segments := numbered(names, segmentPrefix)
+	first, err := l.firstEra(segments)
 	if err != nil {
 		return err
 	}
@@ -29,18 +37,11 @@ func (l *Ledger) recover() error {
 		return err
 	}
 	if err != nil {
-		limit := int64(2 * maxRecord) // a ledger that was never saved may hold a large batch
-		if !errors.Is(err, fs.ErrNotExist) {
-			limit = maxRescan
-			l.config.Log.Warn("the saved snapshot cannot be used, and will be made again", "error", err)
-		}
-		l.eras, l.holes, l.head = []era{first}, [2]spans{}, l.genesis()
-		if l.store.written > limit {
-			from, l.eras = l.store.written, []era{eraOf(l.pinned)}
-			l.plan.require()
+		if from, err = l.startOver(err, first, segments); err != nil {
+			return err
 		}
 	}
-	l.plan.end = from
+	l.plan.weight = l.store.weight
 	if err := l.store.scan(from, l.noteRoster); err != nil {
 		return err
 	}
@@ -48,14 +49,45 @@ func (l *Ledger) recover() error {
 		return err
 	}
 	if err := l.replay(); err != nil {
-		return fmt.Errorf("%s and %s disagree; delete both, and the log will be fetched again: %w", historyFile, stateFile, err)
+		return fmt.Errorf("its history and %s disagree; delete the files ledger.*, and the log will be fetched again: %w", stateFile, err)
 	}
 	l.setHead(l.head, l.certificate)
+	l.segments.newest, _ = l.store.preface(l.store.written.segment()) // without it, the segment ends early
+	l.segments.newest.generation, l.segments.newest.roster = first.generation, first.id
 	if l.store.written == 0 {
-		id := l.pinned.ID()
-		return l.store.append(record{kindFormat, l.pinned.Generation, disk.Seal(format, id[:])})
+		return l.store.begin(l.segments.newest)
 	}
 	return nil
+}
+
+// startOver makes up for a state that cannot be read, and returns the place from which
+// history is to be scanned.
+func (l *Ledger) startOver(why error, first era, segments []int) (place, error) {
+	limit := int64(2 * maxRecord) // a ledger that was never saved may hold a large batch
+	if !errors.Is(why, fs.ErrNotExist) {
+		limit = maxRescan
+		l.config.Log.Warn("the saved snapshot cannot be used, and will be made again", "error", why)
+	}
+	l.eras, l.holes, l.head, l.store = []era{first}, [2]spans{}, l.genesis(), newStore(l.fsys)
+	if len(segments) == 0 {
+		return 0, nil
+	}
+	last := segments[len(segments)-1]
+	f, err := l.fsys.Open(segmentFile(last))
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	newest, _ := l.store.preface(last)
+	if err != nil || segments[0] == 0 && newest.weight+size <= limit {
+		return 0, err
+	}
+	oldest, _ := l.store.preface(segments[0])
+	l.segments.oldest, l.segments.oldestWeight, l.store.weight = segments[0], oldest.weight, newest.weight+size
+	l.eras = []era{eraOf(l.pinned)}
+	l.plan.require()
+	return placeOf(last, size), nil
 }
 
 func (l *Ledger) genesis() *Tip {
@@ -65,19 +97,17 @@ func (l *Ledger) genesis() *Tip {
 }
 
 // firstEra returns the roster with which the history was begun.
-func (l *Ledger) firstEra() (era, error) {
-	var header [recordHeader]byte
-	l.store.history.ReadAt(header[:], 0) // whatever goes wrong, getAt finds too
-	e := era{generation: be.Uint64(header[9:])}
-	sealed, err := l.store.getAt(0, kindFormat, e.generation)
-	if err != nil {
-		return eraOf(l.pinned), nil // new, or lost in a crash
+func (l *Ledger) firstEra(segments []int) (era, error) {
+	if len(segments) == 0 {
+		return eraOf(l.pinned), nil
 	}
-	id, err := disk.Unseal(format, sealed)
-	if err != nil {
-		return era{}, fmt.Errorf("%s: %w", historyFile, err)
+	p, err := l.store.preface(segments[0])
+	if errors.Is(err, disk.ErrVersion) {
+		return era{}, fmt.Errorf("%s: %w", segmentFile(segments[0]), err)
+	} else if err != nil {
+		return eraOf(l.pinned), nil // lost in a crash
 	}
-	copy(e.id[:], id)
+	e := era{generation: p.generation, id: p.roster}
 	if e.generation == l.pinned.Generation && e.id != l.pinned.ID() {
 		return era{}, otherLog(e)
 	}
@@ -85,7 +115,7 @@ func (l *Ledger) firstEra() (era, error) {
 }
 
 // loadState makes the saved state the head, and returns its place in history.
-func (l *Ledger) loadState() (int64, error) {
+func (l *Ledger) loadState() (place, error) {
 	s, err := readState(l.fsys)
 	if err != nil {
 		return 0, err
@@ -94,32 +124,43 @@ func (l *Ledger) loadState() (int64, error) {
 		return 0, disk.ErrCorrupt
 	}
 	l.config.Work.Charge(core.Loading, s.snapshot.Size())
-	l.eras, l.holes = s.eras, s.holes
-	if len(s.statement) == 0 {
-		l.head = l.genesis()
-		return s.end, nil
+	l.eras, l.holes, l.head = s.eras, s.holes, l.genesis()
+	l.store.floor = s.floor
+	for _, k := range s.kept {
+		l.store.kept[k.slot] = k.place
 	}
+	if len(s.statement) > 0 {
+		if err := l.loadHead(s); err != nil {
+			return 0, err
+		}
+	}
+	l.time, l.growth, l.store.weight = s.time, s.growth, s.weight
+	l.segments.oldest, l.segments.oldestWeight = s.oldest, s.oldestWeight
+	return s.end, nil
+}
+
+func (l *Ledger) loadHead(s *state) error {
 	frontier, err := cosign.ParseFrontier(s.frontier)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	statement, err := cosign.ParseStatement(s.statement)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	if statement.Snapshot != s.snapshot.Root() {
-		return 0, disk.ErrCorrupt
+		return disk.ErrCorrupt
 	}
 	// The first roster is not stored until it retires. If another one is pinned
 	// now, replay will pass the handover and find the roster that follows it.
 	roster, err := l.rosterByID(nextRoster(statement))
 	if err != nil && nextRoster(statement) != l.eras[0].id {
-		return 0, err
+		return err
 	} else if err != nil {
 		roster = l.pinned
 	}
 	l.head, l.certificate = newTip(l.config.Work, statement, s.statement, frontier, s.snapshot, roster), s.certificate
-	return s.end, nil
+	return nil
 }
 
 // replay moves the head to the last certified statement that the scanned history
@@ -135,7 +176,15 @@ func (l *Ledger) replay() error {
 		moved    bool
 	)
 	apply := func() (err error) {
-		head.Snapshot, err = l.config.Work.Apply(head.Snapshot, slices.Concat(changes[:covered]...))
+		// A large batch is not worth copying for the sake of what comes before it.
+		if last := covered - 1; last >= 0 && len(changes[last]) > applyBytes {
+			changes = [][]byte{slices.Concat(changes[:last]...), changes[last]}
+		} else {
+			changes = [][]byte{slices.Concat(changes[:covered]...)}
+		}
+		for i := 0; i < len(changes) && err == nil; i++ {
+			head.Snapshot, err = l.config.Work.Apply(head.Snapshot, changes[i])
+		}
 		changes, size, covered = nil, 0, 0
 		return err
 	}
@@ -146,8 +195,10 @@ func (l *Ledger) replay() error {
 		}
 		frontier = frontier.Append(cosign.LeafHash(e.Statement))
 		changes, size = append(changes, s.ChangesIn(e.Payload)), size+len(e.Payload)
-		l.plan.batches += int64(s.Batch.Size)
-		if !l.store.unindexed(kindCertificate, n) {
+		if s.Batch.Size > 0 && l.isArchived(n) {
+			l.store.weight += int64(s.Batch.Size)
+		}
+		if _, err := l.store.get(kindCertificate, n); err != nil || !l.store.unindexed(kindCertificate, n) {
 			l.holes[Certificates].add(n, n)
 			continue
 		}
@@ -175,8 +226,15 @@ func (l *Ledger) replay() error {
 	}
 	l.plan.advance(l.head.Number, head.Frontier.Size(), l.config.SaveEvery)
 	l.head = newTip(l.config.Work, head.Statement, head.Bytes, head.Frontier, head.Snapshot, roster)
-	l.certificate, err = l.store.get(kindCertificate, l.head.Number)
-	return err
+	if l.certificate, err = l.store.get(kindCertificate, l.head.Number); err != nil {
+		return err
+	}
+	if signers, err := l.rosterByID(head.Statement.Roster); err == nil {
+		if c, err := cosign.ParseCertificate(signers, l.certificate); err == nil {
+			l.time = c.Time
+		}
+	}
+	return nil
 }
 
 // storedEntry reads statement n and its payload, whether or not n is past the head.

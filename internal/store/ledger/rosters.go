@@ -16,7 +16,7 @@ type era struct {
 	generation uint64
 	id         cosign.Hash
 	handover   uint64 // the statement that began it; 0 for the ledger's first
-	place      int64  // of its record; 0 for the first, until it retires
+	place      place  // of its record; 0 for the first, until it retires
 }
 
 func eraOf(r *cosign.Roster) era { return era{generation: r.Generation, id: r.ID()} }
@@ -26,13 +26,14 @@ func eraOf(r *cosign.Roster) era { return era{generation: r.Generation, id: r.ID
 type storedRoster struct {
 	handover      uint64
 	data, checked []byte
-	mended        bool // the record is damaged, and the keys must be checked again
+	mended        bool // from its handover, because its record was damaged: the keys must be checked again
 }
 
 func (s *storedRoster) Code(c *wire.Codec) {
 	wire.Number(c, &s.handover)
 	c.Bytes(&s.data, cosign.MaxRoster)
 	c.Bytes(&s.checked, cosign.MaxRoster)
+	c.Bool(&s.mended)
 }
 
 // nextRoster returns the id of the roster that signs the statement after s.
@@ -63,26 +64,29 @@ func (l *Ledger) AddRoster(r *cosign.Roster, handover uint64) error {
 }
 
 func (l *Ledger) storeRoster(r *cosign.Roster, handover uint64) error {
-	stored := record{kindRoster, r.Generation, wire.Marshal(&storedRoster{handover: handover, data: r.Bytes(), checked: r.Checked()})}
-	place := l.store.end()
+	return l.appendRoster(r.Generation, wire.Marshal(&storedRoster{handover: handover, data: r.Bytes(), checked: r.Checked()}))
+}
+
+func (l *Ledger) appendRoster(generation uint64, body []byte) error {
+	stored, at := record{kindRoster, generation, body}, l.store.end()
 	if err := l.store.append(stored); err != nil {
 		return err
 	}
-	l.noteRoster(stored, place)
+	l.noteRoster(stored, at)
 	return nil
 }
 
-func (l *Ledger) noteRoster(r record, place int64) {
+func (l *Ledger) noteRoster(r record, at place) {
 	var s storedRoster
 	if r.kind != kindRoster || wire.Unmarshal(r.body, &s) != nil {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	e := era{r.number, sha256.Sum256(s.data), s.handover, place}
-	if last := &l.eras[len(l.eras)-1]; e.id == last.id {
-		last.place = place
-	} else if e.generation == last.generation+1 {
+	e := era{r.number, sha256.Sum256(s.data), s.handover, at}
+	if i := slices.IndexFunc(l.eras, func(known era) bool { return known.id == e.id }); i >= 0 {
+		l.eras[i].place = at
+	} else if e.generation == l.eras[len(l.eras)-1].generation+1 {
 		l.eras = append(l.eras, e)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 
@@ -16,10 +17,11 @@ import (
 
 const (
 	stateFile = "ledger.state"
-	format    = "halden-ledger/v1"
+	format    = "halden-ledger/v2"
 
 	// saveBytes, or up to twice that, of new history and batches cause a save even when few
-	// statements have been published, as while a hole is being filled.
+	// statements have been published, as while a hole is being filled. For a large snapshot
+	// it is a quarter of that: changes take four times as long to apply as a snapshot to load.
 	saveBytes = 8 << 20
 	// retryAfter is the number of writes after a failed save until the next try.
 	retryAfter = 16
@@ -27,18 +29,18 @@ const (
 
 // A savePlan says when to save the state.
 type savePlan struct {
-	phase   uint64 // a save is due at the numbers that leave this remainder
-	due     bool
-	end     int64 // of history at the last save
-	batches int64 // bytes of those published since, which may not be in history
-	wait    int   // writes to go before a failed save is tried again
+	phase   uint64 // a period ends at the numbers that leave this remainder
+	periods int    // that have ended since the last save
+	due     bool   // whatever their number
+	weight  int64  // of the store at the last save
+	wait    int    // writes to go before a failed save is tried again
 	// History alone cannot lead past a jump: that takes a save.
 	jumps, savedJumps int
 }
 
 func (p *savePlan) advance(from, to uint64, every int) {
 	period := func(n uint64) uint64 { return (n + uint64(every) - p.phase) / uint64(every) }
-	p.due = p.due || period(from) != period(to)
+	p.periods += int(period(to) - period(from))
 }
 
 func (p *savePlan) require() { p.jumps++ }
@@ -52,9 +54,11 @@ func (l *Ledger) saveRequired() bool {
 func (l *Ledger) saveIfDue() {
 	l.mu.Lock()
 	p := &l.plan
-	limit := saveBytes + saveBytes*int64(p.phase)/int64(l.config.SaveEvery)
+	size := l.head.Snapshot.Size()
+	limit := int64(max(saveBytes, size/4))
+	limit += limit * int64(p.phase) / int64(l.config.SaveEvery)
 	p.wait = max(0, p.wait-1)
-	due := p.wait == 0 && (p.due || p.jumps > p.savedJumps || max(l.store.end()-p.end, p.batches) > limit)
+	due := p.wait == 0 && (p.due || p.jumps > p.savedJumps || p.periods > size/saveBytes || l.store.weight-p.weight > limit)
 	l.mu.Unlock()
 	if !due || len(l.store.unwritten) > 0 || !l.saving.TryLock() {
 		return
@@ -72,7 +76,13 @@ func (l *Ledger) saveIfDue() {
 // A state is the ledger as of one place in history. Its file is the length of a
 // sealed header, that header, and the snapshot.
 type state struct {
-	end                    int64
+	end                    place
+	weight, time           int64
+	growth                 growth
+	oldest                 int
+	oldestWeight           int64
+	floor                  uint64
+	kept                   []keptPlace
 	statement, certificate []byte
 	frontier               []byte
 	eras                   []era
@@ -80,13 +90,27 @@ type state struct {
 	snapshot               *snapshot.Snapshot
 
 	// Not in the file.
-	places map[uint64]int64
+	places map[slot]place
 	jumps  int
+}
+
+type keptPlace struct {
+	slot  slot
+	place place
 }
 
 // Code lists the fields of the header.
 func (s *state) Code(c *wire.Codec) {
 	wire.Number(c, &s.end)
+	for _, n := range []*int64{&s.weight, &s.time, &s.growth.bytes, &s.growth.ms, &s.oldestWeight} {
+		wire.Number(c, n)
+	}
+	wire.Number(c, &s.oldest)
+	wire.Number(c, &s.floor)
+	wire.List(c, &s.kept, math.MaxInt32, func(k *keptPlace) {
+		wire.Number(c, &k.slot)
+		wire.Number(c, &k.place)
+	})
 	c.Bytes(&s.statement, cosign.MaxStatement)
 	c.Bytes(&s.certificate, cosign.MaxCertificate)
 	c.Bytes(&s.frontier, wire.MaxFrontier)
@@ -113,9 +137,16 @@ func (l *Ledger) capture() *state {
 		eras:     slices.Clone(l.eras),
 		holes:    [2]spans{slices.Clone(l.holes[0]), slices.Clone(l.holes[1])},
 		snapshot: l.head.Snapshot, jumps: l.plan.jumps,
+		time: l.time, growth: l.growth, oldest: l.segments.oldest, oldestWeight: l.segments.oldestWeight,
 	}
-	s.end, s.places = l.store.capture()
-	l.plan.due, l.plan.batches = false, 0
+	store := l.store
+	store.mu.RLock()
+	defer store.mu.RUnlock()
+	s.end, s.weight, s.floor, s.places = store.written, store.weight, store.floor, maps.Clone(store.places)
+	for _, i := range slices.Sorted(maps.Keys(store.kept)) {
+		s.kept = append(s.kept, keptPlace{i, store.kept[i]})
+	}
+	l.plan.due, l.plan.periods = false, 0
 	return s
 }
 
@@ -131,6 +162,11 @@ func (l *Ledger) save(s *state) error {
 	}
 	if err == nil {
 		l.store.forget(s.places)
+		if s.floor > 0 {
+			if err := l.sweep(s); err != nil {
+				l.config.Log.Warn("cannot delete pruned history", "error", err)
+			}
+		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -138,7 +174,7 @@ func (l *Ledger) save(s *state) error {
 		l.plan.due, l.plan.wait = true, retryAfter
 		return err
 	}
-	l.plan.end, l.plan.savedJumps = s.end, s.jumps
+	l.plan.weight, l.plan.savedJumps = s.weight, s.jumps
 	return nil
 }
 
