@@ -51,6 +51,7 @@ again. Given the same DIR, the network resumes the same log.`,
 
 func runDev(ctx context.Context, out io.Writer, o dev.Options) error {
 	began := time.Now()
+	o.Say = func(progress string) { fmt.Fprintln(out, "Starting:", progress) }
 	n, err := dev.Start(o)
 	if err != nil {
 		return err

@@ -20,8 +20,15 @@ const (
 	stalled = 5 * time.Second
 	// Go's own trigger is left for what cannot wait. It is far enough away for a batch
 	// to be applied, which makes almost no garbage, without a collection in the middle.
-	gcPercent = 150
+	// But Go keeps that much memory, so on a large heap it is only so many bytes away.
+	mostPercent, leastPercent = 150, 25
+	headroom                  = 48 << 20
 )
+
+// gcPercent is the collector's setting for a heap with so many live bytes.
+func gcPercent(live uint64) int {
+	return int(max(leastPercent, min(100*headroom/max(live, 1), mostPercent)))
+}
 
 // keepHeapSmall collects garbage early, and between rounds. Most of a witness's heap is
 // the snapshot and the roster, which stay. By default garbage would pile up until it had
@@ -39,11 +46,12 @@ func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 			return
 		}
 	}
-	debug.SetGCPercent(gcPercent)
+	percent := mostPercent
+	debug.SetGCPercent(percent)
 	debug.FreeOSMemory()
 
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
-	for next := time.Now(); ; {
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
+	for next, collected := time.Now(), time.Now(); ; {
 		select {
 		case <-l.Changed():
 		case <-time.After(stalled):
@@ -55,9 +63,21 @@ func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 		}
 		next = time.Now().Add(lookEvery + rand.N(lookEvery))
 		metrics.Read(heap)
-		live, all := heap[0].Value.Uint64(), heap[1].Value.Uint64()
+		live, all, free := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
+		if p := gcPercent(live); p != percent {
+			percent = p
+			debug.SetGCPercent(p)
+		}
+		// What a large batch leaves behind, Go would take minutes to give back. And one
+		// that has died since the last collection still counts as live.
+		bloated := free > headroom || live > headroom && time.Since(collected) > 10*lookEvery
 		// The pause lets the certificate be passed on first.
-		if all > live+live/5 && await(ctx, time.After(20*time.Millisecond+rand.N(200*time.Millisecond))) {
+		if !bloated && all <= live+live/5 || !await(ctx, time.After(20*time.Millisecond+rand.N(200*time.Millisecond))) {
+			continue
+		}
+		if collected = time.Now(); free > headroom {
+			debug.FreeOSMemory()
+		} else {
 			runtime.GC()
 		}
 	}

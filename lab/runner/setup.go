@@ -12,10 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/ops/config"
-	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/lab/emulator"
 	"halden.example/halden/lab/load"
 	"halden.example/halden/lab/scenario"
@@ -95,18 +93,11 @@ func (r *run) layOut(ctx context.Context) (*config.Network, error) {
 // spread already. That is gigabytes through one switch and onto one disk, all before
 // time 0. A witness that loses its folder has to fetch it like anything else.
 func (r *run) handOutZone(network *config.Network) error {
-	batch, path := zone.FirstChanges(r.zone), filepath.Join(r.nodesDir(), "first.batch")
-	err, name := os.WriteFile(path, batch, 0o600), witness.BatchFile(cosign.DigestOf(batch))
-	for _, m := range network.Witnesses {
-		if err == nil {
-			err = os.Link(path, filepath.Join(m.Data, name))
-		}
-	}
-	if err != nil {
+	if err := network.HandOut(zone.FirstChanges(r.zone)); err != nil {
 		return fmt.Errorf("handing out the first zone (--spread-zone does without): %w", err)
 	}
 	r.note("the witnesses were given the first zone's batch as a file, before time 0")
-	return os.Remove(path)
+	return nil
 }
 
 // useLabBuild swaps the program of the nodes that may have to lie or keep a wrong clock.

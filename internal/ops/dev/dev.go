@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -21,9 +22,14 @@ const (
 	replicas = 3
 	// DefaultWitnesses is the size of a new network.
 	DefaultWitnesses = 10
+
+	zoneFile = "first.snapshot"
+	// A zone of over largeZone bytes is handed to the witnesses. Sending it is paced for
+	// links of 100 Mbit/s, and would take seconds.
+	largeZone = 4 << 20
 )
 
-// Options describe a network. Only Dir is needed.
+// Options describe a network. Only Dir is needed, and Say with Zone.
 type Options struct {
 	Dir       string
 	Witnesses int    // by default as many as Dir has, or else [DefaultWitnesses]
@@ -31,6 +37,7 @@ type Options struct {
 	Zone      string // a zone file; by default, the example zone
 	Interval  time.Duration
 	Profile   bool
+	Say       func(progress string) // hears of a long start
 }
 
 // A Network is running.
@@ -63,6 +70,13 @@ func Start(o Options) (_ *Network, err error) {
 	if err != nil {
 		return nil, err
 	}
+	var batch []byte
+	if o.Zone != "" {
+		if batch, err = n.takeZone(o); err != nil {
+			return nil, err
+		}
+	}
+	_, resumed := config.SitesIn(n.Dir)
 	if err := n.lock.Remove(nodesFile); err != nil {
 		return nil, err
 	}
@@ -70,6 +84,10 @@ func Start(o Options) (_ *Network, err error) {
 	err = ports.place(&plan, o.Listen)
 	if err == nil {
 		n.Network, err = config.LayOut(plan)
+	}
+	if err == nil && len(resumed) == 0 && len(batch) > largeZone {
+		o.Say(fmt.Sprintf("the zone takes %d MB, and each node will now check it", len(batch)/1e6))
+		err = n.HandOut(batch)
 	}
 	if ports.release(); err != nil {
 		return nil, err
@@ -104,11 +122,20 @@ func (n *Network) plan(o Options) (p config.Plan, err error) {
 		p.Replica.Zone = filepath.Join(n.Dir, "example.zone")
 		return p, os.WriteFile(p.Replica.Zone, []byte(zone.Example), 0o644)
 	}
-	if _, err := zone.LoadFile(o.Zone); err != nil {
-		return p, err
+	p.Replica.Zone = filepath.Join(n.Dir, zoneFile)
+	return p, nil
+}
+
+// takeZone parses the zone once for all the replicas, and returns its batch.
+func (n *Network) takeZone(o Options) ([]byte, error) {
+	first, err := zone.LoadFileSaying(o.Zone, o.Say)
+	if err != nil {
+		return nil, err
 	}
-	p.Replica.Zone, err = filepath.Abs(o.Zone)
-	return p, err
+	return zone.FirstChanges(first), disk.WriteStream(n.lock, zoneFile, func(w io.Writer) error {
+		_, err := first.WriteTo(w)
+		return err
+	})
 }
 
 func (n *Network) members() []config.Member { return slices.Concat(n.Replicas, n.Witnesses) }
