@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 
 	"halden.example/halden/cosign"
 )
@@ -19,7 +21,8 @@ type server struct {
 	over <-chan struct{} // closed when the answer is no longer wanted
 }
 
-// withoutRedirects keeps a server from sending the client to addresses of its choice.
+// withoutRedirects keeps a server from sending the client to URLs of its choice. The
+// client follows only those that [archiveIn] allows.
 var withoutRedirects = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 
 var (
@@ -29,7 +32,31 @@ var (
 
 // open returns a body that fails after limit bytes.
 func (s server) open(path string, limit int) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(s.ctx, http.MethodGet, s.url+path, nil)
+	return s.openAt(s.url, path, limit, maxRedirects)
+}
+
+// A server that has pruned a part of the log names an archive, which may do the same.
+const maxRedirects = 3
+
+// archiveIn returns the base URL of the server to which a response sends the reader. It
+// is empty unless path is history, and is to be asked for there just as it was here.
+func archiveIn(response *http.Response, path string) string {
+	kind, _, _ := strings.Cut(path[1:], "/")
+	to, err := response.Location()
+	if err != nil || response.StatusCode != http.StatusTemporaryRedirect || !slices.Contains(history, kind) {
+		return ""
+	}
+	base, same := strings.CutSuffix(to.String(), path)
+	if !same || strings.ContainsAny(base, "?#@") {
+		return ""
+	}
+	return base
+}
+
+var history = []string{"entry", "entries", "payload", "certificate", "statement", "consistency", "handover"}
+
+func (s server) openAt(base, path string, limit, redirects int) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(s.ctx, http.MethodGet, base+path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -44,6 +71,13 @@ func (s server) open(path string, limit int) (io.ReadCloser, error) {
 		return http.MaxBytesReader(nil, response.Body, int64(limit)), nil
 	}
 	defer response.Body.Close()
+	if archive := archiveIn(response, path); archive != "" && redirects > 0 {
+		body, err := s.openAt(archive, path, limit, redirects-1)
+		if err != nil {
+			return nil, fmt.Errorf("its archive %s: %w", archive, err)
+		}
+		return body, nil
+	}
 	if response.StatusCode == http.StatusNoContent {
 		return nil, errNotYet
 	}

@@ -183,7 +183,7 @@ func (f *submitFlags) withSerial(ctx context.Context, warnings io.Writer, edits 
 }
 
 func (f *submitFlags) sendZone(cmd *cobra.Command) error {
-	target, err := zone.LoadFile(f.zone)
+	target, err := zone.LoadFileSaying(f.zone, func(progress string) { fmt.Fprintln(os.Stderr, progress) })
 	if err != nil {
 		return err
 	}

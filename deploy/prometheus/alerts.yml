@@ -31,6 +31,21 @@ groups:
         annotations:
           summary: The clock is off. At five seconds, nothing is signed.
           action: Check that it is synchronized.
+      # A new log's pace is that of its first minutes, which one batch can distort.
+      - alert: HaldenDiskFilling
+        expr: halden_disk_days_until_full < 30
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: 'The disk will be full in {{ $value | printf "%.0f" }} days.'
+          action: Make room, or limit the node's history with [keep] in its configuration.
+      - alert: HaldenDiskNearlyFull
+        expr: halden_disk_days_until_full < 2 or halden_disk_free_bytes < 256 * 1024 * 1024
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: The disk will be full within two days, and the node will then stop signing.
+          action: Make room now. Pruning needs room for one more copy of the zone.
 
   - name: halden-witness
     rules:

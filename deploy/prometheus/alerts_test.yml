@@ -25,6 +25,19 @@ tests:
           - {labels: '{alertname="HaldenNotAdvancing", instance="ill"}', value: 1}
           - {labels: '{alertname="HaldenClockOff", instance="ill"}', value: 1}
 
+  - name: disks
+    interval: 1m
+    input_series:
+      - {series: 'halden_disk_days_until_full{instance="well"}', values: 500x300 20x119}
+      - {series: 'halden_disk_free_bytes{instance="well"}', values: 2e10x420}
+      - {series: 'halden_disk_days_until_full{instance="ill"}', values: 20x400 1x19}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 7h
+        exp_samples:
+          - {labels: '{alertname="HaldenDiskFilling", instance="ill"}', value: 1}
+          - {labels: '{alertname="HaldenDiskNearlyFull", instance="ill"}', value: 1}
+
   - name: witnesses
     interval: 15s
     input_series:

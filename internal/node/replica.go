@@ -28,12 +28,14 @@ type ReplicaStatus struct {
 	Name core.Peer `json:"name"`
 	authority.Status
 	Transport transport.Stats `json:"transport"`
+	Disk      DiskStatus      `json:"disk"`
 }
 
 // Measure implements [metrics.Source].
 func (s ReplicaStatus) Measure(m metrics.Sheet) {
 	m.Replica(s.Status)
 	m.Transport(s.Transport)
+	m.Disk(s.Disk.Usage, s.Disk.Free)
 }
 
 // A watchedReplica is a replica with its status page, which has messages of its own.
@@ -78,6 +80,16 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 		listeners = append(listeners, secure)
 	}
 	machine.Roster, machine.Later, machine.FS, machine.Replicas = n.roster, n.later, n.folder, n.replicas
+	machine.Ledger.Limits = c.Keep.Limits()
+	if c.Zone != "" {
+		machine.Zone = func() ([]byte, error) {
+			first, err := zone.LoadFileSaying(c.Zone, func(progress string) { n.env.Log.Info(progress) })
+			if err != nil {
+				return nil, err
+			}
+			return zone.FirstChanges(first), nil
+		}
+	}
 	r, err := authority.New(n.env, machine)
 	if err != nil {
 		return err
@@ -95,11 +107,13 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 	}
 	defer stopPrimary()
 
-	mux := n.newMux(r.Serving, func() metrics.Source { return ReplicaStatus{"authority", n.env.Self, r.Status(), n.transport.Stats()} })
+	mux := n.newMux(r.Serving, func() metrics.Source {
+		return ReplicaStatus{"authority", n.env.Self, r.Status(), n.transport.Stats(), n.diskStatus(r.Ledger())}
+	})
 	readapi.Register(mux, readapi.Config{
 		Ledger: r.Ledger(), Serving: r.Serving, Evidence: r.Evidence, Published: r.Published, Full: r.Full(),
 		Want:   func(number uint64) { n.driver.post(func() { r.Want(number) }) },
-		Limits: readapi.ReplicaLimits,
+		Limits: readapi.ReplicaLimits, Archive: c.Keep.Archive,
 	})
 	page.Register(mux)
 	writeapi.Register(mux, writes)
@@ -129,15 +143,6 @@ func replicaConfig(c *config.Replica) (m authority.Config, err error) {
 	}
 	if m.Key = keys[0]; len(keys) > 1 {
 		m.NextKey = keys[1]
-	}
-	if c.Zone != "" {
-		m.Zone = func() ([]byte, error) {
-			first, err := zone.LoadFile(c.Zone)
-			if err != nil {
-				return nil, err
-			}
-			return zone.FirstChanges(first), nil
-		}
 	}
 	return m, nil
 }

@@ -23,12 +23,14 @@ type WitnessStatus struct {
 	Name string `json:"name"`
 	witness.Status
 	Transport transport.Stats `json:"transport"`
+	Disk      DiskStatus      `json:"disk"`
 }
 
 // Measure implements [metrics.Source].
 func (s WitnessStatus) Measure(m metrics.Sheet) {
 	m.Witness(s.Status)
 	m.Transport(s.Transport)
+	m.Disk(s.Disk.Usage, s.Disk.Free)
 }
 
 // RunWitness runs a witness until ctx ends. It tunes the garbage collector, and
@@ -64,6 +66,7 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 	}
 	defer n.close()
 	machine.Roster, machine.Later, machine.FS, machine.Replicas = n.roster, n.later, n.folder, n.replicas
+	machine.Ledger.Limits = c.Keep.Limits()
 	w, err := witness.New(n.env, machine)
 	if err != nil {
 		return err
@@ -71,11 +74,13 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 	n.attach(w)
 	go keepHeapSmall(ctx, w.Ledger())
 
-	mux := n.newMux(w.Serving, func() metrics.Source { return WitnessStatus{"witness", key.Name, w.Status(), n.transport.Stats()} })
+	mux := n.newMux(w.Serving, func() metrics.Source {
+		return WitnessStatus{"witness", key.Name, w.Status(), n.transport.Stats(), n.diskStatus(w.Ledger())}
+	})
 	readapi.Register(mux, readapi.Config{
 		Ledger: w.Ledger(), Serving: w.Serving, Evidence: w.Evidence, MayHaveSigned: w.MayHaveSigned,
 		Want:   func(number uint64) { n.driver.post(func() { w.Want(number) }) },
-		Limits: readapi.WitnessLimits,
+		Limits: readapi.WitnessLimits, Archive: c.Keep.Archive,
 	})
 	err = n.run(ctx, mux, meter(netutil.LimitListener(n.listener, readapi.WitnessLimits.Requests), 8000))
 	return errors.Join(err, w.Close())

@@ -17,6 +17,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -42,6 +43,8 @@ type Config struct {
 	// Want has the node ask others for a statement and its certificate.
 	Want   func(number uint64)
 	Limits Limits
+	// Archive is the URL to which readers of what the ledger has pruned are sent.
+	Archive string
 }
 
 type api struct {
@@ -140,7 +143,12 @@ func (a *api) handle(e endpoint) http.HandlerFunc {
 		}
 		header := w.Header()
 		header.Set("Access-Control-Allow-Origin", "*")
-		if err != nil {
+		if errors.Is(err, ledger.ErrPruned) && a.Archive != "" {
+			// It is not for keeping, since the operator may name another archive.
+			header.Set("Cache-Control", never)
+			http.Redirect(w, hr, strings.TrimSuffix(a.Archive, "/")+hr.URL.EscapedPath(), http.StatusTemporaryRedirect)
+			return
+		} else if err != nil {
 			refuse(w, err)
 			return
 		}
@@ -166,6 +174,8 @@ func refuse(w http.ResponseWriter, err error) {
 	case ok:
 	case errors.Is(err, ledger.ErrUnpublished):
 		f = failure{http.StatusNotFound, "not known here to be published"}
+	case errors.Is(err, ledger.ErrPruned): // under limits that have since been lifted
+		f = failure{http.StatusServiceUnavailable, "this node has pruned that part of the log: ask another"}
 	case errors.Is(err, ledger.ErrMissing), errors.Is(err, context.Canceled):
 		f = failure{http.StatusServiceUnavailable, "this node is still fetching that part of the log: ask another"}
 	default:

@@ -38,6 +38,8 @@ type Node struct {
 
 	LogLevel slog.Level `toml:"log_level,omitzero"` // "debug", "info" (the default), "warn" or "error"
 	Profile  bool       `toml:"profile,omitempty"`  // serve /debug/pprof/
+
+	Keep Keep `toml:"keep,omitempty"`
 }
 
 // Witness configures a witness.
@@ -185,7 +187,7 @@ func (n *Node) parse(text, dir string, whole any, paths ...*string) error {
 			return fmt.Errorf("authorities lists %q twice", address)
 		}
 	}
-	return nil
+	return n.Keep.check()
 }
 
 // CheckAddress checks that other machines could dial address.

@@ -10,6 +10,7 @@ import (
 
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/store/ledger"
 )
 
 // The other checks are tried on real nodes, in package deploy.
@@ -42,6 +43,22 @@ func TestAReplicaIsAskedAboutItsOwnClock(t *testing.T) {
 		e := &exam{config: &config.Node{HTTP: replica.Listener.Addr().String()}, isReplica: true}
 		if f := e.checkClock(t.Context()); f.Verdict != want {
 			t.Errorf("with the status %s: %+v", status, f)
+		}
+	}
+}
+
+func TestForecast(t *testing.T) {
+	for _, c := range []struct {
+		usage ledger.Usage
+		keep  config.Keep
+		want  string
+	}{
+		{ledger.Usage{BytesPerDay: 200e6}, config.Keep{}, "at 200 MB a day the disk is full in 50 days"},
+		{ledger.Usage{}, config.Keep{}, "if the zone is quiet the disk is full in 256 days"},
+		{ledger.Usage{}, config.Keep{Days: 90}, "if the zone is quiet the log will stop at 3.9 GB, and fits"},
+	} {
+		if _, got := forecast(c.usage, c.keep, 10e9); got != c.want {
+			t.Errorf("got %q, want %q", got, c.want)
 		}
 	}
 }

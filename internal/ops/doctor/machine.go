@@ -6,18 +6,24 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
 
 	"halden.example/halden/internal/node"
+	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
 )
 
 const (
-	// The log grows by about 20 GB a year.
-	lowSpace, noSpace = 5 << 30, 256 << 20
+	// A disk that will be full within so many days is worth a note, or is bad.
+	fewDays, noDays = 60, 7
+	noSpace         = 256 << 20
+	// quietDay is what a log without changes adds in a day, with 2,000 witnesses.
+	quietDay = 39e6
 	// A witness syncs before it signs, so a slow disk makes it one of the late.
 	slowSync = 100 * time.Millisecond
 
@@ -25,29 +31,33 @@ const (
 	witnessClock, replicaClock = 2 * time.Second, 250 * time.Millisecond
 )
 
-func (e *exam) checkDisk(context.Context) Finding {
+func (e *exam) checkDisk(ctx context.Context) Finding {
 	dir := e.config.Data
 	_, err := os.Stat(dir)
 	missing := errors.Is(err, fs.ErrNotExist)
 	if missing {
 		dir = filepath.Dir(dir)
 	}
-	var stat syscall.Statfs_t
+	var free int64
 	took, err := timeSync(dir)
 	if err == nil {
-		err = syscall.Statfs(dir, &stat)
+		free, err = disk.Free(dir)
 	}
 	if err != nil {
 		return found(Bad, "%v", err).fix("make %s writable for the user that runs the node", dir)
 	}
-	free := uint64(stat.Bavail) * uint64(stat.Bsize)
-	f := found(Good, "%.1f GB are free in %s, and a sync takes %v", float64(free)/1e9, dir, took.Round(10*time.Microsecond))
+	var status struct {
+		Disk node.DiskStatus `json:"disk"`
+	}
+	e.status(ctx, &status) // a node that does not run has measured nothing
+	days, outlook := forecast(status.Disk.Usage, e.config.Keep, free)
+	f := found(Good, "%.1f GB are free in %s: %s. A sync takes %v", float64(free)/1e9, dir, outlook, took.Round(10*time.Microsecond))
 	switch {
-	case free < lowSpace:
-		if f.Verdict = Note; free < noSpace {
+	case days < fewDays || free < noSpace:
+		if f.Verdict = Note; days < noDays || free < noSpace {
 			f.Verdict = Bad
 		}
-		return f.fix("make room: the log grows by about 20 GB a year")
+		return f.fix("make room, or limit its history with [keep] in its configuration; pruning needs room for one more copy of the zone")
 	case took > slowSync:
 		f.Verdict = Note
 		return f.fix("use a faster disk: every signature waits for a sync")
@@ -55,6 +65,20 @@ func (e *exam) checkDisk(context.Context) Finding {
 		return found(Note, "%s does not exist, so the witness will sit out", e.config.Data).fix(`mount its disk or, after a move, run "halden witness import"`)
 	}
 	return f
+}
+
+// forecast returns the days until so many free bytes are used up, also in words.
+func forecast(u ledger.Usage, keep config.Keep, free int64) (float64, string) {
+	pace := fmt.Sprintf("at %.0f MB a day", float64(u.BytesPerDay)/1e6)
+	if u.BytesPerDay == 0 {
+		u = u.At(quietDay, keep.Limits())
+		pace = "if the zone is quiet"
+	}
+	days := u.DaysUntilFull(free)
+	if math.IsInf(days, 1) {
+		return days, fmt.Sprintf("%s the log will stop at %.1f GB, and fits", pace, float64(u.MostBytes)/1e9)
+	}
+	return days, fmt.Sprintf("%s the disk is full in %.0f days", pace, math.Floor(days))
 }
 
 // timeSync returns the median time of a few small durable writes in dir.

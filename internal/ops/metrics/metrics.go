@@ -42,7 +42,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) { c.Measure(Sheet{out})
 // A Sheet takes the metrics of one scrape.
 type Sheet struct{ out chan<- prometheus.Metric }
 
-type number interface{ ~int | ~uint64 | ~float64 }
+type number interface {
+	~int | ~int64 | ~uint64 | ~float64
+}
 
 func describe(name, help string, labels ...string) *prometheus.Desc {
 	return prometheus.NewDesc("halden_"+name, help, labels, nil)

@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/catchup"
 	"halden.example/halden/internal/protocol/witness"
+	"halden.example/halden/internal/store/ledger"
 )
 
 // node writes what witnesses and replicas have in common.
@@ -108,6 +109,14 @@ func (m Sheet) statements(c authority.Counters) {
 	counter(m, "authority_refused_changes_total", "Changes refused.", c.Refused)
 	counter(m, "authority_deferred_changes_total", "Times that a sender was told to wait, because the backlog was full.", c.Deferred)
 	counter(m, "authority_reigns_total", "Times that this replica began to lead.", c.Reigns)
+}
+
+// Disk writes the metrics of a node's ledger, on a disk with so many free bytes.
+func (m Sheet) Disk(u ledger.Usage, free int64) {
+	gauge(m, "disk_free_bytes", "Room on the disk of the data folder.", free)
+	gauge(m, "disk_days_until_full", "How long that lasts at the pace of the last week; +Inf if the node's limits stop it sooner.", u.DaysUntilFull(free))
+	gauge(m, "ledger_bytes", "The history that the node holds, without the snapshot.", u.Bytes)
+	gauge(m, "ledger_oldest_statement", "The lowest number that has not been pruned.", u.Oldest)
 }
 
 // Transport writes the metrics of a node's socket.

@@ -61,8 +61,9 @@ type world struct {
 	t     testing.TB
 	nodes map[core.Peer]*node
 	// tamper sees each message after it has been through the codec.
-	tamper func(from, to core.Peer, m wire.Message) wire.Message
-	asked  map[core.Peer]int // by self
+	tamper  func(from, to core.Peer, m wire.Message) wire.Message
+	asked   map[core.Peer]int // by self
+	ledgers ledger.Config     // of the nodes that are started from now on
 }
 
 func witness(i int) core.Peer { return core.Peer(fmt.Sprint("w", i)) }
@@ -90,7 +91,7 @@ func newWorld(t testing.TB, own, others uint64) *world {
 
 func (w *world) start(p core.Peer, pinned *cosign.Roster, head uint64) *node {
 	n := &node{disk: new(disk.Memory)}
-	l := testnet.Must(ledger.Open(n.disk, pinned, ledger.Config{}))
+	l := testnet.Must(ledger.Open(n.disk, pinned, w.ledgers))
 	testnet.Must(0, sample().Publish(l, head))
 	w.Start(p, new(core.BLS), func(env core.Env) core.Machine {
 		var located []core.Peer

@@ -241,17 +241,20 @@ type Usage struct {
 
 // Usage may be called from any goroutine.
 func (l *Ledger) Usage() Usage {
-	u, limits := Usage{Oldest: l.Floor()}, l.config.Limits
+	u, perDay := Usage{Oldest: l.Floor()}, 0.0
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	l.store.mu.RLock()
 	defer l.store.mu.RUnlock()
-	u.Bytes, u.MostBytes = l.size(l.segments, l.store.floor), limits.Bytes
-	if l.growth.ms < 10_000 {
-		return u
+	if u.Bytes = l.size(l.segments, l.store.floor); l.growth.ms >= 10_000 {
+		perDay = float64(l.growth.bytes) / float64(l.growth.ms) * float64((24 * time.Hour).Milliseconds())
 	}
-	perDay := float64(l.growth.bytes) / float64(l.growth.ms) * float64((24 * time.Hour).Milliseconds())
-	u.BytesPerDay = int64(perDay)
+	return u.At(perDay, l.config.Limits)
+}
+
+// At returns u for a ledger that grows by so many bytes a day, and has those limits.
+func (u Usage) At(perDay float64, limits Limits) Usage {
+	u.BytesPerDay, u.MostBytes = int64(perDay), limits.Bytes
 	byAge := int64(perDay * limits.Age.Hours() / 24 * (1 + 1.0/segmentsToLimit))
 	if byAge > 0 && (u.MostBytes == 0 || byAge < u.MostBytes) {
 		u.MostBytes = byAge

@@ -1,0 +1,35 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"time"
+
+	"halden.example/halden/internal/store/ledger"
+)
+
+// Keep limits the history that a node holds. By default it holds all.
+type Keep struct {
+	Days float64 `toml:"days,omitzero"`
+	GB   float64 `toml:"gb,omitzero"`
+	// Archive is the URL of a node that keeps more, or of a cache before one. Readers
+	// of older statements are sent there.
+	Archive string `toml:"archive"`
+}
+
+// Limits returns k as the ledger takes it.
+func (k Keep) Limits() ledger.Limits {
+	return ledger.Limits{Age: time.Duration(k.Days * float64(24*time.Hour)), Bytes: int64(k.GB * 1e9)}
+}
+
+func (k Keep) check() error {
+	switch u, err := url.Parse(k.Archive); {
+	case k == Keep{}:
+	case !(0 <= k.Days && k.Days <= 36500 && 0 <= k.GB && k.GB <= 1e9) || k.Limits() == ledger.Limits{}:
+		return errors.New("keep needs a positive number as days or as gb; to keep everything, leave it out")
+	case err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || u.RawQuery+u.Fragment != "" || u.User != nil:
+		return fmt.Errorf("keep.archive is %q: set it to the URL of a node that keeps everything, such as https://log.example", k.Archive)
+	}
+	return nil
+}

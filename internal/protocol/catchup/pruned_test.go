@@ -1,0 +1,39 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/store/ledger"
+)
+
+var little = ledger.Config{SaveEvery: 10, Limits: ledger.Limits{Age: 20 * time.Millisecond}}
+
+// prunedWorld has witnesses that keep only their last twenty statements or so.
+func prunedWorld(t *testing.T, own uint64) *world {
+	w := newWorld(t, own, 240)
+	w.ledgers = little
+	for i := 1; i < witnesses; i++ {
+		if floor := w.start(witness(i), sample().Tips[0].Roster, 240).ledger.Floor(); floor < 200 {
+			t.Fatalf("it keeps from %d on", floor)
+		}
+	}
+	return w
+}
+
+func TestANewNodeNeedsNoArchive(t *testing.T) {
+	w := prunedWorld(t, 0)
+	w.start(replica, sample().Tips[0].Roster, 240)
+	w.start(self, sample().Tips[0].Roster, 0)
+	w.reach(240, 3*time.Second)
+	w.Run(time.Minute)
+	if s := w.nodes[self].Status(); s.MissingStatements+s.MissingCertificates > 0 {
+		t.Errorf("it still looks for the past: %+v", s)
+	}
+}
+
+func TestANodeThatWasAwayFindsTheOneThatKeepsEverything(t *testing.T) {
+	w := prunedWorld(t, 33)
+	w.reach(240, 10*time.Second)
+	w.mend()
+}
