@@ -55,3 +55,4 @@ the model took 129 s there with three at a time, of which the longest took 61 s 
 stamps a malformed snapshot; its test is in package `witness`.
 
 With the new sit-out, the 7,800 storms that have a wipe among the 20,000 seeds from 200,001 all passed, at 93c4b61.
+At 5d52077, with the new tree and stream, all 22 mutants were caught again, and the thinker broke nothing in 10,000 seeds from 3,000,001, in which 522,836 statements were certified.
