@@ -8,7 +8,8 @@ import (
 
 // A pesterer is not told which requests are costly. It tries one that is drawn
 // from all the kinds of message, and counts the bytes that come back. The gang
-// remembers the best, and from then on three liars in four send that.
+// remembers the best, for others to try. Each liar keeps what has drawn most for itself, so
+// when one kind's budget is spent, they spread over the next.
 
 // A trial is one request, sent for [trialLasts].
 type trial struct {
@@ -21,7 +22,7 @@ type trial struct {
 const (
 	trialLasts = time.Second
 	// A record is forgotten after this, as what it drew may since have been refused.
-	recordLasts = 5 * time.Second
+	recordLasts = 2 * time.Second
 )
 
 func (t *trial) beats(best trial) bool {
@@ -35,11 +36,17 @@ func (s *schemer) tryRequests(p *play) {
 			return
 		}
 		s.env.Log.Debug("pestered", "drawn", p.trial.Drawn, "with", p.Tactic)
-		s.tell(note{Trial: p.trial})
+		if s.tell(note{Trial: p.trial}); p.trial.Request == p.favourite.Request || p.trial.Drawn > p.favourite.Drawn {
+			p.favourite = *p.trial
+		}
 	}
 	p.trial = &trial{To: p.To, Request: s.env.Rand.Int64(), Began: s.date()}
-	if best := s.gang.best[p.To]; best.Drawn > 0 && s.env.Rand.IntN(4) > 0 {
+	switch best := s.gang.best[p.To]; {
+	case s.env.Rand.IntN(5) == 0:
+	case best.Drawn > 2*p.favourite.Drawn && s.env.Rand.IntN(2) == 0:
 		p.trial.Request = best.Request
+	case p.favourite.Drawn > 0:
+		p.trial.Request = p.favourite.Request
 	}
 	request := strategy.Request(p.trial.Request)
 	p.Kind, p.Edits, p.Once, p.made, p.data = request.Kind, request.Edits, request.Once, nil, nil

@@ -7,23 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/lab/strategy"
 )
 
-// What a schemer adds to its machine's traffic is limited, since enough packets of
-// any sort fill any link. 500 of them send 50,000 messages and 400 Mbit a second,
-// and can save up two seconds of that for one burst.
-const (
-	messagesPerSecond = 100
-	bytesPerSecond    = 100_000
-
-	// A schemer looks at its tactics this often.
-	schemeStep = 20 * time.Millisecond
-)
+// A schemer looks at its tactics this often.
+const schemeStep = 20 * time.Millisecond
 
 // A schemer plays a strategy, as one of a gang.
 type schemer struct {
@@ -33,7 +23,6 @@ type schemer struct {
 	began time.Time
 	rank  int // 0 to 99: it plays the tactics whose share is greater
 
-	turn float64                         // 0 to 1: its place in a spread
 	told map[*strategy.Kind]wire.Message // the last from a replica
 
 	allies      map[core.Peer]bool
@@ -47,10 +36,10 @@ type schemer struct {
 	surveyedAt   time.Time
 	introduced   map[core.Peer]bool // its transport has been told where these listen
 
-	messages, bytes *rate.Limiter
-	held            []heldMessage
-	steppedAt       time.Time
-	signed          map[wire.Round]int // pieces made with the gang's keys
+	allowance
+	held      []heldMessage
+	steppedAt time.Time
+	signed    map[wire.Round]int // pieces made with the gang's keys
 }
 
 // A play is a tactic and its progress.
@@ -65,7 +54,8 @@ type play struct {
 	data   []byte       // and its encoding
 	madeAt time.Time
 
-	trial *trial // of Pester: the one under way
+	trial     *trial // of Pester: the one under way
+	favourite trial  // and the last of the request that has served this liar best
 }
 
 type heldMessage struct {
@@ -78,9 +68,8 @@ type heldMessage struct {
 func (l *Liar) newSchemer(o *Orders) conduct {
 	s := &schemer{
 		honest: honest{l}, gang: o.Gang, began: l.env.Clock.Now(), headSince: l.env.Clock.Now(),
-		rank: percentile(l.env.Self, 0), turn: l.env.Rand.Float64(),
+		rank: percentile(l.env.Self, 0), allowance: newAllowance(l.env.Rand.Float64()),
 		told: map[*strategy.Kind]wire.Message{}, introduced: map[core.Peer]bool{}, signed: map[wire.Round]int{},
-		messages: rate.NewLimiter(messagesPerSecond, 2*messagesPerSecond), bytes: rate.NewLimiter(bytesPerSecond, wire.MaxSize),
 	}
 	tactics, err := o.strategy()
 	if s.gang == nil {
@@ -201,18 +190,13 @@ func (s *schemer) pass(m wire.Message, to []core.Peer, plays []*play) {
 		case p.Act == strategy.Delay:
 			s.held = append(s.held, heldMessage{m, hit, now.Add(p.Hold + time.Duration(s.turn*float64(p.Spread))), false})
 		case p.Act == strategy.Alter:
-			if altered := s.forge(p, m, false); s.affords(0, (len(wire.Encode(altered))-len(wire.Encode(m)))*len(hit)) {
+			if altered := s.forge(p, m, false); s.take(now, 0, (len(wire.Encode(altered))-len(wire.Encode(m)))*len(hit)) {
 				s.pass(altered, hit, plays[i+1:])
 			}
 		}
 		to = spared
 	}
 	s.env.Net.Send(m, to...)
-}
-
-func (s *schemer) affords(messages, bytes int) bool {
-	now := s.env.Clock.Now()
-	return s.messages.TokensAt(now) >= float64(messages) && s.bytes.AllowN(now, max(bytes, 0)) && s.messages.AllowN(now, messages)
 }
 
 func (s *schemer) wake() time.Time {
@@ -226,7 +210,7 @@ func (s *schemer) wake() time.Time {
 			next = core.Earliest(next, h.due)
 			return false
 		}
-		if !h.extra || s.affords(len(h.to), len(h.to)*len(wire.Encode(h.message))) {
+		if !h.extra || s.take(now, len(h.to), len(h.to)*len(wire.Encode(h.message))) {
 			s.env.Net.Send(h.message, h.to...)
 		}
 		return true
@@ -257,7 +241,7 @@ func (s *schemer) step(now time.Time) {
 		restate = restate || p.on != was && p.Act == strategy.Alter && p.Kind == hello
 	}
 	// A hello stands until the next, so one goes out whenever the story changes.
-	if m := s.lastSent[hello]; restate && m != nil && s.affords(len(s.replicas), 0) {
+	if m := s.lastSent[hello]; restate && m != nil && s.take(now, len(s.replicas), 0) {
 		s.pass(m, s.replicas, s.plays)
 	}
 	// The allowance goes to the slow tactics first, or a flood would silence them.
@@ -274,7 +258,7 @@ func (s *schemer) inject(p *play, now time.Time) {
 	if p.Act == strategy.Pester {
 		s.tryRequests(p)
 	}
-	for ; p.owed >= 1 && s.messages.TokensAt(now) >= 1 && s.bytes.TokensAt(now) >= float64(len(p.data)); p.owed-- {
+	for ; p.owed >= 1 && s.covers(now, 1, len(p.data)); p.owed-- {
 		to, ok := s.aim(p.To)
 		if !ok {
 			break
@@ -282,7 +266,7 @@ func (s *schemer) inject(p *play, now time.Time) {
 		if p.made == nil || p.Fresh() || now.Sub(p.madeAt) >= sampleEvery/2 {
 			s.make(p, now)
 		}
-		if !s.affords(1, len(p.data)) {
+		if !s.take(now, 1, len(p.data)) {
 			break
 		}
 		lane := wire.LaneOf(p.made)
