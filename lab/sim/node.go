@@ -45,7 +45,8 @@ type node struct {
 	machine core.Machine // server, wrapped by liar
 	offered uint64       // the head that clients have been told of
 
-	inbox   []event
+	inbox   []event // calls and the messages of replicas, and during a turn its burst from the backlog
+	backlog backlog
 	busy    time.Duration // until when its processor is taken
 	wakeAt  time.Duration // when its machine wants to be woken
 	alarmAt time.Duration // the earliest alarm on the timeline
@@ -116,7 +117,7 @@ func (n *node) start() {
 	}
 	w.note("%s starts", n)
 	n.boot++
-	n.inbox, n.wakeAt, n.alarmAt, n.offered = nil, 0, never, 0
+	n.inbox, n.backlog, n.wakeAt, n.alarmAt, n.offered = nil, backlog{}, 0, never, 0
 	n.links, n.jobsEnd, n.disk.Keep = map[core.Peer]*link{}, 0, n.keep
 	n.Admit()
 	n.disk.OnWrite(n.onWrite)
@@ -221,6 +222,11 @@ func (n *node) call(do func()) {
 const maxInbox = 4096
 
 func (n *node) enqueue(e event) {
+	if e.link != nil && !e.link.from.isReplica() {
+		n.backlog.add(e)
+		n.resume()
+		return
+	}
 	if len(n.inbox) == maxInbox {
 		n.inbox = slices.Delete(n.inbox, maxInbox/4, maxInbox/2)
 	}
@@ -240,16 +246,18 @@ func (n *node) resume() {
 	if n.server == nil || n.paused() {
 		return
 	}
-	if now := n.world.now; n.busy <= now && (len(n.inbox) > 0 || n.wakeAt <= now) {
+	if now := n.world.now; n.busy <= now && (n.hasMail() || n.wakeAt <= now) {
 		n.guard(n.work)
 	} else {
 		n.setAlarm()
 	}
 }
 
+func (n *node) hasMail() bool { return len(n.inbox) > 0 || len(n.backlog.queue) > 0 }
+
 func (n *node) setAlarm() {
 	at := n.time()
-	if len(n.inbox) == 0 {
+	if !n.hasMail() {
 		at = max(at, n.wakeAt)
 	}
 	if at < n.alarmAt {
@@ -265,6 +273,7 @@ const maxSpins = 20_000
 func (n *node) work() {
 	w := n.world
 	w.steps++
+	n.inbox = n.backlog.burst(n.inbox)
 	for _, e := range n.inbox {
 		if e.do != nil {
 			e.do()
