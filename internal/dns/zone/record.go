@@ -27,8 +27,17 @@ func Record(rr dns.RR) (snapshot.Name, snapshot.Record, error) {
 		return "", snapshot.Record{}, fmt.Errorf("bad %v record of %v: %w", dns.Type(h.Rrtype), name, err)
 	}
 	r := snapshot.Record{Type: h.Rrtype, TTL: h.Ttl, Data: data}
-	_, err = RR(name, r)
-	return name, r, err
+	return name, r, check(name, r)
+}
+
+// check returns the error that [RR] would. NS and DS records are nearly all of a
+// registry's zone, and for those the snapshot's own check leaves the library nothing to find.
+func check(name snapshot.Name, r snapshot.Record) error {
+	if (r.Type == dns.TypeNS || r.Type == dns.TypeDS) && r.Check() == nil {
+		return nil
+	}
+	_, err := RR(name, r)
+	return err
 }
 
 // pack returns the data of rr in wire form, uncompressed.

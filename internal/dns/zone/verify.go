@@ -74,7 +74,7 @@ func CheckForm(old, next *snapshot.Snapshot) error {
 			return fmt.Errorf("bad %v record of %v: %w", dns.Type(e.Type), e.Name, e.Err)
 		}
 		for _, r := range d.Added() {
-			if _, err := RR(d.Name, r); err != nil {
+			if err := check(d.Name, r); err != nil {
 				return err
 			}
 		}

@@ -203,3 +203,18 @@ func BenchmarkRootZone(b *testing.B) {
 		}
 	})
 }
+
+func FuzzCheck(f *testing.F) {
+	f.Add(true, []byte("\x03A.\\\x01\xff\x00"))
+	f.Add(true, []byte(strings.Repeat("\x3f"+strings.Repeat("\x00", 63), 3)+"\x3d"+strings.Repeat(".", 61)+"\x00"))
+	f.Add(false, []byte("\x00\x01\x0d\x09x"))
+	f.Fuzz(func(t *testing.T, ns bool, data []byte) {
+		r := snapshot.Record{Type: 43, Data: data}
+		if ns {
+			r.Type = 2
+		}
+		if _, err := RR("\x00", r); (err == nil) != (check("\x00", r) == nil) {
+			t.Errorf("the library says %v", err)
+		}
+	})
+}

@@ -160,7 +160,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	r.pacer = pacer.New(env)
 	r.directory = directory.NewServer(env, r.pacer, r.head.Roster)
 	r.root = tree.NewRoot(env, r.directory, r.pacer)
-	r.fetcher = fetch.New(env, fetch.Config{Find: r.Find, Link: r.pacer})
+	r.fetcher = fetch.New(env, fetch.Config{Find: r.Find, Ledger: r.ledger, FS: c.FS, Link: r.pacer})
 	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Fetcher: r.fetcher, Link: r.pacer, Near: r.sources, Far: c.Far})
 	r.full = full.Open(env, c.FS, r.ledger, c.Interval)
 	if r.shelf, err = openShelf(env, c.FS, r.fetcher); err != nil {

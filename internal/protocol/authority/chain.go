@@ -208,6 +208,7 @@ func (r *Replica) noteHead() {
 		r.links = nil
 	}
 	old := r.head.Roster
+	r.zone = nil // the log has begun
 	r.head, r.movedAt, r.known = head, r.now, max(r.known, head.Number)
 	r.match()
 	if r.reign != nil {

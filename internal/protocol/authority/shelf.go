@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	shelfFormat = "halden-stored/v1"
+	// An item's file is its bytes, which the digest in its name checks. The ledger can
+	// then keep that file.
 	shelfPrefix = "stored-"
 
 	// shelfLife is how long an item is kept after anything last named it.
@@ -63,8 +64,9 @@ func (s *shelf) store(it *item, on *ledger.Tip) {
 	it.work = w
 	procs.Expect(procs.Heavy)
 	w.job = s.fs.Background(func() {
-		if w.durable = disk.WriteFile(s.fs, file, disk.Seal(shelfFormat, data)) == nil; w.durable {
+		if w.durable = disk.WriteFile(s.fs, file, data) == nil; w.durable {
 			w.batch = new(on.Prepare(data))
+			w.batch.File = file
 		}
 	})
 }
@@ -91,13 +93,12 @@ func openShelf(env core.Env, fs disk.FS, s *fetch.Fetcher) (*shelf, error) {
 		if !strings.HasPrefix(name, shelfPrefix) {
 			continue
 		}
-		sealed, err := disk.ReadFile(fs, name)
+		data, err := disk.ReadFile(fs, name)
 		if err != nil {
 			return nil, fmt.Errorf("reading a stored change: %w", err)
 		}
-		data, err := disk.Unseal(shelfFormat, sealed)
 		it := &item{digest: cosign.DigestOf(data), data: data, durable: true, named: env.Clock.Now()}
-		if err == nil && it.file() == name {
+		if it.file() == name {
 			sh.items = append(sh.items, it)
 		} else if err := fs.Remove(name); err != nil { // if it is needed, it is fetched again
 			env.Log.Warn("cannot remove a damaged file", "error", err)

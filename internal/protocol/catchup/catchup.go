@@ -83,6 +83,8 @@ type Catchup struct {
 	movedAt   time.Time // when the head last moved, or had no need to
 	pauseTo   time.Time // the ledger has refused something
 
+	tellAt time.Time // when a transfer is next worth a line in the log; zero if there is none
+
 	runs    []*run
 	jump    *jump
 	fills   []*fill
@@ -101,6 +103,8 @@ type rumour struct {
 type Status struct {
 	Target              uint64 `json:"target"`
 	Jumping             bool   `json:"jumping"`
+	Fetched             int    `json:"fetched_bytes"`  // of the snapshot or the payloads on their way,
+	Fetching            int    `json:"fetching_bytes"` // and about how many those take in all
 	MissingStatements   uint64 `json:"missing_statements"`
 	MissingCertificates uint64 `json:"missing_certificates"`
 	Replayed            int    `json:"replayed"`
@@ -159,6 +163,7 @@ func (c *Catchup) Behind() bool { return c.ledger.Head().Number < c.target }
 func (c *Catchup) Status() Status {
 	s := c.status
 	s.Target, s.Jumping = max(c.target, c.ledger.Head().Number), c.jump != nil && c.jump.anchor != nil
+	s.Fetched, s.Fetching = c.progress()
 	s.MissingStatements, s.MissingCertificates = c.ledger.Holes(ledger.Statements), c.ledger.Holes(ledger.Certificates)
 	return s
 }
@@ -181,10 +186,35 @@ func (c *Catchup) Wake() time.Time {
 	now := c.env.Clock.Now()
 	c.expireCalls(now)
 	next := c.server.wake(now)
+	c.tell(now)
 	if now.Before(c.pauseTo) {
 		return core.Earliest(next, c.pauseTo)
 	}
 	return core.Earliest(next, c.advance(now), c.wakeFills(now))
+}
+
+func (c *Catchup) progress() (have, all int) {
+	if c.jump == nil || c.jump.transfer == nil {
+		return c.config.Fetcher.Progress()
+	}
+	t := c.jump.transfer
+	return t.bytes, t.bytes * t.parts / max(t.parts-t.assembler.Missing(), 1)
+}
+
+// tell logs, every five seconds, how far a long transfer has got.
+func (c *Catchup) tell(now time.Time) {
+	const every = 5 * time.Second
+	if now.Before(c.tellAt) {
+		return
+	}
+	if c.jump == nil && len(c.runs)+len(c.fills) == 0 {
+		c.tellAt = time.Time{}
+		return
+	}
+	if have, all := c.progress(); all > ledger.LargeBatch && !c.tellAt.IsZero() {
+		c.env.Log.Info("fetching the log", "megabytes", have/1e6, "of", all/1e6)
+	}
+	c.tellAt = now.Add(every)
 }
 
 // advance chooses between replay and a jump.

@@ -104,6 +104,7 @@ func (c *Catchup) complete(now time.Time, e *entries) bool {
 		batch = slices.Concat(batch, changes)
 	}
 	e.list[s.Number-e.before.Size()-1].Payload, e.large = batch, nil
+	c.release(s)
 	return true
 }
 
@@ -126,7 +127,16 @@ func (c *Catchup) prepare(now time.Time, e *entries) bool {
 		return false
 	}
 	e.list[s.Number-e.before.Size()-1].Payload, e.large = changes, nil
+	c.release(s)
 	return true
+}
+
+// release lets go of a large batch that has been handed on, which would otherwise stay in
+// memory for half a minute.
+func (c *Catchup) release(s *cosign.Statement) {
+	if s.Batch.Size > ledger.LargeBatch {
+		c.config.Fetcher.Drop(s.Batch)
+	}
 }
 
 // A fetcher paces the requests to package fetch.

@@ -47,10 +47,10 @@ type tending struct {
 }
 
 func (c *Catchup) wantOld(n uint64) {
-	if len(c.fills) >= maxFills || slices.ContainsFunc(c.fills, func(f *fill) bool { return f.wanted && f.first == n }) {
+	if n == 0 || len(c.fills) >= maxFills || slices.ContainsFunc(c.fills, func(f *fill) bool { return f.wanted && f.first == n }) {
 		return
 	}
-	if _, err := c.ledger.Payload(n); errors.Is(err, ledger.ErrMissing) {
+	if c.ledger.Lacks(ledger.Statements, n) {
 		c.fills = append(c.fills, &fill{lack: ledger.Statements, first: n, count: 1, wanted: true})
 	} else if _, err := c.ledger.CertificateAt(n); errors.Is(err, ledger.ErrMissing) {
 		c.fills = append(c.fills, &fill{lack: ledger.Certificates, first: n, count: 1, wanted: true})
@@ -121,7 +121,9 @@ func (c *Catchup) wakeFill(now time.Time, f *fill) (next time.Time, over bool) {
 			f.done = now.Sub(f.since) < fillLasts
 			return now.Add(recruitEvery), !f.done
 		}
-		if err := c.ledger.Fill(e.before, e.list); err != nil {
+		if err := c.ledger.Fill(e.before, e.list); errors.Is(err, ledger.ErrStoring) {
+			return now.Add(recruitEvery), false
+		} else if err != nil {
 			c.refused(now, err)
 		} else {
 			c.status.Filled += len(e.list)

@@ -200,7 +200,7 @@ func FuzzMessages(f *testing.F) {
 		if far {
 			own = 20
 		}
-		w := &world{World: testworld.New(1), t: t, nodes: map[core.Peer]*node{}}
+		w := &world{World: testworld.New(1), t: t, log: sample(), nodes: map[core.Peer]*node{}}
 		w.Path = func(_, _ core.Peer, m wire.Message) (wire.Message, time.Duration) { return replace(m), trip / 2 }
 		w.start(self, sample().Tips[0].Roster, own)
 		w.start("w1", sample().Tips[0].Roster, head)

@@ -59,6 +59,7 @@ func (n *node) number() uint64 { return n.ledger.Head().Number }
 type world struct {
 	*testworld.World
 	t     testing.TB
+	log   *ledgertest.Log
 	nodes map[core.Peer]*node
 	// tamper sees each message after it has been through the codec.
 	tamper  func(from, to core.Peer, m wire.Message) wire.Message
@@ -69,8 +70,10 @@ type world struct {
 func witness(i int) core.Peer { return core.Peer(fmt.Sprint("w", i)) }
 
 // newWorld puts self at one number, and all others at another.
-func newWorld(t testing.TB, own, others uint64) *world {
-	w := &world{World: testworld.New(1), t: t, nodes: map[core.Peer]*node{}, asked: map[core.Peer]int{}}
+func newWorld(t testing.TB, own, others uint64) *world { return worldOf(t, sample(), own, others) }
+
+func worldOf(t testing.TB, log *ledgertest.Log, own, others uint64) *world {
+	w := &world{World: testworld.New(1), t: t, log: log, nodes: map[core.Peer]*node{}, asked: map[core.Peer]int{}}
 	w.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
 		m = testnet.Must(wire.Decode(wire.Encode(m)))
 		if from == self {
@@ -81,10 +84,10 @@ func newWorld(t testing.TB, own, others uint64) *world {
 		}
 		return m, trip / 2
 	}
-	w.start(self, sample().Tips[0].Roster, own)
-	w.start(replica, sample().Tips[0].Roster, others)
+	w.start(self, log.Tips[0].Roster, own)
+	w.start(replica, log.Tips[0].Roster, others)
 	for i := 1; i < witnesses; i++ {
-		w.start(witness(i), sample().Tips[0].Roster, others)
+		w.start(witness(i), log.Tips[0].Roster, others)
 	}
 	return w
 }
@@ -92,10 +95,10 @@ func newWorld(t testing.TB, own, others uint64) *world {
 func (w *world) start(p core.Peer, pinned *cosign.Roster, head uint64) *node {
 	n := &node{disk: new(disk.Memory)}
 	l := testnet.Must(ledger.Open(n.disk, pinned, w.ledgers))
-	testnet.Must(0, sample().Publish(l, head))
+	testnet.Must(0, w.log.Publish(l, head))
 	w.Start(p, new(core.BLS), func(env core.Env) core.Machine {
 		var located []core.Peer
-		n.fetcher = fetch.New(env, fetch.Config{Find: l.Find})
+		n.fetcher = fetch.New(env, fetch.Config{Find: l.Find, Ledger: l, FS: n.disk})
 		n.Catchup = New(env, Config{
 			Ledger: l, Fetcher: n.fetcher, Replicas: []core.Peer{replica}, Far: far,
 			Near:   func() []core.Peer { return []core.Peer{"w1", "w2"} },
@@ -129,7 +132,7 @@ func (w *world) await(number uint64, within time.Duration) {
 // check fails if self holds anything wrong, and counts what it lacks.
 func (w *world) check() int {
 	w.t.Helper()
-	incomplete, err := sample().Check(w.nodes[self].ledger)
+	incomplete, err := w.log.Check(w.nodes[self].ledger)
 	if err != nil {
 		w.t.Fatal(err)
 	}

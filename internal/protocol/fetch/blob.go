@@ -9,13 +9,15 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/ledger"
 )
 
 // A blob is the bytes of one digest, whole or in part.
 type blob struct {
 	digest  cosign.Digest
 	data    []byte
-	chunks  []*wire.Chunk // those that came from peers, until it is whole
+	file    *ledger.BatchReader // in place of data, for a blob that is only served
+	chunks  []*wire.Chunk       // those that came from peers, until it is whole
 	work    core.Work
 	has     []bool
 	missing int
@@ -66,13 +68,15 @@ func (b *blob) add(c *wire.Chunk) bool {
 	return true
 }
 
-// chunk returns chunk i, which must be here.
+// chunk returns chunk i of a whole blob, or nil if it cannot be read.
 func (b *blob) chunk(i int) *wire.Chunk {
-	if !b.whole() {
-		return b.chunks[i]
+	var data []byte
+	if from, to := b.bounds(i); b.file == nil {
+		data = b.data[from:to]
+	} else if data = b.readChunk(i); data == nil {
+		return nil
 	}
-	from, to := b.bounds(i)
-	return &wire.Chunk{Digest: b.digest, Index: i, Data: b.data[from:to], Proof: b.proof(i)}
+	return &wire.Chunk{Digest: b.digest, Index: i, Data: data, Proof: b.proof(i)}
 }
 
 func (b *blob) proof(i int) []cosign.Hash {

@@ -15,6 +15,8 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
 )
 
 const (
@@ -27,6 +29,9 @@ type Config struct {
 	// Find returns a blob that the node holds elsewhere, or nil. The number is
 	// that of the statement said to name it, or 0.
 	Find func(number uint64, d cosign.Digest) []byte
+	// Ledger, if not nil, has its large batches served from their files. FS runs the work on them.
+	Ledger *ledger.Ledger
+	FS     disk.FS
 
 	// Link, if not nil, paces the chunks that witnesses have asked for.
 	Link *pacer.Pacer
@@ -38,6 +43,9 @@ type Fetcher struct {
 	config Config
 	blobs  []*blob
 	server server
+
+	hashing *hashing  // nil unless a file is being hashed
+	hashAt  time.Time // no other is before this
 }
 
 // New returns a Fetcher that holds nothing.
@@ -71,6 +79,9 @@ func (s *Fetcher) open(d cosign.Digest) *blob {
 
 // want is open for a blob that this node cares about.
 func (s *Fetcher) want(d cosign.Digest) *blob {
+	if b := s.find(d); b != nil && b.file != nil {
+		s.Drop(d) // the node needs the bytes themselves
+	}
 	b := s.open(d)
 	b.wanted = b.used
 	return b
@@ -115,6 +126,17 @@ func (s *Fetcher) Fetch(d cosign.Digest, number uint64, from []core.Peer) {
 	}
 }
 
+// Progress returns how many bytes have come of all the blobs that are being fetched, and
+// how many there are to come in all.
+func (s *Fetcher) Progress() (have, all int) {
+	for _, b := range s.blobs {
+		if b.fetch != nil {
+			have, all = have+(len(b.has)-b.missing)*cosign.ChunkSize, all+b.digest.Size
+		}
+	}
+	return have, all
+}
+
 // Drop forgets the blob d. One that is not dropped is forgotten half a minute
 // after it was last asked for.
 func (s *Fetcher) Drop(d cosign.Digest) {
@@ -142,7 +164,7 @@ func (s *Fetcher) Receive(from core.Peer, m wire.Message) bool {
 
 // Wake does what is due, and returns when there will be more.
 func (s *Fetcher) Wake() time.Time {
-	if len(s.blobs) == 0 {
+	if s.collectFile(); len(s.blobs) == 0 {
 		return core.Never
 	}
 	now := s.env.Clock.Now()

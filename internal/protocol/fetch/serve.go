@@ -87,7 +87,9 @@ func (v *server) wake(now time.Time) time.Time {
 		if v.queued[d.to] == 0 {
 			delete(v.queued, d.to)
 		}
-		if chunk := d.blob.chunk(d.chunk); v.link != nil {
+		if chunk := d.blob.chunk(d.chunk); chunk == nil {
+			d.blob.used = time.Time{} // it is forgotten, and hashed again if it is still wanted
+		} else if v.link != nil {
 			v.link.Send(chunk, d.to)
 		} else {
 			v.net.Send(chunk, d.to)
@@ -100,13 +102,16 @@ func (s *Fetcher) onWant(from core.Peer, m *wire.Want) {
 	now := s.env.Clock.Now()
 	b := s.find(m.Digest)
 	if (b == nil || !b.whole()) && s.config.Find != nil && s.server.reads.TokensAt(now) > cosign.MaxBatch-witnessRate {
+		var data []byte
+		if !s.openFile(m, now) {
+			data = s.config.Find(m.Number, m.Digest)
+		}
 		// Even a search that finds nothing costs a read.
-		data := s.config.Find(m.Number, m.Digest)
 		s.server.reads.ReserveN(now, max(len(data), cosign.ChunkSize))
 		if len(data) > 0 && len(data) == m.Digest.Size {
-			b = s.open(m.Digest)
-			s.fill(b, data)
+			s.fill(s.open(m.Digest), data)
 		}
+		b = s.find(m.Digest)
 	}
 	if b == nil || !b.whole() {
 		s.env.Net.Send(&wire.Lack{Digest: m.Digest}, from)

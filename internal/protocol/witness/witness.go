@@ -162,7 +162,7 @@ func New(env core.Env, config Config) (*Witness, error) {
 	w.stream = stream.NewReceiver(env, stream.ReceiverConfig{
 		Budget: w.budget, Locate: w.directory.Locate, Known: w.directory.Known, Keep: w.keepOffered,
 	})
-	w.fetcher = fetch.New(env, fetch.Config{Find: w.find})
+	w.fetcher = fetch.New(env, fetch.Config{Find: w.find, Ledger: w.ledger, FS: config.FS})
 	w.catchup = catchup.New(env, catchup.Config{
 		Ledger: w.ledger, Fetcher: w.fetcher, Replicas: config.Replicas, Far: config.Far,
 		Near: w.near, Locate: w.directory.Locate, Known: w.known, Prepare: w.takeBatch,

@@ -29,20 +29,20 @@ func (l *Ledger) Hole(lack Lack, from uint64, limit int) (first uint64, count in
 		return 0, 0, 0
 	}
 	n := s.last
-	for ; n >= s.first && limit > 0 && !l.lacks(lack, n); limit-- {
+	for ; n >= s.first && limit > 0 && !l.Lacks(lack, n); limit-- {
 		n--
 	}
 	l.mu.Lock()
 	l.holes[lack].remove(n+1, s.last)
 	l.mu.Unlock()
-	for ; n >= s.first && count < limit && l.lacks(lack, n); n-- {
+	for ; n >= s.first && count < limit && l.Lacks(lack, n); n-- {
 		count++
 	}
 	return n + 1, count, n
 }
 
-// lacks looks at the disk itself, and not at the head's copies in memory.
-func (l *Ledger) lacks(lack Lack, n uint64) bool {
+// Lacks takes a published number. It looks at the disk itself, and not at the head's copies in memory.
+func (l *Ledger) Lacks(lack Lack, n uint64) bool {
 	if n < l.Floor() {
 		return false
 	}
@@ -55,7 +55,7 @@ func (l *Ledger) lacks(lack Lack, n uint64) bool {
 		return err != nil || l.hasRoster(s.Roster)
 	}
 	hashes, err := l.store.get(kindHashes, n)
-	if err == nil {
+	if err == nil && !l.holdsLarge(n) {
 		_, _, err = l.storedEntry(n)
 	}
 	return err != nil || len(hashes) != (bits.TrailingZeros64(n)+1)*tlog.HashSize
@@ -73,15 +73,20 @@ func (l *Ledger) Holes(lack Lack) (count uint64) {
 
 // Fill stores entries up to the head, the first of which follows before. The
 // caller has verified that they are the published ones, and so are their payloads.
+// At most one may have a large batch, for which the error is [ErrStoring] at first.
 func (l *Ledger) Fill(before cosign.Frontier, entries []Entry) error {
 	if last := before.Size() + uint64(len(entries)); last > l.Head().Number {
 		return fmt.Errorf("statement %d: %w", last, ErrUnpublished)
 	}
 	records := l.appendFrontier(nil, before)
 	for _, e := range entries {
-		if l.lacks(Statements, before.Size()+1) {
+		if l.Lacks(Statements, before.Size()+1) {
+			payload, err := l.payloadToFill(before.Size()+1, e)
+			if err != nil {
+				return err
+			}
 			if records = appendStatement(records, before, e.Statement); len(e.Payload) > 0 {
-				records = append(records, record{kindPayload, before.Size() + 1, e.Payload})
+				records = append(records, record{kindPayload, before.Size() + 1, payload})
 			}
 		}
 		before = before.Append(cosign.LeafHash(e.Statement))

@@ -75,6 +75,9 @@ type Ledger struct {
 	changed     chan struct{}
 	retired     *cosign.Roster // the last earlier roster that was asked for
 
+	incoming *incoming // for the writing goroutine
+	damaged  sync.Map  // the numbers whose payloads have been found so since the start
+
 	saving  sync.Mutex // held while state is written, or history in the background
 	presync *disk.Job  // see [Ledger.Presync]; for the writing goroutine
 	plan    savePlan   // under mu

@@ -66,6 +66,9 @@ func (l *Ledger) noteMissing(k kind, n uint64, err error) error {
 	} else if n < floor {
 		return l.absent(k, n)
 	}
+	if k == kindPayload && err != errAbsent {
+		l.damaged.Store(n, nil)
+	}
 	lack := Statements
 	if k == kindCertificate {
 		lack = Certificates
