@@ -14,6 +14,7 @@ import (
 
 	"halden.example/halden/internal/net/transport"
 	"halden.example/halden/internal/node"
+	"halden.example/halden/internal/protocol/catchup"
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/witness"
 )
@@ -90,6 +91,14 @@ func (s *Summary) common(evidence int, clockOffset time.Duration, t transport.St
 	s.troubleIf(clockOffset.Abs() > 2*time.Second, "The clock is off: check that it is synchronized.")
 }
 
+// history says what a node holds of the log, and what it is fetching.
+func (s *Summary) history(d node.DiskStatus, c catchup.Status) {
+	s.line("history", "from statement %d, in %.2f GB; %.1f GB are free", d.Oldest, float64(d.Bytes)/1e9, float64(d.Free)/1e9)
+	if c.Fetching >= 1e6 {
+		s.line("fetching", "%d of about %d MB have come", c.Fetched/1e6, c.Fetching/1e6)
+	}
+}
+
 var advice = map[witness.Refusal]string{
 	witness.Starting:   "it must first hear from other witnesses. If that lasts, check that UDP gets in and out",
 	witness.CatchingUp: "it is fetching the log, and will sign when it has",
@@ -117,6 +126,7 @@ func (s *Summary) witness(w node.WitnessStatus) {
 		const precision = 10 * time.Microsecond
 		s.line("disk", "a sync takes %v, at worst %v", (w.SyncTime / time.Duration(w.Syncs)).Round(precision), w.SlowestSync.Round(precision))
 	}
+	s.history(w.Disk, w.Catchup)
 	s.common(w.Evidence, w.ClockOffset, w.Transport)
 	s.troubleIf(w.Obstacle != "", "It cannot sign (%s): %s.", w.Obstacle, cmp.Or(advice[w.Obstacle], "see its log"))
 	s.troubleIf(w.Trouble != "", "The disk says: %s", w.Trouble)
@@ -149,6 +159,7 @@ func (s *Summary) replica(r node.ReplicaStatus) {
 		s.line("leader", "%s", cmp.Or(strings.TrimPrefix(string(r.Leader), "@"), "none"))
 	}
 	s.full(r.Full)
+	s.history(r.Disk, r.Catchup)
 	s.common(r.Evidence, time.Duration(r.ClockOffsetMS)*time.Millisecond, r.Transport)
 	s.troubleIf(r.Leader == "", "There is no leader: it takes a majority of the replicas.")
 	s.troubleIf(r.StalledMS > 3000, "Statement %d has waited %d s.", r.Head+1, r.StalledMS/1000)
