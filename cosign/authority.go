@@ -1,6 +1,7 @@
 package cosign
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -40,7 +41,14 @@ func keyMaterial(text string, pluses int) []byte {
 	return data[min(1, len(data)):]
 }
 
-// An AuthorityKey signs stamps and certificates.
+// An AuthoritySigner makes the authority's plain Ed25519 signatures, wherever its secret is.
+type AuthoritySigner interface {
+	crypto.Signer
+	// Verifier returns the public key, as a roster's authority line has it.
+	Verifier() string
+}
+
+// An AuthorityKey is an [AuthoritySigner] that holds its own secret.
 type AuthorityKey struct {
 	name, secret, verifier string
 	key                    ed25519.PrivateKey
@@ -77,20 +85,33 @@ func (k *AuthorityKey) Secret() string { return k.secret }
 // Verifier returns the public key, as a roster's authority line has it.
 func (k *AuthorityKey) Verifier() string { return k.verifier }
 
-// PrivateKey returns the key with which replicas authenticate their packets.
+// PrivateKey returns the secret.
 func (k *AuthorityKey) PrivateKey() ed25519.PrivateKey { return k.key }
+
+// Public implements [crypto.Signer].
+func (k *AuthorityKey) Public() crypto.PublicKey { return k.key.Public() }
+
+// Sign implements [crypto.Signer].
+func (k *AuthorityKey) Sign(rand io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	return k.key.Sign(rand, message, options)
+}
 
 // Stamp proposes the statement with that leaf hash, at a time in Unix milliseconds.
 func (k *AuthorityKey) Stamp(c Checkpoint, statement, roster Hash, time int64) Stamp {
 	s := Stamp{Checkpoint: c, Statement: statement, Roster: roster, Time: time}
-	copy(s.Signature[:], ed25519.Sign(k.key, s.signed()))
+	copy(s.Signature[:], ed25519.Sign(k.key, s.Signed()))
 	return s
 }
 
 // Certify signs the checkpoint of s, and joins it with an aggregate of s's
 // message, which the caller has verified.
 func (k *AuthorityKey) Certify(r *Roster, s *Stamp, a Aggregate) *Certificate {
+	return NewCertificate(r, s, a, ed25519.Sign(k.key, s.appendText(nil)))
+}
+
+// NewCertificate is [AuthorityKey.Certify], given the authority's signature of [Checkpoint.Text].
+func NewCertificate(r *Roster, s *Stamp, a Aggregate, signature []byte) *Certificate {
 	c := &Certificate{Checkpoint: s.Checkpoint, Time: s.Time, Aggregate: a, roster: r}
-	copy(c.Signature[:], ed25519.Sign(k.key, c.appendText(nil)))
+	copy(c.Signature[:], signature)
 	return c
 }

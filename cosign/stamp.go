@@ -53,9 +53,9 @@ func (s *Stamp) Message() []byte {
 	return s.appendMessage(make([]byte, 0, 192), s.Roster, s.Time)
 }
 
-// signed returns what the authority signs. Its second line is not a number, so
+// Signed returns what the authority signs. Its second line is not a number, so
 // no stamp can pass for the authority's signature of a checkpoint.
-func (s *Stamp) signed() []byte {
+func (s *Stamp) Signed() []byte {
 	head := fmt.Appendf(make([]byte, 0, 256), "%s\nstatement %s\n", stampHeader, s.Statement)
 	return s.appendMessage(head, s.Roster, s.Time)
 }
@@ -72,7 +72,7 @@ func (r *Roster) CheckStamp(s *Stamp) error {
 		return fmt.Errorf("invalid stamp: %w", ErrOtherRoster)
 	case s.Number == 0 || s.Number > maxNumber || s.Time < 0 || s.Time > maxNumber:
 		return errors.New("invalid stamp: its number or its time is out of range")
-	case !ed25519.Verify(r.authority.key, s.signed(), s.Signature[:]):
+	case !ed25519.Verify(r.authority.key, s.Signed(), s.Signature[:]):
 		return errors.New("invalid stamp: the authority did not sign it")
 	}
 	return nil

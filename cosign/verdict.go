@@ -62,7 +62,7 @@ func conflict(found bool) error {
 // certificates, if the authority signed them all.
 func (r *Roster) signedCheckpoints(e *Evidence) (signed []Checkpoint, err error) {
 	for _, s := range e.Stamps {
-		if s.Origin != r.Origin || !ed25519.Verify(r.authority.key, s.signed(), s.Signature[:]) {
+		if s.Origin != r.Origin || !ed25519.Verify(r.authority.key, s.Signed(), s.Signature[:]) {
 			return nil, errors.New("this roster's authority did not sign one of its stamps")
 		}
 		signed = append(signed, s.Checkpoint)

@@ -98,6 +98,7 @@ it in the roster. Nothing else ever needs to leave this machine.`,
 func keygenAuthority() *cobra.Command {
 	var place placement
 	var zone string
+	var source config.KeySource
 	cmd := &cobra.Command{
 		Use:   "authority ORIGIN",
 		Short: "Make the authority's key, token and configuration, and print its public key",
@@ -121,20 +122,21 @@ replica gets a copy of these files, with its own addresses in the configuration.
 					return err
 				}
 			}
-			key, err := config.CreateAuthority(place.dir, args[0])
+			verifier, err := config.CreateAuthority(place.dir, args[0], source)
 			if err != nil {
 				return err
 			}
 			if err := config.Write(file, &config.Replica{Node: node, Token: "token", Zone: zone}); err != nil {
 				return err
 			}
-			fmt.Fprintln(cmd.OutOrStdout(), "authority", key.Verifier())
+			fmt.Fprintln(cmd.OutOrStdout(), "authority", verifier)
 			cmd.PrintErrf("Join this line and the witnesses' with \"halden roster build\". Save the roster as %s, then run:\n  halden authority --config %s\n",
 				filepath.Join(place.dir, "roster"), file)
 			return nil
 		},
 	}
 	place.addFlags(cmd)
+	addKeySource(cmd, &source)
 	cmd.Flags().StringVar(&zone, "zone", "", "the zone `file` of the first snapshot")
 	return cmd
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,12 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
 )
 
 func keygenNext() *cobra.Command {
 	var file string
+	var source config.KeySource
 	cmd := &cobra.Command{
 		Use:   "next",
 		Short: "Make the keys that are to replace a node's, and print their roster line",
@@ -33,7 +32,10 @@ After the handover, move it over the old file, which destroys the retired keys.`
 			}
 			makeNext, advice := nextWitnessLine, "Restart the witness, and send the line to the authority."
 			if isReplica {
-				makeNext, advice = nextAuthorityLine, `Copy that file to every replica, restart each in turn, and give the line to "halden roster next".`
+				makeNext = func(c *config.Node) (string, error) { return nextAuthorityLine(c, source) }
+				advice = `Copy that file to every replica, restart each in turn, and give the line to "halden roster next".`
+			} else if source != (config.KeySource{}) {
+				return errors.New("only the authority's key can be in an ssh-agent: an agent cannot make a witness's BLS signatures")
 			}
 			if _, err := os.Stat(c.NextKeyFile()); !errors.Is(err, fs.ErrNotExist) {
 				advice = "They were made earlier. If a roster has taken office with them, move them over the old ones first."
@@ -48,7 +50,13 @@ After the handover, move it over the old file, which destroys the retired keys.`
 		},
 	}
 	cmd.Flags().StringVar(&file, "config", "witness.toml", "the configuration `file` of a witness or a replica")
+	addKeySource(cmd, &source)
 	return cmd
+}
+
+func addKeySource(cmd *cobra.Command, s *config.KeySource) {
+	cmd.Flags().StringVar(&s.Agent, "ssh-agent", "", "use an Ed25519 key that stays in the ssh-agent at this `socket`, and make none")
+	cmd.Flags().StringVar(&s.PublicFile, "ssh-key", "", "the `file` of that key's public half, if the agent has several")
 }
 
 func nextWitnessLine(c *config.Node) (string, error) {
@@ -66,8 +74,8 @@ func nextWitnessLine(c *config.Node) (string, error) {
 	return next.Listing().String(), next.Write(c.NextKeyFile())
 }
 
-func nextAuthorityLine(c *config.Node) (string, error) {
-	keys, err := config.ReadKeys(c, config.ReadAuthorityKey)
+func nextAuthorityLine(c *config.Node, source config.KeySource) (string, error) {
+	keys, err := config.ReadKeys(c, config.ReadAuthoritySigner)
 	if err != nil {
 		return "", err
 	}
@@ -75,9 +83,6 @@ func nextAuthorityLine(c *config.Node) (string, error) {
 		return "authority " + keys[1].Verifier(), nil
 	}
 	name, _, _ := strings.Cut(keys[0].Verifier(), "+")
-	next, err := cosign.GenerateAuthorityKey(rand.Reader, name)
-	if err != nil {
-		return "", err
-	}
-	return "authority " + next.Verifier(), config.WriteSecret(c.NextKeyFile(), next.Secret())
+	verifier, err := source.Create(c.NextKeyFile(), name)
+	return "authority " + verifier, err
 }

@@ -56,9 +56,9 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 	if err != nil {
 		return err
 	}
-	keys := []crypto.Signer{machine.Key.PrivateKey()}
+	keys := []crypto.Signer{machine.Key}
 	if machine.NextKey != nil {
-		keys = append(keys, machine.NextKey.PrivateKey())
+		keys = append(keys, machine.NextKey)
 	}
 
 	n, err := open(&c.Node, transport.Config{Self: core.Replica(c.Advertise), Authority: keys}, hooks)
@@ -137,7 +137,7 @@ func listenTLS(c config.HTTPS, log *slog.Logger) (net.Listener, error) {
 // replicaConfig reads the files that c names for the machine.
 func replicaConfig(c *config.Replica) (m authority.Config, err error) {
 	m.Interval, m.Rebuild, m.Policy = c.Interval, c.Rebuild, c.Policy
-	keys, err := config.ReadKeys(&c.Node, config.ReadAuthorityKey)
+	keys, err := config.ReadKeys(&c.Node, config.ReadAuthoritySigner)
 	if err != nil {
 		return m, err
 	}

@@ -120,7 +120,7 @@ func newMember(dir, program, role string, index int, site Site) Member {
 
 func (n *Network) generate(p Plan, dir string) error {
 	origin := cmp.Or(p.Origin, "halden.example/root")
-	key, err := CreateAuthority(dir, origin)
+	verifier, err := CreateAuthority(dir, origin, KeySource{})
 	if err != nil {
 		return err
 	}
@@ -140,7 +140,7 @@ func (n *Network) generate(p Plan, dir string) error {
 		return err
 	}
 	threshold := cmp.Or(p.Threshold, DefaultThreshold(len(listings)))
-	return os.WriteFile(n.RosterFile, cosign.FormatRoster(origin, 1, key.Verifier(), threshold, listings), 0o644)
+	return os.WriteFile(n.RosterFile, cosign.FormatRoster(origin, 1, verifier, threshold, listings), 0o644)
 }
 
 func (n *Network) configure(p Plan, authorities []string) error {
@@ -167,19 +167,15 @@ func (n *Network) configure(p Plan, authorities []string) error {
 	return nil
 }
 
-// CreateAuthority writes a new authority.key and token in dir.
-func CreateAuthority(dir, origin string) (*cosign.AuthorityKey, error) {
-	key, err := cosign.GenerateAuthorityKey(rand.Reader, origin)
-	if err != nil {
-		return nil, err
-	}
+// CreateAuthority writes a new authority.key and token in dir, and returns the key as a roster has it.
+func CreateAuthority(dir, origin string, source KeySource) (verifier string, err error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return nil, err
+		return "", err
 	}
-	if err := WriteSecret(filepath.Join(dir, "authority.key"), key.Secret()); err != nil {
-		return nil, err
+	if verifier, err = source.Create(filepath.Join(dir, "authority.key"), origin); err != nil {
+		return "", err
 	}
-	return key, WriteSecret(filepath.Join(dir, "token"), rand.Text())
+	return verifier, WriteSecret(filepath.Join(dir, "token"), rand.Text())
 }
 
 // CreateWitness writes a new witness.key in dir, and its first signing record in

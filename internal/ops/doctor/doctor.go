@@ -50,7 +50,7 @@ type exam struct {
 	replicas  *writeapi.Client
 
 	witnessKeys   []*config.WitnessKey
-	authorityKeys []*cosign.AuthorityKey
+	authorityKeys []cosign.AuthoritySigner
 	pinned        *cosign.Roster
 	present       *cosign.Roster // nil unless a server has shown it
 	stranger      bool           // neither that nor the proposed one lists its keys

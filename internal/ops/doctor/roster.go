@@ -3,6 +3,7 @@ package doctor
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"errors"
 	"io/fs"
 	"slices"
@@ -10,18 +11,24 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/succession"
 )
 
 func (e *exam) checkKeys(context.Context) Finding {
 	var err error
 	if e.isReplica {
-		e.authorityKeys, err = config.ReadKeys(e.config, config.ReadAuthorityKey)
+		e.authorityKeys, err = config.ReadKeys(e.config, config.ReadAuthoritySigner)
 	} else {
 		e.witnessKeys, err = config.ReadKeys(e.config, config.ReadWitnessKey)
 	}
 	if err != nil {
 		e.authorityKeys, e.witnessKeys = nil, nil
+	}
+	for _, k := range e.authorityKeys {
+		if _, err := k.Sign(nil, []byte(authority.ProbeMessage), crypto.Hash(0)); err != nil {
+			return found(Bad, "%s does not sign: %v", k.Verifier(), err).fix("start the agent, and give it the key with ssh-add")
+		}
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -39,7 +46,7 @@ func (e *exam) checkKeys(context.Context) Finding {
 // listed returns which of the node's keys r lists: 0 for the present, 1 for the next, or -1.
 func (e *exam) listed(r *cosign.Roster) int {
 	if e.isReplica {
-		return slices.IndexFunc(e.authorityKeys, func(k *cosign.AuthorityKey) bool { return k.Verifier() == r.Authority })
+		return slices.IndexFunc(e.authorityKeys, func(k cosign.AuthoritySigner) bool { return k.Verifier() == r.Authority })
 	}
 	return slices.Index(e.witnessKeys, config.ListedIn(r, e.witnessKeys))
 }

@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -61,12 +60,7 @@ func (r *Replica) sender() *stream.Sender {
 		g.sender = stream.NewSender(r.env, stream.SenderConfig{
 			Roster: roster, Link: r.pacer,
 			Alive: func(i int) bool { return r.directory.Entries()[i].Reachable(r.now) },
-			Sign: func(message []byte) []byte {
-				if key := r.keyFor(roster); key != nil {
-					return ed25519.Sign(key.PrivateKey(), message)
-				}
-				return nil
-			},
+			Sign:  func(message []byte) []byte { return r.sign(roster, message) },
 		})
 	}
 	return g.sender

@@ -18,6 +18,7 @@
 //	reign.go     a replica that Raft has elected begins as soon as it knows what it inherits
 //	takeover.go  a leader that doubts its log learns from the witnesses what it has issued
 //	fitness.go   a leader that another replica would outdo hands over, as poll.go helps to judge
+//	signer.go    the key may be in an ssh-agent, and tokens.go says who may submit
 //	handover.go  the roster changes, and in replicas.go the replicas do
 //
 // Package consensus keeps the replicated log, and package agenda says what its
@@ -57,9 +58,9 @@ type Config struct {
 	// admitted until the replica has caught up with it.
 	Later *cosign.Roster
 	FS    disk.FS
-	Key   *cosign.AuthorityKey
+	Key   cosign.AuthoritySigner
 	// NextKey, if not nil, is the key that a coming roster names.
-	NextKey *cosign.AuthorityKey
+	NextKey cosign.AuthoritySigner
 	// Replicas lists them all, this one too, in the same order everywhere. It
 	// counts only until replicas are first added or removed.
 	Replicas []core.Peer
@@ -120,7 +121,7 @@ type Replica struct {
 	rosters
 	poll      poll
 	evidence  evidence
-	keys      map[string]*cosign.AuthorityKey // by verifier
+	keys      []*signer // Key, and NextKey if there is one
 	expiry    expiry
 	others    []core.Peer
 	budget    *budget.Budget
@@ -149,9 +150,9 @@ func New(env core.Env, c Config) (*Replica, error) {
 	if r.ledger, err = ledger.Open(c.FS, c.Roster, c.Ledger); err != nil {
 		return nil, err
 	}
-	r.head, r.keys = r.ledger.Head(), map[string]*cosign.AuthorityKey{c.Key.Verifier(): c.Key}
+	r.head, r.keys = r.ledger.Head(), []*signer{{AuthoritySigner: c.Key}}
 	if c.NextKey != nil {
-		r.keys[c.NextKey.Verifier()] = c.NextKey
+		r.keys = append(r.keys, &signer{AuthoritySigner: c.NextKey})
 	}
 	if r.keyFor(r.head.Roster) == nil && r.keyFor(cmp.Or(c.Later, c.Roster)) == nil {
 		return nil, fmt.Errorf("the roster's authority is %s, but this replica's key is %s: if the key was changed, save the output of \"halden roster fetch\" as roster.now",
@@ -253,6 +254,7 @@ func (r *Replica) step() {
 	r.due(r.catchup.Wake())
 	r.now = r.env.Clock.Now()
 	r.noteReign()
+	r.tendSigners()
 	r.receiveStored()
 	r.extendChain()
 	if r.reign != nil {

@@ -218,10 +218,6 @@ func (r *Replica) handedOver(old *cosign.Roster, certificate []byte) {
 	}
 }
 
-func (r *Replica) keyFor(roster *cosign.Roster) *cosign.AuthorityKey {
-	return r.keys[roster.Authority]
-}
-
 func (r *Replica) approved() bool {
 	p := r.agenda.Proposed
 	return p != nil && p.Roster == r.next.ID() && len(r.agenda.Approvals) >= r.head.Roster.Threshold

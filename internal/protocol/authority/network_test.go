@@ -57,6 +57,8 @@ type replica struct {
 	inbox              []func()
 	syncTime           time.Duration // of the replicated log
 	syncs              []pendingSync
+	signTime           time.Duration // if not 0, its key is an outsideKey
+	signerDead         bool
 	world              *testworld.World
 }
 
@@ -181,6 +183,9 @@ func (n *network) start(replicas ...*replica) {
 			}
 			c := n.config
 			c.FS = laggingDisk{r.disk, r}
+			if r.signTime > 0 {
+				c.Key = outsideKey{c.Key, r}
+			}
 			r.syncs = nil
 			r.Replica, r.paused, r.inbox = testnet.Must(authority.New(env, c)), false, nil
 			return r

@@ -7,6 +7,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/agenda"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
 )
 
@@ -39,6 +40,8 @@ type attempt struct {
 	committed, signed time.Time // by the wall clock, for the operator
 
 	restampAt   time.Time
+	stamping    time.Time    // by the wall clock, the time of the stamp that is being signed; or zero
+	result      *tree.Result // the aggregate, until the checkpoint has been signed too
 	certificate *cosign.Certificate
 	logged      bool // the certificate has been proposed to the replicas
 
@@ -54,36 +57,47 @@ func (a *attempt) held() bool {
 
 // collect has the witnesses sign every committed statement that needs it.
 func (r *Replica) collect() {
-	key := r.keyFor(r.head.Roster)
-	if key == nil {
+	if r.keyFor(r.head.Roster) == nil {
 		r.complain("the roster names another key for the authority: restart this replica with it", "key", r.head.Roster.Authority)
 		return
 	}
 	g, inFlight := r.reign, 0
 	for _, l := range r.links {
-		if l.certificate != nil || l.Certificate != nil {
+		if l.result != nil || l.certificate != nil || l.Certificate != nil {
 			continue
 		}
 		if inFlight++; inFlight > cosign.Window>>g.caution {
 			break
 		}
 		if !r.now.Before(l.restampAt) {
+			if wall := r.env.Clock.Wall(); wall.Sub(l.stamping).Abs() > 2*signerStall {
+				l.stamping = wall
+			}
+			proposal := r.proposal(l, l.stamping.UnixMilli())
+			if proposal == nil {
+				continue
+			}
+			r.presign(r.head.Roster, []byte(l.tip.Checkpoint.Text())) // during the round
 			if l.restampAt.IsZero() {
-				l.committed = r.env.Clock.Wall()
+				l.committed = l.stamping
 			} else if r.counters.Restamps++; inFlight == 1 && r.now.Sub(g.signed) >= restampEvery {
 				g.caution = mostCaution
 			}
-			l.restampAt = r.now.Add(restampEvery)
-			r.root.Collect(r.proposal(key, l, r.env.Clock.Wall().UnixMilli()))
+			l.restampAt, l.stamping = r.now.Add(restampEvery), time.Time{}
+			r.root.Collect(proposal)
 			r.again()
 		}
 		r.due(l.restampAt)
 	}
 }
 
-// proposal returns l's statement, stamped with a time in Unix milliseconds.
-func (r *Replica) proposal(key *cosign.AuthorityKey, l *link, time int64) *wire.Proposal {
-	stamp := key.Stamp(l.tip.Checkpoint, cosign.LeafHash(l.Bytes), l.tip.Statement.Roster, time)
+// proposal returns l's statement, stamped with a time in Unix milliseconds, or nil until
+// that stamp has been signed.
+func (r *Replica) proposal(l *link, time int64) *wire.Proposal {
+	stamp := cosign.Stamp{Checkpoint: l.tip.Checkpoint, Statement: cosign.LeafHash(l.Bytes), Roster: l.tip.Statement.Roster, Time: time}
+	if copy(stamp.Signature[:], r.sign(r.head.Roster, stamp.Signed())) == 0 {
+		return nil
+	}
 	p := &wire.Proposal{Stamp: stamp, Statement: l.Bytes, Parts: l.Parts, Changes: l.changes()}
 	for _, part := range l.Parts {
 		p.Changes = p.Changes[part.Size:]
@@ -98,8 +112,7 @@ func (r *Replica) proposal(key *cosign.AuthorityKey, l *link, time int64) *wire.
 func (r *Replica) publish() {
 	for _, result := range r.root.Finished() {
 		if l := r.linkAt(result.Stamp.Checkpoint); l != nil && l.certificate == nil {
-			l.certificate = r.keyFor(r.head.Roster).Certify(r.head.Roster, &result.Stamp, result.Aggregate)
-			l.signed = r.env.Clock.Wall()
+			l.result, l.signed = &result, r.env.Clock.Wall()
 			r.reign.signed, r.reign.caution = r.now, max(r.reign.caution-2, 0)
 		}
 	}
@@ -110,6 +123,11 @@ func (r *Replica) publish() {
 	// again, so none goes out without those before it that are not safe yet.
 	var unsafe []*link
 	for _, l := range r.links {
+		if l.certificate == nil && l.result != nil {
+			if signature := r.sign(r.head.Roster, []byte(l.tip.Checkpoint.Text())); signature != nil {
+				l.certificate, l.result = cosign.NewCertificate(r.head.Roster, &l.result.Stamp, l.result.Aggregate, signature), nil
+			}
+		}
 		if l.certificate == nil && l.Certificate != nil {
 			// The last leader committed it, and may or may not have had it held.
 			l.certificate, _ = cosign.ParseCertificate(r.head.Roster, l.Certificate)
@@ -138,10 +156,12 @@ func (r *Replica) askToHold(l *link, earlier []*link) {
 		for _, p := range ask {
 			l.askedFrom[p] = true
 		}
-		if key := r.keyFor(r.head.Roster); l.asked >= 2 && key != nil {
+		if l.asked >= 2 {
 			// The signers may all have lost the statement with their disks, and until
 			// it is served they can fetch it from nobody.
-			r.env.Net.Send(r.proposal(key, l, l.certificate.Time), ask...)
+			if proposal := r.proposal(l, l.certificate.Time); proposal != nil {
+				r.env.Net.Send(proposal, ask...)
+			}
 		}
 		request := &wire.Published{Certificate: l.certificate.Bytes(), Hold: true}
 		for _, e := range earlier {

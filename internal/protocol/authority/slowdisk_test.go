@@ -26,11 +26,17 @@ type pendingSync struct {
 func (d laggingDisk) Background(work func()) *disk.Job {
 	// The ledger may wait for its own work, which a test's one thread cannot.
 	name := runtime.FuncForPC(reflect.ValueOf(work).Pointer()).Name()
-	if d.r.syncTime == 0 || !strings.Contains(name, "consensus") {
+	var lag time.Duration
+	if strings.Contains(name, "consensus") {
+		lag = d.r.syncTime
+	} else if strings.Contains(name, "askSigner") {
+		lag = d.r.signTime
+	}
+	if lag == 0 {
 		return d.Memory.Background(work)
 	}
 	job := new(disk.Job)
-	d.r.syncs = append(d.r.syncs, pendingSync{d.r.Now().Add(d.r.syncTime), func() { work(); job.Finish() }})
+	d.r.syncs = append(d.r.syncs, pendingSync{d.r.Now().Add(lag), func() { work(); job.Finish() }})
 	return job
 }
 

@@ -23,7 +23,8 @@ const blocksKept = int(batchRate * 2 * slowestTrip / time.Second / (wire.MaxSymb
 // A SenderConfig is what a [Sender] needs of its replica.
 type SenderConfig struct {
 	Roster *cosign.Roster
-	// Sign signs with the key that the roster gives the authority. It returns nil if it cannot.
+	// Sign signs with the key that the roster gives the authority. It returns nil if it
+	// cannot yet, and is then called again with the same message.
 	Sign func(message []byte) []byte
 	// Alive reports whether the witness at that index has been heard from lately.
 	Alive func(index int) bool
@@ -50,6 +51,9 @@ type Transfer struct {
 	coded  int            // how many blocks have been coded
 	queue  []*wire.Symbol // of the last of those, the symbols that have not left
 	sentAt time.Time      // when the latest symbol left
+
+	unsigned []*wire.Symbol // the next block, if it waits for its signature
+	root     wire.Node      // of that block's tree
 }
 
 // sent returns how many blocks have left.
@@ -118,11 +122,11 @@ func (s *Sender) deal() time.Time {
 			return s.config.Link.ReadyAt(priority)
 		}
 		now := s.env.Clock.Now()
-		if priority == pacer.Batch && !s.batchPace.AllowN(now, wire.SymbolPacket) {
-			return now.Add(time.Second * time.Duration(s.batchPace.Burst()/2) / batchRate)
-		}
 		if len(t.queue) == 0 && !s.code(t) {
 			return now.Add(offerStep)
+		}
+		if priority == pacer.Batch && !s.batchPace.AllowN(now, wire.SymbolPacket) {
+			return now.Add(time.Second * time.Duration(s.batchPace.Burst()/2) / batchRate)
 		}
 		dealt := *t.queue[0]
 		dealt.Pass = true
@@ -147,12 +151,18 @@ func (s *Sender) next() (*Transfer, pacer.Priority) {
 
 // code queues the symbols of t's next block, and reports whether it could sign them.
 func (s *Sender) code(t *Transfer) bool {
-	symbols, root := encode(t.Digest, t.data, t.coded)
-	shape := shapeOf(t.Digest.Size, t.coded)
-	s.env.Work.Charge(core.Coding, (shape.to-shape.from)*(shape.n-shape.k))
-	s.env.Work.Charge(core.Hashing, shape.n*shape.size)
-	symbols[0].Sent = s.env.Clock.Wall().UnixMilli()
-	signature := s.config.Sign(signed(s.config.Roster.Origin, symbols[0], root))
+	if t.unsigned == nil {
+		t.unsigned, t.root = encode(t.Digest, t.data, t.coded)
+		shape := shapeOf(t.Digest.Size, t.coded)
+		s.env.Work.Charge(core.Coding, (shape.to-shape.from)*(shape.n-shape.k))
+		s.env.Work.Charge(core.Hashing, shape.n*shape.size)
+	}
+	symbols := t.unsigned
+	// Witnesses take a block for as long as Retention after it was signed.
+	if wall := s.env.Clock.Wall(); wall.Sub(time.UnixMilli(symbols[0].Sent)).Abs() > Retention/4 {
+		symbols[0].Sent = wall.UnixMilli()
+	}
+	signature := s.config.Sign(signed(s.config.Roster.Origin, symbols[0], t.root))
 	if signature == nil {
 		return false
 	}
@@ -164,7 +174,7 @@ func (s *Sender) code(t *Transfer) bool {
 	if blocks[t.coded].symbols = symbols; t.coded >= blocksKept {
 		blocks[t.coded-blocksKept].symbols = nil
 	}
-	t.coded, t.queue = t.coded+1, symbols
+	t.coded, t.queue, t.unsigned = t.coded+1, symbols, nil
 	return true
 }
 

@@ -1,0 +1,81 @@
+package config
+
+import (
+	"crypto/rand"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/mod/sumdb/note"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/net/sshagent"
+)
+
+// An agentKey is an authority's key that stays in an ssh-agent. Its file holds no secret,
+// but one line: "ssh-agent", the key as the roster has it, and the agent's socket.
+type agentKey struct {
+	sshagent.Key
+	verifier string
+}
+
+const agentPrefix = "ssh-agent "
+
+func (k agentKey) Verifier() string { return k.verifier }
+
+// ReadAuthoritySigner reads the file of an authority's key, wherever its secret is. It
+// does not ask an agent, which may be started later.
+func ReadAuthoritySigner(path string) (cosign.AuthoritySigner, error) {
+	return readSecret(path, func(text string) (cosign.AuthoritySigner, error) {
+		line, inAgent := strings.CutPrefix(text, agentPrefix)
+		if !inAgent {
+			return cosign.ParseAuthorityKey(text)
+		}
+		verifier, socket, _ := strings.Cut(line, " ")
+		if _, err := note.NewVerifier(verifier); err != nil || !filepath.IsAbs(socket) {
+			return nil, errors.New("want one line: ssh-agent, the key as the roster has it, and the absolute path of the agent's socket")
+		}
+		material, _ := base64.StdEncoding.DecodeString(strings.SplitN(verifier, "+", 3)[2]) // the algorithm's byte, then the key
+		return agentKey{sshagent.Key{Socket: socket, PublicKey: material[1:]}, verifier}, nil
+	})
+}
+
+// A KeySource says where a new key for the authority comes from. The zero value is chance.
+type KeySource struct {
+	Agent      string // the socket of an ssh-agent that has the key
+	PublicFile string // which of its keys that is, if it has several
+}
+
+// Create writes the file of a key with that name, and returns the key as a roster has it.
+func (s KeySource) Create(path, name string) (verifier string, err error) {
+	fresh, err := cosign.GenerateAuthorityKey(rand.Reader, name) // this also judges the name
+	switch {
+	case err != nil:
+		return "", err
+	case s.Agent == "" && s.PublicFile != "":
+		return "", errors.New("--ssh-key names a key in an agent: give its socket with --ssh-agent")
+	case s.Agent == "":
+		return fresh.Verifier(), WriteSecret(path, fresh.Secret())
+	}
+	var public []byte
+	if s.PublicFile != "" {
+		if public, err = os.ReadFile(s.PublicFile); err != nil {
+			return "", err
+		}
+	}
+	socket, err := filepath.Abs(s.Agent)
+	if err != nil {
+		return "", err
+	}
+	key, err := sshagent.Find(socket, public)
+	if err != nil {
+		return "", err
+	}
+	if verifier, err = note.NewEd25519VerifierKey(name, key.PublicKey); err != nil {
+		return "", err
+	}
+	return verifier, WriteSecret(path, fmt.Sprint(agentPrefix, verifier, " ", socket))
+}

@@ -1,0 +1,135 @@
+package authority
+
+import (
+	"bytes"
+	"crypto"
+	"errors"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/store/disk"
+)
+
+// A key that is kept outside the process may be slow, hang or fail. So it signs in the
+// background, and a replica whose signer is in trouble is unfit to lead: see fitness.go.
+const (
+	// signerStall is the longest that a signature may take. With a chore, an election and
+	// a round after it, the tick is then served in about a second.
+	signerStall = 500 * time.Millisecond
+	// probeEvery is how often a signer that has had nothing to do is tried.
+	probeEvery = time.Second
+	// signatureLife is how long a signature waits to be used. A round takes no longer.
+	signatureLife = restampEvery
+	// maxSignatures bounds those under way: a window of stamps and checkpoints, and as many more.
+	maxSignatures = 4 * cosign.Window
+)
+
+// ProbeMessage is what a key signs to show that it can. Nothing else that it signs begins so.
+const ProbeMessage = "halden-probe/v1\n"
+
+var errSignerStalled = errors.New("it takes over " + signerStall.String())
+
+// A signer is one of the authority's keys, and the requests to it.
+type signer struct {
+	cosign.AuthoritySigner
+	requests []*signature // oldest first
+	askedAt  time.Time    // when the latest was made
+	failure  error        // why the last one to end or stall was no good; nil after a good one
+}
+
+type signature struct {
+	message []byte
+	since   time.Time
+	job     *disk.Job // fills in bytes and err; nil once that has been noted
+	bytes   []byte
+	err     error
+}
+
+// inProcess reports whether the key signs at once, and cannot fail.
+func (s *signer) inProcess() bool {
+	_, ok := s.AuthoritySigner.(*cosign.AuthorityKey)
+	return ok
+}
+
+func (r *Replica) keyFor(roster *cosign.Roster) *signer {
+	for _, s := range r.keys {
+		if s.Verifier() == roster.Authority {
+			return s
+		}
+	}
+	return nil
+}
+
+// sign returns the signature of a message by a roster's authority, or nil if that is not
+// ready. The caller then asks again, for the same message, at a later step.
+func (r *Replica) sign(roster *cosign.Roster, message []byte) []byte {
+	s := r.keyFor(roster)
+	if s == nil {
+		return nil
+	}
+	if s.inProcess() {
+		signed, _ := s.Sign(nil, message, crypto.Hash(0))
+		return signed
+	}
+	i := slices.IndexFunc(s.requests, func(q *signature) bool { return bytes.Equal(q.message, message) })
+	if i < 0 {
+		r.askSigner(s, message)
+	} else if q := s.requests[i]; q.job == nil {
+		return q.bytes
+	}
+	return nil
+}
+
+// presign has a signature made that [Replica.sign] will soon be asked for.
+func (r *Replica) presign(roster *cosign.Roster, message []byte) {
+	if s := r.keyFor(roster); s != nil && !s.inProcess() {
+		r.sign(roster, message)
+	}
+}
+
+func (r *Replica) askSigner(s *signer, message []byte) {
+	underWay := 0
+	for _, q := range s.requests {
+		if q.job != nil {
+			underWay++
+		}
+	}
+	if underWay >= maxSignatures {
+		return
+	}
+	q := &signature{message: message, since: r.now}
+	q.job = r.config.FS.Background(func() { q.bytes, q.err = s.Sign(nil, message, crypto.Hash(0)) })
+	if s.requests, s.askedAt = append(s.requests, q), r.now; q.job.Done() {
+		r.again()
+	}
+}
+
+// tendSigners notes the requests that have ended or stalled, and tries idle signers.
+func (r *Replica) tendSigners() {
+	for _, s := range r.keys {
+		if s.inProcess() {
+			continue
+		}
+		was := s.failure
+		s.requests = slices.DeleteFunc(s.requests, func(q *signature) bool {
+			age := r.now.Sub(q.since)
+			if q.job != nil && q.job.Done() {
+				if q.job, s.failure = nil, q.err; q.err == nil && age > signerStall {
+					s.failure = errSignerStalled
+				}
+			} else if q.job != nil && age > signerStall {
+				s.failure = errSignerStalled
+			}
+			return q.job == nil && (age > signatureLife || q.err != nil && age > choresEvery)
+		})
+		if was == nil && s.failure != nil {
+			r.env.Log.Error("the authority's key does not sign, so this replica should not lead: look at its ssh-agent", "key", s.Verifier(), "error", s.failure)
+		} else if was != nil && s.failure == nil {
+			r.env.Log.Info("the authority's key signs again", "key", s.Verifier())
+		}
+		if r.now.Sub(s.askedAt) >= probeEvery {
+			r.askSigner(s, []byte(ProbeMessage))
+		}
+	}
+}

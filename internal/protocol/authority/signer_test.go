@@ -1,0 +1,89 @@
+package authority_test
+
+import (
+	"crypto"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+)
+
+// An outsideKey is kept outside a replica. See [laggingDisk] for how long it takes.
+type outsideKey struct {
+	cosign.AuthoritySigner
+	r *replica
+}
+
+func (k outsideKey) Sign(rand io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	if k.r.signerDead {
+		return nil, errors.New("connection refused")
+	}
+	return k.AuthoritySigner.Sign(rand, message, options)
+}
+
+func withOutsideKeys(n *network) {
+	for _, r := range n.replicas {
+		r.signTime = 40 * time.Millisecond
+	}
+}
+
+func TestASlowSignerCostsAStatementOneSignature(t *testing.T) {
+	n := newNetwork(t, 3, withOutsideKeys)
+	leader := n.leader()
+	for _, c := range []int{1, 5, 400} { // in the proposal, in a segment and in a batch
+		change := n.largeChange("a")
+		change.Edits = change.Edits[:c]
+		n.insist(change)
+		n.awaitPublished(change, 4*time.Second)
+	}
+	n.loss, leader.signTime = 0, 300*time.Millisecond
+	n.publishes(5, 6*time.Second)
+	recent := leader.Status().Counters.Recent
+	if p := recent[len(recent)-1]; n.leader() != leader || p.WaitMS < 300 || p.WaitMS >= 2*300+100 {
+		t.Errorf("%s leads, and the last statement fared so: %+v", n.leader().peer, p)
+	}
+}
+
+func TestAnotherReplicaTakesOverFromOneWhoseSignerFails(t *testing.T) {
+	for name, fail := range map[string]func(*replica){
+		"it hangs": func(r *replica) { r.signTime = 2 * time.Second },
+		"it dies":  func(r *replica) { r.signerDead = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3, withOutsideKeys)
+			for _, phase := range []time.Duration{30, 70, 990} {
+				leader, also, sound := n.leader(), n.followers()[0], n.followers()[1]
+				fail(also)
+				n.Run(2 * time.Second)
+				n.untilPhase(phase * time.Millisecond)
+				fail(leader)
+				for range 3 {
+					n.publishes(1, 2200*time.Millisecond)
+				}
+				if n.leader() != sound || !strings.Contains(leader.Status().Problem, "sign") {
+					t.Fatalf("%s leads, and the problem of %s is %q", n.leader().peer, leader.peer, leader.Status().Problem)
+				}
+				for _, r := range n.replicas {
+					r.signTime, r.signerDead = 40*time.Millisecond, false
+				}
+				n.await(5*time.Second, "the signers to recover", func() bool { return leader.Status().Problem+also.Status().Problem == "" })
+			}
+		})
+	}
+}
+
+func TestTheLogResumesAfterEverySignerHasBeenDead(t *testing.T) {
+	n := newNetwork(t, 3, withOutsideKeys)
+	for _, r := range n.replicas {
+		r.signerDead = true
+	}
+	c := n.largeChange("a")
+	n.insist(c)
+	n.Run(time.Minute)
+	n.followers()[0].signerDead = false
+	n.publishes(1, 3*time.Second)
+	n.awaitPublished(c, 5*time.Second)
+}
