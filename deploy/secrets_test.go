@@ -165,7 +165,10 @@ func TestTokensOverTLS(t *testing.T) {
 	// Neither a new certificate nor a new main token needs a restart.
 	trust = n.certify(a)
 	n.check(os.WriteFile(a.path("token"), []byte(rand.Text()), 0o600))
-	eventually(t, func() error { _, err := n.trusting(trust, "token", "list", "--token-file", a.path("token"), secure); return err })
+	eventually(t, func() error {
+		_, err := n.trusting(trust, "token", "list", "--token-file", a.path("token"), secure)
+		return err
+	})
 	expect("the token is wrong", false, "token", "list", secure)
 	expect("published", true, as("all.token", secure, "remove cedar.")...)
 }

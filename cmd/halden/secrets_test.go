@@ -21,7 +21,7 @@ import (
 func TestErrorsQuoteNoSecret(t *testing.T) {
 	dir, log := t.TempDir(), testlog.New(testnet.New(4, 3))
 	log.Publish("add . SOA a. b. 1 1 1 1 1")
-	testnet.Must(config.CreateAuthority(dir, "o"))
+	testnet.Must(config.CreateAuthority(dir, "o", config.KeySource{}))
 	testnet.Must(config.CreateWitness(dir, "w", "NO"))
 	testnet.Must(0, os.WriteFile(filepath.Join(dir, "roster"), log.Network.Roster.Bytes(), 0o644))
 	known := map[string]string{"roster": "roster", "server": log.Serve(t), "data": "resolver", "token-file": "token", "timeout": "100ms"}

@@ -78,7 +78,7 @@ groups:
           summary: The witness keeps refusing stamps for their time.
           action: Check its clock. If that is right, the authority's is not.
       - alert: HaldenWitnessRefusedCheating
-        expr: increase(halden_witness_refusals_total{reason=~"fork|hidden_change|signed_another"}[10m]) > 0
+        expr: increase(halden_witness_refusals_total{reason=~"fork|hidden_change|malformed|signed_another"}[10m]) > 0
         labels: {severity: critical}
         annotations:
           summary: The witness refused a statement that an honest authority does not propose.
@@ -138,6 +138,12 @@ groups:
         annotations:
           summary: This replica could not take over.
           action: halden status says why.
+      - alert: HaldenSignaturesExpire
+        expr: halden_authority_signatures_expire_timestamp_seconds - time() < 48 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: DNSSEC signatures of the published zone expire within two days, or have expired.
+          action: Have the zone's signer sign it again, and check that its versions get in.
       - alert: HaldenWitnessLying
         expr: halden_authority_witnesses{state="lying"} > 0
         labels: {severity: warning}

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"maps"
+	"math"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -63,9 +64,11 @@ func (m Sheet) Replica(s authority.Status) {
 			inTouch++
 		}
 	}
+	expiry := math.Inf(1)
 	if !s.SignaturesExpire.IsZero() {
-		gauge(m, "authority_signatures_expire_timestamp_seconds", "When the first DNSSEC signature of the published zone expires.", float64(s.SignaturesExpire.Unix()))
+		expiry = float64(s.SignaturesExpire.Unix())
 	}
+	gauge(m, "authority_signatures_expire_timestamp_seconds", "When the first DNSSEC signature of the published zone expires; +Inf if it is unsigned.", expiry)
 	flag(m, "authority_leading", "1 on the leader.", s.Leading)
 	flag(m, "authority_fit", "1 while this replica's disk, clock, key and ledger would let it lead.", s.Problem == "")
 	gauge(m, "authority_replicas", "Replicas that there should be.", len(s.Replicas))

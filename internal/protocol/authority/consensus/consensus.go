@@ -14,6 +14,8 @@
 //     outlast one of those.
 //   - pulse.go: what replicas know of each other, whoever leads.
 //
+// The conversations in testdata show all this at work, and are the place to begin.
+//
 // A [Node] is part of a [core.Machine], and as deterministic.
 package consensus
 
