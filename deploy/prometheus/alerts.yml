@@ -33,14 +33,14 @@ groups:
           action: Check that it is synchronized.
       # A new log's pace is that of its first minutes, which one batch can distort.
       - alert: HaldenDiskFilling
-        expr: halden_disk_days_until_full < 30
+        expr: halden_disk_until_full_seconds / 86400 < 30
         for: 6h
         labels: {severity: warning}
         annotations:
           summary: 'The disk will be full in {{ $value | printf "%.0f" }} days.'
           action: Make room, or limit the node's history with [keep] in its configuration.
       - alert: HaldenDiskNearlyFull
-        expr: halden_disk_days_until_full < 2 or halden_disk_free_bytes < 256 * 1024 * 1024
+        expr: halden_disk_until_full_seconds / 86400 < 2 or halden_disk_free_bytes < 256 * 1024 * 1024
         for: 10m
         labels: {severity: critical}
         annotations:

@@ -28,9 +28,9 @@ tests:
   - name: disks
     interval: 1m
     input_series:
-      - {series: 'halden_disk_days_until_full{instance="well"}', values: 500x300 20x119}
+      - {series: 'halden_disk_until_full_seconds{instance="well"}', values: 4e7x300 2e6x119}
       - {series: 'halden_disk_free_bytes{instance="well"}', values: 2e10x420}
-      - {series: 'halden_disk_days_until_full{instance="ill"}', values: 20x400 1x19}
+      - {series: 'halden_disk_until_full_seconds{instance="ill"}', values: 2e6x400 8e4x19}
     promql_expr_test:
       - expr: *firing
         eval_time: 7h

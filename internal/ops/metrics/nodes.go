@@ -117,7 +117,7 @@ func (m Sheet) statements(c authority.Counters) {
 // Disk writes the metrics of a node's ledger, on a disk with so many free bytes.
 func (m Sheet) Disk(u ledger.Usage, free int64) {
 	gauge(m, "disk_free_bytes", "Room on the disk of the data folder.", free)
-	gauge(m, "disk_days_until_full", "How long that lasts at the pace of the last week; +Inf if the node's limits stop it sooner.", u.DaysUntilFull(free))
+	gauge(m, "disk_until_full_seconds", "How long that lasts at the pace of the last week; +Inf if the node's limits stop it sooner.", u.DaysUntilFull(free)*24*3600)
 	gauge(m, "ledger_bytes", "The history that the node holds, without the snapshot.", u.Bytes)
 	gauge(m, "ledger_oldest_statement", "The lowest number that has not been pruned.", u.Oldest)
 }

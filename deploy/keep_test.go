@@ -1,0 +1,49 @@
+package deploy
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"halden.example/halden/client"
+	"halden.example/halden/internal/ops/config"
+)
+
+// A ledger keeps 600 statements whatever its limits, so this takes a quick log.
+func TestAWitnessThatKeepsLittle(t *testing.T) {
+	need(t)
+	n := startNetwork(t, "--interval", "10ms")
+	witness := n.nodes[len(n.nodes)-1]
+	file := witness.Argv[len(witness.Argv)-1]
+	syscall.Kill(witness.Pid, syscall.SIGKILL)
+	awaitText(t, "has ended", n.log)
+	write(t, file, fmt.Sprintf("%s\n[keep]\ngb = 0.0001\narchive = %q\n", must(os.ReadFile(file)), n.urls("authority")[0]))
+	pruning := start(t, witness.Argv...)
+	eventually(t, func() error {
+		if _, err := os.Stat(filepath.Join(filepath.Dir(file), "data", "ledger.history.0")); err == nil {
+			return fmt.Errorf("nothing has been deleted:\n%s", fetch(witness.URL+"/status"))
+		}
+		return nil
+	})
+	pruning.stop(syscall.SIGKILL)
+	start(t, witness.Argv...)
+	awaitText(t, "number 1\n", func() string { return fetch(witness.URL + "/statement/1") })
+
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	follower := must(client.New(client.Config{Roster: must(config.ReadRoster(n.roster())), Servers: []string{witness.URL}})).FollowFrom(1)
+	for range 700 {
+		if _, err := follower.Next(ctx); err != nil {
+			t.Fatal(err)
+		}
+	}
+	status, _ := output("halden", "status", "--server", witness.URL)
+	doctor, _ := output("halden", "doctor", "--config", file)
+	if t.Log(status, doctor); strings.Contains(status, "from statement 1,") || !strings.Contains(doctor, "the log will stop at") {
+		t.Error("status or doctor does not know of the limit")
+	}
+}
