@@ -11,17 +11,24 @@ import (
 )
 
 const (
-	// The last segment for a tick is cut lead before it: [stream.Transit], and 150 ms for
-	// the largest to leave a link of 1 Gbit/s. On a busy zone, others are cut cutEvery and
-	// twice that before, so that each is shorter.
+	// The last segment for a tick is cut lead before it. That leaves a change which is sent
+	// half a second before the tick 100 ms to reach the leader, and a cut that comes late
+	// 150 ms to spare beyond [stream.Transit]. On a busy zone, others are cut cutEvery and
+	// twice that before, so that the work is spread over the time between two rounds.
 	lead     = 400 * time.Millisecond
 	cutEvery = lead / 2
 	maxCuts  = 3
 
-	// maxSegment bounds one cut. Coded for 16 groups it is 12.6 MB, or 100 ms at 1 Gbit/s.
-	// So the stream's capacity for small changes is 1.1 MB a second.
+	// maxSegment bounds one cut. Coded, it takes 65 ms of a witness's 100 Mbit/s, which
+	// queues for 100. So the stream's capacity for small changes is 1.1 MB a second.
 	maxSegment = 384 << 10
 	capacity   = maxCuts * maxSegment
+
+	// A round that takes slowRound has used half of what is promised. Each such round halves
+	// the segments, down to about one block, and each other doubles them again. So on links
+	// that cannot carry the changes, submitters wait and ticks do not.
+	slowRound    = 1500 * time.Millisecond
+	mostHalvings = 3
 
 	// riderRoom is about what the rest of a proposal leaves of its one packet.
 	// The true room is worked out for each statement.
@@ -32,6 +39,7 @@ const (
 type ahead struct {
 	segments []segment // in no statement yet, in the order in which they must be named
 	cutAt    int64     // the time for which the last cut was planned, in Unix nanoseconds
+	halvings int       // of the size of a segment, from 0 to mostHalvings
 
 	batch       []*agenda.Change // the one that is being offered, or nil
 	batchData   []byte
@@ -42,7 +50,6 @@ type ahead struct {
 type segment struct {
 	*stream.Transfer
 	changes []*agenda.Change
-	cut     time.Time
 }
 
 func changesOf(segments []segment) (changes []*agenda.Change) {
@@ -72,22 +79,25 @@ func (r *Replica) cut(wall, tick int64) {
 	// Where ticks are closer than the lead, the one cut follows each statement.
 	last := max(tick-int64(lead), tick-interval)
 	cuts := min(maxCuts, 1+max(last-(tick-interval)-1, 0)/int64(cutEvery))
-	at := last - (cuts-1)*int64(cutEvery)
-	for ; at <= last && at <= wall; at += int64(cutEvery) {
+	first := last - (cuts-1)*int64(cutEvery)
+	if wall < first {
+		r.due(r.now.Add(time.Duration(first - wall)))
+		return
 	}
-	if at <= last {
-		r.due(r.now.Add(time.Duration(at - wall)))
+	at := min(wall-(wall-first)%int64(cutEvery), last)
+	if at < last {
+		r.due(r.now.Add(time.Duration(at + int64(cutEvery) - wall)))
 	}
-	at -= int64(cutEvery)
-	// A cut that was missed is made up for, unless that would only keep changes from riding.
-	if at < last-(cuts-1)*int64(cutEvery) || at == g.cutAt || r.sender().Busy() ||
+	// A cut waits for the one before it to leave, and an early one for the round to end. It
+	// is made up for afterwards, unless by then that would only keep changes from riding.
+	if at == g.cutAt || r.sender().Busy() || at < last && len(r.links) > 0 ||
 		interval > int64(lead) && tick-wall < int64(stream.Transit) {
 		return
 	}
 	g.cutAt = at
 
 	// Witnesses forget a segment, and during an outage they would not even get it.
-	if len(g.segments) > 0 && r.now.Sub(g.segments[0].cut) > stream.Retention/2 {
+	if len(g.segments) > 0 && r.now.Sub(g.segments[0].Queued) > stream.Retention/2 {
 		g.segments = nil
 	}
 	if r.stalledFor() > restampEvery || len(g.segments) == wire.MaxParts {
@@ -95,15 +105,24 @@ func (r *Replica) cut(wall, tick int64) {
 	}
 	share := float64(min(interval, int64(time.Second))) / float64(time.Second) / float64(cuts)
 	queue := r.queue().Without(changesOf(g.segments))
-	changes := queue.Small(min(int(capacity*share), maxSegment), int(agenda.MaxMarks*0.9*share))
+	changes := queue.Small(min(min(int(capacity*share), maxSegment)>>g.halvings, r.sender().Room()), int(agenda.MaxMarks*0.9*share))
 	data, _ := queue.Join(changes)
 	// Each segment wakes every witness several times. An early one must fill a block, and
 	// the last is left out if its changes are new and can ride in the proposal.
 	if len(data) == 0 || at < last && len(data) < stream.BlockSize || len(data) <= riderRoom && changes[0].Seq > g.seen {
 		return
 	}
-	g.segments = append(g.segments, segment{r.sender().Send(data), changes, r.now})
+	g.segments = append(g.segments, segment{r.sender().Send(data), changes})
 	r.again()
+}
+
+// noteRound takes the time that the witnesses needed for a statement.
+func (a *ahead) noteRound(took time.Duration) {
+	if took >= slowRound {
+		a.halvings = min(a.halvings+1, mostHalvings)
+	} else {
+		a.halvings = max(a.halvings-1, 0)
+	}
 }
 
 // A payload is the changes of one statement.

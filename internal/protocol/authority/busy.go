@@ -21,10 +21,10 @@ const (
 	maxRate  = 2000
 	maxBurst = maxRate / 2
 
-	// A change waits for up to 1.4 s even on an idle stream, so the backlog must hold that
-	// much of its capacity. It holds two seconds' worth.
-	maxBacklogBytes   = 2 * capacity
-	maxBacklogChanges = 2 * agenda.MaxMarks
+	// A change waits for up to 1.4 s even on an idle stream, and at maxRate that is 900 KB.
+	// The backlog holds little more: what one statement can take, and eight on slow links.
+	maxBacklogBytes   = capacity
+	maxBacklogChanges = agenda.MaxMarks
 	maxBacklogBatches = 2 * cosign.MaxBatch
 
 	// A short change is taken up to twice these limits. Several can ride in any

@@ -113,6 +113,7 @@ func (r *Replica) publish() {
 	for _, result := range r.root.Finished() {
 		if l := r.linkAt(result.Stamp.Checkpoint); l != nil && l.certificate == nil {
 			l.result, l.signed = &result, r.env.Clock.Wall()
+			r.reign.noteRound(r.now.Sub(l.since))
 			r.reign.signed, r.reign.caution = r.now, max(r.reign.caution-2, 0)
 		}
 	}

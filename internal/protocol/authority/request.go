@@ -27,7 +27,7 @@ var (
 )
 
 const (
-	maxRequests    = maxBacklogChanges
+	maxRequests    = 2 * maxBacklogChanges
 	maxRepeats     = 64 // of one request
 	requestTimeout = 3 * time.Second
 	// copyPerByte is the time that a large request gets to reach the other replicas.

@@ -12,9 +12,13 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// Transit is how long after its last symbol has left a statement may name a segment. A
-// symbol takes two hops of up to 150 ms, and the ask that follows it at least 50.
+// Transit is how long after a segment was sent a statement may name it. A symbol
+// takes two hops of up to 150 ms, and the ask that follows it at least 50.
 const Transit = 250 * time.Millisecond
+
+// slice is how long the sender keeps the replica's thread. A block for 16 groups is a
+// thousand packets, or 20 ms, for which Raft and a round's reports must not wait.
+const slice = 2 * time.Millisecond
 
 // blocksKept is how many of a batch's last blocks the leader can repair: what [batchRate]
 // passes in two of the slowest round trips. Witnesses can repair the older ones.
@@ -40,6 +44,7 @@ type Sender struct {
 	offers []*offer    // batches, oldest first
 	cache  cache       // the symbols that it has lately sent, for repairs
 
+	room      int           // see [Sender.Room]
 	turn      []int         // in each group, the index of the next member to be dealt a symbol
 	batchPace *rate.Limiter // bytes on each witness's link
 }
@@ -47,6 +52,7 @@ type Sender struct {
 // A Transfer is the dealing out of one segment.
 type Transfer struct {
 	Digest cosign.Digest
+	Queued time.Time // when it was given to the sender
 	data   []byte
 	coded  int            // how many blocks have been coded
 	queue  []*wire.Symbol // of the last of those, the symbols that have not left
@@ -61,12 +67,13 @@ func (t *Transfer) sent() int { return t.coded - min(len(t.queue), 1) }
 
 func (t *Transfer) finished() bool { return t.sent() == blocksIn(t.Digest.Size) }
 
-// Arrived reports whether the segment left [Transit] ago. No witness has a say in that.
-func (t *Transfer) Arrived(now time.Time) bool { return t.finished() && now.Sub(t.sentAt) >= Transit }
+// Arrived reports whether the segment has left, and was sent [Transit] ago. No witness has
+// a say in that.
+func (t *Transfer) Arrived(now time.Time) bool { return t.finished() && now.Sub(t.Queued) >= Transit }
 
 // NewSender returns a Sender with nothing to send.
 func NewSender(env core.Env, config SenderConfig) *Sender {
-	s := &Sender{env: env, config: config, batchPace: rate.NewLimiter(batchRate, wire.MaxSymbols*wire.SymbolPacket)}
+	s := &Sender{env: env, config: config, room: cosign.MaxBatch, batchPace: rate.NewLimiter(batchRate, wire.MaxSymbols*wire.SymbolPacket)}
 	for group := range groupsIn(len(config.Roster.Witnesses)) {
 		s.turn = append(s.turn, group)
 	}
@@ -78,10 +85,14 @@ func (s *Sender) Roster() *cosign.Roster { return s.config.Roster }
 
 // Send queues a segment of small changes, which must not be empty or change afterwards.
 func (s *Sender) Send(data []byte) *Transfer {
-	t := &Transfer{Digest: s.env.Work.Digest(data), data: data}
+	t := &Transfer{Digest: s.env.Work.Digest(data), Queued: s.env.Clock.Now(), data: data}
 	s.small = append(s.small, t)
 	return t
 }
+
+// Room returns how many bytes would leave within [Transit], at the pace of the last segment
+// that filled half a block. It is at least a block.
+func (s *Sender) Room() int { return s.room }
 
 // Busy reports whether small changes are still waiting for the link.
 func (s *Sender) Busy() bool { return len(s.small) > 0 }
@@ -113,7 +124,7 @@ func (s *Sender) Wake() time.Time {
 
 // deal sends the next symbol to every group, again and again, small changes first.
 func (s *Sender) deal() time.Time {
-	for {
+	for began := s.env.Clock.Now(); ; {
 		t, priority := s.next()
 		if t == nil {
 			return core.Never
@@ -122,6 +133,9 @@ func (s *Sender) deal() time.Time {
 			return s.config.Link.ReadyAt(priority)
 		}
 		now := s.env.Clock.Now()
+		if now.Sub(began) >= slice {
+			return now
+		}
 		if len(t.queue) == 0 && !s.code(t) {
 			return now.Add(offerStep)
 		}
@@ -132,7 +146,9 @@ func (s *Sender) deal() time.Time {
 		dealt.Pass = true
 		s.config.Link.Send(&dealt, s.forwarders()...)
 		if t.queue, t.sentAt = t.queue[1:], now; priority == pacer.Change && t.finished() {
-			s.small = slices.Delete(s.small, 0, 1)
+			if s.small = slices.Delete(s.small, 0, 1); t.Digest.Size > BlockSize/2 {
+				s.room = max(BlockSize, int(float64(t.Digest.Size)*Transit.Seconds()/max(now.Sub(t.Queued), slice).Seconds()))
+			}
 		}
 	}
 }
