@@ -173,12 +173,12 @@ func TestTheOnlyOtherCopyOfABatchIsOnAFollower(t *testing.T) {
 	n.commit(n.leader(), n.change("a1"))
 }
 
-// The backlog is more than one statement can take.
+// The backlog is a megabyte, which takes several statements after an outage.
 func TestABacklogIsWorkedOffAndNewChangesPassIt(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.silenceWitnesses()
 	n.Run(10 * time.Second)
-	for i := range 600 {
+	for i := range 300 {
 		n.insist(n.change(strings.Fields(fmt.Sprint("a", i%50, " c d e f g h i j k l m n o"))...))
 	}
 	last := n.acked[len(n.acked)-1]
@@ -219,4 +219,26 @@ func TestStoredChangesAreClearedAway(t *testing.T) {
 			t.Errorf("%s still has %s", r.peer, names)
 		}
 	}
+}
+
+func TestPastTheRateSendersWaitButAShortChangeDoesNot(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader, told := n.leader(), 0
+	for i := range 1500 {
+		c := n.change(fmt.Sprint("a", i))
+		leader.Submit(c, func(err error) {
+			if errors.Is(err, authority.ErrBusy) {
+				told++
+			} else if err == nil {
+				n.acked = append(n.acked, c)
+			}
+		})
+	}
+	if told != 500 {
+		t.Errorf("%d of 1,500 senders were told to wait", told)
+	}
+	short := parseChange("short", "add b.test. 60 TXT x")
+	n.must(n.submit(leader, short))
+	n.awaitPublished(short, 1500*time.Millisecond)
+	n.must(n.submit(leader, n.change("c")))
 }

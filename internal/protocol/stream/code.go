@@ -30,13 +30,13 @@ func blocksIn(size int) int { return divideUp(size, BlockSize) }
 
 // shapeOf returns the shape of a block. The blocks of a segment are of equal size.
 //
-// A block of up to 30 symbols gets 2k+3. On the worst paths that promise 5 allows,
-// 55% of the symbols arrive, which is then enough at least 85 times in 100.
+// A block of up to 23 symbols gets 2.5k+5. On the worst paths that promise 5 allows,
+// 54% of the symbols arrive, which is then enough 99 times in 100.
 func shapeOf(segment, block int) shape {
 	each := divideUp(segment, blocksIn(segment))
 	s := shape{from: block * each, to: min((block+1)*each, segment)}
 	s.k = divideUp(s.to-s.from, wire.SymbolSize)
-	s.n, s.size = min(2*s.k+3, wire.MaxSymbols), divideUp(s.to-s.from, s.k)
+	s.n, s.size = min(5*s.k/2+5, wire.MaxSymbols), divideUp(s.to-s.from, s.k)
 	return s
 }
 

@@ -102,7 +102,7 @@ func (c *conversation) overhear(from, to int, m wire.Message) wire.Message {
 			u.text = "symbols to pass on"
 		}
 	case *wire.Repair:
-		u.text = fmt.Sprintf("repair, having the symbols %07b", m.Gaps[0].Have)
+		u.text = fmt.Sprintf("repair, having the symbols %010b", m.Gaps[0].Have)
 	}
 	_, symbol := m.(*wire.Symbol)
 	if symbol && (slices.Contains(c.silent, from) || slices.Contains(c.deaf, to)) {

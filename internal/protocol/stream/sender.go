@@ -45,7 +45,7 @@ type Sender struct {
 	cache  cache       // the symbols that it has lately sent, for repairs
 
 	room      int           // see [Sender.Room]
-	turn      []int         // in each group, the index of the next member to be dealt a symbol
+	undealt   [][]int       // in each group, the members whose turn is still to come
 	batchPace *rate.Limiter // bytes on each witness's link
 }
 
@@ -74,9 +74,7 @@ func (t *Transfer) Arrived(now time.Time) bool { return t.finished() && now.Sub(
 // NewSender returns a Sender with nothing to send.
 func NewSender(env core.Env, config SenderConfig) *Sender {
 	s := &Sender{env: env, config: config, room: cosign.MaxBatch, batchPace: rate.NewLimiter(batchRate, wire.MaxSymbols*wire.SymbolPacket)}
-	for group := range groupsIn(len(config.Roster.Witnesses)) {
-		s.turn = append(s.turn, group)
-	}
+	s.undealt = make([][]int, groupsIn(len(config.Roster.Witnesses)))
 	return s
 }
 
@@ -194,18 +192,19 @@ func (s *Sender) code(t *Transfer) bool {
 	return true
 }
 
-// forwarders returns the next live member of each group. Taking turns spreads the
-// work evenly, and gives liars no more of a block than their share of the group.
+// forwarders returns the next live member of each group. They take turns, so that the work
+// is spread evenly, in an order that is drawn anew each time. If it could be foreseen, ten
+// liars in a row in each group would get all the symbols of a small segment.
 func (s *Sender) forwarders() []core.Peer {
-	n, groups := len(s.config.Roster.Witnesses), len(s.turn)
+	n, groups := len(s.config.Roster.Witnesses), len(s.undealt)
 	peers := make([]core.Peer, 0, groups)
-	for group := range s.turn {
-		for range groupSize {
-			i := s.turn[group]
-			if s.turn[group] += groups; s.turn[group] >= n {
-				s.turn[group] = group
+	for group := range s.undealt {
+		for range 2 * groupSize {
+			if len(s.undealt[group]) == 0 {
+				s.undealt[group] = s.env.Rand.Perm(divideUp(n-group, groups))
 			}
-			if s.config.Alive(i) {
+			i := group + s.undealt[group][0]*groups
+			if s.undealt[group] = s.undealt[group][1:]; s.config.Alive(i) {
 				peers = append(peers, core.Witness(s.config.Roster, i))
 				break
 			}

@@ -251,3 +251,22 @@ func TestOnlyAReplicaOffers(t *testing.T) {
 		t.Error("a witness's offer was taken up")
 	}
 }
+
+// Ten liars in a row are enough for a whole small segment, if they know whose turn is next.
+func TestLiarsCannotForeseeWhoIsDealtASegment(t *testing.T) {
+	n := newNetwork(t, 120)
+	liar := func(i int) bool { return i >= 0 && i < 30 }
+	n.tamper = func(from, _ int, m wire.Message) wire.Message {
+		if liar(from) {
+			return nil
+		}
+		return m
+	}
+	for range 24 {
+		data := n.random(1500)
+		n.send(data)
+		if n.Run(100 * time.Millisecond); len(n.lacking(data, liar)) > 0 {
+			t.Fatalf("%v lack it", n.lacking(data, liar))
+		}
+	}
+}
