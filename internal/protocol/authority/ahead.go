@@ -24,9 +24,9 @@ const (
 	maxSegment = 384 << 10
 	capacity   = maxCuts * maxSegment
 
-	// A round that takes slowRound has used half of what is promised. Each such round halves
-	// the segments, down to about one block, and each other doubles them again. So on links
-	// that cannot carry the changes, submitters wait and ticks do not.
+	// A round that takes slowRound has used half of what is promised. That halves the segments
+	// three times, to 48 KB, and each quicker round doubles them again. So on links that
+	// cannot carry the changes, submitters wait and ticks do not.
 	slowRound    = 1500 * time.Millisecond
 	mostHalvings = 3
 
@@ -94,7 +94,9 @@ func (r *Replica) cut(wall, tick int64) {
 		interval > int64(lead) && tick-wall < int64(stream.Transit) {
 		return
 	}
-	g.cutAt = at
+	if g.cutAt = at; r.stalledFor() >= slowRound {
+		g.noteRound(r.stalledFor())
+	}
 
 	// Witnesses forget a segment, and during an outage they would not even get it.
 	if len(g.segments) > 0 && r.now.Sub(g.segments[0].Queued) > stream.Retention/2 {
@@ -116,10 +118,10 @@ func (r *Replica) cut(wall, tick int64) {
 	r.again()
 }
 
-// noteRound takes the time that the witnesses needed for a statement.
+// noteRound takes the time that the witnesses needed for a statement, or have taken so far.
 func (a *ahead) noteRound(took time.Duration) {
 	if took >= slowRound {
-		a.halvings = min(a.halvings+1, mostHalvings)
+		a.halvings = mostHalvings
 	} else {
 		a.halvings = max(a.halvings-1, 0)
 	}

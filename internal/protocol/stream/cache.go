@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -21,8 +22,19 @@ const (
 
 // A cache holds the segments that are on their way, and those that lately were.
 type cache struct {
-	segments []*segment // oldest first
+	segments []*segment    // oldest first
+	answers  *budget.Share // the symbols that it sends to those who ask
 }
+
+// What a node sends in answer to repairs, in symbols a second. A witness's 16 neighbours
+// together get about [repairRate], half of it divided equally, so liars cannot take an honest
+// one's part. Everyone may ask the leader, which gives that at most a tenth of its thread.
+var (
+	witnessAnswers = wire.Rate{Sure: 100, Each: 500, All: 1600}
+	leaderAnswers  = wire.Rate{Sure: 1, Each: 500, All: 3000}
+)
+
+func newCache(answers wire.Rate) cache { return cache{answers: budget.NewShare(answers, 0, askEvery)} }
 
 // A segment is what a node holds of one.
 type segment struct {
@@ -77,11 +89,11 @@ func (c *cache) expire(now time.Time) {
 	c.segments = slices.DeleteFunc(c.segments, func(s *segment) bool { return !now.Before(s.expires) })
 }
 
-// serve answers a repair, for as long as send reports that it could afford a symbol.
+// serve answers a repair, within the peer's share of the answers.
 //
 // It sends a quarter more than the peer lacks, for a fifth of them may be lost. However
 // often a peer asks, it gets at most one coded copy of a segment.
-func (c *cache) serve(env core.Env, to core.Peer, m *wire.Repair, send func(*wire.Symbol) bool) {
+func (c *cache) serve(env core.Env, to core.Peer, m *wire.Repair, send func(wire.Message, ...core.Peer)) {
 	s := c.find(m.Segment)
 	if s == nil {
 		return
@@ -103,9 +115,12 @@ func (c *cache) serve(env core.Env, to core.Peer, m *wire.Repair, send func(*wir
 			if gap.Have&(1<<symbol.Index) != 0 {
 				continue
 			}
-			if s.served[to] >= allowance || !send(symbol) {
+			bill, ok := c.answers.Open(to, env.Clock.Now())
+			if !ok || s.served[to] >= allowance {
 				return
 			}
+			bill.Pay(1)
+			send(symbol, to)
 			s.served[to]++
 			owed--
 		}

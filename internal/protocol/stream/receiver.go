@@ -37,8 +37,6 @@ type Receiver struct {
 
 	lookAt time.Time // when to look for gaps; zero while no segment has one
 	turn   int       // among the neighbours, who is asked next
-
-	answers *budget.Share // the symbols that it sends to neighbours
 }
 
 // An assembly is a witness's progress with one segment.
@@ -46,6 +44,7 @@ type assembly struct {
 	missing int       // blocks that have fewer than k symbols
 	data    []byte    // the whole, checked against the digest, or nil
 	heard   time.Time // when it was first wanted, or last gained a symbol
+	begun   bool      // a symbol of it has come
 	named   bool      // a proposal is waiting for it
 
 	leader core.Peer // the replica that offered it or proposed it, if any
@@ -56,7 +55,7 @@ type assembly struct {
 
 // NewReceiver returns a Receiver, which needs [Receiver.SetRoster] before anything else.
 func NewReceiver(env core.Env, config ReceiverConfig) *Receiver {
-	return &Receiver{env: env, config: config, answers: budget.NewShare(answerRate, 0, askEvery)}
+	return &Receiver{env: env, config: config, cache: newCache(witnessAnswers)}
 }
 
 // SetRoster moves the witness to its group in the roster that signs from now on.
@@ -158,7 +157,7 @@ func (r *Receiver) store(m *wire.Symbol, root wire.Node, shape shape) {
 	s := r.cache.open(m.Segment, now)
 	b := &s.blocks[m.Block]
 	b.add(m, root)
-	if s.heard = now; len(b.symbols) < shape.k {
+	if s.heard, s.begun = now, true; len(b.symbols) < shape.k {
 		r.expectBy(b, now.Add(askEvery))
 		return
 	}

@@ -19,10 +19,6 @@ const (
 	repairRate = 4 << 20
 )
 
-// answerRate is in symbols a second. All 16 neighbours together get about repairRate.
-// Half of that is divided equally, so liars cannot take an honest neighbour's part.
-var answerRate = wire.Rate{Sure: 100, Each: 500, All: 1600}
-
 // Need says that a proposal from that peer is waiting for the segment d, so that all that
 // is missing is asked for at once.
 func (r *Receiver) Need(d cosign.Digest, from core.Peer) {
@@ -44,11 +40,18 @@ func (r *Receiver) Need(d cosign.Digest, from core.Peer) {
 }
 
 // Stalled reports whether the stream has failed to bring d, which is then worth fetching
-// whole: no symbol has come for the horizon and the time that such a fetch takes, or for
-// two of the slowest round trips.
+// whole. If no symbol of it has ever come, that is after the horizon. Otherwise the slowest
+// neighbour gets time to answer, and for a large segment up to twice that.
 func (r *Receiver) Stalled(d cosign.Digest) bool {
 	s := r.cache.find(d)
-	return s == nil || s.data == nil && r.env.Clock.Now().Sub(s.heard) >= min(horizon+timeToRepair(d), 2*slowestTrip)
+	if s == nil || s.data != nil {
+		return s == nil
+	}
+	timeout := horizon
+	if s.begun {
+		timeout = slowestTrip + min(timeToRepair(d), slowestTrip)
+	}
+	return r.env.Clock.Now().Sub(s.heard) >= timeout
 }
 
 func timeToRepair(d cosign.Digest) time.Duration {
@@ -128,36 +131,20 @@ func (r *Receiver) repair(s *segment, room int, now time.Time) int {
 	return room
 }
 
-// ask sends m to the next neighbour, and if a tick is waiting, to a second one too. The
-// leader has all the symbols but everyone to serve, so it is asked only if a tick is waiting
-// or two neighbours have failed: they may all lack what no forwarder was given.
+// ask sends m to the next neighbour. The leader has all the symbols but everyone to serve, so
+// it is asked too only once two neighbours have failed: they may all lack the same.
 func (r *Receiver) ask(s *segment, m *wire.Repair) {
-	var to []core.Peer
-	copies, urgent := 1, s.named && !s.batch
-	if urgent {
-		copies = 2
-	}
-	if s.leader != "" && (urgent || slices.ContainsFunc(m.Gaps, func(g wire.Gap) bool { return s.blocks[g.Block].asks > 2 })) {
-		to = append(to, s.leader)
-	}
-	for range min(copies, len(r.neighbours)) {
+	if len(r.neighbours) > 0 {
 		r.turn = (r.turn + 1) % len(r.neighbours)
-		to = append(to, r.neighbours[r.turn])
+		r.env.Net.Send(m, r.neighbours[r.turn])
 	}
-	r.env.Net.Send(m, to...)
+	if s.leader != "" && slices.ContainsFunc(m.Gaps, func(g wire.Gap) bool { return s.blocks[g.Block].asks > 2 }) {
+		r.env.Net.Send(m, s.leader)
+	}
 }
 
 func (r *Receiver) onRepair(from core.Peer, m *wire.Repair) {
-	if !slices.Contains(r.neighbours, from) {
-		return
+	if slices.Contains(r.neighbours, from) {
+		r.cache.serve(r.env, from, m, r.env.Net.Send)
 	}
-	now := r.env.Clock.Now()
-	r.cache.serve(r.env, from, m, func(symbol *wire.Symbol) bool {
-		bill, ok := r.answers.Open(from, now)
-		if ok {
-			bill.Pay(1)
-			r.env.Net.Send(symbol, from)
-		}
-		return ok
-	})
 }

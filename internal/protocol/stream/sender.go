@@ -73,7 +73,7 @@ func (t *Transfer) Arrived(now time.Time) bool { return t.finished() && now.Sub(
 
 // NewSender returns a Sender with nothing to send.
 func NewSender(env core.Env, config SenderConfig) *Sender {
-	s := &Sender{env: env, config: config, room: cosign.MaxBatch, batchPace: rate.NewLimiter(batchRate, wire.MaxSymbols*wire.SymbolPacket)}
+	s := &Sender{env: env, config: config, cache: newCache(leaderAnswers), room: cosign.MaxBatch, batchPace: rate.NewLimiter(batchRate, wire.MaxSymbols*wire.SymbolPacket)}
 	s.undealt = make([][]int, groupsIn(len(config.Roster.Witnesses)))
 	return s
 }
@@ -102,13 +102,9 @@ func (s *Sender) Receive(from core.Peer, m wire.Message) bool {
 		s.onHave(from, m)
 	case *wire.Repair:
 		// Repairs get only the room that nothing else wants. Neighbours answer them too.
-		s.cache.serve(s.env, from, m, func(symbol *wire.Symbol) bool {
-			room := s.config.Link.Ready(pacer.Batch)
-			if room {
-				s.config.Link.Send(symbol, from)
-			}
-			return room
-		})
+		if s.config.Link.Ready(pacer.Batch) {
+			s.cache.serve(s.env, from, m, s.config.Link.Send)
+		}
 	default:
 		return false
 	}
