@@ -25,10 +25,10 @@ const (
 	capacity   = maxCuts * maxSegment
 
 	// A round that takes slowRound has used half of what is promised. That halves the segments
-	// three times, to 48 KB, and each quicker round doubles them again. So on links that
+	// twice, to 96 KB, and each quicker round doubles them again. So on links that
 	// cannot carry the changes, submitters wait and ticks do not.
 	slowRound    = 1500 * time.Millisecond
-	mostHalvings = 3
+	mostHalvings = 2
 
 	// riderRoom is about what the rest of a proposal leaves of its one packet.
 	// The true room is worked out for each statement.

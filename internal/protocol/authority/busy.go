@@ -22,7 +22,7 @@ const (
 	maxBurst = maxRate / 2
 
 	// A change waits for up to 1.4 s even on an idle stream, and at maxRate that is 900 KB.
-	// The backlog holds little more: what one statement can take, and eight on slow links.
+	// The backlog holds little more: what one statement can take, and twelve on slow links.
 	maxBacklogBytes   = capacity
 	maxBacklogChanges = agenda.MaxMarks
 	maxBacklogBatches = 2 * cosign.MaxBatch

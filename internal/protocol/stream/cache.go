@@ -91,7 +91,7 @@ func (c *cache) expire(now time.Time) {
 
 // serve answers a repair, within the peer's share of the answers.
 //
-// It sends a quarter more than the peer lacks, for a fifth of them may be lost. However
+// It sends half as many again as the peer lacks, for a fifth of them may be lost. However
 // often a peer asks, it gets at most one coded copy of a segment.
 func (c *cache) serve(env core.Env, to core.Peer, m *wire.Repair, send func(wire.Message, ...core.Peer)) {
 	s := c.find(m.Segment)
@@ -109,7 +109,7 @@ func (c *cache) serve(env core.Env, to core.Peer, m *wire.Repair, send func(wire
 		lacks := shapeOf(s.digest.Size, gap.Block).k - bits.OnesCount64(gap.Have)
 		// Two who are asked should not both begin with the same symbol.
 		symbols := s.blocks[gap.Block].symbols
-		first, owed := env.Rand.IntN(len(symbols)), lacks+divideUp(lacks, 4)
+		first, owed := env.Rand.IntN(len(symbols)), lacks+lacks/2+1
 		for i := 0; i < len(symbols) && owed > 0; i++ {
 			symbol := symbols[(first+i)%len(symbols)]
 			if gap.Have&(1<<symbol.Index) != 0 {

@@ -60,30 +60,38 @@ func (q Queue) Without(gone ...[]*Change) Queue {
 }
 
 // Small chooses up to count small changes of so many bytes in all, to go ahead of the rest.
-// It takes none of those held, which are on their way by other means.
 //
-// If not all fit, the oldest get three quarters of the room and the smallest the rest. So
+// If not all fit, the smallest get up to a quarter of the room and the oldest the rest. So
 // a backlog drains in order, and yet does not hold up a short change to another name.
-func (q Queue) Small(bytes, count int, held ...[]*Change) []*Change {
-	isHeld := setOf(held...)
-	size, full := 0, false
-	chosen := q.choose(func(c *Change, taken int) bool {
-		if c.IsBatch() || isHeld[c.Seq] {
-			return false
-		}
-		if full = full || taken >= count*3/4 || size+c.Size() > bytes*3/4 && taken > 0; full {
-			return false
-		}
-		size += c.Size()
-		return true
-	})
-	if !full {
+func (q Queue) Small(bytes, count int) []*Change {
+	if chosen, all := q.oldest(bytes, count); all {
 		return chosen
 	}
-	return append(chosen, q.Without(chosen).Smallest(bytes-size, count-len(chosen), held...)...)
+	short := q.Smallest(bytes/4, count/4)
+	for _, c := range short {
+		bytes -= c.Size()
+	}
+	old, _ := q.Without(short).oldest(bytes, count-len(short))
+	return append(short, old...)
 }
 
-// Smallest chooses as many changes as fit in so many bytes, up to count. None is among those held.
+// oldest chooses small changes in order while they fit, and reports whether all did. The
+// first is taken whatever its size.
+func (q Queue) oldest(bytes, count int) (chosen []*Change, all bool) {
+	all = true
+	chosen = q.choose(func(c *Change, taken int) bool {
+		if c.IsBatch() {
+			return false
+		}
+		bytes -= c.Size()
+		all = all && (taken == 0 || taken < count && bytes >= 0)
+		return all
+	})
+	return chosen, all
+}
+
+// Smallest chooses as many changes as fit in so many bytes, up to count. It takes
+// none of those held, which are on their way by other means.
 func (q Queue) Smallest(bytes, count int, held ...[]*Change) []*Change {
 	isHeld := setOf(held...)
 	fits := func(c *Change, _ int) bool { return c.Size() <= bytes && !c.IsBatch() && !isHeld[c.Seq] }
