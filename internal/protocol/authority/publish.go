@@ -74,10 +74,10 @@ func (r *Replica) collect() {
 				l.stamping = wall
 			}
 			proposal := r.proposal(l, l.stamping.UnixMilli())
+			r.presign(r.head.Roster, []byte(l.tip.Checkpoint.Text())) // beside the stamp, or during the round
 			if proposal == nil {
 				continue
 			}
-			r.presign(r.head.Roster, []byte(l.tip.Checkpoint.Text())) // during the round
 			if l.restampAt.IsZero() {
 				l.committed = l.stamping
 			} else if r.counters.Restamps++; inFlight == 1 && r.now.Sub(g.signed) >= restampEvery {
