@@ -78,7 +78,7 @@ func TestFollowingKnot(t *testing.T) {
 		text := string(must(os.ReadFile(path)))
 		reload(text)
 		awaitText(t, strings.Fields(text)[6], s.soa)
-		if out := n.submit("--zone", path, "--dry-run"); !strings.HasPrefix(out, "; names that differ: 0,") {
+		if out := n.submit("--zone", path, "--dry-run"); !strings.HasSuffix(out, "\n; names that differ: 0, records removed: 0, added: 0\n") {
 			t.Errorf("%s changed on its way:\n%.500s", path, out)
 		}
 	}

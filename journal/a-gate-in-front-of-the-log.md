@@ -54,6 +54,9 @@ A limit for each change lets a script remove a zone one name at a time. A count 
 only adds and removes the same names. So there are two rules: a tenth in one change, and a tenth below the moving average. The average
 rides in the log's entries, so it outlasts a leader. Of 1,000 delegations, 100 can go at once and 56 an hour later.
 
+Our first limit refused the real root zone in `halden dev`, for it removes all eight delegations of the example. To take the share of
+the larger zone would also let any large wrong file replace the root, so that holds only for zones of under 100.
+
 ## Not caught
 
 An unsigned zone that has lost its last twentieth passes. So does a wrong delegation that is well-formed and signed. Whether the

@@ -18,6 +18,7 @@ import (
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/ops/submit"
+	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/snapshot"
 )
 
@@ -148,6 +149,7 @@ func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err 
 		if err != nil {
 			return err
 		}
+		f.warnOfGate(cmd, published, edits)
 		return submit.WriteDifference(cmd.OutOrStdout(), published, next)
 	}
 	if f.key == "" {
@@ -212,6 +214,7 @@ func (f *submitFlags) sendZone(cmd *cobra.Command) error {
 		if err != nil || published.Root() == target.Root() {
 			return err
 		}
+		f.warnOfGate(cmd, published, snapshot.Diff(published, target))
 		return allow(published)
 	}
 	number, err := primary.Publish(ctx, primary.Authority{Published: read, Writer: &f.client}, target, allow)
@@ -221,6 +224,13 @@ func (f *submitFlags) sendZone(cmd *cobra.Command) error {
 		return err
 	}
 	return show(cmd.OutOrStdout(), f.json, zoneSubmitted{apex.String(), zone.SOA(apex, target.Lookup(apex)).Serial, number})
+}
+
+// warnOfGate is for a dry run. It only warns, since the authority may have another policy.
+func (f *submitFlags) warnOfGate(cmd *cobra.Command, published *snapshot.Snapshot, edits []snapshot.Edit) {
+	if err := (gate.Policy{Off: f.client.Force}).Check(published, snapshot.AppendChange(nil, snapshot.Change{Edits: edits})); err != nil {
+		warn(cmd, "by default the authority refuses this: "+err.Error())
+	}
 }
 
 func warn(cmd *cobra.Command, warning string) {

@@ -1,10 +1,8 @@
 package stream
 
 import (
-	"flag"
 	"fmt"
-	"os"
-	"path/filepath"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,44 +10,23 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/script"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
-var update = flag.Bool("update", false, "rewrite the conversations in testdata")
-
 // The conversations are among eight witnesses, numbered from 0, of whom six must sign.
 // Every message takes 40 ms, and nothing is lost by chance.
-//
-// In a file, a command begins at the margin, and what follows from it is indented.
 func TestConversations(t *testing.T) {
-	for _, path := range testnet.Must(filepath.Glob("testdata/*.txt")) {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			want := string(testnet.Must(os.ReadFile(path)))
-			c := &conversation{network: newNetwork(t, 8)}
-			c.tamper, c.began = c.overhear, c.Now()
-			for line := range strings.Lines(want) {
-				if strings.HasPrefix(line, "    ") {
-					continue
-				}
-				c.out.WriteString(line)
-				if words := strings.Fields(line); len(words) > 0 && words[0] != "#" {
-					c.obey(words[0], words[1:])
-				}
-			}
-			if *update {
-				if err := os.WriteFile(path, []byte(c.out.String()), 0o644); err != nil {
-					t.Fatal(err)
-				}
-			} else if c.out.String() != want {
-				t.Errorf("run with -update if the conversation should now be:\n%s", &c.out)
-			}
-		})
-	}
+	script.Play(t, func(t *testing.T, out io.Writer) func([]string) {
+		c := &conversation{network: newNetwork(t, 8), out: out}
+		c.tamper, c.began = c.overhear, c.Now()
+		return func(words []string) { c.obey(words[0], words[1:]) }
+	})
 }
 
 type conversation struct {
 	*network
-	out   strings.Builder
+	out   io.Writer
 	began time.Time
 	data  []byte // the last segment
 
@@ -124,14 +101,14 @@ func (c *conversation) report() {
 	}
 	for _, u := range c.heard {
 		if !c.brief {
-			fmt.Fprintf(&c.out, "    %4d ms  %s -> %s: %d × %s\n", u.at.Milliseconds(), names(u.from), names(u.to), u.count, u.text)
+			fmt.Fprintf(c.out, "    %4d ms  %s -> %s: %d × %s\n", u.at.Milliseconds(), names(u.from), names(u.to), u.count, u.text)
 		}
 	}
 	c.heard = nil
-	fmt.Fprintf(&c.out, "    %4d ms  ", c.Now().Sub(c.began).Milliseconds())
+	fmt.Fprintf(c.out, "    %4d ms  ", c.Now().Sub(c.began).Milliseconds())
 	for _, o := range c.sender.offers {
-		fmt.Fprintf(&c.out, "%d of %d blocks sent, %d arrived; kept by %d; may be named: %v; ",
+		fmt.Fprintf(c.out, "%d of %d blocks sent, %d arrived; kept by %d; may be named: %v; ",
 			o.sent(), blocksIn(o.Digest.Size), o.arrived, o.kept.Count(), c.sender.Kept(o.Digest))
 	}
-	fmt.Fprintf(&c.out, "lacking: %v\n", c.lacking(c.data, nil))
+	fmt.Fprintf(c.out, "lacking: %v\n", c.lacking(c.data, nil))
 }

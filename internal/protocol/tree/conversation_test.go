@@ -1,10 +1,8 @@
 package tree
 
 import (
-	"flag"
 	"fmt"
-	"os"
-	"path/filepath"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -12,40 +10,22 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/internal/testkit/script"
 )
-
-var update = flag.Bool("update", false, "rewrite the conversations in testdata")
 
 // The conversations are among twelve witnesses, of whom nine must sign. They lie on a line:
 // w0 is 2 ms from the leader, and each next one 4 ms further. Nothing is lost by chance.
-//
-// In a file, a command begins at the margin, and what follows from it is indented.
 func TestConversations(t *testing.T) {
-	for _, path := range testnet.Must(filepath.Glob("testdata/*.txt")) {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			want := string(testnet.Must(os.ReadFile(path)))
-			c := newConversation(t)
-			for line := range strings.Lines(want) {
-				if !strings.HasPrefix(line, "    ") {
-					c.out.WriteString(line)
-					c.obey(strings.Fields(line))
-				}
-			}
-			if got := c.out.String(); *update {
-				if err := os.WriteFile(path, []byte(got), 0o644); err != nil {
-					t.Fatal(err)
-				}
-			} else if got != want {
-				t.Errorf("the conversation has changed; run with -update if that is meant:\n%s", got)
-			}
-		})
-	}
+	script.Play(t, func(t *testing.T, out io.Writer) func([]string) {
+		c := newConversation(t)
+		c.out = out
+		return c.obey
+	})
 }
 
 type conversation struct {
 	*network
-	out   strings.Builder
+	out   io.Writer
 	lines []line // of the present command
 }
 
@@ -68,9 +48,6 @@ func newConversation(t *testing.T) *conversation {
 }
 
 func (c *conversation) obey(words []string) {
-	if len(words) == 0 || words[0] == "#" {
-		return
-	}
 	var named []int
 	for _, w := range words[1:] {
 		named = append(named, c.index(core.Peer(w)))
@@ -78,10 +55,10 @@ func (c *conversation) obey(words []string) {
 	switch words[0] {
 	case "groups":
 		for _, g := range slices.Backward(c.root.View().Groups) {
-			fmt.Fprintf(&c.out, "    relays %v carry to %v\n", g.Relays, g.Members)
+			fmt.Fprintf(c.out, "    relays %v carry to %v\n", g.Relays, g.Members)
 		}
 	case "marked":
-		fmt.Fprintf(&c.out, "    %v\n", c.blamed())
+		fmt.Fprintf(c.out, "    %v\n", c.blamed())
 	case "kill":
 		c.kill(named)
 	case "forge-reports":
@@ -121,7 +98,7 @@ func (c *conversation) round() {
 		if l.from != nil {
 			l.text = fmt.Sprintf("%s -> %s: %s", strings.Join(l.from, " "), strings.Join(l.to, " "), l.text)
 		}
-		fmt.Fprintf(&c.out, "    %3d ms  %s\n", l.at.Milliseconds(), l.text)
+		fmt.Fprintf(c.out, "    %3d ms  %s\n", l.at.Milliseconds(), l.text)
 	}
 	c.sent = nil
 }

@@ -23,6 +23,7 @@ type examination struct {
 	policy  Policy // off, if the change is forced
 	base    *snapshot.Snapshot
 	tried   *snapshot.Prepared
+	weight  int // the bytes of the records that it touches
 	removed int // delegations
 	err     error
 }
@@ -53,7 +54,7 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 	}
 	work.Charge(core.Checking, len(data))
 	weight, err := x.base.Weigh(data, limit)
-	switch {
+	switch x.weight = weight; {
 	case err != nil:
 		return fmt.Errorf("%w: give that name fewer", err)
 	case quick && weight > limit:
@@ -134,6 +135,14 @@ func (x *examination) holdsFor(other *snapshot.Snapshot) bool {
 		}
 	}
 	return true
+}
+
+// Check returns why a gate with this policy would refuse a change to s, if there is a reason.
+// It does not know of recent removals.
+func (p Policy) Check(s *snapshot.Snapshot, change []byte) error {
+	before := state{snapshot: s}
+	_, err := before.examine(core.Work{}, p, change, false).decide(core.Work{}, before, time.Time{})
+	return err
 }
 
 // CheckZone returns why a log may not begin with these changes, if there is a reason.

@@ -56,7 +56,8 @@ type Gate struct {
 	state                      // after all changes in the log; its snapshot is nil until the gate has opened
 	opened   time.Time         // when the snapshot was last made from the log
 	ceiling  int               // no statement made of the changes in the log has a larger snapshot
-	waiting  []*waiter         // in order of arrival
+	waiting  []*waiter         // not looked at yet, in order of arrival
+	slow     []*waiter         // to be examined in the background, in turn
 	offered  map[[16]byte]bool // the IDs of those
 	proposed map[[16]byte]bool // the IDs of the changes and refusals that are in the log, until they are applied
 
@@ -67,8 +68,7 @@ type Gate struct {
 
 type waiter struct {
 	*agenda.Change
-	slow  bool // it must be examined in the background
-	stale bool // that was in vain once, so the next time none may pass it
+	stale bool // it was examined in vain once, so the next time none may pass it
 }
 
 // New returns the gate of a leader. fs runs its work in the background.
@@ -79,7 +79,7 @@ func New(env core.Env, fs disk.FS, log Log, policy Policy) *Gate {
 // Offer asks for a change or its refusal to be put in the log. That may come to nothing,
 // so the sender repeats it until one of them is there.
 func (g *Gate) Offer(c *agenda.Change) {
-	if !g.offered[c.ID] && !g.decided(c) && len(g.waiting) < maxWaiting {
+	if !g.offered[c.ID] && !g.decided(c) && len(g.offered) < maxWaiting {
 		g.waiting, g.offered[c.ID] = append(g.waiting, &waiter{Change: c}), true
 	}
 }
@@ -98,7 +98,7 @@ func (g *Gate) Applied(entry agenda.Entry) {
 		delete(g.proposed, e.ID)
 	case *agenda.Adopt, *agenda.Abandon:
 		// The zone will not be as the gate foresaw. Changes that wait are offered again.
-		g.snapshot, g.job, g.halting, g.waiting = nil, nil, false, nil
+		g.snapshot, g.job, g.halting, g.waiting, g.slow = nil, nil, false, nil, nil
 		clear(g.offered)
 	}
 }
@@ -114,17 +114,19 @@ func (g *Gate) Wake() (again bool) {
 			g.snapshot = nil
 		}
 	}
-	if g.snapshot == nil && g.job == nil && len(g.waiting) > 0 {
+	if g.snapshot == nil && g.job == nil && len(g.offered) > 0 {
 		g.open()
 	}
+	if g.snapshot == nil {
+		return g.job != nil && g.job.Done()
+	}
 	budget := quickBytes
-	g.waiting = slices.DeleteFunc(g.waiting, func(w *waiter) bool {
-		if g.snapshot == nil || g.halting || budget <= 0 || w.slow && g.job != nil {
-			return false
-		}
-		budget -= len(w.Data)
-		return g.try(w)
-	})
+	for ; len(g.waiting) > 0 && budget > 0 && !g.halting; g.waiting = g.waiting[1:] {
+		budget -= g.tryQuickly(g.waiting[0])
+	}
+	for ; len(g.slow) > 0 && g.job == nil; g.slow = g.slow[1:] {
+		g.trySlowly(g.slow[0])
+	}
 	return budget <= 0 || g.job != nil && g.job.Done()
 }
 
@@ -168,27 +170,41 @@ func (g *Gate) open() {
 	g.finish()
 }
 
-// try examines a change or begins to, and reports whether it has done waiting.
-func (g *Gate) try(w *waiter) bool {
-	data, policy, s := g.log.Data(w.Change), g.policy, g.state
-	policy.Off = policy.Off || w.Force
-	if data == nil || g.decided(w.Change) {
+// brief returns what it takes to examine a change, or no data if there is no need any more.
+func (g *Gate) brief(w *waiter) (data []byte, policy Policy) {
+	if data = g.log.Data(w.Change); data == nil || g.decided(w.Change) {
 		delete(g.offered, w.ID)
-		return true
+		return nil, policy
 	}
-	if !w.slow {
-		if x := s.examine(g.env.Work, policy, data, true); x.err != errSlow {
-			g.conclude(w, x)
-			return true
-		}
+	policy = g.policy
+	policy.Off = policy.Off || w.Force
+	return data, policy
+}
+
+// tryQuickly decides on a change, or queues it for the background. It returns its work, in bytes.
+func (g *Gate) tryQuickly(w *waiter) int {
+	data, policy := g.brief(w)
+	if data == nil {
+		return 0
 	}
-	if w.slow = true; g.job != nil {
-		return false
+	x := g.examine(g.env.Work, policy, data, true)
+	if x.err == errSlow {
+		g.slow = append(g.slow, w)
+	} else {
+		g.conclude(w, x)
+	}
+	return len(w.Data) + x.weight
+}
+
+func (g *Gate) trySlowly(w *waiter) {
+	data, policy := g.brief(w)
+	if data == nil {
+		return
 	}
 	var x *examination
+	s := g.state
 	g.job, g.halting = g.fs.Background(func() { x = s.examine(g.env.Work, policy, data, false) }), w.stale
 	g.finish = func() { g.conclude(w, x) }
-	return true
 }
 
 // conclude puts the verdict in the log.
@@ -198,7 +214,7 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 		err = fmt.Errorf("the token %s has been revoked: ask the authority for another", w.Token)
 	}
 	if err == errStale {
-		w.stale, g.waiting = true, slices.Insert(g.waiting, 0, w)
+		w.stale, g.slow = true, slices.Insert(g.slow, 0, w)
 		return
 	}
 	delete(g.offered, w.ID)

@@ -29,6 +29,9 @@ const (
 	defaultRemovalPercent = 10
 	// freeRemovals are allowed whatever their share. In a zone of ten, one is a tenth.
 	freeRemovals = 5
+	// A zone of fewer than placeholder delegations, such as the example, may give way to a
+	// real one: the share is then of the larger.
+	placeholder = 100
 	// averageOver is the time constant of the average number of delegations.
 	averageOver = time.Hour
 
@@ -121,9 +124,13 @@ func (p Policy) allowance(delegations float64) int {
 // with those before it, or that leaves the zone itself without servers.
 func (p Policy) checkRemovals(old, next *snapshot.Snapshot, removed int, average float64) error {
 	before, after, apex := old.Delegations(), next.Delegations(), zone.FindApex(old)
+	limit := p.allowance(float64(before))
+	if before < placeholder {
+		limit = max(limit, p.allowance(float64(after)))
+	}
 	switch fall := int(math.Round(average)) - after; {
-	case removed > p.allowance(float64(before)):
-		return fmt.Errorf("the change removes %d of the %d delegations, and the limit is %d: check that the zone file is whole"+orForce, removed, before, p.allowance(float64(before)))
+	case removed > limit:
+		return fmt.Errorf("the change removes %d of the %d delegations, and the limit is %d: check that the zone file is whole"+orForce, removed, before, limit)
 	case after < before && fall > p.allowance(average):
 		return fmt.Errorf("the zone would have %d delegations, %d fewer than its average of the last hour, and the limit is %d: find out what is removing them, or wait"+orForce, after, fall, p.allowance(average))
 	case has(old.Lookup(apex), dns.TypeNS) && !has(next.Lookup(apex), dns.TypeNS):

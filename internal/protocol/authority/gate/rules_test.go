@@ -79,6 +79,9 @@ func TestWhatIsRefusedAndWhatForceOverrides(t *testing.T) {
 		{plain, parse(removals(0, 11)...), "removes 11 of the 100", true},
 		{plain, parse("remove test. NS"), "no NS records", true},
 		{testzone.New(8), parse(removals(0, 5)...), "", true},
+		{testzone.New(8), parse(removals(0, 6)...), "removes 6 of the 8", true},
+		{testzone.New(8), to(testzone.New(8), testzone.Edit(testzone.New(200), removals(0, 8)...)), "", true},
+		{plain, to(plain, testzone.Edit(testzone.New(2000), removals(0, 100)...)), "removes 100 of the 100", true},
 		{snapshot.Empty(), parse("add a. TXT x"), "", true},
 		{snapshot.Empty(), parse("add a. SOA a. a. 1 1 1 1 1", "add b. TXT x"), "outside the zone", false},
 
