@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"crypto/ed25519"
 	"maps"
 	"slices"
 	"time"
@@ -62,7 +61,7 @@ func (c *Client) Meet(contacts []wire.Contact) {
 			continue
 		}
 		i, ok := c.roster.Index(contact.Name)
-		if !ok || !ed25519.Verify(c.roster.Witnesses[i].TransportKey[:], contact.Message(c.roster.Origin), contact.Signature[:]) {
+		if !ok || !c.env.Work.Verify(c.roster.Witnesses[i].TransportKey[:], contact.Message(c.roster.Origin), contact.Signature[:]) {
 			continue
 		}
 		if !known && len(c.known) >= maxBook {

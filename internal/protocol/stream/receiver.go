@@ -139,7 +139,7 @@ func (r *Receiver) onSymbol(from core.Peer, m *wire.Symbol) {
 // block's signatures only the first is verified.
 func (r *Receiver) authenticate(from core.Peer, m *wire.Symbol, b *block) (wire.Node, bool) {
 	r.env.Work.Charge(core.Hashing, len(m.Data))
-	root := rootOf(m)
+	root := core.Once(r.env.Work, m, func() wire.Node { return rootOf(m) })
 	if len(b.symbols) > 0 && root == b.root && m.Sent == b.symbols[0].Sent && m.Signature == b.symbols[0].Signature {
 		return root, true
 	}
