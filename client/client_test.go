@@ -32,6 +32,15 @@ func TestLookup(t *testing.T) {
 	}
 }
 
+func TestAWrongRosterIsOneError(t *testing.T) {
+	other := testlog.New(testnet.New(5, 3))
+	other.Publish()
+	_, err := newClient(nil, other.Serve(t)).Head(t.Context())
+	if !errors.Is(err, cosign.ErrOtherRoster) || strings.Contains(err.Error(), "404") || !strings.Contains(err.Error(), "check that the roster") {
+		t.Error(err)
+	}
+}
+
 func TestEveryRecordOfTheRootZone(t *testing.T) {
 	root, err := zone.LoadFile("../../shared/data/root-zone/root-2026082102.zone")
 	if errors.Is(err, os.ErrNotExist) {

@@ -82,7 +82,18 @@ func (s server) openAt(base, path string, limit, redirects int) (io.ReadCloser, 
 		return nil, errNotYet
 	}
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, 200))
-	return nil, fmt.Errorf("GET %s: status %d: %q", path, response.StatusCode, reason)
+	return nil, &statusError{path, response.StatusCode, reason}
+}
+
+// A statusError is a server's refusal.
+type statusError struct {
+	path   string
+	code   int
+	reason []byte
+}
+
+func (e *statusError) Error() string {
+	return fmt.Sprintf("GET %s: status %d: %q", e.path, e.code, e.reason)
 }
 
 func (s server) get(path string, limit int) ([]byte, error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"net/http"
 
 	"halden.example/halden/cosign"
 )
@@ -69,6 +70,15 @@ func (c *Client) openKnown(data []byte) (*cosign.Certificate, error) {
 	return certificate, nil
 }
 
+// A wrongRoster reports a server whose log no handover connects to the roster.
+type wrongRoster struct{ *cosign.Roster }
+
+func (e wrongRoster) Error() string {
+	return fmt.Sprintf("it has another roster, and no handover leads on from generation %d of %s: check that the roster is this log's", e.Generation, e.Origin)
+}
+
+func (wrongRoster) Unwrap() error { return cosign.ErrOtherRoster }
+
 // openCertificate is openKnown, following as many handovers as that takes.
 func (s server) openCertificate(data []byte) (*cosign.Certificate, error) {
 	for {
@@ -84,7 +94,9 @@ func (s server) openCertificate(data []byte) (*cosign.Certificate, error) {
 		if why == nil && s.Roster().Generation == known {
 			why = errors.New("the statement offered is no such handover")
 		}
-		if why != nil {
+		if status, ok := errors.AsType[*statusError](why); ok && status.code == http.StatusNotFound {
+			return nil, wrongRoster{s.Roster()}
+		} else if why != nil {
 			return nil, fmt.Errorf("%w, and no handover leads on from generation %d: %w", err, known, why)
 		}
 	}

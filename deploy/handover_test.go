@@ -28,7 +28,7 @@ func TestEveryKindOfRosterChangeUnderLoad(t *testing.T) {
 	n.refused("another id", "roster", "approve", "x"+id, n.as("ann"), n.server())
 	n.refused("only its witnesses can approve", "roster", "approve", id, n.as("gus"), n.server())
 	n.approve(id, "ann", "bob", "cat", "cat")
-	n.await("- fay (NO)\n+ gus (NO)\n\n5 of 6 witnesses must sign (was 4 of 6)", "roster", "proposal", n.server())
+	n.await("- fay (NO)\n+ gus (NO): NOT vouched for: the name is no domain\n\n5 of 6 witnesses must sign (was 4 of 6)", "roster", "proposal", n.server())
 	n.await("approved by 3 operators (it takes 4)", "roster", "proposal", n.server())
 	n.await("dan\neve\nfay\n", "roster", "proposal", "--missing", n.server())
 	n.approve(id, "fay")

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -89,7 +91,7 @@ func runDev(ctx context.Context, out io.Writer, o dev.Options) error {
 				if err := n.WriteNodes(); err != nil {
 					return err
 				}
-				fmt.Fprintf(out, devHints, n.Replicas[0].URL, n.RosterFile, n.TokenFile, n.Dir)
+				fmt.Fprintf(out, devHints, n.Replicas[0].URL, n.RosterFile, n.TokenFile, n.Dir, program())
 				first = false
 			}
 			silence.Reset(patience + o.Interval)
@@ -107,12 +109,26 @@ const devHints = `
 The status page is at %[1]s/, and metrics at %[1]s/metrics.
 Things to try, in another terminal:
   curl %[1]s/checkpoint
-  halden lookup example --roster %[2]s --server %[1]s
-  halden follow --roster %[2]s --server %[1]s
-  echo 'add demo. 3600 NS a.nic.example.' | halden submit --token-file %[3]s --server %[1]s
+  %[5]s lookup example --roster %[2]s --server %[1]s
+  %[5]s follow --roster %[2]s --server %[1]s
+  echo 'add demo. 3600 NS a.nic.example.' | %[5]s submit --token-file %[3]s --server %[1]s
   kill a few of the processes in %[4]s/nodes.json
 
 `
+
+// program returns what to type for this program, which "go run" keeps off the path.
+func program() string {
+	self, err := os.Executable()
+	if err != nil {
+		return "halden"
+	}
+	if onPath, err := exec.LookPath("halden"); err == nil {
+		if target, _ := filepath.EvalSymlinks(onPath); target == self {
+			return "halden"
+		}
+	}
+	return self
+}
 
 // watchDev sends every statement from the first that this run has published.
 func watchDev(ctx context.Context, n *dev.Network, began time.Time, entries chan<- *client.Entry) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -112,8 +113,9 @@ func rosterProposal() *cobra.Command {
 				}
 			}
 		default:
+			text, _ := describeChange(cmd.Context(), present, next)
 			fmt.Fprintf(out, "%s\napproved by %d operators (it takes %d)\n%d of its witnesses are ready (it takes %d)\n",
-				succession.Describe(present, next), len(progress.Approved), progress.Needed, progress.Ready, progress.ReadyNeeded)
+				text, len(progress.Approved), progress.Needed, progress.Ready, progress.ReadyNeeded)
 		}
 		return nil
 	})
@@ -126,12 +128,16 @@ func rosterApprove() *cobra.Command {
 		Long: `Sign an approval of the roster with that id, and send it to the authority. Read
 "halden roster proposal" first: approvals are all that keeps the authority from
 replacing the witnesses with puppets, and one cannot be taken back. The witness
-may be running or not.`,
+may be running or not.
+
+It shows the change once more, and refuses if the domain that a new line is named
+after vouches for a different line.`,
 		Example: `  halden roster approve 4Xk0mPq7ZcT1vN8yHs2LwE5uRb9JdA6oFg3iKxYtC0M= \
       --config witness.toml --server https://root.example`,
 		Args: cobra.ExactArgs(1),
 	}
 	file := cmd.Flags().String("config", "witness.toml", "the witness's configuration `file`")
+	despite := cmd.Flags().Bool("despite-domains", false, "approve even a line whose domain vouches for another")
 	return asking(cmd, false, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
 		c, err := config.ReadWitness(*file)
 		if err != nil {
@@ -163,6 +169,14 @@ may be running or not.`,
 		if _, stays := next.Index(name); stays && config.ListedIn(next, keys) == nil {
 			return fmt.Errorf("the proposed roster lists %s with keys that are neither in %s nor in %s: unless you made them, someone is taking your place", name, c.Key, c.NextKeyFile())
 		}
+		text, denied := describeChange(cmd.Context(), present, next)
+		if cmd.PrintErrln(text); len(denied) > 0 && !*despite {
+			return fmt.Errorf("nothing was approved, for these domains vouch for other lines than the proposed ones: %s. Ask their operators; --despite-domains approves all the same", strings.Join(denied, ", "))
+		}
+		// Asking many domains may have used up the time.
+		timeout, _ := cmd.Flags().GetDuration("timeout")
+		ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+		defer cancel()
 		if err := replicas.Approve(ctx, name, key.Signing.Sign(cosign.ApprovalMessage(present.ID(), next.ID()))); err != nil {
 			return err
 		}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 
@@ -31,11 +30,15 @@ type placement struct {
 }
 
 func (p *placement) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&p.dir, "dir", ".", "the `folder` for the new files")
+	p.addAddressFlags(cmd)
+	cmd.MarkFlagRequired("authorities")
+}
+
+func (p *placement) addAddressFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.StringVar(&p.dir, "dir", ".", "the `folder` for the new files")
 	flags.StringVar(&p.http, "http", "127.0.0.1:7480", "the TCP `address` at which to serve clients")
 	flags.StringSliceVar(&p.authorities, "authorities", nil, "the UDP `addresses` of the authority's replicas, with commas between them")
-	cmd.MarkFlagRequired("authorities")
 }
 
 // node returns the configuration to write to file, unless that would replace one.
@@ -48,11 +51,8 @@ func (p *placement) node(file, key string) (config.Node, error) {
 	if _, err := os.Stat(file); !errors.Is(err, fs.ErrNotExist) {
 		return config.Node{}, fmt.Errorf("%s exists: choose another folder with --dir", file)
 	}
-	c := config.Node{Key: key, Roster: "roster", Data: "data", Listen: p.address, HTTP: p.http, Authorities: p.authorities}
-	// A public address often belongs to a router, not to the machine itself.
-	if host, port, _ := net.SplitHostPort(p.address); !net.ParseIP(host).IsLoopback() {
-		c.Listen, c.Advertise = ":"+port, p.address
-	}
+	c := config.Node{Key: key, Roster: "roster", Data: "data", HTTP: p.http, Authorities: p.authorities}
+	c.Listen, c.Advertise = config.Endpoints(p.address)
 	return c, nil
 }
 

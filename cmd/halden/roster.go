@@ -13,6 +13,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/ops/vouch"
 )
 
 var rosterCommand = &cobra.Command{
@@ -112,7 +113,8 @@ func rosterCheck() *cobra.Command {
 }
 
 func rosterShow() *cobra.Command {
-	return &cobra.Command{
+	var ask bool
+	cmd := &cobra.Command{
 		Use:     "show FILE",
 		Short:   "List the witnesses of a roster",
 		Example: "  halden roster show roster",
@@ -125,12 +127,21 @@ func rosterShow() *cobra.Command {
 			describeRoster(cmd.OutOrStdout(), r)
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 			fmt.Fprintln(table, "\nindex\tcountry\tname")
+			var findings map[string]vouch.Finding
+			if ask {
+				findings = vouch.Checker{}.CheckAll(cmd.Context(), r.Listings())
+			}
 			for i, w := range r.Witnesses {
-				fmt.Fprintf(table, "%d\t%s\t%s\n", i, w.Country, w.Name)
+				if fmt.Fprintf(table, "%d\t%s\t%s", i, w.Country, w.Name); ask {
+					fmt.Fprint(table, "\t", findings[w.Name])
+				}
+				fmt.Fprintln(table)
 			}
 			return table.Flush()
 		},
 	}
+	cmd.Flags().BoolVar(&ask, "ask-domains", false, "say for each witness whether its domain vouches for it")
+	return cmd
 }
 
 func parseRosterFile(path string, parse func([]byte) (*cosign.Roster, error)) (*cosign.Roster, error) {

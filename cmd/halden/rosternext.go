@@ -35,7 +35,8 @@ witness new keys, and an authority's line changes the authority's key.`,
 			if err != nil {
 				return err
 			}
-			cmd.PrintErr(succession.Describe(present, next))
+			text, _ := describeChange(cmd.Context(), present, next)
+			cmd.PrintErr(text)
 			_, err = cmd.OutOrStdout().Write(next.Bytes())
 			return err
 		},
@@ -58,7 +59,8 @@ func rosterDiff() *cobra.Command {
 			}
 			next, err := parseRosterFile(args[1], cosign.PeekRoster)
 			if err == nil {
-				fmt.Fprint(cmd.OutOrStdout(), succession.Describe(old, next))
+				text, _ := describeChange(cmd.Context(), old, next)
+				fmt.Fprint(cmd.OutOrStdout(), text)
 			}
 			return err
 		},

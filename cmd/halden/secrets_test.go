@@ -51,7 +51,7 @@ func misuses(cmd *cobra.Command, file string, known map[string]string) (lines []
 		lines = append(lines, misuses(sub, file, known)...)
 	}
 	path := strings.Fields(cmd.CommandPath())[1:]
-	if len(path) == 0 || path[0] == "dev" || path[0] == "keygen" { // these make files, and start processes
+	if len(path) == 0 || path[0] == "dev" || path[0] == "keygen" || path[0] == "setup" { // these make files, and start processes
 		return lines
 	}
 	line := func(flag string, argument string) (args []string) {

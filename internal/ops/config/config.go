@@ -190,6 +190,15 @@ func (n *Node) parse(text, dir string, whole any, paths ...*string) error {
 	return n.Keep.check()
 }
 
+// Endpoints returns the settings of a node that others reach at address. A public
+// address often belongs to a router, so the node then listens on all of its own.
+func Endpoints(address string) (listen, advertise string) {
+	if host, port, _ := net.SplitHostPort(address); !net.ParseIP(host).IsLoopback() {
+		return ":" + port, address
+	}
+	return address, ""
+}
+
 // CheckAddress checks that other machines could dial address.
 func CheckAddress(address string) error {
 	host, port, err := net.SplitHostPort(address)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"regexp"
 	"strings"
 
 	"halden.example/halden/cosign"
@@ -25,6 +26,12 @@ type WitnessKey struct {
 
 const witnessKeyHeader = "halden-witness-key/v1\n"
 
+// These are as the roster's format fixes them.
+var (
+	witnessName = regexp.MustCompile(`^[a-z0-9.-]{1,63}$`)
+	countryCode = regexp.MustCompile(`^[A-Z]{2}$`)
+)
+
 // GenerateWitnessKey makes new keys.
 func GenerateWitnessKey(name, country string) (*WitnessKey, error) {
 	signing, err := cosign.GenerateKey(rand.Reader)
@@ -35,10 +42,11 @@ func GenerateWitnessKey(name, country string) (*WitnessKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The roster's parser is the judge of names and countries.
-	unsigned := cosign.Listing{Witness: cosign.Witness{Name: name, Country: country, TransportKey: transport.Public().(ed25519.PublicKey)}}
-	if _, err := cosign.ParseListing(unsigned.String()); err != nil {
-		return nil, err
+	if !witnessName.MatchString(name) {
+		return nil, fmt.Errorf("%q cannot name a witness: use 1 to 63 of a-z, 0-9, dots and hyphens, best a domain of yours", name)
+	}
+	if !countryCode.MatchString(country) {
+		return nil, fmt.Errorf("%q is no country: use its ISO 3166 code of two capitals, such as NL", country)
 	}
 	return &WitnessKey{name, country, signing, transport}, nil
 }

@@ -74,6 +74,7 @@ func Examine(ctx context.Context, file string, servers []string, report func(Fin
 	}{
 		{"keys", e.checkKeys},
 		{"roster", e.checkRoster},
+		{"domain", e.checkDomain},
 		{"disk", e.checkDisk},
 		{"replicas", e.checkReplicas},
 		{"ip", e.checkFamilies},

@@ -44,8 +44,18 @@ func Draft(present *cosign.Roster, a Amendment) (*cosign.Roster, error) {
 	return present.ParseSuccessor(cosign.FormatRoster(present.Origin, present.Generation+1, cmp.Or(a.Authority, present.Authority), threshold, listings))
 }
 
-// Describe returns all that differs between two rosters, and what that means.
-func Describe(old, next *cosign.Roster) string {
+// NewLines returns the lines of next that are not in old.
+func NewLines(old, next *cosign.Roster) []cosign.Listing {
+	was := old.Listings()
+	return slices.DeleteFunc(next.Listings(), func(l cosign.Listing) bool {
+		i, known := old.Index(l.Name)
+		return known && l.String() == was[i].String()
+	})
+}
+
+// Describe returns all that differs between two rosters, and what that means. For each
+// of the [NewLines], vouching says who stands behind it.
+func Describe(old, next *cosign.Roster, vouching func(name string) string) string {
 	var text strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
 	line("from roster %d  %s", old.Generation, old.ID())
@@ -62,17 +72,17 @@ func Describe(old, next *cosign.Roster) string {
 			line("- %s (%s)", l.Name, l.Country)
 		}
 	}
-	for _, l := range next.Listings() {
+	for _, l := range NewLines(old, next) {
 		switch i, known := old.Index(l.Name); {
 		case !known:
 			fresh++
-			line("+ %s (%s)", l.Name, l.Country)
+			line("+ %s (%s): %s", l.Name, l.Country, vouching(l.Name))
 		case l.Key != was[i].Key || !l.TransportKey.Equal(was[i].TransportKey):
 			// A name proves nothing: whoever holds the new keys is the witness.
 			fresh++
-			line("~ %s (%s) has new keys", l.Name, l.Country)
+			line("~ %s (%s) has new keys: %s", l.Name, l.Country, vouching(l.Name))
 		case l.Country != was[i].Country:
-			line("~ %s (%s) was in %s", l.Name, l.Country, was[i].Country)
+			line("~ %s (%s) was in %s: %s", l.Name, l.Country, was[i].Country, vouching(l.Name))
 		}
 	}
 	line("\n%d of %d witnesses must sign (was %d of %d)", next.Threshold, len(next.Witnesses), old.Threshold, len(old.Witnesses))
@@ -81,6 +91,8 @@ func Describe(old, next *cosign.Roster) string {
 	if fresh >= forkers(next) {
 		line("! the %d with new keys are enough for that: make sure that they are independent", fresh)
 	}
+	writeShares(&text, "country", old, next, func(w cosign.Witness) string { return w.Country })
+	writeShares(&text, "domain", old, next, func(w cosign.Witness) string { return Domain(w.Name) })
 	return text.String()
 }
 

@@ -27,9 +27,30 @@ func TestEveryDifferenceIsShown(t *testing.T) {
 		"! the 4 with new keys are enough":              {Listings: other[:4]},
 		"! the authority's key: " + fresh.Authority:     {Authority: fresh.Authority},
 	} {
-		if got := Describe(present, testnet.Must(Draft(present, a))); !strings.Contains(got, want) {
+		if got := Describe(present, testnet.Must(Draft(present, a)), func(string) string { return "" }); !strings.Contains(got, want) {
 			t.Errorf("want %q in:\n%s", want, got)
 		}
+	}
+}
+
+func TestShares(t *testing.T) {
+	present, lines := testnet.New(7, 5).Roster, testnet.Generation(2, 4, 3).Roster.Listings()
+	for i, name := range []string{"a.host.co.uk", "b.c.host.co.uk", "ann.github.io", "host.co.uk"} {
+		lines[i].Name, lines[i].Country = name, "GB"
+	}
+	got := Describe(present, testnet.Must(Draft(present, Amendment{Listings: lines, Remove: []string{"w0"}, Threshold: 8})), strings.ToUpper)
+	const want = `
+by country:
+  NO: 6 (60.0%), was 7 (100.0%)  ! enough to stop the log, and to fork it with the authority
+  GB: 4 (40.0%), was 0 (0.0%)  ! enough to stop the log
+
+by domain:
+  no domain: 6 (60.0%), was 7 (100.0%)
+  host.co.uk: 3 (30.0%), was 0 (0.0%)  ! enough to stop the log
+  github.io: 1 (10.0%), was 0 (0.0%)
+`
+	if !strings.HasSuffix(got, want) || !strings.Contains(got, "+ host.co.uk (GB): HOST.CO.UK\n") {
+		t.Error(got)
 	}
 }
 

@@ -1,0 +1,150 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/ops/setup"
+)
+
+func init() {
+	m := &setup.Machine{Log: os.Stderr}
+	cmd := &cobra.Command{
+		Use:   "setup",
+		Short: "Make this machine a witness, a resolver or a replica, and start it",
+		Long: `Put a node's keys, roster and configuration where its systemd unit expects them,
+and start it. Run this as root, on a machine that has halden's package or archive.
+Keys, and a roster that is trusted, are never replaced.`,
+		Example: "  halden setup resolver --server https://192.0.2.10 --roster-id $ID --unbound",
+	}
+	cmd.PersistentFlags().StringVar(&m.Root, "root", "", "write below this `folder`, as for an image, and start nothing")
+	cmd.AddCommand(setupWitness(m), setupResolver(m), setupAuthority(m), setupExport(m), setupReplica(m))
+	root.AddCommand(cmd)
+}
+
+func addTrustFlags(cmd *cobra.Command) *setup.Trust {
+	t, flags := new(setup.Trust), cmd.Flags()
+	flags.StringSliceVar(&t.Servers, "server", nil, "the `URL` of a replica, witness or cache (may be repeated, the preferred first)")
+	flags.StringVar(&t.ID, "roster-id", "", "the `id` of the roster to trust, which is fetched from a server")
+	flags.StringVar(&t.File, "roster", "", "the `file` of the roster to trust")
+	return t
+}
+
+func setupWitness(m *setup.Machine) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "witness [NAME]",
+		Short: "Make a witness's keys, print its roster line, and start it",
+		Long: `The first run makes the keys. The witness starts as soon as a run is also given the
+log's first roster. Later runs keep the keys and the configuration, and need no NAME.`,
+		Example: `  halden setup witness alice.example --country NL --address alice.example:7400 \
+      --authorities a.root.example:7400,b.root.example:7400,c.root.example:7400 \
+      --server https://root.example --roster-id $ID > witness.line`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	var place placement
+	place.addAddressFlags(cmd)
+	cmd.Flags().StringVar(&place.address, "address", "", "the UDP `address` at which other nodes reach this witness")
+	country, trust := cmd.Flags().String("country", "", "the ISO 3166 `code` of its country, such as NL"), addTrustFlags(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		create := func(dir string) error {
+			if len(args) == 0 || *country == "" || place.address == "" || len(place.authorities) == 0 {
+				return errors.New("a new witness needs a NAME, --country, --address and --authorities")
+			}
+			file := filepath.Join(dir, "witness.toml")
+			node, err := place.node(file, "witness.key")
+			if err == nil {
+				_, err = config.CreateWitness(dir, args[0], *country)
+			}
+			if err != nil {
+				return err
+			}
+			return config.Write(file, &config.Witness{Node: node})
+		}
+		return m.Witness(cmd.Context(), *trust, create, func(l cosign.Listing) { fmt.Fprintln(cmd.OutOrStdout(), l) })
+	}
+	return cmd
+}
+
+func setupResolver(m *setup.Machine) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "resolver",
+		Short:   "Start halden resolver, and have Unbound use it",
+		Example: "  halden setup resolver --server https://192.0.2.10,http://198.51.100.7:8080 --roster-id $ID --unbound",
+		Args:    cobra.NoArgs,
+	}
+	trust, unbound := addTrustFlags(cmd), cmd.Flags().Bool("unbound", false, "then switch this machine's Unbound over to the cosigned root zone, and restart it")
+	cmd.MarkFlagRequired("server")
+	cmd.RunE = func(*cobra.Command, []string) error { return m.Resolver(cmd.Context(), *trust, *unbound) }
+	return cmd
+}
+
+func setupAuthority(m *setup.Machine) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "authority ORIGIN FILE...",
+		Short: "Begin a log: make its key, print its roster, and start the first replica",
+		Long: `Begin the log named ORIGIN, with the witnesses whose lines are in the files. This
+machine is the first of --authorities. For the others, see "halden setup replica".`,
+		Example: `  halden setup authority halden.example/root lines/* --zone root.zone \
+      --authorities a.root.example:7400,b.root.example:7400,c.root.example:7400 > roster`,
+		Args: cobra.MinimumNArgs(2),
+	}
+	var place placement
+	var log setup.Log
+	place.addAddressFlags(cmd)
+	cmd.Flags().StringVar(&log.Zone, "zone", "", "the zone `file` of the first snapshot")
+	cmd.Flags().IntVar(&log.Threshold, "threshold", 0, "how many witnesses must sign (default 70%, rounded up)")
+	addKeySource(cmd, &log.Key)
+	cmd.MarkFlagRequired("zone")
+	cmd.MarkFlagRequired("authorities")
+	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
+		log.Origin, place.address = args[0], cmp.Or(place.authorities...)
+		if _, log.Witnesses, err = readRosterLines(args[1:]); err != nil {
+			return err
+		}
+		if log.Node, err = place.node("", "authority.key"); err != nil {
+			return err
+		}
+		roster, err := m.Authority(cmd.Context(), log)
+		if roster != nil {
+			cmd.OutOrStdout().Write(roster.Bytes())
+		}
+		return err
+	}
+	return cmd
+}
+
+func setupExport(m *setup.Machine) *cobra.Command {
+	return &cobra.Command{
+		Use:     "export",
+		Short:   `Write what "halden setup replica" needs, the authority's secrets included`,
+		Example: "  halden setup export | ssh b.root.example halden setup replica b.root.example:7400",
+		Args:    cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			if out, err := os.Stdout.Stat(); err != nil || out.Mode()&(os.ModeNamedPipe|os.ModeSocket) == 0 {
+				return errors.New(`this writes the authority's key, and so only to a pipe: see "halden setup export --help"`)
+			}
+			return m.Export(os.Stdout)
+		},
+	}
+}
+
+func setupReplica(m *setup.Machine) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "replica ADDRESS",
+		Short:   `Make a further replica of the output of "halden setup export", and start it`,
+		Example: "  halden setup export | ssh b.root.example halden setup replica b.root.example:7400",
+		Args:    cobra.ExactArgs(1),
+	}
+	http := cmd.Flags().String("http", "", "the TCP `address` at which to serve clients (default that of the original)")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		return m.Replica(cmd.Context(), cmd.InOrStdin(), args[0], *http)
+	}
+	return cmd
+}

@@ -1,0 +1,68 @@
+package deploy
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"halden.example/halden/cosign"
+)
+
+// TestInstalling makes a release twice, unpacks its package, and begins a log with the
+// commands of the guides. Each machine is a folder, and the test stands in for systemd.
+func TestInstalling(t *testing.T) {
+	if testing.Short() || runtime.GOOS != "linux" {
+		t.Skip("it builds a Debian package")
+	}
+	need(t, "dpkg-deb", "cc")
+	t.Parallel()
+	dir := t.TempDir()
+	sh := func(format string, args ...any) string {
+		t.Helper()
+		cmd := exec.Command("bash", "-eo", "pipefail", "-c", fmt.Sprintf(format, args...))
+		cmd.Dir = dir
+		cmd.Env = append(os.Environ(), "PATH="+dir+"/system/usr/bin:"+os.Getenv("PATH"), "VERSION=1.0", "SOURCE_DATE_EPOCH=1800000000")
+		out, err := cmd.CombinedOutput()
+		if err != nil {
+			t.Fatalf("%s: %v\n%s", cmd.Args[4], err, out)
+		}
+		return string(out)
+	}
+	release := must(filepath.Abs("release"))
+	if a, b := sh("%s dist linux/%s", release, runtime.GOARCH), sh("umask 077; %s again linux/%s", release, runtime.GOARCH); a != b {
+		t.Errorf("two releases differ:\n%s\n%s", a, b)
+	}
+	sh("dpkg-deb -x dist/*.deb system; cd system/usr; test -s share/bash-completion/completions/halden; grep -q =/usr/bin/halden lib/systemd/system/halden-witness.service")
+
+	a, b, http := freeAddress(), freeAddress(), freeAddress()
+	sh("halden setup witness alice --root w --country NL --address %s --http %s --authorities %s,%s >alice.line", freeAddress(), freeAddress(), a, b)
+	sh("halden setup authority halden.example/root alice.line --root a --zone system/usr/share/halden/example.zone --http %s --authorities %s,%s >roster", http, a, b)
+	sh("halden setup export --root a | halden setup replica %s --root b --http %s", b, freeAddress())
+	sh("halden setup witness --root w --roster roster | cmp - alice.line")
+	for machine, role := range map[string]string{"a": "authority", "b": "authority", "w": "witness"} {
+		start(t, "halden", role, "--config", filepath.Join(dir, machine, "var/lib/halden", role, role+".toml"))
+	}
+	sh(`halden submit --server http://%s --token-file b/var/lib/halden/authority/token --wait 'add hello. TXT "cosigned"'`, http)
+
+	// Those who come later need only the roster's id.
+	id := must(cosign.PeekRoster(must(os.ReadFile(filepath.Join(dir, "roster"))))).ID()
+	sh("mkdir -p r/etc/unbound/unbound.conf.d; halden setup resolver --root r --server http://%s --roster-id %v --unbound; cmp roster r/etc/halden/roster.txt; test -s r/etc/unbound/*/halden.conf", http, id)
+	sh("halden setup witness bob --root v --country NO --address %s --authorities %s --server http://%s --roster-id %v; cmp roster v/var/lib/halden/witness/roster.now", freeAddress(), a, http, id)
+
+	for command, want := range map[string]string{
+		"resolver --root s --server http://" + http:                                               "give --roster-id",
+		fmt.Sprintf("resolver --root s --server http://%s --roster-id %v", http, cosign.Hash{}):   "no server has a roster with that id",
+		"witness --root w --roster other":                                                         "is another roster",
+		"authority o alice.line --root a --zone a/var/lib/halden/*/first.zone --authorities " + a: "has a replica already",
+		"export --root a >file":                 "only to a pipe",
+		"replica " + b + " --root c </dev/null": "not the whole output",
+	} {
+		if out := sh("sed 's/^origin .*/origin other/' roster >other; ! halden setup %s", command); !strings.Contains(out, want) {
+			t.Errorf("halden setup %s: want %q, got %s", command, want, out)
+		}
+	}
+}

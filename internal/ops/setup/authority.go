@@ -1,0 +1,153 @@
+package setup
+
+import (
+	"archive/tar"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/BurntSushi/toml"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/ops/config"
+)
+
+const (
+	replicaConfig = "authority.toml"
+	firstZone     = "first.zone"
+)
+
+// replicaFiles is all that one replica passes to another. Its data is not among them.
+var replicaFiles = []string{"authority.key", "authority.key.next", "token", "roster", "roster.now", firstZone, replicaConfig}
+
+// A Log is what the first replica begins with.
+type Log struct {
+	Origin    string
+	Zone      string // the path of a zone file
+	Witnesses []cosign.Listing
+	Threshold int // by default, [config.DefaultThreshold]
+	Node      config.Node
+	Key       config.KeySource
+}
+
+func (l Log) roster(authority string) (*cosign.Roster, error) {
+	threshold := cmp.Or(l.Threshold, config.DefaultThreshold(len(l.Witnesses)))
+	return cosign.ParseRoster(cosign.FormatRoster(l.Origin, 1, authority, threshold, l.Witnesses))
+}
+
+// Authority makes the key, the first roster and the first replica of a new log, and starts that.
+func (m Machine) Authority(ctx context.Context, log Log) (roster *cosign.Roster, err error) {
+	// All that can be wrong with the input is found before a key is written.
+	trial, err := cosign.GenerateAuthorityKey(rand.Reader, log.Origin)
+	if err == nil {
+		_, err = log.roster(trial.Verifier())
+	}
+	if err == nil {
+		_, err = zone.LoadFile(log.Zone)
+	}
+	if err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(log.Zone)
+	if err != nil {
+		return nil, err
+	}
+	err = m.asService("authority", func(dir string) error {
+		if exists(filepath.Join(dir, replicaConfig)) {
+			return fmt.Errorf("%s has a replica already: start it with systemctl, and never begin a new log to end an outage", dir)
+		}
+		verifier, err := config.CreateAuthority(dir, log.Origin, log.Key)
+		if err != nil {
+			return err
+		}
+		if roster, err = log.roster(verifier); err != nil {
+			return err
+		}
+		if err := errors.Join(m.pin(filepath.Join(dir, "roster"), roster), writePublic(filepath.Join(dir, firstZone), text)); err != nil {
+			return err
+		}
+		m.say("Back up %s: the log cannot go on without it.", filepath.Join(dir, "authority.key"))
+		return config.Write(filepath.Join(dir, replicaConfig), &config.Replica{Node: log.Node, Token: "token", Zone: firstZone})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return roster, m.start(ctx, "authority", "http://"+log.Node.HTTP+"/healthz", "ok")
+}
+
+// Export writes this machine's replica as a tar file for [Machine.Replica]. It is secret.
+func (m Machine) Export(w io.Writer) error {
+	if !exists(filepath.Join(m.Dir("authority"), replicaConfig)) {
+		return fmt.Errorf("%s has no replica", m.Dir("authority"))
+	}
+	return m.asService("authority", func(dir string) error {
+		archive := tar.NewWriter(w)
+		for _, name := range replicaFiles {
+			data, err := os.ReadFile(filepath.Join(dir, name))
+			if errors.Is(err, fs.ErrNotExist) {
+				continue
+			}
+			if err == nil {
+				err = archive.WriteHeader(&tar.Header{Name: name, Mode: 0o600, Size: int64(len(data))})
+			}
+			if err == nil {
+				_, err = archive.Write(data)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return archive.Close()
+	})
+}
+
+// Replica makes a further replica of an export, at an address of its own, and starts it.
+// An empty http keeps that of the original.
+func (m Machine) Replica(ctx context.Context, export io.Reader, address, http string) error {
+	if err := config.CheckAddress(address); err != nil {
+		return err
+	}
+	files := map[string][]byte{}
+	for archive := tar.NewReader(export); files[replicaConfig] == nil; { // which comes last
+		header, err := archive.Next()
+		if err == nil && slices.Contains(replicaFiles, header.Name) {
+			files[header.Name], err = io.ReadAll(archive)
+		}
+		if err != nil {
+			return fmt.Errorf(`the input is not the whole output of "halden setup export": %w`, err)
+		}
+	}
+	var c config.Replica
+	if _, err := toml.Decode(string(files[replicaConfig]), &c); err != nil {
+		return err
+	}
+	delete(files, replicaConfig)
+	c.Listen, c.Advertise = config.Endpoints(address)
+	if c.HTTP = cmp.Or(http, c.HTTP); !slices.Contains(c.Authorities, address) {
+		m.say(`%s is not one of %v. It will take part once "halden replica add" has added it.`, address, c.Authorities)
+		c.Authorities = append(c.Authorities, address)
+	}
+	err := m.asService("authority", func(dir string) error {
+		if exists(filepath.Join(dir, replicaConfig)) || exists(filepath.Join(dir, "authority.key")) {
+			return fmt.Errorf("%s has a replica already", dir)
+		}
+		for name, data := range files {
+			if err := os.WriteFile(filepath.Join(dir, name), data, 0o600); err != nil {
+				return err
+			}
+		}
+		return config.Write(filepath.Join(dir, replicaConfig), &c)
+	})
+	if err != nil {
+		return err
+	}
+	return m.start(ctx, "authority", "http://"+c.HTTP+"/healthz", "ok")
+}
