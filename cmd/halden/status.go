@@ -18,7 +18,7 @@ import (
 
 func init() {
 	var server string
-	var asJSON, withShares bool
+	var asJSON, withShares, withReleases bool
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show how a witness or a replica is doing",
@@ -29,6 +29,7 @@ The exit status is 0 if all is well, 1 if the node does not answer or something
 needs attention, and 3 if it holds evidence that the authority has cheated.`,
 		Example: `  halden status
   halden status --shares
+  halden status --releases
   halden status --server http://127.0.0.1:7480 --json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -45,6 +46,14 @@ needs attention, and 3 if it holds evidence that the authority has cheated.`,
 					return fmt.Errorf("%w: only a replica has the shares", err)
 				}
 				if err := s.AddShares(data); err != nil {
+					return fmt.Errorf("%s: %w", server, err)
+				}
+			}
+			if withReleases {
+				if data, err = fetchStatus(cmd.Context(), server, "/releases"); err != nil {
+					return fmt.Errorf("%w: only a replica knows who runs what", err)
+				}
+				if err := s.AddReleases(data); err != nil {
 					return fmt.Errorf("%s: %w", server, err)
 				}
 			}
@@ -65,6 +74,7 @@ needs attention, and 3 if it holds evidence that the authority has cheated.`,
 	cmd.Flags().StringVar(&server, "server", "http://"+dev.DefaultListen, "the `URL` of the node")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print all that the node says, as one line of JSON")
 	cmd.Flags().BoolVar(&withShares, "shares", false, "on a replica, list each country's and each witness's share of the last hour (with --json, only that)")
+	cmd.Flags().BoolVar(&withReleases, "releases", false, "on a replica, list the release that each witness runs (with --json, only that)")
 	root.AddCommand(cmd)
 }
 

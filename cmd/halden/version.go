@@ -3,11 +3,11 @@ package main
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/protocol/wire"
 )
 
@@ -18,12 +18,8 @@ func init() {
 		Example: "  halden version",
 		Args:    cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
-			version := "(unknown)"
-			if build, ok := debug.ReadBuildInfo(); ok {
-				version = build.Main.Version
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "halden %s, protocol %s, %s %s/%s, %s\n",
-				version, wire.Protocol, runtime.Version(), runtime.GOOS, runtime.GOARCH, cosign.Library())
+			fmt.Fprintf(cmd.OutOrStdout(), "halden %s, protocol halden/%d, %s %s/%s, %s\n",
+				node.Release(), wire.Version, runtime.Version(), runtime.GOOS, runtime.GOARCH, cosign.Library())
 		},
 	})
 }

@@ -32,31 +32,37 @@ func newServer(ctx context.Context, handler http.Handler, log *slog.Logger) *htt
 	}
 }
 
+func plain(answer func(context.Context) ([]byte, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Cache-Control", "no-store")
+		body, err := answer(r.Context())
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		if json.Valid(body) {
+			w.Header().Set("Content-Type", "application/json")
+		}
+		fmt.Fprintf(w, "%s\n", body)
+	}
+}
+
+// asJSON serves what look returns, and calls it on the machine's goroutine.
+func (n *node) asJSON(look func() any) http.Handler {
+	return shared(plain(func(ctx context.Context) ([]byte, error) {
+		var v any
+		if err := n.driver.do(ctx, func() { v = look() }); err != nil {
+			return nil, err
+		}
+		return json.MarshalIndent(v, "", "  ")
+	}))
+}
+
 // newMux returns the endpoints with which an operator watches any node. It calls
 // status on the machine's goroutine.
 func (n *node) newMux(serving func() bool, status func() metrics.Source) *http.ServeMux {
 	mux := http.NewServeMux()
-	plain := func(answer func(context.Context) ([]byte, error)) http.HandlerFunc {
-		return func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set("Cache-Control", "no-store")
-			body, err := answer(r.Context())
-			if err != nil {
-				http.Error(w, err.Error(), http.StatusServiceUnavailable)
-				return
-			}
-			if json.Valid(body) {
-				w.Header().Set("Content-Type", "application/json")
-			}
-			fmt.Fprintf(w, "%s\n", body)
-		}
-	}
-	mux.Handle("GET /status", shared(plain(func(ctx context.Context) ([]byte, error) {
-		var s any
-		if err := n.driver.do(ctx, func() { s = status() }); err != nil {
-			return nil, err
-		}
-		return json.MarshalIndent(s, "", "  ")
-	})))
+	mux.Handle("GET /status", n.asJSON(func() any { return status() }))
 	mux.Handle("GET /metrics", shared(metrics.Handler(func(ctx context.Context) (s metrics.Source, err error) {
 		err = n.driver.do(ctx, func() { s = status() })
 		return s, err

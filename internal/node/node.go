@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -81,7 +82,7 @@ func open(c *config.Node, who transport.Config, hooks Hooks) (_ *node, err error
 	var seed [32]byte
 	crand.Read(seed[:])
 	n.env = core.Env{
-		Self: who.Self, Clock: systemClock{}, Net: n.transport, Crypto: new(core.BLS),
+		Self: who.Self, Release: Release(), Clock: systemClock{}, Net: n.transport, Crypto: new(core.BLS),
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: log,
 	}
 	if hooks.Env != nil {
@@ -110,7 +111,7 @@ func (n *node) run(ctx context.Context, handler http.Handler, listeners ...net.L
 	for _, l := range listeners {
 		go func() { stop(server.Serve(l)) }()
 	}
-	n.env.Log.Info("started", "node", n.env.Self, "origin", n.roster.Origin, "address", n.config.Advertise, "http", n.listener.Addr())
+	n.env.Log.Info("started", "node", n.env.Self, "release", n.env.Release, "origin", n.roster.Origin, "address", n.config.Advertise, "http", n.listener.Addr())
 
 	n.driver.run(running)
 
@@ -139,6 +140,14 @@ func (n *node) close() {
 	if n.folder != nil {
 		n.folder.Close()
 	}
+}
+
+// Release returns the name of this program's release: its tag, or else its commit.
+func Release() string {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		return build.Main.Version
+	}
+	return "(unknown)"
 }
 
 // A systemClock relies on a time.Time holding both readings: subtraction uses

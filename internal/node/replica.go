@@ -115,6 +115,7 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 		Want:   func(number uint64) { n.driver.post(func() { r.Want(number) }) },
 		Limits: readapi.ReplicaLimits, Archive: c.Keep.Archive,
 	})
+	mux.Handle("GET /releases", n.asJSON(func() any { return r.Runners() }))
 	page.Register(mux)
 	writeapi.Register(mux, writes)
 	n.crowd = newCrowd(readapi.ReplicaLimits.Requests, readerRequests, writes.Authorized)

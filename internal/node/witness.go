@@ -14,13 +14,15 @@ import (
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/ops/metrics"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/protocol/witness"
 )
 
 // A WitnessStatus is what a witness serves at /status.
 type WitnessStatus struct {
-	Role string `json:"role"`
-	Name string `json:"name"`
+	Role    string       `json:"role"`
+	Name    string       `json:"name"`
+	Release wire.Release `json:"release"`
 	witness.Status
 	Transport transport.Stats `json:"transport"`
 	Disk      DiskStatus      `json:"disk"`
@@ -75,7 +77,7 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 	go keepHeapSmall(ctx, w.Ledger())
 
 	mux := n.newMux(w.Serving, func() metrics.Source {
-		return WitnessStatus{"witness", key.Name, w.Status(), n.transport.Stats(), n.diskStatus(w.Ledger())}
+		return WitnessStatus{"witness", key.Name, wire.ReleaseCalled(n.env.Release), w.Status(), n.transport.Stats(), n.diskStatus(w.Ledger())}
 	})
 	readapi.Register(mux, readapi.Config{
 		Ledger: w.Ledger(), Serving: w.Serving, Evidence: w.Evidence, MayHaveSigned: w.MayHaveSigned,

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -40,6 +41,7 @@ type link struct {
 // all its receivers share the result, which they must not change.
 type parcel struct {
 	message wire.Message // nil if it does not decode
+	unknown bool         // it is of a kind that a later release might have
 	lane    wire.Lane
 	size    int // encoded
 	// It takes so many packets, of so many bytes each, of which any needed will do.
@@ -101,8 +103,10 @@ func (n *node) Send(m wire.Message, to ...core.Peer) {
 
 // SendRaw implements [liar.RawSender].
 func (n *node) SendRaw(lane wire.Lane, data []byte, to ...core.Peer) {
-	m, _ := wire.Decode(data)
-	n.post(newParcel(m, lane, len(data)), to)
+	m, err := wire.Decode(data)
+	p := newParcel(m, lane, len(data))
+	p.unknown = errors.Is(err, wire.ErrUnknown)
+	n.post(p, to)
 }
 
 func (n *node) post(p *parcel, to []core.Peer) {
@@ -190,6 +194,7 @@ func (n *node) deliver(in *link, p *parcel) {
 	switch l := in.back; {
 	case n.down() || n.world.now < l.shutOut:
 	case n.isReplica() && in.from.isReplica() && !n.believes(l):
+	case p.unknown:
 	case p.message == nil:
 		l.shutOut = n.world.now + shutOutFor
 	default:

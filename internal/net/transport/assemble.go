@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/subtle"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -151,8 +152,12 @@ func (p *peer) finish(s shape, data []byte, now time.Time) error {
 	p.confirm(s, now)
 	p.rest()
 	m, err := wire.Decode(data)
-	if err == nil {
+	switch {
+	case err == nil:
 		p.hand(m, len(data))
+	case errors.Is(err, wire.ErrUnknown): // it has been charged for like any other
+		p.t.unknown.Add(1)
+		return nil
 	}
 	return err
 }

@@ -16,10 +16,10 @@ func TestMalformedMessagesShutOut(t *testing.T) {
 		lane wire.Lane
 		data []byte
 	}{
-		"unknown kind": {wire.Datagram, []byte{255, 1, 2, 3}},
-		"cut short":    {wire.Stream, wire.Encode(bulk(1))[:100]},
-		"empty":        {wire.Stream, nil},
-		"oversized":    {wire.Bulk, make([]byte, wire.MaxSize+1)},
+		"too long an extension": {wire.Datagram, append(wire.Encode(new(wire.Held)), make([]byte, wire.MaxExtension+1)...)},
+		"cut short":             {wire.Stream, wire.Encode(bulk(1))[:100]},
+		"empty":                 {wire.Stream, nil},
+		"oversized":             {wire.Bulk, make([]byte, wire.MaxSize+1)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -32,6 +32,19 @@ func TestMalformedMessagesShutOut(t *testing.T) {
 				t.Errorf("delivered %v", <-honest.Inbox())
 			}
 		})
+	}
+}
+
+func TestALaterReleaseIsNotShutOut(t *testing.T) {
+	t.Parallel()
+	later, honest := witness(t, 0), witness(t, 1)
+	later.Locate(honest.self, honest.Address())
+	later.SendRaw(wire.Stream, []byte{255, 1, 2, 3}, honest.self)
+	eventually(t, "the new kind is noticed", func() bool { return honest.Stats().Unknown > 0 })
+	later.SendRaw(wire.Stream, append(wire.Encode(&wire.Held{Number: 7}), "a new field"...), honest.self)
+	eventually(t, "the next message is heard", func() bool { return len(honest.Inbox()) > 0 })
+	if held, ok := (<-honest.Inbox()).Message.(*wire.Held); !ok || held.Number != 7 || honest.Stats().Malformed > 0 {
+		t.Errorf("delivered %+v, with %+v", held, honest.Stats())
 	}
 }
 

@@ -18,7 +18,6 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/wire"
 )
 
 // A keyring works out the keys that this node shares with others.
@@ -260,7 +259,7 @@ func (k *keyring) secretOf(pair keyPair, owner core.Peer) []byte {
 // derive returns the key for one direction. The names keep a packet from being reflected.
 func derive(secret []byte, from, to core.Peer) cipher.AEAD {
 	// Neither call can fail for a key of this size.
-	key, _ := hkdf.Key(sha256.New, secret, []byte(wire.Protocol), string(from+"\n"+to), chacha20poly1305.KeySize)
+	key, _ := hkdf.Key(sha256.New, secret, []byte(packetFormat), string(from+"\n"+to), chacha20poly1305.KeySize)
 	aead, _ := chacha20poly1305.NewX(key)
 	return aead
 }

@@ -135,8 +135,8 @@ func (p *peer) receive(s sealed, frame []byte, key keyPair, from netip.AddrPort,
 		err = p.receiveShard(frame, now)
 	case receiptFrame:
 		err = p.receiveReceipt(body, now)
-	default:
-		err = errFrame
+	default: // a later release may know it
+		p.t.unknown.Add(1)
 	}
 	if err != nil {
 		p.shutOut(err, now)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/wire"
 )
 
 // These packets are not sealed, and are the same in every version of the protocol.
@@ -65,7 +64,7 @@ func (t *Transport) receiveRefusal(version byte, name []byte, from netip.AddrPor
 		}
 		why := "it takes this node for a stranger: check that both have the same roster, and that it lists this node's key"
 		if version != versionByte {
-			why = "it does not speak " + wire.Protocol + ": run the same version of halden on both nodes"
+			why = "it does not speak " + packetFormat + ": run the same version of halden on both nodes"
 		} else if !bytes.HasPrefix([]byte(p.name), name) {
 			why = "the node at that address calls itself " + strconv.Quote(string(name))
 		}

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/crypto/chacha20poly1305"
-
-	"halden.example/halden/internal/protocol/wire"
 )
 
 // A sealed packet is
@@ -23,7 +21,10 @@ const (
 	packetSize = 1280 - 40 - 8
 
 	firstVersionByte = 0x20 // those below are for the packets in plain.go
-	versionByte      = firstVersionByte + wire.Version
+	// These two name the form of packets. They stay when wire.Version is raised, so
+	// that nodes of any two releases can open each other's.
+	versionByte  = firstVersionByte + 5
+	packetFormat = "halden/5"
 
 	nonceEnd = 1 + chacha20poly1305.NonceSizeX
 	// overhead is how much longer a packet is than its frame.

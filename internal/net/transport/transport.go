@@ -81,9 +81,9 @@ type Transport struct {
 	inquiries *rate.Limiter // into refusals, each of which looks at every peer
 	unasked   *rate.Limiter // credentials, each of which is verified
 
-	counts                                        counts
-	held, queued                                  atomic.Int64 // bytes, from and for all peers
-	resent, refused, malformed, dropped, detoured atomic.Uint64
+	counts                                                 counts
+	held, queued                                           atomic.Int64 // bytes, from and for all peers
+	resent, refused, malformed, unknown, dropped, detoured atomic.Uint64
 
 	// Each peer has a lock of its own, which is taken before this one. With one lock
 	// for all, a leader could not read while it sends to 2,000.
@@ -99,6 +99,7 @@ type Stats struct {
 	Peers         int    `json:"peers"`     // heard from in the last minute
 	Refused       uint64 `json:"refused"`   // packets that no admitted key opens
 	Malformed     uint64 `json:"malformed"` // messages for which a peer was shut out
+	Unknown       uint64 `json:"unknown"`   // messages of kinds that this release lacks
 	Dropped       uint64 `json:"dropped"`   // messages that went stale or overflowed a queue
 	Detoured      uint64 `json:"detoured"`  // packets passed on between witnesses that have no path
 	PacketsSent   uint64 `json:"packets_sent"`
@@ -238,7 +239,7 @@ func (t *Transport) Admit(rosters ...*cosign.Roster) {
 // Stats returns the transport's counters.
 func (t *Transport) Stats() Stats {
 	s := Stats{
-		Refused: t.refused.Load(), Malformed: t.malformed.Load(), Dropped: t.dropped.Load(),
+		Refused: t.refused.Load(), Malformed: t.malformed.Load(), Unknown: t.unknown.Load(), Dropped: t.dropped.Load(),
 		PacketsSent: t.counts.packetsSent.Load(), PacketsResent: t.resent.Load(),
 		BytesSent: t.counts.bytesSent.Load(), BytesReceived: t.counts.bytesReceived.Load(),
 		Detoured: t.detoured.Load(), Sent: map[string]uint64{},

@@ -128,6 +128,7 @@ func (m Sheet) Transport(s transport.Stats) {
 	counter(m, "transport_resent_packets_total", "Packets taken for lost, and sent again.", s.PacketsResent)
 	counter(m, "transport_refused_total", "Packets that no admitted key opens.", s.Refused)
 	counter(m, "transport_malformed_total", "Messages for which a peer was shut out.", s.Malformed)
+	counter(m, "transport_unknown_total", "Messages of kinds that this release lacks.", s.Unknown)
 	counter(m, "transport_dropped_total", "Messages that went stale or overflowed a queue.", s.Dropped)
 	counter(m, "transport_sent_packets_total", "Packets sent.", s.PacketsSent)
 	counter(m, "transport_sent_bytes_total", "Bytes sent.", s.BytesSent)

@@ -109,6 +109,7 @@ var advice = map[witness.Refusal]string{
 
 func (s *Summary) witness(w node.WitnessStatus) {
 	s.line("witness", "%s", w.Name)
+	s.line("release", "%s", describe(w.Release))
 	s.line("head", "statement %d, roster %d", w.Head, w.Generation)
 	s.line("signed", "up to %d; %d pieces since the start", w.HighestSigned, w.Signed)
 	if c := w.Counted; c != nil {
@@ -159,6 +160,7 @@ func (s *Summary) replica(r node.ReplicaStatus) {
 		s.line("leader", "%s", cmp.Or(strings.TrimPrefix(string(r.Leader), "@"), "none"))
 	}
 	s.full(r.Full)
+	s.versions(r.Status)
 	s.history(r.Disk, r.Catchup)
 	s.common(r.Evidence, time.Duration(r.ClockOffsetMS)*time.Millisecond, r.Transport)
 	s.troubleIf(r.Leader == "", "There is no leader: it takes a majority of the replicas.")

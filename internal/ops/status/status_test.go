@@ -23,6 +23,10 @@ var cases = []struct{ json, want string }{
 	{`{"role":"witness","counted":{"certificates":60,"signed":50,"missed":10}}`, "! It is not known to be in the full certificates"},
 	{`{"role":"witness","counted":{"certificates":60,"signed":60},"counted_age_ns":300000000000}`, "! It is not known to be in the full certificates"},
 	{`{"role":"authority"}`, "! There is no leader"},
+	{`{"role":"witness","release":{"name":"v1.2.0","version":6}}`, "release    v1.2.0, protocol 6"},
+	{`{"role":"authority","version":5,"may_lack":50,"versions":{"5":70,"6":1900}}`, "protocol   5 is in use; 70 witnesses speak up to 5, 1900 up to 6\nnext       6 waits for 20 more witnesses"},
+	{`{"role":"authority","version":5,"versions":{"6":9},"replicas":[{"address":"b:1","release":{"name":"v1","version":5}}]}`, "6 waits for the replica b:1"},
+	{`{"role":"authority","replicas":[{"release":{"version":5}},{"release":{"version":7}}]}`, "! The replicas are more than one version apart"},
 }
 
 func TestSummarize(t *testing.T) {
@@ -33,6 +37,15 @@ func TestSummarize(t *testing.T) {
 	}
 	if _, err := Summarize([]byte(`{"status":"ok"}`)); err == nil {
 		t.Error("some other server passes for a node")
+	}
+}
+
+func TestReleasesAreListedOldestFirst(t *testing.T) {
+	s := new(Summary)
+	err := s.AddReleases([]byte(`[{"witness":"a","release":{"name":"v2","version":6}},{"witness":"b"},
+		{"witness":"c","release":{"name":"v1","version":5}},{"witness":"d","release":{"name":"v2","version":6}}]`))
+	if want := "not heard from: 1\n  b\nv1, protocol 5: 1\n  c\nv2, protocol 6: 2\n  a\n  d\n"; err != nil || !strings.Contains(s.String(), want) {
+		t.Errorf("%v:\n%v", err, s)
 	}
 }
 

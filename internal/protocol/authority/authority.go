@@ -19,6 +19,7 @@
 //	takeover.go  a leader that doubts its log learns from the witnesses what it has issued
 //	fitness.go   a leader that another replica would outdo hands over, as poll.go helps to judge
 //	signer.go    the key may be in an ssh-agent, and tokens.go says who may submit
+//	version.go   the version of the protocol in use follows what the nodes run
 //	handover.go  the roster changes, and in replicas.go the replicas do
 //
 // Package consensus keeps the replicated log, and package agenda says what its
@@ -123,6 +124,7 @@ type Replica struct {
 	evidence  evidence
 	keys      []*signer // Key, and NextKey if there is one
 	expiry    expiry
+	version   directory.Switch
 	others    []core.Peer
 	budget    *budget.Budget
 	choresAt  time.Time
@@ -293,6 +295,7 @@ func (r *Replica) chores() {
 	r.full.Tend(r.now, r.others, r.reign != nil)
 	r.judgeServing()
 	r.noteTokens()
+	r.tendVersion()
 	r.watchExpiry()
 	if r.reign != nil {
 		r.tendOffers()

@@ -47,16 +47,18 @@ type Standing struct {
 	Voter   bool   `json:"voter"`
 	InTouch bool   `json:"in_touch"`
 	Head    uint64 `json:"head"`
+
+	Release wire.Release `json:"release,omitzero"` // zero until it has been heard
 }
 
 // Replicas describes the replicas that there should be.
 func (r *Replica) Replicas() []Standing {
 	var all []Standing
 	for _, p := range r.replicas() {
-		s := Standing{Address: string(p[1:]), Leader: p == r.log.Leader()}
+		s := Standing{Address: string(p[1:]), Leader: p == r.log.Leader(), Release: r.log.ReleaseOf(p)}
 		s.Voter = slices.ContainsFunc(r.log.Members(), func(m consensus.Member) bool { return m.Peer == p && m.Voter })
 		if p == r.env.Self {
-			s.InTouch, s.Head = true, r.head.Number
+			s.InTouch, s.Head, s.Release = true, r.head.Number, wire.ReleaseCalled(r.env.Release)
 		}
 		for _, n := range r.log.Neighbours() {
 			if n.Peer == p {

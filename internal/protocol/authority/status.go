@@ -7,6 +7,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/protocol/catchup"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/directory"
 	"halden.example/halden/internal/protocol/tree"
 )
 
@@ -34,6 +35,13 @@ type Status struct {
 	Evidence      int   `json:"evidence"`
 	// SignaturesExpire is when the first DNSSEC signature of the published zone does.
 	SignaturesExpire time.Time `json:"signatures_expire,omitzero"`
+
+	// Version is that of the protocol which this replica speaks when it leads. The next
+	// is taken up once no more than MayLack witnesses lack it.
+	Version int `json:"version"`
+	MayLack int `json:"may_lack"`
+	// Versions counts the witnesses that have lately said hello, by the newest that they speak.
+	Versions map[int]int `json:"versions"`
 
 	Replicas  []Standing     `json:"replicas"`
 	Witnesses tree.Census    `json:"witnesses"`
@@ -116,6 +124,7 @@ func (r *Replica) Status() Status {
 		Reachable: r.directory.Reachable(), Pending: len(r.links), StalledMS: r.stalledFor().Milliseconds(),
 		Backlog: len(r.agenda.Backlog), BacklogBytes: r.agenda.InlineBytes + r.agenda.StoredBytes,
 		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()), SignaturesExpire: r.expiry.first,
+		Version: r.version.InUse(), MayLack: directory.MayLack(r.head.Roster), Versions: r.directory.Versions(),
 		Replicas: r.Replicas(), Witnesses: r.root.Census(), Full: r.full.Summarize(r.head.Roster),
 		Counters: r.counters, Tree: r.root.Counters(), Catchup: r.catchup.Status(),
 	}

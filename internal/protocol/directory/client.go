@@ -39,7 +39,7 @@ func NewClient(env core.Env, config Config) *Client {
 	c := &Client{env: env, config: config, asked: env.Clock.Now()}
 	c.book = book{known: map[core.Peer]address{}, wanted: map[core.Peer]time.Time{}, turn: env.Rand.IntN(len(config.Replicas))}
 	contact := wire.Contact{Name: string(env.Self), Address: config.Address, Time: max(0, env.Clock.Wall().UnixMilli())}
-	c.hello = wire.Hello{Contact: contact, Boot: env.Rand.Uint64()}
+	c.hello = wire.Hello{Contact: contact, Boot: env.Rand.Uint64(), Release: wire.ReleaseCalled(env.Release)}
 	for _, p := range config.Replicas {
 		c.replicas = append(c.replicas, &replica{peer: p})
 	}

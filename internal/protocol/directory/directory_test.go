@@ -33,8 +33,13 @@ type machine struct{ part }
 
 func (m machine) Receive(from core.Peer, msg wire.Message) { m.part.Receive(from, msg) }
 
+// newIdleNetwork starts no node.
+func newIdleNetwork(witnesses, threshold int) *network {
+	return &network{World: testworld.New(1), Network: standin.NewNetwork(witnesses, threshold), clients: make([]*Client, witnesses)}
+}
+
 func newNetwork(witnesses int, address string) *network {
-	n := &network{World: testworld.New(1), Network: standin.NewNetwork(witnesses, witnesses*3/4), clients: make([]*Client, witnesses)}
+	n := newIdleNetwork(witnesses, witnesses*3/4)
 	n.Path = func(from, _ core.Peer, m wire.Message) (wire.Message, time.Duration) {
 		if n.seen != nil {
 			n.seen(from, m)

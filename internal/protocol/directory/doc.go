@@ -8,5 +8,8 @@
 // A hello also says how far away the witness is, and whether it could sign. A witness may
 // lie about both. They decide who is tried first, and never who is asked or counted.
 //
+// And it says which release the witness runs, from which version.go chooses the version of
+// the protocol to use.
+//
 // Begin with server.go, then client.go.
 package directory

@@ -30,12 +30,13 @@ type Entry struct {
 	able         bool
 	head         uint64
 	nextKey      []byte
+	release      wire.Release
 	RoundTrip    time.Duration // 0 until it has been measured, and kept across a restart
 }
 
 func (e *Entry) hear(h *wire.Hello, now time.Time) {
 	e.Contact, e.boot, e.serial, e.able, e.head, e.nextKey = h.Contact, h.Boot, h.Serial, h.Able, h.Head, h.NextKey
-	e.heard = now
+	e.heard, e.release = now, h.Release
 	if h.Able {
 		e.Missed = min(e.Missed, 1) // it is worth one more ask
 	}

@@ -57,6 +57,7 @@ type Hello struct {
 	NextKey []byte // a transport key that it holds, and that its roster does not list
 
 	RoundTrip time.Duration // to this replica; 0 until measured
+	Release   Release
 }
 
 func (m *Hello) Code(c *Codec) {
@@ -68,6 +69,7 @@ func (m *Hello) Code(c *Codec) {
 	Number(c, &m.Head)
 	c.Bytes(&m.NextKey, ed25519.PublicKeySize)
 	Number(c, &m.RoundTrip)
+	m.Release.code(c)
 }
 
 // A Welcome answers a [Hello] that asks for it.

@@ -57,6 +57,7 @@ type Pulse struct {
 	Wall       int64 // Unix milliseconds
 
 	Fitness Fitness
+	Release Release
 }
 
 // Fitness is a replica's own view of how well it could lead.
@@ -82,6 +83,7 @@ func (m *Pulse) Code(c *Codec) {
 	Number(c, &m.Fitness.Head)
 	Number(c, &m.Fitness.Answers)
 	Number(c, &m.Fitness.Quorum)
+	m.Release.code(c)
 }
 
 // Forward asks the leader to put an entry in the replicated log. There is no

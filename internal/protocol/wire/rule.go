@@ -108,7 +108,7 @@ func (k *Kind) New() Message { return reflect.New(k.typ.Elem()).Interface().(Mes
 func Check(from Senders, tag byte, size int) error {
 	switch k := kindByTag[tag]; {
 	case k == nil:
-		return fmt.Errorf("message of unknown kind %d", tag)
+		return fmt.Errorf("%w: %d", ErrUnknown, tag)
 	case size > k.Size:
 		return fmt.Errorf("%s of %d bytes: the limit is %d", k.Name, size, k.Size)
 	case k.From&from == 0:

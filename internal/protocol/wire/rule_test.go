@@ -49,7 +49,7 @@ func TestEveryKindIsHeldToItsSizeAndSenders(t *testing.T) {
 		}
 	}
 	long := Encode(&Gossip{Wall: 1})
-	if _, err := Decode(append(long, make([]byte, OnePacket)...)); err == nil || !strings.Contains(err.Error(), "the limit is") {
+	if _, err := Decode(append(long, make([]byte, OnePacket+MaxExtension)...)); err == nil || !strings.Contains(err.Error(), "the limit is") {
 		t.Errorf("an oversized message: %v", err)
 	}
 }

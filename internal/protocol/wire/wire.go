@@ -2,9 +2,11 @@
 //
 // A message is one byte for its kind, then its fields in order: numbers as
 // shortest varints, hashes and signatures as they are, and strings and lists
-// after their length. Every length has a limit, and nothing may follow the last
-// field. Decoding checks form only. Whether a message is true is for the machine
-// that receives it to find out.
+// after their length. Every length has a limit. Decoding checks form only. Whether a
+// message is true is for the machine that receives it to find out.
+//
+// Fields and tags never change. A later release may add kinds, and fields at the end of
+// a message, and this one ignores both (version.go).
 //
 // Each kind is registered once, beside its type, with the [Rule] that bounds its cost.
 package wire
@@ -12,13 +14,6 @@ package wire
 import (
 	"errors"
 	"fmt"
-)
-
-// Version counts the changes to these messages, and to the packets that carry
-// them, that an older node could not follow. Protocol is its name.
-const (
-	Version  = 5
-	Protocol = "halden/5"
 )
 
 // MaxInTransit is how many of one peer's messages a node puts together at a time.
@@ -87,18 +82,22 @@ func Append(dst []byte, m Message) []byte {
 	return c.data
 }
 
-// Decode parses a message, which then shares memory with data.
+// Decode parses a message, which then shares memory with data. It ignores up to
+// [MaxExtension] bytes after the last field that this release knows.
 func Decode(data []byte) (Message, error) {
 	if len(data) == 0 {
 		return nil, errors.New("an empty message")
 	}
-	if err := Check(Anyone, data[0], len(data)); err != nil {
+	if err := Check(Anyone, data[0], len(data)-MaxExtension); err != nil {
 		return nil, err
 	}
 	k := kindByTag[data[0]]
-	m := k.New()
-	if err := Unmarshal(data[1:], m); err != nil {
-		return nil, fmt.Errorf("malformed %s: %w", k.Name, err)
+	m, c := k.New(), Codec{data: data[1:], decoding: true}
+	if m.Code(&c); len(c.data) > MaxExtension || len(data)-len(c.data) > k.Size {
+		c.fail(errLong)
+	}
+	if c.err != nil {
+		return nil, fmt.Errorf("malformed %s: %w", k.Name, c.err)
 	}
 	return m, nil
 }
@@ -110,7 +109,8 @@ func Marshal(m Message) []byte {
 	return c.data
 }
 
-// Unmarshal is the inverse of [Marshal]. m then shares memory with data.
+// Unmarshal is the inverse of [Marshal]. m then shares memory with data. Unlike [Decode]
+// it ignores nothing: a node must not act on, or write back, part of what it has promised.
 func Unmarshal(data []byte, m Message) error {
 	c := Codec{data: data, decoding: true}
 	m.Code(&c)

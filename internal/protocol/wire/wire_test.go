@@ -2,14 +2,15 @@ package wire
 
 import (
 	"bytes"
+	"errors"
 	"reflect"
 	"testing"
 
 	"halden.example/halden/cosign"
 )
 
-// FuzzDecode checks that no input crashes the decoder, and that a message has
-// only one encoding.
+// FuzzDecode checks that no input crashes the decoder, and that a message's fields
+// have only one encoding.
 func FuzzDecode(f *testing.F) {
 	for _, k := range Kinds() {
 		f.Add(Encode(k.New()))
@@ -17,7 +18,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(Encode(&Pending{Nonce: 300, Certificate: []byte("c"), Signed: []Proposal{{Statement: []byte("s"), Group: []int{1}}}}))
 	f.Add(Encode(&Chunk{Index: 1, Data: []byte("d"), Proof: make([]cosign.Hash, 2)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if m, err := Decode(data); err == nil && !bytes.Equal(Encode(m), data) {
+		if m, err := Decode(data); err == nil && (!bytes.HasPrefix(data, Encode(m)) || len(data) > len(Encode(m))+MaxExtension) {
 			t.Errorf("%x decodes to %+v, which encodes to %x", data, m, Encode(m))
 		}
 	})
@@ -30,20 +31,35 @@ func TestRoundTrip(t *testing.T) {
 	}
 }
 
+func TestWhatALaterReleaseAddsIsIgnored(t *testing.T) {
+	for _, k := range Kinds() {
+		known := Encode(k.New())
+		extended := append(bytes.Clone(known), bytes.Repeat([]byte{0xff}, MaxExtension)...)
+		if m, err := Decode(extended); err != nil || !bytes.Equal(Encode(m), known) {
+			t.Errorf("%s with new fields: %+v, %v", k.Name, m, err)
+		}
+		if Unmarshal(extended[1:], k.New()) == nil {
+			t.Errorf("%s with new fields was taken from a file", k.Name)
+		}
+	}
+	if m, err := Decode([]byte{255, 1, 2, 3}); m != nil || !errors.Is(err, ErrUnknown) {
+		t.Errorf("a new kind: %+v, %v", m, err)
+	}
+}
+
 func TestMalformed(t *testing.T) {
 	held := Encode(&Held{Number: 1})
 	for name, data := range map[string][]byte{
-		"empty":               nil,
-		"unknown kind":        {255},
-		"cut short":           held[:1],
-		"trailing byte":       append(bytes.Clone(held), 0),
-		"padded number":       {held[0], 0x81, 0x00},
-		"overflowing number":  append(held[:1:1], bytes.Repeat([]byte{0xff}, 11)...),
-		"field over limit":    Encode(&Published{Certificate: make([]byte, MaxCertificate+1)}),
-		"list over limit":     Encode(&Want{Chunks: make([]int, MaxWanted+1)}),
-		"negative number":     Encode(&Want{Chunks: []int{-1}}),
-		"message over limit":  append(bytes.Clone(held), make([]byte, MaxSize)...),
-		"flag neither 0 or 1": {Encode(new(Published))[0], 0, 2},
+		"empty":                 nil,
+		"cut short":             held[:1],
+		"too long an extension": append(bytes.Clone(held), make([]byte, MaxExtension+1)...),
+		"padded number":         {held[0], 0x81, 0x00},
+		"overflowing number":    append(held[:1:1], bytes.Repeat([]byte{0xff}, 11)...),
+		"field over limit":      Encode(&Published{Certificate: make([]byte, MaxCertificate+1)}),
+		"list over limit":       Encode(&Want{Chunks: make([]int, MaxWanted+1)}),
+		"negative number":       Encode(&Want{Chunks: []int{-1}}),
+		"message over limit":    append(bytes.Clone(held), make([]byte, MaxSize)...),
+		"flag neither 0 or 1":   {Encode(new(Published))[0], 0, 2},
 	} {
 		if m, err := Decode(data); err == nil {
 			t.Errorf("%s: decoded as %+v", name, m)

@@ -72,6 +72,15 @@ func (n *Node) Others() []core.Peer {
 	return slices.DeleteFunc(others, func(p core.Peer) bool { return p == n.env.Self })
 }
 
+// ReleaseOf returns what another replica last said that it runs. That is zero if it has
+// not been heard since this one started.
+func (n *Node) ReleaseOf(name core.Peer) wire.Release {
+	if p := n.peers[name]; p != nil {
+		return p.Release
+	}
+	return wire.Release{}
+}
+
 // QuorumTrip returns the round trip within which a majority answers, or last did.
 func (n *Node) QuorumTrip() time.Duration { return n.quorumBy((*peer).trip) }
 
@@ -155,7 +164,7 @@ func (n *Node) ownPulse() *wire.Pulse {
 	s := n.store
 	return &wire.Pulse{
 		Group: s.group, ID: s.id, Term: n.Term(), LastTerm: s.termAt(s.last()), LastIndex: s.last(),
-		Led: n.lead != raft.None, Resigned: n.resigned,
+		Led: n.lead != raft.None, Resigned: n.resigned, Release: wire.ReleaseCalled(n.env.Release),
 	}
 }
 
