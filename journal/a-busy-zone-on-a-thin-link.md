@@ -1,5 +1,7 @@
 # A busy zone on a thin link
 
+*Overtaken: all changes now take [one path](one-path-for-all-changes.md).*
+
 ## The problem
 
 The threat model admitted that promise 5 breaks when a leader with 100 Mbit/s and a busy zone loses its relays. We played that again to see how badly, with some variations, and one was worse than we had

@@ -1,5 +1,7 @@
 # Previews
 
+*Overtaken: all changes now take [one path](one-path-for-all-changes.md).*
+
 ## The problem
 
 With 50 changes a second, a proposal has 16 kB. Such rounds took 300 to 350 ms on a quiet machine and 350 to 460 on a busier one. In

@@ -1,5 +1,7 @@
 # A review of previews and pacing
 
+*Overtaken: all changes now take [one path](one-path-for-all-changes.md).*
+
 After `c01b0e9` the leader began to send previews, to pace its volleys and to pad large proposals, a replica learnt to keep to one processor,
 and the snapshot's planner was rewritten. A reviewer who wrote none of that read it up to `ebf73b8`, and judged every change to a test. This was
 reading, unit tests and small simulations, with no real processes.

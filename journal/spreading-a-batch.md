@@ -1,5 +1,7 @@
 # Spreading a batch
 
+*Overtaken: all changes now take [one path](one-path-for-all-changes.md).*
+
 ## The problem
 
 A daily re-signing is 1.2 MB, which 2,000 witnesses must hold before a statement can name it, while the ticks go on.

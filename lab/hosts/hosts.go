@@ -34,7 +34,7 @@ type Host struct {
 	Name    string `json:"name"`
 	Address string `json:"address,omitempty"` // by default, its name
 	Site    string `json:"site,omitempty"`
-	Country string `json:"country,omitempty"` // for the roster; large batches spread country by country
+	Country string `json:"country,omitempty"` // for the roster
 	Role    string `json:"role"`              // "witness" or "authority"
 }
 

@@ -66,7 +66,7 @@ func (st *storm) odds(in int) bool { return st.IntN(in) == 0 }
 // upTo returns a number from 1 to limit, and the limit itself more often than others.
 func (st *storm) upTo(limit int) int { return min(1+st.IntN(limit+1), limit) }
 
-// BusySeeds is the first seed whose zone is busy enough for previews and large proposals.
+// BusySeeds is the first seed whose zone is busy enough for a segment before every tick.
 // Those take several times as long.
 const BusySeeds = 1_000_000
 

@@ -148,7 +148,7 @@ func (f *fetcher) asked(now time.Time) {
 	}
 }
 
-// fetch returns what d names if it is here, and otherwise offers spread more peers.
+// fetch returns what d names if it is here, and otherwise gives the fetcher more peers.
 func (c *Catchup) fetch(now time.Time, f *fetcher, number uint64, d cosign.Digest) []byte {
 	if data := c.config.Fetcher.Get(d); data != nil || d.Size == 0 || now.Before(f.askAt) {
 		return data

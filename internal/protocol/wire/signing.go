@@ -19,7 +19,7 @@ func init() {
 const MaxInline = 64 << 10
 
 // A Proposal asks a witness to sign. If the statement names a batch, that has
-// been spread beforehand.
+// been offered beforehand.
 type Proposal struct {
 	Stamp     cosign.Stamp
 	Statement []byte
