@@ -18,7 +18,7 @@ func TestTheTokenIsNotSentInTheClearToAnotherHost(t *testing.T) {
 		}
 		w.Write([]byte("[]"))
 	})
-	anyHostIsLocal := &http.Client{Transport: &http.Transport{Dial: func(network, _ string) (net.Conn, error) {
+	anyHostIsLocal := &http.Client{Transport: &http.Transport{DialContext: func(_ context.Context, network, _ string) (net.Conn, error) {
 		return net.Dial(network, strings.TrimPrefix(local, "http://"))
 	}}}
 	for server, sent := range map[string]bool{
