@@ -33,7 +33,8 @@ anything, or a resolver could not follow a broken zone to its repair.
 
 Each edit copied its name's records, so the work was edits times size. A bound on that product would have had to be the same however a
 payload is cut up, and kept by whoever fills a statement. It was less to make the work a sum: from the fifth edit on, a name of over
-1 KiB is edited in an index. 4,000 edits of a name with 9,000 records now take 7.7 ms. What is left is bounded by bytes and by a count of edits.
+1 KiB is edited in an index. 4,000 edits of a name with 9,000 records now take 7.7 ms, and the most that a batch may have take 1.8 s,
+where the largest change would have taken over 14 hours. What is left is bounded by bytes and by a count of edits.
 
 ## Numbers
 
@@ -44,6 +45,9 @@ payload is cut up, and kept by whoever fills a statement. It was less to make th
 | verifying the root zone: ZONEMD, 2,793 signatures and the NSEC chain | 145 ms |
 | the same, when its signatures have passed before | 37 ms |
 | .gov over 365 days: delegations at first, at last, and removed | 12,975; 15,828; 255 |
+
+With real processes (three replicas, two witnesses, a million delegations, and a busy machine), a batch of 23.8 MB was submitted
+beside 100 small changes. Those were acknowledged after 2.4 ms in the median and 20 ms at worst, and no statement waited over 146 ms.
 
 A signed zone costs the zone for each change. ZONEMD leaves no choice. Without it, the signatures and the chain could follow the change,
 but the trie cannot list the names below a delegation, which need signatures once it goes. We left that.

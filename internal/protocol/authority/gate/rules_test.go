@@ -56,7 +56,7 @@ func TestWhatIsRefusedAndWhatForceOverrides(t *testing.T) {
 	plain := testzone.New(100)
 	var large []string
 	for i := range 6 {
-		large = append(large, fmt.Sprintf(`add large%d.test. TYPE65280 \# 60000 %s`, i, strings.Repeat("00", 60000)))
+		large = append(large, blob(fmt.Sprint("large", i), 65280, 60000))
 	}
 	heavy, signed := testzone.Edit(plain, large...), testzone.Sign(plain, 1)
 	to := func(from, next *snapshot.Snapshot) []byte { return encode(snapshot.Diff(from, next)) }
@@ -73,7 +73,7 @@ func TestWhatIsRefusedAndWhatForceOverrides(t *testing.T) {
 		{plain, raw(42, "\x00\x01\x21\x09"), "bad APL record", false}, // opaque to the witnesses
 		{plain, parse("add d1.test. CNAME example."), "beside other data", false},
 		{plain, parse("remove d1.test.", "add d1.test. CNAME example."), "", true},
-		{heavy, parse(`add large0.test. TYPE65281 \# 6000 ` + strings.Repeat("00", 6000)), "over 65535 bytes", false},
+		{heavy, parse(blob("large0", 65281, 6000)), "over 65535 bytes", false},
 		{heavy, parse("advance large0.test.", "advance large1.test.", "advance large2.test.", "advance large3.test.", "advance large4.test."), "too much work", false},
 		{plain, parse(removals(0, 10)...), "", true},
 		{plain, parse(removals(0, 11)...), "removes 11 of the 100", true},
@@ -136,9 +136,6 @@ func TestRemovalsAddUpOverAnHour(t *testing.T) {
 }
 
 func TestAnExaminationIsHeldToTheChangesThatPassedIt(t *testing.T) {
-	blob := func(rrtype int) string {
-		return fmt.Sprintf(`add a.test. TYPE%d \# 40000 %s`, rrtype, strings.Repeat("00", 40000))
-	}
 	plain := testzone.New(100)
 	for _, c := range []struct {
 		slow, quick []byte
@@ -147,7 +144,7 @@ func TestAnExaminationIsHeldToTheChangesThatPassedIt(t *testing.T) {
 		{parse("add a.test. TXT x"), parse("add a.test. A 192.0.2.1"), ""},
 		{parse("add a.test. CNAME example."), parse("add a.test. A 192.0.2.1"), "beside other data"},
 		{parse(removals(0, 8)...), parse(removals(8, 16)...), "16 fewer"},
-		{parse(blob(65280)), parse(blob(65281)), errStale.Error()},
+		{parse(blob("a", 65280, 40000)), parse(blob("a", 65281, 40000)), errStale.Error()},
 		{encode(snapshot.Diff(plain, testzone.Sign(plain, 1))), parse("add a.test. TXT x"), errStale.Error()},
 	} {
 		s := state{snapshot: plain}

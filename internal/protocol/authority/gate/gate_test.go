@@ -1,0 +1,132 @@
+package gate
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/internal/testkit/testworld"
+	"halden.example/halden/internal/testkit/testzone"
+	"halden.example/halden/snapshot"
+)
+
+// A bench is a gate whose log commits at once, and whose background works only when told.
+type bench struct {
+	*Gate
+	disk.FS
+	published *snapshot.Snapshot
+	agenda    *agenda.Agenda
+	verdicts  []string // the keys of the changes, with "no " before those that were refused
+	keys      map[[16]byte]string
+	work      []func()
+}
+
+func newBench(published *snapshot.Snapshot) *bench {
+	b := &bench{published: published, agenda: agenda.New(), keys: map[[16]byte]string{}}
+	b.Gate = New(core.Env{Clock: testworld.New(1)}, b, b, Policy{})
+	return b
+}
+
+func (b *bench) Ahead() (*snapshot.Snapshot, []*agenda.Change) { return b.published, b.agenda.Backlog }
+func (b *bench) Data(c *agenda.Change) []byte                  { return c.Data }
+func (b *bench) Agenda() *agenda.Agenda                        { return b.agenda }
+
+func (b *bench) Propose(entry agenda.Entry) bool {
+	switch e := entry.(type) {
+	case *agenda.Change:
+		b.verdicts = append(b.verdicts, b.keys[e.ID])
+	case *agenda.Refuse:
+		b.verdicts = append(b.verdicts, "no "+b.keys[e.ID])
+	}
+	b.agenda.Apply(entry)
+	return true
+}
+
+func (b *bench) Background(work func()) *disk.Job {
+	job := new(disk.Job)
+	b.work = append(b.work, func() { work(); job.Finish() })
+	return job
+}
+
+func (b *bench) offer(key string, data []byte) {
+	id := snapshot.ChangeID(key)
+	copy(data, id[:])
+	b.keys[id] = key
+	b.Offer(&agenda.Change{Mark: agenda.MarkOf(data), Data: data})
+	b.Wake()
+}
+
+// finishOne ends the work that is in the background now.
+func (b *bench) finishOne() {
+	b.work[0]()
+	b.work = b.work[1:]
+	b.Wake()
+}
+
+func (b *bench) want(t *testing.T, verdicts ...string) {
+	t.Helper()
+	if !slices.Equal(b.verdicts, verdicts) {
+		t.Fatalf("the verdicts are %q, not %q", b.verdicts, verdicts)
+	}
+}
+
+func blob(name string, rrtype, size int) string {
+	return fmt.Sprintf(`add %s.test. TYPE%d \# %d %s`, name, rrtype, size, strings.Repeat("00", size))
+}
+
+func TestSmallChangesPassALargeOneButDoNotStarveIt(t *testing.T) {
+	b := newBench(testzone.New(10))
+	b.offer("large", parse(blob("a", 65280, 60000), blob("b", 65280, 60000), "add c.test. CNAME example."))
+	b.offer("small", parse("add c.test. TXT first"))
+	b.want(t, "small")
+	b.finishOne()
+	b.want(t, "small", "no large")
+
+	// Here they might not both fit one name, so the large one is examined again, and none may pass.
+	b = newBench(testzone.New(10))
+	b.offer("large", parse(blob("a", 65280, 60000), blob("b", 65280, 60000)))
+	b.offer("small", parse(blob("a", 65281, 6000)))
+	b.finishOne()
+	b.offer("later", parse("add d.test. TXT x"))
+	b.want(t, "small")
+	b.finishOne()
+	b.want(t, "small", "no large", "later")
+}
+
+func TestTooManyEdits(t *testing.T) {
+	change := append(binary.AppendUvarint(make([]byte, 16), snapshot.MaxEdits+1), bytes.Repeat([]byte{byte(snapshot.Remove), 0, 0, 0}, snapshot.MaxEdits+1)...)
+	wantError(t, forced.Check(snapshot.Empty(), change), "send it in smaller changes")
+}
+
+func TestTheZoneStaysWithinItsBoundInWhicheverOrderChangesArePublished(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes 600 MB")
+	}
+	full, record := testzone.New(0), []snapshot.Record{{Type: 65280, Data: make([]byte, 60000)}}
+	for i := 0; full.Size()+60100 < snapshot.MaxSize; i++ {
+		name := testnet.Must(snapshot.ParseName(fmt.Sprintf("n%d.test.", i)))
+		full = testnet.Must(full.Apply(encode([]snapshot.Edit{{Op: snapshot.Add, Name: name, Records: record}})))
+	}
+	b := newBench(full)
+	offer := func(key string, lines ...string) {
+		for b.offer(key, parse(lines...)); len(b.work) > 0; {
+			b.finishOne()
+		}
+	}
+	grow := []string{blob("a", 65280, 60000), blob("b", 65280, 60000)}
+	offer("too much", grow...)
+	offer("room", "remove n0.test.", "remove n1.test.")
+	offer("fits later", grow...)
+	b.want(t, "no too much", "room")
+
+	b.published, b.agenda.Backlog = testnet.Must(full.Apply(b.agenda.Backlog[0].Data)), nil
+	offer("fits later", grow...)
+	b.want(t, "no too much", "room", "fits later")
+}
