@@ -23,9 +23,9 @@ import (
 const (
 	// A replica that has said nothing for this long may be paused or cut off, so
 	// the next is asked as well. Every request is idempotent, so that is safe.
-	patience = 150 * time.Millisecond
-	// patiencePerByte allows for copying a large request to the other replicas.
-	patiencePerByte = 4 * time.Microsecond
+	hedgeAfter = 150 * time.Millisecond
+	// hedgePerByte allows for copying a large request to the other replicas.
+	hedgePerByte = 4 * time.Microsecond
 
 	attemptLimit = 5 * time.Second
 	retryPause   = 100 * time.Millisecond
@@ -164,7 +164,7 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 			if asked < n {
 				go persist((first + asked) % n)
 				asked++
-				next.Reset(patience + time.Duration(len(req.body))*patiencePerByte)
+				next.Reset(hedgeAfter + time.Duration(len(req.body))*hedgePerByte)
 			}
 		case a := <-answers:
 			if _, refused := errors.AsType[*Refusal](a.err); refused || a.err == nil {
@@ -184,7 +184,7 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 }
 
 func (c *Client) attempt(ctx context.Context, server string, req request) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptLimit+10*time.Duration(len(req.body))*patiencePerByte)
+	ctx, cancel := context.WithTimeout(ctx, attemptLimit+10*time.Duration(len(req.body))*hedgePerByte)
 	defer cancel()
 	r, err := http.NewRequestWithContext(ctx, req.method, strings.TrimSuffix(server, "/")+req.path, bytes.NewReader(req.body))
 	if err != nil {
