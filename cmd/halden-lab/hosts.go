@@ -91,6 +91,7 @@ func copyProgram(from, to string) error {
 func serveCommand() *cobra.Command {
 	var share hosts.Share
 	var first, prepare bool
+	var start int64
 	cmd := &cobra.Command{
 		Use:    "serve LAYOUT --host NAME --data DIR --records DIR",
 		Short:  "Do the work of a layout's start script",
@@ -100,12 +101,16 @@ func serveCommand() *cobra.Command {
 			if prepare {
 				return l.Prepare(share, first)
 			}
+			if start != 0 {
+				share.Start = time.Unix(start, 0)
+			}
 			return l.Serve(cmd.Context(), share)
 		}),
 	}
 	required(cmd, &share.Host, "host", "this host's `name`")
 	required(cmd, &share.Data, "data", "the `folder` for the nodes' data")
 	required(cmd, &share.Records, "records", "the `folder` for logs and records")
+	cmd.Flags().Int64Var(&start, "start", 0, "cause the scenario's faults, with time 0 at these Unix `seconds`")
 	cmd.Flags().BoolVar(&prepare, "prepare", false, "only write the nodes' configuration, which must be done first")
 	cmd.Flags().BoolVar(&first, "first", false, "with --prepare, give the witnesses their first signing records")
 	return cmd
@@ -157,6 +162,7 @@ func packCommand() *cobra.Command {
 
 func mergeCommand() *cobra.Command {
 	var faults, out string
+	var scripted bool
 	cmd := &cobra.Command{
 		Use:     "merge LAYOUT DIR... --faults FILE --out DIR",
 		Short:   "Merge the hosts' records into one history, check it and report",
@@ -164,13 +170,14 @@ func mergeCommand() *cobra.Command {
 		Example: "  halden-lab merge out/layout out/packs out/measured --faults faults.json --out out/merged",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: withLayout(func(cmd *cobra.Command, l *hosts.Layout, dirs []string) error {
-			r, err := l.Merge(faults, dirs, out)
+			r, err := l.Merge(faults, scripted, dirs, out)
 			if err != nil {
 				return err
 			}
 			return conclude(cmd, r, out)
 		}),
 	}
+	cmd.Flags().BoolVar(&scripted, "scripted", false, "the hosts were given --start, and so caused the scenario's faults as well")
 	required(cmd, &faults, "faults", "the `file` that lists the faults that were caused")
 	required(cmd, &out, "out", "the `folder` for the report and the history")
 	return cmd

@@ -1,6 +1,7 @@
 package hosts
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -12,18 +13,26 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/report"
+	"halden.example/halden/lab/scenario"
 )
 
 // Merge checks a run. It takes the fault log, and folders in which it finds, at any
 // depth, what [Layout.Measure] wrote and the hosts' packs, named *.pack. It saves
-// the whole history in out/history.
-func (l *Layout) Merge(faults string, dirs []string, out string) (*report.Report, error) {
+// the whole history in out/history. If the run was scripted, the hosts caused the
+// scenario's faults as well.
+func (l *Layout) Merge(faults string, scripted bool, dirs []string, out string) (*report.Report, error) {
 	m, h, packs, err := l.gather(dirs)
 	if err != nil {
 		return nil, err
 	}
 	s := l.Scenario
-	s.Duration, s.Faults = m.Duration, nil
+	caused := new(script)
+	if s.Duration = m.Duration; scripted {
+		if caused, err = l.script(); err != nil {
+			return nil, err
+		}
+	}
+	s.Faults = nil
 	data, err := os.ReadFile(faults)
 	if err != nil {
 		return nil, err
@@ -32,6 +41,8 @@ func (l *Layout) Merge(faults string, dirs []string, out string) (*report.Report
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", faults, err)
 	}
+	strikes = append(caused.strikes, strikes...)
+	slices.SortStableFunc(strikes, func(a, b *scenario.Strike) int { return cmp.Compare(a.From, b.From) })
 	if err := l.addReleases(h, packs); err != nil {
 		return nil, err
 	}
@@ -50,7 +61,7 @@ func (l *Layout) Merge(faults string, dirs []string, out string) (*report.Report
 	r.Machine = m.Machine
 	r.Notes = append(r.Notes,
 		fmt.Sprintf("played on %d hosts; the machine named is the client's", len(l.list.Hosts)),
-		"the faults and round trips are as the hosts' owner stated them, not the scenario's; bytes sent are the nodes' own counts")
+		"the round trips, and the faults that the hosts did not cause, are as their owner stated them; bytes sent are the nodes' own counts")
 	l.addCosts(r, h, packs)
 	return r, nil
 }

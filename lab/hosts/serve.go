@@ -26,6 +26,8 @@ type Share struct {
 	Host    string
 	Data    string // gets a data folder for each node
 	Records string // gets a folder for each node, with its log, audit log and costs
+	// Start, if not zero, is time 0 of a run in which the hosts cause the scenario's faults.
+	Start time.Time
 }
 
 // Prepare writes the configuration of a host's nodes. The first time, and never
@@ -93,22 +95,29 @@ func (l *Layout) configure(node int, data, records string) error {
 
 // Serve runs those of a prepared host's nodes that are not running yet, and
 // records what they cost. A node that crashes is started again. One that is killed
-// stays dead, since that is a fault of the owner's making.
+// stays dead, since that is a fault of the owner's making, unless the scenario brings it back.
 func (l *Layout) Serve(ctx context.Context, share Share) error {
 	nodes, err := l.share(share.Host)
 	if err != nil {
 		return err
 	}
+	faults := new(script)
+	if !share.Start.IsZero() {
+		if faults, err = l.script(); err != nil {
+			return err
+		}
+	}
 	errs := make([]error, len(nodes))
 	var all sync.WaitGroup
 	for i, node := range nodes {
-		all.Go(func() { errs[i] = l.keep(ctx, node, filepath.Join(share.Records, l.name(node)), len(nodes)) })
+		all.Go(func() { errs[i] = l.keep(ctx, node, share, faults, len(nodes)) })
 	}
 	all.Wait()
 	return errors.Join(errs...)
 }
 
-func (l *Layout) keep(ctx context.Context, node int, records string, crowd int) error {
+func (l *Layout) keep(ctx context.Context, node int, share Share, faults *script, crowd int) error {
+	records := filepath.Join(share.Records, l.name(node))
 	runtime.LockOSThread() // the node is killed when this thread ends
 	costs, err := openLines(filepath.Join(records, costsFile))
 	if err != nil {
@@ -133,6 +142,13 @@ func (l *Layout) keep(ctx context.Context, node int, records string, crowd int) 
 			audit.Close()
 		}
 		cmd := exec.CommandContext(ctx, filepath.Join(l.Dir, "bin", "halden"), l.places[node].host.Role, "--config", filepath.Join(records, configFile))
+		if faults.lies(node) {
+			cmd = exec.CommandContext(ctx, filepath.Join(l.Dir, "bin", "halden-lab"), "node", "witness", filepath.Join(records, configFile))
+		}
+		orders, err := cmd.StdinPipe()
+		if err != nil {
+			return err
+		}
 		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = output, output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		cmd.Env = append(os.Environ(), "GOMAXPROCS="+cmp.Or(os.Getenv("GOMAXPROCS"), fmt.Sprint(max(1, runtime.NumCPU()/crowd))))
 		if err := cmd.Start(); err != nil {
@@ -143,8 +159,15 @@ func (l *Layout) keep(ctx context.Context, node int, records string, crowd int) 
 		}
 		life, end := context.WithCancel(ctx)
 		go meter(life, cmd.Process.Pid, l.url(node), costs)
-		err := cmd.Wait()
+		go faults.play(life, node, share, cmd.Process, orders)
+		err = cmd.Wait()
 		end()
+		if until, dead := faults.deadUntil(node, time.Since(share.Start)); dead {
+			if load.SleepUntil(ctx, share.Start.Add(until)) != nil {
+				return nil
+			}
+			continue
+		}
 		status := cmd.ProcessState.Sys().(syscall.WaitStatus)
 		if err == nil || ctx.Err() != nil || status.Signal() == syscall.SIGKILL {
 			log.Printf("%s was stopped", l.name(node))

@@ -1,7 +1,7 @@
 #!/bin/sh
 # Starts those of this host's nodes that are not running, and returns.
 #
-#	start HOST DATA RECORDS [--first]
+#	start HOST DATA RECORDS [--first] [--start UNIX_SECONDS]
 #
 # DATA gets the nodes' data folders. RECORDS gets their logs and the lab's records,
 # and should outlast whatever is done to DATA.
@@ -10,7 +10,7 @@
 # DATA, run it again without: a witness must never get its first record twice.
 set -eu
 if [ $# -lt 3 ]; then
-	echo "usage: $0 HOST DATA RECORDS [--first]" >&2
+	echo "usage: $0 HOST DATA RECORDS [--first] [--start UNIX_SECONDS]" >&2
 	exit 2
 fi
 layout=$(dirname "$0") host=$1 data=$2 records=$3
