@@ -37,6 +37,7 @@ func init() {
 	flags := cmd.Flags()
 	flags.StringVar(&o.Out, "out", "", "the `folder` for the report, the history and the nodes' files")
 	flags.StringVar(&o.Halden, "halden", "", "run this `program` instead of building halden")
+	flags.StringVar(&o.NewHalden, "new-halden", "", "the `program` to which the scenario upgrades nodes from --halden")
 	flags.BoolVar(&o.Profile, "pprof", false, "have every node serve /debug/pprof/")
 	flags.BoolVar(&o.SpreadZone, "spread-zone", false, "have the network spread the first zone, instead of giving each witness a copy")
 	flags.BoolVar(&o.Keep, "keep", false, "keep the nodes' data folders")

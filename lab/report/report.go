@@ -54,9 +54,17 @@ type Report struct {
 	Setup          float64   `json:"setup_s"`
 	Start          int64     `json:"start_unix_ms"`
 
+	Versions []Version `json:"versions,omitempty"` // in a run with upgrades
+
 	Faults []Fault  `json:"faults"`
 	Bursts []Millis `json:"bursts_ms"`
 	Ticks  []Tick   `json:"ticks"`
+}
+
+// A Version is one of the protocol that the leader was seen to take up.
+type Version struct {
+	At      float64 `json:"at_s"`
+	Version int     `json:"version"`
 }
 
 // Millis is a time in milliseconds, or [Infinite].

@@ -81,7 +81,9 @@ func (r *run) afflict(node int) error {
 	}
 	switch f := strike.Fault; f.Do {
 	case scenario.Kill:
-		p.kill()
+		if p.kill(); f.Build != "" {
+			p.Argv[0] = r.program(f.Build)
+		}
 	case scenario.Wipe, scenario.Rollback:
 		p.kill()
 		r.diskTurns <- struct{}{}

@@ -33,6 +33,7 @@ type Options struct {
 	Out        string // gets history/, nodes.json, and nodes/ with each node's files and log
 	Data       string // holds zones and matrices; empty for the built-in ones
 	Halden     string // the program; empty to build it
+	NewHalden  string // the one that a scenario with upgrades goes to
 	Profile    bool   // have the nodes serve /debug/pprof/
 	SpreadZone bool   // have the network spread the first zone, instead of handing it out
 	Keep       bool   // leave the nodes' data folders
@@ -63,6 +64,8 @@ type run struct {
 
 	before, after meter // at time 0 and at the end of the duration
 
+	versions []report.Version // once the run has ended
+
 	mu    sync.Mutex
 	notes []string
 }
@@ -90,6 +93,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, 
 	}
 	result.Setup = math.Round(r.start.Sub(began).Seconds())
 	r.account(result)
+	result.Versions = r.versions
 	return result, nil
 }
 
@@ -112,6 +116,9 @@ func (r *run) prepare() (err error) {
 		if r.Halden, err = filepath.Abs(r.Halden); err != nil {
 			return err
 		}
+	}
+	if err = r.planUpgrades(); err != nil {
+		return err
 	}
 	// A run that fails must not leave an earlier one's report to be taken for its own.
 	for _, name := range []string{"nodes", "history", "nodes.json", "report.json", "report.html"} {
@@ -190,6 +197,7 @@ func (r *run) play(ctx context.Context) error {
 	var all sync.WaitGroup
 	all.Go(func() { r.playFaults(ctx) })
 	all.Go(func() { r.meterRun(ctx) })
+	all.Go(func() { r.watchVersion(ctx) })
 	r.load.Play(ctx, r.start, r.say)
 	all.Wait()
 

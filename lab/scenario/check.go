@@ -133,11 +133,14 @@ func (f *Fault) checkOptions(c *checker, path string) {
 		set  bool
 		of   Action
 	}{
-		{"one_way", f.OneWay, Cut}, {"age_s", f.Age != 0, Rollback},
+		{"build", f.Build != "", Kill}, {"one_way", f.OneWay, Cut}, {"age_s", f.Age != 0, Rollback},
 		{"delay_ms", f.Delay != 0, Degrade}, {"loss_percent", f.LossPercent != 0, Degrade},
 		{"offset_s", f.Offset != 0, Skew}, {"how", f.How != "", Lie},
 	} {
 		c.require(!option.set || f.Do == option.of, path+option.name, "an option of %s, not of %s", option.of, f.Do)
+	}
+	if f.Build != "" {
+		oneOf(c, path+"build", f.Build, []Build{Old, New})
 	}
 	c.require(f.Strategy == 0 || f.How == Scheme, path+"strategy", "an option of the lie %s", Scheme)
 	if f.Tactics != "" {

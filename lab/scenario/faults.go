@@ -82,22 +82,29 @@ type Director struct {
 	world    *World
 	rand     *rand.Rand
 	hit      []*Strike // by node
+	upgraded []bool    // by node: it has been given the new build
 }
 
 // NewDirector returns a director for one run.
 func NewDirector(s *Scenario, w *World) *Director {
-	return &Director{scenario: s, world: w, rand: s.rand(victimStream), hit: make([]*Strike, s.Nodes())}
+	return &Director{scenario: s, world: w, rand: s.rand(victimStream), hit: make([]*Strike, s.Nodes()), upgraded: make([]bool, s.Nodes())}
 }
 
 // Begin sets the strike's victims: fewer than it asks for, if too few are free.
+// A change of build takes only nodes that run the other, and replicas in random order.
 func (d *Director) Begin(strike *Strike, stage Stage) {
-	who := strike.Fault.Who
-	for _, node := range d.candidates(who, stage) {
+	who, build := strike.Fault.Who, strike.Fault.Build
+	nodes := d.candidates(who, stage)
+	if build != "" && who.Pick == Authorities {
+		nodes = nodes[1:] // the leader is there twice
+		d.rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	}
+	for _, node := range nodes {
 		if who.Count != nil && len(strike.Victims) == *who.Count {
 			break
 		}
-		if d.hit[node] == nil {
-			d.hit[node] = strike
+		if d.hit[node] == nil && (build == "" || d.upgraded[node] != (build == New)) {
+			d.hit[node], d.upgraded[node] = strike, d.upgraded[node] != (build != "")
 			strike.Victims = append(strike.Victims, node)
 		}
 	}

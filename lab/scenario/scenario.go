@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -79,6 +80,7 @@ type Fault struct {
 	Do    Action   `json:"do"`
 	Who   Who      `json:"who"`
 
+	Build       Build   `json:"build,omitempty"`        // Kill: what the victims run when they come back
 	OneWay      bool    `json:"one_way,omitempty"`      // Cut
 	Age         Seconds `json:"age_s,omitempty"`        // Rollback
 	Delay       Millis  `json:"delay_ms,omitempty"`     // Degrade
@@ -95,7 +97,23 @@ func (f *Fault) Colludes(with *Fault) bool {
 }
 
 // Title names the fault in a word.
-func (f *Fault) Title() string { return cmp.Or(f.How, string(f.Do)) }
+func (f *Fault) Title() string {
+	return cmp.Or(f.How, map[Build]string{New: "upgrade", Old: "downgrade"}[f.Build], string(f.Do))
+}
+
+// A Build is one of the two programs in a run with upgrades. Every node begins with the old.
+type Build string
+
+// The builds.
+const (
+	Old Build = "old"
+	New Build = "new"
+)
+
+// Upgrades reports whether any node is to run the new build.
+func (s *Scenario) Upgrades() bool {
+	return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Build == New })
+}
 
 // An Action is what a fault does to its victims.
 type Action string
