@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/ops/succession"
 	"halden.example/halden/internal/ops/vouch"
-	"halden.example/halden/internal/protocol/succession"
 )
 
 // describeChange says what differs between two rosters, having asked the domain of each

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/succession"
+	"halden.example/halden/internal/ops/succession"
 )
 
 func init() {

@@ -13,7 +13,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
-	"halden.example/halden/internal/protocol/succession"
+	"halden.example/halden/internal/ops/succession"
 )
 
 func init() {

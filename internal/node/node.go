@@ -18,6 +18,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/net/transport"
+	"halden.example/halden/internal/node/procs"
 	"halden.example/halden/internal/node/slack"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/protocol/core"
@@ -82,8 +83,8 @@ func open(c *config.Node, who transport.Config, hooks Hooks) (_ *node, err error
 	var seed [32]byte
 	crand.Read(seed[:])
 	n.env = core.Env{
-		Self: who.Self, Release: Release(), Clock: systemClock{}, Net: n.transport, Crypto: new(core.BLS),
-		Rand: rand.New(rand.NewChaCha8(seed)), Log: log,
+		Self: who.Self, Release: Release(), Clock: systemClock{}, Net: n.transport, Crypto: new(parallelBLS),
+		Work: core.Work{Warn: procs.Expect}, Rand: rand.New(rand.NewChaCha8(seed)), Log: log,
 	}
 	if hooks.Env != nil {
 		n.env = hooks.Env(n.env, n.transport)

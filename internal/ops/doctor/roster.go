@@ -11,8 +11,8 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/ops/succession"
 	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/protocol/succession"
 )
 
 func (e *exam) checkKeys(context.Context) Finding {

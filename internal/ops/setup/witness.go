@@ -8,8 +8,8 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/ops/succession"
 	"halden.example/halden/internal/ops/vouch"
-	"halden.example/halden/internal/protocol/succession"
 )
 
 // Witness calls create to make the keys and the configuration, unless the machine has

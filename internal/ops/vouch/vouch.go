@@ -26,7 +26,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/succession"
+	"halden.example/halden/internal/ops/succession"
 )
 
 const (

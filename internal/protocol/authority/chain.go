@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/node/procs"
 	"halden.example/halden/internal/protocol/authority/agenda"
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
@@ -192,7 +191,7 @@ func (r *Replica) extend(s *agenda.Statement) (*ledger.Tip, error) {
 // excuse warns the followers before the leader works through so many bytes.
 func (r *Replica) excuse(size int) {
 	work := time.Duration(size) * 150 * time.Nanosecond
-	procs.Expect(work)
+	r.env.Work.Expect(work)
 	r.log.Excuse(work)
 }
 

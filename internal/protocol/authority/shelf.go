@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/node/procs"
 	"halden.example/halden/internal/protocol/authority/agenda"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/fetch"
@@ -62,7 +61,7 @@ type work struct {
 func (s *shelf) store(it *item, on *ledger.Tip) {
 	w, file, data := new(work), it.file(), it.data
 	it.work = w
-	procs.Expect(procs.Heavy)
+	s.env.Work.Expect(core.Long)
 	w.job = s.fs.Background(func() {
 		if w.durable = disk.WriteFile(s.fs, file, data) == nil; w.durable {
 			w.batch = new(on.Prepare(data))

@@ -8,7 +8,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/store/ledger/ledgertest"
+	"halden.example/halden/internal/testkit/ledgertest"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
 	"halden.example/halden/snapshot"

@@ -1,14 +1,6 @@
 package core
 
-import (
-	"runtime"
-	"sync"
-	"sync/atomic"
-	"time"
-
-	"halden.example/halden/cosign"
-	"halden.example/halden/internal/node/procs"
-)
+import "halden.example/halden/cosign"
 
 // Crypto is the costly arithmetic, for which the simulator may use a stand-in.
 type Crypto interface {
@@ -44,23 +36,12 @@ func (*BLS) Add(signatures []cosign.Signature) (cosign.Signature, error) {
 	return cosign.Add(signatures)
 }
 
-// Verify implements [Crypto]. A search for liars can mean a pairing for every
-// witness, so it uses all the processors that it is allowed.
+// Verify implements [Crypto].
 func (*BLS) Verify(r *cosign.Roster, message []byte, aggregates ...cosign.Aggregate) []bool {
-	procs.Expect(time.Duration(len(aggregates)) * time.Millisecond)
 	valid := make([]bool, len(aggregates))
-	var next atomic.Int64
-	work := func() {
-		for i := next.Add(1) - 1; i < int64(len(valid)); i = next.Add(1) - 1 {
-			valid[i] = r.Verify(message, aggregates[i]) == nil
-		}
+	for i, a := range aggregates {
+		valid[i] = r.Verify(message, a) == nil
 	}
-	var others sync.WaitGroup
-	for range min(len(valid), runtime.GOMAXPROCS(0)) - 1 {
-		others.Go(work)
-	}
-	work()
-	others.Wait()
 	return valid
 }
 

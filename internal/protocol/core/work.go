@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"math/bits"
 	"slices"
+	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/snapshot"
@@ -12,7 +13,21 @@ import (
 // Work does the computing whose cost grows with the changes. The zero Work just
 // does it. The simulator sets a Meter, so that each node's clock moves on by what
 // the work would take, although it is done only once for all of them.
-type Work struct{ Meter Meter }
+type Work struct {
+	Meter Meter
+	// Warn, if not nil, hears of work before it begins, from any goroutine.
+	Warn func(time.Duration)
+}
+
+// Long is a guess for work that is worth a processor of its own.
+const Long = 100 * time.Millisecond
+
+// Expect announces about that much work, so that whoever drives the machine can make room.
+func (w Work) Expect(work time.Duration) {
+	if w.Warn != nil {
+		w.Warn(work)
+	}
+}
 
 // A Meter keeps the accounts of one simulated node.
 type Meter interface {

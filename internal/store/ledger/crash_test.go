@@ -10,7 +10,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/store/ledger/ledgertest"
+	"halden.example/halden/internal/testkit/ledgertest"
 	"halden.example/halden/internal/testkit/testnet"
 )
 

@@ -7,7 +7,7 @@ import (
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/store/ledger/ledgertest"
+	"halden.example/halden/internal/testkit/ledgertest"
 	"halden.example/halden/internal/testkit/testnet"
 )
 

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/node/procs"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/snapshot"
@@ -64,7 +64,7 @@ func (l *Ledger) saveIfDue() {
 		return
 	}
 	s := l.capture()
-	procs.Expect(procs.Heavy)
+	l.config.Work.Expect(core.Long)
 	l.fsys.Background(func() {
 		defer l.saving.Unlock()
 		if err := l.save(s); err != nil {
