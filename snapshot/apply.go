@@ -2,7 +2,7 @@ package snapshot
 
 // Apply returns the snapshot that lists of encoded changes make of s, one after
 // another. It fails only if they are malformed. Its cost follows the changes and
-// not the snapshot, with which the result shares all that they do not touch;
+// not the snapshot, with which the result shares what they do not touch;
 // nothing refers to the lists afterwards.
 func (s *Snapshot) Apply(lists ...[]byte) (*Snapshot, error) {
 	script, steps, err := plan(lists...)
@@ -13,6 +13,7 @@ func (s *Snapshot) Apply(lists ...[]byte) (*Snapshot, error) {
 		return s, nil
 	}
 	a := newApplier(s, script, steps)
+	a.moving = sweeping(s, steps)
 	if a.root = a.apply(s.root, 0, steps); a.blind {
 		return nil, errHidden
 	}
@@ -23,13 +24,22 @@ func (s *Snapshot) Apply(lists ...[]byte) (*Snapshot, error) {
 // when a whole zone is applied to nothing.
 const manySteps = 128
 
+// sweeping reports whether steps will replace a large part of the runs of a large snapshot.
+// Go's collector moves nothing, so the few that are left would each keep a page of the old
+// snapshot in memory. It is cheaper to copy them too, which takes no hashing.
+func sweeping(s *Snapshot, steps []step) bool {
+	const large = 16 << 20
+	return s.size > large && len(steps) > s.size/runSize/2
+}
+
 // An applier is the state of one Apply.
 type applier struct {
 	Snapshot       // the result
 	blind     bool // it needed a subtree that a proof has hidden
 	script    script
 	runSize   int
-	reapplied int // see [Prepared.Reapplied]
+	moving    bool // what the steps leave alone is copied too: see [sweeping]
+	reapplied int  // see [Prepared.Reapplied]
 
 	// Scratch space, used again for each run.
 	olds, news []entry
@@ -49,6 +59,8 @@ func (a *applier) result() *Snapshot { return new(a.Snapshot) }
 
 func (a *applier) apply(n *node, depth int, steps []step) *node {
 	switch {
+	case len(steps) == 0 && a.moving:
+		return n.clone()
 	case len(steps) == 0:
 		return n
 	case n.isHidden():

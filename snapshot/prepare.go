@@ -17,6 +17,7 @@ func (s *Snapshot) Prepare(changes []byte) (*Prepared, error) {
 		return nil, err
 	}
 	a := newApplier(s, script, steps)
+	a.moving = sweeping(s, steps)
 	a.root = a.apply(s.root, 0, steps)
 	return &Prepared{script, steps, s, a.result(), 0}, nil
 }

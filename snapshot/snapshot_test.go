@@ -339,3 +339,26 @@ func TestAsChange(t *testing.T) {
 		t.Error("it is not the difference from nothing")
 	}
 }
+
+func TestALargeBatchLeavesNothingBehind(t *testing.T) {
+	edits := func(count int, data byte) (all []Edit) {
+		for i := range count {
+			all = append(all, Edit{Op: Replace, Name: nameOf(i), Records: []Record{{16, 60, bytes.Repeat([]byte{data}, 200)}}})
+		}
+		return all
+	}
+	before := must(Empty().Apply(encode(edits(90_000, 1)...)))
+	old := map[*run]bool{}
+	for r := range before.runs {
+		old[r] = true
+	}
+	for count, shares := range map[int]bool{1000: true, 10_000: false} {
+		after, shared := must(before.Apply(encode(edits(count, 2)...))), false
+		for r := range after.runs {
+			shared = shared || old[r]
+		}
+		if shared != shares || after.Root() != must(Empty().Apply(after.AsChange([16]byte{}))).Root() {
+			t.Errorf("after %d edits, runs are shared: %v; or the root is wrong", count, shared)
+		}
+	}
+}

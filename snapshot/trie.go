@@ -1,6 +1,9 @@
 package snapshot
 
-import "sort"
+import (
+	"slices"
+	"sort"
+)
 
 const (
 	// runSize is the size up to which a whole subtree is stored as one run. The garbage
@@ -54,12 +57,28 @@ func build(entries []entry, depth, limit int) *node {
 			return branch(half[0], half[1])
 		}
 	}
+	r := newRun(entries, size)
+	return runNode(r, r.hash(0, len(entries), depth))
+}
+
+func runNode(r run, hash Hash) *node {
 	both := &struct { // one allocation
 		node
 		entries run
-	}{entries: newRun(entries, size)}
-	both.run, both.hash = &both.entries, both.entries.hash(0, len(entries), depth)
+	}{entries: r}
+	both.run, both.hash = &both.entries, hash
 	return &both.node
+}
+
+// clone returns n in new memory.
+func (n *node) clone() *node {
+	switch {
+	case n == nil || n.isHidden():
+		return n
+	case n.isBranch():
+		return &node{child: [2]*node{n.child[0].clone(), n.child[1].clone()}, hash: n.hash}
+	}
+	return runNode(slices.Clone(*n.run), n.hash)
 }
 
 // buildHalves returns the children of what [build] would.
