@@ -17,10 +17,11 @@ import (
 )
 
 const (
-	resubmitAfter = 250 * time.Millisecond
-	pollEvery     = time.Second
-	polled        = 20 // witnesses asked for evidence each time
-	fetchWithin   = 5 * time.Second
+	resubmitAfter   = 250 * time.Millisecond
+	patiencePerByte = 4 * time.Microsecond // as in package writeapi
+	pollEvery       = time.Second
+	polled          = 20 // witnesses asked for evidence each time
+	fetchWithin     = 5 * time.Second
 )
 
 // clients put the load on a world, and record what they are served. They verify
@@ -70,9 +71,15 @@ func (c *clients) submit(s scenario.Submission) {
 	change := snapshot.Change{ID: snapshot.ChangeID(s.Key), Edits: s.Edits}
 	c.awaited[change.ID] = c.now
 	turn, ackedIn := c.rand.IntN(len(c.replicas)), -1
+	// A real client gives a replica time to copy a large change to the others, unless it fails.
+	var patientUntil time.Duration
+	var boot int
 	c.every(c.now, resubmitAfter, func() bool {
 		if ackedIn == c.resend {
 			return c.storm != nil && c.storm.rebuilds && c.resend == 0
+		}
+		if c.now < patientUntil && c.byName[c.replicas[turn]].boot == boot {
+			return true
 		}
 		// Like a real client, it passes straight over a replica that is down.
 		for range c.replicas {
@@ -81,9 +88,10 @@ func (c *clients) submit(s scenario.Submission) {
 			}
 		}
 		n := c.byName[c.replicas[turn]]
+		patientUntil, boot = c.now+time.Duration(len(record.Change))*patiencePerByte, n.boot
 		n.call(func() {
 			n.server.(*authority.Replica).Submit(change, func(err error) {
-				if err == nil && ackedIn != c.resend {
+				if patientUntil = 0; err == nil && ackedIn != c.resend {
 					c.note("%s acknowledges %s", n, s.Key)
 					record.Acked, ackedIn = unix(n.time()), c.resend
 					c.recorder.Submit(record)

@@ -14,7 +14,11 @@ const (
 	// Chunks asked of one source at a time. Chunks do not wait for a congestion
 	// window, so this is what bounds their rate on a path.
 	window = wire.MaxInTransit / 4
+	// A replica has only one source for a new change, and its submitter is waiting. The
+	// rest of what the transport can put together at a time is left to Raft.
+	replicaWindow = wire.MaxInTransit * 3 / 4
 
+	overtakenBy       = 50 * time.Millisecond  // a source serves in order, so a chunk is lost if one that was asked for so much later has come
 	lostAfter         = time.Second            // a chunk, if its source has sent others since
 	askElsewhereAfter = 400 * time.Millisecond // a chunk, if a source has nothing else to do
 	silentAfter       = 2 * time.Second        // a source that owes chunks and sends none
@@ -38,6 +42,7 @@ type download struct {
 type source struct {
 	peer    core.Peer
 	owed    []int
+	reached time.Time // when the latest chunk that it has sent was asked for
 	heard   time.Time // its last chunk, or when it began to owe one
 	restsTo time.Time
 	failed  bool // it was silent, had nothing or lied, and has sent nothing good since
@@ -99,6 +104,9 @@ func (s *Fetcher) onChunk(b *blob, from core.Peer, c *wire.Chunk) {
 	}
 	if at := slices.Index(source.owed, c.Index); at >= 0 {
 		source.owed, source.heard, f.stirred = slices.Delete(source.owed, at, at+1), now, true
+		if asked := f.askedAt[c.Index]; asked.After(source.reached) {
+			source.reached = asked
+		}
 	}
 	if !fresh {
 		return
@@ -136,7 +144,7 @@ func (s *Fetcher) wakeFetch(b *blob, now time.Time) time.Time {
 // writeOff stops waiting for the chunks that a source has skipped, and for all if it is silent.
 func (f *download) writeOff(source *source, now time.Time) {
 	source.owed = slices.DeleteFunc(source.owed, func(i int) bool {
-		lost := !f.askedAt[i].IsZero() && source.heard.Sub(f.askedAt[i]) >= lostAfter
+		lost := !f.askedAt[i].IsZero() && (source.heard.Sub(f.askedAt[i]) >= lostAfter || source.reached.Sub(f.askedAt[i]) >= overtakenBy)
 		if lost {
 			f.askedAt[i] = time.Time{}
 		}
@@ -150,12 +158,16 @@ func (f *download) writeOff(source *source, now time.Time) {
 
 func (s *Fetcher) ask(b *blob, source *source, now time.Time) {
 	f := b.fetch
+	limit := window
+	if source.peer.IsReplica() && s.env.Self.IsReplica() {
+		limit = replicaWindow
+	}
 	// Asking for several chunks at a time saves requests.
-	if len(source.owed) > window/2 {
+	if len(source.owed) > limit-window/2 {
 		return
 	}
 	var chunks []int
-	for i := f.first; i < len(b.has) && len(source.owed)+len(chunks) < window; i++ {
+	for i := f.first; i < len(b.has) && len(source.owed)+len(chunks) < limit; i++ {
 		if b.has[i] || slices.Contains(source.owed, i) {
 			continue
 		}

@@ -136,3 +136,27 @@ func TestChunksWaitForTheLink(t *testing.T) {
 		t.Error("they did not follow")
 	}
 }
+
+// A large change is acknowledged only when the other replicas have it.
+func TestAReplicaFetchesQuicklyOverALossyPath(t *testing.T) {
+	n, sent := newNetwork(0, Config{}), 0
+	n.Path = func(_, _ core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if sent++; sent%50 == 0 {
+			return nil, 0
+		}
+		return m, 10 * time.Millisecond
+	}
+	other := core.Replica("other")
+	n.Start(other, nil, func(env core.Env) core.Machine {
+		n.nodes[other] = New(env, Config{})
+		return machine{n.nodes[other]}
+	})
+	n.data = bytes.Repeat(n.data, 20)
+	n.digest = n.nodes[leader].Put(n.data)
+	n.nodes[other].Fetch(n.digest, 0, []core.Peer{leader})
+	n.Wake(other)
+	if !n.RunUntil(2*time.Second, func() bool { return n.holds(other) }) {
+		have, all := n.nodes[other].Progress()
+		t.Errorf("after 2 s it has %d of %d bytes", have, all)
+	}
+}
