@@ -42,8 +42,9 @@ type download struct {
 type source struct {
 	peer    core.Peer
 	owed    []int
-	reached time.Time // when the latest chunk that it has sent was asked for
-	heard   time.Time // its last chunk, or when it began to owe one
+	reached time.Time     // when the latest chunk that it has sent was asked for
+	trip    time.Duration // and how long it took; 0 once the source has been slower
+	heard   time.Time     // its last chunk, or when it began to owe one
 	restsTo time.Time
 	failed  bool // it was silent, had nothing or lied, and has sent nothing good since
 }
@@ -105,7 +106,7 @@ func (s *Fetcher) onChunk(b *blob, from core.Peer, c *wire.Chunk) {
 	if at := slices.Index(source.owed, c.Index); at >= 0 {
 		source.owed, source.heard, f.stirred = slices.Delete(source.owed, at, at+1), now, true
 		if asked := f.askedAt[c.Index]; asked.After(source.reached) {
-			source.reached = asked
+			source.reached, source.trip = asked, now.Sub(asked)
 		}
 	}
 	if !fresh {
@@ -143,8 +144,13 @@ func (s *Fetcher) wakeFetch(b *blob, now time.Time) time.Time {
 
 // writeOff stops waiting for the chunks that a source has skipped, and for all if it is silent.
 func (f *download) writeOff(source *source, now time.Time) {
+	// Nothing overtakes the last chunks, so those are asked for again, once, after three trips.
+	overdue := source.trip > 0 && len(source.owed) > 0 && now.Sub(source.heard) >= 3*source.trip+overtakenBy
+	if overdue {
+		source.trip = 0
+	}
 	source.owed = slices.DeleteFunc(source.owed, func(i int) bool {
-		lost := !f.askedAt[i].IsZero() && (source.heard.Sub(f.askedAt[i]) >= lostAfter || source.reached.Sub(f.askedAt[i]) >= overtakenBy)
+		lost := !f.askedAt[i].IsZero() && (overdue || source.heard.Sub(f.askedAt[i]) >= lostAfter || source.reached.Sub(f.askedAt[i]) >= overtakenBy)
 		if lost {
 			f.askedAt[i] = time.Time{}
 		}
