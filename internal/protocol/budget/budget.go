@@ -74,7 +74,7 @@ func (b *Budget) charge(from core.Peer, k *wire.Kind) bool {
 	}
 	share := b.shares[k]
 	if share == nil {
-		share = NewShare(k.Rate, 0, burst)
+		share = NewShare(k.Rate, burst)
 		b.shares[k] = share
 	}
 	bill, ok := share.Open(from, now)

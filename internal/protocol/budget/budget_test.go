@@ -103,7 +103,7 @@ func TestARestartClearsNoAccount(t *testing.T) {
 
 func TestAccountsLastAsLongAsTheirDebts(t *testing.T) {
 	_, c := begin()
-	s := NewShare(wire.Rate{Sure: 1, Each: 1, All: 1000}, 0, time.Second)
+	s := NewShare(wire.Rate{Sure: 1, Each: 1, All: 1000}, time.Second)
 	for p, units := range map[core.Peer]int{"modest": 1, "greedy": 100} {
 		for range 2 {
 			bill, _ := s.Open(p, c.now)

@@ -28,14 +28,18 @@ type account struct {
 	common *rate.Limiter // at the rate Each; nil until own has run out
 }
 
-// NewShare returns a share in which each rate can be saved up for the time burst. If
-// allSure is not 0, it is the most a second that peers get from their own allowances
-// together. Half of it is then divided among those who are asking, if that gives each more than Sure.
-func NewShare(r wire.Rate, allSure float64, burst time.Duration) *Share {
-	s := &Share{rate: r, burst: burst, common: bucket(r.All, burst), peers: map[core.Peer]*account{}}
-	if allSure > 0 {
-		s.sure = bucket(allSure, burst)
-	}
+// NewShare returns a share in which each rate can be saved up for the time burst.
+func NewShare(r wire.Rate, burst time.Duration) *Share {
+	return &Share{rate: r, burst: burst, common: bucket(r.All, burst), peers: map[core.Peer]*account{}}
+}
+
+// Capped returns a share of so many units a second in all, however many peers there are.
+// Half is for whoever asks first. The other half is divided among the peers that are
+// asking, of whom 500 greedy ones cannot drain it.
+func Capped(perSecond float64, burst time.Duration) *Share {
+	half := perSecond / 2
+	s := NewShare(wire.Rate{Sure: half / 512, Each: half, All: half}, burst)
+	s.sure = bucket(half, burst)
 	return s
 }
 

@@ -50,10 +50,7 @@ func newServer(env core.Env, l *ledger.Ledger, link *pacer.Pacer, status *Status
 	if env.Self.IsReplica() {
 		bytes = replicaRate
 	}
-	// Half is for whoever asks first. The other half gives each of 500 greedy peers a
-	// part, and so cannot be drained by them.
-	share := budget.NewShare(wire.Rate{Sure: bytes / 2 / 512, Each: bytes / 2, All: bytes / 2}, bytes/2, answerBurst)
-	return server{env: env, ledger: l, link: link, status: status, budget: share}
+	return server{env: env, ledger: l, link: link, status: status, budget: budget.Capped(bytes, answerBurst)}
 }
 
 func (v *server) serve(from core.Peer, question message) {

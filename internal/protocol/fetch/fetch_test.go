@@ -98,6 +98,22 @@ func TestGreedyPeerGetsOnlyItsShare(t *testing.T) {
 	}
 }
 
+func TestGreedyPeersCannotUseUpTheReads(t *testing.T) {
+	n := newNetwork(8, Config{})
+	server, reads := n.nodes["w0"], map[uint64]int{}
+	server.config.Find = func(number uint64, _ cosign.Digest) []byte { reads[number]++; return nil }
+	for range 1000 {
+		for _, liar := range n.witnesses[2:] {
+			server.Receive(liar, &wire.Want{Number: 1})
+		}
+	}
+	server.Receive("w1", &wire.Want{Number: 2})
+	server.Receive(leader, &wire.Want{Number: 2})
+	if reads[1]*cosign.ChunkSize > witnessRate || reads[2] != 2 {
+		t.Errorf("the liars got %d reads, and the two others %d", reads[1], reads[2])
+	}
+}
+
 func TestABlobIsForgotten(t *testing.T) {
 	n := newNetwork(1, Config{})
 	n.Wake(leader)

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
@@ -35,7 +36,7 @@ type server struct {
 	queued map[core.Peer]int
 	// Reading and hashing a blob for a peer has its own, smaller budget, or
 	// asking for one chunk each of many blobs would be a cheap attack.
-	reads *rate.Limiter
+	reads *budget.Share
 }
 
 type delivery struct {
@@ -54,7 +55,7 @@ func newServer(env core.Env, link *pacer.Pacer) server {
 		link:   link,
 		budget: rate.NewLimiter(rate.Limit(perSecond), perSecond/100),
 		queued: map[core.Peer]int{},
-		reads:  rate.NewLimiter(witnessRate, cosign.MaxBatch),
+		reads:  budget.Capped(witnessRate, time.Second),
 	}
 }
 
@@ -98,19 +99,29 @@ func (v *server) wake(now time.Time) time.Time {
 	return core.Never
 }
 
+// load opens the blob that m asks for, if the node has it and the peer can pay. Replicas need not.
+func (s *Fetcher) load(from core.Peer, m *wire.Want, now time.Time) {
+	bill, ok := s.server.reads.Open(from, now)
+	if !ok && !from.IsReplica() {
+		return
+	}
+	var data []byte
+	if !s.openFile(m, now) {
+		data = s.config.Find(m.Number, m.Digest)
+	}
+	if ok {
+		bill.Pay(max(len(data), cosign.ChunkSize)) // even a search that finds nothing costs a read
+	}
+	if len(data) > 0 && len(data) == m.Digest.Size {
+		s.fill(s.open(m.Digest), data)
+	}
+}
+
 func (s *Fetcher) onWant(from core.Peer, m *wire.Want) {
 	now := s.env.Clock.Now()
 	b := s.find(m.Digest)
-	if (b == nil || !b.whole()) && s.config.Find != nil && s.server.reads.TokensAt(now) > cosign.MaxBatch-witnessRate {
-		var data []byte
-		if !s.openFile(m, now) {
-			data = s.config.Find(m.Number, m.Digest)
-		}
-		// Even a search that finds nothing costs a read.
-		s.server.reads.ReserveN(now, max(len(data), cosign.ChunkSize))
-		if len(data) > 0 && len(data) == m.Digest.Size {
-			s.fill(s.open(m.Digest), data)
-		}
+	if (b == nil || !b.whole()) && s.config.Find != nil {
+		s.load(from, m, now)
 		b = s.find(m.Digest)
 	}
 	if b == nil || !b.whole() {

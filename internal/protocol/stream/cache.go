@@ -34,7 +34,7 @@ var (
 	leaderAnswers  = wire.Rate{Sure: 1, Each: 500, All: 3000}
 )
 
-func newCache(answers wire.Rate) cache { return cache{answers: budget.NewShare(answers, 0, askEvery)} }
+func newCache(answers wire.Rate) cache { return cache{answers: budget.NewShare(answers, askEvery)} }
 
 // A segment is what a node holds of one.
 type segment struct {

@@ -4,8 +4,8 @@ import "halden.example/halden/cosign"
 
 func init() {
 	// The bytes of the answers have a budget of their own, in package catchup. An answer
-	// that matches no open question is dropped unread.
-	askRate, answerRate := Rate{Sure: 5, Each: 1000, All: 10000}, Rate{Sure: 20, Each: 1000, All: 5000}
+	// that matches no open question is dropped unread. 2,000 answers are more than that budget.
+	askRate, answerRate := Rate{Sure: 2, Each: 500, All: 2000}, Rate{Sure: 20, Each: 1000, All: 5000}
 	register(40, Stream, new(AskEntries), Rule{From: Anyone, Size: 64, Work: Transfer, Rate: askRate})
 	register(41, Bulk, new(Entries), Rule{From: Anyone, Size: MaxSize, Work: Pairing, Rate: answerRate})
 	register(42, Stream, new(AskCertificates), Rule{From: Anyone, Size: 64, Work: Transfer, Rate: askRate})

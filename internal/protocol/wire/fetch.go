@@ -3,7 +3,7 @@ package wire
 import "halden.example/halden/cosign"
 
 func init() {
-	register(22, Datagram, new(Want), Rule{From: Anyone, Size: OnePacket, Work: Transfer, Rate: Rate{Sure: 20, Each: 1000, All: 10000}})
+	register(22, Datagram, new(Want), Rule{From: Anyone, Size: OnePacket, Work: Transfer, Rate: Rate{Sure: 5, Each: 1000, All: 3000}})
 	register(23, Paced, new(Chunk), Rule{From: Anyone, Size: cosign.ChunkSize + OnePacket, Work: Transfer, Rate: Rate{Sure: 50, Each: 1000, All: 10000}})
 	register(24, Stream, new(Lack), Rule{From: Anyone, Size: 64, Work: Lookup, Rate: Rate{Sure: 20, Each: 1000, All: 5000}})
 }

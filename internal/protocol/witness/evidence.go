@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
@@ -97,9 +98,9 @@ func (w *Witness) uphold(e *cosign.Evidence) bool {
 }
 
 func (w *Witness) receiveEvidence(from core.Peer, m *wire.Evidence) {
-	w.charge(from, smallFavour*(1+time.Duration(len(m.Text)>>10)))
+	w.budget.Fine(from, budget.Trifle*(1+time.Duration(len(m.Text)>>10)))
 	if e, err := cosign.ParseEvidence(m.Text); err != nil || !w.uphold(e) {
-		w.charge(from, wastedPairing)
+		w.budget.Fine(from, budget.Forgery)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -155,7 +156,7 @@ func (w *Witness) askReplicas() {
 func (w *Witness) receiveGossip(from core.Peer, m *wire.Gossip) {
 	w.noteClock(from, m.Wall)
 	if e := w.contradict(&m.Stamp); !w.uphold(e) {
-		w.charge(from, wastedPairing)
+		w.budget.Fine(from, budget.Forgery)
 	}
 	switch root, known := w.rootAt(m.Published); {
 	case m.Published > w.head.Number:

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
@@ -24,7 +25,7 @@ func (w *Witness) takeChanges(c *candidate, from core.Peer, p *wire.Proposal) {
 	}
 	switch whole := w.join(c, p); {
 	case whole && !c.hasChanges():
-		w.charge(from, oldNews)
+		w.budget.Fine(from, budget.OldNews)
 	case !whole && (c.listed == nil || from.IsReplica()):
 		c.listed = p
 	}

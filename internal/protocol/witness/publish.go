@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
@@ -41,7 +42,7 @@ func (w *Witness) receivePublished(from core.Peer, m *wire.Published) {
 func (w *Witness) takeCertificate(from core.Peer, data []byte) (cosign.Checkpoint, bool) {
 	claim, err := cosign.PeekCheckpoint(data)
 	if err != nil {
-		w.charge(from, smallFavour)
+		w.budget.Fine(from, budget.Trifle)
 		return claim, false
 	}
 	if w.holdsCertificate(claim) || slices.ContainsFunc(w.early, func(c *cosign.Certificate) bool { return c.Checkpoint == claim }) {
@@ -50,14 +51,14 @@ func (w *Witness) takeCertificate(from core.Peer, data []byte) (cosign.Checkpoin
 	roster := w.rosterAt(claim.Number)
 	c, err := cosign.ParseCertificate(roster, data)
 	if err != nil {
-		w.charge(from, smallFavour)
+		w.budget.Fine(from, budget.Trifle)
 		if errors.Is(err, cosign.ErrOtherRoster) && claim.Number > w.head.Number {
 			w.catchup.Hint(claim.Number, from) // the witness may have missed a handover
 		}
 		return claim, false
 	}
 	if w.env.Crypto.CheckCertificate(roster, c) != nil {
-		w.charge(from, wastedPairing)
+		w.budget.Fine(from, budget.Forgery)
 		return claim, false
 	}
 	w.counters.certificates++
@@ -69,13 +70,13 @@ func (w *Witness) takeCertificate(from core.Peer, data []byte) (cosign.Checkpoin
 	i, taken := slices.BinarySearchFunc(w.early, c.Number, func(e *cosign.Certificate, n uint64) int { return cmp.Compare(e.Number, n) })
 	if taken {
 		w.uphold(cosign.NewTwoCertificates(w.early[i], c))
-		w.charge(from, oldNews)
+		w.budget.Fine(from, budget.OldNews)
 		return claim, true
 	}
 	if w.early = slices.Insert(w.early, i, c); len(w.early) > maxEarly {
 		w.early = slices.Delete(w.early, 0, 1)
 		if i == 0 {
-			w.charge(from, oldNews)
+			w.budget.Fine(from, budget.OldNews)
 		}
 	}
 	w.review()
@@ -105,7 +106,7 @@ func (w *Witness) fileCertificate(from core.Peer, c *cosign.Certificate) {
 	if root, known := w.rootAt(c.Number); known && root == c.Root && w.ledger.AddCertificate(c) == nil {
 		return
 	}
-	w.charge(from, oldNews)
+	w.budget.Fine(from, budget.OldNews)
 	if data, err := w.ledger.CertificateAt(c.Number); err == nil {
 		if own, err := cosign.ParseCertificate(c.Roster(), data); err == nil && own.Root != c.Root {
 			w.uphold(cosign.NewTwoCertificates(own, c))

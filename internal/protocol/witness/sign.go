@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -17,31 +18,31 @@ func (w *Witness) receiveProposal(from core.Peer, p *wire.Proposal) {
 	roster := w.rosterFor(&p.Stamp)
 	if roster == nil {
 		// The witness may have missed a handover.
-		w.charge(from, smallFavour)
+		w.budget.Fine(from, budget.Trifle)
 		w.catchup.Hint(w.head.Number+1, from)
 		return
 	}
 	if !authoritySigned(w.env.Crypto, roster, &p.Stamp, p.Statement) {
-		w.charge(from, smallFavour)
+		w.budget.Fine(from, budget.Trifle)
 		w.refuse(Forged, &p.Stamp)
 		return
 	}
 	if p.Stamp.Number <= w.head.Number {
-		w.charge(from, smallFavour)
+		w.budget.Fine(from, budget.Trifle)
 		w.uphold(w.contradictPublished(&p.Stamp))
 		w.answer(from, w.request(&p.Stamp, nil))
 		return
 	}
 	c := w.admit(from, p)
 	if c == nil {
-		w.charge(from, smallFavour)
+		w.budget.Fine(from, budget.Trifle)
 		w.refuse(Unusable, &p.Stamp)
 		return
 	}
 	if stale := stampIsFresh(w.request(&p.Stamp, nil)); stale != "" {
 		// It must not displace a fresh stamp that is waiting. The statement stays a
 		// candidate, for the next may build on it.
-		w.charge(from, smallFavour)
+		w.budget.Fine(from, budget.Trifle)
 		w.refuse(stale, &p.Stamp)
 		return
 	}

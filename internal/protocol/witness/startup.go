@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -151,7 +152,7 @@ func (w *Witness) takePending(from core.Peer, p *wire.Proposal, isReport bool) b
 	}
 	c := w.pool.find(&p.Stamp)
 	if c == nil {
-		w.charge(from, smallFavour)
+		w.budget.Fine(from, budget.Trifle)
 		roster := w.rosterFor(&p.Stamp)
 		if roster == nil || !authoritySigned(w.env.Crypto, roster, &p.Stamp, p.Statement) {
 			return false
