@@ -13,7 +13,6 @@ import (
 	"halden.example/halden/internal/net/readapi"
 	"halden.example/halden/internal/net/transport"
 	"halden.example/halden/internal/net/writeapi"
-	"halden.example/halden/internal/node/slack"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/ops/metrics"
 	"halden.example/halden/internal/ops/statuspage"
@@ -70,7 +69,7 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 	if err != nil {
 		return err
 	}
-	listeners := []net.Listener{slack.Quiet(n.listener)}
+	listeners := []net.Listener{n.listener}
 	if c.HTTPS.Listen != "" {
 		secure, err := listenTLS(c.HTTPS, n.env.Log)
 		if err != nil {
@@ -132,7 +131,7 @@ func listenTLS(c config.HTTPS, log *slog.Logger) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen for clients with TLS: %w", err)
 	}
-	return tls.NewListener(slack.Quiet(l), settings), nil
+	return tls.NewListener(l, settings), nil
 }
 
 // replicaConfig reads the files that c names for the machine.

@@ -66,12 +66,6 @@ func (p *peer) receiveShard(frame []byte, now time.Time) error {
 	return nil
 }
 
-// awaitsShards reports whether frame is of a message that lacks several more.
-func (p *peer) awaitsShards(frame []byte) bool {
-	s, err := parseShard(frame)
-	return err == nil && slices.ContainsFunc(p.partial, func(a *assembly) bool { return a.shape == s.shape && len(a.order)+1 < a.shards })
-}
-
 // makeRoom reports whether the peer may hold so many more bytes, if need be without
 // its oldest unfinished messages. That of the given serial stays.
 func (p *peer) makeRoom(bytes int, serial uint32) bool {

@@ -12,9 +12,9 @@ import (
 
 // The roster lists no replicas, so each makes a transport key of its own, and the
 // authority's key vouches for that. It is asked once a day, and the transport never
-// holds it. A stolen transport key is of use for a month at most.
+// holds it. A stolen transport key is of use for a week at most.
 const (
-	credentialLasts = 30 * 24 * time.Hour
+	credentialLasts = 7 * 24 * time.Hour
 	renewAfter      = 24 * time.Hour
 
 	maxEndorsements = 2 // by the present key and the next

@@ -23,10 +23,10 @@ const (
 )
 
 // receive runs on a socket's only reader, so it must not wait or keep packet.
-func (t *Transport) receive(in *socket, packet []byte, from netip.AddrPort) (moreComing bool) {
+func (t *Transport) receive(in *socket, packet []byte, from netip.AddrPort) {
 	switch kind := packet[0]; {
 	case kind == versionByte:
-		return t.receiveSealed(in, packet, from)
+		t.receiveSealed(in, packet, from)
 	case kind >= firstVersionByte:
 		t.refuse(in, len(packet), from)
 	case kind == probeByte && len(packet) >= probeSize:
@@ -39,7 +39,6 @@ func (t *Transport) receive(in *socket, packet []byte, from netip.AddrPort) (mor
 	case kind == introByte && len(packet) > len(askNonce{}):
 		t.receiveIntro(in, packet, from)
 	}
-	return false
 }
 
 func (t *Transport) refuse(in *socket, size int, to netip.AddrPort) {

@@ -9,7 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"time"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -19,14 +19,14 @@ import (
 //
 // An ordinary system call might block, so it wakes the runtime's monitor thread,
 // which then polls for a while. On a node that sleeps between packets, that costs
-// more than the packet does (journal/transport.md). The socket is non-blocking,
-// so these calls are raw ones, of which Go's scheduler is not told.
+// more than the packet does. The socket is non-blocking, so these calls are raw
+// ones, of which Go's scheduler is not told. With x/net's instead, a leader of 2,000
+// takes a quarter to a half more CPU (journal/what-earns-its-place-around-the-runtime.md).
 type port struct {
-	*bell
-	fd       int
-	ipv4     bool // otherwise the socket speaks both versions, in IPv6's form
-	segments bool // the kernel can cut one write into packets
-	Close    func() error
+	epoll syscall.RawConn
+	fd    int
+	ipv4  bool // otherwise the socket speaks both versions, in IPv6's form
+	Close func() error
 
 	// These belong to the reader.
 	headers        [readBatch]messageHeader
@@ -57,14 +57,14 @@ func openPort(udp *net.UDPConn) (_ *port, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if p.bell, err = newBell(p.fd); err != nil {
+	epoll, err := watch(p.fd)
+	if err != nil {
 		unix.Close(p.fd)
 		return nil, err
 	}
-	// Every use of the socket holds the bell open, so none outlasts this.
-	p.Close = sync.OnceValue(func() error { return errors.Join(p.bell.close(), unix.Close(p.fd)) })
-	_, err = unix.GetsockoptInt(p.fd, unix.SOL_UDP, unix.UDP_SEGMENT)
-	p.segments = err == nil
+	p.epoll, _ = epoll.SyscallConn() // it fails only on a nil file
+	// Every use of the socket holds epoll open, so none outlasts this.
+	p.Close = sync.OnceValue(func() error { return errors.Join(epoll.Close(), unix.Close(p.fd)) })
 	for i := range p.headers {
 		p.vectors[i] = unix.Iovec{Base: &p.packets[i][0], Len: maxPacket}
 		p.headers[i].Msghdr = unix.Msghdr{Name: &p.senders[i][0], Namelen: uint32(len(sockaddr{})), Iov: &p.vectors[i], Iovlen: 1}
@@ -72,12 +72,11 @@ func openPort(udp *net.UDPConn) (_ *port, err error) {
 	return p, nil
 }
 
-// read returns the next packet, which is good until the next call. If it has to
-// wait, it first lets packets gather for that long.
-func (p *port) read(gather time.Duration) (packet []byte, from netip.AddrPort, err error) {
+// read returns the next packet, which is good until the next call.
+func (p *port) read() (packet []byte, from netip.AddrPort, err error) {
 	for p.next == p.received {
 		p.next, p.received = 0, 0
-		if err := p.await(p.receive, gather); err != nil {
+		if err := p.epoll.Read(p.receive); err != nil {
 			return nil, from, err
 		}
 	}
@@ -91,7 +90,7 @@ func (p *port) read(gather time.Duration) (packet []byte, from netip.AddrPort, e
 }
 
 // receive reports false if the socket is empty. Any other error is a lost packet.
-func (p *port) receive() bool {
+func (p *port) receive(uintptr) bool {
 	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(p.fd), uintptr(unsafe.Pointer(&p.headers)), readBatch, 0, 0, 0)
 	p.received = max(int(n), 0)
 	return errno != unix.EAGAIN
@@ -112,32 +111,10 @@ func (p *port) write(packets []byte, size int, to netip.AddrPort) {
 	default:
 		return
 	}
-	p.raw.Control(func(uintptr) {
-		if len(packets) > size && p.segments {
-			// These come from a device that cannot do it, and a path too narrow for it.
-			if errno := p.sendSegments(packets, size, &a); errno != unix.EIO && errno != unix.EINVAL && errno != unix.EMSGSIZE {
-				return
-			}
-		}
+	p.epoll.Control(func(uintptr) {
 		for packet := range slices.Chunk(packets, size) {
 			unix.RawSyscall6(unix.SYS_SENDTO, uintptr(p.fd), uintptr(unsafe.Pointer(&packet[0])), uintptr(len(packet)),
 				0, uintptr(unsafe.Pointer(&a)), uintptr(len(a)))
 		}
 	})
-}
-
-// sendSegments takes packets through the network stack as one, to be cut apart
-// as late as possible.
-func (p *port) sendSegments(packets []byte, size int, to *sockaddr) unix.Errno {
-	control := struct {
-		unix.Cmsghdr
-		size uint16
-	}{unix.Cmsghdr{Len: uint64(unix.CmsgLen(2)), Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}, uint16(size)}
-	message := unix.Msghdr{
-		Name: &to[0], Namelen: uint32(len(to)),
-		Iov: &unix.Iovec{Base: &packets[0], Len: uint64(len(packets))}, Iovlen: 1,
-		Control: (*byte)(unsafe.Pointer(&control)), Controllen: uint64(unsafe.Sizeof(control)),
-	}
-	_, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(p.fd), uintptr(unsafe.Pointer(&message)), 0)
-	return errno
 }

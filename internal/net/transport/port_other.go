@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"time"
 )
 
 // A port moves packets through the kernel, one at a time.
@@ -18,7 +17,7 @@ type port struct {
 
 func openPort(udp *net.UDPConn) (*port, error) { return &port{UDPConn: udp}, nil }
 
-func (p *port) read(time.Duration) ([]byte, netip.AddrPort, error) {
+func (p *port) read() ([]byte, netip.AddrPort, error) {
 	for {
 		// A connected socket also reports that a packet of its own was refused.
 		if n, from, err := p.ReadFromUDPAddrPort(p.packet[:]); err == nil || errors.Is(err, net.ErrClosed) {

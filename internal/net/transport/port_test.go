@@ -24,7 +24,6 @@ func TestOneWriteArrivesAsPackets(t *testing.T) {
 	t.Parallel()
 	a, from := testPort(t)
 	b, to := testPort(t)
-	// The kernel refuses the longer runs as one write.
 	for _, length := range []int{1000, 2500, 40_000, 100_000} {
 		run := make([]byte, length)
 		for i := range run {
@@ -32,25 +31,25 @@ func TestOneWriteArrivesAsPackets(t *testing.T) {
 		}
 		a.write(run, 1000, to)
 		for want := range slices.Chunk(run, 1000) {
-			if got, sender, err := b.read(0); err != nil || sender != from || !bytes.Equal(got, want) {
+			if got, sender, err := b.read(); err != nil || sender != from || !bytes.Equal(got, want) {
 				t.Fatalf("of %d bytes, got %d from %v: %v", length, len(got), sender, err)
 			}
 		}
 	}
 }
 
-func TestReaderWakesWhetherOrNotItDozed(t *testing.T) {
+func TestReaderWakesForEachPacketAndAtTheEnd(t *testing.T) {
 	t.Parallel()
 	a, _ := testPort(t)
 	b, to := testPort(t)
 	for i, delay := range []time.Duration{0, 1, 1, 20, 20, 1} {
 		time.AfterFunc(delay*time.Millisecond, func() { a.write([]byte{byte(i)}, 1, to) })
-		if got, _, err := b.read([]time.Duration{doze, 6 * doze, 0}[i%3]); err != nil || got[0] != byte(i) {
+		if got, _, err := b.read(); err != nil || got[0] != byte(i) {
 			t.Fatalf("packet %d: got %v, %v", i, got, err)
 		}
 	}
 	time.AfterFunc(time.Millisecond, func() { b.Close() })
-	if _, _, err := b.read(doze); err == nil {
+	if _, _, err := b.read(); err == nil {
 		t.Error("a closed port gave a packet")
 	}
 }

@@ -118,11 +118,11 @@ func (s sealed) open(buffer []byte, keys []sharedKey) ([]byte, keyPair) {
 	return nil, keyPair{}
 }
 
-// receiveSealed reports whether the rest of the packet's message is still on the way.
+// receiveSealed opens a packet and hands its frame to its peer.
 //
 // A forgery costs a lookup and, if it claims an admitted name, the check of its seal. It
 // leaves nothing behind but that name's keys.
-func (t *Transport) receiveSealed(in *socket, packet []byte, from netip.AddrPort) (moreComing bool) {
+func (t *Transport) receiveSealed(in *socket, packet []byte, from netip.AddrPort) {
 	s, ok := parseSealed(packet)
 	name, keys := t.keyring.lookUp(s.sender)
 	frame, key := s.open(in.scratch[:], keys)
@@ -130,26 +130,24 @@ func (t *Transport) receiveSealed(in *socket, packet []byte, from netip.AddrPort
 	case frame != nil:
 	case !ok || !s.sender.isReplica() || name == t.self:
 		t.refuse(in, len(packet), from)
-		return false
+		return
 	case name == "":
 		if t.refused.Add(1); in.replies.Allow() {
 			in.write(askPacket(askNonce{}), askSize, from)
 		}
-		return false
+		return
 	default:
 		t.refuse(in, len(packet), from)
 		t.doubtKey(name)
-		return false
+		return
 	}
 	now, taken := time.Now(), false
 	t.with(name, func(p *peer) {
 		if !now.Before(p.shutOutUntil) {
 			taken = p.receive(s, frame, key, from, now)
-			moreComing = p.awaitsShards(frame)
 		}
 	})
 	if taken && frame[0] == detourFrame {
 		t.receiveDetour(name, frame, now)
 	}
-	return moreComing
 }

@@ -3,9 +3,7 @@ package transport
 import (
 	"net"
 	"net/netip"
-	"slices"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 
@@ -14,11 +12,7 @@ import (
 
 const (
 	maxPacket    = 1472    // the most that is read of one
-	maxRun       = 48      // packets that the kernel takes in one write
 	socketBuffer = 7 << 20 // asked for each way; the kernel may allow less
-
-	// doze is how long packets may gather, and so the most that one of them can lose.
-	doze = 2 * time.Millisecond
 
 	// In a flood the reader never waits, and would keep the only processor from the machine.
 	rouseEvery = 256 // packets
@@ -72,13 +66,10 @@ func (s *socket) local(port int) *net.UDPAddr {
 	return &net.UDPAddr{IP: s.address.IP, Zone: s.address.Zone, Port: port}
 }
 
-// serve hands each packet to receive, until the socket is closed. That reports
-// whether more of a message is coming. Then, and whenever packets come thick and
-// fast, the reader saves wake-ups by letting the next ones gather.
-func (s *socket) serve(receive func(in *socket, packet []byte, from netip.AddrPort) (moreComing bool)) {
-	var last, beforeLast time.Time // when packets were read
-	for gather, count := time.Duration(0), 1; ; count++ {
-		packet, from, err := s.port.read(gather)
+// serve hands each packet to receive, until the socket is closed.
+func (s *socket) serve(receive func(in *socket, packet []byte, from netip.AddrPort)) {
+	for count := 1; ; count++ {
+		packet, from, err := s.port.read()
 		if err != nil {
 			return
 		}
@@ -86,11 +77,9 @@ func (s *socket) serve(receive func(in *socket, packet []byte, from netip.AddrPo
 			slack.Rouse()
 		}
 		s.counts.bytesReceived.Add(uint64(len(packet)))
-		now := time.Now()
-		if gather = 0; len(packet) > 0 && receive(s, packet, unmap(from)) || now.Sub(beforeLast) < 2*doze {
-			gather = doze
+		if len(packet) > 0 {
+			receive(s, packet, unmap(from))
 		}
-		last, beforeLast = now, last
 	}
 }
 
@@ -104,9 +93,7 @@ func (s *socket) reply(packet []byte, to netip.AddrPort) {
 // write sends packets that lie end to end and each have that size. It treats an
 // error, such as a missing route or a firewall's refusal, as their loss.
 func (s *socket) write(packets []byte, size int, to netip.AddrPort) {
-	for run := range slices.Chunk(packets, maxRun*size) {
-		s.port.write(run, size, to)
-	}
+	s.port.write(packets, size, to)
 	s.counts.packetsSent.Add(uint64(len(packets) / size))
 	s.counts.bytesSent.Add(uint64(len(packets)))
 }

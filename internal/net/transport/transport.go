@@ -128,7 +128,7 @@ func Listen(c Config) (*Transport, error) {
 		sent:      map[*wire.Kind]uint64{},
 		unasked:   rate.NewLimiter(100, 20),
 		asks:      map[askNonce]core.Peer{},
-		detours:   budget.NewShare(detourRate, 0, 3*time.Second),
+		detours:   budget.NewShare(detourRate, 3*time.Second),
 	}
 	var err error
 	if t.socket, err = listenUDP(c.Listen, c.Self.IsReplica(), &t.counts); err != nil {
