@@ -1,5 +1,7 @@
 # A clock that Go does not know of
 
+*The raw calls for HTTP have since been [taken out](what-earns-its-place-around-the-runtime.md).*
+
 The leader's aim is 60 ms of CPU a statement. It took 52 to 57 on a quiet host, and 70 to 82 on a busy one, where each waking costs more.
 Its profile is flat, so [as before](the-leaders-wake-ups.md) we looked at what wakes it, this time by listing every system call of one second.
 
