@@ -1,5 +1,7 @@
 # Who raises the serial
 
+*The rule below for when IXFR is safe was not enough, and [has been replaced](a-serial-is-not-a-name.md).*
+
 Unbound and BIND transfer a zone only when its SOA serial has grown. A change to one delegation does not touch the SOA, so
 they would never see it. We considered four places to fix that.
 

@@ -65,9 +65,13 @@ func eventually(t *testing.T, what string, ok func() bool) {
 	}
 }
 
+// reaches waits until a statement is served, or has been refused.
 func (r *running) reaches(number uint64) {
 	r.t.Helper()
-	eventually(r.t, fmt.Sprint("statement ", number), func() bool { v := r.current.Load(); return v != nil && v.Number >= number })
+	eventually(r.t, fmt.Sprint("statement ", number), func() bool {
+		v, refused := r.current.Load(), r.broken.Load()
+		return v != nil && v.Number >= number || refused != nil && refused.Number == number
+	})
 }
 
 // transfer returns an AXFR, or an IXFR from a serial, in shorthand: the serial

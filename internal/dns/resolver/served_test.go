@@ -233,8 +233,7 @@ func TestAHandEditOfASealedZone(t *testing.T) {
 	r := run(t, configFor(t, l, l.Serve(t)))
 	r.reaches(2)
 	r.want(0, "1  a 1")
-	l.Publish("add b. TXT x")
-	eventually(t, "the refusal", func() bool { return r.broken.Load() != nil })
+	r.reaches(l.Publish("add b. TXT x").Number)
 	r.want(0, "1  a 1") // as a server that restarts would
 	l.Publish("advance .")
 	r.reaches(l.Publish(sealed(l.Ledger.Head().Snapshot)).Number)

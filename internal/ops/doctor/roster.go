@@ -99,7 +99,7 @@ func (e *exam) checkRoster(ctx context.Context) Finding {
 	case which < 0:
 		e.stranger = true
 		return found(Bad, "roster %d is in office, and does not list these keys", generation).
-			fix(`if you are joining, send the authority the line that "halden keygen" printed; if the keys were replaced, install the new ones`)
+			fix(`if you are joining, send the authority the line that "halden setup" or "halden keygen" printed; if the keys were replaced, install the new ones`)
 	case which > 0:
 		return found(Note, "roster %d is in office, and lists the next keys", generation).fix("destroy the retired ones: mv %s %s", e.config.NextKeyFile(), e.config.Key)
 	case next != nil && e.listed(next) < 0:

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"halden.example/halden/client"
+	"halden.example/halden/internal/ops/config"
 )
 
 // These are as halden-resolver.service has them.
@@ -43,6 +44,10 @@ func (m Machine) Resolver(ctx context.Context, trust Trust, unbound bool) error 
 		return err
 	}
 	if err := m.pin(filepath.Join(dir, "roster.txt"), roster); err != nil {
+		return err
+	}
+	// This checks every key, and keeps the outcome where the service could not write it.
+	if _, err := config.ReadRoster(filepath.Join(dir, "roster.txt")); err != nil {
 		return err
 	}
 	if err := writePublic(filepath.Join(dir, "resolver.env"), fmt.Appendf(nil, "SERVERS=%s\n", strings.Join(trust.Servers, ","))); err != nil {

@@ -1,5 +1,5 @@
 // Package setup puts a node's files where the shipped systemd units expect them, and
-// starts it. Each step may be taken again: keys and a pinned roster are never replaced.
+// starts it. Keys and a pinned roster are never replaced.
 //
 // Begin at [Machine], which has a method for each role.
 package setup
@@ -35,7 +35,7 @@ type Machine struct {
 
 const (
 	serviceUser = "halden"
-	// timeout bounds each wait. Checking a roster of 2,000 takes a small machine 10 s.
+	// timeout bounds each wait. A node that starts checks a large roster for some seconds.
 	timeout = time.Minute
 )
 
