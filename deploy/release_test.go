@@ -37,6 +37,7 @@ func TestInstalling(t *testing.T) {
 		t.Errorf("two releases differ:\n%s\n%s", a, b)
 	}
 	sh("dpkg-deb -x dist/*.deb system; cd system/usr; test -s share/bash-completion/completions/halden; grep -q =/usr/bin/halden lib/systemd/system/halden-witness.service")
+	sh("halden version | grep -q '^halden 1.0,'")
 
 	a, b, http := freeAddress(), freeAddress(), freeAddress()
 	sh("halden setup witness alice --root w --country NL --address %s --http %s --authorities %s,%s >alice.line", freeAddress(), freeAddress(), a, b)

@@ -29,7 +29,7 @@ a real BIND hold. With the above in place it passed two seeds of 60 steps. Of si
 
 1. **BIND held a zone that was never cosigned** (three seeds). To a snapshot, `MX 1 m.` and `MX 1 M.` are two records, and to BIND one. Removing
    one of them by IXFR took away both. An RRset that differs is now removed and added whole.
-2. **Unbound stayed behind for good** (one seed, by timing). It was fetching one serial when it was told of the next, which was not newer than the one
+2. **Unbound stayed behind for good** (one seed, by timing). By the logs, it was fetching one serial when it was told of the next, which was not newer than the one
    that it still held. It acknowledged, and did nothing. The six seeds passed on the run after the first fix, and only the earlier log showed that this was
    another fault. NOTIFY is now repeated until the zone has been taken.
 
@@ -42,7 +42,7 @@ The test can fail: without the record of serials, four seeds of four found a zon
 
 One cache could hold a starting resolver a day behind: it replayed true statements, and always answered before the next server was asked. The rule "the
 first valid answer wins" was wrong, for heads and lookups too. A head over 10 s old, or a run of statements that ends early, is now only second best: all
-other servers get a second to better it. Writing the test showed a third way, to leave out the payloads and send each just in time, so a follower that is behind
+other servers get a second to better it. A third way is to leave out the payloads and send each just in time, so a follower that is behind
 asks all servers for those. Shortening the maximum age would only have traded this for outages.
 
 ## What a monitor watches

@@ -24,4 +24,5 @@ The trial's zone is unsigned, so the resolver took one more, to remove the root'
 package was installed again, which restarted only what was running; and it was purged, which kept the keys.
 
 **Reproducible.** A release of five platforms took 86 s on six cores of a busy machine. blst needs a C compiler for the target, so only the build machine's own
-platform has it. `TestInstalling` makes the release twice and compares.
+platform has it. A second clone in another folder, with an empty build cache and another time zone, gave the same eight files.
+`TestInstalling` makes one platform's release twice, and compares.

@@ -143,8 +143,14 @@ func (n *node) close() {
 	}
 }
 
+// release is set by deploy/release, so that a program has the version of its package.
+var release string
+
 // Release returns the name of this program's release: its tag, or else its commit.
 func Release() string {
+	if release != "" {
+		return release
+	}
 	if build, ok := debug.ReadBuildInfo(); ok {
 		return build.Main.Version
 	}
