@@ -100,15 +100,16 @@ func TestACacheCannotHoldAFollowerBack(t *testing.T) {
 			})
 		},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		check := func(t *testing.T) {
 			honest, cached := yesterday(statements)
 			c := clientOf(after(240*time.Millisecond, cache(honest, cached)), after(20*time.Millisecond, testlog.Handler(honest.Config())))
 			began := time.Now()
 			expect(t, c.FollowFrom(1), honest, 1, statements)
 			if took := time.Since(began); took > 5*time.Second {
-				t.Errorf("a cache that %s made %d statements take %v", name, statements, took)
+				t.Errorf("%d statements took %v", statements, took)
 			}
 			time.Sleep(time.Minute)
-		})
+		}
+		t.Run(name, func(t *testing.T) { synctest.Test(t, check) })
 	}
 }
