@@ -72,14 +72,14 @@ func (c *checker) checkChanges() {
 			c.findings.Changes = append(c.findings.Changes, c.waitFor(s.Key, due))
 		}
 	}
-	patience := 2 * cosign.Window
+	grace := 2 * cosign.Window
 	if slices.ContainsFunc(missing, func(s *Submission) bool { return s.Burst }) {
-		patience += int(spreadingMS / c.Run.Interval)
+		grace += int(spreadingMS / c.Run.Interval)
 	}
-	if last := len(honest) - patience; last >= 0 {
+	if last := len(honest) - grace; last >= 0 {
 		for _, s := range missing {
 			if honest[last].At > s.Acked {
-				c.violate(Durable, "change %q was acknowledged at %s, and %d statements later it is not published", s.Key, c.clock(s.Acked), patience)
+				c.violate(Durable, "change %q was acknowledged at %s, and %d statements later it is not published", s.Key, c.clock(s.Acked), grace)
 			}
 		}
 	}

@@ -108,9 +108,9 @@ func (l *Layout) parseMeasurement(data []byte) (*measurement, error) {
 	if err := json.Unmarshal(data, m); err != nil || m.Version != packVersion || len(m.Leaders) == 0 {
 		return nil, fmt.Errorf("not a measurement of version %d", packVersion)
 	}
-	for _, reign := range m.Leaders {
-		if !l.Scenario.IsReplica(reign.Node) || reign.Node >= l.Scenario.Nodes() {
-			return nil, fmt.Errorf("node %d is no replica, and cannot have led", reign.Node)
+	for _, term := range m.Leaders {
+		if !l.Scenario.IsReplica(term.Node) || term.Node >= l.Scenario.Nodes() {
+			return nil, fmt.Errorf("node %d is no replica, and cannot have led", term.Node)
 		}
 	}
 	s := *l.Scenario

@@ -13,15 +13,15 @@ import (
 	"halden.example/halden/lab/report"
 )
 
-// fetchPatience is how long a server gets to find a statement. One that has lost
+// fetchTimeout is how long a server gets to find a statement. One that has lost
 // its disk fills in history in the background.
-const fetchPatience = 20 * time.Second
+const fetchTimeout = 20 * time.Second
 
 // Fetch ends a run by asking for old and new statements, with their certificates,
 // from every replica and some of each one's signers. Only the nodes that are
 // marked as settled are asked, and every one that is asked must answer.
 func (l *Load) Fetch(ctx context.Context, settled []bool) {
-	ctx, cancel := context.WithTimeout(ctx, fetchPatience)
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	l.mu.Lock()
 	probed, newest := slices.Clone(l.probed), l.newest
@@ -74,12 +74,12 @@ func (l *Load) fetch(ctx context.Context, node int, number uint64) {
 }
 
 func (l *Load) fetchOnce(ctx context.Context, node int, number uint64) (statement, certificate []byte, err error) {
-	if certificate, err = Get(ctx, l.road, fmt.Sprint(l.URLs[node], "/certificate/", number), fetchPatience/2); err != nil {
+	if certificate, err = Get(ctx, l.road, fmt.Sprint(l.URLs[node], "/certificate/", number), fetchTimeout/2); err != nil {
 		return nil, nil, err
 	}
 	if c, err := cosign.PeekCheckpoint(certificate); err != nil || c.Number != number {
 		return nil, nil, fmt.Errorf("it served no certificate of that number, but %.80q", certificate)
 	}
-	statement, err = Get(ctx, l.road, fmt.Sprint(l.URLs[node], "/statement/", number), fetchPatience/2)
+	statement, err = Get(ctx, l.road, fmt.Sprint(l.URLs[node], "/statement/", number), fetchTimeout/2)
 	return statement, certificate, err
 }

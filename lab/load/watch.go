@@ -16,17 +16,17 @@ import (
 )
 
 // Leaders lists who led, in order.
-type Leaders []Reign
+type Leaders []Term
 
-// A Reign lasts until the next.
-type Reign struct {
+// A Term is one replica's, and lasts until the next.
+type Term struct {
 	Node  int       `json:"node"`
 	Since time.Time `json:"since"`
 }
 
 // At returns the node of the replica that had last been seen leading at t.
 func (all Leaders) At(t time.Time) int {
-	i, _ := slices.BinarySearchFunc(all, t, func(r Reign, t time.Time) int { return r.Since.Compare(t) })
+	i, _ := slices.BinarySearchFunc(all, t, func(r Term, t time.Time) int { return r.Since.Compare(t) })
 	return all[max(i-1, 0)].Node
 }
 
@@ -54,7 +54,7 @@ func (l *Load) watchReplica(ctx context.Context, node int) {
 		}
 		l.mu.Lock()
 		if l.leaders[len(l.leaders)-1].Node != node {
-			l.leaders = append(l.leaders, Reign{node, time.Now()})
+			l.leaders = append(l.leaders, Term{node, time.Now()})
 		}
 		l.mu.Unlock()
 	}

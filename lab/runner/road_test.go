@@ -22,10 +22,10 @@ func TestRoad(t *testing.T) {
 		&scenario.Scenario{Witnesses: 1, Authorities: 1},
 		&scenario.World{SiteOf: []int{0, 1}, Delays: [][]time.Duration{{0, delay}, {delay, 0}}},
 		&fleet{processes: []*process{{Member: config.Member{Site: config.Site{HTTP: server.Listener.Addr().String()}}}}})
-	ask := func(f *scenario.Fault, patience time.Duration) (time.Duration, error) {
+	ask := func(f *scenario.Fault, timeout time.Duration) (time.Duration, error) {
 		r.set(0, f)
 		began := time.Now()
-		response, err := (&http.Client{Transport: r, Timeout: patience}).Get(server.URL)
+		response, err := (&http.Client{Transport: r, Timeout: timeout}).Get(server.URL)
 		if err == nil {
 			response.Body.Close()
 		}

@@ -123,8 +123,8 @@ func (r *run) useLabBuild() error {
 	return nil
 }
 
-// warmUpPatience is how long the start may go without any progress.
-const warmUpPatience = 3 * time.Minute
+// warmUpTimeout is how long the start may go without any progress.
+const warmUpTimeout = 3 * time.Minute
 
 // warmUp returns when all nodes are up and ten statements have been published.
 func (r *run) warmUp(ctx context.Context) error {
@@ -146,7 +146,7 @@ func (r *run) warmUp(ctx context.Context) error {
 		}
 		if now := min(head, load.WarmUp) + ready; now > progress {
 			progress, moved = now, time.Now()
-		} else if time.Since(moved) > warmUpPatience+r.Interval.D() {
+		} else if time.Since(moved) > warmUpTimeout+r.Interval.D() {
 			return fmt.Errorf("the network did not start: %d statements are published, and %d nodes are ready (see %s)", head, ready, r.nodesDir())
 		}
 		if time.Since(said) > 5*time.Second {

@@ -17,11 +17,11 @@ import (
 )
 
 const (
-	resubmitAfter   = 250 * time.Millisecond
-	patiencePerByte = 4 * time.Microsecond // as in package writeapi
-	pollEvery       = time.Second
-	polled          = 20 // witnesses asked for evidence each time
-	fetchWithin     = 5 * time.Second
+	resubmitAfter = 250 * time.Millisecond
+	hedgePerByte  = 4 * time.Microsecond // as in package writeapi
+	pollEvery     = time.Second
+	polled        = 20 // witnesses asked for evidence each time
+	fetchWithin   = 5 * time.Second
 )
 
 // clients put the load on a world, and record what they are served. They verify
@@ -72,13 +72,13 @@ func (c *clients) submit(s scenario.Submission) {
 	c.awaited[change.ID] = c.now
 	turn, ackedIn := c.rand.IntN(len(c.replicas)), -1
 	// A real client gives a replica time to copy a large change to the others, unless it fails.
-	var patientUntil time.Duration
+	var waitUntil time.Duration
 	var boot int
 	c.every(c.now, resubmitAfter, func() bool {
 		if ackedIn == c.resend {
 			return c.storm != nil && c.storm.rebuilds && c.resend == 0
 		}
-		if c.now < patientUntil && c.byName[c.replicas[turn]].boot == boot {
+		if c.now < waitUntil && c.byName[c.replicas[turn]].boot == boot {
 			return true
 		}
 		// Like a real client, it passes straight over a replica that is down.
@@ -88,10 +88,10 @@ func (c *clients) submit(s scenario.Submission) {
 			}
 		}
 		n := c.byName[c.replicas[turn]]
-		patientUntil, boot = c.now+time.Duration(len(record.Change))*patiencePerByte, n.boot
+		waitUntil, boot = c.now+time.Duration(len(record.Change))*hedgePerByte, n.boot
 		n.call(func() {
 			n.server.(*authority.Replica).Submit(change, func(err error) {
-				if patientUntil = 0; err == nil && ackedIn != c.resend {
+				if waitUntil = 0; err == nil && ackedIn != c.resend {
 					c.note("%s acknowledges %s", n, s.Key)
 					record.Acked, ackedIn = unix(n.time()), c.resend
 					c.recorder.Submit(record)

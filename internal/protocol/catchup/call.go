@@ -89,7 +89,7 @@ func (t *task) giveUpWaiting(now time.Time) {
 func (c *Catchup) owes(s *source, t *task) bool {
 	return slices.ContainsFunc(c.calls, func(k *call) bool {
 		// The question or its answer may have been lost.
-		return k.source == s && k.task == t && c.env.Clock.Now().Sub(k.at) < 2*s.patience()
+		return k.source == s && k.task == t && c.env.Clock.Now().Sub(k.at) < 2*s.timeout()
 	})
 }
 
@@ -98,7 +98,7 @@ func (c *Catchup) send(now time.Time, s *source, t *task, q question) {
 	*q.message.Header() = wire.Call{ID: k.id, Head: c.ledger.Head().Number}
 	c.calls = append(c.calls, k)
 	s.owed, s.seen = s.owed+1, now
-	t.tries, t.latest, t.askAt = t.tries+1, k, now.Add(s.patience())
+	t.tries, t.latest, t.askAt = t.tries+1, k, now.Add(s.timeout())
 	c.env.Net.Send(q.message, s.peer)
 }
 

@@ -247,7 +247,7 @@ func (c *Catchup) advance(now time.Time) time.Time {
 	if far || distant {
 		return c.wakeJump(now, far)
 	}
-	next := c.movedAt.Add(c.replayPatience())
+	next := c.movedAt.Add(c.replayTimeout())
 	if !now.Before(next) || c.jump != nil && c.jump.anchor != nil {
 		next = c.wakeJump(now, true) // and whichever of the two ends first wins
 	} else {

@@ -55,8 +55,8 @@ func (s *source) cost(now time.Time, number uint64) time.Duration {
 	return cost
 }
 
-// patience is how long to wait for s before asking another too.
-func (s *source) patience() time.Duration { return min(2*s.trip+100*time.Millisecond, 2*time.Second) }
+// timeout is how long to wait for s before asking another too.
+func (s *source) timeout() time.Duration { return min(2*s.trip+100*time.Millisecond, 2*time.Second) }
 
 // A pool is the peers that a node has in mind for catching up.
 type pool struct {

@@ -83,8 +83,8 @@ func (c *Catchup) askRun(now time.Time, r *run, first uint64) time.Time {
 	})
 }
 
-// replayPatience is how long the head may stand still before replay counts as stuck.
-func (c *Catchup) replayPatience() time.Duration {
+// replayTimeout is how long the head may stand still before replay counts as stuck.
+func (c *Catchup) replayTimeout() time.Duration {
 	if len(c.runs) > 0 && c.runs[0].entries != nil && c.runs[0].entries.large != nil {
 		return stuckAfter + slowTransfer(c.runs[0].entries.large.PayloadSize())
 	}

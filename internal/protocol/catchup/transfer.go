@@ -42,7 +42,7 @@ type transfer struct {
 	bytes     int     // received
 	grown     bool    // so it must not shrink again
 
-	suppliers, refusers map[core.Peer]bool
+	servers, refusers map[core.Peer]bool
 }
 
 type part struct {
@@ -54,7 +54,7 @@ type part struct {
 func newTransfer(now time.Time, s *cosign.Statement, parts int, from *source) (*transfer, error) {
 	t := &transfer{
 		number: s.Number, root: s.Snapshot, anchorFrom: from, began: now, fed: now,
-		suppliers: map[core.Peer]bool{}, refusers: map[core.Peer]bool{},
+		servers: map[core.Peer]bool{}, refusers: map[core.Peer]bool{},
 	}
 	if err := t.resize(parts); err != nil {
 		return nil, err
@@ -78,7 +78,7 @@ func (t *transfer) resize(parts int) error {
 // A few liars could feed it for ever, a part at a time.
 func (t *transfer) hopeless(now time.Time) bool {
 	return t.assembler.Missing() > 0 &&
-		(now.Sub(t.fed) >= hopelessAfter || now.Sub(t.began) >= starvedAfter && len(t.refusers) > 4+2*len(t.suppliers))
+		(now.Sub(t.fed) >= hopelessAfter || now.Sub(t.began) >= starvedAfter && len(t.refusers) > 4+2*len(t.servers))
 }
 
 // giveUp makes sure that the next anchor comes from a peer that has moved on.
@@ -86,7 +86,7 @@ func (c *Catchup) giveUp(now time.Time, t *transfer) {
 	for _, s := range c.pool.sources {
 		if t.refusers[s.peer] {
 			s.strikes = 0
-		} else if s == t.anchorFrom || t.suppliers[s.peer] {
+		} else if s == t.anchorFrom || t.servers[s.peer] {
 			s.strikes, s.struckAt, s.restsTo = maxStrikes, now, now.Add(starvedAfter)
 		}
 	}
@@ -150,7 +150,7 @@ func (t *transfer) take(now time.Time, p *part, s *source, m message) error {
 	if err := t.assembler.Add(p.index, answer.Data); err != nil {
 		return err
 	}
-	t.fed, t.bytes, t.suppliers[s.peer] = now, t.bytes+len(answer.Data), true
+	t.fed, t.bytes, t.servers[s.peer] = now, t.bytes+len(answer.Data), true
 	if have := t.parts - t.assembler.Missing(); have == 16 && t.bytes < have*tinyPart && t.parts > 4*resizeBy && !t.grown {
 		t.resize(t.parts / resizeBy)
 	}
