@@ -34,10 +34,13 @@ func openLogbook(path string) (b *logbook, err error) {
 	return b, nil
 }
 
+// write leaves out large messages, which hundreds of processes would each have to read.
 func (b *logbook) write(n note) {
 	line := logLine{Note: n}
 	if n.Message != nil {
-		line.Message = wire.Encode(n.Message)
+		if line.Message = wire.Encode(n.Message); len(line.Message) > wire.OnePacket {
+			return
+		}
 	}
 	json.NewEncoder(b.appender).Encode(line) // in one write; a lost note only weakens the gang
 }

@@ -3,7 +3,6 @@ package liar
 import (
 	"hash/fnv"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -12,34 +11,37 @@ import (
 	"halden.example/halden/lab/strategy"
 )
 
-// A schemer looks at its tactics this often.
-const schemeStep = 20 * time.Millisecond
+const (
+	// A schemer looks at its tactics this often.
+	schemeStep = 20 * time.Millisecond
+	// It plans no more copies than its allowance covers in ten seconds.
+	maxHeld = 10 * messagesPerSecond
+)
 
 // A schemer plays a strategy, as one of a gang.
 type schemer struct {
 	honest
-	gang  *Gang
-	plays []*play
-	began time.Time
-	rank  int // 0 to 99: it plays the tactics whose share is greater
+	allowance
+	gang      *Gang
+	plays     []*play
+	began     time.Time
+	steppedAt time.Time
+	rank      int // 0 to 99: it plays the tactics whose share is greater
 
-	told map[*strategy.Kind]wire.Message // the last from a replica
+	head      uint64                          // of its ledger
+	headSince time.Time                       // when that last moved
+	told      map[*strategy.Kind]wire.Message // the last from a replica
+	held      []heldMessage                   // what it has delayed, or will repeat
+	signed    map[wire.Round]int              // how many pieces it has made with the gang's keys
 
-	allies      map[core.Peer]bool
-	allyIndices []int
-	alliesAsOf  *Orders
-
-	head         uint64    // of its ledger
-	headSince    time.Time // when that last moved
+	// See [schemer.survey].
+	allies       map[core.Peer]bool // the gang, itself included
+	allyIndices  []int              // theirs, ascending
+	alliesAsOf   *Orders            // from which those two were made
 	honestRelays []core.Peer
 	postsHeld    int // by the gang
 	surveyedAt   time.Time
 	introduced   map[core.Peer]bool // its transport has been told where these listen
-
-	allowance
-	held      []heldMessage
-	steppedAt time.Time
-	signed    map[wire.Round]int // pieces made with the gang's keys
 }
 
 // A play is a tactic and its progress.
@@ -183,8 +185,8 @@ func (s *schemer) pass(m wire.Message, to []core.Peer, plays []*play) {
 		switch {
 		case len(hit) == 0:
 		case p.Act == strategy.Repeat:
-			for copy := 1; copy <= p.Rate && len(s.held) < 1000; copy++ {
-				s.held = append(s.held, heldMessage{m, hit, now.Add(time.Duration(copy) * p.Hold), true})
+			for n := 1; n <= p.Rate && len(s.held) < maxHeld; n++ {
+				s.held = append(s.held, heldMessage{m, hit, now.Add(time.Duration(n) * p.Hold), true})
 			}
 			continue
 		case p.Act == strategy.Delay:
@@ -216,64 +218,4 @@ func (s *schemer) wake() time.Time {
 		return true
 	})
 	return next
-}
-
-// step turns the tactics on and off, and sends what they owe.
-func (s *schemer) step(now time.Time) {
-	elapsed := min(now.Sub(s.steppedAt), 5*schemeStep)
-	s.steppedAt = now
-	if s.gang.logbook != nil {
-		s.gang.logbook.read(s.gang)
-	}
-	head := s.ledger().Head()
-	if head.Number != s.head {
-		s.head, s.headSince = head.Number, now
-	}
-	s.survey(now, head.Roster)
-	hello, restate := strategy.KindOf(new(wire.Hello)), false
-	for _, p := range s.plays {
-		p.begun = p.begun || now.Sub(s.began) >= p.After && float64(100*s.postsHeld) >= float64(p.Posts)*math.Sqrt(float64(len(head.Roster.Witnesses)))
-		was := p.on
-		p.on = p.begun && s.rank < p.Share && s.has(p.By, s.env.Self) && p.Scheduled(s.date()) && now.Sub(s.headSince) >= p.Late
-		if p.owed += float64(p.Rate) * elapsed.Seconds(); !was {
-			p.owed = 1
-		}
-		restate = restate || p.on != was && p.Act == strategy.Alter && p.Kind == hello
-	}
-	// A hello stands until the next, so one goes out whenever the story changes.
-	if m := s.lastSent[hello]; restate && m != nil && s.take(now, len(s.replicas), 0) {
-		s.pass(m, s.replicas, s.plays)
-	}
-	// The allowance goes to the slow tactics first, or a flood would silence them.
-	for _, slow := range []bool{true, false} {
-		for _, p := range s.plays {
-			if p.on && (p.Act == strategy.Send || p.Act == strategy.Pester) && (p.Rate < messagesPerSecond) == slow {
-				s.inject(p, now)
-			}
-		}
-	}
-}
-
-func (s *schemer) inject(p *play, now time.Time) {
-	if p.Act == strategy.Pester {
-		s.tryRequests(p)
-	}
-	for ; p.owed >= 1 && s.covers(now, 1, len(p.data)); p.owed-- {
-		to, ok := s.aim(p.To)
-		if !ok {
-			break
-		}
-		if p.made == nil || p.Fresh() || now.Sub(p.madeAt) >= sampleEvery/2 {
-			s.make(p, now)
-		}
-		if !s.take(now, 1, len(p.data)) {
-			break
-		}
-		lane := wire.LaneOf(p.made)
-		if p.Once {
-			lane = wire.Paced
-		}
-		s.raw.SendRaw(lane, p.data, to)
-	}
-	p.owed -= math.Floor(p.owed)
 }
