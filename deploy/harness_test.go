@@ -43,7 +43,7 @@ func must[T any](v T, err error) T {
 }
 
 // need skips a test unless the programs are installed, and builds halden.
-func need(t *testing.T, programs ...string) {
+func need(t testing.TB, programs ...string) {
 	for _, program := range programs {
 		if _, err := exec.LookPath(program); err != nil {
 			t.Skipf("%s is not installed: see .ci/packages", program)
@@ -55,7 +55,7 @@ func need(t *testing.T, programs ...string) {
 }
 
 // rootZones returns the paths of the real root zones, oldest first.
-func rootZones(t *testing.T) []string {
+func rootZones(t testing.TB) []string {
 	paths, _ := filepath.Glob(must(filepath.Abs("../../shared/data/root-zone/root-*.zone")))
 	if len(paths) == 0 {
 		t.Skip("the root zones are not in ../shared/data/root-zone")
@@ -64,7 +64,7 @@ func rootZones(t *testing.T) []string {
 }
 
 // eventually waits until check returns no error.
-func eventually(t *testing.T, check func() error) {
+func eventually(t testing.TB, check func() error) {
 	t.Helper()
 	for deadline := time.Now().Add(patience); ; time.Sleep(20 * time.Millisecond) {
 		if err := check(); err == nil {
@@ -76,7 +76,7 @@ func eventually(t *testing.T, check func() error) {
 }
 
 // awaitText waits until get returns something that contains want.
-func awaitText(t *testing.T, want string, get func() string) {
+func awaitText(t testing.TB, want string, get func() string) {
 	t.Helper()
 	eventually(t, func() error {
 		if got := get(); !strings.Contains(got, want) {
@@ -108,7 +108,7 @@ func portOf(address string) string { return address[strings.LastIndexByte(addres
 // at spells an address as Unbound and Knot do.
 func at(address string) string { return strings.Replace(address, ":", "@", 1) }
 
-func awaitPort(t *testing.T, address string) {
+func awaitPort(t testing.TB, address string) {
 	t.Helper()
 	eventually(t, func() error {
 		conn, err := net.Dial("tcp", address)
@@ -119,7 +119,7 @@ func awaitPort(t *testing.T, address string) {
 	})
 }
 
-func write(t *testing.T, path, text string) string {
+func write(t testing.TB, path, text string) string {
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -127,7 +127,7 @@ func write(t *testing.T, path, text string) string {
 }
 
 // adapt returns a shipped file with pairs of strings replaced.
-func adapt(t *testing.T, path string, pairs ...string) string {
+func adapt(t testing.TB, path string, pairs ...string) string {
 	text := string(must(os.ReadFile(path)))
 	for i := 0; i < len(pairs); i += 2 {
 		if !strings.Contains(text, pairs[i]) {
@@ -154,7 +154,7 @@ type process struct {
 	logFile string
 }
 
-func start(t *testing.T, argv ...string) *process {
+func start(t testing.TB, argv ...string) *process {
 	p := &process{exec.Command(argv[0], argv[1:]...), filepath.Join(t.TempDir(), "log")}
 	log := must(os.Create(p.logFile))
 	defer log.Close()
@@ -182,7 +182,7 @@ func (p *process) log() string { return string(bytes.TrimSpace(must(os.ReadFile(
 // A network is a running "halden dev".
 type network struct {
 	*process
-	t     *testing.T
+	t     testing.TB
 	dir   string
 	nodes []struct {
 		Role, URL string
@@ -191,7 +191,7 @@ type network struct {
 	}
 }
 
-func startNetwork(t *testing.T, flags ...string) *network {
+func startNetwork(t testing.TB, flags ...string) *network {
 	n := &network{t: t, dir: t.TempDir()}
 	n.start(flags...)
 	return n

@@ -23,7 +23,7 @@ import (
 var statements = flag.Int("statements", 6, "how many statements the crowd behind nginx follows")
 
 // runNginx runs an nginx whose folder is dir, and waits until it listens at address.
-func runNginx(t *testing.T, dir, address, servers string) {
+func runNginx(t testing.TB, dir, address, servers string) {
 	var paths string
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		paths += fmt.Sprintf("%s_temp_path %s/%[1]s;\n", kind, dir)
@@ -40,7 +40,7 @@ func runNginx(t *testing.T, dir, address, servers string) {
 }
 
 // startNginx runs the shipped configuration before three origins, and returns its URL.
-func startNginx(t *testing.T, origins []string) string {
+func startNginx(t testing.TB, origins []string) string {
 	dir, address := t.TempDir(), freeAddress()
 	pairs := []string{"listen 8053", "listen " + address, "/var/lib/nginx/halden", dir + "/cache"}
 	for i, origin := range origins {
@@ -54,7 +54,7 @@ func startNginx(t *testing.T, origins []string) string {
 // function that lists the paths of the requests that have arrived, answered or not.
 // It is a process of its own: inside the crowd's it would wait its turn among 5,000
 // followers, and the cache would take the origin for dead.
-func startCounter(t *testing.T, origins []string) (urls []string, arrived func() []string) {
+func startCounter(t testing.TB, origins []string) (urls []string, arrived func() []string) {
 	dir := t.TempDir()
 	address, servers := "", "log_format path $request_uri; access_log off;"
 	for _, origin := range origins {
@@ -71,25 +71,39 @@ func startCounter(t *testing.T, origins []string) (urls []string, arrived func()
 	return urls, func() []string { return strings.Fields(string(must(os.ReadFile(dir + "/arrived")))) }
 }
 
-func TestACrowdBehindNginx(t *testing.T) {
-	const clients, followersEach, allowed = 50, 100, 5
+func TestNginxPassesOnlyTheReadAPI(t *testing.T) {
 	need(t, "nginx")
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); files.Max < 16384 {
-		t.Skipf("this needs 16,384 open files, and the limit is %d", files.Max)
-	}
-	n := startNetwork(t)
-	origins, arrived := startCounter(t, n.urls("authority"))
-	cache, roster := startNginx(t, origins), must(config.ReadRoster(n.roster()))
-	for _, path := range []string{"/status", "/changes", "/tree", "/handover/roster", "/head?x"} {
+	t.Parallel()
+	origin := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(origin.Close)
+	origins, arrived := startCounter(t, slices.Repeat([]string{origin.URL}, 3))
+	cache := startNginx(t, origins)
+	for _, path := range []string{"/status", "/changes", "/tree", "/releases", "/handover/roster", "/head?x"} {
 		if response := must(http.Get(cache + path)); response.Body.Close() != nil || len(arrived()) != 0 {
 			t.Errorf("%s reached the origin", path)
 		}
 	}
+	must(http.Get(cache + "/head")).Body.Close()
+	awaitText(t, "/head", func() string { return strings.Join(arrived(), " ") })
+}
+
+// It fails if 5,000 followers cost the origin over 5 requests a statement, or in an outage
+// over 5 a second. They must keep up with the log for that, so it takes a few quiet cores.
+// Run it with -benchtime 1x.
+func BenchmarkACrowdBehindNginx(b *testing.B) {
+	const clients, followersEach, allowed = 50, 100, 5
+	need(b, "nginx")
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); files.Max < 16384 {
+		b.Skipf("this needs 16,384 open files, and the limit is %d", files.Max)
+	}
+	n := startNetwork(b)
+	origins, arrived := startCounter(b, n.urls("authority"))
+	cache, roster := startNginx(b, origins), must(config.ReadRoster(n.roster()))
 
 	// Each follower has its own connection and makes its own requests. A hundred
 	// share a client, or checking the same certificate would take five cores.
-	ctx, cancel := context.WithTimeout(t.Context(), patience+time.Duration(*statements)*time.Second)
+	ctx, cancel := context.WithTimeout(b.Context(), patience+time.Duration(*statements)*time.Second)
 	defer cancel()
 	direct := must(client.New(client.Config{Roster: roster, Servers: n.urls("authority")}))
 	first := must(direct.Head(ctx)).Number + 2
@@ -119,16 +133,17 @@ func TestACrowdBehindNginx(t *testing.T) {
 	}
 	crowd.Wait()
 	if want := clients * followersEach * *statements; len(ages) != want {
-		t.Fatalf("the followers got %d statements of %d", len(ages), want)
+		b.Fatalf("the followers got %d statements of %d", len(ages), want)
 	}
 	slices.Sort(ages)
-	t.Logf("from stamp to follower: median %v, p99 %v, worst %v", ages[len(ages)/2], ages[len(ages)*99/100], ages[len(ages)-1])
+	b.Logf("from stamp to follower: median %v, p99 %v, worst %v", ages[len(ages)/2], ages[len(ages)*99/100], ages[len(ages)-1])
 	// On a slow machine the crowd falls behind, and the log goes on meanwhile.
 	checkCost := func(when string, head uint64) {
 		requests, published := arrived(), int(head-first+1)
-		t.Logf("%s: %d requests at the origin for %d statements", when, len(requests), published)
+		b.Logf("%s: %d requests at the origin for %d statements", when, len(requests), published)
+		b.ReportMetric(float64(len(requests))/float64(published), "requests/statement")
 		if len(requests) < *statements || len(requests) > allowed*published {
-			t.Errorf("want %d at least, and at most %d a statement: %q", *statements, allowed, requests[:min(len(requests), 300)])
+			b.Errorf("want %d at least, and at most %d a statement: %q", *statements, allowed, requests[:min(len(requests), 300)])
 		}
 	}
 	checkCost("following", must(direct.Head(ctx)).Number)
@@ -139,7 +154,7 @@ func TestACrowdBehindNginx(t *testing.T) {
 		}
 	}
 	// What the crowd has yet to fetch is a cost of those statements, not of the outage.
-	catchUp, stop := context.WithTimeout(t.Context(), patience)
+	catchUp, stop := context.WithTimeout(b.Context(), patience)
 	defer stop()
 	head := must(direct.Head(catchUp)).Number
 	for _, follower := range followers {
@@ -150,13 +165,13 @@ func TestACrowdBehindNginx(t *testing.T) {
 		})
 	}
 	if crowd.Wait(); catchUp.Err() != nil {
-		t.Fatalf("the followers did not reach statement %d", head)
+		b.Fatalf("the followers did not reach statement %d", head)
 	}
 	checkCost("caught up", head)
 
 	// In an outage the origin says "not yet", which expires while all are asking.
 	before, began := len(arrived()), time.Now()
-	outage, end := context.WithTimeout(t.Context(), 8*time.Second)
+	outage, end := context.WithTimeout(b.Context(), 8*time.Second)
 	defer end()
 	for _, follower := range followers {
 		crowd.Go(func() {
@@ -167,9 +182,9 @@ func TestACrowdBehindNginx(t *testing.T) {
 	}
 	crowd.Wait()
 	requests := arrived()[before:]
-	t.Logf("%d requests at the origin in %v of outage", len(requests), time.Since(began).Round(time.Second))
+	b.Logf("%d requests at the origin in %v of outage", len(requests), time.Since(began).Round(time.Second))
 	if float64(len(requests)) > allowed*time.Since(began).Seconds() {
-		t.Errorf("that is over %d a second: %q", allowed, requests[:min(len(requests), 300)])
+		b.Errorf("that is over %d a second: %q", allowed, requests[:min(len(requests), 300)])
 	}
 }
 

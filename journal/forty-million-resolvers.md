@@ -1,6 +1,6 @@
 # Forty million resolvers, behind nginx
 
-The aim: 5,000 followers behind one nginx cost the origin at most 5 requests a statement. `TestACrowdBehindNginx` runs 5,000
+The aim: 5,000 followers behind one nginx cost the origin at most 5 requests a statement. `TestACrowdBehindNginx` (now a benchmark, which CI runs) runs 5,000
 of package `client`'s followers, each on its own connection, against Debian's nginx 1.22 and `halden dev`.
 
 | configuration | requests at the origin |

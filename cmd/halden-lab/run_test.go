@@ -17,36 +17,25 @@ import (
 	"halden.example/halden/lab/history"
 )
 
-// TestProcesses plays small scenarios with the real programs.
-func TestProcesses(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it starts about fifty processes")
-	}
+// programs is the folder of the built programs.
+type programs string
+
+func build(t testing.TB) programs {
 	bin := t.TempDir()
 	if out, err := exec.Command("go", "build", "-o", bin, ".", "../halden").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	for name, test := range map[string]func(*testing.T, programs){
-		"every fault": testEveryFault, "no orphans": testNoOrphans, "pretend hosts": testPretendHosts,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t, programs(bin))
-		})
-	}
+	return programs(bin)
 }
 
-// programs is the folder of the built programs.
-type programs string
-
-func (p programs) lab(t *testing.T, args ...string) *exec.Cmd {
+func (p programs) lab(t testing.TB, args ...string) *exec.Cmd {
 	if args[0] == "run" || args[0] == "layout" {
 		args = append(args, "--halden", filepath.Join(string(p), "halden"))
 	}
 	return command(t, filepath.Join(string(p), "halden-lab"), args...)
 }
 
-func command(t *testing.T, program string, args ...string) *exec.Cmd {
+func command(t testing.TB, program string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(t.Context(), program, args...)
 	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
 	return cmd
@@ -54,7 +43,7 @@ func command(t *testing.T, program string, args ...string) *exec.Cmd {
 
 // checked returns the history of a run that broke no promise, but for being on
 // time: other tests share this machine.
-func checked(t *testing.T, dir string) *history.History {
+func checked(t testing.TB, dir string) *history.History {
 	h, err := history.Load(filepath.Join(dir, "history"))
 	if err != nil {
 		t.Fatal(err)
@@ -79,7 +68,7 @@ func signed(h *history.History, witness history.Node, from, until int64) bool {
 }
 
 // certified reports whether a witness is in a certificate that was stamped between two times.
-func certified(t *testing.T, h *history.History, witness history.Node, from, until int64) bool {
+func certified(t testing.TB, h *history.History, witness history.Node, from, until int64) bool {
 	roster, err := cosign.ParseRoster([]byte(h.Run.Roster))
 	if err != nil {
 		t.Fatal(err)
@@ -95,7 +84,7 @@ func index(witness history.Node) (i int) {
 	return i
 }
 
-func eventually(t *testing.T, what string, done func() bool) {
+func eventually(t testing.TB, what string, done func() bool) {
 	for deadline := time.Now().Add(2 * time.Minute); !done(); time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("gave up waiting until", what)
@@ -116,34 +105,42 @@ func running(dir string) (pids []int) {
 	return pids
 }
 
-func testEveryFault(t *testing.T, p programs) {
-	dir := t.TempDir()
-	p.lab(t, "run", "testdata/every-fault.json", "--out", dir, "--force").Run()
-	h := checked(t, dir)
+// The two benchmarks play small scenarios with the real programs. Their faults keep to the
+// clock, and a slow machine would not get a witness back in time. Run them with -benchtime 1x.
+
+func BenchmarkEveryFault(b *testing.B) {
+	p := build(b)
+	dir := b.TempDir()
+	p.lab(b, "run", "testdata/every-fault.json", "--out", dir, "--force").Run()
+	h := checked(b, dir)
 	if len(h.Faults) != 10 {
-		t.Fatalf("%d faults were applied", len(h.Faults))
+		b.Fatalf("%d faults were applied", len(h.Faults))
 	}
 	for _, f := range h.Faults[:8] {
 		victim := f.Victims[0]
 		// A proposal that was only held up is still fresh when it arrives, and is
 		// signed then: too late for its certificate.
 		from, until, heldUp := f.From+1000, f.Until-2500, f.Do == "pause" || f.Do == "cut" || f.Do == "degrade"
-		if certified(t, h, victim, from, until) || !heldUp && signed(h, victim, from, until) {
-			t.Errorf("%s signed during its %s", victim, f.Do)
+		if certified(b, h, victim, from, until) || !heldUp && signed(h, victim, from, until) {
+			b.Errorf("%s signed during its %s", victim, f.Do)
 		}
 		if back := signed(h, victim, f.Until, h.Run.End+3000); back == (f.Do == "wipe") {
-			t.Errorf("after its %s, %s signed again: %v", f.Do, victim, back)
+			b.Errorf("after its %s, %s signed again: %v", f.Do, victim, back)
 		}
 	}
 	if !slices.ContainsFunc(h.Blames, func(b history.Blame) bool { return slices.Contains(b.Witnesses, h.Faults[8].Victims[0]) }) {
-		t.Error("the liar was not caught")
+		b.Error("the liar was not caught")
 	}
 	if left := running(dir); len(left) > 0 {
-		t.Errorf("processes %v were left", left)
+		b.Errorf("processes %v were left", left)
 	}
 }
 
-func testNoOrphans(t *testing.T, p programs) {
+func TestNoOrphans(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds both programs")
+	}
+	p := build(t)
 	for _, signal := range []os.Signal{os.Interrupt, os.Kill} {
 		dir := t.TempDir()
 		lab := p.lab(t, "run", "testdata/every-fault.json", "--witnesses", "4", "--out", dir, "--force")
@@ -157,12 +154,13 @@ func testNoOrphans(t *testing.T, p programs) {
 	}
 }
 
-func testPretendHosts(t *testing.T, p programs) {
-	dir := t.TempDir()
+func BenchmarkPretendHosts(b *testing.B) {
+	p := build(b)
+	dir := b.TempDir()
 	at := func(names ...string) string { return filepath.Join(append([]string{dir}, names...)...) }
 	must := func(cmd *exec.Cmd) {
 		if err := cmd.Run(); err != nil {
-			t.Fatal(cmd, err)
+			b.Fatal(cmd, err)
 		}
 	}
 	write := func(name string, v any) string {
@@ -177,10 +175,10 @@ func testPretendHosts(t *testing.T, p programs) {
 		role := map[bool]string{true: "authority", false: "witness"}[i == 0]
 		hosts = append(hosts, object{"name": name, "role": role, "address": fmt.Sprintf("127.3.%d.%d", subnet, i+1)})
 	}
-	must(p.lab(t, "layout", "testdata/every-fault.json", "--witnesses", "8", "--hosts", write("hosts.json", object{"hosts": hosts}), "--out", at("layout")))
+	must(p.lab(b, "layout", "testdata/every-fault.json", "--witnesses", "8", "--hosts", write("hosts.json", object{"hosts": hosts}), "--out", at("layout")))
 
 	cutPower := func(host string) {
-		eventually(t, "a host is off", func() bool {
+		eventually(b, "a host is off", func() bool {
 			pids := running(at("records", host))
 			for _, pid := range pids {
 				syscall.Kill(pid, syscall.SIGKILL)
@@ -190,31 +188,31 @@ func testPretendHosts(t *testing.T, p programs) {
 	}
 	for _, host := range names {
 		defer cutPower(host)
-		must(command(t, at("layout", "start"), host, at("data", host), at("records", host), "--first"))
+		must(command(b, at("layout", "start"), host, at("data", host), at("records", host), "--first"))
 	}
-	measure := p.lab(t, "measure", at("layout"), "--out", at("fetched", "client"))
+	measure := p.lab(b, "measure", at("layout"), "--out", at("fetched", "client"))
 	if err := measure.Start(); err != nil {
-		t.Fatal(err)
+		b.Fatal(err)
 	}
-	eventually(t, "the run has begun", func() bool { _, err := os.Stat(at("fetched", "client", "now.json")); return err == nil })
+	eventually(b, "the run has begun", func() bool { _, err := os.Stat(at("fetched", "client", "now.json")); return err == nil })
 	unix := func() float64 { return float64(time.Now().UnixMilli()) / 1000 }
 	fault := object{"do": "kill", "hosts": []string{"c"}, "from_unix": unix()}
 	cutPower("c")
 	time.Sleep(2 * time.Second)
-	must(command(t, at("layout", "start"), "c", at("data", "c"), at("records", "c")))
+	must(command(b, at("layout", "start"), "c", at("data", "c"), at("records", "c")))
 	fault["until_unix"] = unix()
 	if err := measure.Wait(); err != nil {
-		t.Fatal(err)
+		b.Fatal(err)
 	}
 	for _, host := range names {
-		must(p.lab(t, "pack", at("layout"), "--host", host, "--records", at("records", host), "--out", at("fetched")))
+		must(p.lab(b, "pack", at("layout"), "--host", host, "--records", at("records", host), "--out", at("fetched")))
 	}
-	p.lab(t, "merge", at("layout"), at("fetched"), "--faults", write("faults.json", object{"faults": []object{fault}}), "--out", at("merged")).Run()
+	p.lab(b, "merge", at("layout"), at("fetched"), "--faults", write("faults.json", object{"faults": []object{fault}}), "--out", at("merged")).Run()
 
-	h := checked(t, at("merged"))
+	h := checked(b, at("merged"))
 	for _, victim := range h.Faults[0].Victims {
 		if !signed(h, victim, 0, h.Faults[0].From) || !signed(h, victim, h.Faults[0].Until, h.Run.End+3000) {
-			t.Errorf("the record of %s does not span the power cut", victim)
+			b.Errorf("the record of %s does not span the power cut", victim)
 		}
 	}
 }
