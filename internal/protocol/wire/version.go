@@ -3,8 +3,7 @@ package wire
 import "errors"
 
 // Version is the newest version of the protocol that this release speaks, and Oldest the
-// oldest. A release that raises Version must keep the one before. docs/upgrades.md has
-// the rules.
+// oldest: the one before it, if there is one. docs/upgrades.md has the rules for raising them.
 const (
 	Version = 5
 	Oldest  = 5
