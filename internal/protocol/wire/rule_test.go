@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-var update = flag.Bool("update", false, "rewrite the threat model's table of messages")
+var update = flag.Bool("update", false, "rewrite the threat model's table of messages, and add new ones to testdata/frozen.txt")
 
 func TestTheThreatModelListsEveryRule(t *testing.T) {
 	const path, head = "../../../docs/threat-model.md", "| message | from | most bytes | dearest work | sure | each | all |\n"
