@@ -72,3 +72,6 @@ reader's connection to make room, and makes every request without a valid token 
 
 - The first wave is not rationed: 500 liars who have been quiet can each have two forged certificates checked at once, which is 1.3 s of a witness's time. The leader's own messages pass them, and a relay's do not.
 - The memory for unfinished messages is bounded, but by 4 MiB and 32 KiB a liar: 20 MiB with 500, which is twice an idle witness.
+- One run of `harder/schemers` with 2,000 processes, for 64 s, had 30 late ticks and a worst wait of 8.9 s. The machine was 92% busy, about half of it with other work, and ticks were late before any pestering began, so it
+  says little either way. No packet met a full socket, and the leader took 53 MiB.
+- Many kernels cap a socket's send buffer at 208 KiB (`net.core.wmem_max`), which is less than the 50 ms that the pacer lets a leader queue at 100 Mbit/s. The rest would be dropped. We have not measured that.
