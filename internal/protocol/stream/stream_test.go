@@ -270,3 +270,50 @@ func TestLiarsCannotForeseeWhoIsDealtASegment(t *testing.T) {
 		}
 	}
 }
+
+// The leader does not know of the dead, and goes on dealing to them.
+func TestABatchOutlastsDeadForwardersAndForgingOnes(t *testing.T) {
+	n := newNetwork(t, 100)
+	dead := func(i int) bool { return i >= 0 && i < 12 || i == 50 }
+	n.tamper = func(from, to int, m wire.Message) wire.Message {
+		if dead(from) || dead(to) {
+			return nil
+		}
+		if symbol, ok := m.(*wire.Symbol); ok && from >= 12 && from < 24 {
+			forged := *symbol
+			forged.Data = make([]byte, len(symbol.Data))
+			return &forged
+		}
+		return m
+	}
+	data := n.random(60*cosign.ChunkSize + 1)
+	d := n.offer(data)
+	n.RunUntil(6*time.Second, func() bool { return n.sender.offer(d).kept.Count() == 87 })
+	if kept := n.sender.offer(d).kept.Count(); kept != 87 || len(n.lacking(data, dead)) > 0 {
+		t.Errorf("%d have kept it, and %v lack it", kept, n.lacking(data, dead))
+	}
+}
+
+// A quarter say at once that they have kept the batch. Then each sends every peer one symbol a second.
+func TestABatchOutlastsForwardersThatTrickle(t *testing.T) {
+	const witnesses = 900
+	n := newNetwork(t, witnesses)
+	data := n.random(60*cosign.ChunkSize + 1)
+	liars, lastAt, honest := map[core.Peer]bool{}, map[[2]core.Peer]time.Time{}, n.Path
+	for _, i := range n.Rand.Perm(witnesses)[:witnesses/4] {
+		liars[n.witnesses[i].peer], n.witnesses[i].has[cosign.DigestOf(data)] = true, true
+	}
+	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if _, symbol := m.(*wire.Symbol); symbol && liars[from] && !liars[to] {
+			pair := [2]core.Peer{from, to}
+			wait := max(0, lastAt[pair].Sub(n.Now())) + time.Second
+			lastAt[pair] = n.Now().Add(wait)
+			return m, wait
+		}
+		return honest(from, to, m)
+	}
+	d := n.offer(data)
+	if !n.RunUntil(3*time.Second, func() bool { return n.sender.offer(d).kept.Count() >= len(liars)+witnesses*7/10 }) {
+		t.Errorf("only %d have kept the batch, %d liars among them", n.sender.offer(d).kept.Count(), len(liars))
+	}
+}
