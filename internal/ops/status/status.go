@@ -141,6 +141,9 @@ func (s *Summary) replica(r node.ReplicaStatus) {
 	}
 	s.line("replica", "%s, %s in term %d", strings.TrimPrefix(string(r.Name), "@"), role, r.Term)
 	s.line("head", "statement %d, roster %d; %d pending, %d changes waiting", r.Head, r.Generation, r.Pending, r.Backlog)
+	if b := r.Batch; b != nil {
+		s.line("batch", "%.1f MB; %.0f%% has reached the witnesses, and %d have applied it", float64(b.Bytes)/1e6, 100*b.Arrived, b.Kept)
+	}
 	var waits []float64
 	for _, p := range r.Counters.Recent {
 		if p.WaitMS > 0 {

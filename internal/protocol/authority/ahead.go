@@ -24,10 +24,10 @@ const (
 	maxSegment = 384 << 10
 	capacity   = maxCuts * maxSegment
 
-	// A round that takes slowRound has used half of what is promised. That halves the segments
-	// twice, to 96 KB, and each quicker round doubles them again. So on links that
-	// cannot carry the changes, submitters wait and ticks do not.
-	slowRound    = 1500 * time.Millisecond
+	// On ordinary paths, liars cannot make a round take slowRound. One that does halves what
+	// is cut twice, to 96 KB, and each quicker round doubles it again. So on links that cannot
+	// carry the changes, submitters wait and ticks do not.
+	slowRound    = 1250 * time.Millisecond
 	mostHalvings = 2
 
 	// riderRoom is about what the rest of a proposal leaves of its one packet.
@@ -114,8 +114,35 @@ func (r *Replica) cut(wall, tick int64) {
 	if len(data) == 0 || at < last && len(data) < stream.BlockSize || len(data) <= riderRoom && changes[0].Seq > g.seen {
 		return
 	}
-	g.segments = append(g.segments, segment{r.sender().Send(data), changes})
+	// Where rounds are slow, there is no time for repairs. Short segments need none.
+	for len(changes) > 0 && len(g.segments) < wire.MaxParts {
+		count := len(changes)
+		if g.halvings > 0 {
+			count = fitting(changes, stream.SureSize)
+			data, _ = queue.Join(changes[:count])
+		}
+		g.segments, changes = append(g.segments, segment{r.sender().Send(data), changes[:count]}), changes[count:]
+	}
 	r.again()
+}
+
+// fitting counts the first changes that fit in so many bytes, and at least one.
+func fitting(changes []*agenda.Change, bytes int) int {
+	for i, c := range changes {
+		if bytes -= c.Size(); bytes < 0 {
+			return max(i, 1)
+		}
+	}
+	return len(changes)
+}
+
+// batchProgress says how far the batch that is being offered has got, if there is one.
+func (r *Replica) batchProgress() *BatchProgress {
+	if r.reign == nil || r.reign.batch == nil {
+		return nil
+	}
+	arrived, kept := r.sender().Progress(r.reign.batchDigest)
+	return &BatchProgress{Bytes: r.reign.batchDigest.Size, Arrived: arrived, Kept: kept}
 }
 
 // noteRound takes the time that the witnesses needed for a statement, or have taken so far.

@@ -22,14 +22,15 @@ type Status struct {
 	// Inquiring says that the leader waits to hear from a threshold of witnesses.
 	Inquiring bool `json:"inquiring"`
 
-	Head         uint64 `json:"head"`
-	Generation   uint64 `json:"generation"`
-	Threshold    int    `json:"threshold"`
-	Reachable    int    `json:"reachable"` // witnesses
-	Pending      int    `json:"pending"`   // statements committed and not yet published
-	StalledMS    int64  `json:"stalled_ms"`
-	Backlog      int    `json:"backlog"` // changes acknowledged and in no statement yet
-	BacklogBytes int    `json:"backlog_bytes"`
+	Head         uint64         `json:"head"`
+	Generation   uint64         `json:"generation"`
+	Threshold    int            `json:"threshold"`
+	Reachable    int            `json:"reachable"` // witnesses
+	Pending      int            `json:"pending"`   // statements committed and not yet published
+	StalledMS    int64          `json:"stalled_ms"`
+	Backlog      int            `json:"backlog"` // changes acknowledged and in no statement yet
+	BacklogBytes int            `json:"backlog_bytes"`
+	Batch        *BatchProgress `json:"batch,omitempty"` // on the leader, while one is on its way
 	// ClockOffsetMS is how far this clock was ahead of the witnesses', when last in question.
 	ClockOffsetMS int64 `json:"clock_offset_ms"`
 	Evidence      int   `json:"evidence"`
@@ -49,6 +50,13 @@ type Status struct {
 	Counters  Counters       `json:"counters"`
 	Tree      tree.Counters  `json:"tree"`
 	Catchup   catchup.Status `json:"catchup"`
+}
+
+// BatchProgress is the state of a large change that is on its way to the witnesses.
+type BatchProgress struct {
+	Bytes   int     `json:"bytes"`
+	Arrived float64 `json:"arrived"` // how much of it the median witness has, from 0 to 1
+	Kept    int     `json:"kept"`    // the witnesses that have stored and applied it
 }
 
 // Counters count what a replica has done since it started.
@@ -122,7 +130,7 @@ func (r *Replica) Status() Status {
 		Problem: r.inability(), Inquiring: r.reign != nil && r.log.Doubt(),
 		Head: r.head.Number, Generation: r.head.Roster.Generation, Threshold: r.head.Roster.Threshold,
 		Reachable: r.directory.Reachable(), Pending: len(r.links), StalledMS: r.stalledFor().Milliseconds(),
-		Backlog: len(r.agenda.Backlog), BacklogBytes: r.agenda.InlineBytes + r.agenda.StoredBytes,
+		Backlog: len(r.agenda.Backlog), BacklogBytes: r.agenda.InlineBytes + r.agenda.StoredBytes, Batch: r.batchProgress(),
 		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()), SignaturesExpire: r.expiry.first,
 		Version: r.version.InUse(), MayLack: directory.MayLack(r.head.Roster), Versions: r.directory.Versions(),
 		Replicas: r.Replicas(), Witnesses: r.root.Census(), Full: r.full.Summarize(r.head.Roster),

@@ -17,6 +17,9 @@ import (
 // so the block outlasts a quarter of its forwarders and a tenth of what the rest send.
 const BlockSize = 42 * wire.SymbolSize
 
+// SureSize is the largest segment that has parity enough for the worst paths: see [shapeOf].
+const SureSize = 23 * wire.SymbolSize
+
 // A shape is the geometry of one block, which follows from its segment's size.
 type shape struct {
 	from, to int // its bytes in the segment

@@ -73,9 +73,6 @@ func (r *Receiver) SetRoster(roster *cosign.Roster) {
 	r.since, r.greetAt = r.env.Clock.Now(), time.Time{}
 }
 
-// Neighbours returns peers in other groups, whose addresses have been looked up.
-func (r *Receiver) Neighbours() []core.Peer { return r.neighbours }
-
 // Get returns the segment d, or nil if it is not all here.
 func (r *Receiver) Get(d cosign.Digest) []byte {
 	if s := r.cache.find(d); s != nil {
