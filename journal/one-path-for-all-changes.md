@@ -60,7 +60,7 @@ All eleven pass, and so do 7006173 and 433290221589.
 ## Take it out
 
 Each mechanism was switched off alone. `fail-over` is 6 s of `harder/registry` with the leader killed, `edge` is `load/busy-at-the-edge`.
-All but the last row were measured with 2k + 3 symbols, before the leader became the last resort.
+All but the last two rows were measured with 2k + 3 symbols, before the leader became the last resort.
 
 | mechanism | scenario, witnesses | with | without | |
 | --- | --- | --- | --- | --- |
@@ -72,20 +72,22 @@ All but the last row were measured with 2k + 3 symbols, before the leader became
 | early cuts | fail-over, 2,000 | worst 820; changes' median 1,260 | 1,270; 1,985 | kept |
 | early cuts wait for the round | fail-over, 2,000 | median 263 | 272 | kept |
 | `slice` | fail-over, 2,000 | median 263, worst 820 | 269, 934 | kept |
-ROOM
-ALIVE
+| segments sized to the leader's link | 1,000 a second, leader at 100 Mbit/s, 2,000 | worst 394 | 2,679 | kept |
+| dealing only to the live | edge, 512 | worst 2,221 | 8 of 12 late | kept |
 | a batch's window | 1 MB on links of 5 Mbit/s, 256 | worst 382 | 1,618 | kept |
 | `batchRate` | 10 MB, 60 | worst 273 | 324 | kept |
 | naming a batch by its reports (without: always the timer) | 1 MB, 512 | batch 2,246 | 4,238 | kept |
 | `maxRate` | `load/overload`, 128 | worst 275 | 4 of 12 late | kept |
 | room for short changes | `load/overload`, 128 | worst 275 | 9 of 12 late | kept |
 | smaller segments after a slow round | 1,000 a second on links of 5 Mbit/s, 512 | worst 2,952 | 3 of 12 late | kept |
+| short segments after a slow round | 300 a second, the worst paths, a quarter swallow symbols, 512 | 1 of 14 late | 12 late | kept |
 
 Gone with the old path, and not missed by any of these runs: lulls, a head start for a batch before it is acknowledged, and a batch's chosen suppliers.
 
 ## What is still missed
 
-- With a quarter dead, the rest at 300 ms and 10% from one moment to the next, and 1,000 changes a second, one tick takes 3,074 (512 witnesses). Blocks of 23 symbols
-  throughout would cure it, for 70% more packets on every busy day.
+- When every able witness goes to 300 ms and 10% at once, on a busy zone, the first statement is late: 3,092 at 1,000 changes a second with a quarter dead, and 3,072 at 300
+  with a quarter swallowing symbols (512 witnesses). Blocks of 23 symbols throughout would cure it, for 70% more packets on every busy day.
+- Liars who could choose their seats could own four groups. On the worst paths the honest members there would be about 0.8 s too late. That is worked out, and not simulated.
 - With real processes at 300 changes a second, a witness took 18.7 ms of CPU and sent 234 KiB a statement (128 witnesses, on a machine that was busy with other work). In its profile, applying the
   changes is a quarter, and the packets most of the rest. 2,000 such witnesses want more than 32 cores. The old path sent multi-packet messages from one relay, which are cheaper to receive.
