@@ -136,7 +136,7 @@ func TestAnyScheduleGivesTheSnapshotOfAcknowledgementOrder(t *testing.T) {
 				}
 			}
 			q := Queue{Changes: a.Backlog, Load: func(d cosign.Digest) []byte { return arrived[d] }}
-			const budget = 24 << 10
+			const budget = 20 << 10
 			cut := q.Without(segments...).Small(budget, 30)
 			if data, _ := q.Join(cut); len(data) > budget || len(cut) > 30 {
 				t.Fatalf("seed %d: a segment of %d changes and %d bytes", seed, len(cut), len(data))
