@@ -12,7 +12,17 @@ All figures here are the simulator's unless they say otherwise. They are in mill
 
 ## What it carries
 
-RESULTS
+At 2,000 witnesses, with no late tick and no violation:
+
+| scenario | wait: median, worst | floor | changes or batch | a witness sends |
+| --- | --- | --- | --- | --- |
+| `harder/migration` | 243, 318 | 171 | batch 10,244 | 466 KiB |
+| `load/overload`: 6,000 changes a second, three times `maxRate` | 268, 281 | 174 | two thirds are told to wait | 828 KiB |
+| `load/busy-at-the-edge` | 1,960, 2,055 | 263 | p99 3,401 | 270 KiB |
+| 1,000 changes a second, the leader at 100 Mbit/s | 259, 394 | 174 | some are told to wait | 404 KiB |
+| the 18 in `rough/` | worst 2,144 | | | |
+
+With real processes (256 witnesses, on a machine that was busy with other work), a witness in `steady` took 3.98 ms, 10.7 KiB and 8.2 MiB.
 
 ## Choices
 
