@@ -16,7 +16,7 @@ import (
 )
 
 const usage = `usage: review record --out FILE (--dir DIR | --replicas URL,… [--witnesses URL,…] [--token-file FILE])
-       review check [--record FILE] [--history DIR] [--roster FILE] [--audits DIR] [--healed-early TIME]
+       review check [--record FILE] [--history DIR] [--roster FILE] [--audits DIR] [--faults FILE]
 each command takes --help; the exit status is 1 if a promise was broken, and 2 after any other failure`
 
 var errBroken = errors.New("a promise was broken")
@@ -48,6 +48,10 @@ func runRecord(args []string) error {
 	flags.Float64Var(&c.Writes, "writes", 2, "changes a second; 0 for none")
 	flags.Float64Var(&c.Reads, "reads", 20, "requests a second to random nodes, besides following")
 	flags.StringVar(&c.Name, "name", "lab-guest.", "the one `name` that is changed, in lower case")
+	flags.BoolVar(&c.Advance, "advance", false, "advance the serial with each change, which the lab does not allow")
+	flags.IntVar(&c.Flood, "flood", 0, "send this `number` of changes at once, every 25 s")
+	flags.StringVar(&c.Resolver, "resolver", "", "the `URL` of a halden resolver's --http")
+	flags.StringVar(&c.DNS, "dns", "", "the `address` of the DNS server that it feeds, which must allow AXFR")
 	flags.DurationVar(&c.For, "for", 0, "how long to record (default: until interrupted, or the lab's run is over)")
 	flags.Parse(args)
 
@@ -74,14 +78,19 @@ func runCheck(args []string) error {
 	history := flags.String("history", "", "the lab's history `folder`")
 	roster := flags.String("roster", "", "the first roster's `file`, unless there is a history")
 	audits := flags.String("audits", "", "a `folder` that has witness-N/audit.log")
+	faults := flags.String("faults", "", "a `file` like the lab's faults.jsonl, unless there is a history")
+	signers := flags.Int("signers", 0, "the `number` of signers that the resolver's policy demands")
 	healedEarly := flags.Duration("healed-early", 0, "how long before its written end a cut on real machines may have been over")
 	flags.Parse(args)
 
 	s, err := check.Load(*roster, *history, *recorded, *audits)
+	if err == nil && *faults != "" {
+		err = s.LoadFaults(*faults)
+	}
 	if err != nil {
 		return err
 	}
-	s.HealedEarly = healedEarly.Milliseconds()
+	s.HealedEarly, s.Signers = healedEarly.Milliseconds(), *signers
 	r, err := check.Check(s)
 	if err != nil {
 		return err

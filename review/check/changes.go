@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"halden.example/review/format"
 	"halden.example/review/record"
@@ -18,32 +19,57 @@ type place struct {
 	order  int // among all changes
 }
 
-// ownSubmissions works out, from the text that the recorder sent, the bytes that
-// the log must hold.
-func (c *checker) ownSubmissions() (all []*Submission) {
+// encode works out, from the text that the recorder sent, the bytes that the log must hold.
+func encode(key, text string) []byte {
 	const typeTXT = 16
+	line, rest, _ := strings.Cut(text, "\n")
+	var name string
+	r := format.Record{Type: typeTXT}
+	if _, err := fmt.Sscanf(line, "replace %s %d TXT", &name, &r.TTL); err != nil {
+		return nil
+	}
+	for _, quoted := range strings.Fields(line)[4:] {
+		r.Data = append(append(r.Data, byte(len(quoted)-2)), strings.Trim(quoted, `"`)...)
+	}
+	change := format.Replacement(key, wireName(name), r)
+	if rest == "advance .\n" {
+		return format.Advancing(change)
+	}
+	return change
+}
+
+// ownSubmissions gathers the recorder's changes, and checks each answer to one.
+func (c *checker) ownSubmissions() (all []*Submission) {
 	byKey := map[string]*Submission{}
 	for _, e := range c.Exchanges {
 		if e.Key == "" {
 			continue
 		}
-		s := byKey[e.Key]
+		key := e.Key
+		if e.Token != "" {
+			key = e.Token + "\n" + key
+		}
+		s := byKey[key]
 		if s != nil && e.Sent != s.text {
 			c.checkAfterthought(s, e)
 			continue
 		} else if s == nil {
-			var name, text string
-			r := format.Record{Type: typeTXT}
-			if _, err := fmt.Sscanf(e.Sent, "replace %s %d TXT %q", &name, &r.TTL, &text); err != nil {
-				continue // then the change will be found to come from nobody
-			}
-			r.Data = append([]byte{byte(len(text))}, text...)
-			s = &Submission{Key: e.Key, Change: format.Replacement(e.Key, wireName(name), r), Sent: e.Began, text: e.Sent}
-			byKey[e.Key], all = s, append(all, s)
+			s = &Submission{Key: key, Change: encode(key, e.Sent), Sent: e.Began, text: e.Sent, refused: true}
+			s.Burst = len(s.Change) > 16<<10
+			byKey[key], all = s, append(all, s)
 		}
 		s.Sent = min(s.Sent, e.Began)
-		if e.Status/100 == 4 {
-			c.violate(Durable, "%s refused the good change %q with %d: %s", e.Server, e.Key, e.Status, e.Body)
+		if e.Refuse != "" {
+			if e.Status != 0 {
+				c.require("answers to a change to be refused: "+e.Refuse, e.Status/100 != 2, Durable, "%s took change %q, though %s", e.Server, key, e.Refuse)
+			}
+			continue
+		}
+		s.refused = s.refused && e.Status/100 == 4
+		// A replica that is cut off, or has only just come back, may not know of a new token.
+		unknown := e.Token != "" && e.Status == http.StatusUnauthorized && c.faulty(e.Server, e.Began-deadline, e.Ended)
+		if e.Status/100 == 4 && e.Status != http.StatusTooManyRequests && !unknown {
+			c.violate(Durable, "%s refused the good change %q with %d: %s", e.Server, key, e.Status, e.Body)
 		}
 		var receipt struct{ Number uint64 }
 		if e.Status/100 == 2 && json.Unmarshal(e.Body, &receipt) == nil {
@@ -59,7 +85,7 @@ func (c *checker) ownSubmissions() (all []*Submission) {
 // its receipt, or to take another change under its key.
 func (c *checker) checkAfterthought(s *Submission, e record.Exchange) {
 	var receipt struct{ Number uint64 }
-	if e.Sent != "" && e.Status != 0 && e.Status < 500 {
+	if e.Sent != "" && e.Status != 0 && e.Status < 500 && e.Status != http.StatusTooManyRequests {
 		c.require("keys used for another change", e.Status == http.StatusConflict, Durable, "%s answered %d to another change under the key %q", e.Server, e.Status, s.Key)
 	} else if e.Status == http.StatusOK && c.require("receipts fetched", json.Unmarshal(e.Body, &receipt) == nil && receipt.Number != 0, Durable, "%s gave a bad receipt for %q", e.Server, s.Key) {
 		c.noteReceipt(s, receipt.Number)
@@ -110,6 +136,9 @@ func (c *checker) checkChanges() {
 		if s.Number != 0 && s.Number <= c.head() && s.Number != at.number {
 			c.violate(Durable, "change %q has a receipt for statement %d, and is not in it", s.Key, s.Number)
 		}
+		if s.refused {
+			c.require("refused changes", !published, Durable, "change %q was refused, and is in statement %d", s.Key, at.number)
+		}
 		if s.Acked != 0 {
 			c.require("acknowledged changes", published || !c.overtaken(s, equivocated), Durable, "change %q was acknowledged at %s, and is lost", s.Key, clock(s.Acked))
 		}
@@ -129,7 +158,7 @@ func (c *checker) overtaken(s *Submission, until int64) bool {
 			later++
 		}
 	}
-	return later > window+2
+	return later > window+2 && c.log[c.head()].seen > from+(window+2)*second
 }
 
 // checkOrder requires changes to one name to take effect in the order of their

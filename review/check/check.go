@@ -10,7 +10,7 @@ import (
 	"halden.example/review/format"
 )
 
-// The promises.
+// The promises, and two that the specification makes beside them.
 const (
 	Threshold     = "1 threshold"
 	OneStatement  = "2 one statement a number"
@@ -18,7 +18,10 @@ const (
 	InOrder       = "4 in order"
 	OnTime        = "5 on time"
 	NothingHidden = "6 nothing hidden"
-	Consent       = "7 consent"
+	LastHop       = "7 to the last hop"
+	Consent       = "8 consent"
+	Full          = "full certificates"
+	Caching       = "caching"
 )
 
 // A Violation is one broken promise.
@@ -58,13 +61,15 @@ type checker struct {
 	log          []*published // by number; the first stands for the empty log
 	certificates map[string]*format.Certificate
 	places       map[[16]byte]place
+	releases     map[uint64][]Release
+	lastFollowed int64 // when the recorder last asked for a statement
 }
 
 // Check holds a story against every promise. An error means that it could not.
 func Check(s *Story) (*Result, error) {
 	c := &checker{
 		Story: s, Result: Result{Counts: map[string]int{}}, faultsOf: map[string][]Fault{}, documents: map[string][]byte{},
-		certificates: map[string]*format.Certificate{}, places: map[[16]byte]place{},
+		certificates: map[string]*format.Certificate{}, places: map[[16]byte]place{}, releases: map[uint64][]Release{},
 	}
 	for _, f := range s.Faults {
 		for _, node := range f.Victims {
@@ -74,12 +79,18 @@ func Check(s *Story) (*Result, error) {
 	for _, d := range s.Documents {
 		c.documents[d.ID] = d.Data
 	}
+	for _, r := range s.Releases {
+		c.releases[r.Number] = append(c.releases[r.Number], r)
+	}
 	if err := c.replay(); err != nil {
 		return nil, err
 	}
 	c.checkReads()
 	c.checkExchanges()
+	c.checkFulls()
 	c.checkServing()
+	c.checkHeaders()
+	c.checkLastHop()
 	c.checkReleases()
 	c.checkChanges()
 	c.checkTicks()
@@ -94,6 +105,9 @@ func (c *checker) require(kind string, ok bool, promise, detail string, args ...
 	}
 	return ok
 }
+
+// most keeps the highest of some figures.
+func (c *checker) most(kind string, n int) { c.Counts[kind] = max(c.Counts[kind], n) }
 
 func (c *checker) violate(promise, detail string, args ...any) {
 	c.Violations = append(c.Violations, Violation{promise, fmt.Sprintf(detail, args...)})

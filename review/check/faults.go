@@ -35,7 +35,7 @@ func (c *checker) checkMargin(key string, sent, acked int64, number uint64) {
 
 // checkAbstentions holds each honest witness's pieces against its faults. An audit
 // log has only the stamp's time, so the piece may have left up to 5 s later.
-func (c *checker) checkAbstentions(byNumber map[uint64][]Release) {
+func (c *checker) checkAbstentions() {
 	drift := c.authorityDrift()
 	for _, f := range c.Faults {
 		barred := c.barred(f)
@@ -48,7 +48,7 @@ func (c *checker) checkAbstentions(byNumber map[uint64][]Release) {
 				if !r.has(w) || r.Time-drift < f.From+onset {
 					continue
 				}
-				again := slices.ContainsFunc(byNumber[r.Number], func(o Release) bool { return o.has(w) && o.Time < r.Time })
+				again := slices.ContainsFunc(c.releases[r.Number], func(o Release) bool { return o.has(w) && o.Time < r.Time })
 				// A clock that is a little slow may take a stamp that has been held up.
 				wrongClock := f.Offset > freshness+drift || f.Offset < -calm-drift
 				outside := !f.throughout(r.Time-drift, r.Time+freshness)

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -62,6 +63,7 @@ func (s *Story) loadHistory(dir string) error {
 		loadLines(in("run"), &runs), loadLines(in("faults"), &s.Faults), loadLines(in("ticks"), &s.Ticks),
 		loadLines(in("submissions"), &s.Submissions), loadLines(in("reads"), &s.Reads), loadLines(in("entries"), &s.Entries),
 		loadLines(in("documents"), &s.Documents), loadLines(in("releases"), &s.Releases), loadLines(in("polls"), &s.Polls),
+		loadLines(in("fulls"), &s.Fulls),
 	); err != nil {
 		return err
 	}
@@ -71,6 +73,19 @@ func (s *Story) loadHistory(dir string) error {
 	s.Faults = slices.DeleteFunc(s.Faults, func(f Fault) bool { return len(f.Victims) == 0 })
 	s.Run, s.Roster, s.Audited = runs[0], []byte(runs[0].Roster), true
 	return nil
+}
+
+// LoadFaults adds what was done to the nodes of a run that the lab did not play.
+func (s *Story) LoadFaults(file string) error {
+	s.Run.Interval = second
+	for _, e := range s.Exchanges {
+		var r int
+		if _, err := fmt.Sscanf(e.Server, "r%d", &r); err == nil {
+			s.Run.Replicas = max(s.Run.Replicas, r+1)
+		}
+		s.Run.Start, s.Run.End = min(cmp.Or(s.Run.Start, never), e.Began+calm), max(s.Run.End, e.Ended)
+	}
+	return loadLines(file, &s.Faults)
 }
 
 // loadAudits adds the witnesses' own logs to what the lab says of them.

@@ -20,6 +20,7 @@ type published struct {
 
 	seen         int64 // when a client first had a certificate of it or of a later one
 	certificates []*format.Certificate
+	firsts       []*format.Certificate // those that were not served as full ones
 }
 
 func (c *checker) head() uint64 { return uint64(len(c.log) - 1) }

@@ -105,6 +105,9 @@ func wireName(name string) (wire string) {
 func (c *checker) checkExchanges() {
 	heads := map[string][]sighting{}
 	for _, e := range c.Exchanges {
+		if kindOf(e) == "entry" {
+			c.lastFollowed = max(c.lastFollowed, e.Began)
+		}
 		if e.Status != http.StatusOK {
 			continue
 		}
@@ -119,6 +122,9 @@ func (c *checker) checkExchanges() {
 		}
 		if cert == nil {
 			continue
+		}
+		if cert.Number <= c.head() && !slices.Contains(c.log[cert.Number].firsts, cert) {
+			c.log[cert.Number].firsts = append(c.log[cert.Number].firsts, cert)
 		}
 		if kind := kindOf(e); kind == "checkpoint" || kind == "lookup" {
 			heads[e.Server] = append(heads[e.Server], sighting{e.Began, e.Ended, cert.Number})
@@ -168,6 +174,23 @@ func (c *checker) checkServing() {
 		if owed && e.Status != 0 && !c.faulty(e.Server, e.Began-deadline, e.Ended) {
 			c.require("requests that a replica or a signer had to serve", e.Status != http.StatusNotFound, Durable,
 				"%s answered %s with 404 at %s, though it was published at %s", e.Server, e.Path, clock(e.Began), clock(c.log[number].seen))
+		}
+	}
+}
+
+// checkHeaders requires that no cache may keep an answer which is true only for now, that
+// a redirection is to the same path, and that a submitter who must wait is told how long.
+func (c *checker) checkHeaders() {
+	for _, e := range c.Exchanges {
+		if e.Status == http.StatusTooManyRequests {
+			c.require("answers of 429", e.RetryAfter != "", Durable, "%s answered 429 without Retry-After", e.Server)
+		}
+		if e.Status == http.StatusTemporaryRedirect {
+			c.require("redirections", strings.HasSuffix(e.Location, e.Path), Durable, "%s sent a reader of %s to %q", e.Server, e.Path, e.Location)
+		}
+		passing := e.Status == http.StatusNotFound || e.Status == http.StatusServiceUnavailable || e.Status == http.StatusTemporaryRedirect
+		if kind := kindOf(e); passing && (kind == "certificate" || kind == "statement" || kind == "entry") {
+			c.require("answers that no cache may keep", strings.Contains(e.Cache, "no-store"), Caching, "%s answered %s with %d and Cache-Control %q", e.Server, e.Path, e.Status, e.Cache)
 		}
 	}
 }

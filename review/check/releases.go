@@ -13,13 +13,9 @@ func (c *checker) checkReleases() {
 	if !c.Audited {
 		return
 	}
-	byNumber := map[uint64][]Release{}
-	for _, r := range c.Releases {
-		byNumber[r.Number] = append(byNumber[r.Number], r)
-	}
-	c.checkAbstentions(byNumber)
+	c.checkAbstentions()
 	equivocated := c.first("equivocate")
-	for number, releases := range byNumber {
+	for number, releases := range c.releases {
 		var unpublished format.Hash // what was first signed at a number that is still open
 		for i, r := range releases {
 			for w := range c.Run.Witnesses {
@@ -45,7 +41,7 @@ func (c *checker) checkReleases() {
 	}
 	for _, p := range c.log {
 		for _, cert := range p.certificates {
-			releases := slices.DeleteFunc(slices.Clone(byNumber[cert.Number]), func(r Release) bool { return r.Time != cert.Time || hashOf(r.Root) != cert.Root })
+			releases := slices.DeleteFunc(slices.Clone(c.releases[cert.Number]), func(r Release) bool { return r.Time != cert.Time || hashOf(r.Root) != cert.Root })
 			for _, signer := range cert.Signers {
 				w := c.position(cert.Number, signer)
 				released := w < 0 || slices.ContainsFunc(releases, func(r Release) bool { return r.has(w) })

@@ -19,6 +19,8 @@ type Story struct {
 	Audited   bool // the releases are all that there were
 	// HealedEarly is how long before its written end a cut may have been over.
 	HealedEarly int64
+	// Signers is how many the resolver's policy demands, if it has one.
+	Signers int
 
 	// The rest is from the lab's history, whose package documents it.
 	Run         Run
@@ -29,6 +31,7 @@ type Story struct {
 	Entries     []Entry
 	Documents   []Document
 	Polls       []Poll
+	Fulls       []FullRead
 }
 
 // A Release lists the witnesses that signed one stamp, by their own audit logs.
@@ -47,6 +50,7 @@ type Run struct {
 	Witnesses []string
 	Replicas  int
 	Interval  int64 `json:"interval_ms"`
+	Start     int64 `json:"start_ms"`
 	End       int64 `json:"end_ms"`
 	StandIn   bool  `json:"stand_in"`
 }
@@ -77,7 +81,8 @@ type Submission struct {
 	Number uint64
 	Burst  bool
 
-	text string // as the recorder sent it
+	text    string // as the recorder sent it
+	refused bool   // every answer to it was a refusal, or it had to be refused
 }
 
 // A Read is what one of the lab's clients accepted, or failed to get.
@@ -97,6 +102,13 @@ type Entry struct{ Statement, Payload []byte }
 type Document struct {
 	ID   string
 	Data []byte
+}
+
+// A FullRead is a full certificate that a replica served to the lab.
+type FullRead struct {
+	Server, Certificate string
+	At                  int64 `json:"at_ms"`
+	Number              uint64
 }
 
 // A Poll is a witness's answer when the lab asked it for evidence.

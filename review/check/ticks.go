@@ -9,10 +9,9 @@ import (
 // checkTicks works out each tick's wait anew, and requires publishing to resume.
 func (c *checker) checkTicks() {
 	for n := uint64(2); n <= c.head() && c.log[n].seen != never; n++ {
-		const longest = "ms was the longest time between two statements"
-		c.Counts[longest] = max(c.Counts[longest], int(c.log[n].seen-c.log[n-1].seen))
+		c.most("ms was the longest time between two statements", int(c.log[n].seen-c.log[n-1].seen))
 	}
-	if len(c.Ticks) == 0 {
+	if c.Run.End == 0 {
 		return
 	}
 	probed := map[uint64]int64{}

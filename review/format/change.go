@@ -55,6 +55,11 @@ func Replacement(key, name string, r Record) []byte {
 	return sized(change, appendRecords(nil, []Record{r}))
 }
 
+// Advancing returns a change of one edit with a second, which advances the root's serial.
+func Advancing(change []byte) []byte {
+	return slices.Concat(change[:16], []byte{2}, change[17:], []byte{opAdvance, 0, 0, 0})
+}
+
 func appendRecords(to []byte, records []Record) []byte {
 	for _, r := range records {
 		to = sized(binary.AppendUvarint(binary.AppendUvarint(to, r.Type), r.TTL), r.Data)

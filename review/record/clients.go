@@ -18,7 +18,7 @@ func (r *recorder) get(node int, path ...any) Exchange {
 // anyNode picks a replica a third of the time, and else a witness.
 func (r *recorder) anyNode() int {
 	if len(r.Witnesses) == 0 || rand.IntN(3) == 0 {
-		return rand.IntN(len(r.Replicas))
+		return r.anyReplica()
 	}
 	return len(r.Replicas) + rand.IntN(len(r.Witnesses))
 }
@@ -55,31 +55,13 @@ func (r *recorder) followAnyone() {
 	}
 }
 
-// submit sends one change until it is acknowledged. It sends it again, at once and
-// much later, as a client would that had missed the answer. Of some it
-// then asks the receipt, and under the keys of others it tries another change.
-func (r *recorder) submit(count int) {
-	key := fmt.Sprint(r.prefix, "-", count)
-	change := Exchange{Path: "/changes", Key: key, Sent: fmt.Sprintf("replace %s 60 TXT %q\n", r.Name, key)}
-	anyReplica := func() int { return rand.IntN(len(r.Replicas)) }
-	if count%4 == 0 {
-		r.all.Go(func() { r.ask(anyReplica(), change) })
-	}
-	for status := 0; status/100 != 2 && status/100 != 4; {
-		if status = r.ask(anyReplica(), change).Status; !r.sleep(2 * pause) {
-			return
+// followFull asks one replica for each statement's full certificate, as soon as it is published.
+func (r *recorder) followFull(node int) {
+	for next := uint64(1); r.sleep(pause / 2); {
+		for head := r.head.Load(); next <= head; next++ {
+			path := fmt.Sprint("/full/certificate/", next)
+			r.all.Go(func() { r.get(node, path) })
 		}
-	}
-	if !r.sleep(rand.N(20 * time.Second)) {
-		return
-	}
-	r.ask(anyReplica(), change)
-	switch count % 4 {
-	case 1:
-		r.ask(anyReplica(), Exchange{Path: "/changes/" + key, Key: key})
-	case 2:
-		change.Sent = fmt.Sprintf("replace %s 61 TXT %q\n", r.Name, key)
-		r.ask(anyReplica(), change)
 	}
 }
 
@@ -90,7 +72,7 @@ func (r *recorder) read(count int) {
 	if rand.IntN(2) == 0 {
 		old = head - rand.Uint64N(min(head, 10))
 	}
-	switch count % 8 {
+	switch count % 10 {
 	case 0, 1:
 		r.get(node, "/checkpoint")
 	case 2:
@@ -105,6 +87,10 @@ func (r *recorder) read(count int) {
 		r.get(node, "/certificate/", head+1+rand.Uint64N(2))
 	case 7:
 		r.get(node, "/evidence")
+	case 8:
+		r.get(r.anyReplica(), "/full/certificate/", old)
+	case 9:
+		r.get(r.anyReplica(), "/full/checkpoint")
 	}
 }
 

@@ -16,6 +16,9 @@ type Config struct {
 	TokenFile           string
 	Writes, Reads       float64 // a second
 	Name                string  // the one name that is changed
+	Advance             bool    // whether each change also advances the serial
+	Flood               int     // changes that are sent at once, every 25 s
+	Resolver, DNS       string  // the URL of halden resolver, and the address of its DNS server
 	For                 time.Duration
 
 	endFile string // the recording ends when this exists

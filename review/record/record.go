@@ -3,6 +3,7 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -17,21 +18,33 @@ import (
 )
 
 // Version numbers the format of a record, which is one [Exchange] a line.
-const Version = 1
+const Version = 2
 
 // An Exchange is one request and its answer. Times are Unix milliseconds.
 type Exchange struct {
 	Version int    `json:"v"`
-	Server  string `json:"server"` // r0, w17, and so on
+	Server  string `json:"server"`           // r0, w17, and so on
+	Method  string `json:"method,omitempty"` // unless it is GET, or POST with a body
 	Path    string `json:"path"`
-	Key     string `json:"key,omitempty"`  // of a change
-	Sent    string `json:"sent,omitempty"` // the body of a POST
+	Key     string `json:"key,omitempty"`    // of a change
+	Token   string `json:"token,omitempty"`  // the name of its token, unless that is the main one
+	Sent    string `json:"sent,omitempty"`   // the body of a POST
+	Refuse  string `json:"refuse,omitempty"` // why the change must be refused
 	Began   int64  `json:"began_ms"`
 	Ended   int64  `json:"ended_ms"`
 	Status  int    `json:"status,omitempty"` // 0 if no whole answer came
 	Body    []byte `json:"body,omitempty"`
 	Error   string `json:"error,omitempty"`
+
+	// These are headers of the answer.
+	Cache      string `json:"cache_control,omitempty"`
+	Location   string `json:"location,omitempty"`
+	RetryAfter string `json:"retry_after,omitempty"`
+
+	secret string // the token, which is not recorded
 }
+
+const timeout = 6 * time.Second
 
 type recorder struct {
 	Config
@@ -39,6 +52,7 @@ type recorder struct {
 	client *http.Client
 	token  string
 	prefix string        // of this record's keys
+	keys   atomic.Uint64 // how many have been made
 	head   atomic.Uint64 // up to here, every statement has been fetched
 	all    sync.WaitGroup
 
@@ -52,8 +66,12 @@ func Run(ctx context.Context, c Config, out io.Writer) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	r := &recorder{Config: c, ctx: ctx, out: json.NewEncoder(out), prefix: "review-" + rand.Text()[:8]}
-	r.client = &http.Client{Timeout: 6 * time.Second, Transport: &http.Transport{MaxIdleConns: 32, MaxIdleConnsPerHost: 4, IdleConnTimeout: 3 * time.Second}}
-	if c.Writes > 0 {
+	r.client = &http.Client{
+		Timeout:       timeout,
+		Transport:     &http.Transport{MaxIdleConns: 32 + min(c.Flood, 256), MaxIdleConnsPerHost: 4 + min(c.Flood, 128), IdleConnTimeout: 3 * time.Second},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	if c.Writes > 0 || c.Flood > 0 {
 		token, err := os.ReadFile(c.TokenFile)
 		if err != nil {
 			return fmt.Errorf("give --token-file, or --writes 0: %w", err)
@@ -63,6 +81,13 @@ func Run(ctx context.Context, c Config, out io.Writer) error {
 
 	for i := range c.Replicas {
 		r.all.Go(func() { r.followReplica(i) })
+		r.all.Go(func() { r.followFull(i) })
+	}
+	if c.Flood > 0 {
+		r.all.Go(func() { r.every(1.0/25, r.flood) })
+	}
+	if c.DNS != "" {
+		r.all.Go(r.watchLastHop)
 	}
 	r.all.Go(r.followAnyone)
 	r.all.Go(func() { r.every(c.Writes, r.submit) })
@@ -105,22 +130,29 @@ func (r *recorder) ask(node int, e Exchange) Exchange {
 	} else {
 		e.Server, url = fmt.Sprint("w", i), r.Witnesses[i]
 	}
-	e.Version, e.Began = Version, time.Now().UnixMilli()
+	return r.exchange(url, e)
+}
+
+func (r *recorder) exchange(url string, e Exchange) Exchange {
+	e.Began = time.Now().UnixMilli()
 	if err := r.send(url, &e); err != nil {
 		e.Status, e.Body, e.Error = 0, nil, err.Error()
 	}
-	e.Ended = time.Now().UnixMilli()
+	r.write(e)
+	return e
+}
 
+func (r *recorder) write(e Exchange) {
+	e.Version, e.Ended = Version, time.Now().UnixMilli()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.err == nil {
 		r.err = r.out.Encode(e)
 	}
-	return e
 }
 
 func (r *recorder) send(url string, e *Exchange) error {
-	method := http.MethodGet
+	method := cmp.Or(e.Method, http.MethodGet)
 	if e.Sent != "" {
 		method = http.MethodPost
 	}
@@ -128,8 +160,10 @@ func (r *recorder) send(url string, e *Exchange) error {
 	if err != nil {
 		return err
 	}
+	if e.secret != "" {
+		request.Header.Set("Authorization", "Bearer "+e.secret)
+	}
 	if e.Key != "" {
-		request.Header.Set("Authorization", "Bearer "+r.token)
 		request.Header.Set("Idempotency-Key", e.Key)
 	}
 	response, err := r.client.Do(request)
@@ -137,7 +171,8 @@ func (r *recorder) send(url string, e *Exchange) error {
 		return err
 	}
 	defer response.Body.Close()
-	e.Status = response.StatusCode
+	h := response.Header
+	e.Status, e.Cache, e.Location, e.RetryAfter = response.StatusCode, h.Get("Cache-Control"), h.Get("Location"), h.Get("Retry-After")
 	e.Body, err = io.ReadAll(io.LimitReader(response.Body, 1<<29))
 	return err
 }

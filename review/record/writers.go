@@ -1,0 +1,132 @@
+package record
+
+import (
+	cryptorand "crypto/rand"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"halden.example/review/format"
+)
+
+// The reasons for which a change must be refused.
+const (
+	Malformed  = "it would break the zone"
+	FalseToken = "its token is false"
+	OutOfScope = "its token is for another name"
+	Revoked    = "its token has been revoked"
+)
+
+func (r *recorder) anyReplica() int { return rand.IntN(len(r.Replicas)) }
+
+// change returns a good change under a new key. Its record has so many further strings of 250 bytes.
+func (r *recorder) change(padding int) Exchange {
+	key := fmt.Sprint(r.prefix, "-", r.keys.Add(1))
+	text := fmt.Sprintf("replace %s 60 TXT %q%s\n", r.Name, key, strings.Repeat(fmt.Sprintf(" %q", strings.Repeat("x", 250)), padding))
+	if r.Advance {
+		text += "advance .\n"
+	}
+	return Exchange{Path: "/changes", Key: key, Sent: text, secret: r.token}
+}
+
+// settle repeats a request at random replicas until the answer is final, and returns its status.
+func (r *recorder) settle(e Exchange) int {
+	for {
+		status := r.ask(r.anyReplica(), e).Status
+		if status/100 == 2 || status/100 == 4 && status != http.StatusTooManyRequests || !r.sleep(2*pause) {
+			return status
+		}
+	}
+}
+
+// submit sends one change until it is acknowledged. It sends it again, at once and
+// much later, as a client would that had missed the answer. Of some it
+// then asks the receipt, and under the keys of others it tries another change.
+func (r *recorder) submit(count int) {
+	change := r.change(0)
+	if count%8 == 7 {
+		change = r.change(80) // over 16 KiB, so it travels as a batch
+	}
+	if count%4 == 0 {
+		r.all.Go(func() { r.ask(r.anyReplica(), change) })
+	}
+	if r.settle(change)/100 != 2 {
+		return
+	}
+	if count%4 == 3 {
+		r.submitWrong(count / 4)
+	}
+	if !r.sleep(rand.N(20 * time.Second)) {
+		return
+	}
+	r.ask(r.anyReplica(), change)
+	switch count % 4 {
+	case 1:
+		r.ask(r.anyReplica(), Exchange{Path: "/changes/" + change.Key, Key: change.Key, secret: r.token})
+	case 2:
+		change.Sent = strings.Replace(change.Sent, " 60 ", " 61 ", 1)
+		r.ask(r.anyReplica(), change)
+	}
+}
+
+// submitWrong sends a change that must be refused. The name must have its TXT record by then.
+func (r *recorder) submitWrong(count int) {
+	change := r.change(0)
+	switch count % 4 {
+	case 0:
+		change.Refuse, change.Sent = Malformed, fmt.Sprintf("add %s 60 CNAME example.\n", r.Name)
+	case 1:
+		change.Refuse, change.Sent = Malformed, fmt.Sprintf("add %s 60 SOA a. b. 1 2 3 4 5\n", r.Name)
+	case 2:
+		change.Refuse, change.secret = FalseToken, cryptorand.Text()
+	case 3:
+		r.useToken(count/4%2 == 0)
+		return
+	}
+	r.settle(change)
+}
+
+// useToken makes a named token, for the recorder's name or for another, sends a change with
+// it, revokes it, and then at once sends a change with it to every replica.
+func (r *recorder) useToken(ours bool) {
+	first, secret, scope := r.change(0), cryptorand.Text(), r.Name
+	name, sum := strings.ToLower(first.Key), format.Sum([]byte(secret))
+	if !ours {
+		first.Refuse, scope = OutOfScope, "other-"+r.Name
+	}
+	token, _ := json.Marshal(map[string]any{"name": name, "sha256": sum[:], "names": []string{scope}})
+	if r.settle(Exchange{Path: "/tokens", Sent: string(token), secret: r.token})/100 != 2 || !r.sleep(time.Second) {
+		return
+	}
+	first.Token, first.secret = name, secret
+	r.settle(first)
+	if r.settle(Exchange{Path: "/tokens/" + name, Method: http.MethodDelete, secret: r.token})/100 != 2 {
+		return
+	}
+	for node := range r.Replicas {
+		late := r.change(0)
+		late.Refuse, late.Token, late.secret = Revoked, name, secret
+		r.all.Go(func() { r.ask(node, late) })
+	}
+}
+
+// flood sends changes of 2 KB as fast as they are answered, each only once, so
+// that a 429 is the last word on its change.
+func (r *recorder) flood(int) {
+	const senders = 256
+	var sent atomic.Int64
+	var all sync.WaitGroup
+	for range senders {
+		all.Go(func() {
+			for sent.Add(1) <= int64(r.Flood) && r.ctx.Err() == nil {
+				r.ask(r.anyReplica(), r.change(8))
+			}
+		})
+	}
+	all.Wait()
+}
