@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"halden.example/review/format"
+	"halden.example/review/record"
 )
 
 // Each case plants one thing in a sound story. There is one for every violation
@@ -70,6 +71,23 @@ func TestPlanted(t *testing.T) {
 		{"a change invented", Durable, "nobody sent", adding("x"), nil},
 		{"a change altered", Durable, "not as it was sent", tale{payload: func(p []byte) []byte { return bytes.Replace(p, []byte("\x02c9"), []byte("\x02c0"), 1) }}, nil},
 		{"a change refused", Durable, "refused the good", tale{}, func(t *tale) { t.post("c3", at(20), 409, "") }},
+		{"told to wait", "", "", tale{}, func(t *tale) { t.post("x", at(8), 429, ""); t.last().RetryAfter = "1" }},
+		{"told to wait, not how long", Durable, "without Retry-After", tale{}, func(t *tale) { t.post("x", at(8), 429, "") }},
+		{"told to wait, and published", Durable, "was refused, and is in statement 9", adding("x"), func(t *tale) { t.post("x", at(8), 429, "") }},
+		{"told to wait, then not answered", "", "", adding("x"), func(t *tale) {
+			t.post("x", at(9)-300, 0, "")
+			t.post("x", at(8), 429, "")
+			t.last().RetryAfter = "1"
+		}},
+		{"a wrong change refused", "", "", tale{}, func(t *tale) { t.post("x", at(8), 422, ""); t.last().Refuse = record.Malformed }},
+		{"a wrong change taken", Durable, "took change", tale{}, func(t *tale) { t.post("x", at(8), 202, "{}"); t.last().Refuse = record.Malformed }},
+		{"a revoked token's change published", Durable, "was refused, and is in", adding("old\nx"), func(t *tale) {
+			t.post("x", at(8), 503, "")
+			t.last().Token, t.last().Refuse = "old", record.Revoked
+		}},
+		{"a named token's change lost", Durable, "is lost", tale{}, func(t *tale) { t.post("c5", at(5), 202, "{}"); t.last().Token = "new" }},
+		{"a redirection elsewhere", Durable, "sent a reader", tale{}, func(t *tale) { t.serve("w1", "/statement/3", 20, 307, nil); t.last().Location = "http://a/statement/4" }},
+		{"a 404 that may be cached", Caching, "Cache-Control", tale{}, func(t *tale) { t.serve("w1", "/statement/40", 20, 404, nil); t.last().Cache = "max-age=1" }},
 		{"a wrong receipt", Durable, "is not in it", tale{}, func(t *tale) { t.post("c3", at(20), 200, `{"number": 4}`) }},
 		{"two receipts", Durable, "3 and 4", tale{}, func(t *tale) { t.post("c3", at(20), 200, `{"number": 3}`); t.post("c3", at(21), 200, `{"number": 4}`) }},
 		{"a wrong receipt, fetched", Durable, "is not in it", tale{}, func(t *tale) { t.afterthought("", 200, `{"number": 4}`) }},
@@ -132,6 +150,31 @@ func TestPlanted(t *testing.T) {
 			t.lie("equivocate", 19)
 			t.Polls = []Poll{{"w1", at(29), []string{t.document(twoStamps(other, t.roots[9]))}}}
 		}},
+
+		{"a full certificate", "", "", tale{}, func(t *tale) { t.full(9, 0, 1, 2, 3) }},
+		{"a false full certificate", Threshold, "not that of its signers", tale{}, func(t *tale) { t.full(9, 0, 1, 2, 3, 3) }},
+		{"a full certificate with a stranger", Threshold, "released no such", tale{}, func(t *tale) {
+			t.Fulls = []FullRead{{"r0", t.document(certify(9, t.roots[9], at(9), 0, 1, 2, 3)), at(10), 9}}
+		}},
+		{"another's full certificate", InOrder, "as the full one of 9", tale{}, func(t *tale) { t.serve("r0", "/full/certificate/9", 10, 200, t.certificates[8]) }},
+		{"no full certificate", Full, "no replica had", tale{}, func(t *tale) { t.serve("r0", "/full/certificate/9", 10, 404, nil) }},
+		{"no full certificate in a fail-over", "", "", tale{}, func(t *tale) { t.strike("kill", "r1", 9, 10); t.serve("r0", "/full/certificate/9", 10, 404, nil) }},
+		{"a full certificate forgotten", Full, "r1 had no full", tale{}, func(t *tale) { t.full(9, 0, 1, 2, 3); t.serve("r1", "/full/certificate/9", 20, 404, nil) }},
+		{"a full certificate that drops a signer", Full, "lacks one of its signers", tale{}, func(t *tale) { t.full(9, 0, 1, 3) }},
+		{"a witness kept out", Full, "w3 signed 4 statements", tale{}, func(t *tale) {
+			for n := 9; n <= 12; n++ {
+				t.full(n, 0, 1, 2)
+			}
+		}},
+
+		{"a fresh zone", "", "", tale{}, func(t *tale) { t.hold(10, 200, 9); t.hold(11, 200, 11) }},
+		{"a zone that nobody signed", LastHop, "no snapshot of the log", tale{}, func(t *tale) { t.hold(10, 503, 9); t.transferred().Body = other[:] }},
+		{"an older zone", LastHop, "from statement 9 to 8", tale{}, func(t *tale) { t.hold(10, 200, 9); t.hold(11, 200, 8) }},
+		{"a stale zone", "", "", tale{}, func(t *tale) { t.hold(75, 503, 9) }},
+		{"ready with a stale zone", LastHop, "no fresh snapshot", tale{}, func(t *tale) { t.hold(75, 200, 9) }},
+		{"ready with no zone", LastHop, "no fresh snapshot", tale{}, func(t *tale) { t.hold(10, 200, 9); t.transferred().Status = 0 }},
+		{"a policy met", "", "", tale{}, func(t *tale) { t.Signers = 4; t.full(9, 0, 1, 2, 3); t.hold(11, 200, 9) }},
+		{"a policy not met", LastHop, "no certificate of 4 signers", tale{}, func(t *tale) { t.Signers = 4; t.full(9, 0, 1, 2, 3); t.hold(11, 200, 10) }},
 
 		{"a handover", "", "", tale{}, func(t *tale) { t.handOver(0, 1, 3) }},
 		{"a handover without consent", Consent, "2 signed", tale{}, func(t *tale) { t.handOver(0, 1) }},

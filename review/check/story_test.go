@@ -166,7 +166,7 @@ func (t *tale) excerpt(n int, attachment []byte) []byte {
 
 // serve adds an answer that came a little after statement n.
 func (t *tale) serve(server, path string, n, status int, body []byte) {
-	t.Exchanges = append(t.Exchanges, record.Exchange{Server: server, Path: path, Began: at(n) + 250, Ended: at(n) + 300, Status: status, Body: body})
+	t.Exchanges = append(t.Exchanges, record.Exchange{Server: server, Path: path, Began: at(n) + 250, Ended: at(n) + 300, Status: status, Body: body, Cache: "no-store"})
 }
 
 func (t *tale) post(key string, when int64, status int, answer string) {
@@ -176,10 +176,30 @@ func (t *tale) post(key string, when int64, status int, answer string) {
 	})
 }
 
+// last returns the newest exchange, so that it can be altered.
+func (t *tale) last() *record.Exchange { return &t.Exchanges[len(t.Exchanges)-1] }
+
+// full has r0 serve a full certificate of statement n, which all four witnesses have signed.
+func (t *tale) full(n int, signers ...int) {
+	t.Releases[n-1].Witnesses = []byte{15}
+	t.serve("r0", fmt.Sprint("/full/certificate/", n), n+1, 200, certify(n, t.roots[n], at(n), signers...))
+}
+
+// hold has the resolver answer with some status, and then the DNS server hold the snapshot of statement n.
+func (t *tale) hold(when, status, n int) {
+	s, _ := format.ParseStatement(t.Entries[n-1].Statement)
+	t.serve(record.Resolver, "/readyz", when, status, nil)
+	t.serve(record.DNSServer, "/axfr", when, 200, s.Snapshot[:])
+	t.serve("r0", fmt.Sprint("/entry/", length+1), max(length, when+4), 204, nil)
+}
+
+// transferred finds the last zone of the DNS server.
+func (t *tale) transferred() *record.Exchange { return &t.Exchanges[len(t.Exchanges)-2] }
+
 // afterthought adds a later request under the key of change 3.
 func (t *tale) afterthought(sent string, status int, answer string) {
 	t.post("c3", at(20), status, answer)
-	t.Exchanges[len(t.Exchanges)-1].Sent = sent
+	t.last().Sent = sent
 }
 
 func (t *tale) strike(do, victim string, from, until int) {
