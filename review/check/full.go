@@ -38,6 +38,7 @@ func (c *checker) checkFulls() {
 		}
 	}
 
+	missing := map[uint64]bool{}
 	for _, e := range c.Exchanges {
 		number := numberOf(e)
 		if kindOf(e) != "full" || number == 0 || number > c.head() || e.Status == 0 || e.Status == http.StatusServiceUnavailable {
@@ -50,7 +51,8 @@ func (c *checker) checkFulls() {
 		// A full certificate is not synced, so it may die with the only replica that has it.
 		if at, served := seen[number]; served && at < e.Began-deadline && !c.replicasFaulty(at, at+calm) {
 			c.require("full certificates that had to be kept", e.Status == http.StatusOK, Full, "%s had no full certificate of %d at %s, though one was served at %s", e.Server, number, clock(e.Began), clock(at))
-		} else if !served && c.ordinary(number) {
+		} else if !served && c.ordinary(number) && !missing[number] {
+			missing[number] = true
 			c.violate(Full, "no replica had a full certificate of %d, though none had a fault", number)
 		}
 	}
