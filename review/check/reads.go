@@ -17,7 +17,8 @@ func (c *checker) checkReads() {
 	followed, lookedUp := map[string]uint64{}, map[string][]sighting{}
 	for _, r := range c.Reads {
 		if r.Error != "" {
-			if r.Kind == "fetch" {
+			// After a handover the lab may ask a witness that has left.
+			if r.Kind == "fetch" && !c.retired(r.Server, r.Number) {
 				c.violate(Durable, "%s did not serve statement %d after the run: %s", r.Server, r.Number, r.Error)
 			} else if cert, err := format.ParseCertificate(c.documents[r.Certificate]); err == nil && c.log[min(cert.Number-1, c.head())].roster.Verify(cert) == nil {
 				c.certificate(c.documents[r.Certificate], r.Server, r.At) // refused, but it must not conflict either
@@ -202,6 +203,13 @@ func (c *checker) position(number uint64, signer int) int {
 		return signer
 	}
 	return slices.Index(c.Run.Witnesses, name)
+}
+
+// retired reports whether a server is a witness that the roster of a statement does not list.
+func (c *checker) retired(server string, number uint64) bool {
+	var w int
+	_, err := fmt.Sscanf(server, "w%d", &w)
+	return err == nil && number > 0 && number <= c.head() && !slices.Contains(c.log[number-1].roster.Names, c.Run.Witnesses[w])
 }
 
 func (c *checker) signed(server string, number uint64) bool {
