@@ -45,6 +45,7 @@ func runRecord(args []string) error {
 	flags.Func("replicas", "the replicas' `URLs`, in order, with commas", record.List(&c.Replicas))
 	flags.Func("witnesses", "the witnesses' `URLs`, in the roster's order, with commas", record.List(&c.Witnesses))
 	flags.StringVar(&c.TokenFile, "token-file", "", "the `file` with the authority's token")
+	flags.BoolVar(&c.PlainHTTP, "plain-http", false, "send the token to another host even without TLS")
 	flags.Float64Var(&c.Writes, "writes", 2, "changes a second; 0 for none")
 	flags.Float64Var(&c.Reads, "reads", 20, "requests a second to random nodes, besides following")
 	flags.StringVar(&c.Name, "name", "lab-guest.", "the one `name` that is changed, in lower case")

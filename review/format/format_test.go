@@ -85,3 +85,26 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+// The transfer has a name in capitals, and pointers both in a name and in a record's data.
+func FuzzZone(f *testing.F) {
+	const (
+		soa   = "\x00\x00\x06\x00\x01\x00\x00\x00\x3c\x00\x16\x00\x00serial and four more"
+		first = "\x02NO\x00\x00\x02\x00\x01\x00\x00\x00\x3c\x00\x04\x01a\xc0\x2d"
+		next  = "\xc0\x2d\x00\x02\x00\x01\x00\x00\x00\x3c\x00\x03\x01b\x00"
+	)
+	message := []byte("\x00\x01\x80\x00\x00\x00\x00\x04\x00\x00\x00\x00" + soa + first + next + soa)
+	var want *Trie
+	want, _ = want.set(0, "\x00", []Record{{typeSOA, 60, []byte(soa[11:])}})
+	want, _ = want.set(0, "\x02no\x00", []Record{{2, 60, []byte("\x01a\x02NO\x00")}, {2, 60, []byte("\x01b\x00")}})
+	var z Zone
+	if err := z.Add(message); err != nil || !z.Complete() || z.Root() != want.Root() {
+		f.Fatalf("read %v: %v", z.records, err)
+	}
+	f.Add(message)
+	f.Fuzz(func(t *testing.T, message []byte) {
+		var z Zone
+		z.Add(message)
+		z.Root()
+	})
+}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,9 +21,24 @@ type Config struct {
 	Advance             bool    // whether each change also advances the serial
 	Flood               int     // changes that are sent at once, every 25 s
 	Resolver, DNS       string  // the URL of halden resolver, and the address of its DNS server
+	PlainHTTP           bool    // the token may go unencrypted to another host
 	For                 time.Duration
 
 	endFile string // the recording ends when this exists
+}
+
+// checkPrivacy refuses to send the token across a network in the clear.
+func (c *Config) checkPrivacy() error {
+	for _, replica := range c.Replicas {
+		u, err := url.Parse(replica)
+		if err != nil {
+			return err
+		}
+		if local := u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback(); !local && u.Scheme != "https" && !c.PlainHTTP {
+			return fmt.Errorf("the token would go to %s unencrypted: use https, or give --plain-http", replica)
+		}
+	}
+	return nil
 }
 
 // List returns a flag's parser for a list with commas.

@@ -72,6 +72,9 @@ func Run(ctx context.Context, c Config, out io.Writer) error {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	if c.Writes > 0 || c.Flood > 0 {
+		if err := c.checkPrivacy(); err != nil {
+			return err
+		}
 		token, err := os.ReadFile(c.TokenFile)
 		if err != nil {
 			return fmt.Errorf("give --token-file, or --writes 0: %w", err)
