@@ -13,6 +13,19 @@ import (
 	"halden.example/halden/internal/ops/config"
 )
 
+// follow reads so many statements from the first on, however slowly they come.
+func (n *network) follow(url string, statements int) {
+	n.t.Helper()
+	follower := must(client.New(client.Config{Roster: must(config.ReadRoster(n.roster())), Servers: []string{url}})).FollowFrom(1)
+	for range statements {
+		ctx, cancel := context.WithTimeout(n.t.Context(), patience)
+		_, err := follower.Next(ctx)
+		if cancel(); err != nil {
+			n.t.Fatal(err)
+		}
+	}
+}
+
 // A ledger keeps 600 statements whatever its limits, so this takes a quick log.
 func TestAWitnessThatKeepsLittle(t *testing.T) {
 	need(t)
@@ -23,6 +36,7 @@ func TestAWitnessThatKeepsLittle(t *testing.T) {
 	awaitText(t, "has ended", n.log)
 	write(t, file, fmt.Sprintf("%s\n[keep]\ngb = 0.0001\narchive = %q\n", must(os.ReadFile(file)), n.urls("authority")[0]))
 	pruning := start(t, witness.Argv...)
+	n.follow(n.urls("authority")[0], 700)
 	eventually(t, func() error {
 		if _, err := os.Stat(filepath.Join(filepath.Dir(file), "data", "ledger.history.0")); err == nil {
 			return fmt.Errorf("nothing has been deleted:\n%s", fetch(witness.URL+"/status"))
@@ -33,14 +47,7 @@ func TestAWitnessThatKeepsLittle(t *testing.T) {
 	start(t, witness.Argv...)
 	awaitText(t, "number 1\n", func() string { return fetch(witness.URL + "/statement/1") })
 
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	follower := must(client.New(client.Config{Roster: must(config.ReadRoster(n.roster())), Servers: []string{witness.URL}})).FollowFrom(1)
-	for range 700 {
-		if _, err := follower.Next(ctx); err != nil {
-			t.Fatal(err)
-		}
-	}
+	n.follow(witness.URL, 700)
 	status, _ := output("halden", "status", "--server", witness.URL)
 	doctor, _ := output("halden", "doctor", "--config", file)
 	if t.Log(status, doctor); strings.Contains(status, "from statement 1,") || !strings.Contains(doctor, "the log will stop at") {

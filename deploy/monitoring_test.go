@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"halden.example/halden/internal/protocol/wire"
 )
 
 const alerts = "prometheus/alerts.yml"
@@ -103,6 +106,10 @@ func TestAnOutageCanBeSeen(t *testing.T) {
 		awaitText(t, "ok", func() string { return fetch(node.URL + "/healthz") })
 		awaitText(t, "ok", func() string { return fetch(node.URL + "/readyz") })
 	}
+	awaitText(t, fmt.Sprintf(", protocol %d: 4\n  witness-0\n", wire.Version), func() string {
+		out, _ := output("halden", "status", "--releases", "--server", n.nodes[0].URL)
+		return out
+	})
 	onEveryReplica("/", "<title>Halden</title>")
 	onEveryReplica("/page/live", `"leading":true`)
 	onEveryReplica("/metrics", "halden_authority_margin 1\n")

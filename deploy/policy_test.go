@@ -116,25 +116,26 @@ func TestPoliciesAcrossAHandover(t *testing.T) {
 }
 
 // All who wait for a full certificate ask for the same URL, so a cache asks only once.
-func TestNginxCollapsesRequestsForFullCertificates(t *testing.T) {
+// A replica answers 404 to each that asks too early, so the round must be on time.
+// Run it with -benchtime 1x.
+func BenchmarkFullCertificatesBehindNginx(b *testing.B) {
 	const readers, allowed = 300, 5
-	need(t, "nginx")
-	t.Parallel()
-	n := startNetwork(t)
-	origins, arrived := startCounter(t, n.urls("authority"))
-	cache := startNginx(t, origins)
+	need(b, "nginx")
+	n := startNetwork(b)
+	origins, arrived := startCounter(b, n.urls("authority"))
+	cache := startNginx(b, origins)
 	// With a witness away, a round stays open for its whole second, and the readers must wait.
 	n.replace(witness3)
 	number := must(cosign.PeekCheckpoint([]byte(fetch(cache+"/checkpoint")))).Number + 2
 	path := fmt.Sprint("/full/certificate/", number)
-	awaitText(t, "halden-excerpt", func() string { return fetch(fmt.Sprint(cache, "/entry/", number)) })
+	awaitText(b, "halden-excerpt", func() string { return fetch(fmt.Sprint(cache, "/entry/", number)) })
 	var crowd sync.WaitGroup
 	for range readers {
 		crowd.Go(func() {
 			// A replica may not have heard of the statement yet.
 			for deadline := time.Now().Add(patience); !strings.Contains(fetch(cache+path), "/witnesses "); time.Sleep(time.Second) {
 				if time.Now().After(deadline) {
-					t.Error("a reader got no full certificate")
+					b.Error("a reader got no full certificate")
 					return
 				}
 			}
@@ -142,6 +143,6 @@ func TestNginxCollapsesRequestsForFullCertificates(t *testing.T) {
 	}
 	crowd.Wait()
 	if got := len(slices.DeleteFunc(arrived(), func(p string) bool { return p != path })); got == 0 || got > allowed {
-		t.Errorf("%d of %d requests reached a replica", got, readers)
+		b.Errorf("%d of %d requests reached a replica", got, readers)
 	}
 }

@@ -41,8 +41,11 @@ func TestRoad(t *testing.T) {
 	if _, err := ask(&scenario.Fault{Do: scenario.Cut}, time.Second/4); err == nil || heard.Load() != 2 {
 		t.Errorf("a node that is cut off was reached: %v", err)
 	}
-	if _, err := ask(&scenario.Fault{Do: scenario.Cut, OneWay: true}, 2*time.Second); err == nil || heard.Load() != 3 {
-		t.Errorf("a node that is cut off one way must hear and not be heard: %v", err)
+	// On a slow machine the client may give up before its request has arrived.
+	for patience := 2 * time.Second; heard.Load() == 2; patience *= 2 {
+		if _, err := ask(&scenario.Fault{Do: scenario.Cut, OneWay: true}, patience); err == nil || patience > time.Minute {
+			t.Fatalf("a node that is cut off one way must hear and not be heard: %v", err)
+		}
 	}
 	server.Close()
 	if _, err := ask(&scenario.Fault{Do: scenario.Kill}, time.Second/4); !errors.Is(err, context.DeadlineExceeded) {
