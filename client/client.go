@@ -109,7 +109,7 @@ func New(config Config) (*Client, error) {
 
 // An Entry is a statement that has been verified.
 type Entry struct {
-	cosign.Link        // the statement, and the checkpoint of the log that ends with it
+	cosign.Leaf        // the statement, and the checkpoint of the log that ends with it
 	Bytes       []byte // of the statement
 	// Certificate is the statement's own or, while a follower is catching up, that
 	// of a later one. Under a policy, either it meets the policy, or a later
@@ -237,10 +237,10 @@ func (s server) acceptHead(head *Entry) error {
 // It allows for the authority's clock and for this one, each 5 s off.
 const lagging = 2 * cosign.Freshness
 
-// checkLag returns a [secondBest] for a head that other servers may have passed.
+// checkLag returns a [laggingResult] for a head that other servers may have passed.
 func (c *Client) checkLag(head *Entry) error {
 	if c.config.Now().Sub(head.Time()) > lagging {
-		return secondBest(head.Number)
+		return laggingResult(head.Number)
 	}
 	return nil
 }

@@ -97,7 +97,7 @@ func (f *Follower) fetch(ctx context.Context) error {
 		}
 		// Only a handover is a reason to end a run early.
 		if end := entries[len(entries)-1]; end.Number < last && end.Statement.Handover == nil {
-			return entries, secondBest(end.Number)
+			return entries, laggingResult(end.Number)
 		}
 		return entries, nil
 	})

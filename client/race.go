@@ -49,22 +49,22 @@ type fatal struct{ error }
 
 func (f fatal) Unwrap() error { return f.error }
 
-// A secondBest comes with a result that is valid, but that an up-to-date server
-// would have bettered. Its value is the statement that the result reaches.
-type secondBest uint64
+// A laggingResult marks a result that is valid, but older than an up-to-date server's would
+// be. Its value is the statement that the result reaches.
+type laggingResult uint64
 
-func (n secondBest) Error() string {
+func (n laggingResult) Error() string {
 	return fmt.Sprint("it has come only as far as statement ", uint64(n))
 }
 
-// hedgesToCompare is how long the other servers have to better a result: by
+// hedgesToCompare is how long the other servers have to return a newer result: by
 // default a second, which is a TLS handshake and a request at 300 ms each.
 const hedgesToCompare = 4
 
 // race returns the first result that try gets from any server. It starts with
 // the one that won last, and brings in another whenever one fails or is overdue.
 //
-// A [secondBest] never wins by being first, or a server could hold the client in
+// A [laggingResult] never wins by being first, or a server could hold the client in
 // the past by answering quickly. All the others are asked, and if none does better
 // in time, the result that reaches furthest wins.
 func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, error)) (T, error) {
@@ -98,7 +98,7 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 			case <-over:
 				return
 			}
-			if _, valid := err.(secondBest); valid || err == nil || once || n == p.tries {
+			if _, valid := err.(laggingResult); valid || err == nil || once || n == p.tries {
 				return
 			}
 			select {
@@ -147,11 +147,11 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 			if o.err == nil {
 				return win(&o)
 			}
-			if reach, ok := o.err.(secondBest); ok {
+			if reach, ok := o.err.(laggingResult); ok {
 				if best == nil {
 					compared = time.After(hedgesToCompare*c.config.Hedge + c.policyWait())
 				}
-				if errs[o.index] = reach; best == nil || reach > best.err.(secondBest) {
+				if errs[o.index] = reach; best == nil || reach > best.err.(laggingResult) {
 					best = &o
 				}
 				for range c.servers {

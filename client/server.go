@@ -133,13 +133,13 @@ func openExcerpt(data []byte, server string, open func([]byte) (*cosign.Certific
 	if err != nil {
 		return nil, err
 	}
-	links, err := x.Links(certificate)
+	leaves, err := x.Leaves(certificate)
 	if err != nil {
 		return nil, err
 	}
-	entries := make([]*Entry, len(links))
+	entries := make([]*Entry, len(leaves))
 	for i, e := range x.Entries {
-		entries[i] = &Entry{links[i], e.Statement, certificate, e.Attachment, server}
+		entries[i] = &Entry{leaves[i], e.Statement, certificate, e.Attachment, server}
 	}
 	return entries, nil
 }

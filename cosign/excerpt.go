@@ -66,18 +66,18 @@ func ParseExcerpt(data []byte) (*Excerpt, error) {
 	return x, nil
 }
 
-// A Link is a statement in its place in the log.
-type Link struct {
+// A Leaf is a statement in its place in the log.
+type Leaf struct {
 	Checkpoint
 	Statement *Statement
 }
 
-// Links checks that the statements are the last leaves of the log that c signs,
+// Leaves checks that the statements are the last leaves of the log that c signs,
 // and that they say so themselves. c is the excerpt's certificate, once opened.
 // The attachments are not checked.
-func (x *Excerpt) Links(c *Certificate) ([]Link, error) {
+func (x *Excerpt) Leaves(c *Certificate) ([]Leaf, error) {
 	log, root := x.Before, x.Before.Root()
-	links := make([]Link, len(x.Entries))
+	leaves := make([]Leaf, len(x.Entries))
 	for i, e := range x.Entries {
 		s, err := ParseStatement(e.Statement)
 		if err != nil {
@@ -86,15 +86,15 @@ func (x *Excerpt) Links(c *Certificate) ([]Link, error) {
 		if s.Origin != c.Origin || s.Number != log.size+1 || s.History != root {
 			return nil, fmt.Errorf("statement %d does not follow the one before it", s.Number)
 		}
-		if s.Roster != c.roster.id || s.Handover != nil && i != len(links)-1 {
+		if s.Roster != c.roster.id || s.Handover != nil && i != len(leaves)-1 {
 			return nil, fmt.Errorf("statement %d is not for the roster that certifies it", s.Number)
 		}
 		log = log.Append(LeafHash(e.Statement))
 		root = log.Root()
-		links[i] = Link{Checkpoint{s.Origin, s.Number, root}, s}
+		leaves[i] = Leaf{Checkpoint{s.Origin, s.Number, root}, s}
 	}
 	if c.Number != log.size || c.Root != root {
 		return nil, fmt.Errorf("the statements are not those of certificate %d", c.Number)
 	}
-	return links, nil
+	return leaves, nil
 }

@@ -110,10 +110,10 @@ func FuzzExcerpt(f *testing.F) {
 			return
 		}
 		oneSpelling(t, data, x.Bytes())
-		links, _ := x.Links(certificate)
-		for _, link := range links {
-			if link.Checkpoint != tips[link.Number].Checkpoint {
-				t.Fatalf("accepted a false statement %d", link.Number)
+		leaves, _ := x.Leaves(certificate)
+		for _, leaf := range leaves {
+			if leaf.Checkpoint != tips[leaf.Number].Checkpoint {
+				t.Fatalf("accepted a false statement %d", leaf.Number)
 			}
 		}
 	})

@@ -45,7 +45,7 @@ type Statement struct {
 	Number   uint64
 	History  Hash // the root of the log at size Number-1
 	Snapshot Hash // the root of the snapshot after the payload
-	// Batch is spread ahead of the statement, and Changes ride in its proposal.
+	// Batch is large changes, sent over several seconds, and Changes are the small ones.
 	// In a handover the batch is not changes but the new roster's file.
 	Batch, Changes Digest
 	Roster         Hash // the id of the roster that signs this statement

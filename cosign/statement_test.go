@@ -79,13 +79,13 @@ func excerptOf(before *ledger.Tip, tips ...*ledger.Tip) *cosign.Excerpt {
 
 func TestExcerpt(t *testing.T) {
 	tips := history(5)
-	links := func(x *cosign.Excerpt) ([]cosign.Link, error) {
+	leaves := func(x *cosign.Excerpt) ([]cosign.Leaf, error) {
 		x = must(cosign.ParseExcerpt(x.Bytes()))
-		return x.Links(must(small.Roster.OpenCertificate(x.Certificate)))
+		return x.Leaves(must(small.Roster.OpenCertificate(x.Certificate)))
 	}
-	for i, link := range must(links(excerptOf(tips[2], tips[3:]...))) {
-		if link.Checkpoint != tips[3+i].Checkpoint {
-			t.Errorf("link %d is %v", i, link.Checkpoint)
+	for i, leaf := range must(leaves(excerptOf(tips[2], tips[3:]...))) {
+		if leaf.Checkpoint != tips[3+i].Checkpoint {
+			t.Errorf("leaf %d is %v", i, leaf.Checkpoint)
 		}
 	}
 	for name, edit := range map[string]func(x *cosign.Excerpt){
@@ -96,7 +96,7 @@ func TestExcerpt(t *testing.T) {
 	} {
 		x := excerptOf(tips[2], tips[3:]...)
 		edit(x)
-		_, err := links(x)
+		_, err := leaves(x)
 		refused(t, name, err, "statement")
 	}
 
@@ -104,6 +104,6 @@ func TestExcerpt(t *testing.T) {
 	next := testnet.Generation(2, 4, 3).Roster
 	handover := must(tips[5].Next(next.Bytes(), nil, small.Approve(next)))
 	handover.Roster = small.Roster
-	_, err := links(excerptOf(tips[5], handover, must(handover.Next(nil, nil, nil))))
+	_, err := leaves(excerptOf(tips[5], handover, must(handover.Next(nil, nil, nil))))
 	refused(t, "past a handover", err, "not for the roster")
 }

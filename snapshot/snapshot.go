@@ -18,6 +18,8 @@
 // ([CheckApply]) and pieces of a transfer ([Assembler]).
 //
 // docs/spec-snapshot.md specifies the bytes.
+//
+// Begin with [Snapshot] and [Change].
 package snapshot
 
 import (

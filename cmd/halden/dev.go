@@ -67,8 +67,8 @@ func runDev(ctx context.Context, out io.Writer, o dev.Options) error {
 	entries := make(chan *client.Entry)
 	go func() { stop(watchDev(watching, n, began, entries)) }()
 
-	const patience = 10 * time.Second
-	silence := time.NewTimer(3*patience + o.Interval)
+	const stallTimeout = 10 * time.Second
+	silence := time.NewTimer(3*stallTimeout + o.Interval)
 	for first := true; ; {
 		select {
 		case <-watching.Done():
@@ -94,7 +94,7 @@ func runDev(ctx context.Context, out io.Writer, o dev.Options) error {
 				fmt.Fprintf(out, devHints, n.Replicas[0].URL, n.RosterFile, n.TokenFile, n.Dir, program())
 				first = false
 			}
-			silence.Reset(patience + o.Interval)
+			silence.Reset(stallTimeout + o.Interval)
 			changes := ""
 			if len(e.Payload) > 0 {
 				changes = fmt.Sprintf(", with %d bytes of changes", len(e.Payload))

@@ -35,7 +35,7 @@ func gcPercent(live uint64) int {
 // doubled the heap, and be collected when the next was made: while a proposal waits.
 // Just after a certificate, nothing does.
 //
-// Witnesses that share a machine all make the same garbage, so every wait has chance in it.
+// Witnesses that share a machine all make the same garbage, so every wait is partly random.
 func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 	if os.Getenv("GOGC") != "" {
 		return

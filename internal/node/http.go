@@ -16,8 +16,8 @@ import (
 	"halden.example/halden/internal/ops/metrics"
 )
 
-// patience is how long an operator's request waits for the machine.
-const patience = 5 * time.Second
+// callTimeout is how long an operator's request waits for the machine.
+const callTimeout = 5 * time.Second
 
 func newServer(ctx context.Context, handler http.Handler, log *slog.Logger) *http.Server {
 	return &http.Server{

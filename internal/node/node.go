@@ -1,6 +1,9 @@
 // Package node runs a witness or a replica in the real world. It gives the
 // deterministic machine a socket, a clock and a disk, drives it from one
 // goroutine, and serves its log over HTTP.
+//
+// Begin with driver.go, which is that goroutine. witness.go and replica.go put each kind
+// of node together.
 package node
 
 import (
@@ -39,7 +42,7 @@ type node struct {
 	alarm     *slack.Alarm
 	env       core.Env
 	driver    *driver
-	crowd     *crowd // nil on a witness, which meters its sockets instead
+	readers   *readerLimiter // nil on a witness, which meters its sockets instead
 }
 
 // open takes hold of all that a machine needs. who has the node's name and keys.
@@ -106,8 +109,8 @@ func (n *node) run(ctx context.Context, handler http.Handler, listeners ...net.L
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	server := newServer(running, handler, n.env.Log)
-	if n.crowd != nil {
-		n.crowd.govern(server)
+	if n.readers != nil {
+		n.readers.limit(server)
 	}
 	for _, l := range listeners {
 		go func() { stop(server.Serve(l)) }()

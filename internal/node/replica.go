@@ -117,7 +117,7 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 	mux.Handle("GET /releases", n.asJSON(func() any { return r.Runners() }))
 	page.Register(mux)
 	writeapi.Register(mux, writes)
-	n.crowd = newCrowd(readapi.ReplicaLimits.Requests, readerRequests, writes.Authorized)
+	n.readers = newReaderLimiter(readapi.ReplicaLimits.Requests, readerRequests, writes.Authorized)
 	err = n.run(ctx, mux, listeners...)
 	return errors.Join(err, r.Ledger().Close())
 }

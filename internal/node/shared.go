@@ -57,7 +57,7 @@ func (s *sharedHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // run makes a request of its own, so that no reader's headers or departure affect the others.
 func (s *sharedHandler) run(a *sharedAnswer) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
 	s.running.Lock()
 	s.mu.Lock()

@@ -56,7 +56,7 @@ func (p *Port) Serve(ctx context.Context, handler dns.Handler, secrets map[strin
 	group, running := errgroup.WithContext(ctx)
 	context.AfterFunc(running, p.Close)
 	for _, server := range []*dns.Server{
-		{Listener: netutil.LimitListener(impatientListener{p.tcp}, maxConnections)},
+		{Listener: netutil.LimitListener(deadlineListener{p.tcp}, maxConnections)},
 		{PacketConn: p.udp, UDPSize: dns.DefaultMsgSize},
 	} {
 		server.Handler, server.TsigSecret = handler, secrets
@@ -68,18 +68,18 @@ func (p *Port) Serve(ctx context.Context, handler dns.Handler, secrets map[strin
 	return nil
 }
 
-// An impatientListener's connections give up on a peer that stops reading,
+// A deadlineListener's connections give up on a peer that stops reading,
 // which the library would wait for without end.
-type impatientListener struct{ net.Listener }
+type deadlineListener struct{ net.Listener }
 
-type impatientConn struct{ net.Conn }
+type deadlineConn struct{ net.Conn }
 
-func (l impatientListener) Accept() (net.Conn, error) {
+func (l deadlineListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return impatientConn{conn}, err
+	return deadlineConn{conn}, err
 }
 
-func (c impatientConn) Write(data []byte) (int, error) {
+func (c deadlineConn) Write(data []byte) (int, error) {
 	c.SetWriteDeadline(time.Now().Add(writeTimeout))
 	return c.Conn.Write(data)
 }

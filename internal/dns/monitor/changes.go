@@ -18,8 +18,8 @@ type view struct {
 	watched []snapshot.Name
 	// below holds the names that have, or have had, records at or below a watched
 	// name. The trie has no order by which to find them, so successive views share it.
-	below   map[snapshot.Name]bool
-	bearing *bearing // nil until it is needed
+	below        map[snapshot.Name]bool
+	dependencies *dependencies // nil until it is needed
 }
 
 func newView(s *snapshot.Snapshot, watched []snapshot.Name) *view {
@@ -36,18 +36,18 @@ func (v *view) isWatched(name snapshot.Name) bool { return slices.ContainsFunc(v
 
 // watcher returns a watched name that rests on a record of owner, or "".
 func (v *view) watcher(owner snapshot.Name, r snapshot.Record) snapshot.Name {
-	if v.bearing == nil {
-		v.bearing = newBearing(v.Snapshot)
+	if v.dependencies == nil {
+		v.dependencies = newDependencies(v.Snapshot)
 		for _, name := range v.watched {
-			v.bearing.add(name, name)
+			v.dependencies.add(name, name)
 		}
 		for _, name := range slices.Sorted(maps.Keys(v.below)) {
 			if len(v.Lookup(name)) > 0 {
-				v.bearing.add(name, v.watched[slices.IndexFunc(v.watched, name.Within)])
+				v.dependencies.add(name, v.watched[slices.IndexFunc(v.watched, name.Within)])
 			}
 		}
 	}
-	return cmp.Or(v.bearing.on[rrset{owner, r.Type}], v.bearing.on[rrset{owner, dns.TypeANY}])
+	return cmp.Or(v.dependencies.on[rrset{owner, r.Type}], v.dependencies.on[rrset{owner, dns.TypeANY}])
 }
 
 // restedOn returns those of owner's records on which a watched name rests in any of

@@ -3,7 +3,7 @@
 // Witnesses make sure that the authority changes nothing in secret. Whether a
 // change was wanted, only the owner can say. A monitor replays every statement on
 // its own copy of the snapshot, so it misses no change, not even one that was
-// undone a second later. What counts as a change to a name is in bearing.go.
+// undone a second later. What counts as a change to a name is in dependencies.go.
 package monitor
 
 import (

@@ -51,8 +51,8 @@ type servedState struct {
 	// Sent is the snapshot that went out under it. Its root is zero if a second one has
 	// gone out since without a newer serial, so that the servers may hold either.
 	Sent stated
-	// Takers counts the transfers of Sent that were completed.
-	Takers uint32
+	// Transfers counts the transfers of Sent that were completed.
+	Transfers uint32
 	// Current is a time, in Unix milliseconds, at which what all the servers have taken
 	// was the log's newest snapshot. In a new folder it is that of the first offer.
 	Current int64
@@ -125,9 +125,9 @@ func (s *served) begin(v *version) {
 		switch {
 		case v.snapshot.Root() == next.Sent.Root, v.Number < next.Sent.Number:
 		case next.Sent.Number == 0, zone.Newer(v.soa.Serial, next.Highest):
-			next.Highest, next.Sent, next.Takers = v.soa.Serial, v.stated(), 0
+			next.Highest, next.Sent, next.Transfers = v.soa.Serial, v.stated(), 0
 		default:
-			next.Sent, next.Takers = stated{Number: v.Number}, 0
+			next.Sent, next.Transfers = stated{Number: v.Number}, 0
 		}
 	})
 }
@@ -142,7 +142,7 @@ func (s *served) end(v *version, incremental bool) {
 		if v.snapshot.Root() != next.Sent.Root {
 			return
 		}
-		if next.Takers = min(next.Takers+1, s.servers); next.Takers == s.servers {
+		if next.Transfers = min(next.Transfers+1, s.servers); next.Transfers == s.servers {
 			next.Known, next.Current = true, max(next.Current, v.time.UnixMilli())
 		}
 	})
@@ -177,7 +177,7 @@ func (s *served) taken(v *version) bool {
 }
 
 func (s *served) isTaken(v *version) bool {
-	return s.Sent.Root == v.snapshot.Root() && s.Takers >= s.servers
+	return s.Sent.Root == v.snapshot.Root() && s.Transfers >= s.servers
 }
 
 func (s *served) currentAt(v *version) time.Time {

@@ -92,9 +92,9 @@ func (r *request) spend(cost int) error {
 	return nil
 }
 
-// owe leaves the waiting to later requests. It is for small costs of a request
-// that has had its turn, so that a follower does not queue again once its
-// statement is there.
+// owe charges the budget without waiting, so later requests wait instead. It is for small
+// costs of a request that has had its turn: a follower must not queue again once its statement
+// is there.
 func (b *budget) owe(cost int) { b.time.ReserveN(time.Now(), cost) }
 
 // enlarge waits for a turn at making a large response.

@@ -54,7 +54,7 @@ func (a *api) entry(r *request) (response, error) {
 	if number > a.Ledger.Head().Number+cosign.Window {
 		return response{}, ledger.ErrUnpublished
 	}
-	body, err := await(a, r, number, followerPatience, followerWait, a.single)
+	body, err := await(a, r, number, followerAskAfter, followerWait, a.single)
 	if errors.Is(err, ledger.ErrUnpublished) {
 		// If this could not be cached, an outage would send every follower that the
 		// cache was holding through to the origin, every few seconds.

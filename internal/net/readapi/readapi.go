@@ -8,6 +8,8 @@
 // them into one.
 //
 // docs/spec.md lists the URLs and what they return.
+//
+// Begin with readapi.go, which has the routes.
 package readapi
 
 import (

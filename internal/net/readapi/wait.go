@@ -11,7 +11,7 @@ const (
 	// followerWait is under the 5 s after which nginx gives up collapsing requests.
 	followerWait = 4 * time.Second
 	// A follower's statement should arrive by itself. It is overdue after this long.
-	followerPatience = 1500 * time.Millisecond
+	followerAskAfter = 1500 * time.Millisecond
 	// askingWait is how long others get to supply what this node lacks.
 	askingWait = 2 * time.Second
 	askAgain   = 500 * time.Millisecond
@@ -24,8 +24,8 @@ func fetch[T any](a *api, r *request, number uint64, read func(uint64) (T, error
 }
 
 // await calls read whenever the ledger changes, until it finds the number or the
-// time is up. With patience, it also waits for a number that is yet to be published.
-func await[T any](a *api, r *request, number uint64, patience, limit time.Duration, read func(uint64) (T, error)) (T, error) {
+// time is up. If askAfter is positive, it also waits for a number that is yet to be published.
+func await[T any](a *api, r *request, number uint64, askAfter, limit time.Duration, read func(uint64) (T, error)) (T, error) {
 	start := time.Now()
 	for {
 		changed := a.Ledger.Changed()
@@ -36,15 +36,15 @@ func await[T any](a *api, r *request, number uint64, patience, limit time.Durati
 		missing, unpublished := errors.Is(err, ledger.ErrMissing), errors.Is(err, ledger.ErrUnpublished)
 		signed := unpublished && a.MayHaveSigned != nil && a.MayHaveSigned(number)
 		waited := time.Since(start)
-		if waited >= limit || !missing && !signed && !(unpublished && patience > 0) {
+		if waited >= limit || !missing && !signed && !(unpublished && askAfter > 0) {
 			return value, err
 		}
-		if (missing || signed && waited >= patience) && a.wants.Allow() {
+		if (missing || signed && waited >= askAfter) && a.wants.Allow() {
 			a.Want(number)
 		}
 		select {
 		case <-changed:
-		case <-time.After(min(max(patience-waited, askAgain), limit-waited)):
+		case <-time.After(min(max(askAfter-waited, askAgain), limit-waited)):
 		case <-r.Context().Done():
 			return value, err
 		}

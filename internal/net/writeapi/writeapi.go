@@ -27,6 +27,8 @@
 // are coming faster than they can be published: send it again after Retry-After. Any other
 // from 400 to 499 means that nothing was done and that asking again is no use. After any
 // other failure the request may or may not have taken effect, and is safe to repeat.
+//
+// Begin with server.go, which has the routes, or with [Client].
 package writeapi
 
 // A Receipt for a POST acknowledges the change, which will be published once.

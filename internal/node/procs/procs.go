@@ -22,17 +22,17 @@ const (
 	// Heavy is the work that is too much for one turn of the machine on one processor.
 	Heavy = 5 * time.Millisecond
 
-	// One processor is too few if half of it is used during a glance. It is enough
-	// again after a calm, without heavy work, in which less than a quarter was.
-	glance = 50 * time.Millisecond
-	calm   = 2 * time.Second
+	// GOMAXPROCS is raised when over 50% of a core is used during busyWindow. It goes back
+	// to 1 after a calmWindow with under 25%, and no heavy work.
+	busyWindow = 50 * time.Millisecond
+	calmWindow = 2 * time.Second
 )
 
 var (
 	narrow   atomic.Bool
 	expected atomic.Int64 // nanoseconds of work, in this turn
 	wanted   = make(chan struct{}, 1)
-	glanced  meter // belongs to the machine's goroutine
+	recent   meter // belongs to the machine's goroutine
 )
 
 // Ration runs until ctx ends. The processors that the process has now are the most
@@ -48,7 +48,7 @@ func Ration(ctx context.Context) {
 		m.share(time.Now())
 		var over <-chan time.Time
 		if !narrow.Load() {
-			over = time.After(calm)
+			over = time.After(calmWindow)
 		}
 		select {
 		case <-ctx.Done():
@@ -82,7 +82,7 @@ func Expect(work time.Duration) {
 // Turn is for the goroutine that drives the machine to call after each turn.
 func Turn(now time.Time) {
 	expected.Store(0)
-	if narrow.Load() && now.Sub(glanced.at) >= glance && glanced.share(now) > 0.5 {
+	if narrow.Load() && now.Sub(recent.at) >= busyWindow && recent.share(now) > 0.5 {
 		Expect(Heavy)
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 const ceiling = 3
 
-// narrowed runs Ration for the rest of a test, and returns once it has found a calm.
+// narrowed runs Ration for the rest of a test, and returns once it is down to one processor.
 func narrowed(t *testing.T) {
 	before := runtime.GOMAXPROCS(ceiling)
 	ctx, stop := context.WithCancel(context.Background())

@@ -1,6 +1,9 @@
 // Package config reads and writes the files that an operator keeps beside a
 // node: its configuration, its keys and the roster. None of them is in the data
 // folder, so a node that loses that folder still knows who it is.
+//
+// Begin with config.go, which has the settings. keys.go has the secrets, and [LayOut]
+// makes all the files of a network at once.
 package config
 
 import (

@@ -1,5 +1,7 @@
 // Package dev runs a whole network on one machine, each node in a process of its
 // own, for "halden dev".
+//
+// Begin at [Start].
 package dev
 
 import (
@@ -47,8 +49,8 @@ type Network struct {
 	// Exits reports each node that ends before [Network.Stop].
 	Exits <-chan Exit
 
-	lock *disk.Folder
-	crew *crew
+	lock      *disk.Folder
+	processes *processGroup
 }
 
 // Start lays out a network, or resumes the one in o.Dir, and starts its nodes.
@@ -92,8 +94,8 @@ func Start(o Options) (_ *Network, err error) {
 	if ports.release(); err != nil {
 		return nil, err
 	}
-	n.crew, err = startCrew(n.members())
-	n.Exits = n.crew.exits
+	n.processes, err = startGroup(n.members())
+	n.Exits = n.processes.exits
 	return n, err
 }
 
@@ -159,7 +161,7 @@ func (n *Network) WriteNodes() error {
 		for !listening(m.HTTP) && time.Now().Before(deadline) {
 			time.Sleep(10 * time.Millisecond)
 		}
-		nodes = append(nodes, node{m.Role, m.Index, n.crew.pids[i], m.URL, m.Data, m.Argv})
+		nodes = append(nodes, node{m.Role, m.Index, n.processes.pids[i], m.URL, m.Data, m.Argv})
 	}
 	text, err := json.MarshalIndent(nodes, "", "  ")
 	if err != nil {
@@ -175,8 +177,8 @@ func listening(address string) bool {
 
 // Stop ends every node that Start started, and waits for them.
 func (n *Network) Stop() {
-	if n.crew != nil {
-		n.crew.stop()
+	if n.processes != nil {
+		n.processes.stop()
 	}
 	n.lock.Close()
 }

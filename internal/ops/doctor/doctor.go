@@ -1,5 +1,7 @@
 // Package doctor examines a node from its own machine, and says what to fix. It
 // changes nothing that the node relies on, so it may run beside it.
+//
+// Begin at [Examine], which lists the checks.
 package doctor
 
 import (
@@ -40,8 +42,8 @@ func (f Finding) fix(format string, args ...any) Finding {
 	return f
 }
 
-// patience bounds each check.
-const patience = 15 * time.Second
+// checkTimeout bounds each check.
+const checkTimeout = 15 * time.Second
 
 // An exam is a node, and what earlier checks have learned of it.
 type exam struct {
@@ -83,7 +85,7 @@ func Examine(ctx context.Context, file string, servers []string, report func(Fin
 		{"process", e.checkProcess},
 		{"outside", e.checkOutside},
 	} {
-		ctx, cancel := context.WithTimeout(ctx, patience)
+		ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 		f := check.run(ctx)
 		cancel()
 		f.Topic = check.topic

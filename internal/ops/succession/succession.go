@@ -1,5 +1,7 @@
 // Package succession is a change of roster as people deal with it: it drafts the
 // next roster, and says what differs, so that operators know what they approve.
+//
+// Begin at [Describe].
 package succession
 
 import (

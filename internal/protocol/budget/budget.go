@@ -24,9 +24,9 @@ const (
 	// statements can pile up without being late.
 	burst = 3 * time.Second
 
-	// A fine is a time, which the peer pays by waiting. While it owes more than maxDebt,
+	// A fine is a time, which the peer pays by waiting. While it owes more than maxOwed,
 	// it is refused all kinds of message that take a signature or a pairing.
-	maxDebt = 15 * time.Second
+	maxOwed = 15 * time.Second
 	// While more than crowd peers are paying fines, each new one is surcharge times as
 	// much, up to Forgery. So 500 liars waste about as much as 30.
 	crowd, surcharge = 10, 16
@@ -43,7 +43,7 @@ const (
 type Budget struct {
 	clock   core.Clock
 	shares  map[*wire.Kind]*Share
-	debts   map[core.Peer]*rate.Limiter // milliseconds; none for a peer that owes nothing
+	owed    map[core.Peer]*rate.Limiter // milliseconds; none for a peer that owes nothing
 	waste   *rate.Limiter               // the milliseconds of all fines, before any surcharge
 	swept   time.Time
 	refused uint64
@@ -52,8 +52,8 @@ type Budget struct {
 // New returns a budget in which nobody owes anything.
 func New(clock core.Clock) *Budget {
 	return &Budget{
-		clock: clock, shares: map[*wire.Kind]*Share{}, debts: map[core.Peer]*rate.Limiter{},
-		waste: bucket(crowd*1000, maxDebt),
+		clock: clock, shares: map[*wire.Kind]*Share{}, owed: map[core.Peer]*rate.Limiter{},
+		waste: bucket(crowd*1000, maxOwed),
 	}
 }
 
@@ -69,7 +69,7 @@ func (b *Budget) Admit(from core.Peer, m wire.Message) bool {
 
 func (b *Budget) charge(from core.Peer, k *wire.Kind) bool {
 	now := b.clock.Now()
-	if debt := b.debts[from]; k.Work >= wire.Signature && debt != nil && debt.TokensAt(now) < 0 {
+	if owed := b.owed[from]; k.Work >= wire.Signature && owed != nil && owed.TokensAt(now) < 0 {
 		return false
 	}
 	share := b.shares[k]
@@ -84,15 +84,15 @@ func (b *Budget) charge(from core.Peer, k *wire.Kind) bool {
 	return ok
 }
 
-// Fine adds to a witness's debt. It does nothing if p is empty or a replica.
+// Fine adds to what a witness owes. It does nothing if p is empty or a replica.
 func (b *Budget) Fine(p core.Peer, fine time.Duration) {
 	if p == "" || p.IsReplica() {
 		return
 	}
 	now := b.clock.Now()
-	if now.Sub(b.swept) > maxDebt {
+	if now.Sub(b.swept) > maxOwed {
 		b.swept = now
-		maps.DeleteFunc(b.debts, func(_ core.Peer, debt *rate.Limiter) bool { return full(debt, now) })
+		maps.DeleteFunc(b.owed, func(_ core.Peer, owed *rate.Limiter) bool { return full(owed, now) })
 	}
 	if b.waste.TokensAt(now) > 0 {
 		take(b.waste, int(fine.Milliseconds()), now)
@@ -100,10 +100,10 @@ func (b *Budget) Fine(p core.Peer, fine time.Duration) {
 	if b.waste.TokensAt(now) < float64(b.waste.Burst())/2 {
 		fine = max(fine, min(surcharge*fine, Forgery))
 	}
-	if b.debts[p] == nil {
-		b.debts[p] = bucket(1000, maxDebt)
+	if b.owed[p] == nil {
+		b.owed[p] = bucket(1000, maxOwed)
 	}
-	take(b.debts[p], int(fine.Milliseconds()), now)
+	take(b.owed[p], int(fine.Milliseconds()), now)
 }
 
 // Refused counts the messages that were not admitted.

@@ -30,27 +30,27 @@ type message interface {
 
 // A task is one thing that is needed, and may be asked of several peers.
 type task struct {
-	since, askAt time.Time
-	tries        int
-	latest       *call
-	done         bool // later answers are ignored
+	since, askAt time.Time // when it was first wanted, and when another peer may be asked
+	tries        int       // how many peers have been asked
+	latest       *call     // the last question, until it is answered or expires
+	done         bool      // later answers are ignored
 }
 
 // A question is how to ask for a task.
 type question struct {
-	number   uint64 // that a peer must have reached
-	replicas bool   // they may be asked, in the end
-	message  message
-	take     func(*source, message) error
+	number   uint64                       // that a peer must have reached
+	replicas bool                         // they may be asked, in the end
+	message  message                      // what is sent
+	take     func(*source, message) error // verifies an answer, and uses it
 }
 
 // A call is a question that has not been answered.
 type call struct {
-	id     uint32
-	source *source
-	task   *task
-	at     time.Time
-	late   bool
+	id     uint32    // random; the answer repeats it
+	source *source   // who was asked
+	task   *task     // for what
+	at     time.Time // when
+	late   bool      // the source has had a strike for it
 	question
 }
 
@@ -78,7 +78,7 @@ func (c *Catchup) ask(now time.Time, t *task, q question) time.Time {
 	return t.askAt
 }
 
-// giveUpWaiting holds it against the last source asked that it has not answered.
+// giveUpWaiting gives the last source asked a strike, once, for not having answered.
 func (t *task) giveUpWaiting(now time.Time) {
 	if k := t.latest; k != nil && !k.late {
 		k.late = true
@@ -86,9 +86,10 @@ func (t *task) giveUpWaiting(now time.Time) {
 	}
 }
 
+// owes reports whether s was asked for t less than two of its timeouts ago. After that, the
+// question or its answer may have been lost.
 func (c *Catchup) owes(s *source, t *task) bool {
 	return slices.ContainsFunc(c.calls, func(k *call) bool {
-		// The question or its answer may have been lost.
 		return k.source == s && k.task == t && c.env.Clock.Now().Sub(k.at) < 2*s.timeout()
 	})
 }
@@ -104,12 +105,12 @@ func (c *Catchup) send(now time.Time, s *source, t *task, q question) {
 
 func (c *Catchup) expireCalls(now time.Time) {
 	for len(c.calls) > 0 && now.Sub(c.calls[0].at) >= callLasts {
-		k := c.hangUp(0)
+		k := c.endCall(0)
 		k.source.strike(now)
 	}
 }
 
-func (c *Catchup) hangUp(i int) *call {
+func (c *Catchup) endCall(i int) *call {
 	k := c.calls[i]
 	c.calls = slices.Delete(c.calls, i, i+1)
 	k.source.owed--
@@ -124,7 +125,7 @@ func (c *Catchup) onAnswer(from core.Peer, m message) {
 	if i < 0 {
 		return
 	}
-	now, k := c.env.Clock.Now(), c.hangUp(i)
+	now, k := c.env.Clock.Now(), c.endCall(i)
 	s := k.source
 	s.head, s.trip = m.Header().Head, max(time.Millisecond, (s.trip+now.Sub(k.at))/2)
 	if k.task.done {
@@ -134,10 +135,10 @@ func (c *Catchup) onAnswer(from core.Peer, m message) {
 	case err == nil:
 		s.strikes, k.task.done = 0, true
 	case errors.Is(err, errUseless):
-		s.head, s.restsTo = min(s.head, k.number-1), now.Add(shortestRest<<min(s.standing(now), 3))
+		s.head, s.restUntil = min(s.head, k.number-1), now.Add(shortestRest<<min(s.strikesAt(now), 3))
 		s.strike(now)
 	default:
-		s.strikes, s.struckAt, s.restsTo = maxStrikes, now, now.Add(liarRestsFor)
+		s.strikes, s.struckAt, s.restUntil = maxStrikes, now, now.Add(liarRestsFor)
 		c.status.WrongAnswers++
 		c.env.Log.Debug("a peer gave a wrong answer", "peer", from, "error", err)
 	}

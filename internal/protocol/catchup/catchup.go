@@ -10,6 +10,8 @@
 //   - Filling, for the holes that those two leave behind: slowly in the background,
 //     and at once for a number that a reader wants.
 //
+// Begin at [Catchup.advance], which chooses between the first two.
+//
 // No peer is trusted. Every answer is verified before it is used, none is looked at
 // unless it was asked for, and a slow peer is never waited for: the question goes to
 // the next as well. Witnesses are asked first. Replicas are the last resort, because
@@ -57,8 +59,8 @@ type Config struct {
 const (
 	// An unverified claim of a later head is worth this many questions. If it comes
 	// to nothing, the next has to wait.
-	rumourTries = 3
-	rumourRest  = 300 * time.Millisecond
+	hintTries = 3
+	hintRest  = 300 * time.Millisecond
 
 	// stuckAfter is how long replay may get nowhere before a jump is tried. The
 	// peers may all have holes where it needs them.
@@ -73,30 +75,30 @@ type Catchup struct {
 	ledger *ledger.Ledger
 	server server
 	pool   pool
-	calls  []*call
+	calls  []*call // not yet answered, oldest first; none is older than callLasts
 	status Status
 
-	target    uint64 // known to be published
-	rumour    rumour
-	head      uint64    // at the last Wake
-	wasBehind bool      // then
-	movedAt   time.Time // when the head last moved, or had no need to
-	pauseTo   time.Time // the ledger has refused something
+	target     uint64    // known to be published
+	hint       hint      // an unverified claim beyond target
+	head       uint64    // at the last Wake
+	wasBehind  bool      // then
+	movedAt    time.Time // when the head last moved, or had no need to
+	pauseUntil time.Time // nothing is fetched before this, because the ledger refused something
 
-	tellAt time.Time // when a transfer is next worth a line in the log; zero if there is none
+	logAt time.Time // when a transfer is next worth a line in the log; zero if there is none
 
-	runs    []*run
-	jump    *jump
-	fills   []*fill
-	tending [2]tending // by ledger.Lack
+	runs   []*run       // of replay, in order of number
+	jump   *jump        // nil unless one is under way
+	fills  []*fill      // of holes below the head
+	sweeps [2]holeSweep // by ledger.Lack
 }
 
-// A rumour is a claim that the log is longer than the target.
-type rumour struct {
-	number  uint64
-	tries   int  // left
-	replica bool // a replica may be asked about it
-	restsTo time.Time
+// A hint is a claim that the log is longer than the target.
+type hint struct {
+	number    uint64    // the head that is claimed
+	tries     int       // left
+	replica   bool      // a replica may be asked about it
+	restUntil time.Time // no new claim is followed up before this
 }
 
 // Status is the state of a [Catchup], and what it has done.
@@ -140,9 +142,9 @@ func (c *Catchup) Hint(number uint64, from core.Peer) {
 		return
 	}
 	c.pool.heard(from, number)
-	r := &c.rumour
-	if r.tries == 0 && !c.env.Clock.Now().Before(r.restsTo) {
-		*r = rumour{tries: rumourTries}
+	r := &c.hint
+	if r.tries == 0 && !c.env.Clock.Now().Before(r.restUntil) {
+		*r = hint{tries: hintTries}
 	}
 	r.number, r.replica = number, r.replica || from == "" || from.IsReplica()
 }
@@ -186,9 +188,9 @@ func (c *Catchup) Wake() time.Time {
 	now := c.env.Clock.Now()
 	c.expireCalls(now)
 	next := c.server.wake(now)
-	c.tell(now)
-	if now.Before(c.pauseTo) {
-		return core.Earliest(next, c.pauseTo)
+	c.logProgress(now)
+	if now.Before(c.pauseUntil) {
+		return core.Earliest(next, c.pauseUntil)
 	}
 	return core.Earliest(next, c.advance(now), c.wakeFills(now))
 }
@@ -201,20 +203,20 @@ func (c *Catchup) progress() (have, all int) {
 	return t.bytes, t.bytes * t.parts / max(t.parts-t.assembler.Missing(), 1)
 }
 
-// tell logs, every five seconds, how far a long transfer has got.
-func (c *Catchup) tell(now time.Time) {
+// logProgress logs, every five seconds, how far a long transfer has got.
+func (c *Catchup) logProgress(now time.Time) {
 	const every = 5 * time.Second
-	if now.Before(c.tellAt) {
+	if now.Before(c.logAt) {
 		return
 	}
 	if c.jump == nil && len(c.runs)+len(c.fills) == 0 {
-		c.tellAt = time.Time{}
+		c.logAt = time.Time{}
 		return
 	}
-	if have, all := c.progress(); all > ledger.LargeBatch && !c.tellAt.IsZero() {
+	if have, all := c.progress(); all > ledger.LargeBatch && !c.logAt.IsZero() {
 		c.env.Log.Info("fetching the log", "megabytes", have/1e6, "of", all/1e6)
 	}
-	c.tellAt = now.Add(every)
+	c.logAt = now.Add(every)
 }
 
 // advance chooses between replay and a jump.
@@ -228,12 +230,12 @@ func (c *Catchup) advance(now time.Time) time.Time {
 		c.movedAt = now
 	}
 	c.head, c.wasBehind = head.Number, head.Number < c.target
-	if c.rumour.number <= head.Number {
-		c.rumour.tries = 0
+	if c.hint.number <= head.Number {
+		c.hint.tries = 0
 	}
-	behind, rumoured := c.wasBehind, c.rumour.tries > 0
-	if !behind && !rumoured {
-		// The last question about a rumour may still be answered.
+	behind, hinted := c.wasBehind, c.hint.tries > 0
+	if !behind && !hinted {
+		// The last question about a hint may still be answered.
 		if len(c.calls) == 0 {
 			c.runs, c.jump = nil, nil
 		}
@@ -242,8 +244,8 @@ func (c *Catchup) advance(now time.Time) time.Time {
 
 	// A ledger that begins with a later roster cannot verify the first statements.
 	far := head.Number == 0 && head.Roster.Generation > 1 || behind && c.target-head.Number > uint64(c.config.Far)
-	// Asking for an anchor turns a rumour of a distant head into a target.
-	distant := !behind && c.rumour.number-head.Number > runLength
+	// Asking for an anchor turns a hint of a distant head into a target.
+	distant := !behind && c.hint.number-head.Number > runLength
 	if far || distant {
 		return c.wakeJump(now, far)
 	}
@@ -257,18 +259,18 @@ func (c *Catchup) advance(now time.Time) time.Time {
 }
 
 // pursue asks about something past the head: for as long as it takes if that is
-// known to exist, and otherwise while the rumour lasts.
+// known to exist, and otherwise while the hint lasts.
 func (c *Catchup) pursue(now time.Time, t *task, q question) time.Time {
 	if c.Behind() {
 		q.replicas = true
 		return c.ask(now, t, q)
 	}
-	q.replicas = c.rumour.replica
+	q.replicas = c.hint.replica
 	tries := t.tries
 	next := c.ask(now, t, q)
 	if t.tries > tries || now.Sub(t.since) > callLasts {
-		if c.rumour.tries--; c.rumour.tries == 0 {
-			c.rumour.restsTo, t.since = now.Add(rumourRest), time.Time{}
+		if c.hint.tries--; c.hint.tries == 0 {
+			c.hint.restUntil, t.since = now.Add(hintRest), time.Time{}
 		}
 	}
 	return next
@@ -277,8 +279,8 @@ func (c *Catchup) pursue(now time.Time, t *task, q question) time.Time {
 // refused notes that the ledger did not take what a threshold has certified.
 // Either its disk is full, or the promises are broken.
 func (c *Catchup) refused(now time.Time, err error) {
-	if now.Sub(c.pauseTo) > time.Minute {
+	if now.Sub(c.pauseUntil) > time.Minute {
 		c.env.Log.Error("cannot store the published log", "error", err)
 	}
-	c.pauseTo = now.Add(time.Second)
+	c.pauseUntil = now.Add(time.Second)
 }

@@ -21,16 +21,17 @@ const (
 	manySources    = 24
 )
 
-// slowTransfer is longer than size bytes should take to come from many peers.
+// slowTransfer is the time that size bytes take at 400 KB a second, which many peers should
+// beat.
 func slowTransfer(size int) time.Duration { return time.Duration(size/(400<<10)) * time.Second }
 
 // entries is a run of statements that follow one another.
 type entries struct {
-	before      cosign.Frontier
-	list        []ledger.Entry
-	last        *cosign.Statement
-	checkpoint  cosign.Checkpoint // after the last
-	certificate *cosign.Certificate
+	before      cosign.Frontier     // of the log before the first
+	list        []ledger.Entry      // never empty
+	last        *cosign.Statement   // the last of list, parsed
+	checkpoint  cosign.Checkpoint   // after the last
+	certificate *cosign.Certificate // of checkpoint, once it has been verified
 
 	large   *cosign.Statement // the one whose payload is still to come, if any
 	fetcher fetcher

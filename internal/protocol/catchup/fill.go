@@ -18,10 +18,10 @@ const (
 	// fillLasts bounds the wait for an old large payload, which may be gone.
 	fillLasts = 5 * time.Minute
 
-	// Filling in the background starts one to three times settleFor after a hole is
+	// Filling in the background starts one to three times fillBackoff after a hole is
 	// found or a try has failed. Nodes that come back together then sign first, and
 	// do not all fill at once.
-	settleFor = 2 * time.Second
+	fillBackoff = 2 * time.Second
 	// tendEvery paces it to some 60 KB and 16 pairings a second.
 	tendEvery = 400 * time.Millisecond
 )
@@ -32,18 +32,18 @@ var fillSize = [2]int{ledger.Statements: wire.MaxEntries, ledger.Certificates: w
 // A fill is the fetching of something below the head.
 type fill struct {
 	task
-	lack    ledger.Lack
-	first   uint64
-	count   int
-	wanted  bool     // by a reader, who needs the certificate too
-	entries *entries // verified, and waiting for a payload
+	lack    ledger.Lack // statements or certificates
+	first   uint64      // the first number
+	count   int         // how many numbers
+	wanted  bool        // by a reader, who needs the certificate too
+	entries *entries    // verified, and waiting for a payload
 }
 
-// tending is the sweep, from the head down, over the holes of one kind.
-type tending struct {
-	at     time.Time // zero while there are none
+// holeSweep is the sweep, from the head down, over the holes of one kind.
+type holeSweep struct {
+	at     time.Time // when the next fill may start; zero while there are no holes
 	cursor uint64    // 0 to start from the top
-	fill   *fill
+	fill   *fill     // the one under way, or nil
 }
 
 func (c *Catchup) wantOld(n uint64) {
@@ -58,7 +58,7 @@ func (c *Catchup) wantOld(n uint64) {
 }
 
 func (c *Catchup) wakeFills(now time.Time) time.Time {
-	for lack := range c.tending {
+	for lack := range c.sweeps {
 		c.tend(now, ledger.Lack(lack))
 	}
 	next := core.Never
@@ -69,7 +69,7 @@ func (c *Catchup) wakeFills(now time.Time) time.Time {
 			next = core.Earliest(next, at)
 		}
 	}
-	for _, t := range c.tending {
+	for _, t := range c.sweeps {
 		if t.fill == nil && !t.at.IsZero() {
 			next = core.Earliest(next, t.at)
 		}
@@ -77,19 +77,19 @@ func (c *Catchup) wakeFills(now time.Time) time.Time {
 	return next
 }
 
-func (c *Catchup) settle(now time.Time) time.Time {
-	return now.Add(settleFor + time.Duration(c.env.Rand.Int64N(int64(2*settleFor))))
+func (c *Catchup) backOff(now time.Time) time.Time {
+	return now.Add(fillBackoff + time.Duration(c.env.Rand.Int64N(int64(2*fillBackoff))))
 }
 
 // tend starts on the next hole, if it is time.
 func (c *Catchup) tend(now time.Time, lack ledger.Lack) {
-	t := &c.tending[lack]
+	t := &c.sweeps[lack]
 	switch {
 	case t.fill != nil || now.Before(t.at):
 	case c.ledger.Holes(lack) == 0:
-		*t = tending{}
+		*t = holeSweep{}
 	case t.at.IsZero() || c.target > c.head+cosign.Window:
-		t.at = c.settle(now)
+		t.at = c.backOff(now)
 	default:
 		if t.cursor == 0 {
 			t.cursor = math.MaxUint64
@@ -104,8 +104,8 @@ func (c *Catchup) tend(now time.Time, lack ledger.Lack) {
 
 func (c *Catchup) endFill(now time.Time, f *fill) {
 	c.fills = slices.DeleteFunc(c.fills, func(other *fill) bool { return other == f })
-	if t := &c.tending[f.lack]; t.fill == f {
-		t.fill, t.at = nil, c.settle(now)
+	if t := &c.sweeps[f.lack]; t.fill == f {
+		t.fill, t.at = nil, c.backOff(now)
 		if f.done {
 			// Going over it again tells the ledger what is whole, and finds what a
 			// short answer left out.

@@ -10,18 +10,18 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// anchorSlack is how far a snapshot may be behind the target. Peers keep only
+// maxAnchorLag is how far a snapshot may be behind the target. Peers keep only
 // recent ones, so an older one is a way to waste time.
-const anchorSlack = cosign.Window
+const maxAnchorLag = cosign.Window
 
 // A jump goes from the head to a recent statement by way of anchors: each handover
 // in between, and at last a peer's head. Each anchor is certified by the roster
 // that the one before it installed, and proved to extend it.
 type jump struct {
 	task
-	roster   *cosign.Roster
-	verified cosign.Checkpoint
-	landing  bool // the snapshot is wanted, and not just news of the target
+	roster   *cosign.Roster    // that must have certified the next anchor
+	verified cosign.Checkpoint // the head, or the last anchor; the next must extend it
+	landing  bool              // the snapshot is wanted, and not just news of the target
 
 	anchor   *entries  // the last one, while its roster or its snapshot is on the way
 	transfer *transfer // of its snapshot
@@ -58,7 +58,7 @@ func (c *Catchup) takeAnchor(j *jump, s *source, m *wire.Anchor) error {
 		return err
 	}
 	n, from := e.checkpoint.Number, j.verified
-	recent := m.Parts > 0 && n+anchorSlack >= c.target
+	recent := m.Parts > 0 && n+maxAnchorLag >= c.target
 	if c.jump != j || n <= from.Number || !recent && e.last.Handover == nil {
 		return errUseless
 	}

@@ -27,28 +27,30 @@ const (
 
 // A source is a peer that can be asked.
 type source struct {
-	peer     core.Peer
-	unknown  bool          // its address is being looked up
-	trip     time.Duration // from question to answer, smoothed
-	head     uint64        // what it last claimed
-	owed     int
-	strikes  int // for answers that were late or of no use
-	struckAt time.Time
-	restsTo  time.Time
-	seen     time.Time
+	peer      core.Peer
+	unknown   bool          // its address is being looked up
+	trip      time.Duration // from question to answer, smoothed
+	head      uint64        // what it last claimed
+	owed      int           // questions that it has not answered
+	strikes   int           // for answers that were late or of no use
+	struckAt  time.Time     // when it last got one
+	restUntil time.Time     // it is not asked before this
+	seen      time.Time     // when it was last named or asked; the oldest is dropped first
 }
 
 func (s *source) strike(now time.Time) {
-	s.strikes, s.struckAt = min(s.standing(now)+1, maxStrikes), now
+	s.strikes, s.struckAt = min(s.strikesAt(now)+1, maxStrikes), now
 }
 
-func (s *source) standing(now time.Time) int {
+// strikesAt returns the strikes that are left, after one has been forgiven every 10 s.
+func (s *source) strikesAt(now time.Time) int {
 	return max(0, s.strikes-int(min(now.Sub(s.struckAt)/forgiveEvery, maxStrikes)))
 }
 
-// cost ranks sources for a question about a number.
+// cost ranks sources for a question about a number: the round trip, times one more than the
+// questions open, times four for each strike, and halved if the source claims to have it.
 func (s *source) cost(now time.Time, number uint64) time.Duration {
-	cost := s.trip * time.Duration(1+s.owed) << (2 * s.standing(now))
+	cost := s.trip * time.Duration(1+s.owed) << (2 * s.strikesAt(now))
 	if s.head >= number {
 		cost /= 2
 	}
@@ -62,9 +64,9 @@ func (s *source) timeout() time.Duration { return min(2*s.trip+100*time.Millisec
 type pool struct {
 	env       core.Env
 	config    *Config
-	sources   []*source
-	recruited time.Time
-	drafted   time.Time
+	sources   []*source // at most maxSources
+	recruited time.Time // when Near was last called
+	drafted   time.Time // when random witnesses were last looked up
 }
 
 // add returns the source p, new if need be, or nil if p cannot be one.
@@ -117,11 +119,11 @@ func (p *pool) ready(now time.Time, number uint64, want int, replicas bool) []*s
 	var ready []*source
 	for _, s := range p.sources {
 		s.unknown = s.unknown && !p.config.Known(s.peer)
-		if !s.unknown && !now.Before(s.restsTo) && (replicas || !p.scarce(s)) {
+		if !s.unknown && !now.Before(s.restUntil) && (replicas || !p.scarce(s)) {
 			ready = append(ready, s)
 		}
 		// A dead witness may have no address, so a lookup counts only for a while.
-		if !p.scarce(s) && s.standing(now) == 0 && (!s.unknown || now.Sub(s.seen) < time.Second) {
+		if !p.scarce(s) && s.strikesAt(now) == 0 && (!s.unknown || now.Sub(s.seen) < time.Second) {
 			want--
 		}
 	}

@@ -29,20 +29,20 @@ const (
 
 // A transfer is the fetching of one snapshot.
 type transfer struct {
-	number     uint64
-	root       cosign.Hash
-	anchorFrom *source
-	began, fed time.Time
-	starved    bool
+	number     uint64      // of the statement
+	root       cosign.Hash // of its snapshot
+	anchorFrom *source     // who named it
+	began, fed time.Time   // when it began, and when a part last came
+	starved    bool        // it has once gone starvedAfter without a part, so replicas may be asked
 
 	assembler *snapshot.Assembler
-	parts     int
+	parts     int     // into how many the snapshot is cut
 	next      int     // the first part that has never been asked for
 	open      []*part // asked for, and not here yet
 	bytes     int     // received
 	grown     bool    // so it must not shrink again
 
-	servers, refusers map[core.Peer]bool
+	servers, refusing map[core.Peer]bool // peers that sent a part, and that no longer have the snapshot
 }
 
 type part struct {
@@ -54,7 +54,7 @@ type part struct {
 func newTransfer(now time.Time, s *cosign.Statement, parts int, from *source) (*transfer, error) {
 	t := &transfer{
 		number: s.Number, root: s.Snapshot, anchorFrom: from, began: now, fed: now,
-		servers: map[core.Peer]bool{}, refusers: map[core.Peer]bool{},
+		servers: map[core.Peer]bool{}, refusing: map[core.Peer]bool{},
 	}
 	if err := t.resize(parts); err != nil {
 		return nil, err
@@ -74,20 +74,22 @@ func (t *transfer) resize(parts int) error {
 	return nil
 }
 
-// hopeless reports whether the snapshot is one that honest peers no longer have.
-// A few liars could feed it for ever, a part at a time.
+// hopeless reports whether honest peers no longer have the snapshot: no part has come for 4 s
+// or, after the first second, those who have dropped it are over twice those who serve it,
+// plus four. The second rule is there because a few liars could feed it for ever, a part at a
+// time.
 func (t *transfer) hopeless(now time.Time) bool {
 	return t.assembler.Missing() > 0 &&
-		(now.Sub(t.fed) >= hopelessAfter || now.Sub(t.began) >= starvedAfter && len(t.refusers) > 4+2*len(t.servers))
+		(now.Sub(t.fed) >= hopelessAfter || now.Sub(t.began) >= starvedAfter && len(t.refusing) > 4+2*len(t.servers))
 }
 
 // giveUp makes sure that the next anchor comes from a peer that has moved on.
 func (c *Catchup) giveUp(now time.Time, t *transfer) {
 	for _, s := range c.pool.sources {
-		if t.refusers[s.peer] {
+		if t.refusing[s.peer] {
 			s.strikes = 0
 		} else if s == t.anchorFrom || t.servers[s.peer] {
-			s.strikes, s.struckAt, s.restsTo = maxStrikes, now, now.Add(starvedAfter)
+			s.strikes, s.struckAt, s.restUntil = maxStrikes, now, now.Add(starvedAfter)
 		}
 	}
 	c.jump = nil
@@ -137,7 +139,7 @@ func (t *transfer) take(now time.Time, p *part, s *source, m message) error {
 	switch {
 	case !ok:
 		if u, ok := m.(*wire.Unavailable); ok && !u.Busy && u.Head > t.number {
-			t.refusers[s.peer] = true
+			t.refusing[s.peer] = true
 		}
 		return errUseless
 	case len(answer.Data) == 0:

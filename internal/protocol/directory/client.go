@@ -29,7 +29,7 @@ type Client struct {
 	hello  wire.Hello // the fields that are the same for every replica
 
 	replicas []*replica // never empty; those of the configuration first
-	friends  []core.Peer
+	gossip   []core.Peer
 	asked    time.Time // when the last new proposal came
 	book
 }
@@ -90,14 +90,14 @@ func (c *Client) SetStatus(able bool, head uint64) {
 // Asked notes that a new proposal has come, and so that the leader knows of this witness.
 func (c *Client) Asked() { c.asked = c.env.Clock.Now() }
 
-// Befriend replaces the witnesses that can always reach this one, as the replicas can.
-func (c *Client) Befriend(peers []core.Peer) {
-	c.friends = slices.Clone(peers)
+// SetGossipPeers replaces the witnesses that can always reach this one, as the replicas can.
+func (c *Client) SetGossipPeers(peers []core.Peer) {
+	c.gossip = slices.Clone(peers)
 	c.keep()
 }
 
 func (c *Client) keep() {
-	peers := slices.Clone(c.friends)
+	peers := slices.Clone(c.gossip)
 	for _, r := range c.replicas {
 		peers = append(peers, r.peer)
 	}

@@ -9,6 +9,8 @@
 // a message, and this one ignores both (version.go).
 //
 // Each kind is registered once, beside its type, with the [Rule] that bounds its cost.
+//
+// Begin with signing.go, which has the messages of a round.
 package wire
 
 import (

@@ -38,8 +38,8 @@ type batches struct {
 
 type storedBatch struct {
 	cosign.Digest
-	since    time.Time
-	prepared bool // at some time since the witness started
+	since    time.Time // when it was stored, or found at the start
+	prepared bool      // at some time since the witness started
 }
 
 // BatchFile names the file in which a data folder holds a batch. A witness that

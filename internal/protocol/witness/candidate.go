@@ -21,11 +21,11 @@ const (
 // A candidate is a statement past the certified head that the authority has
 // stamped. Being one promises nothing: only a vote binds the witness.
 type candidate struct {
-	wire.Proposal // Changes is nil until they are known
-	statement     *cosign.Statement
-	listed        *wire.Proposal // one whose Parts are not all here yet, or nil
-	from          core.Peer      // who last sent it, and may have what it lacks
-	since         time.Time
+	wire.Proposal                   // Changes is nil until they are known
+	statement     *cosign.Statement // parsed; never nil
+	listed        *wire.Proposal    // one whose Parts are not all here yet, or nil
+	from          core.Peer         // who last sent it, and may have what it lacks
+	since         time.Time         // when it was first seen
 	// live says that someone may have signed it: it came with a fresh stamp, or a
 	// peer reported it.
 	live bool
@@ -102,7 +102,7 @@ func (w *Witness) admit(from core.Peer, p *wire.Proposal) *candidate {
 		}
 		c = &candidate{statement: statement, since: w.env.Clock.Now()}
 		c.Stamp, c.Statement = p.Stamp, p.Statement
-		w.uphold(w.contradict(&p.Stamp))
+		w.keepEvidence(w.contradict(&p.Stamp))
 		if !w.makeRoom(c) {
 			return nil
 		}
@@ -176,7 +176,7 @@ func (w *Witness) examine(c *candidate) bool {
 		c.tip = tip
 	}
 	if c.fault != nil {
-		w.condemn(c, parent, slices.Concat(batch.Data(), c.Changes))
+		w.proveFault(c, parent, slices.Concat(batch.Data(), c.Changes))
 		return true
 	}
 	if c.number() > w.lastStamp.Number {
@@ -194,7 +194,7 @@ func (w *Witness) prune(head *ledger.Tip) {
 	passed := w.pool[:w.pool.upTo(head.Number)]
 	for _, c := range passed {
 		w.giveUp(c)
-		w.uphold(w.contradictPublished(&c.Stamp))
+		w.keepEvidence(w.contradictPublished(&c.Stamp))
 	}
 	w.pool = slices.Delete(w.pool, 0, len(passed))
 	for _, c := range w.pool {

@@ -41,27 +41,27 @@ func (w *Witness) contradictPublished(s *cosign.Stamp) *cosign.Evidence {
 
 func (c *candidate) hidesChange() bool { return errors.Is(c.fault, ledger.ErrHiddenChange) }
 
-func (c *candidate) overworks() bool { return errors.Is(c.fault, snapshot.ErrTooManyEdits) }
+func (c *candidate) tooManyEdits() bool { return errors.Is(c.fault, snapshot.ErrTooManyEdits) }
 
-// condemn makes the evidence against a candidate that does not follow from parent.
-func (w *Witness) condemn(c *candidate, parent *ledger.Tip, payload []byte) {
+// proveFault makes the evidence against a candidate that does not follow from parent.
+func (w *Witness) proveFault(c *candidate, parent *ledger.Tip, payload []byte) {
 	number := c.number()
 	switch {
-	case c.overworks(): // evidence would cost the work that was refused
+	case c.tooManyEdits(): // evidence would cost the work that was refused
 	case c.hidesChange():
 		// No honest witness can have signed it, whoever says so.
 		if reported := w.reported[number]; reported != nil {
 			w.reported[number] = slices.DeleteFunc(reported, func(h cosign.Hash) bool { return h == c.Stamp.Statement })
 		}
 		if before, ok := w.frontierBefore(parent); ok && w.evidence.wants(cosign.HiddenChange, number) {
-			w.uphold(cosign.NewHiddenChange(&c.Stamp, c.Statement, payload, parent.Bytes, before, parent.Snapshot))
+			w.keepEvidence(cosign.NewHiddenChange(&c.Stamp, c.Statement, payload, parent.Bytes, before, parent.Snapshot))
 		}
 	case parent.Number == 0:
-		w.uphold(cosign.NewFork(&c.Stamp, c.Statement, parent.Frontier, nil, nil))
+		w.keepEvidence(cosign.NewFork(&c.Stamp, c.Statement, parent.Frontier, nil, nil))
 	case parent.Number == w.head.Number:
-		w.uphold(cosign.NewFork(&c.Stamp, c.Statement, parent.Frontier, nil, w.ledger.Certificate()))
+		w.keepEvidence(cosign.NewFork(&c.Stamp, c.Statement, parent.Frontier, nil, w.ledger.Certificate()))
 	default:
-		w.uphold(cosign.NewFork(&c.Stamp, c.Statement, parent.Frontier, &w.pool.valid(parent.Number, parent.Root).Stamp, nil))
+		w.keepEvidence(cosign.NewFork(&c.Stamp, c.Statement, parent.Frontier, &w.pool.valid(parent.Number, parent.Root).Stamp, nil))
 	}
 }
 
@@ -77,9 +77,9 @@ func (w *Witness) frontierBefore(tip *ledger.Tip) (cosign.Frontier, bool) {
 	return frontier, err == nil
 }
 
-// uphold checks evidence that is news, keeps it, and passes it on. It reports
+// keepEvidence checks evidence that is news, keeps it, and passes it on. It reports
 // false only if e, which may be nil, is certainly false.
-func (w *Witness) uphold(e *cosign.Evidence) bool {
+func (w *Witness) keepEvidence(e *cosign.Evidence) bool {
 	if e == nil || !w.evidence.wants(e.Kind, e.Number) {
 		return true
 	}
@@ -92,14 +92,14 @@ func (w *Witness) uphold(e *cosign.Evidence) bool {
 	}
 	w.env.Log.Error("the authority has cheated: fetch /evidence and check it with halden verify", "kind", e.Kind.String(), "number", e.Number, "evidence", e.String())
 	if len(text) <= wire.MaxEvidence {
-		w.env.Net.Send(&wire.Evidence{Text: text}, slices.Concat(w.gossip.friends, w.config.Replicas)...)
+		w.env.Net.Send(&wire.Evidence{Text: text}, slices.Concat(w.gossip.peers, w.config.Replicas)...)
 	}
 	return true
 }
 
 func (w *Witness) receiveEvidence(from core.Peer, m *wire.Evidence) {
 	w.budget.Fine(from, budget.Trifle*(1+time.Duration(len(m.Text)>>10)))
-	if e, err := cosign.ParseEvidence(m.Text); err != nil || !w.uphold(e) {
+	if e, err := cosign.ParseEvidence(m.Text); err != nil || !w.keepEvidence(e) {
 		w.budget.Fine(from, budget.Forgery)
 	}
 }

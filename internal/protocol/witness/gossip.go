@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	// A witness gossips with a few friends, one at each turn, because a new peer
-	// costs a lookup and a key. It replaces the oldest friend
-	// every friendTurn turns, so that dead and dishonest ones do not last.
-	friends    = 4
-	friendTurn = 20
+	// A witness gossips with a few peers, one at each turn, because a new peer
+	// costs a lookup and a key. It replaces the oldest peer
+	// every rotateEvery turns, so that dead and dishonest ones do not last.
+	gossipPeers = 4
+	rotateEvery = 20
 
 	// alarmAfter is how long a statement may be pending before the operator hears.
 	alarmAfter = 10 * time.Second
@@ -24,23 +24,23 @@ const (
 
 // gossip is the state of the witness's one timer.
 type gossip struct {
-	next    time.Time
-	turn    int
-	head    uint64      // at the last turn
-	friends []core.Peer // oldest first
-	cursor  int         // in the sample, where the next friend is looked for
+	next   time.Time   // when the chores are next due; zero before the first Wake
+	turn   int         // counts the rounds of chores, from a random start
+	head   uint64      // at the last turn
+	peers  []core.Peer // oldest first
+	cursor int         // in the sample, where the next peer is looked for
 
 	offsets []clockReading // the latest of each of a few peers, oldest first
 	shared  bool           // evidence has been sent to a peer in this turn
 }
 
 type clockReading struct {
-	peer  core.Peer
+	peer  core.Peer     // whose clock was read
 	ahead time.Duration // of this witness's clock over the peer's
 }
 
-// doChores does all that is not urgent: every second, or every other while all is well. Ticks fall
-// on whole seconds, so it runs late in the second, when the statement is done and the next is not due.
+// doChores does all that is not urgent: every second, or every other while all is well. It
+// runs 650 to 900 ms into the second, between the end of one round and the next tick.
 func (w *Witness) doChores(now time.Time) time.Time {
 	g := &w.gossip
 	if now.Before(g.next) {
@@ -53,7 +53,7 @@ func (w *Witness) doChores(now time.Time) time.Time {
 		g.next = g.next.Add(-time.Second)
 	}
 	if first {
-		g.turn = w.env.Rand.IntN(friendTurn) // so that not all change friends at once
+		g.turn = w.env.Rand.IntN(rotateEvery) // so that not all change peers at once
 		return g.next
 	}
 	if w.allIsWell() {
@@ -62,9 +62,9 @@ func (w *Witness) doChores(now time.Time) time.Time {
 	g.turn++
 	g.shared, g.head = false, w.head.Number
 
-	w.tellFriend()
+	w.sendGossip()
 	w.askReplicas()
-	w.keepInTouch()
+	w.tendPeerCache()
 	w.retire(now)
 	w.recheckClocks()
 	w.soundAlarm(now)
@@ -76,21 +76,22 @@ func (w *Witness) doChores(now time.Time) time.Time {
 	return g.next
 }
 
-// allIsWell reports whether gossip can slow down. Of two sides of a split view, one
-// gets no certificates, and so goes on at the full pace.
+// allIsWell reports whether gossip can slow down: the head has moved, nothing is pending, and
+// there is no evidence. One side of a split view gets no certificates, and so keeps the full
+// pace.
 func (w *Witness) allIsWell() bool {
-	return w.head.Number > w.gossip.head && len(w.pool) == 0 && len(w.gossip.friends) == friends &&
+	return w.head.Number > w.gossip.head && len(w.pool) == 0 && len(w.gossip.peers) == gossipPeers &&
 		w.obstacle() == "" && w.evidence.fingerprint == 0
 }
 
-func (w *Witness) tellFriend() {
-	w.chooseFriends()
-	if g := &w.gossip; len(g.friends) > 0 {
-		friend := g.friends[g.turn%len(g.friends)]
-		if !w.directory.Known(friend) {
-			w.directory.Locate(friend)
+func (w *Witness) sendGossip() {
+	w.chooseGossipPeers()
+	if g := &w.gossip; len(g.peers) > 0 {
+		peer := g.peers[g.turn%len(g.peers)]
+		if !w.directory.Known(peer) {
+			w.directory.Locate(peer)
 		}
-		w.env.Net.Send(w.view(), friend)
+		w.env.Net.Send(w.view(), peer)
 	}
 }
 
@@ -101,38 +102,38 @@ func (w *Witness) view() *wire.Gossip {
 	}
 }
 
-// chooseFriends takes friends in turn from those who answered the sample. They
+// chooseGossipPeers takes peers in turn from those who answered the sample. They
 // were drawn by the witness's own chance, and their addresses are known: if each
-// new friend were looked up, the authority could veto those on the far side of a
+// new peer were looked up, the authority could veto those on the far side of a
 // split until none was left.
-func (w *Witness) chooseFriends() {
+func (w *Witness) chooseGossipPeers() {
 	g := &w.gossip
 	if _, listed := w.roster.Index(string(w.env.Self)); !listed || !w.sampled() {
 		return
 	}
-	if len(g.friends) == friends && g.turn%friendTurn == 0 {
-		g.friends = slices.Delete(g.friends, 0, 1)
+	if len(g.peers) == gossipPeers && g.turn%rotateEvery == 0 {
+		g.peers = slices.Delete(g.peers, 0, 1)
 	}
 	// One at a time, to spare the replicas after a restart of everything.
-	had := len(g.friends)
-	want := min(had+1, friends, len(w.roster.Witnesses)-1)
-	befriend := func(p core.Peer) {
-		if _, listed := w.roster.Index(string(p)); listed && p != w.env.Self && !slices.Contains(g.friends, p) {
-			g.friends = append(g.friends, p)
+	had := len(g.peers)
+	want := min(had+1, gossipPeers, len(w.roster.Witnesses)-1)
+	add := func(p core.Peer) {
+		if _, listed := w.roster.Index(string(p)); listed && p != w.env.Self && !slices.Contains(g.peers, p) {
+			g.peers = append(g.peers, p)
 		}
 	}
-	for i, members := 0, w.sample.members; i < len(members) && len(g.friends) < want; i++ {
+	for i, members := 0, w.sample.members; i < len(members) && len(g.peers) < want; i++ {
 		if m := members[g.cursor%len(members)]; m.answered {
-			befriend(m.peer)
+			add(m.peer)
 		}
 		g.cursor++
 	}
-	for len(g.friends) < want { // handovers have retired the sample
-		befriend(core.Witness(w.roster, w.env.Rand.IntN(len(w.roster.Witnesses))))
+	for len(g.peers) < want { // handovers have retired the sample
+		add(core.Witness(w.roster, w.env.Rand.IntN(len(w.roster.Witnesses))))
 	}
-	if len(g.friends) > had {
-		w.directory.Locate(g.friends[had:]...) // they may have moved
-		w.directory.Befriend(g.friends)
+	if len(g.peers) > had {
+		w.directory.Locate(g.peers[had:]...) // they may have moved
+		w.directory.SetGossipPeers(g.peers)
 	}
 }
 
@@ -148,14 +149,14 @@ func (w *Witness) askReplicas() {
 	if w.sample == nil || !w.sample.complete && w.sample.answers == 0 && w.sinceStart() > 3*time.Second {
 		w.catchup.Hint(w.head.Number+1, replica)
 	}
-	if w.evidence.fingerprint != 0 && w.env.Rand.IntN(len(w.roster.Witnesses)) < friends {
+	if w.evidence.fingerprint != 0 && w.env.Rand.IntN(len(w.roster.Witnesses)) < gossipPeers {
 		w.shareEvidence(replica)
 	}
 }
 
 func (w *Witness) receiveGossip(from core.Peer, m *wire.Gossip) {
 	w.noteClock(from, m.Wall)
-	if e := w.contradict(&m.Stamp); !w.uphold(e) {
+	if e := w.contradict(&m.Stamp); !w.keepEvidence(e) {
 		w.budget.Fine(from, budget.Forgery)
 	}
 	switch root, known := w.rootAt(m.Published); {

@@ -14,7 +14,7 @@ import (
 // Create makes the first signing record of the named witness. Only key
 // generation may call it, for it says that the key has never signed anything.
 func Create(fsys disk.FS, name string) error {
-	return install(fsys, newRecord(standing{Name: name}))
+	return install(fsys, newRecord(recordHeader{Name: name}))
 }
 
 // install puts r in a folder that has no record in use.

@@ -28,13 +28,13 @@ var errPreparing = errors.New("the batch is still being prepared")
 // witness says that it holds the batch. So the ticks are signed meanwhile, and the
 // statement that names the batch costs little more than any other.
 type preparation struct {
-	digest cosign.Digest
-	since  time.Time
-	on     uint64 // the number of the tip to which the batch was applied
-	taken  bool   // its statement has come
+	digest cosign.Digest // of the batch
+	since  time.Time     // when it began
+	on     uint64        // the number of the tip to which the batch was applied
+	taken  bool          // its statement has come
 
-	job   *disk.Job // fills in batch
-	batch ledger.Batch
+	job   *disk.Job    // fills in batch
+	batch ledger.Batch // valid once job is done
 }
 
 // prepare starts on a batch, unless the witness is busy with one.

@@ -18,7 +18,7 @@ import (
 // requests to hold one that wait for an answer.
 const maxEarly = 2 * cosign.Window
 
-// A hold is a replica's wish to hear when a certificate is on this disk.
+// A hold is a replica's request to be told once a certificate is on this disk.
 type hold struct {
 	replica    core.Peer
 	checkpoint cosign.Checkpoint
@@ -69,7 +69,7 @@ func (w *Witness) takeCertificate(from core.Peer, data []byte) (cosign.Checkpoin
 	w.published = max(w.published, c.Number)
 	i, taken := slices.BinarySearchFunc(w.early, c.Number, func(e *cosign.Certificate, n uint64) int { return cmp.Compare(e.Number, n) })
 	if taken {
-		w.uphold(cosign.NewTwoCertificates(w.early[i], c))
+		w.keepEvidence(cosign.NewTwoCertificates(w.early[i], c))
 		w.budget.Fine(from, budget.OldNews)
 		return claim, true
 	}
@@ -109,7 +109,7 @@ func (w *Witness) fileCertificate(from core.Peer, c *cosign.Certificate) {
 	w.budget.Fine(from, budget.OldNews)
 	if data, err := w.ledger.CertificateAt(c.Number); err == nil {
 		if own, err := cosign.ParseCertificate(c.Roster(), data); err == nil && own.Root != c.Root {
-			w.uphold(cosign.NewTwoCertificates(own, c))
+			w.keepEvidence(cosign.NewTwoCertificates(own, c))
 		}
 	}
 }
@@ -165,7 +165,7 @@ func (w *Witness) followHead() {
 	if head.Roster.ID() != w.roster.ID() {
 		// What the old roster certified past its handover counts for nothing.
 		w.published = head.Number
-		w.takeOffice(head.Roster)
+		w.switchRoster(head.Roster)
 	}
 	w.reviewSitOut()
 }
@@ -198,15 +198,16 @@ func (w *Witness) sendCertificate(to core.Peer, number uint64) {
 	}
 }
 
-// planSettling picks when next to settle. All witnesses write the same votes, so
-// without chance in it they would all sync their ledgers in the same second.
+// planSettling picks when next to settle: after up to 40 s, and at a quarter to three quarters
+// of recordSize. Both are random, or all witnesses would sync their ledgers in the same
+// second.
 func (w *Witness) planSettling() {
 	w.settleAfter = w.env.Clock.Now().Add(time.Duration(w.env.Rand.Int64N(int64(40 * time.Second))))
 	w.settleAt = recordSize/4 + w.env.Rand.IntN(recordSize/2)
 }
 
-// settle makes room in the signing record, by moving the duty to keep certified
-// statements to the ledger. A crash between the two steps leaves them in both.
+// settle compacts the signing record: it syncs the ledger, and then drops the votes up to its
+// head. A crash between the two steps leaves those statements in both.
 func (w *Witness) settle() {
 	// On a busy log the record would be due every second, and may grow instead.
 	if w.env.Clock.Now().Before(w.settleAfter) && w.record.size < 16*recordSize {

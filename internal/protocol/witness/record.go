@@ -19,9 +19,9 @@ const (
 	recordSize = 128 << 10
 )
 
-// A standing is the first entry of a signing record: what the witness must
+// A recordHeader is the first entry of a signing record: what the witness must
 // remember besides its votes.
-type standing struct {
+type recordHeader struct {
 	Name string
 	// Settled is the number up to which the votes have been dropped, because the
 	// ledger held those statements, certified and synced.
@@ -38,7 +38,7 @@ type standing struct {
 	Exported bool
 }
 
-func (s *standing) Code(c *wire.Codec) {
+func (s *recordHeader) Code(c *wire.Codec) {
 	c.String(&s.Name, wire.MaxName)
 	wire.Number(c, &s.Settled)
 	c.Bool(&s.SittingOut)
@@ -65,7 +65,7 @@ func (v *vote) Code(c *wire.Codec) {
 
 // A record is the witness's memory of what it has signed.
 type record struct {
-	standing
+	recordHeader
 	log *disk.Log
 
 	votes   []*vote                // in the order in which they were cast
@@ -103,8 +103,8 @@ func openRecord(fsys disk.FS) (*record, error) {
 	return r, err
 }
 
-func newRecord(s standing) *record {
-	return &record{standing: s, voted: map[uint64]cosign.Hash{}, unsaved: true}
+func newRecord(s recordHeader) *record {
+	return &record{recordHeader: s, voted: map[uint64]cosign.Hash{}, unsaved: true}
 }
 
 func parseRecord(entries [][]byte) (*record, error) {
@@ -115,8 +115,8 @@ func parseRecord(entries [][]byte) (*record, error) {
 	if err != nil {
 		return nil, fmt.Errorf("signing record: %w", err)
 	}
-	r := newRecord(standing{})
-	if err := wire.Unmarshal(header, &r.standing); err != nil {
+	r := newRecord(recordHeader{})
+	if err := wire.Unmarshal(header, &r.recordHeader); err != nil {
 		return nil, fmt.Errorf("its first entry is malformed: %w", err)
 	}
 	for _, entry := range entries[1:] {
@@ -135,7 +135,7 @@ func parseRecord(entries [][]byte) (*record, error) {
 }
 
 func (r *record) entries() [][]byte {
-	entries := [][]byte{disk.Seal(recordFormat, wire.Marshal(&r.standing))}
+	entries := [][]byte{disk.Seal(recordFormat, wire.Marshal(&r.recordHeader))}
 	for _, v := range r.votes {
 		entries = append(entries, wire.Marshal(v))
 	}

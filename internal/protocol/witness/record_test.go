@@ -198,17 +198,17 @@ func TestMovingTheRecord(t *testing.T) {
 }
 
 func FuzzRecord(f *testing.F) {
-	r := newRecord(standing{Name: "w0", Settled: 3, Barred: 20})
-	f.Add(wire.Marshal(&r.standing), []byte(nil), []byte(nil))
+	r := newRecord(recordHeader{Name: "w0", Settled: 3, Barred: 20})
+	f.Add(wire.Marshal(&r.recordHeader), []byte(nil), []byte(nil))
 	encoded := func(number uint64) []byte {
 		p := vote{Statement: []byte("statement"), Changes: changes("a")}
 		p.Stamp.Number = number
 		return wire.Marshal(&p)
 	}
-	f.Add(wire.Marshal(&r.standing), encoded(4), encoded(5))
+	f.Add(wire.Marshal(&r.recordHeader), encoded(4), encoded(5))
 	f.Fuzz(func(t *testing.T, header, first, second []byte) {
 		parseExport(disk.Seal(exportFormat, header))
-		wire.Unmarshal(header, new(acquaintances))
+		wire.Unmarshal(header, new(peerCache))
 
 		entries := [][]byte{disk.Seal(recordFormat, header), first, second}
 		entries = slices.DeleteFunc(entries, func(e []byte) bool { return len(e) == 0 })

@@ -56,7 +56,7 @@ func stampIsFresh(r *request) Refusal {
 // Rule 2: the statement extends the witness's chain, or is already on it...
 func extendsChain(r *request) Refusal {
 	for _, c := range r.branch {
-		if c.fault != nil && !c.hidesChange() && !c.overworks() {
+		if c.fault != nil && !c.hidesChange() && !c.tooManyEdits() {
 			return Fork
 		}
 	}
@@ -84,7 +84,7 @@ func changesGiveSnapshot(r *request) Refusal {
 // which repairs it can be signed.
 func wellFormed(r *request) Refusal {
 	for _, c := range r.branch {
-		if c.overworks() || c.tip != nil && c.tip.Snapshot.Check() != nil {
+		if c.tooManyEdits() || c.tip != nil && c.tip.Snapshot.Check() != nil {
 			return Malformed
 		}
 	}

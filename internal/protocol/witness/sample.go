@@ -9,7 +9,8 @@ import (
 	"halden.example/halden/internal/protocol/core"
 )
 
-// sampleRetry is the length of a round. The silent are asked again after two.
+// sampleRetry is the length of a round. Of the first 32 peers, the silent are asked again
+// every second round; of the next 32, every third; and so on.
 const sampleRetry = 400 * time.Millisecond
 
 // A sample is the peers that a starting witness asks what they have signed: the
@@ -19,16 +20,16 @@ const sampleRetry = 400 * time.Millisecond
 // [firstSample] up. That is the same as growing the sample one peer at a time
 // and waiting for all who will answer, but it never waits for the dead.
 type sample struct {
-	roster  *cosign.Roster
-	nonce   uint64
-	untried []int32 // the indexes of the peers not yet drawn
-	members []sampled
-	index   map[core.Peer]int
+	roster  *cosign.Roster    // from which it is drawn
+	nonce   uint64            // odd; an answer counts only if it repeats this
+	untried []int32           // the indexes of the peers not yet drawn
+	members []sampled         // those drawn, in the order of drawing
+	index   map[core.Peer]int // into members
 
-	complete bool
-	answers  int
-	round    int
-	lastNews int // the round in which an answer last came, or the sample grew
+	complete bool // some start of members satisfies sampleSuffices; never false again
+	answers  int  // how many of members have answered
+	round    int  // counts the rounds, one each sampleRetry
+	lastNews int  // the round in which an answer last came, or the sample grew
 }
 
 type sampled struct {
@@ -84,7 +85,8 @@ func (s *sample) count(m *sampled) {
 	}
 }
 
-// nextRound grows the sample if that may help, and returns whom to ask again.
+// nextRound returns whom to ask again. After two rounds without news it doubles the sample, if
+// the silence could be chance. If it cannot, the sample grows by two after five.
 func (s *sample) nextRound() []*sampled {
 	s.round++
 	if quiet := s.round - s.lastNews; quiet >= 2 && s.couldBeBadLuck() {

@@ -29,7 +29,7 @@ func (w *Witness) receiveProposal(from core.Peer, p *wire.Proposal) {
 	}
 	if p.Stamp.Number <= w.head.Number {
 		w.budget.Fine(from, budget.Trifle)
-		w.uphold(w.contradictPublished(&p.Stamp))
+		w.keepEvidence(w.contradictPublished(&p.Stamp))
 		w.answer(from, w.request(&p.Stamp, nil))
 		return
 	}
@@ -125,7 +125,7 @@ func (w *Witness) giveUp(c *candidate) {
 // answer signs r or refuses it. If the reason to refuse may pass by itself, it
 // does neither, and returns that reason.
 func (w *Witness) answer(from core.Peer, r *request) Refusal {
-	reason := cmp.Or(signingRules(r), startRules(r, w.recollection()), when(w.signer == nil, NotListed))
+	reason := cmp.Or(signingRules(r), startRules(r, w.startupFacts()), when(w.signer == nil, NotListed))
 	switch {
 	case reason == "":
 		if w.noteWrite(w.sign(r)) != nil {
@@ -187,9 +187,9 @@ func (w *Witness) putOnDisk(branch []*candidate) error {
 // near returns peers that are likely to be up, and whose addresses are known.
 func (w *Witness) near() []core.Peer {
 	peers := slices.Clone(w.member.Neighbours())
-	for _, friend := range w.gossip.friends {
-		if !slices.Contains(peers, friend) {
-			peers = append(peers, friend)
+	for _, peer := range w.gossip.peers {
+		if !slices.Contains(peers, peer) {
+			peers = append(peers, peer)
 		}
 	}
 	return peers
@@ -200,8 +200,8 @@ const gapRetry = 200 * time.Millisecond
 
 // A gap is a missing predecessor or certificate that a fresh proposal waits for.
 type gap struct {
-	tries int
-	next  time.Time
+	tries int       // since the gap opened
+	next  time.Time // no peer is asked before this
 }
 
 // fillGap asks peers for their pending statements and their newest certificate,

@@ -22,8 +22,8 @@ const (
 	sitOutMargin = 2 * cosign.Freshness
 )
 
-// A recollection is all that the start-up rules may know, besides a request.
-type recollection struct {
+// startupFacts is all that the start-up rules may know, besides a request.
+type startupFacts struct {
 	sampled  bool // enough of the sample has answered
 	reported reports
 }
@@ -33,7 +33,7 @@ type recollection struct {
 type reports map[uint64][]cosign.Hash
 
 // startRules returns why the witness may not sign yet, or "".
-func startRules(r *request, m *recollection) Refusal {
+func startRules(r *request, m *startupFacts) Refusal {
 	return cmp.Or(
 		caughtUp(r),
 		heardFromSample(m),
@@ -50,7 +50,7 @@ func caughtUp(r *request) Refusal {
 }
 
 // It asks a random sample of its peers what they have signed, and waits...
-func heardFromSample(m *recollection) Refusal {
+func heardFromSample(m *startupFacts) Refusal {
 	return when(!m.sampled, Starting)
 }
 
@@ -64,7 +64,7 @@ func sampleSuffices(roster *cosign.Roster, size, answered int) bool {
 }
 
 // It adopts what they report: the statement may be one that it signed itself.
-func adoptsReported(r *request, m *recollection) Refusal {
+func adoptsReported(r *request, m *startupFacts) Refusal {
 	for _, c := range r.branch {
 		if reported := m.reported[c.number()]; len(reported) > 0 && !slices.Contains(reported, c.Stamp.Statement) {
 			return AdoptedAnother
@@ -74,7 +74,7 @@ func adoptsReported(r *request, m *recollection) Refusal {
 }
 
 // At a number with conflicting answers it signs nothing.
-func noConflictingReports(r *request, m *recollection) Refusal {
+func noConflictingReports(r *request, m *startupFacts) Refusal {
 	for _, c := range r.branch {
 		if len(m.reported[c.number()]) > 1 {
 			return Disputed
@@ -85,7 +85,7 @@ func noConflictingReports(r *request, m *recollection) Refusal {
 
 // With an empty disk, or a damaged one, the witness also sits out...
 func emptyDiskRecord() *record {
-	return newRecord(standing{SittingOut: true})
+	return newRecord(recordHeader{SittingOut: true})
 }
 
 // ...until a certificate is stamped well after its start. It takes the later of
@@ -112,6 +112,6 @@ func barIsVoid(barredBy uint64, inOffice *cosign.Roster) bool {
 
 // The bar goes for the whole branch, so it is the head that must have reached it.
 func notSittingOut(r *request) Refusal {
-	s := &r.record.standing
+	s := &r.record.recordHeader
 	return when(s.SittingOut || barIsVoid(s.BarredBy, r.head.Roster) || r.head.Number < s.Barred, SittingOut)
 }

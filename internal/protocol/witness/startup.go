@@ -23,8 +23,8 @@ const (
 
 func (w *Witness) sampled() bool { return w.sample != nil && w.sample.complete }
 
-func (w *Witness) recollection() *recollection {
-	return &recollection{sampled: w.sampled(), reported: w.reported}
+func (w *Witness) startupFacts() *startupFacts {
+	return &startupFacts{sampled: w.sampled(), reported: w.reported}
 }
 
 // startUp asks the sample until enough of it has answered.
@@ -128,7 +128,7 @@ func (w *Witness) receivePending(from core.Peer, m *wire.Pending) {
 	if s != w.sample || s == nil || m.Nonce != s.nonce {
 		return
 	}
-	if w.acquaintances.count(from); member == nil {
+	if w.peerCache.count(from); member == nil {
 		return
 	}
 	// The peer read its clock after the question left, and rounded it down. So
@@ -173,7 +173,7 @@ func (w *Witness) sinceStart() time.Duration { return w.env.Clock.Now().Sub(w.st
 // reviewSitOut moves a witness that has lost its memory through its sit-out. A step
 // that a crash takes back is taken again, or leaves the witness sitting out longer.
 func (w *Witness) reviewSitOut() {
-	s := &w.record.standing
+	s := &w.record.recordHeader
 	before := *s
 	if barIsVoid(s.BarredBy, w.roster) {
 		s.SittingOut, s.BarredBy = true, 0
@@ -208,8 +208,9 @@ func (w *Witness) certificateAfterStart() *cosign.Certificate {
 	return c
 }
 
-// recheckClocks keeps peers whose clocks were fast for a while, or who lied, from
-// stretching a sit-out for ever.
+// recheckClocks asks the sample for the time again while a witness sits out and their median
+// is over 2 s ahead of its own clock. Otherwise peers whose clocks were fast for a moment, or
+// who lied, could stretch the sit-out for ever.
 func (w *Witness) recheckClocks() {
 	if !w.record.SittingOut || !w.sampled() {
 		return
@@ -239,7 +240,7 @@ func (w *Witness) obstacle() Refusal {
 	}
 	return cmp.Or(
 		when(w.signer == nil, NotListed),
-		startRules(r, w.recollection()),
+		startRules(r, w.startupFacts()),
 		when(w.counters.trouble != nil, DiskFailed),
 	)
 }
@@ -253,7 +254,7 @@ func (w *Witness) updateReadiness() {
 	w.directory.SetStatus(w.obstacle() == "", w.head.Number)
 
 	// A witness that no roster lists has no sample, and goes by its head moving.
-	informed := w.sampled() || w.acquaintances.suffice() || w.sample == nil && w.head.Number > w.firstHead
+	informed := w.sampled() || w.peerCache.suffice() || w.sample == nil && w.head.Number > w.firstHead
 	lag := max(w.published, w.record.Settled, w.head.Number) - w.head.Number
 	w.serving.Store(informed && (lag == 0 || lag <= maxLag && w.serving.Load()))
 }

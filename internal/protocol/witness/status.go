@@ -122,7 +122,7 @@ func (w *Witness) Status() Status {
 		Generation: w.roster.Generation, Head: w.head.Number, Published: w.published, HighestSigned: w.highest.Load(),
 		Alarm: c.alarm, PendingFor: w.pendingFor(w.env.Clock.Now()), ClockOffset: w.clockOffset(),
 		Signed: c.signed, Certificates: c.certificates, Refusals: maps.Clone(c.refusals), Ignored: w.budget.Refused(),
-		Evidence: len(w.evidence.exhibits),
+		Evidence: len(w.evidence.kept),
 		Syncs:    c.syncs, SyncTime: c.syncTime, SlowestSync: c.slowestSync,
 		Catchup: w.catchup.Status(),
 	}
@@ -164,8 +164,8 @@ func (w *Witness) noteWrite(err error) error {
 	return err
 }
 
-// complain tells the operator of a failed write. On a full disk some writes work
-// and others do not, so it says no more until none has failed for a while.
+// complain logs a failed write, and then no other until none has failed for 3 s: on a full
+// disk, some writes work and others do not.
 func (w *Witness) complain(err error) {
 	if w.counters.lastFailure.IsZero() {
 		w.env.Log.Error("the disk refuses writes, and the witness signs nothing that it cannot store: free some space, or replace it", "because", err)

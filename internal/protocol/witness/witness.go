@@ -12,7 +12,7 @@
 //   - payload.go puts a statement's changes together from what the stream has brought;
 //   - prepare.go does the heavy work on a batch ahead of its statement;
 //   - publish.go moves the head when a certificate comes;
-//   - office.go goes from one roster to the next;
+//   - handover.go goes from one roster to the next;
 //   - startup.go and sample.go ask peers what an old disk may have forgotten;
 //   - gossip.go and evidence.go find out a cheating authority, and keep the proof.
 //
@@ -95,47 +95,47 @@ type Witness struct {
 	fetcher   *fetch.Fetcher
 	catchup   *catchup.Catchup
 
-	ledger   *ledger.Ledger
-	record   *record
-	batches  *batches
-	evidence *archive
+	ledger   *ledger.Ledger // the published log
+	record   *record        // what it has signed; never behind a piece that has left
+	batches  *batches       // the batches that the record names, and a few spare
+	evidence *evidenceStore // against the authority
 
 	head   *ledger.Tip    // the ledger's, when the witness last looked
 	roster *cosign.Roster // that signs the statement after head
 	signer core.Signer    // nil unless that roster lists this witness
 
 	retired   *cosign.Roster // the one before, while it may still connect
-	retiresAt time.Time
-	vetter    ledger.Vetter // of a roster that has been offered
+	retiresAt time.Time      // when retired is shut out; zero until the new roster has published
+	vetter    ledger.Vetter  // of a roster that has been offered
 
 	preparing *preparation   // in the background, or nil
 	prepared  []*preparation // oldest first
 
-	pool       pool
+	pool       pool         // the stamped statements past head
 	lastStamp  cosign.Stamp // of the last statement signed, or found valid
 	eagerUntil time.Time    // missing payloads are fetched until then
-	gap        gap
+	gap        gap          // paces fillGap
 
-	published   uint64                // the number of the newest certificate verified
+	published   uint64                // the number of the newest certificate verified; at least that of head
 	early       []*cosign.Certificate // verified, but ahead of their statements; in order
-	holds       []hold
-	settleAt    int       // the size of the record at which its votes are dropped
-	settleAfter time.Time // and not before this
+	holds       []hold                // at most maxEarly, oldest first
+	settleAt    int                   // the size of the record at which its votes are dropped
+	settleAfter time.Time             // and not before this
 
-	started   time.Time
-	firstHead uint64  // the head that was on disk
-	sample    *sample // nil until a roster lists this witness
-	nextRound time.Time
-	reported  reports
+	started   time.Time // by the steady clock
+	firstHead uint64    // the head that was on disk
+	sample    *sample   // nil until a roster lists this witness
+	nextRound time.Time // when the sample is next asked
+	reported  reports   // by the sample, at numbers past head
 
-	acquaintances acquaintances
+	peerCache peerCache // whom to ask if no replica answers
 
 	gossip   gossip
-	budget   *budget.Budget
+	budget   *budget.Budget // what each peer may still ask
 	counters counters
 
-	serving atomic.Bool
-	highest atomic.Uint64
+	serving atomic.Bool   // see [Witness.Serving]
+	highest atomic.Uint64 // see [Witness.MayHaveSigned]; never falls
 }
 
 // New opens a witness's data folder. If that has no signing record, or a damaged
@@ -173,7 +173,7 @@ func New(env core.Env, config Config) (*Witness, error) {
 	if w.head.Number > 0 && w.head.Statement.Handover != nil {
 		w.retired, _ = w.ledger.RosterAt(w.head.Number) // nil if the ledger began with this handover
 	}
-	w.takeOffice(w.head.Roster)
+	w.switchRoster(w.head.Roster)
 	w.reviewSitOut()
 	for _, v := range w.record.votes {
 		if v.Stamp.Number > w.head.Number {
@@ -215,8 +215,8 @@ func (w *Witness) open() (err error) {
 		return err
 	}
 	w.batches = openBatches(fsys, w.env.Work, w.record, files, w.started)
-	w.acquaintances = readAcquaintances(fsys)
-	w.evidence = openArchive(fsys, files, w.env.Log)
+	w.peerCache = readPeerCache(fsys)
+	w.evidence = openEvidenceStore(fsys, files, w.env.Log)
 	return nil
 }
 

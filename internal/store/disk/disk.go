@@ -9,6 +9,8 @@
 // all, and that a sync which succeeds covers the writes made since the sync
 // before it. It does not assume that a sync repairs an earlier one that failed:
 // Linux forgets which pages it could not write.
+//
+// Begin with [FS] in disk.go, then log.go and frame.go.
 package disk
 
 import (

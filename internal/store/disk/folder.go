@@ -24,7 +24,7 @@ type Folder struct {
 	worked  chan struct{}
 
 	opening sync.Once
-	chute   *chute // nil until it is needed, and if the system has none
+	aio     *aioContext // nil until it is needed, and if the system has none
 }
 
 // OpenFolder locks the folder at path, making it if need be. The lock ends with
@@ -48,8 +48,8 @@ func OpenFolder(path string) (*Folder, error) {
 	return &Folder{dir: dir, worked: make(chan struct{}, 1)}, nil
 }
 
-// lock has a little patience, because the kernel takes a tenth of a second to be rid
-// of a killed process's chute, and only then lets go of its lock.
+// lock retries for a moment, because the kernel takes a tenth of a second to be rid
+// of a killed process's AIO context, and only then lets go of its lock.
 func lock(dir *os.File) error {
 	for tries := 0; ; tries++ {
 		err := tryLock(dir)
@@ -87,15 +87,15 @@ func makeFolder(path string) error {
 func (d *Folder) Close() error {
 	d.working.Wait()
 	d.opening.Do(func() {})
-	if d.chute != nil {
-		d.chute.close()
+	if d.aio != nil {
+		d.aio.close()
 	}
 	return d.dir.Close()
 }
 
-func (d *Folder) hasChute() bool {
-	d.opening.Do(func() { d.chute = openChute() })
-	return d.chute != nil
+func (d *Folder) hasAIO() bool {
+	d.opening.Do(func() { d.aio = openAIO() })
+	return d.aio != nil
 }
 
 func (d *Folder) path(name string) string { return filepath.Join(d.dir.Name(), name) }
@@ -181,11 +181,11 @@ func (d *Folder) Worked() <-chan struct{} { return d.worked }
 // Sync implements [FS].
 func (d *Folder) Sync() error { return d.sync(d.dir, false) }
 
-// sync makes f durable, by way of the chute if it can. A sync that has failed there is
+// sync makes f durable, by way of the AIO context if it can. A sync that has failed there is
 // not repeated: Linux reports a failure only once, and the second try would succeed.
 func (d *Folder) sync(f *os.File, onlyData bool) error {
-	if d.hasChute() {
-		switch err := d.chute.sync(f, onlyData); err {
+	if d.hasAIO() {
+		switch err := d.aio.sync(f, onlyData); err {
 		case nil:
 			return nil
 		case errors.ErrUnsupported, errUnfinished:

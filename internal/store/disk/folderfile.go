@@ -7,9 +7,9 @@ import (
 	"sync"
 )
 
-// errUnfinished is a chute's way to leave one request to the plain way, which will
+// errUnfinished is an AIO context's way to leave one request to the plain way, which will
 // finish it or say why not.
-var errUnfinished = errors.New("the chute did not finish the request")
+var errUnfinished = errors.New("the AIO context did not finish the request")
 
 // A folderFile is a [File] of a [Folder].
 type folderFile struct {
@@ -17,7 +17,7 @@ type folderFile struct {
 	folder *Folder
 
 	mu     sync.Mutex
-	tried  bool     // to open it for the folder's chute
+	tried  bool     // to open it for the folder's aioContext
 	direct *os.File // nil unless that works
 }
 
@@ -36,7 +36,7 @@ func (f *folderFile) WriteSectors(sectors []byte, offset int64) error {
 		f.tried, f.direct = true, f.openDirect()
 	}
 	if f.direct != nil {
-		switch err := f.folder.chute.write(f.direct, sectors, offset); {
+		switch err := f.folder.aio.write(f.direct, sectors, offset); {
 		case err == nil:
 			return nil
 		case err == errors.ErrUnsupported:
@@ -51,10 +51,10 @@ func (f *folderFile) WriteSectors(sectors []byte, offset int64) error {
 // Sync does not wait for the file system's journal when only the file's times have changed.
 func (f *folderFile) Sync() error { return f.folder.sync(f.File, true) }
 
-// openDirect opens the file a second time. It returns nil if the system has no chute,
+// openDirect opens the file a second time. It returns nil if the system has no AIO context,
 // or if the name has since been given to another file.
 func (f *folderFile) openDirect() *os.File {
-	if !f.folder.hasChute() {
+	if !f.folder.hasAIO() {
 		return nil
 	}
 	direct, err := os.OpenFile(f.Name(), directFlags, 0)

@@ -114,12 +114,12 @@ func (l *Log) recover() ([][]byte, error) {
 		return newest.records, err
 	}
 	// A failed Rewrite may be whole on the disk, and struck out only in the page cache.
-	return newest.records, l.strikeOut()
+	return newest.records, l.invalidateSpare()
 }
 
-// strikeOut makes sure that the file not in use holds no newer epoch, which after
+// invalidateSpare makes sure that the file not in use holds no newer epoch, which after
 // a crash would win over all that is appended to this one.
-func (l *Log) strikeOut() error {
+func (l *Log) invalidateSpare() error {
 	return writeSectors(l.files[(l.epoch+1)%2], 0, blanks(1))
 }
 
@@ -132,7 +132,7 @@ func (l *Log) Append(records ...[]byte) error {
 		return l.Rewrite(records...)
 	}
 	if l.unsure {
-		if err := l.strikeOut(); err != nil {
+		if err := l.invalidateSpare(); err != nil {
 			return err
 		}
 		l.unsure = false
@@ -207,7 +207,7 @@ func (l *Log) shrink(i uint32) error {
 		return nil
 	}
 	// Otherwise the cut could fall in the frame of a Rewrite that failed, and pass for damage.
-	if err := l.strikeOut(); err != nil {
+	if err := l.invalidateSpare(); err != nil {
 		return err
 	}
 	l.room[i] = l.size

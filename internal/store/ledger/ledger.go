@@ -21,6 +21,8 @@
 // With [Limits], the oldest history is pruned (prune.go).
 //
 // One goroutine writes to a ledger. Any number may read.
+//
+// Begin with [Tip], which is the state after one statement, and then [Ledger.Publish].
 package ledger
 
 import (

@@ -14,8 +14,8 @@ type appends struct {
 
 	// early holds entries by index. All are from the leader of one term, and so of one log.
 	early      map[uint64]*raftpb.Entry
-	earlyTerm  uint64
-	earlyBytes int
+	earlyTerm  uint64 // that term
+	earlyBytes int    // their size; early is emptied once this is over maxEarly
 }
 
 // receiveAppend keeps an append for [Node.takeAppends]. A leader that is probing

@@ -8,7 +8,7 @@
 //     the leader's own sync nor a lost packet adds much to the wait for a commit.
 //   - election.go: timers that follow measured round trips, and come from the
 //     machine's seeded randomness instead of the library's. heir.go says who
-//     stands first, and hands over.
+//     stands first, and transfers leadership.
 //   - members.go: founding the group, and replacing a replica that lost its disk.
 //   - guard.go: disks that have gone back in time, and secure.go: which entries
 //     outlast one of those.
@@ -74,13 +74,13 @@ type Config struct {
 type Node struct {
 	env core.Env
 	Config
-	store *storage
-	raft  *raft.RawNode
-	now   time.Time
+	store *storage      // the log, on disk and in memory
+	raft  *raft.RawNode // made anew at each restart
+	now   time.Time     // read at each Receive and Wake
 
-	role      raft.StateType
-	lead      uint64 // in this term, if known and not yet given up on
-	inherited uint64 // the last index when it was elected
+	role      raft.StateType // as of the last Ready
+	lead      uint64         // in this term, if known and not yet given up on
+	inherited uint64         // the last index when it was elected
 
 	// repairAt is set while the disk refuses writes, and the node takes no part.
 	repairAt time.Time
@@ -89,8 +89,8 @@ type Node struct {
 	guard
 	pulses
 	sender
-	changing uint64 // the index of the last change of members that it proposed
-	tendAt   time.Time
+	changing uint64    // the index of the last change of members that it proposed
+	tendAt   time.Time // when the members are next looked at
 }
 
 // New loads the log, and applies the entries that it knows to be committed.

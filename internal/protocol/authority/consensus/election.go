@@ -13,10 +13,10 @@ import (
 
 const (
 	heartbeat = 80 * time.Millisecond
-	// silence is how long followers wait for a leader. Its heartbeats come at the
+	// electionTimeout is how long followers wait for a leader. Its heartbeats come at the
 	// same pace however far away it is.
-	silence = 5 * heartbeat
-	maxBusy = time.Minute
+	electionTimeout = 5 * heartbeat
+	maxBusy         = time.Minute
 )
 
 // elections is the state of the timers. Raft's own draw from a global source of
@@ -24,41 +24,42 @@ const (
 type elections struct {
 	wakeAt time.Time // when the node asked to be woken
 
-	campaignAt   time.Time
-	leaderHeard  time.Time
-	heir         uint64    // as the leader last said: see heir.go
-	candidacies  int       // since there was last a leader
-	patientUntil time.Time // before this, silence may be only a slow disk
+	campaignAt    time.Time // when to stand, unless a leader is heard first
+	leaderHeard   time.Time // when it was last heard, plus the time for which it said it would be busy
+	heir          uint64    // as the leader last said: see heir.go
+	candidacies   int       // since there was last a leader
+	slowDiskUntil time.Time // before this, silence may be only a slow disk
 
-	canvass []*raftpb.Message // a candidate's requests for votes, which it repeats at each beat
+	voteRequests []*raftpb.Message // a candidate's requests for votes, which it repeats at each beat
 
-	beatAt time.Time
+	beatAt time.Time // when a leader's heartbeat, or a candidate's requests, are next due
 	transfer
 	heard     map[uint64]time.Time // a leader's last word from each member
-	busyUntil time.Time
-	resigned  uint64
+	busyUntil time.Time            // a leader computes until then, and has told its followers so
+	resigned  uint64               // the last term in which this replica gave up leading
 }
 
 // timeout is how long a leader waits for an answer.
-func (n *Node) timeout() time.Duration { return silence + n.QuorumTrip() }
+func (n *Node) timeout() time.Duration { return electionTimeout + n.QuorumTrip() }
 
-// noteSync gives the others as long for their disks as this one has just taken,
-// and half again. Disks often stall together, and an election, which takes a sync
-// at each end, would then fail over and over.
+// noteSync puts off any election for 1.5 times as long as the sync that has just ended. Disks
+// often stall together, and an election, which takes a sync at each end, would then fail over
+// and over.
 func (n *Node) noteSync(began time.Time) {
 	now := n.env.Clock.Now()
-	n.patientUntil = later(n.patientUntil, now.Add(now.Sub(began)*3/2))
+	n.slowDiskUntil = later(n.slowDiskUntil, now.Add(now.Sub(began)*3/2))
 }
 
-// retryTime is the wait between campaigns. It grows if they fail, in case the
-// voters' disks are slow.
+// retryTime is the wait between campaigns: a heartbeat and two round trips, and as much again
+// for each that has failed, up to ten, in case the voters' disks are slow.
 func (n *Node) retryTime() time.Duration {
 	trip := n.QuorumTrip()
-	return (heartbeat+2*trip)*time.Duration(1+min(n.candidacies, 10)) + n.scatter()
+	return (heartbeat+2*trip)*time.Duration(1+min(n.candidacies, 10)) + n.jitter()
 }
 
-// scatter keeps two replicas from campaigning at once, and lets the able go first.
-func (n *Node) scatter() time.Duration {
+// jitter keeps two replicas from campaigning at once. It is up to a heartbeat and half a round
+// trip. A replica that is not fit to lead waits two heartbeats and four round trips more.
+func (n *Node) jitter() time.Duration {
 	d := time.Duration(n.env.Rand.Int64N(int64(heartbeat + n.QuorumTrip()/2)))
 	if !n.able {
 		d += 2*heartbeat + 4*n.QuorumTrip()
@@ -78,7 +79,7 @@ func (n *Node) changeRole(s *raft.SoftState) {
 			n.heard[m.ID] = n.now
 		}
 	case n.role == raft.StateCandidate:
-		n.campaignAt, n.beatAt, n.canvass = n.now.Add(n.retryTime()), n.now.Add(heartbeat), nil
+		n.campaignAt, n.beatAt, n.voteRequests = n.now.Add(n.retryTime()), n.now.Add(heartbeat), nil
 		n.candidacies++
 	case was == raft.StateLeader && n.lead == raft.None:
 		n.campaignAt = n.now.Add(n.retryTime())
@@ -88,18 +89,18 @@ func (n *Node) changeRole(s *raft.SoftState) {
 // hearLeader is called for each message of the current leader.
 func (n *Node) hearLeader(m *wire.Raft) {
 	n.leaderHeard, n.candidacies, n.heir = n.now.Add(min(m.Busy, maxBusy)), 0, m.Heir
-	if n.campaignAt = n.leaderHeard.Add(silence); n.heir != n.store.id {
-		n.campaignAt = n.campaignAt.Add(heartbeat/2 + n.scatter())
+	if n.campaignAt = n.leaderHeard.Add(electionTimeout); n.heir != n.store.id {
+		n.campaignAt = n.campaignAt.Add(heartbeat/2 + n.jitter())
 	}
 }
 
-// loyal reports whether a request for a vote is to be ignored because the leader
-// is alive. So one follower that misses heartbeats cannot depose it.
-func (n *Node) loyal(m *raftpb.Message) bool {
-	if m.GetFrom() == n.lead || len(m.GetContext()) > 0 { // the context marks a chosen successor
+// inLease reports whether to ignore a request for a vote, because this replica leads or has
+// heard the leader within 300 ms. So one follower that misses heartbeats cannot depose it.
+func (n *Node) inLease(m *raftpb.Message) bool {
+	if m.GetFrom() == n.lead || len(m.GetContext()) > 0 { // the context marks a transfer of leadership
 		return false
 	}
-	return n.role == raft.StateLeader || n.lead != raft.None && n.now.Sub(n.leaderHeard) < silence*3/4
+	return n.role == raft.StateLeader || n.lead != raft.None && n.now.Sub(n.leaderHeard) < electionTimeout*3/4
 }
 
 // yield reports whether to answer a request for a vote, and keeps out of its sender's way.
@@ -132,26 +133,26 @@ func (n *Node) runTimers() {
 	}
 	if n.role == raft.StateCandidate && !n.now.Before(n.beatAt) {
 		n.beatAt = n.now.Add(heartbeat)
-		for _, m := range n.canvass {
+		for _, m := range n.voteRequests {
 			n.send(m)
 		}
 	}
 	if !n.wakeAt.IsZero() && n.now.Sub(n.wakeAt) > 2*heartbeat {
-		// It is this replica that was silent. The leader's messages are probably queued.
-		n.campaignAt = later(n.campaignAt, n.now.Add(2*heartbeat+n.scatter()))
+		// This replica woke over 160 ms late, so the leader's messages are probably queued.
+		n.campaignAt = later(n.campaignAt, n.now.Add(2*heartbeat+n.jitter()))
 	}
-	if n.campaignAt = later(n.campaignAt, n.patientUntil); n.now.Before(n.campaignAt) {
+	if n.campaignAt = later(n.campaignAt, n.slowDiskUntil); n.now.Before(n.campaignAt) {
 		return
 	}
 	if p := n.peers[n.Leader()]; p != nil {
 		p.confirmed = time.Time{} // so that the timers follow the replicas that are left
 	}
-	hurry := n.mayHurry()
+	skipPreVote := n.maySkipPreVote()
 	n.campaignAt, n.heir = n.now.Add(n.retryTime()), raft.None
 	must(n.raft.ForgetLeader())
 	switch last := n.store.last(); {
 	case last == 0 || !n.maySupport(n.store.termAt(last), last):
-	case hurry:
+	case skipPreVote:
 		n.step(n.message(raftpb.MsgTimeoutNow, n.store.id))
 	default:
 		must(n.raft.Campaign())
@@ -171,9 +172,9 @@ func (n *Node) beat() {
 		}
 	}
 	slices.SortFunc(heard, time.Time.Compare)
-	if n.now.Sub(heard[(len(heard)-1)/2]) > 2*n.timeout()+silence && n.now.After(n.patientUntil) {
-		// They may still hear this replica, and then would never elect another. But a
-		// path that has just become slow is silent for its new round trip, and no reason to go.
+	if n.now.Sub(heard[(len(heard)-1)/2]) > 2*n.timeout()+electionTimeout && n.now.After(n.slowDiskUntil) {
+		// Step down: the followers may still hear this replica, and then would never elect
+		// another. The wait is at least 1.2 s, so that a path which has just become slow can answer.
 		n.env.Log.Warn("no longer leading: a majority of replicas does not answer")
 		n.restart()
 		return
@@ -181,7 +182,7 @@ func (n *Node) beat() {
 	n.beatAt = n.now.Add(heartbeat)
 	n.tendImages()
 	n.nameHeir()
-	n.urgeSuccessor()
+	n.urgeTransferee()
 	n.raft.Tick()
 }
 

@@ -31,15 +31,15 @@ const (
 
 // feeds is a leader's state for sending entries.
 type feeds struct {
-	urgent bool // an entry that has not been sent yet is holding up a statement
-	feedAt time.Time
+	urgent bool             // an entry that has not been sent yet is holding up a statement
+	feedAt time.Time        // when something is next due to be sent
 	fed    map[uint64]*feed // by member
 }
 
 type feed struct {
-	sent            uint64 // the last index that has gone out once
-	repeatAt        time.Time
-	commit, secured uint64 // as the follower was last told
+	sent            uint64    // the last index that has gone out once
+	repeatAt        time.Time // when those not acknowledged go out again
+	commit, secured uint64    // as the follower was last told
 }
 
 // shared returns the last entry that a follower is known to have in common with
@@ -76,11 +76,13 @@ func (n *Node) feedAll() {
 			n.fed[m.ID] = new(feed)
 		}
 		n.feed(m.ID, from)
-		n.tell(m.ID)
+		n.sendCommit(m.ID)
 	}
 	n.urgent = false
 }
 
+// feed sends a follower the entries after from that have not gone out, and every 40 ms the
+// first 32 KB of those that it has not acknowledged.
 func (n *Node) feed(id, from uint64) {
 	f, owed := n.fed[id], n.store.after(from, feedWindow)
 	if len(owed) == 0 {
@@ -118,8 +120,9 @@ func fitting(entries []*raftpb.Entry, size int) int {
 	return len(entries)
 }
 
-// tell sends a heartbeat ahead of time if it has news. Clients wait at followers too.
-func (n *Node) tell(id uint64) {
+// sendCommit sends a heartbeat at once if the commit index or the secured index has moved,
+// because clients wait at followers too.
+func (n *Node) sendCommit(id uint64) {
 	f, match := n.fed[id], n.progress(id).Match
 	if commit, secured := min(n.store.applied, match), min(n.secured, match); commit > f.commit || secured > f.secured {
 		f.commit, f.secured = commit, secured

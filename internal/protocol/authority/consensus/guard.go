@@ -27,17 +27,18 @@ const grace = 1500 * time.Millisecond
 type guard struct {
 	restarted  bool      // and has neither caught up nor given up on that
 	leaderless time.Time // since when it has heard a majority, but no leader
-	doubt      bool
-	caughtUp   bool
-	secured    uint64 // see [Node.Secured]
-	goal       goal
+	doubt      bool      // see [Node.Doubt]
+	caughtUp   bool      // see [Node.CaughtUp]
+	secured    uint64    // see [Node.Secured]
+	goal       goal      // what it must apply to be up to date
 }
 
-// A goal is where the leader's log ended a moment ago. Its latest word will not do:
-// on a long path, a busy leader is always further on than anything committed.
+// A goal is where the leader's log ended up to 3 s ago. Its present end would not do: on a
+// long path, a busy leader is always further on than anything that a follower knows to be
+// committed.
 type goal struct {
 	term, index uint64
-	until       time.Time
+	until       time.Time // when it is replaced by a newer one
 }
 
 // Doubt reports whether the log may have lost committed entries. Doubt spreads
@@ -52,8 +53,8 @@ func (n *Node) Settle() { n.doubt = false }
 // started held all that a leader had.
 func (n *Node) CaughtUp() bool { return n.caughtUp && n.Sound() }
 
-// level reports whether the node has applied all that the leader lately had.
-func (n *Node) level() bool {
+// upToDate reports whether the node has applied all that the leader lately had.
+func (n *Node) upToDate() bool {
 	if n.role == raft.StateLeader {
 		return n.Leading()
 	}
@@ -67,8 +68,10 @@ func (n *Node) level() bool {
 	return n.store.applied >= n.goal.index && n.appliedThisTerm()
 }
 
+// watchRestart lets a restarted replica vote: once it has caught up with a leader or, if there
+// is none, once it has heard every voter, or a majority for 1.5 s.
 func (n *Node) watchRestart() {
-	if !n.caughtUp && n.level() {
+	if !n.caughtUp && n.upToDate() {
 		n.caughtUp, n.restarted = true, false
 	}
 	if n.caughtUp && n.lead != raft.None || !n.restarted && !n.doubt {
@@ -130,7 +133,7 @@ func (n *Node) maySupport(lastTerm, lastIndex uint64) bool {
 	if !n.doubt {
 		return true
 	}
-	patient := !n.leaderless.IsZero() && n.now.Sub(n.leaderless) < grace
+	inGrace := !n.leaderless.IsZero() && n.now.Sub(n.leaderless) < grace
 	for _, name := range n.electorate() {
 		p := n.peers[name]
 		if p == nil || p.Group != n.store.group || cmp.Or(cmp.Compare(p.LastTerm, lastTerm), cmp.Compare(p.LastIndex, lastIndex)) <= 0 {
@@ -139,7 +142,7 @@ func (n *Node) maySupport(lastTerm, lastIndex uint64) bool {
 		// The better log may hold the only copy of an acknowledged change. So while
 		// its replica is there and could lead, no time is too long to wait for it.
 		there := n.now.Sub(p.at) < liveFor && n.now.Sub(p.confirmed) < maxTrip
-		if !n.caughtUp && there && p.Fitness.Able || patient && n.live(name) != nil {
+		if !n.caughtUp && there && p.Fitness.Able || inGrace && n.live(name) != nil {
 			return false
 		}
 	}
@@ -160,7 +163,7 @@ func (n *Node) receiveRaft(from core.Peer, envelope *wire.Raft) {
 	}
 	switch m.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if n.loyal(m) || !n.maySupport(m.GetLogTerm(), m.GetIndex()) {
+		if n.inLease(m) || !n.maySupport(m.GetLogTerm(), m.GetIndex()) {
 			return
 		}
 		if !n.yield(m) {
@@ -197,7 +200,7 @@ func (n *Node) follow(from core.Peer, m *raftpb.Message, envelope *wire.Raft) {
 	if envelope.Doubt {
 		n.goal = goal{} // the entries that settle it are still to come
 	}
-	n.doubt = envelope.Doubt || n.doubt && !n.level()
+	n.doubt = envelope.Doubt || n.doubt && !n.upToDate()
 	switch m.GetType() {
 	case raftpb.MsgApp:
 		if wellFormed(m) {

@@ -16,7 +16,7 @@ func (n *Node) nameHeir() {
 	heir, least := uint64(raft.None), time.Duration(0)
 	for _, m := range n.store.members {
 		p := n.live(m.Peer)
-		if !m.Voter || p == nil || p.ID != m.ID || !p.Fitness.Able || n.now.Sub(n.heard[m.ID]) > silence {
+		if !m.Voter || p == nil || p.ID != m.ID || !p.Fitness.Able || n.now.Sub(n.heard[m.ID]) > electionTimeout {
 			continue
 		}
 		trip := p.trip()
@@ -30,44 +30,44 @@ func (n *Node) nameHeir() {
 	n.heir = heir
 }
 
-// mayHurry reports whether to ask for votes without a pre-vote. That saves a round
+// maySkipPreVote reports whether to ask for votes without a pre-vote. That saves a round
 // trip, but deposes the leader if it is alive after all. So it is only for an heir
 // that is far from a majority, and has heard them since it last heard the leader.
-func (n *Node) mayHurry() bool {
+func (n *Node) maySkipPreVote() bool {
 	if n.heir != n.store.id || n.QuorumTrip() <= longTrip {
 		return false
 	}
 	electorate, heard := n.electorate(), 1
 	for _, name := range electorate {
-		if p := n.live(name); p != nil && p.at.Sub(n.leaderHeard) > silence-pulseEvery-heartbeat/4 {
+		if p := n.live(name); p != nil && p.at.Sub(n.leaderHeard) > electionTimeout-pulseEvery-heartbeat/4 {
 			heard++
 		}
 	}
 	return heard > len(electorate)/2
 }
 
-// A transfer is a leader's attempt to hand over. It takes no entries meanwhile.
+// A transfer is a leader's attempt to pass the leadership on. It takes no entries meanwhile.
 type transfer struct {
-	successor     uint64
-	transferUntil time.Time
+	transferee    uint64    // the member that is asked to lead
+	transferUntil time.Time // when the attempt is given up
 }
 
 func (n *Node) transferring() bool { return n.now.Before(n.transferUntil) }
 
 // Transfer asks another replica to lead. Raft's own way would first spend a round
-// trip on hearing that the successor has every entry. Here the request names the
-// last one, and the successor sees for itself.
+// trip on hearing that the other has every entry. Here the request names the
+// last one, and the other sees for itself.
 func (n *Node) Transfer(to core.Peer) {
 	if p := n.live(to); p != nil && n.role == raft.StateLeader && !n.transferring() {
 		n.drain()
-		n.transfer = transfer{p.ID, n.now.Add(silence + 2*p.trip())}
-		n.urgeSuccessor()
+		n.transfer = transfer{p.ID, n.now.Add(electionTimeout + 2*p.trip())}
+		n.urgeTransferee()
 	}
 }
 
-func (n *Node) urgeSuccessor() {
+func (n *Node) urgeTransferee() {
 	if n.transferring() {
-		m := n.message(raftpb.MsgTimeoutNow, n.successor)
+		m := n.message(raftpb.MsgTimeoutNow, n.transferee)
 		m.Index = new(n.store.last())
 		n.send(m)
 	}

@@ -17,13 +17,13 @@ const imageLife = time.Minute
 // images is the state of sending a follower that is far behind an [image]
 // instead of entries. Raft's message carries only a digest, and the [Courier] the rest.
 type images struct {
-	offered      *raftpb.Snapshot
-	offeredBytes []byte
-	offeredAt    time.Time
-	imagesSent   []uint64 // to these members, since the last heartbeat
+	offered      *raftpb.Snapshot // a leader's latest, or nil
+	offeredBytes []byte           // the image whose digest it carries
+	offeredAt    time.Time        // when it was made
+	imagesSent   []uint64         // to these members, since the last heartbeat
 
-	awaited       *raftpb.Message
-	awaitedDigest cosign.Digest
+	awaited       *raftpb.Message // the leader's message, while a follower fetches its image; or nil
+	awaitedDigest cosign.Digest   // of that image
 }
 
 type digestOnly struct{ cosign.Digest }

@@ -49,7 +49,8 @@ func (n *Node) isMember(id uint64) bool {
 	return slices.ContainsFunc(n.store.members, func(m Member) bool { return m.ID == id })
 }
 
-// tendMembers need not be prompt, and the node is woken for every witness's answer.
+// tendMembers proposes the next change of members, or founds a group. It looks every 20 ms at
+// most, since the node is woken for every witness's answer.
 func (n *Node) tendMembers() {
 	if n.now.Before(n.tendAt) {
 		return

@@ -20,21 +20,21 @@ const (
 )
 
 type pulses struct {
-	peers   map[core.Peer]*peer
-	pulseAt time.Time
-	epoch   time.Time // of the steady clock in pulses; random, so that no echo fits another run
-	able    bool      // as of the last pulse
+	peers   map[core.Peer]*peer // the last word of each; at most twice maxMembers
+	pulseAt time.Time           // when the next is due
+	epoch   time.Time           // of the steady clock in pulses; random, so that no echo fits another run
+	able    bool                // as of the last pulse
 
-	complainAt time.Time
+	complainAt time.Time // no lasting problem is logged before this
 }
 
 type peer struct {
 	wire.Pulse
-	at        time.Time // when the pulse came
-	confirmed time.Time // when one last showed that the peer hears this replica
-	trips     []time.Duration
-	offset    time.Duration
-	raftID    uint64 // from its last Raft message
+	at        time.Time       // when the pulse came
+	confirmed time.Time       // when one last showed that the peer hears this replica
+	trips     []time.Duration // the last four round trips
+	offset    time.Duration   // how far its wall clock is ahead
+	raftID    uint64          // from its last Raft message
 }
 
 // trip is the least of the last few round trips, which leaves out the peer's busy moments.
@@ -107,8 +107,8 @@ func (n *Node) quorumBy(trip func(*peer) time.Duration) time.Duration {
 	return slowest
 }
 
-// copiesFor returns how often to send a small message. On a long path more
-// packets are lost, and an election that a few losses set off takes longer.
+// copiesFor returns how often to send a small message: twice if the round trip is over 100 ms,
+// where more packets are lost and a needless election takes longer.
 func (n *Node) copiesFor(name core.Peer) int {
 	if p := n.peers[name]; p != nil && len(p.trips) > 0 && p.trip() > longTrip {
 		return 2
@@ -175,7 +175,7 @@ func (n *Node) pulse() time.Time {
 	n.now = n.env.Clock.Now() // a sync may have come between
 	own := n.ownPulse()
 	own.Sent, own.Wall, own.Fitness = n.now.Sub(n.epoch), max(0, n.env.Clock.Wall().UnixMilli()), n.App.Fitness()
-	// The latest, or a leader would hand over to a replica that has just become as slow.
+	// The latest, or a leader would transfer to a replica that has just become as slow.
 	own.Fitness.Quorum = n.quorumBy(func(p *peer) time.Duration { return p.trips[len(p.trips)-1] })
 	n.able = own.Fitness.Able
 	for _, name := range n.Others() {
@@ -208,11 +208,11 @@ func (n *Node) receivePulse(from core.Peer, m *wire.Pulse) {
 	}
 	if m.ID == n.lead && m.Resigned == n.Term() && n.role == raft.StateFollower {
 		// Every pulse says so again, and must not put the campaign off.
-		n.leaderHeard, n.campaignAt = time.Time{}, core.Earliest(n.campaignAt, n.now.Add(n.scatter()))
+		n.leaderHeard, n.campaignAt = time.Time{}, core.Earliest(n.campaignAt, n.now.Add(n.jitter()))
 	}
 }
 
-// complain logs a lasting problem, now and then.
+// complain logs a lasting problem, at most every 30 s.
 func (n *Node) complain(problem string) {
 	if !n.now.Before(n.complainAt) {
 		n.complainAt = n.now.Add(30 * time.Second)

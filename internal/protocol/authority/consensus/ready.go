@@ -74,7 +74,7 @@ func (n *Node) route(m *raftpb.Message) {
 			n.step(answer)
 		}
 	case raftpb.MsgVote:
-		n.canvass = append(n.canvass, m)
+		n.voteRequests = append(n.voteRequests, m)
 		n.send(m)
 	default:
 		if m.GetType() != raftpb.MsgApp || n.shared(m.GetTo()) == 0 {
@@ -161,5 +161,5 @@ func (n *Node) send(m *raftpb.Message) {
 	}
 }
 
-// step has nothing to do about an error: Raft has ignored a stranger's message.
+// step gives Raft a message. An error means only that Raft ignored it, as from a non-member.
 func (n *Node) step(m *raftpb.Message) { _ = n.raft.Step(m) }

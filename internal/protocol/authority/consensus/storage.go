@@ -80,10 +80,10 @@ func encodeUpdate(hard *raftpb.HardState, entries []*raftpb.Entry) []byte {
 type storage struct {
 	*raft.MemoryStorage
 	writer    *writer
-	group, id uint64
-	hard      *raftpb.HardState
-	applied   uint64
-	members   []Member // as of applied
+	group, id uint64            // of the Raft group, 0 before joining one; and of this member
+	hard      *raftpb.HardState // term, vote and commit index, perhaps not on disk yet
+	applied   uint64            // the last index given to the application
+	members   []Member          // as of applied
 }
 
 // openStorage returns the log and the state at its start. If the log is damaged

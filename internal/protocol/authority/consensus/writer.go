@@ -20,18 +20,18 @@ type writer struct {
 	fs      disk.FS
 	log     *disk.Log // belongs to the write that is under way, if there is one
 	full    bool      // the log was, after the last write
-	writing *write
-	next    *write
+	writing *write    // the write that is under way, or nil
+	next    *write    // what has been queued since, or nil
 }
 
 type write struct {
-	records [][]byte
-	answers []*raftpb.Message
+	records [][]byte          // to append
+	answers []*raftpb.Message // to send once they are on disk
 	began   time.Time
 
 	once       sync.Once
 	background *disk.Job // nil if the machine waits for it
-	err        error
+	err        error     // valid once it is done
 }
 
 // queue adds a record to the next write.

@@ -21,7 +21,7 @@ import (
 // Readers have taken every turn for the next hour, and hold every connection.
 func TestReadersCannotDelayASubmitter(t *testing.T) {
 	const most = 8
-	c := newCrowd(most, 1, func(r *http.Request) bool { return r.Header.Get("Authorization") == "Bearer right" })
+	c := newReaderLimiter(most, 1, func(r *http.Request) bool { return r.Header.Get("Authorization") == "Bearer right" })
 	for range 3600 {
 		c.turns.Reserve()
 	}
@@ -30,7 +30,7 @@ func TestReadersCannotDelayASubmitter(t *testing.T) {
 			t.Error("a reader did not wait for its turn")
 		}
 	}))
-	c.govern(server.Config)
+	c.limit(server.Config)
 	server.Start()
 	t.Cleanup(server.Close)
 	dial := func() net.Conn {

@@ -8,7 +8,7 @@ import (
 
 func dieWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
 
-// giveWay makes the calling thread a better neighbour. In earnest the replicas
+// lowerPriority lowers the calling thread's priority. In production the replicas
 // have machines of their own; here they would queue behind 2,000 witnesses, and
 // take each other for dead.
-func giveWay() { unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: 10}, 0) }
+func lowerPriority() { unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: 10}, 0) }

@@ -7,4 +7,4 @@ import "syscall"
 // Elsewhere, nodes outlive a parent that is killed outright.
 func dieWithParent() *syscall.SysProcAttr { return nil }
 
-func giveWay() {}
+func lowerPriority() {}

@@ -18,7 +18,7 @@ import (
 	"halden.example/halden/internal/node/slack"
 )
 
-// A chute has the kernel's own threads make data durable, while the goroutine that
+// An aioContext has the kernel's own threads make data durable, while the goroutine that
 // wants it waits as it would for a socket.
 //
 // A plain sync is three or more requests to the disk, each made by the caller's thread
@@ -26,17 +26,17 @@ import (
 // keeps its turn while it waits for a core. So on a busy machine the disk stands idle
 // behind a queue (journal/the-queue-before-an-idle-disk.md). That queue is the whole
 // disk's: a sync for which nobody is waiting can hold up one for which everybody is.
-type chute struct {
+type aioContext struct {
 	context uintptr // of io_setup(2)
 	done    uint32  // an eventfd
 	watch   io.Closer
-	slots   [chuteSlots]slot
+	slots   [aioSlots]slot
 	free    chan *slot
 	closed  atomic.Bool
 }
 
-// chuteSlots is how many requests can be under way. Any more go the plain way.
-const chuteSlots = 8
+// aioSlots is how many requests can be under way. Any more go the plain way.
+const aioSlots = 8
 
 type slot struct {
 	request request
@@ -62,25 +62,25 @@ const (
 	operationSyncData = 3 // IOCB_CMD_FDSYNC
 	flagSignalDone    = 1 // IOCB_FLAG_RESFD
 
-	// directFlags are those with which a file is opened for [chute.write]. The second makes
+	// directFlags are those with which a file is opened for [aioContext.write]. The second makes
 	// a write durable, also on a file system that ignores the first.
 	directFlags = unix.O_WRONLY | unix.O_DIRECT | unix.O_DSYNC
 )
 
-// openChute returns nil if the kernel has none to give.
-func openChute() *chute {
-	c := &chute{free: make(chan *slot, chuteSlots)}
+// openAIO returns nil if the kernel has none to give.
+func openAIO() *aioContext {
+	c := &aioContext{free: make(chan *slot, aioSlots)}
 	for i := range c.slots {
 		c.slots[i] = slot{request{slot: uint64(i)}, make(chan int64, 1)}
 		c.free <- &c.slots[i]
 	}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, chuteSlots, uintptr(unsafe.Pointer(&c.context)), 0); errno != 0 {
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, aioSlots, uintptr(unsafe.Pointer(&c.context)), 0); errno != 0 {
 		return nil
 	}
 	done, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	if err == nil {
 		c.done = uint32(done)
-		c.watch, err = slack.Watch(done, "chute", c.collect)
+		c.watch, err = slack.Watch(done, "aio", c.collect)
 	}
 	if err != nil {
 		unix.Syscall(unix.SYS_IO_DESTROY, c.context, 0, 0)
@@ -91,7 +91,7 @@ func openChute() *chute {
 
 // write returns when sectors are durable in f, which was opened with [directFlags].
 // They go around the page cache, and need no turn.
-func (c *chute) write(f *os.File, sectors []byte, offset int64) error {
+func (c *aioContext) write(f *os.File, sectors []byte, offset int64) error {
 	var pins runtime.Pinner // the kernel reads the sectors after the call has returned
 	pins.Pin(&sectors[0])
 	defer pins.Unpin()
@@ -109,7 +109,7 @@ func (c *chute) write(f *os.File, sectors []byte, offset int64) error {
 }
 
 // sync is fsync, or fdatasync if only the data matter.
-func (c *chute) sync(f *os.File, onlyData bool) error {
+func (c *aioContext) sync(f *os.File, onlyData bool) error {
 	r := request{operation: operationSync}
 	if onlyData {
 		r.operation = operationSyncData
@@ -120,7 +120,7 @@ func (c *chute) sync(f *os.File, onlyData bool) error {
 
 // do returns the result of a request, or its [syscall.Errno]. Any other error means
 // that the kernel has not begun on it.
-func (c *chute) do(f *os.File, what request) (int64, error) {
+func (c *aioContext) do(f *os.File, what request) (int64, error) {
 	var s *slot
 	select {
 	case s = <-c.free:
@@ -148,9 +148,9 @@ func (c *chute) do(f *os.File, what request) (int64, error) {
 }
 
 // collect hands out the results that have come.
-func (c *chute) collect() {
-	var outcomes [chuteSlots]outcome
-	n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, c.context, 0, chuteSlots, uintptr(unsafe.Pointer(&outcomes)), 0, 0)
+func (c *aioContext) collect() {
+	var outcomes [aioSlots]outcome
+	n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, c.context, 0, aioSlots, uintptr(unsafe.Pointer(&outcomes)), 0, 0)
 	if errno == unix.EINTR { // there were none
 		return
 	} else if errno != 0 {
@@ -163,7 +163,7 @@ func (c *chute) collect() {
 
 // close waits for the requests that are under way, and leaves later ones to the plain way.
 // A second call does nothing.
-func (c *chute) close() {
+func (c *aioContext) close() {
 	if c.closed.Swap(true) {
 		return
 	}

@@ -8,7 +8,7 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// A bearing is the records on which the resolution of some names rests, as far as
+// dependencies are the records on which the resolution of some names rests, as far as
 // they are in the zone. For a name, those are:
 //
 //   - its addresses and its CNAME;
@@ -18,7 +18,7 @@ import (
 //
 // The last is because whoever can answer for a name's server can answer for the name.
 // Records that are not there count too, since adding one is a change.
-type bearing struct {
+type dependencies struct {
 	snapshot *snapshot.Snapshot
 	seen     map[snapshot.Name]bool
 	// on says, for each RRset that matters, one of the watched names that rests on it.
@@ -30,8 +30,8 @@ type rrset struct {
 	rrtype uint16 // dns.TypeANY for all
 }
 
-func newBearing(s *snapshot.Snapshot) *bearing {
-	return &bearing{s, map[snapshot.Name]bool{}, map[rrset]snapshot.Name{}}
+func newDependencies(s *snapshot.Snapshot) *dependencies {
+	return &dependencies{s, map[snapshot.Name]bool{}, map[rrset]snapshot.Name{}}
 }
 
 // maxSteps ends a walk, since DNAME records can give names without end. No resolver
@@ -39,7 +39,7 @@ func newBearing(s *snapshot.Snapshot) *bearing {
 const maxSteps = 1000
 
 // add adds what name rests on, the nearest first, for the sake of a watched name.
-func (b *bearing) add(name, watched snapshot.Name) {
+func (b *dependencies) add(name, watched snapshot.Name) {
 	for todo, steps := []snapshot.Name{name}, 0; len(todo) > 0 && steps < maxSteps; todo = todo[1:] {
 		if !b.seen[todo[0]] {
 			b.seen[todo[0]] = true
@@ -49,7 +49,7 @@ func (b *bearing) add(name, watched snapshot.Name) {
 }
 
 // visit adds what name rests on directly, and returns the names that those records give.
-func (b *bearing) visit(name, watched snapshot.Name) (targets []snapshot.Name) {
+func (b *dependencies) visit(name, watched snapshot.Name) (targets []snapshot.Name) {
 	take := func(owner snapshot.Name, records []snapshot.Record, types ...uint16) {
 		for _, rrtype := range types {
 			if set := (rrset{owner, rrtype}); b.on[set] == "" {

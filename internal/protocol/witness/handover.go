@@ -15,8 +15,8 @@ import (
 // four minutes after its last approval.
 const vetEvery = 2 * time.Second
 
-// takeOffice switches to the roster that signs from now on.
-func (w *Witness) takeOffice(roster *cosign.Roster) {
+// switchRoster switches to the roster that signs from now on.
+func (w *Witness) switchRoster(roster *cosign.Roster) {
 	if w.roster != nil {
 		w.directory.SetRoster(roster)
 		w.retired, w.retiresAt = w.roster, time.Time{}
@@ -32,7 +32,7 @@ func (w *Witness) takeOffice(roster *cosign.Roster) {
 	if _, listed := roster.Index(string(w.env.Self)); listed && !w.sampled() {
 		w.sample, w.nextRound = newSample(w.env, roster), time.Time{}
 	}
-	w.gossip.friends = nil
+	w.gossip.peers = nil
 }
 
 func (w *Witness) signerIn(roster *cosign.Roster) (core.Signer, error) {

@@ -11,14 +11,14 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// A crowd keeps a replica's readers out of the way of its ticks and its submitters,
+// A readerLimiter keeps a replica's readers out of the way of its ticks and its submitters,
 // though all come to one address.
 //
 // Every request without a valid token waits for a turn, whatever its URL, so only so many
 // goroutines ever compete with the machine's. And a connection is always accepted: when
-// there are too many, the reader that has been still the longest loses its own. One that
+// there are too many, the reader that has been idle the longest is closed. One that
 // has shown a token is no reader's, and is never closed for that.
-type crowd struct {
+type readerLimiter struct {
 	isSubmitter func(*http.Request) bool
 	turns       *rate.Limiter
 	most        int // connections of readers
@@ -32,8 +32,8 @@ type crowd struct {
 // 100 µs each, that is the two cores of [readapi.ReplicaLimits].
 const readerRequests = 20_000
 
-func newCrowd(connections, requestsPerSecond int, isSubmitter func(*http.Request) bool) *crowd {
-	return &crowd{
+func newReaderLimiter(connections, requestsPerSecond int, isSubmitter func(*http.Request) bool) *readerLimiter {
+	return &readerLimiter{
 		isSubmitter: isSubmitter, most: connections, readers: map[net.Conn]*list.Element{},
 		turns: rate.NewLimiter(rate.Limit(requestsPerSecond), 1+requestsPerSecond/20),
 	}
@@ -41,8 +41,8 @@ func newCrowd(connections, requestsPerSecond int, isSubmitter func(*http.Request
 
 type connKey struct{}
 
-// govern puts s, which must have its handler, under the crowd's rules.
-func (c *crowd) govern(s *http.Server) {
+// limit puts s, which must have its handler, under these limits.
+func (c *readerLimiter) limit(s *http.Server) {
 	next := s.Handler
 	s.ConnState = c.note
 	s.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
@@ -60,7 +60,7 @@ func (c *crowd) govern(s *http.Server) {
 	})
 }
 
-func (c *crowd) note(conn net.Conn, state http.ConnState) {
+func (c *readerLimiter) note(conn net.Conn, state http.ConnState) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch e := c.readers[conn]; {
@@ -80,7 +80,7 @@ func (c *crowd) note(conn net.Conn, state http.ConnState) {
 	}
 }
 
-func (c *crowd) remove(conn net.Conn) {
+func (c *readerLimiter) remove(conn net.Conn) {
 	if e := c.readers[conn]; e != nil {
 		c.order.Remove(e)
 		delete(c.readers, conn)

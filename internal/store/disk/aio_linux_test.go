@@ -17,16 +17,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// No test can cut a real disk's power, and the fake disk has no chute. So this is all
+// No test can cut a real disk's power, and the fake disk has no AIO context. So this is all
 // that stands between a lost flag and a piece that is released too soon.
-func TestTheChuteIsUsedAndAsksForDurability(t *testing.T) {
+func TestTheAIOIsUsedAndAsksForDurability(t *testing.T) {
 	d, path := openScratchFolder(t)
 	probe, err := os.OpenFile(filepath.Join(path, "probe"), os.O_CREATE|os.O_WRONLY|unix.O_DIRECT, 0o600)
 	if err == nil {
 		defer probe.Close()
 		_, err = probe.Write(filled(1, 'a'))
 	}
-	if err != nil || !d.hasChute() {
+	if err != nil || !d.hasAIO() {
 		t.Skipf("this system writes sectors the plain way: %v", err)
 	}
 	f := must(d.Create("file")).(*folderFile)
@@ -34,7 +34,7 @@ func TestTheChuteIsUsedAndAsksForDurability(t *testing.T) {
 	check(t, f.WriteSectors(filled(3, 'a'), 0))
 	check(t, f.WriteSectors(filled(1, 'b'), sectorSize))
 	if f.direct == nil {
-		t.Fatal("the chute was given up")
+		t.Fatal("the AIO context was given up")
 	}
 	if flags := must(unix.FcntlInt(f.direct.Fd(), unix.F_GETFL, 0)); flags&unix.O_DSYNC == 0 {
 		t.Errorf("a write with the flags %#x is not durable", flags)
@@ -56,12 +56,12 @@ func TestASyncThatFailsSaysSo(t *testing.T) {
 }
 
 // No test can make a real disk fail, so the failure is put where the kernel's result will go.
-func TestASyncThatFailsInTheChuteIsNotTriedAgain(t *testing.T) {
+func TestASyncThatFailsInTheAIOIsNotTriedAgain(t *testing.T) {
 	d, _ := openScratchFolder(t)
-	if !d.hasChute() {
+	if !d.hasAIO() {
 		t.Skip("this system syncs the plain way")
 	}
-	first := &d.chute.slots[0]
+	first := &d.aio.slots[0]
 	first.result <- -int64(unix.EIO)
 	if err := d.Sync(); !errors.Is(err, unix.EIO) {
 		t.Errorf("got %v", err)
@@ -69,9 +69,9 @@ func TestASyncThatFailsInTheChuteIsNotTriedAgain(t *testing.T) {
 	<-first.result // the kernel's own
 }
 
-func TestFilesAndFoldersAreSyncedByTheChute(t *testing.T) {
+func TestFilesAndFoldersAreSyncedByTheAIO(t *testing.T) {
 	d, _ := openScratchFolder(t)
-	if !d.hasChute() {
+	if !d.hasAIO() {
 		t.Skip("this system syncs the plain way")
 	}
 	f := must(d.Create("file"))
@@ -83,7 +83,7 @@ func TestFilesAndFoldersAreSyncedByTheChute(t *testing.T) {
 		{operation: operationSyncData, fd: uint32(f.(*folderFile).Fd())},
 		{operation: operationSync, fd: uint32(d.dir.Fd())},
 	} {
-		if got := d.chute.slots[i].request; got.operation != want.operation || got.fd != want.fd {
+		if got := d.aio.slots[i].request; got.operation != want.operation || got.fd != want.fd {
 			t.Errorf("request %d was %+v", i, got)
 		}
 	}
@@ -92,17 +92,17 @@ func TestFilesAndFoldersAreSyncedByTheChute(t *testing.T) {
 // Each writer has a length of its own, so one that is given another's result fails.
 func TestMoreRequestsThanSlotsEachGetTheirOwnResult(t *testing.T) {
 	d, _ := openScratchFolder(t)
-	if !d.hasChute() {
-		t.Skip("this system has no chute")
+	if !d.hasAIO() {
+		t.Skip("this system has no aioContext")
 	}
 	var all sync.WaitGroup
-	for i := range 3 * chuteSlots {
+	for i := range 3 * aioSlots {
 		f := must(d.Create(fmt.Sprint(i))).(*folderFile)
 		defer f.Close()
 		all.Go(func() {
 			data := filled(1+i, 'a')
 			for range 20 {
-				written, err := d.chute.do(f.File, request{
+				written, err := d.aio.do(f.File, request{
 					operation: operationWrite, data: uint64(uintptr(unsafe.Pointer(&data[0]))), length: uint64(len(data)),
 				})
 				if err == nil && written != int64(len(data)) {

@@ -22,8 +22,8 @@ type Exit struct {
 	Reason string // the signal, or the last line of its log
 }
 
-// A crew is the nodes' processes.
-type crew struct {
+// A processGroup is the nodes' processes.
+type processGroup struct {
 	pids  []int // in the order of the members
 	exits chan Exit
 	gone  chan struct{} // closed when none is left
@@ -32,9 +32,9 @@ type crew struct {
 	alive map[int]config.Member
 }
 
-// startCrew starts the members. Even if it fails, the crew must be stopped.
-func startCrew(members []config.Member) (*crew, error) {
-	c := &crew{exits: make(chan Exit, len(members)), gone: make(chan struct{}), alive: map[int]config.Member{}}
+// startGroup starts the members. Even if it fails, the group must be stopped.
+func startGroup(members []config.Member) (*processGroup, error) {
+	c := &processGroup{exits: make(chan Exit, len(members)), gone: make(chan struct{}), alive: map[int]config.Member{}}
 	started := make(chan error)
 	go func() {
 		// Linux kills the children when the thread that started them ends.
@@ -49,10 +49,10 @@ func startCrew(members []config.Member) (*crew, error) {
 // LogOf returns the file that gets a member's output.
 func LogOf(m config.Member) string { return filepath.Join(m.Dir, "log") }
 
-func (c *crew) start(members []config.Member) error {
+func (c *processGroup) start(members []config.Member) error {
 	for _, m := range members {
 		if m.Role == "witness" {
-			giveWay() // the witnesses come last, and inherit it from this thread
+			lowerPriority() // the witnesses come last, and inherit it from this thread
 		}
 		log, err := os.OpenFile(LogOf(m), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 		if err != nil {
@@ -79,7 +79,7 @@ func (c *crew) start(members []config.Member) error {
 }
 
 // reap waits for all the children at once. Waiting for each would take a thread each.
-func (c *crew) reap() {
+func (c *processGroup) reap() {
 	for {
 		var status syscall.WaitStatus
 		pid, err := syscall.Wait4(-1, &status, 0, nil)
@@ -106,7 +106,7 @@ func (c *crew) reap() {
 	}
 }
 
-func (c *crew) stop() {
+func (c *processGroup) stop() {
 	c.signal(syscall.SIGTERM)
 	c.signal(syscall.SIGCONT) // someone may have paused a node, to see what happens
 	select {
@@ -117,7 +117,7 @@ func (c *crew) stop() {
 	}
 }
 
-func (c *crew) signal(s syscall.Signal) {
+func (c *processGroup) signal(s syscall.Signal) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for pid := range c.alive {

@@ -1,0 +1,141 @@
+package witness
+
+import (
+	"cmp"
+	"fmt"
+	"hash/fnv"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+)
+
+const (
+	evidenceFormat = "halden-evidence-file/v1"
+	evidencePrefix = "evidence-"
+
+	// maxOfKind bounds the evidence of one kind. One is proof enough, and an
+	// authority can make as many as it likes.
+	maxOfKind = 8
+)
+
+// An evidenceStore keeps evidence: of each kind the earliest and the latest few, and
+// one for each number. What it keeps does not depend on the order of arrival, so
+// witnesses that pass everything on come to agree, and fall silent.
+type evidenceStore struct {
+	fsys        disk.FS
+	kept        []*storedEvidence                  // by number, then kind
+	fingerprint uint64                             // of those that fit in a message
+	public      atomic.Pointer[[]*cosign.Evidence] // a copy of kept, for other threads
+}
+
+type storedEvidence struct {
+	*cosign.Evidence
+	text  []byte // its encoding
+	saved bool   // its file has been written
+}
+
+func (x *storedEvidence) file() string {
+	return fmt.Sprintf("%s%s-%d", evidencePrefix, x.Kind, x.Number)
+}
+
+func (x *storedEvidence) large() bool { return len(x.text) > wire.MaxEvidence }
+
+func openEvidenceStore(fsys disk.FS, files []string, log *slog.Logger) *evidenceStore {
+	s := &evidenceStore{fsys: fsys}
+	s.public.Store(new([]*cosign.Evidence))
+	for _, file := range files {
+		if !strings.HasPrefix(file, evidencePrefix) || strings.HasSuffix(file, ".new") {
+			continue
+		}
+		if e, text, err := readEvidence(fsys, file); err != nil {
+			log.Warn("skipping a file of evidence", "file", file, "because", err)
+		} else if s.wants(e.Kind, e.Number) {
+			s.add(e, text)
+		}
+	}
+	for _, x := range s.kept {
+		x.saved = true
+	}
+	return s
+}
+
+func readEvidence(fsys disk.FS, file string) (*cosign.Evidence, []byte, error) {
+	sealed, err := disk.ReadFile(fsys, file)
+	if err != nil {
+		return nil, nil, err
+	}
+	text, err := disk.Unseal(evidenceFormat, sealed)
+	if err != nil {
+		return nil, nil, err
+	}
+	e, err := cosign.ParseEvidence(text)
+	return e, text, err
+}
+
+func (s *evidenceStore) ofKind(kind cosign.EvidenceKind) []*storedEvidence {
+	return slices.DeleteFunc(slices.Clone(s.kept), func(x *storedEvidence) bool { return x.Kind != kind })
+}
+
+// wants reports whether the store would keep evidence of that kind and number.
+func (s *evidenceStore) wants(kind cosign.EvidenceKind, number uint64) bool {
+	same := s.ofKind(kind)
+	if slices.ContainsFunc(same, func(x *storedEvidence) bool { return x.Number == number }) {
+		return false
+	}
+	return len(same) < maxOfKind || number < same[0].Number || number > same[1].Number
+}
+
+// add keeps evidence that the store wants, unless it would be a second large one.
+func (s *evidenceStore) add(e *cosign.Evidence, text []byte) bool {
+	x := &storedEvidence{Evidence: e, text: text}
+	if x.large() && slices.ContainsFunc(s.kept, (*storedEvidence).large) {
+		return false
+	}
+	s.kept = append(s.kept, x)
+	slices.SortFunc(s.kept, func(x, y *storedEvidence) int {
+		return cmp.Or(cmp.Compare(x.Number, y.Number), cmp.Compare(x.Kind, y.Kind))
+	})
+	if same := s.ofKind(e.Kind); len(same) > maxOfKind {
+		s.fsys.Remove(same[1].file()) // if this fails, the next start drops it again
+		s.kept = slices.DeleteFunc(s.kept, func(x *storedEvidence) bool { return x == same[1] })
+	}
+	var public []*cosign.Evidence
+	s.fingerprint = 0
+	for _, x := range s.kept {
+		public = append(public, x.Evidence)
+		if !x.large() {
+			h := fnv.New64a()
+			h.Write([]byte(x.file()))
+			s.fingerprint += h.Sum64()
+		}
+	}
+	s.public.Store(&public)
+	return true
+}
+
+// save writes what is new. It is left for a quiet moment, and tried again if it
+// fails: peers hold the same evidence, so little is at stake meanwhile.
+func (s *evidenceStore) save() {
+	for _, x := range s.kept {
+		if !x.saved {
+			x.saved = disk.WriteFile(s.fsys, x.file(), disk.Seal(evidenceFormat, x.text)) == nil
+		}
+	}
+}
+
+func (s *evidenceStore) all() []*cosign.Evidence { return *s.public.Load() }
+
+// sendable returns the texts that fit in a message, by number.
+func (s *evidenceStore) sendable() (texts [][]byte) {
+	for _, x := range s.kept {
+		if !x.large() {
+			texts = append(texts, x.text)
+		}
+	}
+	return texts
+}

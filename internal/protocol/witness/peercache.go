@@ -1,0 +1,110 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+)
+
+const (
+	peerCacheFile   = "acquaintances"
+	peerCacheFormat = "halden-acquaintances/v1"
+
+	// replicasSilent is how long a starting witness waits for the replicas to give
+	// it addresses before it turns to those that it remembers.
+	replicasSilent = 1500 * time.Millisecond
+	// refreshAfter delays the file's rewriting, so that it does not compete with catching up.
+	refreshAfter = time.Minute
+)
+
+// A peerCache is up to 32 peers of an earlier sample, with their addresses, kept on disk.
+//
+// Addresses come from the replicas, so with the whole authority gone a witness
+// that restarts can draw no sample. It has nothing to sign then, but it has
+// promised to serve what it signed, and may do so only once it has caught up. For
+// that, and never for signing, answers from two thirds of these peers are enough.
+type peerCache struct {
+	list     []cachedPeer // as read from disk, or as last saved
+	answered []core.Peer  // those of list that have answered since the start
+	saved    bool         // list has been replaced since the start
+}
+
+type cachedPeer struct{ name, address string }
+
+func (pc *peerCache) Code(c *wire.Codec) {
+	wire.List(c, &pc.list, firstSample, func(p *cachedPeer) {
+		c.String(&p.name, wire.MaxName)
+		c.String(&p.address, wire.MaxName)
+	})
+}
+
+// readPeerCache returns none if the file is missing or damaged.
+func readPeerCache(fsys disk.FS) (pc peerCache) {
+	data, err := disk.ReadFile(fsys, peerCacheFile)
+	if err == nil {
+		data, err = disk.Unseal(peerCacheFormat, data)
+	}
+	if err != nil || wire.Unmarshal(data, &pc) != nil {
+		return peerCache{}
+	}
+	return pc
+}
+
+func (pc *peerCache) has(p core.Peer) bool {
+	return slices.ContainsFunc(pc.list, func(q cachedPeer) bool { return q.name == string(p) })
+}
+
+func (pc *peerCache) count(p core.Peer) {
+	if pc.has(p) && !slices.Contains(pc.answered, p) {
+		pc.answered = append(pc.answered, p)
+	}
+}
+
+func (pc *peerCache) suffice() bool { return len(pc.list) > 0 && 3*len(pc.answered) >= 2*len(pc.list) }
+
+// An addressNoter is the directory's [core.Net]. It overhears the sample's addresses.
+type addressNoter struct {
+	core.Net
+	w *Witness
+}
+
+func (n addressNoter) Locate(p core.Peer, address string) {
+	if s := n.w.sample; s != nil && s.member(p) != nil {
+		s.member(p).address = address
+	}
+	n.Net.Locate(p, address)
+}
+
+// tendPeerCache asks the cached peers while no replica answers, and replaces them once a
+// sample is complete.
+func (w *Witness) tendPeerCache() {
+	pc, s := &w.peerCache, w.sample
+	switch {
+	case s == nil || pc.saved:
+	case s.complete && (len(pc.list) == 0 || w.sinceStart() > refreshAfter):
+		*pc = peerCache{saved: true}
+		for _, m := range s.members {
+			if m.answered && m.address != "" && len(pc.list) < firstSample {
+				pc.list = append(pc.list, cachedPeer{string(m.peer), m.address})
+			}
+		}
+		data, fsys := disk.Seal(peerCacheFormat, wire.Marshal(pc)), w.config.FS
+		fsys.Background(func() { disk.WriteFile(fsys, peerCacheFile, data) }) // if it fails, the old ones stay
+	case !s.complete && !pc.suffice() && w.sinceStart() > replicasSilent &&
+		!slices.ContainsFunc(s.members, func(m sampled) bool { return m.address != "" }):
+		for _, q := range pc.list {
+			if p := core.Peer(q.name); !slices.Contains(pc.answered, p) {
+				w.env.Net.Locate(p, q.address)
+				w.askPending(s.nonce, p)
+			}
+		}
+	}
+}
+
+// known reports whether p can be sent to.
+func (w *Witness) known(p core.Peer) bool {
+	return w.directory.Known(p) || slices.Contains(w.peerCache.answered, p)
+}
