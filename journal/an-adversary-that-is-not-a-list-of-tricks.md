@@ -42,11 +42,13 @@ dwells on it, so each was guarded before looking for the next.
 
 | fault | taken out first | first late tick | what does the harm | worst wait at 200 | at 2,000 |
 | --- | --- | --- | --- | --: | --: |
-| false round trips | | 159th variation or draw; the 73rd had reached 2,575 ms | `RoundTrip=set:1000` in hellos, taken back at once by other hellos, and `ignore Piece peers=50` | 5,328 ms | 5,681 ms; 6 of 12 ticks late |
-| asking for addresses | claims capped at 350 ms | about the 30th | `pester * to=leader`. In 112 of the last 150 trials the liars had settled on `Where` | never | 4,235 ms; 3 of 12 |
-| restarts and ability | also `Where` limited, and no `pester` | 350th | `send Hello Able=flip rate=100`, `send Hello Boot=count …`, and `ignore Proposal peers=80` | 3,003 ms | never; 10 of 12 |
+| false round trips | | the 160th strategy; the 73rd had reached 2,575 ms | `RoundTrip=set:1000` in hellos, taken back at once by other hellos, and `ignore Piece peers=50` | 5,328 ms | 5,681 ms; 6 of 12 ticks late |
+| asking for addresses | claims capped at 350 ms | the 31st | `pester * to=leader`. Traced, 88 of the last 150 trials were `Where` with 128 names | never | 4,235 ms; 3 of 12 |
+| restarts and ability | also `Where` limited, and no `pester` | the 351st | `send Hello Able=flip rate=100`, `send Hello Boot=count …`, and `ignore Proposal peers=80` | 3,003 ms | never; 10 of 12 |
 
-The first and the last were confirmed with the strategy that the search had found, and the second with `pester * rate=100 to=leader` alone.
+The first and the last were confirmed with the strategy that the search had found, and the second with `pester * rate=100 to=leader` alone,
+under which the leader sent 119 MiB/s. These runs were before the gang's bursts were cut (below). Afterwards that tactic still stopped the log at 200;
+at 2,000 the old simulator, whose queues have no limit, did not finish in ten minutes.
 
 It did not do so at the first try, and we knew what we were looking for when we improved it:
 
@@ -56,5 +58,43 @@ It did not do so at the first try, and we knew what we were looking for when we 
 - The first search for the third fault, of 378 strategies, missed it: a flag that flips in a message that is sent fast was
   too rare a draw. Now a quarter of the edited messages flip most of their flags and raise most of their counters.
 
-It also found two that the reading had not. With `Where` limited, pesterers moved on within seconds, and still made a tick take
-1,431 ms on the thin link. And liars who were all the nearest, and mostly silent, made one take 3,457 ms there. Neither was tried at 2,000.
+It also found one that the reading had not: liars who were all the nearest, and mostly silent, made a tick take 3,457 ms on the
+thin link. That was not tried at 2,000.
+
+## Against the new path
+
+Reading the new tree and stream before they ran gave five attacks, which their designs then answered: pieces that trickle in and
+starve an audit, contacts that block a lookup, liars as the only holders asked, junk in a proposal's `Parts`, and a median of
+answers that only liars go on giving. `spread` and `told` were added so that the search can try such things. Pesterers found that
+a replica's answers went around its pacer, and filled a link of 100 Mbit/s with chunks: 3,561 ms at 200 witnesses.
+
+Then `pester` made ticks late at 2,000, twice, and both times **the fault was in the test.**
+
+- The liars had settled on proposals of 64 KiB, which draw no answer. Each could save up 256 KiB, so 500 sent up to 128 MB at once, a whole second
+  of the leader's link, and what they counted as answers can only have been the leader asking again. Nothing on a node helps against that (L7), and the allowance was meant to rule
+  it out. A gang can now save up 10 MB, and takes turns with larger messages.
+- Next they sent 50,000 `AskPart` a second. At the simulator's 20 µs a message that is all of the leader's thread, and its one queue then dropped Raft's
+  messages with the flood: a change of leader, and two ticks never served. A real node has no such queue. It takes replicas first, and witnesses in turn. With
+  that order in the simulator, and the same prices, the worst wait was 397 ms, with the thread 93% busy. Real processes have not confirmed this at
+  that size. At 80 witnesses pestering added 9.5 ms of CPU a second to the mean witness, which at 2,000 would be 19 cores.
+
+The worst strategies are in `lab/scenarios/attacks/`, and `TestKnownAttacks` plays them at 120 witnesses. Simulated at 2,000 on c6f1d05, for 15 s:
+
+| scenario | what the gang does | median | worst |
+| --- | --- | --: | --: |
+| `false-round-trips` | the first of the three old faults, in two tactics | 262 ms | 426 ms |
+| `costly-requests` | the second, and signs nothing | 409 ms | 561 ms |
+| `restless-hellos` | the third | 388 ms | 476 ms |
+| `flood-in-the-round` | signs nothing, and spends a second's messages in the 100 ms in which the honest pieces arrive | 383 ms | 462 ms |
+| `patient-spoilers` | earns the posts for 8 s. Then relays report nobody, a fifth spoil the lots, and the rest trickle in over a second | 336 ms | 710 ms |
+| `spoilers-at-the-edge` | with all others at 300 ms and 10%: passes on no symbol, holds no certificate, and sends wrong pieces late | 1,832 ms | 1,905 ms |
+
+The last took 2,954 ms against the first version of the stream. We had expected the cleverest strategies to be the worst, but at the edge
+plain silence (`ignore *`, 2,697 ms then) came within 260 ms of the worst that we could write.
+
+## What it misses
+
+- The arena has no other fault. One scenario by hand, with the leader killed during a batch under the 500 nearest as schemers, gave 1,445 ms.
+  The storms mix gangs with every fault, but in networks of 4 to 40, and time no tick until the calm.
+- Tactics follow a clock or a trigger, and only `pester` learns during a run. No strategy works out how many signers to withhold to stay just short of the
+  threshold, and the gang cannot choose its seats to own one of the stream's groups. The sum in [docs/on-time.md](../docs/on-time.md) has to cover those.
