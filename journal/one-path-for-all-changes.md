@@ -12,10 +12,12 @@ All figures here are the simulator's unless they say otherwise. They are in mill
 
 ## What it carries
 
-At 2,000 witnesses, with no late tick and no violation:
+At 2,000 witnesses, with no late tick and no violation. These runs are from before short segments after a slow round were added.
 
 | scenario | wait: median, worst | floor | changes or batch | a witness sends |
 | --- | --- | --- | --- | --- |
+| `harder/registry` | 268, 817 | 174 | p99 1,792 | 730 KiB |
+| `bursts` | 241, 317 | 171 | batch 2,256 | 84 KiB |
 | `harder/migration` | 243, 318 | 171 | batch 10,244 | 466 KiB |
 | `load/overload`: 6,000 changes a second, three times `maxRate` | 268, 281 | 174 | two thirds are told to wait | 828 KiB |
 | `load/busy-at-the-edge` | 1,960, 2,055 | 263 | p99 3,401 | 270 KiB |
