@@ -75,6 +75,10 @@ lulls, timed hellos, pieces sent to both relays unasked, padded proposals, and t
 - **Asking each group at its own deadline.** With 2,000 processes on 32 cores the near groups were always a little late, and the leader took 85 to 103 ms a statement, against
   46 to 51 for the old tree. Nobody needs a near group before the group that ends the round, so none is due before that one.
 - **Believing the reports of a round that was audited.** Liars' late reports were never verified, counted as on time, and the next round waited for step 3: 872 ms.
+- **Waiting for the deadlines when loss is known.** We dropped a test of the old tree along with its scouts, and the independent check put it back: a quarter dead, 300 ms more and
+  15% loss, with every round within 1.2 s. Thirteen of twenty took 1.21 to 1.38 s. Asking at 100 and 300 ms as well after every slow round mended that, and slowed the way out of an overload (1,097 ms at the end of that test, against 838). So loss has to be told from
+  slowness after all. It takes no scouts, only a count: a slow witness answers every ask in the end. Both tests pass unchanged.
+- **Taking the larger of two reports, always.** The two relays miss different members, so a full certificate could lack a signer of the first. The independent check saw that once in a thousand statements.
 - **Three pacers.** The first added what it assumed to what it had seen, and queued 320 ms. The second probed only when it was held back, and used 536 Mbit/s of a gigabit. The third
   probes every 112 KB and does not count the first echo of an interval: 995 Mbit/s at a queue of 23 ms.
 - Reading the new code for attacks, before it had run, found two. A trickle of valid pieces could take every slice of an audit, and long addresses could keep others out of every answer.

@@ -47,6 +47,7 @@ func (r *Root) judge(o *round, now time.Time) {
 // close ends a round, and notes who took part in it. total is nil unless the round is done.
 func (r *Root) close(o *round, total *sum) {
 	r.rounds = slices.DeleteFunc(r.rounds, func(other *round) bool { return other == o })
+	r.lossy = o.lossy()
 	var first cosign.Set
 	if total != nil {
 		first = o.result.Signers
@@ -68,4 +69,16 @@ func (r *Root) close(o *round, total *sum) {
 			w.Missed++
 		}
 	}
+}
+
+// lossy reports whether a fifth of the roster answered some direct asks and not others. At a
+// loss of 1% that is a tenth at most. A witness that is only slow answers every ask in the end.
+func (o *round) lossy() bool {
+	n := 0
+	for i, p := range o.pieces {
+		if p != nil && o.unanswered[i] > 0 {
+			n++
+		}
+	}
+	return 5*n > len(o.pieces)
 }

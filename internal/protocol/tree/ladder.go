@@ -23,6 +23,11 @@ const (
 	// sweepGap is the first gap between asks from then on, and each is twice the last: they go at
 	// 600, 800, 1,200 and 2,000 ms. A thin link takes that long to ask 2,000 witnesses.
 	sweepGap = 200 * time.Millisecond
+
+	// After a round that was [round.lossy], the next is hurried: it also asks at 100 and 300 ms. Three
+	// asks that are on their way together reach 99 in 100 on the worst able paths, and so save a
+	// second round trip. Slowness alone is no reason, for more asks would only add to an overload.
+	hurryFirst, hurrySecond = sweepGap / 2, 3 * sweepGap / 2
 )
 
 // relayed reports whether w is left to its relays at the start of a round.
@@ -77,6 +82,7 @@ func (r *Root) ask(o *round, t *tally, now time.Time) {
 		wanted := sweep || w.Reachable(now) && !(first && w.relayed()) && !(o.done() && t.overdue)
 		if wanted && w.Contact.Address != "" && !o.has(t, w.Index) {
 			to = append(to, w.Peer)
+			o.unanswered[w.Index]++
 		}
 	}
 	r.link.Send(o.proposal, to...)
@@ -90,6 +96,9 @@ func (r *Root) ask(o *round, t *tally, now time.Time) {
 		next := sweepFrom
 		for gap := sweepGap; next <= age; gap *= 2 {
 			next += gap
+		}
+		if o.hurried && age < hurrySecond {
+			next = hurrySecond
 		}
 		t.askAt = o.began.Add(next)
 	}

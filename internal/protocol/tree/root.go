@@ -25,6 +25,7 @@ type Root struct {
 	tendAt  time.Time
 
 	rounds         []*round // oldest first
+	lossy          bool     // the last round that closed was
 	finished, full []Result // until they are fetched
 	announcement   announcement
 	counters       Counters

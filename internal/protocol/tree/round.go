@@ -29,15 +29,17 @@ type round struct {
 	roster    *cosign.Roster
 	witnesses []*witness
 
-	tallies []*tally // one for each group, nearest first
-	tallyOf []*tally // by roster index
-	pieces  []*part  // by roster index: the first that came directly, or nil
-	count   int      // the sum of the tallies' counts
-	marked  []*part  // the pieces of marked witnesses, which are in no tally
-	audit   *audit   // nil while the round hopes
+	tallies    []*tally // one for each group, nearest first
+	tallyOf    []*tally // by roster index
+	pieces     []*part  // by roster index: the first that came directly, or nil
+	unanswered []int    // by roster index: the direct asks, less the pieces that came
+	count      int      // the sum of the tallies' counts
+	marked     []*part  // the pieces of marked witnesses, which are in no tally
+	audit      *audit   // nil while the round hopes
 
 	result *cosign.Aggregate // the first that reached the threshold, or nil
 
+	hurried    bool // see [hurryFirst]
 	superseded bool // its statement has a newer stamp
 	judged     bool // see [Root.judge]
 }
@@ -71,7 +73,7 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 	now, n := r.env.Clock.Now(), len(r.witnesses)
 	o := &round{
 		id: wire.RoundOf(&p.Stamp), proposal: p, began: now, closeAt: now.Add(roundLasts),
-		roster: r.roster, witnesses: r.witnesses, tallyOf: make([]*tally, n), pieces: make([]*part, n),
+		hurried: r.lossy, roster: r.roster, witnesses: r.witnesses, tallyOf: make([]*tally, n), pieces: make([]*part, n), unanswered: make([]int, n),
 	}
 	// No group is due before the one that a healthy round ends with. To ask a nearer one
 	// sooner would not make the round shorter.
@@ -80,6 +82,9 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 	for _, g := range r.groups {
 		detour := g.detour()
 		t := &tally{members: g.members, indices: g.indices, askAt: now, due: now.Add(Timeout(detour, 0)), timeout: now.Add(max(soonest, Timeout(g.trip, detour)))}
+		if o.hurried {
+			t.due, t.timeout = now.Add(hurryFirst), now.Add(hurryFirst)
+		}
 		for _, p := range g.posts {
 			t.carriers = append(t.carriers, &carrier{post: p})
 		}
@@ -103,7 +108,7 @@ func (o *round) has(t *tally, i int) bool {
 func (t *tally) reported(i int) bool { return t.best.lists(i) }
 
 func (r *Root) onPiece(o *round, w *witness, m *wire.Piece) {
-	if o.pieces[w.Index] != nil {
+	if o.unanswered[w.Index]--; o.pieces[w.Index] != nil {
 		return
 	}
 	p, t := newPiece(w.Index, m.Signature), o.tallyOf[w.Index]
@@ -133,12 +138,18 @@ func (r *Root) onReport(o *round, w *witness, m *wire.Report) {
 			if !r.env.Clock.Now().After(t.timeout) {
 				c.onTime = c.report
 			}
-			if o.audit == nil && c.report.size() > t.best.size() {
+			if o.audit == nil && c.report.size() > t.best.size() && o.mayReplace(t, c.report) {
 				t.best = c.report
 				o.recount(t)
 			}
 		}
 	}
+}
+
+// mayReplace reports whether a larger report may take the place of t's best. In a round that is
+// done it must list all whom that does, or the full certificate would lack a signer of the first.
+func (o *round) mayReplace(t *tally, report *part) bool {
+	return !o.done() || t.best == nil || ascendingWithin(t.best.signers, report.signers)
 }
 
 // ascendingWithin reports whether some is a subsequence of all.
