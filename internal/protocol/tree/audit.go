@@ -28,6 +28,7 @@ type audit struct {
 	fresh   []*part // unmarked pieces that wait for a lot to fill
 	suspect []*part // the pieces of lots that failed
 	busy    bool    // the last slice did work, so there may be more
+	clean   bool    // it began with a total that was valid and reached the threshold
 }
 
 func (a *audit) offer(p *part) {

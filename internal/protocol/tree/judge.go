@@ -15,7 +15,8 @@ const relayGrace = 1500 * time.Millisecond
 // failed. One fails if it has reported under half of those whom the leader has heard from
 // by any way. So nobody is blamed for a group that is dead, or that is slow for everyone.
 // A relay that is merely slow keeps its post, and costs no time: its members are asked directly.
-// After a round that needed an audit, nobody is left to the relays.
+// A report counts for a member only if the verified sum has it, and after a round whose
+// audit was not clean, nobody is left to the relays.
 func (r *Root) judge(o *round, now time.Time) {
 	o.judged = true
 	for _, t := range o.tallies {
@@ -24,7 +25,7 @@ func (r *Root) judge(o *round, now time.Time) {
 			if o.has(t, w.Index) && !w.mark.holds(now) {
 				answered++
 			}
-			if o.audit == nil && slices.ContainsFunc(t.carriers, func(c *carrier) bool { return c.onTime.lists(w.Index) }) {
+			if o.audit.clean && o.audit.signers.Has(w.Index) && slices.ContainsFunc(t.carriers, func(c *carrier) bool { return c.onTime.lists(w.Index) }) {
 				w.streak++
 			} else {
 				w.streak = 0

@@ -185,6 +185,57 @@ func TestRelaysCannotKeepAMemberOutOfFullCertificates(t *testing.T) {
 	}
 }
 
+// The relays of a group pass nothing to one member, and say on time that it has signed. They
+// wait with that until the threshold is reached, and so no sum fails. Then they either let
+// it stand, or take it back with a larger report that is valid.
+func TestAReportThatIsNeverCountedKeepsNobodyOut(t *testing.T) {
+	for _, takenBack := range []bool{false, true} {
+		n := newNetwork(t, size, twelveCities(size))
+		n.loss = 0
+		for range trustAfter + 1 {
+			n.publish()
+		}
+		group := n.root.groups[len(n.root.groups)/2] // far enough that the member never becomes a relay, and lies, itself
+		victim := group.members[0].Index
+		held := map[core.Peer]*wire.Report{}
+		n.drop = func(from, to core.Peer, m wire.Message) bool {
+			report, ok := m.(*wire.Report)
+			if ok && len(report.Signers) > 0 && slices.Contains(group.indices, report.Signers[0]) {
+				held[from] = report
+				return true
+			}
+			return from != leader && n.index(to) == victim
+		}
+		var in []bool
+		for range 3 * (trustAfter + 1) {
+			clear(held)
+			began, stamp := n.Now(), n.begin()
+			o := n.root.find(wire.RoundOf(&stamp))
+			n.RunUntil(time.Second, o.done)
+			for relay, report := range held {
+				listed := append(slices.Clone(report.Signers[min(2, len(report.Signers)):]), victim)
+				n.root.Receive(relay, &wire.Report{Round: o.id, Signers: slices.Sorted(slices.Values(listed)), Signature: cosign.Signature{1}})
+			}
+			n.Run(began.Add(sweepFrom - 10*time.Millisecond).Sub(n.Now()))
+			for relay, report := range held {
+				if takenBack {
+					n.root.Receive(relay, report)
+				}
+			}
+			n.Run(began.Add(time.Second).Sub(n.Now()))
+			for _, full := range n.root.Full() {
+				in = append(in, full.Aggregate.Signers.Has(victim))
+			}
+		}
+		for run := range slices.Chunk(in, trustAfter+1) {
+			if i := slices.Index(run, false); i >= 0 && slices.Contains(run[i+1:], false) {
+				t.Errorf("taken back %v: whether the member is in each full certificate: %v", takenBack, in)
+				break
+			}
+		}
+	}
+}
+
 func TestMarksLapseEverMoreSlowly(t *testing.T) {
 	var m penalty
 	start, spoilt := time.Unix(1e9, 0), 0

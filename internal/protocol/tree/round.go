@@ -218,20 +218,26 @@ func (r *Root) advance(o *round) time.Time {
 // total returns a verified sum if the round needs one now and can have it: one that
 // reaches the threshold for the first time or, at closing, one of everybody.
 func (r *Root) total(o *round, now time.Time, closing bool) *sum {
-	needed := !o.done() && o.count >= o.roster.Threshold || closing
-	if o.audit == nil && needed {
+	// A round that is done is verified again at sweepFrom. The reports that have come since
+	// have kept members from being asked, and are about to be judged.
+	sweeping := now.Sub(o.began) >= sweepFrom
+	if o.audit == nil && (o.done() && sweeping || !o.done() && o.count >= o.roster.Threshold) {
 		var parts []*part
 		for _, t := range o.tallies {
 			parts = o.parts(parts, t)
 		}
-		if total := newSum(r.env.Crypto, o.roster, &o.proposal.Stamp); total.add(parts) == nil {
+		switch total := newSum(r.env.Crypto, o.roster, &o.proposal.Stamp); {
+		case total.add(parts) != nil:
+			r.counters.Searches++
+			r.beginAudit(o, now)
+		case sweeping:
+			o.audit = &audit{sum: total, clean: true}
+		default:
 			return total
 		}
-		r.counters.Searches++
-		r.beginAudit(o, now)
 	}
 	// Nor is it worth waiting for relays once the marked could make up the threshold.
-	if o.audit == nil && !o.done() && (now.Sub(o.began) >= sweepFrom || o.count+o.repairable(now) >= o.roster.Threshold) {
+	if o.audit == nil && !o.done() && (sweeping || o.count+o.repairable(now) >= o.roster.Threshold) {
 		r.beginAudit(o, now)
 	}
 	if o.audit == nil {
