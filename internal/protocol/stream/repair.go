@@ -90,9 +90,9 @@ func (r *Receiver) look(now time.Time) time.Time {
 	}
 	r.cache.expire(now)
 	room := repairRate / wire.SymbolPacket / int(time.Second/lookEvery)
-	for _, batch := range [2]bool{false, true} {
+	for turn := range never {
 		for _, s := range r.cache.segments {
-			if s.batch == batch && s.hasGaps() {
+			if s.hasGaps() && s.turn(now) == turn {
 				room = r.repair(s, room, now)
 			}
 		}
@@ -102,6 +102,28 @@ func (r *Receiver) look(now time.Time) time.Time {
 	}
 	r.lookAt = now.Add(lookEvery)
 	return r.lookAt
+}
+
+// The order in which segments are repaired.
+const (
+	smallTurn = iota
+	hearsayTurn
+	batchTurn
+	never
+)
+
+// turn says when s is repaired. If neither a symbol nor a replica has vouched for it, it may be
+// a witness's invention, which no answer would ever complete. So it gets one round trip.
+func (s *segment) turn(now time.Time) int {
+	switch {
+	case s.batch:
+		return batchTurn
+	case s.begun || s.leader != "":
+		return smallTurn
+	case now.Sub(s.heard) < slowestTrip:
+		return hearsayTurn
+	}
+	return never
 }
 
 // repair asks for up to room symbols of s, and returns the room that is left. Each

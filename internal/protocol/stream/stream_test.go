@@ -317,3 +317,40 @@ func TestABatchOutlastsForwardersThatTrickle(t *testing.T) {
 		t.Errorf("only %d have kept the batch, %d liars among them", n.sender.offer(d).kept.Count(), len(liars))
 	}
 }
+
+// The stamp does not cover a proposal's list of parts, so any witness can name segments that
+// were never sent. Here one does with each statement, for ten seconds.
+func TestSegmentsThatWereNeverSentKeepNoRealOneFromRepair(t *testing.T) {
+	for _, batch := range []bool{false, true} {
+		n := newNetwork(t, 20)
+		victim, liar := n.witnesses[0], n.witnesses[1]
+		invent := func() {
+			victim.Need(cosign.DigestOf(n.random(4*BlockSize)), liar.peer)
+			n.World.Wake(victim.peer)
+		}
+		for range 9 {
+			invent()
+			n.Run(time.Second)
+		}
+		invent()
+		n.tamper = func(_, to int, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.Symbol); ok && to == 0 {
+				return nil
+			}
+			return m
+		}
+		data := n.random(2 * BlockSize)
+		d := cosign.DigestOf(data)
+		if batch {
+			n.offer(data)
+		} else {
+			n.send(data)
+		}
+		n.Run(Transit)
+		n.tamper = nil
+		n.need(d, leader)
+		if n.Run(2*askEvery + 2*n.delay); victim.Get(d) == nil {
+			t.Errorf("batch %v: it has not been repaired", batch)
+		}
+	}
+}
