@@ -39,6 +39,7 @@ type segments struct {
 	second       preface // of the next readable one after it, once that has been read,
 	secondAt     int     // and its number
 	newest       preface // of the one being written
+	retryAt      uint64  // if not 0, pruning has failed, and waits for the head to get here
 }
 
 // tendSegments starts a new segment when that is due, and prunes the oldest that are
@@ -59,7 +60,7 @@ func (l *Ledger) tendSegments() {
 		}
 	}
 	floor := l.store.floor
-	for last := l.store.written.segment(); limits != (Limits{}); {
+	for last := l.store.written.segment(); limits != (Limits{}) && head >= g.retryAt; {
 		for next := g.oldest + 1; g.secondAt <= g.oldest && next <= last; next++ {
 			if p, err := l.store.preface(next); err == nil {
 				g.second, g.secondAt = p, next
@@ -71,8 +72,13 @@ func (l *Ledger) tendSegments() {
 		}
 		g.oldest, g.oldestWeight, floor = g.secondAt, g.second.weight, max(floor, g.second.head+1)
 	}
-	if g.oldest > l.segments.oldest && l.raiseFloor(floor, placeOf(g.oldest, 0)) != nil {
-		g.oldest, g.oldestWeight, g.secondAt = l.segments.oldest, l.segments.oldestWeight, 0
+	// A read can fail for a moment, and nothing below the floor is ever fetched again. So a record
+	// that must stay is taken for lost only at the second try, [Config.SaveEvery] statements later.
+	if again := g.retryAt != 0; g.oldest > l.segments.oldest {
+		if g.retryAt = 0; l.raiseFloor(floor, placeOf(g.oldest, 0), again) != nil {
+			g.oldest, g.oldestWeight, g.secondAt = l.segments.oldest, l.segments.oldestWeight, 0
+			g.retryAt = head + uint64(l.config.SaveEvery)
+		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -94,27 +100,32 @@ func (l *Ledger) size(g segments, floor uint64) int64 {
 func (l *Ledger) skip(from *Tip, fromTime int64, to *cosign.Certificate) {
 	limits, least := l.config.Limits, uint64(l.config.SaveEvery)
 	if limits != (Limits{}) && to.Number > from.Number+least && (from.Number == 0 || limits.exceeded(0, to.Time-fromTime)) {
-		l.raiseFloor(to.Number-least+1, 0) // if that fails, the hole is filled
+		l.raiseFloor(to.Number-least+1, 0, false) // if that fails, the hole is filled
 	}
 }
 
 // raiseFloor gives up the numbers below floor, and the places before start. What must
-// stay of them is written again at the end of history.
-func (l *Ledger) raiseFloor(floor uint64, start place) error {
+// stay of them is written again at the end of history. If some of that cannot be read,
+// raiseFloor fails, unless it is told to do without.
+func (l *Ledger) raiseFloor(floor uint64, start place, doWithout bool) error {
 	for _, e := range slices.Clone(l.eras) {
 		if e.place == 0 || e.place >= start {
 			continue
 		}
-		if stored, err := l.readRoster(e); err == nil { // or it is lost already
+		if stored, err := l.readRoster(e); err == nil {
 			if err := l.appendRoster(e.generation, wire.Marshal(&stored)); err != nil {
 				return err
 			}
+		} else if !doWithout {
+			return err
 		}
 	}
 	kept := map[slot]place{}
 	for _, i := range l.landmarks(floor) {
 		at, err := l.store.find(i)
-		if err != nil || at == 0 {
+		if err != nil && !doWithout {
+			return err
+		} else if at == 0 {
 			continue
 		}
 		if kept[i] = at; at >= start && i.number() < l.store.floor {
@@ -128,7 +139,9 @@ func (l *Ledger) raiseFloor(floor uint64, start place) error {
 		} else {
 			r.body, err = l.store.getAt(at, r.kind, r.number)
 		}
-		if kept[i] = l.store.end(); err != nil {
+		if kept[i] = l.store.end(); err != nil && !doWithout {
+			return err
+		} else if err != nil {
 			delete(kept, i)
 		} else if err := l.store.append(r); err != nil {
 			return err

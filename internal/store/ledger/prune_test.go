@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -207,5 +209,50 @@ func TestAnEmptyStatementIsCheap(t *testing.T) {
 	}
 	if size := bytesIn(m); size > 2100*460 {
 		t.Errorf("half an hour takes %d bytes", size)
+	}
+}
+
+// A shortOfFiles cannot open history while it is short, as when a process has too many files open.
+type shortOfFiles struct {
+	disk.FS
+	short func() bool
+}
+
+func (s shortOfFiles) Open(name string) (disk.File, error) {
+	if strings.HasPrefix(name, "ledger.") && s.short() {
+		return nil, syscall.EMFILE
+	}
+	return s.FS.Open(name)
+}
+
+// Below the floor nothing is fetched again, so what pruning fails to copy is gone for good.
+func TestOneFailedReadLosesNoHandover(t *testing.T) {
+	for failing, opened := 1, 1; failing <= opened; failing += 7 {
+		opened = 0
+		l := openLimited(t, shortOfFiles{new(disk.Memory), func() bool { opened++; return opened == failing }}, ledger.Limits{Age: 20 * time.Millisecond})
+		for n := range uint64(70) {
+			check(t, long().Publish(l, n+1))
+		}
+		total := opened
+		opened = failing // none fails from here on
+		if checkPruned(t, l); l.Floor() < 30 {
+			t.Fatalf("after failure %d, only %d statements were pruned", failing, l.Floor()-1)
+		}
+		opened = total
+	}
+}
+
+func TestALostHandoverDoesNotStopPruning(t *testing.T) {
+	m := new(disk.Memory)
+	l := openLimited(t, m, ledger.Limits{Age: 20 * time.Millisecond})
+	for n := range uint64(100) {
+		if check(t, long().Publish(l, n+1)); n == 20 {
+			for segment := range 3 {
+				check(t, m.Remove(fmt.Sprint("ledger.history.", segment)))
+			}
+		}
+	}
+	if l.Floor() < 60 {
+		t.Errorf("only %d statements were pruned", l.Floor()-1)
 	}
 }
