@@ -8,8 +8,12 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/node/procs"
 	"halden.example/halden/internal/protocol/authority"
 )
@@ -21,10 +25,13 @@ type Server struct {
 	Replica *authority.Replica
 	// Do runs f on the machine's thread, and returns once it has run.
 	Do func(ctx context.Context, f func()) error
+
+	room *sync.Map // a *semaphore.Weighted for each bearer's label: see [Server.reserve]
 }
 
 // Register adds the API to mux.
 func Register(mux *http.ServeMux, s Server) {
+	s.room = new(sync.Map)
 	for pattern, h := range map[string]handler{
 		"POST /changes":              s.forBearers(s.postChange),
 		"GET /changes/{key}":         s.forBearers(s.getChange),
@@ -101,10 +108,27 @@ func (s Server) forBearers(h func(*http.Request, bearer) (any, error)) handler {
 			return nil, err
 		}
 		if r.ContentLength < 0 || r.ContentLength > heavyBody {
+			release, err := s.reserve(r, by)
+			if err != nil {
+				return nil, err
+			}
+			defer release()
 			procs.Expect(procs.Heavy)
 		}
 		return h(r, by)
 	}
+}
+
+// reserve waits until the heavy bodies of one token that are in memory, with r's, take at most
+// [cosign.MaxBatch]. So one submitter can neither exhaust the replica's memory nor hold up another.
+func (s Server) reserve(r *http.Request, by bearer) (release func(), err error) {
+	size := int64(cosign.MaxBatch)
+	if r.ContentLength >= 0 {
+		size = min(size, r.ContentLength)
+	}
+	v, _ := s.room.LoadOrStore(by.label, semaphore.NewWeighted(cosign.MaxBatch))
+	room := v.(*semaphore.Weighted)
+	return func() { room.Release(size) }, room.Acquire(r.Context(), size)
 }
 
 // guarded lets in only the main token, and logs what it does.

@@ -6,10 +6,12 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -176,6 +178,38 @@ func FuzzChangeBody(f *testing.F) {
 			if _, err := snapshot.Empty().Apply(snapshot.AppendChange(nil, snapshot.Change{Edits: edits})); err != nil {
 				t.Fatal(err)
 			}
+		}
+	})
+}
+
+// A watchedBody is a request's body that notes whether it is read, and then hangs.
+type watchedBody struct {
+	read chan<- struct{}
+	end  <-chan struct{}
+}
+
+func (b watchedBody) Read([]byte) (int, error) {
+	b.read <- struct{}{}
+	<-b.end
+	return 0, io.ErrUnexpectedEOF
+}
+
+func TestOneTokenHasOneLargestBodyInMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mux, read, end := http.NewServeMux(), make(chan struct{}, 10), make(chan struct{})
+		Register(mux, Server{Token: func() string { return "secret" }, Log: slog.New(slog.DiscardHandler)})
+		for _, length := range []int64{cosign.MaxBatch / 2, cosign.MaxBatch / 2, cosign.MaxBatch, -1, heavyBody} {
+			r := httptest.NewRequest("POST", "/changes", watchedBody{read, end})
+			r.ContentLength, r.Header = length, http.Header{"Authorization": {"Bearer secret"}, keyHeader: {"k"}}
+			go mux.ServeHTTP(httptest.NewRecorder(), r)
+			synctest.Wait()
+		}
+		if len(read) != 3 {
+			t.Errorf("%d bodies are being read, want the two halves and the small one", len(read))
+		}
+		close(end)
+		if synctest.Wait(); len(read) != 5 {
+			t.Errorf("%d of 5 had their turn", len(read))
 		}
 	})
 }
