@@ -7,10 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/snapshot"
 )
 
 func TestAFollowerIsRolledBackUnderALeaderThatRemembersMore(t *testing.T) {
@@ -260,4 +263,23 @@ func TestWritesFailAtRandomOnEveryReplica(t *testing.T) {
 	n.kill(n.replicas...)
 	n.start(n.replicas...)
 	n.recovers()
+}
+
+// A replica was killed before it had synced the name of a stored change. Once it has started
+// again it tells others that it has that change, so a power cut must not take it any more.
+func TestAStoredChangeThatIsFoundAtTheStartIsSynced(t *testing.T) {
+	n := newNetwork(t, 3)
+	r, data := n.followers()[0], snapshot.AppendChange(nil, n.largeChange("a"))
+	d := cosign.DigestOf(data)
+	name := fmt.Sprintf("stored-%x", d.Root[:])
+	n.Kill(r.peer)
+	f := testnet.Must(r.disk.Create(name))
+	testnet.Must(f.WriteAt(data, 0))
+	n.must(errors.Join(f.Sync(), f.Close()))
+	n.start(r)
+	after := r.disk.Clone()
+	after.Crash(nil)
+	if _, err := disk.ReadFile(after, name); err != nil {
+		t.Error(err)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"halden.example/halden/cosign"
@@ -166,4 +167,21 @@ func TestAMovedWitnessStoresABatchBeforeItSignsAgain(t *testing.T) {
 	})
 	w.prepare(tip.Statement.Batch, batch) // as if it had been fetched
 	n.wantRefusal(w, n.proposal(tip, 0), DiskFailed)
+}
+
+// An unreadable is a disk on which no file can be opened.
+type unreadable struct{ disk.FS }
+
+func (unreadable) Open(string) (disk.File, error) { return nil, syscall.EMFILE }
+
+func TestAFailedReadDeletesNoBatch(t *testing.T) {
+	n := newNetwork(t, 1, 1)
+	w, batch := n.nodes[0], changes("a")
+	d := cosign.DigestOf(batch)
+	n.check(w.keepBatch(d, batch))
+	w.batches.fsys = unreadable{w.disk}
+	w.batches.read(d)
+	if w.batches.fsys = w.disk; w.batches.read(d) == nil {
+		t.Error("the batch is gone")
+	}
 }

@@ -1,8 +1,12 @@
 package witness
 
 import (
+	"bytes"
+	"encoding/binary"
+	"errors"
 	"testing"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/snapshot"
 )
@@ -28,5 +32,17 @@ func TestRule3AMalformedSnapshotIsRefusedButFollowedIfCertified(t *testing.T) {
 			n.send(n.certificate(bad), w)
 			n.wantPiece(w, n.propose(repair, w))
 		})
+	}
+}
+
+// The edits have no effect, so nothing but their number is wrong with the statement.
+func TestRule3TooManyEditsAreRefused(t *testing.T) {
+	n := newNetwork(t, 1, 1)
+	w, edit := n.nodes[0], []byte{byte(snapshot.Remove), 0, 0, 0}
+	batch := append(binary.AppendUvarint(make([]byte, 16), snapshot.MaxEdits+1), bytes.Repeat(edit, snapshot.MaxEdits+1)...)
+	d := w.fetcher.Put(batch)
+	p := n.propose(altered(n.genesis, must(n.genesis.Next(nil, nil, nil)), func(s *cosign.Statement) { s.Batch = d }), w)
+	if c := w.pool.find(&p.Stamp); n.signed(w, p) || !errors.Is(c.fault, snapshot.ErrTooManyEdits) {
+		t.Errorf("signed is %v, and the fault is %v", n.signed(w, p), c.fault)
 	}
 }
