@@ -70,7 +70,7 @@ func (s Server) submit(ctx context.Context, by bearer, from, key string, edits [
 	}
 	if err == nil {
 		if by.token != nil {
-			submission.SentWith(by.token.Name)
+			submission.SentWith(by.token)
 		}
 		err = s.await(ctx, func(done func(error)) { s.Replica.Take(submission, done) })
 	}

@@ -31,7 +31,7 @@ func NewSubmission(work core.Work, c snapshot.Change, force bool) (*Submission, 
 
 // SentWith notes the token that the change came with. The gate refuses the change if
 // that has been revoked by then.
-func (s *Submission) SentWith(token string) { s.entry.Token = token }
+func (s *Submission) SentWith(t *agenda.Token) { s.entry.Token = t.ID() }
 
 func newSubmission(work core.Work, data []byte, large, force bool) *Submission {
 	s := &Submission{entry: agenda.Change{Mark: agenda.MarkOf(data), Force: force}}

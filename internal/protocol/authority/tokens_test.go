@@ -31,7 +31,7 @@ func TestARevokedTokenIsNoUseAtAReplicaThatHasNotHeard(t *testing.T) {
 		t.Fatal("the replica that is cut off has heard")
 	}
 	s := testnet.Must(authority.NewSubmission(core.Work{}, n.change("a"), false))
-	s.SentWith("alice")
+	s.SentWith(&token)
 	if err := n.call(behind, func(done func(error)) { behind.Take(s, done); n.drop = nil }); err == nil || !strings.Contains(err.Error(), "revoked") {
 		t.Errorf("a change with the revoked token: %v", err)
 	}
@@ -48,5 +48,20 @@ func TestARevokedTokenIsNoUseAtAReplicaThatHasNotHeard(t *testing.T) {
 		if bob, _ := r.Bearer(kept.Hash); alice != nil || !sure || bob == nil {
 			t.Errorf("after a restart, %s has %v and %v", r.peer, alice, bob)
 		}
+	}
+}
+
+// To replace a secret that has leaked, an operator revokes the token and adds it again.
+func TestANewTokenOfTheSameNameDoesNotReviveTheOldSecret(t *testing.T) {
+	n := newNetwork(t, 3)
+	leaked, leader, behind := agenda.Token{Name: "alice", Hash: [32]byte{1}}, n.leader(), n.followers()[0]
+	n.must(n.call(behind, func(done func(error)) { behind.AddToken(leaked, done) }))
+	n.cut(behind)
+	n.must(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) }))
+	n.must(n.call(leader, func(done func(error)) { leader.AddToken(agenda.Token{Name: "alice", Hash: [32]byte{2}}, done) }))
+	s := testnet.Must(authority.NewSubmission(core.Work{}, n.change("a"), false))
+	s.SentWith(&leaked)
+	if err := n.call(behind, func(done func(error)) { behind.Take(s, done); n.drop = nil }); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("a change with the revoked token: %v", err)
 	}
 }

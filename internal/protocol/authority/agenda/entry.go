@@ -30,7 +30,7 @@ type Change struct {
 	// majority of the replicas' disks before the entry was proposed.
 	Data   []byte
 	Stored cosign.Digest
-	// Token names the one that it was sent with, unless that was the authority's own.
+	// Token is the [Token.ID] of the one that it was sent with, unless that was the authority's own.
 	Token string
 	// Force exempts it from the gate's policy.
 	Force bool
@@ -134,7 +134,7 @@ func (e *Change) Code(c *wire.Codec) {
 	if c.Bytes(&e.Data, wire.MaxInline); len(e.Data) == 0 {
 		c.Digest(&e.Stored)
 	}
-	c.String(&e.Token, MaxTokenName)
+	c.String(&e.Token, maxTokenID)
 	c.Bool(&e.Force)
 	e.Average.code(c)
 }

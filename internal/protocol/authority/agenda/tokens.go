@@ -2,7 +2,9 @@ package agenda
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"slices"
+	"strings"
 
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/snapshot"
@@ -21,6 +23,11 @@ type Token struct {
 	Hash  [sha256.Size]byte // of the secret
 	Scope []snapshot.Name   // it may edit these names and those below them; if there are none, all
 }
+
+const maxTokenID = MaxTokenName + len(" (0123456789abcdef)")
+
+// ID tells t from an earlier or a later token of the same name.
+func (t *Token) ID() string { return fmt.Sprintf("%s (%x)", t.Name, t.Hash[:8]) }
 
 // SetToken adds a token or, without a hash, revokes the one of that name.
 type SetToken struct {
@@ -45,6 +52,13 @@ func (a *Agenda) Token(name string) *Token {
 		return a.Tokens[i]
 	}
 	return nil
+}
+
+// HasToken reports whether the token with that ID is still valid.
+func (a *Agenda) HasToken(id string) bool {
+	name, _, _ := strings.Cut(id, " ")
+	t := a.Token(name)
+	return t != nil && t.ID() == id
 }
 
 func (a *Agenda) setToken(e *SetToken) {

@@ -210,7 +210,7 @@ func (g *Gate) trySlowly(w *waiter) {
 // conclude puts the verdict in the log.
 func (g *Gate) conclude(w *waiter, x *examination) {
 	next, err := x.decide(g.env.Work, g.state, g.env.Clock.Wall())
-	if w.Token != "" && g.log.Agenda().Token(w.Token) == nil {
+	if w.Token != "" && !g.log.Agenda().HasToken(w.Token) {
 		err = fmt.Errorf("the token %s has been revoked: ask the authority for another", w.Token)
 	}
 	if err == errStale {
