@@ -24,6 +24,9 @@ At 2,000 witnesses, with no late tick and no violation. These runs are from befo
 | 1,000 changes a second, the leader at 100 Mbit/s | 259, 394 | 174 | some are told to wait | 404 KiB |
 | the 18 in `rough/` | worst 2,144 | | | |
 
+After that addition, `steady` (40 s) had a median of 248 and a worst wait of 255 on a floor of 177, and `harder/busy` (12 s) a p99 of 1,644 for changes. `load/busy-at-the-edge` had 1,880 and 2,066,
+but its changes now queue: the stream is held to about the rate at which they come, and over 1% were still waiting when the run ended.
+
 With real processes (256 witnesses, on a machine that was busy with other work), a witness in `steady` took 3.98 ms, 10.7 KiB and 8.2 MiB.
 
 ## Choices
