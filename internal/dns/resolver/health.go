@@ -27,6 +27,7 @@ const (
 	ageing  trouble = "the zone is growing old: no newer statement can be had, or this machine's clock is wrong"
 	stuck   trouble = "the authority changed the zone without raising its serial, so DNS servers keep an older one"
 	untaken trouble = "the zone is verified, but a DNS server has not taken it: see that server's log, or restart it"
+	unasked trouble = "the zone is verified, and waits for the DNS servers' first transfer"
 )
 
 // freshFor is the age up to which the DNS servers' copy counts as fresh.
@@ -63,6 +64,9 @@ func (r *Resolver) troubleWith(v *version) trouble {
 	}
 	if r.copyAge(v) >= r.freshFor() {
 		return untaken
+	}
+	if len(r.servers) > 0 && !r.served.state().Known {
+		return unasked
 	}
 	return none
 }
@@ -102,6 +106,8 @@ func (r *Resolver) watch(ctx context.Context) {
 		switch now {
 		case none:
 			log.Info("the zone is up to date")
+		case unasked:
+			log.Info(string(now))
 		case ageing:
 			log.Error(string(now), "serving_stops_at", v.time.Add(r.config.MaxAge).Format(time.RFC3339))
 		default:

@@ -69,8 +69,8 @@ func eventually(t *testing.T, what string, ok func() bool) {
 func (r *running) reaches(number uint64) {
 	r.t.Helper()
 	eventually(r.t, fmt.Sprint("statement ", number), func() bool {
-		v, refused := r.current.Load(), r.broken.Load()
-		return v != nil && v.Number >= number || refused != nil && refused.Number == number
+		v := r.current.Load()
+		return v != nil && v.Number >= number
 	})
 }
 

@@ -149,6 +149,17 @@ func TestReadinessIsThatOfTheCopy(t *testing.T) {
 	becomes("serving")
 }
 
+func TestItIsNotReadyBeforeTheFirstTransfer(t *testing.T) {
+	l := newLog()
+	config := configFor(t, l, l.Serve(t))
+	config.Notify = []netip.AddrPort{must(dnsserver.Listen("127.0.0.1:0")).Addr().AddrPort()}
+	r := run(t, config)
+	r.reaches(l.Publish().Number)
+	r.wantReady(unasked)
+	r.transfer(0)
+	r.wantReady(none)
+}
+
 // A cache that replays yesterday comes first in the list.
 func TestALyingCacheDoesNotHoldItBack(t *testing.T) {
 	cached := testlog.New(newLog().Network)
@@ -233,7 +244,8 @@ func TestAHandEditOfASealedZone(t *testing.T) {
 	r := run(t, configFor(t, l, l.Serve(t)))
 	r.reaches(2)
 	r.want(0, "1  a 1")
-	r.reaches(l.Publish("add b. TXT x").Number)
+	edited := l.Publish("add b. TXT x").Number
+	eventually(t, "a refusal", func() bool { refused := r.broken.Load(); return refused != nil && refused.Number == edited })
 	r.want(0, "1  a 1") // as a server that restarts would
 	l.Publish("advance .")
 	r.reaches(l.Publish(sealed(l.Ledger.Head().Snapshot)).Number)
