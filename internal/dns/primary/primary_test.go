@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -47,11 +48,12 @@ func zoneOf(text string) *snapshot.Snapshot { return must(collect(records(text))
 type authority struct {
 	history []*snapshot.Snapshot // that of statement 1 first
 	numbers map[string]uint64
-	before  func() // runs ahead of the next Submit
+	edits   map[string]string // encoded
+	before  func()            // runs ahead of the next Submit
 }
 
 func newAuthority(first string) *authority {
-	return &authority{history: []*snapshot.Snapshot{zoneOf(first)}, numbers: map[string]uint64{}}
+	return &authority{history: []*snapshot.Snapshot{zoneOf(first)}, numbers: map[string]uint64{}, edits: map[string]string{}}
 }
 
 func (a *authority) head() *snapshot.Snapshot { return a.history[len(a.history)-1] }
@@ -63,7 +65,9 @@ func (a *authority) Submit(_ context.Context, key string, edits []snapshot.Edit)
 	}
 	if a.numbers[key] == 0 {
 		a.history = append(a.history, must(zone.Apply(a.head(), edits)))
-		a.numbers[key] = uint64(len(a.history))
+		a.numbers[key], a.edits[key] = uint64(len(a.history)), string(snapshot.AppendEdits(nil, edits))
+	} else if a.edits[key] != string(snapshot.AppendEdits(nil, edits)) {
+		return writeapi.Receipt{}, &writeapi.Refusal{Status: http.StatusConflict, Reason: "the key was used for a different change"}
 	}
 	return writeapi.Receipt{}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"halden.example/halden/internal/dns/zone"
@@ -48,15 +49,19 @@ func Publish(ctx context.Context, a Authority, target *snapshot.Snapshot, allow 
 		if err := allow(base); err != nil {
 			return 0, err
 		}
-		edits, key := snapshot.Diff(base, target), fmt.Sprintf("zone from %v after %d", base.Root(), used)
-		if _, err := a.Writer.Submit(ctx, key, edits); err != nil {
-			if _, refused := errors.AsType[*writeapi.Refusal](err); refused {
-				return 0, err
-			}
+		edits, key := snapshot.Diff(base, target), fmt.Sprintf("%s%v after %d", writeapi.ZoneKey, base.Root(), used)
+		_, err := a.Writer.Submit(ctx, key, edits)
+		// A conflict says that another difference from base has the key, now or from an earlier time.
+		if refusal, refused := errors.AsType[*writeapi.Refusal](err); refused && refusal.Status != http.StatusConflict {
+			return 0, err
+		} else if err != nil && !refused {
 			return 0, fmt.Errorf(inDoubt, err)
 		}
+		ours := err == nil
 		number, err := a.Writer.Wait(ctx, key)
-		if err != nil {
+		if err != nil && !ours {
+			return 0, fmt.Errorf("another change from the same zone came first, and this one was not taken; send it again: %w", err)
+		} else if err != nil {
 			return 0, fmt.Errorf("the zone is acknowledged, and will be published all the same; to wait for that, send it again: %w", err)
 		}
 		if number <= baseNumber {

@@ -213,3 +213,24 @@ func TestOneTokenHasOneLargestBodyInMemory(t *testing.T) {
 		}
 	})
 }
+
+// Two differences from one zone must not both be made, whoever sends them.
+func TestTokensThatMayEditAllShareTheKeysOfWholeZones(t *testing.T) {
+	c, _ := newAPI(t)
+	submit := func(token, key, edit string) error {
+		client := &Client{Servers: c.Servers, Token: token}
+		_, err := client.Submit(t.Context(), key, testnet.Must(zone.ParseEdits(strings.NewReader(edit))))
+		return err
+	}
+	key := ZoneKey + "1"
+	if err := errors.Join(
+		c.AddToken(t.Context(), "signer", "signer", nil), c.AddToken(t.Context(), "a", "a", []string{"a.test."}),
+		submit("a", key, "add a.test. TXT a"), submit("secret", key, "add b.test. TXT b"),
+		submit("secret", "k", "add c.test. TXT c"), submit("signer", "k", "add d.test. TXT d"),
+	); err != nil {
+		t.Fatal(err)
+	}
+	if err := submit("signer", key, "add e.test. TXT e"); status(err) != http.StatusConflict {
+		t.Errorf("a second difference from the same zone: %v", err)
+	}
+}

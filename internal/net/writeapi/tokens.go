@@ -65,8 +65,9 @@ func (s Server) Authorized(r *http.Request) bool {
 }
 
 // changeID keeps each token's idempotency keys apart, so that nobody can use up another's.
+// The exception is [ZoneKey].
 func (b bearer) changeID(key string) [16]byte {
-	if b.token != nil {
+	if b.token != nil && (len(b.token.Scope) > 0 || !strings.HasPrefix(key, ZoneKey)) {
 		key = b.token.Name + "\n" + key
 	}
 	return snapshot.ChangeID(key)

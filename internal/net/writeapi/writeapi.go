@@ -54,6 +54,10 @@ type Refusal struct {
 
 func (r *Refusal) Error() string { return r.Reason }
 
+// ZoneKey begins the idempotency key of a difference from one whole zone to another. All
+// tokens that may edit every name share those keys, so that only one difference is made from a zone.
+const ZoneKey = "zone from "
+
 const (
 	keyHeader  = "Idempotency-Key"
 	binaryType = "application/octet-stream"
