@@ -68,8 +68,8 @@ func TestOverloadPasses(t *testing.T) {
 
 // The whole of a busy zone's proposal cannot go down a thin link to 2,000, as asks or as chunks.
 func TestABusyZoneDoesNotFillAThinLink(t *testing.T) {
-	if t.Parallel(); brief() {
-		t.Skip("it needs thousands of witnesses")
+	if t.Parallel(); !*large {
+		t.Skip("it needs thousands of witnesses: run with -large")
 	}
 	if r, _ := play(t, testnet.Must(scenario.Load("../scenarios/rough/thin-and-busy.json"))); r.Failed() || r.Covered < r.Due {
 		t.Errorf("%d of %d ticks covered, waits %+v, violations %v", r.Covered, r.Due, r.Publish, r.Violations)
@@ -78,8 +78,8 @@ func TestABusyZoneDoesNotFillAThinLink(t *testing.T) {
 
 // A star of 2,000 takes a thin link longer than the other replicas wait for a heartbeat.
 func TestAStarDoesNotFillAThinLink(t *testing.T) {
-	if t.Parallel(); brief() {
-		t.Skip("it needs thousands of witnesses")
+	if t.Parallel(); !*large {
+		t.Skip("it needs thousands of witnesses: run with -large")
 	}
 	s := testnet.Must(scenario.Load("../scenarios/rough/thin-links.json"))
 	s.Duration = 9

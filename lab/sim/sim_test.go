@@ -3,8 +3,10 @@ package sim
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"reflect"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +22,15 @@ import (
 var underRace bool
 
 func brief() bool { return underRace || testing.Short() }
+
+// Each run of 2,000 witnesses takes a core for half a minute or more.
+var large = flag.Bool("large", false, "also play the scenarios of 2,000 witnesses, as CI does")
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(300) // collecting was an eighth of the time
+	debug.SetMemoryLimit(4 << 30)
+	m.Run()
+}
 
 func requireSound(t *testing.T, o Outcome) {
 	t.Helper()
@@ -131,7 +142,7 @@ func TestSmoke(t *testing.T) {
 // accomplices it takes. The second case shows that the first could fail.
 func TestAccomplices(t *testing.T) {
 	witnesses, needed := 2000, 800
-	if brief() {
+	if !*large {
 		witnesses, needed = 100, 40
 	}
 	for _, accomplices := range []int{needed - 1, needed} {
