@@ -7,8 +7,10 @@ package submit
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -59,9 +61,24 @@ func catchUp(ctx context.Context, reader *client.Client) {
 	}
 }
 
+// readOnceBegun waits for a new log's first statement, before which a replica answers 404.
+func readOnceBegun(ctx context.Context, c *writeapi.Client, path string) ([]byte, error) {
+	for {
+		data, err := c.Read(ctx, path)
+		if refusal, ok := errors.AsType[*writeapi.Refusal](err); !ok || refusal.Status != http.StatusNotFound {
+			return data, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("the log has no statement yet: %w", err)
+		case <-time.After(200 * time.Millisecond):
+		}
+	}
+}
+
 // lookup does without the roster, which takes seconds to check.
 func lookup(ctx context.Context, c *writeapi.Client, name snapshot.Name) ([]snapshot.Record, error) {
-	data, err := c.Read(ctx, "/lookup/"+url.PathEscape(strings.TrimSuffix(name.String(), ".")))
+	data, err := readOnceBegun(ctx, c, "/lookup/"+url.PathEscape(strings.TrimSuffix(name.String(), ".")))
 	if err != nil {
 		return nil, err
 	}
