@@ -16,7 +16,7 @@ The sums decide it. A proposal to one relay of each group is 0.8 MB, or 64 ms of
 | the leader… | now |
 | --- | --- |
 | asked witnesses without the changes, at the pace of its link, and then sent them the changes as chunks at 64 MB/s, so that Raft lost its heartbeats | chunks for witnesses wait for the same window as asks, and certificates count against it |
-| replaced dead relays by the nearest witnesses, who had died with them, and then asked directly | it probes 180 witnesses from the nearer half, and appoints those that answer first ([`standin.go`](../internal/protocol/tree/standin.go)) |
+| replaced dead relays by the nearest witnesses, who had died with them, and then asked directly | it probes 180 witnesses from the nearer half, and appoints those that answer first (`standin.go`) |
 | left a group without a trusted relay to a volley that stood in the queue for seconds, and ignored its relays' reports meanwhile | while the volley waits, those reports are checked, and silent relays are replaced |
 | when new, made no plan for a second, so as not to slow its first statement | if that statement is large, it plans at once, and trusts the relays in advance |
 

@@ -1,5 +1,7 @@
 # Loss is not slowness
 
+*Overtaken: liars could steer these probes, and [one ladder](one-ladder.md) does without them. [What is late now](../docs/on-time.md#the-envelope) differs too.*
+
 ## The problem
 
 A witness with 300 ms and 10% of loss added each way still counts as able. [The review](independent-review.md#findings) made

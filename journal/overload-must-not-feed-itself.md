@@ -1,5 +1,7 @@
 # Overload must not feed itself
 
+*Overtaken: the lesson stays, but deadlines no longer stretch with the load. See [one ladder](one-ladder.md).*
+
 ## The problem
 
 The tree's answer to every trouble was to send more: ask the group directly, ask everyone, appoint a new relay, stamp

@@ -1,5 +1,7 @@
 # Rival trees
 
+*Overtaken: there are still two relays a group, but the tree is now [one ladder](one-ladder.md), and the rivals and `--tree` are gone. They run at `fa263eb`.*
+
 ## The question
 
 Two relays a group was the design's choice, from a model of the network alone. We built the others to see whether it

@@ -1,6 +1,8 @@
 # The fifth results
 
-The state of the main job at `490df28`; [here is the present one](where-the-time-goes.md). [The fourth results](the-fourth-results.md), [the third](the-third-results.md), [the second](the-second-results.md),
+*Overtaken: these figures are of an earlier tree. [The sixth results](the-sixth-results.md) have the present ones.*
+
+The state of the main job at `490df28`; [later ones](where-the-time-goes.md) followed. [The fourth results](the-fourth-results.md), [the third](the-third-results.md), [the second](the-second-results.md),
 [the first](the-first-results.md) and [the baseline](baseline.md) show where we came from.
 
 The lab ran on 32 virtual cores with the real root zone and `cities.csv`. Before most runs we waited up to 45 s for a probe to show a quiet host, which did not always stay so. In brackets is the share of the

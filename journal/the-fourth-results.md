@@ -1,6 +1,8 @@
 # The fourth results
 
-The state of the main job at `934cc4c`; [here is the present one](where-the-time-goes.md). [The third results](the-third-results.md), [the second](the-second-results.md),
+*Overtaken: these figures are of an earlier tree. [The sixth results](the-sixth-results.md) have the present ones.*
+
+The state of the main job at `934cc4c`; [later ones](where-the-time-goes.md) followed. [The third results](the-third-results.md), [the second](the-second-results.md),
 [the first](the-first-results.md) and [the baseline](baseline.md) show where we came from.
 
 **This code has no set of three runs.** While it was being measured, the host of our virtual machine went from taking 3 to 5% of the processors to taking 15 to 47%,

@@ -1,5 +1,7 @@
 # The last thirty milliseconds of a round
 
+*Overtaken: these were measured on the first tree, which [one ladder](one-ladder.md) has replaced.*
+
 ## The problem
 
 We had spent a long time on the lab's machine, and had taken the protocol's own share as given. In the simulator, where every node has a processor and a disk, `steady` took

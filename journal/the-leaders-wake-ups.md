@@ -1,5 +1,7 @@
 # The leader's wake-ups
 
+*Partly overtaken: the lulls and the timed hellos went with [the first tree](one-ladder.md). Keeping to one processor [has stayed](what-earns-its-place-around-the-runtime.md).*
+
 In `steady` the leader took 100 to 120 ms of CPU a statement, against a target of 60, and nearly as much with 250 witnesses as
 with 2,000. A third of its profile was Go's scheduler. It slept and woke hundreds of times a second, each time for a few
 microseconds of work, with cold caches and on a virtual machine, where waking is dear.

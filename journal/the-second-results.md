@@ -1,5 +1,7 @@
 # The second results
 
+*Overtaken: these figures are of an earlier tree. [The sixth results](the-sixth-results.md) have the present ones.*
+
 The main job as it stood at `e185223`, after [the first results](the-first-results.md) and before [the third](the-third-results.md).
 The switch's lateness, which is unexplained below, has [since been found](a-switch-among-two-thousand-processes.md#late-whenever-the-leader-asked-everyone).
 

@@ -1,5 +1,7 @@
 # The slowest rounds
 
+*Overtaken, except for the choice of holders: see [one ladder](one-ladder.md).*
+
 What made the slowest ticks of `quarter`, `liars` and `bursts` slow, found by printing each round in the simulator. All figures
 here are simulated waits in ms, from one run each.
 

@@ -1,5 +1,7 @@
 # The star under the tree
 
+*Overtaken: the idea stays, but its rules are now [one ladder](one-ladder.md), and there are [no connections](no-connections.md).*
+
 ## The problem
 
 A tree has many ways of not being there: a leader has just been elected and has no relays; a new plan has connections

@@ -1,6 +1,8 @@
 # The third results
 
-The state of the main job at `e0e7960`; [here is the present one](where-the-time-goes.md). [The second results](the-second-results.md),
+*Overtaken: these figures are of an earlier tree. [The sixth results](the-sixth-results.md) have the present ones.*
+
+The state of the main job at `e0e7960`; [later ones](where-the-time-goes.md) followed. [The second results](the-second-results.md),
 [the first](the-first-results.md) and [the baseline](baseline.md) show where we came from.
 
 The lab ran on 32 virtual cores with the real root zone and `cities.csv`. Every full run of that code is here, and none was repeated for a better

@@ -1,5 +1,7 @@
 # Getting out of QUIC's way
 
+*Overtaken: there are now [no connections](no-connections.md), and no QUIC.*
+
 The design asked for QUIC throughout. This is how the messages of an ordinary statement came to bypass it, as of `12ef3dc`,
 whose files it names. [The rest went later](no-connections.md). All figures are from one 32-core virtual
 machine that was busy with other work, so compare them only within a table.

@@ -1,5 +1,7 @@
 # Where the time goes
 
+*Overtaken: these figures are of an earlier tree. [The sixth results](the-sixth-results.md) have the present ones.*
+
 The state of the main job at `803327e`. [The fifth results](the-fifth-results.md), [the fourth](the-fourth-results.md), [the third](the-third-results.md), [the second](the-second-results.md),
 [the first](the-first-results.md) and [the baseline](baseline.md) show where we came from.
 

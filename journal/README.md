@@ -1,0 +1,160 @@
+# The journal
+
+One entry for each decision: what the problem was, what was tried, what it measured, and where we guessed wrong. Entries are not rewritten when
+the code moves on, so older ones use [older words](#older-words). Those marked † were overtaken, wholly or in part, and say so at the top.
+
+## Ten to read first
+
+1. [The sixth results](the-sixth-results.md): where the system stands, and which aims it misses.
+2. [One ladder](one-ladder.md): how a tree that nobody could explain became one whose worst case fits on a page.
+3. [One path for all changes](one-path-for-all-changes.md): why every change is erasure-coded, and sent ahead of its statement.
+4. [Groups by round trip](groups-by-round-trip-not-by-region.md): the best place for a far group's relay is next to the leader.
+5. [No connections](no-connections.md): why QUIC went, and what that gives up.
+6. [Four ways to forget a signature](four-ways-to-forget-a-signature.md): how honest witnesses could have been made to sign twice.
+7. [Raft on disks that forget](raft-on-disks-that-forget.md): consensus when a disk may come back empty, or old.
+8. [An adversary that is not a list of tricks](an-adversary-that-is-not-a-list-of-tricks.md): searching for the attack that we had not thought of.
+9. [A serial is not a name](a-serial-is-not-a-name.md): how a stock resolver came to serve a zone that nobody had cosigned.
+10. [The queue before an idle disk](the-queue-before-an-idle-disk.md): a slow tail that was neither the processor nor the disk.
+
+## Results, newest first
+
+| entry | outcome |
+| --- | --- |
+| [The sixth results](the-sixth-results.md) | The present tree and stream, beside those that they replaced |
+| [Where the time goes](where-the-time-goes.md) † | The last figures of the first tree: `steady` at 274 ms, and no late tick |
+| [The fifth results](the-fifth-results.md) † | No late tick on a quiet host, and late ones on a starved one |
+| [The fourth results](the-fourth-results.md) † | The host took up to 47% of the processors, so the set is incomplete |
+| [The third results](the-third-results.md) † | Three runs of each scenario with no late tick, set against the baseline |
+| [The second results](the-second-results.md) † | The first set without a late tick |
+| [The first results](the-first-results.md) † | The first design met some aims, and was late in `bursts` |
+| [The baseline](baseline.md) | The first commit that ran at full size passed six scenarios of eleven |
+| [What real machines showed](what-real-machines-showed.md) | No write was lost in 563 power cuts, but readers hung, and a slow disk made two ticks late |
+
+## Signing, and evidence
+
+| entry | outcome |
+| --- | --- |
+| [Holes in the signing rules](holes-in-the-signing-rules.md) | A piece signs a whole branch, so the rules must too. That closed five gaps |
+| [Four ways to forget a signature](four-ways-to-forget-a-signature.md) | All four are mended; a sit-out now starts again at a handover |
+| [How a starting witness samples its peers](how-a-starting-witness-samples-its-peers.md) | Two thirds of any prefix of one random order, from 32 up |
+| [A model, and an authority that thinks](a-model-and-an-authority-that-thinks.md) | The rules are checked in every state of a small world, and the code against a searching authority |
+| [Evidence that cannot frame](evidence-that-cannot-frame.md) | Proof of cheating rests on the authority's own signatures alone |
+| [What a certificate costs to check](what-a-certificate-costs-to-check.md) | About 1 ms, by starting from the last certificate's signers |
+| [Two libraries for one curve](two-libraries-for-one-curve.md) | Pure Go everywhere, and blst where it can run |
+
+## A round
+
+| entry | outcome |
+| --- | --- |
+| [One ladder](one-ladder.md) | Three steps on the leader's own clock replace every deadline that a witness could move |
+| [Groups by round trip](groups-by-round-trip-not-by-region.md) | Relays next to the leader beat regional ones, and need no clustering |
+| [Full certificates](full-certificates.md) | A second later, everyone who answered is listed, at no cost to the first certificate |
+| [Rival trees](rival-trees.md) † | Two relays a group beat one, three, a star and CoSi's tree |
+| [The star under the tree](the-star-under-the-tree.md) † | Asking directly covers every way in which a tree can be missing |
+| [Overload must not feed itself](overload-must-not-feed-itself.md) † | Every remedy sent more, so a busy machine never recovered |
+| [Loss is not slowness](loss-is-not-slowness.md) † | Probes that were sent twice told the two apart |
+| [The slowest rounds](the-slowest-rounds.md) † | The time went on storing the certificate, and on searching for wrong pieces |
+| [The last thirty milliseconds](the-last-thirty-milliseconds.md) † | What each small idea could save. The largest, a relay for each member, is not built |
+
+## Changes
+
+| entry | outcome |
+| --- | --- |
+| [One path for all changes](one-path-for-all-changes.md) | One erasure-coded stream replaces four paths, and submitters wait instead of ticks |
+| [A gate in front of the log](a-gate-in-front-of-the-log.md) | The leader tries each change on the zone before it is acknowledged |
+| [A batch is paid for before its statement](a-batch-is-paid-for-before-its-statement.md) | Witnesses apply a batch in the background, so its tick is like any other |
+| [The snapshot trie](the-snapshot-trie.md) | A binary trie, stored in runs of 2 KiB, with one kind of proof |
+| [Catching up from many peers](catching-up-from-many-peers.md) | One certificate for 16 statements, and a jump beyond 512 |
+| [Spreading a batch](spreading-a-batch.md) † | Three designs: cells, relays, and every witness supplying the next |
+| [Previews](previews.md) † | Sending changes ahead of the tick paid, but still loaded the relays |
+| [A busy zone on a thin link](a-busy-zone-on-a-thin-link.md) † | A large proposal cannot be sent to everyone directly |
+
+## The authority's replicas
+
+| entry | outcome |
+| --- | --- |
+| [Raft on disks that forget](raft-on-disks-that-forget.md) | A restarted replica does not vote until it has caught up, and a change waits for one disk more than a majority |
+| [Electing a leader by our own timers](electing-a-leader-by-our-own-timers.md) | Elections can be replayed from a seed, and a fail-over takes about a second |
+| [What a commit costs a statement](what-a-commit-costs-a-statement.md) | Small entries, sent twice and before the leader's own sync |
+| [Replicas on long and lossy paths](replicas-on-long-and-lossy-paths.md) | Entries are repeated every 40 ms. With every replica slow, ticks are still late |
+| [A key that the replica does not hold](a-key-that-the-replica-does-not-hold.md) | The key can stay in an ssh-agent, and tokens have names and scopes |
+
+## Rosters, releases and operators
+
+| entry | outcome |
+| --- | --- |
+| [A handover is also a change of connections](a-handover-is-also-a-change-of-connections.md) | With real keys, a handover could stop the log. The old roster is now heard for two more minutes |
+| [Two thousand new keys](two-thousand-new-keys.md) | They are checked ahead of the handover, 16 at a time |
+| [Who is op8?](who-is-op8.md) | A witness's domain vouches for its line in the roster |
+| [Upgrades without a halt](upgrades-without-a-halt.md) | The leader takes up a version once nearly all have it, and can give it up again |
+| [From a clean system](from-a-clean-system.md) | A package and `halden setup` replace 10 to 18 commands for each role |
+| [The guides, on machines of their own](the-guides-on-machines-of-their-own.md) | Every block of the guides was run under systemd, and what failed was mended |
+| [What the doctor can know](what-the-doctor-can-know.md) | Only a probe from a new socket shows a closed port |
+| [Watching without being in the way](watching-without-being-in-the-way.md) | Metrics are made at the scrape, and all watchers share one look |
+
+## Readers and resolvers
+
+| entry | outcome |
+| --- | --- |
+| [One format for every reader](one-format-for-every-reader.md) | Heads, lookups and runs of statements are all excerpts, and one function verifies them |
+| [A policy has one gate](a-policy-has-one-gate.md) | The client's mark moves only to what its policy vouches for |
+| [A serial is not a name](a-serial-is-not-a-name.md) | Every serial is on disk before it is offered, so IXFR never starts from the wrong zone |
+| [Who raises the serial](who-raises-the-serial.md) † | An edit that adds one, which cannot race |
+| [Forty million resolvers](forty-million-resolvers.md) | 5,000 followers behind nginx cost the origin one request a statement |
+| [Readers wait, so that witnesses can sign](readers-wait-so-that-witnesses-sign.md) | Without a budget, a flood of readers stopped a witness from signing |
+
+## The network
+
+| entry | outcome |
+| --- | --- |
+| [No connections](no-connections.md) | Sealed datagrams, with keys that follow from the roster, replace QUIC |
+| [Everything is paid for](everything-is-paid-for.md) | No message can be registered without its senders, size, work and rate |
+| [A key and a socket for each replica](a-key-and-a-socket-for-each-replica.md) | The authority's key only vouches for a replica's, and Raft never queues behind witnesses |
+| [Real networks](real-networks.md) | Packets fit a path of 1,280 bytes, and replicas pass on those between IPv4 and IPv6 |
+| [Getting out of QUIC's way](transport.md) † | Waking up, and not cryptography, was the cost of a message |
+| [What a packet costs](what-a-packet-costs.md) † | About 7 µs, of which the kernel has the largest part |
+
+## Disks
+
+| entry | outcome |
+| --- | --- |
+| [One sync, and how to write it](one-sync-and-how-to-write-it.md) | The way of writing hardly matters. A checksum in each sector tells a torn write from damage |
+| [The queue before an idle disk](the-queue-before-an-idle-disk.md) | Syncs queued in the kernel behind threads that had no core, so they are now asynchronous |
+| [A sync that nobody waits for](a-sync-that-nobody-waits-for.md) | Syncs in the background were holding up those of the round |
+| [A ledger that opens in constant time](a-ledger-that-opens-in-constant-time.md) | One history file is the truth, and the rest can be rebuilt from it |
+| [Disks that do not fill](disks-that-do-not-fill.md) | An empty statement takes 453 bytes in place of 1,003, and history can be pruned |
+
+## Go's runtime
+
+| entry | outcome |
+| --- | --- |
+| [What earns its place around the runtime](what-earns-its-place-around-the-runtime.md) | Each trick was taken out and measured, and several stayed out |
+| [Go's monitor thread](the-monitor-thread.md) | Timer slack keeps it from polling |
+| [The leader's wake-ups](the-leaders-wake-ups.md) † | Fewer of them, on one processor, halved the leader's CPU |
+| [A clock that Go does not know of](a-clock-that-go-does-not-know-of.md) † | A machine's one deadline is a `timerfd` |
+| [When to collect garbage](when-to-collect-garbage.md) | Early, and just after a certificate |
+
+## The lab, and checks by others
+
+| entry | outcome |
+| --- | --- |
+| [A simulator that can fail](simulator.md) | The real machines in storms from a seed, the bugs that it found, and mutants to show that it can |
+| [A simulator that pays for its work](a-simulator-that-pays-for-its-work.md) | Every node is charged for work that is done once, and packets meet real queues |
+| [An adversary that is not a list of tricks](an-adversary-that-is-not-a-list-of-tricks.md) | A search over strategies found the three known attacks on the first tree, and two more |
+| [A switch among two thousand processes](a-switch-among-two-thousand-processes.md) | Delay and loss for each packet, without root |
+| [Where the scenario format can be read two ways](reading-the-scenario-format.md) | We took the reading that is harder on the system |
+| [The closing check](the-closing-check.md) | The promises, listed again from the documents, against the present code |
+| [An independent review](independent-review.md) | Seven rounds with a second checker that shares no code |
+| [A review of the second design](review-of-the-second-design.md) | No fault of safety, and eight that cost time |
+| [A review of previews and pacing](review-of-previews-and-pacing.md) † | No fault of safety, but a quarter of the witnesses could make rounds costly |
+
+## Older words
+
+| in older entries | now |
+| --- | --- |
+| scout, sounding; volley | probe; hedged request. The tree no longer has either |
+| preview, stand-in, lull, package `spread` | gone, in favour of [the stream](../internal/protocol/stream/doc.go) |
+| agenda, shelf, reign | package `fsm`, the blob store, a leader's term |
+| heir, pulse | successor, keepalive |
+| patience, excuse, debts | timeout, its extension, rate limits |
+| chute, friends, acquaintances | the AIO context, gossip peers, the peer cache |
