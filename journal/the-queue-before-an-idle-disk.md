@@ -50,7 +50,7 @@ a p99 of 96 to 218 ms in three runs with less stolen. The other three then met i
 | 12% | 60 | the sync left to the kernel, against one request | 17 and 14 | 186 and 194 |
 
 A direct write needs no turn. With one request, the kernel's own threads take the other two, on the core that has the disk's interrupts, and at a priority
-that does not wait for witnesses. Its trace shows next to no waiting for turns. We chose it: [`chute_linux.go`](../internal/store/disk/aio_linux.go).
+that does not wait for witnesses. Its trace shows next to no waiting for turns. We chose it: [`aio_linux.go`](../internal/store/disk/aio_linux.go).
 
 ## What it costs
 
