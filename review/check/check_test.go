@@ -127,6 +127,8 @@ func TestPlanted(t *testing.T) {
 
 		{"a hidden change", NothingHidden, "do not give its snapshot", tale{statement: rewrite("snapshot", other)}, nil},
 		{"another payload", NothingHidden, "another's payload", tale{}, func(t *tale) { t.serve("w1", "/entry/6", 20, 200, t.excerpt(6, change("x"))) }},
+		{"another payload alone", NothingHidden, "not that of statement 6", tale{}, func(t *tale) { t.serve("w1", "/payload/6", 20, 200, nil) }},
+		{"a signer forgets a payload", Durable, "with 404", tale{}, func(t *tale) { t.serve("w2", "/payload/3", 20, 404, nil) }},
 		{"a false answer", NothingHidden, "does not have", tale{}, func(t *tale) { t.lookUp(14, 14, "c13") }},
 		{"a false proof", NothingHidden, "bad proof", tale{}, func(t *tale) { t.serve("w1", "/lookup/guest.", 14, 200, t.excerpt(14, proof("c13"))) }},
 		{"backdated", NothingHidden, "is dated", tale{}, func(t *tale) { t.Documents[8].Data = certify(9, t.roots[9], at(3), 0, 1, 2) }},

@@ -120,6 +120,11 @@ func (c *checker) checkExchanges() {
 			cert = c.checkExcerpt(e)
 		case "statement":
 			c.require("statements fetched", number > c.head() || bytes.Equal(e.Body, c.log[number].bytes), OneStatement, "%s served a statement %d that is not the log's", e.Server, number)
+		case "payload":
+			if number <= c.head() {
+				s, _ := format.ParseStatement(c.log[number].bytes)
+				c.require("payloads fetched", s.Owns(e.Body), NothingHidden, "%s served a payload that is not that of statement %d", e.Server, number)
+			}
 		}
 		if cert == nil {
 			continue
@@ -159,7 +164,7 @@ func (c *checker) checkServing() {
 	refusedSince := map[string]int64{} // by server and path
 	for _, e := range c.Exchanges {
 		kind, number, key := kindOf(e), numberOf(e), e.Server+e.Path
-		if kind != "certificate" && kind != "statement" || number == 0 || number > c.head() {
+		if kind != "certificate" && kind != "statement" && kind != "payload" || number == 0 || number > c.head() {
 			continue
 		}
 		owed := c.log[number].seen < e.Began-deadline && (e.Server[0] == 'r' || c.signed(e.Server, number))

@@ -72,7 +72,7 @@ func (r *recorder) read(count int) {
 	if rand.IntN(2) == 0 {
 		old = head - rand.Uint64N(min(head, 10))
 	}
-	switch count % 10 {
+	switch count % 11 {
 	case 0, 1:
 		r.get(node, "/checkpoint")
 	case 2:
@@ -91,6 +91,8 @@ func (r *recorder) read(count int) {
 		r.get(r.anyReplica(), "/full/certificate/", old)
 	case 9:
 		r.get(r.anyReplica(), "/full/checkpoint")
+	case 10:
+		r.insist(node, fmt.Sprint("/payload/", max(old, 2))) // the first is the whole zone
 	}
 }
 
