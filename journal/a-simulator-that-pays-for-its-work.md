@@ -58,3 +58,6 @@ With the root zone to load, ticks took up to 3.8 s. That is true of such a machi
 so it now asks for 20 names, as it always had.
 
 Still missing: the garbage collector, and any reading from the disk.
+
+**Later,** with the stream, 10 s of `registry` were 12 million packets, and took 159 s and 6.9 GB. And the simulated client turned out to
+[hide the slowest part of a large change](a-million-names.md).
