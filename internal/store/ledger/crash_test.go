@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -277,5 +278,33 @@ func TestASyncMakesUpForOneThatFailedBeforeARestart(t *testing.T) {
 	m.Crash(nil)
 	if head := open(t, m).Head().Number; head != 3 {
 		t.Errorf("opened at %d after a sync at 3", head)
+	}
+}
+
+// Any witness can ask for a part of a payload, and pays for the bytes that it gets. Every
+// statement without changes has the empty digest for them, so that is a part too.
+func TestFindReadsLittleMoreThanItReturns(t *testing.T) {
+	r, keys := rand.New(rand.NewPCG(1, 1)), testnet.New(4, 3)
+	large, small := ledgertest.Changes(r, 5000, 5000), ledgertest.Changes(r, 1, 1)
+	tips := []*ledger.Tip{ledger.Genesis(keys.Roster)}
+	for _, parts := range [][2][]byte{{large, nil}, {large, small}, {small, large}, {nil, large}, {}} {
+		tips = append(tips, testnet.Must(tips[len(tips)-1].Next(parts[0], parts[1], nil)))
+	}
+	for _, archived := range []bool{false, true} {
+		m, published := new(disk.Memory), tips[1:]
+		l := testnet.Must(ledger.Open(m, keys.Roster, ledger.Config{}))
+		if archived {
+			published = withFiles(m, tips)
+		}
+		check(t, l.Publish(published, keys.Certify(published[len(published)-1].Checkpoint, 1)))
+		for _, tip := range published {
+			for d, want := range map[cosign.Digest][]byte{tip.Statement.Batch: tip.Batch, tip.Statement.Changes: tip.Changes} {
+				before := m.Counts().BytesRead
+				got := l.Find(tip.Number, d)
+				if read := m.Counts().BytesRead - before; !bytes.Equal(got, want) || read > d.Size+cosign.ChunkSize {
+					t.Errorf("archived %v: it read %d bytes for %d of the %d in a part of statement %d", archived, read, len(got), d.Size, tip.Number)
+				}
+			}
+		}
 	}
 }

@@ -26,18 +26,46 @@ func (l *Ledger) OpenBatch(n uint64, d cosign.Digest) *BatchReader {
 	if err != nil || s.Batch != d {
 		return nil
 	}
-	at, err := l.store.find(slotOf(kindPayload, n))
+	batch, _ := l.openParts(s)
+	return batch
+}
+
+// openParts returns readers of a statement's batch and of its changes, or nil for both.
+func (l *Ledger) openParts(s *cosign.Statement) (batch, changes *BatchReader) {
+	at, err := l.store.find(slotOf(kindPayload, s.Number))
 	if err != nil || at == 0 {
+		return nil, nil
+	}
+	r, header := BatchReader{l, s.Number, segmentFile(at.segment()), at.offset()}, make([]byte, maxRecordHeader)
+	r.ReadAt(header, 0) // if that fails, so will the archive, or the part's digest
+	from, to := measureRecord(header)
+	batch, changes = new(r), new(r)
+	if changes.start += to - int64(s.Changes.Size); to-from == int64(s.PayloadSize()) {
+		batch.start += from
+	} else {
+		batch.file, batch.start = archivedBatch(s.Number), 0
+	}
+	return batch, changes
+}
+
+// readPart returns the batch or the changes of s, whichever d names, without reading the other.
+func (l *Ledger) readPart(s *cosign.Statement, d cosign.Digest) []byte {
+	r, changes := l.openParts(s)
+	if d != s.Batch {
+		r = changes
+	}
+	if r == nil {
 		return nil
 	}
-	r, header := &BatchReader{l, n, segmentFile(at.segment()), at.offset()}, make([]byte, maxRecordHeader)
-	r.ReadAt(header, 0) // if that fails, so will the archive, or the batch's digest
-	if from, to := measureRecord(header); to-from == int64(s.PayloadSize()) {
-		r.start += from
-	} else {
-		r.file, r.start = archivedBatch(n), 0
+	data := make([]byte, d.Size)
+	if _, err := r.ReadAt(data, 0); err != nil {
+		return nil
 	}
-	return r
+	if data = l.config.Work.Share(data); l.config.Work.Digest(data) != d {
+		r.Damaged()
+		return nil
+	}
+	return data
 }
 
 // ReadAt implements io.ReaderAt.

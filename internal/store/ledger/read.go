@@ -119,11 +119,15 @@ func (l *Ledger) Payload(n uint64) ([]byte, error) {
 	return payload, l.noteMissing(kindPayload, n, err)
 }
 
-// Find returns the part of statement n's payload that d names, or nil.
+// Find returns the part of statement n's payload that d names, or nil. A peer pays only for
+// what it gets, so Find reads at most a chunk more than that.
 func (l *Ledger) Find(n uint64, d cosign.Digest) []byte {
 	s, err := l.Parsed(n)
-	if err != nil || d != s.Batch && d != s.Changes {
+	if err != nil || d.Size == 0 || d != s.Batch && d != s.Changes {
 		return nil
+	}
+	if s.PayloadSize()-d.Size > cosign.ChunkSize {
+		return l.readPart(s, d)
 	}
 	payload, err := l.Payload(n)
 	switch {
