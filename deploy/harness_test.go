@@ -3,6 +3,7 @@ package deploy
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -86,16 +87,20 @@ func awaitText(t testing.TB, want string, get func() string) {
 	})
 }
 
-var takenPorts sync.Map
+// claims holds a socket, named after it, for each address that has been handed out. That keeps
+// it from any other run of these tests on the machine too.
+var claims sync.Map
 
 // freeAddress returns a loopback address that is free for TCP and UDP. Its port
 // lies below those that the system and "halden dev" hand out, so neither takes it first.
 func freeAddress() string {
 	for {
 		address := fmt.Sprint("127.0.0.1:", 7600+rand.N(2400))
-		if _, taken := takenPorts.LoadOrStore(address, true); taken {
+		claim, err := net.Listen("unix", "@halden-test-"+address)
+		if errors.Is(err, syscall.EADDRINUSE) {
 			continue
 		}
+		claims.Store(address, must(claim, err))
 		if port, err := dnsserver.Listen(address); err == nil {
 			port.Close()
 			return address
