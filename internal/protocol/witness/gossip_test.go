@@ -11,6 +11,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/ledgertest"
 )
 
 func TestGossipFindsASplitViewWithinFiveSeconds(t *testing.T) {
@@ -202,4 +203,24 @@ func FuzzReceive(f *testing.F) {
 			}
 		}
 	})
+}
+
+// The ledger keeps one retired roster in memory, and to load one of 2,000 takes two pairings'
+// time. The liar claims numbers of the second and the third in turn.
+func TestAskingAboutOldRostersIsPaidFor(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, liar, g := n.nodes[0], n.nodes[1].name, ledgertest.New(n.keys)
+	for range 3 {
+		g.Handover()
+	}
+	g.Grow(1)
+	n.check(g.Publish(w.ledger, 4))
+	w.followHead()
+	before := w.ledger.RosterLoads()
+	for i := range uint64(1000) {
+		w.Receive(liar, &wire.Proposal{Stamp: cosign.Stamp{Checkpoint: cosign.Checkpoint{Number: 2 + i%2}}})
+	}
+	if loads := w.ledger.RosterLoads() - before; loads < 2 || loads > 16 {
+		t.Errorf("it loaded %d rosters", loads)
+	}
 }

@@ -244,6 +244,7 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 		w.followHead()
 		return
 	}
+	loads := w.ledger.RosterLoads()
 	switch m := m.(type) {
 	case *wire.Proposal:
 		w.receiveProposal(from, m)
@@ -259,6 +260,10 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 		w.receiveGossip(from, m)
 	case *wire.Evidence:
 		w.receiveEvidence(from, m)
+	}
+	// A claim about an old number needs that number's roster before even its signature can be checked.
+	if w.ledger.RosterLoads() != loads {
+		w.budget.Fine(from, budget.OldNews)
 	}
 }
 

@@ -33,6 +33,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
@@ -77,8 +78,9 @@ type Ledger struct {
 	changed     chan struct{}
 	retired     *cosign.Roster // the last earlier roster that was asked for
 
-	incoming *incoming // for the writing goroutine
-	damaged  sync.Map  // the numbers whose payloads have been found so since the start
+	incoming *incoming     // for the writing goroutine
+	loads    atomic.Uint64 // see [Ledger.RosterLoads]
+	damaged  sync.Map      // the numbers whose payloads have been found so since the start
 
 	saving  sync.Mutex // held while state is written, or history in the background
 	presync *disk.Job  // see [Ledger.Presync]; for the writing goroutine
