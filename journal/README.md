@@ -49,7 +49,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked �
 | [One ladder](one-ladder.md) | Three steps on the leader's own clock replace every deadline that a witness could move |
 | [Groups by round trip](groups-by-round-trip-not-by-region.md) | Relays next to the leader beat regional ones, and need no clustering |
 | [Full certificates](full-certificates.md) | A second later, everyone who answered is listed, at no cost to the first certificate |
-| [Rival trees](rival-trees.md) † | Two relays a group beat one, three, a star and CoSi's tree |
+| [Rival trees](rival-trees.md) † | Two relays a group, chosen over one, three, a star and CoSi's tree |
 | [The star under the tree](the-star-under-the-tree.md) † | Asking directly covers every way in which a tree can be missing |
 | [Overload must not feed itself](overload-must-not-feed-itself.md) † | Every remedy sent more, so a busy machine never recovered |
 | [Loss is not slowness](loss-is-not-slowness.md) † | Probes that were sent twice told the two apart |
