@@ -64,6 +64,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked �
 | [A gate in front of the log](a-gate-in-front-of-the-log.md) | The leader tries each change on the zone before it is acknowledged |
 | [A batch is paid for before its statement](a-batch-is-paid-for-before-its-statement.md) | Witnesses apply a batch in the background, so its tick is like any other |
 | [The snapshot trie](the-snapshot-trie.md) | A binary trie, stored in runs of 2 KiB, with one kind of proof |
+| [A million names](a-million-names.md) | A witness takes 282 MiB in place of 410, and a batch of 21 MB takes 27 s in place of over 60 |
 | [Catching up from many peers](catching-up-from-many-peers.md) | One certificate for 16 statements, and a jump beyond 512 |
 | [Spreading a batch](spreading-a-batch.md) † | Three designs: cells, relays, and every witness supplying the next |
 | [Previews](previews.md) † | Sending changes ahead of the tick paid, but still loaded the relays |
