@@ -4,9 +4,9 @@
 // There are three ways to get what is missing:
 //
 //   - Replay, when the head is near: runs of statements come from several peers at
-//     once, and are applied in order. One certificate vouches for each run.
-//   - A jump, when it is far: a recent certificate with a proof that it extends the
-//     head, and then its snapshot, in parts from many peers at once.
+//     once, with their changes, and are applied in order. One certificate vouches for each run.
+//   - A jump, when it is far in statements or in bytes: a recent certificate with a proof
+//     that it extends the head, and then its snapshot, in parts from many peers at once.
 //   - Filling, for the holes that those two leave behind: slowly in the background,
 //     and at once for a number that a reader wants.
 //
@@ -52,7 +52,7 @@ type Config struct {
 	Prepare func(d cosign.Digest, obtain func() []byte) (ledger.Batch, bool)
 
 	// Far is the number of missed statements above which it jumps. The default, 512,
-	// is about where they outweigh a zone like the root.
+	// is about where those of a quiet log outweigh a zone like the root.
 	Far int
 }
 
@@ -88,6 +88,7 @@ type Catchup struct {
 	logAt time.Time // when a transfer is next worth a line in the log; zero if there is none
 
 	runs   []*run       // of replay, in order of number
+	tally  tally        // of what replay has verified; zero unless the ledger is behind
 	jump   *jump        // nil unless one is under way
 	fills  []*fill      // of holes below the head
 	sweeps [2]holeSweep // by ledger.Lack
@@ -134,6 +135,9 @@ func (c *Catchup) Reach(number uint64, from core.Peer) {
 		c.pool.heard(from, number)
 	}
 }
+
+// Offer says that from claims to have the log up to number, should that be needed.
+func (c *Catchup) Offer(number uint64, from core.Peer) { c.pool.heard(from, number) }
 
 // Hint says that from claims number to be published. It costs a few questions at
 // most, however often it is called.
@@ -234,6 +238,9 @@ func (c *Catchup) advance(now time.Time) time.Time {
 		c.hint.tries = 0
 	}
 	behind, hinted := c.wasBehind, c.hint.tries > 0
+	if !behind {
+		c.tally = tally{}
+	}
 	if !behind && !hinted {
 		// The last question about a hint may still be answered.
 		if len(c.calls) == 0 {
@@ -250,7 +257,7 @@ func (c *Catchup) advance(now time.Time) time.Time {
 		return c.wakeJump(now, far)
 	}
 	next := c.movedAt.Add(c.replayTimeout())
-	if !now.Before(next) || c.jump != nil && c.jump.anchor != nil {
+	if !now.Before(next) || c.outweighed(head) || c.jump != nil && c.jump.anchor != nil {
 		next = c.wakeJump(now, true) // and whichever of the two ends first wins
 	} else {
 		c.jump = nil

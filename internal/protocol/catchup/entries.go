@@ -32,6 +32,7 @@ type entries struct {
 	last        *cosign.Statement   // the last of list, parsed
 	checkpoint  cosign.Checkpoint   // after the last
 	certificate *cosign.Certificate // of checkpoint, once it has been verified
+	bytes       int                 // of the statements and their changes
 
 	large   *cosign.Statement // the one whose payload is still to come, if any
 	fetcher fetcher
@@ -65,6 +66,7 @@ func chain(before []byte, list []wire.Entry) (*entries, error) {
 		}
 		frontier = frontier.Append(cosign.LeafHash(entry.Statement))
 		e.list, e.last = append(e.list, ledger.Entry(entry)), s
+		e.bytes += len(entry.Statement) + s.Changes.Size
 	}
 	e.checkpoint = cosign.Checkpoint{Origin: e.last.Origin, Number: frontier.Size(), Root: frontier.Root()}
 	return e, nil

@@ -11,11 +11,37 @@ import (
 )
 
 const (
-	// runLength statements, with their usual payloads, are about what a new
-	// path carries in one round trip.
+	// runLength statements of a quiet log are about what a new path carries in one round trip.
 	runLength = 16
-	maxRuns   = 8
+	// maxRuns are under way at a time. The fetcher holds twice as many payloads.
+	maxRuns = 16
+	// aheadBytes of changes are fetched at a time: 100 Mbit/s for a round trip across the world.
+	aheadBytes = 4 << 20
 )
+
+// A tally counts the statements that replay has verified since the ledger fell behind. They
+// stand for the rest of what is missing. Their sizes are certified, so no peer can inflate it.
+type tally struct {
+	statements int
+	bytes      int // of them and their changes; a batch says nothing about its neighbours
+}
+
+func (t tally) mean() int { return t.bytes / max(t.statements, 1) }
+
+// stride returns how many such statements fit one answer. Were more asked for, the rest could
+// be asked of another peer only a round trip later.
+func (t tally) stride() uint64 {
+	if t.mean() > largePayload {
+		return 1
+	}
+	return uint64(min(1+answerSize/max(t.mean(), 1), runLength))
+}
+
+// outweighed reports whether the changes that are missing take more bytes than the zone, and
+// more than replay fetches at a time.
+func (c *Catchup) outweighed(head *ledger.Tip) bool {
+	return c.Behind() && int(c.target-head.Number)*c.tally.mean() > max(head.Snapshot.Size(), aheadBytes)
+}
 
 // A run is a stretch of statements past the head that one peer is to supply.
 type run struct {
@@ -24,14 +50,14 @@ type run struct {
 	entries     *entries // once they are verified
 }
 
-// wakeReplay keeps the statements up to the target asked for.
+// wakeReplay keeps the statements up to the target asked for, and their changes on the way.
 func (c *Catchup) wakeReplay(now time.Time) time.Time {
 	next, head := core.Never, c.ledger.Head().Number
-	n := head + 1
+	n, ahead := head+1, 0
 	for i := 0; i < maxRuns && n <= max(c.target, head+1); i++ {
 		if i == len(c.runs) || c.runs[i].first > n {
 			// The last run reaches past the target, which may have moved on already.
-			r := &run{first: n, last: n + runLength - 1}
+			r := &run{first: n, last: n + c.tally.stride() - 1}
 			if i < len(c.runs) {
 				r.last = min(r.last, c.runs[i].first-1)
 			}
@@ -40,8 +66,12 @@ func (c *Catchup) wakeReplay(now time.Time) time.Time {
 		r := c.runs[i]
 		if r.entries == nil && n <= r.last {
 			next = core.Earliest(next, c.askRun(now, r, n))
-		} else if i == 0 {
-			next = core.Earliest(next, now.Add(recruitEvery)) // it waits for a payload
+		} else if e := r.entries; e != nil && e.large != nil {
+			if ahead += e.large.Changes.Size; i > 0 && ahead <= aheadBytes {
+				c.fetch(now, &e.fetcher, e.large.Number, e.large.Changes)
+				e.fetcher.asked(now)
+			}
+			next = core.Earliest(next, now.Add(recruitEvery))
 		}
 		n = max(n, r.last+1)
 	}
@@ -74,7 +104,8 @@ func (c *Catchup) askRun(now time.Time, r *run, first uint64) time.Time {
 			}
 			r.entries, r.last = e, e.checkpoint.Number
 			c.target = max(c.target, r.last)
-			if r.last < min(last, c.target) {
+			c.tally.statements, c.tally.bytes = c.tally.statements+len(e.list), c.tally.bytes+e.bytes
+			if r.last < min(last, c.target) && e.large == nil && e.bytes < answerSize {
 				s.trip *= 2 // or a peer could set the pace by sending one at a time
 			}
 			c.Hint(m.Head, s.peer)

@@ -14,6 +14,8 @@ const (
 	// Chunks asked of one source at a time. Chunks do not wait for a congestion
 	// window, so this is what bounds their rate on a path.
 	window = wire.MaxInTransit / 4
+	// Chunks asked of one peer over all blobs: its places in that peer's queue. It would drop more.
+	peerWindow = 2 * window
 	// A replica has only one source for a new change, and its submitter is waiting. The
 	// rest of what the transport can put together at a time is left to Raft.
 	replicaWindow = wire.MaxInTransit * 3 / 4
@@ -33,9 +35,6 @@ type download struct {
 	sources []*source
 	askedAt []time.Time // when each chunk was last asked for
 	first   int         // no chunk before this one is missing
-
-	stirred bool // something has happened since the last look
-	lookAt  time.Time
 }
 
 // A source is a peer that is asked for chunks.
@@ -46,7 +45,7 @@ type source struct {
 	trip    time.Duration // and how long it took; 0 once the source has been slower
 	heard   time.Time     // its last chunk, or when it began to owe one
 	restsTo time.Time
-	failed  bool // it was silent, had nothing or lied, and has sent nothing good since
+	failed  bool // it was silent, skipped a chunk, had nothing or lied, and has sent nothing good since
 }
 
 // lied reports whether s is resting for a wrong chunk. No other rest is so long.
@@ -56,7 +55,7 @@ func (s *Fetcher) fetchOf(b *blob) *download {
 	if b.fetch == nil {
 		b.fetch = &download{askedAt: make([]time.Time, len(b.has))}
 	}
-	b.fetch.stirred = true
+	s.stirred = true
 	return b.fetch
 }
 
@@ -81,13 +80,13 @@ func (f *download) rest(source *source, until time.Time) {
 	for _, i := range source.owed {
 		f.askedAt[i] = time.Time{}
 	}
-	source.owed, source.restsTo, f.stirred = nil, until, true
+	source.owed, source.restsTo = nil, until
 }
 
-func (f *download) onLack(from core.Peer, now time.Time) {
+func (s *Fetcher) onLack(f *download, from core.Peer) {
 	if source := f.find(from); source != nil && len(source.owed) > 0 {
-		f.rest(source, now.Add(lackingFor))
-		source.failed = true
+		f.rest(source, s.env.Clock.Now().Add(lackingFor))
+		source.failed, s.stirred = true, true
 	}
 }
 
@@ -97,6 +96,7 @@ func (s *Fetcher) onChunk(b *blob, from core.Peer, c *wire.Chunk) {
 	if source == nil || c.Index >= len(b.has) || source.lied(now) {
 		return
 	}
+	s.stirred = true
 	fresh := !b.has[c.Index]
 	if fresh && !b.add(c) {
 		f.rest(source, now.Add(liarRestsFor))
@@ -104,7 +104,7 @@ func (s *Fetcher) onChunk(b *blob, from core.Peer, c *wire.Chunk) {
 		return
 	}
 	if at := slices.Index(source.owed, c.Index); at >= 0 {
-		source.owed, source.heard, f.stirred = slices.Delete(source.owed, at, at+1), now, true
+		source.owed, source.heard = slices.Delete(source.owed, at, at+1), now
 		if asked := f.askedAt[c.Index]; asked.After(source.reached) {
 			source.reached, source.trip = asked, now.Sub(asked)
 		}
@@ -118,28 +118,50 @@ func (s *Fetcher) onChunk(b *blob, from core.Peer, c *wire.Chunk) {
 	}
 }
 
-// wakeFetch fills every source's window.
-func (s *Fetcher) wakeFetch(b *blob, now time.Time) time.Time {
-	f := b.fetch
-	if !f.stirred && now.Before(f.lookAt) {
-		return f.lookAt
+// wakeDownloads shares the peers among the blobs. The one that lacks least goes first, so
+// that a large batch never holds up a statement's changes.
+func (s *Fetcher) wakeDownloads(now time.Time) time.Time {
+	var blobs []*blob
+	for _, b := range s.blobs {
+		if b.fetch != nil {
+			blobs = append(blobs, b)
+		}
 	}
+	if len(blobs) == 0 {
+		return core.Never
+	}
+	if !s.stirred && now.Before(s.lookAt) {
+		return s.lookAt
+	}
+	owed := map[core.Peer]int{}
+	for _, b := range blobs {
+		for _, source := range b.fetch.sources {
+			b.fetch.writeOff(source, now)
+			owed[source.peer] += len(source.owed)
+		}
+	}
+	slices.SortStableFunc(blobs, func(a, b *blob) int { return a.missing - b.missing })
+	for _, b := range blobs {
+		s.fillWindows(b, owed, now)
+	}
+	s.stirred, s.lookAt = false, now.Add(lookEvery)
+	return s.lookAt
+}
+
+// fillWindows asks each of b's sources for what it has room for, given what each peer owes in all.
+func (s *Fetcher) fillWindows(b *blob, owed map[core.Peer]int, now time.Time) {
+	f := b.fetch
 	for b.has[f.first] {
 		f.first++
-	}
-	for _, source := range f.sources {
-		f.writeOff(source, now)
 	}
 	// A source that has let this node down is asked after those that have not.
 	for _, failed := range []bool{false, true} {
 		for _, source := range f.sources {
 			if source.failed == failed && !now.Before(source.restsTo) {
-				s.ask(b, source, now)
+				owed[source.peer] += s.ask(b, source, owed[source.peer], now)
 			}
 		}
 	}
-	f.stirred, f.lookAt = false, now.Add(lookEvery)
-	return f.lookAt
 }
 
 // writeOff stops waiting for the chunks that a source has skipped, and for all if it is silent.
@@ -152,7 +174,7 @@ func (f *download) writeOff(source *source, now time.Time) {
 	source.owed = slices.DeleteFunc(source.owed, func(i int) bool {
 		lost := !f.askedAt[i].IsZero() && (overdue || source.heard.Sub(f.askedAt[i]) >= lostAfter || source.reached.Sub(f.askedAt[i]) >= overtakenBy)
 		if lost {
-			f.askedAt[i] = time.Time{}
+			f.askedAt[i], source.failed = time.Time{}, true
 		}
 		return lost
 	})
@@ -162,18 +184,19 @@ func (f *download) writeOff(source *source, now time.Time) {
 	}
 }
 
-func (s *Fetcher) ask(b *blob, source *source, now time.Time) {
+// ask returns how many chunks it has asked of a source, whose peer owes so many of all blobs.
+func (s *Fetcher) ask(b *blob, source *source, owed int, now time.Time) int {
 	f := b.fetch
-	limit := window
+	room := min(window-len(source.owed), peerWindow-owed)
 	if source.peer.IsReplica() && s.env.Self.IsReplica() {
-		limit = replicaWindow
+		room = replicaWindow - len(source.owed)
 	}
 	// Asking for several chunks at a time saves requests.
-	if len(source.owed) > limit-window/2 {
-		return
+	if room < window/2 {
+		return 0
 	}
 	var chunks []int
-	for i := f.first; i < len(b.has) && len(source.owed)+len(chunks) < limit; i++ {
+	for i := f.first; i < len(b.has) && len(chunks) < room; i++ {
 		if b.has[i] || slices.Contains(source.owed, i) {
 			continue
 		}
@@ -182,11 +205,12 @@ func (s *Fetcher) ask(b *blob, source *source, now time.Time) {
 		}
 	}
 	if len(chunks) == 0 {
-		return
+		return 0
 	}
 	if len(source.owed) == 0 {
 		source.heard = now
 	}
 	source.owed = append(source.owed, chunks...)
 	s.env.Net.Send(&wire.Want{Digest: b.digest, Number: f.number, Chunks: chunks}, source.peer)
+	return len(chunks)
 }

@@ -44,6 +44,9 @@ type Fetcher struct {
 	blobs  []*blob
 	server server
 
+	stirred bool      // a download has had news since the last look at them
+	lookAt  time.Time // when they are looked at without any
+
 	hashing *hashing  // nil unless a file is being hashed
 	hashAt  time.Time // no other is before this
 }
@@ -154,7 +157,7 @@ func (s *Fetcher) Receive(from core.Peer, m wire.Message) bool {
 		}
 	case *wire.Lack:
 		if b := s.find(m.Digest); b != nil && b.fetch != nil {
-			b.fetch.onLack(from, s.env.Clock.Now())
+			s.onLack(b.fetch, from)
 		}
 	default:
 		return false
@@ -169,12 +172,9 @@ func (s *Fetcher) Wake() time.Time {
 	}
 	now := s.env.Clock.Now()
 	s.blobs = slices.DeleteFunc(s.blobs, func(b *blob) bool { return !now.Before(b.used.Add(keptFor)) })
-	next := s.server.wake(now)
+	next := core.Earliest(s.server.wake(now), s.wakeDownloads(now))
 	for _, b := range s.blobs {
 		next = core.Earliest(next, b.used.Add(keptFor))
-		if b.fetch != nil {
-			next = core.Earliest(next, s.wakeFetch(b, now))
-		}
 	}
 	return next
 }

@@ -69,7 +69,7 @@ func (v *server) enqueue(to core.Peer, b *blob, chunk int) {
 			at++
 		}
 		v.queue = slices.Insert(v.queue, at, d)
-	case v.queued[to] < 2*window && len(v.queue) < maxQueued:
+	case v.queued[to] < peerWindow && len(v.queue) < maxQueued:
 		v.queue = append(v.queue, d)
 	default:
 		return

@@ -119,6 +119,8 @@ func (w *Witness) receivePending(from core.Peer, m *wire.Pending) {
 				return
 			}
 		}
+		// The sample is in touch already, and unlike the neighbours was not away for the same reason.
+		w.catchup.Offer(claim.Number, from)
 	}
 	for i := range m.Signed {
 		if !w.takePending(from, &m.Signed[i], member != nil && !member.answered) {

@@ -48,6 +48,13 @@ func (g *Log) Grow(statements int) {
 	}
 }
 
+// Busy publishes statements with so many changes each, to the same thousand names.
+func (g *Log) Busy(statements, changes int) {
+	for range statements {
+		g.publish(nil, Changes(g.random, changes, 1000), nil)
+	}
+}
+
 // Batch publishes a statement whose batch changes about that many names.
 func (g *Log) Batch(names int) { g.add(Changes(g.random, names, 10*names), nil) }
 
@@ -60,7 +67,11 @@ func (g *Log) Handover() {
 }
 
 func (g *Log) add(batch []byte, h *cosign.Handover) {
-	tip := testnet.Must(g.Head().Next(batch, Changes(g.random, g.random.IntN(3), 20), h))
+	g.publish(batch, Changes(g.random, g.random.IntN(3), 20), h)
+}
+
+func (g *Log) publish(batch, changes []byte, h *cosign.Handover) {
+	tip := testnet.Must(g.Head().Next(batch, changes, h))
 	g.Tips = append(g.Tips, tip)
 	g.Certificates = append(g.Certificates, g.Network.Certify(tip.Checkpoint, int64(tip.Number)))
 }

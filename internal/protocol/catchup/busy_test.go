@@ -1,0 +1,72 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/ledgertest"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// busyLog has so many statements with so many changes each, after one small one.
+func busyLog(statements, changes int) *ledgertest.Log {
+	g := ledgertest.New(testnet.New(witnesses, 7))
+	g.Grow(1)
+	g.Busy(statements, changes)
+	return g
+}
+
+// Thirty statements, fetched one after another, would take sixty round trips or more.
+func TestABusyLogIsReplayedInAFewRoundTrips(t *testing.T) {
+	for changes, trips := range map[int]time.Duration{60: 3, 150: 8, 500: 20} {
+		w := worldOf(t, busyLog(30, changes), 1, 31)
+		w.reach(31, trips*trip)
+		if w.mend(); w.nodes[self].Status().Jumps > 0 || w.asked[replica] > 0 {
+			t.Errorf("with %d changes it jumped, or asked %v", changes, w.asked)
+		}
+	}
+}
+
+func TestItJumpsWhenTheMissedChangesOutweighTheZone(t *testing.T) {
+	w := worldOf(t, busyLog(far-10, 500), 1, far-9)
+	if w.reach(far-9, 10*trip); w.nodes[self].Status().Jumps != 1 {
+		t.Errorf("it replayed 9 MB, for a zone of %d bytes", w.log.Head().Snapshot.Size())
+	}
+}
+
+// The liars are the nearest third, and say that they have everything.
+func TestLiarsCannotHoldUpABusyLog(t *testing.T) {
+	lies := map[string]func(*world, wire.Message) wire.Message{
+		"silence": func(*world, wire.Message) wire.Message { return nil },
+		"statements but no changes": func(_ *world, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.Entries); ok {
+				return m
+			}
+			return nil
+		},
+		"one chunk in eight": func(w *world, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.Chunk); ok && w.Rand.IntN(8) > 0 {
+				return nil
+			}
+			return m
+		},
+	}
+	g := busyLog(30, 500)
+	for name, lie := range lies {
+		t.Run(name, func(t *testing.T) {
+			w := worldOf(t, g, 1, 31)
+			w.tamper = func(from, _ core.Peer, m wire.Message) wire.Message {
+				if lying(from) {
+					return lie(w, m)
+				}
+				return m
+			}
+			for i := 1; i < witnesses; i++ {
+				w.nodes[self].Offer(31, witness(i))
+			}
+			w.reach(31, 3*time.Second)
+		})
+	}
+}
