@@ -164,7 +164,14 @@ func (c *checker) overtaken(s *Submission, until int64) bool {
 // checkOrder requires changes to one name to take effect in the order of their
 // acknowledgements, where one was acknowledged before the other was sent.
 func (c *checker) checkOrder(own []*Submission) {
-	own = slices.DeleteFunc(own, func(s *Submission) bool { return c.places[format.ChangeID(s.Key)].number == 0 })
+	var waiting []*Submission
+	own = slices.DeleteFunc(own, func(s *Submission) bool {
+		absent := c.places[format.ChangeID(s.Key)].number == 0
+		if absent && s.Acked != 0 {
+			waiting = append(waiting, s)
+		}
+		return absent
+	})
 	slices.SortFunc(own, func(a, b *Submission) int {
 		return c.places[format.ChangeID(a.Key)].order - c.places[format.ChangeID(b.Key)].order
 	})
@@ -172,5 +179,9 @@ func (c *checker) checkOrder(own []*Submission) {
 	for _, s := range own {
 		c.require("changes held against their order", s.Acked == 0 || s.Acked >= sent, InOrder, "change %q follows one that was sent after it was acknowledged", s.Key)
 		sent = max(sent, s.Sent)
+	}
+	// However long the backlog, a change that a later one to its name has passed is not merely waiting.
+	for _, s := range waiting {
+		c.require("changes still waiting at the end", s.Acked >= sent, InOrder, "change %q is not in the log, though one that was sent after its acknowledgement is", s.Key)
 	}
 }

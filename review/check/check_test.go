@@ -117,6 +117,8 @@ func TestPlanted(t *testing.T) {
 			t.certificates[6] = t.certificates[5]
 			t.serve("w1", "/entry/6", 20, 200, t.excerpt(6, nil))
 		}},
+		{"a change passed over", InOrder, "is not in the log, though", tale{}, func(t *tale) { t.post("passed", at(28), 202, "{}") }},
+		{"a change still waiting", "", "", tale{}, func(t *tale) { t.post("last", at(30), 202, "{}") }},
 		{"changes swapped", InOrder, "follows one", adding("early"), func(t *tale) { t.post("early", at(3), 202, "{}") }},
 
 		{"a late tick", OnTime, "3001 ms", tale{}, func(t *tale) { t.Reads[8].At = at(9) + 3001 }},
