@@ -148,7 +148,9 @@ func (p *peer) finish(s shape, data []byte, now time.Time) error {
 	m, err := wire.Decode(data)
 	switch {
 	case err == nil:
-		p.hand(m, len(data))
+		if p.hand(m, len(data)); !p.t.self.IsReplica() { // then there is one socket, and this is its reader
+			p.t.socket.port.note(m, now)
+		}
 	case errors.Is(err, wire.ErrUnknown): // it has been charged for like any other
 		p.t.unknown.Add(1)
 		return nil

@@ -9,10 +9,12 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // A port moves packets through the kernel, several to a system call.
@@ -23,7 +25,7 @@ import (
 // ones, of which Go's scheduler is not told. With x/net's instead, a leader of 2,000
 // takes a quarter to a half more CPU (journal/what-earns-its-place-around-the-runtime.md).
 type port struct {
-	epoll syscall.RawConn
+	epoll *epoll
 	fd    int
 	ipv4  bool // otherwise the socket speaks both versions, in IPv6's form
 	Close func() error
@@ -34,6 +36,7 @@ type port struct {
 	senders        [readBatch]sockaddr
 	packets        [readBatch][maxPacket]byte
 	next, received int
+	moderator      moderator
 }
 
 const readBatch = 16
@@ -51,20 +54,18 @@ type sockaddr [unix.SizeofSockaddrInet6]byte
 // openPort takes udp's socket away from Go's poller.
 func openPort(udp *net.UDPConn) (_ *port, err error) {
 	defer udp.Close()
-	p := &port{ipv4: udp.LocalAddr().(*net.UDPAddr).IP.To4() != nil}
+	p := &port{ipv4: udp.LocalAddr().(*net.UDPAddr).IP.To4() != nil, moderator: moderator{length: longestPause}}
 	raw, _ := udp.SyscallConn() // it fails only on a nil connection
 	raw.Control(func(fd uintptr) { p.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
 	if err != nil {
 		return nil, err
 	}
-	epoll, err := watch(p.fd)
-	if err != nil {
+	if p.epoll, err = watch(p.fd); err != nil {
 		unix.Close(p.fd)
 		return nil, err
 	}
-	p.epoll, _ = epoll.SyscallConn() // it fails only on a nil file
 	// Every use of the socket holds epoll open, so none outlasts this.
-	p.Close = sync.OnceValue(func() error { return errors.Join(epoll.Close(), unix.Close(p.fd)) })
+	p.Close = sync.OnceValue(func() error { return errors.Join(p.epoll.close(), unix.Close(p.fd)) })
 	for i := range p.headers {
 		p.vectors[i] = unix.Iovec{Base: &p.packets[i][0], Len: maxPacket}
 		p.headers[i].Msghdr = unix.Msghdr{Name: &p.senders[i][0], Namelen: uint32(len(sockaddr{})), Iov: &p.vectors[i], Iovlen: 1}
@@ -89,10 +90,16 @@ func (p *port) read() (packet []byte, from netip.AddrPort, err error) {
 	return packet, netip.AddrPortFrom(ip, binary.BigEndian.Uint16(a[2:])), nil
 }
 
+// note tells the port, on its reader's goroutine, of a message that it has brought.
+func (p *port) note(m wire.Message, now time.Time) { p.moderator.note(m, now) }
+
 // receive reports false if the socket is empty. Any other error is a lost packet.
 func (p *port) receive(uintptr) bool {
 	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(p.fd), uintptr(unsafe.Pointer(&p.headers)), readBatch, 0, 0, 0)
 	p.received = max(int(n), 0)
+	if p.moderator.packets += p.received; errno == unix.EAGAIN {
+		p.epoll.pause(p.moderator.pause())
+	}
 	return errno != unix.EAGAIN
 }
 

@@ -7,6 +7,9 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
+
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // A port moves packets through the kernel, one at a time.
@@ -25,6 +28,9 @@ func (p *port) read() ([]byte, netip.AddrPort, error) {
 		}
 	}
 }
+
+// note does nothing, for this port never pauses.
+func (p *port) note(wire.Message, time.Time) {}
 
 func (p *port) write(packets []byte, size int, to netip.AddrPort) {
 	for packet := range slices.Chunk(packets, size) {
