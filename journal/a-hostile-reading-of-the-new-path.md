@@ -42,6 +42,13 @@ a witness refuses too many edits, and a real Ctrl-C in `submit --zone` says that
 The test of the full certificates still failed after the fix. Its victim was near the leader, had become a relay when the liars were
 relieved, and was made by the test to lie as well. The victim is now in a middle group, and the test still fails without the fix.
 
+## A test that had passed by luck
+
+The fix of the full certificates moved the tests' random numbers, and `TestLossCostsNoSecondRoundTrip` failed with a round of 1,278 ms. Played for
+300 rounds, 3 were over its 1.2 s before that fix, and 2 after. There were two causes. A witness that signed every round no longer counted as reachable once it had
+lost two hellos, and was left out of the early asks (up to 5 of 180). And three early asks leave too thin a margin at a loss of 15%. With
+both mended, and the test as it was, the slowest of 1,000 rounds took 1,055 ms.
+
 ## What we left
 
 - `--rebuild` can still equivocate when a pending statement's few signers answer last. The demonstration fails as before, and L11 says so.

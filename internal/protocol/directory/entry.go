@@ -21,8 +21,9 @@ type Entry struct {
 
 	// Missed counts the rounds in a row that it has not answered. The leader's tree
 	// keeps it, and on a standby it is 0.
-	Missed int
-	heard  time.Time // when its last hello came
+	Missed   int
+	answered time.Time // when the last round that it answered was closed
+	heard    time.Time // when its last hello came
 
 	// The rest is from that hello, and may be false.
 	Contact      wire.Contact // its Address is "" until the first
@@ -49,9 +50,14 @@ func (e *Entry) heardLately(now time.Time) bool {
 	return e.Contact.Address != "" && now.Sub(e.heard) < forgottenAfter
 }
 
-// Reachable reports whether the witness has lately said hello, and has answered one of
-// the last two rounds. To miss one takes only a lost packet.
-func (e *Entry) Reachable(now time.Time) bool { return e.heardLately(now) && e.Missed < 2 }
+// Answered notes that the witness has taken part in a round.
+func (e *Entry) Answered(now time.Time) { e.answered, e.Missed = now, 0 }
+
+// Reachable reports whether the witness has lately said hello or signed, and has answered
+// one of the last two rounds. To miss one takes only a lost packet.
+func (e *Entry) Reachable(now time.Time) bool {
+	return e.Missed < 2 && (e.heardLately(now) || e.Contact.Address != "" && now.Sub(e.answered) < forgottenAfter)
+}
 
 // Expected reports whether the witness is likely to sign the next statement.
 func (e *Entry) Expected(now time.Time) bool { return e.able && e.Reachable(now) }

@@ -59,12 +59,15 @@ func (r *Root) close(o *round, total *sum) {
 		// The replica fetches these at every step, so only a few can be waiting.
 		r.full = append(r.full[max(0, len(r.full)-cosign.Window):], Result{o.proposal.Stamp, full})
 	}
+	now := r.env.Clock.Now()
 	for i, w := range o.witnesses {
 		switch {
 		case first.Has(i), total == nil && o.has(o.tallyOf[i], i):
-			w.state, w.Missed = Signed, 0
+			w.state = Signed
+			w.Answered(now)
 		case o.has(o.tallyOf[i], i):
-			w.state, w.Missed = Late, 0
+			w.state = Late
+			w.Answered(now)
 		default:
 			w.state = Absent
 			w.Missed++

@@ -24,10 +24,10 @@ const (
 	// 600, 800, 1,200 and 2,000 ms. A thin link takes that long to ask 2,000 witnesses.
 	sweepGap = 200 * time.Millisecond
 
-	// After a round that was [round.lossy], the next is hurried: it also asks at 100 and 300 ms. Three
-	// asks that are on their way together reach 99 in 100 on the worst able paths, and so save a
+	// After a round that was [round.lossy], the next is hurried: it also asks at 100, 200 and 300 ms. Four
+	// asks that are on their way together reach 499 in 500 on the worst able paths, and so save a
 	// second round trip. Slowness alone is no reason, for more asks would only add to an overload.
-	hurryFirst, hurrySecond = sweepGap / 2, 3 * sweepGap / 2
+	hurryGap, hurryUntil = sweepGap / 2, 3 * sweepGap / 2
 )
 
 // relayed reports whether w is left to its relays at the start of a round.
@@ -97,8 +97,8 @@ func (r *Root) ask(o *round, t *tally, now time.Time) {
 		for gap := sweepGap; next <= age; gap *= 2 {
 			next += gap
 		}
-		if o.hurried && age < hurrySecond {
-			next = hurrySecond
+		if o.hurried && age < hurryUntil {
+			next = age.Truncate(hurryGap) + hurryGap
 		}
 		t.askAt = o.began.Add(next)
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // delayWitnesses adds d to all that a witness sends or receives.
@@ -77,5 +79,21 @@ func TestAFullCertificateHasEverySignerOfTheFirst(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// At a loss of 10%, one witness in a hundred has lost its last two hellos.
+func TestAWitnessThatSignsIsReachableWithoutItsHellos(t *testing.T) {
+	n := newTree(t)
+	n.loss = 0
+	n.drop = func(from, _ core.Peer, m wire.Message) bool {
+		_, hello := m.(*wire.Hello)
+		return hello && n.index(from) == 0
+	}
+	for range 60 {
+		n.publish()
+	}
+	if got := n.directory.Reachable(); got != size {
+		t.Errorf("%d of %d are reachable", got, size)
 	}
 }

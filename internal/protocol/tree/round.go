@@ -39,7 +39,7 @@ type round struct {
 
 	result *cosign.Aggregate // the first that reached the threshold, or nil
 
-	hurried    bool // see [hurryFirst]
+	hurried    bool // see [hurryGap]
 	superseded bool // its statement has a newer stamp
 	judged     bool // see [Root.judge]
 }
@@ -83,7 +83,7 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 		detour := g.detour()
 		t := &tally{members: g.members, indices: g.indices, askAt: now, due: now.Add(Timeout(detour, 0)), timeout: now.Add(max(soonest, Timeout(g.trip, detour)))}
 		if o.hurried {
-			t.due, t.timeout = now.Add(hurryFirst), now.Add(hurryFirst)
+			t.due, t.timeout = now.Add(hurryGap), now.Add(hurryGap)
 		}
 		for _, p := range g.posts {
 			t.carriers = append(t.carriers, &carrier{post: p})
