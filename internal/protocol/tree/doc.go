@@ -15,7 +15,7 @@
 // The last step is on the leader's own clock, so no witness can put it off. That alone
 // keeps the promise of three seconds: docs/on-time.md has the sum. The first step covers a
 // new leader, a new plan, dead relays and lying ones, with no code for any of them.
-// After a round in which many asks were lost, the next takes the second early, and twice.
+// After a round in which many asks were lost, the next takes the second early, and three times.
 //
 // The leader's side is [Root]. Begin with ladder.go:
 //

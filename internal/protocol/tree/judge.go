@@ -75,14 +75,15 @@ func (r *Root) close(o *round, total *sum) {
 	}
 }
 
-// lossy reports whether a fifth of the roster answered some direct asks and not others. At a
-// loss of 1% that is a tenth at most. A witness that is only slow answers every ask in the end.
+// lossy reports whether over an eighth of the direct asks went unanswered, of those to witnesses
+// that did answer. That takes a loss of 7% each way. One that is only slow answers every ask in
+// the end. Fewer lost asks than there are groups say nothing.
 func (o *round) lossy() bool {
-	n := 0
+	asked, lost := 0, 0
 	for i, p := range o.pieces {
-		if p != nil && o.unanswered[i] > 0 {
-			n++
+		if p != nil {
+			asked, lost = asked+o.asks[i].sent, lost+max(0, o.asks[i].sent-o.asks[i].answered)
 		}
 	}
-	return 5*n > len(o.pieces)
+	return lost > len(o.tallies) && 8*lost > asked
 }

@@ -20,14 +20,20 @@ const (
 	// sweepFrom is when the leader stops waiting for relays. It is over the longest
 	// healthy round, and leaves time for two asks and the holders on the worst able paths.
 	sweepFrom = 600 * time.Millisecond
-	// sweepGap is the first gap between asks from then on, and each is twice the last: they go at
-	// 600, 800, 1,200 and 2,000 ms. A thin link takes that long to ask 2,000 witnesses.
-	sweepGap = 200 * time.Millisecond
+	// askTakes is the time for one ask, of a thin link and of the leader's thread. The first gap
+	// between asks from sweepFrom on is long enough to ask everyone, and at least leastGap. Each
+	// is twice the last: with 2,000 witnesses they go at 600, 800, 1,200 and 2,000 ms.
+	askTakes = 100 * time.Microsecond
+	leastGap = 200 * time.Millisecond
 
-	// After a round that was [round.lossy], the next is hurried: it also asks at 100, 200 and 300 ms. Four
-	// asks that are on their way together reach 499 in 500 on the worst able paths, and so save a
-	// second round trip. Slowness alone is no reason, for more asks would only add to an overload.
-	hurryGap, hurryUntil = sweepGap / 2, 3 * sweepGap / 2
+	// mostAtOnce bounds the first step to half of sweepFrom. With more, a large roster's
+	// leader would be too busy asking ever to see its relays work.
+	mostAtOnce = int(sweepFrom / 2 / askTakes)
+
+	// After a round that was [round.lossy], the next is hurried: it asks again every hurryEvery up to
+	// hurryUntil. Four asks that are on their way together reach 499 in 500 on the worst able paths, and
+	// so save a second round trip. Slowness alone is no reason, for more asks would only add to an overload.
+	hurryEvery, hurryUntil = leastGap / 2, sweepFrom / 2
 )
 
 // relayed reports whether w is left to its relays at the start of a round.
@@ -79,26 +85,26 @@ func (r *Root) ask(o *round, t *tally, now time.Time) {
 	first, sweep := t.askAt.Equal(o.began) && now.Before(t.due), age >= sweepFrom && !o.done()
 	var to []core.Peer
 	for _, w := range t.members {
-		wanted := sweep || w.Reachable(now) && !(first && w.relayed()) && !(o.done() && t.overdue)
+		wanted := sweep || w.Reachable(now) && !(first && (w.relayed() || len(to) >= o.early)) && !(o.done() && t.overdue)
 		if wanted && w.Contact.Address != "" && !o.has(t, w.Index) {
 			to = append(to, w.Peer)
-			o.unanswered[w.Index]++
+			o.asks[w.Index].sent++
 		}
 	}
 	r.link.Send(o.proposal, to...)
 	r.counters.AskedDirectly += uint64(len(to))
 
 	if first {
-		t.askAt = t.due
+		t.askAt, o.early = t.due, o.early-len(to)
 		return
 	}
 	if t.overdue, t.askAt = true, core.Never; !o.done() {
 		next := sweepFrom
-		for gap := sweepGap; next <= age; gap *= 2 {
+		for gap := max(leastGap, askTakes*time.Duration(len(o.witnesses))); next <= age; gap *= 2 {
 			next += gap
 		}
 		if o.hurried && age < hurryUntil {
-			next = age.Truncate(hurryGap) + hurryGap
+			next = age.Truncate(hurryEvery) + hurryEvery
 		}
 		t.askAt = o.began.Add(next)
 	}

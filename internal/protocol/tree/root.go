@@ -113,6 +113,9 @@ func (r *Root) Finished() []Result { return take(&r.finished) }
 // by [Root.Finished] up to a second before, and now has everyone who answered.
 func (r *Root) Full() []Result { return take(&r.full) }
 
+// Lossy reports whether many direct asks were lost in the last round that closed.
+func (r *Root) Lossy() bool { return r.lossy }
+
 func take[T any](queue *[]T) []T {
 	all := *queue
 	*queue = nil

@@ -29,20 +29,24 @@ type round struct {
 	roster    *cosign.Roster
 	witnesses []*witness
 
-	tallies    []*tally // one for each group, nearest first
-	tallyOf    []*tally // by roster index
-	pieces     []*part  // by roster index: the first that came directly, or nil
-	unanswered []int    // by roster index: the direct asks, less the pieces that came
-	count      int      // the sum of the tallies' counts
-	marked     []*part  // the pieces of marked witnesses, which are in no tally
-	audit      *audit   // nil while the round hopes
+	tallies []*tally   // one for each group, nearest first
+	tallyOf []*tally   // by roster index
+	pieces  []*part    // by roster index: the first that came directly, or nil
+	asks    []askCount // by roster index
+	early   int        // how many more may be asked at the first step
+	count   int        // the sum of the tallies' counts
+	marked  []*part    // the pieces of marked witnesses, which are in no tally
+	audit   *audit     // nil while the round hopes
 
 	result *cosign.Aggregate // the first that reached the threshold, or nil
 
-	hurried    bool // see [hurryGap]
+	hurried    bool // see [hurryEvery]
 	superseded bool // its statement has a newer stamp
 	judged     bool // see [Root.judge]
 }
+
+// An askCount counts the direct asks of one witness, and the pieces that it sent back.
+type askCount struct{ sent, answered int }
 
 // A tally is one group's share of a round.
 type tally struct {
@@ -73,7 +77,7 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 	now, n := r.env.Clock.Now(), len(r.witnesses)
 	o := &round{
 		id: wire.RoundOf(&p.Stamp), proposal: p, began: now, closeAt: now.Add(roundLasts),
-		hurried: r.lossy, roster: r.roster, witnesses: r.witnesses, tallyOf: make([]*tally, n), pieces: make([]*part, n), unanswered: make([]int, n),
+		hurried: r.lossy && n <= mostAtOnce, roster: r.roster, witnesses: r.witnesses, tallyOf: make([]*tally, n), pieces: make([]*part, n), asks: make([]askCount, n), early: mostAtOnce,
 	}
 	// No group is due before the one that a healthy round ends with. To ask a nearer one
 	// sooner would not make the round shorter.
@@ -83,7 +87,7 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 		detour := g.detour()
 		t := &tally{members: g.members, indices: g.indices, askAt: now, due: now.Add(Timeout(detour, 0)), timeout: now.Add(max(soonest, Timeout(g.trip, detour)))}
 		if o.hurried {
-			t.due, t.timeout = now.Add(hurryGap), now.Add(hurryGap)
+			t.due, t.timeout = now.Add(hurryEvery), now.Add(hurryEvery)
 		}
 		for _, p := range g.posts {
 			t.carriers = append(t.carriers, &carrier{post: p})
@@ -108,7 +112,7 @@ func (o *round) has(t *tally, i int) bool {
 func (t *tally) reported(i int) bool { return t.best.lists(i) }
 
 func (r *Root) onPiece(o *round, w *witness, m *wire.Piece) {
-	if o.unanswered[w.Index]--; o.pieces[w.Index] != nil {
+	if o.asks[w.Index].answered++; o.pieces[w.Index] != nil {
 		return
 	}
 	p, t := newPiece(w.Index, m.Signature), o.tallyOf[w.Index]
