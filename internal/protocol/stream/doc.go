@@ -33,6 +33,7 @@
 //
 //	receiver.go  passing symbols on, and putting segments together
 //	repair.go    asking for what is missing
+//	greet.go     finding its group and its neighbours
 //
 // docs/on-time.md has the worst case, and what each constant is derived from.
 package stream

@@ -74,7 +74,7 @@ func newNetwork(t *testing.T, witnesses int) *network {
 					return held, held && !w.full
 				},
 			})
-			w.SetRoster(n.keys.Roster)
+			w.SetRoster(n.keys.Roster, false)
 			return w
 		})
 	}

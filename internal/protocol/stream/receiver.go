@@ -31,9 +31,7 @@ type Receiver struct {
 
 	group      []core.Peer // the other members; none unless the roster lists this witness
 	neighbours []core.Peer
-	strangers  []core.Peer // those of both that it has not greeted yet
-	greetAt    time.Time
-	since      time.Time // when the roster was set
+	greeter
 
 	lookAt time.Time // when to look for gaps; zero while no segment has one
 	turn   int       // among the neighbours, who is asked next
@@ -58,8 +56,9 @@ func NewReceiver(env core.Env, config ReceiverConfig) *Receiver {
 	return &Receiver{env: env, config: config, cache: newCache(witnessAnswers)}
 }
 
-// SetRoster moves the witness to its group in the roster that signs from now on.
-func (r *Receiver) SetRoster(roster *cosign.Roster) {
+// SetRoster moves the witness to its group in the roster that signs from now on. known says
+// that it has been in that group before, and so that the others have its address.
+func (r *Receiver) SetRoster(roster *cosign.Roster, known bool) {
 	r.roster, r.group, r.neighbours = roster, nil, nil
 	if self, listed := roster.Index(string(r.env.Self)); listed {
 		for _, i := range groupOf(self, len(roster.Witnesses)) {
@@ -69,8 +68,7 @@ func (r *Receiver) SetRoster(roster *cosign.Roster) {
 			r.neighbours = append(r.neighbours, core.Witness(roster, i))
 		}
 	}
-	r.strangers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.group, r.neighbours))))
-	r.since, r.greetAt = r.env.Clock.Now(), time.Time{}
+	r.beginGreeting(known)
 }
 
 // Get returns the segment d, or nil if it is not all here.
@@ -126,6 +124,7 @@ func (r *Receiver) onSymbol(from core.Peer, m *wire.Symbol) {
 		// A thin link drops the end of such a burst, which must not always be the same members.
 		first := r.env.Rand.IntN(len(r.group) + 1)
 		r.env.Net.Send(m, slices.Concat(r.group[first:], r.group[:first])...)
+		r.dealt(m)
 	}
 	if wanted {
 		r.store(m, root, shape)
@@ -224,26 +223,3 @@ func (r *Receiver) Wake() time.Time {
 
 // Tidy frees the segments that have expired. It is for the witness's own timer.
 func (r *Receiver) Tidy() { r.cache.expire(r.env.Clock.Now()) }
-
-// greet looks up the group and the neighbours, and sends each an empty repair. From that
-// they learn where this witness is, so only the later of two to start has to find the other.
-// It tries again after as long as it has been trying, and at least every minute.
-func (r *Receiver) greet(now time.Time) time.Time {
-	if len(r.strangers) > 0 && !now.Before(r.greetAt) {
-		var found []core.Peer
-		r.strangers = slices.DeleteFunc(r.strangers, func(p core.Peer) bool {
-			if !r.config.Known(p) {
-				return false
-			}
-			found = append(found, p)
-			return true
-		})
-		r.env.Net.Send(new(wire.Repair), found...)
-		r.config.Locate(r.strangers...)
-		r.greetAt = now.Add(min(max(now.Sub(r.since), askEvery), time.Minute))
-	}
-	if len(r.strangers) == 0 {
-		return core.Never
-	}
-	return r.greetAt
-}

@@ -24,7 +24,7 @@ func (w *Witness) switchRoster(roster *cosign.Roster) {
 	}
 	w.roster, w.vetter = roster, ledger.Vetter{}
 	w.admitRosters(nil)
-	w.stream.SetRoster(roster)
+	w.stream.SetRoster(roster, w.head.Number > 0 && w.head.Number == w.firstHead)
 	var err error
 	if w.signer, err = w.signerIn(roster); err != nil {
 		w.env.Log.Warn("not signing", "because", err)
