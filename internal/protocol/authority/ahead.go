@@ -24,11 +24,11 @@ const (
 	maxSegment = 384 << 10
 	capacity   = maxCuts * maxSegment
 
-	// On ordinary paths, liars cannot make a round take slowRound. One that does halves what
-	// is cut twice, to 96 KB, and each quicker round doubles it again. So on links that cannot
-	// carry the changes, submitters wait and ticks do not.
+	// On ordinary paths, liars cannot make a round take slowRound. One that does cuts a segment
+	// down to 96 KB, the next to 48, and each quicker round doubles it again. So where links or
+	// processors cannot carry the changes, submitters wait and ticks do not.
 	slowRound    = 1250 * time.Millisecond
-	mostHalvings = 2
+	mostHalvings = 3
 
 	// riderRoom is about what the rest of a proposal leaves of its one packet.
 	// The true room is worked out for each statement.
@@ -114,10 +114,11 @@ func (r *Replica) cut(wall, tick int64) {
 	if len(data) == 0 || at < last && len(data) < stream.BlockSize || len(data) <= riderRoom && changes[0].Seq > g.seen {
 		return
 	}
-	// Where rounds are slow, there is no time for repairs. Short segments need none.
+	// Where rounds are slow, there is no time for repairs. Short segments need none, but take
+	// nearly twice the packets, which would only add to an overload. So they are for lossy paths.
 	for len(changes) > 0 && len(g.segments) < wire.MaxParts {
 		count := len(changes)
-		if g.halvings > 0 {
+		if g.halvings > 0 && r.root.Lossy() {
 			count = fitting(changes, stream.SureSize)
 			data, _ = queue.Join(changes[:count])
 		}
@@ -148,7 +149,7 @@ func (r *Replica) batchProgress() *BatchProgress {
 // noteRound takes the time that the witnesses needed for a statement, or have taken so far.
 func (a *ahead) noteRound(took time.Duration) {
 	if took >= slowRound {
-		a.halvings = mostHalvings
+		a.halvings = min(max(a.halvings+1, 2), mostHalvings)
 	} else {
 		a.halvings = max(a.halvings-1, 0)
 	}

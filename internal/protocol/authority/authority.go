@@ -132,6 +132,7 @@ type Replica struct {
 	published atomic.Uint64 // known, for other threads
 	bearers   atomic.Pointer[bearers]
 	counters  Counters
+	takenAt   [fallenBehind]uint64 // how many changes had been acknowledged at each of the last heads, oldest first
 }
 
 // New opens the replica's data, or starts from none.

@@ -22,10 +22,14 @@ const (
 	maxBurst = maxRate / 2
 
 	// A change waits for up to 1.4 s even on an idle stream, and at maxRate that is 900 KB.
-	// The backlog holds little more: what one statement can take, and twelve on slow links.
+	// The backlog holds little more: what one statement can take.
 	maxBacklogBytes   = capacity
 	maxBacklogChanges = agenda.MaxMarks
 	maxBacklogBatches = 2 * cosign.MaxBatch
+
+	// A change is normally in the first or second statement after it. While one has waited for
+	// fallenBehind, the stream is carrying less than it is given, and no more are taken.
+	fallenBehind = 4
 
 	// A short change is taken up to twice these limits. Several can ride in any
 	// proposal, so they need not wait for those who have filled the stream.
@@ -49,7 +53,18 @@ func (r *Replica) busy(size int) bool {
 	if size <= shortChange || size > agenda.Large {
 		room += maxBurst
 	}
-	return room <= 0 || r.backlogFull(size)
+	return room <= 0 || r.backlogFull(size) || size > shortChange && size <= agenda.Large && r.behind()
+}
+
+// behind reports whether a change has waited for [fallenBehind] statements, and not for a batch.
+func (r *Replica) behind() bool {
+	return r.agenda.StoredBytes == 0 && len(r.agenda.Backlog) > 0 && r.agenda.Backlog[0].Seq <= r.takenAt[0]
+}
+
+// notePublished keeps [Replica.takenAt] up to date when the head has moved.
+func (r *Replica) notePublished() {
+	copy(r.takenAt[:], r.takenAt[1:])
+	r.takenAt[len(r.takenAt)-1] = r.agenda.Taken
 }
 
 // backlogFull reports whether the backlog has no room for a change of that size. Batches and small changes

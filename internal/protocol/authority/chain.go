@@ -210,6 +210,7 @@ func (r *Replica) noteHead() {
 	r.zone = nil // the log has begun
 	r.head, r.movedAt, r.known = head, r.now, max(r.known, head.Number)
 	r.match()
+	r.notePublished()
 	if r.reign != nil {
 		// Twice, since a client at another replica would wait out any loss.
 		news := &wire.Published{Certificate: certificate}
