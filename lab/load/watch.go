@@ -89,7 +89,7 @@ func (l *Load) Relays() (witnesses []int) {
 	for _, g := range groups {
 		witnesses = append(witnesses, g.Relays...)
 	}
-	// Every group's first stand-in comes before any group's second.
+	// Every group's first in line comes before any group's second.
 	for rank, more := 0, true; more; rank++ {
 		more = false
 		for _, g := range groups {

@@ -68,7 +68,7 @@ type Stage interface {
 	// any replica.
 	Leader() int
 	// Relays lists the witnesses that carry the most signers' answers, the
-	// busiest first, and then their stand-ins. It may repeat itself.
+	// busiest first, and then those next in line. It may repeat itself.
 	Relays() []int
 }
 

@@ -12,7 +12,7 @@ import (
 const (
 	narrowest, firstWindow, widest = 2, 32, 96
 	lossCosts                      = 4
-	receiptSlack                   = 40 * time.Millisecond
+	receiptGrace                   = 40 * time.Millisecond
 	longestBackoff                 = time.Second
 )
 
@@ -63,7 +63,7 @@ func (l *link) try(q *lane, s *shard) {
 	n, w, box := l.from, l.from.world, l.outbox
 	now, boot := n.time(), n.boot
 	trip := 2*w.delay(n, l.peer) + w.scenario.Network.Jitter.D() + n.uplink.delay(now) + l.peer.downlink.delay(now)
-	timeout := trip*5/4 + receiptSlack
+	timeout := trip*5/4 + receiptGrace
 	timeout = max(timeout, min(timeout<<min(box.silences, 5), longestBackoff))
 
 	s.flying = true
@@ -75,7 +75,7 @@ func (l *link) try(q *lane, s *shard) {
 		if !s.flying {
 			return
 		}
-		if w.now-box.timedOut > receiptSlack {
+		if w.now-box.timedOut > receiptGrace {
 			box.silences++
 		}
 		box.timedOut, s.flying = w.now, false

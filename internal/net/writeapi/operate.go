@@ -141,7 +141,7 @@ func paced(h handler) handler {
 }
 
 // Replicas lists the replicas.
-func (c *Client) Replicas(ctx context.Context) (all []authority.Standing, err error) {
+func (c *Client) Replicas(ctx context.Context) (all []authority.ReplicaInfo, err error) {
 	err = c.call(ctx, request{method: "GET", path: "/replicas"}, &all)
 	return all, err
 }

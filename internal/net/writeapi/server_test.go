@@ -160,7 +160,7 @@ func TestOperators(t *testing.T) {
 	if err := errors.Join(c.WithdrawRoster(ctx), c.AddReplica(ctx, "[::1]:7000")); err != nil {
 		t.Fatal(err)
 	}
-	if all := testnet.Must(c.Replicas(ctx)); len(all) != 2 || all[1] != (authority.Standing{Address: "[::1]:7000"}) {
+	if all := testnet.Must(c.Replicas(ctx)); len(all) != 2 || all[1] != (authority.ReplicaInfo{Address: "[::1]:7000"}) {
 		t.Errorf("%+v", all)
 	}
 	if err := c.RemoveReplica(ctx, "[::1]:7000"); err != nil {

@@ -13,7 +13,7 @@ import (
 	"strings"
 
 	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/snapshot"
 )
 
@@ -22,8 +22,8 @@ import (
 
 // A bearer is the sender of a request.
 type bearer struct {
-	label string        // for the log
-	token *agenda.Token // nil for the authority itself
+	label string     // for the log
+	token *fsm.Token // nil for the authority itself
 }
 
 // No token can have these names.
@@ -32,7 +32,7 @@ var (
 	hiddenPrimary = bearer{label: "(primary)"}
 )
 
-var tokenName = regexp.MustCompile(fmt.Sprintf(`^[a-z0-9][a-z0-9.-]{0,%d}$`, agenda.MaxTokenName-1))
+var tokenName = regexp.MustCompile(fmt.Sprintf(`^[a-z0-9][a-z0-9.-]{0,%d}$`, fsm.MaxTokenName-1))
 
 func (s Server) bearerOf(r *http.Request) (bearer, error) {
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
@@ -120,11 +120,11 @@ func (s Server) postToken(r *http.Request) (any, error) {
 	case json.Unmarshal(body, &t) != nil || len(t.SHA256) != sha256.Size || [sha256.Size]byte(t.SHA256) == [sha256.Size]byte{}:
 		return nil, &Refusal{http.StatusBadRequest, `a token is {"name": NAME, "sha256": 32 BYTES IN BASE64, "names": [NAME, ...]}`}
 	case !tokenName.MatchString(t.Name):
-		return nil, &Refusal{http.StatusBadRequest, fmt.Sprintf("a token's name has up to %d of a-z, 0-9, dots and hyphens, and begins with a letter or a digit", agenda.MaxTokenName)}
-	case len(t.Names) > agenda.MaxScope:
-		return nil, &Refusal{http.StatusBadRequest, fmt.Sprintf("a token can be limited to at most %d names: make several", agenda.MaxScope)}
+		return nil, &Refusal{http.StatusBadRequest, fmt.Sprintf("a token's name has up to %d of a-z, 0-9, dots and hyphens, and begins with a letter or a digit", fsm.MaxTokenName)}
+	case len(t.Names) > fsm.MaxScope:
+		return nil, &Refusal{http.StatusBadRequest, fmt.Sprintf("a token can be limited to at most %d names: make several", fsm.MaxScope)}
 	}
-	token := agenda.Token{Name: t.Name, Hash: [sha256.Size]byte(t.SHA256)}
+	token := fsm.Token{Name: t.Name, Hash: [sha256.Size]byte(t.SHA256)}
 	for _, text := range t.Names {
 		name, err := snapshot.ParseName(text)
 		if err != nil {
@@ -156,7 +156,7 @@ func (c *Client) Tokens(ctx context.Context) (all []Token, err error) {
 }
 
 func (s Server) getTokens(r *http.Request) (any, error) {
-	var tokens []*agenda.Token
+	var tokens []*fsm.Token
 	err := s.await(r.Context(), func(done func(error)) {
 		var err error
 		tokens, err = s.Replica.Tokens()

@@ -111,7 +111,7 @@ func (m Sheet) statements(c authority.Counters) {
 	counter(m, "authority_adopted_total", "Statements taken over from the witnesses.", c.Adopted)
 	counter(m, "authority_refused_changes_total", "Changes refused.", c.Refused)
 	counter(m, "authority_deferred_changes_total", "Times that a sender was told to wait, because the backlog was full.", c.Deferred)
-	counter(m, "authority_reigns_total", "Times that this replica began to lead.", c.Reigns)
+	counter(m, "authority_terms_led_total", "Times that this replica began to lead.", c.TermsLed)
 }
 
 // Disk writes the metrics of a node's ledger, on a disk with so many free bytes.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/stream"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -30,9 +30,9 @@ const (
 	slowRound    = 1250 * time.Millisecond
 	mostHalvings = 3
 
-	// riderRoom is about what the rest of a proposal leaves of its one packet.
+	// piggybackRoom is about what the rest of a proposal leaves of its one packet.
 	// The true room is worked out for each statement.
-	riderRoom = 384
+	piggybackRoom = 384
 )
 
 // ahead is what a leader has sent to the witnesses before the statement that will name it.
@@ -41,18 +41,18 @@ type ahead struct {
 	cutAt    int64     // the time for which the last cut was planned, in Unix nanoseconds
 	halvings int       // of the size of a segment, from 0 to mostHalvings
 
-	batch       []*agenda.Change // the one that is being offered, or nil
-	batchData   []byte
-	batchDigest cosign.Digest
+	batch       []*fsm.Change // the one that is being offered, or nil
+	batchData   []byte        // its encoding
+	batchDigest cosign.Digest // of that
 }
 
 // A segment is small changes that were sent together.
 type segment struct {
 	*stream.Transfer
-	changes []*agenda.Change
+	changes []*fsm.Change
 }
 
-func changesOf(segments []segment) (changes []*agenda.Change) {
+func changesOf(segments []segment) (changes []*fsm.Change) {
 	for _, s := range segments {
 		changes = append(changes, s.changes...)
 	}
@@ -61,11 +61,11 @@ func changesOf(segments []segment) (changes []*agenda.Change) {
 
 // sender returns the leader's side of the stream, for the roster in office.
 func (r *Replica) sender() *stream.Sender {
-	g, roster := r.reign, r.head.Roster
+	g, roster := r.leading, r.head.Roster
 	if g.sender == nil || g.sender.Roster().ID() != roster.ID() {
 		g.segments = nil
 		g.sender = stream.NewSender(r.env, stream.SenderConfig{
-			Roster: roster, Link: r.pacer,
+			Roster: roster, Pacer: r.pacer,
 			Alive: func(i int) bool { return r.directory.Entries()[i].Reachable(r.now) },
 			Sign:  func(message []byte) []byte { return r.sign(roster, message) },
 		})
@@ -75,7 +75,7 @@ func (r *Replica) sender() *stream.Sender {
 
 // cut sends a segment if one is due. The next tick is at that wall time.
 func (r *Replica) cut(wall, tick int64) {
-	g, interval := r.reign, int64(r.config.Interval)
+	g, interval := r.leading, int64(r.config.Interval)
 	// Where ticks are closer than the lead, the one cut follows each statement.
 	last := max(tick-int64(lead), tick-interval)
 	cuts := min(maxCuts, 1+max(last-(tick-interval)-1, 0)/int64(cutEvery))
@@ -90,7 +90,7 @@ func (r *Replica) cut(wall, tick int64) {
 	}
 	// A cut waits for the one before it to leave, and an early one for the round to end. It
 	// is made up for afterwards, unless by then that would only keep changes from riding.
-	if at == g.cutAt || r.sender().Busy() || at < last && len(r.links) > 0 ||
+	if at == g.cutAt || r.sender().Busy() || at < last && len(r.pending) > 0 ||
 		interval > int64(lead) && tick-wall < int64(stream.Transit) {
 		return
 	}
@@ -107,11 +107,11 @@ func (r *Replica) cut(wall, tick int64) {
 	}
 	share := float64(min(interval, int64(time.Second))) / float64(time.Second) / float64(cuts)
 	queue := r.queue().Without(changesOf(g.segments))
-	changes := queue.Small(min(min(int(capacity*share), maxSegment)>>g.halvings, r.sender().Room()), int(agenda.MaxMarks*0.9*share))
+	changes := queue.Small(min(min(int(capacity*share), maxSegment)>>g.halvings, r.sender().Room()), int(fsm.MaxMarks*0.9*share))
 	data, _ := queue.Join(changes)
 	// Each segment wakes every witness several times. An early one must fill a block, and
 	// the last is left out if its changes are new and can ride in the proposal.
-	if len(data) == 0 || at < last && len(data) < stream.BlockSize || len(data) <= riderRoom && changes[0].Seq > g.seen {
+	if len(data) == 0 || at < last && len(data) < stream.BlockSize || len(data) <= piggybackRoom && changes[0].Seq > g.seen {
 		return
 	}
 	// Where rounds are slow, there is no time for repairs. Short segments need none, but take
@@ -128,7 +128,7 @@ func (r *Replica) cut(wall, tick int64) {
 }
 
 // fitting counts the first changes that fit in so many bytes, and at least one.
-func fitting(changes []*agenda.Change, bytes int) int {
+func fitting(changes []*fsm.Change, bytes int) int {
 	for i, c := range changes {
 		if bytes -= c.Size(); bytes < 0 {
 			return max(i, 1)
@@ -139,11 +139,11 @@ func fitting(changes []*agenda.Change, bytes int) int {
 
 // batchProgress says how far the batch that is being offered has got, if there is one.
 func (r *Replica) batchProgress() *BatchProgress {
-	if r.reign == nil || r.reign.batch == nil {
+	if r.leading == nil || r.leading.batch == nil {
 		return nil
 	}
-	arrived, kept := r.sender().Progress(r.reign.batchDigest)
-	return &BatchProgress{Bytes: r.reign.batchDigest.Size, Arrived: arrived, Kept: kept}
+	arrived, kept := r.sender().Progress(r.leading.batchDigest)
+	return &BatchProgress{Bytes: r.leading.batchDigest.Size, Arrived: arrived, Kept: kept}
 }
 
 // noteRound takes the time that the witnesses needed for a statement, or have taken so far.
@@ -157,26 +157,26 @@ func (a *ahead) noteRound(took time.Duration) {
 
 // A payload is the changes of one statement.
 type payload struct {
-	batch    []*agenda.Change
-	segments []segment
-	riders   []*agenda.Change // these go in the proposal itself
+	batch       []*fsm.Change
+	segments    []segment
+	piggybacked []*fsm.Change // these go in the proposal itself
 }
 
 // choose returns what the next statement can name without making any witness wait.
-func (r *Replica) choose(queue agenda.Queue, handover *cosign.Handover) (p payload) {
-	g := r.reign
+func (r *Replica) choose(queue fsm.Queue, handover *cosign.Handover) (p payload) {
+	g := r.leading
 	if handover == nil && g.batch != nil && r.sender().Kept(g.batchDigest) && queue.MayGoFirst(g.batch) {
 		p.batch = g.batch
 	}
 	count := len(p.batch)
 	for i, s := range g.segments {
-		if !s.Arrived(r.now) || count+len(s.changes) > agenda.MaxMarks {
+		if !s.Arrived(r.now) || count+len(s.changes) > fsm.MaxMarks {
 			break
 		}
 		p.segments, count = g.segments[:i+1], count+len(s.changes)
 	}
 	waiting := changesOf(g.segments[len(p.segments):])
-	p.riders = queue.Without(p.batch, changesOf(p.segments)).Smallest(r.roomBeside(p, handover), agenda.MaxMarks-count, waiting)
+	p.piggybacked = queue.Without(p.batch, changesOf(p.segments)).Smallest(r.roomBeside(p, handover), fsm.MaxMarks-count, waiting)
 	return p
 }
 
@@ -208,8 +208,8 @@ func (a *ahead) named(p payload) {
 
 // tendOffers chooses the next batch, and goes on offering it, and the next roster.
 func (r *Replica) tendOffers() {
-	g := r.reign
-	if g.batch == nil && r.agenda.StoredBytes > 0 && !r.log.Doubt() {
+	g := r.leading
+	if g.batch == nil && r.state.StoredBytes > 0 && !r.log.Doubt() {
 		queue := r.queue()
 		if g.batch = queue.Batch(); len(g.batch) == 1 {
 			g.batchData, g.batchDigest = queue.Data(g.batch[0]), g.batch[0].Stored
@@ -222,6 +222,6 @@ func (r *Replica) tendOffers() {
 		r.sender().Offer(g.batchDigest, g.batchData)
 	}
 	if r.next != nil && r.approved() {
-		r.sender().Offer(r.agenda.Proposed.File, r.shelf.get(r.agenda.Proposed.File))
+		r.sender().Offer(r.state.Proposed.File, r.blobs.get(r.state.Proposed.File))
 	}
 }

@@ -13,16 +13,16 @@
 //
 //	submit.go    changes come in, at any replica (request.go gets them to the leader)
 //	judge.go     the leader's gate takes or refuses each
-//	shelf.go     large ones are replicated beside the log
+//	blobs.go     large ones are replicated beside the log
 //	busy.go      when too many wait, their senders are told to
-//	reign.go     a replica that Raft has elected begins as soon as it knows what it inherits
+//	leader.go    a replica that Raft has elected begins as soon as it knows what it inherits
 //	takeover.go  a leader that doubts its log learns from the witnesses what it has issued
-//	fitness.go   a leader that another replica would outdo hands over, as poll.go helps to judge
+//	fitness.go   a leader that another replica would outdo gives way to it, as poll.go helps to judge
 //	signer.go    the key may be in an ssh-agent, and tokens.go says who may submit
 //	version.go   the version of the protocol in use follows what the nodes run
 //	handover.go  the roster changes, and in replicas.go the replicas do
 //
-// Package consensus keeps the replicated log, and package agenda says what its
+// Package consensus keeps the replicated log, and package fsm says what its
 // entries mean. Package full keeps the full certificates. Like them,
 // a [Replica] is deterministic: see [core.Machine].
 package authority
@@ -36,8 +36,8 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/agenda"
 	"halden.example/halden/internal/protocol/authority/consensus"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/internal/protocol/budget"
@@ -101,36 +101,36 @@ const (
 type Replica struct {
 	env    core.Env
 	config Config
-	zone   []byte // the changes of the first statement, if they may be needed
-	now    time.Time
-	wakeAt time.Time
+	zone   []byte    // the changes of the first statement, if they may be needed
+	now    time.Time // by the steady clock, read at each Receive and step
+	wakeAt time.Time // the earliest time that any part has asked for in this step
 
-	log       *consensus.Node
-	agenda    *agenda.Agenda
-	ledger    *ledger.Ledger
-	pacer     *pacer.Pacer
-	directory *directory.Server
-	root      *tree.Root
+	log       *consensus.Node   // the replicated log
+	state     *fsm.State        // what its committed entries come to
+	ledger    *ledger.Ledger    // the published log
+	pacer     *pacer.Pacer      // all that goes to witnesses in bulk passes it
+	directory *directory.Server // who is where
+	root      *tree.Root        // the leader's end of the tree
 	fetcher   *fetch.Fetcher
 	catchup   *catchup.Catchup
-	shelf     *shelf
+	blobs     *blobStore // large changes and rosters
 	full      *full.Keeper
 
 	chain
-	reign *reign // nil unless it leads
+	leading *leaderState // nil unless it leads
 	inbox
 	rosters
-	poll      poll
+	poll      poll // of the witnesses, about this replica
 	evidence  evidence
-	keys      []*signer // Key, and NextKey if there is one
-	expiry    expiry
-	version   directory.Switch
-	others    []core.Peer
-	budget    *budget.Budget
-	choresAt  time.Time
-	serving   atomic.Bool
-	published atomic.Uint64 // known, for other threads
-	bearers   atomic.Pointer[bearers]
+	keys      []*signer               // Key, and NextKey if there is one
+	expiry    expiry                  // of the zone's signatures
+	version   directory.Switch        // of the protocol
+	others    []core.Peer             // the other replicas, as of the last chores
+	budget    *budget.Budget          // what each peer may still ask
+	choresAt  time.Time               // when they are next due
+	serving   atomic.Bool             // see [Replica.Serving]
+	published atomic.Uint64           // known, for other threads
+	bearers   atomic.Pointer[bearers] // the tokens, for other threads; nil until the first chores
 	counters  Counters
 	takenAt   [fallenBehind]uint64 // how many changes had been acknowledged at each of the last heads, oldest first
 }
@@ -164,10 +164,10 @@ func New(env core.Env, c Config) (*Replica, error) {
 	r.pacer = pacer.New(env)
 	r.directory = directory.NewServer(env, r.pacer, r.head.Roster)
 	r.root = tree.NewRoot(env, r.directory, r.pacer)
-	r.fetcher = fetch.New(env, fetch.Config{Find: r.Find, Ledger: r.ledger, FS: c.FS, Link: r.pacer})
-	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Fetcher: r.fetcher, Link: r.pacer, Near: r.sources, Far: c.Far})
+	r.fetcher = fetch.New(env, fetch.Config{Find: r.Find, Ledger: r.ledger, FS: c.FS, Pacer: r.pacer})
+	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Fetcher: r.fetcher, Pacer: r.pacer, Near: r.sources, Far: c.Far})
 	r.full = full.Open(env, c.FS, r.ledger, c.Interval)
-	if r.shelf, err = openShelf(env, c.FS, r.fetcher); err != nil {
+	if r.blobs, err = openBlobs(env, c.FS, r.fetcher); err != nil {
 		return nil, err
 	}
 	if err := r.loadZone(); err != nil {
@@ -191,8 +191,8 @@ func (c *Config) check(self core.Peer) error {
 		return errors.New("the interval must be at least a millisecond")
 	case !slices.Contains(c.Replicas, self):
 		return fmt.Errorf("this replica, %s, must be in the list of replicas", self)
-	case len(distinct) != len(c.Replicas) || len(distinct) > agenda.MaxReplicas:
-		return fmt.Errorf("list each replica once, and at most %d", agenda.MaxReplicas)
+	case len(distinct) != len(c.Replicas) || len(distinct) > fsm.MaxReplicas:
+		return fmt.Errorf("list each replica once, and at most %d", fsm.MaxReplicas)
 	}
 	return nil
 }
@@ -215,7 +215,7 @@ func (r *Replica) Receive(from core.Peer, m wire.Message) {
 	if r.log.Receive(from, m) || r.fetcher.Receive(from, m) || r.catchup.Receive(from, m) || r.full.Receive(from, m) {
 		return
 	}
-	if r.noteReign(); r.reign != nil && r.sender().Receive(from, m) {
+	if r.noteRole(); r.leading != nil && r.sender().Receive(from, m) {
 		return
 	}
 	switch m := m.(type) {
@@ -256,20 +256,20 @@ func (r *Replica) step() {
 	r.due(r.fetcher.Wake())
 	r.due(r.catchup.Wake())
 	r.now = r.env.Clock.Now()
-	r.noteReign()
+	r.noteRole()
 	r.tendSigners()
 	r.receiveStored()
 	r.extendChain()
-	if r.reign != nil {
+	if r.leading != nil {
 		r.publish()
 	}
 	r.tendRequests() // first, so that a new leader's first statement has them
 	r.judge()
-	if r.reign != nil && r.takeOver() {
+	if r.leading != nil && r.takeOver() {
 		r.collect()
 		r.keepTime()
 	}
-	if r.reign != nil {
+	if r.leading != nil {
 		r.due(r.sender().Wake())
 	}
 	r.due(r.full.Wake(r.now))
@@ -288,19 +288,19 @@ func (r *Replica) chores() {
 	}
 	r.followNeighbours()
 	r.tendLedger()
-	r.tendShelf()
+	r.tendBlobs()
 	r.tendRosters()
 	r.seekLater()
 	r.pollWitnesses()
 	r.saveEvidence()
-	r.full.Tend(r.now, r.others, r.reign != nil)
+	r.full.Tend(r.now, r.others, r.leading != nil)
 	r.judgeServing()
 	r.noteTokens()
 	r.tendVersion()
 	r.watchExpiry()
-	if r.reign != nil {
+	if r.leading != nil {
 		r.tendOffers()
-		r.considerSuccessor()
+		r.considerTransfer()
 	}
 	// Just after a statement is published, the next is furthest away.
 	if idle := r.now.Sub(r.movedAt); (idle < 2*choresEvery || idle > 2*time.Second) && r.log.Full() && r.ledger.Presync() {
@@ -329,10 +329,10 @@ func (r *Replica) neighbours() (peers []core.Peer) {
 // Find returns the bytes that d names, if the replica has them. The number is that of
 // the statement said to name them, or 0.
 func (r *Replica) Find(number uint64, d cosign.Digest) []byte {
-	if data := r.shelf.get(d); data != nil {
+	if data := r.blobs.get(d); data != nil {
 		return data
 	}
-	for _, l := range r.links {
+	for _, l := range r.pending {
 		switch s := l.tip.Statement; d {
 		case s.Batch:
 			return l.batch()

@@ -6,7 +6,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/fsm"
 )
 
 // ErrBusy means that the change was not taken, because more have come than can soon be
@@ -24,7 +24,7 @@ const (
 	// A change waits for up to 1.4 s even on an idle stream, and at maxRate that is 900 KB.
 	// The backlog holds little more: what one statement can take.
 	maxBacklogBytes   = capacity
-	maxBacklogChanges = agenda.MaxMarks
+	maxBacklogChanges = fsm.MaxMarks
 	maxBacklogBatches = 2 * cosign.MaxBatch
 
 	// A change is normally in the first or second statement after it. While one has waited for
@@ -33,7 +33,7 @@ const (
 
 	// A short change is taken up to twice these limits. Several can ride in any
 	// proposal, so they need not wait for those who have filled the stream.
-	shortChange = riderRoom / 3
+	shortChange = piggybackRoom / 3
 )
 
 // newIntake returns the measure of the changes that enter the log, through whichever replica. Every
@@ -50,32 +50,32 @@ func (r *Replica) noteChange() {
 // busy reports whether the sender of a new change of that size must be told to wait.
 func (r *Replica) busy(size int) bool {
 	room := int(r.intake.TokensAt(r.env.Clock.Now())) - len(r.requests)
-	if size <= shortChange || size > agenda.Large {
+	if size <= shortChange || size > fsm.Large {
 		room += maxBurst
 	}
-	return room <= 0 || r.backlogFull(size) || size > shortChange && size <= agenda.Large && r.behind()
+	return room <= 0 || r.backlogFull(size) || size > shortChange && size <= fsm.Large && r.behind()
 }
 
 // behind reports whether a change has waited for [fallenBehind] statements, and not for a batch.
 func (r *Replica) behind() bool {
-	return r.agenda.StoredBytes == 0 && len(r.agenda.Backlog) > 0 && r.agenda.Backlog[0].Seq <= r.takenAt[0]
+	return r.state.StoredBytes == 0 && len(r.state.Backlog) > 0 && r.state.Backlog[0].Seq <= r.takenAt[0]
 }
 
 // notePublished keeps [Replica.takenAt] up to date when the head has moved.
 func (r *Replica) notePublished() {
 	copy(r.takenAt[:], r.takenAt[1:])
-	r.takenAt[len(r.takenAt)-1] = r.agenda.Taken
+	r.takenAt[len(r.takenAt)-1] = r.state.Taken
 }
 
 // backlogFull reports whether the backlog has no room for a change of that size. Batches and small changes
 // are counted apart, so neither keeps the other out.
 func (r *Replica) backlogFull(size int) bool {
-	if size > agenda.Large {
-		return r.agenda.StoredBytes+r.inbox.storing+size > maxBacklogBatches
+	if size > fsm.Large {
+		return r.state.StoredBytes+r.inbox.storing+size > maxBacklogBatches
 	}
 	times := 1
 	if size <= shortChange {
 		times = 2
 	}
-	return len(r.agenda.Backlog) >= times*maxBacklogChanges || r.agenda.InlineBytes >= times*maxBacklogBytes
+	return len(r.state.Backlog) >= times*maxBacklogChanges || r.state.InlineBytes >= times*maxBacklogBytes
 }

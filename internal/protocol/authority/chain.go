@@ -6,116 +6,117 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
 )
 
-// chain joins the agenda to the ledger. Every replica works out the snapshot after
+// chain joins the replicated state to the ledger. Every replica works out the snapshot after
 // each committed statement as it comes, so that it is ready to serve it or to lead.
 type chain struct {
-	head    *ledger.Tip
-	movedAt time.Time
-	links   []*link // the committed statements after head, as far as their payloads are at hand
+	head    *ledger.Tip         // the ledger's, when the replica last looked
+	movedAt time.Time           // when head last changed
+	pending []*pendingStatement // the committed statements after head, as far as their payloads are at hand
 
-	matched uint64            // up to here, the agenda's statements are the ledger's
-	known   uint64            // the highest number known to be published
-	unfit   *agenda.Statement // one that does not extend the chain
+	matched uint64         // up to here, the replicated state's statements are the ledger's
+	known   uint64         // the highest number known to be published
+	unfit   *fsm.Statement // one that does not extend the chain
 
 	servesFrom  *uint64   // the head that it must reach to answer clients, once that is known
 	unwritten   bool      // the ledger holds statements that the disk has refused
 	ledgerRetry time.Time // set while it can hold no more
 }
 
-type link struct {
-	*agenda.Statement
-	tip   *ledger.Tip
-	since time.Time
+// A pendingStatement is committed, and not yet published.
+type pendingStatement struct {
+	*fsm.Statement
+	tip   *ledger.Tip // the log and the snapshot after it
+	since time.Time   // when it joined the chain
 	attempt
 }
 
-func (l *link) batch() []byte   { return l.tip.Batch }
-func (l *link) changes() []byte { return l.tip.Changes }
+func (l *pendingStatement) batch() []byte   { return l.tip.Batch }
+func (l *pendingStatement) changes() []byte { return l.tip.Changes }
 
 // top returns the last tip of the chain.
 func (c *chain) top() *ledger.Tip {
-	if len(c.links) == 0 {
+	if len(c.pending) == 0 {
 		return c.head
 	}
-	return c.links[len(c.links)-1].tip
+	return c.pending[len(c.pending)-1].tip
 }
 
-func (c *chain) link(number uint64) *link {
+func (c *chain) pendingAt(number uint64) *pendingStatement {
 	if number <= c.head.Number || number > c.top().Number {
 		return nil
 	}
-	return c.links[number-c.head.Number-1]
+	return c.pending[number-c.head.Number-1]
 }
 
-// linkAt returns the link that a stamp or a certificate of that checkpoint is for, if any.
-func (c *chain) linkAt(checkpoint cosign.Checkpoint) *link {
-	if l := c.link(checkpoint.Number); l != nil && l.tip.Checkpoint == checkpoint {
+// pendingFor returns the pending statement that a stamp or a certificate of that checkpoint is for, if any.
+func (c *chain) pendingFor(checkpoint cosign.Checkpoint) *pendingStatement {
+	if l := c.pendingAt(checkpoint.Number); l != nil && l.tip.Checkpoint == checkpoint {
 		return l
 	}
 	return nil
 }
 
-// keep gives a verified certificate to its link, unless there is none or it has one.
+// keep gives a verified certificate to its pending statement, unless there is none or it has one.
 func (c *chain) keep(certificate *cosign.Certificate) {
-	if l := c.linkAt(certificate.Checkpoint); l != nil && l.certificate == nil {
+	if l := c.pendingFor(certificate.Checkpoint); l != nil && l.certificate == nil {
 		l.certificate = certificate
 	}
 }
 
 // stalledFor returns how long the oldest statement has waited for its certificate.
 func (r *Replica) stalledFor() time.Duration {
-	if len(r.links) == 0 {
+	if len(r.pending) == 0 {
 		return 0
 	}
-	return r.now.Sub(r.links[0].since)
+	return r.now.Sub(r.pending[0].since)
 }
 
 // application is the replica as the replicated log sees it.
 type application struct{ *Replica }
 
 func (r application) Apply(data []byte) {
-	entry, err := agenda.Decode(data)
+	entry, err := fsm.Decode(data)
 	if err != nil {
 		// Going on would leave this replica with another state than the rest.
 		panic("the replicated log was written by a newer release of halden: " + err.Error())
 	}
-	released := r.agenda.Apply(entry)
+	released := r.state.Apply(entry)
 	switch e := entry.(type) {
-	case *agenda.SetToken:
+	case *fsm.SetToken:
 		r.choresAt = time.Time{}
-	case *agenda.Adopt:
-		r.links, r.matched = nil, 0
-	case *agenda.Change:
+	case *fsm.Adopt:
+		r.pending, r.matched = nil, 0
+	case *fsm.Change:
 		if r.noteChange(); e.Stored.Size > 0 {
 			r.choresAt = time.Time{}
 		}
 	}
 	// After a restart this makes good whatever the ledger had not synced.
 	for _, s := range released {
-		if r.noteHead(); s.Number == r.head.Number+1 && s.Certificate != nil && (len(r.links) > 0 || r.addLink(s)) {
+		if r.noteHead(); s.Number == r.head.Number+1 && s.Certificate != nil && (len(r.pending) > 0 || r.addPending(s)) {
 			r.serveCommitted()
 		}
 	}
-	if r.reign != nil {
-		delete(r.reign.forwarded, cosign.LeafHash(data))
-		r.reign.applied(entry)
-		r.reign.gate.Applied(entry)
+	if r.leading != nil {
+		delete(r.leading.forwarded, cosign.LeafHash(data))
+		r.leading.applied(entry)
+		r.leading.gate.Applied(entry)
 	}
 }
 
-func (r application) State() []byte { return r.agenda.Bytes() }
+func (r application) State() []byte { return r.state.Bytes() }
 
 func (r application) Restore(state []byte) error {
-	a, err := agenda.Parse(state)
+	a, err := fsm.Parse(state)
 	if err == nil {
-		r.agenda, r.links, r.matched = a, nil, 0
+		r.state, r.pending, r.matched = a, nil, 0
 		r.bearers.Store(nil)
 	}
 	return err
@@ -129,27 +130,27 @@ func (r application) Fitness() wire.Fitness { return r.fitness() }
 
 func (r *Replica) extendChain() {
 	r.noteHead()
-	for s := r.agenda.Statement(r.top().Number + 1); s != nil && r.addLink(s); {
-		s = r.agenda.Statement(s.Number + 1)
+	for s := r.state.Statement(r.top().Number + 1); s != nil && r.addPending(s); {
+		s = r.state.Statement(s.Number + 1)
 	}
 	r.match()
 }
 
-// match compares the agenda's open statements with the ledger's.
+// match compares the replicated state's open statements with the ledger's.
 func (r *Replica) match() {
-	for r.matched = max(r.matched, r.agenda.Released); r.matched < min(r.head.Number, r.agenda.Last()); r.matched++ {
-		if data, err := r.ledger.Statement(r.matched + 1); err != nil || !bytes.Equal(data, r.agenda.Statement(r.matched+1).Bytes) {
+	for r.matched = max(r.matched, r.state.Released); r.matched < min(r.head.Number, r.state.Last()); r.matched++ {
+		if data, err := r.ledger.Statement(r.matched + 1); err != nil || !bytes.Equal(data, r.state.Statement(r.matched+1).Bytes) {
 			break
 		}
 	}
 }
 
-// addLink reports whether it could put s on the chain.
-func (r *Replica) addLink(s *agenda.Statement) bool {
+// addPending reports whether it could put s on the chain.
+func (r *Replica) addPending(s *fsm.Statement) bool {
 	if s == r.unfit {
 		return false
 	}
-	tip := r.reign.built(s)
+	tip := r.leading.built(s)
 	if tip == nil || tip.Statement.History != r.top().Root {
 		var err error
 		if tip, err = r.extend(s); err != nil {
@@ -160,39 +161,40 @@ func (r *Replica) addLink(s *agenda.Statement) bool {
 			return false
 		}
 	}
-	r.links = append(r.links, &link{Statement: s, tip: tip, since: r.now})
+	r.pending = append(r.pending, &pendingStatement{Statement: s, tip: tip, since: r.now})
 	return true
 }
 
 // extend returns the tip after s, or nil if not all of its payload is at hand.
-func (r *Replica) extend(s *agenda.Statement) (*ledger.Tip, error) {
+func (r *Replica) extend(s *fsm.Statement) (*ledger.Tip, error) {
 	parsed, err := cosign.ParseStatement(s.Bytes)
 	if err != nil {
 		return nil, err
 	}
-	part := func(d cosign.Digest, changes []*agenda.Change) []byte {
+	part := func(d cosign.Digest, changes []*fsm.Change) []byte {
 		if s.Tick == 0 || len(changes) == 0 {
-			return r.shelf.get(d)
+			return r.blobs.get(d)
 		}
-		data, _ := agenda.Queue{Load: r.shelf.get}.Join(changes)
+		data, _ := fsm.Queue{Load: r.blobs.get}.Join(changes)
 		return data
 	}
 	batch, inline := part(parsed.Batch, s.Batch), part(parsed.Changes, s.Inline)
 	if len(batch)+len(inline) != parsed.PayloadSize() {
 		return nil, nil
 	}
-	if prepared, ok := r.shelf.prepared(parsed.Batch); ok && parsed.Handover == nil {
+	if prepared, ok := r.blobs.prepared(parsed.Batch); ok && parsed.Handover == nil {
 		return r.top().ExtendWith(s.Bytes, prepared, inline)
 	}
-	r.excuse(parsed.PayloadSize())
+	r.expectWork(parsed.PayloadSize())
 	return r.top().Extend(s.Bytes, slices.Concat(batch, inline))
 }
 
-// excuse warns the followers before the leader works through so many bytes.
-func (r *Replica) excuse(size int) {
+// expectWork tells the followers that the leader is about to be busy with so many bytes, at
+// 150 ns each.
+func (r *Replica) expectWork(size int) {
 	work := time.Duration(size) * 150 * time.Nanosecond
 	r.env.Work.Expect(work)
-	r.log.Excuse(work)
+	r.log.ExtendTimeout(work)
 }
 
 // noteHead catches up with the ledger, whoever has moved it.
@@ -201,17 +203,17 @@ func (r *Replica) noteHead() {
 	if head.Number == r.head.Number {
 		return
 	}
-	if l := r.link(head.Number); l != nil && l.tip.Root == head.Root {
-		r.links = slices.Delete(r.links, 0, int(head.Number-r.head.Number))
+	if l := r.pendingAt(head.Number); l != nil && l.tip.Root == head.Root {
+		r.pending = slices.Delete(r.pending, 0, int(head.Number-r.head.Number))
 	} else {
-		r.links = nil
+		r.pending = nil
 	}
 	old := r.head.Roster
 	r.zone = nil // the log has begun
 	r.head, r.movedAt, r.known = head, r.now, max(r.known, head.Number)
 	r.match()
 	r.notePublished()
-	if r.reign != nil {
+	if r.leading != nil {
 		// Twice, since a client at another replica would wait out any loss.
 		news := &wire.Published{Certificate: certificate}
 		r.env.Net.Send(news, r.others...)
@@ -223,12 +225,12 @@ func (r *Replica) noteHead() {
 	}
 }
 
-// serve publishes the first link, and reports whether it could.
+// serve publishes the first pending statement, and reports whether it could.
 func (r *Replica) serve(c *cosign.Certificate) bool {
 	if r.now.Before(r.ledgerRetry) {
 		return false
 	}
-	l := r.links[0]
+	l := r.pending[0]
 	if err := r.ledger.Publish([]*ledger.Tip{l.tip}, c); err != nil {
 		if r.ledgerRetry.IsZero() {
 			r.env.Log.Error("cannot write the ledger: free or repair this replica's disk", "error", err)
@@ -242,8 +244,8 @@ func (r *Replica) serve(c *cosign.Certificate) bool {
 	return true
 }
 
-// tendLedger notices a full disk early. Raft's log has its space already, and the
-// ledger bears with a full disk for many minutes, so nothing else would.
+// tendLedger notices a full disk early. Nothing else would: Raft's log has its space already,
+// and the ledger keeps many minutes of statements in memory.
 func (r *Replica) tendLedger() {
 	err := r.ledger.Flush()
 	if err != nil && !r.unwritten {
@@ -254,14 +256,14 @@ func (r *Replica) tendLedger() {
 	r.unwritten = err != nil
 }
 
-// serveCommitted publishes the first link with the certificate in the agenda. The
+// serveCommitted publishes the first pending statement with the certificate in the replicated state. The
 // caller knows that a leader has released it.
 func (r *Replica) serveCommitted() bool {
-	if len(r.links) == 0 {
+	if len(r.pending) == 0 {
 		return false
 	}
-	c, err := cosign.ParseCertificate(r.head.Roster, r.links[0].Certificate)
-	return err == nil && c.Checkpoint == r.links[0].tip.Checkpoint && r.serve(c)
+	c, err := cosign.ParseCertificate(r.head.Roster, r.pending[0].Certificate)
+	return err == nil && c.Checkpoint == r.pending[0].tip.Checkpoint && r.serve(c)
 }
 
 // reach brings the ledger up to a number that is published.
@@ -278,7 +280,7 @@ func (r *Replica) followNeighbours() {
 	for _, n := range r.log.Neighbours() {
 		r.reach(n.Head, n.Peer)
 	}
-	r.reach(r.agenda.Released, r.log.Leader())
+	r.reach(r.state.Released, r.log.Leader())
 }
 
 // onCertificate takes a certificate from anyone.
@@ -293,12 +295,12 @@ func (r *Replica) onCertificate(from core.Peer, data []byte) {
 		r.catchup.Hint(claim.Number, from) // it may be of a later roster
 		return
 	}
-	l := r.linkAt(c.Checkpoint)
+	l := r.pendingFor(c.Checkpoint)
 	ours := l != nil
 	if from.IsReplica() && ours {
 		// A replica sends only what it has verified and released, and the pairing
 		// would add to every client's wait.
-		if r.reach(c.Number-1, from); r.link(c.Number) != l || l != r.links[0] || !r.serve(c) {
+		if r.reach(c.Number-1, from); r.pendingAt(c.Number) != l || l != r.pending[0] || !r.serve(c) {
 			r.reach(c.Number, from)
 		}
 		return
@@ -308,7 +310,7 @@ func (r *Replica) onCertificate(from core.Peer, data []byte) {
 	}
 	if r.env.Crypto.CheckCertificate(r.head.Roster, c) != nil {
 		r.budget.Fine(from, budget.Forgery)
-	} else if ours && l == r.links[0] && r.reign != nil {
+	} else if ours && l == r.pending[0] && r.leading != nil {
 		r.keep(c)
 	} else {
 		r.known = c.Number
@@ -329,10 +331,10 @@ func (r *Replica) judgeServing() {
 		return
 	}
 	if r.servesFrom == nil {
-		// A certificate in the agenda may have been served by the leader. The mark
+		// A certificate in the replicated state may have been served by the leader. The mark
 		// is set once, because on a busy log there is always one more.
 		mark := max(r.head.Number, r.known)
-		for s := r.agenda.Statement(mark + 1); s != nil && s.Certificate != nil; s = r.agenda.Statement(mark + 1) {
+		for s := r.state.Statement(mark + 1); s != nil && s.Certificate != nil; s = r.state.Statement(mark + 1) {
 			mark++
 		}
 		r.servesFrom = &mark

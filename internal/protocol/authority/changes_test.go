@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
@@ -19,7 +19,7 @@ import (
 func carriesBatch(m wire.Message) bool {
 	symbol, streamed := m.(*wire.Symbol)
 	_, fetched := m.(*wire.Chunk)
-	return fetched || streamed && symbol.Segment.Size > agenda.Large
+	return fetched || streamed && symbol.Segment.Size > fsm.Large
 }
 
 func TestAChangeIsMadeOnceWhereverAndHoweverOftenItIsSent(t *testing.T) {

@@ -21,8 +21,8 @@ const (
 // evidence is the proof, one of each kind, that the authority's key has been
 // misused. An honest operator is the first who needs to know.
 type evidence struct {
-	kept    atomic.Pointer[[]*cosign.Evidence]
-	unsaved bool
+	kept    atomic.Pointer[[]*cosign.Evidence] // in order of arrival; replaced, and never changed in place
+	unsaved bool                               // the file lacks some of it
 }
 
 // Evidence returns the proofs that witnesses have sent. It is safe for concurrent use.

@@ -300,7 +300,7 @@ func TestASuccessorBuildsOnTheStatementsThatItInherits(t *testing.T) {
 	}
 }
 
-// A commit takes longer here than a pulse counts for, and there is always another.
+// A commit takes longer here than a keepalive counts for, and there is always another.
 func TestARestartedReplicaCatchesUpWithABusyLog(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.trip = 400 * time.Millisecond })
 	leader, restarted := n.leader(), n.followers()[0]

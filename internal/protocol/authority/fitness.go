@@ -16,10 +16,10 @@ const (
 	clockTolerance = 250 * time.Millisecond
 
 	// A leader can do without its own disk for a while. When all stall together, it
-	// must hear that the others have before it thinks of handing over.
+	// must hear that the others have before it transfers its leadership.
 	followerStall, leaderStall = 500 * time.Millisecond, 2 * time.Second
 
-	successorEvery = 1500 * time.Millisecond
+	transferEvery = 1500 * time.Millisecond
 )
 
 // fitness says how well this replica could lead.
@@ -32,7 +32,7 @@ func (r *Replica) inability() string {
 	switch {
 	case !r.log.Sound() || r.unwritten || !r.ledgerRetry.IsZero():
 		return "its disk refuses writes"
-	case r.log.Stalled() > followerStall && r.reign == nil, r.log.Stalled() > leaderStall:
+	case r.log.Stalled() > followerStall && r.leading == nil, r.log.Stalled() > leaderStall:
 		return "its disk is slow"
 	case r.poll.offset.Abs() > clockTolerance:
 		return "its clock is wrong"
@@ -42,26 +42,29 @@ func (r *Replica) inability() string {
 		return "its ssh-agent does not sign"
 	case !r.log.CaughtUp() || r.head.Number+cosign.Window < r.known:
 		return "it is catching up"
-	case r.shelf.lacking:
+	case r.blobs.lacking:
 		return "it is fetching a large change"
 	}
 	return ""
 }
 
-// succession is a leader's state for deciding to hand over.
-type succession struct {
-	slowSince, farSince, deafSince time.Time
-	successorAt                    time.Time // no other attempt before this
+// transferTimers is a leader's state for deciding to transfer its leadership.
+type transferTimers struct {
+	slowSince, farSince, deafSince time.Time // since when each reason has held without a break
+	transferAt                     time.Time // no other attempt before this
 }
 
-// considerSuccessor hands over to a replica that would do better.
-func (r *Replica) considerSuccessor() {
+// considerTransfer passes the leadership to the best other replica that is able. It does so at
+// once if this one is unable or being removed. It does after 1.2 s in which only the other
+// reaches the witnesses. And it does if its own round trip to a majority is 1.5 times the
+// other's and 150 ms more for 1 s, or 40 ms more for 3 s.
+func (r *Replica) considerTransfer() {
 	able := slices.DeleteFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool {
 		return !n.Voter || !n.Able || !slices.Contains(r.replicas(), n.Peer)
 	})
-	g := r.reign
+	g := r.leading
 	if len(able) == 0 {
-		g.succession = succession{}
+		g.transferTimers = transferTimers{}
 		return
 	}
 	enough := r.poll.enough
@@ -71,11 +74,10 @@ func (r *Replica) considerSuccessor() {
 	if slow := r.log.QuorumTrip() > best.Quorum*3/2+150*time.Millisecond; !slow || g.slowSince.IsZero() {
 		g.slowSince = r.now
 	}
-	// A lesser gain is worth having too, as when the nearest replicas have come back.
 	if far := r.log.QuorumTrip() > best.Quorum*3/2+40*time.Millisecond; !far || g.farSince.IsZero() {
 		g.farSince = r.now
 	}
-	// In an outage no replica does better, and handing over would only make work.
+	// In an outage no replica does better, and a transfer would only make work.
 	own := r.poll.answers()
 	if deaf := r.stuck() && (r.now.Sub(g.signed) > time.Second || r.lacksHolders()) && own < enough && best.Answers >= max(enough, own+2); !deaf || g.deafSince.IsZero() {
 		g.deafSince = r.now
@@ -89,12 +91,12 @@ func (r *Replica) considerSuccessor() {
 		reason = "it cannot reach the witnesses"
 	case r.now.Sub(g.slowSince) > time.Second && best.Answers >= own:
 		reason = "its disk or its network is slow"
-	case r.now.Sub(g.farSince) > 3*time.Second && r.matched == r.agenda.Last() && len(g.drafts) == 0:
+	case r.now.Sub(g.farSince) > 3*time.Second && r.matched == r.state.Last() && len(g.drafts) == 0:
 		reason = "another replica is nearer to the rest"
 	}
-	if reason != "" && !r.now.Before(g.successorAt) {
-		g.successorAt = r.now.Add(successorEvery)
-		r.env.Log.Warn("this replica hands over, because "+reason, "to", best.Peer)
+	if reason != "" && !r.now.Before(g.transferAt) {
+		g.transferAt = r.now.Add(transferEvery)
+		r.env.Log.Warn("this replica transfers its leadership, because "+reason, "to", best.Peer)
 		r.log.Transfer(best.Peer)
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/agenda"
 	"halden.example/halden/internal/protocol/authority/consensus"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/ledger"
 )
@@ -35,12 +35,12 @@ func (m *margin) ready(now time.Time, have, threshold, comfortable int) bool {
 type rosters struct {
 	next      *cosign.Roster // the proposed one, once its file is here and checked
 	peeked    *cosign.Roster // the same, as soon as its file is here
-	vetter    ledger.Vetter
-	rejected  cosign.Hash
+	vetter    ledger.Vetter  // checks the keys of the proposed one, a few at a time
+	rejected  cosign.Hash    // the id of the last proposed one that was invalid
 	nextReady margin
 
-	retired   *cosign.Roster
-	retiredAt time.Time
+	retired   *cosign.Roster // the one before, while it may still connect
+	retiredAt time.Time      // when the handover was published
 }
 
 // A Handover is the state of a proposed change of roster.
@@ -65,7 +65,7 @@ func (r *Replica) Handover() (*Handover, *cosign.Roster, error) {
 		From: present.ID(), Roster: r.next.ID(), Generation: r.next.Generation, Approved: []string{}, Needed: present.Threshold,
 		Ready: r.directory.Ready(r.next, r.head.Number), ReadyNeeded: r.next.Threshold,
 	}
-	for _, a := range r.agenda.Approvals {
+	for _, a := range r.state.Approvals {
 		h.Approved = append(h.Approved, present.Witnesses[a.Witness].Name)
 	}
 	return h, r.next, nil
@@ -74,7 +74,7 @@ func (r *Replica) Handover() (*Handover, *cosign.Roster, error) {
 // knowsProposal returns an error unless r.next is up to date.
 func (r *Replica) knowsProposal() error {
 	r.tendRosters()
-	if p := r.agenda.Proposed; !r.Serving() || r.next == nil && p != nil && p.From == r.head.Roster.ID() {
+	if p := r.state.Proposed; !r.Serving() || r.next == nil && p != nil && p.From == r.head.Roster.ID() {
 		return errCatchingUp
 	}
 	return nil
@@ -85,7 +85,7 @@ func (r *Replica) knowsProposal() error {
 // withdraws the proposal. done is called as for [Replica.Submit].
 func (r *Replica) ProposeRoster(next *cosign.Roster, done func(error)) {
 	present := r.head.Roster
-	e := &agenda.Proposed{Revision: r.agenda.Revision, From: present.ID()}
+	e := &fsm.Proposed{Revision: r.state.Revision, From: present.ID()}
 	var file []byte
 	switch {
 	case !r.Serving():
@@ -109,7 +109,7 @@ func (r *Replica) ProposeRoster(next *cosign.Roster, done func(error)) {
 		e.Roster, e.File = next.ID(), cosign.DigestOf(file)
 	}
 	r.request(e, e.File, file, func() error {
-		if p := r.agenda.Proposed; p == nil && next == nil || p != nil && p.Roster == e.Roster {
+		if p := r.state.Proposed; p == nil && next == nil || p != nil && p.Roster == e.Roster {
 			return nil
 		}
 		return r.overtaken(e.Revision)
@@ -118,7 +118,7 @@ func (r *Replica) ProposeRoster(next *cosign.Roster, done func(error)) {
 
 // overtaken is the outcome of an operator's request that has not taken effect.
 func (r *Replica) overtaken(revision uint64) error {
-	if r.agenda.Revision != revision {
+	if r.state.Revision != revision {
 		return fmt.Errorf("%w: another request came between", ErrUnavailable)
 	}
 	return errWaiting
@@ -140,16 +140,16 @@ func (r *Replica) Approve(witness string, signature cosign.Signature, done func(
 		done(fmt.Errorf("%w: %q is not a witness of the present roster", ErrInvalid, witness))
 		return
 	}
-	e := &agenda.Approve{Roster: r.next.ID(), Witness: i, Signature: signature}
+	e := &fsm.Approve{Roster: r.next.ID(), Witness: i, Signature: signature}
 	piece := cosign.Aggregate{Signers: cosign.NewSet(len(present.Witnesses)), Signature: signature}
 	piece.Signers.Add(i)
-	if !r.agenda.Approved(i) && !r.env.Crypto.Verify(present, cosign.ApprovalMessage(present.ID(), e.Roster), piece)[0] {
+	if !r.state.Approved(i) && !r.env.Crypto.Verify(present, cosign.ApprovalMessage(present.ID(), e.Roster), piece)[0] {
 		done(fmt.Errorf("%w: that is not %s's approval of the roster that is proposed", ErrInvalid, witness))
 		return
 	}
 	r.request(e, cosign.Digest{}, nil, func() error {
-		switch p := r.agenda.Proposed; {
-		case r.head.Roster.ID() == e.Roster || p != nil && p.Roster == e.Roster && r.agenda.Approved(i):
+		switch p := r.state.Proposed; {
+		case r.head.Roster.ID() == e.Roster || p != nil && p.Roster == e.Roster && r.state.Approved(i):
 			return nil
 		case p == nil || p.Roster != e.Roster:
 			return fmt.Errorf("%w: that roster is no longer proposed", ErrConflict)
@@ -158,9 +158,9 @@ func (r *Replica) Approve(witness string, signature cosign.Signature, done func(
 	}, done)
 }
 
-// tendRosters follows the agenda's proposal, so that new witnesses can connect and catch up.
+// tendRosters follows the replicated state's proposal, so that new witnesses can connect and catch up.
 func (r *Replica) tendRosters() {
-	p, next := r.agenda.Proposed, r.next
+	p, next := r.state.Proposed, r.next
 	if p == nil || p.From != r.head.Roster.ID() || next != nil && next.ID() != p.Roster {
 		next = nil
 	}
@@ -168,7 +168,7 @@ func (r *Replica) tendRosters() {
 		r.peeked = nil
 	}
 	if p != nil && next == nil && p.From == r.head.Roster.ID() && p.Roster != r.rejected {
-		if file := r.shelf.get(p.File); file != nil {
+		if file := r.blobs.get(p.File); file != nil {
 			if r.peeked == nil {
 				r.peeked, _ = cosign.PeekRoster(file) // the vetter reports the error
 			}
@@ -187,7 +187,7 @@ func (r *Replica) tendRosters() {
 		r.next, r.nextReady = next, margin{}
 		r.admit()
 	}
-	if r.reign != nil && r.next != nil && r.approved() {
+	if r.leading != nil && r.next != nil && r.approved() {
 		r.nextIsReady()
 	}
 }
@@ -213,14 +213,14 @@ func (r *Replica) admit() {
 func (r *Replica) handedOver(old *cosign.Roster, certificate []byte) {
 	r.env.Log.Info("the roster has changed", "generation", r.head.Roster.Generation, "number", r.head.Number)
 	r.rosters = rosters{retired: old, retiredAt: r.now}
-	if r.admit(); r.reign != nil {
+	if r.admit(); r.leading != nil {
 		r.root.Announce(r.head.Number, certificate) // to the newcomers too
 	}
 }
 
 func (r *Replica) approved() bool {
-	p := r.agenda.Proposed
-	return p != nil && p.Roster == r.next.ID() && len(r.agenda.Approvals) >= r.head.Roster.Threshold
+	p := r.state.Proposed
+	return p != nil && p.Roster == r.next.ID() && len(r.state.Approvals) >= r.head.Roster.Threshold
 }
 
 func (r *Replica) nextIsReady() bool {
@@ -233,7 +233,7 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 	if r.head.Number == 0 {
 		return nil, nil // a statement has one batch, and the first one's is the zone
 	}
-	if r.next == nil || !r.approved() || !r.sender().Kept(r.agenda.Proposed.File) || !r.nextIsReady() || r.keyFor(r.next) == nil {
+	if r.next == nil || !r.approved() || !r.sender().Kept(r.state.Proposed.File) || !r.nextIsReady() || r.keyFor(r.next) == nil {
 		return nil, nil
 	}
 	if r.next.Authority != r.head.Roster.Authority {
@@ -244,7 +244,7 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 	}
 	h := &cosign.Handover{Roster: r.next.ID(), Approvals: cosign.Aggregate{Signers: cosign.NewSet(len(r.head.Roster.Witnesses))}}
 	var signatures []cosign.Signature
-	for _, a := range r.agenda.Approvals {
+	for _, a := range r.state.Approvals {
 		h.Approvals.Signers.Add(a.Witness)
 		signatures = append(signatures, a.Signature)
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/store/ledger"
 )
 
@@ -22,12 +22,12 @@ type issuer struct {
 
 type draft struct {
 	tip     *ledger.Tip
-	changes []*agenda.Change
+	changes []*fsm.Change
 }
 
 // built returns the tip after s if this leader made s, so that it need not be
 // worked out again.
-func (g *reign) built(s *agenda.Statement) *ledger.Tip {
+func (g *leaderState) built(s *fsm.Statement) *ledger.Tip {
 	if g == nil || len(g.drafts) == 0 || !bytes.Equal(g.drafts[0].tip.Bytes, s.Bytes) {
 		return nil
 	}
@@ -36,14 +36,14 @@ func (g *reign) built(s *agenda.Statement) *ledger.Tip {
 	return tip
 }
 
-// applied notes an entry that was committed in this reign.
-func (g *reign) applied(entry agenda.Entry) {
+// applied notes an entry that was committed in this term.
+func (g *leaderState) applied(entry fsm.Entry) {
 	switch e := entry.(type) {
-	case *agenda.Change:
+	case *fsm.Change:
 		g.proposed = g.proposed[min(1, len(g.proposed)):]
-	case *agenda.Abandon:
+	case *fsm.Abandon:
 		g.ahead = ahead{}
-	case *agenda.Adopt:
+	case *fsm.Adopt:
 		if g.issuer = (issuer{}); e.Number == g.adopting {
 			g.adopting = 0
 		}
@@ -54,12 +54,12 @@ func (g *reign) applied(entry agenda.Entry) {
 // A tick that has passed is due until the next: so a new leader makes up for it at once,
 // and ticks merge while it must wait.
 func (r *Replica) keepTime() {
-	g, interval := r.reign, int64(r.config.Interval)
+	g, interval := r.leading, int64(r.config.Interval)
 	wall := r.env.Clock.Wall().UnixNano()
 	tick := wall - wall%interval
 	r.due(r.env.Clock.Now().Add(time.Duration(tick + interval - wall)))
 	if g.tick == 0 {
-		g.tick = r.agenda.Tick
+		g.tick = r.state.Tick
 	}
 	// Not "later than", or a leader whose clock was ahead would stop all that follow it.
 	if tick != g.tick {
@@ -70,10 +70,10 @@ func (r *Replica) keepTime() {
 
 // issue proposes the statement of that tick, unless it has to wait.
 func (r *Replica) issue(tick int64) {
-	g, interval := r.reign, int64(r.config.Interval)
+	g, interval := r.leading, int64(r.config.Interval)
 	top := r.top()
 	g.drafts = slices.DeleteFunc(g.drafts, func(d draft) bool { return d.tip.Number <= top.Number })
-	if top.Number < r.agenda.Last() {
+	if top.Number < r.state.Last() {
 		return
 	}
 	if len(g.drafts) > 0 {
@@ -99,14 +99,14 @@ func (r *Replica) issue(tick int64) {
 		r.begin()
 		return
 	}
-	batch, inline := p.batch, append(changesOf(p.segments), p.riders...)
+	batch, inline := p.batch, append(changesOf(p.segments), p.piggybacked...)
 	inlineData, _ := queue.Join(inline)
 	var tip *ledger.Tip
 	var err error
-	if prepared, ok := r.shelf.prepared(g.batchDigest); ok && batch != nil {
+	if prepared, ok := r.blobs.prepared(g.batchDigest); ok && batch != nil {
 		tip, err = top.NextWith(prepared, inlineData, nil)
 	} else {
-		r.excuse(len(batchData) + len(inlineData))
+		r.expectWork(len(batchData) + len(inlineData))
 		tip, err = top.Next(batchData, inlineData, handover)
 	}
 	if err == nil {
@@ -117,8 +117,8 @@ func (r *Replica) issue(tick int64) {
 		g.tick = tick
 		return
 	}
-	if !r.propose(&agenda.Issue{
-		Number: tip.Number, Tick: tick, Bytes: tip.Bytes, Batch: agenda.Seqs(batch), Inline: agenda.Seqs(inline),
+	if !r.propose(&fsm.Issue{
+		Number: tip.Number, Tick: tick, Bytes: tip.Bytes, Batch: fsm.Seqs(batch), Inline: fsm.Seqs(inline),
 		Parts: p.parts(), Released: r.matched,
 	}) {
 		return
@@ -128,18 +128,18 @@ func (r *Replica) issue(tick int64) {
 	}
 	r.counters.Issued++
 	g.drafts = append(g.drafts, draft{tip, slices.Concat(batch, inline)})
-	g.tick, g.seen = tick, r.agenda.Taken
+	g.tick, g.seen = tick, r.state.Taken
 	g.named(p)
 }
 
 // queue returns the changes that no statement has taken. It includes those that are not
 // committed yet: if a statement is ever committed, so are the entries before it.
-func (r *Replica) queue() agenda.Queue {
-	var taken [][]*agenda.Change
-	for _, d := range r.reign.drafts {
+func (r *Replica) queue() fsm.Queue {
+	var taken [][]*fsm.Change
+	for _, d := range r.leading.drafts {
 		taken = append(taken, d.changes)
 	}
-	return agenda.Queue{Changes: r.agenda.Foresee(r.reign.proposed), Load: r.shelf.get}.Without(taken...)
+	return fsm.Queue{Changes: r.state.Foresee(r.leading.proposed), Load: r.blobs.get}.Without(taken...)
 }
 
 // loadZone reads the first zone, if the log may still have to begin.
@@ -161,7 +161,7 @@ func (r *Replica) loadZone() (err error) {
 
 // begin makes the first zone the first change.
 func (r *Replica) begin() {
-	if g := r.reign; !g.begun && len(r.agenda.Backlog) == 0 {
+	if g := r.leading; !g.begun && len(r.state.Backlog) == 0 {
 		g.begun = true
 		r.submit(newSubmission(r.env.Work, r.zone, true, true), func(error) { g.begun = false })
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/snapshot"
@@ -14,24 +14,24 @@ import (
 // gated is a leader as its gate sees it.
 type gated struct{ *Replica }
 
-func (r gated) Ahead() (*snapshot.Snapshot, []*agenda.Change) {
-	changes := r.agenda.Foresee(r.reign.proposed)
-	if r.extendChain(); r.top().Number != r.agenda.Last() || r.reign.adopting != 0 {
+func (r gated) Ahead() (*snapshot.Snapshot, []*fsm.Change) {
+	changes := r.state.Foresee(r.leading.proposed)
+	if r.extendChain(); r.top().Number != r.state.Last() || r.leading.adopting != 0 {
 		return nil, changes
 	}
 	return r.top().Snapshot, changes
 }
 
-func (r gated) Data(c *agenda.Change) []byte { return agenda.Queue{Load: r.shelf.get}.Data(c) }
+func (r gated) Data(c *fsm.Change) []byte { return fsm.Queue{Load: r.blobs.get}.Data(c) }
 
-func (r gated) Agenda() *agenda.Agenda { return r.agenda }
+func (r gated) State() *fsm.State { return r.state }
 
-func (r gated) Propose(e agenda.Entry) bool {
-	if !r.log.Propose(agenda.Encode(e), false) {
+func (r gated) Propose(e fsm.Entry) bool {
+	if !r.log.Propose(fsm.Encode(e), false) {
 		return false
 	}
-	if c, ok := e.(*agenda.Change); ok {
-		r.reign.proposed = append(r.reign.proposed, c)
+	if c, ok := e.(*fsm.Change); ok {
+		r.leading.proposed = append(r.leading.proposed, c)
 	}
 	r.again()
 	return true
@@ -39,7 +39,7 @@ func (r gated) Propose(e agenda.Entry) bool {
 
 // judge lets the gate decide on the changes that wait.
 func (r *Replica) judge() {
-	if r.reign != nil && r.reign.gate.Wake() {
+	if r.leading != nil && r.leading.gate.Wake() {
 		r.again()
 	}
 }
@@ -48,11 +48,11 @@ func (r *Replica) judge() {
 // Once committed, that statement would stop the log for good. The gate rules this out,
 // unless a change that it counted on was lost with the replicas' disks. Then the first
 // change that is wrong without it is dropped too.
-func (r *Replica) checkDraft(top, tip *ledger.Tip, changes []*agenda.Change) error {
+func (r *Replica) checkDraft(top, tip *ledger.Tip, changes []*fsm.Change) error {
 	err, s := tip.Snapshot.Check(), top.Snapshot
 	for i := 0; err != nil && s != nil && s.Check() == nil && i < len(changes); i++ {
 		c := changes[i]
-		if s, _ = r.env.Work.Apply(s, gated{r}.Data(c)); s != nil && s.Check() != nil && r.propose(&agenda.Abandon{Seq: c.Seq}) {
+		if s, _ = r.env.Work.Apply(s, gated{r}.Data(c)); s != nil && s.Check() != nil && r.propose(&fsm.Abandon{Seq: c.Seq}) {
 			r.env.Log.Error("an acknowledged change is dropped, because it is wrong without one that was lost with the replicas' disks", "id", hex.EncodeToString(c.ID[:]), "reason", s.Check())
 		}
 	}

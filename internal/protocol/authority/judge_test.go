@@ -9,7 +9,7 @@ import (
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
@@ -103,7 +103,7 @@ func TestALateCopyOfARefusedChangeIsRefusedToo(t *testing.T) {
 	n.insist(parseChange("room", "remove a.test."))
 	n.kill(n.leader())
 	data := snapshot.AppendChange(nil, alias)
-	n.leader().Receive(n.followers()[0].peer, &wire.Forward{Entry: agenda.Encode(&agenda.Change{Mark: agenda.MarkOf(data), Data: data})})
+	n.leader().Receive(n.followers()[0].peer, &wire.Forward{Entry: fsm.Encode(&fsm.Change{Mark: fsm.MarkOf(data), Data: data})})
 	if n.publishes(3, 5*time.Second); n.numberOf(alias) != 0 {
 		t.Fatal("it was published after all")
 	}

@@ -291,7 +291,7 @@ func (n *network) recovers() {
 	want := n.head() + 2
 	n.await(10*time.Second, "every replica to take part", func() bool {
 		return !slices.ContainsFunc(n.running(), func(r *replica) bool {
-			return !r.Serving() || r.head() < want || slices.ContainsFunc(r.Replicas(), func(s authority.Standing) bool { return s.InTouch && !s.Voter })
+			return !r.Serving() || r.head() < want || slices.ContainsFunc(r.Replicas(), func(s authority.ReplicaInfo) bool { return s.InTouch && !s.Voter })
 		})
 	})
 }

@@ -20,9 +20,9 @@ const (
 // tell which is wrong, but the witnesses' opinion is the one that counts. And how
 // many answer shows whether another replica reaches more of them.
 type poll struct {
-	nonce   uint64
-	sentAt  time.Time
-	silent  []core.Peer
+	nonce   uint64          // an answer counts only if it repeats this
+	sentAt  time.Time       // zero while there is no reason to ask
+	silent  []core.Peer     // those asked that have not answered
 	offsets []time.Duration // one for each answer
 	earlier int             // answers to the poll before
 	enough  int             // answers that stand for a threshold
@@ -48,7 +48,7 @@ func (r *Replica) pollWitnesses() {
 		*p = poll{offset: p.offset}
 		return
 	}
-	if wrong && r.reign != nil {
+	if wrong && r.leading != nil {
 		r.complain("this replica's clock disagrees with the witnesses': set it", "ahead_by", p.offset)
 	}
 	roster := r.head.Roster

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
@@ -24,10 +24,10 @@ const (
 	holdTimeout = 60 * time.Millisecond
 )
 
-// pace keeps a leader from smothering witnesses that are slow. Each stamp costs
-// every one of them a signature, and a full window restamped that often is
-// three times the usual load. So once nothing has been signed for that long, only
-// the lowest number goes out, and then four, and then the whole window again.
+// pace keeps a leader from overloading witnesses that are slow. Each stamp costs every one of
+// them a signature, and a window of 8, restamped every 2.7 s, is three times the usual load.
+// So once nothing has been signed for 2.7 s, only the lowest number goes out; after a success,
+// four; and then all 8.
 type pace struct {
 	signed  time.Time // when a statement last reached the threshold
 	caution int       // how often the window is halved
@@ -39,16 +39,16 @@ const mostCaution = 3
 type attempt struct {
 	committed, signed time.Time // by the wall clock, for the operator
 
-	restampAt   time.Time
-	stamping    time.Time    // by the wall clock, the time of the stamp that is being signed; or zero
-	result      *tree.Result // the aggregate, until the checkpoint has been signed too
-	certificate *cosign.Certificate
-	logged      bool // the certificate has been proposed to the replicas
+	restampAt   time.Time           // when it gets a new stamp; zero before the first
+	stamping    time.Time           // by the wall clock, the time of the stamp that is being signed; or zero
+	result      *tree.Result        // the aggregate, until the checkpoint has been signed too
+	certificate *cosign.Certificate // nil until it has reached the threshold
+	logged      bool                // the certificate has been proposed to the replicas
 
-	asked     int // how often signers have been asked to hold it
-	askAgain  time.Time
-	holders   []core.Peer
-	askedFrom map[core.Peer]bool
+	asked     int                // how often signers have been asked to hold it
+	askAgain  time.Time          // when to ask more of them
+	holders   []core.Peer        // who have said that it is on their disks
+	askedFrom map[core.Peer]bool // who have been asked; no other answer counts
 }
 
 func (a *attempt) held() bool {
@@ -61,8 +61,8 @@ func (r *Replica) collect() {
 		r.complain("the roster names another key for the authority: restart this replica with it", "key", r.head.Roster.Authority)
 		return
 	}
-	g, inFlight := r.reign, 0
-	for _, l := range r.links {
+	g, inFlight := r.leading, 0
+	for _, l := range r.pending {
 		if l.result != nil || l.certificate != nil || l.Certificate != nil {
 			continue
 		}
@@ -93,7 +93,7 @@ func (r *Replica) collect() {
 
 // proposal returns l's statement, stamped with a time in Unix milliseconds, or nil until
 // that stamp has been signed.
-func (r *Replica) proposal(l *link, time int64) *wire.Proposal {
+func (r *Replica) proposal(l *pendingStatement, time int64) *wire.Proposal {
 	stamp := cosign.Stamp{Checkpoint: l.tip.Checkpoint, Statement: cosign.LeafHash(l.Bytes), Roster: l.tip.Statement.Roster, Time: time}
 	if copy(stamp.Signature[:], r.sign(r.head.Roster, stamp.Signed())) == 0 {
 		return nil
@@ -111,10 +111,10 @@ func (r *Replica) proposal(l *link, time int64) *wire.Proposal {
 // publish turns aggregates into certificates, and releases those strictly in order.
 func (r *Replica) publish() {
 	for _, result := range r.root.Finished() {
-		if l := r.linkAt(result.Stamp.Checkpoint); l != nil && l.certificate == nil {
+		if l := r.pendingFor(result.Stamp.Checkpoint); l != nil && l.certificate == nil {
 			l.result, l.signed = &result, r.env.Clock.Wall()
-			r.reign.noteRound(r.now.Sub(l.since))
-			r.reign.signed, r.reign.caution = r.now, max(r.reign.caution-2, 0)
+			r.leading.noteRound(r.now.Sub(l.since))
+			r.leading.signed, r.leading.caution = r.now, max(r.leading.caution-2, 0)
 		}
 	}
 	for _, result := range r.root.Full() {
@@ -122,8 +122,8 @@ func (r *Replica) publish() {
 	}
 	// A witness that has seen a later certificate will not sign an earlier number
 	// again, so none goes out without those before it that are not safe yet.
-	var unsafe []*link
-	for _, l := range r.links {
+	var unsafe []*pendingStatement
+	for _, l := range r.pending {
 		if l.certificate == nil && l.result != nil {
 			if signature := r.sign(r.head.Roster, []byte(l.tip.Checkpoint.Text())); signature != nil {
 				l.certificate, l.result = cosign.NewCertificate(r.head.Roster, &l.result.Stamp, l.result.Aggregate, signature), nil
@@ -141,14 +141,14 @@ func (r *Replica) publish() {
 			unsafe = append(unsafe, l)
 		}
 		if !l.logged && l.Certificate == nil {
-			l.logged = r.propose(&agenda.Certify{Number: l.Number, Certificate: l.certificate.Bytes()})
+			l.logged = r.propose(&fsm.Certify{Number: l.Number, Certificate: l.certificate.Bytes()})
 		}
 	}
-	for len(r.links) > 0 && r.links[0].held() && r.links[0].Certificate != nil && r.serve(r.links[0].certificate) {
+	for len(r.pending) > 0 && r.pending[0].held() && r.pending[0].Certificate != nil && r.serve(r.pending[0].certificate) {
 	}
 }
 
-func (r *Replica) askToHold(l *link, earlier []*link) {
+func (r *Replica) askToHold(l *pendingStatement, earlier []*pendingStatement) {
 	if !r.now.Before(l.askAgain) {
 		if l.asked == 0 {
 			l.askedFrom = map[core.Peer]bool{}
@@ -178,14 +178,14 @@ func (r *Replica) askToHold(l *link, earlier []*link) {
 // likelyHolders chooses whom to ask: those who were quickest last time, and the nearest
 // signers. Those may all have died or be lying, so it adds the nearest of 32 that it
 // draws at random: 4 of them at first, then 16, and then all.
-func (r *Replica) likelyHolders(l *link) []core.Peer {
+func (r *Replica) likelyHolders(l *pendingStatement) []core.Peer {
 	const drawn = 8 * holdersAsked
 	signers := l.certificate.Aggregate.Signers
 	all, sample := slices.Collect(signers.All()), make(cosign.Set, len(signers))
 	for range drawn {
 		sample.Add(all[r.env.Rand.IntN(len(all))])
 	}
-	ask := slices.Concat(r.reign.holders, r.root.Nearest(holdersAsked, signers), r.root.Nearest(holdersAsked<<min(2*l.asked, 3), sample))
+	ask := slices.Concat(r.leading.holders, r.root.Nearest(holdersAsked, signers), r.root.Nearest(holdersAsked<<min(2*l.asked, 3), sample))
 	if l.asked > 0 {
 		// In a small roster too few signers may be left. Any witness will do as well.
 		for range 2 * holdersNeeded {
@@ -200,13 +200,13 @@ func (r *Replica) likelyHolders(l *link) []core.Peer {
 // nearest signers, in vain. Relays bring pieces from witnesses that the leader
 // cannot reach, but holders must answer it themselves.
 func (r *Replica) lacksHolders() bool {
-	return len(r.links) > 0 && r.links[0].asked > 3 && !r.links[0].held()
+	return len(r.pending) > 0 && r.pending[0].asked > 3 && !r.pending[0].held()
 }
 
 func (r *Replica) onHeld(from core.Peer, number uint64) {
-	if l := r.link(number); l != nil && l.askedFrom[from] && !slices.Contains(l.holders, from) {
-		if l.holders = append(l.holders, from); len(l.holders) == holdersNeeded && r.reign != nil {
-			r.reign.holders = slices.Clone(l.holders)
+	if l := r.pendingAt(number); l != nil && l.askedFrom[from] && !slices.Contains(l.holders, from) {
+		if l.holders = append(l.holders, from); len(l.holders) == holdersNeeded && r.leading != nil {
+			r.leading.holders = slices.Clone(l.holders)
 		}
 	}
 }

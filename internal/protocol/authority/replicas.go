@@ -5,16 +5,16 @@ import (
 	"slices"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/agenda"
 	"halden.example/halden/internal/protocol/authority/consensus"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
 
 // replicas lists the replicas that there should be.
 func (r *Replica) replicas() []core.Peer {
-	if len(r.agenda.Replicas) > 0 {
-		return r.agenda.Replicas
+	if len(r.state.Replicas) > 0 {
+		return r.state.Replicas
 	}
 	if len(r.log.Members()) > 0 {
 		// The founders, whatever this replica's configuration has come to say.
@@ -40,8 +40,8 @@ func (r *Replica) hears(from core.Peer, m wire.Message) bool {
 	return raft && r.log.Leader() == ""
 }
 
-// A Standing is one replica's place in the authority, as another sees it.
-type Standing struct {
+// A ReplicaInfo is one replica's place in the authority, as another sees it.
+type ReplicaInfo struct {
 	Address string `json:"address"`
 	Leader  bool   `json:"leader"`
 	Voter   bool   `json:"voter"`
@@ -52,10 +52,10 @@ type Standing struct {
 }
 
 // Replicas describes the replicas that there should be.
-func (r *Replica) Replicas() []Standing {
-	var all []Standing
+func (r *Replica) Replicas() []ReplicaInfo {
+	var all []ReplicaInfo
 	for _, p := range r.replicas() {
-		s := Standing{Address: string(p[1:]), Leader: p == r.log.Leader(), Release: r.log.ReleaseOf(p)}
+		s := ReplicaInfo{Address: string(p[1:]), Leader: p == r.log.Leader(), Release: r.log.ReleaseOf(p)}
 		s.Voter = slices.ContainsFunc(r.log.Members(), func(m consensus.Member) bool { return m.Peer == p && m.Voter })
 		if p == r.env.Self {
 			s.InTouch, s.Head, s.Release = true, r.head.Number, wire.ReleaseCalled(r.env.Release)
@@ -77,8 +77,8 @@ func (r *Replica) AddReplica(address string, done func(error)) {
 	switch {
 	case address == "" || len(peer) > wire.MaxName:
 		done(fmt.Errorf("%w: an address has 1 to %d bytes", ErrInvalid, wire.MaxName-1))
-	case len(list) >= agenda.MaxReplicas && !slices.Contains(list, peer):
-		done(fmt.Errorf("%w: there can be at most %d replicas", ErrInvalid, agenda.MaxReplicas))
+	case len(list) >= fsm.MaxReplicas && !slices.Contains(list, peer):
+		done(fmt.Errorf("%w: there can be at most %d replicas", ErrInvalid, fsm.MaxReplicas))
 	default:
 		r.setReplicas(append(slices.Clone(list), peer), peer, true, done)
 	}
@@ -108,7 +108,7 @@ func (r *Replica) setReplicas(list []core.Peer, peer core.Peer, listed bool, don
 		done(errCatchingUp)
 		return
 	}
-	e := &agenda.SetReplicas{Revision: r.agenda.Revision, Replicas: list}
+	e := &fsm.SetReplicas{Revision: r.state.Revision, Replicas: list}
 	r.request(e, cosign.Digest{}, nil, func() error {
 		if slices.Contains(r.replicas(), peer) == listed {
 			return nil

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -37,38 +37,38 @@ const (
 // inbox is the requests that wait. There may be thousands, and the replica steps
 // for every packet, so they are looked at only when there can be news.
 type inbox struct {
-	requests []*request          // those that are not in the agenda yet, or are large
+	requests []*request          // those that are not in the replicated state yet, or are large
 	entered  []*request          // the rest, which wait until that is safe; oldest first
 	byEntry  map[string]*request // all of both
-	storing  int                 // the bytes of their items
+	storing  int                 // the bytes of their blobs
 	intake   *rate.Limiter       // see [newIntake]
-	tendAt   time.Time
-	tended   progress
+	tendAt   time.Time           // when they are next looked at, if nothing else changes
+	tended   progress            // as of the last look
 }
 
-// progress is what the requests wait for, besides time and the shelf.
+// progress is what the requests wait for, besides time and the blob store.
 type progress struct {
 	term, applied, secured, published uint64
 	leader                            core.Peer
-	reigning                          bool
+	leading                           bool
 }
 
-// A request is an entry that this replica wants to see in the agenda. It is sent
+// A request is an entry that this replica wants to see in the replicated state. It is sent
 // to whoever leads until it shows up there, so a fail-over needs no special case.
 type request struct {
-	entry []byte
-	// outcome looks in the agenda, and returns errWaiting until the entry is there.
+	entry []byte // encoded
+	// outcome looks in the replicated state, and returns errWaiting until the entry is there.
 	outcome  func() error
 	done     []func(error) // one for each time that it was made
-	deadline time.Time
+	deadline time.Time     // when an outcome that is not final becomes the answer
 
-	// The entry may name an item that a majority must store first.
-	item   *item
-	stored []core.Peer
+	// The entry may name a blob that a majority must store first.
+	blob   *blob
+	stored []core.Peer // the other replicas that have it on disk
 
-	sendAt time.Time
-	sends  int
-	term   uint64 // in which it was last forwarded
+	sendAt time.Time // when it is next sent
+	sends  int       // in this term
+	term   uint64    // in which it was last forwarded
 }
 
 // These outcomes are not final until the request's deadline.
@@ -79,15 +79,15 @@ var (
 
 func undecided(outcome error) bool { return outcome == errWaiting || outcome == errInsecure }
 
-// request sees an entry into the agenda, after storing data if that is not nil.
-func (r *Replica) request(e agenda.Entry, d cosign.Digest, data []byte, outcome func() error, done func(error)) {
+// request sees an entry into the replicated state, after storing data if that is not nil.
+func (r *Replica) request(e fsm.Entry, d cosign.Digest, data []byte, outcome func() error, done func(error)) {
 	r.now = r.env.Clock.Now()
 	if err := outcome(); !undecided(err) {
 		done(err)
 		return
 	}
 	// Clients repeat what is slow, and must not crowd out new requests that way.
-	entry := agenda.Encode(e)
+	entry := fsm.Encode(e)
 	if q := r.byEntry[string(entry)]; q != nil {
 		if len(q.done) < maxRepeats {
 			q.done = append(q.done, done)
@@ -103,8 +103,8 @@ func (r *Replica) request(e agenda.Entry, d cosign.Digest, data []byte, outcome 
 	q := &request{entry: entry, outcome: outcome, done: []func(error){done}}
 	q.deadline = r.now.Add(requestTimeout + time.Duration(len(data))*copyPerByte)
 	if data != nil {
-		if q.item = r.shelf.name(d); q.item.data == nil {
-			q.item.data, q.item.retryAt = data, time.Time{}
+		if q.blob = r.blobs.name(d); q.blob.data == nil {
+			q.blob.data, q.blob.retryAt = data, time.Time{}
 		}
 	}
 	r.requests, r.byEntry[string(entry)], r.storing, r.tendAt = append(r.requests, q), q, r.storing+len(data), r.now
@@ -112,7 +112,7 @@ func (r *Replica) request(e agenda.Entry, d cosign.Digest, data []byte, outcome 
 }
 
 func (r *Replica) tendRequests() {
-	now := progress{r.log.Term(), r.log.Applied(), r.log.Secured(), min(r.matched, r.head.Number), r.log.Leader(), r.reign != nil}
+	now := progress{r.log.Term(), r.log.Applied(), r.log.Secured(), min(r.matched, r.head.Number), r.log.Leader(), r.leading != nil}
 	if now == r.tended && r.now.Before(r.tendAt) {
 		return
 	}
@@ -135,12 +135,12 @@ func (r *Replica) tendRequests() {
 }
 
 // tend answers q or puts it back in the inbox. Unless told to, it does not put back one that
-// has entered the agenda, and then it reports false.
+// has entered the replicated state, and then it reports false.
 func (r *Replica) tend(q *request, putBack bool) bool {
 	err := q.outcome()
 	if !undecided(err) || !r.now.Before(q.deadline) {
-		if delete(r.byEntry, string(q.entry)); q.item != nil {
-			r.storing -= q.item.digest.Size
+		if delete(r.byEntry, string(q.entry)); q.blob != nil {
+			r.storing -= q.blob.digest.Size
 		}
 		for _, done := range q.done {
 			done(err)
@@ -151,7 +151,7 @@ func (r *Replica) tend(q *request, putBack bool) bool {
 	case err == errWaiting:
 		r.advance(q)
 		r.requests, r.tendAt = append(r.requests, q), core.Earliest(r.tendAt, q.sendAt)
-	case q.item != nil: // its deadline is out of order
+	case q.blob != nil: // its deadline is out of order
 		r.requests = append(r.requests, q)
 	case putBack:
 		r.entered = append(r.entered, q)
@@ -162,15 +162,15 @@ func (r *Replica) tend(q *request, putBack bool) bool {
 }
 
 func (r *Replica) advance(q *request) {
-	if q.item != nil && !r.isStored(q) {
+	if q.blob != nil && !r.isStored(q) {
 		if !r.now.Before(q.sendAt) {
 			q.sendAt = r.now.Add(choresEvery)
-			r.env.Net.Send(&wire.Store{Digest: r.shelf.name(q.item.digest).digest}, r.others...)
+			r.env.Net.Send(&wire.Store{Digest: r.blobs.name(q.blob.digest).digest}, r.others...)
 		}
 		return
 	}
 	leader := r.log.Leader()
-	if leader == "" || leader == r.env.Self && r.reign == nil {
+	if leader == "" || leader == r.env.Self && r.leading == nil {
 		q.sendAt = q.deadline
 		return
 	}
@@ -191,10 +191,10 @@ func (r *Replica) advance(q *request) {
 	}
 }
 
-// isStored reports whether a majority of the voters have a request's item on disk.
+// isStored reports whether a majority of the voters have a request's blob on disk.
 // The leader must be one, since it can let no change pass one that it has not seen.
 func (r *Replica) isStored(q *request) bool {
-	has := func(p core.Peer) bool { return p == r.env.Self && q.item.durable || slices.Contains(q.stored, p) }
+	has := func(p core.Peer) bool { return p == r.env.Self && q.blob.durable || slices.Contains(q.stored, p) }
 	voters, have := 0, 0
 	for _, m := range r.log.Members() {
 		if m.Voter {
@@ -208,7 +208,7 @@ func (r *Replica) isStored(q *request) bool {
 
 func (r *Replica) onStored(from core.Peer, d cosign.Digest) {
 	for _, q := range r.requests {
-		if q.item != nil && q.item.digest == d && !slices.Contains(q.stored, from) {
+		if q.blob != nil && q.blob.digest == d && !slices.Contains(q.stored, from) {
 			q.stored, r.tendAt = append(q.stored, from), r.now
 		}
 	}
@@ -217,24 +217,24 @@ func (r *Replica) onStored(from core.Peer, d cosign.Digest) {
 // onForward takes a change to the gate, and proposes an operator's entry, which the
 // sender has checked.
 func (r *Replica) onForward(data []byte) {
-	entry, err := agenda.Decode(data)
+	entry, err := fsm.Decode(data)
 	key := cosign.LeafHash(data)
-	if err != nil || r.reign == nil || r.reign.forwarded[key] {
+	if err != nil || r.leading == nil || r.leading.forwarded[key] {
 		return
 	}
 	switch e := entry.(type) {
-	case *agenda.Change:
+	case *fsm.Change:
 		if !r.backlogFull(0) {
-			r.reign.gate.Offer(e)
+			r.leading.gate.Offer(e)
 			r.judge()
 		}
 		return
-	case *agenda.SetReplicas, *agenda.Proposed, *agenda.Approve, *agenda.SetToken:
+	case *fsm.SetReplicas, *fsm.Proposed, *fsm.Approve, *fsm.SetToken:
 	default:
 		return // the others are the leader's alone to make
 	}
 	if r.log.Propose(data, false) {
-		r.reign.forwarded[key] = true
+		r.leading.forwarded[key] = true
 		r.again()
 	}
 }

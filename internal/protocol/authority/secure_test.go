@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
@@ -58,7 +58,7 @@ func TestAReplicaThatIsNotListedCanNeitherChangeTheZoneNorTakeTheLead(t *testing
 	n.Run(time.Second)
 	term, stolen := victim.Status().Term, n.change("stolen")
 	data := snapshot.AppendChange(nil, stolen)
-	leader.Receive("@thief", &wire.Forward{Entry: agenda.Encode(&agenda.Change{Mark: agenda.MarkOf(data), Data: data})})
+	leader.Receive("@thief", &wire.Forward{Entry: fsm.Encode(&fsm.Change{Mark: fsm.MarkOf(data), Data: data})})
 	victim.Receive("@thief", &wire.Raft{Group: group, Body: testnet.Must(proto.Marshal(&raftpb.Message{
 		Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(7)), To: &follower, Term: new(term + 1),
 	}))})

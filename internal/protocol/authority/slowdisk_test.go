@@ -50,7 +50,7 @@ func TestALeaderDoesNotWaitForItsOwnDisk(t *testing.T) {
 }
 
 // At 20 operations a second a real disk takes half a second over each sync. That is
-// too little to hand over for, and it must not add up.
+// too little to change the leader for, and it must not add up.
 func TestASluggishDiskDelaysNoStatement(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader := n.leader()

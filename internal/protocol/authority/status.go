@@ -44,7 +44,7 @@ type Status struct {
 	// Versions counts the witnesses that have lately said hello, by the newest that they speak.
 	Versions map[int]int `json:"versions"`
 
-	Replicas  []Standing     `json:"replicas"`
+	Replicas  []ReplicaInfo  `json:"replicas"`
 	Witnesses tree.Census    `json:"witnesses"`
 	Full      full.Summary   `json:"full"`
 	Counters  Counters       `json:"counters"`
@@ -61,7 +61,7 @@ type BatchProgress struct {
 
 // Counters count what a replica has done since it started.
 type Counters struct {
-	Reigns      uint64 `json:"reigns"` // times that it began to lead
+	TermsLed    uint64 `json:"terms_led"` // times that it began to lead
 	Issued      uint64 `json:"issued"`
 	MergedTicks uint64 `json:"merged_ticks"`
 	Restamps    uint64 `json:"restamps"`
@@ -108,7 +108,7 @@ type Publication struct {
 
 const recentPublications = 64
 
-func (c *Counters) note(l *link, certificate *cosign.Certificate, wall time.Time) {
+func (c *Counters) note(l *pendingStatement, certificate *cosign.Certificate, wall time.Time) {
 	p := Publication{Number: l.Number, Signers: certificate.Aggregate.Signers.Count(), Changes: len(l.Batch) + len(l.Inline)}
 	if l.Tick != 0 {
 		sinceTick := func(t time.Time) float64 { return float64(t.Sub(time.Unix(0, l.Tick)).Microseconds()) / 1000 }
@@ -126,11 +126,11 @@ func (c *Counters) note(l *link, certificate *cosign.Certificate, wall time.Time
 func (r *Replica) Status() Status {
 	r.now = r.env.Clock.Now()
 	return Status{
-		Leading: r.reign != nil, Leader: r.log.Leader(), Term: r.log.Term(), Serving: r.Serving(),
-		Problem: r.inability(), Inquiring: r.reign != nil && r.log.Doubt(),
+		Leading: r.leading != nil, Leader: r.log.Leader(), Term: r.log.Term(), Serving: r.Serving(),
+		Problem: r.inability(), Inquiring: r.leading != nil && r.log.Doubt(),
 		Head: r.head.Number, Generation: r.head.Roster.Generation, Threshold: r.head.Roster.Threshold,
-		Reachable: r.directory.Reachable(), Pending: len(r.links), StalledMS: r.stalledFor().Milliseconds(),
-		Backlog: len(r.agenda.Backlog), BacklogBytes: r.agenda.InlineBytes + r.agenda.StoredBytes, Batch: r.batchProgress(),
+		Reachable: r.directory.Reachable(), Pending: len(r.pending), StalledMS: r.stalledFor().Milliseconds(),
+		Backlog: len(r.state.Backlog), BacklogBytes: r.state.InlineBytes + r.state.StoredBytes, Batch: r.batchProgress(),
 		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()), SignaturesExpire: r.expiry.first,
 		Version: r.version.InUse(), MayLack: directory.MayLack(r.head.Roster), Versions: r.directory.Versions(),
 		Replicas: r.Replicas(), Witnesses: r.root.Census(), Full: r.full.Summarize(r.head.Roster),

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
@@ -30,12 +30,12 @@ const (
 // so that is how many must answer. One that only the others have signed is missed: that
 // is limit L11 of the threat model. To wait for all would let one witness stop the log.
 type inquiry struct {
-	roster   *cosign.Roster
-	nonce    uint64
-	answered cosign.Set
-	count    int
-	askAt    time.Time
-	reports  []*report
+	roster   *cosign.Roster // whose witnesses are asked
+	nonce    uint64         // an answer counts only if it repeats this
+	answered cosign.Set     // by index in roster
+	count    int            // of those
+	askAt    time.Time      // when the rest are asked again
+	reports  []*report      // past the head, each statement once
 }
 
 // A report is a statement that witnesses have signed, under the authority's stamp.
@@ -45,14 +45,14 @@ type report struct {
 	signers   []core.Peer
 }
 
-// takeOver makes the agenda agree with the ledger and, if it is in doubt, with
+// takeOver makes the replicated state agree with the ledger and, if it is in doubt, with
 // the witnesses. It reports whether the leader may stamp and issue statements.
 func (r *Replica) takeOver() bool {
-	g := r.reign
-	if r.log.Doubt() && !r.inquire() || g.adopting != 0 || r.head.Number < max(r.known, r.agenda.Released) && r.log.Doubt() {
+	g := r.leading
+	if r.log.Doubt() && !r.inquire() || g.adopting != 0 || r.head.Number < max(r.known, r.state.Released) && r.log.Doubt() {
 		return false
 	}
-	if r.agenda.Last() == 0 && !r.config.Rebuild && (r.head.Number > 0 || g.inquiry != nil && len(g.inquiry.reports) > 0) {
+	if r.state.Last() == 0 && !r.config.Rebuild && (r.head.Number > 0 || g.inquiry != nil && len(g.inquiry.reports) > 0) {
 		r.complain("the witnesses know a log of which no replica has a record: check the data folders, and if they are lost, start the replicas with --rebuild")
 		return false
 	}
@@ -64,9 +64,9 @@ func (r *Replica) takeOver() bool {
 		if !r.adoptPending() {
 			return false
 		}
-		r.env.Log.Info("a threshold of witnesses agree with the replicated log", "published", r.head.Number, "pending", len(r.links),
+		r.env.Log.Info("a threshold of witnesses agree with the replicated log", "published", r.head.Number, "pending", len(r.pending),
 			"unheard", len(r.head.Roster.Witnesses)-g.inquiry.count)
-		r.log.Settle()
+		r.log.EndDoubt()
 		g.inquiry, r.choresAt = nil, time.Time{}
 	}
 	return true
@@ -74,7 +74,7 @@ func (r *Replica) takeOver() bool {
 
 // inquire reports whether a threshold of witnesses have answered.
 func (r *Replica) inquire() bool {
-	g, roster := r.reign, r.head.Roster
+	g, roster := r.leading, r.head.Roster
 	if g.inquiry == nil || g.inquiry.roster.ID() != roster.ID() {
 		g.inquiry = &inquiry{roster: roster, nonce: r.env.Rand.Uint64(), answered: cosign.NewSet(len(roster.Witnesses))}
 	}
@@ -96,10 +96,10 @@ func (r *Replica) inquire() bool {
 
 func (r *Replica) onPending(from core.Peer, m *wire.Pending) {
 	r.poll.hear(from, m, r.env.Clock)
-	if r.reign == nil || r.reign.inquiry == nil {
+	if r.leading == nil || r.leading.inquiry == nil {
 		return
 	}
-	q := r.reign.inquiry
+	q := r.leading.inquiry
 	i, listed := q.roster.Index(string(from))
 	if !listed || m.Nonce != q.nonce || q.answered.Has(i) {
 		return
@@ -134,10 +134,10 @@ func (r *Replica) onPending(from core.Peer, m *wire.Pending) {
 	}
 }
 
-// adoptPublished enters in the agenda the statements that only the ledger has.
+// adoptPublished enters in the replicated state the statements that only the ledger has.
 func (r *Replica) adoptPublished() {
 	first := r.matched + 1
-	if first > r.agenda.Last() && r.head.Number-first > adoptDepth {
+	if first > r.state.Last() && r.head.Number-first > adoptDepth {
 		first = r.head.Number - adoptDepth
 	}
 	for n := first; n <= min(r.head.Number, first+adoptAtOnce); n++ {
@@ -153,13 +153,13 @@ func (r *Replica) adoptPublished() {
 	}
 }
 
-// adoptPending enters the first reported statement that the agenda lacks, and
+// adoptPending enters the first reported statement that the replicated state lacks, and
 // reports whether none is left.
 func (r *Replica) adoptPending() bool {
-	q := r.reign.inquiry
+	q := r.leading.inquiry
 	for before := r.head; ; {
 		number := before.Number + 1
-		own := r.agenda.Statement(number)
+		own := r.state.Statement(number)
 		var best *report
 		for _, o := range q.reports {
 			if own != nil && bytes.Equal(o.statement, own.Bytes) {
@@ -174,7 +174,7 @@ func (r *Replica) adoptPending() bool {
 			r.adoptReport(before, best)
 			return false
 		}
-		l := r.link(number)
+		l := r.pendingAt(number)
 		if l == nil {
 			return own == nil
 		}
@@ -189,13 +189,13 @@ func (r *Replica) adoptReport(before *ledger.Tip, o *report) {
 		var payload []byte
 		for _, d := range []cosign.Digest{s.Batch, s.Changes} {
 			if d.Size > 0 {
-				payload = append(payload, r.shelf.fetch(d, o.number, signers).data...)
+				payload = append(payload, r.blobs.fetch(d, o.number, signers).data...)
 			}
 		}
 		if len(payload) < s.PayloadSize() {
 			return
 		}
-		r.excuse(len(payload))
+		r.expectWork(len(payload))
 		if _, err = before.Extend(o.statement, payload); err == nil {
 			r.env.Log.Warn("taking over a statement that only the witnesses remember", "number", o.number, "signers", len(o.signers))
 			r.adopt(o.statement, payload, false)
@@ -203,7 +203,7 @@ func (r *Replica) adoptReport(before *ledger.Tip, o *report) {
 		}
 	}
 	r.env.Log.Error("the authority's key has stamped a statement that does not follow the log", "number", o.number, "error", err)
-	q := r.reign.inquiry
+	q := r.leading.inquiry
 	q.reports = slices.DeleteFunc(q.reports, func(other *report) bool { return other == o })
 	r.again()
 }
@@ -217,11 +217,11 @@ func (r *Replica) adopt(statement, payload []byte, published bool) bool {
 	if s.Handover != nil {
 		payload = payload[s.Batch.Size:]
 	}
-	marks, err := agenda.Marks(payload)
-	if err != nil || !r.propose(&agenda.Adopt{Number: s.Number, Bytes: statement, Marks: marks[:min(len(marks), agenda.MaxMarks)], Published: published}) {
+	marks, err := fsm.Marks(payload)
+	if err != nil || !r.propose(&fsm.Adopt{Number: s.Number, Bytes: statement, Marks: marks[:min(len(marks), fsm.MaxMarks)], Published: published}) {
 		return false
 	}
-	r.reign.adopting = s.Number
+	r.leading.adopting = s.Number
 	r.counters.Adopted++
 	return true
 }

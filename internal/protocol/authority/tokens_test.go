@@ -7,19 +7,19 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
 func TestARevokedTokenIsNoUseAtAReplicaThatHasNotHeard(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 1 << 10 })
-	token, kept := agenda.Token{Name: "alice", Hash: [32]byte{1}}, agenda.Token{Name: "bob", Hash: [32]byte{2}}
+	token, kept := fsm.Token{Name: "alice", Hash: [32]byte{1}}, fsm.Token{Name: "bob", Hash: [32]byte{2}}
 	leader, behind := n.leader(), n.followers()[0]
-	for _, token := range []agenda.Token{token, token, kept} {
+	for _, token := range []fsm.Token{token, token, kept} {
 		n.must(n.call(behind, func(done func(error)) { behind.AddToken(token, done) }))
 	}
-	for _, rival := range []agenda.Token{{Name: "alice", Hash: [32]byte{3}}, {Name: "eve", Hash: token.Hash}} {
+	for _, rival := range []fsm.Token{{Name: "alice", Hash: [32]byte{3}}, {Name: "eve", Hash: token.Hash}} {
 		if err := n.call(behind, func(done func(error)) { behind.AddToken(rival, done) }); !errors.Is(err, authority.ErrConflict) {
 			t.Errorf("%s: %v", rival.Name, err)
 		}
@@ -54,11 +54,11 @@ func TestARevokedTokenIsNoUseAtAReplicaThatHasNotHeard(t *testing.T) {
 // To replace a secret that has leaked, an operator revokes the token and adds it again.
 func TestANewTokenOfTheSameNameDoesNotReviveTheOldSecret(t *testing.T) {
 	n := newNetwork(t, 3)
-	leaked, leader, behind := agenda.Token{Name: "alice", Hash: [32]byte{1}}, n.leader(), n.followers()[0]
+	leaked, leader, behind := fsm.Token{Name: "alice", Hash: [32]byte{1}}, n.leader(), n.followers()[0]
 	n.must(n.call(behind, func(done func(error)) { behind.AddToken(leaked, done) }))
 	n.cut(behind)
 	n.must(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) }))
-	n.must(n.call(leader, func(done func(error)) { leader.AddToken(agenda.Token{Name: "alice", Hash: [32]byte{2}}, done) }))
+	n.must(n.call(leader, func(done func(error)) { leader.AddToken(fsm.Token{Name: "alice", Hash: [32]byte{2}}, done) }))
 	s := testnet.Must(authority.NewSubmission(core.Work{}, n.change("a"), false))
 	s.SentWith(&leaked)
 	if err := n.call(behind, func(done func(error)) { behind.Take(s, done); n.drop = nil }); err == nil || !strings.Contains(err.Error(), "revoked") {

@@ -42,11 +42,11 @@ const (
 // A Budget holds one node's accounts of its peers.
 type Budget struct {
 	clock   core.Clock
-	shares  map[*wire.Kind]*Share
+	shares  map[*wire.Kind]*Share       // the rate limit of each kind of message
 	owed    map[core.Peer]*rate.Limiter // milliseconds; none for a peer that owes nothing
 	waste   *rate.Limiter               // the milliseconds of all fines, before any surcharge
-	swept   time.Time
-	refused uint64
+	swept   time.Time                   // when peers that owe nothing were last forgotten
+	refused uint64                      // messages, since the start
 }
 
 // New returns a budget in which nobody owes anything.

@@ -16,11 +16,11 @@ import (
 // and then competes for the common one.
 type Share struct {
 	rate   wire.Rate
-	burst  time.Duration
-	common *rate.Limiter
+	burst  time.Duration          // for how long a rate can be saved up
+	common *rate.Limiter          // at the rate All
 	sure   *rate.Limiter          // bounds the sum of the peers' own allowances; nil if only the roster does
 	peers  map[core.Peer]*account // none for a peer that has spent nothing lately
-	swept  time.Time
+	swept  time.Time              // when idle peers were last forgotten
 }
 
 type account struct {

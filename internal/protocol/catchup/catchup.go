@@ -34,8 +34,8 @@ import (
 type Config struct {
 	Ledger  *ledger.Ledger
 	Fetcher *fetch.Fetcher // moves large payloads; the machine wakes it first
-	// Link, if not nil, paces the answers to witnesses, as the last of its priorities.
-	Link *pacer.Pacer
+	// Pacer, if not nil, paces the answers to witnesses, as the last of its priorities.
+	Pacer *pacer.Pacer
 
 	// Near returns peers that are quick to reach.
 	Near func() []core.Peer
@@ -122,7 +122,7 @@ type Status struct {
 func New(env core.Env, config Config) *Catchup {
 	config.Far = cmp.Or(config.Far, 512)
 	c := &Catchup{env: env, config: config, ledger: config.Ledger}
-	c.server = newServer(env, config.Ledger, config.Link, &c.status)
+	c.server = newServer(env, config.Ledger, config.Pacer, &c.status)
 	c.pool = pool{env: env, config: &c.config}
 	return c
 }

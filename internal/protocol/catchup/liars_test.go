@@ -177,7 +177,7 @@ func TestFloodLeavesRoomForOthers(t *testing.T) {
 func TestAnswersDoNotFillAReplicasLink(t *testing.T) {
 	w := newWorld(t, 30, 30)
 	server, sent := w.nodes[replica], 0
-	server.server.link = pacer.New(server.env)
+	server.server.pacer = pacer.New(server.env)
 	w.tamper = func(_, _ core.Peer, m wire.Message) wire.Message {
 		sent += len(wire.Encode(m))
 		return nil

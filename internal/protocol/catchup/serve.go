@@ -33,7 +33,7 @@ const (
 type server struct {
 	env    core.Env
 	ledger *ledger.Ledger
-	link   *pacer.Pacer // or nil
+	pacer  *pacer.Pacer // or nil
 	status *Status
 	budget *budget.Share
 	pins   []pin
@@ -45,20 +45,20 @@ type pin struct {
 	until    time.Time
 }
 
-func newServer(env core.Env, l *ledger.Ledger, link *pacer.Pacer, status *Status) server {
+func newServer(env core.Env, l *ledger.Ledger, p *pacer.Pacer, status *Status) server {
 	bytes := float64(witnessRate)
 	if env.Self.IsReplica() {
 		bytes = replicaRate
 	}
-	return server{env: env, ledger: l, link: link, status: status, budget: budget.Capped(bytes, answerBurst)}
+	return server{env: env, ledger: l, pacer: p, status: status, budget: budget.Capped(bytes, answerBurst)}
 }
 
 func (v *server) serve(from core.Peer, question message) {
 	now := v.env.Clock.Now()
 	var answer message = &wire.Unavailable{Busy: true}
 	send, room := v.env.Net.Send, true
-	if v.link != nil && !from.IsReplica() {
-		send, room = v.link.Send, v.link.Ready(pacer.Batch)
+	if v.pacer != nil && !from.IsReplica() {
+		send, room = v.pacer.Send, v.pacer.Ready(pacer.Batch)
 	}
 	if bill, ok := v.budget.Open(from, now); ok && room {
 		var size int

@@ -22,8 +22,8 @@ const (
 type book struct {
 	known  map[core.Peer]address   // each was signed by its witness
 	wanted map[core.Peer]time.Time // what is being looked up, and when to give up
-	askAt  time.Time
-	turn   int // modulo the number of replicas, the one that was asked last
+	askAt  time.Time               // when a replica is next asked
+	turn   int                     // modulo the number of replicas, the one that was asked last
 }
 
 type address struct {

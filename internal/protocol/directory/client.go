@@ -28,9 +28,9 @@ type Client struct {
 	roster *cosign.Roster
 	hello  wire.Hello // the fields that are the same for every replica
 
-	replicas []*replica // never empty; those of the configuration first
-	gossip   []core.Peer
-	asked    time.Time // when the last new proposal came
+	replicas []*replica  // never empty; those of the configuration first
+	gossip   []core.Peer // the peers that the witness gossips with
+	asked    time.Time   // when the last new proposal came
 	book
 }
 

@@ -27,9 +27,9 @@ type Entry struct {
 
 	// The rest is from that hello, and may be false.
 	Contact      wire.Contact // its Address is "" until the first
-	boot, serial uint64
-	able         bool
-	head         uint64
+	boot, serial uint64       // order its hellos: which start, and which hello since
+	able         bool         // it could sign
+	head         uint64       // of its ledger
 	nextKey      []byte
 	release      wire.Release
 	RoundTrip    time.Duration // 0 until it has been measured, and kept across a restart

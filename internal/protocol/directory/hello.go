@@ -37,8 +37,8 @@ type replica struct {
 
 	samples   []time.Duration // the last round trips, oldest first
 	roundTrip time.Duration   // the least of them, or 0 if there are none
-	probeAt   time.Time
-	probeGap  time.Duration
+	probeAt   time.Time       // when the next probe is due
+	probeGap  time.Duration   // the wait after that
 }
 
 // tell makes the witness say hello now, and again until it has been heard.

@@ -17,12 +17,12 @@ const rallyEvery = longSilence
 
 // A Server is a replica's list of the witnesses. It is a deterministic part of a core.Machine.
 type Server struct {
-	env  core.Env
-	link *pacer.Pacer
+	env   core.Env
+	pacer *pacer.Pacer
 
-	roster, next *cosign.Roster // next is nil unless a handover is being prepared
-	entries      []*Entry       // by index in roster
-	byPeer       map[core.Peer]*Entry
+	roster, next *cosign.Roster       // next is nil unless a handover is being prepared
+	entries      []*Entry             // by index in roster
+	byPeer       map[core.Peer]*Entry // the witnesses of both rosters
 
 	replicas []core.Peer // the others
 	leading  bool
@@ -31,8 +31,8 @@ type Server struct {
 }
 
 // NewServer returns a standby's server, which has heard from nobody.
-func NewServer(env core.Env, link *pacer.Pacer, roster *cosign.Roster) *Server {
-	s := &Server{env: env, link: link, rallied: map[core.Peer]time.Time{}}
+func NewServer(env core.Env, p *pacer.Pacer, roster *cosign.Roster) *Server {
+	s := &Server{env: env, pacer: p, rallied: map[core.Peer]time.Time{}}
 	s.SetRoster(roster, nil)
 	return s
 }
@@ -160,14 +160,14 @@ func (s *Server) onHello(e *Entry, h *wire.Hello) {
 	}
 	e.hear(h, s.env.Clock.Now())
 	if h.Unheard {
-		s.link.Send(new(wire.Welcome), e.Peer)
+		s.pacer.Send(new(wire.Welcome), e.Peer)
 	}
 }
 
 // onWhere answers in single packets, which are never repeated and so hold no memory.
 // If the link has no room it does not answer, and the witness asks the next replica.
 func (s *Server) onWhere(from core.Peer, m *wire.Where) {
-	if !s.link.Ready(pacer.Change) {
+	if !s.pacer.Ready(pacer.Change) {
 		return
 	}
 	reply := new(wire.Addresses)
@@ -183,7 +183,7 @@ func (s *Server) onWhere(from core.Peer, m *wire.Where) {
 		reply = longer
 	}
 	if len(reply.Contacts) > 0 {
-		s.link.Send(reply, from)
+		s.pacer.Send(reply, from)
 	}
 }
 
@@ -200,7 +200,7 @@ func (s *Server) onRally(lost core.Peer) {
 			to = append(to, e.Peer)
 		}
 	}
-	s.link.Send(&wire.Rally{Replica: string(lost)}, to...)
+	s.pacer.Send(&wire.Rally{Replica: string(lost)}, to...)
 }
 
 // Wake does what is due, and returns when there will be more.

@@ -19,8 +19,8 @@ type blob struct {
 	file    *ledger.BatchReader // in place of data, for a blob that is only served
 	chunks  []*wire.Chunk       // those that came from peers, until it is whole
 	work    core.Work
-	has     []bool
-	missing int
+	has     []bool        // by chunk
+	missing int           // the chunks that it does not have
 	tree    []cosign.Hash // tlog's stored hashes, built when a blob that came whole is first served
 
 	used   time.Time // by anyone

@@ -31,31 +31,31 @@ const (
 
 // A download is the getting of one blob's missing chunks.
 type download struct {
-	number  uint64
-	sources []*source
+	number  uint64      // of the statement said to name it, or 0
+	sources []*source   // who may be asked
 	askedAt []time.Time // when each chunk was last asked for
 	first   int         // no chunk before this one is missing
 }
 
 // A source is a peer that is asked for chunks.
 type source struct {
-	peer    core.Peer
-	owed    []int
-	reached time.Time     // when the latest chunk that it has sent was asked for
-	trip    time.Duration // and how long it took; 0 once the source has been slower
-	heard   time.Time     // its last chunk, or when it began to owe one
-	restsTo time.Time
-	failed  bool // it was silent, skipped a chunk, had nothing or lied, and has sent nothing good since
+	peer      core.Peer
+	owed      []int         // the chunks that it has been asked for and not sent
+	reached   time.Time     // when the latest chunk that it has sent was asked for
+	trip      time.Duration // and how long it took; 0 once the source has been slower
+	heard     time.Time     // its last chunk, or when it began to owe one
+	restUntil time.Time     // it is not asked before this
+	failed    bool          // it was silent, skipped a chunk, had nothing or lied, and has sent nothing good since
 }
 
 // lied reports whether s is resting for a wrong chunk. No other rest is so long.
-func (s *source) lied(now time.Time) bool { return s.restsTo.Sub(now) > silentAfter }
+func (s *source) lied(now time.Time) bool { return s.restUntil.Sub(now) > silentAfter }
 
 func (s *Fetcher) fetchOf(b *blob) *download {
 	if b.fetch == nil {
 		b.fetch = &download{askedAt: make([]time.Time, len(b.has))}
 	}
-	s.stirred = true
+	s.changed = true
 	return b.fetch
 }
 
@@ -80,13 +80,13 @@ func (f *download) rest(source *source, until time.Time) {
 	for _, i := range source.owed {
 		f.askedAt[i] = time.Time{}
 	}
-	source.owed, source.restsTo = nil, until
+	source.owed, source.restUntil = nil, until
 }
 
 func (s *Fetcher) onLack(f *download, from core.Peer) {
 	if source := f.find(from); source != nil && len(source.owed) > 0 {
 		f.rest(source, s.env.Clock.Now().Add(lackingFor))
-		source.failed, s.stirred = true, true
+		source.failed, s.changed = true, true
 	}
 }
 
@@ -96,7 +96,7 @@ func (s *Fetcher) onChunk(b *blob, from core.Peer, c *wire.Chunk) {
 	if source == nil || c.Index >= len(b.has) || source.lied(now) {
 		return
 	}
-	s.stirred = true
+	s.changed = true
 	fresh := !b.has[c.Index]
 	if fresh && !b.add(c) {
 		f.rest(source, now.Add(liarRestsFor))
@@ -130,7 +130,7 @@ func (s *Fetcher) wakeDownloads(now time.Time) time.Time {
 	if len(blobs) == 0 {
 		return core.Never
 	}
-	if !s.stirred && now.Before(s.lookAt) {
+	if !s.changed && now.Before(s.lookAt) {
 		return s.lookAt
 	}
 	owed := map[core.Peer]int{}
@@ -144,7 +144,7 @@ func (s *Fetcher) wakeDownloads(now time.Time) time.Time {
 	for _, b := range blobs {
 		s.fillWindows(b, owed, now)
 	}
-	s.stirred, s.lookAt = false, now.Add(lookEvery)
+	s.changed, s.lookAt = false, now.Add(lookEvery)
 	return s.lookAt
 }
 
@@ -157,7 +157,7 @@ func (s *Fetcher) fillWindows(b *blob, owed map[core.Peer]int, now time.Time) {
 	// A source that has let this node down is asked after those that have not.
 	for _, failed := range []bool{false, true} {
 		for _, source := range f.sources {
-			if source.failed == failed && !now.Before(source.restsTo) {
+			if source.failed == failed && !now.Before(source.restUntil) {
 				owed[source.peer] += s.ask(b, source, owed[source.peer], now)
 			}
 		}

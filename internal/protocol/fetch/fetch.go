@@ -33,8 +33,8 @@ type Config struct {
 	Ledger *ledger.Ledger
 	FS     disk.FS
 
-	// Link, if not nil, paces the chunks that witnesses have asked for.
-	Link *pacer.Pacer
+	// Pacer, if not nil, paces the chunks that witnesses have asked for.
+	Pacer *pacer.Pacer
 }
 
 // A Fetcher is a deterministic part of a core.Machine that fetches and serves blobs.
@@ -44,7 +44,7 @@ type Fetcher struct {
 	blobs  []*blob
 	server server
 
-	stirred bool      // a download has had news since the last look at them
+	changed bool      // a download has had news since the last look at them
 	lookAt  time.Time // when they are looked at without any
 
 	hashing *hashing  // nil unless a file is being hashed
@@ -53,7 +53,7 @@ type Fetcher struct {
 
 // New returns a Fetcher that holds nothing.
 func New(env core.Env, config Config) *Fetcher {
-	return &Fetcher{env: env, config: config, server: newServer(env, config.Link)}
+	return &Fetcher{env: env, config: config, server: newServer(env, config.Pacer)}
 }
 
 func (s *Fetcher) find(d cosign.Digest) *blob {

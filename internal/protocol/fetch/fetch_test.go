@@ -139,7 +139,7 @@ func TestFetchOutlastsLostMessages(t *testing.T) {
 func TestChunksWaitForTheLink(t *testing.T) {
 	n := newNetwork(1, Config{})
 	link := pacer.New(n.nodes[leader].env)
-	n.nodes[leader].server.link = link
+	n.nodes[leader].server.pacer = link
 	for range 1000 { // three quarters of a second of the slowest link
 		link.Send(&wire.Chunk{Data: make([]byte, cosign.ChunkSize)}, "elsewhere")
 	}

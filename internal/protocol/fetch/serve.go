@@ -30,10 +30,10 @@ const (
 // gets no more than its share.
 type server struct {
 	net    core.Net
-	link   *pacer.Pacer // or nil
-	budget *rate.Limiter
-	queue  []delivery
-	queued map[core.Peer]int
+	pacer  *pacer.Pacer      // or nil
+	budget *rate.Limiter     // bytes of chunks
+	queue  []delivery        // chunks that were asked for, and wait for the budget
+	queued map[core.Peer]int // how many of those each peer has
 	// Reading and hashing a blob for a peer has its own, smaller budget, or
 	// asking for one chunk each of many blobs would be a cheap attack.
 	reads *budget.Share
@@ -45,14 +45,14 @@ type delivery struct {
 	chunk int
 }
 
-func newServer(env core.Env, link *pacer.Pacer) server {
+func newServer(env core.Env, p *pacer.Pacer) server {
 	perSecond := witnessRate
 	if env.Self.IsReplica() {
 		perSecond = replicaRate
 	}
 	return server{
 		net:    env.Net,
-		link:   link,
+		pacer:  p,
 		budget: rate.NewLimiter(rate.Limit(perSecond), perSecond/100),
 		queued: map[core.Peer]int{},
 		reads:  budget.Capped(witnessRate, time.Second),
@@ -80,7 +80,7 @@ func (v *server) enqueue(to core.Peer, b *blob, chunk int) {
 func (v *server) wake(now time.Time) time.Time {
 	for len(v.queue) > 0 {
 		d := v.queue[0]
-		if v.link != nil && !d.to.IsReplica() && !v.link.Ready(pacer.Batch) || !v.budget.AllowN(now, cosign.ChunkSize) {
+		if v.pacer != nil && !d.to.IsReplica() && !v.pacer.Ready(pacer.Batch) || !v.budget.AllowN(now, cosign.ChunkSize) {
 			return now.Add(budgetRetry)
 		}
 		v.queue[0], v.queue = delivery{}, v.queue[1:]
@@ -90,8 +90,8 @@ func (v *server) wake(now time.Time) time.Time {
 		}
 		if chunk := d.blob.chunk(d.chunk); chunk == nil {
 			d.blob.used = time.Time{} // it is forgotten, and hashed again if it is still wanted
-		} else if v.link != nil {
-			v.link.Send(chunk, d.to)
+		} else if v.pacer != nil {
+			v.pacer.Send(chunk, d.to)
 		} else {
 			v.net.Send(chunk, d.to)
 		}

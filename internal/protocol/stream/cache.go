@@ -40,7 +40,7 @@ func newCache(answers wire.Rate) cache { return cache{answers: budget.NewShare(a
 type segment struct {
 	digest  cosign.Digest
 	blocks  []block
-	expires time.Time
+	expires time.Time         // when it is forgotten
 	served  map[core.Peer]int // symbols, in answer to each peer's repairs
 	assembly
 }

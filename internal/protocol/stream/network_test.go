@@ -86,7 +86,7 @@ func newNetwork(t *testing.T, witnesses int) *network {
 func (n *network) newLeader() {
 	n.Start(leader, nil, func(env core.Env) core.Machine {
 		n.sender = NewSender(env, SenderConfig{
-			Roster: n.keys.Roster, Link: pacer.New(env), Alive: func(i int) bool { return !n.witnesses[i].dead },
+			Roster: n.keys.Roster, Pacer: pacer.New(env), Alive: func(i int) bool { return !n.witnesses[i].dead },
 			Sign: func(message []byte) []byte { return ed25519.Sign(n.keys.Authority.PrivateKey(), message) },
 		})
 		return n

@@ -148,7 +148,7 @@ func (s *Sender) sendOffers(now time.Time) time.Time {
 			if o.needless() {
 				m.Sent = blocksIn(o.Digest.Size)
 			}
-			s.config.Link.Send(m, peers...)
+			s.config.Pacer.Send(m, peers...)
 		}
 		next = core.Earliest(next, o.stepAt)
 	}

@@ -30,7 +30,7 @@ type Receiver struct {
 	cache  cache
 
 	group      []core.Peer // the other members; none unless the roster lists this witness
-	neighbours []core.Peer
+	neighbours []core.Peer // whom it asks for repairs
 	greeter
 
 	lookAt time.Time // when to look for gaps; zero while no segment has one

@@ -32,7 +32,7 @@ type SenderConfig struct {
 	Sign func(message []byte) []byte
 	// Alive reports whether the witness at that index has been heard from lately.
 	Alive func(index int) bool
-	Link  *pacer.Pacer
+	Pacer *pacer.Pacer
 }
 
 // A Sender is the leader's side of the stream. It lasts for one term and one roster.
@@ -102,8 +102,8 @@ func (s *Sender) Receive(from core.Peer, m wire.Message) bool {
 		s.onHave(from, m)
 	case *wire.Repair:
 		// Repairs get only the room that nothing else wants. Neighbours answer them too.
-		if s.config.Link.Ready(pacer.Batch) {
-			s.cache.serve(s.env, from, m, s.config.Link.Send)
+		if s.config.Pacer.Ready(pacer.Batch) {
+			s.cache.serve(s.env, from, m, s.config.Pacer.Send)
 		}
 	default:
 		return false
@@ -123,8 +123,8 @@ func (s *Sender) deal() time.Time {
 		if t == nil {
 			return core.Never
 		}
-		if !s.config.Link.Ready(priority) {
-			return s.config.Link.ReadyAt(priority)
+		if !s.config.Pacer.Ready(priority) {
+			return s.config.Pacer.ReadyAt(priority)
 		}
 		now := s.env.Clock.Now()
 		if now.Sub(began) >= slice {
@@ -138,7 +138,7 @@ func (s *Sender) deal() time.Time {
 		}
 		dealt := *t.queue[0]
 		dealt.Pass = true
-		s.config.Link.Send(&dealt, s.forwarders()...)
+		s.config.Pacer.Send(&dealt, s.forwarders()...)
 		if t.queue, t.sentAt = t.queue[1:], now; priority == pacer.Change && t.finished() {
 			if s.small = slices.Delete(s.small, 0, 1); t.Digest.Size > BlockSize/2 {
 				s.room = max(BlockSize, int(float64(t.Digest.Size)*Transit.Seconds()/max(now.Sub(t.Queued), slice).Seconds()))

@@ -28,7 +28,7 @@ func (r *Root) Announce(number uint64, certificate []byte) {
 			relays = append(relays, p, p) // twice, since this one packet stands for the whole group
 		}
 	}
-	r.link.Send(&wire.Published{Certificate: certificate, Relay: true}, relays...)
+	r.pacer.Send(&wire.Published{Certificate: certificate, Relay: true}, relays...)
 
 	// Those who still wait for the last certificate get this one in its place, and first.
 	a, now := &r.announcement, r.env.Clock.Now()
@@ -47,11 +47,11 @@ func (r *Root) Announce(number uint64, certificate []byte) {
 // announce sends as much of the announcement as the link has room for, and returns when to go on.
 func (r *Root) announce() time.Time {
 	for a := &r.announcement; len(a.to) > 0; {
-		if !r.link.Ready(pacer.Change) {
-			return r.link.ReadyAt(pacer.Change)
+		if !r.pacer.Ready(pacer.Change) {
+			return r.pacer.ReadyAt(pacer.Change)
 		}
 		n := min(len(a.to), r.groupSize())
-		r.link.Send(&wire.Published{Certificate: a.certificate}, a.to[:n]...)
+		r.pacer.Send(&wire.Published{Certificate: a.certificate}, a.to[:n]...)
 		a.to = a.to[n:]
 	}
 	return core.Never

@@ -13,9 +13,9 @@ const (
 	// it is left to them. So they can keep it out of one round in five at most.
 	trustAfter = 4
 
-	// slack is what a group is allowed beyond its round trips: two syncs of a slow
+	// overhead is what a group is allowed beyond its round trips: two syncs of a slow
 	// disk, a pairing, [reportAfter], and the jitter of four hops.
-	slack = 80 * time.Millisecond
+	overhead = 80 * time.Millisecond
 
 	// sweepFrom is when the leader stops waiting for relays. It is over the longest
 	// healthy round, and leaves time for two asks and the holders on the worst able paths.
@@ -49,7 +49,7 @@ func (r *Root) askRelays(o *round) {
 		for _, c := range t.carriers {
 			relays = append(relays, c.relay.Peer)
 		}
-		r.link.Send(&p, relays...)
+		r.pacer.Send(&p, relays...)
 	}
 }
 
@@ -68,8 +68,8 @@ func (r *Root) climb(o *round, now time.Time) time.Time {
 		if next = t.askAt; now.Before(next) {
 			break
 		}
-		if !r.link.Ready(pacer.Ask) {
-			return r.link.ReadyAt(pacer.Ask)
+		if !r.pacer.Ready(pacer.Ask) {
+			return r.pacer.ReadyAt(pacer.Ask)
 		}
 		r.ask(o, t, now)
 	}
@@ -91,7 +91,7 @@ func (r *Root) ask(o *round, t *tally, now time.Time) {
 			o.asks[w.Index].sent++
 		}
 	}
-	r.link.Send(o.proposal, to...)
+	r.pacer.Send(o.proposal, to...)
 	r.counters.AskedDirectly += uint64(len(to))
 
 	if first {

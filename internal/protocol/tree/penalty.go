@@ -20,8 +20,8 @@ const (
 // A penalty lasts twice as long each time that it is earned anew.
 type penalty struct {
 	earned    time.Time // last; zero if never
-	until     time.Time
-	doublings int
+	until     time.Time // when it ends
+	doublings int       // of its length; at most maxDoublings
 }
 
 func (p *penalty) holds(now time.Time) bool { return now.Before(p.until) }

@@ -30,7 +30,7 @@ type group struct {
 	members []*witness    // replaced by a new plan, and never changed in place
 	indices []int         // theirs, ascending
 	trip    time.Duration // to the furthest, when the plan was made
-	posts   []*post
+	posts   []*post       // one for each of its relays
 }
 
 // A post is a witness's time as a relay of one group.
@@ -53,7 +53,7 @@ func (g *group) detour() (detour time.Duration) {
 
 // Timeout is how long the leader waits for a group, given the round trips to it and to
 // its relay. At worst, the relay lies the opposite way.
-func Timeout(group, relay time.Duration) time.Duration { return min(group+2*relay+slack, sweepFrom) }
+func Timeout(group, relay time.Duration) time.Duration { return min(group+2*relay+overhead, sweepFrom) }
 
 // groupSize makes the leader's work and a relay's grow alike, as √n.
 func (r *Root) groupSize() int {

@@ -32,14 +32,14 @@ type relay struct {
 type job struct {
 	*sum
 	round   wire.Round
-	leader  core.Peer
-	began   time.Time
+	leader  core.Peer         // to whom it reports
+	began   time.Time         // when the proposal came
 	reached []core.Peer       // the members to whom it has sent the proposal
 	waiting map[core.Peer]int // the members that it has yet to hear from, with their indices
 
-	fresh    []*part // the pieces that have come since the last report
-	reportAt time.Time
-	reports  int // so far
+	fresh    []*part   // the pieces that have come since the last report
+	reportAt time.Time // when the next report is due
+	reports  int       // so far
 }
 
 // carry sends a proposal on before the relay has judged it itself. Every member does

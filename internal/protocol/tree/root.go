@@ -15,14 +15,14 @@ import (
 type Root struct {
 	env       core.Env
 	directory *directory.Server
-	link      *pacer.Pacer
+	pacer     *pacer.Pacer
 
 	roster    *cosign.Roster
 	witnesses []*witness // by index in roster
 
 	groups  []*group  // nearest first; every witness is in one. nil on a standby
 	planned time.Time // when the groups were last made
-	tendAt  time.Time
+	tendAt  time.Time // when the groups and their relays are next looked at
 
 	rounds         []*round // oldest first
 	lossy          bool     // the last round that closed was
@@ -55,8 +55,8 @@ type Result struct {
 }
 
 // NewRoot returns the root of a standby, for the directory's roster.
-func NewRoot(env core.Env, d *directory.Server, link *pacer.Pacer) *Root {
-	r := &Root{env: env, directory: d, link: link}
+func NewRoot(env core.Env, d *directory.Server, p *pacer.Pacer) *Root {
+	r := &Root{env: env, directory: d, pacer: p}
 	r.FollowRoster()
 	return r
 }

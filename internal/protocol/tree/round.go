@@ -22,8 +22,8 @@ const (
 type round struct {
 	id       wire.Round
 	proposal *wire.Proposal
-	began    time.Time
-	closeAt  time.Time
+	began    time.Time // when it was first sent; the ladder counts from here
+	closeAt  time.Time // roundLasts after began, or fullAfter after its result
 
 	// A handover's round outlasts its roster, to make its full certificate.
 	roster    *cosign.Roster

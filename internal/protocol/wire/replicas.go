@@ -8,7 +8,7 @@ import (
 
 func init() {
 	register(80, Paced, new(Raft), Rule{From: Replicas, Size: MaxSize, Work: Transfer})
-	register(81, Datagram, new(Pulse), Rule{From: Replicas, Size: OnePacket, Work: Lookup})
+	register(81, Datagram, new(Keepalive), Rule{From: Replicas, Size: OnePacket, Work: Lookup})
 	register(82, Paced, new(Forward), Rule{From: Replicas, Size: MaxSize, Work: Transfer})
 	register(83, Datagram, new(Store), Rule{From: Replicas, Size: 64, Work: Transfer})
 	register(84, Datagram, new(Stored), Rule{From: Replicas, Size: 64, Work: Lookup})
@@ -24,8 +24,8 @@ type Raft struct {
 	Match, MatchTerm uint64
 	// Secured is how many of those would outlast the rollback of any one replica.
 	Secured uint64
-	// Heir is the member that a leader would have stand first if it fell silent.
-	Heir uint64
+	// Successor is the member that a leader would have stand first if it fell silent.
+	Successor uint64
 	// Busy is how long a leader expects to be silent.
 	Busy time.Duration
 }
@@ -37,13 +37,13 @@ func (m *Raft) Code(c *Codec) {
 	Number(c, &m.Match)
 	Number(c, &m.MatchTerm)
 	Number(c, &m.Secured)
-	Number(c, &m.Heir)
+	Number(c, &m.Successor)
 	Number(c, &m.Busy)
 }
 
-// A Pulse is what each replica tells every other several times a second,
+// A Keepalive is what each replica tells every other several times a second,
 // whether or not it is a member, and whoever leads.
-type Pulse struct {
+type Keepalive struct {
 	Group uint64 // 0 until the sender has joined one
 	ID    uint64 // in Raft; a replica takes a new one whenever it loses its log
 
@@ -68,7 +68,7 @@ type Fitness struct {
 	Quorum  time.Duration // its round trip to a majority of replicas
 }
 
-func (m *Pulse) Code(c *Codec) {
+func (m *Keepalive) Code(c *Codec) {
 	Number(c, &m.Group)
 	Number(c, &m.ID)
 	Number(c, &m.Term)

@@ -7,12 +7,12 @@
 //   - ready.go, feed.go and appends.go: sending and storing, arranged so that neither
 //     the leader's own sync nor a lost packet adds much to the wait for a commit.
 //   - election.go: timers that follow measured round trips, and come from the
-//     machine's seeded randomness instead of the library's. heir.go says who
+//     machine's seeded randomness instead of the library's. successor.go says who
 //     stands first, and transfers leadership.
 //   - members.go: founding the group, and replacing a replica that lost its disk.
 //   - guard.go: disks that have gone back in time, and secure.go: which entries
 //     outlast one of those.
-//   - pulse.go: what replicas know of each other, whoever leads.
+//   - keepalive.go: what replicas know of each other, whoever leads.
 //
 // The conversations in testdata show all this at work, and are the place to begin.
 //
@@ -87,7 +87,7 @@ type Node struct {
 
 	elections
 	guard
-	pulses
+	keepalives
 	sender
 	changing uint64    // the index of the last change of members that it proposed
 	tendAt   time.Time // when the members are next looked at
@@ -96,7 +96,7 @@ type Node struct {
 // New loads the log, and applies the entries that it knows to be committed.
 func New(env core.Env, c Config) (*Node, error) {
 	n := &Node{env: env, Config: c, now: env.Clock.Now()}
-	n.startPulses()
+	n.startKeepalives()
 	store, state, damage, err := openStorage(c.FS, c.LogSize)
 	if err != nil {
 		return nil, err
@@ -125,7 +125,7 @@ func New(env core.Env, c Config) (*Node, error) {
 // to stop leading or standing.
 func (n *Node) restart() {
 	if n.role == raft.StateLeader {
-		n.resigned, n.pulseAt = n.store.hard.GetTerm(), n.now
+		n.resigned, n.keepaliveAt = n.store.hard.GetTerm(), n.now
 	}
 	var err error
 	n.raft, err = raft.NewRawNode(&raft.Config{
@@ -160,8 +160,8 @@ func (n *Node) Receive(from core.Peer, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Raft:
 		n.receiveRaft(from, m)
-	case *wire.Pulse:
-		n.receivePulse(from, m)
+	case *wire.Keepalive:
+		n.receiveKeepalive(from, m)
 	default:
 		return false
 	}
@@ -186,7 +186,7 @@ func (n *Node) Wake() time.Time {
 		}
 		next = core.Earliest(n.nextTimer(), n.feedAt)
 	}
-	n.wakeAt = core.Earliest(next, n.pulse())
+	n.wakeAt = core.Earliest(next, n.keepalive())
 	return n.wakeAt
 }
 

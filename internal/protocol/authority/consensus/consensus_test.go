@@ -170,7 +170,7 @@ func TestAppendsThatComeTogetherShareASync(t *testing.T) {
 func TestALeaderThatExcusedItselfIsWaitedFor(t *testing.T) {
 	w, group := newGroup(t)
 	term := group[1].Term()
-	group[0].Excuse(3 * time.Second)
+	group[0].ExtendTimeout(3 * time.Second)
 	w.Kill("@a")
 	if w.Run(3 * time.Second); group[1].Term() != term {
 		t.Fatal("the followers did not wait")

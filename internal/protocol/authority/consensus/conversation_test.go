@@ -36,7 +36,7 @@ func TestConversations(t *testing.T) {
 			c.start(p)
 		}
 		c.Run(2 * time.Second)
-		c.running["@a"].Settle()
+		c.running["@a"].EndDoubt()
 		c.obey([]string{"run", "1s"})
 		c.out = out
 		return c.obey

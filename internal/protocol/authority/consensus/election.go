@@ -26,7 +26,7 @@ type elections struct {
 
 	campaignAt    time.Time // when to stand, unless a leader is heard first
 	leaderHeard   time.Time // when it was last heard, plus the time for which it said it would be busy
-	heir          uint64    // as the leader last said: see heir.go
+	successor     uint64    // as the leader last said: see successor.go
 	candidacies   int       // since there was last a leader
 	slowDiskUntil time.Time // before this, silence may be only a slow disk
 
@@ -74,7 +74,7 @@ func (n *Node) changeRole(s *raft.SoftState) {
 	case n.role == raft.StateLeader:
 		n.heard, n.beatAt, n.candidacies, n.changing = map[uint64]time.Time{}, n.now.Add(heartbeat), 0, 0
 		n.feeds, n.inherited = feeds{urgent: true, fed: map[uint64]*feed{}}, n.store.last()
-		n.heir, n.transfer = raft.None, transfer{}
+		n.successor, n.transfer = raft.None, transfer{}
 		for _, m := range n.store.members {
 			n.heard[m.ID] = n.now
 		}
@@ -88,8 +88,8 @@ func (n *Node) changeRole(s *raft.SoftState) {
 
 // hearLeader is called for each message of the current leader.
 func (n *Node) hearLeader(m *wire.Raft) {
-	n.leaderHeard, n.candidacies, n.heir = n.now.Add(min(m.Busy, maxBusy)), 0, m.Heir
-	if n.campaignAt = n.leaderHeard.Add(electionTimeout); n.heir != n.store.id {
+	n.leaderHeard, n.candidacies, n.successor = n.now.Add(min(m.Busy, maxBusy)), 0, m.Successor
+	if n.campaignAt = n.leaderHeard.Add(electionTimeout); n.successor != n.store.id {
 		n.campaignAt = n.campaignAt.Add(heartbeat/2 + n.jitter())
 	}
 }
@@ -148,7 +148,7 @@ func (n *Node) runTimers() {
 		p.confirmed = time.Time{} // so that the timers follow the replicas that are left
 	}
 	skipPreVote := n.maySkipPreVote()
-	n.campaignAt, n.heir = n.now.Add(n.retryTime()), raft.None
+	n.campaignAt, n.successor = n.now.Add(n.retryTime()), raft.None
 	must(n.raft.ForgetLeader())
 	switch last := n.store.last(); {
 	case last == 0 || !n.maySupport(n.store.termAt(last), last):
@@ -181,7 +181,7 @@ func (n *Node) beat() {
 	}
 	n.beatAt = n.now.Add(heartbeat)
 	n.tendImages()
-	n.nameHeir()
+	n.nameSuccessor()
 	n.urgeTransferee()
 	n.raft.Tick()
 }
@@ -198,9 +198,10 @@ func (n *Node) nextTimer() time.Time {
 	return n.campaignAt
 }
 
-// Excuse tells the followers that a leader is about to compute for up to d.
-// Otherwise work that outlasts their patience would depose each leader in turn.
-func (n *Node) Excuse(d time.Duration) {
+// ExtendTimeout tells the followers that the leader is about to compute for up to d, if that
+// is over 160 ms. Otherwise work that outlasts their election timeout would depose each leader
+// in turn.
+func (n *Node) ExtendTimeout(d time.Duration) {
 	if n.role != raft.StateLeader || d <= 2*heartbeat {
 		return
 	}

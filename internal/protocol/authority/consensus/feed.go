@@ -46,7 +46,7 @@ type feed struct {
 // the leader, or 0 if Raft has yet to find one.
 func (n *Node) shared(id uint64) uint64 {
 	index := n.progress(id).Match
-	// After an election its pulse tells that a round trip sooner than Raft would.
+	// After an election its keepalive tells that a round trip sooner than Raft would.
 	if p := n.peers[n.peerOf(id)]; index == 0 && p != nil && p.ID == id && p.Group == n.store.group &&
 		p.LastTerm < n.Term() && p.LastTerm == n.store.termAt(p.LastIndex) {
 		index = p.LastIndex

@@ -43,11 +43,11 @@ type goal struct {
 
 // Doubt reports whether the log may have lost committed entries. Doubt spreads
 // from voters to the leader and from there to its followers, until a leader that
-// has made up for any loss calls [Node.Settle].
+// has made up for any loss calls [Node.EndDoubt].
 func (n *Node) Doubt() bool { return n.doubt }
 
-// Settle ends a leader's doubt.
-func (n *Node) Settle() { n.doubt = false }
+// EndDoubt ends a leader's doubt.
+func (n *Node) EndDoubt() { n.doubt = false }
 
 // CaughtUp reports whether the node is sound, and has at some time since it
 // started held all that a leader had.

@@ -129,14 +129,14 @@ func (n *Node) applyMembers(e *raftpb.Entry) {
 // disk alone cannot tell a first start from a loss, but if all are empty there
 // is no group to join. The replica with the best log founds, or else the first.
 func (n *Node) considerFounding() {
-	own := n.ownPulse()
-	var best *wire.Pulse
+	own := n.ownKeepalive()
+	var best *wire.Keepalive
 	var founders []Member
 	newest, elsewhere, wanted := own.Group, 0, n.App.Replicas()
 	for _, peer := range wanted {
 		p := own
 		if live := n.live(peer); live != nil {
-			p = &live.Pulse
+			p = &live.Keepalive
 		} else if peer != n.env.Self {
 			continue
 		}
@@ -178,7 +178,7 @@ func (n *Node) considerFounding() {
 	n.campaignAt = n.now
 }
 
-func compareLogs(a, b *wire.Pulse) int {
+func compareLogs(a, b *wire.Keepalive) int {
 	if a.LastIndex == 0 || b.LastIndex == 0 {
 		return cmp.Compare(a.LastIndex, b.LastIndex)
 	}

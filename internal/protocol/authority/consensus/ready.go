@@ -130,7 +130,7 @@ func (n *Node) send(m *raftpb.Message) {
 	}
 	body, err := proto.Marshal(m)
 	must(err)
-	out := &wire.Raft{Group: n.store.group, Body: body, Doubt: n.doubt, Busy: max(0, n.busyUntil.Sub(n.now)), Heir: n.heir}
+	out := &wire.Raft{Group: n.store.group, Body: body, Doubt: n.doubt, Busy: max(0, n.busyUntil.Sub(n.now)), Successor: n.successor}
 	copies := 1
 	switch m.GetType() {
 	case raftpb.MsgHeartbeat:

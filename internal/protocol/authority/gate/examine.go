@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/snapshot"
 )
@@ -15,7 +15,7 @@ import (
 type state struct {
 	snapshot *snapshot.Snapshot
 	verified snapshot.Hash // the root of the last snapshot that passed [zone.Verify]
-	average  agenda.Average
+	average  fsm.Average
 }
 
 // An examination is all of a verdict that takes time: one change, tried on one state.
@@ -30,7 +30,7 @@ type examination struct {
 
 // quickWeight is the most that a change may take and touch to be examined while the
 // replica waits. That is about a millisecond's work.
-const quickWeight = 2 * agenda.Large
+const quickWeight = 2 * fsm.Large
 
 var (
 	errSlow  = errors.New("the change must be examined in the background")
@@ -109,7 +109,7 @@ func (x *examination) decide(work core.Work, s state, now time.Time) (state, err
 		s.verified = next.Root()
 	}
 	if s.snapshot = next; next.Delegations() != old.Delegations() {
-		s.average = agenda.Average{Millionths: int64(average * 1e6), Time: now.UnixMilli()}
+		s.average = fsm.Average{Millionths: int64(average * 1e6), Time: now.UnixMilli()}
 	}
 	return s, nil
 }

@@ -4,7 +4,7 @@
 // Two changes can each be fine and yet be wrong together, so there is one gate, on the
 // leader, and it tries each change on the zone as all earlier entries of the replicated
 // log will leave it. If an entry is ever committed, so are those before it, and so the
-// verdict still holds. Refusals go into the log too: see [agenda.Refuse].
+// verdict still holds. Refusals go into the log too: see [fsm.Refuse].
 //
 // A small change to an unsigned zone is decided at once. Others are examined in the
 // background, one at a time, while small ones pass them.
@@ -16,7 +16,7 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/snapshot"
@@ -26,13 +26,13 @@ import (
 type Log interface {
 	// Ahead returns the snapshot of the last statement, and the changes that are in no
 	// statement, committed or not. The snapshot is nil while that is not known.
-	Ahead() (*snapshot.Snapshot, []*agenda.Change)
+	Ahead() (*snapshot.Snapshot, []*fsm.Change)
 	// Data returns the encoding of a change, or nil if it is not at hand.
-	Data(*agenda.Change) []byte
+	Data(*fsm.Change) []byte
 	// Propose offers an entry, and reports whether it was taken.
-	Propose(agenda.Entry) bool
-	// Agenda returns the state after the committed entries.
-	Agenda() *agenda.Agenda
+	Propose(fsm.Entry) bool
+	// State returns the state after the committed entries.
+	State() *fsm.State
 }
 
 const (
@@ -67,7 +67,7 @@ type Gate struct {
 }
 
 type waiter struct {
-	*agenda.Change
+	*fsm.Change
 	stale bool // it was examined in vain once, so the next time none may pass it
 }
 
@@ -78,25 +78,25 @@ func New(env core.Env, fs disk.FS, log Log, policy Policy) *Gate {
 
 // Offer asks for a change or its refusal to be put in the log. That may come to nothing,
 // so the sender repeats it until one of them is there.
-func (g *Gate) Offer(c *agenda.Change) {
+func (g *Gate) Offer(c *fsm.Change) {
 	if !g.offered[c.ID] && !g.decided(c) && len(g.offered) < maxWaiting {
 		g.waiting, g.offered[c.ID] = append(g.waiting, &waiter{Change: c}), true
 	}
 }
 
-func (g *Gate) decided(c *agenda.Change) bool {
-	_, _, known := g.log.Agenda().Receipt(c.ID)
-	return known || g.proposed[c.ID] || g.log.Agenda().Refusal(c) != ""
+func (g *Gate) decided(c *fsm.Change) bool {
+	_, _, known := g.log.State().Receipt(c.ID)
+	return known || g.proposed[c.ID] || g.log.State().Refusal(c) != ""
 }
 
 // Applied tells the gate of a committed entry.
-func (g *Gate) Applied(entry agenda.Entry) {
+func (g *Gate) Applied(entry fsm.Entry) {
 	switch e := entry.(type) {
-	case *agenda.Change:
+	case *fsm.Change:
 		delete(g.proposed, e.ID)
-	case *agenda.Refuse:
+	case *fsm.Refuse:
 		delete(g.proposed, e.ID)
-	case *agenda.Adopt, *agenda.Abandon:
+	case *fsm.Adopt, *fsm.Abandon:
 		// The zone will not be as the gate foresaw. Changes that wait are offered again.
 		g.snapshot, g.job, g.halting, g.waiting, g.slow = nil, nil, false, nil, nil
 		clear(g.offered)
@@ -144,13 +144,13 @@ func (g *Gate) open() {
 	if base == nil {
 		return
 	}
-	g.average = g.log.Agenda().Average
+	g.average = g.log.State().Average
 	var lists [][]byte
 	for _, c := range changes {
 		if lists = append(lists, g.log.Data(c)); lists[len(lists)-1] == nil {
 			return
 		}
-		if _, _, applied := g.log.Agenda().Receipt(c.ID); !applied {
+		if _, _, applied := g.log.State().Receipt(c.ID); !applied {
 			g.proposed[c.ID], g.average = true, cmp.Or(c.Average, g.average)
 		}
 	}
@@ -210,7 +210,7 @@ func (g *Gate) trySlowly(w *waiter) {
 // conclude puts the verdict in the log.
 func (g *Gate) conclude(w *waiter, x *examination) {
 	next, err := x.decide(g.env.Work, g.state, g.env.Clock.Wall())
-	if w.Token != "" && !g.log.Agenda().HasToken(w.Token) {
+	if w.Token != "" && !g.log.State().HasToken(w.Token) {
 		err = fmt.Errorf("the token %s has been revoked: ask the authority for another", w.Token)
 	}
 	if err == errStale {
@@ -219,7 +219,7 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 	}
 	delete(g.offered, w.ID)
 	if err != nil {
-		if g.log.Propose(agenda.NewRefuse(w.Change, err)) {
+		if g.log.Propose(fsm.NewRefuse(w.Change, err)) {
 			g.proposed[w.ID] = true
 		}
 		return

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
@@ -22,30 +22,30 @@ type bench struct {
 	*Gate
 	disk.FS
 	published *snapshot.Snapshot
-	agenda    *agenda.Agenda
+	state     *fsm.State
 	verdicts  []string // the keys of the changes, with "no " before those that were refused
 	keys      map[[16]byte]string
 	work      []func()
 }
 
 func newBench(published *snapshot.Snapshot) *bench {
-	b := &bench{published: published, agenda: agenda.New(), keys: map[[16]byte]string{}}
+	b := &bench{published: published, state: fsm.New(), keys: map[[16]byte]string{}}
 	b.Gate = New(core.Env{Clock: testworld.New(1)}, b, b, Policy{})
 	return b
 }
 
-func (b *bench) Ahead() (*snapshot.Snapshot, []*agenda.Change) { return b.published, b.agenda.Backlog }
-func (b *bench) Data(c *agenda.Change) []byte                  { return c.Data }
-func (b *bench) Agenda() *agenda.Agenda                        { return b.agenda }
+func (b *bench) Ahead() (*snapshot.Snapshot, []*fsm.Change) { return b.published, b.state.Backlog }
+func (b *bench) Data(c *fsm.Change) []byte                  { return c.Data }
+func (b *bench) State() *fsm.State                          { return b.state }
 
-func (b *bench) Propose(entry agenda.Entry) bool {
+func (b *bench) Propose(entry fsm.Entry) bool {
 	switch e := entry.(type) {
-	case *agenda.Change:
+	case *fsm.Change:
 		b.verdicts = append(b.verdicts, b.keys[e.ID])
-	case *agenda.Refuse:
+	case *fsm.Refuse:
 		b.verdicts = append(b.verdicts, "no "+b.keys[e.ID])
 	}
-	b.agenda.Apply(entry)
+	b.state.Apply(entry)
 	return true
 }
 
@@ -59,7 +59,7 @@ func (b *bench) offer(key string, data []byte) {
 	id := snapshot.ChangeID(key)
 	copy(data, id[:])
 	b.keys[id] = key
-	b.Offer(&agenda.Change{Mark: agenda.MarkOf(data), Data: data})
+	b.Offer(&fsm.Change{Mark: fsm.MarkOf(data), Data: data})
 	b.Wake()
 }
 
@@ -126,7 +126,7 @@ func TestTheZoneStaysWithinItsBoundInWhicheverOrderChangesArePublished(t *testin
 	offer("fits later", grow...)
 	b.want(t, "no too much", "room")
 
-	b.published, b.agenda.Backlog = testnet.Must(full.Apply(b.agenda.Backlog[0].Data)), nil
+	b.published, b.state.Backlog = testnet.Must(full.Apply(b.state.Backlog[0].Data)), nil
 	offer("fits later", grow...)
 	b.want(t, "no too much", "room", "fits later")
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/protocol/authority/agenda"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/snapshot"
 )
 
@@ -140,8 +140,8 @@ func (p Policy) checkRemovals(old, next *snapshot.Snapshot, removed int, average
 }
 
 // averageAt returns the average at a time, if the zone has had so many delegations since a.
-func averageAt(a agenda.Average, delegations int, now time.Time) float64 {
-	if a == (agenda.Average{}) {
+func averageAt(a fsm.Average, delegations int, now time.Time) float64 {
+	if a == (fsm.Average{}) {
 		return float64(delegations)
 	}
 	past := math.Exp(-float64(max(0, now.Sub(time.UnixMilli(a.Time)))) / float64(averageOver))

@@ -1,4 +1,4 @@
-package agenda
+package fsm
 
 import (
 	"errors"
@@ -64,7 +64,7 @@ type Certify struct {
 	Certificate []byte
 }
 
-// Adopt takes over a statement that the witnesses know and the agenda has lost,
+// Adopt takes over a statement that the witnesses know and the state has lost,
 // in place of any that it has from that number on.
 type Adopt struct {
 	Number    uint64

@@ -1,4 +1,4 @@
-package agenda
+package fsm
 
 import (
 	"errors"
@@ -9,11 +9,12 @@ import (
 	"halden.example/halden/internal/store/disk"
 )
 
+// format names the file on disk, so it never changes with the name of the package.
 const format = "halden-agenda/v2"
 
-// encoded is an agenda without what can be worked out from the rest.
+// encoded is a state without what can be worked out from the rest.
 type encoded struct {
-	*Agenda
+	*State
 	proposed []*Proposed // at most one
 	done     []done
 }
@@ -23,53 +24,53 @@ type done struct {
 	number uint64
 }
 
-// Bytes returns the agenda's encoding, which is the same on every replica.
-func (a *Agenda) Bytes() []byte {
-	e := encoded{Agenda: a, done: make([]done, len(a.released))}
-	if a.Proposed != nil {
-		e.proposed = []*Proposed{a.Proposed}
+// Bytes returns the state's encoding, which is the same on every replica.
+func (st *State) Bytes() []byte {
+	e := encoded{State: st, done: make([]done, len(st.released))}
+	if st.Proposed != nil {
+		e.proposed = []*Proposed{st.Proposed}
 	}
-	for i, id := range a.released {
-		r := a.receipts[id]
+	for i, id := range st.released {
+		r := st.receipts[id]
 		e.done[i] = done{Mark{id, r.sum}, r.number}
 	}
 	return disk.Seal(format, wire.Marshal(&e))
 }
 
-// Parse is the inverse of [Agenda.Bytes]. No bytes are a new agenda.
-func Parse(sealed []byte) (*Agenda, error) {
-	a := New()
+// Parse is the inverse of [State.Bytes]. No bytes are a new state.
+func Parse(sealed []byte) (*State, error) {
+	st := New()
 	if len(sealed) == 0 {
-		return a, nil
+		return st, nil
 	}
 	data, err := disk.Unseal(format, sealed)
 	if err != nil {
 		return nil, err
 	}
-	e := encoded{Agenda: a}
+	e := encoded{State: st}
 	if err := wire.Unmarshal(data, &e); err != nil {
 		return nil, err
 	}
-	if a.Last() < a.Released {
+	if st.Last() < st.Released {
 		return nil, errors.New("the statements' numbers overflow")
 	}
 	for _, p := range e.proposed {
-		a.Proposed = p
+		st.Proposed = p
 	}
 	for _, d := range e.done {
-		a.released, a.receipts[d.ID] = append(a.released, d.ID), receipt{d.Sum, d.number}
+		st.released, st.receipts[d.ID] = append(st.released, d.ID), receipt{d.Sum, d.number}
 	}
-	for i, s := range a.Open {
-		s.Number = a.Released + 1 + uint64(i)
+	for i, s := range st.Open {
+		s.Number = st.Released + 1 + uint64(i)
 		for _, c := range slices.Concat(s.Batch, s.Inline) {
-			a.receipts[c.ID] = receipt{c.Sum, s.Number}
+			st.receipts[c.ID] = receipt{c.Sum, s.Number}
 		}
 	}
-	for _, c := range a.Backlog {
-		a.receipts[c.ID] = receipt{sum: c.Sum}
-		a.count(c, 1)
+	for _, c := range st.Backlog {
+		st.receipts[c.ID] = receipt{sum: c.Sum}
+		st.count(c, 1)
 	}
-	return a, nil
+	return st, nil
 }
 
 func (e *encoded) Code(c *wire.Codec) {

@@ -1,4 +1,4 @@
-package agenda
+package fsm
 
 import (
 	"bytes"
@@ -38,7 +38,7 @@ func story() []Entry {
 	}
 }
 
-func play(entries ...Entry) *Agenda {
+func play(entries ...Entry) *State {
 	a := New()
 	for _, e := range entries {
 		a.Apply(testnet.Must(Decode(Encode(e))))
@@ -46,7 +46,7 @@ func play(entries ...Entry) *Agenda {
 	return a
 }
 
-func numberOf(a *Agenda, key string) uint64 {
+func numberOf(a *State, key string) uint64 {
 	_, number, _ := a.Receipt(snapshot.ChangeID(key))
 	return number
 }
@@ -57,7 +57,7 @@ func TestARepeatedEntryDoesNothing(t *testing.T) {
 		twice = append(twice, e, e)
 	}
 	if !bytes.Equal(play(story()...).Bytes(), play(twice...).Bytes()) {
-		t.Error("the agendas differ")
+		t.Error("the states differ")
 	}
 }
 
@@ -98,7 +98,7 @@ func TestOnlyRecentChangesAreRemembered(t *testing.T) {
 }
 
 // issue puts changes of q into a statement, and returns what that makes of a snapshot.
-func issue(t *testing.T, seed uint64, a *Agenda, q Queue, number uint64, batch, inline []*Change, before *snapshot.Snapshot) *snapshot.Snapshot {
+func issue(t *testing.T, seed uint64, a *State, q Queue, number uint64, batch, inline []*Change, before *snapshot.Snapshot) *snapshot.Snapshot {
 	t.Helper()
 	batchData, _ := q.Join(batch)
 	inlineData, _ := q.Join(inline)
@@ -161,7 +161,7 @@ func TestAnyScheduleGivesTheSnapshotOfAcknowledgementOrder(t *testing.T) {
 	}
 }
 
-// No list of entries may panic, or make an agenda that does not survive its encoding.
+// No list of entries may panic, or make a state that does not survive its encoding.
 func FuzzEntries(f *testing.F) {
 	entries := story()
 	for i := range len(entries) - 1 {
@@ -175,7 +175,7 @@ func FuzzEntries(f *testing.F) {
 			}
 		}
 		if again, err := Parse(a.Bytes()); err != nil || !bytes.Equal(again.Bytes(), a.Bytes()) {
-			t.Fatalf("the agenda does not survive its encoding: %v", err)
+			t.Fatalf("the state does not survive its encoding: %v", err)
 		}
 	})
 }

@@ -11,26 +11,26 @@ import (
 )
 
 const (
-	pulseEvery = 250 * time.Millisecond
-	// pulseHurried is the pace while there is no leader.
-	pulseHurried = 60 * time.Millisecond
-	// liveFor is how long a pulse counts, and maxTrip how old its echo may be.
+	keepaliveEvery = 250 * time.Millisecond
+	// keepaliveLeaderless is the pace while there is no leader.
+	keepaliveLeaderless = 60 * time.Millisecond
+	// liveFor is how long a keepalive counts, and maxTrip how old its echo may be.
 	liveFor = time.Second
 	maxTrip = 3 * time.Second
 )
 
-type pulses struct {
-	peers   map[core.Peer]*peer // the last word of each; at most twice maxMembers
-	pulseAt time.Time           // when the next is due
-	epoch   time.Time           // of the steady clock in pulses; random, so that no echo fits another run
-	able    bool                // as of the last pulse
+type keepalives struct {
+	peers       map[core.Peer]*peer // the last word of each; at most twice maxMembers
+	keepaliveAt time.Time           // when the next is due
+	epoch       time.Time           // of the steady clock in keepalives; random, so that no echo fits another run
+	able        bool                // as of the last keepalive
 
 	complainAt time.Time // no lasting problem is logged before this
 }
 
 type peer struct {
-	wire.Pulse
-	at        time.Time       // when the pulse came
+	wire.Keepalive
+	at        time.Time       // when the keepalive came
 	confirmed time.Time       // when one last showed that the peer hears this replica
 	trips     []time.Duration // the last four round trips
 	offset    time.Duration   // how far its wall clock is ahead
@@ -116,7 +116,7 @@ func (n *Node) copiesFor(name core.Peer) int {
 	return 1
 }
 
-func (n *Node) startPulses() {
+func (n *Node) startKeepalives() {
 	n.peers = map[core.Peer]*peer{}
 	n.epoch = n.now.Add(-maxTrip - time.Duration(n.env.Rand.Int64N(1<<55)))
 }
@@ -160,20 +160,20 @@ func (n *Node) peerOf(id uint64) core.Peer {
 	return found
 }
 
-func (n *Node) ownPulse() *wire.Pulse {
+func (n *Node) ownKeepalive() *wire.Keepalive {
 	s := n.store
-	return &wire.Pulse{
+	return &wire.Keepalive{
 		Group: s.group, ID: s.id, Term: n.Term(), LastTerm: s.termAt(s.last()), LastIndex: s.last(),
 		Led: n.lead != raft.None, Resigned: n.resigned, Release: wire.ReleaseCalled(n.env.Release),
 	}
 }
 
-func (n *Node) pulse() time.Time {
-	if n.now.Before(n.pulseAt) {
-		return n.pulseAt
+func (n *Node) keepalive() time.Time {
+	if n.now.Before(n.keepaliveAt) {
+		return n.keepaliveAt
 	}
 	n.now = n.env.Clock.Now() // a sync may have come between
-	own := n.ownPulse()
+	own := n.ownKeepalive()
 	own.Sent, own.Wall, own.Fitness = n.now.Sub(n.epoch), max(0, n.env.Clock.Wall().UnixMilli()), n.App.Fitness()
 	// The latest, or a leader would transfer to a replica that has just become as slow.
 	own.Fitness.Quorum = n.quorumBy(func(p *peer) time.Duration { return p.trips[len(p.trips)-1] })
@@ -187,13 +187,13 @@ func (n *Node) pulse() time.Time {
 			n.env.Net.Send(&m, name)
 		}
 	}
-	if n.pulseAt = n.now.Add(pulseEvery); !own.Led {
-		n.pulseAt = n.now.Add(pulseHurried)
+	if n.keepaliveAt = n.now.Add(keepaliveEvery); !own.Led {
+		n.keepaliveAt = n.now.Add(keepaliveLeaderless)
 	}
-	return n.pulseAt
+	return n.keepaliveAt
 }
 
-func (n *Node) receivePulse(from core.Peer, m *wire.Pulse) {
+func (n *Node) receiveKeepalive(from core.Peer, m *wire.Keepalive) {
 	p := n.peer(from)
 	if p == nil || m.ID == raft.None || m.Sent <= p.Sent && p.Sent-m.Sent < maxTrip {
 		return
@@ -201,13 +201,13 @@ func (n *Node) receivePulse(from core.Peer, m *wire.Pulse) {
 	if m.ID != p.ID {
 		p.confirmed = time.Time{}
 	}
-	p.Pulse, p.at = *m, n.now
+	p.Keepalive, p.at = *m, n.now
 	if trip := n.now.Sub(n.epoch) - m.Echo; trip >= 0 && trip < maxTrip {
 		p.trips, p.confirmed = append(p.trips[max(0, len(p.trips)-3):], trip), n.now
 		p.offset = time.UnixMilli(m.Wall).Add(p.trip() / 2).Sub(n.env.Clock.Wall())
 	}
 	if m.ID == n.lead && m.Resigned == n.Term() && n.role == raft.StateFollower {
-		// Every pulse says so again, and must not put the campaign off.
+		// Every keepalive says so again, and must not put the campaign off.
 		n.leaderHeard, n.campaignAt = time.Time{}, core.Earliest(n.campaignAt, n.now.Add(n.jitter()))
 	}
 }

@@ -1,4 +1,4 @@
-package agenda
+package fsm
 
 import (
 	"crypto/sha256"
@@ -47,26 +47,26 @@ func (e *SetToken) Code(c *wire.Codec) {
 }
 
 // Token returns the token of that name, or nil.
-func (a *Agenda) Token(name string) *Token {
-	if i := slices.IndexFunc(a.Tokens, func(t *Token) bool { return t.Name == name }); i >= 0 {
-		return a.Tokens[i]
+func (st *State) Token(name string) *Token {
+	if i := slices.IndexFunc(st.Tokens, func(t *Token) bool { return t.Name == name }); i >= 0 {
+		return st.Tokens[i]
 	}
 	return nil
 }
 
 // HasToken reports whether the token with that ID is still valid.
-func (a *Agenda) HasToken(id string) bool {
+func (st *State) HasToken(id string) bool {
 	name, _, _ := strings.Cut(id, " ")
-	t := a.Token(name)
+	t := st.Token(name)
 	return t != nil && t.ID() == id
 }
 
-func (a *Agenda) setToken(e *SetToken) {
-	if e.Revision != a.Revision {
+func (st *State) setToken(e *SetToken) {
+	if e.Revision != st.Revision {
 		return
 	}
-	a.Revision, a.Tokens = a.Revision+1, slices.DeleteFunc(a.Tokens, func(t *Token) bool { return t.Name == e.Name })
-	if e.Hash != [sha256.Size]byte{} && len(a.Tokens) < MaxTokens {
-		a.Tokens = append(a.Tokens, &e.Token)
+	st.Revision, st.Tokens = st.Revision+1, slices.DeleteFunc(st.Tokens, func(t *Token) bool { return t.Name == e.Name })
+	if e.Hash != [sha256.Size]byte{} && len(st.Tokens) < MaxTokens {
+		st.Tokens = append(st.Tokens, &e.Token)
 	}
 }

@@ -1,4 +1,4 @@
-package agenda
+package fsm
 
 import (
 	"time"
@@ -78,8 +78,8 @@ func (r *refusals) code(c *wire.Codec) {
 }
 
 // Refusal returns why a change was refused, or "" if it was not, lately.
-func (a *Agenda) Refusal(c *Change) string {
-	if e := a.refusals.index[attempt{c.Mark, c.Force}]; e != nil && !e.over(a.Tick) {
+func (st *State) Refusal(c *Change) string {
+	if e := st.refusals.index[attempt{c.Mark, c.Force}]; e != nil && !e.over(st.Tick) {
 		return e.Reason
 	}
 	return ""

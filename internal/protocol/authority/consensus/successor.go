@@ -9,37 +9,37 @@ import (
 	"halden.example/halden/internal/protocol/core"
 )
 
-// nameHeir chooses the follower that stands first if this leader falls silent. With
+// nameSuccessor chooses the follower that stands first if this leader falls silent. With
 // only one to go first, it needs no random wait, and the vote does not split. The
 // nearest is chosen, since it is the first to notice and has the most of the log.
-func (n *Node) nameHeir() {
-	heir, least := uint64(raft.None), time.Duration(0)
+func (n *Node) nameSuccessor() {
+	successor, least := uint64(raft.None), time.Duration(0)
 	for _, m := range n.store.members {
 		p := n.live(m.Peer)
 		if !m.Voter || p == nil || p.ID != m.ID || !p.Fitness.Able || n.now.Sub(n.heard[m.ID]) > electionTimeout {
 			continue
 		}
 		trip := p.trip()
-		if m.ID == n.heir {
+		if m.ID == n.successor {
 			trip = trip*2/3 - heartbeat/4 // jitter is no reason to change
 		}
-		if heir == raft.None || trip < least {
-			heir, least = m.ID, trip
+		if successor == raft.None || trip < least {
+			successor, least = m.ID, trip
 		}
 	}
-	n.heir = heir
+	n.successor = successor
 }
 
 // maySkipPreVote reports whether to ask for votes without a pre-vote. That saves a round
-// trip, but deposes the leader if it is alive after all. So it is only for an heir
+// trip, but deposes the leader if it is alive after all. So it is only for a successor
 // that is far from a majority, and has heard them since it last heard the leader.
 func (n *Node) maySkipPreVote() bool {
-	if n.heir != n.store.id || n.QuorumTrip() <= longTrip {
+	if n.successor != n.store.id || n.QuorumTrip() <= longTrip {
 		return false
 	}
 	electorate, heard := n.electorate(), 1
 	for _, name := range electorate {
-		if p := n.live(name); p != nil && p.at.Sub(n.leaderHeard) > electionTimeout-pulseEvery-heartbeat/4 {
+		if p := n.live(name); p != nil && p.at.Sub(n.leaderHeard) > electionTimeout-keepaliveEvery-heartbeat/4 {
 			heard++
 		}
 	}
