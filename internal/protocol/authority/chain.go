@@ -63,6 +63,19 @@ func (c *chain) pendingFor(checkpoint cosign.Checkpoint) *pendingStatement {
 	return nil
 }
 
+// unserved returns a statement past the head whose certificate is committed.
+func (c *chain) unserved(number uint64) (before cosign.Frontier, tip *ledger.Tip, certificate []byte) {
+	s := c.pendingAt(number)
+	if s == nil || s.Certificate == nil {
+		return before, nil, nil
+	}
+	before = c.head.Frontier
+	if parent := c.pendingAt(number - 1); parent != nil {
+		before = parent.tip.Frontier
+	}
+	return before, s.tip, s.Certificate
+}
+
 // keep gives a verified certificate to its pending statement, unless there is none or it has one.
 func (c *chain) keep(certificate *cosign.Certificate) {
 	if l := c.pendingFor(certificate.Checkpoint); l != nil && l.certificate == nil {

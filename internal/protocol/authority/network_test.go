@@ -38,6 +38,9 @@ type network struct {
 	config   authority.Config
 	replicas []*replica
 
+	witnesses map[core.Peer]*witness.Witness // the latest run of each
+	far       int                            // as in [witness.Config]
+
 	trip    time.Duration // between replicas
 	loss    float64
 	drop    func(from, to core.Peer, m wire.Message) bool
@@ -100,7 +103,7 @@ func newSeeded(t *testing.T, seed uint64, replicas int, options ...func(*network
 	shared := new(standin.Crypto)
 	n := &network{
 		World: testworld.New(seed), t: t, keys: standin.NewNetwork(7, 5), crypto: func() core.Crypto { return shared },
-		trip: 10 * time.Millisecond, loss: 0.01, stamped: map[uint64]cosign.Hash{},
+		trip: 10 * time.Millisecond, loss: 0.01, stamped: map[uint64]cosign.Hash{}, witnesses: map[core.Peer]*witness.Witness{},
 		config: authority.Config{
 			Interval: time.Second, LogSize: 32 << 10,
 			Zone: func() ([]byte, error) {
@@ -135,12 +138,15 @@ func (n *network) newReplica() *replica {
 
 func (n *network) startWitness(keys *testnet.Network, i int) {
 	w, fs := keys.Roster.Witnesses[i], new(disk.Memory)
-	c := witness.Config{Roster: n.keys.Roster, FS: fs, Signer: standin.SignerOf(w), TransportKey: keys.TransportKeys[i], Replicas: n.config.Replicas, Address: w.Name}
+	c := witness.Config{Roster: n.keys.Roster, FS: fs, Signer: standin.SignerOf(w), TransportKey: keys.TransportKeys[i], Replicas: n.config.Replicas, Address: w.Name, Far: n.far}
 	if len(keys.Keys) > 0 {
 		c.Signer = keys.Keys[i]
 	}
 	n.must(witness.Create(fs, w.Name))
-	n.Start(core.Peer(w.Name), n.crypto(), func(env core.Env) core.Machine { return testnet.Must(witness.New(env, c)) })
+	n.Start(core.Peer(w.Name), n.crypto(), func(env core.Env) core.Machine {
+		n.witnesses[env.Self] = testnet.Must(witness.New(env, c))
+		return n.witnesses[env.Self]
+	})
 }
 
 func (n *network) path(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {

@@ -51,6 +51,11 @@ type Config struct {
 	// done, and calls obtain if it needs the bytes.
 	Prepare func(d cosign.Digest, obtain func() []byte) (ledger.Batch, bool)
 
+	// Unserved, if not nil, returns a statement past the head that has its certificate, and
+	// the frontier before it; or a nil tip. A replica serves it only once witnesses hold it,
+	// and those that have jumped over it may have nobody else to ask.
+	Unserved func(number uint64) (before cosign.Frontier, tip *ledger.Tip, certificate []byte)
+
 	// Far is the number of missed statements above which it jumps. The default, 512,
 	// is about where those of a quiet log outweigh a zone like the root.
 	Far int
@@ -123,6 +128,7 @@ func New(env core.Env, config Config) *Catchup {
 	config.Far = cmp.Or(config.Far, 512)
 	c := &Catchup{env: env, config: config, ledger: config.Ledger}
 	c.server = newServer(env, config.Ledger, config.Pacer, &c.status)
+	c.server.unserved = config.Unserved
 	c.pool = pool{env: env, config: &c.config}
 	return c
 }

@@ -37,6 +37,8 @@ type server struct {
 	status *Status
 	budget *budget.Share
 	pins   []pin
+
+	unserved func(uint64) (cosign.Frontier, *ledger.Tip, []byte) // see [Config]
 }
 
 type pin struct {
@@ -91,6 +93,9 @@ func (v *server) answer(now time.Time, question message) (message, int) {
 
 func (v *server) entries(m *wire.AskEntries) (message, int) {
 	head := v.ledger.Head().Number
+	if m.First > head && m.Old && m.Count == 1 && v.unserved != nil {
+		return v.unservedEntry(m.First)
+	}
 	if m.First == 0 || m.First > head || m.Count == 0 {
 		return nil, 0
 	}
@@ -133,6 +138,19 @@ func (v *server) entries(m *wire.AskEntries) (message, int) {
 	}
 	answer.Before = before.Bytes()
 	return answer, size
+}
+
+// unservedEntry answers a peer that is filling a hole above this node's head.
+func (v *server) unservedEntry(n uint64) (message, int) {
+	before, tip, certificate := v.unserved(n)
+	if tip == nil {
+		return nil, 0
+	}
+	e := wire.Entry{Statement: tip.Bytes}
+	if tip.Statement.PayloadSize() <= largePayload {
+		e.Payload = slices.Concat(tip.Batch, tip.Changes)
+	}
+	return &wire.Entries{Before: before.Bytes(), List: []wire.Entry{e}, Certificate: certificate}, len(e.Statement) + len(e.Payload)
 }
 
 // entry returns no statement if the ledger lacks something.

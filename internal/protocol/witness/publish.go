@@ -176,6 +176,11 @@ func (w *Witness) answerHolds() {
 		if h.checkpoint.Number > w.head.Number {
 			return false
 		}
+		if w.ledger.Holes(ledger.Statements) > 0 && w.ledger.Lacks(ledger.Statements, h.checkpoint.Number) {
+			// A jump has left out the statement or its changes. Fetch them for when the replica asks again.
+			w.catchup.Want(h.checkpoint.Number)
+			return true
+		}
 		// If this fails, the replica asks again, or asks another signer.
 		if _, err := w.ledger.Statement(h.checkpoint.Number); err == nil && w.holdsCertificate(h.checkpoint) && w.ledger.Sync() == nil {
 			w.env.Net.Send(&wire.Held{Number: h.checkpoint.Number}, h.replica)

@@ -1,0 +1,65 @@
+package authority_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// Statements are certified but not served, because the leader hears from no holder. All
+// witnesses but one lose their disks and jump to that one's snapshot, and then it dies. Now only
+// the replicas have those statements, and they may serve none until witnesses hold it again.
+func TestWitnessesComeToHoldUnservedStatementsThatTheyJumpedOver(t *testing.T) {
+	for _, large := range []bool{false, true} {
+		t.Run(fmt.Sprint("large ", large), func(t *testing.T) {
+			n := newNetwork(t, 3, func(n *network) { n.far = 1 })
+			n.untilPhase(200 * time.Millisecond)
+			n.drop = func(_, _ core.Peer, m wire.Message) bool {
+				_, held := m.(*wire.Held)
+				return held
+			}
+			for i := range 3 {
+				c := n.change("a")
+				if large && i == 0 {
+					c = n.largeChange("a")
+				}
+				n.must(n.submit(n.leader(), c))
+				n.untilPhase(200 * time.Millisecond)
+			}
+			n.Run(time.Second)
+
+			last := core.Witness(n.keys.Roster, 0)
+			top := n.witnesses[last].Ledger().Head().Number
+			if top < n.head()+3 {
+				t.Fatalf("the witnesses are at %d and the replicas at %d", top, n.head())
+			}
+			n.drop = func(_, _ core.Peer, m wire.Message) bool {
+				switch m.(type) {
+				case *wire.Held, *wire.Proposal, *wire.Entries:
+					return true
+				}
+				return false
+			}
+			for i := 1; i < len(n.keys.Roster.Witnesses); i++ {
+				p := core.Witness(n.keys.Roster, i)
+				n.Kill(p)
+				n.startWitness(n.keys, i)
+				n.await(20*time.Second, "a jump", func() bool { return n.witnesses[p].Ledger().Head().Number == top })
+			}
+			n.Kill(last)
+
+			n.drop = func(from, _ core.Peer, m wire.Message) bool {
+				if held, ok := m.(*wire.Held); ok {
+					if _, err := n.witnesses[from].Ledger().Payload(held.Number); err != nil {
+						t.Errorf("%s says that it holds %d: %v", from, held.Number, err)
+					}
+				}
+				return false
+			}
+			n.await(10*time.Second, "the log to move on", func() bool { return n.head() > top })
+		})
+	}
+}
