@@ -16,7 +16,6 @@ import (
 const (
 	packetOverhead = 100 // IP, UDP, the seal and the frame's head
 	maxWaiting     = 64  // messages, for a peer's address
-	shutOutFor     = 10 * time.Second
 )
 
 // A link is one run of a node's view of one peer.
@@ -196,7 +195,7 @@ func (n *node) deliver(in *link, p *parcel) {
 	case n.isReplica() && in.from.isReplica() && !n.believes(l):
 	case p.unknown:
 	case p.message == nil:
-		l.shutOut = n.world.now + shutOutFor
+		l.shutOut = n.world.now + wire.ShutOut
 	default:
 		if _, echo := p.message.(*wire.Echo); !echo && !l.located {
 			l.locate()

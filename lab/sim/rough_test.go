@@ -41,6 +41,16 @@ func TestStallingNeighboursAreOutrun(t *testing.T) {
 	}
 }
 
+// All the witnesses send malformed messages, and are repaired. They count as able 3 s later.
+func TestRepairedWitnessesAreHeardInTime(t *testing.T) {
+	t.Parallel()
+	s := sixty(`{"at_s": 0.5, "for_s": 2.4, "do": "lie", "how": "garbage", "who": {"pick": "random", "count": 60}}`)
+	s.Resize(5)
+	if r, _ := play(t, s); r.Failed() || r.Covered < r.Due/2 {
+		t.Errorf("%d of %d ticks covered, waits %+v, violations %v", r.Covered, r.Due, r.Publish, r.Violations)
+	}
+}
+
 // On one processor, 400 witnesses are busy for five sixths of the time. A fault
 // then leaves a backlog, and whatever the leader does about it adds to that. The zone is
 // small: a hundred witnesses that load the root's at once would take the processor for 2 s.

@@ -109,7 +109,7 @@ func (p *peer) shutOut(err error, now time.Time) {
 	p.t.warn("shutting out a peer for a malformed message", "peer", p.name, "error", err)
 	p.t.malformed.Add(1)
 	p.forgetAssemblies()
-	if p.shutOutUntil = now.Add(10 * time.Second); p.name.IsReplica() {
+	if p.shutOutUntil = now.Add(wire.ShutOut); p.name.IsReplica() {
 		p.shutOutUntil = now.Add(time.Second) // there is no doing without them
 	}
 }

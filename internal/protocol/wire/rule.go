@@ -4,11 +4,16 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 )
 
 // OnePacket is the size of the largest encoded message that travels as one packet,
 // on a path with the smallest MTU that IPv6 allows: 1,280 bytes.
 const OnePacket = 1164
+
+// ShutOut is how long a witness is not listened to after a malformed message. One that has
+// been repaired counts towards the promise of three seconds after 3 s, and must be heard by then.
+const ShutOut = 2 * time.Second
 
 // A Rule says who may send a kind of message, and bounds what it can cost. The
 // transport and package budget enforce it before a machine sees the message, and
