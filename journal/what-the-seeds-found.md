@@ -1,0 +1,44 @@
+# What the seeds found
+
+Of 60,000 storms at commit 558b30a, two failed. A seed replays only at its commit, so each was diagnosed there, and played there again
+with nothing but its fix. To show that the fix is why it passes, the two traces must be the same up to the moment at which the fix acts.
+
+## The leader waited for ever for holders (seed 9050909)
+
+A certificate is served once three witnesses say that they hold it. With four witnesses, 22 to 24 were certified and had two holders or fewer when
+three witnesses were rolled back. They jumped to the fourth's snapshot at 25, which leaves a hole, and then the fourth was wiped. The witnesses signed on to 29,
+the end of the window. The replicas stayed at 21 and offered 22 to 24 for the remaining 22 s of the run.
+
+The leader did send the proposals again, for just this case. But a witness ignores a proposal below its head, and fills holes only from what
+others have published. The replicas had the statements, and would not give them out before they were served, nor serve them before they were held.
+
+| option | verdict |
+| --- | --- |
+| count a holder of a later number as a holder of the earlier ones | No: its snapshot does not have the changes of 22, which would then be served and die with the authority |
+| let a witness take a proposal below its head | It lacks the frontier before it, and the parts have left the stream. That is a second way to fill a hole |
+| **a witness that is asked to hold what it lacks fetches it as it would for a reader, and a replica answers for a statement whose certificate is committed** | No new message. It gives away nothing: the leader is sending that certificate to witnesses already |
+
+The trace showed a second fault. All three said that they held 25, the statement that they had jumped to. They had its text and its certificate, and not
+its changes. A holder now says so only when the ledger lacks nothing of that number.
+
+With the fix the traces part at 8.307 s, as the first witness lands from its jump. The three still jump to 25, and the fourth is still wiped. They fetch
+from the replicas, and statement 30 is held 1.6 s after the storm. The run publishes 109 statements in place of 29.
+
+My first version asked the ledger at every request to hold. That is a read, the simulator charges for it, and the traces parted by a microsecond
+at 2 s. The seed passed, which proved nothing. Now the ledger is asked only while it has holes.
+
+`TestWitnessesComeToHoldUnservedStatementsThatTheyJumpedOver` stalls without the first half of the fix, and catches a false holder without the second.
+
+## A repaired witness was still shut out (seed 9010379)
+
+Two of five witnesses sent malformed messages until 18 s, and the threshold was four. The transport ignored each for 10 s after that, until 27 s or so at the leader.
+Their pieces still came by way of relays that had not shut them out, until the relays changed. Then a tick took 3,305 ms.
+
+It is tempting to say that the storm had left a trace, and that the simulator timed ticks too soon. But a witness counts as able 3 s after its fault is
+undone, and no promise excepts one that the others are still punishing. The 10 s had no derivation. It is now 2 s, one constant for the transport and
+its model. That lets 500 liars waste 250 failed decodings a second in place of 50, where each may send 1,000 well-formed messages.
+
+The seed passes with 2 s throughout. It also passes with 2 s only from 16 s on, which leaves the trace the same until 18.186 s: statement 15 is then held 254 ms after its tick in place of 3,108.
+`TestRepairedWitnessesAreHeardInTime` has a tick of 7,366 ms with 10 s. It took five witnesses: with 60, enough were heard by way of relays to hide the fault.
+
+Fines can also outlast 3 s. They refuse only messages that take a signature or a pairing, and pieces, reports and `Held` are not among those.
