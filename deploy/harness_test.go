@@ -19,8 +19,8 @@ import (
 	"halden.example/halden/internal/dns/dnsserver"
 )
 
-// patience is generous, since these tests are about what happens and not how fast.
-const patience = 90 * time.Second
+// waitLimit is generous, since these tests are about what happens and not how fast.
+const waitLimit = 90 * time.Second
 
 var scratch string
 
@@ -67,7 +67,7 @@ func rootZones(t testing.TB) []string {
 // eventually waits until check returns no error.
 func eventually(t testing.TB, check func() error) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(waitLimit); ; time.Sleep(20 * time.Millisecond) {
 		if err := check(); err == nil {
 			return
 		} else if time.Now().After(deadline) {

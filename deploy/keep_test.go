@@ -18,7 +18,7 @@ func (n *network) follow(url string, statements int) {
 	n.t.Helper()
 	follower := must(client.New(client.Config{Roster: must(config.ReadRoster(n.roster())), Servers: []string{url}})).FollowFrom(1)
 	for range statements {
-		ctx, cancel := context.WithTimeout(n.t.Context(), patience)
+		ctx, cancel := context.WithTimeout(n.t.Context(), waitLimit)
 		_, err := follower.Next(ctx)
 		if cancel(); err != nil {
 			n.t.Fatal(err)

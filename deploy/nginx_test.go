@@ -103,7 +103,7 @@ func BenchmarkACrowdBehindNginx(b *testing.B) {
 
 	// Each follower has its own connection and makes its own requests. A hundred
 	// share a client, or checking the same certificate would take five cores.
-	ctx, cancel := context.WithTimeout(b.Context(), patience+time.Duration(*statements)*time.Second)
+	ctx, cancel := context.WithTimeout(b.Context(), waitLimit+time.Duration(*statements)*time.Second)
 	defer cancel()
 	direct := must(client.New(client.Config{Roster: roster, Servers: n.urls("authority")}))
 	first := must(direct.Head(ctx)).Number + 2
@@ -154,7 +154,7 @@ func BenchmarkACrowdBehindNginx(b *testing.B) {
 		}
 	}
 	// What the crowd has yet to fetch is a cost of those statements, not of the outage.
-	catchUp, stop := context.WithTimeout(b.Context(), patience)
+	catchUp, stop := context.WithTimeout(b.Context(), waitLimit)
 	defer stop()
 	head := must(direct.Head(catchUp)).Number
 	for _, follower := range followers {

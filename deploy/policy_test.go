@@ -133,7 +133,7 @@ func BenchmarkFullCertificatesBehindNginx(b *testing.B) {
 	for range readers {
 		crowd.Go(func() {
 			// A replica may not have heard of the statement yet.
-			for deadline := time.Now().Add(patience); !strings.Contains(fetch(cache+path), "/witnesses "); time.Sleep(time.Second) {
+			for deadline := time.Now().Add(waitLimit); !strings.Contains(fetch(cache+path), "/witnesses "); time.Sleep(time.Second) {
 				if time.Now().After(deadline) {
 					b.Error("a reader got no full certificate")
 					return

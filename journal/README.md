@@ -146,6 +146,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [A switch among two thousand processes](a-switch-among-two-thousand-processes.md) | Delay and loss for each packet, without root |
 | [Where the scenario format can be read two ways](reading-the-scenario-format.md) | We took the reading that is harder on the system |
 | [The closing check](the-closing-check.md) | The promises, listed again from the documents, against the present code |
+| [A hostile reading of the new path](a-hostile-reading-of-the-new-path.md) | Nine faults, each with a test that failed first. Nothing was found that puts off the last step of a round |
 | [An independent review](independent-review.md) | Seven rounds with a second checker that shares no code |
 | [A review of the second design](review-of-the-second-design.md) | No fault of safety, and eight that cost time |
 | [A review of previews and pacing](review-of-previews-and-pacing.md) â€  | No fault of safety, but a quarter of the witnesses could make rounds costly |

@@ -59,7 +59,7 @@ func TestFloodIsRationed(t *testing.T) {
 		for time.Sleep(time.Millisecond); len(honest.Inbox()) > 0; received++ {
 			<-honest.Inbox()
 		}
-		if time.Since(began) > patience {
+		if time.Since(began) > waitLimit {
 			t.Fatal("a flood was stopped, not slowed")
 		}
 	}
@@ -170,7 +170,7 @@ func TestLiarsCannotCrowdOutTheLeader(t *testing.T) {
 	leader.Send(part(2, wire.MaxPart), n.self)
 	select {
 	case <-n.Urgent():
-	case <-time.After(patience):
+	case <-time.After(waitLimit):
 		t.Fatal("the leader was not heard")
 	}
 }

@@ -24,7 +24,7 @@ func TestRecordingsCannotKeepReplicasApart(t *testing.T) {
 	a.Send(stream(2), b.self)
 	select {
 	case <-b.Urgent():
-	case <-time.After(patience):
+	case <-time.After(waitLimit):
 		t.Fatal("the replicas never met")
 	}
 }

@@ -60,7 +60,7 @@ func find(ctx context.Context, address string) (addr netip.AddrPort, trip time.D
 // probe returns the round trip of a packet of that size. One that is larger than the
 // transport's own may not be cut into fragments.
 func probe(ctx context.Context, addr netip.AddrPort, size int) (time.Duration, error) {
-	const tries, patience = 4, 500 * time.Millisecond
+	const tries, timeout = 4, 500 * time.Millisecond
 	c, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(addr))
 	if err != nil {
 		return 0, err
@@ -76,7 +76,7 @@ func probe(ctx context.Context, addr netip.AddrPort, size int) (time.Duration, e
 		if err := ctx.Err(); err != nil {
 			return 0, err
 		}
-		c.SetDeadline(time.Now().Add(patience))
+		c.SetDeadline(time.Now().Add(timeout))
 		c.Write(sent) // a failure is a lost packet
 		if n, _ := c.Read(got); n == size && got[0] == echoByte && bytes.Equal(got[1:n], sent[1:]) {
 			return time.Since(first), nil

@@ -103,8 +103,8 @@ func (p *peer) enqueue(lane wire.Lane, frames [][]byte, now time.Time) {
 	p.pump(now)
 }
 
-// patience is how long a shard may be on its way before it counts as lost.
-func (p *peer) patience() time.Duration {
+// lossTimeout is how long a shard may be on its way before it counts as lost.
+func (p *peer) lossTimeout() time.Duration {
 	trip := p.roundTrip
 	if trip == 0 {
 		trip = firstRoundTrip
@@ -115,7 +115,7 @@ func (p *peer) patience() time.Duration {
 
 // pump sends what the windows have room for, and sets the timer.
 func (p *peer) pump(now time.Time) {
-	patience, timedOut := p.patience(), false
+	timeout, timedOut := p.lossTimeout(), false
 	for _, q := range p.queues() {
 		for len(q.parcels) > 0 && now.Sub(q.parcels[0].queued) > q.staleAfter {
 			p.remove(q, 0)
@@ -124,11 +124,11 @@ func (p *peer) pump(now time.Time) {
 		if len(q.parcels) == 0 {
 			continue
 		}
-		flying, lost, oldest := q.review(now, patience)
+		flying, lost, oldest := q.review(now, timeout)
 		p.t.resent.Add(uint64(lost))
 		timedOut = timedOut || lost > 0
 		p.fill(q, q.window-flying, now)
-		p.remind(oldest.Add(patience), now)
+		p.remind(oldest.Add(timeout), now)
 	}
 	if timedOut {
 		p.silences++
@@ -138,13 +138,13 @@ func (p *peer) pump(now time.Time) {
 
 // review gives up on the shards that have been on their way for too long. It
 // returns how many still are, and since when.
-func (q *queue) review(now time.Time, patience time.Duration) (flying, lost int, oldest time.Time) {
+func (q *queue) review(now time.Time, timeout time.Duration) (flying, lost int, oldest time.Time) {
 	oldest = now
 	for _, c := range q.underWay() {
 		for i, at := range c.sentAt {
 			switch {
 			case at.IsZero():
-			case now.Sub(at) >= patience:
+			case now.Sub(at) >= timeout:
 				c.sentAt[i], c.resent = time.Time{}, true
 				lost++
 			default:

@@ -14,13 +14,13 @@ func TestResentMessagesArriveOnceOverABadLink(t *testing.T) {
 	t.Parallel()
 	a, b := witness(t, 0), witness(t, 1)
 	(&link{loss: 0.1, delay: 5 * time.Millisecond, jitter: 10 * time.Millisecond}).join(t, a, b)
-	a.inspect(b, func(p *peer) bool { p.bulk.staleAfter = patience; return true })
+	a.inspect(b, func(p *peer) bool { p.bulk.staleAfter = waitLimit; return true })
 	missing := map[uint64]wire.Message{}
 	for i, size := range []int{1, 1300, 9000, wire.MaxPart, 40, 70_000, 9000, 9000, 1, 9000, 9000, 9000} {
 		missing[uint64(i)] = part(uint64(i), size)
 		a.Send(missing[uint64(i)], b.self)
 	}
-	for timeout := time.After(patience); len(missing) > 0; {
+	for timeout := time.After(waitLimit); len(missing) > 0; {
 		select {
 		case d := <-b.Inbox():
 			n := d.Message.(*wire.Part).Head
@@ -52,7 +52,7 @@ func TestCutLeavesNoStaleMessages(t *testing.T) {
 		if !reflect.DeepEqual(d.Message, stream(3)) {
 			t.Fatalf("got %+v", d.Message)
 		}
-	case <-time.After(patience):
+	case <-time.After(waitLimit):
 		t.Fatal("the path stayed mute")
 	}
 }

@@ -184,7 +184,7 @@ func TestReplicasTakeNoRecordingAfterARestart(t *testing.T) {
 			if !reflect.DeepEqual(d.Message, stream(uint64(2+i))) {
 				t.Fatalf("got %+v", d.Message)
 			}
-		case <-time.After(patience):
+		case <-time.After(waitLimit):
 			t.Fatal("the replicas never met")
 		}
 		attacker.play(b, recorded)

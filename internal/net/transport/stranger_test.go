@@ -86,7 +86,7 @@ func TestRaftHasItsOwnSocketAndReader(t *testing.T) {
 		a.Send(datagram(i), b.self) // each only once
 		select {
 		case <-b.Urgent():
-		case <-time.After(patience):
+		case <-time.After(waitLimit):
 			t.Fatalf("message %d was lost in the flood", i)
 		}
 	}

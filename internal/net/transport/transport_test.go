@@ -123,7 +123,7 @@ func TestProbe(t *testing.T) {
 		if echo, ok := d.Message.(*wire.Echo); !ok || d.From != b.self || echo.RoundTrip < 40*time.Millisecond {
 			t.Errorf("got %+v from %s", d.Message, d.From)
 		}
-	case <-time.After(patience):
+	case <-time.After(waitLimit):
 		t.Fatal("no echo")
 	}
 }
@@ -179,7 +179,7 @@ func TestAReplicasProbesMayOverlap(t *testing.T) {
 		}
 		return true
 	})
-	for echoes, timeout := 0, time.After(patience); echoes < 100; {
+	for echoes, timeout := 0, time.After(waitLimit); echoes < 100; {
 		select {
 		case d := <-a.Urgent():
 			if _, ok := d.Message.(*wire.Echo); ok {

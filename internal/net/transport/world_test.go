@@ -21,8 +21,8 @@ import (
 	"halden.example/halden/internal/testkit/testnet"
 )
 
-// patience is how long a test waits for something that must happen.
-const patience = 30 * time.Second
+// waitLimit is how long a test waits for something that must happen.
+const waitLimit = 30 * time.Second
 
 var network = testnet.New(40, 21)
 
@@ -177,7 +177,7 @@ func part(n uint64, size int) wire.Message {
 // await returns once n has received m from that peer, and discards all before it.
 func (n *testNode) await(t testing.TB, from *testNode, m wire.Message) {
 	t.Helper()
-	for timeout := time.After(patience); ; {
+	for timeout := time.After(waitLimit); ; {
 		var d Delivery
 		select {
 		case d = <-n.Inbox():
@@ -211,7 +211,7 @@ func (n *testNode) insist(t testing.TB, to *testNode, m wire.Message) {
 
 func eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(waitLimit); !holds(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("still waiting until %s", what)
 		}
@@ -243,7 +243,7 @@ func (c tap) addr() netip.AddrPort { return netip.MustParseAddrPort(c.LocalAddr(
 
 func (c tap) next() []byte {
 	packet := make([]byte, 1500)
-	c.SetReadDeadline(time.Now().Add(patience))
+	c.SetReadDeadline(time.Now().Add(waitLimit))
 	return packet[:testnet.Must(c.Read(packet))]
 }
 
