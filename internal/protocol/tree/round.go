@@ -101,7 +101,7 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 }
 
 // has reports whether there is no need to ask the witness at index i, a member of t.
-// Its own piece is enough, even if that is wrong. In an audit, only a verified report does.
+// Its own piece is enough, even if that is wrong. In an audit, only a verified report is.
 func (o *round) has(t *tally, i int) bool {
 	if o.audit != nil {
 		return o.pieces[i] != nil || o.audit.signers.Has(i)
