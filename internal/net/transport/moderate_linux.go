@@ -25,8 +25,8 @@ const (
 	// The symbols of a smaller segment are too few to be worth a timer.
 	bulkSegment = 8 * wire.SymbolSize
 
-	// There is no pause for this long after a proposal: a relay is waiting for its group's
-	// pieces, and a witness that is short of symbols for its repairs.
+	// There is no pause for this long after a proposal, unless its certificate comes first: a
+	// relay is waiting for its group's pieces, and a witness that is short of symbols for repairs.
 	roundTime = 300 * time.Millisecond
 )
 
@@ -35,7 +35,7 @@ type moderator struct {
 	packets  int           // read since the socket was last empty
 	bulk     bool          // a symbol of a large segment was among them
 	length   time.Duration // of the next pause, from shortestPause to longestPause
-	proposed time.Time     // when the last proposal came
+	proposed time.Time     // when the last proposal came; zero if a certificate has come since
 }
 
 func (m *moderator) note(message wire.Message, now time.Time) {
@@ -44,6 +44,8 @@ func (m *moderator) note(message wire.Message, now time.Time) {
 		m.bulk = m.bulk || message.Segment.Size >= bulkSegment && now.Sub(m.proposed) >= roundTime
 	case *wire.Proposal:
 		m.bulk, m.proposed = false, now
+	case *wire.Published:
+		m.proposed = time.Time{}
 	}
 }
 

@@ -31,6 +31,9 @@ func TestWhenTheReaderPauses(t *testing.T) {
 		{"a proposal", 0, new(wire.Proposal), 1, 0},
 		{"a symbol during its round", roundTime - 1, bulkSymbol, 1, 0},
 		{"one after it", roundTime, bulkSymbol, 1, longestPause},
+		{"the next proposal", time.Second, new(wire.Proposal), 1, 0},
+		{"its certificate", time.Second, new(wire.Published), 1, 0},
+		{"a symbol after that", time.Second, bulkSymbol, 1, longestPause},
 	} {
 		m.packets = step.packets
 		m.note(step.message, start.Add(step.at))
