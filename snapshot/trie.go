@@ -11,8 +11,9 @@ const (
 	runSize = 2 << 10
 	// Each edit copies and hashes its whole run, and the same names tend to change again.
 	// So a few edits leave smaller runs behind, and only runs that small are joined.
+	// A second of 300 changes makes 500 to 1,000 steps, which should count as few.
 	editedRunSize = 640
-	fewEdits      = 512
+	fewEdits      = 2048
 )
 
 // A node is an immutable subtree. It is one of:
