@@ -32,6 +32,10 @@ const (
 	requestTimeout = 3 * time.Second
 	// copyPerByte is the time that a large request gets to reach the other replicas.
 	copyPerByte = 30 * time.Microsecond
+	// A look at the requests is followed by a millisecond without one for every so many that
+	// still wait. Each new one, and each that is due to be sent again, calls for a look at
+	// all, so otherwise a backlog would cost its square when the replica can least afford it.
+	requestsPerRest = 100
 )
 
 // inbox is the requests that wait. There may be thousands, and the replica steps
@@ -43,6 +47,7 @@ type inbox struct {
 	storing  int                 // the bytes of their blobs
 	intake   *rate.Limiter       // see [newIntake]
 	tendAt   time.Time           // when they are next looked at, if nothing else changes
+	restsTo  time.Time           // there is no look before this
 	tended   progress            // as of the last look
 }
 
@@ -116,6 +121,10 @@ func (r *Replica) tendRequests() {
 	if now == r.tended && r.now.Before(r.tendAt) {
 		return
 	}
+	if r.now.Before(r.restsTo) {
+		r.tendAt = r.restsTo
+		return
+	}
 	// Those that have entered wait in the order of the log, so unless that has changed or a
 	// statement has come, none can be decided behind the first that is not.
 	all := now.term != r.tended.term || now.published != r.tended.published
@@ -132,6 +141,7 @@ func (r *Replica) tendRequests() {
 	for _, q := range requests {
 		r.tend(q, true)
 	}
+	r.restsTo = r.now.Add(time.Duration(len(r.requests)/requestsPerRest) * time.Millisecond)
 }
 
 // tend answers q or puts it back in the inbox. Unless told to, it does not put back one that
