@@ -49,6 +49,17 @@ the leader tried to hand over for its slow disk. A run of 2,000 other processes 
 **The last row was a surprise.** Only two ticks were late, though every hello between old and new was wrong. Ignoring what follows the last field has this cost: a field in the wrong place
 is often misread, where it used to be refused. The lab caught it by luck, so a plain test now holds every kind to its released bytes.
 
+## Larger
+
+| witnesses | how | late ticks | worst wait |
+| --: | --- | --: | --: |
+| 280 | processes, the root zone; version 6 from 25 s, 5 from 30 s, 6 from 56 s | 0 | 888 ms |
+| 2,000 | simulated, which plays the restarts but has only one version | 0 | 778 ms |
+| 2,000 | processes, on 32 cores that were 98% busy | 55 | 36 s |
+
+**The last one failed, and shows nothing either way.** The lab gives witnesses only the cores that nothing else wants, and other work left them 10. At the 9 ms a statement that they
+take in the run of 280, they need 18. They logged 16,858 stalls, and two were still catching up when the run ended. It wants repeating on a quiet machine.
+
 ## Not done
 
 The form of packets, and their keys, stay `halden/5`. To change them would take the two steps that a file takes. Nothing stops an operator from taking one replica two versions ahead; `halden status` warns, and
