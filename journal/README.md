@@ -66,6 +66,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked �
 | [The snapshot trie](the-snapshot-trie.md) | A binary trie, stored in runs of 2 KiB, with one kind of proof |
 | [A million names](a-million-names.md) | A witness takes 282 MiB in place of 410, and a batch of 21 MB takes 27 s in place of over 60 |
 | [Catching up from many peers](catching-up-from-many-peers.md) | One certificate for 16 statements, and a jump beyond 512 |
+| [Catching up with a busy log](catching-up-with-a-busy-log.md) | The distance is bytes, not statements: back in 2 s, where it took over 10 |
 | [Spreading a batch](spreading-a-batch.md) † | Three designs: cells, relays, and every witness supplying the next |
 | [Previews](previews.md) † | Sending changes ahead of the tick paid, but still loaded the relays |
 | [A busy zone on a thin link](a-busy-zone-on-a-thin-link.md) † | A large proposal cannot be sent to everyone directly |
