@@ -35,16 +35,25 @@ The simulator, 200 witnesses, `busy-shifts` with its rate, absence and zone vari
 | root | 300 | 30 s | 2.1 | 3.2 | none | 364 |
 | root, 2,000 witnesses | 300 | 30 s | 2.1 | 3.2 | none | 476 |
 | root | 1,000 | 30 s | 2.1 | 3.1 | all | 612 |
+| root, 2,000 witnesses | 1,000 | 30 s | 2.1 | 4.0 | 478 of 480 | 531 |
 | root | 1,000 | 120 s | 2.1 | 3.3 | all | 391 |
+| 25 MB | 300 | 50 s | 3.1 | 4.1 | none | 468 |
+| 25 MB | 300 | 100 s | 5.3 | 9.1 | none | 2,025 |
 | 25 MB | 1,000 | 30 s | 3.1 | 4.8 | none | 859 |
 | 25 MB | 1,000 | 60 s | 5.8 | 7.5 | none | 2,438 |
+| 25 MB | 1,000 | 150 s | 11.9 | over 13 | 2 of 44 | 7 ticks were late |
+
+With 200 real processes, `busy-shifts` has no late tick, and its longest wait is 845 ms.
 
 In [`busy-amnesia`](../review/scenarios/busy-amnesia.json), wiped witnesses had answered 503 for over 30 s. They now serve after 0.3 to 4.9 s.
 
 With every path at 300 ms and 10% loss, and 300 changes a second, the first piece takes up to 5.6 s after 8 s away, and 9.7 s after 30.
-That is a miss, and [the envelope](../docs/on-time.md#coming-back) says so.
+That is a miss, as the long absences from a large zone are, and [the envelope](../docs/on-time.md#coming-back) says so.
 
 ## What went wrong on the way
 
 The first test with liars failed. Four near peers who sent one chunk in eight kept the last statement away for over 3 s: a chunk that was written off went back to the
 first source in line, who had just skipped it. A source that skips a chunk is now asked after the others. Such liars still stretch 30 statements from 1.0 s to 2.7, and silent ones to 1.8.
+
+We first wrote the envelope in bytes alone: 10 MB, so 100 s at 300 changes a second. Measured, that took up to 9.1 s, about 25 statements a second. The likely limit there is the
+sixteen runs, and not the 4 MB. We also expected the jump to win at 50 MB of changes against a zone of 28 MB. It seldom did, and we have not looked into why.
