@@ -114,6 +114,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked �
 | [A key and a socket for each replica](a-key-and-a-socket-for-each-replica.md) | The authority's key only vouches for a replica's, and Raft never queues behind witnesses |
 | [Real networks](real-networks.md) | Packets fit a path of 1,280 bytes, and replicas pass on those between IPv4 and IPv6 |
 | [Getting out of QUIC's way](transport.md) † | Waking up, and not cryptography, was the cost of a message |
+| [What a busy witness costs](what-a-busy-witness-costs.md) | Waking for each symbol was a quarter of it; what is left has no single cause |
 | [What a packet costs](what-a-packet-costs.md) † | About 7 µs, of which the kernel has the largest part |
 
 ## Disks

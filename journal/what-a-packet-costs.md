@@ -1,6 +1,7 @@
 # What a packet costs
 
-*The gathering of packets and the single write for many have since been [taken out](what-earns-its-place-around-the-runtime.md).*
+*The gathering of packets and the single write for many have since been [taken out](what-earns-its-place-around-the-runtime.md). Gathering
+[came back](what-a-busy-witness-costs.md) for the stream.*
 
 A batch of 1.2 MB for 2,000 witnesses is two million packets, each of which passes the kernel twice in the lab. All figures
 are from one virtual machine that was busy with other work.
