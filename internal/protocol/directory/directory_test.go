@@ -97,6 +97,22 @@ func TestRestartedStandbyRalliesTheWitnesses(t *testing.T) {
 	}
 }
 
+// The witnesses hear proposals all the while, and so do not miss the leader.
+func TestRestartedLeaderCallsOnThoseWhoSpeakToIt(t *testing.T) {
+	n := newNetwork(40, "somewhere")
+	n.startServer(0)
+	for range 3 {
+		for i, c := range n.clients {
+			c.Asked()
+			n.servers[0].Receive(core.Witness(n.Roster, i), new(wire.Held))
+		}
+		n.Run(500 * time.Millisecond)
+	}
+	if got := n.servers[0].Reachable(); got != 40 {
+		t.Errorf("%d of 40 witnesses have said hello", got)
+	}
+}
+
 func TestALateHelloDoesNotUndoALaterOne(t *testing.T) {
 	n := newNetwork(4, "somewhere")
 	var first *wire.Hello

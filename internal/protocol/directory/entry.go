@@ -24,6 +24,7 @@ type Entry struct {
 	Missed   int
 	answered time.Time // when the last round that it answered was closed
 	heard    time.Time // when its last hello came
+	called   time.Time // when it was last asked for one
 
 	// The rest is from that hello, and may be false.
 	Contact      wire.Contact // its Address is "" until the first

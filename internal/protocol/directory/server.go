@@ -133,6 +133,9 @@ func (s *Server) Ready(roster *cosign.Roster, head uint64) (n int) {
 
 // Receive reports whether it has dealt with a message.
 func (s *Server) Receive(from core.Peer, m wire.Message) bool {
+	if _, hello := m.(*wire.Hello); !hello {
+		s.callIfUnknown(from)
+	}
 	switch m := m.(type) {
 	case *wire.Hello:
 		if e := s.byPeer[from]; e != nil && m.Contact.Name == string(from) && m.Contact.Address != "" {
@@ -148,6 +151,20 @@ func (s *Server) Receive(from core.Peer, m wire.Message) bool {
 		return false
 	}
 	return true
+}
+
+// callIfUnknown asks a witness that has spoken, but has not said hello, to do so. A leader that
+// restarts within [longSilence] is not missed by those whom relays keep supplied with proposals,
+// and could not ask them itself until their next hello, up to 25 s later.
+func (s *Server) callIfUnknown(p core.Peer) {
+	e := s.byPeer[p]
+	if e == nil || e.Contact.Address != "" || !s.leading {
+		return
+	}
+	if now := s.env.Clock.Now(); now.Sub(e.called) >= rallyEvery {
+		e.called = now
+		s.pacer.Send(&wire.Rally{Replica: string(s.env.Self)}, p)
+	}
 }
 
 // onHello costs one small reply at most, whatever the hello says.
