@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,4 +63,22 @@ func TestWitnessesComeToHoldUnservedStatementsThatTheyJumpedOver(t *testing.T) {
 			n.await(10*time.Second, "the log to move on", func() bool { return n.head() > top })
 		})
 	}
+}
+
+// Only the replicas have the log, and each of its statements is too large to share an answer.
+// One at a time, each would cost the second for which a witness first tries its peers.
+func TestWitnessesThatAreAllBehindABusyLogCatchUpSoon(t *testing.T) {
+	n := newNetwork(t, 3)
+	for range 10 {
+		n.untilPhase(100 * time.Millisecond)
+		for range 10 {
+			n.must(n.submit(n.leader(), n.change(strings.Split("abcdefghij", "")...)))
+		}
+	}
+	n.untilPhase(700 * time.Millisecond)
+	for i := range n.keys.Roster.Witnesses {
+		n.Kill(core.Witness(n.keys.Roster, i))
+		n.startWitness(n.keys, i)
+	}
+	n.publishes(1, 7*time.Second)
 }

@@ -74,6 +74,14 @@ func (v *server) serve(from core.Peer, question message) {
 	}
 	*answer.Header() = wire.Call{ID: question.Header().ID, Head: v.ledger.Head().Number}
 	send(answer, from)
+
+	// A witness replays from a replica only if its peers are as far behind, and then none of them can
+	// prove to it how long the log is. Without that it would fetch one run at a time.
+	if m, ok := answer.(*wire.Entries); ok && v.env.Self.IsReplica() && !from.IsReplica() {
+		if q := question.(*wire.AskEntries); q.First == q.Head+1 && q.Head+uint64(len(m.List)) < m.Head {
+			send(&wire.Published{Certificate: v.ledger.Certificate()}, from)
+		}
+	}
 }
 
 // answer returns nil if the ledger cannot help, and the bytes that it read.
