@@ -1,6 +1,6 @@
 # What the seeds found
 
-Of 60,000 storms at commit 558b30a, two failed. A seed replays only at its commit, so each was diagnosed there, and played there again
+Of 60,000 storms at commit 558b30a two failed, and of 106,000 at f688a2b three. A seed replays only at its commit, so each was diagnosed there, and played there again
 with nothing but its fix. To show that the fix is why it passes, the two traces must be the same up to the moment at which the fix acts.
 
 ## The leader waited for ever for holders (seed 9050909)
@@ -42,3 +42,37 @@ The seed passes with 2 s throughout. It also passes with 2 s only from 16 s on, 
 `TestRepairedWitnessesAreHeardInTime` has a tick of 7,366 ms with 10 s. It took five witnesses: with 60, enough were heard by way of relays to hide the fault.
 
 Fines can also outlast 3 s. They refuse only messages that take a signature or a pairing, and pieces, reports and `Held` are not among those.
+
+## Everyone was behind, and nobody knew how far (seeds 11521590 and 11201067)
+
+All the signing witnesses were rolled back, on a log whose statements are too large to share an answer. They caught up at about
+two seconds a statement, and the first run ended before they had: it counts as a stall. In the second a tick took 3,445 ms.
+
+I first guessed that fetching a busy log's changes side by side, which had landed since, would cure both. With that alone both still failed.
+Replay runs ahead only as far as a certificate proves the log to go. That usually comes from a peer or down the tree, but the peers were as far behind and
+nothing new could be certified. So each statement was a rumour to be checked by itself: a round of peers, then a replica, and the same again for its changes.
+
+| option | verdict |
+| --- | --- |
+| believe the head that a replica claims | No: catching up trusts nobody |
+| ask for an anchor whenever the rumour is over one run away | It goes round the same peers first, and they overwrite the rumour with their own heads |
+| answer every hello from behind with the newest certificate | A pairing at every start, for a case that is rare |
+| **a replica that cuts a witness's first run short also sends its newest certificate** | A witness asks a replica only when its peers have failed it, so this costs nothing otherwise |
+
+Each trace is the same up to the first such certificate, and the witnesses sign 4.9 s and 2.1 s after the storm, in place of 21 and 16.
+In `TestWitnessesThatAreAllBehindABusyLogCatchUpSoon` ten such statements take 3.8 s, and 17.7 s without.
+
+**Not mended:** batches are still fetched one after another, each after its second with the peers. When only the replicas had ten of them, the log stood still for 15 s.
+
+## A leader that restarted too quickly to be missed (seed 1000001241655)
+
+The only replica was away for half a second, and forgot where the witnesses were. They say hello after 2.5 s without a proposal, but relays kept supplying
+three of the five. So the leader had no address for those until their routine hellos, 17 s later, and its ladder skipped them, though it had been hearing their
+pieces. When it had a single relay, and that one did not deliver, the tick waited for the next stamp: 3,234 ms.
+
+A standby that restarts has the leader call on the witnesses. Nothing did so for the leader itself. Now it calls on any witness that speaks to it and
+has no address, at most every 2.5 s. After a restart of the whole authority that is at least a threshold, since so many must answer before it stamps anything.
+A witness that speaks only to its relays still waits for its routine hello.
+
+The fix also acts when a network first starts, which changes the whole run. Switched on from 15 s, it leaves the trace the same until the restarted leader's first call.
+All five have then said hello by 17.4 s, and the seed passes. `TestRestartedLeaderCallsOnThoseWhoSpeakToIt` hears from 0 of 40 without it.
