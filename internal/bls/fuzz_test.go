@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
@@ -113,7 +114,7 @@ func FuzzAggregates(f *testing.F) {
 				t.Errorf("%s refuses true claims", l.Name())
 			}
 			claims[0].Signature, claims[1].Signature = claims[1].Signature, claims[0].Signature
-			if l.VerifyAll(claims, domain) || l.Verify(&key, append(message, 0), domain, signature) == nil {
+			if l.VerifyAll(claims, domain) || l.Verify(&key, append(slices.Clip(message), 0), domain, signature) == nil {
 				t.Errorf("%s accepts false claims", l.Name())
 			}
 			return fmt.Sprint(l.Save(&key), signature)
