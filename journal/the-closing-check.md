@@ -40,10 +40,10 @@ Those of 2,000 had a disk.
 
 | scenario | first pass | last pass | last pass, 2,000 |
 | --- | --: | --: | --: |
-| `failover` |  | 902 |  |
+| `failover` |  | 902 | 924 |
 | `amnesia` | **407** | 340 | 624 |
-| `outage` | 332 | 344 |  |
-| `liars` | 820 | 635 |  |
+| `outage` | 332 | 344 | 1,451 |
+| `liars` | 820 | 635 | 911 |
 | `lying-authority` | 291 | 306 |  |
 | `bursts` | 396 | 638 |  |
 | `quarter` | 676 | 753 | 1,011 |
@@ -73,6 +73,7 @@ Those of 2,000 had a disk.
 
 - **Expected, and alike in both passes.** `barely-able` has 13 late ticks, from the moment when all three replicas are at 300 ms and 10%. The worst is 7.3 s, where the threat model speaks of about 4.
   `forgetful-majority` loses 4 changes and `one-replica` 3, as every replica is rolled back. The one replica's full certificates go with its disk, and in the first pass two changes that were sent again came out of order.
+- **With 2,000** there was time for five scenarios. `busy` and `schemers` were not among them, and both were late on an earlier commit (below), so this check does not show that they are on time at that size.
 - **The other bold figures** are the findings above. Both runs of `busy-amnesia` had the long 503s, and no late tick.
 - **The last pass's small runs** held 150,489 acknowledged changes and 18,649 refused ones against the log, with 15,666 answers of 429, 8,428 certificates, 4 handovers and 345 zones from BIND.
   `operate` met no redirection that time, so it was played once more with ten times the reads. It met 34, and held.
@@ -102,7 +103,7 @@ Each was read against its form at 86df341.
 | The tree's `TestLossCostsNoSecondRoundTrip` and `TestTheTreeReturnsWhenTheLossEnds` | **Deleted without a successor,** and the first failed on the new tree in 13 rounds of 20. Both are back with their limits, and the tree was fixed. Under 40 other seeds the first passes every time. The second keeps both limits every time, but misses its premise, that the leader asks everyone in heavy loss, under 15 |
 | A batch among dead and forging suppliers; among suppliers that trickle | **Deleted without a successor.** Both are back, for the stream, with the same sizes and limits |
 | The resolver's `reaches` | **Looser:** it took a refusal for success, for some 30 callers. It is strict again |
-| A gang's bursts, cut from 128 MB to 10 | **Weaker,** and cut after a failure. We accept it because L7, which is older, leaves out whoever fills the leader's link |
+| A gang's bursts, cut from 128 MB to 10 | **Weaker,** and cut after a failure. We accept it because L7, which is older, leaves out whoever fills the leader's link. Promise 5's own table does not say so |
 | `TestMalformed`, `TestMalformedMessagesShutOut`, `FuzzDecode` | Looser by just what upgrades need: unknown kinds, and 128 bytes at the end. Each has a new test of that |
 | `TestOverloadPasses` with 20 delegations | As strict: the old simulator gave it 20 names. Witnesses that all load a real zone on one core were not tested then, and are not now |
 | `full_left_out`, and the test of 180 signers | Both are new, so nothing was weakened. A former liar's absence goes unmeasured, by `review/` too |
