@@ -88,8 +88,9 @@ The worst strategies are in `lab/scenarios/attacks/`, and `TestKnownAttacks` pla
 | `flood-in-the-round` | signs nothing, and spends a second's messages in the 100 ms in which the honest pieces arrive | 383 ms | 462 ms |
 | `patient-spoilers` | earns the posts for 8 s. Then relays report nobody, a fifth spoil the lots, and the rest trickle in over a second | 336 ms | 710 ms |
 | `spoilers-at-the-edge` | with all others at 300 ms and 10%: passes on no symbol, holds no certificate, and sends wrong pieces late | 1,832 ms | 1,905 ms |
+| `spoil-and-pester` | found later, by half an hour's search, and played for 30 s: wrong pieces force an audit, while costly requests fill the leader's thread | | 1,158 ms |
 
-The last took 2,954 ms against the first version of the stream. We had expected the cleverest strategies to be the worst, but at the edge
+`spoilers-at-the-edge` took 2,954 ms against the first version of the stream. We had expected the cleverest strategies to be the worst, but at the edge
 plain silence (`ignore *`, 2,697 ms then) came within 260 ms of the worst that we could write.
 
 ## What it misses
