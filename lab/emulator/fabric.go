@@ -64,7 +64,8 @@ func startFabric(c Config) (*fabric, error) {
 			f.ports[i].in.perByte = 8000 / node.Mbit
 		}
 	}
-	for range max(1, min(runtime.NumCPU()/3, len(c.Nodes)/50)) {
+	// During a batch every witness sends 5,000 packets a second, and eight keep a shard well within its core.
+	for range max(1, min(runtime.NumCPU()/3, len(c.Nodes)/8)) {
 		sock, err := openSocket(f.port)
 		if err != nil {
 			return nil, err
