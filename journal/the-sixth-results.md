@@ -7,7 +7,7 @@ The new tree and stream, beside those that they replaced. "New" is `272f203` unl
 | aim | measured |
 | --- | --- |
 | `harder/busy`, 2,000 processes on one machine: no late tick, changes within 2,500 ms | **3 to 24 of 30 ticks late, and changes wait over 12 s.** The old path had 1 late tick in each run |
-| `harder/schemers`, 2,000 processes on one machine: no late tick | 16 late in one run, and 30 in another beside other work, both on earlier commits. The machine was 85 to 92% busy. On separate machines there were none |
+| the simulator's medians within 10% of real machines' | 12% in `quarter`, and 15% in `registry`. The other three are within 3% |
 | `steady` with processes: the leader at most 60 ms, a witness 4 ms | **144 to 170 ms**, and 4.5 to 4.8. The old path took 53 to 69, and 3.7 to 4.1 |
 | `liars`, simulated: worst at most 1,000 | 1,116, in the one round in which 500 first sign wrongly |
 | `harder/registry`, simulated: changes within 2,000 at p99 | 2,119. The run has a fail-over; without one it is 1,658 |
@@ -87,13 +87,38 @@ copies that is more than 32 cores, and the kernel begins to drop packets. The ol
 The leader does shrink its segments, but not enough. Rounding them down to whole blocks took two simulated overloads from 4 and 15 late ticks to 1 and 3. That is no cure, and is not in.
 
 Two earlier sets: `steady` at `20d67d6`, with the new tree alone, took 260 to 263 at the median against 253 to 255. `harder/busy` at `d150f0c` had 21, 20 and 13 late
-ticks, against 0, 0 and 2 for `fa263eb`. [The closing check](the-closing-check.md) has the other scenarios with processes, and [a million names](a-million-names.md) has that one.
+ticks, against 0, 0 and 2 for `fa263eb`. [The closing check](the-closing-check.md) has the other scenarios with processes.
+
+**`harder/schemers`** took 248 / 524 / 536 with no late tick. At the end a witness had 14 MiB and the leader 51. Two runs of earlier commits, while the machine was 85 to 92% busy and had other work, had 16 and 30 late ticks.
+
+**`harder/million`** first failed, with 26 late ticks and a worst of 16.3 s. The emulator had one thread for sixty nodes, and ran up to 1.5 s late during the batch. With one for every eight nodes, and the
+scenario unchanged, it took 275 / 554 / 776 with no late tick, in 287 MiB a witness. So a network that is much slower than promised during a batch still makes ticks late. [A million names](a-million-names.md) has the earlier runs.
 
 ## Separate machines
 
-These runs are being made.
+Three replicas and a client with eight cores each, and 50 machines of four cores for the witnesses, in six regions 20 to 280 ms from the replicas, with 1% loss.
+They were virtual machines in one place. Their traffic went through tunnels that share their cores, and their processors may differ by a factor of two. The hosts
+[caused the faults themselves](../docs/lab-hosts.md), so the nearest witnesses stood for the relays. `quarter` lacks its cut, and `registry` its fail-over. The simulator had the same regions and sizes.
+
+| scenario | witnesses | machines | simulator | medians differ by | the first set: machines, simulator |
+| --- | --: | --- | --- | --: | --- |
+| `steady` | 2,000 | 286 / 304 / 304 | 279 / 280 / 280 | 3% | 348, 307 |
+| `quarter` | 2,000 | 327 / 588 / 633 | 291 / 568 / 640 | **12%** | 401, 338 |
+| `schemers` | 2,000 | 286 / 487 / 536 | 278 / 363 / 363 | 3% | 343, 306 |
+| `registry` | 1,000 | 338 / 379 / 379, changes 1,740 | 295 / 305 / 305, changes 1,689 | **15%** | 396, 323 |
+| `migration` | 500 | 282 / 880 / 880, batch 8.8 s | 278 / 289 / 289, batch 6.3 s | 1% | 339, 304 |
+
+No tick was late, and no promise was broken. The simulator is too hopeful where the leader is busy: in `registry` the real one took 751 ms a statement, and the simulated one 316.
+
+**Power cuts,** with 500 witnesses and three batches of 6,000 delegations: a quarter of the witnesses, then the first replica, then all the replicas with over half of the witnesses.
+Nothing was lost, the worst covered tick took 702 ms, and publishing resumed 1.3 s after the last restart. The cuts came about 6 s after each batch was submitted, as it was being published. In the first
+set they came 15 s after, while the batches were slower, and nothing was lost either.
+
+The first set was of `558b30a`, with 20 ms of jitter, and every median was 12 to 23% over the simulator's. These tunnels keep packets in order, so under load their jitter acts as delay. The second set has
+none on the paths of a round, on either side. Two runs of the first set showed 28 violations, all that we looked at naming one host's witnesses at one late statement: our script had packed that host's records before the client ended.
+A set between the two never started, because processes of the first still held the ports.
 
 ## The choice
 
 The new path stays. It carries five times the changes, its worst case can be added up, and no strategy has made it late. The old one is cheaper on a quiet zone and on one crowded
-machine, and 350 liars halt it. [One ladder](one-ladder.md#the-loser) says how to run it.
+machine, and 350 liars halt it. The rival that the plan names, with the changes in the proposal, has not been built. It might suit that one machine better. [One ladder](one-ladder.md#the-loser) says how to run it.
