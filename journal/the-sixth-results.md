@@ -91,6 +91,8 @@ ticks, against 0, 0 and 2 for `fa263eb`. [The closing check](the-closing-check.m
 
 **`harder/schemers`** took 248 / 524 / 536 with no late tick. At the end a witness had 14 MiB and the leader 51. Two runs of earlier commits, while the machine was 85 to 92% busy and had other work, had 16 and 30 late ticks.
 
+**An upgrade** of all 2,000, with some rolled back, took 334 / 970 / 970 with no late tick. An earlier run had 55 late ticks, while other work kept the machine 98% busy.
+
 **`harder/million`** first failed, with 26 late ticks and a worst of 16.3 s. The emulator had one thread for sixty nodes, and ran up to 1.5 s late during the batch. With one for every eight nodes, and the
 scenario unchanged, it took 275 / 554 / 776 with no late tick, in 287 MiB a witness. So a network that is much slower than promised during a batch still makes ticks late. [A million names](a-million-names.md) has the earlier runs.
 
