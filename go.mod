@@ -9,6 +9,7 @@ require (
 	github.com/chromedp/cdproto v0.160.1
 	github.com/chromedp/chromedp v0.24.0
 	github.com/consensys/gnark-crypto v0.21.0
+	github.com/klauspost/compress v1.20.5
 	github.com/klauspost/reedsolomon v1.14.2
 	github.com/miekg/dns v1.1.74
 	github.com/prometheus/client_golang v1.25.0

@@ -117,10 +117,16 @@ type Entry struct {
 	Certificate *cosign.Certificate
 	Payload     []byte // only from a [Follower]
 	Server      string // where it came from
+
+	// vouched is the time of the later certificate that meets the policy, in Unix milliseconds,
+	// or 0. A threshold could have stamped the statement's own again since.
+	vouched int64
 }
 
 // Time returns a time by which the statement had been made.
-func (e *Entry) Time() time.Time { return time.UnixMilli(e.Certificate.Time) }
+func (e *Entry) Time() time.Time {
+	return time.UnixMilli(min(e.Certificate.Time, cmp.Or(e.vouched, e.Certificate.Time)))
+}
 
 // Changes returns the encoded changes of an entry that came from a [Follower].
 func (e *Entry) Changes() []byte { return e.Statement.ChangesIn(e.Payload) }

@@ -35,8 +35,9 @@ func TestLookup(t *testing.T) {
 func TestAWrongRosterIsOneError(t *testing.T) {
 	other := testlog.New(testnet.New(5, 3))
 	other.Publish()
-	_, err := newClient(nil, other.Serve(t)).Head(t.Context())
-	if !errors.Is(err, cosign.ErrOtherRoster) || strings.Contains(err.Error(), "404") || !strings.Contains(err.Error(), "check that the roster") {
+	url := other.Serve(t) // whose port may have any digits
+	_, err := newClient(nil, url).Head(t.Context())
+	if !errors.Is(err, cosign.ErrOtherRoster) || strings.Contains(strings.ReplaceAll(err.Error(), url, ""), "404") || !strings.Contains(err.Error(), "check that the roster") {
 		t.Error(err)
 	}
 }
@@ -93,6 +94,16 @@ func badServers(log *testlog.Log) map[string]http.Handler {
 			r.URL.Path = strings.Replace(r.URL.Path, "/example", "/other", 1)
 			honest.ServeHTTP(w, r)
 		}),
+	}
+}
+
+func TestAWrongRosterIsOneErrorAfterAHandoverToo(t *testing.T) {
+	log := testlog.New(testnet.New(3, 2))
+	log.HandOver(second)
+	log.Publish()
+	_, err := newClient(nil, log.Serve(t)).Head(t.Context())
+	if err == nil || !strings.HasSuffix(err.Error(), "check that the roster is this log's") {
+		t.Error(err)
 	}
 }
 

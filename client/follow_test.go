@@ -117,6 +117,29 @@ func TestFollowerKeepsUp(t *testing.T) {
 	}
 }
 
+// The first server loses its power as it is asked for a batch, which could take it over 3 s.
+func TestASilentServerDoesNotKeepTheFieldForABatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := logOf(1)
+		log.PublishBatch(testlog.Changes(manyEdits(110_000)...), nil)
+		honest := testlog.Handler(log.Config())
+		both := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Host == "first" && strings.HasPrefix(r.URL.Path, "/payload/") {
+				<-r.Context().Done()
+			} else {
+				honest.ServeHTTP(w, r)
+			}
+		})
+		config := client.Config{Roster: network.Roster, Servers: []string{"http://first", "http://second"}, HTTP: &http.Client{Transport: direct{both}}}
+		began := time.Now()
+		e := must(must(client.New(config)).FollowFrom(2).Next(t.Context()))
+		if size := e.Statement.PayloadSize(); size < 3e6 || time.Since(began) > 1100*time.Millisecond {
+			t.Errorf("%d bytes took %v", size, time.Since(began))
+		}
+		time.Sleep(time.Hour) // for the request that lost
+	})
+}
+
 func TestFollowerOutlastsAnOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := logOf(1)

@@ -56,20 +56,18 @@ func (s server) meetPolicy(entries []*Entry, next *cosign.Roster) error {
 	if policy == nil {
 		return nil
 	}
-	certificate := last.Certificate
+	voucher := last.Certificate
 	if next != nil {
-		if err := policy.CheckHandover(certificate.Roster(), next, last.Statement.Handover); err != nil {
+		if err := policy.CheckHandover(voucher.Roster(), next, last.Statement.Handover); err != nil {
 			s.noteUnmet(err)
 			return err
 		}
 	}
 	// A stored mark may be from before the policy.
 	if mark := s.Mark(); mark != nil && mark.Number >= last.Number && policy.Check(mark) == nil {
-		if mark.Checkpoint == last.Checkpoint {
-			certificate = mark
-		}
-	} else if err := policy.Check(certificate); err != nil {
-		if certificate, err = s.seek(last, next, err); err != nil {
+		voucher = mark
+	} else if err := policy.Check(voucher); err != nil {
+		if voucher, err = s.seek(last, next, err); err != nil {
 			if errors.Is(err, cosign.ErrPolicy) && s.ctx.Err() == nil {
 				s.noteUnmet(err)
 			}
@@ -80,13 +78,14 @@ func (s server) meetPolicy(entries []*Entry, next *cosign.Roster) error {
 		s.unmet.Store(nil)
 	}
 	for _, e := range entries {
-		e.Certificate = certificate
+		if e.vouched = voucher.Time; voucher.Checkpoint == last.Checkpoint {
+			e.Certificate = voucher
+		}
 	}
 	return nil
 }
 
-// seek looks for a certificate that vouches for e, whose own has failed with unmet. It
-// returns the certificate that e should have.
+// seek returns a certificate that vouches for e, whose own has failed with unmet.
 func (s server) seek(e *Entry, next *cosign.Roster, unmet error) (*cosign.Certificate, error) {
 	policy := s.config.Policy
 	data, err := s.get(fmt.Sprint("/full/certificate/", e.Number), cosign.MaxCertificate)
@@ -113,13 +112,13 @@ func (s server) seek(e *Entry, next *cosign.Roster, unmet error) (*cosign.Certif
 		if later, _ := cosign.PeekCheckpoint(data); later.Number <= e.Number {
 			err = unmet
 		} else if next != nil {
-			err = s.vouchForHandover(e, next, data)
+			full, err = s.vouchForHandover(e, next, data)
 		} else {
-			err = s.advanceTo(data)
+			full, err = s.advanceTo(data)
 		}
 	}
 	if _, isFatal := errors.AsType[fatal](err); err == nil || isFatal {
-		return e.Certificate, err
+		return full, err
 	}
 	if errors.Is(err, cosign.ErrPolicy) {
 		unmet = err // the newer news
@@ -134,24 +133,24 @@ func (s server) seek(e *Entry, next *cosign.Roster, unmet error) (*cosign.Certif
 }
 
 // advanceTo moves the mark to a full certificate, if that meets the policy.
-func (s server) advanceTo(data []byte) error {
+func (s server) advanceTo(data []byte) (*cosign.Certificate, error) {
 	full, err := s.openCertificate(data)
 	if err == nil {
 		err = s.config.Policy.Check(full)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	entries, err := s.excerpt(fmt.Sprint("/entry/", full.Number), func([]byte) (*cosign.Certificate, error) { return full, nil })
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return s.accept(entries...)
+	return full, s.accept(entries...)
 }
 
 // vouchForHandover checks that a later full certificate extends the handover e, and
 // meets the policy by keys that can be trusted: see [cosign.Policy.CheckAfter].
-func (s server) vouchForHandover(e *Entry, next *cosign.Roster, data []byte) error {
+func (s server) vouchForHandover(e *Entry, next *cosign.Roster, data []byte) (*cosign.Certificate, error) {
 	trusted := e.Certificate.Roster()
 	if s.config.Policy.Approves(trusted, e.Statement.Handover) {
 		trusted = next
@@ -163,19 +162,19 @@ func (s server) vouchForHandover(e *Entry, next *cosign.Roster, data []byte) err
 			next, err = s.handedTo(entries[len(entries)-1])
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		full, err = next.OpenCertificate(data)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := s.config.Policy.CheckAfter(trusted, full); err != nil {
-		return fmt.Errorf("%w; so the handover at statement %d is not followed: if its keys are right, pin the new roster", err, e.Number)
+		return nil, fmt.Errorf("%w; so the handover at statement %d is not followed: if its keys are right, pin the new roster", err, e.Number)
 	}
 	proof, err := s.get(fmt.Sprintf("/consistency/%d/%d", e.Number, full.Number), cosign.MaxConsistency)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return cosign.CheckConsistency(e.Checkpoint, full.Checkpoint, proof)
+	return full, cosign.CheckConsistency(e.Checkpoint, full.Checkpoint, proof)
 }

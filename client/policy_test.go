@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -193,5 +194,37 @@ func TestAPolicyThatDoesNotFitIsRefused(t *testing.T) {
 	_, err := client.New(client.Config{Roster: network.Roster, Policy: must(cosign.ParsePolicy([]byte("quorum w4"))), Servers: []string{"http://a.example"}})
 	if err == nil || !strings.Contains(err.Error(), "line 1: roster 1 has no witness or country w4") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// A threshold stamps old statements again, and vouches for them with a full certificate of an hour ago.
+func TestAPolicyDatesNothingAfterTheCertificateThatVouchesForIt(t *testing.T) {
+	for name, publish := range map[string]func(*testlog.Log){
+		"a change":   func(log *testlog.Log) { log.Publish(moveExample) },
+		"a handover": func(log *testlog.Log) { log.HandOver(network.Edited(2, func(int, *cosign.Witness) {})) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtually(t, func(t *testing.T) {
+				log := logOf(1)
+				publish(log)
+				head := httptest.NewRecorder()
+				testlog.Handler(log.Config()).ServeHTTP(head, httptest.NewRequest("GET", "/head", nil))
+				log.Publish()
+				log.Age = time.Hour
+				log.Close(0, 4)
+				server := tampering(log, func(path string, body []byte) []byte {
+					if path == "/head" {
+						return head.Body.Bytes()
+					}
+					return body
+				})
+				if e, err := under(demandW3, nil, server).Head(t.Context()); err == nil {
+					t.Errorf("statement %d passes for a fresh head", e.Number)
+				}
+				if age := time.Since(must(under(demandW3, nil, server).FollowFrom(2).Next(t.Context())).Time()); age < time.Hour {
+					t.Errorf("a follower takes it to be %v old", age)
+				}
+			})
+		})
 	}
 }

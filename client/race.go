@@ -21,6 +21,8 @@ type plan struct {
 	// Once all have been asked, one of them is asked a second time every so often,
 	// while the first request still waits. Zero means never.
 	remind time.Duration
+	// The next is also asked if no byte has come for this long. Zero means never.
+	silence time.Duration
 }
 
 // quick is the plan for a small answer that servers have at hand. A server that
@@ -30,10 +32,11 @@ func (c *Client) quick() plan {
 }
 
 // bulk is the plan for about size bytes: a server has the field to itself for as
-// long as they take at a megabyte a second.
+// long as they take at a megabyte a second, unless it falls silent. One that has
+// lost its power does not close the connection.
 func (c *Client) bulk(size int, timeout time.Duration) plan {
 	expected := c.config.Hedge + c.policyWait() + time.Duration(size)*time.Microsecond
-	return plan{parallel: 1, due: expected, hedge: expected, timeout: timeout, tries: 3}
+	return plan{parallel: 1, due: expected, hedge: expected, timeout: timeout, tries: 3, silence: c.compareFor()}
 }
 
 const (
@@ -61,6 +64,8 @@ func (n laggingResult) Error() string {
 // default a second, which is a TLS handshake and a request at 300 ms each.
 const hedgesToCompare = 4
 
+func (c *Client) compareFor() time.Duration { return hedgesToCompare*c.config.Hedge + c.policyWait() }
+
 // race returns the first result that try gets from any server. It starts with
 // the one that won last, and brings in another whenever one fails or is overdue.
 //
@@ -75,7 +80,7 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 		last  bool
 	}
 	var none T
-	outcomes, over := make(chan outcome), make(chan struct{})
+	outcomes, over, progress := make(chan outcome), make(chan struct{}), make(chan struct{}, 1)
 	requests, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer func() {
 		close(over)
@@ -91,7 +96,7 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 			ctx, cancel := context.WithTimeout(requests, p.timeout)
 			// The pause counts from the start, so a wait that ran out is renewed at once.
 			again := time.After(pause/2 + rand.N(pause))
-			value, err := try(server{c, ctx, c.servers[index], over})
+			value, err := try(server{c, ctx, c.servers[index], over, progress})
 			cancel()
 			select {
 			case outcomes <- outcome{index, value, err, n == p.tries}:
@@ -129,7 +134,14 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 		return o.value, nil
 	}
 	for best == nil || slices.Contains(errs, nil) {
+		var silent <-chan time.Time
+		if p.silence > 0 {
+			silent = time.After(p.silence)
+		}
 		select {
+		case <-progress:
+		case <-silent:
+			start()
 		case <-compared:
 			return win(best)
 		case <-ctx.Done():
@@ -149,7 +161,7 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 			}
 			if reach, ok := o.err.(laggingResult); ok {
 				if best == nil {
-					compared = time.After(hedgesToCompare*c.config.Hedge + c.policyWait())
+					compared = time.After(c.compareFor())
 				}
 				if errs[o.index] = reach; best == nil || reach > best.err.(laggingResult) {
 					best = &o

@@ -19,6 +19,23 @@ type server struct {
 	ctx  context.Context
 	url  string
 	over <-chan struct{} // closed when the answer is no longer wanted
+
+	progress chan<- struct{} // hears that some of a body has come; may be nil
+}
+
+// A watchedBody tells its race that it is still coming.
+type watchedBody struct {
+	io.ReadCloser
+	progress chan<- struct{}
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	select {
+	case b.progress <- struct{}{}:
+	default:
+	}
+	return n, err
 }
 
 // withoutRedirects keeps a server from sending the client to URLs of its choice. The
@@ -68,7 +85,7 @@ func (s server) openAt(base, path string, limit, redirects int) (io.ReadCloser, 
 		return nil, fmt.Errorf("GET %s: %w", path, err)
 	}
 	if response.StatusCode == http.StatusOK {
-		return http.MaxBytesReader(nil, response.Body, int64(limit)), nil
+		return http.MaxBytesReader(nil, watchedBody{response.Body, s.progress}, int64(limit)), nil
 	}
 	defer response.Body.Close()
 	if archive := archiveIn(response, path); archive != "" && redirects > 0 {
@@ -139,7 +156,7 @@ func openExcerpt(data []byte, server string, open func([]byte) (*cosign.Certific
 	}
 	entries := make([]*Entry, len(leaves))
 	for i, e := range x.Entries {
-		entries[i] = &Entry{leaves[i], e.Statement, certificate, e.Attachment, server}
+		entries[i] = &Entry{Leaf: leaves[i], Bytes: e.Statement, Certificate: certificate, Payload: e.Attachment, Server: server}
 	}
 	return entries, nil
 }

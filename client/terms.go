@@ -94,7 +94,8 @@ func (s server) openCertificate(data []byte) (*cosign.Certificate, error) {
 		if why == nil && s.Roster().Generation == known {
 			why = errors.New("the statement offered is no such handover")
 		}
-		if status, ok := errors.AsType[*statusError](why); ok && status.code == http.StatusNotFound {
+		// Another log has either no such handover, or one that its own roster signed.
+		if status, ok := errors.AsType[*statusError](why); ok && status.code == http.StatusNotFound || errors.Is(why, cosign.ErrOtherRoster) {
 			return nil, wrongRoster{s.Roster()}
 		} else if why != nil {
 			return nil, fmt.Errorf("%w, and no handover leads on from generation %d: %w", err, known, why)

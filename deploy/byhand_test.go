@@ -19,6 +19,7 @@ import (
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/testkit/testport"
 )
 
 // A byHand is a network that is set up and run with the commands in the guides.
@@ -83,7 +84,7 @@ func setUp(t *testing.T, replicas string, threshold int, witnesses ...string) *b
 func (n *byHand) path(name string) string { return filepath.Join(n.dir, name) }
 
 func (n *byHand) place(name, role string) *host {
-	h := &host{name: name, role: role, dir: n.t.TempDir(), address: freeAddress(), http: freeAddress()}
+	h := &host{name: name, role: role, dir: n.t.TempDir(), address: testport.Free(), http: testport.Free()}
 	n.hosts[name] = h
 	return h
 }

@@ -9,13 +9,14 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/testkit/testport"
 )
 
 func TestEveryKindOfRosterChangeUnderLoad(t *testing.T) {
 	need(t, "dig")
 	t.Parallel()
 	n := setUp(t, "abc", 4, "ann", "bob", "cat", "dan", "eve", "fay")
-	finish, address := n.load(), freeAddress()
+	finish, address := n.load(), testport.Free()
 	resolver := start(t, "halden", "resolver", "--roster", n.path("roster"), "--data", t.TempDir(), "--listen", address, n.server())
 	follow := start(t, "halden", "follow", "--roster", n.path("roster"), n.server())
 

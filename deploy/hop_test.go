@@ -14,6 +14,7 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testport"
 )
 
 // A hop is "halden resolver" and one DNS server, with the shipped configuration
@@ -28,7 +29,7 @@ type hop struct {
 }
 
 func newHop(t *testing.T, log *testlog.Log, servers, kind, apex string) *hop {
-	h := &hop{t: t, kind: kind, apex: apex, dir: t.TempDir(), servers: servers, address: freeAddress(), primary: freeAddress(), http: freeAddress()}
+	h := &hop{t: t, kind: kind, apex: apex, dir: t.TempDir(), servers: servers, address: testport.Free(), primary: testport.Free(), http: testport.Free()}
 	write(t, h.path("roster"), string(log.Network.Roster.Bytes()))
 	h.startResolver()
 	h.startServer()

@@ -18,6 +18,7 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/testkit/testport"
 )
 
 var statements = flag.Int("statements", 6, "how many statements the crowd behind nginx follows")
@@ -41,7 +42,7 @@ func runNginx(t testing.TB, dir, address, servers string) {
 
 // startNginx runs the shipped configuration before three origins, and returns its URL.
 func startNginx(t testing.TB, origins []string) string {
-	dir, address := t.TempDir(), freeAddress()
+	dir, address := t.TempDir(), testport.Free()
 	pairs := []string{"listen 8053", "listen " + address, "/var/lib/nginx/halden", dir + "/cache"}
 	for i, origin := range origins {
 		pairs = append(pairs, fmt.Sprintf("192.0.2.%d:8080", i+1), strings.TrimPrefix(origin, "http://"))
@@ -58,7 +59,7 @@ func startCounter(t testing.TB, origins []string) (urls []string, arrived func()
 	dir := t.TempDir()
 	address, servers := "", "log_format path $request_uri; access_log off;"
 	for _, origin := range origins {
-		address = freeAddress()
+		address = testport.Free()
 		urls = append(urls, "http://"+address)
 		servers += fmt.Sprintf(`
 			server {

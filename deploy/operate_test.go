@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/testkit/testport"
 )
 
 func (n *byHand) awaitObstacle(name, want string) {
@@ -47,7 +48,7 @@ func TestAWitnessMovesWithoutANewRoster(t *testing.T) {
 
 	// It can dial out from a wrong address, and only the doctor's probe shows that.
 	c := must(config.ReadWitness(moved.config()))
-	c.Advertise = freeAddress()
+	c.Advertise = testport.Free()
 	n.check(config.Write(moved.config(), c))
 	n.stop("ann")
 	n.start("ann")

@@ -12,16 +12,17 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/testkit/testport"
 )
 
 func TestUnboundStopsAndResumesWithOneWitness(t *testing.T) {
 	need(t, "unbound", "dig", "nginx")
 	t.Parallel()
-	n, unbound, health := startNetwork(t), freeAddress(), freeAddress()
+	n, unbound, health := startNetwork(t), testport.Free(), testport.Free()
 	ours := must(config.ReadRoster(n.roster())).Witnesses[3].Name
 	policy := write(t, filepath.Join(t.TempDir(), "policy"), "quorum "+ours+"\n")
 	cache := startNginx(t, n.urls("authority"))
-	s := n.startResolver(freeAddress(), []string{cache}, "--notify", unbound, "--policy", policy, "--http", health)
+	s := n.startResolver(testport.Free(), []string{cache}, "--notify", unbound, "--policy", policy, "--http", health)
 	startUnbound(t, unbound, s.address, "")
 	setAnswer(n, "before")
 	awaitText(t, "before", ask(unbound))

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/testport"
 )
 
 func exampleWith(serial int, more string) string {
@@ -37,9 +38,9 @@ func (n *network) followPrimary(primary string, listen []string, secrets ...stri
 func TestFollowingKnot(t *testing.T) {
 	need(t, "knotd", "knotc", "dig")
 	t.Parallel()
-	n, dir, address := startNetwork(t), t.TempDir(), freeAddress()
+	n, dir, address := startNetwork(t), t.TempDir(), testport.Free()
 	secret, wrong := base64.StdEncoding.EncodeToString([]byte(rand.Text())), base64.StdEncoding.EncodeToString([]byte(rand.Text()))
-	listen := []string{freeAddress(), freeAddress(), freeAddress()}
+	listen := []string{testport.Free(), testport.Free(), testport.Free()}
 	file := write(t, filepath.Join(dir, "root.zone"), exampleWith(2, "first. TXT whole"))
 	config := write(t, filepath.Join(dir, "knot.conf"), adapt(t, "knot/primary.conf",
 		"192.0.2.53@53", at(address)+"\n    rundir: "+dir+"\n    udp-workers: 1\n    tcp-workers: 1\n    background-workers: 1",
@@ -53,7 +54,7 @@ func TestFollowingKnot(t *testing.T) {
 			t.Fatalf("%v\n%s", err, out)
 		}
 	}
-	s := n.startResolver(freeAddress(), n.urls("witness"))
+	s := n.startResolver(testport.Free(), n.urls("witness"))
 
 	// Two replicas race to publish each zone, and the third has the wrong key.
 	replicas := n.followPrimary(address, listen, secret, secret, wrong)

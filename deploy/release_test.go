@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/testkit/testport"
 )
 
 // TestInstalling makes a release twice, unpacks its package, and begins a log with the
@@ -39,11 +40,13 @@ func TestInstalling(t *testing.T) {
 	sh("dpkg-deb -x dist/*.deb system; cd system/usr; test -s share/bash-completion/completions/halden; grep -q =/usr/bin/halden lib/systemd/system/halden-witness.service")
 	sh("halden version | grep -q '^halden 1.0,'")
 
-	a, b, http := freeAddress(), freeAddress(), freeAddress()
-	sh("halden setup witness alice --root w --country NL --address %s --http %s --authorities %s,%s >alice.line", freeAddress(), freeAddress(), a, b)
+	a, b, http := testport.Free(), testport.Free(), testport.Free()
+	sh("halden setup witness alice --root w --country NL --address %s --http %s --authorities %s,%s >alice.line", testport.Free(), testport.Free(), a, b)
 	sh("halden setup authority halden.example/root alice.line --root a --zone system/usr/share/halden/example.zone --http %s --authorities %s,%s >roster", http, a, b)
-	sh("halden setup export --root a | halden setup replica %s --root b --http %s", b, freeAddress())
-	sh("halden setup witness --root w --roster roster | cmp - alice.line")
+	sh("halden setup export --root a | halden setup replica %s --root b --http %s", b, testport.Free())
+	if out := sh("halden setup witness --root w --roster roster | cmp - alice.line"); strings.Contains(out, "Send the roster line") {
+		t.Errorf("a witness that is listed is told:\n%s", out)
+	}
 	for machine, role := range map[string]string{"a": "authority", "b": "authority", "w": "witness"} {
 		start(t, "halden", role, "--config", filepath.Join(dir, machine, "var/lib/halden", role, role+".toml"))
 	}
@@ -52,7 +55,7 @@ func TestInstalling(t *testing.T) {
 	// Those who come later need only the roster's id.
 	id := must(cosign.PeekRoster(must(os.ReadFile(filepath.Join(dir, "roster"))))).ID()
 	sh("mkdir -p r/etc/unbound/unbound.conf.d; halden setup resolver --root r --server http://%s --roster-id %v --unbound; cmp roster r/etc/halden/roster.txt; test -s r/etc/unbound/*/halden.conf", http, id)
-	sh("halden setup witness bob --root v --country NO --address %s --authorities %s --server http://%s --roster-id %v; cmp roster v/var/lib/halden/witness/roster.now", freeAddress(), a, http, id)
+	sh("halden setup witness bob --root v --country NO --address %s --authorities %s --server http://%s --roster-id %v; cmp roster v/var/lib/halden/witness/roster.now", testport.Free(), a, http, id)
 
 	for command, want := range map[string]string{
 		"resolver --root s --server http://" + http:                                               "give --roster-id",

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/node"
+	"halden.example/halden/internal/testkit/testport"
 )
 
 func (h *host) replicaStatus() (s node.ReplicaStatus) {
@@ -63,7 +64,7 @@ func (n *byHand) startAgent(h *host) *process {
 	return agent
 }
 
-// It follows "Keep the key in an ssh-agent" in docs/authority.md.
+// It follows "Keep the key in an ssh-agent" in docs/keys.md.
 func TestTheKeyMovesToAgentsThatThenHangAndDie(t *testing.T) {
 	need(t, "ssh-agent", "ssh-add", "ssh-keygen")
 	t.Parallel()
@@ -124,7 +125,7 @@ func (n *byHand) certify(h *host) (env string) {
 
 func TestTokensOverTLS(t *testing.T) {
 	t.Parallel()
-	n, address := setUp(t, "abc", 1, "w1"), freeAddress()
+	n, address := setUp(t, "abc", 1, "w1"), testport.Free()
 	a := n.hosts["a"]
 	trust, secure := n.certify(a), "--server=https://"+address
 	write(t, a.config(), string(must(os.ReadFile(a.config())))+fmt.Sprintf("\n[https]\nlisten = %q\ncertificate = \"tls.crt\"\nkey = \"tls.key\"\n", address))

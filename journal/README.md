@@ -5,7 +5,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 ## Ten to read first
 
-1. [The sixth results](the-sixth-results.md): where the system stands, and which aims it misses.
+1. [The seventh results](the-seventh-results.md): where the system stands, and which aims it misses.
 2. [One ladder](one-ladder.md): how a tree that nobody could explain became one whose worst case fits on a page.
 3. [One path for all changes](one-path-for-all-changes.md): why every change is erasure-coded, and sent ahead of its statement.
 4. [Groups by round trip](groups-by-round-trip-not-by-region.md): the best place for a far group's relay is next to the leader.
@@ -20,7 +20,9 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
-| [The sixth results](the-sixth-results.md) | The present tree and stream, beside those that they replaced |
+| [The seventh results](the-seventh-results.md) | Where the system stands, and which aims it misses |
+| [Real machines again](real-machines-again.md) | A busy zone fits 2,000 witnesses. Power cuts and a fail-over found three faults, which are mended |
+| [The sixth results](the-sixth-results.md) â€  | The new tree and stream, beside those that they replaced |
 | [Where the time goes](where-the-time-goes.md) â€  | The last figures of the first tree: `steady` at 274 ms, and no late tick |
 | [The fifth results](the-fifth-results.md) â€  | No late tick on a quiet host, and late ones on a starved one |
 | [The fourth results](the-fourth-results.md) â€  | The host took up to 47% of the processors, so the set is incomplete |
@@ -28,6 +30,8 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [The second results](the-second-results.md) â€  | The first set without a late tick |
 | [The first results](the-first-results.md) â€  | The first design met some aims, and was late in `bursts` |
 | [The baseline](baseline.md) | The first commit that ran at full size passed six scenarios of eleven |
+| [How the first tree grew](how-the-first-tree-grew.md) â€  | Forty times the witnesses cost the leader 5.1 times the messages |
+| [The first tree on real machines](the-first-tree-on-real-machines.md) â€  | Nine runs, with up to 2,000 witnesses on 100 machines. One had two late ticks |
 | [What real machines showed](what-real-machines-showed.md) | No write was lost in 563 power cuts, but readers hung, and a slow disk made two ticks late |
 
 ## Signing, and evidence
@@ -47,6 +51,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | entry | outcome |
 | --- | --- |
 | [One ladder](one-ladder.md) | Three steps on the leader's own clock replace every deadline that a witness could move |
+| [What the leader costs](what-the-leader-costs.md) | A new plan cost five rounds of asking everyone, and now costs one |
 | [Groups by round trip](groups-by-round-trip-not-by-region.md) | Relays next to the leader beat regional ones, and need no clustering |
 | [Full certificates](full-certificates.md) | A second later, everyone who answered is listed, at no cost to the first certificate |
 | [Rival trees](rival-trees.md) â€  | Two relays a group, chosen over one, three, a star and CoSi's tree |
@@ -60,7 +65,9 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
-| [One path for all changes](one-path-for-all-changes.md) | One erasure-coded stream replaces four paths, and submitters wait instead of ticks |
+| [One path for all changes](one-path-for-all-changes.md) â€  | One erasure-coded stream replaces four paths, and submitters wait instead of ticks |
+| [Lean segments](lean-segments.md) | Little parity, and a sample's word that it was enough, take over half of the packets off a busy zone |
+| [The rival](the-rival.md) | Changes in the proposal cost a third less, and make ticks late when the paths turn bad |
 | [A gate in front of the log](a-gate-in-front-of-the-log.md) | The leader tries each change on the zone before it is acknowledged |
 | [A batch is paid for before its statement](a-batch-is-paid-for-before-its-statement.md) | Witnesses apply a batch in the background, so its tick is like any other |
 | [The snapshot trie](the-snapshot-trie.md) | A binary trie, stored in runs of 2 KiB, with one kind of proof |
@@ -77,9 +84,11 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | --- | --- |
 | [Raft on disks that forget](raft-on-disks-that-forget.md) | A restarted replica does not vote until it has caught up, and a change waits for one disk more than a majority |
 | [Electing a leader by our own timers](electing-a-leader-by-our-own-timers.md) | Elections can be replayed from a seed, and a fail-over takes about a second |
+| [A leader with a bad link](a-leader-with-a-bad-link.md) | One that lost half of its packets kept the lead, and ticks took 8 s. Now its followers judge it |
 | [What a commit costs a statement](what-a-commit-costs-a-statement.md) | Small entries, sent twice and before the leader's own sync |
 | [Replicas on long and lossy paths](replicas-on-long-and-lossy-paths.md) | Entries are repeated every 40 ms. With every replica slow, ticks are still late |
 | [A key that the replica does not hold](a-key-that-the-replica-does-not-hold.md) | The key can stay in an ssh-agent, and tokens have names and scopes |
+| [A removed replica](a-removed-replica.md) | A thief of its key could take the lead at any election. Strangers are now heard only after 2 s without a leader |
 
 ## Rosters, releases and operators
 
@@ -115,6 +124,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Real networks](real-networks.md) | Packets fit a path of 1,280 bytes, and replicas pass on those between IPv4 and IPv6 |
 | [Getting out of QUIC's way](transport.md) â€  | Waking up, and not cryptography, was the cost of a message |
 | [What a busy witness costs](what-a-busy-witness-costs.md) | Waking for each symbol was a quarter of it; what is left has no single cause |
+| [A flat profile](a-flat-profile.md) | Longer pauses and fewer collections took a tenth off a busy witness; eight other things took nothing worth having |
 | [What a packet costs](what-a-packet-costs.md) â€  | About 7 Âµs, of which the kernel has the largest part |
 
 ## Disks
@@ -146,9 +156,10 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [What the seeds found](what-the-seeds-found.md) | The rare storms that failed, the rule that was wrong in each, and how to know that a seed passes for the right reason |
 | [An adversary that is not a list of tricks](an-adversary-that-is-not-a-list-of-tricks.md) | A search over strategies found the three known attacks on the first tree, and two more |
 | [A switch among two thousand processes](a-switch-among-two-thousand-processes.md) | Delay and loss for each packet, without root |
+| [The tests on a starved machine](tests-on-a-starved-machine.md) | One failed, because a leader that outran a witness starved its timers and its peers |
 | [Where the scenario format can be read two ways](reading-the-scenario-format.md) | We took the reading that is harder on the system |
-| [The closing check](the-closing-check.md) | The promises, listed again from the documents, against the present code |
-| [A hostile reading of the new path](a-hostile-reading-of-the-new-path.md) | Nine faults, each with a test that failed first. Nothing was found that puts off the last step of a round |
+| [The closing check](the-closing-check.md) | The promises, listed again from the documents, against the present code. Three faults were fixed; three runs of 2,000 on one machine are late |
+| [A hostile reading of the new path](a-hostile-reading-of-the-new-path.md) | Three readings, and a test that failed first for each fault. Nothing was found that puts off the last step of a round |
 | [An independent review](independent-review.md) | Seven rounds with a second checker that shares no code |
 | [A review of the second design](review-of-the-second-design.md) | No fault of safety, and eight that cost time |
 | [A review of previews and pacing](review-of-previews-and-pacing.md) â€  | No fault of safety, but a quarter of the witnesses could make rounds costly |
@@ -163,3 +174,5 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | heir, pulse | successor, keepalive |
 | patience, excuse, debts | timeout, its extension, rate limits |
 | chute, friends, acquaintances | the AIO context, gossip peers, the peer cache |
+| `lab/standin`, `--spread-zone` | `lab/fakebls`, `--send-zone` |
+| a change's mark | its fingerprint |

@@ -13,7 +13,7 @@ signs only the checkpoint, so no key is needed. The other replicas check it with
 | question | chosen | instead of |
 | --- | --- | --- |
 | How do the other replicas get it? | The leader sends it once. A replica with gaps asks one other, each second, with a bitmap | Raft, where it would be a second commit a statement, in the queue before the next one's |
-| Where is it kept? | In memory, 2.3 MB for the hour, and in one unsynced file a minute | The ledger, which would keep it for good; or memory alone, which breaks "for an hour" when all the replicas restart. Now that loses 5 s |
+| Where is it kept? | In memory, 2.3 MB for the hour, and in one unsynced file a minute | The ledger, which would keep it for good; or memory alone, which breaks "for an hour" when all the replicas restart. Now that loses 5 s. (Later a real power cut of all three showed that it lost minutes, and the files are now synced.) |
 | When is it served? | Once the ledger has its statement | At once. It can be closed before the first is durable, and would then publish a statement that a crash can withdraw |
 | What if it is missing? | 404 after 2 s, which a cache may keep for 1 s | `no-store`, as for other errors. nginx would then let its waiting readers through one at a time, 2 s each |
 | How does a witness learn that it counts? | The leader tells it, once a minute, in at most 12 bytes | Sending it the certificate: a pairing each time, and no more proof, since the authority can show it one certificate and clients another |

@@ -125,7 +125,7 @@ Waits are in milliseconds. The two checkers agreed on every wait below, and on e
 | `failover` | 336 / 964 / 1,047 | 228 | 150 | 0 | 0 | 6 |
 
 That is 495 certificates, 4,576 acknowledged changes, 1.66 million pieces and 100,618 lookups, with no other promise broken.
-The three histories [from real machines](../docs/real-machines.md) pass too; two of them need the recorder's own record beside them.
+The three histories [from real machines](the-first-tree-on-real-machines.md) pass too; two of them need the recorder's own record beside them.
 
 ### What it found
 

@@ -1,5 +1,7 @@
 # One path for all changes
 
+*Overtaken in part: a busy zone's segments are now [lean](lean-segments.md), and no longer named by the clock. That replaced the three remedies for slow rounds below.*
+
 ## The problem
 
 Changes travelled in four ways: in the proposal, in a preview, through a stand-in, and as a batch. The first three put all of a

@@ -122,7 +122,7 @@ still rare: at three commits it took until seeds 20896, 30546 and 82400, and the
 | 2,000 | 246 / 259 / 174 | 443 | 777 |
 | 10,000 | 261 / 287 / 174 | 1,280 | 2,241 |
 
-Twenty times the witnesses cost the leader 5.9 times the messages. The square root would be 4.5. [Later figures](../docs/growth/README.md) have a plot.
+Twenty times the witnesses cost the leader 5.9 times the messages. The square root would be 4.5. [Later figures](how-the-first-tree-grew.md) have a plot.
 
 ## Seeds played
 

@@ -1,6 +1,6 @@
 # The first results
 
-*Overtaken: these figures are of an earlier tree. [The sixth results](the-sixth-results.md) have the present ones.*
+*Overtaken: these figures are of an earlier tree. [The seventh results](the-seventh-results.md) have the present ones.*
 
 Every full-size run of the first design, up to `12ef3dc`, against what we set out to reach. [Later ones](the-third-results.md) are better.
 The lab ran on 32 virtual cores with the real root zone and `cities.csv`. **Q** is a machine that ran nothing else; **D**
@@ -67,7 +67,7 @@ The leader's `/status` splits each wait. Of about 260 ms, with a floor of 177:
 Much of it has one cause. The machine can give 2,000 witnesses about three statements a second, and anything else
 that they do comes out of the same 32 cores, which behave like 16 when all are busy. The simulator gives each node its
 own processor, and [there](rival-trees.md) `quarter` and `liars` meet their aims. So did the faults of `quarter`'s kind on
-[100 real machines](../docs/real-machines.md). That explains the misses. It does not excuse them: the aims were set for this lab.
+[100 real machines](the-first-tree-on-real-machines.md). That explains the misses. It does not excuse them: the aims were set for this lab.
 
 - **`quarter`, `amnesia`:** the worst ticks come not when witnesses die but when hundreds start again. Each replays its
   zone, samples 32 peers and shakes hands with about a dozen, while the rest must all sign.

@@ -1,6 +1,6 @@
 # The fourth results
 
-*Overtaken: these figures are of an earlier tree. [The sixth results](the-sixth-results.md) have the present ones.*
+*Overtaken: these figures are of an earlier tree. [The seventh results](the-seventh-results.md) have the present ones.*
 
 The state of the main job at `934cc4c`; [later ones](where-the-time-goes.md) followed. [The third results](the-third-results.md), [the second](the-second-results.md),
 [the first](the-first-results.md) and [the baseline](baseline.md) show where we came from.
@@ -76,7 +76,7 @@ in `amnesia`, and 34 in `bursts`. And in the collapse, nodes that were behind sa
 
 A client [verifies in 1.3 ms](what-a-certificate-costs-to-check.md); [memory and start-up are flat](a-ledger-that-opens-in-constant-time.md#the-same-for-whole-processes) over
 100,000 statements, but for 2 MiB on a replica; and a statement's cost [follows its changes and not the zone](the-first-results.md#what-is-missed-and-why). Those, [the rivals](rival-trees.md),
-[growth](../docs/growth/README.md) and [the comparison with the baseline](the-third-results.md#against-the-baseline) are of earlier code.
+[growth](how-the-first-tree-grew.md) and [the comparison with the baseline](the-third-results.md#against-the-baseline) are of earlier code.
 
 Promise 5 also still breaks outside the public scenarios: with [every replica slowed to the limit](replicas-on-long-and-lossy-paths.md#what-is-still-late),
 and in [three cases of thin links or sudden slowness](loss-is-not-slowness.md#what-is-still-late).

@@ -1,6 +1,6 @@
 # The second results
 
-*Overtaken: these figures are of an earlier tree. [The sixth results](the-sixth-results.md) have the present ones.*
+*Overtaken: these figures are of an earlier tree. [The seventh results](the-seventh-results.md) have the present ones.*
 
 The main job as it stood at `e185223`, after [the first results](the-first-results.md) and before [the third](the-third-results.md).
 The switch's lateness, which is unexplained below, has [since been found](a-switch-among-two-thousand-processes.md#late-whenever-the-leader-asked-everyone).
@@ -52,7 +52,7 @@ In `outage`, publishing resumed at most 306 ms after the outage ended.
 | what it sends | 1 MiB | 0.43 |
 
 A client [verifies in 1.3 ms](what-a-certificate-costs-to-check.md). [Memory and start-up are flat](a-ledger-that-opens-in-constant-time.md#the-same-for-whole-processes)
-over 100,000 statements, but for 2 MiB on a replica. Growth has [its own page](../docs/growth/README.md), and [the rivals](rival-trees.md) theirs.
+over 100,000 statements, but for 2 MiB on a replica. Growth has [its own page](how-the-first-tree-grew.md), and [the rivals](rival-trees.md) theirs.
 A statement's cost [follows its changes and not the zone](the-first-results.md#what-is-missed-and-why).
 
 The baseline and the final code in turn, `steady` for 30 s, three times each. The host was busier than in the runs above, and the new

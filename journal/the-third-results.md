@@ -1,6 +1,6 @@
 # The third results
 
-*Overtaken: these figures are of an earlier tree. [The sixth results](the-sixth-results.md) have the present ones.*
+*Overtaken: these figures are of an earlier tree. [The seventh results](the-seventh-results.md) have the present ones.*
 
 The state of the main job at `e0e7960`; [later ones](where-the-time-goes.md) followed. [The second results](the-second-results.md),
 [the first](the-first-results.md) and [the baseline](baseline.md) show where we came from.
@@ -51,7 +51,7 @@ The worst run counts:
 
 These were measured on earlier code, and not again: a client [verifies in 1.3 ms](what-a-certificate-costs-to-check.md); [memory and start-up are
 flat](a-ledger-that-opens-in-constant-time.md#the-same-for-whole-processes) over 100,000 statements, but for 2 MiB on a replica; a statement's cost
-[follows its changes and not the zone](the-first-results.md#what-is-missed-and-why); and [the rivals](rival-trees.md). Growth has [its own page](../docs/growth/README.md).
+[follows its changes and not the zone](the-first-results.md#what-is-missed-and-why); and [the rivals](rival-trees.md). Growth has [its own page](how-the-first-tree-grew.md).
 
 ## Against the baseline
 

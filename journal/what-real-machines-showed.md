@@ -1,6 +1,6 @@
 # What real machines showed
 
-The runs are in [docs/real-machines.md](../docs/real-machines.md). We went to look for lost writes: a sync that is missing
+The runs are in [an entry of their own](the-first-tree-on-real-machines.md). We went to look for lost writes: a sync that is missing
 is invisible on one machine, where a kill keeps the page cache. In 563 power cuts we found none; the simulator's forgetful
 disk had been there first. What we did find was in places that neither the simulator nor the lab models well.
 

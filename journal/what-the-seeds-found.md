@@ -76,3 +76,10 @@ A witness that speaks only to its relays still waits for its routine hello.
 
 The fix also acts when a network first starts, which changes the whole run. Switched on from 15 s, it leaves the trace the same until the restarted leader's first call.
 All five have then said hello by 17.4 s, and the seed passes. `TestRestartedLeaderCallsOnThoseWhoSpeakToIt` hears from 0 of 40 without it.
+
+## A handover that waited for a lost hello (seed 828409, at `91fca94`)
+
+A witness restarted, said that it was not yet able, and 200 ms later that it was. The second hello was lost, and the welcome for the first ended its retries. It signed every statement,
+but the leader took it for unable until its routine hello, 20 s later. The next roster needed every witness that was not sitting out, so the handover waited too.
+
+A witness that signs is now able, whatever it last said. That commit passes the seed with this one line changed.

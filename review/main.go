@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"regexp"
 	"syscall"
 
 	"halden.example/review/check"
@@ -50,9 +51,14 @@ func runRecord(args []string) error {
 	flags.Float64Var(&c.Reads, "reads", 20, "requests a second to random nodes, besides following")
 	flags.StringVar(&c.Name, "name", "lab-guest.", "the one `name` that is changed, in lower case")
 	flags.BoolVar(&c.Advance, "advance", false, "advance the serial with each change, which the lab does not allow")
+	flags.BoolVar(&c.Rare, "rare", false, "also try NS at a wildcard with a limited token, which older releases allow")
 	flags.IntVar(&c.Flood, "flood", 0, "send this `number` of changes at once, every 25 s")
 	flags.StringVar(&c.Resolver, "resolver", "", "the `URL` of a halden resolver's --http")
 	flags.StringVar(&c.DNS, "dns", "", "the `address` of the DNS server that it feeds, which must allow AXFR")
+	flags.StringVar(&c.Unbound, "unbound", "", "that server's control `socket`, if it is an Unbound, which gives no transfers")
+	flags.StringVar(&c.Primary, "primary", "", "change the zone at the hidden primary at this `address`, which signs it")
+	flags.StringVar(&c.Liar, "liar", "", "be a cache that lies, at this `address`")
+	flags.DurationVar(&c.WriteFor, "write-for", 0, "how long to make new changes (default: to the end)")
 	flags.DurationVar(&c.For, "for", 0, "how long to record (default: until interrupted, or the lab's run is over)")
 	flags.Parse(args)
 
@@ -80,7 +86,17 @@ func runCheck(args []string) error {
 	roster := flags.String("roster", "", "the first roster's `file`, unless there is a history")
 	audits := flags.String("audits", "", "a `folder` that has witness-N/audit.log")
 	faults := flags.String("faults", "", "a `file` like the lab's faults.jsonl, unless there is a history")
-	signers := flags.Int("signers", 0, "the `number` of signers that the resolver's policy demands")
+	policy := flags.String("policy", "", "the `file` of the resolver's policy")
+	clients := flags.String("clients", "", "a `folder` with what halden follow and halden monitor printed")
+	var expected *regexp.Regexp
+	flags.Func("expect", "a `regexp` for the violations of a run that goes past the limits on purpose", func(s string) (err error) {
+		if s != "" {
+			expected, err = regexp.Compile(s)
+		}
+		return err
+	})
+	var needs []string
+	flags.Func("need", "fail unless checks of these `kinds` were made, with commas, and hyphens for spaces", record.List(&needs))
 	healedEarly := flags.Duration("healed-early", 0, "how long before its written end a cut on real machines may have been over")
 	flags.Parse(args)
 
@@ -88,13 +104,25 @@ func runCheck(args []string) error {
 	if err == nil && *faults != "" {
 		err = s.LoadFaults(*faults)
 	}
+	if err == nil && *policy != "" {
+		s.Policy, err = check.LoadPolicy(*policy)
+	}
+	if err == nil && *clients != "" {
+		err = s.LoadClients(*clients)
+	}
 	if err != nil {
 		return err
 	}
-	s.HealedEarly, s.Signers = healedEarly.Milliseconds(), *signers
+	s.HealedEarly = healedEarly.Milliseconds()
 	r, err := check.Check(s)
 	if err != nil {
 		return err
+	}
+	if expected != nil {
+		r.Expect(expected)
+	}
+	for _, kind := range needs {
+		r.Need(kind)
 	}
 	if r.Print(os.Stdout); len(r.Violations) > 0 {
 		return errBroken

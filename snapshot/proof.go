@@ -6,13 +6,10 @@ import (
 	"fmt"
 )
 
-// MaxProof bounds the size of a proof from [Snapshot.Prove]. On a zone like the
-// DNS root, one takes about 700 bytes.
-const MaxProof = keyBits*(2+len(Hash{})) + 4 + maxRun
-
 var errHidden = errors.New("it hides a subtree that is needed")
 
-// Prove returns a proof of the records of a name, or that it has none.
+// Prove returns a proof of the records of a name, or that it has none. On a zone like the
+// DNS root, one takes about 700 bytes.
 func (s *Snapshot) Prove(name Name) []byte {
 	var proof bytes.Buffer
 	writePath(&proof, s.root, 0, new(keyOf([]byte(name))))

@@ -39,7 +39,7 @@ func init() {
 	flags.StringVar(&o.Halden, "halden", "", "run this `program` instead of building halden")
 	flags.StringVar(&o.NewHalden, "new-halden", "", "the `program` to which the scenario upgrades nodes from --halden")
 	flags.BoolVar(&o.Profile, "pprof", false, "have every node serve /debug/pprof/")
-	flags.BoolVar(&o.SpreadZone, "spread-zone", false, "have the network spread the first zone, instead of giving each witness a copy")
+	flags.BoolVar(&o.SendZone, "send-zone", false, "have the leader send the first zone, instead of giving each witness a copy")
 	flags.BoolVar(&o.Keep, "keep", false, "keep the nodes' data folders")
 	flags.BoolVar(&o.Force, "force", false, "start even if the machine seems too small")
 	cmd.MarkFlagRequired("out")

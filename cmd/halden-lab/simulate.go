@@ -20,7 +20,7 @@ import (
 type simulateFlags struct {
 	playFlags
 	out, trace, with, profile string
-	spreadZone                bool
+	sendZone                  bool
 	cores                     uint
 	first, seeds              uint64
 }
@@ -31,7 +31,7 @@ func init() {
 		Use:   "simulate [FILE]",
 		Short: "Run the real machines on virtual time, from seeds or from a scenario",
 		Long: `Simulate runs the real witnesses and replicas in one process, on virtual time, with
-stand-in signatures, and checks the promises and the signing rules.
+fake signatures, and checks the promises and the signing rules.
 
 Without a file it plays seeds. Each stands for a small network and a storm of faults,
 and replays exactly. With a file it plays that scenario, to the same report as run.`,
@@ -45,7 +45,7 @@ and replays exactly. With a file it plays that scenario, to the same report as r
 	f.add(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.out, "out", "", "with a file: the `folder` for the report and the history")
-	flags.BoolVar(&f.spreadZone, "spread-zone", false, "with a file: have the network spread the first zone, instead of giving each witness a copy")
+	flags.BoolVar(&f.sendZone, "send-zone", false, "with a file: have the leader send the first zone, instead of giving each witness a copy")
 	flags.UintVar(&f.cores, "cores", 0, "with a file: make the witnesses share `N` processors (default: one each)")
 	flags.Uint64Var(&f.first, "seed", 1, "the first `seed`")
 	flags.Uint64Var(&f.seeds, "seeds", 1, "how many seeds to play")
@@ -101,7 +101,7 @@ func (f *simulateFlags) playFile(cmd *cobra.Command, path string, trace io.Write
 	}
 	useHugePages()
 	r, h, err := sim.Play(cmd.Context(), s, sim.Options{
-		Data: f.data, SpreadZone: f.spreadZone, Cores: int(f.cores), Trace: trace,
+		Data: f.data, SendZone: f.sendZone, Cores: int(f.cores), Trace: trace,
 	})
 	if err != nil {
 		return err
@@ -139,7 +139,7 @@ func (f *simulateFlags) playSeeds(cmd *cobra.Command, trace io.Writer) error {
 	} else {
 		sim.TryMany(cmd.Context(), f.first, f.seeds, f.with, count)
 	}
-	fmt.Fprintf(out, "%d seeds from %d, with stand-in signatures, in %v: %d failed.\n", played, f.first, time.Since(began).Round(time.Millisecond), failed)
+	fmt.Fprintf(out, "%d seeds from %d, with fake signatures, in %v: %d failed.\n", played, f.first, time.Since(began).Round(time.Millisecond), failed)
 	fmt.Fprintf(out, "%d statements were published in %d steps; %d witnesses came under the known limit for old disks.\n", published, steps, excused)
 	if failed > 0 {
 		fmt.Fprintln(out, "To see why, play one again with --seed N --trace FILE, and any --with as before.")

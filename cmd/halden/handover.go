@@ -19,11 +19,15 @@ func init() {
 	rosterCommand.AddCommand(rosterFetch(), rosterPropose(), rosterWithdraw(), rosterProposal(), rosterApprove())
 }
 
-// presentRoster follows the handovers from the roster in a file.
+// presentRoster follows the handovers from the roster in a file. That gives each server only
+// five tries, so it first waits until one serves the log, or ctx ends.
 func presentRoster(ctx context.Context, file string, replicas *writeapi.Client) (*cosign.Roster, error) {
 	pinned, err := config.ReadRoster(file)
 	if err != nil {
 		return nil, err
+	}
+	if _, err := replicas.Read(ctx, "/checkpoint"); err != nil && ctx.Err() != nil {
+		return nil, fmt.Errorf("no server answered: %w", err)
 	}
 	return succession.Present(ctx, pinned, replicas.Servers)
 }

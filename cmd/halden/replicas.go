@@ -120,7 +120,7 @@ func replicaRemove() *cobra.Command {
 				continue
 			}
 			if err = replicas.RemoveReplica(ctx, s.Address); err == nil {
-				cmd.PrintErrf("%s is removed. Stop it, and destroy its copy of the authority's key.\n", s.Address)
+				cmd.PrintErrf("%s is removed. Stop it, and destroy its data folder and its copy of the authority's key.\n", s.Address)
 			}
 			return err
 		}

@@ -15,6 +15,10 @@ import (
 // served under a flood.
 const maxBurst = 128
 
+// maxUrgent bounds the replicas' messages in a row. Without it, a node that cannot keep up
+// with its leader would hear one witness for each full queue of those.
+const maxUrgent = 16
+
 const slowTurn = 300 * time.Millisecond
 
 // An alarm is a [slack.Alarm].
@@ -81,19 +85,25 @@ func (d *driver) run(ctx context.Context) {
 
 // drain hands the machine what else is waiting.
 func (d *driver) drain() {
+	inARow := 0
 	for range maxBurst {
-		// Replicas go first, and wait for at most one message of a witness.
-		for range len(d.urgent) {
+		// Replicas go first, and then wait for one message of a witness.
+		if len(d.urgent) > 0 && inARow < maxUrgent {
 			m := <-d.urgent
 			d.machine.Receive(m.From, m.Message)
+			inARow++
+			continue
 		}
+		inARow = 0
 		select {
 		case m := <-d.inbox:
 			d.machine.Receive(m.From, m.Message)
 		case call := <-d.calls:
 			call()
 		default:
-			return
+			if len(d.urgent) == 0 {
+				return
+			}
 		}
 	}
 }

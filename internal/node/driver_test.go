@@ -78,3 +78,36 @@ func TestDriver(t *testing.T) {
 		}
 	})
 }
+
+// An outrun is a machine whose leader sends another message for each that it takes.
+type outrun struct {
+	counter
+	urgent           chan transport.Delivery
+	left, heardAfter int // messages that the leader will send; all inputs when a witness was last heard
+}
+
+func (o *outrun) Receive(from core.Peer, m wire.Message) {
+	if o.counter.Receive(from, m); !from.IsReplica() {
+		o.heardAfter = o.inputs
+	} else if o.left--; o.left > 0 {
+		o.urgent <- transport.Delivery{From: from, Message: m}
+	}
+}
+
+func TestALeaderThatOutrunsANodeStarvesNeitherItsTimersNorWitnesses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machine := &outrun{counter: counter{due: core.Never}, urgent: make(chan transport.Delivery, 128), left: 100_000}
+		inbox := make(chan transport.Delivery, 200)
+		for range cap(machine.urgent) {
+			machine.urgent <- transport.Delivery{From: "@leader", Message: new(wire.Proposal)}
+		}
+		for range cap(inbox) {
+			inbox <- transport.Delivery{From: "w1", Message: new(wire.AskPending)}
+		}
+		go newDriver(machine, core.Env{Clock: systemClock{}}, newTimer(), machine.urgent, inbox).run(t.Context())
+		synctest.Wait()
+		if len(inbox) > 0 || machine.longest > maxBurst+1 || machine.heardAfter > 2*maxUrgent*cap(inbox) {
+			t.Errorf("bursts of up to %d messages, and the last witness was heard after %d", machine.longest, machine.heardAfter)
+		}
+	})
+}

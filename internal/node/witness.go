@@ -56,7 +56,7 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 		}
 		defer log.Close()
 		// One write, so a line is whole even if the process is killed.
-		machine.Audit = func(r witness.Release) error {
+		machine.Audit = func(r witness.AuditEntry) error {
 			_, err := log.WriteString(r.String() + "\n")
 			return err
 		}

@@ -10,6 +10,8 @@
 // A packet waits for its sender's link, may be lost, travels, waits for its
 // receiver's link, and is delivered. The switch shares the processors with the
 // nodes, so it also measures how late it was itself: see [Stats].
+//
+// Begin at [Start]. shard.go decides the fate of each packet.
 package emulator
 
 import (
@@ -36,6 +38,7 @@ type Config struct {
 	Delays [][]time.Duration // one way, by the sites of sender and receiver
 	Jitter time.Duration     // a uniform extra, of up to this much
 	Loss   float64           // from 0 to 1
+	Shards int               // threads that carry packets; 0 for one to every eight nodes, on at most a third of the cores
 }
 
 // A Node is attached to the switch.

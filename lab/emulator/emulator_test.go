@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -145,7 +146,7 @@ func TestCaps(t *testing.T) {
 			if len(ages) < int(maxQueue/each) || len(ages) > room {
 				t.Fatalf("%d packets passed, want those that fit the queue: at most %d", len(ages), room)
 			}
-			if last := ages[len(ages)-1]; last < maxQueue-each {
+			if last := slices.Max(ages); last < maxQueue-each {
 				t.Errorf("the last packet of a full queue waited only %v", last)
 			}
 			if got := n.Stats().OverCap; got != int64(packets-len(ages)) {
@@ -153,6 +154,40 @@ func TestCaps(t *testing.T) {
 			}
 			if got := n.Stats().Sent[0]; got != packets*1250 {
 				t.Errorf("%d bytes were counted, want %d", got, packets*1250)
+			}
+		})
+	}
+}
+
+// Node 0 has the cap, and each of its peers is on another shard. They must share one queue.
+func TestCapsAcrossShards(t *testing.T) {
+	t.Parallel()
+	for name, ends := range map[string]func(peer int) (from, to int){
+		"out": func(peer int) (int, int) { return 0, peer },
+		"in":  func(peer int) (int, int) { return peer, 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const shards, packets, size, each = 4, 100, 1250 - headers, 10 * ms
+			n := start(t, Config{Nodes: append([]Node{{Mbit: 1}}, make([]Node, shards)...), Delays: [][]time.Duration{{0}}, Shards: shards})
+			began := time.Now()
+			for i := range packets {
+				from, to := ends(1 + i%shards)
+				n.send(from, to, size)
+			}
+			room := int64((time.Since(began)+maxQueue)/each) + 1
+
+			var passed atomic.Int64
+			var all sync.WaitGroup
+			for node := range n.conns {
+				all.Go(func() {
+					n.read(node, func(int) bool { return passed.Load()+n.Stats().OverCap < packets }, func([]byte) { passed.Add(1) })
+				})
+			}
+			all.Wait()
+			got, stats := passed.Load(), n.Stats()
+			if got < int64(maxQueue/each) || got > room || got+stats.OverCap != packets || stats.Shards != shards {
+				t.Errorf("%d packets passed and %d were dropped, by %d shards; one queue has room for %d", got, stats.OverCap, stats.Shards, room)
 			}
 		})
 	}
@@ -212,11 +247,14 @@ func TestLateShardFindsNoFullQueue(t *testing.T) {
 	}
 }
 
-func TestCuts(t *testing.T) {
+func TestCuts(t *testing.T)             { testCuts(t, 1) }
+func TestCutsAcrossShards(t *testing.T) { testCuts(t, 4) }
+
+func testCuts(t *testing.T, shards int) {
 	t.Parallel()
 	conditions := []Condition{{}, {}, {Side: 1}, {Side: 1}, {Side: 2, Hears: true}, {Down: true}}
 	heard := []int{1, 1, 1, 1, 2, 0} // from the nodes that are up
-	n := start(t, Config{Nodes: make([]Node, len(conditions)), Delays: [][]time.Duration{{ms}}})
+	n := start(t, Config{Nodes: make([]Node, len(conditions)), Delays: [][]time.Duration{{ms}}, Shards: shards})
 	for node, c := range conditions {
 		n.Set(c, node)
 	}
@@ -233,7 +271,9 @@ func TestCuts(t *testing.T) {
 			}
 		})
 	}
-	all.Wait()
+	if all.Wait(); n.Stats().Shards != shards {
+		t.Errorf("%d shards carried packets, want %d", n.Stats().Shards, shards)
+	}
 }
 
 func TestDelayLongerThanTheWheel(t *testing.T) {

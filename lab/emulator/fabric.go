@@ -1,6 +1,7 @@
 package emulator
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -65,7 +66,7 @@ func startFabric(c Config) (*fabric, error) {
 		}
 	}
 	// During a batch every witness sends 5,000 packets a second, and eight keep a shard well within its core.
-	for range max(1, min(runtime.NumCPU()/3, len(c.Nodes)/8)) {
+	for range cmp.Or(c.Shards, min(runtime.NumCPU()/3, len(c.Nodes)/8), 1) {
 		sock, err := openSocket(f.port)
 		if err != nil {
 			return nil, err

@@ -26,8 +26,9 @@ type Stats struct {
 	// Overrun counts those dropped because the switch could not keep up.
 	Overrun int64
 
-	Late [buckets]int64 // see [Stats.Lateness]
-	CPU  time.Duration  // that the switch has used
+	Late   [buckets]int64 // see [Stats.Lateness]
+	CPU    time.Duration  // that the switch has used
+	Shards int            // that have ever been given a packet
 
 	// Sent has the bytes that each node has ever sent, with their IP and UDP headers.
 	Sent map[int]int64
@@ -78,6 +79,7 @@ func (f *fabric) stats() Stats {
 	for _, shard := range f.shards {
 		shard.mu.Lock()
 		total.add(&shard.counts, 1)
+		total.Shards += int(min(shard.counts.Packets, 1))
 		shard.mu.Unlock()
 		total.Overrun += shard.socket.dropped()
 	}

@@ -1,5 +1,7 @@
 // Package growth sets side by side the reports of one scenario at several sizes,
 // as a table and a plot.
+//
+// Begin at [Load].
 package growth
 
 import (
@@ -21,14 +23,14 @@ type Run struct {
 		Name      string `json:"name"`
 		Witnesses int    `json:"witnesses"`
 	} `json:"scenario"`
-	Processes    int              `json:"processes"`
-	Covered      int              `json:"covered"`
-	Publish      report.Spread    `json:"publish_ms"`
-	Floor        float64          `json:"floor_ms"`
-	WitnessCPU   float64          `json:"witness_cpu_ms"`
-	AuthorityCPU float64          `json:"authority_cpu_ms"`
-	AuthorityKiB float64          `json:"authority_kib"`
-	Messages     *report.Messages `json:"leader_messages"` // nil unless it was simulated
+	Processes    int                `json:"processes"`
+	Covered      int                `json:"covered"`
+	Publish      report.Percentiles `json:"publish_ms"`
+	Floor        float64            `json:"floor_ms"`
+	WitnessCPU   float64            `json:"witness_cpu_ms"`
+	AuthorityCPU float64            `json:"authority_cpu_ms"`
+	AuthorityKiB float64            `json:"authority_kib"`
+	Messages     *report.Messages   `json:"leader_messages"` // nil unless it was simulated
 }
 
 func (r Run) kind() string {

@@ -15,7 +15,7 @@ import (
 func saved(t *testing.T, name string, witnesses, processes int, p99 report.Millis) string {
 	r := report.Report{
 		Scenario:  testnet.Must(scenario.Parse([]byte(`{"name": "` + name + `", "witnesses": 10, "duration_s": 20}`))),
-		Processes: processes, Covered: 20, Floor: 200, Publish: report.Spread{P50: 250, P99: p99, Max: p99},
+		Processes: processes, Covered: 20, Floor: 200, Publish: report.Percentiles{P50: 250, P99: p99, Max: p99},
 	}
 	r.Scenario.Resize(witnesses)
 	if processes == 0 {

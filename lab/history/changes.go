@@ -42,9 +42,9 @@ func (c *checker) noteChanges(number uint64, list []byte, loading bool) (newest 
 	return newest
 }
 
-// spreadingMS is how long the log may go on while a burst is on its way to the
+// streamingMS is how long the log may go on while a burst is on its way to the
 // witnesses, before the burst counts as lost.
-const spreadingMS = 15_000
+const streamingMS = 15_000
 
 // checkChanges looks for changes that were invented, or acknowledged and lost,
 // before any equivocation. A run can end with changes still queued, so one is lost
@@ -74,7 +74,7 @@ func (c *checker) checkChanges() {
 	}
 	grace := 2 * cosign.Window
 	if slices.ContainsFunc(missing, func(s *Submission) bool { return s.Burst }) {
-		grace += int(spreadingMS / c.Run.Interval)
+		grace += int(streamingMS / c.Run.Interval)
 	}
 	if last := len(honest) - grace; last >= 0 {
 		for _, s := range missing {

@@ -5,7 +5,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/lab/standin"
+	"halden.example/halden/lab/fakebls"
 )
 
 // A Promise is one of the things that a history is checked for.
@@ -71,8 +71,8 @@ type Publication struct {
 // out: it verifies every certificate and replays the whole log.
 func Check(h *History) (*Findings, error) {
 	parse, crypto := cosign.ParseRoster, core.Crypto(new(core.BLS))
-	if h.Run.StandIn {
-		parse, crypto = cosign.PeekRoster, new(standin.Crypto)
+	if h.Run.FakeBLS {
+		parse, crypto = cosign.PeekRoster, new(fakebls.Crypto)
 	}
 	roster, err := parse([]byte(h.Run.Roster))
 	if err != nil {
@@ -112,7 +112,7 @@ type checker struct {
 	faultsOf    map[Node][]*Fault
 	submissions map[[16]byte]*Submission
 
-	log          []link              // log[n] is statement n; log[0] is the empty log
+	log          []replayed          // log[n] is statement n; log[0] is the empty log
 	numberOf     map[[16]byte]uint64 // where each change was published
 	unsent       [][16]byte          // published changes that nobody submitted
 	certificates map[ID]certificate

@@ -12,7 +12,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/testkit/testnet"
-	"halden.example/halden/lab/standin"
+	"halden.example/halden/lab/fakebls"
 )
 
 func TestSoundHistory(t *testing.T) {
@@ -238,7 +238,7 @@ func FuzzHistory(f *testing.F) {
 		h := *sound
 		tables := h.tables()
 		if tables[int(i)%len(tables)].read(bytes.NewReader(data)) == nil {
-			testnet.Must(CheckWith(&h, network.Roster, new(standin.Crypto)))
+			testnet.Must(CheckWith(&h, network.Roster, new(fakebls.Crypto)))
 		}
 	})
 }

@@ -33,7 +33,7 @@ func (c *checker) measureLeftOut(fulls []*cosign.Certificate) {
 		}
 		p, roster, now := &c.findings.Published[n-1], cert.Roster(), map[string]int{}
 		for i := range cert.Aggregate.Signers.Complement(len(roster.Witnesses)).All() {
-			// One that has lied may stay marked, or in debt, for longer than that.
+			// One that has lied may stay marked, or owe fines, for longer than that.
 			name := roster.Witnesses[i].Name
 			if w := Witness(position[name]); !c.faulty(w, cert.Time-calmMS, p.FullAt) && !c.lied(w, 0, p.FullAt) {
 				now[name] = before[name] + 1

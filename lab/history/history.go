@@ -62,8 +62,8 @@ type Run struct {
 	// MaxAge is the age of the oldest certificate that a look-up may accept, if
 	// the clients were given one.
 	MaxAge int64 `json:"max_age_ms,omitempty"`
-	// StandIn says that signatures are the simulator's cheap ones, not BLS.
-	StandIn bool `json:"stand_in,omitempty"`
+	// FakeBLS says that signatures are the simulator's cheap ones, not BLS.
+	FakeBLS bool `json:"fake_bls,omitempty"`
 }
 
 // A Node names a witness or a replica.

@@ -10,9 +10,9 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// A link is a statement, as the checker's own replay found it. The replay uses
+// A replayed is a statement, as the checker's own replay found it. The replay uses
 // only the public packages, and none of the code by which nodes keep the log.
-type link struct {
+type replayed struct {
 	leaf     cosign.Hash
 	frontier cosign.Frontier
 	snapshot *snapshot.Snapshot
@@ -63,7 +63,7 @@ func (c *checker) replay(first *cosign.Roster) {
 	}
 	slices.SortStableFunc(entries, func(a, b parsed) int { return cmp.Compare(a.Number, b.Number) })
 
-	c.log = []link{{snapshot: snapshot.Empty(), roster: first}}
+	c.log = []replayed{{snapshot: snapshot.Empty(), roster: first}}
 	c.numberOf = map[[16]byte]uint64{}
 	for _, e := range entries {
 		switch {

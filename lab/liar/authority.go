@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
@@ -23,11 +24,15 @@ const (
 	backdateBy = cosign.Freshness + 2500*time.Millisecond
 )
 
-func (l *Liar) authorityConduct(how string) conduct {
+func (l *Liar) authorityConduct(o *Orders) conduct {
 	c := &cheat{honest: honest{l}, sparing: l.shown, held: map[uint64]*wire.Proposal{}}
-	switch how {
+	switch o.How {
 	case Equivocate:
 		c.offer = c.equivocate
+		// Another leader may have shown those that are pending, and then there are no halves to be had.
+		if replica, ok := l.machine.(*authority.Replica); ok && !o.Reckless {
+			c.sparing = max(c.sparing, l.ledger().Head().Number+uint64(replica.Status().Pending))
+		}
 	case Fork:
 		c.offer = c.reword(func(s *cosign.Statement) { s.History = sha256.Sum256(s.History[:]) })
 	case HiddenChange:

@@ -58,6 +58,8 @@ type Orders struct {
 	// Reveal has an equivocating authority publish the first certificate that it
 	// gets, instead of holding it back in the hope of the second.
 	Reveal bool `json:"reveal,omitempty"`
+	// Reckless has it equivocate even on a statement that another leader may have shown to all.
+	Reckless bool
 
 	// A schemer plays Tactics, or if there are none, what it draws from Strategy.
 	Strategy int64  `json:"strategy,omitempty"`
@@ -143,7 +145,7 @@ func (l *Liar) current() conduct {
 	if o := l.orders.Load(); o != l.obeyed {
 		if l.obeyed == nil || o.How != l.obeyed.How || o.Strategy != l.obeyed.Strategy || o.Tactics != l.obeyed.Tactics {
 			if l.key != nil {
-				l.conduct = l.authorityConduct(o.How)
+				l.conduct = l.authorityConduct(o)
 			} else {
 				l.conduct = l.witnessConduct(o)
 			}

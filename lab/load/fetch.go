@@ -39,7 +39,7 @@ func (l *Load) Fetch(ctx context.Context, settled []bool) {
 				all.Go(func() { l.fetch(ctx, node, number) })
 			}
 		}
-		signers := slices.DeleteFunc(slices.Collect(probed[i].Aggregate.Signers.All()), func(node int) bool { return !settled[node] })
+		signers := slices.DeleteFunc(l.keepers(probed[i], probed[len(probed)-1].Roster()), func(node int) bool { return !settled[node] })
 		for _, j := range rand.Perm(len(signers))[:min(signersEach, len(signers))] {
 			all.Go(func() { l.fetch(ctx, signers[j], number) })
 		}
@@ -54,6 +54,18 @@ func (l *Load) Fetch(ctx context.Context, settled []bool) {
 		}
 	}
 	all.Wait()
+}
+
+// keepers returns the nodes that signed c and are still in the last roster. A witness that a
+// handover has dropped owes nothing. Nodes are numbered by the first roster, and signers by c's own.
+func (l *Load) keepers(c *cosign.Certificate, last *cosign.Roster) (nodes []int) {
+	for _, name := range c.Roster().Names(c.Aggregate.Signers) {
+		node, ours := l.Roster.Index(name)
+		if _, stays := last.Index(name); ours && stays {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 // fetch leaves it to the checker to verify what it was served.

@@ -2,6 +2,8 @@
 // follow and look up, and the probe that times the ticks. They use only the HTTP
 // APIs and the public client, so they play against one machine or a thousand, and
 // they write all that they send and are served into a history.
+//
+// Begin at [Load.Play]. read.go has the probe, and fetch.go the reads that end a run.
 package load
 
 import (

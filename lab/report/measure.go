@@ -88,7 +88,7 @@ func Measure(s *scenario.Scenario, ticks []scenario.Tick, h *history.History, fo
 	for _, wait := range found.Changes {
 		changes = append(changes, millis(wait))
 	}
-	r.Change = spreadOf(changes)
+	r.Change = percentilesOf(changes)
 	for _, wait := range found.Bursts {
 		r.Bursts = append(r.Bursts, millis(wait))
 		worsen(&r.Batch, millis(wait))
@@ -132,7 +132,7 @@ func (r *Report) measureTicks(ticks []scenario.Tick, h *history.History, found *
 		}
 	}
 	r.Covered, r.Floor = len(waits), quantile(floors, 0.5)
-	r.Publish = spreadOf(waits)
+	r.Publish = percentilesOf(waits)
 }
 
 // measureFull measures the full certificates of the statements that served covered ticks.
@@ -154,11 +154,11 @@ func (r *Report) measureFull(h *history.History, found *history.Findings) {
 			}
 		}
 	}
-	r.Full, r.FullSigners = spreadOf(waits), Signers{Min: quantile(signers, 0), P50: quantile(signers, 0.5)}
+	r.Full, r.FullSigners = percentilesOf(waits), Signers{Min: quantile(signers, 0), P50: quantile(signers, 0.5)}
 }
 
-func spreadOf(waits []Millis) Spread {
-	return Spread{quantile(waits, 0.5), quantile(waits, 0.99), quantile(waits, 1)}
+func percentilesOf(waits []Millis) Percentiles {
+	return Percentiles{quantile(waits, 0.5), quantile(waits, 0.99), quantile(waits, 1)}
 }
 
 // measureOutages times the first statement after each outage. An outage ends at

@@ -1,5 +1,7 @@
 // Package report turns a checked history into figures: report.json, a summary
 // for the terminal, and a page with charts.
+//
+// Begin at [Report], and then measure.go.
 package report
 
 import (
@@ -25,15 +27,15 @@ type Report struct {
 	Published   int                 `json:"published"`
 	Covered     int                 `json:"covered"`
 	Late        int                 `json:"late"`
-	Publish     Spread              `json:"publish_ms"`
-	Change      Spread              `json:"change_ms"`
+	Publish     Percentiles         `json:"publish_ms"`
+	Change      Percentiles         `json:"change_ms"`
 	Batch       *Millis             `json:"batch_ms"`
 	Floor       Millis              `json:"floor_ms"`
 	Resume      *Millis             `json:"resume_ms"`
 	Recover     *Millis             `json:"recover_ms"` // as Resume, but from the undoing of the fault
 	Signers     Signers             `json:"signers"`
 	FullSigners Signers             `json:"full_signers"` // 0 for a covered statement that has no full certificate
-	Full        Spread              `json:"full_ms"`
+	Full        Percentiles         `json:"full_ms"`
 	FullMissing int                 `json:"full_missing"`  // covered ticks whose statement has none
 	FullLeftOut int                 `json:"full_left_out"` // the most in a row that lack one witness which is free of faults
 	Violations  []history.Violation `json:"violations"`
@@ -91,8 +93,8 @@ func (m Millis) String() string {
 
 func round(v float64) float64 { return math.Round(v*1000) / 1000 }
 
-// A Spread sums up many times. A percentile is one of them: the nearest rank.
-type Spread struct {
+// Percentiles sum up many times. A percentile is one of them: the nearest rank.
+type Percentiles struct {
 	P50 Millis `json:"p50"`
 	P99 Millis `json:"p99"`
 	Max Millis `json:"max"`
@@ -129,16 +131,16 @@ type Reads struct {
 
 // Emulator says how well the emulated network kept to the scenario.
 type Emulator struct {
-	Packets  int64   `json:"packets"`
-	Lost     int64   `json:"lost"`
-	OverCap  int64   `json:"over_cap"`
-	Blocked  int64   `json:"blocked"`
-	Overrun  int64   `json:"overrun"`        // dropped because it could not keep up
-	Unread   int64   `json:"unread"`         // dropped at full sockets, anywhere on the machine
-	Lateness Spread  `json:"late_ms"`        // of deliveries
-	LabCores float64 `json:"lab_cores"`      // kept busy by the emulator and the clients
-	Busy     float64 `json:"machine_busy"`   // the share of all cores that anything used
-	Stolen   float64 `json:"machine_stolen"` // and the part of that which a hypervisor took
+	Packets  int64       `json:"packets"`
+	Lost     int64       `json:"lost"`
+	OverCap  int64       `json:"over_cap"`
+	Blocked  int64       `json:"blocked"`
+	Overrun  int64       `json:"overrun"`        // dropped because it could not keep up
+	Unread   int64       `json:"unread"`         // dropped at full sockets, anywhere on the machine
+	Lateness Percentiles `json:"late_ms"`        // of deliveries
+	LabCores float64     `json:"lab_cores"`      // kept busy by the emulator and the clients
+	Busy     float64     `json:"machine_busy"`   // the share of all cores that anything used
+	Stolen   float64     `json:"machine_stolen"` // and the part of that which a hypervisor took
 }
 
 // A Fault is one strike, as it was applied.

@@ -42,7 +42,7 @@ func TestMeasure(t *testing.T) {
 	r.SetCosts([]Cost{{CPU: 199 * time.Millisecond, PSS: 8 << 20}, {Sent: 199 << 10}}, []Cost{{CPU: 199 * time.Second}, {}})
 	for field, c := range map[string][2]any{
 		"counts":  {[]int{r.Due, r.Covered, r.Late, r.Published}, []int{200, 185, 2, 199}},
-		"publish": {r.Publish, Spread{200, 3001, Infinite}},
+		"publish": {r.Publish, Percentiles{200, 3001, Infinite}},
 		"resume":  {[]*Millis{r.Resume, r.Recover, r.Batch}, []*Millis{new(Millis(200)), new(Millis(700)), nil}},
 		"signers": {r.Signers, Signers{7, 8}},
 		"costs":   {[]float64{r.WitnessCPU, r.WitnessKiB, r.WitnessPSS, r.AuthorityCPU}, []float64{0.5, 0.5, 8, 1000}},

@@ -54,7 +54,7 @@ func (r *run) account(result *report.Report) {
 	result.Emulator = &report.Emulator{
 		Packets: packets.Packets, Lost: packets.Lost, OverCap: packets.OverCap, Blocked: packets.Blocked,
 		Overrun: packets.Overrun, Unread: after.unread - before.unread,
-		Lateness: report.Spread{P50: late(0.5), P99: late(0.99), Max: late(1)},
+		Lateness: report.Percentiles{P50: late(0.5), P99: late(0.99), Max: late(1)},
 		LabCores: math.Round(100*(after.lab-before.lab+packets.CPU).Seconds()/float64(r.Duration)) / 100,
 		Busy:     share(after.total - before.total - (after.idle - before.idle)), Stolen: share(after.stolen - before.stolen),
 	}

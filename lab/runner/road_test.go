@@ -42,8 +42,8 @@ func TestRoad(t *testing.T) {
 		t.Errorf("a node that is cut off was reached: %v", err)
 	}
 	// On a slow machine the client may give up before its request has arrived.
-	for patience := 2 * time.Second; heard.Load() == 2; patience *= 2 {
-		if _, err := ask(&scenario.Fault{Do: scenario.Cut, OneWay: true}, patience); err == nil || patience > time.Minute {
+	for timeout := 2 * time.Second; heard.Load() == 2; timeout *= 2 {
+		if _, err := ask(&scenario.Fault{Do: scenario.Cut, OneWay: true}, timeout); err == nil || timeout > time.Minute {
 			t.Fatalf("a node that is cut off one way must hear and not be heard: %v", err)
 		}
 	}

@@ -5,6 +5,8 @@
 // load do the measuring. The nodes are told nothing of the scenario: faults reach
 // them as signals, resource limits and changed folders, and only a node that must
 // lie or keep a wrong clock is not the released program.
+//
+// Begin at [Run]. faults.go causes the faults, and process.go starts the nodes.
 package runner
 
 import (
@@ -30,15 +32,15 @@ import (
 
 // Options say how to play a scenario.
 type Options struct {
-	Out        string // gets history/, nodes.json, and nodes/ with each node's files and log
-	Data       string // holds zones and matrices; empty for the built-in ones
-	Halden     string // the program; empty to build it
-	NewHalden  string // the one that a scenario with upgrades goes to
-	Profile    bool   // have the nodes serve /debug/pprof/
-	SpreadZone bool   // have the network spread the first zone, instead of handing it out
-	Keep       bool   // leave the nodes' data folders
-	Force      bool   // even if the machine seems too small
-	Progress   io.Writer
+	Out       string // gets history/, nodes.json, and nodes/ with each node's files and log
+	Data      string // holds zones and matrices; empty for the built-in ones
+	Halden    string // the program; empty to build it
+	NewHalden string // the one that a scenario with upgrades goes to
+	Profile   bool   // have the nodes serve /debug/pprof/
+	SendZone  bool   // have the leader send the first zone, instead of handing it out
+	Keep      bool   // leave the nodes' data folders
+	Force     bool   // even if the machine seems too small
+	Progress  io.Writer
 }
 
 type run struct {

@@ -83,18 +83,18 @@ func (r *run) layOut(ctx context.Context) (*config.Network, error) {
 	if buildErr := <-built; buildErr != nil {
 		return nil, buildErr
 	}
-	if err == nil && !r.SpreadZone {
+	if err == nil && !r.SendZone {
 		err = r.handOutZone(network)
 	}
 	return network, err
 }
 
 // handOutZone gives every witness the first statement's batch, as if it had been
-// spread already. That is gigabytes through one switch and onto one disk, all before
+// sent already. That is gigabytes through one switch and onto one disk, all before
 // time 0. A witness that loses its folder has to fetch it like anything else.
 func (r *run) handOutZone(network *config.Network) error {
 	if err := network.HandOut(zone.FirstChanges(r.zone)); err != nil {
-		return fmt.Errorf("handing out the first zone (--spread-zone does without): %w", err)
+		return fmt.Errorf("handing out the first zone (--send-zone does without): %w", err)
 	}
 	r.note("the witnesses were given the first zone's batch as a file, before time 0")
 	return nil

@@ -122,7 +122,7 @@ func (n *node) finish(handle *disk.Job, at time.Duration) {
 	}})
 }
 
-// pricedCrypto is the stand-in, at the price of BLS.
+// pricedCrypto is the fake, at the price of BLS.
 type pricedCrypto struct{ n *node }
 
 func (c pricedCrypto) Add(signatures []cosign.Signature) (cosign.Signature, error) {

@@ -11,8 +11,8 @@ import (
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/lab/scenario"
-	"halden.example/halden/lab/standin"
 	"halden.example/halden/snapshot"
 )
 
@@ -70,7 +70,7 @@ func BenchmarkCosts(b *testing.B) {
 // idle returns a world in which two witnesses with links of 10 Mbit/s are up, and do nothing.
 func idle() (w *world, from, to *node) {
 	s := testnet.Must(scenario.Parse([]byte(`{"witnesses": 2, "duration_s": 1, "network": {"rtt": "none", "witness_mbit_s": 10}}`)))
-	w = newWorld(plan{scenario: s, places: testnet.Must(scenario.NewWorld(s, "")), keys: standin.NewNetwork(2, 2)})
+	w = newWorld(plan{scenario: s, places: testnet.Must(scenario.NewWorld(s, "")), keys: fakebls.NewNetwork(2, 2)})
 	w.run(time.Second)
 	for _, n := range w.nodes[:2] {
 		n.boot, n.links = 1, map[core.Peer]*link{}

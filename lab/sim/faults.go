@@ -166,6 +166,7 @@ func (n *node) reckon() {
 		case scenario.Lie:
 			c.orders.How, c.orders.Strategy, c.orders.Tactics = f.How, f.Strategy, f.Tactics
 			if n.world.storm != nil {
+				c.orders.Reckless = true
 				n.world.storm.twist(&c.orders)
 			}
 		}

@@ -14,8 +14,9 @@ import (
 // the lanes that repeat what is lost. A message that is sent once is gone if it
 // loses more packets than its parity makes up for.
 const (
-	packetOverhead = 100 // IP, UDP, the seal and the frame's head
-	maxWaiting     = 64  // messages, for a peer's address
+	packetOverhead = 100                  // IP, UDP, the seal and the frame's head
+	maxWaiting     = 64                   // messages, for a peer's address
+	replicaPause   = 4 * time.Millisecond // between a replica's reads of what witnesses send
 )
 
 // A link is one run of a node's view of one peer.
@@ -178,12 +179,21 @@ func (n *node) assembled(l *link, p *parcel, at time.Duration) {
 	w := n.world
 	for range w.weather.copies(w) {
 		// Up to a millisecond in the downlink is not worth an event of its own.
-		if at := at + w.weather.detour(w); at > w.now+time.Millisecond {
+		if at := n.readAt(l.from, at+w.weather.detour(w)); at > w.now+time.Millisecond {
 			w.push(at, event{node: n, boot: n.boot, do: func() { n.deliver(l, p) }})
 		} else {
 			n.deliver(l, p)
 		}
 	}
+}
+
+// readAt returns when n reads a packet that reaches it at that time. A real replica's
+// pauses are never longer.
+func (n *node) readAt(from *node, at time.Duration) time.Duration {
+	if !n.isReplica() || from.isReplica() {
+		return at
+	}
+	return at.Truncate(replicaPause) + replicaPause
 }
 
 func (n *node) deliver(in *link, p *parcel) {
@@ -234,7 +244,7 @@ func (n *node) Probe(name core.Peer) {
 			return
 		}
 		back := &link{from: peer, peer: n, located: true}
-		back.launchAt(w.now+peer.downlink.delay(w.now), smallPacket, event{do: func() {
+		back.launchAt(peer.readAt(n, w.now+peer.downlink.delay(w.now)), smallPacket, event{do: func() {
 			if passed, ok := n.downlink.pass(w.now, smallPacket); ok {
 				echo := newParcel(&wire.Echo{RoundTrip: passed - sent}, wire.Datagram, 0)
 				w.push(passed, event{node: n, boot: n.boot, do: func() { n.deliver(back, echo) }})

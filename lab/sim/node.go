@@ -13,10 +13,10 @@ import (
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/liar"
 	"halden.example/halden/lab/report"
-	"halden.example/halden/lab/standin"
 )
 
 // A server is what witnesses and replicas have in common.
@@ -155,11 +155,11 @@ func (n *node) assemble() (err error) {
 			Ledger: ledger.Config{SaveEvery: w.tuning.saveEvery}, LogSize: w.tuning.logSize,
 		})
 	} else {
-		signer := pricedSigner{n, standin.SignerOf(w.witnesses()[n.id])}
+		signer := pricedSigner{n, fakebls.SignerOf(w.witnesses()[n.id])}
 		n.liar = liar.NewWitness(liar.Keys{Signer: signer, Transport: w.keys.TransportKeys[n.id]})
 		n.instruct()
 		config := n.witnessConfig(folder{n.disk, n}, signer)
-		config.Audit = func(r witness.Release) error {
+		config.Audit = func(r witness.AuditEntry) error {
 			w.observer.released(n, r)
 			return nil
 		}

@@ -10,18 +10,18 @@ import (
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
-	"halden.example/halden/lab/standin"
 )
 
 // Options say how a scenario is played.
 type Options struct {
 	Data string // the folder of zones and matrices, or "" for the built-in ones
-	// SpreadZone has the network spread the first zone. By default each witness is
+	// SendZone has the leader send the first zone. By default each witness is
 	// given it as a file, as in a run of processes.
-	SpreadZone bool
+	SendZone bool
 	// Cores, if not 0, is how many processors the witnesses share, as they do on one
 	// machine. Then whatever makes work for some of them slows them all.
 	Cores int
@@ -40,13 +40,13 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report,
 	}
 	first := zone.FirstChanges(names)
 	handedOut := new(disk.Memory)
-	if !o.SpreadZone {
+	if !o.SendZone {
 		if err := disk.WriteFile(handedOut, witness.BatchFile(cosign.DigestOf(first)), first); err != nil {
 			return nil, nil, err
 		}
 	}
 	w := newWorld(plan{
-		scenario: s, places: places, keys: standin.NewNetwork(s.Witnesses, s.Threshold),
+		scenario: s, places: places, keys: fakebls.NewNetwork(s.Witnesses, s.Threshold),
 		zone: first, handedOut: handedOut, names: names, trace: o.Trace, warmUp: 10,
 		cores: make([]time.Duration, o.Cores),
 	})
@@ -81,7 +81,7 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report,
 	}
 	r.Busiest = w.busiest()
 	r.Notes = append(r.Notes,
-		"Simulated: the real machines in one process on virtual time, with stand-in signatures in place of BLS.",
+		"Simulated: the real machines in one process on virtual time, with fake signatures in place of BLS.",
 		"Packets, HTTP and the time that work takes are modelled, so CPU and bytes are estimates, and memory is not measured.",
 		fmt.Sprintf("Of %d packets, %d were dropped at full queues.", w.packets, w.overCap),
 		fmt.Sprintf("Round trips are from %s, and the log started from %s.", places.Source, source))

@@ -97,3 +97,15 @@ func TestAStarDoesNotFillAThinLink(t *testing.T) {
 		t.Errorf("%d of %d ticks covered, waits %+v, violations %v", r.Covered, r.Due, r.Publish, r.Violations)
 	}
 }
+
+// Rounds are slow, so the stream carries half of what it is given, and the other submitters are
+// told to wait. When it has caught up, they must not all be let in at once.
+func TestASlowStreamTakesNoMoreThanItCanSoonPublish(t *testing.T) {
+	t.Parallel()
+	s := testnet.Must(scenario.Load("../scenarios/load/busy-at-the-edge.json"))
+	s.Resize(40)
+	s.Duration = 60
+	if r, _ := play(t, s); r.Failed() {
+		t.Errorf("waits %+v, violations %v", r.Publish, r.Violations)
+	}
+}

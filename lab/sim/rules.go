@@ -11,7 +11,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/protocol/witness"
-	"halden.example/halden/lab/standin"
+	"halden.example/halden/lab/fakebls"
 )
 
 // An observer holds every piece that a witness releases against the design's
@@ -142,7 +142,7 @@ func (o *observer) sampleNeeds() int {
 // slowWrite allows for the time between a witness's look at its clock and its piece.
 const slowWrite = 100 * time.Millisecond
 
-func (o *observer) released(n *node, r witness.Release) {
+func (o *observer) released(n *node, r witness.AuditEntry) {
 	o.note("%s signs %d %.8s stamped %+.3f s", n, r.Number, r.Statement, float64(r.Time-unix(n.time()))/1000)
 	p := &n.past
 	require := func(ok bool, what string) {
@@ -211,11 +211,11 @@ func (o *observer) inspections() float64 { return 0.05 / float64(o.scenario.Witn
 
 // survives reports whether a witness that lost power now, and every unsynced
 // write with it, would still own up to r.
-func (o *observer) survives(n *node, r witness.Release) bool {
+func (o *observer) survives(n *node, r witness.AuditEntry) bool {
 	copied, ear := n.disk.Clone(), new(ear)
 	copied.Crash(nil)
 	env := core.Env{Self: n.name, Clock: n, Net: ear, Crypto: &o.crypto, Rand: rand.New(rand.NewPCG(0, 0)), Log: slog.New(slog.DiscardHandler)}
-	ghost, err := witness.New(env, n.witnessConfig(copied, standin.Signer(1)))
+	ghost, err := witness.New(env, n.witnessConfig(copied, fakebls.Signer(1)))
 	if err != nil {
 		return false
 	}

@@ -11,10 +11,10 @@ import (
 	"sync/atomic"
 
 	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/scenario"
 	"halden.example/halden/lab/sim/thinker"
-	"halden.example/halden/lab/standin"
 	"halden.example/halden/snapshot"
 )
 
@@ -99,7 +99,7 @@ func keysFor(s *scenario.Scenario) *testnet.Network {
 	size := [2]int{s.Witnesses, s.Threshold}
 	keys, ok := networks.Load(size)
 	if !ok {
-		keys, _ = networks.LoadOrStore(size, standin.NewNetwork(s.Witnesses, s.Threshold))
+		keys, _ = networks.LoadOrStore(size, fakebls.NewNetwork(s.Witnesses, s.Threshold))
 	}
 	return keys.(*testnet.Network)
 }

@@ -9,7 +9,7 @@
 // exactly, and can be traced.
 //
 // What is not real: sockets and packets (net.go models them), HTTP (clients.go
-// reads the ledgers), BLS (package standin), and the time that work takes
+// reads the ledgers), BLS (package fakebls), and the time that work takes
 // (costs.go charges measured prices for it, and share.go has it done only once).
 package sim
 
@@ -23,11 +23,11 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/liar"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
-	"halden.example/halden/lab/standin"
 	"halden.example/halden/snapshot"
 )
 
@@ -76,7 +76,7 @@ type world struct {
 	plan
 	timeline
 	rand     *rand.Rand
-	crypto   standin.Crypto
+	crypto   fakebls.Crypto
 	recorder *history.Recorder
 	director *scenario.Director
 	observer observer
@@ -201,7 +201,7 @@ func (w *world) check() (*history.History, []scenario.Tick, *history.Findings, e
 		strikes = w.storm.settle(w, strikes, ticks)
 	}
 	h := w.recorder.History()
-	h.Run.StandIn = true
+	h.Run.FakeBLS = true
 	report.Annotate(h, w.scenario, epoch.Add(w.zero), strikes, ticks)
 	found, err := history.CheckWith(h, w.keys.Roster, &w.crypto)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -119,5 +120,14 @@ func TestAnEditLeavesTheOriginalAlone(t *testing.T) {
 	testnet.Must(Parse("alter Entries List[].Statement=corrupt"))[0].Edits[0].Apply(clone, facts())
 	if !bytes.Equal(wire.Encode(original), want) || bytes.Equal(wire.Encode(clone), want) {
 		t.Errorf("the original is now %+v, and the copy %+v", original, clone)
+	}
+}
+
+func TestALiarCanAnswerWhatItWasAsked(t *testing.T) {
+	f, m := facts(), new(wire.Whole)
+	named, asked := &wire.Proposal{Parts: []cosign.Digest{{Size: 1}}}, &wire.AskWhole{Segment: cosign.Digest{Size: 2}}
+	f.Told = map[*Kind]wire.Message{KindOf(named): named, KindOf(asked): asked}
+	if testnet.Must(Parse("send Whole Segment=told"))[0].Edits[0].Apply(m, f); m.Segment != asked.Segment {
+		t.Errorf("it confirms %v", m.Segment)
 	}
 }

@@ -149,9 +149,13 @@ func (p place) recall(oldest bool) {
 }
 
 // told copies the first value of the same type that a replica has sent to this liar. So
-// a relay can report the very group that it was given.
+// a relay can report the very group that it was given. An answer looks in its question first.
 func (p place) told() {
-	for _, k := range Kinds {
+	kinds := Kinds
+	if question := kindNamed("Ask" + p.field.kind.Name); question != nil {
+		kinds = append([]*Kind{question}, Kinds...)
+	}
+	for _, k := range kinds {
 		for _, f := range k.Fields {
 			found := false
 			if m := p.Told[k]; m != nil && f.Type == p.Type() {

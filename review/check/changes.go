@@ -21,17 +21,16 @@ type place struct {
 
 // encode works out, from the text that the recorder sent, the bytes that the log must hold.
 func encode(key, text string) []byte {
-	const typeTXT = 16
 	line, rest, _ := strings.Cut(text, "\n")
 	var name string
-	r := format.Record{Type: typeTXT}
+	r := format.Record{Type: format.TypeTXT}
 	if _, err := fmt.Sscanf(line, "replace %s %d TXT", &name, &r.TTL); err != nil {
 		return nil
 	}
 	for _, quoted := range strings.Fields(line)[4:] {
 		r.Data = append(append(r.Data, byte(len(quoted)-2)), strings.Trim(quoted, `"`)...)
 	}
-	change := format.Replacement(key, wireName(name), r)
+	change := format.Replacement(key, format.WireName(name), r)
 	if rest == "advance .\n" {
 		return format.Advancing(change)
 	}

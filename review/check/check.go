@@ -4,13 +4,16 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"halden.example/review/format"
 )
 
-// The promises, and two that the specification makes beside them.
+// The promises, and those that the specification and the guides make beside them.
 const (
 	Threshold     = "1 threshold"
 	OneStatement  = "2 one statement a number"
@@ -21,7 +24,11 @@ const (
 	LastHop       = "7 to the last hop"
 	Consent       = "8 consent"
 	Full          = "full certificates"
+	Policies      = "policies"
+	Zones         = "the primary's zone"
+	TLS           = "TLS"
 	Caching       = "caching"
+	Coverage      = "coverage" // the run's own: see [Result.Need]
 )
 
 // A Violation is one broken promise.
@@ -30,6 +37,7 @@ type Violation struct{ Promise, Detail string }
 // A Result says what was broken, and how much was looked at.
 type Result struct {
 	Violations []Violation
+	Expected   []Violation // further ones, of a run that goes past the limits on purpose
 	Counts     map[string]int
 	Waits      []int64 // of the covered ticks, in order of length
 }
@@ -49,7 +57,36 @@ func (r *Result) Print(w io.Writer) {
 			fmt.Fprintf(w, "VIOLATION of promise %s: %s\n", v.Promise, v.Detail)
 		}
 	}
+	for _, v := range r.Expected {
+		fmt.Fprintf(w, "expected, of promise %s: %s\n", v.Promise, v.Detail)
+	}
+	if len(r.Expected) > 0 {
+		fmt.Fprint(w, len(r.Expected), " expected violations; besides them, ")
+	}
 	fmt.Fprintln(w, len(r.Violations), "violations", times)
+}
+
+// Need notes a violation unless a check was made whose name begins so, or as many as follow a colon. Hyphens
+// stand for spaces. A run that was meant to have two handovers, say, must not pass with one: "handovers:2".
+func (r *Result) Need(need string) {
+	name, times, _ := strings.Cut(need, ":")
+	least, _ := strconv.Atoi(times)
+	for what, count := range r.Counts {
+		if strings.HasPrefix(strings.NewReplacer(" ", "-", ":", "").Replace(what), name) && count >= least {
+			return
+		}
+	}
+	r.Violations = append(r.Violations, Violation{Coverage, "the record lacks " + need})
+}
+
+// Expect sets aside the violations whose details match.
+func (r *Result) Expect(details *regexp.Regexp) {
+	for _, v := range r.Violations {
+		if details.MatchString(v.Detail) {
+			r.Expected = append(r.Expected, v)
+		}
+	}
+	r.Violations = slices.DeleteFunc(r.Violations, func(v Violation) bool { return details.MatchString(v.Detail) })
 }
 
 type checker struct {
@@ -60,8 +97,10 @@ type checker struct {
 
 	log          []*published // by number; the first stands for the empty log
 	certificates map[string]*format.Certificate
+	positions    map[string]int // of the witnesses, by name
 	places       map[[16]byte]place
 	releases     map[uint64][]Release
+	signedZone   bool  // the zone is a hidden primary's
 	lastFollowed int64 // when the recorder last asked for a statement
 }
 
@@ -85,11 +124,20 @@ func Check(s *Story) (*Result, error) {
 	if err := c.replay(); err != nil {
 		return nil, err
 	}
+	c.positions = map[string]int{}
+	for w, name := range c.Run.Witnesses {
+		c.positions[name] = w
+	}
 	c.checkReads()
 	c.checkExchanges()
 	c.checkFulls()
 	c.checkServing()
+	c.checkRedirections()
+	c.checkDerived()
 	c.checkHeaders()
+	c.checkTLS()
+	c.checkClients()
+	c.checkPrimary()
 	c.checkLastHop()
 	c.checkReleases()
 	c.checkChanges()

@@ -12,19 +12,21 @@ import (
 	"halden.example/review/record"
 )
 
-// Each case plants one thing in a sound story. There is one for every violation
+// A planted case puts one thing in a sound story. There is one for every violation
 // that the checker can report. Those without a promise must be let through.
+type planted struct {
+	name, promise, detail string
+	tale                  tale
+	plant                 func(*tale)
+}
+
 func TestPlanted(t *testing.T) {
 	other := format.Sum([]byte("another"))
 	rival := func(witnesses byte) Release { return Release{9, at(9), other[:], other[:], []byte{witnesses}} }
 	adding := func(key string) tale {
 		return tale{payload: func(p []byte) []byte { return append(p, change(key)...) }}
 	}
-	for _, c := range []struct {
-		name, promise, detail string
-		tale                  tale
-		plant                 func(*tale)
-	}{
+	checkPlanted(t, []planted{
 		{"nothing", "", "", tale{}, nil},
 
 		{"too few signers", Threshold, "2 signed", tale{}, func(t *tale) { t.Documents[8].Data = certify(9, t.roots[9], at(9), 0, 1) }},
@@ -98,6 +100,10 @@ func TestPlanted(t *testing.T) {
 		{"no margin for the lab", Durable, `"m9" was acknowledged`, tale{}, func(t *tale) { t.strike("cut", "r2", 5, 10) }},
 		{"no margin as a cut ends", Durable, `"c9" was acknowledged`, tale{}, func(t *tale) { t.strike("cut", "r2", 5, 9) }},
 		{"a margin", "", "", tale{}, func(t *tale) { t.Run.Replicas = 5; t.strike("kill", "r2", 5, 10) }},
+		{"no margin among three members of five", Durable, `"c9" was acknowledged`, tale{}, func(t *tale) {
+			t.Run.Replicas, t.Faults = 5, []Fault{{Do: "no member", Victims: []string{"r3", "r4"}}}
+			t.strike("kill", "r2", 5, 10)
+		}},
 		{"a signer forgets", Durable, "with 404", tale{}, func(t *tale) { t.serve("w2", "/certificate/3", 20, 404, nil) }},
 		{"a signer is cut off", "", "", tale{}, func(t *tale) {
 			t.serve("w2", "/certificate/3", 20, 404, nil)
@@ -177,13 +183,17 @@ func TestPlanted(t *testing.T) {
 		{"a stale zone", "", "", tale{}, func(t *tale) { t.hold(75, 503, 9) }},
 		{"ready with a stale zone", LastHop, "no fresh snapshot", tale{}, func(t *tale) { t.hold(75, 200, 9) }},
 		{"ready with no zone", LastHop, "no fresh snapshot", tale{}, func(t *tale) { t.hold(10, 200, 9); t.transferred().Status = 0 }},
-		{"a policy met", "", "", tale{}, func(t *tale) { t.Signers = 4; t.full(9, 0, 1, 2, 3); t.hold(11, 200, 9) }},
-		{"a policy not met", LastHop, "no certificate of 4 signers", tale{}, func(t *tale) { t.Signers = 4; t.full(9, 0, 1, 2, 3); t.hold(11, 200, 10) }},
+		{"a policy met", "", "", tale{}, func(t *tale) { t.Policy = policy("signers 4"); t.full(9, 0, 1, 2, 3); t.hold(11, 200, 9) }},
+		{"a policy not met", LastHop, "no certificate that meets", tale{}, func(t *tale) { t.Policy = policy("signers 4"); t.full(9, 0, 1, 2, 3); t.hold(11, 200, 10) }},
 
 		{"a handover", "", "", tale{}, func(t *tale) { t.handOver(0, 1, 3) }},
 		{"a handover without consent", Consent, "2 signed", tale{}, func(t *tale) { t.handOver(0, 1) }},
 		{"another roster", Consent, "not in office", tale{statement: rewrite("roster", other)}, nil},
-	} {
+	})
+}
+
+func checkPlanted(t *testing.T, cases []planted) {
+	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			if c.tale.tell(); c.plant != nil {

@@ -17,9 +17,12 @@ const (
 // checkMargin requires that a change is acknowledged ahead of its publication only
 // if every majority of the replicas can include two that have it.
 func (c *checker) checkMargin(key string, sent, acked int64, number uint64) {
-	away := 0
+	members, away := c.Run.Replicas, 0
 	for r := range c.Run.Replicas {
-		if slices.ContainsFunc(c.faultsOf[fmt.Sprint("r", r)], func(f Fault) bool {
+		faults := c.faultsOf[fmt.Sprint("r", r)]
+		if slices.ContainsFunc(faults, func(f Fault) bool { return f.Do == "no member" && f.during(sent, acked) }) {
+			members--
+		} else if slices.ContainsFunc(faults, func(f Fault) bool {
 			if f.Do == "cut" {
 				return 2*len(f.Victims) < c.Run.Replicas && f.throughout(sent, acked+c.HealedEarly)
 			}
@@ -28,7 +31,7 @@ func (c *checker) checkMargin(key string, sent, acked int64, number uint64) {
 			away++
 		}
 	}
-	if away > max(0, c.Run.Replicas/2-1) {
+	if away > max(0, members/2-1) {
 		c.require("acknowledgements that had to wait for publication", number != 0, Durable, "change %q was acknowledged at %s, unpublished, with %d of the replicas away", key, clock(acked), away)
 	}
 }

@@ -10,9 +10,11 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
+	"halden.example/review/format"
 	"halden.example/review/record"
 )
 
@@ -67,7 +69,7 @@ func (s *Story) loadHistory(dir string) error {
 	); err != nil {
 		return err
 	}
-	if len(runs) != 1 || runs[0].StandIn {
+	if len(runs) != 1 || runs[0].FakeBLS {
 		return fmt.Errorf("%s is not of one run with real signatures: make it with halden-lab run", dir)
 	}
 	s.Faults = slices.DeleteFunc(s.Faults, func(f Fault) bool { return len(f.Victims) == 0 })
@@ -85,7 +87,47 @@ func (s *Story) LoadFaults(file string) error {
 		}
 		s.Run.Start, s.Run.End = min(cmp.Or(s.Run.Start, never), e.Began+calm), max(s.Run.End, e.Ended)
 	}
-	return loadLines(file, &s.Faults)
+	var all []Fault
+	err := loadLines(file, &all)
+	for _, f := range all {
+		if len(f.Victims) > 0 && nodeName.MatchString(f.Victims[0]) {
+			s.Faults = append(s.Faults, f)
+		} else {
+			s.Events = append(s.Events, f)
+		}
+	}
+	return err
+}
+
+var nodeName = regexp.MustCompile(`^[rw][0-9]+$`)
+
+// LoadPolicy reads a client's policy.
+func LoadPolicy(file string) (format.Policy, error) {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	return format.ParsePolicy(string(text))
+}
+
+// LoadClients adds what clients printed. Each has NAME.jsonl, whose first line describes it, and may have NAME.policy.
+func (s *Story) LoadClients(dir string) error {
+	files, _ := filepath.Glob(filepath.Join(dir, "*.jsonl"))
+	for _, file := range files {
+		var clients []Client
+		var lines []Line
+		if err := errors.Join(loadLines(file, &clients), loadLines(file, &lines)); err != nil || len(lines) == 0 {
+			return errors.Join(err, fmt.Errorf("%s is not a client's record", file))
+		}
+		client, stem := clients[0], strings.TrimSuffix(file, ".jsonl")
+		policy, err := LoadPolicy(stem + ".policy")
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		client.Name, client.Policy, client.Lines = filepath.Base(stem), policy, lines[1:]
+		s.Clients = append(s.Clients, client)
+	}
+	return nil
 }
 
 // loadAudits adds the witnesses' own logs to what the lab says of them.

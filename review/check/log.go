@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sort"
 
 	"halden.example/review/format"
 )
@@ -17,6 +18,7 @@ type published struct {
 	frontier format.Frontier
 	snapshot *format.Trie
 	roster   *format.Roster // which signs the next statement
+	broken   bool           // the zone is signed, and the recorder has forced an unsigned record into it
 
 	seen         int64 // when a client first had a certificate of it or of a later one
 	certificates []*format.Certificate
@@ -24,6 +26,11 @@ type published struct {
 }
 
 func (c *checker) head() uint64 { return uint64(len(c.log) - 1) }
+
+// headAt returns the number of the last statement that a client had seen by some time.
+func (c *checker) headAt(at int64) uint64 {
+	return uint64(sort.Search(int(c.head()), func(i int) bool { return c.log[i+1].seen > at }))
+}
 
 // entries gathers the statements that came with their payloads, by number.
 func (c *checker) entries() map[uint64]Entry {

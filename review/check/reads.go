@@ -94,13 +94,6 @@ func numberOf(e record.Exchange) uint64 {
 	return number
 }
 
-func wireName(name string) (wire string) {
-	for label := range strings.SplitSeq(strings.TrimSuffix(name, "."), ".") {
-		wire += string([]byte{byte(len(label))}) + label
-	}
-	return wire + "\x00"
-}
-
 // checkExchanges checks every answer that the recorder got. A client would refuse
 // a wrong one and ask again, but an honest server must not give it.
 func (c *checker) checkExchanges() {
@@ -116,7 +109,7 @@ func (c *checker) checkExchanges() {
 		switch number := numberOf(e); kindOf(e) {
 		case "checkpoint", "certificate":
 			cert = c.certificate(e.Body, e.Server, e.Ended)
-		case "entry", "lookup":
+		case "entry", "entries", "lookup", "head", "handover":
 			cert = c.checkExcerpt(e)
 		case "statement":
 			c.require("statements fetched", number > c.head() || bytes.Equal(e.Body, c.log[number].bytes), OneStatement, "%s served a statement %d that is not the log's", e.Server, number)
@@ -132,13 +125,29 @@ func (c *checker) checkExchanges() {
 		if cert.Number <= c.head() && !slices.Contains(c.log[cert.Number].firsts, cert) {
 			c.log[cert.Number].firsts = append(c.log[cert.Number].firsts, cert)
 		}
-		if kind := kindOf(e); kind == "checkpoint" || kind == "lookup" {
+		if isHead(e) {
 			heads[e.Server] = append(heads[e.Server], sighting{e.Began, e.Ended, cert.Number})
-		} else if cert.Number != numberOf(e) {
+		} else if !c.answersTo(e, cert.Number) {
 			c.violate(InOrder, "%s answered %s with number %d", e.Server, e.Path, cert.Number)
 		}
 	}
 	c.checkForwards(heads)
+}
+
+func isHead(e record.Exchange) bool {
+	return slices.Contains([]string{"checkpoint", "lookup", "head"}, kindOf(e))
+}
+
+// answersTo reports whether a certificate of that number may end the answer to a request.
+func (c *checker) answersTo(e record.Exchange, number uint64) bool {
+	switch kindOf(e) {
+	case "entries":
+		x, _ := format.ParseExcerpt(e.Body) // it has parsed
+		return strings.HasPrefix(e.Path, fmt.Sprint("/entries/", x.Before.Size+1, "/")) && number <= numberOf(e)
+	case "handover":
+		return number > c.head() || c.log[number].roster.Generation == numberOf(e) && c.log[number-1].roster.Generation != numberOf(e)
+	}
+	return number == numberOf(e)
 }
 
 func (c *checker) checkExcerpt(e record.Exchange) *format.Certificate {
@@ -151,9 +160,14 @@ func (c *checker) checkExcerpt(e record.Exchange) *format.Certificate {
 		s, _ := format.ParseStatement(x.Statements[0])
 		proof, err := format.ParseProof(x.Attachments[0], s.Snapshot)
 		if err == nil {
-			_, err = proof.Lookup(wireName(argumentOf(e)))
+			_, err = proof.Lookup(format.WireName(argumentOf(e)))
 		}
 		c.require("proofs of lookups", err == nil, NothingHidden, "%s answered %s with a bad proof: %v", e.Server, e.Path, err)
+	}
+	for i, payload := range x.Attachments {
+		if s, _ := format.ParseStatement(x.Statements[i]); kindOf(e) == "entries" && len(payload) > 0 {
+			c.require("payloads fetched", s.Owns(payload), NothingHidden, "%s served a payload that is not that of statement %d", e.Server, s.Number)
+		}
 	}
 	return c.certificate(x.Certificate, e.Server, e.Ended)
 }
@@ -164,7 +178,7 @@ func (c *checker) checkServing() {
 	refusedSince := map[string]int64{} // by server and path
 	for _, e := range c.Exchanges {
 		kind, number, key := kindOf(e), numberOf(e), e.Server+e.Path
-		if kind != "certificate" && kind != "statement" && kind != "payload" || number == 0 || number > c.head() {
+		if kind != "certificate" && kind != "statement" && kind != "payload" || e.Server == record.Archive || number == 0 || number > c.head() {
 			continue
 		}
 		owed := c.log[number].seen < e.Began-deadline && (e.Server[0] == 'r' || c.signed(e.Server, number))
@@ -184,30 +198,12 @@ func (c *checker) checkServing() {
 	}
 }
 
-// checkHeaders requires that no cache may keep an answer which is true only for now, that
-// a redirection is to the same path, and that a submitter who must wait is told how long.
-func (c *checker) checkHeaders() {
-	for _, e := range c.Exchanges {
-		if e.Status == http.StatusTooManyRequests {
-			c.require("answers of 429", e.RetryAfter != "", Durable, "%s answered 429 without Retry-After", e.Server)
-		}
-		if e.Status == http.StatusTemporaryRedirect {
-			c.require("redirections", strings.HasSuffix(e.Location, e.Path), Durable, "%s sent a reader of %s to %q", e.Server, e.Path, e.Location)
-		}
-		passing := e.Status == http.StatusNotFound || e.Status == http.StatusServiceUnavailable || e.Status == http.StatusTemporaryRedirect
-		if kind := kindOf(e); passing && (kind == "certificate" || kind == "statement" || kind == "entry") {
-			c.require("answers that no cache may keep", strings.Contains(e.Cache, "no-store"), Caching, "%s answered %s with %d and Cache-Control %q", e.Server, e.Path, e.Status, e.Cache)
-		}
-	}
-}
-
 // position returns the place among all witnesses of a signer of a statement, or -1.
 func (c *checker) position(number uint64, signer int) int {
-	name := c.log[number-1].roster.Names[signer]
-	if signer < len(c.Run.Witnesses) && c.Run.Witnesses[signer] == name {
-		return signer
+	if w, known := c.positions[c.log[number-1].roster.Names[signer]]; known {
+		return w
 	}
-	return slices.Index(c.Run.Witnesses, name)
+	return -1
 }
 
 // retired reports whether a server is a witness that the roster of a statement does not list.

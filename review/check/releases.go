@@ -14,6 +14,7 @@ func (c *checker) checkReleases() {
 		return
 	}
 	c.checkAbstentions()
+	c.checkRetired()
 	equivocated := c.first("equivocate")
 	for number, releases := range c.releases {
 		var unpublished format.Hash // what was first signed at a number that is still open

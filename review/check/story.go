@@ -19,8 +19,10 @@ type Story struct {
 	Audited   bool // the releases are all that there were
 	// HealedEarly is how long before its written end a cut may have been over.
 	HealedEarly int64
-	// Signers is how many the resolver's policy demands, if it has one.
-	Signers int
+	Policy      format.Policy // the resolver's, if it has one
+	Clients     []Client
+	// Events are what was done to other things than nodes: the resolver, a DNS server, a TLS certificate.
+	Events []Fault
 
 	// The rest is from the lab's history, whose package documents it.
 	Run         Run
@@ -52,7 +54,7 @@ type Run struct {
 	Interval  int64 `json:"interval_ms"`
 	Start     int64 `json:"start_ms"`
 	End       int64 `json:"end_ms"`
-	StandIn   bool  `json:"stand_in"`
+	FakeBLS   bool  `json:"fake_bls"`
 }
 
 // A Fault is something that the lab did to nodes.
@@ -145,6 +147,11 @@ func (f Fault) byAuthority() bool { return f.Do == "lie" && f.Victims[0][0] == '
 // faulty reports whether any fault hit a node from one time to another.
 func (c *checker) faulty(node string, from, until int64) bool {
 	return slices.ContainsFunc(c.faultsOf[node], func(f Fault) bool { return f.during(from, until) })
+}
+
+// disturbed reports whether anything was done to a server that is no node, from one time to another.
+func (c *checker) disturbed(server string, from, until int64) bool {
+	return slices.ContainsFunc(c.Events, func(f Fault) bool { return slices.Contains(f.Victims, server) && f.during(from, until) })
 }
 
 // liar reports whether a node was dishonest at any point from one time to another.

@@ -27,7 +27,7 @@ var (
 	authority   = ed25519.NewKeyFromSeed(make([]byte, 32))
 	verifier    = append([]byte{1}, authority[32:]...)
 	authorityID = format.Sum([]byte(origin+"\n"), verifier)
-	rosterFile  = rosterOf(1)
+	rosterFile  = rosterOf(1, 1, 2, 3, 4)
 	roster, _   = format.ParseRoster(rosterFile)
 )
 
@@ -48,15 +48,16 @@ func aggregate(message string, signers ...int) (signature []byte, bitmap byte) {
 	return sign(secret, message, format.MessageTag), bitmap
 }
 
-func rosterOf(generation int) []byte {
+// rosterOf lists a witness for each secret key. w0 and w1 are in NO, w2 in SE, and w3 in DK.
+func rosterOf(generation int, secrets ...int) []byte {
 	file := fmt.Appendf(nil, "halden-roster/v1\norigin %s\ngeneration %d\nauthority %s+%x+%s\nthreshold 3\n", origin, generation, origin, authorityID[:4], b64(verifier))
-	for w := range 4 {
+	for w, secret := range secrets {
 		var k bls.Scalar
 		var p bls.G2
-		k.SetUint64(uint64(w + 1))
+		k.SetUint64(uint64(secret))
 		p.ScalarMult(&k, bls.G2Generator())
 		key := p.BytesCompressed()
-		file = fmt.Appendf(file, "witness w%d NO %s %s %s\n", w, b64(key), b64(sign(w+1, string(key), format.PossessionTag)), b64(key[:32]))
+		file = fmt.Appendf(file, "witness w%d %s %s %s %s\n", w, []string{"NO", "NO", "SE", "DK"}[w], b64(key), b64(sign(secret, string(key), format.PossessionTag)), b64(key[:32]))
 	}
 	return file
 }
@@ -86,6 +87,10 @@ func text(key string) format.Record {
 	return format.Record{Type: 16, TTL: 60, Data: append([]byte{byte(len(key))}, key...)}
 }
 
+func soa(serial int) format.Record {
+	return format.Record{Type: format.TypeSOA, Data: append(binary.BigEndian.AppendUint32([]byte{0, 0}, uint32(serial)), make([]byte, 16)...)}
+}
+
 func change(key string) []byte { return format.Replacement(key, name, text(key)) }
 
 // A tale is a story in the making. Statement n has the lab's marker "mn", and
@@ -95,6 +100,8 @@ type tale struct {
 	// These alter statement 9 before it is signed.
 	payload   func([]byte) []byte
 	statement func(string) string
+	serials   bool   // statement n also sets the serial to n
+	next      []byte // the roster of a handover, if it has other witnesses
 
 	before       [length + 1]format.Frontier
 	roots        [length + 1]format.Hash
@@ -109,6 +116,10 @@ func (t *tale) tell() {
 	for n := 1; n <= length; n++ {
 		marker, key := fmt.Sprint("m", n), fmt.Sprint("c", n)
 		payload := slices.Concat(change(marker), change(key))
+		if t.serials {
+			set := format.Replacement(fmt.Sprint("s", n), "\x00", soa(n))
+			payload, t.Submissions = append(payload, set...), append(t.Submissions, Submission{Key: fmt.Sprint("s", n), Change: set})
+		}
 		if n == 9 && t.payload != nil {
 			payload = t.payload(payload)
 		}
@@ -133,7 +144,9 @@ func (t *tale) tell() {
 		t.serve("r0", fmt.Sprint("/entry/", n), n, 200, t.excerpt(n, payload))
 	}
 	t.serve("w1", "/checkpoint", 12, 200, t.certificates[12])
-	t.serve("w1", "/lookup/guest.", 13, 200, t.excerpt(13, proof("c13")))
+	if !t.serials {
+		t.serve("w1", "/lookup/guest.", 13, 200, t.excerpt(13, proof("c13")))
+	}
 	t.serve("w1", "/statement/3", 14, 200, t.Entries[2].Statement)
 	t.serve("w3", "/statement/3", 14, 404, nil) // it did not sign
 	t.serve("w1", "/evidence", 20, 200, nil)
@@ -234,9 +247,17 @@ func rewrite(keyword string, value any) func(string) string {
 
 // handOver makes statement 9 a handover that some witnesses approved.
 func (t *tale) handOver(approvers ...int) {
-	next := rosterOf(2)
+	next := t.next
+	if next == nil {
+		next = rosterOf(2, 1, 2, 3, 4)
+	}
 	signature, bitmap := aggregate(fmt.Sprintf("halden-approval/v1\nfrom %v\nto %v\n", roster.ID, format.Sum(next)), approvers...)
 	statement := strings.Replace(string(t.Entries[8].Statement), "changes ", fmt.Sprintf("batch %d %v\nchanges ", len(next), format.DigestOf(next).Root), 1)
 	statement += fmt.Sprintf("handover %v %s %s\n", format.Sum(next), b64(signature), b64([]byte{bitmap}))
 	t.Story = Story{Roster: rosterFile, Entries: append(t.Entries[:8], Entry{[]byte(statement), append(next, t.Entries[8].Payload...)})}
+}
+
+func policy(lines string) format.Policy {
+	p, _ := format.ParsePolicy(strings.ReplaceAll(lines, ";", "\n"))
+	return p
 }

@@ -11,6 +11,10 @@ func (c *checker) checkTicks() {
 	for n := uint64(2); n <= c.head() && c.log[n].seen != never; n++ {
 		c.most("ms was the longest time between two statements", int(c.log[n].seen-c.log[n-1].seen))
 	}
+	// The recorder gets some answer or error twenty times a second, so a long silence means that its machine stood still.
+	for i := 1; i < len(c.Exchanges); i++ {
+		c.most("ms was the recorder's longest silence", int(c.Exchanges[i].Ended-c.Exchanges[i-1].Ended))
+	}
 	if c.Run.End == 0 {
 		return
 	}
@@ -30,7 +34,7 @@ func (c *checker) checkTicks() {
 			waited = max(0, at-t.At)
 		}
 		c.Waits = append(c.Waits, waited)
-		c.require("covered ticks", waited <= deadline, OnTime, "the tick at %s waited: %s", clock(t.At), wait(waited))
+		c.require("covered ticks", waited <= deadline, OnTime, "the tick at %s, %d s into the run, waited: %s", clock(t.At), (t.At-c.Run.Start)/second, wait(waited))
 	}
 	slices.Sort(c.Waits)
 

@@ -13,7 +13,6 @@ const (
 	opRemove
 	opAdvance
 
-	typeSOA    = 6
 	typeRRSIG  = 46
 	maxRecords = 65535
 )
@@ -129,8 +128,8 @@ func (e Edit) apply(old []Record) []Record {
 		records = append(records, e.records...)
 		slices.SortFunc(records, compare)
 	case opAdvance:
-		i := slices.IndexFunc(records, func(r Record) bool { return r.Type == typeSOA })
-		if i >= 0 && (i+1 == len(records) || records[i+1].Type != typeSOA) && len(records[i].Data) >= 20 {
+		i := slices.IndexFunc(records, func(r Record) bool { return r.Type == TypeSOA })
+		if i >= 0 && (i+1 == len(records) || records[i+1].Type != TypeSOA) && len(records[i].Data) >= 20 {
 			records[i].Data = bytes.Clone(records[i].Data)
 			serial := records[i].Data[len(records[i].Data)-20:]
 			binary.BigEndian.PutUint32(serial, binary.BigEndian.Uint32(serial)+1)

@@ -95,16 +95,16 @@ func FuzzZone(f *testing.F) {
 	)
 	message := []byte("\x00\x01\x80\x00\x00\x00\x00\x04\x00\x00\x00\x00" + soa + first + next + soa)
 	var want *Trie
-	want, _ = want.set(0, "\x00", []Record{{typeSOA, 60, []byte(soa[11:])}})
+	want, _ = want.set(0, "\x00", []Record{{TypeSOA, 60, []byte(soa[11:])}})
 	want, _ = want.set(0, "\x02no\x00", []Record{{2, 60, []byte("\x01a\x02NO\x00")}, {2, 60, []byte("\x01b\x00")}})
 	var z Zone
-	if err := z.Add(message); err != nil || !z.Complete() || z.Root() != want.Root() {
+	if err := z.Add(message); err != nil || !z.Complete() || z.Snapshot().Root() != want.Root() {
 		f.Fatalf("read %v: %v", z.records, err)
 	}
 	f.Add(message)
 	f.Fuzz(func(t *testing.T, message []byte) {
 		var z Zone
 		z.Add(message)
-		z.Root()
+		z.Snapshot().Root()
 	})
 }

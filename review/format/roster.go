@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	bls "github.com/cloudflare/circl/ecc/bls12381"
@@ -24,6 +25,7 @@ type Roster struct {
 	Generation uint64
 	Threshold  int
 	Names      []string
+	Countries  []string
 
 	keys          []*bls.G2
 	authority     ed25519.PublicKey
@@ -60,6 +62,7 @@ func ParseRoster(data []byte) (*Roster, error) {
 		point := new(bls.G2)
 		r.require(point.SetBytes(key) == nil && pairs(point, key, PossessionTag, proof), "%s has a bad key or proof", f[0])
 		roster.Names, roster.keys = append(roster.Names, f[0]), append(roster.keys, point)
+		roster.Countries = append(roster.Countries, f[1])
 	}
 	n := len(roster.Names)
 	r.require(2*roster.Threshold > n && roster.Threshold <= n, "the threshold is out of range")
@@ -118,4 +121,14 @@ func (roster *Roster) Successor(s *Statement, batch []byte) (*Roster, error) {
 		err = errors.New("the batch is not the approved successor")
 	}
 	return next, err
+}
+
+// Usurped names the witnesses that the next roster lists under new keys, and that did not approve the handover.
+func (roster *Roster) Usurped(h *Handover, next *Roster) (names []string) {
+	for i, name := range roster.Names {
+		if j := slices.Index(next.Names, name); j >= 0 && !next.keys[j].IsEqual(roster.keys[i]) && h.Approvers[i/8]>>(i%8)&1 == 0 {
+			names = append(names, name)
+		}
+	}
+	return names
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"time"
 
 	"halden.example/review/format"
@@ -11,8 +12,13 @@ import (
 
 const pause = 250 * time.Millisecond
 
+// get asks a node and, if that has pruned the answer, its archive.
 func (r *recorder) get(node int, path ...any) Exchange {
-	return r.ask(node, Exchange{Path: fmt.Sprint(path...)})
+	e := r.ask(node, Exchange{Path: fmt.Sprint(path...)})
+	if archive, same := strings.CutSuffix(e.Location, e.Path); same && e.Status == http.StatusTemporaryRedirect {
+		return r.exchange(archive, Exchange{Server: Archive, Path: e.Path})
+	}
+	return e
 }
 
 // anyNode picks a replica a third of the time, and else a witness.
@@ -55,12 +61,17 @@ func (r *recorder) followAnyone() {
 	}
 }
 
-// followFull asks one replica for each statement's full certificate, as soon as it is published.
+// followFull asks one replica for each statement's full certificate, as soon as it is published,
+// and again just before its hour is over.
 func (r *recorder) followFull(node int) {
 	for next := uint64(1); r.sleep(pause / 2); {
 		for head := r.head.Load(); next <= head; next++ {
 			path := fmt.Sprint("/full/certificate/", next)
-			r.all.Go(func() { r.get(node, path) })
+			r.all.Go(func() {
+				if r.get(node, path); r.sleepUntil(time.Now().Add(time.Hour - 10*time.Second)) {
+					r.get(node, path)
+				}
+			})
 		}
 	}
 }
@@ -93,6 +104,27 @@ func (r *recorder) read(count int) {
 		r.get(r.anyReplica(), "/full/checkpoint")
 	case 10:
 		r.insist(node, fmt.Sprint("/payload/", max(old, 2))) // the first is the whole zone
+	}
+}
+
+// readDerived asks a random node for one of the things that only auditors and new clients want.
+func (r *recorder) readDerived(count int) {
+	node, head := r.anyNode(), r.head.Load()
+	old := 1 + rand.Uint64N(head)
+	switch count % 7 {
+	case 0:
+		r.get(node, "/head")
+	case 1:
+		r.get(node, "/entries/", old+1, "/", old+4)
+		r.get(node, "/entries/", max(head, 3)-1, "/", head+8)
+	case 2:
+		r.get(node, "/consistency/", 1+rand.Uint64N(old), "/", old)
+	case 3, 4:
+		r.get(node, fmt.Sprintf("/tile/%s/%03d.p/%d", []string{"0", "entries"}[count%7-3], old/256, max(old%256, 1)))
+	case 5:
+		r.get(node, "/handover/", 2+rand.IntN(2))
+	case 6:
+		r.get(node, "/roster/", 1+rand.IntN(3))
 	}
 }
 

@@ -16,12 +16,17 @@ import (
 type Config struct {
 	Replicas, Witnesses []string // URLs
 	TokenFile           string
-	Writes, Reads       float64 // a second
-	Name                string  // the one name that is changed
-	Advance             bool    // whether each change also advances the serial
-	Flood               int     // changes that are sent at once, every 25 s
-	Resolver, DNS       string  // the URL of halden resolver, and the address of its DNS server
-	PlainHTTP           bool    // the token may go unencrypted to another host
+	Writes, Reads       float64       // a second
+	Name                string        // the one name that is changed
+	Advance             bool          // whether each change also advances the serial
+	Rare                bool          // whether a limited token also tries a record that it may not add
+	Flood               int           // changes that are sent at once, every 25 s
+	Resolver, DNS       string        // the URL of halden resolver, and the address of its DNS server
+	Unbound             string        // the control socket of that server, if it is an Unbound
+	Primary             string        // the address of a hidden primary that signs the zone, and takes updates
+	Liar                string        // the address at which to be a cache that lies
+	PlainHTTP           bool          // the token may go unencrypted to another host
+	WriteFor            time.Duration // after this no new change is made, unless it is 0
 	For                 time.Duration
 
 	endFile string // the recording ends when this exists

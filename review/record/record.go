@@ -51,6 +51,7 @@ type recorder struct {
 	ctx    context.Context
 	client *http.Client
 	token  string
+	began  time.Time
 	prefix string        // of this record's keys
 	keys   atomic.Uint64 // how many have been made
 	head   atomic.Uint64 // up to here, every statement has been fetched
@@ -65,7 +66,7 @@ type recorder struct {
 func Run(ctx context.Context, c Config, out io.Writer) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	r := &recorder{Config: c, ctx: ctx, out: json.NewEncoder(out), prefix: "review-" + rand.Text()[:8]}
+	r := &recorder{Config: c, ctx: ctx, began: time.Now(), out: json.NewEncoder(out), prefix: "review-" + rand.Text()[:8]}
 	r.client = &http.Client{
 		Timeout:       timeout,
 		Transport:     &http.Transport{MaxIdleConns: 32 + min(c.Flood, 256), MaxIdleConnsPerHost: 4 + min(c.Flood, 128), IdleConnTimeout: 3 * time.Second},
@@ -85,6 +86,9 @@ func Run(ctx context.Context, c Config, out io.Writer) error {
 	for i := range c.Replicas {
 		r.all.Go(func() { r.followReplica(i) })
 		r.all.Go(func() { r.followFull(i) })
+		if strings.HasPrefix(c.Replicas[i], "https://") {
+			r.all.Go(func() { r.watchTLS(i) })
+		}
 	}
 	if c.Flood > 0 {
 		r.all.Go(func() { r.every(1.0/25, r.flood) })
@@ -92,11 +96,20 @@ func Run(ctx context.Context, c Config, out io.Writer) error {
 	if c.DNS != "" {
 		r.all.Go(r.watchLastHop)
 	}
+	if c.Liar != "" {
+		r.all.Go(r.lie)
+	}
 	r.all.Go(r.followAnyone)
-	r.all.Go(func() { r.every(c.Writes, r.submit) })
+	if c.Primary != "" {
+		r.all.Go(r.editPrimary)
+		r.all.Go(func() { r.every(c.Writes, r.submitUnsigned) })
+	} else {
+		r.all.Go(func() { r.every(c.Writes, r.submit) })
+	}
+	r.all.Go(func() { r.every(c.Reads/5, r.readDerived) })
 	r.all.Go(func() { r.every(c.Reads, r.read) })
-	for began := time.Now(); r.sleep(200 * time.Millisecond); {
-		if _, err := os.Stat(c.endFile); err == nil || c.For > 0 && time.Since(began) > c.For {
+	for r.sleep(200 * time.Millisecond) {
+		if _, err := os.Stat(c.endFile); err == nil || c.For > 0 && time.Since(r.began) > c.For {
 			stop()
 		}
 	}
@@ -121,6 +134,13 @@ func (r *recorder) sleep(d time.Duration) bool {
 	select {
 	case <-r.ctx.Done():
 	case <-time.After(d):
+	}
+	return r.ctx.Err() == nil
+}
+
+// sleepUntil goes by the date, which moves on while a virtual machine is suspended, as timers do not.
+func (r *recorder) sleepUntil(t time.Time) bool {
+	for t = t.Round(0); time.Until(t) > 0 && r.sleep(min(time.Until(t), time.Minute)); {
 	}
 	return r.ctx.Err() == nil
 }

@@ -17,8 +17,10 @@ import (
 // The reasons for which a change must be refused.
 const (
 	Malformed  = "it would break the zone"
+	Unsigned   = "it would break the signatures"
 	FalseToken = "its token is false"
 	OutOfScope = "its token is for another name"
+	TooRare    = "its token may not add such a record"
 	Revoked    = "its token has been revoked"
 )
 
@@ -48,6 +50,9 @@ func (r *recorder) settle(e Exchange) int {
 // much later, as a client would that had missed the answer. Of some it
 // then asks the receipt, and under the keys of others it tries another change.
 func (r *recorder) submit(count int) {
+	if r.WriteFor > 0 && time.Since(r.began) > r.WriteFor {
+		return
+	}
 	change := r.change(0)
 	if count%8 == 7 {
 		change = r.change(80) // over 16 KiB, so it travels as a batch
@@ -91,7 +96,7 @@ func (r *recorder) submitWrong(count int) {
 	r.settle(change)
 }
 
-// useToken makes a named token, for the recorder's name or for another, sends a change with
+// useToken makes a named token, for the recorder's name or for another, sends changes with
 // it, revokes it, and then at once sends a change with it to every replica.
 func (r *recorder) useToken(ours bool) {
 	first, secret, scope := r.change(0), cryptorand.Text(), r.Name
@@ -105,6 +110,11 @@ func (r *recorder) useToken(ours bool) {
 	}
 	first.Token, first.secret = name, secret
 	r.settle(first)
+	if ours && r.Rare {
+		rare := r.change(0)
+		rare.Refuse, rare.Token, rare.secret, rare.Sent = TooRare, name, secret, fmt.Sprintf("add *.%s 60 NS ns.example.\n", r.Name)
+		r.settle(rare)
+	}
 	if r.settle(Exchange{Path: "/tokens/" + name, Method: http.MethodDelete, secret: r.token})/100 != 2 {
 		return
 	}

@@ -4,6 +4,8 @@
 // change was wanted, only the owner can say. A monitor replays every statement on
 // its own copy of the snapshot, so it misses no change, not even one that was
 // undone a second later. What counts as a change to a name is in dependencies.go.
+//
+// Begin at monitor.go.
 package monitor
 
 import (

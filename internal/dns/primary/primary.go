@@ -6,6 +6,8 @@
 // change, so every failure leaves the published zone as it was. Every replica
 // follows by itself, and [Publish] sees to it that they do not get in each
 // other's way.
+//
+// Begin at primary.go. transfer.go takes the zone, and publish.go submits it.
 package primary
 
 import (

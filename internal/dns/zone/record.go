@@ -3,7 +3,9 @@ package zone
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/miekg/dns"
@@ -91,4 +93,22 @@ func Lines(name snapshot.Name, records []snapshot.Record) []string {
 		lines[i] = Text(name, r)
 	}
 	return lines
+}
+
+// ordinary lists the types whose form is checked here as strictly as BIND checks it.
+var ordinary = []uint16{
+	dns.TypeA, dns.TypeAAAA, dns.TypeCNAME, dns.TypeDNAME, dns.TypeDS, dns.TypeMX, dns.TypeNS,
+	dns.TypePTR, dns.TypeSOA, dns.TypeSRV, dns.TypeSSHFP, dns.TypeTLSA, dns.TypeTXT,
+}
+
+// CheckOrdinary returns an error if a DNS server might refuse a well-formed record of that
+// name and type, and with it the whole zone.
+func CheckOrdinary(name snapshot.Name, rrtype uint16) error {
+	switch {
+	case !slices.Contains(ordinary, rrtype):
+		return fmt.Errorf("one faulty %v record can make DNS servers refuse the whole zone", dns.Type(rrtype))
+	case rrtype == dns.TypeNS && strings.HasPrefix(string(name), "\x01*"):
+		return errors.New("BIND refuses a zone with NS records at a wildcard")
+	}
+	return nil
 }

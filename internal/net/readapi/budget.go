@@ -138,5 +138,9 @@ func (m meteredWriter) Write(data []byte) (written int, err error) {
 			written, data = written+n, data[n:]
 		}
 	}
+	// What is left has been read from the disk and hashed, although its reader has gone.
+	for cost := len(data) / bytesAMicrosecond; cost > 0; cost -= burst {
+		m.r.budget.owe(min(cost, burst))
+	}
 	return written, err
 }

@@ -11,6 +11,7 @@ import (
 type Full interface {
 	Certificate(number uint64) []byte // or nil
 	Newest() (number uint64, certificate []byte)
+	Filling() bool            // whether some that are missing may yet come from other replicas
 	Changed() <-chan struct{} // closed when there is one more
 }
 
@@ -51,14 +52,22 @@ func (a *api) fullCertificate(r *request) (response, error) {
 		}
 		// Rounds that are open together may be closed in any order.
 		if newest, _ := a.Full.Newest(); newest >= number+cosign.Window {
-			return response{}, errNoFull
+			return response{}, a.noFull()
 		}
 		select {
 		case <-changed:
 		case <-timeout:
-			return response{}, errNoFull
+			return response{}, a.noFull()
 		case <-r.Context().Done():
 			return response{}, r.Context().Err()
 		}
 	}
+}
+
+// noFull denies a certificate only if no other replica is likely to have it either.
+func (a *api) noFull() error {
+	if a.Full.Filling() {
+		return errCatchingUp
+	}
+	return errNoFull
 }

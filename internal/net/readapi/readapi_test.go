@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -243,6 +244,37 @@ func BenchmarkServe(b *testing.B) {
 			request := httptest.NewRequest(http.MethodGet, path, nil)
 			for b.Loop() {
 				h.ServeHTTP(httptest.NewRecorder(), request)
+			}
+		})
+	}
+}
+
+// A hangUp is a reader that goes away as soon as its answer begins.
+type hangUp struct{ *httptest.ResponseRecorder }
+
+func (hangUp) Write([]byte) (int, error) { return 0, io.ErrClosedPipe }
+
+func TestAReaderThatHangsUpPaysForWhatWasRead(t *testing.T) {
+	var edits []string
+	for i := range 200 {
+		edits = append(edits, fmt.Sprintf("add n%d.example. TXT %s", i, strings.Repeat("x", 250)))
+	}
+	log, changes := testlog.New(network), testlog.Changes(edits...)
+	log.PublishBatch(bytes.Repeat(changes, 64), nil)
+	for range 64 {
+		log.PublishBatch(nil, changes)
+	}
+	for _, path := range []string{"/payload/1", "/entries/2/65"} {
+		synctest.Test(t, func(t *testing.T) {
+			config, began := log.Config(), time.Now()
+			config.Limits = readapi.WitnessLimits
+			h := testlog.Handler(config)
+			for range 50 {
+				h.ServeHTTP(hangUp{httptest.NewRecorder()}, httptest.NewRequest(http.MethodGet, path, nil))
+			}
+			// A fifth of a core reads 100 MB a second, after a burst of 50.
+			if read, took := 50*64*len(changes)/1e6, time.Since(began); float64(read) > 50+110*took.Seconds() {
+				t.Errorf("%s: %d MB were read in %v", path, read, took)
 			}
 		})
 	}

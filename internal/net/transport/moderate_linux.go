@@ -11,12 +11,16 @@ import (
 // A busy zone sends each witness a few hundred symbols a second, each by its own path. Waking
 // for one costs several times as much as the work on it. So while symbols are flowing, a
 // witness's reader pauses between reads, as a network card moderates its interrupts.
+// A leader gets as many reports and hellos, so a replica's pauses after every read. That is on
+// its main socket: the other replicas have their own.
 
 const (
 	// longestPause is what each of a symbol's two hops may lose. The last segment for a
 	// tick has 150 ms to spare.
-	longestPause  = 20 * time.Millisecond
+	longestPause  = 40 * time.Millisecond
 	shortestPause = longestPause / 64
+	// replicaPause is a replica's longest. It adds half as much to a round, or 1% of the wait.
+	replicaPause = 4 * time.Millisecond
 
 	// A pause that gathers more than this halves the next, and any other doubles it.
 	// Linux's default buffer holds about three times as many.
@@ -32,10 +36,24 @@ const (
 
 // A moderator decides when a socket's reader pauses. It belongs to that reader.
 type moderator struct {
+	replica  bool          // this is a replica's main socket
 	packets  int           // read since the socket was last empty
 	bulk     bool          // a symbol of a large segment was among them
-	length   time.Duration // of the next pause, from shortestPause to longestPause
+	length   time.Duration // of the next pause, from shortestPause to the longest
 	proposed time.Time     // when the last proposal came; zero if a certificate has come since
+}
+
+func newModerator(replica bool) moderator {
+	m := moderator{replica: replica}
+	m.length = m.longest()
+	return m
+}
+
+func (m *moderator) longest() time.Duration {
+	if m.replica {
+		return replicaPause
+	}
+	return longestPause
 }
 
 func (m *moderator) note(message wire.Message, now time.Time) {
@@ -54,9 +72,9 @@ func (m *moderator) pause() time.Duration {
 	if m.packets > enoughPackets {
 		m.length = max(m.length/2, shortestPause)
 	} else if m.packets > 0 {
-		m.length = min(m.length*2, longestPause)
+		m.length = min(m.length*2, m.longest())
 	}
-	bulk := m.bulk
+	bulk := m.bulk || m.replica && m.packets > 0
 	if m.packets, m.bulk = 0, false; !bulk {
 		return 0
 	}

@@ -14,7 +14,7 @@ var bulkSymbol = &wire.Symbol{Segment: cosign.Digest{Size: bulkSegment}}
 
 func TestWhenTheReaderPauses(t *testing.T) {
 	small := &wire.Symbol{Segment: cosign.Digest{Size: bulkSegment - 1}}
-	m, start := moderator{length: longestPause}, time.Now()
+	m, start := newModerator(false), time.Now()
 	for _, step := range []struct {
 		what    string
 		at      time.Duration
@@ -39,6 +39,19 @@ func TestWhenTheReaderPauses(t *testing.T) {
 		m.note(step.message, start.Add(step.at))
 		if got := m.pause(); got != step.want {
 			t.Errorf("%s: a pause of %v, want %v", step.what, got, step.want)
+		}
+	}
+}
+
+func TestAReplicaPausesAfterEveryRead(t *testing.T) {
+	m := newModerator(true)
+	for _, step := range []struct {
+		packets int
+		want    time.Duration
+	}{{1, replicaPause}, {1, replicaPause}, {0, 0}, {enoughPackets + 1, replicaPause / 2}, {1, replicaPause}} {
+		m.packets = step.packets
+		if got := m.pause(); got != step.want {
+			t.Errorf("after %d packets, a pause of %v, want %v", step.packets, got, step.want)
 		}
 	}
 }

@@ -51,10 +51,10 @@ type messageHeader struct {
 // port, then the IPv4 address at offset 4 or the IPv6 address at offset 8.
 type sockaddr [unix.SizeofSockaddrInet6]byte
 
-// openPort takes udp's socket away from Go's poller.
-func openPort(udp *net.UDPConn) (_ *port, err error) {
+// openPort takes udp's socket away from Go's poller. replica says that it is a replica's main one.
+func openPort(udp *net.UDPConn, replica bool) (_ *port, err error) {
 	defer udp.Close()
-	p := &port{ipv4: udp.LocalAddr().(*net.UDPAddr).IP.To4() != nil, moderator: moderator{length: longestPause}}
+	p := &port{ipv4: udp.LocalAddr().(*net.UDPAddr).IP.To4() != nil, moderator: newModerator(replica)}
 	raw, _ := udp.SyscallConn() // it fails only on a nil connection
 	raw.Control(func(fd uintptr) { p.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
 	if err != nil {

@@ -18,7 +18,7 @@ type port struct {
 	packet [maxPacket]byte
 }
 
-func openPort(udp *net.UDPConn) (*port, error) { return &port{UDPConn: udp}, nil }
+func openPort(udp *net.UDPConn, _ bool) (*port, error) { return &port{UDPConn: udp}, nil }
 
 func (p *port) read() ([]byte, netip.AddrPort, error) {
 	for {

@@ -15,7 +15,7 @@ func testPort(t *testing.T) (*port, netip.AddrPort) {
 	udp := testnet.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	udp.SetReadBuffer(socketBuffer)
 	address := unmap(udp.LocalAddr().(*net.UDPAddr).AddrPort())
-	p := testnet.Must(openPort(udp))
+	p := testnet.Must(openPort(udp, false))
 	t.Cleanup(func() { p.Close() })
 	return p, address
 }

@@ -33,26 +33,26 @@ type socket struct {
 // counts is what has passed all of a node's sockets.
 type counts struct{ packetsSent, bytesSent, bytesReceived atomic.Uint64 }
 
-func listenUDP(address string, shared bool, counts *counts) (*socket, error) {
+func listenUDP(address string, replica bool, counts *counts) (*socket, error) {
 	c, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return nil, err
 	}
 	udp := c.(*net.UDPConn)
-	if raw, _ := udp.SyscallConn(); shared { // it fails only on a nil connection
+	if raw, _ := udp.SyscallConn(); replica { // it fails only on a nil connection
 		sharePort(raw) // if this fails, so does connecting, which says so
 	}
-	return newSocket(udp, counts)
+	return newSocket(udp, replica, counts)
 }
 
-func newSocket(udp *net.UDPConn, counts *counts) (s *socket, err error) {
+func newSocket(udp *net.UDPConn, replica bool, counts *counts) (s *socket, err error) {
 	udp.SetReadBuffer(socketBuffer)
 	udp.SetWriteBuffer(socketBuffer)
 	s = &socket{
 		address: udp.LocalAddr().(*net.UDPAddr), counts: counts,
 		intros: rate.NewLimiter(20_000, 20_000), replies: rate.NewLimiter(2000, 2000),
 	}
-	if s.port, err = openPort(udp); err != nil {
+	if s.port, err = openPort(udp, replica); err != nil {
 		return nil, err
 	}
 	return s, nil

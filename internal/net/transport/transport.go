@@ -5,7 +5,7 @@
 // cut leaves nothing to set up again. A replica's key is fetched once. From the bottom:
 //
 //   - socket.go has the node's UDP socket, and connect.go those between replicas;
-//   - moderate_linux.go lets symbols gather in it;
+//   - moderate_linux.go lets packets gather in it;
 //   - keys.go works out the key for each peer;
 //   - credential.go, identity.go and introduce.go do for replicas what the roster does for witnesses;
 //   - seal.go wraps a frame in a packet that only the two ends can make or read;

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"log/slog"
 	"mime"
 	"net/http"
 	"slices"
@@ -75,7 +76,11 @@ func (s Server) submit(ctx context.Context, by bearer, from, key string, edits [
 		err = s.await(ctx, func(done func(error)) { s.Replica.Take(submission, done) })
 	}
 	if status := statusOf(err); err != nil && status/100 == 4 && status != http.StatusTooManyRequests {
-		log.Warn("a change is refused", "reason", err)
+		level := slog.LevelWarn
+		if status == http.StatusConflict && strings.HasPrefix(key, ZoneKey) {
+			level = slog.LevelInfo // this is how senders of whole zones take turns
+		}
+		log.Log(ctx, level, "a change is refused", "reason", err)
 	}
 	return err
 }

@@ -9,11 +9,13 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,9 +23,12 @@ import (
 )
 
 const (
-	// A replica that has said nothing for this long may be paused or cut off, so
-	// the next is asked as well. Every request is idempotent, so that is safe.
+	// A replica that takes this much longer than changes have lately taken may be paused or
+	// cut off, so the next is asked as well. Every request is idempotent, so that is safe.
 	hedgeAfter = 150 * time.Millisecond
+	// lately spans two statements. While a replica is down, a change is acknowledged only with its
+	// statement. To hedge each of those would double the load just when the authority is weakest.
+	lately = 2 * time.Second
 	// hedgePerByte allows for copying a large request to the other replicas.
 	hedgePerByte = 4 * time.Microsecond
 
@@ -46,6 +51,39 @@ type Client struct {
 	PlainHTTP bool
 
 	favourite atomic.Int32 // the server that answered last
+	down      sync.Map     // by server, the last [dialFailure]
+	slowest   peak         // of the times that a replica took to acknowledge a change
+}
+
+// A peak is the longest of some durations, until a later one finds it older than [lately].
+type peak struct {
+	mu      sync.Mutex
+	longest time.Duration
+	at      time.Time
+}
+
+func (p *peak) note(d time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if d >= p.longest || time.Since(p.at) > lately {
+		p.longest, p.at = max(d, 0), time.Now()
+	}
+}
+
+func (p *peak) get() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.at) > 2*lately { // and none has come since
+		return 0
+	}
+	return p.longest
+}
+
+// A dialFailure is the answer to all requests for that server during the next retryPause.
+// A busy client has a thousand that would each dial again.
+type dialFailure struct {
+	err error
+	at  time.Time
 }
 
 // Busy is the answer of an authority that has more changes than it can soon publish.
@@ -130,10 +168,14 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 		body   []byte
 		err    error
 	}
-	answers := make(chan answer)
+	answers, copying := make(chan answer), time.Duration(len(req.body))*hedgePerByte
 	persist := func(server int) {
 		for {
+			began := time.Now()
 			body, err := c.attempt(ctx, c.Servers[server], req)
+			if err == nil && req.key != "" {
+				c.slowest.note(time.Since(began) - copying)
+			}
 			select {
 			case answers <- answer{server, body, err}:
 				if busy, ok := errors.AsType[*Busy](err); ok {
@@ -164,7 +206,7 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 			if asked < n {
 				go persist((first + asked) % n)
 				asked++
-				next.Reset(hedgeAfter + time.Duration(len(req.body))*hedgePerByte)
+				next.Reset(c.slowest.get() + hedgeAfter + copying)
 			}
 		case a := <-answers:
 			if _, refused := errors.AsType[*Refusal](a.err); refused || a.err == nil {
@@ -184,6 +226,9 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 }
 
 func (c *Client) attempt(ctx context.Context, server string, req request) ([]byte, error) {
+	if last, ok := c.down.Load(server); ok && time.Since(last.(dialFailure).at) < retryPause {
+		return nil, last.(dialFailure).err
+	}
 	ctx, cancel := context.WithTimeout(ctx, attemptLimit+10*time.Duration(len(req.body))*hedgePerByte)
 	defer cancel()
 	r, err := http.NewRequestWithContext(ctx, req.method, strings.TrimSuffix(server, "/")+req.path, bytes.NewReader(req.body))
@@ -207,6 +252,9 @@ func (c *Client) attempt(ctx context.Context, server string, req request) ([]byt
 	}
 	response, err := client.Do(r)
 	if err != nil {
+		if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" && ctx.Err() == nil {
+			c.down.Store(server, dialFailure{err, time.Now()})
+		}
 		return nil, err
 	}
 	defer response.Body.Close()

@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
@@ -19,6 +23,78 @@ func serve(t *testing.T, h http.HandlerFunc) string {
 	s := httptest.NewServer(h)
 	t.Cleanup(s.Close)
 	return s.URL
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+// A thousand changes come in a second, and each waits a second for its statement.
+func TestABusyClientDialsADeadReplicaTenTimesASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dials atomic.Int32
+		c := &Client{Servers: []string{"http://dead", "http://live"}}
+		c.HTTP = &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+			if r.Host == "dead" {
+				dials.Add(1)
+				return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+			}
+			time.Sleep(time.Second + retryPause/2) // so that no retry is cancelled under way
+			return &http.Response{StatusCode: http.StatusAccepted, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+		})}
+		var all sync.WaitGroup
+		began := time.Now()
+		for i := range 1000 {
+			all.Go(func() {
+				if _, err := c.Submit(t.Context(), fmt.Sprint(i), nil); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(time.Millisecond + time.Nanosecond) // so that no two retries are at one moment
+		}
+		all.Wait()
+		time.Sleep(retryPause) // for the last retries to end
+		if took := time.Since(began); dials.Load() > 1+int32(took/retryPause) {
+			t.Errorf("%d dials in %v", dials.Load(), took)
+		}
+	})
+}
+
+// For 10 s changes wait for their statements, as while a replica is down. For 4 s more they
+// do not, and then the replica is paused.
+func TestOnlyAChangeThatIsSlowerThanTheOthersIsHedged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hedges atomic.Int32
+		began := time.Now()
+		c := &Client{Servers: []string{"http://first", "http://second"}}
+		c.HTTP = &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+			now, wait := time.Since(began), 10*time.Millisecond
+			if r.Host == "second" {
+				hedges.Add(1)
+				wait *= 2
+			} else if now >= 14*time.Second {
+				<-r.Context().Done()
+				return nil, r.Context().Err()
+			}
+			if now < 10*time.Second {
+				wait += (now + 1400*time.Millisecond).Truncate(time.Second) - now
+			}
+			time.Sleep(wait)
+			return &http.Response{StatusCode: http.StatusAccepted, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+		})}
+		for i := range 1400 {
+			go c.Submit(t.Context(), fmt.Sprint(i), nil)
+			time.Sleep(10 * time.Millisecond)
+		}
+		if n := hedges.Load(); n > 200 {
+			t.Errorf("%d changes were hedged, where only those of the first two statements should be", n)
+		}
+		paused := time.Now()
+		if _, err := c.Submit(t.Context(), "last", nil); err != nil || time.Since(paused) > 2*hedgeAfter {
+			t.Errorf("passing a paused replica took %v: %v", time.Since(paused), err)
+		}
+		time.Sleep(time.Second)
+	})
 }
 
 func TestTheClientGoesPastDeadPausedAndUnreadyReplicas(t *testing.T) {
@@ -71,4 +147,14 @@ func TestTheClientWaitsWhenItIsToldTo(t *testing.T) {
 	if _, err := c.Submit(t.Context(), "k", nil); err != nil || len(told) != 1 || told[0].Wait < time.Second || time.Since(began) < told[0].Wait {
 		t.Errorf("after %v, and being told %v: %v", time.Since(began), told, err)
 	}
+}
+
+func TestAnOldSlowAnswerDoesNotPutOffAHedge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p peak
+		p.note(3 * time.Second)
+		if time.Sleep(3 * lately); p.get() != 0 {
+			t.Errorf("an idle client still allows %v", p.get())
+		}
+	})
 }

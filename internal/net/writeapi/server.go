@@ -40,7 +40,7 @@ func Register(mux *http.ServeMux, s Server) {
 		"PUT /handover":              s.guarded(s.putHandover),
 		"DELETE /handover":           s.guarded(s.deleteHandover),
 		"GET /handover":              paced(s.getHandover),
-		"GET /handover/roster":       s.getProposedRoster,
+		"GET /handover/roster":       paced(s.getProposedRoster),
 		"POST /handover/approvals":   s.postApproval(newPacer(10 * time.Millisecond)),
 		"GET /replicas":              s.guarded(s.getReplicas),
 		"PUT /replicas/{address}":    s.guarded(s.putReplica),

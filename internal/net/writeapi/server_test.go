@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -28,6 +30,10 @@ import (
 // newAPI serves a replica that has one witness. Their time is virtual, and passes
 // for as long as the test runs.
 func newAPI(t *testing.T) (*Client, *testnet.Network) {
+	return newLoggingAPI(t, slog.DiscardHandler)
+}
+
+func newLoggingAPI(t *testing.T, log slog.Handler) (*Client, *testnet.Network) {
 	w, keys, replicas := testworld.New(1), testnet.New(1, 1), []core.Peer{"@r"}
 	first := testnet.Must(zone.Load(strings.NewReader("test. 60 SOA ns.test. admin.test. 1 1 1 1 1\n"), "test"))
 	var replica *authority.Replica
@@ -63,7 +69,7 @@ func newAPI(t *testing.T) (*Client, *testnet.Network) {
 		}
 	}()
 	mux := http.NewServeMux()
-	Register(mux, Server{Token: func() string { return "secret" }, Log: slog.New(slog.DiscardHandler), Replica: replica, Do: do})
+	Register(mux, Server{Token: func() string { return "secret" }, Log: slog.New(log), Replica: replica, Do: do})
 	return &Client{Servers: []string{serve(t, mux.ServeHTTP)}, Token: "secret"}, keys
 }
 
@@ -232,5 +238,63 @@ func TestTokensThatMayEditAllShareTheKeysOfWholeZones(t *testing.T) {
 	}
 	if err := submit("signer", key, "add e.test. TXT e"); status(err) != http.StatusConflict {
 		t.Errorf("a second difference from the same zone: %v", err)
+	}
+}
+
+// Replicas that follow one primary often compete for a zone's key, and the loser starts again.
+func TestAConflictIsAWarningUnlessItIsOverAZonesKey(t *testing.T) {
+	for key, level := range map[string]string{"k": "WARN", ZoneKey + "1": "INFO"} {
+		log := testnet.Must(os.Create(filepath.Join(t.TempDir(), "log")))
+		defer log.Close()
+		c, _ := newLoggingAPI(t, slog.NewTextHandler(log, nil))
+		for _, edit := range []string{"add a.test. TXT a", "add b.test. TXT b"} {
+			c.Submit(t.Context(), key, testnet.Must(zone.ParseEdits(strings.NewReader(edit))))
+		}
+		if lines := string(testnet.Must(os.ReadFile(log.Name()))); !strings.Contains(lines, "level="+level+` msg="a change is refused"`) {
+			t.Errorf("with the key %q, want a refusal at %s in:\n%s", key, level, lines)
+		}
+	}
+}
+
+func TestStrangersTakeFewTurnsOfTheMachine(t *testing.T) {
+	for _, path := range []string{"/tree", "/reach/w0", "/handover", "/handover/roster"} {
+		synctest.Test(t, func(t *testing.T) {
+			keys, mux, turns := testnet.New(1, 1), http.NewServeMux(), 0
+			s := Server{Do: func(context.Context, func()) error { turns++; return io.EOF }}
+			testworld.New(1).Start("@r", nil, func(env core.Env) core.Machine {
+				s.Replica = testnet.Must(authority.New(env, authority.Config{
+					Roster: keys.Roster, FS: new(disk.Memory), Key: keys.Authority, Replicas: []core.Peer{"@r"}, Interval: time.Second,
+				}))
+				return s.Replica
+			})
+			Register(mux, s)
+			began := time.Now()
+			for range 101 {
+				mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", path, nil))
+			}
+			if took := time.Since(began); turns != 101 || took < 2*time.Second {
+				t.Errorf("%s: %d turns in %v", path, turns, took)
+			}
+			time.Sleep(time.Second)
+		})
+	}
+}
+
+func TestALimitedTokenAddsNothingThatADNSServerMightRefuse(t *testing.T) {
+	c, _ := newAPI(t)
+	if err := c.AddToken(t.Context(), "a", "a", []string{"a.test."}); err != nil {
+		t.Fatal(err)
+	}
+	for edit, want := range map[string]int{
+		"add *.a.test. NS ns.test.":     http.StatusForbidden,
+		"replace a.test. MD ns.test.":   http.StatusForbidden,
+		"remove *.a.test. NS ns.test.":  0,
+		"add a.test. NS ns.test.":       0,
+		"add *.b.a.test. A 203.0.113.1": 0,
+	} {
+		client := &Client{Servers: c.Servers, Token: "a"}
+		if _, err := client.Submit(t.Context(), edit, testnet.Must(zone.ParseEdits(strings.NewReader(edit)))); status(err) != want {
+			t.Errorf("%s: %v", edit, err)
+		}
 	}
 }

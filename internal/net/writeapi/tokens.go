@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/snapshot"
@@ -74,7 +75,8 @@ func (b bearer) changeID(key string) [16]byte {
 }
 
 // allows checks a change against the bearer's scope. Any bearer may advance the serial
-// by one, or DNS servers would not notice its changes.
+// by one, or DNS servers would not notice its changes. None with a scope may add a record
+// that could stop everyone else's from reaching those servers.
 func (b bearer) allows(edits []snapshot.Edit, force bool) error {
 	if b.token == nil || len(b.token.Scope) == 0 {
 		return nil
@@ -88,6 +90,11 @@ func (b bearer) allows(edits []snapshot.Edit, force bool) error {
 			advanced = true
 		} else if !slices.ContainsFunc(b.token.Scope, e.Name.Within) {
 			return &Refusal{http.StatusForbidden, fmt.Sprintf("the token %s may not edit %v", b.label, e.Name)}
+		}
+		for _, r := range e.Records {
+			if err := zone.CheckOrdinary(e.Name, r.Type); err != nil && e.Op != snapshot.Remove {
+				return &Refusal{http.StatusForbidden, fmt.Sprintf("%v, so the token %s may not add that at %v: send it with a token for the whole zone", err, b.label, e.Name)}
+			}
 		}
 	}
 	return nil

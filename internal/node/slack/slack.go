@@ -4,7 +4,7 @@
 // every 20 µs to see whether it should be interrupted. In a node that works for a
 // few milliseconds at a time, this costs as much as the work, and the busier the
 // machine, the more (journal/the-monitor-thread.md). Go has no setting for it, but
-// Linux lets each thread's timers be late by some slack.
+// Linux lets each thread's timers be late by some time, which it calls timer slack.
 //
 // The monitor thread starts before any code of ours, and only a privileged process
 // may change another thread's slack. So whoever starts a node gives it much, and

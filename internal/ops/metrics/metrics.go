@@ -3,6 +3,8 @@
 // The machines know nothing of it. They keep plain counters, and each scrape
 // turns one status into metrics and forgets them, so a node that nobody scrapes
 // spends neither time nor memory here. See docs/monitoring.md.
+//
+// Begin at nodes.go, which lists the metrics.
 package metrics
 
 import (

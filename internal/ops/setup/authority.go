@@ -125,6 +125,10 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 			return fmt.Errorf(`the input is not the whole output of "halden setup export": %w`, err)
 		}
 	}
+	// The archive's end follows. If nobody read that, its writer would die of a broken pipe.
+	if _, err := io.Copy(io.Discard, export); err != nil {
+		return err
+	}
 	var c config.Replica
 	if _, err := toml.Decode(string(files[replicaConfig]), &c); err != nil {
 		return err

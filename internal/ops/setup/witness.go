@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,8 @@ func (m Machine) Witness(ctx context.Context, trust Trust, create func(dir strin
 	var c *config.Witness
 	err = m.asService("witness", func(dir string) (err error) {
 		file := filepath.Join(dir, "witness.toml")
-		if !exists(file) {
+		fresh := !exists(file)
+		if fresh {
 			if err := create(dir); err != nil {
 				return err
 			}
@@ -40,9 +42,14 @@ func (m Machine) Witness(ctx context.Context, trust Trust, create func(dir strin
 			return err
 		}
 		announce(key.Listing())
-		m.say("Send the roster line to the authority. Back up %s, which is secret, and %s.", c.Key, file)
-		if succession.Domain(key.Name) != "" {
-			m.say("To show the other operators that it is yours, %s", vouch.Advice(key.Listing()))
+		if fresh {
+			m.say("Back up %s, which is secret, and %s.", c.Key, file)
+		}
+		if !lists(first, key.Listing()) {
+			m.say("Send the roster line to the authority, unless you have already.")
+			if succession.Domain(key.Name) != "" {
+				m.say("To show the other operators that it is yours, %s", vouch.Advice(key.Listing()))
+			}
 		}
 		if first != nil {
 			if err := m.pin(c.Roster, first); err != nil {
@@ -64,6 +71,11 @@ func (m Machine) Witness(ctx context.Context, trust Trust, create func(dir strin
 		return nil
 	}
 	return m.start(ctx, "witness", "http://"+c.HTTP+"/healthz", "ok")
+}
+
+// lists reports whether there is a roster, and it has that line.
+func lists(r *cosign.Roster, l cosign.Listing) bool {
+	return r != nil && bytes.Contains(r.Bytes(), fmt.Appendln(nil, l))
 }
 
 // fetchPresent keeps the roster in office beside the first, so that the node knows its peers.

@@ -7,6 +7,8 @@
 // no reader costs it nothing.
 //
 // The page is the authority's word, and proves nothing. Package client verifies.
+//
+// Begin at [Page.Register], which has the paths. The browser begins at static/main.js.
 package statuspage
 
 import (

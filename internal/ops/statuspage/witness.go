@@ -35,13 +35,13 @@ type profile struct {
 	GroupSize   int    `json:"group_size"`    // 0 if it is in none
 	Relays      []int  `json:"relays"`        // of its group
 	Carries     int    `json:"carries"`       // the witnesses for which it is a relay
-	// It is in Signed of the last hour's full Certificates, of which Marks has the newest.
-	Signed       int         `json:"signed"`
-	Certificates int         `json:"certificates"`
-	Marks        []full.Mark `json:"marks"`
+	// It is in Signed of the last hour's full Certificates, of which Attendance has the newest.
+	Signed       int             `json:"signed"`
+	Certificates int             `json:"certificates"`
+	Attendance   []full.Presence `json:"attendance"`
 }
 
-const marksShown = 60
+const attendanceShown = 60
 
 // sharesNow goes by this replica's own full certificates, which are the leader's too.
 func (p *Page) sharesNow() (*full.Shares, error) {
@@ -75,6 +75,6 @@ func (p *Page) witness(r *http.Request) (any, error) {
 	if shares, _ := p.sharesNow(); shares.Generation == roster.Generation {
 		w.Signed, w.Certificates = shares.ByWitness[i].Signed, shares.Certificates
 	}
-	w.Marks = p.Replica.Full().Marks(roster, i, marksShown)
+	w.Attendance = p.Replica.Full().Attendance(roster, i, attendanceShown)
 	return w, nil
 }

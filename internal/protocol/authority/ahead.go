@@ -14,21 +14,15 @@ const (
 	// The last segment for a tick is cut lead before it. That leaves a change which is sent
 	// half a second before the tick 100 ms to reach the leader, and a cut that comes late
 	// 150 ms to spare beyond [stream.Transit]. On a busy zone, others are cut cutEvery and
-	// twice that before, so that the work is spread over the time between two rounds.
+	// twice that before. The first of them then comes as an ordinary round has ended.
 	lead     = 400 * time.Millisecond
-	cutEvery = lead / 2
+	cutEvery = 150 * time.Millisecond
 	maxCuts  = 3
 
 	// maxSegment bounds one cut. Coded, it takes 65 ms of a witness's 100 Mbit/s, which
 	// queues for 100. So the stream's capacity for small changes is 1.1 MB a second.
 	maxSegment = 384 << 10
 	capacity   = maxCuts * maxSegment
-
-	// On ordinary paths, liars cannot make a round take slowRound. One that does cuts a segment
-	// down to 96 KB, the next to 48, and each quicker round doubles it again. So where links or
-	// processors cannot carry the changes, submitters wait and ticks do not.
-	slowRound    = 1250 * time.Millisecond
-	mostHalvings = 3
 
 	// piggybackRoom is about what the rest of a proposal leaves of its one packet.
 	// The true room is worked out for each statement.
@@ -37,9 +31,9 @@ const (
 
 // ahead is what a leader has sent to the witnesses before the statement that will name it.
 type ahead struct {
-	segments []segment // in no statement yet, in the order in which they must be named
-	cutAt    int64     // the time for which the last cut was planned, in Unix nanoseconds
-	halvings int       // of the size of a segment, from 0 to mostHalvings
+	segments  []segment // in no statement yet, in the order in which they must be named
+	cutAt     int64     // the time for which the last cut was planned, in Unix nanoseconds
+	allowance allowance
 
 	batch       []*fsm.Change // the one that is being offered, or nil
 	batchData   []byte        // its encoding
@@ -66,8 +60,10 @@ func (r *Replica) sender() *stream.Sender {
 		g.segments = nil
 		g.sender = stream.NewSender(r.env, stream.SenderConfig{
 			Roster: roster, Pacer: r.pacer,
-			Alive: func(i int) bool { return r.directory.Entries()[i].Reachable(r.now) },
-			Sign:  func(message []byte) []byte { return r.sign(roster, message) },
+			Alive:    func(i int) bool { return r.directory.Entries()[i].Reachable(r.now) },
+			Confirms: func(i int) bool { return r.directory.Entries()[i].Speaks(wire.Confirming) },
+			MayPack:  func() bool { return r.version.InUse() >= wire.Packing },
+			Sign:     func(message []byte) []byte { return r.sign(roster, message) },
 		})
 	}
 	return g.sender
@@ -88,53 +84,74 @@ func (r *Replica) cut(wall, tick int64) {
 	if at < last {
 		r.due(r.now.Add(time.Duration(at + int64(cutEvery) - wall)))
 	}
-	// A cut waits for the one before it to leave, and an early one for the round to end. It
-	// is made up for afterwards, unless by then that would only keep changes from riding.
-	if at == g.cutAt || r.sender().Busy() || at < last && len(r.pending) > 0 ||
-		interval > int64(lead) && tick-wall < int64(stream.Transit) {
+	// A cut waits for the one before it to leave, and is made up for afterwards,
+	// unless by then that would only keep changes from riding.
+	if at == g.cutAt || r.sender().Busy() || interval > int64(lead) && tick-wall < int64(stream.Transit) {
 		return
 	}
-	if g.cutAt = at; r.stalledFor() >= slowRound {
-		g.noteRound(r.stalledFor())
-	}
+	share := float64(min(interval, int64(time.Second))) / float64(time.Second)
+	g.cutAt = at
+	g.allowance.begin(tick, share)
+	g.allowance.noteDelay(max(r.stalledFor(), g.overdue(r.now)))
 
 	// Witnesses forget a segment, and during an outage they would not even get it.
-	if len(g.segments) > 0 && r.now.Sub(g.segments[0].Queued) > stream.Retention/2 {
+	if len(g.segments) > 0 && g.segments[0].Age(r.now) > stream.Retention-restampEvery {
 		g.segments = nil
 	}
-	if r.stalledFor() > restampEvery || len(g.segments) == wire.MaxParts {
+	room := min(g.allowance.left(), maxSegment, r.sender().Room())
+	if r.stalledFor() > restampEvery || len(g.segments) == wire.MaxParts || room <= 0 {
 		return
 	}
-	share := float64(min(interval, int64(time.Second))) / float64(time.Second) / float64(cuts)
 	queue := r.queue().Without(changesOf(g.segments))
-	changes := queue.Small(min(min(int(capacity*share), maxSegment)>>g.halvings, r.sender().Room()), int(fsm.MaxMarks*0.9*share))
+	changes := queue.Small(room, int(fsm.MaxChanges*0.9*share/float64(cuts)))
 	data, _ := queue.Join(changes)
-	// Each segment wakes every witness several times. An early one must fill a block, and
-	// the last is left out if its changes are new and can ride in the proposal.
-	if len(data) == 0 || at < last && len(data) < stream.BlockSize || len(data) <= piggybackRoom && changes[0].Seq > g.seen {
+	// Each segment wakes every witness several times. An early one is cut only if the last would be
+	// too large to be sure, and the last is left out if its changes are new and can ride in the proposal.
+	if len(data) == 0 || at < last && len(data) < stream.SureSize*3/4 || len(data) <= piggybackRoom && changes[0].Seq > g.seen {
 		return
 	}
-	// Where rounds are slow, there is no time for repairs. Short segments need none, but take
-	// nearly twice the packets, which would only add to an overload. So they are for lossy paths.
-	for len(changes) > 0 && len(g.segments) < wire.MaxParts {
-		count := len(changes)
-		if g.halvings > 0 && r.root.Lossy() {
-			count = fitting(changes, stream.SureSize)
-			data, _ = queue.Join(changes[:count])
-		}
-		g.segments, changes = append(g.segments, segment{r.sender().Send(data), changes[:count]}), changes[count:]
+	// A segment that must be confirmed may miss the tick, and so may any behind it. The shortest
+	// new changes need not miss it too, for they can ride.
+	send := r.sender().Send
+	lean := (at < last || len(data) > stream.SureSize || g.allowance.spent > 0) && r.directory.MostSpeak(wire.Confirming)
+	if lean {
+		send = r.sender().SendLean
 	}
+	if lean || len(g.segments) > 0 {
+		changes = g.withoutRiders(queue, changes)
+		data, _ = queue.Join(changes)
+	}
+	g.segments = append(g.segments, segment{send(data), changes})
+	g.allowance.spent += len(data)
 	r.again()
 }
 
-// fitting counts the first changes that fit in so many bytes, and at least one.
-func fitting(changes []*fsm.Change, bytes int) int {
-	for i, c := range changes {
-		if bytes -= c.Size(); bytes < 0 {
-			return max(i, 1)
+// dealAgain sends l's segment, if an earlier leader may have named it by the clock alone.
+// One that lost the lead for a bad link may have got few of its symbols through.
+func (r *Replica) dealAgain(l *pendingStatement) {
+	if l.Number <= r.leading.inherited && len(l.Parts) == 1 && l.Parts[0].Size <= stream.SureSize {
+		r.sender().Send(l.changes()[:l.Parts[0].Size])
+	}
+}
+
+// overdue returns by how much the oldest segment that is still on its way has overrun its [lead].
+func (a *ahead) overdue(now time.Time) time.Duration {
+	for _, s := range a.segments {
+		if !s.Delivered(now) {
+			return now.Sub(s.Queued) - lead
 		}
 	}
-	return len(changes)
+	return 0
+}
+
+// withoutRiders leaves out of a segment's changes the shortest new ones that fit in a proposal, if
+// no later one touches their names.
+func (g *leaderState) withoutRiders(queue fsm.Queue, changes []*fsm.Change) []*fsm.Change {
+	queue.Changes = slices.Clone(changes)
+	slices.Reverse(queue.Changes)
+	stale := slices.DeleteFunc(slices.Clone(changes), func(c *fsm.Change) bool { return c.Seq > g.seen })
+	riders := queue.Smallest(piggybackRoom, len(changes)-1, stale)
+	return fsm.Queue{Changes: changes}.Without(riders).Changes
 }
 
 // batchProgress says how far the batch that is being offered has got, if there is one.
@@ -144,15 +161,6 @@ func (r *Replica) batchProgress() *BatchProgress {
 	}
 	arrived, kept := r.sender().Progress(r.leading.batchDigest)
 	return &BatchProgress{Bytes: r.leading.batchDigest.Size, Arrived: arrived, Kept: kept}
-}
-
-// noteRound takes the time that the witnesses needed for a statement, or have taken so far.
-func (a *ahead) noteRound(took time.Duration) {
-	if took >= slowRound {
-		a.halvings = min(max(a.halvings+1, 2), mostHalvings)
-	} else {
-		a.halvings = max(a.halvings-1, 0)
-	}
 }
 
 // A payload is the changes of one statement.
@@ -170,13 +178,13 @@ func (r *Replica) choose(queue fsm.Queue, handover *cosign.Handover) (p payload)
 	}
 	count := len(p.batch)
 	for i, s := range g.segments {
-		if !s.Arrived(r.now) || count+len(s.changes) > fsm.MaxMarks {
+		if !s.Arrived(r.now) || count+len(s.changes) > fsm.MaxChanges {
 			break
 		}
 		p.segments, count = g.segments[:i+1], count+len(s.changes)
 	}
 	waiting := changesOf(g.segments[len(p.segments):])
-	p.piggybacked = queue.Without(p.batch, changesOf(p.segments)).Smallest(r.roomBeside(p, handover), fsm.MaxMarks-count, waiting)
+	p.piggybacked = queue.Without(p.batch, changesOf(p.segments)).Smallest(r.roomBeside(p, handover), fsm.MaxChanges-count, waiting)
 	return p
 }
 

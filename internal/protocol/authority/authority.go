@@ -14,7 +14,7 @@
 //	submit.go    changes come in, at any replica (request.go gets them to the leader)
 //	judge.go     the leader's gate takes or refuses each
 //	blobs.go     large ones are replicated beside the log
-//	busy.go      when too many wait, their senders are told to
+//	busy.go      when too many wait, their senders are told to; allowance.go sets the pace
 //	leader.go    a replica that Raft has elected begins as soon as it knows what it inherits
 //	takeover.go  a leader that doubts its log learns from the witnesses what it has issued
 //	fitness.go   a leader that another replica would outdo gives way to it, as poll.go helps to judge
@@ -54,18 +54,18 @@ import (
 
 // Config is what a replica needs.
 type Config struct {
-	Roster *cosign.Roster
+	Roster *cosign.Roster // the first, which the operator pinned
 	// Later, if not nil, is a roster that has taken office since. Its nodes are
 	// admitted until the replica has caught up with it.
 	Later *cosign.Roster
-	FS    disk.FS
-	Key   cosign.AuthoritySigner
+	FS    disk.FS                // the data folder
+	Key   cosign.AuthoritySigner // the one that the roster in office names
 	// NextKey, if not nil, is the key that a coming roster names.
 	NextKey cosign.AuthoritySigner
 	// Replicas lists them all, this one too, in the same order everywhere. It
 	// counts only until replicas are first added or removed.
 	Replicas []core.Peer
-	Interval time.Duration
+	Interval time.Duration // between ticks; at least 1 ms
 
 	// Policy is what the gate refuses beyond what the witnesses would. The leader's counts.
 	Policy gate.Policy
@@ -111,28 +111,30 @@ type Replica struct {
 	pacer     *pacer.Pacer      // all that goes to witnesses in bulk passes it
 	directory *directory.Server // who is where
 	root      *tree.Root        // the leader's end of the tree
-	fetcher   *fetch.Fetcher
-	catchup   *catchup.Catchup
-	blobs     *blobStore // large changes and rosters
-	full      *full.Keeper
+	fetcher   *fetch.Fetcher    // moves blobs by digest, to and from other nodes
+	catchup   *catchup.Catchup  // fills the ledger when it lacks statements
+	blobs     *blobStore        // large changes and rosters
+	full      *full.Keeper      // the last hour's full certificates
 
 	chain
-	leading *leaderState // nil unless it leads
+	leading    *leaderState // nil unless it leads
+	leaderless time.Time    // since when it has known of no leader; zero while it knows one
 	inbox
 	rosters
-	poll      poll // of the witnesses, about this replica
-	evidence  evidence
-	keys      []*signer               // Key, and NextKey if there is one
-	expiry    expiry                  // of the zone's signatures
-	version   directory.Switch        // of the protocol
-	others    []core.Peer             // the other replicas, as of the last chores
-	budget    *budget.Budget          // what each peer may still ask
-	choresAt  time.Time               // when they are next due
-	serving   atomic.Bool             // see [Replica.Serving]
-	published atomic.Uint64           // known, for other threads
-	bearers   atomic.Pointer[bearers] // the tokens, for other threads; nil until the first chores
-	counters  Counters
-	takenAt   [fallenBehind]uint64 // how many changes had been acknowledged at each of the last heads, oldest first
+	poll      poll                      // of the witnesses, about this replica
+	evidence  evidence                  // against this authority; only what has been verified
+	keys      []*signer                 // Key, and NextKey if there is one
+	expiry    expiry                    // of the zone's signatures
+	version   directory.Switch          // of the protocol
+	others    []core.Peer               // the other replicas, as of the last chores
+	budget    *budget.Budget            // what each peer may still ask
+	choresAt  time.Time                 // when they are next due
+	serving   atomic.Bool               // see [Replica.Serving]
+	published atomic.Uint64             // known, for other threads
+	bearers   atomic.Pointer[bearers]   // the tokens, for other threads; nil until the first chores
+	counters  Counters                  // for the status; no decision reads them
+	lately    [fallenBehind]publication // oldest first
+	waryUntil uint64                    // the statement from which [Replica.outrun] no longer applies
 }
 
 // New opens the replica's data, or starts from none.
@@ -257,6 +259,7 @@ func (r *Replica) step() {
 	r.due(r.catchup.Wake())
 	r.now = r.env.Clock.Now()
 	r.noteRole()
+	r.noteLeaderless()
 	r.tendSigners()
 	r.receiveStored()
 	r.extendChain()
@@ -293,7 +296,7 @@ func (r *Replica) chores() {
 	r.seekLater()
 	r.pollWitnesses()
 	r.saveEvidence()
-	r.full.Tend(r.now, r.others, r.leading != nil)
+	r.full.Tend(r.now, r.others, r.Serving(), r.leading != nil)
 	r.judgeServing()
 	r.noteTokens()
 	r.tendVersion()

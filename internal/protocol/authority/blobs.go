@@ -34,12 +34,12 @@ type blobStore struct {
 	env     core.Env
 	fs      disk.FS
 	fetcher *fetch.Fetcher
-	all     []*blob
-	lacking bool // something that the replicated state names is still being fetched
+	all     []*blob // each digest at most once
+	lacking bool    // something that the replicated state names is still being fetched
 }
 
 type blob struct {
-	digest  cosign.Digest
+	digest  cosign.Digest // of data
 	data    []byte        // nil while it is fetched
 	durable bool          // its file is synced
 	batch   *ledger.Batch // nil until it has been prepared
@@ -53,9 +53,9 @@ type blob struct {
 // work is the writing of a blob and its preparation as a batch. That is done in
 // the background, so that statements go on meanwhile, and its own is not slow.
 type work struct {
-	job     *disk.Job // fills in the rest
-	durable bool
-	batch   *ledger.Batch
+	job     *disk.Job     // fills in the rest
+	durable bool          // the file was written and synced
+	batch   *ledger.Batch // the prepared batch, if it could be made
 }
 
 func (s *blobStore) store(it *blob, on *ledger.Tip) {

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"fmt"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -24,12 +25,15 @@ const (
 	// A change waits for up to 1.4 s even on an idle stream, and at maxRate that is 900 KB.
 	// The backlog holds little more: what one statement can take.
 	maxBacklogBytes   = capacity
-	maxBacklogChanges = fsm.MaxMarks
+	maxBacklogChanges = fsm.MaxChanges
 	maxBacklogBatches = 2 * cosign.MaxBatch
 
 	// A change is normally in the first or second statement after it. While one has waited for
-	// fallenBehind, the stream is carrying less than it is given, and no more are taken.
+	// fallenBehind, the stream is slow, and is counted on for [leastAllowance] alone.
+	// A change's way is no shorter where ticks are closer, so a second's statements count as one.
 	fallenBehind = 4
+	// Senders who are told to wait come back within this many statements.
+	waryFor = 4 * fallenBehind
 
 	// A short change is taken up to twice these limits. Several can ride in any
 	// proposal, so they need not wait for those who have filled the stream.
@@ -53,18 +57,52 @@ func (r *Replica) busy(size int) bool {
 	if size <= shortChange || size > fsm.Large {
 		room += maxBurst
 	}
-	return room <= 0 || r.backlogFull(size) || size > shortChange && size <= fsm.Large && r.behind()
+	return room <= 0 || r.backlogFull(size) || size > shortChange && size <= fsm.Large && r.outrun(size)
 }
 
-// behind reports whether a change has waited for [fallenBehind] statements, and not for a batch.
-func (r *Replica) behind() bool {
-	return r.state.StoredBytes == 0 && len(r.state.Backlog) > 0 && r.state.Backlog[0].Seq <= r.takenAt[0]
+// waitsSince reports whether a change that was acknowledged by then still waits, and not for a batch.
+func (r *Replica) waitsSince(p publication) bool {
+	return r.state.StoredBytes == 0 && len(r.state.Backlog) > 0 && r.state.Backlog[0].Seq <= p.taken
 }
 
-// notePublished keeps [Replica.takenAt] up to date when the head has moved.
+// outrun reports whether a statement has lately left a change waiting, and the backlog holds what the stream
+// carries in [fallenBehind] statements. A slow stream would otherwise have the whole backlog filled before
+// it was seen to be behind, and refilled at once by all who were told to wait.
+func (r *Replica) outrun(size int) bool {
+	room := fallenBehind * leastAllowance
+	for _, p := range r.lately {
+		room += p.bytes
+	}
+	coming := size * len(r.requests) * (1 + len(r.others)) // if every replica has as many, of that size
+	return r.head.Number < r.waryUntil && r.state.InlineBytes+coming >= room
+}
+
+// A publication is what a replica remembers of one of the last statements.
+type publication struct {
+	number uint64
+	taken  uint64 // how many changes had been acknowledged when it was published
+	bytes  int    // of its small changes, or 0 if the stream has since fallen behind
+}
+
+// notePublished is called when the head has moved.
 func (r *Replica) notePublished() {
-	copy(r.takenAt[:], r.takenAt[1:])
-	r.takenAt[len(r.takenAt)-1] = r.state.Taken
+	last, perSecond := &r.lately[len(r.lately)-1], uint64(max(1, time.Second/r.config.Interval))
+	if r.head.Number < last.number+perSecond {
+		last.bytes += r.head.Statement.Changes.Size
+		return
+	}
+	if r.waitsSince(*last) {
+		r.waryUntil = r.head.Number + waryFor*perSecond
+	}
+	behind := r.waitsSince(r.lately[0])
+	copy(r.lately[:], r.lately[1:])
+	*last = publication{r.head.Number, r.state.Taken, r.head.Statement.Changes.Size}
+	if behind {
+		// These carried what was sent before the leader cut its [allowance], so they say nothing of the next.
+		for i := range r.lately {
+			r.lately[i].bytes = 0
+		}
+	}
 }
 
 // backlogFull reports whether the backlog has no room for a change of that size. Batches and small changes

@@ -106,6 +106,8 @@ func (r application) Apply(data []byte) {
 		r.choresAt = time.Time{}
 	case *fsm.Adopt:
 		r.pending, r.matched = nil, 0
+	case *fsm.Refuse:
+		r.noteChange() // it has cost the gate and Raft as much as one that was taken
 	case *fsm.Change:
 		if r.noteChange(); e.Stored.Size > 0 {
 			r.choresAt = time.Time{}

@@ -19,6 +19,10 @@ const (
 	// must hear that the others have before it transfers its leadership.
 	followerStall, leaderStall = 500 * time.Millisecond, 2 * time.Second
 
+	// slowFor is one keepalive, in which the others' news can come. A round trip is the least
+	// of four, so it has been slow for a second already, and a statement is waiting.
+	slowFor = 250 * time.Millisecond
+
 	transferEvery = 1500 * time.Millisecond
 )
 
@@ -57,7 +61,8 @@ type transferTimers struct {
 // considerTransfer passes the leadership to the best other replica that is able. It does so at
 // once if this one is unable or being removed. It does after 1.2 s in which only the other
 // reaches the witnesses. And it does if its own round trip to a majority is 1.5 times the
-// other's and 150 ms more for 1 s, or 40 ms more for 3 s.
+// other's and 150 ms more for 250 ms, or 40 ms more for 3 s. A link that only loses packets
+// is for the followers to judge: see consensus/lossy.go.
 func (r *Replica) considerTransfer() {
 	able := slices.DeleteFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool {
 		return !n.Voter || !n.Able || !slices.Contains(r.replicas(), n.Peer)
@@ -82,21 +87,23 @@ func (r *Replica) considerTransfer() {
 	if deaf := r.stuck() && (r.now.Sub(g.signed) > time.Second || r.lacksHolders()) && own < enough && best.Answers >= max(enough, own+2); !deaf || g.deafSince.IsZero() {
 		g.deafSince = r.now
 	}
-	reason := r.inability()
+	reason, slow := r.inability(), false
 	switch {
 	case reason != "":
 	case !slices.Contains(r.replicas(), r.env.Self):
 		reason = "it is being removed"
 	case r.now.Sub(g.deafSince) > pollEvery+2*choresEvery:
 		reason = "it cannot reach the witnesses"
-	case r.now.Sub(g.slowSince) > time.Second && best.Answers >= own:
-		reason = "its disk or its network is slow"
+	case r.now.Sub(g.slowSince) > slowFor && best.Answers >= own:
+		reason, slow = "its disk or its network is slow", true
 	case r.now.Sub(g.farSince) > 3*time.Second && r.matched == r.state.Last() && len(g.drafts) == 0:
 		reason = "another replica is nearer to the rest"
 	}
 	if reason != "" && !r.now.Before(g.transferAt) {
 		g.transferAt = r.now.Add(transferEvery)
 		r.env.Log.Warn("this replica transfers its leadership, because "+reason, "to", best.Peer)
-		r.log.Transfer(best.Peer)
+		if r.log.Transfer(best.Peer); slow {
+			r.log.Resign() // over such a link the transfer may fail, and silence cannot
+		}
 	}
 }

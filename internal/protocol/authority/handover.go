@@ -18,7 +18,9 @@ const marginGrace = time.Second
 
 // A margin decides when enough of the next roster's witnesses are ready. With a bare
 // threshold, its first statement would wait for the slowest of them, or on one death.
-type margin struct{ enoughSince time.Time }
+type margin struct {
+	enoughSince time.Time // since when a threshold has been ready; zero while none is
+}
 
 func (m *margin) ready(now time.Time, have, threshold, comfortable int) bool {
 	if have < threshold {
@@ -37,7 +39,7 @@ type rosters struct {
 	peeked    *cosign.Roster // the same, as soon as its file is here
 	vetter    ledger.Vetter  // checks the keys of the proposed one, a few at a time
 	rejected  cosign.Hash    // the id of the last proposed one that was invalid
-	nextReady margin
+	nextReady margin         // whether enough of next's witnesses can sign
 
 	retired   *cosign.Roster // the one before, while it may still connect
 	retiredAt time.Time      // when the handover was published

@@ -21,8 +21,8 @@ type issuer struct {
 }
 
 type draft struct {
-	tip     *ledger.Tip
-	changes []*fsm.Change
+	tip     *ledger.Tip   // the log with this statement, which is proposed to Raft and not yet committed
+	changes []*fsm.Change // those that it takes, the batch first
 }
 
 // built returns the tip after s if this leader made s, so that it need not be

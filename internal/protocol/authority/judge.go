@@ -66,7 +66,7 @@ type expiry struct {
 	readAt   time.Time     // no other is read before this
 	job      *disk.Job     // nil unless one is being read
 	found    *time.Time    // belongs to the job
-	warnedAt time.Time
+	warnedAt time.Time     // of the last warning, which comes once an hour at most
 }
 
 // watchExpiry reads a signed zone that has changed, at most every 10 s, and warns each hour.

@@ -103,7 +103,7 @@ func TestALateCopyOfARefusedChangeIsRefusedToo(t *testing.T) {
 	n.insist(parseChange("room", "remove a.test."))
 	n.kill(n.leader())
 	data := snapshot.AppendChange(nil, alias)
-	n.leader().Receive(n.followers()[0].peer, &wire.Forward{Entry: fsm.Encode(&fsm.Change{Mark: fsm.MarkOf(data), Data: data})})
+	n.leader().Receive(n.followers()[0].peer, &wire.Forward{Entry: fsm.Encode(&fsm.Change{Fingerprint: fsm.FingerprintOf(data), Data: data})})
 	if n.publishes(3, 5*time.Second); n.numberOf(alias) != 0 {
 		t.Fatal("it was published after all")
 	}

@@ -14,6 +14,7 @@ import (
 type leaderState struct {
 	pace
 	term      uint64               // in which it was elected
+	inherited uint64               // the last statement that an earlier leader issued
 	forwarded map[cosign.Hash]bool // entries that it has proposed for others, and not yet applied
 	proposed  []*fsm.Change        // the changes in its log that are not applied yet, in order
 	gate      *gate.Gate           // judges changes before they are proposed
@@ -42,7 +43,7 @@ func (r *Replica) noteRole() {
 	}
 	if changes, ready := r.inheritance(); ready {
 		r.env.Log.Info("this replica leads", "term", r.log.Term())
-		r.leading = &leaderState{term: r.log.Term(), proposed: changes, forwarded: map[cosign.Hash]bool{}}
+		r.leading = &leaderState{term: r.log.Term(), inherited: r.state.Last(), proposed: changes, forwarded: map[cosign.Hash]bool{}}
 		r.leading.gate = gate.New(r.env, r.config.FS, gated{r}, r.config.Policy)
 		r.directory.Lead(true)
 		r.root.Lead(true)

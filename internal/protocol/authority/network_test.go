@@ -18,7 +18,7 @@ import (
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
-	"halden.example/halden/lab/standin"
+	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/snapshot"
 )
 
@@ -100,9 +100,9 @@ func newNetwork(t *testing.T, replicas int, options ...func(*network)) *network 
 }
 
 func newSeeded(t *testing.T, seed uint64, replicas int, options ...func(*network)) *network {
-	shared := new(standin.Crypto)
+	shared := new(fakebls.Crypto)
 	n := &network{
-		World: testworld.New(seed), t: t, keys: standin.NewNetwork(7, 5), crypto: func() core.Crypto { return shared },
+		World: testworld.New(seed), t: t, keys: fakebls.NewNetwork(7, 5), crypto: func() core.Crypto { return shared },
 		trip: 10 * time.Millisecond, loss: 0.01, stamped: map[uint64]cosign.Hash{}, witnesses: map[core.Peer]*witness.Witness{},
 		config: authority.Config{
 			Interval: time.Second, LogSize: 32 << 10,
@@ -138,7 +138,7 @@ func (n *network) newReplica() *replica {
 
 func (n *network) startWitness(keys *testnet.Network, i int) {
 	w, fs := keys.Roster.Witnesses[i], new(disk.Memory)
-	c := witness.Config{Roster: n.keys.Roster, FS: fs, Signer: standin.SignerOf(w), TransportKey: keys.TransportKeys[i], Replicas: n.config.Replicas, Address: w.Name, Far: n.far}
+	c := witness.Config{Roster: n.keys.Roster, FS: fs, Signer: fakebls.SignerOf(w), TransportKey: keys.TransportKeys[i], Replicas: n.config.Replicas, Address: w.Name, Far: n.far}
 	if len(keys.Keys) > 0 {
 		c.Signer = keys.Keys[i]
 	}

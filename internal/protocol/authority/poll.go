@@ -74,8 +74,10 @@ func (p *poll) hear(from core.Peer, m *wire.Pending, clock core.Clock) {
 	if offset > 0 {
 		offset = max(0, offset-clock.Now().Sub(p.sentAt))
 	}
-	if p.offsets = append(p.offsets, offset); len(p.offsets) > len(p.silent) {
-		slices.Sort(p.offsets)
-		p.offset = p.offsets[len(p.offsets)/2]
-	}
+	// The silent count for the last verdict. So it takes a majority of those asked to move it,
+	// and not of those who answer first, as liars can.
+	p.offsets = append(p.offsets, offset)
+	all := append(slices.Repeat([]time.Duration{p.offset}, len(p.silent)), p.offsets...)
+	slices.Sort(all)
+	p.offset = all[len(all)/2]
 }

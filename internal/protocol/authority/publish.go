@@ -80,6 +80,7 @@ func (r *Replica) collect() {
 			}
 			if l.restampAt.IsZero() {
 				l.committed = l.stamping
+				r.dealAgain(l)
 			} else if r.counters.Restamps++; inFlight == 1 && r.now.Sub(g.signed) >= restampEvery {
 				g.caution = mostCaution
 			}
@@ -113,7 +114,7 @@ func (r *Replica) publish() {
 	for _, result := range r.root.Finished() {
 		if l := r.pendingFor(result.Stamp.Checkpoint); l != nil && l.certificate == nil {
 			l.result, l.signed = &result, r.env.Clock.Wall()
-			r.leading.noteRound(r.now.Sub(l.since))
+			r.leading.allowance.noteRound(r.now.Sub(l.since), l.tip.Statement.Changes.Size)
 			r.leading.signed, r.leading.caution = r.now, max(r.leading.caution-2, 0)
 		}
 	}

@@ -32,6 +32,11 @@ const (
 	requestTimeout = 3 * time.Second
 	// copyPerByte is the time that a large request gets to reach the other replicas.
 	copyPerByte = 30 * time.Microsecond
+	// maxAway is how long a request outlasts its replica's being cut off, paused or behind. In
+	// twice that time, the others can publish a copy of a change and then forget it. This one
+	// would have it made again.
+	maxAway = fsm.Retention * time.Second / maxRate / 2
+
 	// A look at the requests is followed by a millisecond without one for every so many that
 	// still wait. Each new one, and each that is due to be sent again, calls for a look at
 	// all, so otherwise a backlog would cost its square when the replica can least afford it.
@@ -53,9 +58,9 @@ type inbox struct {
 
 // progress is what the requests wait for, besides time and the blob store.
 type progress struct {
-	term, applied, secured, published uint64
-	leader                            core.Peer
-	leading                           bool
+	term, applied, secured, published uint64    // Raft's term; indexes in its log; a statement's number
+	leader                            core.Peer // "" if none is known
+	leading                           bool      // this replica is that leader
 }
 
 // A request is an entry that this replica wants to see in the replicated state. It is sent
@@ -66,6 +71,7 @@ type request struct {
 	outcome  func() error
 	done     []func(error) // one for each time that it was made
 	deadline time.Time     // when an outcome that is not final becomes the answer
+	inStep   time.Time     // the last look at which the replica had a leader, and all published statements
 
 	// The entry may name a blob that a majority must store first.
 	blob   *blob
@@ -105,7 +111,7 @@ func (r *Replica) request(e fsm.Entry, d cosign.Digest, data []byte, outcome fun
 		done(fmt.Errorf("%w: %d requests are waiting at this replica", ErrBusy, maxRequests))
 		return
 	}
-	q := &request{entry: entry, outcome: outcome, done: []func(error){done}}
+	q := &request{entry: entry, outcome: outcome, done: []func(error){done}, inStep: r.now}
 	q.deadline = r.now.Add(requestTimeout + time.Duration(len(data))*copyPerByte)
 	if data != nil {
 		if q.blob = r.blobs.name(d); q.blob.data == nil {
@@ -148,7 +154,7 @@ func (r *Replica) tendRequests() {
 // has entered the replicated state, and then it reports false.
 func (r *Replica) tend(q *request, putBack bool) bool {
 	err := q.outcome()
-	if !undecided(err) || !r.now.Before(q.deadline) {
+	if !undecided(err) || !r.now.Before(q.deadline) || r.now.Sub(q.inStep) > maxAway {
 		if delete(r.byEntry, string(q.entry)); q.blob != nil {
 			r.storing -= q.blob.digest.Size
 		}
@@ -156,6 +162,9 @@ func (r *Replica) tend(q *request, putBack bool) bool {
 			done(err)
 		}
 		return true
+	}
+	if r.log.Leader() != "" && r.state.Last() >= r.known {
+		q.inStep = r.now
 	}
 	switch r.tendAt = core.Earliest(r.tendAt, q.deadline); {
 	case err == errWaiting:

@@ -3,6 +3,7 @@ package authority_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,8 +46,20 @@ func TestAWipedReplicaStillCountsTowardsTheCopiesThatAnAcknowledgementNeeds(t *t
 // The thief has a key that the transport believes: a retired one, or a removed replica's.
 func TestAReplicaThatIsNotListedCanNeitherChangeTheZoneNorTakeTheLead(t *testing.T) {
 	n := newNetwork(t, 3)
-	var group, follower uint64
 	leader, victim := n.leader(), n.followers()[0]
+	heartbeat := n.forgeHeartbeats(victim)
+	term, stolen := victim.Status().Term, n.change("stolen")
+	data := snapshot.AppendChange(nil, stolen)
+	leader.Receive("@thief", &wire.Forward{Entry: fsm.Encode(&fsm.Change{Fingerprint: fsm.FingerprintOf(data), Data: data})})
+	victim.Receive("@thief", heartbeat(term+1))
+	if n.publishes(3, 5*time.Second); n.numberOf(stolen) != 0 || victim.Status().Term != term {
+		t.Errorf("the change is in statement %d, and the term has gone from %d to %d", n.numberOf(stolen), term, victim.Status().Term)
+	}
+}
+
+// forgeHeartbeats listens for a second, and so learns what a removed replica's disk holds.
+func (n *network) forgeHeartbeats(victim *replica) func(term uint64) *wire.Raft {
+	var group, follower uint64
 	n.drop = func(_, to core.Peer, m wire.Message) bool {
 		if envelope, ok := m.(*wire.Raft); ok && to == victim.peer {
 			inner := new(raftpb.Message)
@@ -56,13 +69,50 @@ func TestAReplicaThatIsNotListedCanNeitherChangeTheZoneNorTakeTheLead(t *testing
 		return false
 	}
 	n.Run(time.Second)
-	term, stolen := victim.Status().Term, n.change("stolen")
-	data := snapshot.AppendChange(nil, stolen)
-	leader.Receive("@thief", &wire.Forward{Entry: fsm.Encode(&fsm.Change{Mark: fsm.MarkOf(data), Data: data})})
-	victim.Receive("@thief", &wire.Raft{Group: group, Body: testnet.Must(proto.Marshal(&raftpb.Message{
-		Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(7)), To: &follower, Term: new(term + 1),
-	}))})
-	if n.publishes(3, 5*time.Second); n.numberOf(stolen) != 0 || victim.Status().Term != term {
-		t.Errorf("the change is in statement %d, and the term has gone from %d to %d", n.numberOf(stolen), term, victim.Status().Term)
+	return func(term uint64) *wire.Raft {
+		return &wire.Raft{Group: group, Body: testnet.Must(proto.Marshal(&raftpb.Message{
+			Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(7)), To: &follower, Term: &term,
+		}))}
 	}
+}
+
+func TestAReplicaThatIsNotListedGainsNothingFromAnElectionOrARestart(t *testing.T) {
+	for name, fault := range map[string]func(n *network, victim *replica){
+		"election": func(n *network, _ *replica) { n.kill(n.leader()) },
+		"restart":  func(n *network, victim *replica) { n.kill(victim); n.start(victim) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3)
+			victim := n.followers()[0]
+			heartbeat, term := n.forgeHeartbeats(victim), victim.Status().Term+100
+			fault(n, victim)
+			for range 5000 {
+				victim.Receive("@thief", heartbeat(term))
+				if n.Run(time.Millisecond); victim.Status().Term >= term {
+					t.Fatal("it follows the thief")
+				}
+			}
+			n.recovers()
+		})
+	}
+}
+
+func TestAReplicaFollowsALeaderThatJoinedWhileItWasAway(t *testing.T) {
+	n := newNetwork(t, 3)
+	away, first, second := n.followers()[0], n.followers()[1], n.leader()
+	n.kill(away)
+	known := n.config.Replicas
+	for _, old := range []*replica{first, second} {
+		fresh := n.newReplica()
+		n.config.Replicas = append(slices.Clone(n.config.Replicas), fresh.peer)
+		n.start(fresh)
+		n.must(n.call(old, func(done func(error)) { old.AddReplica(string(fresh.peer[1:]), done) }))
+		n.recovers()
+		n.must(n.call(fresh, func(done func(error)) { fresh.RemoveReplica(string(old.peer[1:]), done) }))
+		n.publishes(3, 4*time.Second)
+		n.kill(old)
+	}
+	n.config.Replicas = known
+	n.start(away)
+	n.recovers()
 }

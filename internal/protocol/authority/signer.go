@@ -39,11 +39,11 @@ type signer struct {
 }
 
 type signature struct {
-	message []byte
-	since   time.Time
+	message []byte    // what the key was asked to sign
+	since   time.Time // when it was asked
 	job     *disk.Job // fills in bytes and err; nil once that has been noted
-	bytes   []byte
-	err     error
+	bytes   []byte    // the signature, once the job is done
+	err     error     // or why there is none
 }
 
 // inProcess reports whether the key signs at once, and cannot fail.

@@ -12,8 +12,8 @@ import (
 
 // A Submission is a change that is ready for [Replica.Take].
 type Submission struct {
-	entry fsm.Change
-	data  []byte // if the entry names it by digest
+	entry fsm.Change // what is proposed to the replicated log
+	data  []byte     // if the entry names it by digest
 }
 
 // NewSubmission encodes and hashes a change, on any goroutine. force exempts it from the
@@ -34,7 +34,7 @@ func NewSubmission(work core.Work, c snapshot.Change, force bool) (*Submission, 
 func (s *Submission) SentWith(t *fsm.Token) { s.entry.Token = t.ID() }
 
 func newSubmission(work core.Work, data []byte, large, force bool) *Submission {
-	s := &Submission{entry: fsm.Change{Mark: fsm.MarkOf(data), Force: force}}
+	s := &Submission{entry: fsm.Change{Fingerprint: fsm.FingerprintOf(data), Force: force}}
 	if large {
 		s.data = work.Share(data)
 		s.entry.Stored = work.Digest(s.data)

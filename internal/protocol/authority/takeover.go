@@ -40,9 +40,9 @@ type inquiry struct {
 
 // A report is a statement that witnesses have signed, under the authority's stamp.
 type report struct {
-	number    uint64
-	statement []byte
-	signers   []core.Peer
+	number    uint64      // of the statement
+	statement []byte      // its bytes
+	signers   []core.Peer // the witnesses that reported it
 }
 
 // takeOver makes the replicated state agree with the ledger and, if it is in doubt, with
@@ -123,8 +123,11 @@ func (r *Replica) onPending(from core.Peer, m *wire.Pending) {
 	for _, p := range m.Signed {
 		at := slices.IndexFunc(q.reports, func(o *report) bool { return bytes.Equal(o.statement, p.Statement) })
 		if at < 0 {
-			if p.Stamp.Number <= r.head.Number || p.Stamp.Statement != cosign.LeafHash(p.Statement) || r.env.Crypto.CheckStamp(q.roster, &p.Stamp) != nil {
+			if p.Stamp.Number <= r.head.Number || p.Stamp.Statement != cosign.LeafHash(p.Statement) || p.Stamp.Roster != q.roster.ID() {
 				continue
+			}
+			if r.env.Crypto.CheckStamp(q.roster, &p.Stamp) != nil {
+				return // it lies. To check all that 500 liars can list would take 6 s
 			}
 			at, q.reports = len(q.reports), append(q.reports, &report{number: p.Stamp.Number, statement: p.Statement})
 		}
@@ -217,8 +220,8 @@ func (r *Replica) adopt(statement, payload []byte, published bool) bool {
 	if s.Handover != nil {
 		payload = payload[s.Batch.Size:]
 	}
-	marks, err := fsm.Marks(payload)
-	if err != nil || !r.propose(&fsm.Adopt{Number: s.Number, Bytes: statement, Marks: marks[:min(len(marks), fsm.MaxMarks)], Published: published}) {
+	fingerprints, err := fsm.Fingerprints(payload)
+	if err != nil || !r.propose(&fsm.Adopt{Number: s.Number, Bytes: statement, Fingerprints: fingerprints[:min(len(fingerprints), fsm.MaxChanges)], Published: published}) {
 		return false
 	}
 	r.leading.adopting = s.Number

@@ -11,9 +11,9 @@ import (
 
 // bearers is the replicated state's tokens, for other threads. It never changes.
 type bearers struct {
-	byHash   map[[sha256.Size]byte]*fsm.Token
-	revision uint64 // of the replicated state
-	current  bool   // the replica serves and knows a leader, so it lags by a moment at most
+	byHash   map[[sha256.Size]byte]*fsm.Token // by the hash of the secret
+	revision uint64                           // of the replicated state
+	current  bool                             // the replica serves and knows a leader, so it lags by a moment at most
 }
 
 // noteTokens brings the bearers up to date.

@@ -7,6 +7,8 @@
 //
 // Replicas are not rationed here. The authority has easier ways to stop its own log,
 // and this way no number of witnesses can crowd out the leader.
+//
+// Begin at [Budget.Admit].
 package budget
 
 import (

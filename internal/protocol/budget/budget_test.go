@@ -65,7 +65,7 @@ func TestLiarsAreHeldToEveryRuleAndStarveNobody(t *testing.T) {
 func TestFinesBoundTheWasteOfACrowd(t *testing.T) {
 	for _, test := range []struct {
 		fine time.Duration
-		most int // in a second, once the first debts have been run up
+		most int // in a second, once the first fines have been charged
 	}{{Trifle, 1600}, {OldNews, 51}, {Forgery, 51}} {
 		b, c := begin()
 		wasted, m := 0, new(wire.Published)

@@ -15,7 +15,7 @@ import (
 // peers. Each peer first spends an allowance of its own, which nobody else can drain,
 // and then competes for the common one.
 type Share struct {
-	rate   wire.Rate
+	rate   wire.Rate              // a second, for one peer and for all
 	burst  time.Duration          // for how long a rate can be saved up
 	common *rate.Limiter          // at the rate All
 	sure   *rate.Limiter          // bounds the sum of the peers' own allowances; nil if only the roster does
@@ -45,8 +45,8 @@ func Capped(perSecond float64, burst time.Duration) *Share {
 
 // A Bill names the allowances from which one piece of work is to be paid.
 type Bill struct {
-	peer, all *rate.Limiter
-	now       time.Time
+	peer, all *rate.Limiter // the peer's allowance, and the one for all peers; both are charged
+	now       time.Time     // when the bill was made out
 }
 
 // Open reports whether p has at least one unit left. If so, the caller does the work and pays the bill.

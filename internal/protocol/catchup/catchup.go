@@ -77,11 +77,11 @@ const (
 type Catchup struct {
 	env    core.Env
 	config Config
-	ledger *ledger.Ledger
-	server server
-	pool   pool
-	calls  []*call // not yet answered, oldest first; none is older than callLasts
-	status Status
+	ledger *ledger.Ledger // what it keeps up to date
+	server server         // answers other nodes
+	pool   pool           // whom to ask
+	calls  []*call        // not yet answered, oldest first; none is older than callLasts
+	status Status         // counts what it has done
 
 	target     uint64    // known to be published
 	hint       hint      // an unverified claim beyond target

@@ -35,12 +35,12 @@ type entries struct {
 	bytes       int                 // of the statements and their changes
 
 	large   *cosign.Statement // the one whose payload is still to come, if any
-	fetcher fetcher
+	fetcher fetcher           // paces the requests for that payload
 
 	// If batchAt is not 0, that statement's batch has been prepared, and its entry
 	// holds only the changes.
 	batchAt uint64
-	batch   ledger.Batch
+	batch   ledger.Batch // see batchAt
 }
 
 // chain checks that an answer hangs together. It is the published log if its
@@ -143,7 +143,10 @@ func (c *Catchup) release(s *cosign.Statement) {
 }
 
 // A fetcher paces the requests to package fetch.
-type fetcher struct{ since, askAt time.Time }
+type fetcher struct {
+	since time.Time // of the first request; zero before it
+	askAt time.Time // no request is made before this
+}
 
 func (f *fetcher) asked(now time.Time) {
 	if !now.Before(f.askAt) {

@@ -233,3 +233,26 @@ func FuzzMessages(f *testing.F) {
 		})
 	})
 }
+
+// A liar asks for every snapshot, again and again. A large one takes longer to fetch than it stays recent.
+func TestALiarCannotTakeEveryPin(t *testing.T) {
+	w := newWorld(t, 0, 160)
+	server := w.nodes["w1"]
+	var answer wire.Message
+	w.tamper = func(_, _ core.Peer, m wire.Message) wire.Message { answer = m; return nil }
+	for head := uint64(160); head <= 240; head++ {
+		testnet.Must(0, sample().Publish(server.ledger, head))
+		for n := uint64(150); n <= head; n++ {
+			server.server.pin(w.Now(), n)
+		}
+		w.Wake("w1")
+		w.Run(time.Second)
+		if len(server.server.pins) > 1+pinnedSurely+maxPins {
+			t.Fatalf("%d snapshots are kept", len(server.server.pins))
+		}
+	}
+	server.Receive(self, &wire.AskPart{Number: 180, Parts: 1})
+	if _, ok := answer.(*wire.Part); !ok {
+		t.Errorf("the snapshot of a minute ago is gone: %+v", answer)
+	}
+}

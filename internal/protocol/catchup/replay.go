@@ -22,7 +22,7 @@ const (
 // A tally counts the statements that replay has verified since the ledger fell behind. They
 // stand for the rest of what is missing. Their sizes are certified, so no peer can inflate it.
 type tally struct {
-	statements int
+	statements int // how many
 	bytes      int // of them and their changes; a batch says nothing about its neighbours
 }
 
@@ -46,7 +46,7 @@ func (c *Catchup) outweighed(head *ledger.Tip) bool {
 // A run is a stretch of statements past the head that one peer is to supply.
 type run struct {
 	task
-	first, last uint64
+	first, last uint64   // the numbers that it covers, both included
 	entries     *entries // once they are verified
 }
 

@@ -24,27 +24,30 @@ const (
 	// answerSize is where a run is cut short. The rest can come from another peer.
 	answerSize = 24 << 10
 
-	// A snapshot that peers are fetching is kept, though the log moves on.
-	maxPins   = 8
-	pinnedFor = 10 * time.Second
+	// A snapshot that peers are fetching is kept, though the log moves on. For pinnedSurely
+	// statements, in which a million names come at 2 MB a second, no other peer has a say in
+	// that. Of older ones, which share less memory with the head, maxPins are kept.
+	pinnedSurely = 64
+	maxPins      = 8
+	pinnedFor    = 10 * time.Second
 )
 
 // A server answers questions from the ledger, within a budget.
 type server struct {
 	env    core.Env
-	ledger *ledger.Ledger
-	pacer  *pacer.Pacer // or nil
-	status *Status
-	budget *budget.Share
-	pins   []pin
+	ledger *ledger.Ledger // the only source of answers, but for unserved
+	pacer  *pacer.Pacer   // or nil
+	status *Status        // the Catchup's
+	budget *budget.Share  // bytes of answers
+	pins   []pin          // at most maxPins
 
 	unserved func(uint64) (cosign.Frontier, *ledger.Tip, []byte) // see [Config]
 }
 
 type pin struct {
-	number   uint64
-	snapshot *snapshot.Snapshot
-	until    time.Time
+	number   uint64             // of a statement
+	snapshot *snapshot.Snapshot // its snapshot, kept because a peer is fetching it
+	until    time.Time          // when it is let go, unless it is asked for again
 }
 
 func newServer(env core.Env, l *ledger.Ledger, p *pacer.Pacer, status *Status) server {
@@ -231,21 +234,28 @@ func (v *server) part(now time.Time, m *wire.AskPart) (message, int) {
 	return &wire.Part{Data: data}, len(data)
 }
 
-// pin returns a recent snapshot, or nil, and keeps it for a while if there is room.
+// pin returns a recent snapshot, or nil, and keeps it for a while.
 func (v *server) pin(now time.Time, n uint64) *snapshot.Snapshot {
 	if i := slices.IndexFunc(v.pins, func(p pin) bool { return p.number == n }); i >= 0 {
 		v.pins[i].until = now.Add(pinnedFor)
 		return v.pins[i].snapshot
 	}
 	snap := v.ledger.SnapshotAt(n)
-	if snap != nil && len(v.pins) < maxPins {
+	if snap != nil {
 		v.pins = append(v.pins, pin{n, snap, now.Add(pinnedFor)})
 	}
 	return snap
 }
 
 func (v *server) wake(now time.Time) time.Time {
-	v.pins = slices.DeleteFunc(v.pins, func(p pin) bool { return !now.Before(p.until) })
+	old := 0
+	v.pins = slices.DeleteFunc(v.pins, func(p pin) bool {
+		if !now.Before(p.until) || p.number+pinnedSurely >= v.ledger.Head().Number {
+			return !now.Before(p.until)
+		}
+		old++
+		return old > maxPins
+	})
 	next := core.Never
 	for _, p := range v.pins {
 		next = core.Earliest(next, p.until)

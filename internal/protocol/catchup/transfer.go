@@ -35,19 +35,19 @@ type transfer struct {
 	began, fed time.Time   // when it began, and when a part last came
 	starved    bool        // it has once gone starvedAfter without a part, so replicas may be asked
 
-	assembler *snapshot.Assembler
-	parts     int     // into how many the snapshot is cut
-	next      int     // the first part that has never been asked for
-	open      []*part // asked for, and not here yet
-	bytes     int     // received
-	grown     bool    // so it must not shrink again
+	assembler *snapshot.Assembler // verifies the parts, and holds those that have come
+	parts     int                 // into how many the snapshot is cut
+	next      int                 // the first part that has never been asked for
+	open      []*part             // asked for, and not here yet
+	bytes     int                 // received
+	grown     bool                // so it must not shrink again
 
 	servers, refusing map[core.Peer]bool // peers that sent a part, and that no longer have the snapshot
 }
 
 type part struct {
 	task
-	index    int
+	index    int // below [transfer.parts]
 	tooLarge int // how many peers have said so
 }
 

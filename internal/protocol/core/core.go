@@ -34,14 +34,14 @@ type Machine interface {
 
 // An Env is all that a machine knows of the world.
 type Env struct {
-	Self    Peer
-	Release string // the name of the program's, which it tells the replicas
-	Clock   Clock
-	Net     Net
-	Crypto  Crypto
-	Work    Work
-	Rand    *rand.Rand // unpredictable to others, except in the simulator
-	Log     *slog.Logger
+	Self    Peer         // this node's name
+	Release string       // the name of the program's, which it tells the replicas
+	Clock   Clock        // the steady clock and the wall clock
+	Net     Net          // sends messages
+	Crypto  Crypto       // checks and adds signatures
+	Work    Work         // does the heavy computing
+	Rand    *rand.Rand   // unpredictable to others, except in the simulator
+	Log     *slog.Logger // for the operator; no decision depends on it
 }
 
 // A Peer names a node: a witness by its name in the roster, which outlasts its

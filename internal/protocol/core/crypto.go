@@ -2,7 +2,7 @@ package core
 
 import "halden.example/halden/cosign"
 
-// Crypto is the costly arithmetic, for which the simulator may use a stand-in.
+// Crypto is the costly arithmetic, for which the simulator may use a fake.
 type Crypto interface {
 	// Add sums signatures. It fails if one of them is not a point of the curve.
 	Add(signatures []cosign.Signature) (cosign.Signature, error)

@@ -10,9 +10,17 @@ import (
 )
 
 const (
-	// An address is asked for every askAgainAfter, of each replica in turn, for askFor.
+	// An urgent address is asked for every askAgainAfter, of each replica in turn, for askFor. One
+	// that is only sought is asked for again after as long as it has been, and at least every seekEvery.
 	askAgainAfter = helloRetry / 2
 	askFor        = 10 * time.Second
+	seekEvery     = time.Minute
+
+	// lookupTakes is the time between two of a witness's lookups, for each witness in the roster. If all
+	// start together, the replicas then get 10,000 a second, which takes a tenth of each one's thread.
+	lookupTakes = 100 * time.Microsecond
+	// urgentBurst is by how many lookups the urgent may run ahead of that: enough for any one group.
+	urgentBurst = 16
 
 	// maxBook is several times what a witness of 10,000 needs for its groups and its sample.
 	maxBook = 1024
@@ -20,10 +28,35 @@ const (
 
 // A book holds the addresses of the few witnesses that a client talks to.
 type book struct {
-	known  map[core.Peer]address   // each was signed by its witness
-	wanted map[core.Peer]time.Time // what is being looked up, and when to give up
-	askAt  time.Time               // when a replica is next asked
-	turn   int                     // modulo the number of replicas, the one that was asked last
+	known  map[core.Peer]address // each was signed by its witness
+	wanted map[core.Peer]*want   // what is being looked up; at most maxBook
+	lookAt time.Time             // no lookup is due before this
+	turn   int                   // modulo the number of replicas, the one that was asked last
+
+	urgent, sought pace // each has its own, so that neither can starve the other
+}
+
+// A pace spaces lookups by [lookupTakes].
+type pace struct {
+	burst  int       // by how many they may run ahead
+	paidAt time.Time // when those so far will have taken their time
+}
+
+// take reports whether a lookup that takes each may be sent now, and if so charges for it.
+func (p *pace) take(now time.Time, each time.Duration) bool {
+	owed := max(p.paidAt.Sub(now), 0)
+	if owed > time.Duration(p.burst)*each {
+		return false
+	}
+	p.paidAt = now.Add(owed + each)
+	return true
+}
+
+// A want is an address that is being looked up. It ends when it is neither urgent nor sought.
+type want struct {
+	since, askAt time.Time // when it began, and when it is next due
+	urgentUntil  time.Time // see [Client.Locate]
+	sought       bool      // see [Client.Seek]
 }
 
 type address struct {
@@ -37,18 +70,38 @@ func (c *Client) Known(p core.Peer) bool {
 	return ok || p.IsReplica()
 }
 
-// Locate looks up peers, known ones too: they may have moved.
+// Locate looks up peers that are needed now, known ones too: they may have moved.
 func (c *Client) Locate(peers ...core.Peer) {
 	now := c.env.Clock.Now()
 	for _, p := range peers {
-		if _, ok := c.wanted[p]; ok || p == c.env.Self || len(c.wanted) >= maxBook {
-			continue
+		if w := c.want(p, now); w != nil && !now.Before(w.urgentUntil) {
+			w.askAt, w.urgentUntil = now, now.Add(askFor)
 		}
-		if len(c.wanted) == 0 {
-			c.askAt = now
-		}
-		c.wanted[p] = now.Add(askFor)
 	}
+}
+
+// Seek replaces the peers that are looked up at leisure, until they are known.
+func (c *Client) Seek(peers ...core.Peer) {
+	for _, w := range c.wanted {
+		w.sought = false
+	}
+	now := c.env.Clock.Now()
+	for _, p := range peers {
+		if !c.Known(p) {
+			if w := c.want(p, now); w != nil {
+				w.sought = true
+			}
+		}
+	}
+}
+
+// want finds or adds p's. It returns nil for the witness itself, and if there is no room.
+func (c *Client) want(p core.Peer, now time.Time) *want {
+	if c.wanted[p] == nil && p != c.env.Self && len(c.wanted) < maxBook {
+		c.wanted[p] = &want{since: now, askAt: now}
+	}
+	c.lookAt = now
+	return c.wanted[p]
 }
 
 // Meet learns those contacts that are new and genuine.
@@ -84,26 +137,55 @@ func (c *Client) nextReplica() core.Peer {
 	}
 }
 
-// lookUp asks for the addresses that are wanted, and returns when to ask again.
+// lookUp asks for the addresses that are due, and returns when more will be.
 func (c *Client) lookUp(now time.Time) time.Time {
-	if len(c.wanted) == 0 {
-		return core.Never
+	if now.Before(c.lookAt) {
+		return c.lookAt
 	}
-	if now.Before(c.askAt) {
-		return c.askAt
+	maps.DeleteFunc(c.wanted, func(_ core.Peer, w *want) bool { return !w.sought && !now.Before(w.urgentUntil) })
+	var urgent, sought []string
+	for p, w := range c.wanted {
+		switch {
+		case now.Before(w.askAt):
+		case now.Before(w.urgentUntil):
+			urgent = append(urgent, string(p))
+		default:
+			sought = append(sought, string(p))
+		}
 	}
-	maps.DeleteFunc(c.wanted, func(_ core.Peer, until time.Time) bool { return now.After(until) })
-	var names []string
-	for p := range c.wanted {
-		names = append(names, string(p))
+	each := lookupTakes * time.Duration(len(c.roster.Witnesses))
+	c.ask(urgent, &c.urgent, now, each)
+	c.ask(sought, &c.sought, now, each)
+
+	c.lookAt = core.Never
+	for _, w := range c.wanted {
+		c.lookAt = core.Earliest(c.lookAt, w.askAt)
 	}
+	if !c.lookAt.After(now) { // some have yet to be paid for
+		c.lookAt = now.Add(each)
+	}
+	return c.lookAt
+}
+
+// ask asks one replica for names, a packet at a time, as far as the pace allows.
+func (c *Client) ask(names []string, pace *pace, now time.Time, each time.Duration) {
 	// In a new order each time, or long addresses could keep those behind them out of every answer.
 	slices.Sort(names)
 	c.env.Rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	replica := c.nextReplica()
+	var replica core.Peer
 	for page := range slices.Chunk(names, wire.MaxWhere) {
+		if !pace.take(now, each) {
+			break
+		}
+		if replica == "" {
+			replica = c.nextReplica()
+		}
 		c.env.Net.Send(&wire.Where{Names: page}, replica)
+		for _, name := range page {
+			w := c.wanted[core.Peer(name)]
+			if w.askAt = now.Add(askAgainAfter); !now.Before(w.urgentUntil) {
+				w.askAt = now.Add(min(max(now.Sub(w.since), askAgainAfter), seekEvery))
+			}
+		}
 	}
-	c.askAt = now.Add(askAgainAfter)
-	return c.askAt
 }

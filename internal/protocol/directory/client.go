@@ -37,7 +37,7 @@ type Client struct {
 // NewClient returns the client for the witness env.Self.
 func NewClient(env core.Env, config Config) *Client {
 	c := &Client{env: env, config: config, asked: env.Clock.Now()}
-	c.book = book{known: map[core.Peer]address{}, wanted: map[core.Peer]time.Time{}, turn: env.Rand.IntN(len(config.Replicas))}
+	c.book = book{known: map[core.Peer]address{}, wanted: map[core.Peer]*want{}, urgent: pace{burst: urgentBurst}, turn: env.Rand.IntN(len(config.Replicas))}
 	contact := wire.Contact{Name: string(env.Self), Address: config.Address, Time: max(0, env.Clock.Wall().UnixMilli())}
 	c.hello = wire.Hello{Contact: contact, Boot: env.Rand.Uint64(), Release: wire.ReleaseCalled(env.Release)}
 	for _, p := range config.Replicas {

@@ -10,7 +10,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
-	"halden.example/halden/lab/standin"
+	"halden.example/halden/lab/fakebls"
 )
 
 var replicas = []core.Peer{core.Replica("a"), core.Replica("b")}
@@ -35,7 +35,7 @@ func (m machine) Receive(from core.Peer, msg wire.Message) { m.part.Receive(from
 
 // newIdleNetwork starts no node.
 func newIdleNetwork(witnesses, threshold int) *network {
-	return &network{World: testworld.New(1), Network: standin.NewNetwork(witnesses, threshold), clients: make([]*Client, witnesses)}
+	return &network{World: testworld.New(1), Network: fakebls.NewNetwork(witnesses, threshold), clients: make([]*Client, witnesses)}
 }
 
 func newNetwork(witnesses int, address string) *network {
@@ -167,5 +167,73 @@ func TestAQuestionDrawsOnePacket(t *testing.T) {
 	n.Run(askFor / 2)
 	if got := len(n.clients[0].known); got != 11 {
 		t.Errorf("%d of 11 addresses are known", got)
+	}
+}
+
+// lookups counts the questions of the first witness from now on.
+func (n *network) lookups() *int {
+	count := new(int)
+	n.seen = func(from core.Peer, m wire.Message) {
+		if _, ok := m.(*wire.Where); ok && from == "w0" {
+			*count++
+		}
+	}
+	return count
+}
+
+func (n *network) peers(from, to int) (peers []core.Peer) {
+	for i := from; i < to; i++ {
+		peers = append(peers, core.Witness(n.Roster, i))
+	}
+	return peers
+}
+
+func TestLookupsArePacedAndTheUrgentMayRunAhead(t *testing.T) {
+	const witnesses, each = 500, 500 * lookupTakes
+	n := newNetwork(witnesses, "somewhere")
+	c, asked := n.clients[0], n.lookups()
+	c.Seek(n.peers(1, 201)...)
+	n.Wake("w0")
+	if n.Run(4*each + each/2); *asked != 5 {
+		t.Errorf("%d lookups of sought addresses in the time of 5", *asked)
+	}
+
+	*asked = 0
+	c.Locate(n.peers(201, witnesses)...)
+	if n.Wake("w0"); *asked != 1+urgentBurst {
+		t.Errorf("%d urgent lookups at once, want %d", *asked, 1+urgentBurst)
+	}
+	if n.Run(askFor); len(c.known) != witnesses-1 {
+		t.Errorf("%d of %d addresses are known", len(c.known), witnesses-1)
+	}
+}
+
+func TestAnAddressIsSoughtEverMoreSeldomUntilItIsFound(t *testing.T) {
+	n := newIdleNetwork(2, 2)
+	n.Path = func(from, _ core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		n.seen(from, m)
+		return m, time.Millisecond
+	}
+	asked := n.lookups()
+	n.startServer(0)
+	n.startServer(1)
+	n.startClient(0, "somewhere")
+	n.clients[0].Seek("w1")
+	if n.Run(10 * seekEvery); *asked > 20 {
+		t.Errorf("%d lookups in ten minutes", *asked)
+	}
+	n.startClient(1, "somewhere")
+	if n.Run(seekEvery + time.Second); !n.clients[0].Known("w1") {
+		t.Error("a witness that started late was not found")
+	}
+}
+
+// The hello in which it said that it had become able was lost, and the next is 20 s away.
+func TestAWitnessThatSignsIsExpected(t *testing.T) {
+	var e Entry
+	now := time.Now()
+	e.hear(&wire.Hello{Contact: wire.Contact{Address: "somewhere"}}, now)
+	if e.Answered(now); !e.Expected(now) {
+		t.Error("it is taken for unable, so a handover that needs it would wait")
 	}
 }

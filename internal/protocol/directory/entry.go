@@ -51,8 +51,8 @@ func (e *Entry) heardLately(now time.Time) bool {
 	return e.Contact.Address != "" && now.Sub(e.heard) < forgottenAfter
 }
 
-// Answered notes that the witness has taken part in a round.
-func (e *Entry) Answered(now time.Time) { e.answered, e.Missed = now, 0 }
+// Answered notes that the witness has taken part in a round. So it is able, even if the hello that said so was lost.
+func (e *Entry) Answered(now time.Time) { e.answered, e.Missed, e.able = now, 0, true }
 
 // Reachable reports whether the witness has lately said hello or signed, and has answered
 // one of the last two rounds. To miss one takes only a lost packet.
@@ -62,6 +62,9 @@ func (e *Entry) Reachable(now time.Time) bool {
 
 // Expected reports whether the witness is likely to sign the next statement.
 func (e *Entry) Expected(now time.Time) bool { return e.able && e.Reachable(now) }
+
+// Speaks reports whether the witness claimed at least that version in its last hello.
+func (e *Entry) Speaks(version int) bool { return e.release.Version >= version }
 
 // Trip returns the round trip that the witness claims, or a guess.
 func (e *Entry) Trip() time.Duration {

@@ -62,6 +62,18 @@ func (s *Server) Common(most int) int {
 	return s.Common(most - 1)
 }
 
+// MostSpeak reports whether those who say that they lack a version could all be spared.
+// It is for what they can do without. Unlike a version in use, a quarter cannot hold it back.
+func (s *Server) MostSpeak(version int) bool {
+	lack := 0
+	for claimed, n := range s.Versions() {
+		if claimed < version {
+			lack += n
+		}
+	}
+	return lack <= len(s.roster.Witnesses)-s.roster.Threshold
+}
+
 // A Switch holds the version in use. It is kept in no file and in no log, so that there is
 // nothing to undo when nodes are rolled back. Its zero value is at [wire.Oldest].
 type Switch struct {

@@ -14,14 +14,14 @@ import (
 
 // A blob is the bytes of one digest, whole or in part.
 type blob struct {
-	digest  cosign.Digest
-	data    []byte
+	digest  cosign.Digest       // names it
+	data    []byte              // nil until it is whole
 	file    *ledger.BatchReader // in place of data, for a blob that is only served
 	chunks  []*wire.Chunk       // those that came from peers, until it is whole
-	work    core.Work
-	has     []bool        // by chunk
-	missing int           // the chunks that it does not have
-	tree    []cosign.Hash // tlog's stored hashes, built when a blob that came whole is first served
+	work    core.Work           // does and charges the hashing
+	has     []bool              // by chunk
+	missing int                 // the chunks that it does not have
+	tree    []cosign.Hash       // tlog's stored hashes, built when a blob that came whole is first served
 
 	used   time.Time // by anyone
 	wanted time.Time // by this node

@@ -8,6 +8,7 @@
 package fetch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -41,8 +42,8 @@ type Config struct {
 type Fetcher struct {
 	env    core.Env
 	config Config
-	blobs  []*blob
-	server server
+	blobs  []*blob // those being fetched or served; each digest at most once
+	server server  // answers peers
 
 	changed bool      // a download has had news since the last look at them
 	lookAt  time.Time // when they are looked at without any
@@ -70,8 +71,9 @@ func (s *Fetcher) open(d cosign.Digest) *blob {
 	b := s.find(d)
 	if b == nil {
 		if len(s.blobs) >= maxBlobs {
-			// Peers' requests must not push out what this node wants for itself.
-			s.Drop(slices.MinFunc(s.blobs, func(a, b *blob) int { return a.wanted.Compare(b.wanted) }).digest)
+			// Peers' requests must not push out what this node wants for itself. Of theirs, the
+			// smallest goes, since that is the cheapest to read again.
+			s.Drop(slices.MinFunc(s.blobs, func(a, b *blob) int { return cmp.Or(a.wanted.Compare(b.wanted), a.digest.Size-b.digest.Size) }).digest)
 		}
 		b = newBlob(d, s.env.Work)
 		s.blobs = append(s.blobs, b)

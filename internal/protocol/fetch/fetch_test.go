@@ -176,3 +176,26 @@ func TestAReplicaFetchesQuicklyOverALossyPath(t *testing.T) {
 		t.Errorf("after 2 s it has %d of %d bytes", have, all)
 	}
 }
+
+// To have a large blob ready takes a peer's whole share of the reads for seconds.
+func TestSmallBlobsDoNotPushOutALargeOne(t *testing.T) {
+	n := newNetwork(3, Config{})
+	server, loads := n.nodes["w0"], 0
+	server.config.Find = func(number uint64, _ cosign.Digest) []byte {
+		if number > 0 {
+			return fmt.Append(nil, number)
+		}
+		loads++
+		return n.data
+	}
+	for range 5 {
+		server.Receive("w1", &wire.Want{Digest: n.digest})
+		for number := uint64(1); number <= maxBlobs; number++ {
+			server.Receive("w2", &wire.Want{Number: number, Digest: cosign.DigestOf(fmt.Append(nil, number))})
+		}
+		n.Run(time.Second)
+	}
+	if loads != 1 {
+		t.Errorf("the large blob was read %d times", loads)
+	}
+}

@@ -23,7 +23,7 @@ const hashRate = 32 << 20
 
 // A hashing is the work on one file.
 type hashing struct {
-	blob *blob
+	blob *blob     // whose file it is
 	job  *disk.Job // fills in blob.tree
 }
 

@@ -40,9 +40,9 @@ type server struct {
 }
 
 type delivery struct {
-	to    core.Peer
-	blob  *blob
-	chunk int
+	to    core.Peer // who asked
+	blob  *blob     // for which blob
+	chunk int       // and which of its chunks
 }
 
 func newServer(env core.Env, p *pacer.Pacer) server {

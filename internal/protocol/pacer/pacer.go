@@ -48,16 +48,17 @@ type Pacer struct {
 	sent   int64     // all that has been given to the link
 	gone   int64     // how much of that had left by goneAt; never more than sent
 	goneAt time.Time // when gone was last brought up to date
-	probed mark      // the last probe
+	probed position  // the last probe
 	proved int64     // the position of the last probe that was echoed
 
-	probes []mark // unanswered, oldest first: when each left, and its position
-	echoes []mark // recent, oldest first: when each came, and the position that it proved
+	probes []position // unanswered, oldest first: when each left, and its position
+	echoes []position // recent, oldest first: when each came, and the position that it proved
 }
 
-type mark struct {
-	at    time.Time
-	bytes int64
+// A position is how far the sending had got at one moment.
+type position struct {
+	at    time.Time // when a probe left, or its echo came
+	bytes int64     // all that had been sent before that probe
 }
 
 // maxProbes bounds the probes that are remembered while no echo comes.
@@ -76,7 +77,7 @@ func (p *Pacer) ReadyAt(priority Priority) time.Time {
 	// What the link has just passed in a round trip and that queue, it can pass again.
 	// The first echo in that time only starts the clock: what it proves may have taken longer.
 	var passed int64
-	if i := slices.IndexFunc(p.echoes, func(e mark) bool { return now.Sub(e.at) <= p.trip+time.Duration(priority) }); i >= 0 {
+	if i := slices.IndexFunc(p.echoes, func(e position) bool { return now.Sub(e.at) <= p.trip+time.Duration(priority) }); i >= 0 {
 		passed = p.proved - p.echoes[i].bytes
 	}
 	excess := p.sent - p.gone - bytesIn(time.Duration(priority))
@@ -89,7 +90,7 @@ func (p *Pacer) ReadyAt(priority Priority) time.Time {
 // probe asks the other replicas whether all that has been sent has left.
 func (p *Pacer) probe() {
 	now := p.env.Clock.Now()
-	p.probed = mark{now, p.sent}
+	p.probed = position{now, p.sent}
 	p.probes = append(p.probes[max(0, len(p.probes)-maxProbes):], p.probed)
 	for _, replica := range p.replicas {
 		p.env.Net.Probe(replica)
@@ -126,9 +127,9 @@ func (p *Pacer) Echo(roundTrip time.Duration) {
 		p.proved, p.probes = p.probes[0].bytes, p.probes[1:]
 	}
 	p.gone = max(p.gone, p.proved)
-	p.echoes = slices.DeleteFunc(p.echoes, func(e mark) bool { return now.Sub(e.at) > p.trip+time.Duration(Ask) })
+	p.echoes = slices.DeleteFunc(p.echoes, func(e position) bool { return now.Sub(e.at) > p.trip+time.Duration(Ask) })
 	if p.proved > before {
-		p.echoes = append(p.echoes, mark{now, p.proved})
+		p.echoes = append(p.echoes, position{now, p.proved})
 	}
 }
 

@@ -59,6 +59,19 @@ func (b *block) add(m *wire.Symbol, root wire.Node) {
 	b.root, b.symbols, b.have = root, append(b.symbols, m), b.have|1<<m.Index
 }
 
+// coding reports whether m, whose tree has that root, is coded as b's symbols are.
+func (b *block) coding(m *wire.Symbol, root wire.Node) bool {
+	return len(b.symbols) > 0 && root == b.root && m.Packed == b.symbols[0].Packed
+}
+
+// shape returns that of block i. Until a symbol says otherwise, it is not packed.
+func (s *segment) shape(i int) shape {
+	if symbols := s.blocks[i].symbols; len(symbols) > 0 {
+		return shapeIn(symbols[0])
+	}
+	return shapeOf(s.digest.Size, i, 0)
+}
+
 func (c *cache) find(d cosign.Digest) *segment {
 	for _, s := range slices.Backward(c.segments) {
 		if s.digest == d {
@@ -101,12 +114,12 @@ func (c *cache) serve(env core.Env, to core.Peer, m *wire.Repair, send func(wire
 	if s.served == nil {
 		s.served = map[core.Peer]int{}
 	}
-	allowance := len(s.blocks) * shapeOf(s.digest.Size, 0).n
+	allowance := len(s.blocks) * shapeOf(s.digest.Size, 0, 0).n
 	for _, gap := range m.Gaps {
 		if gap.Block < 0 || gap.Block >= len(s.blocks) || len(s.blocks[gap.Block].symbols) == 0 {
 			continue
 		}
-		lacks := shapeOf(s.digest.Size, gap.Block).k - bits.OnesCount64(gap.Have)
+		lacks := s.shape(gap.Block).k - bits.OnesCount64(gap.Have)
 		// Two who are asked should not both begin with the same symbol.
 		symbols := s.blocks[gap.Block].symbols
 		first, owed := env.Rand.IntN(len(symbols)), lacks+lacks/2+1

@@ -1,28 +1,30 @@
 package stream
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"math/bits"
 	"slices"
 	"sync"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/reedsolomon"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// BlockSize is the most that is coded together. It takes 42 of a block's 64 symbols,
-// so the block outlasts a quarter of its forwarders and a tenth of what the rest send.
+// BlockSize is the most that is coded together. It takes 42 of a block's 64 symbols, which leaves room for [ample] parity.
 const BlockSize = 42 * wire.SymbolSize
 
 // SureSize is the largest segment that has parity enough for the worst paths: see [shapeOf].
 const SureSize = 23 * wire.SymbolSize
 
-// A shape is the geometry of one block, which follows from its segment's size.
+// A shape is the geometry of one block, which follows from its segment's size and its own, packed.
 type shape struct {
 	from, to int // its bytes in the segment
+	packed   int // see [wire.Symbol]
 	k, n     int // any k of its n symbols give it back
 	size     int // of each symbol
 }
@@ -35,13 +37,32 @@ func blocksIn(size int) int { return divideUp(size, BlockSize) }
 //
 // A block of up to 23 symbols gets 2.5k+5. On the worst paths that promise 5 allows,
 // 54% of the symbols arrive, which is then enough 99 times in 100.
-func shapeOf(segment, block int) shape {
+func shapeOf(segment, block, packed int) shape {
 	each := divideUp(segment, blocksIn(segment))
-	s := shape{from: block * each, to: min((block+1)*each, segment)}
-	s.k = divideUp(s.to-s.from, wire.SymbolSize)
-	s.n, s.size = min(5*s.k/2+5, wire.MaxSymbols), divideUp(s.to-s.from, s.k)
+	s := shape{from: block * each, to: min((block+1)*each, segment), packed: packed}
+	s.k = divideUp(s.coded(), wire.SymbolSize)
+	s.n, s.size = min(5*s.k/2+5, wire.MaxSymbols), divideUp(s.coded(), s.k)
 	return s
 }
+
+// shapeIn returns the shape of m's block.
+func shapeIn(m *wire.Symbol) shape { return shapeOf(m.Segment.Size, m.Block, m.Packed) }
+
+// coded returns the length of what the symbols are made from.
+func (s shape) coded() int { return cmp.Or(s.packed, s.to-s.from) }
+
+// A parity says how many of the symbols of a block of k are dealt, if it has so many.
+// The leader keeps the rest for repairs.
+type parity func(k int) int
+
+// sure is every symbol.
+func sure(int) int { return wire.MaxSymbols }
+
+// ample outlasts a quarter of the forwarders and a tenth of what the rest send.
+func ample(k int) int { return k + k/2 + 1 }
+
+// lean is enough 99 times in 100 if 4% are lost: twice what two ordinary hops lose.
+func lean(k int) int { return k + k/10 + 2 }
 
 // depth is that of the Merkle tree over the block's symbols.
 func (s shape) depth() int { return bits.Len(uint(s.n - 1)) }
@@ -63,11 +84,18 @@ func (s shape) coder() reedsolomon.Encoder {
 }
 
 // encode returns the symbols of one block of a segment, without their signature, and
-// the root of their tree. The first k symbols are the block itself.
-func encode(d cosign.Digest, segment []byte, block int) ([]*wire.Symbol, wire.Node) {
-	s := shapeOf(d.Size, block)
+// the root of their tree. The first k symbols are the block itself, compressed if that is
+// allowed and makes it shorter.
+func encode(d cosign.Digest, segment []byte, block int, mayPack bool) ([]*wire.Symbol, wire.Node) {
+	s := shapeOf(d.Size, block, 0)
+	data := segment[s.from:s.to]
+	if mayPack {
+		if packed := s2.Encode(nil, data); len(packed) < len(data) {
+			s, data = shapeOf(d.Size, block, len(packed)), packed
+		}
+	}
 	all := make([]byte, s.n*s.size)
-	copy(all, segment[s.from:s.to])
+	copy(all, data)
 	shards := slices.Collect(slices.Chunk(all, s.size))
 	if err := s.coder().Encode(shards); err != nil {
 		panic(err) // the shards are of the coder's number, and of one size
@@ -83,7 +111,7 @@ func encode(d cosign.Digest, segment []byte, block int) ([]*wire.Symbol, wire.No
 	}
 	symbols := make([]*wire.Symbol, s.n)
 	for i, shard := range shards {
-		symbols[i] = &wire.Symbol{Segment: d, Block: block, Index: i, Data: shard}
+		symbols[i] = &wire.Symbol{Segment: d, Block: block, Index: i, Data: shard, Packed: s.packed}
 		for at := leaves + i; at > 1; at /= 2 {
 			symbols[i].Path = append(symbols[i].Path, tree[at^1])
 		}
@@ -91,7 +119,8 @@ func encode(d cosign.Digest, segment []byte, block int) ([]*wire.Symbol, wire.No
 	return symbols, tree[1]
 }
 
-// decode returns the block of which symbols are k different ones.
+// decode returns the block of which symbols are k different ones, or nil if the authority
+// has signed something that does not unpack to the block's length.
 func (s shape) decode(symbols []*wire.Symbol) []byte {
 	shards := make([][]byte, s.n)
 	for _, m := range symbols {
@@ -100,7 +129,15 @@ func (s shape) decode(symbols []*wire.Symbol) []byte {
 	if err := s.coder().ReconstructData(shards); err != nil {
 		panic(err) // each symbol has passed wellFormed
 	}
-	return slices.Concat(shards[:s.k]...)[:s.to-s.from]
+	data := slices.Concat(shards[:s.k]...)[:s.coded()]
+	if s.packed == 0 {
+		return data
+	}
+	if size, err := s2.DecodedLen(data); err != nil || size != s.to-s.from {
+		return nil
+	}
+	data, _ = s2.Decode(nil, data) // nil if it is corrupt
+	return data
 }
 
 // wellFormed reports whether m has the place and the size of a symbol of its segment.
@@ -108,7 +145,10 @@ func wellFormed(m *wire.Symbol) bool {
 	if size := m.Segment.Size; size <= 0 || size > cosign.MaxBatch || m.Block < 0 || m.Block >= blocksIn(size) {
 		return false
 	}
-	s := shapeOf(m.Segment.Size, m.Block)
+	if m.Packed < 0 || m.Packed >= shapeOf(m.Segment.Size, m.Block, 0).coded() {
+		return false
+	}
+	s := shapeIn(m)
 	return m.Index >= 0 && m.Index < s.n && len(m.Data) == s.size && len(m.Path) == s.depth()
 }
 
@@ -140,5 +180,9 @@ func hashPair(left, right wire.Node) wire.Node {
 
 // signed returns what the authority signs for the block of m, whose tree has that root.
 func signed(origin string, m *wire.Symbol, root wire.Node) []byte {
-	return fmt.Appendf(nil, "halden-block/v1\n%s\n%d %s\n%d\n%d\n%x\n", origin, m.Segment.Size, m.Segment.Root, m.Block, m.Sent, root)
+	text := fmt.Appendf(nil, "halden-block/v1\n%s\n%d %s\n%d\n%d\n%x\n", origin, m.Segment.Size, m.Segment.Root, m.Block, m.Sent, root)
+	if m.Packed > 0 {
+		text = fmt.Appendf(text, "packed %d\n", m.Packed)
+	}
+	return text
 }

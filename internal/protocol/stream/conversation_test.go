@@ -28,7 +28,8 @@ type conversation struct {
 	*network
 	out   io.Writer
 	began time.Time
-	data  []byte // the last segment
+	data  []byte    // the last segment
+	lean  *Transfer // of the last lean one, or nil
 
 	silent, deaf []int // whose symbols are lost, and to whom
 	brief        bool  // sum up each run, and do not list its messages
@@ -58,6 +59,9 @@ func (c *conversation) obey(command string, words []string) {
 	case "send":
 		c.data = c.random(numbers[0])
 		c.send(c.data)
+	case "send-lean":
+		c.data = c.random(numbers[0])
+		c.lean = c.sendLean(c.data)
 	case "offer":
 		c.data = c.random(numbers[0])
 		c.offer(c.data)
@@ -78,6 +82,10 @@ func (c *conversation) overhear(from, to int, m wire.Message) wire.Message {
 		if u.text = "symbols"; m.Pass {
 			u.text = "symbols to pass on"
 		}
+	case *wire.AskWhole:
+		u.text = "say when you have it"
+	case *wire.Whole:
+		u.text = "I have it"
 	case *wire.Repair:
 		u.text = fmt.Sprintf("repair, having the symbols %010b", m.Gaps[0].Have)
 	}
@@ -109,6 +117,9 @@ func (c *conversation) report() {
 	for _, o := range c.sender.offers {
 		fmt.Fprintf(c.out, "%d of %d blocks sent, %d arrived; kept by %d; may be named: %v; ",
 			o.sent(), blocksIn(o.Digest.Size), o.arrived, o.kept.Count(), c.sender.Kept(o.Digest))
+	}
+	if c.lean != nil {
+		fmt.Fprintf(c.out, "may be named: %v; ", c.lean.Arrived(c.Now()))
 	}
 	fmt.Fprintf(c.out, "lacking: %v\n", c.lacking(c.data, nil))
 }

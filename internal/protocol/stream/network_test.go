@@ -28,6 +28,7 @@ type network struct {
 
 	// tamper may replace a message, or return nil to lose it.
 	tamper  func(from, to int, m wire.Message) wire.Message
+	older   bool // the version in use lacks packing
 	delay   time.Duration
 	symbols map[int]int // sent by each witness, and at -1 by the leader
 }
@@ -68,7 +69,7 @@ func newNetwork(t *testing.T, witnesses int) *network {
 		n.witnesses = append(n.witnesses, w)
 		n.Start(w.peer, nil, func(env core.Env) core.Machine {
 			w.Receiver = NewReceiver(env, ReceiverConfig{
-				Budget: budget.New(env.Clock), Locate: func(...core.Peer) {}, Known: func(core.Peer) bool { return true },
+				Budget: budget.New(env.Clock), Locate: func(...core.Peer) {}, Seek: func(...core.Peer) {}, Known: func(core.Peer) bool { return true },
 				Keep: func(d cosign.Digest, _ core.Peer) (bool, bool) {
 					held := w.has[d] || w.Get(d) != nil
 					return held, held && !w.full
@@ -86,8 +87,10 @@ func newNetwork(t *testing.T, witnesses int) *network {
 func (n *network) newLeader() {
 	n.Start(leader, nil, func(env core.Env) core.Machine {
 		n.sender = NewSender(env, SenderConfig{
-			Roster: n.keys.Roster, Pacer: pacer.New(env), Alive: func(i int) bool { return !n.witnesses[i].dead },
-			Sign: func(message []byte) []byte { return ed25519.Sign(n.keys.Authority.PrivateKey(), message) },
+			Confirms: func(int) bool { return true },
+			Roster:   n.keys.Roster, Pacer: pacer.New(env), Alive: func(i int) bool { return !n.witnesses[i].dead },
+			MayPack: func() bool { return !n.older },
+			Sign:    func(message []byte) []byte { return ed25519.Sign(n.keys.Authority.PrivateKey(), message) },
 		})
 		return n
 	})
@@ -121,6 +124,11 @@ func (n *network) random(size int) []byte {
 func (n *network) send(data []byte) *Transfer {
 	defer n.World.Wake(leader)
 	return n.sender.Send(data)
+}
+
+func (n *network) sendLean(data []byte) *Transfer {
+	defer n.World.Wake(leader)
+	return n.sender.SendLean(data)
 }
 
 func (n *network) offer(data []byte) cosign.Digest {

@@ -57,7 +57,7 @@ func (s *Sender) Offer(d cosign.Digest, data []byte) {
 	o := s.offer(d)
 	if o == nil {
 		n := len(s.config.Roster.Witnesses)
-		o = &offer{Transfer: Transfer{Digest: d, data: data}, asked: cosign.NewSet(n), kept: cosign.NewSet(n)}
+		o = &offer{Transfer: Transfer{Digest: d, data: data, parity: ample}, asked: cosign.NewSet(n), kept: cosign.NewSet(n)}
 		s.offers = append(s.offers, o)
 	}
 	o.renewed = s.env.Clock.Now()

@@ -13,9 +13,9 @@ import (
 // A ReceiverConfig is what a [Receiver] needs of its witness.
 type ReceiverConfig struct {
 	Budget *budget.Budget // in which forgers are fined
-	// Locate looks up addresses, and Known reports whether one has been found.
-	Locate func(...core.Peer)
-	Known  func(core.Peer) bool
+	// Locate looks up addresses now, and Seek in time. Known reports whether one has been found.
+	Locate, Seek func(...core.Peer)
+	Known        func(core.Peer) bool
 	// Keep is called for a batch that the leader has offered, whenever there is news of
 	// it. It reports whether the witness has the bytes from elsewhere than the stream,
 	// and whether it has stored and applied them.
@@ -45,10 +45,11 @@ type assembly struct {
 	begun   bool      // a symbol of it has come
 	named   bool      // a proposal is waiting for it
 
-	leader core.Peer // the replica that offered it or proposed it, if any
-	batch  bool      // it has been offered
-	held   bool      // the witness has the batch from elsewhere
-	kept   bool      // the leader has been told that it is stored and applied
+	leader  core.Peer // the replica that has spoken of it, if any
+	sampled bool      // that replica wants to hear when it is whole
+	batch   bool      // it has been offered
+	held    bool      // the witness has the batch from elsewhere
+	kept    bool      // the leader has been told that it is stored and applied
 }
 
 // NewReceiver returns a Receiver, which needs [Receiver.SetRoster] before anything else.
@@ -88,6 +89,8 @@ func (r *Receiver) Receive(from core.Peer, m wire.Message) bool {
 		if from.IsReplica() && m.Batch.Size > 0 && m.Batch.Size <= cosign.MaxBatch {
 			r.onOffer(from, m)
 		}
+	case *wire.AskWhole:
+		r.onAskWhole(from, m)
 	case *wire.Repair:
 		r.onRepair(from, m)
 	default:
@@ -100,14 +103,13 @@ func (r *Receiver) onSymbol(from core.Peer, m *wire.Symbol) {
 	if !wellFormed(m) {
 		return
 	}
-	s, shape := r.cache.find(m.Segment), shapeOf(m.Segment.Size, m.Block)
-	b := new(block)
+	s, b := r.cache.find(m.Segment), new(block)
 	if s != nil {
 		b = &s.blocks[m.Block]
 	}
 	// An old symbol that is sent again must not bring back a segment that has expired.
 	wanted := s == nil && r.env.Clock.Wall().Sub(time.UnixMilli(m.Sent)).Abs() < Retention ||
-		s != nil && !s.held && len(b.symbols) < shape.k && b.have&(1<<m.Index) == 0
+		s != nil && !s.held && len(b.symbols) < s.shape(m.Block).k && (b.have&(1<<m.Index) == 0 || m.Sent > b.symbols[0].Sent)
 	pass := m.Pass && from.IsReplica()
 	if !wanted && !pass {
 		return
@@ -127,7 +129,7 @@ func (r *Receiver) onSymbol(from core.Peer, m *wire.Symbol) {
 		r.dealt(m)
 	}
 	if wanted {
-		r.store(m, root, shape)
+		r.store(m, root)
 	}
 }
 
@@ -136,33 +138,43 @@ func (r *Receiver) onSymbol(from core.Peer, m *wire.Symbol) {
 func (r *Receiver) authenticate(from core.Peer, m *wire.Symbol, b *block) (wire.Node, bool) {
 	r.env.Work.Charge(core.Hashing, len(m.Data))
 	root := core.Once(r.env.Work, m, func() wire.Node { return rootOf(m) })
-	if len(b.symbols) > 0 && root == b.root && m.Sent == b.symbols[0].Sent && m.Signature == b.symbols[0].Signature {
+	if b.coding(m, root) && m.Sent == b.symbols[0].Sent && m.Signature == b.symbols[0].Signature {
 		return root, true
 	}
 	if !r.env.Work.Verify(r.roster.AuthorityKey(), signed(r.roster.Origin, m, root), m.Signature[:]) {
 		r.config.Budget.Fine(from, budget.Trifle)
 		return root, false
 	}
-	// A new leader signs the same block again, at another time.
-	return root, len(b.symbols) == 0 || root == b.root
+	return root, true
 }
 
-// store adds a symbol that its block lacks.
-func (r *Receiver) store(m *wire.Symbol, root wire.Node, shape shape) {
-	now := r.env.Clock.Now()
+// store adds a symbol to a block that is short of some.
+func (r *Receiver) store(m *wire.Symbol, root wire.Node) {
+	now, shape := r.env.Clock.Now(), shapeIn(m)
 	s := r.cache.open(m.Segment, now)
 	b := &s.blocks[m.Block]
+	// A new leader signs the same block again, and may have packed it otherwise. The later coding wins.
+	if len(b.symbols) > 0 && !b.coding(m, root) {
+		if m.Sent <= b.symbols[0].Sent {
+			return
+		}
+		b.symbols, b.have = nil, 0
+	}
+	if b.have&(1<<m.Index) != 0 {
+		return
+	}
 	b.add(m, root)
 	if s.heard, s.begun = now, true; len(b.symbols) < shape.k {
 		r.expectBy(b, now.Add(askEvery))
 		return
 	}
-	r.env.Work.Charge(core.Coding, (shape.to-shape.from)*(shape.n-shape.k)*shape.k/shape.n)
+	r.env.Work.Charge(core.Coding, shape.coded()*(shape.n-shape.k)*shape.k/shape.n)
+	r.env.Work.Charge(core.Hashing, shape.packed) // unpacking is as quick
 	type decoding struct {
-		root     wire.Node
-		from, to int
+		root             wire.Node
+		from, to, packed int
 	}
-	b.data = core.Once(r.env.Work, decoding{root, shape.from, shape.to}, func() []byte { return shape.decode(b.symbols) })
+	b.data = core.Once(r.env.Work, decoding{root, shape.from, shape.to, shape.packed}, func() []byte { return shape.decode(b.symbols) })
 	if s.missing--; s.missing == 0 {
 		r.assemble(s)
 	}
@@ -181,6 +193,7 @@ func (r *Receiver) assemble(s *segment) {
 	if !slices.ContainsFunc(r.cache.segments, (*segment).hasGaps) {
 		r.lookAt = time.Time{}
 	}
+	r.sayWhole(s)
 	r.Confirm()
 }
 
@@ -218,7 +231,8 @@ func (r *Receiver) report(s *segment) {
 // Wake does what is due, and returns when there will be more.
 func (r *Receiver) Wake() time.Time {
 	now := r.env.Clock.Now()
-	return core.Earliest(r.greet(now), r.look(now))
+	r.greet(now)
+	return r.look(now)
 }
 
 // Tidy frees the segments that have expired. It is for the witness's own timer.

@@ -132,7 +132,7 @@ func (r *Receiver) repair(s *segment, room int, now time.Time) int {
 	m, asked := &wire.Repair{Segment: s.digest}, 0
 	for i := 0; i < len(s.blocks) && room > 0; i++ {
 		b := &s.blocks[i]
-		lacks := shapeOf(s.digest.Size, i).k - len(b.symbols)
+		lacks := s.shape(i).k - len(b.symbols)
 		if lacks == 0 || b.askAt.IsZero() || now.Before(b.askAt) {
 			continue
 		}
@@ -142,8 +142,8 @@ func (r *Receiver) repair(s *segment, room int, now time.Time) int {
 		}
 		m.Gaps, asked, room = append(m.Gaps, wire.Gap{Block: i, Have: b.have}), asked+lacks, room-lacks
 		b.asks++
-		// No tick waits for a batch that has not been named, so its answers get longer.
-		if b.askAt = now.Add(askEvery); s.batch && !s.named {
+		// No tick waits for a segment that has not been named, so its answers get longer.
+		if b.askAt = now.Add(askEvery); !s.named {
 			b.askAt = now.Add(2 * askEvery)
 		}
 	}

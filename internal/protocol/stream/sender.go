@@ -32,7 +32,11 @@ type SenderConfig struct {
 	Sign func(message []byte) []byte
 	// Alive reports whether the witness at that index has been heard from lately.
 	Alive func(index int) bool
-	Pacer *pacer.Pacer
+	// Confirms reports whether it claims a version that answers [wire.AskWhole].
+	Confirms func(index int) bool
+	// MayPack reports whether the version in use allows compressed blocks.
+	MayPack func() bool
+	Pacer   *pacer.Pacer
 }
 
 // A Sender is the leader's side of the stream. It lasts for one term and one roster.
@@ -40,9 +44,10 @@ type Sender struct {
 	env    core.Env
 	config SenderConfig
 
-	small  []*Transfer // segments of small changes that have not all left, oldest first
-	offers []*offer    // batches, oldest first
-	cache  cache       // the symbols that it has lately sent, for repairs
+	small   []*Transfer // segments of small changes that have not all left, oldest first
+	awaited []*Transfer // those that have, and are not yet confirmed
+	offers  []*offer    // batches, oldest first
+	cache   cache       // the symbols that it has lately sent, for repairs
 
 	room      int           // see [Sender.Room]
 	undealt   [][]int       // in each group, the members whose turn is still to come
@@ -54,12 +59,15 @@ type Transfer struct {
 	Digest cosign.Digest
 	Queued time.Time // when it was given to the sender
 	data   []byte
+	parity parity
 	coded  int            // how many blocks have been coded
 	queue  []*wire.Symbol // of the last of those, the symbols that have not left
 	sentAt time.Time      // when the latest symbol left
 
 	unsigned []*wire.Symbol // the next block, if it waits for its signature
 	root     wire.Node      // of that block's tree
+
+	confirmation *confirmation // nil unless it is lean
 }
 
 // sent returns how many blocks have left.
@@ -67,9 +75,23 @@ func (t *Transfer) sent() int { return t.coded - min(len(t.queue), 1) }
 
 func (t *Transfer) finished() bool { return t.sent() == blocksIn(t.Digest.Size) }
 
-// Arrived reports whether the segment has left, and was sent [Transit] ago. No witness has
-// a say in that.
-func (t *Transfer) Arrived(now time.Time) bool { return t.finished() && now.Sub(t.Queued) >= Transit }
+// Delivered reports whether the segment has left, was sent [Transit] ago, and if it is lean has been confirmed.
+func (t *Transfer) Delivered(now time.Time) bool {
+	return t.finished() && now.Sub(t.Queued) >= Transit && (t.confirmation == nil || t.confirmation.needed == 0)
+}
+
+// Arrived reports whether a statement may name the segment: it is delivered, and any stragglers have had their time.
+func (t *Transfer) Arrived(now time.Time) bool {
+	return t.Delivered(now) && (t.confirmation == nil || now.Sub(t.confirmation.at) >= t.confirmation.grace)
+}
+
+// Age returns the time since the segment was queued, less what its stragglers get. That must not make it too old to name.
+func (t *Transfer) Age(now time.Time) time.Duration {
+	if t.confirmation != nil {
+		now = now.Add(-t.confirmation.grace)
+	}
+	return now.Sub(t.Queued)
+}
 
 // NewSender returns a Sender with nothing to send.
 func NewSender(env core.Env, config SenderConfig) *Sender {
@@ -81,9 +103,10 @@ func NewSender(env core.Env, config SenderConfig) *Sender {
 // Roster returns the roster that s sends to.
 func (s *Sender) Roster() *cosign.Roster { return s.config.Roster }
 
-// Send queues a segment of small changes, which must not be empty or change afterwards.
+// Send queues a segment of small changes, which must not be empty or change afterwards. It is
+// dealt with every symbol, and no witness has a say in when it may be named.
 func (s *Sender) Send(data []byte) *Transfer {
-	t := &Transfer{Digest: s.env.Work.Digest(data), Queued: s.env.Clock.Now(), data: data}
+	t := &Transfer{Digest: s.env.Work.Digest(data), Queued: s.env.Clock.Now(), data: data, parity: sure}
 	s.small = append(s.small, t)
 	return t
 }
@@ -100,6 +123,8 @@ func (s *Sender) Receive(from core.Peer, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Have:
 		s.onHave(from, m)
+	case *wire.Whole:
+		s.onWhole(from, m)
 	case *wire.Repair:
 		// Repairs get only the room that nothing else wants. Neighbours answer them too.
 		if s.config.Pacer.Ready(pacer.Batch) {
@@ -113,7 +138,7 @@ func (s *Sender) Receive(from core.Peer, m wire.Message) bool {
 
 // Wake sends what the link has room for, and returns when there will be more to do.
 func (s *Sender) Wake() time.Time {
-	return core.Earliest(s.sendOffers(s.env.Clock.Now()), s.deal())
+	return core.Earliest(s.sendOffers(s.env.Clock.Now()), s.deal(), s.askSamples(s.env.Clock.Now()))
 }
 
 // deal sends the next symbol to every group, again and again, small changes first.
@@ -140,10 +165,18 @@ func (s *Sender) deal() time.Time {
 		dealt.Pass = true
 		s.config.Pacer.Send(&dealt, s.forwarders()...)
 		if t.queue, t.sentAt = t.queue[1:], now; priority == pacer.Change && t.finished() {
-			if s.small = slices.Delete(s.small, 0, 1); t.Digest.Size > BlockSize/2 {
-				s.room = max(BlockSize, int(float64(t.Digest.Size)*Transit.Seconds()/max(now.Sub(t.Queued), slice).Seconds()))
-			}
+			s.left(t)
 		}
+	}
+}
+
+// left follows the last symbol of the oldest small segment.
+func (s *Sender) left(t *Transfer) {
+	if s.small = slices.Delete(s.small, 0, 1); t.Digest.Size > BlockSize/2 {
+		s.room = max(BlockSize, int(float64(t.Digest.Size)*Transit.Seconds()/max(t.sentAt.Sub(t.Queued), slice).Seconds()))
+	}
+	if t.confirmation != nil {
+		s.await(t)
 	}
 }
 
@@ -162,10 +195,10 @@ func (s *Sender) next() (*Transfer, pacer.Priority) {
 // code queues the symbols of t's next block, and reports whether it could sign them.
 func (s *Sender) code(t *Transfer) bool {
 	if t.unsigned == nil {
-		t.unsigned, t.root = encode(t.Digest, t.data, t.coded)
-		shape := shapeOf(t.Digest.Size, t.coded)
-		s.env.Work.Charge(core.Coding, (shape.to-shape.from)*(shape.n-shape.k))
-		s.env.Work.Charge(core.Hashing, shape.n*shape.size)
+		t.unsigned, t.root = encode(t.Digest, t.data, t.coded, s.config.MayPack())
+		shape := shapeIn(t.unsigned[0])
+		s.env.Work.Charge(core.Coding, shape.coded()*(shape.n-shape.k))
+		s.env.Work.Charge(core.Hashing, shape.n*shape.size+4*(shape.to-shape.from)) // packing takes four times as long
 	}
 	symbols := t.unsigned
 	// Witnesses take a block for as long as Retention after it was signed.
@@ -184,7 +217,8 @@ func (s *Sender) code(t *Transfer) bool {
 	if blocks[t.coded].symbols = symbols; t.coded >= blocksKept {
 		blocks[t.coded-blocksKept].symbols = nil
 	}
-	t.coded, t.queue, t.unsigned = t.coded+1, symbols, nil
+	dealt := min(t.parity(shapeIn(symbols[0]).k), len(symbols))
+	t.coded, t.queue, t.unsigned = t.coded+1, symbols[:dealt], nil
 	return true
 }
 

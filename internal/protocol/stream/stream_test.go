@@ -22,8 +22,8 @@ func TestAnyKSymbolsGiveTheBlockBack(t *testing.T) {
 		d := cosign.DigestOf(data)
 		var whole []byte
 		for block := range blocksIn(d.Size) {
-			symbols, root := encode(d, data, block)
-			shape := shapeOf(d.Size, block)
+			symbols, root := encode(d, data, block, rapid.Bool().Draw(t, "packed"))
+			shape := shapeIn(symbols[0])
 			some := rapid.Permutation(symbols).Draw(t, "order")[:shape.k]
 			if slices.ContainsFunc(some, func(m *wire.Symbol) bool { return !wellFormed(m) || rootOf(m) != root }) {
 				t.Fatal("a symbol does not prove itself")
@@ -39,7 +39,7 @@ func TestAnyKSymbolsGiveTheBlockBack(t *testing.T) {
 func TestTheLargestSymbolIsOnePacket(t *testing.T) {
 	m := &wire.Symbol{
 		Segment: cosign.Digest{Size: cosign.MaxBatch}, Block: blocksIn(cosign.MaxBatch), Index: wire.MaxSymbols - 1,
-		Data: make([]byte, wire.SymbolSize), Path: make([]wire.Node, 6), Sent: 1 << 48,
+		Data: make([]byte, wire.SymbolSize), Path: make([]wire.Node, 6), Sent: 1 << 48, Packed: BlockSize,
 	}
 	if size := len(wire.Encode(m)); size > wire.OnePacket {
 		t.Errorf("it takes %d bytes", size)
@@ -116,6 +116,7 @@ func TestNothingForgedIsPassedOnOrStored(t *testing.T) {
 		"segment":   func(m *wire.Symbol) { m.Segment.Root[0]++ },
 		"size":      func(m *wire.Symbol) { m.Segment.Size-- },
 		"time":      func(m *wire.Symbol) { m.Sent++ },
+		"packing":   func(m *wire.Symbol) { m.Packed = shapeIn(m).coded() - 1 },
 		"signature": func(m *wire.Symbol) { m.Signature[0]++ },
 	} {
 		n := newNetwork(t, 4)
@@ -165,7 +166,7 @@ func TestRepairsCostAtMostOneCodedCopy(t *testing.T) {
 		n.sender.Receive(w.peer, greedy)
 		n.Run(100 * time.Millisecond)
 	}
-	if one := shapeOf(d.Size, 0).n; n.symbols[0] != len(w.neighbours)*one || n.symbols[-1] != one {
+	if one := shapeOf(d.Size, 0, 0).n; n.symbols[0] != len(w.neighbours)*one || n.symbols[-1] != one {
 		t.Errorf("the witness sent %d symbols and the leader %d, where a copy is %d", n.symbols[0], n.symbols[-1], one)
 	}
 }

@@ -38,7 +38,7 @@ func (r *Root) Announce(number uint64, certificate []byte) {
 	}
 	a.certificate = certificate
 	for _, w := range r.witnesses {
-		if !w.relayed() && w.Reachable(now) && !waiting[w.Peer] {
+		if !w.reported && w.Reachable(now) && !waiting[w.Peer] {
 			a.to = append(a.to, w.Peer)
 		}
 	}

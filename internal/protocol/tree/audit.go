@@ -15,13 +15,18 @@ const (
 	// one core, which costs Raft no election. A round that is done gets an eighth of that.
 	sliceOpen, sliceDone = 64, 8
 
+	// An audit of over longAudit pieces can take over 100 ms on four cores. There, one pairing
+	// on the first half of the count is worth its price, for the audit may begin half a round sooner.
+	longAudit = 300
+
 	// repairTakes is how long after a wrong piece the next is presumed wrong as well, and is
 	// left until [sweepFrom]. So one who keeps lying costs a pairing in every fifth round.
 	repairTakes = 4500 * time.Millisecond
 )
 
-// An audit counts a round the careful way: nothing before it has been verified. It has
-// no use for reports that come later, since the leader is by then asking everyone itself.
+// An audit counts a round the careful way: its sum holds only what has been verified. A clean one
+// begins with the valid total of a round that is done, and any other with the reports that are valid
+// singly. Neither has a use for later reports, since the leader has by then asked everyone itself.
 // At worst it takes a pairing for every witness, and one for every lot and relay.
 type audit struct {
 	*sum
@@ -53,9 +58,12 @@ func (r *Root) beginAudit(o *round, now time.Time) {
 			t := o.tallyOf[p.signers[0]]
 			r.blame(o, p, now)
 			t.discard(p)
-			t.overdue = false // those whom it listed have not been asked
+			t.step = whenDue // those whom it listed have not been asked
 			open = append(open, t)
 		}
+	}
+	if o.done() {
+		o.keepResult()
 	}
 	for _, p := range o.pieces {
 		if p != nil && !p.marked {
@@ -63,6 +71,24 @@ func (r *Root) beginAudit(o *round, now time.Time) {
 		}
 	}
 	o.askAll(now)
+}
+
+// keepResult makes the audit of a round that is done go on from its result, or relays that spoil
+// a report which has been counted could keep a signer of the first certificate out of the full one.
+// A report that shares a signer with the result cannot be added to it, so its other members are asked.
+func (o *round) keepResult() {
+	o.audit.reset(*o.result)
+	var beside []*part
+	for _, t := range o.tallies {
+		switch {
+		case t.best == nil:
+		case slices.ContainsFunc(t.best.signers, o.result.Signers.Has):
+			t.step = whenDue
+		default:
+			beside = append(beside, t.best)
+		}
+	}
+	o.audit.addSingly(beside)
 }
 
 // discard forgets what the sender of a wrong report has said, and falls back on the next best.
@@ -83,16 +109,17 @@ func (r *Root) continueAudit(o *round, now time.Time, closing bool) {
 	if o.done() {
 		slice = sliceDone
 	}
+	repairable := o.repairable(now)
 	hoped := a.count + len(a.fresh) + len(a.suspect)
 	n := len(a.fresh) / lotSize * lotSize
-	if closing || !o.done() && hoped+o.repairable(now) >= o.roster.Threshold {
+	if closing || !o.done() && hoped+repairable >= o.roster.Threshold {
 		n = len(a.fresh) // no lot needs to be full any more
 	}
 	lots := slices.Collect(slices.Chunk(shift(&a.fresh, min(n, slice*lotSize)), lotSize))
 	a.suspect = append(a.suspect, slices.Concat(a.add(lots...)...)...)
 
 	singles := shift(&a.suspect, slice-len(lots))
-	if repairable := o.repairable(now); len(singles) == 0 && !o.done() && a.count < o.roster.Threshold && a.count+repairable >= o.roster.Threshold {
+	if len(singles) == 0 && !o.done() && a.count < o.roster.Threshold && a.count+repairable >= o.roster.Threshold {
 		slices.SortStableFunc(o.marked, func(p, q *part) int {
 			return o.witnesses[p.from].mark.earned.Compare(o.witnesses[q.from].mark.earned)
 		})

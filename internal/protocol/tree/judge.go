@@ -7,8 +7,8 @@ import (
 	"halden.example/halden/cosign"
 )
 
-// relayGrace is how long a relay may fail before it is replaced. A new one needs a round to
-// look up its group. There is no hurry, since meanwhile the leader asks that group itself.
+// relayGrace is how long a relay may fail before it is replaced. One bad round may be
+// a lost packet. There is no hurry, since meanwhile the leader asks that group itself.
 const relayGrace = 1500 * time.Millisecond
 
 // judge notes, at [sweepFrom], whom the relays have reported on time, and which relays have
@@ -16,7 +16,7 @@ const relayGrace = 1500 * time.Millisecond
 // by any way. So nobody is blamed for a group that is dead, or that is slow for everyone.
 // A relay that is merely slow keeps its post, and costs no time: its members are asked directly.
 // A report counts for a member only if the verified sum has it, and after a round whose
-// audit was not clean, nobody is left to the relays.
+// audit was not clean, nobody is left to the relays. A round of an older plan earns no trust.
 func (r *Root) judge(o *round, now time.Time) {
 	o.judged = true
 	for _, t := range o.tallies {
@@ -25,10 +25,14 @@ func (r *Root) judge(o *round, now time.Time) {
 			if o.has(t, w.Index) && !w.mark.holds(now) {
 				answered++
 			}
-			if o.audit.clean && o.audit.signers.Has(w.Index) && slices.ContainsFunc(t.carriers, func(c *carrier) bool { return c.onTime.lists(w.Index) }) {
-				w.streak++
-			} else {
-				w.streak = 0
+			w.reported = o.audit.clean && t.reported(w.Index)
+			switch onTime := o.audit.clean && o.audit.signers.Has(w.Index) && t.reportedOnTime(w.Index); {
+			case !onTime && o.relayed.Has(w.Index):
+				w.probation = trustAfter
+			case !onTime:
+				w.probation = max(w.probation, 1)
+			case !o.began.Before(r.planned):
+				w.probation = max(w.probation-1, 0)
 			}
 		}
 		for _, c := range t.carriers {
@@ -43,6 +47,10 @@ func (r *Root) judge(o *round, now time.Time) {
 			}
 		}
 	}
+}
+
+func (t *tally) reportedOnTime(i int) bool {
+	return slices.ContainsFunc(t.carriers, func(c *carrier) bool { return c.onTime.lists(i) })
 }
 
 // close ends a round, and notes who took part in it. total is nil unless the round is done.

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// trustAfter is how many rounds in a row the relays must report a witness on time before
-	// it is left to them. So they can keep it out of one round in five at most.
+	// trustAfter is how many rounds in a row the relays must report a witness on time, once they have
+	// failed it, before it is left to them again. So they can keep it out of one round in five at most.
 	trustAfter = 4
 
 	// overhead is what a group is allowed beyond its round trips: two syncs of a slow
@@ -26,8 +26,8 @@ const (
 	askTakes = 100 * time.Microsecond
 	leastGap = 200 * time.Millisecond
 
-	// mostAtOnce bounds the first step to half of sweepFrom. With more, a large roster's
-	// leader would be too busy asking ever to see its relays work.
+	// In a roster of over mostAtOnce, only that many are asked before sweepFrom, which takes half of
+	// that time. With more, the leader would be too busy asking ever to see its relays work.
 	mostAtOnce = int(sweepFrom / 2 / askTakes)
 
 	// After a round that was [round.lossy], the next is hurried: it asks again every hurryEvery up to
@@ -36,8 +36,29 @@ const (
 	hurryEvery, hurryUntil = leastGap / 2, sweepFrom / 2
 )
 
-// relayed reports whether w is left to its relays at the start of a round.
-func (w *witness) relayed() bool { return w.streak >= trustAfter }
+// A step is one rung of the ladder. A group takes them in this order.
+type step int
+
+const (
+	atOnce  step = iota // the first: those who are not left to the relays
+	whenDue             // the second: all but those that seem dead
+	hurry               // the second again, in a hurried round
+	sweep               // the third: everyone, again and again
+	noStep              // the round is done, and the group has taken the second
+)
+
+// calls reports whether w is asked at that step, if it is missing.
+func (o *round) calls(s step, w *witness, now time.Time) bool {
+	switch s {
+	case atOnce:
+		return w.Reachable(now) && !o.relayed.Has(w.Index)
+	case whenDue, hurry:
+		return w.Reachable(now)
+	case sweep:
+		return w.Contact.Address != ""
+	}
+	return false
+}
 
 // askRelays is the start of a round. Each relay is told its group with the proposal, so
 // it keeps nothing from round to round. The furthest groups go first, here and below.
@@ -76,56 +97,72 @@ func (r *Root) climb(o *round, now time.Time) time.Time {
 	return next
 }
 
-// ask sends the proposal straight to the members of t that are missing, and sets the
-// next step of the ladder. A round that is done still takes the second step, so that
-// every witness sees every statement, and can be in its full certificate. Those that
-// seem dead are asked only at the third.
+// ask takes t's next step: it sends the proposal straight to the missing members that the step is for.
 func (r *Root) ask(o *round, t *tally, now time.Time) {
-	age := now.Sub(o.began)
-	first, sweep := t.askAt.Equal(o.began) && now.Before(t.due), age >= sweepFrom && !o.done()
+	step, age := o.stepOf(t, now), now.Sub(o.began)
+	if len(o.witnesses) > mostAtOnce && o.asked >= mostAtOnce && age < sweepFrom {
+		t.step, t.askAt = max(step, whenDue), o.began.Add(sweepFrom)
+		return
+	}
 	var to []core.Peer
 	for _, w := range t.members {
-		wanted := sweep || w.Reachable(now) && !(first && (w.relayed() || len(to) >= o.early)) && !(o.done() && t.overdue)
-		if wanted && w.Contact.Address != "" && !o.has(t, w.Index) {
+		if o.calls(step, w, now) && !o.has(t, w.Index) {
 			to = append(to, w.Peer)
 			o.asks[w.Index].sent++
 		}
 	}
 	r.pacer.Send(o.proposal, to...)
+	o.asked += len(to)
 	r.counters.AskedDirectly += uint64(len(to))
 
-	if first {
-		t.askAt, o.early = t.due, o.early-len(to)
-		return
+	switch {
+	case step == atOnce:
+		t.step, t.askAt = whenDue, t.due
+	case o.done():
+		t.step, t.askAt = noStep, core.Never
+	case o.hurried && age < hurryUntil:
+		t.step, t.askAt = hurry, o.began.Add(age.Truncate(hurryEvery)+hurryEvery)
+	default:
+		t.step, t.askAt = sweep, o.began.Add(nextSweep(age, len(o.witnesses)))
 	}
-	if t.overdue, t.askAt = true, core.Never; !o.done() {
-		next := sweepFrom
-		for gap := max(leastGap, askTakes*time.Duration(len(o.witnesses))); next <= age; gap *= 2 {
-			next += gap
-		}
-		if o.hurried && age < hurryUntil {
-			next = age.Truncate(hurryEvery) + hurryEvery
-		}
-		t.askAt = o.began.Add(next)
+}
+
+// stepOf returns the step that t takes now. One that has waited for the link skips ahead.
+// A round that is done still takes the second step, so that every witness sees every
+// statement, and can be in its full certificate.
+func (o *round) stepOf(t *tally, now time.Time) step {
+	switch {
+	case o.done() && t.step > whenDue:
+		return noStep
+	case !o.done() && now.Sub(o.began) >= sweepFrom:
+		return sweep
+	case t.step == atOnce && !now.Before(t.due):
+		return whenDue
 	}
+	return t.step
+}
+
+// nextSweep returns the age of a round of n witnesses at its first sweep after the given age.
+func nextSweep(age time.Duration, n int) time.Duration {
+	next := sweepFrom
+	for gap := max(leastGap, askTakes*time.Duration(n)); next <= age; gap *= 2 {
+		next += gap
+	}
+	return next
 }
 
 // acknowledged gives a group its whole timeout, once one of its relays has spoken.
 func (t *tally) acknowledged() {
-	if t.overdue || t.due.Equal(t.timeout) {
-		return
+	if t.due = t.timeout; t.step == whenDue {
+		t.askAt = t.due
 	}
-	if t.askAt.Equal(t.due) {
-		t.askAt = t.timeout
-	}
-	t.due = t.timeout
 }
 
 // askAll brings the second step forward for every group that has yet to take it.
 func (o *round) askAll(now time.Time) {
 	for _, t := range o.tallies {
-		if !t.overdue {
-			t.due, t.timeout, t.askAt = now, now, now
+		if t.step <= whenDue {
+			t.step, t.askAt, t.timeout = whenDue, now, now
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/lab/standin"
+	"halden.example/halden/lab/fakebls"
 )
 
 func negate(s cosign.Signature) cosign.Signature {
@@ -78,6 +78,17 @@ func TestLiarsDelayOneRoundAndNobodyElseIsBlamed(t *testing.T) {
 	}
 }
 
+func TestALongAuditBeginsBeforeTheThreshold(t *testing.T) {
+	const size = 2 * longAudit
+	n := newNetwork(t, size, twelveCities(size))
+	n.everyLiarSays(n.relaysFirst(size/4), func(m wire.Message) wire.Message { return lies["wrong signatures"](n, m) })
+	stamp := n.begin()
+	o := n.root.find(wire.RoundOf(&stamp))
+	if !n.RunUntil(sweepFrom-time.Millisecond, func() bool { return o.audit != nil }) || 4*o.count > 3*n.Roster.Threshold {
+		t.Errorf("no audit until %d of %d were counted", o.count, n.Roster.Threshold)
+	}
+}
+
 func TestRepairedLiarsCountAgain(t *testing.T) {
 	n := newTree(t)
 	liars := n.relaysFirst(size / 4)
@@ -98,7 +109,7 @@ func TestPiecesThatCancel(t *testing.T) {
 	n := newTree(t)
 	n.loss = 0
 	pair := n.root.View().Groups[0].Members[:2]
-	shift := standin.Signer(7).Sign([]byte("shift"))
+	shift := fakebls.Signer(7).Sign([]byte("shift"))
 	shifts := map[int]cosign.Signature{pair[0]: shift, pair[1]: negate(shift)}
 	silent := -1
 	n.tamper = func(from int, _ core.Peer, m wire.Message) wire.Message {
@@ -233,6 +244,32 @@ func TestAReportThatIsNeverCountedKeepsNobodyOut(t *testing.T) {
 				break
 			}
 		}
+	}
+}
+
+// Relays report all but one of their group. Once that is in the first certificate they spoil
+// their reports, and the one direct ask of a member is lost.
+func TestAFullCertificateKeepsTheSignersOfTheFirst(t *testing.T) {
+	n := newTree(t)
+	n.loss = 0
+	for range trustAfter + 1 {
+		n.publish()
+	}
+	group := n.root.groups[len(n.root.groups)/3]
+	victim, last := group.members[0].Index, group.members[1].Index
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		return from != leader && n.index(to) == last || from == leader && n.index(to) == victim
+	}
+	stamp := n.begin()
+	o := n.root.find(wire.RoundOf(&stamp))
+	n.RunUntil(time.Second, o.done)
+	for _, p := range group.posts {
+		n.root.Receive(p.relay.Peer, &wire.Report{Round: o.id, Signers: slices.Clone(group.indices), Signature: cosign.Signature{1}})
+	}
+	n.Run(2 * time.Second)
+	full := n.root.Full()
+	if first, all := o.result.Signers, full[len(full)-1].Aggregate.Signers; !first.Has(victim) || !all.Has(victim) {
+		t.Errorf("in the first: %v (of %d); in the full: %v (of %d)", first.Has(victim), first.Count(), all.Has(victim), all.Count())
 	}
 }
 

@@ -153,6 +153,9 @@ func (m *Member) Answer(s *cosign.Stamp, signature cosign.Signature) {
 func (m *Member) Wake() time.Time {
 	now, next := m.env.Clock.Now(), core.Never
 	for _, j := range m.jobs {
+		if now.Sub(j.began) < sweepFrom {
+			m.passProposal(j)
+		}
 		if !now.Before(j.reportAt) {
 			m.report(j, now)
 		}

@@ -13,7 +13,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
-	"halden.example/halden/lab/standin"
+	"halden.example/halden/lab/fakebls"
 )
 
 var leader = core.Replica("leader")
@@ -41,7 +41,7 @@ type network struct {
 }
 
 type countingCrypto struct {
-	standin.Crypto
+	fakebls.Crypto
 	pairings int
 }
 
@@ -62,7 +62,7 @@ func (r rootMachine) Receive(from core.Peer, m wire.Message) {
 // A yesMan is a witness without rules.
 type yesMan struct {
 	*Member
-	signer standin.Signer
+	signer fakebls.Signer
 }
 
 func (y yesMan) Receive(from core.Peer, m wire.Message) {
@@ -96,12 +96,12 @@ func twelveCities(witnesses int) func(from, to int) time.Duration {
 // newNetwork returns a network that has run long enough to have a tree.
 func newNetwork(t testing.TB, witnesses int, delay func(from, to int) time.Duration) *network {
 	n := &network{
-		World: testworld.New(1), Network: standin.NewNetwork(witnesses, (witnesses*7+9)/10),
+		World: testworld.New(1), Network: fakebls.NewNetwork(witnesses, (witnesses*7+9)/10),
 		t: t, crypto: new(countingCrypto), delay: delay, loss: 0.01, jitter: 10 * time.Millisecond,
 	}
 	n.Path = n.path
 	n.startRoot()
-	shared := new(standin.Crypto)
+	shared := new(fakebls.Crypto)
 	for i := range witnesses {
 		n.startMember(i, shared)
 	}
@@ -128,7 +128,7 @@ func (n *network) startMember(i int, crypto core.Crypto) {
 		d := directory.NewClient(env, directory.Config{Roster: n.Roster, Replicas: []core.Peer{leader}, Address: "somewhere", TransportKey: n.TransportKeys[i]})
 		d.SetStatus(true, 0)
 		m := NewMember(env, d)
-		return yesMan{m, standin.SignerOf(n.Roster.Witnesses[i])}
+		return yesMan{m, fakebls.SignerOf(n.Roster.Witnesses[i])}
 	})
 }
 

@@ -16,7 +16,7 @@ const (
 
 	tendEvery = time.Second
 
-	// A new plan costs [trustAfter] rounds of asking everyone. It is made when the share of
+	// A new plan costs a round of asking everyone. It is made when the share of
 	// the witnesses that have moved, times the age of the plan, reaches replanAfter:
 	// after 2 s if all have, after 8 s if a quarter have, and after 200 s if one in a hundred has.
 	replanAfter = 2 * time.Second
@@ -36,7 +36,7 @@ type group struct {
 // A post is a witness's time as a relay of one group.
 type post struct {
 	relay *witness
-	trip  time.Duration // the relay's when it was chosen, so it cannot buy time afterwards
+	trip  time.Duration // the relay's least since it was chosen, so it cannot buy time afterwards
 
 	proven       bool      // it did not fail in the last round that was judged
 	failingSince time.Time // the first of the rounds in a row in which it has failed, or zero
@@ -88,7 +88,7 @@ func (r *Root) plan(now time.Time) {
 		g.members, g.indices, g.trip = members, indicesOf(members), min(members[len(members)-1].Trip(), sweepFrom)
 		slices.Sort(g.indices)
 		for _, w := range members {
-			w.plannedTrip, w.streak = w.Trip(), 0 // its new relays have yet to look it up
+			w.plannedTrip, w.probation = w.Trip(), max(w.probation, 1) // its new relays have yet to look it up
 		}
 	}
 }
@@ -127,14 +127,18 @@ func (r *Root) best(k int, now time.Time, test func(*witness) bool) (best []*wit
 	return best
 }
 
-// staff fills the posts, for the furthest groups first, since they decide when a round
-// ends. A relay that works gives way to one that is clearly nearer, but only while
-// the group's others are proven, so the tree drifts back to its best without a gap.
+// staff fills the posts. The nearest relays go to the groups that decide when a round ends: the
+// furthest that it needs while a tenth of the witnesses are away. The groups beyond those come last.
+// A relay that works gives way to one that is clearly nearer, but only while the group's
+// others are proven, so the tree drifts back to its best without a gap.
 func (r *Root) staff(now time.Time) {
 	candidates := r.candidates(now)
-	for _, g := range slices.Backward(r.groups) {
+	order := slices.Clone(r.groups)
+	slices.Reverse(order[:min(r.roster.Threshold*10/9/r.groupSize()+1, len(order))])
+	for _, g := range order {
 		spare := len(g.posts) > 1 && !slices.ContainsFunc(g.posts, func(p *post) bool { return !p.proven || p.ended })
 		g.posts = slices.DeleteFunc(g.posts, func(p *post) bool {
+			p.trip = min(p.trip, p.relay.Trip())
 			switch {
 			case p.ended:
 				p.relay.benched.impose(now, benchFor)

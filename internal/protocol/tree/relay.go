@@ -31,11 +31,13 @@ type relay struct {
 // A job is a relay's part in one round.
 type job struct {
 	*sum
-	round   wire.Round
-	leader  core.Peer         // to whom it reports
-	began   time.Time         // when the proposal came
-	reached []core.Peer       // the members to whom it has sent the proposal
-	waiting map[core.Peer]int // the members that it has yet to hear from, with their indices
+	round    wire.Round
+	proposal *wire.Proposal    // as the members get it
+	leader   core.Peer         // to whom it reports
+	began    time.Time         // when the proposal came
+	reached  []core.Peer       // the members to whom it has sent the proposal
+	unknown  []core.Peer       // the others, whose addresses it is looking up
+	waiting  map[core.Peer]int // the members that it has yet to hear from, with their indices
 
 	fresh    []*part   // the pieces that have come since the last report
 	reportAt time.Time // when the next report is due
@@ -49,41 +51,51 @@ func (m *Member) carry(leader core.Peer, p *wire.Proposal) {
 	if m.findJob(round) != nil {
 		return
 	}
+	down := *p
+	down.Group = nil
 	j := &job{
-		sum: newSum(m.env.Crypto, roster, &p.Stamp), round: round, leader: leader, began: now,
+		sum: newSum(m.env.Crypto, roster, &p.Stamp), round: round, proposal: &down, leader: leader, began: now,
 		waiting: make(map[core.Peer]int, len(p.Group)), reportAt: core.Never,
 	}
-	var unknown []core.Peer
 	for _, i := range p.Group {
 		if i >= len(roster.Witnesses) {
 			return
 		}
 		member := core.Witness(roster, i)
-		switch {
-		case member == m.env.Self:
-		case m.directory.Known(member):
-			j.reached = append(j.reached, member)
-		default:
-			unknown = append(unknown, member)
-			continue
+		if member != m.env.Self {
+			j.unknown = append(j.unknown, member)
 		}
 		if mark := m.marks[member]; mark == nil || !mark.holds(now) {
 			j.waiting[member] = i
 		}
 	}
-	down := *p
-	down.Group = nil
-	m.env.Net.Send(&down, j.reached...)
+	m.passProposal(j)
 	m.env.Net.Send(&wire.Report{Round: round}, leader) // an empty report says that the relay is alive
 
+	m.directory.Locate(j.unknown...)
 	if n := len(m.jobs); n > 0 && !now.Before(m.refreshAt) {
 		m.refreshAt = now.Add(refreshEvery)
 		last := m.jobs[n-1]
-		unknown = append(unknown, slices.DeleteFunc(slices.Clone(last.reached), func(p core.Peer) bool { return !last.awaits(p) })...)
+		m.directory.Locate(slices.DeleteFunc(slices.Clone(last.reached), func(p core.Peer) bool { return !last.awaits(p) })...)
 	}
-	m.directory.Locate(unknown...)
 	m.jobs = slices.DeleteFunc(m.jobs, func(j *job) bool { return now.Sub(j.began) > roundLasts })
 	m.jobs = append(m.jobs[max(0, len(m.jobs)+1-maxRounds):], j)
+}
+
+// passProposal sends the proposal to the members whose addresses have come to be known.
+// So a new relay is of use in its first round.
+func (m *Member) passProposal(j *job) {
+	before := len(j.reached)
+	j.unknown = slices.DeleteFunc(j.unknown, func(p core.Peer) bool {
+		known := m.directory.Known(p)
+		if known {
+			j.reached = append(j.reached, p)
+		}
+		return known
+	})
+	if len(j.reached) > before {
+		m.env.Net.Send(j.proposal, j.reached[before:]...)
+	}
 }
 
 func (j *job) awaits(p core.Peer) bool {
@@ -114,6 +126,9 @@ func (m *Member) gather(from core.Peer, piece *wire.Piece) {
 	}
 }
 
+// identity is the sum of valid pieces whose keys cancel, as liars' may. It never verifies.
+var identity = cosign.Signature{0xc0}
+
 // report sends up all that the relay has so far. It has verified that, so a report that
 // is wrong convicts the relay.
 func (m *Member) report(j *job, now time.Time) {
@@ -125,8 +140,10 @@ func (m *Member) report(j *job, now time.Time) {
 			m.markOf(core.Witness(j.roster, p.from)).impose(now, markFor)
 		}
 	}
-	if j.count > before {
-		a := j.aggregate()
+	if j.count == before {
+		return
+	}
+	if a := j.aggregate(); a.Signature != identity {
 		m.env.Net.Send(&wire.Report{Round: j.round, Signers: slices.Collect(a.Signers.All()), Signature: a.Signature}, j.leader)
 	}
 }

@@ -39,8 +39,11 @@ type witness struct {
 	mark  penalty // see [markFor]
 	state State
 
-	// streak counts the rounds in a row in which a relay has reported it on time.
-	streak int
+	// probation is how many more rounds the relays must report it on time, before it is left to them.
+	// It is at least 1 after a plan or a miss, and [trustAfter] after a miss when it was left to them.
+	probation int
+	// reported says that a relay had its piece in the last round that was judged, however late.
+	reported bool
 	// plannedTrip is its round trip when the groups were made.
 	plannedTrip time.Duration
 
@@ -91,7 +94,8 @@ func (r *Root) Lead(leading bool) {
 
 // Collect begins a round. The caller stamps the statement anew and calls again, for as
 // long as [Root.Finished] lacks its aggregate. The older rounds then ask no more, but
-// go on counting, so a new stamp throws away no progress.
+// go on counting, so a new stamp throws away no progress. The first to finish ends the
+// others, so that both of a statement's certificates have one stamp.
 func (r *Root) Collect(p *wire.Proposal) {
 	id := wire.RoundOf(&p.Stamp)
 	if r.groups == nil || p.Stamp.Roster != r.roster.ID() || r.find(id) != nil {
@@ -112,9 +116,6 @@ func (r *Root) Finished() []Result { return take(&r.finished) }
 // Full returns the rounds that have closed since the last call. Each has been returned
 // by [Root.Finished] up to a second before, and now has everyone who answered.
 func (r *Root) Full() []Result { return take(&r.full) }
-
-// Lossy reports whether many direct asks were lost in the last round that closed.
-func (r *Root) Lossy() bool { return r.lossy }
 
 func take[T any](queue *[]T) []T {
 	all := *queue
@@ -165,7 +166,9 @@ func (r *Root) Wake() time.Time {
 	}
 	next := core.Never
 	for _, o := range slices.Clone(r.rounds) {
-		next = core.Earliest(next, r.advance(o))
+		if slices.Contains(r.rounds, o) { // or another stamp of its statement has just won
+			next = core.Earliest(next, r.advance(o))
+		}
 	}
 	if now := r.env.Clock.Now(); !now.Before(r.tendAt) {
 		r.tend(now)

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -18,7 +19,7 @@ const (
 // A round is the leader's attempt to have one stamp signed.
 //
 // It hopes that all parts are right, counts them unverified, and spends one pairing on the
-// total. If that fails, or [sweepFrom] comes first, it goes over to an [audit].
+// total, and in a large roster one on the first half. If either fails, or [sweepFrom] comes first, it goes over to an [audit].
 type round struct {
 	id       wire.Round
 	proposal *wire.Proposal
@@ -33,8 +34,10 @@ type round struct {
 	tallyOf []*tally   // by roster index
 	pieces  []*part    // by roster index: the first that came directly, or nil
 	asks    []askCount // by roster index
-	early   int        // how many more may be asked at the first step
+	relayed cosign.Set // those who were on no probation when it began, and are left to the relays
+	asked   int        // the sum of the asks that have been sent
 	count   int        // the sum of the tallies' counts
+	checkAt int        // the count at which they are next verified
 	marked  []*part    // the pieces of marked witnesses, which are in no tally
 	audit   *audit     // nil while the round hopes
 
@@ -57,11 +60,12 @@ type tally struct {
 	best  *part // the report with the most signers, or nil
 	count int   // the members that are in best, or have an unmarked piece
 
-	// The second step of the ladder is due at timeout, or sooner if no relay even acknowledges
+	step  step      // its next
+	askAt time.Time // when that is taken
+
+	// The second step is due at timeout, or sooner if no relay even acknowledges
 	// the proposal. Neither is ever after [sweepFrom].
 	due, timeout time.Time
-	askAt        time.Time // the next step
-	overdue      bool      // the second step has been taken
 }
 
 // A carrier is one relay's share of a round.
@@ -77,7 +81,12 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 	now, n := r.env.Clock.Now(), len(r.witnesses)
 	o := &round{
 		id: wire.RoundOf(&p.Stamp), proposal: p, began: now, closeAt: now.Add(roundLasts),
-		hurried: r.lossy && n <= mostAtOnce, roster: r.roster, witnesses: r.witnesses, tallyOf: make([]*tally, n), pieces: make([]*part, n), asks: make([]askCount, n), early: mostAtOnce,
+		roster: r.roster, witnesses: r.witnesses,
+		tallyOf: make([]*tally, n), pieces: make([]*part, n), asks: make([]askCount, n), relayed: cosign.NewSet(n),
+		checkAt: r.roster.Threshold, hurried: r.lossy && n <= mostAtOnce,
+	}
+	if o.checkAt > longAudit {
+		o.checkAt /= 2
 	}
 	// No group is due before the one that a healthy round ends with. To ask a nearer one
 	// sooner would not make the round shorter.
@@ -93,7 +102,9 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 			t.carriers = append(t.carriers, &carrier{post: p})
 		}
 		for _, w := range g.members {
-			o.tallyOf[w.Index] = t
+			if o.tallyOf[w.Index] = t; w.probation == 0 {
+				o.relayed.Add(w.Index)
+			}
 		}
 		o.tallies = append(o.tallies, t)
 	}
@@ -202,6 +213,7 @@ func (r *Root) advance(o *round) time.Time {
 		a := total.aggregate()
 		o.result, o.closeAt = &a, now.Add(fullAfter)
 		r.finished = append(r.finished, Result{o.proposal.Stamp, a})
+		r.rounds = slices.DeleteFunc(r.rounds, func(other *round) bool { return other.id.Number == o.id.Number && !other.done() })
 	case total != nil:
 		r.close(o, total)
 		return core.Never
@@ -225,7 +237,7 @@ func (r *Root) total(o *round, now time.Time, closing bool) *sum {
 	// A round that is done is verified again at sweepFrom. The reports that have come since
 	// have kept members from being asked, and are about to be judged.
 	sweeping := now.Sub(o.began) >= sweepFrom
-	if o.audit == nil && (o.done() && sweeping || !o.done() && o.count >= o.roster.Threshold) {
+	if o.audit == nil && (o.done() && sweeping || !o.done() && o.count >= o.checkAt) {
 		var parts []*part
 		for _, t := range o.tallies {
 			parts = o.parts(parts, t)
@@ -234,6 +246,8 @@ func (r *Root) total(o *round, now time.Time, closing bool) *sum {
 		case total.add(parts) != nil:
 			r.counters.Searches++
 			r.beginAudit(o, now)
+		case total.count < o.roster.Threshold:
+			o.checkAt = o.roster.Threshold
 		case sweeping:
 			o.audit = &audit{sum: total, clean: true}
 		default:

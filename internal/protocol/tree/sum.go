@@ -51,6 +51,11 @@ func newSum(crypto core.Crypto, roster *cosign.Roster, stamp *cosign.Stamp) *sum
 	return &sum{crypto: crypto, roster: roster, message: stamp.Message(), signers: cosign.NewSet(len(roster.Witnesses))}
 }
 
+// reset makes s an aggregate that has been verified.
+func (s *sum) reset(a cosign.Aggregate) {
+	s.signers, s.count, s.terms = slices.Clone(a.Signers), a.Signers.Count(), []cosign.Signature{a.Signature}
+}
+
 // add verifies each lot with one pairing, adds those that are valid, and returns the
 // rest. No signer may be in two parts, or in the sum already.
 func (s *sum) add(lots ...[]*part) (wrong [][]*part) {

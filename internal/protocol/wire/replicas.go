@@ -21,6 +21,7 @@ type Raft struct {
 	// Doubt says that the sender's log may have lost entries.
 	Doubt bool
 	// Match and MatchTerm name the last entry that a leader believes the receiver to hold.
+	// MatchTerm is 0 if the leader has compacted that entry away.
 	Match, MatchTerm uint64
 	// Secured is how many of those would outlast the rollback of any one replica.
 	Secured uint64
@@ -28,6 +29,8 @@ type Raft struct {
 	Successor uint64
 	// Busy is how long a leader expects to be silent.
 	Busy time.Duration
+	// Beat numbers a leader's regular heartbeats from 1, and is 0 in any other message. Version 5 lacks it.
+	Beat uint64
 }
 
 func (m *Raft) Code(c *Codec) {
@@ -39,6 +42,9 @@ func (m *Raft) Code(c *Codec) {
 	Number(c, &m.Secured)
 	Number(c, &m.Successor)
 	Number(c, &m.Busy)
+	if !c.decoding || len(c.data) > 0 {
+		Number(c, &m.Beat)
+	}
 }
 
 // A Keepalive is what each replica tells every other several times a second,

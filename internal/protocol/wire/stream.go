@@ -11,6 +11,8 @@ func init() {
 	register(21, Datagram, new(Have), Rule{From: Witnesses, Size: 64, Work: Lookup, Rate: Rate{Sure: 2, Each: 50, All: 1000}})
 	register(25, Datagram, new(Symbol), Rule{From: Anyone, Size: OnePacket, Work: Signature, Rate: Rate{Sure: 500, Each: 5000, All: 10000}})
 	register(26, Datagram, new(Repair), Rule{From: Witnesses, Size: OnePacket, Work: Transfer, Rate: Rate{Sure: 10, Each: 100, All: 2000}})
+	register(27, Datagram, new(AskWhole), Rule{From: Replicas, Size: 64, Work: Lookup})
+	register(28, Datagram, new(Whole), Rule{From: Witnesses, Size: 64, Work: Lookup, Rate: Rate{Sure: 2, Each: 50, All: 2000}})
 }
 
 const (
@@ -38,11 +40,15 @@ type Symbol struct {
 	Data         []byte
 	Path         []Node // from the leaf of Data up to the block's root
 
-	// The authority signs Segment, Block, Sent and that root.
+	// The authority signs Segment, Block, Sent, Packed and that root.
 	Sent      int64 // Unix milliseconds
 	Signature [ed25519.SignatureSize]byte
 
 	Pass bool // the leader wants the receiver to pass it on to its group
+
+	// Packed is the block's length in S2's block format, in which it was coded, or 0 if it was
+	// coded as it is. Version 5 lacks it.
+	Packed int
 }
 
 func (m *Symbol) Code(c *Codec) {
@@ -54,6 +60,9 @@ func (m *Symbol) Code(c *Codec) {
 	Number(c, &m.Sent)
 	c.Fixed(m.Signature[:])
 	c.Bool(&m.Pass)
+	if !c.decoding || len(c.data) > 0 {
+		Number(c, &m.Packed)
+	}
 }
 
 // Repair asks for more symbols of a segment. One without gaps is a greeting.
@@ -75,6 +84,16 @@ func (m *Repair) Code(c *Codec) {
 		Number(c, &g.Have)
 	})
 }
+
+// AskWhole asks a witness to send [Whole] once it has all of a segment.
+type AskWhole struct{ Segment cosign.Digest }
+
+func (m *AskWhole) Code(c *Codec) { c.Digest(&m.Segment) }
+
+// Whole answers [AskWhole].
+type Whole struct{ Segment cosign.Digest }
+
+func (m *Whole) Code(c *Codec) { c.Digest(&m.Segment) }
 
 // An Offer tells a witness of a batch that a statement is going to name.
 type Offer struct {

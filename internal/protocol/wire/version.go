@@ -5,8 +5,14 @@ import "errors"
 // Version is the newest version of the protocol that this release speaks, and Oldest the
 // oldest: the one before it, if there is one. docs/upgrades.md has the rules for raising them.
 const (
-	Version = 5
+	Version = 6
 	Oldest  = 5
+)
+
+// The first version that has each of these.
+const (
+	Packing    = 6 // see [Symbol]
+	Confirming = 6 // see [AskWhole]
 )
 
 // MaxExtension bounds the fields that a later release may add to the end of a message.

@@ -30,7 +30,7 @@ const (
 type batches struct {
 	fsys   disk.FS
 	work   core.Work
-	record *record
+	record *record       // whose votes say which must be kept
 	stored []storedBatch // oldest first
 	// writing is the batch whose file belongs to a [preparation], if any.
 	writing cosign.Digest

@@ -32,7 +32,7 @@ type candidate struct {
 
 	// Once its parent and its payload are known, one of these is set.
 	tip   *ledger.Tip
-	fault error
+	fault error // why it can never be signed
 
 	// asked is the stamp on which a piece is wanted, and held says what the
 	// witness is waiting for before it can answer.

@@ -48,7 +48,7 @@ type node struct {
 	disk     *disk.Memory
 	skew     time.Duration
 	config   Config
-	released []Release
+	released []AuditEntry
 	slow     bool     // work in the background waits,
 	waiting  []func() // here
 }
@@ -118,7 +118,7 @@ func (n *network) start(w *node) {
 		env.Clock = skewed{env.Clock, &w.skew}
 		config := w.config
 		config.Roster, config.FS, config.Replicas, config.Address = n.genesis.Roster, slowDisk{w.disk, w}, []core.Peer{replica}, string(w.name)+":1"
-		config.Audit = func(r Release) error {
+		config.Audit = func(r AuditEntry) error {
 			for _, earlier := range w.released {
 				if earlier.Number == r.Number && earlier.Statement != r.Statement {
 					n.t.Errorf("%s signs a second statement as number %d", w.name, r.Number)

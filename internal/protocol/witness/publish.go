@@ -20,8 +20,8 @@ const maxEarly = 2 * cosign.Window
 
 // A hold is a replica's request to be told once a certificate is on this disk.
 type hold struct {
-	replica    core.Peer
-	checkpoint cosign.Checkpoint
+	replica    core.Peer         // who asked
+	checkpoint cosign.Checkpoint // that the certificate is of
 }
 
 func (w *Witness) receivePublished(from core.Peer, m *wire.Published) {
@@ -214,8 +214,8 @@ func (w *Witness) planSettling() {
 // settle compacts the signing record: it syncs the ledger, and then drops the votes up to its
 // head. A crash between the two steps leaves those statements in both.
 func (w *Witness) settle() {
-	// On a busy log the record would be due every second, and may grow instead.
-	if w.env.Clock.Now().Before(w.settleAfter) && w.record.size < 16*recordSize {
+	// On a busy log the record would be due every second, and may grow 16 times as large instead.
+	if w.env.Clock.Now().Before(w.settleAfter) && w.record.size < 16*w.settleAt {
 		return
 	}
 	if w.head.Number <= w.record.Settled || w.record.size < w.settleAt && !w.record.log.Full() || !w.ledger.Presync() {

@@ -22,7 +22,7 @@ const (
 // A recordHeader is the first entry of a signing record: what the witness must
 // remember besides its votes.
 type recordHeader struct {
-	Name string
+	Name string // of the witness, so that no other takes the record for its own
 	// Settled is the number up to which the votes have been dropped, because the
 	// ledger held those statements, certified and synced.
 	Settled uint64
@@ -49,8 +49,8 @@ func (s *recordHeader) Code(c *wire.Codec) {
 
 // A vote is a statement that the witness signed, or signed on top of.
 type vote struct {
-	Stamp     cosign.Stamp
-	Statement []byte
+	Stamp     cosign.Stamp  // the authority's, of Statement
+	Statement []byte        // its bytes
 	Changes   []byte        // all that the statement's changes line names
 	Batch     cosign.Digest // which is in a file of its own: see [batches]
 }
@@ -66,7 +66,7 @@ func (v *vote) Code(c *wire.Codec) {
 // A record is the witness's memory of what it has signed.
 type record struct {
 	recordHeader
-	log *disk.Log
+	log *disk.Log // on disk: the header, and then the votes
 
 	votes   []*vote                // in the order in which they were cast
 	voted   map[uint64]cosign.Hash // the statement of each vote, by number

@@ -67,7 +67,7 @@ func TestThePieceLeavesOnlyAfterTheSync(t *testing.T) {
 	n := newNetwork(t, 1, 1)
 	w := n.nodes[0]
 	var atRelease *disk.Memory
-	w.Witness.config.Audit = func(Release) error { atRelease = w.disk.Clone(); return nil }
+	w.Witness.config.Audit = func(AuditEntry) error { atRelease = w.disk.Clone(); return nil }
 	n.wantPiece(w, n.propose(after(n.genesis, "a"), w))
 	n.restart(w, atRelease)
 	n.wantRefusal(w, n.proposal(after(n.genesis, "b"), 0), SignedAnother)
@@ -128,7 +128,7 @@ func TestAFullDiskIsReportedOnce(t *testing.T) {
 func TestNoPieceWithoutItsLineInTheAuditLog(t *testing.T) {
 	n := newNetwork(t, 1, 1)
 	w := n.nodes[0]
-	w.Witness.config.Audit = func(Release) error { return errors.New("no space") }
+	w.Witness.config.Audit = func(AuditEntry) error { return errors.New("no space") }
 	n.wantRefusal(w, n.proposal(after(n.genesis, "a"), 0), DiskFailed)
 }
 

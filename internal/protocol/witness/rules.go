@@ -15,15 +15,15 @@ import (
 
 // A request is all that the rules may know about a request to sign.
 type request struct {
-	stamp *cosign.Stamp
+	stamp *cosign.Stamp // what a piece would sign
 	// branch leads from the certified head to the stamp's statement, inclusive. A
 	// piece signs the root of the log, and so every statement of the branch.
 	branch []*candidate
 
-	wall      time.Time
+	wall      time.Time   // this witness's clock
 	head      *ledger.Tip // the newest certified statement that the witness holds
 	published uint64      // the number of the newest certificate that it has verified
-	record    *record
+	record    *record     // what it has signed so far
 }
 
 // signingRules returns why the witness may not sign, or "". The first half of

@@ -33,10 +33,10 @@ type sample struct {
 }
 
 type sampled struct {
-	peer     core.Peer
-	address  string // empty unless it came after the peer was drawn
-	asked    bool   // since its address has been known
-	answered bool
+	peer     core.Peer // a witness that was drawn
+	address  string    // empty unless it came after the peer was drawn
+	asked    bool      // since its address has been known
+	answered bool      // it has said what it has pending
 	start    time.Time // when this witness started, by the peer's clock
 }
 

@@ -152,7 +152,7 @@ func (w *Witness) sign(r *request) error {
 	}
 	s := r.stamp
 	if w.config.Audit != nil {
-		if err := w.config.Audit(Release{s.Number, s.Time, s.Statement, s.Root}); err != nil {
+		if err := w.config.Audit(AuditEntry{s.Number, s.Time, s.Statement, s.Root}); err != nil {
 			return fmt.Errorf("audit log: %w", err)
 		}
 	}

@@ -24,8 +24,8 @@ const (
 
 // startupFacts is all that the start-up rules may know, besides a request.
 type startupFacts struct {
-	sampled  bool // enough of the sample has answered
-	reported reports
+	sampled  bool    // enough of the sample has answered
+	reported reports // what the sample has signed past the head
 }
 
 // reports lists, by number, the statements that the authority stamped and a

@@ -95,17 +95,17 @@ func (s *Status) IsCounted() bool {
 }
 
 type counters struct {
-	signed, certificates, syncs uint64
-	syncTime, slowestSync       time.Duration
-	refusals                    map[Refusal]uint64
+	signed, certificates, syncs uint64             // pieces, certificates and syncs since the start
+	syncTime, slowestSync       time.Duration      // the sum of all syncs, and the longest
+	refusals                    map[Refusal]uint64 // since the start, by reason
 
 	counted   *wire.Counted // the leader's last, or nil
 	countedAt time.Time     // when it came
 
 	trouble     error     // the last failure to write, until a write succeeds
 	lastFailure time.Time // of any write; zero once that is over
-	alarm       bool
-	lastWarned  time.Time
+	alarm       bool      // a statement has been pending for alarmAfter
+	lastWarned  time.Time // of the last warning, which comes once a minute at most
 }
 
 func (c *counters) noteSync(took time.Duration) {

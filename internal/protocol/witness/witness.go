@@ -49,20 +49,20 @@ type Config struct {
 	// Later, if not nil, is a roster that may have taken office since. Its nodes
 	// are admitted until the witness has caught up with it.
 	Later *cosign.Roster
-	FS    disk.FS
+	FS    disk.FS // the data folder
 
-	Signer       core.Signer
-	TransportKey ed25519.PrivateKey
+	Signer       core.Signer        // makes its pieces
+	TransportKey ed25519.PrivateKey // the key by which other nodes know it
 	// The next keys, if not nil, take over under the first roster that lists them.
 	NextSigner       *cosign.SecretKey
 	NextTransportKey ed25519.PrivateKey
 
-	Replicas []core.Peer
-	Address  string // where others can reach this witness
+	Replicas []core.Peer // those that it knows of at its start
+	Address  string      // where others can reach this witness
 
 	// Audit, if not nil, is told of every piece before it is made. If it fails,
 	// the witness abstains.
-	Audit func(Release) error
+	Audit func(AuditEntry) error
 
 	// Ledger and Far tune storage and catching up (see [catchup.Config]). The
 	// zero values are good.
@@ -70,16 +70,16 @@ type Config struct {
 	Far    int
 }
 
-// A Release describes a piece that is about to leave the witness.
-type Release struct {
-	Number    uint64
+// An AuditEntry describes a piece that is about to leave the witness.
+type AuditEntry struct {
+	Number    uint64      // of the statement
 	Time      int64       // of the stamp, in Unix milliseconds
 	Statement cosign.Hash // its leaf hash
 	Root      cosign.Hash // of the log
 }
 
 // String returns the release as a line of the audit log, without the newline.
-func (r Release) String() string {
+func (r AuditEntry) String() string {
 	return fmt.Sprintf("%d %d %s %s", r.Number, r.Time, r.Statement, r.Root)
 }
 
@@ -89,11 +89,11 @@ type Witness struct {
 	env    core.Env
 	config Config
 
-	directory *directory.Client
-	member    *tree.Member
-	stream    *stream.Receiver
-	fetcher   *fetch.Fetcher
-	catchup   *catchup.Catchup
+	directory *directory.Client // who is where
+	member    *tree.Member      // its part in a round
+	stream    *stream.Receiver  // takes changes ahead of their statement
+	fetcher   *fetch.Fetcher    // moves blobs by digest
+	catchup   *catchup.Catchup  // fills the ledger when it lacks statements
 
 	ledger   *ledger.Ledger // the published log
 	record   *record        // what it has signed; never behind a piece that has left
@@ -130,9 +130,9 @@ type Witness struct {
 
 	peerCache peerCache // whom to ask if no replica answers
 
-	gossip   gossip
+	gossip   gossip         // compares heads and evidence with other witnesses
 	budget   *budget.Budget // what each peer may still ask
-	counters counters
+	counters counters       // for the status and the log
 
 	serving atomic.Bool   // see [Witness.Serving]
 	highest atomic.Uint64 // see [Witness.MayHaveSigned]; never falls
@@ -160,7 +160,7 @@ func New(env core.Env, config Config) (*Witness, error) {
 	})
 	w.member = tree.NewMember(env, w.directory)
 	w.stream = stream.NewReceiver(env, stream.ReceiverConfig{
-		Budget: w.budget, Locate: w.directory.Locate, Known: w.directory.Known, Keep: w.keepOffered,
+		Budget: w.budget, Locate: w.directory.Locate, Seek: w.directory.Seek, Known: w.directory.Known, Keep: w.keepOffered,
 	})
 	w.fetcher = fetch.New(env, fetch.Config{Find: w.find, Ledger: w.ledger, FS: config.FS})
 	w.catchup = catchup.New(env, catchup.Config{

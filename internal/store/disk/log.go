@@ -34,10 +34,11 @@ type Log struct {
 }
 
 const (
-	// keptSpace bounds the memory that a log keeps between writes.
-	keptSpace = 64 << 10
-	// maxSpare bounds what a file grows by beyond its need: a few milliseconds of writing.
-	maxSpare = 2 << 20
+	// keptSpace bounds the memory that a log keeps between writes. A second of 300 changes takes 100 KB.
+	keptSpace = 256 << 10
+	// maxSpare bounds what a file grows by beyond its need. A piece waits for that write, and
+	// all witnesses make it for the same statement: 2,000 on one disk then take 0.4 s.
+	maxSpare = 256 << 10
 )
 
 // OpenLog returns the log of that name and its records, none if it is new. Each

@@ -18,7 +18,7 @@ import (
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/ledgertest"
 	"halden.example/halden/internal/testkit/testnet"
-	"halden.example/halden/lab/standin"
+	"halden.example/halden/lab/fakebls"
 )
 
 // long has 150 statements, a millisecond apart: handovers at 7 and 29, and a batch at every tenth.
@@ -182,7 +182,7 @@ func TestDaysUntilFull(t *testing.T) {
 // The certificates are those of an ordinary day: the nearest 1,400 of 2,000, of whom 2% lose a packet.
 func TestAnEmptyStatementIsCheap(t *testing.T) {
 	const statements = 70_000 // into a second volume of the index
-	network, r, m := standin.NewNetwork(2000, 1400), rand.New(rand.NewPCG(1, 1)), new(disk.Memory)
+	network, r, m := fakebls.NewNetwork(2000, 1400), rand.New(rand.NewPCG(1, 1)), new(disk.Memory)
 	l := testnet.Must(ledger.Open(m, network.Roster, ledger.Config{Limits: ledger.Limits{Age: 30 * time.Minute}}))
 	nearest, noise := r.Perm(2000), rand.NewChaCha8([32]byte{})
 	c := network.Authority.Certify(network.Roster, &cosign.Stamp{}, cosign.Aggregate{})

@@ -11,7 +11,7 @@ import (
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testnet"
-	"halden.example/halden/lab/standin"
+	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/snapshot"
 )
 
@@ -88,7 +88,7 @@ func (t *thinker) certify(s *statement, ahead time.Duration) (signers []*member)
 	for _, m := range slices.Concat(t.witnesses[:t.rosters.liars], signers) {
 		i, _ := roster.Index(m.Name)
 		aggregate.Signers.Add(i)
-		pieces = append(pieces, standin.SignerOf(m.Witness).Sign(p.Stamp.Message()))
+		pieces = append(pieces, fakebls.SignerOf(m.Witness).Sign(p.Stamp.Message()))
 	}
 	aggregate.Signature = testnet.Must(t.crypto.Add(pieces))
 	if s.certificate == nil {

@@ -26,7 +26,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testworld"
-	"halden.example/halden/lab/standin"
+	"halden.example/halden/lab/fakebls"
 )
 
 // An Outcome is what came of one seed.
@@ -41,7 +41,7 @@ type thinker struct {
 	Outcome
 	world  *testworld.World
 	rand   *rand.Rand
-	crypto standin.Crypto
+	crypto fakebls.Crypto
 	trace  io.Writer
 	began  time.Time
 

@@ -13,7 +13,7 @@ import (
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
-	"halden.example/halden/lab/standin"
+	"halden.example/halden/lab/fakebls"
 )
 
 // delay is what every message takes. The authority is quick, so that it can do much within one stamp's freshness.
@@ -110,9 +110,9 @@ func (t *thinker) start(m *member) {
 	t.world.Start(core.Peer(m.Name), &t.crypto, func(env core.Env) core.Machine {
 		env.Clock = skewedClock{env.Clock, m.skew}
 		m.machine = testnet.Must(witness.New(env, witness.Config{
-			Roster: t.rosters.first.Roster, FS: m.disk, Signer: standin.SignerOf(m.Witness), TransportKey: m.transportKey,
+			Roster: t.rosters.first.Roster, FS: m.disk, Signer: fakebls.SignerOf(m.Witness), TransportKey: m.transportKey,
 			Replicas: []core.Peer{authority}, Address: m.Name,
-			Audit: func(r witness.Release) error { t.released(m, r); return nil },
+			Audit: func(r witness.AuditEntry) error { t.released(m, r); return nil },
 		}))
 		return m.machine
 	})
@@ -126,7 +126,7 @@ func (t *thinker) restart(m *member, why string) {
 }
 
 // released holds each piece against the promise.
-func (t *thinker) released(m *member, r witness.Release) {
+func (t *thinker) released(m *member, r witness.AuditEntry) {
 	s := t.statements[r.Root]
 	t.note("  %v, with head %d, signs %v", m, m.head(), s)
 	if before := m.signed[r.Number]; before != nil && before != s {

@@ -45,7 +45,7 @@ const meanings = {
 };
 
 function describeWitness(w, live, roster) {
-  const {className, label} = stateOf(live.states[w.index]), marks = w.marks ?? [];
+  const {className, label} = stateOf(live.states[w.index]), attendance = w.attendance ?? [];
   const relays = (w.relays ?? []).map(i => roster.names[i]).flatMap((name, i) => [i ? ", " : "", el("a", {href: linkTo("witness", name)}, name)]);
   const facts = {
     "Country": [countryName(w.country)],
@@ -59,7 +59,7 @@ function describeWitness(w, live, roster) {
     el("p", {className: "figure"}, w.name),
     el("p", {className: "lead"}, el("i", {className}), el("b", {}, label), ". ", meanings[className]),
     el("dl", {}, ...Object.entries(facts).map(([term, value]) => el("div", {}, el("dt", {}, term), el("dd", {}, ...value)))),
-    el("div", {className: "marks"}, ...marks.map(m => el("i", {className: m.signed ? "signed" : "unknown", title: count(m.number)}))),
-    el("p", {}, `A signer of ${marks.filter(m => m.signed).length} of the last ${marks.length} full certificates.`),
+    el("div", {className: "attendance"}, ...attendance.map(m => el("i", {className: m.signed ? "signed" : "unknown", title: count(m.number)}))),
+    el("p", {}, `A signer of ${attendance.filter(m => m.signed).length} of the last ${attendance.length} full certificates.`),
   ];
 }

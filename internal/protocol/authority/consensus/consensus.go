@@ -8,7 +8,7 @@
 //     the leader's own sync nor a lost packet adds much to the wait for a commit.
 //   - election.go: timers that follow measured round trips, and come from the
 //     machine's seeded randomness instead of the library's. successor.go says who
-//     stands first, and transfers leadership.
+//     stands first, and transfers leadership. lossy.go replaces a leader with a bad link.
 //   - members.go: founding the group, and replacing a replica that lost its disk.
 //   - guard.go: disks that have gone back in time, and secure.go: which entries
 //     outlast one of those.
@@ -86,6 +86,8 @@ type Node struct {
 	repairAt time.Time
 
 	elections
+	beatCount
+	beatWatch
 	guard
 	keepalives
 	sender

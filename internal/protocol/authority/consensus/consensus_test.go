@@ -167,7 +167,7 @@ func TestAppendsThatComeTogetherShareASync(t *testing.T) {
 	}
 }
 
-func TestALeaderThatExcusedItselfIsWaitedFor(t *testing.T) {
+func TestALeaderThatExtendedItsTimeoutIsWaitedFor(t *testing.T) {
 	w, group := newGroup(t)
 	term := group[1].Term()
 	group[0].ExtendTimeout(3 * time.Second)

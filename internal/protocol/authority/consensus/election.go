@@ -74,7 +74,7 @@ func (n *Node) changeRole(s *raft.SoftState) {
 	case n.role == raft.StateLeader:
 		n.heard, n.beatAt, n.candidacies, n.changing = map[uint64]time.Time{}, n.now.Add(heartbeat), 0, 0
 		n.feeds, n.inherited = feeds{urgent: true, fed: map[uint64]*feed{}}, n.store.last()
-		n.successor, n.transfer = raft.None, transfer{}
+		n.successor, n.transfer, n.beatCount = raft.None, transfer{}, beatCount{numbered: map[uint64]uint64{}}
 		for _, m := range n.store.members {
 			n.heard[m.ID] = n.now
 		}
@@ -179,7 +179,7 @@ func (n *Node) beat() {
 		n.restart()
 		return
 	}
-	n.beatAt = n.now.Add(heartbeat)
+	n.beatAt, n.beats = n.now.Add(heartbeat), n.beats+1
 	n.tendImages()
 	n.nameSuccessor()
 	n.urgeTransferee()

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,5 +41,57 @@ func TestALeaderOutlastsTheOnsetOfASlowPath(t *testing.T) {
 	}
 	if w.RunUntil(3*time.Second, func() bool { return !group[0].Elected() }) {
 		t.Errorf("it resigned after %v of virtual time", w.Now().Sub(onset))
+	}
+}
+
+// The follower has acknowledged an entry, and is cut off before it hears of the commit.
+// When it returns, the leader has compacted that entry away, and no longer knows its term.
+func TestAFollowerThatFellBehindDoesNotDeposeTheLeader(t *testing.T) {
+	w, group := newGroup(t)
+	leader, term, cut := group[0], group[0].Term(), false
+	w.Path = func(_, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if cut && to == "@c" {
+			return nil, 0
+		}
+		return m, 10 * time.Millisecond
+	}
+	leader.Propose([]byte("acknowledged"), false)
+	w.Wake(leader.env.Self)
+	cut = true
+	for range 4 * keptEntries {
+		leader.Propose(make([]byte, 100), false)
+		w.Wake(leader.env.Self)
+		w.Run(time.Millisecond)
+	}
+	cut = false
+	if w.Run(3 * time.Second); leader.Term() != term || len(group[2].state) != len(leader.state) {
+		t.Errorf("the term went from %d to %d, and the follower has %d of %d bytes", term, leader.Term(), len(group[2].state), len(leader.state))
+	}
+}
+
+// Half of the packets are lost on the bad links, but never enough in a row for a timeout.
+func TestALeaderIsReplacedOnlyIfTheBadLinkIsItsOwn(t *testing.T) {
+	for name, c := range map[string]struct {
+		bad      []core.Peer
+		replaced bool
+	}{
+		"the leader's": {[]core.Peer{"@a"}, true},
+		"a follower's": {[]core.Peer{"@c"}, false},
+		"everyone's":   {[]core.Peer{"@a", "@b", "@c"}, false},
+	} {
+		w, group := newGroup(t)
+		w.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+			if (slices.Contains(c.bad, from) || slices.Contains(c.bad, to)) && w.Now().UnixMilli()%480 < 240 {
+				return nil, 0
+			}
+			return m, 10 * time.Millisecond
+		}
+		if len(c.bad) == len(group) {
+			w.Run(8 * time.Second) // until they know how bad the other links are, any may lead
+		}
+		term := group[1].Term()
+		if replaced := w.RunUntil(2*time.Second, func() bool { return group[1].Term() > term }); replaced != c.replaced {
+			t.Errorf("with %s link bad, the leader was replaced: %v", name, replaced)
+		}
 	}
 }

@@ -37,7 +37,7 @@ type guard struct {
 // long path, a busy leader is always further on than anything that a follower knows to be
 // committed.
 type goal struct {
-	term, index uint64
+	term, index uint64    // the leader's term, and its last index then
 	until       time.Time // when it is replaced by a newer one
 }
 
@@ -163,7 +163,7 @@ func (n *Node) receiveRaft(from core.Peer, envelope *wire.Raft) {
 	}
 	switch m.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if n.inLease(m) || !n.maySupport(m.GetLogTerm(), m.GetIndex()) {
+		if n.ignoresCandidate(from) || n.inLease(m) || !n.maySupport(m.GetLogTerm(), m.GetIndex()) {
 			return
 		}
 		if !n.yield(m) {
@@ -185,7 +185,9 @@ func (n *Node) receiveRaft(from core.Peer, envelope *wire.Raft) {
 		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if m.GetTerm() >= n.Term() {
-			n.follow(from, m, envelope)
+			if !n.ignores(from, m.GetTerm(), envelope.Beat) {
+				n.follow(from, m, envelope)
+			}
 			return
 		}
 	default:
@@ -218,6 +220,13 @@ func (n *Node) follow(from core.Peer, m *raftpb.Message, envelope *wire.Raft) {
 		}
 	case raftpb.MsgHeartbeat:
 		match := max(envelope.Match, m.GetCommit())
+		if match > n.store.applied && match <= n.store.last() && envelope.MatchTerm == 0 {
+			// The leader has compacted that entry away, and will send an image. Nothing
+			// shows whether the entries here are still the leader's, so none is committed.
+			m.Commit = nil
+			n.step(m)
+			return
+		}
 		if match > n.store.last() || match > n.store.applied && n.store.termAt(match) != envelope.MatchTerm {
 			// A leader never takes back what it believes a follower to hold, and
 			// Raft would panic at this heartbeat. A new term makes it look again.

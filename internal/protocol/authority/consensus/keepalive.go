@@ -32,7 +32,8 @@ type peer struct {
 	wire.Keepalive
 	at        time.Time       // when the keepalive came
 	confirmed time.Time       // when one last showed that the peer hears this replica
-	trips     []time.Duration // the last four round trips
+	trips     []time.Duration // the last four round trips; a keepalive that was lost counts as the next
+	missed    uint32          // one bit for each of the last keepalives, set if it was lost
 	offset    time.Duration   // how far its wall clock is ahead
 	raftID    uint64          // from its last Raft message
 }
@@ -43,9 +44,9 @@ func (p *peer) trip() time.Duration { return slices.Min(p.trips) }
 // A Neighbour is another replica that hears this one and is heard by it.
 type Neighbour struct {
 	wire.Fitness
-	Peer   core.Peer
-	Voter  bool
-	Trip   time.Duration
+	Peer   core.Peer     // its name
+	Voter  bool          // its present life has a vote
+	Trip   time.Duration // the least of the last four round trips
 	Offset time.Duration // how far its clock is ahead
 }
 
@@ -203,7 +204,13 @@ func (n *Node) receiveKeepalive(from core.Peer, m *wire.Keepalive) {
 	}
 	p.Keepalive, p.at = *m, n.now
 	if trip := n.now.Sub(n.epoch) - m.Echo; trip >= 0 && trip < maxTrip {
-		p.trips, p.confirmed = append(p.trips[max(0, len(p.trips)-3):], trip), n.now
+		// Each keepalive that was lost ages the older trips too, or a path that turns both slow and
+		// lossy would pass for quick for seconds.
+		due := min(max(1, int((n.now.Sub(p.confirmed)+keepaliveEvery/2)/keepaliveEvery)), 4)
+		for range due {
+			p.trips, p.missed = append(p.trips[max(0, len(p.trips)-3):], trip), p.missed<<1|1
+		}
+		p.missed, p.confirmed = p.missed&^1, n.now
 		p.offset = time.UnixMilli(m.Wall).Add(p.trip() / 2).Sub(n.env.Clock.Wall())
 	}
 	if m.ID == n.lead && m.Resigned == n.Term() && n.role == raft.StateFollower {

@@ -20,9 +20,9 @@ const maxMembers = 32
 // A Member is one life of a replica, from an empty disk to the loss of that disk.
 // Its ID is random, so the next life cannot be taken for it, nor cast its vote.
 type Member struct {
-	ID    uint64    `json:"-"`
-	Peer  core.Peer `json:"peer"`
-	Voter bool      `json:"voter"`
+	ID    uint64    `json:"-"`     // Raft's; never 0
+	Peer  core.Peer `json:"peer"`  // the replica, which may have an old life and a new one for a while
+	Voter bool      `json:"voter"` // false until it has caught up
 }
 
 func (m *Member) code(c *wire.Codec) {

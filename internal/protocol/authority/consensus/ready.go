@@ -10,9 +10,6 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// MaxEntry bounds an entry, which has to fit in one message.
-const MaxEntry = wire.MaxSize - 1<<10
-
 // longTrip is a round trip that is worth extra packets, or some risk, to save.
 const longTrip = 100 * time.Millisecond
 
@@ -130,13 +127,13 @@ func (n *Node) send(m *raftpb.Message) {
 	}
 	body, err := proto.Marshal(m)
 	must(err)
-	out := &wire.Raft{Group: n.store.group, Body: body, Doubt: n.doubt, Busy: max(0, n.busyUntil.Sub(n.now)), Successor: n.successor}
+	out := wire.Raft{Group: n.store.group, Body: body, Doubt: n.doubt, Busy: max(0, n.busyUntil.Sub(n.now)), Successor: n.successor}
 	copies := 1
 	switch m.GetType() {
 	case raftpb.MsgHeartbeat:
 		out.Match = n.progress(m.GetTo()).Match
 		out.MatchTerm, out.Secured = n.store.termAt(out.Match), min(n.secured, out.Match)
-		copies = n.copiesFor(to)
+		out.Beat, copies = n.number(m.GetTo()), n.copiesFor(to)
 	case raftpb.MsgApp:
 		out.Match = n.shared(m.GetTo())
 	case raftpb.MsgSnap:
@@ -157,7 +154,8 @@ func (n *Node) send(m *raftpb.Message) {
 		copies = 2 * n.copiesFor(to)
 	}
 	for range copies {
-		n.env.Net.Send(out, to)
+		n.env.Net.Send(new(out), to)
+		out.Beat = 0
 	}
 }
 

@@ -22,8 +22,8 @@ const (
 
 // An image is all that the log up to some entry comes to.
 type image struct {
-	members []Member
-	state   []byte
+	members []Member // the group at that entry
+	state   []byte   // from [Application.State]
 }
 
 func (m *image) Code(c *wire.Codec) {
@@ -33,7 +33,7 @@ func (m *image) Code(c *wire.Codec) {
 
 // A base is the first record on disk.
 type base struct {
-	group, id, index, term uint64
+	group, id, index, term uint64 // of the group and this member; of the last entry in the image
 	image
 }
 
@@ -46,14 +46,14 @@ func (m *base) Code(c *wire.Codec) {
 
 // An update is any later record. Its entries replace those from the same index on.
 type update struct {
-	term, vote, commit, first uint64
-	entries                   []storedEntry
+	term, vote, commit, first uint64        // Raft's hard state; the index of entries[0]
+	entries                   []storedEntry // consecutive; may be empty
 }
 
 type storedEntry struct {
-	term    uint64
-	members bool // it is a change of members
-	data    []byte
+	term    uint64 // in which it was proposed
+	members bool   // it is a change of members
+	data    []byte // the application's entry, or the change
 }
 
 func (m *update) Code(c *wire.Codec) {
@@ -79,7 +79,7 @@ func encodeUpdate(hard *raftpb.HardState, entries []*raftpb.Entry) []byte {
 // storage is the log on disk, with a copy in memory for Raft to read.
 type storage struct {
 	*raft.MemoryStorage
-	writer    *writer
+	writer    *writer           // the only way to the file
 	group, id uint64            // of the Raft group, 0 before joining one; and of this member
 	hard      *raftpb.HardState // term, vote and commit index, perhaps not on disk yet
 	applied   uint64            // the last index given to the application

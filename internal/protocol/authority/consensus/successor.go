@@ -65,6 +65,13 @@ func (n *Node) Transfer(to core.Peer) {
 	}
 }
 
+// Resign stops leading, so that the others hold an election.
+func (n *Node) Resign() {
+	if n.role == raft.StateLeader {
+		n.restart()
+	}
+}
+
 func (n *Node) urgeTransferee() {
 	if n.transferring() {
 		m := n.message(raftpb.MsgTimeoutNow, n.transferee)

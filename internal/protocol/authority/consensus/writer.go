@@ -27,9 +27,9 @@ type writer struct {
 type write struct {
 	records [][]byte          // to append
 	answers []*raftpb.Message // to send once they are on disk
-	began   time.Time
+	began   time.Time         // when it left the queue
 
-	once       sync.Once
+	once       sync.Once // so that only one goroutine makes it
 	background *disk.Job // nil if the machine waits for it
 	err        error     // valid once it is done
 }

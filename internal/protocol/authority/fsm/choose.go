@@ -25,7 +25,7 @@ const (
 // too, unless both only advance its serial. Those edits commute, as do edits of
 // different names, so the result is always the same as if the changes had been made in order.
 type Queue struct {
-	Changes []*Change
+	Changes []*Change // in rising order of Seq
 	// Load returns a stored change, or nil if this replica does not have it yet.
 	// Nothing overtakes such a change, since its names are not known.
 	Load func(cosign.Digest) []byte
@@ -163,7 +163,7 @@ func (q Queue) choose(want func(c *Change, taken int) bool) (chosen []*Change) {
 	return chosen
 }
 
-// advanced marks the hash of a name whose serial is advanced. Most changes do that to the apex.
+// advanced fingerprints the hash of a name whose serial is advanced. Most changes do that to the apex.
 const advanced = 1
 
 // names returns the sorted hashes of the names that c touches. If two collide, a change

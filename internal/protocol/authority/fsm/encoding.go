@@ -16,12 +16,12 @@ const format = "halden-agenda/v2"
 type encoded struct {
 	*State
 	proposed []*Proposed // at most one
-	done     []done
+	done     []done      // the receipts of published changes, oldest first
 }
 
 type done struct {
-	Mark
-	number uint64
+	Fingerprint
+	number uint64 // of the statement that has the change
 }
 
 // Bytes returns the state's encoding, which is the same on every replica.
@@ -32,7 +32,7 @@ func (st *State) Bytes() []byte {
 	}
 	for i, id := range st.released {
 		r := st.receipts[id]
-		e.done[i] = done{Mark{id, r.sum}, r.number}
+		e.done[i] = done{Fingerprint{id, r.sum}, r.number}
 	}
 	return disk.Seal(format, wire.Marshal(&e))
 }
@@ -100,7 +100,7 @@ func (e *encoded) Code(c *wire.Codec) {
 	e.Average.code(c)
 	e.refusals.code(c)
 	wire.List(c, &e.done, Retention, func(d *done) {
-		d.Mark.code(c)
+		d.Fingerprint.code(c)
 		wire.Number(c, &d.number)
 	})
 }

@@ -13,8 +13,8 @@ import (
 // MaxReplicas bounds the authority.
 const MaxReplicas = 9
 
-// MaxMarks bounds the changes of one statement, so that an [Adopt] fits in an entry.
-const MaxMarks = 5900
+// MaxChanges bounds the changes of one statement, so that an [Adopt] fits in an entry.
+const MaxChanges = 5900
 
 // An Entry is one step of the replicated log: a pointer to one of the structs in this file,
 // or to a [Refuse] or a [SetToken].
@@ -25,7 +25,7 @@ type Entry interface {
 
 // A Change is acknowledged once it is applied.
 type Change struct {
-	Mark
+	Fingerprint
 	// Either Data is the encoded change, or Stored names it, and it was on a
 	// majority of the replicas' disks before the entry was proposed.
 	Data   []byte
@@ -50,27 +50,27 @@ func (c *Change) IsBatch() bool { return c.Stored.Size > 0 }
 // Issue adds the next statement. Its changes are named by Seq, in the order of its
 // payload. Those are coded as runs, so that the entry which every statement waits for is short.
 type Issue struct {
-	Number        uint64
-	Tick          int64
-	Bytes         []byte
-	Batch, Inline []uint64
+	Number        uint64          // the entry does nothing unless this is one past [State.Last]
+	Tick          int64           // when it was due, in Unix nanoseconds
+	Bytes         []byte          // the statement
+	Batch, Inline []uint64        // the Seq of each change in the two parts of its payload
 	Parts         []cosign.Digest // the segments with which Inline begins
 	Released      uint64          // the leader has published this much
 }
 
 // Certify records a statement's certificate.
 type Certify struct {
-	Number      uint64
-	Certificate []byte
+	Number      uint64 // of an open statement, or the entry does nothing
+	Certificate []byte // only the first is kept
 }
 
 // Adopt takes over a statement that the witnesses know and the state has lost,
 // in place of any that it has from that number on.
 type Adopt struct {
-	Number    uint64
-	Bytes     []byte
-	Marks     []Mark
-	Published bool
+	Number       uint64        // past [State.Released], or the entry does nothing
+	Bytes        []byte        // the statement
+	Fingerprints []Fingerprint // of the changes in it
+	Published    bool          // it has a certificate, so all up to it is released
 }
 
 // Abandon drops a stored change of which every copy has been lost, or a change that
@@ -79,22 +79,22 @@ type Abandon struct{ Seq uint64 }
 
 // SetReplicas says which replicas there should be.
 type SetReplicas struct {
-	Revision uint64
-	Replicas []core.Peer
+	Revision uint64      // the entry does nothing unless this is [State.Revision]
+	Replicas []core.Peer // all of them; never empty
 }
 
 // Proposed puts a roster up for approval or, without a file, withdraws it.
 type Proposed struct {
-	Revision     uint64
-	From, Roster cosign.Hash // the ids of the present roster and the next
-	File         cosign.Digest
+	Revision     uint64        // the entry does nothing unless this is [State.Revision]
+	From, Roster cosign.Hash   // the ids of the present roster and the next
+	File         cosign.Digest // names the next roster's file, in the blob store
 }
 
 // Approve records an operator's verified approval.
 type Approve struct {
-	Roster    cosign.Hash
-	Witness   int
-	Signature cosign.Signature
+	Roster    cosign.Hash      // the id of the proposed one, or the entry does nothing
+	Witness   int              // its index in the present roster
+	Signature cosign.Signature // of [cosign.ApprovalMessage]
 }
 
 func (*Change) kind() byte      { return 1 }
@@ -124,13 +124,13 @@ func Decode(data []byte) (Entry, error) {
 	return nil, fmt.Errorf("an entry of unknown kind %d", data[0])
 }
 
-func (m *Mark) code(c *wire.Codec) {
+func (m *Fingerprint) code(c *wire.Codec) {
 	c.Fixed(m.ID[:])
 	c.Fixed(m.Sum[:])
 }
 
 func (e *Change) Code(c *wire.Codec) {
-	e.Mark.code(c)
+	e.Fingerprint.code(c)
 	if c.Bytes(&e.Data, wire.MaxInline); len(e.Data) == 0 {
 		c.Digest(&e.Stored)
 	}
@@ -163,7 +163,7 @@ func codeSeqs(c *wire.Codec, seqs *[]uint64) {
 			runs = append(runs, run{first: seq})
 		}
 	}
-	wire.List(c, &runs, MaxMarks, func(r *run) {
+	wire.List(c, &runs, MaxChanges, func(r *run) {
 		wire.Number(c, &r.first)
 		wire.Number(c, &r.more)
 	})
@@ -184,7 +184,7 @@ func (e *Certify) Code(c *wire.Codec) {
 func (e *Adopt) Code(c *wire.Codec) {
 	wire.Number(c, &e.Number)
 	c.Bytes(&e.Bytes, wire.MaxStatement)
-	wire.List(c, &e.Marks, MaxMarks, func(m *Mark) { m.code(c) })
+	wire.List(c, &e.Fingerprints, MaxChanges, func(m *Fingerprint) { m.code(c) })
 	c.Bool(&e.Published)
 }
 

@@ -39,41 +39,44 @@ type State struct {
 	// an operator's request cannot undo a later one.
 	Revision  uint64
 	Replicas  []core.Peer // empty until it is first changed
-	Proposed  *Proposed
-	Approvals []Approve // of Proposed, by witness
-	Tokens    []*Token  // oldest first
+	Proposed  *Proposed   // the next roster; nil unless one waits for approval
+	Approvals []Approve   // of Proposed, by witness
+	Tokens    []*Token    // oldest first
 
-	Average  Average // as the last change set it
-	refusals refusals
+	Average  Average  // as the last change set it
+	refusals refusals // the gate's recent ones
 
-	receipts map[[16]byte]receipt
-	released [][16]byte // the receipts that may be forgotten, oldest first
+	receipts map[[16]byte]receipt // by ID: every change in Backlog and Open, and the last [Retention] that were published
+	released [][16]byte           // the receipts that may be forgotten, oldest first
 }
 
-// A Mark tells a repeated change from another with the same ID.
-type Mark struct{ ID, Sum [16]byte }
+// A Fingerprint tells a repeated change from another with the same ID.
+type Fingerprint struct {
+	ID  [16]byte // from the submitter's key
+	Sum [16]byte // the first half of the SHA-256 of the whole change
+}
 
-// MarkOf returns the mark of an encoded change.
-func MarkOf(data []byte) Mark {
+// FingerprintOf returns the fingerprint of an encoded change.
+func FingerprintOf(data []byte) Fingerprint {
 	sum := sha256.Sum256(data)
-	return Mark{[16]byte(data), [16]byte(sum[:])}
+	return Fingerprint{[16]byte(data), [16]byte(sum[:])}
 }
 
 type receipt struct {
-	sum    [16]byte
-	number uint64
+	sum    [16]byte // as in the change's [Fingerprint]
+	number uint64   // of its statement; 0 while it is in the backlog
 }
 
 // A Statement is committed, and so is the only one that its number will have.
 type Statement struct {
-	Number uint64
-	Bytes  []byte
-	Tick   int64 // 0 if it was adopted
+	Number uint64 // one more than that of the one before
+	Bytes  []byte // as signed
+	Tick   int64  // 0 if it was adopted
 	// Batch and Inline make up its payload. If it was adopted they only list what
 	// is in it, and the bytes have to be found by their digests.
 	Batch, Inline []*Change
 	Parts         []cosign.Digest // the segments with which Inline begins
-	Certificate   []byte
+	Certificate   []byte          // nil until a [Certify] is applied
 }
 
 // New returns the state before any entry.
@@ -237,14 +240,14 @@ func (st *State) adopt(e *Adopt) (released []*Statement) {
 	}
 	if s := st.Statement(e.Number); s == nil || !bytes.Equal(s.Bytes, e.Bytes) {
 		st.retract(e.Number)
-		marked := map[[16]byte]bool{}
-		for _, m := range e.Marks {
-			marked[m.ID] = true
+		listed := map[[16]byte]bool{}
+		for _, m := range e.Fingerprints {
+			listed[m.ID] = true
 		}
-		s = &Statement{Number: e.Number, Bytes: e.Bytes, Inline: st.take(func(c *Change) bool { return marked[c.ID] }, e.Number)}
-		for _, m := range e.Marks {
+		s = &Statement{Number: e.Number, Bytes: e.Bytes, Inline: st.take(func(c *Change) bool { return listed[c.ID] }, e.Number)}
+		for _, m := range e.Fingerprints {
 			if _, known := st.receipts[m.ID]; !known {
-				s.Inline, st.receipts[m.ID] = append(s.Inline, &Change{Mark: m}), receipt{m.Sum, e.Number}
+				s.Inline, st.receipts[m.ID] = append(s.Inline, &Change{Fingerprint: m}), receipt{m.Sum, e.Number}
 			}
 		}
 		st.Open = append(st.Open, s)
@@ -270,12 +273,12 @@ func (st *State) retract(number uint64) {
 	slices.SortFunc(st.Backlog, func(a, b *Change) int { return cmp.Compare(a.Seq, b.Seq) })
 }
 
-// Marks returns the marks of a list of encoded changes.
-func Marks(data []byte) ([]Mark, error) {
+// Fingerprints returns the fingerprints of a list of encoded changes.
+func Fingerprints(data []byte) ([]Fingerprint, error) {
 	changes, err := snapshot.ParseChanges(data)
-	marks := make([]Mark, len(changes))
+	fingerprints := make([]Fingerprint, len(changes))
 	for i, c := range changes {
-		marks[i] = MarkOf(snapshot.AppendChange(nil, c))
+		fingerprints[i] = FingerprintOf(snapshot.AppendChange(nil, c))
 	}
-	return marks, err
+	return fingerprints, err
 }

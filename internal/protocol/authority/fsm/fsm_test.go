@@ -21,19 +21,19 @@ func change(key string, size int, names ...string) *Change {
 		c.Edits = append(c.Edits, snapshot.Edit{Op: snapshot.Replace, Name: testnet.Must(snapshot.ParseName(name)), Records: []snapshot.Record{record}})
 	}
 	data := snapshot.AppendChange(nil, c)
-	return &Change{Mark: MarkOf(data), Data: data}
+	return &Change{Fingerprint: FingerprintOf(data), Data: data}
 }
 
 func story() []Entry {
 	return []Entry{
-		change("a", 1, "a."), change("b", 1, "b."), &Change{Mark: Mark{ID: [16]byte{1}}, Stored: cosign.Digest{Size: 1 << 20}},
+		change("a", 1, "a."), change("b", 1, "b."), &Change{Fingerprint: Fingerprint{ID: [16]byte{1}}, Stored: cosign.Digest{Size: 1 << 20}},
 		&Issue{Number: 1, Tick: 1, Bytes: []byte("one"), Inline: []uint64{1}},
 		&Certify{Number: 1, Certificate: []byte("certificate")},
 		&Issue{Number: 2, Tick: 2, Bytes: []byte("two"), Inline: []uint64{2}, Released: 1},
 		&SetReplicas{Replicas: []core.Peer{"@r"}},
 		&Proposed{Revision: 1, Roster: cosign.Hash{1}, File: cosign.Digest{Size: 1}},
 		&Approve{Roster: cosign.Hash{1}, Witness: 3},
-		&Adopt{Number: 3, Bytes: []byte("three"), Marks: []Mark{{ID: [16]byte{2}}}},
+		&Adopt{Number: 3, Bytes: []byte("three"), Fingerprints: []Fingerprint{{ID: [16]byte{2}}}},
 		&Abandon{Seq: 3},
 	}
 }
@@ -73,7 +73,7 @@ func TestAdoptingARivalReturnsOurChangesToTheBacklog(t *testing.T) {
 	a := play(change("a", 1, "a."), change("b", 1, "b."), c,
 		&Issue{Number: 1, Tick: 1, Bytes: []byte("ours"), Inline: []uint64{1, 2}},
 		&Issue{Number: 2, Tick: 2, Bytes: []byte("ours too")},
-		&Adopt{Number: 1, Bytes: []byte("theirs"), Marks: []Mark{change("b", 1, "b.").Mark, c.Mark, change("d", 1, "d.").Mark}},
+		&Adopt{Number: 1, Bytes: []byte("theirs"), Fingerprints: []Fingerprint{change("b", 1, "b.").Fingerprint, c.Fingerprint, change("d", 1, "d.").Fingerprint}},
 		change("d", 1, "d."))
 	if a.Last() != 1 || len(a.Backlog) != 1 || a.Backlog[0].Seq != 1 || a.InlineBytes != len(a.Backlog[0].Data) {
 		t.Fatalf("%+v", a)
@@ -201,7 +201,7 @@ func TestABacklogOnOneNameIsWorkedOff(t *testing.T) {
 	arrive(200)
 	for number := uint64(1); number <= 20; number++ {
 		arrive(40)
-		a.Apply(&Issue{Number: number, Tick: 1, Inline: Seqs(Queue{Changes: a.Backlog}.Small(30<<10, MaxMarks)), Released: number - 1})
+		a.Apply(&Issue{Number: number, Tick: 1, Inline: Seqs(Queue{Changes: a.Backlog}.Small(30<<10, MaxChanges)), Released: number - 1})
 	}
 	if len(a.Backlog) > 0 {
 		t.Errorf("%d changes are still waiting", len(a.Backlog))
@@ -221,7 +221,7 @@ func TestAShortChangePassesABacklogAndABatch(t *testing.T) {
 		a.Apply(c)
 	}
 	q := Queue{Changes: a.Backlog, Load: func(cosign.Digest) []byte { return data }}
-	for how, chosen := range map[string][]*Change{"segment": q.Small(20<<10, MaxMarks), "proposal": q.Smallest(500, MaxMarks)} {
+	for how, chosen := range map[string][]*Change{"segment": q.Small(20<<10, MaxChanges), "proposal": q.Smallest(500, MaxChanges)} {
 		if !slices.Contains(chosen, free) || slices.Contains(chosen, behindBatch) || slices.Contains(chosen, behindBacklog) {
 			t.Errorf("the %s has the changes %v", how, Seqs(chosen))
 		}
@@ -231,7 +231,7 @@ func TestAShortChangePassesABacklogAndABatch(t *testing.T) {
 func TestAdvancingTheSerialWaitsOnlyForOtherEditsOfTheApex(t *testing.T) {
 	advance := func(key string) *Change {
 		data := snapshot.AppendChange(nil, snapshot.Change{ID: snapshot.ChangeID(key), Edits: []snapshot.Edit{{Op: snapshot.Advance, Name: "\x00"}}})
-		return &Change{Mark: MarkOf(data), Data: data}
+		return &Change{Fingerprint: FingerprintOf(data), Data: data}
 	}
 	q := Queue{Changes: play(advance("a"), advance("b"), change("c", 1, "."), advance("d")).Backlog}
 	for i, want := range []bool{true, true, false, false} {

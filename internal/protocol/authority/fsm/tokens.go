@@ -19,7 +19,7 @@ const (
 
 // A Token lets its bearer submit changes.
 type Token struct {
-	Name  string
+	Name  string            // the operator's for it
 	Hash  [sha256.Size]byte // of the secret
 	Scope []snapshot.Name   // it may edit these names and those below them; if there are none, all
 }
@@ -31,7 +31,7 @@ func (t *Token) ID() string { return fmt.Sprintf("%s (%x)", t.Name, t.Hash[:8]) 
 
 // SetToken adds a token or, without a hash, revokes the one of that name.
 type SetToken struct {
-	Revision uint64
+	Revision uint64 // the entry does nothing unless this is [State.Revision]
 	Token
 }
 

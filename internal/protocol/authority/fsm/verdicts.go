@@ -22,24 +22,24 @@ const (
 // later or under the next leader, after the client had been told that nothing was done.
 type Refuse struct {
 	attempt
-	Reason string
-	tick   int64 // of the last statement, when it was applied
+	Reason string // what the client is told
+	tick   int64  // of the last statement, when it was applied
 }
 
 // An attempt is what is refused. The same key with other edits, or forced, is another.
 type attempt struct {
-	Mark
-	force bool
+	Fingerprint
+	force bool // as in [Change]
 }
 
 // NewRefuse returns the entry that refuses c.
 func NewRefuse(c *Change, reason error) *Refuse {
 	text := reason.Error()
-	return &Refuse{attempt: attempt{c.Mark, c.Force}, Reason: text[:min(len(text), maxReason)]}
+	return &Refuse{attempt: attempt{c.Fingerprint, c.Force}, Reason: text[:min(len(text), maxReason)]}
 }
 
 func (e *Refuse) Code(c *wire.Codec) {
-	e.Mark.code(c)
+	e.Fingerprint.code(c)
 	c.Bool(&e.force)
 	c.String(&e.Reason, maxReason)
 }
@@ -79,7 +79,7 @@ func (r *refusals) code(c *wire.Codec) {
 
 // Refusal returns why a change was refused, or "" if it was not, lately.
 func (st *State) Refusal(c *Change) string {
-	if e := st.refusals.index[attempt{c.Mark, c.Force}]; e != nil && !e.over(st.Tick) {
+	if e := st.refusals.index[attempt{c.Fingerprint, c.Force}]; e != nil && !e.over(st.Tick) {
 		return e.Reason
 	}
 	return ""
@@ -87,7 +87,7 @@ func (st *State) Refusal(c *Change) string {
 
 // An Average is the moving average of the number of delegations, at one moment.
 type Average struct {
-	Millionths int64
+	Millionths int64 // of a delegation
 	Time       int64 // in Unix milliseconds
 }
 

@@ -20,14 +20,13 @@ const (
 )
 
 // files keeps each minute's certificates in a file of their own, and uses it again
-// 64 minutes later. Nothing is synced, since that would slow the syncs that statements
-// wait for. A file that a crash has torn fails its checksum, and like one that could
-// not be written, it leaves a gap that the other replicas fill.
+// 64 minutes later. No statement waits for them to be saved. A file that is damaged, or
+// could not be written, leaves a gap that the other replicas fill.
 type files struct {
 	fs     disk.FS
 	dirty  map[int64]bool // the minutes that have gained a certificate since they were saved
-	saveAt time.Time
-	saving *disk.Job // nil before the first
+	saveAt time.Time      // nothing is saved before this
+	saving *disk.Job      // nil before the first
 }
 
 func minuteOf(unixMilli int64) int64 { return unixMilli / time.Minute.Milliseconds() }
@@ -78,20 +77,8 @@ func (f *files) save(now time.Time, s *Store) {
 		for _, minute := range minutes {
 			contents := file(slices.DeleteFunc(slices.Clone(all), func(h *held) bool { return minuteOf(h.time) != minute }))
 			if len(contents) > 0 {
-				overwrite(f.fs, fileOf(minute), disk.Seal(fileFormat, wire.Marshal(&contents)))
+				_ = disk.WriteFile(f.fs, fileOf(minute), disk.Seal(fileFormat, wire.Marshal(&contents)))
 			}
 		}
 	})
-}
-
-// overwrite does not empty the file first, since ext4 would then flush it on closing.
-func overwrite(fsys disk.FS, name string, data []byte) {
-	f, err := fsys.Create(name)
-	if err != nil {
-		return
-	}
-	defer f.Close()
-	if _, err := f.WriteAt(data, 0); err == nil {
-		_ = f.Truncate(int64(len(data)))
-	}
 }

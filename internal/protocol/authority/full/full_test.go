@@ -33,7 +33,7 @@ func (r *replica) Receive(from core.Peer, m wire.Message) { r.Keeper.Receive(fro
 
 func (r *replica) Wake() time.Time {
 	now := r.env.Clock.Now()
-	r.Tend(now, slices.DeleteFunc([]core.Peer{leader, standby}, func(p core.Peer) bool { return p == r.env.Self }), r.env.Self == leader)
+	r.Tend(now, slices.DeleteFunc([]core.Peer{leader, standby}, func(p core.Peer) bool { return p == r.env.Self }), true, r.env.Self == leader)
 	return core.Earliest(r.Keeper.Wake(now), now.Add(100*time.Millisecond))
 }
 
@@ -133,6 +133,27 @@ func TestGapsAreFilledAndRestartsLoseNothing(t *testing.T) {
 	testnet.Must(testnet.Must(p.disks[standby].Open(fmt.Sprintf("full.%02d", (p.Wall().Unix()/60-1)%64))).WriteAt([]byte("torn"), 100))
 	p.start(standby)
 	p.holds(t, standby, 61, 93)
+}
+
+func TestAWipedReplicaSaysThatItIsFillingUntilItHasThemAll(t *testing.T) {
+	p := newPair()
+	p.play(200, 10)
+	p.disks[standby] = new(disk.Memory)
+	p.start(standby)
+	if !p.RunUntil(time.Minute, func() bool { return !p.replicas[standby].Filling() }) {
+		t.Fatal("it fills for ever")
+	}
+	p.holds(t, standby, 1, 196) // the rest are not overdue
+}
+
+func TestAPowerCutOfAllLosesOnlyTheLastSeconds(t *testing.T) {
+	p := newPair()
+	p.play(80, 10)
+	p.Run(5 * time.Second)
+	p.Kill(leader)
+	p.disks[standby].Crash(nil)
+	p.start(standby)
+	p.holds(t, standby, 1, 80)
 }
 
 func TestAnHourIsKept(t *testing.T) {

@@ -41,15 +41,16 @@ const (
 type Keeper struct {
 	*Store
 	env      core.Env
-	ledger   *ledger.Ledger
-	interval time.Duration
-	files    files
+	ledger   *ledger.Ledger // has the statements and rosters against which arrivals are checked
+	interval time.Duration  // between ticks
+	files    files          // the store's copy on disk
 
 	// waiting holds those that are not in the store yet, in rising order, each number once.
 	waiting []arrival
 	others  []core.Peer // the other replicas
 	checkAt time.Time   // no signature is checked before this
 	askAt   time.Time   // no gap is asked for before this
+	gained  time.Time   // when it last filled a gap, or its ledger was behind
 	asked   int         // counts the questions, so that the other replicas take turns
 	tellAt  time.Time   // when the next witness is told
 	told    int         // counts those told, so that the witnesses take turns
@@ -60,13 +61,15 @@ type arrival struct {
 	cosign.Checkpoint
 	certificate []byte // nil for the leader's own
 
-	time      int64
-	aggregate cosign.Aggregate
+	time      int64            // of the leader's stamp, in Unix milliseconds
+	aggregate cosign.Aggregate // the leader's; unset if there is a certificate
 }
 
 // Open returns a keeper with what fsys still has of the last hour.
 func Open(env core.Env, fsys disk.FS, l *ledger.Ledger, interval time.Duration) *Keeper {
 	k := &Keeper{Store: NewStore(), env: env, ledger: l, interval: interval, files: files{fs: fsys, dirty: map[int64]bool{}}}
+	k.gained = env.Clock.Now()
+	k.filling.Store(true)
 	for _, c := range k.files.load() {
 		k.insert(c)
 	}
@@ -123,6 +126,9 @@ func (k *Keeper) Wake(now time.Time) time.Time {
 		if c, err := k.open(a); err == nil {
 			added := k.Add(c)
 			k.files.dirty[minuteOf(c.Time)] = true
+			if a.Number+uint64(overdue/k.interval) <= k.ledger.Head().Number {
+				k.gained = now
+			}
 			if a.certificate == nil {
 				k.env.Net.Send(&wire.Full{Certificate: added}, k.others...)
 			}
@@ -166,8 +172,12 @@ func (k *Keeper) open(a arrival) (*cosign.Certificate, error) {
 }
 
 // Tend does all that can wait. It should be called about ten times a second.
-func (k *Keeper) Tend(now time.Time, others []core.Peer, leading bool) {
-	k.others = others
+func (k *Keeper) Tend(now time.Time, others []core.Peer, caughtUp, leading bool) {
+	if k.others = others; !caughtUp {
+		k.gained = now
+	}
+	// It has all that there is once each of the others has been asked twice in vain.
+	k.filling.Store(now.Sub(k.gained) < time.Duration(2*len(others))*askEvery)
 	k.files.save(now, k.Store)
 	if len(others) > 0 && !now.Before(k.askAt) {
 		if ask := k.gaps(); ask != nil {

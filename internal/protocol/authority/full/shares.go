@@ -113,17 +113,17 @@ func (s *Store) counted(r *cosign.Roster, i int) *wire.Counted {
 	return m
 }
 
-// Marks returns those of witness i in r's newest certificates: at most so many, in rising order.
-func (s *Store) Marks(r *cosign.Roster, i, most int) (marks []Mark) {
+// Attendance returns those of witness i in r's newest certificates: at most so many, in rising order.
+func (s *Store) Attendance(r *cosign.Roster, i, most int) (list []Presence) {
 	all := s.signedBy(r)
 	for _, h := range all[max(len(all)-most, 0):] {
-		marks = append(marks, Mark{h.number, !h.absent.Has(i)})
+		list = append(list, Presence{h.number, !h.absent.Has(i)})
 	}
-	return marks
+	return list
 }
 
-// A Mark says whether a full certificate has a witness among its signers.
-type Mark struct {
+// A Presence says whether a full certificate has a witness among its signers.
+type Presence struct {
 	Number uint64 `json:"number"`
 	Signed bool   `json:"signed"`
 }

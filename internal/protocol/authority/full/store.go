@@ -18,21 +18,24 @@ const keptFor = Kept + time.Minute
 
 // A Store holds the last hour's full certificates: 2.3 MB for 2,000 witnesses. Any
 // goroutine may read it, and one may add to it.
-type Store struct{ contents atomic.Pointer[contents] }
+type Store struct {
+	contents atomic.Pointer[contents]
+	filling  atomic.Bool
+}
 
 // contents never change.
 type contents struct {
-	held     []*held // in rising order
-	outdated chan struct{}
+	held     []*held       // in rising order
+	outdated chan struct{} // closed when newer contents replace these
 }
 
 // A held is one full certificate.
 type held struct {
-	number uint64
+	number uint64      // of its statement
 	time   int64       // of its stamp, in Unix milliseconds
 	roster cosign.Hash // the id of the one that signed it
 	absent cosign.Set  // those who did not, who are the fewer
-	bytes  []byte
+	bytes  []byte      // as served
 }
 
 // NewStore returns an empty store.
@@ -96,6 +99,9 @@ func (s *Store) Newest() (uint64, []byte) {
 	}
 	return all[len(all)-1].number, all[len(all)-1].bytes
 }
+
+// Filling reports whether the other replicas may still have certificates that are missing here.
+func (s *Store) Filling() bool { return s.filling.Load() }
 
 // Changed returns a channel that is closed when the next certificate is added.
 func (s *Store) Changed() <-chan struct{} { return s.contents.Load().outdated }

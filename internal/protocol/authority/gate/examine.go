@@ -13,19 +13,19 @@ import (
 
 // A state is the zone after some changes, with what the rules must know of its past.
 type state struct {
-	snapshot *snapshot.Snapshot
-	verified snapshot.Hash // the root of the last snapshot that passed [zone.Verify]
-	average  fsm.Average
+	snapshot *snapshot.Snapshot // the zone
+	verified snapshot.Hash      // the root of the last snapshot that passed [zone.Verify]
+	average  fsm.Average        // of its number of delegations, for the hourly limit on removals
 }
 
 // An examination is all of a verdict that takes time: one change, tried on one state.
 type examination struct {
-	policy  Policy // off, if the change is forced
-	base    *snapshot.Snapshot
-	tried   *snapshot.Prepared
-	weight  int // the bytes of the records that it touches
-	removed int // delegations
-	err     error
+	policy  Policy             // off, if the change is forced
+	base    *snapshot.Snapshot // the zone before the change
+	tried   *snapshot.Prepared // the change, applied to base
+	weight  int                // the bytes of the records that it touches
+	removed int                // delegations
+	err     error              // the reason to refuse it, or nil
 }
 
 // quickWeight is the most that a change may take and touch to be examined while the

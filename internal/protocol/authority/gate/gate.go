@@ -49,9 +49,9 @@ const (
 // A Gate is one leader's, and ends with its term. It is part of a [core.Machine].
 type Gate struct {
 	env    core.Env
-	fs     disk.FS
-	log    Log
-	policy Policy
+	fs     disk.FS // runs the work in the background
+	log    Log     // takes the verdicts
+	policy Policy  // what it refuses beyond what witnesses would
 
 	state                      // after all changes in the log; its snapshot is nil until the gate has opened
 	opened   time.Time         // when the snapshot was last made from the log

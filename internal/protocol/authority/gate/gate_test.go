@@ -59,7 +59,7 @@ func (b *bench) offer(key string, data []byte) {
 	id := snapshot.ChangeID(key)
 	copy(data, id[:])
 	b.keys[id] = key
-	b.Offer(&fsm.Change{Mark: fsm.MarkOf(data), Data: data})
+	b.Offer(&fsm.Change{Fingerprint: fsm.FingerprintOf(data), Data: data})
 	b.Wake()
 }
 

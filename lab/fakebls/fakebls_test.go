@@ -1,4 +1,4 @@
-package standin
+package fakebls
 
 import (
 	"slices"
@@ -9,7 +9,7 @@ import (
 	"halden.example/halden/internal/testkit/testnet"
 )
 
-// The simulator is worth something only if the stand-in answers as BLS would.
+// The simulator is worth something only if the fake answers as BLS would.
 func TestAnswersLikeBLS(t *testing.T) {
 	net := testnet.New(4, 3)
 	verdicts := func(crypto core.Crypto, signer func(int) core.Signer) []bool {
@@ -36,6 +36,6 @@ func TestAnswersLikeBLS(t *testing.T) {
 		t.Errorf("BLS: got %v, want %v", got, want)
 	}
 	if got := verdicts(new(Crypto), func(i int) core.Signer { return SignerOf(net.Roster.Witnesses[i]) }); !slices.Equal(got, want) {
-		t.Errorf("stand-in: got %v, want %v", got, want)
+		t.Errorf("fake: got %v, want %v", got, want)
 	}
 }

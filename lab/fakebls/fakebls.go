@@ -1,4 +1,4 @@
-// Package standin replaces BLS with arithmetic that is thousands of times
+// Package fakebls replaces BLS with arithmetic that is thousands of times
 // cheaper, and secure against nobody, for the simulator.
 //
 // A witness's key is a number that follows from its line in the roster, and its
@@ -7,7 +7,7 @@
 // exactly its signers and its message, and wrong pieces can cancel. As with a
 // compressed point, the top bit of a signature must be set, and the third bit
 // negates it. The authority's Ed25519 signatures stay real.
-package standin
+package fakebls
 
 import (
 	"crypto/ed25519"
@@ -83,7 +83,7 @@ func (*Crypto) Add(signatures []cosign.Signature) (cosign.Signature, error) {
 	for _, s := range signatures {
 		v, ok := decode(s)
 		if !ok {
-			return cosign.Signature{}, errors.New("malformed stand-in signature")
+			return cosign.Signature{}, errors.New("malformed fake signature")
 		}
 		sum = (sum + v) % prime
 	}

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+func TestRosterCommandsOutlastAnOutage(t *testing.T) {
+	first, second := testnet.New(4, 3), testnet.Generation(2, 4, 3)
+	log := testlog.New(first)
+	log.Publish()
+	log.HandOver(second)
+	log.Publish()
+	file := filepath.Join(t.TempDir(), "roster")
+	if err := os.WriteFile(file, first.Roster.Bytes(), 0o600); err != nil {
+		t.Fatal(err)
+	}
+
+	// The outage lasts for twice as many requests as a verifying client makes of one server.
+	var requests atomic.Int32
+	served := testlog.Handler(log.Config())
+	server := testlog.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if requests.Add(1) <= 10 {
+			panic(http.ErrAbortHandler)
+		}
+		served.ServeHTTP(w, r)
+	}))
+	present, err := presentRoster(t.Context(), file, &writeapi.Client{Servers: []string{server}})
+	if err != nil || present.ID() != second.Roster.ID() {
+		t.Errorf("the roster in office was not found: %v", err)
+	}
+}

@@ -1,0 +1,95 @@
+package consensus
+
+import (
+	"math/bits"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+)
+
+// A leader that loses half of its packets is heard often enough to prevent an election, and needs
+// many seconds for a statement. Nor can it pass the leadership on over that link. So it numbers its
+// heartbeats, and a follower that misses too many stops listening. If a majority do, they elect another.
+
+const (
+	// tooManyMissed of the last 16 heartbeats is the loss at which a leader's ticks begin to be late.
+	tooManyMissed = 6
+	// ignoreFor is long enough for the other followers to come to the same view, and for an election.
+	ignoreFor = time.Second
+	// listenFor is how long a follower that nobody has joined then follows, before it tries again.
+	// Its disk is needed to secure changes, and for the majority if another replica dies.
+	listenFor = 4 * ignoreFor
+)
+
+// A beatCount is a leader's numbering of its heartbeats.
+type beatCount struct {
+	beats    uint64            // how many there have been
+	numbered map[uint64]uint64 // the last that each member has been sent
+}
+
+// number returns the number for a heartbeat to that member. Only the first at each beat has one.
+func (c *beatCount) number(to uint64) uint64 {
+	if c.numbered[to] == c.beats {
+		return 0
+	}
+	c.numbered[to] = c.beats
+	return c.beats
+}
+
+// A beatWatch is a follower's count of one leader's heartbeats.
+type beatWatch struct {
+	watched     core.Peer // that leader
+	beatTerm    uint64    // its term
+	lastBeat    uint64    // the highest number that has come, or 0
+	lastBeatAt  time.Time // when it came
+	missed      uint16    // one bit for each number up to that, with the latest lowest
+	ignoreUntil time.Time // that leader's messages are dropped before this
+}
+
+// ignores counts a message of the leader of that term, and reports whether to drop it.
+func (n *Node) ignores(leader core.Peer, term, beat uint64) bool {
+	if term != n.beatTerm {
+		n.beatWatch = beatWatch{watched: leader, beatTerm: term}
+	}
+	switch {
+	case beat == 0:
+	case n.lastBeat == 0:
+		n.lastBeat = beat
+	case beat <= n.lastBeat:
+		n.missed &^= 1 << (n.lastBeat - beat)
+	default:
+		// One silence counts for an election timeout at most. This replica may have been cut off itself.
+		gap := beat - n.lastBeat
+		lost := min(gap-1, uint64(electionTimeout/heartbeat))
+		n.missed, n.lastBeat, n.lastBeatAt = n.missed<<gap|(1<<lost-1)<<1, beat, n.now
+		if n.now.Sub(n.ignoreUntil) > listenFor {
+			n.ignoreIf(tooManyMissed)
+		}
+	}
+	return n.now.Before(n.ignoreUntil)
+}
+
+// ignoresCandidate takes a request for a vote, and reports whether to drop it, because it is the
+// ignored leader's. Another's shows that its sender has given up on the leader. Half the evidence is
+// then enough to do the same, or each follower might wait for the other's luck.
+// Evidence expires, since the others may be unable to elect anyone without the old leader.
+func (n *Node) ignoresCandidate(from core.Peer) bool {
+	if from != n.watched && n.beatTerm == n.Term() && n.now.Sub(n.lastBeatAt) < ignoreFor {
+		n.ignoreIf(tooManyMissed / 2)
+	}
+	return from == n.watched && n.now.Before(n.ignoreUntil)
+}
+
+// ignoreIf ignores the leader if its link has lost so many more of 16 than the links to a majority
+// without it. If those are as bad, the fault may be this replica's own, and an election would not help.
+func (n *Node) ignoreIf(excess int) {
+	electorate, better := n.electorate(), 1
+	for _, name := range electorate {
+		if p := n.live(name); p != nil && name != n.watched && bits.OnesCount16(n.missed) >= bits.OnesCount32(p.missed)/2+excess {
+			better++
+		}
+	}
+	if better > len(electorate)/2 {
+		n.ignoreUntil = n.now.Add(ignoreFor)
+	}
+}

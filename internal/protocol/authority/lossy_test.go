@@ -1,0 +1,56 @@
+package authority_test
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+)
+
+// The two sound followers have missed heartbeats, and each one's campaign reminds the other
+// of it. They cannot elect anyone without the old leader, which has the longest log.
+func TestALeaderThatWasCutOffIsNotIgnoredForGood(t *testing.T) {
+	n := newNetwork(t, 5)
+	leader, followers := n.leader(), n.followers()
+	n.kill(followers[0])
+	followers[1].disk.OnWrite(func(disk.Op) disk.Fault { return disk.Lost })
+	n.publishes(3, 4*time.Second)
+	n.untilPhase(900 * time.Millisecond)
+	n.cut(leader)
+	n.Run(700 * time.Millisecond)
+	n.drop = nil
+	defer followers[1].disk.OnWrite(nil)
+	n.publishes(2, time.Minute)
+}
+
+func TestAFollowerThatWasCutOffListensAtOnce(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.loss = 0 })
+	followers := n.followers()
+	n.untilPhase(500 * time.Millisecond)
+	n.cut(followers[0])
+	n.Run(2 * time.Second)
+	n.drop = nil
+	n.Run(450 * time.Millisecond)
+	n.kill(followers[1])
+	n.publishes(1, 600*time.Millisecond)
+}
+
+// Only the path between the leader and one follower is lossy, so nobody will join that follower.
+func TestAFollowerThatNobodyJoinsGoesOnFollowing(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.loss = 0 })
+	leader, follower := n.leader(), n.followers()[0]
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return (from == leader.peer && to == follower.peer || from == follower.peer && to == leader.peer) && n.Rand.IntN(2) == 0
+	}
+	following := 0
+	for range 600 {
+		if n.Run(100 * time.Millisecond); follower.Status().Leader != "" {
+			following++
+		}
+	}
+	if following < 400 {
+		t.Errorf("it had a leader for %d s of 60", following/10)
+	}
+}

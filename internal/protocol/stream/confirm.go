@@ -1,0 +1,100 @@
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// A large segment has too few symbols for the worst paths, however it is coded. So it is dealt
+// with only the parity that an ordinary day needs, and a statement waits to name it until
+// most of a sample of the witnesses have it. On a bad day changes are then later, and ticks are not.
+
+// sampleSize witnesses are asked, whom nobody can foresee. With a quarter of the roster lying, liars
+// are over half of them one time in 200,000. So they can neither confirm a segment nor hold it back.
+// During an upgrade the sample is drawn from as few as a threshold, and liars are half of it one time in 87.
+const sampleSize = 64
+
+// A confirmation is the asking of a sample whether they have a segment.
+type confirmation struct {
+	silent []core.Peer // those of the sample that have not said so
+	needed int         // how many more must; the segment is confirmed at 0
+	askAt  time.Time   // when they are next asked
+
+	at    time.Time     // when it was confirmed
+	grace time.Duration // from then until it may be named: see [stragglersNeed]
+}
+
+// SendLean is [Sender.Send] for a segment that may be named only once it is confirmed.
+func (s *Sender) SendLean(data []byte) *Transfer {
+	t := s.Send(data)
+	t.parity, t.confirmation = lean, new(confirmation)
+	return t
+}
+
+// await draws the sample for a segment whose last symbol has left.
+func (s *Sender) await(t *Transfer) {
+	c := t.confirmation
+	for _, i := range s.env.Rand.Perm(len(s.config.Roster.Witnesses)) {
+		if len(c.silent) < sampleSize && s.config.Alive(i) && s.config.Confirms(i) {
+			c.silent = append(c.silent, core.Witness(s.config.Roster, i))
+		}
+	}
+	c.needed, s.awaited = len(c.silent)/2+1, append(s.awaited, t)
+}
+
+// askSamples asks those that are silent, again after each [horizon], and returns when there will be more.
+func (s *Sender) askSamples(now time.Time) time.Time {
+	next := core.Never
+	s.awaited = slices.DeleteFunc(s.awaited, func(t *Transfer) bool {
+		c := t.confirmation
+		if c.needed <= 0 || now.Sub(t.sentAt) >= Retention {
+			return true
+		}
+		if !now.Before(c.askAt) {
+			s.config.Pacer.Send(&wire.AskWhole{Segment: t.Digest}, c.silent...)
+			c.askAt = now.Add(horizon)
+		}
+		next = core.Earliest(next, c.askAt)
+		return false
+	})
+	return next
+}
+
+func (s *Sender) onWhole(from core.Peer, m *wire.Whole) {
+	for _, t := range s.awaited {
+		c := t.confirmation
+		if i := slices.Index(c.silent, from); i >= 0 && t.Digest == m.Segment && c.needed > 0 {
+			if c.silent, c.needed = slices.Delete(c.silent, i, i+1), c.needed-1; c.needed == 0 {
+				c.at = s.env.Clock.Now()
+				c.grace = stragglersNeed(c.at.Sub(t.sentAt))
+			}
+		}
+	}
+}
+
+// stragglersNeed returns how long a segment waits after a confirmation that took so long. With false answers,
+// a third of the honest witnesses can make one. On ordinary paths the others catch up within the round. If
+// even the first took over [slowestTrip], the others get up to that much more, for another repair.
+func stragglersNeed(took time.Duration) time.Duration {
+	return min(max(took-slowestTrip, 0), slowestTrip)
+}
+
+// onAskWhole answers now, or when the segment is whole.
+func (r *Receiver) onAskWhole(leader core.Peer, m *wire.AskWhole) {
+	if !leader.IsReplica() || m.Segment.Size <= 0 || m.Segment.Size > cosign.MaxBatch {
+		return
+	}
+	s := r.cache.open(m.Segment, r.env.Clock.Now())
+	s.leader, s.sampled = leader, true
+	r.sayWhole(s)
+}
+
+func (r *Receiver) sayWhole(s *segment) {
+	if s.sampled && s.data != nil {
+		r.env.Net.Send(&wire.Whole{Segment: s.digest}, s.leader)
+	}
+}

@@ -1,0 +1,63 @@
+package stream
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// halfRepeats returns bytes that pack to a little over half of their size.
+func (n *network) halfRepeats(size int) (data []byte) {
+	for len(data) < size {
+		data = append(data, bytes.Repeat(n.random(200), 2)...)
+	}
+	return data[:size]
+}
+
+func TestBlocksArePackedOnlyIfTheVersionAllows(t *testing.T) {
+	for older, want := range map[bool]int{true: 48, false: 26} {
+		n := newNetwork(t, 16)
+		n.older = older
+		data := n.halfRepeats(BlockSize)
+		n.sendLean(data)
+		if n.Run(time.Second); n.symbols[-1] != want || len(n.lacking(data, nil)) > 0 {
+			t.Errorf("older %v: %d symbols were dealt, and %v lack it", older, n.symbols[-1], n.lacking(data, nil))
+		}
+	}
+}
+
+func TestANewLeaderMayPackABlockOtherwise(t *testing.T) {
+	n := newNetwork(t, 16)
+	n.tamper = func(_, _ int, m wire.Message) wire.Message {
+		if symbol, ok := m.(*wire.Symbol); ok && symbol.Packed > 0 && symbol.Index >= 10 {
+			return nil
+		}
+		return m
+	}
+	data := n.halfRepeats(BlockSize)
+	n.send(data)
+	n.Run(100 * time.Millisecond)
+	n.older = true
+	n.newLeader()
+	n.send(data)
+	if n.Run(100 * time.Millisecond); len(n.lacking(data, nil)) > 0 {
+		t.Errorf("%v lack it", n.lacking(data, nil))
+	}
+}
+
+// A dishonest authority can sign any bytes as a packed block.
+func TestABlockUnpacksToItsOwnLengthOrNotAtAll(t *testing.T) {
+	for name, packed := range map[string][]byte{
+		"longer":  s2.Encode(nil, make([]byte, 1<<20)),
+		"shorter": s2.Encode(nil, make([]byte, 999)),
+		"cut off": s2.Encode(nil, make([]byte, 1000))[:3],
+	} {
+		if data := shapeOf(1000, 0, len(packed)).decode([]*wire.Symbol{{Data: packed}}); data != nil {
+			t.Errorf("%s: it gave %d bytes", name, len(data))
+		}
+	}
+}
