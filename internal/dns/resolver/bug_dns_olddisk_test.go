@@ -1,0 +1,83 @@
+package resolver
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/testlog"
+)
+
+func oldDiskCopy(t *testing.T, folder string) string {
+	backup := filepath.Join(t.TempDir(), "backup")
+	must(0, os.CopyFS(backup, os.DirFS(folder)))
+	return backup
+}
+
+// A node that comes back with an old disk must catch up before it answers. The server
+// here is honest and up to date, and 300 ms away.
+func TestBugAResolverWithAnOldDiskAnswersBeforeItCatchesUp(t *testing.T) {
+	if knownbug.Open(t, "F38") {
+		return
+	}
+	l := newLog()
+	honest := testlog.Handler(l.Config())
+	config := configFor(t, l, testlog.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(300 * time.Millisecond)
+		honest.ServeHTTP(w, r)
+	})))
+	l.Age = 50 * time.Minute
+	r := run(t, config)
+	r.reaches(l.Publish("add revoked. TXT x", "advance .").Number)
+	r.stop()
+	backup := oldDiskCopy(t, config.Data)
+
+	l.Age = 0
+	r = run(t, config)
+	r.reaches(l.Publish("remove revoked.", "advance .").Number)
+	r.want(0, "3 a 3")
+	r.stop()
+
+	config.Data = backup
+	if got := run(t, config).transfer(0); strings.Contains(got, "revoked") {
+		t.Errorf("it had served serial 3, and now hands a starting DNS server the zone of 50 minutes ago: %q", got)
+	}
+}
+
+// Promise 7: "whatever the authority does with serials and whoever restarts". An old copy
+// of the file "served" looks whole, but lacks the serials that were offered since.
+func TestBugAResolverWithAnOldDiskSendsADifferenceFromTheWrongZone(t *testing.T) {
+	if knownbug.Open(t, "F38") {
+		return
+	}
+	for _, oldDisk := range []bool{false, true} { // the first is the control
+		l := newLog()
+		config := configFor(t, l, l.Serve(t))
+		r := run(t, config)
+		r.reaches(1)
+		r.want(0, "1 a 1")
+		r.stop()
+		backup := oldDiskCopy(t, config.Data)
+
+		r = run(t, config)
+		r.reaches(l.Publish(soa(2), "add bad. TXT x").Number)
+		r.want(1, "2 a bad 2") // which the DNS server holds from now on
+		if r.stop(); oldDisk {
+			config.Data = backup
+		}
+		l.Publish("remove bad.") // taken back, under the same serial
+		l.Grow(maxReplay + 10)
+
+		r = run(t, config)
+		r.reaches(maxReplay + 10)
+		r.reaches(l.Publish(soa(3), "add b. TXT x").Number)
+		if got := r.transfer(2); got != "3 a b 3" {
+			t.Errorf("old disk %v: the server is sent the difference %q, and so keeps bad. under serial 3, a zone that nobody cosigned; /readyz says %q",
+				oldDisk, got, r.get("/readyz"))
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package zone
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"encoding/base64"
+	"strings"
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/snapshot"
+)
+
+const filesBugApex = "$TTL 100\n. SOA a. b. 1 1 1 1 77\n. NS ns.\n"
+
+// A stray closing bracket after one of these types ends the file without an error, and all
+// that follows is left out. BIND refuses each of these files.
+func TestBugAZoneFileEndsSilentlyAtAStrayBracket(t *testing.T) {
+	if knownbug.Open(t, "F43") {
+		return
+	}
+	for _, line := range []string{
+		"a. TXT x )", // the control
+		"a. HTTPS 1 . alpn=h2 )", "a. NSEC b. A NS )", "a. LOC 52 N 4 E 10m )", "a. CSYNC 1 1 A )",
+	} {
+		s, err := Load(strings.NewReader(filesBugApex+line+"\nb. NS ns.\nc. NS ns.\n"), "z")
+		if err == nil && s.Len() != 4 {
+			t.Errorf("after %q, the delegations b. and c. are dropped without an error: %d names", line, s.Len())
+		}
+	}
+}
+
+// Each file is valid, and want is what BIND makes of it. To refuse it would be right too.
+func TestBugAZoneFileIsReadAsOtherRecords(t *testing.T) {
+	if knownbug.Open(t, "F43") {
+		return
+	}
+	for _, c := range []struct {
+		file  string
+		owner snapshot.Name
+		want  snapshot.Record
+	}{
+		{filesBugApex + "a. NS ns.\n", "\x01a\x00", snapshot.Record{Type: dns.TypeNS, TTL: 100, Data: []byte("\x02ns\x00")}}, // the control
+		{filesBugApex + "$GENERATE 1-2 h$ NS ns.\n", "\x02h1\x00", snapshot.Record{Type: dns.TypeNS, TTL: 100, Data: []byte("\x02ns\x00")}},
+		{". IN SOA a. b. 1 1 1 1 77\n. IN NS ns.\na. IN NS ns.\n", "\x01a\x00", snapshot.Record{Type: dns.TypeNS, TTL: 77, Data: []byte("\x02ns\x00")}},
+		{filesBugApex + "a. TXT ( a\nb )\n", "\x01a\x00", snapshot.Record{Type: dns.TypeTXT, TTL: 100, Data: []byte("\x01a\x01b")}},
+		{filesBugApex + "a. AMTRELAY 10 1 1 192.0.2.1\n", "\x01a\x00", snapshot.Record{Type: dns.TypeAMTRELAY, TTL: 100, Data: []byte{10, 0x81, 192, 0, 2, 1}}},
+		{filesBugApex + `a. TYPE257 \# 9 000569737375655c41` + "\n", "\x01a\x00", snapshot.Record{Type: dns.TypeCAA, TTL: 100, Data: []byte("\x00\x05issue\\A")}},
+	} {
+		s, err := Load(strings.NewReader(c.file), "z")
+		if err != nil {
+			t.Logf("refused: %v", err)
+		} else if got := s.Lookup(c.owner); len(got) != 1 || !got[0].Equal(c.want) {
+			t.Errorf("%q gives %v, want %v", strings.TrimPrefix(c.file, filesBugApex), got, c.want)
+		}
+	}
+}
+
+// A wildcard directly below the root has a signature with 0 labels. A true one is called
+// false, so the gate refuses such a zone and, if it is forced, every resolver holds it back.
+func TestBugATrueSignatureOfTheRootsWildcardIsCalledFalse(t *testing.T) {
+	if knownbug.Open(t, "F43") {
+		return
+	}
+	public, private, _ := ed25519.GenerateKey(nil)
+	k := &dns.DNSKEY{Hdr: dns.RR_Header{Name: ".", Rrtype: dns.TypeDNSKEY, Class: dns.ClassINET}, Flags: 257, Protocol: 3,
+		Algorithm: dns.ED25519, PublicKey: base64.StdEncoding.EncodeToString(public)}
+	for labels, owner := range []snapshot.Name{"\x01*\x00", "\x01*\x01c\x00"} { // the second is the control
+		txt := snapshot.Record{Type: dns.TypeTXT, TTL: 60, Data: []byte("\x01x")}
+		// RFC 4034, section 3.1.8.1.
+		fields := be.AppendUint16([]byte{0, byte(dns.TypeTXT), dns.ED25519, byte(labels), 0, 0, 0, 60, 0x7f, 0, 0, 0, 0, 0, 0, 1}, k.KeyTag())
+		fields = append(fields, 0)
+		signed := string(fields) + string(owner) + "\x00\x10\x00\x01\x00\x00\x00\x3c\x00\x02\x01x"
+		signature, _ := private.Sign(nil, []byte(signed), crypto.Hash(0))
+		records := []snapshot.Record{txt, {Type: dns.TypeRRSIG, TTL: 60, Data: append(fields, signature...)}}
+		if err := verifyRRset(owner, records, dns.TypeTXT, []key{{k, k.KeyTag()}}); err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package authority_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/witness"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/lab/fakebls"
+)
+
+// docs/disks.md: whatever its limits, a node keeps its last 600 statements, and "a new node or client can start
+// from it alone". A rebuild insists on the last 1,024. Here the replicas have no limits, and lose their disks.
+func TestBugARebuildFromWitnessesThatKeepLessEnds(t *testing.T) {
+	if knownbug.Open(t, "F59") {
+		return
+	}
+	for _, limits := range []ledger.Limits{{}, {Bytes: 100 << 10}} { // the first is the control
+		t.Run(fmt.Sprint("bytes=", limits.Bytes), func(t *testing.T) {
+			n := newNetwork(t, 3)
+			for i, w := range n.keys.Roster.Witnesses {
+				c := witness.Config{
+					Roster: n.keys.Roster, FS: new(disk.Memory), Signer: fakebls.SignerOf(w), TransportKey: n.keys.TransportKeys[i],
+					Replicas: n.config.Replicas, Address: w.Name, Ledger: ledger.Config{Limits: limits},
+				}
+				n.must(witness.Create(c.FS, w.Name))
+				n.Kill(core.Peer(w.Name))
+				n.Start(core.Peer(w.Name), n.crypto(), func(env core.Env) core.Machine { return testnet.Must(witness.New(env, c)) })
+			}
+			n.await(30*time.Minute, "1,100 statements", func() bool { return n.head() >= 1100 })
+			head, r := n.head(), n.replicas[0]
+			whole := r.disk.Clone()
+			n.wipe(n.replicas...)
+			n.config.Rebuild = true
+			n.start(n.replicas...)
+			if n.Run(10 * time.Minute); n.head() <= head+10 {
+				t.Fatalf("ten minutes after the rebuild began, the log is still at statement %d. The leader's problem: %q", n.head(), n.leader().Status().Problem)
+			}
+			n.kill(r) // the closing audit reads the whole log
+			r.disk = whole
+			n.start(r)
+			n.Run(time.Minute)
+		})
+	}
+}

@@ -1,0 +1,118 @@
+package authority_test
+
+import (
+	"fmt"
+	"reflect"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/snapshot"
+)
+
+// On a slowGateDisk each of the gate's examinations in the background takes that long. On a
+// [disk.Memory] they take no time at all.
+type slowGateDisk struct {
+	*disk.Memory
+	r    *replica
+	each time.Duration
+}
+
+func (d slowGateDisk) Background(work func()) *disk.Job {
+	if !strings.Contains(runtime.FuncForPC(reflect.ValueOf(work).Pointer()).Name(), "trySlowly") {
+		return d.Memory.Background(work)
+	}
+	job := new(disk.Job)
+	d.r.syncs = append(d.r.syncs, pendingSync{d.r.Now().Add(d.each), func() { work(); job.Finish() }})
+	return job
+}
+
+func slowGateNetwork(t *testing.T, replicas int, each time.Duration) *network {
+	n := newNetwork(t, replicas)
+	n.kill(n.replicas...)
+	for _, r := range n.replicas {
+		n.Start(r.peer, n.crypto(), func(env core.Env) core.Machine {
+			c := n.config
+			env.Clock, c.FS, r.syncs = r, slowGateDisk{r.disk, r, each}, nil
+			r.Replica = testnet.Must(authority.New(env, c))
+			return r
+		})
+	}
+	n.recovers()
+	return n
+}
+
+// slowGateChange takes 1.4 MB, for which a request waits 45 s.
+func slowGateChange(n *network, prefix string) snapshot.Change {
+	var names []string
+	for i := range 6000 {
+		names = append(names, fmt.Sprint(prefix, i))
+	}
+	return n.change(names...)
+}
+
+func slowGateCopies(n *network, c snapshot.Change) (copies int) {
+	d := cosign.DigestOf(snapshot.AppendChange(nil, c))
+	for _, r := range n.replicas {
+		if _, err := disk.ReadFile(r.disk, fmt.Sprintf("stored-%x", d.Root[:])); err == nil {
+			copies++
+		}
+	}
+	return copies
+}
+
+// Nothing fails. The gate takes a while over one change, as it does to verify a large signed zone.
+func TestBugAChangeThatTheGateTakesLongOverIsPublished(t *testing.T) {
+	if knownbug.Open(t, "F1") {
+		return
+	}
+	for _, replicas := range []int{1, 3} {
+		for _, each := range []time.Duration{25 * time.Second, 35 * time.Second} { // the first is the control
+			t.Run(fmt.Sprint(replicas, " replicas ", each), func(t *testing.T) {
+				n := slowGateNetwork(t, replicas, each)
+				c := slowGateChange(n, "a")
+				n.must(n.submit(n.leader(), c))
+				copies := slowGateCopies(n, c)
+				if n.Run(5 * time.Minute); n.numberOf(c) == 0 {
+					_, known := n.leader().Receipt(c.ID)
+					t.Errorf("acknowledged when it was on %d disks, and not published 5 minutes later (still known: %v)", copies, known)
+				}
+			})
+		}
+	}
+}
+
+// No one examination is long. Several changes are sent side by side, and wait for each other.
+func TestBugAChangeThatQueuesAtTheGateIsPublished(t *testing.T) {
+	if knownbug.Open(t, "F1") {
+		return
+	}
+	for _, count := range []int{3, 4} { // the first is the control
+		t.Run(fmt.Sprint(count, " changes"), func(t *testing.T) {
+			n := slowGateNetwork(t, 3, 9*time.Second)
+			leader := n.leader()
+			for i := range count {
+				c := slowGateChange(n, fmt.Sprint("n", i, "-"))
+				leader.Submit(c, func(err error) {
+					if err == nil {
+						n.acked = append(n.acked, c)
+					}
+				})
+			}
+			n.Wake(leader.peer)
+			n.Run(5 * time.Minute)
+			for i, c := range n.acked {
+				if n.numberOf(c) == 0 {
+					t.Errorf("change %d of %d was acknowledged, and is not published 5 minutes later", i+1, len(n.acked))
+				}
+			}
+		})
+	}
+}

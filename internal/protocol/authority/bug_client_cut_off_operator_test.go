@@ -1,0 +1,80 @@
+package authority_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/testkit/knownbug"
+)
+
+// "halden roster withdraw" reaches a replica that has been cut off since before the proposal.
+func TestBugACutOffReplicaConfirmsAWithdrawal(t *testing.T) {
+	if knownbug.Open(t, "F5") {
+		return
+	}
+	for name, cutOff := range map[string]bool{"control: in touch": false, "cut off": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3, withRealKeys)
+			next, leader, asked := n.successor(n.keys.Authority), n.leader(), n.followers()[0]
+			if cutOff {
+				n.cut(asked)
+			}
+			n.must(n.call(leader, func(done func(error)) { leader.ProposeRoster(next.Roster, done) }))
+			n.Run(2 * time.Second)
+			for _, i := range []int{0, 1, 3} {
+				n.must(n.approve(leader, i, i, next.Roster))
+			}
+			n.Run(time.Minute)
+
+			if err := n.call(asked, func(done func(error)) { asked.ProposeRoster(nil, done) }); errors.Is(err, authority.ErrUnavailable) {
+				return // the client would go on to another replica
+			} else {
+				n.must(err)
+			}
+			n.drop = nil
+			n.startWitness(next, 3)
+			n.startWitness(next, 4)
+			if n.Run(30 * time.Second); n.leader().Status().Generation != 1 {
+				t.Error("the withdrawal was confirmed, and then the log was handed over to that roster, which cannot be taken back")
+			}
+		})
+	}
+}
+
+// A token's secret is replaced while one replica is cut off. Then the new secret leaks too,
+// and the operator revokes it at that replica, just as it comes back.
+func TestBugARevocationIsConfirmedAndTheTokenStays(t *testing.T) {
+	if knownbug.Open(t, "F5") {
+		return
+	}
+	for name, cutOff := range map[string]bool{"control: in touch": false, "cut off": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })
+			first, second := fsm.Token{Name: "alice", Hash: [32]byte{1}}, fsm.Token{Name: "alice", Hash: [32]byte{2}}
+			leader, asked := n.leader(), n.followers()[0]
+			n.must(n.call(asked, func(done func(error)) { asked.AddToken(first, done) }))
+			if cutOff {
+				n.cut(asked)
+			}
+			n.must(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) }))
+			for range 10 {
+				n.must(n.submit(leader, n.change("a")))
+			}
+			n.must(n.call(leader, func(done func(error)) { leader.AddToken(second, done) }))
+			n.Run(time.Second)
+
+			if err := n.call(asked, func(done func(error)) { asked.RevokeToken("alice", done); n.drop = nil }); errors.Is(err, authority.ErrUnavailable) {
+				return // the client would ask again
+			} else {
+				n.must(err)
+			}
+			n.Run(10 * time.Second)
+			if token, _ := n.leader().Bearer(second.Hash); token != nil {
+				t.Error("the revocation was confirmed, and the token is valid all the same")
+			}
+		})
+	}
+}
