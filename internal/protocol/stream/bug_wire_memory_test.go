@@ -34,7 +34,7 @@ func TestBugSegmentsFillAWitnesssMemory(t *testing.T) {
 			symbols, root := encode(d, data, block, false)
 			symbols[0].Sent = n.Wall().UnixMilli()
 			signature := ed25519.Sign(n.keys.Authority.PrivateKey(), signed(n.keys.Roster.Origin, symbols[0], root))
-			for _, s := range symbols[:shapeOf(d.Size, block).k] {
+			for _, s := range symbols[:shapeOf(d.Size, block, 0).k] {
 				s.Sent = symbols[0].Sent
 				copy(s.Signature[:], signature)
 				m, _ := wire.Decode(wire.Encode(s))
