@@ -50,6 +50,7 @@ type Network struct {
 	Exits <-chan Exit
 
 	lock      *disk.Folder
+	ports     portPicker
 	processes *processGroup
 }
 
@@ -82,8 +83,7 @@ func Start(o Options) (_ *Network, err error) {
 	if err := n.lock.Remove(nodesFile); err != nil {
 		return nil, err
 	}
-	var ports portPicker
-	err = ports.place(&plan, o.Listen)
+	err = n.ports.place(&plan, o.Listen)
 	if err == nil {
 		n.Network, err = config.LayOut(plan)
 	}
@@ -91,7 +91,7 @@ func Start(o Options) (_ *Network, err error) {
 		o.Say(fmt.Sprintf("the zone takes %d MB, and each node will now check it", len(batch)/1e6))
 		err = n.HandOut(batch)
 	}
-	if ports.release(); err != nil {
+	if n.ports.release(); err != nil {
 		return nil, err
 	}
 	n.processes, err = startGroup(n.members())
@@ -180,5 +180,6 @@ func (n *Network) Stop() {
 	if n.processes != nil {
 		n.processes.stop()
 	}
+	n.ports.unclaim()
 	n.lock.Close()
 }
