@@ -15,6 +15,7 @@ import (
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
@@ -45,7 +46,7 @@ func TestAWrongRosterIsOneError(t *testing.T) {
 func TestEveryRecordOfTheRootZone(t *testing.T) {
 	root, err := zone.LoadFile("../../shared/data/root-zone/root-2026082102.zone")
 	if errors.Is(err, os.ErrNotExist) {
-		t.Skip("../shared/data/root-zone is absent")
+		prereq.Missing(t, "../shared/data/root-zone is absent")
 	}
 	log := testlog.New(network)
 	log.PublishBatch(zone.FirstChanges(must(root, err)), nil)

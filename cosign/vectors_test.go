@@ -15,13 +15,14 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"halden.example/halden/internal/bls"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // vectors calls run with each file of others' test vectors that matches pattern.
 func vectors(t *testing.T, pattern string, run func(t *testing.T, data []byte)) {
 	paths, _ := filepath.Glob("../../shared/data/vectors/" + pattern)
 	if len(paths) == 0 {
-		t.Skip("../shared/data/vectors is absent")
+		prereq.Missing(t, "../shared/data/vectors is absent")
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {

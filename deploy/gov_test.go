@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/client"
 	"halden.example/halden/internal/dns/monitor"
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -22,7 +23,7 @@ import (
 func TestAYearOfGov(t *testing.T) {
 	first, err := os.ReadFile("../../shared/data/gov-zone/gov-2025-05-16.zone")
 	if err != nil {
-		t.Skip("../shared/data/gov-zone is absent")
+		prereq.Missing(t, "../shared/data/gov-zone is absent")
 	}
 	need(t, "unbound")
 	t.Parallel()

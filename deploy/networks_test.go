@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // An internet is a router with a host on each of its links, all in namespaces of their
@@ -23,7 +24,7 @@ type internet struct {
 func newInternet(t *testing.T) *internet {
 	need(t, "ip", "nft", "unshare", "nsenter")
 	if out, err := output("unshare", "-rnm", "sh", "-ec", "ip link add name one type veth peer name two; ip addr add 2001:db8::1/64 dev one; nft add table inet t"); err != nil {
-		t.Skipf("this machine gives no network namespaces with IPv6 and nftables: %s", out)
+		prereq.Missing(t, "this machine gives no network namespaces with IPv6 and nftables: %s", out)
 	}
 	n := &internet{t: t, dir: t.TempDir()}
 	hosts := write(t, filepath.Join(n.dir, "hosts"), "127.0.0.1 localhost\n")

@@ -18,6 +18,7 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testport"
 )
 
@@ -96,7 +97,7 @@ func BenchmarkACrowdBehindNginx(b *testing.B) {
 	need(b, "nginx")
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); files.Max < 16384 {
-		b.Skipf("this needs 16,384 open files, and the limit is %d", files.Max)
+		prereq.Missing(b, "this needs 16,384 open files, and the limit is %d", files.Max)
 	}
 	n := startNetwork(b)
 	origins, arrived := startCounter(b, n.urls("authority"))

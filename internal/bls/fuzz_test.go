@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 var domain = []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
@@ -16,7 +18,7 @@ var domain = []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
 func agree(t *testing.T, account func(Library) string) {
 	libraries := Available()
 	if len(libraries) < 2 {
-		t.Skip("only one library can run here")
+		prereq.Missing(t, "only one library can run here")
 	}
 	if a, b := account(libraries[0]), account(libraries[1]); a != b {
 		t.Errorf("%s: %s\n%s: %s", libraries[0].Name(), a, libraries[1].Name(), b)

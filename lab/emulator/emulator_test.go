@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 const ms = time.Millisecond
@@ -201,7 +203,7 @@ func TestRunsOfPacketsAreTakenApart(t *testing.T) {
 	raw, _ := n.conns[0].SyscallConn()
 	raw.Control(func(fd uintptr) {
 		if err := unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT, size); err != nil {
-			t.Skipf("this kernel cannot cut up writes: %v", err)
+			prereq.Missing(t, "this kernel cannot cut up writes: %v", err)
 		}
 	})
 	for run := range runs {

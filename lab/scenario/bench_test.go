@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -14,7 +15,7 @@ func BenchmarkBursts(b *testing.B) {
 	s := testnet.Must(Load("../scenarios/bursts.json"))
 	zone, _, err := s.FirstZone(sharedData)
 	if err != nil {
-		b.Skip("this needs the root zone in ../shared/data: ", err)
+		prereq.Missing(b, "this needs the root zone in ../shared/data: %v", err)
 	}
 	seconds := make([][]byte, s.Due()+1)
 	var bursts [][]byte

@@ -10,6 +10,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 const sharedData = "../../../shared/data"
@@ -65,7 +67,7 @@ func TestErrorsNameTheField(t *testing.T) {
 func TestOwnScenariosAreThePublicOnes(t *testing.T) {
 	paths, _ := filepath.Glob(filepath.Join(sharedData, "../scenarios/*.json"))
 	if len(paths) == 0 {
-		t.Skip("the public scenarios are not in ../shared")
+		prereq.Missing(t, "the public scenarios are not in ../shared")
 	}
 	var names []string
 	for _, path := range paths {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -12,7 +13,7 @@ func TestRegistryZone(t *testing.T) {
 	s := mustParse(t, `"changes": {"delegations": 5000}`)
 	for _, data := range []string{"", sharedData} {
 		if _, err := os.Stat(data); data != "" && err != nil {
-			t.Skip("the names are not in ../shared/data")
+			prereq.Missing(t, "the names are not in ../shared/data")
 		}
 		z, source, err := s.FirstZone(data)
 		if err != nil {

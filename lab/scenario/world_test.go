@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/snapshot"
 )
 
@@ -16,7 +17,7 @@ func TestPlacement(t *testing.T) {
 		for rtt, site := range map[string]string{"cities": "London", "clouds": "us-east-1", "none": "London"} {
 			t.Run(rtt, func(t *testing.T) {
 				if _, err := os.Stat(data); data != "" && err != nil {
-					t.Skip("the matrices are not in ../shared/data")
+					prereq.Missing(t, "the matrices are not in ../shared/data")
 				}
 				s := mustParse(t, `"network": {"rtt": "`+rtt+`", "continents": {"EU": 2, "OC": 1.5, "SA": 0.5, "AF": 0}, "authority_sites": ["`+site+`"]}`)
 				w, err := NewWorld(s, data)
@@ -51,7 +52,7 @@ func TestTraffic(t *testing.T) {
 	for _, data := range []string{"", sharedData} {
 		zone, source, err := s.FirstZone(data)
 		if err != nil && data != "" {
-			t.Skip("the root zone is not in ../shared/data")
+			prereq.Missing(t, "the root zone is not in ../shared/data")
 		} else if err != nil {
 			t.Fatal(err)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/snapshot"
 )
 
@@ -51,7 +52,7 @@ insecure NS ns.example.
 // A zone from another signer passes, and fails with any one signed record gone or altered.
 func TestZonesThatLdnsHasSigned(t *testing.T) {
 	if _, err := exec.LookPath("ldns-signzone"); err != nil {
-		t.Skip("ldns-signzone is not installed")
+		prereq.Missing(t, "ldns-signzone is not installed")
 	}
 	for _, c := range []struct{ algorithm, flags string }{
 		{"ECDSAP256SHA256", ""}, {"ED25519", "-n -t 0"}, {"RSASHA256", "-n -t 2 -s ABCD -p"}, {"ED25519", "-z 1:1"}, {"ED25519", "-n -t 0 -z 1:2"},

@@ -10,6 +10,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/snapshot"
 )
 
@@ -17,7 +18,7 @@ import (
 func rootZones(t testing.TB) []string {
 	paths, _ := filepath.Glob("../../../../shared/data/root-zone/root-*.zone")
 	if len(paths) < 2 {
-		t.Skip("the root zones are not in ../shared/data/root-zone")
+		prereq.Missing(t, "the root zones are not in ../shared/data/root-zone")
 	}
 	return paths
 }

@@ -15,6 +15,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // No test can cut a real disk's power, and the fake disk has no AIO context. So this is all
@@ -27,7 +29,7 @@ func TestTheAIOIsUsedAndAsksForDurability(t *testing.T) {
 		_, err = probe.Write(filled(1, 'a'))
 	}
 	if err != nil || !d.hasAIO() {
-		t.Skipf("this system writes sectors the plain way: %v", err)
+		prereq.Missing(t, "this system writes sectors the plain way: %v", err)
 	}
 	f := must(d.Create("file")).(*folderFile)
 	defer f.Close()
@@ -59,7 +61,7 @@ func TestASyncThatFailsSaysSo(t *testing.T) {
 func TestASyncThatFailsInTheAIOIsNotTriedAgain(t *testing.T) {
 	d, _ := openScratchFolder(t)
 	if !d.hasAIO() {
-		t.Skip("this system syncs the plain way")
+		prereq.Missing(t, "this system syncs the plain way")
 	}
 	first := &d.aio.slots[0]
 	first.result <- -int64(unix.EIO)
@@ -72,7 +74,7 @@ func TestASyncThatFailsInTheAIOIsNotTriedAgain(t *testing.T) {
 func TestFilesAndFoldersAreSyncedByTheAIO(t *testing.T) {
 	d, _ := openScratchFolder(t)
 	if !d.hasAIO() {
-		t.Skip("this system syncs the plain way")
+		prereq.Missing(t, "this system syncs the plain way")
 	}
 	f := must(d.Create("file"))
 	defer f.Close()
@@ -93,7 +95,7 @@ func TestFilesAndFoldersAreSyncedByTheAIO(t *testing.T) {
 func TestMoreRequestsThanSlotsEachGetTheirOwnResult(t *testing.T) {
 	d, _ := openScratchFolder(t)
 	if !d.hasAIO() {
-		t.Skip("this system has no aioContext")
+		prereq.Missing(t, "this system has no aioContext")
 	}
 	var all sync.WaitGroup
 	for i := range 3 * aioSlots {

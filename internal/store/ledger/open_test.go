@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/ledgertest"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -16,7 +17,7 @@ import (
 func BenchmarkOpen(b *testing.B) {
 	root, err := zone.LoadFile("../../../../shared/data/root-zone/root-2026082102.zone")
 	if err != nil {
-		b.Skip("this needs the root zone in ../shared/data: ", err)
+		prereq.Missing(b, "this needs the root zone in ../shared/data: %v", err)
 	}
 	for _, c := range []struct {
 		name string

@@ -17,6 +17,11 @@ import (
 // Free returns a loopback address that is free for TCP and UDP. Its port
 // lies below those that the system and "halden dev" hand out, so neither takes it first.
 func Free() string {
+	// A child that is forked meanwhile would hold the trial sockets until its exec.
+	if runtime.GOOS == "linux" { // elsewhere, package net may take this lock itself
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+	}
 	for {
 		address := fmt.Sprint("127.0.0.1:", 7600+rand.N(2400))
 		if !claim(address) {

@@ -10,6 +10,7 @@ import (
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testzone"
 	"halden.example/halden/snapshot"
@@ -160,7 +161,7 @@ func TestAnExaminationIsHeldToTheChangesThatPassedIt(t *testing.T) {
 func readData(t *testing.T, pattern string) (texts []string) {
 	paths, _ := filepath.Glob("../../../../../shared/data/" + pattern)
 	if len(paths) == 0 {
-		t.Skipf("%s is not in ../shared/data", pattern)
+		prereq.Missing(t, "%s is not in ../shared/data", pattern)
 	}
 	for _, path := range paths {
 		texts = append(texts, string(testnet.Must(os.ReadFile(path))))

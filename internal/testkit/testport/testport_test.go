@@ -1,4 +1,4 @@
-package deploy
+package testport_test
 
 import (
 	"context"
@@ -7,7 +7,6 @@ import (
 	"sync"
 	"testing"
 
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testport"
 )
 
@@ -15,9 +14,6 @@ import (
 // tests start programs, the socket with which testport.Free tries a port can outlive its Close,
 // and the program that is given the address finds it in use.
 func TestBugFreeAddressIsStillHeldByAChild(t *testing.T) {
-	if knownbug.Open(t, "F93") {
-		return
-	}
 	ctx, stop := context.WithCancel(t.Context())
 	var others sync.WaitGroup
 	defer others.Wait()
