@@ -52,9 +52,6 @@ func manyBatchesReplaceDisks(t *testing.T, count, names int, pause time.Duration
 
 // A replica that lacks more than 32 changes never gets any, however long the pause: each pushes another out of its fetcher.
 func TestBugManyLargeChangesOutlastTheReplacementOfOneDiskAtATime(t *testing.T) {
-	if knownbug.Open(t, "F9") {
-		return
-	}
 	for _, count := range []int{32, 33} { // the first is the control
 		t.Run(fmt.Sprint(count, " changes"), func(t *testing.T) { manyBatchesReplaceDisks(t, count, 40, 15*time.Second) })
 	}

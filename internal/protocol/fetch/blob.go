@@ -23,8 +23,9 @@ type blob struct {
 	missing int                 // the chunks that it does not have
 	tree    []cosign.Hash       // tlog's stored hashes, built when a blob that came whole is first served
 
-	used   time.Time // by anyone
-	wanted time.Time // by this node
+	used    time.Time // by anyone
+	wanted  time.Time // by this node
+	awaited bool      // this node has asked for it, and has not yet taken it
 
 	fetch *download // nil unless chunks are being fetched
 }
@@ -35,6 +36,11 @@ func newBlob(d cosign.Digest, work core.Work) *blob {
 }
 
 func (b *blob) whole() bool { return b.missing == 0 }
+
+// spare reports whether b is kept only for peers to fetch.
+func (b *blob) spare(now time.Time) bool {
+	return b.fetch == nil && (!b.awaited || now.Sub(b.wanted) >= keptFor)
+}
 
 func (b *blob) bounds(i int) (from, to int) {
 	return i * cosign.ChunkSize, min((i+1)*cosign.ChunkSize, b.digest.Size)

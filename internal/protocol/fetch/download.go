@@ -16,8 +16,8 @@ const (
 	window = wire.MaxInTransit / 4
 	// Chunks asked of one peer over all blobs: its places in that peer's queue. It would drop more.
 	peerWindow = 2 * window
-	// A replica has only one source for a new change, and its submitter is waiting. The
-	// rest of what the transport can put together at a time is left to Raft.
+	// A replica has only one source for a new change, and its submitter is waiting. This is over
+	// all blobs. The rest of what the transport can put together at a time is left to Raft.
 	replicaWindow = wire.MaxInTransit * 3 / 4
 
 	overtakenBy       = 50 * time.Millisecond  // a source serves in order, so a chunk is lost if one that was asked for so much later has come
@@ -45,6 +45,7 @@ type source struct {
 	trip      time.Duration // and how long it took; 0 once the source has been slower
 	heard     time.Time     // its last chunk, or when it began to owe one
 	restUntil time.Time     // it is not asked before this
+	lacked    bool          // it is another replica that had nothing, and has sent nothing good since
 	failed    bool          // it was silent, skipped a chunk, had nothing or lied, and has sent nothing good since
 }
 
@@ -86,7 +87,7 @@ func (f *download) rest(source *source, until time.Time) {
 func (s *Fetcher) onLack(f *download, from core.Peer) {
 	if source := f.find(from); source != nil && len(source.owed) > 0 {
 		f.rest(source, s.env.Clock.Now().Add(lackingFor))
-		source.failed, s.changed = true, true
+		source.failed, source.lacked, s.changed = true, s.betweenReplicas(from), true
 	}
 }
 
@@ -112,7 +113,7 @@ func (s *Fetcher) onChunk(b *blob, from core.Peer, c *wire.Chunk) {
 	if !fresh {
 		return
 	}
-	b.used, source.failed = now, false
+	b.used, source.failed, source.lacked = now, false, false
 	if b.whole() {
 		b.fetch = nil
 	}
@@ -136,8 +137,9 @@ func (s *Fetcher) wakeDownloads(now time.Time) time.Time {
 	owed := map[core.Peer]int{}
 	for _, b := range blobs {
 		for _, source := range b.fetch.sources {
-			b.fetch.writeOff(source, now)
-			owed[source.peer] += len(source.owed)
+			if b.fetch.writeOff(source, now); !source.lacked {
+				owed[source.peer] += len(source.owed)
+			}
 		}
 	}
 	slices.SortStableFunc(blobs, func(a, b *blob) int { return a.missing - b.missing })
@@ -157,8 +159,13 @@ func (s *Fetcher) fillWindows(b *blob, owed map[core.Peer]int, now time.Time) {
 	// A source that has let this node down is asked after those that have not.
 	for _, failed := range []bool{false, true} {
 		for _, source := range f.sources {
-			if source.failed == failed && !now.Before(source.restUntil) {
-				owed[source.peer] += s.ask(b, source, owed[source.peer], now)
+			switch {
+			case source.failed != failed || now.Before(source.restUntil):
+			case source.lacked:
+				// One chunk, outside the window, so that blobs which nobody has keep no other waiting.
+				s.ask(b, source, 1-len(source.owed), now)
+			default:
+				owed[source.peer] += s.ask(b, source, s.room(source, owed[source.peer]), now)
 			}
 		}
 	}
@@ -184,17 +191,24 @@ func (f *download) writeOff(source *source, now time.Time) {
 	}
 }
 
-// ask returns how many chunks it has asked of a source, whose peer owes so many of all blobs.
-func (s *Fetcher) ask(b *blob, source *source, owed int, now time.Time) int {
-	f := b.fetch
+func (s *Fetcher) betweenReplicas(p core.Peer) bool { return p.IsReplica() && s.env.Self.IsReplica() }
+
+// room returns how many chunks may be asked of a source, whose peer owes so many of all blobs.
+func (s *Fetcher) room(source *source, owed int) int {
 	room := min(window-len(source.owed), peerWindow-owed)
-	if source.peer.IsReplica() && s.env.Self.IsReplica() {
-		room = replicaWindow - len(source.owed)
+	if s.betweenReplicas(source.peer) {
+		room = replicaWindow - owed
 	}
 	// Asking for several chunks at a time saves requests.
 	if room < window/2 {
 		return 0
 	}
+	return room
+}
+
+// ask asks a source for up to room chunks, and returns how many that were.
+func (s *Fetcher) ask(b *blob, source *source, room int, now time.Time) int {
+	f := b.fetch
 	var chunks []int
 	for i := f.first; i < len(b.has) && len(chunks) < room; i++ {
 		if b.has[i] || slices.Contains(source.owed, i) {

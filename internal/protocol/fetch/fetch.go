@@ -21,8 +21,11 @@ import (
 )
 
 const (
-	maxBlobs = 32
-	keptFor  = 30 * time.Second // after anyone last cared about a blob
+	// Bounds on the spare blobs, which are kept only for peers to fetch. What the node
+	// has asked for is never pushed out: whoever asks bounds that.
+	maxBlobs, maxSpareBytes = 32, 2 * cosign.MaxBatch
+
+	keptFor = 30 * time.Second // after anyone last cared about a blob
 )
 
 // Config configures a [Fetcher].
@@ -70,16 +73,27 @@ func (s *Fetcher) find(d cosign.Digest) *blob {
 func (s *Fetcher) open(d cosign.Digest) *blob {
 	b := s.find(d)
 	if b == nil {
-		if len(s.blobs) >= maxBlobs {
-			// Peers' requests must not push out what this node wants for itself. Of theirs, the
-			// smallest goes, since that is the cheapest to read again.
-			s.Drop(slices.MinFunc(s.blobs, func(a, b *blob) int { return cmp.Or(a.wanted.Compare(b.wanted), a.digest.Size-b.digest.Size) }).digest)
-		}
+		s.makeRoom()
 		b = newBlob(d, s.env.Work)
 		s.blobs = append(s.blobs, b)
 	}
 	b.used = s.env.Clock.Now()
 	return b
+}
+
+// makeRoom drops spare blobs until one more may be opened. Those that only peers have asked
+// for go first, and of them the smallest, since that is the cheapest to read again.
+func (s *Fetcher) makeRoom() {
+	now, bytes := s.env.Clock.Now(), 0
+	spare := slices.DeleteFunc(slices.Clone(s.blobs), func(b *blob) bool { return !b.spare(now) })
+	slices.SortStableFunc(spare, func(a, b *blob) int { return cmp.Or(a.wanted.Compare(b.wanted), a.digest.Size-b.digest.Size) })
+	for i, b := range slices.Backward(spare) {
+		if len(spare)-i >= maxBlobs || bytes+len(b.data) > maxSpareBytes {
+			s.Drop(b.digest)
+		} else {
+			bytes += len(b.data)
+		}
+	}
 }
 
 // want is open for a blob that this node cares about.
@@ -109,6 +123,7 @@ func (s *Fetcher) fill(b *blob, data []byte) {
 // Get returns the blob d, or nil if it is not all here.
 func (s *Fetcher) Get(d cosign.Digest) []byte {
 	if b := s.find(d); b != nil && b.whole() {
+		b.awaited = false
 		return b.data
 	}
 	return nil
@@ -116,14 +131,14 @@ func (s *Fetcher) Get(d cosign.Digest) []byte {
 
 // Fetch gets the blob d from any of the given peers, best first. The caller must
 // know that the authority named d, since its size is taken on trust. Calling
-// again adds to the peers.
+// again adds to the peers. Downloads wait their turn at each peer, however many there are.
 func (s *Fetcher) Fetch(d cosign.Digest, number uint64, from []core.Peer) {
 	b := s.want(d)
 	if b.whole() {
 		return
 	}
 	f := s.fetchOf(b)
-	f.number = max(f.number, number)
+	f.number, b.awaited = max(f.number, number), true
 	for _, p := range from {
 		if p != s.env.Self {
 			f.add(p)

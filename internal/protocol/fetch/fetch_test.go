@@ -199,3 +199,34 @@ func TestSmallBlobsDoNotPushOutALargeOne(t *testing.T) {
 		t.Errorf("the large blob was read %d times", loads)
 	}
 }
+
+// The other replica never gets the 40 smallest, which must not keep the rest from their turn.
+func TestManyDownloadsWaitTheirTurn(t *testing.T) {
+	n, other, blobs := newNetwork(0, Config{}), core.Replica("other"), map[cosign.Digest][]byte{}
+	n.Start(other, nil, func(env core.Env) core.Machine {
+		n.nodes[other] = New(env, Config{})
+		return machine{n.nodes[other]}
+	})
+	var missing []cosign.Digest
+	for i := range 3 * maxBlobs {
+		data := n.data[i:]
+		if i < 40 {
+			data = n.data[i:][:len(n.data)/2]
+		} else {
+			blobs[cosign.DigestOf(data)] = data
+		}
+		missing = append(missing, cosign.DigestOf(data))
+	}
+	n.nodes[leader].config.Find = func(_ uint64, d cosign.Digest) []byte { return blobs[d] }
+	for range 300 {
+		for _, d := range missing {
+			n.nodes[other].Fetch(d, 0, []core.Peer{leader})
+		}
+		n.Wake(other)
+		n.Run(100 * time.Millisecond)
+		missing = slices.DeleteFunc(missing, func(d cosign.Digest) bool { return n.nodes[other].Get(d) != nil })
+	}
+	if len(missing) != 40 || n.chunks[leader] > len(blobs)*61*11/10 {
+		t.Errorf("%d of %d blobs are missing, after %d chunks", len(missing)-40, len(blobs), n.chunks[leader])
+	}
+}
