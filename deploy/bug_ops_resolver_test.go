@@ -14,12 +14,9 @@ import (
 )
 
 // Promise 7: /readyz succeeds only while the server's copy was the newest within the last minute.
-// Once a zone has been transferred, the server is never asked again, so a dead one passes until
+// If the server were not asked again after a transfer, a dead one would pass until
 // the zone next changes: in the root, about half a day.
 func TestBugReadyWhileTheDNSServerIsDead(t *testing.T) {
-	if knownbug.Open(t, "F39") {
-		return
-	}
 	need(t, "unbound", "named", "dig")
 	for _, kind := range []string{"unbound", "bind"} {
 		t.Run(kind, func(t *testing.T) {

@@ -32,7 +32,8 @@ IXFR and NOTIFY, for a resolver that keeps a local copy as in RFC 8806. None of
 the servers needs to be trusted, and one good one is enough.
 
 It exits with status 3 if it is shown a valid certificate that only a cheating
-authority could have had made. docs/resolver.md is the operator's guide.`,
+authority could have had made, and again at every start on that data folder.
+docs/resolver.md is the operator's guide.`,
 		Example: `  halden resolver --roster roster.txt --data /var/lib/halden-resolver \
     --server https://cache.example --server https://witness.example --notify 127.0.0.1:53`,
 		Args: cobra.NoArgs,
@@ -54,6 +55,11 @@ authority could have had made. docs/resolver.md is the operator's guide.`,
 }
 
 func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
+	defer func() {
+		if _, cheated := errors.AsType[*resolver.CheatError](err); cheated {
+			err = exitError{statusCheated, err}
+		}
+	}()
 	if f.Listen, err = netip.ParseAddrPort(f.listen); err != nil {
 		return fmt.Errorf("--listen takes an address such as 127.0.0.1:5300, not %q", f.listen)
 	}
@@ -82,9 +88,5 @@ func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
 		go server.Serve(listener)
 		defer server.Close()
 	}
-	err = r.Run(cmd.Context())
-	if _, cheated := errors.AsType[*resolver.CheatError](err); cheated {
-		return exitError{statusCheated, err}
-	}
-	return err
+	return r.Run(cmd.Context())
 }

@@ -1,16 +1,15 @@
 package resolver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"path/filepath"
 	"time"
 
 	"halden.example/halden/client"
-	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/snapshot"
 )
 
@@ -21,15 +20,9 @@ const (
 	statementTimeout = 30 * time.Second
 	// A snapshot that keeps changing is written this often, and at the end.
 	saveEvery = time.Minute
-
-	evidenceFile = "evidence"
 )
 
-// A CheatError reports a valid certificate that honest witnesses would not have
-// made. No server can cause one: it takes the authority and many witnesses.
-type CheatError struct{ error }
-
-func (e *CheatError) Unwrap() error { return e.error }
+var errHiddenChange = errors.New("a hidden change was certified")
 
 // A refusal says why a cosigned snapshot is not offered.
 type refusal struct {
@@ -38,9 +31,15 @@ type refusal struct {
 }
 
 // A follower is the goroutine that turns the log into versions.
+//
+// An old disk looks intact. So whatever the folder holds, nothing is offered before the
+// follower has asked the servers for the log's head, and has come as far as that.
 type follower struct {
 	*Resolver
 	at        position      // the last statement taken, sound or not; its snapshot is nil at first
+	good      *version      // of the last sound snapshot up to there, or nil
+	refused   *refusal      // nil unless the snapshot of at is broken
+	firstHead uint64        // the first head that this process was shown; 0 until then
 	savedRoot snapshot.Hash // of the snapshot on disk
 	savedAt   time.Time     // when that was last tried
 }
@@ -67,11 +66,8 @@ func (f *follower) run(ctx context.Context) error {
 		if err == nil {
 			replay, err = false, f.follow(ctx)
 		}
-		if fork, ok := errors.AsType[*client.ForkError](err); ok {
-			return f.keepEvidence(fork)
-		}
-		if _, ok := errors.AsType[*CheatError](err); ok {
-			return err
+		if _, forked := errors.AsType[*client.ForkError](err); forked || errors.Is(err, errHiddenChange) {
+			return f.stop(ctx, err)
 		}
 		if err != nil && ctx.Err() == nil && time.Since(complained) > repeatEvery {
 			f.config.Log.Warn("cannot follow the log; still trying", "reason", err)
@@ -88,9 +84,13 @@ func (f *follower) run(ctx context.Context) error {
 func (f *follower) jump(ctx context.Context, replay bool) error {
 	if f.at.snapshot != nil {
 		head, err := f.client.Head(ctx)
-		switch {
-		case err != nil || head.Number == f.at.Number:
+		if err != nil {
 			return err
+		}
+		switch f.firstHead = cmp.Or(f.firstHead, head.Number); {
+		case head.Number == f.at.Number:
+			f.publish()
+			return nil
 		case head.Statement.Snapshot == f.at.snapshot.Root():
 			f.reach(position{head.Checkpoint, head.Time(), f.at.snapshot})
 			return nil
@@ -102,6 +102,7 @@ func (f *follower) jump(ctx context.Context, replay bool) error {
 	if err != nil {
 		return err
 	}
+	f.firstHead = cmp.Or(f.firstHead, head.Number)
 	f.config.Log.Info("fetched a certified snapshot", "statement", head.Number, "names", s.Len(), "server", head.Server)
 	f.reach(position{head.Checkpoint, head.Time(), s})
 	return nil
@@ -118,7 +119,7 @@ func (f *follower) follow(ctx context.Context) error {
 		}
 		s, err := e.Apply(f.at.snapshot)
 		if err != nil {
-			return &CheatError{fmt.Errorf("a hidden change was certified: %w", err)}
+			return fmt.Errorf("%w: %w", errHiddenChange, err)
 		}
 		if f.reach(position{e.Checkpoint, e.Time(), s}); time.Since(e.Time()) < statementTimeout {
 			old = 0
@@ -130,35 +131,44 @@ func (f *follower) follow(ctx context.Context) error {
 // reach moves to a verified position, and offers it if it is a sound zone.
 func (f *follower) reach(at position) {
 	f.at = at
-	root, offered := at.snapshot.Root(), f.served.state().Offered
-	if at.Number < offered.Number && root != offered.Root {
-		return // an earlier process offered something newer
-	}
-	if broken := f.broken.Load(); broken != nil && broken.Root == root {
-		return
-	}
-	old, resumed := f.current.Load(), f.serving() == nil
-	changed := old == nil || old.snapshot.Root() != root
-	v := new(version)
-	if !changed {
-		*v = *old
+	switch root, offered := at.snapshot.Root(), f.served.state().Offered; {
+	case at.Number < offered.Number && root != offered.Root: // an earlier process offered something newer
+	case f.refused != nil && f.refused.Root == root:
+	case f.good != nil && f.good.snapshot.Root() == root:
+		v := *f.good
 		v.position = at
-	} else if v = f.admit(at, old); v == nil {
-		return
-	}
-	f.broken.Store(nil)
-	f.current.Store(v)
-	if resumed || changed {
-		f.config.Log.Info("verified the zone", "zone", v.apex.String(), "serial", v.soa.Serial, "statement", v.Number)
-		for _, server := range f.servers {
-			select {
-			case server.changed <- struct{}{}:
-			default:
-			}
+		f.good, f.refused = &v, nil
+	default:
+		if v := f.admit(at, f.good); v != nil {
+			f.good, f.refused = v, nil
 		}
 	}
-	if root != f.savedRoot && time.Since(f.savedAt) > saveEvery {
+	f.publish()
+	if f.good != nil && f.good.snapshot.Root() != f.savedRoot && time.Since(f.savedAt) > saveEvery {
 		f.save()
+	}
+}
+
+// publish shows the other half what the follower has found, once it has caught up.
+func (f *follower) publish() {
+	if f.firstHead == 0 || f.at.Number < f.firstHead {
+		return
+	}
+	v, was := f.good, f.serving()
+	if f.refused == nil {
+		f.broken.Store(nil)
+	}
+	f.current.Store(v)
+	f.broken.Store(f.refused)
+	if f.serving() == nil || was != nil && was.snapshot.Root() == v.snapshot.Root() {
+		return
+	}
+	f.config.Log.Info("verified the zone", "zone", v.apex.String(), "serial", v.soa.Serial, "statement", v.Number)
+	for _, server := range f.servers {
+		select {
+		case server.changed <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -172,7 +182,7 @@ func (f *follower) admit(at position, old *version) *version {
 		if old != nil && old.snapshot.Root() != f.savedRoot {
 			f.save() // so that the last good zone outlasts a crash
 		}
-		f.broken.Store(&refusal{at.stated(), err})
+		f.refused = &refusal{at.stated(), err}
 		return nil
 	}
 	unspent, err := f.served.offer(old, v)
@@ -184,9 +194,9 @@ func (f *follower) admit(at position, old *version) *version {
 	return v
 }
 
-// save stores the version that is served.
+// save stores the last sound version.
 func (f *follower) save() {
-	v := f.current.Load()
+	v := f.good
 	if v == nil {
 		return
 	}
@@ -196,14 +206,4 @@ func (f *follower) save() {
 		return
 	}
 	f.savedRoot = v.snapshot.Root()
-}
-
-func (f *follower) keepEvidence(fork *client.ForkError) error {
-	if fork.Evidence == nil {
-		return &CheatError{fork}
-	}
-	if err := disk.WriteFile(f.folder, evidenceFile, fork.Evidence.Bytes()); err != nil {
-		return &CheatError{fmt.Errorf("%w; the evidence could not be stored (%v), so here it is:\n%s", fork, err, fork.Evidence.Bytes())}
-	}
-	return &CheatError{fmt.Errorf("%w; the evidence is in %s, for \"halden verify\"", fork, filepath.Join(f.config.Data, evidenceFile))}
 }

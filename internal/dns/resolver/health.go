@@ -28,6 +28,8 @@ const (
 	stuck   trouble = "the authority changed the zone without raising its serial, so DNS servers keep an older one"
 	untaken trouble = "the zone is verified, but a DNS server has not taken it: see that server's log, or restart it"
 	unasked trouble = "the zone is verified, and waits for the DNS servers' first transfer"
+	silent  trouble = "the zone is verified, but a DNS server does not answer from it: see that it runs, and its log"
+	cheated trouble = "NOT SERVING: the authority has cheated"
 )
 
 // freshFor is the age up to which the DNS servers' copy counts as fresh.
@@ -36,8 +38,14 @@ func (r *Resolver) freshFor() time.Duration { return min(r.config.MaxAge/4, time
 // checkEvery is how often troubles are looked for.
 func (r *Resolver) checkEvery() time.Duration { return min(r.freshFor()/4, time.Second) }
 
+// silentAfter is how long a DNS server's answer counts. It allows for one question that is lost.
+func (r *Resolver) silentAfter() time.Duration { return min(r.freshFor(), 5*time.Second) }
+
 // trouble returns the gravest trouble while v, which may be nil, is current.
 func (r *Resolver) trouble(v *version) trouble {
+	if r.stopped.Load() {
+		return cheated
+	}
 	t := r.troubleWith(v)
 	refused := r.broken.Load()
 	if refused == nil {
@@ -67,6 +75,11 @@ func (r *Resolver) troubleWith(v *version) trouble {
 	}
 	if len(r.servers) > 0 && !r.served.state().Known {
 		return unasked
+	}
+	for _, server := range r.servers {
+		if at := server.answered.Load(); at == nil || time.Since(*at) > r.silentAfter() {
+			return silent
+		}
 	}
 	return none
 }

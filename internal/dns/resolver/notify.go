@@ -11,7 +11,6 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/snapshot"
 )
 
 const firstRetry, longestRetry = 250 * time.Millisecond, 30 * time.Second
@@ -20,8 +19,10 @@ const firstRetry, longestRetry = 250 * time.Millisecond, 30 * time.Second
 type dnsServer struct {
 	address netip.AddrPort
 	changed chan struct{} // holds a value while there is a zone to announce
-	// stalled is nil, or the time since which it has answered with one serial that is not current.
+	// stalled is nil, or the time since which it has shown no serial, or one that is not current.
 	stalled atomic.Pointer[time.Time]
+	// answered is when it was last asked a question that it answered from a copy of the zone, or nil.
+	answered atomic.Pointer[time.Time]
 }
 
 // notify tells one DNS server of each new zone, until the zone has been taken. An
@@ -59,38 +60,5 @@ func (r *Resolver) notify(ctx context.Context, server *dnsServer) {
 			r.config.Log.Warn("cannot notify a DNS server; still trying", "address", server.address, "reason", err)
 		}
 		retry, pause = time.After(pause), min(2*pause, longestRetry)
-	}
-}
-
-// audit asks one DNS server for its serial until it has the current one, since a server
-// can take a whole transfer and then refuse the zone, as BIND does for a wildcard NS
-// record. Unbound does not answer for its copy, and is judged by its transfers alone.
-func (r *Resolver) audit(ctx context.Context, server *dnsServer) {
-	var settled snapshot.Hash // the last zone that needs no more asking
-	var held uint32           // the serial of the last answer
-	for sleep(ctx, r.checkEvery()) {
-		v := r.serving()
-		if v == nil || v.snapshot.Root() == settled {
-			continue
-		}
-		request := new(dns.Msg).SetQuestion(v.apex.String(), dns.TypeSOA)
-		request.RecursionDesired = false
-		reply, err := dns.ExchangeContext(ctx, request, server.address.String())
-		if err != nil {
-			continue
-		}
-		soa := v.soa
-		for _, rr := range reply.Answer {
-			if theirs, ok := rr.(*dns.SOA); ok && reply.Authoritative {
-				soa = theirs
-			}
-		}
-		if settled = (snapshot.Hash{}); soa.Serial == v.soa.Serial {
-			settled = v.snapshot.Root()
-			server.stalled.Store(nil)
-		} else if soa.Serial != held || server.stalled.Load() == nil {
-			server.stalled.Store(new(time.Now()))
-		}
-		held = soa.Serial
 	}
 }

@@ -6,7 +6,7 @@
 // between them is a version: a snapshot that a certified statement names. No
 // record is ever made up, altered or left out here, not even the serial: a snapshot
 // that could not go out as it is does not go out at all (version.go). What the DNS
-// servers hold is in served.go, and what that means for /readyz in health.go.
+// servers hold is in served.go and audit.go, and what that means for /readyz in health.go.
 package resolver
 
 import (
@@ -54,11 +54,13 @@ type Resolver struct {
 
 	current atomic.Pointer[version] // nil until there is one
 	broken  atomic.Pointer[refusal] // nil unless the newest snapshot is not current, for its own fault
+	stopped atomic.Bool             // a lie has been seen
 	served  *served
 	servers []*dnsServer // one for each of config.Notify
 }
 
-// Open locks and reads the data folder, and opens the port.
+// Open locks and reads the data folder, and opens the port. It fails with a
+// [*CheatError] if an earlier process did.
 func Open(config Config) (_ *Resolver, err error) {
 	if !config.Listen.Addr().IsLoopback() {
 		return nil, fmt.Errorf("listen on a loopback address, not %v: nothing protects a transfer on its way to another machine", config.Listen)
@@ -77,6 +79,9 @@ func Open(config Config) (_ *Resolver, err error) {
 		}
 	}()
 	if err := disk.Claim(r.folder, config.Roster.Origin, "resolver"); err != nil {
+		return nil, err
+	}
+	if err := r.checkNotStopped(); err != nil {
 		return nil, err
 	}
 	if r.client, err = client.New(client.Config{
@@ -108,7 +113,7 @@ func (r *Resolver) Addr() string { return r.port.Addr().String() }
 func (r *Resolver) Run(ctx context.Context) error {
 	defer r.folder.Close()
 	r.config.Log.Info("listening for zone transfers", "address", r.Addr())
-	f := newFollower(r) // before the first request, which the zone on disk may answer
+	f := newFollower(r)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.run(ctx) })
 	group.Go(func() error { return r.port.Serve(ctx, dns.HandlerFunc(r.answer), nil) })
@@ -122,7 +127,7 @@ func (r *Resolver) Run(ctx context.Context) error {
 
 // serving returns the version to serve, or nil if there is none that is fresh.
 func (r *Resolver) serving() *version {
-	if v := r.current.Load(); v != nil && time.Since(v.time) < r.config.MaxAge {
+	if v := r.current.Load(); v != nil && time.Since(v.time) < r.config.MaxAge && !r.stopped.Load() {
 		return v
 	}
 	return nil

@@ -124,6 +124,7 @@ func TestTransfers(t *testing.T) {
 	publish("add b. 5 TXT x", "advance .")
 	r.want(0, "4 b c 4")
 	r.want(4, "4")
+	r.want(3, "4 b c 4") // the AXFR may have been dig's, so the server's first transfer is whole too
 	r.want(3, "4 3 b 4 b 4")
 	r.want(2, "4 2 a b 4 b c 4")
 	r.want(1, "4 b c 4") // an earlier process may have served another zone as 1
@@ -149,7 +150,9 @@ func TestItFollowsAHandover(t *testing.T) {
 	l.HandOver(testnet.Generation(2, 5, 4))
 	r.reaches(l.Publish("add b. TXT x", "advance .").Number)
 	r.stop()
-	run(t, config).want(0, "2 a b 2") // with the first roster still pinned
+	r = run(t, config) // with the first roster still pinned
+	r.reaches(1)
+	r.want(0, "2 a b 2")
 }
 
 // gate serves a log while it is open, and notes what is asked for.
@@ -194,11 +197,18 @@ func TestStartsAndRestarts(t *testing.T) {
 	beforeCrash := must(os.ReadFile(file)) // of statement 20
 	r.stop()
 
-	// After a clean stop, the disk is enough.
+	// After a clean stop, the disk is enough, once a server has shown that it is not old.
 	g.closed.Store(true)
 	r = run(t, config)
+	r.want(0, notServing)
+	g.asked.Clear()
+	g.closed.Store(false)
+	r.reaches(21)
 	r.want(0, "2 a b 2")
-	r.stop()
+	if r.stop(); g.wasAsked("/snapshot/") {
+		t.Error("it fetched the snapshot that it had")
+	}
+	g.closed.Store(true)
 
 	// After a crash, the snapshot on disk is older than what was served. It is
 	// brought up to date first.
@@ -274,11 +284,20 @@ func TestAForkStopsItWithEvidence(t *testing.T) {
 	config.Servers = []string{other.Serve(t)}
 	r = run(t, config)
 	<-r.done
-	if _, cheated := errors.AsType[*CheatError](r.stop()); !cheated || r.current.Load().Number != 1 {
+	if _, cheated := errors.AsType[*CheatError](r.stop()); !cheated || r.current.Load() != nil {
 		t.Fatalf("it ended with %v", r.stop())
 	}
 	if err := config.Roster.CheckEvidence(must(cosign.ParseEvidence(must(os.ReadFile(filepath.Join(config.Data, evidenceFile)))))); err != nil {
 		t.Error(err)
+	}
+
+	// It stays stopped, also on a folder of the release that kept only the evidence.
+	config.Servers = []string{l.Serve(t)}
+	for _, name := range []string{stoppedFile, evidenceFile} {
+		if _, err := Open(config); !errors.As(err, new(*CheatError)) {
+			t.Fatalf("with the file %q, it opens with %v", name, err)
+		}
+		must(0, os.Remove(filepath.Join(config.Data, name)))
 	}
 }
 

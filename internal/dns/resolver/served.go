@@ -25,6 +25,9 @@ const (
 // the wrong one of the two would leave the server with a zone that nobody cosigned.
 // So every serial is put on disk before it is offered, and IXFR starts only from one
 // that has been offered for a single snapshot.
+//
+// An old disk lacks the latest serials. So after every start, transfers are whole until
+// each server has had one in place of the difference that it asked for.
 type served struct {
 	folder  disk.FS
 	log     *slog.Logger
@@ -32,6 +35,8 @@ type served struct {
 
 	mu sync.Mutex
 	servedState
+	renewing snapshot.Hash // the last snapshot that this process sent whole in answer to IXFR
+	renewed  uint32        // how often it did so; it stays once it is as many as the servers
 }
 
 // servedState is the part that is on disk.
@@ -41,8 +46,7 @@ type servedState struct {
 	Offered stated
 	// Spent holds every serial that was ever offered.
 	Spent serials
-	// Known is set once all the servers have taken one snapshot from this folder. Until
-	// then they may hold serials that are not in Spent, so every transfer is whole.
+	// Known is set once all the servers have taken one snapshot from this folder.
 	Known bool
 
 	// Highest is the highest serial that a server may hold, if Sent.Number is not 0.
@@ -136,6 +140,12 @@ func (s *served) begin(v *version) {
 // that it held an older serial; AXFR may have been asked for by anyone, such as dig.
 func (s *served) end(v *version, incremental bool) {
 	s.update(func(next *servedState) {
+		if incremental && s.renewed < s.servers {
+			if s.renewing != v.snapshot.Root() {
+				s.renewing, s.renewed = v.snapshot.Root(), 0
+			}
+			s.renewed++
+		}
 		if incremental && next.Sent == (stated{Number: next.Sent.Number}) && v.Number >= next.Sent.Number {
 			next.Highest, next.Sent = v.soa.Serial, v.stated()
 		}
@@ -146,6 +156,13 @@ func (s *served) end(v *version, incremental bool) {
 			next.Known, next.Current = true, max(next.Current, v.time.UnixMilli())
 		}
 	})
+}
+
+// allRenewed reports whether every server holds what this process has sent it.
+func (s *served) allRenewed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.renewed == s.servers
 }
 
 // update goes on if the disk fails, for a DNS server without a zone is worse off than

@@ -101,7 +101,7 @@ func TestAnRRsetIsReplacedWhole(t *testing.T) {
 	r := run(t, configFor(t, l, l.Serve(t)))
 	r.reaches(1)
 	r.reaches(l.Publish("add b. NS ns.", "add b. NS NS.", "add b. TXT x", "advance .").Number)
-	r.transfer(0)
+	r.transfer(1)
 	r.reaches(l.Publish("remove b. NS NS.", "advance .").Number)
 	r.want(2, "3 2 b b 3 b 3")
 }
@@ -150,14 +150,27 @@ func TestReadinessIsThatOfTheCopy(t *testing.T) {
 }
 
 func TestItIsNotReadyBeforeTheFirstTransfer(t *testing.T) {
-	l := newLog()
+	l, port := newLog(), must(dnsserver.Listen("127.0.0.1:0"))
 	config := configFor(t, l, l.Serve(t))
-	config.Notify = []netip.AddrPort{must(dnsserver.Listen("127.0.0.1:0")).Addr().AddrPort()}
+	config.Notify = []netip.AddrPort{port.Addr().AddrPort()}
 	r := run(t, config)
 	r.reaches(l.Publish().Number)
 	r.wantReady(unasked)
 	r.transfer(0)
-	r.wantReady(none)
+	r.wantReady(silent) // that may have been dig
+
+	// Like Unbound, it answers only by recursion.
+	var rcode atomic.Int64
+	go port.Serve(t.Context(), dns.HandlerFunc(func(w dns.ResponseWriter, request *dns.Msg) {
+		w.WriteMsg(new(dns.Msg).SetRcode(request, map[bool]int{true: int(rcode.Load()), false: dns.RcodeRefused}[request.RecursionDesired]))
+	}), nil)
+	becomes := func(want string) {
+		eventually(t, want, func() bool { r.reaches(l.Publish().Number); return strings.HasPrefix(r.get("/readyz"), want) })
+	}
+	rcode.Store(dns.RcodeNameError)
+	becomes("serving")
+	rcode.Store(dns.RcodeServerFailure)
+	becomes(string(silent))
 }
 
 // A cache that replays yesterday comes first in the list.

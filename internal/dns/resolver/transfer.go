@@ -19,7 +19,7 @@ func (r *Resolver) answer(w dns.ResponseWriter, request *dns.Msg) {
 	reply := new(dns.Msg).SetReply(request)
 	reply.Compress = true
 	v := r.serving()
-	records, transfer, rcode := v.answer(request, w.RemoteAddr(), r.served.state().Known)
+	records, transfer, rcode := v.answer(request, w.RemoteAddr(), r.served.allRenewed())
 	if reply.Rcode = rcode; request.IsEdns0() != nil {
 		reply.SetEdns0(1232, false)
 	}

@@ -6,18 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 )
 
 // docs/resolver.md, "On evidence": after status 3, nothing of that statement is served, and "your
-// resolver keeps its copy" until a person has moved the data folder away. But nothing on disk says
-// that a hidden change was found. The unit is enabled, so a reboot starts it again, and once the log
+// resolver keeps its copy" until a person has moved the data folder away. The unit is enabled, so a
+// reboot starts it again. Unless the disk says that a hidden change was found, then once the log
 // is over maxReplay statements further it fetches the whole snapshot, hidden change and all.
 func TestBugARestartServesTheHiddenChangeThatStoppedIt(t *testing.T) {
-	if knownbug.Open(t, "F40") {
-		return
-	}
 	for name, head := range map[string]uint64{"control: soon after": 20, "ten minutes later": maxReplay + 20} {
 		t.Run(name, func(t *testing.T) {
 			l := newLog()

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 )
 
@@ -21,9 +20,6 @@ func oldDiskCopy(t *testing.T, folder string) string {
 // A node that comes back with an old disk must catch up before it answers. The server
 // here is honest and up to date, and 300 ms away.
 func TestBugAResolverWithAnOldDiskAnswersBeforeItCatchesUp(t *testing.T) {
-	if knownbug.Open(t, "F38") {
-		return
-	}
 	l := newLog()
 	honest := testlog.Handler(l.Config())
 	config := configFor(t, l, testlog.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -51,9 +47,6 @@ func TestBugAResolverWithAnOldDiskAnswersBeforeItCatchesUp(t *testing.T) {
 // Promise 7: "whatever the authority does with serials and whoever restarts". An old copy
 // of the file "served" looks whole, but lacks the serials that were offered since.
 func TestBugAResolverWithAnOldDiskSendsADifferenceFromTheWrongZone(t *testing.T) {
-	if knownbug.Open(t, "F38") {
-		return
-	}
 	for _, oldDisk := range []bool{false, true} { // the first is the control
 		l := newLog()
 		config := configFor(t, l, l.Serve(t))
@@ -80,4 +73,31 @@ func TestBugAResolverWithAnOldDiskSendsADifferenceFromTheWrongZone(t *testing.T)
 				oldDisk, got, r.get("/readyz"))
 		}
 	}
+}
+
+// While it replays what the old disk lacks, each zone on the way is one that it has replaced before.
+func TestNothingIsOfferedOnTheWayToTheHead(t *testing.T) {
+	l := newLog()
+	honest := testlog.Handler(l.Config())
+	asked, release := make(chan struct{}, 100), make(chan struct{})
+	config := configFor(t, l, l.Serve(t))
+	r := run(t, config)
+	r.reaches(1)
+	r.stop()
+
+	l.Publish("add revoked. TXT x", "advance .")
+	l.Publish("remove revoked.", "advance .")
+	config.Servers = []string{testlog.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/entry/3" {
+			asked <- struct{}{}
+			<-release
+		}
+		honest.ServeHTTP(w, r)
+	}))}
+	r = run(t, config)
+	<-asked
+	r.want(0, notServing)
+	close(release)
+	r.reaches(3)
+	r.want(0, "3 a 3")
 }
