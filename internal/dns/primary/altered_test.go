@@ -9,17 +9,13 @@ import (
 
 	"halden.example/halden/internal/dns/dnsserver"
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/snapshot"
 )
 
-// "The data stays byte for byte." But a transfer is parsed into the library's types and packed
-// again, and nothing compares the outcome with the bytes that came. Each record here is valid,
+// "The data stays byte for byte." It would not if a transfer were parsed into the library's
+// types and packed again. Each record here is valid,
 // and is what BIND sends for the line that names it.
 func TestBugARecordOfThePrimaryIsAlteredOnItsWay(t *testing.T) {
-	if knownbug.Open(t, "F43") {
-		return
-	}
 	for line, sent := range map[string]snapshot.Record{
 		`CAA 0 issue "ab" (the control)`: {Type: dns.TypeCAA, Data: []byte("\x00\x05issueab")},
 		`CAA 0 issue "a\\b"`:             {Type: dns.TypeCAA, Data: []byte("\x00\x05issue" + `a\b`)},

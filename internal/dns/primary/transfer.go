@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"golang.org/x/crypto/cryptobyte"
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
@@ -31,13 +32,13 @@ func (f *Follower) transfer(ctx context.Context, old *snapshot.Snapshot) (*snaps
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 
-	t := dns.Transfer{Conn: &dns.Conn{Conn: conn}, ReadTimeout: silenceLimit, TsigSecret: f.config.Key.secrets()}
+	heard := &recorder{Conn: conn}
+	t := dns.Transfer{Conn: &dns.Conn{Conn: heard}, ReadTimeout: silenceLimit, TsigSecret: f.config.Key.secrets()}
 	envelopes, err := t.In(f.config.Key.sign(request), "")
 	if err != nil {
 		return nil, err
 	}
-	var rrs []dns.RR
-	size := 0
+	size, received := 0, 0
 	for envelope := range envelopes { // to its end, or the library's goroutine would stay
 		for _, rr := range envelope.RR {
 			size += dns.Len(rr)
@@ -45,22 +46,54 @@ func (f *Follower) transfer(ctx context.Context, old *snapshot.Snapshot) (*snaps
 		switch {
 		case err != nil:
 		case envelope.Error != nil:
-			err = f.explain(envelope.Error, len(rrs))
+			err = f.explain(envelope.Error, received)
 		case size > 2*snapshot.MaxSize: // an IXFR can hold a zone twice
 			err = errors.New("the transfer is larger than any zone may be")
 			conn.Close()
 		default:
-			rrs = append(rrs, envelope.RR...)
+			received += len(envelope.RR)
 		}
 	}
 	if err != nil {
 		return nil, err
+	}
+	rrs, err := heard.answers()
+	if err != nil {
+		return nil, fmt.Errorf("the transfer is malformed: %w", err)
 	}
 	next, err := assemble(old, apex, rrs)
 	if err != nil {
 		return nil, fmt.Errorf("the transferred zone is bad: %w", err)
 	}
 	return next, nil
+}
+
+// A recorder keeps the messages that the library reads and authenticates, so that the
+// records can be taken from them byte for byte.
+type recorder struct {
+	net.Conn
+	read []byte
+}
+
+func (r *recorder) Read(p []byte) (int, error) {
+	n, err := r.Conn.Read(p)
+	r.read = append(r.read, p[:n]...)
+	return n, err
+}
+
+func (r *recorder) answers() (all []dns.RR, err error) {
+	for rest := cryptobyte.String(r.read); !rest.Empty(); {
+		var message cryptobyte.String
+		if !rest.ReadUint16LengthPrefixed(&message) {
+			return nil, dns.ErrShortRead
+		}
+		answers, err := zone.Answers(message)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, answers...)
+	}
+	return all, nil
 }
 
 func (f *Follower) explain(err error, received int) error {

@@ -109,7 +109,11 @@ func verifyRRset(name snapshot.Name, records []snapshot.Record, rrtype uint16, k
 				continue
 			}
 			attempts++
-			if err := signature.Verify(k.DNSKEY, rrset); err == nil || errors.Is(err, dns.ErrAlg) {
+			err := signature.Verify(k.DNSKEY, rrset)
+			if name == rootWildcard && signature.Labels == 0 {
+				err = verifyRootWildcard(signature, k.DNSKEY, records)
+			}
+			if err == nil || errors.Is(err, dns.ErrAlg) {
 				return nil
 			}
 		}

@@ -2,7 +2,6 @@ package zone
 
 import (
 	"bufio"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -156,19 +155,6 @@ func parseType(word string) uint16 {
 		}
 	}
 	return dns.StringToType[word]
-}
-
-// parseRecord reads what follows the owner in a zone file. It avoids dns.NewRR,
-// which obeys $INCLUDE.
-func parseRecord(owner snapshot.Name, text string) (snapshot.Record, error) {
-	parser := dns.NewZoneParser(strings.NewReader(owner.String()+" "+text+"\n"), ".", "")
-	parser.SetDefaultTTL(defaultTTL)
-	rr, ok := parser.Next()
-	if !ok {
-		return snapshot.Record{}, cmp.Or(parser.Err(), errors.New("the record is missing"))
-	}
-	_, r, err := Record(rr)
-	return r, err
 }
 
 // FormatEdit returns lines in [EditSyntax] that have the effect of e.

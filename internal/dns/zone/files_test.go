@@ -9,23 +9,19 @@ import (
 
 	"github.com/miekg/dns"
 
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/snapshot"
 )
 
-const filesBugApex = "$TTL 100\n. SOA a. b. 1 1 1 1 77\n. NS ns.\n"
+const apexLines = "$TTL 100\n. SOA a. b. 1 1 1 1 77\n. NS ns.\n"
 
-// A stray closing bracket after one of these types ends the file without an error, and all
-// that follows is left out. BIND refuses each of these files.
+// A stray closing bracket after one of these types would end the file for the library, without an
+// error. BIND refuses each of these files.
 func TestBugAZoneFileEndsSilentlyAtAStrayBracket(t *testing.T) {
-	if knownbug.Open(t, "F43") {
-		return
-	}
 	for _, line := range []string{
 		"a. TXT x )", // the control
 		"a. HTTPS 1 . alpn=h2 )", "a. NSEC b. A NS )", "a. LOC 52 N 4 E 10m )", "a. CSYNC 1 1 A )",
 	} {
-		s, err := Load(strings.NewReader(filesBugApex+line+"\nb. NS ns.\nc. NS ns.\n"), "z")
+		s, err := Load(strings.NewReader(apexLines+line+"\nb. NS ns.\nc. NS ns.\n"), "z")
 		if err == nil && s.Len() != 4 {
 			t.Errorf("after %q, the delegations b. and c. are dropped without an error: %d names", line, s.Len())
 		}
@@ -34,36 +30,30 @@ func TestBugAZoneFileEndsSilentlyAtAStrayBracket(t *testing.T) {
 
 // Each file is valid, and want is what BIND makes of it. To refuse it would be right too.
 func TestBugAZoneFileIsReadAsOtherRecords(t *testing.T) {
-	if knownbug.Open(t, "F43") {
-		return
-	}
 	for _, c := range []struct {
 		file  string
 		owner snapshot.Name
 		want  snapshot.Record
 	}{
-		{filesBugApex + "a. NS ns.\n", "\x01a\x00", snapshot.Record{Type: dns.TypeNS, TTL: 100, Data: []byte("\x02ns\x00")}}, // the control
-		{filesBugApex + "$GENERATE 1-2 h$ NS ns.\n", "\x02h1\x00", snapshot.Record{Type: dns.TypeNS, TTL: 100, Data: []byte("\x02ns\x00")}},
+		{apexLines + "a. NS ns.\n", "\x01a\x00", snapshot.Record{Type: dns.TypeNS, TTL: 100, Data: []byte("\x02ns\x00")}}, // the control
+		{apexLines + "$GENERATE 1-2 h$ NS ns.\n", "\x02h1\x00", snapshot.Record{Type: dns.TypeNS, TTL: 100, Data: []byte("\x02ns\x00")}},
 		{". IN SOA a. b. 1 1 1 1 77\n. IN NS ns.\na. IN NS ns.\n", "\x01a\x00", snapshot.Record{Type: dns.TypeNS, TTL: 77, Data: []byte("\x02ns\x00")}},
-		{filesBugApex + "a. TXT ( a\nb )\n", "\x01a\x00", snapshot.Record{Type: dns.TypeTXT, TTL: 100, Data: []byte("\x01a\x01b")}},
-		{filesBugApex + "a. AMTRELAY 10 1 1 192.0.2.1\n", "\x01a\x00", snapshot.Record{Type: dns.TypeAMTRELAY, TTL: 100, Data: []byte{10, 0x81, 192, 0, 2, 1}}},
-		{filesBugApex + `a. TYPE257 \# 9 000569737375655c41` + "\n", "\x01a\x00", snapshot.Record{Type: dns.TypeCAA, TTL: 100, Data: []byte("\x00\x05issue\\A")}},
+		{apexLines + "a. TXT ( a\nb )\n", "\x01a\x00", snapshot.Record{Type: dns.TypeTXT, TTL: 100, Data: []byte("\x01a\x01b")}},
+		{apexLines + "a. AMTRELAY 10 1 1 192.0.2.1\n", "\x01a\x00", snapshot.Record{Type: dns.TypeAMTRELAY, TTL: 100, Data: []byte{10, 0x81, 192, 0, 2, 1}}},
+		{apexLines + `a. TYPE257 \# 9 000569737375655c41` + "\n", "\x01a\x00", snapshot.Record{Type: dns.TypeCAA, TTL: 100, Data: []byte("\x00\x05issue\\A")}},
 	} {
 		s, err := Load(strings.NewReader(c.file), "z")
 		if err != nil {
 			t.Logf("refused: %v", err)
 		} else if got := s.Lookup(c.owner); len(got) != 1 || !got[0].Equal(c.want) {
-			t.Errorf("%q gives %v, want %v", strings.TrimPrefix(c.file, filesBugApex), got, c.want)
+			t.Errorf("%q gives %v, want %v", strings.TrimPrefix(c.file, apexLines), got, c.want)
 		}
 	}
 }
 
-// A wildcard directly below the root has a signature with 0 labels. A true one is called
-// false, so the gate refuses such a zone and, if it is forced, every resolver holds it back.
+// A wildcard directly below the root has a signature with 0 labels. If a true one is called
+// false, the gate refuses such a zone and, if it is forced, every resolver holds it back.
 func TestBugATrueSignatureOfTheRootsWildcardIsCalledFalse(t *testing.T) {
-	if knownbug.Open(t, "F43") {
-		return
-	}
 	public, private, _ := ed25519.GenerateKey(nil)
 	k := &dns.DNSKEY{Hdr: dns.RR_Header{Name: ".", Rrtype: dns.TypeDNSKEY, Class: dns.ClassINET}, Flags: 257, Protocol: 3,
 		Algorithm: dns.ED25519, PublicKey: base64.StdEncoding.EncodeToString(public)}
@@ -79,4 +69,17 @@ func TestBugATrueSignatureOfTheRootsWildcardIsCalledFalse(t *testing.T) {
 			t.Error(err)
 		}
 	}
+}
+
+func FuzzAnswers(f *testing.F) {
+	f.Add(must((&dns.Msg{Question: []dns.Question{{Name: "."}}, Answer: []dns.RR{must(dns.NewRR("a. NS a.")), must(dns.NewRR("a. TXT x"))}}).Pack()))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		answers, _ := Answers(message)
+		for _, rr := range answers {
+			_, r, err := Record(rr)
+			if _, hasNames := foldedNames[r.Type]; err == nil && !hasNames && !strings.Contains(string(message), string(r.Data)) {
+				t.Fatalf("%v was not in the message", r)
+			}
+		}
+	})
 }

@@ -61,12 +61,10 @@ func Load(r io.Reader, file string) (s *snapshot.Snapshot, err error) {
 		}
 	} else {
 		var b Builder
-		parser := dns.NewZoneParser(in, ".", "")
-		if err = b.addAll(parser); err == nil && parser.Err() != nil {
-			return nil, parseError(parser.Err(), file, b.count)
-		} else if err == nil {
-			s, err = b.Snapshot()
+		if line, err := b.addAll(in); err != nil {
+			return nil, lineError(err, file, line, b.count)
 		}
+		s, err = b.Snapshot()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("zone %s: %w", file, err)
@@ -74,44 +72,61 @@ func Load(r io.Reader, file string) (s *snapshot.Snapshot, err error) {
 	return s, nil
 }
 
-func parseError(err error, file string, after int) error {
-	if after == 0 {
-		// The parser quotes what it found, and this may be a secret that was named by mistake.
-		_, where, _ := strings.Cut(err.Error(), " at line: ")
-		return fmt.Errorf("zone %s does not parse: its first record, at line %s, is not NAME TTL TYPE DATA", file, cmp.Or(where, "1"))
+// An unparsed error is about text that is no record at all.
+type unparsed struct{ error }
+
+func lineError(err error, file string, line, after int) error {
+	if _, is := err.(unparsed); is && after == 0 && strings.Contains(err.Error(), `"`) {
+		// The library quotes what it found, and this may be a secret that was named by mistake.
+		return fmt.Errorf("zone %s does not parse: its first record, at line %d, is not NAME TTL TYPE DATA", file, line)
+	} else if is {
+		return fmt.Errorf("zone %s does not parse: %v, at line: %d", file, err, line)
 	}
-	return fmt.Errorf("zone %s does not parse: %w", file, err)
+	return fmt.Errorf("zone %s: %w, at line: %d", file, err, line)
 }
 
-// addAll parses on another goroutine, since that takes as long as all the rest.
-func (b *Builder) addAll(parser *dns.ZoneParser) (err error) {
+// addAll adds the records of a zone file. With an error it returns the line at fault.
+// It parses on another goroutine, since that takes as long as all the rest.
+func (b *Builder) addAll(in io.ByteReader) (line int, err error) {
 	const together = 512
-	parsed, failed := make(chan []dns.RR, 8), make(chan struct{})
+	type parsed struct {
+		line int
+		rr   dns.RR
+		err  error
+	}
+	lots, failed := make(chan []parsed, 8), make(chan struct{})
 	go func() {
-		defer close(parsed)
-		for more := true; more; {
-			rrs := make([]dns.RR, 0, together)
-			for more && len(rrs) < together {
-				var rr dns.RR
-				if rr, more = parser.Next(); more {
-					rrs = append(rrs, rr)
+		defer close(lots)
+		entries, p := entryReader{in: in}, parser{origin: "."}
+		for err := error(nil); err == nil; {
+			lot := make([]parsed, 0, together)
+			for err == nil && len(lot) < together {
+				var e entry
+				if e, err = entries.next(); err == nil {
+					err = p.parse(e, func(rr dns.RR) { lot = append(lot, parsed{line: e.line, rr: rr}) })
+				}
+				if err != nil && err != io.EOF {
+					lot = append(lot, parsed{line: e.line, err: unparsed{err}})
 				}
 			}
 			select {
-			case parsed <- rrs:
+			case lots <- lot:
 			case <-failed:
 				return
 			}
 		}
 	}()
-	for rrs := range parsed {
-		for i := 0; i < len(rrs) && err == nil; i++ {
-			if err = b.Add(rrs[i]); err != nil {
+	for lot := range lots {
+		for i := 0; i < len(lot) && err == nil; i++ {
+			if line, err = lot[i].line, lot[i].err; err == nil {
+				err = b.Add(lot[i].rr)
+			}
+			if err != nil {
 				close(failed)
 			}
 		}
 	}
-	return err
+	return line, err
 }
 
 // A Builder collects the records of a whole zone. The zero value is empty.
