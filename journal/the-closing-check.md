@@ -14,7 +14,7 @@ Another such reader did it all again after the last changes. That pass comes fir
 The whole of [`review/closing`](../review/README.md) was played at b52908a, in 29 minutes on 32 cores. The last fix, 7e26e5a, changes only what a replica
 answers while it lacks full certificates, and after it the 19 small runs that bear most on that were played again.
 
-Listing [the promises](../review/promises.md) afresh added a rebuild under load, liars who falsely confirm segments (`false-holders`), floods during an upgrade and a
+Listing [the promises](../review/promises/README.md) afresh added a rebuild under load, liars who falsely confirm segments (`false-holders`), floods during an upgrade and a
 handover, a leader with a lossy link, a limited token that tries NS at a wildcard, and three rules of caching.
 
 ### What it found
@@ -112,7 +112,7 @@ The pass at b52908a held 193,149 acknowledged changes and 49,161 refused ones ag
 
 ### What is still unchecked
 
-- [The list of promises](../review/promises.md#not-checked-here) has what no run of `review/` checks.
+- [The list of promises](../review/promises/README.md#not-checked-here) has what no run of `review/` checks.
 - `hour` held at 7e26e5a, with 774 full certificates served after 59 minutes. The other 13 small runs, and the large ones, were not played after that fix.
 - On one machine: a handover, large batches or a busy zone on time with 2,000 witnesses. Power cuts are in [the runs on real machines](../docs/real-machines.md).
 - Each run was played once at a commit. `sick-leader` had held in both earlier passes, so a fault that shows in one run of ten can still be there.

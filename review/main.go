@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"regexp"
 	"syscall"
 
 	"halden.example/review/check"
@@ -88,13 +87,6 @@ func runCheck(args []string) error {
 	faults := flags.String("faults", "", "a `file` like the lab's faults.jsonl, unless there is a history")
 	policy := flags.String("policy", "", "the `file` of the resolver's policy")
 	clients := flags.String("clients", "", "a `folder` with what halden follow and halden monitor printed")
-	var expected *regexp.Regexp
-	flags.Func("expect", "a `regexp` for the violations of a run that goes past the limits on purpose", func(s string) (err error) {
-		if s != "" {
-			expected, err = regexp.Compile(s)
-		}
-		return err
-	})
 	var needs []string
 	flags.Func("need", "fail unless checks of these `kinds` were made, with commas, and hyphens for spaces", record.List(&needs))
 	healedEarly := flags.Duration("healed-early", 0, "how long before its written end a cut on real machines may have been over")
@@ -117,9 +109,6 @@ func runCheck(args []string) error {
 	r, err := check.Check(s)
 	if err != nil {
 		return err
-	}
-	if expected != nil {
-		r.Expect(expected)
 	}
 	for _, kind := range needs {
 		r.Need(kind)

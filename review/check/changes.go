@@ -65,9 +65,8 @@ func (c *checker) ownSubmissions() (all []*Submission) {
 			continue
 		}
 		s.refused = s.refused && e.Status/100 == 4
-		// A replica that is cut off, or has only just come back, may not know of a new token.
-		unknown := e.Token != "" && e.Status == http.StatusUnauthorized && c.faulty(e.Server, e.Began-deadline, e.Ended)
-		if e.Status/100 == 4 && e.Status != http.StatusTooManyRequests && !unknown {
+		s.lastTry, s.deferred = max(s.lastTry, e.Began), s.deferred || e.Status == http.StatusTooManyRequests
+		if e.Status/100 == 4 && e.Status != http.StatusTooManyRequests {
 			c.violate(Durable, "%s refused the good change %q with %d: %s", e.Server, key, e.Status, e.Body)
 		}
 		var receipt struct{ Number uint64 }
@@ -75,6 +74,8 @@ func (c *checker) ownSubmissions() (all []*Submission) {
 			s.Acked = min(cmp.Or(s.Acked, never), e.Ended)
 			c.checkMargin(s.Key, s.Sent, e.Ended, receipt.Number)
 			c.noteReceipt(s, receipt.Number)
+		} else if e.Status/100 == 2 {
+			c.violate(Durable, "%s gave a bad receipt for %q", e.Server, key)
 		}
 	}
 	return all
@@ -86,6 +87,8 @@ func (c *checker) checkAfterthought(s *Submission, e record.Exchange) {
 	var receipt struct{ Number uint64 }
 	if e.Sent != "" && e.Status != 0 && e.Status < 500 && e.Status != http.StatusTooManyRequests {
 		c.require("keys used for another change", e.Status == http.StatusConflict, Durable, "%s answered %d to another change under the key %q", e.Server, e.Status, s.Key)
+	} else if e.Status/100 == 4 && e.Status != http.StatusTooManyRequests {
+		c.violate(Current, "%s answered %d when it was asked for the receipt of %q, which is confirmed", e.Server, e.Status, s.Key)
 	} else if e.Status == http.StatusOK && c.require("receipts fetched", json.Unmarshal(e.Body, &receipt) == nil && receipt.Number != 0, Durable, "%s gave a bad receipt for %q", e.Server, s.Key) {
 		c.noteReceipt(s, receipt.Number)
 	}
@@ -135,6 +138,12 @@ func (c *checker) checkChanges() {
 		if s.Number != 0 && s.Number <= c.head() && s.Number != at.number {
 			c.violate(Durable, "change %q has a receipt for statement %d, and is not in it", s.Key, s.Number)
 		}
+		if s.Number > c.head()+window {
+			c.violate(Durable, "change %q has a receipt for statement %d, but the log could be fetched only up to %d", s.Key, s.Number, c.head())
+		}
+		if s.Acked == 0 && !s.refused {
+			c.Counts["changes that stayed in doubt"]++
+		}
 		if s.refused {
 			c.require("refused changes", !published, Durable, "change %q was refused, and is in statement %d", s.Key, at.number)
 		}
@@ -142,6 +151,7 @@ func (c *checker) checkChanges() {
 			c.require("acknowledged changes", published || !c.overtaken(s, equivocated), Durable, "change %q was acknowledged at %s, and is lost", s.Key, clock(s.Acked))
 		}
 	}
+	c.checkProgress(own)
 	c.checkOrder(own)
 }
 

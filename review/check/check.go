@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,6 +22,8 @@ const (
 	NothingHidden = "6 nothing hidden"
 	LastHop       = "7 to the last hop"
 	Consent       = "8 consent"
+	Progress      = "later changes go on"
+	Current       = "a current answer, or 503"
 	Full          = "full certificates"
 	Policies      = "policies"
 	Zones         = "the primary's zone"
@@ -37,7 +38,6 @@ type Violation struct{ Promise, Detail string }
 // A Result says what was broken, and how much was looked at.
 type Result struct {
 	Violations []Violation
-	Expected   []Violation // further ones, of a run that goes past the limits on purpose
 	Counts     map[string]int
 	Waits      []int64 // of the covered ticks, in order of length
 }
@@ -57,12 +57,6 @@ func (r *Result) Print(w io.Writer) {
 			fmt.Fprintf(w, "VIOLATION of promise %s: %s\n", v.Promise, v.Detail)
 		}
 	}
-	for _, v := range r.Expected {
-		fmt.Fprintf(w, "expected, of promise %s: %s\n", v.Promise, v.Detail)
-	}
-	if len(r.Expected) > 0 {
-		fmt.Fprint(w, len(r.Expected), " expected violations; besides them, ")
-	}
 	fmt.Fprintln(w, len(r.Violations), "violations", times)
 }
 
@@ -77,16 +71,6 @@ func (r *Result) Need(need string) {
 		}
 	}
 	r.Violations = append(r.Violations, Violation{Coverage, "the record lacks " + need})
-}
-
-// Expect sets aside the violations whose details match.
-func (r *Result) Expect(details *regexp.Regexp) {
-	for _, v := range r.Violations {
-		if details.MatchString(v.Detail) {
-			r.Expected = append(r.Expected, v)
-		}
-	}
-	r.Violations = slices.DeleteFunc(r.Violations, func(v Violation) bool { return details.MatchString(v.Detail) })
 }
 
 type checker struct {
@@ -132,6 +116,7 @@ func Check(s *Story) (*Result, error) {
 	c.checkExchanges()
 	c.checkFulls()
 	c.checkServing()
+	c.checkCurrent()
 	c.checkRedirections()
 	c.checkDerived()
 	c.checkHeaders()

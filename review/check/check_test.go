@@ -105,7 +105,7 @@ func TestPlanted(t *testing.T) {
 			t.strike("kill", "r2", 5, 10)
 		}},
 		{"a signer forgets", Durable, "with 404", tale{}, func(t *tale) { t.serve("w2", "/certificate/3", 20, 404, nil) }},
-		{"a signer is cut off", "", "", tale{}, func(t *tale) {
+		{"a signer is cut off", Durable, "with 404", tale{}, func(t *tale) {
 			t.serve("w2", "/certificate/3", 20, 404, nil)
 			t.Faults = []Fault{{Do: "cut", Victims: []string{"w2"}, From: at(2)}}
 		}},

@@ -11,8 +11,6 @@ import (
 const (
 	// fullKept is how long a replica must serve a full certificate.
 	fullKept = 3600 * second
-	// fullSynced is how soon it is on the disks: 5 s, and one for the sync.
-	fullSynced = 6 * second
 	// refilled is how soon after a fault a replica must have them all again: an hour's
 	// worth at two statements a second takes 144 s.
 	refilled = 180 * second
@@ -53,17 +51,17 @@ func (c *checker) checkFulls() {
 			continue
 		}
 		published := c.log[number].seen
-		if published > e.Began || e.Ended-published > fullKept || c.faulty(e.Server, e.Began-calm, e.Ended) {
+		if published > e.Began || e.Ended-published > fullKept || c.liar(e.Server, e.Began-calm, e.Ended) {
 			continue
 		}
-		// Until it has been passed on and synced, it may die with the replicas that have it.
-		if at, served := seen[number]; served && at < e.Began-deadline && !c.replicasFaulty(at, at+fullSynced) && !c.allRolledBack(at, at+calm) {
+		// Once it has been served, no fault excuses its loss.
+		if at, served := seen[number]; served && at < e.Began-deadline {
 			kind := "full certificates that had to be kept"
 			if e.Began-published > fullKept-60*second {
 				kind += " for 59 minutes"
 			}
 			c.require(kind, e.Status == http.StatusOK, Full, "%s had no full certificate of %d at %s, though one was served at %s", e.Server, number, clock(e.Began), clock(at))
-		} else if !served && c.ordinary(number) && !missing[number] {
+		} else if !served && c.ordinary(number) && !missing[number] && !c.faulty(e.Server, e.Began-calm, e.Ended) {
 			missing[number] = true
 			c.violate(Full, "no replica had a full certificate of %d, though none had a fault", number)
 		}
@@ -73,13 +71,6 @@ func (c *checker) checkFulls() {
 
 func (c *checker) replicasFaulty(from, until int64) bool {
 	return slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.Victims[0][0] == 'r' && f.during(from, until) })
-}
-
-// allRolledBack reports whether every replica went back to an earlier disk, which undoes a sync.
-func (c *checker) allRolledBack(from, until int64) bool {
-	return slices.ContainsFunc(c.Faults, func(f Fault) bool {
-		return f.Do == "rollback" && f.Victims[0][0] == 'r' && len(f.Victims) == c.Run.Replicas && f.during(from, until)
-	})
 }
 
 // ordinary reports whether a statement was published well inside a run, far from any replica's fault.

@@ -172,8 +172,8 @@ func (c *checker) checkExcerpt(e record.Exchange) *format.Certificate {
 	return c.certificate(x.Certificate, e.Server, e.Ended)
 }
 
-// checkServing requires replicas and signers to serve what is published. It excuses
-// a node that a fault has lately hit, and gives news a while to arrive.
+// checkServing requires replicas and signers to serve what is published. It gives news
+// a while to arrive. A node that a fault has lately hit may say 503, and only a liar may say 404.
 func (c *checker) checkServing() {
 	refusedSince := map[string]int64{} // by server and path
 	for _, e := range c.Exchanges {
@@ -190,8 +190,7 @@ func (c *checker) checkServing() {
 			c.violate(Durable, "%s has answered %s with 503 from %s to %s", e.Server, e.Path, clock(since), clock(e.Began))
 			delete(refusedSince, key)
 		}
-		// A node that has come back must say 503 until it knows better.
-		if owed && e.Status != 0 && !c.faulty(e.Server, e.Began-deadline, e.Ended) {
+		if owed && e.Status != 0 && !c.liar(e.Server, e.Began-deadline, e.Ended) {
 			c.require("requests that a replica or a signer had to serve", e.Status != http.StatusNotFound, Durable,
 				"%s answered %s with 404 at %s, though it was published at %s", e.Server, e.Path, clock(e.Began), clock(c.log[number].seen))
 		}

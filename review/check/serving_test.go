@@ -2,7 +2,6 @@ package check
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
 	"testing"
 
@@ -77,16 +76,20 @@ func TestPlantedInServing(t *testing.T) {
 
 		{"a full certificate gone within the hour", Full, "r1 had no full", tale{}, func(t *tale) { t.full(9, 0, 1, 2, 3); t.serve("r1", "/full/certificate/9", 3600, 404, nil) }},
 		{"a full certificate that was not synced", Full, "r1 had no full", tale{}, func(t *tale) { t.loseFull("kill") }},
-		{"a full certificate that was rolled back", "", "", tale{}, func(t *tale) { t.loseFull("rollback") }},
+		{"a full certificate that dies with its replica", Full, "r1 had no full", tale{}, func(t *tale) {
+			t.full(9, 0, 1, 2, 3)
+			t.strike("wipe", "r0", 11, 12)
+			t.serve("r1", "/full/certificate/9", 20, 404, nil)
+		}},
+		{"a full certificate that was rolled back", Full, "r1 had no full", tale{}, func(t *tale) { t.loseFull("rollback") }},
 		{"a replica that is filling", "", "", tale{}, func(t *tale) { t.refill(200) }},
 		{"one that fills for ever", Full, "r1 had no full", tale{}, func(t *tale) { t.refill(300) }},
 		{"a full certificate gone after it", "", "", tale{}, func(t *tale) { t.full(9, 0, 1, 2, 3); t.serve("r1", "/full/certificate/9", 3610, 404, nil) }},
 	})
 }
 
-func TestWhatARunNeedsAndExpects(t *testing.T) {
-	r := Result{Counts: map[string]int{"handovers": 1}, Violations: []Violation{{Durable, "lost"}, {Durable, "twice"}}}
-	r.Expect(regexp.MustCompile("lost"))
+func TestWhatARunNeeds(t *testing.T) {
+	r := Result{Counts: map[string]int{"handovers": 1}, Violations: []Violation{{Durable, "twice"}}}
 	for _, need := range []string{"hand", "handovers:1", "handovers:2", "zones"} {
 		r.Need(need)
 	}

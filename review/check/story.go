@@ -83,8 +83,10 @@ type Submission struct {
 	Number uint64
 	Burst  bool
 
-	text    string // as the recorder sent it
-	refused bool   // every answer to it was a refusal, or it had to be refused
+	text     string // as the recorder sent it
+	refused  bool   // every answer to it was a refusal, or it had to be refused
+	deferred bool   // some answer to it was 429
+	lastTry  int64  // when the recorder last sent it, unless it had to be refused
 }
 
 // A Read is what one of the lab's clients accepted, or failed to get.

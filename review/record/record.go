@@ -69,7 +69,7 @@ func Run(ctx context.Context, c Config, out io.Writer) error {
 	r := &recorder{Config: c, ctx: ctx, began: time.Now(), out: json.NewEncoder(out), prefix: "review-" + rand.Text()[:8]}
 	r.client = &http.Client{
 		Timeout:       timeout,
-		Transport:     &http.Transport{MaxIdleConns: 32 + min(c.Flood, 256), MaxIdleConnsPerHost: 4 + min(c.Flood, 128), IdleConnTimeout: 3 * time.Second},
+		Transport:     &http.Transport{MaxIdleConns: 64 + c.Flood, MaxIdleConnsPerHost: 16 + c.Flood, IdleConnTimeout: 3 * time.Second},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	if c.Writes > 0 || c.Flood > 0 {
@@ -91,7 +91,7 @@ func Run(ctx context.Context, c Config, out io.Writer) error {
 		}
 	}
 	if c.Flood > 0 {
-		r.all.Go(func() { r.every(1.0/25, r.flood) })
+		r.all.Go(func() { r.offer(1.0/25, r.flood) })
 	}
 	if c.DNS != "" {
 		r.all.Go(r.watchLastHop)
@@ -102,9 +102,9 @@ func Run(ctx context.Context, c Config, out io.Writer) error {
 	r.all.Go(r.followAnyone)
 	if c.Primary != "" {
 		r.all.Go(r.editPrimary)
-		r.all.Go(func() { r.every(c.Writes, r.submitUnsigned) })
+		r.all.Go(func() { r.offer(c.Writes, r.submitUnsigned) })
 	} else {
-		r.all.Go(func() { r.every(c.Writes, r.submit) })
+		r.all.Go(func() { r.offer(c.Writes, r.submit) })
 	}
 	r.all.Go(func() { r.every(c.Reads/5, r.readDerived) })
 	r.all.Go(func() { r.every(c.Reads, r.read) })
@@ -117,16 +117,27 @@ func Run(ctx context.Context, c Config, out io.Writer) error {
 	return r.err
 }
 
-// every starts f so many times a second, once something has been published.
-func (r *recorder) every(perSecond float64, f func(count int)) {
-	const atOnce = 200
-	busy := make(chan struct{}, atOnce)
+// offer starts f so many times a second, once something has been published, however long the
+// earlier ones take. A change is answered only with its statement, and that must not lighten the load.
+func (r *recorder) offer(perSecond float64, f func(count int)) {
 	for count := 0; perSecond > 0 && r.sleep(time.Duration(float64(time.Second)/perSecond)); count++ {
-		if r.head.Load() > 0 && len(busy) < atOnce {
-			busy <- struct{}{}
-			r.all.Go(func() { f(count); <-busy })
+		if r.head.Load() > 0 {
+			r.all.Go(func() { f(count) })
 		}
 	}
+}
+
+// every is like offer, but skips its turn while 200 have not ended.
+func (r *recorder) every(perSecond float64, f func(count int)) {
+	busy := make(chan struct{}, 200)
+	r.offer(perSecond, func(count int) {
+		select {
+		case busy <- struct{}{}:
+			f(count)
+			<-busy
+		default:
+		}
+	})
 }
 
 // sleep reports whether the recording goes on.

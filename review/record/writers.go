@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"halden.example/review/format"
@@ -37,10 +35,16 @@ func (r *recorder) change(padding int) Exchange {
 }
 
 // settle repeats a request at random replicas until the answer is final, and returns its status.
+// A replica whose receipt names a statement is at once asked for its certificate.
 func (r *recorder) settle(e Exchange) int {
 	for {
-		status := r.ask(r.anyReplica(), e).Status
-		if status/100 == 2 || status/100 == 4 && status != http.StatusTooManyRequests || !r.sleep(2*pause) {
+		node := r.anyReplica()
+		answer := r.ask(node, e)
+		var receipt struct{ Number uint64 }
+		if json.Unmarshal(answer.Body, &receipt); receipt.Number != 0 {
+			r.all.Go(func() { r.get(node, "/certificate/", receipt.Number) })
+		}
+		if status := answer.Status; status/100 == 2 || status/100 == 4 && status != http.StatusTooManyRequests || !r.sleep(2*pause) {
 			return status
 		}
 	}
@@ -97,7 +101,7 @@ func (r *recorder) submitWrong(count int) {
 }
 
 // useToken makes a named token, for the recorder's name or for another, sends changes with
-// it, revokes it, and then at once sends a change with it to every replica.
+// it, revokes it, and then sends a change with it to every replica: at once, and again much later.
 func (r *recorder) useToken(ours bool) {
 	first, secret, scope := r.change(0), cryptorand.Text(), r.Name
 	name, sum := strings.ToLower(first.Key), format.Sum([]byte(secret))
@@ -105,7 +109,7 @@ func (r *recorder) useToken(ours bool) {
 		first.Refuse, scope = OutOfScope, "other-"+r.Name
 	}
 	token, _ := json.Marshal(map[string]any{"name": name, "sha256": sum[:], "names": []string{scope}})
-	if r.settle(Exchange{Path: "/tokens", Sent: string(token), secret: r.token})/100 != 2 || !r.sleep(time.Second) {
+	if r.settle(Exchange{Path: "/tokens", Sent: string(token), secret: r.token})/100 != 2 {
 		return
 	}
 	first.Token, first.secret = name, secret
@@ -115,28 +119,31 @@ func (r *recorder) useToken(ours bool) {
 		rare.Refuse, rare.Token, rare.secret, rare.Sent = TooRare, name, secret, fmt.Sprintf("add *.%s 60 NS ns.example.\n", r.Name)
 		r.settle(rare)
 	}
-	if r.settle(Exchange{Path: "/tokens/" + name, Method: http.MethodDelete, secret: r.token})/100 != 2 {
+	// A replica that says that there is no such token has also said that it is no use.
+	if status := r.settle(Exchange{Path: "/tokens/" + name, Method: http.MethodDelete, secret: r.token}); status/100 != 2 && status != http.StatusNotFound {
 		return
 	}
-	for node := range r.Replicas {
-		late := r.change(0)
-		late.Refuse, late.Token, late.secret = Revoked, name, secret
-		r.all.Go(func() { r.ask(node, late) })
+	for _, delay := range []time.Duration{0, rand.N(30 * time.Second)} {
+		if !r.sleep(delay) {
+			return
+		}
+		for node := range r.Replicas {
+			late := r.change(0)
+			late.Refuse, late.Token, late.secret = Revoked, name, secret
+			r.all.Go(func() { r.ask(node, late) })
+		}
 	}
 }
 
-// flood sends changes of 2 KB as fast as they are answered, each only once, so
-// that a 429 is the last word on its change.
+// flood sends changes of 2 KB at 10,000 a second, and waits for no answer before the next.
+// It repeats only those that are in doubt, so that a 429 is the last word on its change.
 func (r *recorder) flood(int) {
-	const senders = 256
-	var sent atomic.Int64
-	var all sync.WaitGroup
-	for range senders {
-		all.Go(func() {
-			for sent.Add(1) <= int64(r.Flood) && r.ctx.Err() == nil {
-				r.ask(r.anyReplica(), r.change(8))
+	for sent := 0; sent < r.Flood && (sent%100 != 0 || r.sleep(10*time.Millisecond)); sent++ {
+		r.all.Go(func() {
+			for change := r.change(8); inDoubt(r.ask(r.anyReplica(), change).Status) && r.sleep(4*pause); {
 			}
 		})
 	}
-	all.Wait()
 }
+
+func inDoubt(status int) bool { return status/100 != 2 && status/100 != 4 }

@@ -1,0 +1,56 @@
+# Handovers, new keys and new replicas.
+
+# propose NODE proposes a roster without the last witness, and sets $id. With a replica away that need not be confirmed.
+propose() {
+	"$halden" roster next "$net/roster" --remove witness-9 >roster.next 2>>tools.log || give_up "roster next"
+	"$halden" roster propose roster.next "${writing[@]}" --server "${url[$1]}" --timeout 10s >>tools.log 2>&1 || must 10 proposed "$1"
+	id=$(openssl dgst -sha256 -binary roster.next | base64)
+}
+proposed() { is 200 ask "$1" /handover/roster; }
+approve() { local node; for node in "${@:2}"; do "$halden" roster approve "$id" --config "$(config "$node")" --server "${url[$1]}" >>tools.log 2>&1 || give_up "roster approve"; done; }
+handed_over() { [ "$(field "$1" generation)" = 2 ]; }
+
+consent() {
+	network
+	propose r0 && approve r1 w{0..5} w0 w1
+	expect D16 "six approvals of ten, some given twice, hand nothing over" not within 8 handed_over r0
+	crash r0 r1 r2 && start r0 r1 r2 && moves r0 && approve r2 w6
+	expect "D16 B29" "the seventh does, though all replicas were killed in between" within 60 handed_over r0
+	expect D16 "and the log goes on for a client with the first roster" eval 'moves r0 && exits 0 "$halden" lookup x. "${reading[@]}" --server "${url[r0]}"'
+}
+
+replace-replica() {
+	network && elect "${replicas[@]}"
+	local old=$leader address
+	writer &
+	address=$(sed -n 's/^listen = "\(.*\)"/\1/p' "$(config "$old")")
+	mkdir "$(home r3)" && url[r3]=http://127.9.0.2:19001
+	sed "s|authority-${old#r}|authority-3|; /^listen\|^advertise/s|= .*|= \"127.0.0.1:19000\"|; s|^http = .*|http = \"127.9.0.2:19001\"|; s|^\(authorities = .*\)]|\1, \"127.0.0.1:19000\"]|" "$(config "$old")" >"$(config r3)"
+	"$halden" replica add 127.0.0.1:19000 "${writing[@]}" $(servers "$old") >>tools.log 2>&1 && start r3
+	expect D33 "a new replica comes to vote" within 40 eval '[ "$(get "$old" /status | jq "[.replicas[] | select(.voter)] | length")" = 4 ]'
+	expect D33 "the leader can be removed" exits 0 "$halden" replica remove "$address" "${writing[@]}" $(servers r3)
+	sleep 3 && crash "$old" "${others[0]}"
+	expect D33 "the log goes on with the newcomer and one other" moves r3
+	kill %% && moves r3 && moves r3
+	account r3
+}
+
+new-keys() {
+	network
+	local node
+	crash w1 && "$halden" witness export record --config "$(config w1)" >>tools.log 2>&1 && rm -rf "$(home w1)/data" &&
+		"$halden" witness import record --config "$(config w1)" >>tools.log 2>&1
+	start w1 && pause w{7..9}
+	expect D50 "a witness that has moved signs at once" moves r0 10
+	resume w{7..9}
+	"$halden" keygen next --config "$(config r0)" >authority.line 2>>tools.log && "$halden" keygen next --config "$(config w0)" >witness.line 2>>tools.log || give_up keygen
+	for node in r0 r1 r2 w0; do crash $node && start $node && must 30 all_vote; done
+	"$halden" roster next "$net/roster" authority.line witness.line >roster.next 2>>tools.log &&
+		"$halden" roster propose roster.next "${writing[@]}" $(servers r0) >>tools.log 2>&1 || give_up "roster propose"
+	id=$(openssl dgst -sha256 -binary roster.next | base64) && approve r0 w{0..6}
+	expect "D34 D50" "the authority and a witness get new keys in a handover" within 60 handed_over r0
+	"$halden" roster fetch "${reading[@]}" $(servers r0) >"$net/roster.now" 2>>tools.log
+	moves r0 && mv "$net/authority.key.next" "$net/authority.key" && mv "$(home w0)/witness.key.next" "$(home w0)/witness.key"
+	crash r0 r1 w0 && wipe r2 && start r0 r1 r2 w0 && pause w{7..9}
+	expect "D34 D50" "the log goes on with the old keys destroyed, and with that witness needed" moves r2 40
+}
