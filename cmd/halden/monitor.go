@@ -19,8 +19,8 @@ func init() {
 		Short: "Report every change to your names, and any evidence",
 		Long: `Replay the log's changes, check every snapshot's root, compare the servers with
 each other, and report each change to these names, to names below them, or to a
-record that they rest on: the delegations above them, the addresses of their name
-servers, and in turn the delegations above those.
+record that they rest on: the delegations and wildcards above them, what their
+aliases lead to, the addresses of their name servers, and in turn the same for those.
 
 The first run prints their records. With --state, each later run carries on where
 the last one stopped, and prints nothing if all is well. The exit status is

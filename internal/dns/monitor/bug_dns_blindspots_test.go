@@ -53,9 +53,6 @@ func blindSpotStory(t *testing.T, name string, first []string, steps ...string) 
 // something that a name rests on. Witnesses sign a second SOA record. So the authority
 // can put one at a delegation for two statements, and change the delegation unseen.
 func TestBugMonitorIsBlindedByAPassingSOA(t *testing.T) {
-	if knownbug.Open(t, "F30") {
-		return
-	}
 	zone := []string{
 		"add nl. NS ns.dns.nl.", "add ns.dns.nl. A 192.0.2.2", "add nl. DS 1 13 2 " + strings.Repeat("00", 32),
 		"add mine. NS ns.host.nl.",
@@ -74,9 +71,6 @@ func TestBugMonitorIsBlindedByAPassingSOA(t *testing.T) {
 // A wildcard is watched only while no name between has records, but the coming and
 // going of such a record is not reported. Every snapshot here also passes the gate.
 func TestBugMonitorIsBlindedByAPassingRecord(t *testing.T) {
-	if knownbug.Open(t, "F30") {
-		return
-	}
 	for _, c := range []struct {
 		watched, shield string
 		zone            []string

@@ -2,10 +2,8 @@ package monitor
 
 import (
 	"cmp"
-	"maps"
 	"slices"
-
-	"github.com/miekg/dns"
+	"time"
 
 	"halden.example/halden/client"
 	"halden.example/halden/internal/dns/zone"
@@ -15,105 +13,71 @@ import (
 // A view is a snapshot, and what in it bears on the watched names.
 type view struct {
 	*snapshot.Snapshot
-	watched []snapshot.Name
-	// below holds the names that have, or have had, records at or below a watched
-	// name. The trie has no order by which to find them, so successive views share it.
-	below        map[snapshot.Name]bool
-	dependencies *dependencies // nil until it is needed
+	*dependencies
 }
 
 func newView(s *snapshot.Snapshot, watched []snapshot.Name) *view {
-	v := &view{Snapshot: s, watched: watched, below: map[snapshot.Name]bool{}}
-	for name := range s.All() {
-		if v.isWatched(name) {
-			v.below[name] = true
-		}
-	}
-	return v
+	return &view{s, newDependencies(s, watched)}
 }
 
-func (v *view) isWatched(name snapshot.Name) bool { return slices.ContainsFunc(v.watched, name.Within) }
-
-// watcher returns a watched name that rests on a record of owner, or "".
-func (v *view) watcher(owner snapshot.Name, r snapshot.Record) snapshot.Name {
-	if v.dependencies == nil {
-		v.dependencies = newDependencies(v.Snapshot)
-		for _, name := range v.watched {
-			v.dependencies.add(name, name)
-		}
-		for _, name := range slices.Sorted(maps.Keys(v.below)) {
-			if len(v.Lookup(name)) > 0 {
-				v.dependencies.add(name, v.watched[slices.IndexFunc(v.watched, name.Within)])
-			}
-		}
-	}
-	return cmp.Or(v.dependencies.on[rrset{owner, r.Type}], v.dependencies.on[rrset{owner, dns.TypeANY}])
+func (m *Monitor) isWatched(name snapshot.Name) bool {
+	return slices.ContainsFunc(m.Names, name.Within)
 }
 
-// restedOn returns those of owner's records on which a watched name rests in any of
-// the views, and one such name.
-func restedOn(owner snapshot.Name, records []snapshot.Record, views ...*view) (kept []snapshot.Record, watcher snapshot.Name) {
+// restedOn returns those records for which watcher gives a name, and one such name.
+func restedOn(records []snapshot.Record, watcher func(snapshot.Record) snapshot.Name) (kept []snapshot.Record, watched snapshot.Name) {
 	for _, r := range records {
-		for _, v := range views {
-			if name := v.watcher(owner, r); name != "" {
-				kept, watcher = append(kept, r), name
-				break
-			}
+		if name := watcher(r); name != "" {
+			kept, watched = append(kept, r), name
 		}
 	}
-	return kept, watcher
+	return kept, watched
 }
 
 // reportRecords reports the records of the watched names, and those that they rest on.
-func (m *Monitor) reportRecords(head *client.Entry) {
-	event := Event{Kind: Records, Number: head.Number, Time: head.Time().UTC()}
+func (m *Monitor) reportRecords(made time.Time) {
+	event := Event{Kind: Records, Number: m.at.Number, Time: made.UTC()}
 	for _, name := range m.Names {
 		event.Name, event.Added = name.String(), zone.Lines(name, m.view.Lookup(name))
 		m.Report(event)
 	}
+	taken := func(name snapshot.Name, records []snapshot.Record) ([]snapshot.Record, snapshot.Name) {
+		return restedOn(records, func(r snapshot.Record) snapshot.Name { return m.view.on(name, r) })
+	}
 	var owners []snapshot.Name
 	for name, records := range m.view.All() {
-		if m.view.isWatched(name) {
-			continue
-		}
-		if kept, _ := restedOn(name, records, m.view); len(kept) > 0 {
+		if kept, _ := taken(name, records); len(kept) > 0 && !m.isWatched(name) {
 			owners = append(owners, name)
 		}
 	}
 	slices.SortFunc(owners, zone.Compare)
 	for _, name := range owners {
-		kept, watcher := restedOn(name, m.view.Lookup(name), m.view)
+		kept, watcher := taken(name, m.view.Lookup(name))
 		event.Name, event.For, event.Added = name.String(), watcher.String(), zone.Lines(name, kept)
 		m.Report(event)
 	}
 }
 
 // advance moves to the snapshot of the next statement. It reports every change at or
-// below a watched name, and every change to a record on which one of those rests,
-// before the statement or after it.
+// below a watched name, and every change to what one of those rests on, before the
+// statement or after it.
 func (m *Monitor) advance(e *client.Entry, s *snapshot.Snapshot) {
 	differences := slices.Collect(snapshot.Differences(m.view.Snapshot, s))
-	if m.at = e.Checkpoint; len(differences) == 0 {
-		return
+	old, next := m.view, &view{s, m.view.dependencies}
+	if slices.ContainsFunc(differences, old.outdatedBy) {
+		next = newView(s, m.Names)
 	}
-	old, next := m.view, &view{Snapshot: s, watched: m.Names, below: m.view.below}
-	for _, d := range differences {
-		if next.isWatched(d.Name) {
-			next.below[d.Name] = true
-		}
-	}
-	m.view = next
+	m.at, m.view = e.Checkpoint, next
 	slices.SortFunc(differences, func(a, b snapshot.Difference) int { return zone.Compare(a.Name, b.Name) })
 	for _, d := range differences {
+		watcher := func(r snapshot.Record) snapshot.Name { return cmp.Or(old.onChange(d, r), next.onChange(d, r)) }
+		removed, first := restedOn(d.Removed(), watcher)
+		added, second := restedOn(d.Added(), watcher)
+		if len(removed)+len(added) == 0 {
+			continue
+		}
 		event := Event{Kind: Change, Number: e.Number, Time: e.Time().UTC(), Name: d.Name.String()}
-		removed, added := d.Removed(), d.Added()
-		if !next.isWatched(d.Name) {
-			var first, second snapshot.Name
-			removed, first = restedOn(d.Name, removed, old, next)
-			added, second = restedOn(d.Name, added, old, next)
-			if len(removed)+len(added) == 0 {
-				continue
-			}
+		if !m.isWatched(d.Name) {
 			event.For = cmp.Or(first, second).String()
 		}
 		event.Removed, event.Added = zone.Lines(d.Name, removed), zone.Lines(d.Name, added)

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/miekg/dns"
@@ -8,21 +9,31 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// dependencies are the records on which the resolution of some names rests, as far as
-// they are in the zone. For a name, those are:
+// dependencies are what the resolution of the watched names rests on, as far as it is
+// in the zone. For a name, that is:
 //
-//   - its addresses and its CNAME;
+//   - its records, or only its addresses and its CNAME if it is a name server;
 //   - the NS, DS and DNAME records at it and above it, but of the apex only a DNAME;
-//   - the wildcards above it, if it has no records and is not delegated;
+//   - which of those names have an SOA record, since the highest is the apex;
+//   - the wildcards above it, if it has no records and is not delegated, and whether
+//     each name on the way up to such a wildcard exists, since that would hide it;
 //   - and the same again for every name that those NS, CNAME and DNAME records give.
 //
 // The last is because whoever can answer for a name's server can answer for the name.
 // Records that are not there count too, since adding one is a change.
+//
+// Whatever can take a record off this list is itself on it, so nothing drops out of
+// sight unreported.
 type dependencies struct {
 	snapshot *snapshot.Snapshot
-	seen     map[snapshot.Name]bool
-	// on says, for each RRset that matters, one of the watched names that rests on it.
-	on map[rrset]snapshot.Name
+	seen     map[question]bool
+	todo     []question
+
+	// Each of these gives one of the watched names that rests on its key.
+	rrsets map[rrset]snapshot.Name         // the records of this RRset
+	trees  map[snapshot.Name]snapshot.Name // all records at or below this name
+	apexes map[snapshot.Name]snapshot.Name // whether this name has an SOA record
+	hiders map[snapshot.Name]snapshot.Name // which names at or below this one have records
 }
 
 type rrset struct {
@@ -30,81 +41,201 @@ type rrset struct {
 	rrtype uint16 // dns.TypeANY for all
 }
 
-func newDependencies(s *snapshot.Snapshot) *dependencies {
-	return &dependencies{s, map[snapshot.Name]bool{}, map[rrset]snapshot.Name{}}
+// A question is a name that a resolver may have to look up for the sake of a watched one.
+type question struct {
+	name     snapshot.Name
+	scope    scope
+	rewrites int // by DNAME records, since the name was last given in full
 }
 
-// maxSteps ends a walk, since DNAME records can give names without end. No resolver
-// looks up as many names for one question.
-const maxSteps = 1000
+// A scope says how much of a name matters.
+type scope int
 
-// add adds what name rests on, the nearest first, for the sake of a watched name.
-func (b *dependencies) add(name, watched snapshot.Name) {
-	for todo, steps := []snapshot.Name{name}, 0; len(todo) > 0 && steps < maxSteps; todo = todo[1:] {
-		if !b.seen[todo[0]] {
-			b.seen[todo[0]] = true
-			todo, steps = append(todo, b.visit(todo[0], watched)...), steps+1
+const (
+	addresses scope = iota // of a name server
+	records                // of any type
+	tree                   // and those of all names below it
+)
+
+// maxRewrites ends a chain of DNAME records, which can give names almost without end.
+// Resolvers give up after about a dozen.
+const maxRewrites = 32
+
+func newDependencies(s *snapshot.Snapshot, watched []snapshot.Name) *dependencies {
+	b := &dependencies{
+		snapshot: s, seen: map[question]bool{}, rrsets: map[rrset]snapshot.Name{},
+		trees: map[snapshot.Name]snapshot.Name{}, apexes: map[snapshot.Name]snapshot.Name{}, hiders: map[snapshot.Name]snapshot.Name{},
+	}
+	for _, name := range watched {
+		b.add(question{name: name, scope: tree}, name)
+	}
+	// The trie has no order by which to find the names below another, so each new tree takes a look at all.
+	for known := 0; known < len(b.trees); {
+		known = len(b.trees)
+		var below []snapshot.Name
+		for name := range s.All() {
+			if above(b.trees, name) != "" {
+				below = append(below, name)
+			}
+		}
+		slices.Sort(below)
+		for _, name := range below {
+			b.add(question{name: name, scope: records}, above(b.trees, name))
+			// All below a DNAME record stands for all below its target.
+			if to, ok := targetOf(s.Lookup(name), dns.TypeDNAME); ok {
+				b.add(question{name: to, scope: tree}, above(b.trees, name))
+			}
+		}
+	}
+	b.seen, b.snapshot = nil, nil
+	return b
+}
+
+// add adds what a question rests on, the nearest first, for the sake of a watched name.
+func (b *dependencies) add(q question, watched snapshot.Name) {
+	for b.todo = []question{q}; len(b.todo) > 0; b.todo = b.todo[1:] {
+		if q := b.todo[0]; !b.seen[q] {
+			b.seen[q] = true
+			b.visit(q, watched)
 		}
 	}
 }
 
-// visit adds what name rests on directly, and returns the names that those records give.
-func (b *dependencies) visit(name, watched snapshot.Name) (targets []snapshot.Name) {
-	take := func(owner snapshot.Name, records []snapshot.Record, types ...uint16) {
+// visit adds what a question rests on directly, and queues those that it leads to.
+func (b *dependencies) visit(q question, watched snapshot.Name) {
+	take := func(owner snapshot.Name, types ...uint16) {
 		for _, rrtype := range types {
-			if set := (rrset{owner, rrtype}); b.on[set] == "" {
-				b.on[set] = watched
-			}
-		}
-		for _, r := range records {
-			if to, ok := target(r); ok && (types[0] == dns.TypeANY || slices.Contains(types, r.Type)) {
-				if r.Type == dns.TypeDNAME {
-					to = name[:len(name)-len(owner)] + to
-				}
-				if to.Valid() { // a DNAME may make it too long
-					targets = append(targets, to)
-				}
-			}
+			note(b.rrsets, rrset{owner, rrtype}, watched)
 		}
 	}
-	records := b.snapshot.Lookup(name)
-	take(name, records, dns.TypeA, dns.TypeAAAA, dns.TypeCNAME)
+	// answer takes the records of a name that may answer the question.
+	answer := func(owner snapshot.Name) {
+		if to, ok := targetOf(b.snapshot.Lookup(owner), dns.TypeCNAME); ok {
+			b.todo = append(b.todo, question{name: to, scope: min(q.scope, records)})
+		}
+		if take(owner, dns.TypeA, dns.TypeAAAA, dns.TypeCNAME); q.scope > addresses || owner != q.name {
+			take(owner, dns.TypeANY)
+		}
+	}
+	if answer(q.name); q.scope == tree {
+		note(b.trees, q.name, watched)
+	}
 
-	var wildcards []snapshot.Name
-	for owner, absent := name, true; ; owner = owner.Parent() {
-		records := b.snapshot.Lookup(owner)
-		if absent && owner != name {
-			wildcards = append(wildcards, "\x01*"+owner)
+	var path []snapshot.Name // from the name up to the apex
+	apex := -1
+	for owner := q.name; len(path) == 0 || path[len(path)-1] != owner; owner = owner.Parent() {
+		if note(b.apexes, owner, watched); has(b.snapshot.Lookup(owner), dns.TypeSOA) {
+			apex = len(path)
 		}
-		absent = absent && len(records) == 0
-		if owner != name {
-			take(owner, records, dns.TypeDNAME)
+		path = append(path, owner)
+	}
+	if apex >= 0 {
+		path = path[:apex+1]
+	}
+
+	delegated, rewritten := false, false
+	for i, owner := range slices.Backward(path) {
+		if i < len(path)-1 {
+			take(owner, dns.TypeNS, dns.TypeDS)
+			delegated = b.askServers(owner) || delegated
 		}
-		if has(records, dns.TypeSOA) || owner == owner.Parent() {
+		if i == 0 {
 			break
 		}
-		if take(owner, records, dns.TypeNS, dns.TypeDS); has(records, dns.TypeNS) {
-			wildcards, absent = nil, false
+		take(owner, dns.TypeDNAME)
+		// The highest DNAME record hides the others.
+		if to, ok := targetOf(b.snapshot.Lookup(owner), dns.TypeDNAME); ok && !rewritten {
+			rewritten, to = true, q.name[:len(q.name)-len(owner)]+to
+			if to.Valid() && q.rewrites < maxRewrites { // it may have become too long
+				b.todo = append(b.todo, question{to, q.scope, q.rewrites + 1})
+			}
 		}
 	}
-	for _, owner := range wildcards {
-		take(owner, b.snapshot.Lookup(owner), dns.TypeANY)
+	if delegated {
+		return
 	}
-	return targets
+
+	// Wildcards count up to the first name that has records. If that name goes and lays
+	// one bare, it is among the hiders of the next snapshot.
+	for i := 1; i < len(path) && len(b.snapshot.Lookup(path[i-1])) == 0; i++ {
+		wildcard := "\x01*" + path[i]
+		answer(wildcard)
+		b.askServers(wildcard)
+		if len(b.snapshot.Lookup(wildcard)) > 0 {
+			note(b.hiders, path[i-1], watched)
+		}
+	}
 }
 
-// target returns the name that an NS, CNAME or DNAME record gives, in lower case.
-func target(r snapshot.Record) (snapshot.Name, bool) {
-	if r.Type != dns.TypeNS && r.Type != dns.TypeCNAME && r.Type != dns.TypeDNAME {
-		return "", false
+// askServers queues the name servers of owner, and reports whether it has any.
+func (b *dependencies) askServers(owner snapshot.Name) (found bool) {
+	for _, r := range b.snapshot.Lookup(owner) {
+		if r.Type == dns.TypeNS {
+			found, b.todo = true, append(b.todo, question{name: lower(r.Data), scope: addresses})
+		}
 	}
-	wire := slices.Clone(r.Data)
+	return found
+}
+
+// on returns a watched name that rests on a record of owner, or "".
+func (b *dependencies) on(owner snapshot.Name, r snapshot.Record) snapshot.Name {
+	return cmp.Or(b.rrsets[rrset{owner, r.Type}], b.rrsets[rrset{owner, dns.TypeANY}], above(b.trees, owner))
+}
+
+// onChange is [dependencies.on] for a record that a difference adds or removes.
+func (b *dependencies) onChange(d snapshot.Difference, r snapshot.Record) snapshot.Name {
+	watched := b.on(d.Name, r)
+	if r.Type == dns.TypeSOA && has(d.Old, dns.TypeSOA) != has(d.New, dns.TypeSOA) {
+		watched = cmp.Or(watched, b.apexes[d.Name])
+	}
+	if len(d.Old) == 0 || len(d.New) == 0 {
+		watched = cmp.Or(watched, above(b.hiders, d.Name))
+	}
+	return watched
+}
+
+// outdatedBy reports whether a difference may give other dependencies.
+func (b *dependencies) outdatedBy(d snapshot.Difference) bool {
+	matters := func(r snapshot.Record) bool { return b.onChange(d, r) != "" }
+	return b.apexes[d.Name] != "" && (len(d.Old) == 0 || len(d.New) == 0) ||
+		slices.ContainsFunc(d.Removed(), matters) || slices.ContainsFunc(d.Added(), matters)
+}
+
+// note keeps the first watched name for each key.
+func note[K comparable](m map[K]snapshot.Name, key K, watched snapshot.Name) {
+	m[key] = cmp.Or(m[key], watched)
+}
+
+// above returns what m has for the nearest name at or above name, or "".
+func above(m map[snapshot.Name]snapshot.Name, name snapshot.Name) snapshot.Name {
+	for m[name] == "" && name != name.Parent() {
+		name = name.Parent()
+	}
+	return m[name]
+}
+
+// targetOf returns the name that the one CNAME or DNAME record among records gives.
+func targetOf(records []snapshot.Record, rrtype uint16) (snapshot.Name, bool) {
+	for _, r := range records {
+		if r.Type == rrtype {
+			return lower(r.Data), true
+		}
+	}
+	return "", false
+}
+
+// lower returns the name in a record's data in lower case, or the root if it is malformed.
+func lower(data []byte) snapshot.Name {
+	wire := slices.Clone(data)
 	for i, c := range wire {
 		if 'A' <= c && c <= 'Z' { // no label's length is as high
 			wire[i] += 'a' - 'A'
 		}
 	}
-	return snapshot.Name(wire), snapshot.Name(wire).Valid()
+	if !snapshot.Name(wire).Valid() {
+		return "\x00"
+	}
+	return snapshot.Name(wire)
 }
 
 func has(records []snapshot.Record, rrtype uint16) bool {

@@ -143,7 +143,7 @@ func (m *Monitor) start(ctx context.Context) error {
 		return err
 	}
 	m.at, m.view = head.Checkpoint, newView(s, m.Names)
-	m.reportRecords(head)
+	m.reportRecords(head.Time())
 	return m.save()
 }
 
