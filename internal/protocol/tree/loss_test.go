@@ -46,7 +46,8 @@ func TestLossCostsNoSecondRoundTrip(t *testing.T) {
 func TestTheTreeReturnsWhenTheLossEnds(t *testing.T) {
 	n := newThinTree(t)
 	n.loss = 0.15
-	for range 10 {
+	// Not every round needs that many asks, so the loss lasts until one has.
+	for round := 0; round < 10 || round < 40 && n.leaderSent < size; round++ {
 		n.publishWithin(4 * furthest)
 	}
 	if n.leaderSent < size {
