@@ -21,6 +21,7 @@
 //	signer.go    the key may be in an ssh-agent, and tokens.go says who may submit
 //	version.go   the version of the protocol in use follows what the nodes run
 //	handover.go  the roster changes, and in replicas.go the replicas do
+//	strangers.go which other replicas are heard: never one that was removed
 //
 // Package consensus keeps the replicated log, and package fsm says what its
 // entries mean. Package full keeps the full certificates. Like them,
@@ -62,8 +63,8 @@ type Config struct {
 	Key   cosign.AuthoritySigner // the one that the roster in office names
 	// NextKey, if not nil, is the key that a coming roster names.
 	NextKey cosign.AuthoritySigner
-	// Replicas lists them all, this one too, in the same order everywhere. It
-	// counts only until replicas are first added or removed.
+	// Replicas lists them all, this one too, in the same order everywhere. Once
+	// replicas have been added or removed, it only says whom an old disk may have missed.
 	Replicas []core.Peer
 	Interval time.Duration // between ticks; at least 1 ms
 
@@ -118,6 +119,7 @@ type Replica struct {
 
 	chain
 	leading    *leaderState // nil unless it leads
+	removals   removals     // the replicas that it no longer hears
 	leaderless time.Time    // since when it has known of no leader; zero while it knows one
 	inbox
 	rosters
@@ -178,7 +180,10 @@ func New(env core.Env, c Config) (*Replica, error) {
 	if err := r.loadEvidence(); err != nil {
 		return nil, err
 	}
-	r.log, err = consensus.New(env, consensus.Config{FS: c.FS, LogSize: c.LogSize, App: application{r}, Courier: r.fetcher, Refound: c.Rebuild})
+	if err := r.loadRemovals(); err != nil {
+		return nil, err
+	}
+	r.log, err = consensus.New(env, consensus.Config{FS: c.FS, LogSize: c.LogSize, App: application{r}, Courier: r.fetcher, Refound: c.Rebuild, Newcomers: r.newcomers})
 	if err != nil {
 		return nil, err
 	}
@@ -289,6 +294,7 @@ func (r *Replica) chores() {
 		r.directory.SetReplicas(others)
 		r.pacer.SetReplicas(others)
 	}
+	r.noteRemovals()
 	r.followNeighbours()
 	r.tendLedger()
 	r.tendBlobs()

@@ -37,9 +37,6 @@ func oldDiskBugNumbers(n *network, c snapshot.Change) (numbers []uint64) {
 // An authority begins with one replica and grows to three. Then the first comes back with an old
 // disk. Nothing else goes wrong. The network fails the test if two statements are stamped at one number.
 func TestBugADiskFromWhenAReplicaWasAloneDoesNotLeadAlone(t *testing.T) {
-	if knownbug.Open(t, "F8") {
-		return
-	}
 	for _, age := range []string{"from after the others joined", "from before"} { // the first is the control
 		t.Run(age, func(t *testing.T) {
 			n := newNetwork(t, 1)
@@ -179,9 +176,6 @@ func TestBugAChangeThatIsAcknowledgedInDoubtIsPublished(t *testing.T) {
 // One replica of three is replaced. Then another comes back with a disk from before that,
 // and finds that the newcomer leads. Nothing else goes wrong.
 func TestBugAnOldDiskCatchesUpWithALeaderThatJoinedSince(t *testing.T) {
-	if knownbug.Open(t, "F70") {
-		return
-	}
 	for _, age := range []string{"from after it joined", "from before"} { // the first is the control
 		t.Run(age, func(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })

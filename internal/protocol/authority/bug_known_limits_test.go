@@ -213,9 +213,6 @@ func TestBugOldDisksLoseAnAcknowledgedChange(t *testing.T) {
 // A removed replica still has its key and its credential, and knows the others' ids. It
 // waits until they have no leader, as in any fail-over, and sends each of them one message.
 func TestBugARemovedReplicaErasesTheLogsOfTheOthers(t *testing.T) {
-	if knownbug.Open(t, "F7") {
-		return
-	}
 	for _, sends := range []bool{false, true} {
 		t.Run(fmt.Sprint("it sends ", sends), func(t *testing.T) {
 			n := newNetwork(t, 4)
@@ -254,9 +251,6 @@ func TestBugARemovedReplicaErasesTheLogsOfTheOthers(t *testing.T) {
 
 // The removed replica has no token. It tells two replicas that have no leader that it leads.
 func TestBugARemovedReplicaChangesTheZone(t *testing.T) {
-	if knownbug.Open(t, "F7") {
-		return
-	}
 	n := newNetwork(t, 4)
 	removed, seen := n.followers()[0], map[core.Peer]wire.Keepalive{}
 	n.drop = func(from, _ core.Peer, m wire.Message) bool {

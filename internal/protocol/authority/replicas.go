@@ -3,7 +3,6 @@ package authority
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/consensus"
@@ -28,30 +27,6 @@ func (r *Replica) replicas() []core.Peer {
 		return founders
 	}
 	return r.config.Replicas
-}
-
-// strangersAfter is how long a replica must be without a leader before it hears Raft from
-// one that it does not list. An election or a restart is over in half of that.
-const strangersAfter = 2 * time.Second
-
-// hears reports whether a replica's message counts. The transport lets in any replica
-// for which the authority's key has vouched, also one that has been removed since, and
-// Raft believes whoever claims to lead. But a replica that has been away may not know who
-// has joined. So it hears strangers, once those that it lists have given it no leader.
-func (r *Replica) hears(from core.Peer, m wire.Message) bool {
-	if slices.Contains(r.others, from) || slices.Contains(r.log.Others(), from) || from == r.log.Leader() {
-		return true
-	}
-	_, raft := m.(*wire.Raft)
-	return raft && !r.leaderless.IsZero() && r.env.Clock.Now().Sub(r.leaderless) >= strangersAfter
-}
-
-func (r *Replica) noteLeaderless() {
-	if r.log.Leader() != "" {
-		r.leaderless = time.Time{}
-	} else if r.leaderless.IsZero() {
-		r.leaderless = r.now
-	}
 }
 
 // A ReplicaInfo is one replica's place in the authority, as another sees it.

@@ -31,6 +31,9 @@ type Raft struct {
 	Busy time.Duration
 	// Beat numbers a leader's regular heartbeats from 1, and is 0 in any other message. Version 5 lacks it.
 	Beat uint64
+	// Applied and Last are how far a leader's log is committed, and where it ends. Only
+	// heartbeats have them, and version 5 lacks them.
+	Applied, Last uint64
 }
 
 func (m *Raft) Code(c *Codec) {
@@ -44,6 +47,10 @@ func (m *Raft) Code(c *Codec) {
 	Number(c, &m.Busy)
 	if !c.decoding || len(c.data) > 0 {
 		Number(c, &m.Beat)
+	}
+	if !c.decoding && m.Last > 0 || c.decoding && len(c.data) > 0 {
+		Number(c, &m.Applied)
+		Number(c, &m.Last)
 	}
 }
 
@@ -64,6 +71,8 @@ type Keepalive struct {
 
 	Fitness Fitness
 	Release Release
+	// Leader is the hash of its leader's name, or zero if it has none. Version 5 lacks it.
+	Leader cosign.Hash
 }
 
 // Fitness is a replica's own view of how well it could lead.
@@ -90,6 +99,9 @@ func (m *Keepalive) Code(c *Codec) {
 	Number(c, &m.Fitness.Answers)
 	Number(c, &m.Fitness.Quorum)
 	m.Release.code(c)
+	if !c.decoding && m.Leader != (cosign.Hash{}) || c.decoding && len(c.data) > 0 {
+		c.Hash(&m.Leader)
+	}
 }
 
 // Forward asks the leader to put an entry in the replicated log. There is no

@@ -10,8 +10,8 @@
 //     machine's seeded randomness instead of the library's. successor.go says who
 //     stands first, and transfers leadership. lossy.go replaces a leader with a bad link.
 //   - members.go: founding the group, and replacing a replica that lost its disk.
-//   - guard.go: disks that have gone back in time, and secure.go: which entries
-//     outlast one of those.
+//   - guard.go: disks that have gone back in time. stale.go has the leaders and the members
+//     that such a disk has missed, and secure.go says which entries outlast one.
 //   - keepalive.go: what replicas know of each other, whoever leads.
 //
 // The conversations in testdata show all this at work, and are the place to begin.
@@ -68,6 +68,9 @@ type Config struct {
 	// Refound allows a new group to be founded on the best surviving log, once a
 	// majority of the old group's disks are gone. Entries may be lost that way.
 	Refound bool
+	// Newcomers, if not nil, returns the replicas that the log does not list, and that
+	// may have joined since this disk was written.
+	Newcomers func() []core.Peer
 }
 
 // A Node is one replica's share of the group.
@@ -114,7 +117,7 @@ func New(env core.Env, c Config) (*Node, error) {
 		store.reset(0, n.newID())
 	} else {
 		// An old disk looks just like a current one.
-		n.restarted, n.doubt = true, true
+		n.restarted, n.doubt, n.wary, n.started = true, true, true, n.now
 	}
 	if store.group == 0 || damage != nil {
 		n.rewrite()
@@ -233,6 +236,15 @@ func (n *Node) Sound() bool { return n.repairAt.IsZero() }
 
 // Members returns the group as of the last entry applied. The caller must not change it.
 func (n *Node) Members() []Member { return n.store.members }
+
+// Sync puts on disk how far the log is committed, so that a restart applies all that has
+// been applied now. It reports whether it could.
+func (n *Node) Sync() bool {
+	if n.Sound() {
+		n.store.writer.queue(encodeUpdate(n.store.hard, nil))
+	}
+	return n.write(true)
+}
 
 // Full reports whether it is time for [Node.Compact].
 func (n *Node) Full() bool { return n.store.writer.full }

@@ -151,7 +151,7 @@ func (n *Node) runTimers() {
 	n.campaignAt, n.successor = n.now.Add(n.retryTime()), raft.None
 	must(n.raft.ForgetLeader())
 	switch last := n.store.last(); {
-	case last == 0 || !n.maySupport(n.store.termAt(last), last):
+	case last == 0 || n.missedMembers() || !n.maySupport(n.store.termAt(last), last):
 	case skipPreVote:
 		n.step(n.message(raftpb.MsgTimeoutNow, n.store.id))
 	default:

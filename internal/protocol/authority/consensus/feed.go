@@ -47,7 +47,8 @@ type feed struct {
 func (n *Node) shared(id uint64) uint64 {
 	index := n.progress(id).Match
 	// After an election its keepalive tells that a round trip sooner than Raft would.
-	if p := n.peers[n.peerOf(id)]; index == 0 && p != nil && p.ID == id && p.Group == n.store.group &&
+	// An older one may be of a disk that has gone back since.
+	if p := n.peers[n.peerOf(id)]; index == 0 && p != nil && p.ID == id && p.Group == n.store.group && n.now.Sub(p.at) < liveFor &&
 		p.LastTerm < n.Term() && p.LastTerm == n.store.termAt(p.LastIndex) {
 		index = p.LastIndex
 	}

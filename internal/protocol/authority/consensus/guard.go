@@ -31,6 +31,7 @@ type guard struct {
 	caughtUp   bool      // see [Node.CaughtUp]
 	secured    uint64    // see [Node.Secured]
 	goal       goal      // what it must apply to be up to date
+	suspicion
 }
 
 // A goal is where the leader's log ended up to 3 s ago. Its present end would not do: on a
@@ -72,7 +73,7 @@ func (n *Node) upToDate() bool {
 // is none, once it has heard every voter, or a majority for 1.5 s.
 func (n *Node) watchRestart() {
 	if !n.caughtUp && n.upToDate() {
-		n.caughtUp, n.restarted = true, false
+		n.caughtUp, n.restarted, n.wary = true, false, false
 	}
 	if n.caughtUp && n.lead != raft.None || !n.restarted && !n.doubt {
 		n.leaderless = time.Time{}
@@ -87,20 +88,28 @@ func (n *Node) watchRestart() {
 			heard++
 		}
 	}
-	if led || heard <= voters/2 {
+	if n.restarted {
+		for _, name := range n.outsiders() {
+			if p := n.live(name); p != nil {
+				term, led = max(term, p.Term), led || p.Led
+			}
+		}
+	}
+	// The wait for the missing also runs under a leader that it does not believe.
+	if led && !n.wary || heard <= voters/2 || n.restarted && n.mayBeLeftOut() {
 		n.leaderless = time.Time{}
 		return
 	}
 	if n.leaderless.IsZero() {
 		n.leaderless = n.now
 	}
-	if !n.restarted || heard < voters && n.now.Sub(n.leaderless) < grace {
+	if led || !n.restarted || heard < voters && n.now.Sub(n.leaderless) < grace {
 		return
 	}
 	if heard < voters {
 		term += 1000 + n.env.Rand.Uint64N(1_000_000) // far past the terms of those unheard
 	}
-	n.restarted = false
+	n.restarted, n.wary = false, false
 	n.skipTo(term)
 }
 
@@ -185,7 +194,7 @@ func (n *Node) receiveRaft(from core.Peer, envelope *wire.Raft) {
 		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if m.GetTerm() >= n.Term() {
-			if !n.ignores(from, m.GetTerm(), envelope.Beat) {
+			if n.believes(m.GetTerm(), envelope) && !n.ignores(from, m.GetTerm(), envelope.Beat) {
 				n.follow(from, m, envelope)
 			}
 			return

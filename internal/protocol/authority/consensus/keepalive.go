@@ -165,7 +165,7 @@ func (n *Node) ownKeepalive() *wire.Keepalive {
 	s := n.store
 	return &wire.Keepalive{
 		Group: s.group, ID: s.id, Term: n.Term(), LastTerm: s.termAt(s.last()), LastIndex: s.last(),
-		Led: n.lead != raft.None, Resigned: n.resigned, Release: wire.ReleaseCalled(n.env.Release),
+		Led: n.lead != raft.None, Leader: hashOf(n.Leader()), Resigned: n.resigned, Release: wire.ReleaseCalled(n.env.Release),
 	}
 }
 
@@ -179,7 +179,7 @@ func (n *Node) keepalive() time.Time {
 	// The latest, or a leader would transfer to a replica that has just become as slow.
 	own.Fitness.Quorum = n.quorumBy(func(p *peer) time.Duration { return p.trips[len(p.trips)-1] })
 	n.able = own.Fitness.Able
-	for _, name := range n.Others() {
+	for _, name := range n.audience() {
 		m := *own
 		if p := n.peers[name]; p != nil && !p.at.IsZero() {
 			m.Echo = p.Sent + n.now.Sub(p.at)
@@ -212,6 +212,9 @@ func (n *Node) receiveKeepalive(from core.Peer, m *wire.Keepalive) {
 		}
 		p.missed, p.confirmed = p.missed&^1, n.now
 		p.offset = time.UnixMilli(m.Wall).Add(p.trip() / 2).Sub(n.env.Clock.Wall())
+	}
+	if n.Alone() && n.Elected() && n.ledByAnother(m) {
+		n.discard()
 	}
 	if m.ID == n.lead && m.Resigned == n.Term() && n.role == raft.StateFollower {
 		// Every keepalive says so again, and must not put the campaign off.

@@ -157,7 +157,7 @@ func (n *Node) considerFounding() {
 		n.startEmpty()
 		return
 	}
-	if len(founders) < len(wanted) || best != own || own.LastIndex > 0 && !n.beyondRepair(founders) {
+	if len(founders) < len(wanted) || best != own || n.missedMembers() || own.LastIndex > 0 && !n.beyondRepair(founders) {
 		return
 	}
 	if own.LastIndex > 0 && !n.Refound {
@@ -205,10 +205,10 @@ func (n *Node) beyondRepair(living []Member) bool {
 func (n *Node) enter(group uint64) bool {
 	if group > n.store.group && n.lead == raft.None {
 		// A disk that does not know the group may have been rolled back from it.
-		restarted := n.restarted
+		restarted, suspicion := n.restarted, n.suspicion
 		n.store.reset(group, n.store.id)
 		n.startEmpty()
-		n.restarted, n.doubt = restarted, true
+		n.restarted, n.suspicion, n.doubt = restarted, suspicion, true
 	}
 	return group == n.store.group && n.Sound()
 }

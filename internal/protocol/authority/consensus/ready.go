@@ -133,6 +133,7 @@ func (n *Node) send(m *raftpb.Message) {
 	case raftpb.MsgHeartbeat:
 		out.Match = n.progress(m.GetTo()).Match
 		out.MatchTerm, out.Secured = n.store.termAt(out.Match), min(n.secured, out.Match)
+		out.Applied, out.Last = n.store.applied, n.store.last()
 		out.Beat, copies = n.number(m.GetTo()), n.copiesFor(to)
 	case raftpb.MsgApp:
 		out.Match = n.shared(m.GetTo())

@@ -1,0 +1,139 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// yieldFor is how long a restarted replica leaves the election to one that it does not list as a voter.
+const yieldFor = 10 * time.Second
+
+// suspicion is a restarted replica's state for two things that an old disk cannot tell it:
+// that a leader has been deposed, perhaps by its own vote, and that other replicas have joined.
+type suspicion struct {
+	started time.Time // when it was restarted
+	wary    bool      // it has yet to find a leader that it can believe, and answers none
+
+	// heardTerm is that of the last leader that it has heard, and heardLast is where that
+	// one's log ended at the first heartbeat.
+	heardTerm, heardLast uint64
+}
+
+// believes reports whether to follow the leader of a term. To answer one that has been deposed
+// would let it commit a second entry at some index. So a restarted replica first needs one of
+// two proofs: enough voters are in no later term, or the leader has committed a new entry
+// without its help. With neither, the leader steps down, and the next is in doubt.
+func (n *Node) believes(term uint64, m *wire.Raft) bool {
+	if !n.wary {
+		return true
+	}
+	if m.Last > 0 && term != n.heardTerm {
+		n.heardTerm, n.heardLast = term, m.Last
+	}
+	n.wary = !(term == n.heardTerm && m.Applied > n.heardLast) && !n.noTermAfter(term)
+	return !n.wary
+}
+
+// noTermAfter reports whether every majority of the voters has one, other than this replica,
+// that has lately been in no later term: both others of three, or three of five.
+func (n *Node) noTermAfter(term uint64) bool {
+	electorate, heard := n.electorate(), 0
+	for _, name := range electorate {
+		p := n.live(name)
+		if p == nil || len(n.store.members) > 0 && !n.isMember(p.ID) {
+			continue // a new life knows nothing of the old one's votes
+		}
+		if p.Term > term {
+			return false
+		}
+		heard++
+	}
+	return heard >= (len(electorate)+1)/2
+}
+
+// Alone reports whether the log has this replica as its only voter.
+func (n *Node) Alone() bool {
+	return len(n.store.members) > 0 && slices.Equal(n.electorate(), []core.Peer{n.env.Self})
+}
+
+// audience returns those who are sent keepalives: the others and, until this replica has caught up,
+// all who may have joined.
+func (n *Node) audience() []core.Peer {
+	all := n.Others()
+	if n.caughtUp {
+		return all
+	}
+	var more []core.Peer
+	if n.Newcomers != nil {
+		more = n.Newcomers()
+	}
+	for name, p := range n.peers {
+		if n.now.Sub(p.at) < maxTrip {
+			more = append(more, name)
+		}
+	}
+	slices.Sort(more)
+	return append(all, slices.DeleteFunc(slices.Compact(more), func(p core.Peer) bool { return slices.Contains(all, p) })...)
+}
+
+// outsiders returns those of the audience to whom this log gives no vote.
+func (n *Node) outsiders() []core.Peer {
+	electorate := n.electorate()
+	return slices.DeleteFunc(n.audience(), func(p core.Peer) bool { return slices.Contains(electorate, p) })
+}
+
+// mayBeLeftOut reports whether the replicas that are out of touch could be a majority of a
+// group that has grown. A sole voter also listens for 1 s, in case one that it has never
+// heard of has joined.
+func (n *Node) mayBeLeftOut() bool {
+	outsiders, all := n.outsiders(), n.audience()
+	silent := slices.DeleteFunc(slices.Clone(all), func(p core.Peer) bool { return n.live(p) != nil })
+	if len(outsiders) == 0 || len(silent) <= (len(all)+1)/2 {
+		return n.Alone() && n.now.Sub(n.started) < liveFor
+	}
+	if n.now.Sub(n.started) > maxTrip {
+		n.complain("most of the replicas that this one knows of do not answer, and may have gone on without it: start them, or if they were removed, take them out of authorities in its configuration")
+	}
+	return true
+}
+
+// missedMembers reports whether a replica without a vote in this log has shown a better one.
+// The majority of this log may then be none of the group, so this replica does not stand. It
+// does after 10 s without a leader: the other may be a learner, and unable to.
+func (n *Node) missedMembers() bool {
+	if n.caughtUp || !n.leaderless.IsZero() && n.now.Sub(n.leaderless) > yieldFor {
+		return false
+	}
+	own, electorate := n.ownKeepalive(), n.electorate()
+	for name, p := range n.peers {
+		if !slices.Contains(electorate, name) && compareLogs(&p.Keepalive, own) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// ledByAnother reports whether a keepalive shows that this group has a leader other than this replica.
+func (n *Node) ledByAnother(m *wire.Keepalive) bool {
+	return m.Group == n.store.group && m.Leader != cosign.Hash{} && m.Leader != hashOf(n.env.Self) && !n.isMember(m.ID)
+}
+
+// Followed reports whether one of the others is in touch, and has that replica as its leader.
+func (n *Node) Followed(leader core.Peer) bool {
+	return slices.ContainsFunc(n.Others(), func(name core.Peer) bool {
+		p := n.live(name)
+		return name != leader && p != nil && p.Leader == hashOf(leader)
+	})
+}
+
+// hashOf returns what stands for a name in a keepalive, which has no room for the longest.
+func hashOf(name core.Peer) cosign.Hash {
+	if name == "" {
+		return cosign.Hash{}
+	}
+	return cosign.LeafHash([]byte(name))
+}

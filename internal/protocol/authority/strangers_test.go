@@ -1,0 +1,131 @@
+package authority_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+func (n *network) add(via, fresh *replica) {
+	n.t.Helper()
+	n.must(n.call(via, func(done func(error)) { via.AddReplica(string(fresh.peer[1:]), done) }))
+	n.recovers()
+}
+
+func (n *network) remove(via, old *replica) {
+	n.t.Helper()
+	n.must(n.call(via, func(done func(error)) { via.RemoveReplica(string(old.peer[1:]), done) }))
+	n.publishes(3, 5*time.Second)
+	n.kill(old)
+}
+
+func TestARemovedReplicaIsNotHeardHoweverLongThereIsNoLeader(t *testing.T) {
+	n := newNetwork(t, 4)
+	removed, victim := n.followers()[0], n.followers()[1]
+	n.remove(n.leader(), removed)
+	heartbeat, term := n.forgeHeartbeats(victim), victim.Status().Term+100
+	rest := n.running()
+	n.kill(rest...)
+	n.start(victim)
+	for range 100 {
+		victim.Receive(removed.peer, heartbeat(term))
+		if n.Run(100 * time.Millisecond); victim.Status().Term >= term {
+			t.Fatal("it follows the removed replica")
+		}
+	}
+	n.start(slices.DeleteFunc(rest, func(r *replica) bool { return r == victim })...)
+	n.recovers()
+}
+
+func TestAReplicaFollowsALeaderThatWasAddedBackWhileItWasAway(t *testing.T) {
+	n := newNetwork(t, 4)
+	back, away := n.followers()[0], n.followers()[1]
+	n.remove(n.leader(), back)
+	n.kill(away)
+	n.wipe(back)
+	n.start(back)
+	n.add(n.leader(), back)
+	for range 20 {
+		if leader := n.leader(); leader != back {
+			n.kill(leader)
+			n.start(leader)
+			n.recovers()
+		}
+	}
+	if n.leader() != back {
+		t.Fatal("the replica that was added back does not lead")
+	}
+	n.start(away)
+	n.recovers()
+}
+
+// The network fails the test if two statements are stamped at one number.
+func TestADiskFromBeforeTheGroupGrewWaitsForTheGroup(t *testing.T) {
+	for _, fault := range []string{"it is cut off", "all restart", "all restart but one", "its configuration is old too"} {
+		t.Run(fault, func(t *testing.T) {
+			n := newNetwork(t, 1)
+			first := n.replicas[0]
+			old := first.disk.Clone()
+			for range 2 {
+				fresh := n.newReplica()
+				n.config.Replicas = append(slices.Clone(n.config.Replicas), fresh.peer)
+				n.start(fresh)
+				n.add(first, fresh)
+			}
+			n.kill(first)
+			first.disk = old
+			switch fault {
+			case "it is cut off":
+				n.drop = func(from, to core.Peer, _ wire.Message) bool {
+					return from.IsReplica() && to.IsReplica() && (from == first.peer || to == first.peer)
+				}
+			case "all restart", "all restart but one":
+				n.kill(n.replicas[1:]...)
+				if n.start(n.replicas[1]); fault == "all restart" {
+					n.start(n.replicas[2])
+				}
+			default:
+				n.config.Replicas = n.config.Replicas[:1]
+			}
+			n.start(first)
+			for range 2000 {
+				if n.Run(10 * time.Millisecond); first.Status().Leading && len(first.Replicas()) == 1 {
+					t.Fatal("it leads alone")
+				}
+			}
+			n.drop = nil
+			n.recovers()
+		})
+	}
+}
+
+// The third replica is silent, so nothing shows the restarted one that the leader is still the leader.
+func TestTwoReplicasGoOnWhenOneOfThemIsRestarted(t *testing.T) {
+	for _, phase := range []time.Duration{100, 500, 900} {
+		t.Run(fmt.Sprint(phase*time.Millisecond), func(t *testing.T) {
+			n := newNetwork(t, 3)
+			restarted, dead := n.followers()[0], n.followers()[1]
+			n.kill(dead)
+			n.untilPhase(phase * time.Millisecond)
+			n.kill(restarted)
+			n.start(restarted)
+			n.publishes(2, 4*time.Second)
+		})
+	}
+}
+
+func TestARestartedReplicaThatHearsOnlyTheLeaderCatchesUp(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader, restarted, other := n.leader(), n.followers()[0], n.followers()[1]
+	term := leader.Status().Term
+	n.drop = func(from, to core.Peer, _ wire.Message) bool { return from == other.peer && to == restarted.peer }
+	n.kill(restarted)
+	n.start(restarted)
+	if n.recovers(); leader.Status().Term != term {
+		t.Error("there was an election")
+	}
+}
