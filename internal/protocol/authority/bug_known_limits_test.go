@@ -79,9 +79,6 @@ func TestBugSitOutsStopTheLogForGood(t *testing.T) {
 
 // L11, first case. No disk is rolled back: the folders are empty, and the guide's rebuild is followed.
 func TestBugARebuildEquivocates(t *testing.T) {
-	if knownbug.Open(t, "F18") {
-		return
-	}
 	for _, late := range []time.Duration{0, 200 * time.Millisecond} {
 		t.Run(fmt.Sprint("the signers answer ", late, " later"), func(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.loss = 0 })
@@ -141,9 +138,6 @@ func (n *network) knownForgetAStatement(rollBack bool) {
 
 // L11, second case: one old disk, and one replica that is down.
 func TestBugOneOldReplicaDiskEquivocates(t *testing.T) {
-	if knownbug.Open(t, "F18") {
-		return
-	}
 	for _, rollBack := range []bool{false, true} {
 		t.Run(fmt.Sprint("rolled back ", rollBack), func(t *testing.T) {
 			n := newNetwork(t, 3, knownTwenty)
@@ -156,9 +150,6 @@ func TestBugOneOldReplicaDiskEquivocates(t *testing.T) {
 // What L11 does not say. Five liars answer the inquiry, and then sign nothing. The other fifteen
 // and two replicas are able, but six have signed one statement and nine the other.
 func TestBugAnHonestEquivocationStopsTheLogForGood(t *testing.T) {
-	if knownbug.Open(t, "F18") {
-		return
-	}
 	for _, rollBack := range []bool{false, true} {
 		t.Run(fmt.Sprint("rolled back ", rollBack), func(t *testing.T) {
 			n := newNetwork(t, 3, knownTwenty)

@@ -20,9 +20,10 @@ type chain struct {
 	movedAt time.Time           // when head last changed
 	pending []*pendingStatement // the committed statements after head, as far as their payloads are at hand
 
-	matched uint64         // up to here, the replicated state's statements are the ledger's
-	known   uint64         // the highest number known to be published
-	unfit   *fsm.Statement // one that does not extend the chain
+	matched uint64            // up to here, the replicated state's statements are the ledger's
+	known   uint64            // the highest number known to be published
+	shown   cosign.Checkpoint // of the highest certificate that a peer has shown, past the head
+	unfit   *fsm.Statement    // one that does not extend the chain
 
 	servesFrom  *uint64   // the head that it must reach to answer clients, once that is known
 	unwritten   bool      // the ledger holds statements that the disk has refused
@@ -320,7 +321,8 @@ func (r *Replica) onCertificate(from core.Peer, data []byte) {
 		}
 		return
 	}
-	if c.Number <= r.known || ours && l.certificate != nil {
+	// A follower waits for the leader's, which is committed and held: a witness's may be neither.
+	if c.Number <= r.known || ours && (l.certificate != nil || r.leading == nil && l.Certificate == nil) {
 		return
 	}
 	if r.env.Crypto.CheckCertificate(r.head.Roster, c) != nil {
@@ -328,7 +330,7 @@ func (r *Replica) onCertificate(from core.Peer, data []byte) {
 	} else if ours && l == r.pending[0] && r.leading != nil {
 		r.keep(c)
 	} else {
-		r.known = c.Number
+		r.known, r.shown = c.Number, c.Checkpoint
 		r.catchup.Reach(c.Number, from)
 	}
 }

@@ -38,7 +38,7 @@ func (r *Replica) inability() string {
 		return "its disk refuses writes"
 	case r.log.Stalled() > followerStall && r.leading == nil, r.log.Stalled() > leaderStall:
 		return "its disk is slow"
-	case r.poll.offset.Abs() > clockTolerance:
+	case r.clockIsWrong():
 		return "its clock is wrong"
 	case r.keyFor(r.head.Roster) == nil || r.peeked != nil && r.keyFor(r.peeked) == nil:
 		return "it lacks the authority's new key"
@@ -52,6 +52,18 @@ func (r *Replica) inability() string {
 	return ""
 }
 
+// clockIsWrong reports whether the witnesses find this clock wrong, and no witness could have made that
+// up: another replica must disagree with it too, the same way. With none in touch there is nobody to give way to.
+func (r *Replica) clockIsWrong() bool {
+	if r.poll.offset.Abs() <= clockTolerance {
+		return false
+	}
+	others := r.log.Neighbours()
+	return len(others) == 0 || slices.ContainsFunc(others, func(n consensus.Neighbour) bool {
+		return n.Offset.Abs() > clockTolerance/2+n.Trip/2 && n.Offset < 0 == (r.poll.offset > 0)
+	})
+}
+
 // transferTimers is a leader's state for deciding to transfer its leadership.
 type transferTimers struct {
 	slowSince, farSince, deafSince time.Time // since when each reason has held without a break
@@ -60,7 +72,7 @@ type transferTimers struct {
 
 // considerTransfer passes the leadership to the best other replica that is able. It does so at
 // once if this one is unable or being removed. It does after 1.2 s in which only the other
-// reaches the witnesses. And it does if its own round trip to a majority is 1.5 times the
+// reaches the witnesses, or after 3 s if liars who answer only that one could explain it. And it does if its own round trip to a majority is 1.5 times the
 // other's and 150 ms more for 250 ms, or 40 ms more for 3 s. A link that only loses packets
 // is for the followers to judge: see consensus/lossy.go.
 func (r *Replica) considerTransfer() {
@@ -92,7 +104,7 @@ func (r *Replica) considerTransfer() {
 	case reason != "":
 	case !slices.Contains(r.replicas(), r.env.Self):
 		reason = "it is being removed"
-	case r.now.Sub(g.deafSince) > pollEvery+2*choresEvery:
+	case r.now.Sub(g.deafSince) > pollEvery+2*choresEvery && own < enough/2, r.now.Sub(g.deafSince) > 3*time.Second:
 		reason = "it cannot reach the witnesses"
 	case r.now.Sub(g.slowSince) > slowFor && best.Answers >= own:
 		reason, slow = "its disk or its network is slow", true

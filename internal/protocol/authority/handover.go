@@ -230,7 +230,7 @@ func (r *Replica) nextIsReady() bool {
 }
 
 // readyHandover returns the handover and its batch if it can be issued without a
-// gap. There is no way back from it, so every replica must have the key that it names.
+// gap. There is no way back from it, so every replica must have the key that it names, and that must sign.
 func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 	if r.head.Number == 0 {
 		return nil, nil // a statement has one batch, and the first one's is the zone
@@ -240,7 +240,7 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 	}
 	if r.next.Authority != r.head.Roster.Authority {
 		able := slices.DeleteFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool { return !n.Able })
-		if len(able) < len(r.others) {
+		if len(able) < len(r.others) || !r.keyFor(r.next).signs() {
 			return nil, nil
 		}
 	}

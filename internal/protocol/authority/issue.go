@@ -119,7 +119,7 @@ func (r *Replica) issue(tick int64) {
 	}
 	if !r.propose(&fsm.Issue{
 		Number: tip.Number, Tick: tick, Bytes: tip.Bytes, Batch: fsm.Seqs(batch), Inline: fsm.Seqs(inline),
-		Parts: p.parts(), Released: r.matched,
+		Parts: p.parts(), Released: r.releasable(),
 	}) {
 		return
 	}
@@ -130,6 +130,23 @@ func (r *Replica) issue(tick int64) {
 	g.drafts = append(g.drafts, draft{tip, slices.Concat(batch, inline)})
 	g.tick, g.seen = tick, r.state.Taken
 	g.named(p)
+}
+
+// releasable returns the number up to which the replicated state may forget the statements. One that
+// is forgotten can never be certified again, and a power cut takes what a ledger has not synced. So
+// a certificate that came from a peer goes into the replicated log first. Where the ledger
+// has only a later one, it is synced instead.
+func (r *Replica) releasable() uint64 {
+	for n := r.state.Released + 1; n <= r.matched; n++ {
+		if r.state.Statement(n).Certificate != nil {
+			continue
+		}
+		certificate, err := r.ledger.CertificateAt(n)
+		if err == nil && !r.propose(&fsm.Certify{Number: n, Certificate: certificate}) || err != nil && r.ledger.Sync() != nil {
+			return n - 1
+		}
+	}
+	return r.matched
 }
 
 // queue returns the changes that no statement has taken. It includes those that are not

@@ -61,6 +61,7 @@ type replica struct {
 	syncTime           time.Duration // of the replicated log
 	syncs              []pendingSync
 	signTime           time.Duration // if not 0, its key is an outsideKey
+	signsUntil         time.Time     // it is busy with earlier requests until then
 	signerDead         bool
 	world              *testworld.World
 }

@@ -57,7 +57,8 @@ func (a *attempt) held() bool {
 
 // collect has the witnesses sign every committed statement that needs it.
 func (r *Replica) collect() {
-	if r.keyFor(r.head.Roster) == nil {
+	key := r.keyFor(r.head.Roster)
+	if key == nil {
 		r.complain("the roster names another key for the authority: restart this replica with it", "key", r.head.Roster.Authority)
 		return
 	}
@@ -70,21 +71,23 @@ func (r *Replica) collect() {
 			break
 		}
 		if !r.now.Before(l.restampAt) {
-			if wall := r.env.Clock.Wall(); wall.Sub(l.stamping).Abs() > 2*signerStall {
+			// A stamp has the time at which the signer is given it, and is used unless that took very long.
+			wall := r.env.Clock.Wall()
+			if wall.Sub(l.stamping).Abs() > restampEvery || key.request(l.stamp(l.stamping.UnixMilli()).Signed()) == nil {
 				l.stamping = wall
 			}
 			proposal := r.proposal(l, l.stamping.UnixMilli())
-			r.presign(r.head.Roster, []byte(l.tip.Checkpoint.Text())) // beside the stamp, or during the round
 			if proposal == nil {
 				continue
 			}
+			r.presign(r.head.Roster, []byte(l.tip.Checkpoint.Text())) // during the round
 			if l.restampAt.IsZero() {
 				l.committed = l.stamping
 				r.dealAgain(l)
 			} else if r.counters.Restamps++; inFlight == 1 && r.now.Sub(g.signed) >= restampEvery {
 				g.caution = mostCaution
 			}
-			l.restampAt, l.stamping = r.now.Add(restampEvery), time.Time{}
+			l.restampAt, l.stamping = r.now.Add(restampEvery-wall.Sub(l.stamping).Abs()), time.Time{}
 			r.root.Collect(proposal)
 			r.again()
 		}
@@ -92,14 +95,19 @@ func (r *Replica) collect() {
 	}
 }
 
+// stamp returns l's stamp for a time in Unix milliseconds, without its signature.
+func (l *pendingStatement) stamp(time int64) *cosign.Stamp {
+	return &cosign.Stamp{Checkpoint: l.tip.Checkpoint, Statement: cosign.LeafHash(l.Bytes), Roster: l.tip.Statement.Roster, Time: time}
+}
+
 // proposal returns l's statement, stamped with a time in Unix milliseconds, or nil until
 // that stamp has been signed.
 func (r *Replica) proposal(l *pendingStatement, time int64) *wire.Proposal {
-	stamp := cosign.Stamp{Checkpoint: l.tip.Checkpoint, Statement: cosign.LeafHash(l.Bytes), Roster: l.tip.Statement.Roster, Time: time}
+	stamp := l.stamp(time)
 	if copy(stamp.Signature[:], r.sign(r.head.Roster, stamp.Signed())) == 0 {
 		return nil
 	}
-	p := &wire.Proposal{Stamp: stamp, Statement: l.Bytes, Parts: l.Parts, Changes: l.changes()}
+	p := &wire.Proposal{Stamp: *stamp, Statement: l.Bytes, Parts: l.Parts, Changes: l.changes()}
 	for _, part := range l.Parts {
 		p.Changes = p.Changes[part.Size:]
 	}

@@ -13,6 +13,8 @@ import (
 
 // A key that is kept outside the process may be slow, hang or fail. So it signs in the
 // background, and a replica whose signer is in trouble is unfit to lead: see fitness.go.
+// An agent signs one thing at a time, so it is asked for one at a time. No queue can then form
+// in it, and whatever is most needed when it is free goes next.
 const (
 	// signerStall is the longest that a signature may take. With a chore, an election and
 	// a round after it, the tick is then served in about a second.
@@ -21,8 +23,6 @@ const (
 	probeEvery = time.Second
 	// signatureLife is how long a signature waits to be used. A round takes no longer.
 	signatureLife = restampEvery
-	// maxSignatures bounds those under way: a window of stamps and checkpoints, and as many more.
-	maxSignatures = 4 * cosign.Window
 )
 
 // ProbeMessage is what a key signs to show that it can. Nothing else that it signs begins so.
@@ -33,14 +33,14 @@ var errSignerStalled = errors.New("it takes over " + signerStall.String())
 // A signer is one of the authority's keys, and the requests to it.
 type signer struct {
 	cosign.AuthoritySigner
-	requests []*signature // oldest first
-	askedAt  time.Time    // when the latest was made
+	requests []*signature // oldest first; only the last can be under way
+	endedAt  time.Time    // when one last ended; zero before the first
 	failure  error        // why the last one to end or stall was no good; nil after a good one
 }
 
 type signature struct {
 	message []byte    // what the key was asked to sign
-	since   time.Time // when it was asked
+	since   time.Time // when it was asked or, once job is nil, when it ended
 	job     *disk.Job // fills in bytes and err; nil once that has been noted
 	bytes   []byte    // the signature, once the job is done
 	err     error     // or why there is none
@@ -50,6 +50,19 @@ type signature struct {
 func (s *signer) inProcess() bool {
 	_, ok := s.AuthoritySigner.(*cosign.AuthorityKey)
 	return ok
+}
+
+// signs reports whether the key has been tried, and was sound the last time.
+func (s *signer) signs() bool { return s.inProcess() || !s.endedAt.IsZero() && s.failure == nil }
+
+func (s *signer) busy() bool { return len(s.requests) > 0 && s.requests[len(s.requests)-1].job != nil }
+
+// request returns the one for a message, if it is under way or has lately ended.
+func (s *signer) request(message []byte) *signature {
+	if i := slices.IndexFunc(s.requests, func(q *signature) bool { return bytes.Equal(q.message, message) }); i >= 0 {
+		return s.requests[i]
+	}
+	return nil
 }
 
 func (r *Replica) keyFor(roster *cosign.Roster) *signer {
@@ -72,10 +85,9 @@ func (r *Replica) sign(roster *cosign.Roster, message []byte) []byte {
 		signed, _ := s.Sign(nil, message, crypto.Hash(0))
 		return signed
 	}
-	i := slices.IndexFunc(s.requests, func(q *signature) bool { return bytes.Equal(q.message, message) })
-	if i < 0 {
+	if q := s.request(message); q == nil {
 		r.askSigner(s, message)
-	} else if q := s.requests[i]; q.job == nil {
+	} else if q.job == nil {
 		return q.bytes
 	}
 	return nil
@@ -89,18 +101,12 @@ func (r *Replica) presign(roster *cosign.Roster, message []byte) {
 }
 
 func (r *Replica) askSigner(s *signer, message []byte) {
-	underWay := 0
-	for _, q := range s.requests {
-		if q.job != nil {
-			underWay++
-		}
-	}
-	if underWay >= maxSignatures {
+	if s.busy() {
 		return
 	}
 	q := &signature{message: message, since: r.now}
 	q.job = r.config.FS.Background(func() { q.bytes, q.err = s.Sign(nil, message, crypto.Hash(0)) })
-	if s.requests, s.askedAt = append(s.requests, q), r.now; q.job.Done() {
+	if s.requests = append(s.requests, q); q.job.Done() {
 		r.again()
 	}
 }
@@ -118,6 +124,7 @@ func (r *Replica) tendSigners() {
 				if q.job, s.failure = nil, q.err; q.err == nil && age > signerStall {
 					s.failure = errSignerStalled
 				}
+				q.since, s.endedAt, age = r.now, r.now, 0
 			} else if q.job != nil && age > signerStall {
 				s.failure = errSignerStalled
 			}
@@ -128,7 +135,7 @@ func (r *Replica) tendSigners() {
 		} else if was != nil && s.failure == nil {
 			r.env.Log.Info("the authority's key signs again", "key", s.Verifier())
 		}
-		if r.now.Sub(s.askedAt) >= probeEvery {
+		if r.now.Sub(s.endedAt) >= probeEvery {
 			r.askSigner(s, []byte(ProbeMessage))
 		}
 	}

@@ -30,7 +30,8 @@ func withOutsideKeys(n *network) {
 	}
 }
 
-func TestASlowSignerCostsAStatementOneSignature(t *testing.T) {
+// The two signatures take 600 ms and the holders up to 100. The round, of at least 80 ms, must not add to that.
+func TestASlowSignerSignsTheCheckpointDuringTheRound(t *testing.T) {
 	n := newNetwork(t, 3, withOutsideKeys)
 	leader := n.leader()
 	for _, c := range []int{1, 5, 400} { // in the proposal, in a segment and in a batch
@@ -42,7 +43,7 @@ func TestASlowSignerCostsAStatementOneSignature(t *testing.T) {
 	n.loss, leader.signTime = 0, 300*time.Millisecond
 	n.publishes(5, 6*time.Second)
 	recent := leader.Status().Counters.Recent
-	if p := recent[len(recent)-1]; n.leader() != leader || p.WaitMS < 300 || p.WaitMS >= 2*300+100 {
+	if p := recent[len(recent)-1]; n.leader() != leader || p.WaitMS < 300 || p.WaitMS >= 2*300+100+30 {
 		t.Errorf("%s leads, and the last statement fared so: %+v", n.leader().peer, p)
 	}
 }

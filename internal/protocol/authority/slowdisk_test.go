@@ -31,6 +31,11 @@ func (d laggingDisk) Background(work func()) *disk.Job {
 		lag = d.r.syncTime
 	} else if strings.Contains(name, "askSigner") {
 		lag = d.r.signTime
+		// An ssh-agent signs one thing at a time.
+		if d.r.signsUntil.After(d.r.Now()) {
+			lag += d.r.signsUntil.Sub(d.r.Now())
+		}
+		d.r.signsUntil = d.r.Now().Add(lag)
 	}
 	if lag == 0 {
 		return d.Memory.Background(work)

@@ -14,7 +14,14 @@ import (
 )
 
 const (
-	inquireEvery = 500 * time.Millisecond
+	inquireEvery = 300 * time.Millisecond
+
+	// Once a threshold has answered, the rest get stragglersFor: five more questions, and the
+	// longest round trip of a witness that is able. No promise of time applies to a rebuild.
+	stragglersFor, stragglersInRebuild = 1500 * time.Millisecond, time.Minute
+	// withheldAfter is how long those who report a statement have to give its changes, with
+	// ten seconds more for each megabyte.
+	withheldAfter = 30 * time.Second
 
 	// adoptDepth bounds the published statements whose changes are read back, so
 	// that one submitted again is recognised. Older ones are skipped.
@@ -27,14 +34,16 @@ const (
 // numbers would be to equivocate.
 //
 // Any statement that has been certified is known to some of a threshold of witnesses,
-// so that is how many must answer. One that only the others have signed is missed: that
-// is limit L11 of the threat model. To wait for all would let one witness stop the log.
+// so that is how many must answer. One that is only pending may be known to a single witness,
+// so the rest are waited for too, but not for ever, or one could stop the log. A statement
+// whose signers are all silent for that long is missed: limit L11 of the threat model.
 type inquiry struct {
 	roster   *cosign.Roster // whose witnesses are asked
 	nonce    uint64         // an answer counts only if it repeats this
 	answered cosign.Set     // by index in roster
 	count    int            // of those
 	askAt    time.Time      // when the rest are asked again
+	endAt    time.Time      // when the rest are given up; zero until a threshold has answered
 	reports  []*report      // past the head, each statement once
 }
 
@@ -43,25 +52,35 @@ type report struct {
 	number    uint64      // of the statement
 	statement []byte      // its bytes
 	signers   []core.Peer // the witnesses that reported it
+	changes   []byte      // what one of them enclosed, if that is all its changes
+	skipped   bool        // the leader goes on without it
+	sought    time.Time   // since when its payload has been asked for; zero before that
 }
 
 // takeOver makes the replicated state agree with the ledger and, if it is in doubt, with
 // the witnesses. It reports whether the leader may stamp and issue statements.
 func (r *Replica) takeOver() bool {
 	g := r.leading
-	if r.log.Doubt() && !r.inquire() || g.adopting != 0 || r.head.Number < max(r.known, r.state.Released) && r.log.Doubt() {
+	if r.log.Doubt() && !r.inquire() || g.adopting != 0 {
 		return false
 	}
-	if r.state.Last() == 0 && !r.config.Rebuild && (r.head.Number > 0 || g.inquiry != nil && len(g.inquiry.reports) > 0) {
+	// Within a window of a certificate, the statements may be at hand only as reports: whoever
+	// showed it need not give the rest. Further back, honest witnesses have published them.
+	if r.log.Doubt() && (r.head.Number < r.state.Released || r.head.Number+cosign.Window < r.known) {
+		return false
+	}
+	if r.state.Last() == 0 && !r.config.Rebuild && (r.known > 0 || r.head.Number > 0 || g.inquiry != nil && len(g.inquiry.reports) > 0) {
 		r.complain("the witnesses know a log of which no replica has a record: check the data folders, and if they are lost, start the replicas with --rebuild")
 		return false
 	}
 	if r.matched < r.head.Number {
-		r.adoptPublished()
+		if r.ledger.Sync() == nil { // to adopt them releases them: see [Replica.releasable]
+			r.adoptPublished()
+		}
 		return false
 	}
 	if r.log.Doubt() {
-		if !r.adoptPending() {
+		if !r.adoptPending() || !r.coversKnown() {
 			return false
 		}
 		r.env.Log.Info("a threshold of witnesses agree with the replicated log", "published", r.head.Number, "pending", len(r.pending),
@@ -72,15 +91,26 @@ func (r *Replica) takeOver() bool {
 	return true
 }
 
-// inquire reports whether a threshold of witnesses have answered.
+// coversKnown reports whether the chain leads to the newest statement that is known to be certified.
+func (r *Replica) coversKnown() bool {
+	return r.head.Number >= r.known || r.shown.Number == r.known && r.pendingFor(r.shown) != nil
+}
+
+// inquire reports whether every witness has answered, or a threshold has and the rest have had their time.
 func (r *Replica) inquire() bool {
 	g, roster := r.leading, r.head.Roster
 	if g.inquiry == nil || g.inquiry.roster.ID() != roster.ID() {
 		g.inquiry = &inquiry{roster: roster, nonce: r.env.Rand.Uint64(), answered: cosign.NewSet(len(roster.Witnesses))}
 	}
 	q := g.inquiry
-	if q.count >= roster.Threshold {
+	if q.count == len(roster.Witnesses) {
 		return true
+	}
+	if q.count >= roster.Threshold && q.endAt.IsZero() {
+		if q.endAt = r.now.Add(stragglersFor); r.config.Rebuild {
+			q.endAt = r.now.Add(stragglersInRebuild)
+			r.env.Log.Info("a threshold of witnesses have answered; the rest get a minute", "unheard", len(roster.Witnesses)-q.count)
+		}
 	}
 	if !r.now.Before(q.askAt) {
 		q.askAt = r.now.Add(inquireEvery)
@@ -91,7 +121,7 @@ func (r *Replica) inquire() bool {
 		r.env.Net.Send(&wire.AskPending{Nonce: q.nonce}, silent...)
 	}
 	r.due(q.askAt)
-	return false
+	return !q.endAt.IsZero() && !r.now.Before(q.endAt)
 }
 
 func (r *Replica) onPending(from core.Peer, m *wire.Pending) {
@@ -104,7 +134,9 @@ func (r *Replica) onPending(from core.Peer, m *wire.Pending) {
 	if !listed || m.Nonce != q.nonce || q.answered.Has(i) {
 		return
 	}
-	if claim, err := cosign.PeekCheckpoint(m.Certificate); err == nil && claim.Number > max(r.known, r.head.Number) {
+	if claim, err := cosign.PeekCheckpoint(m.Certificate); err == nil && claim.Number <= r.known {
+		r.catchup.Offer(claim.Number, from) // whoever showed a later one may give nothing
+	} else if err == nil && claim.Number > r.head.Number {
 		c, err := cosign.ParseCertificate(q.roster, m.Certificate)
 		if err != nil {
 			// If it is true, the inquiry begins again with the later roster.
@@ -114,7 +146,7 @@ func (r *Replica) onPending(from core.Peer, m *wire.Pending) {
 		if r.env.Crypto.CheckCertificate(q.roster, c) == nil {
 			// The inquiry cannot end below it, so it is kept: whoever showed it may yet lose it.
 			r.keep(c)
-			r.known = c.Number
+			r.known, r.shown = c.Number, c.Checkpoint
 			r.catchup.Reach(c.Number, from)
 		}
 	}
@@ -133,8 +165,26 @@ func (r *Replica) onPending(from core.Peer, m *wire.Pending) {
 		}
 		if o := q.reports[at]; len(o.signers) == 0 || o.signers[len(o.signers)-1] != from {
 			o.signers = append(o.signers, from)
+			o.enclose(p.Changes)
 		}
 	}
+}
+
+func (o *report) enclose(changes []byte) {
+	if o.changes == nil && len(changes) > 0 {
+		if s, err := cosign.ParseStatement(o.statement); err == nil && s.Changes.Size == len(changes) && s.Changes == cosign.DigestOf(changes) {
+			o.changes = changes
+		}
+	}
+}
+
+// withheld reports whether to go on without a statement whose payload, of that size, has not come.
+// Its signers have had their time, and a threshold of others have not signed it, so it has no certificate.
+func (q *inquiry) withheld(o *report, size int, now time.Time) bool {
+	if o.sought.IsZero() {
+		o.sought = now
+	}
+	return now.Sub(o.sought) > withheldAfter+time.Duration(size)*10*time.Microsecond && q.count-len(o.signers) >= q.roster.Threshold
 }
 
 // adoptPublished enters in the replicated state the statements that only the ledger has.
@@ -169,7 +219,7 @@ func (r *Replica) adoptPending() bool {
 				best = nil
 				break
 			}
-			if o.number == number && (best == nil || len(o.signers) > len(best.signers)) {
+			if o.number == number && !o.skipped && (best == nil || len(o.signers) > len(best.signers)) {
 				best = o
 			}
 		}
@@ -189,6 +239,9 @@ func (r *Replica) adoptReport(before *ledger.Tip, o *report) {
 	s, err := cosign.ParseStatement(o.statement)
 	if err == nil {
 		signers := func() []core.Peer { return o.signers }
+		if o.changes != nil {
+			r.blobs.name(s.Changes).data = o.changes
+		}
 		var payload []byte
 		for _, d := range []cosign.Digest{s.Batch, s.Changes} {
 			if d.Size > 0 {
@@ -196,6 +249,9 @@ func (r *Replica) adoptReport(before *ledger.Tip, o *report) {
 			}
 		}
 		if len(payload) < s.PayloadSize() {
+			if o.skipped = r.leading.inquiry.withheld(o, s.PayloadSize(), r.now); o.skipped {
+				r.env.Log.Error("going on without a statement whose signers keep its changes to themselves", "number", o.number, "signers", len(o.signers))
+			}
 			return
 		}
 		r.expectWork(len(payload))
@@ -206,8 +262,7 @@ func (r *Replica) adoptReport(before *ledger.Tip, o *report) {
 		}
 	}
 	r.env.Log.Error("the authority's key has stamped a statement that does not follow the log", "number", o.number, "error", err)
-	q := r.leading.inquiry
-	q.reports = slices.DeleteFunc(q.reports, func(other *report) bool { return other == o })
+	o.skipped = true
 	r.again()
 }
 

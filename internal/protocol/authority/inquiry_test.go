@@ -1,0 +1,91 @@
+package authority_test
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/knownbug"
+)
+
+// The only signer of a forgotten statement reports it, and neither encloses nor gives its changes.
+func TestTheLogGoesOnWithoutAStatementThatNobodyGives(t *testing.T) {
+	n := newNetwork(t, 1)
+	r, liar := n.replicas[0], core.Witness(n.keys.Roster, 0)
+	n.untilPhase(700 * time.Millisecond)
+	old, number := r.disk.Clone(), n.head()+1
+	n.drop = func(_, to core.Peer, _ wire.Message) bool { return !to.IsReplica() && to != liar }
+	r.Submit(n.change("kept"), func(error) {})
+	n.Wake(r.peer)
+	n.untilPhase(800 * time.Millisecond)
+	n.kill(r)
+	r.disk, n.drop = old, nil
+	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if p, ok := m.(*wire.Pending); from == liar && ok && to == r.peer {
+			lie := &wire.Pending{Nonce: p.Nonce, Wall: p.Wall}
+			for _, s := range p.Signed {
+				lie.Signed = append(lie.Signed, wire.Proposal{Stamp: s.Stamp, Statement: s.Statement})
+			}
+			return lie, 0
+		} else if from == liar {
+			return nil, 0
+		}
+		return n.path(from, to, m)
+	}
+	n.start(r)
+	n.Run(25 * time.Second) // the network fails the test if it stamps another meanwhile
+	clear(n.stamped)
+	n.await(15*time.Second, "the log to go on", func() bool { return n.head() > number })
+}
+
+// As in TestBugOneOldReplicaDiskEquivocates, but all six signers are out of reach until the log has gone on.
+func TestBugAStatementWhoseSignersAreAllSilentIsContradicted(t *testing.T) {
+	if knownbug.Open(t, "F18") {
+		return
+	}
+	n := newNetwork(t, 3, knownTwenty)
+	n.knownForgetAStatement(true)
+	n.drop = func(from, _ core.Peer, _ wire.Message) bool {
+		i, isWitness := n.keys.Roster.Index(string(from))
+		return isWitness && i < 6
+	}
+	n.publishes(3, 10*time.Second)
+}
+
+// The liar hands its certificate to a follower that is catching up, as it may when a client wants that statement.
+func TestACertificateFromAWitnessIsCommittedBeforeItsStatementIsForgotten(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.loss = 0
+	n.untilPhase(900 * time.Millisecond)
+	leader, number := n.leader(), n.head()+1
+	var liar core.Peer
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		p, published := m.(*wire.Published)
+		if published && p.Hold && liar == "" {
+			liar = to
+			return false
+		}
+		honest := func(p core.Peer) bool { return !p.IsReplica() && p != liar }
+		return liar != "" && (from == leader.peer || honest(from) || honest(to) || from == liar && published)
+	}
+	n.await(time.Second, "a certificate", func() bool { return liar != "" })
+	n.kill(leader)
+	n.Run(100 * time.Millisecond)
+	n.await(10*time.Second, "the liar's certificate", func() bool {
+		for _, r := range n.running() {
+			r.Want(number)
+			n.Wake(r.peer)
+		}
+		return n.head() == number
+	})
+	n.Run(5 * time.Second)
+	n.Kill(liar)
+	for _, r := range n.running() {
+		n.Kill(r.peer)
+		r.disk.Crash(nil)
+	}
+	n.start(n.replicas...)
+	n.drop = nil
+	n.recovers()
+}
