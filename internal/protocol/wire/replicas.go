@@ -48,7 +48,7 @@ func (m *Raft) Code(c *Codec) {
 	if !c.decoding || len(c.data) > 0 {
 		Number(c, &m.Beat)
 	}
-	if !c.decoding && m.Last > 0 || c.decoding && len(c.data) > 0 {
+	if !c.decoding || len(c.data) > 0 {
 		Number(c, &m.Applied)
 		Number(c, &m.Last)
 	}
@@ -99,7 +99,7 @@ func (m *Keepalive) Code(c *Codec) {
 	Number(c, &m.Fitness.Answers)
 	Number(c, &m.Fitness.Quorum)
 	m.Release.code(c)
-	if !c.decoding && m.Leader != (cosign.Hash{}) || c.decoding && len(c.data) > 0 {
+	if !c.decoding || len(c.data) > 0 {
 		c.Hash(&m.Leader)
 	}
 }
