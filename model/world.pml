@@ -35,7 +35,7 @@ byte handover[2]; /* the number of each side's handover, or 0 */
 #define between(after, n, side) (upTo(n, side) & ~upTo(after, side))
 #define rivalsOf(set) ((((set) & ALL) << WINDOW) | ((set) >> WINDOW))
 
-/* Time is counted in losses of memory. A stamp of time t is over 10 s later than loss t. */
+/* Time is counted in losses of memory. A stamp of time t is over 15 s later than loss t. */
 byte now;
 byte started[HONEST]; /* the time of each witness's last loss */
 

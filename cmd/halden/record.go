@@ -45,7 +45,10 @@ func witnessExport() *cobra.Command {
 		Short: "Take the signing record out, to move the witness to another machine",
 		Long: `Write the signing record to a new file, for "halden witness import". The witness
 will not start from this data folder again, because two copies of it could sign
-two statements at one number. The file holds no secret.`,
+two statements at one number. The file holds no secret.
+
+A second export from the same folder may be out of date, so a witness that
+imports it sits out, as after a restore.`,
 		Example: "  halden witness export alice.record --config witness.toml",
 		Args:    cobra.ExactArgs(1),
 	}, "Exported. Take the file, the key, the roster and the configuration to the new machine, and run \"halden witness import\" there.",
@@ -99,7 +102,7 @@ func witnessRestored() *cobra.Command {
 		Short: "Declare that the data folder came from a backup",
 		Long: `A backup has forgotten what was signed since, and looks intact all the same. Run
 this after every restore, before the witness starts. It will then sit out until
-the log has passed all that it could have signed: about half a minute.`,
+the log has passed all that it could have signed: about 35 s.`,
 		Example: "  halden witness restored --config witness.toml",
 		Args:    cobra.NoArgs,
 	}, "Declared. Start the witness: it will sit out, and then sign again by itself.",

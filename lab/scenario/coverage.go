@@ -11,8 +11,9 @@ const (
 
 	recovery      = 3 * time.Second  // until a node counts again
 	crowdRecovery = 10 * time.Second // the same, when over a quarter of the witnesses start together
-	sitOut        = 10 * time.Second // of covered time, after the loss of a disk
-	sitOutTicks   = 20               // and this many intervals more, for a witness
+	rejoin        = 10 * time.Second // of covered time, after a replica has lost its disk
+	sitOut        = 15 * time.Second // the same for a witness,
+	sitOutTicks   = 20               // and this many intervals more
 )
 
 // A Tick is a moment at which a statement is due.
@@ -112,7 +113,7 @@ func absences(s *Scenario, strikes []*Strike) []*absence {
 		}
 		switch {
 		case replicas && (do == Wipe || do == Rollback):
-			a.owed = sitOut
+			a.owed = rejoin
 		case do == Wipe:
 			a.owed = sitOut + sitOutTicks*s.Interval.D()
 		}

@@ -69,6 +69,7 @@ var mutants = []mutant{
 	{"start: nothing at a disputed number", "equivocate", "sample had signed another", []edit{startRule("noConflictingReports")}},
 	{"empty disk: sit out", "wipe", "sat out", []edit{startRule("notSittingOut")}},
 	{"empty disk: a certificate from after the start", "wipe", "sat out", []edit{returns("protocol/witness/startrules.go", "stampedAfterStart", "true")}},
+	{"empty disk: 15 s after it", "wipe", "sat out", []edit{{"protocol/witness/startrules.go", `sitOutMargin = 3`, "sitOutMargin = 2"}}},
 	{"empty disk: two windows past it", "wipe", "sat out", []edit{returns("protocol/witness/startrules.go", "barredAfter", "c.Number")}},
 	{"empty disk: not one number less", Thinking, twice, []edit{returns("protocol/witness/startrules.go", "barredAfter", "c.Number + 2*cosign.Window - 1")}},
 	{"empty disk: again after a handover", Thinking, twice, []edit{returns("protocol/witness/startrules.go", "barIsVoid", "false")}},

@@ -191,14 +191,14 @@ func (o *observer) excuse(n *node) {
 }
 
 // sitsOutUntil returns two windows past the first number that was stamped over
-// 10 s after a wiped witness started.
+// 15 s after a wiped witness started.
 func (o *observer) sitsOutUntil(n *node) uint64 {
 	// Its start can seem early only by as much as its own clock and most of its
 	// sample's were slow. It has no other way to tell the time.
 	woke := n.past.woke - min(n.past.slowest, n.past.misled).Milliseconds()
 	first := uint64(1 << 62)
 	for s := range o.stamped {
-		if s.time > woke+2*cosign.Freshness.Milliseconds() {
+		if s.time > woke+3*cosign.Freshness.Milliseconds() {
 			first = min(first, s.number)
 		}
 	}

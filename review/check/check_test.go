@@ -45,16 +45,16 @@ func TestPlanted(t *testing.T) {
 			t.strike("lie", "w1", 20, 25)
 			t.Releases = append(t.Releases, rival(2))
 		}},
-		{"a short sit-out", OneStatement, "statement 29, while it had to sit out", tale{}, func(t *tale) { t.strike("wipe", "w1", 1, 2) }},
+		{"a short sit-out", OneStatement, "statement 29, while it had to sit out", tale{}, func(t *tale) { t.strike("wipe", "w1", -4, -3) }},
 		{"a wipe undone by a rollback", "", "", tale{}, func(t *tale) {
 			t.strike("wipe", "w3", 1, 2)
 			t.rollBack("w3", 3, 4, 5)
 			t.Releases[8].Witnesses = []byte{15}
 		}},
-		{"a rollback into a sit-out", OneStatement, "statement 29, while", tale{}, func(t *tale) { t.strike("wipe", "w1", 1, 2); t.rollBack("w1", 8, 9, 3) }},
+		{"a rollback into a sit-out", OneStatement, "statement 29, while", tale{}, func(t *tale) { t.strike("wipe", "w1", -4, -3); t.rollBack("w1", 8, 9, 3) }},
 		{"a sit-out before a rollback", OneStatement, "statement 9, while", tale{}, func(t *tale) { t.strike("wipe", "w1", 1, 2); t.rollBack("w1", 20, 21, 25) }},
 		{"a whole sit-out", "", "", tale{}, func(t *tale) {
-			t.strike("wipe", "w3", 1, 2)
+			t.strike("wipe", "w3", -4, -3)
 			t.Releases[29].Witnesses = []byte{15}
 		}},
 		{"two certificates", OneStatement, "another log", tale{}, func(t *tale) { t.serve("w1", "/certificate/9", 20, 200, certify(9, other, at(9), 1, 2, 3)) }},

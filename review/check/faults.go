@@ -78,11 +78,11 @@ func (c *checker) unwiped(node string, wiped, by int64) bool {
 }
 
 // barred returns the last number that a witness may not sign, if the fault wiped it:
-// two windows past the first that was stamped over 10 s after its return.
+// two windows past the first that was stamped over 15 s after its return.
 func (c *checker) barred(f Fault) uint64 {
 	barred := uint64(never)
 	for _, r := range c.Releases {
-		if f.Until != 0 && r.Time > f.Until+2*freshness {
+		if f.Until != 0 && r.Time > f.Until+3*freshness {
 			barred = min(barred, r.Number+2*window)
 		}
 	}

@@ -22,7 +22,7 @@ var remedies = map[witness.Refusal]string{
 	witness.NotListed:  "it signs once a roster that lists it is in office; if its keys were changed, restart it",
 	witness.CatchingUp: "wait: it is fetching the log",
 	witness.Starting:   "wait: it signs once two thirds of the peers that it asks have answered",
-	witness.SittingOut: `wait: that ends half a minute after its start, if the log moves; if it never will, see "halden witness end-sit-out --help"`,
+	witness.SittingOut: `wait: that ends about 35 s after its start, if the log moves; if it never will, see "halden witness end-sit-out --help"`,
 	witness.DiskFailed: "free some space, or replace the disk",
 }
 

@@ -76,12 +76,9 @@ func TestBugAnOldDiskSignsASecondStatement(t *testing.T) {
 	}
 }
 
-// A4, as it was first written: every honest clock is within 5 s of the true time. The disk
-// is empty, so the witness sits out, and a certificate from before its loss ends that.
+// Every honest clock is within 5 s of the true time, as A4 asks, and so two can be 10 s apart. The
+// disk is empty, so the witness sits out, and no certificate from before its loss may end that.
 func TestBugClocksWithinFiveSecondsOfTheTrueTimeEndASitOutEarly(t *testing.T) {
-	if knownbug.Open(t, "F32") {
-		return
-	}
 	for name, off := range map[string]time.Duration{"2.4 s": 2400 * time.Millisecond, "4.9 s": 4900 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			const liar = 3

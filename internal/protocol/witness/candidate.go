@@ -62,11 +62,16 @@ func (p pool) upTo(number uint64) int {
 // find returns the candidate that s is a stamp of, or nil.
 func (p pool) find(s *cosign.Stamp) *candidate {
 	for _, c := range p.at(s.Number) {
-		if c.Stamp.Root == s.Root && c.Stamp.Statement == s.Statement && c.Stamp.Roster == s.Roster {
+		if sameClaim(&c.Stamp, s) {
 			return c
 		}
 	}
 	return nil
+}
+
+// sameClaim reports whether two stamps of one number differ at most in their time.
+func sameClaim(a, b *cosign.Stamp) bool {
+	return a.Root == b.Root && a.Statement == b.Statement && a.Roster == b.Roster
 }
 
 // valid returns the valid candidate that brings the log to root, or nil.
@@ -134,15 +139,18 @@ func (w *Witness) makeRoom(c *candidate) bool {
 	return true
 }
 
+// votedFor reports whether c is one of the witness's votes. The authority can stamp the same
+// statement with any number of false roots, and those are not.
 func (w *Witness) votedFor(c *candidate) bool {
-	return w.record.voted[c.number()] == c.Stamp.Statement
+	v := w.record.voted[c.number()]
+	return v != nil && sameClaim(&v.Stamp, &c.Stamp)
 }
 
 // parentOf returns the state of the log that c says it extends. Right after the
 // head there is only one that it may.
 func (w *Witness) parentOf(c *candidate) *ledger.Tip {
-	if head := w.ledger.Head(); c.number() == head.Number+1 {
-		return head
+	if c.number() == w.head.Number+1 {
+		return w.head
 	}
 	if parent := w.pool.valid(c.number()-1, c.statement.History); parent != nil {
 		return parent.tip

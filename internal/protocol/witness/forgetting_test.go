@@ -143,6 +143,7 @@ func TestARetiredRosterDoesNotEndASitOut(t *testing.T) {
 			n.wantRefusal(w, n.proposal(after(head, "b"), 0), SittingOut)
 
 			// A certificate of the new roster does end it.
+			n.Run(cosign.Freshness)
 			n.wantPiece(w, n.propose(after(n.advance(head, 2*cosign.Window+1, w), "a"), w))
 		})
 	}

@@ -128,7 +128,7 @@ func (w *Witness) chooseGossipPeers() {
 		}
 		g.cursor++
 	}
-	for len(g.peers) < want { // handovers have retired the sample
+	for len(g.peers) < want { // too few have answered
 		add(core.Witness(w.roster, w.env.Rand.IntN(len(w.roster.Witnesses))))
 	}
 	if len(g.peers) > had {

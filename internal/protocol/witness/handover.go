@@ -29,8 +29,8 @@ func (w *Witness) switchRoster(roster *cosign.Roster) {
 	if w.signer, err = w.signerIn(roster); err != nil {
 		w.env.Log.Warn("not signing", "because", err)
 	}
-	if _, listed := roster.Index(string(w.env.Self)); listed && !w.sampled() {
-		w.sample, w.nextRound = newSample(w.env, roster), time.Time{}
+	if _, listed := roster.Index(string(w.env.Self)); listed {
+		w.sample, w.nextRound = w.sample.redrawn(w.env, roster), time.Time{}
 	}
 	w.gossip.peers = nil
 }

@@ -1,9 +1,11 @@
 package witness
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -78,7 +80,9 @@ func (e *export) Code(c *wire.Codec) {
 
 // Export returns the signing record as a file for [Import]. The witness will
 // not start from this folder again, for two copies could sign two statements.
-// If the file is lost before it is imported, Export can be repeated.
+//
+// Export can be repeated, but nothing here shows whether the first file was lost or
+// was used. So the second is a backup, and whoever imports it sits out.
 func Export(fsys disk.FS) ([]byte, error) {
 	r, err := openRecord(fsys)
 	if r != nil {
@@ -87,7 +91,7 @@ func Export(fsys disk.FS) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Exported = false
+	r.SittingOut, r.Exported = r.SittingOut || r.Exported, false
 	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries()}))
 	r.Exported = true
 	if err := r.save(); err != nil {
@@ -102,6 +106,12 @@ func Import(fsys disk.FS, file []byte) error {
 	r, err := parseExport(file)
 	if err != nil {
 		return fmt.Errorf("not a whole exported signing record: %w", err)
+	}
+	// A record that comes back just as it left may be a copy of one that has been in use.
+	if left, err := openRecord(fsys); left != nil {
+		left.Exported = false
+		r.SittingOut = r.SittingOut || err == nil && slices.EqualFunc(left.entries(), r.entries(), bytes.Equal)
+		left.log.Close()
 	}
 	return install(fsys, r)
 }

@@ -68,10 +68,10 @@ type record struct {
 	recordHeader
 	log *disk.Log // on disk: the header, and then the votes
 
-	votes   []*vote                // in the order in which they were cast
-	voted   map[uint64]cosign.Hash // the statement of each vote, by number
-	highest uint64                 // the highest number voted at
-	size    int                    // of the votes, in bytes
+	votes   []*vote          // in the order in which they were cast
+	voted   map[uint64]*vote // the same, by number
+	highest uint64           // the highest number voted at
+	size    int              // of the votes, in bytes
 
 	// unsaved says that memory is ahead of the disk. A write that fails may
 	// still have happened, so nothing is ever taken back from memory.
@@ -104,7 +104,7 @@ func openRecord(fsys disk.FS) (*record, error) {
 }
 
 func newRecord(s recordHeader) *record {
-	return &record{recordHeader: s, voted: map[uint64]cosign.Hash{}, unsaved: true}
+	return &record{recordHeader: s, voted: map[uint64]*vote{}, unsaved: true}
 }
 
 func parseRecord(entries [][]byte) (*record, error) {
@@ -144,7 +144,7 @@ func (r *record) entries() [][]byte {
 
 func (r *record) remember(v *vote) {
 	r.votes = append(r.votes, v)
-	r.voted[v.Stamp.Number] = v.Stamp.Statement
+	r.voted[v.Stamp.Number] = v
 	r.highest = max(r.highest, v.Stamp.Number)
 	r.size += len(v.Statement) + len(v.Changes) + 512 // stamp and padding
 }

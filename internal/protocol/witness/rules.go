@@ -106,7 +106,7 @@ func notFarBehind(r *request) Refusal {
 // number that the statement builds on.
 func noOtherStatement(r *request) Refusal {
 	for _, c := range r.branch {
-		if voted, ok := r.record.voted[c.number()]; ok && voted != c.Stamp.Statement {
+		if v := r.record.voted[c.number()]; v != nil && v.Stamp.Statement != c.Stamp.Statement {
 			return SignedAnother
 		}
 	}

@@ -43,15 +43,70 @@ type sampled struct {
 func newSample(env core.Env, roster *cosign.Roster) *sample {
 	// The nonce is odd, to tell it from the zero with which predecessors are fetched.
 	s := &sample{roster: roster, nonce: env.Rand.Uint64() | 1, index: map[core.Peer]int{}}
+	s.untried = shuffledPeers(env, roster)
+	s.begin(firstSample)
+	return s
+}
+
+func shuffledPeers(env core.Env, roster *cosign.Roster) (order []int32) {
 	for i := range roster.Witnesses {
 		if core.Witness(roster, i) != env.Self {
-			s.untried = append(s.untried, int32(i))
+			order = append(order, int32(i))
 		}
 	}
-	env.Rand.Shuffle(len(s.untried), func(i, j int) { s.untried[i], s.untried[j] = s.untried[j], s.untried[i] })
-	s.grow(firstSample)
-	s.complete = sampleSuffices(roster, len(s.members), 0) // a roster of one
-	return s
+	env.Rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	return order
+}
+
+// begin draws the first n members.
+func (s *sample) begin(n int) {
+	s.grow(n)
+	s.complete = sampleSuffices(s.roster, len(s.members), 0) // a roster of one
+}
+
+// redrawn returns a sample of the roster that has taken office. s may be nil.
+//
+// Witnesses that stay on keep their order among themselves, and newcomers fall between
+// them by chance, so the new order is as random as the old. An answer tells all that its
+// peer had signed, under whichever roster, so it still counts. A handover that replaces
+// few witnesses therefore calls for few questions, or none.
+func (s *sample) redrawn(env core.Env, roster *cosign.Roster) *sample {
+	if s == nil {
+		return newSample(env, roster)
+	}
+	next := &sample{roster: roster, nonce: s.nonce, index: map[core.Peer]int{}, untried: shuffledPeers(env, roster)}
+	stays := make([]bool, len(roster.Witnesses))
+	var staying []int32
+	for _, before := range s.order() {
+		was := &s.roster.Witnesses[before]
+		if i, ok := roster.Index(was.Name); ok && roster.Witnesses[i].TransportKey.Equal(was.TransportKey) {
+			stays[i], staying = true, append(staying, int32(i))
+		}
+	}
+	for place, i := range next.untried {
+		if stays[i] {
+			next.untried[place], staying = staying[0], staying[1:]
+		}
+	}
+	next.begin(max(firstSample, len(s.members)))
+	for i := range next.members {
+		m := &next.members[i]
+		if index, _ := roster.Index(string(m.peer)); stays[index] && s.member(m.peer) != nil {
+			if *m = *s.member(m.peer); m.answered {
+				next.count(m)
+			}
+		}
+	}
+	return next
+}
+
+// order returns the indexes of all the peers, drawn or not.
+func (s *sample) order() (order []int32) {
+	for _, m := range s.members {
+		i, _ := s.roster.Index(string(m.peer))
+		order = append(order, int32(i))
+	}
+	return append(order, s.untried...)
 }
 
 func (s *sample) grow(n int) {

@@ -125,7 +125,7 @@ func (w *Witness) giveUp(c *candidate) {
 // answer signs r or refuses it. If the reason to refuse may pass by itself, it
 // does neither, and returns that reason.
 func (w *Witness) answer(from core.Peer, r *request) Refusal {
-	reason := cmp.Or(signingRules(r), startRules(r, w.startupFacts()), when(w.signer == nil, NotListed))
+	reason := cmp.Or(signingRules(r), when(w.signer == nil, NotListed), startRules(r, w.startupFacts()))
 	switch {
 	case reason == "":
 		if w.noteWrite(w.sign(r)) != nil {

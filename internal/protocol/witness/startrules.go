@@ -18,14 +18,15 @@ const (
 
 	// sitOutMargin is how long after its start the certificate that a witness
 	// with an empty disk waits for must be stamped. A stamp may be 5 s ahead of its
-	// signers' clocks, and those may be 5 s ahead of the clock that dates the start.
-	sitOutMargin = 2 * cosign.Freshness
+	// signers' clocks, those 5 s ahead of the true time, and the clock that dates the
+	// start 5 s behind it.
+	sitOutMargin = 3 * cosign.Freshness
 )
 
 // startupFacts is all that the start-up rules may know, besides a request.
 type startupFacts struct {
-	sampled  bool    // enough of the sample has answered
-	reported reports // what the sample has signed past the head
+	sampled  *cosign.Roster // of which enough of a sample has answered, or nil
+	reported reports        // what the sample has signed past the head
 }
 
 // reports lists, by number, the statements that the authority stamped and a
@@ -36,7 +37,7 @@ type reports map[uint64][]cosign.Hash
 func startRules(r *request, m *startupFacts) Refusal {
 	return cmp.Or(
 		caughtUp(r),
-		heardFromSample(m),
+		heardFromSample(r, m),
 		notSittingOut(r),
 		adoptsReported(r, m),
 		noConflictingReports(r, m),
@@ -49,9 +50,10 @@ func caughtUp(r *request) Refusal {
 	return when(r.head.Number < max(r.published, r.record.Settled), CatchingUp)
 }
 
-// It asks a random sample of its peers what they have signed, and waits...
-func heardFromSample(m *startupFacts) Refusal {
-	return when(!m.sampled, Starting)
+// It asks a random sample of its peers what they have signed. They must be of the roster
+// in office, for one that has retired knows of nothing since. It waits...
+func heardFromSample(r *request, m *startupFacts) Refusal {
+	return when(m.sampled == nil || m.sampled.ID() != r.head.Roster.ID(), Starting)
 }
 
 // ...until two thirds of the sample have answered, so that quick liars cannot

@@ -24,7 +24,11 @@ const (
 func (w *Witness) sampled() bool { return w.sample != nil && w.sample.complete }
 
 func (w *Witness) startupFacts() *startupFacts {
-	return &startupFacts{sampled: w.sampled(), reported: w.reported}
+	facts := &startupFacts{reported: w.reported}
+	if w.sampled() {
+		facts.sampled = w.sample.roster
+	}
+	return facts
 }
 
 // startUp asks the sample until enough of it has answered.
@@ -68,16 +72,7 @@ func (w *Witness) askPending(nonce uint64, peers ...core.Peer) {
 // receiveAskPending answers at once, even while this witness is starting itself,
 // or a restart of the whole network would never end.
 func (w *Witness) receiveAskPending(from core.Peer, m *wire.AskPending) {
-	var signed []wire.Proposal
-	for _, c := range w.pool {
-		// Passing on valid rivals too means that an asker learns of an equivocation
-		// from any peer that saw it, and not only from those on its own side.
-		rival := c.live && c.tip != nil && len(w.pool.at(c.number())) > 1
-		if c.number() > m.Published && (w.votedFor(c) || rival) {
-			signed = append(signed, c.Proposal)
-		}
-	}
-	signed = signed[max(0, len(signed)-wire.MaxPending):]
+	signed := w.pendingAfter(m.Published)
 	// A sample would get the same changes 32 times, and its answers should fit a packet.
 	forSample := m.Nonce != 0 && !from.IsReplica()
 	for i := range signed {
@@ -98,6 +93,26 @@ func (w *Witness) receiveAskPending(from core.Peer, m *wire.AskPending) {
 			w.askPending(w.sample.nonce, from)
 		}
 	}
+}
+
+// pendingAfter returns the votes past a number, lowest first, and as many valid rivals as
+// there is room for beside them. With those, an asker learns of an equivocation from any
+// peer that saw it, and not only from those on its own side.
+func (w *Witness) pendingAfter(number uint64) (pending []wire.Proposal) {
+	past, room := w.pool[w.pool.upTo(number):], wire.MaxPending
+	for _, c := range past {
+		if w.votedFor(c) {
+			room--
+		}
+	}
+	for _, c := range past {
+		if w.votedFor(c) {
+			pending = append(pending, c.Proposal)
+		} else if room > 0 && c.live && c.tip != nil && len(w.pool.at(c.number())) > 1 {
+			pending, room = append(pending, c.Proposal), room-1
+		}
+	}
+	return pending[max(0, len(pending)-wire.MaxPending):]
 }
 
 // receivePending takes what a peer knows: for the sample, or to fill a gap.
@@ -256,7 +271,7 @@ func (w *Witness) updateReadiness() {
 	w.directory.SetStatus(w.obstacle() == "", w.head.Number)
 
 	// A witness that no roster lists has no sample, and goes by its head moving.
-	informed := w.sampled() || w.peerCache.suffice() || w.sample == nil && w.head.Number > w.firstHead
+	informed := w.serving.Load() || w.sampled() || w.peerCache.suffice() || w.sample == nil && w.head.Number > w.firstHead
 	lag := max(w.published, w.record.Settled, w.head.Number) - w.head.Number
 	w.serving.Store(informed && (lag == 0 || lag <= maxLag && w.serving.Load()))
 }

@@ -189,7 +189,7 @@ func TestTheSampleAtFullSize(t *testing.T) {
 }
 
 // wantSitOut checks that w, which has just lost its memory, signs again exactly
-// two windows after the first certificate stamped ten seconds later.
+// two windows after the first certificate stamped 15 s later.
 func (n *network) wantSitOut(w *node, head *ledger.Tip) {
 	n.t.Helper()
 	before := len(w.released)
@@ -265,12 +265,12 @@ func TestNorDoSlowAnswersWithASlowClock(t *testing.T) {
 	n.Run(sitOutMargin - 2*time.Second)
 	head := n.advance(n.genesis, 1, n.nodes...)
 	if until := w.Status().SitsOutUntil; until != 0 {
-		t.Fatalf("a certificate from 9 s after its start ends the sit-out, at %d", until)
+		t.Fatalf("a certificate from 14 s after its start ends the sit-out, at %d", until)
 	}
 	w.skew, n.Path = 0, quick
 	n.Run(2 * time.Second)
 	if n.advance(head, 1, n.nodes...); w.Status().SitsOutUntil == 0 {
-		t.Error("a certificate from 11 s after its start does not")
+		t.Error("a certificate from 16 s after its start does not")
 	}
 }
 

@@ -198,7 +198,7 @@ func (w *Witness) open() (err error) {
 	case err != nil:
 		return err
 	case w.record.Exported:
-		return errors.New("the signing record was exported from this data folder: run the witness where it was imported, or import it here again")
+		return errors.New(`the signing record was exported from this data folder: run the witness where it was imported, or if that is gone for good, run "halden witness restored" here`)
 	case w.record.Name != name && w.record.Name != "":
 		return fmt.Errorf("the signing record is that of witness %q, not of %q: choose another data folder", w.record.Name, name)
 	}
@@ -284,6 +284,7 @@ func (w *Witness) Wake() time.Time {
 	// The lines above may have given the parts new work, with new deadlines.
 	next = core.Earliest(next, w.catchup.Wake(), w.stream.Wake(), w.fetcher.Wake(), w.member.Wake(), w.directory.Wake())
 	if w.ledger.Head() != w.head {
+		w.followHead() // a message may come before the next call
 		return now
 	}
 	return next

@@ -8,7 +8,7 @@
 //
 // It holds the keys of as many witnesses as the threshold tolerates, owns the network,
 // and says when witnesses crash. It keeps the threat model's assumptions: every restore is
-// declared, and honest clocks are within 5 s of each other. It owes nobody progress, so it
+// declared, and honest clocks are within 5 s of the true time. It owes nobody progress, so it
 // needs none of the simulator's links and costs.
 //
 // Begin at [Try]. moves.go is what it can do, log.go how it gets pieces and certificates,

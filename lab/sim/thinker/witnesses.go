@@ -19,8 +19,8 @@ import (
 // delay is what every message takes. The authority is quick, so that it can do much within one stamp's freshness.
 const delay = 100 * time.Microsecond
 
-// maxSkew keeps honest clocks within 5 s of each other.
-const maxSkew = cosign.Freshness / 2
+// maxSkew keeps honest clocks within 5 s of the true time.
+const maxSkew = cosign.Freshness - 100*time.Millisecond
 
 var authority = core.Replica("authority")
 

@@ -7,18 +7,14 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
 // A witness comes back with a disk from before a handover. Its sample is of the old roster, whose
 // other witnesses have retired and know of nothing after the handover. It follows the handover,
-// and signs at once under a roster of which it has asked nobody, though every one of those has
-// signed what it has forgotten. No message is lost.
+// and must not sign before it has asked the new roster, all of which has signed what it has
+// forgotten. No message is lost.
 func TestBugASampleOfTheRetiredRosterCountsForTheNewOne(t *testing.T) {
-	if knownbug.Open(t, "F34") {
-		return
-	}
 	for _, backup := range []string{"control, after the handover", "before the handover"} {
 		t.Run(backup, func(t *testing.T) {
 			n := newNetwork(t, 4, 3)

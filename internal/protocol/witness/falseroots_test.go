@@ -9,7 +9,6 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -23,12 +22,9 @@ func paddedPoolProposal(n *network, tip *ledger.Tip, i int) *wire.Proposal {
 
 // L1 lets a witness with an old disk sign twice only if no peer that answered its sample had
 // seen the first statement. Here every peer has signed it, and every peer answers. But the
-// authority has stamped the statement after it with 256 false roots. Each of those passes for
-// a vote, and the answers, which keep the last 256, leave out the vote that matters.
+// authority has stamped the statement after it with 256 false roots. If those passed for
+// votes, the answers, which hold 256, would leave out the vote that matters.
 func TestBugFalseRootsPushAVoteOutOfTheSample(t *testing.T) {
-	if knownbug.Open(t, "F33") {
-		return
-	}
 	for name, padding := range map[string]int{"control": 0, "padded": wire.MaxPending} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 10, 7)
@@ -71,12 +67,9 @@ func TestBugFalseRootsPushAVoteOutOfTheSample(t *testing.T) {
 }
 
 // The pool holds at most maxCandidates besides the votes, and at most maxAtNumber at one
-// number. Stamps of a statement that has a vote, each with another false root, are let past
-// both bounds, and each keeps a copy of the statement's changes.
+// number. Stamps of a statement that has a vote, each with another false root, are no
+// exception, for each keeps a copy of the statement's changes.
 func TestBugFalseRootsGrowThePoolWithoutBound(t *testing.T) {
-	if knownbug.Open(t, "F33") {
-		return
-	}
 	for name, voted := range map[string]bool{"control": false, "voted": true} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 1, 1)

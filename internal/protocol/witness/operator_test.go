@@ -4,17 +4,12 @@ import (
 	"testing"
 
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
-// A witness has moved, and its new machine dies. On the old one it refuses to start, and says "import
-// it here again". The file was deleted by the first import, but "export" makes another without a word,
-// from the record as it was before the move. The witness then takes that for its whole memory.
+// A witness has moved, and its new machine dies. The old one has the record as it was before the
+// move, which the witness must not take for its whole memory, however it comes by it.
 func TestBugASecondExportBringsBackAnOldRecord(t *testing.T) {
-	if knownbug.Open(t, "F35") {
-		return
-	}
 	for name, comeBack := range map[string]func(old disk.FS) error{
 		"control: declared restored": DeclareRestore,
 		"exported and imported again": func(old disk.FS) error {
@@ -40,4 +35,22 @@ func TestBugASecondExportBringsBackAnOldRecord(t *testing.T) {
 			n.propose(after(n.genesis, "b"), w) // the harness fails the test if it signs this too
 		})
 	}
+}
+
+func TestACopyOfTheFirstExportDoesNotReviveItsFolder(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w := n.nodes[0]
+	old, moved := w.disk, new(disk.Memory)
+	file := testnet.Must(Export(old))
+	n.check(Import(moved, file))
+	n.restart(w, moved)
+	n.wantPiece(w, n.propose(after(n.genesis, "a"), w))
+
+	revived := old.Clone()
+	n.check(Import(revived, file))
+	n.check(Import(old, testnet.Must(Export(w.disk))))
+	n.restart(w, revived)
+	n.wantObstacle(w, SittingOut)
+	n.restart(w, old) // a real move back costs nothing
+	n.wantObstacle(w, "")
 }

@@ -7,18 +7,14 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // The last catchup.Wake in Witness.Wake can move the ledger's head, and the driver may deliver
-// a message before it wakes the witness again. If that is a fork right after the ledger's
-// head, proveFault takes the head for a candidate, and dereferences nil.
+// a message before it wakes the witness again. Here that is a fork right after the ledger's
+// head, which must be judged against that head.
 //
 // Everything here is a message from the authority, so it can arrange the order.
 func TestBugAForkJustAfterCatchingUpPanics(t *testing.T) {
-	if knownbug.Open(t, "F60") {
-		return
-	}
 	for name, pause := range map[string]time.Duration{"control": time.Millisecond, "at once": 0} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 1, 1)
