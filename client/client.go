@@ -111,22 +111,20 @@ func New(config Config) (*Client, error) {
 type Entry struct {
 	cosign.Leaf        // the statement, and the checkpoint of the log that ends with it
 	Bytes       []byte // of the statement
-	// Certificate is the statement's own or, while a follower is catching up, that
-	// of a later one. Under a policy, either it meets the policy, or a later
-	// certificate of the same log has.
+	// Certificate is the statement's own, or that of a later one which includes it, as
+	// while a follower is catching up. Under a policy it meets the policy.
 	Certificate *cosign.Certificate
 	Payload     []byte // only from a [Follower]
 	Server      string // where it came from
 
-	// vouched is the time of the later certificate that meets the policy, in Unix milliseconds,
-	// or 0. A threshold could have stamped the statement's own again since.
-	vouched int64
+	// AsOf is a time at which the log is known to have held nothing after this
+	// statement, or zero. Freshness is judged by this alone. It is the time of a certificate
+	// of this statement or, from a [Follower], of an earlier one, and never that of a later one.
+	AsOf time.Time
 }
 
 // Time returns a time by which the statement had been made.
-func (e *Entry) Time() time.Time {
-	return time.UnixMilli(min(e.Certificate.Time, cmp.Or(e.vouched, e.Certificate.Time)))
-}
+func (e *Entry) Time() time.Time { return time.UnixMilli(e.Certificate.Time) }
 
 // Changes returns the encoded changes of an entry that came from a [Follower].
 func (e *Entry) Changes() []byte { return e.Statement.ChangesIn(e.Payload) }
@@ -160,7 +158,7 @@ func (c *Client) Head(ctx context.Context) (*Entry, error) {
 		if err != nil {
 			return nil, err
 		}
-		return head, cmp.Or(s.acceptHead(head), s.checkLag(head))
+		return head, s.acceptNewest(head)
 	})
 }
 
@@ -179,7 +177,7 @@ func (c *Client) Lookup(ctx context.Context, name snapshot.Name) (*Answer, error
 		if err != nil {
 			return nil, err
 		}
-		return &Answer{name, records, proof, head}, cmp.Or(s.acceptHead(head), s.checkLag(head))
+		return &Answer{name, records, proof, head}, s.acceptNewest(head)
 	})
 }
 
@@ -220,7 +218,7 @@ func (c *Client) Snapshot(ctx context.Context) (*snapshot.Snapshot, *Entry, erro
 
 // acceptHead moves the mark to a head that is fresh, and not below it.
 func (s server) acceptHead(head *Entry) error {
-	if err := s.checkAge(head); err != nil {
+	if err := s.checkAge(head.Number, head.Time()); err != nil {
 		return err
 	}
 	behind := func() error {
@@ -236,7 +234,15 @@ func (s server) acceptHead(head *Entry) error {
 		return err
 	}
 	// Another call may have moved the mark meanwhile, and a policy may have changed the certificate.
-	return cmp.Or(behind(), s.checkAge(head))
+	return cmp.Or(behind(), s.CheckFresh(head))
+}
+
+// acceptNewest is acceptHead for a race in which other servers may have a later head.
+func (s server) acceptNewest(head *Entry) error {
+	if err := s.acceptHead(head); err != nil {
+		return err
+	}
+	return s.checkLag(head.Number, head.AsOf)
 }
 
 // lagging is the age from which a statement suggests that there are later ones.
@@ -244,19 +250,28 @@ func (s server) acceptHead(head *Entry) error {
 const lagging = 2 * cosign.Freshness
 
 // checkLag returns a [laggingResult] for a head that other servers may have passed.
-func (c *Client) checkLag(head *Entry) error {
-	if c.config.Now().Sub(head.Time()) > lagging {
-		return laggingResult(head.Number)
+func (c *Client) checkLag(number uint64, stamped time.Time) error {
+	if c.config.Now().Sub(stamped) > lagging {
+		return laggingResult(number)
 	}
 	return nil
 }
 
-func (c *Client) checkAge(head *Entry) error {
-	switch age := c.config.Now().Sub(head.Time()); {
+// CheckFresh returns [ErrStale] unless e is known to have been the newest statement
+// within [Config.MaxAge].
+func (c *Client) CheckFresh(e *Entry) error {
+	if e.AsOf.IsZero() {
+		return fmt.Errorf("%w: there are statements after %d", ErrStale, e.Number)
+	}
+	return c.checkAge(e.Number, e.AsOf)
+}
+
+func (c *Client) checkAge(number uint64, stamped time.Time) error {
+	switch age := c.config.Now().Sub(stamped); {
 	case age > c.config.MaxAge:
-		return fmt.Errorf("%w: statement %d is %v old, and the limit is %v", ErrStale, head.Number, age.Round(time.Millisecond), c.config.MaxAge)
+		return fmt.Errorf("%w: statement %d is %v old, and the limit is %v", ErrStale, number, age.Round(time.Millisecond), c.config.MaxAge)
 	case age < -max(c.config.MaxAge, 2*cosign.Freshness):
-		return fmt.Errorf("%w: statement %d is %v in the future, so check this machine's clock", ErrStale, head.Number, -age.Round(time.Second))
+		return fmt.Errorf("%w: statement %d is %v in the future, so check this machine's clock", ErrStale, number, -age.Round(time.Second))
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -27,6 +28,7 @@ type Follower struct {
 	asked    time.Time         // when that was asked
 	stamped  time.Time         // the time of the last certificate
 	interval time.Duration     // and since the one before
+	asOf     time.Time         // the [Entry.AsOf] of last
 }
 
 // Follow returns a follower that starts with the statement after a checkpoint
@@ -42,7 +44,7 @@ func (c *Client) FollowFrom(first uint64) *Follower {
 }
 
 // Next waits for the next statement, and returns it with its payload. Old ones
-// are history, not stale heads, so it is for the caller to look at [Entry.Time].
+// are history, not stale heads, so it is for the caller to look at [Entry.AsOf].
 //
 // Bad servers only delay it. It fails when ctx ends, when the store fails, and
 // with a [ForkError]. A failure skips nothing, and Next may be called again.
@@ -60,7 +62,8 @@ func (f *Follower) Next(ctx context.Context) (*Entry, error) {
 		}
 		e.Payload = payload
 	}
-	f.fetched[0], f.fetched, f.last = nil, f.fetched[1:], e.Checkpoint
+	e.AsOf = cmp.Or(e.AsOf, f.asOf)
+	f.fetched[0], f.fetched, f.last, f.asOf = nil, f.fetched[1:], e.Checkpoint, e.AsOf
 	return e, nil
 }
 
@@ -122,7 +125,7 @@ func (f *Follower) askHead(ctx context.Context) {
 		if err != nil {
 			return nil, err
 		}
-		return head, s.checkLag(head)
+		return head, s.checkLag(head.Number, head.Time())
 	})
 	if f.asked = time.Now(); err == nil {
 		f.head = max(f.head, head.Number)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"halden.example/halden/cosign"
 )
@@ -27,7 +28,8 @@ func (c *Client) Mark() *cosign.Certificate {
 }
 
 // accept proves that a certified run of entries is of the same log as the mark,
-// and then raises the mark to it, and enters the term that it hands over to.
+// and then raises the mark to it, and enters the term that it hands over to. It gives
+// the entries the certificate that vouches for them, and dates the last.
 func (s server) accept(entries ...*Entry) error {
 	first, last := entries[0], entries[len(entries)-1]
 	path := []cosign.Checkpoint{{Origin: first.Origin, Number: first.Number - 1, Root: first.Statement.History}}
@@ -38,19 +40,41 @@ func (s server) accept(entries ...*Entry) error {
 	if err != nil {
 		return err
 	}
-	if err := s.meetPolicy(entries, next); err != nil {
+	voucher, err := s.meetPolicy(last, next)
+	if err != nil {
 		// A fork is the more important news.
 		return cmp.Or(s.connect(s.Mark(), path, last.Certificate), err)
 	}
-	for {
+	if voucher.Checkpoint == last.Checkpoint {
+		last.Certificate = voucher
+	}
+	for done := false; !done; {
 		mark := s.Mark()
 		if err := s.connect(mark, path, last.Certificate); err != nil {
 			return err
 		}
-		if done, err := s.commit(mark, path, last, next); done || err != nil {
+		if done, err = s.commit(mark, path, last, next); err != nil {
 			return err
 		}
 	}
+	for _, e := range entries {
+		e.Certificate = voucher
+	}
+	last.AsOf = s.asOf(last)
+	return nil
+}
+
+// asOf returns the time at which an accepted entry was the newest statement, or zero.
+// A later certificate says only that it no longer was. And the keys of a roster whose
+// successor has published may be in any hands, so their word on time is worth nothing.
+func (c *Client) asOf(e *Entry) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	present := c.terms[len(c.terms)-1]
+	if e.Certificate.Number != e.Number || e.Certificate.Roster() != present.roster && (e.Number < present.after || c.mark.Number > present.after) {
+		return time.Time{}
+	}
+	return e.Time()
 }
 
 // connect proves that the mark is of the same log as a path of consecutive

@@ -48,41 +48,42 @@ func (c *Client) noteUnmet(err error) {
 	c.warn(cosign.ErrPolicy, "waiting for a certificate that meets the policy", "reason", err)
 }
 
-// meetPolicy returns nil once a run of entries is vouched for, provided that it is
-// of the same log as the mark. If the last entry's own full certificate does that,
-// the entries are given it. next is the roster that they hand over to, or nil.
-func (s server) meetPolicy(entries []*Entry, next *cosign.Roster) error {
-	policy, last := s.config.Policy, entries[len(entries)-1]
+// meetPolicy returns a certificate that meets the policy and vouches for last, provided
+// that last is of the same log as the mark. next is the roster that it hands over to, or nil.
+func (s server) meetPolicy(last *Entry, next *cosign.Roster) (*cosign.Certificate, error) {
+	policy, voucher := s.config.Policy, last.Certificate
 	if policy == nil {
-		return nil
+		return voucher, nil
 	}
-	voucher := last.Certificate
 	if next != nil {
 		if err := policy.CheckHandover(voucher.Roster(), next, last.Statement.Handover); err != nil {
 			s.noteUnmet(err)
-			return err
+			return nil, err
 		}
 	}
-	// A stored mark may be from before the policy.
-	if mark := s.Mark(); mark != nil && mark.Number >= last.Number && policy.Check(mark) == nil {
-		voucher = mark
-	} else if err := policy.Check(voucher); err != nil {
+	if err := policy.Check(voucher); err != nil {
+		if mark := s.markVouching(last.Number); mark != nil {
+			return mark, nil
+		}
 		if voucher, err = s.seek(last, next, err); err != nil {
 			if errors.Is(err, cosign.ErrPolicy) && s.ctx.Err() == nil {
 				s.noteUnmet(err)
 			}
-			return err
-		}
-		s.unmet.Store(nil)
-	} else {
-		s.unmet.Store(nil)
-	}
-	for _, e := range entries {
-		if e.vouched = voucher.Time; voucher.Checkpoint == last.Checkpoint {
-			e.Certificate = voucher
+			return nil, err
 		}
 	}
-	return nil
+	s.unmet.Store(nil)
+	return voucher, nil
+}
+
+// markVouching returns the mark if it is at or past a number and meets the policy, or else
+// nil. A stored mark may be from before the policy, or from a client that has none.
+func (c *Client) markVouching(number uint64) *cosign.Certificate {
+	mark := c.Mark()
+	if mark == nil || mark.Number < number || mark.Roster() == nil || c.config.Policy != nil && c.config.Policy.Check(mark) != nil {
+		return nil
+	}
+	return mark
 }
 
 // seek returns a certificate that vouches for e, whose own has failed with unmet.

@@ -11,7 +11,8 @@ import (
 	"halden.example/halden/cosign"
 )
 
-// A View is what one server shows.
+// A View is what one server shows. A server may be a moment behind the others and
+// have no error, so only [Client.CheckFresh] says whether its head is known to be fresh.
 type View struct {
 	Server   string
 	Head     *Entry             // nil unless it is valid, and of the same log as the mark
@@ -66,7 +67,8 @@ func (c *Client) compare(ctx context.Context, view *View) {
 		return &own, s.accept(&own)
 	})
 	if err == nil {
-		view.Head, view.Err = accepted, errors.Join(view.Err, c.checkAge(accepted))
+		stamped := time.UnixMilli(min(head.Certificate.Time, accepted.Certificate.Time))
+		view.Head, view.Err = accepted, errors.Join(view.Err, c.checkAge(head.Number, stamped))
 		return
 	}
 	view.Head, view.Err = nil, err

@@ -118,7 +118,7 @@ type followed struct {
 	// These are of the statement's own certificate or, in catching up, a later one.
 	Certificate uint64    `json:"certificate"`
 	Time        time.Time `json:"time"`
-	Stale       bool      `json:"stale"`
+	Stale       bool      `json:"stale"` // it is not known to have been the newest within --max-age
 	Signers     int       `json:"signers"`
 	Witnesses   int       `json:"witnesses"`
 	Server      string    `json:"server"`
@@ -129,7 +129,7 @@ func (f *followCommand) describe(e *client.Entry) (followed, error) {
 	c := describeCertificate(e.Certificate)
 	line := followed{
 		Number: e.Number, Root: e.Root, Snapshot: e.Statement.Snapshot, Changes: len(changes),
-		Certificate: c.Number, Time: c.Time, Stale: time.Since(c.Time) > f.maxAge,
+		Certificate: c.Number, Time: c.Time, Stale: time.Since(e.AsOf) > f.maxAge,
 		Signers: c.Signers, Witnesses: c.Witnesses, Server: e.Server,
 	}
 	if h := e.Statement.Handover; h != nil {

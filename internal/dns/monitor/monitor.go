@@ -55,24 +55,25 @@ type Monitor struct {
 
 	at       cosign.Checkpoint // of the last statement that was reported on
 	view     *view             // of its snapshot; nil before the first pass
+	fresh    bool              // this pass has seen a fresh statement
 	reported map[cosign.EvidenceKind]bool
 }
 
 // timeout is how long a pass waits for a statement that is known to be published.
 const timeout = 2 * time.Minute
 
-// Pass compares the servers, and reports what has happened up to the highest of
-// their heads. An error means that the owner cannot be told that all is well.
+// Pass compares the servers, and reports what has happened up to the highest statement
+// that is known. An error means that the owner cannot be told that all is well.
 func (m *Monitor) Pass(ctx context.Context) error {
-	head, fresh := m.survey(ctx)
-	if head == 0 {
+	m.fresh = false
+	if !m.survey(ctx) {
 		return errors.New("no server has a valid head")
 	}
 	err := m.start(ctx)
 	if err == nil {
 		from := m.at.Number
 		// What has been reported is stored even if the rest could not be had.
-		if err = m.replay(ctx, head); m.at.Number > from {
+		if err = m.replay(ctx, m.Client.Mark().Number); m.at.Number > from {
 			err = errors.Join(err, m.save())
 		}
 	}
@@ -82,15 +83,15 @@ func (m *Monitor) Pass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !fresh {
+	if !m.fresh {
 		return fmt.Errorf("%w at every server: later changes may be hidden", client.ErrStale)
 	}
 	m.Report(Event{Kind: Checked, Number: m.at.Number})
 	return nil
 }
 
-// survey returns the highest number that a server has, and whether any is fresh.
-func (m *Monitor) survey(ctx context.Context) (head uint64, fresh bool) {
+// survey reports on the servers. It returns false if none has a valid head.
+func (m *Monitor) survey(ctx context.Context) (valid bool) {
 	for _, view := range m.Client.Survey(ctx) {
 		for _, e := range view.Evidence {
 			m.reportEvidence(e, view.Server)
@@ -101,11 +102,15 @@ func (m *Monitor) survey(ctx context.Context) (head uint64, fresh bool) {
 			m.Report(Event{Kind: Server, Server: view.Server, Text: view.Err.Error()})
 		}
 		if view.Head != nil {
-			head, fresh = max(head, view.Head.Number), fresh || !errors.Is(view.Err, client.ErrStale)
+			valid = true
+			m.date(view.Head)
 		}
 	}
-	return head, fresh
+	return valid
 }
+
+// date notes whether a statement that this pass reaches is fresh.
+func (m *Monitor) date(e *client.Entry) { m.fresh = m.fresh || m.Client.CheckFresh(e) == nil }
 
 // reportEvidence reports one of each kind, since every server may have its own.
 func (m *Monitor) reportEvidence(e *cosign.Evidence, server string) {
@@ -143,6 +148,7 @@ func (m *Monitor) start(ctx context.Context) error {
 		return err
 	}
 	m.at, m.view = head.Checkpoint, newView(s, m.Names)
+	m.date(head)
 	m.reportRecords(head.Time())
 	return m.save()
 }
@@ -162,6 +168,7 @@ func (m *Monitor) replay(ctx context.Context, head uint64) error {
 			return err
 		}
 		m.advance(e, next)
+		m.date(e)
 	}
 	return nil
 }

@@ -92,7 +92,7 @@ func (f *follower) jump(ctx context.Context, replay bool) error {
 			f.publish()
 			return nil
 		case head.Statement.Snapshot == f.at.snapshot.Root():
-			f.reach(position{head.Checkpoint, head.Time(), f.at.snapshot})
+			f.reach(position{head.Checkpoint, head.AsOf, f.at.snapshot})
 			return nil
 		case replay && head.Number-f.at.Number <= maxReplay:
 			return nil
@@ -104,7 +104,7 @@ func (f *follower) jump(ctx context.Context, replay bool) error {
 	}
 	f.firstHead = cmp.Or(f.firstHead, head.Number)
 	f.config.Log.Info("fetched a certified snapshot", "statement", head.Number, "names", s.Len(), "server", head.Server)
-	f.reach(position{head.Checkpoint, head.Time(), s})
+	f.reach(position{head.Checkpoint, head.AsOf, s})
 	return nil
 }
 
@@ -121,7 +121,8 @@ func (f *follower) follow(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%w: %w", errHiddenChange, err)
 		}
-		if f.reach(position{e.Checkpoint, e.Time(), s}); time.Since(e.Time()) < statementTimeout {
+		asOf := cmp.Or(e.AsOf, f.at.time) // without a date of its own, it is as fresh as the one before
+		if f.reach(position{e.Checkpoint, asOf, s}); time.Since(asOf) < statementTimeout {
 			old = 0
 		}
 	}

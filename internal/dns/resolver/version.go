@@ -16,7 +16,7 @@ import (
 // A position is a verified place in the log.
 type position struct {
 	cosign.Checkpoint
-	time     time.Time // of the first certificate that was seen for it
+	time     time.Time // as of which it is known to be the newest: see [client.Entry]
 	snapshot *snapshot.Snapshot
 }
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/client"
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 )
 
@@ -15,9 +15,6 @@ import (
 // month-old handover afresh, and offers that as the head. The witness that the policy
 // demands has signed only the true log, in which the name was removed since.
 func TestBugPolicyTakesARestampedHandoverAsFresh(t *testing.T) {
-	if knownbug.Open(t, "F31") {
-		return
-	}
 	for name, handover := range map[string]bool{"control: an ordinary statement": false, "a handover": true} {
 		t.Run(name, func(t *testing.T) {
 			virtually(t, func(t *testing.T) {
@@ -56,4 +53,18 @@ func TestBugPolicyTakesARestampedHandoverAsFresh(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A run of statements comes with the certificate of the last. A server that then withholds
+// a payload must not have made the earlier ones fresh.
+func TestALaterCertificateMakesNothingFresh(t *testing.T) {
+	virtually(t, func(t *testing.T) {
+		log, _ := yesterday(20)
+		c := must(client.New(client.Config{Roster: network.Roster, Servers: []string{"http://a"}, HTTP: &http.Client{Transport: direct{testlog.Handler(log.Config())}}}))
+		for f, n := c.FollowFrom(1), 1; n <= 20; n++ {
+			if err := c.CheckFresh(must(f.Next(t.Context()))); (err == nil) != (n == 20) {
+				t.Errorf("statement %d of 20: %v", n, err)
+			}
+		}
+	})
 }
