@@ -12,7 +12,7 @@
 // accepts nothing that is not proved to be of the same log as the mark, and no
 // head below it. It follows handovers from the roster that it was given, and once
 // it has seen one, the old roster can certify nothing later. With a [Store], both
-// outlast the process.
+// outlast the process, and hold for all the clients that share it.
 package client
 
 import (
@@ -72,6 +72,9 @@ type Client struct {
 	mu    sync.Mutex
 	terms []term              // the pinned roster, then one for each handover
 	mark  *cosign.Certificate // nil at first
+	// reached is the highest number that this client has accepted itself. Others that share
+	// its store may have moved the mark further.
+	reached uint64
 	// Many answers share a few recent certificates, so these are remembered, each
 	// in the slot of its number: those opened, and the roots of the mark's log.
 	opened [16]opened
@@ -221,20 +224,31 @@ func (s server) acceptHead(head *Entry) error {
 	if err := s.checkAge(head.Number, head.Time()); err != nil {
 		return err
 	}
-	behind := func() error {
-		if mark := s.Mark(); mark != nil && head.Number < mark.Number {
-			return fmt.Errorf("%w: it is at %d, after %d", ErrBehind, head.Number, mark.Number)
-		}
-		return nil
+	s.mu.Lock()
+	err := s.refresh()
+	mark := s.mark
+	s.mu.Unlock()
+	if err != nil {
+		return fatal{err}
 	}
-	if err := behind(); err != nil {
-		return err
+	if mark != nil && head.Number < mark.Number {
+		return behind(head.Number, mark.Number)
 	}
 	if err := s.accept(head); err != nil {
 		return err
 	}
-	// Another call may have moved the mark meanwhile, and a policy may have changed the certificate.
-	return cmp.Or(behind(), s.CheckFresh(head))
+	// Another call may have gone further meanwhile, and a policy may have changed the certificate.
+	s.mu.Lock()
+	reached := s.reached
+	s.mu.Unlock()
+	if head.Number < reached {
+		return behind(head.Number, reached)
+	}
+	return s.CheckFresh(head)
+}
+
+func behind(at, seen uint64) error {
+	return fmt.Errorf("%w: it is at %d, after %d", ErrBehind, at, seen)
 }
 
 // acceptNewest is acceptHead for a race in which other servers may have a later head.

@@ -139,7 +139,7 @@ func TestMarkOutlastsTheProcess(t *testing.T) {
 		t.Errorf("jumped to %d", head.Number)
 	}
 
-	_, err := client.New(client.Config{Roster: second.Roster, Servers: []string{lagging}, Store: store})
+	_, err := client.New(client.Config{Roster: testnet.New(5, 3).Roster, Servers: []string{lagging}, Store: store})
 	if err == nil || !strings.Contains(err.Error(), "another log") {
 		t.Errorf("with another roster's store: %v", err)
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -37,8 +38,7 @@ func (c *Client) Follow(after cosign.Checkpoint) *Follower {
 	return &Follower{client: c, last: after, interval: time.Second}
 }
 
-// FollowFrom returns a follower that starts with statement first, which must not
-// be from before the pinned roster took over.
+// FollowFrom returns a follower that starts with statement first.
 func (c *Client) FollowFrom(first uint64) *Follower {
 	return c.Follow(cosign.Checkpoint{Number: max(first, 1) - 1})
 }
@@ -134,7 +134,15 @@ func (f *Follower) askHead(ctx context.Context) {
 
 // entriesAfter fetches and accepts the statements that follow a checkpoint.
 func (s server) entriesAfter(after cosign.Checkpoint, path string) ([]*Entry, error) {
-	entries, err := s.excerpt(path, s.openCertificate)
+	data, err := s.get(path, cosign.MaxExcerpt)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := openExcerpt(data, s.url, s.openCertificate)
+	earlier := errors.Is(err, cosign.ErrOtherRoster) && s.config.Roster.Generation > 1
+	if earlier {
+		entries, err = s.earlierEntries(data)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -155,6 +163,9 @@ func (s server) entriesAfter(after cosign.Checkpoint, path string) ([]*Entry, er
 			fork.Evidence = s.evidenceAgainst(mark, entries[0].Certificate)
 		}
 		return nil, fatal{fork}
+	}
+	if earlier {
+		return entries, nil
 	}
 	return entries, s.accept(entries...)
 }

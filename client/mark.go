@@ -20,7 +20,8 @@ func (e *ForkError) Error() string {
 	return fmt.Sprintf("the log has forked: a valid certificate disagrees with statement %d as this client accepted it", e.Number)
 }
 
-// Mark returns the highest certificate that the client has accepted, or nil.
+// Mark returns the highest certificate that the client has accepted or found in its store, or
+// nil. If that is of a roster which the client lacks, it has a checkpoint and nothing else.
 func (c *Client) Mark() *cosign.Certificate {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -101,11 +102,17 @@ func (s server) connect(mark *cosign.Certificate, path []cosign.Checkpoint, cert
 	if evidence := s.evidenceAgainst(mark, certificate); evidence != nil {
 		return fatal{&ForkError{mark.Number, evidence}}
 	}
+	if mark.Roster() == nil {
+		return fmt.Errorf("%w: check that the stored state, which is from under another roster, is of this log", err)
+	}
 	return err
 }
 
 // evidenceAgainst looks for a certificate that contradicts the mark.
 func (s server) evidenceAgainst(mark, other *cosign.Certificate) *cosign.Evidence {
+	if mark.Roster() == nil {
+		return nil
+	}
 	if other.Number != mark.Number {
 		data, err := s.get(fmt.Sprint("/certificate/", mark.Number), cosign.MaxCertificate)
 		if err != nil {
@@ -129,10 +136,20 @@ func (c *Client) isKnown(checkpoint cosign.Checkpoint) bool {
 }
 
 // commit ends accept, unless the mark is no longer the one that was proved
-// against. What it stores is stored before any caller can act on it.
+// against, here or in the store. What it stores is stored before any caller can act on it.
 func (c *Client) commit(mark *cosign.Certificate, path []cosign.Checkpoint, last *Entry, next *cosign.Roster) (done bool, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if next != nil || mark == nil || last.Number > mark.Number {
+		unlock, err := Lock(c.config.Store, markName)
+		if err != nil {
+			return false, fatal{fmt.Errorf("storing the client's mark: %w", err)}
+		}
+		defer unlock()
+		if err := c.refresh(); err != nil {
+			return false, fatal{err}
+		}
+	}
 	if c.mark != mark {
 		return false, nil
 	}
@@ -141,7 +158,7 @@ func (c *Client) commit(mark *cosign.Certificate, path []cosign.Checkpoint, last
 		return false, fmt.Errorf("generation %d had handed over before statement %d", old.Generation, last.Number)
 	}
 	if next != nil && old == c.terms[len(c.terms)-1].roster {
-		if mark != nil && mark.Number > last.Number {
+		if mark != nil && mark.Roster() == old && mark.Number > last.Number {
 			return false, fatal{fmt.Errorf("generation %d handed over at statement %d, and yet certified statement %d", old.Generation, last.Number, mark.Number)}
 		}
 		if err := c.saveHandover(last, next); err != nil {
@@ -155,6 +172,7 @@ func (c *Client) commit(mark *cosign.Certificate, path []cosign.Checkpoint, last
 		}
 		c.mark = last.Certificate
 	}
+	c.reached = max(c.reached, last.Number)
 	for _, checkpoint := range path {
 		c.roots[checkpoint.Number%uint64(len(c.roots))] = checkpoint
 	}

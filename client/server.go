@@ -154,11 +154,15 @@ func openExcerpt(data []byte, server string, open func([]byte) (*cosign.Certific
 	if err != nil {
 		return nil, err
 	}
+	return entriesOf(x, leaves, certificate, server), nil
+}
+
+func entriesOf(x *cosign.Excerpt, leaves []cosign.Leaf, certificate *cosign.Certificate, server string) []*Entry {
 	entries := make([]*Entry, len(leaves))
 	for i, e := range x.Entries {
 		entries[i] = &Entry{Leaf: leaves[i], Bytes: e.Statement, Certificate: certificate, Payload: e.Attachment, Server: server}
 	}
-	return entries, nil
+	return entries
 }
 
 // head fetches a certified statement, and returns its attachment apart.

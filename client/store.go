@@ -12,8 +12,8 @@ import (
 	"halden.example/halden/cosign"
 )
 
-// A Store keeps a few named files for one client of one log. It must be as safe
-// from others as the pinned roster is.
+// A Store keeps a few named files for the clients of one log. It must be as safe
+// from others as the pinned roster is. If clients share it, it must be a [Locker].
 type Store interface {
 	// Load returns what was saved under name, or an error that is [fs.ErrNotExist].
 	Load(name string) ([]byte, error)
@@ -21,8 +21,31 @@ type Store interface {
 	Save(name string, data []byte) error
 }
 
-// A Folder is a [Store] on disk. It is made when it is first needed.
+// A Locker is a [Store] that several clients can use at once.
+type Locker interface {
+	// Lock waits until nobody else has the lock of that name.
+	Lock(name string) (unlock func(), err error)
+}
+
+// Lock takes a lock of the store, if it is a [Locker].
+func Lock(store Store, name string) (unlock func(), err error) {
+	if l, ok := store.(Locker); ok {
+		return l.Lock(name)
+	}
+	return func() {}, nil
+}
+
+// A Folder is a [Store] on disk. It is made when it is first needed. Processes may share
+// it on Linux, macOS and the BSDs, and elsewhere the clients of one process may.
 type Folder string
+
+// Lock implements [Locker].
+func (f Folder) Lock(name string) (unlock func(), err error) {
+	if err := os.MkdirAll(string(f), 0o700); err != nil {
+		return nil, err
+	}
+	return lockFile(filepath.Join(string(f), name+".lock"))
+}
 
 // Load implements [Store].
 func (f Folder) Load(name string) ([]byte, error) {
@@ -97,7 +120,9 @@ func (c *Client) load(name string) ([]byte, error) {
 	return data, nil
 }
 
-func (c *Client) saveMark(mark *cosign.Certificate) error { return c.save("mark", mark.Bytes()) }
+const markName = "mark"
+
+func (c *Client) saveMark(mark *cosign.Certificate) error { return c.save(markName, mark.Bytes()) }
 
 // saveHandover writes the statement last, so that a crash leaves both or neither.
 func (c *Client) saveHandover(e *Entry, next *cosign.Roster) error {
@@ -112,10 +137,37 @@ func (c *Client) restore() error {
 	if c.config.Store == nil {
 		return nil
 	}
-	err := c.restoreTerms()
+	// Handovers are stored before the marks that need them, so they are read after.
+	data, at, err := c.loadMark()
 	if err == nil {
-		err = c.restoreMark()
+		err = c.restoreTerms()
 	}
+	if err == nil && data != nil {
+		err = c.takeMark(data, at)
+	}
+	if err == nil && c.mark != nil && c.mark.Roster() == nil && c.config.Roster.Generation == 1 {
+		err = fmt.Errorf("certificate %d: %w", at.Number, cosign.ErrOtherRoster) // and there was no earlier one
+	}
+	return damaged(err)
+}
+
+// refresh takes up what other clients have stored since. Each of them has proved its mark
+// against the one that it found, so a higher one extends this client's. It needs mu.
+func (c *Client) refresh() error {
+	if c.config.Store == nil {
+		return nil
+	}
+	data, at, err := c.loadMark()
+	if err == nil && c.config.Policy == nil { // a policy judges each handover itself
+		err = c.restoreTerms()
+	}
+	if err == nil && data != nil && (c.mark == nil || at.Number > c.mark.Number) {
+		err = c.takeMark(data, at)
+	}
+	return damaged(err)
+}
+
+func damaged(err error) error {
 	if err != nil {
 		return fmt.Errorf("the client's stored state is damaged or of another log; remove it to start afresh: %w", err)
 	}
@@ -124,7 +176,7 @@ func (c *Client) restore() error {
 
 func (c *Client) restoreTerms() error {
 	for {
-		old := c.Roster()
+		old := c.terms[len(c.terms)-1].roster
 		data, err := c.load(fmt.Sprint("handover-", old.Generation+1))
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
@@ -146,13 +198,25 @@ func (c *Client) restoreTerms() error {
 	}
 }
 
-func (c *Client) restoreMark() error {
-	data, err := c.load("mark")
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+// loadMark returns the stored certificate, which is nil if there is none, and what it claims.
+func (c *Client) loadMark() (data []byte, at cosign.Checkpoint, err error) {
+	if data, err = c.load(markName); errors.Is(err, fs.ErrNotExist) {
+		return nil, at, nil
+	} else if err == nil {
+		at, err = cosign.PeekCheckpoint(data)
 	}
-	c.mark, err = c.openKnown(data)
+	return data, at, err
+}
+
+// takeMark makes a stored certificate the mark. One of a roster that the client lacks, as
+// after a later one was pinned, cannot be checked again, and yet binds it to its checkpoint.
+func (c *Client) takeMark(data []byte, at cosign.Checkpoint) error {
+	mark, err := c.rosterFor(at.Number).OpenCertificate(data)
+	if errors.Is(err, cosign.ErrOtherRoster) && at.Origin == c.config.Roster.Origin {
+		mark, err = &cosign.Certificate{Checkpoint: at}, nil
+	}
+	if err == nil {
+		c.mark = mark
+	}
 	return err
 }

@@ -76,6 +76,27 @@ type Leaf struct {
 // and that they say so themselves. c is the excerpt's certificate, once opened.
 // The attachments are not checked.
 func (x *Excerpt) Leaves(c *Certificate) ([]Leaf, error) {
+	leaves, err := x.UncertifiedLeaves()
+	if err != nil {
+		return nil, err
+	}
+	for i, l := range leaves {
+		if l.Statement.Roster != c.roster.id || l.Statement.Handover != nil && i != len(leaves)-1 {
+			return nil, fmt.Errorf("statement %d is not for the roster that certifies it", l.Number)
+		}
+	}
+	if leaves[len(leaves)-1].Checkpoint != c.Checkpoint {
+		return nil, fmt.Errorf("the statements are not those of certificate %d", c.Number)
+	}
+	return leaves, nil
+}
+
+// UncertifiedLeaves checks only that each statement follows the one before. Anyone can make
+// such statements, so the caller must prove the last to be in a certified log.
+func (x *Excerpt) UncertifiedLeaves() ([]Leaf, error) {
+	if len(x.Entries) == 0 {
+		return nil, errors.New("the excerpt has no statement")
+	}
 	log, root := x.Before, x.Before.Root()
 	leaves := make([]Leaf, len(x.Entries))
 	for i, e := range x.Entries {
@@ -83,18 +104,12 @@ func (x *Excerpt) Leaves(c *Certificate) ([]Leaf, error) {
 		if err != nil {
 			return nil, err
 		}
-		if s.Origin != c.Origin || s.Number != log.size+1 || s.History != root {
+		if i > 0 && s.Origin != leaves[0].Origin || s.Number != log.size+1 || s.History != root {
 			return nil, fmt.Errorf("statement %d does not follow the one before it", s.Number)
-		}
-		if s.Roster != c.roster.id || s.Handover != nil && i != len(leaves)-1 {
-			return nil, fmt.Errorf("statement %d is not for the roster that certifies it", s.Number)
 		}
 		log = log.Append(LeafHash(e.Statement))
 		root = log.Root()
 		leaves[i] = Leaf{Checkpoint{s.Origin, s.Number, root}, s}
-	}
-	if c.Number != log.size || c.Root != root {
-		return nil, fmt.Errorf("the statements are not those of certificate %d", c.Number)
 	}
 	return leaves, nil
 }

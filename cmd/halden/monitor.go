@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"strings"
 	"time"
 
@@ -23,7 +25,8 @@ record that they rest on: the delegations and wildcards above them, what their
 aliases lead to, the addresses of their name servers, and in turn the same for those.
 
 The first run prints their records. With --state, each later run carries on where
-the last one stopped, and prints nothing if all is well. The exit status is
+the last one stopped, and prints nothing if all is well. A later run may add names,
+but not leave any out: give each list of names a folder of its own. The exit status is
 
   0  nothing has changed
   1  it could not check: no server is valid and fresh
@@ -48,10 +51,10 @@ type monitorCommand struct {
 }
 
 func (m *monitorCommand) run(cmd *cobra.Command, args []string) error {
-	seen := map[monitor.Kind]bool{}
-	watcher := monitor.Monitor{Store: m.store(), Replay: m.replay, Report: func(e monitor.Event) {
-		if seen[e.Kind] = true; e.Kind != monitor.Checked || m.verbose {
-			show(cmd.OutOrStdout(), m.json, monitored(e))
+	seen, out := map[monitor.Kind]bool{}, report{Writer: cmd.OutOrStdout()}
+	watcher := monitor.Monitor{Store: m.store(), Replay: m.replay, Flush: out.flush, Report: func(e monitor.Event) {
+		if seen[e.Kind] = true; out.err == nil && (e.Kind != monitor.Checked || m.verbose) {
+			out.err = show(out, m.json, monitored(e))
 		}
 	}}
 	for _, arg := range args {
@@ -66,7 +69,7 @@ func (m *monitorCommand) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	err = watcher.Pass(cmd.Context())
-	for m.every > 0 && !seen[monitor.Evidence] && cmd.Context().Err() == nil {
+	for m.every > 0 && !seen[monitor.Evidence] && out.err == nil && cmd.Context().Err() == nil {
 		if err != nil {
 			cmd.PrintErrln("halden:", err)
 		}
@@ -84,6 +87,22 @@ func (m *monitorCommand) run(cmd *cobra.Command, args []string) error {
 		return exitError{statusChanged, errors.Join(errors.New("a watched name has changed"), err)}
 	}
 	return err
+}
+
+// A report is the monitor's output, and the first error in writing it.
+type report struct {
+	io.Writer
+	err error
+}
+
+// flush syncs the output if it is a file, since the monitor's place will be.
+func (r *report) flush() error {
+	if file, ok := r.Writer.(*os.File); ok && r.err == nil {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			r.err = file.Sync()
+		}
+	}
+	return r.err
 }
 
 type monitored monitor.Event

@@ -52,6 +52,8 @@ type Monitor struct {
 	// Replay has a monitor without a place start at statement 1, not at the head.
 	Replay bool
 	Report func(Event)
+	// Flush, which may be nil, fails unless all that was reported has been delivered.
+	Flush func() error
 
 	at       cosign.Checkpoint // of the last statement that was reported on
 	view     *view             // of its snapshot; nil before the first pass
@@ -87,7 +89,7 @@ func (m *Monitor) Pass(ctx context.Context) error {
 		return fmt.Errorf("%w at every server: later changes may be hidden", client.ErrStale)
 	}
 	m.Report(Event{Kind: Checked, Number: m.at.Number})
-	return nil
+	return m.deliver()
 }
 
 // survey reports on the servers. It returns false if none has a valid head.

@@ -1,13 +1,13 @@
 package monitor
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"halden.example/halden/client"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
@@ -91,9 +91,6 @@ func TestBugMonitorIsBlindedByAPassingRecord(t *testing.T) {
 // The stored place does not say which names were checked up to it. Two runs for two
 // names, each with the --state of the command's own example, use up each other's statements.
 func TestBugMonitorSkipsWhatARunForAnotherNameHasPassed(t *testing.T) {
-	if knownbug.Open(t, "F41") {
-		return
-	}
 	log, shared, own := testlog.New(network), client.Folder(t.TempDir()), client.Folder(t.TempDir())
 	url := log.Serve(t)
 	log.Publish("add . SOA a. b. 1 1 1 1 1", "add one. NS ns.one.", "add two. NS ns.two.")
@@ -121,4 +118,45 @@ func TestBugMonitorSkipsWhatARunForAnotherNameHasPassed(t *testing.T) {
 	if reported, err := two(); !reported && err == nil {
 		t.Error("two. was hijacked since its last run, and this run says that all is well")
 	}
+}
+
+func TestAChangeIsUsedUpOnlyOnceItsReportIsDelivered(t *testing.T) {
+	log, store := testlog.New(network), client.Folder(t.TempDir())
+	url := log.Serve(t)
+	log.Publish("add one. NS ns.one.")
+	blindSpotPass(t, store, url, "one")
+	log.Publish("replace one. NS ns.thief.")
+	m := Monitor{
+		Client: testnet.Must(client.New(client.Config{Roster: network.Roster, Servers: []string{url}, Store: store, MaxAge: time.Hour})),
+		Names:  []snapshot.Name{testnet.Must(snapshot.ParseName("one"))},
+		Store:  store, Report: func(Event) {}, Flush: func() error { return errors.New("no space") },
+	}
+	if m.Pass(t.Context()) == nil {
+		t.Error("the pass succeeded")
+	}
+	if len(blindSpotPass(t, store, url, "one")) == 0 {
+		t.Error("the next run reports nothing")
+	}
+}
+
+// A second run adds a name while the first keeps running.
+func TestAMonitorStopsMovingAPlaceThatHasGainedAName(t *testing.T) {
+	log, store := testlog.New(network), client.Folder(t.TempDir())
+	log.Publish("add one. NS ns.one.", "add two. NS ns.two.")
+	var events []string
+	watch := func(names ...snapshot.Name) *Monitor {
+		c := testnet.Must(client.New(client.Config{Roster: network.Roster, Servers: []string{log.Serve(t)}, Store: store, MaxAge: time.Hour}))
+		return &Monitor{Client: c, Names: names, Store: store, Report: func(e Event) { events = append(events, string(e.Kind)+" "+e.Name) }}
+	}
+	const one, two = "\x03one\x00", "\x03two\x00"
+	first := watch(one)
+	testnet.Must(0, first.Pass(t.Context()))
+	events = nil
+	testnet.Must(0, watch(one, two).Pass(t.Context()))
+	log.Publish("replace two. NS ns.thief.")
+	if first.Pass(t.Context()) == nil {
+		t.Error("the first monitor goes on")
+	}
+	testnet.Must(0, watch(one, two).Pass(t.Context()))
+	expect(t, events, "records one.", "records two.", "checked ", "change two.", "checked ")
 }

@@ -1,0 +1,43 @@
+package client
+
+import (
+	"fmt"
+
+	"halden.example/halden/cosign"
+)
+
+// earlierEntries accepts statements from before the pinned roster, whose own certificate the
+// client cannot check. They need none if they are proved to be of the mark's log. So a
+// follower keeps its place when a later roster is pinned.
+func (s server) earlierEntries(data []byte) ([]*Entry, error) {
+	x, err := cosign.ParseExcerpt(data)
+	if err != nil {
+		return nil, err
+	}
+	leaves, err := x.UncertifiedLeaves()
+	if err != nil {
+		return nil, err
+	}
+	last := leaves[len(leaves)-1].Checkpoint
+	voucher := s.markVouching(last.Number + 1)
+	if voucher == nil {
+		head, _, err := s.head("/head")
+		if err == nil {
+			err = s.accept(head)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if voucher = head.Certificate; voucher.Number <= last.Number {
+			return nil, wrongRoster{s.Roster()}
+		}
+	}
+	proof, err := s.get(fmt.Sprintf("/consistency/%d/%d", last.Number, voucher.Number), cosign.MaxConsistency)
+	if err != nil {
+		return nil, err
+	}
+	if err := cosign.CheckConsistency(last, voucher.Checkpoint, proof); err != nil {
+		return nil, err
+	}
+	return entriesOf(x, leaves, voucher, s.url), nil
+}
