@@ -31,6 +31,9 @@ func (n *node) onWrite(op disk.Op) disk.Fault {
 	if n.diskFails < 1 && n.world.chance(0.5) {
 		return disk.Hidden
 	}
+	if n.lost++; n.lost%2 == 0 {
+		return disk.Dropped
+	}
 	return disk.Lost
 }
 

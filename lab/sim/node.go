@@ -56,6 +56,7 @@ type node struct {
 	jobsEnd   time.Duration // until when such work takes a witness's processor
 	displaced time.Duration // by how much the machine has held it up, in all
 	unsynced  int           // bytes written since the last sync
+	lost      int           // counts the writes that had no effect; every other drops pages
 
 	links            map[core.Peer]*link
 	admitted         []*cosign.Roster

@@ -8,7 +8,8 @@
 // The package assumes only that a 512-byte sector is written whole or not at
 // all, and that a sync which succeeds covers the writes made since the sync
 // before it. It does not assume that a sync repairs an earlier one that failed:
-// Linux forgets which pages it could not write.
+// Linux takes the pages that it could not write for clean, and may drop them at any time.
+// And a call that fails says nothing about a file: only bytes that were read can be damaged.
 //
 // Begin with [FS] in disk.go, then log.go and frame.go.
 package disk

@@ -30,7 +30,11 @@ func sameRecords(a, b [][]byte) bool { return slices.EqualFunc(a, b, bytes.Equal
 
 // Before every write of a random run, the power is cut in a copy of the disk. The
 // copy must hold what was last acknowledged, or a write that was tried since.
-func TestLogSurvivesACrashAtEveryWrite(t *testing.T) {
+func TestLogSurvivesACrashAtEveryWrite(t *testing.T) { crashLog(t, Lost) }
+
+func TestLogSurvivesDroppedPages(t *testing.T) { crashLog(t, Dropped) }
+
+func crashLog(t *testing.T, lost Fault) {
 	for seed := range uint64(300) {
 		r, m := rand.New(rand.NewPCG(seed, 0)), new(Memory)
 		allowed := [][][]byte{nil}
@@ -46,7 +50,7 @@ func TestLogSurvivesACrashAtEveryWrite(t *testing.T) {
 			copied.Crash(r)
 			reopen(copied)
 			if seed%2 == 1 && r.IntN(6) == 0 {
-				return Lost + Fault(r.IntN(2))
+				return []Fault{lost, Hidden}[r.IntN(2)]
 			}
 			return Works
 		}
@@ -227,4 +231,34 @@ func FuzzLog(f *testing.F) {
 			t.Fatalf("%q became %q", before, after)
 		}
 	})
+}
+
+func TestAFailedReadIsNotADamagedLog(t *testing.T) {
+	m, want := filledLog(t)
+	for failing, reads := 1, 1; failing <= reads; failing++ {
+		reads = 0
+		m.OnRead(func(Op) Fault {
+			if reads++; reads == failing {
+				return Lost
+			}
+			return Works
+		})
+		if _, got, err := OpenLog(m, "log", testLogSize); errors.Is(err, ErrCorrupt) || err == nil && !sameRecords(got, want) {
+			t.Fatalf("when read %d fails, it has %d records and error %v", failing, len(got), err)
+		}
+		reads = max(reads, 6) // an open, a size and a read for each file
+	}
+}
+
+func TestMemoryDropsOnlyWhatAFailedSyncDidNotWrite(t *testing.T) {
+	m := new(Memory)
+	f, sector := must(m.Create("f")), bytes.Repeat([]byte{1}, sectorSize)
+	check(t, f.WriteSectors(sector, 0))
+	m.OnWrite(func(op Op) Fault { return map[string]Fault{"sync": Lost}[op.Kind] })
+	f.WriteSectors(sector, sectorSize)
+	must(f.WriteAt(sector, 2*sectorSize))
+	m.DropPages()
+	if got := must(ReadFile(m, "f")); !bytes.Equal(got, slices.Concat(sector, make([]byte, sectorSize), sector)) {
+		t.Errorf("it holds %x", got)
+	}
 }

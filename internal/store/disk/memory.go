@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -24,6 +25,7 @@ type Memory struct {
 	links   []rename // the same, since the last SyncArchive
 	boot    int      // handles from before a crash are dead
 	hook    func(Op) Fault
+	reading func(Op) Fault
 	counts  Counts
 }
 
@@ -34,9 +36,11 @@ type rename struct {
 	moved, replaced *inode
 }
 
-// An Op is a call that changes a [Memory].
+// An Op is a call to a [Memory].
 type Op struct {
-	Kind string // "create", "rename", "remove", "link", "write", "truncate" or "sync"
+	// Kind is "create", "rename", "remove", "link", "write", "truncate" or "sync" for a
+	// write, and "open", "read", "size" or "list" for a read.
+	Kind string
 	Name string // of the file; for a sync of the folder, empty or [Archive]
 }
 
@@ -44,20 +48,37 @@ type Op struct {
 type Fault int
 
 const (
-	Works  Fault = iota
-	Lost         // it fails, and has no effect
-	Hidden       // it takes effect, but reports failure
+	Works   Fault = iota
+	Lost          // it fails, and has no effect
+	Hidden        // it takes effect, but reports failure
+	Dropped       // as Lost, and if it is a file's sync, the pages that it did not write are dropped at once
 )
 
 // Counts says how much a [Memory] has been used.
 type Counts struct{ Reads, BytesRead, Writes, BytesWritten, Syncs int }
 
-// OnWrite has hook decide the fate of every later [Op], just before it happens.
+// OnWrite has hook decide the fate of every later write, just before it happens.
 // The hook may call [Memory.Clone]. With a nil hook, everything works.
 func (m *Memory) OnWrite(hook func(Op) Fault) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.hook = hook
+}
+
+// OnRead is [Memory.OnWrite] for reads.
+func (m *Memory) OnRead(hook func(Op) Fault) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.reading = hook
+}
+
+// DropPages does what a shortage of memory would: readers no longer see what a failed sync did not write.
+func (m *Memory) DropPages() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, n := range m.names {
+		n.dropPages()
+	}
 }
 
 // Counts returns the totals so far.
@@ -74,19 +95,33 @@ func (m *Memory) keep(data []byte) []byte {
 	return m.Keep(data)
 }
 
+// decide asks a hook, if there is one. It needs m.mu.
+func (m *Memory) decide(hook func(Op) Fault, op Op) Fault {
+	if hook == nil {
+		return Works
+	}
+	m.mu.Unlock()
+	defer m.mu.Lock() // the hook may stop the machine with a panic
+	return hook(op)
+}
+
+// look returns the error of a read, if the hook chooses one. It needs m.mu.
+func (m *Memory) look(op Op) error {
+	if m.decide(m.reading, op) != Works {
+		return &fs.PathError{Op: op.Kind, Path: op.Name, Err: syscall.EIO}
+	}
+	return nil
+}
+
 // change runs do under the lock, and reports the fault that the hook chose.
 func (m *Memory) change(op Op, do func(lost bool) error) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	fault := Works
-	if hook := m.hook; hook != nil {
-		func() {
-			m.mu.Unlock()
-			defer m.mu.Lock() // the hook may stop the machine with a panic
-			fault = hook(op)
-		}()
+	fault := m.decide(m.hook, op)
+	err := do(fault == Lost || fault == Dropped)
+	if n := m.names[op.Name]; n != nil && op.Kind == "sync" && fault == Dropped {
+		n.dropPages()
 	}
-	err := do(fault == Lost)
 	if err == nil && fault != Works {
 		err = syscall.EIO
 	}
@@ -170,6 +205,9 @@ func (m *Memory) move(from, to string, n *inode) {
 func (m *Memory) Open(name string) (File, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if err := m.look(Op{"open", name}); err != nil {
+		return nil, err
+	}
 	if n := m.names[name]; n != nil {
 		return &memoryFile{m, n, name, m.boot}, nil
 	}
@@ -178,8 +216,8 @@ func (m *Memory) Open(name string) (File, error) {
 
 // Create implements [FS].
 func (m *Memory) Create(name string) (File, error) {
-	if f, err := m.Open(name); err == nil {
-		return f, nil
+	if f, err := m.Open(name); !errors.Is(err, fs.ErrNotExist) {
+		return f, err
 	}
 	err := m.change(Op{"create", name}, func(lost bool) error {
 		if !lost && m.names[name] == nil {
@@ -247,6 +285,9 @@ func (m *Memory) SyncArchive() error {
 func (m *Memory) List() ([]string, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if err := m.look(Op{"list", ""}); err != nil {
+		return nil, err
+	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.names)), func(name string) bool { return strings.HasPrefix(name, Archive) }), nil
 }
 

@@ -54,6 +54,16 @@ func (n *inode) sync(lost bool) {
 	n.dirty = n.dirty[:0]
 }
 
+// dropPages makes readers see what the disk holds, but for the dirty sectors and the size.
+func (n *inode) dropPages() {
+	seen := n.synced.clone()
+	seen.resize(n.seen.size)
+	for _, s := range n.dirty {
+		seen.copyFrom(&n.seen, s.first*sectorSize, s.last*sectorSize)
+	}
+	n.seen = seen
+}
+
 func (n *inode) crash(r *rand.Rand) {
 	chance := 0.0 // that one unsynced thing is kept
 	if r != nil {
@@ -134,6 +144,9 @@ func (f *memoryFile) ReadAt(p []byte, offset int64) (int, error) {
 	if f.boot != f.m.boot {
 		return 0, fs.ErrClosed
 	}
+	if err := f.m.look(Op{"read", f.name}); err != nil {
+		return 0, err
+	}
 	n := f.n.seen.read(p, int(offset))
 	f.m.counts.Reads++
 	f.m.counts.BytesRead += n
@@ -148,6 +161,9 @@ func (f *memoryFile) Size() (int64, error) {
 	defer f.m.mu.Unlock()
 	if f.boot != f.m.boot {
 		return 0, fs.ErrClosed
+	}
+	if err := f.m.look(Op{"size", f.name}); err != nil {
+		return 0, err
 	}
 	return int64(f.n.seen.size), nil
 }
