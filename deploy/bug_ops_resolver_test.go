@@ -57,9 +57,6 @@ func TestBugReadyWhileTheDNSServerIsDead(t *testing.T) {
 // otherwise. With RestartSec=1, that is any fault at the start that lasts for six seconds, such
 // as a port in use. The DNS server then has no source for the root zone until a person steps in.
 func TestBugNoUnitGivesUpRestarting(t *testing.T) {
-	if knownbug.Open(t, "F77") {
-		return
-	}
 	for _, unit := range []string{"halden-witness.service", "halden-authority.service", "halden-resolver.service"} {
 		if text := string(must(os.ReadFile(unit))); !strings.Contains(text, "\nStartLimitIntervalSec=0\n") {
 			t.Errorf("%s lacks StartLimitIntervalSec=0", unit)
