@@ -84,6 +84,7 @@ type Catchup struct {
 	status Status         // counts what it has done
 
 	target     uint64    // known to be published
+	signed     uint64    // see [Catchup.Signed]
 	hint       hint      // an unverified claim beyond target
 	head       uint64    // at the last Wake
 	wasBehind  bool      // then
@@ -141,6 +142,10 @@ func (c *Catchup) Reach(number uint64, from core.Peer) {
 		c.pool.heard(from, number)
 	}
 }
+
+// Signed says that the node has signed up to number. Replay goes that far even beside a jump:
+// from the far side of a hole, nothing would show which of those statements were published.
+func (c *Catchup) Signed(number uint64) { c.signed = number }
 
 // Offer says that from claims to have the log up to number, should that be needed.
 func (c *Catchup) Offer(number uint64, from core.Peer) { c.pool.heard(from, number) }
@@ -259,7 +264,9 @@ func (c *Catchup) advance(now time.Time) time.Time {
 	far := head.Number == 0 && head.Roster.Generation > 1 || behind && c.target-head.Number > uint64(c.config.Far)
 	// Asking for an anchor turns a hint of a distant head into a target.
 	distant := !behind && c.hint.number-head.Number > runLength
-	if far || distant {
+	if far && behind && head.Number < c.signed {
+		return core.Earliest(c.wakeReplay(now, c.signed), c.wakeJump(now, true))
+	} else if far || distant {
 		return c.wakeJump(now, far)
 	}
 	next := c.movedAt.Add(c.replayTimeout())
@@ -268,7 +275,7 @@ func (c *Catchup) advance(now time.Time) time.Time {
 	} else {
 		c.jump = nil
 	}
-	return core.Earliest(next, c.wakeReplay(now))
+	return core.Earliest(next, c.wakeReplay(now, c.target))
 }
 
 // pursue asks about something past the head: for as long as it takes if that is

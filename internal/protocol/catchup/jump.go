@@ -73,6 +73,10 @@ func (c *Catchup) takeAnchor(j *jump, s *source, m *wire.Anchor) error {
 		c.jump = nil
 		return nil
 	}
+	if err := c.ledger.AddProof(n, from, m.Proof); err != nil {
+		c.refused(c.env.Clock.Now(), err)
+		return errUseless
+	}
 	if recent {
 		if j.transfer, err = newTransfer(c.env.Clock.Now(), e.last, m.Parts, s); err != nil {
 			return err
@@ -103,7 +107,7 @@ func (c *Catchup) land(now time.Time) {
 		}
 		next, err := j.roster.OpenHandover(h, e.list[0].Payload[:e.last.Batch.Size])
 		if err == nil {
-			err = c.ledger.AddRoster(next, e.checkpoint.Number)
+			err = c.ledger.AddHandover(e.before, e.list[0], e.certificate, next)
 		}
 		if err != nil {
 			c.refused(now, err)

@@ -50,11 +50,11 @@ type run struct {
 	entries     *entries // once they are verified
 }
 
-// wakeReplay keeps the statements up to the target asked for, and their changes on the way.
-func (c *Catchup) wakeReplay(now time.Time) time.Time {
+// wakeReplay keeps the statements up to a number asked for, and their changes on the way.
+func (c *Catchup) wakeReplay(now time.Time, to uint64) time.Time {
 	next, head := core.Never, c.ledger.Head().Number
 	n, ahead := head+1, 0
-	for i := 0; i < maxRuns && n <= max(c.target, head+1); i++ {
+	for i := 0; i < maxRuns && n <= max(to, head+1); i++ {
 		if i == len(c.runs) || c.runs[i].first > n {
 			// The last run reaches past the target, which may have moved on already.
 			r := &run{first: n, last: n + c.tally.stride() - 1}

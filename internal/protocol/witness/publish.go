@@ -221,11 +221,12 @@ func (w *Witness) settle() {
 	if w.head.Number <= w.record.Settled || w.record.size < w.settleAt && !w.record.log.Full() || !w.ledger.Presync() {
 		return
 	}
+	lacked := w.fileVotes()
 	if err := w.ledger.Sync(); err != nil {
 		w.complain(err)
 		return
 	}
-	if votes := slices.Clone(w.record.votes); w.noteWrite(w.record.settle(w.head.Number)) == nil {
+	if votes := slices.Clone(w.record.votes); w.noteWrite(w.record.settle(w.head.Number, lacked...)) == nil {
 		w.batches.sweep(votes, w.env.Clock.Now())
 	}
 	w.planSettling()

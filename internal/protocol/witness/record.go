@@ -24,7 +24,7 @@ const (
 type recordHeader struct {
 	Name string // of the witness, so that no other takes the record for its own
 	// Settled is the number up to which the votes have been dropped, because the
-	// ledger held those statements, certified and synced.
+	// ledger had passed them, certified and synced. Those in its holes stay.
 	Settled uint64
 	// SittingOut says that the witness has lost its memory, and does not know yet
 	// how far it may have signed.
@@ -182,14 +182,14 @@ func (r *record) save() error {
 	return err
 }
 
-// settle drops the votes up to head, which must be in a ledger that has been
-// synced: a signer promises to keep what it signed.
-func (r *record) settle(head uint64) error {
+// settle drops the votes up to head, which must be in a ledger that has been synced, but
+// for those that it lacks: a signer promises to keep what it signed.
+func (r *record) settle(head uint64, lacked ...*vote) error {
 	r.Settled = max(r.Settled, head)
 	if r.Barred <= r.Settled && r.BarredBy == 0 {
 		r.Barred = 0
 	}
-	kept := slices.DeleteFunc(r.votes, func(v *vote) bool { return v.Stamp.Number <= head })
+	kept := slices.DeleteFunc(r.votes, func(v *vote) bool { return v.Stamp.Number <= head && !slices.Contains(lacked, v) })
 	r.votes, r.size = nil, 0
 	clear(r.voted)
 	for _, v := range kept {

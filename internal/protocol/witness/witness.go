@@ -170,6 +170,9 @@ func New(env core.Env, config Config) (*Witness, error) {
 	// It signs nothing until the ledger is back where it once was, and its peers
 	// may have lost that certificate too.
 	w.catchup.Reach(w.record.Settled, "")
+	if w.head.Number >= w.record.Settled { // so its votes follow the head
+		w.catchup.Signed(w.record.highest)
+	}
 	if w.head.Number > 0 && w.head.Statement.Handover != nil {
 		w.retired, _ = w.ledger.RosterAt(w.head.Number) // nil if the ledger began with this handover
 	}

@@ -17,7 +17,12 @@ import (
 
 // Before every write of a random run, the power is cut in a copy of the disk. The
 // copy must open, be right, and hold all that was there at the last Sync.
-func TestCrashAtEveryWrite(t *testing.T) {
+func TestCrashAtEveryWrite(t *testing.T) { crashAtEveryWrite(t, disk.Lost) }
+
+func TestCrashAtEveryWriteWithDroppedPages(t *testing.T) { crashAtEveryWrite(t, disk.Dropped) }
+
+func crashAtEveryWrite(t *testing.T, lost disk.Fault) {
+	t.Parallel()
 	g := sample()
 	for seed := range uint64(24) {
 		r, m := rand.New(rand.NewPCG(seed, 0)), new(disk.Memory)
@@ -44,7 +49,7 @@ func TestCrashAtEveryWrite(t *testing.T) {
 		}
 		hook := func(disk.Op) disk.Fault {
 			reopen(m.Clone())
-			return disk.Fault(max(0, r.IntN(14)-11) * int(seed%2))
+			return []disk.Fault{disk.Works, lost, disk.Hidden}[max(0, r.IntN(14)-11)*int(seed%2)]
 		}
 		m.OnWrite(hook)
 		for head := uint64(0); head < 60; head = l.Head().Number {

@@ -41,14 +41,15 @@ func (l *Ledger) Hole(lack Lack, from uint64, limit int) (first uint64, count in
 	return n + 1, count, n
 }
 
-// Lacks takes a published number. It looks at the disk itself, and not at the head's copies in memory.
+// Lacks takes a published number. It looks at history itself, and not at the head's copies
+// in memory. What pruning would delete too soon counts as lacking.
 func (l *Ledger) Lacks(lack Lack, n uint64) bool {
 	if n < l.Floor() {
 		return false
 	}
 	if lack == Certificates {
 		if _, err := l.store.get(kindCertificate, n); err == nil {
-			return false
+			return l.store.isStray(kindCertificate, n)
 		}
 		// What a roster before the ledger's first signed can never be verified.
 		s, err := l.Parsed(n)
@@ -58,7 +59,7 @@ func (l *Ledger) Lacks(lack Lack, n uint64) bool {
 	if err == nil && !l.holdsLarge(n) {
 		_, _, err = l.storedEntry(n)
 	}
-	return err != nil || len(hashes) != (bits.TrailingZeros64(n)+1)*tlog.HashSize
+	return err != nil || len(hashes) != (bits.TrailingZeros64(n)+1)*tlog.HashSize || l.store.isStray(kindStatement, n)
 }
 
 // Holes returns how many numbers, at most, lack what is asked about.
@@ -91,7 +92,7 @@ func (l *Ledger) Fill(before cosign.Frontier, entries []Entry) error {
 		}
 		before = before.Append(cosign.LeafHash(e.Statement))
 	}
-	if err := l.store.append(records...); err != nil {
+	if err := l.append(records...); err != nil {
 		return err
 	}
 	l.wrote()

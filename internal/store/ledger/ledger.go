@@ -61,7 +61,7 @@ const largePayload = 64 << 10
 
 // A Ledger is the published log.
 type Ledger struct {
-	fsys   disk.FS
+	fsys   *disk.Watched
 	config Config
 	pinned *cosign.Roster
 	store  *store
@@ -83,6 +83,7 @@ type Ledger struct {
 	damaged  sync.Map      // the numbers whose payloads have been found so since the start
 
 	saving  sync.Mutex // held while state is written, or history in the background
+	saved   place      // the end of the state on disk; under saving
 	presync *disk.Job  // see [Ledger.Presync]; for the writing goroutine
 	plan    savePlan   // under mu
 }
@@ -95,16 +96,25 @@ type version struct {
 // Open opens or starts the ledger in a folder. roster is the one that the node
 // trusts; the ledger follows handovers from there. If it is not the first
 // generation, an empty ledger can only be started by [Ledger.Jump].
+//
+// It does without what is damaged or missing, but fails if any read does.
 func Open(fsys disk.FS, roster *cosign.Roster, config Config) (*Ledger, error) {
 	config.SaveEvery = cmp.Or(config.SaveEvery, 600)
 	config.Recent = cmp.Or(config.Recent, 32)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	l := &Ledger{fsys: fsys, config: config, pinned: roster}
+	l := &Ledger{fsys: &disk.Watched{FS: fsys}, config: config, pinned: roster}
 	if config.Rand != nil {
 		l.plan.phase = config.Rand.Uint64N(uint64(config.SaveEvery))
 	}
-	l.store = newStore(fsys)
-	if err := l.recover(); err != nil {
+	l.store = newStore(l.fsys)
+	failure := l.fsys.Watch()
+	err := l.recover()
+	if failed := failure(); failed != nil { // what it did without may be there after all
+		err = fmt.Errorf("%w: start again; if the disk keeps failing on that file, delete the files ledger.*, and the log will be fetched again", failed)
+	} else if err == nil && l.store.written == 0 {
+		err = l.store.begin(l.segments.newest)
+	}
+	if err != nil {
 		l.store.close()
 		return nil, fmt.Errorf("opening the ledger: %w", err)
 	}
@@ -153,7 +163,7 @@ func (l *Ledger) Publish(tips []*Tip, c *cosign.Certificate) error {
 		}
 	}
 	certificate := c.Bytes()
-	if err := l.store.append(append(records, record{kindCertificate, c.Number, certificate})...); err != nil {
+	if err := l.append(append(records, record{kindCertificate, c.Number, certificate})...); err != nil {
 		return err
 	}
 
@@ -203,7 +213,7 @@ func (l *Ledger) Jump(before cosign.Frontier, statement []byte, snap *snapshot.S
 	}
 	certificate := c.Bytes()
 	records := appendStatement(l.appendFrontier(nil, before), before, statement)
-	if err := l.store.append(append(records, record{kindCertificate, c.Number, certificate})...); err != nil {
+	if err := l.append(append(records, record{kindCertificate, c.Number, certificate})...); err != nil {
 		return err
 	}
 
@@ -226,17 +236,26 @@ func (l *Ledger) Jump(before cosign.Frontier, statement []byte, snap *snapshot.S
 func (l *Ledger) AddCertificate(c *cosign.Certificate) error {
 	if _, err := l.CertificateAt(c.Number); errors.Is(err, ErrPruned) {
 		return nil
-	} else if !errors.Is(err, ErrMissing) {
+	} else if !errors.Is(err, ErrMissing) && !l.store.isStray(kindCertificate, c.Number) {
 		return err
 	}
 	if root, err := l.RootAt(c.Number); err == nil && root != c.Root {
 		return fmt.Errorf("certificate %d: %w", c.Number, ErrFork)
 	}
-	if err := l.store.append(record{kindCertificate, c.Number, c.Bytes()}); err != nil {
+	if err := l.append(record{kindCertificate, c.Number, c.Bytes()}); err != nil {
 		return err
 	}
 	l.wrote()
 	return nil
+}
+
+// append adds records to history. If the store refuses them, a save may be what it waits for.
+func (l *Ledger) append(records ...record) error {
+	err := l.store.append(records...)
+	if err != nil {
+		l.saveIfDue()
+	}
+	return err
 }
 
 // wrote wakes the readers that wait, and saves the state if it is time.

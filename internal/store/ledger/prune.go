@@ -44,39 +44,27 @@ type segments struct {
 
 // tendSegments starts a new segment when that is due, and prunes the oldest that are
 // beyond the limits. It only raises the floor: no file goes before the next save has
-// made that durable, so a crash at any point leaves all that its state refers to.
+// made that durable, or has failed for want of room (sweep.go).
 func (l *Ledger) tendSegments() {
-	if len(l.store.unwritten) > 0 || l.time == 0 {
+	if l.time == 0 {
 		return
 	}
 	limits, g, head := l.config.Limits, l.segments, l.head.Number
 	if g.newest.time == 0 {
 		g.newest.time = l.time
 	}
-	if size := l.store.weight - g.newest.weight; size > maxSegment || limits.exceeded(size*segmentsToLimit, (l.time-g.newest.time)*segmentsToLimit) {
+	size, age := l.store.weight-g.newest.weight, l.time-g.newest.time
+	if len(l.store.unwritten) == 0 && (size > maxSegment || limits.exceeded(size*segmentsToLimit, age*segmentsToLimit)) {
 		next := preface{generation: g.newest.generation, roster: g.newest.roster, weight: l.store.weight, head: head, time: l.time}
 		if l.store.begin(next) == nil { // or the present one goes on
 			g.newest = next
 		}
 	}
-	floor := l.store.floor
-	for last := l.store.written.segment(); limits != (Limits{}) && head >= g.retryAt; {
-		for next := g.oldest + 1; g.secondAt <= g.oldest && next <= last; next++ {
-			if p, err := l.store.preface(next); err == nil {
-				g.second, g.secondAt = p, next
-			}
-		}
-		if g.secondAt <= g.oldest || g.second.head+uint64(l.config.SaveEvery) > head ||
-			!limits.exceeded(l.size(g, floor), l.time-g.second.time) {
-			break
-		}
-		g.oldest, g.oldestWeight, floor = g.secondAt, g.second.weight, max(floor, g.second.head+1)
-	}
-	// A read can fail for a moment, and nothing below the floor is ever fetched again. So a record
-	// that must stay is taken for lost only at the second try, [Config.SaveEvery] statements later.
-	if again := g.retryAt != 0; g.oldest > l.segments.oldest {
-		if g.retryAt = 0; l.raiseFloor(floor, placeOf(g.oldest, 0), again) != nil {
-			g.oldest, g.oldestWeight, g.secondAt = l.segments.oldest, l.segments.oldestWeight, 0
+	if limits != (Limits{}) && head >= g.retryAt {
+		if pruned, err := l.prune(g); err == nil {
+			g = pruned
+		} else {
+			l.config.Log.Warn("cannot prune history, and will try again", "error", err)
 			g.retryAt = head + uint64(l.config.SaveEvery)
 		}
 	}
@@ -84,6 +72,29 @@ func (l *Ledger) tendSegments() {
 	defer l.mu.Unlock()
 	l.plan.due = l.plan.due || g.oldest > l.segments.oldest
 	l.segments = g
+}
+
+// prune raises the floor past the segments that are beyond the limits, and returns g without them.
+func (l *Ledger) prune(g segments) (segments, error) {
+	floor, oldest, failure := l.store.floor, g.oldest, l.fsys.Watch()
+	for {
+		for next := g.oldest + 1; g.secondAt <= g.oldest && next <= l.store.written.segment(); next++ {
+			if p, err := l.store.preface(next); err == nil {
+				g.second, g.secondAt = p, next
+			} else if err := failure(); err != nil {
+				return g, err
+			}
+		}
+		if g.secondAt <= g.oldest || g.second.head+uint64(l.config.SaveEvery) > l.head.Number ||
+			!l.config.Limits.exceeded(l.size(g, floor), l.time-g.second.time) {
+			break
+		}
+		g.oldest, g.oldestWeight, floor = g.secondAt, g.second.weight, max(floor, g.second.head+1)
+	}
+	if g.retryAt = 0; g.oldest == oldest {
+		return g, nil
+	}
+	return g, l.raiseFloor(floor, placeOf(g.oldest, 0))
 }
 
 func (m Limits) exceeded(bytes, ageMS int64) bool {
@@ -99,52 +110,55 @@ func (l *Ledger) size(g segments, floor uint64) int64 {
 // prune it, if it has nothing before or what it has is too old.
 func (l *Ledger) skip(from *Tip, fromTime int64, to *cosign.Certificate) {
 	limits, least := l.config.Limits, uint64(l.config.SaveEvery)
-	if limits != (Limits{}) && to.Number > from.Number+least && (from.Number == 0 || limits.exceeded(0, to.Time-fromTime)) {
-		l.raiseFloor(to.Number-least+1, 0, false) // if that fails, the hole is filled
+	if limits == (Limits{}) || to.Number <= from.Number+least || from.Number > 0 && !limits.exceeded(0, to.Time-fromTime) {
+		return
 	}
+	floor := to.Number - least + 1
+	if from.Number == 0 && l.segments.newest.head > 0 {
+		// It has lost only its state. Its history stays until the limits say otherwise.
+		oldest, err := l.store.preface(l.segments.oldest)
+		if err != nil {
+			return
+		}
+		floor = min(floor, oldest.head+1)
+	}
+	l.raiseFloor(floor, 0) // if that fails, the hole is filled
 }
 
-// raiseFloor gives up the numbers below floor, and the places before start. What must
-// stay of them is written again at the end of history. If some of that cannot be read,
-// raiseFloor fails, unless it is told to do without.
-func (l *Ledger) raiseFloor(floor uint64, start place, doWithout bool) error {
-	for _, e := range slices.Clone(l.eras) {
+// raiseFloor gives up the numbers below floor, and the places before start. What must stay
+// of them is written again at the end of history. Nothing below the floor is ever fetched
+// again, so it does without what is damaged or missing, but fails if any read does.
+func (l *Ledger) raiseFloor(floor uint64, start place) error {
+	failure := l.fsys.Watch()
+	var copies []record
+	for _, e := range l.eras {
 		if e.place == 0 || e.place >= start {
 			continue
 		}
 		if stored, err := l.readRoster(e); err == nil {
-			if err := l.appendRoster(e.generation, wire.Marshal(&stored)); err != nil {
-				return err
-			}
-		} else if !doWithout {
-			return err
+			copies = append(copies, record{kindRoster, e.generation, wire.Marshal(&stored)})
 		}
 	}
 	kept := map[slot]place{}
 	for _, i := range l.landmarks(floor) {
-		at, err := l.store.find(i)
-		if err != nil && !doWithout {
+		if at, _ := l.store.find(i); at != 0 && at >= start && i.number() < l.store.floor {
+			kept[i] = at
+		} else if r, err := l.landmark(i); err == nil {
+			copies = append(copies, r)
+		}
+	}
+	if err := failure(); err != nil {
+		return err
+	}
+	for _, r := range copies {
+		at := l.store.end()
+		if err := l.store.append(r); err != nil {
 			return err
-		} else if at == 0 {
-			continue
 		}
-		if kept[i] = at; at >= start && i.number() < l.store.floor {
-			continue
-		}
-		r := record{kind: kind(i % indexedKinds), number: i.number()}
-		if r.kind == kindPayload {
-			var e Entry
-			_, e, err = l.storedEntry(r.number) // with its batch, whose file will go
-			r.body = e.Payload
+		if r.kind == kindRoster {
+			l.noteRoster(r, at)
 		} else {
-			r.body, err = l.store.getAt(at, r.kind, r.number)
-		}
-		if kept[i] = l.store.end(); err != nil && !doWithout {
-			return err
-		} else if err != nil {
-			delete(kept, i)
-		} else if err := l.store.append(r); err != nil {
-			return err
+			kept[slotOf(r.kind, r.number)] = at
 		}
 	}
 	l.store.mu.Lock()
@@ -156,6 +170,16 @@ func (l *Ledger) raiseFloor(floor uint64, start place, doWithout bool) error {
 		l.holes[lack].remove(0, floor-1)
 	}
 	return nil
+}
+
+// landmark reads a record that is to stay. A payload comes with its batch, whose file will go.
+func (l *Ledger) landmark(i slot) (r record, err error) {
+	r = record{kind: kind(i % indexedKinds), number: i.number()}
+	if r.body, err = l.store.get(r.kind, r.number); err != nil || r.kind != kindPayload {
+		return r, err
+	}
+	_, e, err := l.storedEntry(r.number)
+	return record{r.kind, r.number, e.Payload}, err
 }
 
 // landmarks lists the records below floor that stay. A proof from a log of size n takes
@@ -177,45 +201,6 @@ func (l *Ledger) landmarks(floor uint64) []slot {
 	}
 	maps.DeleteFunc(slots, func(i slot, _ bool) bool { return i.number() == 0 || i.number() >= floor })
 	return slices.Sorted(maps.Keys(slots))
-}
-
-// sweep deletes the files to which a durable state no longer refers. A segment is the
-// only list of its batches, so it goes after them. What a crash or an error leaves
-// behind, the next sweep finds.
-func (l *Ledger) sweep(s *state) error {
-	names, err := l.fsys.List()
-	for _, segment := range numbered(names, segmentPrefix) {
-		if segment < s.oldest && err == nil {
-			err = l.removeSegment(segment)
-		}
-	}
-	for _, volume := range numbered(names, volumePrefix) {
-		if i := slot(volume) * volumeSlots; (i+volumeSlots).number() <= s.floor && err == nil {
-			err = l.fsys.Remove(i.volume())
-		}
-	}
-	return err
-}
-
-func (l *Ledger) removeSegment(segment int) error {
-	f, err := l.fsys.Open(segmentFile(segment))
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	var failed error
-	_, _, err = scanFile(f, placeOf(segment, 0), func(r record, _ place) {
-		if r.kind == kindPayload && failed == nil {
-			failed = l.fsys.Remove(archivedBatch(r.number))
-		}
-	})
-	if err = errors.Join(err, failed); err == nil {
-		err = errors.Join(l.fsys.SyncArchive(), l.fsys.Sync())
-	}
-	if err != nil {
-		return err
-	}
-	return l.fsys.Remove(segmentFile(segment))
 }
 
 // Floor returns the lowest number that has not been pruned.

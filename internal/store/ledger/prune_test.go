@@ -229,7 +229,11 @@ func (s shortOfFiles) Open(name string) (disk.File, error) {
 func TestOneFailedReadLosesNoHandover(t *testing.T) {
 	for failing, opened := 1, 1; failing <= opened; failing += 7 {
 		opened = 0
-		l := openLimited(t, shortOfFiles{new(disk.Memory), func() bool { opened++; return opened == failing }}, ledger.Limits{Age: 20 * time.Millisecond})
+		fsys, limits := shortOfFiles{new(disk.Memory), func() bool { opened++; return opened == failing }}, ledger.Limits{Age: 20 * time.Millisecond}
+		l, err := ledger.Open(fsys, long().Tips[0].Roster, ledger.Config{SaveEvery: 8, Limits: limits})
+		if errors.Is(err, syscall.EMFILE) {
+			l = openLimited(t, fsys, limits)
+		}
 		for n := range uint64(70) {
 			check(t, long().Publish(l, n+1))
 		}

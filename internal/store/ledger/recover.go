@@ -9,16 +9,18 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/snapshot"
 )
 
 // maxRescan is the most history that is read to make up for a lost state. With
 // more, it is quicker to start from nothing and jump; the old records stay.
 const maxRescan = 64 << 20
 
-// applyBytes of changes are collected before they are applied.
-const applyBytes = 4 << 20
+// applyBytes of changes, at most, are joined to be applied as one list. An edit takes more
+// than a byte, so that is never more than a list may have.
+const applyBytes = min(4<<20, snapshot.MaxEdits)
 
-// recover rebuilds the head from the saved state and the history after it.
+// recover rebuilds the head from the saved state and the history after it. It changes no record.
 func (l *Ledger) recover() error {
 	names, err := l.fsys.List()
 	if err != nil {
@@ -32,8 +34,9 @@ func (l *Ledger) recover() error {
 	if err != nil {
 		return err
 	}
+	failure := l.fsys.Watch()
 	from, err := l.loadState()
-	if errors.Is(err, disk.ErrVersion) {
+	if errors.Is(err, disk.ErrVersion) || err != nil && failure() != nil {
 		return err
 	}
 	if err != nil {
@@ -54,9 +57,6 @@ func (l *Ledger) recover() error {
 	l.setHead(l.head, l.certificate)
 	l.segments.newest, _ = l.store.preface(l.store.written.segment()) // without it, the segment ends early
 	l.segments.newest.generation, l.segments.newest.roster = first.generation, first.id
-	if l.store.written == 0 {
-		return l.store.begin(l.segments.newest)
-	}
 	return nil
 }
 
@@ -136,6 +136,7 @@ func (l *Ledger) loadState() (place, error) {
 	}
 	l.time, l.growth, l.store.weight = s.time, s.growth, s.weight
 	l.segments.oldest, l.segments.oldestWeight = s.oldest, s.oldestWeight
+	l.saved = s.end
 	return s.end, nil
 }
 
@@ -176,14 +177,10 @@ func (l *Ledger) replay() error {
 		moved    bool
 	)
 	apply := func() (err error) {
-		// A large batch is not worth copying for the sake of what comes before it.
-		if last := covered - 1; last >= 0 && len(changes[last]) > applyBytes {
-			changes = [][]byte{slices.Concat(changes[:last]...), changes[last]}
-		} else {
-			changes = [][]byte{slices.Concat(changes[:covered]...)}
-		}
-		for i := 0; i < len(changes) && err == nil; i++ {
-			head.Snapshot, err = l.config.Work.Apply(head.Snapshot, changes[i])
+		for left := changes[:covered]; len(left) > 0 && err == nil; {
+			var list []byte
+			list, left = join(left)
+			head.Snapshot, err = l.config.Work.Apply(head.Snapshot, list)
 		}
 		changes, size, covered = nil, 0, 0
 		return err
@@ -194,13 +191,18 @@ func (l *Ledger) replay() error {
 			break
 		}
 		frontier = frontier.Append(cosign.LeafHash(e.Statement))
-		changes, size = append(changes, s.ChangesIn(e.Payload)), size+len(e.Payload)
+		all := s.ChangesIn(e.Payload)
+		batch := len(all) - s.Changes.Size
+		changes, size = append(changes, all[:batch], all[batch:]), size+len(all)
 		if s.Batch.Size > 0 && l.isArchived(n) {
 			l.store.weight += int64(s.Batch.Size)
 		}
 		if _, err := l.store.get(kindCertificate, n); err != nil || !l.store.unindexed(kindCertificate, n) {
 			l.holes[Certificates].add(n, n)
 			continue
+		}
+		if l.store.isStray(kindCertificate, n) {
+			l.holes[Certificates].add(n, n)
 		}
 		head.Statement, head.Bytes, head.Frontier, covered, moved = s, e.Statement, frontier, len(changes), true
 		if size > applyBytes {
@@ -235,6 +237,18 @@ func (l *Ledger) replay() error {
 		}
 	}
 	return nil
+}
+
+// join returns the first of lists, with as many more as fit in applyBytes, and the rest.
+func join(lists [][]byte) (joined []byte, rest [][]byte) {
+	n := 1
+	for size := len(lists[0]); n < len(lists) && size+len(lists[n]) <= applyBytes; n++ {
+		size += len(lists[n])
+	}
+	if n == 1 {
+		return lists[0], lists[1:]
+	}
+	return slices.Concat(lists[:n]...), lists[n:]
 }
 
 // storedEntry reads statement n and its payload, whether or not n is past the head.

@@ -69,7 +69,7 @@ func (l *Ledger) storeRoster(r *cosign.Roster, handover uint64) error {
 
 func (l *Ledger) appendRoster(generation uint64, body []byte) error {
 	stored, at := record{kindRoster, generation, body}, l.store.end()
-	if err := l.store.append(stored); err != nil {
+	if err := l.append(stored); err != nil {
 		return err
 	}
 	l.noteRoster(stored, at)

@@ -60,7 +60,8 @@ func (l *Ledger) saveIfDue() {
 	p.wait = max(0, p.wait-1)
 	due := p.wait == 0 && (p.due || p.jumps > p.savedJumps || p.periods > size/saveBytes || l.store.weight-p.weight > limit)
 	l.mu.Unlock()
-	if !due || len(l.store.unwritten) > 0 || !l.saving.TryLock() {
+	stuck := len(l.store.unwritten) > 0 && !(isFull(l.store.refused) && l.store.floor > 0)
+	if !due || stuck || !l.saving.TryLock() {
 		return
 	}
 	s := l.capture()
@@ -90,8 +91,9 @@ type state struct {
 	snapshot               *snapshot.Snapshot
 
 	// Not in the file.
-	places map[slot]place
-	jumps  int
+	places  map[slot]place
+	jumps   int
+	refused error // if not nil, history lacks some of what it refers to, so it can only make room
 }
 
 type keptPlace struct {
@@ -128,7 +130,7 @@ func (s *state) Code(c *wire.Codec) {
 	}
 }
 
-// capture is for the writing goroutine, when nothing is unwritten.
+// capture is for the writing goroutine.
 func (l *Ledger) capture() *state {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -143,6 +145,9 @@ func (l *Ledger) capture() *state {
 	store.mu.RLock()
 	defer store.mu.RUnlock()
 	s.end, s.weight, s.floor, s.places = store.written, store.weight, store.floor, maps.Clone(store.places)
+	if len(store.unwritten) > 0 {
+		s.refused = store.refused
+	}
 	for _, i := range slices.Sorted(maps.Keys(store.kept)) {
 		s.kept = append(s.kept, keptPlace{i, store.kept[i]})
 	}
@@ -153,7 +158,11 @@ func (l *Ledger) capture() *state {
 // save needs l.saving. A crash at any point leaves the old state, from which the
 // index is rebuilt, or the new one with all that it refers to.
 func (l *Ledger) save(s *state) error {
-	err := l.store.sync()
+	err := s.refused
+	if err == nil {
+		err = l.store.sync()
+	}
+	synced := err == nil
 	if err == nil {
 		err = l.store.saveIndex(s.places)
 	}
@@ -162,11 +171,16 @@ func (l *Ledger) save(s *state) error {
 	}
 	if err == nil {
 		l.store.forget(s.places)
-		if s.floor > 0 {
-			if err := l.sweep(s); err != nil {
-				l.config.Log.Warn("cannot delete pruned history", "error", err)
-			}
-		}
+		l.saved = s.end
+	}
+	var undeleted error
+	if s.floor > 0 && err == nil {
+		undeleted = l.sweep(s)
+	} else if s.floor > 0 && isFull(err) {
+		undeleted = l.makeRoom(s, synced)
+	}
+	if undeleted != nil {
+		l.config.Log.Warn("cannot delete pruned history", "error", undeleted)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

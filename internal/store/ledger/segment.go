@@ -51,7 +51,7 @@ type preface struct {
 	roster     cosign.Hash // and its id
 	follows    place       // where the segment before ended
 	weight     int64       // see [store.weight]
-	head       uint64      // no earlier segment has a record of a later statement
+	head       uint64      // no earlier segment has a record of a later statement, but for strays
 	time       int64       // of the head's certificate
 }
 
@@ -74,6 +74,17 @@ func (s *store) preface(segment int) (p preface, err error) {
 		err = wire.Unmarshal(body, &p)
 	}
 	return p, err
+}
+
+// isStray reports whether a record was stored ahead of the head, as by a jump that never
+// ended, and lies in a segment that will be pruned before its number is.
+func (s *store) isStray(k kind, n uint64) bool {
+	at, _ := s.find(slotOf(k, n))
+	if at == 0 || at.segment() >= s.end().segment() {
+		return false
+	}
+	next, err := s.preface(at.segment() + 1)
+	return err == nil && next.head < n
 }
 
 // begin writes a segment's preface. Unless history is empty, that starts the next
@@ -141,6 +152,7 @@ func (s *store) scan(from place, visit func(record, place)) error {
 		s.files = append(s.files, &segment{File: f, synced: from})
 		end, whole, err := scanFile(f, from, func(r record, at place) {
 			s.note(r, at)
+			s.unsynced = append(s.unsynced, placed{record{r.kind, r.number, slices.Clone(r.body)}, at})
 			visit(r, at)
 		})
 		if err != nil {
@@ -148,72 +160,18 @@ func (s *store) scan(from place, visit func(record, place)) error {
 		}
 		s.weight += int64(end - from)
 		s.files[len(s.files)-1].doubted = end > from // the process that wrote it may have seen a sync fail
+		s.written, s.scanned = end, end
 		if next, err := s.preface(from.segment() + 1); err != nil || next.follows != end {
-			s.written, s.ragged = end, !whole
+			s.ragged = !whole
 			return nil
+		}
+		if s.unsyncedBytes() > maxRescan { // after saves that failed, it may not all fit in memory
+			if err := s.sync(); err != nil {
+				return err
+			}
 		}
 		s.files[len(s.files)-1].end, from = end, placeOf(from.segment()+1, 0)
 	}
-}
-
-// A segment is one that is being written, or has yet to be synced.
-type segment struct {
-	disk.File
-	end     place // 0 while it is being written; under store.mu
-	synced  place // this and the rest are under store.syncing
-	doubted bool  // a sync failed, so the disk may lack anything after synced
-	named   bool  // the folder has been synced
-}
-
-// syncTo makes a segment durable up to a place.
-func (g *segment) syncTo(end place, fsys disk.FS) error {
-	if g.doubted {
-		// The kernel now takes the pages that it failed to write for clean.
-		again := io.NewSectionReader(g, g.synced.offset(), int64(end-g.synced))
-		if _, err := io.Copy(io.NewOffsetWriter(g, g.synced.offset()), again); err != nil {
-			return err
-		}
-	}
-	if end > g.synced {
-		err := g.Sync()
-		if g.doubted = err != nil; g.doubted {
-			return err
-		}
-		g.synced = end
-	}
-	if !g.named {
-		if err := fsys.Sync(); err != nil {
-			return err
-		}
-		g.named = true
-	}
-	return nil
-}
-
-// sync makes what has been written durable.
-func (s *store) sync() error {
-	s.syncing.Lock()
-	defer s.syncing.Unlock()
-	s.mu.RLock()
-	files, written := slices.Clone(s.files), s.written
-	s.mu.RUnlock()
-	if links := s.links.Load(); links != s.syncedLinks {
-		if err := s.fsys.SyncArchive(); err != nil {
-			return err
-		}
-		s.syncedLinks = links
-	}
-	last := len(files) - 1
-	for _, g := range files[:last] {
-		if err := g.syncTo(g.end, s.fsys); err != nil {
-			return err
-		}
-		s.mu.Lock()
-		s.files = s.files[1:]
-		s.mu.Unlock()
-		g.Close()
-	}
-	return files[last].syncTo(written, s.fsys)
 }
 
 func (s *store) close() (err error) {

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -13,7 +12,7 @@ import (
 )
 
 const (
-	// maxUnwritten bounds what waits in memory for a full disk.
+	// maxUnwritten bounds what waits in memory for a disk that is full, or fails to sync.
 	maxUnwritten = 8 << 20
 	// maxUnindexed bounds the places that wait in memory for a save to succeed.
 	maxUnindexed = 1 << 20
@@ -24,23 +23,27 @@ var errAbsent = errors.New("never stored")
 // A store is history (segment.go) and its index (index.go). Readers open the files
 // for themselves, so none of them holds up the writer, or minds a file being deleted.
 type store struct {
-	fsys disk.FS
+	fsys    disk.FS
+	scanned place // where history ended when it was opened
 
 	mu        sync.RWMutex
 	files     []*segment     // those that may not be synced; the last is being written
 	written   place          // history on disk ends here,
 	unwritten []byte         // and this follows it
+	unsynced  []placed       // the records that no sync has covered, written or not
 	places    map[slot]place // those that the index may lack
 	floor     uint64         // the numbers below it have been pruned,
 	kept      map[slot]place // but for these records
 	weight    int64          // bytes that were ever added to history and the archive
 
 	// For the writing goroutine.
-	ragged    bool // the file may go on after written, with the debris of a crash
+	ragged    bool  // the file may go on after written, with the debris of a crash
+	refused   error // why something is unwritten
 	bases     [indexedKinds]base
 	doubtBase atomic.Bool // a record could not be unpacked, and its base may be one of those
 
-	syncing sync.Mutex
+	syncing    sync.Mutex
+	syncFailed atomic.Bool // the last one did
 	// Counts of the names given in the archive. An earlier process may have left one.
 	links       atomic.Int64
 	syncedLinks int64 // under syncing
@@ -57,10 +60,15 @@ func (s *store) end() place {
 	return s.written + place(len(s.unwritten))
 }
 
-// append adds all of the records or none, and tries to write them.
+// append adds all of the records or none, and tries to write them. It keeps their bodies.
 func (s *store) append(records ...record) error {
 	if len(s.unwritten) > maxUnwritten {
 		if err := s.flush(); err != nil {
+			return err
+		}
+	}
+	if s.syncFailed.Load() && s.unsyncedBytes() > maxUnwritten {
+		if err := s.sync(); err != nil {
 			return err
 		}
 	}
@@ -83,11 +91,11 @@ func (s *store) append(records ...record) error {
 		if s.note(r, at); r.kind.isText() {
 			r.body = s.bases[r.kind].pack(r.body, at)
 		}
-		s.unwritten = r.appendTo(s.unwritten)
+		s.unwritten, s.unsynced = r.appendTo(s.unwritten), append(s.unsynced, placed{r, at})
 	}
 	s.weight += int64(len(s.unwritten) - before)
 	s.mu.Unlock()
-	s.flush() // a failure is for the next sync to report
+	s.refused = s.flush() // a failure is for the next sync to report
 	return nil
 }
 
@@ -157,22 +165,33 @@ func (s *store) getAt(at place, k kind, n uint64) ([]byte, error) {
 	return text, err
 }
 
+// recordAt takes from memory what is not written yet, or was lost by a sync that failed,
+// in this process or the one before.
 func (s *store) recordAt(at place) (record, error) {
 	s.mu.RLock()
-	written, unwritten := s.written, s.unwritten // whose bytes never change
+	written := s.written
 	s.mu.RUnlock()
-	if at >= written && at < written+place(len(unwritten)) {
-		return readRecord(bytes.NewReader(unwritten), int64(at-written), func() (int64, error) { return int64(len(unwritten)), nil })
+	held := s.unsyncedBetween(at, at+1)
+	if len(held) > 0 && at >= written {
+		return held[0].record, nil
 	}
+	r, err := s.readAt(at)
+	if err != nil && len(held) > 0 && (s.syncFailed.Load() || at < s.scanned) {
+		return held[0].record, nil
+	}
+	return r, err
+}
+
+func (s *store) readAt(at place) (record, error) {
 	f, err := s.fsys.Open(segmentFile(at.segment()))
 	if err != nil {
 		return record{}, err
 	}
 	defer f.Close()
-	return readRecord(f, at.offset(), f.Size)
+	return readRecord(f, at.offset())
 }
 
-func readRecord(source io.ReaderAt, offset int64, size func() (int64, error)) (record, error) {
+func readRecord(source disk.File, offset int64) (record, error) {
 	data := make([]byte, 1024) // enough for most
 	n, err := source.ReadAt(data, offset)
 	if err != nil && err != io.EOF {
@@ -180,7 +199,9 @@ func readRecord(source io.ReaderAt, offset int64, size func() (int64, error)) (r
 	}
 	_, end := measureRecord(data[:n])
 	if end > int64(n) {
-		if limit, err := size(); err != nil || offset+end > limit {
+		if limit, err := source.Size(); err != nil {
+			return record{}, err
+		} else if offset+end > limit {
 			return record{}, fmt.Errorf("it ends outside its file: %w", disk.ErrCorrupt)
 		}
 		data = make([]byte, end)

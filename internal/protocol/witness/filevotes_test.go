@@ -7,16 +7,12 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // A witness signs statements, loses power before its ledger is synced, and comes back so late that
-// it jumps. The statements are in its record, and nowhere else on its disk. It does not put them in
-// the hole that the jump leaves, and settle drops their votes, because the head has passed them.
+// it jumps. The statements are in its record, and nowhere else on its disk. They must get into
+// the ledger before settle drops their votes.
 func TestBugAJumpDropsWhatTheWitnessSigned(t *testing.T) {
-	if knownbug.Open(t, "F28") {
-		return
-	}
 	for name, far := range map[string]int{"control, which replays": 512, "jumps": 20} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 4, 3)
@@ -50,5 +46,45 @@ func TestBugAJumpDropsWhatTheWitnessSigned(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// As above, but no peer gives it old statements, so it cannot tell whether its own were published.
+func TestVotesInAHoleStayUntilTheyAreFiled(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, others := n.nodes[0], n.nodes[1:]
+	w.config.Far = 20
+	signed := n.advance(n.genesis, 5, n.nodes...)
+	n.Kill(w.name)
+	head := n.advance(signed, 40, others...)
+	n.lose = func(_, to core.Peer, m wire.Message) bool {
+		switch m.(type) {
+		case *wire.Entries, *wire.Certificates:
+			return to == w.name
+		}
+		return false
+	}
+	w.disk = w.disk.Clone()
+	w.disk.Crash(nil)
+	n.start(w)
+	settle := func() {
+		w.settleAt = 0
+		n.Run(time.Minute)
+	}
+	settle()
+	if n.restart(w, w.disk); w.record.Settled != head.Number || len(w.record.votes) != 5 {
+		t.Fatalf("it has settled up to %d, and has %d votes left", w.record.Settled, len(w.record.votes))
+	}
+
+	// Their certificates are all that it needs.
+	n.lose = func(_, to core.Peer, m wire.Message) bool {
+		_, entries := m.(*wire.Entries)
+		return entries && to == w.name
+	}
+	n.Run(time.Minute)
+	n.advance(head, 1, n.nodes...)
+	settle()
+	if _, err := w.Ledger().Payload(signed.Number); err != nil || len(w.record.votes) > 0 {
+		t.Errorf("it has %d votes left, and its ledger says: %v", len(w.record.votes), err)
 	}
 }

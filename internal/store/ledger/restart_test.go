@@ -8,7 +8,6 @@ import (
 
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/ledgertest"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -28,12 +27,8 @@ func (s stateFailsOnce) Open(name string) (disk.File, error) {
 }
 
 // A ledger that keeps 100 ms, and has pruned before, fails once to read its state. Nothing is damaged.
-// It starts from nothing, takes itself for new when it jumps to the head, and gives up all
-// but the last SaveEvery statements. Nothing below the floor is ever served or fetched again.
+// It must not take itself for new, and give up all but the last SaveEvery statements when it jumps.
 func TestBugOneFailedReadGivesUpAllRetainedHistory(t *testing.T) {
-	if knownbug.Open(t, "F16") {
-		return
-	}
 	g := ledgertest.New(testnet.New(4, 3))
 	g.Grow(150)
 	for name, fail := range map[string]bool{"control": false, "one failed read": true} {
@@ -62,11 +57,8 @@ func TestBugOneFailedReadGivesUpAllRetainedHistory(t *testing.T) {
 
 // A jump's records are written, and the process is killed before the state is saved. The node then
 // passes that statement in the middle of a run, and finds that it has its certificate. But that lies in a
-// segment whose successor says that no earlier one has a later statement, so pruning deletes it too soon.
+// segment whose successor says that no earlier one has a later statement, so it must be stored again.
 func TestBugPruningDeletesACertificateAboveTheFloor(t *testing.T) {
-	if knownbug.Open(t, "F29") {
-		return
-	}
 	g := ledgertest.New(testnet.New(4, 3))
 	g.Grow(150)
 	const target = 100

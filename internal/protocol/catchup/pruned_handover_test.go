@@ -3,19 +3,14 @@ package catchup
 import (
 	"testing"
 	"time"
-
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // docs/disks.md: "Whatever the limits, it keeps its last 600 statements, every roster, and every
 // handover with its proofs. A new node or client can start from it alone."
 //
-// A jump verifies each handover on its way, and stores only the roster. A node with limits then
+// A jump verifies each handover on its way, and must store it then: a node with limits
 // raises its floor past them, and below the floor nothing is ever fetched.
 func TestBugANodeWithLimitsThatJumpsHasNoHandovers(t *testing.T) {
-	if knownbug.Open(t, "F27") {
-		return
-	}
 	for name, joinsAt := range map[string]uint64{"control": 240, "joined after the handovers": 0} {
 		t.Run(name, func(t *testing.T) {
 			w, first := newWorld(t, 0, 240), sample().Tips[0].Roster

@@ -9,12 +9,10 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // An evictingDisk fails one sync of the ledger's history. Linux then takes the pages that it could
 // not write for clean, so it may drop them at any time, and a read then gives what the disk holds.
-// A [disk.Memory] keeps such pages for ever.
 type evictingDisk struct {
 	*disk.Memory
 	failNext bool // sync of history
@@ -50,13 +48,9 @@ func (f evictingFile) Sync() error {
 	return syscall.EIO
 }
 
-// After a failed sync, segment.syncTo reads the doubted bytes back and writes them again, and never
-// checks what it has read. So it makes zeros durable, and reports success. The witness then
-// says Held, and drops its votes.
+// What is read back after a failed sync may be zeros. If those were made durable, the witness
+// would say Held, and drop its votes.
 func TestBugASyncAfterAFailedOneConfirmsWhatIsGone(t *testing.T) {
-	if knownbug.Open(t, "F15") {
-		return
-	}
 	for name, evict := range map[string]bool{"control": false, "evicted": true} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 1, 1)

@@ -6,17 +6,13 @@ import (
 
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
 // While its state cannot be saved, say for lack of room for a second copy of a large zone, a ledger
 // goes on until maxUnindexed places wait. Then it refuses every write, and tells the operator to make
-// room. But only a write that succeeds starts a save. So neither room nor a restart ever helps.
+// room. So a write that is refused must start a save too.
 func TestBugALedgerThatCouldNotSaveNeverWritesAgain(t *testing.T) {
-	if knownbug.Open(t, "F73") {
-		return
-	}
 	for name, most := range map[string]uint64{"control": 400_000, "until it refuses": 600_000} {
 		t.Run(name, func(t *testing.T) {
 			network, m := testnet.New(4, 3), new(disk.Memory)

@@ -1,0 +1,85 @@
+package ledger_test
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/ledgertest"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// A smallDisk refuses to let its files grow beyond so many bytes in all.
+type smallDisk struct {
+	*disk.Memory
+	room int64
+}
+
+type smallFile struct {
+	disk.File
+	d *smallDisk
+}
+
+func (d *smallDisk) used() (total int64) {
+	for _, name := range testnet.Must(d.List()) {
+		total += testnet.Must(testnet.Must(d.Open(name)).Size())
+	}
+	return total
+}
+
+func (d *smallDisk) Create(name string) (disk.File, error) {
+	f, err := d.Memory.Create(name)
+	return smallFile{f, d}, err
+}
+
+func (f smallFile) WriteAt(p []byte, offset int64) (int, error) {
+	if more := offset + int64(len(p)) - testnet.Must(f.Size()); more > 0 && f.d.used()+more > f.d.room {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(p, offset)
+}
+
+// The disk is full, so its operator sets a lower limit and restarts the node.
+func TestAFullDiskCanBePruned(t *testing.T) {
+	g := ledgertest.New(testnet.New(4, 3))
+	g.Grow(6)
+	g.Handover()
+	g.Grow(693)
+	for name, free := range map[string]int64{"quite full": 0, "no room for the state": 3000} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := &smallDisk{new(disk.Memory), 1 << 30}
+			open := func(fsys disk.FS, age time.Duration) *ledger.Ledger {
+				return testnet.Must(ledger.Open(fsys, g.Tips[0].Roster, ledger.Config{SaveEvery: 8, Limits: ledger.Limits{Age: age}}))
+			}
+			l := open(d, 620*time.Millisecond)
+			check(t, errors.Join(g.Publish(l, 600), l.Sync()))
+			d.room = d.used() + free
+
+			// The power may fail at any step, and the handover must outlast that.
+			r := testnet.Must(ledger.Open(d.Clone(), g.Tips[0].Roster, ledger.Config{}))
+			want := testnet.Must(r.ProveTree(600, 7))
+			d.OnWrite(func(disk.Op) disk.Fault {
+				cut := d.Clone()
+				cut.Crash(nil)
+				again := open(cut, 20*time.Millisecond)
+				check(t, g.Publish(again, again.Head().Number+min(1, 700-again.Head().Number)))
+				_, err1 := again.Payload(7)
+				_, err2 := again.FrontierAt(again.Head().Number - 8)
+				proof, err3 := again.ProveTree(again.Head().Number, 7)
+				if err := errors.Join(err1, err2, err3); err != nil || proof[0] != want[0] || again.Head().Number < 600 {
+					t.Fatalf("after a power cut it is at %d: %v", again.Head().Number, err)
+				}
+				return disk.Works
+			})
+			l = open(d, 20*time.Millisecond)
+			check(t, errors.Join(g.Publish(l, 700), l.Sync()))
+			if used := d.used(); used > d.room/4 {
+				t.Errorf("it still takes %d bytes of %d", used, d.room)
+			}
+		})
+	}
+}
