@@ -45,7 +45,7 @@ After the handover, move it over the old file, which destroys the retired keys.`
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), line)
-			cmd.PrintErrf("The next keys are in %s.\n%s\n", c.NextKeyFile(), advice)
+			cmd.PrintErrf("The next keys are in %s. Back them up.\n%s\n", c.NextKeyFile(), advice)
 			return nil
 		},
 	}

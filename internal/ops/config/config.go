@@ -104,7 +104,7 @@ func Write[C Witness | Replica](path string, c *C) error {
 	if err := toml.NewEncoder(&text).Encode(c); err != nil {
 		return err
 	}
-	return os.WriteFile(path, text.Bytes(), 0o644)
+	return WritePublic(path, text.Bytes())
 }
 
 func read[C any](path string, parse func(text, dir string) (*C, error)) (*C, error) {

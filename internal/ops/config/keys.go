@@ -127,18 +127,6 @@ func ReadToken(path string) (string, error) {
 	})
 }
 
-// WriteSecret writes a new file that only its owner can read. It never replaces one.
-func WriteSecret(path, text string) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s exists, and a secret is never overwritten: choose another folder", path)
-	} else if err != nil {
-		return err
-	}
-	_, err = f.WriteString(text + "\n")
-	return errors.Join(err, f.Sync(), f.Close())
-}
-
 func readSecret[T any](path string, parse func(string) (T, error)) (secret T, err error) {
 	info, err := os.Stat(path)
 	if err != nil {

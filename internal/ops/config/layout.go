@@ -169,7 +169,7 @@ func (n *Network) configure(p Plan, authorities []string) error {
 
 // CreateAuthority writes a new authority.key and token in dir, and returns the key as a roster has it.
 func CreateAuthority(dir, origin string, source KeySource) (verifier string, err error) {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := MakeFolder(dir); err != nil {
 		return "", err
 	}
 	if verifier, err = source.Create(filepath.Join(dir, "authority.key"), origin); err != nil {
@@ -186,7 +186,7 @@ func CreateWitness(dir, name, country string) (*WitnessKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := MakeFolder(dir); err != nil {
 		return nil, err
 	}
 	if err := key.Write(filepath.Join(dir, "witness.key")); err != nil {

@@ -57,7 +57,7 @@ func (e *exam) checkDisk(ctx context.Context) Finding {
 		if f.Verdict = Note; days < noDays || free < noSpace {
 			f.Verdict = Bad
 		}
-		return f.fix("make room, or limit its history with [keep] in its configuration; pruning needs room for one more copy of the zone")
+		return f.fix("make room, or limit its history with [keep] in its configuration")
 	case took > slowSync:
 		f.Verdict = Note
 		return f.fix("use a faster disk: every signature waits for a sync")

@@ -2,6 +2,7 @@ package setup
 
 import (
 	"archive/tar"
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -25,8 +26,14 @@ const (
 	firstZone     = "first.zone"
 )
 
-// replicaFiles is all that one replica passes to another. Its data is not among them.
-var replicaFiles = []string{"authority.key", "authority.key.next", "token", "roster", "roster.now", firstZone, replicaConfig}
+// replicaFiles, namedFiles and the configuration are all that one replica passes to another.
+// Its data is not among them.
+var replicaFiles = []string{"authority.key", "authority.key.next", "token", "roster", "roster.now", firstZone}
+
+// namedFiles returns the settings that name further files, by the names of those in an export.
+func namedFiles(c *config.Replica) map[string]*string {
+	return map[string]*string{"tsig.key": &c.Primary.Key, "tls.crt": &c.HTTPS.Certificate, "tls.key": &c.HTTPS.Key}
+}
 
 // A Log is what the first replica begins with.
 type Log struct {
@@ -64,18 +71,20 @@ func (m Machine) Authority(ctx context.Context, log Log) (roster *cosign.Roster,
 		if exists(filepath.Join(dir, replicaConfig)) {
 			return fmt.Errorf("%s has a replica already: start it with systemctl, and never begin a new log to end an outage", dir)
 		}
-		verifier, err := config.CreateAuthority(dir, log.Origin, log.Key)
-		if err != nil {
-			return err
-		}
-		if roster, err = log.roster(verifier); err != nil {
-			return err
-		}
-		if err := errors.Join(m.pin(filepath.Join(dir, "roster"), roster), writePublic(filepath.Join(dir, firstZone), text)); err != nil {
-			return err
-		}
-		m.say("Back up %s: the log cannot go on without it.", filepath.Join(dir, "authority.key"))
-		return config.Write(filepath.Join(dir, replicaConfig), &config.Replica{Node: log.Node, Token: "token", Zone: firstZone})
+		return allOrNone(dir, func() error {
+			verifier, err := config.CreateAuthority(dir, log.Origin, log.Key)
+			if err != nil {
+				return err
+			}
+			if roster, err = log.roster(verifier); err != nil {
+				return err
+			}
+			if err := errors.Join(m.pin(filepath.Join(dir, "roster"), roster), config.WritePublic(filepath.Join(dir, firstZone), text)); err != nil {
+				return err
+			}
+			m.say("Back up %s: the log cannot go on without it.", filepath.Join(dir, "authority.key"))
+			return config.Write(filepath.Join(dir, replicaConfig), &config.Replica{Node: log.Node, Token: "token", Zone: firstZone})
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -89,24 +98,40 @@ func (m Machine) Export(w io.Writer) error {
 		return fmt.Errorf("%s has no replica", m.Dir("authority"))
 	}
 	return m.asService("authority", func(dir string) error {
+		c, err := config.ReadReplica(filepath.Join(dir, replicaConfig))
+		if err != nil {
+			return err
+		}
 		archive := tar.NewWriter(w)
 		for _, name := range replicaFiles {
-			data, err := os.ReadFile(filepath.Join(dir, name))
-			if errors.Is(err, fs.ErrNotExist) {
-				continue
-			}
-			if err == nil {
-				err = archive.WriteHeader(&tar.Header{Name: name, Mode: 0o600, Size: int64(len(data))})
-			}
-			if err == nil {
-				_, err = archive.Write(data)
-			}
-			if err != nil {
+			if err := addFile(archive, name, filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 		}
+		for name, path := range namedFiles(c) {
+			if *path == "" {
+				continue
+			}
+			if err := addFile(archive, name, *path); err != nil {
+				return err
+			}
+		}
+		if err := addFile(archive, replicaConfig, filepath.Join(dir, replicaConfig)); err != nil {
+			return err
+		}
 		return archive.Close()
 	})
+}
+
+func addFile(archive *tar.Writer, name, path string) error {
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = archive.WriteHeader(&tar.Header{Name: name, Mode: 0o600, Size: int64(len(data))})
+	}
+	if err == nil {
+		_, err = archive.Write(data)
+	}
+	return err
 }
 
 // Replica makes a further replica of an export, at an address of its own, and starts it.
@@ -115,10 +140,11 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 	if err := config.CheckAddress(address); err != nil {
 		return err
 	}
-	files := map[string][]byte{}
+	var c config.Replica
+	files, named := map[string][]byte{}, namedFiles(&c)
 	for archive := tar.NewReader(export); files[replicaConfig] == nil; { // which comes last
 		header, err := archive.Next()
-		if err == nil && slices.Contains(replicaFiles, header.Name) {
+		if err == nil && (slices.Contains(replicaFiles, header.Name) || named[header.Name] != nil || header.Name == replicaConfig) {
 			files[header.Name], err = io.ReadAll(archive)
 		}
 		if err != nil {
@@ -129,22 +155,33 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 	if _, err := io.Copy(io.Discard, export); err != nil {
 		return err
 	}
-	var c config.Replica
 	if _, err := toml.Decode(string(files[replicaConfig]), &c); err != nil {
 		return err
 	}
 	delete(files, replicaConfig)
+	for name, path := range named {
+		if filepath.IsAbs(*path) && exists(m.path(*path)) { // this machine has its own
+			delete(files, name)
+		} else if files[name] != nil {
+			*path = name
+		}
+	}
+	if files["tls.crt"] != nil {
+		m.say("The TLS certificate is the original's. Unless it is for this machine's name too, replace tls.crt and tls.key.")
+	}
 	c.Listen, c.Advertise = config.Endpoints(address)
 	if c.HTTP = cmp.Or(http, c.HTTP); !slices.Contains(c.Authorities, address) {
 		m.say(`%s is not one of %v. It will take part once "halden replica add" has added it.`, address, c.Authorities)
 		c.Authorities = append(c.Authorities, address)
 	}
 	err := m.asService("authority", func(dir string) error {
-		if exists(filepath.Join(dir, replicaConfig)) || exists(filepath.Join(dir, "authority.key")) {
+		// The configuration comes last, so a run that was cut short can be made again with the same key.
+		key, err := os.ReadFile(filepath.Join(dir, "authority.key"))
+		if exists(filepath.Join(dir, replicaConfig)) || !errors.Is(err, fs.ErrNotExist) && !bytes.Equal(key, files["authority.key"]) {
 			return fmt.Errorf("%s has a replica already", dir)
 		}
 		for name, data := range files {
-			if err := os.WriteFile(filepath.Join(dir, name), data, 0o600); err != nil {
+			if err := config.WritePrivate(filepath.Join(dir, name), data); err != nil {
 				return err
 			}
 		}

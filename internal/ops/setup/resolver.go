@@ -50,14 +50,14 @@ func (m Machine) Resolver(ctx context.Context, trust Trust, unbound bool) error 
 	if _, err := config.ReadRoster(filepath.Join(dir, "roster.txt")); err != nil {
 		return err
 	}
-	if err := writePublic(filepath.Join(dir, "resolver.env"), fmt.Appendf(nil, "SERVERS=%s\n", strings.Join(trust.Servers, ","))); err != nil {
+	if err := config.WritePublic(filepath.Join(dir, "resolver.env"), fmt.Appendf(nil, "SERVERS=%s\n", strings.Join(trust.Servers, ","))); err != nil {
 		return err
 	}
 	if err := m.start(ctx, "resolver", resolverReady, "serving", "the zone is verified"); err != nil || !unbound {
 		return err
 	}
 
-	if err := writePublic(filepath.Join(unboundDir, "halden.conf"), snippet); err != nil || m.Root != "" {
+	if err := config.WritePublic(filepath.Join(unboundDir, "halden.conf"), snippet); err != nil || m.Root != "" {
 		return err
 	}
 	// That service would send every question around the local copy. Only Debian has it.

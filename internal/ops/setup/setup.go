@@ -16,6 +16,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -23,6 +24,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/internal/ops/config"
 )
 
 // A Machine is where a node is set up.
@@ -79,7 +81,7 @@ func (m Machine) makeDir(dir string) error {
 		return errors.New("run this as root")
 	}
 	defer syscall.Umask(syscall.Umask(0o022)) // the service must get through to it
-	return os.MkdirAll(dir, 0o755)
+	return config.MakeFolder(dir)
 }
 
 // run runs a program of the system, unless the machine is only a folder.
@@ -182,15 +184,31 @@ func findRoster(ctx context.Context, server, id string) (*cosign.Roster, error) 
 
 // pin writes a roster to a file that has none, or has the same.
 func (m Machine) pin(path string, r *cosign.Roster) error {
-	if old, err := os.ReadFile(path); err == nil && !bytes.Equal(old, r.Bytes()) {
+	if old, err := os.ReadFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if len(old) > 0 && !bytes.Equal(old, r.Bytes()) {
 		return fmt.Errorf("%s is another roster: if you mean to stop trusting it, move it and the node's data away first", path)
 	}
 	m.say("Trusting roster %d of %s, with the id %v", r.Generation, r.Origin, r.ID())
-	return writePublic(path, r.Bytes())
+	return config.WritePublic(path, r.Bytes())
 }
 
-func writePublic(path string, data []byte) error {
-	return errors.Join(os.WriteFile(path+".new", data, 0o644), os.Chmod(path+".new", 0o644), os.Rename(path+".new", path))
+// allOrNone calls write, and if that fails takes away what it has added to dir. Those are
+// keys that nobody has seen, and they would stand in the way of the next try.
+func allOrNone(dir string, write func() error) error {
+	before, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	if err = write(); err != nil {
+		after, _ := os.ReadDir(dir)
+		for _, e := range after {
+			if !slices.ContainsFunc(before, func(old fs.DirEntry) bool { return old.Name() == e.Name() }) {
+				os.RemoveAll(filepath.Join(dir, e.Name()))
+			}
+		}
+	}
+	return err
 }
 
 func exists(path string) bool {

@@ -28,7 +28,7 @@ func (m Machine) Witness(ctx context.Context, trust Trust, create func(dir strin
 		file := filepath.Join(dir, "witness.toml")
 		fresh := !exists(file)
 		if fresh {
-			if err := create(dir); err != nil {
+			if err := allOrNone(dir, func() error { return create(dir) }); err != nil {
 				return err
 			}
 		} else {
@@ -89,5 +89,5 @@ func (m Machine) fetchPresent(ctx context.Context, c *config.Node, servers []str
 		return fmt.Errorf("%w\nIf the log has not begun, leave out --server", err)
 	}
 	m.say("Roster %d is in office.", present.Generation)
-	return writePublic(c.LaterRosterFile(), present.Bytes())
+	return config.WritePublic(c.LaterRosterFile(), present.Bytes())
 }

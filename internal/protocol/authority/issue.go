@@ -2,7 +2,9 @@ package authority
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -98,6 +100,9 @@ func (r *Replica) issue(tick int64) {
 	} else if top.Number == 0 && len(r.zone) > 0 {
 		r.begin()
 		return
+	} else if top.Number == 0 && r.noZone != nil {
+		r.complain("the log has not begun after all: put back the first zone, and restart this replica", "error", r.noZone)
+		return
 	}
 	batch, inline := p.batch, append(changesOf(p.segments), p.piggybacked...)
 	inlineData, _ := queue.Join(inline)
@@ -164,7 +169,10 @@ func (r *Replica) loadZone() (err error) {
 	if r.config.Zone == nil || r.ledger.Head().Number > 0 {
 		return nil
 	}
-	if r.zone, err = r.config.Zone(); err != nil {
+	if r.zone, err = r.config.Zone(); errors.Is(err, fs.ErrNotExist) && (r.config.Rebuild || r.config.Later != nil) {
+		r.noZone = err // its operator says that the log has begun
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("loading the zone: %w", err)
 	}
 	if err := r.config.Policy.CheckZone(r.env.Work, r.zone); err != nil {
