@@ -132,6 +132,7 @@ func (s *Summary) witness(w node.WitnessStatus) {
 	s.history(w.Disk, w.Catchup)
 	s.common(w.Evidence, w.ClockOffset, w.Transport)
 	s.troubleIf(w.Obstacle != "", "It cannot sign (%s): %s.", w.Obstacle, cmp.Or(advice[w.Obstacle], "see its log"))
+	s.troubleIf(!w.Serving, "It serves no readers, for it has not caught up with the log.")
 	s.troubleIf(w.Trouble != "", "The disk says: %s", w.Trouble)
 	s.troubleIf(w.Alarm, "A statement has had no certificate for %v: the network has stalled, or this witness is cut off from it.", w.PendingFor.Round(time.Second))
 }
@@ -169,6 +170,7 @@ func (s *Summary) replica(r node.ReplicaStatus) {
 	s.history(r.Disk, r.Catchup)
 	s.common(r.Evidence, time.Duration(r.ClockOffsetMS)*time.Millisecond, r.Transport)
 	s.troubleIf(r.Leader == "", "There is no leader: it takes a majority of the replicas.")
+	s.troubleIf(!r.Serving, "It serves no readers, for it has not caught up or is no member. If all replicas say so, the log has stopped: see their logs.")
 	s.troubleIf(r.StalledMS > 3000, "Statement %d has waited %d s.", r.Head+1, r.StalledMS/1000)
 	s.troubleIf(margin < 0, "Too few witnesses can sign: the status page shows which are absent.")
 	s.troubleIf(margin == 0, "There is no margin: the log stops if one more witness does. The status page shows which are absent.")

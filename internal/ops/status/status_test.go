@@ -8,7 +8,10 @@ import (
 var cases = []struct{ json, want string }{
 	{`{"role":"witness","name":"w","refusals":{"stale":2,"forged":1}}`, "1 forged, 2 stale"},
 	{`{"role":"witness","syncs":4,"sync_time_ns":8000000}`, "a sync takes 2ms"},
-	{`{"role":"witness"}`, "All is well."},
+	{`{"role":"witness","serving":true}`, "All is well."},
+	{`{"role":"witness"}`, "! It serves no readers"},
+	{`{"role":"authority","leader":"@a","threshold":7,"witnesses":{"able":9},"serving":true}`, "All is well."},
+	{`{"role":"authority","leader":"@a","threshold":7,"witnesses":{"able":9}}`, "! It serves no readers"},
 	{`{"role":"witness","obstacle":"not_listed"}`, "! It cannot sign (not_listed): the roster"},
 	{`{"role":"witness","clock_offset_ns":-4000000000}`, "! The clock is off"},
 	{`{"role":"witness","evidence":1}`, "! THERE IS PROOF"},
