@@ -71,7 +71,7 @@ func open(c *config.Node, who transport.Config, hooks Hooks) (_ *node, err error
 	if n.folder, err = disk.OpenFolder(c.Data); err != nil {
 		return nil, err
 	}
-	if n.listener, err = net.Listen("tcp", c.HTTP); err != nil {
+	if n.listener, err = (&net.ListenConfig{Control: limitUnsent}).Listen(context.Background(), "tcp", c.HTTP); err != nil {
 		return nil, fmt.Errorf("cannot listen for clients: %w", err)
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel}))

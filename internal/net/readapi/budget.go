@@ -1,8 +1,10 @@
 package readapi
 
 import (
+	"context"
 	"io"
 	"net/http"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -47,7 +49,7 @@ const (
 type budget struct {
 	limits   Limits
 	requests atomic.Int64
-	large    chan struct{}
+	large    *turns
 	time     *rate.Limiter
 	wants    *rate.Limiter
 }
@@ -55,7 +57,7 @@ type budget struct {
 func newBudget(l Limits) *budget {
 	return &budget{
 		limits: l,
-		large:  make(chan struct{}, l.Large),
+		large:  newTurns(l.Large),
 		time:   rate.NewLimiter(rate.Limit(l.Cores*1e6), burst),
 		wants:  rate.NewLimiter(20, 20),
 	}
@@ -64,8 +66,8 @@ func newBudget(l Limits) *budget {
 // A request is an HTTP request with its share of the budget.
 type request struct {
 	*http.Request
-	budget  *budget
-	isLarge bool
+	budget *budget
+	turn   *turn // nil unless it is large
 }
 
 // admit returns a request that must be released, even with an error.
@@ -79,8 +81,8 @@ func (b *budget) admit(hr *http.Request) (*request, error) {
 
 func (r *request) release() {
 	r.budget.requests.Add(-1)
-	if r.isLarge {
-		<-r.budget.large
+	if r.turn != nil {
+		r.turn.release()
 	}
 }
 
@@ -99,29 +101,38 @@ func (b *budget) owe(cost int) { b.time.ReserveN(time.Now(), cost) }
 
 // enlarge waits for a turn at making a large response.
 func (r *request) enlarge() error {
-	if r.isLarge {
+	if r.turn != nil {
 		return nil
 	}
-	select {
-	case r.budget.large <- struct{}{}:
-		r.isLarge = true
-		return nil
-	case <-r.Context().Done():
-	case <-time.After(longestQueue):
+	ctx, cancel := context.WithTimeout(r.Context(), longestQueue)
+	defer cancel()
+	if r.turn = r.budget.large.take(ctx, r.address()); r.turn == nil {
+		return errBusy
 	}
-	return errBusy
+	return nil
 }
 
-// writer returns where to write a response of about size bytes. A reader that
-// takes under 250 kB a second loses it, or a few could hold every turn for ever.
-func (r *request) writer(w http.ResponseWriter, size int) io.Writer {
-	deadline := time.Now().Add(10*time.Second + time.Duration(size)*4*time.Microsecond)
-	_ = http.NewResponseController(w).SetWriteDeadline(deadline) // only a recorder has none
-	if size <= largeSize {
-		r.budget.owe(size / bytesAMicrosecond)
-		return w
+// address returns whom a request is charged to. One machine may have 64 bits of IPv6 addresses.
+func (r *request) address() string {
+	from, _ := netip.ParseAddrPort(r.RemoteAddr)
+	address := from.Addr().Unmap()
+	prefix, _ := address.Prefix(min(address.BitLen(), 64))
+	return prefix.String()
+}
+
+// writer returns where to write a response of about size bytes, and what to call after that.
+// A reader that takes under 250 kB a second loses it, as does one that loses its turn.
+func (r *request) writer(w http.ResponseWriter, size int) (_ io.Writer, done func()) {
+	setDeadline := func(at time.Time) { _ = http.NewResponseController(w).SetWriteDeadline(at) } // only a recorder has none
+	setDeadline(time.Now().Add(10*time.Second + time.Duration(size)*4*time.Microsecond))
+	if r.turn != nil {
+		return meteredWriter{w, r}, r.turn.watch(func() { setDeadline(time.Now()) })
 	}
-	return meteredWriter{w, r}
+	if size > largeSize {
+		return meteredWriter{w, r}, func() {}
+	}
+	r.budget.owe(size / bytesAMicrosecond)
+	return w, func() {}
 }
 
 // A meteredWriter pays for a large response as it goes.
@@ -134,7 +145,7 @@ func (m meteredWriter) Write(data []byte) (written int, err error) {
 	for len(data) > 0 && err == nil {
 		n := min(len(data), largeSize)
 		if err = m.r.spend(n / bytesAMicrosecond); err == nil {
-			n, err = m.w.Write(data[:n])
+			n, err = m.timed(data[:n])
 			written, data = written+n, data[n:]
 		}
 	}
@@ -143,4 +154,13 @@ func (m meteredWriter) Write(data []byte) (written int, err error) {
 		m.r.budget.owe(min(cost, burst))
 	}
 	return written, err
+}
+
+// timed lets the request's turn see how long its reader keeps a write waiting.
+func (m meteredWriter) timed(data []byte) (int, error) {
+	if t := m.r.turn; t != nil {
+		t.writing.Store(new(time.Now()))
+		defer t.writing.Store(nil)
+	}
+	return m.w.Write(data)
 }

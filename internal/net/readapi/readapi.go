@@ -160,12 +160,20 @@ func (a *api) handle(e endpoint) http.HandlerFunc {
 			return
 		}
 		header.Set("Content-Type", answer.kind)
-		// A failed write means that the reader has gone, so there is no one to tell.
-		if out := r.writer(w, len(answer.body)+answer.size); answer.stream != nil {
-			_, _ = answer.stream.WriteTo(out)
-		} else {
+		out, done := r.writer(w, len(answer.body)+answer.size)
+		defer done()
+		if answer.stream == nil {
 			header.Set("Content-Length", strconv.Itoa(len(answer.body)))
-			_, _ = out.Write(answer.body)
+			_, _ = out.Write(answer.body) // if that fails, the length shows it
+			return
+		}
+		// A stream has no length, so one that fails must not be ended as if it were whole.
+		// HTTP/1.0 has no way to show the difference.
+		if !hr.ProtoAtLeast(1, 1) {
+			header.Set("Cache-Control", never)
+		}
+		if _, err := answer.stream.WriteTo(out); err != nil {
+			panic(http.ErrAbortHandler)
 		}
 	}
 }

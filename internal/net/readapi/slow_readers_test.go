@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"halden.example/halden/internal/net/readapi"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/snapshot"
 )
@@ -35,9 +34,7 @@ func logOfMegabytes(size int) *testlog.Log {
 // A stranger asks for the snapshot of a zone like the root, and reads nothing. That is no
 // flood: it opens each connection anew every 20 s, and sends 320 bytes on it.
 func TestBugReadersThatReadNothingShutOutOthers(t *testing.T) {
-	if knownbug.Open(t, "F75") {
-		return
-	}
+	t.Parallel()
 	for _, c := range []struct {
 		name        string
 		limits      readapi.Limits
@@ -83,9 +80,6 @@ func TestBugReadersThatReadNothingShutOutOthers(t *testing.T) {
 
 // A node that is told to stop ends its requests' context, and gives them a second to finish.
 func TestBugAStoppingNodeCutsASnapshotShortAndLetsCachesKeepIt(t *testing.T) {
-	if knownbug.Open(t, "F50") {
-		return
-	}
 	for name, stops := range map[string]bool{"control: it runs on": false, "it stops": true} {
 		t.Run(name, func(t *testing.T) {
 			running, stop := context.WithCancel(t.Context())
@@ -107,5 +101,15 @@ func TestBugAStoppingNodeCutsASnapshotShortAndLetsCachesKeepIt(t *testing.T) {
 				t.Errorf("a complete answer of %d bytes, with status %d and %q: %v", len(body), response.StatusCode, response.Header.Get("Cache-Control"), err)
 			}
 		})
+	}
+}
+
+// Under HTTP/1.0, a stream that breaks off looks whole.
+func TestNoStreamIsKeptUnderHTTP10(t *testing.T) {
+	request, answer := httptest.NewRequest("GET", "/snapshot/1", nil), httptest.NewRecorder()
+	request.ProtoMinor = 0
+	testlog.Handler(logOfMegabytes(1).Config()).ServeHTTP(answer, request)
+	if cache := answer.Header().Get("Cache-Control"); answer.Code != http.StatusOK || cache != "no-store" {
+		t.Errorf("status %d, and %q", answer.Code, cache)
 	}
 }
