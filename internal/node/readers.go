@@ -1,11 +1,10 @@
 package node
 
 import (
-	"container/list"
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 
 	"golang.org/x/time/rate"
@@ -17,24 +16,29 @@ import (
 // Every request without a valid token waits for a turn, whatever its URL, so only so many
 // goroutines ever compete with the machine's. And a connection is always accepted: when
 // there are too many, the reader that has been idle the longest is closed. One that
-// has shown a token is no reader's, and is never closed for that.
+// has shown a token is no reader's, and is closed only to make room for that token's others.
 type readerLimiter struct {
 	isSubmitter func(*http.Request) bool
 	turns       *rate.Limiter
 	most        int // connections of readers
 
 	mu      sync.Mutex
-	order   list.List // of readers' connections, the longest still at the front
-	readers map[net.Conn]*list.Element
+	readers *connections
+	tokens  map[string]*connections // by the token's secret, while it has any
+	holders map[net.Conn]string     // the secret that each of those connections last showed
 }
+
+// tokenConnections is the most connections that one token keeps open at a replica.
+const tokenConnections = 2048
 
 // readerRequests is the requests a second that a replica takes from readers. At about
 // 100 µs each, that is the two cores of [readapi.ReplicaLimits].
 const readerRequests = 20_000
 
-func newReaderLimiter(connections, requestsPerSecond int, isSubmitter func(*http.Request) bool) *readerLimiter {
+func newReaderLimiter(most, requestsPerSecond int, isSubmitter func(*http.Request) bool) *readerLimiter {
 	return &readerLimiter{
-		isSubmitter: isSubmitter, most: connections, readers: map[net.Conn]*list.Element{},
+		isSubmitter: isSubmitter, most: most,
+		readers: newConnections(), tokens: map[string]*connections{}, holders: map[net.Conn]string{},
 		turns: rate.NewLimiter(rate.Limit(requestsPerSecond), 1+requestsPerSecond/20),
 	}
 }
@@ -50,9 +54,8 @@ func (c *readerLimiter) limit(s *http.Server) {
 	}
 	s.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if c.isSubmitter(r) {
-			c.mu.Lock()
-			c.remove(r.Context().Value(connKey{}).(net.Conn))
-			c.mu.Unlock()
+			_, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+			c.charge(r.Context().Value(connKey{}).(net.Conn), secret)
 		} else if c.turns.Wait(r.Context()) != nil {
 			panic(http.ErrAbortHandler) // the reader has gone, or the node is stopping
 		}
@@ -63,26 +66,39 @@ func (c *readerLimiter) limit(s *http.Server) {
 func (c *readerLimiter) note(conn net.Conn, state http.ConnState) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch e := c.readers[conn]; {
-	case state == http.StateNew:
-		if c.readers[conn] = c.order.PushBack(conn); len(c.readers) > c.most {
-			oldest := c.order.Front().Value.(net.Conn)
-			c.remove(oldest)
-			if secure, ok := oldest.(*tls.Conn); ok {
-				oldest = secure.NetConn() // its own Close may wait for the reader
-			}
-			oldest.Close()
-		}
-	case state == http.StateClosed || state == http.StateHijacked:
+	switch state {
+	case http.StateNew:
+		c.readers.add(conn, c.most)
+	case http.StateClosed, http.StateHijacked:
 		c.remove(conn)
-	case e != nil:
-		c.order.MoveToBack(e)
+	default:
+		c.readers.touch(conn)
 	}
 }
 
-func (c *readerLimiter) remove(conn net.Conn) {
-	if e := c.readers[conn]; e != nil {
-		c.order.Remove(e)
-		delete(c.readers, conn)
+// charge makes conn the newest of a token's connections, unless it has been closed.
+func (c *readerLimiter) charge(conn net.Conn, secret string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.remove(conn) {
+		return
 	}
+	if c.tokens[secret] == nil {
+		c.tokens[secret] = newConnections()
+	}
+	c.holders[conn] = secret
+	delete(c.holders, c.tokens[secret].add(conn, min(c.most, tokenConnections)))
+}
+
+// remove reports whether conn was anyone's.
+func (c *readerLimiter) remove(conn net.Conn) bool {
+	secret, held := c.holders[conn]
+	if !held {
+		return c.readers.remove(conn)
+	}
+	delete(c.holders, conn)
+	if c.tokens[secret].remove(conn); c.tokens[secret].order.Len() == 0 {
+		delete(c.tokens, secret)
+	}
+	return true
 }

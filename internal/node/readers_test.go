@@ -56,8 +56,8 @@ func TestReadersCannotDelayASubmitter(t *testing.T) {
 	}
 	submit(dial())
 	submit(early)
-	if c.mu.Lock(); len(c.readers) > most {
-		t.Errorf("readers hold %d connections", len(c.readers))
+	if c.mu.Lock(); c.readers.order.Len() > most {
+		t.Errorf("readers hold %d connections", c.readers.order.Len())
 	}
 	c.mu.Unlock()
 	if _, err := readers[1].Read(make([]byte, 1)); err != io.EOF {

@@ -63,8 +63,8 @@ func ParseEdits(r io.Reader) ([]snapshot.Edit, error) {
 		}
 		if n := len(edits) - 1; n >= 0 && extends(edits[n], e) {
 			edits[n].Records = append(edits[n].Records, e.Records...)
-		} else {
-			edits = append(edits, e)
+		} else if edits = append(edits, e); len(edits) > snapshot.MaxEdits {
+			return nil, snapshot.ErrTooManyEdits
 		}
 	}
 	if err := lines.Err(); err != nil {

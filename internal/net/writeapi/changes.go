@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"io"
 	"log/slog"
 	"mime"
 	"net/http"
@@ -40,7 +41,10 @@ func (s Server) postChange(r *http.Request, by bearer) (any, error) {
 	if err := checkKey(key); err != nil {
 		return nil, err
 	}
-	body, err := readBody(r, cosign.MaxBatch)
+	body, err := readBody(r, by.maxBody())
+	if statusOf(err) == http.StatusRequestEntityTooLarge {
+		_, _ = io.CopyN(io.Discard, r.Body, cosign.MaxBatch) // or the sender may not get to read the refusal
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -107,12 +107,15 @@ func (s Server) forBearers(h func(*http.Request, bearer) (any, error)) handler {
 		if err != nil {
 			return nil, err
 		}
-		if r.ContentLength < 0 || r.ContentLength > heavyBody {
+		heavy := r.ContentLength < 0 || r.ContentLength > heavyBody
+		if heavy || by.limited() {
 			release, err := s.reserve(r, by)
 			if err != nil {
 				return nil, err
 			}
 			defer release()
+		}
+		if heavy {
 			procs.Expect(procs.Heavy)
 		}
 		return h(r, by)
@@ -121,10 +124,11 @@ func (s Server) forBearers(h func(*http.Request, bearer) (any, error)) handler {
 
 // reserve waits until the heavy bodies of one token that are in memory, with r's, take at most
 // [cosign.MaxBatch]. So one submitter can neither exhaust the replica's memory nor hold up another.
+// A limited token is charged for every body, and for all that it may grow to.
 func (s Server) reserve(r *http.Request, by bearer) (release func(), err error) {
 	size := int64(cosign.MaxBatch)
 	if r.ContentLength >= 0 {
-		size = min(size, r.ContentLength)
+		size = min(size, min(size, r.ContentLength)*int64(cosign.MaxBatch/by.maxBody()))
 	}
 	v, _ := s.room.LoadOrStore(by.label, semaphore.NewWeighted(cosign.MaxBatch))
 	room := v.(*semaphore.Weighted)

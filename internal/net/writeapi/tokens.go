@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/fsm"
@@ -25,6 +26,21 @@ import (
 type bearer struct {
 	label string     // for the log
 	token *fsm.Token // nil for the authority itself
+}
+
+// limited reports whether the bearer may edit only some names.
+func (b bearer) limited() bool { return b.token != nil && len(b.token.Scope) > 0 }
+
+// growth bounds the bytes of memory that a byte of a change takes while it is parsed and checked.
+const growth = 128
+
+// maxBody is the largest change that the bearer may send. Only a token for the whole zone,
+// which can ruin that anyway, may send one that grows past [cosign.MaxBatch].
+func (b bearer) maxBody() int {
+	if b.limited() {
+		return cosign.MaxBatch / growth
+	}
+	return cosign.MaxBatch
 }
 
 // No token can have these names.
@@ -78,7 +94,7 @@ func (b bearer) changeID(key string) [16]byte {
 // by one, or DNS servers would not notice its changes. None with a scope may add a record
 // that could stop everyone else's from reaching those servers.
 func (b bearer) allows(edits []snapshot.Edit, force bool) error {
-	if b.token == nil || len(b.token.Scope) == 0 {
+	if !b.limited() {
 		return nil
 	}
 	if force {

@@ -10,16 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
-// Any token, also one that may edit a single name, can take all of a replica's files and memory.
-// Readers may have 8 connections here, and one token gets a hundred times that.
+// Any token, also one that may edit a single name, could take all of a replica's files and memory.
+// Readers may have 8 connections here, and one token opens a hundred times that.
 func TestBugOneTokenHoldsAnyNumberOfConnections(t *testing.T) {
-	if knownbug.Open(t, "F63") {
-		return
-	}
 	const most, opened = 8, 800
 	for _, token := range []string{"wrong", "right"} {
 		t.Run(token, func(t *testing.T) {

@@ -10,17 +10,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // GET /handover and GET /handover/roster make the same call on the machine's thread, which looks at every
-// witness while a roster is proposed. Only the first is paced. A stranger can make the second as often
+// witness while a roster is proposed. Unless it is paced too, a stranger can make the second as often
 // as the 20,000 requests a second of all readers allow, and with HEAD need not even take the file.
 func TestBugStrangersTakeTheMachinesThreadByTheProposedRoster(t *testing.T) {
-	if knownbug.Open(t, "F76") {
-		return
-	}
 	for name, path := range map[string]string{"control": "/handover", "the roster": "/handover/roster"} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -9,16 +9,13 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/snapshot"
 )
 
-// docs/threat-model.md: a submitter can cost "256 MiB of bodies in memory at one replica, for
-// each token". This token may edit one name, and sends a quarter of the largest body.
+// docs/threat-model.md: a token for some names can cost 256 MiB of memory at one
+// replica. This token may edit one name, and sends a quarter of the largest body.
 func TestBugALimitedTokenTakesGigabytes(t *testing.T) {
-	if knownbug.Open(t, "F63") {
-		return
-	}
 	c, _ := newAPI(t)
 	if err := c.AddToken(t.Context(), "a", "limited", []string{"a.test."}); err != nil {
 		t.Fatal(err)
@@ -45,5 +42,21 @@ func TestBugALimitedTokenTakesGigabytes(t *testing.T) {
 				t.Errorf("a body of %d MiB took %d MiB of the heap, and was then answered with %d", len(body)>>20, (peak-before)>>20, <-status)
 			}
 		})
+	}
+}
+
+// What a body is charged must cover all that it ever allocates. These have the smallest edits and records.
+func TestNoBodyGrowsPastItsCharge(t *testing.T) {
+	size := cosign.MaxBatch / growth
+	edit := snapshot.AppendEdits(nil, []snapshot.Edit{{Op: snapshot.Remove, Name: "\x00"}})
+	for kind, part := range map[string][]byte{binaryType: edit, "text/plain": []byte("remove .\n")} {
+		body := bytes.Repeat(part, size/len(part))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		edits := testnet.Must(parseEdits(kind, body))
+		runtime.ReadMemStats(&after)
+		if took := int(after.TotalAlloc - before.TotalAlloc); took > growth*size {
+			t.Errorf("%d edits of %s took %d times their size", len(edits), kind, took/size)
+		}
 	}
 }
