@@ -133,7 +133,7 @@ func (c *Catchup) onAnswer(from core.Peer, m message) {
 	}
 	switch err := k.take(s, m); {
 	case err == nil:
-		s.strikes, k.task.done = 0, true
+		s.strikes, s.claimant, k.task.done = 0, false, true
 	case errors.Is(err, errUseless):
 		s.head, s.restUntil = min(s.head, k.number-1), now.Add(shortestRest<<min(s.strikesAt(now), 3))
 		s.strike(now)

@@ -12,6 +12,11 @@ const (
 	maxSources   = 64
 	recruitEvery = 200 * time.Millisecond
 
+	// Anyone can claim a head. So at most maxClaimants sources are there on their own word,
+	// and a new one can take only the place of such another, once in replaceEvery.
+	maxClaimants = 16
+	replaceEvery = time.Second
+
 	// What a source is expected to take until it has answered once.
 	replicaTrip  = 20 * time.Millisecond // between two replicas
 	nearTrip     = 60 * time.Millisecond
@@ -29,6 +34,7 @@ const (
 type source struct {
 	peer      core.Peer
 	unknown   bool          // its address is being looked up
+	claimant  bool          // it has only offered itself: this node has neither chosen it, nor had an answer of use
 	trip      time.Duration // from question to answer, smoothed
 	head      uint64        // what it last claimed
 	owed      int           // questions that it has not answered
@@ -67,6 +73,7 @@ type pool struct {
 	sources   []*source // at most maxSources
 	recruited time.Time // when Near was last called
 	drafted   time.Time // when random witnesses were last looked up
+	replaced  time.Time // when a claimant last took the place of another
 }
 
 // add returns the source p, new if need be, or nil if p cannot be one.
@@ -92,9 +99,36 @@ func (p *pool) add(peer core.Peer, trip time.Duration) *source {
 
 // heard notes that a peer, which is therefore connected, claims a head.
 func (p *pool) heard(peer core.Peer, head uint64) {
-	if s := p.add(peer, heardTrip); s != nil {
-		s.head, s.unknown = head, false
+	isNew := !peer.IsReplica() && !slices.ContainsFunc(p.sources, func(s *source) bool { return s.peer == peer })
+	if isNew && (peer == "" || peer == p.env.Self || !p.roomForClaimant()) {
+		return
 	}
+	if s := p.add(peer, heardTrip); s != nil {
+		s.head, s.unknown, s.claimant = head, false, s.claimant || isNew
+	}
+}
+
+// roomForClaimant reports whether there is room for one more, and may make it.
+func (p *pool) roomForClaimant() bool {
+	now := p.env.Clock.Now()
+	var oldest *source
+	claimants := 0
+	for _, s := range p.sources {
+		if !s.claimant {
+			continue
+		}
+		if claimants++; oldest == nil || s.seen.Before(oldest.seen) {
+			oldest = s
+		}
+	}
+	if claimants < maxClaimants && len(p.sources) < maxSources {
+		return true
+	}
+	if oldest == nil || now.Sub(p.replaced) < replaceEvery {
+		return false
+	}
+	p.sources, p.replaced = slices.DeleteFunc(p.sources, func(s *source) bool { return s == oldest }), now
+	return true
 }
 
 // scarce reports whether s is to be spared while others can help.
@@ -107,7 +141,7 @@ func (p *pool) ready(now time.Time, number uint64, want int, replicas bool) []*s
 		p.recruited = now
 		for _, peer := range p.config.Near() {
 			if s := p.add(peer, nearTrip); s != nil {
-				s.seen, s.unknown = now, false
+				s.seen, s.unknown, s.claimant = now, false, false
 			}
 		}
 		for _, peer := range p.config.Replicas {

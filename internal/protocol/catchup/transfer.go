@@ -21,6 +21,11 @@ const (
 	starvedAfter  = time.Second
 	hopelessAfter = 4 * time.Second
 
+	// "Too large" is a mere claim, and to act on it throws away all that has come. So three
+	// claims count only once no part has come for this long. In the last third of that time
+	// everyone is asked for the part, replicas too.
+	tooLargeAfter = starvedAfter * 3 / 2
+
 	// The number of parts is the word of one peer. If it turns out to make them far
 	// too small or too large, the transfer starts again with this many times fewer or more.
 	resizeBy = 8
@@ -47,9 +52,12 @@ type transfer struct {
 
 type part struct {
 	task
-	index    int // below [transfer.parts]
-	tooLarge int // how many peers have said so
+	index    int                // below [transfer.parts]
+	tooLarge int                // how often peers have said so
+	checked  map[core.Peer]bool // who has been asked for it since it was disputed
 }
+
+func (p *part) disputed() bool { return p.tooLarge >= 3 }
 
 func newTransfer(now time.Time, s *cosign.Statement, parts int, from *source) (*transfer, error) {
 	t := &transfer{
@@ -98,6 +106,10 @@ func (c *Catchup) giveUp(now time.Time, t *transfer) {
 // wakeTransfer fills every source's window.
 func (c *Catchup) wakeTransfer(now time.Time, t *transfer) time.Time {
 	t.open = slices.DeleteFunc(t.open, func(p *part) bool { return p.done })
+	if now.Sub(t.fed) >= tooLargeAfter && t.parts < snapshot.MaxParts && slices.ContainsFunc(t.open, (*part).disputed) {
+		t.grown, t.fed = true, now
+		t.resize(min(t.parts*resizeBy, snapshot.MaxParts))
+	}
 	t.starved = t.starved || now.Sub(t.fed) >= starvedAfter
 	for _, s := range c.pool.ready(now, t.number, min(1+t.parts/4, manySources), t.starved) {
 		limit := window
@@ -119,13 +131,17 @@ func (c *Catchup) wakeTransfer(now time.Time, t *transfer) time.Time {
 	return now.Add(lookEvery)
 }
 
-// nextPart returns a part that nobody was asked for, or else one that is overdue.
+// nextPart returns a part that nobody was asked for, or else one that is overdue or disputed.
 func (c *Catchup) nextPart(now time.Time, t *transfer, s *source) *part {
 	if t.next < t.parts {
-		t.open, t.next = append(t.open, &part{index: t.next}), t.next+1
+		t.open, t.next = append(t.open, &part{index: t.next, checked: map[core.Peer]bool{}}), t.next+1
 		return t.open[len(t.open)-1]
 	}
 	for _, p := range t.open {
+		if p.disputed() && now.Sub(t.fed) >= starvedAfter && !p.checked[s.peer] {
+			p.checked[s.peer] = true
+			return p
+		}
 		if !now.Before(p.askAt) && !c.owes(s, &p.task) {
 			p.giveUpWaiting(now)
 			return p
@@ -143,10 +159,7 @@ func (t *transfer) take(now time.Time, p *part, s *source, m message) error {
 		}
 		return errUseless
 	case len(answer.Data) == 0:
-		if p.tooLarge++; p.tooLarge == 3 && t.parts < snapshot.MaxParts {
-			t.grown = true
-			t.resize(min(t.parts*resizeBy, snapshot.MaxParts))
-		}
+		p.tooLarge++
 		return errUseless
 	}
 	if err := t.assembler.Add(p.index, answer.Data); err != nil {

@@ -11,7 +11,6 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -39,16 +38,14 @@ func (sourceChurnLiar) Receive(core.Peer, wire.Message) {}
 func (sourceChurnLiar) Wake() time.Time                 { return core.Never }
 
 // Any Pending with a certificate, asked for or not, makes its sender a source for catching up, at no fine.
-// The pool of sources holds 64 and drops the oldest, with all that was known of it. So over 64 liars that
-// take turns are for ever new, unstruck and idle. They push out the peers that answer, and get nearly all
+// If the pool of sources made room for each, over 64 liars that take turns would be for ever new,
+// unstruck and idle. They would push out the peers that answer, and get nearly all
 // the questions. They need not be near or quick, and they stay within their budgets.
 //
 // The authority is honest, and a quarter of the witnesses lie. docs/on-time.md gives a witness that comes
 // back about 5 s to sign, and says that the length of its absence does not matter.
 func TestBugLiarsThatTakeTurnsKeepAWitnessFromCatchingUp(t *testing.T) {
-	if knownbug.Open(t, "F66") {
-		return
-	}
+	t.Parallel()
 	const witnesses, liars = 400, 100
 	for name, offers := range map[string]bool{"control": false, "liars take turns": true} {
 		t.Run(name, func(t *testing.T) {

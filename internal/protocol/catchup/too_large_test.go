@@ -7,19 +7,14 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/snapshot"
 )
 
-// Three answers of "too large" for one part make a transfer throw away all that it has, start again
-// with eight times as many parts, and never shrink. Nothing checks that claim against the size of the
-// parts that have come. Three quick liars repeat it up to MaxParts, and then fall silent.
+// A transfer that believes "too large" throws away all that it has, starts again with eight times
+// as many parts, and never shrinks. Three quick liars repeat it up to MaxParts, and then fall silent.
 //
 // A node that is over Far behind does not replay meanwhile. docs/on-time.md gives it about 5 s.
 func TestBugThreeLiarsHoldAJumpForMinutes(t *testing.T) {
-	if knownbug.Open(t, "F67") {
-		return
-	}
 	liars := []core.Peer{"w1", "w2", "w3"}
 	for name, lie := range map[string]bool{"control": false, "liars": true} {
 		t.Run(name, func(t *testing.T) {
