@@ -6,7 +6,8 @@
 // the protocol relies on carries over: signatures add, a sum verifies only for
 // exactly its signers and its message, and wrong pieces can cancel. As with a
 // compressed point, the top bit of a signature must be set, and the third bit
-// negates it. The authority's Ed25519 signatures stay real.
+// negates it. Keys can cancel too (see [SignerOf]): their sum is the identity, which
+// can be added but never verifies. The authority's Ed25519 signatures stay real.
 package fakebls
 
 import (
@@ -17,6 +18,7 @@ import (
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
+	"strings"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/testkit/testnet"
@@ -25,6 +27,7 @@ import (
 const (
 	prime      = 1<<61 - 1
 	compressed = 0x80
+	infinity   = 0x40
 	negated    = 0x20
 )
 
@@ -39,7 +42,9 @@ func multiply(a, b uint64) uint64 {
 }
 
 func encode(v uint64) (s cosign.Signature) {
-	s[0] = compressed
+	if s[0] = compressed; v == 0 {
+		s[0] |= infinity
+	}
 	binary.BigEndian.PutUint64(s[8:], v)
 	return s
 }
@@ -49,14 +54,22 @@ func decode(s cosign.Signature) (uint64, bool) {
 	if s[0]&negated != 0 {
 		v = (prime - v) % prime
 	}
-	return v, s[0]&compressed != 0
+	return v, s[0]&compressed != 0 && (s[0]&infinity == 0 || s == encode(0))
 }
 
 // A Signer makes one witness's pieces.
 type Signer uint64
 
-// SignerOf returns the key of w.
-func SignerOf(w cosign.Witness) Signer { return Signer(hash(w.TransportKey)) }
+// SignerOf returns the key of w. Those of witnesses named plus-X and minus-X cancel.
+func SignerOf(w cosign.Witness) Signer {
+	switch sign, pair, _ := strings.Cut(w.Name, "-"); sign {
+	case "plus":
+		return Signer(hash([]byte(pair)))
+	case "minus":
+		return Signer(prime - hash([]byte(pair)))
+	}
+	return Signer(hash(w.TransportKey))
+}
 
 // Sign implements core.Signer.
 func (k Signer) Sign(message []byte) cosign.Signature {
@@ -103,7 +116,7 @@ func (c *Crypto) Verify(r *cosign.Roster, message []byte, aggregates ...cosign.A
 			key = (key + uint64(keys[w])) % prime
 		}
 		v, ok := decode(a.Signature)
-		valid[i] = ok && v == multiply(key, point)
+		valid[i] = ok && key != 0 && v == multiply(key, point)
 	}
 	return valid
 }

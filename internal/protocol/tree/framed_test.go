@@ -11,7 +11,6 @@ import (
 	"halden.example/halden/internal/protocol/directory"
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
 )
@@ -42,15 +41,10 @@ func (y realYesMan) Wake() time.Time { return core.Earliest(y.Member.Wake(), y.d
 
 // Two accomplices list the keys k and -k, each with a good proof of possession. They are near
 // the leader and say that they are far, so they are the first of the furthest group to answer
-// its honest relays. Each piece verifies, and the relays report their sum: the identity, which
+// its honest relays. Each piece verifies, and the relays must not report their sum: the identity, which
 // verification refuses. Another accomplice spoils the round's total with a wrong piece, so the
-// leader checks the reports one by one, and marks the relays as liars.
-//
-// It takes real BLS: the stand-in accepts the identity.
+// leader checks the reports one by one, and would mark the relays as liars.
 func TestBugKeysThatCancelFrameHonestRelays(t *testing.T) {
-	if knownbug.Open(t, "F52") {
-		return
-	}
 	const witnesses, rounds = 100, 10
 	pair := []int{12, 24} // in the leader's city
 	spoiler := func(round int) int { return 1 + 12*(round%5) + 3*(round/5) }
