@@ -57,11 +57,8 @@ func zonesBugKnot(t *testing.T, n *network, first string) (replicas []*process, 
 }
 
 // docs/zones.md: "The primary's next serial undoes any change that was made by hand."
-// But "halden submit" takes that very serial, so the primary's version is never published.
+// But "halden submit" takes that very serial, so the primary's version needs another.
 func TestBugThePrimarysNextSerialIsSkippedAfterAChangeByHand(t *testing.T) {
-	if knownbug.Open(t, "F44") {
-		return
-	}
 	need(t, "knotd", "knotc")
 	n := startNetwork(t)
 	replicas, reload, _ := zonesBugKnot(t, n, exampleWith(2, "first. TXT two"))
@@ -168,13 +165,9 @@ func TestBugTwoWholeZonesMix(t *testing.T) {
 	}
 }
 
-// A replica takes an IXFR for a difference from its own copy whenever the serials agree, and
-// never compares the whole zone again. If the primary has held two zones under one serial, every
-// later version is cosigned with the error, as a zone that the primary never had.
+// If the primary has held two zones under one serial, an IXFR is no difference from a replica's
+// copy. Every later version would be cosigned with the error, as a zone that the primary never had.
 func TestBugAPrimaryThatReusedASerialIsNeverMatchedAgain(t *testing.T) {
-	if knownbug.Open(t, "F44") {
-		return
-	}
 	need(t, "knotd", "knotc")
 	for _, reused := range []bool{false, true} { // the first is the control
 		t.Run(fmt.Sprint("reused=", reused), func(t *testing.T) {

@@ -82,6 +82,7 @@ type Follower struct {
 	port     *dnsserver.Port
 	notified chan struct{}
 	copy     *snapshot.Snapshot // the primary's zone, as last transferred; or nil
+	last     *sighting          // of the last refresh, or nil
 }
 
 // Open opens the port for NOTIFY.
@@ -121,12 +122,15 @@ func (f *Follower) Run(ctx context.Context) error {
 func (f *Follower) refresh(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, publishLimit)
 	defer cancel()
+	before, known, unread := f.config.Authority.Published(ctx)
 	next, err := f.transfer(ctx, f.copy)
 	if err != nil {
 		f.copy = nil // which may be the cause, so the next transfer is a whole one
 		return fmt.Errorf("%w; the published zone stays as it was", err)
 	}
-	f.copy = next
+	if f.copy = next; unread == nil && known != 0 {
+		next = f.renumber(before, next)
+	}
 	number, err := Publish(ctx, f.config.Authority, next, func(published *snapshot.Snapshot) error {
 		return CheckSerial(published, next, f.config.Zone)
 	})

@@ -163,6 +163,7 @@ func TestTransfers(t *testing.T) {
 		{"whole", "", "2 b | c 2", key, "2 b c", ""},
 		{"whole for IXFR", "1 a", "2 b 2", key, "2 b", ""},
 		{"steps", "1 a", "3 1 a 2 b c | 2 b 3 d 3", key, "3 c d", ""},
+		{"steps from another zone with that serial", "1 a revoked", "2 1 2 b 2", key, "2 a b", ""},
 		{"nothing new", "1 a", "1", key, "", ""},
 		{"broken off", "", "2 b | c", key, "", "broke off after 3 records"},
 		{"broken off in steps", "1 a", "2 1 a 2 b", key, "", "broke off"},
@@ -178,7 +179,11 @@ func TestTransfers(t *testing.T) {
 			port := must(dnsserver.Listen("127.0.0.1:0"))
 			go port.Serve(t.Context(), dns.HandlerFunc(func(w dns.ResponseWriter, request *dns.Msg) {
 				defer w.Close()
-				for message := range strings.SplitSeq(c.answer, "|") {
+				answer := c.answer
+				if c.copy != "" && c.want != "" && request.Question[0].Qtype == dns.TypeAXFR {
+					answer = c.want + " " + c.want[:1]
+				}
+				for message := range strings.SplitSeq(answer, "|") {
 					reply := new(dns.Msg).SetReply(request)
 					if reply.Answer = records(message); c.serverKey != (Key{}) {
 						c.serverKey.sign(reply)
@@ -201,6 +206,12 @@ func TestTransfers(t *testing.T) {
 				a.want(t, "1 a", c.want)
 			}
 		})
+	}
+}
+
+func TestStepsMakeTheZone(t *testing.T) {
+	if got := must(assemble(zoneOf("1 a"), "\x00", records("3 1 a 2 b c 2 b 3 d 3"))); got.Root() != zoneOf("3 c d").Root() {
+		t.Error("they make another")
 	}
 }
 

@@ -18,6 +18,10 @@ import (
 const silenceLimit = 10 * time.Second
 
 // transfer returns the primary's zone: by IXFR from old, or by AXFR if that is nil.
+//
+// Steps name the zone that they start from only by its serial, and the primary may have
+// had two zones under that. So their result counts only if its own ZONEMD record vouches
+// for it. Otherwise they say only that there is something new, and the whole zone is taken.
 func (f *Follower) transfer(ctx context.Context, old *snapshot.Snapshot) (*snapshot.Snapshot, error) {
 	apex := f.config.Zone
 	request := new(dns.Msg).SetAxfr(apex.String())
@@ -64,6 +68,10 @@ func (f *Follower) transfer(ctx context.Context, old *snapshot.Snapshot) (*snaps
 	next, err := assemble(old, apex, rrs)
 	if err != nil {
 		return nil, fmt.Errorf("the transferred zone is bad: %w", err)
+	}
+	if hasSteps(old, rrs) && !zone.MatchesDigest(next) {
+		conn.Close()
+		return f.transfer(ctx, nil)
 	}
 	return next, nil
 }
@@ -130,7 +138,7 @@ func assemble(old *snapshot.Snapshot, apex snapshot.Name, rrs []dns.RR) (*snapsh
 	}
 	var next *snapshot.Snapshot
 	var err error
-	if old != nil && last > 1 && isSOA(rrs[1]) {
+	if hasSteps(old, rrs) {
 		next, err = applySteps(old, apex, rrs[1:last])
 	} else {
 		next, err = collect(rrs[:last])
@@ -144,6 +152,10 @@ func assemble(old *snapshot.Snapshot, apex snapshot.Name, rrs []dns.RR) (*snapsh
 		return nil, fmt.Errorf("it is not the zone %v with serial %d", apex, first.Serial)
 	}
 	return next, nil
+}
+
+func hasSteps(old *snapshot.Snapshot, rrs []dns.RR) bool {
+	return old != nil && len(rrs) > 2 && isSOA(rrs[1])
 }
 
 func isSOA(rr dns.RR) bool {

@@ -20,6 +20,18 @@ var be = binary.BigEndian
 
 var digestHashes = map[uint8]func() hash.Hash{dns.ZoneMDHashAlgSHA384: sha512.New384, dns.ZoneMDHashAlgSHA512: sha512.New}
 
+// MatchesDigest reports whether s has a ZONEMD record of a known algorithm that matches it.
+func MatchesDigest(s *snapshot.Snapshot) bool {
+	apex := FindApex(s)
+	return len(knownDigests(s, apex)) > 0 && s.Check() == nil && verifyDigest(s, apex) == nil
+}
+
+func knownDigests(s *snapshot.Snapshot, apex snapshot.Name) []*dns.ZONEMD {
+	return slices.DeleteFunc(decode[*dns.ZONEMD](apex, s.Lookup(apex), dns.TypeZONEMD), func(z *dns.ZONEMD) bool {
+		return z.Scheme != dns.ZoneMDSchemeSimple || digestHashes[z.Hash] == nil
+	})
+}
+
 // verifyDigest follows RFC 8976, section 4. One ZONEMD record that matches is enough,
 // and those of unknown schemes and algorithms do not count.
 func verifyDigest(s *snapshot.Snapshot, apex snapshot.Name) (err error) {
@@ -28,9 +40,7 @@ func verifyDigest(s *snapshot.Snapshot, apex snapshot.Name) (err error) {
 	if soa == nil {
 		return errors.New("the zone has a ZONEMD record, but no SOA record")
 	}
-	known := slices.DeleteFunc(decode[*dns.ZONEMD](apex, records, dns.TypeZONEMD), func(z *dns.ZONEMD) bool {
-		return z.Scheme != dns.ZoneMDSchemeSimple || digestHashes[z.Hash] == nil
-	})
+	known := knownDigests(s, apex)
 	for _, z := range known {
 		if seen[z.Hash] {
 			return errors.New("the zone has two ZONEMD records of one algorithm")
