@@ -52,6 +52,7 @@ func runRecord(args []string) error {
 	flags.BoolVar(&c.Advance, "advance", false, "advance the serial with each change, which the lab does not allow")
 	flags.BoolVar(&c.Rare, "rare", false, "also try NS at a wildcard with a limited token, which older releases allow")
 	flags.IntVar(&c.Flood, "flood", 0, "send this `number` of changes at once, every 25 s")
+	flags.IntVar(&c.Crowd, "crowd", 0, "have this `number` of small changes confirmed, at 2,000 a second, and then end")
 	flags.StringVar(&c.Resolver, "resolver", "", "the `URL` of a halden resolver's --http")
 	flags.StringVar(&c.DNS, "dns", "", "the `address` of the DNS server that it feeds, which must allow AXFR")
 	flags.StringVar(&c.Unbound, "unbound", "", "that server's control `socket`, if it is an Unbound, which gives no transfers")

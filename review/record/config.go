@@ -21,6 +21,7 @@ type Config struct {
 	Advance             bool          // whether each change also advances the serial
 	Rare                bool          // whether a limited token also tries a record that it may not add
 	Flood               int           // changes that are sent at once, every 25 s
+	Crowd               int           // small changes that are each sent until confirmed, after which the recording ends
 	Resolver, DNS       string        // the URL of halden resolver, and the address of its DNS server
 	Unbound             string        // the control socket of that server, if it is an Unbound
 	Primary             string        // the address of a hidden primary that signs the zone, and takes updates

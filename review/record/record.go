@@ -69,10 +69,10 @@ func Run(ctx context.Context, c Config, out io.Writer) error {
 	r := &recorder{Config: c, ctx: ctx, began: time.Now(), out: json.NewEncoder(out), prefix: "review-" + rand.Text()[:8]}
 	r.client = &http.Client{
 		Timeout:       timeout,
-		Transport:     &http.Transport{MaxIdleConns: 64 + c.Flood, MaxIdleConnsPerHost: 16 + c.Flood, IdleConnTimeout: 3 * time.Second},
+		Transport:     &http.Transport{MaxIdleConns: 64 + c.Flood + c.Crowd, MaxIdleConnsPerHost: 16 + c.Flood + c.Crowd, IdleConnTimeout: 3 * time.Second},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	if c.Writes > 0 || c.Flood > 0 {
+	if c.Writes > 0 || c.Flood > 0 || c.Crowd > 0 {
 		if err := c.checkPrivacy(); err != nil {
 			return err
 		}
@@ -92,6 +92,9 @@ func Run(ctx context.Context, c Config, out io.Writer) error {
 	}
 	if c.Flood > 0 {
 		r.all.Go(func() { r.offer(1.0/25, r.flood) })
+	}
+	if c.Crowd > 0 {
+		r.all.Go(func() { r.crowd(); stop() })
 	}
 	if c.DNS != "" {
 		r.all.Go(r.watchLastHop)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"halden.example/review/format"
@@ -144,6 +145,21 @@ func (r *recorder) flood(int) {
 			}
 		})
 	}
+}
+
+// crowd has so many small changes confirmed, with up to 5,000 waiting at once.
+func (r *recorder) crowd() {
+	var senders sync.WaitGroup
+	waiting := make(chan struct{}, 5000)
+	for sent := 0; sent < r.Crowd && (sent%20 != 0 || r.sleep(10*time.Millisecond)); sent++ {
+		waiting <- struct{}{}
+		senders.Go(func() {
+			for change := r.change(0); r.ask(r.anyReplica(), change).Status/100 != 2 && r.sleep(4*pause); {
+			}
+			<-waiting
+		})
+	}
+	senders.Wait()
 }
 
 func inDoubt(status int) bool { return status/100 != 2 && status/100 != 4 }

@@ -94,3 +94,48 @@ damaged() {
 }
 damaged-witness() { damaged w3; }
 damaged-replica() { damaged r2; }
+
+keep_little() { printf '\n[keep]\ngb = 0.0001\narchive = "http://archive.invalid"\n' >>"$(config "$1")"; }
+
+# power-cuts gives a witness and a replica that prune a file system each, and shuts those down at random moments,
+# so that all is lost that was not synced. It needs root, for the loop devices.
+power-cuts() {
+	network --interval 30ms
+	local victims=(w3 r2) node cuts n shutdown='open(my $d, "<", shift) or die; ioctl($d, 0x8004587d, my $no_flush = pack("L", 2)) or die'
+	audit w3
+	for node in "${victims[@]}"; do
+		crash "$node" && keep_little "$node" && mv "$(home "$node")/data" "$node.old" && mkdir "$node.disk" &&
+			truncate -s 256M "$node.image" && mkfs.ext4 -q "$node.image" && mount -o loop "$node.image" "$node.disk" &&
+			cp -a "$node.old" "$node.disk/data" && ln -s "$out/$node.disk/data" "$(home "$node")/data" && sync -f "$node.disk" || give_up "cannot mount"
+	done
+	start "${victims[@]}"
+	must 120 is 307 ask w3 /statement/2
+	# serves NODE N succeeds if it has its last 400 statements as r0 has them, and has or redirects the 300 before.
+	serves() {
+		cmp -s <(curl -s -m 9 "${url[$1]}/statement/[$(($2 - 400))-$2]") <(curl -s -m 9 "${url[r0]}/statement/[$(($2 - 400))-$2]") &&
+			[ -z "$(curl -s -m 9 -w '\n=%{http_code}\n' "${url[$1]}/statement/[$(($2 > 700 ? $2 - 700 : 1))-$(($2 - 400))]" | grep -a '^=' | grep -v -e 200 -e 307)" ]
+	}
+	for cuts in $(seq 20); do
+		sleep "$((RANDOM % 2)).$((RANDOM % 100))"
+		for node in "${victims[@]}"; do perl -e "$shutdown" "$node.disk" || give_up "cannot cut the power"; done
+		crash "${victims[@]}" 2>/dev/null
+		for node in "${victims[@]}"; do must 10 umount "$node.disk" 2>/dev/null && mount -o loop "$node.image" "$node.disk" || give_up "cannot mount"; done
+		start "${victims[@]}"
+		for node in "${victims[@]}"; do within 30 eval 'serves $node "$(tip r0)"' || { echo "$node after cut $cuts: $(tail -1 "$(home "$node")/log")" >>lacks && break 2; }; done
+	done
+	expect "D45 D46 B8" "after each of 20 power cuts, both serve their newest statements, and redirect the rest" not sed 's/^/        /' lacks 2>/dev/null
+	expect "D46 B6" "the witness has not signed twice" one_each
+	expect D46 "and does not sit out, as it would with a damaged record" not eval 'get w3 /status | grep sitting_out'
+	crash "${victims[@]}" 2>/dev/null; umount ./*.disk; rm ./*.image
+}
+
+# With ten witnesses a certificate's list of the absent is shorter than with 2,000, so this is a bound from one side.
+disk-growth() {
+	network --interval 20ms
+	local first bytes each
+	used() { pause w0; find "$(home w0)/data" -type f -exec cat {} + | wc -c; resume w0; }
+	first=$(tip w0) bytes=$(used)
+	must 200 past w0 $((first + 2500))
+	each=$((($(used) - bytes) / ($(tip w0) - first)))
+	expect D48 "an empty statement takes at most 453 bytes of disk ($each)" test $each -le 453
+}

@@ -1,5 +1,10 @@
 # The operator's orders: tokens, rosters and replicas. One that is confirmed has been done, and stays done.
 
+newcomer=127.0.0.1:9 # a replica that never starts
+member() { get "$leader" /status | jq -e --arg a $newcomer 'any(.replicas[]; .address == $a)' >/dev/null; }
+# tell NODE COMMAND… gives an order, and succeeds if it is confirmed.
+tell() { "$halden" "${@:2}" "${writing[@]}" $(servers "$1") --timeout "${WITHIN:-5s}" 2>&1 | sed 's/^/        /'; }
+
 revoked-token() {
 	network
 	local first second third revoked
@@ -42,9 +47,7 @@ withdrawn-roster() {
 # stale-orders gives the operator's orders to a replica that is cut off. It may fail them, but must not confirm what is not done.
 stale-orders() {
 	network && elect "${replicas[@]}"
-	local stale=${others[0]} newcomer=127.0.0.1:9 withdrawn=false
-	tell() { "$halden" "${@:2}" "${writing[@]}" $(servers "$1") --timeout "${WITHIN:-5s}" 2>&1 | sed 's/^/        /'; }
-	member() { get "$leader" /status | jq -e --arg a $newcomer 'any(.replicas[]; .address == $a)' >/dev/null; }
+	local stale=${others[0]} withdrawn=false
 	token "$leader" add lapsed && sleep 1 && cut_off "$stale" && sleep 3
 	revoke "$leader" lapsed && cp -p lapsed.secret lapsed.token
 	if tell "$stale" token add lapsed; then expect "B22 B29" "a token that is said to be added works" is 20 post "$leader" k 'add x. 60 TXT "x"' lapsed.secret; fi
@@ -80,4 +83,20 @@ late-revoke() {
 		answer=$(QUERY='?wait=1' post "$leader" "stolen$round" 'replace stolen. 60 TXT "x"' "partner$round.secret")
 		expect "B22 B29 D35" "$round: once a revocation is confirmed, the token is refused (${answer:0:42})" is 401 echo "$answer"
 	done
+}
+
+# stale-additions proposes a roster and adds a replica at one that is cut off, and still remembers both from before they were taken back.
+stale-additions() {
+	network && elect "${replicas[@]}"
+	local stale=${others[0]}
+	propose "$leader" && tell "$leader" replica add $newcomer >>tools.log
+	must 10 member && sleep 1 && cut_off "$stale"
+	tell "$leader" roster withdraw >>tools.log
+	tell "$leader" replica remove $newcomer >>tools.log
+	must 10 not proposed "$leader" && must 10 not member
+	if tell "$stale" roster propose roster.next; then expect "B22 B29" "a roster that is said to be proposed is so" proposed "$leader"; fi
+	if tell "$stale" replica add $newcomer; then expect "B22 B29" "a replica that is said to be added is listed" member; fi
+	heal && must 30 all_vote
+	WITHIN=30s expect B29 "after the cut the proposal is confirmed there, and stands" eval 'tell "$stale" roster propose roster.next && proposed "$leader"'
+	WITHIN=30s expect B29 "and so is the new replica" eval 'tell "$stale" replica add $newcomer && member'
 }

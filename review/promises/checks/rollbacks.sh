@@ -115,3 +115,18 @@ end-sit-out() {
 	crash w6 && "$halden" witness end-sit-out --accept-the-risk --config "$(config w6)" >>tools.log 2>&1; start w6
 	expect D49 "it does after end-sit-out" moves r0
 }
+
+# pruned-rebuild rebuilds an authority whose replicas, like all the witnesses, keep only their last 600 statements.
+pruned-rebuild() {
+	network --interval 30ms
+	local node n all=(r0 r1 r2 w{0..9})
+	for node in "${all[@]}"; do keep_little "$node"; done
+	crash "${all[@]}" && start "${all[@]}" && moves r0
+	must 200 past r0 1300 && must 60 is 307 ask w0 "/statement/$(($(tip w0) - 1000))"
+	publish r0 recent 'add recent. 60 TXT "mark-recent"' && n=$(tip r0)
+	wipe "${replicas[@]}" && FLAGS=--rebuild start "${replicas[@]}"
+	expect "B23 D31" "a rebuild ends" within 60 past r0 $((n + 100))
+	published r0 recent 'add recent. 60 TXT "mark-recent"' && moves w0
+	expect D32 "a recent change that is sent again is not published again" not eval \
+		'"$halden" follow "${reading[@]}" $(servers w0) --from $((n + 1)) --count $(($(tip w0) - n)) --changes | grep mark-recent'
+}

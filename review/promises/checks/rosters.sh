@@ -54,3 +54,52 @@ new-keys() {
 	crash r0 r1 w0 && wipe r2 && start r0 r1 r2 w0 && pause w{7..9}
 	expect "D34 D50" "the log goes on with the old keys destroyed, and with that witness needed" moves r2 40
 }
+
+# hand_over FILE… has a roster with these lines take office.
+hand_over() {
+	"$halden" roster next "$net/roster" "$@" >roster.next 2>>tools.log && exits 0 "$halden" roster propose roster.next "${writing[@]}" $(servers r0) || give_up "roster propose"
+	id=$(openssl dgst -sha256 -binary roster.next | base64) && approve r0 w{0..6}
+	must 60 handed_over r0
+}
+# next_key [FLAG…] gives the authority a new key.
+next_key() {
+	local node
+	"$halden" keygen next --config "$(config r0)" "$@" >authority.line 2>>tools.log || give_up keygen
+	for node in "${replicas[@]}"; do crash "$node" && start "$node" && must 30 all_vote; done
+	hand_over authority.line
+}
+
+# thief HOW puts one in a replica's place, after the key has been changed. It has the retired key, and an empty disk or one from before the change.
+thief() {
+	network && save r2 && mkdir stolen && cp -p "$net/authority.key" stolen && next_key && moves r0
+	$1 r2 && sed -i "s|^key = .*|key = \"$out/stolen/authority.key\"|" "$(config r2)" && start r2
+	elect r0 r1 && sleep 3
+	expect D17 "no change is confirmed by way of a replica with the retired key" not within 15 is 2 post r2 stolen 'add stolen. 60 TXT "mark-stolen"'
+	expect D17 "the leader is not in touch with it" not all_vote
+	pause "$leader" && sleep 6 && post r2 stolen 'add stolen. 60 TXT "mark-stolen"' >/dev/null
+	expect D17 "it makes no majority with one that has lost its leader" not find_leader "${others[@]}"
+	resume "$leader"
+	expect "B23 D17" "the log goes on, without its change" eval 'moves r0 && moves r0 && [ "$(copies r0 mark-stolen)" = 0 ]'
+}
+retired-key() { thief wipe; }
+retired-key-and-disk() { thief roll_back; }
+
+agent() {
+	network
+	ssh-keygen -q -t ed25519 -N '' -f agent.key || give_up "no ssh-keygen"
+	ssh-agent -D -a "$out/agent" >agent.log 2>&1 &
+	pid[agent]=$! && disown
+	SSH_AUTH_SOCK=$out/agent must 5 ssh-add -q agent.key 2>/dev/null
+	next_key --ssh-agent "$out/agent"
+	expect D34 "the log goes on with its key in an ssh-agent" published r0 first 'add first. 60 TXT "x"'
+	pause agent && sleep 3
+	expect D34 "it waits while the agent is paused" not moves r0 5
+	resume agent
+	expect "B23 D34" "and resumes by itself" published r0 second 'add second. 60 TXT "x"'
+}
+
+stale-roster() {
+	network && cut_off w9 && hand_over --remove witness-8 && moves r0
+	"$halden" roster fetch "${reading[@]}" $(servers w9 r0 r1) >fetched 2>>tools.log
+	expect "B22 D78" "roster fetch gives the roster in office, though its first server was cut off before the handover" cmp -s fetched roster.next
+}

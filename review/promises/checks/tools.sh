@@ -92,3 +92,39 @@ tls() {
 	issue second && sleep 1.2
 	expect D40 "and takes up a renewed certificate within a second" served
 }
+
+# awkward-networks has every packet fit an MTU of 1,280, puts w0 behind a NAT, and leaves w1 only IPv6. Both are then needed.
+awkward-networks() {
+	network
+	local all=(r0 r1 r2 w{0..9}) node
+	port() { sed -n 's/^listen = ".*:\(.*\)"/\1/p' "$(config "$1")"; }
+	printf '%s both.test\n' 127.0.0.1 ::1 >hosts && [ -n "${ISOLATED:-}" ] && mount --bind hosts /etc/hosts || give_up "no namespace"
+	crash w{0..9} && wipe "${replicas[@]}" # they are known by their addresses, so they are rebuilt under new ones
+	for node in "${all[@]}"; do sed -i '/^authorities/s/127.0.0.1/both.test/g' "$(config "$node")"; done
+	for node in "${replicas[@]}"; do sed -i '/^advertise/s/127.0.0.1/both.test/; /^listen/s/127.0.0.1//' "$(config "$node")"; done
+	sed -i '/^advertise\|^listen/s/127.0.0.1/[::1]/' "$(config w1)"
+	nft -f - <<-END || give_up "no nft, or no NAT"
+		table inet awkward {
+			chain out { type nat hook postrouting priority 100; udp sport $(port w0) snat ip to 127.0.0.7:40000-40999 random; }
+			chain in { type filter hook input priority 0; meta l4proto udp meta length > 1280 drop; udp dport $(port w0) ct state new drop; }
+		}
+	END
+	start w{0..9} && FLAGS=--rebuild start "${replicas[@]}"
+	moves r0 60 || give_up "the rebuild"
+	pause w{7..9}
+	expect D51 "statements go on while both are needed" moves r0
+	expect D51 "with a change" published r0 small 'add small. 60 TXT "x"'
+	expect D51 "and with a batch" published r0 large "$(change_of large)"
+	crash w0 w1 && start w0 w1
+	expect D51 "and after both have restarted" moves r0
+}
+
+# same-release builds this commit twice, in two folders and with two caches.
+same-release() {
+	local copy
+	for copy in one another/folder; do
+		git clone -q "$root" "$copy" && GOCACHE=$out/$copy.cache "$copy/deploy/release" "$copy.dist" "linux/$(go env GOHOSTARCH)" >>tools.log 2>&1 || give_up "see tools.log"
+		rm -rf "$copy" "$copy.cache"
+	done
+	expect D65 "the same commit gives the same release" cmp one.dist/SHA256SUMS another/folder.dist/SHA256SUMS
+}

@@ -65,3 +65,125 @@ unbound() {
 	resume w{6..9} && change last.
 	expect D59 "it resumes by itself" arrives last. 20
 }
+
+# zone SERIAL SERVER OTHER N prints a zone in which n1 to nN have one server, and x another.
+zone() {
+	printf '%s\n' ". 60 SOA a. b. $1 1 1 1 1" '. 60 NS a.' "x. 60 NS $3."
+	seq -f "n%.0f. 60 NS $2." "$4"
+}
+# is_zone FILE succeeds if the published zone is the file's, whatever its serial.
+is_zone() { "$halden" submit $(servers r0) --zone "$1" --dry-run --force --serial keep 2>&1 | tail -1 | grep -q 'differ: 0,'; }
+
+# mixed-zones sends whole zones among single changes, with no fault but an outage.
+mixed-zones() {
+	zone 1 old old 1 >first.zone && zone 10 early old 400000 >early.zone && zone 20 old late 1 >late.zone
+	network --zone "$out/first.zone" --witnesses 4
+	local sender i
+	submit() { "$halden" submit "${writing[@]}" $(servers r0) --timeout 3m "$@" >>tools.log 2>&1; }
+	zone 2 second old 1 >second.zone
+	pause w2 w3 && sleep 2
+	WAIT=2 post r0 earlier 'add earlier. 60 TXT "mark-earlier"' >/dev/null
+	submit --zone second.zone & sender=$!
+	sleep 2 && resume w2 w3
+	if wait $sender && moves r0; then
+		"$halden" follow "${reading[@]}" $(servers r0) --from 2 --count $(($(tip r0) - 1)) --changes | grep -oE 'mark-earlier|second' | head -1 >first
+		expect D43 "a whole zone leaves no earlier change in place" eval 'is_zone second.zone || grep -q second first'
+	fi
+	for i in 3 4 5; do
+		zone $i "v$i" old 1 >next.zone
+		submit --zone next.zone & sender=$!
+		must 20 has r0 n1. "v$i"
+		publish r0 "after$i" "replace x. 60 NS after$i."
+		expect D43 "a zone that is published is reported so, though a change follows at once" wait $sender
+		expect B28 "and that change stays" eval 'moves r0 && has r0 x. "after$i"'
+	done
+	submit --zone first.zone --serial keep --force || submit --zone <(zone 6 old old 1) --force || give_up "submit --zone"
+	i=$(grep -c 'is submitted' "$(home r0)/log")
+	submit --zone early.zone & sender=$!
+	must 60 eval '(($(grep -c "is submitted" "$(home r0)/log") > i))'
+	PATIENCE=120 publish r0 between 'replace x. 60 NS between.'
+	submit --zone late.zone --force && echo late.zone >>taken
+	wait $sender && echo early.zone >>taken
+	moves r0
+	[ -s taken ] || give_up "neither zone was taken"
+	# The single change may have come after the early zone.
+	sed 's/^x. 60 NS old/x. 60 NS between/' early.zone >changed.zone
+	expect "D43 D66" "of two zones with a change between them, one is published, and no mixture" eval 'is_zone late.zone || is_zone early.zone || is_zone changed.zone'
+}
+
+# bad-transfers has the replicas follow a BIND, whose zone or key is wrong at times.
+bad-transfers() {
+	local secret node before
+	secret=$(openssl rand -base64 32) && (umask 077 && echo "hmac-sha256:halden:$secret" >tsig.key)
+	# primary SECRET runs BIND anew, on the zone of the standard input.
+	primary() {
+		[ -z "${pid[named]:-}" ] || crash named
+		{ cat && echo 'a. 60 A 192.0.2.1'; } >primary.zone
+		cat >named.conf <<-END
+			controls { };
+			key halden { algorithm hmac-sha256; secret "$1"; };
+			options { directory "$out"; pid-file none; session-keyfile none; recursion no; dnssec-validation no; check-integrity no; listen-on port 5353 { 127.0.0.1; }; listen-on-v6 { none; }; };
+			zone "." { type primary; file "primary.zone"; allow-transfer { key halden; }; notify explicit; notify-delay 0;
+			    also-notify { 127.0.0.1 port 5360 key halden; 127.0.0.1 port 5361 key halden; 127.0.0.1 port 5362 key halden; }; };
+		END
+		/usr/sbin/named -g -n 1 -c "$out/named.conf" >>named.log 2>&1 &
+		pid[named]=$! && disown
+	}
+	snapshot() { get r0 "/statement/$(tip r0)" | grep '^snapshot'; }
+	complaints() { cat "$net"/authority-*/log | grep -c 'cannot follow the primary'; }
+	# spurned WHAT SECRET gives the primary a version that must be logged, and change nothing.
+	spurned() {
+		local n
+		n=$(complaints); before=$(snapshot) && primary "$2"
+		expect D44 "$1 is logged" within 45 eval '(($(complaints) > n))'
+		expect D44 "and publishes nothing" eval 'sleep 3; moves r0 && [ "$(snapshot)" = "$before" ]'
+	}
+	followed() { within 45 is_zone primary.zone; }
+	primary "$secret" < <(zone 1 old old 2000)
+	network --zone "$out/primary.zone"
+	for node in "${replicas[@]}"; do
+		printf '[primary]\naddress = "127.0.0.1:5353"\nzone = "."\ntsig_key = "%s"\nnotify = "127.0.0.1:536%s"\n' "$out/tsig.key" "${node#r}" >>"$(config "$node")"
+		crash "$node" && start "$node" && must 30 all_vote
+	done
+	primary "$secret" < <(zone 2 new old 2000)
+	expect D44 "a new version is published" followed
+	spurned "a version without most delegations" "$secret" < <(zone 3 new old 100)
+	spurned "a wrong key" "$(openssl rand -base64 32)" < <(zone 4 forged old 2000)
+	nft -f - <<<'table inet cut { chain in { type filter hook input priority 0; tcp sport 5353 meta length > 4000 reject with tcp reset; }; }' || give_up "no nft"
+	spurned "a transfer that breaks off" "$secret" < <(zone 5 halved old 2000)
+	heal && primary "$secret" < <(zone 6 newer old 2000)
+	expect D44 "the next good version is published" followed
+	exits 0 "$halden" submit "${writing[@]}" $(servers r0) --wait 'replace x. 60 NS byhand.' || give_up submit
+	primary "$secret" < <(zone 7 newest old 2000)
+	expect D44 "and so is the one after a change by hand, which it undoes" followed
+	primary "$secret" < <(zone 7 newest old 1999) && sleep 3 && primary "$secret" < <(zone 8 newest other 1999)
+	expect D44 "and the one after a serial that was used twice" followed
+}
+
+# old-resolver starts halden resolver on an old folder, and takes its DNS server away.
+old-resolver() {
+	network
+	resolver() {
+		"$halden" resolver "${reading[@]}" $(servers r0) --data resolver --notify 127.0.0.1:5353 --http 127.0.0.1:9530 >>resolver.log 2>&1 &
+		pid[resolver]=$! && disown
+	}
+	change() { exits 0 "$halden" submit "${writing[@]}" $(servers r0) --wait "replace moved. 60 TXT \"$1\"" || give_up submit; }
+	gives() { dig @127.0.0.1 -p "$1" +time=1 +tries=1 . AXFR | grep -q "$2"; }
+	ready() { curl -fs -o /dev/null 127.0.0.1:9530/readyz; }
+	{
+		sed 's/allow-transfer { none/allow-transfer { any/' "$root/deploy/bind/halden.conf"
+		echo "controls { }; options { directory \"$out\"; pid-file none; session-keyfile none; recursion no; dnssec-validation no; listen-on port 5353 { 127.0.0.1; }; listen-on-v6 { none; }; };"
+	} >named.conf
+	resolver && change before && must 20 gives 5300 before
+	/usr/sbin/named -g -n 1 -c "$out/named.conf" >named.log 2>&1 &
+	pid[named]=$! && disown
+	must 30 gives 5353 before
+	kill "${pid[resolver]}" && must 10 gone "${pid[resolver]}" && cp -a resolver resolver.old && resolver
+	change after && must 30 gives 5353 after
+	crash resolver && rm -r resolver && mv resolver.old resolver && pause r0 && resolver
+	expect "B27 D12" "on an old folder, it hands out no old zone before it has caught up" not within 3 gives 5300 before
+	resume r0 && change last
+	expect "D12 D15" "it catches up" within 20 gives 5353 last
+	must 30 ready && crash named
+	expect D13 "it stops being ready once its DNS server has been dead for a minute" within 75 not ready
+}
