@@ -25,7 +25,7 @@ home() { [[ $1 == r* ]] && echo "$net/authority-${1#r}" || echo "$net/witness-${
 role() { [[ $1 == r* ]] && echo authority || echo witness; }
 config() { echo "$(home "$1")/$(role "$1").toml"; }
 servers() { local node; for node; do echo "--server=${url[$node]}"; done; }
-gone() { [ ! -e "/proc/$1/fd/1" ]; }
+gone() { ! compgen -G "/proc/$1/task/*/fd/*" >/dev/null; }
 crash() { local node; for node; do kill -KILL "${pid[$node]}"; done; for node; do must 10 gone "${pid[$node]}"; unset "pid[$node]"; done; sleep 0.2; }
 pause() { local node; for node; do kill -STOP "${pid[$node]}"; done; }
 resume() { local node; for node; do kill -CONT "${pid[$node]}"; done; }

@@ -75,3 +75,14 @@ flood() {
 	grep -q 'acknowledged changes$' review.txt || give_up "see review.txt"
 	expect "B28 D3 D24 D25" "once drained, every acknowledged change is published, once and in order, and none that got 429" not grep -qE "$wrong" review.txt
 }
+
+# sudden-flood sends 3,000 changes of 2 KB within a third of a second, in an outage. The backlog holds 1.1 MB, or about 550 of them.
+sudden-flood() {
+	network && elect "${replicas[@]}" && pause w{6..9}
+	local waiting
+	"$REVIEW" record --dir "$net" --out record.jsonl --flood 3000 --writes 0 --reads 0 --for 35s
+	elect "${replicas[@]}" && waiting=$(field "$leader" backlog)
+	((waiting > 50)) || give_up "only $waiting changes wait"
+	expect "D25 D67" "the authority holds no more than it says ($waiting changes wait)" test "$waiting" -le 600
+	expect "B13 D25" "a small change is still taken" not is 429 post "$leader" small 'add small. 60 TXT "x"'
+}

@@ -129,11 +129,11 @@ power-cuts() {
 	crash "${victims[@]}" 2>/dev/null; umount ./*.disk; rm ./*.image
 }
 
-# With ten witnesses a certificate's list of the absent is shorter than with 2,000, so this is a bound from one side.
+# disk-growth leaves out the signing record, which is reused. A list of the absent is shorter among ten than among 2,000, so this is only a bound.
 disk-growth() {
 	network --interval 20ms
 	local first bytes each
-	used() { pause w0; find "$(home w0)/data" -type f -exec cat {} + | wc -c; resume w0; }
+	used() { pause w0; cat "$(home w0)"/data/{ledger.*,archive/*} | wc -c; resume w0; }
 	first=$(tip w0) bytes=$(used)
 	must 200 past w0 $((first + 2500))
 	each=$((($(used) - bytes) / ($(tip w0) - first)))

@@ -126,7 +126,6 @@ pruned-rebuild() {
 	publish r0 recent 'add recent. 60 TXT "mark-recent"' && n=$(tip r0)
 	wipe "${replicas[@]}" && FLAGS=--rebuild start "${replicas[@]}"
 	expect "B23 D31" "a rebuild ends" within 60 past r0 $((n + 100))
-	published r0 recent 'add recent. 60 TXT "mark-recent"' && moves w0
-	expect D32 "a recent change that is sent again is not published again" not eval \
-		'"$halden" follow "${reading[@]}" $(servers w0) --from $((n + 1)) --count $(($(tip w0) - n)) --changes | grep mark-recent'
+	expect D32 "a recent change that is sent again gets a receipt for its first statement" eval \
+		'published r0 recent "add recent. 60 TXT \"mark-recent\"" && (($(receipt r0 recent | cut -d" " -f2- | jq .number) <= n))'
 }

@@ -74,11 +74,12 @@ thief() {
 	network && save r2 && mkdir stolen && cp -p "$net/authority.key" stolen && next_key && moves r0
 	$1 r2 && sed -i "s|^key = .*|key = \"$out/stolen/authority.key\"|" "$(config r2)" && start r2
 	elect r0 r1 && sleep 3
+	local old=$leader
 	expect D17 "no change is confirmed by way of a replica with the retired key" not within 15 is 2 post r2 stolen 'add stolen. 60 TXT "mark-stolen"'
 	expect D17 "the leader is not in touch with it" not all_vote
-	pause "$leader" && sleep 6 && post r2 stolen 'add stolen. 60 TXT "mark-stolen"' >/dev/null
+	pause "$old" && sleep 6 && post r2 stolen 'add stolen. 60 TXT "mark-stolen"' >/dev/null
 	expect D17 "it makes no majority with one that has lost its leader" not find_leader "${others[@]}"
-	resume "$leader"
+	resume "$old"
 	expect "B23 D17" "the log goes on, without its change" eval 'moves r0 && moves r0 && [ "$(copies r0 mark-stolen)" = 0 ]'
 }
 retired-key() { thief wipe; }
