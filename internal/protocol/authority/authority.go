@@ -7,7 +7,7 @@
 //	ahead.go     all but the newest few of those have been sent to the witnesses already
 //	chain.go     once committed, and only then, it may be shown to a witness
 //	publish.go   it is stamped and collected; its certificate is committed and, at the
-//	             same time, stored by a few witnesses; then it is served
+//	             same time, stored by witnesses that holders.go draws; then it is served
 //
 // Around that:
 //
@@ -303,7 +303,7 @@ func (r *Replica) chores() {
 	r.seekLater()
 	r.pollWitnesses()
 	r.saveEvidence()
-	r.full.Tend(r.now, r.others, r.Serving(), r.leading != nil)
+	r.full.Tend(r.now, r.keepers(), r.Serving(), r.leading != nil)
 	r.judgeServing()
 	r.noteTokens()
 	r.tendVersion()
@@ -327,6 +327,15 @@ func (r *Replica) again() { r.due(r.now) }
 // sources lists those from whom to fetch what this replica lacks, best first.
 func (r *Replica) sources() []core.Peer {
 	return append(r.neighbours(), r.root.Nearest(16, nil)...)
+}
+
+// keepers lists the others that keep full certificates. A sole voter publishes without
+// them, and so does not wait for one that is away.
+func (r *Replica) keepers() []core.Peer {
+	if r.log.Alone() {
+		return r.neighbours()
+	}
+	return r.others
 }
 
 func (r *Replica) neighbours() (peers []core.Peer) {

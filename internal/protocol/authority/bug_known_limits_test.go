@@ -277,9 +277,6 @@ func TestBugARemovedReplicaChangesTheZone(t *testing.T) {
 // Three liars are the first to say that they hold a certificate. The authority then goes down, just
 // as it has served it. Every signer is up.
 func TestBugOnlyLiarsHoldAServedCertificate(t *testing.T) {
-	if knownbug.Open(t, "F24") {
-		return
-	}
 	for _, lie := range []bool{false, true} {
 		t.Run(fmt.Sprint("they lie ", lie), func(t *testing.T) {
 			n := newNetwork(t, 3, knownTwenty, func(n *network) { n.loss = 0 })

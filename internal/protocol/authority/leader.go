@@ -6,7 +6,6 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/authority/gate"
-	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/stream"
 )
 
@@ -19,7 +18,6 @@ type leaderState struct {
 	proposed  []*fsm.Change        // the changes in its log that are not applied yet, in order
 	gate      *gate.Gate           // judges changes before they are proposed
 	issuer
-	holders  []core.Peer    // who were the first to hold the last certificate
 	sender   *stream.Sender // see [Replica.sender]
 	inquiry  *inquiry       // nil unless its log is in doubt
 	adopting uint64         // the last number that it has proposed to adopt, until that is applied

@@ -1,28 +1,17 @@
 package authority
 
 import (
-	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/fsm"
-	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
 )
 
-const (
-	// restampEvery keeps a stamp within [cosign.Freshness] on a clock that is two
-	// seconds ahead. Any sooner, and it would double the work of rounds that are only slow.
-	restampEvery = 2700 * time.Millisecond
-
-	// A certificate is served once holdersNeeded witnesses have it on disk. Then it
-	// outlives the whole authority.
-	holdersNeeded = 3
-	holdersAsked  = holdersNeeded + 1
-	// holdTimeout is the round trip to a near witness, and a slow sync. It doubles twice.
-	holdTimeout = 60 * time.Millisecond
-)
+// restampEvery keeps a stamp within [cosign.Freshness] on a clock that is two
+// seconds ahead. Any sooner, and it would double the work of rounds that are only slow.
+const restampEvery = 2700 * time.Millisecond
 
 // pace keeps a leader from overloading witnesses that are slow. Each stamp costs every one of
 // them a signature, and a window of 8, restamped every 2.7 s, is three times the usual load.
@@ -45,14 +34,7 @@ type attempt struct {
 	certificate *cosign.Certificate // nil until it has reached the threshold
 	logged      bool                // the certificate has been proposed to the replicas
 
-	asked     int                // how often signers have been asked to hold it
-	askAgain  time.Time          // when to ask more of them
-	holders   []core.Peer        // who have said that it is on their disks
-	askedFrom map[core.Peer]bool // who have been asked; no other answer counts
-}
-
-func (a *attempt) held() bool {
-	return a.certificate != nil && len(a.holders) >= min(holdersNeeded, a.certificate.Roster().Threshold)
+	holding
 }
 
 // collect has the witnesses sign every committed statement that needs it.
@@ -154,68 +136,5 @@ func (r *Replica) publish() {
 		}
 	}
 	for len(r.pending) > 0 && r.pending[0].held() && r.pending[0].Certificate != nil && r.serve(r.pending[0].certificate) {
-	}
-}
-
-func (r *Replica) askToHold(l *pendingStatement, earlier []*pendingStatement) {
-	if !r.now.Before(l.askAgain) {
-		if l.asked == 0 {
-			l.askedFrom = map[core.Peer]bool{}
-		}
-		ask := r.likelyHolders(l)
-		for _, p := range ask {
-			l.askedFrom[p] = true
-		}
-		if l.asked >= 2 {
-			// The signers may all have lost the statement with their disks, and until
-			// it is served they can fetch it from nobody.
-			if proposal := r.proposal(l, l.certificate.Time); proposal != nil {
-				r.env.Net.Send(proposal, ask...)
-			}
-		}
-		request := &wire.Published{Certificate: l.certificate.Bytes(), Hold: true}
-		for _, e := range earlier {
-			request.Earlier = append(request.Earlier, e.certificate.Bytes())
-		}
-		r.env.Net.Send(request, ask...)
-		l.askAgain = r.now.Add(holdTimeout << min(l.asked, 2))
-		l.asked++
-	}
-	r.due(l.askAgain)
-}
-
-// likelyHolders chooses whom to ask: those who were quickest last time, and the nearest
-// signers. Those may all have died or be lying, so it adds the nearest of 32 that it
-// draws at random: 4 of them at first, then 16, and then all.
-func (r *Replica) likelyHolders(l *pendingStatement) []core.Peer {
-	const drawn = 8 * holdersAsked
-	signers := l.certificate.Aggregate.Signers
-	all, sample := slices.Collect(signers.All()), make(cosign.Set, len(signers))
-	for range drawn {
-		sample.Add(all[r.env.Rand.IntN(len(all))])
-	}
-	ask := slices.Concat(r.leading.holders, r.root.Nearest(holdersAsked, signers), r.root.Nearest(holdersAsked<<min(2*l.asked, 3), sample))
-	if l.asked > 0 {
-		// In a small roster too few signers may be left. Any witness will do as well.
-		for range 2 * holdersNeeded {
-			ask = append(ask, core.Witness(r.head.Roster, r.env.Rand.IntN(len(r.head.Roster.Witnesses))))
-		}
-	}
-	slices.Sort(ask)
-	return slices.DeleteFunc(slices.Compact(ask), func(p core.Peer) bool { return slices.Contains(l.holders, p) })
-}
-
-// lacksHolders reports whether the next certificate has been offered beyond the
-// nearest signers, in vain. Relays bring pieces from witnesses that the leader
-// cannot reach, but holders must answer it themselves.
-func (r *Replica) lacksHolders() bool {
-	return len(r.pending) > 0 && r.pending[0].asked > 3 && !r.pending[0].held()
-}
-
-func (r *Replica) onHeld(from core.Peer, number uint64) {
-	if l := r.pendingAt(number); l != nil && l.askedFrom[from] && !slices.Contains(l.holders, from) {
-		if l.holders = append(l.holders, from); len(l.holders) == holdersNeeded && r.leading != nil {
-			r.leading.holders = slices.Clone(l.holders)
-		}
 	}
 }

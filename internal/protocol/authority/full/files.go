@@ -3,7 +3,6 @@ package full
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -15,19 +14,11 @@ import (
 const (
 	fileFormat = "halden-full/v1"
 	fileCount  = 64 // one for each minute of keptFor, and a few to spare
-	// saveEvery bounds what is lost if all the replicas stop at once.
-	saveEvery = 5 * time.Second
 )
 
 // files keeps each minute's certificates in a file of their own, and uses it again
-// 64 minutes later. No statement waits for them to be saved. A file that is damaged, or
-// could not be written, leaves a gap that the other replicas fill.
-type files struct {
-	fs     disk.FS
-	dirty  map[int64]bool // the minutes that have gained a certificate since they were saved
-	saveAt time.Time      // nothing is saved before this
-	saving *disk.Job      // nil before the first
-}
+// 64 minutes later. A file that is damaged leaves a gap that the other replicas fill.
+type files struct{ fs disk.FS }
 
 func minuteOf(unixMilli int64) int64 { return unixMilli / time.Minute.Milliseconds() }
 
@@ -66,19 +57,13 @@ func (f *files) load() (all []*held) {
 	return all
 }
 
-func (f *files) save(now time.Time, s *Store) {
-	if len(f.dirty) == 0 || now.Before(f.saveAt) || f.saving != nil && !f.saving.Done() {
-		return
-	}
-	minutes, all := slices.Sorted(maps.Keys(f.dirty)), s.since(0)
-	clear(f.dirty)
-	f.saveAt = now.Add(saveEvery)
-	f.saving = f.fs.Background(func() {
-		for _, minute := range minutes {
-			contents := file(slices.DeleteFunc(slices.Clone(all), func(h *held) bool { return minuteOf(h.time) != minute }))
-			if len(contents) > 0 {
-				_ = disk.WriteFile(f.fs, fileOf(minute), disk.Seal(fileFormat, wire.Marshal(&contents)))
-			}
+// save writes the files of some minutes, with what all has of each.
+func (f *files) save(minutes []int64, all []*held) error {
+	for _, minute := range minutes {
+		contents := file(slices.DeleteFunc(slices.Clone(all), func(h *held) bool { return minuteOf(h.time) != minute }))
+		if err := disk.WriteFile(f.fs, fileOf(minute), disk.Seal(fileFormat, wire.Marshal(&contents))); err != nil {
+			return err
 		}
-	})
+	}
+	return nil
 }

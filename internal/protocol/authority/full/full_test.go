@@ -146,14 +146,40 @@ func TestAWipedReplicaSaysThatItIsFillingUntilItHasThemAll(t *testing.T) {
 	p.holds(t, standby, 1, 196) // the rest are not overdue
 }
 
-func TestAPowerCutOfAllLosesOnlyTheLastSeconds(t *testing.T) {
+func TestWhatWasServedOutlastsAPowerCutOfAllAndOneDisk(t *testing.T) {
+	for _, first := range []core.Peer{leader, standby} {
+		for _, survivor := range []core.Peer{leader, standby} {
+			p := newPair()
+			p.play(79, 10)
+			p.close(p.log.Publish().Checkpoint, 10)
+			p.Wake(leader)
+			p.RunUntil(time.Second, func() bool { return p.replicas[first].Certificate(80) != nil })
+			p.Kill(leader)
+			p.Kill(standby)
+			p.disks[survivor].Crash(nil)
+			p.start(survivor)
+			p.holds(t, survivor, 1, 80)
+		}
+	}
+}
+
+func TestNoneIsServedThatTheDiskRefuses(t *testing.T) {
 	p := newPair()
-	p.play(80, 10)
-	p.Run(5 * time.Second)
-	p.Kill(leader)
-	p.disks[standby].Crash(nil)
-	p.start(standby)
-	p.holds(t, standby, 1, 80)
+	p.disks[leader].OnWrite(func(disk.Op) disk.Fault { return disk.Lost })
+	p.play(2, 10)
+	p.holds(t, leader, 0, 0)
+	p.disks[leader].OnWrite(nil)
+	p.Run(2 * time.Second)
+	p.holds(t, leader, 1, 2)
+}
+
+func TestAStatementThatItsLeaderLeftOpenGetsOneAllTheSame(t *testing.T) {
+	p := newPair()
+	p.play(5, 10)
+	p.log.Publish()
+	p.play(10, 10)
+	p.holds(t, leader, 1, 16)
+	p.holds(t, standby, 1, 16)
 }
 
 func TestAnHourIsKept(t *testing.T) {

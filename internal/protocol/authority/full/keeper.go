@@ -1,11 +1,12 @@
 // Package full keeps a replica's full certificates: ordinary certificates, closed
 // about a second after the first, that list every witness that answered.
 //
-// They are outside Raft and the ledger, and no statement waits for them. So one may
-// be missing, but none is wrong: each is checked against the ledger, and is served
-// only once its statement is published.
+// They are outside Raft and the ledger, and no statement waits for them. Each is checked
+// against the ledger, and is served only once its statement is published, and it is on this
+// replica's disk and on another's.
 //
 //	keeper.go  the leader makes them, and the replicas pass them on. Begin here
+//	coming.go  what must happen before one is served, and those that a leader left open
 //	store.go   the last hour of them, for readers on any goroutine
 //	files.go   the same on disk, so that they outlast a restart
 //	shares.go  what they say of each witness and each country
@@ -45,15 +46,21 @@ type Keeper struct {
 	interval time.Duration  // between ticks
 	files    files          // the store's copy on disk
 
-	// waiting holds those that are not in the store yet, in rising order, each number once.
+	// waiting holds those that are not checked yet, in rising order, each number once.
 	waiting []arrival
-	others  []core.Peer // the other replicas
-	checkAt time.Time   // no signature is checked before this
-	askAt   time.Time   // no gap is asked for before this
-	gained  time.Time   // when it last filled a gap, or its ledger was behind
-	asked   int         // counts the questions, so that the other replicas take turns
-	tellAt  time.Time   // when the next witness is told
-	told    int         // counts those told, so that the witnesses take turns
+	coming  []*coming // checked, and not served yet
+	saving  *saving   // nil unless some of those are being written
+	saveAt  time.Time // after a failure, nothing is written before this
+	orphans
+	confirmAt time.Time   // no other replica is asked before this whether it has the leader's own
+	others    []core.Peer // the other replicas
+	alone     bool        // it is known that there are none
+	checkAt   time.Time   // no signature is checked before this
+	askAt     time.Time   // no gap is asked for before this
+	gained    time.Time   // when it last filled a gap, or its ledger was behind
+	asked     int         // counts the questions, so that the other replicas take turns
+	tellAt    time.Time   // when the next witness is told
+	told      int         // counts those told, so that the witnesses take turns
 }
 
 // An arrival is a full certificate from another replica, or the leader's own aggregate.
@@ -62,12 +69,12 @@ type arrival struct {
 	certificate []byte // nil for the leader's own
 
 	time      int64            // of the leader's stamp, in Unix milliseconds
-	aggregate cosign.Aggregate // the leader's; unset if there is a certificate
+	aggregate cosign.Aggregate // the leader's; unset if there is a certificate, or the first one must do
 }
 
 // Open returns a keeper with what fsys still has of the last hour.
 func Open(env core.Env, fsys disk.FS, l *ledger.Ledger, interval time.Duration) *Keeper {
-	k := &Keeper{Store: NewStore(), env: env, ledger: l, interval: interval, files: files{fs: fsys, dirty: map[int64]bool{}}}
+	k := &Keeper{Store: NewStore(), env: env, ledger: l, interval: interval, files: files{fs: fsys}}
 	k.gained = env.Clock.Now()
 	k.filling.Store(true)
 	for _, c := range k.files.load() {
@@ -101,6 +108,10 @@ func (k *Keeper) Receive(from core.Peer, m wire.Message) bool {
 // enqueue keeps the lowest numbers if there are too many. A replica whose ledger is
 // behind will get to those first, and asks for the others later.
 func (k *Keeper) enqueue(a arrival) {
+	if c := k.comingAt(a.Number); c != nil {
+		c.shared = c.shared || a.certificate != nil
+		return
+	}
 	i, found := slices.BinarySearchFunc(k.waiting, a.Number, func(a arrival, n uint64) int { return cmp.Compare(a.Number, n) })
 	if !found && k.Certificate(a.Number) == nil {
 		k.waiting = slices.Insert(k.waiting, i, a)
@@ -111,10 +122,17 @@ func (k *Keeper) enqueue(a arrival) {
 // Wake stores the arrivals whose statements are published, the newest first. It
 // must be called whenever the ledger has grown, and at the time that it returns.
 func (k *Keeper) Wake(now time.Time) time.Time {
+	return core.Earliest(k.check(now), k.release(now))
+}
+
+func (k *Keeper) check(now time.Time) time.Time {
 	for i := len(k.waiting) - 1; i >= 0; i-- {
 		a := k.waiting[i]
 		if a.Number > k.ledger.Head().Number {
 			continue
+		}
+		if len(k.coming) >= maxComing {
+			break
 		}
 		if a.certificate != nil {
 			if now.Before(k.checkAt) {
@@ -124,13 +142,9 @@ func (k *Keeper) Wake(now time.Time) time.Time {
 		}
 		k.waiting = slices.Delete(k.waiting, i, i+1)
 		if c, err := k.open(a); err == nil {
-			added := k.Add(c)
-			k.files.dirty[minuteOf(c.Time)] = true
-			if a.Number+uint64(overdue/k.interval) <= k.ledger.Head().Number {
+			k.coming = append(k.coming, &coming{held: heldOf(c), shared: a.certificate != nil})
+			if a.certificate != nil && a.Number+uint64(overdue/k.interval) <= k.ledger.Head().Number {
 				k.gained = now
-			}
-			if a.certificate == nil {
-				k.env.Net.Send(&wire.Full{Certificate: added}, k.others...)
 			}
 		} else if !errors.Is(err, ledger.ErrMissing) {
 			k.env.Log.Warn("a full certificate was refused", "number", a.Number, "because", err)
@@ -164,6 +178,9 @@ func (k *Keeper) open(a arrival) (*cosign.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
+	if a.aggregate.Signers == nil {
+		return c, nil
+	}
 	if a.aggregate.Signers.Count() < roster.Threshold {
 		return nil, errors.New("it has fewer signers than the threshold")
 	}
@@ -173,12 +190,12 @@ func (k *Keeper) open(a arrival) (*cosign.Certificate, error) {
 
 // Tend does all that can wait. It should be called about ten times a second.
 func (k *Keeper) Tend(now time.Time, others []core.Peer, caughtUp, leading bool) {
-	if k.others = others; !caughtUp {
+	if k.others, k.alone = others, len(others) == 0; !caughtUp {
 		k.gained = now
 	}
 	// It has all that there is once each of the others has been asked twice in vain.
 	k.filling.Store(now.Sub(k.gained) < time.Duration(2*len(others))*askEvery)
-	k.files.save(now, k.Store)
+	k.closeOrphans(now, leading)
 	if len(others) > 0 && !now.Before(k.askAt) {
 		if ask := k.gaps(); ask != nil {
 			k.asked++

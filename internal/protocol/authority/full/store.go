@@ -48,10 +48,14 @@ func NewStore() *Store {
 // Add stores a certificate that has been checked, unless there is one of its number.
 // It returns its bytes.
 func (s *Store) Add(c *cosign.Certificate) []byte {
-	r := c.Roster()
-	h := &held{c.Number, c.Time, r.ID(), c.Aggregate.Signers.Complement(len(r.Witnesses)), c.Bytes()}
+	h := heldOf(c)
 	s.insert(h)
 	return h.bytes
+}
+
+func heldOf(c *cosign.Certificate) *held {
+	r := c.Roster()
+	return &held{c.Number, c.Time, r.ID(), c.Aggregate.Signers.Complement(len(r.Witnesses)), c.Bytes()}
 }
 
 func (s *Store) insert(h *held) {

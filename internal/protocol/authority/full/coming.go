@@ -1,0 +1,121 @@
+package full
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+)
+
+const (
+	// confirmEvery is how often a leader offers its own to the others, until one has saved it.
+	confirmEvery = 50 * time.Millisecond
+	// maxComing bounds those that wait for a disk. The rest are asked for later.
+	maxComing = 256
+	// orphanDepth is how many statements back a leader looks for one that has no full certificate.
+	orphanDepth = 64
+)
+
+// A coming certificate is served once it is on this disk and on another replica's. So it
+// outlasts a crash of them all, and the loss of any one disk.
+type coming struct {
+	*held
+	saved  bool // it is on this disk
+	shared bool // another replica has sent one of its number, which it does only from its disk
+}
+
+// saving is a write in the background.
+type saving struct {
+	job *disk.Job
+	of  []*coming // those that it adds
+	err error     // valid once the job is done
+}
+
+func (k *Keeper) comingAt(number uint64) *coming {
+	if i := slices.IndexFunc(k.coming, func(c *coming) bool { return c.number == number }); i >= 0 {
+		return k.coming[i]
+	}
+	return nil
+}
+
+// release saves the coming certificates, passes on the leader's own, and serves those that are safe.
+func (k *Keeper) release(now time.Time) time.Time {
+	k.endSaving(now)
+	k.beginSaving(now)
+	k.endSaving(now)
+	var unshared []*coming
+	k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool {
+		safe := c.saved && (c.shared || k.alone)
+		if safe {
+			k.insert(c.held)
+		} else if c.saved {
+			unshared = append(unshared, c)
+		}
+		return safe
+	})
+	if len(unshared) == 0 {
+		return core.Never
+	}
+	if !now.Before(k.confirmAt) {
+		k.confirmAt = now.Add(confirmEvery)
+		for _, c := range unshared[:min(len(unshared), perAnswer)] {
+			k.env.Net.Send(&wire.Full{Certificate: c.bytes}, k.others...)
+			k.env.Net.Send(&wire.AskFull{First: c.number, Wanted: cosign.Set(nil).Complement(1)}, k.others...)
+		}
+	}
+	return k.confirmAt
+}
+
+func (k *Keeper) beginSaving(now time.Time) {
+	if k.saving != nil || now.Before(k.saveAt) || !slices.ContainsFunc(k.coming, func(c *coming) bool { return !c.saved }) {
+		return
+	}
+	s, all := new(saving), slices.Clone(k.since(0))
+	var minutes []int64
+	for _, c := range k.coming {
+		if all = append(all, c.held); !c.saved {
+			s.of, minutes = append(s.of, c), append(minutes, minuteOf(c.time))
+		}
+	}
+	slices.Sort(minutes)
+	k.saving = s
+	s.job = k.files.fs.Background(func() { s.err = k.files.save(slices.Compact(minutes), all) })
+}
+
+func (k *Keeper) endSaving(now time.Time) {
+	s := k.saving
+	if s == nil || !s.job.Done() {
+		return
+	}
+	if k.saving = nil; s.err != nil {
+		k.saveAt = now.Add(askEvery)
+		return
+	}
+	for _, c := range s.of {
+		c.saved = true
+	}
+}
+
+// orphans is a leader's state for the statements whose leader died before it had closed them. No
+// witness signs a statement again once it is published, so those who answered are the signers of
+// the first certificate, and that one becomes the full one.
+type orphans struct {
+	sought  uint64    // the others are being asked for all that are missing up to here
+	closeAt time.Time // each has been asked by then
+}
+
+func (k *Keeper) closeOrphans(now time.Time, leading bool) {
+	if now.Before(k.closeAt) {
+		return
+	}
+	for n := k.sought - min(k.sought, orphanDepth) + 1; n <= k.sought && leading && !k.Filling(); n++ {
+		if root, err := k.ledger.RootAt(n); err == nil && k.Certificate(n) == nil {
+			k.enqueue(arrival{Checkpoint: cosign.Checkpoint{Number: n, Root: root}})
+		}
+	}
+	head := k.ledger.Head().Number
+	k.orphans = orphans{head - min(head, uint64(overdue/k.interval)), now.Add(time.Duration(max(2, len(k.others))) * askEvery)}
+}

@@ -1,0 +1,104 @@
+package authority
+
+import (
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// A certificate is served once an honest witness has it on disk. Then it outlives the whole
+// authority. A quarter of the witnesses may lie, and liars can answer first, so more than a
+// quarter must say that they hold it. Of a large roster, only a panel is asked, which is drawn
+// for each certificate. Of 200, liars are 80 less than once in a million, and 150 are able.
+const (
+	panelSize, panelHolders = 200, 80
+	fewestHolders           = 3
+
+	// holdTimeout is the round trip to the nearer half of a panel, and a slow sync. It doubles once.
+	holdTimeout = 120 * time.Millisecond
+	// A panel that has been asked this often in vain is drawn again.
+	asksPerPanel = 12
+)
+
+// holding is a leader's progress in having one certificate held.
+type holding struct {
+	panel    cosign.Set // those whose word counts; nil before the first ask
+	holders  cosign.Set // those of them who have said that it is on their disks
+	asked    int        // how often the panel has been asked
+	askAgain time.Time  // when to ask those who are missing
+}
+
+func holdersNeeded(roster *cosign.Roster) int {
+	return min(max(fewestHolders, len(roster.Witnesses)/4+1), panelHolders, roster.Threshold)
+}
+
+func (a *attempt) held() bool {
+	return a.certificate != nil && a.holders.Count() >= holdersNeeded(a.certificate.Roster())
+}
+
+func (r *Replica) askToHold(l *pendingStatement, earlier []*pendingStatement) {
+	if !r.now.Before(l.askAgain) {
+		if l.asked%asksPerPanel == 0 {
+			r.drawPanel(l)
+		}
+		ask := r.likelyHolders(l)
+		if l.asked >= 3 {
+			// The signers may all have lost the statement with their disks, and until
+			// it is served they can fetch it from nobody.
+			if proposal := r.proposal(l, l.certificate.Time); proposal != nil {
+				r.env.Net.Send(proposal, ask...)
+			}
+		}
+		request := &wire.Published{Certificate: l.certificate.Bytes(), Hold: true}
+		for _, e := range earlier {
+			request.Earlier = append(request.Earlier, e.certificate.Bytes())
+		}
+		r.env.Net.Send(request, ask...)
+		l.askAgain = r.now.Add(holdTimeout << min(l.asked, 1))
+		l.asked++
+	}
+	r.due(l.askAgain)
+}
+
+func (r *Replica) drawPanel(l *pendingStatement) {
+	size := len(l.certificate.Roster().Witnesses)
+	if l.panel != nil && size <= panelSize {
+		return // it is everyone
+	}
+	l.panel, l.holders = cosign.NewSet(size), cosign.NewSet(size)
+	for _, i := range r.env.Rand.Perm(size)[:min(size, panelSize)] {
+		l.panel.Add(i)
+	}
+}
+
+// likelyHolders chooses whom of the panel to ask: at first the nearest, three for each
+// that is needed, and then all who are missing. One that has not signed will do as well.
+func (r *Replica) likelyHolders(l *pendingStatement) (ask []core.Peer) {
+	roster := l.certificate.Roster()
+	if l.asked == 0 {
+		return r.root.Nearest(3*holdersNeeded(roster), l.panel)
+	}
+	for i := range l.panel.All() {
+		if !l.holders.Has(i) {
+			ask = append(ask, core.Witness(roster, i))
+		}
+	}
+	return ask
+}
+
+// lacksHolders reports whether the next certificate has been offered to the whole panel
+// twice, in vain. Relays bring pieces from witnesses that the leader
+// cannot reach, but holders must answer it themselves.
+func (r *Replica) lacksHolders() bool {
+	return len(r.pending) > 0 && r.pending[0].asked > 3 && !r.pending[0].held()
+}
+
+func (r *Replica) onHeld(from core.Peer, number uint64) {
+	if l := r.pendingAt(number); l != nil && l.panel != nil {
+		if i, listed := l.certificate.Roster().Index(string(from)); listed && l.panel.Has(i) {
+			l.holders.Add(i)
+		}
+	}
+}
