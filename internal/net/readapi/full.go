@@ -21,7 +21,7 @@ const fullWait = 2 * time.Second
 
 var (
 	errOnlyReplicas = notFound("a witness has no full certificates: ask a replica of the authority, or a cache of one")
-	errNoFull       = notFound("no full certificate of that statement is here: they are kept for an hour, and a change of leader can skip a few")
+	errNoFull       = notFound("no full certificate of that statement is here: they are kept for an hour, and a change of leader can delay a few")
 )
 
 func (a *api) fullCheckpoint(*request) (response, error) {

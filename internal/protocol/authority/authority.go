@@ -79,7 +79,7 @@ type Config struct {
 	// of the replicas have lost their disks. Changes that were acknowledged but in
 	// no statement may then be lost, and a statement that few witnesses had signed
 	// may be contradicted, which is why it takes an operator's word.
-	// While a majority of the disks is there it has no effect.
+	// While a majority of the disks is there, it only makes an inquiry wait longer.
 	Rebuild bool
 
 	// LogSize is the bytes of replicated log between compactions; 0 means 4 MiB.

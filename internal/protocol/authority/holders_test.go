@@ -8,6 +8,7 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/lab/fakebls"
 )
 
 // Statements are certified but not served, because the leader hears from no holder. All
@@ -81,4 +82,28 @@ func TestWitnessesThatAreAllBehindABusyLogCatchUpSoon(t *testing.T) {
 		n.startWitness(n.keys, i)
 	}
 	n.publishes(1, 7*time.Second)
+}
+
+// A quarter say at once that they hold each certificate, and the word of the rest is lost.
+func TestACertificateIsNotServedOnTheWordOfAQuarter(t *testing.T) {
+	for _, size := range []int{20, 400} {
+		t.Run(fmt.Sprint(size, " witnesses"), func(t *testing.T) {
+			n := newNetwork(t, 1, func(n *network) { n.keys = fakebls.NewNetwork(size, size*7/10) })
+			n.untilPhase(900 * time.Millisecond)
+			r, head := n.replicas[0], n.head()
+			n.drop = func(_, _ core.Peer, m wire.Message) bool {
+				_, held := m.(*wire.Held)
+				return held
+			}
+			for range 40 {
+				for i := range size / 4 {
+					r.Receive(core.Witness(n.keys.Roster, i), &wire.Held{Number: head + 1})
+				}
+				n.Run(100 * time.Millisecond)
+			}
+			if n.head() != head {
+				t.Error("it was served")
+			}
+		})
+	}
 }

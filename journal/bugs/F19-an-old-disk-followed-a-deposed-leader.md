@@ -1,0 +1,11 @@
+# F19: an old disk caught up with a deposed leader
+
+**How it showed.** A replica helped to elect a new leader, came back with a disk from before that, and answered the old one. That made a majority, and a second statement was stamped at a published number.
+
+**Cause.** A restarted replica did not vote, but it acknowledged entries, which counts as much.
+
+**Fix.** It answers no leader until it has a proof that this one is not deposed (`believes` in `consensus/stale.go`). Either every majority has a voter, other than itself, that is in no later term; or the leader has since committed a new entry without its help, which heartbeats now show. With neither, the leader steps down, and the next one is in doubt and asks the witnesses.
+
+**Cost.** With one of three replicas down, a quick restart of the follower now costs an election and an inquiry: about 2 s, and 1.5 s more if a witness is silent. Heartbeats have two more numbers.
+
+**Tests.** `TestBugAnOldDiskDoesNotCatchUpWithADeposedLeader` failed before and passes now. `TestTwoReplicasGoOnWhenOneOfThemIsRestarted` bounds the cost, and `TestARestartedReplicaThatHearsOnlyTheLeaderCatchesUp` has the second proof.
