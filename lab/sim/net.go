@@ -14,7 +14,7 @@ import (
 // the lanes that repeat what is lost. A message that is sent once is gone if it
 // loses more packets than its parity makes up for.
 const (
-	packetOverhead = 100                  // IP, UDP, the seal and the frame's head
+	packetOverhead = wire.PacketOverhead
 	maxWaiting     = 64                   // messages, for a peer's address
 	replicaPause   = 4 * time.Millisecond // between a replica's reads of what witnesses send
 )
@@ -59,6 +59,7 @@ type flight struct {
 	*parcel
 	sent    time.Duration
 	arrived int // packets
+	repeats int // of packets, so far
 }
 
 // stale reports whether whoever sent f will have asked again.

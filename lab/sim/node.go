@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/gate"
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
@@ -59,6 +60,7 @@ type node struct {
 	lost      int           // counts the writes that had no effect; every other drops pages
 
 	links            map[core.Peer]*link
+	upkeep           *budget.Share // nil until a peer has had to pay for a repeat
 	admitted         []*cosign.Roster
 	admissions       int // counts the calls of Admit
 	uplink, downlink queue

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/wire"
 )
 
@@ -31,7 +32,7 @@ type lane struct {
 // A shard is one packet of a flight.
 type shard struct {
 	*flight
-	flying, there, confirmed bool
+	tried, flying, there, confirmed bool
 }
 
 func (l *link) enqueue(f *flight) {
@@ -68,7 +69,7 @@ func (l *link) try(q *lane, s *shard) {
 
 	s.flying = true
 	q.flying++
-	if !n.paused() {
+	if !n.paused() && l.pays(s) {
 		l.launch(s.bytes, event{do: func() { l.land(q, s, boot) }})
 	}
 	w.push(now+timeout, event{node: n, boot: boot, do: func() {
@@ -82,6 +83,26 @@ func (l *link) try(q *lane, s *shard) {
 		q.flying, q.window, q.waiting = q.flying-1, max(narrowest, q.window-lossCosts), slices.Insert(q.waiting, 0, s)
 		l.pump(q)
 	}})
+}
+
+// pays reports whether s may leave. A witness is charged for the repeats that are not free.
+func (l *link) pays(s *shard) bool {
+	if !s.tried || l.peer.isReplica() {
+		s.tried = true
+		return true
+	}
+	if s.repeats++; s.repeats <= s.lane.Repeats(s.packets) {
+		return true
+	}
+	n := l.from
+	if n.upkeep == nil {
+		n.upkeep = budget.NewShare(wire.Upkeep(n.name.Role()), wire.UpkeepBurst)
+	}
+	bill, ok := n.upkeep.Open(l.peer.name, time.Unix(0, 0).Add(n.time()))
+	if ok {
+		bill.Pay(s.bytes)
+	}
+	return ok
 }
 
 // land takes a shard at the peer's end, and sends its receipt to that run of the sender.

@@ -48,9 +48,9 @@ func (p *peer) receiveShard(frame []byte, now time.Time) error {
 	case i >= 0 && p.partial[i].shape != s.shape:
 		return errFrame
 	case i >= 0 && p.partial[i].has.has(s.index):
-	case i < 0 && (s.length > p.room() || !p.allows(s.length, now)):
+	case i < 0 && (!p.fits(s.length, now) || !p.allows(s.length, now)):
 		return nil
-	case !p.makeRoom(len(s.data), s.serial):
+	case !p.makeRoom(len(s.data), s.serial, now):
 		return nil
 	case s.shards == 1:
 		return p.finish(s.shape, bytes.Clone(s.data), now)
@@ -68,8 +68,8 @@ func (p *peer) receiveShard(frame []byte, now time.Time) error {
 
 // makeRoom reports whether the peer may hold so many more bytes, if need be without
 // its oldest unfinished messages. That of the given serial stays.
-func (p *peer) makeRoom(bytes int, serial uint32) bool {
-	for p.held+bytes > p.room() {
+func (p *peer) makeRoom(bytes int, serial uint32, now time.Time) bool {
+	for !p.fits(p.held+bytes, now) {
 		i := slices.IndexFunc(p.partial, func(a *assembly) bool { return a.serial != serial })
 		if i < 0 {
 			return false
@@ -179,5 +179,7 @@ func (p *peer) sendReceipts(now time.Time) {
 }
 
 func (p *peer) sendReceipt(serial uint32, has []byte, now time.Time) {
-	p.emit(p.addr, now, append(binary.BigEndian.AppendUint32([]byte{receiptFrame}, serial), has...))
+	if frame := append(binary.BigEndian.AppendUint32([]byte{receiptFrame}, serial), has...); p.mayReply(len(frame), now) {
+		p.emit(p.addr, now, frame)
+	}
 }

@@ -23,9 +23,6 @@ const (
 	maxDetour = 32 * detourRoom
 )
 
-// detourRate is in packets that a replica passes on. A starting witness needs about 100.
-var detourRate = wire.Rate{Sure: 5, Each: 200, All: 5000}
-
 // A detour is the part of a [peer] that knows whether a witness can be reached directly.
 type detour struct {
 	via      core.Peer // the replica through which its last packet came, or "" if it came directly
@@ -111,14 +108,9 @@ func (t *Transport) receiveDetour(from core.Peer, frame []byte, now time.Time) {
 	}
 }
 
+// passOn charges the sender for the frame's bytes, at the rate of [wire.Detours].
 func (t *Transport) passOn(from core.Peer, frame []byte, now time.Time) {
-	t.mu.Lock()
-	bill, ok := t.detours.Open(from, now)
-	if ok {
-		bill.Pay(1)
-	}
-	t.mu.Unlock()
-	if !ok {
+	if !t.charge(t.detours, from, costOf(len(frame)), now) {
 		return
 	}
 	to, _ := t.keyring.lookUp(id(frame[1:]))

@@ -57,10 +57,12 @@ func TestDetoursAreRationed(t *testing.T) {
 	t.Parallel()
 	a, b, r := apart(t)
 	now := time.Now()
+	frame := slices.Concat([]byte{detourFrame}, b.id[:], make([]byte, 500-costOf(1+len(b.id))))
+	r.with(b.self, func(p *peer) { p.proven = true })
 	for range 5000 {
-		r.passOn(a.self, slices.Concat([]byte{detourFrame}, b.id[:], []byte{0}), now)
+		r.passOn(a.self, frame, now)
 	}
-	if passed := r.Stats().Detoured; float64(passed) != 3*(detourRate.Sure+detourRate.Each) {
+	if passed := r.Stats().Detoured; float64(passed)*500 != wire.DetourBurst.Seconds()*(wire.Detours.Sure+wire.Detours.Each) {
 		t.Errorf("%d were passed on at once", passed)
 	}
 }

@@ -69,13 +69,13 @@ func (t *Transport) takeIdentity(signers []crypto.Signer) ed25519.PrivateKey {
 	return key
 }
 
+// keepEndorsed looks every second, for the date may be set at any time, and no timer notices that.
 func (t *Transport) keepEndorsed(i int, signer crypto.Signer, seed []byte) {
 	for {
-		wait, now := time.Hour, time.Now()
+		now := time.Now()
 		if left := t.credential.Load().endorsements[i].left(now); left < credentialLasts-renewAfter || left > credentialLasts {
 			if err := t.endorse(i, signer, now); err != nil {
 				t.warn("the authority's key cannot vouch for this replica's transport key", "error", err, "time_left", max(left, 0).Round(time.Hour))
-				wait = time.Second
 			} else {
 				t.writeFile(keyFile, func() []byte { return slices.Concat(seed, wire.Marshal(t.credential.Load())) })
 			}
@@ -83,7 +83,7 @@ func (t *Transport) keepEndorsed(i int, signer crypto.Signer, seed []byte) {
 		select {
 		case <-t.closed:
 			return
-		case <-time.After(wait):
+		case <-time.After(time.Second):
 		}
 	}
 }

@@ -10,14 +10,19 @@ import (
 
 const (
 	// The messages and pings a second that are taken from one peer. Each 8 KiB of a
-	// message counts as one more. The machine's budget then holds each kind to its own rate.
+	// message counts as one more, and as many receipts are taken besides. The machine's budget then holds each kind to its own rate.
 	witnessAllowance, replicaAllowance = 1000, 50_000
 
 	// The bytes that one peer's messages may take while they are unfinished or wait for
-	// the machine. A witness has ampleRoom until all peers together hold allRoom, and then
-	// bareRoom. A replica always has replicaRoom, so liars cannot crowd out the authority.
+	// the machine. A witness has bareRoom of its own, and a whole message more for invitedFor
+	// after this node has asked it for one. It may borrow up to ampleRoom, while all witnesses
+	// together have borrowed under allRoom. A replica always has replicaRoom.
+	// So liars can crowd out neither the authority nor an answer.
 	ampleRoom, bareRoom, allRoom = 4 * wire.MaxSize, 32 << 10, 4 << 20
 	replicaRoom                  = 8 << 20
+	invitedFor                   = 10 * time.Second // by when a message has gone stale at its sender
+	// When there is no more to borrow, a message that has been unfinished for loanLasts gives its room back.
+	loanLasts = 2 * time.Second
 
 	messageCost = 512 // bytes that a message takes besides its own, roughly
 )
@@ -25,7 +30,11 @@ const (
 // An intake is the part of a [peer] that bounds what its messages can cost.
 type intake struct {
 	allowance    *rate.Limiter
+	receipts     *rate.Limiter
+	earned       int       // bytes of free replies (upkeep.go)
+	invitedUntil time.Time // see invitedFor
 	held         int       // bytes, of assemblies and backlog
+	borrowed     int       // those of them beyond a witness's bareRoom
 	backlog      []waiting // for room in the inbox, oldest first
 	shutOutUntil time.Time
 }
@@ -40,26 +49,45 @@ func newIntake(isReplica bool) intake {
 	if isReplica {
 		perSecond = replicaAllowance
 	}
-	return intake{allowance: rate.NewLimiter(rate.Limit(perSecond), perSecond)}
+	return intake{allowance: rate.NewLimiter(rate.Limit(perSecond), perSecond), receipts: rate.NewLimiter(rate.Limit(perSecond), perSecond)}
 }
 
 // allows charges the peer for a message of that length, and reports whether it could pay.
 func (p *peer) allows(length int, now time.Time) bool { return p.allowance.AllowN(now, 1+length>>13) }
 
-func (p *peer) room() int {
+// fits reports whether the peer may hold so many bytes.
+func (p *peer) fits(bytes int, now time.Time) bool {
 	switch {
 	case p.name.IsReplica():
-		return replicaRoom
-	case p.t.held.Load() > allRoom:
-		return bareRoom
+		return bytes <= replicaRoom
+	case bytes <= bareRoom || bytes <= bareRoom+wire.MaxSize && now.Before(p.invitedUntil):
+		return true
+	case p.t.borrowed.Load() <= allRoom:
+		return bytes <= ampleRoom
 	}
-	return ampleRoom
+	if p.t.recalls.AllowN(now, 1) {
+		go p.t.recallLoans(now)
+	}
+	return false
+}
+
+// recallLoans takes the peers' locks itself.
+func (t *Transport) recallLoans(now time.Time) {
+	t.withEach(func(p *peer) {
+		if p.borrowed > 0 && !now.Before(p.invitedUntil) {
+			p.expireAssemblies(now.Add(-loanLasts))
+		}
+	})
 }
 
 // hold counts bytes that are taken, or if negative, freed.
 func (p *peer) hold(bytes int) {
 	p.held += bytes
 	p.t.held.Add(int64(bytes))
+	if borrowed := max(0, p.held-bareRoom); borrowed != p.borrowed && !p.name.IsReplica() {
+		p.t.borrowed.Add(int64(borrowed - p.borrowed))
+		p.borrowed = borrowed
+	}
 }
 
 func (p *peer) inbox() chan<- Delivery {

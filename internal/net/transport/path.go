@@ -56,7 +56,13 @@ type ping struct {
 	to      netip.AddrPort
 	at      time.Time
 	purpose purpose
+	// outdated says that the peer's life has changed since. The pong may then be of an
+	// earlier life, which it must not bring back.
+	outdated bool
 }
+
+// pingSize is that of a ping's frame, and a pong's. A longer ping is not answered.
+const pingSize = 1 + len(ping{}.nonce)
 
 type purpose int
 
@@ -106,7 +112,7 @@ func (p *peer) ping(to netip.AddrPort, why purpose, now time.Time) {
 		if to == p.addr {
 			last = &p.pingedHere
 		}
-		if now.Sub(*last) < pingEvery {
+		if now.Sub(*last) < pingEvery || !p.mayReply(pingSize, now) {
 			return
 		}
 		*last = now
@@ -131,7 +137,17 @@ func (p *peer) findPing(nonce []byte) int {
 	return slices.IndexFunc(p.pings, func(sent ping) bool { return bytes.Equal(sent.nonce[:], nonce) })
 }
 
-func (p *peer) awaits(nonce []byte) bool { return p.findPing(nonce) >= 0 }
+// awaits reports whether a pong with that nonce proves that its life is the peer's present one.
+func (p *peer) awaits(nonce []byte) bool {
+	i := p.findPing(nonce)
+	return i >= 0 && !p.pings[i].outdated
+}
+
+func (p *peer) outdatePings() {
+	for i := range p.pings {
+		p.pings[i].outdated = true
+	}
+}
 
 func (p *peer) receivePong(nonce []byte, from netip.AddrPort, now time.Time) {
 	i := p.findPing(nonce)

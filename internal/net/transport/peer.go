@@ -107,13 +107,15 @@ func (p *peer) receive(s sealed, frame []byte, key keyPair, from netip.AddrPort,
 	fresh, doubt := p.guard.admit(s.life(), s.counter(), !p.bothReplicas())
 	if p.guard.life != before { // it has restarted, perhaps elsewhere
 		p.forgetAssemblies()
+		p.outdatePings()
 		p.proven = p.proven && (from == p.addr || p.announced != "")
 	}
 	if fresh {
 		p.heard, p.lastKey, p.detour = now, key, detour{}
 		p.cameFrom(from, now)
+		p.earn(frame)
 	}
-	if kind == pingFrame && (fresh && p.allows(0, now) || doubt) {
+	if kind == pingFrame && len(frame) <= pingSize && (fresh || doubt) && p.mayPong(len(frame), doubt, now) {
 		// Even in doubt, or two replicas would each wait for the other.
 		frame[0] = pongFrame
 		p.emit(cmp.Or(p.addr, from), now, frame)
@@ -134,7 +136,9 @@ func (p *peer) receive(s sealed, frame []byte, key keyPair, from netip.AddrPort,
 	case onceFrame, resentFrame:
 		err = p.receiveShard(frame, now)
 	case receiptFrame:
-		err = p.receiveReceipt(body, now)
+		if p.receipts.AllowN(now, 1) {
+			err = p.receiveReceipt(body, now)
+		}
 	default: // a later release may know it
 		p.t.unknown.Add(1)
 	}

@@ -55,6 +55,8 @@ type parcel struct {
 	queued  time.Time
 	sentAt  []time.Time // for each frame; zero unless it is on its way
 	arrived shardSet
+	sent    shardSet // at least once
+	repeats int      // that are still free: see [wire.Lane.Repeats]
 	resent  bool
 }
 
@@ -87,7 +89,7 @@ func (q *queue) underWay() []*parcel {
 }
 
 func (p *peer) enqueue(lane wire.Lane, frames [][]byte, now time.Time) {
-	q, c := &p.stream, &parcel{frames: frames, queued: now, sentAt: make([]time.Time, len(frames))}
+	q, c := &p.stream, &parcel{frames: frames, queued: now, sentAt: make([]time.Time, len(frames)), repeats: lane.Repeats(len(frames))}
 	if lane == wire.Bulk {
 		q = &p.bulk
 	}
@@ -158,7 +160,8 @@ func (q *queue) review(now time.Time, timeout time.Duration) (flying, lost int, 
 	return flying, lost, oldest
 }
 
-// fill sends up to room of the shards that are neither there nor on their way.
+// fill sends up to room of the shards that are neither there nor on their way. A repeat
+// for which the peer cannot pay is as good as lost.
 func (p *peer) fill(q *queue, room int, now time.Time) {
 	if !p.reachable(now) {
 		return
@@ -166,18 +169,35 @@ func (p *peer) fill(q *queue, room int, now time.Time) {
 	for _, c := range q.underWay() {
 		var frames [][]byte
 		for i, frame := range c.frames {
-			if len(frames) < room && c.sentAt[i].IsZero() && !c.arrived.has(i) {
-				frames, c.sentAt[i] = append(frames, frame), now
+			if room > 0 && c.sentAt[i].IsZero() && !c.arrived.has(i) {
+				if room, c.sentAt[i] = room-1, now; p.pay(c, i, now) {
+					frames = append(frames, frame)
+				}
 			}
 		}
-		if room -= len(frames); len(frames) > 0 && p.afford(frames, now) {
+		if len(frames) > 0 && p.afford(frames, now) {
 			p.emit(p.addr, now, frames...)
 		}
 	}
 }
 
-// receiveReceipt believes the receipt even where it lists less than the last did:
-// the peer may have restarted, or run out of room.
+// pay reports whether shard i of c is paid for. Whoever sent the message has paid for the
+// first copy and the free repeats, and the peer pays for the rest.
+func (p *peer) pay(c *parcel, i int, now time.Time) bool {
+	switch {
+	case !c.sent.has(i):
+		c.sent.add(i)
+	case c.repeats > 0:
+		c.repeats--
+	default:
+		return p.t.charge(p.t.upkeep, p.name, costOf(len(c.frames[i])), now)
+	}
+	return true
+}
+
+// receiveReceipt takes a receipt even if it lists less than the last did: the peer may have
+// restarted, or run out of room. But what it takes back is only on its way again. So that is
+// repeated after a timeout, like any loss, and closes the window, and no receipt draws it at once.
 func (p *peer) receiveReceipt(body []byte, now time.Time) error {
 	if len(body) < 5 || len(body) > 4+len(shardSet{}) {
 		return errFrame
@@ -196,6 +216,8 @@ func (p *peer) receiveReceipt(body []byte, now time.Time) error {
 				if sent.After(newest) {
 					newest = sent
 				}
+			} else if c.arrived.has(i) && !has.has(i) {
+				c.sentAt[i], c.resent = now, true
 			}
 		}
 		if c.resent {

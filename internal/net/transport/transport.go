@@ -14,7 +14,7 @@
 //   - detour.go goes by way of a replica where two witnesses have no path;
 //   - shard.go and assemble.go cut messages into frames, and put them together;
 //   - resend.go repeats what is lost, for the lanes that want that;
-//   - intake.go bounds what one peer's messages can cost.
+//   - intake.go bounds what one peer's messages can cost, and upkeep.go what it can have sent.
 package transport
 
 import (
@@ -81,18 +81,21 @@ type Transport struct {
 	warnings  *rate.Limiter
 	inquiries *rate.Limiter // into refusals, each of which looks at every peer
 	unasked   *rate.Limiter // credentials, each of which is verified
+	recalls   *rate.Limiter // of borrowed room, each of which looks at every peer
 
 	counts                                                 counts
-	held, queued                                           atomic.Int64 // bytes, from and for all peers
+	held, borrowed, queued                                 atomic.Int64 // bytes, from and for all peers
 	resent, refused, malformed, unknown, dropped, detoured atomic.Uint64
 
 	// Each peer has a lock of its own, which is taken before this one. With one lock
 	// for all, a leader could not read while it sends to 2,000.
-	mu      sync.Mutex
-	peers   map[core.Peer]*peer
-	sent    map[*wire.Kind]uint64
-	asks    map[askNonce]core.Peer // that await a credential
-	detours *budget.Share
+	mu    sync.Mutex
+	peers map[core.Peer]*peer
+	sent  map[*wire.Kind]uint64
+	asks  map[askNonce]core.Peer // that await a credential
+
+	sharing         sync.Mutex // guards these two, and is taken last
+	detours, upkeep *budget.Share
 }
 
 // Stats counts what a transport has done since it started.
@@ -129,7 +132,9 @@ func Listen(c Config) (*Transport, error) {
 		sent:      map[*wire.Kind]uint64{},
 		unasked:   rate.NewLimiter(100, 20),
 		asks:      map[askNonce]core.Peer{},
-		detours:   budget.NewShare(detourRate, 3*time.Second),
+		detours:   budget.NewShare(wire.Detours, wire.DetourBurst),
+		upkeep:    budget.NewShare(wire.Upkeep(c.Self.Role()), wire.UpkeepBurst),
+		recalls:   rate.NewLimiter(rate.Every(loanLasts/8), 1),
 	}
 	var err error
 	if t.socket, err = listenUDP(c.Listen, c.Self.IsReplica(), &t.counts); err != nil {
@@ -179,7 +184,7 @@ func (t *Transport) Send(m wire.Message, to ...core.Peer) {
 	t.mu.Lock()
 	t.sent[kind] += uint64(len(to))
 	t.mu.Unlock()
-	t.send(wire.LaneOf(m), kind.Detour, data, to)
+	t.send(wire.LaneOf(m), kind.Detour, wire.Invites(m), data, to)
 }
 
 // What a message takes for each peer, roughly.
@@ -187,10 +192,10 @@ const sendCost, frameCost = 10 * time.Microsecond, 2 * time.Microsecond
 
 // SendRaw is Send for bytes that are already encoded.
 func (t *Transport) SendRaw(lane wire.Lane, data []byte, to ...core.Peer) {
-	t.send(lane, wire.Direct, data, to)
+	t.send(lane, wire.Direct, false, data, to)
 }
 
-func (t *Transport) send(lane wire.Lane, detour wire.Detour, data []byte, to []core.Peer) {
+func (t *Transport) send(lane wire.Lane, detour wire.Detour, invites bool, data []byte, to []core.Peer) {
 	now, buffer := time.Now(), new([]byte)
 	if lane = lane.For(len(data)); !lane.Resent() {
 		buffer = buffers.Get().(*[]byte)
@@ -201,6 +206,9 @@ func (t *Transport) send(lane wire.Lane, detour wire.Detour, data []byte, to []c
 	for _, name := range to {
 		via, needed := core.Peer(""), false
 		t.with(name, func(p *peer) {
+			if invites {
+				p.invitedUntil = now.Add(invitedFor)
+			}
 			p.send(lane, frames, now)
 			via, needed = p.needsDetour(detour)
 		})

@@ -63,7 +63,11 @@ func (v *server) serve(from core.Peer, question message) {
 	var answer message = &wire.Unavailable{Busy: true}
 	send, room := v.env.Net.Send, true
 	if v.pacer != nil && !from.IsReplica() {
-		send, room = v.pacer.Send, v.pacer.Ready(pacer.Batch)
+		if !v.pacer.Ready(pacer.Batch) { // not even for a refusal
+			v.status.Refused++
+			return
+		}
+		send, room = v.pacer.Send, v.pacer.Ready(pacer.Answer)
 	}
 	if bill, ok := v.budget.Open(from, now); ok && room {
 		var size int

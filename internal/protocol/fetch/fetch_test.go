@@ -93,7 +93,7 @@ func TestGreedyPeerGetsOnlyItsShare(t *testing.T) {
 	for range 1000 {
 		n.nodes[leader].Receive("w0", &wire.Want{Digest: n.digest, Chunks: []int{0, 1, 2, 1 << 30}})
 	}
-	if queued := len(n.nodes[leader].server.queue); queued > 2*window {
+	if queued := len(n.nodes[leader].server.waiting["w0"]); queued > 2*window {
 		t.Errorf("%d chunks are queued for one peer", queued)
 	}
 }
@@ -109,7 +109,7 @@ func TestGreedyPeersCannotUseUpTheReads(t *testing.T) {
 	}
 	server.Receive("w1", &wire.Want{Number: 2})
 	server.Receive(leader, &wire.Want{Number: 2})
-	if reads[1]*cosign.ChunkSize > witnessRate || reads[2] != 2 {
+	if reads[1]*cosign.ChunkSize > readRate || reads[2] != 2 {
 		t.Errorf("the liars got %d reads, and the two others %d", reads[1], reads[2])
 	}
 }

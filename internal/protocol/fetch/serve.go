@@ -16,8 +16,11 @@ import (
 const (
 	// Bytes a second that a node spends on blobs: about two thirds of the link that
 	// each kind is expected to have, so that proposals never queue behind chunks.
-	witnessRate = 7 << 20
-	replicaRate = 64 << 20
+	witnessRate = 8 << 20
+	replicaRate = 80 << 20
+	leastCharge = wire.OnePacket // any chunk takes a proof and a message
+
+	readRate = 7 << 20 // bytes a second that are read and hashed for witnesses
 
 	// How soon a server that has spent its budget looks again.
 	budgetRetry = 4 * time.Millisecond
@@ -25,24 +28,27 @@ const (
 	maxQueued = 1 << 15 // chunks to send
 )
 
-// A server sends the chunks that peers have asked for, in turn and at a bounded
-// rate. Each peer has a window's worth of places in the queue, so a greedy one
-// gets no more than its share.
+// A server sends the chunks that peers have asked for, at a bounded rate. The peers take
+// turns, a chunk each, so a greedy one gets no more than its share, and holds up no other.
 type server struct {
 	net    core.Net
-	pacer  *pacer.Pacer      // or nil
-	budget *rate.Limiter     // bytes of chunks
-	queue  []delivery        // chunks that were asked for, and wait for the budget
-	queued map[core.Peer]int // how many of those each peer has
+	pacer  *pacer.Pacer  // or nil
+	budget *rate.Limiter // bytes on the link
+
+	waiting map[core.Peer][]delivery // the chunks that each peer has asked for, in order; never empty
+	queued  int                      // how many those are in all
+	// The peers in waiting, whoever is next first. Replication is on the way to an
+	// acknowledgement, so replicas go before witnesses.
+	replicas, witnesses []core.Peer
+
 	// Reading and hashing a blob for a peer has its own, smaller budget, or
 	// asking for one chunk each of many blobs would be a cheap attack.
 	reads *budget.Share
 }
 
 type delivery struct {
-	to    core.Peer // who asked
-	blob  *blob     // for which blob
-	chunk int       // and which of its chunks
+	blob  *blob // that was asked for
+	chunk int   // and which of its chunks
 }
 
 func newServer(env core.Env, p *pacer.Pacer) server {
@@ -51,52 +57,71 @@ func newServer(env core.Env, p *pacer.Pacer) server {
 		perSecond = replicaRate
 	}
 	return server{
-		net:    env.Net,
-		pacer:  p,
-		budget: rate.NewLimiter(rate.Limit(perSecond), perSecond/100),
-		queued: map[core.Peer]int{},
-		reads:  budget.Capped(witnessRate, time.Second),
+		net:     env.Net,
+		pacer:   p,
+		budget:  rate.NewLimiter(rate.Limit(perSecond), perSecond/100),
+		waiting: map[core.Peer][]delivery{},
+		reads:   budget.Capped(readRate, time.Second),
 	}
 }
 
 func (v *server) enqueue(to core.Peer, b *blob, chunk int) {
-	d := delivery{to, b, chunk}
-	switch {
-	case to.IsReplica() && v.queued[to] < wire.MaxWanted:
-		// Replication is on the way to an acknowledgement, and goes first.
-		at := 0
-		for at < len(v.queue) && v.queue[at].to.IsReplica() {
-			at++
-		}
-		v.queue = slices.Insert(v.queue, at, d)
-	case v.queued[to] < peerWindow && len(v.queue) < maxQueued:
-		v.queue = append(v.queue, d)
-	default:
+	turns, room := &v.witnesses, min(peerWindow-len(v.waiting[to]), maxQueued-v.queued)
+	if to.IsReplica() {
+		turns, room = &v.replicas, wire.MaxWanted-len(v.waiting[to])
+	}
+	if room <= 0 {
 		return
 	}
-	v.queued[to]++
+	if len(v.waiting[to]) == 0 {
+		*turns = append(*turns, to)
+	}
+	v.waiting[to] = append(v.waiting[to], delivery{b, chunk})
+	v.queued++
+}
+
+// dequeue gives the first of turns its turn.
+func (v *server) dequeue(turns *[]core.Peer) (core.Peer, delivery) {
+	to := (*turns)[0]
+	d := v.waiting[to][0]
+	v.waiting[to], *turns = slices.Delete(v.waiting[to], 0, 1), (*turns)[1:]
+	if v.queued--; len(v.waiting[to]) > 0 {
+		*turns = append(*turns, to)
+	} else {
+		delete(v.waiting, to)
+	}
+	return to, d
 }
 
 func (v *server) wake(now time.Time) time.Time {
-	for len(v.queue) > 0 {
-		d := v.queue[0]
-		if v.pacer != nil && !d.to.IsReplica() && !v.pacer.Ready(pacer.Batch) || !v.budget.AllowN(now, cosign.ChunkSize) {
+	for v.queued > 0 {
+		turns := &v.replicas
+		if len(v.replicas) == 0 {
+			turns = &v.witnesses
+		}
+		if v.budget.TokensAt(now) <= 0 || len(v.replicas) == 0 && !v.linkHasRoom() {
 			return now.Add(budgetRetry)
 		}
-		v.queue[0], v.queue = delivery{}, v.queue[1:]
-		v.queued[d.to]--
-		if v.queued[d.to] == 0 {
-			delete(v.queued, d.to)
-		}
+		to, d := v.dequeue(turns)
 		if chunk := d.blob.chunk(d.chunk); chunk == nil {
 			d.blob.used = time.Time{} // it is forgotten, and hashed again if it is still wanted
-		} else if v.pacer != nil {
-			v.pacer.Send(chunk, d.to)
 		} else {
-			v.net.Send(chunk, d.to)
+			v.budget.ReserveN(now, max(wire.CostOf(chunk), leastCharge))
+			v.send(chunk, to)
 		}
 	}
 	return core.Never
+}
+
+// linkHasRoom reports whether a witness may be answered. That never goes before the stream.
+func (v *server) linkHasRoom() bool { return v.pacer == nil || v.pacer.Ready(pacer.Answer) }
+
+func (v *server) send(m wire.Message, to core.Peer) {
+	if v.pacer != nil {
+		v.pacer.Send(m, to)
+	} else {
+		v.net.Send(m, to)
+	}
 }
 
 // load opens the blob that m asks for, if the node has it and the peer can pay. Replicas need not.
@@ -125,7 +150,9 @@ func (s *Fetcher) onWant(from core.Peer, m *wire.Want) {
 		b = s.find(m.Digest)
 	}
 	if b == nil || !b.whole() {
-		s.env.Net.Send(&wire.Lack{Digest: m.Digest}, from)
+		if from.IsReplica() || s.server.linkHasRoom() {
+			s.server.send(&wire.Lack{Digest: m.Digest}, from)
+		}
 		return
 	}
 	b.used = now

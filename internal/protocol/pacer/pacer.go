@@ -26,7 +26,8 @@ type Priority time.Duration
 const (
 	Ask    = Priority(50 * time.Millisecond) // proposals
 	Change = Priority(35 * time.Millisecond) // small changes, certificates and addresses
-	Batch  = Priority(20 * time.Millisecond)
+	Batch  = Priority(20 * time.Millisecond) // and the stream's repairs
+	Answer = Priority(10 * time.Millisecond) // chunks, and all else that a witness asks for to catch up
 )
 
 const (
@@ -35,8 +36,6 @@ const (
 	// probeEvery, in bytes, is half of what a [Batch] may queue at that rate, so that one
 	// probe is on its way before the sender has to stop.
 	probeEvery = leastRate * int64(Batch) / int64(time.Second) / 2
-	// packetOverhead is the bytes of IPv6, UDP and the seal.
-	packetOverhead = 100
 )
 
 // A Pacer is a deterministic part of a replica. Its positions count bytes since it began.
@@ -100,7 +99,7 @@ func (p *Pacer) probe() {
 // Ready reports whether a message of that priority may be sent now.
 func (p *Pacer) Ready(priority Priority) bool { return p.ReadyAt(priority).Equal(p.goneAt) }
 
-// Send sends m to each peer, whether or not there is room, and charges the link for it.
+// Send sends m to each peer, whether or not there is room, and charges the link for all its packets.
 func (p *Pacer) Send(m wire.Message, to ...core.Peer) {
 	if len(to) == 0 {
 		return
@@ -110,7 +109,7 @@ func (p *Pacer) Send(m wire.Message, to ...core.Peer) {
 		p.probe()
 	}
 	p.env.Net.Send(m, to...)
-	p.sent += int64(len(wire.Encode(m))+packetOverhead) * int64(len(to))
+	p.sent += int64(wire.CostOf(m)) * int64(len(to))
 	if p.sent-p.probed.bytes >= probeEvery {
 		p.probe()
 	}

@@ -25,7 +25,7 @@ func (l *link) Wall() time.Time { return l.now }
 func (l *link) queue() time.Duration { return max(0, l.free.Sub(l.now)) }
 
 func (l *link) Send(m wire.Message, to ...core.Peer) {
-	bytes := (len(wire.Encode(m)) + packetOverhead) * len(to)
+	bytes := (len(wire.Encode(m)) + wire.PacketOverhead) * len(to)
 	l.bytes += bytes
 	l.free = l.now.Add(l.queue() + time.Duration(float64(bytes)*8000/l.mbit))
 	l.now = l.now.Add(time.Duration(len(to)) * 2 * time.Microsecond)

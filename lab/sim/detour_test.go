@@ -1,27 +1,27 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/protocol/budget"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
 )
 
-// The simulator has no detours. So this puts on the leader's link, both ways, the packets that a real
-// replica passes on for 500 liars: see TestBugDetoursTakeTheLeadersLink in package transport. If the liars'
-// packets are only received, the ticks are on time. A cure in the transport makes this test moot.
+// The simulator has no detours. So this puts on the leader's link 77 Mbit/s of packets from 500 liars, and
+// passes on those that a real replica would: see TestBugDetoursTakeTheLeadersLink in package transport.
+// When it passed on all of them, the ticks were late.
 func TestBugDetoursMakeTicksLate(t *testing.T) {
-	if knownbug.Open(t, "F80") {
-		return
-	}
 	for name, passedOn := range map[string]bool{"control, dropped": false, "passed on": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -45,15 +45,23 @@ func TestBugDetoursMakeTicksLate(t *testing.T) {
 				scenario: s, places: testnet.Must(scenario.NewWorld(s, "")), keys: fakebls.NewNetwork(s.Witnesses, s.Threshold),
 				zone: first, handedOut: handedOut, names: names, warmUp: 10,
 			})
-			const perSecond, packet = 5000 + 500*5, 1280 // detourRate
+			const perSecond, packet = 5000 + 500*5, 1280
+			shares, sent := map[*node]*budget.Share{}, 0
+			for _, n := range w.nodes[len(w.nodes)-3:] {
+				shares[n] = budget.NewShare(wire.Detours, wire.DetourBurst)
+			}
 			w.every(0, time.Second/perSecond, func() bool {
+				sent++
 				for _, n := range w.nodes[len(w.nodes)-3:] {
 					if !n.isReplica() {
 						panic("the replicas are the last nodes")
 					}
 					if w.zero > 0 && w.now > w.zero {
 						if _, ok := n.downlink.pass(w.now, packet); ok && passedOn {
-							n.uplink.pass(w.now, packet)
+							if bill, ok := shares[n].Open(core.Peer(fmt.Sprint("liar", sent%500)), time.Unix(0, 0).Add(w.now)); ok {
+								bill.Pay(packet)
+								n.uplink.pass(w.now, packet)
+							}
 						}
 					}
 				}

@@ -7,16 +7,12 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // Five liars each begin four messages of the largest size, and never finish them. That is 5 MiB,
 // sent once. Until a sweep drops those, the node refuses every message of over 32 KiB from every
 // other witness, though that one holds nothing. Snapshot parts and runs of statements are such messages.
 func TestBugFiveLiarsShutOutEveryLargeMessage(t *testing.T) {
-	if knownbug.Open(t, "F72") {
-		return
-	}
 	for name, liars := range map[string]int{"control": 0, "five liars": 5} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -52,9 +48,6 @@ func TestBugFiveLiarsShutOutEveryLargeMessage(t *testing.T) {
 // The same for good. 140 liars each send one packet every 250 ms, the first of a message of two. That is
 // 5 Mbit/s in all, and a sweep finds nothing old enough to drop.
 func TestBugAFewPacketsKeepLargeMessagesOutForGood(t *testing.T) {
-	if knownbug.Open(t, "F72") {
-		return
-	}
 	t.Run("control, 100 liars", func(t *testing.T) { trickleUnfinishedMessages(t, 100) })
 	t.Run("140 liars", func(t *testing.T) { trickleUnfinishedMessages(t, 140) })
 }
@@ -88,5 +81,30 @@ func trickleUnfinishedMessages(t *testing.T, liars int) {
 	}
 	if taken == 0 {
 		t.Errorf("in 110 s, none of an honest witness's %d messages of 40 KiB was taken", tried)
+	}
+}
+
+// 500 liars hold all that can be borrowed, and none of it is old enough to be recalled.
+func TestAnAnswerHasRoomWhateverLiarsHold(t *testing.T) {
+	t.Parallel()
+	n, now := idle(t), time.Now()
+	begun := shardFrames(new([]byte), 1, make([]byte, 64<<10), shardRoom, wire.Paced)[2:]
+	for i := range 500 {
+		n.with(core.Peer(fmt.Sprint("liar", i)), func(p *peer) {
+			for _, frame := range begun {
+				p.receiveShard(frame, now)
+			}
+		})
+	}
+	n.Send(&wire.AskPart{Parts: 1}, "w2")
+	for _, from := range []core.Peer{"w1", "w2"} {
+		n.with(from, func(p *peer) {
+			for _, frame := range shardFrames(new([]byte), 1, wire.Encode(part(1, wire.MaxPart)), shardRoom, wire.Bulk) {
+				p.receiveShard(frame, now)
+			}
+		})
+	}
+	if len(n.Inbox()) != 1 || (<-n.Inbox()).From != "w2" {
+		t.Error("only the witness that was asked should have been heard")
 	}
 }

@@ -1,0 +1,57 @@
+package wire
+
+import "time"
+
+// PacketOverhead is the bytes of IP, UDP, the seal and the frame's head.
+const PacketOverhead = 100
+
+// Cost returns the bytes that a message of that size may take of its sender's link, with every
+// packet's overhead, its parity and its free repeats. Budgets are charged this, and not the size.
+func (l Lane) Cost(size int) int {
+	l, packets := l.For(size), max(1, (size+OnePacket-1)/OnePacket)
+	return (packets + l.Parities(packets) + l.Repeats(packets)) * ((size+packets-1)/packets + PacketOverhead)
+}
+
+// CostOf returns the [Lane.Cost] of m.
+func CostOf(m Message) int { return LaneOf(m).Cost(len(Encode(m))) }
+
+// Repeats returns how many of a message's packets the transport sends again for free. That
+// covers a loss of 10% each way. Any more are paid for from [Upkeep].
+func (l Lane) Repeats(packets int) int {
+	if !l.Resent() {
+		return 0
+	}
+	return packets / 4
+}
+
+// The transport sends some packets for witnesses of which no machine knows. Their rates are in
+// bytes on the link. With 500 liars, those of a replica add up to 9 Mbit/s, which its pacer leaves free.
+var (
+	// Detours is for the packets that a replica passes on. A starting witness needs about 10 KB.
+	Detours = Rate{Sure: 1000, Each: 100_000, All: 125_000}
+
+	replicaUpkeep = Rate{Sure: 500, Each: 250_000, All: 250_000}
+	witnessUpkeep = Rate{Sure: 2000, Each: 1_000_000, All: 1_000_000}
+)
+
+// For how long those rates can be saved up.
+const DetourBurst, UpkeepBurst = 5 * time.Second, 3 * time.Second
+
+// Upkeep returns the rate for repeats, receipts, pings and pongs at a node in that role.
+func Upkeep(role Senders) Rate {
+	if role == Replicas {
+		return replicaUpkeep
+	}
+	return witnessUpkeep
+}
+
+// Invites reports whether m asks for an answer that may be of any size. Its sender keeps room for that.
+func Invites(m Message) bool {
+	switch m := m.(type) {
+	case *AskPending, *AskEntries, *AskCertificates, *AskAnchor, *AskPart:
+		return true
+	case *Gossip: // for evidence
+		return !m.Reply
+	}
+	return false
+}
