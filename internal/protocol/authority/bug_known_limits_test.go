@@ -328,9 +328,6 @@ func TestBugOnlyLiarsHoldAServedCertificate(t *testing.T) {
 
 // As TestWitnessesThatAreAllBehindABusyLogCatchUpSoon, with batches.
 func TestBugBatchesAreFetchedOneAfterAnother(t *testing.T) {
-	if knownbug.Open(t, "F85") {
-		return
-	}
 	for _, batches := range []int{1, 10, 30} {
 		t.Run(fmt.Sprint(batches, " batches"), func(t *testing.T) {
 			n := newNetwork(t, 3)

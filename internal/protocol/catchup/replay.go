@@ -13,10 +13,13 @@ import (
 const (
 	// runLength statements of a quiet log are about what a new path carries in one round trip.
 	runLength = 16
-	// maxRuns are under way at a time. The fetcher holds twice as many payloads.
+	// maxRuns are under way at a time.
 	maxRuns = 16
 	// aheadBytes of changes are fetched at a time: 100 Mbit/s for a round trip across the world.
 	aheadBytes = 4 << 20
+	// aheadBatches bytes of later batches are fetched beside the next. If only the replicas have
+	// them, the wait for the other witnesses is then spent once, and not for each.
+	aheadBatches = 64 << 20
 )
 
 // A tally counts the statements that replay has verified since the ledger fell behind. They
@@ -53,7 +56,7 @@ type run struct {
 // wakeReplay keeps the statements up to a number asked for, and their changes on the way.
 func (c *Catchup) wakeReplay(now time.Time, to uint64) time.Time {
 	next, head := core.Never, c.ledger.Head().Number
-	n, ahead := head+1, 0
+	n, ahead, batches := head+1, 0, 0
 	for i := 0; i < maxRuns && n <= max(to, head+1); i++ {
 		if i == len(c.runs) || c.runs[i].first > n {
 			// The last run reaches past the target, which may have moved on already.
@@ -69,6 +72,9 @@ func (c *Catchup) wakeReplay(now time.Time, to uint64) time.Time {
 		} else if e := r.entries; e != nil && e.large != nil {
 			if ahead += e.large.Changes.Size; i > 0 && ahead <= aheadBytes {
 				c.fetch(now, &e.fetcher, e.large.Number, e.large.Changes)
+				if batches += e.large.Batch.Size; batches <= aheadBatches {
+					c.fetch(now, &e.fetcher, e.large.Number, e.large.Batch)
+				}
 				e.fetcher.asked(now)
 			}
 			next = core.Earliest(next, now.Add(recruitEvery))
@@ -83,7 +89,8 @@ func (c *Catchup) askRun(now time.Time, r *run, first uint64) time.Time {
 	if now.Before(r.askAt) {
 		return r.askAt
 	}
-	last := r.last
+	// A long answer may be what does not get through, so every fourth try asks for half as much.
+	last := first + (r.last-first)>>(r.tries/4)
 	return c.pursue(now, &r.task, question{
 		number:  first,
 		message: &wire.AskEntries{First: first, Count: int(last - first + 1)},

@@ -146,6 +146,14 @@ func (s *Fetcher) Fetch(d cosign.Digest, number uint64, from []core.Peer) {
 	}
 }
 
+// AskedAt returns when [Fetcher.Fetch] was last called for d, or zero if the node no longer waits for it.
+func (s *Fetcher) AskedAt(d cosign.Digest) time.Time {
+	if b := s.find(d); b != nil && !b.spare(s.env.Clock.Now()) {
+		return b.wanted
+	}
+	return time.Time{}
+}
+
 // Progress returns how many bytes have come of all the blobs that are being fetched, and
 // how many there are to come in all.
 func (s *Fetcher) Progress() (have, all int) {

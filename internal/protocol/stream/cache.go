@@ -18,6 +18,9 @@ const (
 
 	// maxSegments is more than an honest leader sends in that time, at ten a second.
 	maxSegments = 128
+	// maxOtherBytes bounds all segments but the largest, which may be a batch of [cosign.MaxBatch].
+	// It is ten times what an honest leader sends of small changes in that time.
+	maxOtherBytes = 64 << 20
 )
 
 // A cache holds the segments that are on their way, and those that lately were.
@@ -40,6 +43,7 @@ func newCache(answers wire.Rate) cache { return cache{answers: budget.NewShare(a
 type segment struct {
 	digest  cosign.Digest
 	blocks  []block
+	bytes   int               // of the blocks of which a witness has a symbol
 	expires time.Time         // when it is forgotten
 	served  map[core.Peer]int // symbols, in answer to each peer's repairs
 	assembly
@@ -96,6 +100,22 @@ func (c *cache) open(d cosign.Digest, now time.Time) *segment {
 	}
 	s.expires = now.Add(Retention)
 	return s
+}
+
+// grow counts so many more bytes for s, and forgets the oldest of the others until there is room.
+func (c *cache) grow(s *segment, bytes int) {
+	for s.bytes += bytes; c.otherBytes() > maxOtherBytes; {
+		i := slices.IndexFunc(c.segments, func(other *segment) bool { return other != s && other.bytes > 0 })
+		c.segments = slices.Delete(c.segments, i, i+1)
+	}
+}
+
+func (c *cache) otherBytes() int {
+	all, largest := 0, 0
+	for _, s := range c.segments {
+		all, largest = all+s.bytes, max(largest, s.bytes)
+	}
+	return all - largest
 }
 
 func (c *cache) expire(now time.Time) {

@@ -153,6 +153,9 @@ func (r *Receiver) store(m *wire.Symbol, root wire.Node) {
 	now, shape := r.env.Clock.Now(), shapeIn(m)
 	s := r.cache.open(m.Segment, now)
 	b := &s.blocks[m.Block]
+	if len(b.symbols) == 0 {
+		r.cache.grow(s, shape.to-shape.from)
+	}
 	// A new leader signs the same block again, and may have packed it otherwise. The later coding wins.
 	if len(b.symbols) > 0 && !b.coding(m, root) {
 		if m.Sent <= b.symbols[0].Sent {

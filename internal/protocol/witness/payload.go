@@ -20,7 +20,7 @@ func (w *Witness) takeChanges(c *candidate, from core.Peer, p *wire.Proposal) {
 	for _, part := range p.Parts {
 		size += min(part.Size, cosign.MaxBatch)
 	}
-	if c.hasChanges() || size != c.statement.Changes.Size {
+	if c.hasChanges() || size != c.statement.Changes.Size || size > ledger.LargeBatch && !w.roomToHold(c) {
 		return
 	}
 	switch whole := w.join(c, p); {
@@ -52,6 +52,9 @@ func (w *Witness) join(c *candidate, p *wire.Proposal) bool {
 // Until then it sends for what is missing: first from the stream, and if that has
 // nothing more to give, by the digests in the statement itself.
 func (w *Witness) batchOf(c *candidate) (ledger.Batch, bool) {
+	if !w.roomToHold(c) {
+		return ledger.Batch{}, false
+	}
 	if c.hasChanges() || c.listed != nil && w.join(c, c.listed) {
 		c.listed = nil
 	}
@@ -83,7 +86,7 @@ func (w *Witness) sendFor(c *candidate, d cosign.Digest, segments ...cosign.Dige
 	for _, s := range segments {
 		w.stream.Need(s, c.from)
 	}
-	if len(segments) == 0 || slices.ContainsFunc(segments, w.stream.Stalled) {
+	if (len(segments) == 0 || slices.ContainsFunc(segments, w.stream.Stalled)) && w.roomToFetch(download{Digest: d}) {
 		w.fetch(d, c.number(), c.from)
 	}
 }
@@ -129,7 +132,7 @@ func (w *Witness) keepOffered(d cosign.Digest, leader core.Peer) (held, kept boo
 	}
 	data := w.batchAtHand(d)
 	if data == nil {
-		if w.stream.Stalled(d) {
+		if w.stream.Stalled(d) && w.roomToFetch(download{d, leader}) {
 			w.fetch(d, 0, leader)
 		}
 		return false, false

@@ -72,6 +72,10 @@ func (w *Witness) askPending(nonce uint64, peers ...core.Peer) {
 // receiveAskPending answers at once, even while this witness is starting itself,
 // or a restart of the whole network would never end.
 func (w *Witness) receiveAskPending(from core.Peer, m *wire.AskPending) {
+	bill, covered := w.answers.Open(from, w.env.Clock.Now())
+	if !covered && !from.IsReplica() {
+		return
+	}
 	signed := w.pendingAfter(m.Published)
 	// A sample would get the same changes 32 times, and its answers should fit a packet.
 	forSample := m.Nonce != 0 && !from.IsReplica()
@@ -84,7 +88,9 @@ func (w *Witness) receiveAskPending(from core.Peer, m *wire.AskPending) {
 	if w.head.Number > m.Published {
 		answer.Certificate = w.ledger.Certificate()
 	}
-	w.env.Net.Send(answer, from)
+	if w.env.Net.Send(answer, from); !from.IsReplica() {
+		bill.Pay(wire.CostOf(answer))
+	}
 
 	// A peer that asks has just come up. If it is in the sample, do not keep it waiting.
 	if w.sample != nil && !w.sample.complete {

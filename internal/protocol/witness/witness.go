@@ -110,6 +110,8 @@ type Witness struct {
 
 	preparing *preparation   // in the background, or nil
 	prepared  []*preparation // oldest first
+	downloads []download     // oldest first; see [Witness.roomToFetch]
+	answers   *budget.Share  // bytes of the answers to [wire.AskPending]
 
 	pool       pool         // the stamped statements past head
 	lastStamp  cosign.Stamp // of the last statement signed, or found valid
@@ -162,6 +164,7 @@ func New(env core.Env, config Config) (*Witness, error) {
 	w.stream = stream.NewReceiver(env, stream.ReceiverConfig{
 		Budget: w.budget, Locate: w.directory.Locate, Seek: w.directory.Seek, Known: w.directory.Known, Keep: w.keepOffered,
 	})
+	w.answers = budget.NewShare(pendingRate, 3*time.Second)
 	w.fetcher = fetch.New(env, fetch.Config{Find: w.find, Ledger: w.ledger, FS: config.FS})
 	w.catchup = catchup.New(env, catchup.Config{
 		Ledger: w.ledger, Fetcher: w.fetcher, Replicas: config.Replicas, Far: config.Far,
