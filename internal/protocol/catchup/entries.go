@@ -166,6 +166,10 @@ func (c *Catchup) fetch(now time.Time, f *fetcher, number uint64, d cosign.Diges
 	waited := now.Sub(f.since)
 	want := min(2+d.Size/bytesPerSource+int(waited/time.Second), manySources)
 	overdue := waited > time.Second+slowTransfer(d.Size)
+	if c.Behind() {
+		overdue = overdue || c.tally.overdue
+		c.tally.overdue = overdue
+	}
 	var peers []core.Peer
 	for _, s := range c.pool.ready(now, number, want, overdue) {
 		peers = append(peers, s.peer)

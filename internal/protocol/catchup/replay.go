@@ -17,16 +17,17 @@ const (
 	maxRuns = 16
 	// aheadBytes of changes are fetched at a time: 100 Mbit/s for a round trip across the world.
 	aheadBytes = 4 << 20
-	// aheadBatches bytes of later batches are fetched beside the next. If only the replicas have
-	// them, the wait for the other witnesses is then spent once, and not for each.
+	// aheadBatches bytes of later batches are fetched beside the next.
 	aheadBatches = 64 << 20
 )
 
 // A tally counts the statements that replay has verified since the ledger fell behind. They
 // stand for the rest of what is missing. Their sizes are certified, so no peer can inflate it.
 type tally struct {
-	statements int // how many
-	bytes      int // of them and their changes; a batch says nothing about its neighbours
+	statements int  // how many
+	bytes      int  // of them and their changes; a batch says nothing about its neighbours
+	large      int  // how many have a large payload, at which an answer ends
+	overdue    bool // the witnesses have been slow with such a payload, so the replicas are asked at once for the rest
 }
 
 func (t tally) mean() int { return t.bytes / max(t.statements, 1) }
@@ -37,7 +38,11 @@ func (t tally) stride() uint64 {
 	if t.mean() > largePayload {
 		return 1
 	}
-	return uint64(min(1+answerSize/max(t.mean(), 1), runLength))
+	stride := min(1+answerSize/max(t.mean(), 1), runLength)
+	if t.large > 1 { // one may be the first zone
+		stride = min(stride, t.statements/t.large)
+	}
+	return uint64(stride)
 }
 
 // outweighed reports whether the changes that are missing take more bytes than the zone, and
@@ -112,6 +117,9 @@ func (c *Catchup) askRun(now time.Time, r *run, first uint64) time.Time {
 			r.entries, r.last = e, e.checkpoint.Number
 			c.target = max(c.target, r.last)
 			c.tally.statements, c.tally.bytes = c.tally.statements+len(e.list), c.tally.bytes+e.bytes
+			if e.large != nil {
+				c.tally.large++
+			}
 			if r.last < min(last, c.target) && e.large == nil && e.bytes < answerSize {
 				s.trip *= 2 // or a peer could set the pace by sending one at a time
 			}
