@@ -122,8 +122,9 @@ awkward-networks() {
 # same-release builds this commit twice, in two folders and with two caches.
 same-release() {
 	local copy
+	git clone -q "$root" one && git clone -q one another/folder || give_up "git clone"
 	for copy in one another/folder; do
-		git clone -q "$root" "$copy" && GOCACHE=$out/$copy.cache "$copy/deploy/release" "$copy.dist" "linux/$(go env GOHOSTARCH)" >>tools.log 2>&1 || give_up "see tools.log"
+		GOCACHE=$out/$copy.cache "$copy/deploy/release" "$copy.dist" "linux/$(go env GOHOSTARCH)" >>tools.log 2>&1 || give_up "see tools.log"
 		rm -rf "$copy" "$copy.cache"
 	done
 	expect D65 "the same commit gives the same release" cmp one.dist/SHA256SUMS another/folder.dist/SHA256SUMS
