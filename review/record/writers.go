@@ -35,11 +35,10 @@ func (r *recorder) change(padding int) Exchange {
 	return Exchange{Path: "/changes", Key: key, Sent: text, secret: r.token}
 }
 
-// settle repeats a request at random replicas until the answer is final, and returns its status.
+// settle repeats a request at one replica after another until the answer is final, and returns its status.
 // A replica whose receipt names a statement is at once asked for its certificate.
 func (r *recorder) settle(e Exchange) int {
-	for {
-		node := r.anyReplica()
+	for node := r.anyReplica(); ; node = (node + 1) % len(r.Replicas) {
 		answer := r.ask(node, e)
 		var receipt struct{ Number uint64 }
 		if json.Unmarshal(answer.Body, &receipt); receipt.Number != 0 {
