@@ -11,13 +11,17 @@
 /* ---- rules.go ---- */
 
 #define signingRules (stampIsFresh && notPublished && extendsChain && changesGiveSnapshot && wellFormed && \
-	notFarAhead && notFarBehind && noOtherStatement && rosterInOffice)
+	notFarAhead && notFarBehind && noOtherStatement && rosterInOffice && handoverOnHead)
 
 /* Rule 1: the authority signed statement and stamp. Here it signs whatever it likes... */
 #define authoritySigned true
 
-/* ...and the stamp is not from the future. The model lets an old one pass. */
-#define stampIsFresh (time <= now)
+/*
+ * ...and the stamp is at most 5 s ahead of a clock that may be 5 s fast. So it cannot pass for
+ * one from after a loss that is yet to come, even by a clock that is 5 s slow, unless the
+ * sit-out's margin is less than those three. The model lets an old one pass.
+ */
+#define stampIsFresh (time <= now || time == now + 1 && 5 + 5 + 5 > sitOutMargin)
 
 /* Rule 2: the statement extends the witness's chain... */
 #define extendsChain (head < fork || number <= head || side == certifiedSide)
@@ -44,6 +48,13 @@
 /* The old roster signs nothing after a handover, and the new one nothing before its certificate. */
 #define rosterInOffice (rosterOf(number, side) == inOffice)
 
+/* A handover is signed only right after the head... */
+#define handsOver (number == handover[side])
+#define handoverOnHead (!handsOver || number == head + 1)
+
+/* ...which is then settled. */
+#define settlesHead handsOver
+
 /* ---- startrules.go ---- */
 
 #define startRules (caughtUp && heardFromSample && notSittingOut && adoptsReported && noConflictingReports)
@@ -51,8 +62,9 @@
 /* The head has reached every certificate heard of, and what the ledger once held. */
 #define caughtUp (head >= sample[w].told && head >= record[w].settled)
 
-/* The witness has asked its peers what they have signed... */
-#define heardFromSample (!sample[w].waiting)
+/* The witness has asked its peers in the roster in office what they have signed... */
+#define ofRosterInOffice (sample[w].drawnFrom == 0 || sample[w].drawnFrom == inOffice)
+#define heardFromSample (!sample[w].waiting && ofRosterInOffice)
 
 /* ...and two thirds of its three peers have answered. */
 #define sampleSuffices(answered) (3 * (answered) >= 2 * 3)
@@ -63,10 +75,14 @@
 /* ...and where they report two, none. */
 #define noConflictingReports ((branch & sample[w].reported & rivalsOf(sample[w].reported)) == 0)
 
-/* With an empty disk, or one declared restored, it sits out... */
+/* A certificate that lists the witness past its record proves that its disk is old. */
+#define provesForgetting(n) ((n) > record[w].highest && (n) > record[w].settled)
+
+/* With such a disk, an empty one, or one declared restored, it sits out... */
 #define emptyDiskRecord true
 
 /* ...until a certificate is stamped well after its start... */
+#define sitOutMargin 15
 #define stampedAfterStart(stamped) ((stamped) >= started[w])
 
 /* ...and then signs only numbers more than two windows past it. */

@@ -33,6 +33,8 @@ byte handover[2]; /* the number of each side's handover, or 0 */
 #define ALL ((1 << WINDOW) - 1)
 #define upTo(n, side) (((n) < fork -> 0 : ((1 << ((n) - fork + 1)) - 1) & ALL) << (WINDOW * (side)))
 #define between(after, n, side) (upTo(n, side) & ~upTo(after, side))
+#define afterHandover(side) (handover[side] == 0 -> 0 : between(handover[side], fork + WINDOW, side))
+#define ofNewRoster (afterHandover(MAIN) | afterHandover(RIVAL))
 #define rivalsOf(set) ((((set) & ALL) << WINDOW) | ((set) >> WINDOW))
 
 /* Time is counted in losses of memory. A stamp of time t is over 15 s later than loss t. */
@@ -52,6 +54,7 @@ byte settles;
 /* What a witness has heard from its peers since its last loss. */
 typedef Sample {
 	bool waiting;
+	byte drawnFrom; /* a roster, or 0 if it has lost nothing */
 	byte told;    /* the number of the newest certificate among the answers */
 	byte reported /* the contested statements among them */
 }
@@ -70,6 +73,11 @@ byte unfinished;               /* how many rounds have one */
 	((time) == 0 || lowestOf(time, rosterOf(n, side)) != 0 && lowestOf(time, rosterOf(n, side)) <= (n)))
 
 byte released[HONEST]; /* the contested statements that each has ever signed, on any disk */
+byte handedOver[HONEST]; /* the number of the last handover that each has signed */
+#if SILENT
+byte excused[HONEST];  /* those of released that an old disk may sign against, until it is shown proof */
+byte listedAt[HONEST]; /* the highest certificate that lists each */
+#endif
 
 /* A piece is worth keeping if it finishes a round, or begins one that is of use, with no old time. */
 #define worthAsking (pieceOf(number, side, time) != 0 || \
@@ -106,6 +114,11 @@ inline certify() {
 		lowestOf(time, rosterOf(number, side)) = number
 	:: else
 	fi;
+#if SILENT
+	each = pieceOf(number, side, time) - 1;
+	listedAt[w] = (number > listedAt[w] -> number : listedAt[w]);
+	listedAt[each] = (number > listedAt[each] -> number : listedAt[each]);
+#endif
 	pieceOf(number, side, time) = 0; unfinished--;
 	for (each : 1 .. certified) {
 		for (epoch : 0 .. LOSSES) {
@@ -120,12 +133,18 @@ inline certify() {
 /* Witness.sign */
 inline sign() {
 	printf("witness %d, with head %d, signs statement %d of side %d, stamped at time %d\n", w, head, number, side, time);
+	if
+	:: settlesHead -> record[w].settled = head
+	:: else
+	fi;
 	record[w].voted = record[w].voted | putOnDisk;
 	record[w].highest = (number > record[w].highest -> number : record[w].highest);
 #ifdef GOAL
 	promise(!GOAL, "GOAL: a witness that lost its memory signs again\n");
 #endif
 	promise((released[w] & rivalsOf(asked)) == 0, "BROKEN: it has signed two statements at one number\n");
+	promise(number >= handedOver[w], "BROKEN: it has signed below a handover, so a retired roster can make that fresh\n");
+	handedOver[w] = (handsOver -> number : handedOver[w]);
 	released[w] = released[w] | (SILENT && started[w] > 0 -> 0 : asked);
 	if
 	:: !discard && pieceOf(number, side, time) == 0 -> pieceOf(number, side, time) = 1 + w; unfinished++
@@ -188,19 +207,45 @@ inline loseMemory() {
 	record[w].sittingOut = !SILENT && emptyDiskRecord;
 #if SILENT
 	/* The limit for old disks: the promise is only about what no sample can miss. */
+	excused[w] = released[w];
 	for (each : 0 .. HONEST - 1) {
 		if
-		:: each != w && listed(each, OLD) -> released[w] = released[w] & (record[each].voted | upTo(record[each].settled, certifiedSide))
+		:: each != w ->
+			released[w] = released[w] & (record[each].voted | upTo(record[each].settled, certifiedSide) |
+				(listed(each, OLD) -> 0 : ~ofNewRoster) | (listed(each, NEW) -> 0 : ofNewRoster))
 		:: else
 		fi
 	}
+	handedOver[w] = 0;
 	sample[w].waiting = true
 #endif
 }
 
-/* The liar and any of the honest peers answer the sample. */
+#if SILENT
+/* Witness.checkMemory. Once the proof has been shown, the whole promise holds again. */
+inline checkMemory() {
+	printf("witness %d is shown certificate %d, which lists it\n", w, listedAt[w]);
+	if
+	:: listedAt[w] > record[w].highest && listedAt[w] > record[w].settled -> released[w] = released[w] | excused[w]
+	:: else
+	fi;
+	if
+	:: provesForgetting(listedAt[w]) ->
+		promise(started[w] > 0, "BROKEN: it sits out with an intact disk\n");
+		record[w].sittingOut = true
+	:: else
+	fi
+}
+#endif
+
+/* The liar and any of the honest peers of one roster answer the sample. */
 inline hearSample() {
 	answered = 1;
+	if
+	:: listed(w, OLD) -> sample[w].drawnFrom = OLD
+	:: listed(w, NEW) && HANDOVER != 0 -> sample[w].drawnFrom = NEW
+	:: else
+	fi;
 	if
 	:: sample[w].reported = ALL << (WINDOW * MAIN)
 	:: sample[w].reported = ALL << (WINDOW * RIVAL)
@@ -208,7 +253,7 @@ inline hearSample() {
 	fi;
 	for (each : 0 .. HONEST - 1) {
 		if
-		:: each != w && listed(each, OLD) ->
+		:: each != w && listed(each, sample[w].drawnFrom) ->
 			answered++;
 			sample[w].reported = sample[w].reported | record[each].voted;
 			sample[w].told = (record[each].settled > sample[w].told -> record[each].settled : sample[w].told)
@@ -217,7 +262,7 @@ inline hearSample() {
 	}
 	if
 	:: sampleSuffices(answered) -> sample[w].waiting = false; printf("witness %d has heard from %d peers\n", w, answered)
-	:: else -> sample[w].reported = 0; sample[w].told = 0
+	:: else -> sample[w].reported = 0; sample[w].told = 0; sample[w].drawnFrom = 0
 	fi
 }
 
@@ -271,6 +316,9 @@ active proctype authority() {
 			:: skip /* a restore, of a disk that may tell of an earlier sit-out */
 			fi
 		:: sample[w].waiting -> hearSample()
+#if SILENT
+		:: listedAt[w] != 0 -> d_step { checkMemory() }
+#endif
 		fi;
 		d_step { w = 0; number = 0; side = 0; time = 0; head = 0; each = 0; epoch = 0; answered = 0; discard = false }
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/lab/scenario"
 )
 
@@ -29,13 +30,49 @@ func (st *storm) schedule(w *world) {
 		if w.now >= w.zero+st.length+calm {
 			return false
 		}
-		if !st.whole(w) {
+		if st.endSitOuts(w); !st.whole(w) {
 			return true
 		}
 		w.note("RECOVERED")
 		st.recovered = w.now - w.zero
 		return false
 	})
+}
+
+// endSitOuts plays the operators of witnesses that have found their own signature in a certificate
+// and not in their record, after an old disk or a spell of lying. A storm can do that to more than
+// the threshold can spare, and then nothing else would start the log again.
+func (st *storm) endSitOuts(w *world) {
+	for _, s := range w.director.Strikes {
+		if f := s.Fault; f.Do != scenario.Lie && (f.Do != scenario.Rollback || f.How == corrupt) {
+			continue
+		}
+		for _, id := range s.Victims {
+			n := w.nodes[id]
+			if m, ok := n.server.(*witness.Witness); !ok || n.past.wiped || m.Status().Obstacle != witness.SittingOut {
+				continue
+			}
+			w.note("the operator of %s ends its sit-out", n)
+			n.stop(false)
+			if err := witness.EndSitOut(n.disk); err != nil {
+				w.note("%s: %v", n, err) // a full disk kept it out of the record, so it will begin again
+			}
+			n.start()
+		}
+	}
+}
+
+// outages returns the strikes as they count for the covering of ticks. Thanks to endSitOuts, an
+// old disk keeps a witness away no longer than a crash.
+func (st *storm) outages(strikes []*scenario.Strike) (counted []*scenario.Strike) {
+	for _, s := range strikes {
+		if s.Fault.Do == scenario.Rollback && !s.Fault.Who.Pick.Replicas() {
+			s = new(*s)
+			s.Fault.Do = scenario.Kill
+		}
+		counted = append(counted, s)
+	}
+	return counted
 }
 
 // settle tells the checker what a scenario file cannot say: that the weather hit

@@ -72,6 +72,16 @@ func Number[T ~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, v 
 	*v, c.data = T(u), c.data[n:]
 }
 
+// Optional codes a last number, which is left out if it is 0.
+func (c *Codec) Optional(v *uint64) {
+	if c.decoding && len(c.data) == 0 || !c.decoding && *v == 0 {
+		return
+	}
+	if Number(c, v); *v == 0 {
+		c.fail(errNumber)
+	}
+}
+
 // List codes at most limit elements, each of which takes at least one byte.
 func List[T any](c *Codec, v *[]T, limit int, element func(*T)) {
 	n := c.length(len(*v), limit)

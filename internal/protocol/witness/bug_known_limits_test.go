@@ -41,11 +41,8 @@ func (n *network) knownCertify(p *wire.Proposal, liars ...int) *cosign.Certifica
 
 // L1. Of four witnesses one lies, which a threshold of three tolerates. Another comes back
 // with an old disk. The certificates with which it catches up list it as a signer of numbers
-// that its record has never reached, so it could tell.
+// that its record has never reached, so it can tell.
 func TestBugAnOldDiskSignsASecondStatement(t *testing.T) {
-	if knownbug.Open(t, "F36") {
-		return
-	}
 	for _, restore := range []string{"declared", "silent"} {
 		t.Run(restore, func(t *testing.T) {
 			const liar = 3
@@ -121,11 +118,8 @@ func TestBugClocksWithinFiveSecondsOfTheTrueTimeEndASitOutEarly(t *testing.T) {
 }
 
 // L3. The authority keeps a handover's certificate from the old roster, and has it sign again a
-// day later. All the witnesses are honest. A new client takes that for the present state of the log.
+// day later. All the witnesses are honest. A new client must not take that for the present state of the log.
 func TestBugARetiredRosterMakesAnOldHeadFresh(t *testing.T) {
-	if knownbug.Open(t, "F37") {
-		return
-	}
 	for _, restamped := range []string{"the handover", "the statement before"} {
 		t.Run(restamped, func(t *testing.T) {
 			n := newNetwork(t, 4, 3)

@@ -18,6 +18,7 @@ func TestRule3AMalformedSnapshotIsRefusedButFollowedIfCertified(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 4, 3)
+			n.leftOut = 1
 			w := n.nodes[0]
 			first := must(n.genesis.Next(nil, changes("a"), nil))
 			n.wantPiece(w, n.propose(first, w))

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"halden.example/halden/cosign"
@@ -57,4 +58,31 @@ func TestAnOfferedRosterIsConfirmedOnlyOnceItIsVetted(t *testing.T) {
 	if n.send(offer, w); !saysKept(n, w) {
 		t.Error("it never says that it has kept the roster")
 	}
+}
+
+// The authority keeps the handover's certificate from the old roster, whose witnesses then lose power.
+func TestNothingBelowAHandoverIsSignedAgain(t *testing.T) {
+	n := newNetwork(t, 1, 1)
+	w, next, first := n.nodes[0], testnet.Generation(2, 1, 1).Roster, after(n.genesis, "a")
+	handover := must(first.Next(next.Bytes(), nil, n.keys.Approve(next)))
+	n.check(w.keepBatch(handover.Statement.Batch, next.Bytes()))
+	n.propose(first, w)
+	p := n.propose(handover, w)
+	if n.signed(w, p) {
+		t.Fatal("it signs a handover before the statement below it is certified")
+	}
+	n.send(n.certificate(first), w)
+	n.wantPiece(w, p)
+
+	n.restart(w, w.disk)
+	n.wantRefusal(w, n.proposal(first, 0), AlreadyPublished)
+	n.wantPiece(w, n.propose(handover, w))
+
+	for _, name := range testnet.Must(w.disk.List()) {
+		if strings.HasPrefix(name, "ledger") {
+			n.check(w.disk.Remove(name))
+		}
+	}
+	n.start(w)
+	n.wantRefusal(w, n.proposal(first, 0), CatchingUp)
 }

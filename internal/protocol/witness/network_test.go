@@ -33,6 +33,9 @@ type network struct {
 	contacts map[string]wire.Contact
 	pieces   map[wire.Round]map[core.Peer]cosign.Signature
 	inbox    []letter
+	// leftOut is how many witnesses, from w0 on, certificates do not list. A witness that is
+	// listed for what its record lacks sits out.
+	leftOut int
 	// lose, if not nil, says which messages never arrive.
 	lose func(from, to core.Peer, m wire.Message) bool
 }
@@ -229,7 +232,8 @@ func (n *network) propose(tip *ledger.Tip, to ...*node) *wire.Proposal {
 }
 
 func (n *network) certificate(tip *ledger.Tip) *wire.Published {
-	return &wire.Published{Certificate: n.keys.Certify(tip.Checkpoint, n.Wall().UnixMilli()).Bytes()}
+	c := n.keys.CertifyBy(tip.Checkpoint, n.Wall().UnixMilli(), n.leftOut, n.leftOut+n.keys.Roster.Threshold)
+	return &wire.Published{Certificate: c.Bytes()}
 }
 
 // advance publishes count statements after tip, and returns the last.

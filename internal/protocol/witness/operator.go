@@ -58,13 +58,13 @@ func DeclareRestore(fsys disk.FS) error {
 // EndSitOut lets a witness that has lost its memory sign again, without waiting
 // for the log to move on. It is for when so many are sitting out that the log
 // cannot. The operator takes the risk that the authority has equivocated and no
-// sampled peer saw it.
+// sampled peer saw it. Certificates that show what it forgot begin no new sit-out.
 func EndSitOut(fsys disk.FS) error {
 	return amend(fsys, func(r *record) error {
 		if !r.SittingOut && r.Barred == 0 {
 			return errors.New("this witness is not sitting out")
 		}
-		r.SittingOut, r.Barred, r.BarredBy = false, 0, 0
+		r.SittingOut, r.Barred, r.BarredBy, r.Excused = false, 0, 0, untilItSigns
 		return nil
 	})
 }

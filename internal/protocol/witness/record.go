@@ -23,7 +23,7 @@ const (
 // remember besides its votes.
 type recordHeader struct {
 	Name string // of the witness, so that no other takes the record for its own
-	// Settled is the number up to which the votes have been dropped, because the
+	// Settled is the number up to which the votes may be dropped, because the
 	// ledger had passed them, certified and synced. Those in its holes stay.
 	Settled uint64
 	// SittingOut says that the witness has lost its memory, and does not know yet
@@ -36,7 +36,13 @@ type recordHeader struct {
 	BarredBy uint64
 	// Exported says that the record has moved to another machine.
 	Exported bool
+	// Excused is how far it may have forgotten signatures with its operator's consent: see
+	// [EndSitOut]. It is 0 again once Settled has passed it, and is then left out on disk.
+	Excused uint64
 }
+
+// untilItSigns is the value of Excused before the witness knows where the log stands.
+const untilItSigns = math.MaxInt64
 
 func (s *recordHeader) Code(c *wire.Codec) {
 	c.String(&s.Name, wire.MaxName)
@@ -45,6 +51,7 @@ func (s *recordHeader) Code(c *wire.Codec) {
 	wire.Number(c, &s.Barred)
 	wire.Number(c, &s.BarredBy)
 	c.Bool(&s.Exported)
+	c.Optional(&s.Excused)
 }
 
 // A vote is a statement that the witness signed, or signed on top of.
@@ -188,6 +195,9 @@ func (r *record) settle(head uint64, lacked ...*vote) error {
 	r.Settled = max(r.Settled, head)
 	if r.Barred <= r.Settled && r.BarredBy == 0 {
 		r.Barred = 0
+	}
+	if r.Excused <= r.Settled {
+		r.Excused = 0
 	}
 	kept := slices.DeleteFunc(r.votes, func(v *vote) bool { return v.Stamp.Number <= head && !slices.Contains(lacked, v) })
 	r.votes, r.size = nil, 0

@@ -26,6 +26,10 @@ type request struct {
 	record    *record     // what it has signed so far
 }
 
+func (r *request) handsOver() bool {
+	return len(r.branch) > 0 && r.branch[len(r.branch)-1].statement.Handover != nil
+}
+
 // signingRules returns why the witness may not sign, or "". The first half of
 // rule 1 is checked before anything else looks at a proposal, and the second
 // half of rule 5 by [Witness.sign], which is the only way to a signature.
@@ -40,6 +44,7 @@ func signingRules(r *request) Refusal {
 		notFarBehind(r),
 		noOtherStatement(r),
 		rosterInOffice(r),
+		handoverOnHead(r),
 	)
 }
 
@@ -117,6 +122,13 @@ func noOtherStatement(r *request) Refusal {
 // before the witness has verified the handover's certificate.
 func rosterInOffice(r *request) Refusal {
 	return when(r.stamp.Roster != r.head.Roster.ID(), OtherRoster)
+}
+
+// A handover is signed only right after the certified head, which [Witness.sign] then
+// settles, so that the witness never signs below it. A retired roster can thus give a
+// new time to nothing but the handover itself, and clients do not go by that.
+func handoverOnHead(r *request) Refusal {
+	return when(r.handsOver() && r.stamp.Number > r.head.Number+1, FarAhead)
 }
 
 func when(broken bool, r Refusal) Refusal {

@@ -158,6 +158,7 @@ func TestRule5SigningBindsThePredecessorsToo(t *testing.T) {
 
 func TestAWitnessOnALostBranchFollowsTheCertifiedOne(t *testing.T) {
 	n := newNetwork(t, 4, 3)
+	n.leftOut = 1
 	w, others := n.nodes[0], n.nodes[1:]
 	lost := after(n.genesis, "lost")
 	n.wantPiece(w, n.propose(lost, w))

@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/internal/testkit/testworld"
 )
 
 // A witness comes back with a disk from before a handover. Its sample is of the old roster, whose
@@ -58,5 +59,31 @@ func TestBugASampleOfTheRetiredRosterCountsForTheNewOne(t *testing.T) {
 				t.Error("it has signed both, and asked none of the witnesses in office")
 			}
 		})
+	}
+}
+
+// Or every handover would have 2,000 witnesses look for 32 peers each before they sign again.
+func TestAHandoverKeepsTheAnswersOfThoseWhoStay(t *testing.T) {
+	old := testnet.New(100, 70)
+	listings := old.Roster.Listings()
+	listings[99] = testnet.Generation(2, 1, 1).Roster.Listings()[0]
+	listings[99].Name = "newcomer"
+	next := testnet.Must(old.Roster.ParseSuccessor(cosign.FormatRoster(testnet.Origin, 2, old.Authority.Verifier(), 70, listings)))
+	drawn := 0
+	for seed := range uint64(300) {
+		env := core.Env{Self: core.Witness(old.Roster, 0), Rand: testworld.New(seed).Rand}
+		s := newSample(env, old.Roster)
+		for i := range s.members {
+			s.count(&s.members[i])
+		}
+		if s = s.redrawn(env, next); !s.complete || s.answers < firstSample-1 || s.member(core.Witness(old.Roster, 99)) != nil {
+			t.Fatalf("seed %d: %d of %d have answered", seed, s.answers, len(s.members))
+		}
+		if m := s.member("newcomer"); m != nil && !m.answered {
+			drawn++
+		}
+	}
+	if drawn < 70 || drawn > 125 {
+		t.Errorf("the newcomer is in %d samples of 300, where its share is 97", drawn)
 	}
 }

@@ -147,6 +147,12 @@ func (w *Witness) answer(from core.Peer, r *request) Refusal {
 // A crash on any line before the last leaves a vote without a piece, which only
 // binds the witness to a statement that it was willing to sign.
 func (w *Witness) sign(r *request) error {
+	if r.handsOver() && w.record.Settled < r.head.Number {
+		if err := w.ledger.Sync(); err != nil {
+			return err
+		}
+		w.record.Settled, w.record.unsaved = r.head.Number, true // it is saved with the vote
+	}
 	if err := w.putOnDisk(r.branch); err != nil {
 		return err
 	}

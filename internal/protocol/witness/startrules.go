@@ -85,7 +85,14 @@ func noConflictingReports(r *request, m *startupFacts) Refusal {
 	return ""
 }
 
-// With an empty disk, or a damaged one, the witness also sits out...
+// Every piece leaves a vote in the record first. So a certificate that lists the witness, at a
+// number that the record has not dealt with, must match a vote. If not, the disk is an old one.
+func provesForgetting(c *cosign.Certificate, r *record) bool {
+	v := r.voted[c.Number]
+	return c.Number > max(r.Settled, r.Barred, r.Excused) && (v == nil || v.Stamp.Root != c.Root)
+}
+
+// With a disk that is empty, damaged, or known to be old, the witness also sits out...
 func emptyDiskRecord() *record {
 	return newRecord(recordHeader{SittingOut: true})
 }

@@ -209,6 +209,9 @@ func (w *Witness) reviewSitOut() {
 	if w.head.Number >= s.Barred {
 		s.BarredBy = 0 // from here on, a handover comes too late to matter
 	}
+	if s.Excused == untilItSigns && w.counters.signed > 0 {
+		s.Excused = w.head.Number + 2*cosign.Window
+	}
 	if *s != before {
 		w.noteWrite(w.record.save())
 	}
@@ -225,7 +228,7 @@ func (w *Witness) certificateAfterStart() *cosign.Certificate {
 		c, err = w.early[n-1], nil // the time spent catching up counts too
 	}
 	if err != nil || barIsVoid(c.Roster().Generation, w.roster) ||
-		!stampedAfterStart(c, w.env.Clock.Wall().Add(-w.sinceStart()), w.sample.startByPeers()) {
+		!stampedAfterStart(c, w.env.Clock.Wall().Add(w.forgotBy-w.sinceStart()), w.sample.startByPeers().Add(w.forgotBy)) {
 		return nil
 	}
 	return c

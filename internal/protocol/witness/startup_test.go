@@ -16,6 +16,7 @@ import (
 
 func TestAnOldDiskCatchesUpBeforeItSignsOrServes(t *testing.T) {
 	n := newNetwork(t, 4, 3)
+	n.leftOut = 1
 	w := n.nodes[0]
 	backup := w.disk.Clone()
 	head := n.advance(n.genesis, 3, n.nodes...)
@@ -68,6 +69,7 @@ func TestAnOldDiskAdoptsWhatItsPeersSigned(t *testing.T) {
 
 func TestConflictingAnswersBarTheNumber(t *testing.T) {
 	n := newNetwork(t, 4, 3)
+	n.leftOut = 1
 	w, a, b := n.nodes[0], after(n.genesis, "a"), after(n.genesis, "b")
 	backup := w.disk.Clone()
 	n.propose(a, w, n.nodes[1])
@@ -94,6 +96,7 @@ func TestAPeerReportsTheRivalThatItRefused(t *testing.T) {
 
 func TestAnOldDiskDoesNotSignWhereItsLostBranchReached(t *testing.T) {
 	n := newNetwork(t, 4, 3)
+	n.leftOut = 1
 	w, lost := n.nodes[0], after(n.genesis, "lost")
 	backup := w.disk.Clone()
 	n.propose(lost, w, n.nodes[1])

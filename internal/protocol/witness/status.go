@@ -30,7 +30,7 @@ const (
 // Reasons that may pass. They count as refusals only if they outlast the stamp.
 const (
 	Incomplete     Refusal = "incomplete"   // a predecessor or the payload is missing
-	FarAhead       Refusal = "far_ahead"    // rule 4
+	FarAhead       Refusal = "far_ahead"    // rule 4, or a handover ahead of the certificate before it
 	OtherRoster    Refusal = "other_roster" // the handover is not certified yet
 	CatchingUp     Refusal = "catching_up"
 	Starting       Refusal = "starting" // too little of the sample has answered

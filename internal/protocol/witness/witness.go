@@ -14,6 +14,7 @@
 //   - publish.go moves the head when a certificate comes;
 //   - handover.go goes from one roster to the next;
 //   - startup.go and sample.go ask peers what an old disk may have forgotten;
+//   - olddisk.go looks in certificates for proof that it has;
 //   - gossip.go and evidence.go find out a cheating authority, and keep the proof.
 //
 // Relaying, moving changes and catching up are left to the packages tree, stream,
@@ -124,11 +125,12 @@ type Witness struct {
 	settleAt    int                   // the size of the record at which its votes are dropped
 	settleAfter time.Time             // and not before this
 
-	started   time.Time // by the steady clock
-	firstHead uint64    // the head that was on disk
-	sample    *sample   // nil until a roster lists this witness
-	nextRound time.Time // when the sample is next asked
-	reported  reports   // by the sample, at numbers past head
+	started   time.Time     // by the steady clock
+	forgotBy  time.Duration // how long after that it found its disk to be old, or 0
+	firstHead uint64        // the head that was on disk
+	sample    *sample       // nil until a roster lists this witness
+	nextRound time.Time     // when the sample is next asked
+	reported  reports       // by the sample, at numbers past head
 
 	peerCache peerCache // whom to ask if no replica answers
 
@@ -145,6 +147,8 @@ type Witness struct {
 func New(env core.Env, config Config) (*Witness, error) {
 	w := &Witness{env: env, config: config, started: env.Clock.Now(), reported: reports{}, budget: budget.New(env.Clock)}
 	w.counters.refusals = map[Refusal]uint64{}
+	env.Crypto = signersReader{env.Crypto, w}
+	w.env = env
 	if err := w.open(); err != nil {
 		w.Close()
 		return nil, err
@@ -180,6 +184,9 @@ func New(env core.Env, config Config) (*Witness, error) {
 		w.retired, _ = w.ledger.RosterAt(w.head.Number) // nil if the ledger began with this handover
 	}
 	w.switchRoster(w.head.Roster)
+	if c, err := cosign.ParseCertificate(w.rosterAt(w.head.Number), w.ledger.Certificate()); err == nil {
+		w.checkMemory(c) // the record may be older than the ledger
+	}
 	w.reviewSitOut()
 	for _, v := range w.record.votes {
 		if v.Stamp.Number > w.head.Number {
