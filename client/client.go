@@ -122,7 +122,7 @@ type Entry struct {
 
 	// AsOf is a time at which the log is known to have held nothing after this
 	// statement, or zero. Freshness is judged by this alone. It is the time of a certificate
-	// of this statement or, from a [Follower], of an earlier one, and never that of a later one.
+	// of this statement or, for a handover or from a [Follower], of an earlier one, and never that of a later one.
 	AsOf time.Time
 }
 
@@ -275,7 +275,7 @@ func (c *Client) checkLag(number uint64, stamped time.Time) error {
 // within [Config.MaxAge].
 func (c *Client) CheckFresh(e *Entry) error {
 	if e.AsOf.IsZero() {
-		return fmt.Errorf("%w: there are statements after %d", ErrStale, e.Number)
+		return fmt.Errorf("%w: nothing shows that statement %d is still the newest", ErrStale, e.Number)
 	}
 	return c.checkAge(e.Number, e.AsOf)
 }

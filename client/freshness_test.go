@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testlog"
 )
 
@@ -67,4 +69,23 @@ func TestALaterCertificateMakesNothingFresh(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The old roster is honest, and signs the handover again because it has never seen its certificate.
+func TestAHandoverIsOnlyAsFreshAsTheStatementBefore(t *testing.T) {
+	for age, want := range map[time.Duration]error{time.Second: nil, time.Hour: client.ErrStale} {
+		log := testlog.New(network)
+		first := must(log.Ledger.Head().Next(nil, nil, nil))
+		if err := log.Ledger.Publish([]*ledger.Tip{first}, network.Certify(first.Checkpoint, time.Now().Add(-age).UnixMilli())); err != nil {
+			t.Fatal(err)
+		}
+		handover := log.HandOver(second)
+		c := must(client.New(client.Config{Roster: network.Roster, Servers: []string{log.Serve(t)}}))
+		if _, err := c.Head(t.Context()); !errors.Is(err, want) {
+			t.Errorf("a handover that is stamped %v after the statement before: %v", age, err)
+		}
+		if e := must(c.FollowFrom(handover.Number).Next(t.Context())); time.Since(e.AsOf) < age {
+			t.Errorf("a follower dates it %v", e.AsOf)
+		}
+	}
 }

@@ -61,8 +61,28 @@ func (s server) accept(entries ...*Entry) error {
 	for _, e := range entries {
 		e.Certificate = voucher
 	}
-	last.AsOf = s.asOf(last)
+	if last.AsOf = s.asOf(last); last.Statement.Handover != nil && !last.AsOf.IsZero() {
+		last.AsOf = s.dateHandover(last)
+	}
 	return nil
+}
+
+// dateHandover returns the time of the statement before a handover, or zero. Honest witnesses who
+// are kept from the handover's certificate will sign it again at any time, but nothing below it.
+func (s server) dateHandover(e *Entry) time.Time {
+	path, policy := "/certificate/", s.config.Policy
+	if policy != nil {
+		path = "/full/certificate/"
+	}
+	data, err := s.get(fmt.Sprint(path, e.Number-1), cosign.MaxCertificate)
+	if err != nil {
+		return time.Time{}
+	}
+	c, err := e.Certificate.Roster().OpenCertificate(data)
+	if err != nil || c.Number != e.Number-1 || c.Root != e.Statement.History || policy != nil && policy.Check(c) != nil {
+		return time.Time{}
+	}
+	return time.UnixMilli(min(c.Time, e.Certificate.Time))
 }
 
 // asOf returns the time at which an accepted entry was the newest statement, or zero.
