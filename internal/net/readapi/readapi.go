@@ -34,6 +34,9 @@ type Config struct {
 	// Serving reports false while the node is catching up.
 	Serving  func() bool
 	Evidence func() []*cosign.Evidence
+	// Stranded, which may be nil, reports that the node has waited in vain to catch up. It then
+	// serves the statements that it holds, since those never change, and nothing else.
+	Stranded func() bool
 	// MayHaveSigned, which may be nil, reports whether a number past the head could
 	// have been published with this node's signature.
 	MayHaveSigned func(number uint64) bool
@@ -123,16 +126,24 @@ func notFound(format string, args ...any) error {
 
 var (
 	errCatchingUp = failure{http.StatusServiceUnavailable, "this node is catching up: ask another"}
-	errBusy       = failure{http.StatusServiceUnavailable, "this node has too many readers: ask another, or a cache"}
+	// Nobody's silence shows that a statement has no certificate.
+	errUnconfirmed = failure{http.StatusServiceUnavailable, "this witness has signed that statement, and cannot learn whether it was published: ask another"}
+	errBusy        = failure{http.StatusServiceUnavailable, "this node has too many readers: ask another, or a cache"}
 )
 
 func (a *api) whenServing(e endpoint) endpoint {
 	return func(r *request) (response, error) {
-		if !a.Serving() {
+		if !a.Serving() && !a.holdsStranded(r) {
 			return response{}, errCatchingUp
 		}
 		return e(r)
 	}
+}
+
+// holdsStranded reports whether the node is stranded, and r names a number that it has reached.
+func (a *api) holdsStranded(r *request) bool {
+	number, err := r.number("n")
+	return a.Stranded != nil && a.Stranded() && err == nil && number <= a.Ledger.Head().Number
 }
 
 func (a *api) handle(e endpoint) http.HandlerFunc {

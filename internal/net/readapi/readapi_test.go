@@ -133,7 +133,8 @@ func TestSignerAsksOthersFirst(t *testing.T) {
 		}
 		h := testlog.Handler(config)
 		status(t, h, "/certificate/6", 200)
-		status(t, h, "/certificate/7", 404)
+		status(t, h, "/certificate/7", 503) // it may be cut off from those who have it
+		status(t, h, "/statement/7", 503)
 		status(t, h, "/certificate/8", 404)
 		if !asked[7] || asked[8] {
 			t.Errorf("asked for %v", asked)
@@ -146,6 +147,18 @@ func TestSignerAsksOthersFirst(t *testing.T) {
 		time.AfterFunc(time.Second, func() { log.Ledger.AddCertificate(log.Network.Certify(seventh.Checkpoint, 1)) })
 		status(t, h, "/certificate/7", 200)
 	})
+}
+
+func TestAStrandedSignerServesWhatItHoldsAndDeniesNothing(t *testing.T) {
+	config := someLog().Config()
+	config.Serving, config.Stranded = func() bool { return false }, func() bool { return true }
+	h := testlog.Handler(config)
+	for _, path := range []string{"/certificate/5", "/statement/5", "/payload/5", "/entry/5"} {
+		status(t, h, path, 200)
+	}
+	for _, path := range []string{"/certificate/6", "/entry/6", "/head", "/checkpoint", "/lookup/example", "/roster"} {
+		status(t, h, path, 503)
+	}
 }
 
 func TestNodeThatKnowsItLagsDoesNotDenyAStatement(t *testing.T) {

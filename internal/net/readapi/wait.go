@@ -36,6 +36,9 @@ func await[T any](a *api, r *request, number uint64, askAfter, limit time.Durati
 		missing, unpublished := errors.Is(err, ledger.ErrMissing), errors.Is(err, ledger.ErrUnpublished)
 		signed := unpublished && a.MayHaveSigned != nil && a.MayHaveSigned(number)
 		waited := time.Since(start)
+		if waited >= limit && signed && askAfter == 0 {
+			return value, errUnconfirmed
+		}
 		if waited >= limit || !missing && !signed && !(unpublished && askAfter > 0) {
 			return value, err
 		}

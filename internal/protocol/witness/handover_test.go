@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
@@ -85,4 +86,24 @@ func TestNothingBelowAHandoverIsSignedAgain(t *testing.T) {
 	}
 	n.start(w)
 	n.wantRefusal(w, n.proposal(first, 0), CatchingUp)
+}
+
+func TestARetiredWitnessThatRestartsIsStranded(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, old := n.nodes[3], n.keys
+	next := testnet.Must(old.Roster.ParseSuccessor(cosign.FormatRoster(testnet.Origin, 2, old.Authority.Verifier(), 3, old.Roster.Listings()[:3])))
+	head := must(n.advance(n.genesis, 1, n.nodes...).Next(next.Bytes(), nil, old.Approve(next)))
+	n.check(w.keepBatch(head.Statement.Batch, next.Bytes()))
+	n.propose(head, w)
+	n.leftOut = 1
+	n.send(n.certificate(head), w)
+	n.check(w.ledger.Sync())
+
+	n.lose = func(from, _ core.Peer, _ wire.Message) bool { return from == w.name }
+	if n.restart(w, w.disk); w.Stranded() {
+		t.Error("it does not wait to catch up")
+	}
+	if n.Run(strandedAfter + time.Second); !w.Stranded() || w.Serving() || w.head.Number != head.Number {
+		t.Errorf("stranded = %v, %+v", w.Stranded(), w.Status())
+	}
 }

@@ -275,6 +275,9 @@ func (w *Witness) obstacle() Refusal {
 // tells others that it is catching up.
 const maxLag = 2
 
+// strandedAfter is several times what catching up takes when there is anyone to catch up from.
+const strandedAfter = 10 * time.Second
+
 // updateReadiness tells the tree and the read API what they can expect.
 func (w *Witness) updateReadiness() {
 	w.directory.SetStatus(w.obstacle() == "", w.head.Number)
@@ -283,4 +286,5 @@ func (w *Witness) updateReadiness() {
 	informed := w.serving.Load() || w.sampled() || w.peerCache.suffice() || w.sample == nil && w.head.Number > w.firstHead
 	lag := max(w.published, w.record.Settled, w.head.Number) - w.head.Number
 	w.serving.Store(informed && (lag == 0 || lag <= maxLag && w.serving.Load()))
+	w.stranded.Store(!w.serving.Load() && w.sinceStart() > strandedAfter)
 }

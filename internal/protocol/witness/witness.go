@@ -138,8 +138,9 @@ type Witness struct {
 	budget   *budget.Budget // what each peer may still ask
 	counters counters       // for the status and the log
 
-	serving atomic.Bool   // see [Witness.Serving]
-	highest atomic.Uint64 // see [Witness.MayHaveSigned]; never falls
+	serving  atomic.Bool   // see [Witness.Serving]
+	stranded atomic.Bool   // see [Witness.Stranded]
+	highest  atomic.Uint64 // see [Witness.MayHaveSigned]; never falls
 }
 
 // New opens a witness's data folder. If that has no signing record, or a damaged
@@ -309,6 +310,10 @@ func (w *Witness) Ledger() *ledger.Ledger { return w.ledger }
 // Serving reports whether the witness has caught up, and so may answer clients.
 // It is safe for concurrent use.
 func (w *Witness) Serving() bool { return w.serving.Load() }
+
+// Stranded reports whether the witness has run for 10 s and is not serving. One that has left the
+// roster stays so, since no node listens to it any more. It is safe for concurrent use.
+func (w *Witness) Stranded() bool { return w.stranded.Load() }
 
 // Evidence returns what the witness holds against the authority. It is safe for
 // concurrent use.
