@@ -143,7 +143,11 @@ func (n *network) startWitness(keys *testnet.Network, i int) {
 	if len(keys.Keys) > 0 {
 		c.Signer = keys.Keys[i]
 	}
-	n.must(witness.Create(fs, w.Name))
+	if n.witnesses[core.Peer(w.Name)] == nil {
+		n.must(witness.Create(fs, w.Name))
+	} else { // it has lost its disk, and its operator spares it the sit-out
+		n.must(witness.EndSitOut(fs))
+	}
 	n.Start(core.Peer(w.Name), n.crypto(), func(env core.Env) core.Machine {
 		n.witnesses[env.Self] = testnet.Must(witness.New(env, c))
 		return n.witnesses[env.Self]

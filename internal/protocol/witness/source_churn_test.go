@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/catchup"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/fetch"
@@ -69,7 +70,10 @@ func TestBugLiarsThatTakeTurnsKeepAWitnessFromCatchingUp(t *testing.T) {
 				tips = append(tips, must(tips[len(tips)-1].Next(nil, nil, nil)))
 			}
 			head := tips[len(tips)-1]
-			first, certificate := n.keys.Certify(tips[0].Checkpoint, n.Wall().UnixMilli()), n.keys.Certify(head.Checkpoint, n.Wall().UnixMilli())
+			certify := func(tip *ledger.Tip) *cosign.Certificate { // without w, which is away
+				return n.keys.CertifyBy(tip.Checkpoint, n.Wall().UnixMilli(), 1, 1+n.keys.Roster.Threshold)
+			}
+			first, certificate := certify(tips[0]), certify(head)
 			publish := func(l *ledger.Ledger) {
 				n.check(errors.Join(l.Publish(tips[:1], first), l.Publish(tips[1:], certificate)))
 			}
