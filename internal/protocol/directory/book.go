@@ -28,12 +28,15 @@ const (
 
 // A book holds the addresses of the few witnesses that a client talks to.
 type book struct {
-	known  map[core.Peer]address // each was signed by its witness
-	wanted map[core.Peer]*want   // what is being looked up; at most maxBook
-	lookAt time.Time             // no lookup is due before this
-	turn   int                   // modulo the number of replicas, the one that was asked last
+	known  map[core.Peer]wire.Contact // each was signed by its witness
+	wanted map[core.Peer]*want        // what is being looked up; at most maxBook
+	lookAt time.Time                  // no lookup is due before this
+	turn   int                        // modulo the number of replicas, the one that was asked last
 
 	urgent, sought pace // each has its own, so that neither can starve the other
+
+	consulted core.Peer // the witness whose answer is awaited, if any: see [Client.Consult]
+	about     []string  // the names that it was asked for
 }
 
 // A pace spaces lookups by [lookupTakes].
@@ -57,11 +60,6 @@ type want struct {
 	since, askAt time.Time // when it began, and when it is next due
 	urgentUntil  time.Time // see [Client.Locate]
 	sought       bool      // see [Client.Seek]
-}
-
-type address struct {
-	host string
-	time int64 // of its contact
 }
 
 // Known reports whether p can be sent to.
@@ -109,7 +107,7 @@ func (c *Client) Meet(contacts []wire.Contact) {
 	for _, contact := range contacts {
 		p := core.Peer(contact.Name)
 		old, known := c.known[p]
-		if known && (old.host == contact.Address || old.time >= contact.Time) {
+		if known && (old.Address == contact.Address || old.Time >= contact.Time) {
 			delete(c.wanted, p)
 			continue
 		}
@@ -121,7 +119,7 @@ func (c *Client) Meet(contacts []wire.Contact) {
 			// The transport keeps the address. All that is lost is a lookup.
 			delete(c.known, slices.Min(slices.Collect(maps.Keys(c.known))))
 		}
-		c.known[p] = address{contact.Address, contact.Time}
+		c.known[p] = contact
 		delete(c.wanted, p)
 		c.env.Net.Locate(p, contact.Address)
 	}

@@ -37,7 +37,7 @@ type Client struct {
 // NewClient returns the client for the witness env.Self.
 func NewClient(env core.Env, config Config) *Client {
 	c := &Client{env: env, config: config, asked: env.Clock.Now()}
-	c.book = book{known: map[core.Peer]address{}, wanted: map[core.Peer]*want{}, urgent: pace{burst: urgentBurst}, turn: env.Rand.IntN(len(config.Replicas))}
+	c.book = book{known: map[core.Peer]wire.Contact{}, wanted: map[core.Peer]*want{}, urgent: pace{burst: urgentBurst}, turn: env.Rand.IntN(len(config.Replicas))}
 	contact := wire.Contact{Name: string(env.Self), Address: config.Address, Time: max(0, env.Clock.Wall().UnixMilli())}
 	c.hello = wire.Hello{Contact: contact, Boot: env.Rand.Uint64(), Release: wire.ReleaseCalled(env.Release)}
 	for _, p := range config.Replicas {
@@ -104,11 +104,11 @@ func (c *Client) keep() {
 	c.env.Net.Keep(peers)
 }
 
-// Receive reports whether it has dealt with a message. It listens to replicas only, and
-// greets one that was added after the witness was configured when that first speaks.
+// Receive reports whether it has dealt with a message. It greets a replica
+// that was added after the witness was configured when that first speaks.
 func (c *Client) Receive(from core.Peer, m wire.Message) bool {
 	if !from.IsReplica() {
-		return false
+		return c.receiveFromPeer(from, m)
 	}
 	r := c.replica(from)
 	switch m := m.(type) {

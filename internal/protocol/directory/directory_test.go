@@ -139,8 +139,8 @@ func TestForgedAndOldAddressesAreIgnored(t *testing.T) {
 	if c.Meet([]wire.Contact{forged}); c.Known("w0") {
 		t.Error("a forged address was taken")
 	}
-	c.known["w0"] = address{"moved", old.Time + 1}
-	if c.Meet([]wire.Contact{old}); c.known["w0"].host != "moved" {
+	c.known["w0"] = wire.Contact{Address: "moved", Time: old.Time + 1}
+	if c.Meet([]wire.Contact{old}); c.known["w0"].Address != "moved" {
 		t.Error("an old address replaced a newer one")
 	}
 }

@@ -187,18 +187,12 @@ func (s *Server) onWhere(from core.Peer, m *wire.Where) {
 	if !s.pacer.Ready(pacer.Change) {
 		return
 	}
-	reply := new(wire.Addresses)
-	for _, name := range m.Names {
-		e := s.byPeer[core.Peer(name)]
-		if e == nil || e.Contact.Address == "" {
-			continue
+	reply := addressesOf(m.Names, func(p core.Peer) (contact wire.Contact) {
+		if e := s.byPeer[p]; e != nil {
+			contact = e.Contact
 		}
-		longer := &wire.Addresses{Contacts: append(reply.Contacts, e.Contact)}
-		if len(wire.Encode(longer)) > wire.OnePacket {
-			break // the witness asks again for the rest
-		}
-		reply = longer
-	}
+		return contact
+	})
 	if len(reply.Contacts) > 0 {
 		s.pacer.Send(reply, from)
 	}

@@ -11,7 +11,7 @@ func init() {
 	register(11, Datagram, new(Welcome), Rule{From: Replicas, Size: 1, Work: Lookup})
 	register(12, Datagram, new(Rally), Rule{From: Replicas, Size: OnePacket, Work: Lookup})
 	register(13, Datagram, new(Where), Rule{From: Witnesses, Size: OnePacket, Work: Lookup, Rate: Rate{Sure: 2, Each: 20, All: 2000}})
-	register(14, Datagram, new(Addresses), Rule{From: Replicas, Size: OnePacket, Work: Signature})
+	register(14, Datagram, new(Addresses), Rule{From: Anyone, Size: OnePacket, Work: Signature, Rate: Rate{Sure: 1, Each: 2, All: 100}})
 }
 
 // MaxWhere is about as many contacts as fit in one packet.
@@ -83,12 +83,12 @@ type Rally struct{ Replica string }
 
 func (m *Rally) Code(c *Codec) { c.String(&m.Replica, MaxName) }
 
-// Where asks a replica for the [Addresses] of some witnesses.
+// Where asks a replica, or another witness, for the [Addresses] of some witnesses.
 type Where struct{ Names []string }
 
 func (m *Where) Code(c *Codec) { c.names(&m.Names, MaxWhere) }
 
-// Addresses carries contacts from a replica to a witness.
+// Addresses carries contacts to a witness that has asked for them.
 type Addresses struct{ Contacts []Contact }
 
 func (m *Addresses) Code(c *Codec) { c.Contacts(&m.Contacts, MaxWhere) }

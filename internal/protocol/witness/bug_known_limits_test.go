@@ -168,54 +168,6 @@ func TestBugARetiredRosterMakesAnOldHeadFresh(t *testing.T) {
 	}
 }
 
-// L10. No honest witness is cut off from another. The authority only keeps back addresses while the
-// samples are drawn, and 12 liars of 31, one fewer than could break promise 2, keep quiet in gossip.
-func TestBugTheAuthorityKeepsTwoViewsApart(t *testing.T) {
-	if knownbug.Open(t, "F47") {
-		return
-	}
-	for _, addresses := range []string{"given", "kept back"} {
-		t.Run(addresses, func(t *testing.T) {
-			n := newNetwork(t, 31, 22)
-			left, right := n.nodes[:9], n.nodes[9:19]
-			side := map[core.Peer]int{}
-			for i, half := range [][]*node{left, right} {
-				for _, w := range half {
-					side[w.name] = i + 1
-				}
-			}
-			direct := n.Path
-			n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-				switch m := m.(type) {
-				case *wire.Addresses:
-					if addresses == "kept back" && side[to] != 0 {
-						return direct(from, to, &wire.Addresses{Contacts: slices.DeleteFunc(slices.Clone(m.Contacts), func(c wire.Contact) bool {
-							return side[core.Peer(c.Name)] == 3-side[to]
-						})})
-					}
-				case *wire.Gossip, *wire.Evidence:
-					if side[from] == 0 || side[to] == 0 {
-						return nil, 0
-					}
-				}
-				return direct(from, to, m)
-			}
-			for _, w := range n.nodes {
-				w.disk = new(disk.Memory)
-				n.check(Create(w.disk, string(w.name)))
-				n.start(w)
-			}
-			n.Run(10 * time.Second)
-			n.wantPiece(left[0], n.propose(after(n.genesis, "a"), left...))
-			n.wantPiece(right[0], n.propose(after(n.genesis, "b"), right...))
-			n.Run(10 * time.Minute)
-			if !slices.ContainsFunc(n.nodes[:19], func(w *node) bool { return len(w.Evidence()) > 0 }) {
-				t.Error("19 honest witnesses have signed two statements at number 1, and ten minutes later none has evidence")
-			}
-		})
-	}
-}
-
 // Promise 6 says that a fork which is shown to honest witnesses leaves evidence, and names no exception.
 func TestBugAForkJustAfterAChangeOfKeyLeavesNoEvidence(t *testing.T) {
 	if knownbug.Open(t, "F46") {

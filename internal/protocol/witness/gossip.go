@@ -15,6 +15,8 @@ const (
 	// every rotateEvery turns, so that dead and dishonest ones do not last.
 	gossipPeers = 4
 	rotateEvery = 20
+	// Every seekEvery turns it also tries a peer that has never answered its sample.
+	seekEvery = 10
 
 	// alarmAfter is how long a statement may be pending before the operator hears.
 	alarmAfter = 10 * time.Second
@@ -63,6 +65,7 @@ func (w *Witness) doChores(now time.Time) time.Time {
 	g.shared, g.head = false, w.head.Number
 
 	w.sendGossip()
+	w.seekTheSilent()
 	w.askReplicas()
 	w.tendPeerCache()
 	w.retire(now)
@@ -92,6 +95,30 @@ func (w *Witness) sendGossip() {
 			w.directory.Locate(peer)
 		}
 		w.env.Net.Send(w.view(), peer)
+	}
+}
+
+// seekTheSilent keeps looking for those of the sample who have not answered. The authority could
+// have chosen them, by keeping back their addresses, to be the far side of a split. So the witness
+// asks a peer for those as well as the replicas, and sends its view to one of them.
+func (w *Witness) seekTheSilent() {
+	g := &w.gossip
+	if g.turn%seekEvery != 0 || len(g.peers) == 0 || w.sample == nil {
+		return
+	}
+	var silent []core.Peer
+	for _, m := range w.sample.members {
+		if !m.answered {
+			silent = append(silent, m.peer)
+		}
+	}
+	if len(silent) == 0 {
+		return
+	}
+	w.env.Rand.Shuffle(len(silent), func(i, j int) { silent[i], silent[j] = silent[j], silent[i] })
+	w.directory.Consult(g.peers[w.env.Rand.IntN(len(g.peers))], silent...)
+	if i := slices.IndexFunc(silent, w.directory.Known); i >= 0 {
+		w.env.Net.Send(w.view(), silent[i])
 	}
 }
 
