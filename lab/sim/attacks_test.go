@@ -16,8 +16,8 @@ func TestKnownAttacks(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			if r, _ := play(t, resized(path, 120)); r.Failed() || r.Covered < r.Due {
-				t.Errorf("%d of %d ticks covered, waits %+v, violations %v", r.Covered, r.Due, r.Publish, r.Violations)
+			if r, _ := play(t, resized(path, 120)); r.Failed() || r.Covered < r.Due || r.Batch != nil && *r.Batch > 20_000 {
+				t.Errorf("%d of %d ticks covered, waits %+v, batches %v, violations %v", r.Covered, r.Due, r.Publish, r.Bursts, r.Violations)
 			}
 		})
 	}
