@@ -89,6 +89,10 @@ func (r *Replica) RemoveReplica(address string, done func(error)) {
 		done(fmt.Errorf("%w: of the other replicas that vote, %d of %d are in touch, which is no majority", ErrConflict, inTouch, voters))
 		return
 	}
+	if err := r.checkHistoryStays(peer); err != nil {
+		done(err)
+		return
+	}
 	r.setReplicas(slices.DeleteFunc(slices.Clone(r.replicas()), func(p core.Peer) bool { return p == peer }), peer, false, done)
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/knownbug"
 )
 
 var little = ledger.Config{SaveEvery: 10, Limits: ledger.Limits{Age: 20 * time.Millisecond}}
@@ -36,4 +37,14 @@ func TestANodeThatWasAwayFindsTheOneThatKeepsEverything(t *testing.T) {
 	w := prunedWorld(t, 33)
 	w.reach(240, 10*time.Second)
 	w.mend()
+}
+
+// Nobody can prove any more that the log extends what it has, and it takes nothing without that proof.
+func TestBugANodeThatWasAwayLongerThanAnybodyKeepsCatchesUp(t *testing.T) {
+	if knownbug.Open(t, "F125") {
+		return
+	}
+	w := prunedWorld(t, 33)
+	w.start(replica, sample().Tips[0].Roster, 240)
+	w.reach(240, 10*time.Minute)
 }

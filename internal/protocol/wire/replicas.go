@@ -81,6 +81,13 @@ type Fitness struct {
 	Head    uint64        // the newest statement that it serves
 	Answers int           // to its latest poll of witnesses, if it has had reason for one
 	Quorum  time.Duration // its round trip to a majority of replicas
+	History History       // version 5 lacks it
+}
+
+// History counts the published statements that a replica lacks.
+type History struct {
+	Pruned  uint64 // for good
+	Missing uint64 // until it has fetched them
 }
 
 func (m *Keepalive) Code(c *Codec) {
@@ -101,6 +108,10 @@ func (m *Keepalive) Code(c *Codec) {
 	m.Release.code(c)
 	if !c.decoding || len(c.data) > 0 {
 		c.Hash(&m.Leader)
+	}
+	if !c.decoding || len(c.data) > 0 {
+		Number(c, &m.Fitness.History.Pruned)
+		Number(c, &m.Fitness.History.Missing)
 	}
 }
 

@@ -1,0 +1,37 @@
+package authority
+
+import (
+	"fmt"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/ledger"
+)
+
+// history says how much of the published log this replica lacks.
+func (r *Replica) history() wire.History {
+	return wire.History{Pruned: r.ledger.Floor() - 1, Missing: max(r.ledger.Holes(ledger.Statements), r.ledger.Holes(ledger.Certificates))}
+}
+
+// checkHistoryStays refuses to let a replica leave while it has more of the log than any
+// other, and one of those is still fetching that. The witnesses may all have pruned it.
+func (r *Replica) checkHistoryStays(leaving core.Peer) error {
+	all := map[core.Peer]wire.History{r.env.Self: r.history()}
+	for _, n := range r.log.Neighbours() {
+		all[n.Peer] = n.History
+	}
+	own, inTouch := all[leaving]
+	delete(all, leaving)
+	var missing uint64
+	for _, h := range all {
+		if h.Pruned+h.Missing <= own.Pruned+own.Missing {
+			return nil
+		}
+		missing = max(missing, h.Missing)
+	}
+	if !inTouch || missing == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: no other replica has as much of the log, and one has yet to fetch %d old statements: wait for that, or stop this one first to give them up",
+		ErrConflict, missing)
+}
