@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -64,8 +65,9 @@ imports it sits out, as after a restore.`,
 			}
 			if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 				os.Remove(args[0])
+				return err
 			}
-			return err
+			return config.SyncFolder(filepath.Dir(args[0]))
 		})
 }
 
@@ -92,7 +94,7 @@ import a copy of it: start with an empty data folder instead.`,
 			if err := os.Remove(args[0]); err != nil {
 				return fmt.Errorf("the record is imported, but you must delete its file yourself: %w", err)
 			}
-			return nil
+			return config.SyncFolder(filepath.Dir(args[0]))
 		})
 }
 

@@ -90,14 +90,18 @@ func Open(config Config) (_ *Resolver, err error) {
 	}); err != nil {
 		return nil, err
 	}
-	if r.port, err = dnsserver.Listen(config.Listen.String()); err != nil {
-		return nil, err
-	}
 	var mark uint64
 	if c := r.client.Mark(); c != nil {
 		mark = c.Number
 	}
-	r.served = openServed(r.folder, len(config.Notify), mark, config.Log)
+	watched := &disk.Watched{FS: r.folder}
+	failure := watched.Watch()
+	if r.served = openServed(watched, len(config.Notify), mark, config.Log); failure() != nil {
+		return nil, failure()
+	}
+	if r.port, err = dnsserver.Listen(config.Listen.String()); err != nil {
+		return nil, err
+	}
 	for _, address := range config.Notify {
 		r.servers = append(r.servers, &dnsServer{address: address, changed: make(chan struct{}, 1)})
 	}

@@ -21,6 +21,7 @@ import (
 	"halden.example/halden/internal/dns/dnsserver"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
 
@@ -264,4 +265,13 @@ func TestAHandEditOfASealedZone(t *testing.T) {
 	r.reaches(l.Publish(sealed(l.Ledger.Head().Snapshot)).Number)
 	r.want(1, "2  a b 2")
 	r.wantReady(none)
+}
+
+// To go on without the file would be to forget the serials that are spent.
+func TestAFailedReadIsNoLossOfWhatWasServed(t *testing.T) {
+	config := configFor(t, testlog.New(testnet.New(4, 3)), "http://127.0.0.1:1")
+	must(0, os.Mkdir(filepath.Join(config.Data, servedFile), 0o700)) // which cannot be opened
+	if _, err := Open(config); err == nil {
+		t.Error("it starts")
+	}
 }

@@ -3,11 +3,13 @@ package authority_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
@@ -49,3 +51,37 @@ func TestReplacingAReplicaLosesNoHistory(t *testing.T) {
 		t.Errorf("%d statements are gone for good: %v", fresh.Ledger().Holes(ledger.Statements), err)
 	}
 }
+
+// A replica that did without a file of full certificates would write another in its place.
+func TestAReplicaDoesNotStartWithoutAFileThatItFailedToRead(t *testing.T) {
+	n := newNetwork(t, 1)
+	r := n.replicas[0]
+	n.Run(10 * time.Second)
+	n.kill(r)
+	n.Start("@other", n.crypto(), func(env core.Env) core.Machine {
+		env.Self = r.peer
+		for failing, reads := 1, 1; failing <= reads; failing++ {
+			c, m, failed := n.config, r.disk.Clone(), disk.Op{}
+			reads, c.FS = 0, m
+			m.OnRead(func(op disk.Op) disk.Fault {
+				if reads++; reads == failing {
+					failed = op
+					return disk.Lost
+				}
+				return disk.Works
+			})
+			if _, err := authority.New(env, c); err != nil {
+				testnet.Must(authority.New(env, c))
+			} else if failed.Name != "" && !strings.HasPrefix(failed.Name, "ledger.") {
+				t.Errorf("it starts though it failed to %s %s", failed.Kind, failed.Name)
+			}
+		}
+		return idle{}
+	})
+	n.start(r)
+}
+
+type idle struct{}
+
+func (idle) Receive(core.Peer, wire.Message) {}
+func (idle) Wake() time.Time                 { return core.Never }

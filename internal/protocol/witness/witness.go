@@ -230,8 +230,10 @@ func (w *Witness) open() (err error) {
 	}
 	w.batches = openBatches(fsys, w.env.Work, w.record, files, w.started)
 	w.peerCache = readPeerCache(fsys)
-	w.evidence = openEvidenceStore(fsys, files, w.env.Log)
-	return nil
+	watched := &disk.Watched{FS: fsys}
+	failure := watched.Watch()
+	w.evidence = openEvidenceStore(watched, files, w.env.Log)
+	return failure()
 }
 
 // Close closes the witness's files.

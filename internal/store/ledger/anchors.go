@@ -45,7 +45,7 @@ func (l *Ledger) AddProof(newer uint64, older cosign.Checkpoint, proof tlog.Tree
 			right = edge(middle, hi, rest)
 		} else {
 			left = edge(lo, middle, rest)
-			if known, _ := l.store.get(kindHashes, middle); len(known) < len(left) {
+			if known, _ := l.store.get(kindHashes, middle); len(known) < len(left) || l.store.isStray(kindHashes, middle) {
 				records = append(records, record{kindHashes, middle, left})
 			}
 		}

@@ -234,9 +234,9 @@ func (l *Ledger) Jump(before cosign.Frontier, statement []byte, snap *snapshot.S
 // AddCertificate stores a verified certificate of a statement up to the head,
 // unless the ledger has one of that number.
 func (l *Ledger) AddCertificate(c *cosign.Certificate) error {
-	if _, err := l.CertificateAt(c.Number); errors.Is(err, ErrPruned) {
+	if _, err := l.CertificateAt(c.Number); errors.Is(err, ErrPruned) || err == nil && !l.store.isStray(kindCertificate, c.Number) {
 		return nil
-	} else if !errors.Is(err, ErrMissing) && !l.store.isStray(kindCertificate, c.Number) {
+	} else if err != nil && !errors.Is(err, ErrMissing) {
 		return err
 	}
 	if root, err := l.RootAt(c.Number); err == nil && root != c.Root {

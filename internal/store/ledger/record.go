@@ -152,7 +152,7 @@ func appendStatement(records []record, before cosign.Frontier, statement []byte)
 func (l *Ledger) appendFrontier(records []record, f cosign.Frontier) []record {
 	end := f.Size()
 	for _, hash := range slices.Backward(f.Hashes()) {
-		if _, err := l.store.get(kindHashes, end); err != nil {
+		if _, err := l.store.get(kindHashes, end); err != nil || l.store.isStray(kindHashes, end) {
 			records = append(records, record{kindHashes, end, hash[:]})
 		}
 		end &= end - 1

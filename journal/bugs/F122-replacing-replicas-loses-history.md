@@ -1,0 +1,14 @@
+# F122: replacing replicas as the guide says lost old statements
+
+**How it showed.** All witnesses pruned. A replica was added, and the old one removed as soon as the newcomer voted. 539 of 600 statements were gone
+for good.
+
+**Cause.** A newcomer votes once it has the head, and fetches the past slowly afterwards. Nothing waited for that, or showed it.
+
+**Fix.** Replicas tell each other how many statements they lack. `replica remove` is refused while the one that is to leave has more of the log than
+any other, and one of those is still fetching. `halden status` shows that.
+
+**Cost.** Two more numbers at the end of a keepalive, which version 5 ignores. Replacing the last replica that has everything takes as long as the
+fetching, at about 16 certificates a second. A replica that is stopped or cut off can be removed at once, and its history is then not protected.
+
+**Tests.** `TestReplacingAReplicaLosesNoHistory` fails without the fix.

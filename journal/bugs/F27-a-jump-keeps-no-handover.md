@@ -1,0 +1,14 @@
+# F27: a node with limits that joined after a handover never held it
+
+**How it showed.** After ten minutes among peers that keep everything it still lacked both handovers, and a new node could not start from it.
+
+**Cause.** A jump verified each handover and stored only the roster. The floor then rose past it, and nothing below the floor is fetched.
+
+**Fix.** A jump stores each handover as it passes, with the hashes of the proofs that link them (`ledger/anchors.go`). Those are all that a later
+proof from a handover needs, so it works among peers that prune too.
+
+**Cost.** A few kilobytes of hashes for each jump. A folder that already lacks its handovers gets them only when its ledger is deleted, as in
+`docs/disks.md`.
+
+**Tests.** `TestBugANodeWithLimitsThatJumpsHasNoHandovers` fails without the fix, and now passes. `TestHandoversThatWereJumpedOverCanBeProved` tries
+75 jumps.
