@@ -245,6 +245,7 @@ func TestTheGuidesSayToBackUpNewKeys(t *testing.T) {
 
 // "ulimit -f 0" stands for a full disk.
 func TestSetupOnAFullDiskChangesNothing(t *testing.T) {
+	need(t)
 	t.Parallel()
 	n := &guided{byHand: &byHand{t: t, dir: t.TempDir(), hosts: map[string]*host{}}}
 	for name, role := range map[string]string{"w": "witness", "a": "authority", "b": "authority"} {
