@@ -10,25 +10,14 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testnet"
-	"halden.example/halden/lab/fakebls"
 )
 
 // Every witness prunes. The operator adds a replica, and removes the old one as soon as that is allowed.
 func TestReplacingAReplicaLosesNoHistory(t *testing.T) {
-	n := newNetwork(t, 1)
-	for i, w := range n.keys.Roster.Witnesses {
-		c := witness.Config{
-			Roster: n.keys.Roster, FS: new(disk.Memory), Signer: fakebls.SignerOf(w), TransportKey: n.keys.TransportKeys[i],
-			Replicas: n.config.Replicas, Address: w.Name, Ledger: ledger.Config{SaveEvery: 50, Limits: ledger.Limits{Age: time.Minute}},
-		}
-		n.must(witness.Create(c.FS, w.Name))
-		n.Kill(core.Peer(w.Name))
-		n.Start(core.Peer(w.Name), n.crypto(), func(env core.Env) core.Machine { return testnet.Must(witness.New(env, c)) })
-	}
+	n := newNetwork(t, 1, func(n *network) { n.ledgers = ledger.Config{SaveEvery: 50, Limits: ledger.Limits{Age: time.Minute}} })
 	n.await(30*time.Minute, "600 statements", func() bool { return n.head() >= 600 })
 
 	old, fresh := n.replicas[0], n.newReplica()

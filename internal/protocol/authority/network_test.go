@@ -16,6 +16,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
 	"halden.example/halden/lab/fakebls"
@@ -40,6 +41,7 @@ type network struct {
 
 	witnesses map[core.Peer]*witness.Witness // the latest run of each
 	far       int                            // as in [witness.Config]
+	ledgers   ledger.Config                  // of the witnesses
 
 	trip    time.Duration // between replicas
 	loss    float64
@@ -139,7 +141,7 @@ func (n *network) newReplica() *replica {
 
 func (n *network) startWitness(keys *testnet.Network, i int) {
 	w, fs := keys.Roster.Witnesses[i], new(disk.Memory)
-	c := witness.Config{Roster: n.keys.Roster, FS: fs, Signer: fakebls.SignerOf(w), TransportKey: keys.TransportKeys[i], Replicas: n.config.Replicas, Address: w.Name, Far: n.far}
+	c := witness.Config{Roster: n.keys.Roster, FS: fs, Signer: fakebls.SignerOf(w), TransportKey: keys.TransportKeys[i], Replicas: n.config.Replicas, Address: w.Name, Far: n.far, Ledger: n.ledgers}
 	if len(keys.Keys) > 0 {
 		c.Signer = keys.Keys[i]
 	}
