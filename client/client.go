@@ -165,6 +165,28 @@ func (c *Client) Head(ctx context.Context) (*Entry, error) {
 	})
 }
 
+// Newest is [Client.Head] for a caller that needs the log's last statement even if the log has
+// stopped. A head of any age will do, but an old one only when every other server has
+// answered or failed, however long they take to lead the client through the handovers.
+func (c *Client) Newest(ctx context.Context) (*Entry, error) {
+	p := c.quick()
+	p.compare, p.tries, p.giveUp = 0, 0, time.Now().Add(2*time.Second)
+	return race(ctx, c, p, func(s server) (*Entry, error) {
+		head, _, err := s.head("/head")
+		if err == nil {
+			err = s.accept(head)
+		}
+		if err != nil {
+			return nil, err
+		}
+		// After a handover there is more to come, and maybe another.
+		if head.Statement.Handover != nil || s.CheckFresh(head) != nil {
+			return head, laggingResult(head.Number)
+		}
+		return head, s.checkLag(head.Number, head.AsOf)
+	})
+}
+
 // Lookup returns the records of exactly this name in the snapshot of a fresh head.
 func (c *Client) Lookup(ctx context.Context, name snapshot.Name) (*Answer, error) {
 	if !name.Valid() {
@@ -199,7 +221,7 @@ func (c *Client) Snapshot(ctx context.Context) (*snapshot.Snapshot, *Entry, erro
 	if _, err := c.Head(ctx); err != nil {
 		return nil, nil, err
 	}
-	r, err := race(ctx, c, c.bulk(4<<20, 10*time.Minute), func(s server) (r result, err error) {
+	r, err := race(ctx, c, c.bulk(4<<20, c.policyWait()), func(s server) (r result, err error) {
 		if r.head, _, err = s.head("/head"); err != nil {
 			return r, err
 		}

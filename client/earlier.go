@@ -1,10 +1,6 @@
 package client
 
-import (
-	"fmt"
-
-	"halden.example/halden/cosign"
-)
+import "halden.example/halden/cosign"
 
 // earlierEntries accepts statements from before the pinned roster, whose own certificate the
 // client cannot check. They need none if they are proved to be of the mark's log. So a
@@ -32,11 +28,7 @@ func (s server) earlierEntries(data []byte) ([]*Entry, error) {
 			return nil, wrongRoster{s.Roster()}
 		}
 	}
-	proof, err := s.get(fmt.Sprintf("/consistency/%d/%d", last.Number, voucher.Number), cosign.MaxConsistency)
-	if err != nil {
-		return nil, err
-	}
-	if err := cosign.CheckConsistency(last, voucher.Checkpoint, proof); err != nil {
+	if err := s.prove(last, voucher.Checkpoint); err != nil {
 		return nil, err
 	}
 	return entriesOf(x, leaves, voucher, s.url), nil

@@ -22,6 +22,10 @@ const (
 // A Follower takes every statement in order, from whichever server has it first.
 // It is for one goroutine.
 type Follower struct {
+	// Patience, if not zero, is how long [Follower.Next] keeps asking servers that fail.
+	// Unlike a deadline, it cuts off no answer that is still coming.
+	Patience time.Duration
+
 	client   *Client
 	last     cosign.Checkpoint // its root is zero if not known
 	fetched  []*Entry          // those after last
@@ -47,7 +51,8 @@ func (c *Client) FollowFrom(first uint64) *Follower {
 // are history, not stale heads, so it is for the caller to look at [Entry.AsOf].
 //
 // Bad servers only delay it. It fails when ctx ends, when the store fails, and
-// with a [ForkError]. A failure skips nothing, and Next may be called again.
+// with a [ForkError]. A failure skips nothing, and Next may be called again, but
+// what was on its way is lost: so prefer [Follower.Patience] to a deadline.
 func (f *Follower) Next(ctx context.Context) (*Entry, error) {
 	if len(f.fetched) == 0 {
 		if err := f.fetch(ctx); err != nil {
@@ -56,7 +61,7 @@ func (f *Follower) Next(ctx context.Context) (*Entry, error) {
 	}
 	e := f.fetched[0]
 	if len(e.Payload) < e.Statement.PayloadSize() {
-		payload, err := f.client.payload(ctx, e.Statement, f.head >= e.Number+cosign.Window)
+		payload, err := f.payload(ctx, e.Statement, f.head >= e.Number+cosign.Window)
 		if err != nil {
 			return nil, err
 		}
@@ -77,8 +82,7 @@ func (f *Follower) fetch(ctx context.Context) error {
 		f.askHead(ctx)
 	}
 
-	p := c.quick()
-	p.tries = 0
+	p := f.persist(c.quick())
 	path, last := fmt.Sprint("/entry/", first), first
 	if f.head < first {
 		// The server will wait. Going by the last stamp, not by when it arrived,
@@ -119,7 +123,7 @@ func (f *Follower) fetch(ctx context.Context) error {
 // the follower merely goes on one statement at a time.
 func (f *Follower) askHead(ctx context.Context) {
 	p := f.client.quick()
-	p.tries, p.timeout = 1, 2*time.Second
+	p.tries, p.patience = 1, 2*time.Second
 	head, err := race(ctx, f.client, p, func(s server) (*Entry, error) {
 		head, _, err := s.head("/head")
 		if err != nil {
@@ -170,10 +174,17 @@ func (s server) entriesAfter(after cosign.Checkpoint, path string) ([]*Entry, er
 	return entries, s.accept(entries...)
 }
 
-func (c *Client) payload(ctx context.Context, statement *cosign.Statement, behind bool) ([]byte, error) {
-	size := statement.PayloadSize()
-	p := c.bulk(size, time.Minute+time.Duration(size)*20*time.Microsecond)
-	p.tries = 0
+// persist has a plan go on for as long as the follower's patience.
+func (f *Follower) persist(p plan) plan {
+	if p.tries = 0; f.Patience > 0 {
+		p.giveUp = time.Now().Add(f.Patience)
+	}
+	return p
+}
+
+func (f *Follower) payload(ctx context.Context, statement *cosign.Statement, behind bool) ([]byte, error) {
+	c, size := f.client, statement.PayloadSize()
+	p := f.persist(c.bulk(size, 0)) // a payload waits for no full certificate
 	// A server that leaves small payloads out of its runs, and sends each just before
 	// the hedge, would allow four statements a second. So the fastest server sends them.
 	if behind && size <= smallPayload {

@@ -128,6 +128,15 @@ func (s server) connect(mark *cosign.Certificate, path []cosign.Checkpoint, cert
 	return err
 }
 
+// prove has the server prove that one checkpoint's log is a prefix of another's.
+func (s server) prove(low, high cosign.Checkpoint) error {
+	proof, err := s.get(fmt.Sprintf("/consistency/%d/%d", low.Number, high.Number), cosign.MaxConsistency)
+	if err != nil {
+		return err
+	}
+	return cosign.CheckConsistency(low, high, proof)
+}
+
 // evidenceAgainst looks for a certificate that contradicts the mark.
 func (s server) evidenceAgainst(mark, other *cosign.Certificate) *cosign.Evidence {
 	if mark.Roster() == nil {

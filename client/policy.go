@@ -173,9 +173,5 @@ func (s server) vouchForHandover(e *Entry, next *cosign.Roster, data []byte) (*c
 	if err := s.config.Policy.CheckAfter(trusted, full); err != nil {
 		return nil, fmt.Errorf("%w; so the handover at statement %d is not followed: if its keys are right, pin the new roster", err, e.Number)
 	}
-	proof, err := s.get(fmt.Sprintf("/consistency/%d/%d", e.Number, full.Number), cosign.MaxConsistency)
-	if err != nil {
-		return nil, err
-	}
-	return full, cosign.CheckConsistency(e.Checkpoint, full.Checkpoint, proof)
+	return full, s.prove(e.Checkpoint, full.Checkpoint)
 }

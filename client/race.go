@@ -16,8 +16,12 @@ type plan struct {
 	parallel int           // servers asked at the start
 	due      time.Duration // until the next is asked
 	hedge    time.Duration // until each further one
-	timeout  time.Duration // for one try
-	tries    int           // of each server; 0 for no limit
+	patience time.Duration // with a try that makes no progress: see [untilStalled]
+	compare  time.Duration // for others to do better than a [laggingResult]; 0 for no limit
+	// The race fails once each server has failed so many tries, or one that ended after
+	// giveUp. Zero means no limit.
+	tries  int
+	giveUp time.Time
 	// Once all have been asked, one of them is asked a second time every so often,
 	// while the first request still waits. Zero means never.
 	remind time.Duration
@@ -28,15 +32,18 @@ type plan struct {
 // quick is the plan for a small answer that servers have at hand. A server that
 // is just behind the mark will have caught up by its last try.
 func (c *Client) quick() plan {
-	return plan{parallel: c.config.Parallel, due: c.config.Hedge + c.policyWait(), hedge: c.config.Hedge, timeout: 10 * time.Second, tries: 5}
+	return plan{
+		parallel: c.config.Parallel, due: c.config.Hedge + c.policyWait(), hedge: c.config.Hedge,
+		patience: 10 * time.Second, compare: hedgesToCompare*c.config.Hedge + c.policyWait(), tries: 5,
+	}
 }
 
 // bulk is the plan for about size bytes: a server has the field to itself for as
 // long as they take at a megabyte a second, unless it falls silent. One that has
-// lost its power does not close the connection.
-func (c *Client) bulk(size int, timeout time.Duration) plan {
-	expected := c.config.Hedge + c.policyWait() + time.Duration(size)*time.Microsecond
-	return plan{parallel: 1, due: expected, hedge: expected, timeout: timeout, tries: 3, silence: c.compareFor()}
+// lost its power does not close the connection. wait is what it may need before it begins.
+func (c *Client) bulk(size int, wait time.Duration) plan {
+	expected := c.config.Hedge + wait + time.Duration(size)*time.Microsecond
+	return plan{parallel: 1, due: expected, hedge: expected, patience: time.Minute, tries: 3, silence: hedgesToCompare*c.config.Hedge + wait}
 }
 
 const (
@@ -64,10 +71,11 @@ func (n laggingResult) Error() string {
 // default a second, which is a TLS handshake and a request at 300 ms each.
 const hedgesToCompare = 4
 
-func (c *Client) compareFor() time.Duration { return hedgesToCompare*c.config.Hedge + c.policyWait() }
-
 // race returns the first result that try gets from any server. It starts with
 // the one that won last, and brings in another whenever one fails or is overdue.
+//
+// A server that has had its tries is still asked now and then while another is at work,
+// or that one could hold the client up by sending slowly.
 //
 // A [laggingResult] never wins by being first, or a server could hold the client in
 // the past by answering quickly. All the others are asked, and if none does better
@@ -93,18 +101,28 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 
 	run := func(index int, once bool) {
 		for n, pause := 1, firstPause; ; n, pause = n+1, min(2*pause, longestPause) {
-			ctx, cancel := context.WithTimeout(requests, p.timeout)
+			ctx, heard, cancel := untilStalled(requests, p.patience)
 			// The pause counts from the start, so a wait that ran out is renewed at once.
 			again := time.After(pause/2 + rand.N(pause))
-			value, err := try(server{c, ctx, c.servers[index], over, progress})
+			value, err := try(server{c, ctx, c.servers[index], over, func(bytes int) {
+				heard(bytes)
+				select {
+				case progress <- struct{}{}:
+				default:
+				}
+			}})
 			cancel()
+			last := !once && (p.tries > 0 && n >= p.tries || !p.giveUp.IsZero() && time.Now().After(p.giveUp))
 			select {
-			case outcomes <- outcome{index, value, err, n == p.tries}:
+			case outcomes <- outcome{index, value, err, last}:
 			case <-over:
 				return
 			}
-			if _, valid := err.(laggingResult); valid || err == nil || once || n == p.tries {
+			if _, valid := err.(laggingResult); valid || err == nil || once {
 				return
+			}
+			if last {
+				again = time.After(p.patience)
 			}
 			select {
 			case <-again:
@@ -113,7 +131,7 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 			}
 		}
 	}
-	first, started, reminded, finished := int(c.preferred.Load()), 0, 0, 0
+	first, started, reminded := int(c.preferred.Load()), 0, 0
 	start := func() {
 		if started < len(c.servers) {
 			go run((first+started)%len(c.servers), false)
@@ -125,6 +143,7 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 	}
 
 	errs := make([]error, len(c.servers))
+	finished := make([]bool, len(c.servers)) // it has had its tries, or has given a laggingResult
 	overdue := time.NewTimer(p.due)
 	defer overdue.Stop()
 	var best *outcome             // of those that are second best
@@ -133,7 +152,8 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 		c.preferred.Store(int64(o.index))
 		return o.value, nil
 	}
-	for best == nil || slices.Contains(errs, nil) {
+	// With a limit to the comparison, one failure is enough to count a server out.
+	for best == nil || slices.Contains(errs, nil) || p.compare == 0 && slices.Contains(finished, false) {
 		var silent <-chan time.Time
 		if p.silence > 0 {
 			silent = time.After(p.silence)
@@ -160,8 +180,8 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 				return win(&o)
 			}
 			if reach, ok := o.err.(laggingResult); ok {
-				if best == nil {
-					compared = time.After(c.compareFor())
+				if finished[o.index] = true; best == nil && p.compare > 0 {
+					compared = time.After(p.compare)
 				}
 				if errs[o.index] = reach; best == nil || reach > best.err.(laggingResult) {
 					best = &o
@@ -179,10 +199,8 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 				start()
 			}
 			errs[o.index] = fmt.Errorf("%s: %w", c.servers[o.index], o.err)
-			if o.last && best == nil {
-				if finished++; finished == len(c.servers) {
-					return none, fmt.Errorf("no server gave a good answer:\n%w", errors.Join(errs...))
-				}
+			if finished[o.index] = finished[o.index] || o.last; best == nil && !slices.Contains(finished, false) {
+				return none, fmt.Errorf("no server gave a good answer:\n%w", errors.Join(errs...))
 			}
 		}
 	}

@@ -20,22 +20,7 @@ type server struct {
 	url  string
 	over <-chan struct{} // closed when the answer is no longer wanted
 
-	progress chan<- struct{} // hears that some of a body has come; may be nil
-}
-
-// A watchedBody tells its race that it is still coming.
-type watchedBody struct {
-	io.ReadCloser
-	progress chan<- struct{}
-}
-
-func (b watchedBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	select {
-	case b.progress <- struct{}{}:
-	default:
-	}
-	return n, err
+	heard func(bytes int) // is told as a body comes; may be nil
 }
 
 // withoutRedirects keeps a server from sending the client to URLs of its choice. The
@@ -77,6 +62,8 @@ func (s server) openAt(base, path string, limit, redirects int) (io.ReadCloser, 
 	if err != nil {
 		return nil, err
 	}
+	// Whatever a server makes the client hold, it must have sent. Gzip would give it a thousand for one.
+	request.Header.Set("Accept-Encoding", "identity")
 	response, err := s.config.HTTP.Do(request)
 	if u, ok := errors.AsType[*url.Error](err); ok {
 		err = u.Err // the caller names the server
@@ -85,7 +72,7 @@ func (s server) openAt(base, path string, limit, redirects int) (io.ReadCloser, 
 		return nil, fmt.Errorf("GET %s: %w", path, err)
 	}
 	if response.StatusCode == http.StatusOK {
-		return http.MaxBytesReader(nil, watchedBody{response.Body, s.progress}, int64(limit)), nil
+		return http.MaxBytesReader(nil, watchedBody{response.Body, s.heard}, int64(limit)), nil
 	}
 	defer response.Body.Close()
 	if archive := archiveIn(response, path); archive != "" && redirects > 0 {
@@ -131,10 +118,13 @@ func (s server) get(path string, limit int) ([]byte, error) {
 	}
 }
 
-// excerpt fetches statements, and has open check their certificate. It does not
-// hold them against the mark. Their payloads are their attachments, unchecked.
+// maxSingle bounds the excerpt of one statement, with its certificate and a small payload or a proof.
+const maxSingle = 512 << 10
+
+// excerpt fetches a statement, and has open check its certificate. It does not
+// hold it against the mark. Its payload is its attachment, unchecked.
 func (s server) excerpt(path string, open func([]byte) (*cosign.Certificate, error)) ([]*Entry, error) {
-	data, err := s.get(path, cosign.MaxExcerpt)
+	data, err := s.get(path, maxSingle)
 	if err != nil {
 		return nil, err
 	}

@@ -94,8 +94,8 @@ func OpenRoster(data []byte, store Store) (*cosign.Roster, error) {
 	return roster, nil
 }
 
-// The mark is stored as its certificate, and each handover as its statement and
-// the new roster, each file after this line.
+// The mark is stored as its certificate, and each handover as its statement, the new
+// roster and whether a policy has judged it, each file after this line.
 const storeHeader = "halden-client/v1\n"
 
 func (c *Client) save(name string, data []byte) error {
@@ -129,6 +129,9 @@ func (c *Client) saveHandover(e *Entry, next *cosign.Roster) error {
 	if err := c.save(fmt.Sprint("roster-", next.Generation), next.Bytes()); err != nil {
 		return err
 	}
+	if err := c.save(fmt.Sprint("judged-", next.Generation), fmt.Append(nil, c.config.Policy != nil)); err != nil {
+		return err
+	}
 	return c.save(fmt.Sprint("handover-", next.Generation), e.Bytes)
 }
 
@@ -145,8 +148,11 @@ func (c *Client) restore() error {
 	if err == nil && data != nil {
 		err = c.takeMark(data, at)
 	}
+	// A first roster has none before it, and only a stored handover explains one after it.
 	if err == nil && c.mark != nil && c.mark.Roster() == nil && c.config.Roster.Generation == 1 {
-		err = fmt.Errorf("certificate %d: %w", at.Number, cosign.ErrOtherRoster) // and there was no earlier one
+		if _, missing := c.load("handover-2"); missing != nil || c.config.Policy == nil {
+			err = fmt.Errorf("certificate %d: %w", at.Number, cosign.ErrOtherRoster)
+		}
 	}
 	return damaged(err)
 }
@@ -194,8 +200,26 @@ func (c *Client) restoreTerms() error {
 		if err != nil {
 			return err
 		}
+		if taken, err := c.takesStored(old, next, statement.Handover); !taken {
+			return err
+		}
 		c.terms = append(c.terms, term{next, statement.Number})
 	}
+}
+
+// takesStored reports whether a stored handover counts for this client. One with a policy
+// follows for itself any that a client without a policy has stored, unless the policy was
+// written for a later roster than the pinned one.
+func (c *Client) takesStored(old, next *cosign.Roster, h *cosign.Handover) (bool, error) {
+	p := c.config.Policy
+	if p == nil || p.Fits(c.config.Roster) != nil {
+		return true, nil
+	}
+	judged, err := c.load(fmt.Sprint("judged-", next.Generation))
+	if errors.Is(err, fs.ErrNotExist) { // earlier releases did not say
+		judged, err = []byte("true"), nil
+	}
+	return string(judged) == "true" && p.CheckHandover(old, next, h) == nil, err
 }
 
 // loadMark returns the stored certificate, which is nil if there is none, and what it claims.

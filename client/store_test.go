@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 // Two commands that run at once with one --state, such as "halden follow" and "halden lookup".
@@ -99,4 +101,39 @@ func TestAPinnedRosterKeepsTheMarkAndAFollowersPlace(t *testing.T) {
 		}
 		expectNothing(t, open(second.Roster, mixed).FollowFrom(3))
 	})
+}
+
+// A client without a policy follows a handover, and one with a policy shares its folder.
+func TestAStoredHandoverDoesNotGetAroundAPolicy(t *testing.T) {
+	swapped := network.Edited(2, func(_ int, w *cosign.Witness) { w.Name = strings.NewReplacer("w0", "w3", "w3", "w0").Replace(w.Name) })
+	for name, c := range map[string]struct {
+		policy string
+		next   *testnet.Network
+		good   bool
+	}{
+		"control: w3 stays":       {demandW3, network.Edited(2, func(int, *cosign.Witness) {}), true},
+		"w0 takes the name of w3": {demandW3, swapped, false},
+		"new keys, in secret":     {"signers 4", testnet.Generation(2, 4, 3), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtually(t, func(t *testing.T) {
+				log, state := logOf(1), client.Folder(t.TempDir())
+				log.Close(0, 4)
+				server := testlog.Handler(log.Config())
+				running := under(c.policy, state, server)
+				must(running.Head(t.Context()))
+				log.HandOver(c.next)
+				log.Publish(moveExample)
+				log.Close(0, 4)
+				plain := client.Config{Roster: network.Roster, Servers: []string{"http://a"}, Store: state, HTTP: &http.Client{Transport: direct{server}}}
+				must(must(client.New(plain)).Head(t.Context()))
+
+				for which, reader := range map[string]*client.Client{"running": running, "new": under(c.policy, state, server)} {
+					if answer, err := reader.Lookup(t.Context(), example); (err == nil) != c.good {
+						t.Errorf("a %s client got %v, %v", which, answer, err)
+					}
+				}
+			})
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -24,6 +25,7 @@ type View struct {
 // heads to be of one log. The mark moves to the highest.
 func (c *Client) Survey(ctx context.Context) []View {
 	views := make([]View, len(c.servers))
+	cut := make([][]byte, len(c.servers)) // the beginning of a file of evidence that was too long
 	slots := make(chan struct{}, 16)
 	var asking sync.WaitGroup
 	for i, url := range c.servers {
@@ -35,10 +37,10 @@ func (c *Client) Survey(ctx context.Context) []View {
 			s, view := server{Client: c, ctx: ctx, url: url}, &views[i]
 			view.Server = url
 			view.Head, _, view.Err = s.head("/head")
-			evidence, err := s.evidence()
-			if view.Evidence = evidence; view.Err == nil {
-				view.Err = err
-			}
+			files, rest, err := s.evidence(ordinaryEvidence)
+			var problem error
+			view.Evidence, problem = c.checkEvidence(files)
+			view.Err, cut[i] = cmp.Or(view.Err, err, problem), bytes.Clone(rest)
 		})
 	}
 	asking.Wait()
@@ -53,6 +55,13 @@ func (c *Client) Survey(ctx context.Context) []View {
 	slices.SortStableFunc(answered, func(a, b *View) int { return cmp.Compare(a.Head.Number, b.Head.Number) })
 	for _, view := range answered {
 		c.compare(ctx, view)
+	}
+
+	// One large file is proof enough.
+	for i, beginning := range cut {
+		if limit := c.allowance(ctx, beginning); limit > 0 && c.addLargeEvidence(ctx, &views[i], limit) {
+			break
+		}
 	}
 	return views
 }
@@ -75,31 +84,4 @@ func (c *Client) compare(ctx context.Context, view *View) {
 	if fork, ok := errors.AsType[*ForkError](err); ok && fork.Evidence != nil {
 		view.Evidence = append(view.Evidence, fork.Evidence)
 	}
-}
-
-// maxFiles bounds the evidence from one server that is worth checking.
-const maxFiles = 32
-
-// evidence returns those of the server's files of evidence that hold.
-func (s server) evidence() (found []*cosign.Evidence, err error) {
-	data, err := s.get("/evidence", cosign.MaxEvidence)
-	if err != nil {
-		return nil, err
-	}
-	files := cosign.SplitEvidence(data)
-	for _, file := range files[:min(len(files), maxFiles)] {
-		e, problem := cosign.ParseEvidence(file)
-		if problem == nil {
-			s.mu.Lock()
-			roster := s.rosterFor(e.Number)
-			s.mu.Unlock()
-			problem = roster.CheckEvidence(e)
-		}
-		if problem != nil {
-			err = problem
-		} else {
-			found = append(found, e)
-		}
-	}
-	return found, err
 }

@@ -11,9 +11,10 @@ import (
 const (
 	evidenceHeader = "halden-evidence/v1"
 
-	// MaxEvidence bounds a file of evidence. Most take less than a kilobyte, but
-	// that of a hidden change holds the statement's payload.
-	MaxEvidence = 64 << 20
+	// MaxEvidence bounds a file of evidence. Most take less than a kilobyte, but that of a
+	// hidden change holds in base64 the statement's payload, with a batch of up to [MaxBatch],
+	// and what it touches of a snapshot, which with the trie's own bytes can be 1 GiB.
+	MaxEvidence = 2<<30 - 1
 )
 
 // An EvidenceKind is a way in which an authority can be caught cheating.

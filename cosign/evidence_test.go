@@ -148,3 +148,20 @@ func TestSplitEvidence(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestAForkJustAfterAChangeOfKeyTakesBothRosters(t *testing.T) {
+	tips, next := history(2), testnet.Generation(2, 3, 2)
+	line := []*cosign.Roster{small.Roster, next.Roster}
+	accuse := func(tip *ledger.Tip, signers int) *cosign.Evidence {
+		stamp := next.Authority.Stamp(tip.Checkpoint, cosign.LeafHash(tip.Bytes), next.Roster.ID(), now)
+		return cosign.NewFork(&stamp, tip.Bytes, tips[1].Frontier, nil, certificateBy(small, tips[1].Checkpoint, 0, signers).Bytes())
+	}
+	fork := forged(tips, 2, func(s *cosign.Statement) { s.History[0]++ })
+	if r, err := cosign.Accused(line, must(cosign.ParseEvidence(accuse(fork, 7).Bytes()))); r != next.Roster {
+		t.Errorf("a fork: %v", err)
+	}
+	_, err := cosign.Accused(line[1:], accuse(fork, 7))
+	refused(t, "without the old roster", err, "did not sign")
+	refused(t, "by the retired key alone", next.Roster.CheckEvidenceAfter(small.Roster, accuse(fork, 6)), "did not sign")
+	refused(t, "an honest statement", next.Roster.CheckEvidenceAfter(small.Roster, accuse(tips[2], 7)), "nothing in it is in conflict")
+}

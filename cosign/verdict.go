@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 
 	"halden.example/halden/snapshot"
 )
@@ -16,15 +17,31 @@ var (
 // CheckEvidence returns nil if e proves that r's authority cheated. Except for two
 // certificates, only the authority's key matters, so evidence can span a handover
 // that keeps that key.
-func (r *Roster) CheckEvidence(e *Evidence) error {
-	if err := r.checkEvidence(e); err != nil {
+func (r *Roster) CheckEvidence(e *Evidence) error { return r.CheckEvidenceAfter(nil, e) }
+
+// CheckEvidenceAfter is [Roster.CheckEvidence] for a caller that also trusts previous, the
+// roster that handed over to r. The first statement under a new key has no log before it
+// that this key has signed, so its fork is shown by a valid certificate of previous.
+func (r *Roster) CheckEvidenceAfter(previous *Roster, e *Evidence) error {
+	if err := r.checkEvidence(previous, e); err != nil {
 		return fmt.Errorf("the evidence proves nothing: %w", err)
 	}
 	return nil
 }
 
-func (r *Roster) checkEvidence(e *Evidence) error {
-	signed, err := r.signedCheckpoints(e)
+// Accused returns the latest in a line of successive rosters against whose authority e holds.
+func Accused(line []*Roster, e *Evidence) (*Roster, error) {
+	err := errParts
+	for i, r := range slices.Backward(line) {
+		if err = r.CheckEvidenceAfter(line[max(i-1, 0)], e); err == nil {
+			return r, nil
+		}
+	}
+	return nil, err
+}
+
+func (r *Roster) checkEvidence(previous *Roster, e *Evidence) error {
+	signed, err := r.signedCheckpoints(previous, e)
 	if err != nil {
 		return err
 	}
@@ -59,8 +76,8 @@ func conflict(found bool) error {
 }
 
 // signedCheckpoints returns the checkpoints of e's stamps and then those of its
-// certificates, if the authority signed them all.
-func (r *Roster) signedCheckpoints(e *Evidence) (signed []Checkpoint, err error) {
+// certificates, if the authority signed them all, or took one over from previous.
+func (r *Roster) signedCheckpoints(previous *Roster, e *Evidence) (signed []Checkpoint, err error) {
 	for _, s := range e.Stamps {
 		if s.Origin != r.Origin || !ed25519.Verify(r.authority.key, s.Signed(), s.Signature[:]) {
 			return nil, errors.New("this roster's authority did not sign one of its stamps")
@@ -72,12 +89,22 @@ func (r *Roster) signedCheckpoints(e *Evidence) (signed []Checkpoint, err error)
 		if err != nil {
 			return nil, err
 		}
-		if c.Origin != r.Origin || !ed25519.Verify(r.authority.key, c.appendText(nil), signature) {
+		own := c.Origin == r.Origin && ed25519.Verify(r.authority.key, c.appendText(nil), signature)
+		if !own && (e.Kind != Fork || !r.inherits(previous, data)) {
 			return nil, errors.New("this roster's authority did not sign one of its certificates")
 		}
 		signed = append(signed, c)
 	}
 	return signed, nil
+}
+
+// inherits reports whether a certificate is a valid one of previous, the roster before r.
+func (r *Roster) inherits(previous *Roster, certificate []byte) bool {
+	if previous == nil || previous.Origin != r.Origin || previous.Generation+1 != r.Generation {
+		return false
+	}
+	_, err := previous.OpenCertificate(certificate)
+	return err == nil
 }
 
 // accused returns the first statement, if it is the one that the first stamp names.

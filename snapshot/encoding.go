@@ -170,7 +170,7 @@ func (d *decoder) subtree(path key, depth int) *node {
 		right := d.subtree(path, depth+1)
 		lone := left == nil && (right == nil || right.isLeaf()) || right == nil && left.isLeaf()
 		if !lone {
-			return branch(left, right)
+			return d.join(left, right)
 		}
 	case tag == tagRun:
 		var length [4]byte
@@ -180,6 +180,23 @@ func (d *decoder) subtree(path key, depth int) *node {
 		}
 	}
 	return d.fail(errShape)
+}
+
+// join returns the parent of two subtrees. The sender has chosen the runs, and tiny ones
+// take far more memory than bytes, so those of a whole snapshot become one.
+func (d *decoder) join(left, right *node) *node {
+	size := 0
+	for _, n := range [2]*node{left, right} {
+		if !d.whole || n.isBranch() {
+			return branch(left, right)
+		} else if n != nil {
+			size += len(n.run.bytes())
+		}
+	}
+	if size > editedRunSize {
+		return branch(left, right)
+	}
+	return runNode(newRun(append(left.entries(), right.entries()...), size), hashBranch(left.sum(), right.sum()))
 }
 
 func (d *decoder) run(data []byte, path *key, depth int) *node {

@@ -61,13 +61,8 @@ func (f *followCommand) run(cmd *cobra.Command) error {
 		return err
 	}
 	for printed := uint64(0); f.count == 0 || printed < f.count; {
-		ctx, cancel := context.WithTimeout(cmd.Context(), max(f.maxAge, time.Second))
-		e, err := follower.Next(ctx)
-		cancel()
-		if errors.Is(err, context.DeadlineExceeded) {
-			log.Error("the head is stale: no server has had a new statement", "for", f.maxAge)
-			continue
-		} else if err != nil {
+		e, err := f.next(cmd.Context(), follower, log)
+		if err != nil {
 			return err
 		}
 		line, err := f.describe(e)
@@ -84,6 +79,23 @@ func (f *followCommand) run(cmd *cobra.Command) error {
 		printed++
 	}
 	return nil
+}
+
+// next complains while it waits, but never gives up: that would throw away a payload that is on its way.
+func (f *followCommand) next(ctx context.Context, follower *client.Follower, log *slog.Logger) (*client.Entry, error) {
+	done := make(chan struct{})
+	defer close(done)
+	go func() {
+		for {
+			select {
+			case <-time.After(max(f.maxAge, time.Second)):
+				log.Error("the head is stale: no new statement has come", "for", f.maxAge)
+			case <-done:
+				return
+			}
+		}
+	}()
+	return follower.Next(ctx)
 }
 
 func (f *followCommand) start(ctx context.Context, c *client.Client) (*client.Follower, error) {

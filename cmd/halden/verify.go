@@ -2,11 +2,11 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -105,15 +105,13 @@ func (v *verifyCommand) file(path string, in io.Reader) error {
 		return v.certificate(data)
 	}
 	for _, file := range cosign.SplitEvidence(data) {
-		e, err := cosign.ParseEvidence(file)
-		if err == nil {
-			err = v.evidence(e)
+		e, problem := cosign.ParseEvidence(file)
+		if problem == nil {
+			problem = v.evidence(e)
 		}
-		if err != nil {
-			return err
-		}
+		err = cmp.Or(err, problem) // one that fails does not hide the rest
 	}
-	return nil
+	return err
 }
 
 func (v *verifyCommand) certificate(data []byte) error {
@@ -141,16 +139,12 @@ func (v *verifyCommand) certificate(data []byte) error {
 }
 
 // accused returns the latest roster against whose authority e holds.
-func (v *verifyCommand) accused(e *cosign.Evidence) (r *cosign.Roster, err error) {
-	for _, r = range slices.Backward(v.line) {
-		if err = r.CheckEvidence(e); err == nil {
-			return r, nil
-		}
-	}
-	if len(v.servers) == 0 && !errors.Is(err, cosign.ErrOtherRoster) {
+func (v *verifyCommand) accused(e *cosign.Evidence) (*cosign.Roster, error) {
+	r, err := cosign.Accused(v.line, e)
+	if err != nil && len(v.servers) == 0 && !errors.Is(err, cosign.ErrOtherRoster) {
 		err = fmt.Errorf("%w\n%s", err, handedOver)
 	}
-	return nil, err
+	return r, err
 }
 
 func (v *verifyCommand) evidence(e *cosign.Evidence) error {

@@ -61,8 +61,8 @@ type Monitor struct {
 	reported map[cosign.EvidenceKind]bool
 }
 
-// timeout is how long a pass waits for a statement that is known to be published.
-const timeout = 2 * time.Minute
+// patience is how long a pass keeps asking for a statement that is known to be published.
+const patience = 2 * time.Minute
 
 // Pass compares the servers, and reports what has happened up to the highest statement
 // that is known. An error means that the owner cannot be told that all is well.
@@ -157,10 +157,9 @@ func (m *Monitor) start(ctx context.Context) error {
 
 func (m *Monitor) replay(ctx context.Context, head uint64) error {
 	follower := m.Client.Follow(m.at)
+	follower.Patience = patience
 	for m.at.Number < head {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
 		e, err := follower.Next(ctx)
-		cancel()
 		if err != nil {
 			return fmt.Errorf("fetching statement %d: %w", m.at.Number+1, err)
 		}

@@ -1,6 +1,9 @@
 package readapi
 
 import (
+	"cmp"
+	"slices"
+
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/store/ledger"
 )
@@ -115,8 +118,11 @@ func (a *api) snapshot(r *request) (response, error) {
 
 func (a *api) evidence(r *request) (response, error) {
 	answer := response{cache: never, kind: text}
-	for _, e := range a.Evidence() {
-		if len(e.Payload)+len(e.Proof) > largeSize {
+	size := func(e *cosign.Evidence) int { return len(e.Payload) + len(e.Proof) }
+	// The largest comes last, so that a reader who gives up on it has the others.
+	bySize := func(a, b *cosign.Evidence) int { return cmp.Compare(size(a), size(b)) }
+	for _, e := range slices.SortedStableFunc(slices.Values(a.Evidence()), bySize) {
+		if size(e) > largeSize {
 			if err := r.enlarge(); err != nil {
 				return response{}, err
 			}

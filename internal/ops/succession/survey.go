@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 
 	"halden.example/halden/client"
@@ -25,11 +24,11 @@ func Present(ctx context.Context, pinned *cosign.Roster, servers []string) (*cos
 // Line returns a pinned roster and all its successors, trusting no server.
 func Line(ctx context.Context, pinned *cosign.Roster, servers []string) ([]*cosign.Roster, error) {
 	// An old head will do, for operators need the roster most when the log has stopped.
-	c, err := client.New(client.Config{Roster: pinned, Servers: servers, MaxAge: math.MaxInt64})
+	c, err := client.New(client.Config{Roster: pinned, Servers: servers})
 	if err != nil {
 		return nil, err
 	}
-	if _, err := c.Head(ctx); err != nil {
+	if _, err := c.Newest(ctx); err != nil {
 		return nil, fmt.Errorf("following the log from roster %d: %w", pinned.Generation, err)
 	}
 	return c.Rosters(), nil

@@ -63,7 +63,11 @@ func (r *Replica) onEvidence(from core.Peer, text []byte) {
 	if err == nil && e.Number <= r.head.Number {
 		roster, err = r.ledger.RosterAt(e.Number)
 	}
-	if err != nil || roster.CheckEvidence(e) != nil {
+	if err == nil {
+		previous, _ := r.ledger.RosterAt(min(e.Number-1, r.head.Number)) // without it, less evidence holds
+		err = roster.CheckEvidenceAfter(previous, e)
+	}
+	if err != nil {
 		r.budget.Fine(from, budget.Forgery)
 		return
 	}

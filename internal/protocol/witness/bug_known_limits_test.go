@@ -170,9 +170,6 @@ func TestBugARetiredRosterMakesAnOldHeadFresh(t *testing.T) {
 
 // Promise 6 says that a fork which is shown to honest witnesses leaves evidence, and names no exception.
 func TestBugAForkJustAfterAChangeOfKeyLeavesNoEvidence(t *testing.T) {
-	if knownbug.Open(t, "F46") {
-		return
-	}
 	for _, key := range []string{"kept", "changed"} {
 		t.Run(key, func(t *testing.T) {
 			n := newNetwork(t, 4, 3)

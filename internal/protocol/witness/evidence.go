@@ -83,7 +83,7 @@ func (w *Witness) keepEvidence(e *cosign.Evidence) bool {
 	if e == nil || !w.evidence.wants(e.Kind, e.Number) {
 		return true
 	}
-	if err := w.rosterAt(e.Number).CheckEvidence(e); err != nil {
+	if err := w.rosterAt(e.Number).CheckEvidenceAfter(w.rosterAt(e.Number-1), e); err != nil {
 		return errors.Is(err, cosign.ErrOtherRoster) // then it may hold for a peer that has that roster
 	}
 	text := e.Bytes()

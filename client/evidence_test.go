@@ -5,16 +5,12 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 )
 
 // A batch may take 256 MiB. A witness that is shown a hidden change in one keeps and serves
 // what [cosign.NewHiddenChange] makes, whatever its size.
 func TestBugLargeEvidenceCannotBeReadAndHidesTheRest(t *testing.T) {
-	if knownbug.Open(t, "F45") {
-		return
-	}
 	for name, kilobytes := range map[string]int{"control: a batch of 20 MB": 20_000, "a batch of 52 MB": 52_000} {
 		t.Run(name, func(t *testing.T) {
 			log := logOf(1)
@@ -40,8 +36,8 @@ func TestBugLargeEvidenceCannotBeReadAndHidesTheRest(t *testing.T) {
 			}
 			config := log.Config()
 			config.Evidence = func() []*cosign.Evidence { return held }
-			if view := newClient(nil, testlog.Serve(t, testlog.Handler(config))).Survey(t.Context())[0]; len(view.Evidence) == 0 {
-				t.Errorf("the server holds two files of evidence, one of them of %d bytes, and a survey finds neither: %v", len(held[0].Bytes()), view.Err)
+			if view := newClient(nil, testlog.Serve(t, testlog.Handler(config))).Survey(t.Context())[0]; len(view.Evidence) != 2 {
+				t.Errorf("the server holds two files of evidence, one of them of %d bytes, and a survey finds %d: %v", len(held[0].Bytes()), len(view.Evidence), view.Err)
 			}
 		})
 	}

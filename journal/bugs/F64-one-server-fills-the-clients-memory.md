@@ -1,0 +1,11 @@
+# F64: any server could take 1 GiB of a client's memory with an answer of 1.2 MB
+
+**How it showed.** A cache answered `/snapshot/N` with a well-formed trie in gzip.
+
+**Cause.** Go's HTTP client asks for gzip and unpacks it unseen, and a snapshot's root can be checked only at its end. A sibling: the sender chooses the trie's runs, and one for each name takes about a dozen times its bytes.
+
+**Fix.** What a server makes a client hold, it must have sent. The client refuses compression, joins tiny runs as it reads, and takes at most 512 KiB for a single statement.
+
+**Cost.** Caches can no longer compress for this client. A liar that really sends 1 GiB is still listened to until the end, since no statement gives its snapshot's size. In a browser, the browser decides on compression.
+
+**Tests.** `TestBugOneServerFillsTheClientsMemory`, the first case, and `TestReadJoinsTinyRuns` failed before and pass now.
