@@ -11,6 +11,7 @@ import (
 // A batch may take 256 MiB. A witness that is shown a hidden change in one keeps and serves
 // what [cosign.NewHiddenChange] makes, whatever its size.
 func TestBugLargeEvidenceCannotBeReadAndHidesTheRest(t *testing.T) {
+	skipIfShort(t)
 	for name, kilobytes := range map[string]int{"control: a batch of 20 MB": 20_000, "a batch of 52 MB": 52_000} {
 		t.Run(name, func(t *testing.T) {
 			log := logOf(1)

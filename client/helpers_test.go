@@ -29,6 +29,13 @@ const (
 
 func must[T any](v T, err error) T { return testnet.Must(v, err) }
 
+// skipIfShort keeps a heavy test out of the short runs, which are for wasm and 386.
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too heavy for a short run")
+	}
+}
+
 // logOf returns a log that starts with addExample, and has n statements.
 func logOf(n uint64) *testlog.Log {
 	log := testlog.New(network)
