@@ -11,7 +11,6 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 )
