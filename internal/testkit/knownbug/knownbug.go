@@ -3,11 +3,15 @@ package knownbug
 
 import (
 	"bytes"
-	"errors"
+	"flag"
 	"os"
 	"os/exec"
 	"regexp"
+	"strings"
 	"testing"
+	"time"
+
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // show is the variable that makes marked tests run as ordinary ones, and so fail.
@@ -19,9 +23,9 @@ const show = "HALDEN_SHOW_BUGS"
 //		return
 //	}
 //
-// It runs the test in a process of its own, and demands that it fails there. So a fix must take
-// the mark off, and the bug out of the README's known issues. To see the failure itself, set
-// HALDEN_SHOW_BUGS=1. With -short the test does not run.
+// It runs the test in a process of its own, and demands that it fails there, and not by a panic.
+// So a fix must take the mark off, and the bug out of the README's known issues. To see the
+// failure itself, set HALDEN_SHOW_BUGS=1. With -short the test does not run.
 func Open(t *testing.T, id string) bool {
 	t.Helper()
 	if os.Getenv(show) != "" {
@@ -31,17 +35,34 @@ func Open(t *testing.T, id string) bool {
 		t.Skipf("%s is shown only without -short", id)
 	}
 	t.Parallel()
-	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+regexp.QuoteMeta(t.Name())+"$", "-test.v")
-	child.Env = append(os.Environ(), show+"=1")
-	out, err := child.CombinedOutput()
-	var exit *exec.ExitError
+	out, err := runAlone(t)
+	said := func(verdict string) bool { return bytes.Contains(out, []byte("--- "+verdict+": "+t.Name()+" (")) }
 	switch {
-	case err == nil:
+	case said("SKIP"):
+		prereq.Missing(t, "the test of %s was skipped:\n%s", id, out)
+	case said("PASS"):
 		t.Errorf("%s no longer shows. If it is fixed, take off the mark:\n%s", id, out)
-	case !errors.As(err, &exit) || !bytes.Contains(out, []byte("--- FAIL: "+t.Name())):
+	case !said("FAIL") || bytes.Contains(out, []byte("\npanic: ")):
 		t.Errorf("the test of %s did not run to its verdict: %v\n%s", id, err, out)
 	default:
 		t.Logf("%s is still open:\n%s", id, out)
 	}
 	return true
+}
+
+// runAlone runs t's test, without its mark, in a process that ends by t's deadline.
+func runAlone(t *testing.T) ([]byte, error) {
+	run := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+run, "-test.v")
+	flag.Visit(func(f *flag.Flag) { // the package's own, such as -large
+		if !strings.HasPrefix(f.Name, "test.") {
+			child.Args = append(child.Args, "-"+f.Name+"="+f.Value.String())
+		}
+	})
+	if deadline, ok := t.Deadline(); ok {
+		child.Args = append(child.Args, "-test.timeout="+time.Until(deadline).String())
+	}
+	// In CI a test that lacks something would fail, and that would pass for the bug.
+	child.Env = append(os.Environ(), show+"=1", "CI=")
+	return child.CombinedOutput()
 }
