@@ -15,6 +15,9 @@ const (
 	askEvery  = 200 * time.Millisecond
 	lookEvery = askEvery / 2
 
+	// On the worst paths a neighbour lies, lacks the same or is not heard about one time in two.
+	askedAtOnce = 3
+
 	// repairRate is what a witness asks for at most, in bytes a second: a third of 100 Mbit/s.
 	repairRate = 4 << 20
 )
@@ -155,12 +158,20 @@ func (r *Receiver) repair(s *segment, room int, now time.Time) int {
 
 // ask sends m to the next neighbour. The leader has all the symbols but everyone to serve, so
 // it is asked too only once two neighbours have failed: they may all lack the same.
+//
+// A segment that the clock alone may name has time for one repair only, should liars own this witness's
+// group. So it is asked of [askedAtOnce] neighbours, and of the leader as soon as a proposal waits for it.
 func (r *Receiver) ask(s *segment, m *wire.Repair) {
-	if len(r.neighbours) > 0 {
+	neighbours, urgent := 1, s.digest.Size <= SureSize && !s.batch && (s.begun || s.leader != "")
+	if urgent {
+		neighbours = askedAtOnce
+	}
+	for range min(neighbours, len(r.neighbours)) {
 		r.turn = (r.turn + 1) % len(r.neighbours)
 		r.env.Net.Send(m, r.neighbours[r.turn])
 	}
-	if s.leader != "" && slices.ContainsFunc(m.Gaps, func(g wire.Gap) bool { return s.blocks[g.Block].asks > 2 }) {
+	failed := slices.ContainsFunc(m.Gaps, func(g wire.Gap) bool { return s.blocks[g.Block].asks > 2 })
+	if s.leader != "" && (failed || urgent && s.named) {
 		r.env.Net.Send(m, s.leader)
 	}
 }
