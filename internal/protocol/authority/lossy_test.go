@@ -7,6 +7,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // The two sound followers have missed heartbeats, and each one's campaign reminds the other
@@ -52,5 +53,37 @@ func TestAFollowerThatNobodyJoinsGoesOnFollowing(t *testing.T) {
 	}
 	if following < 400 {
 		t.Errorf("it had a leader for %d s of 60", following/10)
+	}
+}
+
+// Every replica is as slow and lossy as an able one may be, so no other would lead better, and an election takes 4 s.
+func TestReplicasThatAreAllFarAndLossyKeepTheirLeader(t *testing.T) {
+	n := newNetwork(t, 3)
+	for n.trip < 1200*time.Millisecond {
+		n.trip += 50 * time.Millisecond
+		n.Run(time.Second)
+	}
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return from.IsReplica() && to.IsReplica() && n.Rand.IntN(100) < 19
+	}
+	term := n.leader().Status().Term
+	if n.Run(2 * time.Minute); n.leader().Status().Term != term {
+		t.Errorf("there were %d elections", n.leader().Status().Term-term)
+	}
+}
+
+// Its heartbeats all arrive, so the followers see nothing wrong. They are able, and could lead.
+func TestBugALeaderThatLosesWhatComesInKeepsTheLead(t *testing.T) {
+	if knownbug.Open(t, "F171") {
+		return
+	}
+	for seed := range uint64(10) {
+		n := newSeeded(t, seed, 3)
+		leader := n.leader()
+		n.drop = func(_, to core.Peer, _ wire.Message) bool { return to == leader.peer && n.Rand.IntN(100) < 80 }
+		for range 20 {
+			n.publishes(1, 4*time.Second) // a second until the next tick, and 3 s
+		}
+		n.drop = nil
 	}
 }

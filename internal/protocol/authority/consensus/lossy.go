@@ -14,6 +14,9 @@ import (
 const (
 	// tooManyMissed of the last 16 heartbeats is the loss at which a leader's ticks begin to be late.
 	tooManyMissed = 6
+	// Among replicas that are over slowElection apart, an election costs more than that loss does, and able
+	// paths lose a fifth by themselves. There it takes tooManyMissed more.
+	slowElection = 500 * time.Millisecond
 	// ignoreFor is long enough for the other followers to come to the same view, and for an election.
 	ignoreFor = time.Second
 	// listenFor is how long a follower that nobody has joined then follows, before it tries again.
@@ -85,7 +88,15 @@ func (n *Node) ignoresCandidate(from core.Peer) bool {
 func (n *Node) ignoreIf(excess int) {
 	electorate, better := n.electorate(), 1
 	for _, name := range electorate {
-		if p := n.live(name); p != nil && name != n.watched && bits.OnesCount16(n.missed) >= bits.OnesCount32(p.missed)/2+excess {
+		p := n.live(name)
+		if p == nil || name == n.watched {
+			continue
+		}
+		needed := bits.OnesCount32(p.missed)/2 + excess
+		if p.trip() > slowElection {
+			needed += tooManyMissed
+		}
+		if bits.OnesCount16(n.missed) >= needed {
 			better++
 		}
 	}

@@ -1,0 +1,16 @@
+# F89: replicas that are far apart make ticks late
+
+**How it showed.** With all three replicas at 300 ms and 10%, nearly every tick was late, the worst by 7 to 13 s. With replicas on three continents, barely able witnesses and a fail-over, one took 4.0 s.
+
+**Cause.** A statement is committed before it is stamped, and its certificate before it is served. Such replicas are 1.22 s apart, there and back, so two commits and a round of 0.8 s take 3.24 s. The worst ticks
+came from elections, which take 4 s there. Those paths lose 19%, so now and then the followers missed 6 heartbeats of 16 and deposed a leader that was no worse than they.
+
+**Tried.** Followers that are over 500 ms apart now need twice that evidence. That is kept: 16 runs of 40 s had 5 elections where they had 42, and the worst median fell from 10.7 s to 3.3. The five are at
+the onset, when the leader sees its own round trips grow before it hears that the others' have, and resigns. A longer wait there would make ticks late when only the leader is slow. The 3.24 s could go only
+with one of the two commits, and promises 2 and 3 rest on those.
+
+**Cost.** Among replicas that far apart, a leader that loses between 40 and 75% more than the others keeps the lead for longer.
+
+**Tests.** `TestReplicasThatAreAllFarAndLossyKeepTheirLeader` saw 18 terms begin in two minutes without the change, and none with it. `slow-replicas`, `far-replicas-at-the-edge` and `barely-able` in `review/findings` are expected to fail.
+
+**Still open.** If the replicas themselves are on the slowest paths that count, every statement takes 3.2 to 4.3 s, and longer during an election; on three continents a fail-over can take 4 s. Keep a majority of the replicas within about 50 ms of each other.
