@@ -214,7 +214,13 @@ func (r *Replica) Receive(from core.Peer, m wire.Message) {
 	if from.IsReplica() && !r.hears(from, m) {
 		return
 	}
-	if !r.budget.Admit(from, m) || r.root.Receive(from, m) || r.directory.Receive(from, m) {
+	if !r.budget.Admit(from, m) || r.root.Receive(from, m) {
+		return
+	}
+	if r.directory.Receive(from, m) {
+		if hello, ok := m.(*wire.Hello); ok && hello.Unheard {
+			r.catchup.Greet(from, hello.Head)
+		}
 		return
 	}
 	if echo, ok := m.(*wire.Echo); ok {

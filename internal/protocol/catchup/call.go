@@ -14,7 +14,8 @@ const (
 	// lookEvery is the pace of looking for a source while there is none.
 	lookEvery = 50 * time.Millisecond
 	// A replica is asked every third time, or when no witness has been there to ask
-	// for this long.
+	// for this long. A witness that is back asks one every other time, and does not wait:
+	// on the worst paths a replica is half as far away as another witness.
 	replicaAfter = 500 * time.Millisecond
 )
 
@@ -67,8 +68,13 @@ func (c *Catchup) ask(now time.Time, t *task, q question) time.Time {
 	ready := slices.DeleteFunc(c.pool.ready(now, q.number, 1+min(t.tries, 3), q.replicas), func(s *source) bool { return c.owes(s, t) })
 	witness := slices.IndexFunc(ready, func(s *source) bool { return !c.pool.scarce(s) })
 	replica := slices.IndexFunc(ready, c.pool.scarce)
+	turn := t.tries%3 == 2
+	if c.back {
+		turn = t.tries%2 == 1
+	}
+	waited := t.tries > 0 || now.Sub(t.since) >= replicaAfter || c.back
 	switch {
-	case replica >= 0 && (t.tries%3 == 2 || witness < 0 && (t.tries > 0 || now.Sub(t.since) >= replicaAfter)):
+	case replica >= 0 && (turn || witness < 0 && waited):
 		c.send(now, ready[replica], t, q)
 	case witness >= 0:
 		c.send(now, ready[witness], t, q)

@@ -67,6 +67,9 @@ const (
 	hintTries = 3
 	hintRest  = 300 * time.Millisecond
 
+	// A witness that lacks over farBehind statements has been away, and has not just lost a few packets.
+	farBehind = cosign.Window
+
 	// stuckAfter is how long replay may get nowhere before a jump is tried. The
 	// peers may all have holes where it needs them.
 	stuckAfter = 10 * time.Second
@@ -87,6 +90,7 @@ type Catchup struct {
 	signed     uint64    // see [Catchup.Signed]
 	hint       hint      // an unverified claim beyond target
 	head       uint64    // at the last Wake
+	back       bool      // a replica has shown this witness that it is [farBehind], and it has not caught up
 	wasBehind  bool      // then
 	movedAt    time.Time // when the head last moved, or had no need to
 	pauseUntil time.Time // nothing is fetched before this, because the ledger refused something
@@ -137,8 +141,9 @@ func New(env core.Env, config Config) *Catchup {
 // Reach says that number is published, which the caller has verified. The ledger
 // will get there as soon as any peer helps. from, if not empty, is likely to.
 func (c *Catchup) Reach(number uint64, from core.Peer) {
-	if number > c.ledger.Head().Number {
+	if head := c.ledger.Head().Number; number > head {
 		c.target = max(c.target, number)
+		c.back = c.back || number-head > farBehind && from.IsReplica() && !c.env.Self.IsReplica()
 		c.pool.heard(from, number)
 	}
 }
@@ -146,6 +151,14 @@ func (c *Catchup) Reach(number uint64, from core.Peer) {
 // Signed says that the node has signed up to number. Replay goes that far even beside a jump:
 // from the far side of a hole, nothing would show which of those statements were published.
 func (c *Catchup) Signed(number uint64) { c.signed = number }
+
+// Greet sends the newest certificate to a witness that has come back with its log at head, if that
+// is [farBehind]. It can then ask for all the runs at once, before it has found any peer.
+func (c *Catchup) Greet(witness core.Peer, head uint64) {
+	if p, own := c.config.Pacer, c.ledger.Head().Number; own > head && own-head > farBehind && p.Ready(pacer.Change) {
+		p.Send(&wire.Published{Certificate: c.ledger.Certificate()}, witness)
+	}
+}
 
 // Offer says that from claims to have the log up to number, should that be needed.
 func (c *Catchup) Offer(number uint64, from core.Peer) { c.pool.heard(from, number) }
@@ -250,7 +263,7 @@ func (c *Catchup) advance(now time.Time) time.Time {
 	}
 	behind, hinted := c.wasBehind, c.hint.tries > 0
 	if !behind {
-		c.tally = tally{}
+		c.tally, c.back = tally{}, false
 	}
 	if !behind && !hinted {
 		// The last question about a hint may still be answered.

@@ -14,7 +14,7 @@ const (
 	// runLength statements of a quiet log are about what a new path carries in one round trip.
 	runLength = 16
 	// maxRuns are under way at a time.
-	maxRuns = 16
+	maxRuns = 32
 	// aheadBytes of changes are fetched at a time: 100 Mbit/s for a round trip across the world.
 	aheadBytes = 4 << 20
 	// aheadBatches bytes of later batches are fetched beside the next.
@@ -45,6 +45,15 @@ func (t tally) stride() uint64 {
 	return uint64(stride)
 }
 
+// stride is the tally's, and half of that for a witness that is back. That cannot spare the round trip
+// after an answer that is cut short, nor those in which a long answer's lost packets are repeated.
+func (c *Catchup) stride() uint64 {
+	if c.back {
+		return (c.tally.stride() + 1) / 2
+	}
+	return c.tally.stride()
+}
+
 // outweighed reports whether the changes that are missing take more bytes than the zone, and
 // more than replay fetches at a time.
 func (c *Catchup) outweighed(head *ledger.Tip) bool {
@@ -65,7 +74,7 @@ func (c *Catchup) wakeReplay(now time.Time, to uint64) time.Time {
 	for i := 0; i < maxRuns && n <= max(to, head+1); i++ {
 		if i == len(c.runs) || c.runs[i].first > n {
 			// The last run reaches past the target, which may have moved on already.
-			r := &run{first: n, last: n + c.tally.stride() - 1}
+			r := &run{first: n, last: n + c.stride() - 1}
 			if i < len(c.runs) {
 				r.last = min(r.last, c.runs[i].first-1)
 			}
