@@ -1,0 +1,13 @@
+# F82: a fail-over on the worst paths makes a tick late
+
+**How it showed.** With a quarter of the witnesses dead and the rest at 300 ms and 10%, the leader dies just before its round ends. That tick took 3.1 to 3.5 s, and takes 3.24 s now.
+
+**Cause.** The pieces die with the leader. Its successor spends 0.43 s on the election, and then needs a whole round of 0.85 s and the holders' 0.9 s again. That is on time only if the leader
+dies within 0.8 s of the tick. A round on those paths lasts until about 1.05 s, and the worst round until 1.95 s.
+
+**Tried.** A new leader whose first round is hurried, so that it asks four times in 300 ms. With 200 witnesses that took two seeds from 3,321 and 3,105 ms to 2,992 and 2,997. It leaves no margin,
+does nothing for a later death, and has every new leader send four times the asks, so it is not kept. A real cure needs the pieces to reach a second replica, which doubles every witness's answers. That was not built.
+
+**Tests.** `failover-at-the-edge` in `review/findings` is expected to fail. `failover-late-in-the-worst-round` has passed since `87c172f`, at 2.74 s, but only for its own moment of death.
+
+**Still open.** If the leader dies in the middle of a round while nearly all witnesses are on the slowest paths that count, that one statement can take up to about 4 s. Nothing is lost, and there is nothing to do.

@@ -1,0 +1,13 @@
+# F92: liars can fill a leader's thin link
+
+**How it showed.** The threat model allowed a leader 100 Mbit/s and its liars 400. With both, no tick is served.
+
+**Cause.** 500 liars send 100 packets of 950 bytes a second each: 380 Mbit/s. The router before the leader can pass 100, and drops 74% of everything, the witnesses' pieces and Raft's answers included, before any code of ours
+sees it. The promise allows 10%. Likewise a burst of 128 MB is 1 s of a gigabit, whose queue holds 0.1 s.
+
+**Tried.** No fix is possible at the leader, so the two figures now agree: liars may send two fifths of what the link passes. With 38 Mbit/s into 100, no tick is late and the worst takes 0.5 s. Moving the lead does not
+help, since the liars can follow it. The lab's liars still have bursts of 10 MB, and not of 128.
+
+**Tests.** `liars-fill-a-thin-link` in `review/findings` is expected to fail, and `liars-fill-two-fifths` passes.
+
+**Still open.** Dishonest witnesses who together send more than a replica's link passes stop the log for as long as they do, like any flood. Give the replicas a gigabit, and have the provider filter the senders.
