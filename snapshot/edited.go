@@ -1,7 +1,20 @@
 package snapshot
 
+import "slices"
+
 // EditedNames calls visit with the encoded name and the operation of each edit in a list of changes. It
 // allocates nothing, and stops at the first edit that is malformed.
 func EditedNames(changes []byte, visit func(name []byte, op Op)) error {
 	return scanChanges(changes, func([16]byte) {}, func(e rawEdit, _, _ int) { visit(e.name, e.op) })
+}
+
+// Adds reports whether a list of changes adds a record of one of the types.
+func Adds(changes []byte, types ...uint16) (found bool) {
+	scanChanges(changes, func([16]byte) {}, func(e rawEdit, _, _ int) { // what is malformed adds nothing
+		for records := e.records; len(records) > 0 && e.op != Remove; {
+			r, size := nextRecord(records)
+			found, records = found || slices.Contains(types, r.Type), records[size:]
+		}
+	})
+	return found
 }

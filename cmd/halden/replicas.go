@@ -1,8 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/protocol/authority"
 )
 
 // asking makes cmd one that talks to the authority's replicas, and gives it the flags for that.
@@ -95,7 +99,7 @@ list of all the replicas, itself included. It votes once it has caught up.`,
 			return err
 		}
 		err := replicas.AddReplica(ctx, args[0])
-		if err == nil {
+		if err == nil || errors.Is(err, writeapi.ErrNotSafe) {
 			cmd.PrintErrf("%s may join. Start it, and wait until \"halden replica list\" says that it votes.\n", args[0])
 		}
 		return err
@@ -115,15 +119,14 @@ func replicaRemove() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		for _, s := range all {
-			if s.Address != args[0] {
-				continue
-			}
-			if err = replicas.RemoveReplica(ctx, s.Address); err == nil {
-				cmd.PrintErrf("%s is removed. Stop it, and destroy its data folder and its copy of the authority's key.\n", s.Address)
-			}
-			return err
+		// The order is given all the same, for this may be the repeat of one that was not yet safe.
+		err = replicas.RemoveReplica(ctx, args[0])
+		if !slices.ContainsFunc(all, func(s authority.ReplicaInfo) bool { return s.Address == args[0] }) {
+			return cmp.Or(err, fmt.Errorf("%s is not a replica: if it was removed, that is safe now; if not, spell it as \"halden replica list\" does", args[0]))
 		}
-		return fmt.Errorf("%s is not a replica: spell it as \"halden replica list\" does", args[0])
+		if err == nil || errors.Is(err, writeapi.ErrNotSafe) {
+			cmd.PrintErrf("%s is removed. Stop it, and destroy its data folder and its copy of the authority's key.\n", args[0])
+		}
+		return err
 	})
 }

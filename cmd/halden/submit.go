@@ -25,7 +25,7 @@ import (
 type submitFlags struct {
 	client                             writeapi.Client
 	tokenFile, file, zone, key, serial string
-	wait, dryRun, json                 bool
+	dryRun, json                       bool
 	timeout                            time.Duration
 }
 
@@ -39,19 +39,19 @@ standard input, one a line:
 
   ` + strings.ReplaceAll(zone.EditSyntax, "\n", "\n  ") + `
 
-Replicas are tried until one acknowledges that the change is replicated. It will
-then be published exactly once, however often it is sent with the same --key.
-If the authority has more changes than it can publish, this waits and says so.
+This ends in one of three ways: the change is published; nothing was changed; or
+it is not known. Then send it again with the same --key, within ten minutes: it
+is published only once. If the authority is busy, this waits and says so.
 
 DNS servers notice a change only by its serial, so the change also advances that,
 unless it sets the SOA record itself or the zone is signed.
 
-With --zone, make the published zone equal to a zone file, and wait for that.
+With --zone, make the published zone equal to a zone file.
 
 The authority refuses malformed records, a CNAME beside other data and too large a
 zone. Without --force it also refuses to break a signed zone, or to remove over a
 tenth of the delegations. A change that is refused changes nothing.`,
-		Example: `  halden submit --server http://127.0.0.1:8080 --token-file token --wait \
+		Example: `  halden submit --server http://127.0.0.1:8080 --token-file token \
     'replace example. 3600 NS a.nic.example.' 'remove b.nic.example.'
   halden submit --server http://127.0.0.1:8080 --zone root.zone --dry-run`,
 		RunE: f.run,
@@ -65,7 +65,8 @@ tenth of the delegations. A change that is refused changes nothing.`,
 	flags.StringVar(&f.key, "key", "", "the idempotency key (default a random one)")
 	flags.StringVar(&f.serial, "serial", "auto", `"auto"; "keep" to take the serial as it is; "advance" even if that breaks its signature`)
 	flags.BoolVar(&f.client.Force, "force", false, "send it even if it breaks the zone's signatures, or removes many delegations")
-	flags.BoolVar(&f.wait, "wait", false, "wait for the statement that publishes the change")
+	flags.Bool("wait", true, "has no effect, since every change is waited for")
+	flags.MarkHidden("wait")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "show the difference, and send nothing")
 	flags.BoolVar(&f.json, "json", false, "print the receipt as JSON")
 	flags.DurationVar(&f.timeout, "timeout", time.Minute, "how long to keep trying")
@@ -162,11 +163,6 @@ func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err 
 		return fmt.Errorf("the change may or may not be made; it is safe to send it again with --key %q: %w", f.key, err)
 	}
 	warn(cmd, receipt.Warning)
-	if f.wait && receipt.Number == 0 {
-		if receipt.Number, err = f.client.Wait(ctx, f.key); err != nil {
-			return fmt.Errorf("the change is acknowledged, but not yet published; to wait on, send it again with --key %q: %w", f.key, err)
-		}
-	}
 	return show(cmd.OutOrStdout(), f.json, submitted(receipt))
 }
 
@@ -242,9 +238,6 @@ func warn(cmd *cobra.Command, warning string) {
 type submitted writeapi.Receipt
 
 func (s submitted) String() string {
-	if s.Number == 0 {
-		return fmt.Sprintf("change %s is acknowledged", s.Key)
-	}
 	return fmt.Sprintf("change %s is published in statement %d", s.Key, s.Number)
 }
 

@@ -59,7 +59,7 @@ used, so a command that was interrupted can be repeated.`,
 		err = replicas.AddToken(ctx, args[0], secret, *only)
 		if _, refused := errors.AsType[*writeapi.Refusal](err); refused && isNew {
 			os.Remove(file)
-		} else if err == nil {
+		} else if err == nil || errors.Is(err, writeapi.ErrNotSafe) {
 			cmd.PrintErrf("The secret is in %s. Hand it over, and delete this copy.\n", file)
 		}
 		return err
@@ -100,17 +100,18 @@ func tokenRevoke() *cobra.Command {
 			return err
 		}
 		i := slices.IndexFunc(all, func(t writeapi.Token) bool { return t.Name == args[0] })
-		if i < 0 {
-			return fmt.Errorf("there is no token called %s: spell it as \"halden token list\" does", args[0])
-		}
-		if err := replicas.RevokeToken(ctx, args[0]); err != nil {
+		// Even if it is not listed, for this may be the repeat of a revocation that was not yet safe.
+		err = replicas.RevokeToken(ctx, args[0])
+		if err != nil && !errors.Is(err, writeapi.ErrNotSafe) {
 			return err
+		} else if i < 0 {
+			return cmp.Or(err, fmt.Errorf("there is no token called %s: if it was revoked, that is safe now; if not, spell it as \"halden token list\" does", args[0]))
 		}
-		cmd.PrintErrf("%s is revoked. Changes that were acknowledged before now will still be published.\n", args[0])
+		cmd.PrintErrf("%s is revoked. Changes that are waiting already may still be published.\n", args[0])
 		// Or "token add" would bring the same secret back.
-		if secret, err := config.ReadToken(args[0] + ".token"); err == nil && sha256.Sum256([]byte(secret)) == [sha256.Size]byte(all[i].SHA256) {
-			return os.Remove(args[0] + ".token")
+		if secret, unread := config.ReadToken(args[0] + ".token"); unread == nil && sha256.Sum256([]byte(secret)) == [sha256.Size]byte(all[i].SHA256) {
+			err = errors.Join(err, os.Remove(args[0]+".token"))
 		}
-		return nil
+		return err
 	})
 }

@@ -110,7 +110,7 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 		return ReplicaStatus{"authority", n.env.Self, r.Status(), n.transport.Stats(), n.diskStatus(r.Ledger())}
 	})
 	readapi.Register(mux, readapi.Config{
-		Ledger: r.Ledger(), Serving: r.Serving, Evidence: r.Evidence, Published: r.Published, Full: r.Full(),
+		Ledger: r.Ledger(), Serving: r.CaughtUp, Current: r.Serving, Evidence: r.Evidence, Published: r.Published, Full: r.Full(),
 		Want:   func(number uint64) { n.driver.post(func() { r.Want(number) }) },
 		Limits: readapi.ReplicaLimits, Archive: c.Keep.Archive,
 	})

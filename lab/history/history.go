@@ -102,8 +102,8 @@ type Submission struct {
 	Change []byte `json:"change"`           // as it must appear in a payload, id included
 	Due    int64  `json:"due_ms,omitempty"` // when the scenario had it sent; Sent is later if the client was slow
 	Sent   int64  `json:"sent_ms"`
-	Acked  int64  `json:"acked_ms,omitempty"`
-	Number uint64 `json:"number,omitempty"` // the statement that holds it, if the authority said so
+	Acked  int64  `json:"acked_ms,omitempty"` // when it was taken. The client sends it until it is published, which must be soon
+	Number uint64 `json:"number,omitempty"`   // the statement that holds it, if the authority said so
 	Burst  bool   `json:"burst,omitempty"`
 }
 

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -75,6 +76,21 @@ func (r *Recorder) Submit(s Submission) {
 	}
 	r.submissions[s.Key] = len(r.h.Submissions)
 	r.h.Submissions = append(r.h.Submissions, s)
+}
+
+// Taken notes when a change that was submitted was first said to be waiting.
+func (r *Recorder) Taken(key string, at int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := &r.h.Submissions[r.submissions[key]]
+	s.Acked = cmp.Or(s.Acked, at)
+}
+
+// Confirmed notes the statement that a change was said to be in.
+func (r *Recorder) Confirmed(key string, number uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.h.Submissions[r.submissions[key]].Number = number
 }
 
 // Document keeps a certificate or an evidence file, once, and returns its name.

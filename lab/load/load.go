@@ -103,6 +103,7 @@ func (l *Load) Play(ctx context.Context, start time.Time, say func(format string
 
 	all.Go(func() {
 		writer := &writeapi.Client{Servers: l.replicas(), Token: l.Token, PlainHTTP: true, HTTP: l.road}
+		writer.Taken = func(key string) { l.Recorder.Taken(key, now()) }
 		for _, submission := range l.submissions {
 			if SleepUntil(ctx, start.Add(submission.At)) == nil {
 				all.Go(func() { l.submit(ctx, writer, &submission, start, say) })
@@ -136,8 +137,7 @@ func (l *Load) submit(ctx context.Context, writer *writeapi.Client, s *scenario.
 	l.Recorder.Submit(record)
 	receipt, err := writer.Submit(ctx, s.Key, s.Edits)
 	if err == nil {
-		record.Acked, record.Number = now(), receipt.Number
-		l.Recorder.Submit(record)
+		l.Recorder.Confirmed(s.Key, receipt.Number)
 	} else if refusal, ok := errors.AsType[*writeapi.Refusal](err); ok {
 		say("the authority refused %s: %v", s.Key, refusal)
 	}

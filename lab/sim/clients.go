@@ -11,6 +11,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/scenario"
 	"halden.example/halden/snapshot"
@@ -19,6 +20,7 @@ import (
 const (
 	resubmitAfter = 250 * time.Millisecond
 	hedgePerByte  = 4 * time.Microsecond // as in package writeapi
+	confirmWithin = 2 * time.Second      // likewise
 	pollEvery     = time.Second
 	polled        = 20 // witnesses asked for evidence each time
 	fetchWithin   = 5 * time.Second
@@ -64,7 +66,7 @@ func (c *clients) schedule() {
 	})
 }
 
-// submit sends a change to one replica after another until one acknowledges it.
+// submit sends a change to one replica after another until one has taken it, and then more slowly until it is confirmed.
 func (c *clients) submit(s scenario.Submission) {
 	record := history.Submission{Key: s.Key, Change: s.Bytes(), Sent: unix(c.now), Burst: s.Burst}
 	c.recorder.Submit(record)
@@ -74,6 +76,7 @@ func (c *clients) submit(s scenario.Submission) {
 	// A real client gives a replica time to copy a large change to the others, unless it fails.
 	var waitUntil time.Duration
 	var boot int
+	takenIn := -1
 	c.every(c.now, resubmitAfter, func() bool {
 		if ackedIn == c.resend {
 			return c.storm != nil && c.storm.rebuilds && c.resend == 0
@@ -89,11 +92,23 @@ func (c *clients) submit(s scenario.Submission) {
 		}
 		n := c.byName[c.replicas[turn]]
 		waitUntil, boot = c.now+time.Duration(len(record.Change))*hedgePerByte, n.boot
+		early := takenIn != c.resend
+		if !early {
+			waitUntil += confirmWithin
+		}
 		n.call(func() {
-			n.server.(*authority.Replica).Submit(change, func(err error) {
-				if waitUntil = 0; err == nil && ackedIn != c.resend {
-					c.note("%s acknowledges %s", n, s.Key)
-					record.Acked, ackedIn = unix(n.time()), c.resend
+			r := n.server.(*authority.Replica)
+			submission := testnet.Must(authority.NewSubmission(core.Work{Meter: n}, change, false))
+			submission.Early = early
+			r.Take(submission, func(err error) {
+				if waitUntil = 0; takenIn != c.resend && (err == nil || err == authority.ErrPending) {
+					c.note("%s has taken %s", n, s.Key)
+					record.Acked, record.Number, takenIn = unix(n.time()), 0, c.resend
+					c.recorder.Submit(record)
+				}
+				if err == nil && ackedIn != c.resend {
+					record.Number, _ = r.Receipt(change.ID)
+					ackedIn = c.resend
 					c.recorder.Submit(record)
 				}
 			})

@@ -63,13 +63,15 @@ func (a *authority) Submit(_ context.Context, key string, edits []snapshot.Edit)
 		a.before = nil
 		before()
 	}
-	if a.numbers[key] == 0 {
+	if a.numbers[key] == 0 && !strings.HasPrefix(key, writeapi.ZoneKey+a.head().Root().String()) {
+		return writeapi.Receipt{}, &writeapi.Refusal{Status: http.StatusPreconditionFailed, Reason: "the zone has changed"}
+	} else if a.numbers[key] == 0 {
 		a.history = append(a.history, must(zone.Apply(a.head(), edits)))
 		a.numbers[key], a.edits[key] = uint64(len(a.history)), string(snapshot.AppendEdits(nil, edits))
 	} else if a.edits[key] != string(snapshot.AppendEdits(nil, edits)) {
 		return writeapi.Receipt{}, &writeapi.Refusal{Status: http.StatusConflict, Reason: "the key was used for a different change"}
 	}
-	return writeapi.Receipt{}, nil
+	return writeapi.Receipt{Number: a.numbers[key]}, nil
 }
 
 func (a *authority) Wait(_ context.Context, key string) (uint64, error) { return a.numbers[key], nil }
@@ -115,31 +117,30 @@ func TestRacingZonesDoNotMix(t *testing.T) {
 }
 
 // An interruptedWriter gets a change through, and is interrupted before it hears so.
-type interruptedWriter struct {
-	*authority
-	acknowledged bool
-}
+type interruptedWriter struct{ *authority }
 
 func (w interruptedWriter) Submit(ctx context.Context, key string, edits []snapshot.Edit) (writeapi.Receipt, error) {
-	receipt, err := w.authority.Submit(ctx, key, edits)
-	if !w.acknowledged {
-		err = context.Canceled
-	}
-	return receipt, err
+	w.authority.Submit(ctx, key, edits)
+	return writeapi.Receipt{}, context.Canceled
 }
 
-func (interruptedWriter) Wait(context.Context, string) (uint64, error) { return 0, context.Canceled }
-
 func TestAnInterruptionIsNotCalledAFailure(t *testing.T) {
-	for acknowledged, want := range map[bool]string{false: "may be published all the same", true: "will be published all the same"} {
-		a := newAuthority("1 a")
-		api := a.api()
-		api.Writer = interruptedWriter{a, acknowledged}
-		if _, err := Publish(t.Context(), api, zoneOf("2 b"), func(*snapshot.Snapshot) error { return nil }); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v, want %q", err, want)
-		}
-		a.want(t, "1 a", "2 b")
+	a := newAuthority("1 a")
+	api := a.api()
+	api.Writer = interruptedWriter{a}
+	if _, err := Publish(t.Context(), api, zoneOf("2 b"), func(*snapshot.Snapshot) error { return nil }); err == nil || !strings.Contains(err.Error(), "may be published all the same") {
+		t.Error(err)
 	}
+	a.want(t, "1 a", "2 b")
+}
+
+func TestAZoneStartsAgainIfASingleChangeComesBetween(t *testing.T) {
+	a := newAuthority("1 a")
+	a.before = func() { a.history = append(a.history, zoneOf("1 a hand")) }
+	if err := a.publish("2 a b", true); err != nil {
+		t.Error(err)
+	}
+	a.want(t, "1 a", "1 a hand", "2 a b")
 }
 
 func TestAZoneCanComeBack(t *testing.T) {

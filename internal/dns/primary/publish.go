@@ -26,17 +26,18 @@ type Writer interface {
 	Wait(ctx context.Context, key string) (number uint64, err error)
 }
 
-const inDoubt = "the zone may be published all the same; it is safe to send it again, which will tell: %w"
+const (
+	inDoubt   = "the zone may be published all the same; it is safe to send it again, which will tell: %w"
+	overtaken = "another change came first, and this zone was not taken; send it again, and if others keep changing the zone, have them pause: %w"
+)
 
 // Publish makes target the published zone, with one change that holds the
 // difference. It returns the number of the statement that published the change,
 // or 0 if none was needed. allow may veto the zone that would be replaced.
 //
-// Two differences from the same snapshot must not both be applied: that would
-// cosign a mixture that nobody made, and a replica that wakes from a pause could
-// send an old one at any time. So the idempotency key is the root of the snapshot
-// that the difference starts from. Of all who start there, the authority takes
-// one; the others see that their edits are not in effect, and start again.
+// A difference must be applied to the snapshot that it was made from: to any other, it would cosign
+// a mixture that nobody made. So the idempotency key names that snapshot's root, and the gate
+// refuses the change if the zone has moved on, or is about to. Then Publish starts again.
 func Publish(ctx context.Context, a Authority, target *snapshot.Snapshot, allow func(published *snapshot.Snapshot) error) (uint64, error) {
 	base, baseNumber, err := a.after(ctx, 0)
 	if err != nil {
@@ -49,34 +50,35 @@ func Publish(ctx context.Context, a Authority, target *snapshot.Snapshot, allow 
 		if err := allow(base); err != nil {
 			return 0, err
 		}
-		edits, key := snapshot.Diff(base, target), fmt.Sprintf("%s%v after %d", writeapi.ZoneKey, base.Root(), used)
-		_, err := a.Writer.Submit(ctx, key, edits)
-		// A conflict says that another difference from base has the key, now or from an earlier time.
-		if refusal, refused := errors.AsType[*writeapi.Refusal](err); refused && refusal.Status != http.StatusConflict {
-			return 0, err
-		} else if err != nil && !refused {
+		key := fmt.Sprintf("%s%v after %d", writeapi.ZoneKey, base.Root(), used)
+		receipt, err := a.Writer.Submit(ctx, key, snapshot.Diff(base, target))
+		number, ours := receipt.Number, err == nil
+		switch refusal, refused := errors.AsType[*writeapi.Refusal](err); {
+		case ours:
+		case !refused:
 			return 0, fmt.Errorf(inDoubt, err)
-		}
-		ours := err == nil
-		number, err := a.Writer.Wait(ctx, key)
-		if err != nil && !ours {
-			return 0, fmt.Errorf("another change from the same zone came first, and this one was not taken; send it again: %w", err)
-		} else if err != nil {
-			return 0, fmt.Errorf("the zone is acknowledged, and will be published all the same; to wait for that, send it again: %w", err)
+		case refusal.Status == http.StatusConflict: // another difference from base has the key, now or from an earlier time
+			if number, err = a.Writer.Wait(ctx, key); err != nil {
+				return 0, fmt.Errorf(overtaken, err)
+			}
+		case refusal.Status == http.StatusPreconditionFailed:
+			number = baseNumber + 1
+		default:
+			return 0, err
 		}
 		if number <= baseNumber {
 			used = number
 			continue
-		}
-		if base, baseNumber, err = a.after(ctx, number); err != nil {
-			return 0, fmt.Errorf(inDoubt, err)
-		}
-		if again, err := zone.Apply(base, edits); err != nil {
-			return 0, err
-		} else if again.Root() == base.Root() {
+		} else if ours {
 			return number, nil
 		}
-		used = 0
+		old := base.Root()
+		if base, baseNumber, err = a.after(ctx, number); err != nil {
+			return 0, fmt.Errorf(overtaken, err)
+		}
+		if used = 0; base.Root() == old {
+			used = baseNumber // the old key stays refused
+		}
 	}
 	return 0, nil
 }

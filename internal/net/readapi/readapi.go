@@ -32,7 +32,10 @@ import (
 type Config struct {
 	Ledger *ledger.Ledger
 	// Serving reports false while the node is catching up.
-	Serving  func() bool
+	Serving func() bool
+	// Current, which may be nil, reports false while the node may have missed statements. It
+	// then gives only the answers that hold for ever.
+	Current  func() bool
 	Evidence func() []*cosign.Evidence
 	// Stranded, which may be nil, reports that the node has waited in vain to catch up. It then
 	// serves the statements that it holds, since those never change, and nothing else.
@@ -136,7 +139,12 @@ func (a *api) whenServing(e endpoint) endpoint {
 		if !a.Serving() && !a.holdsStranded(r) {
 			return response{}, errCatchingUp
 		}
-		return e(r)
+		current := a.Current == nil || a.Current()
+		answer, err := e(r)
+		if !current && answer.cache != forEver && !errors.Is(err, ledger.ErrPruned) {
+			return response{}, errCatchingUp
+		}
+		return answer, err
 	}
 }
 

@@ -2,16 +2,19 @@ package writeapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"mime"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
@@ -41,6 +44,10 @@ func (s Server) postChange(r *http.Request, by bearer) (any, error) {
 	if err := checkKey(key); err != nil {
 		return nil, err
 	}
+	sent, err := sentAt(r)
+	if err != nil {
+		return nil, err
+	}
 	body, err := readBody(r, by.maxBody())
 	if statusOf(err) == http.StatusRequestEntityTooLarge {
 		_, _ = io.CopyN(io.Discard, r.Body, cosign.MaxBatch) // or the sender may not get to read the refusal
@@ -52,41 +59,73 @@ func (s Server) postChange(r *http.Request, by bearer) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.submit(r.Context(), by, r.RemoteAddr, key, edits, r.URL.Query().Get("force") == "1"); err != nil {
-		return nil, err
-	}
-	receipt, _, _ := s.receipt(r.Context(), by, key, waits(r)) // it is acknowledged, whatever happens now
+	c := change{by: by, from: r.RemoteAddr, key: key, edits: edits, sent: sent}
+	c.force, c.early = r.URL.Query().Get("force") == "1", r.Header.Get("Prefer") == respondAsync
+	receipt, err := s.submit(r.Context(), c)
 	receipt.Warning = zone.ExpiryWarning(expiryOf(edits), time.Now())
-	return receipt, nil
+	return receipt, err
 }
 
-func waits(r *http.Request) bool { return r.URL.Query().Get("wait") == "1" }
+// A change is one request to make one.
+type change struct {
+	by        bearer
+	from, key string
+	edits     []snapshot.Edit
+	sent      time.Time
+	force     bool
+	early     bool // the sender asks for a receipt without a number, and will ask for that
+}
 
 // submit takes a change to the replica. It logs the change first, so that none is ever
 // published without a line that says whose it was.
-func (s Server) submit(ctx context.Context, by bearer, from, key string, edits []snapshot.Edit, force bool) error {
-	change := snapshot.Change{ID: by.changeID(key), Edits: edits}
-	log := s.Log.With("token", by.label, "key", key, "id", hex.EncodeToString(change.ID[:]))
-	log.Info("a change is submitted", "from", from, "force", force, "edits", len(edits), "names", firstNames(edits))
-	err := by.allows(edits, force)
-	var submission *authority.Submission
+func (s Server) submit(ctx context.Context, c change) (Receipt, error) {
+	id, receipt := c.by.changeID(c.key), Receipt{Key: c.key}
+	log := s.Log.With("token", c.by.label, "key", c.key, "id", hex.EncodeToString(id[:]))
+	log.Info("a change is submitted", "from", c.from, "force", c.force, "edits", len(c.edits), "names", firstNames(c.edits))
+	submission, err := c.submission()
 	if err == nil {
-		submission, err = authority.NewSubmission(core.Work{}, change, force)
-	}
-	if err == nil {
-		if by.token != nil {
-			submission.SentWith(by.token)
+		number := make(chan uint64, 1)
+		err = s.await(ctx, func(done func(error)) {
+			submission.Age = time.Since(c.sent)
+			s.Replica.Take(submission, func(err error) {
+				n, _ := s.Replica.Receipt(id)
+				number <- n
+				done(err)
+			})
+		})
+		if err == nil {
+			receipt.Number = <-number
 		}
-		err = s.await(ctx, func(done func(error)) { s.Replica.Take(submission, done) })
 	}
-	if status := statusOf(err); err != nil && status/100 == 4 && status != http.StatusTooManyRequests {
-		level := slog.LevelWarn
-		if status == http.StatusConflict && strings.HasPrefix(key, ZoneKey) {
-			level = slog.LevelInfo // this is how senders of whole zones take turns
+	switch status := statusOf(err); {
+	case c.early && errors.Is(err, authority.ErrPending):
+		return receipt, nil
+	case status == http.StatusPreconditionFailed, status == http.StatusConflict && strings.HasPrefix(c.key, ZoneKey):
+		log.Info("a change is refused", "reason", err) // this is how senders of whole zones take turns
+	case status/100 == 4 && status != http.StatusTooManyRequests:
+		log.Warn("a change is refused", "reason", err)
+	}
+	return receipt, err
+}
+
+func (c change) submission() (*authority.Submission, error) {
+	if err := c.by.allows(c.edits, c.force); err != nil {
+		return nil, err
+	}
+	s, err := authority.NewSubmission(core.Work{}, snapshot.Change{ID: c.by.changeID(c.key), Edits: c.edits}, c.force)
+	if err != nil {
+		return nil, err
+	}
+	if s.Early = c.early; c.by.token != nil {
+		s.SentWith(c.by.token)
+	}
+	if rest, isZone := strings.CutPrefix(c.key, ZoneKey); isZone {
+		root, _, _ := strings.Cut(rest, " ")
+		if base, err := tlog.ParseHash(root); err == nil {
+			s.MadeFrom(base)
 		}
-		log.Log(ctx, level, "a change is refused", "reason", err)
 	}
-	return err
+	return s, nil
 }
 
 // firstNames lists up to eight names that edits touch. The statement has them all, by the change's ID.
@@ -115,16 +154,25 @@ func expiryOf(edits []snapshot.Edit) (first time.Time) {
 }
 
 func (s Server) getChange(r *http.Request, by bearer) (any, error) {
-	receipt, known, err := s.receipt(r.Context(), by, r.PathValue("key"), waits(r))
-	if err != nil || known {
+	return s.lookUp(r.Context(), by, r.PathValue("key"), r.URL.Query().Get("wait") == "1")
+}
+
+var errNoChange = &Refusal{http.StatusNotFound, "no recent change has this key"}
+
+// lookUp says that there is no such change only if that was so at some time after the call.
+func (s Server) lookUp(ctx context.Context, by bearer, key string, wait bool) (Receipt, error) {
+	receipt, known, err := s.receipt(ctx, by, key, wait)
+	if err != nil || receipt.Number != 0 || known && s.Replica.Serving() {
 		return receipt, err
 	}
-	// Only a replica that is in step can say that there is no such change.
-	status, err := ask(r.Context(), s, s.Replica.Status)
-	if err != nil || !status.Serving || status.Leader == "" {
-		return nil, fmt.Errorf("%w: this replica is catching up", authority.ErrUnavailable)
+	if err := s.catchUp(ctx); err != nil {
+		return receipt, err
 	}
-	return nil, &Refusal{http.StatusNotFound, "no recent change has this key"}
+	if receipt, known, err = s.receipt(ctx, by, key, wait && !known); err != nil || known {
+		return receipt, err
+	}
+	unsure, err := ask(ctx, s, func() error { return s.Replica.Lacks(by.changeID(key)) })
+	return receipt, cmp.Or(err, unsure, error(errNoChange))
 }
 
 // receipt looks up a change and, with wait, waits up to waitLimit for its number.
@@ -138,7 +186,7 @@ func (s Server) receipt(ctx context.Context, by bearer, key string, wait bool) (
 		changed := s.Replica.Ledger().Changed()
 		a, err := ask(ctx, s, func() (a answer) { a.number, a.known = s.Replica.Receipt(id); return a })
 		receipt = Receipt{Key: key, Number: a.number}
-		if err != nil || a.number != 0 || !wait {
+		if err != nil || a.number != 0 || !a.known || !wait {
 			return receipt, a.known, err
 		}
 		select {
@@ -160,11 +208,14 @@ type Primary struct {
 
 // Submit is like [Client.Submit].
 func (p Primary) Submit(ctx context.Context, key string, edits []snapshot.Edit) (Receipt, error) {
-	err := p.Server.submit(ctx, hiddenPrimary, p.Address, key, edits, false)
-	if status := statusOf(err); err != nil && status/100 == 4 {
+	receipt, err := p.Server.submit(ctx, change{by: hiddenPrimary, from: p.Address, key: key, edits: edits, sent: time.Now(), early: true})
+	if status := statusOf(err); status/100 == 4 && status != http.StatusTooManyRequests {
 		err = &Refusal{status, err.Error()}
 	}
-	return Receipt{Key: key}, err
+	if err == nil && receipt.Number == 0 {
+		receipt.Number, err = p.Wait(ctx, key)
+	}
+	return receipt, err
 }
 
 // Wait is like [Client.Wait].

@@ -8,11 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -26,8 +28,8 @@ const (
 	// A replica that takes this much longer than changes have lately taken may be paused or
 	// cut off, so the next is asked as well. Every request is idempotent, so that is safe.
 	hedgeAfter = 150 * time.Millisecond
-	// lately spans two statements. While a replica is down, a change is acknowledged only with its
-	// statement. To hedge each of those would double the load just when the authority is weakest.
+	// lately spans two statements. To hedge each change while all are slow would double the load just
+	// when the authority is weakest. It is also how long one replica gets to confirm a change that waits.
 	lately = 2 * time.Second
 	// hedgePerByte allows for copying a large request to the other replicas.
 	hedgePerByte = 4 * time.Microsecond
@@ -47,12 +49,15 @@ type Client struct {
 	Force   bool         // exempts its changes from the gate's policy
 	// Waiting, if not nil, is told each time that the authority asks the client to wait.
 	Waiting func(*Busy)
+	// Taken, if not nil, is told each time that a change is found to be in the replicas' log.
+	Taken func(key string)
 	// PlainHTTP lets the token go unencrypted to another host.
 	PlainHTTP bool
 
 	favourite atomic.Int32 // the server that answered last
 	down      sync.Map     // by server, the last [dialFailure]
-	slowest   peak         // of the times that a replica took to acknowledge a change
+	slowest   peak         // of the times that a replica took to take a change
+	clocks    clocks
 }
 
 // A peak is the longest of some durations, until a later one finds it older than [lately].
@@ -101,21 +106,36 @@ func busy(response *http.Response, reason string) *Busy {
 	return &Busy{reason, wait + rand.N(wait/2)}
 }
 
-// Submit makes edits as one change, and returns once it is replicated. Changes
-// with the same key are made only once.
+// Submit makes edits as one change. Without an error that is published, and with a [*Refusal] it
+// never will be. After any other error it is not known. Changes with the same key are made only once.
 func (c *Client) Submit(ctx context.Context, key string, edits []snapshot.Edit) (Receipt, error) {
 	for _, e := range edits {
 		if err := e.Check(); err != nil {
 			return Receipt{}, &Refusal{http.StatusBadRequest, err.Error()}
 		}
 	}
-	var receipt Receipt
 	req := request{method: "POST", path: "/changes", key: key, body: snapshot.AppendEdits(nil, edits)}
 	if c.Force {
 		req.path += "?force=1"
 	}
-	err := c.call(ctx, req, &receipt)
-	return receipt, err
+	for {
+		var receipt Receipt
+		if err := c.call(ctx, req, &receipt); err != nil {
+			return receipt, err
+		}
+		if c.Taken != nil {
+			c.Taken(key)
+		}
+		var err error
+		if receipt.Number == 0 {
+			receipt.Number, err = c.Wait(ctx, key)
+		}
+		if _, refused := errors.AsType[*Refusal](err); !refused {
+			return receipt, err
+		}
+		// It was lost with the replicas' disks, or its token is no longer taken.
+		req.mayBeTaken = true
+	}
 }
 
 // Wait returns the number of the statement that publishes a submitted change.
@@ -124,7 +144,7 @@ func (c *Client) Wait(ctx context.Context, key string) (uint64, error) {
 	path := "/changes/" + strings.ReplaceAll(url.PathEscape(key), ".", "%2E") + "?wait=1"
 	for {
 		var receipt Receipt
-		if err := c.call(ctx, request{method: "GET", path: path}, &receipt); err != nil || receipt.Number != 0 {
+		if err := c.call(ctx, request{method: "GET", path: path, patience: lately}, &receipt); err != nil || receipt.Number != 0 {
 			return receipt.Number, err
 		}
 	}
@@ -138,6 +158,8 @@ func (c *Client) Read(ctx context.Context, path string) ([]byte, error) {
 type request struct {
 	method, path, key string
 	body              []byte
+	patience          time.Duration // how much longer than usual the answer may take
+	mayBeTaken        bool          // an earlier copy may have been
 }
 
 // call decodes the first good answer into result, unless that is nil.
@@ -153,6 +175,9 @@ func (c *Client) call(ctx context.Context, req request, result any) error {
 }
 
 // race asks one more server whenever the others fail or keep it waiting.
+//
+// Most refusals are the same at every replica. But each has a main token of its own, and a server may be no
+// replica at all. Such a refusal is the answer only if no other copy of the request may have been taken.
 func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 	n := len(c.Servers)
 	if n == 0 {
@@ -169,15 +194,25 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 		err    error
 	}
 	answers, copying := make(chan answer), time.Duration(len(req.body))*hedgePerByte
+	var open atomic.Int32 // copies that are under way, or that may have been taken; negative once there may be no more
 	persist := func(server int) {
 		for {
 			began := time.Now()
+			if open.Add(1) < 0 {
+				return
+			}
 			body, err := c.attempt(ctx, c.Servers[server], req)
+			if didNothing(err) {
+				open.Add(-1)
+			}
 			if err == nil && req.key != "" {
 				c.slowest.note(time.Since(began) - copying)
 			}
 			select {
 			case answers <- answer{server, body, err}:
+				if isLocal(err) {
+					return
+				}
 				if busy, ok := errors.AsType[*Busy](err); ok {
 					time.Sleep(busy.Wait)
 				} else {
@@ -191,7 +226,7 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 		}
 	}
 
-	first, asked := int(c.favourite.Load()), 0
+	first, asked, turnedAway := int(c.favourite.Load()), 0, 0
 	next := time.NewTimer(0)
 	defer next.Stop()
 	failure := errors.New("the answer had not come")
@@ -206,10 +241,18 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 			if asked < n {
 				go persist((first + asked) % n)
 				asked++
-				next.Reset(c.slowest.get() + hedgeAfter + copying)
+				next.Reset(c.slowest.get() + hedgeAfter + copying + req.patience)
 			}
 		case a := <-answers:
-			if _, refused := errors.AsType[*Refusal](a.err); refused || a.err == nil {
+			if isLocal(a.err) && req.method != "GET" && (req.mayBeTaken || !open.CompareAndSwap(0, math.MinInt32)) {
+				if turnedAway++; turnedAway == n {
+					return nil, fmt.Errorf("an earlier copy of the request may take effect, but now: %v", a.err)
+				}
+				failure = errors.New(a.err.Error()) // and no longer a refusal
+				next.Reset(0)
+				continue
+			}
+			if _, refused := errors.AsType[*Refusal](a.err); refused || a.err == nil || a.err == ErrNotSafe {
 				c.favourite.Store(int32(a.server))
 				return a.body, a.err
 			}
@@ -223,6 +266,20 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 			}
 		}
 	}
+}
+
+// isLocal reports whether err is a refusal that another server might not give.
+func isLocal(err error) bool {
+	r, refused := errors.AsType[*Refusal](err)
+	return refused && !slices.Contains([]int{http.StatusConflict, http.StatusPreconditionFailed, http.StatusUnprocessableEntity}, r.Status)
+}
+
+// didNothing reports whether an attempt that ended so is sure to have had no effect.
+func didNothing(err error) bool {
+	_, refused := errors.AsType[*Refusal](err)
+	_, busy := errors.AsType[*Busy](err)
+	op, _ := errors.AsType[*net.OpError](err)
+	return refused || busy || op != nil && op.Op == "dial"
 }
 
 func (c *Client) attempt(ctx context.Context, server string, req request) ([]byte, error) {
@@ -244,7 +301,9 @@ func (c *Client) attempt(ctx context.Context, server string, req request) ([]byt
 		}
 		r.Header.Set(keyHeader, req.key)
 		r.Header.Set("Content-Type", binaryType)
+		r.Header.Set("Prefer", respondAsync) // or a slow replica could not be told from a slow statement
 	}
+	c.clocks.stamp(r, server)
 	client := *cmp.Or(c.HTTP, http.DefaultClient)
 	if c.Token != "" {
 		// It would take the token along, even from https to http.
@@ -258,6 +317,7 @@ func (c *Client) attempt(ctx context.Context, server string, req request) ([]byt
 		return nil, err
 	}
 	defer response.Body.Close()
+	c.clocks.note(response, server)
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
 	if err != nil || response.StatusCode/100 == 2 {
 		return body, err
@@ -268,6 +328,9 @@ func (c *Client) attempt(ctx context.Context, server string, req request) ([]byt
 	}
 	if response.StatusCode == http.StatusTooManyRequests {
 		return nil, busy(response, reason)
+	}
+	if response.Header.Get(orderHeader) == inEffect {
+		return nil, ErrNotSafe
 	}
 	if response.StatusCode/100 == 4 {
 		return nil, &Refusal{response.StatusCode, reason}

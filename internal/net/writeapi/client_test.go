@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 func serve(t *testing.T, h http.HandlerFunc) string {
@@ -40,7 +42,7 @@ func TestABusyClientDialsADeadReplicaTenTimesASecond(t *testing.T) {
 				return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
 			}
 			time.Sleep(time.Second + retryPause/2) // so that no retry is cancelled under way
-			return &http.Response{StatusCode: http.StatusAccepted, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"number": 1}`))}, nil
 		})}
 		var all sync.WaitGroup
 		began := time.Now()
@@ -80,7 +82,7 @@ func TestOnlyAChangeThatIsSlowerThanTheOthersIsHedged(t *testing.T) {
 				wait += (now + 1400*time.Millisecond).Truncate(time.Second) - now
 			}
 			time.Sleep(wait)
-			return &http.Response{StatusCode: http.StatusAccepted, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"number": 1}`))}, nil
 		})}
 		for i := range 1400 {
 			go c.Submit(t.Context(), fmt.Sprint(i), nil)
@@ -109,7 +111,7 @@ func TestTheClientGoesPastDeadPausedAndUnreadyReplicas(t *testing.T) {
 				http.Error(w, "no leader", http.StatusServiceUnavailable)
 				return
 			}
-			fmt.Fprintf(w, `{"key": %q}`, r.Header.Get(keyHeader))
+			fmt.Fprintf(w, `{"key": %q, "number": 1}`, r.Header.Get(keyHeader))
 		}),
 	}}
 	if receipt, err := c.Submit(t.Context(), "k", nil); err != nil || receipt.Key != "k" {
@@ -140,7 +142,7 @@ func TestTheClientWaitsWhenItIsToldTo(t *testing.T) {
 		if asked.Add(1) == 1 {
 			return nil, authority.ErrBusy
 		}
-		return Receipt{Key: "k"}, nil
+		return Receipt{Key: "k", Number: 1}, nil
 	}).ServeHTTP)
 	var told []*Busy
 	c, began := &Client{Servers: []string{url}, Waiting: func(b *Busy) { told = append(told, b) }}, time.Now()
@@ -157,4 +159,43 @@ func TestAnOldSlowAnswerDoesNotPutOffAHedge(t *testing.T) {
 			t.Errorf("an idle client still allows %v", p.get())
 		}
 	})
+}
+
+// A fake answers each request with the next of its answers, and then with the last. One is a status and a body.
+func fake(t *testing.T, delay time.Duration, answers ...string) string {
+	var asked atomic.Int32
+	return serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		code, body, _ := strings.Cut(answers[min(int(asked.Add(1)), len(answers))-1], " ")
+		time.Sleep(delay)
+		w.WriteHeader(testnet.Must(strconv.Atoi(code)))
+		fmt.Fprint(w, body)
+	})
+}
+
+func TestSubmitSaysOnlyWhatIsTrue(t *testing.T) {
+	const published, refused, unknown = "published", "refused", "not known"
+	const waiting, done = "202 {}", `200 {"number": 7}`
+	for name, c := range map[string]struct {
+		servers []string
+		want    string
+	}{
+		"one has another main token": {[]string{fake(t, 4*hedgeAfter, done), fake(t, 0, "401 no")}, published},
+		"all have":                   {[]string{fake(t, 4*hedgeAfter, "401 no"), fake(t, 0, "401 no")}, refused},
+		"the token ends under way":   {[]string{fake(t, 0, "503 slow", "401 no")}, unknown},
+		"it ends while it waits":     {[]string{fake(t, 0, waiting, "401 no")}, unknown},
+		"the gate refuses":           {[]string{fake(t, 0, "503 slow", "422 no")}, refused},
+		"it is lost while it waits":  {[]string{fake(t, 0, waiting, "404 lost", waiting, waiting, done)}, published},
+		"it is lost, and refused":    {[]string{fake(t, 0, waiting, "404 lost", "422 no")}, refused},
+	} {
+		receipt, err := (&Client{Servers: c.servers}).Submit(t.Context(), "k", nil)
+		got := unknown
+		if status(err) != 0 {
+			got = refused
+		} else if err == nil && receipt.Number == 7 {
+			got = published
+		}
+		if got != c.want {
+			t.Errorf("%s: %s (%v), want %s", name, got, err, c.want)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package writeapi
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -31,7 +32,7 @@ func (s Server) putHandover(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, &Refusal{http.StatusUnprocessableEntity, err.Error()}
 	}
-	return struct{}{}, s.await(r.Context(), func(done func(error)) { s.Replica.ProposeRoster(next, done) })
+	return s.order(r, func(done func(error)) { s.Replica.ProposeRoster(next, done) })
 }
 
 // WithdrawRoster drops the proposal, and its approvals.
@@ -40,7 +41,7 @@ func (c *Client) WithdrawRoster(ctx context.Context) error {
 }
 
 func (s Server) deleteHandover(r *http.Request) (any, error) {
-	return struct{}{}, s.await(r.Context(), func(done func(error)) { s.Replica.ProposeRoster(nil, done) })
+	return s.order(r, func(done func(error)) { s.Replica.ProposeRoster(nil, done) })
 }
 
 // Handover returns the state of the proposal. If there is none, the refusal's status is 404.
@@ -74,6 +75,9 @@ type proposal struct {
 }
 
 func (s Server) proposal(r *http.Request) (proposal, error) {
+	if err := s.catchUp(r.Context()); err != nil {
+		return proposal{}, err
+	}
 	p, err := ask(r.Context(), s, func() (p proposal) { p.state, p.roster, p.err = s.Replica.Handover(); return p })
 	if err == nil && p.err == nil && p.state == nil {
 		err = &Refusal{http.StatusNotFound, "no roster is proposed"}
@@ -104,7 +108,7 @@ func (s Server) postApproval(turns *pacer) handler {
 		if json.Unmarshal(body, &a) != nil || len(a.Signature) != len(cosign.Signature{}) {
 			return nil, &Refusal{http.StatusBadRequest, `an approval is {"witness": NAME, "signature": 48 BYTES IN BASE64}`}
 		}
-		if err := turns.wait(r.Context()); err != nil {
+		if err := errors.Join(s.catchUp(r.Context()), turns.wait(r.Context())); err != nil {
 			return nil, err
 		}
 		return struct{}{}, s.await(r.Context(), func(done func(error)) { s.Replica.Approve(a.Witness, cosign.Signature(a.Signature), done) })
@@ -147,6 +151,9 @@ func (c *Client) Replicas(ctx context.Context) (all []authority.ReplicaInfo, err
 }
 
 func (s Server) getReplicas(r *http.Request) (any, error) {
+	if err := s.catchUp(r.Context()); err != nil {
+		return nil, err
+	}
 	return ask(r.Context(), s, s.Replica.Replicas)
 }
 
@@ -157,7 +164,7 @@ func (c *Client) AddReplica(ctx context.Context, address string) error {
 
 func (s Server) putReplica(r *http.Request) (any, error) {
 	address := r.PathValue("address")
-	return struct{}{}, s.await(r.Context(), func(done func(error)) { s.Replica.AddReplica(address, done) })
+	return s.order(r, func(done func(error)) { s.Replica.AddReplica(address, done) })
 }
 
 // RemoveReplica takes the replica at address out of the authority.
@@ -167,5 +174,5 @@ func (c *Client) RemoveReplica(ctx context.Context, address string) error {
 
 func (s Server) deleteReplica(r *http.Request) (any, error) {
 	address := r.PathValue("address")
-	return struct{}{}, s.await(r.Context(), func(done func(error)) { s.Replica.RemoveReplica(address, done) })
+	return s.order(r, func(done func(error)) { s.Replica.RemoveReplica(address, done) })
 }

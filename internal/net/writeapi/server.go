@@ -26,12 +26,13 @@ type Server struct {
 	// Do runs f on the machine's thread, and returns once it has run.
 	Do func(ctx context.Context, f func()) error
 
-	room *sync.Map // a *semaphore.Weighted for each bearer's label: see [Server.reserve]
+	room     *sync.Map // a *semaphore.Weighted for each bearer's label: see [Server.reserve]
+	catchUps *catchUps
 }
 
 // Register adds the API to mux.
 func Register(mux *http.ServeMux, s Server) {
-	s.room = new(sync.Map)
+	s.room, s.catchUps = new(sync.Map), new(catchUps)
 	for pattern, h := range map[string]handler{
 		"POST /changes":              s.forBearers(s.postChange),
 		"GET /changes/{key}":         s.forBearers(s.getChange),
@@ -65,6 +66,8 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 		} else if status == http.StatusTooManyRequests {
 			w.Header().Set("Retry-After", "1") // the next statement makes room
+		} else if errors.Is(err, authority.ErrNotSafe) {
+			w.Header().Set(orderHeader, inEffect)
 		}
 		http.Error(w, err.Error(), status)
 		return
@@ -87,6 +90,8 @@ func statusOf(err error) int {
 		return refusal.Status
 	}
 	switch {
+	case errors.Is(err, authority.ErrStaleBase):
+		return http.StatusPreconditionFailed
 	case errors.Is(err, authority.ErrInvalid):
 		return http.StatusUnprocessableEntity
 	case errors.Is(err, authority.ErrBusy):
@@ -104,6 +109,11 @@ const heavyBody = 32 << 10
 func (s Server) forBearers(h func(*http.Request, bearer) (any, error)) handler {
 	return func(r *http.Request) (any, error) {
 		by, err := s.bearerOf(r)
+		if err == errBadToken { // it may have been added a moment ago
+			if err = s.catchUp(r.Context()); err == nil {
+				by, err = s.bearerOf(r)
+			}
+		}
 		if err != nil {
 			return nil, err
 		}

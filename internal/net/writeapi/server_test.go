@@ -3,6 +3,7 @@ package writeapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -115,13 +116,33 @@ func TestRequestsByHand(t *testing.T) {
 		response := testnet.Must(http.DefaultClient.Do(request))
 		answer := string(testnet.Must(io.ReadAll(response.Body)))
 		response.Body.Close()
-		if r.status == 200 && response.StatusCode == http.StatusAccepted {
-			testnet.Must(c.Wait(t.Context(), r.key)) // the machine is too busy for ?wait=1
-			continue
-		}
 		if response.StatusCode != r.status || !strings.Contains(answer, r.answer) {
 			t.Errorf("%s %q: %d %s", r.request, r.body, response.StatusCode, answer)
 		}
+	}
+}
+
+func TestARequestThatIsOlderThanTheMemoryComesToNothing(t *testing.T) {
+	c, _ := newAPI(t)
+	for _, target := range []string{"POST /changes", "PUT /replicas/other:1"} {
+		for _, age := range []time.Duration{time.Hour, -time.Hour} {
+			method, path, _ := strings.Cut(target, " ")
+			request := testnet.Must(http.NewRequest(method, c.Servers[0]+path, strings.NewReader("add a.test. TXT a")))
+			request.Header = http.Header{"Authorization": {"Bearer secret"}, keyHeader: {"k"}, sentHeader: {fmt.Sprint(time.Now().Add(-age).UnixMilli())}}
+			response := testnet.Must(http.DefaultClient.Do(request))
+			if response.Body.Close(); response.StatusCode != http.StatusServiceUnavailable {
+				t.Errorf("%s, %v old: %s", target, age, response.Status)
+			}
+		}
+	}
+	if _, err := c.Wait(t.Context(), "k"); status(err) != http.StatusNotFound || len(testnet.Must(c.Replicas(t.Context()))) != 1 {
+		t.Errorf("one of them was taken: %v", err)
+	}
+
+	// A client whose clock is wrong learns the replica's.
+	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
+		c.clocks.ahead.Store(c.Servers[0], wrong)
+		testnet.Must(c.Submit(t.Context(), wrong.String(), nil))
 	}
 }
 

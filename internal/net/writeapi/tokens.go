@@ -156,7 +156,7 @@ func (s Server) postToken(r *http.Request) (any, error) {
 		token.Scope = append(token.Scope, name)
 	}
 	s.Log.Info("a token is to be added", "name", token.Name, "names", token.Scope)
-	return struct{}{}, s.await(r.Context(), func(done func(error)) { s.Replica.AddToken(token, done) })
+	return s.order(r, func(done func(error)) { s.Replica.AddToken(token, done) })
 }
 
 // RevokeToken ends a named token, on all replicas.
@@ -169,7 +169,7 @@ func (s Server) deleteToken(r *http.Request) (any, error) {
 	if !tokenName.MatchString(name) {
 		return nil, &Refusal{http.StatusNotFound, "no token can have that name"}
 	}
-	return struct{}{}, s.await(r.Context(), func(done func(error)) { s.Replica.RevokeToken(name, done) })
+	return s.order(r, func(done func(error)) { s.Replica.RevokeToken(name, done) })
 }
 
 // Tokens lists the named tokens.
@@ -179,6 +179,9 @@ func (c *Client) Tokens(ctx context.Context) (all []Token, err error) {
 }
 
 func (s Server) getTokens(r *http.Request) (any, error) {
+	if err := s.catchUp(r.Context()); err != nil {
+		return nil, err
+	}
 	var tokens []*fsm.Token
 	err := s.await(r.Context(), func(done func(error)) {
 		var err error

@@ -1,8 +1,8 @@
 // Package writeapi is the authority's HTTP API for everything but reading the
 // log, and its client. Any replica answers.
 //
-//	POST   /changes            + make a change; with ?wait=1, wait for its statement
-//	GET    /changes/KEY        + what became of a change; also takes ?wait=1
+//	POST   /changes            + make a change, and wait for its statement
+//	GET    /changes/KEY        + what became of a change; with ?wait=1, wait for its statement
 //	GET    /tree                 the groups, relays and witnesses as this replica sees them
 //	GET    /reach/WITNESS        whether a witness answers at its address, and this replica's clock
 //	PUT    /handover           * propose the roster in the body as the next
@@ -28,10 +28,15 @@
 // from 400 to 499 means that nothing was done and that asking again is no use. After any
 // other failure the request may or may not have taken effect, and is safe to repeat.
 //
+// A change is confirmed only by a [Receipt] with a number. With "Prefer: respond-async" the answer
+// comes as soon as the change waits in the replicas' log, with the status 202, which promises nothing.
+//
 // Begin with server.go, which has the routes, or with [Client].
 package writeapi
 
-// A Receipt for a POST acknowledges the change, which will be published once.
+import "errors"
+
+// A Receipt with a number confirms a change. One without says only that it is waiting.
 type Receipt struct {
 	Key string `json:"key"`
 	// Number is the statement that published it, or 0 while it waits.
@@ -46,7 +51,7 @@ type Approval struct {
 	Signature []byte `json:"signature"` // of cosign.ApprovalMessage, by the witness's key
 }
 
-// A Refusal is an answer that no replica would give differently.
+// A Refusal says that the request has not taken effect, and never will.
 type Refusal struct {
 	Status int
 	Reason string
@@ -54,11 +59,20 @@ type Refusal struct {
 
 func (r *Refusal) Error() string { return r.Reason }
 
-// ZoneKey begins the idempotency key of a difference from one whole zone to another. All
-// tokens that may edit every name share those keys, so that only one difference is made from a zone.
+// ErrNotSafe says that an order is in effect, but that one old disk could still undo it.
+var ErrNotSafe = errors.New("it is in effect, but not yet safe: a replica is away, and until that is back or removed, one old disk could undo it. Repeat the command then")
+
+// ZoneKey begins the idempotency key of a difference from one whole zone to another. The root
+// of that first zone follows, and the change is refused with 412 unless it is made to exactly that
+// zone. All tokens that may edit every name share those keys.
 const ZoneKey = "zone from "
 
 const (
 	keyHeader  = "Idempotency-Key"
 	binaryType = "application/octet-stream"
+
+	respondAsync = "respond-async" // as in RFC 7240
+
+	// With the status 503, this header stands for [ErrNotSafe].
+	orderHeader, inEffect = "Halden-Order", "in-effect"
 )

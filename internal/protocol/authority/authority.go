@@ -12,6 +12,7 @@
 // Around that:
 //
 //	submit.go    changes come in, at any replica (request.go gets them to the leader)
+//	memory.go    what became of each is remembered, so that a late copy comes to nothing
 //	judge.go     the leader's gate takes or refuses each
 //	blobs.go     large ones are replicated beside the log
 //	busy.go      when too many wait, their senders are told to; allowance.go sets the pace
@@ -19,6 +20,8 @@
 //	takeover.go  a leader that doubts its log learns from the witnesses what it has issued
 //	fitness.go   a leader that another replica would outdo gives way to it, as poll.go helps to judge
 //	signer.go    the key may be in an ssh-agent, and tokens.go says who may submit
+//	order.go     an operator's order succeeds once it is in effect, and safe
+//	serving.go   a replica answers clients only while it can show that it is current
 //	version.go   the version of the protocol in use follows what the nodes run
 //	handover.go  the roster changes, and in replicas.go the replicas do
 //	strangers.go which other replicas are heard: never one that was removed
@@ -76,8 +79,8 @@ type Config struct {
 	Zone func() ([]byte, error)
 
 	// Rebuild lets the authority go on from what the witnesses hold, after a majority
-	// of the replicas have lost their disks. Changes that were acknowledged but in
-	// no statement may then be lost, and a statement that few witnesses had signed
+	// of the replicas have lost their disks. Changes that were waiting, and so
+	// not confirmed, may then be lost, and a statement that few witnesses had signed
 	// may be contradicted, which is why it takes an operator's word.
 	// While a majority of the disks is there, it only makes an inquiry wait longer.
 	Rebuild bool
@@ -123,21 +126,23 @@ type Replica struct {
 	removals   removals     // the replicas that it no longer hears
 	leaderless time.Time    // since when it has known of no leader; zero while it knows one
 	inbox
+	memory memory
 	rosters
-	poll      poll                      // of the witnesses, about this replica
-	evidence  evidence                  // against this authority; only what has been verified
-	keys      []*signer                 // Key, and NextKey if there is one
-	expiry    expiry                    // of the zone's signatures
-	version   directory.Switch          // of the protocol
-	others    []core.Peer               // the other replicas, as of the last chores
-	budget    *budget.Budget            // what each peer may still ask
-	choresAt  time.Time                 // when they are next due
-	serving   atomic.Bool               // see [Replica.Serving]
-	published atomic.Uint64             // known, for other threads
-	bearers   atomic.Pointer[bearers]   // the tokens, for other threads; nil until the first chores
-	counters  Counters                  // for the status; no decision reads them
-	lately    [fallenBehind]publication // oldest first
-	waryUntil uint64                    // the statement from which [Replica.outrun] no longer applies
+	poll         poll                      // of the witnesses, about this replica
+	evidence     evidence                  // against this authority; only what has been verified
+	keys         []*signer                 // Key, and NextKey if there is one
+	expiry       expiry                    // of the zone's signatures
+	version      directory.Switch          // of the protocol
+	others       []core.Peer               // the other replicas, as of the last chores
+	budget       *budget.Budget            // what each peer may still ask
+	choresAt     time.Time                 // when they are next due
+	caughtUp     atomic.Bool               // see [Replica.CaughtUp]
+	currentUntil atomic.Pointer[time.Time] // the end of its lease; nil unless it is [Replica.Serving]
+	published    atomic.Uint64             // known, for other threads
+	bearers      atomic.Pointer[bearers]   // the tokens, for other threads; nil until the first chores
+	counters     Counters                  // for the status; no decision reads them
+	lately       [fallenBehind]publication // oldest first
+	waryUntil    uint64                    // the statement from which [Replica.outrun] no longer applies
 }
 
 // New opens the replica's data, or starts from none.
@@ -246,7 +251,7 @@ func (r *Replica) Receive(from core.Peer, m wire.Message) {
 	case *wire.Evidence:
 		r.onEvidence(from, m.Text)
 	case *wire.Forward:
-		r.onForward(m.Entry)
+		r.onForward(m)
 	case *wire.Store:
 		r.onStore(from, m.Digest)
 	case *wire.Stored:
@@ -278,6 +283,7 @@ func (r *Replica) step() {
 	r.noteLeaderless()
 	r.tendSigners()
 	r.receiveStored()
+	r.receiveReading()
 	r.extendChain()
 	if r.leading != nil {
 		r.publish()
@@ -309,11 +315,12 @@ func (r *Replica) chores() {
 	r.followNeighbours()
 	r.tendLedger()
 	r.tendBlobs()
+	r.tendMemory()
 	r.tendRosters()
 	r.seekLater()
 	r.pollWitnesses()
 	r.saveEvidence()
-	r.full.Tend(r.now, r.keepers(), r.Serving(), r.leading != nil)
+	r.full.Tend(r.now, r.keepers(), r.CaughtUp(), r.leading != nil)
 	r.judgeServing()
 	r.noteTokens()
 	r.tendVersion()
@@ -380,9 +387,6 @@ func (r *Replica) Ledger() *ledger.Ledger { return r.ledger }
 
 // Full returns the full certificates. It is safe for concurrent use.
 func (r *Replica) Full() *full.Store { return r.full.Store }
-
-// Serving reports whether the replica has caught up. It is safe for concurrent use.
-func (r *Replica) Serving() bool { return r.serving.Load() }
 
 // Published returns the highest number that the replica knows to be published. It
 // is safe for concurrent use.

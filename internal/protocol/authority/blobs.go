@@ -23,31 +23,37 @@ const (
 
 	// blobLife is how long a blob is kept after anything last named it.
 	blobLife = 30 * time.Second
-	// abandonAfter is how long every replica must have failed to supply a change.
-	abandonAfter = time.Minute
+	// remindEvery is how often the other replicas are told that a blob is still needed.
+	remindEvery = time.Second
+	// abandonAfter is how long a leader must have asked for a change, with no replica saying that it has it.
+	abandonAfter = 30 * time.Second
 )
 
 // A blobStore keeps on disk the large changes and rosters that the replicated state names only
 // by digest. In the replicated log they would hold up every statement behind them
 // for as long as they took to copy.
+//
+// A blob stays while anything names it: a request, the gate, an entry of the log or the state.
 type blobStore struct {
-	env     core.Env
-	fs      disk.FS
-	fetcher *fetch.Fetcher
-	all     []*blob // each digest at most once
-	lacking bool    // something that the replicated state names is still being fetched
+	env      core.Env
+	fs       disk.FS
+	fetcher  *fetch.Fetcher
+	all      []*blob // each digest at most once
+	lacking  bool    // something that the replicated state names is still being fetched
+	complete bool    // the replica has caught up, and all that the state names is on its disk
 }
 
 type blob struct {
-	digest  cosign.Digest // of data
-	data    []byte        // nil while it is fetched
-	durable bool          // its file is synced
-	batch   *ledger.Batch // nil until it has been prepared
-	work    *work         // nil unless that is under way
-	retryAt time.Time     // of the fetch or the write
-	named   time.Time     // when anything last needed it
-	sought  time.Time     // since when all other replicas have been there to ask
-	askers  []core.Peer   // wait to hear that it is durable
+	digest   cosign.Digest // of data
+	data     []byte        // nil while it is fetched
+	durable  bool          // its file is synced
+	batch    *ledger.Batch // nil until it has been prepared
+	work     *work         // nil unless that is under way
+	retryAt  time.Time     // of the fetch or the write
+	named    time.Time     // when anything last needed it
+	remindAt time.Time     // when the other replicas are next asked to store it
+	offered  time.Time     // when one last said that it has it, or this one last had no reason to ask
+	askers   []core.Peer   // wait to hear that it is durable
 }
 
 // work is the writing of a blob and its preparation as a batch. That is done in
@@ -112,23 +118,38 @@ func openBlobs(env core.Env, fs disk.FS, s *fetch.Fetcher) (*blobStore, error) {
 	return store, nil
 }
 
+func (s *blobStore) find(d cosign.Digest) *blob {
+	if i := slices.IndexFunc(s.all, func(it *blob) bool { return it.digest == d }); i >= 0 {
+		return s.all[i]
+	}
+	return nil
+}
+
 func (s *blobStore) get(d cosign.Digest) []byte {
-	for _, it := range s.all {
-		if it.digest == d {
-			return it.data
-		}
+	if it := s.find(d); it != nil {
+		return it.data
 	}
 	return nil
 }
 
 // name returns the blob d, new if need be, and keeps it for a while longer.
 func (s *blobStore) name(d cosign.Digest) *blob {
-	i := slices.IndexFunc(s.all, func(it *blob) bool { return it.digest == d })
-	if i < 0 {
-		i, s.all = len(s.all), append(s.all, &blob{digest: d})
+	it, now := s.find(d), s.env.Clock.Now()
+	if it == nil {
+		it = &blob{digest: d, offered: now}
+		s.all = append(s.all, it)
 	}
-	s.all[i].named = s.env.Clock.Now()
-	return s.all[i]
+	it.named = now
+	return it
+}
+
+// put is like name, for a caller that has the bytes.
+func (s *blobStore) put(d cosign.Digest, data []byte) *blob {
+	it := s.name(d)
+	if it.data == nil {
+		it.data, it.retryAt = data, time.Time{}
+	}
+	return it
 }
 
 // fetch makes sure that d is in the store or on its way.
@@ -150,7 +171,9 @@ func (r *Replica) onStore(from core.Peer, d cosign.Digest) {
 	if first := r.zone; it.data == nil && len(first) == d.Size && cosign.DigestOf(first) == d {
 		it.data = first
 	}
-	r.blobs.fetch(d, 0, func() []core.Peer { return []core.Peer{from} })
+	r.blobs.fetch(d, 0, func() []core.Peer {
+		return append([]core.Peer{from}, slices.DeleteFunc(r.neighbours(), func(p core.Peer) bool { return p == from })...)
+	})
 	if !slices.Contains(it.askers, from) {
 		it.askers = append(it.askers, from)
 	}
@@ -181,20 +204,21 @@ func (r *Replica) receiveStored() {
 
 // tendBlobs fetches all that the replicated state names, and clears away the rest.
 func (r *Replica) tendBlobs() {
-	r.blobs.lacking = false
+	r.blobs.lacking, r.blobs.complete = false, r.log.CaughtUp()
 	need := func(d cosign.Digest, number uint64) {
 		from := r.sources
 		if number == 0 {
 			from = r.neighbours
 		}
-		if d.Size > 0 && r.blobs.fetch(d, number, from).data == nil {
-			r.blobs.lacking = true
+		if d.Size > 0 {
+			it := r.blobs.fetch(d, number, from)
+			r.blobs.lacking, r.blobs.complete = r.blobs.lacking || it.data == nil, r.blobs.complete && it.durable
 		}
 	}
 	if r.state.StoredBytes > 0 {
-		for _, c := range r.state.Backlog {
-			if need(c.Stored, 0); c.Stored.Size > 0 && r.leading != nil {
-				r.abandonIfLost(c)
+		for i, c := range r.state.Backlog {
+			if need(c.Stored, 0); c.Stored.Size > 0 && r.isLost(c.Stored) {
+				r.abandon(i)
 			}
 		}
 	}
@@ -215,8 +239,9 @@ func (r *Replica) tendBlobs() {
 	if p := r.state.Proposed; p != nil {
 		need(p.File, 0)
 	}
-	if !r.log.CaughtUp() {
-		return // the replicated state may be about to name more
+	r.keepComing()
+	if !r.log.CaughtUp() || !r.Serving() || r.log.Leader() == "" {
+		return // the others may have entries that name more
 	}
 	r.blobs.all = slices.DeleteFunc(r.blobs.all, func(it *blob) bool {
 		// The ledger's copy must be durable before this one goes.
@@ -225,16 +250,69 @@ func (r *Replica) tendBlobs() {
 	})
 }
 
-// abandonIfLost gives up on a change that no replica has any more, which takes the
-// loss of a majority of the disks. It would hold up every later change for ever.
-func (r *Replica) abandonIfLost(c *fsm.Change) {
-	it := r.blobs.name(c.Stored)
-	if it.data != nil || it.sought.IsZero() || len(r.log.Neighbours()) < len(r.others) {
-		it.sought = r.now
+// keepComing keeps the blobs that are on their way into the replicated state, here and on the other replicas.
+func (r *Replica) keepComing() {
+	if len(r.blobs.all) == 0 {
+		return
 	}
-	// A slow copy gets ten seconds more for each megabyte.
-	if r.now.Sub(it.sought) > abandonAfter+time.Duration(c.Stored.Size)*10*time.Microsecond && r.propose(&fsm.Abandon{Seq: c.Seq}) {
-		r.env.Log.Error("an acknowledged change was lost with the replicas' disks: submit it again", "id", hex.EncodeToString(c.ID[:]))
-		it.sought = r.now
+	for _, q := range r.requests {
+		if q.data != nil {
+			r.remind(r.blobs.put(q.digest, q.data))
+		}
+	}
+	if r.leading != nil {
+		for _, d := range r.leading.gate.Batches() {
+			if r.blobs.get(d) != nil {
+				r.remind(r.blobs.name(d))
+			}
+		}
+	}
+	for _, data := range r.log.Unapplied() {
+		switch entry, _ := fsm.Decode(data); e := entry.(type) {
+		case *fsm.Change:
+			if e.IsBatch() {
+				r.blobs.name(e.Stored)
+			}
+		case *fsm.Proposed:
+			r.blobs.name(e.File)
+		}
+	}
+}
+
+// remind asks the other replicas to store a blob. Each answers if it has it.
+func (r *Replica) remind(it *blob) {
+	if !r.now.Before(it.remindAt) {
+		it.remindAt = r.now.Add(remindEvery)
+		r.env.Net.Send(&wire.Store{Digest: it.digest}, r.others...)
+	}
+}
+
+// isLost reports whether this replica has led for [abandonAfter] without d, and no other has offered it.
+// A leader hears a majority, and a majority stored d. So that takes a lost disk and a silent replica at least.
+func (r *Replica) isLost(d cosign.Digest) bool {
+	it := r.blobs.name(d)
+	if r.leading == nil || it.data != nil {
+		it.offered = r.now
+		return false
+	}
+	if r.remind(it); r.now.Sub(it.offered) <= abandonAfter {
+		return false
+	}
+	it.offered = r.now
+	return true
+}
+
+// abandon gives up on a change in the backlog, which would hold up every later one for ever. It was never
+// confirmed, and its sender sends it again. In a signed zone the later ones were verified with it, and go too.
+func (r *Replica) abandon(i int) {
+	gone := r.state.Backlog[i : i+1]
+	if r.queue().InOrder {
+		gone = r.state.Foresee(r.leading.proposed)[i:]
+	}
+	for _, c := range slices.Backward(gone) {
+		if !r.propose(&fsm.Abandon{Seq: c.Seq}) {
+			return
+		}
+		r.env.Log.Error("a waiting change is dropped, because no replica in touch has all of it, or of one before it: submit it again", "id", hex.EncodeToString(c.ID[:]))
 	}
 }

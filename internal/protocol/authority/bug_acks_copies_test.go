@@ -7,16 +7,12 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // Promise 3: an acknowledged change is on one replica more than a majority, and "outlasts any one lost or
 // rolled-back disk, whichever other replicas are silent". Here one follower is still copying a change when that is
 // acknowledged. Then the leader comes back with an old disk, and the other follower falls silent.
 func TestBugALargeChangeOutlastsOneOldDiskWhileAReplicaIsSilent(t *testing.T) {
-	if knownbug.Open(t, "F11") {
-		return
-	}
 	for _, large := range []bool{false, true} { // the first is the control
 		t.Run(fmt.Sprint("large ", large), func(t *testing.T) {
 			n := newNetwork(t, 3)
@@ -30,7 +26,7 @@ func TestBugALargeChangeOutlastsOneOldDiskWhileAReplicaIsSilent(t *testing.T) {
 				_, chunk := m.(*wire.Chunk)
 				return chunk && to == copying.peer
 			}
-			if n.submit(leader, c) != nil {
+			if n.confirm(leader, c) != nil {
 				n.drop = nil
 				n.insist(c)
 				return

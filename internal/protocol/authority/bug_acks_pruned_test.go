@@ -9,7 +9,6 @@ import (
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 )
@@ -17,9 +16,6 @@ import (
 // docs/disks.md: whatever its limits, a node keeps its last 600 statements, and "a new node or client can start
 // from it alone". A rebuild insists on the last 1,024. Here the replicas have no limits, and lose their disks.
 func TestBugARebuildFromWitnessesThatKeepLessEnds(t *testing.T) {
-	if knownbug.Open(t, "F59") {
-		return
-	}
 	for _, limits := range []ledger.Limits{{}, {Bytes: 100 << 10}} { // the first is the control
 		t.Run(fmt.Sprint("bytes=", limits.Bytes), func(t *testing.T) {
 			n := newNetwork(t, 3)

@@ -12,7 +12,6 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -70,9 +69,6 @@ func slowGateCopies(n *network, c snapshot.Change) (copies int) {
 
 // Nothing fails. The gate takes a while over one change, as it does to verify a large signed zone.
 func TestBugAChangeThatTheGateTakesLongOverIsPublished(t *testing.T) {
-	if knownbug.Open(t, "F1") {
-		return
-	}
 	for _, replicas := range []int{1, 3} {
 		for _, each := range []time.Duration{25 * time.Second, 35 * time.Second} { // the first is the control
 			t.Run(fmt.Sprint(replicas, " replicas ", each), func(t *testing.T) {
@@ -91,16 +87,13 @@ func TestBugAChangeThatTheGateTakesLongOverIsPublished(t *testing.T) {
 
 // No one examination is long. Several changes are sent side by side, and wait for each other.
 func TestBugAChangeThatQueuesAtTheGateIsPublished(t *testing.T) {
-	if knownbug.Open(t, "F1") {
-		return
-	}
 	for _, count := range []int{3, 4} { // the first is the control
 		t.Run(fmt.Sprint(count, " changes"), func(t *testing.T) {
 			n := slowGateNetwork(t, 3, 9*time.Second)
 			leader := n.leader()
 			for i := range count {
 				c := slowGateChange(n, fmt.Sprint("n", i, "-"))
-				leader.Submit(c, func(err error) {
+				leader.offer(c, func(err error) {
 					if err == nil {
 						n.acked = append(n.acked, c)
 					}

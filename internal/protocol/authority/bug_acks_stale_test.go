@@ -7,7 +7,6 @@ import (
 
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/fsm"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // staleBugCheck asks a follower for what has been undone at the leader: once while it is in touch, which is the
@@ -22,11 +21,11 @@ func staleBugCheck(t *testing.T, options []func(*network), play func(n *network)
 			if n.Run(5 * time.Second); cut {
 				n.cut(away)
 			}
-			n.must(n.call(leader, func(done func(error)) { undo(leader, done) }))
+			n.must(inEffect(n.call(leader, func(done func(error)) { undo(leader, done) })))
 			n.Run(time.Minute)
 			err := n.call(away, func(done func(error)) { do(away, done) })
 			n.drop = nil
-			if n.Run(20 * time.Second); !cut && err != nil || err == nil && !holds() {
+			if n.Run(20 * time.Second); !cut && err != nil || inEffect(err) == nil && !holds() {
 				t.Errorf("the answer was %v, and the request is in effect: %v", err, holds())
 			}
 		})
@@ -34,9 +33,6 @@ func staleBugCheck(t *testing.T, options []func(*network), play func(n *network)
 }
 
 func TestBugATokenThatIsAddedAtACutOffReplicaExists(t *testing.T) {
-	if knownbug.Open(t, "F5") {
-		return
-	}
 	staleBugCheck(t, nil, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
 		token := fsm.Token{Name: "alice", Hash: [32]byte{1}}
 		return func(r *replica, done func(error)) { r.AddToken(token, done) },
@@ -46,9 +42,6 @@ func TestBugATokenThatIsAddedAtACutOffReplicaExists(t *testing.T) {
 }
 
 func TestBugAReplicaThatIsAddedAtACutOffReplicaIsListed(t *testing.T) {
-	if knownbug.Open(t, "F5") {
-		return
-	}
 	staleBugCheck(t, nil, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
 		return func(r *replica, done func(error)) { r.AddReplica("fourth", done) },
 			func(r *replica, done func(error)) { r.RemoveReplica("fourth", done) },
@@ -59,9 +52,6 @@ func TestBugAReplicaThatIsAddedAtACutOffReplicaIsListed(t *testing.T) {
 }
 
 func TestBugARosterThatIsProposedAtACutOffReplicaIsProposed(t *testing.T) {
-	if knownbug.Open(t, "F5") {
-		return
-	}
 	staleBugCheck(t, []func(*network){withRealKeys}, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
 		next := n.successor(n.keys.Authority).Roster
 		return func(r *replica, done func(error)) { r.ProposeRoster(next, done) },

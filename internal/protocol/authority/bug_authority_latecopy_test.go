@@ -9,7 +9,6 @@ import (
 
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/fsm"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -27,7 +26,7 @@ func lateCopyBugChange(key, last string) snapshot.Change {
 // They have no edits, so that the audit need not know of them.
 func lateCopyBugTraffic(n *network, r *replica, count, each int) (taken int) {
 	for i := range count {
-		r.Submit(snapshot.Change{ID: snapshot.ChangeID(fmt.Sprint(i))}, func(err error) {
+		r.offer(snapshot.Change{ID: snapshot.ChangeID(fmt.Sprint(i))}, func(err error) {
 			if err == nil {
 				taken++
 			}
@@ -44,9 +43,6 @@ func lateCopyBugTraffic(n *network, r *replica, count, each int) (taken int) {
 // A client sends a large change to a replica that is cut off and, as writeapi.Client does, to the
 // next as well. That one refuses it. The client sends it no more.
 func TestBugALargeChangeThatWasRefusedIsNotPublishedLater(t *testing.T) {
-	if knownbug.Open(t, "F3") {
-		return
-	}
 	for _, away := range []time.Duration{50 * time.Second, 70 * time.Second} { // the first is the control
 		t.Run(fmt.Sprint(away), func(t *testing.T) {
 			n := newNetwork(t, 3)
@@ -71,9 +67,6 @@ func TestBugALargeChangeThatWasRefusedIsNotPublishedLater(t *testing.T) {
 
 // The same, but the next replica acknowledges it, and the zone is busy: 1,500 changes a second.
 func TestBugALargeChangeThatWasSentOnceIsNotPublishedTwice(t *testing.T) {
-	if knownbug.Open(t, "F3") {
-		return
-	}
 	for _, others := range []int{fsm.Retention - 5000, fsm.Retention + 5000} { // the first is the control
 		t.Run(fmt.Sprint(others, " later changes"), func(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })

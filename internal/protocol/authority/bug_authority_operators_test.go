@@ -10,7 +10,6 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -28,14 +27,11 @@ func operatorBugSubmits(n *network, token *fsm.Token) bool {
 
 // A replica that is cut off has not heard of the proposal, and is asked to withdraw it.
 func TestBugAWithdrawalAtAReplicaThatIsCutOffIsNotReportedAsDone(t *testing.T) {
-	if knownbug.Open(t, "F5") {
-		return
-	}
 	n := newNetwork(t, 3, withRealKeys)
 	next, leader, away := n.successor(n.keys.Authority), n.leader(), n.followers()[0]
 	n.cut(away)
 	n.Run(10 * time.Second)
-	n.must(n.call(leader, func(done func(error)) { leader.ProposeRoster(next.Roster, done) }))
+	n.must(inEffect(n.call(leader, func(done func(error)) { leader.ProposeRoster(next.Roster, done) })))
 	err := n.call(away, func(done func(error)) { away.ProposeRoster(nil, done) })
 	n.drop = nil
 	n.recovers()
@@ -54,16 +50,13 @@ func TestBugAWithdrawalAtAReplicaThatIsCutOffIsNotReportedAsDone(t *testing.T) {
 
 // A replica that is cut off has not heard of a newcomer, and is asked to remove it.
 func TestBugARemovalAtAReplicaThatIsCutOffIsNotReportedAsDone(t *testing.T) {
-	if knownbug.Open(t, "F5") {
-		return
-	}
 	n := newNetwork(t, 3)
 	leader, away, fresh := n.leader(), n.followers()[0], n.newReplica()
 	n.cut(away)
 	n.config.Replicas = append(slices.Clone(n.config.Replicas), fresh.peer)
 	n.start(fresh)
 	address := string(fresh.peer[1:])
-	n.must(n.call(leader, func(done func(error)) { leader.AddReplica(address, done) }))
+	n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddReplica(address, done) })))
 	n.Run(10 * time.Second)
 	err := n.call(away, func(done func(error)) { away.RemoveReplica(address, done) })
 	n.drop = nil
@@ -76,16 +69,13 @@ func TestBugARemovalAtAReplicaThatIsCutOffIsNotReportedAsDone(t *testing.T) {
 // A replica is cut off while two tokens are added. It is asked to revoke the second just as it
 // comes back, and takes the first one's entry for its own.
 func TestBugARevocationAtAReplicaThatIsCatchingUpTakesEffect(t *testing.T) {
-	if knownbug.Open(t, "F5") {
-		return
-	}
 	n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })
 	leader, away := n.leader(), n.followers()[0]
 	leaked := fsm.Token{Name: "alice", Hash: [32]byte{1}}
 	n.cut(away)
-	n.must(n.call(leader, func(done func(error)) { leader.AddToken(fsm.Token{Name: "bob", Hash: [32]byte{2}}, done) }))
+	n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddToken(fsm.Token{Name: "bob", Hash: [32]byte{2}}, done) })))
 	n.Run(5 * time.Minute) // more entries than the leader sends at once
-	n.must(n.call(leader, func(done func(error)) { leader.AddToken(leaked, done) }))
+	n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddToken(leaked, done) })))
 	n.Run(5 * time.Second)
 	n.drop = nil
 	err := n.call(away, func(done func(error)) { away.RevokeToken("alice", done) })
@@ -99,9 +89,6 @@ func TestBugARevocationAtAReplicaThatIsCatchingUpTakesEffect(t *testing.T) {
 
 // As in TestAnOldDiskLosesNothingWhileTheOtherHoldersAreSilent, but for a revocation.
 func TestBugARevocationOutlastsOneOldDisk(t *testing.T) {
-	if knownbug.Open(t, "F6") {
-		return
-	}
 	for _, rolledBack := range []bool{false, true} { // the first is the control
 		t.Run(fmt.Sprint("rolled back ", rolledBack), func(t *testing.T) {
 			n := newNetwork(t, 3)
@@ -130,9 +117,6 @@ func TestBugARevocationOutlastsOneOldDisk(t *testing.T) {
 
 // The withdrawal reaches the leader a moment before the tick at which the handover is due.
 func TestBugARosterThatWasWithdrawnDoesNotTakeOffice(t *testing.T) {
-	if knownbug.Open(t, "F5") {
-		return
-	}
 	for _, phase := range []time.Duration{500 * time.Millisecond, 995 * time.Millisecond} { // the first is the control
 		t.Run(fmt.Sprint(phase), func(t *testing.T) {
 			// A run without the withdrawal tells when the handover is issued.

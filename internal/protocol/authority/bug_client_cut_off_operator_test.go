@@ -7,14 +7,10 @@ import (
 
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/fsm"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // "halden roster withdraw" reaches a replica that has been cut off since before the proposal.
 func TestBugACutOffReplicaConfirmsAWithdrawal(t *testing.T) {
-	if knownbug.Open(t, "F5") {
-		return
-	}
 	for name, cutOff := range map[string]bool{"control: in touch": false, "cut off": true} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 3, withRealKeys)
@@ -22,10 +18,10 @@ func TestBugACutOffReplicaConfirmsAWithdrawal(t *testing.T) {
 			if cutOff {
 				n.cut(asked)
 			}
-			n.must(n.call(leader, func(done func(error)) { leader.ProposeRoster(next.Roster, done) }))
+			n.must(inEffect(n.call(leader, func(done func(error)) { leader.ProposeRoster(next.Roster, done) })))
 			n.Run(2 * time.Second)
 			for _, i := range []int{0, 1, 3} {
-				n.must(n.approve(leader, i, i, next.Roster))
+				n.must(inEffect(n.approve(leader, i, i, next.Roster)))
 			}
 			n.Run(time.Minute)
 
@@ -47,9 +43,6 @@ func TestBugACutOffReplicaConfirmsAWithdrawal(t *testing.T) {
 // A token's secret is replaced while one replica is cut off. Then the new secret leaks too,
 // and the operator revokes it at that replica, just as it comes back.
 func TestBugARevocationIsConfirmedAndTheTokenStays(t *testing.T) {
-	if knownbug.Open(t, "F5") {
-		return
-	}
 	for name, cutOff := range map[string]bool{"control: in touch": false, "cut off": true} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })
@@ -59,11 +52,11 @@ func TestBugARevocationIsConfirmedAndTheTokenStays(t *testing.T) {
 			if cutOff {
 				n.cut(asked)
 			}
-			n.must(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) }))
+			n.must(inEffect(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) })))
 			for range 10 {
 				n.must(n.submit(leader, n.change("a")))
 			}
-			n.must(n.call(leader, func(done func(error)) { leader.AddToken(second, done) }))
+			n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddToken(second, done) })))
 			n.Run(time.Second)
 
 			if err := n.call(asked, func(done func(error)) { asked.RevokeToken("alice", done); n.drop = nil }); errors.Is(err, authority.ErrUnavailable) {

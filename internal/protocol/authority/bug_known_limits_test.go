@@ -176,9 +176,6 @@ func TestBugAnHonestEquivocationStopsTheLogForGood(t *testing.T) {
 
 // Promise 3 excepts two old disks, and a sole replica's. The change has been acknowledged.
 func TestBugOldDisksLoseAnAcknowledgedChange(t *testing.T) {
-	if knownbug.Open(t, "F13") {
-		return
-	}
 	for _, c := range []struct{ replicas, old int }{{3, 1}, {3, 2}, {1, 1}} {
 		t.Run(fmt.Sprint(c.old, " of ", c.replicas), func(t *testing.T) {
 			n := newNetwork(t, c.replicas)
@@ -187,7 +184,7 @@ func TestBugOldDisksLoseAnAcknowledgedChange(t *testing.T) {
 			for _, r := range n.replicas[:c.old] {
 				disks = append(disks, r.disk.Clone())
 			}
-			n.must(n.submit(n.leader(), n.change("a")))
+			n.must(n.confirm(n.leader(), n.change("a")))
 			n.kill(n.replicas...)
 			for i, old := range disks {
 				n.replicas[i].disk = old

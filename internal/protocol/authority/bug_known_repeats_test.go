@@ -6,15 +6,11 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority/fsm"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // A submitter whose answer was lost sends its change again, with the same key. Meanwhile
 // another has replaced the same record, and the zone has had the changes of under a minute.
 func TestBugARepeatIsPublishedTwiceInABusyZone(t *testing.T) {
-	if knownbug.Open(t, "F4") {
-		return
-	}
 	for _, others := range []int{1000, fsm.Retention + 2000} {
 		t.Run(fmt.Sprint("after ", others, " others"), func(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })
@@ -27,7 +23,7 @@ func TestBugARepeatIsPublishedTwiceInABusyZone(t *testing.T) {
 				for ; sent < others && waiting < 200; sent++ {
 					c := parseChange(fmt.Sprint("other-", sent), fmt.Sprintf("replace n%d.test. 60 A 192.0.2.1\n", sent%500))
 					waiting++
-					leader.Submit(c, func(err error) {
+					leader.offer(c, func(err error) {
 						if waiting--; err == nil {
 							n.acked = append(n.acked, c)
 						} else {

@@ -7,15 +7,11 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/fsm"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // An operator's order may fail. One that is confirmed must have been carried out, and must stay so.
 
 func TestBugARevocationIsLostWithOneOldDisk(t *testing.T) {
-	if knownbug.Open(t, "F6") {
-		return
-	}
 	for _, rolledBack := range []bool{false, true} {
 		t.Run(fmt.Sprint("rolled back ", rolledBack), func(t *testing.T) {
 			n := newNetwork(t, 3)
@@ -50,9 +46,6 @@ func TestBugARevocationIsLostWithOneOldDisk(t *testing.T) {
 }
 
 func TestBugARevocationIsConfirmedByAnEarlierOne(t *testing.T) {
-	if knownbug.Open(t, "F5") {
-		return
-	}
 	for _, cut := range []bool{false, true} {
 		t.Run(fmt.Sprint("cut off ", cut), func(t *testing.T) {
 			n := newNetwork(t, 3)
@@ -62,7 +55,7 @@ func TestBugARevocationIsConfirmedByAnEarlierOne(t *testing.T) {
 			if cut {
 				n.cut(behind)
 			}
-			n.must(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) }))
+			n.must(inEffect(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) })))
 			for i := range 60 { // so that catching up takes more than one message
 				var names []string
 				for j := range 50 {
@@ -70,7 +63,7 @@ func TestBugARevocationIsConfirmedByAnEarlierOne(t *testing.T) {
 				}
 				n.commit(leader, n.change(names...))
 			}
-			n.must(n.call(leader, func(done func(error)) { leader.AddToken(second, done) }))
+			n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddToken(second, done) })))
 			n.Run(100 * time.Millisecond)
 
 			err := n.call(behind, func(done func(error)) { behind.RevokeToken("alice", done); n.drop = nil })
@@ -83,9 +76,6 @@ func TestBugARevocationIsConfirmedByAnEarlierOne(t *testing.T) {
 }
 
 func TestBugALaggingReplicaConfirmsAWithdrawal(t *testing.T) {
-	if knownbug.Open(t, "F5") {
-		return
-	}
 	for _, cut := range []bool{false, true} {
 		t.Run(fmt.Sprint("cut off ", cut), func(t *testing.T) {
 			n := newNetwork(t, 3, withRealKeys)
@@ -96,7 +86,7 @@ func TestBugALaggingReplicaConfirmsAWithdrawal(t *testing.T) {
 			if cut {
 				n.cut(behind)
 			}
-			n.must(propose(leader, next))
+			n.must(inEffect(propose(leader, next)))
 			n.Run(10 * time.Second)
 
 			err := propose(behind, nil)
@@ -110,9 +100,6 @@ func TestBugALaggingReplicaConfirmsAWithdrawal(t *testing.T) {
 }
 
 func TestBugACutOffReplicaConfirmsARemoval(t *testing.T) {
-	if knownbug.Open(t, "F5") {
-		return
-	}
 	const newcomer = "192.0.2.9:7400"
 	for _, cut := range []bool{false, true} {
 		t.Run(fmt.Sprint("cut off ", cut), func(t *testing.T) {
@@ -121,7 +108,7 @@ func TestBugACutOffReplicaConfirmsARemoval(t *testing.T) {
 			if cut {
 				n.cut(behind)
 			}
-			n.must(n.call(leader, func(done func(error)) { leader.AddReplica(newcomer, done) }))
+			n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddReplica(newcomer, done) })))
 			n.Run(10 * time.Second)
 
 			err := n.call(behind, func(done func(error)) { behind.RemoveReplica(newcomer, done) })
@@ -139,16 +126,13 @@ func TestBugACutOffReplicaConfirmsARemoval(t *testing.T) {
 // A leader that wakes from a pause knows nothing of what its successor has done. With
 // sure, a token that it lacks gets 401; and the same two facts turn a missing receipt into 404.
 func TestBugAWokenLeaderIsSureOfWhatItLacks(t *testing.T) {
-	if knownbug.Open(t, "F20") {
-		return
-	}
 	n := newNetwork(t, 3)
 	old, token := n.leader(), fsm.Token{Name: "alice", Hash: [32]byte{1}}
 	n.publishes(2, 5*time.Second)
 	old.paused = true
 	n.publishes(3, 10*time.Second)
 	leader := n.leader()
-	n.must(n.call(leader, func(done func(error)) { leader.AddToken(token, done) }))
+	n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddToken(token, done) })))
 	n.publishes(20, 30*time.Second)
 
 	// A request that waited in its socket is answered before the replica's next step.
@@ -160,9 +144,6 @@ func TestBugAWokenLeaderIsSureOfWhatItLacks(t *testing.T) {
 }
 
 func TestBugACutOffReplicaGoesOnServing(t *testing.T) {
-	if knownbug.Open(t, "F20") {
-		return
-	}
 	n := newNetwork(t, 3)
 	behind := n.followers()[0]
 	n.cut(behind)

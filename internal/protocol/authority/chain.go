@@ -101,13 +101,23 @@ func (r application) Apply(data []byte) {
 		// Going on would leave this replica with another state than the rest.
 		panic("the replicated log was written by a newer release of halden: " + err.Error())
 	}
+	if q := r.byEntry[string(data)]; q != nil {
+		q.applied = true
+	}
+	last := r.state.Last()
 	released := r.state.Apply(entry)
+	for _, receipt := range r.state.Evict() {
+		r.memory.noteReceipt(receipt)
+	}
 	switch e := entry.(type) {
 	case *fsm.SetToken:
 		r.choresAt = time.Time{}
 	case *fsm.Adopt:
-		r.pending, r.matched = nil, 0
+		if r.pending, r.matched = nil, 0; e.Number > last+1 {
+			r.memory.startOver(e.Number - 1)
+		}
 	case *fsm.Refuse:
+		r.memory.noteRefusal(e)
 		r.noteChange() // it has cost the gate and Raft as much as one that was taken
 	case *fsm.Change:
 		if r.noteChange(); e.Stored.Size > 0 {
@@ -134,6 +144,7 @@ func (r application) Restore(state []byte) error {
 	if err == nil {
 		r.state, r.pending, r.matched = a, nil, 0
 		r.bearers.Store(nil)
+		r.memory.startOver(a.Evicted())
 	}
 	return err
 }
@@ -332,31 +343,5 @@ func (r *Replica) onCertificate(from core.Peer, data []byte) {
 	} else {
 		r.known, r.shown = c.Number, c.Checkpoint
 		r.catchup.Reach(c.Number, from)
-	}
-}
-
-// judgeServing decides whether the ledger is recent enough to answer clients.
-func (r *Replica) judgeServing() {
-	r.published.Store(r.known)
-	// A replica that was removed hears of nothing new, and would not know that it lags.
-	if r.head.Number+cosign.Window < r.known || !slices.Contains(r.replicas(), r.env.Self) {
-		r.serving.Store(false)
-		r.servesFrom = nil
-		return
-	}
-	if !r.log.CaughtUp() || r.log.Doubt() {
-		return
-	}
-	if r.servesFrom == nil {
-		// A certificate in the replicated state may have been served by the leader. The mark
-		// is set once, because on a busy log there is always one more.
-		mark := max(r.head.Number, r.known)
-		for s := r.state.Statement(mark + 1); s != nil && s.Certificate != nil; s = r.state.Statement(mark + 1) {
-			mark++
-		}
-		r.servesFrom = &mark
-	}
-	if r.head.Number >= *r.servesFrom {
-		r.serving.Store(true)
 	}
 }

@@ -197,7 +197,7 @@ func TestAFullBacklogSaysSo(t *testing.T) {
 	for i := 0; ; i++ {
 		c := snapshot.Change{ID: snapshot.ChangeID(fmt.Sprint(i))}
 		var err error
-		n.replicas[0].Submit(c, func(outcome error) { err = outcome })
+		n.replicas[0].offer(c, func(outcome error) { err = outcome })
 		if i%100 == 0 {
 			n.Wake(n.replicas[0].peer)
 		}
@@ -226,7 +226,7 @@ func TestPastTheRateSendersWaitButAShortChangeDoesNot(t *testing.T) {
 	leader, told := n.leader(), 0
 	for i := range 1500 {
 		c := n.change(fmt.Sprint("a", i))
-		leader.Submit(c, func(err error) {
+		leader.offer(c, func(err error) {
 			if errors.Is(err, authority.ErrBusy) {
 				told++
 			} else if err == nil {

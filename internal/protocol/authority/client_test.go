@@ -9,6 +9,7 @@ import (
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -28,17 +29,48 @@ func (n *network) call(r *replica, start func(done func(error))) error {
 	return outcomes[0]
 }
 
+// submit returns once a change is waiting in the replicated log. That confirms nothing, but
+// while the replicas' disks last it must be published, and the audit holds the authority to that.
 func (n *network) submit(r *replica, c snapshot.Change) error {
 	n.t.Helper()
-	err := n.call(r, func(done func(error)) { r.Submit(c, done) })
+	return n.expect(c, n.call(r, func(done func(error)) { r.offer(c, done) }))
+}
+
+// confirm returns once a change is published, which must then hold whatever is lost.
+func (n *network) confirm(r *replica, c snapshot.Change) error {
+	n.t.Helper()
+	return n.expect(c, n.call(r, func(done func(error)) { r.Submit(c, done) }))
+}
+
+// offer is like Submit, but calls done without an error as soon as the change is waiting.
+func (r *replica) offer(c snapshot.Change, done func(error)) {
+	s := testnet.Must(authority.NewSubmission(core.Work{}, c, false))
+	s.Early = true
+	r.Take(s, func(err error) {
+		if err == authority.ErrPending {
+			err = nil
+		}
+		done(err)
+	})
+}
+
+func (n *network) expect(c snapshot.Change, err error) error {
 	if err == nil && !slices.ContainsFunc(n.acked, func(old snapshot.Change) bool { return old.ID == c.ID }) {
 		n.acked = append(n.acked, c)
 	}
 	return err
 }
 
+// inEffect is the outcome of an order for a test that has a replica away, and so cannot have it safe.
+func inEffect(err error) error {
+	if err == authority.ErrNotSafe {
+		return nil
+	}
+	return err
+}
+
 // commit submits a change, and holds the authority to it as soon as a majority have
-// it. That is sooner than it is acknowledged, and so asks more of what follows.
+// it, whatever the answer.
 func (n *network) commit(r *replica, c snapshot.Change) {
 	n.t.Helper()
 	r.Submit(c, func(error) {})

@@ -28,7 +28,7 @@ const (
 
 // fitness says how well this replica could lead.
 func (r *Replica) fitness() wire.Fitness {
-	return wire.Fitness{Able: r.inability() == "", Head: r.head.Number, Answers: r.poll.answers(), History: r.history()}
+	return wire.Fitness{Able: r.inability() == "", Head: r.head.Number, Answers: r.poll.answers(), History: r.history(), Lacking: !r.blobs.complete}
 }
 
 // inability says why this replica should not lead, if there is a reason.
@@ -44,7 +44,7 @@ func (r *Replica) inability() string {
 		return "it lacks the authority's new key"
 	case r.keyFor(r.head.Roster).failure != nil || r.peeked != nil && r.keyFor(r.peeked).failure != nil:
 		return "its ssh-agent does not sign"
-	case !r.log.CaughtUp() || r.head.Number+cosign.Window < r.known:
+	case !r.log.CaughtUp() || r.head.Number+cosign.Window < r.known || !r.remembers():
 		return "it is catching up"
 	case r.blobs.lacking:
 		return "it is fetching a large change"

@@ -84,22 +84,18 @@ func (r *Replica) knowsProposal() error {
 
 // ProposeRoster puts next up for the operators' approval, in place of any other
 // proposal. It must come from [cosign.Roster.ParseSuccessor]. With nil, it only
-// withdraws the proposal. done is called as for [Replica.Submit].
+// withdraws the proposal. It is an [order].
 func (r *Replica) ProposeRoster(next *cosign.Roster, done func(error)) {
 	present := r.head.Roster
-	e := &fsm.Proposed{Revision: r.state.Revision, From: present.ID()}
-	var file []byte
+	e, o := fsm.Proposed{From: present.ID()}, order{cancels: next == nil}
 	switch {
 	case !r.Serving():
 		done(errCatchingUp)
 		return
-	case next != nil && next.ID() == present.ID():
+	case next == nil:
+	case next.ID() == present.ID():
 		done(nil)
 		return
-	case r.top().Roster.ID() != present.ID():
-		done(fmt.Errorf("%w: the handover has been issued, and cannot be taken back", ErrConflict))
-		return
-	case next == nil:
 	case next.Origin != present.Origin || next.Generation != present.Generation+1:
 		done(fmt.Errorf("%w: the next roster must be generation %d of %s", ErrInvalid, present.Generation+1, present.Origin))
 		return
@@ -107,27 +103,52 @@ func (r *Replica) ProposeRoster(next *cosign.Roster, done func(error)) {
 		done(fmt.Errorf("%w: the roster names a new key for the authority: first restart each replica with it in authority.key.next", ErrInvalid))
 		return
 	default:
-		file = next.Bytes()
-		e.Roster, e.File = next.ID(), cosign.DigestOf(file)
+		o.file = next.Bytes()
+		e.Roster, e.File = next.ID(), cosign.DigestOf(o.file)
 	}
-	r.request(e, e.File, file, func() error {
-		if p := r.state.Proposed; p == nil && next == nil || p != nil && p.Roster == e.Roster {
-			return nil
+	o.entry = func(revision uint64) fsm.Entry {
+		e.Revision = revision
+		return &e
+	}
+	o.judge = func() error {
+		switch p := r.state.Proposed; {
+		case r.head.Roster.ID() != present.ID() || r.handoverIssued():
+			return fmt.Errorf("%w: the handover has been issued, and cannot be taken back", ErrConflict)
+		case r.head.Number < r.state.Released:
+			return errCatchingUp // one of those statements may be the handover
+		default:
+			return waitUntil(p == nil && next == nil || p != nil && p.Roster == e.Roster)
 		}
-		return r.overtaken(e.Revision)
-	}, done)
+	}
+	r.order(o, done)
 }
 
-// overtaken is the outcome of an operator's request that has not taken effect.
-func (r *Replica) overtaken(revision uint64) error {
-	if r.state.Revision != revision {
-		return fmt.Errorf("%w: another request came between", ErrUnavailable)
+// handoverIssued reports whether a committed statement hands the log over from the roster in office.
+func (r *Replica) handoverIssued() bool {
+	return slices.ContainsFunc(r.state.Open, func(s *fsm.Statement) bool {
+		parsed, err := cosign.ParseStatement(s.Bytes)
+		return err == nil && parsed.Handover != nil && parsed.Roster == r.head.Roster.ID()
+	})
+}
+
+// A leader's log has either a handover or an entry that takes its roster back, never both:
+// whichever it proposes first keeps the other out.
+
+func (r *Replica) handingOver() bool {
+	return r.handoverIssued() || slices.ContainsFunc(r.leading.drafts, func(d draft) bool { return d.tip.Statement.Handover != nil })
+}
+
+func (r *Replica) withdrawing() bool {
+	for _, e := range r.leading.forwarded {
+		if _, ok := e.(*fsm.Proposed); ok {
+			return true
+		}
 	}
-	return errWaiting
+	return false
 }
 
 // Approve records an operator's signature of [cosign.ApprovalMessage] for the
-// proposed roster. done is called as for [Replica.Submit].
+// proposed roster. It is an [order].
 func (r *Replica) Approve(witness string, signature cosign.Signature, done func(error)) {
 	present := r.head.Roster
 	i, listed := present.Index(witness)
@@ -149,15 +170,17 @@ func (r *Replica) Approve(witness string, signature cosign.Signature, done func(
 		done(fmt.Errorf("%w: that is not %s's approval of the roster that is proposed", ErrInvalid, witness))
 		return
 	}
-	r.request(e, cosign.Digest{}, nil, func() error {
+	r.order(order{anyRevision: true, entry: func(uint64) fsm.Entry { return e }, judge: func() error {
 		switch p := r.state.Proposed; {
-		case r.head.Roster.ID() == e.Roster || p != nil && p.Roster == e.Roster && r.state.Approved(i):
+		case r.head.Roster.ID() == e.Roster:
 			return nil
-		case p == nil || p.Roster != e.Roster:
-			return fmt.Errorf("%w: that roster is no longer proposed", ErrConflict)
+		case p != nil && p.Roster == e.Roster:
+			return waitUntil(r.state.Approved(i))
+		case r.head.Number < r.state.Released:
+			return errCatchingUp // one of those statements may be the handover
 		}
-		return errWaiting
-	}, done)
+		return fmt.Errorf("%w: that roster is no longer proposed", ErrConflict)
+	}}, done)
 }
 
 // tendRosters follows the replicated state's proposal, so that new witnesses can connect and catch up.
@@ -235,7 +258,7 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 	if r.head.Number == 0 {
 		return nil, nil // a statement has one batch, and the first one's is the zone
 	}
-	if r.next == nil || !r.approved() || !r.sender().Kept(r.state.Proposed.File) || !r.nextIsReady() || r.keyFor(r.next) == nil {
+	if r.next == nil || !r.approved() || r.withdrawing() || !r.sender().Kept(r.state.Proposed.File) || !r.nextIsReady() || r.keyFor(r.next) == nil {
 		return nil, nil
 	}
 	if r.next.Authority != r.head.Roster.Authority {

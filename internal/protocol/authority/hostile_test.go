@@ -42,7 +42,7 @@ func TestRefusedChangesCountTowardsTheRate(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader, refused := n.leader(), 0
 	for i := range 10_000 { // in one second
-		leader.Submit(parseChange(fmt.Sprint(i), "add outside. 60 TXT x"), func(err error) {
+		leader.offer(parseChange(fmt.Sprint(i), "add outside. 60 TXT x"), func(err error) {
 			if errors.Is(err, authority.ErrInvalid) {
 				refused++
 			}
@@ -76,11 +76,11 @@ func TestAReplicaThatWasLongAwayDoesNotMakeAChangeAgain(t *testing.T) {
 	n.Wake(away.peer)
 	n.must(n.submit(leader, large))
 	n.awaitPublished(large, 10*time.Second)
-	for i := 0; n.numberOf(large) != 0; n.Run(10 * time.Millisecond) {
+	for i := 0; leader.StateRemembers(large.ID); n.Run(10 * time.Millisecond) {
 		for range 19 {
 			i++
 			c := parseChange(fmt.Sprint("s", i), fmt.Sprintf("replace s%d.test. 60 TXT x", i%5000))
-			leader.Submit(c, func(err error) {
+			leader.offer(c, func(err error) {
 				if err == nil {
 					n.acked = append(n.acked, c)
 				}

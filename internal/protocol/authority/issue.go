@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/store/ledger"
 )
@@ -158,10 +159,14 @@ func (r *Replica) releasable() uint64 {
 // committed yet: if a statement is ever committed, so are the entries before it.
 func (r *Replica) queue() fsm.Queue {
 	var taken [][]*fsm.Change
+	top := r.top()
 	for _, d := range r.leading.drafts {
-		taken = append(taken, d.changes)
+		taken, top = append(taken, d.changes), d.tip
 	}
-	return fsm.Queue{Changes: r.state.Foresee(r.leading.proposed), Load: r.blobs.get}.Without(taken...)
+	q := fsm.Queue{Changes: r.state.Foresee(r.leading.proposed), Load: r.blobs.get}.Without(taken...)
+	// The gate has verified the zone after each change, and no other that their order could give.
+	q.InOrder = !r.config.Policy.Off && (top.Number < r.state.Last() || zone.SealsOf(top.Snapshot).Any() || q.Signs())
+	return q
 }
 
 // loadZone reads the first zone, if the log may still have to begin.

@@ -14,9 +14,11 @@ import (
 // gated is a leader as its gate sees it.
 type gated struct{ *Replica }
 
+// Ahead keeps the gate closed while the log may lack statements, or the memory changes. It would
+// judge by another zone than the published one, or take a change for the second time.
 func (r gated) Ahead() (*snapshot.Snapshot, []*fsm.Change) {
 	changes := r.state.Foresee(r.leading.proposed)
-	if r.extendChain(); r.top().Number != r.state.Last() || r.leading.adopting != 0 {
+	if r.extendChain(); r.top().Number != r.state.Last() || r.leading.adopting != 0 || r.matched < r.head.Number || r.log.Doubt() || !r.remembers() {
 		return nil, changes
 	}
 	return r.top().Snapshot, changes
@@ -25,6 +27,11 @@ func (r gated) Ahead() (*snapshot.Snapshot, []*fsm.Change) {
 func (r gated) Data(c *fsm.Change) []byte { return fsm.Queue{Load: r.blobs.get}.Data(c) }
 
 func (r gated) State() *fsm.State { return r.state }
+
+func (r gated) Decided(c *fsm.Change) bool {
+	_, _, known := r.receipt(c.ID)
+	return known || r.refusal(c) != ""
+}
 
 func (r gated) Propose(e fsm.Entry) bool {
 	if !r.log.Propose(fsm.Encode(e), false) {
@@ -53,7 +60,7 @@ func (r *Replica) checkDraft(top, tip *ledger.Tip, changes []*fsm.Change) error 
 	for i := 0; err != nil && s != nil && s.Check() == nil && i < len(changes); i++ {
 		c := changes[i]
 		if s, _ = r.env.Work.Apply(s, gated{r}.Data(c)); s != nil && s.Check() != nil && r.propose(&fsm.Abandon{Seq: c.Seq}) {
-			r.env.Log.Error("an acknowledged change is dropped, because it is wrong without one that was lost with the replicas' disks", "id", hex.EncodeToString(c.ID[:]), "reason", s.Check())
+			r.env.Log.Error("a waiting change is dropped, because it is wrong without one that was lost with the replicas' disks", "id", hex.EncodeToString(c.ID[:]), "reason", s.Check())
 		}
 	}
 	return err

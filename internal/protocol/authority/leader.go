@@ -12,15 +12,16 @@ import (
 // leaderState is what a leader knows beyond the replicated state. It ends with its term.
 type leaderState struct {
 	pace
-	term      uint64               // in which it was elected
-	inherited uint64               // the last statement that an earlier leader issued
-	forwarded map[cosign.Hash]bool // entries that it has proposed for others, and not yet applied
-	proposed  []*fsm.Change        // the changes in its log that are not applied yet, in order
-	gate      *gate.Gate           // judges changes before they are proposed
+	term      uint64                    // in which it was elected
+	inherited uint64                    // the last statement that an earlier leader issued
+	forwarded map[cosign.Hash]fsm.Entry // entries that it has proposed for others, and not yet applied
+	proposed  []*fsm.Change             // the changes in its log that are not applied yet, in order
+	gate      *gate.Gate                // judges changes before they are proposed
 	issuer
 	sender   *stream.Sender // see [Replica.sender]
 	inquiry  *inquiry       // nil unless its log is in doubt
 	adopting uint64         // the last number that it has proposed to adopt, until that is applied
+	depth    depth          // how far back it can adopt
 	transferTimers
 	complainAt time.Time // no problem is logged before this
 }
@@ -41,7 +42,7 @@ func (r *Replica) noteRole() {
 	}
 	if changes, ready := r.inheritance(); ready {
 		r.env.Log.Info("this replica leads", "term", r.log.Term())
-		r.leading = &leaderState{term: r.log.Term(), inherited: r.state.Last(), proposed: changes, forwarded: map[cosign.Hash]bool{}}
+		r.leading = &leaderState{term: r.log.Term(), inherited: r.state.Last(), proposed: changes, forwarded: map[cosign.Hash]fsm.Entry{}}
 		r.leading.gate = gate.New(r.env, r.config.FS, gated{r}, r.config.Policy)
 		r.directory.Lead(true)
 		r.root.Lead(true)

@@ -42,7 +42,7 @@ func TestWitnessesOfTheLastVersionDoNotHoldChangesUp(t *testing.T) {
 	n.submitBurst(leader)
 	for i := range 120 { // four changes a second
 		c, began := n.change("b", fmt.Sprint("c", i)), n.Now()
-		leader.Submit(c, func(err error) {
+		leader.offer(c, func(err error) {
 			if err == nil {
 				n.acked = append(n.acked, c)
 			} else if i > 40 {
@@ -93,7 +93,7 @@ func TestCloseTicksDoNotMakeAStreamSeemBehind(t *testing.T) {
 	for i := range 100 {
 		c := n.change(fmt.Sprint("a", i), fmt.Sprint("b", i))
 		n.acked = append(n.acked, c)
-		leader.Submit(c, func(err error) {
+		leader.offer(c, func(err error) {
 			if err != nil {
 				t.Errorf("change %d: %v", i, err)
 			}
@@ -126,7 +126,7 @@ func TestRidersAndLateSegmentsKeepTheOrderOfEachName(t *testing.T) {
 			c = parseChange(fmt.Sprint("short-", i), fmt.Sprintf("replace %s.test. 60 TXT \"%d\"\n", name, i))
 		}
 		refused := false
-		if leader.Submit(c, func(err error) { refused = err != nil }); !refused {
+		if leader.offer(c, func(err error) { refused = err != nil }); !refused {
 			n.acked = append(n.acked, c)
 		}
 		n.Wake(leader.peer)
@@ -160,7 +160,7 @@ func TestShortChangesOnASlowStreamDoNotKeepLongOnesOut(t *testing.T) {
 			c = n.change(fmt.Sprint("b", i), fmt.Sprint("c", i))
 		}
 		n.acked = append(n.acked, c)
-		leader.Submit(c, func(err error) {
+		leader.offer(c, func(err error) {
 			if err != nil {
 				t.Errorf("after %d s: %v", i/250, err)
 			}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/consensus"
 	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
@@ -60,22 +59,51 @@ func (r *Replica) Replicas() []ReplicaInfo {
 }
 
 // AddReplica lets the replica at address join. It gets a vote once it is running
-// and has caught up. done is called as for [Replica.Submit].
+// and has caught up. It is an [order].
 func (r *Replica) AddReplica(address string, done func(error)) {
-	peer, list := core.Replica(address), r.replicas()
-	switch {
-	case address == "" || len(peer) > wire.MaxName:
+	peer := core.Replica(address)
+	if address == "" || len(peer) > wire.MaxName {
 		done(fmt.Errorf("%w: an address has 1 to %d bytes", ErrInvalid, wire.MaxName-1))
-	case len(list) >= fsm.MaxReplicas && !slices.Contains(list, peer):
-		done(fmt.Errorf("%w: there can be at most %d replicas", ErrInvalid, fsm.MaxReplicas))
-	default:
-		r.setReplicas(append(slices.Clone(list), peer), peer, true, done)
+		return
 	}
+	r.order(order{
+		alone: len(r.voters()) == 1,
+		judge: func() error {
+			listed := slices.Contains(r.replicas(), peer)
+			if !listed && len(r.replicas()) >= fsm.MaxReplicas {
+				return fmt.Errorf("%w: there can be at most %d replicas", ErrInvalid, fsm.MaxReplicas)
+			}
+			return waitUntil(listed)
+		},
+		entry: func(revision uint64) fsm.Entry {
+			return &fsm.SetReplicas{Revision: revision, Replicas: append(slices.Clone(r.replicas()), peer)}
+		},
+	}, done)
 }
 
 // RemoveReplica takes the replica at address out of the authority, unless the
-// rest could not go on without it. done is called as for [Replica.Submit].
+// rest could not go on without it. It is an [order].
 func (r *Replica) RemoveReplica(address string, done func(error)) {
+	peer, checked := core.Replica(address), false
+	r.order(order{
+		cancels: true,
+		judge: func() error {
+			listed := slices.Contains(r.replicas(), peer)
+			if listed && !checked { // only before the entry is sent, since a refusal is final
+				checked = true
+				if err := r.canSpare(address); err != nil {
+					return err
+				}
+			}
+			return waitUntil(!listed)
+		},
+		entry: func(revision uint64) fsm.Entry {
+			return &fsm.SetReplicas{Revision: revision, Replicas: slices.DeleteFunc(slices.Clone(r.replicas()), func(p core.Peer) bool { return p == peer })}
+		},
+	}, done)
+}
+
+func (r *Replica) canSpare(address string) error {
 	voters, inTouch := 0, 0
 	for _, s := range r.Replicas() {
 		if s.Address != address && s.Voter {
@@ -84,28 +112,8 @@ func (r *Replica) RemoveReplica(address string, done func(error)) {
 			}
 		}
 	}
-	peer := core.Replica(address)
-	if r.Serving() && inTouch <= voters/2 && slices.Contains(r.replicas(), peer) {
-		done(fmt.Errorf("%w: of the other replicas that vote, %d of %d are in touch, which is no majority", ErrConflict, inTouch, voters))
-		return
+	if inTouch <= voters/2 {
+		return fmt.Errorf("%w: of the other replicas that vote, %d of %d are in touch, which is no majority", ErrConflict, inTouch, voters)
 	}
-	if err := r.checkHistoryStays(peer); err != nil {
-		done(err)
-		return
-	}
-	r.setReplicas(slices.DeleteFunc(slices.Clone(r.replicas()), func(p core.Peer) bool { return p == peer }), peer, false, done)
-}
-
-func (r *Replica) setReplicas(list []core.Peer, peer core.Peer, listed bool, done func(error)) {
-	if !r.Serving() {
-		done(errCatchingUp)
-		return
-	}
-	e := &fsm.SetReplicas{Revision: r.state.Revision, Replicas: list}
-	r.request(e, cosign.Digest{}, nil, func() error {
-		if slices.Contains(r.replicas(), peer) == listed {
-			return nil
-		}
-		return r.overtaken(e.Revision)
-	}, done)
+	return r.checkHistoryStays(core.Replica(address))
 }

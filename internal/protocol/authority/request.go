@@ -28,14 +28,10 @@ var (
 
 const (
 	maxRequests    = 2 * maxBacklogChanges
-	maxRepeats     = 64 // of one request
-	requestTimeout = 3 * time.Second
+	maxRepeats     = 64              // of one request
+	requestTimeout = 4 * time.Second // a change waits for up to a second for its tick, and is then due in three
 	// copyPerByte is the time that a large request gets to reach the other replicas.
 	copyPerByte = 30 * time.Microsecond
-	// maxAway is how long a request outlasts its replica's being cut off, paused or behind. In
-	// twice that time, the others can publish a copy of a change and then forget it. This one
-	// would have it made again.
-	maxAway = fsm.Retention * time.Second / maxRate / 2
 
 	// A look at the requests is followed by a millisecond without one for every so many that
 	// still wait. Each new one, and each that is due to be sent again, calls for a look at
@@ -46,9 +42,9 @@ const (
 // inbox is the requests that wait. There may be thousands, and the replica steps
 // for every packet, so they are looked at only when there can be news.
 type inbox struct {
-	requests []*request          // those that are not in the replicated state yet, or are large
-	entered  []*request          // the rest, which wait until that is safe; oldest first
-	byEntry  map[string]*request // all of both
+	requests []*request          // all but those in entered
+	entered  []*request          // small changes in the replicated state, which wait for their statement; oldest first
+	byEntry  map[string]*request // all of both, by [request.key]
 	storing  int                 // the bytes of their blobs
 	intake   *rate.Limiter       // see [newIntake]
 	tendAt   time.Time           // when they are next looked at, if nothing else changes
@@ -66,15 +62,21 @@ type progress struct {
 // A request is an entry that this replica wants to see in the replicated state. It is sent
 // to whoever leads until it shows up there, so a fail-over needs no special case.
 type request struct {
-	entry []byte // encoded
+	entry []byte      // encoded
+	base  cosign.Hash // see [fsm.Change]
 	// outcome looks in the replicated state, and returns errWaiting until the entry is there.
-	outcome  func() error
-	done     []func(error) // one for each time that it was made
-	deadline time.Time     // when an outcome that is not final becomes the answer
-	inStep   time.Time     // the last look at which the replica had a leader, and all published statements
+	outcome func() error
+	done    []func(error) // one for each time that it was made
+	early   bool          // see [Submission]
+	age     time.Duration // when it came
+
+	sent     time.Time // by its client
+	deadline time.Time // when an outcome that is not final becomes the answer
+	applied  bool      // this very entry has been, since the request was made
 
 	// The entry may name a blob that a majority must store first.
-	blob   *blob
+	digest cosign.Digest // zero if it names none
+	data   []byte
 	stored []core.Peer // the other replicas that have it on disk
 
 	sendAt time.Time // when it is next sent
@@ -82,44 +84,48 @@ type request struct {
 	term   uint64    // in which it was last forwarded
 }
 
-// These outcomes are not final until the request's deadline.
-var (
-	errWaiting  = fmt.Errorf("%w: a majority of the replicas did not answer in time", ErrUnavailable)
-	errInsecure = fmt.Errorf("%w: a replica is away, and the change has not been published yet", ErrUnavailable)
-)
+var errWaiting = fmt.Errorf("%w: a majority of the replicas did not answer in time", ErrUnavailable)
 
-func undecided(outcome error) bool { return outcome == errWaiting || outcome == errInsecure }
+// waits reports whether an outcome is the answer only at the request's deadline.
+func (q *request) waits(outcome error) bool {
+	return outcome == errWaiting || outcome == ErrNotSafe || outcome == ErrPending && !q.early
+}
 
-// request sees an entry into the replicated state, after storing data if that is not nil.
-func (r *Replica) request(e fsm.Entry, d cosign.Digest, data []byte, outcome func() error, done func(error)) {
+// key is the same for requests that can share an answer.
+func (q *request) key() string {
+	if q.early {
+		return "\x00" + string(q.entry) // no entry is of kind 0
+	}
+	return string(q.entry)
+}
+
+// look returns the outcome, unless the request is too old to have one.
+func (r *Replica) look(q *request) error {
+	if q.sent.Before(r.horizon().at) {
+		return errTooOld
+	}
+	return q.outcome()
+}
+
+// request sees q's entry into the replicated state, after storing its data.
+func (r *Replica) request(q *request) {
 	r.now = r.env.Clock.Now()
-	if err := outcome(); !undecided(err) {
+	q.sent = r.now.Add(-q.age)
+	done, same := q.done[0], r.byEntry[q.key()]
+	switch err := r.look(q); {
+	case !q.waits(err):
 		done(err)
-		return
-	}
-	// Clients repeat what is slow, and must not crowd out new requests that way.
-	entry := fsm.Encode(e)
-	if q := r.byEntry[string(entry)]; q != nil {
-		if len(q.done) < maxRepeats {
-			q.done = append(q.done, done)
-		} else {
-			done(fmt.Errorf("%w: the same request is waiting %d times already", ErrUnavailable, maxRepeats))
-		}
-		return
-	}
-	if len(r.byEntry) >= maxRequests {
+	case same != nil && len(same.done) < maxRepeats:
+		same.done = append(same.done, done) // clients repeat what is slow, and must not crowd out new requests that way
+	case same != nil:
+		done(fmt.Errorf("%w: the same request is waiting %d times already", ErrUnavailable, maxRepeats))
+	case len(r.byEntry) >= maxRequests:
 		done(fmt.Errorf("%w: %d requests are waiting at this replica", ErrBusy, maxRequests))
-		return
+	default:
+		q.deadline = r.now.Add(requestTimeout + time.Duration(len(q.data))*copyPerByte)
+		r.requests, r.byEntry[q.key()], r.storing, r.tendAt = append(r.requests, q), q, r.storing+len(q.data), r.now
+		r.again()
 	}
-	q := &request{entry: entry, outcome: outcome, done: []func(error){done}, inStep: r.now}
-	q.deadline = r.now.Add(requestTimeout + time.Duration(len(data))*copyPerByte)
-	if data != nil {
-		if q.blob = r.blobs.name(d); q.blob.data == nil {
-			q.blob.data, q.blob.retryAt = data, time.Time{}
-		}
-	}
-	r.requests, r.byEntry[string(entry)], r.storing, r.tendAt = append(r.requests, q), q, r.storing+len(data), r.now
-	r.again()
 }
 
 func (r *Replica) tendRequests() {
@@ -153,24 +159,20 @@ func (r *Replica) tendRequests() {
 // tend answers q or puts it back in the inbox. Unless told to, it does not put back one that
 // has entered the replicated state, and then it reports false.
 func (r *Replica) tend(q *request, putBack bool) bool {
-	err := q.outcome()
-	if !undecided(err) || !r.now.Before(q.deadline) || r.now.Sub(q.inStep) > maxAway {
-		if delete(r.byEntry, string(q.entry)); q.blob != nil {
-			r.storing -= q.blob.digest.Size
-		}
+	err := r.look(q)
+	if !q.waits(err) || !r.now.Before(q.deadline) {
+		delete(r.byEntry, q.key())
+		r.storing -= len(q.data)
 		for _, done := range q.done {
 			done(err)
 		}
 		return true
 	}
-	if r.log.Leader() != "" && r.state.Last() >= r.known {
-		q.inStep = r.now
-	}
 	switch r.tendAt = core.Earliest(r.tendAt, q.deadline); {
 	case err == errWaiting:
 		r.advance(q)
 		r.requests, r.tendAt = append(r.requests, q), core.Earliest(r.tendAt, q.sendAt)
-	case q.blob != nil: // its deadline is out of order
+	case q.data != nil || err != ErrPending: // its deadline is out of order, or it waits for no statement
 		r.requests = append(r.requests, q)
 	case putBack:
 		r.entered = append(r.entered, q)
@@ -181,10 +183,10 @@ func (r *Replica) tend(q *request, putBack bool) bool {
 }
 
 func (r *Replica) advance(q *request) {
-	if q.blob != nil && !r.isStored(q) {
+	if q.data != nil && !r.isStored(q) {
 		if !r.now.Before(q.sendAt) {
 			q.sendAt = r.now.Add(choresEvery)
-			r.env.Net.Send(&wire.Store{Digest: r.blobs.name(q.blob.digest).digest}, r.others...)
+			r.env.Net.Send(&wire.Store{Digest: q.digest}, r.others...)
 		}
 		return
 	}
@@ -203,17 +205,19 @@ func (r *Replica) advance(q *request) {
 	wait := 50*time.Millisecond + time.Duration(len(q.entry))*5*time.Microsecond
 	q.sendAt = r.now.Add(wait << min(q.sends/2, 3))
 	q.sends++
+	m := &wire.Forward{Entry: q.entry, Term: q.term, Applied: r.log.Applied(), Base: q.base}
 	if leader == r.env.Self {
-		r.onForward(q.entry)
+		r.onForward(m)
 	} else {
-		r.env.Net.Send(&wire.Forward{Entry: q.entry}, leader)
+		r.env.Net.Send(m, leader)
 	}
 }
 
 // isStored reports whether a majority of the voters have a request's blob on disk.
 // The leader must be one, since it can let no change pass one that it has not seen.
 func (r *Replica) isStored(q *request) bool {
-	has := func(p core.Peer) bool { return p == r.env.Self && q.blob.durable || slices.Contains(q.stored, p) }
+	own := r.blobs.put(q.digest, q.data)
+	has := func(p core.Peer) bool { return p == r.env.Self && own.durable || slices.Contains(q.stored, p) }
 	voters, have := 0, 0
 	for _, m := range r.log.Members() {
 		if m.Voter {
@@ -226,34 +230,46 @@ func (r *Replica) isStored(q *request) bool {
 }
 
 func (r *Replica) onStored(from core.Peer, d cosign.Digest) {
+	if it := r.blobs.find(d); it != nil {
+		it.offered = r.now
+	}
 	for _, q := range r.requests {
-		if q.blob != nil && q.blob.digest == d && !slices.Contains(q.stored, from) {
+		if q.digest == d && !slices.Contains(q.stored, from) {
 			q.stored, r.tendAt = append(q.stored, from), r.now
 		}
 	}
 }
 
-// onForward takes a change to the gate, and proposes an operator's entry, which the
-// sender has checked.
-func (r *Replica) onForward(data []byte) {
-	entry, err := fsm.Decode(data)
-	key := cosign.LeafHash(data)
-	if err != nil || r.leading == nil || r.leading.forwarded[key] {
+// onForward takes a change to the gate, and proposes an operator's entry, which the sender has checked.
+//
+// The sender knew of no verdict on the entry when it sent the message. That may be long ago, so the
+// leader must remember all verdicts since. A sender of version 5 does not say when it was.
+func (r *Replica) onForward(m *wire.Forward) {
+	if r.leading == nil || m.Term != 0 && (m.Term != r.leading.term || m.Applied < r.horizon().index) {
+		return
+	}
+	entry, err := fsm.Decode(m.Entry)
+	key := cosign.LeafHash(m.Entry)
+	if err != nil || r.leading.forwarded[key] != nil {
 		return
 	}
 	switch e := entry.(type) {
 	case *fsm.Change:
-		if !r.backlogFull(0) {
+		if e.Base = m.Base; !r.backlogFull(0) {
 			r.leading.gate.Offer(e)
 			r.judge()
 		}
 		return
-	case *fsm.SetReplicas, *fsm.Proposed, *fsm.Approve, *fsm.SetToken:
+	case *fsm.Proposed:
+		if r.handingOver() {
+			return
+		}
+	case *fsm.SetReplicas, *fsm.Approve, *fsm.SetToken:
 	default:
 		return // the others are the leader's alone to make
 	}
-	if r.log.Propose(data, false) {
-		r.leading.forwarded[key] = true
+	if r.log.Propose(m.Entry, false) {
+		r.leading.forwarded[key] = entry
 		r.again()
 	}
 }

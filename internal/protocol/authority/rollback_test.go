@@ -25,7 +25,7 @@ func TestAnOldDiskLosesNothingWhileTheOtherHoldersAreSilent(t *testing.T) {
 					n.untilPhase(400 * time.Millisecond)
 					old := leader.disk.Clone()
 					n.cut(lack...)
-					n.must(n.submit(at, c))
+					n.must(n.confirm(at, c))
 
 					n.kill(leader)
 					leader.disk = old
@@ -40,25 +40,27 @@ func TestAnOldDiskLosesNothingWhileTheOtherHoldersAreSilent(t *testing.T) {
 	}
 }
 
-func TestAnAcknowledgementWaitsForOneCopyMoreThanAMajorityOrForTheWitnesses(t *testing.T) {
+// A change is confirmed by its statement alone. An order has none, and needs one copy more than a majority.
+func TestAConfirmationWaitsForTheWitnessesOrForOneCopyMoreThanAMajority(t *testing.T) {
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			n := newNetwork(t, replicas)
-			away := n.followers()[:replicas/2]
+			away, c := n.followers()[:replicas/2], n.change("a")
 			n.silenceWitnesses()
 			n.kill(away[1:]...)
-			for _, r := range n.running() {
-				n.must(n.submit(r, n.change("a")))
-			}
-			n.kill(away[0])
-			c := n.change("a")
-			for _, r := range n.running() {
-				if err := n.submit(r, c); !errors.Is(err, authority.ErrUnavailable) {
-					t.Errorf("%s, with a bare majority and no witnesses: %v", r.peer, err)
+			for _, want := range []error{nil, authority.ErrNotSafe} {
+				for _, r := range n.running() {
+					if err := n.confirm(r, c); !errors.Is(err, authority.ErrUnavailable) {
+						t.Errorf("%s, a change with no witnesses: %v", r.peer, err)
+					}
+					if err := n.call(r, func(done func(error)) { r.RevokeToken("alice", done) }); err != want {
+						t.Errorf("%s, an order with %d replicas: %v", r.peer, len(n.running()), err)
+					}
 				}
+				n.kill(away[0])
 			}
 			n.drop = nil
-			n.insist(c)
+			n.must(n.confirm(n.leader(), c))
 		})
 	}
 }

@@ -34,10 +34,16 @@ func TestAWipedReplicaStillCountsTowardsTheCopiesThatAnAcknowledgementNeeds(t *t
 			n.Run(3 * time.Second)
 			n.kill(away...)
 			c := n.change("a")
-			if err := n.submit(n.leader(), c); !errors.Is(err, authority.ErrUnavailable) {
+			leader := n.leader()
+			revoke := func() error { return n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) }) }
+			if err := n.confirm(leader, c); !errors.Is(err, authority.ErrUnavailable) {
 				t.Errorf("with a bare majority and no witnesses: %v", err)
 			}
+			if err := revoke(); err != authority.ErrNotSafe {
+				t.Errorf("an order with a bare majority: %v", err)
+			}
 			n.silenceWitnesses()
+			n.must(revoke())
 			n.insist(c)
 		})
 	}
@@ -108,7 +114,7 @@ func TestAReplicaFollowsALeaderThatJoinedWhileItWasAway(t *testing.T) {
 		n.start(fresh)
 		n.must(n.call(old, func(done func(error)) { old.AddReplica(string(fresh.peer[1:]), done) }))
 		n.recovers()
-		n.must(n.call(fresh, func(done func(error)) { fresh.RemoveReplica(string(old.peer[1:]), done) }))
+		n.must(inEffect(n.call(fresh, func(done func(error)) { fresh.RemoveReplica(string(old.peer[1:]), done) })))
 		n.publishes(3, 4*time.Second)
 		n.kill(old)
 	}

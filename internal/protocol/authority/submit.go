@@ -1,17 +1,31 @@
 package authority
 
 import (
-	"cmp"
 	"fmt"
+	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/snapshot"
 )
 
+var (
+	// ErrPending means that a change is in the replicated log, and in no published statement yet.
+	// That promises nothing, since disks can be lost. It is an [ErrUnavailable].
+	ErrPending = fmt.Errorf("%w: the change is waiting, and it is not known yet whether it will be published", ErrUnavailable)
+	// ErrStaleBase means that the zone is no longer the one from which a difference was made. It is an [ErrInvalid].
+	ErrStaleBase = fmt.Errorf("%w: %w", ErrInvalid, gate.ErrStaleBase)
+)
+
 // A Submission is a change that is ready for [Replica.Take].
 type Submission struct {
+	// Age is how long ago the client sent it, if it has said.
+	Age time.Duration
+	// Early asks for [ErrPending] as soon as that is so, in place of the wait for a statement.
+	Early bool
+
 	entry fsm.Change // what is proposed to the replicated log
 	data  []byte     // if the entry names it by digest
 }
@@ -32,6 +46,10 @@ func NewSubmission(work core.Work, c snapshot.Change, force bool) (*Submission, 
 // SentWith notes the token that the change came with. The gate refuses the change if
 // that has been revoked by then.
 func (s *Submission) SentWith(t *fsm.Token) { s.entry.Token = t.ID() }
+
+// MadeFrom notes that the change is a difference from one zone. The gate refuses it with
+// [ErrStaleBase] unless the changes before it leave exactly that zone.
+func (s *Submission) MadeFrom(base snapshot.Hash) { s.entry.Base = base }
 
 func newSubmission(work core.Work, data []byte, large, force bool) *Submission {
 	s := &Submission{entry: fsm.Change{Fingerprint: fsm.FingerprintOf(data), Force: force}}
@@ -54,16 +72,16 @@ func (r *Replica) Submit(c snapshot.Change, done func(error)) {
 }
 
 // Take takes a change, and calls done exactly once, now or within a few seconds.
-// With no error, the change will be published once, however often it is submitted
-// (see [fsm.Retention]), and whatever befalls any one replica's disk: it is on
-// one replica more than a majority or, if too many are away for that, it has been
-// published. Any error is [ErrInvalid], [ErrConflict] or [ErrUnavailable].
+//
+// With no error the change has been published, and so is on the disk of every honest signer.
+// With [ErrInvalid] or [ErrConflict] it never will be. With [ErrUnavailable] that is not
+// known, and it is safe to submit it again: see memory.go for how long.
 func (r *Replica) Take(s *Submission, done func(error)) {
 	if !r.log.CaughtUp() || r.head.Number == 0 || r.state.Last() == 0 {
 		done(fmt.Errorf("%w: this replica is catching up, or has nothing published yet", ErrUnavailable))
 		return
 	}
-	if _, _, known := r.state.Receipt(s.entry.ID); !known && r.busy(len(s.entry.Data)+len(s.data)) {
+	if _, _, known := r.receipt(s.entry.ID); !known && r.busy(len(s.entry.Data)+len(s.data)) {
 		r.counters.Deferred++
 		done(ErrBusy)
 		return
@@ -73,32 +91,49 @@ func (r *Replica) Take(s *Submission, done func(error)) {
 
 func (r *Replica) submit(s *Submission, done func(error)) {
 	e := &s.entry
-	var entered uint64 // the log has the change by this index
-	r.request(e, e.Stored, s.data, func() error {
-		sum, _, known := r.state.Receipt(e.ID)
-		if !known {
-			if entered = 0; r.state.Refusal(e) != "" {
-				r.counters.Refused++
-				return fmt.Errorf("%w: %s", ErrInvalid, r.state.Refusal(e))
-			}
+	r.request(&request{
+		entry: fsm.Encode(e), base: e.Base, digest: e.Stored, data: s.data, age: s.Age, early: s.Early,
+		outcome: func() error { return r.outcomeOf(e) }, done: []func(error){done},
+	})
+}
+
+func (r *Replica) outcomeOf(c *fsm.Change) error {
+	sum, _, known := r.receipt(c.ID)
+	if !known {
+		reason := r.refusal(c)
+		if reason == "" {
 			return errWaiting
-		} else if sum != e.Sum {
-			return fmt.Errorf("%w: this idempotency key was used for a different change", ErrConflict)
 		}
-		entered = cmp.Or(entered, r.log.Applied())
-		if published, _ := r.Receipt(e.ID); published == 0 && r.log.Secured() < entered {
-			return errInsecure
+		if r.counters.Refused++; reason == gate.ErrStaleBase.Error() {
+			return ErrStaleBase
 		}
-		return nil
-	}, done)
+		return fmt.Errorf("%w: %s", ErrInvalid, reason)
+	}
+	switch published, _ := r.Receipt(c.ID); {
+	case published == 0 && sum == c.Sum:
+		return ErrPending
+	case published == 0:
+		return errWaiting // the other may yet be lost, and this one be taken in its place
+	case sum != c.Sum:
+		return fmt.Errorf("%w: this idempotency key was used for a different change", ErrConflict)
+	}
+	return nil
 }
 
 // Receipt reports whether a majority have taken a change, and in which statement it
 // was published, or 0 if it has not been yet. A replica that is behind knows less.
 func (r *Replica) Receipt(id [16]byte) (number uint64, known bool) {
-	_, number, known = r.state.Receipt(id)
+	_, number, known = r.receipt(id)
 	if number > min(r.matched, r.head.Number) {
 		number = 0
 	}
 	return number, known
+}
+
+// Lacks is for after [Replica.CatchUp]. It returns nil if no recent change has that ID.
+func (r *Replica) Lacks(id [16]byte) error {
+	if _, _, known := r.receipt(id); known || !r.remembers() || r.log.Doubt() || r.head.Number > r.state.Last() {
+		return errCatchingUp
+	}
+	return nil
 }

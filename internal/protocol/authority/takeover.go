@@ -2,7 +2,6 @@ package authority
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"time"
 
@@ -22,11 +21,6 @@ const (
 	// withheldAfter is how long those who report a statement have to give its changes, with
 	// ten seconds more for each megabyte.
 	withheldAfter = 30 * time.Second
-
-	// adoptDepth bounds the published statements whose changes are read back, so
-	// that one submitted again is recognised. Older ones are skipped.
-	adoptDepth  = 1024
-	adoptAtOnce = 32
 )
 
 // An inquiry asks the witnesses what the authority has issued, because the
@@ -185,25 +179,6 @@ func (q *inquiry) withheld(o *report, size int, now time.Time) bool {
 		o.sought = now
 	}
 	return now.Sub(o.sought) > withheldAfter+time.Duration(size)*10*time.Microsecond && q.count-len(o.signers) >= q.roster.Threshold
-}
-
-// adoptPublished enters in the replicated state the statements that only the ledger has.
-func (r *Replica) adoptPublished() {
-	first := r.matched + 1
-	if first > r.state.Last() && r.head.Number-first > adoptDepth {
-		first = r.head.Number - adoptDepth
-	}
-	for n := first; n <= min(r.head.Number, first+adoptAtOnce); n++ {
-		statement, err := r.ledger.Statement(n)
-		payload, payloadErr := r.ledger.Payload(n)
-		if errors.Join(err, payloadErr) != nil {
-			r.catchup.Want(n)
-			return
-		}
-		if !r.adopt(statement, payload, true) {
-			return
-		}
-	}
 }
 
 // adoptPending enters the first reported statement that the replicated state lacks, and

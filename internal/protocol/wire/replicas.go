@@ -81,6 +81,7 @@ type Fitness struct {
 	Head    uint64        // the newest statement that it serves
 	Answers int           // to its latest poll of witnesses, if it has had reason for one
 	Quorum  time.Duration // its round trip to a majority of replicas
+	Lacking bool          // it may not have all that its log names. Version 5 does not say
 	History History       // version 5 lacks it
 }
 
@@ -112,14 +113,27 @@ func (m *Keepalive) Code(c *Codec) {
 	if !c.decoding || len(c.data) > 0 {
 		Number(c, &m.Fitness.History.Pruned)
 		Number(c, &m.Fitness.History.Missing)
+		c.Bool(&m.Fitness.Lacking)
 	}
 }
 
 // Forward asks the leader to put an entry in the replicated log. There is no
 // answer: the sender sees it there, or asks again.
-type Forward struct{ Entry []byte }
+type Forward struct {
+	Entry []byte
+	// The rest is zero from version 5.
+	Term    uint64      // in which the receiver was thought to lead
+	Applied uint64      // up to this index, the sender's log had no verdict on the entry
+	Base    cosign.Hash // if not zero, the root of the only zone to which a change may be made
+}
 
-func (m *Forward) Code(c *Codec) { c.Bytes(&m.Entry, MaxSize) }
+func (m *Forward) Code(c *Codec) {
+	if c.Bytes(&m.Entry, MaxSize); !c.decoding || len(c.data) > 0 {
+		Number(c, &m.Term)
+		Number(c, &m.Applied)
+		c.Hash(&m.Base)
+	}
+}
 
 // Store asks a replica to fetch a batch or a roster from the sender and keep it
 // on disk, so that an entry of the replicated log may name it.

@@ -214,9 +214,14 @@ func (n *Node) Leading() bool { return n.Elected() && n.store.applied >= n.inher
 func (n *Node) Elected() bool { return n.role == raft.StateLeader }
 
 // Inherited returns the entries of earlier leaders that an elected replica has yet to apply.
-func (n *Node) Inherited() (entries [][]byte) {
+func (n *Node) Inherited() [][]byte { return n.unappliedTo(n.inherited) }
+
+// Unapplied returns the entries that the log holds, committed or not, and has yet to apply.
+func (n *Node) Unapplied() [][]byte { return n.unappliedTo(math.MaxUint64) }
+
+func (n *Node) unappliedTo(last uint64) (entries [][]byte) {
 	for _, e := range n.store.after(n.store.applied, math.MaxUint64) {
-		if e.GetIndex() <= n.inherited && e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
+		if e.GetIndex() <= last && e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
 			entries = append(entries, e.GetData())
 		}
 	}

@@ -81,7 +81,7 @@ func (n *Node) nextChange() (Member, raftpb.ConfChangeType, bool) {
 		if m.ID != n.store.id && !slices.Contains(wanted, m.Peer) || replaced {
 			return m, raftpb.ConfChangeRemoveNode, true
 		}
-		if !m.Voter && p != nil && p.ID == m.ID {
+		if !m.Voter && p != nil && p.ID == m.ID && !p.Fitness.Lacking {
 			if pr := n.progress(m.ID); pr.State == tracker.StateReplicate && pr.Match >= n.store.applied {
 				return m, raftpb.ConfChangeAddNode, true
 			}

@@ -5,6 +5,8 @@ import (
 	"hash/fnv"
 	"slices"
 
+	"github.com/miekg/dns"
+
 	"halden.example/halden/cosign"
 	"halden.example/halden/snapshot"
 )
@@ -29,6 +31,18 @@ type Queue struct {
 	// Load returns a stored change, or nil if this replica does not have it yet.
 	// Nothing overtakes such a change, since its names are not known.
 	Load func(cosign.Digest) []byte
+	// InOrder lets no change overtake another. A signature can rest on records at any name.
+	InOrder bool
+}
+
+// Signs reports whether a change that is at hand adds keys, signatures or a digest of the zone.
+func (q Queue) Signs() bool {
+	return slices.ContainsFunc(q.Changes, func(c *Change) bool {
+		if data := q.Data(c); c.signs == nil && data != nil {
+			c.signs = new(snapshot.Adds(data, dns.TypeDNSKEY, dns.TypeRRSIG, dns.TypeZONEMD))
+		}
+		return c.signs != nil && *c.signs
+	})
 }
 
 // Data returns the encoding of c, or nil.
@@ -151,6 +165,8 @@ func (q Queue) choose(want func(c *Change, taken int) bool) (chosen []*Change) {
 		switch {
 		case !blocked && want(c, len(chosen)):
 			chosen = append(chosen, c)
+		case q.InOrder:
+			return chosen
 		case i == len(q.Changes)-1: // nothing can overtake it, and it may be a whole zone
 		case c.IsBatch():
 			batches = append(batches, q.names(c))

@@ -16,23 +16,18 @@ const format = "halden-agenda/v2"
 type encoded struct {
 	*State
 	proposed []*Proposed // at most one
-	done     []done      // the receipts of published changes, oldest first
-}
-
-type done struct {
-	Fingerprint
-	number uint64 // of the statement that has the change
+	done     []Receipt   // the receipts of published changes, oldest first
 }
 
 // Bytes returns the state's encoding, which is the same on every replica.
 func (st *State) Bytes() []byte {
-	e := encoded{State: st, done: make([]done, len(st.released))}
+	e := encoded{State: st, done: make([]Receipt, len(st.released))}
 	if st.Proposed != nil {
 		e.proposed = []*Proposed{st.Proposed}
 	}
 	for i, id := range st.released {
 		r := st.receipts[id]
-		e.done[i] = done{Fingerprint{id, r.sum}, r.number}
+		e.done[i] = Receipt{Fingerprint{id, r.sum}, r.number}
 	}
 	return disk.Seal(format, wire.Marshal(&e))
 }
@@ -58,7 +53,7 @@ func Parse(sealed []byte) (*State, error) {
 		st.Proposed = p
 	}
 	for _, d := range e.done {
-		st.released, st.receipts[d.ID] = append(st.released, d.ID), receipt{d.Sum, d.number}
+		st.released, st.receipts[d.ID] = append(st.released, d.ID), receipt{d.Sum, d.Number}
 	}
 	for i, s := range st.Open {
 		s.Number = st.Released + 1 + uint64(i)
@@ -99,9 +94,9 @@ func (e *encoded) Code(c *wire.Codec) {
 	pointers(c, &e.Tokens, MaxTokens, func(t *Token) { t.code(c) })
 	e.Average.code(c)
 	e.refusals.code(c)
-	wire.List(c, &e.done, Retention, func(d *done) {
+	wire.List(c, &e.done, Retention, func(d *Receipt) {
 		d.Fingerprint.code(c)
-		wire.Number(c, &d.number)
+		wire.Number(c, &d.Number)
 	})
 }
 

@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -8,6 +9,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/snapshot"
 )
 
 // MaxReplicas bounds the authority.
@@ -23,7 +25,7 @@ type Entry interface {
 	kind() byte
 }
 
-// A Change is acknowledged once it is applied.
+// A Change is taken once it is applied, and confirmed to its sender once it is published.
 type Change struct {
 	Fingerprint
 	// Either Data is the encoded change, or Stored names it, and it was on a
@@ -37,8 +39,13 @@ type Change struct {
 	// Average is set by the gate, if the change alters the number of delegations.
 	Average Average
 
+	// Base, unless it is zero, is the root of the only zone to which the change may be made. It goes
+	// to the gate beside the entry, and is not in the log.
+	Base snapshot.Hash
+
 	Seq   uint64   // its place in the order of acknowledgement; 0 if only witnesses knew of it
 	names []uint64 // see [Queue.names]; nil until they are needed
+	signs *bool    // see [Queue.Signs]; likewise
 }
 
 // Size returns the length of the encoded change.
@@ -95,6 +102,15 @@ type Approve struct {
 	Roster    cosign.Hash      // the id of the proposed one, or the entry does nothing
 	Witness   int              // its index in the present roster
 	Signature cosign.Signature // of [cosign.ApprovalMessage]
+}
+
+// Barrier returns an entry that does nothing in any release, and that no other equals
+// if the numbers are random. Whoever sees it applied has all that came before.
+func Barrier(a, b uint64) Entry {
+	e := new(Approve)
+	binary.BigEndian.PutUint64(e.Roster[:], a)
+	binary.BigEndian.PutUint64(e.Roster[8:], b)
+	return e
 }
 
 func (*Change) kind() byte      { return 1 }

@@ -20,8 +20,8 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// Retention is how many published changes are remembered. A change that is sent
-// again after that many others have been published is made again.
+// Retention is how many published changes the state remembers. In a busy zone each
+// replica remembers more, from [State.Evict].
 const Retention = 1 << 16
 
 // A State is the replicated state. Only its methods may change it.
@@ -48,6 +48,27 @@ type State struct {
 
 	receipts map[[16]byte]receipt // by ID: every change in Backlog and Open, and the last [Retention] that were published
 	released [][16]byte           // the receipts that may be forgotten, oldest first
+	evicted  []Receipt            // those that have been, since the last call of [State.Evict]; not replicated
+}
+
+// A Receipt says which statement published a change.
+type Receipt struct {
+	Fingerprint
+	Number uint64
+}
+
+// Evict returns the receipts that the state has let go since the last call.
+func (st *State) Evict() (evicted []Receipt) {
+	evicted, st.evicted = st.evicted, nil
+	return evicted
+}
+
+// Evicted returns the last statement of whose receipts the state may have let some go, or 0.
+func (st *State) Evicted() uint64 {
+	if len(st.released) < Retention {
+		return 0
+	}
+	return st.receipts[st.released[0]].number
 }
 
 // A Fingerprint tells a repeated change from another with the same ID.
@@ -225,7 +246,9 @@ func (st *State) release(number uint64) []*Statement {
 		}
 	}
 	for ; len(st.released) > Retention; st.released = st.released[1:] {
-		delete(st.receipts, st.released[0])
+		id := st.released[0]
+		st.evicted = append(st.evicted, Receipt{Fingerprint{id, st.receipts[id].sum}, st.receipts[id].number})
+		delete(st.receipts, id)
 	}
 	return released
 }

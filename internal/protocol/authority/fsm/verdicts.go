@@ -10,7 +10,7 @@ import (
 
 const (
 	// A refusal is remembered for refusalLife by the statements' ticks, or until there
-	// are maxRefusals later ones. A client gives up on one attempt after seconds.
+	// are maxRefusals later ones. Each replica remembers those that it has seen for longer.
 	refusalLife = time.Minute
 	maxRefusals = 4096
 
@@ -21,21 +21,24 @@ const (
 // to several replicas. Were the refusal not in the log, one of them could pass a moment
 // later or under the next leader, after the client had been told that nothing was done.
 type Refuse struct {
-	attempt
+	Attempt
 	Reason string // what the client is told
 	tick   int64  // of the last statement, when it was applied
 }
 
-// An attempt is what is refused. The same key with other edits, or forced, is another.
-type attempt struct {
+// An Attempt is what is refused. The same key with other edits, or forced, is another.
+type Attempt struct {
 	Fingerprint
 	force bool // as in [Change]
 }
 
+// Attempt returns what a refusal of c would name.
+func (c *Change) Attempt() Attempt { return Attempt{c.Fingerprint, c.Force} }
+
 // NewRefuse returns the entry that refuses c.
 func NewRefuse(c *Change, reason error) *Refuse {
 	text := reason.Error()
-	return &Refuse{attempt: attempt{c.Fingerprint, c.Force}, Reason: text[:min(len(text), maxReason)]}
+	return &Refuse{Attempt: c.Attempt(), Reason: text[:min(len(text), maxReason)]}
 }
 
 func (e *Refuse) Code(c *wire.Codec) {
@@ -47,17 +50,17 @@ func (e *Refuse) Code(c *wire.Codec) {
 // refusals are the recent ones.
 type refusals struct {
 	list  []*Refuse           // oldest first
-	index map[attempt]*Refuse // the newest of each attempt in list
+	index map[Attempt]*Refuse // the newest of each attempt in list
 }
 
 func (r *refusals) add(e *Refuse, tick int64) {
 	if r.index == nil {
-		r.index = map[attempt]*Refuse{}
+		r.index = map[Attempt]*Refuse{}
 	}
-	e.tick, r.list, r.index[e.attempt] = tick, append(r.list, e), e
+	e.tick, r.list, r.index[e.Attempt] = tick, append(r.list, e), e
 	for ; len(r.list) > maxRefusals || r.list[0].over(tick); r.list = r.list[1:] {
-		if old := r.list[0]; r.index[old.attempt] == old {
-			delete(r.index, old.attempt)
+		if old := r.list[0]; r.index[old.Attempt] == old {
+			delete(r.index, old.Attempt)
 		}
 	}
 }
@@ -70,16 +73,16 @@ func (r *refusals) code(c *wire.Codec) {
 		wire.Number(c, &e.tick)
 	})
 	if r.index == nil && len(r.list) > 0 {
-		r.index = map[attempt]*Refuse{}
+		r.index = map[Attempt]*Refuse{}
 		for _, e := range r.list {
-			r.index[e.attempt] = e
+			r.index[e.Attempt] = e
 		}
 	}
 }
 
 // Refusal returns why a change was refused, or "" if it was not, lately.
 func (st *State) Refusal(c *Change) string {
-	if e := st.refusals.index[attempt{c.Fingerprint, c.Force}]; e != nil && !e.over(st.Tick) {
+	if e := st.refusals.index[c.Attempt()]; e != nil && !e.over(st.Tick) {
 		return e.Reason
 	}
 	return ""

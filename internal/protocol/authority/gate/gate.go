@@ -1,4 +1,4 @@
-// Package gate decides which changes the authority takes, before it acknowledges them.
+// Package gate decides which changes the authority takes.
 // Begin at rules.go, which says what is refused.
 //
 // Two changes can each be fine and yet be wrong together, so there is one gate, on the
@@ -11,11 +11,14 @@
 package gate
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/disk"
@@ -33,6 +36,8 @@ type Log interface {
 	Propose(fsm.Entry) bool
 	// State returns the state after the committed entries.
 	State() *fsm.State
+	// Decided reports whether a committed entry has taken a change with c's ID, or refused c.
+	Decided(c *fsm.Change) bool
 }
 
 const (
@@ -53,13 +58,13 @@ type Gate struct {
 	log    Log     // takes the verdicts
 	policy Policy  // what it refuses beyond what witnesses would
 
-	state                      // after all changes in the log; its snapshot is nil until the gate has opened
-	opened   time.Time         // when the snapshot was last made from the log
-	ceiling  int               // no statement made of the changes in the log has a larger snapshot
-	waiting  []*waiter         // not looked at yet, in order of arrival
-	slow     []*waiter         // to be examined in the background, in turn
-	offered  map[[16]byte]bool // the IDs of those
-	proposed map[[16]byte]bool // the IDs of the changes and refusals that are in the log, until they are applied
+	state                             // after all changes in the log; its snapshot is nil until the gate has opened
+	opened   time.Time                // when the snapshot was last made from the log
+	ceiling  int                      // no statement made of the changes in the log has a larger snapshot
+	waiting  []*waiter                // not looked at yet, in order of arrival
+	slow     []*waiter                // to be examined in the background, in turn
+	offered  map[[16]byte]*fsm.Change // those, and the one in the background, by ID
+	proposed map[[16]byte]bool        // the IDs of the changes and refusals that are in the log, until they are applied
 
 	job     *disk.Job // nil unless there is work in the background
 	finish  func()    // takes over its result
@@ -73,20 +78,28 @@ type waiter struct {
 
 // New returns the gate of a leader. fs runs its work in the background.
 func New(env core.Env, fs disk.FS, log Log, policy Policy) *Gate {
-	return &Gate{env: env, fs: fs, log: log, policy: policy, offered: map[[16]byte]bool{}, proposed: map[[16]byte]bool{}}
+	return &Gate{env: env, fs: fs, log: log, policy: policy, offered: map[[16]byte]*fsm.Change{}, proposed: map[[16]byte]bool{}}
 }
 
 // Offer asks for a change or its refusal to be put in the log. That may come to nothing,
 // so the sender repeats it until one of them is there.
 func (g *Gate) Offer(c *fsm.Change) {
-	if !g.offered[c.ID] && !g.decided(c) && len(g.offered) < maxWaiting {
-		g.waiting, g.offered[c.ID] = append(g.waiting, &waiter{Change: c}), true
+	if g.offered[c.ID] == nil && !g.decided(c) && len(g.offered) < maxWaiting {
+		g.waiting, g.offered[c.ID] = append(g.waiting, &waiter{Change: c}), c
 	}
 }
 
-func (g *Gate) decided(c *fsm.Change) bool {
-	_, _, known := g.log.State().Receipt(c.ID)
-	return known || g.proposed[c.ID] || g.log.State().Refusal(c) != ""
+func (g *Gate) decided(c *fsm.Change) bool { return g.proposed[c.ID] || g.log.Decided(c) }
+
+// Batches returns the digests of the large changes that have been offered, and have no verdict yet.
+func (g *Gate) Batches() (digests []cosign.Digest) {
+	for _, c := range g.offered {
+		if c.IsBatch() {
+			digests = append(digests, c.Stored)
+		}
+	}
+	slices.SortFunc(digests, func(a, b cosign.Digest) int { return bytes.Compare(a.Root[:], b.Root[:]) })
+	return digests
 }
 
 // Applied tells the gate of a committed entry.
@@ -187,7 +200,10 @@ func (g *Gate) tryQuickly(w *waiter) int {
 	if data == nil {
 		return 0
 	}
-	x := g.examine(g.env.Work, policy, data, true)
+	x := &examination{err: ErrStaleBase}
+	if g.isBase(w.Change) {
+		x = g.examine(g.env.Work, policy, data, true)
+	}
 	if x.err == errSlow {
 		g.slow = append(g.slow, w)
 	} else {
@@ -210,6 +226,9 @@ func (g *Gate) trySlowly(w *waiter) {
 // conclude puts the verdict in the log.
 func (g *Gate) conclude(w *waiter, x *examination) {
 	next, err := x.decide(g.env.Work, g.state, g.env.Clock.Wall())
+	if !g.isBase(w.Change) {
+		err = ErrStaleBase
+	}
 	if w.Token != "" && !g.log.State().HasToken(w.Token) {
 		err = fmt.Errorf("the token %s has been revoked: ask the authority for another", w.Token)
 	}
@@ -231,6 +250,13 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 		g.ceiling += max(0, next.snapshot.Size()-g.snapshot.Size())
 		g.state, g.proposed[w.ID] = next, true
 	}
+}
+
+// ErrStaleBase refuses a difference from another zone. To apply it would give a mixture that nobody made.
+var ErrStaleBase = errors.New("the zone has changed since this difference was made from it: make it anew")
+
+func (g *Gate) isBase(c *fsm.Change) bool {
+	return c.Base == snapshot.Hash{} || c.Base == g.snapshot.Root()
 }
 
 // fitsInAnyOrder reports whether the zone stays within its bound even if a change that

@@ -130,3 +130,8 @@ func TestTheZoneStaysWithinItsBoundInWhicheverOrderChangesArePublished(t *testin
 	offer("fits later", grow...)
 	b.want(t, "no too much", "room", "fits later")
 }
+
+func (b *bench) Decided(c *fsm.Change) bool {
+	_, _, known := b.State().Receipt(c.ID)
+	return known || b.State().Refusal(c) != ""
+}

@@ -1,0 +1,118 @@
+package writeapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority"
+)
+
+// A request can wait for minutes in the network or before a paused replica, while its client is answered
+// by another. So it says when it was sent, and a replica acts on none that is older than its memory.
+
+const (
+	// sentHeader is that time in Unix milliseconds, by the clock of the replica that is asked.
+	sentHeader = "Halden-Sent"
+	// maxAhead allows for a client that has not seen the replica's clock yet.
+	maxAhead = 2 * time.Second
+)
+
+// sentAt returns when r was sent or, if it does not say, now.
+func sentAt(r *http.Request) (time.Time, error) {
+	now := time.Now()
+	if r.Header.Get(sentHeader) == "" {
+		return now, nil
+	}
+	ms, err := strconv.ParseInt(r.Header.Get(sentHeader), 10, 64)
+	if err != nil || ms < 0 {
+		return now, &Refusal{http.StatusBadRequest, sentHeader + " is a time in Unix milliseconds"}
+	}
+	if ms > now.Add(maxAhead).UnixMilli() {
+		return now, fmt.Errorf("%w: %s is ahead of this replica's clock, which is in Date", authority.ErrUnavailable, sentHeader)
+	}
+	return now.Add(-max(0, now.Sub(time.UnixMilli(ms)))), nil
+}
+
+// clocks is how far each server's clock is ahead of the client's, where they differ by over [maxAhead].
+type clocks struct{ ahead sync.Map }
+
+func (c *clocks) stamp(r *http.Request, server string) {
+	ahead, _ := c.ahead.Load(server)
+	by, _ := ahead.(time.Duration)
+	r.Header.Set(sentHeader, strconv.FormatInt(time.Now().Add(by).UnixMilli(), 10))
+}
+
+// note takes an answer's Date. That is rounded down, and old by now, so a request seems older and never newer.
+func (c *clocks) note(response *http.Response, server string) {
+	date, err := http.ParseTime(response.Header.Get("Date"))
+	if err != nil {
+		return
+	}
+	if ahead := time.Until(date); ahead.Abs() > maxAhead {
+		c.ahead.Store(server, ahead)
+	} else {
+		c.ahead.Delete(server)
+	}
+}
+
+// catchUpEvery bounds the entries that strangers can have put in the replicated log.
+const catchUpEvery = 50 * time.Millisecond
+
+// catchUps lets requests share the calls of [authority.Replica.CatchUp].
+type catchUps struct {
+	mu   sync.Mutex
+	next *catchUp  // the one that has not begun yet, or nil
+	last time.Time // when the one before it did
+}
+
+type catchUp struct {
+	done chan struct{}
+	err  error
+}
+
+// catchUp returns once the replica knows all that any replica had said before the call. It
+// comes before every answer that something does not exist.
+func (s Server) catchUp(ctx context.Context) error {
+	c := s.catchUps
+	c.mu.Lock()
+	if c.next == nil {
+		c.next = &catchUp{done: make(chan struct{})}
+		time.AfterFunc(time.Until(c.last.Add(catchUpEvery)), func() {
+			c.mu.Lock()
+			own := c.next
+			c.next, c.last = nil, time.Now()
+			c.mu.Unlock()
+			ctx, cancel := context.WithTimeout(context.Background(), attemptLimit)
+			defer cancel()
+			own.err = s.await(ctx, s.Replica.CatchUp)
+			close(own.done)
+		})
+	}
+	shared := c.next
+	c.mu.Unlock()
+	select {
+	case <-shared.done:
+		return shared.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// order is like [Server.await], for an operator's request.
+func (s Server) order(r *http.Request, start func(done func(error))) (any, error) {
+	sent, err := sentAt(r)
+	if err != nil {
+		return nil, err
+	}
+	return struct{}{}, s.await(r.Context(), func(done func(error)) {
+		if err := s.Replica.AdmitsOrder(time.Since(sent)); err != nil && r.Header.Get(sentHeader) != "" {
+			done(err)
+		} else {
+			start(done)
+		}
+	})
+}

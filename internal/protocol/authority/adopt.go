@@ -1,0 +1,79 @@
+package authority
+
+import (
+	"errors"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/store/ledger"
+)
+
+const (
+	// A leader whose log lacks published statements reads back their changes, so that one submitted
+	// again is recognised: those of an hour, or beyond [keptStatements] until it has read adoptBytes.
+	adoptDepth = 3600
+	adoptBytes = 64 << 20
+	// It goes no further back than it can get: nodes may have pruned the rest.
+	adoptTimeout = 5 * time.Second
+
+	adoptAtOnce = 32
+)
+
+// depth is the search for the first statement to adopt.
+type depth struct {
+	from    uint64    // the ledger has all from here to the head; 0 before the search
+	bytes   int       // of their payloads
+	movedAt time.Time // when from last fell
+}
+
+// adoptPublished enters in the replicated state the statements that only the ledger has.
+func (r *Replica) adoptPublished() {
+	first, found := r.firstToAdopt()
+	if !found {
+		return
+	}
+	// The statements that are passed over may hold any change that waits. None of those was
+	// confirmed by this log, and one that is dropped can be sent again, so they all go first.
+	if first > r.state.Last()+1 {
+		if len(r.leading.proposed) > 0 {
+			return
+		}
+		for _, c := range r.state.Backlog {
+			if !r.propose(&fsm.Abandon{Seq: c.Seq}) {
+				return
+			}
+		}
+	}
+	for n := first; n <= min(r.head.Number, first+adoptAtOnce); n++ {
+		statement, err := r.ledger.Statement(n)
+		payload, payloadErr := r.ledger.Payload(n)
+		if errors.Join(err, payloadErr) != nil {
+			r.catchup.Want(n)
+			r.leading.depth = depth{}
+			return
+		}
+		if !r.adopt(statement, payload, true) {
+			return
+		}
+	}
+}
+
+// firstToAdopt looks down from the head, and reports whether it has gone far enough.
+func (r *Replica) firstToAdopt() (first uint64, found bool) {
+	d, head := &r.leading.depth, r.head.Number
+	if d.from == 0 {
+		*d = depth{from: head + 1, movedAt: r.now}
+	}
+	for d.from > r.matched+1 && head+1-d.from < adoptDepth && (head+1-d.from < keptStatements || d.bytes < adoptBytes) {
+		s, err := r.ledger.Parsed(d.from - 1)
+		if err != nil || r.ledger.Lacks(ledger.Statements, d.from-1) {
+			if d.from > head || d.from > r.ledger.Floor() && r.now.Sub(d.movedAt) < adoptTimeout {
+				r.catchup.Want(d.from - 1)
+				return 0, false
+			}
+			break
+		}
+		d.from, d.bytes, d.movedAt = d.from-1, d.bytes+s.PayloadSize(), r.now
+	}
+	return max(d.from, r.matched+1), true
+}

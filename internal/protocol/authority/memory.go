@@ -1,0 +1,194 @@
+package authority
+
+import (
+	"fmt"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/store/disk"
+)
+
+// A client sends copies of a request to several replicas, and one may arrive long after another
+// has been answered. It must then come to nothing. So a replica remembers what became of every
+// change since some moment, its horizon, and acts on no request that was sent before that.
+
+const (
+	// The key of a published change is remembered for keptStatements, however many changes those
+	// hold. Every node keeps that many, so a rebuilt authority can read them back.
+	keptStatements = 600
+	// The horizon is at most keptFor ago. It is nearer if keptRefusals have come since.
+	keptFor      = 10 * time.Minute
+	keptRefusals = 1 << 16
+
+	markEvery = time.Second
+)
+
+var errTooOld = fmt.Errorf("%w: this replica cannot tell what has happened since the request was sent: send it again", ErrUnavailable)
+
+// memory adds to the replicated state's, which is bounded by counts, what it takes to be bounded by time.
+type memory struct {
+	marks []mark // one a second, oldest first; the first is the horizon
+
+	refused  map[fsm.Attempt]*fsm.Refuse // the newest of each attempt in refusals
+	refusals []*fsm.Refuse               // those since the horizon, oldest first
+	dropped  int                         // how many came before those
+
+	older    map[[16]byte]fsm.Receipt // of the last keptStatements, those that the state has let go
+	byNumber map[uint64][][16]byte    // the keys of older, by their statement
+	expired  uint64                   // byNumber has nothing up to this one
+	unread   uint64                   // the changes up to this statement may be in neither the state nor older
+	reading  *reading                 // of statement unread, or nil
+
+	doubted   bool      // the log was in doubt at the last look
+	revision  uint64    // of the state, at the last look
+	revisedAt time.Time // when that was first seen
+}
+
+// A mark is how far the log had come at some moment.
+type mark struct {
+	at                     time.Time
+	index, released, taken uint64 // the last entry applied; the state's Released and Taken
+	refusals               int    // counts all that the replica has seen
+}
+
+type reading struct {
+	job     *disk.Job // fills in the rest
+	changes []fsm.Fingerprint
+	err     error
+}
+
+// startOver is for a state that has not come from the last one entry by entry.
+func (m *memory) startOver(unread uint64) {
+	m.marks, m.unread, m.reading, m.revisedAt = nil, unread, nil, time.Time{}
+	if m.older == nil {
+		m.refused, m.older, m.byNumber = map[fsm.Attempt]*fsm.Refuse{}, map[[16]byte]fsm.Receipt{}, map[uint64][][16]byte{}
+	}
+}
+
+func (m *memory) noteRefusal(e *fsm.Refuse) {
+	m.refused[e.Attempt], m.refusals = e, append(m.refusals, e)
+}
+
+func (m *memory) noteReceipt(r fsm.Receipt) {
+	if r.Number > m.expired {
+		m.older[r.ID], m.byNumber[r.Number] = r, append(m.byNumber[r.Number], r.ID)
+	}
+}
+
+// horizon returns the oldest mark since which no verdict has been forgotten.
+func (r *Replica) horizon() mark {
+	m, st := &r.memory, r.state
+	if doubt := r.log.Doubt(); doubt != m.doubted {
+		if m.doubted = doubt; doubt {
+			m.marks = nil // an old disk may have taken a verdict with it
+		}
+	}
+	if m.revision != st.Revision || m.revisedAt.IsZero() {
+		m.revision, m.revisedAt = st.Revision, r.now
+	}
+	now := mark{r.now, r.log.Applied(), st.Released, st.Taken, m.dropped + len(m.refusals)}
+	for len(m.marks) > 0 && now.outlasts(m.marks[0]) {
+		m.marks = m.marks[1:]
+	}
+	if len(m.marks) == 0 || r.now.Sub(m.marks[len(m.marks)-1].at) >= markEvery {
+		m.marks = append(m.marks, now)
+	}
+	return m.marks[0]
+}
+
+// outlasts reports whether a verdict that came after old may be forgotten by now.
+func (now mark) outlasts(old mark) bool {
+	return now.at.Sub(old.at) > keptFor || now.refusals-old.refusals > keptRefusals ||
+		now.released-old.released > keptStatements && now.taken-old.taken > fsm.Retention-2*maxBacklogChanges
+}
+
+// tendMemory lets go of what is old enough, and reads from the ledger what the memory lacks.
+func (r *Replica) tendMemory() {
+	m, h := &r.memory, r.horizon()
+	// An answer may have been on its way when a copy was sent, so the state's own minute is kept besides.
+	for ; m.dropped < h.refusals; m.dropped, m.refusals = m.dropped+1, m.refusals[1:] {
+		if e := m.refusals[0]; m.refused[e.Attempt] == e {
+			delete(m.refused, e.Attempt)
+		}
+	}
+	if expired := r.state.Released - min(r.state.Released, keptStatements); expired != m.expired {
+		m.expired = expired
+		for number, ids := range m.byNumber {
+			if number > expired {
+				continue
+			}
+			for _, id := range ids {
+				if m.older[id].Number == number {
+					delete(m.older, id)
+				}
+			}
+			delete(m.byNumber, number)
+		}
+	}
+	if !r.remembers() && m.reading == nil {
+		r.readBack()
+	}
+}
+
+// remembers reports whether the replica knows every change of the last [keptStatements].
+func (r *Replica) remembers() bool {
+	return r.memory.unread == 0 || r.memory.unread+keptStatements <= r.state.Released
+}
+
+func (r *Replica) readBack() {
+	w, number := new(reading), r.memory.unread
+	r.memory.reading = w
+	w.job = r.config.FS.Background(func() { w.changes, w.err = r.changesIn(number) })
+}
+
+// receiveReading takes in a statement that has been read back, and begins on the one before.
+func (r *Replica) receiveReading() {
+	m, w := &r.memory, r.memory.reading
+	if w == nil || !w.job.Done() {
+		return
+	}
+	if m.reading = nil; w.err != nil {
+		r.catchup.Want(m.unread)
+		return
+	}
+	for _, c := range w.changes {
+		m.noteReceipt(fsm.Receipt{Fingerprint: c, Number: m.unread})
+	}
+	if m.unread--; !r.remembers() {
+		r.readBack()
+	}
+	r.again()
+}
+
+// changesIn lists the changes of a published statement. It is safe for concurrent use.
+func (r *Replica) changesIn(number uint64) ([]fsm.Fingerprint, error) {
+	s, err := r.ledger.Parsed(number)
+	if err != nil {
+		return nil, err
+	}
+	payload, err := r.ledger.Payload(number)
+	if err != nil {
+		return nil, err
+	}
+	if s.Handover != nil {
+		payload = payload[s.Batch.Size:]
+	}
+	return fsm.Fingerprints(payload)
+}
+
+// receipt is like [fsm.State.Receipt], with the longer memory.
+func (r *Replica) receipt(id [16]byte) (sum [16]byte, number uint64, known bool) {
+	if sum, number, known = r.state.Receipt(id); known {
+		return sum, number, true
+	}
+	old, known := r.memory.older[id]
+	return old.Sum, old.Number, known
+}
+
+// refusal is like [fsm.State.Refusal], with the longer memory.
+func (r *Replica) refusal(c *fsm.Change) string {
+	if e := r.memory.refused[c.Attempt()]; e != nil {
+		return e.Reason
+	}
+	return r.state.Refusal(c)
+}

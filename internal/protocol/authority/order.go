@@ -1,0 +1,102 @@
+package authority
+
+import (
+	"fmt"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/fsm"
+)
+
+// An order is an operator's request about tokens, replicas or the roster. It is judged only by a state
+// that is newer than the order itself, and succeeds only when that state would outlast an old disk.
+
+var (
+	// ErrNotSafe means that an order is in effect, but that too few replicas have it: one old disk could
+	// still undo it. It is an [ErrUnavailable], and the order is worth repeating once they are back.
+	ErrNotSafe = fmt.Errorf("%w: the order is in effect, but not yet safe, for a replica is away and one old disk could undo it", ErrUnavailable)
+
+	errOvertaken = fmt.Errorf("%w: another request came between", ErrUnavailable)
+)
+
+type order struct {
+	// judge looks in the replicated state. It returns nil if that is as ordered, errWaiting
+	// if the entry would make it so, and otherwise why the order is refused.
+	judge func() error
+	entry func(revision uint64) fsm.Entry
+	file  []byte // stored before the entry is proposed; or nil
+
+	anyRevision bool // the entry takes effect whatever other orders come between
+	// cancels has the entry made even if there is nothing to take back. That keeps out
+	// an earlier order which is still on its way.
+	cancels bool
+	alone   bool // there is no second disk to wait for
+}
+
+// CatchUp calls done without an error once this replica has applied every entry that
+// was committed before the call. Only then may it say that something does not exist.
+func (r *Replica) CatchUp(done func(error)) {
+	if !r.Serving() {
+		done(errCatchingUp)
+		return
+	}
+	q := &request{entry: fsm.Encode(fsm.Barrier(r.env.Rand.Uint64(), r.env.Rand.Uint64()))}
+	q.done = append(q.done, func(err error) {
+		r.noteTokens()
+		done(err)
+	})
+	q.outcome = func() error { return waitUntil(q.applied) }
+	r.request(q)
+}
+
+// AdmitsOrder returns an error if another order may have taken effect since one was sent, so long
+// ago. That one may be a late copy, and would undo the other.
+func (r *Replica) AdmitsOrder(age time.Duration) error {
+	r.now = r.env.Clock.Now()
+	if r.horizon(); r.now.Add(-age).Before(r.memory.revisedAt) {
+		return errOvertaken
+	}
+	return nil
+}
+
+// order calls done exactly once, now or within a few seconds.
+func (r *Replica) order(o order, done func(error)) {
+	revision := r.state.Revision
+	r.CatchUp(func(err error) {
+		if err == nil && o.cancels && r.state.Revision != revision {
+			err = errOvertaken
+		}
+		if err != nil {
+			done(err)
+			return
+		}
+		var inEffect uint64 // the log had the order by this index
+		q := &request{entry: fsm.Encode(o.entry(revision)), done: []func(error){done}, outcome: func() error {
+			switch err, revised := o.judge(), r.state.Revision != revision; {
+			case err != nil && inEffect > 0, err == errWaiting && revised && !o.anyRevision:
+				return errOvertaken
+			case err != nil:
+				return err
+			case o.cancels && !revised:
+				return errWaiting
+			case inEffect == 0:
+				inEffect = r.log.Applied()
+			}
+			if r.log.Secured() < inEffect && !o.alone {
+				return ErrNotSafe
+			}
+			return nil
+		}}
+		if o.file != nil {
+			q.digest, q.data = cosign.DigestOf(o.file), o.file
+		}
+		r.request(q)
+	})
+}
+
+func waitUntil(done bool) error {
+	if done {
+		return nil
+	}
+	return errWaiting
+}

@@ -1,0 +1,96 @@
+package authority
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+)
+
+// lease is how long a replica counts as current on the word of a majority. It spans eight
+// keepalives, so that a lossy path does not end it, and needs no leader, so that a fail-over does not.
+const lease = 2 * time.Second
+
+// CaughtUp reports whether the replica has caught up with all that it has heard of. It may
+// have heard nothing for long. It is safe for concurrent use.
+func (r *Replica) CaughtUp() bool { return r.caughtUp.Load() }
+
+// Serving reports whether the replica is current: it has caught up with what a majority had
+// within the last [lease]. The clock is read here, since a replica that was paused is
+// asked before it takes its next step. It is safe for concurrent use.
+func (r *Replica) Serving() bool {
+	until := r.currentUntil.Load()
+	return until != nil && (until.Equal(core.Never) || r.env.Clock.Now().Before(*until))
+}
+
+// judgeServing decides whether the ledger is recent enough to answer clients.
+func (r *Replica) judgeServing() {
+	r.published.Store(r.known)
+	if !r.Serving() {
+		r.currentUntil.Store(nil)
+	}
+	// A replica that was removed hears of nothing new, and would not know that it lags.
+	if r.head.Number+cosign.Window < r.known || !slices.Contains(r.replicas(), r.env.Self) {
+		r.caughtUp.Store(false)
+		r.currentUntil.Store(nil)
+		r.servesFrom = nil
+		return
+	}
+	until := r.leaseEnd()
+	if r.Serving() {
+		if until.After(*r.currentUntil.Load()) {
+			r.currentUntil.Store(&until)
+		}
+		return
+	}
+	if !until.After(r.now) {
+		r.servesFrom = nil
+		return
+	}
+	if !r.CaughtUp() && (!r.log.CaughtUp() || r.log.Doubt()) {
+		return
+	}
+	if r.servesFrom == nil {
+		// A certificate in the replicated state may have been served by the leader. The mark
+		// is set once, because on a busy log there is always one more.
+		mark := max(r.head.Number, r.known)
+		for s := r.state.Statement(mark + 1); s != nil && s.Certificate != nil; s = r.state.Statement(mark + 1) {
+			mark++
+		}
+		r.servesFrom = &mark
+	}
+	if r.head.Number >= *r.servesFrom {
+		r.servesFrom = nil
+		r.caughtUp.Store(true)
+		r.currentUntil.Store(&until)
+	}
+}
+
+// leaseEnd returns a [lease] after the last moment of which a majority of the voters have told.
+func (r *Replica) leaseEnd() time.Time {
+	var ends []time.Time
+	voters, neighbours := r.voters(), r.log.Neighbours()
+	if slices.Contains(voters, r.env.Self) {
+		ends = append(ends, core.Never)
+	}
+	for _, n := range neighbours {
+		if slices.Contains(voters, n.Peer) {
+			ends = append(ends, n.AsOf.Add(lease))
+		}
+	}
+	if len(ends) <= len(voters)/2 {
+		return time.Time{}
+	}
+	slices.SortFunc(ends, func(a, b time.Time) int { return b.Compare(a) })
+	return ends[len(voters)/2]
+}
+
+func (r *Replica) voters() (peers []core.Peer) {
+	for _, m := range r.log.Members() {
+		if m.Voter && !slices.Contains(peers, m.Peer) {
+			peers = append(peers, m.Peer)
+		}
+	}
+	return peers
+}
