@@ -16,7 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testport"
 )
 
@@ -77,12 +76,9 @@ func TestBugThePrimarysNextSerialIsSkippedAfterAChangeByHand(t *testing.T) {
 }
 
 // "With --zone, make the published zone equal to a zone file, and wait for that", and
-// "changes take effect as if in the order of acknowledgement". A mistake is acknowledged
+// "changes take effect as if in the order of acknowledgement". A mistake is taken
 // while the log waits for witnesses, and the operator then sends the good zone.
 func TestBugAWholeZoneLeavesAnEarlierChangeInPlace(t *testing.T) {
-	if knownbug.Open(t, "F2") {
-		return
-	}
 	need(t)
 	for _, outage := range []bool{false, true} { // the first is the control
 		t.Run(fmt.Sprint("outage=", outage), func(t *testing.T) {
@@ -97,7 +93,7 @@ func TestBugAWholeZoneLeavesAnEarlierChangeInPlace(t *testing.T) {
 			}
 			witnesses(syscall.SIGSTOP)
 			defer witnesses(syscall.SIGCONT)
-			if out := n.submit("replace fjord. NS ns.mistake."); !strings.Contains(out, "acknowledged") && !strings.Contains(out, "published") {
+			if out, _ := n.trySubmit("--timeout", map[bool]string{true: "3s", false: "1m"}[outage], "replace fjord. NS ns.mistake."); !strings.Contains(out, "may or may not") && !strings.Contains(out, "published") {
 				t.Fatal(out)
 			}
 			if !outage {
@@ -122,9 +118,6 @@ func TestBugAWholeZoneLeavesAnEarlierChangeInPlace(t *testing.T) {
 // the same snapshot, which any single change between their two readings undoes. Here the
 // first sender is paused, or its request delayed, after it has worked out its difference.
 func TestBugTwoWholeZonesMix(t *testing.T) {
-	if knownbug.Open(t, "F2") {
-		return
-	}
 	need(t)
 	for _, between := range []bool{false, true} { // the first is the control
 		t.Run(fmt.Sprint("between=", between), func(t *testing.T) {
