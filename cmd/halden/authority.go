@@ -23,7 +23,7 @@ const rebuildWarning = `a rebuild goes on from what the witnesses have signed, a
 If a statement was pending and only those signed it, this authority will issue a second one at
 its number, and they will hold evidence against it. No client can be misled by that. To make it
 unlikely, have as many witnesses reachable as you can, above all after an outage. Changes that were
-acknowledged but in no statement may be lost. See "Rebuild" in docs/authority.md.`
+waiting, and so not confirmed, may be lost. See "Rebuild" in docs/authority.md.`
 
 func init() {
 	flags := authorityCommand.Flags()

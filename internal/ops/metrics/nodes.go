@@ -75,7 +75,7 @@ func (m Sheet) Replica(s authority.Status) {
 	gauge(m, "authority_replicas_in_touch", "Replicas that this one hears, itself included.", inTouch)
 	gauge(m, "authority_pending_statements", "Statements committed and not yet published.", s.Pending)
 	gauge(m, "authority_pending_seconds", "How long the oldest of them has waited.", seconds(s.StalledMS))
-	gauge(m, "authority_backlog_changes", "Changes acknowledged and in no statement yet.", s.Backlog)
+	gauge(m, "authority_backlog_changes", "Changes taken and in no statement yet.", s.Backlog)
 	gauge(m, "authority_backlog_bytes", "The size of those changes.", s.BacklogBytes)
 
 	gauge(m, "authority_threshold", "Witnesses that must sign.", s.Threshold)

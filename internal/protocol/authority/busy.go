@@ -60,7 +60,7 @@ func (r *Replica) busy(size int) bool {
 	return room <= 0 || r.backlogFull(size) || size > shortChange && size <= fsm.Large && r.outrun(size)
 }
 
-// waitsSince reports whether a change that was acknowledged by then still waits, and not for a batch.
+// waitsSince reports whether a change that was taken by then still waits, and not for a batch.
 func (r *Replica) waitsSince(p publication) bool {
 	return r.state.StoredBytes == 0 && len(r.state.Backlog) > 0 && r.state.Backlog[0].Seq <= p.taken
 }
@@ -80,7 +80,7 @@ func (r *Replica) outrun(size int) bool {
 // A publication is what a replica remembers of one of the last statements.
 type publication struct {
 	number uint64
-	taken  uint64 // how many changes had been acknowledged when it was published
+	taken  uint64 // how many changes had been taken when it was published
 	bytes  int    // of its small changes, or 0 if the stream has since fallen behind
 }
 

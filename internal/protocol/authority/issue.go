@@ -19,7 +19,7 @@ type issuer struct {
 	ahead
 	drafts []draft // proposed, and not yet on the chain
 	tick   int64   // of the last draft
-	seen   uint64  // the changes that had been acknowledged by then
+	seen   uint64  // the changes that had been taken by then
 	begun  bool    // the first zone is on its way
 }
 

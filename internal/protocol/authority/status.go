@@ -28,7 +28,7 @@ type Status struct {
 	Reachable    int            `json:"reachable"` // witnesses
 	Pending      int            `json:"pending"`   // statements committed and not yet published
 	StalledMS    int64          `json:"stalled_ms"`
-	Backlog      int            `json:"backlog"` // changes acknowledged and in no statement yet
+	Backlog      int            `json:"backlog"` // changes taken and in no statement yet
 	BacklogBytes int            `json:"backlog_bytes"`
 	Batch        *BatchProgress `json:"batch,omitempty"` // on the leader, while one is on its way
 	// ClockOffsetMS is how far this clock was ahead of the witnesses', when last in question.

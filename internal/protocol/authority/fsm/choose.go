@@ -21,7 +21,7 @@ const (
 	maxBundle = 16 << 20
 )
 
-// A Queue is the changes that no statement has taken, in order of acknowledgement.
+// A Queue is the changes that no statement has taken, in the order in which they were taken.
 //
 // A change may overtake others, but never one that touches a name that it touches
 // too, unless both only advance its serial. Those edits commute, as do edits of

@@ -43,7 +43,7 @@ type Change struct {
 	// to the gate beside the entry, and is not in the log.
 	Base snapshot.Hash
 
-	Seq   uint64   // its place in the order of acknowledgement; 0 if only witnesses knew of it
+	Seq   uint64   // its place the order of taking; 0 if only witnesses knew of it
 	names []uint64 // see [Queue.names]; nil until they are needed
 	signs *bool    // see [Queue.Signs]; likewise
 }

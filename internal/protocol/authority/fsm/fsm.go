@@ -26,8 +26,8 @@ const Retention = 1 << 16
 
 // A State is the replicated state. Only its methods may change it.
 type State struct {
-	Backlog []*Change // in order of acknowledgement
-	Taken   uint64    // counts all changes ever acknowledged
+	Backlog []*Change // in the order in which they were taken
+	Taken   uint64    // counts all changes ever taken
 	// InlineBytes and StoredBytes are the size of the backlog.
 	InlineBytes, StoredBytes int
 
