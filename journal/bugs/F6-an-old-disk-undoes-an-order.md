@@ -1,0 +1,11 @@
+# F6: one old disk undid a confirmed revocation
+
+**How it showed.** A revocation was confirmed on two replicas of three. One came back with an old disk while the other was silent, and the token worked again.
+
+**Cause.** Orders were confirmed once they were committed.
+
+**Fix.** An order succeeds only once one replica more than a majority has it. It takes effect as soon as before, and the command then says that it is in effect but not yet safe.
+
+**Cost.** With a replica of three away, every order ends after 4 s with that message and the status 1, approvals included. Removing the dead replica does succeed.
+
+**Tests.** `TestBugARevocationOutlastsOneOldDisk`, `TestBugARevocationIsLostWithOneOldDisk`, `TestAConfirmationWaitsForTheWitnessesOrForOneCopyMoreThanAMajority`; by hand, `revoked-token` and `withdrawn-roster`.

@@ -1,0 +1,11 @@
+# F9: replacing disks one at a time lost waiting large changes
+
+**How it showed.** Each new disk voted before it had the large changes that its log named, so after three replacements no replica had them. With over 32 of them it never got any.
+
+**Cause.** A replica was promoted by its Raft log alone. And its downloads pushed each other out of the fetcher.
+
+**Fix.** A keepalive says whether its sender has on disk all that its state names, and a replica gets its vote only then. A node's own downloads wait their turn.
+
+**Cost.** A new disk votes later, by the time that it takes to copy the waiting batches.
+
+**Tests.** `TestBugALargeChangeOutlastsTheReplacementOfOneDiskAtATime`, `TestBugManyLargeChangesOutlastTheReplacementOfOneDiskAtATime`.
