@@ -5,12 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/witness"
-	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/testnet"
-	"halden.example/halden/lab/fakebls"
 )
 
 // docs/disks.md: whatever its limits, a node keeps its last 600 statements, and "a new node or client can start
@@ -18,16 +13,7 @@ import (
 func TestBugARebuildFromWitnessesThatKeepLessEnds(t *testing.T) {
 	for _, limits := range []ledger.Limits{{}, {Bytes: 100 << 10}} { // the first is the control
 		t.Run(fmt.Sprint("bytes=", limits.Bytes), func(t *testing.T) {
-			n := newNetwork(t, 3)
-			for i, w := range n.keys.Roster.Witnesses {
-				c := witness.Config{
-					Roster: n.keys.Roster, FS: new(disk.Memory), Signer: fakebls.SignerOf(w), TransportKey: n.keys.TransportKeys[i],
-					Replicas: n.config.Replicas, Address: w.Name, Ledger: ledger.Config{Limits: limits},
-				}
-				n.must(witness.Create(c.FS, w.Name))
-				n.Kill(core.Peer(w.Name))
-				n.Start(core.Peer(w.Name), n.crypto(), func(env core.Env) core.Machine { return testnet.Must(witness.New(env, c)) })
-			}
+			n := newNetwork(t, 3, func(n *network) { n.ledgers.Limits = limits })
 			n.await(30*time.Minute, "1,100 statements", func() bool { return n.head() >= 1100 })
 			head, r := n.head(), n.replicas[0]
 			whole := r.disk.Clone()
