@@ -8,6 +8,9 @@ import (
 	"halden.example/halden/internal/store/ledger"
 )
 
+// soonFetched statements take about ten seconds to fetch. A client asks again for that long.
+const soonFetched = 64
+
 // history says how much of the published log this replica lacks.
 func (r *Replica) history() wire.History {
 	return wire.History{Pruned: r.ledger.Floor() - 1, Missing: max(r.ledger.Holes(ledger.Statements), r.ledger.Holes(ledger.Certificates))}
@@ -32,6 +35,10 @@ func (r *Replica) checkHistoryStays(leaving core.Peer) error {
 	if !inTouch || missing == 0 {
 		return nil
 	}
+	why := ErrConflict
+	if missing <= soonFetched {
+		why = ErrUnavailable
+	}
 	return fmt.Errorf("%w: no other replica has as much of the log, and one has yet to fetch %d old statements: wait for that, or stop this one first to give them up",
-		ErrConflict, missing)
+		why, missing)
 }

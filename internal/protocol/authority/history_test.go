@@ -27,7 +27,7 @@ func TestReplacingAReplicaLosesNoHistory(t *testing.T) {
 	n.recovers()
 	for tries := 0; ; tries++ {
 		err := n.call(old, func(done func(error)) { old.RemoveReplica(string(old.peer[1:]), done) })
-		if !errors.Is(err, authority.ErrConflict) || tries == 300 {
+		if !errors.Is(err, authority.ErrConflict) && !errors.Is(err, authority.ErrUnavailable) || tries == 300 {
 			n.must(err)
 			break
 		}

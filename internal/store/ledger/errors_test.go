@@ -17,7 +17,11 @@ import (
 func TestErrorsAreNotDamage(t *testing.T) {
 	t.Parallel()
 	config := ledger.Config{SaveEvery: 8, Limits: ledger.Limits{Age: 40 * time.Millisecond}}
-	for seed := range uint64(30) {
+	seeds := uint64(30)
+	if testing.Short() {
+		seeds = 3
+	}
+	for seed := range seeds {
 		r, m, odds := rand.New(rand.NewPCG(seed, 0)), new(disk.Memory), []int{10, 60, 400}[seed%3]
 		failing := func(faults ...disk.Fault) func(disk.Op) disk.Fault {
 			return func(disk.Op) disk.Fault {
