@@ -90,6 +90,7 @@ func runCheck(args []string) error {
 	clients := flags.String("clients", "", "a `folder` with what halden follow and halden monitor printed")
 	var needs []string
 	flags.Func("need", "fail unless checks of these `kinds` were made, with commas, and hyphens for spaces", record.List(&needs))
+	mixed := flags.Bool("mixed", false, "replicas also ran the release before, which confirms a change ahead of its statement")
 	healedEarly := flags.Duration("healed-early", 0, "how long before its written end a cut on real machines may have been over")
 	flags.Parse(args)
 
@@ -106,7 +107,7 @@ func runCheck(args []string) error {
 	if err != nil {
 		return err
 	}
-	s.HealedEarly = healedEarly.Milliseconds()
+	s.HealedEarly, s.Mixed = healedEarly.Milliseconds(), *mixed
 	r, err := check.Check(s)
 	if err != nil {
 		return err

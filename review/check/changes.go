@@ -65,14 +65,17 @@ func (c *checker) ownSubmissions() (all []*Submission) {
 			continue
 		}
 		s.refused = s.refused && e.Status/100 == 4
-		s.lastTry, s.deferred = max(s.lastTry, e.Began), s.deferred || e.Status == http.StatusTooManyRequests
-		if e.Status/100 == 4 && e.Status != http.StatusTooManyRequests {
+		if s.Acked == 0 {
+			s.lastTry, s.deferred = max(s.lastTry, e.Began), s.deferred || e.Status == http.StatusTooManyRequests
+		}
+		unknown := c.Mixed && e.Token != "" && e.Status == http.StatusUnauthorized && (e.Began < s.Sent+second || c.faulty(e.Server, e.Began-deadline, e.Ended))
+		if e.Status/100 == 4 && e.Status != http.StatusTooManyRequests && !unknown {
 			c.violate(Durable, "%s refused the good change %q with %d: %s", e.Server, key, e.Status, e.Body)
 		}
 		var receipt struct{ Number uint64 }
 		if e.Status/100 == 2 && json.Unmarshal(e.Body, &receipt) == nil {
 			s.Acked = min(cmp.Or(s.Acked, never), e.Ended)
-			c.checkMargin(s.Key, s.Sent, e.Ended, receipt.Number)
+			c.checkConfirmation(s.Key, s.Sent, e.Ended, receipt.Number)
 			c.noteReceipt(s, receipt.Number)
 		} else if e.Status/100 == 2 {
 			c.violate(Durable, "%s gave a bad receipt for %q", e.Server, key)
@@ -107,7 +110,7 @@ func (c *checker) checkChanges() {
 	all, byID := slices.Clone(own), map[[16]byte]*Submission{}
 	for i, s := range c.Submissions {
 		if s.Acked != 0 {
-			c.checkMargin(s.Key, s.Sent, s.Acked, s.Number)
+			c.checkConfirmation(s.Key, s.Sent, s.Acked, s.Number)
 		}
 		all = append(all, &c.Submissions[i])
 	}

@@ -22,6 +22,7 @@ const (
 	NothingHidden = "6 nothing hidden"
 	LastHop       = "7 to the last hop"
 	Consent       = "8 consent"
+	Confirmed     = "confirmed only once published"
 	Progress      = "later changes go on"
 	Current       = "a current answer, or 503"
 	Full          = "full certificates"

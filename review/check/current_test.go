@@ -60,6 +60,9 @@ func TestPlantedInDoubt(t *testing.T) {
 		}}
 	}
 	checkPlanted(t, []planted{
+		{"confirmed too soon", Confirmed, `"x" was confirmed`, adding("x"), func(t *tale) { t.post("x", at(9)-400, 202, "{}") }},
+		{"confirmed too soon to the lab", Confirmed, `"m9" was confirmed`, tale{}, func(t *tale) { t.Submissions[8].Number = 0 }},
+		{"confirmed in the last moment, and lost", Durable, "is not in it", tale{}, func(t *tale) { t.post("x", at(30), 200, `{"number": 30}`) }},
 		{"in doubt, and published", "", "", adding("x"), func(t *tale) { t.post("x", at(8), 504, "") }},
 		{"in doubt, and published twice", Durable, "and again in", adding("x", "x"), func(t *tale) { t.post("x", at(8), 504, "") }},
 		{"in doubt for a while", "", "", tale{}, func(t *tale) { t.insist(5, 20, 503) }},

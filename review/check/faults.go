@@ -14,9 +14,13 @@ const (
 	copying = second     // how far from its age the lab may copy a folder for a rollback
 )
 
-// checkMargin requires that a change is acknowledged ahead of its publication only
-// if every majority of the replicas can include two that have it.
-func (c *checker) checkMargin(key string, sent, acked int64, number uint64) {
+// checkConfirmation requires that a change is confirmed only with the number of its statement. The release
+// before may do so sooner, but only if every majority of the replicas can include two that have it.
+func (c *checker) checkConfirmation(key string, sent, acked int64, number uint64) {
+	if !c.Mixed {
+		c.require("confirmations", number != 0, Confirmed, "change %q was confirmed at %s, with no statement named", key, clock(acked))
+		return
+	}
 	members, away := c.Run.Replicas, 0
 	for r := range c.Run.Replicas {
 		faults := c.faultsOf[fmt.Sprint("r", r)]

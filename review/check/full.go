@@ -54,8 +54,8 @@ func (c *checker) checkFulls() {
 		if published > e.Began || e.Ended-published > fullKept || c.liar(e.Server, e.Began-calm, e.Ended) {
 			continue
 		}
-		// Once it has been served, no fault excuses its loss.
-		if at, served := seen[number]; served && at < e.Began-deadline {
+		// Once it has been served, no fault excuses its loss. The release before took 5 s to save it, and one to sync.
+		if at, served := seen[number]; served && at < e.Began-deadline && !(c.Mixed && c.replicasFaulty(at, at+6*second)) {
 			kind := "full certificates that had to be kept"
 			if e.Began-published > fullKept-60*second {
 				kind += " for 59 minutes"

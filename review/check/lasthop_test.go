@@ -38,7 +38,7 @@ func (t *tale) primary(serial, n int) {
 // force says that the name which statement 9 adds was sent by force.
 func (t *tale) force() {
 	t.primary(3, 3)
-	t.post("x", at(9)-200, 202, "{}")
+	t.post("x", at(9)-200, 200, `{"number": 9}`)
 	t.last().Path, t.last().Sent = "/changes?force=1", `replace forced. 60 TXT "x"`
 }
 

@@ -19,8 +19,11 @@ type Story struct {
 	Audited   bool // the releases are all that there were
 	// HealedEarly is how long before its written end a cut may have been over.
 	HealedEarly int64
-	Policy      format.Policy // the resolver's, if it has one
-	Clients     []Client
+	// Mixed means that replicas run the release before for a part of the time. That confirms a change ahead of its
+	// statement, and may take a moment to learn of a token, or to save a full certificate.
+	Mixed   bool
+	Policy  format.Policy // the resolver's, if it has one
+	Clients []Client
 	// Events are what was done to other things than nodes: the resolver, a DNS server, a TLS certificate.
 	Events []Fault
 
@@ -86,7 +89,7 @@ type Submission struct {
 	text     string // as the recorder sent it
 	refused  bool   // every answer to it was a refusal, or it had to be refused
 	deferred bool   // some answer to it was 429
-	lastTry  int64  // when the recorder last sent it, unless it had to be refused
+	lastTry  int64  // when the recorder last sent it unconfirmed, unless it had to be refused
 }
 
 // A Read is what one of the lab's clients accepted, or failed to get.

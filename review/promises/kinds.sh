@@ -49,7 +49,7 @@ upgrade() { alone lab/upgrade/run "$1" --witnesses "$2" --force; }
 rolling() {
 	local old new
 	old=$(speaks old) new=$(speaks new)
-	HALDEN=$out/bin/old play "$1" rolling --witnesses "$2" --new-halden "$out/bin/new" || return
+	CHECK=--mixed HALDEN=$out/bin/old play "$1" rolling --witnesses "$2" --new-halden "$out/bin/new" || return
 	[ "$(jq '.versions[]?.version' "$1/report.json" | grep -x -e "$old" -e "$new" | uniq | xargs)" = "$old $new $old $new" ] ||
 		broken "the version did not rise, fall and rise"
 }

@@ -18,6 +18,7 @@ account() {
 	awk '$2 ~ /^2/ { print $1 }' answered | sort -u >confirmed
 	awk '$2 ~ /^4/ { no[$1] } $2 !~ /^4/ { maybe[$1] } END { for (mark in no) if (!(mark in maybe)) print mark }' answered | sort >refused
 	expect "B28 D3" "each of $(wc -l <confirmed) confirmed changes is published" test -z "$(comm -23 confirmed published)"
+	expect D79 "each was confirmed with the number of its statement" test -z "$(awk '$2 ~ /^2/ && NF > 2 && !/"number"/' answered)"
 	expect D3 "none of $(cut -d' ' -f1 answered | sort -u | wc -l) that were sent is published twice" test -z "$(uniq -d published)"
 	expect "D25 D26" "none of $(wc -l <refused) that were refused is published" test -z "$(comm -12 refused published)"
 	(($(wc -l <confirmed) >= 20)) || give_up "too few changes were confirmed to show anything"
@@ -54,7 +55,7 @@ restart-all() {
 # flood ends with a long backlog, as the log crawls and leaders die, and then lets it drain.
 flood() {
 	network
-	local recorder began wrong='is lost|and again in|is not in it|not as it was sent|was refused, and is|follows one|is not in the log'
+	local recorder began wrong='is lost|and again in|is not in it|not as it was sent|was refused, and is|follows one|is not in the log|no statement named|sent again and again'
 	"$REVIEW" record --dir "$net" --out flooded.jsonl --flood 3000 --writes 6 --for 55s &
 	recorder=$!
 	while [ -e /proc/$recorder/fd/1 ]; do
