@@ -139,3 +139,12 @@ disk-growth() {
 	each=$((($(used) - bytes) / ($(tip w0) - first)))
 	expect D48 "an empty statement takes at most 453 bytes of disk ($each)" test $each -le 453
 }
+
+# stranded-full-certificates has a replica lose its disk while the log waits.
+stranded-full-certificates() {
+	network && moves r0 && pause w{6..9} && sleep 4 && elect "${replicas[@]}"
+	local n node=${others[0]}
+	n=$(tip "$leader") && must 10 is 200 ask "$leader" "/full/certificate/$n"
+	wipe "$node" && start "$node"
+	expect "B25 D54 D70" "it comes to serve the newest full certificate, which the leader has" within 20 is 200 ask "$node" "/full/certificate/$n"
+}

@@ -69,11 +69,20 @@ forgets() {
 rollback-pending() { forgets roll_back; }
 wipe-pending() { forgets wipe; }
 
-# evidence runs the authority's key twice, as a thief would.
-evidence() {
+# equivocate runs the authority's key twice, as a thief would.
+equivocate() {
 	network && save r0 r1 r2 && moves r0 && pending r0
 	roll_back r0 r1 r2 && start w{3..9} r0 r1 r2 && moves w5 40
 	resume w0 w1 w2
+}
+
+fresh-evidence() {
+	equivocate && must 20 evidence_at w5 && crash r0 r1 r2 w{0..9} && start w5
+	expect B30 "evidence that a witness has just served outlasts a crash of every node" within 10 evidence_at w5
+}
+
+evidence() {
+	equivocate
 	must 20 accused
 	local node
 	for node in w{0..9}; do within 20 evidence_at "$node" || break; done

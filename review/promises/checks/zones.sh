@@ -72,7 +72,12 @@ zone() {
 	seq -f "n%.0f. 60 NS $2." "$4"
 }
 # is_zone FILE succeeds if the published zone is the file's, whatever its serial.
-is_zone() { "$halden" submit $(servers r0) --zone "$1" --dry-run --force --serial keep 2>&1 | tail -1 | grep -q 'differ: 0,'; }
+is_zone() {
+	local serial
+	serial=$("$halden" lookup . "${reading[@]}" $(servers r0) 2>/dev/null | awk '$4 == "SOA" { print $7 }')
+	sed "1s/ b. [0-9]* / b. $serial /" "$1" >compared.zone
+	"$halden" submit $(servers r0) --zone compared.zone --dry-run --force --serial keep 2>&1 | tail -1 | grep -q 'differ: 0,'
+}
 
 # mixed-zones sends whole zones among single changes, with no fault but an outage.
 mixed-zones() {
