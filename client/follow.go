@@ -33,6 +33,7 @@ type Follower struct {
 	asked    time.Time         // when that was asked
 	stamped  time.Time         // the time of the last certificate
 	interval time.Duration     // and since the one before
+	slow     bool              // a payload since the last fetch took over half its time
 	asOf     time.Time         // the [Entry.AsOf] of last
 }
 
@@ -96,7 +97,12 @@ func (f *Follower) fetch(ctx context.Context) error {
 		// Everyone who catches up ends a run at the same numbers, for caches' sake.
 		last = min(f.head, (after.Number/cosign.MaxEntries+1)*cosign.MaxEntries)
 		path = fmt.Sprintf("/entries/%d/%d", first, last)
+		// A server that is always just in time may still be slower than the log. So the next has a turn.
+		if f.slow {
+			c.preferred.Store((c.preferred.Load() + 1) % int64(len(c.servers)))
+		}
 	}
+	f.slow = false
 	entries, err := race(ctx, c, p, func(s server) ([]*Entry, error) {
 		entries, err := s.entriesAfter(after, path)
 		if err != nil {
@@ -190,6 +196,8 @@ func (f *Follower) payload(ctx context.Context, statement *cosign.Statement, beh
 	if behind && size <= smallPayload {
 		p.parallel = len(c.servers)
 	}
+	began := time.Now()
+	defer func() { f.slow = f.slow || time.Since(began) > p.due/2 }()
 	return race(ctx, c, p, func(s server) ([]byte, error) {
 		payload, err := s.get(fmt.Sprint("/payload/", statement.Number), size)
 		if err == nil {
