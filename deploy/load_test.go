@@ -18,7 +18,7 @@ import (
 var onTime = flag.Duration("on-time", 0, "fail if a tick waits longer than this under load; it takes a quiet machine")
 
 // load submits ten changes a second, and follows the log from the first roster.
-// The function that it returns ends that, and checks that every acknowledged
+// The function that it returns ends that, and checks that every
 // change was published once, and that no number was skipped.
 func (n *byHand) load() (finish func()) {
 	t := n.t
@@ -32,11 +32,12 @@ func (n *byHand) load() (finish func()) {
 	writer.Go(func() {
 		for ; writing.Err() == nil; time.Sleep(100 * time.Millisecond) {
 			key := fmt.Sprint("load", len(keys))
-			if _, err := api.Submit(reading, key, must(zone.ParseEdits(strings.NewReader("add "+key+". TXT x")))); err != nil {
-				t.Errorf("change %s: %v", key, err)
-				return
-			}
 			keys = append(keys, key)
+			writer.Go(func() { // side by side, since each waits for its statement
+				if _, err := api.Submit(reading, key, must(zone.ParseEdits(strings.NewReader("add "+key+". TXT x")))); err != nil {
+					t.Errorf("change %s: %v", key, err)
+				}
+			})
 		}
 	})
 	follower, worst, worstAt := n.client().FollowFrom(1), time.Duration(0), uint64(0)

@@ -5,7 +5,7 @@ for good.
 
 **Cause.** A newcomer votes once it has the head, and fetches the past slowly afterwards. Nothing waited for that, or showed it.
 
-**Fix.** Replicas tell each other how many statements they lack. `replica remove` is refused while the one that is to leave has more of the log than
+**Fix.** Replicas tell each other how many statements they lack. `replica remove` waits while the one that is to leave has more of the log than
 any other, and one of those is still fetching. `halden status` shows that.
 For 64 statements or fewer the answer is 503, so the command waits. At first it was not, and `TestEveryReplicaIsReplacedUnderLoad` failed.
 
