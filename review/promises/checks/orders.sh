@@ -4,6 +4,8 @@ newcomer=127.0.0.1:9 # a replica that never starts
 member() { get "$leader" /status | jq -e --arg a $newcomer 'any(.replicas[]; .address == $a)' >/dev/null; }
 # tell NODE COMMAND… gives an order, and succeeds if it is confirmed.
 tell() { "$halden" "${@:2}" "${writing[@]}" $(servers "$1") --timeout "${WITHIN:-5s}" 2>&1 | sed 's/^/        /'; }
+# A replica that says that there is no such token has confirmed that it is gone, and is held to that.
+revoked_again() { is '2|404' ask "$1" "/tokens/$2" -X DELETE -H "$(bearer)"; }
 
 revoked-token() {
 	network
@@ -16,7 +18,7 @@ revoked-token() {
 		expect D35 "$how: a revocation takes effect while a replica is away" is 401 post "$second" "early-$how" 'add stolen. 60 TXT "early"' "thief-${how/_}.secret"
 		if ! $revoked || ! $confirmed; then # the operator repeats both, and the fault comes the moment that they are confirmed
 			start "$third"
-			expect B29 "$how: both orders are confirmed once the replica is back" within 30 eval 'token "$first" revoke "thief-${how/_}" && regrant "$first" "kept-${how/_}"'
+			expect B29 "$how: both orders are confirmed once the replica is back" within 30 eval 'revoked_again "$first" "thief-${how/_}" && regrant "$first" "kept-${how/_}"'
 			crash "$third"
 		fi
 		pause "$second" && $how "$first" && start "$first" "$third"
@@ -78,7 +80,7 @@ late-revoke() {
 		revoking=$! && sleep 0.2
 		[ $round = control ] || heal
 		wait $revoking
-		grep -q ^2 revoked || expect B29 "$round: a revocation that got $(cut -c1-3 revoked) is confirmed when it is repeated" token "$stale" revoke "partner$round"
+		grep -q ^2 revoked || expect B29 "$round: a revocation that got $(cut -c1-3 revoked) is confirmed when it is repeated" within 30 revoked_again "$stale" "partner$round"
 		sleep 2
 		answer=$(QUERY='?wait=1' post "$leader" "stolen$round" 'replace stolen. 60 TXT "x"' "partner$round.secret")
 		expect "B22 B29 D35" "$round: once a revocation is confirmed, the token is refused (${answer:0:42})" is 401 echo "$answer"

@@ -7,7 +7,13 @@ propose() {
 	id=$(openssl dgst -sha256 -binary roster.next | base64)
 }
 proposed() { is 200 ask "$1" /handover/roster; }
-approve() { local node; for node in "${@:2}"; do "$halden" roster approve "$id" --config "$(config "$node")" --server "${url[$1]}" >>tools.log 2>&1 || give_up "roster approve"; done; }
+approve() {
+	local node
+	for node in "${@:2}"; do
+		"$halden" roster approve "$id" --config "$(config "$node")" --server "${url[$1]}" >>tools.log 2>&1 ||
+			tail -1 tools.log | grep -q 'in effect, but not yet safe' || give_up "roster approve"
+	done
+}
 handed_over() { [ "$(field "$1" generation)" = 2 ]; }
 
 consent() {
