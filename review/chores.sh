@@ -88,14 +88,15 @@ follow() {
 
 # hand_over [FILE…] drops the roster's first witness, which moves every other's index, and takes the files' lines.
 # All witnesses approve, APPROVERS at a time, but for the one whose index is in DISSENTER. One that fails tries again.
+# While a replica is away an answer takes seconds, and says that the order is not yet safe. So none holds up the next for over a second.
 # shellcheck disable=SC2046
 hand_over() {
-	local halden id
+	local halden id said
 	halden=$(program)
 	"$halden" roster fetch --roster "$(beside roster)" $(servers) >"$out/roster.now"
 	"$halden" roster next "$out/roster.now" "$@" --remove "$(awk '$1 == "witness" { print $2; exit }' "$out/roster.now")" >"$out/roster.next"
-	"$halden" roster propose "$out/roster.next" --token-file "$(beside token)" $(servers)
+	said=$("$halden" roster propose "$out/roster.next" --token-file "$(beside token)" $(servers) 2>&1) || [[ $said == *'not yet safe'* ]] || { echo "$said" && return 1; }
 	id=$(openssl dgst -sha256 -binary "$out/roster.next" | base64)
 	nodes witness "select(.index != ${DISSENTER:--1}) | .argv[-1]" |
-		xargs -P "${APPROVERS:-4}" -I CONFIG sh -c '"$@" || { sleep 5 && "$@"; }' - "$halden" roster approve "$id" --config CONFIG $(servers) || true
+		xargs -P "${APPROVERS:-4}" -I CONFIG bash -c '{ "$@" || { sleep 5 && "$@"; }; } & sleep 1 & wait -n; true' - "$halden" roster approve "$id" --config CONFIG $(servers) || true
 } >>"$out/handover.log" 2>&1
