@@ -4,8 +4,8 @@
 
 **Cause.** The replicated state forgot a statement as soon as the leader's ledger had it, wherever its certificate had come from.
 
-**Fix.** Before a statement is released, its certificate is in the replicated log, or else the leader's ledger is synced (`releasable`). And a follower ignores a witness's certificate for a pending statement whose own is not committed.
+**Fix.** Before a statement is released, its certificate is in the replicated log, or else the leader's ledger is synced (`releasable`). And a replica whose log is current takes no witness's certificate as published, whether it is shown or comes by catching up (`waitsForCommit`). A follower waits for the leader, and a leader has it committed and held like its own.
 
-**Cost.** A rare extra entry or sync. A replica that is catching up still takes a valid certificate from any witness, and serves it before it is committed. If all that have it then lose it, the same statement gets another.
+**Cost.** A rare extra entry or sync. A follower that is cut off from the other replicas no longer follows the witnesses. Two still take a valid certificate from anyone, and the leader commits it afterwards: a replica that has just started or is in doubt, which cannot know that it was never served, and a leader that has been stuck below it for 2.7 s.
 
-**Tests.** `TestBugTheLogGoesOnAfterALiarHasShownAFollowerACertificate` failed before and passes now. `TestACertificateFromAWitnessIsCommittedBeforeItsStatementIsForgotten` goes by way of catching up, and fails without `releasable`.
+**Tests.** `TestBugTheLogGoesOnAfterALiarHasShownAFollowerACertificate` failed before and passes now. `TestACertificateFromAWitnessIsCommittedBeforeItsStatementIsForgotten` goes by way of a restart, and fails without `releasable`. `TestNoReplicaServesACertificateThatOnlyALiarHolds` fails without `waitsForCommit`.

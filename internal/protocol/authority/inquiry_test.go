@@ -53,13 +53,12 @@ func TestBugAStatementWhoseSignersAreAllSilentIsContradicted(t *testing.T) {
 	n.publishes(3, 10*time.Second)
 }
 
-// The liar hands its certificate to a follower that is catching up, as it may when a client wants that statement.
-func TestACertificateFromAWitnessIsCommittedBeforeItsStatementIsForgotten(t *testing.T) {
-	n := newNetwork(t, 3)
+// showOnlyALiar kills the leader as it asks for holders. Only one witness has heard it, and from
+// then on the replicas reach no other. The liar gives the certificate only to one that catches up.
+func (n *network) showOnlyALiar() (liar core.Peer, number uint64) {
 	n.loss = 0
 	n.untilPhase(900 * time.Millisecond)
 	leader, number := n.leader(), n.head()+1
-	var liar core.Peer
 	n.drop = func(from, to core.Peer, m wire.Message) bool {
 		p, published := m.(*wire.Published)
 		if published && p.Hold && liar == "" {
@@ -72,13 +71,33 @@ func TestACertificateFromAWitnessIsCommittedBeforeItsStatementIsForgotten(t *tes
 	n.await(time.Second, "a certificate", func() bool { return liar != "" })
 	n.kill(leader)
 	n.Run(100 * time.Millisecond)
-	n.await(10*time.Second, "the liar's certificate", func() bool {
+	return liar, number
+}
+
+func TestNoReplicaServesACertificateThatOnlyALiarHolds(t *testing.T) {
+	n := newNetwork(t, 3)
+	liar, number := n.showOnlyALiar()
+	for range 150 {
 		for _, r := range n.running() {
-			r.Want(number)
+			r.Want(number) // as a client can make it
+			r.Receive(liar, &wire.Published{Certificate: n.witnesses[liar].Ledger().Certificate()})
 			n.Wake(r.peer)
 		}
-		return n.head() == number
-	})
+		if n.Run(200 * time.Millisecond); n.head() >= number {
+			t.Fatal("it is served")
+		}
+	}
+}
+
+// A replica that has just started cannot know that the liar's certificate was never served.
+func TestACertificateFromAWitnessIsCommittedBeforeItsStatementIsForgotten(t *testing.T) {
+	n := newNetwork(t, 5)
+	restarted := n.followers()[0]
+	liar, number := n.showOnlyALiar()
+	n.kill(restarted)
+	n.start(restarted)
+	restarted.Receive(liar, &wire.Published{Certificate: n.witnesses[liar].Ledger().Certificate()})
+	n.await(10*time.Second, "the liar's certificate", func() bool { return n.head() == number })
 	n.Run(5 * time.Second)
 	n.Kill(liar)
 	for _, r := range n.running() {

@@ -56,6 +56,10 @@ type Config struct {
 	// and those that have jumped over it may have nobody else to ask.
 	Unserved func(number uint64) (before cosign.Frontier, tip *ledger.Tip, certificate []byte)
 
+	// Premature, if not nil, reports whether a valid certificate must not be published yet. The
+	// machine is asked again whenever it wakes.
+	Premature func(*cosign.Certificate) bool
+
 	// Far is the number of missed statements above which it jumps. The default, 512,
 	// is about where those of a quiet log outweigh a zone like the root.
 	Far int
@@ -307,6 +311,10 @@ func (c *Catchup) pursue(now time.Time, t *task, q question) time.Time {
 		}
 	}
 	return next
+}
+
+func (c *Catchup) premature(e *entries) bool {
+	return c.config.Premature != nil && c.config.Premature(e.certificate)
 }
 
 // refused notes that the ledger did not take what a threshold has certified.

@@ -100,6 +100,8 @@ func (c *Catchup) land(now time.Time) {
 	case t != nil && t.hopeless(now):
 		c.giveUp(now, t)
 		return
+	case c.premature(e):
+		return
 	}
 	if h := e.last.Handover; h != nil && h.Roster != j.roster.ID() {
 		if !c.complete(now, e) {

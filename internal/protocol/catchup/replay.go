@@ -158,7 +158,7 @@ func (c *Catchup) applyRuns(now time.Time) {
 			return
 		}
 		e := c.runs[0].entries
-		if e == nil || e.before.Size() > head.Number {
+		if e == nil || e.before.Size() > head.Number || c.premature(e) {
 			return
 		}
 		if e.large != nil && e.large.Number > head.Number && !c.prepare(now, e) {
