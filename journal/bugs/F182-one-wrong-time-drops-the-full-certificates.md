@@ -4,8 +4,9 @@
 served a minute before (D54). First certificates and statements were kept. An earlier play of that scenario had held.
 
 **Cause.** `Store.insert` in `authority/full/store.go` drops whatever is stamped 61 minutes before the certificate with the highest number, and takes that one's time on trust.
-A lead: also keep as many as an hour has statements.
 
-**Tests.** `review/promises/check OUT /clocks-years-off`, which `review/findings/` has as `one-wrong-time-drops-full-certificates`.
+**Fix.** A replica also keeps as many as 61 minutes have ticks, whatever their times say. A file takes all that fall in its place, so a wrong minute overwrites no other.
 
-**Still open.** If the authority and a threshold of witnesses all have their clocks over an hour ahead at once, the last hour's full certificates are lost. Clients with a policy go on with the next one.
+**Cost.** After an outage, some are kept for longer than the hour.
+
+**Tests.** `TestAWrongTimeDropsNothing` fails without the fix. `one-wrong-time-drops-full-certificates` in `review/findings/` now passes.

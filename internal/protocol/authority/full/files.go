@@ -57,10 +57,11 @@ func (f *files) load() (all []*held) {
 	return all
 }
 
-// save writes the files of some minutes, with what all has of each.
+// save writes the files of some minutes, with all that belongs in each. After a wrong time,
+// that is of more than one minute.
 func (f *files) save(minutes []int64, all []*held) error {
 	for _, minute := range minutes {
-		contents := file(slices.DeleteFunc(slices.Clone(all), func(h *held) bool { return minuteOf(h.time) != minute }))
+		contents := file(slices.DeleteFunc(slices.Clone(all), func(h *held) bool { return minuteOf(h.time)%fileCount != minute%fileCount }))
 		if err := disk.WriteFile(f.fs, fileOf(minute), disk.Seal(fileFormat, wire.Marshal(&contents))); err != nil {
 			return err
 		}

@@ -182,6 +182,19 @@ func TestAStatementThatItsLeaderLeftOpenGetsOneAllTheSame(t *testing.T) {
 	p.holds(t, standby, 1, 16)
 }
 
+func TestAWrongTimeDropsNothing(t *testing.T) {
+	p := newPair()
+	p.play(5, 10)
+	// It falls in the same file as those before it.
+	stamp := &cosign.Stamp{Checkpoint: p.log.Publish().Checkpoint, Roster: network.Roster.ID(), Time: p.Wall().Add(640 * 64 * time.Minute).UnixMilli()}
+	p.replicas[leader].Close(stamp, network.Sign(stamp.Message(), 0, 10))
+	p.Run(time.Second)
+	p.holds(t, leader, 1, 6)
+	p.Kill(leader)
+	p.start(standby)
+	p.holds(t, standby, 1, 6)
+}
+
 func TestAnHourIsKept(t *testing.T) {
 	s, start := full.NewStore(), time.Now()
 	for n, age := range []time.Duration{62 * time.Minute, time.Hour, 0} {

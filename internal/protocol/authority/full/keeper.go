@@ -75,7 +75,7 @@ type arrival struct {
 // Open returns a keeper with what fsys still has of the last hour.
 func Open(env core.Env, fsys disk.FS, l *ledger.Ledger, interval time.Duration) *Keeper {
 	k := &Keeper{Store: NewStore(), env: env, ledger: l, interval: interval, files: files{fs: fsys}}
-	k.gained = env.Clock.Now()
+	k.gained, k.fewest = env.Clock.Now(), int(keptFor/interval)
 	k.filling.Store(true)
 	for _, c := range k.files.load() {
 		k.insert(c)

@@ -21,6 +21,8 @@ const keptFor = Kept + time.Minute
 type Store struct {
 	contents atomic.Pointer[contents]
 	filling  atomic.Bool
+	// fewest are kept whatever their times say: an hour's statements. Else one wrong time would drop them all.
+	fewest int
 }
 
 // contents never change.
@@ -69,7 +71,7 @@ func (s *Store) insert(h *held) {
 	default:
 		all = slices.Concat(all[:i], []*held{h}, all[i:])
 	}
-	for newest := all[len(all)-1]; newest.time-all[0].time > keptFor.Milliseconds(); {
+	for newest := all[len(all)-1]; len(all) > s.fewest && max(newest.time-all[0].time, all[0].time-newest.time) > keptFor.Milliseconds(); {
 		all = all[1:]
 	}
 	s.contents.Store(&contents{all, make(chan struct{})})
