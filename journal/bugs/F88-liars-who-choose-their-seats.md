@@ -6,7 +6,7 @@ case, at 50 changes a second, passes, because its segments are lean. At 40 a sec
 **Cause.** The honest members of those groups get too few symbols. They asked one neighbour at a time, who fails about one time in two, and the leader only after two such tries.
 
 **Tried.** A segment that is small enough to be named by the clock is now asked of three neighbours at once, and of the leader as soon as a proposal waits for it. That is kept: with 512 to 1,024 witnesses no tick was late
-under any of seven seeds and seatings. With 2,000, one seating of three still has ticks of 3.17 s. A witness cannot tell that it is short before 850 ms, the leader's answer takes 950, its piece 475, and the
+under any of seven seeds and seatings. With 2,000, one seating of two still has ticks of 3.17 s. A witness cannot tell that it is short before 850 ms, the leader's answer takes 950, its piece 475, and the
 holders 890: 3.17 s. Drawing the groups from the roster's hash was not built. Version 5 could not follow it, and it does nothing against liars who are recruited once the roster is known.
 
 **Cost.** Three times the requests and answers when a small segment needs a repair, within the same budgets. On ordinary paths one seldom does.

@@ -2,7 +2,7 @@
 
 **How it showed.** 400 witnesses share one core, and 100 of them restart together with the root zone. Ticks take up to 3.5 to 3.8 s, and the backlog lasts for 20 s. `TestOverloadPasses` has only twenty names, and does not show it.
 
-**Cause.** The core is short. With no fault each witness takes 2.07 ms a statement, so 400 use 83% of it. The restarts, and the slow rounds that follow, add about 4 s of work, most of it at once: loading the zone,
+**Cause.** The core is short. With no fault each witness takes 2.07 ms a statement, so 400 use 83% of it. The restarts, and the slow rounds that follow, add 2 to 4 s of work, most of it at once: loading the zone,
 meeting the sample, and catching up. Whatever is queued behind that waits for it.
 
 **Tried.** Whether the leader's repeated asks keep the overload going. With none after 800 ms, the worst tick went only from 3,809 ms to 3,582, and promise 5 needs those asks on lossy paths, so they stay.
