@@ -109,7 +109,9 @@ func (c *checker) checkChanges() {
 	own := c.ownSubmissions()
 	all, byID := slices.Clone(own), map[[16]byte]*Submission{}
 	for i, s := range c.Submissions {
-		if s.Acked != 0 {
+		// The lab also asks to be told when a change is waiting. That confirms nothing, but it then sends
+		// the change until it is published. Only the release before means more by it.
+		if s.Acked != 0 && c.Mixed {
 			c.checkConfirmation(s.Key, s.Sent, s.Acked, s.Number)
 		}
 		all = append(all, &c.Submissions[i])

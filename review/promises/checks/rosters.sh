@@ -107,6 +107,8 @@ agent() {
 
 stale-roster() {
 	network && cut_off w9 && hand_over --remove witness-8 && moves r0
-	"$halden" roster fetch "${reading[@]}" $(servers w9 r0 r1) >fetched 2>>tools.log
-	expect "B22 D78" "roster fetch gives the roster in office, though its first server was cut off before the handover" cmp -s fetched roster.next
+	in_office() { "$halden" roster fetch "${reading[@]}" $(servers w9 r0 r1) 2>>tools.log | cmp -s - roster.next; }
+	expect "B22 D78" "roster fetch gives the roster in office, though its first server was cut off just before the handover" in_office
+	sleep 12
+	expect "B22 D78" "and so it does 12 s later" in_office
 }
