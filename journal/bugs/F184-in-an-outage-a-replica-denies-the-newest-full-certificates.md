@@ -3,8 +3,10 @@
 **How it showed.** In `handovers-under-fire` at 23c2025 the log stood at 39, and a replica was rolled back by 25 s. A minute later it still said 404 of the full certificates of 36, 37 and 39, which it had served before (D54, D70).
 
 **Cause.** `Keeper.gaps` in `authority/full/keeper.go` asks only for what is overdue, and measures that in statements behind the head, not in time. While the head stands still, the last four never become overdue.
-The same is so at 28af9af. A lead: ask for all up to the head once that is 4 s old.
+The same is so at 28af9af.
 
-**Tests.** `review/promises/by-hand stranded-full-certificates`, which `review/findings/` plays as `newest-full-certificates-in-an-outage`.
+**Fix.** Once the head has stood still for 4 s, all up to it are overdue (`lastOverdue`).
 
-**Still open.** During an outage, a replica that has come back with an empty or old disk denies the last four full certificates, so a client with a policy that asks only it stays up to four statements back. Give such a client every replica.
+**Cost.** None.
+
+**Tests.** `TestAWipedReplicaSaysThatItIsFillingUntilItHasThemAll` now demands the last four too, and fails without the fix. `newest-full-certificates-in-an-outage` in `review/findings/` now passes.

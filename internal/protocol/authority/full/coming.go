@@ -116,6 +116,5 @@ func (k *Keeper) closeOrphans(now time.Time, leading bool) {
 			k.enqueue(arrival{Checkpoint: cosign.Checkpoint{Number: n, Root: root}})
 		}
 	}
-	head := k.ledger.Head().Number
-	k.orphans = orphans{head - min(head, uint64(overdue/k.interval)), now.Add(time.Duration(max(2, len(k.others))) * askEvery)}
+	k.orphans = orphans{k.lastOverdue(now), now.Add(time.Duration(max(2, len(k.others))) * askEvery)}
 }

@@ -143,7 +143,7 @@ func TestAWipedReplicaSaysThatItIsFillingUntilItHasThemAll(t *testing.T) {
 	if !p.RunUntil(time.Minute, func() bool { return !p.replicas[standby].Filling() }) {
 		t.Fatal("it fills for ever")
 	}
-	p.holds(t, standby, 1, 196) // the rest are not overdue
+	p.holds(t, standby, 1, 200) // the last four too, since the log has stood still
 }
 
 func TestWhatWasServedOutlastsAPowerCutOfAllAndOneDisk(t *testing.T) {

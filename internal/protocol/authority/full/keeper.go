@@ -55,6 +55,8 @@ type Keeper struct {
 	confirmAt time.Time   // no other replica is asked before this whether it has the leader's own
 	others    []core.Peer // the other replicas
 	alone     bool        // it is known that there are none
+	head      uint64      // the ledger's, at the last Tend
+	movedAt   time.Time   // when that last changed
 	checkAt   time.Time   // no signature is checked before this
 	askAt     time.Time   // no gap is asked for before this
 	gained    time.Time   // when it last filled a gap, or its ledger was behind
@@ -193,11 +195,14 @@ func (k *Keeper) Tend(now time.Time, others []core.Peer, caughtUp, leading bool)
 	if k.others, k.alone = others, len(others) == 0; !caughtUp {
 		k.gained = now
 	}
+	if head := k.ledger.Head().Number; head != k.head {
+		k.head, k.movedAt = head, now
+	}
 	// It has all that there is once each of the others has been asked twice in vain.
 	k.filling.Store(now.Sub(k.gained) < time.Duration(2*len(others))*askEvery)
 	k.closeOrphans(now, leading)
 	if len(others) > 0 && !now.Before(k.askAt) {
-		if ask := k.gaps(); ask != nil {
+		if ask := k.gaps(now); ask != nil {
 			k.asked++
 			k.env.Net.Send(ask, others[k.asked%len(others)])
 		}
@@ -215,10 +220,18 @@ func (k *Keeper) Tend(now time.Time, others []core.Peer, caughtUp, leading bool)
 	}
 }
 
+// lastOverdue returns the newest statement whose full certificate should be here: the one of
+// 4 s before the head, or the head itself once the log has stood still that long.
+func (k *Keeper) lastOverdue(now time.Time) uint64 {
+	if now.Sub(k.movedAt) >= overdue {
+		return k.head
+	}
+	return k.head - min(k.head, uint64(overdue/k.interval))
+}
+
 // gaps returns a request for the overdue certificates of the last hour, or nil.
-func (k *Keeper) gaps() *wire.AskFull {
-	head := k.ledger.Head().Number
-	end := head - min(head, uint64(overdue/k.interval)) + 1
+func (k *Keeper) gaps(now time.Time) *wire.AskFull {
+	end := k.lastOverdue(now) + 1
 	first := end - min(end-1, uint64(Kept/k.interval), wire.MaxAskFull)
 	wanted := cosign.Set(nil).Complement(int(end - first))
 	for _, c := range k.since(first) {
