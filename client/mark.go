@@ -193,7 +193,7 @@ func (c *Client) commit(mark *cosign.Certificate, path []cosign.Checkpoint, last
 		if err := c.saveHandover(last, next); err != nil {
 			return false, fatal{err}
 		}
-		c.terms = append(c.terms, term{next, last.Number})
+		c.terms = append(c.terms, term{roster: next, after: last.Number})
 	}
 	if mark == nil || last.Number > mark.Number {
 		if err := c.saveMark(last.Certificate); err != nil {

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -24,13 +25,18 @@ func (c *Client) policyWait() time.Duration {
 	return closing
 }
 
-// checkPolicyFits accepts a policy that was written for the pinned roster, or for the
-// newest in the store.
+// checkPolicyFits accepts a policy that was written for the pinned roster, or for one
+// in the store.
 func (c *Client) checkPolicyFits() error {
-	if p := c.config.Policy; p != nil && p.Fits(c.config.Roster) != nil {
+	if p := c.config.Policy; p != nil && !c.policyFits() {
 		return p.Fits(c.Roster())
 	}
 	return nil
+}
+
+// policyFits reports whether the policy fits any roster so far. It is only for [New].
+func (c *Client) policyFits() bool {
+	return slices.ContainsFunc(c.terms, func(t term) bool { return c.config.Policy.Fits(t.roster) == nil })
 }
 
 // Unmet says what the policy is waiting for, in an error that is [cosign.ErrPolicy].

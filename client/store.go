@@ -95,7 +95,7 @@ func OpenRoster(data []byte, store Store) (*cosign.Roster, error) {
 }
 
 // The mark is stored as its certificate, and each handover as its statement, the new
-// roster and whether a policy has judged it, each file after this line.
+// roster and the policies that have judged it, each file after this line.
 const storeHeader = "halden-client/v1\n"
 
 func (c *Client) save(name string, data []byte) error {
@@ -129,7 +129,7 @@ func (c *Client) saveHandover(e *Entry, next *cosign.Roster) error {
 	if err := c.save(fmt.Sprint("roster-", next.Generation), next.Bytes()); err != nil {
 		return err
 	}
-	if err := c.save(fmt.Sprint("judged-", next.Generation), fmt.Append(nil, c.config.Policy != nil)); err != nil {
+	if err := c.saveJudged(next, e.Bytes); err != nil {
 		return err
 	}
 	return c.save(fmt.Sprint("handover-", next.Generation), e.Bytes)
@@ -193,33 +193,20 @@ func (c *Client) restoreTerms() error {
 		if err != nil || statement.Handover == nil {
 			return fmt.Errorf("the handover from generation %d is malformed", old.Generation)
 		}
-		if data, err = c.load(fmt.Sprint("roster-", old.Generation+1)); err != nil {
-			return err
-		}
-		next, err := old.OpenHandover(statement.Handover, data)
+		roster, err := c.load(fmt.Sprint("roster-", old.Generation+1))
 		if err != nil {
 			return err
 		}
-		if taken, err := c.takesStored(old, next, statement.Handover); !taken {
+		next, err := old.OpenHandover(statement.Handover, roster)
+		if err != nil {
 			return err
 		}
-		c.terms = append(c.terms, term{next, statement.Number})
+		if taken, err := c.takesStored(old, next, statement.Handover, data); !taken {
+			c.terms[len(c.terms)-1].until = statement.Number
+			return err
+		}
+		c.terms = append(c.terms, term{roster: next, after: statement.Number})
 	}
-}
-
-// takesStored reports whether a stored handover counts for this client. One with a policy
-// follows for itself any that a client without a policy has stored, unless the policy was
-// written for a later roster than the pinned one.
-func (c *Client) takesStored(old, next *cosign.Roster, h *cosign.Handover) (bool, error) {
-	p := c.config.Policy
-	if p == nil || p.Fits(c.config.Roster) != nil {
-		return true, nil
-	}
-	judged, err := c.load(fmt.Sprint("judged-", next.Generation))
-	if errors.Is(err, fs.ErrNotExist) { // earlier releases did not say
-		judged, err = []byte("true"), nil
-	}
-	return string(judged) == "true" && p.CheckHandover(old, next, h) == nil, err
 }
 
 // loadMark returns the stored certificate, which is nil if there is none, and what it claims.

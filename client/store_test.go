@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -10,6 +13,7 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -136,4 +140,97 @@ func TestAStoredHandoverDoesNotGetAroundAPolicy(t *testing.T) {
 			})
 		})
 	}
+}
+
+// w0 to w2 hand over to keys of their own, which is enough for a lax policy.
+func TestAHandoverCountsOnlyForThePoliciesThatJudgedIt(t *testing.T) {
+	virtually(t, func(t *testing.T) {
+		log, state := logOf(1), client.Folder(t.TempDir())
+		log.HandOver(testnet.Generation(2, 4, 3))
+		log.Publish(moveExample)
+		log.Close(0, 4)
+		server := testlog.Handler(log.Config())
+		must(under("signers 3", state, server).Head(t.Context()))
+
+		if answer, err := under("signers 4", state, server).Lookup(t.Context(), example); !errors.Is(err, cosign.ErrPolicy) {
+			t.Errorf("a stricter policy got %v, %v", answer, err)
+		}
+		must(under("countries 1", state, server).Head(t.Context()))
+		for _, policy := range []string{"\nsigners  3 # as before", "countries 1"} {
+			if under(policy, state, server).Roster().Generation != 2 {
+				t.Errorf("%q has lost the handover that it had judged", policy)
+			}
+		}
+	})
+}
+
+// The policy names a witness that came with roster 2, and roster 3 gives that name to another key.
+func TestAPolicyForALaterRosterJudgesTheHandoversAfterThat(t *testing.T) {
+	virtually(t, func(t *testing.T) {
+		named := func(generation uint64, ours int) *testnet.Network {
+			return network.Edited(generation, func(i int, w *cosign.Witness) { w.Name = cmp.Or(map[int]string{ours: "ours"}[i], w.Name) })
+		}
+		log, state := logOf(1), client.Folder(t.TempDir())
+		server := testlog.Handler(log.Config())
+		plain := must(client.New(client.Config{Roster: network.Roster, Servers: []string{"http://a"}, Store: state, HTTP: &http.Client{Transport: direct{server}}}))
+		for _, c := range []struct {
+			next *testnet.Network
+			good bool
+		}{{named(2, 3), true}, {named(3, 0), false}} {
+			log.HandOver(c.next)
+			log.Publish()
+			log.Close(0, 4)
+			must(plain.Head(t.Context()))
+			if _, err := under("quorum ours", state, server).Head(t.Context()); (err == nil) != c.good {
+				t.Errorf("under roster %d: %v", c.next.Roster.Generation, err)
+			}
+		}
+	})
+}
+
+// Thieves have all the keys of roster 1, and go on from the stored mark as if it had never retired.
+func TestAHandoverThatAPolicyHasYetToJudgeRetiresTheOldRoster(t *testing.T) {
+	virtually(t, func(t *testing.T) {
+		log, state := logOf(1), client.Folder(t.TempDir())
+		handover := log.HandOver(second)
+		config := client.Config{Roster: network.Roster, Servers: []string{"http://a"}, Store: state, HTTP: &http.Client{Transport: direct{testlog.Handler(log.Config())}}}
+		must(must(client.New(config)).Head(t.Context()))
+
+		changes := testlog.Changes(moveExample)
+		statement := (&cosign.Statement{
+			Origin: handover.Origin, Number: 3, History: handover.Root, Roster: network.Roster.ID(),
+			Snapshot: must(handover.Snapshot.Apply(changes)).Root(), Changes: cosign.DigestOf(changes),
+		}).Bytes()
+		at := cosign.Checkpoint{Origin: handover.Origin, Number: 3, Root: handover.Frontier.Append(cosign.LeafHash(statement)).Root()}
+		thieves := tampering(log, func(path string, body []byte) []byte {
+			if path != "/head" {
+				return body
+			}
+			x := must(cosign.ParseExcerpt(body))
+			x.Before, x.Entries[0].Statement, x.Certificate = handover.Frontier, statement, network.CertifyBy(at, time.Now().UnixMilli(), 0, 4).Bytes()
+			return x.Bytes()
+		})
+		if head, err := under("signers 4", state, thieves).Head(t.Context()); err == nil {
+			t.Errorf("it took statement %d from the retired roster", head.Number)
+		}
+	})
+}
+
+// Releases of version 5 wrote no judged-G, so nothing says whether their client had a policy.
+func TestAHandoverStoredByAnEarlierReleaseDoesNotGetAroundAPolicy(t *testing.T) {
+	if knownbug.Open(t, "F140") {
+		return
+	}
+	virtually(t, func(t *testing.T) {
+		log, state := logOf(1), t.TempDir()
+		log.HandOver(testnet.Generation(2, 4, 3))
+		log.Publish(moveExample)
+		log.Close(0, 4)
+		server := testlog.Handler(log.Config())
+		must(under("signers 3", client.Folder(state), server).Head(t.Context()))
+		must(0, os.Remove(filepath.Join(state, "judged-2")))
+		if answer, err := under("signers 4", client.Folder(state), server).Lookup(t.Context(), example); err == nil {
+			t.Errorf("got %v", answer)
+		}
+	})
 }

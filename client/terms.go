@@ -14,6 +14,7 @@ import (
 type term struct {
 	roster *cosign.Roster
 	after  uint64
+	until  uint64 // the number of a stored handover from it that the policy has yet to judge, or 0
 }
 
 // Roster returns the newest roster that the client has been handed over to.
@@ -55,8 +56,11 @@ func (c *Client) openKnown(data []byte) (*cosign.Certificate, error) {
 	}
 	slot := &c.opened[claimed.Number%uint64(len(c.opened))]
 	c.mu.Lock()
-	roster, before := c.rosterFor(claimed.Number), *slot
+	roster, before, present := c.rosterFor(claimed.Number), *slot, c.terms[len(c.terms)-1]
 	c.mu.Unlock()
+	if present.until != 0 && claimed.Number > present.until {
+		return nil, fmt.Errorf("certificate %d: %w", claimed.Number, cosign.ErrOtherRoster)
+	}
 	if bytes.Equal(data, before.data) && before.certificate.Roster() == roster {
 		return before.certificate, nil
 	}

@@ -1,6 +1,7 @@
 package cosign
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -94,6 +95,18 @@ func ParsePolicy(data []byte) (*Policy, error) {
 		}
 	}
 	return &Policy{rules: parser.rules}, nil
+}
+
+// ID is the same for two policies with the same rules in the same order, however they are laid out.
+func (p *Policy) ID() Hash {
+	var text []byte
+	for _, r := range p.rules {
+		text = fmt.Appendln(text, r.kind, r.name, r.need)
+		for _, m := range r.members {
+			text = fmt.Appendln(text, "", m.name)
+		}
+	}
+	return sha256.Sum256(text)
 }
 
 type policyParser struct {
