@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -19,31 +18,22 @@ type View struct {
 	Head     *Entry             // nil unless it is valid, and of the same log as the mark
 	Evidence []*cosign.Evidence // checked
 	Err      error              // what is wrong with the server, such as [ErrStale] or a [ForkError]
+
+	Whole bool // its evidence was read to the end
+	// Unread, if not nil, is a statement that the authority has stamped and that is not in
+	// the log, against which the server has evidence that could not be fetched.
+	Unread *cosign.Statement
 }
 
 // Survey asks every server for its head and its evidence, and proves all the
 // heads to be of one log. The mark moves to the highest.
 func (c *Client) Survey(ctx context.Context) []View {
-	views := make([]View, len(c.servers))
-	cut := make([][]byte, len(c.servers)) // the beginning of a file of evidence that was too long
-	slots := make(chan struct{}, 16)
-	var asking sync.WaitGroup
-	for i, url := range c.servers {
-		slots <- struct{}{}
-		asking.Go(func() {
-			defer func() { <-slots }()
-			ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-			defer cancel()
-			s, view := server{Client: c, ctx: ctx, url: url}, &views[i]
-			view.Server = url
-			view.Head, _, view.Err = s.head("/head")
-			files, rest, err := s.evidence(ordinaryEvidence)
-			var problem error
-			view.Evidence, problem = c.checkEvidence(files)
-			view.Err, cut[i] = cmp.Or(view.Err, err, problem), bytes.Clone(rest)
-		})
-	}
-	asking.Wait()
+	views, readings, known := make([]View, len(c.servers)), make([]reading, len(c.servers)), c.Roster()
+	c.askAll(ctx, func(i int, s server) {
+		views[i].Server = s.url
+		views[i].Head, _, views[i].Err = s.head("/head")
+		readings[i] = s.readEvidence(ordinaryEvidence)
+	})
 
 	// From the lowest up, each server can prove that it extends those before it.
 	var answered []*View
@@ -57,13 +47,46 @@ func (c *Client) Survey(ctx context.Context) []View {
 		c.compare(ctx, view)
 	}
 
-	// One large file is proof enough.
-	for i, beginning := range cut {
-		if limit := c.allowance(ctx, beginning); limit > 0 && c.addLargeEvidence(ctx, &views[i], limit) {
-			break
+	// A file that did not hold may accuse a roster of which the heads have only now told.
+	if c.Roster() != known {
+		c.askAll(ctx, func(i int, s server) {
+			if had := readings[i].found; readings[i].problem != nil {
+				if readings[i] = s.readEvidence(ordinaryEvidence); readings[i].failure != nil {
+					readings[i].found = append(readings[i].found, had...)
+				}
+			}
+		})
+	}
+	proved := false // one large file is proof enough
+	for i, r := range readings {
+		view := &views[i]
+		view.Evidence, view.Whole = append(r.found, view.Evidence...), r.failure == nil
+		if view.Head != nil {
+			view.Err = errors.Join(cmp.Or(r.failure, r.problem), view.Err)
+		}
+		if accused := c.accused(ctx, r.cut); accused != nil && !proved {
+			if proved = c.addLargeEvidence(ctx, view, accused); !proved {
+				view.Unread = accused
+			}
 		}
 	}
 	return views
+}
+
+// askAll calls ask for every server, 16 at a time, and gives each 10 s.
+func (c *Client) askAll(ctx context.Context, ask func(index int, s server)) {
+	slots := make(chan struct{}, 16)
+	var asking sync.WaitGroup
+	for i, url := range c.servers {
+		slots <- struct{}{}
+		asking.Go(func() {
+			defer func() { <-slots }()
+			ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+			defer cancel()
+			ask(i, server{Client: c, ctx: ctx, url: url})
+		})
+	}
+	asking.Wait()
 }
 
 // compare holds a server's head against the mark. The proof may come from any
@@ -77,7 +100,7 @@ func (c *Client) compare(ctx context.Context, view *View) {
 	})
 	if err == nil {
 		stamped := time.UnixMilli(min(head.Certificate.Time, accepted.Certificate.Time))
-		view.Head, view.Err = accepted, errors.Join(view.Err, c.checkAge(head.Number, stamped))
+		view.Head, view.Err = accepted, c.checkAge(head.Number, stamped)
 		return
 	}
 	view.Head, view.Err = nil, err

@@ -29,7 +29,7 @@ the last one stopped, and prints nothing if all is well. A later run may add nam
 but not leave any out: give each list of names a folder of its own. The exit status is
 
   0  nothing has changed
-  1  it could not check: no server is valid and fresh
+  1  it could not check: no server is valid and fresh, or evidence could not be fetched
   2  a watched name has changed, or a record that it rests on
   3  the authority has cheated`,
 		Example: `  halden monitor example. --roster roster.txt --state ~/.halden-monitor \

@@ -70,7 +70,8 @@ func newDependencies(s *snapshot.Snapshot, watched []snapshot.Name) *dependencie
 		b.add(question{name: name, scope: tree}, name)
 	}
 	// The trie has no order by which to find the names below another, so each new tree takes a look at all.
-	for known := 0; known < len(b.trees); {
+	// Each look adds the trees that are one DNAME record further on.
+	for known, looks := 0, 0; known < len(b.trees) && looks < maxRewrites; looks++ {
 		known = len(b.trees)
 		var below []snapshot.Name
 		for name := range s.All() {

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"halden.example/halden/client"
@@ -68,7 +69,8 @@ const patience = 2 * time.Minute
 // that is known. An error means that the owner cannot be told that all is well.
 func (m *Monitor) Pass(ctx context.Context) error {
 	m.fresh = false
-	if !m.survey(ctx) {
+	views := m.Client.Survey(ctx)
+	if !m.survey(ctx, views) {
 		return errors.New("no server has a valid head")
 	}
 	err := m.start(ctx)
@@ -88,13 +90,16 @@ func (m *Monitor) Pass(ctx context.Context) error {
 	if !m.fresh {
 		return fmt.Errorf("%w at every server: later changes may be hidden", client.ErrStale)
 	}
+	if err := checkEvidenceRead(views); err != nil {
+		return err
+	}
 	m.Report(Event{Kind: Checked, Number: m.at.Number})
 	return m.deliver()
 }
 
 // survey reports on the servers. It returns false if none has a valid head.
-func (m *Monitor) survey(ctx context.Context) (valid bool) {
-	for _, view := range m.Client.Survey(ctx) {
+func (m *Monitor) survey(ctx context.Context, views []client.View) (valid bool) {
+	for _, view := range views {
 		for _, e := range view.Evidence {
 			m.reportEvidence(e, view.Server)
 		}
@@ -109,6 +114,20 @@ func (m *Monitor) survey(ctx context.Context) (valid bool) {
 		}
 	}
 	return valid
+}
+
+// checkEvidenceRead fails if evidence may have been missed.
+func checkEvidenceRead(views []client.View) error {
+	for _, view := range views {
+		if view.Unread != nil {
+			return fmt.Errorf("%s has evidence against a statement %d that was stamped and is not in the log, and it could not be fetched: get %[1]s/evidence, for \"halden verify\"",
+				view.Server, view.Unread.Number)
+		}
+	}
+	if !slices.ContainsFunc(views, func(view client.View) bool { return view.Whole }) {
+		return errors.New("no server has said what evidence it holds")
+	}
+	return nil
 }
 
 // date notes whether a statement that this pass reaches is fresh.

@@ -95,6 +95,30 @@ func TestWhatANameRestsOnIsWatched(t *testing.T) {
 	}
 }
 
+// Each link costs a look at all names, and the statement's report waits for that.
+func TestAChainOfDNAMERecordsIsFollowedOnlySoFar(t *testing.T) {
+	edits := []string{"add example. DNAME link0."}
+	for i := range 200 {
+		edits = append(edits, fmt.Sprintf("add link%d. DNAME link%d.", i, i+1))
+	}
+	s := testnet.Must(snapshot.Empty().Apply(testlog.Changes(edits...)))
+	if links := len(newDependencies(s, []snapshot.Name{"\x07example\x00"}).trees) - 1; links != maxRewrites {
+		t.Errorf("it follows %d links", links)
+	}
+}
+
+// Two first runs overlap: the one for fewer names starts later, and ends later.
+func TestThePlaceIsForTheNamesOfWhoeverStoredIt(t *testing.T) {
+	store, names := client.Folder(t.TempDir()), []snapshot.Name{"\x01a\x00", "\x01b\x00"}
+	at, empty := cosign.Checkpoint{Origin: "o", Number: 1}, newView(snapshot.Empty(), nil)
+	both, one := Monitor{Store: store, Names: names}, Monitor{Store: store, Names: names[:1]}
+	testnet.Must(0, errors.Join(both.load(), one.load()))
+	both.at, both.view, one.at, one.view = at, empty, at, empty
+	if testnet.Must(0, both.save()); one.save() == nil {
+		t.Error("the monitor of a. moves the place of b.")
+	}
+}
+
 func TestSplitViewIsReported(t *testing.T) {
 	a, b := testlog.New(network), testlog.New(network)
 	a.Publish("add example. NS ns.example.")

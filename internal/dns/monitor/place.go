@@ -38,7 +38,11 @@ func (m *Monitor) save() error {
 		return err
 	}
 	defer unlock()
-	if _, err := m.checkNames(); err != nil {
+	stored, err := m.checkNames()
+	if err == nil && stored != m.namesFile() { // another first run has come between
+		err = m.saveNames()
+	}
+	if err != nil {
 		return err
 	}
 	return m.Store.Save(placeName, file.Bytes())
