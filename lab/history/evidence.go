@@ -136,14 +136,11 @@ func (c *checker) openEvidence(data []byte) error {
 	if err != nil {
 		return err
 	}
-	var tried *cosign.Roster
+	var line []*cosign.Roster
 	for _, l := range c.log {
-		if l.roster != tried {
-			if tried, err = l.roster, l.roster.CheckEvidence(e); err == nil {
-				return nil
-			}
-		}
+		line = append(line, l.roster)
 	}
+	_, err = cosign.Accused(slices.Compact(line), e)
 	return err
 }
 

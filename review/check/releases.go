@@ -135,9 +135,11 @@ var proofsOf = map[string][]string{
 }
 
 func (c *checker) kindOfEvidence(server string, file []byte) string {
-	kind, err := c.log[0].roster.CheckEvidence(file)
-	if err != nil {
-		kind, err = c.log[c.head()].roster.CheckEvidence(file)
+	kind, err := c.log[0].roster.CheckEvidence(file, nil)
+	for n := 1; n < len(c.log) && err != nil; n++ {
+		if previous, roster := c.log[n-1].roster, c.log[n].roster; roster != previous {
+			kind, err = roster.CheckEvidence(file, previous)
+		}
 	}
 	c.require("files of evidence: "+kind, err == nil, NothingHidden, "%s served evidence that does not hold: %v", server, err)
 	return kind

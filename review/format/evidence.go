@@ -24,8 +24,9 @@ type evidence struct {
 	payload, proof []byte
 }
 
-// CheckEvidence returns the kind of cheating that a file proves.
-func (roster *Roster) CheckEvidence(data []byte) (kind string, err error) {
+// CheckEvidence returns the kind of cheating that a file proves. The certificate of a fork
+// may be a valid one of previous, the roster that handed over to this one, unless that is nil.
+func (roster *Roster) CheckEvidence(data []byte, previous *Roster) (kind string, err error) {
 	r, e := &reader{rest: data}, new(evidence)
 	r.literal(evidenceHeader)
 	kind, number := r.value("kind"), r.decimal(r.value("number"))
@@ -38,7 +39,8 @@ func (roster *Roster) CheckEvidence(data []byte) (kind string, err error) {
 	}
 	for r.at("certificate ") {
 		c, err := ParseCertificate(r.base64(r.value("certificate"), 0))
-		r.require(err == nil && roster.checkAuthority(c) == nil, "a certificate is forged")
+		inherited := err == nil && kind == "fork" && previous != nil && previous.Verify(c) == nil
+		r.require(inherited || err == nil && roster.checkAuthority(c) == nil, "a certificate is forged")
 		e.claims, e.certificates = append(e.claims, claim{Checkpoint: c.Checkpoint}), append(e.certificates, c)
 	}
 	for r.at("statement ") {

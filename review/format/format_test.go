@@ -75,7 +75,7 @@ func FuzzParse(f *testing.F) {
 		ParseExcerpt(data)
 		ParseProof(data, Hash{})
 		for _, file := range SplitEvidence(data) {
-			roster.CheckEvidence(file)
+			roster.CheckEvidence(file, roster)
 		}
 		if c, err := ParseCertificate(data); err == nil {
 			roster.Verify(c)
