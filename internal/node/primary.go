@@ -36,6 +36,17 @@ func (n *node) followPrimary(c config.Primary, writes writeapi.Server) (stop fun
 		head := r.Ledger().Head()
 		return head.Snapshot, head.Number, nil
 	}
+	p.Authority.Changes = func(number uint64) ([]byte, error) {
+		statement, err := r.Ledger().Parsed(number)
+		if err != nil || statement.PayloadSize() == 0 {
+			return nil, err
+		}
+		payload, err := r.Ledger().Payload(number)
+		if err != nil {
+			return nil, err
+		}
+		return statement.ChangesIn(payload), nil
+	}
 	follower, err := primary.Open(p)
 	if err != nil {
 		return nil, err

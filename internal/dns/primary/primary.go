@@ -129,7 +129,7 @@ func (f *Follower) refresh(ctx context.Context) error {
 		return fmt.Errorf("%w; the published zone stays as it was", err)
 	}
 	if f.copy = next; unread == nil && known != 0 {
-		next = f.renumber(before, next)
+		next = f.renumber(ctx, before, known, next)
 	}
 	number, err := Publish(ctx, f.config.Authority, next, func(published *snapshot.Snapshot) error {
 		return CheckSerial(published, next, f.config.Zone)

@@ -79,6 +79,8 @@ func (a *authority) Wait(_ context.Context, key string) (uint64, error) { return
 func (a *authority) api() Authority {
 	return Authority{Writer: a, Published: func(context.Context) (*snapshot.Snapshot, uint64, error) {
 		return a.head(), uint64(len(a.history)), nil
+	}, Changes: func(number uint64) ([]byte, error) {
+		return snapshot.AppendChange(nil, snapshot.Change{Edits: snapshot.Diff(a.history[number-2], a.history[number-1])}), nil
 	}}
 }
 

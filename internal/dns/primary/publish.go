@@ -17,7 +17,9 @@ type Authority struct {
 	// Published returns the snapshot of a recent statement and that one's number,
 	// or the number 0 while it knows none.
 	Published func(context.Context) (*snapshot.Snapshot, uint64, error)
-	Writer    Writer
+	// Changes returns those of a statement up to there. Only a [Follower] needs it.
+	Changes func(number uint64) ([]byte, error)
+	Writer  Writer
 }
 
 // A Writer makes changes, as [writeapi.Client] does.

@@ -1,6 +1,9 @@
 package primary
 
 import (
+	"cmp"
+	"context"
+
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
@@ -10,37 +13,75 @@ import (
 // newer. So it goes out under the next free serial, unless it is signed.
 //
 // But a replica that is late must not undo a change by hand with a version that came before
-// that change. So it raises a serial only if it can tell that the version was never published.
+// that change. So it raises a serial only if the log shows that the version was never published:
+// no change has made that zone since the replica last saw the primary with an older one.
 
-// A sighting is the published zone, and the serial that the primary had after that was read.
+// A sighting is a published zone, and a serial above which the log had had no version of the primary's by then.
 type sighting struct {
-	published snapshot.Hash
+	published *snapshot.Snapshot
+	number    uint64 // of its statement
 	serial    uint32
 }
 
-// renumber returns what to publish for next, which was transferred after published was read.
-// That is next itself, or next with a higher serial.
-func (f *Follower) renumber(published, next *snapshot.Snapshot) *snapshot.Snapshot {
+// renumber returns what to publish for next, which was transferred after the zone of statement
+// number was read. That is next itself, or next with a higher serial.
+func (f *Follower) renumber(ctx context.Context, published *snapshot.Snapshot, number uint64, next *snapshot.Snapshot) *snapshot.Snapshot {
 	apex := f.config.Zone
 	was, now := zone.SOA(apex, published.Lookup(apex)), zone.SOA(apex, next.Lookup(apex))
 	if was == nil {
 		return next
 	}
-	last := f.last
-	f.last = &sighting{published.Root(), now.Serial}
+	last, unpublished := f.last, &sighting{published, number, now.Serial - 1}
+	f.last = &sighting{published, number, now.Serial}
 	switch {
-	case zone.Newer(now.Serial, was.Serial) || zone.SealsOf(next).Any():
+	case zone.Newer(now.Serial, was.Serial):
+		f.last = unpublished // a change by hand may yet take its serial
 		return next
-	case withSerial(next, apex, was.Serial).Root() == published.Root():
+	case zone.SealsOf(next).Any():
+		return next
+	case isVersion(published, next, apex):
 		return published
 	case last == nil || !zone.Newer(now.Serial, last.serial):
 		return next
-	// Had it been published, a later change would have passed its serial, and altered the zone.
-	case now.Serial == was.Serial || published.Root() == last.published:
-		f.last = last // in case this try fails
+	}
+	if made, err := f.wasMade(ctx, next, last, number); err != nil {
+		f.config.Log.Warn("cannot tell whether the primary's zone has been published before", "reason", err)
+	} else if !made {
+		f.last = unpublished
 		return withSerial(next, apex, was.Serial+1)
 	}
 	return next
+}
+
+// wasMade reports whether any change after a sighting, up to statement number, left a
+// version of the primary's as the zone.
+func (f *Follower) wasMade(ctx context.Context, version *snapshot.Snapshot, since *sighting, number uint64) (bool, error) {
+	s := since.published
+	for n := since.number + 1; n <= number; n++ {
+		data, err := f.config.Authority.Changes(n)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return false, err
+		}
+		changes, err := snapshot.ParseChanges(data)
+		if err != nil {
+			return false, err
+		}
+		for _, change := range changes {
+			if s, err = zone.Apply(s, change.Edits); err != nil {
+				return false, err
+			} else if isVersion(s, version, f.config.Zone) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}
+
+// isVersion reports whether s is a version of the primary's, under its own serial or a higher one.
+func isVersion(s, version *snapshot.Snapshot, apex snapshot.Name) bool {
+	soa := zone.SOA(apex, s.Lookup(apex))
+	return soa != nil && s.Len() == version.Len() && !zone.Newer(zone.SOA(apex, version.Lookup(apex)).Serial, soa.Serial) &&
+		withSerial(version, apex, soa.Serial).Root() == s.Root()
 }
 
 // withSerial returns s, which is a zone, with another serial.
