@@ -167,7 +167,8 @@ func (c *Client) Head(ctx context.Context) (*Entry, error) {
 
 // Newest is [Client.Head] for a caller that needs the log's last statement even if the log has
 // stopped. A head of any age will do, but an old one only when every other server has
-// answered or failed, however long they take to lead the client through the handovers.
+// answered or failed, however long they take to lead the client through the handovers. Servers
+// that lag look like a log that has stopped, so only [Client.CheckFresh] shows it to be the last.
 func (c *Client) Newest(ctx context.Context) (*Entry, error) {
 	p := c.quick()
 	p.compare, p.tries, p.giveUp = 0, 0, time.Now().Add(2*time.Second)

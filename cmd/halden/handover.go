@@ -21,7 +21,7 @@ func init() {
 
 // presentRoster follows the handovers from the roster in a file. That gives each server only
 // five tries, so it first waits until one serves the log, or ctx ends.
-func presentRoster(ctx context.Context, file string, replicas *writeapi.Client) (*cosign.Roster, error) {
+func presentRoster(ctx context.Context, file string, replicas *writeapi.Client, stopped bool) (*cosign.Roster, error) {
 	pinned, err := config.ReadRoster(file)
 	if err != nil {
 		return nil, err
@@ -29,7 +29,17 @@ func presentRoster(ctx context.Context, file string, replicas *writeapi.Client) 
 	if _, err := replicas.Read(ctx, "/checkpoint"); err != nil && ctx.Err() != nil {
 		return nil, fmt.Errorf("no server answered: %w", err)
 	}
-	return succession.Present(ctx, pinned, replicas.Servers)
+	present, err := succession.Present(ctx, pinned, replicas.Servers)
+	if present == nil || err == nil {
+		return present, err
+	} else if !stopped {
+		return nil, fmt.Errorf("%w\nName another --server, or add --stopped if you know that the log stopped there", err)
+	}
+	return present, nil
+}
+
+func addStopped(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("stopped", false, "the log has stopped: take a head of any age to show the roster in office")
 }
 
 func rosterFetch() *cobra.Command {
@@ -43,8 +53,9 @@ output beside its roster, with ".now" after that name, to know the others' keys.
 		Args:    cobra.NoArgs,
 	}
 	pinned := cmd.Flags().String("roster", "roster", "the `file` of the roster to trust")
+	stopped := addStopped(cmd)
 	return asking(cmd, false, func(ctx context.Context, replicas *writeapi.Client, _ []string) error {
-		present, err := presentRoster(ctx, *pinned, replicas)
+		present, err := presentRoster(ctx, *pinned, replicas, *stopped)
 		if err != nil {
 			return err
 		}
@@ -98,9 +109,10 @@ func rosterProposal() *cobra.Command {
 	}
 	pinned := cmd.Flags().String("roster", "roster", "the `file` of the roster to trust")
 	missing := cmd.Flags().Bool("missing", false, "only list the witnesses that have not approved")
+	stopped := addStopped(cmd)
 	return asking(cmd, false, func(ctx context.Context, replicas *writeapi.Client, _ []string) error {
 		out := cmd.OutOrStdout()
-		present, err := presentRoster(ctx, *pinned, replicas)
+		present, err := presentRoster(ctx, *pinned, replicas, *stopped)
 		if err != nil {
 			return err
 		}
@@ -142,6 +154,7 @@ after vouches for a different line.`,
 	}
 	file := cmd.Flags().String("config", "witness.toml", "the witness's configuration `file`")
 	despite := cmd.Flags().Bool("despite-domains", false, "approve even a line whose domain vouches for another")
+	stopped := addStopped(cmd)
 	return asking(cmd, false, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
 		c, err := config.ReadWitness(*file)
 		if err != nil {
@@ -151,7 +164,7 @@ after vouches for a different line.`,
 		if err != nil {
 			return err
 		}
-		present, err := presentRoster(ctx, c.Roster, replicas)
+		present, err := presentRoster(ctx, c.Roster, replicas, *stopped)
 		if err != nil {
 			return err
 		}

@@ -1,12 +1,15 @@
 package main
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"halden.example/halden/client"
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
@@ -32,8 +35,24 @@ func TestRosterCommandsOutlastAnOutage(t *testing.T) {
 		}
 		served.ServeHTTP(w, r)
 	}))
-	present, err := presentRoster(t.Context(), file, &writeapi.Client{Servers: []string{server}})
+	present, err := presentRoster(t.Context(), file, &writeapi.Client{Servers: []string{server}}, false)
 	if err != nil || present.ID() != second.Roster.ID() {
 		t.Errorf("the roster in office was not found: %v", err)
+	}
+}
+
+// A server that stopped a year ago looks like a log that did, and only the operator can tell.
+func TestAnOldHeadNamesNoRosterUnlessTheLogIsSaidToHaveStopped(t *testing.T) {
+	first, file := testnet.New(4, 3), filepath.Join(t.TempDir(), "roster")
+	stale := testlog.New(first)
+	stale.Age = 365 * 24 * time.Hour
+	stale.Publish()
+	testnet.Must(0, os.WriteFile(file, first.Roster.Bytes(), 0o600))
+	replicas := &writeapi.Client{Servers: []string{stale.Serve(t)}}
+	if present, err := presentRoster(t.Context(), file, replicas, false); present != nil || !errors.Is(err, client.ErrStale) {
+		t.Errorf("a head that is a year old shows the roster in office, with the error %v", err)
+	}
+	if _, err := presentRoster(t.Context(), file, replicas, true); err != nil {
+		t.Error(err)
 	}
 }

@@ -94,6 +94,11 @@ func (e *exam) checkRoster(ctx context.Context) Finding {
 	next, _, _ := succession.Proposed(ctx, e.present, e.replicas)
 	generation := e.present.Generation
 	switch which := e.listed(e.present); {
+	case err != nil && which >= 0:
+		return found(Note, "%v", err).fix("it lists these keys; unless the log has stopped, name another --server")
+	case err != nil && (next == nil || e.listed(next) < 0):
+		e.stranger = true
+		return found(Bad, "%v", err).fix("it does not list these keys; unless the log has stopped, name another --server")
 	case which < 0 && next != nil && e.listed(next) >= 0:
 		return found(Note, "only the proposed roster %d lists these keys", next.Generation).fix("keep the node running: it starts to sign at the handover")
 	case which < 0:

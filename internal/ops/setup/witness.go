@@ -85,9 +85,13 @@ func (m Machine) fetchPresent(ctx context.Context, c *config.Node, servers []str
 		return err
 	}
 	present, err := succession.Present(ctx, first, servers)
-	if err != nil {
+	switch {
+	case present == nil:
 		return fmt.Errorf("%w\nIf the log has not begun, leave out --server", err)
+	case err != nil: // the node follows later handovers by itself
+		m.say("Note that %v.", err)
+	default:
+		m.say("Roster %d is in office.", present.Generation)
 	}
-	m.say("Roster %d is in office.", present.Generation)
 	return config.WritePublic(c.LaterRosterFile(), present.Bytes())
 }

@@ -12,26 +12,39 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 )
 
-// Present returns the last roster of the [Line].
+// Present returns the roster in office, trusting no server. Only a fresh head shows which
+// that is. With an old one, the error is [client.ErrStale], and the last roster of the [Line]
+// comes with it, for operators need that most when the log has stopped.
 func Present(ctx context.Context, pinned *cosign.Roster, servers []string) (*cosign.Roster, error) {
-	line, err := Line(ctx, pinned, servers)
+	c, head, err := follow(ctx, pinned, servers)
 	if err != nil {
 		return nil, err
 	}
-	return line[len(line)-1], nil
+	if err := c.CheckFresh(head); err != nil {
+		return c.Roster(), fmt.Errorf("roster %d is the last that these servers know of, but a later one may be in office: %w", c.Roster().Generation, err)
+	}
+	return c.Roster(), nil
 }
 
-// Line returns a pinned roster and all its successors, trusting no server.
+// Line returns a pinned roster and all its successors that the servers know of.
 func Line(ctx context.Context, pinned *cosign.Roster, servers []string) ([]*cosign.Roster, error) {
-	// An old head will do, for operators need the roster most when the log has stopped.
-	c, err := client.New(client.Config{Roster: pinned, Servers: servers})
+	c, _, err := follow(ctx, pinned, servers)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := c.Newest(ctx); err != nil {
-		return nil, fmt.Errorf("following the log from roster %d: %w", pinned.Generation, err)
-	}
 	return c.Rosters(), nil
+}
+
+func follow(ctx context.Context, pinned *cosign.Roster, servers []string) (*client.Client, *client.Entry, error) {
+	c, err := client.New(client.Config{Roster: pinned, Servers: servers})
+	if err != nil {
+		return nil, nil, err
+	}
+	head, err := c.Newest(ctx)
+	if err != nil {
+		return nil, nil, fmt.Errorf("following the log from roster %d: %w", pinned.Generation, err)
+	}
+	return c, head, nil
 }
 
 // ErrNoProposal means that no roster is up for approval.
