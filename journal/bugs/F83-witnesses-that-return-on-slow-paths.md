@@ -5,14 +5,17 @@
 **Cause.** A chain of round trips of up to 1.3 s each. A witness learned how long the log was only from its sample, so it asked for one run at a time. Runs of 16 statements were cut short, which cost another
 trip, and their 20 packets seldom all arrived at the first try. And it asked other witnesses first, who are twice as far away as a replica.
 
-**Fix,** for a quiet zone. A replica answers the first hello of a witness that is over 8 statements behind with its newest certificate (`Catchup.Greet`). That witness asks for all the runs at once, in halves, of a replica
-if it knows no witness yet, and of a replica at every other try. It verifies everything as before. The worst tick went from 4,135 ms to 2,740 with 2,000 witnesses, and was at most 2,670 in twelve seeds with 80 to 240.
+**Tried,** and kept. A replica answers the first hello of a witness that is over 8 statements behind with its newest certificate (`Catchup.Greet`). That witness asks for all the runs at once, in halves, of a replica
+if it knows no witness yet, and of a replica at every other try. It verifies everything as before. On a quiet zone the worst tick went from 4,605 ms to at most 2,805, in twelve seeds with 80 to 240 witnesses, and to 2,907 with 1,000.
 
-**Tried,** for a busy zone. The same took the worst tick with 20 witnesses from 13.7 s to 10. Guessing the statements' size from the ledger's last ones gave 7.7 s, but misled a quiet zone, and is not kept. Each of the 30 statements needs a
+With 2,000 it went from 4,135 to 2,740, and then back to 3,975, once replicas answered such questions last and counted every byte (F55, F81). They now refuse over half of the first 3,700. Asking the sample first,
+still shorter runs, and no strike for a busy replica each left 3.8 to 4.4 s. The old priority gave 3.4, and is not safe against liars. Replicas that queue the questions, and do not refuse them, were not built.
+
+**Tried,** for a busy zone. The same took the worst tick with 20 witnesses from 13.7 s to 7.1. Guessing the statements' size from the ledger's last ones misled a quiet zone, and is not kept. Each of the 30 statements needs a
 trip for itself and then two or three for its 100 KB, and the log moves on meanwhile.
 
 **Cost.** Up to one packet from each replica for a hello, and more of a mass return's questions go to the replicas, within their budget for answers. Twice as many runs can be open. No message is new.
 
-**Tests.** `back-on-slow-paths-quiet` in `review/findings` failed without the fix, and passes. `returning-on-slow-paths` and `back-on-slow-paths` are expected to fail.
+**Tests.** `two-hundred-back-on-slow-paths` in `review/findings` failed without the change, and passes. `back-on-slow-paths-quiet`, `back-on-slow-paths` and `returning-on-slow-paths` are expected to fail.
 
-**Still open.** On the slowest paths that count, a witness that returns to a zone with hundreds of changes a second can need over 10 s to sign again, and ticks are late meanwhile if the threshold needs it. Let one group of witnesses catch up before you stop the next.
+**Still open.** On the slowest paths that count, hundreds of witnesses that return at once can need 6 s to sign again, and over 10 s in a busy zone. Ticks are late meanwhile if the threshold needs them. Let one group of witnesses catch up before you stop the next.

@@ -12,6 +12,6 @@ holders 890: 3.17 s. Drawing the groups from the roster's hash was not built. Ve
 **Cost.** Three times the requests and answers when a small segment needs a repair, within the same budgets. On ordinary paths one seldom does.
 
 **Tests.** `TestAThousandOutlastLiarsWhoChooseTheirSeatsInAQuietZone` fails without the change. `TestBugLiarsWhoChooseTheirSeatsMakeTicksLate` passes.
-`TestBugTwoThousandAreLateWithLiarsWhoChooseTheirSeats`, which needs `-large`, is expected to fail.
+`TestBugTwoThousandAreLateWithLiarsWhoChooseTheirSeats` is expected to fail. All three need `-large`.
 
 **Still open.** If 500 liars could choose their places in the roster, and all other witnesses are on the slowest paths that count, statements can take 3.2 s. Do not let witnesses choose their order in the roster.

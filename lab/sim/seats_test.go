@@ -39,21 +39,17 @@ func threeQuarters(i, witnesses, groups int) bool {
 }
 
 func TestBugLiarsWhoChooseTheirSeatsMakeTicksLate(t *testing.T) {
-	if t.Parallel(); brief() {
-		t.Skip("it needs a thousand witnesses")
+	if t.Parallel(); !*large {
+		t.Skip("it needs thousands of witnesses: run with -large")
 	}
-	witnesses := 1024
-	if *large {
-		witnesses = 2000
-	}
-	t.Run("any", func(t *testing.T) { t.Parallel(); playSeated(t, witnesses, 1, 50, nil) })
-	t.Run("chosen", func(t *testing.T) { t.Parallel(); playSeated(t, witnesses, 1, 50, twoThirds) })
+	t.Run("any", func(t *testing.T) { t.Parallel(); playSeated(t, 2000, 1, 50, nil) })
+	t.Run("chosen", func(t *testing.T) { t.Parallel(); playSeated(t, 2000, 1, 50, twoThirds) })
 }
 
 // At 40 changes a second, every segment is named by the clock.
 func TestAThousandOutlastLiarsWhoChooseTheirSeatsInAQuietZone(t *testing.T) {
-	if t.Parallel(); brief() {
-		t.Skip("it needs a thousand witnesses")
+	if t.Parallel(); !*large {
+		t.Skip("it needs a thousand witnesses: run with -large")
 	}
 	playSeated(t, 1024, 4, 40, threeQuarters)
 }
