@@ -98,3 +98,91 @@ by hand `paused-leader`, `cut-off`, `lone-signer`, `retired-signer`, `revoked-to
 `rebuild-pending`, `rebuild`, `silent-rollback`, `full-certificates`, `end-sit-out`; simulated `barely-able`, `returning-on-slow-paths`, `returning-to-a-busy-zone`.
 
 The runs with 2,000 processes are in F84 of the findings.
+
+## At 28af9af, before this round's fixes
+
+That is 8b69e1c with lean segments and the other work that came after it. The machine was shared with much other work: 60 to 95% busy, with the emulator at most 9 ms late at p99.
+A star marks a run of the lab that counts as starved, at 85% or more. Only one of those had a late tick, and that one is late in the simulator too.
+
+### The 68 runs of `core`, with the checker and scripts of 8b69e1c
+
+On two lanes they took 2,284 s. **44 held and 24 were broken.** `operate` could not be built at first, for want of a module, and held when it was played later.
+
+| broken | how |
+| --- | --- |
+| `simulated-returning-to-a-busy-zone` | 12 late ticks, 13,617 ms; it was 8,864 (F90) |
+| `retired-signer` | 503 for good (F25) |
+| `handovers-under-fire` | a signer that had left said 503 (F25) |
+| `clocks-years-off` | 7 full certificates lost (**F182**) |
+| `rolled-back-in-an-outage` | 14 acknowledged changes lost (F13) |
+| `mass-wipe` | the log stops (F78) |
+| `barely-able`\* | 13 late ticks, 4,667 ms (F89) |
+| `forgetful-majority` | 4 acknowledged changes lost (F13) |
+| `one-replica` | 3 acknowledged changes lost (F13), and full certificates (**F183**) |
+| `paused-leader` | old heads, 404, a revoked token listed (F20) |
+| `cut-off` | old heads, 404, ready (F20) |
+| `lone-signer` | 404 (F25) |
+| `revoked-token` | a rollback undoes both orders (F6) |
+| `full-certificates` | 7 never made, 3 of 3 lost in a crash (F26) |
+| `rebuild-pending` | evidence against an honest authority, and a change lost (F18, F13) |
+| `rollback-pending` | evidence against an honest authority (F18) |
+| `rebuild` | two lost disks wait for `--rebuild`; an old change is published twice (F4) |
+| `silent-rollback` | two valid certificates (F36) |
+| `end-sit-out` | the log waits for an operator (F78) |
+| `withdrawn-roster` | the proposal is back (F6) |
+| `stale-orders` | orders confirmed and not done (F5) |
+| `late-revoke` | 3 rounds of 3 (F5) |
+| `simulated-barely-able` | 14 late ticks, 10,973 ms; it was 7,134 (F89) |
+| `simulated-returning-on-slow-paths` | 15 late ticks, 13,676 ms (F83) |
+
+Held: `operate`, `simulated-five-relays`, `upgrade`, `damaged-witness`, `damaged-replica`, `flood`, `flood-and-drain`, `handovers-and-lost-disks`, `leader-carousel`, `five-replicas-storm`, `full-disks`, `witness-rollback-storm`, `wild-clocks`, `one-disk-at-a-time`, `two-replicas-forget`, `creeping-wipe`\*, `equivocate-and-forget`\*, `liars`\*, `busy-shifts`, `lying-authority`, `amnesia`, `checker`, `readme`, `tools`, `gate`, `policy`, `consent`, `restart-all`, `old-replica`, `empty-replica`, `old-witness`, `evidence`, `wipe-pending`, `no-space`, `stale-zone`, `unbound`, `replace-replica`, `killed-follower`, `new-keys`, `tls`, `simulated-leader-carousel`, `simulated-full-disks`, `simulated-witness-rollback-storm`, `simulated-five-replicas-storm`.
+
+Against 8b69e1c, `handovers-and-lost-disks` held and `clocks-years-off` did not. Both depend on what the recorder happens to ask.
+
+### What then changed in the check
+
+- **No exception.** No run has violations that are expected. A fault no longer excuses a 404, a 401 for a good token, or the loss of a full certificate.
+- **New rules.** A confirmation names its statement. A replica gives no head that was passed 3 s before, and denies no receipt. Later changes go on. Each has planted violations.
+- **Load that does not wait.** The recorder skipped changes once 200 were open, its flood came from 256 senders, and `by-hand`'s writer sent one change at a time and gave up after 1 s. With answers that take a second or two, all three would have dwindled. So would the approvals of a handover.
+- **No check is passed by an answer that never comes.** `revoked-token`, `withdrawn-roster`, `late-revoke`, `stale-orders`, `stale-zone`, `rebuild` and the three `-pending` checks judged only what had been confirmed. Now what is in doubt is repeated until it is confirmed, and the fault or the judgement follows.
+- **Three were loosened after they had failed,** as the check's own faults. `moves` gave a replica 20 s for its first head even where its check allowed 60, and a rebuild now takes 22 to 28 s to recall 1,600 to 2,300 statements. A repeated revocation may say 404, and is then held to that.
+  `bad-transfers` compares zones without their serials, which may be ahead after a change by hand.
+
+### The new runs, and others with the new checker
+
+| run | verdict |
+| --- | --- |
+| `large-changes` | **broken:** confirmed changes are never published (F1) |
+| `late-copies-paused` | **broken:** refused changes are published, and confirmed ones twice (F3, F4) |
+| `late-copies-cut` | **broken:** only the repeat after 70,000 others (F4) |
+| `ancient-disks` | **broken:** published twice, and the zone goes back (F14) |
+| `mixed-zones` | **broken** in all three ways (F2) |
+| `stale-additions`, `stale-roster` | **broken** (F5; F48) |
+| `pruned-rebuild` | **broken:** it never ends (F59) |
+| `old-resolver` | **broken** (F38, F39) |
+| `bad-transfers` | **broken** after a change by hand (F44). The three bad transfers published nothing |
+| `retired-key-and-disk` | **broken, 2 of 2** (**F180**) |
+| `sudden-flood` | **broken** (**F181**) |
+| `stranded-full-certificates`, `fresh-evidence` | **broken** (**F184**; **F185**) |
+| `long-absences`\*, `batches-under-fire`, `operate`\*, `members@10`, `policies` | **broken:** old heads, 404 or 401 from replicas that lagged (F20), and full certificates (F26). The first also called a change stuck which the recorder had sent to the paused replica five times; it now takes them in turn |
+| `rebuild@10` | **broken:** 29 full certificates lost (**F183**) |
+| `outage+flood@40` | **broken** at 88dc0f8, a few commits on: 23 late ticks (**F181**). With the earlier recorder it held |
+| `replaced-disks`, `retired-key`, `agent`, `awkward-networks`, `power-cuts`, `disk-growth` (359 bytes), `changes-after-a-rebuild`, `registry` | held |
+
+Not counted, since the script was at fault: the first runs of `awkward-networks`, `bad-transfers`, `late-copies-paused`, `retired-key`, `ancient-disks`, `disk-growth` and `same-release`.
+Nine of the adapted checks and four others were played just after the move, at 31fe9a6, with the verdicts that they have above.
+
+## While the fixes came in
+
+These were played to try the check against the new tree, and are no whole check of any commit.
+
+| commit | held | broken |
+| --- | --- | --- |
+| 23c2025, before the new write path | `tools`, `policy`, `lone-signer`, `full-certificates`, `rebuild-pending`, `unbound`, `old-resolver`, `power-cuts`, `awkward-networks`, `agent` | `handovers-under-fire` (F130: the log stops for good; F184), `clocks-years-off` (F182), `rollback-pending` (F18), `evidence` (F185), `silent-rollback` (F36), `end-sit-out` (F78), `retired-key-and-disk` (F180), `bad-transfers` (the check's fault), `stale-roster` (F48), `pruned-rebuild` (F59), `members@10` (F20) |
+| the same | `same-release` | `one-replica` (F13, F183, F187), `rebuild@10` (F13) |
+| cd4fb96, with the new write path | `gate`, `consent`, `restart-all`, `old-replica`, `checker`, `empty-replica`, `wipe-pending`, `stale-zone`, `no-space`, `withdrawn-roster`, `replace-replica`, `late-revoke`, `new-keys`, `replaced-disks`, `mixed-zones`, `stale-additions` | `cut-off` (F186), `paused-leader` (F186), `stale-orders` (unplayed: the check's fault), `rebuild` (waits for `--rebuild`, and the check's fault), `revoked-token` (the check's fault), `sudden-flood` (F181), `ancient-disks` (the check's fault) |
+| the same | `rolled-back-in-an-outage`, `flood`, `late-copies-paused`, `large-changes`, `members@10` | `one-replica` (F183, F187), `long-absences` (F186), `outage+flood@40` (F181), `upgrade+flood@40` (8 late ticks, 5,353 ms, in a flood at 78% busy; cause not found) |
+| 6f51c51 | `revoked-token`, `stale-orders`, `late-revoke`, `bad-transfers`, `late-copies-cut`, `pruned-rebuild`, `operate`, `ancient-disks`, `policies`, `registry` | `rebuild` (waits for `--rebuild`), `stale-roster` (F188), `batches-under-fire` (F184, F186, F187) |
+| c01148e | `failover` with a handover at 40 | `handover+flood@40` (F181), `witness-rollback-storm` (F130: the log stops for good) |
+| 19320a5 | `equivocate-and-forget`, `leader-carousel`, `clocks-years-off`, `wild-clocks`, `liars`, `lying-leader@40`, `lying-authority`, `forgetful-majority` | `full-disks` (F187), `one-disk-at-a-time` (F186, F187), `rebuild@10` (F189, F183, and a token lost with all disks), `sick-leader@40` (F187) |
+| 19320a5 | | `changes-after-a-rebuild` (F189) |

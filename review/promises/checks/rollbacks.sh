@@ -138,3 +138,16 @@ pruned-rebuild() {
 	expect D32 "a recent change that is sent again gets a receipt for its first statement" eval \
 		'published r0 recent "add recent. 60 TXT \"mark-recent\"" && (($(receipt r0 recent | cut -d" " -f2- | jq .number) <= n))'
 }
+
+# changes-after-a-rebuild rebuilds from one surviving replica, at which changes were waiting, and then sends more.
+changes-after-a-rebuild() {
+	network
+	writer &
+	sleep 6 && wipe r0 r1 && sleep 3 && start r0 r1 && sleep 5
+	crash r0 r1 r2 && FLAGS=--rebuild start r0 r1 r2 && moves r2 60 || give_up "the rebuild"
+	local node
+	for node in "${replicas[@]}"; do
+		PATIENCE=15 expect "B23 D31" "once the log moves, $node gets a change published" published "$node" "after-$node" "add after-$node. 60 TXT \"x\""
+	done
+	kill %%
+}

@@ -1,0 +1,15 @@
+# F187: a replica that hears a majority counts as current, though it lacks a published statement
+
+**How it showed.** After the fix of F20, a replica still gave a head that had been passed over 3 s before, or 404 for the statement after it (B9, B22, D81):
+
+- `one-disk-at-a-time`: it was cut off one way, and so heard the others but could not answer. It gave 52 for 9 s, while they had 54.
+- `sick-leader@40`: it gave 65, when 69 had been out for 3 s.
+- `one-replica`: its disk filled up just as 52 was certified. Witnesses served that, and for the 6 s of the fault it gave 51.
+- `batches-under-fire` and `full-disks`: a majority was paused, or the leader was wiped, just after a statement was certified. The rest were one behind for a moment after they had found each other.
+
+**Cause.** `judgeServing` in `authority/serving.go` renews the lease on any word of a majority, unless the replica is over 8 statements behind. It does not ask whether the replica has what that majority had.
+And the holders serve a certificate before it is committed. A lead: renew the lease only up to the time of a word that the replica has caught up with, and not while a statement that may have a certificate is overdue.
+
+**Tests.** `review/promises/check OUT '/one-disk-at-a-time$'`, which `review/findings/` has as `a-replica-that-lags-counts-as-current`.
+
+**Still open.** A replica that can hear the others but not keep up may give a head that is up to 8 statements old, and 404 for those after it. Give clients several servers.
