@@ -101,7 +101,7 @@ The runs with 2,000 processes are in F84 of the findings.
 
 ## At 28af9af, before this round's fixes
 
-That is 8b69e1c with lean segments and the other work that came after it. The machine was shared with much other work: 60 to 95% busy, with the emulator at most 9 ms late at p99.
+That is 8b69e1c with lean segments and the other work that came after it. The machine was shared with much other work: 27 to 95% busy, with the emulator at most 9 ms late at p99.
 A star marks a run of the lab that counts as starved, at 85% or more. Only one of those had a late tick, and that one is late in the simulator too.
 
 ### The 68 runs of `core`, with the checker and scripts of 8b69e1c
