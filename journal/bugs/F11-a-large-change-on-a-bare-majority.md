@@ -4,7 +4,7 @@
 
 **Cause.** The acknowledgement counted the copies of the entry, and not of the bytes. A change was given up only when every replica was in touch.
 
-**Fix.** Only publication confirms. A change that no replica in touch has had for 30 s is dropped, so later ones go on; it was never confirmed, and its sender sends it again. In a signed zone the changes behind it go too, since they were verified with it.
+**Fix.** Only publication confirms. A change that no replica in touch has had for 30 s is dropped, so later ones go on; it was never confirmed, and its sender sends it again. The changes behind it go too, since they were judged with it.
 
 **Cost.** In that double fault, changes wait for 30 s.
 

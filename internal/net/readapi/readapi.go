@@ -141,7 +141,7 @@ func (a *api) whenServing(e endpoint) endpoint {
 		}
 		current := a.Current == nil || a.Current()
 		answer, err := e(r)
-		if !current && answer.cache != forEver && !errors.Is(err, ledger.ErrPruned) {
+		if !current && (err != nil || answer.cache != forEver) && !errors.Is(err, ledger.ErrPruned) {
 			return response{}, errCatchingUp
 		}
 		return answer, err

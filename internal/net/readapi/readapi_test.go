@@ -99,6 +99,22 @@ func TestCatchingUpAnswersNothingButEvidence(t *testing.T) {
 	status(t, testlog.Handler(config), "/evidence", 200)
 }
 
+func TestANodeThatIsNotCurrentSaysOnlyWhatHoldsForEver(t *testing.T) {
+	config := someLog().Config()
+	config.Current = func() bool { return false }
+	h := testlog.Handler(config)
+	for path, cache := range goodPaths {
+		if cache == "immutable" || path == "/evidence" {
+			status(t, h, path, 200)
+		} else {
+			status(t, h, path, 503)
+		}
+	}
+	for _, path := range []string{"/statement/6", "/certificate/6", "/payload/6", "/roster/3", "/handover/3", "/snapshot/6"} {
+		status(t, h, path, 503) // and not 404
+	}
+}
+
 func TestFollowersAreAnsweredTheMomentItIsPublished(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := someLog()

@@ -71,7 +71,7 @@ type change struct {
 	by        bearer
 	from, key string
 	edits     []snapshot.Edit
-	sent      time.Time
+	sent      time.Time // zero if it does not say
 	force     bool
 	early     bool // the sender asks for a receipt without a number, and will ask for that
 }
@@ -86,7 +86,9 @@ func (s Server) submit(ctx context.Context, c change) (Receipt, error) {
 	if err == nil {
 		number := make(chan uint64, 1)
 		err = s.await(ctx, func(done func(error)) {
-			submission.Age = time.Since(c.sent)
+			if !c.sent.IsZero() {
+				submission.Age = max(time.Since(c.sent), 1)
+			}
 			s.Replica.Take(submission, func(err error) {
 				n, _ := s.Replica.Receipt(id)
 				number <- n
@@ -99,6 +101,8 @@ func (s Server) submit(ctx context.Context, c change) (Receipt, error) {
 	}
 	switch status := statusOf(err); {
 	case c.early && errors.Is(err, authority.ErrPending):
+		sum := submission.Sum()
+		receipt.Sum = hex.EncodeToString(sum[:])
 		return receipt, nil
 	case status == http.StatusPreconditionFailed, status == http.StatusConflict && strings.HasPrefix(c.key, ZoneKey):
 		log.Info("a change is refused", "reason", err) // this is how senders of whole zones take turns
@@ -154,38 +158,52 @@ func expiryOf(edits []snapshot.Edit) (first time.Time) {
 }
 
 func (s Server) getChange(r *http.Request, by bearer) (any, error) {
-	return s.lookUp(r.Context(), by, r.PathValue("key"), r.URL.Query().Get("wait") == "1")
+	return s.lookUp(r.Context(), by, Receipt{Key: r.PathValue("key"), Sum: r.URL.Query().Get("sum")}, r.URL.Query().Get("wait") == "1")
 }
 
-var errNoChange = &Refusal{http.StatusNotFound, "no recent change has this key"}
+var (
+	errNoChange   = &Refusal{http.StatusNotFound, "no recent change has this key"}
+	errSupplanted = &Refusal{http.StatusNotFound, "a different change has this key now"}
+)
 
 // lookUp says that there is no such change only if that was so at some time after the call.
-func (s Server) lookUp(ctx context.Context, by bearer, key string, wait bool) (Receipt, error) {
-	receipt, known, err := s.receipt(ctx, by, key, wait)
+func (s Server) lookUp(ctx context.Context, by bearer, of Receipt, wait bool) (Receipt, error) {
+	receipt, known, err := s.receipt(ctx, by, of, wait)
 	if err != nil || receipt.Number != 0 || known && s.Replica.Serving() {
 		return receipt, err
 	}
 	if err := s.catchUp(ctx); err != nil {
 		return receipt, err
 	}
-	if receipt, known, err = s.receipt(ctx, by, key, wait && !known); err != nil || known {
+	if receipt, known, err = s.receipt(ctx, by, of, wait && !known); err != nil || known {
 		return receipt, err
 	}
-	unsure, err := ask(ctx, s, func() error { return s.Replica.Lacks(by.changeID(key)) })
+	unsure, err := ask(ctx, s, func() error { return s.Replica.Lacks(by.changeID(of.Key)) })
 	return receipt, cmp.Or(err, unsure, error(errNoChange))
 }
 
-// receipt looks up a change and, with wait, waits up to waitLimit for its number.
-func (s Server) receipt(ctx context.Context, by bearer, key string, wait bool) (receipt Receipt, known bool, err error) {
+// receipt looks up a change by its key, and its sum if that is given. With wait, it waits up to waitLimit for its number.
+func (s Server) receipt(ctx context.Context, by bearer, of Receipt, wait bool) (receipt Receipt, known bool, err error) {
 	type answer struct {
-		number uint64
-		known  bool
+		number            uint64
+		known, supplanted bool
 	}
-	id, limit := by.changeID(key), time.After(waitLimit)
+	sum, err := hex.DecodeString(of.Sum)
+	if err != nil || len(sum) != 0 && len(sum) != 16 {
+		return receipt, false, &Refusal{http.StatusBadRequest, "a sum is 32 hexadecimal digits, from the change's receipt"}
+	}
+	id, limit := by.changeID(of.Key), time.After(waitLimit)
 	for {
 		changed := s.Replica.Ledger().Changed()
-		a, err := ask(ctx, s, func() (a answer) { a.number, a.known = s.Replica.Receipt(id); return a })
-		receipt = Receipt{Key: key, Number: a.number}
+		a, err := ask(ctx, s, func() (a answer) {
+			a.number, a.known = s.Replica.Receipt(id)
+			a.supplanted = len(sum) > 0 && s.Replica.Supplanted(id, [16]byte(sum))
+			return a
+		})
+		if a.supplanted {
+			return Receipt{}, false, errSupplanted
+		}
+		receipt = Receipt{Key: of.Key, Number: a.number}
 		if err != nil || a.number != 0 || !a.known || !wait {
 			return receipt, a.known, err
 		}
@@ -213,20 +231,25 @@ func (p Primary) Submit(ctx context.Context, key string, edits []snapshot.Edit) 
 		err = &Refusal{status, err.Error()}
 	}
 	if err == nil && receipt.Number == 0 {
-		receipt.Number, err = p.Wait(ctx, key)
+		receipt, err = p.wait(ctx, receipt)
 	}
 	return receipt, err
 }
 
 // Wait is like [Client.Wait].
 func (p Primary) Wait(ctx context.Context, key string) (uint64, error) {
+	receipt, err := p.wait(ctx, Receipt{Key: key})
+	return receipt.Number, err
+}
+
+func (p Primary) wait(ctx context.Context, of Receipt) (Receipt, error) {
 	for {
-		receipt, known, err := p.Server.receipt(ctx, hiddenPrimary, key, true)
-		if err == nil && !known {
+		receipt, known, err := p.Server.receipt(ctx, hiddenPrimary, of, true)
+		if err == errSupplanted || err == nil && !known {
 			err = fmt.Errorf("%w: this replica no longer knows the change", authority.ErrUnavailable)
 		}
 		if err != nil || receipt.Number != 0 {
-			return receipt.Number, err
+			return receipt, err
 		}
 	}
 }

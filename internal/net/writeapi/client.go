@@ -128,7 +128,8 @@ func (c *Client) Submit(ctx context.Context, key string, edits []snapshot.Edit) 
 		}
 		var err error
 		if receipt.Number == 0 {
-			receipt.Number, err = c.Wait(ctx, key)
+			receipt.Number, err = c.wait(ctx, key, receipt.Sum)
+			receipt.Sum = ""
 		}
 		if _, refused := errors.AsType[*Refusal](err); !refused {
 			return receipt, err
@@ -138,10 +139,12 @@ func (c *Client) Submit(ctx context.Context, key string, edits []snapshot.Edit) 
 	}
 }
 
-// Wait returns the number of the statement that publishes a submitted change.
-func (c *Client) Wait(ctx context.Context, key string) (uint64, error) {
+// Wait returns the number of the statement that publishes a change with that key, whichever it is.
+func (c *Client) Wait(ctx context.Context, key string) (uint64, error) { return c.wait(ctx, key, "") }
+
+func (c *Client) wait(ctx context.Context, key, sum string) (uint64, error) {
 	// Dots are escaped too, or the keys "." and ".." would be cleaned out of the path.
-	path := "/changes/" + strings.ReplaceAll(url.PathEscape(key), ".", "%2E") + "?wait=1"
+	path := "/changes/" + strings.ReplaceAll(url.PathEscape(key), ".", "%2E") + "?wait=1&sum=" + url.QueryEscape(sum)
 	for {
 		var receipt Receipt
 		if err := c.call(ctx, request{method: "GET", path: path, patience: lately}, &receipt); err != nil || receipt.Number != 0 {
@@ -176,8 +179,8 @@ func (c *Client) call(ctx context.Context, req request, result any) error {
 
 // race asks one more server whenever the others fail or keep it waiting.
 //
-// Most refusals are the same at every replica. But each has a main token of its own, and a server may be no
-// replica at all. Such a refusal is the answer only if no other copy of the request may have been taken.
+// The gate's refusals are the same at every replica. But each has a main token of its own and its own view of the
+// others, and a server may be no replica at all. Such a refusal is the answer only if no other copy may have been taken.
 func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 	n := len(c.Servers)
 	if n == 0 {
@@ -210,7 +213,7 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 			}
 			select {
 			case answers <- answer{server, body, err}:
-				if isLocal(err) {
+				if req.isLocal(err) {
 					return
 				}
 				if busy, ok := errors.AsType[*Busy](err); ok {
@@ -244,7 +247,7 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 				next.Reset(c.slowest.get() + hedgeAfter + copying + req.patience)
 			}
 		case a := <-answers:
-			if isLocal(a.err) && req.method != "GET" && (req.mayBeTaken || !open.CompareAndSwap(0, math.MinInt32)) {
+			if req.isLocal(a.err) && req.method != "GET" && (req.mayBeTaken || !open.CompareAndSwap(0, math.MinInt32)) {
 				if turnedAway++; turnedAway == n {
 					return nil, fmt.Errorf("an earlier copy of the request may take effect, but now: %v", a.err)
 				}
@@ -268,10 +271,11 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 	}
 }
 
-// isLocal reports whether err is a refusal that another server might not give.
-func isLocal(err error) bool {
+// isLocal reports whether err is a refusal that another server might not give. Only those of
+// a change are in the replicated log: an order is refused by what one replica sees.
+func (req request) isLocal(err error) bool {
 	r, refused := errors.AsType[*Refusal](err)
-	return refused && !slices.Contains([]int{http.StatusConflict, http.StatusPreconditionFailed, http.StatusUnprocessableEntity}, r.Status)
+	return refused && (req.key == "" || !slices.Contains([]int{http.StatusConflict, http.StatusPreconditionFailed, http.StatusUnprocessableEntity}, r.Status))
 }
 
 // didNothing reports whether an attempt that ended so is sure to have had no effect.

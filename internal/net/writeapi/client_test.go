@@ -17,8 +17,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/snapshot"
 )
 
 func serve(t *testing.T, h http.HandlerFunc) string {
@@ -197,5 +200,32 @@ func TestSubmitSaysOnlyWhatIsTrue(t *testing.T) {
 		if got != c.want {
 			t.Errorf("%s: %s (%v), want %s", name, got, err, c.want)
 		}
+	}
+}
+
+// One replica sees too few of the others to spare one, while another carries the order out.
+func TestAnOrderIsNotCalledRefusedWhileACopyIsUnderWay(t *testing.T) {
+	c := &Client{Servers: []string{fake(t, 4*hedgeAfter, "200 {}"), fake(t, 0, "409 no majority")}}
+	if err := c.RemoveReplica(t.Context(), "r"); err != nil {
+		t.Errorf("it was carried out, and the answer is: %v", err)
+	}
+}
+
+// A change is waiting, and is lost. Another then takes its key, as all differences from one zone share theirs.
+func TestAChangeIsNotConfirmedByAnotherThatGotItsKey(t *testing.T) {
+	c, _ := newAPI(t)
+	edits := func(text string) []snapshot.Edit { return testnet.Must(zone.ParseEdits(strings.NewReader(text))) }
+	testnet.Must(c.Submit(t.Context(), "k", edits("add a.test. TXT other")))
+	lost := edits("add a.test. TXT lost")
+	sum := testnet.Must(authority.NewSubmission(core.Work{}, snapshot.Change{ID: snapshot.ChangeID("k"), Edits: lost}, false)).Sum()
+	var asked atomic.Bool
+	c.HTTP = &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+		if asked.Swap(true) {
+			return http.DefaultTransport.RoundTrip(r)
+		}
+		return &http.Response{StatusCode: http.StatusAccepted, Body: io.NopCloser(strings.NewReader(fmt.Sprintf(`{"key": "k", "sum": "%x"}`, sum)))}, nil
+	})}
+	if receipt, err := c.Submit(t.Context(), "k", lost); status(err) != http.StatusConflict {
+		t.Errorf("%+v, %v", receipt, err)
 	}
 }

@@ -21,11 +21,11 @@ const (
 	maxAhead = 2 * time.Second
 )
 
-// sentAt returns when r was sent or, if it does not say, now.
+// sentAt returns when r was sent or, if it does not say, zero.
 func sentAt(r *http.Request) (time.Time, error) {
 	now := time.Now()
 	if r.Header.Get(sentHeader) == "" {
-		return now, nil
+		return time.Time{}, nil
 	}
 	ms, err := strconv.ParseInt(r.Header.Get(sentHeader), 10, 64)
 	if err != nil || ms < 0 {
@@ -109,7 +109,7 @@ func (s Server) order(r *http.Request, start func(done func(error))) (any, error
 		return nil, err
 	}
 	return struct{}{}, s.await(r.Context(), func(done func(error)) {
-		if err := s.Replica.AdmitsOrder(time.Since(sent)); err != nil && r.Header.Get(sentHeader) != "" {
+		if err := s.Replica.AdmitsOrder(time.Since(sent)); err != nil && !sent.IsZero() {
 			done(err)
 		} else {
 			start(done)

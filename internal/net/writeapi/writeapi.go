@@ -2,7 +2,7 @@
 // log, and its client. Any replica answers.
 //
 //	POST   /changes            + make a change, and wait for its statement
-//	GET    /changes/KEY        + what became of a change; with ?wait=1, wait for its statement
+//	GET    /changes/KEY        + what became of a change; with ?wait=1, wait for its statement; ?sum= is from its [Receipt]
 //	GET    /tree                 the groups, relays and witnesses as this replica sees them
 //	GET    /reach/WITNESS        whether a witness answers at its address, and this replica's clock
 //	PUT    /handover           * propose the roster in the body as the next
@@ -41,6 +41,8 @@ type Receipt struct {
 	Key string `json:"key"`
 	// Number is the statement that published it, or 0 while it waits.
 	Number uint64 `json:"number,omitempty"`
+	// Sum comes in place of the number, and is for asking: another change may yet get the key.
+	Sum string `json:"sum,omitempty"`
 	// Warning says if the change has DNSSEC signatures that have expired, or soon will.
 	Warning string `json:"warning,omitempty"`
 }

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"halden.example/halden/internal/protocol/authority/fsm"
@@ -32,17 +33,8 @@ func (r *Replica) adoptPublished() {
 	if !found {
 		return
 	}
-	// The statements that are passed over may hold any change that waits. None of those was
-	// confirmed by this log, and one that is dropped can be sent again, so they all go first.
-	if first > r.state.Last()+1 {
-		if len(r.leading.proposed) > 0 {
-			return
-		}
-		for _, c := range r.state.Backlog {
-			if !r.propose(&fsm.Abandon{Seq: c.Seq}) {
-				return
-			}
-		}
+	if !r.drop(r.state.Foresee(r.leading.proposed)) {
+		return
 	}
 	for n := first; n <= min(r.head.Number, first+adoptAtOnce); n++ {
 		statement, err := r.ledger.Statement(n)
@@ -56,6 +48,20 @@ func (r *Replica) adoptPublished() {
 			return
 		}
 	}
+}
+
+// A log that lacks a statement has missed some of what happened. What waits in it may have been published
+// or refused since, and was judged by another zone. None of it is confirmed, and its senders send it again.
+// So the backlog is dropped before a statement is adopted, and the changes of those that it replaces after.
+
+// drop abandons changes, the last first, since each was judged with those before it. It reports whether it could.
+func (r *Replica) drop(changes []*fsm.Change) bool {
+	for _, c := range slices.Backward(changes) {
+		if c.Seq != 0 && !r.propose(&fsm.Abandon{Seq: c.Seq}) {
+			return false
+		}
+	}
+	return true
 }
 
 // firstToAdopt looks down from the head, and reports whether it has gone far enough.

@@ -13,6 +13,7 @@
 //
 //	submit.go    changes come in, at any replica (request.go gets them to the leader)
 //	memory.go    what became of each is remembered, so that a late copy comes to nothing
+//	refusals.go  when a refusal is final, and which requests it binds
 //	judge.go     the leader's gate takes or refuses each
 //	blobs.go     large ones are replicated beside the log
 //	busy.go      when too many wait, their senders are told to; allowance.go sets the pace

@@ -303,16 +303,10 @@ func (r *Replica) isLost(d cosign.Digest) bool {
 }
 
 // abandon gives up on a change in the backlog, which would hold up every later one for ever. It was never
-// confirmed, and its sender sends it again. In a signed zone the later ones were verified with it, and go too.
+// confirmed, and its sender sends it again. The later ones were judged with it, and go too.
 func (r *Replica) abandon(i int) {
-	gone := r.state.Backlog[i : i+1]
-	if r.queue().InOrder {
-		gone = r.state.Foresee(r.leading.proposed)[i:]
-	}
-	for _, c := range slices.Backward(gone) {
-		if !r.propose(&fsm.Abandon{Seq: c.Seq}) {
-			return
-		}
-		r.env.Log.Error("a waiting change is dropped, because no replica in touch has all of it, or of one before it: submit it again", "id", hex.EncodeToString(c.ID[:]))
+	if gone := r.state.Foresee(r.leading.proposed)[i:]; r.drop(gone) {
+		r.env.Log.Error("a waiting change is dropped with those after it, because no replica in touch has all of it: submit them again",
+			"id", hex.EncodeToString(gone[0].ID[:]), "changes", len(gone))
 	}
 }

@@ -113,11 +113,12 @@ func (r application) Apply(data []byte) {
 	case *fsm.SetToken:
 		r.choresAt = time.Time{}
 	case *fsm.Adopt:
+		r.memory.marks = nil // a log that had lost a statement may have lost verdicts too
 		if r.pending, r.matched = nil, 0; e.Number > last+1 {
 			r.memory.startOver(e.Number - 1)
 		}
 	case *fsm.Refuse:
-		r.memory.noteRefusal(e)
+		r.memory.noteRefusal(e, last)
 		r.noteChange() // it has cost the gate and Raft as much as one that was taken
 	case *fsm.Change:
 		if r.noteChange(); e.Stored.Size > 0 {
@@ -145,6 +146,9 @@ func (r application) Restore(state []byte) error {
 		r.state, r.pending, r.matched = a, nil, 0
 		r.bearers.Store(nil)
 		r.memory.startOver(a.Evicted())
+		for _, e := range a.Refusals() {
+			r.memory.noteRefusal(e, a.Last())
+		}
 	}
 	return err
 }

@@ -30,7 +30,7 @@ func (r gated) State() *fsm.State { return r.state }
 
 func (r gated) Decided(c *fsm.Change) bool {
 	_, _, known := r.receipt(c.ID)
-	return known || r.refusal(c) != ""
+	return known || r.binds(r.memory.refused[c.Attempt()], c.AsOf)
 }
 
 func (r gated) Propose(e fsm.Entry) bool {

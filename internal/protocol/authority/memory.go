@@ -2,6 +2,7 @@ package authority
 
 import (
 	"fmt"
+	"sort"
 	"time"
 
 	"halden.example/halden/internal/protocol/authority/fsm"
@@ -29,9 +30,9 @@ var errTooOld = fmt.Errorf("%w: this replica cannot tell what has happened since
 type memory struct {
 	marks []mark // one a second, oldest first; the first is the horizon
 
-	refused  map[fsm.Attempt]*fsm.Refuse // the newest of each attempt in refusals
-	refusals []*fsm.Refuse               // those since the horizon, oldest first
-	dropped  int                         // how many came before those
+	refused  map[fsm.Attempt]*refusal // the newest of each attempt in refusals
+	refusals []*refusal               // those that bind a request from the horizon or later, oldest first
+	dropped  int                      // how many came before those
 
 	older    map[[16]byte]fsm.Receipt // of the last keptStatements, those that the state has let go
 	byNumber map[uint64][][16]byte    // the keys of older, by their statement
@@ -61,11 +62,12 @@ type reading struct {
 func (m *memory) startOver(unread uint64) {
 	m.marks, m.unread, m.reading, m.revisedAt = nil, unread, nil, time.Time{}
 	if m.older == nil {
-		m.refused, m.older, m.byNumber = map[fsm.Attempt]*fsm.Refuse{}, map[[16]byte]fsm.Receipt{}, map[uint64][][16]byte{}
+		m.refused, m.older, m.byNumber = map[fsm.Attempt]*refusal{}, map[[16]byte]fsm.Receipt{}, map[uint64][][16]byte{}
 	}
 }
 
-func (m *memory) noteRefusal(e *fsm.Refuse) {
+func (m *memory) noteRefusal(entry *fsm.Refuse, after uint64) {
+	e := &refusal{entry, after}
 	m.refused[e.Attempt], m.refusals = e, append(m.refusals, e)
 }
 
@@ -83,6 +85,9 @@ func (r *Replica) horizon() mark {
 			m.marks = nil // an old disk may have taken a verdict with it
 		}
 	}
+	if len(m.marks) > 0 && r.log.Applied() < m.marks[len(m.marks)-1].index {
+		m.marks = nil // the group was founded anew, and counts from 1
+	}
 	if m.revision != st.Revision || m.revisedAt.IsZero() {
 		m.revision, m.revisedAt = st.Revision, r.now
 	}
@@ -96,6 +101,14 @@ func (r *Replica) horizon() mark {
 	return m.marks[0]
 }
 
+// releasedBefore returns the last statement that was released at the last mark before some
+// moment, or else at the horizon. later reports whether a mark is after that moment.
+func (r *Replica) releasedBefore(later func(mark) bool) uint64 {
+	r.horizon()
+	marks := r.memory.marks
+	return marks[sort.Search(len(marks)-1, func(i int) bool { return later(marks[i+1]) })].released
+}
+
 // outlasts reports whether a verdict that came after old may be forgotten by now.
 func (now mark) outlasts(old mark) bool {
 	return now.at.Sub(old.at) > keptFor || now.refusals-old.refusals > keptRefusals ||
@@ -105,8 +118,7 @@ func (now mark) outlasts(old mark) bool {
 // tendMemory lets go of what is old enough, and reads from the ledger what the memory lacks.
 func (r *Replica) tendMemory() {
 	m, h := &r.memory, r.horizon()
-	// An answer may have been on its way when a copy was sent, so the state's own minute is kept besides.
-	for ; m.dropped < h.refusals; m.dropped, m.refusals = m.dropped+1, m.refusals[1:] {
+	for ; m.dropped < h.refusals && !r.binds(m.refusals[0], h.released); m.dropped, m.refusals = m.dropped+1, m.refusals[1:] {
 		if e := m.refusals[0]; m.refused[e.Attempt] == e {
 			delete(m.refused, e.Attempt)
 		}
@@ -183,12 +195,4 @@ func (r *Replica) receipt(id [16]byte) (sum [16]byte, number uint64, known bool)
 	}
 	old, known := r.memory.older[id]
 	return old.Sum, old.Number, known
-}
-
-// refusal is like [fsm.State.Refusal], with the longer memory.
-func (r *Replica) refusal(c *fsm.Change) string {
-	if e := r.memory.refused[c.Attempt()]; e != nil {
-		return e.Reason
-	}
-	return r.state.Refusal(c)
 }

@@ -3,6 +3,7 @@ package authority_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -143,13 +144,19 @@ func TestADifferenceIsMadeOnlyToItsOwnZone(t *testing.T) {
 	base, waiting := r.Ledger().Head().Snapshot.Root(), n.change("a")
 	n.silenceWitnesses()
 	n.insist(waiting)
-	for _, c := range []snapshot.Change{n.change("b"), n.largeChange("b")} {
-		if err := difference(c, base); err != authority.ErrStaleBase {
+	stale := []snapshot.Change{n.change("b"), n.largeChange("b")}
+	for _, c := range stale {
+		if err := difference(c, base); !strings.Contains(fmt.Sprint(err), "the gate has refused") {
 			t.Errorf("from the published zone, while a change waits: %v", err)
 		}
 	}
 	n.drop = nil
 	n.recovers()
+	for _, c := range stale {
+		if err := difference(c, base); err != authority.ErrStaleBase {
+			t.Errorf("once a statement has made that final: %v", err)
+		}
+	}
 	n.must(n.confirm(r, waiting))
 	n.must(difference(n.largeChange("b"), r.Ledger().Head().Snapshot.Root()))
 }
@@ -168,4 +175,17 @@ func TestABacklogFromBeforeAllThatIsReadBackIsDropped(t *testing.T) {
 	r.disk = old
 	n.start(r)
 	n.await(5*time.Minute, "the log to go on", func() bool { return r.head() > head+5 }) // and the audit looks for repeats
+}
+
+// The new group counts its entries from 1 again, and the one replica that has kept its disk remembers higher indexes.
+func TestChangesGoOnAfterARebuildFromTheOneDiskThatIsLeft(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.config.Rebuild = true })
+	n.Run(2 * time.Minute)
+	left, lost := n.leader(), n.followers()
+	n.untilPhase(700 * time.Millisecond)
+	n.wipe(lost...)
+	n.kill(left)
+	n.start(n.replicas...)
+	n.recovers()
+	n.insist(n.change("a"))
 }

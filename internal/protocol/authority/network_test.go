@@ -62,6 +62,7 @@ type replica struct {
 	inbox              []func()
 	syncTime           time.Duration // of the replicated log
 	syncs              []pendingSync
+	gateTime           time.Duration // of each examination in the background
 	signTime           time.Duration // if not 0, its key is an outsideKey
 	signsUntil         time.Time     // it is busy with earlier requests until then
 	signerDead         bool
@@ -281,13 +282,17 @@ func (n *network) await(limit time.Duration, what string, done func() bool) {
 	n.t.Helper()
 	for end := n.Now().Add(limit); !done(); n.Run(5 * time.Millisecond) {
 		if n.Now().After(end) {
-			for _, r := range n.running() {
-				s := r.Status()
-				s.Counters.Recent = nil
-				n.t.Logf("%s: %+v", r.peer, s)
-			}
+			n.logStatus()
 			n.t.Fatalf("waited %v for %s", limit, what)
 		}
+	}
+}
+
+func (n *network) logStatus() {
+	for _, r := range n.running() {
+		s := r.Status()
+		s.Counters.Recent = nil
+		n.t.Logf("%s: %+v", r.peer, s)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // lag keeps the replicated log from r. It hears all else, and so goes on serving.
@@ -62,5 +63,79 @@ func TestALateCopyOfAnOrderDoesNotUndoALaterOne(t *testing.T) {
 			t.Errorf("%s: %v", r.peer, err)
 		}
 		n.must(r.AdmitsOrder(100 * time.Millisecond))
+	}
+}
+
+// The lost disk of one replica still has its vote. Without another replica there would never be a majority again.
+func TestNoReplicaIsRemovedWhileALostDiskHasTheVoteThatIsNeeded(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader, lost, other := n.leader(), n.followers()[0], n.followers()[1]
+	n.wipe(lost)
+	n.start(lost)
+	// The leader does not hear of the new disk, so it leaves the old one its vote. The other replica does.
+	n.drop = func(from, to core.Peer, _ wire.Message) bool { return from == lost.peer && to == leader.peer }
+	n.Run(2 * time.Second)
+	if err := n.call(other, func(done func(error)) { other.RemoveReplica(string(other.peer[1:]), done) }); !errors.Is(err, authority.ErrConflict) {
+		t.Errorf("the removal: %v", err)
+	}
+	n.drop = nil
+	n.publishes(3, 10*time.Second)
+}
+
+// Twice a replica comes back with an old disk, and elects a leader while another is silent. That leader's term
+// is far ahead. If the second were behind the first, the replica that was silent would overrule all that came since.
+func TestATermAfterAnOldDiskIsAheadOfOneThatNobodyRemembers(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		n := newSeeded(t, seed, 3)
+		r, old := n.replicas[0], n.replicas[0].disk.Clone()
+		var terms []uint64
+		for _, silent := range n.replicas[1:] {
+			n.untilPhase(700 * time.Millisecond)
+			n.kill(r)
+			r.disk = old.Clone()
+			n.cut(silent)
+			n.start(r)
+			n.publishes(4, 15*time.Second)
+			terms = append(terms, r.Status().Term)
+		}
+		if terms[1] <= terms[0] {
+			t.Errorf("seed %d: the terms were %v", seed, terms)
+		}
+	}
+}
+
+// revokeAfterARemoval removes a replica, which runs on. Then another comes back with a disk from before
+// that, while the third is silent. The two are a majority of the replicas that the old disk knows.
+func revokeAfterARemoval(t *testing.T, hearsOfIt bool) {
+	n := newNetwork(t, 3)
+	r, stays, removed := n.leader(), n.followers()[0], n.followers()[1]
+	n.must(n.call(r, func(done func(error)) { r.AddToken(fsm.Token{Name: "alice", Hash: [32]byte{1}}, done) }))
+	old := r.disk.Clone()
+	n.drop = func(_, to core.Peer, _ wire.Message) bool {
+		return to == removed.peer && (!hearsOfIt || !removed.lists(removed))
+	}
+	n.must(n.call(r, func(done func(error)) { r.RemoveReplica(string(removed.peer[1:]), done) }))
+	n.must(n.call(r, func(done func(error)) { r.RevokeToken("alice", done) }))
+	n.untilPhase(700 * time.Millisecond)
+	n.kill(r)
+	r.disk = old
+	n.start(r)
+	n.cut(stays)
+	n.Run(10 * time.Second)
+	n.drop = nil
+	n.Run(10 * time.Second)
+	if token, _ := n.leader().Bearer([32]byte{1}); token != nil {
+		t.Error("the revocation was confirmed, and the token works again")
+	}
+}
+
+func TestAnOrderOutlastsAnOldDiskAndAReplicaThatKnowsOfItsRemoval(t *testing.T) {
+	revokeAfterARemoval(t, true)
+}
+
+func TestBugAnOrderOutlastsAnOldDiskAndAReplicaThatDoesNotKnowOfItsRemoval(t *testing.T) {
+	if !knownbug.Open(t, "F199") {
+		revokeAfterARemoval(t, false)
 	}
 }

@@ -106,8 +106,9 @@ func (r *Replica) RemoveReplica(address string, done func(error)) {
 func (r *Replica) canSpare(address string) error {
 	voters, inTouch := 0, 0
 	for _, s := range r.Replicas() {
-		if s.Address != address && s.Voter {
-			if voters++; s.InTouch {
+		// A lost disk keeps its vote for a while, and the new one cannot cast it.
+		if s.Address != address && slices.Contains(r.voters(), core.Replica(s.Address)) {
+			if voters++; s.InTouch && s.Voter {
 				inTouch++
 			}
 		}

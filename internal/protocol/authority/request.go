@@ -43,7 +43,7 @@ const (
 // for every packet, so they are looked at only when there can be news.
 type inbox struct {
 	requests []*request          // all but those in entered
-	entered  []*request          // small changes in the replicated state, which wait for their statement; oldest first
+	entered  []*request          // small changes with a verdict, which wait for a statement; oldest first
 	byEntry  map[string]*request // all of both, by [request.key]
 	storing  int                 // the bytes of their blobs
 	intake   *rate.Limiter       // see [newIntake]
@@ -88,7 +88,7 @@ var errWaiting = fmt.Errorf("%w: a majority of the replicas did not answer in ti
 
 // waits reports whether an outcome is the answer only at the request's deadline.
 func (q *request) waits(outcome error) bool {
-	return outcome == errWaiting || outcome == ErrNotSafe || outcome == ErrPending && !q.early
+	return outcome == errWaiting || outcome == ErrNotSafe || outcome == errRefusing || outcome == ErrPending && !q.early
 }
 
 // key is the same for requests that can share an answer.
@@ -172,7 +172,7 @@ func (r *Replica) tend(q *request, putBack bool) bool {
 	case err == errWaiting:
 		r.advance(q)
 		r.requests, r.tendAt = append(r.requests, q), core.Earliest(r.tendAt, q.sendAt)
-	case q.data != nil || err != ErrPending: // its deadline is out of order, or it waits for no statement
+	case q.data != nil || err == ErrNotSafe: // its deadline is out of order, or it waits for no statement
 		r.requests = append(r.requests, q)
 	case putBack:
 		r.entered = append(r.entered, q)
@@ -255,7 +255,8 @@ func (r *Replica) onForward(m *wire.Forward) {
 	}
 	switch e := entry.(type) {
 	case *fsm.Change:
-		if e.Base = m.Base; !r.backlogFull(0) {
+		e.Base, e.AsOf = m.Base, r.releasedBefore(func(k mark) bool { return m.Term != 0 && k.index > m.Applied })
+		if !r.backlogFull(0) {
 			r.leading.gate.Offer(e)
 			r.judge()
 		}

@@ -29,6 +29,8 @@ func (d laggingDisk) Background(work func()) *disk.Job {
 	var lag time.Duration
 	if strings.Contains(name, "consensus") {
 		lag = d.r.syncTime
+	} else if strings.Contains(name, "trySlowly") {
+		lag = d.r.gateTime
 	} else if strings.Contains(name, "askSigner") {
 		lag = d.r.signTime
 		// An ssh-agent signs one thing at a time.

@@ -21,7 +21,7 @@ var (
 
 // A Submission is a change that is ready for [Replica.Take].
 type Submission struct {
-	// Age is how long ago the client sent it, if it has said.
+	// Age is how long ago the client sent it, or 0 if it has not said.
 	Age time.Duration
 	// Early asks for [ErrPending] as soon as that is so, in place of the wait for a statement.
 	Early bool
@@ -50,6 +50,9 @@ func (s *Submission) SentWith(t *fsm.Token) { s.entry.Token = t.ID() }
 // MadeFrom notes that the change is a difference from one zone. The gate refuses it with
 // [ErrStaleBase] unless the changes before it leave exactly that zone.
 func (s *Submission) MadeFrom(base snapshot.Hash) { s.entry.Base = base }
+
+// Sum tells the change from others with its ID: see [Replica.Supplanted].
+func (s *Submission) Sum() [16]byte { return s.entry.Sum }
 
 func newSubmission(work core.Work, data []byte, large, force bool) *Submission {
 	s := &Submission{entry: fsm.Change{Fingerprint: fsm.FingerprintOf(data), Force: force}}
@@ -90,24 +93,19 @@ func (r *Replica) Take(s *Submission, done func(error)) {
 }
 
 func (r *Replica) submit(s *Submission, done func(error)) {
-	e := &s.entry
+	r.now = r.env.Clock.Now()
+	e, sent := s.entry, r.now.Add(-s.Age)
+	e.AsOf = r.releasedBefore(func(m mark) bool { return m.at.After(sent) })
 	r.request(&request{
-		entry: fsm.Encode(e), base: e.Base, digest: e.Stored, data: s.data, age: s.Age, early: s.Early,
-		outcome: func() error { return r.outcomeOf(e) }, done: []func(error){done},
+		entry: fsm.Encode(&e), base: e.Base, digest: e.Stored, data: s.data, age: s.Age, early: s.Early,
+		outcome: func() error { return r.outcomeOf(&e, s.Age > 0) }, done: []func(error){done},
 	})
 }
 
-func (r *Replica) outcomeOf(c *fsm.Change) error {
+func (r *Replica) outcomeOf(c *fsm.Change, dated bool) error {
 	sum, _, known := r.receipt(c.ID)
 	if !known {
-		reason := r.refusal(c)
-		if reason == "" {
-			return errWaiting
-		}
-		if r.counters.Refused++; reason == gate.ErrStaleBase.Error() {
-			return ErrStaleBase
-		}
-		return fmt.Errorf("%w: %s", ErrInvalid, reason)
+		return r.refusalOf(c, dated)
 	}
 	switch published, _ := r.Receipt(c.ID); {
 	case published == 0 && sum == c.Sum:
@@ -128,6 +126,13 @@ func (r *Replica) Receipt(id [16]byte) (number uint64, known bool) {
 		number = 0
 	}
 	return number, known
+}
+
+// Supplanted reports whether the ID is that of a change with another sum. The change that
+// was waiting under it may have been dropped, and another been taken in its place.
+func (r *Replica) Supplanted(id, sum [16]byte) bool {
+	holder, _, known := r.receipt(id)
+	return known && holder != sum
 }
 
 // Lacks is for after [Replica.CatchUp]. It returns nil if no recent change has that ID.

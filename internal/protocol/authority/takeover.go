@@ -232,7 +232,9 @@ func (r *Replica) adoptReport(before *ledger.Tip, o *report) {
 		r.expectWork(len(payload))
 		if _, err = before.Extend(o.statement, payload); err == nil {
 			r.env.Log.Warn("taking over a statement that only the witnesses remember", "number", o.number, "signers", len(o.signers))
-			r.adopt(o.statement, payload, false)
+			if r.drop(r.state.Foresee(r.leading.proposed)) {
+				r.adopt(o.statement, payload, false)
+			}
 			return
 		}
 	}
@@ -256,5 +258,11 @@ func (r *Replica) adopt(statement, payload []byte, published bool) bool {
 	}
 	r.leading.adopting = s.Number
 	r.counters.Adopted++
-	return true
+	var replaced []*fsm.Change
+	if own := r.state.Statement(s.Number); own != nil && !bytes.Equal(own.Bytes, statement) {
+		for n := s.Number; n <= r.state.Last(); n++ {
+			replaced = slices.Concat(replaced, r.state.Statement(n).Batch, r.state.Statement(n).Inline)
+		}
+	}
+	return r.drop(replaced)
 }

@@ -107,7 +107,8 @@ func (n *Node) watchRestart() {
 		return
 	}
 	if heard < voters {
-		term += 1000 + n.env.Rand.Uint64N(1_000_000) // far past the terms of those unheard
+		// Far past the terms of those unheard. One of them may have made such a jump, which only the clock can tell.
+		term = max(term, uint64(max(0, n.env.Clock.Wall().UnixMicro()))) + 1000 + n.env.Rand.Uint64N(1_000_000)
 	}
 	n.restarted, n.wary = false, false
 	n.skipTo(term)
@@ -136,7 +137,7 @@ func (n *Node) skipTo(term uint64) {
 
 // maySupport reports whether the node may vote, or stand, for a log that ends so.
 func (n *Node) maySupport(lastTerm, lastIndex uint64) bool {
-	if n.restarted {
+	if n.restarted || n.mayBeOutlived() {
 		return false
 	}
 	if !n.doubt {

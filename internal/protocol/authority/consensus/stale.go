@@ -101,6 +101,17 @@ func (n *Node) mayBeLeftOut() bool {
 	return true
 }
 
+// mayBeOutlived reports whether this replica is being removed, and out of touch with half of those that
+// stay. They may have gone on without it, and with one old disk it would outvote them.
+func (n *Node) mayBeOutlived() bool {
+	wanted := n.App.Replicas()
+	if slices.Contains(wanted, n.env.Self) || !n.caughtUp && !n.isMember(n.store.id) {
+		return false
+	}
+	heard := slices.DeleteFunc(slices.Clone(wanted), func(p core.Peer) bool { return n.live(p) == nil })
+	return len(heard) <= len(wanted)/2
+}
+
 // missedMembers reports whether a replica without a vote in this log has shown a better one.
 // The majority of this log may then be none of the group, so this replica does not stand. It
 // does after 10 s without a leader: the other may be a learner, and unable to.

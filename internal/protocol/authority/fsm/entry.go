@@ -42,6 +42,8 @@ type Change struct {
 	// Base, unless it is zero, is the root of the only zone to which the change may be made. It goes
 	// to the gate beside the entry, and is not in the log.
 	Base snapshot.Hash
+	// AsOf is the last statement that was released when it was sent, or an earlier one. It is not in the log either.
+	AsOf uint64
 
 	Seq   uint64   // its place the order of taking; 0 if only witnesses knew of it
 	names []uint64 // see [Queue.names]; nil until they are needed

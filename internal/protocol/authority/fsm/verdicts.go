@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"slices"
 	"time"
 
 	"halden.example/halden/internal/protocol/wire"
@@ -47,46 +48,32 @@ func (e *Refuse) Code(c *wire.Codec) {
 	c.String(&e.Reason, maxReason)
 }
 
-// refusals are the recent ones.
-type refusals struct {
-	list  []*Refuse           // oldest first
-	index map[Attempt]*Refuse // the newest of each attempt in list
-}
+// refusals are the recent ones, oldest first.
+type refusals []*Refuse
 
 func (r *refusals) add(e *Refuse, tick int64) {
-	if r.index == nil {
-		r.index = map[Attempt]*Refuse{}
-	}
-	e.tick, r.list, r.index[e.Attempt] = tick, append(r.list, e), e
-	for ; len(r.list) > maxRefusals || r.list[0].over(tick); r.list = r.list[1:] {
-		if old := r.list[0]; r.index[old.Attempt] == old {
-			delete(r.index, old.Attempt)
-		}
+	e.tick, *r = tick, append(*r, e)
+	for len(*r) > maxRefusals || (*r)[0].over(tick) {
+		*r = (*r)[1:]
 	}
 }
 
 func (e *Refuse) over(tick int64) bool { return time.Duration(tick-e.tick).Abs() > refusalLife }
 
 func (r *refusals) code(c *wire.Codec) {
-	pointers(c, &r.list, maxRefusals, func(e *Refuse) {
+	pointers(c, (*[]*Refuse)(r), maxRefusals, func(e *Refuse) {
 		e.Code(c)
 		wire.Number(c, &e.tick)
 	})
-	if r.index == nil && len(r.list) > 0 {
-		r.index = map[Attempt]*Refuse{}
-		for _, e := range r.list {
-			r.index[e.Attempt] = e
-		}
-	}
 }
 
-// Refusal returns why a change was refused, or "" if it was not, lately.
-func (st *State) Refusal(c *Change) string {
-	if e := st.refusals.index[c.Attempt()]; e != nil && !e.over(st.Tick) {
-		return e.Reason
-	}
-	return ""
+// Refusals returns those of the last minute, oldest first.
+func (st *State) Refusals() []*Refuse {
+	return slices.DeleteFunc(slices.Clone(st.refusals), func(e *Refuse) bool { return e.over(st.Tick) })
 }
+
+// Age returns how long ago, by the statements' ticks, a refusal was applied.
+func (st *State) Age(e *Refuse) time.Duration { return time.Duration(st.Tick - e.tick).Abs() }
 
 // An Average is the moving average of the number of delegations, at one moment.
 type Average struct {

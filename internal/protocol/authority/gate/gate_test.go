@@ -133,5 +133,5 @@ func TestTheZoneStaysWithinItsBoundInWhicheverOrderChangesArePublished(t *testin
 
 func (b *bench) Decided(c *fsm.Change) bool {
 	_, _, known := b.State().Receipt(c.ID)
-	return known || b.State().Refusal(c) != ""
+	return known || slices.ContainsFunc(b.State().Refusals(), func(e *fsm.Refuse) bool { return e.Attempt == c.Attempt() })
 }
