@@ -13,8 +13,8 @@ import (
 	"halden.example/halden/internal/testkit/testnet"
 )
 
-// operatorBugSubmits reports whether a change that is sent with the token is acknowledged.
-func operatorBugSubmits(n *network, token *fsm.Token) bool {
+// tokenWorks reports whether a change that is sent with the token is acknowledged.
+func tokenWorks(n *network, token *fsm.Token) bool {
 	r, c := n.leader(), n.change("stolen")
 	s := testnet.Must(authority.NewSubmission(core.Work{}, c, false))
 	s.SentWith(token)
@@ -82,7 +82,7 @@ func TestBugARevocationAtAReplicaThatIsCatchingUpTakesEffect(t *testing.T) {
 	if err != nil && !errors.Is(err, authority.ErrUnavailable) {
 		t.Fatal(err)
 	}
-	if n.recovers(); err == nil && operatorBugSubmits(n, &leaked) {
+	if n.recovers(); err == nil && tokenWorks(n, &leaked) {
 		t.Error("the revocation succeeded, and a change with that token is taken")
 	}
 }
@@ -108,7 +108,7 @@ func TestBugARevocationOutlastsOneOldDisk(t *testing.T) {
 			n.cut(has)
 			n.Run(3 * time.Second)
 			n.drop = nil
-			if n.recovers(); err == nil && operatorBugSubmits(n, &leaked) {
+			if n.recovers(); err == nil && tokenWorks(n, &leaked) {
 				t.Error("the revocation succeeded, and a change with that token is taken")
 			}
 		})

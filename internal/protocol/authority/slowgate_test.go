@@ -2,49 +2,18 @@ package authority_test
 
 import (
 	"fmt"
-	"reflect"
-	"runtime"
-	"strings"
 	"testing"
 	"time"
 
-	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
 
-// On a slowGateDisk each of the gate's examinations in the background takes that long. On a
-// [disk.Memory] they take no time at all.
-type slowGateDisk struct {
-	*disk.Memory
-	r    *replica
-	each time.Duration
-}
-
-func (d slowGateDisk) Background(work func()) *disk.Job {
-	if !strings.Contains(runtime.FuncForPC(reflect.ValueOf(work).Pointer()).Name(), "trySlowly") {
-		return d.Memory.Background(work)
-	}
-	job := new(disk.Job)
-	d.r.syncs = append(d.r.syncs, pendingSync{d.r.Now().Add(d.each), func() { work(); job.Finish() }})
-	return job
-}
-
+// In a slowGateNetwork each of the gate's examinations in the background takes that long.
 func slowGateNetwork(t *testing.T, replicas int, each time.Duration) *network {
 	n := newNetwork(t, replicas)
-	n.kill(n.replicas...)
 	for _, r := range n.replicas {
-		n.Start(r.peer, n.crypto(), func(env core.Env) core.Machine {
-			c := n.config
-			env.Clock, c.FS, r.syncs = r, slowGateDisk{r.disk, r, each}, nil
-			r.Replica = testnet.Must(authority.New(env, c))
-			return r
-		})
+		r.gateTime = each
 	}
-	n.recovers()
 	return n
 }
 
@@ -57,16 +26,6 @@ func slowGateChange(n *network, prefix string) snapshot.Change {
 	return n.change(names...)
 }
 
-func slowGateCopies(n *network, c snapshot.Change) (copies int) {
-	d := cosign.DigestOf(snapshot.AppendChange(nil, c))
-	for _, r := range n.replicas {
-		if _, err := disk.ReadFile(r.disk, fmt.Sprintf("stored-%x", d.Root[:])); err == nil {
-			copies++
-		}
-	}
-	return copies
-}
-
 // Nothing fails. The gate takes a while over one change, as it does to verify a large signed zone.
 func TestBugAChangeThatTheGateTakesLongOverIsPublished(t *testing.T) {
 	for _, replicas := range []int{1, 3} {
@@ -75,7 +34,7 @@ func TestBugAChangeThatTheGateTakesLongOverIsPublished(t *testing.T) {
 				n := slowGateNetwork(t, replicas, each)
 				c := slowGateChange(n, "a")
 				n.must(n.submit(n.leader(), c))
-				copies := slowGateCopies(n, c)
+				copies := storedCopies(n, c)
 				if n.Run(5 * time.Minute); n.numberOf(c) == 0 {
 					_, known := n.leader().Receipt(c.ID)
 					t.Errorf("acknowledged when it was on %d disks, and not published 5 minutes later (still known: %v)", copies, known)

@@ -13,8 +13,8 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// lateCopyBugChange returns a change of about 4 MB, with one more edit at its end.
-func lateCopyBugChange(key, last string) snapshot.Change {
+// largeChangeEndingIn returns a change of about 4 MB, with one more edit at its end.
+func largeChangeEndingIn(key, last string) snapshot.Change {
 	var text strings.Builder
 	for i := range 18_000 {
 		fmt.Fprintf(&text, "replace a%d.test. 60 TXT \"%s\"\n", i, strings.Repeat("x", 200))
@@ -22,9 +22,9 @@ func lateCopyBugChange(key, last string) snapshot.Change {
 	return parseChange(key, text.String()+last)
 }
 
-// lateCopyBugTraffic sends count changes, so many in each 10 ms, and returns how many were acknowledged.
+// sendTraffic sends count changes, so many in each 10 ms, and returns how many were acknowledged.
 // They have no edits, so that the audit need not know of them.
-func lateCopyBugTraffic(n *network, r *replica, count, each int) (taken int) {
+func sendTraffic(n *network, r *replica, count, each int) (taken int) {
 	for i := range count {
 		r.offer(snapshot.Change{ID: snapshot.ChangeID(fmt.Sprint(i))}, func(err error) {
 			if err == nil {
@@ -48,7 +48,7 @@ func TestBugALargeChangeThatWasRefusedIsNotPublishedLater(t *testing.T) {
 			n := newNetwork(t, 3)
 			leader, cutOff := n.leader(), n.followers()[0]
 			n.insist(parseChange("text", "add x.test. 60 TXT hello"))
-			c := lateCopyBugChange("alias", "add x.test. 60 CNAME ns.test.")
+			c := largeChangeEndingIn("alias", "add x.test. 60 CNAME ns.test.")
 			n.cut(cutOff)
 			cutOff.Submit(c, func(error) {})
 			n.Wake(cutOff.peer)
@@ -56,7 +56,7 @@ func TestBugALargeChangeThatWasRefusedIsNotPublishedLater(t *testing.T) {
 				t.Fatal(err)
 			}
 			n.must(n.submit(leader, parseChange("other", "remove x.test.")))
-			lateCopyBugTraffic(n, leader, int(away/(10*time.Millisecond)), 1)
+			sendTraffic(n, leader, int(away/(10*time.Millisecond)), 1)
 			n.drop = nil
 			if n.Run(20 * time.Second); n.numberOf(c) != 0 {
 				t.Errorf("it was refused, and is in statement %d", n.numberOf(c))
@@ -71,7 +71,7 @@ func TestBugALargeChangeThatWasSentOnceIsNotPublishedTwice(t *testing.T) {
 		t.Run(fmt.Sprint(others, " later changes"), func(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })
 			leader, cutOff := n.leader(), n.followers()[0]
-			c := lateCopyBugChange("large", "replace x.test. 60 TXT old")
+			c := largeChangeEndingIn("large", "replace x.test. 60 TXT old")
 			n.cut(cutOff)
 			began := n.Now()
 			cutOff.Submit(c, func(error) {})
@@ -79,7 +79,7 @@ func TestBugALargeChangeThatWasSentOnceIsNotPublishedTwice(t *testing.T) {
 			n.must(n.submit(leader, c))
 			first := n.awaitPublished(c, 10*time.Second)
 			n.must(n.submit(leader, parseChange("later", "replace x.test. 60 TXT new")))
-			if taken := lateCopyBugTraffic(n, leader, others, 15); taken != others {
+			if taken := sendTraffic(n, leader, others, 15); taken != others {
 				t.Fatalf("%d of %d were acknowledged: %+v", taken, others, leader.Status())
 			}
 			n.publishes(3, 5*time.Second)

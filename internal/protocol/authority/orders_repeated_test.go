@@ -9,9 +9,9 @@ import (
 	"halden.example/halden/internal/protocol/authority/fsm"
 )
 
-// staleBugCheck asks a follower for what has been undone at the leader: once while it is in touch, which is the
+// checkRepeatedOrder asks a follower for what has been undone at the leader: once while it is in touch, which is the
 // control, and once when it has been cut off for a minute. If it says yes, that must hold when it is back.
-func staleBugCheck(t *testing.T, options []func(*network), play func(n *network) (do, undo func(*replica, func(error)), holds func() bool)) {
+func checkRepeatedOrder(t *testing.T, options []func(*network), play func(n *network) (do, undo func(*replica, func(error)), holds func() bool)) {
 	for name, cut := range map[string]bool{"control": false, "cut off": true} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 3, options...)
@@ -33,7 +33,7 @@ func staleBugCheck(t *testing.T, options []func(*network), play func(n *network)
 }
 
 func TestBugATokenThatIsAddedAtACutOffReplicaExists(t *testing.T) {
-	staleBugCheck(t, nil, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
+	checkRepeatedOrder(t, nil, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
 		token := fsm.Token{Name: "alice", Hash: [32]byte{1}}
 		return func(r *replica, done func(error)) { r.AddToken(token, done) },
 			func(r *replica, done func(error)) { r.RevokeToken(token.Name, done) },
@@ -42,7 +42,7 @@ func TestBugATokenThatIsAddedAtACutOffReplicaExists(t *testing.T) {
 }
 
 func TestBugAReplicaThatIsAddedAtACutOffReplicaIsListed(t *testing.T) {
-	staleBugCheck(t, nil, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
+	checkRepeatedOrder(t, nil, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
 		return func(r *replica, done func(error)) { r.AddReplica("fourth", done) },
 			func(r *replica, done func(error)) { r.RemoveReplica("fourth", done) },
 			func() bool {
@@ -52,7 +52,7 @@ func TestBugAReplicaThatIsAddedAtACutOffReplicaIsListed(t *testing.T) {
 }
 
 func TestBugARosterThatIsProposedAtACutOffReplicaIsProposed(t *testing.T) {
-	staleBugCheck(t, []func(*network){withRealKeys}, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
+	checkRepeatedOrder(t, []func(*network){withRealKeys}, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
 		next := n.successor(n.keys.Authority).Roster
 		return func(r *replica, done func(error)) { r.ProposeRoster(next, done) },
 			func(r *replica, done func(error)) { r.ProposeRoster(nil, done) },
