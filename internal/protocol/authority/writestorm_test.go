@@ -21,6 +21,9 @@ var (
 // that they get is then held against what happened (writestorm_check_test.go). -v tells the story.
 func TestEveryAnswerHoldsThroughAStorm(t *testing.T) {
 	for i := range uint64(*writeStorms) {
+		if testing.Short() && i == 6 {
+			break
+		}
 		seed := *firstWriteStorm + i
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
