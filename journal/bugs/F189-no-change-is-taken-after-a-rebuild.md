@@ -3,8 +3,10 @@
 **How it showed.** `rebuild@10` at 19320a5, under load. Two disks were lost, and the authority was rebuilt. Statements came each second, but every new change at every replica got 503, "a majority of the replicas did not answer in time",
 until the leader was restarted 24 s later (B23, D31). `by-hand changes-after-a-rebuild` shows the same for 45 s, with no end. It holds at 28af9af, so this came with the fixes of the write path.
 
-**Cause.** Not found. The leader was the survivor, and had finished its inquiry. A lead: the gate stays closed (`gated.Ahead` in `authority/judge.go`), as it does while the memory of keys is incomplete.
+**Cause.** F3's fix has the leader drop a request whose sender's log is behind the horizon. A new group counts its entries from 1, and the surviving replica kept the old group's index as its horizon, for up to ten minutes.
 
-**Tests.** `review/promises/by-hand changes-after-a-rebuild`, which `review/findings/` has as `no-change-after-a-rebuild`.
+**Fix.** The horizon starts over when the index falls.
 
-**Still open.** After `--rebuild` with a surviving replica, changes may get 503 although statements are published. Restart the replica that leads.
+**Cost.** None.
+
+**Tests.** `TestChangesGoOnAfterARebuildFromTheOneDiskThatIsLeft` fails without the fix. The first case now passes: `review/promises/by-hand changes-after-a-rebuild`, which `review/findings/` has as `no-change-after-a-rebuild`.
