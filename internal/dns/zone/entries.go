@@ -25,7 +25,7 @@ type entryReader struct {
 // next returns the next entry, or [io.EOF]. With an error too, the entry has its line.
 func (r *entryReader) next() (e entry, err error) {
 	var open, size int
-	var quoted, escaped, comment bool
+	var quoted, escaped, comment, returned bool
 	for column := 0; ; column++ {
 		c, err := r.in.ReadByte()
 		if ended := err == io.EOF; ended {
@@ -36,7 +36,10 @@ func (r *entryReader) next() (e entry, err error) {
 		if column == 0 && open == 0 {
 			e.line, e.indented = r.lines+1, c == ' ' || c == '\t'
 		}
-		switch {
+		if returned && c != '\n' && c != '\r' {
+			return e, errors.New("a carriage return is in the middle of a line: end lines with a line feed")
+		}
+		switch returned = c == '\r' && !quoted && !escaped; {
 		case c == '\n' && (quoted || escaped):
 			return e, errors.New("a line ends within quotes, or after a backslash")
 		case c == '\n' && open > 0 && err != nil:

@@ -83,3 +83,23 @@ func FuzzAnswers(f *testing.F) {
 		}
 	})
 }
+
+// BIND refuses each of these too, except the first, in which it finds two records.
+func TestWhatWouldBeMisreadIsRefusedWithItsLine(t *testing.T) {
+	const start = "$TTL 60\r\n. SOA ns. b. 1 1 1 1 1\r\n"
+	if _, err := Load(strings.NewReader(start), "control"); err != nil {
+		t.Fatal(err)
+	}
+	for _, line := range []string{
+		"a TXT x\rb TXT y",
+		"a 18446744073709551617 TXT x",
+		"$TTL 18446744073709551617",
+		"a L32 1 ::1",
+		"a NID 1 0014:4fff:ff20:ee6400",
+		"$GENERATE 1-2 a$ TXT " + strings.Repeat("x", 300),
+	} {
+		if _, err := Load(strings.NewReader(start+line), "test"); err == nil || !strings.HasSuffix(err.Error(), "line: 3") {
+			t.Errorf("%.40q: %v", line, err)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -47,12 +48,22 @@ func (p *parser) parse(e entry, add func(dns.RR)) error {
 		return p.run([]string{e.words[1], "0 TXT x"}, func(rr dns.RR) { p.origin = rr.Header().Name })
 	case directive == "$TTL" && len(e.words) == 2 && beginsWithDigit(e.words[1]):
 		p.ttl, p.fixed = e.words[1], true
-		return p.run([]string{".", p.ttl, "TXT x"}, func(dns.RR) {})
+		return cmp.Or(checkTimes(p.ttl), p.run([]string{".", p.ttl, "TXT x"}, func(dns.RR) {}))
 	}
 	return errors.New("the directives are $ORIGIN NAME, $TTL TIME and $GENERATE; $INCLUDE is refused")
 }
 
 func beginsWithDigit(word string) bool { return '0' <= word[0] && word[0] <= '9' }
+
+var longNumber = regexp.MustCompile(`[1-9][0-9]{10}`)
+
+// checkTimes refuses a time of over ten digits, which the library may wrap around.
+func checkTimes(words ...string) error {
+	if slices.ContainsFunc(words, func(word string) bool { return len(word) > 10 && longNumber.MatchString(word) }) {
+		return errors.New("a time is too large")
+	}
+	return nil
+}
 
 // records parses [TTL] [CLASS] TYPE DATA, after the words that give the owner.
 func (p *parser) records(owner, words []string, add func(dns.RR)) error {
@@ -61,6 +72,9 @@ func (p *parser) records(owner, words []string, add func(dns.RR)) error {
 		return errors.New("the record has no known type")
 	}
 	head, rrtype, data := words[:at], parseType(words[at]), words[at+1:]
+	if err := checkTimes(head...); err != nil {
+		return err
+	}
 	if i := slices.IndexFunc(head, beginsWithDigit); i >= 0 && !p.fixed {
 		p.ttl = head[i]
 	} else if i < 0 && p.ttl == "" {
@@ -75,7 +89,14 @@ func (p *parser) records(owner, words []string, add func(dns.RR)) error {
 		if !slices.Contains(generated, rrtype) {
 			return fmt.Errorf("$GENERATE cannot make %v records: write them out", dns.Type(rrtype))
 		}
-		return p.run(slices.Concat(owner, head, words[at:]), add)
+		var split error
+		err := p.run(slices.Concat(owner, head, words[at:]), func(rr dns.RR) {
+			if txt, ok := rr.(*dns.TXT); ok && len(txt.Txt) > len(data) {
+				split = errLongString
+			}
+			add(rr)
+		})
+		return cmp.Or(err, split)
 	}
 	wire, err := literalData(rrtype, data)
 	if err != nil {
@@ -141,6 +162,15 @@ func prepare(rrtype uint16, words []string) error {
 		if len(words) != 7 {
 			return errors.New("an SOA record has two names and five numbers")
 		}
+		return checkTimes(words[2:]...)
+	case dns.TypeL32: // it makes zeros of an IPv6 address
+		if strings.Contains(words[len(words)-1], ":") {
+			return errors.New("an L32 record has an IPv4 address")
+		}
+	case dns.TypeNID, dns.TypeL64: // it ignores the rest
+		if len(words[len(words)-1]) > len("0000:0000:0000:0000") {
+			return errors.New("an identifier or a locator is over 64 bits long")
+		}
 	case dns.TypeAMTRELAY: // it drops the relay
 		if len(words) > 1 && strings.Trim(words[1], "0") != "" {
 			return errors.New("an AMTRELAY record with the discovery flag cannot be published")
@@ -173,10 +203,12 @@ func characterString(word string) (string, error) {
 	}
 	text, err := unescape(word)
 	if len(text) > 255 {
-		err = cmp.Or(err, errors.New("a string is over 255 bytes long: split it"))
+		err = cmp.Or(err, errLongString)
 	}
 	return text, err
 }
+
+var errLongString = errors.New("a string is over 255 bytes long: split it")
 
 var escapedQuotes = strings.NewReplacer(`\\`, "", `\"`, "")
 
