@@ -16,3 +16,6 @@ is 32 DNAME records in a row, where resolvers follow about a dozen.
 **Tests.** `TestBugMonitorIsBlindedByAPassingSOA` and `TestBugMonitorIsBlindedByAPassingRecord`, the first cases, failed before and pass now.
 `TestEveryChangeOfAnAnswerIsReported` draws statements that witnesses would sign, and demands a report whenever a plain resolver, written apart from the
 monitor, gives another answer. Without the fix it fails at its second seed. It runs 100 seeds, and passed 400.
+
+**Attack.** A second reader found no change that goes unreported, by reading. But a chain of DNAME records below a watched name had no bound, and each link cost a look at all names before
+anything was reported. It now ends after 32 links (`TestAChainOfDNAMERecordsIsFollowedOnlySoFar`, which failed before).

@@ -15,3 +15,5 @@ The monitor replays up to the mark, not just to the servers' heads, and needs a 
 **Tests.** `TestBugPolicyTakesARestampedHandoverAsFresh` and `TestBugAResolverWithAPolicyCallsThePastFresh`, the first cases, failed before and pass now. The case of
 `TestBugAMonitorWithAPolicyIsToldThatAllIsWell` had been closed already, but not its siblings: both cases of `TestAnOldHeadStampedAfreshIsNotAllWell` failed without the fix.
 `TestALaterCertificateMakesNothingFresh` holds the rule for runs.
+
+**Attack.** A second reader followed every source of `AsOf` through handovers, runs and statements from before the pinned roster, and found nothing.

@@ -15,3 +15,6 @@ keeps its copy meanwhile. Each start costs one more whole transfer on loopback f
 **Tests.** `TestBugAResolverWithAnOldDiskAnswersBeforeItCatchesUp` and `TestBugAResolverWithAnOldDiskSendsADifferenceFromTheWrongZone`,
 which first showed it, failed before and pass now. `TestNothingIsOfferedOnTheWayToTheHead` is for the replay. `TestTheLastHop` passes with
 Unbound and BIND.
+
+**Attack.** A second reader went through an old disk with a lying cache and a slow honest server, by reading. The cache can then have a zone offered that is as old as `--max-age`
+allows, as in any outage, but `/readyz` fails and the first transfer is whole.

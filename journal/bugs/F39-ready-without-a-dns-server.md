@@ -14,3 +14,6 @@ does not answer for the zone, is never ready.
 
 **Tests.** `TestBugReadyWhileTheDNSServerIsDead` and `TestBugReadyWhileBINDHasNoZone`, which first showed it with the real servers, failed
 before and pass now. `TestNotReadyWhileUnboundRefusesTheZone` is new.
+
+**Attack.** A second reader had a validating Unbound 1.17 cache the NSEC record that covers the question, and then drop its copy of a signed root zone. It did not answer from that record,
+and `/readyz` failed after 5 s.

@@ -12,3 +12,5 @@ a folder that holds `stopped` or `evidence`, and exits with status 3 again.
 
 **Tests.** `TestBugARestartServesTheHiddenChangeThatStoppedIt`, which first showed it, failed before and passes now.
 `TestAForkStopsItWithEvidence` covers a fork, and a folder with only the evidence.
+
+**Attack.** A second reader looked for a way to start again, or to serve between the lie and the file, by reading, and found none.

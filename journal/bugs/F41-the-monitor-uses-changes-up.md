@@ -11,3 +11,6 @@ under a lock at each start and each move. A run may add names, and then prints t
 
 **Tests.** `TestBugMonitorSkipsWhatARunForAnotherNameHasPassed` and the script `monitor-loses-its-report.sh`, the first cases, failed before and pass now.
 `TestAChangeIsUsedUpOnlyOnceItsReportIsDelivered` and `TestAMonitorStopsMovingAPlaceThatHasGainedAName` hold the two halves of the rule.
+
+**Attack.** When two first runs overlapped, the names of one could end up beside the place of the other. Whoever stores the place now stores its names
+(`TestThePlaceIsForTheNamesOfWhoeverStoredIt`, which failed before).

@@ -10,3 +10,5 @@ accepts a head, so that a running client refuses what another has passed. A clie
 **Cost.** Two small reads for each head, and a lock for each new mark. A process that is paused while it writes holds up the others' writes. Where there is no `flock`, as on Windows, only the clients of one process can share a folder.
 
 **Tests.** `TestBugASecondProcessTurnsTheMarkBack`, the first case, failed before and passes now. `TestTheStoredMarkIsTheHighestOfAllClients` has eight at once.
+
+**Attack.** A second reader went through the orders in which two processes read and write the folder, and found none that lowers the mark.

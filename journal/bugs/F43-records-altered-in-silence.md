@@ -16,3 +16,6 @@ its author. A transfer is parsed twice.
 **Tests.** `TestBugAZoneFileEndsSilentlyAtAStrayBracket`, `TestBugAZoneFileIsReadAsOtherRecords`,
 `TestBugARecordOfThePrimaryIsAlteredOnItsWay` and `TestBugATrueSignatureOfTheRootsWildcardIsCalledFalse`, which first showed it, failed
 before and pass now. `TestRecordsAreReadAsBINDReadsThem` and `TestTheRootsWildcardAsBINDSignsIt` compare with BIND.
+
+**Attack.** A second reader held over 100 more odd entries against `named-compilezone`. A lone carriage return made one record of two, a TTL of 20 digits wrapped around, `$GENERATE` split a long
+string, and faulty L32 and NID records got other bytes. All are now refused (`TestWhatWouldBeMisreadIsRefusedWithItsLine`, which failed before).

@@ -11,3 +11,5 @@ with 0.
 
 **Tests.** `TestSummarize` has a case for each role, which fails without the fix. `status-says-all-is-well.sh`, which first showed it,
 passes.
+
+**Attack.** A second reader checked only the changed test, which is stricter than before.

@@ -11,3 +11,5 @@ the pinned roster are accepted by a consistency proof up to a certificate that t
 a file of evidence. `TestMarkOutlastsTheProcess` demanded the very refusal that is the bug, and now demands it for another first roster.
 
 **Tests.** `TestBugPinningTheNextRosterCostsTheMark`, the first case, failed before and passes now. `TestAPinnedRosterKeepsTheMarkAndAFollowersPlace` shows that the mark still refuses a fork, that a follower goes on, and that forged history is refused.
+
+**Attack.** A second reader looked for a statement that `earlier.go` would accept without being of the mark's log, by reading, and found none.

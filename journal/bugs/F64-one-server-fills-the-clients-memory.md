@@ -9,3 +9,7 @@
 **Cost.** Caches can no longer compress for this client. A liar that really sends 1 GiB is still listened to until the end, since no statement gives its snapshot's size. In a browser, the browser decides on compression.
 
 **Tests.** `TestBugOneServerFillsTheClientsMemory`, the first case, and `TestReadJoinsTinyRuns` failed before and pass now.
+
+**Attack.** A second reader confirmed what is left, and marked `TestAFalseSnapshotIsNotReadToItsEnd`. A fix needs the snapshot's size in the statement, or a download in parts with proofs, and neither was tried.
+
+**Still open.** A server that really sends a false snapshot can make a monitor or a resolver hold up to 1 GiB of it before it is refused. Nothing false is accepted; take such a server, which the log names, off the list.

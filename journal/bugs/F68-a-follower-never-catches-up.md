@@ -11,3 +11,5 @@
 
 **Tests.** `TestBugFollowerNeverCatchesUpOnAThinLink` and `TestBugFollowNeverGetsPastAPayloadThatOutlastsMaxAge`, the first cases, failed before and pass now.
 `TestATrickleDoesNotKeepAGoodServerOut` and `TestAFollowersPatienceEnds` hold the rest.
+
+**Attack.** A second reader looked for a way in which a trickling server keeps a good one from winning a race, by reading, and found none.

@@ -10,3 +10,5 @@ slow, so a follower that is behind takes its next run from the next server whene
 **Cost.** While it catches up on a thin link, a follower goes round its servers, and loses 250 ms a run for each that hangs.
 
 **Tests.** `TestBugACacheHoldsAFollowerWithAPolicyBack`, the first case, and `TestACacheCannotHoldAFollowerBackWithLargePayloads` failed before and pass now.
+
+**Attack.** A second reader read the change, and found nothing.
