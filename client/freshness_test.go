@@ -89,3 +89,23 @@ func TestAHandoverIsOnlyAsFreshAsTheStatementBefore(t *testing.T) {
 		}
 	}
 }
+
+// Statement 1 has a certificate of just now, which in each case shows nothing of its being the newest.
+func TestWhatTheClientKnowsToBePastIsNotFresh(t *testing.T) {
+	virtually(t, func(t *testing.T) {
+		vouched, retired := logOf(3), logOf(1)
+		vouched.Close(0, 4)
+		retired.HandOver(second)
+		retired.Publish()
+		plain := client.Config{Roster: network.Roster, Servers: []string{"http://a"}, HTTP: &http.Client{Transport: direct{testlog.Handler(retired.Config())}}}
+		for name, c := range map[string]*client.Client{
+			"only a later one meets the policy": under(demandW3, nil, testlog.Handler(vouched.Config())),
+			"its roster has retired":            must(client.New(plain)),
+		} {
+			must(c.Head(t.Context()))
+			if c.CheckFresh(must(c.FollowFrom(1).Next(t.Context()))) == nil {
+				t.Errorf("%s: it is fresh", name)
+			}
+		}
+	})
+}

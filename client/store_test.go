@@ -79,6 +79,18 @@ func TestTheStoredMarkIsTheHighestOfAllClients(t *testing.T) {
 	}
 }
 
+// A follower accepts no head, so it meets the other's mark only as it is about to store its own.
+func TestAFollowerDoesNotTurnTheStoredMarkBack(t *testing.T) {
+	log, state := logOf(9), client.Folder(t.TempDir())
+	follower := newClient(state, logOf(5).Serve(t)).FollowFrom(1)
+	follower.Patience = time.Nanosecond
+	must(newClient(state, log.Serve(t)).Head(t.Context()))
+	follower.Next(t.Context())
+	if mark := newClient(state, "http://unused").Mark(); mark.Number != 9 {
+		t.Errorf("the mark is at %d", mark.Number)
+	}
+}
+
 func TestAPinnedRosterKeepsTheMarkAndAFollowersPlace(t *testing.T) {
 	virtually(t, func(t *testing.T) {
 		log, fork, state := logOf(3), logOf(2), client.Folder(t.TempDir())

@@ -16,4 +16,5 @@ The monitor replays up to the mark, not just to the servers' heads, and needs a 
 `TestBugAMonitorWithAPolicyIsToldThatAllIsWell` had been closed already, but not its siblings: both cases of `TestAnOldHeadStampedAfreshIsNotAllWell` failed without the fix.
 `TestALaterCertificateMakesNothingFresh` holds the rule for runs.
 
-**Attack.** A second reader followed every source of `AsOf` through handovers, runs and statements from before the pinned roster, and found nothing.
+**Attack.** A second reader followed every source of `AsOf` through handovers, runs and statements from before the pinned roster, and found nothing. The tests of freshness
+passed without the rule for later certificates and retired rosters, so `TestWhatTheClientKnowsToBePastIsNotFresh` now holds it.

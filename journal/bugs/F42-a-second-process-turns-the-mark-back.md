@@ -12,3 +12,4 @@ accepts a head, so that a running client refuses what another has passed. A clie
 **Tests.** `TestBugASecondProcessTurnsTheMarkBack`, the first case, failed before and passes now. `TestTheStoredMarkIsTheHighestOfAllClients` has eight at once.
 
 **Attack.** A second reader went through the orders in which two processes read and write the folder, and found none that lowers the mark.
+Both tests passed without the second reading under the lock, so `TestAFollowerDoesNotTurnTheStoredMarkBack` now holds that.

@@ -20,7 +20,7 @@ showed it with Knot, failed before and pass now. `TestTransfers` has a new case,
 **Attack.** The first fix judged by serials. A late replica then undid a change by hand that had kept the serial, and a version was lost for good after two recent changes by hand, just after
 another version, or if the change came during its transfer. So the log is replayed instead. Four cases of `TestASerialIsRaisedOnlyForAVersionThatWasNeverPublished`, and
 `TestAVersionThatLosesItsSerialOnTheWayIsPublishedAtTheNextTry`, failed before. A replica that has just started has no place to replay from:
-`TestAVersionAfterAChangeByHandIsPublishedByAReplicaThatHasJustStarted` is marked.
+`TestAVersionAfterAChangeByHandIsPublishedByAReplicaThatHasJustStarted` is marked. `TestStepsCountOnlyIfTheDigestMatches` is new, for the ZONEMD rule.
 
 **Still open.** If a change by hand has taken the serial of the hidden primary's next version, and no replica has been running since before that version, it is refused, and the
 log says `raise the serial`. Raise the primary's serial once more.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/miekg/dns"
@@ -14,6 +15,7 @@ import (
 	"halden.example/halden/internal/dns/dnsserver"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/internal/testkit/testzone"
 	"halden.example/halden/snapshot"
 )
 
@@ -209,6 +211,39 @@ func TestTransfers(t *testing.T) {
 				a.want(t, "1 a", c.want)
 			}
 		})
+	}
+}
+
+// The replica's copy is the zone that the steps start from, or another with its serial.
+func TestStepsCountOnlyIfTheDigestMatches(t *testing.T) {
+	apex, unsigned := must(snapshot.ParseName("test.")), testzone.New(1)
+	old, next := testzone.Sign(unsigned, 1), testzone.Sign(testzone.Edit(unsigned, "advance test."), 1)
+	listed := func(from, to *snapshot.Snapshot) []dns.RR { // the SOA record of to, and what it adds
+		rrs := []dns.RR{zone.SOA(apex, to.Lookup(apex))}
+		for d := range snapshot.Differences(from, to) {
+			for _, r := range d.Added() {
+				if r.Type != dns.TypeSOA {
+					rrs = append(rrs, zone.Opaque(d.Name, r))
+				}
+			}
+		}
+		return rrs
+	}
+	var wholes atomic.Int64
+	port := must(dnsserver.Listen("127.0.0.1:0"))
+	go port.Serve(t.Context(), dns.HandlerFunc(func(w dns.ResponseWriter, request *dns.Msg) {
+		reply, whole := new(dns.Msg).SetReply(request), listed(snapshot.Empty(), next)
+		if reply.Answer = slices.Concat(whole[:1], listed(next, old), listed(old, next), whole[:1]); request.Question[0].Qtype == dns.TypeAXFR {
+			reply.Answer = append(whole, whole[0])
+			wholes.Add(1)
+		}
+		w.WriteMsg(key.sign(reply))
+	}), key.secrets())
+	f := Follower{config: Config{Address: port.Addr().String(), Zone: apex, Key: key}}
+	for want, held := range []*snapshot.Snapshot{old, testzone.Edit(old, "add revoked.test. NS ns.example.")} {
+		if must(f.transfer(t.Context(), held)).Root() != next.Root() || wholes.Load() != int64(want) {
+			t.Errorf("copy %d: the zone is another, or it took %d whole transfers", want, wholes.Load())
+		}
 	}
 }
 
