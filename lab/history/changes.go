@@ -46,6 +46,9 @@ func (c *checker) noteChanges(number uint64, list []byte, loading bool) (newest 
 // witnesses, before the burst counts as lost.
 const streamingMS = 15_000
 
+// streamedPerMS is the least pace of a burst beyond that, in bytes: a sixth of what the stream may take.
+const streamedPerMS = 1000
+
 // checkChanges looks for changes that were invented, or acknowledged and lost,
 // before any equivocation. A run can end with changes still queued, so one is lost
 // when it is missing although the log has since moved past everything that could
@@ -68,6 +71,9 @@ func (c *checker) checkChanges() {
 		}
 		if s.Burst {
 			c.findings.Bursts = append(c.findings.Bursts, c.waitFor(s.Key, s.Sent))
+			if had := c.coveredToEnd(s.Sent); !published && had > streamingMS+int64(len(s.Change))/streamedPerMS {
+				c.violate(Stalled, "batch %q was sent at %s, and was not published in the last %d ms, whose ticks were all covered", s.Key, c.clock(s.Sent), had)
+			}
 		} else if due := cmp.Or(s.Due, s.Sent); c.covered(due) {
 			c.findings.Changes = append(c.findings.Changes, c.waitFor(s.Key, due))
 		}

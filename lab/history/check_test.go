@@ -96,6 +96,9 @@ func TestPlanted(t *testing.T) {
 	lie := func(how string, from, until int64, victims ...Node) Fault {
 		return Fault{Do: "lie", How: how, From: from, Until: until, Victims: victims}
 	}
+	waiting := func(h *History, n uint64, size int) {
+		h.Submissions = append(h.Submissions, Submission{Key: "burst", Change: make([]byte, size), Sent: at(n), Acked: at(n), Burst: true})
+	}
 	splitAt := func(n uint64) func(*story, *History) {
 		return func(s *story, h *History) {
 			s.split(n)
@@ -169,6 +172,13 @@ func TestPlanted(t *testing.T) {
 		{"late in an outage", "", "", story{}, func(_ *story, h *History) { follow(h, 9).At, h.Ticks[8].Covered = at(9)+3001, false }},
 		{"never served", OnTime, "never", only(ticks, func([]byte) []byte { return nil }), nil},
 		{"stalled", Stalled, "nothing was published", story{}, func(_ *story, h *History) { h.Run.End += 2000 }},
+		{"a batch is kept out", Stalled, "batch", story{}, func(_ *story, h *History) { waiting(h, 13, 1000) }},
+		{"a batch is on its way", "", "", story{}, func(_ *story, h *History) { waiting(h, 15, 1000) }},
+		{"a large batch is on its way", "", "", story{}, func(_ *story, h *History) { waiting(h, 13, 3<<20) }},
+		{"a batch waits out an outage", "", "", story{}, func(_ *story, h *History) {
+			waiting(h, 13, 1000)
+			h.Ticks[19].Covered = false
+		}},
 		{"stopped below the threshold", "", "", story{}, func(_ *story, h *History) {
 			h.Run.End += 2000
 			h.Faults = append(h.Faults, Fault{Do: "kill", From: at(ticks), Victims: []Node{"w0", "w1"}})

@@ -36,6 +36,17 @@ func (c *checker) covered(at int64) bool {
 	return i < len(c.Ticks) && c.Ticks[i].Covered
 }
 
+// coveredToEnd returns for how long, from that time at the earliest to the last tick, every tick was covered.
+func (c *checker) coveredToEnd(from int64) (ms int64) {
+	for _, t := range slices.Backward(c.Ticks) {
+		if !t.Covered || t.At < from {
+			break
+		}
+		ms = c.Ticks[len(c.Ticks)-1].At - t.At
+	}
+	return ms
+}
+
 // checkStalled requires a run to end publishing, if its faults allow that.
 func (c *checker) checkStalled(first *cosign.Roster) {
 	well := func(count int, node func(int) Node) (n int) {
