@@ -112,11 +112,11 @@ func (r *request) enlarge() error {
 	return nil
 }
 
-// address returns whom a request is charged to. One machine may have 64 bits of IPv6 addresses.
+// address returns whom a request is charged to. One subscriber may have all IPv6 addresses that share 48 bits.
 func (r *request) address() string {
 	from, _ := netip.ParseAddrPort(r.RemoteAddr)
 	address := from.Addr().Unmap()
-	prefix, _ := address.Prefix(min(address.BitLen(), 64))
+	prefix, _ := address.Prefix(min(address.BitLen(), 48))
 	return prefix.String()
 }
 
