@@ -9,3 +9,7 @@
 **Cost.** Up to 64 MB more memory while catching up, and more requests to the replicas, which answer them last. The time still grows with what was missed: from the start of the witnesses, 4.3 s for 30 batches, 5.5 s for 60 and 8.3 s for 120.
 
 **Tests.** `TestBugBatchesAreFetchedOneAfterAnother`, the first case, failed before and passes now.
+
+**Attack.** With 240 batches the log still stands still for 10 s. `TestVeryManyMissedBatchesAreFetchedInTime` is expected to fail.
+
+**Still open.** If nearly all witnesses come back together and have missed about two hundred large batches or more, the log waits some seconds longer than promised, and then goes on by itself. Restart witnesses a few at a time.

@@ -326,23 +326,33 @@ func TestBugOnlyLiarsHoldAServedCertificate(t *testing.T) {
 // As TestWitnessesThatAreAllBehindABusyLogCatchUpSoon, with batches.
 func TestBugBatchesAreFetchedOneAfterAnother(t *testing.T) {
 	for _, batches := range []int{1, 10, 30} {
-		t.Run(fmt.Sprint(batches, " batches"), func(t *testing.T) {
-			n := newNetwork(t, 3)
-			for i := range batches {
-				c := n.largeChange(fmt.Sprint("a", i%2))
-				n.must(n.submit(n.leader(), c))
-				n.awaitPublished(c, 5*time.Second)
-			}
-			n.untilPhase(700 * time.Millisecond)
-			for i := range n.keys.Roster.Witnesses {
-				n.Kill(core.Witness(n.keys.Roster, i))
-				n.startWitness(n.keys, i)
-			}
-			began := n.Now()
-			// They count as able 3 s after their start, and a tick may then wait 3 s.
-			if n.publishes(1, 2*time.Minute); n.Now().Sub(began) > 7*time.Second {
-				t.Errorf("the log stood still for %v", n.Now().Sub(began))
-			}
-		})
+		t.Run(fmt.Sprint(batches, " batches"), func(t *testing.T) { allMissBatches(t, batches) })
 	}
+}
+
+func allMissBatches(t *testing.T, batches int) {
+	n := newNetwork(t, 3)
+	for i := range batches {
+		c := n.largeChange(fmt.Sprint("a", i%2))
+		n.must(n.submit(n.leader(), c))
+		n.awaitPublished(c, 5*time.Second)
+	}
+	n.untilPhase(700 * time.Millisecond)
+	for i := range n.keys.Roster.Witnesses {
+		n.Kill(core.Witness(n.keys.Roster, i))
+		n.startWitness(n.keys, i)
+	}
+	began := n.Now()
+	// They count as able 3 s after their start, and a tick may then wait 3 s.
+	if n.publishes(1, 2*time.Minute); n.Now().Sub(began) > 7*time.Second {
+		t.Errorf("the log stood still for %v", n.Now().Sub(began))
+	}
+}
+
+// The time still grows with what was missed.
+func TestVeryManyMissedBatchesAreFetchedInTime(t *testing.T) {
+	if knownbug.Open(t, "F85") {
+		return
+	}
+	allMissBatches(t, 240)
 }
