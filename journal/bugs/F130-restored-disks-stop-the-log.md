@@ -1,7 +1,7 @@
 # F130: many restored disks at once stop the log
 
 **How it showed.** It is the price of narrowing [F36](F36-an-old-disk-signs-twice.md). In the simulator, with 40 witnesses, `amnesia` publishes 133 statements instead of 150: the 15% that are rolled back at 50 s still sit out when
-15% more find their disks full at 80 s, so the log waits until 100 s. The lab now covers 123 of its ticks, and none is late. `witness-rollback-storm` stops for good. So does `handovers-and-lost-disks`, which rolls back 8% every 11 s beside 10% of liars.
+15% more find their disks full at 80 s, so the log waits until 100 s. The lab now covers 123 of its ticks, and none is late. `witness-rollback-storm` stops for good. So does `handovers-and-lost-disks`, which rolls back 8% every 11 s beside 10% of liars. It covers 107 ticks just before the commit that brought this rule, and 41 with it.
 
 **Cause.** A witness that has proof that its disk is old knows no more than one with an empty disk. It sits out as long, and [F78](F78-sit-outs-stop-the-log.md) applies to it.
 

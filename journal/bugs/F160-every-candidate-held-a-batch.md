@@ -9,3 +9,5 @@
 **Cost.** None with an honest authority. A dishonest one can still have a witness hold a window of the largest payloads, as it can fill its memory by publishing them.
 
 **Tests.** `TestThePoolHoldsFewLargeBatches` finds 16 without the bound, and 8 with it.
+
+**Attack.** What is left is bounded, and takes a dishonest authority, which can do the same by publishing. No promise covers that.

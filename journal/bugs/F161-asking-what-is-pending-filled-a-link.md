@@ -9,3 +9,5 @@
 **Cost.** While liars use up the common part, a witness that has had a long answer waits a few seconds for the next from the same peer.
 
 **Tests.** `TestAnswersOfWhatIsPendingDoNotFillTheLink` fails without the bound, and passes with it.
+
+**Attack.** A second reader read the change, and found no way past the charge.

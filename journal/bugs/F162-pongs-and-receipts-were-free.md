@@ -9,3 +9,5 @@
 **Cost.** While liars use up the common part, a replica has about four pongs or receipts a second for an honest witness, besides those that its own packets earn.
 
 **Tests.** `TestLiarsDrawLittleOfWhichNoMachineKnows` fails in all four ways without the fix, and passes with it.
+
+**Attack.** The search for other packets that no pacer knows of found [F200](F200-held-back-answers-filled-the-link.md) and [F201](F201-strangers-drew-credentials-unpaced.md).

@@ -12,3 +12,5 @@ at all. Every other answer has a length.
 
 **Tests.** `TestBugAStoppingNodeCutsASnapshotShortAndLetsCachesKeepIt`, which first showed it, failed before and passes now.
 `TestNoStreamIsKeptUnderHTTP10` is new.
+
+**Attack.** A second reader found no other answer without a length. The test fails with the fix taken out.

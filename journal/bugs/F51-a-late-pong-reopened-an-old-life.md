@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestBugALatePongReopensAReplicasOldLife`, the first case, failed before and passes now.
+
+**Attack.** A second reader found no other way for an old ping to prove a life. The test fails with the fix taken out.

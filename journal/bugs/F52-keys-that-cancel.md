@@ -13,3 +13,5 @@ does, and gives keys that cancel to witnesses named `plus-X` and `minus-X`.
 
 **Tests.** `TestBugKeysThatCancelFrameHonestRelays`, which first showed it, passes. `TestKeysThatCancelDoNotFrameARelay` now runs with BLS
 and with the stand-in. All three fail if the relay reports the identity.
+
+**Attack.** A second reader followed a sum that is the identity through the relay and the audit, and found no other way to frame anyone.

@@ -9,3 +9,5 @@
 **Cost.** A peer that restarts in the middle of a message waits one more timeout, and begins with a closed window. Beyond the free quarter, a replica repeats 250 KB a second for all witnesses, and 500 bytes for each.
 
 **Tests.** `TestBugReceiptsThatTakeBackDrawAMessageWithoutEnd` failed before and passes now. `FuzzSchemes` draws strategies of receipts and pings, and 4 of its 30 seeds fail without the fix. `fickle-receipts.sh`, with 100 witnesses as processes: 26 statements in 25 s, and the log stood still for at most 948 ms.
+
+**Attack.** Receipts no longer draw repeats, but holding them back still decided when the first copies left: that is [F200](F200-held-back-answers-filled-the-link.md).

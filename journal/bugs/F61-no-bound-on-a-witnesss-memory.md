@@ -9,3 +9,5 @@
 **Cost.** If the stream fails with two offers at once, they are fetched one after the other.
 
 **Tests.** `TestBugOffersFillAWitnesssMemory` and `TestBugSegmentsFillAWitnesssMemory`, the first cases, failed before and pass now.
+
+**Attack.** A second reader looked for a way past the bounds, and for an honest download that they would push out, and found none.

@@ -13,3 +13,5 @@ still charged by size alone; the threat model says what that can take.
 
 **Tests.** `TestBugALimitedTokenTakesGigabytes` and `TestBugOneTokenHoldsAnyNumberOfConnections`, which first showed it, failed before and
 pass now. `TestNoBodyGrowsPastItsCharge` holds the factor.
+
+**Attack.** A second reader looked for a way to spell one token as many, or to put many requests on one connection, and found none. A token for the whole zone is still bounded, only more loosely.

@@ -11,3 +11,5 @@ new one replaces such another at most once a second.
 **Cost.** None that was measured. The same case takes 1.3 s, and 1.0 s without the offers.
 
 **Tests.** `TestBugLiarsThatTakeTurnsKeepAWitnessFromCatchingUp`, which first showed it, failed before and passes now.
+
+**Attack.** A second reader looked for a way for a claim to evict a chosen source, and found none. A liar becomes one only by an answer of use.

@@ -11,3 +11,5 @@ asked for the disputed part. One honest answer ends the dispute.
 
 **Tests.** `TestBugThreeLiarsHoldAJumpForMinutes`, which first showed it, failed before and now takes 0.2 s. `TestLiarsOnlyCostTime` keeps
 its limit.
+
+**Attack.** A second reader found no way for three claims to count while parts still come. With the wait taken out, the test takes 7 minutes again.

@@ -9,3 +9,5 @@
 **Cost.** Each liar that a node has asked can hold 288 KiB, so 500 can hold 144 MB of a replica that asks everyone. Liars who keep sending a node 16 Mbit/s can still keep out large messages for which it has not asked. Gossip counts as asking, so evidence gets through.
 
 **Tests.** `TestBugFiveLiarsShutOutEveryLargeMessage`, `TestBugAFewPacketsKeepLargeMessagesOutForGood` and `TestBugLiarsWhoHoldTheRoomHoldUpARebuild`, the first cases, failed before and pass now. `TestAnAnswerHasRoomWhateverLiarsHold` has 500 liars.
+
+**Attack.** `TestNothingRestsOnALongMessageThatWasNotInvited` shows that every kind which liars can still keep out is an invited answer, or comes from the leader too.

@@ -9,3 +9,5 @@
 **Cost.** One more wake-up a second on a replica.
 
 **Tests.** `TestBugAReplicaStaysUnreachableAfterItsClockIsSet`, the first case, failed before and passes now.
+
+**Attack.** A second reader read the change, and found nothing.

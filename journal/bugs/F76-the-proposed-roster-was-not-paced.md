@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestBugStrangersTakeTheMachinesThreadByTheProposedRoster`, which first showed it, passes, and fails with the pacing taken out.
+
+**Attack.** A second reader went through the write API's other open URLs, and each is paced.

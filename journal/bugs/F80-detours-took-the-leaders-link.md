@@ -9,3 +9,5 @@
 **Cost.** Witnesses without a direct path have a third to a tenth of the room that they had, so the samples of many that start together take longer. An answer of over 5 KB gets through only while liars are not using up the common part.
 
 **Tests.** `TestBugDetoursTakeTheLeadersLink` failed before and passes now. `TestBugDetoursMakeTicksLate` had the old rate written into it, and now passes its packets through the transport's own share. Its worst wait is 2.1 s, as in the control.
+
+**Attack.** With the smaller allowance, a busy detour passed only the first packet of each answer: that is [F202](F202-a-busy-detour-passed-no-whole-answer.md).

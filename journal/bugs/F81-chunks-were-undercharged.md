@@ -9,3 +9,5 @@
 **Cost.** A replica on its least link serves a fifth fewer chunks. The fetcher's budgets rose by about as much as they had been undercharged, to 8 and 80 MiB a second.
 
 **Tests.** `TestBugChunksOverfillThePacedLink`, the first case, failed before. Its worst wait is now 2.1 s, as in the control.
+
+**Attack.** The charge was right, but two things passed no pacer: [F200](F200-held-back-answers-filled-the-link.md) and [F201](F201-strangers-drew-credentials-unpaced.md).

@@ -9,3 +9,5 @@
 **Cost.** None. If 500 liars ask for full chunks, a turn comes round every 0.6 s.
 
 **Tests.** `TestBugTinyChunksHoldUpEveryFetch`, the first case, failed before and passes now.
+
+**Attack.** A quarter of 100 witnesses kept asking every replica for chunks, or for long parts, while most witnesses restarted in the middle of a batch. The batch and the log took no longer than without.

@@ -9,3 +9,5 @@
 **Cost.** A new disk votes later, by the time that it takes to copy the waiting batches.
 
 **Tests.** `TestBugALargeChangeOutlastsTheReplacementOfOneDiskAtATime`, `TestBugManyLargeChangesOutlastTheReplacementOfOneDiskAtATime`.
+
+**Attack on the fetcher.** With replicas 100 ms apart and 1% of loss, a change of 264 MB was taken after 160 s. A replica with an empty disk then had the state and that change, and voted, after 82 s.

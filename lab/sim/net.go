@@ -233,6 +233,9 @@ func (n *node) Locate(name core.Peer, address string) {
 // Keep implements [core.Net]. No simulated router forgets a path.
 func (n *node) Keep([]core.Peer) {}
 
+// Unpaced implements [core.Net].
+func (n *node) Unpaced() int64 { return n.unpaced }
+
 // Probe implements [core.Net].
 func (n *node) Probe(name core.Peer) {
 	w, l := n.world, n.linkTo(name)

@@ -61,6 +61,8 @@ type node struct {
 
 	links            map[core.Peer]*link
 	upkeep           *budget.Share // nil until a peer has had to pay for a repeat
+	late             *budget.Share // nil until part of a long answer has had to wait
+	unpaced          int64         // the bytes that have been paid from it
 	admitted         []*cosign.Roster
 	admissions       int // counts the calls of Admit
 	uplink, downlink queue

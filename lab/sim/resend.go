@@ -27,6 +27,7 @@ type outbox struct {
 type lane struct {
 	waiting        []*shard
 	flying, window int
+	retrying       bool // a shard that was too late to leave will be tried again
 }
 
 // A shard is one packet of a flight.
@@ -53,19 +54,57 @@ func (l *link) enqueue(f *flight) {
 func (l *link) pump(q *lane) {
 	for len(q.waiting) > 0 && q.flying < q.window {
 		s := q.waiting[0]
-		if q.waiting[0], q.waiting = nil, q.waiting[1:]; !s.confirmed && !s.stale(l.from.time()) {
+		due := !s.confirmed && !s.stale(l.from.time())
+		if due && !s.tried && !l.hasRoom(s) {
+			l.retry(q)
+			return
+		}
+		if q.waiting[0], q.waiting = nil, q.waiting[1:]; due {
 			l.try(q, s)
 		}
 	}
 }
 
+// hasRoom charges a witness for a shard of a long answer that did not leave at once, and reports whether it could pay.
+func (l *link) hasRoom(s *shard) bool {
+	n := l.from
+	if s.lane != wire.Bulk || l.peer.isReplica() || n.time() == s.sent {
+		return true
+	}
+	if n.late == nil {
+		n.late = budget.Capped(wire.LateRate(n.name.Role()), wire.LateBurst)
+	}
+	bill, ok := n.late.Open(l.peer.name, n.Now())
+	if ok {
+		bill.Pay(s.bytes)
+		n.unpaced += int64(s.bytes)
+	}
+	return ok
+}
+
+// retry pumps q again after a timeout.
+func (l *link) retry(q *lane) {
+	if n := l.from; !q.retrying {
+		q.retrying = true
+		n.world.push(n.time()+l.timeout(), event{node: n, boot: n.boot, do: func() {
+			q.retrying = false
+			l.pump(q)
+		}})
+	}
+}
+
+// timeout is how long a shard may be on its way before it counts as lost.
+func (l *link) timeout() time.Duration {
+	n, w, now := l.from, l.from.world, l.from.time()
+	trip := 2*w.delay(n, l.peer) + w.scenario.Network.Jitter.D() + n.uplink.delay(now) + l.peer.downlink.delay(now)
+	timeout := trip*5/4 + receiptGrace
+	return max(timeout, min(timeout<<min(l.outbox.silences, 5), longestBackoff))
+}
+
 // try sends a shard, and has it sent again unless its receipt comes in time.
 func (l *link) try(q *lane, s *shard) {
 	n, w, box := l.from, l.from.world, l.outbox
-	now, boot := n.time(), n.boot
-	trip := 2*w.delay(n, l.peer) + w.scenario.Network.Jitter.D() + n.uplink.delay(now) + l.peer.downlink.delay(now)
-	timeout := trip*5/4 + receiptGrace
-	timeout = max(timeout, min(timeout<<min(box.silences, 5), longestBackoff))
+	now, boot, timeout := n.time(), n.boot, l.timeout()
 
 	s.flying = true
 	q.flying++
@@ -91,7 +130,7 @@ func (l *link) pays(s *shard) bool {
 		s.tried = true
 		return true
 	}
-	if s.repeats++; s.repeats <= s.lane.Repeats(s.packets) {
+	if s.repeats++; s.repeats <= s.lane.Repeats(s.packets) && l.hasRoom(s) {
 		return true
 	}
 	n := l.from

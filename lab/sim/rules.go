@@ -237,4 +237,5 @@ func (e *ear) Send(m wire.Message, _ ...core.Peer) {
 func (*ear) Locate(core.Peer, string) {}
 func (*ear) Keep([]core.Peer)         {}
 func (*ear) Probe(core.Peer)          {}
+func (*ear) Unpaced() int64           { return 0 }
 func (*ear) Admit(...*cosign.Roster)  {}

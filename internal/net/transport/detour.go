@@ -21,6 +21,8 @@ const (
 	detourRoom = shardRoom - 1 - len(id{}) - overhead
 	// maxDetour bounds a message. It is sent once, and a larger one would seldom arrive.
 	maxDetour = 32 * detourRoom
+	// savesFor is how long a witness's own allowance takes to fill, from a debt of one packet.
+	savesFor = wire.DetourBurst + 1300*time.Millisecond
 )
 
 // A detour is the part of a [peer] that knows whether a witness can be reached directly.
@@ -108,9 +110,19 @@ func (t *Transport) receiveDetour(from core.Peer, frame []byte, now time.Time) {
 	}
 }
 
-// passOn charges the sender for the frame's bytes, at the rate of [wire.Detours].
+// passOn charges the sender for the frame's bytes, at the rate of [wire.Detours]. One that cannot pay
+// waits until it has saved up again. If it spent each packet as it came in, no longer message would ever pass whole.
 func (t *Transport) passOn(from core.Peer, frame []byte, now time.Time) {
-	if !t.charge(t.detours, from, costOf(len(frame)), now) {
+	paid := false
+	t.with(from, func(p *peer) {
+		if now.Before(p.savingUntil) {
+			return
+		}
+		if paid = t.charge(t.detours, from, costOf(len(frame)), now); !paid {
+			p.savingUntil = now.Add(savesFor)
+		}
+	})
+	if !paid {
 		return
 	}
 	to, _ := t.keyring.lookUp(id(frame[1:]))

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"crypto/rand"
+	"hash/maphash"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -82,10 +83,18 @@ func (p *peer) tendCredential(now time.Time) {
 
 // receiveAsk answers if this is a replica. Every witness may ask at once.
 func (s *socket) receiveAsk(packet []byte, from netip.AddrPort, own *credential) {
-	if own != nil && s.intros.Allow() && slices.ContainsFunc(own.endorsements, func(e endorsement) bool { return e.expires > 0 }) {
+	if own != nil && s.mayIntroduce(from.Addr()) && slices.ContainsFunc(own.endorsements, func(e endorsement) bool { return e.expires > 0 }) {
 		intro := slices.Concat([]byte{introByte}, packet[1:1+len(askNonce{})], wire.Marshal(own))
-		s.write(intro, len(intro), from)
+		s.writeUnpaced(intro, from)
 	}
+}
+
+var classSeed = maphash.MakeSeed()
+
+// mayIntroduce charges a credential to the network that asks for it, or else to all.
+func (s *socket) mayIntroduce(to netip.Addr) bool {
+	network, _ := to.Prefix(min(to.BitLen(), 48))
+	return len(s.introsTo) > 0 && s.introsTo[maphash.Comparable(classSeed, network)%introClasses].Allow() || s.intros.Allow()
 }
 
 func (t *Transport) receiveIntro(s *socket, packet []byte, from netip.AddrPort) {

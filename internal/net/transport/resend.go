@@ -58,6 +58,7 @@ type parcel struct {
 	sent    shardSet // at least once
 	repeats int      // that are still free: see [wire.Lane.Repeats]
 	resent  bool
+	bulk    bool // it is in that lane
 }
 
 func newOutbox() outbox {
@@ -91,7 +92,7 @@ func (q *queue) underWay() []*parcel {
 func (p *peer) enqueue(lane wire.Lane, frames [][]byte, now time.Time) {
 	q, c := &p.stream, &parcel{frames: frames, queued: now, sentAt: make([]time.Time, len(frames)), repeats: lane.Repeats(len(frames))}
 	if lane == wire.Bulk {
-		q = &p.bulk
+		q, c.bulk = &p.bulk, true
 	}
 	room := maxQueuedBytes
 	if p.t.queued.Add(int64(c.size())) > allQueuedBytes && !p.name.IsReplica() {
@@ -170,7 +171,9 @@ func (p *peer) fill(q *queue, room int, now time.Time) {
 		var frames [][]byte
 		for i, frame := range c.frames {
 			if room > 0 && c.sentAt[i].IsZero() && !c.arrived.has(i) {
-				if room, c.sentAt[i] = room-1, now; p.pay(c, i, now) {
+				if !c.sent.has(i) && !p.linkHasRoom(c, i, now) {
+					room = 0 // until the next receipt or timeout
+				} else if room, c.sentAt[i] = room-1, now; p.pay(c, i, now) {
 					frames = append(frames, frame)
 				}
 			}
@@ -184,15 +187,26 @@ func (p *peer) fill(q *queue, room int, now time.Time) {
 // pay reports whether shard i of c is paid for. Whoever sent the message has paid for the
 // first copy and the free repeats, and the peer pays for the rest.
 func (p *peer) pay(c *parcel, i int, now time.Time) bool {
-	switch {
-	case !c.sent.has(i):
+	if !c.sent.has(i) {
 		c.sent.add(i)
-	case c.repeats > 0:
-		c.repeats--
-	default:
-		return p.t.charge(p.t.upkeep, p.name, costOf(len(c.frames[i])), now)
+		return true
 	}
-	return true
+	c.repeats--
+	return c.repeats >= 0 && p.linkHasRoom(c, i, now) || p.t.charge(p.t.upkeep, p.name, costOf(len(c.frames[i])), now)
+}
+
+// linkHasRoom reports whether shard i of c, which its sender has paid for, may leave now. What a
+// witness gets of a long answer later than that was sent is charged at [wire.LateRate].
+func (p *peer) linkHasRoom(c *parcel, i int, now time.Time) bool {
+	if !c.bulk || p.name.IsReplica() || !now.After(c.queued) {
+		return true
+	}
+	cost := costOf(len(c.frames[i]))
+	ok := p.t.charge(p.t.late, p.name, cost, now)
+	if ok {
+		p.t.counts.unpaced.Add(uint64(cost))
+	}
+	return ok
 }
 
 // receiveReceipt takes a receipt even if it lists less than the last did: the peer may have

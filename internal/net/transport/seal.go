@@ -133,7 +133,7 @@ func (t *Transport) receiveSealed(in *socket, packet []byte, from netip.AddrPort
 		return
 	case name == "":
 		if t.refused.Add(1); in.replies.Allow() {
-			in.write(askPacket(askNonce{}), askSize, from)
+			in.writeUnpaced(askPacket(askNonce{}), from)
 		}
 		return
 	default:

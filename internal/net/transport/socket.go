@@ -14,6 +14,11 @@ const (
 	maxPacket    = 1472    // the most that is read of one
 	socketBuffer = 7 << 20 // asked for each way; the kernel may allow less
 
+	// A replica sends introRate credentials a second to whoever asks first, and can save up for introBurst.
+	// Besides, each of introClasses classes of networks has two a second, which no flood from elsewhere
+	// can take. Together they are 2 Mbit/s.
+	introRate, introBurst, introClasses = 500, 2000, 256
+
 	// In a flood the reader never waits, and would keep the only processor from the machine.
 	rouseEvery = 256 // packets
 )
@@ -28,10 +33,11 @@ type socket struct {
 	// These ration the answers to packets that could have come from anyone: a replica's
 	// credential, which every witness may need at once, and all others.
 	intros, replies *rate.Limiter
+	introsTo        []*rate.Limiter // by the class of the network that asks; only at a replica
 }
 
 // counts is what has passed all of a node's sockets.
-type counts struct{ packetsSent, bytesSent, bytesReceived atomic.Uint64 }
+type counts struct{ packetsSent, bytesSent, bytesReceived, unpaced atomic.Uint64 }
 
 func listenUDP(address string, replica bool, counts *counts) (*socket, error) {
 	c, err := net.ListenPacket("udp", address)
@@ -50,7 +56,10 @@ func newSocket(udp *net.UDPConn, replica bool, counts *counts) (s *socket, err e
 	udp.SetWriteBuffer(socketBuffer)
 	s = &socket{
 		address: udp.LocalAddr().(*net.UDPAddr), counts: counts,
-		intros: rate.NewLimiter(20_000, 20_000), replies: rate.NewLimiter(2000, 2000),
+		intros: rate.NewLimiter(introRate, introBurst), replies: rate.NewLimiter(2000, 2000),
+	}
+	for replica && len(s.introsTo) < introClasses {
+		s.introsTo = append(s.introsTo, rate.NewLimiter(2, 2))
 	}
 	if s.port, err = openPort(udp, replica); err != nil {
 		return nil, err
@@ -86,8 +95,14 @@ func (s *socket) serve(receive func(in *socket, packet []byte, from netip.AddrPo
 // reply answers a packet that could have come from anyone.
 func (s *socket) reply(packet []byte, to netip.AddrPort) {
 	if s.replies.Allow() {
-		s.write(packet, len(packet), to)
+		s.writeUnpaced(packet, to)
 	}
+}
+
+// writeUnpaced sends a packet for a stranger, and counts it for the pacer.
+func (s *socket) writeUnpaced(packet []byte, to netip.AddrPort) {
+	s.write(packet, len(packet), to)
+	s.counts.unpaced.Add(uint64(len(packet) + ipOverhead))
 }
 
 // write sends packets that lie end to end and each have that size. It treats an

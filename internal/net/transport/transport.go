@@ -94,8 +94,8 @@ type Transport struct {
 	sent  map[*wire.Kind]uint64
 	asks  map[askNonce]core.Peer // that await a credential
 
-	sharing         sync.Mutex // guards these two, and is taken last
-	detours, upkeep *budget.Share
+	sharing               sync.Mutex // guards these three, and is taken last
+	detours, upkeep, late *budget.Share
 }
 
 // Stats counts what a transport has done since it started.
@@ -134,6 +134,7 @@ func Listen(c Config) (*Transport, error) {
 		asks:      map[askNonce]core.Peer{},
 		detours:   budget.NewShare(wire.Detours, wire.DetourBurst),
 		upkeep:    budget.NewShare(wire.Upkeep(c.Self.Role()), wire.UpkeepBurst),
+		late:      budget.Capped(wire.LateRate(c.Self.Role()), wire.LateBurst),
 		recalls:   rate.NewLimiter(rate.Every(loanLasts/8), 1),
 	}
 	var err error
@@ -237,6 +238,9 @@ func (t *Transport) Keep(names []core.Peer) {
 func (t *Transport) Probe(name core.Peer) {
 	t.with(name, func(p *peer) { p.ping(p.addr, forMachine, time.Now()) })
 }
+
+// Unpaced implements [core.Net].
+func (t *Transport) Unpaced() int64 { return int64(t.counts.unpaced.Load()) }
 
 // Admit implements [core.Net].
 func (t *Transport) Admit(rosters ...*cosign.Roster) {

@@ -90,6 +90,10 @@ type Net interface {
 	// receives a [wire.Echo] from it.
 	Probe(p Peer)
 
+	// Unpaced counts the bytes on the link that have left at a time of somebody else's choosing:
+	// the [wire.LateRate] part of long answers, and the answers to strangers.
+	Unpaced() int64
+
 	// Admit replaces the rosters whose witnesses and authorities are listened to.
 	// Where they give a node different keys, those of the first are preferred.
 	Admit(rosters ...*cosign.Roster)

@@ -45,7 +45,8 @@ type Pacer struct {
 	trip     time.Duration // the least round trip to any of them, or 0 before an echo
 
 	sent   int64     // all that has been given to the link
-	gone   int64     // how much of that had left by goneAt; never more than sent
+	beside int64     // the network's count of what it sends beside the pacer, which sent includes
+	gone   int64     // how much of sent had left by goneAt; never more than sent
 	goneAt time.Time // when gone was last brought up to date
 	probed position  // the last probe
 	proved int64     // the position of the last probe that was echoed
@@ -64,7 +65,9 @@ type position struct {
 const maxProbes = 1024
 
 // New returns a pacer whose link is idle.
-func New(env core.Env) *Pacer { return &Pacer{env: env, goneAt: env.Clock.Now()} }
+func New(env core.Env) *Pacer {
+	return &Pacer{env: env, beside: env.Net.Unpaced(), goneAt: env.Clock.Now()}
+}
 
 // SetReplicas names the other replicas.
 func (p *Pacer) SetReplicas(others []core.Peer) { p.replicas, p.trip = others, 0 }
@@ -132,9 +135,11 @@ func (p *Pacer) Echo(roundTrip time.Duration) {
 	}
 }
 
-// drain takes off what even the slowest link has passed since the last call, and returns the time.
+// drain adds what has been sent beside the pacer, takes off what even the slowest link has passed
+// since the last call, and returns the time.
 func (p *Pacer) drain() time.Time {
-	now := p.env.Clock.Now()
+	now, beside := p.env.Clock.Now(), p.env.Net.Unpaced()
+	p.sent, p.beside = p.sent+beside-p.beside, beside
 	p.gone, p.goneAt = min(p.sent, p.gone+bytesIn(now.Sub(p.goneAt))), now
 	return now
 }

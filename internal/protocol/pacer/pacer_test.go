@@ -17,10 +17,13 @@ type link struct {
 	trip      time.Duration // to the other replica; 0 if that is dead
 	echoes    [][2]time.Time
 	bytes     int
+	unpaced   int64
 }
 
 func (l *link) Now() time.Time  { return l.now }
 func (l *link) Wall() time.Time { return l.now }
+
+func (l *link) Unpaced() int64 { return l.unpaced }
 
 func (l *link) queue() time.Duration { return max(0, l.free.Sub(l.now)) }
 
@@ -68,5 +71,16 @@ func TestTheLinkIsUsedAndNotFilled(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestWhatIsSentBesideThePacerTakesRoom(t *testing.T) {
+	l := &link{now: time.Unix(1e9, 0), mbit: 100}
+	p := New(core.Env{Clock: l, Net: l})
+	if l.unpaced += bytesIn(30 * time.Millisecond); p.Ready(Batch) || !p.Ready(Ask) {
+		t.Error("a queue of 30 ms should hold up a batch, and no proposal")
+	}
+	if l.now = l.now.Add(30 * time.Millisecond); !p.Ready(Answer) {
+		t.Error("the queue has not drained")
 	}
 }

@@ -35,7 +35,18 @@ var (
 )
 
 // For how long those rates can be saved up.
-const DetourBurst, UpkeepBurst = 5 * time.Second, 3 * time.Second
+const DetourBurst, UpkeepBurst, LateBurst = 5 * time.Second, 3 * time.Second, 100 * time.Millisecond
+
+// LateRate returns the bytes a second of the [Bulk] lane that a node in that role sends to witnesses later than
+// its machine did. A long answer leaves as receipts open its window, so liars can hold many back, and let them go
+// together. At a replica they go before all that is paced,
+// and with 2 MiB of that, ticks on the worst paths were late.
+func LateRate(role Senders) float64 {
+	if role == Replicas {
+		return 512 << 10
+	}
+	return 4 << 20
+}
 
 // Upkeep returns the rate for repeats, receipts, pings and pongs at a node in that role.
 func Upkeep(role Senders) Rate {

@@ -117,6 +117,7 @@ func (n *node) Probe(p core.Peer) {
 
 func (*node) Locate(core.Peer, string) {}
 func (*node) Keep([]core.Peer)         {}
+func (*node) Unpaced() int64           { return 0 }
 
 func (n *node) Admit(rosters ...*cosign.Roster) { n.admitted = rosters }
 
