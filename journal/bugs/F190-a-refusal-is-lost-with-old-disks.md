@@ -6,7 +6,8 @@ in which it had been taken and never committed: a whole zone's difference was th
 **Cause.** A refusal rested on the replicas' disks alone, as a confirmation once did. A replica that was away while the others were in doubt never moved its horizon. And what waited in an old log was published behind the adopted statements, without being judged again.
 
 **Fix.** A refusal is told only once a later statement is published, so a log that has lost it must adopt that statement. Every adoption drops the backlog, and moves the horizon of each replica that applies it (`authority/refusals.go`, `adopt.go`).
+A later storm had the client send one more copy after the adoption, while the refusal was still on its way to it. So each copy now counts as sent with the oldest that is unanswered, up to 5 s back.
 
 **Cost.** A refusal takes a second or two, where it took one commit, and in an outage the answer is "not known". Changes that wait during an adoption are sent again.
 
-**Tests.** `TestARefusalOutlastsTheDisksThatHeldIt` and `TestAnOldDiskDoesNotBringBackAChangeThatWasRefusedSince` fail without the fix.
+**Tests.** `TestARefusalOutlastsTheDisksThatHeldIt` and `TestAnOldDiskDoesNotBringBackAChangeThatWasRefusedSince` fail without the fix, and `TestACopyCountsAsSentWithTheOldestThatIsUnanswered` without its last part.

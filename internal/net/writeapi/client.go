@@ -198,13 +198,20 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 	}
 	answers, copying := make(chan answer), time.Duration(len(req.body))*hedgePerByte
 	var open atomic.Int32 // copies that are under way, or that may have been taken; negative once there may be no more
+	var awaited unanswered
 	persist := func(server int) {
 		for {
 			began := time.Now()
 			if open.Add(1) < 0 {
 				return
 			}
-			body, err := c.attempt(ctx, c.Servers[server], req)
+			if req.key != "" {
+				awaited.Store(server, began)
+			}
+			body, err := c.attempt(ctx, c.Servers[server], req, awaited.since())
+			if _, refused := errors.AsType[*Refusal](err); !refused || req.isLocal(err) {
+				awaited.Delete(server)
+			}
 			if didNothing(err) {
 				open.Add(-1)
 			}
@@ -286,7 +293,7 @@ func didNothing(err error) bool {
 	return refused || busy || op != nil && op.Op == "dial"
 }
 
-func (c *Client) attempt(ctx context.Context, server string, req request) ([]byte, error) {
+func (c *Client) attempt(ctx context.Context, server string, req request, sent time.Time) ([]byte, error) {
 	if last, ok := c.down.Load(server); ok && time.Since(last.(dialFailure).at) < retryPause {
 		return nil, last.(dialFailure).err
 	}
@@ -307,7 +314,7 @@ func (c *Client) attempt(ctx context.Context, server string, req request) ([]byt
 		r.Header.Set("Content-Type", binaryType)
 		r.Header.Set("Prefer", respondAsync) // or a slow replica could not be told from a slow statement
 	}
-	c.clocks.stamp(r, server)
+	c.clocks.stamp(r, server, sent)
 	client := *cmp.Or(c.HTTP, http.DefaultClient)
 	if c.Token != "" {
 		// It would take the token along, even from https to http.

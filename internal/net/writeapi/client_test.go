@@ -229,3 +229,25 @@ func TestAChangeIsNotConfirmedByAnotherThatGotItsKey(t *testing.T) {
 		t.Errorf("%+v, %v", receipt, err)
 	}
 }
+
+// The first replica's refusal is slow to come. The second must know that it may have been given before its own copy was sent.
+func TestACopyCountsAsSentWithTheOldestThatIsUnanswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := strconv.FormatInt(time.Now().UnixMilli(), 10)
+		c := &Client{Servers: []string{"http://slow", "http://quick"}}
+		c.HTTP = &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+			if sent := r.Header.Get(sentHeader); sent != began {
+				t.Errorf("a copy to %s was sent at %s, and the first at %s", r.Host, sent, began)
+			}
+			if r.Host == "quick" {
+				return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil
+			}
+			time.Sleep(time.Second + retryPause/5)
+			return &http.Response{StatusCode: http.StatusUnprocessableEntity, Body: http.NoBody}, nil
+		})}
+		if _, err := c.Submit(t.Context(), "k", nil); status(err) != http.StatusUnprocessableEntity {
+			t.Error(err)
+		}
+		time.Sleep(retryPause) // for the last retries to end
+	})
+}

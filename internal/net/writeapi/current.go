@@ -40,10 +40,24 @@ func sentAt(r *http.Request) (time.Time, error) {
 // clocks is how far each server's clock is ahead of the client's, where they differ by over [maxAhead].
 type clocks struct{ ahead sync.Map }
 
-func (c *clocks) stamp(r *http.Request, server string) {
+func (c *clocks) stamp(r *http.Request, server string, sent time.Time) {
 	ahead, _ := c.ahead.Load(server)
 	by, _ := ahead.(time.Duration)
-	r.Header.Set(sentHeader, strconv.FormatInt(time.Now().Add(by).UnixMilli(), 10))
+	r.Header.Set(sentHeader, strconv.FormatInt(sent.Add(by).UnixMilli(), 10))
+}
+
+// unanswered is when each copy of a change was sent whose answer has not been read, by server.
+type unanswered struct{ sync.Map }
+
+// since returns the time that the next copy gives as its own. A refusal may be on its way to the client,
+// and the replicas may have lost it since, so the copy counts as sent with the oldest of those.
+func (u *unanswered) since() time.Time {
+	now := time.Now()
+	var age time.Duration
+	for _, sent := range u.Range {
+		age = max(age, now.Sub(sent.(time.Time)))
+	}
+	return now.Add(-min(age, attemptLimit))
 }
 
 // note takes an answer's Date. That is rounded down, and old by now, so a request seems older and never newer.

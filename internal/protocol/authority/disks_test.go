@@ -283,3 +283,25 @@ func TestAStoredChangeThatIsFoundAtTheStartIsSynced(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// After a rebuild, one old disk hears of the new group, and gives up its log for it. Then that group is lost too.
+// The one log that is left still lists that replica, which can no longer vote for it.
+func TestARebuildDoesNotWaitForAVoterThatHasLeftForALostGroup(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.config.Rebuild = true })
+	a, b, c := n.replicas[0], n.replicas[1], n.replicas[2]
+	oldA, oldB := a.disk.Clone(), b.disk.Clone()
+	n.untilPhase(700 * time.Millisecond)
+	n.wipe(a, c)
+	n.start(a, c)
+	n.recovers()
+	n.untilPhase(700 * time.Millisecond)
+	n.kill(b, c)
+	b.disk = oldB
+	n.drop = func(_, to core.Peer, m wire.Message) bool { _, raft := m.(*wire.Raft); return raft && to == a.peer }
+	n.start(b)
+	n.Run(5 * time.Second)
+	n.kill(a)
+	a.disk, c.disk, n.drop = oldA, new(disk.Memory), nil
+	n.start(a, c)
+	n.recovers()
+}

@@ -63,7 +63,7 @@ type promise struct {
 const attemptLimit = 5 * time.Second
 
 // send begins an errand. ask hands a replica a copy of that age.
-func (s *storm) send(name string, limit time.Duration, ask func(r *replica, age time.Duration, done func(error)), then func(error)) *errand {
+func (s *storm) send(name string, isChange bool, limit time.Duration, ask func(r *replica, age time.Duration, done func(error)), then func(error)) *errand {
 	e := &errand{name: name, answer: authority.ErrUnavailable}
 	end := func(err error) {
 		if !e.over {
@@ -72,17 +72,24 @@ func (s *storm) send(name string, limit time.Duration, ask func(r *replica, age 
 			then(err)
 		}
 	}
+	var unanswered []time.Time // when those copies were sent
 	var sendCopy func()
 	sendCopy = func() {
 		if e.over {
 			return
 		}
 		r, sent := anyOf(s, s.replicas), s.Now()
+		unanswered = append(slices.DeleteFunc(unanswered, func(t time.Time) bool { return sent.Sub(t) >= attemptLimit }), sent)
+		dated := sent
+		if isChange { // as in package writeapi
+			dated = unanswered[0]
+		}
 		s.when(s.transit(80*time.Second), func() bool {
 			if r.Replica != nil && !r.paused {
 				s.tell("%s reaches %s after %v", name, r.peer, s.Now().Sub(sent))
-				ask(r, s.Now().Sub(sent)+time.Millisecond, func(err error) {
+				ask(r, s.Now().Sub(dated)+time.Millisecond, func(err error) {
 					s.after(s.transit(attemptLimit), func() {
+						unanswered = slices.DeleteFunc(unanswered, sent.Equal)
 						if s.Now().Sub(sent) < attemptLimit && !errors.Is(err, authority.ErrUnavailable) && !errors.Is(err, authority.ErrBusy) {
 							end(err)
 						}
@@ -166,7 +173,7 @@ func (s *storm) submit(c *submission, limit time.Duration) *errand {
 		}
 		c.first, s.submissions = s.Now(), append(s.submissions, c)
 	}
-	e := s.send(c.name, limit, func(r *replica, age time.Duration, done func(error)) {
+	e := s.send(c.name, true, limit, func(r *replica, age time.Duration, done func(error)) {
 		sub := testnet.Must(authority.NewSubmission(core.Work{}, c.Change, false))
 		if sub.MadeFrom(c.base); c.token != nil {
 			sub.SentWith(&c.token.Token)
@@ -216,7 +223,7 @@ func (s *storm) giveOrder(limit time.Duration) {
 func (s *storm) order(verb, subject string, limit time.Duration, give func(*replica, func(error)), kept func(*replica) bool, then func(error)) {
 	o, name := &s.operator, verb+" "+subject
 	delete(o.holds, subject)
-	o.errand = s.send(name, limit, func(r *replica, age time.Duration, done func(error)) {
+	o.errand = s.send(name, false, limit, func(r *replica, age time.Duration, done func(error)) {
 		if err := r.AdmitsOrder(age); err != nil {
 			done(err)
 		} else {

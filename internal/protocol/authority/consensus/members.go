@@ -186,13 +186,13 @@ func compareLogs(a, b *wire.Keepalive) int {
 }
 
 // beyondRepair reports whether too few of the voters are among the living for
-// there ever to be another election.
+// there ever to be another election. One that has entered a later group does not come back.
 func (n *Node) beyondRepair(living []Member) bool {
 	voters, left := 0, 0
 	for _, m := range n.store.members {
 		if m.Voter {
 			voters++
-			if slices.Contains(living, m) {
+			if p := n.live(m.Peer); slices.Contains(living, m) && (p == nil || p.Group <= n.store.group) {
 				left++
 			}
 		}

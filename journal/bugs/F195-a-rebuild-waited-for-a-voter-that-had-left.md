@@ -1,0 +1,11 @@
+# F195: a second rebuild never began
+
+**How it showed.** In write storms, old disks from before a rebuild came back while the rebuilt group was lost too. No replica led or founded a group, with `--rebuild` or without.
+
+**Cause.** One of the old disks had heard of the new group, and given up its log for it. The replica with the one log that was left still counted it as a living voter, and so waited for an election.
+
+**Fix.** A voter that has entered a later group counts as gone (`beyondRepair`).
+
+**Cost.** None.
+
+**Tests.** `TestARebuildDoesNotWaitForAVoterThatHasLeftForALostGroup` fails without the fix, and the storms that showed it passed with it.
