@@ -39,8 +39,19 @@ func (s *storm) check() {
 			s.t.Errorf("%s was confirmed in %v, and is in %v", c.name, c.numbers, in)
 		case len(in) > 0 && last != nil && !errors.Is(last, authority.ErrUnavailable):
 			s.t.Errorf("%s was refused, and is published in %v", c.name, in)
+		case len(in) == 0 && c.waited && !s.diskLost:
+			s.t.Errorf("%s was waiting, no disk was lost, and it is not published", c.name)
 		case len(in) > 0 && c.banned:
 			s.t.Errorf("%s is published in %v, and its token was gone before", c.name, in)
+		}
+	}
+}
+
+func (s *storm) noteWaiting() {
+	for _, r := range s.running() {
+		for _, c := range s.submissions {
+			_, known := r.Receipt(c.ID)
+			c.waited = c.waited || known
 		}
 	}
 }
@@ -74,7 +85,7 @@ func (s *storm) probe(r *replica) {
 
 // noteHarm counts r's disk as harmed until it has caught up. Orders need outlast only one such disk.
 func (s *storm) noteHarm(r *replica) {
-	s.harmed, s.stampsLost = append(s.harmed, r), true
+	s.harmed, s.diskLost = append(s.harmed, r), true
 	// A removed replica runs on here, and with an old disk it can outvote the rest: F199.
 	if len(s.harmed) > 1 || s.operator.replicas == 1 || s.operator.removes {
 		s.ordersLost = true

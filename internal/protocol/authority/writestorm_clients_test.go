@@ -37,6 +37,7 @@ type submission struct {
 	first   time.Time // when it was first sent
 	errands []*errand
 	numbers []uint64 // that its confirmations gave
+	waited  bool     // a replica has had it in its backlog
 	banned  bool     // its token's revocation was confirmed before it was first sent
 }
 

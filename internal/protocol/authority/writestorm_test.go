@@ -55,8 +55,8 @@ type storm struct {
 	harmed  []*replica // have lost their disk or got an old one, and not caught up yet
 	cuts    []*cut
 	over    bool
-	// stampsLost excuses a second stamp at one number, which an old disk can cause: limit L11 of the threat model.
-	stampsLost bool
+	// diskLost excuses the loss of a change that was only waiting, and a second stamp at one number: limit L11 of the threat model.
+	diskLost bool
 	clients
 }
 
@@ -79,7 +79,7 @@ func newStorm(t *testing.T, seed uint64) *storm {
 		return slices.ContainsFunc(s.cuts, func(c *cut) bool { return s.Now().Before(c.until) && c.drops(from, to, m) })
 	}
 	s.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-		if s.stampsLost {
+		if s.diskLost {
 			clear(s.stamped)
 		}
 		if _, ok := m.(*wire.Forward); ok && !s.over && s.oneIn(20) {
@@ -125,6 +125,9 @@ func (s *storm) play(d time.Duration, requests int) {
 	for end := s.Now().Add(d); s.Now().Before(end); s.Run(step) {
 		if s.upTo(d) < time.Duration(requests)*step {
 			s.request()
+		}
+		if s.Now().Sub(s.Now().Truncate(time.Second)) < step {
+			s.noteWaiting()
 		}
 		due := s.agenda
 		s.agenda = nil
@@ -250,7 +253,7 @@ func (s *storm) calm() {
 	}
 	s.play(3*time.Second, 0)
 	// Of two replicas, one disk is a majority. The replicas then ask for a rebuild.
-	if s.stampsLost && s.operator.replicas <= 2 && !slices.ContainsFunc(s.running(), func(r *replica) bool { return r.Status().Leading }) {
+	if s.diskLost && s.operator.replicas <= 2 && !slices.ContainsFunc(s.running(), func(r *replica) bool { return r.Status().Leading }) {
 		s.tell("the operator orders a rebuild")
 		s.config.Rebuild = true
 		s.kill(s.replicas...)
