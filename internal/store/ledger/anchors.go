@@ -20,8 +20,11 @@ func (l *Ledger) AddHandover(before cosign.Frontier, e Entry, c *cosign.Certific
 	if !l.Lacks(Statements, c.Number) && !l.Lacks(Certificates, c.Number) {
 		return nil
 	}
-	records := appendStatement(l.appendFrontier(nil, before), before, e.Statement)
-	return l.append(append(records, record{kindPayload, c.Number, e.Payload}, record{kindCertificate, c.Number, c.Bytes()})...)
+	records, err := l.frontierRecords(before)
+	if err != nil {
+		return err
+	}
+	return l.append(append(appendStatement(records, before, e.Statement), record{kindPayload, c.Number, e.Payload}, record{kindCertificate, c.Number, c.Bytes()})...)
 }
 
 // AddProof stores the hashes of a verified proof that the log at size newer extends older.
@@ -45,13 +48,15 @@ func (l *Ledger) AddProof(newer uint64, older cosign.Checkpoint, proof tlog.Tree
 			right = edge(middle, hi, rest)
 		} else {
 			left = edge(lo, middle, rest)
-			if known, _ := l.store.get(kindHashes, middle); len(known) < len(left) || l.store.isStray(kindHashes, middle) {
-				records = append(records, record{kindHashes, middle, left})
-			}
+			records = l.appendHashes(records, middle, left)
 		}
 		root := tlog.NodeHash(cosign.Hash(left), cosign.Hash(right))
 		return slices.Concat(root[:], right)
 	}
+	failure := l.fsys.Watch()
 	edge(0, newer, proof)
+	if err := failure(); err != nil {
+		return err
+	}
 	return l.append(records...)
 }

@@ -83,3 +83,21 @@ func TestAFullDiskCanBePruned(t *testing.T) {
 		})
 	}
 }
+
+// The ledger has pruned before, so the saved state finds its roster among the copies that were made then.
+func TestMakingRoomLeavesWhatTheSavedStateOpensWith(t *testing.T) {
+	t.Parallel()
+	for free := int64(0); free < 20_000; free += 250 {
+		d := &smallDisk{new(disk.Memory), 1 << 30}
+		l := openLimited(t, d, ledger.Limits{Age: 40 * time.Millisecond})
+		check(t, errors.Join(long().Publish(l, 100), l.Sync()))
+		d.room = d.used() + free
+		l = openLimited(t, d, ledger.Limits{Age: 10 * time.Millisecond})
+		check(t, long().Publish(l, 101))
+
+		again := openLimited(t, d.Clone(), ledger.Limits{Age: 10 * time.Millisecond})
+		if _, err := again.Payload(29); err != nil || again.Head().Number < 100 {
+			t.Fatalf("with %d bytes free, a restart finds it at %d: %v", free, again.Head().Number, err)
+		}
+	}
+}

@@ -28,8 +28,8 @@ func (l *Ledger) Hole(lack Lack, from uint64, limit int) (first uint64, count in
 	if !ok {
 		return 0, 0, 0
 	}
-	n := s.last
-	for ; n >= s.first && limit > 0 && !l.Lacks(lack, n); limit-- {
+	n, failure := s.last, l.fsys.Watch() // after a failed read, a stray may pass for held
+	for ; n >= s.first && limit > 0 && !l.Lacks(lack, n) && failure() == nil; limit-- {
 		n--
 	}
 	l.mu.Lock()
@@ -79,7 +79,10 @@ func (l *Ledger) Fill(before cosign.Frontier, entries []Entry) error {
 	if last := before.Size() + uint64(len(entries)); last > l.Head().Number {
 		return fmt.Errorf("statement %d: %w", last, ErrUnpublished)
 	}
-	records := l.appendFrontier(nil, before)
+	records, err := l.frontierRecords(before)
+	if err != nil {
+		return err
+	}
 	for _, e := range entries {
 		if l.Lacks(Statements, before.Size()+1) {
 			payload, err := l.payloadToFill(before.Size()+1, e)

@@ -212,8 +212,11 @@ func (l *Ledger) Jump(before cosign.Frontier, statement []byte, snap *snapshot.S
 		return fmt.Errorf("certificate %d is not of a later statement with that snapshot", c.Number)
 	}
 	certificate := c.Bytes()
-	records := appendStatement(l.appendFrontier(nil, before), before, statement)
-	if err := l.append(append(records, record{kindCertificate, c.Number, certificate})...); err != nil {
+	records, err := l.frontierRecords(before)
+	if err != nil {
+		return err
+	}
+	if err := l.append(append(appendStatement(records, before, statement), record{kindCertificate, c.Number, certificate})...); err != nil {
 		return err
 	}
 

@@ -143,6 +143,8 @@ func (l *Ledger) raiseFloor(floor uint64, start place) error {
 	for _, i := range l.landmarks(floor) {
 		if at, _ := l.store.find(i); at != 0 && at >= start && i.number() < l.store.floor {
 			kept[i] = at
+		} else if i.number() >= floor && (at == 0 || at >= start) {
+			continue // only a stray is in danger
 		} else if r, err := l.landmark(i); err == nil {
 			copies = append(copies, r)
 		}
@@ -157,7 +159,7 @@ func (l *Ledger) raiseFloor(floor uint64, start place) error {
 		}
 		if r.kind == kindRoster {
 			l.noteRoster(r, at)
-		} else {
+		} else if r.number < floor {
 			kept[slotOf(r.kind, r.number)] = at
 		}
 	}
@@ -182,12 +184,12 @@ func (l *Ledger) landmark(i slot) (r record, err error) {
 	return record{r.kind, r.number, e.Payload}, err
 }
 
-// landmarks lists the records below floor that stay. A proof from a log of size n takes
+// landmarks lists the records that stay, on either side of floor. A proof from a log of size n takes
 // only subtrees that end at n rounded, up or down, to a multiple of a power of two.
 func (l *Ledger) landmarks(floor uint64) []slot {
 	slots := map[slot]bool{}
 	provable := func(n uint64) {
-		for step := uint64(1); step < 2*floor; step *= 2 {
+		for step := uint64(1); step < 1<<48; step *= 2 {
 			slots[slotOf(kindHashes, n/step*step)], slots[slotOf(kindHashes, (n+step-1)/step*step)] = true, true
 		}
 	}
@@ -199,7 +201,7 @@ func (l *Ledger) landmarks(floor uint64) []slot {
 			slots[slotOf(kindStatement, n)], slots[slotOf(kindPayload, n)], slots[slotOf(kindCertificate, n)] = true, true, true
 		}
 	}
-	maps.DeleteFunc(slots, func(i slot, _ bool) bool { return i.number() == 0 || i.number() >= floor })
+	delete(slots, slotOf(kindHashes, 0))
 	return slices.Sorted(maps.Keys(slots))
 }
 

@@ -147,15 +147,26 @@ func appendStatement(records []record, before cosign.Frontier, statement []byte)
 	return append(records, record{kindHashes, n, hashes}, record{kindStatement, n, statement})
 }
 
-// appendFrontier adds records for those of f's hashes that the ledger lacks. They
+// frontierRecords returns records for those of f's hashes that the ledger lacks. They
 // stand in for a hole in every proof about later statements.
-func (l *Ledger) appendFrontier(records []record, f cosign.Frontier) []record {
-	end := f.Size()
+func (l *Ledger) frontierRecords(f cosign.Frontier) (records []record, err error) {
+	end, failure := f.Size(), l.fsys.Watch()
 	for _, hash := range slices.Backward(f.Hashes()) {
-		if _, err := l.store.get(kindHashes, end); err != nil || l.store.isStray(kindHashes, end) {
-			records = append(records, record{kindHashes, end, hash[:]})
-		}
+		records = l.appendHashes(records, end, hash[:])
 		end &= end - 1
+	}
+	return records, failure()
+}
+
+// appendHashes adds a record of the first hashes of statement n, unless the ledger has those where
+// they will last. It never replaces a record by a shorter one, provided that no read fails.
+func (l *Ledger) appendHashes(records []record, n uint64, hashes []byte) []record {
+	known, _ := l.store.get(kindHashes, n)
+	switch {
+	case len(known) < len(hashes):
+		return append(records, record{kindHashes, n, hashes})
+	case l.store.isStray(kindHashes, n):
+		return append(records, record{kindHashes, n, known})
 	}
 	return records
 }

@@ -27,10 +27,11 @@ func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is
 
 // makeRoom is [Ledger.sweep] for a state that the disk has no room for. A crash would bring back
 // the state before, to which the pruned segments are then holes until it prunes them again. So those
-// that follow that state stay, and unless their copies are synced, so do those with a record that is kept.
+// that follow that state stay, and those with a roster, which it reads before it knows of any copy.
+// Unless their copies are synced, so do those with a stray or a record that is kept.
 func (l *Ledger) makeRoom(s *state, synced bool) error {
 	needed := func(r record) bool {
-		return !synced && (r.kind == kindRoster || r.kind < indexedKinds &&
+		return r.kind == kindRoster || !synced && r.kind < indexedKinds && (r.number >= s.floor ||
 			slices.ContainsFunc(s.kept, func(k keptPlace) bool { return k.slot == slotOf(r.kind, r.number) }))
 	}
 	names, err := l.fsys.List()
