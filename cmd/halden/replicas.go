@@ -113,6 +113,7 @@ func replicaRemove() *cobra.Command {
 		Example: "  halden replica remove a.root.example:7400 --server http://127.0.0.1:7480 --token-file token",
 		Args:    cobra.ExactArgs(1),
 	}
+	force := cmd.Flags().Bool("force", false, "do not wait for the others to fetch old statements that it may be the last to have")
 	return asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
 		// To the replicas, removing a stranger is a request that has been met already.
 		all, err := replicas.Replicas(ctx)
@@ -120,7 +121,11 @@ func replicaRemove() *cobra.Command {
 			return err
 		}
 		// The order is given all the same, for this may be the repeat of one that was not yet safe.
-		err = replicas.RemoveReplica(ctx, args[0])
+		remove := replicas.RemoveReplica
+		if *force {
+			remove = replicas.ExpelReplica
+		}
+		err = remove(ctx, args[0])
 		if !slices.ContainsFunc(all, func(s authority.ReplicaInfo) bool { return s.Address == args[0] }) {
 			return cmp.Or(err, fmt.Errorf("%s is not a replica: if it was removed, that is safe now; if not, spell it as \"halden replica list\" does", args[0]))
 		}

@@ -11,3 +11,9 @@ stay that the saved state needs in order to open, and those with a handover, a r
 when there are only a few, nothing is freed.
 
 **Tests.** `TestAFullDiskCanBePruned` fails without the fix. It cuts the power before every write.
+
+**Attack.** A second reader pruned a ledger that had been pruned before, and found F230. No fix was tried for the disk on which every old segment must
+stay: `TestBugAFullDiskCanBePrunedByOneSegment` is marked as expected to fail.
+
+**Still open.** On a disk that is quite full, a limit frees nothing if each of the oldest files holds something that must stay. Free some room first, as
+much as the zone and two copies of every roster take, or set a lower limit.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestALostStateDoesNotGiveUpRetainedHistory` fails without the fix.
+
+**Attack.** A second reader read the jump after a lost state, and found nothing.

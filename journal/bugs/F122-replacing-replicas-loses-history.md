@@ -10,6 +10,8 @@ any other, and one of those is still fetching. `halden status` shows that.
 For 64 statements or fewer the answer is 503, so the command waits. At first it was not, and `TestEveryReplicaIsReplacedUnderLoad` failed.
 
 **Cost.** Two more numbers at the end of a keepalive, which version 5 ignores. Replacing the last replica that has everything takes as long as the
-fetching, at about 16 certificates a second. A replica that is stopped or cut off can be removed at once, and its history is then not protected.
+fetching, at about 16 certificates a second. For one that is stopped, cut off or stolen, see F233.
 
 **Tests.** `TestReplacingAReplicaLosesNoHistory` fails without the fix.
+
+**Attack.** A second reader had the leaving replica withhold its history, and found F233.

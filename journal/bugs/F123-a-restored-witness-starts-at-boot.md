@@ -12,3 +12,5 @@ signs nothing.
 
 **Tests.** `TestAWitnesssRecoveriesWorkAsWritten` boots an old folder with nobody in reach, sees that it may not sign, and declares. The product is
 unchanged, so that part passed before too.
+
+**Attack.** A second reader agrees that the witness cannot tell. What is left is F36.

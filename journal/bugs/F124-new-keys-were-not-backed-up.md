@@ -10,3 +10,5 @@ only after the handover.
 **Cost.** None.
 
 **Tests.** `TestTheGuidesSayToBackUpNewKeys` fails without the fix.
+
+**Attack.** A second reader read both guides, and found nothing.

@@ -13,5 +13,9 @@ it has not checked against the last that it saw, which is promised. So giving up
 **Tests.** `TestBugANodeThatWasAwayLongerThanAnybodyKeepsCatchesUp` is marked as expected to fail. `TestANewNodeNeedsNoArchive` and
 `TestAWitnesssRecoveriesWorkAsWritten` show the way around it.
 
+**Attack.** A second reader checked the argument. It holds: a proof from a shorter log, whose hashes could be kept, would leave the node's last
+statements unchecked. All the hashes take 32 bytes a statement, or 1 GB a year. So a fix is impossible only under a limit in bytes; replicas with a limit in
+days could keep them, and that has not been built.
+
 **Still open.** If every node has limits, one that was away for longer than any of them keeps does not catch up by itself. Let one replica keep
 everything; or stop that node and delete `data/ledger.*` and `data/archive/`, and nothing else.

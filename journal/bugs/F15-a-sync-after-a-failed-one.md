@@ -17,3 +17,6 @@ changes that the node holds anyway. While syncs fail, the ledger refuses writes 
 **Tests.** `TestBugASyncAfterAFailedOneConfirmsWhatIsGone`, `TestCrashAtEveryWriteWithDroppedPages`, `TestErrorsAreNotDamage` and
 `TestADiskThatCannotSyncDoesNotFillTheMemory` fail without the fix. `TestLogSurvivesDroppedPages` shows that the log under the record and Raft was
 sound. On XFS, `failed-sync.sh` now opens at 200.
+
+**Attack.** A second reader followed the records that stay in memory through syncs, restarts and the index, and found nothing. Without the writing
+again, the tests fail.

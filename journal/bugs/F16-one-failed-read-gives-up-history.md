@@ -14,3 +14,5 @@ have had replaced or forgotten.
 **Tests.** `TestBugOneFailedReadGivesUpAllRetainedHistory`, `TestAFailedReadAtTheStartLosesNothing`,
 `TestAReplicaDoesNotStartWithoutAFileThatItFailedToRead` and `TestAFailedReadIsNoLossOfWhatWasServed` fail without the fix.
 `TestOneFailedReadLosesNoHandover` now opens a second time if its failure falls in the first; it demands the same afterwards.
+
+**Attack.** A second reader went through the reads of opening, and found nothing. With the check of failed reads taken out, the tests fail.

@@ -12,3 +12,5 @@ read and is damaged, or is not there.
 
 **Tests.** `TestBugAShortageOfFilesLosesAHandover` fails without the fix, and now loses none in 20 runs. `TestErrorsAreNotDamage` mixes failed reads
 with kills and power cuts.
+
+**Attack.** A second reader failed each read of a jump and of a fill in turn, and found F231.

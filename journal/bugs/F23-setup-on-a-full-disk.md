@@ -13,3 +13,5 @@ it has just made, and `setup replica` can be run again with the same export. An 
 
 **Tests.** `TestSetupOnAFullDiskChangesNothing` fails without the fix. `setup-on-a-full-disk.sh` and `setup-reports-success-before-syncing.sh` now
 pass.
+
+**Attack.** A second reader read every place where the operator's commands write a file, and found nothing.

@@ -12,3 +12,9 @@ proof from a handover needs, so it works among peers that prune too.
 
 **Tests.** `TestBugANodeWithLimitsThatJumpsHasNoHandovers` fails without the fix, and now passes. `TestHandoversThatWereJumpedOverCanBeProved` tries
 75 jumps.
+
+**Attack.** A second reader let segments end between the steps of a jump, and found F232. Old folders are not mended, since nothing below the floor is
+ever fetched, and no fix for that was tried: `TestBugAFolderThatLacksItsHandoversGetsThem` is marked as expected to fail.
+
+**Still open.** A node with limits that joined after a handover, under an earlier release, still lacks that handover, so no new node can start from it
+alone. Stop it and delete `data/ledger.*` and `data/archive/`, and nothing else.

@@ -12,3 +12,5 @@ hole.
 **Cost.** A few more questions at a start that is far behind. No format changes.
 
 **Tests.** `TestBugAJumpDropsWhatTheWitnessSigned` and `TestVotesInAHoleStayUntilTheyAreFiled` fail without the fix, and now pass.
+
+**Attack.** A second reader read how votes are kept, filed and dropped, and found nothing.

@@ -11,3 +11,5 @@ Deleting a segment also leaves the batches of numbers above the floor.
 **Cost.** Two more small reads for each number that is looked at in a hole.
 
 **Tests.** `TestBugPruningDeletesACertificateAboveTheFloor` fails without the fix, and now passes.
+
+**Attack.** A second reader found that storing a stray again could shorten it (F232), and that a failed read could hide one (F231).

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestBugAValidStatementKeepsTheLedgerFromOpening` fails without the fix, and now passes.
+
+**Attack.** A second reader read how the lists are joined, and found nothing.

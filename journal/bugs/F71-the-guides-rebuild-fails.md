@@ -14,3 +14,5 @@ never begins an empty one. An export has the files that the configuration names.
 **Tests.** `TestTheAuthoritysRecoveriesWorkAsWritten` and `TestAWitnesssRecoveriesWorkAsWritten` take their commands from the guides, with and without
 limits; the test stands in for systemd, and the logs are too short to be pruned. The first fails without the fix. `TestSetupOnAFullDiskChangesNothing`
 ends with an export. `setup-rebuild-as-written.sh` and `setup-export-lacks-files.sh` now pass.
+
+**Attack.** A second reader read the export and the start without a first zone, and found nothing.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestBugALedgerThatCouldNotSaveNeverWritesAgain` fails without the fix, and now passes.
+
+**Attack.** A second reader read the paths from a refused write to a save, and found nothing.

@@ -9,3 +9,5 @@
 **Cost.** None. Exit status 3 still ends it.
 
 **Tests.** `TestBugNoUnitGivesUpRestarting` fails without the fix. It only reads the files: no systemd was run.
+
+**Attack.** A second reader saw that all three units have the line.

@@ -172,7 +172,15 @@ func (c *Client) RemoveReplica(ctx context.Context, address string) error {
 	return c.call(ctx, request{method: "DELETE", path: "/replicas/" + url.PathEscape(address)}, nil)
 }
 
+// ExpelReplica is [Client.RemoveReplica] even if history may be lost.
+func (c *Client) ExpelReplica(ctx context.Context, address string) error {
+	return c.call(ctx, request{method: "DELETE", path: "/replicas/" + url.PathEscape(address) + "?force=true"}, nil)
+}
+
 func (s Server) deleteReplica(r *http.Request) (any, error) {
-	address := r.PathValue("address")
-	return s.order(r, func(done func(error)) { s.Replica.RemoveReplica(address, done) })
+	address, remove := r.PathValue("address"), s.Replica.RemoveReplica
+	if r.URL.Query().Get("force") == "true" {
+		remove = s.Replica.ExpelReplica
+	}
+	return s.order(r, func(done func(error)) { remove(address, done) })
 }

@@ -193,6 +193,9 @@ func TestOperators(t *testing.T) {
 	if err := c.RemoveReplica(ctx, "[::1]:7000"); err != nil {
 		t.Error(err)
 	}
+	if err := errors.Join(c.AddReplica(ctx, "[::1]:7000"), c.ExpelReplica(ctx, "[::1]:7000")); err != nil || len(testnet.Must(c.Replicas(ctx))) != 1 {
+		t.Errorf("a replica is not expelled: %v", err)
+	}
 }
 
 // What the API accepts, witnesses must be able to apply.

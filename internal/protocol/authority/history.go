@@ -18,6 +18,7 @@ func (r *Replica) history() wire.History {
 
 // checkHistoryStays refuses to let a replica leave while it has more of the log than any
 // other, and one of those is still fetching that. The witnesses may all have pruned it.
+// One that is out of touch may have all of it.
 func (r *Replica) checkHistoryStays(leaving core.Peer) error {
 	all := map[core.Peer]wire.History{r.env.Self: r.history()}
 	for _, n := range r.log.Neighbours() {
@@ -32,13 +33,13 @@ func (r *Replica) checkHistoryStays(leaving core.Peer) error {
 		}
 		missing = max(missing, h.Missing)
 	}
-	if !inTouch || missing == 0 {
+	if missing == 0 || !inTouch && missing <= soonFetched {
 		return nil
 	}
 	why := ErrConflict
 	if missing <= soonFetched {
 		why = ErrUnavailable
 	}
-	return fmt.Errorf("%w: no other replica has as much of the log, and one has yet to fetch %d old statements: wait for that, or stop this one first to give them up",
+	return fmt.Errorf("%w: it may have more of the log than any other replica, and one has yet to fetch %d old statements: wait for that, or use --force, which may lose them",
 		why, missing)
 }

@@ -41,6 +41,47 @@ func TestReplacingAReplicaLosesNoHistory(t *testing.T) {
 	}
 }
 
+// Only the old replica has the past, and the others cannot get it: the old one is out of touch, or
+// is stolen and will not serve it. Then the operator has to decide, and can.
+func TestAReplicaThatWithholdsHistoryIsRemovedOnlyByForce(t *testing.T) {
+	for _, state := range []string{"stolen", "out of touch"} {
+		t.Run(state, func(t *testing.T) {
+			n := newNetwork(t, 1, func(n *network) { n.ledgers = ledger.Config{SaveEvery: 20, Limits: ledger.Limits{Age: 20 * time.Second}} })
+			n.await(30*time.Minute, "600 statements", func() bool { return n.head() >= 600 })
+			old, address := n.replicas[0], string(n.replicas[0].peer[1:])
+			n.drop = func(from, _ core.Peer, m wire.Message) bool {
+				_, entries := m.(*wire.Entries)
+				return entries && from == old.peer
+			}
+			var fresh *replica
+			for range 2 {
+				fresh = n.newReplica()
+				n.config.Replicas = append(slices.Clone(n.config.Replicas), fresh.peer)
+				n.start(fresh)
+				n.add(old, fresh)
+			}
+			if state == "out of touch" {
+				n.kill(old)
+			}
+			n.Run(time.Minute)
+			if err := n.call(fresh, func(done func(error)) { fresh.RemoveReplica(address, done) }); !errors.Is(err, authority.ErrConflict) {
+				t.Fatalf("while the others lack %d statements, its removal gives %v", fresh.Ledger().Holes(ledger.Statements), err)
+			}
+			n.must(inEffect(n.call(fresh, func(done func(error)) { fresh.ExpelReplica(address, done) })))
+			if n.publishes(3, 10*time.Second); len(fresh.Replicas()) != 2 {
+				t.Errorf("the replicas are %v", fresh.Replicas())
+			}
+
+			// Its folder still has the past, and gives it to the others when it is added again.
+			if n.drop = nil; state == "out of touch" {
+				n.start(old)
+			}
+			n.add(fresh, old)
+			n.Run(2 * time.Minute)
+		})
+	}
+}
+
 // A replica that did without a file of full certificates would write another in its place.
 func TestAReplicaDoesNotStartWithoutAFileThatItFailedToRead(t *testing.T) {
 	n := newNetwork(t, 1)

@@ -82,8 +82,18 @@ func (r *Replica) AddReplica(address string, done func(error)) {
 }
 
 // RemoveReplica takes the replica at address out of the authority, unless the
-// rest could not go on without it. It is an [order].
+// rest could not go on without it, or history might be lost. It is an [order].
 func (r *Replica) RemoveReplica(address string, done func(error)) {
+	r.removeReplica(address, false, done)
+}
+
+// ExpelReplica is [Replica.RemoveReplica] whatever becomes of history. Without it, a stolen replica
+// could stay for good: it need only claim the whole log, and serve none of it.
+func (r *Replica) ExpelReplica(address string, done func(error)) {
+	r.removeReplica(address, true, done)
+}
+
+func (r *Replica) removeReplica(address string, force bool, done func(error)) {
 	peer, checked := core.Replica(address), false
 	r.order(order{
 		cancels: true,
@@ -92,6 +102,9 @@ func (r *Replica) RemoveReplica(address string, done func(error)) {
 			if listed && !checked { // only before the entry is sent, since a refusal is final
 				checked = true
 				if err := r.canSpare(address); err != nil {
+					return err
+				}
+				if err := r.checkHistoryStays(peer); err != nil && !force {
 					return err
 				}
 			}
@@ -116,5 +129,5 @@ func (r *Replica) canSpare(address string) error {
 	if inTouch <= voters/2 {
 		return fmt.Errorf("%w: of the other replicas that vote, %d of %d are in touch, which is no majority", ErrConflict, inTouch, voters)
 	}
-	return r.checkHistoryStays(core.Replica(address))
+	return nil
 }

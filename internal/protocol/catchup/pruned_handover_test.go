@@ -1,8 +1,12 @@
 package catchup
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 // docs/disks.md: "Whatever the limits, it keeps its last 600 statements, every roster, and every
@@ -36,5 +40,22 @@ func TestBugANodeWithLimitsThatJumpsHasNoHandovers(t *testing.T) {
 				t.Errorf("a new node cannot start from it: after five minutes it is at %d of 240", newcomer.number())
 			}
 		})
+	}
+}
+
+// Earlier releases stored only the rosters of the handovers that they jumped over.
+func TestBugAFolderThatLacksItsHandoversGetsThem(t *testing.T) {
+	if knownbug.Open(t, "F27") {
+		return
+	}
+	w, g := newWorld(t, 0, 240), sample()
+	w.ledgers = little
+	l := w.start(self, g.Tips[0].Roster, 0).ledger
+	testnet.Must(0, errors.Join(l.AddRoster(g.Tips[120].Roster, 120), l.AddRoster(g.Tips[150].Roster, 150),
+		l.Jump(g.Tips[238].Frontier, g.Tips[239].Bytes, g.Tips[239].Snapshot, g.Certificates[239])))
+	w.reach(240, 3*time.Second)
+	w.Run(10 * time.Minute)
+	if _, err := l.CertificateAt(120); err != nil {
+		t.Errorf("after ten minutes among peers that keep everything, it lacks a handover: %v", err)
 	}
 }

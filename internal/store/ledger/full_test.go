@@ -8,6 +8,7 @@ import (
 
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/ledgertest"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -99,5 +100,20 @@ func TestMakingRoomLeavesWhatTheSavedStateOpensWith(t *testing.T) {
 		if _, err := again.Payload(29); err != nil || again.Head().Number < 100 {
 			t.Fatalf("with %d bytes free, a restart finds it at %d: %v", free, again.Head().Number, err)
 		}
+	}
+}
+
+// The only segment that is beyond the new limit holds the rosters, and hashes that must stay.
+func TestBugAFullDiskCanBePrunedByOneSegment(t *testing.T) {
+	if knownbug.Open(t, "F120") {
+		return
+	}
+	d := &smallDisk{new(disk.Memory), 1 << 30}
+	l := openLimited(t, d, ledger.Limits{Age: 800 * time.Millisecond})
+	check(t, errors.Join(long().Publish(l, 140), l.Sync()))
+	d.room = d.used()
+	l = openLimited(t, d, ledger.Limits{Age: 20 * time.Millisecond})
+	if err := errors.Join(long().Publish(l, 150), l.Sync()); err != nil {
+		t.Errorf("with %d of 150 statements beyond its limit: %v", l.Floor()-1, err)
 	}
 }
