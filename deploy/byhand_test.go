@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -30,6 +31,7 @@ type byHand struct {
 	hosts       map[string]*host
 	authorities []string
 	servers     []string // the replicas' URLs
+	program     string   // if it is not this tree's halden
 }
 
 type host struct {
@@ -53,11 +55,15 @@ func (h *host) status() (s node.WitnessStatus, err error) {
 
 // setUp starts a replica for each letter of replicas, and the named witnesses.
 func setUp(t *testing.T, replicas string, threshold int, witnesses ...string) *byHand {
+	return setUpWith(t, "", replicas, threshold, witnesses...)
+}
+
+func setUpWith(t *testing.T, program, replicas string, threshold int, witnesses ...string) *byHand {
 	if testing.Short() {
 		t.Skip("it runs a network of processes for up to a minute")
 	}
 	need(t)
-	n := &byHand{t: t, dir: t.TempDir(), hosts: map[string]*host{}}
+	n := &byHand{t: t, dir: t.TempDir(), hosts: map[string]*host{}, program: program}
 	for _, name := range replicas {
 		n.placeReplica(string(name))
 	}
@@ -123,7 +129,7 @@ func (n *byHand) copy(from, to string) {
 
 func (n *byHand) start(name string, flags ...string) {
 	h := n.hosts[name]
-	h.process = start(n.t, append([]string{"halden", h.role, "--config", h.config()}, flags...)...)
+	h.process = start(n.t, append([]string{cmp.Or(n.program, "halden"), h.role, "--config", h.config()}, flags...)...)
 }
 
 func (n *byHand) stop(names ...string) {
@@ -137,7 +143,7 @@ func (n *byHand) all() []string { return slices.Sorted(maps.Keys(n.hosts)) }
 // try runs halden in the network's own folder, which has the first roster and the token.
 func (n *byHand) try(args ...string) (stdout, all string, err error) {
 	var out, complaints bytes.Buffer
-	cmd := exec.Command("halden", args...)
+	cmd := exec.Command(cmp.Or(n.program, "halden"), args...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = n.dir, &out, &complaints
 	err = cmd.Run()
 	return out.String(), out.String() + complaints.String(), err
