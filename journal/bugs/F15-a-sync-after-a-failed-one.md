@@ -19,4 +19,4 @@ changes that the node holds anyway. While syncs fail, the ledger refuses writes 
 sound. On XFS, `failed-sync.sh` now opens at 200.
 
 **Attack.** A second reader followed the records that stay in memory through syncs, restarts and the index, and found nothing. Without the writing
-again, the tests fail.
+again, three of the tests fail.

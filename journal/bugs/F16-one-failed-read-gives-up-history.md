@@ -15,4 +15,4 @@ have had replaced or forgotten.
 `TestAReplicaDoesNotStartWithoutAFileThatItFailedToRead` and `TestAFailedReadIsNoLossOfWhatWasServed` fail without the fix.
 `TestOneFailedReadLosesNoHandover` now opens a second time if its failure falls in the first; it demands the same afterwards.
 
-**Attack.** A second reader went through the reads of opening, and found nothing. With the check of failed reads taken out, the tests fail.
+**Attack.** A second reader went through the reads of opening, and found nothing. With the check of failed reads taken out, `TestErrorsAreNotDamage` fails.
