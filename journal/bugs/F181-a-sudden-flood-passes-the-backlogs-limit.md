@@ -5,8 +5,10 @@
 With the earlier flood it held, at 784 ms. Nothing was lost. This was at 28af9af, and F84 does not cover it, since the machine was not the limit.
 
 **Cause.** `backlogFull` in `authority/busy.go` counts only the bytes that have been applied, and not those of the requests on their way. `outrun` counts those, but only once a statement has left a change
-waiting. Beyond twice the limit, short changes are refused too. A lead: count what is on its way in `backlogFull` too, or refuse at the leader's gate, which sees all.
+waiting. Beyond twice the limit, short changes are refused too.
 
-**Tests.** `review/promises/by-hand sudden-flood`, in which 2,820 changes waited. `review/findings/` has it as `a-sudden-flood-passes-the-limit`.
+**Fix.** A replica counts the requests that are on their way from it, and the leader counts what it has proposed, at the moment when the gate lets a change through. The leader also holds a long change to the plain limit, where it allowed twice that.
 
-**Still open.** A submitter who sends megabytes of small changes at the same moment can have all others told to wait for ten seconds or more. Send many edits as one change, or a few hundred changes at a time.
+**Cost.** A change that one replica has let in, and the leader has no room for, ends in 503 after 4 s and not in 429.
+
+**Tests.** `TestChangesThatComeAllAtOnceDoNotPassTheBacklogsLimit`, and `review/promises/by-hand sudden-flood`, in which 2,820 changes waited. `review/findings/` has it as `a-sudden-flood-passes-the-limit`.

@@ -8,8 +8,10 @@
 - `batches-under-fire` and `full-disks`: a majority was paused, or the leader was wiped, just after a statement was certified. The rest were one behind for a moment after they had found each other.
 
 **Cause.** `judgeServing` in `authority/serving.go` renews the lease on any word of a majority, unless the replica is over 8 statements behind. It does not ask whether the replica has what that majority had.
-And the holders serve a certificate before it is committed. A lead: renew the lease only up to the time of a word that the replica has caught up with, and not while a statement that may have a certificate is overdue.
+And the holders serve a certificate before it is committed.
 
-**Tests.** `review/promises/check OUT '/one-disk-at-a-time$'`, which `review/findings/` has as `a-replica-that-lags-counts-as-current`.
+**Fix.** What a replica has heard renews its lease only once its ledger has caught up with that, and with every certificate that it knows of.
 
-**Still open.** A replica that can hear the others but not keep up may give a head that is up to 8 statements old, and 404 for those after it. Give clients several servers.
+**Cost.** A replica that is over 2 s behind says 503 for its head. One that has never heard of a certificate which only its holders have can still say 404 for it, as the format allows.
+
+**Tests.** `TestAReplicaThatHearsOfStatementsAndCannotGetThemIsNotCurrent`, and `review/promises/check OUT '/one-disk-at-a-time$'`, which `review/findings/` has as `a-replica-that-lags-counts-as-current`.

@@ -57,7 +57,7 @@ func (r *Replica) busy(size int) bool {
 	if size <= shortChange || size > fsm.Large {
 		room += maxBurst
 	}
-	return room <= 0 || r.backlogFull(size) || size > shortChange && size <= fsm.Large && r.outrun(size)
+	return room <= 0 || r.backlogFull(size, r.coming) || size > shortChange && size <= fsm.Large && r.outrun(size)
 }
 
 // waitsSince reports whether a change that was taken by then still waits, and not for a batch.
@@ -106,8 +106,8 @@ func (r *Replica) notePublished() {
 }
 
 // backlogFull reports whether the backlog has no room for a change of that size. Batches and small changes
-// are counted apart, so neither keeps the other out.
-func (r *Replica) backlogFull(size int) bool {
+// are counted apart, so neither keeps the other out. So many bytes of small ones are on their way into it.
+func (r *Replica) backlogFull(size, coming int) bool {
 	if size > fsm.Large {
 		return r.state.StoredBytes+r.inbox.storing+size > maxBacklogBatches
 	}
@@ -115,5 +115,5 @@ func (r *Replica) backlogFull(size int) bool {
 	if size <= shortChange {
 		times = 2
 	}
-	return len(r.state.Backlog) >= times*maxBacklogChanges || r.state.InlineBytes >= times*maxBacklogBytes
+	return len(r.state.Backlog) >= times*maxBacklogChanges || r.state.InlineBytes+coming >= times*maxBacklogBytes
 }

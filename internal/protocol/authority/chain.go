@@ -25,7 +25,7 @@ type chain struct {
 	shown   cosign.Checkpoint // of the highest certificate that a peer has shown, past the head
 	unfit   *fsm.Statement    // one that does not extend the chain
 
-	servesFrom  *uint64   // the head that it must reach to answer clients, once that is known
+	words       []word    // that the ledger has yet to catch up with, oldest first
 	unwritten   bool      // the ledger holds statements that the disk has refused
 	ledgerRetry time.Time // set while it can hold no more
 }
@@ -243,7 +243,9 @@ func (r *Replica) noteHead() {
 	r.zone = nil // the log has begun
 	r.head, r.movedAt, r.known = head, r.now, max(r.known, head.Number)
 	r.match()
-	r.notePublished()
+	if r.notePublished(); !r.Serving() {
+		r.choresAt = time.Time{}
+	}
 	if r.leading != nil {
 		// Twice, since a client at another replica would wait out any loss.
 		news := &wire.Published{Certificate: certificate}

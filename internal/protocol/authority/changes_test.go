@@ -258,3 +258,23 @@ func TestWaitingRequestsDoNotCostTheirSquare(t *testing.T) {
 		t.Errorf("1,000 requests in 100 ms were looked at %d times", looks)
 	}
 }
+
+func TestChangesThatComeAllAtOnceDoNotPassTheBacklogsLimit(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })
+	n.silenceWitnesses()
+	n.Run(10 * time.Second)
+	for i := range 2700 {
+		c := n.change(strings.Fields("a b c d e f g h i")...) // 2 KB
+		for _, e := range c.Edits { // so that the audit need not know of it
+			c.Edits = append(c.Edits, snapshot.Edit{Op: snapshot.Remove, Name: e.Name})
+		}
+		n.replicas[i%3].offer(c, func(error) {})
+	}
+	for _, r := range n.replicas {
+		n.Wake(r.peer)
+	}
+	if n.Run(5 * time.Second); n.leader().Status().BacklogBytes > 1200<<10 {
+		t.Errorf("%d bytes wait", n.leader().Status().BacklogBytes)
+	}
+	n.must(n.submit(n.leader(), parseChange("short", "add z.test. 60 TXT x")))
+}

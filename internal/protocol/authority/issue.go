@@ -43,7 +43,7 @@ func (g *leaderState) built(s *fsm.Statement) *ledger.Tip {
 func (g *leaderState) applied(entry fsm.Entry) {
 	switch e := entry.(type) {
 	case *fsm.Change:
-		g.proposed = g.proposed[min(1, len(g.proposed)):]
+		g.proposed, g.proposedBytes = g.proposed[min(1, len(g.proposed)):], max(0, g.proposedBytes-len(e.Data))
 	case *fsm.Abandon:
 		g.ahead = ahead{}
 	case *fsm.Adopt:

@@ -34,11 +34,14 @@ func (r gated) Decided(c *fsm.Change) bool {
 }
 
 func (r gated) Propose(e fsm.Entry) bool {
-	if !r.log.Propose(fsm.Encode(e), false) {
+	c, isChange := e.(*fsm.Change)
+	// Others may have filled the backlog while it waited at the gate.
+	if isChange && r.backlogFull(len(c.Data), r.leading.proposedBytes) || !r.log.Propose(fsm.Encode(e), false) {
 		return false
 	}
-	if c, ok := e.(*fsm.Change); ok {
+	if isChange {
 		r.leading.proposed = append(r.leading.proposed, c)
+		r.leading.proposedBytes += len(c.Data)
 	}
 	r.again()
 	return true

@@ -12,11 +12,12 @@ import (
 // leaderState is what a leader knows beyond the replicated state. It ends with its term.
 type leaderState struct {
 	pace
-	term      uint64                    // in which it was elected
-	inherited uint64                    // the last statement that an earlier leader issued
-	forwarded map[cosign.Hash]fsm.Entry // entries that it has proposed for others, and not yet applied
-	proposed  []*fsm.Change             // the changes in its log that are not applied yet, in order
-	gate      *gate.Gate                // judges changes before they are proposed
+	term          uint64                    // in which it was elected
+	inherited     uint64                    // the last statement that an earlier leader issued
+	forwarded     map[cosign.Hash]fsm.Entry // entries that it has proposed for others, and not yet applied
+	proposed      []*fsm.Change             // the changes in its log that are not applied yet, in order
+	proposedBytes int                       // of the small ones among those, but for any that it inherited
+	gate          *gate.Gate                // judges changes before they are proposed
 	issuer
 	sender   *stream.Sender // see [Replica.sender]
 	inquiry  *inquiry       // nil unless its log is in doubt

@@ -46,6 +46,7 @@ type inbox struct {
 	entered  []*request          // small changes with a verdict, which wait for a statement; oldest first
 	byEntry  map[string]*request // all of both, by [request.key]
 	storing  int                 // the bytes of their blobs
+	coming   int                 // the bytes of the entries that are not in the replicated state yet
 	intake   *rate.Limiter       // see [newIntake]
 	tendAt   time.Time           // when they are next looked at, if nothing else changes
 	restsTo  time.Time           // there is no look before this
@@ -124,6 +125,9 @@ func (r *Replica) request(q *request) {
 	default:
 		q.deadline = r.now.Add(requestTimeout + time.Duration(len(q.data))*copyPerByte)
 		r.requests, r.byEntry[q.key()], r.storing, r.tendAt = append(r.requests, q), q, r.storing+len(q.data), r.now
+		if err == errWaiting {
+			r.coming += len(q.entry)
+		}
 		r.again()
 	}
 }
@@ -141,6 +145,7 @@ func (r *Replica) tendRequests() {
 	// statement has come, none can be decided behind the first that is not.
 	all := now.term != r.tended.term || now.published != r.tended.published
 	requests, entered := r.requests, r.entered
+	r.coming = 0
 	r.requests, r.entered, r.tendAt, r.tended = nil, nil, core.Never, now // done may make new requests
 	for len(entered) > 0 && r.tend(entered[0], all) {
 		entered = entered[1:]
@@ -171,6 +176,7 @@ func (r *Replica) tend(q *request, putBack bool) bool {
 	switch r.tendAt = core.Earliest(r.tendAt, q.deadline); {
 	case err == errWaiting:
 		r.advance(q)
+		r.coming += len(q.entry)
 		r.requests, r.tendAt = append(r.requests, q), core.Earliest(r.tendAt, q.sendAt)
 	case q.data != nil || err == ErrNotSafe: // its deadline is out of order, or it waits for no statement
 		r.requests = append(r.requests, q)
@@ -256,7 +262,7 @@ func (r *Replica) onForward(m *wire.Forward) {
 	switch e := entry.(type) {
 	case *fsm.Change:
 		e.Base, e.AsOf = m.Base, r.releasedBefore(func(k mark) bool { return m.Term != 0 && k.index > m.Applied })
-		if !r.backlogFull(0) {
+		if !r.backlogFull(len(e.Data), r.leading.proposedBytes) {
 			r.leading.gate.Offer(e)
 			r.judge()
 		}

@@ -24,46 +24,49 @@ func (r *Replica) Serving() bool {
 	return until != nil && (until.Equal(core.Never) || r.env.Clock.Now().Before(*until))
 }
 
+// A word is what a replica had heard at one moment. It renews the lease once the ledger has caught up with it.
+type word struct {
+	at, until time.Time // when it was noted; the [Replica.leaseEnd] then
+	head      uint64    // may have been served by then
+}
+
 // judgeServing decides whether the ledger is recent enough to answer clients.
 func (r *Replica) judgeServing() {
 	r.published.Store(r.known)
-	if !r.Serving() {
-		r.currentUntil.Store(nil)
-	}
 	// A replica that was removed hears of nothing new, and would not know that it lags.
 	if r.head.Number+cosign.Window < r.known || !slices.Contains(r.replicas(), r.env.Self) {
 		r.caughtUp.Store(false)
 		r.currentUntil.Store(nil)
-		r.servesFrom = nil
-		return
-	}
-	until := r.leaseEnd()
-	if r.Serving() {
-		if until.After(*r.currentUntil.Load()) {
-			r.currentUntil.Store(&until)
-		}
-		return
-	}
-	if !until.After(r.now) {
-		r.servesFrom = nil
+		r.words = nil
 		return
 	}
 	if !r.CaughtUp() && (!r.log.CaughtUp() || r.log.Doubt()) {
 		return
 	}
-	if r.servesFrom == nil {
-		// A certificate in the replicated state may have been served by the leader. The mark
-		// is set once, because on a busy log there is always one more.
-		mark := max(r.head.Number, r.known)
-		for s := r.state.Statement(mark + 1); s != nil && s.Certificate != nil; s = r.state.Statement(mark + 1) {
-			mark++
+	if w := (word{r.now, r.leaseEnd(), r.mayBeServed()}); w.until.After(r.now) {
+		if last := len(r.words) - 1; last >= 0 && r.words[last].head == w.head {
+			r.words[last].until = w.until
+		} else {
+			r.words = append(r.words, w)
 		}
-		r.servesFrom = &mark
 	}
-	if r.head.Number >= *r.servesFrom {
-		r.servesFrom = nil
+	for ; len(r.words) > 0 && r.words[0].head <= r.head.Number; r.words = r.words[1:] {
 		r.caughtUp.Store(true)
-		r.currentUntil.Store(&until)
+		r.currentUntil.Store(new(r.words[0].until))
+	}
+	// A sole replica's lease has no other end.
+	if len(r.words) > 0 && r.now.Sub(r.words[0].at) > lease {
+		r.currentUntil.Store(nil)
+	}
+}
+
+// mayBeServed returns the last statement whose certificate some node may have given out.
+func (r *Replica) mayBeServed() uint64 {
+	for number := max(r.head.Number, r.known); ; number++ {
+		s, l := r.state.Statement(number+1), r.pendingAt(number+1)
+		if (s == nil || s.Certificate == nil) && (l == nil || l.certificate == nil) {
+			return number
+		}
 	}
 }
 
