@@ -265,7 +265,7 @@ func TestChangesThatComeAllAtOnceDoNotPassTheBacklogsLimit(t *testing.T) {
 	n.Run(10 * time.Second)
 	for i := range 2700 {
 		c := n.change(strings.Fields("a b c d e f g h i")...) // 2 KB
-		for _, e := range c.Edits { // so that the audit need not know of it
+		for _, e := range c.Edits {                           // so that the audit need not know of it
 			c.Edits = append(c.Edits, snapshot.Edit{Op: snapshot.Remove, Name: e.Name})
 		}
 		n.replicas[i%3].offer(c, func(error) {})

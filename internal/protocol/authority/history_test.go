@@ -46,7 +46,9 @@ func TestReplacingAReplicaLosesNoHistory(t *testing.T) {
 func TestAReplicaThatWithholdsHistoryIsRemovedOnlyByForce(t *testing.T) {
 	for _, state := range []string{"stolen", "out of touch"} {
 		t.Run(state, func(t *testing.T) {
-			n := newNetwork(t, 1, func(n *network) { n.ledgers = ledger.Config{SaveEvery: 20, Limits: ledger.Limits{Age: 20 * time.Second}} })
+			n := newNetwork(t, 1, func(n *network) {
+				n.ledgers = ledger.Config{SaveEvery: 20, Limits: ledger.Limits{Age: 20 * time.Second}}
+			})
 			n.await(30*time.Minute, "600 statements", func() bool { return n.head() >= 600 })
 			old, address := n.replicas[0], string(n.replicas[0].peer[1:])
 			n.drop = func(from, _ core.Peer, m wire.Message) bool {
