@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -28,15 +29,16 @@ type Client struct {
 	roster *cosign.Roster
 	hello  wire.Hello // the fields that are the same for every replica
 
-	replicas []*replica  // never empty; those of the configuration first
-	gossip   []core.Peer // the peers that the witness gossips with
-	asked    time.Time   // when the last new proposal came
+	replicas []*replica    // never empty; those of the configuration first
+	gossip   []core.Peer   // the peers that the witness gossips with
+	asked    time.Time     // when the last new proposal came
+	answers  *budget.Share // bytes of the addresses given to other witnesses
 	book
 }
 
 // NewClient returns the client for the witness env.Self.
 func NewClient(env core.Env, config Config) *Client {
-	c := &Client{env: env, config: config, asked: env.Clock.Now()}
+	c := &Client{env: env, config: config, asked: env.Clock.Now(), answers: budget.NewShare(addressRate, 3*time.Second)}
 	c.book = book{known: map[core.Peer]wire.Contact{}, wanted: map[core.Peer]*want{}, urgent: pace{burst: urgentBurst}, turn: env.Rand.IntN(len(config.Replicas))}
 	contact := wire.Contact{Name: string(env.Self), Address: config.Address, Time: max(0, env.Clock.Wall().UnixMilli())}
 	c.hello = wire.Hello{Contact: contact, Boot: env.Rand.Uint64(), Release: wire.ReleaseCalled(env.Release)}

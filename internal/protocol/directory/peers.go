@@ -7,6 +7,10 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
+// addressRate is for a witness's answers to [wire.Where], in bytes on the link. An
+// honest peer wants one packet in 10 s at most, and 500 liars get under 2 Mbit/s.
+var addressRate = wire.Rate{Sure: 200, Each: 2000, All: 100_000}
+
 // Consult asks a replica and another witness, once, where up to [wire.MaxWhere] peers are. Contacts
 // are signed, so the witness cannot forge them, and it may know what the replicas keep back.
 func (c *Client) Consult(witness core.Peer, about ...core.Peer) {
@@ -20,8 +24,13 @@ func (c *Client) Consult(witness core.Peer, about ...core.Peer) {
 func (c *Client) receiveFromPeer(from core.Peer, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Where:
+		bill, covered := c.answers.Open(from, c.env.Clock.Now())
+		if !covered {
+			break
+		}
 		if reply := addressesOf(m.Names, func(p core.Peer) wire.Contact { return c.known[p] }); len(reply.Contacts) > 0 {
 			c.env.Net.Send(reply, from)
+			bill.Pay(wire.CostOf(reply))
 		}
 	case *wire.Addresses:
 		// Only what was asked for, or liars could fill the book with their own.
