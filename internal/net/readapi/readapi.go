@@ -136,10 +136,11 @@ var (
 
 func (a *api) whenServing(e endpoint) endpoint {
 	return func(r *request) (response, error) {
-		if !a.Serving() && !a.holdsStranded(r) {
+		serving := a.Serving()
+		if !serving && !a.holdsStranded(r) {
 			return response{}, errCatchingUp
 		}
-		current := a.Current == nil || a.Current()
+		current := serving && (a.Current == nil || a.Current())
 		answer, err := e(r)
 		if !current && (err != nil || answer.cache != forEver) && !errors.Is(err, ledger.ErrPruned) {
 			return response{}, errCatchingUp
@@ -148,10 +149,17 @@ func (a *api) whenServing(e endpoint) endpoint {
 	}
 }
 
-// holdsStranded reports whether the node is stranded, and r names a number that it has reached.
+// holdsStranded reports whether the node is stranded, and r names a number or a generation that it has reached.
 func (a *api) holdsStranded(r *request) bool {
-	number, err := r.number("n")
-	return a.Stranded != nil && a.Stranded() && err == nil && number <= a.Ledger.Head().Number
+	if a.Stranded == nil || !a.Stranded() {
+		return false
+	}
+	reached := func(name string, newest uint64) bool {
+		number, err := r.number(name)
+		return err == nil && number <= newest
+	}
+	head := a.Ledger.Head()
+	return reached("n", head.Number) || reached("last", head.Number) || reached("new", head.Number) || reached("g", head.Roster.Generation)
 }
 
 func (a *api) handle(e endpoint) http.HandlerFunc {

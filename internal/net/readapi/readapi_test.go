@@ -169,10 +169,10 @@ func TestAStrandedSignerServesWhatItHoldsAndDeniesNothing(t *testing.T) {
 	config := someLog().Config()
 	config.Serving, config.Stranded = func() bool { return false }, func() bool { return true }
 	h := testlog.Handler(config)
-	for _, path := range []string{"/certificate/5", "/statement/5", "/payload/5", "/entry/5"} {
+	for _, path := range []string{"/certificate/5", "/statement/5", "/payload/5", "/entry/5", "/entries/1/5", "/consistency/1/5", "/roster/1", "/handover/2"} {
 		status(t, h, path, 200)
 	}
-	for _, path := range []string{"/certificate/6", "/entry/6", "/head", "/checkpoint", "/lookup/example", "/roster"} {
+	for _, path := range []string{"/certificate/6", "/entry/6", "/head", "/checkpoint", "/lookup/example", "/roster", "/entries/1/6", "/consistency/1/6", "/roster/3", "/handover/3"} {
 		status(t, h, path, 503)
 	}
 }
