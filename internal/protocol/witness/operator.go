@@ -1,11 +1,9 @@
 package witness
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -107,10 +105,9 @@ func Import(fsys disk.FS, file []byte) error {
 	if err != nil {
 		return fmt.Errorf("not a whole exported signing record: %w", err)
 	}
-	// A record that comes back just as it left may be a copy of one that has been in use.
+	// A record that comes back no further on than it left may be a copy of one that has been in use.
 	if left, err := openRecord(fsys); left != nil {
-		left.Exported = false
-		r.SittingOut = r.SittingOut || err == nil && slices.EqualFunc(left.entries(), r.entries(), bytes.Equal)
+		r.SittingOut = r.SittingOut || err == nil && r.reach() <= left.reach()
 		left.log.Close()
 	}
 	return install(fsys, r)

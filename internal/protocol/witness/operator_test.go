@@ -54,3 +54,19 @@ func TestACopyOfTheFirstExportDoesNotReviveItsFolder(t *testing.T) {
 	n.restart(w, old) // a real move back costs nothing
 	n.wantObstacle(w, "")
 }
+
+// The witness has moved away, back and away again, and the file that once brought it back is still there.
+func TestAnEarlierExportDoesNotReviveItsFolder(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w := n.nodes[0]
+	home := new(disk.Memory)
+	earlier := testnet.Must(Export(w.disk))
+	n.check(Import(home, earlier))
+	n.restart(w, home)
+	n.wantPiece(w, n.propose(after(n.genesis, "a"), w))
+
+	testnet.Must(Export(w.disk))
+	n.check(Import(w.disk, earlier))
+	n.restart(w, w.disk)
+	n.wantRefusal(w, n.proposal(after(n.genesis, "b"), 0), SittingOut)
+}

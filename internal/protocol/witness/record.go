@@ -156,6 +156,9 @@ func (r *record) remember(v *vote) {
 	r.size += len(v.Statement) + len(v.Changes) + 512 // stamp and padding
 }
 
+// reach returns the highest number that the record has dealt with.
+func (r *record) reach() uint64 { return max(r.highest, r.Settled) }
+
 // names reports whether a vote names that batch.
 func (r *record) names(batch cosign.Digest) bool {
 	return slices.ContainsFunc(r.votes, func(v *vote) bool { return v.Batch == batch })
