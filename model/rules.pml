@@ -21,7 +21,9 @@
  * one from after a loss that is yet to come, even by a clock that is 5 s slow, unless the
  * sit-out's margin is less than those three. The model lets an old one pass.
  */
-#define stampIsFresh (time <= now || time == now + 1 && 5 + 5 + 5 > sitOutMargin)
+#define covers(margin, clocksApart) ((margin) >= 5 + (clocksApart))
+#define marginSuffices covers(sitOutMargin, 5 + 5)
+#define stampIsFresh (time <= now || time == now + 1 && !marginSuffices)
 
 /* Rule 2: the statement extends the witness's chain... */
 #define extendsChain (head < fork || number <= head || side == certifiedSide)
@@ -83,6 +85,7 @@
 
 /* ...until a certificate is stamped well after its start... */
 #define sitOutMargin 15
+#define provedMargin 7
 #define stampedAfterStart(stamped) ((stamped) >= started[w])
 
 /* ...and then signs only numbers more than two windows past it. */

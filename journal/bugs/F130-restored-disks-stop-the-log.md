@@ -1,15 +1,31 @@
 # F130: many restored disks at once stop the log
 
-**How it showed.** It is the price of narrowing [F36](F36-an-old-disk-signs-twice.md). In the simulator, with 40 witnesses, `amnesia` publishes 133 statements instead of 150: the 15% that are rolled back at 50 s still sit out when
-15% more find their disks full at 80 s, so the log waits until 100 s. The lab now covers 123 of its ticks, and none is late. `witness-rollback-storm` stops for good. So does `handovers-and-lost-disks`, which rolls back 8% every 11 s beside 10% of liars. It covers 107 ticks just before the commit that brought this rule, and 41 with it.
+**How it showed.** It is the price of narrowing [F36](F36-an-old-disk-signs-twice.md). The public scenario `amnesia` had an outage of 20 s: the 15% that are rolled back at 50 s still sat out when
+15% more found their disks full at 80 s. `witness-rollback-storm`, `handovers-and-lost-disks` and `handovers-under-fire` stopped for good. All four had held before.
 
-**Cause.** A witness that has proof that its disk is old knows no more than one with an empty disk. It sits out as long, and [F78](F78-sit-outs-stop-the-log.md) applies to it.
+**Cause.** A witness with proof that its disk is old sat out as long as one with an empty disk, about 33 s, and [F78](F78-sit-outs-stop-the-log.md) applies to it.
 
-**Tried.** The model shows that neither the 15 s nor the 16 statements can be less. Giving the sit-out up when the log stands still would let a dishonest authority end it by waiting. Overlooking the certificates below the head would overlook
-nearly every real restore, since a witness that was down is not in the newest. A second signature is worse than a wait, so the rule stays.
+**Tried.** It now waits for a certificate stamped 7 s after the proof, where an empty disk needs 15 s, and then for the same 16 statements: about 24 s in all. The margin is 5 s for the stamp, and the rest is for the
+clocks. So the bar is sound if the honest signers' clocks are at most 2 s ahead of the later of the witness's own and its sample's. It is also sound, whatever the clocks, if one honest signer of the newest
+certificate answered the sample with its memory intact. An authority must defeat both, and it has an easier way: to leave its victim out of the certificates, so that there is no proof. The promise is therefore
+as it was: liars and silently restored witnesses are together under 800. Empty disks and declared restores keep the 15 s.
 
-**Cost.** The lab allows a rolled-back witness what it allows a wiped one. In the simulator's storms, whose faults are unchanged, operators end such sit-outs in the calm, and the ticks are timed as before.
+`amnesia` is on time again, with 10, 20, 40, 100 and 2,000 simulated witnesses, and with 40 processes. `handovers-and-lost-disks` holds again, with its own seed and six others, but narrowly: on a slightly
+earlier tree it had two late ticks. The other two still stop.
 
-**Tests.** `handovers-and-lost-disks` is listed as expected to fail. `fewer-lost-disks` is the same with 3% at a time, and must pass.
+- *Only 8 statements past the newest certificate, and no wait.* That was run, and both scenarios with handovers were on time. But it rests on the sample alone, and 799 liars and an authority that keeps back addresses
+  defeat that more often than not, with every clock right. A second signature is worse than a wait.
+- *Ending the sit-out when the log stands still.* A dishonest authority would end it by waiting.
+- *Any other rule* must still fail `witness-rollback-storm`, which restores 30 of 40 at once. In another run those 30 have just signed a statement that nobody else has seen. They have the same disks, proofs and messages in both,
+  and the log cannot go on without some of them.
 
-**Still open.** A witness that finds that it was restored from a backup sits out for about 35 s, and if that leaves fewer than 1,400, the log stops until others return or operators run `halden witness end-sit-out`. Restore a few witnesses at a time.
+**Cost.** Against the longer sit-out, one attack is open again: a restore that nobody declared, a certificate kept from the whole sample, and clocks over 2 s apart, all at once. In the simulator's storms, whose faults are
+unchanged, operators end these sit-outs in the calm if they leave no threshold.
+
+**Tests.** `amnesia` is among the simulations that CI plays; with 15 s it has 19 late ticks. `TestAProvedDiskWaitsForSevenSecondsAndTwoWindows` fails with 15 s and with none, and
+`TestAProvedDiskIsNotOutrunWithClocksTwoSecondsApart` with none. `TestBugAProvedDiskIsOutrunWithClocksTenSecondsApart` is marked, for F36. The model's `proved-disk` holds, and breaks with 6 s or with clocks 3 s apart.
+`witness-rollback-storm` and `handovers-under-fire` are listed as expected to fail.
+
+**Attack.** A second reader found that the lab had been made to allow a restored witness as long as a wiped one, which hid the late ticks. It allows 3 s again, as for any restart.
+
+**Still open.** A witness that finds that it was restored from a backup sits out for about 25 s, and if that leaves fewer than 1,400, the log stops until others return or operators run `halden witness end-sit-out`. Restore a few witnesses at a time.

@@ -11,3 +11,5 @@ A signer that cannot find the certificate of a number that it may have signed sa
 
 **Tests.** `TestSignerAsksOthersFirst` demanded the 404, and now demands 503. `TestAStrandedSignerServesWhatItHoldsAndDeniesNothing` and `TestARetiredWitnessThatRestartsIsStranded` are new.
 The first cases, `by-hand retired-signer` and `by-hand lone-signer`, hold now.
+
+**Attack.** A second reader found that a stranded witness still said 503 to runs of entries, proofs of consistency, rosters and handovers that it holds, which a client needs to use the rest. It serves those too now, and the test asks for them.

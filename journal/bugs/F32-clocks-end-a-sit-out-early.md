@@ -8,7 +8,9 @@ time, and the clock that dates the start 5 s behind it. So a certificate from be
 
 **Fix.** The margin is 15 s, and A4 asks again only that each clock is within 5 s of the true time. The authority that thinks now has clocks as far off as that.
 
-**Cost.** A sit-out takes about 33 s instead of 28. The lab allows a wiped witness 5 s more, and both checkers demand 5 s more. The lab now also counts the last ticks before an
-outage towards a sit-out, which covers more ticks: without that, `amnesia` would have had 47 covered.
+**Cost.** A sit-out takes about 33 s instead of 28. The lab allows a wiped witness 5 s more, and both checkers demand 5 s more. So `amnesia` has 143 covered ticks instead of 150,
+though all 150 statements are still published.
 
 **Tests.** `TestBugClocksWithinFiveSecondsOfTheTrueTimeEndASitOutEarly`, the first case, failed before and passes now. The model's `margin-of-14-s` breaks the promise, and the simulator catches a margin of 10 s.
+
+**Attack.** A second reader saw the test fail with a margin of 10 s, and ran its attack on a declared restore, which holds. The lab's rule for covered ticks had been changed in two more ways; both were taken back, so it now differs by those 5 s alone.

@@ -10,3 +10,5 @@
 **Cost.** None.
 
 **Tests.** `TestBugFalseRootsPushAVoteOutOfTheSample` and `TestBugFalseRootsGrowThePoolWithoutBound`, the first cases, failed before and pass now.
+
+**Attack.** A second reader saw both tests fail when only statements are compared, and found no other way from a false root to a vote.

@@ -10,3 +10,5 @@
 
 **Tests.** `TestBugASampleOfTheRetiredRosterCountsForTheNewOne`, the first case, failed before and passes now. `TestAHandoverKeepsTheAnswersOfThoseWhoStay` holds the cost down. In the model,
 `old-disk-and-a-handover` holds, and `sample-of-a-retired-roster` breaks the promise.
+
+**Attack.** A second reader looked for an answer that is kept across a handover and hides a vote under the new roster. Such an answer is not counted, since its stamp or certificate cannot be checked yet.

@@ -9,3 +9,5 @@
 **Cost.** A sit-out of about 35 s after a lost file, or a move that is called off. A copy of the first file that is imported in a third folder is a silent restore, as in [F36](F36-an-old-disk-signs-twice.md).
 
 **Tests.** `TestBugASecondExportBringsBackAnOldRecord`, the first case, failed before and passes now. `TestACopyOfTheFirstExportDoesNotReviveItsFolder` has the sibling, and shows that a real move back costs nothing.
+
+**Attack.** A second reader found that an older file could still revive a folder: [F210](F210-an-earlier-export-revives-its-folder.md).

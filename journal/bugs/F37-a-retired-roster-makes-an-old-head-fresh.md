@@ -9,5 +9,7 @@ The handover itself can still be stamped again, so the client never goes by its 
 
 **Cost.** A handover waits for the certificate before it, and for one sync of the ledger. A client makes one more request when the head is a handover, and calls that head stale if the request fails. The bound holds once the honest witnesses run this release.
 
-**Tests.** `TestBugARetiredRosterMakesAnOldHeadFresh`, the first case, failed before, and now ends where the witnesses refuse to sign ahead. The rest is in `TestNothingBelowAHandoverIsSignedAgain` and the client's
+**Tests.** `TestBugARetiredRosterMakesAnOldHeadFresh`, the first case, failed before and passes now. More is in `TestNothingBelowAHandoverIsSignedAgain` and the client's
 `TestAHandoverIsOnlyAsFreshAsTheStatementBefore`. The model's `no-handoverOnHead` and `no-settling-at-a-handover` break.
+
+**Attack.** A second reader found that the first test had come to return before it checked anything. It now goes on to the client, and fails if either half of the fix is taken out.

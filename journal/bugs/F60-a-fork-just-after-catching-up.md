@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestBugAForkJustAfterCatchingUpPanics`, the first case, panicked before, and now ends with evidence of the fork.
+
+**Attack.** A second reader went through the places where the ledger's head can move, and found none that leaves two heads for a message to meet.

@@ -20,4 +20,6 @@ not the first half of the promise, since the authority alone can have shown X to
 
 **Tests.** `TestBugSitOutsStopTheLogForGood` is still marked, and `wiped-601`, `wiped-101-and-500-dead` and `mass-wipe` are listed as expected to fail. `TestOperatorsEndASitOutThatStopsTheLog` shows the way out.
 
+**Attack.** A second reader checked the two runs, and found no way to tell them apart.
+
 **Still open.** If witnesses that have just lost their disks and witnesses that are gone are together over 600, the log does not resume by itself. Bring the absent back, or have enough operators agree that nobody has seen evidence and run `halden witness end-sit-out --accept-the-risk`.

@@ -12,7 +12,7 @@ const (
 	recovery      = 3 * time.Second  // until a node counts again
 	crowdRecovery = 10 * time.Second // the same, when over a quarter of the witnesses start together
 	rejoin        = 10 * time.Second // of covered time, after a replica has lost its disk
-	sitOut        = 15 * time.Second // the same for a witness, whose disk may also be proved old,
+	sitOut        = 15 * time.Second // the same for a wiped witness,
 	sitOutTicks   = 20               // and this many intervals more
 )
 
@@ -52,11 +52,10 @@ func Ticks(s *Scenario, w *World, strikes []*Strike, leader func(at time.Duratio
 				tick.Covered = false
 			}
 		}
-		honest, enough := tick.Covered, false
 		for _, instant := range append(instants, at) {
 			witnesses, replicas := countAble(s, absences, instant, unable)
-			enough = witnesses >= need && replicas > s.Authorities/2
-			tick.Able, tick.Covered = min(tick.Able, witnesses), tick.Covered && enough
+			tick.Able = min(tick.Able, witnesses)
+			tick.Covered = tick.Covered && witnesses >= need && replicas > s.Authorities/2
 		}
 
 		if tick.Covered {
@@ -69,12 +68,10 @@ func Ticks(s *Scenario, w *World, strikes []*Strike, leader func(at time.Duratio
 			}
 			able := slices.DeleteFunc(slices.Clone(nearest[from]), func(node int) bool { return unable[node] })
 			tick.Floor = w.RoundTrip(from, able[s.Threshold-1])
-		}
-		// A sit-out goes on in the last ticks before an outage too. Otherwise one that is
-		// about to end would count as the cause of that outage, and neither would ever end.
-		for _, a := range absences {
-			if a.Until <= at && (tick.Covered || honest && enough && !s.IsReplica(a.Victims[0])) {
-				a.owed -= s.Interval.D()
+			for _, a := range absences {
+				if a.Until <= at {
+					a.owed -= s.Interval.D()
+				}
 			}
 		}
 		ticks[i] = tick
@@ -117,7 +114,7 @@ func absences(s *Scenario, strikes []*Strike) []*absence {
 		switch {
 		case replicas && (do == Wipe || do == Rollback):
 			a.owed = rejoin
-		case do == Wipe || do == Rollback:
+		case do == Wipe:
 			a.owed = sitOut + sitOutTicks*s.Interval.D()
 		}
 		all = append(all, a)

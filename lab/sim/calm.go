@@ -41,15 +41,24 @@ func (st *storm) schedule(w *world) {
 
 // endSitOuts plays the operators of witnesses that have found their own signature in a certificate
 // and not in their record, after an old disk or a spell of lying. A storm can do that to more than
-// the threshold can spare, and then nothing else would start the log again.
+// the threshold can spare, and then nothing else would start the log again: see F130. Fewer are left alone.
 func (st *storm) endSitOuts(w *world) {
+	spare := len(w.keys.Roster.Witnesses) - w.scenario.Threshold
+	for _, n := range w.nodes {
+		if n.sitsOut() {
+			spare--
+		}
+	}
+	if spare >= 0 {
+		return
+	}
 	for _, s := range w.director.Strikes {
 		if f := s.Fault; f.Do != scenario.Lie && (f.Do != scenario.Rollback || f.How == corrupt) {
 			continue
 		}
 		for _, id := range s.Victims {
 			n := w.nodes[id]
-			if m, ok := n.server.(*witness.Witness); !ok || n.past.wiped || m.Status().Obstacle != witness.SittingOut {
+			if n.past.wiped || !n.sitsOut() {
 				continue
 			}
 			w.note("the operator of %s ends its sit-out", n)
@@ -62,17 +71,9 @@ func (st *storm) endSitOuts(w *world) {
 	}
 }
 
-// outages returns the strikes as they count for the covering of ticks. Thanks to endSitOuts, an
-// old disk keeps a witness away no longer than a crash.
-func (st *storm) outages(strikes []*scenario.Strike) (counted []*scenario.Strike) {
-	for _, s := range strikes {
-		if s.Fault.Do == scenario.Rollback && !s.Fault.Who.Pick.Replicas() {
-			s = new(*s)
-			s.Fault.Do = scenario.Kill
-		}
-		counted = append(counted, s)
-	}
-	return counted
+func (n *node) sitsOut() bool {
+	m, ok := n.server.(*witness.Witness)
+	return ok && m.Status().Obstacle == witness.SittingOut
 }
 
 // settle tells the checker what a scenario file cannot say: that the weather hit

@@ -198,7 +198,6 @@ func (w *world) check() (*history.History, []scenario.Tick, *history.Findings, e
 	strikes := w.director.Strikes
 	ticks := scenario.Ticks(w.scenario, w.places, strikes, w.leaderAt)
 	if w.storm != nil {
-		ticks = scenario.Ticks(w.scenario, w.places, w.storm.outages(strikes), w.leaderAt)
 		strikes = w.storm.settle(w, strikes, ticks)
 	}
 	h := w.recorder.History()

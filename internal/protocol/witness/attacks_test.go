@@ -77,42 +77,51 @@ func TestBugAnOldDiskSignsASecondStatement(t *testing.T) {
 func TestBugClocksWithinFiveSecondsOfTheTrueTimeEndASitOutEarly(t *testing.T) {
 	for name, off := range map[string]time.Duration{"2.4 s": 2400 * time.Millisecond, "4.9 s": 4900 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
-			const liar = 3
 			n := newNetwork(t, 4, 3)
-			w, x, y := n.nodes[0], n.nodes[1], n.nodes[2]
-			w.skew, x.skew, y.skew, n.nodes[liar].skew = -off, off, off, -time.Minute
-			n.lose = func(from, to core.Peer, _ wire.Message) bool { return !from.IsReplica() && !to.IsReplica() }
-
-			// The first statement is stamped as far ahead as the fast clocks will sign.
-			tips := []*ledger.Tip{after(n.genesis, "a")}
-			p := n.proposal(tips[0], -(off + cosign.Freshness - 50*time.Millisecond))
-			n.send(p, n.nodes...)
-			certificates := []*wire.Published{{Certificate: n.knownCertify(p, liar).Bytes()}}
-			n.send(certificates[0], n.nodes...)
-
-			// Two windows follow at once, of which y and the liar's machine see nothing.
-			for len(tips) <= 2*cosign.Window {
-				tip := after(tips[len(tips)-1], "a")
-				c := &wire.Published{Certificate: n.knownCertify(n.propose(tip, w, x), liar).Bytes()}
-				n.send(c, w, x)
-				tips, certificates = append(tips, tip), append(certificates, c)
-			}
-			head := tips[len(tips)-1]
-			first := n.knownCertify(n.propose(after(head, "a"), w, x), liar)
-
-			n.isolate(x)
-			n.restart(w, new(disk.Memory))
-			for i, tip := range tips {
-				n.send(n.proposal(tip, time.Minute), w, y)
-				n.send(certificates[i], w, y)
-			}
-			if w.head.Number != head.Number {
-				t.Fatalf("it has not caught up: %+v", w.Status())
-			}
-			if second := n.knownCertify(n.propose(after(head, "b"), w, y), liar); second != nil {
-				t.Errorf("two valid certificates of number %d, with one liar of four: %s and %s", second.Number, first.Root, second.Root)
-			}
+			n.outrunASitOut(n.genesis, off, new(disk.Memory))
 		})
+	}
+}
+
+// outrunASitOut goes on from a statement, restarts w0 on another disk, and tries to end its sit-out
+// with certificates from before that. Its clock is slow by off, and the others' fast.
+func (n *network) outrunASitOut(from *ledger.Tip, off time.Duration, on *disk.Memory) {
+	const liar = 3
+	t, w, x, y := n.t, n.nodes[0], n.nodes[1], n.nodes[2]
+	w.skew, x.skew, y.skew, n.nodes[liar].skew = -off, off, off, -time.Minute
+	n.lose = func(from, to core.Peer, _ wire.Message) bool { return !from.IsReplica() && !to.IsReplica() }
+
+	// The first statement is stamped as far ahead as the fast clocks will sign.
+	tips := []*ledger.Tip{after(from, "a")}
+	p := n.proposal(tips[0], -(off + cosign.Freshness - 50*time.Millisecond))
+	n.send(p, n.nodes...)
+	certificates := []*wire.Published{{Certificate: n.knownCertify(p, liar).Bytes()}}
+	n.send(certificates[0], n.nodes...)
+
+	// Two windows follow at once, of which y and the liar's machine see nothing.
+	for len(tips) <= 2*cosign.Window {
+		tip := after(tips[len(tips)-1], "a")
+		c := &wire.Published{Certificate: n.knownCertify(n.propose(tip, w, x), liar).Bytes()}
+		n.send(c, w, x)
+		tips, certificates = append(tips, tip), append(certificates, c)
+	}
+	head := tips[len(tips)-1]
+	first := n.knownCertify(n.propose(after(head, "a"), w, x), liar)
+
+	n.isolate(x)
+	if from.Number > 0 {
+		n.env.Net.Send(n.certificate(from), w.name) // it lists w, and is the first thing that w hears
+	}
+	n.restart(w, on)
+	for i, tip := range tips {
+		n.send(n.proposal(tip, time.Minute), w, y)
+		n.send(certificates[i], w, y)
+	}
+	if w.head.Number != head.Number {
+		t.Fatalf("it has not caught up: %+v", w.Status())
+	}
+	if second := n.knownCertify(n.propose(after(head, "b"), w, y), liar); second != nil {
+		t.Errorf("two valid certificates of number %d, with one liar of four: %s and %s", second.Number, first.Root, second.Root)
 	}
 }
 
@@ -128,10 +137,22 @@ func TestBugARetiredRosterMakesAnOldHeadFresh(t *testing.T) {
 			for _, w := range n.nodes {
 				n.check(w.keepBatch(handover.Statement.Batch, next.Roster.Bytes()))
 			}
-			n.propose(first, n.nodes...)
-			handedOver := n.knownCertify(n.propose(handover, n.nodes...))
-			if handedOver == nil {
-				return // a witness that waits for the certificate before a handover is safe from this
+			// A client goes by this machine's clock, so the witnesses' is set to that, less ago.
+			certify := func(tip *ledger.Tip, ago time.Duration) *cosign.Certificate {
+				ahead := time.Until(n.Wall()) + ago
+				for _, w := range n.nodes {
+					w.skew = -ahead
+				}
+				p := n.proposal(tip, ahead)
+				n.send(p, n.nodes...)
+				return n.knownCertify(p)
+			}
+			const later = time.Hour
+			before := certify(first, later)
+			handedOver := certify(handover, later)
+			if handedOver == nil { // the witnesses wait for the certificate before it
+				n.send(&wire.Published{Certificate: before.Bytes()}, n.nodes...)
+				handedOver = certify(handover, later)
 			}
 
 			// The new roster goes on from there.
@@ -139,26 +160,18 @@ func TestBugARetiredRosterMakesAnOldHeadFresh(t *testing.T) {
 			real.Ledger = testnet.Must(ledger.Open(new(disk.Memory), old.Roster, ledger.Config{}))
 			n.check(real.Ledger.Publish([]*ledger.Tip{first, handover}, handedOver))
 			real.Grow(100)
-			const later = time.Hour
 			n.Run(later)
 
-			tips := []*ledger.Tip{first, handover}
-			if restamped != "the handover" {
-				tips = tips[:1]
+			shown, tip := testlog.New(old), first
+			if restamped == "the handover" {
+				tip = handover
+				n.check(shown.Ledger.Publish([]*ledger.Tip{first}, before))
 			}
-			// A client goes by this machine's clock, so the witnesses' is set to that.
-			ahead := time.Until(n.Wall())
-			for _, w := range n.nodes {
-				w.skew = -ahead
-			}
-			p := n.proposal(tips[len(tips)-1], ahead)
-			n.send(p, n.nodes...)
-			again := n.knownCertify(p)
+			again := certify(tip, 0)
 			if again == nil {
 				return
 			}
-			shown := testlog.New(old)
-			n.check(shown.Ledger.Publish(tips, again))
+			n.check(shown.Ledger.Publish([]*ledger.Tip{tip}, again))
 			c := testnet.Must(client.New(client.Config{Roster: old.Roster, Servers: []string{shown.Serve(t)}, MaxAge: 30 * time.Second}))
 			if head, err := c.Head(t.Context()); err == nil {
 				t.Errorf("statement %d is taken as fresh, %v after it was handed over to a roster that is now at %d", head.Number, later, real.Ledger.Head().Number)

@@ -12,7 +12,7 @@ import (
 	"halden.example/halden/internal/testkit/testnet"
 )
 
-func TestADiskThatIsProvedOldSitsOutLikeAnEmptyOne(t *testing.T) {
+func TestADiskThatIsProvedOldSitsOut(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	w := n.nodes[0]
 	backup := w.disk.Clone()
@@ -20,6 +20,35 @@ func TestADiskThatIsProvedOldSitsOutLikeAnEmptyOne(t *testing.T) {
 	n.restart(w, backup)
 	n.wantObstacle(w, SittingOut)
 	n.wantSitOut(w, head)
+}
+
+func TestAProvedDiskWaitsForSevenSecondsAndTwoWindows(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w := n.nodes[0]
+	backup := w.disk.Clone()
+	head := n.advance(n.genesis, 3, n.nodes...)
+	n.restart(w, backup)
+	n.Run(w.started.Add(w.forgotBy + 6700*time.Millisecond).Sub(n.Wall()))
+	if head = n.advance(head, 1, n.nodes...); w.Status().SitsOutUntil != 0 {
+		t.Fatal("a certificate from 6.8 s after the proof bounds the sit-out")
+	}
+	n.Run(200 * time.Millisecond)
+	if head = n.advance(head, 1, n.nodes...); w.Status().SitsOutUntil != head.Number+2*cosign.Window {
+		t.Errorf("after certificate %d, from 7.2 s after the proof: %+v", head.Number, w.Status())
+	}
+}
+
+func TestAProvedDiskIsNotOutrunWithClocksTwoSecondsApart(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	backup := n.nodes[0].disk.Clone()
+	n.outrunASitOut(n.advance(n.genesis, 1, n.nodes...), time.Second, backup)
+}
+
+func TestADeclaredDiskIsNotOutrunWithClocksTenSecondsApart(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	backup := n.nodes[0].disk.Clone()
+	n.check(DeclareRestore(backup))
+	n.outrunASitOut(n.advance(n.genesis, 1, n.nodes...), 4900*time.Millisecond, backup)
 }
 
 // The authority keeps the proof back until long after the start.
@@ -111,4 +140,14 @@ func TestBugAnOldDiskOfWhichThereIsNoProofSignsASecondStatement(t *testing.T) {
 	if second := n.knownCertify(n.propose(after(head, "b"), w, y), liar); first != nil && second != nil {
 		t.Errorf("two valid certificates of number %d, with one liar of four", second.Number)
 	}
+}
+
+// Also left of L1: see provedMargin.
+func TestBugAProvedDiskIsOutrunWithClocksTenSecondsApart(t *testing.T) {
+	if knownbug.Open(t, "F36") {
+		return
+	}
+	n := newNetwork(t, 4, 3)
+	backup := n.nodes[0].disk.Clone()
+	n.outrunASitOut(n.advance(n.genesis, 1, n.nodes...), 4900*time.Millisecond, backup)
 }
