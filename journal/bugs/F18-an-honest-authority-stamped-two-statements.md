@@ -12,4 +12,6 @@
 
 **Tests.** `TestBugARebuildEquivocates`, `TestBugOneOldReplicaDiskEquivocates` and `TestBugAnHonestEquivocationStopsTheLogForGood` failed before and pass now. `TestBugAStatementWhoseSignersAreAllSilentIsContradicted` is marked as expected to fail. `by-hand rebuild-pending` now holds, because its signers are back within the minute. `rollback-pending` keeps them paused for 15 s, and so still shows the open case.
 
+**Attack.** A second reader went through the inquiry, and found nothing beyond what is open.
+
 **Still open.** If a replica is restored from an old disk while another is down, or the authority is rebuilt, and every witness that had signed a pending statement is out of reach (for 1.5 s, or a minute in a rebuild), the authority stamps a second statement at that number: no client is misled, but witnesses hold evidence against it, and the log can stop. Empty a replica's data folder instead of restoring it, and get the witnesses back before a rebuild.

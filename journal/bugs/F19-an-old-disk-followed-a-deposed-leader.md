@@ -9,3 +9,5 @@
 **Cost.** With one of three replicas down, a quick restart of the follower now costs an election and an inquiry: about 2 s, and 1.5 s more if a witness is silent. Heartbeats have two more numbers.
 
 **Tests.** `TestBugAnOldDiskDoesNotCatchUpWithADeposedLeader` failed before and passes now. `TestTwoReplicasGoOnWhenOneOfThemIsRestarted` bounds the cost, and `TestARestartedReplicaThatHearsOnlyTheLeaderCatchesUp` has the second proof.
+
+**Attack.** A second reader checked the first proof for groups of two to four, and found no gap. The second trusts that a heartbeat is newer than the restart; no test was made of one that is not.

@@ -9,3 +9,5 @@
 **Cost.** In the simulator with 2,000 witnesses, the median wait of `steady` went from 243 to 342 ms, and the leader sends 518 KiB a statement instead of 366. The worst wait of `spoilers-at-the-edge` went from 1,940 to 2,196 ms, and that of `all-at-the-edge` from 2,085 to 2,219. The worst case now adds up to 2.85 s. Up to 200 witnesses sync their ledgers at each tick, and the leader itself must reach two in five of them.
 
 **Tests.** `TestBugOnlyLiarsHoldAServedCertificate` failed before and passes now. `TestACertificateIsNotServedOnTheWordOfAQuarter` has small and large rosters.
+
+**Attack.** A second reader checked the numbers for rosters between 7 and 2,000, and that a witness syncs before it answers, and found no gap.

@@ -9,3 +9,5 @@
 **Cost.** A full certificate comes two syncs and a round trip later, and each replica writes a file of up to 60 KB every second. One that stands in comes 6 to 8 s late and has only the first signers, so a client with a strict policy goes on at the next, as it did before.
 
 **Tests.** `TestWhatWasServedOutlastsAPowerCutOfAllAndOneDisk`, `TestNoneIsServedThatTheDiskRefuses` and `TestAStatementThatItsLeaderLeftOpenGetsOneAllTheSame` fail without the fix. The first replaces a test that waited 5 s before its power cut. `by-hand full-certificates` now holds in all four points.
+
+**Attack.** A second reader found by reading that a leader which restarts serves one that only its own disk has, until another replica asks for it. To lose it takes that disk too, within seconds. The test that replaced the old one is stricter.

@@ -9,3 +9,7 @@
 **Cost.** A rare extra entry or sync. A follower that is cut off from the other replicas no longer follows the witnesses. Two still take a valid certificate from anyone, and the leader commits it afterwards: a replica that has just started or is in doubt, which cannot know that it was never served, and a leader that has been stuck below it for 2.7 s.
 
 **Tests.** `TestBugTheLogGoesOnAfterALiarHasShownAFollowerACertificate` failed before and passes now. `TestACertificateFromAWitnessIsCommittedBeforeItsStatementIsForgotten` goes by way of a restart, and fails without `releasable`. `TestNoReplicaServesACertificateThatOnlyALiarHolds` fails without `waitsForCommit`.
+
+**Attack.** A second reader confirmed what the cost admits: `TestBugAReplicaThatHasJustStartedServesACertificateThatOnlyALiarHolds` is marked. To refuse such a certificate would strand a replica that has lost its log, and no fix was built.
+
+**Still open.** If the leader dies just as it has made a certificate, and a replica is restarted, a dishonest witness can have that replica serve the certificate before any honest witness holds it. The statement is valid and stays in the log, but if the whole authority then goes down, the witnesses may lack that certificate until it is back.

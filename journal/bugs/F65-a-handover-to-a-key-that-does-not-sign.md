@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestBugTheLogIsHandedToAKeyThatDoesNotSign`, with real agents, failed while it was marked, and passes now.
+
+**Attack.** A second reader found no gap by reading. The key is tried once a second, so an agent that dies in the second before the handover is not noticed.

@@ -9,3 +9,5 @@
 **Cost.** If all replicas' clocks are wrong alike, the leader's log and `clock_offset_ms` say so, and `problem` no longer does. A leader that reaches only some witnesses is replaced 1.8 s later.
 
 **Tests.** `TestBugLiarsDeposeTheLeaderWithAFalseTime` failed while it was marked, and passes now.
+
+**Attack.** A second reader noted that liars can still tip the scale when another replica's clock does differ by over 125 ms. That was read, and not tested.

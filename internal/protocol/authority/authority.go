@@ -26,6 +26,7 @@
 //	version.go   the version of the protocol in use follows what the nodes run
 //	handover.go  the roster changes, and in replicas.go the replicas do
 //	strangers.go which other replicas are heard: never one that was removed
+//	challenge.go one that no list names must show that it has the authority's key
 //
 // Package consensus keeps the replicated log, and package fsm says what its
 // entries mean. Package full keeps the full certificates. Like them,
@@ -83,7 +84,8 @@ type Config struct {
 	// of the replicas have lost their disks. Changes that were waiting, and so
 	// not confirmed, may then be lost, and a statement that few witnesses had signed
 	// may be contradicted, which is why it takes an operator's word.
-	// While a majority of the disks is there, it only makes an inquiry wait longer.
+	// While a majority of the disks is there, it makes an inquiry wait longer, and ends the wait
+	// for replicas that may have joined.
 	Rebuild bool
 
 	// LogSize is the bytes of replicated log between compactions; 0 means 4 MiB.
@@ -123,9 +125,10 @@ type Replica struct {
 	full      *full.Keeper      // the last hour's full certificates
 
 	chain
-	leading    *leaderState // nil unless it leads
-	removals   removals     // the replicas that it no longer hears
-	leaderless time.Time    // since when it has known of no leader; zero while it knows one
+	leading    *leaderState             // nil unless it leads
+	removals   removals                 // the replicas that it no longer hears
+	challenges map[core.Peer]*challenge // to the strangers of the last minute
+	leaderless time.Time                // since when it has known of no leader; zero while it knows one
 	inbox
 	memory memory
 	rosters
@@ -158,7 +161,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 		c.LogSize = 4 << 20
 	}
 	c.Ledger.Rand, c.Ledger.Log, c.Ledger.Work = env.Rand, env.Log, env.Work
-	r := &Replica{env: env, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock)}
+	r := &Replica{env: env, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock), challenges: map[core.Peer]*challenge{}}
 	r.inbox = inbox{byEntry: map[string]*request{}, intake: newIntake()}
 	var err error
 	if r.ledger, err = ledger.Open(c.FS, c.Roster, c.Ledger); err != nil {
@@ -217,6 +220,10 @@ func (c *Config) check(self core.Peer) error {
 
 // Receive implements [core.Machine].
 func (r *Replica) Receive(from core.Peer, m wire.Message) {
+	if proof, ok := m.(*wire.Proof); ok {
+		r.onProof(from, proof)
+		return
+	}
 	if from.IsReplica() && !r.hears(from, m) {
 		return
 	}
@@ -253,6 +260,8 @@ func (r *Replica) Receive(from core.Peer, m wire.Message) {
 		r.onEvidence(from, m.Text)
 	case *wire.Forward:
 		r.onForward(m)
+	case *wire.Challenge:
+		r.onChallenge(from, m.Nonce)
 	case *wire.Store:
 		r.onStore(from, m.Digest)
 	case *wire.Stored:

@@ -108,3 +108,18 @@ func TestACertificateFromAWitnessIsCommittedBeforeItsStatementIsForgotten(t *tes
 	n.drop = nil
 	n.recovers()
 }
+
+func TestBugAReplicaThatHasJustStartedServesACertificateThatOnlyALiarHolds(t *testing.T) {
+	if knownbug.Open(t, "F57") {
+		return
+	}
+	n := newNetwork(t, 5)
+	restarted := n.followers()[0]
+	liar, number := n.showOnlyALiar()
+	n.kill(restarted)
+	n.start(restarted)
+	restarted.Receive(liar, &wire.Published{Certificate: n.witnesses[liar].Ledger().Certificate()})
+	if n.Run(10 * time.Second); restarted.Serving() && restarted.head() >= number {
+		t.Error("it is served, and no honest witness holds it")
+	}
+}

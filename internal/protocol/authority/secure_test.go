@@ -76,7 +76,8 @@ func (n *network) forgeHeartbeats(victim *replica) func(term uint64) *wire.Raft 
 	}
 	n.Run(time.Second)
 	return func(term uint64) *wire.Raft {
-		return &wire.Raft{Group: group, Body: testnet.Must(proto.Marshal(&raftpb.Message{
+		// With those two numbers, a replica that has just started believes it too.
+		return &wire.Raft{Group: group, Last: 1, Applied: 2, Body: testnet.Must(proto.Marshal(&raftpb.Message{
 			Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(7)), To: &follower, Term: &term,
 		}))}
 	}

@@ -25,7 +25,7 @@ const (
 	signatureLife = restampEvery
 )
 
-// ProbeMessage is what a key signs to show that it can. Nothing else that it signs begins so.
+// ProbeMessage is what a key signs to show that it can, alone or before a challenge. Nothing else that it signs begins so.
 const ProbeMessage = "halden-probe/v1\n"
 
 var errSignerStalled = errors.New("it takes over " + signerStall.String())

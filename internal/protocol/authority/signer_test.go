@@ -30,7 +30,8 @@ func withOutsideKeys(n *network) {
 	}
 }
 
-// The two signatures take 600 ms and the holders up to 100. The round, of at least 80 ms, must not add to that.
+// From the commit, which takes up to 30 ms, the two signatures take 600 ms and the holders up to 100. The
+// round, of at least 80 ms, must not add to that.
 func TestASlowSignerSignsTheCheckpointDuringTheRound(t *testing.T) {
 	n := newNetwork(t, 3, withOutsideKeys)
 	leader := n.leader()
@@ -43,8 +44,10 @@ func TestASlowSignerSignsTheCheckpointDuringTheRound(t *testing.T) {
 	n.loss, leader.signTime = 0, 300*time.Millisecond
 	n.publishes(5, 6*time.Second)
 	recent := leader.Status().Counters.Recent
-	if p := recent[len(recent)-1]; n.leader() != leader || p.WaitMS < 300 || p.WaitMS >= 2*300+100+30 {
-		t.Errorf("%s leads, and the last statement fared so: %+v", n.leader().peer, p)
+	for _, p := range recent[len(recent)-4:] {
+		if n.leader() != leader || p.WaitMS < 300 || p.CommittedMS >= 30 || p.WaitMS-p.CommittedMS >= 2*300+100 {
+			t.Errorf("%s leads, and a statement fared so: %+v", n.leader().peer, p)
+		}
 	}
 }
 

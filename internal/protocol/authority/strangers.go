@@ -34,19 +34,24 @@ type removals struct {
 // for which the authority's key has vouched, also one that has been removed since, and
 // Raft believes whoever claims to lead. So a removed one is heard again only when a listed
 // one follows it, which shows that it was added back. But a replica that has been away may not
-// know who has joined. So it hears strangers, once those that it lists have given it no leader.
+// know who has joined. So it hears a stranger that has the authority's key, once those that it
+// lists have given it no leader.
 func (r *Replica) hears(from core.Peer, m wire.Message) bool {
 	_, raft := m.(*wire.Raft)
 	_, keepalive := m.(*wire.Keepalive)
+	removed := slices.Contains(r.removals.removed, from)
 	switch {
-	case from == r.log.Leader(), (raft || keepalive) && !r.log.CaughtUp() && slices.Contains(r.newcomers(), from):
+	case from == r.log.Leader():
 		return true
-	case slices.Contains(r.removals.removed, from):
+	case (raft || keepalive) && !r.log.CaughtUp() && slices.Contains(r.newcomers(), from):
+		return !removed || r.hasKey(from)
+	case removed:
 		return r.log.Followed(from)
-	case slices.Contains(r.others, from), slices.Contains(r.log.Others(), from), keepalive && r.log.Alone():
+	case slices.Contains(r.others, from), slices.Contains(r.log.Others(), from), raft && r.log.Followed(from):
 		return true
 	}
-	return raft && (r.log.Followed(from) || !r.leaderless.IsZero() && r.env.Clock.Now().Sub(r.leaderless) >= strangersAfter)
+	leaderless := !r.leaderless.IsZero() && r.env.Clock.Now().Sub(r.leaderless) >= strangersAfter
+	return (raft && leaderless || keepalive && r.log.Alone()) && r.hasKey(from)
 }
 
 // newcomers returns the replicas that the configuration lists, and the log does not. If the disk is

@@ -12,6 +12,8 @@ func init() {
 	register(82, Paced, new(Forward), Rule{From: Replicas, Size: MaxSize, Work: Transfer})
 	register(83, Datagram, new(Store), Rule{From: Replicas, Size: 64, Work: Transfer})
 	register(84, Datagram, new(Stored), Rule{From: Replicas, Size: 64, Work: Lookup})
+	register(85, Datagram, new(Challenge), Rule{From: Replicas, Size: 16, Work: Signature})
+	register(86, Datagram, new(Proof), Rule{From: Replicas, Size: 80, Work: Signature})
 }
 
 // Raft carries one message of the Raft library from one replica to another.
@@ -145,3 +147,13 @@ func (m *Store) Code(c *Codec) { c.Digest(&m.Digest) }
 type Stored struct{ Digest cosign.Digest }
 
 func (m *Stored) Code(c *Codec) { c.Digest(&m.Digest) }
+
+// A Challenge asks a replica that the sender does not list to show that it has the authority's key. Version 5 lacks it.
+type Challenge struct{ Nonce uint64 }
+
+func (m *Challenge) Code(c *Codec) { Number(c, &m.Nonce) }
+
+// Proof answers [Challenge], with that key's signature of the nonce and the sender's name.
+type Proof struct{ Signature [64]byte }
+
+func (m *Proof) Code(c *Codec) { c.Fixed(m.Signature[:]) }

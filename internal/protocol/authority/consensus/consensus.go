@@ -118,6 +118,7 @@ func New(env core.Env, c Config) (*Node, error) {
 	} else {
 		// An old disk looks just like a current one.
 		n.restarted, n.doubt, n.wary, n.started = true, true, true, n.now
+		n.listenUntil = n.now.Add(liveFor)
 	}
 	if store.group == 0 || damage != nil {
 		n.rewrite()

@@ -25,12 +25,13 @@ const grace = 1500 * time.Millisecond
 // backs the best log in sight, in a term that it cannot have voted in, and the
 // leader that it elects is in doubt: see [Node.Doubt].
 type guard struct {
-	restarted  bool      // and has neither caught up nor given up on that
-	leaderless time.Time // since when it has heard a majority, but no leader
-	doubt      bool      // see [Node.Doubt]
-	caughtUp   bool      // see [Node.CaughtUp]
-	secured    uint64    // see [Node.Secured]
-	goal       goal      // what it must apply to be up to date
+	restarted  bool        // and has neither caught up nor given up on that
+	leaderless time.Time   // since when it has heard a majority, but no leader
+	doubt      bool        // see [Node.Doubt]
+	caughtUp   bool        // see [Node.CaughtUp]
+	secured    uint64      // see [Node.Secured]
+	joining    []core.Peer // those that it has seen added, and not yet seen vote
+	goal       goal        // what it must apply to be up to date
 	suspicion
 }
 

@@ -99,6 +99,7 @@ func (n *Node) restoreImage(s *raftpb.Snapshot) bool {
 		return false
 	}
 	n.store.jump(s.GetMetadata().GetIndex(), s.GetMetadata().GetTerm(), im.members)
+	n.joining = nil // they may have voted since
 	n.rewrite()
 	return n.Sound()
 }

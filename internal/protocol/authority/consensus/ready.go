@@ -63,7 +63,7 @@ func (n *Node) route(m *raftpb.Message) {
 			if e.GetType() == raftpb.EntryConfChange {
 				n.applyMembers(e)
 			} else if len(e.GetData()) > 0 {
-				n.App.Apply(e.GetData())
+				n.apply(e.GetData())
 			}
 			n.store.applied, n.feedAt = e.GetIndex(), n.now
 		}

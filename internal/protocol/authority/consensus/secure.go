@@ -1,6 +1,10 @@
 package consensus
 
-import "slices"
+import (
+	"slices"
+
+	"halden.example/halden/internal/protocol/core"
+)
 
 // Applied returns the index of the last entry that the application was given.
 func (n *Node) Applied() uint64 { return n.store.applied }
@@ -18,12 +22,12 @@ func (n *Node) Secured() uint64 { return min(n.secured, n.store.applied) }
 //
 // It counts twice: among the voters, and among the replicas that there should be. One
 // that has lost its disk is no voter until it has caught up, and the number of copies
-// must not fall just then.
+// must not fall just then. One that was added, and has never had a vote, has taken no copy away.
 func (n *Node) noteSecured() {
 	if n.secured >= n.store.applied {
 		return
 	}
-	wanted := n.App.Replicas()
+	wanted := slices.DeleteFunc(slices.Clone(n.App.Replicas()), func(p core.Peer) bool { return slices.Contains(n.joining, p) })
 	voters, replicas := []uint64(nil), make([]uint64, len(wanted))
 	for _, m := range n.store.members {
 		match := n.progress(m.ID).Match
@@ -37,8 +41,24 @@ func (n *Node) noteSecured() {
 	n.secured = max(n.secured, min(heldByEnough(voters), heldByEnough(replicas), n.store.applied))
 }
 
+// apply gives the application an entry, and notes the replicas that it adds.
+func (n *Node) apply(entry []byte) {
+	before := n.App.Replicas()
+	n.App.Apply(entry)
+	wanted := n.App.Replicas()
+	for _, p := range wanted {
+		if !slices.Contains(before, p) {
+			n.joining = append(n.joining, p)
+		}
+	}
+	n.joining = slices.DeleteFunc(n.joining, func(p core.Peer) bool { return !slices.Contains(wanted, p) || slices.Contains(n.electorate(), p) })
+}
+
 // heldByEnough returns the highest of some indexes that one more than a majority have reached.
 func heldByEnough(held []uint64) uint64 {
+	if len(held) == 0 {
+		return 0
+	}
 	slices.Sort(held)
 	mayLack := max(0, len(held)/2-1) // two fewer than a majority
 	return held[mayLack]

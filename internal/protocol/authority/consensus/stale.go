@@ -15,8 +15,9 @@ const yieldFor = 10 * time.Second
 // suspicion is a restarted replica's state for two things that an old disk cannot tell it:
 // that a leader has been deposed, perhaps by its own vote, and that other replicas have joined.
 type suspicion struct {
-	started time.Time // when it was restarted
-	wary    bool      // it has yet to find a leader that it can believe, and answers none
+	started     time.Time // when it was restarted
+	listenUntil time.Time // a sole voter does not stand before this
+	wary        bool      // it has yet to find a leader that it can believe, and answers none
 
 	// heardTerm is that of the last leader that it has heard, and heardLast is where that
 	// one's log ended at the first heartbeat.
@@ -86,17 +87,18 @@ func (n *Node) outsiders() []core.Peer {
 	return slices.DeleteFunc(n.audience(), func(p core.Peer) bool { return slices.Contains(electorate, p) })
 }
 
-// mayBeLeftOut reports whether the replicas that are out of touch could be a majority of a
-// group that has grown. A sole voter also listens for 1 s, in case one that it has never
-// heard of has joined.
+// mayBeLeftOut reports whether this replica and those in touch would be no majority of a group
+// that has grown. Half is too few: all other disks that have a secured entry could be in the other half.
+// A sole voter also listens for 1 s, in case one that it has never heard of has joined. In a
+// rebuild, the operator has made sure that no other replica runs.
 func (n *Node) mayBeLeftOut() bool {
 	outsiders, all := n.outsiders(), n.audience()
 	silent := slices.DeleteFunc(slices.Clone(all), func(p core.Peer) bool { return n.live(p) != nil })
-	if len(outsiders) == 0 || len(silent) <= (len(all)+1)/2 {
-		return n.Alone() && n.now.Sub(n.started) < liveFor
+	if len(outsiders) == 0 || len(silent) <= len(all)/2 || n.Refound {
+		return n.Alone() && n.now.Before(n.listenUntil)
 	}
 	if n.now.Sub(n.started) > maxTrip {
-		n.complain("most of the replicas that this one knows of do not answer, and may have gone on without it: start them, or if they were removed, take them out of authorities in its configuration")
+		n.complain("half or more of the replicas that this one knows of do not answer, and may have gone on without it: start them, or if they were removed, take them out of authorities in its configuration; if they never ran, start this one with --rebuild")
 	}
 	return true
 }
@@ -111,6 +113,9 @@ func (n *Node) mayBeOutlived() bool {
 	heard := slices.DeleteFunc(slices.Clone(wanted), func(p core.Peer) bool { return n.live(p) == nil })
 	return len(heard) <= len(wanted)/2
 }
+
+// ListenLonger has a sole voter listen for 3 s from its start: a replica has spoken that cannot be believed yet.
+func (n *Node) ListenLonger() { n.listenUntil = n.started.Add(maxTrip) }
 
 // missedMembers reports whether a replica without a vote in this log has shown a better one.
 // The majority of this log may then be none of the group, so this replica does not stand. It

@@ -1,0 +1,127 @@
+package authority_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/knownbug"
+)
+
+// listNewcomer returns a replica that is in the configuration of all that start from now on.
+func (n *network) listNewcomer() *replica {
+	fresh := n.newReplica()
+	n.config.Replicas = append(slices.Clone(n.config.Replicas), fresh.peer)
+	return fresh
+}
+
+// The guide adds a replica first, and starts it afterwards. Once it has had a vote, its disk counts.
+func TestAReplicaIsAddedBeforeItRuns(t *testing.T) {
+	for size := 1; size <= 4; size++ {
+		t.Run(fmt.Sprint("to ", size), func(t *testing.T) {
+			n := newNetwork(t, size)
+			fresh := n.listNewcomer()
+			for _, r := range n.running() {
+				n.must(n.call(r, func(done func(error)) { r.AddReplica(string(fresh.peer[1:]), done) }))
+			}
+			n.start(fresh)
+			if n.recovers(); size != 2 {
+				return
+			}
+			n.wipe(fresh)
+			n.Run(2 * time.Second)
+			r := n.leader()
+			if err := n.call(r, func(done func(error)) { r.RevokeToken("alice", done) }); err != authority.ErrNotSafe {
+				t.Errorf("with two disks of three: %v", err)
+			}
+		})
+	}
+}
+
+// The old disk and those that it hears are a majority of the group that it remembers, and half of the present one.
+func TestADiskFromBeforeTheGroupGrewUndoesNoOrder(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		t.Run(fmt.Sprint("from ", size), func(t *testing.T) {
+			n := newNetwork(t, size)
+			restored, others, fresh := n.leader(), n.followers(), n.listNewcomer()
+			leaked := fsm.Token{Name: "alice", Hash: [32]byte{1}}
+			n.must(n.call(restored, func(done func(error)) { restored.AddToken(leaked, done) }))
+			n.Run(time.Second)
+			old, lagging := restored.disk.Clone(), others[:size/2]
+			n.kill(lagging...)
+			n.start(fresh)
+			n.add(restored, fresh)
+			n.must(n.call(restored, func(done func(error)) { restored.RevokeToken("alice", done) }))
+
+			n.kill(restored)
+			restored.disk = old
+			n.cut(append(others[size/2:], fresh)...)
+			n.start(append(lagging[:size/2:size/2], restored)...)
+			n.Run(20 * time.Second)
+			n.drop = nil
+			n.recovers()
+			if found, _ := n.leader().Bearer(leaked.Hash); found != nil {
+				t.Error("the token is back")
+			}
+		})
+	}
+}
+
+// The addresses were mistyped, so nobody will ever answer there. Only its operator can tell that the disk is not old.
+func TestARebuildEndsTheWaitForReplicasThatNeverRan(t *testing.T) {
+	n := newNetwork(t, 1)
+	r := n.replicas[0]
+	for _, address := range []string{"typo", "another"} {
+		n.must(n.call(r, func(done func(error)) { r.AddReplica(address, done) }))
+	}
+	n.Run(time.Second)
+	n.kill(r)
+	n.config.Rebuild = true
+	n.start(r)
+	n.recovers()
+}
+
+// restoreAloneAndCutOff brings back the disk and the configuration from when the first replica was the only one.
+func (n *network) restoreAloneAndCutOff() *replica {
+	first := n.replicas[0]
+	old := first.disk.Clone()
+	for range 2 {
+		fresh := n.listNewcomer()
+		n.start(fresh)
+		n.add(first, fresh)
+	}
+	n.kill(first)
+	first.disk, n.config.Replicas = old, n.config.Replicas[:1]
+	n.cut(first)
+	n.start(first)
+	n.Run(10 * time.Second)
+	return first
+}
+
+func TestASoleLeaderGivesWayOnceItHearsThatItsGroupHasAnother(t *testing.T) {
+	n := newNetwork(t, 1)
+	first := n.restoreAloneAndCutOff()
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return from == first.peer && !to.IsReplica() || to == first.peer && !from.IsReplica()
+	}
+	n.await(5*time.Second, "it to follow", func() bool { return len(first.Replicas()) == 3 })
+	n.drop = nil
+	n.recovers()
+}
+
+func TestBugAnOldDiskWithAnOldConfigurationLeadsAloneWhileItIsCutOff(t *testing.T) {
+	if knownbug.Open(t, "F8") {
+		return
+	}
+	n := newNetwork(t, 1)
+	if n.restoreAloneAndCutOff().Status().Leading {
+		t.Error("it leads alone")
+	}
+	n.drop = nil
+	n.recovers()
+}
