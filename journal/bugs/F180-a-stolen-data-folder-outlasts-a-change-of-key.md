@@ -4,10 +4,12 @@
 The copy is then started in that replica's place, with only the retired key. The leader counts it as a voter in touch, it makes a majority with one other, and a change
 that is sent to it is published. With an empty folder and the retired key, all of that is refused. L9 says that a stolen transport key serves "until the authority's key is changed".
 
-**Cause.** A replica keeps its transport key for good, and has the new authority key vouch for the same one (`takeIdentity` in `transport/identity.go`). The others keep
-that credential, so the thief never has to show one. A lead: make a new transport key when a signer has not vouched for the saved one.
+**Cause.** A replica kept its transport key for good, and had the new authority key vouch for the same one. The others kept that credential, so the thief never had to show one.
 
-**Tests.** `review/promises/by-hand retired-key-and-disk`, which `review/findings/` plays as `a-stolen-folder-outlasts-the-key`. `retired-key` is its control.
+**Fix.** The new authority key never vouches for a transport key that a folder held before. A saved transport key is used only if the replica has one authority key, and that one has vouched for it.
+While there is a next key, each start makes a new transport key and does not save it, so a copy that is made during the change is of no use after it either (`takeIdentity` in `transport/identity.go`).
 
-**Still open.** Changing the authority's key does not shut out someone who has copied the data folder of a replica that is still in use. Delete `data/transport.key` on each
-replica when you restart it with the new key.
+**Cost.** While `authority.key.next` exists, and at the first start after it, a replica needs its signer before it can talk, and each peer spends a round trip on its new credential. No format changes.
+If an earlier release changed the key, the transport key from before is still in use: [delete it once](../../docs/upgrades.md#the-authority).
+
+**Tests.** `TestNoCopyOfAFolderOutlastsTheAuthoritysKey` fails without the fix in each of its three orders of restarts. The first case, `a-stolen-folder-outlasts-the-key` in `review/findings/`, now passes.

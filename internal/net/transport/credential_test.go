@@ -146,3 +146,44 @@ func TestReplicasBelieveNoRetiredAuthority(t *testing.T) {
 	w.Admit(next, old)
 	w.insist(t, thief, datagram(6)) // an authority that has yet to hear of its own handover
 }
+
+func TestNoCopyOfAFolderOutlastsTheAuthoritysKey(t *testing.T) {
+	t.Parallel()
+	old, key := network.Roster, testnet.Generation(2, 1, 1).Authority
+	next := testnet.Must(cosign.ParseRoster(cosign.FormatRoster(old.Origin, 2, key.Verifier(), old.Threshold, old.Listings())))
+	retired, present := network.Authority.PrivateKey(), key.PrivateKey()
+	for name, starts := range map[string][][]crypto.Signer{
+		"as the guide says":      {{retired}, {retired, present}, {retired, present}, {present}},
+		"away during the change": {{retired}, {present}},
+		"begun during it":        {{retired, present}, {present}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			address, dir, door := freeAddress(), t.TempDir(), replicaWith(t, present)
+			door.Admit(next, old)
+			var copies [][]byte // of the key's file, each from before the last start
+			for i, signers := range starts {
+				if data, _ := os.ReadFile(filepath.Join(dir, keyFile)); len(data) > 0 {
+					copies = append(copies, data)
+				}
+				r := startIn(t, dir, Config{Self: core.Replica(address), Listen: address, Authority: signers})
+				eventually(t, "it has a credential", func() bool { return !slices.Contains(r.credential.Load().endorsements, endorsement{}) })
+				if len(signers) == 1 {
+					awaitFile(t, dir, keyFile)
+				}
+				if believed := door.keyring.offer(*r.credential.Load(), time.Now()); believed != (i > 0 || len(signers) > 1) {
+					t.Fatalf("start %d: believed is %v", i, believed)
+				}
+				for _, stolen := range copies {
+					var c credential
+					if wire.Unmarshal(stolen[ed25519.SeedSize:], &c) == nil && door.keyring.offer(c, time.Now()) {
+						t.Errorf("start %d: a copy has the new key's word", i)
+					}
+					if door.keyring.heldFor(r.id).key == c.key {
+						t.Errorf("start %d: the new key vouches for a transport key that was copied", i)
+					}
+				}
+				r.Close()
+			}
+		})
+	}
+}

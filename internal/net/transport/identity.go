@@ -48,36 +48,59 @@ func (m *credentials) Code(c *wire.Codec) {
 	wire.List(c, (*[]credential)(m), maxCredentials, func(each *credential) { each.Code(c) })
 }
 
-// takeIdentity returns a replica's transport key, which is new unless its folder has
-// one, and keeps a credential for it until the transport is closed.
+// takeIdentity returns a replica's transport key, and keeps a credential for it until the
+// transport is closed.
+//
+// No copy of the folder may outlast a change of the authority's key. So a saved transport key
+// is used only with the one signer that has vouched for it. While there is a next signer, each
+// start makes a new transport key, and does not save it.
 func (t *Transport) takeIdentity(signers []crypto.Signer) ed25519.PrivateKey {
-	var saved credential
-	seed, data := make([]byte, ed25519.SeedSize), t.readFile(keyFile)
-	if n := copy(seed, data); wire.Unmarshal(data[n:], &saved) != nil || saved.peer() != t.self {
+	changing := len(signers) != 1
+	seed, saved := make([]byte, ed25519.SeedSize), endorsement{}
+	if !changing {
+		saved = t.readIdentity(seed, signers[0])
+	}
+	endorsements := []endorsement{saved}
+	if saved == (endorsement{}) {
 		rand.Read(seed)
+		endorsements = make([]endorsement, len(signers))
 	}
-	key := ed25519.NewKeyFromSeed(seed)
-	own := &credential{name: string(t.self), key: [ed25519.PublicKeySize]byte(key.Public().(ed25519.PublicKey))}
-	saved.name, saved.key = own.name, own.key // what was signed for another no longer verifies
-	for _, signer := range signers {
-		own.endorsements = append(own.endorsements, saved.endorsedBy(signer.Public().(ed25519.PublicKey)))
+	t.credential.Store(&credential{string(t.self), publicOf(seed), endorsements})
+	save := func() {
+		if !changing {
+			t.writeFile(keyFile, func() []byte { return slices.Concat(seed, wire.Marshal(t.credential.Load())) })
+		}
 	}
-	t.credential.Store(own)
 	for i, signer := range signers {
-		go t.keepEndorsed(i, signer, seed) // each on its own, for one may hang
+		go t.keepEndorsed(i, signer, save) // each on its own, for one may hang
 	}
-	return key
+	return ed25519.NewKeyFromSeed(seed)
+}
+
+// readIdentity fills in the saved seed, and returns the signer's endorsement of it, if there is one.
+func (t *Transport) readIdentity(seed []byte, signer crypto.Signer) endorsement {
+	var saved credential
+	data := t.readFile(keyFile)
+	if n := copy(seed, data); wire.Unmarshal(data[n:], &saved) != nil {
+		return endorsement{}
+	}
+	saved.name, saved.key = string(t.self), publicOf(seed) // what was signed for another no longer verifies
+	return saved.endorsedBy(signer.Public().(ed25519.PublicKey))
+}
+
+func publicOf(seed []byte) [ed25519.PublicKeySize]byte {
+	return [ed25519.PublicKeySize]byte(ed25519.NewKeyFromSeed(seed).Public().(ed25519.PublicKey))
 }
 
 // keepEndorsed looks every second, for the date may be set at any time, and no timer notices that.
-func (t *Transport) keepEndorsed(i int, signer crypto.Signer, seed []byte) {
+func (t *Transport) keepEndorsed(i int, signer crypto.Signer, save func()) {
 	for {
 		now := time.Now()
 		if left := t.credential.Load().endorsements[i].left(now); left < credentialLasts-renewAfter || left > credentialLasts {
 			if err := t.endorse(i, signer, now); err != nil {
 				t.warn("the authority's key cannot vouch for this replica's transport key", "error", err, "time_left", max(left, 0).Round(time.Hour))
 			} else {
-				t.writeFile(keyFile, func() []byte { return slices.Concat(seed, wire.Marshal(t.credential.Load())) })
+				save()
 			}
 		}
 		select {
