@@ -2,8 +2,12 @@
 
 **How it showed.** `by-hand evidence` at 23c2025. All ten witnesses served evidence, and `halden verify` took it. They were killed half a second later, and the one that was started again had none (B30). The same check had held at 28af9af, which has the same code.
 
-**Cause.** New evidence is served from memory, and written only at the next turn of gossip (`witness/evidencestore.go`, `gossip.go`). A lead: save it when it is found, which happens at most a few times in a log's life.
+**Cause.** A witness served new evidence from memory, and wrote it only at the next turn of gossip. A replica wrote it at once, but served it during the write.
 
-**Tests.** `review/promises/by-hand fresh-evidence` kills a witness as soon as it serves evidence. `review/findings/` has it as `evidence-is-served-before-it-is-saved`.
+**Fix.** Both write and sync evidence before they serve it, and a witness also before it passes it on or drops older evidence for it. If the disk refuses, the evidence is served all the same,
+since then only others can keep it, and the write is tried again with the chores.
 
-**Still open.** Evidence against the authority is lost if every witness that has it crashes within a moment of finding it. Keep a copy of what `/evidence` gives.
+**Cost.** A witness waits for its disk when it finds evidence, and no longer between rounds. That happens only once the authority has cheated.
+
+**Tests.** `TestEvidenceIsSavedBeforeItIsServed` (a witness) and `TestEvidenceIsCheckedAndKept` (a replica) fail without the fix. `TestEvidenceThatTheDiskRefusesIsServedAndSavedLater` holds the exception.
+The first case, `evidence-is-served-before-it-is-saved` in `review/findings/`, now passes.

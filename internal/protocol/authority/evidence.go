@@ -73,17 +73,20 @@ func (r *Replica) onEvidence(from core.Peer, text []byte) {
 	}
 	r.env.Log.Error("a witness has proof that the authority's key has cheated", "evidence", e.String(), "from", from)
 	kept := append(slices.Clone(r.Evidence()), e)
+	r.writeEvidence(kept) // before anyone can see it
 	r.evidence.kept.Store(&kept)
-	r.evidence.unsaved = true
-	r.saveEvidence()
 }
 
+// saveEvidence tries again if the disk has refused.
 func (r *Replica) saveEvidence() {
-	if !r.evidence.unsaved {
-		return
+	if r.evidence.unsaved {
+		r.writeEvidence(r.Evidence())
 	}
+}
+
+func (r *Replica) writeEvidence(all []*cosign.Evidence) {
 	var text []byte
-	for _, e := range r.Evidence() {
+	for _, e := range all {
 		text = append(text, e.Bytes()...)
 	}
 	r.evidence.unsaved = disk.WriteFile(r.config.FS, evidenceFile, disk.Seal(evidenceFormat, text)) != nil

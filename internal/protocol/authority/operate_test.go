@@ -11,6 +11,7 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -132,7 +133,14 @@ func TestEvidenceIsCheckedAndKept(t *testing.T) {
 	if r.Receive("w0", twoStamps(testnet.Generation(2, 1, 1).Authority)); len(r.Evidence()) != 0 {
 		t.Fatal("kept evidence that another key signed")
 	}
+	r.disk.OnWrite(func(op disk.Op) disk.Fault {
+		if len(r.Evidence()) > 0 {
+			t.Errorf("it is served before the %s of its file", op.Kind)
+		}
+		return disk.Works
+	})
 	r.Receive("w1", twoStamps(n.keys.Authority))
+	r.disk.OnWrite(nil)
 	n.kill(r)
 	if n.start(r); len(r.Evidence()) != 1 {
 		t.Fatal("the evidence is gone")

@@ -87,7 +87,7 @@ func (w *Witness) keepEvidence(e *cosign.Evidence) bool {
 		return errors.Is(err, cosign.ErrOtherRoster) // then it may hold for a peer that has that roster
 	}
 	text := e.Bytes()
-	if !w.evidence.add(e, text) {
+	if !w.evidence.add(&storedEvidence{Evidence: e, text: text}) {
 		return true
 	}
 	w.env.Log.Error("the authority has cheated: fetch /evidence and check it with halden verify", "kind", e.Kind.String(), "number", e.Number, "evidence", e.String())

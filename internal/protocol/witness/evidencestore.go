@@ -55,11 +55,8 @@ func openEvidenceStore(fsys disk.FS, files []string, log *slog.Logger) *evidence
 		if e, text, err := readEvidence(fsys, file); err != nil {
 			log.Warn("skipping a file of evidence", "file", file, "because", err)
 		} else if s.wants(e.Kind, e.Number) {
-			s.add(e, text)
+			s.add(&storedEvidence{Evidence: e, text: text, saved: true})
 		}
-	}
-	for _, x := range s.kept {
-		x.saved = true
 	}
 	return s
 }
@@ -91,16 +88,17 @@ func (s *evidenceStore) wants(kind cosign.EvidenceKind, number uint64) bool {
 }
 
 // add keeps evidence that the store wants, unless it would be a second large one.
-func (s *evidenceStore) add(e *cosign.Evidence, text []byte) bool {
-	x := &storedEvidence{Evidence: e, text: text}
+// It is written before anyone can see it, and before it displaces any other.
+func (s *evidenceStore) add(x *storedEvidence) bool {
 	if x.large() && slices.ContainsFunc(s.kept, (*storedEvidence).large) {
 		return false
 	}
 	s.kept = append(s.kept, x)
+	s.save()
 	slices.SortFunc(s.kept, func(x, y *storedEvidence) int {
 		return cmp.Or(cmp.Compare(x.Number, y.Number), cmp.Compare(x.Kind, y.Kind))
 	})
-	if same := s.ofKind(e.Kind); len(same) > maxOfKind {
+	if same := s.ofKind(x.Kind); len(same) > maxOfKind {
 		s.fsys.Remove(same[1].file()) // if this fails, the next start drops it again
 		s.kept = slices.DeleteFunc(s.kept, func(x *storedEvidence) bool { return x == same[1] })
 	}
@@ -118,8 +116,8 @@ func (s *evidenceStore) add(e *cosign.Evidence, text []byte) bool {
 	return true
 }
 
-// save writes what is new. It is left for a quiet moment, and tried again if it
-// fails: peers hold the same evidence, so little is at stake meanwhile.
+// save writes what is new. If the disk refuses, the chores try again. The evidence is
+// served and passed on meanwhile, for then only others can keep it.
 func (s *evidenceStore) save() {
 	for _, x := range s.kept {
 		if !x.saved {

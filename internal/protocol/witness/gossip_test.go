@@ -3,6 +3,7 @@ package witness
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,6 +63,43 @@ func TestEvidenceIsBoundedAndOutlastsDisks(t *testing.T) {
 	if len(w.Evidence()) != len(kept) {
 		t.Errorf("a minute after losing its disk: %v", w.Evidence())
 	}
+}
+
+func TestEvidenceIsSavedBeforeItIsServed(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w := n.nodes[0]
+	n.isolate(w)
+	w.disk.OnWrite(func(op disk.Op) disk.Fault {
+		if len(w.Evidence()) > 0 && strings.HasPrefix(op.Name, evidencePrefix) {
+			t.Errorf("it is served before the %s of its file", op.Kind)
+		}
+		return disk.Works
+	})
+	w.Receive(n.nodes[1].name, twoStamps(n))
+	n.wantEvidence(cosign.TwoStamps, w)
+	w.disk.OnWrite(nil)
+	w.disk.Crash(n.Rand)
+	n.restart(w, w.disk)
+	n.wantEvidence(cosign.TwoStamps, w)
+}
+
+func TestEvidenceThatTheDiskRefusesIsServedAndSavedLater(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w := n.nodes[0]
+	n.isolate(w)
+	w.disk.OnWrite(func(disk.Op) disk.Fault { return disk.Lost })
+	w.Receive(n.nodes[1].name, twoStamps(n))
+	n.wantEvidence(cosign.TwoStamps, w)
+	w.disk.OnWrite(nil)
+	n.Run(3 * time.Second)
+	w.disk.Crash(n.Rand)
+	n.restart(w, w.disk)
+	n.wantEvidence(cosign.TwoStamps, w)
+}
+
+func twoStamps(n *network) *wire.Evidence {
+	a, b := n.proposal(after(n.genesis, "a"), 0), n.proposal(after(n.genesis, "b"), 0)
+	return &wire.Evidence{Text: cosign.NewTwoStamps(&a.Stamp, &b.Stamp).Bytes()}
 }
 
 func TestGossipTellsALaggardThatItIsBehind(t *testing.T) {
