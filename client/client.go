@@ -166,8 +166,8 @@ func (c *Client) Head(ctx context.Context) (*Entry, error) {
 }
 
 // Newest is [Client.Head] for a caller that needs the log's last statement even if the log has
-// stopped. A head of any age will do, but an old one only when every other server has
-// answered or failed, however long they take to lead the client through the handovers. Servers
+// stopped. A head of any age will do, but only when every server has answered or failed, however
+// long they take to lead the client through the handovers: even a young head may have missed one. Servers
 // that lag look like a log that has stopped, so only [Client.CheckFresh] shows it to be the last.
 func (c *Client) Newest(ctx context.Context) (*Entry, error) {
 	p := c.quick()
@@ -180,11 +180,7 @@ func (c *Client) Newest(ctx context.Context) (*Entry, error) {
 		if err != nil {
 			return nil, err
 		}
-		// After a handover there is more to come, and maybe another.
-		if head.Statement.Handover != nil || s.CheckFresh(head) != nil {
-			return head, laggingResult(head.Number)
-		}
-		return head, s.checkLag(head.Number, head.AsOf)
+		return head, laggingResult(head.Number)
 	})
 }
 
