@@ -3,6 +3,8 @@
 One entry for each decision: what the problem was, what was tried, what it measured, and where we guessed wrong. Entries are not rewritten when
 the code moves on, so older ones use [older words](#older-words). Those marked † were overtaken, wholly or in part, and say so at the top.
 
+[The bugs](bugs/README.md) have a file each, and [the check of the promises](the-check-of-the-promises.md) has every run and its verdict.
+
 ## Ten to read first
 
 1. [The seventh results](the-seventh-results.md): where the system stands, and which aims it misses.

@@ -1,0 +1,156 @@
+# The bugs
+
+One file for each: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Those that are open, wholly or in part, are also among the README's
+[known issues](../../README.md#known-issues), and have a test that is expected to fail.
+
+| | what went wrong | |
+| --- | --- | --- |
+| [F1](F1-a-large-change-on-no-disk.md) | a large change was acknowledged while on no disk | fixed |
+| [F2](F2-two-whole-zones-mix.md) | two whole zones could mix | fixed |
+| [F3](F3-a-late-copy-is-published.md) | a late copy published a change twice, or one that had been refused | fixed |
+| [F4](F4-a-repeat-is-published-twice.md) | a change that was sent again was published twice | fixed |
+| [F5](F5-a-lagging-replica-confirms-orders.md) | a lagging replica confirmed orders that were never carried out | fixed |
+| [F6](F6-an-old-disk-undoes-an-order.md) | one old disk undid a confirmed revocation | fixed |
+| [F7](F7-a-removed-replica-was-heard.md) | a removed replica could erase the others' logs, or change the zone | **open** |
+| [F8](F8-an-old-disk-led-alone.md) | a disk from when a replica was alone made it a second leader | **open** |
+| [F9](F9-replacing-disks-loses-large-changes.md) | replacing disks one at a time lost waiting large changes | fixed |
+| [F10](F10-abandoned-while-two-disks-have-it.md) | a change was abandoned while two disks held it | fixed |
+| [F11](F11-a-large-change-on-a-bare-majority.md) | a large change was acknowledged with its bytes on a bare majority | fixed |
+| [F12](F12-a-change-taken-in-doubt.md) | a leader in doubt took a change, and then dropped it | fixed |
+| [F13](F13-old-disks-lose-a-confirmed-change.md) | old disks, or a rebuild, lost acknowledged changes | fixed |
+| [F14](F14-an-old-backlog-is-published-again.md) | an old disk published its backlog again | fixed |
+| [F15](F15-a-sync-after-a-failed-one.md) | a sync after a failed one confirmed history that was gone | fixed |
+| [F16](F16-one-failed-read-gives-up-history.md) | one failed read at the start made a node give up its history | fixed |
+| [F17](F17-pruning-drops-a-handover.md) | a shortage of files made pruning drop a handover for good | fixed |
+| [F18](F18-an-honest-authority-stamped-two-statements.md) | an honest authority stamped two statements at one number | **open** |
+| [F19](F19-an-old-disk-followed-a-deposed-leader.md) | an old disk caught up with a deposed leader | fixed |
+| [F20](F20-a-cut-off-replica-answers-as-if-current.md) | a woken or cut-off replica answered as if it were current | fixed |
+| [F21](F21-nothing-was-changed-and-it-was.md) | `submit` said "nothing was changed" of a change that was published | fixed |
+| [F22](F22-a-change-overtakes-its-key.md) | a small change overtook the batch that brought its key | fixed |
+| [F23](F23-setup-on-a-full-disk.md) | `setup` replaced good files by empty ones, and reported success with nothing synced | fixed |
+| [F24](F24-only-liars-held-a-certificate.md) | three liars could be all of a served certificate's holders | fixed |
+| [F25](F25-a-signer-does-not-serve-what-it-signed.md) | a signer did not serve what it had signed | fixed |
+| [F26](F26-full-certificates-were-lost.md) | full certificates were lost in a crash, or never made | fixed |
+| [F27](F27-a-jump-keeps-no-handover.md) | a node with limits that joined after a handover never held it | **open** |
+| [F28](F28-a-jump-drops-what-was-signed.md) | after a power cut and a jump, a witness dropped its only copy of what it had signed | fixed |
+| [F29](F29-pruning-above-the-floor.md) | after a kill in mid-jump, pruning deleted a certificate above the floor | fixed |
+| [F30](F30-a-hijack-unseen-by-the-monitor.md) | the authority could hijack a name unseen by the monitor | fixed |
+| [F31](F31-the-past-passes-as-fresh.md) | under a policy, the past passed as fresh | fixed |
+| [F32](F32-clocks-end-a-sit-out-early.md) | clocks within 5 s of the true time could end a sit-out early | fixed |
+| [F33](F33-false-roots-pass-for-votes.md) | stamps with false roots passed for votes | fixed |
+| [F34](F34-a-sample-of-the-retired-roster.md) | a sample of the retired roster counted for the new one | fixed |
+| [F35](F35-a-second-export.md) | a second export brought back an old record | fixed |
+| [F36](F36-an-old-disk-signs-twice.md) | a witness whose disk was silently restored signs twice | **open** |
+| [F37](F37-a-retired-roster-makes-an-old-head-fresh.md) | a retired roster made an old head fresh | fixed |
+| [F38](F38-a-resolver-on-an-old-disk.md) | a resolver on an old folder handed out an old zone, or one that nobody cosigned | fixed |
+| [F39](F39-ready-without-a-dns-server.md) | the resolver's /readyz was green while the DNS server was dead, or had no zone | fixed |
+| [F40](F40-a-restart-served-the-hidden-change.md) | a restarted resolver served the hidden change that had stopped it | fixed |
+| [F41](F41-the-monitor-uses-changes-up.md) | the monitor used changes up without reporting them | fixed |
+| [F42](F42-a-second-process-turns-the-mark-back.md) | two processes with one state folder turned the mark back | fixed |
+| [F43](F43-records-altered-in-silence.md) | records were altered in silence | fixed |
+| [F44](F44-the-primarys-serials.md) | after a serial was used twice, the published zone was not the primary's | **open** |
+| [F45](F45-large-evidence-cannot-be-read.md) | a change hidden in a large batch left evidence that nothing could read | fixed |
+| [F46](F46-no-evidence-around-a-change-of-key.md) | around a change of the authority's key, a fork left no evidence, and valid evidence was thrown away | fixed |
+| [F47](F47-the-authority-keeps-two-views-apart.md) | by keeping back addresses, the authority keeps two views apart | **open** |
+| [F48](F48-a-stale-server-chooses-the-roster.md) | one stale server made a retired roster pass for the one in office | fixed |
+| [F49](F49-status-said-all-is-well.md) | halden status said "All is well." of a replica that served nothing | fixed |
+| [F50](F50-half-a-snapshot-passed-for-whole.md) | a stopping node ended half a snapshot as a complete answer | fixed |
+| [F51](F51-a-late-pong-reopened-an-old-life.md) | one late pong let a recording be played again between replicas | fixed |
+| [F52](F52-keys-that-cancel.md) | two liars with keys that cancel got honest relays marked as liars | fixed |
+| [F53](F53-pinning-the-next-roster-costs-the-mark.md) | pinning the next roster stopped a client until its mark was deleted | fixed |
+| [F54](F54-false-receipts-stopped-the-log.md) | one witness stopped the log with false receipts | fixed |
+| [F55](F55-one-greedy-witness-stopped-every-batch.md) | one witness, within its budget, kept every batch from being published | fixed |
+| [F56](F56-one-liar-stopped-the-inquiry.md) | one liar stopped a new leader's inquiry for good | fixed |
+| [F57](F57-a-statement-was-forgotten-before-its-certificate-was-safe.md) | a liar's certificate, and then a power cut, stopped the log | **open** |
+| [F58](F58-a-paused-signer-never-caught-up.md) | after one pause of a slow ssh-agent, the log did not resume | fixed |
+| [F59](F59-a-rebuild-never-ends.md) | a rebuild never ended if nodes had limits on their disks | fixed |
+| [F60](F60-a-fork-just-after-catching-up.md) | a fork just after catching up made a witness panic | fixed |
+| [F61](F61-no-bound-on-a-witnesss-memory.md) | a witness's memory had no bound in bytes | fixed |
+| [F62](F62-a-valid-statement-keeps-the-ledger-shut.md) | a valid statement left a folder that would not open | fixed |
+| [F63](F63-a-limited-token-took-gigabytes.md) | a token for one name took gigabytes of a replica's memory, and any number of connections | fixed |
+| [F64](F64-one-server-fills-the-clients-memory.md) | any server could take 1 GiB of a client's memory with an answer of 1.2 MB | **open** |
+| [F65](F65-a-handover-to-a-key-that-does-not-sign.md) | a lone replica handed the log to a key that does not sign | fixed |
+| [F66](F66-liars-that-take-turns.md) | liars that took turns kept a witness from catching up | fixed |
+| [F67](F67-three-liars-held-a-jump.md) | three quick liars stretched a jump from 0.1 s to 7 minutes | fixed |
+| [F68](F68-a-follower-never-catches-up.md) | with honest servers, a follower on a thin link never caught up | fixed |
+| [F69](F69-a-cache-holds-a-follower-back.md) | one slow cache held a follower with a policy ever further back | fixed |
+| [F70](F70-an-old-disk-took-an-hour-to-catch-up.md) | a disk from before the leader joined took 59 minutes to catch up | fixed |
+| [F71](F71-the-guides-rebuild-fails.md) | the guide's rebuild failed as written, and an export lacked files | fixed |
+| [F72](F72-liars-shut-out-large-messages.md) | a few liars shut out every witness's large messages | fixed |
+| [F73](F73-a-ledger-that-never-writes-again.md) | a ledger whose saves had failed for days never wrote again | fixed |
+| [F74](F74-unreachable-after-the-clock-is-set.md) | a replica stayed unreachable for an hour after its clock was set right | fixed |
+| [F75](F75-readers-that-read-nothing.md) | strangers who read nothing shut others out of large answers | **open** |
+| [F76](F76-the-proposed-roster-was-not-paced.md) | strangers could take the protocol's thread at /handover/roster | fixed |
+| [F77](F77-systemd-gives-up-on-the-resolver.md) | systemd would give up on the resolver | fixed |
+| [F78](F78-sit-outs-stop-the-log.md) | too many sit-outs stop the log until operators act | **open** |
+| [F79](F79-liars-deposed-a-leader.md) | liars deposed a healthy leader with a false time | fixed |
+| [F80](F80-detours-took-the-leaders-link.md) | liars' detours took most of a replica's link | fixed |
+| [F81](F81-chunks-were-undercharged.md) | the pacer undercharged chunks, so one witness overfilled the link | fixed |
+| [F82](F82-a-fail-over-at-the-edge.md) | a fail-over on the worst paths makes a tick late | **open** |
+| [F83](F83-witnesses-that-return-on-slow-paths.md) | witnesses that return on the worst paths are too slow to sign | **open** |
+| [F84](F84-late-ticks-with-2000-processes-on-one-machine.md) | with 2,000 processes on one machine, load makes ticks late | **open** |
+| [F85](F85-batches-were-fetched-one-after-another.md) | missed batches were fetched one after another | **open** |
+| [F86](F86-tiny-chunks-held-up-every-fetch.md) | with 500 liars asking, 2,000 bytes from a witness took 9 s | fixed |
+| [F87](F87-the-first-busy-statements-at-the-edge.md) | the first busy statements on the worst paths were late | fixed |
+| [F88](F88-liars-who-choose-their-seats.md) | liars who choose their seats make ticks late | **open** |
+| [F89](F89-replicas-at-the-edge.md) | replicas that are far apart make ticks late | **open** |
+| [F90](F90-witnesses-that-return-to-a-large-zone.md) | witnesses that return to a large, busy zone are too slow to sign | **open** |
+| [F91](F91-many-restarts-on-few-cores.md) | many witnesses that restart on few cores make ticks late | **open** |
+| [F92](F92-liars-fill-a-thin-link.md) | liars can fill a leader's thin link | **open** |
+| [F93](F93-a-free-port-was-in-use.md) | a port that a test had found free was in use | fixed |
+| [F94](F94-a-fuzzer-failed-at-its-deadline.md) | a fuzzer failed at its own deadline | fixed |
+| [F95](F95-two-networks-took-each-others-ports.md) | two `halden dev` at once took each other's ports | fixed |
+| [F96](F96-a-stranger-was-stopped-before-it-logged.md) | a test stopped a node before that had logged | fixed |
+| [F97](F97-a-test-assumed-that-a-replica-was-current.md) | a test took it for granted that a replica was current | fixed |
+| [F98](F98-state-leaked-between-tests.md) | one test's clock leaked into the next | fixed |
+| [F99](F99-ci-could-pass-without-checking.md) | CI could pass without having checked | fixed |
+| [F100](F100-the-lab-reported-false-losses-after-a-handover.md) | the lab reported false losses after a handover | fixed |
+| [F101](F101-a-test-missed-its-premise.md) | a test's premise held only for some seeds | fixed |
+| [F120](F120-a-full-disk-cannot-be-pruned.md) | a disk that was quite full could not be pruned | **open** |
+| [F121](F121-a-damaged-state-gives-up-history.md) | a damaged state made a node with limits give up its history | fixed |
+| [F122](F122-replacing-replicas-loses-history.md) | replacing replicas as the guide says lost old statements | fixed |
+| [F123](F123-a-restored-witness-starts-at-boot.md) | a restored machine started its witness before the restore could be declared | fixed |
+| [F124](F124-new-keys-were-not-backed-up.md) | the guide had a witness's old backups destroyed, and never said to back up its new keys | fixed |
+| [F125](F125-away-longer-than-anybody-keeps.md) | a node that was away longer than anybody keeps never catches up | **open** |
+| [F130](F130-restored-disks-stop-the-log.md) | many restored disks at once stop the log | **open** |
+| [F140](F140-a-stored-handover-gets-around-a-policy.md) | a client without a policy could lead one with a policy through a handover | **open** |
+| [F160](F160-every-candidate-held-a-batch.md) | each of a witness's 64 candidates could hold a batch | fixed |
+| [F161](F161-asking-what-is-pending-filled-a-link.md) | liars filled a witness's link by asking what was pending | fixed |
+| [F162](F162-pongs-and-receipts-were-free.md) | pongs, receipts and repeats filled a replica's link | fixed |
+| [F171](F171-a-leader-that-loses-what-comes-in.md) | a leader that loses only incoming packets keeps the lead | **open** |
+| [F172](F172-a-server-that-trickles-a-batch.md) | a server that trickles a batch holds a follower up | **open** |
+| [F173](F173-changes-wait-too-long-at-the-edge.md) | on the worst paths, changes that were taken can wait for over 16 statements | **open** |
+| [F180](F180-a-stolen-data-folder-outlasts-a-change-of-key.md) | whoever has copied a replica's data folder can still speak as that replica after the authority's key is changed | fixed |
+| [F181](F181-a-sudden-flood-passes-the-backlogs-limit.md) | changes that come all at once pass the limit on the backlog, and then shut everybody out | fixed |
+| [F182](F182-one-wrong-time-drops-the-full-certificates.md) | one certificate with a time far ahead makes every replica drop its hour of full certificates | fixed |
+| [F183](F183-full-certificates-go-with-the-replicas-disks.md) | full certificates that were served are lost with the replicas' disks | **open** |
+| [F184](F184-in-an-outage-a-replica-denies-the-newest-full-certificates.md) | while the log waits, a replica that lacks the newest full certificates never gets them, and says 404 | fixed |
+| [F185](F185-evidence-is-served-before-it-is-saved.md) | evidence that a witness has served is gone if it crashes within a moment | fixed |
+| [F186](F186-a-stale-replica-still-says-404.md) | a replica that knows that it is not current still says 404 of published statements | fixed |
+| [F187](F187-a-replica-counts-as-current-while-it-lags.md) | a replica that hears a majority counts as current, though it lacks a published statement | fixed |
+| [F188](F188-a-retired-roster-for-ten-seconds.md) | for 10 s after a handover, one server that is cut off still makes the retired roster pass for the one in office | fixed |
+| [F189](F189-no-change-is-taken-after-a-rebuild.md) | after a rebuild from a surviving replica the log moves, but no change is taken | fixed |
+| [F190](F190-a-refusal-is-lost-with-old-disks.md) | a refused change was published after old disks had lost its refusal | fixed |
+| [F191](F191-one-replica-refuses-what-another-publishes.md) | one replica refused a request that another published | fixed |
+| [F192](F192-a-difference-outlives-a-dropped-change.md) | a whole zone's difference was published without a change that had led to its zone | fixed |
+| [F193](F193-confirmed-by-another-change.md) | a lost change was confirmed by another that had got its key | fixed |
+| [F194](F194-an-order-was-refused-and-carried-out.md) | an order was reported as refused, and was carried out | fixed |
+| [F195](F195-a-rebuild-waited-for-a-voter-that-had-left.md) | a second rebuild never began | fixed |
+| [F196](F196-a-removal-left-no-majority.md) | a removal left no majority, and the log stopped | fixed |
+| [F197](F197-a-later-term-was-lower.md) | one old disk undid a confirmed order, through a term that nobody remembered | fixed |
+| [F199](F199-a-removed-replica-and-an-old-disk.md) | a removed replica that runs on and one old disk undo confirmed orders | **open** |
+| [F200](F200-held-back-answers-filled-the-link.md) | liars held long answers back, and let them go together | fixed |
+| [F201](F201-strangers-drew-credentials-unpaced.md) | a stranger drew a third of a replica's link in credentials | fixed |
+| [F202](F202-a-busy-detour-passed-no-whole-answer.md) | a busy detour passed no answer whole | **open** |
+| [F203](F203-the-lab-overlooked-a-batch-kept-out.md) | the lab overlooked a batch that was kept out | fixed |
+| [F210](F210-an-earlier-export-revives-its-folder.md) | an earlier export revived its folder | fixed |
+| [F211](F211-answers-about-addresses-are-not-charged.md) | a witness's answers about addresses were not charged | fixed |
+| [F212](F212-the-models-check-fails-now-and-then.md) | the model's check failed now and then | fixed |
+| [F230](F230-making-room-deletes-the-roster.md) | making room on a full disk left a ledger that opened with nothing | fixed |
+| [F231](F231-a-failed-read-shortens-a-kept-hash.md) | one failed read made a handover unprovable for good | fixed |
+| [F232](F232-a-jump-loses-handovers-when-segments-end.md) | a jump lost its handovers if the head moved meanwhile | fixed |
+| [F233](F233-a-stolen-replica-cannot-be-removed.md) | a stolen replica could keep itself from being removed | fixed |
+| [F240](F240-an-old-disk-split-a-group-of-two-or-four.md) | an old disk split a group that had grown to two, or to four | fixed |
+| [F241](F241-a-credential-was-enough-to-be-heard.md) | a credential was enough for a stranger to lead a replica, or erase its log | fixed |
+| [F242](F242-a-third-replica-could-not-be-added-first.md) | adding a third replica failed unless it ran already | fixed |
+| [F243](F243-a-wait-for-replicas-that-never-ran.md) | a restarted replica waited for ever for newcomers that had never run | fixed |
