@@ -10,6 +10,6 @@
 
 **Tests.** `TestBugADiskFromWhenAReplicaWasAloneDoesNotLeadAlone` failed before and passes now, and so does `old-disk-leads-alone.sh` with real processes. `TestADiskFromBeforeTheGroupGrewWaitsForTheGroup` adds a cut, restarts of the rest, and an old configuration.
 
-**Attack.** A second reader found that it still split a group that had grown to two or four (F240), that a stranger could make a sole voter drop its log (F241), and a wait without end (F243). No test reached the dropping of the log; `TestASoleLeaderGivesWayOnceItHearsThatItsGroupHasAnother` does. With an old disk, an old configuration and no word from the others, a replica sees just what a sole one sees, and has to lead: `TestBugAnOldDiskWithAnOldConfigurationLeadsAloneWhileItIsCutOff` is marked.
+**Attack.** A second reader found that it still split a group that had grown to two or four (F240), that a stranger could make a sole voter drop its log (F241), a wait without end (F243), and that it never heard replicas that had been removed and added back (F244). No test reached the dropping of the log; `TestASoleLeaderGivesWayOnceItHearsThatItsGroupHasAnother` does. With an old disk, an old configuration and no word from the others, a replica sees just what a sole one sees, and has to lead: `TestBugAnOldDiskWithAnOldConfigurationLeadsAloneWhileItIsCutOff` is marked.
 
 **Still open.** If a replica's data folder and its configuration are both restored from when it was the only one, and it cannot hear the others, it leads alone until it hears that they have a leader (never, if there is just one other), and witnesses may get evidence against the authority. Empty the data folder instead of restoring it, and keep `authorities` up to date.

@@ -25,7 +25,7 @@
 //	serving.go   a replica answers clients only while it can show that it is current
 //	version.go   the version of the protocol in use follows what the nodes run
 //	handover.go  the roster changes, and in replicas.go the replicas do
-//	strangers.go which other replicas are heard: never one that was removed
+//	strangers.go which other replicas are heard: no longer one that was removed
 //	challenge.go one that no list names must show that it has the authority's key
 //
 // Package consensus keeps the replicated log, and package fsm says what its

@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/knownbug"
 )
 
@@ -124,4 +125,62 @@ func TestBugAnOldDiskWithAnOldConfigurationLeadsAloneWhileItIsCutOff(t *testing.
 	}
 	n.drop = nil
 	n.recovers()
+}
+
+// The old disk has the others as removed, and they have been added back since.
+func TestASoleOldDiskHearsThoseThatWereAddedBack(t *testing.T) {
+	for _, cutFor := range []time.Duration{0, 10 * time.Second} {
+		t.Run(fmt.Sprint("cut off for ", cutFor), func(t *testing.T) {
+			n := newNetwork(t, 3)
+			first, others := n.leader(), n.followers()
+			for _, r := range others {
+				n.remove(first, r)
+			}
+			old := first.disk.Clone()
+			for _, r := range others {
+				r.disk = new(disk.Memory)
+				n.start(r)
+				n.add(first, r)
+			}
+			n.kill(first)
+			first.disk, n.config.Replicas = old, []core.Peer{first.peer}
+			n.cut(first)
+			n.start(first)
+			n.Run(cutFor)
+			n.drop = func(from, to core.Peer, _ wire.Message) bool {
+				return from == first.peer && !to.IsReplica() || to == first.peer && !from.IsReplica()
+			}
+			n.await(10*time.Second, "it to follow", func() bool { return len(first.Replicas()) == 3 })
+			n.drop = nil
+			n.recovers()
+		})
+	}
+}
+
+// It has the authority's key, and when it wakes it still names the leader that it had.
+func TestAReplicaThatSleptThroughItsRemovalDoesNotDeposeASoleLeader(t *testing.T) {
+	n := newNetwork(t, 3)
+	old, sole, asleep := n.leader(), n.followers()[0], n.followers()[1]
+	var last *wire.Keepalive
+	n.drop = func(from, _ core.Peer, m wire.Message) bool {
+		if k, ok := m.(*wire.Keepalive); ok && from == asleep.peer && !asleep.paused {
+			last = k
+		}
+		return false
+	}
+	n.Run(time.Second)
+	asleep.paused = true
+	stale := *last
+	n.must(inEffect(n.call(old, func(done func(error)) { old.RemoveReplica(asleep.Address(), done) })))
+	n.publishes(2, 5*time.Second)
+	n.remove(sole, old)
+	asleep.inbox = nil
+	n.resume(asleep)
+	for range 20 {
+		stale.Sent += time.Hour
+		sole.Receive(asleep.peer, &stale)
+		n.Run(100 * time.Millisecond)
+	}
+	n.kill(asleep)
+	n.publishes(2, 3*time.Second)
 }

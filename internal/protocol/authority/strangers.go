@@ -35,7 +35,7 @@ type removals struct {
 // Raft believes whoever claims to lead. So a removed one is heard again only when a listed
 // one follows it, which shows that it was added back. But a replica that has been away may not
 // know who has joined. So it hears a stranger that has the authority's key, once those that it
-// lists have given it no leader.
+// lists have given it no leader. With no other voter to ask, it takes a removed one for such a stranger.
 func (r *Replica) hears(from core.Peer, m wire.Message) bool {
 	_, raft := m.(*wire.Raft)
 	_, keepalive := m.(*wire.Keepalive)
@@ -45,9 +45,9 @@ func (r *Replica) hears(from core.Peer, m wire.Message) bool {
 		return true
 	case (raft || keepalive) && !r.log.CaughtUp() && slices.Contains(r.newcomers(), from):
 		return !removed || r.hasKey(from)
-	case removed:
+	case removed && len(r.log.Members()) > 0 && !r.log.Alone():
 		return r.log.Followed(from)
-	case slices.Contains(r.others, from), slices.Contains(r.log.Others(), from), raft && r.log.Followed(from):
+	case !removed && (slices.Contains(r.others, from) || slices.Contains(r.log.Others(), from)), raft && r.log.Followed(from):
 		return true
 	}
 	leaderless := !r.leaderless.IsZero() && r.env.Clock.Now().Sub(r.leaderless) >= strangersAfter

@@ -94,8 +94,9 @@ type Node struct {
 	guard
 	keepalives
 	sender
-	changing uint64    // the index of the last change of members that it proposed
-	tendAt   time.Time // when the members are next looked at
+	changing    uint64    // the index of the last change of members that it proposed
+	membersTerm uint64    // its own term when the members last changed, or when it started
+	tendAt      time.Time // when the members are next looked at
 }
 
 // New loads the log, and applies the entries that it knows to be committed.
@@ -106,7 +107,7 @@ func New(env core.Env, c Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.store = store
+	n.store, n.membersTerm = store, store.hard.GetTerm()
 	if err := c.App.Restore(state); err != nil {
 		return nil, fmt.Errorf("the replicated log: %w", err)
 	}

@@ -133,9 +133,10 @@ func (n *Node) missedMembers() bool {
 	return false
 }
 
-// ledByAnother reports whether a keepalive shows that this group has a leader other than this replica.
+// ledByAnother reports whether a keepalive shows that this group has a leader other than this replica. One
+// that was removed may still name an earlier leader, but not in a later term than its removal.
 func (n *Node) ledByAnother(m *wire.Keepalive) bool {
-	return m.Group == n.store.group && m.Leader != cosign.Hash{} && m.Leader != hashOf(n.env.Self) && !n.isMember(m.ID)
+	return m.Group == n.store.group && m.Term > n.membersTerm && m.Leader != cosign.Hash{} && m.Leader != hashOf(n.env.Self) && !n.isMember(m.ID)
 }
 
 // Followed reports whether one of the others is in touch, and has that replica as its leader.
