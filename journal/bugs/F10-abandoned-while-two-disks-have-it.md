@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestBugAnAcknowledgedChangeIsNotAbandonedWhileTwoDisksHaveIt`.
+
+**Attack.** Write storms demand that a waiting change is published while no disk is lost, through pauses, cuts and withheld batches. None was abandoned.

@@ -9,3 +9,5 @@
 **Cost.** In that double fault, changes wait for 30 s.
 
 **Tests.** `TestBugALargeChangeOutlastsOneOldDiskWhileAReplicaIsSilent`, which now waits for the confirmation, and `TestAChangeThatNobodyInTouchHasDoesNotHoldUpLaterOnes`.
+
+**Attack.** The test of the dropping fails without it. The changes behind a dropped one had to go in an unsigned zone too: F192.

@@ -9,3 +9,5 @@
 **Cost.** After all replicas restart, changes wait for the inquiry, as statements do.
 
 **Tests.** `TestBugAChangeThatIsAcknowledgedInDoubtIsPublished`.
+
+**Attack.** Write storms with old disks found nothing wrong with changes that came in doubt, but did with those that were in the old log already: F190.

@@ -9,3 +9,5 @@
 **Cost.** A submitter waits for the statement: `change_ms` in the lab's reports, and no longer one commit. Each change takes two requests. `POST /changes` says 200 where it said 202.
 
 **Tests.** `TestBugOldDisksLoseAnAcknowledgedChange` and `TestAnOldDiskLosesNothingWhileTheOtherHoldersAreSilent`, which wait for the confirmation; the scenarios `rolled-back-in-an-outage`, `forgetful-majority` and `one-replica`. The other tests and the lab still demand that a change is published once it is *waiting*, so none has become one that checks nothing.
+
+**Attack.** No write storm lost a confirmed change, with any disks. But the client's new wait for the number could confirm a lost change by another with its key: F193.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestBugAnOldDiskDoesNotPublishItsBacklogAgain`, and `TestABacklogFromBeforeAllThatIsReadBackIsDropped` for a disk that is older than the hour which is now read back.
+
+**Attack.** `TestABacklogFromBeforeAllThatIsReadBackIsDropped` fails without the fix. The backlog now goes before every adoption: F190.

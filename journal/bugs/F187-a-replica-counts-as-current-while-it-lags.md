@@ -15,3 +15,5 @@ And the holders serve a certificate before it is committed.
 **Cost.** A replica that is over 2 s behind says 503 for its head. One that has never heard of a certificate which only its holders have can still say 404 for it, as the format allows.
 
 **Tests.** `TestAReplicaThatHearsOfStatementsAndCannotGetThemIsNotCurrent`, and `review/promises/check OUT '/one-disk-at-a-time$'`, which `review/findings/` has as `a-replica-that-lags-counts-as-current`.
+
+**Attack.** A second reader's test of the sole replica, `TestASoleReplicaWithAFullDiskDoesNotGiveAnOldHeadAsTheNewest`, fails before the fix and passes with it.

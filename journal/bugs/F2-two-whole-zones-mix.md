@@ -9,3 +9,5 @@
 **Cost.** A whole zone gets in only when no other change comes between its sender's reading and the gate. In a zone that others change every second it fails, and says so.
 
 **Tests.** `TestBugTwoWholeZonesMix`, `TestBugAWholeZoneLeavesAnEarlierChangeInPlace`, `TestADifferenceIsMadeOnlyToItsOwnZone`, `TestAZoneStartsAgainIfASingleChangeComesBetween`; the scripts `submit-zones-mix` and `submit-zone-then-change`.
+
+**Attack.** Without the gate's check, 24 of 30 write storms found a mixture. With it a difference could still reach another zone through an old disk (F190) or a dropped change (F192).

@@ -9,3 +9,5 @@
 **Cost.** With a majority of the replicas down, the rest say 503 for the head and for lookups; the witnesses still answer. A wrong token takes a commit to refuse, which requests share, 20 a second at most. For up to 2 s after it is cut off, a replica can still say 404 of a new statement.
 
 **Tests.** `TestBugAWokenLeaderIsSureOfWhatItLacks`, `TestBugACutOffReplicaGoesOnServing`; by hand, `paused-leader` and `cut-off`.
+
+**Attack.** The read API's part had no test, and its first one failed: F186. See also F187.

@@ -9,3 +9,5 @@
 **Cost.** With a wrong token and a replica that does not answer, `submit` ends in "may or may not".
 
 **Tests.** `TestSubmitSaysOnlyWhatIsTrue`; the script `submit-says-nothing-changed`.
+
+**Attack.** `TestSubmitSaysOnlyWhatIsTrue` fails without the fix. An order's 409 was still taken for final: F194.

@@ -9,3 +9,5 @@
 **Cost.** In a signed zone every change waits for the batches before it.
 
 **Tests.** `TestBugASignedZoneVerifiesInEveryStatement`.
+
+**Attack.** A second reader read the rule, and found no way past it. The write storms have no signed zone.

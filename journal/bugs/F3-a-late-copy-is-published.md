@@ -9,3 +9,5 @@
 **Cost.** A refusal is repeated for ten minutes, where it was one, to a sender that gives no time. A client whose clock is wrong needs one more round trip. The replicated log and its files are unchanged, so the last release can still be gone back to.
 
 **Tests.** `TestBugALargeChangeThatWasRefusedIsNotPublishedLater`, `TestBugALargeChangeThatWasSentOnceIsNotPublishedTwice`, `TestARefusalIsFinalHoweverLateACopyComes`, `TestALateForwardComesToNothing`, `TestALateCopyOfAnOrderDoesNotUndoALaterOne`, `TestARequestThatIsOlderThanTheMemoryComesToNothing`; the scripts `refused-change-published-after-a-pause` and `change-published-twice-after-a-pause`.
+
+**Attack.** Without the horizon, 3 of 90 write storms found a refused change published, and without `AdmitsOrder` 9 found an order undone; each new test failed with its part taken out. A second reader broke the rule three ways: F189, F190 and F191.

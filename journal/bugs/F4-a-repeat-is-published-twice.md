@@ -9,3 +9,5 @@
 **Cost.** At 2,000 changes a second, ten minutes are 1.2 million keys: by their size, about 130 MB at each replica. After all replicas of so busy a zone restart, changes wait until 600 statements have been read. A sender that gives only a key and repeats it after over ten minutes *and* over 65,536 other changes still has it made again: that is the stated time.
 
 **Tests.** `TestBugARepeatIsPublishedTwiceInABusyZone`, `TestBugARepeatedChangeIsPublishedTwiceAfterAMinute`, `TestAKeyOfABusyZoneOutlastsARestartAndARebuild`; by hand, `rebuild`.
+
+**Attack.** `TestAKeyOfABusyZoneOutlastsARestartAndARebuild` fails without the longer memory. No write storm repeated a change within the stated ten minutes, but they do not reach 65,536 changes.

@@ -9,3 +9,5 @@
 **Cost.** One more commit for each order.
 
 **Tests.** The twelve tests of the finding, from `TestBugACutOffReplicaConfirmsAWithdrawal` to `TestBugARosterThatIsProposedAtACutOffReplicaIsProposed`, and `TestAnOrderAtAReplicaThatServesAndLagsIsNotJudgedByItsOldState`; by hand, `stale-orders` and `late-revoke`. Where a test sets its scene with a replica away, it now takes "in effect, but not yet safe" for that step.
+
+**Attack.** Without the first entry and the own one, 2 of 600 write storms found a confirmed revocation that did not hold, and `TestAnOrderAtAReplicaThatServesAndLagsIsNotJudgedByItsOldState` failed. The storms give no orders about the roster.

@@ -9,3 +9,5 @@
 **Cost.** Up to 5 s more in a rebuild.
 
 **Tests.** `TestBugARebuildNeverEndsOnAReplicaThatKeepsLess`, `TestBugARebuildFromWitnessesThatKeepLessEnds`.
+
+**Attack.** Write storms with rebuilds found two others that stalled: F189 and F195. Their nodes have no limits on their disks.

@@ -9,3 +9,5 @@
 **Cost.** With a replica of three away, every order ends after 4 s with that message and the status 1, approvals included. Removing the dead replica does succeed.
 
 **Tests.** `TestBugARevocationOutlastsOneOldDisk`, `TestBugARevocationIsLostWithOneOldDisk`, `TestAConfirmationWaitsForTheWitnessesOrForOneCopyMoreThanAMajority`; by hand, `revoked-token` and `withdrawn-roster`.
+
+**Attack.** Write storms undid confirmed orders with one old disk in two ways: F197 and F199. `TestAnOrderThatIsNotYetSafeSaysSoAndFails` now tests what the commands say.

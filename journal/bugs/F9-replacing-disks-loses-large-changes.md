@@ -11,3 +11,5 @@
 **Tests.** `TestBugALargeChangeOutlastsTheReplacementOfOneDiskAtATime`, `TestBugManyLargeChangesOutlastTheReplacementOfOneDiskAtATime`.
 
 **Attack on the fetcher.** With replicas 100 ms apart and 1% of loss, a change of 264 MB was taken after 160 s. A replica with an empty disk then had the state and that change, and voted, after 82 s.
+
+**Attack.** Write storms that empty disks under large changes found no confirmed change lost. They found a removal that stopped the log: F196.

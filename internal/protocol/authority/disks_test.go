@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -304,4 +305,56 @@ func TestARebuildDoesNotWaitForAVoterThatHasLeftForALostGroup(t *testing.T) {
 	a.disk, c.disk, n.drop = oldA, new(disk.Memory), nil
 	n.start(a, c)
 	n.recovers()
+}
+
+// A new disk has the whole log, and no vote yet. Then both others go back. It is able, and yet cannot lead them.
+func TestTwoOldDisksDoNotWaitForEverForAReplicaWithoutAVote(t *testing.T) {
+	n := newNetwork(t, 3)
+	a, b, fresh := n.leader(), n.followers()[0], n.followers()[1]
+	oldA, oldB := a.disk.Clone(), b.disk.Clone()
+	n.drop = func(from, _ core.Peer, m wire.Message) bool {
+		if k, ok := m.(*wire.Keepalive); ok && from == fresh.peer {
+			k.Fitness.Lacking = true // as while it copies large changes
+		}
+		return false
+	}
+	n.wipe(fresh)
+	n.start(fresh)
+	n.Run(5 * time.Second)
+	n.untilPhase(700 * time.Millisecond)
+	n.kill(a, b)
+	a.disk, b.disk, n.drop = oldA, oldB, nil
+	n.start(a, b)
+	n.publishes(3, 30*time.Second)
+}
+
+// One statement reaches no witness, and the next reaches all, who cannot sign it yet. Then the authority forgets both.
+func TestBugARebuildDoesNotContradictAStampThatNobodyHasSigned(t *testing.T) {
+	if knownbug.Open(t, "F198") {
+		return
+	}
+	n := newNetwork(t, 1, func(n *network) { n.config.Rebuild = true })
+	r := n.replicas[0]
+	n.Run(10 * time.Second)
+	n.untilPhase(700 * time.Millisecond)
+	n.silenceWitnesses()
+	n.Run(500 * time.Millisecond)
+	r.Submit(n.change("a"), func(error) {})
+	n.Wake(r.peer)
+	n.untilPhase(0)
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		p, ok := m.(*wire.Proposal)
+		return !ok || p.Stamp.Number != r.head()+2
+	}
+	n.Run(200 * time.Millisecond)
+	n.wipe(r)
+	n.drop = nil
+	clear(n.stamped) // only what a witness has seen counts
+	n.start(r)
+	n.Run(10 * time.Second)
+	for name, w := range n.witnesses {
+		if len(w.Evidence()) > 0 {
+			t.Fatalf("%s holds evidence against an honest authority", name)
+		}
+	}
 }

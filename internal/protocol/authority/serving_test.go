@@ -6,6 +6,7 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
 )
 
 // It hears the others' keepalives, and nothing else.
@@ -22,4 +23,19 @@ func TestAReplicaThatHearsOfStatementsAndCannotGetThemIsNotCurrent(t *testing.T)
 	}
 	n.drop = nil
 	n.recovers()
+}
+
+// The witnesses that hold a certificate serve it at once. The replica does when that is committed, which its disk refuses.
+func TestASoleReplicaWithAFullDiskDoesNotGiveAnOldHeadAsTheNewest(t *testing.T) {
+	n := newNetwork(t, 1)
+	r := n.replicas[0]
+	n.untilPhase(30 * time.Millisecond)
+	r.disk.OnWrite(func(disk.Op) disk.Fault { return disk.Lost })
+	n.Run(5 * time.Second)
+	for _, w := range n.witnesses {
+		if head := w.Ledger().Head().Number; head > r.head() && r.Serving() {
+			t.Fatalf("it serves %d, and a witness %d", r.head(), head)
+		}
+	}
+	r.disk.OnWrite(nil)
 }
