@@ -6,6 +6,8 @@
 
 **Fix.** A voter that has entered a later group counts as gone (`beyondRepair`).
 
+A sibling: two old disks waited for ever for a new one that had a better log, and no vote. They now wait 10 s for a life that their log does not list as a voter (`maySupport`).
+
 **Cost.** None.
 
-**Tests.** `TestARebuildDoesNotWaitForAVoterThatHasLeftForALostGroup` fails without the fix, and the storms that showed it passed with it.
+**Tests.** `TestARebuildDoesNotWaitForAVoterThatHasLeftForALostGroup` fails without the fix, as does `TestTwoOldDisksDoNotWaitForEverForAReplicaWithoutAVote`. The storms that showed it passed with it.

@@ -20,10 +20,11 @@ type chain struct {
 	movedAt time.Time           // when head last changed
 	pending []*pendingStatement // the committed statements after head, as far as their payloads are at hand
 
-	matched uint64            // up to here, the replicated state's statements are the ledger's
-	known   uint64            // the highest number known to be published
-	shown   cosign.Checkpoint // of the highest certificate that a peer has shown, past the head
-	unfit   *fsm.Statement    // one that does not extend the chain
+	matched   uint64            // up to here, the replicated state's statements are the ledger's
+	known     uint64            // the highest number known to be published
+	certified uint64            // the highest whose certificate this replica has given to holders
+	shown     cosign.Checkpoint // of the highest certificate that a peer has shown, past the head
+	unfit     *fsm.Statement    // one that does not extend the chain
 
 	words       []word    // that the ledger has yet to catch up with, oldest first
 	unwritten   bool      // the ledger holds statements that the disk has refused

@@ -128,6 +128,7 @@ func (r *Replica) publish() {
 			break
 		}
 		if !l.held() {
+			r.certified = max(r.certified, l.Number)
 			r.askToHold(l, unsafe)
 			unsafe = append(unsafe, l)
 		}

@@ -62,7 +62,7 @@ func (r *Replica) judgeServing() {
 
 // mayBeServed returns the last statement whose certificate some node may have given out.
 func (r *Replica) mayBeServed() uint64 {
-	for number := max(r.head.Number, r.known); ; number++ {
+	for number := max(r.head.Number, r.known, r.certified); ; number++ {
 		s, l := r.state.Statement(number+1), r.pendingAt(number+1)
 		if (s == nil || s.Certificate == nil) && (l == nil || l.certificate == nil) {
 			return number

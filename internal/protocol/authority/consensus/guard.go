@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -153,6 +154,8 @@ func (n *Node) maySupport(lastTerm, lastIndex uint64) bool {
 		// The better log may hold the only copy of an acknowledged change. So while
 		// its replica is there and could lead, no time is too long to wait for it.
 		there := n.now.Sub(p.at) < liveFor && n.now.Sub(p.confirmed) < maxTrip
+		// But a life to which this log gives no vote may have none in its own either.
+		there = there && (slices.Contains(n.store.members, Member{p.ID, name, true}) || n.leaderless.IsZero() || n.now.Sub(n.leaderless) <= yieldFor)
 		if !n.caughtUp && there && p.Fitness.Able || inGrace && n.live(name) != nil {
 			return false
 		}
