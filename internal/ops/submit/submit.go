@@ -39,12 +39,28 @@ func Published(ctx context.Context, c *writeapi.Client) (func(context.Context) (
 	reader, err := client.New(client.Config{Roster: roster, Servers: c.Servers, HTTP: c.HTTP})
 	return func(ctx context.Context) (*snapshot.Snapshot, uint64, error) {
 		catchUp(ctx, reader)
-		s, head, err := reader.Snapshot(ctx)
+		s, head, err := awaitSnapshot(ctx, reader)
 		if err != nil {
 			return nil, 0, fmt.Errorf("reading the published zone: %w", err)
 		}
 		return s, head.Number, nil
 	}, err
+}
+
+// awaitSnapshot asks until ctx ends, since the reader gives up within seconds, and replicas
+// say 503 for as long as they are not current. A log that has stopped or forked is not waited for.
+func awaitSnapshot(ctx context.Context, reader *client.Client) (*snapshot.Snapshot, *client.Entry, error) {
+	for {
+		s, head, err := reader.Snapshot(ctx)
+		if _, forked := errors.AsType[*client.ForkError](err); err == nil || forked || errors.Is(err, client.ErrStale) {
+			return s, head, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, nil, err
+		case <-time.After(200 * time.Millisecond):
+		}
+	}
 }
 
 // catchUp raises the reader's mark past all that was published before now. A replica

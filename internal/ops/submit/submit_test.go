@@ -1,9 +1,14 @@
 package submit
 
 import (
+	"context"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/testkit/testlog"
@@ -22,4 +27,39 @@ func TestAChangeWaitsForTheFirstStatement(t *testing.T) {
 	if err != nil || apex.Name.String() != "." {
 		t.Errorf("got %v, %v", apex, err)
 	}
+}
+
+// The replica gives its roster, and then is not current for 20 s, as in an election or a stall of its disk.
+func TestAZoneIsReadOnceAReplicaIsCurrentAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // for the requests that lost a race
+		l, began := testlog.New(testnet.New(4, 3)), time.Now()
+		l.Publish("add . SOA a. b. 1 1 1 1 1")
+		replica := testlog.Handler(l.Config())
+		stalled := direct(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/roster" && time.Since(began) < 20*time.Second {
+				http.Error(w, "not current", http.StatusServiceUnavailable)
+			} else {
+				replica.ServeHTTP(w, r)
+			}
+		})
+		read := testnet.Must(Published(t.Context(), &writeapi.Client{Servers: []string{"http://a"}, HTTP: &http.Client{Transport: stalled}}))
+		brief, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		if _, _, err := read(brief); err == nil || !strings.Contains(err.Error(), "503") {
+			t.Errorf("when the time is up, it says %v", err)
+		}
+		if _, number, err := read(t.Context()); err != nil || number != 1 {
+			t.Errorf("after %v: statement %d, %v", time.Since(began), number, err)
+		}
+	})
+}
+
+// A direct is an HTTP transport without a network.
+type direct http.HandlerFunc
+
+func (d direct) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	d(answer, r)
+	return answer.Result(), nil
 }
