@@ -148,6 +148,9 @@ Against 8b69e1c, `handovers-and-lost-disks` held and `clocks-years-off` did not.
 - **Three were loosened after they had failed,** as the check's own faults. `moves` gave a replica 20 s for its first head even where its check allowed 60, and a rebuild now takes 22 to 28 s to recall 1,600 to 2,300 statements. A repeated revocation may say 404, and is then held to that.
   `bad-transfers` compares zones without their serials, which may be ahead after a change by hand.
 
+A second reader judged the three checks that were loosened after they had failed. A revocation that is answered with 404 is held to that, which is as strict.
+`moves` again has the same time in all as before, however that is divided. Zones are again compared with their serials, and `bad-transfers` names the one that it expects after a change by hand.
+
 ### The new runs, and others with the new checker
 
 | run | verdict |

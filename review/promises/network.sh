@@ -53,8 +53,12 @@ receipt() { ask "$1" "/changes/$2" -H "$(bearer)"; }
 field() { get "$1" /status | jq -r ".$2"; }
 tip() { local n; n=$(get "$1" /checkpoint | sed -n 2p); echo "${n:-0}"; }
 past() { (($(tip "$1") > $2)); }
-# moves NODE [SECONDS] succeeds if the node gives a head within that time, and then one that is two further on.
-moves() { local n; within $((${2:-20} > 20 ? ${2:-20} : 20)) eval 'n=$(tip '"$1"'); ((n > 0))' && within "${2:-20}" past "$1" $((n + 1)); }
+# moves NODE [SECONDS] succeeds if the node gives a head, and within that time one that is two further on. Both together may take 20 s more.
+moves() {
+	local n limit=${2:-20} began=$SECONDS
+	within $((limit + 20)) eval 'n=$(tip '"$1"'); ((n > 0))' || return
+	within $((SECONDS - began > 20 ? limit + 20 - (SECONDS - began) : limit)) past "$1" $((n + 1))
+}
 find_leader() { for leader; do [ "$(WAIT=1 field "$leader" leading)" = true ] && return; done; return 1; }
 # elect NODE… sets $leader to the one of them that leads, and $others to the other replicas.
 elect() { must 30 find_leader "$@"; mapfile -t others < <(printf '%s\n' "${replicas[@]}" | grep -v "$leader"); }

@@ -71,13 +71,8 @@ zone() {
 	printf '%s\n' ". 60 SOA a. b. $1 1 1 1 1" '. 60 NS a.' "x. 60 NS $3."
 	seq -f "n%.0f. 60 NS $2." "$4"
 }
-# is_zone FILE succeeds if the published zone is the file's, whatever its serial.
-is_zone() {
-	local serial
-	serial=$("$halden" lookup . "${reading[@]}" $(servers r0) 2>/dev/null | awk '$4 == "SOA" { print $7 }')
-	sed "1s/ b. [0-9]* / b. $serial /" "$1" >compared.zone
-	"$halden" submit $(servers r0) --zone compared.zone --dry-run --force --serial keep 2>&1 | tail -1 | grep -q 'differ: 0,'
-}
+# is_zone FILE succeeds if the published zone is the file's.
+is_zone() { "$halden" submit $(servers r0) --zone "$1" --dry-run --force --serial keep 2>&1 | tail -1 | grep -q 'differ: 0,'; }
 
 # mixed-zones sends whole zones among single changes, with no fault but an outage.
 mixed-zones() {
@@ -143,7 +138,8 @@ bad-transfers() {
 		expect D44 "$1 is logged" within 45 eval '(($(complaints) > n))'
 		expect D44 "and publishes nothing" eval 'sleep 3; moves r0 && [ "$(snapshot)" = "$before" ]'
 	}
-	followed() { within 45 is_zone primary.zone; }
+	# followed [SERIAL] waits for the primary's zone. Once a change by hand has taken its serial, it must come under the next free one.
+	followed() { sed "${1:+1s/ b. [0-9]* / b. $1 /}" primary.zone >expected.zone && within 45 is_zone expected.zone; }
 	primary "$secret" < <(zone 1 old old 2000)
 	network --zone "$out/primary.zone"
 	for node in "${replicas[@]}"; do
@@ -160,9 +156,9 @@ bad-transfers() {
 	expect D44 "the next good version is published" followed
 	exits 0 "$halden" submit "${writing[@]}" $(servers r0) --wait 'replace x. 60 NS byhand.' || give_up submit
 	primary "$secret" < <(zone 7 newest old 2000)
-	expect D44 "and so is the one after a change by hand, which it undoes" followed
+	expect D44 "and so is the one after a change by hand, which it undoes" followed 8
 	primary "$secret" < <(zone 7 newest old 1999) && sleep 3 && primary "$secret" < <(zone 8 newest other 1999)
-	expect D44 "and the one after a serial that was used twice" followed
+	expect D44 "and the one after a serial that was used twice" followed 9
 }
 
 # old-resolver starts halden resolver on an old folder, and takes its DNS server away.
