@@ -5,9 +5,11 @@
 **Cause.** 500 liars send 100 packets of 950 bytes a second each: 380 Mbit/s. The router before the leader can pass 100, and drops 74% of everything, the witnesses' pieces and Raft's answers included, before any code of ours
 sees it. The promise allows 10%. Likewise a burst of 128 MB is 1 s of a gigabit, whose queue holds 0.1 s.
 
-**Tried.** No fix is possible at the leader, so the two figures now agree: liars may send two fifths of what the link passes. With 38 Mbit/s into 100, no tick is late and the worst takes 0.5 s. Moving the lead does not
+**Tried.** No fix is possible at the leader, and the threat model says that the promise is then not met. With 80 Mbit/s into 100, no tick is late and the worst takes 0.5 s. Moving the lead does not
 help, since the liars can follow it. The lab's liars still have bursts of 10 MB, and not of 128.
 
-**Tests.** `liars-fill-a-thin-link` in `review/findings` is expected to fail, and `liars-fill-two-fifths` passes.
+**Tests.** `liars-fill-a-thin-link` in `review/findings` is expected to fail, and `liars-fill-four-fifths` passes.
+
+**Attack.** The threat model was first narrowed to two fifths of the link, which gave away more than the sum requires. Four fifths hold, so the case now plays that, and the promise has its old figures again.
 
 **Still open.** Dishonest witnesses who together send more than a replica's link passes stop the log for as long as they do, like any flood. Give the replicas a gigabit, and have the provider filter the senders.
