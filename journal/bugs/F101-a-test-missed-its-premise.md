@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** The test itself passes under all of 60 seeds. A first attempt, which demanded as many on average over the ten rounds, failed under 18 of them.
+
+**Attack.** A second reader found the test as strict: it still fails if no round needs that many.

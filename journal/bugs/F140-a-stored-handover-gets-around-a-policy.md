@@ -14,5 +14,6 @@ One from an earlier release counts unless it gives a named witness a key that it
 **Attack.** The first fix had three holes. A lax policy's word counted for a strict one; a policy written for a later roster than the pinned one took every stored handover; and while a handover was yet to be
 judged, the retired roster could extend the log. Each has a test in `client/store_test.go` that failed before. To distrust what earlier releases stored would stop clients whose old handovers can no longer
 be judged, so `TestAHandoverStoredByAnEarlierReleaseDoesNotGetAroundAPolicy` is marked.
+A third reader found nothing in `judged.go`, by reading.
 
 **Still open.** A handover that an earlier release stored in a `--state` folder counts for any policy, unless it gives a named witness another key. If that folder was ever used without your policy, start a new one.

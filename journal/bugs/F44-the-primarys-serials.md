@@ -21,6 +21,7 @@ showed it with Knot, failed before and pass now. `TestTransfers` has a new case,
 another version, or if the change came during its transfer. So the log is replayed instead. Four cases of `TestASerialIsRaisedOnlyForAVersionThatWasNeverPublished`, and
 `TestAVersionThatLosesItsSerialOnTheWayIsPublishedAtTheNextTry`, failed before. A replica that has just started has no place to replay from:
 `TestAVersionAfterAChangeByHandIsPublishedByAReplicaThatHasJustStarted` is marked. `TestStepsCountOnlyIfTheDigestMatches` is new, for the ZONEMD rule.
+A third reader found no order of events, by reading, that undoes a change by hand. A replica that cannot read its log for the replay does not try again for that version, and logs so.
 
-**Still open.** If a change by hand has taken the serial of the hidden primary's next version, and no replica has been running since before that version, it is refused, and the
+**Still open.** If a change by hand has taken the serial of the hidden primary's next version, and no replica has been running since before that version and can read its log since then, it is refused, and the
 log says `raise the serial`. Raise the primary's serial once more.

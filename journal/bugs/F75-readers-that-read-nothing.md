@@ -16,5 +16,6 @@ as there are turns, who really reads 250 kB a second at each, can still hold the
 `TestOneAddressCannotHoldEveryTurn` and `TestASlowReaderKeepsATurnThatNobodyWants` are new.
 
 **Attack.** The first case still worked from many addresses, and one subscriber has thousands of IPv6 networks of 64 bits. Those that share 48 bits now count as one (`TestOneSubscriberIsOneAddress`, which fails without that). `TestManyAddressesThatReadNothingShutNobodyOut` is expected to fail: a reader cannot be told from a stranger before it has had its turn.
+The first case took 30 s of real time. It now runs in virtual time over pipes, with the same numbers, and without the fix 38 and 40 of the 40 are refused.
 
 **Still open.** A stranger with a few dozen addresses can keep others from a witness's large answers, such as snapshots, and with a few hundred from a replica's. Small answers and signing go on. Ask another server, or put a cache in front.

@@ -18,4 +18,6 @@ trip for itself and then two or three for its 100 KB, and the log moves on meanw
 
 **Tests.** `two-hundred-back-on-slow-paths` in `review/findings` failed without the change, and passes. `back-on-slow-paths-quiet`, `back-on-slow-paths` and `returning-on-slow-paths` are expected to fail.
 
+**Attack.** A second reader looked for what liars can draw with hellos. Those are rationed to about 3,000 a second in all, and each certificate waits for room in the pacer, as an answer with addresses does.
+
 **Still open.** On the slowest paths that count, hundreds of witnesses that return at once can need 6 s to sign again, and over 10 s in a busy zone. Ticks are late meanwhile if the threshold needs them. Let one group of witnesses catch up before you stop the next.

@@ -14,4 +14,6 @@ holders 890: 3.17 s. Drawing the groups from the roster's hash was not built. Ve
 **Tests.** `TestAThousandOutlastLiarsWhoChooseTheirSeatsInAQuietZone` fails without the change. `TestBugLiarsWhoChooseTheirSeatsMakeTicksLate` passes.
 `TestBugTwoThousandAreLateWithLiarsWhoChooseTheirSeats` is expected to fail. All three need `-large`.
 
+**Attack.** A second reader found nothing in the code: only small segments are asked for three times. The step that left `lost_symbol.txt` is still covered by its first part.
+
 **Still open.** If 500 liars could choose their places in the roster, and all other witnesses are on the slowest paths that count, statements can take 3.2 s. Do not let witnesses choose their order in the roster.

@@ -12,3 +12,5 @@ is told to bind one of these ports can still take it; `halden dev` then names th
 
 **Tests.** `TestNoNetworkIsGivenThePortsOfOneThatIsStarting` and `TestOnlyReplicasKeepPortsInAnotherNetworksBlock` fail without the fix.
 `review/findings/stress/dev-port-race` lost no port in 12 rounds of 20 networks.
+
+**Attack.** A second reader found nothing in the code. Five scripts that wait for `halden dev` could have hung on a slow machine, since it need not print statement 2. They now take any.
