@@ -68,9 +68,9 @@ func TestBugThePrimarysNextSerialIsSkippedAfterAChangeByHand(t *testing.T) {
 	n.submit("--wait", "add hand. TXT made")
 	reload(exampleWith(4, "first. TXT four"))
 	// A replica asks every 30 s in any case.
-	if !zonesBugWithin(40*time.Second, func() bool { return strings.Contains(n.lookup("first."), "four") }) {
+	if !zonesBugWithin(waitLimit, func() bool { return strings.Contains(n.lookup("first."), "four") }) {
 		log := replicas[0].log()
-		t.Errorf("40 s after the primary's serial 4, the published zone has:\n%s%s\nand a replica says: %s",
+		t.Errorf("long after the primary's serial 4, the published zone has:\n%s%s\nand a replica says: %s",
 			n.lookup("first."), n.lookup("hand."), log[strings.LastIndexByte(log, '\n')+1:])
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"halden.example/halden/internal/net/readapi"
@@ -42,41 +43,66 @@ func TestBugReadersThatReadNothingShutOutOthers(t *testing.T) {
 	}{{"control: a replica and 8", readapi.ReplicaLimits, 8}, {"a replica and 500", readapi.ReplicaLimits, 500}, {"a witness and 40", readapi.WitnessLimits, 40}} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			config := logOfMegabytes(2).Config()
-			config.Limits = c.limits
-			url := testlog.Serve(t, testlog.Handler(config))
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			const renewal = 20 * time.Second
-			go func() {
-				for ; ctx.Err() == nil; time.Sleep(renewal / time.Duration(c.connections)) {
-					if conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://")); err == nil {
-						// Several at once, so that the server's socket cannot take all the answers.
-						conn.(*net.TCPConn).SetReadBuffer(1024)
-						io.WriteString(conn, strings.Repeat("GET /snapshot/1 HTTP/1.1\r\nHost: x\r\n\r\n", 8))
-						time.AfterFunc(renewal, func() { conn.Close() })
-					}
-				}
-			}()
-			time.Sleep(10 * time.Second)
-			const requests = 40
-			var refused atomic.Int32
-			var readers sync.WaitGroup
-			for range requests {
-				readers.Go(func() {
-					response := must(http.Get(url + "/entries/1/1"))
-					if response.Body.Close(); response.StatusCode != http.StatusOK {
-						refused.Add(1)
-					}
-				})
-				time.Sleep(500 * time.Millisecond)
-			}
-			if readers.Wait(); refused.Load() > requests/10 {
-				t.Errorf("%d of %d honest requests were refused", refused.Load(), requests)
-			}
+			synctest.Test(t, func(t *testing.T) { crowdOut(t, c.limits, c.connections) })
 		})
 	}
 }
+
+func crowdOut(t *testing.T, limits readapi.Limits, connections int) {
+	const renewal = 20 * time.Second
+	config := logOfMegabytes(2).Config()
+	config.Limits = limits
+	port, server := make(pipes), &http.Server{Handler: testlog.Handler(config)}
+	go server.Serve(port)
+	defer server.Close()
+	defer time.Sleep(time.Minute) // until the stranger's connections have ended
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(renewal / time.Duration(connections)) {
+			conn := port.dial()
+			time.AfterFunc(renewal, func() { conn.Close() })
+			go io.WriteString(conn, strings.Repeat("GET /snapshot/1 HTTP/1.1\r\nHost: x\r\n\r\n", 8))
+		}
+	}()
+	time.Sleep(10 * time.Second)
+
+	const requests = 40
+	var refused atomic.Int32
+	var readers sync.WaitGroup
+	client := http.Client{Transport: &http.Transport{Dial: func(string, string) (net.Conn, error) { return port.dial(), nil }}}
+	for range requests {
+		readers.Go(func() {
+			response := must(client.Get("http://x/entries/1/1"))
+			if response.Body.Close(); response.StatusCode != http.StatusOK {
+				refused.Add(1)
+			}
+		})
+		time.Sleep(500 * time.Millisecond)
+	}
+	if readers.Wait(); refused.Load() > requests/10 {
+		t.Errorf("%d of %d honest requests were refused", refused.Load(), requests)
+	}
+}
+
+// pipes is a listener without a network, so that a test's time can be virtual. All its clients have one address.
+type pipes chan net.Conn
+
+func (p pipes) dial() net.Conn {
+	near, far := net.Pipe()
+	p <- far
+	return near
+}
+
+func (p pipes) Accept() (net.Conn, error) {
+	if conn, ok := <-p; ok {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (p pipes) Close() error   { close(p); return nil }
+func (p pipes) Addr() net.Addr { return new(net.TCPAddr) }
 
 // A node that is told to stop ends its requests' context, and gives them a second to finish.
 func TestBugAStoppingNodeCutsASnapshotShortAndLetsCachesKeepIt(t *testing.T) {

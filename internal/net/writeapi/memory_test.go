@@ -2,9 +2,11 @@ package writeapi
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"runtime"
 	"runtime/metrics"
+	"syscall"
 	"testing"
 	"time"
 
@@ -30,8 +32,12 @@ func TestBugALimitedTokenTakesGigabytes(t *testing.T) {
 			runtime.GC()
 			before, status := heap(), make(chan int, 1)
 			go func() {
-				response := testnet.Must(http.DefaultClient.Do(request))
-				response.Body.Close()
+				response, err := http.DefaultClient.Do(request)
+				if errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) { // a refusal may cut the body off
+					status <- 0
+					return
+				}
+				testnet.Must(response, err).Body.Close()
 				status <- response.StatusCode
 			}()
 			peak := before
