@@ -10,7 +10,7 @@
 **Cause.** `judgeServing` in `authority/serving.go` renews the lease on any word of a majority, unless the replica is over 8 statements behind. It does not ask whether the replica has what that majority had.
 And the holders serve a certificate before it is committed.
 
-**Fix.** What a replica has heard renews its lease only once its ledger has caught up with that, and with every certificate that it knows of.
+**Fix.** What a replica has heard renews its lease only once its ledger has caught up with that. If it has been out of touch, or its disk fails, that includes every certificate that it knows of. A first version always counted those, and so said 503 through any outage of the witnesses that began just after they had signed: `TestScripts/gate` found that, and `TestReplicasGoOnServingThroughAnOutageOfTheWitnesses` shows it.
 
 **Cost.** A replica that is over 2 s behind says 503 for its head. One that has never heard of a certificate which only its holders have can still say 404 for it, as the format allows.
 

@@ -61,7 +61,13 @@ func (r *Replica) judgeServing() {
 }
 
 // mayBeServed returns the last statement whose certificate some node may have given out.
+//
+// A certificate that only lacks holders can do so for a whole outage of the witnesses, and the head is
+// still the authority's newest then. So it counts only if this replica may be the one that is at fault.
 func (r *Replica) mayBeServed() uint64 {
+	if r.Serving() && r.log.Sound() && r.ledgerRetry.IsZero() {
+		return max(r.head.Number, r.known)
+	}
 	for number := max(r.head.Number, r.known, r.certified); ; number++ {
 		s, l := r.state.Statement(number+1), r.pendingAt(number+1)
 		if (s == nil || s.Certificate == nil) && (l == nil || l.certificate == nil) {

@@ -39,3 +39,18 @@ func TestASoleReplicaWithAFullDiskDoesNotGiveAnOldHeadAsTheNewest(t *testing.T) 
 	}
 	r.disk.OnWrite(nil)
 }
+
+// The witnesses go just as they have signed, so the last certificate finds no holders.
+func TestReplicasGoOnServingThroughAnOutageOfTheWitnesses(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		if p, ok := m.(*wire.Published); ok && p.Hold {
+			n.silenceWitnesses()
+			return true
+		}
+		return false
+	}
+	if n.Run(20 * time.Second); !n.allServe() {
+		t.Error("a replica has stopped serving")
+	}
+}
