@@ -70,7 +70,7 @@ func crowdOut(t *testing.T, limits readapi.Limits, connections int) {
 	const requests = 40
 	var refused atomic.Int32
 	var readers sync.WaitGroup
-	client := http.Client{Transport: &http.Transport{Dial: func(string, string) (net.Conn, error) { return port.dial(), nil }}}
+	client := http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return port.dial(), nil }}}
 	for range requests {
 		readers.Go(func() {
 			response := must(client.Get("http://x/entries/1/1"))
