@@ -10,4 +10,6 @@
 
 **Tests.** `TestBugARevocationOutlastsOneOldDisk`, `TestBugARevocationIsLostWithOneOldDisk`, `TestAConfirmationWaitsForTheWitnessesOrForOneCopyMoreThanAMajority`; by hand, `revoked-token` and `withdrawn-roster`.
 
-**Attack.** Write storms undid confirmed orders with one old disk in two ways: F197 and F199. `TestAnOrderThatIsNotYetSafeSaysSoAndFails` now tests what the commands say.
+**Attack.** Write storms undid confirmed orders with one old disk in two ways: F197 and F199. A third: a fourth replica joined while one of three was away, and that one and an old disk were a majority of the three. `TestBugAnOrderOutlastsAnOldDiskAndAVoterThatHasNotHeardOfANewcomer` shows that, and is expected to fail. `TestAnOrderThatIsNotYetSafeSaysSoAndFails` now tests what the commands say.
+
+**Still open.** If a replica is added while another is away, and before that one is back a third is restored from an older disk, orders given meanwhile can be undone. Empty a data folder instead of restoring it.

@@ -43,6 +43,9 @@ func (r gated) Propose(e fsm.Entry) bool {
 		r.leading.proposed = append(r.leading.proposed, c)
 		r.leading.proposedBytes += len(c.Data)
 	}
+	if isChange && c.IsBatch() {
+		r.blobs.name(c.Stored) // the gate has let go of it, and the log lists it only from its next step
+	}
 	r.again()
 	return true
 }

@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -137,5 +138,31 @@ func TestAnOrderOutlastsAnOldDiskAndAReplicaThatKnowsOfItsRemoval(t *testing.T) 
 func TestBugAnOrderOutlastsAnOldDiskAndAReplicaThatDoesNotKnowOfItsRemoval(t *testing.T) {
 	if !knownbug.Open(t, "F199") {
 		revokeAfterARemoval(t, false)
+	}
+}
+
+// A fourth replica joins while one of three is away. With an old disk, that one is a majority of the three that it knows.
+func TestBugAnOrderOutlastsAnOldDiskAndAVoterThatHasNotHeardOfANewcomer(t *testing.T) {
+	if knownbug.Open(t, "F6") {
+		return
+	}
+	n := newNetwork(t, 3)
+	r, away, down, fresh := n.leader(), n.followers()[0], n.followers()[1], n.newReplica()
+	n.must(n.call(r, func(done func(error)) { r.AddToken(fsm.Token{Name: "alice", Hash: [32]byte{1}}, done) }))
+	old := r.disk.Clone()
+	n.cut(away)
+	n.config.Replicas = append(slices.Clone(n.config.Replicas), fresh.peer)
+	n.start(fresh)
+	n.must(n.call(r, func(done func(error)) { r.AddReplica(string(fresh.peer[1:]), done) }))
+	n.must(n.call(r, func(done func(error)) { r.RevokeToken("alice", done) }))
+	n.untilPhase(700 * time.Millisecond)
+	n.kill(r, down)
+	r.disk, n.drop = old, nil
+	n.start(r)
+	n.Run(20 * time.Second)
+	n.start(down)
+	n.Run(10 * time.Second)
+	if token, _ := n.leader().Bearer([32]byte{1}); token != nil {
+		t.Error("the revocation was confirmed, and the token works again")
 	}
 }

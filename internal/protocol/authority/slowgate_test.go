@@ -68,3 +68,17 @@ func TestBugAChangeThatQueuesAtTheGateIsPublished(t *testing.T) {
 		})
 	}
 }
+
+// The gate's verdict is there when the replica wakes, and its entry is proposed in the step that clears away old blobs.
+func TestAChangeAtTheGateOutlastsAPause(t *testing.T) {
+	n := slowGateNetwork(t, 1, 2*time.Second)
+	r, c := n.replicas[0], n.largeChange("a")
+	r.offer(c, func(error) {})
+	n.Wake(r.peer)
+	n.Run(time.Second)
+	r.paused = true
+	n.Run(time.Minute)
+	n.resume(r)
+	n.acked = append(n.acked, c)
+	n.awaitPublished(c, 10*time.Second)
+}
