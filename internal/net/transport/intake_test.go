@@ -85,7 +85,7 @@ func TestFloodLosesOnlyItsOwn(t *testing.T) {
 
 func TestUnfinishedMessagesAreBounded(t *testing.T) {
 	t.Parallel()
-	n, now := witness(t, 0), time.Now()
+	n, now := witness(t, 0), time.Now().Add(time.Hour) // so that no real sweep frees them, however slow the machine
 	for i := range len(network.Roster.Witnesses) - 1 {
 		n.with(core.Witness(network.Roster, i+1), func(p *peer) {
 			for serial := range uint32(12) {
