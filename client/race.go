@@ -18,6 +18,8 @@ type plan struct {
 	hedge    time.Duration // until each further one
 	patience time.Duration // with a try that makes no progress: see [untilStalled]
 	compare  time.Duration // for others to do better than a [laggingResult]; 0 for no limit
+	// If suffices is not nil, compare begins anew until that says yes to how far the best result reaches.
+	suffices func(reach uint64) bool
 	// The race fails once each server has failed so many tries, or one that ended after
 	// giveUp. Zero means no limit.
 	tries  int
@@ -152,8 +154,9 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 		c.preferred.Store(int64(o.index))
 		return o.value, nil
 	}
-	// With a limit to the comparison, one failure is enough to count a server out.
-	for best == nil || slices.Contains(errs, nil) || p.compare == 0 && slices.Contains(finished, false) {
+	// With a firm limit to the comparison, one failure is enough to count a server out.
+	firm := p.compare > 0 && p.suffices == nil
+	for best == nil || slices.Contains(errs, nil) || !firm && slices.Contains(finished, false) {
 		var silent <-chan time.Time
 		if p.silence > 0 {
 			silent = time.After(p.silence)
@@ -163,7 +166,10 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 		case <-silent:
 			start()
 		case <-compared:
-			return win(best)
+			if firm || p.suffices(uint64(best.err.(laggingResult))) {
+				return win(best)
+			}
+			compared = time.After(p.compare)
 		case <-ctx.Done():
 			return none, errors.Join(ctx.Err(), errors.Join(errs...))
 		case <-overdue.C:

@@ -104,6 +104,9 @@ func (s server) openCertificate(data []byte) (*cosign.Certificate, error) {
 		} else if why != nil {
 			return nil, fmt.Errorf("%w, and no handover leads on from generation %d: %w", err, known, why)
 		}
+		if s.heard != nil {
+			s.heard(stride) // a handover is progress, however few its bytes
+		}
 	}
 }
 
@@ -114,7 +117,16 @@ func (s server) successor(e *Entry) (*cosign.Roster, error) {
 	if e.Statement.Handover == nil || old != s.Roster() {
 		return nil, nil
 	}
+	s.mu.Lock()
+	s.handover = max(s.handover, e.Number)
+	s.mu.Unlock()
 	return s.handedTo(e)
+}
+
+func (c *Client) lastHandover() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.handover
 }
 
 // handedTo fetches and checks the roster of a certified handover.

@@ -13,3 +13,7 @@ While there is a next key, each start makes a new transport key and does not sav
 If an earlier release changed the key, the transport key from before is still in use: [delete it once](../../docs/upgrades.md#the-authority).
 
 **Tests.** `TestNoCopyOfAFolderOutlastsTheAuthoritysKey` fails without the fix in each of its three orders of restarts. The first case, `a-stolen-folder-outlasts-the-key` in `review/findings/`, now passes.
+
+**Attack.** A second reader went through the orders of restarts, and found no saved key that outlasts a change. The folders of earlier releases have a marked test, `TestBugATransportKeyThatOutlastedAnEarlierChangeIsReplaced`; no fix was tried for them.
+
+**Still open.** If the authority's key was changed under an earlier release, a copy of a replica's data folder from before that change can still speak as that replica. Delete `data/transport.key` on each replica once, when you upgrade.

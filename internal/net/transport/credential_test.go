@@ -13,6 +13,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -185,5 +186,25 @@ func TestNoCopyOfAFolderOutlastsTheAuthoritysKey(t *testing.T) {
 				r.Close()
 			}
 		})
+	}
+}
+
+// Earlier releases had the new authority key vouch for the transport key from before, and saved that.
+func TestBugATransportKeyThatOutlastedAnEarlierChangeIsReplaced(t *testing.T) {
+	if knownbug.Open(t, "F180") {
+		return
+	}
+	address, dir, present := freeAddress(), t.TempDir(), testnet.Generation(2, 1, 1).Authority.PrivateKey()
+	config := Config{Self: core.Replica(address), Listen: address, Authority: []crypto.Signer{network.Authority.PrivateKey()}}
+	r := startIn(t, dir, config)
+	awaitFile(t, dir, keyFile)
+	stolen := r.readFile(keyFile)[:ed25519.SeedSize]
+	testnet.Must(0, r.endorse(0, present, time.Now()))
+	r.writeFile(keyFile, func() []byte { return slices.Concat(stolen, wire.Marshal(r.credential.Load())) })
+	r.Close()
+
+	config.Authority = []crypto.Signer{present}
+	if startIn(t, dir, config).credential.Load().key == publicOf(stolen) {
+		t.Error("it goes on with the transport key from before the change")
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/ledgertest"
 )
 
@@ -95,6 +96,23 @@ func TestEvidenceThatTheDiskRefusesIsServedAndSavedLater(t *testing.T) {
 	w.disk.Crash(n.Rand)
 	n.restart(w, w.disk)
 	n.wantEvidence(cosign.TwoStamps, w)
+}
+
+func TestBugEvidenceThatTheDiskRefusesIsLostInACrash(t *testing.T) {
+	if knownbug.Open(t, "F185") {
+		return
+	}
+	n := newNetwork(t, 4, 3)
+	w := n.nodes[0]
+	n.isolate(w)
+	w.disk.OnWrite(func(disk.Op) disk.Fault { return disk.Lost })
+	w.Receive(n.nodes[1].name, twoStamps(n))
+	served := len(w.Evidence())
+	w.disk.OnWrite(nil)
+	w.disk.Crash(n.Rand)
+	if n.restart(w, w.disk); len(w.Evidence()) < served {
+		t.Error("the evidence that it served is gone")
+	}
 }
 
 func twoStamps(n *network) *wire.Evidence {
