@@ -2,7 +2,7 @@
 
 **How it showed.** The check of the promises at 20b754f, on a machine so busy that replicas stalled for seconds. In `flood-and-drain`, `leader-carousel`, `five-replicas-storm` and `full-disks`,
 replicas gave a head that had been passed 3 to 11 s before, or said 404 of a statement that witnesses served (B9, B22, D81). One of them was the leader. Nothing was lost.
-It is what the fix of [F187](F187-a-replica-that-lags-counts-as-current.md) left.
+It is what the fix of [F187](F187-a-replica-counts-as-current-while-it-lags.md) left.
 
 **Cause.** The leader gives a certificate to its holders, who serve it at once, while it is still being committed. If the commit takes long and keepalives go on, every lease is renewed:
 `mayBeServed` leaves such a certificate out as long as the replica is serving, and keepalives tell the followers only of the head.
