@@ -11,3 +11,5 @@ A later storm had the client send one more copy after the adoption, while the re
 **Cost.** A refusal takes a second or two, where it took one commit, and in an outage the answer is "not known". Changes that wait during an adoption are sent again.
 
 **Tests.** `TestARefusalOutlastsTheDisksThatHeldIt` and `TestAnOldDiskDoesNotBringBackAChangeThatWasRefusedSince` fail without the fix, and `TestACopyCountsAsSentWithTheOldestThatIsUnanswered` without its last part.
+
+**Attack.** A second reader found that changes which waited through an outage and a restart of all were still published, and that a long outage delays a refusal further: F290.

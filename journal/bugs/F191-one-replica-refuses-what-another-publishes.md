@@ -10,3 +10,5 @@ Also, a copy that was sent while the refusal was on its way to the client passed
 **Cost.** A repeat between 40 s and a minute after the refusal gets 503 until the minute is over. In return `halden` can try the same key again after one minute, not ten.
 
 **Tests.** `TestTwoReplicasDoNotRefuseAndPublishTheSameRequest` and `TestACopyThatCrossedTheRefusalComesToNothing` fail without the fix.
+
+**Attack.** A second reader found two faults in an outage of the witnesses: F290 and F292.

@@ -11,4 +11,6 @@ sees, with the old disk, exactly what they would see if the third replica had si
 
 **Tests.** `TestAnOrderOutlastsAnOldDiskAndAReplicaThatKnowsOfItsRemoval` fails without the fix. `TestBugAnOrderOutlastsAnOldDiskAndAReplicaThatDoesNotKnowOfItsRemoval` is expected to fail.
 
+**Attack.** A second reader found that `mayBeOutlived` could stop the log: F293.
+
 **Still open.** If a replica that was away during its removal is left running, and another is restored from a disk older than that removal while the rest are out of touch, the removal and later orders (such as a revocation) can be undone. Stop a removed replica and destroy its folder, as the command says, and empty a data folder instead of restoring it.

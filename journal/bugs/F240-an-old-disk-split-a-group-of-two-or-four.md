@@ -9,3 +9,5 @@
 **Cost.** A sole replica waits at its start if its log or `authorities` lists even one other that is silent. So does one of three, if another is down and a fourth is listed and silent. Its log names the ways out.
 
 **Tests.** `TestADiskFromBeforeTheGroupGrewUndoesNoOrder` failed for both sizes before, and passes now.
+
+**Attack.** A second reader restarted the leader, and all, of one to five replicas, also with one down and with the witnesses away: the log always went on within 3 s. The wait also meets a sole replica that is upgraded with an old list in `authorities`, which the guide to upgrades now says.

@@ -9,3 +9,5 @@
 **Cost.** Two messages, `Challenge` and `Proof`, and a round trip and a signature before such a replica is heard. A sole replica listens for 3 s instead of 1 if a stranger speaks. Version 5 cannot answer, so a replica that missed the joining of one must have it in `authorities`, or hear another that follows it.
 
 **Tests.** `TestAReplicaThatHasLostItsDiskDoesNotHearARemovedOne`, `TestASoleReplicaThatStartsDoesNotHearARemovedOneThatItsConfigurationLists` and `TestAStrangerCannotMakeASoleReplicaDropItsLog` failed before and pass now. `TestAReplicaFollowsALeaderThatJoinedWhileItWasAway` has the honest stranger. What is left is under F7.
+
+**Attack.** A second reader found no other use for what the key signs. 500 challenges a second from a listed replica formed no queue in a signer of 40 to 300 ms, and cost no statement, but added up to one signature's time to each. Wrong proofs were checked without limit: F291.

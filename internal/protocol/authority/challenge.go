@@ -24,6 +24,7 @@ type challenge struct {
 	nonce  uint64
 	since  time.Time // when it was first asked
 	askAt  time.Time // it is not asked again before this
+	open   bool      // no proof has come since it was last asked
 	proven bool
 }
 
@@ -43,7 +44,7 @@ func (r *Replica) hasKey(stranger core.Peer) bool {
 		r.challenges[stranger] = c
 	}
 	if !c.proven && !now.Before(c.askAt) {
-		c.askAt = now.Add(challengeEvery)
+		c.askAt, c.open = now.Add(challengeEvery), true
 		r.env.Net.Send(&wire.Challenge{Nonce: c.nonce}, stranger)
 		r.log.ListenLonger()
 	}
@@ -58,12 +59,14 @@ func (r *Replica) onChallenge(from core.Peer, nonce uint64) {
 	}
 }
 
-// onProof takes the key of the roster in office, or of one that may have followed it.
+// onProof takes the key of the roster in office, or of one that may have followed it. It checks
+// one proof for each time that it has asked, or a stranger could keep the replica's thread busy.
 func (r *Replica) onProof(from core.Peer, m *wire.Proof) {
 	c := r.challenges[from]
-	if c == nil || c.proven {
+	if c == nil || !c.open {
 		return
 	}
+	c.open = false
 	rosters := []*cosign.Roster{r.head.Roster, r.next, core.Awaited(r.config.Later, r.head.Roster)}
 	c.proven = slices.ContainsFunc(rosters, func(o *cosign.Roster) bool {
 		return o != nil && ed25519.Verify(o.AuthorityKey(), challengeText(from, c.nonce), m.Signature[:])

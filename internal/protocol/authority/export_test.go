@@ -2,6 +2,7 @@ package authority
 
 import (
 	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/core"
 )
 
 // AskInVain makes a request that never enters the replicated state, and counts the looks at it.
@@ -17,3 +18,9 @@ func (r *Replica) StateRemembers(id [16]byte) bool {
 	_, _, known := r.state.Receipt(id)
 	return known
 }
+
+// Refusals returns how many the replica remembers.
+func (r *Replica) Refusals() int { return len(r.memory.refusals) }
+
+// Believes reports whether a stranger has shown that it has the authority's key.
+func (r *Replica) Believes(p core.Peer) bool { return r.challenges[p] != nil && r.challenges[p].proven }

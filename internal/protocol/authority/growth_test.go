@@ -184,3 +184,15 @@ func TestAReplicaThatSleptThroughItsRemovalDoesNotDeposeASoleLeader(t *testing.T
 	n.kill(asleep)
 	n.publishes(2, 3*time.Second)
 }
+
+// A replica is replaced: the newcomer is added, and the leader is removed before that one runs.
+func TestTheLeaderOfTwoIsRemovedWhileANewcomerDoesNotRunYet(t *testing.T) {
+	n := newNetwork(t, 2)
+	old, fresh := n.leader(), n.listNewcomer()
+	n.must(n.call(old, func(done func(error)) { old.AddReplica(string(fresh.peer[1:]), done) }))
+	n.must(n.call(old, func(done func(error)) { old.RemoveReplica(old.Address(), done) }))
+	n.publishes(5, 10*time.Second)
+	n.kill(old)
+	n.start(fresh)
+	n.recovers()
+}

@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -145,4 +147,43 @@ func TestADifferenceIsDroppedWithAChangeBeforeIt(t *testing.T) {
 	if n.Run(45 * time.Second); n.numberOf(c) != 0 && n.numberOf(back) == 0 {
 		t.Error("the difference is published without the change that led to its zone")
 	}
+}
+
+func TestBugAChangeThatWasRefusedInALongOutageIsToldSoOnceThatEnds(t *testing.T) {
+	if knownbug.Open(t, "F290") {
+		return
+	}
+	n := newNetwork(t, 3)
+	n.insist(parseChange("text", "add x.test. 60 TXT hello"))
+	c := parseChange("alias", "add x.test. 60 CNAME ns.test.")
+	ask := func() error { return n.late(n.leader(), c, n.Now().Add(-time.Millisecond)) }
+	n.silenceWitnesses()
+	n.Run(10 * time.Second)
+	ask()
+	n.Run(time.Minute)
+	n.drop = nil
+	n.recovers()
+	n.publishes(10, 15*time.Second)
+	if err := ask(); !errors.Is(err, authority.ErrInvalid) {
+		t.Error(err)
+	}
+}
+
+// While statements are published, a refusal is forgotten after eleven minutes at most.
+func TestBugRefusalsDoNotPileUpThroughAnOutage(t *testing.T) {
+	if knownbug.Open(t, "F292") {
+		return
+	}
+	n := newNetwork(t, 1)
+	r := n.replicas[0]
+	n.silenceWitnesses()
+	for i := range 15 {
+		n.confirm(r, parseChange(fmt.Sprint(i), "add outside. 60 TXT x"))
+		n.Run(time.Minute)
+	}
+	if r.Refusals() > 11 {
+		t.Errorf("it remembers %d refusals, a minute apart", r.Refusals())
+	}
+	n.drop = nil
+	n.recovers()
 }

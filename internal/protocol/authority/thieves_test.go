@@ -129,3 +129,30 @@ func TestBugADiskFromBeforeARemovalHearsTheRemovedReplica(t *testing.T) {
 	n.start(rest...)
 	n.recovers()
 }
+
+// To check a proof takes a tenth of a millisecond, and no budget limits a replica's messages.
+func TestOnlyOneProofIsCheckedEachTimeThatAStrangerIsAsked(t *testing.T) {
+	n := newNetwork(t, 2)
+	sole, stranger := n.leader(), n.followers()[0]
+	n.remove(sole, stranger)
+	n.Run(2 * time.Minute) // for any earlier proof to lapse
+	n.start(stranger)      // it has the key, and answers
+	asked, spoiled := 0, true
+	n.drop = func(from, _ core.Peer, m wire.Message) bool {
+		switch m.(type) {
+		case *wire.Challenge:
+			asked++
+		case *wire.Proof:
+			if spoiled {
+				sole.Receive(from, new(wire.Proof))
+			}
+		}
+		return false
+	}
+	if n.Run(2 * time.Second); sole.Believes(stranger.peer) || asked < 2 {
+		t.Errorf("a proof was checked behind a wrong one, after %d challenges", asked)
+	}
+	spoiled = false
+	n.await(time.Second, "the right proof to count", func() bool { return sole.Believes(stranger.peer) })
+	n.kill(stranger)
+}

@@ -104,14 +104,20 @@ func (n *Node) mayBeLeftOut() bool {
 }
 
 // mayBeOutlived reports whether this replica is being removed, and out of touch with half of those that
-// stay. They may have gone on without it, and with one old disk it would outvote them.
+// stay. They may have gone on without it, and with one old disk it would outvote them. While it still has
+// its vote, a majority of the voters that stay will do: one of them needs that vote to take over.
 func (n *Node) mayBeOutlived() bool {
-	wanted := n.App.Replicas()
+	wanted, electorate := n.App.Replicas(), n.electorate()
 	if slices.Contains(wanted, n.env.Self) || !n.caughtUp && !n.isMember(n.store.id) {
 		return false
 	}
-	heard := slices.DeleteFunc(slices.Clone(wanted), func(p core.Peer) bool { return n.live(p) == nil })
-	return len(heard) <= len(wanted)/2
+	voters := slices.DeleteFunc(slices.Clone(wanted), func(p core.Peer) bool { return !slices.Contains(electorate, p) })
+	return !n.hearsMostOf(wanted) && !(slices.Contains(electorate, n.env.Self) && n.hearsMostOf(voters))
+}
+
+func (n *Node) hearsMostOf(peers []core.Peer) bool {
+	heard := slices.DeleteFunc(slices.Clone(peers), func(p core.Peer) bool { return n.live(p) == nil })
+	return len(heard) > len(peers)/2
 }
 
 // ListenLonger has a sole voter listen for 3 s from its start: a replica has spoken that cannot be believed yet.
