@@ -26,6 +26,6 @@ unchanged, operators end these sit-outs in the calm if they leave no threshold.
 `TestAProvedDiskIsNotOutrunWithClocksTwoSecondsApart` with none. `TestBugAProvedDiskIsOutrunWithClocksTenSecondsApart` is marked, for F36. The model's `proved-disk` holds, and breaks with 6 s or with clocks 3 s apart.
 The other three scenarios are listed as expected to fail. CI leaves out `handovers-and-lost-disks`, whose verdict unrelated changes can tip, and plays `fewer-lost-disks`, which restores 3% at a time.
 
-**Attack.** A second reader found that the lab had been made to allow a restored witness as long as a wiped one, which hid the late ticks. It allows 3 s again, as for any restart.
+**Attack.** A second reader found that the lab had been made to allow a restored witness as long as a wiped one, which hid the late ticks. It allows 3 s again, as for any restart. A third saw two tests fail with no margin, and found, by reading, no way for an empty or declared disk to get the shorter one.
 
 **Still open.** A witness that finds that it was restored from a backup sits out for about 25 s, and if that leaves fewer than 1,400, the log stops until others return or operators run `halden witness end-sit-out`. Restore a few witnesses at a time.

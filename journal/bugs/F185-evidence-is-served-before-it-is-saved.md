@@ -12,6 +12,6 @@ since then only others can keep it, and the write is tried again with the chores
 **Tests.** `TestEvidenceIsSavedBeforeItIsServed` (a witness) and `TestEvidenceIsCheckedAndKept` (a replica) fail without the fix. `TestEvidenceThatTheDiskRefusesIsServedAndSavedLater` holds the exception.
 The first case, `evidence-is-served-before-it-is-saved` in `review/findings/`, now passes.
 
-**Attack.** A second reader made the exception a marked test, `TestBugEvidenceThatTheDiskRefusesIsLostInACrash`. Holding such evidence back would lose it just the same, and keep it from those who could save it.
+**Attack.** A second reader made the exception a marked test, `TestBugEvidenceThatTheDiskRefusesIsLostInACrash`. Holding such evidence back would lose it just the same, and keep it from those who could save it. That reader also found [F282](F282-evidence-found-at-a-start-is-not-synced.md).
 
 **Still open.** Evidence against the authority is lost if every node that has it crashes while its disk refuses writes. Keep a copy of what `/evidence` gives.

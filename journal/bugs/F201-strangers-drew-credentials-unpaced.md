@@ -9,3 +9,5 @@
 **Cost.** Of 10,000 witnesses that need a new credential at once, the last has it after 8 s, or 16 s if they share one network. A flood with forged addresses delays a first credential sooner than it did.
 
 **Tests.** `TestThePacerIsToldWhatStrangersDraw` fails without the limit.
+
+**Attack.** Another reader went through the fix, by reading only, and found nothing more.

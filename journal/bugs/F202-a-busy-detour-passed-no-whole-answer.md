@@ -12,4 +12,6 @@
 
 **Tests.** `TestABusyDetourPassesWholeAnswers` fails without the fix. `TestABusyDetourPassesLongAnswers` is expected to fail.
 
+**Attack.** Another reader went through the fix, saw its test fail with the rule taken out, and found nothing more.
+
 **Still open.** While dishonest witnesses flood the replicas' detours, two witnesses with no direct path between them cannot pass each other a message of over 5 KB, such as long evidence. If that is so for many of a starting witness's peers, it may have to wait. Give witnesses an open port.

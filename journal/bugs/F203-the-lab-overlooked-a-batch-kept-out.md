@@ -9,3 +9,5 @@
 **Cost.** None. A batch that is sent later than that is still not judged.
 
 **Tests.** Four cases of `TestPlanted`, three of which must be let through. With F55's fix taken out, `chunks-before-a-batch` now has that violation.
+
+**Attack.** Another reader went through the fix, by reading only, and found nothing more.

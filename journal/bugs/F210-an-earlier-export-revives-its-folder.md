@@ -9,3 +9,5 @@
 **Cost.** None: a real move back has signed further.
 
 **Tests.** `TestAnEarlierExportDoesNotReviveItsFolder`, which is the first case, failed before and passes now.
+
+**Attack.** Another reader went through the fix, saw its test fail with the rule taken out, and found nothing more.

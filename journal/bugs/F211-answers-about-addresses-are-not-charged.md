@@ -9,3 +9,5 @@
 **Cost.** None: an honest peer wants one packet in 10 s at most.
 
 **Tests.** `TestAWitnessGivesFewAddressesToTheGreedy`, which is the first case, failed before and passes now.
+
+**Attack.** Another reader went through the fix, saw its test fail with the rule taken out, and found nothing more.

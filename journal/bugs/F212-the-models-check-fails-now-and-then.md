@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** On that case's trail, with the machine busy, the old line failed 99 times in 400, and one that reads all of the replay never. There is no test in the tree, since no pipe is left to race.
+
+**Attack.** Another reader went through the fix, by reading only, and found nothing more.

@@ -11,3 +11,5 @@ come to any copy, so it was taken for damaged.
 **Cost.** One segment fewer is freed on a full disk.
 
 **Tests.** `TestMakingRoomLeavesWhatTheSavedStateOpensWith` tries 80 amounts of free room, and fails without the fix.
+
+**Attack.** Another reader went through the fix, saw its test fail with the rule taken out, and found nothing more.

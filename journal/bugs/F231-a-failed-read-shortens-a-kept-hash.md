@@ -11,3 +11,5 @@ leave the list of holes after a failed read, when a stray (F29) may pass for hel
 **Cost.** While a sector under such a record fails, no jump or fill gets past it.
 
 **Tests.** `TestAFailedReadDoesNotShortenAKeptHash` fails each read in turn, and fails without the fix. The rule for holes has no test of its own.
+
+**Attack.** Another reader went through the fix, saw its test fail with the rule taken out, and found nothing more.

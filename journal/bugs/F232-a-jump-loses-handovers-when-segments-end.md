@@ -10,3 +10,5 @@ what was below the floor. And stray hashes were stored again as a single one.
 **Cost.** About a hundred more looks at the index when a segment is pruned, and some for each handover. No format changes.
 
 **Tests.** `TestAJumpKeepsItsHandoversWhileSegmentsEnd` pauses after each step, and fails without the fix.
+
+**Attack.** Another reader went through the fix, saw its test fail with the rule taken out, and found nothing more.

@@ -11,3 +11,5 @@ having everything, if another has more than 64 statements to fetch and none has 
 **Cost.** A flag, sent as `?force=true`. A dead replica may need it too.
 
 **Tests.** `TestAReplicaThatWithholdsHistoryIsRemovedOnlyByForce` has both cases. Before the fix the first had no way out, and the second was not refused.
+
+**Attack.** Another reader went through the fix, by reading only, and found nothing more.

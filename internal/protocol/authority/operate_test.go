@@ -147,6 +147,32 @@ func TestEvidenceIsCheckedAndKept(t *testing.T) {
 	}
 }
 
+// It is killed between the rename of the file and the sync of the folder, and later loses its power.
+func TestEvidenceThatIsFoundAtAStartIsSynced(t *testing.T) {
+	n := newNetwork(t, 1)
+	r := n.replicas[0]
+	stamp := func(b byte) *cosign.Stamp {
+		return new(n.keys.Authority.Stamp(cosign.Checkpoint{Origin: testnet.Origin, Number: 2, Root: cosign.Hash{b}}, cosign.Hash{b}, n.keys.Roster.ID(), 1))
+	}
+	r.disk.OnWrite(func(op disk.Op) disk.Fault {
+		if op == (disk.Op{Kind: "sync"}) {
+			return disk.Lost
+		}
+		return disk.Works
+	})
+	r.Receive("w1", &wire.Evidence{Text: cosign.NewTwoStamps(stamp(1), stamp(2)).Bytes()})
+	left := r.disk.Clone()
+	for _, after := range []string{"the kill", "the power cut"} {
+		n.kill(r)
+		r.disk = left
+		if n.start(r); len(r.Evidence()) != 1 {
+			t.Fatalf("the evidence is gone after %s", after)
+		}
+		left = r.disk.Clone()
+		left.Crash(nil)
+	}
+}
+
 func TestAWitnessCannotPassForAReplica(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader, follower := n.leader(), n.followers()[0]

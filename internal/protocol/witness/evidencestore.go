@@ -58,6 +58,12 @@ func openEvidenceStore(fsys disk.FS, files []string, log *slog.Logger) *evidence
 			s.add(&storedEvidence{Evidence: e, text: text, saved: true})
 		}
 	}
+	// A process that was killed before its sync can leave names that a power cut would still take.
+	if len(s.kept) > 0 && fsys.Sync() != nil {
+		for _, x := range s.kept {
+			x.saved = false
+		}
+	}
 	return s
 }
 

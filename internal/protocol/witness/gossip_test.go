@@ -98,6 +98,25 @@ func TestEvidenceThatTheDiskRefusesIsServedAndSavedLater(t *testing.T) {
 	n.wantEvidence(cosign.TwoStamps, w)
 }
 
+// It is killed between the rename of the file and the sync of the folder, and later loses its power.
+func TestEvidenceThatIsFoundAtAStartIsSynced(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w := n.nodes[0]
+	n.isolate(w)
+	w.disk.OnWrite(func(op disk.Op) disk.Fault {
+		if op == (disk.Op{Kind: "sync"}) {
+			return disk.Lost
+		}
+		return disk.Works
+	})
+	w.Receive(n.nodes[1].name, twoStamps(n))
+	w.disk = w.disk.Clone()
+	n.start(w)
+	n.wantEvidence(cosign.TwoStamps, w)
+	n.restart(w, w.disk)
+	n.wantEvidence(cosign.TwoStamps, w)
+}
+
 func TestBugEvidenceThatTheDiskRefusesIsLostInACrash(t *testing.T) {
 	if knownbug.Open(t, "F185") {
 		return
