@@ -7,6 +7,8 @@ It is what the fix of [F187](F187-a-replica-counts-as-current-while-it-lags.md) 
 **Cause.** The leader gives a certificate to its holders, who serve it at once, while it is still being committed. If the commit takes long and keepalives go on, every lease is renewed:
 `mayBeServed` leaves such a certificate out as long as the replica is serving, and keepalives tell the followers only of the head.
 
-**Tests.** `TestBugReplicasGiveAnOldHeadWhileHoldersServeTheNext` is marked.
+**Fix.** A replica whose certificate has been with its holders for 2 s, and is still not committed, says so in its keepalives. Neither it nor any replica that hears that counts as current until it has the statement.
 
-**Still open.** While the replicas hear each other and cannot commit, as with stalled disks, they can give an old head, and 404 for the newest statements, which witnesses already serve. Ask a witness too.
+**Cost.** One more number in a keepalive. While the replicas cannot commit, they say 503 for the head.
+
+**Tests.** `TestBugReplicasGiveAnOldHeadWhileHoldersServeTheNext` fails without the fix.

@@ -36,6 +36,7 @@ type pendingStatement struct {
 	*fsm.Statement
 	tip   *ledger.Tip // the log and the snapshot after it
 	since time.Time   // when it joined the chain
+	given time.Time   // when this replica first gave its certificate to holders, or zero
 	attempt
 }
 

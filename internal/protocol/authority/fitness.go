@@ -28,7 +28,10 @@ const (
 
 // fitness says how well this replica could lead.
 func (r *Replica) fitness() wire.Fitness {
-	return wire.Fitness{Able: r.inability() == "", Head: r.head.Number, Answers: r.poll.answers(), History: r.history(), Lacking: !r.blobs.complete}
+	return wire.Fitness{
+		Able: r.inability() == "", Head: r.head.Number, Answers: r.poll.answers(),
+		History: r.history(), Lacking: !r.blobs.complete, Uncommitted: r.uncommitted(),
+	}
 }
 
 // inability says why this replica should not lead, if there is a reason.

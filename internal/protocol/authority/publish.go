@@ -128,7 +128,9 @@ func (r *Replica) publish() {
 			break
 		}
 		if !l.held() {
-			r.certified = max(r.certified, l.Number)
+			if r.certified = max(r.certified, l.Number); l.given.IsZero() {
+				l.given = r.now
+			}
 			r.askToHold(l, unsafe)
 			unsafe = append(unsafe, l)
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/consensus"
 	"halden.example/halden/internal/protocol/core"
 )
 
@@ -55,9 +56,22 @@ func (r *Replica) judgeServing() {
 		r.currentUntil.Store(new(r.words[0].until))
 	}
 	// A sole replica's lease has no other end.
-	if len(r.words) > 0 && r.now.Sub(r.words[0].at) > lease {
+	if len(r.words) > 0 && r.now.Sub(r.words[0].at) > lease || r.outrunByHolders() {
 		r.currentUntil.Store(nil)
 	}
+}
+
+// uncommitted returns the next statement if holders have had its certificate for a [lease], and the
+// replicated log still lacks that. They serve it, and no replica can. Otherwise it returns 0.
+func (r *Replica) uncommitted() uint64 {
+	if l := r.pendingAt(r.head.Number + 1); l != nil && l.Certificate == nil && !l.given.IsZero() && r.now.Sub(l.given) > lease {
+		return l.Number
+	}
+	return 0
+}
+
+func (r *Replica) outrunByHolders() bool {
+	return r.uncommitted() != 0 || slices.ContainsFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool { return n.Uncommitted > r.head.Number })
 }
 
 // mayBeServed returns the last statement whose certificate some node may have given out.

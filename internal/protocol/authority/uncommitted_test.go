@@ -6,14 +6,10 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // The replicas stay in touch, and can commit nothing from the moment when a certificate goes to its holders.
 func TestBugReplicasGiveAnOldHeadWhileHoldersServeTheNext(t *testing.T) {
-	if knownbug.Open(t, "F270") {
-		return
-	}
 	n := newNetwork(t, 3)
 	n.untilPhase(900 * time.Millisecond)
 	stuck := false

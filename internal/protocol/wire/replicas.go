@@ -79,12 +79,13 @@ type Keepalive struct {
 
 // Fitness is a replica's own view of how well it could lead.
 type Fitness struct {
-	Able    bool          // its disk, clock, key and ledger are in order
-	Head    uint64        // the newest statement that it serves
-	Answers int           // to its latest poll of witnesses, if it has had reason for one
-	Quorum  time.Duration // its round trip to a majority of replicas
-	Lacking bool          // it may not have all that its log names. Version 5 does not say
-	History History       // version 5 lacks it
+	Able        bool          // its disk, clock, key and ledger are in order
+	Head        uint64        // the newest statement that it serves
+	Answers     int           // to its latest poll of witnesses, if it has had reason for one
+	Quorum      time.Duration // its round trip to a majority of replicas
+	Lacking     bool          // it may not have all that its log names. Version 5 does not say
+	Uncommitted uint64        // a statement whose certificate is with its holders and overdue in the log, or 0. Likewise
+	History     History       // version 5 lacks it
 }
 
 // History counts the published statements that a replica lacks.
@@ -116,6 +117,7 @@ func (m *Keepalive) Code(c *Codec) {
 		Number(c, &m.Fitness.History.Pruned)
 		Number(c, &m.Fitness.History.Missing)
 		c.Bool(&m.Fitness.Lacking)
+		Number(c, &m.Fitness.Uncommitted)
 	}
 }
 
