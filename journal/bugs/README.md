@@ -10,7 +10,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F3](F3-a-late-copy-is-published.md) | a late copy published a change twice, or one that had been refused | fixed |
 | [F4](F4-a-repeat-is-published-twice.md) | a change that was sent again was published twice | fixed |
 | [F5](F5-a-lagging-replica-confirms-orders.md) | a lagging replica confirmed orders that were never carried out | fixed |
-| [F6](F6-an-old-disk-undoes-an-order.md) | one old disk undid a confirmed revocation | fixed |
+| [F6](F6-an-old-disk-undoes-an-order.md) | one old disk undid a confirmed revocation | **open** |
 | [F7](F7-a-removed-replica-was-heard.md) | a removed replica could erase the others' logs, or change the zone | **open** |
 | [F8](F8-an-old-disk-led-alone.md) | a disk from when a replica was alone made it a second leader | **open** |
 | [F9](F9-replacing-disks-loses-large-changes.md) | replacing disks one at a time lost waiting large changes | fixed |
@@ -120,15 +120,15 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F171](F171-a-leader-that-loses-what-comes-in.md) | a leader that loses only incoming packets keeps the lead | **open** |
 | [F172](F172-a-server-that-trickles-a-batch.md) | a server that trickles a batch holds a follower up | **open** |
 | [F173](F173-changes-wait-too-long-at-the-edge.md) | on the worst paths, changes that were taken can wait for over 16 statements | **open** |
-| [F180](F180-a-stolen-data-folder-outlasts-a-change-of-key.md) | whoever has copied a replica's data folder can still speak as that replica after the authority's key is changed | fixed |
+| [F180](F180-a-stolen-data-folder-outlasts-a-change-of-key.md) | whoever has copied a replica's data folder can still speak as that replica after the authority's key is changed | **open** |
 | [F181](F181-a-sudden-flood-passes-the-backlogs-limit.md) | changes that come all at once pass the limit on the backlog, and then shut everybody out | fixed |
 | [F182](F182-one-wrong-time-drops-the-full-certificates.md) | one certificate with a time far ahead makes every replica drop its hour of full certificates | fixed |
 | [F183](F183-full-certificates-go-with-the-replicas-disks.md) | full certificates that were served are lost with the replicas' disks | **open** |
 | [F184](F184-in-an-outage-a-replica-denies-the-newest-full-certificates.md) | while the log waits, a replica that lacks the newest full certificates never gets them, and says 404 | fixed |
-| [F185](F185-evidence-is-served-before-it-is-saved.md) | evidence that a witness has served is gone if it crashes within a moment | fixed |
+| [F185](F185-evidence-is-served-before-it-is-saved.md) | evidence that a witness has served is gone if it crashes within a moment | **open** |
 | [F186](F186-a-stale-replica-still-says-404.md) | a replica that knows that it is not current still says 404 of published statements | fixed |
 | [F187](F187-a-replica-counts-as-current-while-it-lags.md) | a replica that hears a majority counts as current, though it lacks a published statement | fixed |
-| [F188](F188-a-retired-roster-for-ten-seconds.md) | for 10 s after a handover, one server that is cut off still makes the retired roster pass for the one in office | fixed |
+| [F188](F188-a-retired-roster-for-ten-seconds.md) | for 10 s after a handover, one server that is cut off still makes the retired roster pass for the one in office | **open** |
 | [F189](F189-no-change-is-taken-after-a-rebuild.md) | after a rebuild from a surviving replica the log moves, but no change is taken | fixed |
 | [F190](F190-a-refusal-is-lost-with-old-disks.md) | a refused change was published after old disks had lost its refusal | fixed |
 | [F191](F191-one-replica-refuses-what-another-publishes.md) | one replica refused a request that another published | fixed |
@@ -138,6 +138,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F195](F195-a-rebuild-waited-for-a-voter-that-had-left.md) | a second rebuild never began | fixed |
 | [F196](F196-a-removal-left-no-majority.md) | a removal left no majority, and the log stopped | fixed |
 | [F197](F197-a-later-term-was-lower.md) | one old disk undid a confirmed order, through a term that nobody remembered | fixed |
+| [F198](F198-a-stamp-that-nobody-had-signed.md) | a rebuilt authority contradicted a stamp that witnesses had seen, and none had signed | **open** |
 | [F199](F199-a-removed-replica-and-an-old-disk.md) | a removed replica that runs on and one old disk undo confirmed orders | **open** |
 | [F200](F200-held-back-answers-filled-the-link.md) | liars held long answers back, and let them go together | fixed |
 | [F201](F201-strangers-drew-credentials-unpaced.md) | a stranger drew a third of a replica's link in credentials | fixed |
@@ -154,3 +155,13 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F241](F241-a-credential-was-enough-to-be-heard.md) | a credential was enough for a stranger to lead a replica, or erase its log | fixed |
 | [F242](F242-a-third-replica-could-not-be-added-first.md) | adding a third replica failed unless it ran already | fixed |
 | [F243](F243-a-wait-for-replicas-that-never-ran.md) | a restarted replica waited for ever for newcomers that had never run | fixed |
+| [F244](F244-an-old-disk-never-heard-those-added-back.md) | a sole replica's old disk never heard those that had been added back | fixed |
+| [F260](F260-a-zone-was-not-sent-during-a-stall.md) | `halden submit --zone` gave up after a second and a half, whatever its `--timeout` | fixed |
+| [F270](F270-holders-serve-what-the-replicas-deny.md) | while the replicas cannot commit, they deny a statement that witnesses already serve | fixed |
+| [F280](F280-a-slow-server-holds-up-the-roster.md) | one slow server held up `roster fetch`, `setup` and `doctor` | fixed |
+| [F281](F281-a-server-is-dropped-between-handovers.md) | a good server was dropped between two handovers, and a retired roster passed | fixed |
+| [F282](F282-evidence-found-at-a-start-is-not-synced.md) | evidence that a witness found at its start could still be lost | fixed |
+| [F290](F290-a-refusal-is-told-late-after-an-outage.md) | after a long outage, a refused change gets 503 for another minute | **open** |
+| [F291](F291-wrong-proofs-kept-a-replica-busy.md) | a stranger could keep a replica's thread busy with wrong proofs | fixed |
+| [F292](F292-refusals-pile-up-in-an-outage.md) | refusals pile up in a replica's memory for as long as an outage lasts | **open** |
+| [F293](F293-removing-the-leader-of-two-stopped-the-log.md) | removing the leader of two stopped the log, if a newcomer did not run yet | fixed |

@@ -22,6 +22,7 @@ import (
 // passes on those that a real replica would: see TestBugDetoursTakeTheLeadersLink in package transport.
 // When it passed on all of them, the ticks were late.
 func TestBugDetoursMakeTicksLate(t *testing.T) {
+	long(t)
 	for name, passedOn := range map[string]bool{"control, dropped": false, "passed on": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -68,6 +68,7 @@ func playWithGreedyWitness(t *testing.T, s *scenario.Scenario, perSecond int, sh
 // room. The same traffic makes the leader look far, so it gives way every 5 s, and its successor
 // begins anew. An acknowledged batch is then never published, nor is any change that waits behind it.
 func TestBugOneGreedyWitnessStopsEveryBatch(t *testing.T) {
+	long(t)
 	for _, c := range []struct {
 		name                      string
 		replicas, mbit, perSecond int
@@ -98,6 +99,7 @@ func TestBugOneGreedyWitnessStopsEveryBatch(t *testing.T) {
 // that keeps asking for chunks thus overfills a leader's 100 Mbit/s for good, and asks, symbols and
 // Raft all wait 100 ms and are dropped. The rest is the worst case of docs/on-time.md.
 func TestBugChunksOverfillThePacedLink(t *testing.T) {
+	long(t)
 	for name, perSecond := range map[string]int{"control": 0, "one greedy witness": 400} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

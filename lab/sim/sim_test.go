@@ -164,3 +164,10 @@ func TestAccomplices(t *testing.T) {
 		})
 	}
 }
+
+// long leaves a test out with -short, and so under the race detector, which has nothing to find in one thread.
+func long(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is long")
+	}
+}

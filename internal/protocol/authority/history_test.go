@@ -17,6 +17,7 @@ import (
 
 // Every witness prunes. The operator adds a replica, and removes the old one as soon as that is allowed.
 func TestReplacingAReplicaLosesNoHistory(t *testing.T) {
+	long(t)
 	n := newNetwork(t, 1, func(n *network) { n.ledgers = ledger.Config{SaveEvery: 50, Limits: ledger.Limits{Age: time.Minute}} })
 	n.await(30*time.Minute, "600 statements", func() bool { return n.head() >= 600 })
 
@@ -44,6 +45,7 @@ func TestReplacingAReplicaLosesNoHistory(t *testing.T) {
 // Only the old replica has the past, and the others cannot get it: the old one is out of touch, or
 // is stolen and will not serve it. Then the operator has to decide, and can.
 func TestAReplicaThatWithholdsHistoryIsRemovedOnlyByForce(t *testing.T) {
+	long(t)
 	for _, state := range []string{"stolen", "out of touch"} {
 		t.Run(state, func(t *testing.T) {
 			n := newNetwork(t, 1, func(n *network) {

@@ -86,6 +86,7 @@ func TestWitnessesThatAreAllBehindABusyLogCatchUpSoon(t *testing.T) {
 
 // A quarter say at once that they hold each certificate, and the word of the rest is lost.
 func TestACertificateIsNotServedOnTheWordOfAQuarter(t *testing.T) {
+	long(t)
 	for _, size := range []int{20, 400} {
 		t.Run(fmt.Sprint(size, " witnesses"), func(t *testing.T) {
 			n := newNetwork(t, 1, func(n *network) { n.keys = fakebls.NewNetwork(size, size*7/10) })

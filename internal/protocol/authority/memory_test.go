@@ -34,6 +34,7 @@ func (n *network) refuseAlias(r *replica) snapshot.Change {
 }
 
 func TestARefusalIsFinalHoweverLateACopyComes(t *testing.T) {
+	long(t)
 	for name, meanwhile := range map[string]func(n *network){
 		"two minutes":  func(n *network) { n.Run(2 * time.Minute) },
 		"half an hour": func(n *network) { n.Run(30 * time.Minute) },
@@ -72,6 +73,7 @@ func TestARefusalIsFinalHoweverLateACopyComes(t *testing.T) {
 
 // The copy is held up between two replicas, for longer than any memory.
 func TestALateForwardComesToNothing(t *testing.T) {
+	long(t)
 	n := newNetwork(t, 3)
 	leader, follower := n.leader(), n.followers()[0]
 	var held []wire.Message
@@ -162,6 +164,7 @@ func TestADifferenceIsMadeOnlyToItsOwnZone(t *testing.T) {
 }
 
 func TestABacklogFromBeforeAllThatIsReadBackIsDropped(t *testing.T) {
+	long(t)
 	n := newNetwork(t, 1)
 	r := n.replicas[0]
 	n.untilPhase(300 * time.Millisecond)

@@ -318,3 +318,10 @@ func (n *network) recovers() {
 func (n *network) untilPhase(phase time.Duration) {
 	n.Run(n.Now().Truncate(time.Second).Add(time.Second + phase).Sub(n.Now()))
 }
+
+// long leaves a test out with -short, and so under the race detector, which has nothing to find in one thread.
+func long(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is long")
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 // "halden roster withdraw" reaches a replica that has been cut off since before the proposal.
 func TestBugACutOffReplicaConfirmsAWithdrawal(t *testing.T) {
+	long(t)
 	for name, cutOff := range map[string]bool{"control: in touch": false, "cut off": true} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 3, withRealKeys)

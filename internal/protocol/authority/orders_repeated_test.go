@@ -52,6 +52,7 @@ func TestBugAReplicaThatIsAddedAtACutOffReplicaIsListed(t *testing.T) {
 }
 
 func TestBugARosterThatIsProposedAtACutOffReplicaIsProposed(t *testing.T) {
+	long(t)
 	checkRepeatedOrder(t, []func(*network){withRealKeys}, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
 		next := n.successor(n.keys.Authority).Roster
 		return func(r *replica, done func(error)) { r.ProposeRoster(next, done) },
