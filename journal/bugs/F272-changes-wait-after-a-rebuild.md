@@ -1,0 +1,11 @@
+# F272: after a rebuild from a survivor, all changes can wait 30 s for one that nobody has
+
+**How it showed.** `by-hand changes-after-a-rebuild` at 20b754f. Two disks were lost under load, and the authority was rebuilt. The log moved at once, but no change was published for 30 s (B23, D31).
+Then one waiting change was dropped, and the rest went on. Nothing that was confirmed was lost. It depends on the moment at which the disks go.
+
+**Cause.** The survivor had the entry of a large change, whose bytes were only on the other two. `isLost` in `authority/blobs.go` waits `abandonAfter` for a silent replica that may have them,
+which is the cost of [F11](F11-a-large-change-on-a-bare-majority.md). It waits as long when every replica is in touch and lacks them. No fix was tried.
+
+**Tests.** `TestBugChangesWaitAfterARebuildForOneThatNobodyHas` is marked.
+
+**Still open.** If a waiting large change is lost with the replicas' disks, later changes wait 30 s before it is dropped. Statements go on meanwhile. Send that change again.
