@@ -10,3 +10,5 @@ answered from whatever they had, but since [F20](F20-a-cut-off-replica-answers-a
 **Cost.** With no replica to be had after the first answer, it fails later.
 
 **Tests.** `TestAZoneIsReadOnceAReplicaIsCurrentAgain` failed after 1.5 s without the fix.
+
+**Attack.** A second reader found nothing, by reading: both callers have the deadline of `--timeout`.

@@ -12,3 +12,5 @@ It is what the fix of [F187](F187-a-replica-counts-as-current-while-it-lags.md) 
 **Cost.** One more number in a keepalive. While the replicas cannot commit, they say 503 for the head.
 
 **Tests.** `TestBugReplicasGiveAnOldHeadWhileHoldersServeTheNext` fails without the fix.
+
+**Attack.** A second reader held up the replicated log for a minute, for all or for the leader alone, with two, three and five replicas. They gave the old head for about the lease only, and all recovered.

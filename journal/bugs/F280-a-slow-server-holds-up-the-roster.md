@@ -10,3 +10,5 @@ only two small answers, so one that needs long for the rosters is still waited f
 **Cost.** A server that cannot show a handover in 10 s counts as one that hangs. While the best head is stale, or is itself a handover, a slow server can still make these commands time out, as it could before F188.
 
 **Tests.** `TestASlowServerDoesNotHoldUpTheNewestHead`, the first case, failed before and passes now. `TestASlowServerThatShowsAHandoverIsWaitedFor` fails without the exception.
+
+**Attack.** A second reader found nothing new, by reading.

@@ -10,3 +10,5 @@
 
 **Tests.** `TestASlowServerThatShowsAHandoverIsWaitedFor` fails without the first rule, and `TestAHeadBelowAKnownHandoverIsNotFresh` without the second. The first has 1.5 s for each answer: at 3 s one handover
 takes over 10 s, and the first case now ends with an error instead of the wrong roster.
+
+**Attack.** A second reader found, by reading, only that `--stopped` is believed even against a handover that the client has seen.

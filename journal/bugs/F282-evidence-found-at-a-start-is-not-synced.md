@@ -9,3 +9,5 @@
 **Cost.** One sync at the start of a witness that holds evidence.
 
 **Tests.** The witness's `TestEvidenceThatIsFoundAtAStartIsSynced`, which is the first case, failed before and passes now. The replica's test of that name passed as it was.
+
+**Attack.** A second reader found nothing, by reading.

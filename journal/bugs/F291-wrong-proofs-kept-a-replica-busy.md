@@ -9,3 +9,5 @@
 **Cost.** None for an honest stranger, which sends one proof for each challenge.
 
 **Tests.** `TestOnlyOneProofIsCheckedEachTimeThatAStrangerIsAsked` fails without the fix.
+
+**Attack.** A second reader found nothing, by reading: a lost or wrong proof is asked for again, and a late one cannot undo a good one.

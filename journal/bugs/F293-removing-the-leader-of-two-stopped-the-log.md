@@ -9,3 +9,5 @@
 **Cost.** A replica that is cut off in the middle of such a removal, and left running, is now like one that has not heard of it: see what is left of F199.
 
 **Tests.** `TestTheLeaderOfTwoIsRemovedWhileANewcomerDoesNotRunYet` fails without the fix. The leader or a follower was also removed from two, three and four replicas with up to two such newcomers, and the log went on each time.
+
+**Attack.** A second reader found that the exception can last for good, with nobody cut off (F300), and that a power cut at the wrong moment still stops the log (F301).
