@@ -158,6 +158,9 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F244](F244-an-old-disk-never-heard-those-added-back.md) | a sole replica's old disk never heard those that had been added back | fixed |
 | [F260](F260-a-zone-was-not-sent-during-a-stall.md) | `halden submit --zone` gave up after a second and a half, whatever its `--timeout` | fixed |
 | [F270](F270-holders-serve-what-the-replicas-deny.md) | while the replicas cannot commit, they deny a statement that witnesses already serve | fixed |
+| [F271](F271-two-lost-disks-wait-for-an-operator.md) | when two replicas of three have lost their disks, the log waits for an operator | **open** |
+| [F272](F272-changes-wait-after-a-rebuild.md) | after a rebuild from a survivor, all changes can wait 30 s for one that nobody has | **open** |
+| [F273](F273-a-certificate-that-only-its-holders-serve.md) | replicas still deny a statement that only its holders serve, if those go unheard or the leader has died | **open** |
 | [F280](F280-a-slow-server-holds-up-the-roster.md) | one slow server held up `roster fetch`, `setup` and `doctor` | fixed |
 | [F281](F281-a-server-is-dropped-between-handovers.md) | a good server was dropped between two handovers, and a retired roster passed | fixed |
 | [F282](F282-evidence-found-at-a-start-is-not-synced.md) | evidence that a witness found at its start could still be lost | fixed |
@@ -165,3 +168,6 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F291](F291-wrong-proofs-kept-a-replica-busy.md) | a stranger could keep a replica's thread busy with wrong proofs | fixed |
 | [F292](F292-refusals-pile-up-in-an-outage.md) | refusals pile up in a replica's memory for as long as an outage lasts | **open** |
 | [F293](F293-removing-the-leader-of-two-stopped-the-log.md) | removing the leader of two stopped the log, if a newcomer did not run yet | fixed |
+| [F300](F300-an-old-disk-elects-a-replaced-replica.md) | a replica of two that was replaced, and runs on, is elected by an old disk | **open** |
+| [F301](F301-a-power-cut-during-a-replacement.md) | a power cut just after one of two replicas is removed stops the log until the newcomer runs | **open** |
+| [F302](F302-an-old-disk-after-one-of-two-was-replaced.md) | after one of two replicas was replaced, an old disk of the other stops the log | **open** |

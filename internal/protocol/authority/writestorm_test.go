@@ -20,7 +20,6 @@ var (
 // Submitters and an operator (writestorm_clients_test.go) go on while replicas fail. Every answer
 // that they get is then held against what happened (writestorm_check_test.go). -v tells the story.
 func TestEveryAnswerHoldsThroughAStorm(t *testing.T) {
-	long(t)
 	for i := range uint64(*writeStorms) {
 		if testing.Short() && i == 6 {
 			break
