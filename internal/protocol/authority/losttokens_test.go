@@ -1,0 +1,24 @@
+package authority_test
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/testkit/knownbug"
+)
+
+func TestBugATokenOutlastsTheDisksOfAllTheReplicas(t *testing.T) {
+	if knownbug.Open(t, "F275") {
+		return
+	}
+	n := newNetwork(t, 3, func(n *network) { n.config.Rebuild = true })
+	leader, token := n.leader(), fsm.Token{Name: "alice", Hash: [32]byte{1}}
+	n.must(n.call(leader, func(done func(error)) { leader.AddToken(token, done) }))
+	n.wipe(n.replicas...)
+	n.start(n.replicas...)
+	n.publishes(5, time.Minute)
+	if found, _ := n.leader().Bearer(token.Hash); found == nil {
+		t.Error("the token was confirmed, and is gone")
+	}
+}
