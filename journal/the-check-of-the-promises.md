@@ -189,3 +189,81 @@ These were played to try the check against the new tree, and are no whole check 
 | c01148e | `failover` with a handover at 40 | `handover+flood@40` (F181), `witness-rollback-storm` (F130: the log stops for good) |
 | 19320a5 | `equivocate-and-forget`, `leader-carousel`, `clocks-years-off`, `wild-clocks`, `liars`, `lying-leader@40`, `lying-authority`, `forgetful-majority` | `full-disks` (F187), `one-disk-at-a-time` (F186, F187), `rebuild@10` (F189, F183, and a token lost with all disks), `sick-leader@40` (F187) |
 | 19320a5 | | `changes-after-a-rebuild` (F189) |
+
+## After this round's fixes
+
+Someone who wrote neither the fixes nor the checker played all 121 ordinary runs: **89 held, 32 were broken, and none was unplayed.** The group `large` is not among them.
+Of the 111 promises, 72 held, 20 were broken in a run, 17 more are broken by an open bug that no run met, and 2 were not checked.
+
+The machine was shared, and for lack of time the check itself used 6 to 12 lanes, which was too many. For minutes the load was 130 to 290, up to 38% of the time was stolen, and replicas stalled for up to 5 s.
+A star marks a starved run. That excuses a late tick which the simulator does not confirm, and no wrong answer: it is how F270 showed.
+
+### At 20b754f: 77 held, 22 broken
+
+| broken | late ticks, and the worst | why |
+| --- | --- | --- |
+| `simulated-returning-to-a-busy-zone` | 10 of 175, 11,694 ms | F90 |
+| `flood-and-drain` | 28 of 150, never served | **F270:** old heads |
+| `handovers-under-fire`\* | 48 of 75, never served | F130: the log stops |
+| `handovers-and-lost-disks`\* | 18 of 107, 17,627 ms | F130; the simulator confirms 2 of them |
+| `leader-carousel`\* | 39 of 83, 41,965 ms | **F270:** old heads and 404; one full certificate had not come |
+| `five-replicas-storm`\* |  | **F270:** old heads and 404; early receipts that were not drained |
+| `full-disks`\* | 6 of 26, 9,661 ms | **F270:** old heads and 404 |
+| `witness-rollback-storm` | 53 of 75, never served | F130: the log stops |
+| `mass-wipe` |  | F78: the log stops |
+| `barely-able` | 12 of 100, 4,818 ms | F89, in the simulator too |
+| `one-replica` |  | F183: full certificates are lost |
+| `rebuild` |  | **F271:** two lost disks wait for `--rebuild` |
+| `rollback-pending`\* |  | F18: evidence against an honest authority |
+| `silent-rollback` |  | F36: two valid certificates at one number, and a published change is gone |
+| `end-sit-out` |  | F78: the log waits for an operator |
+| `simulated-barely-able` | 12 of 100, 3,430 ms | F89 |
+| `simulated-returning-on-slow-paths` | 7 of 70, 7,082 ms | F83 |
+| `simulated-witness-rollback-storm` | 57 of 75, never served | F130: the log stops |
+| `long-absences`\* | 3 of 190, 3,487 ms | only late, and on time in the simulator |
+| `batches-under-fire`\* | 9 of 23, 45,124 ms | **F270:** old heads |
+| `changes-after-a-rebuild`\* |  | **F272:** changes wait for 30 s |
+| `registry-unbound`\* |  | the checker's fault: it asked for a full certificate just once, 0.1 s after the first, when a stall had changed the leader |
+
+Held: `upgrade`\*, `operate`, `simulated-five-relays`, `damaged-witness`, `damaged-replica`, `retired-signer`, `flood`\*, `wild-clocks`, `clocks-years-off`, `one-disk-at-a-time`, `two-replicas-forget`, `rolled-back-in-an-outage`, `creeping-wipe`, `equivocate-and-forget`, `liars`, `busy-shifts`, `lying-authority`, `amnesia`, `forgetful-majority`, `checker`, `readme`, `tools`, `gate`, `policy`, `consent`, `restart-all`, `paused-leader`, `cut-off`, `old-replica`, `empty-replica`, `old-witness`, `lone-signer`, `full-certificates`\*, `revoked-token`\*, `rebuild-pending`\*, `wipe-pending`, `evidence`, `no-space`, `stale-zone`, `withdrawn-roster`, `stale-orders`, `late-revoke`, `unbound`\*, `killed-follower`, `replace-replica`, `new-keys`, `tls`, `simulated-leader-carousel`, `simulated-five-replicas-storm`, `simulated-full-disks`, `late-copies-paused`\*, `late-copies-cut`\*, `same-release`\*, `bad-transfers`\*, `large-changes`\*, `old-resolver`\*, `power-cuts`\*, `pruned-rebuild`\*, `ancient-disks`\*, `replaced-disks`\*, `disk-growth`\*, `mixed-zones`\*, `retired-key`\*, `retired-key-and-disk`\*, `sudden-flood`\*, `stranded-full-certificates`\*, `fresh-evidence`\*, `awkward-networks`\*, `agent`\*, `stale-additions`\*, `stale-roster`\*, `operate-unbound`\*, `registry`\*, `members@10`\*, `rebuild@10`\*, `policies`\*, `handovers@100`\*.
+
+### At 7ef3e53: 12 held, 10 broken
+
+| broken | late ticks, and the worst | why |
+| --- | --- | --- |
+| `five-far-replicas@40` | 2 of 130, 4,106 ms | only late, and on time in the simulator; see F89 |
+| `busy-amnesia+flood@40`\* | 83 of 112, never served | **F270:** old heads; one full certificate had not come; early receipts that were not drained |
+| `one-replica@40`\* |  | F183: full certificates are lost |
+| `busy-amnesia@40`\* | 82 of 112, never served | **F270:** old heads and 404; 503 for over 15 s; early receipts that were not drained |
+| `all-at-once@40`\* | 6 of 228, 3,663 ms | only late, and on time in the simulator |
+| `slow-witnesses@40`\* | 7 of 85, 5,581 ms | only late, and on time in the simulator |
+| `busy+flood@40`\* | 49 of 70, never served | **F270:** old heads; early receipts that were not drained |
+| `false-holders@40`\* | 100 of 100, never served | **F270:** old heads and 404; two changes were passed over for 20 s; one full certificate had not come; early receipts that were not drained |
+| `upgrade+flood@40`\* | 8 of 62, never served | **F270:** an old head and a 404 |
+| `handover+flood@40`\* | 4 of 70, 5,900 ms | only late; not simulated |
+
+Held: `outage@40`, `outage+flood@40`, `slow-ticks@40`, `follower-faults@40`, `sick-leader@40`, `outage-with-amnesia@40`\*, `lossy-leader@40`\*, `lying-authority@40`\*, `forgetful-majority@40`\*, `lying-leader@40`\*, `churn@40`\*, `mixed-liars@40`\*.
+
+### The late ticks, in the simulator
+
+These were on time: `flood-and-drain` (at 20b754f and 9a85e3c), `five-replicas-storm` (likewise), `leader-carousel` and `full-disks` (20b754f), and at 7ef3e53 `long-absences`, `batches-under-fire` and, with 40 witnesses,
+`five-far-replicas`, `all-at-once`, `slow-witnesses`, `busy-amnesia`, `busy` and `false-holders`. It does not play the recorder's flood. `handovers-and-lost-disks` had two late ticks, the worst at 4,314 ms.
+
+### Played again at 9a85e3c, with the fix of F270: 7 held, 4 broken
+
+| broken | late ticks, and the worst | why |
+| --- | --- | --- |
+| `flood-and-drain`\* | 139 of 150, never served | **F273:** 4 old heads; one full certificate had not come; 7 changes that got 429 were published, by the recorder's fault |
+| `leader-carousel`\* | 3 of 83, 4,524 ms | only late; on time in the simulator at 20b754f |
+| `five-replicas-storm`\* | 90 of 153, never served | **F273:** an old head. **F274:** 404 for a full certificate |
+| `full-disks`\* |  | **F273:** an old head |
+
+Held: `batches-under-fire`\*, `busy-amnesia+flood@40`\*, `busy-amnesia@40`\*, `busy+flood@40`\*, `false-holders@40`\*, `upgrade+flood@40`\*, `handover+flood@40`.
+
+Those were the runs that had shown F270, and `handover+flood@40`. Their first verdicts stand.
+
+### Faults of the checker, not mended
+
+- **Early receipts count as acknowledged.** The lab's clients ask for a receipt without a number, which promises nothing. If a starved run ends before its backlog is out, both checkers call those changes lost. No change that had been confirmed with a number was missing.
+- **The recorder sends twice, unseen.** A replica keeps 2,048 connections for a token, and closed some in the flood. Go's client then sent those changes again, and only the second answer, 429, was recorded. The replica's log has both copies.
+- **A full certificate is demanded at once,** if the recorder happens to ask only once.
