@@ -161,6 +161,8 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F271](F271-two-lost-disks-wait-for-an-operator.md) | when two replicas of three have lost their disks, the log waits for an operator | **open** |
 | [F272](F272-changes-wait-after-a-rebuild.md) | after a rebuild from a survivor, all changes can wait 30 s for one that nobody has | **open** |
 | [F273](F273-a-certificate-that-only-its-holders-serve.md) | replicas still deny a statement that only its holders serve, if those go unheard or the leader has died | **open** |
+| [F274](F274-a-full-certificate-that-others-serve.md) | a replica says 404 of a full certificate that others serve, until it has got it from them | **open** |
+| [F275](F275-tokens-go-with-the-replicas-disks.md) | named tokens and a proposed roster are lost with the disks of all the replicas | **open** |
 | [F280](F280-a-slow-server-holds-up-the-roster.md) | one slow server held up `roster fetch`, `setup` and `doctor` | fixed |
 | [F281](F281-a-server-is-dropped-between-handovers.md) | a good server was dropped between two handovers, and a retired roster passed | fixed |
 | [F282](F282-evidence-found-at-a-start-is-not-synced.md) | evidence that a witness found at its start could still be lost | fixed |
