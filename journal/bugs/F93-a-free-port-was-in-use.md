@@ -9,3 +9,6 @@
 **Cost.** None to the product.
 
 **Tests.** `TestBugFreeAddressIsStillHeldByAChild`, now in `internal/testkit/testport`, found 160 of 600 addresses in use without the fix, and finds none with it.
+
+**A sibling.** `TestAReplicasProbesMayOverlap` once found its address in use, in a full run of CI. The transport's tests had never started a program, until one of them was marked as expected to fail, which runs it in a child.
+`knownbug` now starts that child before any parallel test is let go.

@@ -34,7 +34,6 @@ func Open(t *testing.T, id string) bool {
 	if testing.Short() {
 		t.Skipf("%s is shown only without -short", id)
 	}
-	t.Parallel()
 	out, err := runAlone(t)
 	said := func(verdict string) bool { return bytes.Contains(out, []byte("--- "+verdict+": "+t.Name()+" (")) }
 	switch {
@@ -64,5 +63,13 @@ func runAlone(t *testing.T) ([]byte, error) {
 	}
 	// In CI a test that lacks something would fail, and that would pass for the bug.
 	child.Env = append(os.Environ(), show+"=1", "CI=")
-	return child.CombinedOutput()
+	var out bytes.Buffer
+	child.Stdout, child.Stderr = &out, &out
+	// It starts while no other test runs: until its exec, a child keeps open the sockets that those close.
+	if err := child.Start(); err != nil {
+		return nil, err
+	}
+	t.Parallel()
+	err := child.Wait()
+	return out.Bytes(), err
 }
