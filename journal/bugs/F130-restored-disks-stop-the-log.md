@@ -28,4 +28,6 @@ The other three scenarios are listed as expected to fail. CI leaves out `handove
 
 **Attack.** A second reader found that the lab had been made to allow a restored witness as long as a wiped one, which hid the late ticks. It allows 3 s again, as for any restart. A third saw two tests fail with no margin, and found, by reading, no way for an empty or declared disk to get the shorter one.
 
+**A changed test.** `BenchmarkEveryFault` demanded that a rolled-back witness signs again within 7 s, which is what F36's fix forbids. It still demands that unless the witness has found proof, and then that it signs nothing more in that run.
+
 **Still open.** A witness that finds that it was restored from a backup sits out for about 25 s, and if that leaves fewer than 1,400, the log stops until others return or operators run `halden witness end-sit-out`. Restore a few witnesses at a time.
