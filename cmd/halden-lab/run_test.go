@@ -145,7 +145,7 @@ func BenchmarkEveryFault(b *testing.B) {
 		// A witness that was rolled back sits out, past the end of this run, if a certificate proves that to
 		// it. Whether one does is chance. It may sign until the proof comes, and not after.
 		if at, proved := provedOld(b, dir, victim); proved {
-			if f.Do != "rollback" || signed(h, victim, at+250, h.Run.End+3000) {
+			if f.Do != "rollback" || at < f.From || signed(h, victim, at+1, h.Run.End+3000) {
 				b.Errorf("after its %s, %s found its disk old, and should not have, or went on signing", f.Do, victim)
 			}
 		} else if back := signed(h, victim, f.Until, h.Run.End+3000); back == (f.Do == "wipe") {
