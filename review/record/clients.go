@@ -68,12 +68,26 @@ func (r *recorder) followFull(node int) {
 		for head := r.head.Load(); next <= head; next++ {
 			path := fmt.Sprint("/full/certificate/", next)
 			r.all.Go(func() {
-				if r.get(node, path); r.sleepUntil(time.Now().Add(time.Hour - 10*time.Second)) {
+				if r.sleepUntil(r.awaitFull(node, path).Add(time.Hour - 10*time.Second)) {
 					r.get(node, path)
 				}
 			})
 		}
 	}
+}
+
+// fullWithin is for how long the recorder goes on asking for a full certificate, as the lab does.
+const fullWithin = 5 * time.Second
+
+// awaitFull asks for a full certificate, which comes some time after the first, until it is
+// served or overdue. It returns when the first answer came.
+func (r *recorder) awaitFull(node int, path string) time.Time {
+	began := time.Now()
+	answer, first := r.get(node, path), time.Now()
+	for answer.Status != http.StatusOK && time.Since(began) < fullWithin && r.sleep(4*pause) {
+		answer = r.get(node, path)
+	}
+	return first
 }
 
 // read asks one random node one random thing.

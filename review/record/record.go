@@ -197,6 +197,9 @@ func (r *recorder) send(url string, e *Exchange) error {
 	if err != nil {
 		return err
 	}
+	// With GetBody, the transport would send a change again if its connection closed, and
+	// the record would have only the last answer. Each try must be an exchange of its own.
+	request.GetBody = nil
 	if e.secret != "" {
 		request.Header.Set("Authorization", "Bearer "+e.secret)
 	}
