@@ -49,10 +49,8 @@ const streamingMS = 15_000
 // streamedPerMS is the least pace of a burst beyond that, in bytes: a sixth of what the stream may take.
 const streamedPerMS = 1000
 
-// checkChanges looks for changes that were invented, or acknowledged and lost,
-// before any equivocation. A run can end with changes still queued, so one is lost
-// when it is missing although the log has since moved past everything that could
-// have been in flight before it.
+// checkChanges looks for changes that were invented, or taken and not published,
+// before any equivocation.
 func (c *checker) checkChanges() {
 	honest := c.honestLog()
 	for _, id := range c.unsent {
@@ -64,6 +62,7 @@ func (c *checker) checkChanges() {
 	for i := range c.Submissions {
 		s := &c.Submissions[i]
 		number, published := c.numberOf[snapshot.ChangeID(s.Key)]
+		published = published && c.inRun(c.findings.Published[number-1].At)
 		if s.Number != 0 && s.Number <= c.head() && s.Number != number {
 			c.violate(Durable, "change %q was said to be in statement %d, and is not", s.Key, s.Number)
 		} else if s.Acked != 0 && !published {
@@ -78,17 +77,44 @@ func (c *checker) checkChanges() {
 			c.findings.Changes = append(c.findings.Changes, c.waitFor(s.Key, due))
 		}
 	}
+	c.checkMissing(missing)
+}
+
+// checkMissing judges the changes that were taken, and that the run ended without. One may still
+// be queued, until the log has moved past everything that could have been in flight before it. Beyond
+// that it is late if it came out as the backlog drained, and lost if it did not.
+func (c *checker) checkMissing(missing []*Submission) {
+	honest := c.honestLog()
 	grace := 2 * cosign.Window
 	if slices.ContainsFunc(missing, func(s *Submission) bool { return s.Burst }) {
 		grace += int(streamingMS / c.Run.Interval)
 	}
-	if last := len(honest) - grace; last >= 0 {
-		for _, s := range missing {
-			if honest[last].At > s.Acked {
-				c.violate(Durable, "change %q was acknowledged at %s, and %d statements later it is not published", s.Key, c.clock(s.Acked), grace)
-			}
+	passed := func(s *Submission, log []Publication) bool {
+		return len(log) >= grace && log[len(log)-grace].At > s.Acked
+	}
+	played := honest
+	if i := slices.IndexFunc(honest, func(p Publication) bool { return !c.inRun(p.At) }); i >= 0 {
+		played = honest[:i]
+	}
+	for _, s := range missing {
+		number, published := c.numberOf[snapshot.ChangeID(s.Key)]
+		if published && passed(s, played) {
+			c.violate(OnTime, "change %q is late: it was taken at %s, and published only at %s, once the load had ended", s.Key, c.clock(s.Acked), c.clock(c.findings.Published[number-1].At))
+		} else if !published && passed(s, honest) {
+			c.violate(Durable, "change %q was taken at %s, and %d statements later it is not published%s", s.Key, c.clock(s.Acked), grace, c.afterDraining())
 		}
 	}
+}
+
+// inRun reports whether a time is before the wait for the backlog, if there was one. What
+// is published during that wait is not lost, but it makes up for nothing that was due in the run.
+func (c *checker) inRun(at int64) bool { return c.Run.Drained == 0 || at <= c.Run.End+DeadlineMS }
+
+func (c *checker) afterDraining() string {
+	if c.Run.Drained == 0 {
+		return ""
+	}
+	return ", nor with no new load until " + c.clock(c.Run.Drained)
 }
 
 // waitFor returns the time from since until the probe had the change.

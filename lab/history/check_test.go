@@ -99,6 +99,22 @@ func TestPlanted(t *testing.T) {
 	waiting := func(h *History, n uint64, size int) {
 		h.Submissions = append(h.Submissions, Submission{Key: "burst", Change: make([]byte, size), Sent: at(n), Acked: at(n), Burst: true})
 	}
+	// drain ends the run 3 s before statement n is due, and makes the rest a wait for its backlog.
+	drain := func(n uint64) func(*story, *History) {
+		return func(_ *story, h *History) { h.Run.End, h.Run.Drained = at(n)-DeadlineMS, at(ticks)+500 }
+	}
+	// heldBack keeps one marker out until the last statement.
+	heldBack := func(from uint64) story {
+		return story{changes: func(n uint64, changes []byte) []byte {
+			switch n {
+			case from:
+				return nil
+			case ticks:
+				return append(changes, marker(fmt.Sprintf("m%02d", from))...)
+			}
+			return changes
+		}}
+	}
 	splitAt := func(n uint64) func(*story, *History) {
 		return func(s *story, h *History) {
 			s.split(n)
@@ -150,6 +166,9 @@ func TestPlanted(t *testing.T) {
 		{"client takes another statement", OneStatement, "another statement", story{}, func(_ *story, h *History) { follow(h, 9).Statement[0]++ }},
 
 		{"change lost", Durable, "not published", only(9, func([]byte) []byte { return nil }), nil},
+		{"change lost, though drained", Durable, "nor with no new load", only(9, func([]byte) []byte { return nil }), drain(12)},
+		{"change late", OnTime, "is late", heldBack(3), drain(ticks)},
+		{"change queued as the run ends", "", "", heldBack(25), func(s *story, h *History) { drain(ticks)(s, h); h.Ticks[24].Covered = false }},
 		{"change twice", Durable, "again", only(9, func(c []byte) []byte { return append(c, marker("m03")...) }), nil},
 		{"change invented", Durable, "nobody submitted", only(9, func(c []byte) []byte { return append(c, marker("xyz")...) }), nil},
 		{"change lost before a split", Durable, "not published", only(9, func([]byte) []byte { return nil }), splitAt(29)},
@@ -172,6 +191,14 @@ func TestPlanted(t *testing.T) {
 		{"late in an outage", "", "", story{}, func(_ *story, h *History) { follow(h, 9).At, h.Ticks[8].Covered = at(9)+3001, false }},
 		{"never served", OnTime, "never", only(ticks, func([]byte) []byte { return nil }), nil},
 		{"stalled", Stalled, "nothing was published", story{}, func(_ *story, h *History) { h.Run.End += 2000 }},
+		{"stalled until the load ends", Stalled, "nothing was published", story{}, func(s *story, h *History) {
+			drain(ticks)(s, h)
+			for i := range h.Reads {
+				if h.Reads[i].At > at(20) {
+					h.Reads[i].At += 20_000
+				}
+			}
+		}},
 		{"a batch is kept out", Stalled, "batch", story{}, func(_ *story, h *History) { waiting(h, 13, 1000) }},
 		{"a batch is on its way", "", "", story{}, func(_ *story, h *History) { waiting(h, 15, 1000) }},
 		{"a large batch is on its way", "", "", story{}, func(_ *story, h *History) { waiting(h, 13, 3<<20) }},

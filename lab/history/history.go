@@ -59,6 +59,9 @@ type Run struct {
 	Interval  int64    `json:"interval_ms"`
 	Start     int64    `json:"start_ms"` // the scenario's time 0
 	End       int64    `json:"end_ms"`   // when its duration was over; final fetches come later
+	// Drained is set if changes were still unpublished [DeadlineMS] after End. The
+	// clients then went on sending those, and no others, until this time.
+	Drained int64 `json:"drained_ms,omitempty"`
 	// MaxAge is the age of the oldest certificate that a look-up may accept, if
 	// the clients were given one.
 	MaxAge int64 `json:"max_age_ms,omitempty"`

@@ -93,6 +93,13 @@ func (r *Recorder) Confirmed(key string, number uint64) {
 	r.h.Submissions[r.submissions[key]].Number = number
 }
 
+// Drained notes when the clients stopped waiting for the backlog that the run had left.
+func (r *Recorder) Drained(at int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.h.Run.Drained = at
+}
+
 // Document keeps a certificate or an evidence file, once, and returns its name.
 func (r *Recorder) Document(data []byte) ID {
 	id := IDOf(data)

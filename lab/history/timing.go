@@ -61,7 +61,7 @@ func (c *checker) checkStalled(first *cosign.Roster) {
 		return
 	}
 	since := c.Run.End - c.Run.Interval - DeadlineMS
-	if !slices.ContainsFunc(c.findings.Published, func(p Publication) bool { return p.At >= since }) {
+	if !slices.ContainsFunc(c.findings.Published, func(p Publication) bool { return p.At >= since && c.inRun(p.At) }) {
 		c.violate(Stalled, "nothing was published after %s; the log ends at statement %d", c.clock(since), c.head())
 	}
 }

@@ -42,6 +42,9 @@ type Config struct {
 	// Silent, if set, reports whether a fault keeps a node from answering. Only
 	// the watch on the nodes may ask it; the clients must find out for themselves.
 	Silent func(node int) bool
+	// Draining, if set, has the run go on while changes are still unpublished at its end. It is
+	// called as that begins, and returns for how long the log may stand still before they are given up.
+	Draining func() time.Duration
 }
 
 // A Load is the clients of one run. [Load.Watch] must be running while it is used.
@@ -54,6 +57,7 @@ type Load struct {
 	submissions  []scenario.Submission
 	traffic      *scenario.Traffic
 	marked       atomic.Bool
+	unanswered   atomic.Int64 // changes that are being sent
 
 	mu     sync.Mutex
 	probed []*cosign.Certificate // for each statement that the probe has, from 1
@@ -61,8 +65,9 @@ type Load struct {
 		number uint64
 		server int
 	}
-	leaders Leaders
-	view    tree.View // the leader's last
+	confirmed uint64 // the last statement that a receipt has named
+	leaders   Leaders
+	view      tree.View // the leader's last
 }
 
 // New returns the clients, which do nothing yet.
@@ -93,20 +98,23 @@ func NewTransport() *http.Transport {
 	return &http.Transport{MaxIdleConns: 400, MaxIdleConnsPerHost: 100, IdleConnTimeout: 5 * time.Second}
 }
 
-// Play plays the traffic from time 0 until the scenario's end.
+// Play plays the traffic from time 0 until the scenario's end, and then lets its backlog drain.
 func (l *Load) Play(ctx context.Context, start time.Time, say func(format string, args ...any)) {
 	s := l.Scenario
+	var all, senders sync.WaitGroup
+	defer senders.Wait()
+	sending, giveUp := context.WithCancel(ctx)
+	defer giveUp()
 	ctx, cancel := context.WithDeadline(ctx, start.Add(s.End()))
 	defer cancel()
-	var all sync.WaitGroup
-	defer all.Wait()
 
 	all.Go(func() {
 		writer := &writeapi.Client{Servers: l.replicas(), Token: l.Token, PlainHTTP: true, HTTP: l.road}
 		writer.Taken = func(key string) { l.Recorder.Taken(key, now()) }
 		for _, submission := range l.submissions {
 			if SleepUntil(ctx, start.Add(submission.At)) == nil {
-				all.Go(func() { l.submit(ctx, writer, &submission, start, say) })
+				l.unanswered.Add(1)
+				senders.Go(func() { l.submit(sending, writer, &submission, start, say) })
 			}
 		}
 	})
@@ -130,14 +138,20 @@ func (l *Load) Play(ctx context.Context, start time.Time, say func(format string
 	for at := every; SleepUntil(ctx, start.Add(at-50*time.Millisecond)) == nil; at += every {
 		say("%7.2f s  %s", at.Seconds(), l.Progress())
 	}
+	all.Wait()
+	l.drain(sending, say)
 }
 
 func (l *Load) submit(ctx context.Context, writer *writeapi.Client, s *scenario.Submission, start time.Time, say func(string, ...any)) {
 	record := history.Submission{Key: s.Key, Change: s.Bytes(), Due: start.Add(s.At).UnixMilli(), Sent: now(), Burst: s.Burst}
 	l.Recorder.Submit(record)
+	defer l.unanswered.Add(-1)
 	receipt, err := writer.Submit(ctx, s.Key, s.Edits)
 	if err == nil {
 		l.Recorder.Confirmed(s.Key, receipt.Number)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.confirmed = max(l.confirmed, receipt.Number)
 	} else if refusal, ok := errors.AsType[*writeapi.Refusal](err); ok {
 		say("the authority refused %s: %v", s.Key, refusal)
 	}

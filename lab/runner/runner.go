@@ -64,6 +64,8 @@ type run struct {
 	diskTurns   chan struct{} // bounds the threads that copy and restore folders
 	background  sync.WaitGroup
 
+	faultsPlayed chan struct{} // closed when the director's strikes are final
+
 	before, after meter // at time 0 and at the end of the duration
 
 	versions []report.Version // once the run has ended
@@ -79,7 +81,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, 
 	r := &run{
 		Scenario: s, Options: o, timeline: s.Timeline(), afflictions: make([]*scenario.Strike, s.Nodes()),
 		orders:    make([]liar.Orders, s.Nodes()),
-		diskTurns: make(chan struct{}, max(1, runtime.NumCPU()/4)),
+		diskTurns: make(chan struct{}, max(1, runtime.NumCPU()/4)), faultsPlayed: make(chan struct{}),
 	}
 	if err := r.prepare(); err != nil {
 		return nil, err
@@ -123,7 +125,7 @@ func (r *run) prepare() (err error) {
 		return err
 	}
 	// A run that fails must not leave an earlier one's report to be taken for its own.
-	for _, name := range []string{"nodes", "history", "nodes.json", "report.json", "report.html"} {
+	for _, name := range []string{"nodes", "history", "draining", "nodes.json", "report.json", "report.html"} {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(r.Out, name)))
 	}
 	if err = errors.Join(err, os.MkdirAll(r.nodesDir(), 0o755)); err != nil || r.Force {
@@ -151,7 +153,7 @@ func (r *run) withNodes(parent context.Context) (err error) {
 	}
 	r.fleet = newFleet(network, fail)
 	r.road = newRoad(r.Scenario, r.world, r.fleet)
-	c := load.Config{Scenario: r.Scenario, Zone: r.zone, Roster: network.Roster, Token: network.Token, Road: r.road, Silent: r.road.silent}
+	c := load.Config{Scenario: r.Scenario, Zone: r.zone, Roster: network.Roster, Token: network.Token, Road: r.road, Silent: r.road.silent, Draining: r.draining}
 	for _, p := range r.fleet.processes {
 		c.URLs = append(c.URLs, p.URL)
 	}
@@ -197,7 +199,7 @@ func (r *run) play(ctx context.Context) error {
 	r.say("time 0 is %s; %s lists the nodes", r.start.UTC().Format("15:04:05.000"), filepath.Join(r.Out, "nodes.json"))
 	r.copyOnTime(ctx)
 	var all sync.WaitGroup
-	all.Go(func() { r.playFaults(ctx) })
+	all.Go(func() { r.playFaults(ctx); close(r.faultsPlayed) })
 	all.Go(func() { r.meterRun(ctx) })
 	all.Go(func() { r.watchVersion(ctx) })
 	r.load.Play(ctx, r.start, r.say)
@@ -207,6 +209,20 @@ func (r *run) play(ctx context.Context) error {
 	r.say("fetching old and new statements from replicas and signers")
 	r.load.Fetch(ctx, r.Settled(r.director.Strikes))
 	return cmp.Or(ctx.Err(), r.network.Err())
+}
+
+// draining tells outside clients, by a file, that the load has ended. It returns for how long the log
+// may now stand still: not long, if the run ends in an outage.
+func (r *run) draining() time.Duration {
+	if err := os.WriteFile(filepath.Join(r.Out, "draining"), nil, 0o644); err != nil {
+		r.note("outside clients were not told that the load had ended: %v", err)
+	}
+	<-r.faultsPlayed
+	leader := func(at time.Duration) int { return r.load.Leaders().At(r.start.Add(at)) }
+	if ticks := scenario.Ticks(r.Scenario, r.world, r.director.Strikes, leader); len(ticks) > 0 && ticks[len(ticks)-1].Covered {
+		return time.Minute
+	}
+	return 5 * time.Second
 }
 
 func (r *run) say(format string, args ...any) {

@@ -153,11 +153,24 @@ func (c *checker) checkChanges() {
 			c.require("refused changes", !published, Durable, "change %q was refused, and is in statement %d", s.Key, at.number)
 		}
 		if s.Acked != 0 {
-			c.require("acknowledged changes", published || !c.overtaken(s, equivocated), Durable, "change %q was acknowledged at %s, and is lost", s.Key, clock(s.Acked))
+			c.require("acknowledged changes", published || !c.overtaken(s, equivocated), Durable, "change %q was taken at %s, and is lost", s.Key, clock(s.Acked))
+		}
+		if seen := c.log[at.number].seen; s.Acked != 0 && published && seen > c.loadEnded() {
+			c.require("changes that came out as the backlog drained", !c.overtaken(s, min(equivocated, c.loadEnded())), OnTime,
+				"change %q is late: it was taken at %s, and published only at %s, once the load had ended", s.Key, clock(s.Acked), clock(seen))
 		}
 	}
 	c.checkProgress(own)
 	c.checkOrder(own)
+}
+
+// loadEnded returns when the lab began to wait for its backlog, if it did. What is
+// published after that is not lost, but it makes up for nothing that was due in the run.
+func (c *checker) loadEnded() int64 {
+	if c.Run.Drained == 0 {
+		return never
+	}
+	return c.Run.End + deadline
 }
 
 // overtaken reports whether the honest log has gone on for so long after a change

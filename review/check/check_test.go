@@ -68,6 +68,9 @@ func TestPlanted(t *testing.T) {
 		{"another statement accepted", OneStatement, "accepted a statement 9", tale{}, func(t *tale) { t.Reads[8].Statement = other[:] }},
 
 		{"a change lost", Durable, "is lost", tale{}, func(t *tale) { t.post("lost", at(5), 202, "{}") }},
+		{"a change lost, though drained", Durable, "is lost", tale{}, func(t *tale) { t.drainFrom(8); t.take("lost", at(5)) }},
+		{"a change late", OnTime, "is late", tale{}, func(t *tale) { t.drainFrom(25); t.take("m28", at(5)) }},
+		{"a change queued as the run ends", "", "", adding("x"), func(t *tale) { t.drainFrom(8); t.take("x", at(5)) }},
 		{"a change never acknowledged", "", "", tale{}, func(t *tale) { t.post("lost", at(5), 503, "") }},
 		{"a change twice", Durable, "again in 9", adding("c3"), nil},
 		{"a change invented", Durable, "nobody sent", adding("x"), nil},
@@ -132,6 +135,13 @@ func TestPlanted(t *testing.T) {
 		{"a tick never served", OnTime, "never", tale{}, func(t *tale) { t.Ticks[8].Marker = "lost" }},
 		{"an outage made up", OnTime, "do not bear out", tale{}, func(t *tale) { t.Ticks[8].Covered = false }},
 		{"a stall", OnTime, "stalled", tale{}, func(t *tale) { t.Run.End += 10 * second }},
+		{"a stall until the load ends", OnTime, "stalled", tale{}, func(t *tale) {
+			t.drainFrom(20)
+			for i := range t.Reads[9:] {
+				t.Reads[9+i].At += 20 * second
+			}
+			t.Exchanges = nil
+		}},
 
 		{"a hidden change", NothingHidden, "do not give its snapshot", tale{statement: rewrite("snapshot", other)}, nil},
 		{"another payload", NothingHidden, "another's payload", tale{}, func(t *tale) { t.serve("w1", "/entry/6", 20, 200, t.excerpt(6, change("x"))) }},
@@ -168,6 +178,12 @@ func TestPlanted(t *testing.T) {
 		}},
 		{"another's full certificate", InOrder, "as the full one of 9", tale{}, func(t *tale) { t.serve("r0", "/full/certificate/9", 10, 200, t.certificates[8]) }},
 		{"no full certificate", Full, "no replica had", tale{}, func(t *tale) { t.serve("r0", "/full/certificate/9", 10, 404, nil) }},
+		{"no full certificate, however often asked for", Full, "no replica had", tale{}, func(t *tale) {
+			for n := 10; n <= 15; n++ {
+				t.serve("r0", "/full/certificate/9", n, 404, nil)
+			}
+		}},
+		{"a full certificate on asking again", "", "", tale{}, func(t *tale) { t.serve("r0", "/full/certificate/9", 10, 404, nil); t.full(9, 0, 1, 2, 3) }},
 		{"no full certificate in a fail-over", "", "", tale{}, func(t *tale) { t.strike("kill", "r1", 9, 10); t.serve("r0", "/full/certificate/9", 10, 404, nil) }},
 		{"a full certificate forgotten", Full, "r1 had no full", tale{}, func(t *tale) { t.full(9, 0, 1, 2, 3); t.serve("r1", "/full/certificate/9", 20, 404, nil) }},
 		{"a full certificate that drops a signer", Full, "lacks one of its signers", tale{}, func(t *tale) { t.full(9, 0, 1, 3) }},
@@ -190,6 +206,15 @@ func TestPlanted(t *testing.T) {
 		{"a handover without consent", Consent, "2 signed", tale{}, func(t *tale) { t.handOver(0, 1) }},
 		{"another roster", Consent, "not in office", tale{statement: rewrite("roster", other)}, nil},
 	})
+}
+
+// drainFrom ends the load as a statement is due, and makes the rest a wait for the backlog.
+func (t *tale) drainFrom(number int) { t.Run.End, t.Run.Drained = at(number)-deadline, at(length) }
+
+// take has the lab get an early receipt for a change.
+func (t *tale) take(key string, when int64) {
+	t.Submissions = slices.DeleteFunc(t.Submissions, func(s Submission) bool { return s.Key == key })
+	t.Submissions = append(t.Submissions, Submission{Key: key, Change: change(key), Sent: when, Acked: when})
 }
 
 func checkPlanted(t *testing.T, cases []planted) {

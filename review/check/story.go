@@ -57,6 +57,7 @@ type Run struct {
 	Interval  int64 `json:"interval_ms"`
 	Start     int64 `json:"start_ms"`
 	End       int64 `json:"end_ms"`
+	Drained   int64 `json:"drained_ms"` // until when it went on with no new load, if it ended with a backlog
 	FakeBLS   bool  `json:"fake_bls"`
 }
 

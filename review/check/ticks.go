@@ -41,7 +41,11 @@ func (c *checker) checkTicks() {
 	end := c.Run.End
 	witnesses, replicas := c.spared(func(f Fault) bool { return f.during(end-calm, end) })
 	if c.first("equivocate") == never && witnesses >= c.log[0].roster.Threshold && 2*replicas > c.Run.Replicas {
-		last := c.log[c.head()].seen
+		n := c.head()
+		for n > 1 && c.log[n].seen > c.loadEnded() {
+			n--
+		}
+		last := c.log[n].seen
 		c.require("endings that had to be publishing", last >= end-c.Run.Interval-deadline, OnTime, "the log stalled at %s", clock(last))
 	}
 }

@@ -30,7 +30,8 @@ type Config struct {
 	WriteFor            time.Duration // after this no new change is made, unless it is 0
 	For                 time.Duration
 
-	endFile string // the recording ends when this exists
+	endFile   string // the recording ends when this exists
+	drainFile string // no flood begins once this exists, since the lab is waiting for its backlog
 }
 
 // checkPrivacy refuses to send the token across a network in the clear.
@@ -81,6 +82,6 @@ func (c *Config) Attach(ctx context.Context, dir string) error {
 			c.TokenFile = file
 		}
 	}
-	c.endFile = filepath.Join(dir, "history", "run.jsonl")
+	c.endFile, c.drainFile = filepath.Join(dir, "history", "run.jsonl"), filepath.Join(dir, "draining")
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -138,6 +139,9 @@ func (r *recorder) useToken(ours bool) {
 // flood sends changes of 2 KB at 10,000 a second, and waits for no answer before the next.
 // It repeats only those that are in doubt, so that a 429 is the last word on its change.
 func (r *recorder) flood(int) {
+	if _, err := os.Stat(r.drainFile); err == nil {
+		return
+	}
 	for sent := 0; sent < r.Flood && (sent%100 != 0 || r.sleep(10*time.Millisecond)); sent++ {
 		r.all.Go(func() {
 			for change := r.change(8); inDoubt(r.ask(r.anyReplica(), change).Status) && r.sleep(4*pause); {
