@@ -4,8 +4,10 @@
 Then one waiting change was dropped, and the rest went on. Nothing that was confirmed was lost. It depends on the moment at which the disks go.
 
 **Cause.** The survivor had the entry of a large change, whose bytes were only on the other two. `isLost` in `authority/blobs.go` waits `abandonAfter` for a silent replica that may have them,
-which is the cost of [F11](F11-a-large-change-on-a-bare-majority.md). It waits as long when every replica is in touch and lacks them. No fix was tried.
+which is the cost of [F11](F11-a-large-change-on-a-bare-majority.md). It waits as long when every replica is in touch and lacks them.
 
-**Tests.** `TestBugChangesWaitAfterARebuildForOneThatNobodyHas` is marked.
+**Fix.** A replica that is asked to store what it lacks now says so. If every other replica says that for 3 s, there is nobody to wait for, and the change is dropped. Its sender sends it again.
 
-**Still open.** If a waiting large change is lost with the replicas' disks, later changes wait 30 s before it is dropped. Statements go on meanwhile. Send that change again.
+**Cost.** One more message, `NotStored`. Version 5 does not send it, and is waited for as if it were silent.
+
+**Tests.** `TestBugChangesWaitAfterARebuildForOneThatNobodyHas` fails without the fix.

@@ -4,8 +4,10 @@
 
 **Cause.** Since F190 a refusal is told only with a later statement, and since F191 only within 40 s by the ticks. After a longer outage that time is over before it has begun, and the refusal still binds for 60 statements.
 
-**Tried.** Nothing was built. To count the 40 s from that later statement is not safe as it stands: a replica that starts from a compacted log keeps refusals by the ticks, and would let a copy through while another tells the refusal.
+**Fix.** The leader puts no refusal in the log during an outage, since none could be told: the change is judged again once statements go on. One that was made just before, and has lapsed with under half of its
+statements published, is put in the log again when its sender asks. It then binds and is told like any new one, so no replica has to count from another moment than the rest.
 
-**Tests.** `TestBugAChangeThatWasRefusedInALongOutageIsToldSoOnceThatEnds` is expected to fail.
+**Cost.** In an outage, a sender no longer hears that the gate has refused its change, only that nothing is known. A change that was refused just before an outage is judged anew up to 20 statements later than it was.
 
-**Still open.** A change that the gate refuses during an outage of the witnesses of over 40 s gets "not known" for a minute after the outage too, and so does a whole zone that was sent while another change waited. No answer is wrong, and other changes go on. Send it again after that minute.
+**Tests.** `TestBugAChangeThatWasRefusedInALongOutageIsToldSoOnceThatEnds` and `TestARefusalThatAnOutageOvertookIsToldOnceThatEnds` fail without the fix.
+`TestADifferenceIsMadeOnlyToItsOwnZone` looked for the gate's words in an outage. It now demands that the change is not taken.

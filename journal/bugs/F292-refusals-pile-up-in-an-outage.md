@@ -4,8 +4,8 @@
 
 **Cause.** Since F191 a refusal is kept for 60 statements beyond the limits of ten minutes and 65,536. In an outage there are no statements, and the gate goes on refusing.
 
-**Tried.** Nothing was built. To forget them sooner could undo F191. To answer 429 above some number would shut out good changes too, until a minute after the outage.
+**Fix.** No refusal is made in an outage: see [F290](F290-a-refusal-is-told-late-after-an-outage.md). The leader only notes a bounded number of such changes, so that their repeats do not keep its gate busy.
 
-**Tests.** `TestBugRefusalsDoNotPileUpThroughAnOutage` is expected to fail.
+**Cost.** Wrong changes wait at their replica in an outage, like good ones, and count towards its limit.
 
-**Still open.** While the witnesses are away, every refused change stays in each replica's memory, up to a kilobyte each. A holder of a token who sends 2,000 wrong changes a second through a long outage can so use up that memory. Limit the rate of requests at your proxy.
+**Tests.** `TestBugRefusalsDoNotPileUpThroughAnOutage` fails without the fix.

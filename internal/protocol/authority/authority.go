@@ -266,6 +266,8 @@ func (r *Replica) Receive(from core.Peer, m wire.Message) {
 		r.onStore(from, m.Digest)
 	case *wire.Stored:
 		r.onStored(from, m.Digest)
+	case *wire.NotStored:
+		r.onNotStored(from, m.Digest)
 	}
 }
 

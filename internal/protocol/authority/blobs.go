@@ -26,7 +26,9 @@ const (
 	// remindEvery is how often the other replicas are told that a blob is still needed.
 	remindEvery = time.Second
 	// abandonAfter is how long a leader must have asked for a change, with no replica saying that it has it.
+	// It is deniedFor if every other replica says all that time that it has not.
 	abandonAfter = 30 * time.Second
+	deniedFor    = 3 * remindEvery
 )
 
 // A blobStore keeps on disk the large changes and rosters that the replicated state names only
@@ -54,6 +56,8 @@ type blob struct {
 	remindAt time.Time     // when the other replicas are next asked to store it
 	offered  time.Time     // when one last said that it has it, or this one last had no reason to ask
 	askers   []core.Peer   // wait to hear that it is durable
+
+	denied map[core.Peer]time.Time // when each other replica last said that it lacks it
 }
 
 // work is the writing of a blob and its preparation as a batch. That is done in
@@ -136,7 +140,7 @@ func (s *blobStore) get(d cosign.Digest) []byte {
 func (s *blobStore) name(d cosign.Digest) *blob {
 	it, now := s.find(d), s.env.Clock.Now()
 	if it == nil {
-		it = &blob{digest: d, offered: now}
+		it = &blob{digest: d, offered: now, denied: map[core.Peer]time.Time{}}
 		s.all = append(s.all, it)
 	}
 	it.named = now
@@ -176,6 +180,15 @@ func (r *Replica) onStore(from core.Peer, d cosign.Digest) {
 	})
 	if !slices.Contains(it.askers, from) {
 		it.askers = append(it.askers, from)
+	}
+	if it.data == nil {
+		r.env.Net.Send(&wire.NotStored{Digest: d}, from)
+	}
+}
+
+func (r *Replica) onNotStored(from core.Peer, d cosign.Digest) {
+	if it := r.blobs.find(d); it != nil && it.data == nil {
+		it.denied[from] = r.now
 	}
 }
 
@@ -289,13 +302,18 @@ func (r *Replica) remind(it *blob) {
 
 // isLost reports whether this replica has led for [abandonAfter] without d, and no other has offered it.
 // A leader hears a majority, and a majority stored d. So that takes a lost disk and a silent replica at least.
+// If none is silent, there is nobody to wait for.
 func (r *Replica) isLost(d cosign.Digest) bool {
 	it := r.blobs.name(d)
 	if r.leading == nil || it.data != nil {
 		it.offered = r.now
 		return false
 	}
-	if r.remind(it); r.now.Sub(it.offered) <= abandonAfter {
+	wait := deniedFor
+	if slices.ContainsFunc(r.others, func(p core.Peer) bool { return r.now.Sub(it.denied[p]) > 2*remindEvery }) {
+		wait = abandonAfter
+	}
+	if r.remind(it); r.now.Sub(it.offered) <= wait {
 		return false
 	}
 	it.offered = r.now

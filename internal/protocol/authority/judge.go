@@ -30,10 +30,13 @@ func (r gated) State() *fsm.State { return r.state }
 
 func (r gated) Decided(c *fsm.Change) bool {
 	_, _, known := r.receipt(c.ID)
-	return known || r.binds(r.memory.refused[c.Attempt()], c.AsOf)
+	return known || r.binds(r.memory.refused[c.Attempt()], c.AsOf) || r.inOutage() && r.leading.withheld[c.Attempt()]
 }
 
 func (r gated) Propose(e fsm.Entry) bool {
+	if refuse, ok := e.(*fsm.Refuse); ok && r.withhold(refuse) {
+		return false
+	}
 	c, isChange := e.(*fsm.Change)
 	// Others may have filled the backlog while it waited at the gate.
 	if isChange && r.backlogFull(len(c.Data), r.leading.proposedBytes) || !r.log.Propose(fsm.Encode(e), false) {

@@ -18,6 +18,7 @@ type leaderState struct {
 	proposed      []*fsm.Change             // the changes in its log that are not applied yet, in order
 	proposedBytes int                       // of the small ones among those, but for any that it inherited
 	gate          *gate.Gate                // judges changes before they are proposed
+	withheld      map[fsm.Attempt]bool      // what the gate would have refused in an outage: see [Replica.withhold]
 	issuer
 	sender   *stream.Sender // see [Replica.sender]
 	inquiry  *inquiry       // nil unless its log is in doubt
@@ -44,6 +45,7 @@ func (r *Replica) noteRole() {
 	if changes, ready := r.inheritance(); ready {
 		r.env.Log.Info("this replica leads", "term", r.log.Term())
 		r.leading = &leaderState{term: r.log.Term(), inherited: r.state.Last(), proposed: changes, forwarded: map[cosign.Hash]fsm.Entry{}}
+		r.leading.withheld = map[fsm.Attempt]bool{}
 		r.leading.gate = gate.New(r.env, r.config.FS, gated{r}, r.config.Policy)
 		r.directory.Lead(true)
 		r.root.Lead(true)

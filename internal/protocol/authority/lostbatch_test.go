@@ -6,14 +6,10 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // The replica that is left has the entry of a large change, and its bytes went with the other two disks.
 func TestBugChangesWaitAfterARebuildForOneThatNobodyHas(t *testing.T) {
-	if knownbug.Open(t, "F272") {
-		return
-	}
 	n := newNetwork(t, 3, func(n *network) { n.config.Rebuild = true })
 	n.untilPhase(300 * time.Millisecond)
 	leader, storing, left := n.leader(), n.followers()[0], n.followers()[1]

@@ -3,7 +3,6 @@ package authority_test
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -148,8 +147,9 @@ func TestADifferenceIsMadeOnlyToItsOwnZone(t *testing.T) {
 	n.insist(waiting)
 	stale := []snapshot.Change{n.change("b"), n.largeChange("b")}
 	for _, c := range stale {
-		if err := difference(c, base); !strings.Contains(fmt.Sprint(err), "the gate has refused") {
-			t.Errorf("from the published zone, while a change waits: %v", err)
+		err := difference(c, base)
+		if _, taken := n.leader().Receipt(c.ID); taken || !errors.Is(err, authority.ErrUnavailable) || n.leader().Refusals() != 1 {
+			t.Errorf("from the published zone, while a change waits: %v; taken: %v", err, taken)
 		}
 	}
 	n.drop = nil

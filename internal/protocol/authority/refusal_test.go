@@ -10,7 +10,6 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -150,9 +149,6 @@ func TestADifferenceIsDroppedWithAChangeBeforeIt(t *testing.T) {
 }
 
 func TestBugAChangeThatWasRefusedInALongOutageIsToldSoOnceThatEnds(t *testing.T) {
-	if knownbug.Open(t, "F290") {
-		return
-	}
 	n := newNetwork(t, 3)
 	n.insist(parseChange("text", "add x.test. 60 TXT hello"))
 	c := parseChange("alias", "add x.test. 60 CNAME ns.test.")
@@ -171,9 +167,6 @@ func TestBugAChangeThatWasRefusedInALongOutageIsToldSoOnceThatEnds(t *testing.T)
 
 // While statements are published, a refusal is forgotten after eleven minutes at most.
 func TestBugRefusalsDoNotPileUpThroughAnOutage(t *testing.T) {
-	if knownbug.Open(t, "F292") {
-		return
-	}
 	n := newNetwork(t, 1)
 	r := n.replicas[0]
 	n.silenceWitnesses()
@@ -186,4 +179,25 @@ func TestBugRefusalsDoNotPileUpThroughAnOutage(t *testing.T) {
 	}
 	n.drop = nil
 	n.recovers()
+}
+
+func TestARefusalThatAnOutageOvertookIsToldOnceThatEnds(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.insist(parseChange("text", "add x.test. 60 TXT hello"))
+	c := parseChange("alias", "add x.test. 60 CNAME ns.test.")
+	ask := func() error { return n.late(n.followers()[0], c, n.Now().Add(-time.Millisecond)) }
+	n.silenceWitnesses()
+	if err := ask(); !errors.Is(err, authority.ErrUnavailable) || n.leader().Refusals() != 1 {
+		t.Fatalf("%v, with %d refusals", err, n.leader().Refusals())
+	}
+	n.Run(70 * time.Second)
+	n.drop = nil
+	n.recovers()
+	n.publishes(3, 15*time.Second)
+	if err := ask(); !errors.Is(err, authority.ErrInvalid) {
+		t.Fatal(err)
+	}
+	// To ask again and again does not keep it refused.
+	n.insist(parseChange("no text", "remove x.test. TXT"))
+	n.await(90*time.Second, "a new verdict", func() bool { n.Run(time.Second); return n.expect(c, ask()) == nil })
 }

@@ -15,10 +15,15 @@ import (
 //     statement too, and to adopt one drops the backlog and ends every older request: see adopt.go.
 //   - It is told for a shorter time than it binds. Replicas forget at different moments, and one
 //     must not tell it while another lets a copy through.
+//
+// So a refusal is of no use while nothing is published. None is made in an outage, and one
+// that an outage has overtaken is made again when its sender asks.
 
 const (
 	toldFor  = 40 * time.Second
 	bindsFor = time.Minute // a copy that was sent by then, however late it comes
+
+	maxWithheld = 3 * maxRequests // what three replicas can have waiting
 )
 
 var errRefusing = fmt.Errorf("%w: the gate has refused the change, which is not final before the next statement", ErrUnavailable)
@@ -33,14 +38,40 @@ func (r *Replica) binds(e *refusal, asOf uint64) bool {
 	return e != nil && asOf <= e.after+uint64(max(bindsFor/r.config.Interval, 6))
 }
 
+// lapsed reports whether e may no longer be told.
+func (r *Replica) lapsed(e *refusal) bool {
+	return r.state.Age(e.Refuse) > max(toldFor, 4*r.config.Interval)
+}
+
+// overtaken reports whether e has lapsed with under half of the statements that were due meanwhile.
+func (r *Replica) overtaken(e *refusal) bool {
+	return e != nil && r.lapsed(e) && r.state.Last() <= e.after+uint64(max(toldFor/r.config.Interval, 4))/2
+}
+
+// inOutage reports whether a statement has outlasted its first stamp.
+func (r *Replica) inOutage() bool { return r.stalledFor() > restampEvery }
+
+// withhold reports whether a refusal must stay out of the log. The gate is then spared
+// that change until the outage is over, however often it is offered.
+func (r *Replica) withhold(e *fsm.Refuse) bool {
+	g := r.leading
+	if !r.inOutage() || len(g.withheld) >= maxWithheld {
+		clear(g.withheld)
+	}
+	if r.inOutage() {
+		g.withheld[e.Attempt] = true
+	}
+	return r.inOutage()
+}
+
 // refusalOf returns what to say of a change that has not been taken. A sender that does not say
 // when it sent its request is held to every refusal that is remembered.
 func (r *Replica) refusalOf(c *fsm.Change, dated bool) error {
 	e := r.memory.refused[c.Attempt()]
 	switch {
-	case e == nil || dated && !r.binds(e, c.AsOf):
+	case e == nil || dated && (!r.binds(e, c.AsOf) || r.overtaken(e)):
 		return errWaiting
-	case dated && r.state.Age(e.Refuse) > max(toldFor, 4*r.config.Interval):
+	case dated && r.lapsed(e):
 		return fmt.Errorf("%w: the change was refused a moment ago, and is judged anew in under a minute: %s", ErrUnavailable, e.Reason)
 	case min(r.matched, r.head.Number) <= e.after || !r.Serving():
 		return errRefusing

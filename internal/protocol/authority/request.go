@@ -85,7 +85,7 @@ type request struct {
 	term   uint64    // in which it was last forwarded
 }
 
-var errWaiting = fmt.Errorf("%w: a majority of the replicas did not answer in time", ErrUnavailable)
+var errWaiting = fmt.Errorf("%w: too few of the replicas or the witnesses answered in time", ErrUnavailable)
 
 // waits reports whether an outcome is the answer only at the request's deadline.
 func (q *request) waits(outcome error) bool {
@@ -255,12 +255,15 @@ func (r *Replica) onForward(m *wire.Forward) {
 		return
 	}
 	entry, err := fsm.Decode(m.Entry)
-	key := cosign.LeafHash(m.Entry)
-	if err != nil || r.leading.forwarded[key] != nil {
+	if err != nil {
 		return
 	}
 	switch e := entry.(type) {
 	case *fsm.Change:
+		if old := r.memory.refused[e.Attempt()]; r.overtaken(old) {
+			r.proposeOnce(fsm.Encode(old.Refuse), old.Refuse)
+			return
+		}
 		e.Base, e.AsOf = m.Base, r.releasedBefore(func(k mark) bool { return m.Term != 0 && k.index > m.Applied })
 		if !r.backlogFull(len(e.Data), r.leading.proposedBytes) {
 			r.leading.gate.Offer(e)
@@ -275,7 +278,12 @@ func (r *Replica) onForward(m *wire.Forward) {
 	default:
 		return // the others are the leader's alone to make
 	}
-	if r.log.Propose(m.Entry, false) {
+	r.proposeOnce(m.Entry, entry)
+}
+
+// proposeOnce proposes an entry, unless the same bytes are on their way already.
+func (r *Replica) proposeOnce(data []byte, entry fsm.Entry) {
+	if key := cosign.LeafHash(data); r.leading.forwarded[key] == nil && r.log.Propose(data, false) {
 		r.leading.forwarded[key] = entry
 		r.again()
 	}

@@ -14,6 +14,7 @@ func init() {
 	register(84, Datagram, new(Stored), Rule{From: Replicas, Size: 64, Work: Lookup})
 	register(85, Datagram, new(Challenge), Rule{From: Replicas, Size: 16, Work: Signature})
 	register(86, Datagram, new(Proof), Rule{From: Replicas, Size: 80, Work: Signature})
+	register(95, Datagram, new(NotStored), Rule{From: Replicas, Size: 64, Work: Lookup})
 }
 
 // Raft carries one message of the Raft library from one replica to another.
@@ -149,6 +150,11 @@ func (m *Store) Code(c *Codec) { c.Digest(&m.Digest) }
 type Stored struct{ Digest cosign.Digest }
 
 func (m *Stored) Code(c *Codec) { c.Digest(&m.Digest) }
+
+// NotStored answers [Store] while the sender lacks the bytes. Version 5 says nothing then.
+type NotStored struct{ Digest cosign.Digest }
+
+func (m *NotStored) Code(c *Codec) { c.Digest(&m.Digest) }
 
 // A Challenge asks a replica that the sender does not list to show that it has the authority's key. Version 5 lacks it.
 type Challenge struct{ Nonce uint64 }
