@@ -3,7 +3,10 @@
 #   docker build -f deploy/Dockerfile -t halden .
 #   docker run --rm -v halden:/var/lib/halden halden keygen witness NAME ...
 #   docker run --rm -v halden:/var/lib/halden -i --entrypoint tee halden roster <roster >/dev/null
-#   docker run -d --restart always --read-only --cap-drop ALL --network host -v halden:/var/lib/halden halden witness
+#   docker run -d --restart always --read-only --cap-drop ALL --network host -v halden:/var/lib/halden \
+#       -v /run/halden-witness:/run/halden-witness -e HALDEN_MIRROR=/run/halden-witness halden witness
+#
+# The host must make /run/halden-witness at each boot: put "d /run/halden-witness 0700 740 740" in /etc/tmpfiles.d.
 #
 # The volume holds the keys and the signing record. Never run two containers from copies of it.
 

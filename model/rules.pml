@@ -57,6 +57,13 @@
 /* ...which is then settled. */
 #define settlesHead handsOver
 
+/* ---- mirror.go ---- */
+
+/* A disk that is restored while the machine stays up is told its votes, how far it has settled, and of a sit-out. */
+#define recallsVotes true
+#define recallsSettled true
+#define recallsSitOut true
+
 /* ---- startrules.go ---- */
 
 #define startRules (caughtUp && heardFromSample && notSittingOut && adoptsReported && noConflictingReports)

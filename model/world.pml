@@ -221,6 +221,15 @@ inline loseMemory() {
 #endif
 }
 
+/* Witness.openMirror, on the oldest backup that there is. It counts as no loss, and may happen at any time. */
+inline restoreWithinABoot() {
+	printf("witness %d is restored, and keeps its mirror\n", w);
+	record[w].voted = (recallsVotes -> record[w].voted : 0);
+	record[w].highest = (recallsVotes -> record[w].highest : 0);
+	record[w].settled = (recallsSettled -> record[w].settled : 0);
+	record[w].sittingOut = recallsSitOut && record[w].sittingOut
+}
+
 #if SILENT
 /* Witness.checkMemory. Once the proof has been shown, the whole promise holds again. */
 inline checkMemory() {
@@ -315,6 +324,7 @@ active proctype authority() {
 			:: record[w].barred = 0; record[w].barredBy = 0 /* an empty disk */
 			:: skip /* a restore, of a disk that may tell of an earlier sit-out */
 			fi
+		:: d_step { restoreWithinABoot() }
 		:: sample[w].waiting -> hearSample()
 #if SILENT
 		:: listedAt[w] != 0 -> d_step { checkMemory() }

@@ -14,6 +14,7 @@ type playFlags struct {
 	data      string
 	witnesses int
 	duration  float64
+	reboot    bool
 
 	notes []string // how the flags made the scenario differ from its file
 }
@@ -23,6 +24,7 @@ func (f *playFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.data, "data", "", "the `folder` with root-zone/ and rtt/ (default: a built-in zone and distance model)")
 	flags.IntVar(&f.witnesses, "witnesses", 0, "play with `N` witnesses; the threshold and the faults' counts follow")
 	flags.Float64Var(&f.duration, "duration", 0, "play for this many `seconds`")
+	flags.BoolVar(&f.reboot, "reboot", false, "make every rollback one across a boot, which a witness's mirror does not outlast")
 }
 
 // load reads a scenario file, and changes it as the flags say.
@@ -38,6 +40,14 @@ func (f *playFlags) load(path string) (*scenario.Scenario, error) {
 	if d := scenario.Seconds(f.duration); d != 0 && d != s.Duration {
 		f.notes = append(f.notes, fmt.Sprintf("played for %g s instead of the file's %g", d, s.Duration))
 		s.Duration = d
+	}
+	if f.reboot {
+		f.notes = append(f.notes, "every rollback was across a boot")
+		for i := range s.Faults {
+			s.Faults[i].Reboot = s.Faults[i].Do == scenario.Rollback
+		}
+	} else if s.RestoresWithinABoot() {
+		f.notes = append(f.notes, "witnesses that were rolled back kept the mirrors of their signing records; --reboot takes those too")
 	}
 	return s, s.Check()
 }

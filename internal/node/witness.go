@@ -69,6 +69,14 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 	defer n.close()
 	machine.Roster, machine.Later, machine.FS, machine.Replicas = n.roster, n.later, n.folder, n.replicas
 	machine.Ledger.Limits = c.Keep.Limits()
+	if dir := c.Mirror(); dir != "" {
+		mirror, err := openMirror(dir, n.roster, key.Name)
+		if err != nil {
+			return err
+		}
+		defer mirror.Close()
+		machine.Mirror = mirror
+	}
 	w, err := witness.New(n.env, machine)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -88,6 +89,11 @@ func (r *run) afflict(node int) error {
 		p.kill()
 		r.diskTurns <- struct{}{}
 		defer func() { <-r.diskTurns }()
+		if f.Do == scenario.Wipe || f.Reboot {
+			if err := os.RemoveAll(p.mirror()); err != nil {
+				return err
+			}
+		}
 		if f.Do == scenario.Wipe {
 			return backup{}.restore(p.Data)
 		}

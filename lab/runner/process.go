@@ -27,7 +27,8 @@ type process struct {
 	config.Member
 	labBuild bool // takes orders on its standard input
 	crowded  bool // it is one of many witnesses to a core
-	piped    bool // writes no regular file outside its data folder
+	piped    bool // writes no regular file outside its data folder and its mirror
+	mirrored bool // it is a witness with a mirror of its signing record
 
 	queued chan struct{} // closed when all that was asked of it is done
 
@@ -40,6 +41,17 @@ type process struct {
 func (p *process) String() string { return fmt.Sprintf("%s %d", p.Role, p.Index) }
 
 func (p *process) logFile() string { return filepath.Join(p.Dir, "log") }
+
+func (p *process) mirror() string { return config.MirrorBeside(p.Data) }
+
+// environment returns the process's variables. Of two with one name, the first counts.
+func (p *process) environment(processors int) []string {
+	mirror := ""
+	if p.mirrored {
+		mirror = p.mirror()
+	}
+	return append([]string{"GOMAXPROCS=" + strconv.Itoa(processors), config.MirrorVariable + "=" + mirror}, os.Environ()...)
+}
 
 // A spawner forks from threads that last as long as it does, because a child
 // is killed when the thread that forked it ends. That is how no node outlives a
@@ -89,7 +101,7 @@ func (p *process) fork() error {
 	}
 	slack.Bequeath(late)
 	p.pid, err = syscall.ForkExec(p.Argv[0], p.Argv, &syscall.ProcAttr{
-		Env:   append([]string{"GOMAXPROCS=" + strconv.Itoa(processors)}, os.Environ()...),
+		Env:   p.environment(processors),
 		Files: []uintptr{stdin.Fd(), log.Fd(), log.Fd()},
 		Sys:   &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL},
 	})

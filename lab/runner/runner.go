@@ -152,6 +152,9 @@ func (r *run) withNodes(parent context.Context) (err error) {
 		return err
 	}
 	r.fleet = newFleet(network, fail)
+	for _, p := range r.fleet.processes[:r.Witnesses] {
+		p.mirrored = r.RestoresWithinABoot()
+	}
 	r.road = newRoad(r.Scenario, r.world, r.fleet)
 	c := load.Config{Scenario: r.Scenario, Zone: r.zone, Roster: network.Roster, Token: network.Token, Road: r.road, Silent: r.road.silent, Draining: r.draining}
 	for _, p := range r.fleet.processes {

@@ -133,7 +133,7 @@ func (f *Fault) checkOptions(c *checker, path string) {
 		set  bool
 		of   Action
 	}{
-		{"build", f.Build != "", Kill}, {"one_way", f.OneWay, Cut}, {"age_s", f.Age != 0, Rollback},
+		{"build", f.Build != "", Kill}, {"one_way", f.OneWay, Cut}, {"age_s", f.Age != 0, Rollback}, {"reboot", f.Reboot, Rollback},
 		{"delay_ms", f.Delay != 0, Degrade}, {"loss_percent", f.LossPercent != 0, Degrade},
 		{"offset_s", f.Offset != 0, Skew}, {"how", f.How != "", Lie},
 	} {

@@ -83,6 +83,7 @@ type Fault struct {
 	Build       Build   `json:"build,omitempty"`        // Kill: what the victims run when they come back
 	OneWay      bool    `json:"one_way,omitempty"`      // Cut
 	Age         Seconds `json:"age_s,omitempty"`        // Rollback
+	Reboot      bool    `json:"reboot,omitempty"`       // Rollback: the machine starts anew too, so a witness loses the mirror of its record
 	Delay       Millis  `json:"delay_ms,omitempty"`     // Degrade
 	LossPercent float64 `json:"loss_percent,omitempty"` // Degrade
 	Offset      Seconds `json:"offset_s,omitempty"`     // Skew
@@ -113,6 +114,12 @@ const (
 // Upgrades reports whether any node is to run the new build.
 func (s *Scenario) Upgrades() bool {
 	return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Build == New })
+}
+
+// RestoresWithinABoot reports whether a witness is to be rolled back while its machine stays up. Only
+// then does the mirror of its signing record tell it anything, so only then does the lab keep mirrors.
+func (s *Scenario) RestoresWithinABoot() bool {
+	return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Do == Rollback && !f.Reboot && !f.Who.Pick.Replicas() })
 }
 
 // An Action is what a fault does to its victims.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/liar"
 	"halden.example/halden/lab/scenario"
 )
@@ -89,20 +90,28 @@ func (w *world) begin(s *scenario.Strike) {
 		}
 		switch f.Do {
 		case scenario.Wipe:
-			n.disk, n.past.memory = new(disk.Memory), memory{wiped: true}
+			n.disk, n.mirror, n.past.memory = new(disk.Memory), nil, memory{wiped: true}
 			if w.storm != nil && w.storm.rebuilds {
 				w.clients.resend++ // as the operator of a rebuilt authority asks them to
 			}
 		case scenario.Rollback:
-			b := w.backups[s][id]
-			if n.disk, n.past.memory, n.past.rolledBack = b.disk, b.memory, true; f.How == corrupt {
-				n.corrupt()
-			}
+			n.rollBack(w.backups[s][id], f)
 		}
 	}
 	delete(w.backups, s)
 	if f.Do == scenario.Lie {
 		w.brief()
+	}
+}
+
+// rollBack gives the node an old disk. A witness that keeps its mirror is still held to all that it has signed.
+func (n *node) rollBack(b backup, f *scenario.Fault) {
+	n.disk = b.disk
+	if f.Reboot || n.mirror == nil || len(testnet.Must(n.mirror.List())) == 0 {
+		n.mirror, n.past.memory, n.past.rolledBack = nil, b.memory, true
+	}
+	if f.How == corrupt {
+		n.corrupt()
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
@@ -37,6 +38,7 @@ type node struct {
 	name    core.Peer
 	replica bool
 	disk    *disk.Memory
+	mirror  *disk.Memory // of a witness's signing record; nil until it has started in this boot, and if the world has none
 	conditions
 	past past // what the observer knows of a witness
 
@@ -168,6 +170,10 @@ func (n *node) assemble() (err error) {
 			w.observer.released(n, r)
 			return nil
 		}
+		if w.mirrors {
+			n.mirror = cmp.Or(n.mirror, new(disk.Memory))
+			config.Mirror = n.mirror
+		}
 		env = n.liar.WrapEnv(env, n)
 		env.Net = tap{env.Net, &n.past}
 		s, err = witness.New(env, config)
@@ -196,6 +202,7 @@ func (n *node) stop(power bool) {
 	n.disk.Keep = nil
 	if power {
 		n.disk.Crash(n.world.rand)
+		n.mirror = nil
 	}
 }
 

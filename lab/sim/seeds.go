@@ -40,6 +40,10 @@ func Try(seed uint64, trace io.Writer) Outcome {
 // Thinking names the authority of package thinker, which any seed can stand for in place of its storm.
 const Thinking = "thinking"
 
+// WithinABoot names the storms that have a rollback, played so that it leaves a witness the mirror of its
+// signing record. Otherwise every rollback in a storm is across a boot.
+const WithinABoot = "within_a_boot"
+
 // TryWith is [Try], but if with is not empty, it skips a storm that has no fault of that name.
 func TryWith(seed uint64, with string, trace io.Writer) (o Outcome, played bool) {
 	if with == Thinking {
@@ -50,6 +54,15 @@ func TryWith(seed uint64, with string, trace io.Writer) (o Outcome, played bool)
 		return o, true
 	}
 	st := newStorm(seed)
+	if with == WithinABoot {
+		for i, f := range st.scenario.Faults {
+			st.scenario.Faults[i].Reboot = f.Reboot && f.How == corrupt
+		}
+		if !st.scenario.RestoresWithinABoot() {
+			return o, false
+		}
+		return st.try(trace), true
+	}
 	if with != "" && !slices.ContainsFunc(st.scenario.Faults, func(f scenario.Fault) bool { return string(f.Do) == with || f.How == with }) {
 		return o, false
 	}

@@ -49,6 +49,15 @@ func TestSeeds(t *testing.T) {
 	TryMany(t.Context(), SchemeSeeds, count/4, "", func(o Outcome) { requireSound(t, o) })
 }
 
+// With its mirror a witness is held to all that it has signed, and is excused only after a loss of power.
+func TestSeedsWithRestoresWithinABoot(t *testing.T) {
+	count := uint64(200)
+	if brief() {
+		count = 40
+	}
+	TryMany(t.Context(), 1, count, WithinABoot, func(o Outcome) { requireSound(t, o) })
+}
+
 // Each of these once exposed a bug: see journal/simulator.md.
 func TestSeedsThatFailed(t *testing.T) {
 	for _, seed := range []uint64{68, 175, 508, 583, 853, 867, 2921, 4402, 6597, 7176, 10962, 14241, 16942, 23698, 27616, 30231, 42996, 59015, 65382, 80683, 91169, 1001717, 1002387, 7002743, 7004559, 7006173} {

@@ -161,7 +161,7 @@ func (st *storm) moment() scenario.Seconds {
 func (st *storm) fault(do scenario.Action, at scenario.Seconds, who scenario.Pick, count int) scenario.Fault {
 	rest := scenario.Seconds(st.length.Seconds()) - at
 	lasts := min(rest, pick[scenario.Seconds](st, 0.05, 0.5, 2, 6, 12, 30)*scenario.Seconds(500+st.IntN(500))/1000)
-	return scenario.Fault{At: at, For: &lasts, Do: do, Who: scenario.Who{Pick: who, Count: &count}}
+	return scenario.Fault{At: at, For: &lasts, Do: do, Who: scenario.Who{Pick: who, Count: &count}, Reboot: do == scenario.Rollback}
 }
 
 func (st *storm) add(f scenario.Fault) { st.scenario.Faults = append(st.scenario.Faults, f) }

@@ -52,6 +52,7 @@ type plan struct {
 	trace     io.Writer
 	cores     []time.Duration // if witnesses share processors: until when each is taken
 
+	mirrors    bool // witnesses keep mirrors of their signing records
 	tuning     tuning
 	succession *succession // nil unless the roster changes
 
@@ -115,6 +116,7 @@ func newWorld(p plan) *world {
 		gangs:    map[lie]*liar.Gang{},
 		backups:  map[*scenario.Strike][]backup{},
 	}
+	w.mirrors = s.RestoresWithinABoot()
 	w.observer = observer{world: w, stamped: map[stampKey]bool{}}
 	w.clients = clients{world: w, roots: []cosign.Hash{{}}}
 	for id := range s.Nodes() {

@@ -32,6 +32,7 @@ type Plan struct {
 	Replica Replica
 	Witness Witness
 	Audit   bool // give every witness an audit log
+	Mirrors bool // and a folder for the mirror of its signing record
 }
 
 // A Site says where a node runs. The addresses are those of [Node].
@@ -160,6 +161,11 @@ func (n *Network) configure(p Plan, authorities []string) error {
 		c := p.Witness
 		place(&c.Node, m)
 		c.AuditLog = m.AuditLog
+		if p.Mirrors {
+			if err := os.MkdirAll(MirrorBeside(m.Data), 0o700); err != nil {
+				return err
+			}
+		}
 		if err := Write(m.Config, &c); err != nil {
 			return err
 		}

@@ -100,7 +100,7 @@ func Start(o Options) (_ *Network, err error) {
 }
 
 func (n *Network) plan(o Options) (p config.Plan, err error) {
-	p = config.Plan{Dir: n.Dir, Replica: config.Replica{Interval: o.Interval}}
+	p = config.Plan{Dir: n.Dir, Replica: config.Replica{Interval: o.Interval}, Mirrors: true}
 	p.Replica.Profile, p.Witness.Profile = o.Profile, o.Profile
 	if p.Program, err = os.Executable(); err != nil {
 		return p, err

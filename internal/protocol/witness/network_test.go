@@ -49,6 +49,7 @@ type node struct {
 	*Witness
 	name     core.Peer
 	disk     *disk.Memory
+	mirror   *disk.Memory // or nil
 	skew     time.Duration
 	config   Config
 	released []AuditEntry
@@ -121,6 +122,9 @@ func (n *network) start(w *node) {
 		env.Clock = skewed{env.Clock, &w.skew}
 		config := w.config
 		config.Roster, config.FS, config.Replicas, config.Address = n.genesis.Roster, slowDisk{w.disk, w}, []core.Peer{replica}, string(w.name)+":1"
+		if w.mirror != nil {
+			config.Mirror = w.mirror
+		}
 		config.Audit = func(r AuditEntry) error {
 			for _, earlier := range w.released {
 				if earlier.Number == r.Number && earlier.Statement != r.Statement {
@@ -141,6 +145,9 @@ func (n *network) start(w *node) {
 func (n *network) restart(w *node, on *disk.Memory) {
 	w.disk = on.Clone()
 	w.disk.Crash(nil)
+	if w.mirror != nil {
+		w.mirror = new(disk.Memory)
+	}
 	n.start(w)
 	n.Run(time.Second)
 }

@@ -73,7 +73,8 @@ func (v *vote) Code(c *wire.Codec) {
 // A record is the witness's memory of what it has signed.
 type record struct {
 	recordHeader
-	log *disk.Log // on disk: the header, and then the votes
+	log    *disk.Log // on disk: the header, and then the votes
+	mirror *disk.Log // the same again, written second, or nil: see mirror.go
 
 	votes   []*vote          // in the order in which they were cast
 	voted   map[uint64]*vote // the same, by number
@@ -156,6 +157,14 @@ func (r *record) remember(v *vote) {
 	r.size += len(v.Statement) + len(v.Changes) + 512 // stamp and padding
 }
 
+func (r *record) setVotes(votes []*vote) {
+	r.votes, r.size = nil, 0
+	clear(r.voted)
+	for _, v := range votes {
+		r.remember(v)
+	}
+}
+
 // reach returns the highest number that the record has dealt with.
 func (r *record) reach() uint64 { return max(r.highest, r.Settled) }
 
@@ -180,16 +189,27 @@ func (r *record) cast(votes []*vote) error {
 	if len(fresh) == 0 {
 		return nil
 	}
-	err := r.log.Append(fresh...)
+	return r.write((*disk.Log).Append, fresh)
+}
+
+// save replaces the record on disk with the one in memory.
+func (r *record) save() error { return r.write((*disk.Log).Rewrite, r.entries()) }
+
+// write puts entries in the log, and then in its mirror.
+func (r *record) write(how func(*disk.Log, ...[]byte) error, entries [][]byte) error {
+	err := how(r.log, entries...)
+	if err == nil && r.mirror != nil {
+		err = mirrorError(how(r.mirror, entries...))
+	}
 	r.unsaved = err != nil
 	return err
 }
 
-// save replaces the record on disk with the one in memory.
-func (r *record) save() error {
-	err := r.log.Rewrite(r.entries()...)
-	r.unsaved = err != nil
-	return err
+func (r *record) close() error {
+	if r.mirror == nil {
+		return r.log.Close()
+	}
+	return errors.Join(r.log.Close(), r.mirror.Close())
 }
 
 // settle drops the votes up to head, which must be in a ledger that has been synced, but
@@ -202,11 +222,6 @@ func (r *record) settle(head uint64, lacked ...*vote) error {
 	if r.Excused <= r.Settled {
 		r.Excused = 0
 	}
-	kept := slices.DeleteFunc(r.votes, func(v *vote) bool { return v.Stamp.Number <= head && !slices.Contains(lacked, v) })
-	r.votes, r.size = nil, 0
-	clear(r.voted)
-	for _, v := range kept {
-		r.remember(v)
-	}
+	r.setVotes(slices.DeleteFunc(r.votes, func(v *vote) bool { return v.Stamp.Number <= head && !slices.Contains(lacked, v) }))
 	return r.save()
 }

@@ -14,7 +14,8 @@
 //   - publish.go moves the head when a certificate comes;
 //   - handover.go goes from one roster to the next;
 //   - startup.go and sample.go ask peers what an old disk may have forgotten;
-//   - olddisk.go looks in certificates for proof that it has;
+//   - mirror.go keeps the record a second time, where a restore does not reach;
+//   - olddisk.go looks in certificates for proof that the disk is old;
 //   - gossip.go and evidence.go find out a cheating authority, and keep the proof.
 //
 // Relaying, moving changes and catching up are left to the packages tree, stream,
@@ -51,6 +52,9 @@ type Config struct {
 	// are admitted until the witness has caught up with it.
 	Later *cosign.Roster
 	FS    disk.FS // the data folder
+	// Mirror, if not nil, is a folder of this witness's own that no restore of FS reaches. It
+	// need not outlast a boot.
+	Mirror disk.FS
 
 	Signer       core.Signer        // makes its pieces
 	TransportKey ed25519.PrivateKey // the key by which other nodes know it
@@ -218,6 +222,11 @@ func (w *Witness) open() (err error) {
 		return fmt.Errorf("the signing record is that of witness %q, not of %q: choose another data folder", w.record.Name, name)
 	}
 	w.record.Name = name
+	if w.config.Mirror != nil {
+		if err := w.openMirror(); err != nil {
+			return err
+		}
+	}
 	tuning := w.config.Ledger
 	tuning.Rand, tuning.Log, tuning.Work = w.env.Rand, w.env.Log, w.env.Work
 	// Enough for a peer to jump to. On a busy log, more would be most of the heap.
@@ -244,7 +253,7 @@ func (w *Witness) Close() error {
 		errs = append(errs, w.ledger.Close())
 	}
 	if w.record != nil {
-		errs = append(errs, w.record.log.Close())
+		errs = append(errs, w.record.close())
 	}
 	return errors.Join(errs...)
 }

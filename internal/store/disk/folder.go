@@ -23,6 +23,8 @@ type Folder struct {
 	working sync.WaitGroup
 	worked  chan struct{}
 
+	volatile bool // see [OpenVolatile]
+
 	opening sync.Once
 	aio     *aioContext // nil until it is needed, and if the system has none
 }
@@ -46,6 +48,16 @@ func OpenFolder(path string) (*Folder, error) {
 		return nil, fmt.Errorf("locking data folder %s: %w", path, err)
 	}
 	return &Folder{dir: dir, worked: make(chan struct{}, 1)}, nil
+}
+
+// OpenVolatile is [OpenFolder] for files that need only outlast the process. Its syncs do nothing.
+func OpenVolatile(path string) (*Folder, error) {
+	d, err := OpenFolder(path)
+	if err == nil {
+		d.volatile = true
+		d.opening.Do(func() {}) // it needs no AIO context
+	}
+	return d, err
 }
 
 // lock retries for a moment, because the kernel takes a tenth of a second to be rid
@@ -184,6 +196,9 @@ func (d *Folder) Sync() error { return d.sync(d.dir, false) }
 // sync makes f durable, by way of the AIO context if it can. A sync that has failed there is
 // not repeated: Linux reports a failure only once, and the second try would succeed.
 func (d *Folder) sync(f *os.File, onlyData bool) error {
+	if d.volatile {
+		return nil
+	}
 	if d.hasAIO() {
 		switch err := d.aio.sync(f, onlyData); err {
 		case nil:

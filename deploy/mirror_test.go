@@ -1,0 +1,39 @@
+package deploy
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"halden.example/halden/internal/ops/config"
+)
+
+func TestTheUnitKeepsTheMirrorThroughAStop(t *testing.T) {
+	unit := string(must(os.ReadFile("halden-witness.service")))
+	for _, line := range []string{"RuntimeDirectory=halden-witness", "RuntimeDirectoryPreserve=yes", "Environment=" + config.MirrorVariable + "=%t/halden-witness"} {
+		if !strings.Contains(unit, "\n"+line+"\n") {
+			t.Errorf("the unit lacks %s", line)
+		}
+	}
+}
+
+// The threshold needs both witnesses, so a sit-out would stop the log for good.
+func TestWitnessesThatAreRestoredWithinABootGoOn(t *testing.T) {
+	t.Parallel()
+	n := setUp(t, "a", 2, "ann", "bob")
+	ann, variable := n.hosts["ann"], config.MirrorVariable+"="+t.TempDir()
+	startAnn := func() { ann.process = start(t, "env", variable, "halden", "witness", "--config", ann.config()) }
+	n.stop("ann")
+	n.copy(ann.path("data"), ann.path("backup"))
+	startAnn()
+	n.awaitSigning("ann")
+	n.awaitSigning("ann")
+	n.stop("ann")
+	n.check(os.RemoveAll(ann.path("data")))
+	n.copy(ann.path("backup"), ann.path("data"))
+	startAnn()
+	n.awaitSigning("ann")
+	if log := ann.log(); !strings.Contains(log, "older than the mirror") || strings.Contains(log, "sitting out") {
+		t.Error("it was not told what it had signed, or sat out")
+	}
+}

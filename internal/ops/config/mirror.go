@@ -1,0 +1,24 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+)
+
+// MirrorVariable is the variable of the environment that names a folder, such as one under /run, for
+// the mirror of a witness's signing record. It is no setting, since an older release would refuse that.
+const MirrorVariable = "HALDEN_MIRROR"
+
+// MirrorBeside returns the folder that serves for the mirror, if it exists and the variable is not set.
+func MirrorBeside(data string) string { return filepath.Join(filepath.Dir(data), "mirror") }
+
+// Mirror returns the folder for the mirror of the signing record, or "" if there is none.
+func (c *Witness) Mirror() string {
+	if dir := os.Getenv(MirrorVariable); dir != "" {
+		return dir
+	}
+	if info, err := os.Stat(MirrorBeside(c.Data)); err != nil || !info.IsDir() {
+		return ""
+	}
+	return MirrorBeside(c.Data)
+}

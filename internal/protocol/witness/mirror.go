@@ -1,0 +1,68 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+
+	"halden.example/halden/internal/store/disk"
+)
+
+// The mirror is a second copy of the signing record, in a folder that no backup holds: one
+// in the machine's memory, which outlasts the process. Whatever goes into the record goes
+// there next, and only then may a piece leave. So a data folder that is restored while the
+// machine stays up has forgotten nothing that binds the witness.
+//
+// The mirror only ever adds to the record, and excuses no sit-out. So nothing rests on its
+// being whole, recent, or of this boot.
+
+// openMirror takes from the mirror what the record lacks, and starts the mirror anew from both.
+func (w *Witness) openMirror() error {
+	log, entries, err := disk.OpenLog(w.config.Mirror, recordName, recordSize)
+	if err != nil && !errors.Is(err, disk.ErrCorrupt) {
+		return mirrorError(err)
+	}
+	r := w.record
+	r.mirror = log
+	if kept, err := parseRecord(entries); err == nil && kept.Name == r.Name && r.recall(kept) {
+		w.env.Log.Warn("the data folder is older than the mirror of its signing record, and has been told what it lacked", "signed_up_to", r.reach())
+		w.noteWrite(r.save())
+	} else if err := log.Rewrite(r.entries()...); err != nil {
+		r.unsaved = true
+		w.noteWrite(mirrorError(err))
+	}
+	return nil
+}
+
+func mirrorError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("the mirror of the signing record: %w", err)
+}
+
+// recall binds r to all that kept is bound to, and reports whether any of that is new.
+func (r *record) recall(kept *record) bool {
+	before, votes := r.recordHeader, r.votes
+	r.Settled = max(r.Settled, kept.Settled)
+
+	// A sit-out that the disk has lost track of begins anew, unless an operator has just ended it.
+	if r.Excused != untilItSigns {
+		differs := r.SittingOut != kept.SittingOut || r.Barred != kept.Barred || r.BarredBy != kept.BarredBy
+		r.SittingOut = r.SittingOut || differs && (kept.SittingOut || kept.BarredBy != 0)
+		r.Barred = max(r.Barred, kept.Barred)
+	}
+
+	// Where the two differ, the mirror's vote stands: one that never got there gave no piece.
+	news := false
+	for _, v := range kept.votes {
+		own := r.voted[v.Stamp.Number]
+		switch {
+		case own == nil && v.Stamp.Number > before.Settled:
+			votes, news = append(votes, v), true
+		case own != nil && !sameClaim(&own.Stamp, &v.Stamp):
+			*own, news = *v, true
+		}
+	}
+	r.setVotes(votes)
+	return news || r.recordHeader != before
+}

@@ -1,0 +1,148 @@
+package witness
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/store/disk"
+)
+
+// mirrored returns a network of four witnesses that have mirrors.
+func mirrored(t *testing.T) (*network, *node) {
+	n := newNetwork(t, 4, 3)
+	for _, w := range n.nodes {
+		w.mirror = new(disk.Memory)
+		n.start(w)
+	}
+	n.Run(time.Second)
+	return n, n.nodes[0]
+}
+
+// restore starts w on another disk, while its machine stays up.
+func (n *network) restore(w *node, backup *disk.Memory) {
+	w.disk = backup.Clone()
+	n.start(w)
+	n.Run(time.Second)
+}
+
+// No peer has seen the first statement, and there is no certificate.
+func TestARestoreWithinABootForgetsNoVote(t *testing.T) {
+	n, w := mirrored(t)
+	head := n.advance(n.genesis, 3, n.nodes...)
+	backup := w.disk.Clone()
+	n.wantPiece(w, n.propose(after(head, "a"), w))
+	for range 2 {
+		n.restore(w, backup)
+		n.wantRefusal(w, n.proposal(after(head, "b"), 0), SignedAnother)
+	}
+	n.restart(w, w.disk) // the disk has been told
+	n.wantRefusal(w, n.proposal(after(head, "b"), 0), SignedAnother)
+	n.wantPiece(w, n.propose(after(head, "a"), w))
+}
+
+func TestRestoresWithinABootBeginNoSitOut(t *testing.T) {
+	n, _ := mirrored(t)
+	var backups []*disk.Memory
+	for _, w := range n.nodes[:3] {
+		backups = append(backups, w.disk.Clone())
+	}
+	head := n.advance(n.genesis, 3, n.nodes...)
+	n.check(n.nodes[0].ledger.Sync())
+	n.check(n.nodes[0].record.settle(head.Number))
+	for i, backup := range backups {
+		n.restore(n.nodes[i], backup)
+	}
+	p := n.propose(after(head, "a"), n.nodes...)
+	for _, w := range n.nodes {
+		n.wantPiece(w, p)
+	}
+}
+
+// Only w has the certificate, and it has dropped the vote.
+func TestARestoreWithinABootForgetsNothingThatWasSettled(t *testing.T) {
+	n, w := mirrored(t)
+	backup := w.disk.Clone()
+	n.isolate(w)
+	n.advance(n.genesis, 1, w)
+	n.check(w.ledger.Sync())
+	n.check(w.record.settle(1))
+	n.Kill(w.name)
+	n.lose = nil
+	n.restore(w, backup)
+	n.wantRefusal(w, n.proposal(after(n.genesis, "b"), 0), CatchingUp)
+}
+
+func TestARestoreWithinABootEndsNoSitOut(t *testing.T) {
+	for _, bounded := range []bool{false, true} {
+		n, w := mirrored(t)
+		backup := w.disk.Clone()
+		n.leftOut = 1
+		if n.restart(w, new(disk.Memory)); bounded {
+			n.Run(sitOutMargin)
+			n.advance(n.genesis, 1, n.nodes...)
+		}
+		n.restore(w, backup)
+		n.wantObstacle(w, SittingOut)
+
+		n.check(EndSitOut(w.disk))
+		n.restore(w, w.disk)
+		n.wantObstacle(w, "")
+	}
+}
+
+// The key may have signed where there was no mirror.
+func TestAMirrorExcusesNoSitOut(t *testing.T) {
+	n, w := mirrored(t)
+	backup := w.disk.Clone()
+	n.check(DeclareRestore(backup))
+	n.restore(w, backup)
+	n.wantObstacle(w, SittingOut)
+
+	w = n.nodes[1]
+	n.restore(w, new(disk.Memory))
+	n.wantObstacle(w, SittingOut)
+}
+
+// An older release runs for a while, and keeps no mirror.
+func TestAStaleMirrorTakesNothingAway(t *testing.T) {
+	n, w := mirrored(t)
+	head := n.advance(n.genesis, 2, n.nodes...)
+	stale, backup := w.mirror, w.disk.Clone()
+	w.mirror = nil
+	n.restore(w, w.disk)
+	head = n.advance(head, cosign.Window, n.nodes...)
+	n.wantPiece(w, n.propose(after(head, "a"), w))
+
+	w.mirror = stale.Clone()
+	n.restore(w, w.disk)
+	n.wantRefusal(w, n.proposal(after(head, "b"), 0), SignedAnother)
+
+	w.mirror = stale
+	n.restore(w, backup)
+	n.wantObstacle(w, SittingOut)
+}
+
+// The backup has a vote that gave no piece, and the mirror the one that did.
+func TestNoPieceLeavesBeforeItsVoteIsInTheMirror(t *testing.T) {
+	n, w := mirrored(t)
+	first := w.disk.Clone()
+	w.mirror.OnWrite(func(disk.Op) disk.Fault { return disk.Lost })
+	n.wantRefusal(w, n.proposal(after(n.genesis, "a"), 0), DiskFailed)
+	second := w.disk.Clone()
+	w.mirror.OnWrite(nil)
+	n.restore(w, first)
+	n.wantPiece(w, n.propose(after(n.genesis, "b"), w))
+	n.restore(w, second)
+	n.wantRefusal(w, n.proposal(after(n.genesis, "a"), 0), SignedAnother)
+}
+
+func TestADamagedMirrorIsMadeAnew(t *testing.T) {
+	n, w := mirrored(t)
+	backup := w.disk.Clone()
+	n.check(w.mirror.Remove(recordName + ".0"))
+	n.restore(w, w.disk)
+	n.wantPiece(w, n.propose(after(n.genesis, "a"), w))
+	n.restore(w, backup)
+	n.wantRefusal(w, n.proposal(after(n.genesis, "b"), 0), SignedAnother)
+}
