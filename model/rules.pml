@@ -92,7 +92,6 @@
 
 /* ...until a certificate is stamped well after its start... */
 #define sitOutMargin 15
-#define provedMargin 7
 #define stampedAfterStart(stamped) ((stamped) >= started[w])
 
 /* ...and then signs only numbers more than two windows past it. */

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"syscall"
 	"testing"
@@ -80,23 +79,6 @@ func certified(t testing.TB, h *history.History, witness history.Node, from, unt
 	})
 }
 
-// provedOld returns when a witness logged that its disk is an old one, if it did.
-func provedOld(t testing.TB, dir string, witness history.Node) (at int64, proved bool) {
-	log, err := os.ReadFile(filepath.Join(dir, "nodes", fmt.Sprint("witness-", index(witness)), "log"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	line := regexp.MustCompile(`time=(\S+) .*has signed what its record lacks`).FindSubmatch(log)
-	if line == nil {
-		return 0, false
-	}
-	logged, err := time.Parse(time.RFC3339, string(line[1]))
-	if err != nil {
-		t.Fatal(err)
-	}
-	return logged.UnixMilli(), true
-}
-
 func index(witness history.Node) (i int) {
 	fmt.Sscanf(string(witness), "w%d", &i)
 	return i
@@ -142,13 +124,7 @@ func BenchmarkEveryFault(b *testing.B) {
 		if certified(b, h, victim, from, until) || !heldUp && signed(h, victim, from, until) {
 			b.Errorf("%s signed during its %s", victim, f.Do)
 		}
-		// A witness that was rolled back sits out, past the end of this run, if a certificate proves that to
-		// it. Whether one does is chance. It may sign until the proof comes, and not after.
-		if at, proved := provedOld(b, dir, victim); proved {
-			if f.Do != "rollback" || at < f.From || signed(h, victim, at+1, h.Run.End+3000) {
-				b.Errorf("after its %s, %s found its disk old, and should not have, or went on signing", f.Do, victim)
-			}
-		} else if back := signed(h, victim, f.Until, h.Run.End+3000); back == (f.Do == "wipe") {
+		if back := signed(h, victim, f.Until, h.Run.End+3000); back == (f.Do == "wipe") {
 			b.Errorf("after its %s, %s signed again: %v", f.Do, victim, back)
 		}
 	}

@@ -3,31 +3,25 @@
 **How it showed.** It is the price of narrowing [F36](F36-an-old-disk-signs-twice.md). The public scenario `amnesia` had an outage of 20 s: the 15% that are rolled back at 50 s still sat out when
 15% more found their disks full at 80 s. `witness-rollback-storm`, `handovers-and-lost-disks` and `handovers-under-fire` stopped for good. All four had held before.
 
-**Cause.** A witness with proof that its disk is old sat out as long as one with an empty disk, about 33 s, and [F78](F78-sit-outs-stop-the-log.md) applies to it.
+**Cause.** A witness with proof that its disk is old sits out as long as one with an empty disk, about 33 s, and [F78](F78-sit-outs-stop-the-log.md) applies to it.
 
-**Tried.** It now waits for a certificate stamped 7 s after the proof, where an empty disk needs 15 s, and then for the same 16 statements: about 24 s in all. The margin is 5 s for the stamp, and the rest is for the
-clocks. So the bar is sound if the honest signers' clocks are at most 2 s ahead of the later of the witness's own and its sample's. It is also sound, whatever the clocks, if one honest signer of the newest
-certificate answered the sample with its memory intact. An authority must defeat both, and it has an easier way: to leave its victim out of the certificates, so that there is no proof. The promise is therefore
-as it was: liars and silently restored witnesses are together under 800. Empty disks and declared restores keep the 15 s.
+**Fix, within one boot.** The mirror of the signing record gives a restored witness its votes back, so no certificate proves anything against it, and it does not sit out. A scenario's `rollback` is a kill and an old data folder, so it keeps the mirror, and all four hold.
+With `reboot`, or `--reboot`, the mirror goes too. Storms always play that.
 
-`amnesia` is on time again, with 10, 20, 40, 100 and 2,000 simulated witnesses, and with 40 processes. `handovers-and-lost-disks` no longer stops. With six other seeds it holds. With its own it had two late ticks
-on two trees of three, when the leader is cut off while 18% sit out and 10% lie. The other two still stop.
+**Tried, across a boot.**
 
-- *Only 8 statements past the newest certificate, and no wait.* That was run, and both scenarios with handovers were on time. But it rests on the sample alone, and 799 liars and an authority that keeps back addresses
-  defeat that more often than not, with every clock right. A second signature is worse than a wait.
+- *A certificate stamped 7 s after the proof, in place of 15.* That kept `amnesia` on time, and clocks over 2 s apart could outrun it. It was taken back once the mirror made it needless there. A second signature is worse than a wait.
+- *Only 8 statements past the newest certificate, and no wait.* It rests on the sample alone, and 799 liars and an authority that keeps back addresses defeat that more often than not.
 - *Ending the sit-out when the log stands still.* A dishonest authority would end it by waiting.
-- *Any other rule* must still fail `witness-rollback-storm`, which restores 30 of 40 at once. In another run those 30 have just signed a statement that nobody else has seen. They have the same disks, proofs and messages in both,
-  and the log cannot go on without some of them.
 
-**Cost.** Against the longer sit-out, one attack is open again: a restore that nobody declared, a certificate kept from the whole sample, and clocks over 2 s apart, all at once. In the simulator's storms, whose faults are
-unchanged, operators end these sit-outs in the calm if they leave no threshold.
+**No fix is possible.** In one run 601 witnesses are restored across a boot, and nothing is pending. In another, they and 799 liars have just certified a statement that nobody else has seen. They have the same disks, proofs and messages in both.
+The log cannot go on without one of them, and in the second run that one would sign twice, and complete a second certificate. So it is a halt or a fork, and a witness that knows that it has forgotten chooses the halt. The same goes for 101 beside 500 absent, who may have signed.
 
-**Tests.** `amnesia` is among the simulations that CI plays; with 15 s it has 19 late ticks. `TestAProvedDiskWaitsForSevenSecondsAndTwoWindows` fails with 15 s and with none, and
-`TestAProvedDiskIsNotOutrunWithClocksTwoSecondsApart` with none. `TestBugAProvedDiskIsOutrunWithClocksTenSecondsApart` is marked, for F36. The model's `proved-disk` holds, and breaks with 6 s or with clocks 3 s apart.
-The other three scenarios are listed as expected to fail. CI leaves out `handovers-and-lost-disks`, whose verdict unrelated changes can tip, and plays `fewer-lost-disks`, which restores 3% at a time.
+**Cost.** Across a boot the sit-out is 33 s again, and not 24, and `amnesia` has its outage back. In the simulator's storms, operators end these sit-outs in the calm if they leave no threshold.
 
-**Attack.** A second reader found that the lab had been made to allow a restored witness as long as a wiped one, which hid the late ticks. It allows 3 s again, as for any restart. A third saw two tests fail with no margin, and found, by reading, no way for an empty or declared disk to get the shorter one.
+**Tests.** `amnesia`, `rollback-storm-in-one-boot` and `handovers-under-fire-in-one-boot` pass, and `TestRestoresWithinABootBeginNoSitOut` fails without the mirror. `amnesia-across-a-boot`, `witness-rollback-storm`, `handovers-under-fire` and `handovers-and-lost-disks`
+are played with `--reboot`, and are expected to fail. `fewer-lost-disks` restores 3% at a time across a boot, and passes.
 
-**A changed test.** `BenchmarkEveryFault` demanded that a rolled-back witness signs again within 7 s, which is what F36's fix forbids. It still demands that unless the witness has found proof, and then that it signs nothing more in that run.
+**A changed test.** `BenchmarkEveryFault` demanded that a rolled-back witness signs again within 7 s, which F36's fix forbade for a while. It demands that again, since that rollback is within one boot.
 
-**Still open.** A witness that finds that it was restored from a backup sits out for about 25 s, and if that leaves fewer than 1,400, the log stops until others return or operators run `halden witness end-sit-out`. Restore a few witnesses at a time.
+**Still open.** A witness that finds that it was restored from a backup, after its machine was restarted too or with no mirror of its record, sits out for about 35 s, and if that leaves fewer than 1,400, the log stops until others return or operators run `halden witness end-sit-out`. Restore a few witnesses at a time.

@@ -5,24 +5,28 @@ With real processes, `by-hand silent-rollback` replaced a published statement, a
 
 **Cause.** An old disk looks intact, the sample can miss all who know better, and the witness never read who had signed a certificate.
 
-**Tried.** Every piece leaves a vote in the record first. So a certificate that lists the witness, at a number that the record has not settled, must match a vote. The witness now holds every certificate
-that it verifies to that, and its ledger's newest at each start. If one fails, it sits out from the moment of the proof, for 7 s and 16 statements. An intact disk never fails, so a power cut of all nodes is no halt.
-After `end-sit-out`, what was forgotten until then is no proof.
+**Fix, within one boot.** The signing record has a mirror outside the data folder: under `/run` with the unit, and beside the folder in `halden dev`. Whatever goes into the record goes there next, and only then may a piece leave.
+At each start the witness takes from the mirror the votes that it lacks, how far it had settled, and any sit-out. So it has forgotten nothing, and signs again at once. A mere counter would have proved the restore, and cost a sit-out each time.
+The mirror only adds to the record, and an empty or declared disk sits out all the same. So one that is stale, damaged or of another boot does no harm, and it needs no boot id.
 
-That leaves exactly this. A witness can sign twice if its disk was restored and nobody said so, no certificate that lists it past its record has reached it *yet*, no peer that answered its sample knew the first statement,
-and the authority stamps a second. The authority may do so honestly, if its replicas were restored too. Certificates below the head are fetched in the background, so the proof can come after the first signature.
-And with the proof it can still sign twice if the authority has also kept a whole certificate from its sample, and honest clocks are over 2 s ahead of its own and its sample's: see [F130](F130-restored-disks-stop-the-log.md).
+**Tried, across a boot.** A certificate that lists the witness, at a number that the record has not settled, must match a vote. The witness holds every certificate that it verifies to that, and its ledger's newest at each start.
+If one fails, it sits out from that moment as with an empty disk. For a while it waited 7 s in place of 15, which clocks over 2 s apart could outrun. An intact disk never fails, so a power cut of all nodes is no halt.
 
-No rule on messages and disks closes that. In one run all lose power while nothing is pending. In another, 601 honest witnesses and 799 liars have certified a statement that nobody else has seen, and the 601 come back with disks
-a second old. Every honest witness has the same disk and hears the same in both. They must sign in the first, or every power cut is a halt, and must not in the second. So no two certificates conflict as long as
-**liars and silently restored witnesses are together under 800.** A sit-out at every start would close it, at the price of that halt. A counter outside the disk, such as one under `/run`, would catch a restore within one boot,
-and none across a boot; it was not built.
+That leaves exactly this. A witness can sign twice if its disk was restored and nobody said so; its mirror lacks the vote, because the machine was restarted, or restored whole, or the witness ran without one; no certificate that lists it
+past its record has reached it *yet*; no peer that answered its sample knew the first statement; and the authority stamps a second. The authority may do so honestly, if its replicas were restored too.
 
-**Cost.** An old disk now costs a sit-out, and too many at once stop the log: [F130](F130-restored-disks-stop-the-log.md). So does a key that signed outside its record, as the lab's liars do.
+**No fix is possible.** In one run all lose power while nothing is pending. In another, 601 honest witnesses and 799 liars have certified a statement that nobody else has seen; then all lose power, and the 601 come back with disks
+from just before. Memory is empty in both, every honest witness has the same disk, and the liars say what they said in the first. The honest must sign in the first, or a power cut ends the log, and must not in the second. Only a store that outlasts a boot and that
+no restore reaches could tell the two apart, such as a hardware counter raised for each signature. So no two certificates conflict as long as **liars and witnesses silently restored across a boot are together under 800.**
 
-**Tests.** `TestBugAnOldDiskSignsASecondStatement`, the first case, failed before and passes now. `olddisk_test.go` has late proof, a record older than its ledger, the power cut and `end-sit-out`. The model's `no-provesForgetting`
-and `every-certificate-is-proof` break. `TestBugAnOldDiskOfWhichThereIsNoProofSignsASecondStatement` and `TestBugAProvedDiskIsOutrunWithClocksTenSecondsApart` are still marked, and `by-hand silent-rollback`, where every certificate goes with the disks, still fails.
+Below that number the proof does not bind every protocol. One that had each statement certified in a first round, and signed only in a second, could keep a lone restored witness from signing twice. Its promise in the first round would be as
+easy to forget, no client would be safer, and every tick would take two rounds. It was not built.
 
-**Attack.** A second reader saw the first test fail without the rule, and found no way to make an intact disk look old. In 33 simulated runs, with every kind of liar, those who had stopped lying were back on time.
+**Cost.** One more write to memory for each vote, and 256 KB there, or a few MB in a busy zone. A witness that cannot write its mirror abstains. If *every* copy of a settled statement is restored away, the witnesses now wait for it, and do not sign another;
+to go on all the same, their operators must delete the mirrors. Across a boot an old disk costs a sit-out, and too many at once stop the log: [F130](F130-restored-disks-stop-the-log.md).
 
-**Still open.** A witness that is restored from a backup without being told may sign a second statement at one number, if no peer shows it the first, and either no certificate shows that its disk is old or clocks are over 2 s apart. Run `halden witness restored` after every restore, before it starts.
+**Tests.** `mirror_test.go` has a vote that no peer saw, a settled one, a sit-out, and mirrors that are stale, damaged or full. `TestWitnessesThatAreRestoredWithinABootGoOn` has real processes, and `by-hand silent-rollback` now holds: the log goes on with the first statement.
+`TestSeedsWithRestoresWithinABoot` plays storms. `olddisk_test.go` has the proof by certificate, and `TestBugAProvedDiskIsOutrunWithClocksTenSecondsApart` passes. The model's three `no-recalls…` cases, `no-provesForgetting` and `every-certificate-is-proof` break.
+`TestBugAnOldDiskOfWhichThereIsNoProofSignsASecondStatement` is still marked, and `by-hand silent-rollback-across-a-boot` fails.
+
+**Still open.** A witness that is restored from a backup without being told, and whose machine was restarted too or that keeps no mirror of its record, may sign a second statement at one number, if no peer shows it the first and no certificate shows that its disk is old. Run `halden witness restored` after every restore, before it starts.

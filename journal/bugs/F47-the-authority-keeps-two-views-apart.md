@@ -7,7 +7,9 @@
 **Tried.** Every tenth turn of gossip, a witness asks a replica and a peer where the silent of its sample are, and sends its view to one of them. Witnesses answer such questions from their own books. Contacts are signed, and only
 those that were asked for are taken. So the authority must now hide every address across the split, from every honest witness, for as long as the split is to last, and so must all its accomplices.
 
-If they do, nothing is left to try within the protocol: the roster holds no addresses, so no honest witness knows where to send a packet to the other side. It is then a cut network, and looks like a third of the witnesses being down.
+**No fix is possible.** Take one half of the honest, 601. In one run the authority and the 799 are honest, and the other 600 have never been up. In another the 600 are up and sign a rival, and the authority and the 799 behave towards the 601 as in the first.
+The roster holds no addresses, so that a witness can move without a handover, and a name need be no domain. So an address is learned only from a replica, a peer, or a packet from its owner, and no packet crosses. The 601 hear the same in both runs.
+They must sign in the first, where a threshold is able, and so they sign in the second; and evidence takes both stamps, which none of them has. The proof rests on that format: only addresses from a source that is neither the authority nor a peer would break it.
 
 **Cost.** Up to five more small packets for each witness every 10 to 20 s, while some of its sample are silent.
 

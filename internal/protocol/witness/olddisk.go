@@ -33,9 +33,6 @@ func (w *Witness) checkMemory(c *cosign.Certificate) {
 		return // the name had another key then
 	}
 	w.env.Log.Warn("sitting out, because this key has signed what its record lacks: the disk is an old one, or the key is in use elsewhere", "number", c.Number)
-	if w.record.BarredBy == 0 { // or else it is still in a sit-out, perhaps for an empty disk
-		w.margin = provedMargin
-	}
 	w.record.SittingOut, w.forgotBy = true, w.sinceStart()
 	w.noteWrite(w.record.save())
 }

@@ -22,19 +22,19 @@ func TestADiskThatIsProvedOldSitsOut(t *testing.T) {
 	n.wantSitOut(w, head)
 }
 
-func TestAProvedDiskWaitsForSevenSecondsAndTwoWindows(t *testing.T) {
+func TestAProvedDiskWaitsForFifteenSecondsAndTwoWindows(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	w := n.nodes[0]
 	backup := w.disk.Clone()
 	head := n.advance(n.genesis, 3, n.nodes...)
 	n.restart(w, backup)
-	n.Run(w.started.Add(w.forgotBy + 6700*time.Millisecond).Sub(n.Wall()))
+	n.Run(w.started.Add(w.forgotBy + 14700*time.Millisecond).Sub(n.Wall()))
 	if head = n.advance(head, 1, n.nodes...); w.Status().SitsOutUntil != 0 {
-		t.Fatal("a certificate from 6.8 s after the proof bounds the sit-out")
+		t.Fatal("a certificate from 14.8 s after the proof bounds the sit-out")
 	}
 	n.Run(200 * time.Millisecond)
 	if head = n.advance(head, 1, n.nodes...); w.Status().SitsOutUntil != head.Number+2*cosign.Window {
-		t.Errorf("after certificate %d, from 7.2 s after the proof: %+v", head.Number, w.Status())
+		t.Errorf("after certificate %d, from 15.2 s after the proof: %+v", head.Number, w.Status())
 	}
 }
 
@@ -121,8 +121,8 @@ func TestOldCertificatesDoNotUndoTheEndOfASitOut(t *testing.T) {
 	n.wantObstacle(w, SittingOut)
 }
 
-// What is left of L1. Nothing that the witness can see differs from a power cut in which
-// nothing was pending: the authority and the liar keep the certificate to themselves.
+// What is left of L1: a restore across a boot. Nothing that the witness can see differs from a
+// power cut in which nothing was pending: the authority and the liar keep the certificate to themselves.
 func TestBugAnOldDiskOfWhichThereIsNoProofSignsASecondStatement(t *testing.T) {
 	if knownbug.Open(t, "F36") {
 		return
@@ -142,11 +142,7 @@ func TestBugAnOldDiskOfWhichThereIsNoProofSignsASecondStatement(t *testing.T) {
 	}
 }
 
-// Also left of L1: see provedMargin.
 func TestBugAProvedDiskIsOutrunWithClocksTenSecondsApart(t *testing.T) {
-	if knownbug.Open(t, "F36") {
-		return
-	}
 	n := newNetwork(t, 4, 3)
 	backup := n.nodes[0].disk.Clone()
 	n.outrunASitOut(n.advance(n.genesis, 1, n.nodes...), 4900*time.Millisecond, backup)

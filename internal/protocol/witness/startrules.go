@@ -21,11 +21,6 @@ const (
 	// signers' clocks, those 5 s ahead of the true time, and the clock that dates the
 	// start 5 s behind it.
 	sitOutMargin = 3 * cosign.Freshness
-
-	// provedMargin is the same for a disk that nobody declared, but that is proved old. Had the
-	// proof been kept from it, the witness would sign at once, so it counts among the dishonest
-	// in any case. It allows for signers whose clocks are 2 s ahead of its own, and not for 10.
-	provedMargin = cosign.Freshness + 2*time.Second
 )
 
 // startupFacts is all that the start-up rules may know, besides a request.
@@ -104,9 +99,9 @@ func emptyDiskRecord() *record {
 
 // ...until a certificate is stamped well after its start. It takes the later of
 // that start by its own clock and by its peers'...
-func stampedAfterStart(c *cosign.Certificate, byOwnClock, byPeers time.Time, margin time.Duration) bool {
+func stampedAfterStart(c *cosign.Certificate, byOwnClock, byPeers time.Time) bool {
 	stamped := time.UnixMilli(c.Time)
-	return stamped.Sub(byOwnClock) > margin && stamped.Sub(byPeers) > margin
+	return stamped.Sub(byOwnClock) > sitOutMargin && stamped.Sub(byPeers) > sitOutMargin
 }
 
 // ...and then signs only numbers more than two windows past it. Any two certificates

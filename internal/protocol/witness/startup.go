@@ -228,7 +228,7 @@ func (w *Witness) certificateAfterStart() *cosign.Certificate {
 		c, err = w.early[n-1], nil // the time spent catching up counts too
 	}
 	if err != nil || barIsVoid(c.Roster().Generation, w.roster) ||
-		!stampedAfterStart(c, w.env.Clock.Wall().Add(w.forgotBy-w.sinceStart()), w.sample.startByPeers().Add(w.forgotBy), w.margin) {
+		!stampedAfterStart(c, w.env.Clock.Wall().Add(w.forgotBy-w.sinceStart()), w.sample.startByPeers().Add(w.forgotBy)) {
 		return nil
 	}
 	return c

@@ -131,7 +131,6 @@ type Witness struct {
 
 	started   time.Time     // by the steady clock
 	forgotBy  time.Duration // how long after that it found its disk to be old, or 0
-	margin    time.Duration // how long after that a certificate must be stamped to bound a sit-out
 	firstHead uint64        // the head that was on disk
 	sample    *sample       // nil until a roster lists this witness
 	nextRound time.Time     // when the sample is next asked
@@ -151,7 +150,7 @@ type Witness struct {
 // New opens a witness's data folder. If that has no signing record, or a damaged
 // one, the witness will sit out.
 func New(env core.Env, config Config) (*Witness, error) {
-	w := &Witness{env: env, config: config, started: env.Clock.Now(), margin: sitOutMargin, reported: reports{}, budget: budget.New(env.Clock)}
+	w := &Witness{env: env, config: config, started: env.Clock.Now(), reported: reports{}, budget: budget.New(env.Clock)}
 	w.counters.refusals = map[Refusal]uint64{}
 	env.Crypto = signersReader{env.Crypto, w}
 	w.env = env
