@@ -11,7 +11,7 @@ import (
 
 // A stored handover counts for a client with a policy only if that same policy has judged it.
 // The client follows any other for itself. So beside each handover the store has a file, with a
-// line for each policy that has accepted it.
+// line for each policy that has accepted it. Releases of version 5 wrote none.
 
 func judgedName(next *cosign.Roster) string { return fmt.Sprint("judged-", next.Generation) }
 
@@ -21,14 +21,15 @@ func judgement(p *cosign.Policy, statement []byte) []byte {
 
 // saveJudged adds the client's policy, if it has one. It needs the mark's lock.
 func (c *Client) saveJudged(next *cosign.Roster, statement []byte) error {
-	if c.config.Store == nil {
+	p := c.config.Policy
+	if p == nil || c.config.Store == nil {
 		return nil
 	}
 	judged, err := c.load(judgedName(next))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if p := c.config.Policy; p != nil && !bytes.Contains(judged, judgement(p, statement)) {
+	if !bytes.Contains(judged, judgement(p, statement)) {
 		judged = append(judged, judgement(p, statement)...)
 	}
 	return c.save(judgedName(next), judged)
@@ -36,14 +37,15 @@ func (c *Client) saveJudged(next *cosign.Roster, statement []byte) error {
 
 // takesStored reports whether a stored handover counts for this client. A policy that was
 // written for a later roster than the pinned one takes all up to the first that it fits.
+// One that the approvals alone meet needs no server to judge the handover.
 func (c *Client) takesStored(old, next *cosign.Roster, h *cosign.Handover, statement []byte) (bool, error) {
 	p := c.config.Policy
-	if p == nil || !c.policyFits() {
+	if p == nil || !c.policyFits() || p.Approves(old, h) && p.CheckHandover(old, next, h) == nil {
 		return true, nil
 	}
 	judged, err := c.load(judgedName(next))
-	if errors.Is(err, fs.ErrNotExist) { // earlier releases did not say
-		return p.CheckHandover(old, next, h) == nil, nil
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
 	}
 	return bytes.Contains(judged, judgement(p, statement)), err
 }

@@ -183,7 +183,7 @@ func (c *Client) commit(mark *cosign.Certificate, path []cosign.Checkpoint, last
 		return false, nil
 	}
 	old := last.Certificate.Roster()
-	if old != c.rosterFor(last.Number) {
+	if old != c.rosterFor(last.Number) || c.pastUnjudged(last.Number) {
 		return false, fmt.Errorf("generation %d had handed over before statement %d", old.Generation, last.Number)
 	}
 	if next != nil && old == c.terms[len(c.terms)-1].roster {

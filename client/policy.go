@@ -34,7 +34,7 @@ func (c *Client) checkPolicyFits() error {
 	return nil
 }
 
-// policyFits reports whether the policy fits any roster so far. It is only for [New].
+// policyFits reports whether the policy fits any roster so far. It needs mu.
 func (c *Client) policyFits() bool {
 	return slices.ContainsFunc(c.terms, func(t term) bool { return c.config.Policy.Fits(t.roster) == nil })
 }

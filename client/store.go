@@ -164,7 +164,7 @@ func (c *Client) refresh() error {
 		return nil
 	}
 	data, at, err := c.loadMark()
-	if err == nil && c.config.Policy == nil { // a policy judges each handover itself
+	if err == nil && c.terms[len(c.terms)-1].until == 0 { // or else the policy has that handover to judge first
 		err = c.restoreTerms()
 	}
 	if err == nil && data != nil && (c.mark == nil || at.Number > c.mark.Number) {

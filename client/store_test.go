@@ -13,7 +13,7 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -208,31 +208,60 @@ func TestAHandoverThatAPolicyHasYetToJudgeRetiresTheOldRoster(t *testing.T) {
 		config := client.Config{Roster: network.Roster, Servers: []string{"http://a"}, Store: state, HTTP: &http.Client{Transport: direct{testlog.Handler(log.Config())}}}
 		must(must(client.New(config)).Head(t.Context()))
 
-		changes := testlog.Changes(moveExample)
-		statement := (&cosign.Statement{
-			Origin: handover.Origin, Number: 3, History: handover.Root, Roster: network.Roster.ID(),
-			Snapshot: must(handover.Snapshot.Apply(changes)).Root(), Changes: cosign.DigestOf(changes),
-		}).Bytes()
-		at := cosign.Checkpoint{Origin: handover.Origin, Number: 3, Root: handover.Frontier.Append(cosign.LeafHash(statement)).Root()}
-		thieves := tampering(log, func(path string, body []byte) []byte {
-			if path != "/head" {
-				return body
-			}
-			x := must(cosign.ParseExcerpt(body))
-			x.Before, x.Entries[0].Statement, x.Certificate = handover.Frontier, statement, network.CertifyBy(at, time.Now().UnixMilli(), 0, 4).Bytes()
-			return x.Bytes()
-		})
-		if head, err := under("signers 4", state, thieves).Head(t.Context()); err == nil {
+		if head, err := under("signers 4", state, thievesAfter(log, handover, network)).Head(t.Context()); err == nil {
 			t.Errorf("it took statement %d from the retired roster", head.Number)
 		}
 	})
 }
 
+// thievesAfter serves log, but for a head that follows a handover and is signed by all of the roster that it retired.
+func thievesAfter(log *testlog.Log, handover *ledger.Tip, retired *testnet.Network) http.Handler {
+	changes := testlog.Changes(moveExample)
+	statement := (&cosign.Statement{
+		Origin: handover.Origin, Number: handover.Number + 1, History: handover.Root, Roster: retired.Roster.ID(),
+		Snapshot: must(handover.Snapshot.Apply(changes)).Root(), Changes: cosign.DigestOf(changes),
+	}).Bytes()
+	at := cosign.Checkpoint{Origin: handover.Origin, Number: handover.Number + 1, Root: handover.Frontier.Append(cosign.LeafHash(statement)).Root()}
+	return tampering(log, func(path string, body []byte) []byte {
+		if path != "/head" {
+			return body
+		}
+		x := must(cosign.ParseExcerpt(body))
+		x.Before, x.Entries[0].Statement, x.Certificate = handover.Frontier, statement, retired.CertifyBy(at, time.Now().UnixMilli(), 0, 4).Bytes()
+		return x.Bytes()
+	})
+}
+
+// The same, where the handover is stored while the client runs, or is the second that it has to judge.
+func TestEveryStoredHandoverRetiresItsRoster(t *testing.T) {
+	for _, running := range []bool{true, false} {
+		virtually(t, func(t *testing.T) {
+			log, state, middle := logOf(1), client.Folder(t.TempDir()), network.Edited(2, func(int, *cosign.Witness) {})
+			log.HandOver(middle)
+			log.Publish()
+			log.Close(0, 4)
+			server := new(switchable)
+			server.show(log)
+			reader := under("signers 4", state, server)
+			if running {
+				must(reader.Head(t.Context()))
+			}
+			handover := log.HandOver(third)
+			config := client.Config{Roster: network.Roster, Servers: []string{"http://a"}, Store: state, HTTP: &http.Client{Transport: direct{server}}}
+			must(must(client.New(config)).Head(t.Context()))
+
+			if server.handler.Store(new(thievesAfter(log, handover, middle))); !running {
+				reader = under("signers 4", state, server)
+			}
+			if head, err := reader.Head(t.Context()); err == nil {
+				t.Errorf("running %v: it took statement %d from the retired roster", running, head.Number)
+			}
+		})
+	}
+}
+
 // Releases of version 5 wrote no judged-G, so nothing says whether their client had a policy.
 func TestAHandoverStoredByAnEarlierReleaseDoesNotGetAroundAPolicy(t *testing.T) {
-	if knownbug.Open(t, "F140") {
-		return
-	}
 	virtually(t, func(t *testing.T) {
 		log, state := logOf(1), t.TempDir()
 		log.HandOver(testnet.Generation(2, 4, 3))
@@ -245,4 +274,28 @@ func TestAHandoverStoredByAnEarlierReleaseDoesNotGetAroundAPolicy(t *testing.T) 
 			t.Errorf("got %v", answer)
 		}
 	})
+}
+
+// The client keeps its mark, and goes on if the policy is met, or else says what to do.
+func TestAHandoverStoredByAnEarlierReleaseIsJudgedAgain(t *testing.T) {
+	for next, good := range map[*testnet.Network]bool{network.Edited(2, func(int, *cosign.Witness) {}): true, testnet.Generation(2, 4, 3): false} {
+		virtually(t, func(t *testing.T) {
+			log, state := logOf(1), t.TempDir()
+			log.HandOver(next)
+			log.Publish()
+			server := testlog.Handler(log.Config())
+			must(under("signers 3", client.Folder(state), server).Head(t.Context()))
+			must(0, os.Remove(filepath.Join(state, "judged-2")))
+			log.Publish()
+			log.Close(0, 4)
+
+			reader := under("signers 4", client.Folder(state), server)
+			if mark := reader.Mark(); mark.Number != 3 {
+				t.Errorf("the mark is at %d", mark.Number)
+			}
+			if _, err := reader.Head(t.Context()); good != (err == nil) || !good && !strings.Contains(err.Error(), "pin the new roster") {
+				t.Errorf("the keys stay: %v; got %v", good, err)
+			}
+		})
+	}
 }

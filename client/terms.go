@@ -43,6 +43,12 @@ func (c *Client) rosterFor(number uint64) *cosign.Roster {
 	return c.terms[i].roster
 }
 
+// pastUnjudged reports whether a number is past a stored handover that the policy has yet to judge. It needs mu.
+func (c *Client) pastUnjudged(number uint64) bool {
+	until := c.terms[len(c.terms)-1].until
+	return until != 0 && number > until
+}
+
 type opened struct {
 	data        []byte
 	certificate *cosign.Certificate
@@ -56,9 +62,9 @@ func (c *Client) openKnown(data []byte) (*cosign.Certificate, error) {
 	}
 	slot := &c.opened[claimed.Number%uint64(len(c.opened))]
 	c.mu.Lock()
-	roster, before, present := c.rosterFor(claimed.Number), *slot, c.terms[len(c.terms)-1]
+	roster, before, retired := c.rosterFor(claimed.Number), *slot, c.pastUnjudged(claimed.Number)
 	c.mu.Unlock()
-	if present.until != 0 && claimed.Number > present.until {
+	if retired {
 		return nil, fmt.Errorf("certificate %d: %w", claimed.Number, cosign.ErrOtherRoster)
 	}
 	if bytes.Equal(data, before.data) && before.certificate.Roster() == roster {

@@ -5,15 +5,13 @@
 **Cause.** Stored handovers were taken as judged, whoever had stored them.
 
 **Fix.** A new file, `judged-G`, says which policies have judged the handover. A client with a policy follows any other for itself, and keeps the stored mark meanwhile.
-One from an earlier release counts unless it gives a named witness a key that it has not approved.
+That goes for those of an earlier release too, which wrote no such file. A handover whose approvals meet the policy is judged without a server.
+Until it is judged, a stored handover still retires the old roster.
 
-**Cost.** To add a policy to an old folder can take pinning a later roster, as it would for a new client. So can a change to a policy's rules.
+**Cost.** To add a policy to an old folder can take pinning a later roster, as it would for a new client. So can a change to a policy's rules, or an upgrade from version 5. The error says so, and the mark is kept.
 
-**Tests.** `TestAStoredHandoverDoesNotGetAroundAPolicy` failed without the fix.
+**Tests.** `TestAStoredHandoverDoesNotGetAroundAPolicy`, `TestAHandoverStoredByAnEarlierReleaseDoesNotGetAroundAPolicy` and `TestAHandoverStoredByAnEarlierReleaseIsJudgedAgain` failed without the fix.
 
-**Attack.** The first fix had three holes. A lax policy's word counted for a strict one; a policy written for a later roster than the pinned one took every stored handover; and while a handover was yet to be
-judged, the retired roster could extend the log. Each has a test in `client/store_test.go` that failed before. To distrust what earlier releases stored would stop clients whose old handovers can no longer
-be judged, so `TestAHandoverStoredByAnEarlierReleaseDoesNotGetAroundAPolicy` is marked.
-A third reader found nothing in `judged.go`, by reading.
-
-**Still open.** A handover that an earlier release stored in a `--state` folder counts for any policy, unless it gives a named witness another key. If that folder was ever used without your policy, start a new one.
+**Attack.** The first fix had five holes. A lax policy's word counted for a strict one; a policy written for a later roster than the pinned one took every stored handover; an earlier release's handovers counted for any policy;
+while a handover was yet to be judged, the retired roster could extend the log; and it still could if that handover was the second, or was stored while the client ran (`TestEveryStoredHandoverRetiresItsRoster`).
+Each has a test in `client/store_test.go` that failed before.
