@@ -167,37 +167,6 @@ func (c *Client) Head(ctx context.Context) (*Entry, error) {
 	})
 }
 
-// Newest is [Client.Head] for a caller that needs the log's last statement even if the log has
-// stopped. Even a young head may have missed a handover, so it waits until every server has answered
-// or failed. After 10 s a fresh head will do, unless a server has shown a handover that it has not passed.
-// Servers that lag look like a log that has stopped, so only [Client.CheckFresh] shows it to be the last.
-func (c *Client) Newest(ctx context.Context) (*Entry, error) {
-	var fresh sync.Map // the numbers of the heads that were fresh when they came
-	p := c.quick()
-	p.compare, p.tries, p.giveUp = p.patience, 0, time.Now().Add(2*time.Second)
-	p.suffices = func(number uint64) bool {
-		_, ok := fresh.Load(number)
-		return ok && number > c.lastHandover()
-	}
-	head, err := race(ctx, c, p, func(s server) (*Entry, error) {
-		head, _, err := s.head("/head")
-		if err == nil {
-			err = s.accept(head)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if s.CheckFresh(head) == nil {
-			fresh.Store(head.Number, nil)
-		}
-		return head, laggingResult(head.Number)
-	})
-	if err == nil && head.Number < c.lastHandover() {
-		head.AsOf = time.Time{} // whoever showed that handover has failed since
-	}
-	return head, err
-}
-
 // Lookup returns the records of exactly this name in the snapshot of a fresh head.
 func (c *Client) Lookup(ctx context.Context, name snapshot.Name) (*Answer, error) {
 	if !name.Valid() {

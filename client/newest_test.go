@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"testing"
@@ -9,7 +10,6 @@ import (
 	"time"
 
 	"halden.example/halden/client"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -56,7 +56,7 @@ func TestASlowServerDoesNotHoldUpTheNewestHead(t *testing.T) {
 // answers as serve lets it. It returns the generation that then passes for the one in office, or 0.
 func afterCutOff(t *testing.T, serve func(path string) error) (generation uint64) {
 	synctest.Test(t, func(t *testing.T) {
-		defer time.Sleep(time.Hour)
+		t.Cleanup(func() { time.Sleep(time.Hour) })
 		cutOff, log := testlog.New(network), testlog.New(network)
 		cutOff.Publish()
 		log.Publish()
@@ -64,6 +64,7 @@ func afterCutOff(t *testing.T, serve func(path string) error) (generation uint64
 			log.HandOver(testnet.Generation(2+i, 4, 3))
 		}
 		log.Publish()
+		log.Run(t)
 		transport := roundTripper(func(r *http.Request) (*http.Response, error) {
 			if r.URL.Host == "cut-off" {
 				return direct{testlog.Handler(cutOff.Config())}.RoundTrip(r)
@@ -74,8 +75,8 @@ func afterCutOff(t *testing.T, serve func(path string) error) (generation uint64
 			return direct{testlog.Handler(log.Config())}.RoundTrip(r)
 		})
 		c := must(client.New(client.Config{Roster: network.Roster, Servers: []string{"http://cut-off", "http://other"}, HTTP: &http.Client{Transport: transport}}))
-		if head, err := c.Newest(t.Context()); err == nil && c.CheckFresh(head) == nil {
-			generation = c.Roster().Generation
+		if roster, err := c.InOffice(t.Context()); err == nil {
+			generation = roster.Generation
 		}
 	})
 	return generation
@@ -110,12 +111,40 @@ func TestAHeadBelowAKnownHandoverIsNotFresh(t *testing.T) {
 
 // The other server is down, or too slow to show a handover in 10 s.
 func TestBugARetiredRosterPassesIfNoServerShowsTheHandover(t *testing.T) {
-	if knownbug.Open(t, "F188") {
-		return
-	}
 	for _, serve := range []func(string) error{func(string) error { return io.ErrUnexpectedEOF }, taking(6 * time.Second)} {
 		if generation := afterCutOff(t, serve); generation == 1 {
 			t.Error("roster 1 passes for the one in office")
 		}
+	}
+}
+
+// Roster 1 retires just before the question, and the only server hides that.
+func TestOnlyAStatementSignedAfterTheQuestionShowsTheRosterInOffice(t *testing.T) {
+	for name, c := range map[string]struct {
+		ahead, slow time.Duration // the authority's clock, and the client's
+		kept        uint64        // statements that the server has kept back, to show one a second
+	}{
+		"the authority's clock is ahead":    {ahead: 4900 * time.Millisecond, kept: 3},
+		"the client's clock is slow":        {slow: 30 * time.Second},
+		"it plays old statements as if new": {kept: 20},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Hour)
+			asked, log := time.Now(), testlog.New(network)
+			log.Age = -c.ahead
+			log.Publish()
+			server := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				log.Age = time.Since(asked) - c.ahead
+				log.Grow(1 + min(c.kept, uint64(time.Since(asked)/time.Second)))
+				testlog.Handler(log.Config()).ServeHTTP(w, r)
+			})
+			reader := must(client.New(client.Config{
+				Roster: network.Roster, Servers: []string{"http://a"}, HTTP: &http.Client{Transport: direct{server}},
+				Now: func() time.Time { return time.Now().Add(-c.slow) },
+			}))
+			if _, err := reader.InOffice(t.Context()); !errors.Is(err, client.ErrStale) || time.Since(asked) > 11*time.Second {
+				t.Errorf("%s: after %v: %v", name, time.Since(asked), err)
+			}
+		})
 	}
 }

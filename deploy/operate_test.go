@@ -152,7 +152,7 @@ func TestTheAuthorityIsRebuiltAfterEveryDiskIsLost(t *testing.T) {
 	for _, name := range replicas {
 		n.check(os.RemoveAll(n.hosts[name].path("data")))
 	}
-	present := n.save("roster.now", "roster", "fetch", "--server", n.hosts["dan"].url())
+	present := n.save("roster.now", "roster", "fetch", "--stopped", "--server", n.hosts["dan"].url())
 	for _, name := range replicas {
 		h := n.hosts[name]
 		n.check(os.Rename(h.path("authority.key.next"), h.path("authority.key")))

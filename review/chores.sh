@@ -93,7 +93,8 @@ follow() {
 hand_over() {
 	local halden id said
 	halden=$(program)
-	"$halden" roster fetch --roster "$(beside roster)" $(servers) >"$out/roster.now"
+	# Only this function hands over, so the wait for a new statement would only shift the run's times.
+	"$halden" roster fetch --stopped --roster "$(beside roster)" $(servers) >"$out/roster.now"
 	"$halden" roster next "$out/roster.now" "$@" --remove "$(awk '$1 == "witness" { print $2; exit }' "$out/roster.now")" >"$out/roster.next"
 	said=$("$halden" roster propose "$out/roster.next" --token-file "$(beside token)" $(servers) 2>&1) || [[ $said == *'not yet safe'* ]] || { echo "$said" && return 1; }
 	id=$(openssl dgst -sha256 -binary "$out/roster.next" | base64)

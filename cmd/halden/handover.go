@@ -19,9 +19,21 @@ func init() {
 	rosterCommand.AddCommand(rosterFetch(), rosterPropose(), rosterWithdraw(), rosterProposal(), rosterApprove())
 }
 
-// presentRoster follows the handovers from the roster in a file. That gives each server only
-// five tries, so it first waits until one serves the log, or ctx ends.
+// presentRoster returns the roster in office. Of a log that has stopped, no new statement can show that.
 func presentRoster(ctx context.Context, file string, replicas *writeapi.Client, stopped bool) (*cosign.Roster, error) {
+	if stopped {
+		return findRoster(ctx, succession.Recent, file, replicas, true)
+	}
+	return findRoster(ctx, succession.Present, file, replicas, false)
+}
+
+// A rosterSearch is [succession.Present] or, where a retired roster does no harm, [succession.Recent].
+// It does none in an approval, which names the roster that gives it.
+type rosterSearch func(context.Context, *cosign.Roster, []string) (*cosign.Roster, error)
+
+// findRoster follows the handovers from the roster in a file. That gives each server only
+// a few tries, so it first waits until one serves the log, or ctx ends.
+func findRoster(ctx context.Context, search rosterSearch, file string, replicas *writeapi.Client, stopped bool) (*cosign.Roster, error) {
 	pinned, err := config.ReadRoster(file)
 	if err != nil {
 		return nil, err
@@ -29,7 +41,7 @@ func presentRoster(ctx context.Context, file string, replicas *writeapi.Client, 
 	if _, err := replicas.Read(ctx, "/checkpoint"); err != nil && ctx.Err() != nil {
 		return nil, fmt.Errorf("no server answered: %w", err)
 	}
-	present, err := succession.Present(ctx, pinned, replicas.Servers)
+	present, err := search(ctx, pinned, replicas.Servers)
 	if present == nil || err == nil {
 		return present, err
 	} else if !stopped {
@@ -47,8 +59,11 @@ func rosterFetch() *cobra.Command {
 		Use:   "fetch",
 		Short: "Print the present roster, verified from an earlier one",
 		Long: `Follow the handovers from a roster that you trust, and print the one in office.
-Any server of the log will do. A node that is new, or has been away, needs the
-output beside its roster, with ".now" after that name, to know the others' keys.`,
+Any server of the log will do. It takes about 6 s, for only a statement that is
+signed after the question can answer it.
+
+A node that is new, or has been away, needs the output beside its roster, with
+".now" after that name, to know the others' keys.`,
 		Example: "  halden roster fetch --roster roster --server https://root.example > roster.now",
 		Args:    cobra.NoArgs,
 	}
@@ -112,14 +127,14 @@ func rosterProposal() *cobra.Command {
 	stopped := addStopped(cmd)
 	return asking(cmd, false, func(ctx context.Context, replicas *writeapi.Client, _ []string) error {
 		out := cmd.OutOrStdout()
-		present, err := presentRoster(ctx, *pinned, replicas, *stopped)
+		present, err := findRoster(ctx, succession.Recent, *pinned, replicas, *stopped)
 		if err != nil {
 			return err
 		}
 		next, progress, err := succession.Proposed(ctx, present, replicas)
 		switch {
 		case errors.Is(err, succession.ErrNoProposal):
-			fmt.Fprintf(out, "roster %d is in office, and no other is proposed\n", present.Generation)
+			fmt.Fprintf(out, "roster %d is in office, and no other is proposed%s\n", present.Generation, succession.Lately)
 		case err != nil:
 			return err
 		case *missing:
@@ -164,12 +179,12 @@ after vouches for a different line.`,
 		if err != nil {
 			return err
 		}
-		present, err := presentRoster(ctx, c.Roster, replicas, *stopped)
+		present, err := findRoster(ctx, succession.Recent, c.Roster, replicas, *stopped)
 		if err != nil {
 			return err
 		}
 		if present.ID().String() == args[0] {
-			cmd.PrintErrf("Roster %d is in office already.\n", present.Generation)
+			cmd.PrintErrf("Roster %d has taken office already.\n", present.Generation)
 			return nil
 		}
 		next, _, err := succession.Proposed(ctx, present, replicas)

@@ -16,11 +16,13 @@ import (
 )
 
 func TestRosterCommandsOutlastAnOutage(t *testing.T) {
+	t.Parallel()
 	first, second := testnet.New(4, 3), testnet.Generation(2, 4, 3)
 	log := testlog.New(first)
 	log.Publish()
 	log.HandOver(second)
 	log.Publish()
+	log.Run(t)
 	file := filepath.Join(t.TempDir(), "roster")
 	if err := os.WriteFile(file, first.Roster.Bytes(), 0o600); err != nil {
 		t.Fatal(err)
@@ -54,5 +56,23 @@ func TestAnOldHeadNamesNoRosterUnlessTheLogIsSaidToHaveStopped(t *testing.T) {
 	}
 	if _, err := presentRoster(t.Context(), file, replicas, true); err != nil {
 		t.Error(err)
+	}
+}
+
+// One server has shown a certified handover, and fails before it has sent the roster.
+func TestALogIsNotBelievedToHaveStoppedBeforeAKnownHandover(t *testing.T) {
+	t.Parallel()
+	first, file := testnet.New(4, 3), filepath.Join(t.TempDir(), "roster")
+	stale, log := testlog.New(first), testlog.New(first)
+	stale.Publish()
+	log.Publish()
+	log.HandOver(testnet.Generation(2, 4, 3))
+	testnet.Must(0, os.WriteFile(file, first.Roster.Bytes(), 0o600))
+	failing := http.NewServeMux()
+	failing.Handle("/", testlog.Handler(log.Config()))
+	failing.Handle("/roster/2", http.NotFoundHandler())
+	replicas := &writeapi.Client{Servers: []string{stale.Serve(t), testlog.Serve(t, failing)}}
+	if present, err := presentRoster(t.Context(), file, replicas, true); present != nil || !errors.Is(err, client.ErrBehind) {
+		t.Errorf("roster 1 passes for the one in office: %v; the error is %v", present != nil, err)
 	}
 }

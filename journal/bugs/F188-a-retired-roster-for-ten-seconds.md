@@ -4,15 +4,16 @@
 
 **Cause.** `Client.Newest` ended early with any head that was at most 10 s old. No age shows that a head has missed no handover.
 
-**Fix.** It takes the highest head once every server has answered, or has failed for 2 s, or has shown no handover in 10 s ([F280](F280-a-slow-server-holds-up-the-roster.md)). So one good server in the list is enough, wherever it stands in it.
+**Fix.** `Client.InOffice` waits for a new statement that is stamped at least 5 s after the question. Honest witnesses sign no stamp that is further ahead, and nothing below a handover that they have signed.
+So that statement was signed after the question, by a roster that had not retired. If none comes within 10 s, `roster fetch` fails and `setup` says that a later roster may be in office.
+`doctor` and `roster proposal` do not wait, and say "as of the last minute". Nor does `roster approve`: an approval names the roster that gives it.
 
-**Tried.** Where no server shows the handover, the client hears just what it would hear from a log that has stood still since that head. A lower limit on its age would shorten the time, and cannot end it.
+The first fix stays for them, and for `--stopped`: the highest head counts once every server has answered, or has failed for 2 s, or has shown no handover in 10 s ([F280](F280-a-slow-server-holds-up-the-roster.md)).
 
-**Cost.** The commands that look for the roster in office now wait for their slowest server: 2 s for one that refuses, and 10 s for one that hangs. Lookups and followers are not affected.
+**Cost.** `roster fetch` and `setup --server` take about 6 s, and a log that has stopped needs `--stopped` at once, and not after a minute. They fail if this machine's clock is over 4 s ahead.
+As all freshness does, the proof rests on that clock: if it is slow, a dishonest server can hide a handover for as long, though one that is only cut off cannot. Lookups and followers are not affected.
 
-**Tests.** `TestAFreshHeadDoesNotHideAHandover` fails without the fix. The first case, `a-retired-roster-for-ten-seconds` in `review/findings/`, now passes.
-`TestBugARetiredRosterPassesIfNoServerShowsTheHandover` is marked.
+**Tests.** `TestAFreshHeadDoesNotHideAHandover`, `TestBugARetiredRosterPassesIfNoServerShowsTheHandover` and `TestOnlyAStatementSignedAfterTheQuestionShowsTheRosterInOffice` fail without the fix.
+The first case is `a-retired-roster-for-ten-seconds` in `review/findings/`.
 
-**Attack.** A second reader found [F280](F280-a-slow-server-holds-up-the-roster.md) and [F281](F281-a-server-is-dropped-between-handovers.md).
-
-**Still open.** For up to a minute after a handover, `halden roster fetch` can return the retired roster if no server in its list shows the handover within 10 s. Name a replica that is in touch, or wait a minute.
+**Attack.** A second reader of the first fix found [F280](F280-a-slow-server-holds-up-the-roster.md) and [F281](F281-a-server-is-dropped-between-handovers.md).

@@ -6,7 +6,7 @@
 
 **Fix.** `Client.Newest` ends early only with a head that is at most 10 s old and is no handover. Any other counts only once every server has answered, or has failed for 2 s. One good server in the
 list is enough, however far away. With none, a stopped log cannot be told from a stale server, so a head that is over a minute old shows no roster to be in office.
-Since [F188](F188-a-retired-roster-for-ten-seconds.md), not even a young head ends it early.
+Since [F188](F188-a-retired-roster-for-ten-seconds.md), not even a young head ends it early, and `roster fetch` waits for a new one.
 
 **Cost.** While the log stands still, a server that refuses delays these commands by 2 s, and one that hangs by 10 s. After a minute, `roster fetch`, `proposal` and `approve` need `--stopped`, as in a rebuild.
 

@@ -56,7 +56,7 @@ func (e *exam) ownRoster(ctx context.Context) *cosign.Roster {
 	if e.status(ctx, new(struct{})) != nil {
 		return nil // a client would keep trying
 	}
-	r, _ := succession.Present(ctx, e.pinned, []string{e.ownURL()})
+	r, _ := succession.Recent(ctx, e.pinned, []string{e.ownURL()})
 	return r
 }
 
@@ -73,7 +73,7 @@ func (e *exam) checkRoster(ctx context.Context) Finding {
 		return found(Skipped, "it takes the keys")
 	}
 	if len(e.replicas.Servers) > 0 {
-		e.present, err = succession.Present(ctx, e.pinned, e.replicas.Servers)
+		e.present, err = succession.Recent(ctx, e.pinned, e.replicas.Servers)
 	}
 	if e.present == nil {
 		newest := cmp.Or(later, e.pinned)
@@ -103,10 +103,10 @@ func (e *exam) checkRoster(ctx context.Context) Finding {
 		return found(Note, "only the proposed roster %d lists these keys", next.Generation).fix("keep the node running: it starts to sign at the handover")
 	case which < 0:
 		e.stranger = true
-		return found(Bad, "roster %d is in office, and does not list these keys", generation).
+		return found(Bad, "roster %d is in office, and does not list these keys"+succession.Lately, generation).
 			fix(`if you are joining, send the authority the line that "halden setup" or "halden keygen" printed; if the keys were replaced, install the new ones`)
 	case which > 0:
-		return found(Note, "roster %d is in office, and lists the next keys", generation).fix("destroy the retired ones: mv %s %s", e.config.NextKeyFile(), e.config.Key)
+		return found(Note, "roster %d is in office, and lists the next keys"+succession.Lately, generation).fix("destroy the retired ones: mv %s %s", e.config.NextKeyFile(), e.config.Key)
 	case next != nil && e.listed(next) < 0:
 		return found(Note, "roster %d lists these keys, but the proposed one does not", generation).fix(`read "halden roster proposal"`)
 	case next != nil:
@@ -115,5 +115,5 @@ func (e *exam) checkRoster(ctx context.Context) Finding {
 		return found(Note, "roster %d lists these keys, but the node serves no client that pinned one before %d", generation, e.pinned.Generation).
 			fix("to serve them, start from an empty data folder with the first roster, and the present one as %s", e.config.LaterRosterFile())
 	}
-	return found(Good, "roster %d is in office, and lists these keys", generation)
+	return found(Good, "roster %d is in office, and lists these keys"+succession.Lately, generation)
 }

@@ -12,39 +12,54 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 )
 
-// Present returns the roster in office, trusting no server. Only a fresh head shows which
-// that is. With an old one, the error is [client.ErrStale], and the last roster of the [Line]
+// Present returns the roster in office, trusting no server: see [client.Client.InOffice]. If no new
+// statement shows which that is, the error is [client.ErrStale], and the last roster of the [Line]
 // comes with it, for operators need that most when the log has stopped.
 func Present(ctx context.Context, pinned *cosign.Roster, servers []string) (*cosign.Roster, error) {
-	c, head, err := follow(ctx, pinned, servers)
+	return follow(pinned, servers, func(c *client.Client) error {
+		_, err := c.InOffice(ctx)
+		return err
+	})
+}
+
+// Recent is [Present] without the wait: its roster was in office within the last minute.
+func Recent(ctx context.Context, pinned *cosign.Roster, servers []string) (*cosign.Roster, error) {
+	return follow(pinned, servers, func(c *client.Client) error {
+		head, err := c.Newest(ctx)
+		if err != nil {
+			return err
+		}
+		return c.CheckFresh(head)
+	})
+}
+
+// Lately qualifies what is said of a roster from [Recent].
+const Lately = " (as of the last minute)"
+
+// follow returns the roster to which ask leads a client.
+func follow(pinned *cosign.Roster, servers []string, ask func(*client.Client) error) (*cosign.Roster, error) {
+	c, err := client.New(client.Config{Roster: pinned, Servers: servers})
 	if err != nil {
 		return nil, err
 	}
-	if err := c.CheckFresh(head); err != nil {
+	switch err := ask(c); {
+	case err == nil:
+		return c.Roster(), nil
+	case errors.Is(err, client.ErrStale) && !errors.Is(err, client.ErrBehind):
 		return c.Roster(), fmt.Errorf("roster %d is the last that these servers know of, but a later one may be in office: %w", c.Roster().Generation, err)
+	default:
+		return nil, fmt.Errorf("following the log from roster %d: %w", pinned.Generation, err)
 	}
-	return c.Roster(), nil
 }
 
 // Line returns a pinned roster and all its successors that the servers know of.
-func Line(ctx context.Context, pinned *cosign.Roster, servers []string) ([]*cosign.Roster, error) {
-	c, _, err := follow(ctx, pinned, servers)
-	if err != nil {
-		return nil, err
-	}
-	return c.Rosters(), nil
-}
-
-func follow(ctx context.Context, pinned *cosign.Roster, servers []string) (*client.Client, *client.Entry, error) {
-	c, err := client.New(client.Config{Roster: pinned, Servers: servers})
-	if err != nil {
-		return nil, nil, err
-	}
-	head, err := c.Newest(ctx)
-	if err != nil {
-		return nil, nil, fmt.Errorf("following the log from roster %d: %w", pinned.Generation, err)
-	}
-	return c, head, nil
+func Line(ctx context.Context, pinned *cosign.Roster, servers []string) (line []*cosign.Roster, err error) {
+	_, err = follow(pinned, servers, func(c *client.Client) error {
+		_, err := c.Newest(ctx)
+		line = c.Rosters()
+		return err
+	})
+	return line, err
 }
 
 // ErrNoProposal means that no roster is up for approval.

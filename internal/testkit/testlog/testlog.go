@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -56,6 +57,22 @@ func (l *Log) Grow(number uint64) {
 	for l.Ledger.Head().Number < number {
 		l.Publish()
 	}
+}
+
+// Run adds an empty statement each second, until the test ends.
+func (l *Log) Run(t testing.TB) {
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() {
+		for {
+			select {
+			case <-time.After(time.Second):
+				l.Publish()
+			case <-t.Context().Done():
+				return
+			}
+		}
+	})
 }
 
 // HandOver adds a statement that passes the log to next.
