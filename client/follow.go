@@ -196,10 +196,13 @@ func (f *Follower) payload(ctx context.Context, statement *cosign.Statement, beh
 	if behind && size <= smallPayload {
 		p.parallel = len(c.servers)
 	}
-	began := time.Now()
-	defer func() { f.slow = f.slow || time.Since(began) > p.due/2 }()
+	began, allowed := time.Now(), p.due
+	defer func() { f.slow = f.slow || time.Since(began) > allowed/2 }()
+	p.due = min(allowed, c.config.Hedge+trial)
+	p.hedge = p.due
+	downloads := &contest{path: fmt.Sprint("/payload/", statement.Number), size: size}
 	return race(ctx, c, p, func(s server) ([]byte, error) {
-		payload, err := s.get(fmt.Sprint("/payload/", statement.Number), size)
+		payload, err := downloads.get(s)
 		if err == nil {
 			_, _, err = statement.SplitPayload(payload)
 		}

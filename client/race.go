@@ -44,9 +44,11 @@ func (c *Client) quick() plan {
 // long as they take at a megabyte a second, unless it falls silent. One that has
 // lost its power does not close the connection. wait is what it may need before it begins.
 func (c *Client) bulk(size int, wait time.Duration) plan {
-	expected := c.config.Hedge + wait + time.Duration(size)*time.Microsecond
+	expected := c.config.Hedge + wait + atAMegabyteASecond(size)
 	return plan{parallel: 1, due: expected, hedge: expected, patience: time.Minute, tries: 3, silence: hedgesToCompare*c.config.Hedge + wait}
 }
+
+func atAMegabyteASecond(size int) time.Duration { return time.Duration(size) * time.Microsecond }
 
 const (
 	firstPause, longestPause = 50 * time.Millisecond, 500 * time.Millisecond

@@ -9,16 +9,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"halden.example/halden/client"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 )
 
 // The first server sends a batch of 10 MB at ten bytes a second, and the second would send it at once.
 func TestBugAServerThatTricklesKeepsTheFieldForABatch(t *testing.T) {
-	if knownbug.Open(t, "F172") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		log := logOf(1)
 		log.PublishBatch(testlog.Changes(manyEdits(330_000)...), nil)
@@ -32,6 +30,46 @@ func TestBugAServerThatTricklesKeepsTheFieldForABatch(t *testing.T) {
 		}
 		time.Sleep(time.Hour) // for the request that lost
 	})
+}
+
+// A batch of 10 MB comes from three servers, each with a link of its own or all over the client's.
+func TestABatchTakesAboutAsLongAsFromTheFastestServer(t *testing.T) {
+	skipIfShort(t)
+	log := logOf(1)
+	log.PublishBatch(changeOfKilobytes(10_000, 0), nil)
+	for name, c := range map[string]struct {
+		first, others rate.Limit    // in bytes a second; others is 0 if the link is shared
+		slows         time.Duration // after which the first has 8 KB a second
+		limit         time.Duration
+	}{
+		"the first keeps to a megabyte a second": {first: 1e6, others: 20e6, limit: 2 * time.Second},
+		"the first slows down after the trial":   {first: 2e6, others: 4e6, slows: 2500 * time.Millisecond, limit: 7 * time.Second},
+		"a shared link that takes 5 s":           {first: 2e6, limit: 6500 * time.Millisecond},
+		"a shared link that takes 10 s":          {first: 1e6, limit: 11500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				defer time.Sleep(time.Hour)
+				link := func(pace rate.Limit) sharedLink {
+					return sharedLink{testlog.Handler(log.Config()), rate.NewLimiter(pace, 8<<10)}
+				}
+				first := link(c.first)
+				transport := byHost{"a": first, "b": first, "c": first}
+				if c.others > 0 {
+					transport["b"], transport["c"] = link(c.others), link(c.others)
+				}
+				if c.slows > 0 {
+					time.AfterFunc(c.slows, func() { first.SetLimit(8000) })
+				}
+				config := client.Config{Roster: network.Roster, Servers: []string{"http://a", "http://b", "http://c"}, HTTP: &http.Client{Transport: transport}}
+				began := time.Now()
+				must(must(client.New(config)).FollowFrom(2).Next(t.Context()))
+				if took := time.Since(began); took > c.limit {
+					t.Errorf("it took %v", took)
+				}
+			})
+		})
+	}
 }
 
 // trickling slows the payloads of the server "first".

@@ -2,10 +2,11 @@
 
 **How it showed.** The first server sends a payload of 10 MB at ten bytes a second. The follower asks the second, which has it at hand, only after 10.4 s.
 
-**Cause.** A server has a payload to itself for as long as that takes at a megabyte a second, unless it falls silent (`bulk` in `client/race.go`). One byte is enough not to be silent.
+**Cause.** A server had a payload to itself for as long as that takes at a megabyte a second, unless it fell silent. One byte is enough not to be silent.
 
-**Tried.** Nothing yet. The next server could be asked once the first is far behind that pace, but on a thin link two downloads would then halve each other.
+**Fix.** No pace is taken on trust: the next server is asked after 1.25 s, whatever the size. Lest two downloads halve each other on a thin link, a latecomer has a trial of a second. It then stands back while the others deliver
+at least half of what it did, and at most for a second a megabyte (`client/contest.go`). So a bad server costs a few seconds, and at most about twice the time that a good one needs, at the pace of its trial.
 
-**Tests.** `TestBugAServerThatTricklesKeepsTheFieldForABatch` is expected to fail.
+**Cost.** A payload that takes over 1.25 s costs a second of download from each further server: on a link that is full, half a second each.
 
-**Still open.** A slow or dishonest server can delay a follower by one second for each megabyte of a batch. The answer is still verified. List a server that you trust first.
+**Tests.** `TestBugAServerThatTricklesKeepsTheFieldForABatch`, the first case, and `TestABatchTakesAboutAsLongAsFromTheFastestServer` failed before. The latter's cases with a shared link fail if nobody stands back.

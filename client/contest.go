@@ -1,0 +1,72 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+)
+
+// trial is how long a server has a payload to itself, and how long the next gets to show its pace.
+const trial = time.Second
+
+// A contest is the downloads of one payload. Nothing but another server shows whether the first is
+// slow or the client's own link is, so the next is asked after a second. But on a thin link two downloads
+// halve each other. So a latecomer stands back after its trial, for as long as the others
+// deliver at least half of what it did, and at most for a second a megabyte.
+type contest struct {
+	path  string
+	size  int
+	bytes atomic.Int64 // that have come, from all servers
+}
+
+var errStandingBack = errors.New("another server is about as fast")
+
+// get fetches the payload from one server. It is not checked.
+func (c *contest) get(s server) ([]byte, error) {
+	var own atomic.Int64
+	before, heard := c.bytes.Load(), s.heard
+	s.heard = func(bytes int) {
+		own.Add(int64(bytes))
+		c.bytes.Add(int64(bytes))
+		heard(bytes)
+	}
+	if before == 0 {
+		return s.get(c.path, c.size)
+	}
+
+	ctx, end := context.WithCancelCause(s.ctx)
+	defer end(nil)
+	verdict := time.AfterFunc(trial, func() {
+		mine := own.Load()
+		if others := c.bytes.Load() - before - mine; 0 < mine && mine < int64(c.size/2) && others >= mine/2 {
+			end(errStandingBack)
+		}
+	})
+	defer verdict.Stop()
+	onTrial := s
+	onTrial.ctx = ctx
+	if data, err := onTrial.get(c.path, c.size); err == nil || context.Cause(ctx) != errStandingBack {
+		return data, err
+	}
+	if err := c.standBack(s, own.Load()); err != nil {
+		return nil, err
+	}
+	return s.get(c.path, c.size)
+}
+
+// standBack waits while the others keep up with half of pace, which is in bytes a trial.
+func (c *contest) standBack(s server, pace int64) error {
+	for left := atAMegabyteASecond(c.size); left > 0; left -= trial {
+		before := c.bytes.Load()
+		select {
+		case <-s.over:
+			return errLate
+		case <-time.After(trial):
+		}
+		if c.bytes.Load()-before <= pace/2 {
+			break
+		}
+	}
+	return s.ctx.Err()
+}
