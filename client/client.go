@@ -186,41 +186,6 @@ func (c *Client) Lookup(ctx context.Context, name snapshot.Name) (*Answer, error
 	})
 }
 
-// maxSnapshot allows for the trie's own bytes: about two branches and a run's header
-// for each name, which takes at least eight.
-const maxSnapshot = 2 * snapshot.MaxSize
-
-// Snapshot returns the whole snapshot of a fresh head. To keep it up to date,
-// follow after that head's checkpoint, and [Entry.Apply] each entry.
-func (c *Client) Snapshot(ctx context.Context) (*snapshot.Snapshot, *Entry, error) {
-	type result struct {
-		snapshot *snapshot.Snapshot
-		head     *Entry
-	}
-	// This raises the mark, so that a server which lags cannot offer its snapshot.
-	if _, err := c.Head(ctx); err != nil {
-		return nil, nil, err
-	}
-	r, err := race(ctx, c, c.bulk(4<<20, c.policyWait()), func(s server) (r result, err error) {
-		if r.head, _, err = s.head("/head"); err != nil {
-			return r, err
-		}
-		if err := s.acceptHead(r.head); err != nil {
-			return r, err
-		}
-		body, err := s.open(fmt.Sprint("/snapshot/", r.head.Number), maxSnapshot)
-		if err != nil {
-			return r, err
-		}
-		defer body.Close()
-		if r.snapshot, err = snapshot.Read(body); err == nil && r.snapshot.Root() != r.head.Statement.Snapshot {
-			err = fmt.Errorf("its snapshot is not that of statement %d", r.head.Number)
-		}
-		return r, err
-	})
-	return r.snapshot, r.head, err
-}
-
 // acceptHead moves the mark to a head that is fresh, and not below it.
 func (s server) acceptHead(head *Entry) error {
 	if err := s.checkAge(head.Number, head.Time()); err != nil {

@@ -84,7 +84,7 @@ func (c *counter) Write(p []byte) (int, error) {
 
 // Read reads to the end of r what [Snapshot.WriteTo] wrote, and detects damage.
 // If the source is not trusted, the caller must limit its length, and compare
-// the result's root with a certified one.
+// the result's root with a certified one, or else use [ReadProven].
 func Read(r io.Reader) (*Snapshot, error) {
 	d := decoder{r: bufio.NewReaderSize(r, 32<<10), whole: true}
 	header := d.read(len(FileHeader) + len(Hash{}))
@@ -112,9 +112,10 @@ var (
 // A decoder reads a trie. It holds one run at a time, so a snapshot takes no
 // more memory to load than to keep.
 type decoder struct {
-	r     io.Reader
-	whole bool // nothing may be hidden
-	err   error
+	r      io.Reader
+	whole  bool // nothing may be hidden
+	proven bool // see [Proven]
+	err    error
 
 	buffer  []byte
 	entries []entry
@@ -140,7 +141,7 @@ func (d *decoder) read(n int) []byte {
 }
 
 func (d *decoder) trie(root Hash) (*node, error) {
-	n := d.subtree(key{}, 0)
+	n := d.checked(key{}, 0, root)
 	if d.err != nil {
 		return nil, d.err
 	}
@@ -155,8 +156,11 @@ func (d *decoder) trie(root Hash) (*node, error) {
 	return n, nil
 }
 
-// subtree reads the subtree at the first depth bits of path.
-func (d *decoder) subtree(path key, depth int) *node {
+// subtree reads the subtree at the first depth bits of path. Its hash is known only in a proven snapshot.
+func (d *decoder) subtree(path key, depth int, known Hash) *node {
+	if d.err != nil {
+		return nil
+	}
 	switch tag := d.read(1)[0]; {
 	case d.err != nil, tag == tagEmpty:
 		return nil
@@ -165,9 +169,10 @@ func (d *decoder) subtree(path key, depth int) *node {
 			return &node{hash: hash}
 		}
 	case tag == tagBranch && depth < keyBits:
-		left := d.subtree(path, depth+1)
+		hashes := d.children(known)
+		left := d.checked(path, depth+1, hashes[0])
 		path.set(depth)
-		right := d.subtree(path, depth+1)
+		right := d.checked(path, depth+1, hashes[1])
 		lone := left == nil && (right == nil || right.isLeaf()) || right == nil && left.isLeaf()
 		if !lone {
 			return d.join(left, right)

@@ -77,7 +77,7 @@ func FuzzProofs(f *testing.F) {
 		}
 		// A dishonest authority can sign the hash of any trie that decodes.
 		d := decoder{r: bytes.NewReader(proof)}
-		if n := d.subtree(key{}, 0); d.err == nil {
+		if n := d.subtree(key{}, 0, Hash{}); d.err == nil {
 			CheckLookup(n.sum(), name, proof)
 			CheckApply(n.sum(), changes, proof)
 		}

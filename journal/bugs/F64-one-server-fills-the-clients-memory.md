@@ -6,10 +6,12 @@
 
 **Fix.** What a server makes a client hold, it must have sent. The client refuses compression, joins tiny runs as it reads, and takes at most 512 KiB for a single statement.
 
-**Cost.** Caches can no longer compress for this client. A liar that really sends 1 GiB is still listened to until the end, since no statement gives its snapshot's size. In a browser, the browser decides on compression.
+And it checks a snapshot as it comes: in `/snapshot/N/proven` each branch brings its children's hashes, so a false one is refused within 100 KB of its first false byte.
 
-**Tests.** `TestBugOneServerFillsTheClientsMemory`, the first case, and `TestReadJoinsTinyRuns` failed before and pass now.
+**Cost.** Caches can no longer compress for this client; in a browser, the browser decides. A new URL and format, with 64 more bytes for each branch, or about one for every 20 of a zone that was loaded whole.
+A server of version 5 lacks it, and any liar can claim to. So the plain form is taken only up to 8 MiB, and in a larger zone a client needs one upgraded server.
 
-**Attack.** A second reader confirmed what is left, and marked `TestAFalseSnapshotIsNotReadToItsEnd`. A fix needs the snapshot's size in the statement, or a download in parts with proofs, and neither was tried.
+**Tests.** `TestBugOneServerFillsTheClientsMemory`, the first case, `TestReadJoinsTinyRuns`, `TestAFalseSnapshotIsNotReadToItsEnd` and `TestASnapshotWithoutProofsIsTakenOnlyIfItIsSmall` failed before and pass now.
+`TestAProvenSnapshotFailsSoonAfterItsFirstFalseByte` and `FuzzReadProven` are new.
 
-**Still open.** A server that really sends a false snapshot can make a monitor or a resolver hold up to 1 GiB of it before it is refused. Nothing false is accepted; take such a server, which the log names, off the list.
+**Attack.** A second reader of the first fix showed that a liar who really sent 1 GiB was still listened to until the end. That led to the proven form.

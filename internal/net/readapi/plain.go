@@ -2,10 +2,12 @@ package readapi
 
 import (
 	"cmp"
+	"io"
 	"slices"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/snapshot"
 )
 
 func (a *api) currentRoster(*request) (response, error) {
@@ -105,6 +107,14 @@ func (r *request) span(from, to string) (low, high uint64, err error) {
 }
 
 func (a *api) snapshot(r *request) (response, error) {
+	return a.snapshotAs(r, func(s *snapshot.Snapshot) io.WriterTo { return s })
+}
+
+func (a *api) provenSnapshot(r *request) (response, error) {
+	return a.snapshotAs(r, func(s *snapshot.Snapshot) io.WriterTo { return snapshot.Proven{Snapshot: s} })
+}
+
+func (a *api) snapshotAs(r *request, form func(*snapshot.Snapshot) io.WriterTo) (response, error) {
 	number, err := r.number("n")
 	if err != nil {
 		return response{}, err
@@ -113,7 +123,7 @@ func (a *api) snapshot(r *request) (response, error) {
 	if s == nil {
 		return response{}, notFound("only recent snapshots are kept: take the number from /head")
 	}
-	return response{cache: forEver, kind: binary, stream: s, size: s.Size()}, r.enlarge()
+	return response{cache: forEver, kind: binary, stream: form(s), size: s.Size()}, r.enlarge()
 }
 
 func (a *api) evidence(r *request) (response, error) {

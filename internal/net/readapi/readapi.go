@@ -87,6 +87,7 @@ func Register(mux *http.ServeMux, config Config) {
 		"/handover/{g}":            a.handover,
 		"/consistency/{old}/{new}": a.consistency,
 		"/snapshot/{n}":            a.snapshot,
+		"/snapshot/{n}/proven":     a.provenSnapshot,
 		"/tile/{level}/{index...}": a.tile,
 	} {
 		mux.Handle("GET "+pattern, a.handle(a.whenServing(e)))

@@ -56,7 +56,7 @@ var goodPaths = map[string]string{
 	"/roster": "max-age=1", "/checkpoint": "max-age=1", "/head": "max-age=1", "/lookup/example.": "max-age=1", "/lookup/": "max-age=1",
 	"/roster/1": "immutable", "/roster/2": "immutable", "/certificate/1": "immutable", "/statement/5": "immutable",
 	"/payload/1": "immutable", "/payload/2": "immutable", "/entry/1": "immutable", "/entries/1/5": "immutable",
-	"/handover/2": "immutable", "/consistency/2/5": "immutable", "/consistency/5/5": "immutable", "/snapshot/4": "immutable",
+	"/handover/2": "immutable", "/consistency/2/5": "immutable", "/consistency/5/5": "immutable", "/snapshot/4": "immutable", "/snapshot/4/proven": "immutable",
 	"/tile/0/000.p/5": "immutable", "/tile/entries/000.p/3": "immutable",
 	"/entries/4/9": "no-store", "/evidence": "no-store",
 }
