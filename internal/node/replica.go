@@ -106,11 +106,11 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 	}
 	defer stopPrimary()
 
-	mux := n.newMux(r.Serving, func() metrics.Source {
+	mux := n.newMux(r.Current, func() metrics.Source {
 		return ReplicaStatus{"authority", n.env.Self, r.Status(), n.transport.Stats(), n.diskStatus(r.Ledger())}
 	})
 	readapi.Register(mux, readapi.Config{
-		Ledger: r.Ledger(), Serving: r.CaughtUp, Current: r.Serving, Evidence: r.Evidence, Published: r.Published, Full: r.Full(),
+		Ledger: r.Ledger(), Serving: r.CaughtUp, Current: r.Current, Evidence: r.Evidence, Published: r.Published, Full: r.Full(),
 		Want:   func(number uint64) { n.driver.post(func() { r.Want(number) }) },
 		Limits: readapi.ReplicaLimits, Archive: c.Keep.Archive,
 	})

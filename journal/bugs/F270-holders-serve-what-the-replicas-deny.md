@@ -8,6 +8,7 @@ It is what the fix of [F187](F187-a-replica-counts-as-current-while-it-lags.md) 
 `mayBeServed` leaves such a certificate out as long as the replica is serving, and keepalives tell the followers only of the head.
 
 **Fix.** A replica whose certificate has been with its holders for 2 s, and is still not committed, says so in its keepalives. Neither it nor any replica that hears that counts as current until it has the statement.
+The wider rule of [F273](F273-a-certificate-that-only-its-holders-serve.md) has since replaced this.
 
 **Cost.** One more number in a keepalive. While the replicas cannot commit, they say 503 for the head.
 

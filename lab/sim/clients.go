@@ -203,7 +203,7 @@ func (c *clients) followTo(client string, taken *uint64, n *node, head uint64) {
 
 func (c *clients) lookUp(n *node, name snapshot.Name) {
 	read := history.Read{Kind: history.Lookup, Client: "resolver", Server: n.label(), At: unix(c.now), Name: []byte(name), Error: "no answer"}
-	if n.serving() {
+	if n.current() {
 		if head, certificate := n.server.Ledger().Latest(); head.Number > 0 {
 			read.Error, read.Number, read.Statement = "", head.Number, cosign.LeafHash(head.Bytes)
 			read.Certificate, read.Answer = c.recorder.Document(certificate), history.AnswerOf(head.Snapshot.Lookup(name))

@@ -108,6 +108,12 @@ func (n *node) down() bool          { return n.boot%2 == 0 }
 // serving reports whether a client would get an answer.
 func (n *node) serving() bool { return n.server != nil && !n.paused() && n.server.Serving() }
 
+// current reports whether the node gives its head as the newest.
+func (n *node) current() bool {
+	r, isReplica := n.server.(*authority.Replica)
+	return n.serving() && (!isReplica || r.Current())
+}
+
 // time runs ahead of the world's while the node works.
 func (n *node) time() time.Duration { return max(n.world.now, n.busy) }
 

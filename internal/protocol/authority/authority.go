@@ -132,21 +132,22 @@ type Replica struct {
 	inbox
 	memory memory
 	rosters
-	poll         poll                      // of the witnesses, about this replica
-	evidence     evidence                  // against this authority; only what has been verified
-	keys         []*signer                 // Key, and NextKey if there is one
-	expiry       expiry                    // of the zone's signatures
-	version      directory.Switch          // of the protocol
-	others       []core.Peer               // the other replicas, as of the last chores
-	budget       *budget.Budget            // what each peer may still ask
-	choresAt     time.Time                 // when they are next due
-	caughtUp     atomic.Bool               // see [Replica.CaughtUp]
-	currentUntil atomic.Pointer[time.Time] // the end of its lease; nil unless it is [Replica.Serving]
-	published    atomic.Uint64             // known, for other threads
-	bearers      atomic.Pointer[bearers]   // the tokens, for other threads; nil until the first chores
-	counters     Counters                  // for the status; no decision reads them
-	lately       [fallenBehind]publication // oldest first
-	waryUntil    uint64                    // the statement from which [Replica.outrun] no longer applies
+	poll      poll                      // of the witnesses, about this replica
+	evidence  evidence                  // against this authority; only what has been verified
+	keys      []*signer                 // Key, and NextKey if there is one
+	expiry    expiry                    // of the zone's signatures
+	version   directory.Switch          // of the protocol
+	others    []core.Peer               // the other replicas, as of the last chores
+	budget    *budget.Budget            // what each peer may still ask
+	choresAt  time.Time                 // when they are next due
+	caughtUp  atomic.Bool               // see [Replica.CaughtUp]
+	serving   tenure                    // see [Replica.Serving]
+	current   tenure                    // see [Replica.Current]
+	published atomic.Uint64             // known, for other threads
+	bearers   atomic.Pointer[bearers]   // the tokens, for other threads; nil until the first chores
+	counters  Counters                  // for the status; no decision reads them
+	lately    [fallenBehind]publication // oldest first
+	waryUntil uint64                    // the statement from which [Replica.outrun] no longer applies
 }
 
 // New opens the replica's data, or starts from none.

@@ -20,13 +20,11 @@ type chain struct {
 	movedAt time.Time           // when head last changed
 	pending []*pendingStatement // the committed statements after head, as far as their payloads are at hand
 
-	matched   uint64            // up to here, the replicated state's statements are the ledger's
-	known     uint64            // the highest number known to be published
-	certified uint64            // the highest whose certificate this replica has given to holders
-	shown     cosign.Checkpoint // of the highest certificate that a peer has shown, past the head
-	unfit     *fsm.Statement    // one that does not extend the chain
+	matched uint64            // up to here, the replicated state's statements are the ledger's
+	known   uint64            // the highest number known to be published
+	shown   cosign.Checkpoint // of the highest certificate that a peer has shown, past the head
+	unfit   *fsm.Statement    // one that does not extend the chain
 
-	words       []word    // that the ledger has yet to catch up with, oldest first
 	unwritten   bool      // the ledger holds statements that the disk has refused
 	ledgerRetry time.Time // set while it can hold no more
 }
@@ -36,7 +34,6 @@ type pendingStatement struct {
 	*fsm.Statement
 	tip   *ledger.Tip // the log and the snapshot after it
 	since time.Time   // when it joined the chain
-	given time.Time   // when this replica first gave its certificate to holders, or zero
 	attempt
 }
 
@@ -245,7 +242,7 @@ func (r *Replica) noteHead() {
 	r.zone = nil // the log has begun
 	r.head, r.movedAt, r.known = head, r.now, max(r.known, head.Number)
 	r.match()
-	if r.notePublished(); !r.Serving() {
+	if r.notePublished(); !r.Current() {
 		r.choresAt = time.Time{}
 	}
 	if r.leading != nil {

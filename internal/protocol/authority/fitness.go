@@ -28,9 +28,10 @@ const (
 
 // fitness says how well this replica could lead.
 func (r *Replica) fitness() wire.Fitness {
+	given, sure := r.given()
 	return wire.Fitness{
 		Able: r.inability() == "", Head: r.head.Number, Answers: r.poll.answers(),
-		History: r.history(), Lacking: !r.blobs.complete, Uncommitted: r.uncommitted(),
+		History: r.history(), Lacking: !r.blobs.complete, Given: given, Unsure: !sure,
 	}
 }
 

@@ -47,6 +47,7 @@ func (g *leaderState) applied(entry fsm.Entry) {
 	case *fsm.Abandon:
 		g.ahead = ahead{}
 	case *fsm.Adopt:
+		g.given = max(g.given, e.Number)
 		if g.issuer = (issuer{}); e.Number == g.adopting {
 			g.adopting = 0
 		}

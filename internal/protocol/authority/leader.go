@@ -14,6 +14,7 @@ type leaderState struct {
 	pace
 	term          uint64                    // in which it was elected
 	inherited     uint64                    // the last statement that an earlier leader issued
+	given         uint64                    // see [Replica.given]
 	forwarded     map[cosign.Hash]fsm.Entry // entries that it has proposed for others, and not yet applied
 	proposed      []*fsm.Change             // the changes in its log that are not applied yet, in order
 	proposedBytes int                       // of the small ones among those, but for any that it inherited
@@ -44,7 +45,7 @@ func (r *Replica) noteRole() {
 	}
 	if changes, ready := r.inheritance(); ready {
 		r.env.Log.Info("this replica leads", "term", r.log.Term())
-		r.leading = &leaderState{term: r.log.Term(), inherited: r.state.Last(), proposed: changes, forwarded: map[cosign.Hash]fsm.Entry{}}
+		r.leading = &leaderState{term: r.log.Term(), inherited: r.state.Last(), given: r.state.Last(), proposed: changes, forwarded: map[cosign.Hash]fsm.Entry{}}
 		r.leading.withheld = map[fsm.Attempt]bool{}
 		r.leading.gate = gate.New(r.env, r.config.FS, gated{r}, r.config.Policy)
 		r.directory.Lead(true)

@@ -128,9 +128,7 @@ func (r *Replica) publish() {
 			break
 		}
 		if !l.held() {
-			if r.certified = max(r.certified, l.Number); l.given.IsZero() {
-				l.given = r.now
-			}
+			r.leading.given = max(r.leading.given, l.Number)
 			r.askToHold(l, unsafe)
 			unsafe = append(unsafe, l)
 		}

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -10,25 +11,65 @@ import (
 )
 
 // lease is how long a replica counts as current on the word of a majority. It spans eight
-// keepalives, so that a lossy path does not end it, and needs no leader, so that a fail-over does not.
+// keepalives, so that neither a lossy path nor a fail-over ends it.
 const lease = 2 * time.Second
 
 // CaughtUp reports whether the replica has caught up with all that it has heard of. It may
 // have heard nothing for long. It is safe for concurrent use.
 func (r *Replica) CaughtUp() bool { return r.caughtUp.Load() }
 
-// Serving reports whether the replica is current: it has caught up with what a majority had
-// within the last [lease]. The clock is read here, since a replica that was paused is
-// asked before it takes its next step. It is safe for concurrent use.
-func (r *Replica) Serving() bool {
-	until := r.currentUntil.Load()
-	return until != nil && (until.Equal(core.Never) || r.env.Clock.Now().Before(*until))
+// Serving reports whether the replica has caught up with what a majority had within the
+// last [lease]. It is safe for concurrent use.
+func (r *Replica) Serving() bool { return r.serving.holds(r.env.Clock) }
+
+// Current reports whether the replica may give its head as the newest, and deny what lies past it: it is
+// serving, and a [lease] ago no later certificate had left the authority. It is safe for concurrent use.
+//
+// Witnesses serve a certificate as soon as they are given it, which is before it is committed, and whether
+// or not their answers arrive. Only a leader can tell that none has been given out: see [Replica.given].
+func (r *Replica) Current() bool { return r.Serving() && r.current.holds(r.env.Clock) }
+
+// A word is what a replica had heard at one moment.
+type word struct {
+	at, until time.Time // when it was noted, and when it is too old
+	head      uint64    // may have been served by then
 }
 
-// A word is what a replica had heard at one moment. It renews the lease once the ledger has caught up with it.
-type word struct {
-	at, until time.Time // when it was noted; the [Replica.leaseEnd] then
-	head      uint64    // may have been served by then
+// A tenure is a lease that each word renews, once the ledger has caught up with it.
+type tenure struct {
+	words []word                    // that the ledger has yet to catch up with, oldest first
+	until atomic.Pointer[time.Time] // nil if it was never renewed, or has been ended
+}
+
+// holds reads the clock, since a replica that was paused is asked before it takes its next step.
+func (t *tenure) holds(clock core.Clock) bool {
+	until := t.until.Load()
+	return until != nil && (until.Equal(core.Never) || clock.Now().Before(*until))
+}
+
+// renew notes w, and reports whether a ledger that is at head has caught up with any word.
+func (t *tenure) renew(w word, head uint64) (renewed bool) {
+	if w.until.After(w.at) {
+		if last := len(t.words) - 1; last >= 0 && t.words[last].head == w.head {
+			t.words[last].until = w.until
+		} else {
+			t.words = append(t.words, w)
+		}
+	}
+	for ; len(t.words) > 0 && t.words[0].head <= head; t.words = t.words[1:] {
+		t.until.Store(new(t.words[0].until))
+		renewed = true
+	}
+	// A sole replica's lease has no other end.
+	if len(t.words) > 0 && w.at.Sub(t.words[0].at) > lease {
+		t.until.Store(nil)
+	}
+	return renewed
+}
+
+func (t *tenure) end() {
+	t.words = nil
+	t.until.Store(nil)
 }
 
 // judgeServing decides whether the ledger is recent enough to answer clients.
@@ -37,63 +78,52 @@ func (r *Replica) judgeServing() {
 	// A replica that was removed hears of nothing new, and would not know that it lags.
 	if r.head.Number+cosign.Window < r.known || !slices.Contains(r.replicas(), r.env.Self) {
 		r.caughtUp.Store(false)
-		r.currentUntil.Store(nil)
-		r.words = nil
+		r.serving.end()
+		r.current.end()
 		return
 	}
 	if !r.CaughtUp() && (!r.log.CaughtUp() || r.log.Doubt()) {
 		return
 	}
-	if w := (word{r.now, r.leaseEnd(), r.mayBeServed()}); w.until.After(r.now) {
-		if last := len(r.words) - 1; last >= 0 && r.words[last].head == w.head {
-			r.words[last].until = w.until
-		} else {
-			r.words = append(r.words, w)
-		}
-	}
-	for ; len(r.words) > 0 && r.words[0].head <= r.head.Number; r.words = r.words[1:] {
+	served := max(r.head.Number, r.known)
+	if r.serving.renew(word{r.now, r.leaseEnd(r.log.Neighbours()), served}, r.head.Number) {
 		r.caughtUp.Store(true)
-		r.currentUntil.Store(new(r.words[0].until))
 	}
-	// A sole replica's lease has no other end.
-	if len(r.words) > 0 && r.now.Sub(r.words[0].at) > lease || r.outrunByHolders() {
-		r.currentUntil.Store(nil)
-	}
+	given, until := r.leadersWord()
+	r.current.renew(word{r.now, until, max(served, given)}, r.head.Number)
 }
 
-// uncommitted returns the next statement if holders have had its certificate for a [lease], and the
-// replicated log still lacks that. They serve it, and no replica can. Otherwise it returns 0.
-func (r *Replica) uncommitted() uint64 {
-	if l := r.pendingAt(r.head.Number + 1); l != nil && l.Certificate == nil && !l.given.IsZero() && r.now.Sub(l.given) > lease {
-		return l.Number
+// given returns the last statement of which a certificate may have left the authority. It is sure of that if
+// it leads, and does not doubt its log. Any statement that it did not issue itself counts: another leader
+// may have given out its certificate, and died before that was committed.
+func (r *Replica) given() (number uint64, sure bool) {
+	if r.leading == nil || r.log.Doubt() {
+		return 0, false
 	}
-	return 0
+	return r.leading.given, true
 }
 
-func (r *Replica) outrunByHolders() bool {
-	return r.uncommitted() != 0 || slices.ContainsFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool { return n.Uncommitted > r.head.Number })
-}
-
-// mayBeServed returns the last statement whose certificate some node may have given out.
-//
-// A certificate that only lacks holders can do so for a whole outage of the witnesses, and the head is
-// still the authority's newest then. So it counts only if this replica may be the one that is at fault.
-func (r *Replica) mayBeServed() uint64 {
-	if r.Serving() && r.log.Sound() && r.ledgerRetry.IsZero() {
-		return max(r.head.Number, r.known)
-	}
-	for number := max(r.head.Number, r.known, r.certified); ; number++ {
-		s, l := r.state.Statement(number+1), r.pendingAt(number+1)
-		if (s == nil || s.Certificate == nil) && (l == nil || l.certificate == nil) {
-			return number
+// leadersWord returns what the leader has last said of [Replica.given], and until when that counts. It
+// is the word of the only leader as long as a majority have seen no later term.
+func (r *Replica) leadersWord() (given uint64, until time.Time) {
+	inTerm := slices.DeleteFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool { return n.Term > r.log.Term() })
+	given, sure := r.given()
+	asOf := r.now
+	for _, n := range inTerm {
+		if n.Peer == r.log.Leader() && n.Term == r.log.Term() {
+			given, sure, asOf = n.Given, !n.Unsure, n.AsOf
 		}
 	}
+	if !sure {
+		return 0, time.Time{}
+	}
+	return given, slices.MinFunc([]time.Time{asOf.Add(lease), r.leaseEnd(inTerm)}, time.Time.Compare)
 }
 
 // leaseEnd returns a [lease] after the last moment of which a majority of the voters have told.
-func (r *Replica) leaseEnd() time.Time {
+func (r *Replica) leaseEnd(neighbours []consensus.Neighbour) time.Time {
 	var ends []time.Time
-	voters, neighbours := r.voters(), r.log.Neighbours()
+	voters := r.voters()
 	if slices.Contains(voters, r.env.Self) {
 		ends = append(ends, core.Never)
 	}

@@ -27,7 +27,7 @@ func TestBugReplicasGiveAnOldHeadWhileHoldersServeTheNext(t *testing.T) {
 	}
 	n.Run(3 * time.Second)
 	for i, r := range n.replicas {
-		if r.Serving() && r.head() < served {
+		if r.Current() && r.head() < served {
 			t.Errorf("replica %d gives %d as the head, and witnesses have served %d for 3 s", i, r.head(), served)
 		}
 	}

@@ -6,14 +6,10 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // The certificate is committed, and the replicas never hear that its holders have it.
 func TestBugReplicasGiveAnOldHeadWhileHoldersGoUnheard(t *testing.T) {
-	if knownbug.Open(t, "F273") {
-		return
-	}
 	n := newNetwork(t, 3)
 	n.dropOnceGiven(func(from core.Peer, _ wire.Message) bool { return !from.IsReplica() })
 	n.noneServesBelowTheWitnesses()
@@ -21,9 +17,6 @@ func TestBugReplicasGiveAnOldHeadWhileHoldersGoUnheard(t *testing.T) {
 
 // The only replica that knows of the certificate dies, and the other two can commit nothing.
 func TestBugReplicasGiveAnOldHeadAfterTheGiverHasDied(t *testing.T) {
-	if knownbug.Open(t, "F273") {
-		return
-	}
 	n := newNetwork(t, 3)
 	leader := n.leader()
 	n.dropOnceGiven(func(_ core.Peer, m wire.Message) bool { _, raft := m.(*wire.Raft); return raft })
@@ -51,7 +44,7 @@ func (n *network) noneServesBelowTheWitnesses() {
 	}
 	n.Run(3 * time.Second)
 	for _, r := range n.running() {
-		if r.Serving() && r.head() < served {
+		if r.Current() && r.head() < served {
 			n.t.Errorf("%s gives %d as the head, and witnesses have served %d for 3 s", r.peer, r.head(), served)
 		}
 	}

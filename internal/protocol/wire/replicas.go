@@ -80,13 +80,14 @@ type Keepalive struct {
 
 // Fitness is a replica's own view of how well it could lead.
 type Fitness struct {
-	Able        bool          // its disk, clock, key and ledger are in order
-	Head        uint64        // the newest statement that it serves
-	Answers     int           // to its latest poll of witnesses, if it has had reason for one
-	Quorum      time.Duration // its round trip to a majority of replicas
-	Lacking     bool          // it may not have all that its log names. Version 5 does not say
-	Uncommitted uint64        // a statement whose certificate is with its holders and overdue in the log, or 0. Likewise
-	History     History       // version 5 lacks it
+	Able    bool          // its disk, clock, key and ledger are in order
+	Head    uint64        // the newest statement that it serves
+	Answers int           // to its latest poll of witnesses, if it has had reason for one
+	Quorum  time.Duration // its round trip to a majority of replicas
+	Lacking bool          // it may not have all that its log names. Version 5 does not say
+	Given   uint64        // the last statement of which a certificate may have left the authority. Likewise
+	Unsure  bool          // it cannot tell that, as only a leader can. Likewise
+	History History       // version 5 lacks it
 }
 
 // History counts the published statements that a replica lacks.
@@ -118,7 +119,10 @@ func (m *Keepalive) Code(c *Codec) {
 		Number(c, &m.Fitness.History.Pruned)
 		Number(c, &m.Fitness.History.Missing)
 		c.Bool(&m.Fitness.Lacking)
-		Number(c, &m.Fitness.Uncommitted)
+		Number(c, &m.Fitness.Given)
+	}
+	if !c.decoding || len(c.data) > 0 {
+		c.Bool(&m.Fitness.Unsure)
 	}
 }
 

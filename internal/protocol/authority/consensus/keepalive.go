@@ -48,6 +48,7 @@ type Neighbour struct {
 	Voter  bool          // its present life has a vote
 	Trip   time.Duration // the least of the last four round trips
 	Offset time.Duration // how far its clock is ahead
+	Term   uint64        // the latest that it has seen
 	AsOf   time.Time     // what it last said was so no earlier than this
 }
 
@@ -57,7 +58,7 @@ func (n *Node) Neighbours() []Neighbour {
 	for _, name := range n.Others() {
 		if p := n.live(name); p != nil {
 			voter := slices.Contains(n.store.members, Member{p.ID, name, true})
-			all = append(all, Neighbour{p.Fitness, name, voter, p.trip(), p.offset, p.confirmed.Add(-p.trips[len(p.trips)-1])})
+			all = append(all, Neighbour{p.Fitness, name, voter, p.trip(), p.offset, p.Term, p.confirmed.Add(-p.trips[len(p.trips)-1])})
 		}
 	}
 	return all
