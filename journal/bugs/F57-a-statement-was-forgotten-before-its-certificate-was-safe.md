@@ -4,12 +4,14 @@
 
 **Cause.** The replicated state forgot a statement as soon as the leader's ledger had it, wherever its certificate had come from.
 
-**Fix.** Before a statement is released, its certificate is in the replicated log, or else the leader's ledger is synced (`releasable`). And a replica whose log is current takes no witness's certificate as published, whether it is shown or comes by catching up (`waitsForCommit`). A follower waits for the leader, and a leader has it committed and held like its own.
+**Fix.** Before a statement is released, its certificate is in the replicated log, or else the leader's ledger is synced (`releasable`). And no replica serves a certificate on a witness's word before it is held (`authority/hearsay.go`).
+A replica that does not lead ignores it. A leader has it committed and held like its own, or only held if it is stuck below it or lacks the statement.
+A leader in doubt must take the log from the witnesses, so a replica whose ledger grows while it is in doubt stops serving, and the doubt ends only once the leader's head is held.
 
-**Cost.** A rare extra entry or sync. A follower that is cut off from the other replicas no longer follows the witnesses. Two still take a valid certificate from anyone, and the leader commits it afterwards: a replica that has just started or is in doubt, which cannot know that it was never served, and a leader that has been stuck below it for 2.7 s.
+The first fix left out a replica that had just started or was in doubt, and a leader that was stuck, for fear of stranding one that had lost its log. A second reader's test showed that a liar can use that.
 
-**Tests.** `TestBugTheLogGoesOnAfterALiarHasShownAFollowerACertificate` failed before and passes now. `TestACertificateFromAWitnessIsCommittedBeforeItsStatementIsForgotten` goes by way of a restart, and fails without `releasable`. `TestNoReplicaServesACertificateThatOnlyALiarHolds` fails without `waitsForCommit`.
+**Cost.** A rare extra entry or sync. Only a leader follows the witnesses. An inquiry takes one more round trip if it has moved the head, and meanwhile all replicas say 503, also for old statements.
 
-**Attack.** A second reader confirmed what the cost admits: `TestBugAReplicaThatHasJustStartedServesACertificateThatOnlyALiarHolds` is marked. To refuse such a certificate would strand a replica that has lost its log, and no fix was built.
-
-**Still open.** If the leader dies just as it has made a certificate, and a replica is restarted, a dishonest witness can have that replica serve the certificate before any honest witness holds it. The statement is valid and stays in the log, but if the whole authority then goes down, the witnesses may lack that certificate until it is back.
+**Tests.** `TestBugTheLogGoesOnAfterALiarHasShownAFollowerACertificate` showed the bug, and `TestACertificateFromAWitnessIsCommittedBeforeItsStatementIsForgotten` fails without `releasable`.
+These fail without the rest: `TestNoReplicaServesACertificateThatOnlyALiarHolds`, `TestBugAReplicaThatHasJustStartedServesACertificateThatOnlyALiarHolds`,
+`TestALeaderInDoubtServesALiarsCertificateOnlyOnceItIsHeld` and `TestAStuckLeaderServesALiarsCertificateOnlyOnceItIsHeld`.

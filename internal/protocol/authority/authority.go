@@ -19,6 +19,7 @@
 //	busy.go      when too many wait, their senders are told to; allowance.go sets the pace
 //	leader.go    a replica that Raft has elected begins as soon as it knows what it inherits
 //	takeover.go  a leader that doubts its log learns from the witnesses what it has issued
+//	hearsay.go   a certificate that only a witness has shown is not served before it is held
 //	fitness.go   a leader that another replica would outdo gives way to it, as poll.go helps to judge
 //	signer.go    the key may be in an ssh-agent, and tokens.go says who may submit
 //	order.go     an operator's order succeeds once it is in effect, and safe
@@ -300,6 +301,7 @@ func (r *Replica) step() {
 	r.extendChain()
 	if r.leading != nil {
 		r.publish()
+		r.tendHearsay()
 	}
 	r.tendRequests() // first, so that a new leader's first statement has them
 	r.judge()

@@ -263,6 +263,7 @@ func (r *Replica) serve(c *cosign.Certificate) bool {
 		return false
 	}
 	l := r.pending[0]
+	r.hideIfInDoubt()
 	if err := r.ledger.Publish([]*ledger.Tip{l.tip}, c); err != nil {
 		if r.ledgerRetry.IsZero() {
 			r.env.Log.Error("cannot write the ledger: free or repair this replica's disk", "error", err)
@@ -337,34 +338,12 @@ func (r *Replica) onCertificate(from core.Peer, data []byte) {
 		}
 		return
 	}
-	if c.Number <= r.known || r.waitsForCommit(c) && (r.leading == nil || l.certificate != nil) {
-		return
+	if r.wantsToCheck(c) {
+		if r.env.Crypto.CheckCertificate(r.head.Roster, c) != nil {
+			r.budget.Fine(from, budget.Forgery)
+		} else if r.catchup.Offer(c.Number, from); !r.premature(c) {
+			r.known, r.shown = c.Number, c.Checkpoint
+			r.catchup.Reach(c.Number, from)
+		}
 	}
-	if r.env.Crypto.CheckCertificate(r.head.Roster, c) != nil {
-		r.budget.Fine(from, budget.Forgery)
-	} else if !r.premature(c) {
-		r.known, r.shown = c.Number, c.Checkpoint
-		r.catchup.Reach(c.Number, from)
-	}
-}
-
-// waitsForCommit reports whether a certificate from a peer has to come by way of the replicated log.
-// A witness may be the only one that has it, so it is neither committed nor held. Only a replica whose log may
-// have lost it takes it as published. So does a leader that is stuck below it, since witnesses
-// that have seen it sign no earlier number.
-func (r *Replica) waitsForCommit(c *cosign.Certificate) bool {
-	if c.Number <= r.known || !r.log.CaughtUp() || r.log.Doubt() {
-		return false
-	}
-	l := r.pendingFor(c.Checkpoint)
-	return r.leading == nil || l != nil && (l == r.pending[0] || r.stalledFor() <= restampEvery)
-}
-
-// premature is [Replica.waitsForCommit] for a verified certificate, which a leader keeps in order to commit it.
-func (r *Replica) premature(c *cosign.Certificate) bool {
-	waits := r.waitsForCommit(c)
-	if waits && r.leading != nil {
-		r.keep(c)
-	}
-	return waits
 }

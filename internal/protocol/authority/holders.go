@@ -26,6 +26,7 @@ const (
 type holding struct {
 	panel    cosign.Set // those whose word counts; nil before the first ask
 	holders  cosign.Set // those of them who have said that it is on their disks
+	needed   int        // how many of those it takes; 0 before the first ask
 	asked    int        // how often the panel has been asked
 	askAgain time.Time  // when to ask those who are missing
 }
@@ -34,55 +35,61 @@ func holdersNeeded(roster *cosign.Roster) int {
 	return min(max(fewestHolders, len(roster.Witnesses)/4+1), panelHolders, roster.Threshold)
 }
 
-func (a *attempt) held() bool {
-	return a.certificate != nil && a.holders.Count() >= holdersNeeded(a.certificate.Roster())
-}
+func (h *holding) held() bool { return h.needed > 0 && h.holders.Count() >= h.needed }
 
 func (r *Replica) askToHold(l *pendingStatement, earlier []*pendingStatement) {
-	if !r.now.Before(l.askAgain) {
-		if l.asked%asksPerPanel == 0 {
-			r.drawPanel(l)
-		}
-		ask := r.likelyHolders(l)
-		if l.asked >= 3 {
-			// The signers may all have lost the statement with their disks, and until
-			// it is served they can fetch it from nobody.
-			if proposal := r.proposal(l, l.certificate.Time); proposal != nil {
-				r.env.Net.Send(proposal, ask...)
-			}
-		}
-		request := &wire.Published{Certificate: l.certificate.Bytes(), Hold: true}
-		for _, e := range earlier {
-			request.Earlier = append(request.Earlier, e.certificate.Bytes())
-		}
-		r.env.Net.Send(request, ask...)
-		l.askAgain = r.now.Add(holdTimeout << min(l.asked, 1))
-		l.asked++
+	ask := r.nextToAsk(&l.holding)
+	if len(ask) == 0 {
+		return
 	}
-	r.due(l.askAgain)
+	if l.asked > 3 {
+		// The signers may all have lost the statement with their disks, and until
+		// it is served they can fetch it from nobody.
+		if proposal := r.proposal(l, l.certificate.Time); proposal != nil {
+			r.env.Net.Send(proposal, ask...)
+		}
+	}
+	request := &wire.Published{Certificate: l.certificate.Bytes(), Hold: true}
+	for _, e := range earlier {
+		request.Earlier = append(request.Earlier, e.certificate.Bytes())
+	}
+	r.env.Net.Send(request, ask...)
 }
 
-func (r *Replica) drawPanel(l *pendingStatement) {
-	size := len(l.certificate.Roster().Witnesses)
-	if l.panel != nil && size <= panelSize {
+// nextToAsk returns those whom it is time to ask, if any, and counts them as asked.
+func (r *Replica) nextToAsk(h *holding) (ask []core.Peer) {
+	if !r.now.Before(h.askAgain) {
+		if h.asked%asksPerPanel == 0 {
+			r.drawPanel(h)
+		}
+		ask = r.likelyHolders(h)
+		h.askAgain = r.now.Add(holdTimeout << min(h.asked, 1))
+		h.asked++
+	}
+	r.due(h.askAgain)
+	return ask
+}
+
+func (r *Replica) drawPanel(h *holding) {
+	size := len(r.head.Roster.Witnesses)
+	if h.panel != nil && size <= panelSize {
 		return // it is everyone
 	}
-	l.panel, l.holders = cosign.NewSet(size), cosign.NewSet(size)
+	h.panel, h.holders, h.needed = cosign.NewSet(size), cosign.NewSet(size), holdersNeeded(r.head.Roster)
 	for _, i := range r.env.Rand.Perm(size)[:min(size, panelSize)] {
-		l.panel.Add(i)
+		h.panel.Add(i)
 	}
 }
 
 // likelyHolders chooses whom of the panel to ask: at first the nearest, three for each
 // that is needed, and then all who are missing. One that has not signed will do as well.
-func (r *Replica) likelyHolders(l *pendingStatement) (ask []core.Peer) {
-	roster := l.certificate.Roster()
-	if l.asked == 0 {
-		return r.root.Nearest(3*holdersNeeded(roster), l.panel)
+func (r *Replica) likelyHolders(h *holding) (ask []core.Peer) {
+	if h.asked == 0 {
+		return r.root.Nearest(3*h.needed, h.panel)
 	}
-	for i := range l.panel.All() {
-		if !l.holders.Has(i) {
-			ask = append(ask, core.Witness(roster, i))
+	for i := range h.panel.All() {
+		if !h.holders.Has(i) {
+			ask = append(ask, core.Witness(r.head.Roster, i))
 		}
 	}
 	return ask
@@ -96,9 +103,20 @@ func (r *Replica) lacksHolders() bool {
 }
 
 func (r *Replica) onHeld(from core.Peer, number uint64) {
-	if l := r.pendingAt(number); l != nil && l.panel != nil {
-		if i, listed := l.certificate.Roster().Index(string(from)); listed && l.panel.Has(i) {
-			l.holders.Add(i)
-		}
+	i, listed := r.head.Roster.Index(string(from))
+	if r.leading == nil || !listed {
+		return
+	}
+	if l := r.pendingAt(number); l != nil {
+		l.hear(i)
+	}
+	if h := &r.leading.hearsay; h.Number == number {
+		h.hear(i)
+	}
+}
+
+func (h *holding) hear(witness int) {
+	if h.panel.Has(witness) {
+		h.holders.Add(witness)
 	}
 }

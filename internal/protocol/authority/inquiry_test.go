@@ -89,14 +89,15 @@ func TestNoReplicaServesACertificateThatOnlyALiarHolds(t *testing.T) {
 	}
 }
 
-// A replica that has just started cannot know that the liar's certificate was never served.
+// The liar's certificate is passed off as one that the dead leader had served, so it is taken without a commit.
 func TestACertificateFromAWitnessIsCommittedBeforeItsStatementIsForgotten(t *testing.T) {
 	n := newNetwork(t, 5)
-	restarted := n.followers()[0]
+	restarted, dead := n.followers()[0], n.leader()
 	liar, number := n.showOnlyALiar()
 	n.kill(restarted)
 	n.start(restarted)
-	restarted.Receive(liar, &wire.Published{Certificate: n.witnesses[liar].Ledger().Certificate()})
+	n.await(10*time.Second, "the replica to catch up", restarted.CaughtUp)
+	restarted.Receive(dead.peer, &wire.Published{Certificate: n.witnesses[liar].Ledger().Certificate()})
 	n.await(10*time.Second, "the liar's certificate", func() bool { return n.head() == number })
 	n.Run(5 * time.Second)
 	n.Kill(liar)
@@ -110,9 +111,6 @@ func TestACertificateFromAWitnessIsCommittedBeforeItsStatementIsForgotten(t *tes
 }
 
 func TestBugAReplicaThatHasJustStartedServesACertificateThatOnlyALiarHolds(t *testing.T) {
-	if knownbug.Open(t, "F57") {
-		return
-	}
 	n := newNetwork(t, 5)
 	restarted := n.followers()[0]
 	liar, number := n.showOnlyALiar()

@@ -22,6 +22,7 @@ type leaderState struct {
 	withheld      map[fsm.Attempt]bool      // what the gate would have refused in an outage: see [Replica.withhold]
 	issuer
 	sender   *stream.Sender // see [Replica.sender]
+	hearsay  hearsay        // see hearsay.go
 	inquiry  *inquiry       // nil unless its log is in doubt
 	adopting uint64         // the last number that it has proposed to adopt, until that is applied
 	depth    depth          // how far back it can adopt
@@ -34,6 +35,7 @@ func (r *Replica) noteRole() {
 	if r.leading != nil && (!r.log.Elected() || r.leading.term != r.log.Term()) {
 		r.env.Log.Info("this replica no longer leads")
 		r.leading = nil
+		r.dropHearsay()
 		r.directory.Lead(false)
 		r.root.Lead(false)
 		for _, l := range r.pending {

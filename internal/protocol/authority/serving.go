@@ -77,9 +77,7 @@ func (r *Replica) judgeServing() {
 	r.published.Store(r.known)
 	// A replica that was removed hears of nothing new, and would not know that it lags.
 	if r.head.Number+cosign.Window < r.known || !slices.Contains(r.replicas(), r.env.Self) {
-		r.caughtUp.Store(false)
-		r.serving.end()
-		r.current.end()
+		r.stopServing()
 		return
 	}
 	if !r.CaughtUp() && (!r.log.CaughtUp() || r.log.Doubt()) {
@@ -91,6 +89,12 @@ func (r *Replica) judgeServing() {
 	}
 	given, until := r.leadersWord()
 	r.current.renew(word{r.now, until, max(served, given)}, r.head.Number)
+}
+
+func (r *Replica) stopServing() {
+	r.caughtUp.Store(false)
+	r.serving.end()
+	r.current.end()
 }
 
 // given returns the last statement of which a certificate may have left the authority. It is sure of that if

@@ -74,9 +74,10 @@ func (r *Replica) takeOver() bool {
 		return false
 	}
 	if r.log.Doubt() {
-		if !r.adoptPending() || !r.coversKnown() {
+		if !r.adoptPending() || !r.coversKnown() || !r.headIsHeld() {
 			return false
 		}
+		r.dropHearsay()
 		r.env.Log.Info("a threshold of witnesses agree with the replicated log", "published", r.head.Number, "pending", len(r.pending),
 			"unheard", len(r.head.Roster.Witnesses)-g.inquiry.count)
 		r.log.EndDoubt()

@@ -1,0 +1,73 @@
+package authority_test
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/lab/fakebls"
+)
+
+// servesOnlyOnceHeld lets the replicas hear all witnesses again, but at first no honest one gets a certificate.
+func (n *network) servesOnlyOnceHeld(liar core.Peer, number uint64, lost func(wire.Message) bool) {
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		_, certificate := m.(*wire.Published)
+		return lost(m) || !to.IsReplica() && to != liar && (certificate || from == liar)
+	}
+	for range 100 {
+		for _, r := range n.running() {
+			if r.CaughtUp() && r.head() >= number {
+				n.t.Fatalf("%s serves it, and no honest witness holds it", r.peer)
+			}
+			r.Receive(liar, &wire.Published{Certificate: n.witnesses[liar].Ledger().Certificate()})
+			n.Wake(r.peer)
+		}
+		n.Run(100 * time.Millisecond)
+	}
+	n.drop = nil
+	n.await(10*time.Second, "it to be served", func() bool { return n.head() >= number })
+	n.recovers()
+}
+
+func TestALeaderInDoubtServesALiarsCertificateOnlyOnceItIsHeld(t *testing.T) {
+	for name, restarts := range map[string]int{"all restart": 2, "one goes on": 1} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3)
+			followers := n.followers()[:restarts]
+			liar, number := n.showOnlyALiar()
+			n.kill(followers...)
+			n.start(followers...)
+			n.servesOnlyOnceHeld(liar, number, func(wire.Message) bool { return false })
+		})
+	}
+}
+
+// The leader gets no pieces. A liar has the certificate of the second statement that waits, as from an earlier leader.
+func TestAStuckLeaderServesALiarsCertificateOnlyOnceItIsHeld(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.untilPhase(900 * time.Millisecond)
+	liar, number := core.Witness(n.keys.Roster, 0), n.head()+2
+	pieces := func(m wire.Message) bool {
+		_, piece := m.(*wire.Piece)
+		_, report := m.(*wire.Report)
+		return piece || report
+	}
+	var stamp *cosign.Stamp
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		if p, ok := m.(*wire.Proposal); ok && p.Stamp.Number == number {
+			stamp = &p.Stamp
+		}
+		return pieces(m)
+	}
+	n.Run(2 * time.Second)
+	var all []cosign.Signature
+	for _, w := range n.keys.Roster.Witnesses {
+		all = append(all, fakebls.SignerOf(w).Sign(stamp.Message()))
+	}
+	aggregate := cosign.Aggregate{Signers: cosign.Set(nil).Complement(len(all)), Signature: testnet.Must(n.crypto().Add(all))}
+	n.witnesses[liar].Receive(n.leader().peer, &wire.Published{Certificate: n.keys.Authority.Certify(n.keys.Roster, stamp, aggregate).Bytes()})
+	n.servesOnlyOnceHeld(liar, number, pieces)
+}
