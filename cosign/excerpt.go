@@ -32,17 +32,20 @@ type Entry struct {
 
 // Bytes returns a header line and then the fields, each after its length.
 func (x *Excerpt) Bytes() []byte {
-	data := []byte(excerptHeader)
-	add := func(field []byte) {
-		data = append(binary.BigEndian.AppendUint32(data, uint32(len(field))), field...)
-	}
-	add(x.Before.Bytes())
-	add(x.Certificate)
+	data := appendField(appendField([]byte(excerptHeader), x.Before.Bytes()), x.Certificate)
 	for _, e := range x.Entries {
-		add(e.Statement)
-		add(e.Attachment)
+		data = e.AppendTo(data)
 	}
 	return data
+}
+
+// AppendTo adds the entry to the bytes of an excerpt.
+func (e Entry) AppendTo(excerpt []byte) []byte {
+	return appendField(appendField(excerpt, e.Statement), e.Attachment)
+}
+
+func appendField(data, field []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(data, uint32(len(field))), field...)
 }
 
 // ParseExcerpt is the inverse of [Excerpt.Bytes]. The result shares memory with data.

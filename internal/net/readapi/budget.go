@@ -1,10 +1,8 @@
 package readapi
 
 import (
-	"context"
 	"io"
 	"net/http"
-	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -16,16 +14,14 @@ type Limits struct {
 	// Requests bounds those in progress, most of which are followers that wait.
 	// The server should accept no more connections than that.
 	Requests int
-	// Large bounds the responses in progress that may take megabytes.
-	Large int
 	// Cores is the processor time that readers may have, by an estimate.
 	Cores float64
 }
 
 // A witness's readers are guests. A replica is there to be read.
 var (
-	WitnessLimits = Limits{Requests: 256, Large: 2, Cores: 0.2}
-	ReplicaLimits = Limits{Requests: 16384, Large: 32, Cores: 2}
+	WitnessLimits = Limits{Requests: 256, Cores: 0.2}
+	ReplicaLimits = Limits{Requests: 16384, Cores: 2}
 )
 
 // The estimate of what readers cost, in microseconds.
@@ -39,8 +35,11 @@ const (
 const (
 	// largeSize is the size from which a response counts as large.
 	largeSize = 64 << 10
-	// longestQueue is the longest that a request waits for its turn.
-	longestQueue = 5 * time.Second
+	// A reader is cut off if it keeps one write of largeSize waiting this long: it must take 52 kbit/s.
+	longestWrite = 10 * time.Second
+	// An answer may take this long, and as long again as it would at 250 kB a second. That bounds
+	// for how long a reader keeps an old snapshot in memory.
+	longestAnswer = 5 * time.Minute
 )
 
 // A budget makes readers wait rather than turning them away. A refusal costs as
@@ -49,7 +48,6 @@ const (
 type budget struct {
 	limits   Limits
 	requests atomic.Int64
-	large    *turns
 	time     *rate.Limiter
 	wants    *rate.Limiter
 }
@@ -57,7 +55,6 @@ type budget struct {
 func newBudget(l Limits) *budget {
 	return &budget{
 		limits: l,
-		large:  newTurns(l.Large),
 		time:   rate.NewLimiter(rate.Limit(l.Cores*1e6), burst),
 		wants:  rate.NewLimiter(20, 20),
 	}
@@ -67,7 +64,6 @@ func newBudget(l Limits) *budget {
 type request struct {
 	*http.Request
 	budget *budget
-	turn   *turn // nil unless it is large
 }
 
 // admit returns a request that must be released, even with an error.
@@ -79,12 +75,7 @@ func (b *budget) admit(hr *http.Request) (*request, error) {
 	return r, r.spend(requestCost)
 }
 
-func (r *request) release() {
-	r.budget.requests.Add(-1)
-	if r.turn != nil {
-		r.turn.release()
-	}
-}
+func (r *request) release() { r.budget.requests.Add(-1) }
 
 // spend waits until the budget has that many microseconds.
 func (r *request) spend(cost int) error {
@@ -94,73 +85,44 @@ func (r *request) spend(cost int) error {
 	return nil
 }
 
-// owe charges the budget without waiting, so later requests wait instead. It is for small
-// costs of a request that has had its turn: a follower must not queue again once its statement
-// is there.
-func (b *budget) owe(cost int) { b.time.ReserveN(time.Now(), cost) }
-
-// enlarge waits for a turn at making a large response.
-func (r *request) enlarge() error {
-	if r.turn != nil {
-		return nil
+// owe charges the budget without waiting, so later requests wait instead. It is for the costs
+// of a request that has waited once: a follower must not queue again when its statement is there.
+func (b *budget) owe(cost int) {
+	for ; cost > 0; cost -= burst {
+		b.time.ReserveN(time.Now(), min(cost, burst))
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), longestQueue)
-	defer cancel()
-	if r.turn = r.budget.large.take(ctx, r.address()); r.turn == nil {
-		return errBusy
-	}
-	return nil
 }
 
-// address returns whom a request is charged to. One subscriber may have all IPv6 addresses that share 48 bits.
-func (r *request) address() string {
-	from, _ := netip.ParseAddrPort(r.RemoteAddr)
-	address := from.Addr().Unmap()
-	prefix, _ := address.Prefix(min(address.BitLen(), 48))
-	return prefix.String()
-}
-
-// writer returns where to write a response of about size bytes, and what to call after that.
-// A reader that takes under 250 kB a second loses it, as does one that loses its turn.
-func (r *request) writer(w http.ResponseWriter, size int) (_ io.Writer, done func()) {
-	setDeadline := func(at time.Time) { _ = http.NewResponseController(w).SetWriteDeadline(at) } // only a recorder has none
-	setDeadline(time.Now().Add(10*time.Second + time.Duration(size)*4*time.Microsecond))
-	if r.turn != nil {
-		return meteredWriter{w, r}, r.turn.watch(func() { setDeadline(time.Now()) })
-	}
-	if size > largeSize {
-		return meteredWriter{w, r}, func() {}
+// writer returns where to write a response of about size bytes.
+func (r *request) writer(w http.ResponseWriter, size int) io.Writer {
+	m := meteredWriter{w, r, time.Now().Add(longestAnswer + time.Duration(size)*4*time.Microsecond)}
+	if m.extendDeadline(); size > largeSize {
+		return m
 	}
 	r.budget.owe(size / bytesAMicrosecond)
-	return w, func() {}
+	return w
 }
 
 // A meteredWriter pays for a large response as it goes.
 type meteredWriter struct {
-	w io.Writer
-	r *request
+	w    http.ResponseWriter
+	r    *request
+	ends time.Time // the deadline of the whole
 }
 
 func (m meteredWriter) Write(data []byte) (written int, err error) {
 	for len(data) > 0 && err == nil {
 		n := min(len(data), largeSize)
 		if err = m.r.spend(n / bytesAMicrosecond); err == nil {
-			n, err = m.timed(data[:n])
+			m.extendDeadline()
+			n, err = m.w.Write(data[:n])
 			written, data = written+n, data[n:]
 		}
-	}
-	// What is left has been read from the disk and hashed, although its reader has gone.
-	for cost := len(data) / bytesAMicrosecond; cost > 0; cost -= burst {
-		m.r.budget.owe(min(cost, burst))
 	}
 	return written, err
 }
 
-// timed lets the request's turn see how long its reader keeps a write waiting.
-func (m meteredWriter) timed(data []byte) (int, error) {
-	if t := m.r.turn; t != nil {
-		t.writing.Store(new(time.Now()))
-		defer t.writing.Store(nil)
-	}
-	return m.w.Write(data)
+func (m meteredWriter) extendDeadline() {
+	deadline := time.Now().Add(min(longestWrite, time.Until(m.ends)))
+	_ = http.NewResponseController(m.w).SetWriteDeadline(deadline) // only a recorder has none
 }

@@ -1,8 +1,10 @@
 package readapi
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
+	"io"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/store/ledger"
@@ -66,12 +68,12 @@ func (a *api) entry(r *request) (response, error) {
 // single returns the excerpt of one statement.
 func (a *api) single(number uint64) ([]byte, error) {
 	if number != a.Ledger.Head().Number {
-		return a.excerpt(number, number)
+		return a.wholeExcerpt(number)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.newest.number != number {
-		body, err := a.excerpt(number, number)
+		body, err := a.wholeExcerpt(number)
 		if err != nil {
 			return nil, err
 		}
@@ -92,16 +94,13 @@ func (a *api) entries(r *request) (response, error) {
 	if head := a.Ledger.Head().Number; first <= head && head < last {
 		last, cache = head, never
 	}
-	if err := r.enlarge(); err != nil {
-		return response{}, err
-	}
-	body, err := fetch(a, r, last, func(uint64) ([]byte, error) {
+	return fetch(a, r, last, func(uint64) (response, error) {
 		if err := r.spend(2 * readCost * int(last-first)); err != nil {
-			return nil, err
+			return response{}, err
 		}
-		return a.excerpt(first, last)
+		stream, size, err := a.excerpt(first, last)
+		return response{cache: cache, kind: binary, stream: stream, size: size}, err
 	})
-	return response{cache: cache, kind: binary, body: body}, err
 }
 
 func (a *api) handover(r *request) (response, error) {
@@ -117,32 +116,52 @@ func (a *api) handover(r *request) (response, error) {
 	return response{cache: forEver, kind: binary, body: body}, err
 }
 
-// excerpt returns statements first to last, or to a handover if one comes sooner.
-func (a *api) excerpt(first, last uint64) ([]byte, error) {
-	if last > a.Ledger.Head().Number {
-		return nil, ledger.ErrUnpublished
+func (a *api) wholeExcerpt(number uint64) ([]byte, error) {
+	stream, size, err := a.excerpt(number, number)
+	if err != nil {
+		return nil, err
 	}
-	var x cosign.Excerpt
-	for number, room := first, attachedInAll; number <= last; number++ {
+	body := bytes.NewBuffer(make([]byte, 0, size))
+	_, err = stream.WriteTo(body)
+	return body.Bytes(), err
+}
+
+// excerpt returns statements first to last, or to a handover if one comes sooner. It reads all their
+// payloads, so as to fail in time, but keeps only the first largeSize bytes of those.
+func (a *api) excerpt(first, last uint64) (_ io.WriterTo, size int, err error) {
+	if last > a.Ledger.Head().Number {
+		return nil, 0, ledger.ErrUnpublished
+	}
+	stream := joined{nil} // the first is what comes before the entries
+	for number, attached := first, 0; number <= last; number++ {
 		data, statement, err := a.readStatement(number)
 		entry := cosign.Entry{Statement: data}
 		if err == nil {
-			if size := statement.PayloadSize(); size > 0 && size <= min(largeSize, room) {
+			if size := statement.PayloadSize(); size > 0 && size <= min(largeSize, attachedInAll-attached) {
 				entry.Attachment, err = a.Ledger.Payload(number)
-				room -= size
+				attached += size
 			}
 		}
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
-		if x.Entries = append(x.Entries, entry); statement.Handover != nil {
+		encoded := entry.AppendTo(nil)
+		if size += len(encoded); len(entry.Attachment) > 0 && attached > largeSize {
+			a.owe(len(encoded) / bytesAMicrosecond)
+			stream = append(stream, lateEntry{a.Ledger, number, data})
+		} else {
+			stream = append(stream, bytes.NewReader(encoded))
+		}
+		if statement.Handover != nil {
 			last = number
 		}
 	}
-	var err error
+	var x cosign.Excerpt
 	if x.Certificate, err = a.Ledger.CertificateAt(last); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	x.Before, err = a.Ledger.FrontierAt(first - 1)
-	return x.Bytes(), err
+	start := x.Bytes()
+	stream[0] = bytes.NewReader(start)
+	return stream, size + len(start), err
 }

@@ -22,11 +22,11 @@ func (a *api) roster(r *request) (response, error) {
 	if current := a.Ledger.Head().Roster; current.Generation == generation {
 		return response{cache: forEver, kind: text, body: current.Bytes()}, nil
 	}
-	if err := r.enlarge(); err != nil {
+	body, err := a.share(rosterKey(generation), func() ([]byte, error) { return a.Ledger.Roster(generation) })
+	if err != nil {
 		return response{}, err
 	}
-	data, err := a.Ledger.Roster(generation)
-	return response{cache: forEver, kind: text, body: data}, err
+	return response{cache: forEver, kind: text, stream: body, size: len(body.data)}, nil
 }
 
 func (a *api) checkpoint(*request) (response, error) {
@@ -56,15 +56,28 @@ func (a *api) statement(r *request) (response, error) {
 }
 
 func (a *api) payload(r *request) (response, error) {
-	return a.numbered(r, binary, func(number uint64) ([]byte, error) {
-		_, statement, err := a.readStatement(number)
-		if err == nil && statement.PayloadSize() > largeSize {
-			err = r.enlarge()
-		}
+	number, err := r.number("n")
+	if err != nil {
+		return response{}, err
+	}
+	return fetch(a, r, number, func(number uint64) (response, error) {
+		answer := response{cache: forEver, kind: binary}
+		statement, err := a.Ledger.Parsed(number)
 		if err != nil {
-			return nil, err
+			return answer, err
 		}
-		return a.Ledger.Payload(number)
+		if statement.PayloadSize() <= largeSize {
+			answer.body, err = a.Ledger.Payload(number)
+			return answer, err
+		}
+		// All followers want the head's, which is in memory.
+		if answer.size = statement.PayloadSize(); number < a.Ledger.Head().Number {
+			answer.stream = a.Ledger.StreamPayload(statement)
+		}
+		if answer.stream == nil {
+			answer.stream, err = a.share(payloadKey(number), func() ([]byte, error) { return a.Ledger.Payload(number) })
+		}
+		return answer, err
 	})
 }
 
@@ -123,21 +136,19 @@ func (a *api) snapshotAs(r *request, form func(*snapshot.Snapshot) io.WriterTo) 
 	if s == nil {
 		return response{}, notFound("only recent snapshots are kept: take the number from /head")
 	}
-	return response{cache: forEver, kind: binary, stream: form(s), size: s.Size()}, r.enlarge()
+	return response{cache: forEver, kind: binary, stream: form(s), size: s.Size(), about: true}, nil
 }
 
-func (a *api) evidence(r *request) (response, error) {
+func (a *api) evidence(*request) (response, error) {
+	var files joined
 	answer := response{cache: never, kind: text}
 	size := func(e *cosign.Evidence) int { return len(e.Payload) + len(e.Proof) }
 	// The largest comes last, so that a reader who gives up on it has the others.
 	bySize := func(a, b *cosign.Evidence) int { return cmp.Compare(size(a), size(b)) }
 	for _, e := range slices.SortedStableFunc(slices.Values(a.Evidence()), bySize) {
-		if size(e) > largeSize {
-			if err := r.enlarge(); err != nil {
-				return response{}, err
-			}
-		}
-		answer.body = append(answer.body, e.Bytes()...)
+		file, _ := a.share(e, func() ([]byte, error) { return e.Bytes(), nil })
+		files, answer.size = append(files, file), answer.size+len(file.data)
 	}
+	answer.stream = files
 	return answer, nil
 }

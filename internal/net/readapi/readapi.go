@@ -22,6 +22,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/store/ledger"
@@ -66,11 +67,13 @@ type api struct {
 		body   []byte
 	}
 	before atomic.Pointer[cosign.Frontier] // of the log without its head
+	shared sharedBodies
 }
 
 // Register adds the read API's URLs to mux.
 func Register(mux *http.ServeMux, config Config) {
 	a := &api{Config: config, budget: newBudget(config.Limits)}
+	a.shared.bodies = map[any]weak.Pointer[sharedBody]{}
 	for pattern, e := range map[string]endpoint{
 		"/roster":                  a.currentRoster,
 		"/roster/{g}":              a.roster,
@@ -111,7 +114,8 @@ type response struct {
 	cache, kind string
 	body        []byte
 	stream      io.WriterTo
-	size        int // about that of the stream
+	size        int  // that of the stream
+	about       bool // the size is not exact
 }
 
 type endpoint func(*request) (response, error)
@@ -188,19 +192,19 @@ func (a *api) handle(e endpoint) http.HandlerFunc {
 			return
 		}
 		header.Set("Content-Type", answer.kind)
-		out, done := r.writer(w, len(answer.body)+answer.size)
-		defer done()
+		size := len(answer.body) + answer.size
+		if !answer.about {
+			header.Set("Content-Length", strconv.Itoa(size))
+		} else if !hr.ProtoAtLeast(1, 1) {
+			header.Set("Cache-Control", never) // without a length, HTTP/1.0 cannot show that an answer broke off
+		}
+		out := r.writer(w, size)
 		if answer.stream == nil {
-			header.Set("Content-Length", strconv.Itoa(len(answer.body)))
 			_, _ = out.Write(answer.body) // if that fails, the length shows it
 			return
 		}
-		// A stream has no length, so one that fails must not be ended as if it were whole.
-		// HTTP/1.0 has no way to show the difference.
-		if !hr.ProtoAtLeast(1, 1) {
-			header.Set("Cache-Control", never)
-		}
-		if _, err := answer.stream.WriteTo(out); err != nil {
+		// A stream without a length that fails must not be ended as if it were whole.
+		if _, err := answer.stream.WriteTo(out); err != nil && answer.about {
 			panic(http.ErrAbortHandler)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -195,7 +196,7 @@ func TestFloodIsHeldToTheBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := someLog().Config()
 		var served, refused, wants atomic.Int64
-		config.Limits = readapi.Limits{Requests: 100, Large: 1, Cores: 0.01}
+		config.Limits = readapi.Limits{Requests: 100, Cores: 0.01}
 		config.MayHaveSigned = func(uint64) bool { return true }
 		config.Want = func(uint64) { wants.Add(1) }
 		h := testlog.Handler(config)
@@ -300,6 +301,7 @@ func TestAReaderThatHangsUpPaysForWhatWasRead(t *testing.T) {
 			h := testlog.Handler(config)
 			for range 50 {
 				h.ServeHTTP(hangUp{httptest.NewRecorder()}, httptest.NewRequest(http.MethodGet, path, nil))
+				runtime.GC() // or the next reader would share what this one had read
 			}
 			// A fifth of a core reads 100 MB a second, after a burst of 50.
 			if read, took := 50*64*len(changes)/1e6, time.Since(began); float64(read) > 50+110*took.Seconds() {
