@@ -10,8 +10,13 @@ above the published one was refused.
 whose serial has been taken goes out under the next free one. A replica does that only when the log shows that the version was never
 published, or a late one would undo a change by hand: it replays the changes since it last saw the primary with an older version.
 
+A replica that has just started finds that place in the log (`recall.go`). Each of the primary's changes ends with a tag, two edits of the SOA record that show its own serial, and the replica reads
+backwards to the last. The version was never published if it differs from the present zone at a name that has not been edited since, or if each change would alter it. Otherwise the whole log is replayed.
+
 **Cost.** Without ZONEMD, each new version is one whole transfer for each replica. After a change by hand, the published serial is ahead of
-the primary's until that catches up; no other byte differs. Such a version costs a replay of the changes since the last look, normally those of 30 s.
+the primary's until that catches up; no other byte differs. Such a version costs a replay of the changes since the last look, normally those of 30 s;
+after a start, a reading of the log back to the last version, for at most 5 minutes. Each of the primary's changes has two more edits.
+A version that version 5 published has no tag, so a primary that uses its serial again for another zone can be followed, under the next serial.
 
 **Tests.** `TestBugAPrimaryThatReusedASerialIsNeverMatchedAgain` and `TestBugThePrimarysNextSerialIsSkippedAfterAChangeByHand`, which first
 showed it with Knot, failed before and pass now. `TestTransfers` has a new case, and
@@ -19,9 +24,11 @@ showed it with Knot, failed before and pass now. `TestTransfers` has a new case,
 
 **Attack.** The first fix judged by serials. A late replica then undid a change by hand that had kept the serial, and a version was lost for good after two recent changes by hand, just after
 another version, or if the change came during its transfer. So the log is replayed instead. Four cases of `TestASerialIsRaisedOnlyForAVersionThatWasNeverPublished`, and
-`TestAVersionThatLosesItsSerialOnTheWayIsPublishedAtTheNextTry`, failed before. A replica that has just started has no place to replay from:
-`TestAVersionAfterAChangeByHandIsPublishedByAReplicaThatHasJustStarted` is marked. `TestStepsCountOnlyIfTheDigestMatches` is new, for the ZONEMD rule.
-A third reader found no order of events, by reading, that undoes a change by hand. A replica that cannot read its log for the replay does not try again for that version, and logs so.
+`TestAVersionThatLosesItsSerialOnTheWayIsPublishedAtTheNextTry`, failed before. So did `TestAVersionAfterAChangeByHandIsPublishedByAReplicaThatHasJustStarted`,
+`TestAReplicaThatHasJustStartedRaisesOnlyAVersionThatWasNeverPublished` and `TestAVersionIsPublishedOnceTheLogCanBeRead`. `TestStepsCountOnlyIfTheDigestMatches` is new, for the ZONEMD rule.
 
-**Still open.** If a change by hand has taken the serial of the hidden primary's next version, and no replica has been running since before that version and can read its log since then, it is refused, and the
-log says `raise the serial`. Raise the primary's serial once more.
+**Tried.** Where the log does not reach back, the version looks just like one that was published and then changed by hand, which must not be undone. To keep the primary's serial in the replicated state would tell them apart,
+but takes two versions of the protocol. `TestAVersionAfterAChangeByHandIsPublishedFromAPrunedLog` is marked.
+
+**Still open.** If a change by hand has taken the serial of the hidden primary's next version, every replica has started since the version before, and none can find that one in its log (it is pruned, or over 5 minutes of reading
+away, or version 5 published it and a higher serial has been written out), the new one is refused, and the log says `raise the serial`. Raise the primary's serial once more.

@@ -131,7 +131,9 @@ func (f *Follower) refresh(ctx context.Context) error {
 	if f.copy = next; unread == nil && known != 0 {
 		next = f.renumber(ctx, before, known, next)
 	}
-	number, err := Publish(ctx, f.config.Authority, next, func(published *snapshot.Snapshot) error {
+	authority := f.config.Authority
+	authority.Writer = tagger{authority.Writer, []snapshot.Edit{soaEdit(f.copy, f.config.Zone), soaEdit(next, f.config.Zone)}}
+	number, err := Publish(ctx, authority, next, func(published *snapshot.Snapshot) error {
 		return CheckSerial(published, next, f.config.Zone)
 	})
 	if number != 0 {

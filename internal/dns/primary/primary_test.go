@@ -50,12 +50,13 @@ func zoneOf(text string) *snapshot.Snapshot { return must(collect(records(text))
 type authority struct {
 	history []*snapshot.Snapshot // that of statement 1 first
 	numbers map[string]uint64
-	edits   map[string]string // encoded
-	before  func()            // runs ahead of the next Submit
+	edits   map[string]string          // encoded
+	made    map[uint64][]snapshot.Edit // by statement, if they were submitted
+	before  func()                     // runs ahead of the next Submit
 }
 
 func newAuthority(first string) *authority {
-	return &authority{history: []*snapshot.Snapshot{zoneOf(first)}, numbers: map[string]uint64{}, edits: map[string]string{}}
+	return &authority{history: []*snapshot.Snapshot{zoneOf(first)}, numbers: map[string]uint64{}, edits: map[string]string{}, made: map[uint64][]snapshot.Edit{}}
 }
 
 func (a *authority) head() *snapshot.Snapshot { return a.history[len(a.history)-1] }
@@ -70,6 +71,7 @@ func (a *authority) Submit(_ context.Context, key string, edits []snapshot.Edit)
 	} else if a.numbers[key] == 0 {
 		a.history = append(a.history, must(zone.Apply(a.head(), edits)))
 		a.numbers[key], a.edits[key] = uint64(len(a.history)), string(snapshot.AppendEdits(nil, edits))
+		a.made[a.numbers[key]] = edits
 	} else if a.edits[key] != string(snapshot.AppendEdits(nil, edits)) {
 		return writeapi.Receipt{}, &writeapi.Refusal{Status: http.StatusConflict, Reason: "the key was used for a different change"}
 	}
@@ -82,7 +84,11 @@ func (a *authority) api() Authority {
 	return Authority{Writer: a, Published: func(context.Context) (*snapshot.Snapshot, uint64, error) {
 		return a.head(), uint64(len(a.history)), nil
 	}, Changes: func(number uint64) ([]byte, error) {
-		return snapshot.AppendChange(nil, snapshot.Change{Edits: snapshot.Diff(a.history[number-2], a.history[number-1])}), nil
+		edits, all := a.made[number], append([]*snapshot.Snapshot{snapshot.Empty()}, a.history...)
+		if edits == nil {
+			edits = snapshot.Diff(all[number-1], all[number])
+		}
+		return snapshot.AppendChange(nil, snapshot.Change{Edits: edits}), nil
 	}}
 }
 

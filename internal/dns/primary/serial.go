@@ -1,7 +1,6 @@
 package primary
 
 import (
-	"cmp"
 	"context"
 
 	"halden.example/halden/internal/dns/zone"
@@ -15,6 +14,7 @@ import (
 // But a replica that is late must not undo a change by hand with a version that came before
 // that change. So it raises a serial only if the log shows that the version was never published:
 // no change has made that zone since the replica last saw the primary with an older one.
+// One that has just started finds that place in the log: see recall.go.
 
 // A sighting is a published zone, and a serial above which the log had had no version of the primary's by then.
 type sighting struct {
@@ -41,16 +41,28 @@ func (f *Follower) renumber(ctx context.Context, published *snapshot.Snapshot, n
 		return next
 	case isVersion(published, next, apex):
 		return published
-	case last == nil || !zone.Newer(now.Serial, last.serial):
+	case last != nil && !zone.Newer(now.Serial, last.serial):
 		return next
 	}
-	if made, err := f.wasMade(ctx, next, last, number); err != nil {
+	if isNew, err := f.isNew(ctx, next, last, published, number); err != nil {
 		f.config.Log.Warn("cannot tell whether the primary's zone has been published before", "reason", err)
-	} else if !made {
+		if ctx.Err() == nil {
+			f.last = last // the log may be whole at the next try
+		}
+	} else if isNew {
 		f.last = unpublished
 		return withSerial(next, apex, was.Serial+1)
 	}
 	return next
+}
+
+// isNew reports whether a version was never published up to statement number, which has that zone. last may be nil.
+func (f *Follower) isNew(ctx context.Context, version *snapshot.Snapshot, last *sighting, published *snapshot.Snapshot, number uint64) (bool, error) {
+	if last == nil {
+		return f.recall(ctx, version, published, number)
+	}
+	made, err := f.wasMade(ctx, version, last, number)
+	return !made, err
 }
 
 // wasMade reports whether any change after a sighting, up to statement number, left a
@@ -58,11 +70,7 @@ func (f *Follower) renumber(ctx context.Context, published *snapshot.Snapshot, n
 func (f *Follower) wasMade(ctx context.Context, version *snapshot.Snapshot, since *sighting, number uint64) (bool, error) {
 	s := since.published
 	for n := since.number + 1; n <= number; n++ {
-		data, err := f.config.Authority.Changes(n)
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return false, err
-		}
-		changes, err := snapshot.ParseChanges(data)
+		changes, err := f.changes(ctx, n)
 		if err != nil {
 			return false, err
 		}

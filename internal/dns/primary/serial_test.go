@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"io/fs"
 	"log/slog"
 	"strings"
 	"testing"
@@ -15,7 +16,10 @@ import (
 // primary's zone, and then the published one after a replica's refresh.
 type look [3]string
 
-func checkLooks(t *testing.T, looks ...look) {
+func checkLooks(t *testing.T, looks ...look) { checkLooksOf(t, false, looks) }
+
+// checkLooksOf has a replica make the looks, and if it restarts, that is before each.
+func checkLooksOf(t *testing.T, restarts bool, looks []look) {
 	a, version := newAuthority("3 a"), make(chan string, 1)
 	port := must(dnsserver.Listen("127.0.0.1:0"))
 	go port.Serve(t.Context(), dns.HandlerFunc(func(w dns.ResponseWriter, request *dns.Msg) {
@@ -30,7 +34,9 @@ func checkLooks(t *testing.T, looks ...look) {
 			a.history = append(a.history, zoneOf(text))
 		}
 		version <- l[1]
-		f.copy = nil
+		if f.copy = nil; restarts {
+			f.last = nil
+		}
 		if err := f.refresh(t.Context()); a.head().Root() != zoneOf(l[2]).Root() {
 			t.Fatalf("look %d: with %q at the primary, the published zone is not %q: %v", i+1, l[1], l[2], err)
 		}
@@ -70,8 +76,58 @@ func TestAVersionThatLosesItsSerialOnTheWayIsPublishedAtTheNextTry(t *testing.T)
 
 // Every replica has started since the primary's last version, so none knows where in the log to begin.
 func TestAVersionAfterAChangeByHandIsPublishedByAReplicaThatHasJustStarted(t *testing.T) {
+	checkLooks(t, look{"4 a hand", "4 b", "5 b"})
+}
+
+func TestAReplicaThatHasJustStartedRaisesOnlyAVersionThatWasNeverPublished(t *testing.T) {
+	begin := look{"", "4 a", "4 a"}
+	for name, looks := range map[string][]look{
+		"one change by hand":           {begin, {"5 a hand", "5 b", "6 b"}, {"", "5 b", "6 b"}, {"", "6 b c", "7 b c"}, {"", "9 d", "9 d"}},
+		"a high serial by hand":        {begin, {"8 a hand", "4 a", "8 a hand"}, {"", "5 b", "9 b"}, {"", "6 b c", "10 b c"}},
+		"only a new serial":            {begin, {"5 a hand, 6 a hand more", "5 a", "7 a"}},
+		"a change after the version":   {begin, {"", "5 b", "5 b"}, {"6 b hand", "5 b", "6 b hand"}},
+		"a change after a raised one":  {begin, {"5 a hand", "5 b", "6 b"}, {"7 b hand", "5 b", "7 b hand"}},
+		"the version was made by hand": {begin, {"5 b, 6 b hand", "5 b", "6 b hand"}},
+		"or by version 5":              {{"4 b, 4 b hand", "4 b", "4 b hand"}},
+		"only a replay can tell":       {{"", "4 a b", "4 a b"}, {"5 a b c, 6 a c d, 7 a b c d, 8 a c", "5 a b c d e", "9 a b c d e"}},
+		"a serial used twice":          {begin, {"", "4 b", "4 a"}},
+		"an older primary":             {begin, {"", "8 b", "8 b"}, {"9 b hand", "6 c", "9 b hand"}},
+		"older than one of version 5":  {{"8 b", "6 c", "8 b"}},
+		"older than the first zone":    {{"", "2 b", "3 a"}},
+	} {
+		t.Run(name, func(t *testing.T) { checkLooksOf(t, true, looks) })
+	}
+}
+
+func TestAVersionIsPublishedOnceTheLogCanBeRead(t *testing.T) {
+	a := newAuthority("3 a")
+	f := Follower{config: Config{Zone: "\x00", Authority: a.api(), Log: slog.New(slog.DiscardHandler)}}
+	f.renumber(t.Context(), a.head(), 1, zoneOf("3 a"))
+	a.history = append(a.history, zoneOf("4 a hand"))
+	f.config.Authority.Changes = func(uint64) ([]byte, error) { return nil, fs.ErrNotExist }
+	if f.renumber(t.Context(), a.head(), 2, zoneOf("4 b")).Root() != zoneOf("4 b").Root() {
+		t.Error("its serial is raised unseen")
+	}
+	if f.config.Authority = a.api(); f.renumber(t.Context(), a.head(), 2, zoneOf("4 b")).Root() != zoneOf("5 b").Root() {
+		t.Error("it is never published")
+	}
+}
+
+// A replica has just started, and has pruned the statement with the primary's last version.
+func TestAVersionAfterAChangeByHandIsPublishedFromAPrunedLog(t *testing.T) {
 	if knownbug.Open(t, "F44") {
 		return
 	}
-	checkLooks(t, look{"4 a hand", "4 b", "5 b"})
+	a := newAuthority("3 a")
+	a.history = append(a.history, zoneOf("4 a hand"))
+	f := Follower{config: Config{Zone: "\x00", Authority: a.api(), Log: slog.New(slog.DiscardHandler)}}
+	f.config.Authority.Changes = func(number uint64) ([]byte, error) {
+		if number == 1 {
+			return nil, fs.ErrNotExist
+		}
+		return a.api().Changes(number)
+	}
+	if f.renumber(t.Context(), a.head(), 2, zoneOf("4 b")).Root() != zoneOf("5 b").Root() {
+		t.Error("it is never published")
+	}
 }
