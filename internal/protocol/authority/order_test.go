@@ -143,9 +143,6 @@ func TestBugAnOrderOutlastsAnOldDiskAndAReplicaThatDoesNotKnowOfItsRemoval(t *te
 
 // A fourth replica joins while one of three is away. With an old disk, that one is a majority of the three that it knows.
 func TestBugAnOrderOutlastsAnOldDiskAndAVoterThatHasNotHeardOfANewcomer(t *testing.T) {
-	if knownbug.Open(t, "F6") {
-		return
-	}
 	n := newNetwork(t, 3)
 	r, away, down, fresh := n.leader(), n.followers()[0], n.followers()[1], n.newReplica()
 	n.must(n.call(r, func(done func(error)) { r.AddToken(fsm.Token{Name: "alice", Hash: [32]byte{1}}, done) }))

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/protocol/authority/fsm"
 )
 
 // replaceOneOfTwo replaces the leader, which runs on. Then the other replica's power
@@ -24,9 +24,6 @@ func (n *network) replaceOneOfTwo() (removed, restored *replica) {
 }
 
 func TestBugAReplacedReplicaOfTwoIsNotElectedByAnOldDisk(t *testing.T) {
-	if knownbug.Open(t, "F300") {
-		return
-	}
 	n := newNetwork(t, 2)
 	removed, restored := n.replaceOneOfTwo()
 	n.start(restored)
@@ -38,9 +35,6 @@ func TestBugAReplacedReplicaOfTwoIsNotElectedByAnOldDisk(t *testing.T) {
 }
 
 func TestBugTheLogGoesOnWithADiskFromBeforeOneOfTwoWasReplaced(t *testing.T) {
-	if knownbug.Open(t, "F302") {
-		return
-	}
 	n := newNetwork(t, 2)
 	removed, restored := n.replaceOneOfTwo()
 	n.kill(removed)
@@ -50,9 +44,6 @@ func TestBugTheLogGoesOnWithADiskFromBeforeOneOfTwoWasReplaced(t *testing.T) {
 
 // One of two is removed while a newcomer does not run yet, and the other loses its power just then.
 func TestBugAPowerCutDuringAReplacementDoesNotStopTheLog(t *testing.T) {
-	if knownbug.Open(t, "F301") {
-		return
-	}
 	for after := time.Duration(0); after <= 200*time.Millisecond; after += 25 * time.Millisecond {
 		t.Run(fmt.Sprint("after ", after), func(t *testing.T) {
 			n := newNetwork(t, 2)
@@ -69,6 +60,60 @@ func TestBugAPowerCutDuringAReplacementDoesNotStopTheLog(t *testing.T) {
 			n.start(fresh)
 			n.publishes(5, 20*time.Second)
 			n.kill(removed)
+		})
+	}
+}
+
+// The disk and the configuration are from before the newcomer, which has no leader without them.
+func TestAnOldDiskLearnsOfTheOnlyOtherVoter(t *testing.T) {
+	for size := 1; size <= 2; size++ {
+		t.Run(fmt.Sprint("from ", size), func(t *testing.T) {
+			n := newNetwork(t, size)
+			restored, leaked := n.leader(), fsm.Token{Name: "alice", Hash: [32]byte{1}}
+			n.must(n.call(restored, func(done func(error)) { restored.AddToken(leaked, done) }))
+			old, replaced, fresh := restored.disk.Clone(), n.followers(), n.listNewcomer()
+			n.start(fresh)
+			n.add(restored, fresh)
+			for _, r := range replaced {
+				n.remove(restored, r)
+			}
+			n.must(n.call(restored, func(done func(error)) { restored.RevokeToken("alice", done) }))
+			n.kill(restored)
+			restored.disk, n.config.Replicas = old, n.config.Replicas[:size]
+			n.start(restored)
+			n.recovers()
+			if found, _ := n.leader().Bearer(leaked.Hash); found != nil {
+				t.Error("the token is back")
+			}
+		})
+	}
+}
+
+// The removed replica runs on, and hears only the old disk.
+func TestARemovedReplicaDoesNotHelpAnOldDiskToLead(t *testing.T) {
+	for _, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			n := newNetwork(t, 2)
+			restored, removed, fresh := n.leader(), n.followers()[0], n.listNewcomer()
+			if role == "leader" {
+				restored, removed = removed, restored
+			}
+			n.must(n.call(restored, func(done func(error)) { restored.AddReplica(string(fresh.peer[1:]), done) }))
+			old := restored.disk.Clone()
+			n.must(n.call(restored, func(done func(error)) { restored.RemoveReplica(removed.Address(), done) }))
+			n.publishes(3, 5*time.Second)
+			n.start(fresh)
+			n.publishes(5, 10*time.Second)
+			n.kill(restored)
+			restored.disk = old
+			n.cut(fresh)
+			n.start(restored)
+			led := removed.Status().Counters.TermsLed
+			if n.Run(20 * time.Second); restored.Status().Counters.TermsLed > 0 || removed.Status().Counters.TermsLed > led {
+				t.Error("one of the two has led")
+			}
+			n.drop = nil
+			n.publishes(3, 15*time.Second)
 		})
 	}
 }

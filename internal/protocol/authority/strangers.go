@@ -17,7 +17,7 @@ const (
 	removedFile   = "removed"
 	removedFormat = "halden-removed/v1"
 
-	// strangersAfter is how long a replica must be without a leader before it hears Raft from
+	// strangersAfter is how long a replica must be without a leader before it hears
 	// one that it does not list. An election or a restart is over in half of that.
 	strangersAfter = 2 * time.Second
 )
@@ -39,11 +39,11 @@ type removals struct {
 func (r *Replica) hears(from core.Peer, m wire.Message) bool {
 	_, raft := m.(*wire.Raft)
 	_, keepalive := m.(*wire.Keepalive)
-	removed := slices.Contains(r.removals.removed, from)
+	removed, unled := slices.Contains(r.removals.removed, from), r.log.Leader() == ""
 	switch {
 	case from == r.log.Leader():
 		return true
-	case (raft || keepalive) && !r.log.CaughtUp() && slices.Contains(r.newcomers(), from):
+	case (raft || keepalive || unled) && !r.log.CaughtUp() && slices.Contains(r.newcomers(), from):
 		return !removed || r.hasKey(from)
 	case removed && len(r.log.Members()) > 0 && !r.log.Alone():
 		return r.log.Followed(from)
@@ -51,7 +51,7 @@ func (r *Replica) hears(from core.Peer, m wire.Message) bool {
 		return true
 	}
 	leaderless := !r.leaderless.IsZero() && r.env.Clock.Now().Sub(r.leaderless) >= strangersAfter
-	return (raft && leaderless || keepalive && r.log.Alone()) && r.hasKey(from)
+	return (leaderless || (keepalive || unled) && r.log.Alone()) && r.hasKey(from)
 }
 
 // newcomers returns the replicas that the configuration lists, and the log does not. If the disk is

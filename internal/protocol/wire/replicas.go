@@ -15,6 +15,7 @@ func init() {
 	register(85, Datagram, new(Challenge), Rule{From: Replicas, Size: 16, Work: Signature})
 	register(86, Datagram, new(Proof), Rule{From: Replicas, Size: 80, Work: Signature})
 	register(95, Datagram, new(NotStored), Rule{From: Replicas, Size: 64, Work: Lookup})
+	register(89, Datagram, new(Committed), Rule{From: Replicas, Size: 96, Work: Transfer})
 }
 
 // Raft carries one message of the Raft library from one replica to another.
@@ -76,6 +77,12 @@ type Keepalive struct {
 	Release Release
 	// Leader is the hash of its leader's name, or zero if it has none. Version 5 lacks it.
 	Leader cosign.Hash
+
+	// The rest is zero from version 5.
+	Applied uint64 // the last index that it has applied
+	Members uint64 // a fingerprint of the members as of that
+	Known   uint64 // a fingerprint of the names of all the replicas that it knows of, with its own
+	Clear   bool   // it loses few packets from a majority of the voters that does not include its leader
 }
 
 // Fitness is a replica's own view of how well it could lead.
@@ -124,6 +131,28 @@ func (m *Keepalive) Code(c *Codec) {
 	if !c.decoding || len(c.data) > 0 {
 		c.Bool(&m.Fitness.Unsure)
 	}
+	if !c.decoding || len(c.data) > 0 {
+		Number(c, &m.Applied)
+		Number(c, &m.Members)
+		Number(c, &m.Known)
+		c.Bool(&m.Clear)
+	}
+}
+
+// Committed tells a replica that has missed a change of members, while there is no leader
+// to do so, of an entry that is committed. Version 5 lacks it.
+type Committed struct {
+	Group, Index, Term uint64
+	Image              cosign.Digest // of all that the log comes to there, or zero if that is not on offer
+	Doubt              bool          // the sender's log may have lost committed entries
+}
+
+func (m *Committed) Code(c *Codec) {
+	Number(c, &m.Group)
+	Number(c, &m.Index)
+	Number(c, &m.Term)
+	c.Digest(&m.Image)
+	c.Bool(&m.Doubt)
 }
 
 // Forward asks the leader to put an entry in the replicated log. There is no

@@ -10,6 +10,7 @@
 //     machine's seeded randomness instead of the library's. successor.go says who
 //     stands first, and transfers leadership. lossy.go replaces a leader with a bad link.
 //   - members.go: founding the group, and replacing a replica that lost its disk.
+//     committed.go spreads a change of members while there is no leader.
 //   - guard.go: disks that have gone back in time. stale.go has the leaders and the members
 //     that such a disk has missed, and secure.go says which entries outlast one.
 //   - keepalive.go: what replicas know of each other, whoever leads.
@@ -169,6 +170,8 @@ func (n *Node) Receive(from core.Peer, m wire.Message) bool {
 		n.receiveRaft(from, m)
 	case *wire.Keepalive:
 		n.receiveKeepalive(from, m)
+	case *wire.Committed:
+		n.receiveCommitted(from, m)
 	default:
 		return false
 	}
@@ -185,6 +188,7 @@ func (n *Node) Wake() time.Time {
 	if n.Sound() {
 		n.takeAppends()
 		n.installImage()
+		n.takeCommitted()
 		n.watchRestart()
 		n.tendMembers()
 		n.runTimers()

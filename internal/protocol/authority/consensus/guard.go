@@ -72,7 +72,7 @@ func (n *Node) upToDate() bool {
 }
 
 // watchRestart lets a restarted replica vote: once it has caught up with a leader or, if there
-// is none, once it has heard every voter, or a majority for 1.5 s.
+// is none, once it has heard all that it knows of, or a majority of the voters for 1.5 s.
 func (n *Node) watchRestart() {
 	if !n.caughtUp && n.upToDate() {
 		n.caughtUp, n.restarted, n.wary = true, false, false
@@ -90,10 +90,13 @@ func (n *Node) watchRestart() {
 			heard++
 		}
 	}
+	missing := heard < voters
 	if n.restarted {
 		for _, name := range n.outsiders() {
 			if p := n.live(name); p != nil {
 				term, led = max(term, p.Term), led || p.Led
+			} else {
+				missing = true
 			}
 		}
 	}
@@ -105,7 +108,7 @@ func (n *Node) watchRestart() {
 	if n.leaderless.IsZero() {
 		n.leaderless = n.now
 	}
-	if led || !n.restarted || heard < voters && n.now.Sub(n.leaderless) < grace {
+	if led || !n.restarted || missing && n.now.Sub(n.leaderless) < grace {
 		return
 	}
 	if heard < voters {
@@ -139,7 +142,7 @@ func (n *Node) skipTo(term uint64) {
 
 // maySupport reports whether the node may vote, or stand, for a log that ends so.
 func (n *Node) maySupport(lastTerm, lastIndex uint64) bool {
-	if n.restarted || n.mayBeOutlived() {
+	if n.restarted || n.mayBeOutlived() || n.outdated() {
 		return false
 	}
 	if !n.doubt {
@@ -155,7 +158,7 @@ func (n *Node) maySupport(lastTerm, lastIndex uint64) bool {
 		// its replica is there and could lead, no time is too long to wait for it.
 		there := n.now.Sub(p.at) < liveFor && n.now.Sub(p.confirmed) < maxTrip
 		// But a life to which this log gives no vote may have none in its own either.
-		there = there && (slices.Contains(n.store.members, Member{p.ID, name, true}) || n.leaderless.IsZero() || n.now.Sub(n.leaderless) <= yieldFor)
+		there = there && (slices.Contains(n.store.members, Member{p.ID, name, true}) || !n.doneYielding())
 		if !n.caughtUp && there && p.Fitness.Able || inGrace && n.live(name) != nil {
 			return false
 		}

@@ -24,11 +24,22 @@ type images struct {
 
 	awaited       *raftpb.Message // the leader's message, while a follower fetches its image; or nil
 	awaitedDigest cosign.Digest   // of that image
+
+	told *wire.Committed // what a replica without a leader is about to take; or nil
 }
 
 type digestOnly struct{ cosign.Digest }
 
 func (m *digestOnly) Code(c *wire.Codec) { c.Digest(&m.Digest) }
+
+// digestIn returns the digest that an offer carries, or zero if it is malformed.
+func digestIn(offer *raftpb.Snapshot) cosign.Digest {
+	var d digestOnly
+	if wire.Unmarshal(offer.GetData(), &d) != nil {
+		return cosign.Digest{}
+	}
+	return d.Digest
+}
 
 func (n *Node) offerImage() *raftpb.Snapshot {
 	s := n.store
@@ -52,7 +63,7 @@ func (n *Node) Image(d cosign.Digest) []byte {
 	return nil
 }
 
-// tendImages is called at each heartbeat of a leader.
+// tendImages is called at each heartbeat of a leader, and before any other replica offers an image.
 func (n *Node) tendImages() {
 	for _, id := range n.imagesSent {
 		n.raft.ReportSnapshot(id, raft.SnapshotFailure)
@@ -64,10 +75,9 @@ func (n *Node) tendImages() {
 }
 
 func (n *Node) fetchImage(from core.Peer, m *raftpb.Message) {
-	var d digestOnly
-	if wire.Unmarshal(m.GetSnapshot().GetData(), &d) == nil {
-		n.awaited, n.awaitedDigest = m, d.Digest
-		n.Courier.Fetch(d.Digest, 0, []core.Peer{from})
+	if d := digestIn(m.GetSnapshot()); d.Size > 0 {
+		n.awaited, n.awaitedDigest = m, d
+		n.Courier.Fetch(d, 0, []core.Peer{from})
 	}
 }
 
@@ -99,6 +109,7 @@ func (n *Node) restoreImage(s *raftpb.Snapshot) bool {
 		return false
 	}
 	n.store.jump(s.GetMetadata().GetIndex(), s.GetMetadata().GetTerm(), im.members)
+	n.offered = nil
 	n.joining = nil // they may have voted since
 	n.rewrite()
 	return n.Sound()

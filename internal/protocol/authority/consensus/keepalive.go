@@ -168,6 +168,7 @@ func (n *Node) ownKeepalive() *wire.Keepalive {
 	return &wire.Keepalive{
 		Group: s.group, ID: s.id, Term: n.Term(), LastTerm: s.termAt(s.last()), LastIndex: s.last(),
 		Led: n.lead != raft.None, Leader: hashOf(n.Leader()), Resigned: n.resigned, Release: wire.ReleaseCalled(n.env.Release),
+		Applied: s.applied, Members: s.membersFingerprint(),
 	}
 }
 
@@ -189,6 +190,7 @@ func (n *Node) keepalive() time.Time {
 		for range n.copiesFor(name) {
 			n.env.Net.Send(&m, name)
 		}
+		n.tellCommitted(own, name)
 	}
 	if n.keepaliveAt = n.now.Add(keepaliveEvery); !own.Led {
 		n.keepaliveAt = n.now.Add(keepaliveLeaderless)

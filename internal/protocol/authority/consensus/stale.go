@@ -105,14 +105,21 @@ func (n *Node) mayBeLeftOut() bool {
 
 // mayBeOutlived reports whether this replica is being removed, and out of touch with half of those that
 // stay. They may have gone on without it, and with one old disk it would outvote them. While it still has
-// its vote, a majority of the voters that stay will do: one of them needs that vote to take over.
+// its vote, a majority of the voters that stay will do: one of them needs that vote to take over. But one of
+// such a majority has all that is committed, unless its disk has gone back.
 func (n *Node) mayBeOutlived() bool {
 	wanted, electorate := n.App.Replicas(), n.electorate()
 	if slices.Contains(wanted, n.env.Self) || !n.caughtUp && !n.isMember(n.store.id) {
 		return false
 	}
 	voters := slices.DeleteFunc(slices.Clone(wanted), func(p core.Peer) bool { return !slices.Contains(electorate, p) })
-	return !n.hearsMostOf(wanted) && !(slices.Contains(electorate, n.env.Self) && n.hearsMostOf(voters))
+	return !n.hearsMostOf(wanted) && !(slices.Contains(electorate, n.env.Self) && n.hearsMostOf(voters) && slices.ContainsFunc(voters, n.holdsApplied))
+}
+
+// holdsApplied reports whether a replica is in touch, and its log ends no earlier than what this one has applied.
+func (n *Node) holdsApplied(name core.Peer) bool {
+	p := n.live(name)
+	return p != nil && compareLogs(&p.Keepalive, &wire.Keepalive{Group: n.store.group, LastTerm: n.store.termAt(n.store.applied), LastIndex: n.store.applied}) >= 0
 }
 
 func (n *Node) hearsMostOf(peers []core.Peer) bool {
@@ -127,7 +134,7 @@ func (n *Node) ListenLonger() { n.listenUntil = n.started.Add(maxTrip) }
 // The majority of this log may then be none of the group, so this replica does not stand. It
 // does after 10 s without a leader: the other may be a learner, and unable to.
 func (n *Node) missedMembers() bool {
-	if n.caughtUp || !n.leaderless.IsZero() && n.now.Sub(n.leaderless) > yieldFor {
+	if n.caughtUp || n.doneYielding() {
 		return false
 	}
 	own, electorate := n.ownKeepalive(), n.electorate()
@@ -137,6 +144,10 @@ func (n *Node) missedMembers() bool {
 		}
 	}
 	return false
+}
+
+func (n *Node) doneYielding() bool {
+	return !n.leaderless.IsZero() && n.now.Sub(n.leaderless) > yieldFor
 }
 
 // ledByAnother reports whether a keepalive shows that this group has a leader other than this replica. One
