@@ -27,7 +27,7 @@
 //	version.go   the version of the protocol in use follows what the nodes run
 //	handover.go  the roster changes, and in replicas.go the replicas do
 //	strangers.go which other replicas are heard: no longer one that was removed
-//	challenge.go one that no list names must show that it has the authority's key
+//	challenge.go one that no current list names must show that it has the authority's key
 //
 // Package consensus keeps the replicated log, and package fsm says what its
 // entries mean. Package full keeps the full certificates. Like them,
@@ -128,7 +128,7 @@ type Replica struct {
 	chain
 	leading    *leaderState             // nil unless it leads
 	removals   removals                 // the replicas that it no longer hears
-	challenges map[core.Peer]*challenge // to the strangers of the last minute
+	challenges map[core.Peer]*challenge // to other replicas, in the last 10 s
 	leaderless time.Time                // since when it has known of no leader; zero while it knows one
 	inbox
 	memory memory

@@ -12,20 +12,23 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// A credential shows only that the authority's key vouched for a replica within the week, and it
-// lies in the data folder. So a replica that no list names must show that it has the key itself, now.
+// A credential shows only that the authority's key vouched for a replica within the week, and it lies in
+// the data folder. So a replica is heard only for a reason that is at most 10 s old: it was listed when
+// this one was current, or it has shown that it has the authority's key itself.
 const (
+	reasonLife     = 10 * time.Second
+	renewAfter     = reasonLife / 2
 	challengeEvery = 50 * time.Millisecond
-	challengeLife  = time.Minute // and that of its proof
 )
 
-// A challenge is what one stranger has been asked to sign.
+// A challenge is what one replica has been asked to sign.
 type challenge struct {
-	nonce  uint64
-	since  time.Time // when it was first asked
-	askAt  time.Time // it is not asked again before this
-	open   bool      // no proof has come since it was last asked
-	proven bool
+	nonce    uint64
+	since    time.Time // when it was first asked for that nonce
+	askAt    time.Time // it is not asked again before this
+	open     bool      // no proof has come since it was last asked
+	provenAt time.Time // when it was first asked for the last nonce that it has signed, or zero
+	mute     bool      // its last keepalive said that it cannot answer
 }
 
 // challengeText names the replica that answers, so that no other can pass the answer off as its own.
@@ -34,32 +37,66 @@ func challengeText(prover core.Peer, nonce uint64) []byte {
 	return append([]byte(ProbeMessage), hash[:]...)
 }
 
-// hasKey reports whether a stranger has lately shown that it has the authority's key, and if not, asks it to.
-func (r *Replica) hasKey(stranger core.Peer) bool {
-	now := r.env.Clock.Now()
-	maps.DeleteFunc(r.challenges, func(_ core.Peer, c *challenge) bool { return now.Sub(c.since) > challengeLife })
-	c := r.challenges[stranger]
-	if c == nil {
-		c = &challenge{nonce: r.env.Rand.Uint64(), since: now}
-		r.challenges[stranger] = c
+// stillBelongs reports whether there is a reason to think that a listed replica has not been removed since.
+// While its group has a leader, a replica asks for no proof, and so one whose ssh-agent hangs still counts.
+// Version 5 can give none, so in a mixed group the list has to do.
+func (r *Replica) stillBelongs(from core.Peer, m wire.Message) bool {
+	age := r.env.Clock.Now().Sub(r.log.CurrentAt())
+	if age < renewAfter || r.log.Mixed() || r.hasKey(from) {
+		return true
 	}
-	if !c.proven && !now.Before(c.askAt) {
-		c.askAt, c.open = now.Add(challengeEvery), true
-		r.env.Net.Send(&wire.Challenge{Nonce: c.nonce}, stranger)
-		r.log.ListenLonger()
+	if k, ok := m.(*wire.Keepalive); ok {
+		r.noteMute(from, !k.AnswersChallenges())
 	}
-	return c.proven
+	_, asks := m.(*wire.Challenge)
+	return age < reasonLife || asks || r.log.Followed(from)
 }
 
-// onChallenge answers once the signature is ready. The challenge is repeated until then.
+// noteMute lets a replica without a log join a group of which most speak version 5.
+func (r *Replica) noteMute(from core.Peer, mute bool) {
+	if r.challenges[from].mute = mute; !mute {
+		return
+	}
+	all := slices.DeleteFunc(slices.Clone(r.config.Replicas), func(p core.Peer) bool { return r.challenges[p] == nil || !r.challenges[p].mute })
+	if len(r.log.Members()) == 0 && len(all) > len(r.config.Replicas)/2 {
+		r.log.AssumeMixed()
+	} else if r.unledFor() > reasonLife {
+		r.log.Complain("the replica " + string(from[1:]) + " speaks only version 5, and cannot show that it has not been removed: upgrade it, or roll this one back")
+	}
+}
+
+// hasKey reports whether a replica has lately shown that it has the authority's key, and asks it to before that lapses.
+func (r *Replica) hasKey(other core.Peer) bool {
+	now := r.env.Clock.Now()
+	maps.DeleteFunc(r.challenges, func(_ core.Peer, c *challenge) bool { return now.Sub(c.since) > reasonLife })
+	c := r.challenges[other]
+	if c == nil {
+		c = new(challenge)
+		r.challenges[other] = c
+	}
+	if now.Sub(c.since) > renewAfter {
+		c.nonce, c.since = r.env.Rand.Uint64(), now
+	}
+	if c.provenAt != c.since && !now.Before(c.askAt) {
+		c.askAt, c.open = now.Add(challengeEvery), true
+		r.env.Net.Send(&wire.Challenge{Nonce: c.nonce}, other)
+	}
+	return now.Sub(c.provenAt) < reasonLife
+}
+
+// onChallenge answers once the signature is ready. The challenge is repeated until then. Of two keys
+// it takes either, since it cannot tell on which side of a handover the other replica is.
 func (r *Replica) onChallenge(from core.Peer, nonce uint64) {
-	proof := new(wire.Proof)
-	if copy(proof.Signature[:], r.sign(r.head.Roster, challengeText(r.env.Self, nonce))) > 0 {
+	key, proof := r.keys[0], new(wire.Proof)
+	if len(r.keys) > 1 {
+		key = r.keys[r.env.Rand.IntN(len(r.keys))]
+	}
+	if copy(proof.Signature[:], r.signWith(key, challengeText(r.env.Self, nonce))) > 0 {
 		r.env.Net.Send(proof, from)
 	}
 }
 
-// onProof takes the key of the roster in office, or of one that may have followed it. It checks
+// onProof takes the key of the roster in office, or one that may have followed it. It checks
 // one proof for each time that it has asked, or a stranger could keep the replica's thread busy.
 func (r *Replica) onProof(from core.Peer, m *wire.Proof) {
 	c := r.challenges[from]
@@ -67,8 +104,21 @@ func (r *Replica) onProof(from core.Peer, m *wire.Proof) {
 		return
 	}
 	c.open = false
-	rosters := []*cosign.Roster{r.head.Roster, r.next, core.Awaited(r.config.Later, r.head.Roster)}
-	c.proven = slices.ContainsFunc(rosters, func(o *cosign.Roster) bool {
-		return o != nil && ed25519.Verify(o.AuthorityKey(), challengeText(from, c.nonce), m.Signature[:])
-	})
+	if slices.ContainsFunc(r.unretiredKeys(), func(key ed25519.PublicKey) bool {
+		return ed25519.Verify(key, challengeText(from, c.nonce), m.Signature[:])
+	}) {
+		c.provenAt = c.since
+	}
+}
+
+func (r *Replica) unretiredKeys() (keys []ed25519.PublicKey) {
+	for _, o := range []*cosign.Roster{r.head.Roster, r.next, core.Awaited(r.config.Later, r.head.Roster)} {
+		if o != nil {
+			keys = append(keys, o.AuthorityKey())
+		}
+	}
+	if r.config.NextKey != nil {
+		keys = append(keys, r.config.NextKey.Public().(ed25519.PublicKey))
+	}
+	return keys
 }

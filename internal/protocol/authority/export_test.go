@@ -23,4 +23,6 @@ func (r *Replica) StateRemembers(id [16]byte) bool {
 func (r *Replica) Refusals() int { return len(r.memory.refusals) }
 
 // Believes reports whether a stranger has shown that it has the authority's key.
-func (r *Replica) Believes(p core.Peer) bool { return r.challenges[p] != nil && r.challenges[p].proven }
+func (r *Replica) Believes(p core.Peer) bool {
+	return r.challenges[p] != nil && !r.challenges[p].provenAt.IsZero()
+}

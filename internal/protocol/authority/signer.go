@@ -77,10 +77,13 @@ func (r *Replica) keyFor(roster *cosign.Roster) *signer {
 // sign returns the signature of a message by a roster's authority, or nil if that is not
 // ready. The caller then asks again, for the same message, at a later step.
 func (r *Replica) sign(roster *cosign.Roster, message []byte) []byte {
-	s := r.keyFor(roster)
-	if s == nil {
-		return nil
+	if s := r.keyFor(roster); s != nil {
+		return r.signWith(s, message)
 	}
+	return nil
+}
+
+func (r *Replica) signWith(s *signer, message []byte) []byte {
 	if s.inProcess() {
 		signed, _ := s.Sign(nil, message, crypto.Hash(0))
 		return signed

@@ -36,22 +36,30 @@ type removals struct {
 // one follows it, which shows that it was added back. But a replica that has been away may not
 // know who has joined. So it hears a stranger that has the authority's key, once those that it
 // lists have given it no leader. With no other voter to ask, it takes a removed one for such a stranger.
+// Nor may it know who has left: see [Replica.stillBelongs].
 func (r *Replica) hears(from core.Peer, m wire.Message) bool {
 	_, raft := m.(*wire.Raft)
 	_, keepalive := m.(*wire.Keepalive)
 	removed, unled := slices.Contains(r.removals.removed, from), r.log.Leader() == ""
 	switch {
 	case from == r.log.Leader():
-		return true
+		return r.stillBelongs(from, m)
 	case (raft || keepalive || unled) && !r.log.CaughtUp() && slices.Contains(r.newcomers(), from):
-		return !removed || r.hasKey(from)
+		return !removed && r.stillBelongs(from, m) || removed && r.admitsStranger(from)
 	case removed && len(r.log.Members()) > 0 && !r.log.Alone():
 		return r.log.Followed(from)
-	case !removed && (slices.Contains(r.others, from) || slices.Contains(r.log.Others(), from)), raft && r.log.Followed(from):
+	case !removed && (slices.Contains(r.others, from) || slices.Contains(r.log.Others(), from)):
+		return r.stillBelongs(from, m)
+	case raft && r.log.Followed(from):
 		return true
 	}
-	leaderless := !r.leaderless.IsZero() && r.env.Clock.Now().Sub(r.leaderless) >= strangersAfter
-	return (leaderless || (keepalive || unled) && r.log.Alone()) && r.hasKey(from)
+	return (r.unledFor() >= strangersAfter || (keepalive || unled) && r.log.Alone()) && r.admitsStranger(from)
+}
+
+// admitsStranger asks for the authority's key, and keeps a sole voter listening meanwhile.
+func (r *Replica) admitsStranger(from core.Peer) bool {
+	r.log.ListenLonger()
+	return r.hasKey(from)
 }
 
 // newcomers returns the replicas that the configuration lists, and the log does not. If the disk is
@@ -62,6 +70,13 @@ func (r *Replica) newcomers() []core.Peer {
 	return slices.DeleteFunc(slices.Clone(r.config.Replicas), func(p core.Peer) bool {
 		return p == r.env.Self || slices.Contains(others, p) || slices.Contains(r.removals.removed, p) && !r.log.Alone()
 	})
+}
+
+func (r *Replica) unledFor() time.Duration {
+	if r.leaderless.IsZero() {
+		return 0
+	}
+	return r.env.Clock.Now().Sub(r.leaderless)
 }
 
 func (r *Replica) noteLeaderless() {

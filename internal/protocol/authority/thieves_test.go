@@ -5,9 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 // A thief has a replica's data folder, and so its credential, but not the authority's key.
@@ -108,9 +112,6 @@ func TestAStrangerCannotMakeASoleReplicaDropItsLog(t *testing.T) {
 }
 
 func TestBugADiskFromBeforeARemovalHearsTheRemovedReplica(t *testing.T) {
-	if knownbug.Open(t, "F7") {
-		return
-	}
 	n := newNetwork(t, 4)
 	removed, victim := n.followers()[0], n.followers()[1]
 	heartbeat, term, old := n.forgeHeartbeats(victim), victim.Status().Term+100, victim.disk.Clone()
@@ -155,4 +156,90 @@ func TestOnlyOneProofIsCheckedEachTimeThatAStrangerIsAsked(t *testing.T) {
 	spoiled = false
 	n.await(time.Second, "the right proof to count", func() bool { return sole.Believes(stranger.peer) })
 	n.kill(stranger)
+}
+
+func TestAReplicaThatCannotKnowOfARemovalDoesNotHearTheThief(t *testing.T) {
+	for _, fault := range []string{"old disk", "empty disk", "cut off", "paused"} {
+		for _, role := range []string{"leader", "follower"} {
+			t.Run(fault+", "+role, func(t *testing.T) {
+				n := newNetwork(t, 5)
+				removed, victim, via := n.followers()[0], n.followers()[1], n.followers()[2]
+				if role == "leader" {
+					removed = n.leader()
+				}
+				heartbeat, old := n.forgeHeartbeats(victim)(victim.Status().Term+100), victim.disk.Clone()
+				n.cut(victim)
+				victim.paused = fault == "paused"
+				n.remove(via, removed)
+				n.Run(10 * time.Second)
+				switch victim.inbox = nil; fault {
+				case "old disk":
+					n.kill(victim)
+					victim.disk = old
+					n.start(victim)
+				case "empty disk":
+					n.wipe(victim)
+					n.start(victim)
+				case "paused":
+					n.resume(victim)
+				}
+				says := func() (last wire.Keepalive) {
+					n.drop = func(from, to core.Peer, m wire.Message) bool {
+						if k, ok := m.(*wire.Keepalive); ok && from == victim.peer {
+							last = *k
+						}
+						return to == victim.peer
+					}
+					n.Run(300 * time.Millisecond)
+					return last
+				}
+				before := says()
+				// It claims to speak version 5, and to lead, and to have founded a newer group.
+				newer := &wire.Raft{Group: heartbeat.Group + 1, Body: testnet.Must(proto.Marshal(&raftpb.Message{To: &before.ID, Term: new(uint64(1))}))}
+				for range 20 {
+					victim.Receive(removed.peer, &wire.Keepalive{ID: 7})
+					victim.Receive(removed.peer, heartbeat)
+					victim.Receive(removed.peer, newer)
+					if says().Group != before.Group || victim.Status().Term > 100 {
+						t.Fatal("it hears the thief")
+					}
+				}
+				n.drop = nil
+				n.recovers()
+			})
+		}
+	}
+}
+
+// speakVersion5 takes from the messages of those replicas what version 5 lacks.
+func (n *network) speakVersion5(old ...*replica) {
+	n.drop = func(from, _ core.Peer, m wire.Message) bool {
+		if !slices.ContainsFunc(old, func(r *replica) bool { return r.peer == from }) {
+			return false
+		}
+		if k, ok := m.(*wire.Keepalive); ok {
+			k.Leader, k.Applied, k.Members, k.Known, k.Clear = cosign.Hash{}, 0, 0, 0, false
+		}
+		_, proof := m.(*wire.Proof)
+		return proof
+	}
+}
+
+func TestReplicasOfVersion5AreHeardWithoutAProof(t *testing.T) {
+	for _, fault := range []string{"restart", "restart with one other", "empty disk"} {
+		t.Run(fault, func(t *testing.T) {
+			n := newNetwork(t, 3)
+			r, others := n.followers()[0], []*replica{n.leader(), n.followers()[1]}
+			n.speakVersion5(others...)
+			n.Run(2 * time.Second)
+			switch n.kill(r); fault {
+			case "restart with one other":
+				n.kill(others[0])
+			case "empty disk":
+				n.wipe(r)
+			}
+			n.start(r)
+			n.recovers()
+		})
+	}
 }

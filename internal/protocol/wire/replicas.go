@@ -85,6 +85,9 @@ type Keepalive struct {
 	Clear   bool   // it loses few packets from a majority of the voters that does not include its leader
 }
 
+// AnswersChallenges reports whether the sender knows [Challenge].
+func (m *Keepalive) AnswersChallenges() bool { return m.Members != 0 }
+
 // Fitness is a replica's own view of how well it could lead.
 type Fitness struct {
 	Able    bool          // its disk, clock, key and ledger are in order
@@ -189,7 +192,7 @@ type NotStored struct{ Digest cosign.Digest }
 
 func (m *NotStored) Code(c *Codec) { c.Digest(&m.Digest) }
 
-// A Challenge asks a replica that the sender does not list to show that it has the authority's key. Version 5 lacks it.
+// A Challenge asks a replica to show that it has the authority's key. Version 5 lacks it.
 type Challenge struct{ Nonce uint64 }
 
 func (m *Challenge) Code(c *Codec) { Number(c, &m.Nonce) }

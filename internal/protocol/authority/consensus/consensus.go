@@ -13,6 +13,7 @@
 //     committed.go spreads a change of members while there is no leader.
 //   - guard.go: disks that have gone back in time. stale.go has the leaders and the members
 //     that such a disk has missed, and secure.go says which entries outlast one.
+//   - current.go: how old this replica's list of members may be.
 //   - keepalive.go: what replicas know of each other, whoever leads.
 //
 // The conversations in testdata show all this at work, and are the place to begin.
@@ -252,7 +253,7 @@ func (n *Node) Members() []Member { return n.store.members }
 // been applied now. It reports whether it could.
 func (n *Node) Sync() bool {
 	if n.Sound() {
-		n.store.writer.queue(encodeUpdate(n.store.hard, nil))
+		n.store.writer.queue(n.store.record(n.store.hard, nil))
 	}
 	return n.write(true)
 }

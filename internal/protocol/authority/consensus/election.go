@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
 
@@ -172,12 +173,16 @@ func (n *Node) beat() {
 		}
 	}
 	slices.SortFunc(heard, time.Time.Compare)
-	if n.now.Sub(heard[(len(heard)-1)/2]) > 2*n.timeout()+electionTimeout && n.now.After(n.slowDiskUntil) {
+	answered := heard[(len(heard)-1)/2] // by a majority
+	if n.now.Sub(answered) > 2*n.timeout()+electionTimeout && n.now.After(n.slowDiskUntil) {
 		// Step down: the followers may still hear this replica, and then would never elect
 		// another. The wait is at least 1.2 s, so that a path which has just become slow can answer.
 		n.env.Log.Warn("no longer leading: a majority of replicas does not answer")
 		n.restart()
 		return
+	}
+	if n.Leading() {
+		n.noteCurrent(core.Earliest(answered, n.now))
 	}
 	n.beatAt, n.beats = n.now.Add(heartbeat), n.beats+1
 	n.tendImages()

@@ -34,6 +34,7 @@ type guard struct {
 	joining    []core.Peer // those that it has seen added, and not yet seen vote
 	goal       goal        // what it must apply to be up to date
 	suspicion
+	currency
 }
 
 // A goal is where the leader's log ended up to 3 s ago. Its present end would not do: on a
@@ -252,6 +253,7 @@ func (n *Node) follow(from core.Peer, m *raftpb.Message, envelope *wire.Raft) {
 			return
 		}
 		n.secured = max(n.secured, envelope.Secured)
+		n.pursue(envelope)
 		n.step(m)
 	}
 }

@@ -226,8 +226,8 @@ func (n *Node) receiveKeepalive(from core.Peer, m *wire.Keepalive) {
 	}
 }
 
-// complain logs a lasting problem, at most every 30 s.
-func (n *Node) complain(problem string) {
+// Complain logs a lasting problem, at most every 30 s.
+func (n *Node) Complain(problem string) {
 	if !n.now.Before(n.complainAt) {
 		n.complainAt = n.now.Add(30 * time.Second)
 		n.env.Log.Error(problem)

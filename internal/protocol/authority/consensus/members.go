@@ -163,7 +163,7 @@ func (n *Node) considerFounding() {
 		return
 	}
 	if own.LastIndex > 0 && !n.Refound {
-		n.complain("a majority of the replicas have lost their disks: start this one with --rebuild to go on from its log")
+		n.Complain("a majority of the replicas have lost their disks: start this one with --rebuild to go on from its log")
 		return
 	}
 	// What the old group may have committed is kept, in case it did.

@@ -98,7 +98,7 @@ func (n *Node) mayBeLeftOut() bool {
 		return n.Alone() && n.now.Before(n.listenUntil)
 	}
 	if n.now.Sub(n.started) > maxTrip {
-		n.complain("half or more of the replicas that this one knows of do not answer, and may have gone on without it: start them, or if they were removed, take them out of authorities in its configuration; if they never ran, start this one with --rebuild")
+		n.Complain("half or more of the replicas that this one knows of do not answer, and may have gone on without it: start them, or if they were removed, take them out of authorities in its configuration; if they never ran, start this one with --rebuild")
 	}
 	return true
 }

@@ -18,6 +18,11 @@ const (
 
 	// keptEntries outlive a compaction in memory, for followers that are a little behind.
 	keptEntries = 512
+
+	// unmixed is a bit that no ID has, and that is set in the vote on disk unless the group is [Node.Mixed].
+	// Version 5 takes it for a vote for somebody else, and drops it with the next term. So the mark lasts
+	// only until another replica has been rolled back too, which a file of its own would outlive.
+	unmixed = 1 << 62
 )
 
 // An image is all that the log up to some entry comes to.
@@ -84,6 +89,22 @@ type storage struct {
 	hard      *raftpb.HardState // term, vote and commit index, perhaps not on disk yet
 	applied   uint64            // the last index given to the application
 	members   []Member          // as of applied
+	mixed     bool              // see [Node.Mixed]
+}
+
+// record returns an update for the disk.
+func (s *storage) record(hard *raftpb.HardState, entries []*raftpb.Entry) []byte {
+	if !s.mixed {
+		hard = &raftpb.HardState{Term: hard.Term, Vote: new(hard.GetVote() | unmixed), Commit: hard.Commit}
+	}
+	return encodeUpdate(hard, entries)
+}
+
+func (s *storage) setMixed(mixed bool) {
+	if s.mixed != mixed {
+		s.mixed = mixed
+		s.writer.queue(s.record(s.hard, nil))
+	}
 }
 
 // openStorage returns the log and the state at its start. If the log is damaged
@@ -132,14 +153,15 @@ func (s *storage) load(records [][]byte) (state []byte, err error) {
 			}
 		}
 		must(s.Append(entries))
-		s.hard = &raftpb.HardState{Term: new(u.term), Vote: new(u.vote), Commit: new(min(max(u.commit, b.index), s.last()))}
+		s.hard = &raftpb.HardState{Term: new(u.term), Vote: new(u.vote &^ unmixed), Commit: new(min(max(u.commit, b.index), s.last()))}
+		s.mixed = u.vote&unmixed == 0
 	}
 	return b.state, nil
 }
 
 // reset empties the copy in memory. Like jump, it is followed by a rewrite.
 func (s *storage) reset(group, id uint64) {
-	*s = storage{MemoryStorage: raft.NewMemoryStorage(), writer: s.writer, group: group, id: id, hard: &raftpb.HardState{}}
+	*s = storage{MemoryStorage: raft.NewMemoryStorage(), writer: s.writer, group: group, id: id, hard: &raftpb.HardState{}, mixed: s.mixed}
 }
 
 // jump drops all entries, and goes on from a state that stands for those up to index.
@@ -158,7 +180,7 @@ func (s *storage) save(hard *raftpb.HardState, entries []*raftpb.Entry) {
 		hard = s.hard
 	}
 	if raft.MustSync(hard, s.hard, len(entries)) {
-		s.writer.queue(encodeUpdate(hard, entries))
+		s.writer.queue(s.record(hard, entries))
 	}
 	s.hard = hard
 	must(s.Append(entries))
@@ -167,7 +189,7 @@ func (s *storage) save(hard *raftpb.HardState, entries []*raftpb.Entry) {
 // rewrite replaces the file by state, which is as of s.applied, and what follows it.
 func (s *storage) rewrite(state []byte) error {
 	b := base{s.group, s.id, s.applied, s.termAt(s.applied), image{s.members, state}}
-	err := s.writer.rewrite(disk.Seal(logFormat, wire.Marshal(&b)), encodeUpdate(s.hard, s.after(s.applied, math.MaxUint64)))
+	err := s.writer.rewrite(disk.Seal(logFormat, wire.Marshal(&b)), s.record(s.hard, s.after(s.applied, math.MaxUint64)))
 	if first, _ := s.FirstIndex(); s.applied > first+keptEntries {
 		must(s.MemoryStorage.Compact(s.applied - keptEntries))
 	}
