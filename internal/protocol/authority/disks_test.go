@@ -188,7 +188,8 @@ func TestRebuildingFromTheWitnesses(t *testing.T) {
 			n.pendStatements()
 			head := n.head()
 			n.wipe(n.replicas[:lost]...)
-			n.start(n.replicas[:lost]...)
+			n.kill(n.replicas[lost:]...) // so a disk that is left may be an old one
+			n.start(n.replicas...)
 			n.drop = nil
 			if n.Run(15 * time.Second); n.head() > head {
 				t.Fatal("it went on without an operator's word")

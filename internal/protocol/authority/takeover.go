@@ -102,7 +102,7 @@ func (r *Replica) inquire() bool {
 		return true
 	}
 	if q.count >= roster.Threshold && q.endAt.IsZero() {
-		if q.endAt = r.now.Add(stragglersFor); r.config.Rebuild {
+		if q.endAt = r.now.Add(stragglersFor); r.config.Rebuild || r.log.InNewGroup() && r.state.Last() > 0 {
 			q.endAt = r.now.Add(stragglersInRebuild)
 			r.env.Log.Info("a threshold of witnesses have answered; the rest get a minute", "unheard", len(roster.Witnesses)-q.count)
 		}

@@ -89,15 +89,15 @@ func (n *Node) takeCommitted() {
 	n.drain()
 }
 
-// outdated reports whether a replica that has not caught up is about to learn of other members.
-// It waits for that for 10 s at most.
+// outdated reports whether a replica that has not caught up is about to learn of other members, or to be
+// asked into a newer group. It waits for that for 10 s at most.
 func (n *Node) outdated() bool {
 	if n.caughtUp || n.doneYielding() {
 		return false
 	}
 	own := n.ownKeepalive()
 	for name := range n.peers {
-		if p := n.live(name); p != nil && outdates(&p.Keepalive, own) {
+		if p := n.live(name); p != nil && (outdates(&p.Keepalive, own) || p.Group > own.Group && p.Fitness.Able) {
 			return true
 		}
 	}

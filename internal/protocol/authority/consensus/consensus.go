@@ -68,7 +68,7 @@ type Config struct {
 	App     Application
 	Courier Courier
 	// Refound allows a new group to be founded on the best surviving log, once a
-	// majority of the old group's disks are gone. Entries may be lost that way.
+	// majority of the old group's disks are gone, even if secured entries may be lost that way.
 	Refound bool
 	// Newcomers, if not nil, returns the replicas that the log does not list, and that
 	// may have joined since this disk was written.
@@ -99,6 +99,8 @@ type Node struct {
 	changing    uint64    // the index of the last change of members that it proposed
 	membersTerm uint64    // its own term when the members last changed, or when it started
 	tendAt      time.Time // when the members are next looked at
+
+	strandedSince time.Time // since when only the wait has kept it from founding the group anew
 }
 
 // New loads the log, and applies the entries that it knows to be committed.

@@ -90,6 +90,7 @@ func (n *Node) changeRole(s *raft.SoftState) {
 // hearLeader is called for each message of the current leader.
 func (n *Node) hearLeader(m *wire.Raft) {
 	n.leaderHeard, n.candidacies, n.successor = n.now.Add(min(m.Busy, maxBusy)), 0, m.Successor
+	n.strandedSince = time.Time{}
 	if n.campaignAt = n.leaderHeard.Add(electionTimeout); n.successor != n.store.id {
 		n.campaignAt = n.campaignAt.Add(heartbeat/2 + n.jitter())
 	}

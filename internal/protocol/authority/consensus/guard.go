@@ -29,6 +29,7 @@ type guard struct {
 	restarted  bool        // and has neither caught up nor given up on that
 	leaderless time.Time   // since when it has heard a majority, but no leader
 	doubt      bool        // see [Node.Doubt]
+	newGroup   bool        // see [Node.InNewGroup]
 	caughtUp   bool        // see [Node.CaughtUp]
 	secured    uint64      // see [Node.Secured]
 	joining    []core.Peer // those that it has seen added, and not yet seen vote
@@ -51,7 +52,10 @@ type goal struct {
 func (n *Node) Doubt() bool { return n.doubt }
 
 // EndDoubt ends a leader's doubt.
-func (n *Node) EndDoubt() { n.doubt = false }
+func (n *Node) EndDoubt() { n.doubt, n.newGroup = false, false }
+
+// InNewGroup reports whether the node has been in doubt ever since it founded its group, or entered it.
+func (n *Node) InNewGroup() bool { return n.newGroup }
 
 // CaughtUp reports whether the node is sound, and has at some time since it
 // started held all that a leader had.
@@ -221,6 +225,7 @@ func (n *Node) follow(from core.Peer, m *raftpb.Message, envelope *wire.Raft) {
 		n.goal = goal{} // the entries that settle it are still to come
 	}
 	n.doubt = envelope.Doubt || n.doubt && !n.upToDate()
+	n.newGroup = n.newGroup && n.doubt
 	switch m.GetType() {
 	case raftpb.MsgApp:
 		if wellFormed(m) {

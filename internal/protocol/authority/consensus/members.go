@@ -2,8 +2,10 @@ package consensus
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,6 +18,9 @@ import (
 
 // maxMembers leaves room for the old lives of replicas that are being replaced.
 const maxMembers = 32
+
+// refoundAfter is long enough for a replica with an empty disk to hear one that it does not list.
+const refoundAfter = 3 * time.Second
 
 // A Member is one life of a replica, from an empty disk to the loss of that disk.
 // Its ID is random, so the next life cannot be taken for it, nor cast its vote.
@@ -130,10 +135,17 @@ func (n *Node) applyMembers(e *raftpb.Entry) {
 // considerFounding starts a group. That takes word from every replica: an empty
 // disk alone cannot tell a first start from a loss, but if all are empty there
 // is no group to join. The replica with the best log founds, or else the first.
+//
+// A group that has lost most of its disks is founded anew without an operator's word if that can
+// lose nothing that was secured, and no other group can be running. So the best log must have
+// caught up since its replica started, which rules out an old disk, and for 3 s none of the
+// founders may know of a replica that is not among them.
 func (n *Node) considerFounding() {
 	own := n.ownKeepalive()
 	var best *wire.Keepalive
 	var founders []Member
+	since := n.strandedSince
+	n.strandedSince = time.Time{}
 	newest, elsewhere, wanted := own.Group, 0, n.App.Replicas()
 	for _, peer := range wanted {
 		p := own
@@ -163,8 +175,14 @@ func (n *Node) considerFounding() {
 		return
 	}
 	if own.LastIndex > 0 && !n.Refound {
-		n.Complain("a majority of the replicas have lost their disks: start this one with --rebuild to go on from its log")
-		return
+		if !n.caughtUp || !n.noOtherIsKnown(wanted) {
+			n.Complain("a majority of the replicas have lost their disks: start this one with --rebuild to go on from its log")
+			return
+		}
+		if n.strandedSince = cmp.Or(since, n.now); n.now.Sub(n.strandedSince) < refoundAfter {
+			return
+		}
+		n.env.Log.Error("a majority of the replicas have lost their disks: going on from this one's log, as with --rebuild")
 	}
 	// What the old group may have committed is kept, in case it did.
 	for _, e := range n.store.after(n.store.applied, math.MaxUint64) {
@@ -174,10 +192,22 @@ func (n *Node) considerFounding() {
 	}
 	n.store.reset(newest+1+n.env.Rand.Uint64N(1<<20), own.ID)
 	n.store.jump(1, 1, founders)
-	n.guard = guard{doubt: true}
+	n.guard = guard{doubt: true, newGroup: true}
 	n.rewrite()
 	n.restart()
 	n.campaignAt = n.now
+}
+
+// noOtherIsKnown reports whether each of these replicas, which are all in touch, knows of just these.
+func (n *Node) noOtherIsKnown(all []core.Peer) bool {
+	known := namesFingerprint(all)
+	return n.known() == known && !slices.ContainsFunc(all, func(p core.Peer) bool { return p != n.env.Self && n.live(p).Known != known })
+}
+
+func (n *Node) known() uint64 { return namesFingerprint(append(n.audience(), n.env.Self)) }
+
+func namesFingerprint(names []core.Peer) uint64 {
+	return fingerprint(fmt.Appendf(nil, "%q", slices.Sorted(slices.Values(names))))
 }
 
 func compareLogs(a, b *wire.Keepalive) int {
@@ -210,7 +240,7 @@ func (n *Node) enter(group uint64) bool {
 		restarted, suspicion := n.restarted, n.suspicion
 		n.store.reset(group, n.store.id)
 		n.startEmpty()
-		n.restarted, n.suspicion, n.doubt = restarted, suspicion, true
+		n.restarted, n.suspicion, n.doubt, n.newGroup = restarted, suspicion, true, true
 	}
 	return group == n.store.group && n.Sound()
 }

@@ -1,0 +1,99 @@
+package authority_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// loseMostDisks spares a follower, and as many others as leave no majority.
+func (n *network) loseMostDisks() (lost []*replica) {
+	lost = append([]*replica{n.leader()}, n.followers()[:(len(n.replicas)-1)/2]...)
+	n.wipe(lost...)
+	n.start(lost...)
+	return lost
+}
+
+func TestTheLogGoesOnByItselfFromAReplicaThatIsSound(t *testing.T) {
+	for _, size := range []int{2, 3, 5} {
+		t.Run(fmt.Sprint("of ", size), func(t *testing.T) {
+			n := newNetwork(t, size)
+			r, token := n.leader(), fsm.Token{Name: "alice", Hash: [32]byte{1}}
+			n.must(n.call(r, func(done func(error)) { r.AddToken(token, done) }))
+			n.pendStatements()
+			n.loseMostDisks()
+			n.drop = nil
+			n.recovers()
+			if found, _ := n.leader().Bearer(token.Hash); found == nil {
+				t.Error("the token is gone")
+			}
+		})
+	}
+}
+
+// The sound replica missed the statement, and the two witnesses that signed it are away for 30 s.
+func TestARebuildByItselfWaitsForSilentWitnesses(t *testing.T) {
+	n := newNetwork(t, 3)
+	sound, signers := n.followers()[1], []core.Peer{"w0", "w1"}
+	n.untilPhase(900 * time.Millisecond)
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return to == sound.peer || !to.IsReplica() && !slices.Contains(signers, to)
+	}
+	n.insist(n.change("pending"))
+	n.Run(2 * time.Second)
+	n.loseMostDisks()
+	n.drop = func(from, _ core.Peer, _ wire.Message) bool { return slices.Contains(signers, from) }
+	n.Run(30 * time.Second)
+	n.drop = nil
+	n.recovers()
+}
+
+// The sound replica was away while the group grew to five. The other two that have disks can be heard only by those that have none.
+func TestNoGroupIsFoundedBesideReplicasThatTheSoundOneHasMissed(t *testing.T) {
+	n := newNetwork(t, 3)
+	r, away, first := n.leader(), n.followers()[0], n.config.Replicas
+	lost := []*replica{r, n.followers()[1]}
+	away.paused = true
+	for range 2 {
+		fresh := n.listNewcomer()
+		n.start(fresh)
+		n.must(inEffect(n.call(r, func(done func(error)) { r.AddReplica(string(fresh.peer[1:]), done) })))
+		n.publishes(3, 5*time.Second)
+	}
+	n.drop = func(from, to core.Peer, _ wire.Message) bool { return to == away.peer && !slices.Contains(first, from) }
+	n.wipe(lost...)
+	n.config.Replicas, away.inbox = first, nil
+	n.start(lost...)
+	n.resume(away)
+	if n.Run(20 * time.Second); away.Status().Leader != "" {
+		t.Error("it has founded a group")
+	}
+	n.drop, n.config.Rebuild = nil, true
+	n.config.Replicas = append(first[:3:3], n.replicas[3].peer, n.replicas[4].peer)
+	n.kill(n.replicas...)
+	n.start(n.replicas...)
+	n.recovers()
+}
+
+// The two disks were only not mounted, and are a majority of the group that they know.
+func TestDisksThatComeBackAfterARebuildUndoNoOrder(t *testing.T) {
+	n := newNetwork(t, 3)
+	r, token := n.leader(), fsm.Token{Name: "alice", Hash: [32]byte{1}}
+	n.must(n.call(r, func(done func(error)) { r.AddToken(token, done) }))
+	first, second := r.disk, n.followers()[0].disk
+	lost := n.loseMostDisks()
+	n.recovers()
+	n.must(n.call(r, func(done func(error)) { r.RevokeToken("alice", done) }))
+	n.kill(lost...)
+	lost[0].disk, lost[1].disk = first, second
+	n.start(lost...)
+	n.recovers()
+	if found, _ := n.leader().Bearer(token.Hash); found != nil {
+		t.Error("the token is back")
+	}
+}
