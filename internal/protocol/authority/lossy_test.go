@@ -7,7 +7,6 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // The two sound followers have missed heartbeats, and each one's campaign reminds the other
@@ -74,9 +73,6 @@ func TestReplicasThatAreAllFarAndLossyKeepTheirLeader(t *testing.T) {
 
 // Its heartbeats all arrive, so the followers see nothing wrong. They are able, and could lead.
 func TestBugALeaderThatLosesWhatComesInKeepsTheLead(t *testing.T) {
-	if knownbug.Open(t, "F171") {
-		return
-	}
 	for seed := range uint64(10) {
 		n := newSeeded(t, seed, 3)
 		leader := n.leader()

@@ -8,7 +8,7 @@
 //     the leader's own sync nor a lost packet adds much to the wait for a commit.
 //   - election.go: timers that follow measured round trips, and come from the
 //     machine's seeded randomness instead of the library's. successor.go says who
-//     stands first, and transfers leadership. lossy.go replaces a leader with a bad link.
+//     stands first, and transfers leadership. lossy.go and deaf.go replace a leader with a bad link.
 //   - members.go: founding the group, and replacing a replica that lost its disk.
 //     committed.go spreads a change of members while there is no leader.
 //   - guard.go: disks that have gone back in time. stale.go has the leaders and the members

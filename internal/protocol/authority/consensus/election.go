@@ -35,9 +35,10 @@ type elections struct {
 
 	beatAt time.Time // when a leader's heartbeat, or a candidate's requests, are next due
 	transfer
-	heard     map[uint64]time.Time // a leader's last word from each member
-	busyUntil time.Time            // a leader computes until then, and has told its followers so
-	resigned  uint64               // the last term in which this replica gave up leading
+	heard     map[uint64]time.Time   // a leader's last word from each member
+	answers   map[uint64]answerCount // and its count of their answers
+	busyUntil time.Time              // a leader computes until then, and has told its followers so
+	resigned  uint64                 // the last term in which this replica gave up leading
 }
 
 // timeout is how long a leader waits for an answer.
@@ -76,6 +77,7 @@ func (n *Node) changeRole(s *raft.SoftState) {
 		n.heard, n.beatAt, n.candidacies, n.changing = map[uint64]time.Time{}, n.now.Add(heartbeat), 0, 0
 		n.feeds, n.inherited = feeds{urgent: true, fed: map[uint64]*feed{}}, n.store.last()
 		n.successor, n.transfer, n.beatCount = raft.None, transfer{}, beatCount{numbered: map[uint64]uint64{}}
+		n.answers = map[uint64]answerCount{}
 		for _, m := range n.store.members {
 			n.heard[m.ID] = n.now
 		}
@@ -180,6 +182,12 @@ func (n *Node) beat() {
 		// another. The wait is at least 1.2 s, so that a path which has just become slow can answer.
 		n.env.Log.Warn("no longer leading: a majority of replicas does not answer")
 		n.restart()
+		return
+	}
+	if n.deaf() {
+		n.env.Log.Warn("no longer leading: this replica loses most of what the others send it")
+		n.restart()
+		n.campaignAt = n.campaignAt.Add(ignoreFor)
 		return
 	}
 	if n.Leading() {

@@ -181,7 +181,7 @@ func (n *Node) keepalive() time.Time {
 	own.Sent, own.Wall, own.Fitness = n.now.Sub(n.epoch), max(0, n.env.Clock.Wall().UnixMilli()), n.App.Fitness()
 	// The latest, or a leader would transfer to a replica that has just become as slow.
 	own.Fitness.Quorum = n.quorumBy(func(p *peer) time.Duration { return p.trips[len(p.trips)-1] })
-	n.able, own.Known = own.Fitness.Able, n.known()
+	n.able, own.Known, own.Clear = own.Fitness.Able, n.known(), n.clear()
 	for _, name := range n.audience() {
 		m := *own
 		if p := n.peers[name]; p != nil && !p.at.IsZero() {

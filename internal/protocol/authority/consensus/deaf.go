@@ -1,0 +1,63 @@
+package consensus
+
+import (
+	"math/bits"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+)
+
+// A leader that loses only what comes in looks sound to its followers, so it has to judge itself. They
+// answer each heartbeat. If too many answers are missing from every majority, and a follower says that
+// it hears a majority without the leader well, the fault is its own, and it resigns.
+
+// tooManyUnanswered of the last 16 heartbeats is the loss at which such a leader's ticks begin to be late.
+const tooManyUnanswered = 10
+
+// An answerCount is a leader's count of one follower's answers.
+type answerCount struct {
+	missed uint16    // one bit for each heartbeat that counts, with the latest lowest
+	silent int       // heartbeats since the last answer
+	heard  time.Time // when that came
+}
+
+// count is called before each heartbeat. One silence counts for an election timeout at most: the
+// path may only have become slow, or the follower may have stalled.
+func (c *answerCount) count(heard time.Time) {
+	if heard.After(c.heard) {
+		c.missed, c.silent, c.heard = c.missed<<1, 0, heard
+	} else if c.silent++; c.silent <= int(electionTimeout/heartbeat) {
+		c.missed = c.missed<<1 | 1
+	}
+}
+
+// deaf counts the answers to the last heartbeat, and reports whether to resign.
+func (n *Node) deaf() bool {
+	voters, heardWell, rival := 0, 0, false
+	for _, m := range n.store.members {
+		if !m.Voter {
+			continue
+		}
+		voters++
+		c := n.answers[m.ID]
+		c.count(later(n.heard[m.ID], core.Earliest(n.now, later(n.busyUntil, n.slowDiskUntil))))
+		if n.answers[m.ID] = c; m.ID == n.store.id || bits.OnesCount16(c.missed) < tooManyUnanswered {
+			heardWell++
+		}
+		if p := n.peers[m.Peer]; p != nil && p.ID == m.ID && p.Clear && p.Fitness.Able {
+			rival = true
+		}
+	}
+	return heardWell <= voters/2 && rival
+}
+
+// clear reports whether this replica loses under a quarter of the keepalives from a majority without its leader.
+func (n *Node) clear() bool {
+	electorate, good := n.electorate(), 1
+	for _, name := range electorate {
+		if p := n.live(name); p != nil && name != n.Leader() && bits.OnesCount16(uint16(p.missed)) < 4 {
+			good++
+		}
+	}
+	return good > len(electorate)/2
+}
