@@ -3,9 +3,14 @@
 **How it showed.** `by-hand rebuild`, in every check since 8b69e1c. Two replicas come back with empty disks. The third is sound and all witnesses are there, but nothing is published
 until all three are started with `--rebuild` (B23). Nothing that was confirmed is lost.
 
-**Cause.** A replica with an empty disk has no vote until a leader gives it one, and one voter of three elects no leader. That is on purpose: an unmounted disk looks the same, and a rebuild
-can leave [evidence against the authority](F18-an-honest-authority-stamped-two-statements.md). No rule that rebuilds by itself was tried.
+**Cause.** A replica with an empty disk has no vote until a leader gives it one, and one voter of three elects no leader. To found the group anew took an operator's word.
 
-**Tests.** `review/promises/by-hand rebuild`, which `review/findings/` has as `two-lost-disks-wait-for-an-operator`.
+**Fix.** The replica with the best log does it by itself, if that can lose no confirmed order and no other group can be running (`considerFounding`). Every listed replica must be in touch, and for 3 s none may know of any other.
+And it must have caught up since it started, so that its disk is not an old one. The leader then waits a minute for silent witnesses, as in any rebuild.
+If the lost disks were only not mounted and come back, they leave the election to the newer group.
 
-**Still open.** If a majority of the replicas lose their disks, the log does not resume by itself. Their logs say so; [rebuild](../../docs/authority.md#rebuild).
+**Cost.** A number in keepalives. What is left of F18 in a rebuild can now happen without an operator's word.
+
+**Tests.** `TestTheLogGoesOnByItselfFromAReplicaThatIsSound` and `two-lost-disks-wait-for-an-operator` in `review/findings/` failed before and pass now. The other tests in `refound_test.go` each fail without one of the conditions.
+
+**Still open.** If all the replicas lose their disks, or a majority do and the rest are restarted before those are back, the log does not resume by itself. Their logs say so; [rebuild](../../docs/authority.md#rebuild).

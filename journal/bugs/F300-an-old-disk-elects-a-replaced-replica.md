@@ -3,11 +3,11 @@
 **How it showed.** In the simulator, the leader of two was replaced and left running. A quarter of a minute later the other came back with a disk from before the removal, and elected it. Nobody was cut off.
 The log stopped. The restored replica advised `--rebuild` from its own log, and after that a token that had been revoked worked again.
 
-**Cause.** The fix of [F293](F293-removing-the-leader-of-two-stopped-the-log.md) lets a removed replica vote and stand while its own log gives it a vote. One that has handed over need never learn that it was struck off,
-so that can last for good. The one voter that stays is then all that it must hear.
+**Cause.** The fix of [F293](F293-removing-the-leader-of-two-stopped-the-log.md) lets a removed replica vote and stand while its own log gives it a vote. It need never learn that it was struck off, so that can last for good.
 
-**Tried.** Without the exception, F293 is back.
+**Fix.** That exception now needs one of the voters that stay to hold all that the removed one has applied. In every majority of them one does, unless its disk has gone back (`mayBeOutlived`).
+The old disk learns of the newcomer from the newcomer (F302), and does not vote while that is under way.
 
-**Tests.** `TestBugAReplacedReplicaOfTwoIsNotElectedByAnOldDisk` is marked.
+**Cost.** A restarted replica without a leader waits 1.5 s for a silent one that its log gives no vote, as it does for a silent voter. An old disk whose newcomer never ran waits until that is started.
 
-**Still open.** If one of two replicas is replaced and left running, and the other is restored from a disk older than the removal, the log stops, and a rebuild from that disk undoes later orders (such as a revocation). Stop a removed replica, and do not restore a folder from before a change of the replicas.
+**Tests.** `TestBugAReplacedReplicaOfTwoIsNotElectedByAnOldDisk` failed before and passes now, and so does `TestARemovedReplicaDoesNotHelpAnOldDiskToLead`, in which the newcomer is cut off.

@@ -2,10 +2,10 @@
 
 **How it showed.** In the simulator, a third replica was added to two and not started, and one of the two was removed. The other lost its power 75 to 125 ms later, and came back at once. No statement followed until the newcomer was started. Nothing was lost.
 
-**Cause.** It is what the fix of [F293](F293-removing-the-leader-of-two-stopped-the-log.md) left. The removed replica has given up its vote, so `mayBeOutlived` counts the newcomer again, while the other still needs that vote.
+**Cause.** The removed replica knew that its vote was struck off. The other had that entry, but had forgotten that it was committed, and went on asking for the vote.
 
-**Tried.** Letting it vote whenever it hears the voters that stay ends this halt. But then an old disk undoes orders in the case of [F300](F300-an-old-disk-elects-a-replaced-replica.md), with no rebuild, if the two are cut off from the newcomer. That is worse.
+**Fix.** The removed one tells it that the entry is committed, as in [F302](F302-an-old-disk-after-one-of-two-was-replaced.md). It offers no state unless it is in touch with those that stay, or any old disk could become the sole voter with its help.
 
-**Tests.** `TestBugAPowerCutDuringAReplacementDoesNotStopTheLog` is marked. It passes without `mayBeOutlived`.
+**Cost.** A disk that is restored to that very moment is like one from a moment later: it is the sole voter. See F8.
 
-**Still open.** If one of two replicas is removed before its replacement runs, and the other loses its power just then, the log waits for the replacement. Start that before you remove the old one.
+**Tests.** `TestBugAPowerCutDuringAReplacementDoesNotStopTheLog` failed before and passes now.

@@ -2,8 +2,11 @@
 
 **How it showed.** As [F300](F300-an-old-disk-elects-a-replaced-replica.md), but the removed replica was stopped. The newcomer had the whole log, both ran, and there was no leader a minute later.
 
-**Cause.** Not traced. The old disk's voters are itself and the removed one, and the newcomer needs its vote. It is the same without `mayBeOutlived`. No fix was tried.
+**Cause.** The old disk's voters were itself and the removed one, so it never heard a majority, and did not vote. Only a leader could have told it of the newcomer, which needed that vote to lead.
 
-**Tests.** `TestBugTheLogGoesOnWithADiskFromBeforeOneOfTwoWasReplaced` is marked.
+**Fix.** What is committed is so whoever tells of it. While there is no leader, a replica tells any that is behind it, and has other members, of its last committed entry, and offers its state (`consensus/committed.go`).
+The other is then as if its disk were newer, and the rules for old disks stay as they are.
 
-**Still open.** If one of only two replicas is restored from a disk older than the replacement of the other, the log does not resume by itself. Run three replicas, and do not restore a folder from before a change of the replicas.
+**Cost.** A message, `Committed`, and two numbers in a keepalive. Version 5 neither tells nor is told.
+
+**Tests.** `TestBugTheLogGoesOnWithADiskFromBeforeOneOfTwoWasReplaced` and `TestAnOldDiskLearnsOfTheOnlyOtherVoter` failed before and pass now. So does `TestBugAnOrderOutlastsAnOldDiskAndAVoterThatHasNotHeardOfANewcomer`.

@@ -2,14 +2,19 @@
 
 **How it showed.** While the others had no leader, one message from a removed replica made each of them drop its Raft log, and one append got a change published with no token.
 
-**Cause.** The transport admits a credential for a week. A replica heard any stranger after 2 s without a leader, since it may have missed who joined. And just after a start it heard whoever its last compaction had listed.
+**Cause.** The transport admits a credential for a week. A replica heard any stranger after 2 s without a leader, and whoever its own list named, however old that list was.
 
-**Fix.** A replica writes the names that leave its list to the file `removed`, and does not hear those, leader or no leader (`authority/strangers.go`). The file is apart from the replicated log, whose format stays, and which can be dropped. A name is heard again when the log lists it again, or when a listed replica says in its keepalive that it follows that one.
+**Fix.** A replica is heard only for a reason that is at most 10 s old (`authority/challenge.go`). Either the hearer was current then and listed it (`consensus/current.go`), or it has signed a challenge with the authority's key,
+which is in no data folder. So a replica that has just started, or has been cut off or paused, believes no list. It also writes the names that leave its list to the file `removed`, and does not even ask those (`authority/strangers.go`).
 
-**Cost.** A small file, and 32 bytes in a keepalive.
+Version 5 cannot answer, so nobody is asked while a member speaks only that. A thief would claim it too. So the log remembers whether it was so when the replica was last current, in a bit that version 5 loses if it runs on that folder.
+A replica without a log believes it of a majority of its `authorities`.
 
-**Tests.** `TestBugARemovedReplicaErasesTheLogsOfTheOthers` and `TestBugARemovedReplicaChangesTheZone` failed before and pass now. `TestARemovedReplicaIsNotHeardHoweverLongThereIsNoLeader` has the 2 s, and `TestAReplicaFollowsALeaderThatWasAddedBackWhileItWasAway` the way back.
+**Cost.** A small file, and a round trip and a signature more at each start. A replica whose ssh-agent hangs is not heard by those that have had no leader for 10 s, or have just started.
+A replica that was down while all others were rolled back to version 5 does not hear them until it is rolled back too, and says so. A new log cannot be begun with a minority of version 5.
+The protection is whole once every replica is upgraded: not for a folder from before that, nor for an empty one whose `authorities` are mostly removed and stolen.
 
-**Attack.** A second reader got a thief heard in three ways, which F241 closes. The tests' forged heartbeat lacked the two numbers that a restarted replica wants since F19, so it was ignored whoever sent it; it has them now. What is left needs a challenge to every replica at every start, which version 5 cannot answer: `TestBugADiskFromBeforeARemovalHearsTheRemovedReplica` is marked.
+**Tests.** `TestBugARemovedReplicaErasesTheLogsOfTheOthers`, `TestBugARemovedReplicaChangesTheZone`, `TestBugADiskFromBeforeARemovalHearsTheRemovedReplica` and `TestAReplicaThatCannotKnowOfARemovalDoesNotHearTheThief` failed before and pass now.
+`TestAReplicaFollowsALeaderThatWasAddedBackWhileItWasAway` has the way back, and `TestReplicasOfVersion5AreHeardWithoutAProof` the mix.
 
-**Still open.** A replica that missed a removal, or whose disk is older, or that has lost its disk and still has the removed one in `authorities`, hears that one until it has caught up. For a week, a thief with the removed replica's data folder can use that to change the zone or erase that replica's log. Destroy that folder, and if you cannot, change the authority's key.
+**Attack.** A second reader got a thief past the file `removed` in three ways, which F241 closes.

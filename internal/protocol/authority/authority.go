@@ -84,7 +84,8 @@ type Config struct {
 	// Rebuild lets the authority go on from what the witnesses hold, after a majority
 	// of the replicas have lost their disks. Changes that were waiting, and so
 	// not confirmed, may then be lost, and a statement that few witnesses had signed
-	// may be contradicted, which is why it takes an operator's word.
+	// may be contradicted, which is why it takes an operator's word, unless a replica that
+	// has run all along still has its disk.
 	// While a majority of the disks is there, it makes an inquiry wait longer, and ends the wait
 	// for replicas that may have joined.
 	Rebuild bool

@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // loseMostDisks spares a follower, and as many others as leave no majority.
@@ -96,4 +97,15 @@ func TestDisksThatComeBackAfterARebuildUndoNoOrder(t *testing.T) {
 	if found, _ := n.leader().Bearer(token.Hash); found != nil {
 		t.Error("the token is back")
 	}
+}
+
+func TestBugTheLogGoesOnByItselfFromAReplicaThatWasRestarted(t *testing.T) {
+	if knownbug.Open(t, "F271") {
+		return
+	}
+	n := newNetwork(t, 3)
+	n.wipe(n.replicas[:2]...)
+	n.kill(n.replicas[2])
+	n.start(n.replicas...)
+	n.recovers()
 }

@@ -67,7 +67,7 @@ func TestAReplicaThatHasSeenARemovalDoesNotEvenAskForTheKey(t *testing.T) {
 	n.remove(n.leader(), removed)
 	heartbeat := n.forgeHeartbeats(victim)(victim.Status().Term + 100)
 	n.drop = func(_, to core.Peer, m wire.Message) bool {
-		if _, asks := m.(*wire.Challenge); asks {
+		if _, asks := m.(*wire.Challenge); asks && to == removed.peer {
 			t.Error("it asks")
 		}
 		return to == victim.peer
