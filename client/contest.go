@@ -25,14 +25,14 @@ var errStandingBack = errors.New("another server is about as fast")
 // get fetches the payload from one server. It is not checked.
 func (c *contest) get(s server) ([]byte, error) {
 	var own atomic.Int64
-	before, heard := c.bytes.Load(), s.heard
-	s.heard = func(bytes int) {
+	before, counted := c.bytes.Load(), s
+	counted.heard = func(bytes int) {
 		own.Add(int64(bytes))
 		c.bytes.Add(int64(bytes))
-		heard(bytes)
+		s.heard(bytes)
 	}
 	if before == 0 {
-		return s.get(c.path, c.size)
+		return counted.get(c.path, c.size)
 	}
 
 	ctx, end := context.WithCancelCause(s.ctx)
@@ -44,7 +44,7 @@ func (c *contest) get(s server) ([]byte, error) {
 		}
 	})
 	defer verdict.Stop()
-	onTrial := s
+	onTrial := counted
 	onTrial.ctx = ctx
 	if data, err := onTrial.get(c.path, c.size); err == nil || context.Cause(ctx) != errStandingBack {
 		return data, err
@@ -52,12 +52,15 @@ func (c *contest) get(s server) ([]byte, error) {
 	if err := c.standBack(s, own.Load()); err != nil {
 		return nil, err
 	}
-	return s.get(c.path, c.size)
+	return counted.get(c.path, c.size)
 }
 
 // standBack waits while the others keep up with half of pace, which is in bytes a trial.
+// If they have sent a whole payload meanwhile and the contest is not over, that was a false one.
 func (c *contest) standBack(s server, pace int64) error {
-	for left := atAMegabyteASecond(c.size); left > 0; left -= trial {
+	whole := c.bytes.Load() + int64(c.size)
+	for left := atAMegabyteASecond(c.size); left > 0 && c.bytes.Load() < whole; left -= trial {
+		s.heard(stride) // it has not stalled
 		before := c.bytes.Load()
 		select {
 		case <-s.over:

@@ -96,3 +96,26 @@ func (t trickle) Read(p []byte) (int, error) {
 		return 0, t.ctx.Err()
 	}
 }
+
+// The first server sends a false batch of 10 MB again and again, at 3 MB a second. The second needs 2.5 s.
+func TestFalseBatchesKeepNobodyStandingBack(t *testing.T) {
+	skipIfShort(t)
+	log := logOf(1)
+	log.PublishBatch(changeOfKilobytes(10_000, 0), nil)
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Hour)
+		liar := tampering(log, func(path string, body []byte) []byte {
+			if path == "/payload/2" {
+				clear(body)
+			}
+			return body
+		})
+		transport := byHost{"a": sharedLink{liar, rate.NewLimiter(3e6, 8<<10)}, "b": sharedLink{testlog.Handler(log.Config()), rate.NewLimiter(4e6, 8<<10)}}
+		config := client.Config{Roster: network.Roster, Servers: []string{"http://a", "http://b"}, HTTP: &http.Client{Transport: transport}}
+		began := time.Now()
+		must(must(client.New(config)).FollowFrom(2).Next(t.Context()))
+		if took := time.Since(began); took > 10*time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}

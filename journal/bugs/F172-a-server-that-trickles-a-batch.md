@@ -10,3 +10,5 @@ at least half of what it did, and at most for a second a megabyte (`client/conte
 **Cost.** A payload that takes over 1.25 s costs a second of download from each further server: on a link that is full, half a second each.
 
 **Tests.** `TestBugAServerThatTricklesKeepsTheFieldForABatch`, the first case, and `TestABatchTakesAboutAsLongAsFromTheFastestServer` failed before. The latter's cases with a shared link fail if nobody stands back.
+
+**Attack.** A server that sent false batches quickly, one after another, kept a good one standing back. That now ends after one payload's bytes (`TestFalseBatchesKeepNobodyStandingBack`).
