@@ -1,10 +1,18 @@
-# F183: full certificates that were served are lost with the replicas' disks
+# F183: full certificates that were served were lost with the replicas' disks
 
 **How it showed.** `rebuild@10` at 28af9af, once the checker no longer excused it: after all three disks were wiped, the replicas said 404 of 29 full certificates that they had served a minute before (D54).
-`one-replica` shows it after a rollback or a wipe, also with the fix of F26. Statements and their first certificates are kept, since the witnesses have those.
+`one-replica` showed it after a rollback or a wipe, also with the fix of F26.
 
-**Cause.** Only replicas hold full certificates, and nobody can make one again. A lead: hand them to a few witnesses too, or let the first certificate stand in for every one that is missing, as it does for one that was never made.
+**Cause.** Only replicas held full certificates, and nobody can make one again.
 
-**Tests.** `review/promises/check OUT '/(one-replica|rebuild@10)$'`, which `review/findings/` has as `full-certificates-go-with-the-disks`.
+**Fix.** The leader deposits each with a panel of 64 witnesses, and saves or passes it on only once 33 have it on disk; in a small roster, over a quarter (`internal/protocol/deposit`, `authority/full/deposits.go`).
+The panel follows from the roster's id, so a replica that has lost everything knows whom to ask. For any of the last hour's that no replica gives it, a leader asks the whole panel, checks what comes, and takes
+the one with the most signers (`search.go`). Only if there is none does the first certificate stand in. After a handover the leader gives the last hour's to those who have joined the panel, which takes up to six minutes.
 
-**Still open.** If the disks of all the replicas are lost or restored, so are the last hour's full certificates. Every statement keeps its first certificate, and a client with a policy goes on at the next full one.
+**Cost.** Four new messages. A full certificate comes a round trip to the panel and a sync later, and none is served while the panel is out of reach. The leader sends 50 KB more a statement, and each of the 64 rewrites
+a file of up to 40 KB, and keeps 2.5 MB on disk and in memory (32 MiB under a hostile authority). While over 600 witnesses run version 5, nothing is deposited.
+
+It rests on one honest witness that has the deposit answering within 1.5 s, once half of the panel have. So it does not cover the loss of all the replicas' disks just after a handover that has replaced all its keepers.
+
+**Tests.** `TestFullCertificatesOutlastTheDisksOfAllReplicas`, `TestALiarCannotSpoilTheFullCertificatesThatComeBack`, `TestNoFullCertificateIsServedOnTheWordOfAQuarter` and `TestFullCertificatesOutlastTheWitnessesThatFirstKeptThem`
+fail without the fix. The first case is `full-certificates-go-with-the-disks` in `review/findings/`.

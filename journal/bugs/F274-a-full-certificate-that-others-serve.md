@@ -1,10 +1,13 @@
-# F274: a replica says 404 of a full certificate that others serve, until it has got it from them
+# F274: a replica said 404 of a full certificate that others served, until it had got it from them
 
 **How it showed.** `five-replicas-storm` at 9a85e3c, on an overloaded machine. Two replicas of five were cut off just as they had the full certificate of 84, and served it.
 Over 5 s later, and under 3 s after the cut had ended, a third said 404 of it, where 503 is promised (D54, D70). It was not lost.
 
-**Cause.** As far as the code shows: `Keeper.Tend` in `authority/full/keeper.go` counts a replica as filling only after it has filled a gap, or its ledger was behind. A gap whose holders are out of touch does not count. No fix was tried.
+**Cause.** A replica said 503 only for some seconds after it had filled a gap, or its ledger was behind. It took the silence of the others for a no.
 
-**Tests.** `review/promises/check OUT '/five-replicas-storm$'`, which `review/findings/` has as `a-full-certificate-that-others-serve`. It showed this in one play of two.
+**Fix.** Each of the last hour's statements gets a full certificate in the end, so a replica denies none of those: it says 503 (`MayCome` in `authority/full/store.go`). Nor does it wait for replicas
+that are out of touch, since the leader takes the certificate from the witnesses ([F183](F183-full-certificates-go-with-the-replicas-disks.md)).
 
-**Still open.** While the replicas that have a new full certificate are out of touch, and for some seconds after, the others say 404 of it. Ask again, or ask another replica.
+**Cost.** One that is late, as after the death of a leader, is 503 and not 404, which a cache may not keep for a second.
+
+**Tests.** `TestAFullCertificateThatOthersServeIsNotDenied` fails without the fix. The first case is `a-full-certificate-that-others-serve` in `review/findings/`.

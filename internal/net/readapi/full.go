@@ -1,6 +1,7 @@
 package readapi
 
 import (
+	"net/http"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -11,8 +12,8 @@ import (
 type Full interface {
 	Certificate(number uint64) []byte // or nil
 	Newest() (number uint64, certificate []byte)
-	Filling() bool            // whether some that are missing may yet come from other replicas
-	Changed() <-chan struct{} // closed when there is one more
+	MayCome(number uint64) bool // whether another replica may have it, now or soon
+	Changed() <-chan struct{}   // closed when there is one more
 }
 
 // fullWait is how long a request waits for a full certificate that is yet to be
@@ -21,7 +22,8 @@ const fullWait = 2 * time.Second
 
 var (
 	errOnlyReplicas = notFound("a witness has no full certificates: ask a replica of the authority, or a cache of one")
-	errNoFull       = notFound("no full certificate of that statement is here: they are kept for an hour, and a change of leader can delay a few")
+	errNoFull       = notFound("no full certificate of that statement is here: they are kept for an hour")
+	errFullComing   = failure{http.StatusServiceUnavailable, "this replica does not have that full certificate yet: ask another, or again"}
 )
 
 func (a *api) fullCheckpoint(*request) (response, error) {
@@ -29,7 +31,9 @@ func (a *api) fullCheckpoint(*request) (response, error) {
 		return response{}, errOnlyReplicas
 	}
 	_, certificate := a.Full.Newest()
-	if certificate == nil {
+	if head := a.Ledger.Head().Number; certificate == nil && head > 0 && a.Full.MayCome(head) {
+		return response{}, errFullComing
+	} else if certificate == nil {
 		return response{}, notFound("no full certificate is here yet")
 	}
 	return response{cache: forASecond, kind: text, body: certificate}, nil
@@ -52,22 +56,22 @@ func (a *api) fullCertificate(r *request) (response, error) {
 		}
 		// Rounds that are open together may be closed in any order.
 		if newest, _ := a.Full.Newest(); newest >= number+cosign.Window {
-			return response{}, a.noFull()
+			return response{}, a.noFull(number)
 		}
 		select {
 		case <-changed:
 		case <-timeout:
-			return response{}, a.noFull()
+			return response{}, a.noFull(number)
 		case <-r.Context().Done():
 			return response{}, r.Context().Err()
 		}
 	}
 }
 
-// noFull denies a certificate only if no other replica is likely to have it either.
-func (a *api) noFull() error {
-	if a.Full.Filling() {
-		return errCatchingUp
+// noFull denies a certificate only if no replica has to have it.
+func (a *api) noFull(number uint64) error {
+	if a.Full.MayCome(number) {
+		return errFullComing
 	}
 	return errNoFull
 }

@@ -336,6 +336,7 @@ func (r *Replica) chores() {
 	r.seekLater()
 	r.pollWitnesses()
 	r.saveEvidence()
+	r.full.UseWitnesses(r.directory.MostSpeak(wire.Depositing))
 	r.full.Tend(r.now, r.keepers(), r.CaughtUp(), r.leading != nil)
 	r.judgeServing()
 	r.noteTokens()

@@ -13,6 +13,7 @@ const (
 const (
 	Packing    = 6 // see [Symbol]
 	Confirming = 6 // see [AskWhole]
+	Depositing = 6 // see [Deposit]
 )
 
 // MaxExtension bounds the fields that a later release may add to the end of a message.

@@ -34,6 +34,7 @@ import (
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/catchup"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/deposit"
 	"halden.example/halden/internal/protocol/directory"
 	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/stream"
@@ -104,6 +105,7 @@ type Witness struct {
 	record   *record        // what it has signed; never behind a piece that has left
 	batches  *batches       // the batches that the record names, and a few spare
 	evidence *evidenceStore // against the authority
+	deposits *deposit.Box   // the full certificates that it keeps for the authority
 
 	head   *ledger.Tip    // the ledger's, when the witness last looked
 	roster *cosign.Roster // that signs the statement after head
@@ -242,6 +244,7 @@ func (w *Witness) open() (err error) {
 	watched := &disk.Watched{FS: fsys}
 	failure := watched.Watch()
 	w.evidence = openEvidenceStore(watched, files, w.env.Log)
+	w.deposits = deposit.Open(w.env.Net, watched, files)
 	return failure()
 }
 
@@ -262,7 +265,7 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 	if !w.budget.Admit(from, m) {
 		return
 	}
-	if w.stream.Receive(from, m) || w.directory.Receive(from, m) || w.member.Receive(from, m) || w.fetcher.Receive(from, m) {
+	if w.stream.Receive(from, m) || w.directory.Receive(from, m) || w.member.Receive(from, m) || w.fetcher.Receive(from, m) || w.deposits.Receive(from, m) {
 		return
 	}
 	if w.catchup.Receive(from, m) {
@@ -304,6 +307,7 @@ func (w *Witness) Wake() time.Time {
 	w.followHead()
 	w.review()
 	w.answerHolds()
+	w.deposits.Wake()
 	next := core.Earliest(w.fillGap(now), w.startUp(now), w.doChores(now), w.vetter.Wake(now))
 	w.updateReadiness()
 	// The lines above may have given the parts new work, with new deadlines.

@@ -15,17 +15,22 @@ const (
 	confirmEvery = 50 * time.Millisecond
 	// maxComing bounds those that wait for a disk. The rest are asked for later.
 	maxComing = 256
-	// orphanDepth is how many statements back a leader looks for one that has no full certificate.
-	orphanDepth = 64
 )
 
-// A coming certificate is served once it is on this disk and on another replica's. So it
-// outlasts a crash of them all, and the loss of any one disk.
+// A coming certificate is served once an honest witness has it on disk, and then this replica and
+// another. So it outlasts a crash of them all, and the loss of all the replicas' disks.
 type coming struct {
 	*held
-	saved  bool // it is on this disk
-	shared bool // another replica has sent one of its number, which it does only from its disk
+	deposited bool // witnesses have it; only one that this replica has closed begins without that
+	saved     bool // it is on this disk
+	shared    bool // another replica has sent one of its number, which it does only from its disk
+
+	signers      int                // how many it has
+	depositaries map[core.Peer]bool // the witnesses that have said so; nil before the first ask
+	askAgain     time.Time          // when to ask the rest
 }
+
+func (c *coming) savable() bool { return c.deposited && !c.saved }
 
 // saving is a write in the background.
 type saving struct {
@@ -70,13 +75,16 @@ func (k *Keeper) release(now time.Time) time.Time {
 }
 
 func (k *Keeper) beginSaving(now time.Time) {
-	if k.saving != nil || now.Before(k.saveAt) || !slices.ContainsFunc(k.coming, func(c *coming) bool { return !c.saved }) {
+	if k.saving != nil || now.Before(k.saveAt) || !slices.ContainsFunc(k.coming, (*coming).savable) {
 		return
 	}
 	s, all := new(saving), slices.Clone(k.since(0))
 	var minutes []int64
 	for _, c := range k.coming {
-		if all = append(all, c.held); !c.saved {
+		if c.deposited {
+			all = append(all, c.held)
+		}
+		if c.savable() {
 			s.of, minutes = append(s.of, c), append(minutes, minuteOf(c.time))
 		}
 	}
@@ -97,24 +105,4 @@ func (k *Keeper) endSaving(now time.Time) {
 	for _, c := range s.of {
 		c.saved = true
 	}
-}
-
-// orphans is a leader's state for the statements whose leader died before it had closed them. No
-// witness signs a statement again once it is published, so those who answered are the signers of
-// the first certificate, and that one becomes the full one.
-type orphans struct {
-	sought  uint64    // the others are being asked for all that are missing up to here
-	closeAt time.Time // each has been asked by then
-}
-
-func (k *Keeper) closeOrphans(now time.Time, leading bool) {
-	if now.Before(k.closeAt) {
-		return
-	}
-	for n := k.sought - min(k.sought, orphanDepth) + 1; n <= k.sought && leading && !k.Filling(); n++ {
-		if root, err := k.ledger.RootAt(n); err == nil && k.Certificate(n) == nil {
-			k.enqueue(arrival{Checkpoint: cosign.Checkpoint{Number: n, Root: root}})
-		}
-	}
-	k.orphans = orphans{k.lastOverdue(now), now.Add(time.Duration(max(2, len(k.others))) * askEvery)}
 }

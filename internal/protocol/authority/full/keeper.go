@@ -2,11 +2,13 @@
 // about a second after the first, that list every witness that answered.
 //
 // They are outside Raft and the ledger, and no statement waits for them. Each is checked
-// against the ledger, and is served only once its statement is published, and it is on this
-// replica's disk and on another's.
+// against the ledger, and is served only once its statement is published, and it is on the
+// disks of some witnesses, of this replica and of another.
 //
 //	keeper.go  the leader makes them, and the replicas pass them on. Begin here
-//	coming.go  what must happen before one is served, and those that a leader left open
+//	coming.go  what must happen before one is served
+//	deposits.go the leader has witnesses keep each
+//	search.go  and takes back from them those that no replica has
 //	store.go   the last hour of them, for readers on any goroutine
 //	files.go   the same on disk, so that they outlast a restart
 //	shares.go  what they say of each witness and each country
@@ -51,7 +53,8 @@ type Keeper struct {
 	coming  []*coming // checked, and not served yet
 	saving  *saving   // nil unless some of those are being written
 	saveAt  time.Time // after a failure, nothing is written before this
-	orphans
+	depositor
+	seeker
 	confirmAt time.Time   // no other replica is asked before this whether it has the leader's own
 	others    []core.Peer // the other replicas
 	alone     bool        // it is known that there are none
@@ -71,7 +74,7 @@ type arrival struct {
 	certificate []byte // nil for the leader's own
 
 	time      int64            // of the leader's stamp, in Unix milliseconds
-	aggregate cosign.Aggregate // the leader's; unset if there is a certificate, or the first one must do
+	aggregate cosign.Aggregate // the leader's; unset if there is a certificate
 }
 
 // Open returns a keeper with what fsys still has of the last hour.
@@ -79,6 +82,7 @@ func Open(env core.Env, fsys disk.FS, l *ledger.Ledger, interval time.Duration) 
 	k := &Keeper{Store: NewStore(), env: env, ledger: l, interval: interval, files: files{fs: fsys}}
 	k.gained, k.fewest = env.Clock.Now(), int(keptFor/interval)
 	k.filling.Store(true)
+	k.oldest.Store(1)
 	for _, c := range k.files.load() {
 		k.insert(c)
 	}
@@ -101,6 +105,10 @@ func (k *Keeper) Receive(from core.Peer, m wire.Message) bool {
 		if from.IsReplica() {
 			k.answer(from, m)
 		}
+	case *wire.Deposited:
+		k.onDeposited(from, m.Number)
+	case *wire.Deposits:
+		k.onDeposits(from, m)
 	default:
 		return false
 	}
@@ -124,7 +132,7 @@ func (k *Keeper) enqueue(a arrival) {
 // Wake stores the arrivals whose statements are published, the newest first. It
 // must be called whenever the ledger has grown, and at the time that it returns.
 func (k *Keeper) Wake(now time.Time) time.Time {
-	return core.Earliest(k.check(now), k.release(now))
+	return core.Earliest(k.check(now), k.deposit(now), k.pursue(now), k.release(now))
 }
 
 func (k *Keeper) check(now time.Time) time.Time {
@@ -142,9 +150,11 @@ func (k *Keeper) check(now time.Time) time.Time {
 			}
 			k.checkAt = now.Add(checkEvery)
 		}
-		k.waiting = slices.Delete(k.waiting, i, i+1)
+		if k.waiting = slices.Delete(k.waiting, i, i+1); k.has(a.Number) {
+			continue
+		}
 		if c, err := k.open(a); err == nil {
-			k.coming = append(k.coming, &coming{held: heldOf(c), shared: a.certificate != nil})
+			k.coming = append(k.coming, &coming{held: heldOf(c), signers: signersOf(c), deposited: a.certificate != nil, shared: a.certificate != nil})
 			if a.certificate != nil && a.Number+uint64(overdue/k.interval) <= k.ledger.Head().Number {
 				k.gained = now
 			}
@@ -172,16 +182,9 @@ func (k *Keeper) open(a arrival) (*cosign.Certificate, error) {
 		return c, k.env.Crypto.CheckCertificate(roster, c)
 	}
 	// The authority signs only the checkpoint, so the first certificate's signature will do.
-	first, err := k.ledger.CertificateAt(a.Number)
+	c, err := k.first(a.Number)
 	if err != nil {
 		return nil, err
-	}
-	c, err := cosign.ParseCertificate(roster, first)
-	if err != nil {
-		return nil, err
-	}
-	if a.aggregate.Signers == nil {
-		return c, nil
 	}
 	if a.aggregate.Signers.Count() < roster.Threshold {
 		return nil, errors.New("it has fewer signers than the threshold")
@@ -197,10 +200,13 @@ func (k *Keeper) Tend(now time.Time, others []core.Peer, caughtUp, leading bool)
 	}
 	if head := k.ledger.Head().Number; head != k.head {
 		k.head, k.movedAt = head, now
+		k.oldest.Store(head - min(head, uint64(Kept/k.interval)) + 1)
 	}
 	// It has all that there is once each of the others has been asked twice in vain.
 	k.filling.Store(now.Sub(k.gained) < time.Duration(2*len(others))*askEvery)
-	k.closeOrphans(now, leading)
+	if k.seek(now, leading); leading && k.depositing {
+		k.moveDeposits()
+	}
 	if len(others) > 0 && !now.Before(k.askAt) {
 		if ask := k.gaps(now); ask != nil {
 			k.asked++

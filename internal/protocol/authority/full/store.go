@@ -21,6 +21,7 @@ const keptFor = Kept + time.Minute
 type Store struct {
 	contents atomic.Pointer[contents]
 	filling  atomic.Bool
+	oldest   atomic.Uint64 // the first of the last hour's statements; 0 if no keeper fills the store
 	// fewest are kept whatever their times say: an hour's statements. Else one wrong time would drop them all.
 	fewest int
 }
@@ -63,7 +64,7 @@ func heldOf(c *cosign.Certificate) *held {
 func (s *Store) insert(h *held) {
 	old := s.contents.Load()
 	all := old.held
-	switch i, found := search(all, h.number); {
+	switch i, found := indexOf(all, h.number); {
 	case found:
 		return
 	case i == len(all):
@@ -78,14 +79,14 @@ func (s *Store) insert(h *held) {
 	close(old.outdated)
 }
 
-func search(all []*held, number uint64) (int, bool) {
+func indexOf(all []*held, number uint64) (int, bool) {
 	return slices.BinarySearchFunc(all, number, func(h *held, n uint64) int { return cmp.Compare(h.number, n) })
 }
 
 // since returns the certificates from a number on.
 func (s *Store) since(number uint64) []*held {
 	all := s.contents.Load().held
-	i, _ := search(all, number)
+	i, _ := indexOf(all, number)
 	return all[i:]
 }
 
@@ -108,6 +109,13 @@ func (s *Store) Newest() (uint64, []byte) {
 
 // Filling reports whether the other replicas may still have certificates that are missing here.
 func (s *Store) Filling() bool { return s.filling.Load() }
+
+// MayCome reports whether a published statement's full certificate must not be denied. Each of the last hour's
+// gets one in the end, and until then nothing shows that a replica which is out of touch does not serve it.
+func (s *Store) MayCome(number uint64) bool {
+	oldest := s.oldest.Load()
+	return s.Filling() || 0 < oldest && oldest <= number
+}
 
 // Changed returns a channel that is closed when the next certificate is added.
 func (s *Store) Changed() <-chan struct{} { return s.contents.Load().outdated }
