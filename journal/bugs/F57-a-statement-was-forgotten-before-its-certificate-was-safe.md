@@ -6,12 +6,12 @@
 
 **Fix.** Before a statement is released, its certificate is in the replicated log, or else the leader's ledger is synced (`releasable`). And no replica serves a certificate on a witness's word before it is held (`authority/hearsay.go`).
 A replica that does not lead ignores it. A leader has it committed and held like its own, or only held if it is stuck below it or lacks the statement.
-A leader in doubt must take the log from the witnesses, so a replica whose ledger grows while it is in doubt stops serving, and the doubt ends only once the leader's head is held.
+A leader in doubt must take the log from the witnesses. It first marks its folder with the file `hearsay`, and shows what it has taken to no client and no replica until its head is held, even after a restart.
 
 The first fix left out a replica that had just started or was in doubt, and a leader that was stuck, for fear of stranding one that had lost its log. A second reader's test showed that a liar can use that.
 
-**Cost.** A rare extra entry or sync. Only a leader follows the witnesses. An inquiry takes one more round trip if it has moved the head, and meanwhile all replicas say 503, also for old statements.
+**Cost.** A rare extra entry or sync. Only a leader follows the witnesses. An inquiry that has moved the leader's head takes one more sync and round trip; meanwhile that replica says 503, and the others do not catch up.
 
 **Tests.** `TestBugTheLogGoesOnAfterALiarHasShownAFollowerACertificate` showed the bug, and `TestACertificateFromAWitnessIsCommittedBeforeItsStatementIsForgotten` fails without `releasable`.
 These fail without the rest: `TestNoReplicaServesACertificateThatOnlyALiarHolds`, `TestBugAReplicaThatHasJustStartedServesACertificateThatOnlyALiarHolds`,
-`TestALeaderInDoubtServesALiarsCertificateOnlyOnceItIsHeld` and `TestAStuckLeaderServesALiarsCertificateOnlyOnceItIsHeld`.
+`TestALeaderInDoubtServesALiarsCertificateOnlyOnceItIsHeld`, `TestALiarsCertificateStaysHiddenWhenTheLeaderThatTookItReturns` and `TestAStuckLeaderServesALiarsCertificateOnlyOnceItIsHeld`.

@@ -197,6 +197,9 @@ func New(env core.Env, c Config) (*Replica, error) {
 	if err := r.loadEvidence(); err != nil {
 		return nil, err
 	}
+	if err := r.loadMark(); err != nil {
+		return nil, err
+	}
 	if err := r.loadRemovals(); err != nil {
 		return nil, err
 	}
@@ -330,6 +333,7 @@ func (r *Replica) chores() {
 	r.noteRemovals()
 	r.followNeighbours()
 	r.tendLedger()
+	r.tendMark()
 	r.tendBlobs()
 	r.tendMemory()
 	r.tendRosters()

@@ -22,6 +22,8 @@ type chain struct {
 
 	matched uint64            // up to here, the replicated state's statements are the ledger's
 	known   uint64            // the highest number known to be published
+	vouched uint64            // the highest that it knows to be held, on the word of its holders or of a replica
+	marked  bool              // its folder has a [hearsayFile]
 	shown   cosign.Checkpoint // of the highest certificate that a peer has shown, past the head
 	unfit   *fsm.Statement    // one that does not extend the chain
 
@@ -247,9 +249,10 @@ func (r *Replica) noteHead() {
 	}
 	if r.leading != nil {
 		// Twice, since a client at another replica would wait out any loss.
-		news := &wire.Published{Certificate: certificate}
-		r.env.Net.Send(news, r.others...)
-		r.env.Net.Send(news, r.others...)
+		if news := (&wire.Published{Certificate: certificate}); !r.headIsHearsay() {
+			r.env.Net.Send(news, r.others...)
+			r.env.Net.Send(news, r.others...)
+		}
 		r.root.Announce(head.Number, certificate)
 	}
 	if head.Roster.ID() != old.ID() {
@@ -263,7 +266,6 @@ func (r *Replica) serve(c *cosign.Certificate) bool {
 		return false
 	}
 	l := r.pending[0]
-	r.hideIfInDoubt()
 	if err := r.ledger.Publish([]*ledger.Tip{l.tip}, c); err != nil {
 		if r.ledgerRetry.IsZero() {
 			r.env.Log.Error("cannot write the ledger: free or repair this replica's disk", "error", err)
@@ -271,7 +273,7 @@ func (r *Replica) serve(c *cosign.Certificate) bool {
 		r.ledgerRetry = r.now.Add(choresEvery)
 		return false
 	}
-	r.ledgerRetry = time.Time{}
+	r.ledgerRetry, r.vouched = time.Time{}, max(r.vouched, l.Number)
 	r.counters.note(l, c, r.env.Clock.Wall())
 	r.noteHead()
 	return true
@@ -303,7 +305,7 @@ func (r *Replica) serveCommitted() bool {
 func (r *Replica) reach(number uint64, from core.Peer) {
 	for r.head.Number < number && r.serveCommitted() {
 	}
-	if r.known = max(r.known, number); r.head.Number < number {
+	if r.known, r.vouched = max(r.known, number), max(r.vouched, number); r.head.Number < number {
 		r.catchup.Reach(number, from)
 	}
 }

@@ -30,7 +30,7 @@ const (
 func (r *Replica) fitness() wire.Fitness {
 	given, sure := r.given()
 	return wire.Fitness{
-		Able: r.inability() == "", Head: r.head.Number, Answers: r.poll.answers(),
+		Able: r.inability() == "", Head: r.safeHead(), Answers: r.poll.answers(),
 		History: r.history(), Lacking: !r.blobs.complete, Given: given, Unsure: !sure,
 	}
 }

@@ -1,8 +1,11 @@
 package authority
 
 import (
+	"slices"
+
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
 )
 
 // A witness may be the only one that has the certificate which it shows. So on a witness's word no
@@ -11,8 +14,11 @@ import (
 //   - A replica that does not lead ignores it, and waits for the word of another replica.
 //   - A leader keeps it for its statement, and has it committed and held. If it lacks the statement, or
 //     is stuck below it, it has the certificate held, and then fetches what leads up to it.
-//   - A leader in doubt has to take the whole log from the witnesses. So no replica serves what it takes
-//     in while in doubt, and the doubt ends only once the leader's head is held.
+//   - A leader in doubt has to take the whole log from the witnesses. It marks its folder first, and shows
+//     what it has taken to no client and no replica until its head is held, even if it is deposed or restarted.
+
+// hearsayFile is empty. While it exists, the ledger may end in a certificate that no honest witness holds.
+const hearsayFile = "hearsay"
 
 // hearsay is the one certificate that a leader is having held apart from a pending statement.
 type hearsay struct {
@@ -32,8 +38,11 @@ func (r *Replica) wantsToCheck(c *cosign.Certificate) bool {
 
 // premature reports whether a verified certificate from a peer must stay out of the ledger for now.
 func (r *Replica) premature(c *cosign.Certificate) bool {
-	if c.Number <= r.known || r.leading != nil && r.log.Doubt() {
-		r.hideIfInDoubt()
+	inquiring := r.leading != nil && r.log.Doubt()
+	if inquiring && c.Number > max(r.vouched, r.head.Number) {
+		r.markHearsay()
+	}
+	if inquiring || c.Number <= r.known {
 		return false
 	}
 	if g := r.leading; g != nil && c.Roster().ID() == r.head.Roster.ID() {
@@ -52,36 +61,54 @@ func (r *Replica) bypassesLog(c cosign.Checkpoint) bool {
 	return l == nil || l != r.pending[0] && r.stalledFor() > restampEvery
 }
 
-// hideIfInDoubt is called before the ledger grows.
-func (r *Replica) hideIfInDoubt() {
-	if r.log.Doubt() {
-		r.stopServing()
+// markHearsay is called before the ledger takes a certificate on a witness's word.
+func (r *Replica) markHearsay() {
+	if r.stopServing(); !r.marked {
+		r.marked, r.vouched = true, max(r.vouched, r.head.Number)
+		_ = disk.WriteFile(r.config.FS, hearsayFile, nil) // a disk that refuses this refuses the ledger too
 	}
 }
 
-// tendHearsay has the leader's hearsay held. In doubt that is its head, once it has nearly caught up.
+func (r *Replica) loadMark() error {
+	names, err := r.config.FS.List()
+	r.marked = slices.Contains(names, hearsayFile)
+	return err
+}
+
+func (r *Replica) tendMark() {
+	if r.marked && !r.headIsHearsay() && !r.log.Doubt() {
+		r.marked = false
+		_ = r.config.FS.Remove(hearsayFile) // if it stays, the next start only waits for another word
+	}
+}
+
+// safeHead returns the last statement in the ledger that may be shown.
+func (c *chain) safeHead() uint64 {
+	if c.marked {
+		return min(c.head.Number, c.vouched)
+	}
+	return c.head.Number
+}
+
+func (c *chain) headIsHearsay() bool { return c.safeHead() < c.head.Number }
+
+// tendHearsay has the leader's hearsay held. That is its own head, if need be, once it has nearly caught up.
 func (r *Replica) tendHearsay() {
-	h, doubt := &r.leading.hearsay, r.log.Doubt()
-	if doubt && h.Number != r.head.Number && r.head.Number+cosign.Window >= r.known {
+	h := &r.leading.hearsay
+	if r.headIsHearsay() && h.Number != r.head.Number && r.head.Number+cosign.Window >= r.known {
 		*h = hearsay{Checkpoint: r.head.Checkpoint, certificate: r.ledger.Certificate()}
 	}
 	switch {
-	case h.Number < r.head.Number || h.Number == 0 || h.Number <= r.known && !doubt:
-	case !h.held():
+	case h.Number <= max(r.vouched, r.safeHead()) || h.Number < r.head.Number:
+	case h.held():
+		r.reach(h.Number, "")
+		r.again()
+	default:
 		r.leading.given = max(r.leading.given, h.Number)
 		if ask := r.nextToAsk(&h.holding); len(ask) > 0 {
 			r.env.Net.Send(&wire.Published{Certificate: h.certificate, Hold: true}, ask...)
 		}
-	case h.Number > r.known:
-		r.reach(h.Number, "")
-		r.again()
 	}
-}
-
-// headIsHeld is for a leader in doubt.
-func (r *Replica) headIsHeld() bool {
-	h := &r.leading.hearsay
-	return r.head.Number == 0 || h.Number == r.head.Number && h.held()
 }
 
 // dropHearsay takes back what a leader in doubt has heard to be published, and not fetched.

@@ -27,6 +27,8 @@ func (n *network) servesOnlyOnceHeld(liar core.Peer, number uint64, lost func(wi
 		}
 		n.Run(100 * time.Millisecond)
 	}
+	lost = func(wire.Message) bool { return false }
+	n.Run(4 * time.Second)
 	n.drop = nil
 	n.await(10*time.Second, "it to be served", func() bool { return n.head() >= number })
 	n.recovers()
@@ -70,4 +72,26 @@ func TestAStuckLeaderServesALiarsCertificateOnlyOnceItIsHeld(t *testing.T) {
 	aggregate := cosign.Aggregate{Signers: cosign.Set(nil).Complement(len(all)), Signature: testnet.Must(n.crypto().Add(all))}
 	n.witnesses[liar].Receive(n.leader().peer, &wire.Published{Certificate: n.keys.Authority.Certify(n.keys.Roster, stamp, aggregate).Bytes()})
 	n.servesOnlyOnceHeld(liar, number, pieces)
+}
+
+// A leader in doubt takes the liar's certificate and dies. The log settles without it, and then it returns.
+func TestALiarsCertificateStaysHiddenWhenTheLeaderThatTookItReturns(t *testing.T) {
+	n := newNetwork(t, 3)
+	first, others := n.leader(), n.followers()
+	liar, number := n.showOnlyALiar()
+	n.kill(others...)
+	n.start(others...)
+	hidden := func(from, to core.Peer, m wire.Message) bool {
+		_, certificate := m.(*wire.Published)
+		return !to.IsReplica() && to != liar && (certificate || from == liar)
+	}
+	n.await(10*time.Second, "the liar's certificate", func() bool { return n.head() == number })
+	taker := n.leader()
+	n.must(taker.Ledger().Sync())
+	n.kill(taker)
+	n.drop = func(from, to core.Peer, m wire.Message) bool { return from == liar || hidden(from, to, m) }
+	n.start(first)
+	n.await(20*time.Second, "the doubt to end", n.allServe)
+	n.start(taker)
+	n.servesOnlyOnceHeld(liar, number, func(wire.Message) bool { return false })
 }

@@ -76,7 +76,7 @@ func (t *tenure) end() {
 func (r *Replica) judgeServing() {
 	r.published.Store(r.known)
 	// A replica that was removed hears of nothing new, and would not know that it lags.
-	if r.head.Number+cosign.Window < r.known || !slices.Contains(r.replicas(), r.env.Self) {
+	if r.head.Number+cosign.Window < r.known || r.headIsHearsay() || !slices.Contains(r.replicas(), r.env.Self) {
 		r.stopServing()
 		return
 	}

@@ -67,6 +67,9 @@ func (r *Replica) takeOver() bool {
 		r.complain("the witnesses know a log of which no replica has a record: check the data folders, and if they are lost, start the replicas with --rebuild")
 		return false
 	}
+	if r.headIsHearsay() {
+		return false
+	}
 	if r.matched < r.head.Number {
 		if r.ledger.Sync() == nil { // to adopt them releases them: see [Replica.releasable]
 			r.adoptPublished()
@@ -74,7 +77,7 @@ func (r *Replica) takeOver() bool {
 		return false
 	}
 	if r.log.Doubt() {
-		if !r.adoptPending() || !r.coversKnown() || !r.headIsHeld() {
+		if !r.adoptPending() || !r.coversKnown() {
 			return false
 		}
 		r.dropHearsay()
