@@ -106,6 +106,7 @@ type Catchup struct {
 	jump   *jump        // nil unless one is under way
 	fills  []*fill      // of holes below the head
 	sweeps [2]holeSweep // by ledger.Lack
+	mender mender       // of the handovers below the floor
 }
 
 // A hint is a claim that the log is longer than the target.
@@ -224,7 +225,7 @@ func (c *Catchup) Wake() time.Time {
 	if now.Before(c.pauseUntil) {
 		return core.Earliest(next, c.pauseUntil)
 	}
-	return core.Earliest(next, c.advance(now), c.wakeFills(now))
+	return core.Earliest(next, c.advance(now), c.wakeFills(now), c.wakeMender(now))
 }
 
 func (c *Catchup) progress() (have, all int) {

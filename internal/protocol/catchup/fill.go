@@ -130,7 +130,7 @@ func (c *Catchup) wakeFill(now time.Time, f *fill) (next time.Time, over bool) {
 		}
 		return core.Never, true
 	}
-	if f.done || !now.Before(f.askAt) && (f.tries >= fillTries || !f.since.IsZero() && now.Sub(f.since) > callLasts) {
+	if f.spent(now) {
 		return core.Never, true
 	}
 	q := question{number: f.first + uint64(f.count) - 1, replicas: true}
@@ -142,6 +142,11 @@ func (c *Catchup) wakeFill(now time.Time, f *fill) (next time.Time, over bool) {
 		q.take = taking(func(_ *source, m *wire.Certificates) error { return c.takeCertificates(f, m) })
 	}
 	return c.ask(now, &f.task, q), false
+}
+
+// spent reports whether a task in the background is done, or has had its tries.
+func (t *task) spent(now time.Time) bool {
+	return t.done || !now.Before(t.askAt) && (t.tries >= fillTries || !t.since.IsZero() && now.Sub(t.since) > callLasts)
 }
 
 // takeOld verifies old statements against the ones after them. In the middle of a

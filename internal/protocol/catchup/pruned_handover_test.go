@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -13,7 +14,7 @@ import (
 // handover with its proofs. A new node or client can start from it alone."
 //
 // A jump verifies each handover on its way, and must store it then: a node with limits
-// raises its floor past them, and below the floor nothing is ever fetched.
+// raises its floor past them, and below the floor no hole is filled.
 func TestBugANodeWithLimitsThatJumpsHasNoHandovers(t *testing.T) {
 	for name, joinsAt := range map[string]uint64{"control": 240, "joined after the handovers": 0} {
 		t.Run(name, func(t *testing.T) {
@@ -45,9 +46,6 @@ func TestBugANodeWithLimitsThatJumpsHasNoHandovers(t *testing.T) {
 
 // Earlier releases stored only the rosters of the handovers that they jumped over.
 func TestBugAFolderThatLacksItsHandoversGetsThem(t *testing.T) {
-	if knownbug.Open(t, "F27") {
-		return
-	}
 	w, g := newWorld(t, 0, 240), sample()
 	w.ledgers = little
 	l := w.start(self, g.Tips[0].Roster, 0).ledger
@@ -57,5 +55,44 @@ func TestBugAFolderThatLacksItsHandoversGetsThem(t *testing.T) {
 	w.Run(10 * time.Minute)
 	if _, err := l.CertificateAt(120); err != nil {
 		t.Errorf("after ten minutes among peers that keep everything, it lacks a handover: %v", err)
+	}
+}
+
+// The peers prune too, lie at first, and then are gone, so that the mended folder is the only one.
+func TestANewNodeStartsFromAMendedFolder(t *testing.T) {
+	for _, landed := range []uint64{161, 192, 239} {
+		w, g := prunedWorld(t, 0), sample()
+		w.start(replica, g.Tips[0].Roster, 240)
+		l := w.start(self, g.Tips[0].Roster, 0).ledger
+		testnet.Must(0, errors.Join(l.AddRoster(g.Tips[120].Roster, 120), l.AddRoster(g.Tips[150].Roster, 150),
+			l.Jump(g.Tips[landed-1].Frontier, g.Tips[landed].Bytes, g.Tips[landed].Snapshot, g.Certificates[landed]), g.Publish(l, 240)))
+		w.tamper = func(_, _ core.Peer, m wire.Message) wire.Message {
+			if a, ok := m.(*wire.Anchor); ok && len(a.Proof) > 0 {
+				a.Proof[0][0]++
+			} else if ok {
+				a.Certificate = g.Certificates[119].Bytes()
+			}
+			return m
+		}
+		w.Wake(self)
+		w.Run(30 * time.Second)
+		if _, err := l.CertificateAt(120); err == nil {
+			t.Fatal("it has taken a handover from a liar")
+		}
+		w.tamper = nil
+		w.Run(10 * time.Minute)
+		if at := w.nodes[self].Wake(); !at.Equal(core.Never) {
+			t.Errorf("landed at %d, it still has something to do in %v", landed, at.Sub(w.Now()))
+		}
+
+		testnet.Must(0, l.Sync())
+		folder := w.nodes[self].disk
+		for peer := range w.nodes {
+			w.Kill(peer)
+		}
+		folder.Crash(nil)
+		w.startOn(folder, witness(1), g.Tips[0].Roster, 240)
+		w.start(self, g.Tips[0].Roster, 0)
+		w.reach(240, time.Minute)
 	}
 }

@@ -93,7 +93,11 @@ func worldOf(t testing.TB, log *ledgertest.Log, own, others uint64) *world {
 }
 
 func (w *world) start(p core.Peer, pinned *cosign.Roster, head uint64) *node {
-	n := &node{disk: new(disk.Memory)}
+	return w.startOn(new(disk.Memory), p, pinned, head)
+}
+
+func (w *world) startOn(folder *disk.Memory, p core.Peer, pinned *cosign.Roster, head uint64) *node {
+	n := &node{disk: folder}
 	l := testnet.Must(ledger.Open(n.disk, pinned, w.ledgers))
 	testnet.Must(0, w.log.Publish(l, head))
 	w.Start(p, new(core.BLS), func(env core.Env) core.Machine {

@@ -126,8 +126,8 @@ func (l *Ledger) skip(from *Tip, fromTime int64, to *cosign.Certificate) {
 }
 
 // raiseFloor gives up the numbers below floor, and the places before start. What must stay
-// of them is written again at the end of history. Nothing below the floor is ever fetched
-// again, so it does without what is damaged or missing, but fails if any read does.
+// of them is written again at the end of history. No hole below the floor is ever
+// filled, so it does without what is damaged or missing, but fails if any read does.
 func (l *Ledger) raiseFloor(floor uint64, start place) error {
 	failure := l.fsys.Watch()
 	var copies []record
