@@ -6,14 +6,16 @@ that is sent to it is published. With an empty folder and the retired key, all o
 
 **Cause.** A replica kept its transport key for good, and had the new authority key vouch for the same one. The others kept that credential, so the thief never had to show one.
 
-**Fix.** The new authority key never vouches for a transport key that a folder held before. A saved transport key is used only if the replica has one authority key, and that one has vouched for it.
+**Fix.** A saved transport key is used only if the replica has one authority key, and `transport.origin` says that it was made under that one. Earlier releases wrote no such file, so their keys are replaced once.
 While there is a next key, each start makes a new transport key and does not save it, so a copy that is made during the change is of no use after it either (`takeIdentity` in `transport/identity.go`).
+A key that an earlier release carried through a change has the present authority's word for up to a week more. So a peer never goes back to a key that the same authority vouched for earlier than the one that it holds (`outdates` in `credential.go`).
+A replica has its key vouched for again at each start, so it can itself go back to a backup.
 
-**Cost.** While `authority.key.next` exists, and at the first start after it, a replica needs its signer before it can talk, and each peer spends a round trip on its new credential. No format changes.
-If an earlier release changed the key, the transport key from before is still in use: [delete it once](../../docs/upgrades.md#the-authority).
+**Cost.** While `authority.key.next` exists, at the first start after it, and at the first after the upgrade, a replica needs its signer before it can talk, and each peer spends a round trip on its new credential.
+One more file, which version 5 ignores, and one more signature at each start. A replica that makes a new key while its clock is behind the time when its last was vouched for is refused until it is restarted with the right time, or for a day.
+A peer that has not heard the new key cannot know of it, and believes the old one for the rest of its week, as L9 says.
 
-**Tests.** `TestNoCopyOfAFolderOutlastsTheAuthoritysKey` fails without the fix in each of its three orders of restarts. The first case, `a-stolen-folder-outlasts-the-key` in `review/findings/`, now passes.
+**Tests.** `TestNoCopyOfAFolderOutlastsTheAuthoritysKey`, `TestBugATransportKeyThatOutlastedAnEarlierChangeIsReplaced` and `TestPeersRefuseTheKeyThatAnUpgradeHasReplaced` fail without the fix.
+`TestAReplicaCanGoBackToAnOlderKey` holds what it must not break. The first case, `a-stolen-folder-outlasts-the-key` in `review/findings/`, now passes.
 
-**Attack.** A second reader went through the orders of restarts, and found no saved key that outlasts a change. The folders of earlier releases have a marked test, `TestBugATransportKeyThatOutlastedAnEarlierChangeIsReplaced`; no fix was tried for them.
-
-**Still open.** If the authority's key was changed under an earlier release, a copy of a replica's data folder from before that change can still speak as that replica. Delete `data/transport.key` on each replica once, when you upgrade.
+**Attack.** A second reader went through the orders of restarts, and found no saved key that outlasts a change, but for those of earlier releases.

@@ -11,11 +11,13 @@ import (
 )
 
 // The roster lists no replicas, so each makes a transport key of its own, and the
-// authority's key vouches for that. It is asked once a day, and the transport never
+// authority's key vouches for that. It is asked at the start and once a day, and the transport never
 // holds it. A stolen transport key is of use for a week at most.
 const (
 	credentialLasts = 7 * 24 * time.Hour
 	renewAfter      = 24 * time.Hour
+
+	clockSlack = time.Minute // by which a replica's clock may be ahead of a peer's
 
 	maxEndorsements = 2 // by the present key and the next
 )
@@ -74,19 +76,27 @@ type held struct {
 	// refreshAt is when to ask for a newer one: after half of the endorsement's life, or
 	// at once if the newest roster's authority has made none.
 	refreshAt time.Time
+	vouchedAt time.Time // when the newest roster's authority endorsed it; zero if it has not
 }
 
 // judge verifies c against authorities, of which the first is the newest.
 func judge(c credential, authorities []ed25519.PublicKey) held {
 	h := held{credential: c}
 	for i, authority := range authorities {
-		expires := time.Unix(c.endorsedBy(authority).expires, 0)
-		if i == 0 {
-			h.refreshAt = expires.Add(-credentialLasts / 2)
+		e := c.endorsedBy(authority)
+		expires := time.Unix(e.expires, 0)
+		if i == 0 && e != (endorsement{}) {
+			h.refreshAt, h.vouchedAt = expires.Add(-credentialLasts/2), expires.Add(-credentialLasts)
 		}
 		if expires.After(h.believedUntil) {
 			h.believedUntil = expires
 		}
 	}
 	return h
+}
+
+// outdates reports whether h shows that its replica has given up the key of other: the same
+// authority has vouched for h's key later. A date in the future came from a wrong clock, and shows nothing.
+func (h held) outdates(other held, now time.Time) bool {
+	return h.key != other.key && !other.vouchedAt.IsZero() && other.vouchedAt.Before(h.vouchedAt) && !h.vouchedAt.After(now.Add(clockSlack))
 }

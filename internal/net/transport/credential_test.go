@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto"
 	"crypto/ed25519"
+	"crypto/rand"
 	"io"
 	"os"
 	"path/filepath"
@@ -13,7 +14,6 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -89,7 +89,7 @@ func TestAReplicaThatLostItsKeyLosesNoMessage(t *testing.T) {
 	w.Send(datagram(2), r.self) // once, and under the old key
 	r.await(t, w, datagram(2))
 
-	// The old credential is still good, but only the replica itself can bring it back.
+	// The old credential has not expired, but a recording cannot bring it back.
 	newTap(t).play(w, slices.Concat([]byte{introByte}, make([]byte, len(askNonce{})), wire.Marshal(&old)))
 	if w.keyring.heldFor(r.id).key == old.key {
 		t.Error("a recording has replaced the replica's key")
@@ -191,9 +191,6 @@ func TestNoCopyOfAFolderOutlastsTheAuthoritysKey(t *testing.T) {
 
 // Earlier releases had the new authority key vouch for the transport key from before, and saved that.
 func TestBugATransportKeyThatOutlastedAnEarlierChangeIsReplaced(t *testing.T) {
-	if knownbug.Open(t, "F180") {
-		return
-	}
 	address, dir, present := freeAddress(), t.TempDir(), testnet.Generation(2, 1, 1).Authority.PrivateKey()
 	config := Config{Self: core.Replica(address), Listen: address, Authority: []crypto.Signer{network.Authority.PrivateKey()}}
 	r := startIn(t, dir, config)
@@ -206,5 +203,55 @@ func TestBugATransportKeyThatOutlastedAnEarlierChangeIsReplaced(t *testing.T) {
 	config.Authority = []crypto.Signer{present}
 	if startIn(t, dir, config).credential.Load().key == publicOf(stolen) {
 		t.Error("it goes on with the transport key from before the change")
+	}
+}
+
+// vouched returns a credential for a new key, as the authority made it at that time.
+func vouched(name core.Peer, at time.Time) (seed []byte, c credential) {
+	seed = make([]byte, ed25519.SeedSize)
+	rand.Read(seed)
+	c = credential{string(name), publicOf(seed), []endorsement{{expires: at.Add(credentialLasts).Unix()}}}
+	copy(c.endorsements[0].signature[:], ed25519.Sign(network.Authority.PrivateKey(), c.text(c.endorsements[0].expires)))
+	return seed, c
+}
+
+func TestPeersRefuseTheKeyThatAnUpgradeHasReplaced(t *testing.T) {
+	t.Parallel()
+	address, dir, doorDir := freeAddress(), t.TempDir(), t.TempDir()
+	config := Config{Self: core.Replica(address), Listen: address, Authority: []crypto.Signer{network.Authority.PrivateKey()}}
+	doorConfig := Config{Self: "w0", Listen: "127.0.0.1:0", Keys: network.TransportKeys[:1]}
+	seed, stolen := vouched(config.Self, time.Now().Add(-time.Hour))
+	testnet.Must(0, os.WriteFile(filepath.Join(dir, keyFile), slices.Concat(seed, wire.Marshal(&stolen)), 0o600))
+	door := startIn(t, doorDir, doorConfig)
+	if !door.keyring.offer(stolen, time.Now()) {
+		t.Fatal("before the upgrade, the key is not believed")
+	}
+
+	r := startIn(t, dir, config)
+	door.insist(t, r, datagram(1))
+	awaitFile(t, doorDir, credentialsFile)
+	for _, when := range []string{"at once", "after a restart"} {
+		if door.keyring.offer(stolen, time.Now()) {
+			t.Errorf("%s, a peer takes the old key", when)
+		}
+		door.Close()
+		door = startIn(t, doorDir, doorConfig)
+	}
+}
+
+func TestAReplicaCanGoBackToAnOlderKey(t *testing.T) {
+	t.Parallel()
+	address, dir, w := freeAddress(), t.TempDir(), witness(t, 0)
+	config := Config{Self: core.Replica(address), Listen: address, Authority: []crypto.Signer{network.Authority.PrivateKey()}}
+	seed, backup := vouched(config.Self, time.Now().Add(-2*time.Hour))
+	testnet.Must(0, os.WriteFile(filepath.Join(dir, keyFile), slices.Concat(seed, wire.Marshal(&backup)), 0o600))
+	testnet.Must(0, os.WriteFile(filepath.Join(dir, originFile), originOf(seed, config.Authority[0]), 0o600))
+	_, ahead := vouched(config.Self, time.Now().Add(time.Hour))
+	_, later := vouched(config.Self, time.Now().Add(-time.Hour))
+	if !w.keyring.offer(ahead, time.Now()) || !w.keyring.offer(later, time.Now()) {
+		t.Fatal("a credential from a clock that was ahead keeps the next one out")
+	}
+	if w.insist(t, startIn(t, dir, config), datagram(1)); w.keyring.heldFor(idOf(config.Self)).key != backup.key {
+		t.Error("it has not kept the key of its backup")
 	}
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -17,8 +18,9 @@ import (
 // the need for its signer. Whatever is in them is verified, and can be made or fetched
 // again, so they are not synced and a failure to write them is ignored.
 const (
-	keyFile         = "transport.key" // a replica's: the seed of its key, then its credential
-	credentialsFile = "credentials"   // of other replicas
+	keyFile         = "transport.key"    // a replica's: the seed of its key, then its credential
+	originFile      = "transport.origin" // the public half of that key, then the authority's key under which it was made
+	credentialsFile = "credentials"      // of other replicas
 )
 
 func (t *Transport) readFile(name string) (data []byte) {
@@ -52,8 +54,9 @@ func (m *credentials) Code(c *wire.Codec) {
 // transport is closed.
 //
 // No copy of the folder may outlast a change of the authority's key. So a saved transport key
-// is used only with the one signer that has vouched for it. While there is a next signer, each
-// start makes a new transport key, and does not save it.
+// is used only with the one signer under which it was made. While there is a next signer, each
+// start makes a new transport key, and does not save it. Earlier releases kept the key through a
+// change, and noted no origin, so a key of theirs is replaced.
 func (t *Transport) takeIdentity(signers []crypto.Signer) ed25519.PrivateKey {
 	changing := len(signers) != 1
 	seed, saved := make([]byte, ed25519.SeedSize), endorsement{}
@@ -68,6 +71,7 @@ func (t *Transport) takeIdentity(signers []crypto.Signer) ed25519.PrivateKey {
 	t.credential.Store(&credential{string(t.self), publicOf(seed), endorsements})
 	save := func() {
 		if !changing {
+			t.writeFile(originFile, func() []byte { return originOf(seed, signers[0]) })
 			t.writeFile(keyFile, func() []byte { return slices.Concat(seed, wire.Marshal(t.credential.Load())) })
 		}
 	}
@@ -77,15 +81,20 @@ func (t *Transport) takeIdentity(signers []crypto.Signer) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed)
 }
 
-// readIdentity fills in the saved seed, and returns the signer's endorsement of it, if there is one.
+// readIdentity fills in the saved seed, and returns the signer's endorsement of it, if it was made under that signer.
 func (t *Transport) readIdentity(seed []byte, signer crypto.Signer) endorsement {
 	var saved credential
 	data := t.readFile(keyFile)
-	if n := copy(seed, data); wire.Unmarshal(data[n:], &saved) != nil {
+	if n := copy(seed, data); wire.Unmarshal(data[n:], &saved) != nil || !bytes.Equal(t.readFile(originFile), originOf(seed, signer)) {
 		return endorsement{}
 	}
 	saved.name, saved.key = string(t.self), publicOf(seed) // what was signed for another no longer verifies
 	return saved.endorsedBy(signer.Public().(ed25519.PublicKey))
+}
+
+func originOf(seed []byte, signer crypto.Signer) []byte {
+	key := publicOf(seed)
+	return append(key[:], signer.Public().(ed25519.PublicKey)...)
 }
 
 func publicOf(seed []byte) [ed25519.PublicKeySize]byte {
@@ -93,13 +102,15 @@ func publicOf(seed []byte) [ed25519.PublicKeySize]byte {
 }
 
 // keepEndorsed looks every second, for the date may be set at any time, and no timer notices that.
+// It also renews at the start: the key may come from a backup, and peers go back to it only on a newer word.
 func (t *Transport) keepEndorsed(i int, signer crypto.Signer, save func()) {
-	for {
+	for renewed := false; ; {
 		now := time.Now()
-		if left := t.credential.Load().endorsements[i].left(now); left < credentialLasts-renewAfter || left > credentialLasts {
+		if left := t.credential.Load().endorsements[i].left(now); !renewed || left < credentialLasts-renewAfter || left > credentialLasts {
 			if err := t.endorse(i, signer, now); err != nil {
 				t.warn("the authority's key cannot vouch for this replica's transport key", "error", err, "time_left", max(left, 0).Round(time.Hour))
 			} else {
+				renewed = true
 				save()
 			}
 		}

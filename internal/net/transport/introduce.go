@@ -121,7 +121,7 @@ func (t *Transport) receiveIntro(s *socket, packet []byte, from netip.AddrPort) 
 	if !t.keyring.offer(c, now) {
 		if t.refuse(s, len(packet), from); asked {
 			t.warn("cannot talk to a peer", "peer", c.name, "address", from, "because",
-				"the authority in this node's roster does not vouch for it: check that both have the same roster, and both clocks")
+				"the authority in this node's roster does not vouch for it, or has since vouched for another key: check that both have the same roster, and both clocks")
 		}
 		return
 	}

@@ -146,7 +146,7 @@ func (k *keyring) offer(c credential, now time.Time) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	h, i := judge(c, k.authorities), idOf(c.peer())
-	if _, known := k.replicas[i]; !now.Before(h.believedUntil) || !known && len(k.replicas) == maxCredentials {
+	if old, known := k.replicas[i]; !now.Before(h.believedUntil) || old.outdates(h, now) || !known && len(k.replicas) == maxCredentials {
 		return false
 	}
 	k.replicas[i] = h
