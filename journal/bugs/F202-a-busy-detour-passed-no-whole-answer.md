@@ -4,14 +4,14 @@
 
 **Cause.** A replica charges detours by the packet. A sender that had run out spent each new packet's worth on the first packet of a message. [F80](F80-detours-took-the-leaders-link.md) made the allowance small enough for that to happen often.
 
-**Fix.** A sender that cannot pay waits 6.3 s, until its own allowance is full again.
+**Fix.** A sender that runs out may borrow for the rest of its message, and then waits until its own allowance has paid that back and is full again (`budget/detours.go`).
+A replica lends only while all detours together stay under 700 KB a second. Liars must pay back too, so 500 of them cannot keep up more than 625 KB, and a tenth of the time there is enough for the longest message.
 
-**Cost.** Such a sender's detours then pass in bursts, at the same mean rate.
+**Cost.** Such a sender's detours pass in bursts, at the same mean rate: after the longest message it waits 48 s. While they borrow, liars take 5.6 Mbit/s of a replica's link, where they took 5.
 
 **Tried.** Letting a witness save up more would let 500 liars save up as much, and fill a thin link with it.
 
-**Tests.** `TestABusyDetourPassesWholeAnswers` fails without the fix. `TestABusyDetourPassesLongAnswers` is expected to fail.
+**Tests.** `TestABusyDetourPassesWholeAnswers` fails without the wait, and `TestABusyDetourPassesLongAnswers` without the loans. `TestLiarsCannotKeepLongMessagesFromADetour` tries five tactics:
+under the worst, 8 messages of 42 KB pass in five minutes. `TestBugDetoursMakeTicksLate` now passes its packets through the same ration as the transport.
 
-**Attack.** Another reader went through the fix, saw its test fail with the rule taken out, and found nothing more.
-
-**Still open.** While dishonest witnesses flood the replicas' detours, two witnesses with no direct path between them cannot pass each other a message of over 5 KB, such as long evidence. If that is so for many of a starting witness's peers, it may have to wait. Give witnesses an open port.
+**Attack.** Another reader went through the first half of the fix, the wait, and found that no message of over 5 KB passed.

@@ -9,7 +9,6 @@ import (
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
@@ -47,9 +46,9 @@ func TestBugDetoursMakeTicksLate(t *testing.T) {
 				zone: first, handedOut: handedOut, names: names, warmUp: 10,
 			})
 			const perSecond, packet = 5000 + 500*5, 1280
-			shares, sent := map[*node]*budget.Share{}, 0
+			shares, sent := map[*node]*budget.Detours{}, 0
 			for _, n := range w.nodes[len(w.nodes)-3:] {
-				shares[n] = budget.NewShare(wire.Detours, wire.DetourBurst)
+				shares[n] = budget.NewDetours()
 			}
 			w.every(0, time.Second/perSecond, func() bool {
 				sent++
@@ -59,8 +58,7 @@ func TestBugDetoursMakeTicksLate(t *testing.T) {
 					}
 					if w.zero > 0 && w.now > w.zero {
 						if _, ok := n.downlink.pass(w.now, packet); ok && passedOn {
-							if bill, ok := shares[n].Open(core.Peer(fmt.Sprint("liar", sent%500)), time.Unix(0, 0).Add(w.now)); ok {
-								bill.Pay(packet)
+							if shares[n].Pass(core.Peer(fmt.Sprint("liar", sent%500)), packet, time.Unix(0, 0).Add(w.now)) {
 								n.uplink.pass(w.now, packet)
 							}
 						}

@@ -19,10 +19,7 @@ import (
 const (
 	// detourRoom is the size of the largest shard that fits in the inner packet.
 	detourRoom = shardRoom - 1 - len(id{}) - overhead
-	// maxDetour bounds a message. It is sent once, and a larger one would seldom arrive.
-	maxDetour = 32 * detourRoom
-	// savesFor is how long a witness's own allowance takes to fill, from a debt of one packet.
-	savesFor = wire.DetourBurst + 1300*time.Millisecond
+	maxDetour  = wire.MaxDetourPackets * detourRoom
 )
 
 // A detour is the part of a [peer] that knows whether a witness can be reached directly.
@@ -110,18 +107,11 @@ func (t *Transport) receiveDetour(from core.Peer, frame []byte, now time.Time) {
 	}
 }
 
-// passOn charges the sender for the frame's bytes, at the rate of [wire.Detours]. One that cannot pay
-// waits until it has saved up again. If it spent each packet as it came in, no longer message would ever pass whole.
+// passOn charges the sender for the frame's bytes.
 func (t *Transport) passOn(from core.Peer, frame []byte, now time.Time) {
-	paid := false
-	t.with(from, func(p *peer) {
-		if now.Before(p.savingUntil) {
-			return
-		}
-		if paid = t.charge(t.detours, from, costOf(len(frame)), now); !paid {
-			p.savingUntil = now.Add(savesFor)
-		}
-	})
+	t.sharing.Lock()
+	paid := t.detours.Pass(from, costOf(len(frame)), now)
+	t.sharing.Unlock()
 	if !paid {
 		return
 	}

@@ -37,7 +37,6 @@ type intake struct {
 	borrowed     int       // those of them beyond a witness's bareRoom
 	backlog      []waiting // for room in the inbox, oldest first
 	shutOutUntil time.Time
-	savingUntil  time.Time // no detour of its is passed on before this
 }
 
 type waiting struct {

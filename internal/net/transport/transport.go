@@ -94,8 +94,9 @@ type Transport struct {
 	sent  map[*wire.Kind]uint64
 	asks  map[askNonce]core.Peer // that await a credential
 
-	sharing               sync.Mutex // guards these three, and is taken last
-	detours, upkeep, late *budget.Share
+	sharing      sync.Mutex // guards these three, and is taken last
+	detours      *budget.Detours
+	upkeep, late *budget.Share
 }
 
 // Stats counts what a transport has done since it started.
@@ -132,7 +133,7 @@ func Listen(c Config) (*Transport, error) {
 		sent:      map[*wire.Kind]uint64{},
 		unasked:   rate.NewLimiter(100, 20),
 		asks:      map[askNonce]core.Peer{},
-		detours:   budget.NewShare(wire.Detours, wire.DetourBurst),
+		detours:   budget.NewDetours(),
 		upkeep:    budget.NewShare(wire.Upkeep(c.Self.Role()), wire.UpkeepBurst),
 		late:      budget.Capped(wire.LateRate(c.Self.Role()), wire.LateBurst),
 		recalls:   rate.NewLimiter(rate.Every(loanLasts/8), 1),

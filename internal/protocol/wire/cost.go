@@ -25,7 +25,7 @@ func (l Lane) Repeats(packets int) int {
 }
 
 // The transport sends some packets for witnesses of which no machine knows. Their rates are in
-// bytes on the link. With 500 liars, those of a replica add up to 9 Mbit/s, which its pacer leaves free.
+// bytes on the link. With 500 liars, those of a replica add up to 9.6 Mbit/s, which its pacer leaves free.
 var (
 	// Detours is for the packets that a replica passes on. A starting witness needs about 10 KB.
 	Detours = Rate{Sure: 1000, Each: 100_000, All: 125_000}
@@ -33,6 +33,13 @@ var (
 	replicaUpkeep = Rate{Sure: 500, Each: 250_000, All: 250_000}
 	witnessUpkeep = Rate{Sure: 2000, Each: 1_000_000, All: 1_000_000}
 )
+
+// DetourCeiling is the rate up to which a replica lends for long messages. It is above what 500 liars
+// can keep up at the rate of [Detours], loans and all, so they leave the loans to others a tenth of the time.
+const DetourCeiling = 700_000
+
+// MaxDetourPackets bounds a message that takes a detour. It is sent once, and a larger one would seldom arrive.
+const MaxDetourPackets = 32
 
 // For how long those rates can be saved up.
 const DetourBurst, UpkeepBurst, LateBurst = 5 * time.Second, 3 * time.Second, 100 * time.Millisecond
