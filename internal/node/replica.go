@@ -93,6 +93,7 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 	if err != nil {
 		return err
 	}
+	n.makeReserve()
 	page := statuspage.New(statuspage.Config{
 		Self: n.env.Self, Replica: r, Send: n.env.Net.Send,
 		Do: func(ctx context.Context, f func()) error { return n.driver.do(ctx, f) },

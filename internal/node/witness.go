@@ -81,6 +81,7 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 	if err != nil {
 		return err
 	}
+	n.makeReserve()
 	n.attach(w)
 	go keepHeapSmall(ctx, w.Ledger())
 

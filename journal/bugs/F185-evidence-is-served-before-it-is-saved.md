@@ -4,14 +4,17 @@
 
 **Cause.** A witness served new evidence from memory, and wrote it only at the next turn of gossip. A replica wrote it at once, but served it during the write.
 
-**Fix.** Both write and sync evidence before they serve it, and a witness also before it passes it on or drops older evidence for it. If the disk refuses, the evidence is served all the same,
-since then only others can keep it, and the write is tried again with the chores.
+**Fix.** Both write and sync evidence before they serve it, and a witness also before it passes it on or drops older evidence for it. For a full disk, each node takes 320 KiB beforehand, the file `reserve`.
+Evidence that gets no file of its own is written there, in place (`disk/reserve.go`). If the disk refuses that too, the evidence is served all the same, since then only others can keep it, and the write is tried again with the chores.
 
-**Cost.** A witness waits for its disk when it finds evidence, and no longer between rounds. That happens only once the authority has cheated.
+**Cost.** A witness waits for its disk when it finds evidence, and no longer between rounds. That happens only once the authority has cheated. 320 KiB on every node; version 5 ignores that file.
 
-**Tests.** `TestEvidenceIsSavedBeforeItIsServed` (a witness) and `TestEvidenceIsCheckedAndKept` (a replica) fail without the fix. `TestEvidenceThatTheDiskRefusesIsServedAndSavedLater` holds the exception.
-The first case, `evidence-is-served-before-it-is-saved` in `review/findings/`, now passes.
+**Tests.** `TestEvidenceIsSavedBeforeItIsServed` (a witness), `TestEvidenceIsCheckedAndKept` (a replica) and `TestEvidenceOutlastsACrashOnAFullDisk` (both) fail without the fix. `TestEvidenceThatTheDiskRefusesIsServedAndSavedLater` holds the exception,
+and `TestBugEvidenceThatTheDiskRefusesIsLostInACrash` is marked as expected to fail. The first case, `evidence-is-served-before-it-is-saved` in `review/findings/`, now passes.
 
-**Attack.** A second reader made the exception a marked test, `TestBugEvidenceThatTheDiskRefusesIsLostInACrash`. Holding such evidence back would lose it just the same, and keep it from those who could save it. That reader also found [F282](F282-evidence-found-at-a-start-is-not-synced.md).
+**Attack.** A second reader made the exception a marked test, and found [F282](F282-evidence-found-at-a-start-is-not-synced.md).
 
-**Still open.** Evidence against the authority is lost if every node that has it crashes while its disk refuses writes. Keep a copy of what `/evidence` gives.
+**No fix is possible.** Take two runs, in one of which the authority cheats. If no disk of a node that hears of it takes a write before that node crashes, all folders are the same in both runs, and so is all that the nodes then do.
+In the honest run they must serve no evidence, so they serve none in the other. The same holds for evidence that is larger than all the room there is. To hold it back until it is on a disk would pass the marked test, but lose it just the same, and keep it from the one reader who could save it.
+
+**Still open.** Evidence against the authority is lost if every node that has it crashes while its disk takes no write at all. A disk that is merely full keeps 320 KiB of evidence, if its file system writes in place (btrfs and ZFS do not). Keep a copy of what `/evidence` gives.

@@ -23,6 +23,7 @@ const (
 type evidence struct {
 	kept    atomic.Pointer[[]*cosign.Evidence] // in order of arrival; replaced, and never changed in place
 	unsaved bool                               // the file lacks some of it
+	atRisk  []*cosign.Evidence                 // what neither the file nor the folder's reserve has
 }
 
 // Evidence returns the proofs that witnesses have sent. It is safe for concurrent use.
@@ -35,12 +36,11 @@ func (r *Replica) Evidence() []*cosign.Evidence {
 
 func (r *Replica) loadEvidence() error {
 	sealed, err := disk.ReadFile(r.config.FS, evidenceFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
 	var text []byte
 	if err == nil {
 		text, err = disk.Unseal(evidenceFormat, sealed)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = nil
 	}
 	var kept []*cosign.Evidence
 	for _, file := range cosign.SplitEvidence(text) {
@@ -51,12 +51,22 @@ func (r *Replica) loadEvidence() error {
 		return fmt.Errorf("the file %s: %w", evidenceFile, err)
 	}
 	r.evidence.kept.Store(&kept)
-	return nil
+	reserved, err := disk.Reserved(r.config.FS)
+	for _, text := range reserved {
+		if e, err := cosign.ParseEvidence(text); err == nil && !r.hasEvidence(e.Kind) {
+			r.keepEvidence(e)
+		}
+	}
+	return err
+}
+
+func (r *Replica) hasEvidence(kind cosign.EvidenceKind) bool {
+	return slices.ContainsFunc(r.Evidence(), func(kept *cosign.Evidence) bool { return kept.Kind == kind })
 }
 
 func (r *Replica) onEvidence(from core.Peer, text []byte) {
 	e, err := cosign.ParseEvidence(text)
-	if err == nil && slices.ContainsFunc(r.Evidence(), func(kept *cosign.Evidence) bool { return kept.Kind == e.Kind }) {
+	if err == nil && r.hasEvidence(e.Kind) {
 		return
 	}
 	roster := r.head.Roster
@@ -72,7 +82,12 @@ func (r *Replica) onEvidence(from core.Peer, text []byte) {
 		return
 	}
 	r.env.Log.Error("a witness has proof that the authority's key has cheated", "evidence", e.String(), "from", from)
+	r.keepEvidence(e)
+}
+
+func (r *Replica) keepEvidence(e *cosign.Evidence) {
 	kept := append(slices.Clone(r.Evidence()), e)
+	r.evidence.atRisk = append(r.evidence.atRisk, e)
 	r.writeEvidence(kept) // before anyone can see it
 	r.evidence.kept.Store(&kept)
 }
@@ -84,10 +99,14 @@ func (r *Replica) saveEvidence() {
 	}
 }
 
+// writeEvidence puts into the reserve what the disk has no other room for.
 func (r *Replica) writeEvidence(all []*cosign.Evidence) {
 	var text []byte
 	for _, e := range all {
 		text = append(text, e.Bytes()...)
 	}
 	r.evidence.unsaved = disk.WriteFile(r.config.FS, evidenceFile, disk.Seal(evidenceFormat, text)) != nil
+	r.evidence.atRisk = slices.DeleteFunc(r.evidence.atRisk, func(e *cosign.Evidence) bool {
+		return !r.evidence.unsaved || disk.AddToReserve(r.config.FS, e.Bytes()) == nil
+	})
 }

@@ -189,3 +189,25 @@ func TestAWitnessCannotPassForAReplica(t *testing.T) {
 	}
 	leader.Receive("w0", forward) // the audit would find the change in the snapshot
 }
+
+func TestEvidenceOutlastsACrashOnAFullDisk(t *testing.T) {
+	n := newNetwork(t, 1)
+	r := n.replicas[0]
+	stamp := func(b byte) *cosign.Stamp {
+		return new(n.keys.Authority.Stamp(cosign.Checkpoint{Origin: testnet.Origin, Number: 2, Root: cosign.Hash{b}}, cosign.Hash{b}, n.keys.Roster.ID(), 1))
+	}
+	testnet.Must(0, disk.MakeReserve(r.disk))
+	r.disk.OnWrite(func(op disk.Op) disk.Fault {
+		if op.Name == "evidence.new" {
+			return disk.Lost
+		}
+		return disk.Works
+	})
+	r.Receive("w1", &wire.Evidence{Text: cosign.NewTwoStamps(stamp(1), stamp(2)).Bytes()})
+	for range 2 {
+		n.kill(r)
+		if n.start(r); len(r.Evidence()) != 1 {
+			t.Fatal("the evidence is gone")
+		}
+	}
+}

@@ -35,8 +35,9 @@ type evidenceStore struct {
 
 type storedEvidence struct {
 	*cosign.Evidence
-	text  []byte // its encoding
-	saved bool   // its file has been written
+	text     []byte // its encoding
+	saved    bool   // its file has been written
+	reserved bool   // until then, it is durable in the folder's reserve
 }
 
 func (x *storedEvidence) file() string {
@@ -62,6 +63,12 @@ func openEvidenceStore(fsys disk.FS, files []string, log *slog.Logger) *evidence
 	if len(s.kept) > 0 && fsys.Sync() != nil {
 		for _, x := range s.kept {
 			x.saved = false
+		}
+	}
+	texts, _ := disk.Reserved(fsys) // the caller watches for reads that fail
+	for _, text := range texts {
+		if e, err := cosign.ParseEvidence(text); err == nil && s.wants(e.Kind, e.Number) {
+			s.add(&storedEvidence{Evidence: e, text: text})
 		}
 	}
 	return s
@@ -122,12 +129,13 @@ func (s *evidenceStore) add(x *storedEvidence) bool {
 	return true
 }
 
-// save writes what is new. If the disk refuses, the chores try again. The evidence is
-// served and passed on meanwhile, for then only others can keep it.
+// save writes what is new. What the disk refuses goes into the reserve, and the chores try again.
+// If that fails too, the evidence is served and passed on all the same, for then only others can keep it.
 func (s *evidenceStore) save() {
 	for _, x := range s.kept {
-		if !x.saved {
-			x.saved = disk.WriteFile(s.fsys, x.file(), disk.Seal(evidenceFormat, x.text)) == nil
+		x.saved = x.saved || disk.WriteFile(s.fsys, x.file(), disk.Seal(evidenceFormat, x.text)) == nil
+		if !x.saved && !x.reserved {
+			x.reserved = disk.AddToReserve(s.fsys, x.text) == nil
 		}
 	}
 }

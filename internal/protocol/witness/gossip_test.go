@@ -14,6 +14,7 @@ import (
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/ledgertest"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 func TestGossipFindsASplitViewWithinFiveSeconds(t *testing.T) {
@@ -117,6 +118,33 @@ func TestEvidenceThatIsFoundAtAStartIsSynced(t *testing.T) {
 	n.wantEvidence(cosign.TwoStamps, w)
 }
 
+// The disk has no room for a new file, and the reserve's first sync fails too.
+func TestEvidenceOutlastsACrashOnAFullDisk(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w := n.nodes[0]
+	n.isolate(w)
+	testnet.Must(0, disk.MakeReserve(w.disk))
+	failed := false
+	full := func(op disk.Op) disk.Fault {
+		if op == (disk.Op{Kind: "sync", Name: "reserve"}) && !failed {
+			failed = true
+			return disk.Lost
+		} else if strings.HasPrefix(op.Name, evidencePrefix) {
+			return disk.Lost
+		}
+		return disk.Works
+	}
+	w.disk.OnWrite(full)
+	w.Receive(n.nodes[1].name, twoStamps(n))
+	n.Run(3 * time.Second)
+	for range 2 {
+		w.disk.Crash(nil)
+		n.restart(w, w.disk)
+		n.wantEvidence(cosign.TwoStamps, w)
+	}
+}
+
+// No write at all succeeds, so the folder is the same as if there had been no evidence.
 func TestBugEvidenceThatTheDiskRefusesIsLostInACrash(t *testing.T) {
 	if knownbug.Open(t, "F185") {
 		return
