@@ -4,16 +4,14 @@
 
 **Cause.** No file went before a new state was saved, and that takes room.
 
-**Fix.** When history or the state cannot be written for want of room, the segments beyond the limits are deleted first (`ledger/sweep.go`). Those
-stay that the saved state needs in order to open, and those with a handover, a roster or a hash that has no synced copy yet.
+**Fix.** When history or the state cannot be written for want of room, the segments beyond the limits are deleted first (`ledger/sweep.go`). Some records must stay: the rosters, which the saved state needs
+in order to open, and a handover or a hash that has no synced copy yet. A segment with one of those is thinned instead: holes are punched around them (`ledger/thin.go`). That takes no room and moves nothing.
 
-**Cost.** After a power cut in between, the deleted statements count as missing until the next one is published. If every old segment must stay, as
-when there are only a few, nothing is freed.
+**Cost.** After a power cut in between, the deleted statements count as missing until the next one is published. Thinning needs Linux and a file system that can punch holes, as ext4, XFS, btrfs, ZFS and tmpfs can.
+The segments from the saved state on are not freed before a new state is saved. No format changes: to version 5 a hole is damage in history that it is about to prune.
 
-**Tests.** `TestAFullDiskCanBePruned` fails without the fix. It cuts the power before every write.
+**Tried.** A reserve would take as much as the zone on every node, and a folder that is already full has none.
 
-**Attack.** A second reader pruned a ledger that had been pruned before, and found F230. No fix was tried for the disk on which every old segment must
-stay: `TestBugAFullDiskCanBePrunedByOneSegment` is marked as expected to fail.
+**Tests.** `TestAFullDiskCanBePruned`, `TestBugAFullDiskCanBePrunedByOneSegment` and `TestThinningLeavesAllThatMustStay` fail without the fix. The first and the last cut the power before every write.
 
-**Still open.** On a disk that is quite full, a limit frees nothing if each of the oldest files holds something that must stay. Free some room first, as
-much as the zone and two copies of every roster take, or set a lower limit.
+**Attack.** A second reader pruned a ledger that had been pruned before, and found F230.

@@ -71,6 +71,9 @@ type File interface {
 	io.Closer
 	Size() (int64, error)
 	Truncate(size int64) error
+	// Discard turns bytes of the file into zeros, and frees the blocks that lie wholly among them.
+	// It needs no room. Not every file system can.
+	Discard(offset, size int64) error
 	// Sync makes the file's contents and size durable, but not its name.
 	Sync() error
 	// WriteSectors writes one or more whole sectors, and makes those durable. It is

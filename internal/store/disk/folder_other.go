@@ -2,6 +2,11 @@
 
 package disk
 
-import "os"
+import (
+	"errors"
+	"os"
+)
 
 func syncData(f *os.File) error { return f.Sync() }
+
+func (f *folderFile) Discard(offset, size int64) error { return errors.ErrUnsupported }

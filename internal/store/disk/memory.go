@@ -38,7 +38,7 @@ type rename struct {
 
 // An Op is a call to a [Memory].
 type Op struct {
-	// Kind is "create", "rename", "remove", "link", "write", "truncate" or "sync" for a
+	// Kind is "create", "rename", "remove", "link", "write", "truncate", "discard" or "sync" for a
 	// write, and "open", "read", "size" or "list" for a read.
 	Kind string
 	Name string // of the file; for a sync of the folder, empty or [Archive]

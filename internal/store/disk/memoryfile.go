@@ -127,6 +127,14 @@ func (f *memoryFile) Truncate(size int64) error {
 	})
 }
 
+func (f *memoryFile) Discard(offset, size int64) error {
+	return f.change("discard", func(lost bool) {
+		if size = min(size, int64(f.n.seen.size)-offset); !lost && size > 0 {
+			f.n.write(make([]byte, size), int(offset), f.m.keep)
+		}
+	})
+}
+
 func (f *memoryFile) Sync() error {
 	return f.change("sync", func(lost bool) {
 		f.m.counts.Syncs++

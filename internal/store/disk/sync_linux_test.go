@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -77,5 +79,32 @@ func BenchmarkCrowdSync(b *testing.B) {
 			b.ReportMetric(quorums[len(quorums)/2].Seconds()*1000, "median-ms-to-70%")
 			b.ReportMetric(quorums[len(quorums)-1].Seconds()*1000, "worst-ms-to-70%")
 		})
+	}
+}
+
+func TestDiscardFreesBlocksAndKeepsTheRest(t *testing.T) {
+	dir := t.TempDir()
+	folder, err := OpenFolder(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer folder.Close()
+	want := bytes.Repeat([]byte{1}, 1<<20)
+	if err := WriteFile(folder, "file", want); err != nil {
+		t.Fatal(err)
+	}
+	f, err := folder.Open("file")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	if err := f.Discard(100, 1<<20-200); errors.Is(err, errors.ErrUnsupported) {
+		t.Skip(err)
+	}
+	clear(want[100 : 1<<20-100])
+	var stat syscall.Stat_t
+	got, err := ReadFile(folder, "file")
+	if err := errors.Join(err, f.Sync(), syscall.Stat(dir+"/file", &stat)); err != nil || !bytes.Equal(got, want) || stat.Blocks*512 > 1<<19 {
+		t.Errorf("it takes %d blocks: %v", stat.Blocks, err)
 	}
 }

@@ -1,23 +1,28 @@
 package ledger_test
 
 import (
+	"bytes"
 	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/ledgertest"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
-// A smallDisk refuses to let its files grow beyond so many bytes in all.
+// A smallDisk refuses to let its files grow beyond so many bytes in all. Of what is discarded, it frees whole blocks.
 type smallDisk struct {
 	*disk.Memory
 	room int64
 }
+
+var discarded [4096]byte
 
 type smallFile struct {
 	disk.File
@@ -26,7 +31,12 @@ type smallFile struct {
 
 func (d *smallDisk) used() (total int64) {
 	for _, name := range testnet.Must(d.List()) {
-		total += testnet.Must(testnet.Must(d.Open(name)).Size())
+		data := testnet.Must(disk.ReadFile(d.Memory, name))
+		for block := range slices.Chunk(data, len(discarded)) {
+			if !strings.HasPrefix(name, "ledger.history.") || !bytes.Equal(block, discarded[:]) {
+				total += int64(len(block))
+			}
+		}
 	}
 	return total
 }
@@ -105,9 +115,6 @@ func TestMakingRoomLeavesWhatTheSavedStateOpensWith(t *testing.T) {
 
 // The only segment that is beyond the new limit holds the rosters, and hashes that must stay.
 func TestBugAFullDiskCanBePrunedByOneSegment(t *testing.T) {
-	if knownbug.Open(t, "F120") {
-		return
-	}
 	d := &smallDisk{new(disk.Memory), 1 << 30}
 	l := openLimited(t, d, ledger.Limits{Age: 800 * time.Millisecond})
 	check(t, errors.Join(long().Publish(l, 140), l.Sync()))
@@ -115,5 +122,44 @@ func TestBugAFullDiskCanBePrunedByOneSegment(t *testing.T) {
 	l = openLimited(t, d, ledger.Limits{Age: 20 * time.Millisecond})
 	if err := errors.Join(long().Publish(l, 150), l.Sync()); err != nil {
 		t.Errorf("with %d of 150 statements beyond its limit: %v", l.Floor()-1, err)
+	}
+}
+
+// The power fails at every step of thinning that segment, and the node is started again on a disk that is still full.
+func TestThinningLeavesAllThatMustStay(t *testing.T) {
+	t.Parallel()
+	d, r, limits := &smallDisk{new(disk.Memory), 1 << 30}, rand.New(rand.NewPCG(1, 2)), ledger.Limits{Age: 20 * time.Millisecond}
+	l := openLimited(t, d, ledger.Limits{Age: 800 * time.Millisecond})
+	for n := uint64(1); n <= 140; n++ {
+		publishWithFiles(t, d.Memory, l, n)
+	}
+	check(t, l.Sync())
+	d.room = d.used()
+	finish := func(d *smallDisk) {
+		l := openLimited(t, d, limits)
+		check(t, errors.Join(long().Publish(l, 150), l.Sync()))
+		d.room = 1 << 30
+		l = openLimited(t, d, limits)
+		for _, n := range []uint64{7, 29} {
+			_, err1 := l.Payload(n)
+			_, err2 := l.CertificateAt(n)
+			_, err3 := l.ProveTree(150, n)
+			if err := errors.Join(err1, err2, err3); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	discards := 0
+	d.OnWrite(func(op disk.Op) disk.Fault {
+		if op.Kind == "discard" {
+			discards++
+		}
+		cut := &smallDisk{d.Clone(), d.room}
+		cut.Crash(r)
+		finish(cut)
+		return disk.Works
+	})
+	if finish(d); discards == 0 {
+		t.Error("nothing was thinned")
 	}
 }

@@ -61,6 +61,12 @@ func (r record) appendTo(dst []byte) []byte {
 	return dst
 }
 
+// size returns the bytes that [record.appendTo] adds.
+func (r record) size() int64 {
+	var header [maxRecordHeader]byte
+	return int64(len(binary.AppendUvarint(binary.AppendUvarint(header[:5], r.number), uint64(len(r.body)))) + len(r.body))
+}
+
 // measureRecord returns where the body starts, and ends, of the record with which data
 // starts. Both are 0 if its header is malformed or cut short.
 func measureRecord(data []byte) (from, to int64) {

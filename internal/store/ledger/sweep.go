@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"slices"
 	"syscall"
 )
 
@@ -12,7 +11,7 @@ func (l *Ledger) sweep(s *state) error {
 	names, err := l.fsys.List()
 	for _, segment := range numbered(names, segmentPrefix) {
 		if segment < s.oldest && err == nil {
-			err = l.removeSegment(segment, s.floor, func(record) bool { return false })
+			err = l.freeSegment(segment, s.floor, func(record) bool { return false })
 		}
 	}
 	for _, volume := range numbered(names, volumePrefix) {
@@ -26,39 +25,42 @@ func (l *Ledger) sweep(s *state) error {
 func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // makeRoom is [Ledger.sweep] for a state that the disk has no room for. A crash would bring back
-// the state before, to which the pruned segments are then holes until it prunes them again. So those
-// that follow that state stay, and those with a roster, which it reads before it knows of any copy.
-// Unless their copies are synced, so do those with a stray or a record that is kept.
+// the state before, to which the pruned segments are then holes until it prunes them again. So the segments
+// that follow that state stay, and so do the rosters, which it reads before it knows of any copy.
+// Unless their copies are synced, so do the strays and the records that are kept.
 func (l *Ledger) makeRoom(s *state, synced bool) error {
+	kept := map[slot]bool{}
+	for _, k := range s.kept {
+		kept[k.slot] = true
+	}
 	needed := func(r record) bool {
-		return r.kind == kindRoster || !synced && r.kind < indexedKinds && (r.number >= s.floor ||
-			slices.ContainsFunc(s.kept, func(k keptPlace) bool { return k.slot == slotOf(r.kind, r.number) }))
+		return r.kind == kindRoster || !synced && r.kind < indexedKinds && (r.number >= s.floor || kept[slotOf(r.kind, r.number)])
 	}
 	names, err := l.fsys.List()
 	for _, segment := range numbered(names, segmentPrefix) {
-		if segment < min(s.oldest, l.saved.segment()) && err == nil {
-			err = l.removeSegment(segment, s.floor, needed)
+		if segment < min(s.oldest, l.saved.segment()) {
+			err = errors.Join(err, l.freeSegment(segment, s.floor, needed))
 		}
 	}
 	return err
 }
 
-// removeSegment deletes a segment unless one of its records is needed. It is the only list of its
-// batches, so it goes after them.
-func (l *Ledger) removeSegment(segment int, floor uint64, needed func(record) bool) error {
+// freeSegment deletes a pruned segment, or all of it but the records that are needed. It is the
+// only list of its batches, so it goes after them.
+func (l *Ledger) freeSegment(segment int, floor uint64, needed func(record) bool) error {
 	f, err := l.fsys.Open(segmentFile(segment))
 	if err != nil {
 		return err
 	}
 	defer f.Close()
 	var payloads []uint64
-	spare := false
-	_, _, err = scanFile(f, placeOf(segment, 0), func(r record, _ place) {
-		if spare = spare || needed(r); r.kind == kindPayload && r.number < floor {
+	var t thinning
+	err = salvage(f, func(r record, offset int64) {
+		if t.add(r, offset, needed(r)); r.kind == kindPayload && r.number < floor && !needed(r) {
 			payloads = append(payloads, r.number)
 		}
 	})
-	if err != nil || spare {
+	if err != nil {
 		return err
 	}
 	for _, n := range payloads {
@@ -68,6 +70,9 @@ func (l *Ledger) removeSegment(segment int, floor uint64, needed func(record) bo
 	}
 	if err := errors.Join(l.fsys.SyncArchive(), l.fsys.Sync()); err != nil {
 		return err
+	}
+	if len(t.stay) > 0 {
+		return t.thin(f)
 	}
 	return l.fsys.Remove(segmentFile(segment))
 }
