@@ -4,18 +4,19 @@
 
 **Cause.** It takes a later head only with a proof that this extends its own, and nobody has the hashes for that.
 
-**Tried.** Two ways, both on paper. To keep the hashes: a proof from an odd number n needs the hash of statement n + 1, so serving every node takes at
-least 16 bytes a statement for ever, and a limit in bytes could not be kept. To jump without a proof: the witness would then sign on top of a log that
-it has not checked against the last that it saw, which is promised. So giving up what it saw is left to its operator.
+**Fix.** A replica keeps the hashes of what it prunes, and proves from those (`ledger/trail.go`). They are durable before their segment goes, and each proof is verified before it is served.
+Under a limit in days it keeps them for good. Under a limit in bytes they may take a quarter of it, which is 45 days for each GB.
 
-**Cost.** None, since nothing has changed.
+**Tried.** To jump without a proof, or with one from a shorter log: the witness would then sign on top of a log that it has not checked against the last that it saw, which is promised.
 
-**Tests.** `TestBugANodeThatWasAwayLongerThanAnybodyKeepsCatchesUp` is marked as expected to fail. `TestANewNodeNeedsNoArchive` and
-`TestAWitnesssRecoveriesWorkAsWritten` show the way around it.
+**Cost.** 64 bytes a statement, or 2 GB a year, on a replica with limits; under a limit in bytes, up to a quarter less history. The files `ledger.hashes*` are new, and version 5 ignores them.
+A full disk is pruned first, so a power cut just then loses one segment's hashes.
 
-**Attack.** A second reader checked the argument. It holds: a proof from a shorter log, whose hashes could be kept, would leave the node's last
-statements unchecked. All the hashes take 32 bytes a statement, or 1 GB a year. So a fix is impossible only under a limit in bytes; replicas with a limit in
-days could keep them, and that has not been built.
+**Tests.** `TestBugANodeThatWasAwayLongerThanAnybodyKeepsCatchesUp` and `TestAReplicaProvesFromWhatItHasPruned` fail without the fix. `trail_test.go` tries power cuts, errors, damage and a full disk.
+`TestBugANodeThatWasAwayLongerThanAnyTrailCatchesUp` is marked as expected to fail. `TestANewNodeNeedsNoArchive` and `TestAWitnesssRecoveriesWorkAsWritten` show the way around it.
 
-**Still open.** If every node has limits, one that was away for longer than any of them keeps does not catch up by itself. Let one replica keep
+**No fix is possible.** A proof from an odd size n holds the hash of statement n + 1, which follows from nothing that the asker has. A node may have stopped at any n, so the others together must keep 16 bytes for each statement since.
+Limits of B bytes in all therefore cannot serve a node that has missed over B / 16 statements. Nor can a hash that every node has already deleted be made again.
+
+**Still open.** If every node has limits, one that was away does not catch up by itself when no replica has the hashes from that time: because it was away for over 45 days for each `gb` of their limits, or because each of them joined later, was itself away, or pruned that time under an earlier release. Let one replica keep
 everything; or stop that node and delete `data/ledger.*` and `data/archive/`, and nothing else.

@@ -163,7 +163,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	if c.LogSize == 0 {
 		c.LogSize = 4 << 20
 	}
-	c.Ledger.Rand, c.Ledger.Log, c.Ledger.Work = env.Rand, env.Log, env.Work
+	c.Ledger.Rand, c.Ledger.Log, c.Ledger.Work, c.Ledger.Trail = env.Rand, env.Log, env.Work, true
 	r := &Replica{env: env, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock), challenges: map[core.Peer]*challenge{}}
 	r.inbox = inbox{byEntry: map[string]*request{}, intake: newIntake()}
 	var err error

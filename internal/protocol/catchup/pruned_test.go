@@ -39,12 +39,20 @@ func TestANodeThatWasAwayFindsTheOneThatKeepsEverything(t *testing.T) {
 	w.mend()
 }
 
-// Nobody can prove any more that the log extends what it has, and it takes nothing without that proof.
+// Only the replica's trail can prove that the log extends what it has, and it takes nothing without that proof.
 func TestBugANodeThatWasAwayLongerThanAnybodyKeepsCatchesUp(t *testing.T) {
+	w := prunedWorld(t, 33)
+	w.start(replica, sample().Tips[0].Roster, 240)
+	w.reach(240, 10*time.Minute)
+}
+
+// The replica's limit in bytes is less than the hashes of the log take.
+func TestBugANodeThatWasAwayLongerThanAnyTrailCatchesUp(t *testing.T) {
 	if knownbug.Open(t, "F125") {
 		return
 	}
 	w := prunedWorld(t, 33)
+	w.ledgers.Limits.Bytes = 2000
 	w.start(replica, sample().Tips[0].Roster, 240)
 	w.reach(240, 10*time.Minute)
 }

@@ -98,7 +98,9 @@ func (w *world) start(p core.Peer, pinned *cosign.Roster, head uint64) *node {
 
 func (w *world) startOn(folder *disk.Memory, p core.Peer, pinned *cosign.Roster, head uint64) *node {
 	n := &node{disk: folder}
-	l := testnet.Must(ledger.Open(n.disk, pinned, w.ledgers))
+	config := w.ledgers
+	config.Trail = p.IsReplica() // as package authority has it
+	l := testnet.Must(ledger.Open(n.disk, pinned, config))
 	testnet.Must(0, w.log.Publish(l, head))
 	w.Start(p, new(core.BLS), func(env core.Env) core.Machine {
 		var located []core.Peer

@@ -52,8 +52,10 @@ type Config struct {
 	// Rand chooses when to save, so that nodes do not all pause together.
 	Rand   *rand.Rand
 	Limits Limits
-	Log    *slog.Logger
-	Work   core.Work
+	// Trail keeps the hashes of what is pruned, for nodes that have been away for longer (trail.go).
+	Trail bool
+	Log   *slog.Logger
+	Work  core.Work
 }
 
 // largePayload is the most that the head keeps of its payload.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -22,7 +23,7 @@ var ErrPruned = errors.New("older than this node keeps")
 // get from the first roster to the head.
 type Limits struct {
 	Age   time.Duration // by the times in certificates
-	Bytes int64         // of history, batches and index; the snapshot comes on top
+	Bytes int64         // of history, batches, index and trail; the snapshot comes on top
 }
 
 // A segment ends after maxSegment bytes or an eighth of a limit, so a ledger keeps up to
@@ -103,7 +104,8 @@ func (m Limits) exceeded(bytes, ageMS int64) bool {
 
 // size returns what counts against [Limits.Bytes].
 func (l *Ledger) size(g segments, floor uint64) int64 {
-	return l.store.weight - g.oldestWeight + int64(l.head.Number-min(floor, l.head.Number))*indexedKinds*placeSize
+	return l.store.weight - g.oldestWeight + int64(l.head.Number-min(floor, l.head.Number))*indexedKinds*placeSize +
+		int64(l.trailLength(floor))*trailBytes
 }
 
 // skip is for a jump from the head. A ledger with limits would only fetch the hole to
@@ -249,7 +251,12 @@ func (l *Ledger) Usage() Usage {
 	if u.Bytes = l.size(l.segments, l.store.floor); l.growth.ms >= 10_000 {
 		perDay = float64(l.growth.bytes) / float64(l.growth.ms) * float64((24 * time.Hour).Milliseconds())
 	}
-	return u.At(perDay, l.config.Limits)
+	u = u.At(perDay, l.config.Limits)
+	if l.config.Trail && u.MostBytes > 0 { // the trail grows on, so this looks a year ahead, at a statement a second
+		u.MostBytes += int64(l.trailLength(u.Oldest+365*24*60*60)) * trailBytes
+		u.MostBytes = min(u.MostBytes, cmp.Or(l.config.Limits.Bytes, u.MostBytes))
+	}
+	return u
 }
 
 // At returns u for a ledger that grows by so many bytes a day, and has those limits.

@@ -225,5 +225,11 @@ func (l *Ledger) ProveTree(newer, older uint64) (tlog.TreeProof, error) {
 	case older == 0:
 		return nil, nil
 	}
-	return tlog.ProveTree(int64(newer), int64(older), l)
+	proof, err := tlog.ProveTree(int64(newer), int64(older), l)
+	if errors.Is(err, ErrPruned) && l.config.Trail {
+		if proof, ok := l.proveByTrail(newer, older); ok {
+			return proof, nil
+		}
+	}
+	return proof, err
 }

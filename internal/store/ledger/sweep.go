@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
 	"syscall"
 )
 
@@ -12,6 +13,11 @@ func (l *Ledger) sweep(s *state) error {
 	for _, segment := range numbered(names, segmentPrefix) {
 		if segment < s.oldest && err == nil {
 			err = l.freeSegment(segment, s.floor, func(record) bool { return false })
+		}
+	}
+	for _, file := range numbered(names, trailPrefix) {
+		if file < l.firstTrailFile(s.floor) && err == nil {
+			err = l.fsys.Remove(fmt.Sprint(trailPrefix, file))
 		}
 	}
 	for _, volume := range numbered(names, volumePrefix) {
@@ -45,8 +51,8 @@ func (l *Ledger) makeRoom(s *state, synced bool) error {
 	return err
 }
 
-// freeSegment deletes a pruned segment, or all of it but the records that are needed. It is the
-// only list of its batches, so it goes after them.
+// freeSegment deletes a pruned segment, or all of it but the records that are needed. It goes
+// after its batches, of which it is the only list, and once the trail has its hashes.
 func (l *Ledger) freeSegment(segment int, floor uint64, needed func(record) bool) error {
 	f, err := l.fsys.Open(segmentFile(segment))
 	if err != nil {
@@ -55,13 +61,21 @@ func (l *Ledger) freeSegment(segment int, floor uint64, needed func(record) bool
 	defer f.Close()
 	var payloads []uint64
 	var t thinning
+	trail, first := trailPatch{}, l.firstTrailFile(floor)
 	err = salvage(f, func(r record, offset int64) {
-		if t.add(r, offset, needed(r)); r.kind == kindPayload && r.number < floor && !needed(r) {
+		switch t.add(r, offset, needed(r)); {
+		case r.kind == kindPayload && r.number < floor && !needed(r):
 			payloads = append(payloads, r.number)
+		case r.kind == kindHashes && l.config.Trail:
+			trail.add(r, first)
 		}
 	})
 	if err != nil {
 		return err
+	}
+	untrailed := trail.write(l.fsys)
+	if untrailed != nil && !isFull(untrailed) {
+		return untrailed
 	}
 	for _, n := range payloads {
 		if err := l.fsys.Remove(archivedBatch(n)); err != nil {
@@ -72,7 +86,12 @@ func (l *Ledger) freeSegment(segment int, floor uint64, needed func(record) bool
 		return err
 	}
 	if len(t.stay) > 0 {
-		return t.thin(f)
+		err = t.thin(f)
+	} else if err = f.Close(); err == nil { // an open file keeps its room
+		err = l.fsys.Remove(segmentFile(segment))
 	}
-	return l.fsys.Remove(segmentFile(segment))
+	if err == nil && untrailed != nil { // on a full disk, making room comes first
+		err = errors.Join(l.fsys.Sync(), trail.write(l.fsys), l.fsys.Sync())
+	}
+	return err
 }
