@@ -314,6 +314,7 @@ func (r *Replica) step() {
 		r.keepTime()
 	}
 	if r.leading != nil {
+		r.sender().Waiting(r.waitingSince())
 		r.due(r.sender().Wake())
 	}
 	r.due(r.full.Wake(r.now))

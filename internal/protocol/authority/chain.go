@@ -93,6 +93,14 @@ func (r *Replica) stalledFor() time.Duration {
 	return r.now.Sub(r.pending[0].since)
 }
 
+// waitingSince returns from when that has been, or zero if no statement waits.
+func (r *Replica) waitingSince() time.Time {
+	if len(r.pending) == 0 {
+		return time.Time{}
+	}
+	return r.pending[0].since
+}
+
 // application is the replica as the replicated log sees it.
 type application struct{ *Replica }
 

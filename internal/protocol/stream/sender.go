@@ -52,6 +52,7 @@ type Sender struct {
 	room      int           // see [Sender.Room]
 	undealt   [][]int       // in each group, the members whose turn is still to come
 	batchPace *rate.Limiter // bytes on each witness's link
+	yield     yield
 }
 
 // A Transfer is the dealing out of one segment.
@@ -161,6 +162,9 @@ func (s *Sender) deal() time.Time {
 		if priority == pacer.Batch && !s.batchPace.AllowN(now, wire.SymbolPacket) {
 			return now.Add(time.Second * time.Duration(s.batchPace.Burst()/2) / batchRate)
 		}
+		if priority == pacer.Batch {
+			s.yield.dealtAt = now
+		}
 		dealt := *t.queue[0]
 		dealt.Pass = true
 		s.config.Pacer.Send(&dealt, s.forwarders()...)
@@ -185,7 +189,7 @@ func (s *Sender) next() (*Transfer, pacer.Priority) {
 		return s.small[0], pacer.Change
 	}
 	for _, o := range s.offers {
-		if o.hasRoom() {
+		if o.hasRoom() && (len(o.queue) > 0 || !s.yield.holds(s.env.Clock.Now())) {
 			return &o.Transfer, pacer.Batch
 		}
 	}
