@@ -6,7 +6,7 @@ until all three are started with `--rebuild` (B23). Nothing that was confirmed i
 **Cause.** A replica with an empty disk has no vote until a leader gives it one, and one voter of three elects no leader. To found the group anew took an operator's word.
 
 **Fix.** The replica with the best log does it by itself, if that can lose no confirmed order and no other group can be running (`considerFounding`). Every listed replica must be in touch, and for 3 s none may know of any other.
-And it must have caught up since it started, so that its disk is not an old one. The leader then waits a minute for silent witnesses, as in any rebuild.
+And it must have caught up since it started, so that its disk is not an old one, and be in no doubt. The leader then waits a minute for silent witnesses, as in any rebuild.
 If the lost disks were only not mounted and come back, they leave the election to the newer group.
 
 **Cost.** A number in keepalives. What is left of F18 in a rebuild can now happen without an operator's word.

@@ -109,3 +109,21 @@ func TestBugTheLogGoesOnByItselfFromAReplicaThatWasRestarted(t *testing.T) {
 	n.start(n.replicas...)
 	n.recovers()
 }
+
+// All three start without their disks, and found a group that knows nothing. Then two get theirs back.
+func TestAGroupInDoubtIsNotFoundedAnewByItself(t *testing.T) {
+	n := newNetwork(t, 3)
+	r, token := n.leader(), fsm.Token{Name: "alice", Hash: [32]byte{1}}
+	n.must(n.call(r, func(done func(error)) { r.AddToken(token, done) }))
+	first, second := n.replicas[0].disk, n.replicas[1].disk
+	n.wipe(n.replicas...)
+	n.start(n.replicas...)
+	n.Run(10 * time.Second)
+	n.kill(n.replicas[:2]...)
+	n.replicas[0].disk, n.replicas[1].disk = first, second
+	n.start(n.replicas[:2]...)
+	n.publishes(3, 20*time.Second)
+	if found, _ := n.leader().Bearer(token.Hash); found == nil {
+		t.Error("the token is gone")
+	}
+}

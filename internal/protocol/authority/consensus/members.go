@@ -138,8 +138,8 @@ func (n *Node) applyMembers(e *raftpb.Entry) {
 //
 // A group that has lost most of its disks is founded anew without an operator's word if that can
 // lose nothing that was secured, and no other group can be running. So the best log must have
-// caught up since its replica started, which rules out an old disk, and for 3 s none of the
-// founders may know of a replica that is not among them.
+// caught up since its replica started, which rules out an old disk, and be in no doubt. And for 3 s
+// none of the founders may know of a replica that is not among them.
 func (n *Node) considerFounding() {
 	own := n.ownKeepalive()
 	var best *wire.Keepalive
@@ -175,7 +175,7 @@ func (n *Node) considerFounding() {
 		return
 	}
 	if own.LastIndex > 0 && !n.Refound {
-		if !n.caughtUp || !n.noOtherIsKnown(wanted) {
+		if !n.caughtUp || n.doubt || !n.noOtherIsKnown(wanted) {
 			n.Complain("a majority of the replicas have lost their disks: start this one with --rebuild to go on from its log")
 			return
 		}
