@@ -3,10 +3,12 @@
 **How it showed.** `flood-and-drain` at 7048615, on a shared machine, 50 s after the last fault. In a flood all three replicas stalled, for up to 1.7 s. The leader gave up the lead four times in 19 s,
 "because its disk or its network is slow", and then nobody led for 0.3 to 3.9 s. Six ticks were late, the worst at 14.3 s (B13). All 40 witnesses signed each of that statement's three stamps. Nothing was lost.
 
-**Cause.** `considerTransfer` in `authority/fitness.go` resigns after 250 ms in which its round trip is well above what another replica last reported. Where all are busy by turns, one of them always looks better for a moment.
-The election then runs over the same slow paths, and the next leader does the same. In the test, with waits of up to 700 ms, eight seeds have 2 to 11 elections in 40 s and gaps of up to 6.3 s; with that rule taken out,
-none and 2.7 s. With waits of up to 300 ms the gaps are 2.8 s and 1.8 s. The rule is needed where only the leader is slow. No fix was tried.
+**Cause.** `considerTransfer` in `authority/fitness.go` resigned after 250 ms in which its round trip was well above what another replica had last reported. Where all are busy by turns, one of them always looks better for a moment,
+and at the onset its report is from before. The election then runs over the same slow paths, and the next leader does the same.
 
-**Tests.** `TestBugBusyReplicasPassTheLeadRound` is marked.
+**Fix.** The leader compares itself with the other's slowest round trip of late, and only once it has a report that is newer than its own slowness. With waits of up to 700 ms, 24 seeds of 40 s now have 4 elections in all, and a longest gap of 4.0 s.
+Eight seeds had 2 to 11 elections each, and gaps of up to 6.3 s. With waits of up to 300 ms there is no election.
 
-**Still open.** If all the replicas are overloaded at once, they pass the lead round, and statements can wait 10 s or more. Nothing is lost. Give each replica cores and a disk of its own.
+**Cost.** A leader that alone is slow resigns up to a round trip later. With 300 ms and 10% at the leader, the worst tick of 20 simulated seeds went from 2,072 to 2,340 ms. With 400 ms and 20%, and with 350 ms and 50%, it did not move.
+
+**Tests.** `TestBugBusyReplicasPassTheLeadRound` failed before and passes now.

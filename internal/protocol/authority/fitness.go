@@ -20,7 +20,8 @@ const (
 	followerStall, leaderStall = 500 * time.Millisecond, 2 * time.Second
 
 	// slowFor is one keepalive, in which the others' news can come. A round trip is the least
-	// of four, so it has been slow for a second already, and a statement is waiting.
+	// of four, so it has been slow for a second already, and a statement is waiting. News from
+	// before that does not count: the others may have turned as slow, and then an election is slower still.
 	slowFor = 250 * time.Millisecond
 
 	transferEvery = 1500 * time.Millisecond
@@ -77,7 +78,7 @@ type transferTimers struct {
 // considerTransfer passes the leadership to the best other replica that is able. It does so at
 // once if this one is unable or being removed. It does after 1.2 s in which only the other
 // reaches the witnesses, or after 3 s if liars who answer only that one could explain it. And it does if its own round trip to a majority is 1.5 times the
-// other's and 150 ms more for 250 ms, or 40 ms more for 3 s. A link that only loses packets
+// other's slowest of late and 150 ms more for 250 ms, or 40 ms more for 3 s. A link that only loses packets
 // is for the followers to judge: see consensus/lossy.go.
 func (r *Replica) considerTransfer() {
 	able := slices.DeleteFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool {
@@ -92,10 +93,10 @@ func (r *Replica) considerTransfer() {
 	best := slices.MinFunc(able, func(a, b consensus.Neighbour) int {
 		return cmp.Or(cmp.Compare(min(b.Answers, enough), min(a.Answers, enough)), cmp.Compare(a.Quorum, b.Quorum))
 	})
-	if slow := r.log.QuorumTrip() > best.Quorum*3/2+150*time.Millisecond; !slow || g.slowSince.IsZero() {
+	if slow := r.log.QuorumTrip() > best.Slowest*3/2+150*time.Millisecond; !slow || g.slowSince.IsZero() {
 		g.slowSince = r.now
 	}
-	if far := r.log.QuorumTrip() > best.Quorum*3/2+40*time.Millisecond; !far || g.farSince.IsZero() {
+	if far := r.log.QuorumTrip() > best.Slowest*3/2+40*time.Millisecond; !far || g.farSince.IsZero() {
 		g.farSince = r.now
 	}
 	// In an outage no replica does better, and a transfer would only make work.
@@ -110,7 +111,7 @@ func (r *Replica) considerTransfer() {
 		reason = "it is being removed"
 	case r.now.Sub(g.deafSince) > pollEvery+2*choresEvery && own < enough/2, r.now.Sub(g.deafSince) > 3*time.Second:
 		reason = "it cannot reach the witnesses"
-	case r.now.Sub(g.slowSince) > slowFor && best.Answers >= own:
+	case r.now.Sub(g.slowSince) > slowFor && best.Answers >= own && best.AsOf.After(g.slowSince):
 		reason, slow = "its disk or its network is slow", true
 	case r.now.Sub(g.farSince) > 3*time.Second && r.matched == r.state.Last() && len(g.drafts) == 0:
 		reason = "another replica is nearer to the rest"

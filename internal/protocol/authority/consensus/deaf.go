@@ -14,6 +14,9 @@ import (
 // tooManyUnanswered of the last 16 heartbeats is the loss at which such a leader's ticks begin to be late.
 const tooManyUnanswered = 10
 
+// longestSilence is under half of that, since a path that turns slow in both directions is silent twice.
+const longestSilence = 4
+
 // An answerCount is a leader's count of one follower's answers.
 type answerCount struct {
 	missed uint16    // one bit for each heartbeat that counts, with the latest lowest
@@ -21,12 +24,12 @@ type answerCount struct {
 	heard  time.Time // when that came
 }
 
-// count is called before each heartbeat. One silence counts for an election timeout at most: the
+// count is called before each heartbeat. One silence counts for four at most: the
 // path may only have become slow, or the follower may have stalled.
 func (c *answerCount) count(heard time.Time) {
 	if heard.After(c.heard) {
 		c.missed, c.silent, c.heard = c.missed<<1, 0, heard
-	} else if c.silent++; c.silent <= int(electionTimeout/heartbeat) {
+	} else if c.silent++; c.silent <= longestSilence {
 		c.missed = c.missed<<1 | 1
 	}
 }

@@ -35,6 +35,7 @@ type peer struct {
 	trips     []time.Duration // the last four round trips; a keepalive that was lost counts as the next
 	missed    uint32          // one bit for each of the last keepalives, set if it was lost
 	offset    time.Duration   // how far its wall clock is ahead
+	slowest   time.Duration   // see [Neighbour]
 	raftID    uint64          // from its last Raft message
 }
 
@@ -50,6 +51,9 @@ type Neighbour struct {
 	Offset time.Duration // how far its clock is ahead
 	Term   uint64        // the latest that it has seen
 	AsOf   time.Time     // what it last said was so no earlier than this
+
+	// Slowest is the longest round trip to a majority that it has reported, less 50 ms for each second since.
+	Slowest time.Duration
 }
 
 // Neighbours returns the replicas that are in touch.
@@ -58,7 +62,7 @@ func (n *Node) Neighbours() []Neighbour {
 	for _, name := range n.Others() {
 		if p := n.live(name); p != nil {
 			voter := slices.Contains(n.store.members, Member{p.ID, name, true})
-			all = append(all, Neighbour{p.Fitness, name, voter, p.trip(), p.offset, p.Term, p.confirmed.Add(-p.trips[len(p.trips)-1])})
+			all = append(all, Neighbour{p.Fitness, name, voter, p.trip(), p.offset, p.Term, p.confirmed.Add(-p.trips[len(p.trips)-1]), p.slowest})
 		}
 	}
 	return all
@@ -206,6 +210,7 @@ func (n *Node) receiveKeepalive(from core.Peer, m *wire.Keepalive) {
 	if m.ID != p.ID {
 		p.confirmed = time.Time{}
 	}
+	p.slowest = max(m.Fitness.Quorum, p.slowest-n.now.Sub(p.at)/20)
 	p.Keepalive, p.at = *m, n.now
 	if trip := n.now.Sub(n.epoch) - m.Echo; trip >= 0 && trip < maxTrip {
 		// Each keepalive that was lost ages the older trips too, or a path that turns both slow and
