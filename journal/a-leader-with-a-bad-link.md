@@ -46,4 +46,4 @@ With those, 2,160 runs from new seeds had no late tick, and a worst of 2,664 ms.
 
 ## What is left
 
-A leader that loses only what comes in is not seen by its followers. It passes the leadership on when it finds that another reaches more witnesses, as before, and that can take over 3 s. We did not measure it, since the lab degrades a link both ways.
+A leader that loses only what comes in is not seen by its followers. It counts their answers itself: see [F171](bugs/F171-a-leader-that-loses-what-comes-in.md).

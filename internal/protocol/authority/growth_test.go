@@ -115,15 +115,60 @@ func TestASoleLeaderGivesWayOnceItHearsThatItsGroupHasAnother(t *testing.T) {
 	n.recovers()
 }
 
+// apart drops what passes between one replica and the others.
+func (n *network) apart(r *replica) {
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return from.IsReplica() && to.IsReplica() && (from == r.peer || to == r.peer)
+	}
+}
+
+// It reaches the witnesses. The network fails the test if two statements are stamped at one number.
+func TestAnOldDiskWithAnOldConfigurationSeesTheLogGoOnWithoutIt(t *testing.T) {
+	n := newNetwork(t, 1)
+	first := n.restoreAloneAndCutOff()
+	n.apart(first)
+	n.publishes(30, 35*time.Second)
+	if err := n.call(first, func(done func(error)) { first.RevokeToken("alice", done) }); err == nil || first.Serving() {
+		t.Errorf("it serves, or has confirmed an order: %v", err)
+	}
+	n.drop = nil
+	n.recovers()
+}
+
+func TestASoleLeaderInDoubtGivesWayToTheOnlyOtherVoter(t *testing.T) {
+	n := newNetwork(t, 1)
+	first, token := n.replicas[0], fsm.Token{Name: "alice", Hash: [32]byte{1}}
+	old, fresh := first.disk.Clone(), n.listNewcomer()
+	n.start(fresh)
+	n.add(first, fresh)
+	n.must(n.call(first, func(done func(error)) { first.AddToken(token, done) }))
+	n.kill(first)
+	first.disk, n.config.Replicas = old, n.config.Replicas[:1]
+	n.cut(first)
+	n.start(first)
+	n.Run(10 * time.Second)
+	n.drop = nil
+	n.recovers()
+	if found, _ := n.leader().Bearer(token.Hash); found == nil {
+		t.Error("the token is gone")
+	}
+}
+
+// The others are down when it comes back, so the log stands still.
 func TestBugAnOldDiskWithAnOldConfigurationLeadsAloneWhileItIsCutOff(t *testing.T) {
 	if knownbug.Open(t, "F8") {
 		return
 	}
 	n := newNetwork(t, 1)
-	if n.restoreAloneAndCutOff().Status().Leading {
+	first := n.restoreAloneAndCutOff()
+	n.kill(n.replicas[1:]...)
+	n.apart(first)
+	if n.Run(20 * time.Second); first.Serving() {
 		t.Error("it leads alone")
 	}
-	n.drop = nil
+	n.drop, n.config.Replicas = nil, []core.Peer{first.peer, n.replicas[1].peer, n.replicas[2].peer}
+	n.start(n.replicas[1:]...)
+	n.Run(10 * time.Second)
 	n.recovers()
 }
 

@@ -27,7 +27,8 @@ type leaderState struct {
 	adopting uint64         // the last number that it has proposed to adopt, until that is applied
 	depth    depth          // how far back it can adopt
 	transferTimers
-	complainAt time.Time // no problem is logged before this
+	standstill standstill // see [Replica.mayHaveRival]
+	complainAt time.Time  // no problem is logged before this
 }
 
 // noteRole starts or stops leading, as Raft has decided.

@@ -55,7 +55,7 @@ type report struct {
 // the witnesses. It reports whether the leader may stamp and issue statements.
 func (r *Replica) takeOver() bool {
 	g := r.leading
-	if r.log.Doubt() && !r.inquire() || g.adopting != 0 {
+	if r.log.Doubt() && (!r.inquire() || r.mayHaveRival()) || g.adopting != 0 {
 		return false
 	}
 	// Within a window of a certificate, the statements may be at hand only as reports: whoever

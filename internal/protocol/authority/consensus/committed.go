@@ -30,8 +30,9 @@ func (s *storage) membersFingerprint() uint64 {
 }
 
 // outdates reports whether the sender of a has applied a change of members that the sender of b has not.
+// The founding, at index 1, is none.
 func outdates(a, b *wire.Keepalive) bool {
-	return a.Group == b.Group && !a.Led && !b.Led && b.Applied > 0 && a.Members != b.Members && a.Applied > b.Applied
+	return a.Group == b.Group && !a.Led && !b.Led && b.Members != 0 && a.Members != b.Members && a.Applied > max(b.Applied, 1)
 }
 
 // tellCommitted is called with each keepalive that is sent. A replica that may have been outlived offers

@@ -222,7 +222,7 @@ func (n *Node) receiveKeepalive(from core.Peer, m *wire.Keepalive) {
 		p.missed, p.confirmed = p.missed&^1, n.now
 		p.offset = time.UnixMilli(m.Wall).Add(p.trip() / 2).Sub(n.env.Clock.Wall())
 	}
-	if n.Alone() && n.Elected() && n.ledByAnother(m) {
+	if n.Alone() && n.Elected() && (n.ledByAnother(m) || n.outgrownBy(m)) {
 		n.discard()
 	}
 	if m.ID == n.lead && m.Resigned == n.Term() && n.role == raft.StateFollower {

@@ -156,6 +156,12 @@ func (n *Node) ledByAnother(m *wire.Keepalive) bool {
 	return m.Group == n.store.group && m.Term > n.membersTerm && m.Leader != cosign.Hash{} && m.Leader != hashOf(n.env.Self) && !n.isMember(m.ID)
 }
 
+// outgrownBy reports whether a keepalive shows committed entries past the end of this log, which no replica that
+// was removed from it can have. Only a leader in doubt gives way to that: it has confirmed nothing of its own.
+func (n *Node) outgrownBy(m *wire.Keepalive) bool {
+	return n.doubt && m.Group == n.store.group && m.Applied > n.store.last() && m.Members != n.store.membersFingerprint()
+}
+
 // Followed reports whether one of the others is in touch, and has that replica as its leader.
 func (n *Node) Followed(leader core.Peer) bool {
 	return slices.ContainsFunc(n.Others(), func(name core.Peer) bool {
