@@ -5,8 +5,9 @@
 **Cause.** Followers judge a leader by its heartbeats, which all arrive. The leader stepped down only after 1.2 s without any answer, and some answers do arrive.
 
 **Fix.** The leader counts the answers to its heartbeats (`consensus/deaf.go`). It resigns if every majority has a follower of which 10 of 16 are missing, and an able follower says that it hears a majority without the leader well.
-So it does not if all links are bad, or if it has only one follower left. One silence counts for four at most, so a path that has just become slow in both directions is no reason.
+So it does not if all links are bad, or if it has only one follower left. One silence counts for four at most, and the count begins anew when a round trip has grown, so a path that has just become slow is no reason.
 
 **Cost.** A flag in keepalives. At a loss of 50% it resigns now and then, though it would have been on time.
 
 **Tests.** `TestBugALeaderThatLosesWhatComesInKeepsTheLead` failed before and passes now. With three and five replicas, 12 seeds and eight losses from 40 to 98%, at most 3.1 s passed between two statements, where one second is due.
+`TestALeaderDoesNotTakeASuddenDelayForItsOwnLoss` has the first attempt, which resigned in 10 of 24 runs of `slow-replicas`.

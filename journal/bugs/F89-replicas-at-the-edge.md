@@ -5,8 +5,8 @@
 **Cause.** A statement is committed before it is stamped, and its certificate before it is served. Such replicas are 1.22 s apart, there and back, so two commits and a round of 0.8 s take 3.24 s. The worst ticks
 came from elections, which take 4 s there. Those paths lose 19%, so now and then the followers missed 6 heartbeats of 16 and deposed a leader that was no worse than they.
 
-**Tried.** Followers that are over 500 ms apart now need twice that evidence. That is kept: 16 runs of 40 s had 5 elections where they had 41, and the worst median fell from 10.7 s to 3.3. The five are at
-the onset, when the leader sees its own round trips grow before it hears that the others' have, and resigns. A longer wait there would make ticks late when only the leader is slow. The 3.24 s could go only
+**Tried.** Followers that are over 500 ms apart now need twice that evidence. That is kept: 16 runs of 40 s had 5 elections where they had 41, and the worst median fell from 10.7 s to 3.3. The five were at
+the onset, when the leader saw its own round trips grow before it heard that the others' had, and resigned. It now waits for their news (F380): 24 runs of 12 s had 2 elections where they had 7. The 3.24 s could go only
 with one of the two commits, and promises 2 and 3 rest on those.
 
 **Cost.** Among replicas that far apart, a leader that loses between 40 and 75% more than the others keeps the lead for longer.

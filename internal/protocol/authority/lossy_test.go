@@ -83,3 +83,22 @@ func TestBugALeaderThatLosesWhatComesInKeepsTheLead(t *testing.T) {
 		n.drop = nil
 	}
 }
+
+// Every path turns slow and lossy at once. The answers that are late then look as if they were lost.
+func TestALeaderDoesNotTakeASuddenDelayForItsOwnLoss(t *testing.T) {
+	t.Parallel()
+	elections := 0
+	for seed := range uint64(20) {
+		n := newSeeded(t, seed, 3)
+		term := n.leader().Status().Term
+		n.trip, n.loss = 1200*time.Millisecond, 0.19
+		n.Run(6 * time.Second)
+		n.trip, n.loss = 10*time.Millisecond, 0
+		if n.recovers(); n.leader().Status().Term != term {
+			elections++
+		}
+	}
+	if elections > 1 {
+		t.Errorf("%d of 20 runs had an election", elections)
+	}
+}

@@ -213,6 +213,9 @@ func (n *Node) receiveKeepalive(from core.Peer, m *wire.Keepalive) {
 	p.slowest = max(m.Fitness.Quorum, p.slowest-n.now.Sub(p.at)/20)
 	p.Keepalive, p.at = *m, n.now
 	if trip := n.now.Sub(n.epoch) - m.Echo; trip >= 0 && trip < maxTrip {
+		if len(p.trips) > 0 && trip > p.trips[len(p.trips)-1]+2*heartbeat {
+			clear(n.answers) // those that seemed to be missing were only late
+		}
 		// Each keepalive that was lost ages the older trips too, or a path that turns both slow and
 		// lossy would pass for quick for seconds.
 		due := min(max(1, int((n.now.Sub(p.confirmed)+keepaliveEvery/2)/keepaliveEvery)), 4)
