@@ -91,7 +91,7 @@ func TestAnOldDiskLearnsOfTheOnlyOtherVoter(t *testing.T) {
 
 // The removed replica runs on, and hears only the old disk.
 func TestARemovedReplicaDoesNotHelpAnOldDiskToLead(t *testing.T) {
-	for _, role := range []string{"leader", "follower"} {
+	for _, role := range []string{"leader", "follower", "follower that knows its vote is gone"} {
 		t.Run(role, func(t *testing.T) {
 			n := newNetwork(t, 2)
 			restored, removed, fresh := n.leader(), n.followers()[0], n.listNewcomer()
@@ -101,7 +101,12 @@ func TestARemovedReplicaDoesNotHelpAnOldDiskToLead(t *testing.T) {
 			n.must(n.call(restored, func(done func(error)) { restored.AddReplica(string(fresh.peer[1:]), done) }))
 			old := restored.disk.Clone()
 			n.must(n.call(restored, func(done func(error)) { restored.RemoveReplica(removed.Address(), done) }))
-			n.publishes(3, 5*time.Second)
+			if role == "follower that knows its vote is gone" {
+				n.Run(100 * time.Millisecond)
+				n.kill(restored)
+				n.start(restored)
+			}
+			n.publishes(3, 10*time.Second)
 			n.start(fresh)
 			n.publishes(5, 10*time.Second)
 			n.kill(restored)
