@@ -35,3 +35,29 @@ func TestBugBusyReplicasPassTheLeadRound(t *testing.T) {
 		n.recovers()
 	}
 }
+
+// The waits are of up to 300 ms here, which no follower takes for silence.
+func TestReplicasThatHaveBeenBusyForAWhileKeepTheirLeader(t *testing.T) {
+	for seed := range uint64(8) {
+		n := newSeeded(t, seed, 3)
+		queue := map[core.Peer]time.Duration{}
+		n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+			m, delay := n.path(from, to, m)
+			return m, delay + queue[to]
+		}
+		termAfter := func(turns int) uint64 {
+			for range turns {
+				for _, r := range n.replicas {
+					queue[r.peer] = time.Duration(n.Rand.IntN(300)) * time.Millisecond
+				}
+				n.Run(1500 * time.Millisecond)
+			}
+			return n.replicas[0].Status().Term
+		}
+		if first, last := termAfter(8), termAfter(30); first != last {
+			t.Errorf("seed %d: the term has gone from %d to %d", seed, first, last)
+		}
+		clear(queue)
+		n.recovers()
+	}
+}
