@@ -3,11 +3,24 @@
 **How it showed.** At `8b69e1c`, `harder/busy` had 40 late ticks of 70, and changes waited 47 s at the median. With the recorder's clients added, `bursts` had 42 of 120, and `steady` with a handover 12 of 90.
 The machine was 75 to 93% busy. Simulated, and on separate machines, the same scenarios are on time.
 
-**Cause.** The processors run out, and the authority goes on taking changes that it cannot publish soon.
+**Cause.** The processors run out. Small changes already gave way, by the leader's allowance. A batch did not: its window allows each hop a queue of 600 ms, and a statement takes four hops. A new roster travels as a batch too.
 
-**Tried.** Nothing since `87c172f`, whose lean segments took `harder/busy` to 0, 0, 3 and 2 late ticks in four runs, and `bursts` with the recorder to 8. No run has been played until its backlog had drained.
+**Fix,** in part. No block of a batch is begun while the oldest statement has waited 500 ms longer than those that met no batch (`stream/yield.go`). If statements are slow without the batch, it goes on after the first of them, so liars cannot stop it.
+These are `bursts` with 2,000 processes and the recorder, played by turns on 32 cores that had nothing else to do:
 
-**Tests.** `halden-lab run lab/scenarios/harder/busy.json` and `review/play lab/scenarios/bursts.json OUT` show it. They depend on the machine's speed, so CI does not judge them. `crowded-restarts`
-([F91](F91-many-restarts-on-few-cores.md)) is the nearest case in the simulator, and is expected to fail.
+| | late ticks of 120 | the worst, in ms | the batch of 1,400, in s |
+| --- | --- | --- | --- |
+| before | 9, 4, 2 | 7,707, 3,754, 3,157 | 17.3, 13.5, 11.0 |
+| after | 0, 0, 0 | 2,069, 2,813, 2,810 | 15.0, 11.8, 15.8 |
 
-**Still open.** With all 2,000 witnesses on one machine of 32 cores, hundreds of changes a second, a large batch or a handover can make ticks late and changes wait for many seconds. Use fewer witnesses on one machine, or more machines.
+At 8fbd0fd, `harder/busy` had 64 late ticks of 70 on one host, and none on a quicker one. There its changes took 7.8 s at the median, and none was reported lost.
+
+**What is left.** Slow witnesses miss full certificates in every one of these runs, since those close a second after the first. At a handover each witness reads the roster and meets a new group of 127 at the same moment. That took 28 ms each with 512 witnesses,
+spread over a dozen steps. And all witnesses apply a batch at once, which the leader does not pace. The simulator's cores serve in order of arrival, so that shows there sooner than with processes.
+
+**Cost.** Where processors are short, a batch takes up to a third longer. A batch is held for one statement when paths turn slow.
+
+**Tests.** `TestABatchGivesWayToAStatementThatWaitsLongerThanUsual` fails without the fix, and `TestStatementsThatAreSlowAnywayHoldABatchUpOnce` holds its limit. `a-batch-on-few-cores` in `review/findings` is expected to fail.
+`review/promises/check OUT '^large/'` plays the runs with 2,000 processes. They depend on the machine's speed, so CI does not judge them.
+
+**Still open.** With all 2,000 witnesses on one machine of 32 cores, a handover, a very large batch or hundreds of changes a second can make ticks late, keep changes waiting for many seconds, and leave witnesses out of full certificates. Use fewer witnesses on one machine, or more machines.
