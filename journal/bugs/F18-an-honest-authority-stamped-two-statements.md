@@ -1,17 +1,28 @@
 # F18: an honest authority stamped two statements at one number
 
-**How it showed.** After a rebuild, or with one old disk and one replica down, the new leader missed a pending statement whose signers were 200 ms further away than the rest. With a quarter lying, the log then stopped for good.
+**How it showed.** After a rebuild, or with one old disk and one replica down, the new leader missed a pending statement whose signers were slow or silent. With a quarter lying, the log then stopped for good.
 
-**Cause.** The inquiry ended at the threshold's answer, and the first to answer are the nearest.
+**Cause.** A statement was stamped as soon as a majority of the replicas had it. One old disk could make them forget it, and a statement whose signers are all silent looks just like none.
 
-**Fix,** in part. It goes on until every witness has answered, or for 1.5 s after the threshold, asking every 300 ms. In a rebuild, where no promise of time applies, the rest get a minute. So a statement is found if one of its signers is able.
+**Fix,** for any one disk and for a sole replica. No stamp leaves until every later leader is sure to find its statement ([`lodge.go`](../../internal/protocol/authority/lodge.go)). Either one replica more than a majority has it, or it is lodged:
+263 of 400 witnesses have synced it as a draft, with its payload, so any 1,400 answers to an inquiry include an honest one that knows it.
 
-**Tried.** The rest was worked through, and not built. A statement whose signers are all silent looks just like none, so no inquiry can find it, and to wait for all would let one witness stop the log. It would have to be lodged with a threshold before it is stamped. That is a new durable record at every witness, and a second round or a tick more for every change, and witnesses of version 5 could not take part.
+- A draft is signed, so liars cannot make one up, but not as a stamp, so it is never evidence. One that a threshold do not have was never stamped, and is ignored, so liars cannot stall an inquiry with it.
+- Witnesses say the highest term whose inquiry they have answered. A deposed leader thus learns that its draft came too late.
+- Of two drafts at one number, the later leader's counts. Where a stray draft may lie, every statement is lodged ([`contest.go`](../../internal/protocol/authority/contest.go)).
 
-**Cost.** Whenever a witness is away, the first statement of a leader in doubt comes 1.5 s later: after a restart of the whole authority, and at the very first start. A rebuild takes a minute longer.
+The inquiry also still waits 1.5 s for the witnesses beyond the threshold, and a minute in a rebuild.
 
-**Tests.** `TestBugARebuildEquivocates`, `TestBugOneOldReplicaDiskEquivocates` and `TestBugAnHonestEquivocationStopsTheLogForGood` failed before and pass now. `TestBugAStatementWhoseSignersAreAllSilentIsContradicted` is marked as expected to fail. `by-hand rebuild-pending` now holds, because its signers are back within the minute. `rollback-pending` keeps them paused for 15 s, and so still shows the open case.
+**Tried.** To lodge every statement closes the rest, and takes two lines in `lodge.go`. That was built, and measured in the simulator with 2,000 witnesses. An ordinary wait rose from 340 ms to about 500.
+In `swallowers-and-a-sudden-edge` a tick took 3.2 s, and in `failover-late-in-the-worst-round` four of nine were late, the worst at 4.5 s. Both are on time without it.
+So it was left out. Nor can lodging ride on the round before: a tick's statement must hold a change that was sent half a second earlier, so to fix it a tick ahead adds a second to every wait.
 
-**Attack.** A second reader went through the inquiry, and found nothing beyond what is open.
+A first form committed one more entry after each lodging, in place of the witnesses' word on terms, and lodged only what was committed. With a slow leader and a replica away, every tick then took 3.5 s. It now takes 2.3, and took 2.1 before.
 
-**Still open.** If a replica is restored from an old disk while another is down, or the authority is rebuilt, and every witness that had signed a pending statement is out of reach (for 1.5 s, or a minute in a rebuild), the authority stamps a second statement at that number: no client is misled, but witnesses hold evidence against it, and the log can stop. Empty a replica's data folder instead of restoring it, and get the witnesses back before a rebuild.
+**Cost.** A stamp waits for the third replica, which is 3 ms in `steady`. With a replica away or slow, with a sole one, and for 8 statements after a restart of the whole authority, a statement takes about 200 ms longer, the leader sends 400 to 1,200 more packets, and a fifth of the
+witnesses sync once more. In the worst round that is [too long](F330-lodging-in-the-worst-round.md). Two new messages, a field in two others, and two files at each witness.
+
+**Tests.** `TestBugAStatementWhoseSignersAreAllSilentIsContradicted` and `by-hand rollback-pending` failed before and pass now. `lodge_test.go`, in `authority` and in `witness`, has a test for each rule above, which fails without it. The write storms excuse a second stamp
+only once several disks have been harmed at a time. `TestBugARebuildFindsAStatementWhoseSignersAreSilent` is expected to fail.
+
+**Still open.** If all three replicas lose or roll back their disks, or two do while the third is down, and every witness that had seen a pending statement is out of reach (for 1.5 s, or a minute in a rebuild), the authority stamps a second statement at that number: no client is misled, but witnesses hold evidence against it, and the log can stop. Do not restore several replicas at once, and get the witnesses back before a rebuild.

@@ -6,7 +6,7 @@
 
 **Fix.** It needs only a chain that leads to the certificate. Honest signers report that chain, and the leader has it certified again. It takes a statement's changes from the answer, if they are enclosed. If nobody gives them within 30 s, and a threshold of witnesses other than its reporters have answered, the statement has no certificate, and the leader goes on without it.
 
-**Cost.** In that last case the liar has held the log for 30 s, and has evidence. It must be the only signer within reach of a statement that the replicas forgot, which is F18's open case.
+**Cost.** In that last case the liar has held the log for 30 s, and has evidence. It must be the only signer within reach of a statement that several replicas forgot, which is F18's open case.
 
 **Tests.** The three tests in `liars_inquiry_test.go` failed before and pass now. `TestTheLogGoesOnWithoutAStatementThatNobodyGives` has a liar that strips the enclosed changes too.
 

@@ -36,6 +36,7 @@ type pendingStatement struct {
 	*fsm.Statement
 	tip   *ledger.Tip // the log and the snapshot after it
 	since time.Time   // when it joined the chain
+	index uint64      // in the replicated log: that of its entry, or a later one
 	attempt
 }
 
@@ -119,6 +120,9 @@ func (r application) Apply(data []byte) {
 		r.memory.noteReceipt(receipt)
 	}
 	switch e := entry.(type) {
+	case *fsm.Approve:
+		r.noteContest(e)
+		r.noteBarrier(e)
 	case *fsm.SetToken:
 		r.choresAt = time.Time{}
 	case *fsm.Adopt:
@@ -153,6 +157,7 @@ func (r application) Restore(state []byte) error {
 	a, err := fsm.Parse(state)
 	if err == nil {
 		r.state, r.pending, r.matched = a, nil, 0
+		r.contest.extend(a.Last()) // the entries that would tell are gone
 		r.bearers.Store(nil)
 		r.memory.startOver(a.Evicted())
 		for _, e := range a.Refusals() {
@@ -171,6 +176,7 @@ func (r application) Fitness() wire.Fitness { return r.fitness() }
 func (r *Replica) extendChain() {
 	r.noteHead()
 	for s := r.state.Statement(r.top().Number + 1); s != nil && r.addPending(s); {
+		r.pendingAt(s.Number).index = r.log.Applied()
 		s = r.state.Statement(s.Number + 1)
 	}
 	r.match()

@@ -331,11 +331,18 @@ func TestTwoOldDisksDoNotWaitForEverForAReplicaWithoutAVote(t *testing.T) {
 
 // One statement reaches no witness, and the next reaches all, who cannot sign it yet. Then the authority forgets both.
 func TestBugARebuildDoesNotContradictAStampThatNobodyHasSigned(t *testing.T) {
-	if knownbug.Open(t, "F198") {
-		return
+	forgetAnUnsignedStamp(t, 1)
+}
+
+func TestBugARebuildOfThreeDoesNotContradictAStampThatNobodyHasSigned(t *testing.T) {
+	if !knownbug.Open(t, "F198") {
+		forgetAnUnsignedStamp(t, 3)
 	}
-	n := newNetwork(t, 1, func(n *network) { n.config.Rebuild = true })
-	r := n.replicas[0]
+}
+
+func forgetAnUnsignedStamp(t *testing.T, replicas int) {
+	n := newNetwork(t, replicas, func(n *network) { n.config.Rebuild = true })
+	r := n.leader()
 	n.Run(10 * time.Second)
 	n.untilPhase(700 * time.Millisecond)
 	n.silenceWitnesses()
@@ -343,15 +350,15 @@ func TestBugARebuildDoesNotContradictAStampThatNobodyHasSigned(t *testing.T) {
 	r.Submit(n.change("a"), func(error) {})
 	n.Wake(r.peer)
 	n.untilPhase(0)
-	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
 		p, ok := m.(*wire.Proposal)
-		return !ok || p.Stamp.Number != r.head()+2
+		return !(from.IsReplica() && to.IsReplica()) && (!ok || p.Stamp.Number != r.head()+2)
 	}
 	n.Run(200 * time.Millisecond)
-	n.wipe(r)
+	n.wipe(n.replicas...)
 	n.drop = nil
 	clear(n.stamped) // only what a witness has seen counts
-	n.start(r)
+	n.start(n.replicas...)
 	n.Run(10 * time.Second)
 	for name, w := range n.witnesses {
 		if len(w.Evidence()) > 0 {

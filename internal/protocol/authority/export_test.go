@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 )
@@ -25,4 +26,10 @@ func (r *Replica) Refusals() int { return len(r.memory.refusals) }
 // Believes reports whether a stranger has shown that it has the authority's key.
 func (r *Replica) Believes(p core.Peer) bool {
 	return r.challenges[p] != nil && !r.challenges[p].provenAt.IsZero()
+}
+
+// KeepersNeeded is keepersNeeded, for a panel as a leader draws it.
+func KeepersNeeded(r *cosign.Roster) (panel, needed int) {
+	panel = min(lodgePanel, len(r.Witnesses))
+	return panel, keepersNeeded(r, panel)
 }

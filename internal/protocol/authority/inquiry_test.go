@@ -6,23 +6,22 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // The only signer of a forgotten statement reports it, and neither encloses nor gives its changes.
 func TestTheLogGoesOnWithoutAStatementThatNobodyGives(t *testing.T) {
-	n := newNetwork(t, 1)
-	r, liar := n.replicas[0], core.Witness(n.keys.Roster, 0)
+	n := newNetwork(t, 3)
+	r, liar := n.leader(), core.Witness(n.keys.Roster, 0)
 	n.untilPhase(700 * time.Millisecond)
-	old, number := r.disk.Clone(), n.head()+1
+	rollBack, number := n.backUp(n.replicas...), n.head()+1
 	n.drop = func(_, to core.Peer, _ wire.Message) bool { return !to.IsReplica() && to != liar }
 	r.Submit(n.change("kept"), func(error) {})
 	n.Wake(r.peer)
 	n.untilPhase(800 * time.Millisecond)
-	n.kill(r)
-	r.disk, n.drop = old, nil
+	rollBack()
+	n.drop = nil
 	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-		if p, ok := m.(*wire.Pending); from == liar && ok && to == r.peer {
+		if p, ok := m.(*wire.Pending); from == liar && ok && to.IsReplica() {
 			lie := &wire.Pending{Nonce: p.Nonce, Wall: p.Wall}
 			for _, s := range p.Signed {
 				lie.Signed = append(lie.Signed, wire.Proposal{Stamp: s.Stamp, Statement: s.Statement})
@@ -33,7 +32,7 @@ func TestTheLogGoesOnWithoutAStatementThatNobodyGives(t *testing.T) {
 		}
 		return n.path(from, to, m)
 	}
-	n.start(r)
+	n.start(n.replicas...)
 	n.Run(25 * time.Second) // the network fails the test if it stamps another meanwhile
 	clear(n.stamped)
 	n.await(15*time.Second, "the log to go on", func() bool { return n.head() > number })
@@ -41,9 +40,6 @@ func TestTheLogGoesOnWithoutAStatementThatNobodyGives(t *testing.T) {
 
 // As in TestBugOneOldReplicaDiskEquivocates, but all six signers are out of reach until the log has gone on.
 func TestBugAStatementWhoseSignersAreAllSilentIsContradicted(t *testing.T) {
-	if knownbug.Open(t, "F18") {
-		return
-	}
 	n := newNetwork(t, 3, knownTwenty)
 	n.knownForgetAStatement(true)
 	n.drop = func(from, _ core.Peer, _ wire.Message) bool {

@@ -137,6 +137,7 @@ func (r *Replica) issue(tick int64) {
 	g.drafts = append(g.drafts, draft{tip, slices.Concat(batch, inline)})
 	g.tick, g.seen = tick, r.state.Taken
 	g.named(p)
+	r.lodgeEarly(tip, p.parts())
 }
 
 // releasable returns the number up to which the replicated state may forget the statements. One that

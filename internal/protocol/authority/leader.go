@@ -21,6 +21,7 @@ type leaderState struct {
 	gate          *gate.Gate                // judges changes before they are proposed
 	withheld      map[fsm.Attempt]bool      // what the gate would have refused in an outage: see [Replica.withhold]
 	issuer
+	lodger
 	sender   *stream.Sender // see [Replica.sender]
 	hearsay  hearsay        // see hearsay.go
 	inquiry  *inquiry       // nil unless its log is in doubt
@@ -50,6 +51,7 @@ func (r *Replica) noteRole() {
 		r.env.Log.Info("this replica leads", "term", r.log.Term())
 		r.leading = &leaderState{term: r.log.Term(), inherited: r.state.Last(), given: r.state.Last(), proposed: changes, forwarded: map[cosign.Hash]fsm.Entry{}}
 		r.leading.withheld = map[fsm.Attempt]bool{}
+		r.leading.ballot = max(r.contest.ballot+1, r.env.Clock.Wall().UnixMilli())
 		r.leading.gate = gate.New(r.env, r.config.FS, gated{r}, r.config.Policy)
 		r.directory.Lead(true)
 		r.root.Lead(true)

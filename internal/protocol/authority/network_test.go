@@ -57,6 +57,7 @@ type replica struct {
 	peer               core.Peer
 	disk               *disk.Memory
 	skew               time.Duration
+	suspended          time.Duration // for so long its steady clock has stood still
 	delay              time.Duration
 	paused             bool
 	inbox              []func()
@@ -69,7 +70,7 @@ type replica struct {
 	world              *testworld.World
 }
 
-func (r *replica) Now() time.Time  { return r.world.Now() }
+func (r *replica) Now() time.Time  { return r.world.Now().Add(-r.suspended) }
 func (r *replica) Wall() time.Time { return r.world.Now().Add(r.skew) }
 
 func (r *replica) Receive(from core.Peer, m wire.Message) {
@@ -90,9 +91,9 @@ func (r *replica) Wake() time.Time {
 	}
 	next := r.Replica.Wake()
 	if len(r.syncs) > 0 {
-		return core.Earliest(next, r.syncs[0].at)
+		next = core.Earliest(next, r.syncs[0].at)
 	}
-	return next
+	return next.Add(r.suspended)
 }
 
 func (r *replica) head() uint64 { return r.Ledger().Head().Number }

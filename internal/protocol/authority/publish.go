@@ -28,6 +28,10 @@ const mostCaution = 3
 type attempt struct {
 	committed, signed time.Time // by the wall clock, for the operator
 
+	safe        bool          // it is secured or lodged: see lodge.go
+	lodgingTook time.Duration // from the first ask until then
+	dealt       bool          // see [Replica.dealAgain]
+
 	restampAt   time.Time           // when it gets a new stamp; zero before the first
 	stamping    time.Time           // by the wall clock, the time of the stamp that is being signed; or zero
 	result      *tree.Result        // the aggregate, until the checkpoint has been signed too
@@ -44,13 +48,21 @@ func (r *Replica) collect() {
 		r.complain("the roster names another key for the authority: restart this replica with it", "key", r.head.Roster.Authority)
 		return
 	}
-	g, inFlight := r.leading, 0
+	g, inFlight, safe := r.leading, 0, true
 	for _, l := range r.pending {
 		if l.result != nil || l.certificate != nil || l.Certificate != nil {
 			continue
 		}
 		if inFlight++; inFlight > cosign.Window>>g.caution {
 			break
+		}
+		if !l.dealt {
+			l.dealt = true
+			r.dealAgain(l)
+		}
+		// A stamp names the whole log, so the statements before must be safe too.
+		if safe = r.mayStamp(l) && safe; !safe {
+			continue
 		}
 		if !r.now.Before(l.restampAt) {
 			// A stamp has the time at which the signer is given it, and is used unless that took very long.
@@ -63,14 +75,14 @@ func (r *Replica) collect() {
 				continue
 			}
 			r.presign(r.head.Roster, []byte(l.tip.Checkpoint.Text())) // during the round
+			var waited time.Duration
 			if l.restampAt.IsZero() {
-				l.committed = l.stamping
-				r.dealAgain(l)
+				l.committed, waited = l.stamping, l.lodgingTook
 			} else if r.counters.Restamps++; inFlight == 1 && r.now.Sub(g.signed) >= restampEvery {
 				g.caution = mostCaution
 			}
 			l.restampAt, l.stamping = r.now.Add(restampEvery-wall.Sub(l.stamping).Abs()), time.Time{}
-			r.root.Collect(proposal)
+			r.root.CollectAfter(proposal, waited)
 			r.again()
 		}
 		r.due(l.restampAt)
@@ -89,14 +101,18 @@ func (r *Replica) proposal(l *pendingStatement, time int64) *wire.Proposal {
 	if copy(stamp.Signature[:], r.sign(r.head.Roster, stamp.Signed())) == 0 {
 		return nil
 	}
-	p := &wire.Proposal{Stamp: *stamp, Statement: l.Bytes, Parts: l.Parts, Changes: l.changes()}
-	for _, part := range l.Parts {
-		p.Changes = p.Changes[part.Size:]
+	return &wire.Proposal{Stamp: *stamp, Statement: l.Bytes, Parts: l.Parts, Changes: riders(l.changes(), l.Parts)}
+}
+
+// riders returns those of a statement's changes that travel with it, after its segments.
+func riders(changes []byte, parts []cosign.Digest) []byte {
+	for _, part := range parts {
+		changes = changes[part.Size:]
 	}
-	if len(p.Changes) > wire.OnePacket {
-		p.Changes = nil // it was adopted, so its parts are not known: witnesses fetch it whole
+	if len(changes) > wire.OnePacket {
+		return nil // it was adopted, so its parts are not known: witnesses fetch it whole
 	}
-	return p
+	return changes
 }
 
 // publish turns aggregates into certificates, and releases those strictly in order.

@@ -42,14 +42,18 @@ func TestARebuildByItselfWaitsForSilentWitnesses(t *testing.T) {
 	n := newNetwork(t, 3)
 	sound, signers := n.followers()[1], []core.Peer{"w0", "w1"}
 	n.untilPhase(900 * time.Millisecond)
-	n.drop = func(from, to core.Peer, _ wire.Message) bool {
-		return to == sound.peer || !to.IsReplica() && !slices.Contains(signers, to)
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		_, lodge := m.(*wire.Lodge) // or it would not be stamped
+		return to == sound.peer || !to.IsReplica() && !slices.Contains(signers, to) && !lodge
 	}
 	n.insist(n.change("pending"))
 	n.Run(2 * time.Second)
 	n.loseMostDisks()
 	n.drop = func(from, _ core.Peer, _ wire.Message) bool { return slices.Contains(signers, from) }
-	n.Run(30 * time.Second)
+	head := n.head()
+	if n.Run(30 * time.Second); n.head() > head {
+		t.Error("it did not wait")
+	}
 	n.drop = nil
 	n.recovers()
 }

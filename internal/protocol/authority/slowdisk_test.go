@@ -52,7 +52,7 @@ func TestALeaderDoesNotWaitForItsOwnDisk(t *testing.T) {
 	old := n.leader()
 	n.untilPhase(900 * time.Millisecond)
 	old.syncTime = time.Minute
-	n.publishes(1, 400*time.Millisecond)
+	n.publishes(1, 560*time.Millisecond) // with 160 ms to lodge it, since only two disks have it
 	n.await(3*time.Second, "another leader", func() bool { return n.leader() != old })
 }
 

@@ -2,6 +2,8 @@ package authority
 
 import (
 	"bytes"
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -27,24 +29,26 @@ const (
 // replicated log may have forgotten some of it. To issue anything else at those
 // numbers would be to equivocate.
 //
-// Any statement that has been certified is known to some of a threshold of witnesses,
-// so that is how many must answer. One that is only pending may be known to a single witness,
-// so the rest are waited for too, but not for ever, or one could stop the log. A statement
-// whose signers are all silent for that long is missed: limit L11 of the threat model.
+// Any statement that has been certified or lodged is known to some of a threshold of witnesses,
+// so that is how many must answer. One that was only secured (see lodge.go) is forgotten if several disks are lost,
+// and may then be known to a single witness. So the rest are waited for too, but not for ever, or one could
+// stop the log. If its signers are all silent for that long it is missed: limit L11 of the threat model.
 type inquiry struct {
-	roster   *cosign.Roster // whose witnesses are asked
-	nonce    uint64         // an answer counts only if it repeats this
-	answered cosign.Set     // by index in roster
-	count    int            // of those
-	askAt    time.Time      // when the rest are asked again
-	endAt    time.Time      // when the rest are given up; zero until a threshold has answered
-	reports  []*report      // past the head, each statement once
+	roster    *cosign.Roster // whose witnesses are asked
+	nonce     uint64         // an answer counts only if it repeats this
+	answered  cosign.Set     // by index in roster
+	count     int            // of those
+	askAt     time.Time      // when the rest are asked again
+	endAt     time.Time      // when the rest are given up; zero until a threshold has answered
+	reports   []*report      // past the head, each statement once
+	contested bool           // the entry that says so has been proposed: see contest.go
 }
 
-// A report is a statement that witnesses have signed, under the authority's stamp.
+// A report is a statement that witnesses have signed, under the authority's stamp, or keep as its draft.
 type report struct {
 	number    uint64      // of the statement
 	statement []byte      // its bytes
+	ballot    int64       // the highest with which it was lodged, or [stamped]
 	signers   []core.Peer // the witnesses that reported it
 	changes   []byte      // what one of them enclosed, if that is all its changes
 	skipped   bool        // the leader goes on without it
@@ -63,7 +67,7 @@ func (r *Replica) takeOver() bool {
 	if r.log.Doubt() && (r.head.Number < r.state.Released || r.head.Number+cosign.Window < r.known) {
 		return false
 	}
-	if r.state.Last() == 0 && !r.config.Rebuild && (r.known > 0 || r.head.Number > 0 || g.inquiry != nil && len(g.inquiry.reports) > 0) {
+	if r.state.Last() == 0 && !r.config.Rebuild && (r.known > 0 || r.head.Number > 0 || g.inquiry != nil && slices.ContainsFunc(g.inquiry.reports, g.inquiry.counts)) {
 		r.complain("the witnesses know a log of which no replica has a record: check the data folders, and if they are lost, start the replicas with --rebuild")
 		return false
 	}
@@ -78,6 +82,10 @@ func (r *Replica) takeOver() bool {
 	}
 	if r.log.Doubt() {
 		if !r.adoptPending() || !r.coversKnown() {
+			return false
+		}
+		if q := g.inquiry; !q.contested || g.contesting {
+			q.contested = q.contested || r.proposeContest()
 			return false
 		}
 		r.dropHearsay()
@@ -116,7 +124,7 @@ func (r *Replica) inquire() bool {
 		for i := range q.answered.Complement(len(roster.Witnesses)).All() {
 			silent = append(silent, core.Witness(roster, i))
 		}
-		r.env.Net.Send(&wire.AskPending{Nonce: q.nonce}, silent...)
+		r.env.Net.Send(&wire.AskPending{Nonce: q.nonce, Term: r.log.Term()}, silent...)
 	}
 	r.due(q.askAt)
 	return !q.endAt.IsZero() && !r.now.Before(q.endAt)
@@ -151,22 +159,60 @@ func (r *Replica) onPending(from core.Peer, m *wire.Pending) {
 	q.answered.Add(i)
 	q.count++
 	for _, p := range m.Signed {
-		at := slices.IndexFunc(q.reports, func(o *report) bool { return bytes.Equal(o.statement, p.Statement) })
-		if at < 0 {
+		o := q.report(p.Statement)
+		if o == nil || o.ballot != stamped {
 			if p.Stamp.Number <= r.head.Number || p.Stamp.Statement != cosign.LeafHash(p.Statement) || p.Stamp.Roster != q.roster.ID() {
 				continue
 			}
 			if r.env.Crypto.CheckStamp(q.roster, &p.Stamp) != nil {
 				return // it lies. To check all that 500 liars can list would take 6 s
 			}
-			at, q.reports = len(q.reports), append(q.reports, &report{number: p.Stamp.Number, statement: p.Statement})
 		}
-		if o := q.reports[at]; len(o.signers) == 0 || o.signers[len(o.signers)-1] != from {
-			o.signers = append(o.signers, from)
-			o.enclose(p.Changes)
+		q.note(from, p.Stamp.Number, p.Statement, p.Changes, stamped)
+	}
+	for _, d := range m.Drafts {
+		s, err := cosign.ParseStatement(d.Statement)
+		if err != nil || s.Number <= r.head.Number || s.Roster != q.roster.ID() || d.Ballot == stamped {
+			continue
 		}
+		if o := q.report(d.Statement); o == nil || o.ballot < d.Ballot {
+			if !d.SignedBy(q.roster) {
+				return
+			}
+			r.leading.ballot = max(r.leading.ballot, d.Ballot+1)
+		}
+		q.note(from, s.Number, d.Statement, d.Changes, d.Ballot)
 	}
 }
+
+// stamped stands for the ballot of a statement whose stamp has been seen. It outranks every draft.
+const stamped = math.MaxInt64
+
+func (q *inquiry) report(statement []byte) *report {
+	if i := slices.IndexFunc(q.reports, func(o *report) bool { return bytes.Equal(o.statement, statement) }); i >= 0 {
+		return q.reports[i]
+	}
+	return nil
+}
+
+// note takes a witness's word that it has a statement. The authority has signed that ballot, or a higher one.
+func (q *inquiry) note(from core.Peer, number uint64, statement, changes []byte, ballot int64) {
+	o := q.report(statement)
+	if o == nil {
+		o = &report{number: number, statement: statement}
+		q.reports = append(q.reports, o)
+	}
+	if o.ballot = max(o.ballot, ballot); len(o.signers) == 0 || o.signers[len(o.signers)-1] != from {
+		o.signers = append(o.signers, from)
+	}
+	o.enclose(changes)
+}
+
+// denied reports whether a threshold have answered without o. It then has no certificate, and was never lodged in full.
+func (q *inquiry) denied(o *report) bool { return q.count-len(o.signers) >= q.roster.Threshold }
+
+// counts reports whether o may have been stamped, and is still to be reckoned with.
+func (q *inquiry) counts(o *report) bool { return !o.skipped && (o.ballot == stamped || !q.denied(o)) }
 
 func (o *report) enclose(changes []byte) {
 	if o.changes == nil && len(changes) > 0 {
@@ -182,7 +228,7 @@ func (q *inquiry) withheld(o *report, size int, now time.Time) bool {
 	if o.sought.IsZero() {
 		o.sought = now
 	}
-	return now.Sub(o.sought) > withheldAfter+time.Duration(size)*10*time.Microsecond && q.count-len(o.signers) >= q.roster.Threshold
+	return now.Sub(o.sought) > withheldAfter+time.Duration(size)*10*time.Microsecond && q.denied(o)
 }
 
 // adoptPending enters the first reported statement that the replicated state lacks, and
@@ -194,15 +240,18 @@ func (r *Replica) adoptPending() bool {
 		own := r.state.Statement(number)
 		var best *report
 		for _, o := range q.reports {
-			if own != nil && bytes.Equal(o.statement, own.Bytes) {
-				best = nil
+			if o.number != number {
+				continue
+			}
+			if o.ballot == stamped && own != nil && bytes.Equal(o.statement, own.Bytes) {
+				best = o
 				break
 			}
-			if o.number == number && !o.skipped && (best == nil || len(o.signers) > len(best.signers)) {
+			if q.counts(o) && (best == nil || cmp.Or(cmp.Compare(o.ballot, best.ballot), cmp.Compare(len(o.signers), len(best.signers))) > 0) {
 				best = o
 			}
 		}
-		if best != nil {
+		if best != nil && (own == nil || !bytes.Equal(best.statement, own.Bytes)) {
 			r.adoptReport(before, best)
 			return false
 		}
@@ -242,7 +291,9 @@ func (r *Replica) adoptReport(before *ledger.Tip, o *report) {
 			return
 		}
 	}
-	r.env.Log.Error("the authority's key has stamped a statement that does not follow the log", "number", o.number, "error", err)
+	if o.ballot == stamped { // a draft may follow one that was given up
+		r.env.Log.Error("the authority's key has stamped a statement that does not follow the log", "number", o.number, "error", err)
+	}
 	o.skipped = true
 	r.again()
 }

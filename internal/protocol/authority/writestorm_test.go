@@ -55,8 +55,10 @@ type storm struct {
 	harmed  []*replica // have lost their disk or got an old one, and not caught up yet
 	cuts    []*cut
 	over    bool
-	// diskLost excuses the loss of a change that was only waiting, and a second stamp at one number: limit L11 of the threat model.
+	// diskLost excuses the loss of a change that was only waiting.
 	diskLost bool
+	// stampsLost excuses a second stamp at one number, once several disks have been harmed at a time: limit L11 of the threat model.
+	stampsLost bool
 	clients
 }
 
@@ -79,7 +81,7 @@ func newStorm(t *testing.T, seed uint64) *storm {
 		return slices.ContainsFunc(s.cuts, func(c *cut) bool { return s.Now().Before(c.until) && c.drops(from, to, m) })
 	}
 	s.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-		if s.diskLost {
+		if s.stampsLost {
 			clear(s.stamped)
 		}
 		if _, ok := m.(*wire.Forward); ok && !s.over && s.oneIn(20) {

@@ -133,7 +133,7 @@ func (r *Root) continueAudit(o *round, now time.Time, closing bool) {
 
 // repairable counts the pieces of marked witnesses that are worth a pairing by now.
 func (o *round) repairable(now time.Time) (n int) {
-	if now.Sub(o.began) >= sweepFrom {
+	if !now.Before(o.sweepAt) {
 		return len(o.marked)
 	}
 	for _, p := range o.marked {

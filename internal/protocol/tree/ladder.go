@@ -100,8 +100,8 @@ func (r *Root) climb(o *round, now time.Time) time.Time {
 // ask takes t's next step: it sends the proposal straight to the missing members that the step is for.
 func (r *Root) ask(o *round, t *tally, now time.Time) {
 	step, age := o.stepOf(t, now), now.Sub(o.began)
-	if len(o.witnesses) > mostAtOnce && o.asked >= mostAtOnce && age < sweepFrom {
-		t.step, t.askAt = max(step, whenDue), o.began.Add(sweepFrom)
+	if len(o.witnesses) > mostAtOnce && o.asked >= mostAtOnce && now.Before(o.sweepAt) {
+		t.step, t.askAt = max(step, whenDue), o.sweepAt
 		return
 	}
 	var to []core.Peer
@@ -123,7 +123,7 @@ func (r *Root) ask(o *round, t *tally, now time.Time) {
 	case o.hurried && age < hurryUntil:
 		t.step, t.askAt = hurry, o.began.Add(age.Truncate(hurryEvery)+hurryEvery)
 	default:
-		t.step, t.askAt = sweep, o.began.Add(nextSweep(age, len(o.witnesses)))
+		t.step, t.askAt = sweep, o.sweepAt.Add(nextSweep(now.Sub(o.sweepAt)+sweepFrom, len(o.witnesses))-sweepFrom)
 	}
 }
 
@@ -134,7 +134,7 @@ func (o *round) stepOf(t *tally, now time.Time) step {
 	switch {
 	case o.done() && t.step > whenDue:
 		return noStep
-	case !o.done() && now.Sub(o.began) >= sweepFrom:
+	case !o.done() && !now.Before(o.sweepAt):
 		return sweep
 	case t.step == atOnce && !now.Before(t.due):
 		return whenDue

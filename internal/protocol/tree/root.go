@@ -110,6 +110,15 @@ func (r *Root) Collect(p *wire.Proposal) {
 	r.askRelays(o)
 }
 
+// CollectAfter is [Root.Collect] for a statement whose stamp has had to wait. If that has taken all the
+// time that the relays get, the leader asks everyone itself from the start. A roster of over [mostAtOnce] is too large for that.
+func (r *Root) CollectAfter(p *wire.Proposal, waited time.Duration) {
+	r.Collect(p)
+	if o := r.find(wire.RoundOf(&p.Stamp)); o != nil && waited >= sweepFrom && len(o.witnesses) <= mostAtOnce {
+		o.sweepAt = o.began
+	}
+}
+
 // Finished returns the rounds that have reached the threshold since the last call.
 func (r *Root) Finished() []Result { return take(&r.finished) }
 

@@ -24,6 +24,7 @@ type round struct {
 	id       wire.Round
 	proposal *wire.Proposal
 	began    time.Time // when it was first sent; the ladder counts from here
+	sweepAt  time.Time // when it stops waiting for relays: [sweepFrom] after began, unless it began late
 	closeAt  time.Time // roundLasts after began, or fullAfter after its result
 
 	// A handover's round outlasts its roster, to make its full certificate.
@@ -80,7 +81,7 @@ func (o *round) done() bool { return o.result != nil }
 func (r *Root) newRound(p *wire.Proposal) *round {
 	now, n := r.env.Clock.Now(), len(r.witnesses)
 	o := &round{
-		id: wire.RoundOf(&p.Stamp), proposal: p, began: now, closeAt: now.Add(roundLasts),
+		id: wire.RoundOf(&p.Stamp), proposal: p, began: now, sweepAt: now.Add(sweepFrom), closeAt: now.Add(roundLasts),
 		roster: r.roster, witnesses: r.witnesses,
 		tallyOf: make([]*tally, n), pieces: make([]*part, n), asks: make([]askCount, n), relayed: cosign.NewSet(n),
 		checkAt: r.roster.Threshold, hurried: r.lossy && n <= mostAtOnce,
@@ -202,7 +203,7 @@ func (o *round) parts(parts []*part, t *tally) []*part {
 // advance does all that is due in a round, and returns when there will be more.
 func (r *Root) advance(o *round) time.Time {
 	now := r.env.Clock.Now()
-	sweepAt, closing := o.began.Add(sweepFrom), !now.Before(o.closeAt)
+	judgeAt, closing := o.began.Add(sweepFrom), !now.Before(o.closeAt)
 	if closing && !o.done() {
 		r.close(o, nil)
 		return core.Never
@@ -219,8 +220,8 @@ func (r *Root) advance(o *round) time.Time {
 		return core.Never
 	}
 	next := core.Earliest(r.climb(o, now), o.closeAt)
-	if !o.judged && now.Before(sweepAt) {
-		next = core.Earliest(next, sweepAt)
+	if !o.judged && now.Before(judgeAt) {
+		next = core.Earliest(next, judgeAt)
 	} else if !o.judged {
 		r.judge(o, now)
 	}
@@ -236,7 +237,7 @@ func (r *Root) advance(o *round) time.Time {
 func (r *Root) total(o *round, now time.Time, closing bool) *sum {
 	// A round that is done is verified again at sweepFrom. The reports that have come since
 	// have kept members from being asked, and are about to be judged.
-	sweeping := now.Sub(o.began) >= sweepFrom
+	sweeping := !now.Before(o.sweepAt)
 	if o.audit == nil && (o.done() && sweeping || !o.done() && o.count >= o.checkAt) {
 		var parts []*part
 		for _, t := range o.tallies {

@@ -100,12 +100,17 @@ type AskPending struct {
 	Published uint64 // the asker needs nothing up to this number, not even the certificate
 	// Uptime is how long the asker has been running. The answer repeats it.
 	Uptime time.Duration
+	// Term is that of a leader in doubt, which wants the drafts too. It is 0 from anyone else.
+	Term uint64
 }
 
 func (m *AskPending) Code(c *Codec) {
 	Number(c, &m.Nonce)
 	Number(c, &m.Published)
 	Number(c, &m.Uptime)
+	if !c.decoding || len(c.data) > 0 {
+		Number(c, &m.Term)
+	}
 }
 
 // MaxPending bounds the proposals in a [Pending]. It is many windows, because a
@@ -122,6 +127,7 @@ type Pending struct {
 	// that it has seen conflict there, lowest first. Changes may be left out: they
 	// can be fetched by the digests in each statement.
 	Signed []Proposal
+	Drafts []Draft // that have been lodged with it past that certificate, if the asker wants them
 }
 
 func (m *Pending) Code(c *Codec) {
@@ -130,6 +136,9 @@ func (m *Pending) Code(c *Codec) {
 	Number(c, &m.Wall)
 	c.Bytes(&m.Certificate, MaxCertificate)
 	List(c, &m.Signed, MaxPending, func(p *Proposal) { p.Code(c) })
+	if !c.decoding || len(c.data) > 0 {
+		List(c, &m.Drafts, MaxDrafts, func(d *Draft) { d.code(c) })
+	}
 }
 
 // An Echo reports the round trip that a probe measured. It comes from the

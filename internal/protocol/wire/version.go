@@ -14,6 +14,7 @@ const (
 	Packing    = 6 // see [Symbol]
 	Confirming = 6 // see [AskWhole]
 	Depositing = 6 // see [Deposit]
+	Lodging    = 6 // see [Lodge]
 )
 
 // MaxExtension bounds the fields that a later release may add to the end of a message.

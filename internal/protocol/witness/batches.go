@@ -25,13 +25,13 @@ const (
 // batches is the part of the signing record that is too large for the record's
 // log. Each is stored when it is offered, so that signing still takes one sync.
 //
-// A batch is deleted only if no vote names it. The ledger's head has no say in that,
+// A batch is deleted only if no vote or draft names it. The ledger's head has no say in that,
 // for a power cut can take it back: a vote is dropped only after the ledger's sync.
 type batches struct {
 	fsys   disk.FS
 	work   core.Work
-	record *record       // whose votes say which must be kept
-	stored []storedBatch // oldest first
+	needed func(cosign.Digest) bool // says which must be kept
+	stored []storedBatch            // oldest first
 	// writing is the batch whose file belongs to a [preparation], if any.
 	writing cosign.Digest
 }
@@ -46,8 +46,8 @@ type storedBatch struct {
 // finds it there at its start need not fetch the batch; it checks it all the same.
 func BatchFile(d cosign.Digest) string { return fmt.Sprintf(batchName, d.Size, d.Root[:]) }
 
-func openBatches(fsys disk.FS, work core.Work, r *record, files []string, now time.Time) *batches {
-	b := &batches{fsys: fsys, work: work, record: r}
+func openBatches(fsys disk.FS, work core.Work, needed func(cosign.Digest) bool, files []string, now time.Time) *batches {
+	b := &batches{fsys: fsys, work: work, needed: needed}
 	for _, file := range files {
 		var d cosign.Digest
 		var root string
@@ -93,7 +93,7 @@ func (b *batches) keep(d cosign.Digest, data []byte, now time.Time) error {
 func (b *batches) makeRoom() {
 	spare := 0
 	for i := len(b.stored) - 1; i >= 0; i-- {
-		if !b.record.names(b.stored[i].Digest) {
+		if !b.needed(b.stored[i].Digest) {
 			if spare++; spare >= maxSpareBatches {
 				b.remove(i)
 			}
@@ -122,7 +122,7 @@ func (b *batches) read(d cosign.Digest) []byte {
 func (b *batches) sweep(formerVotes []*vote, now time.Time) {
 	for i, s := range slices.Backward(b.stored) {
 		wasNamed := slices.ContainsFunc(formerVotes, func(v *vote) bool { return v.Batch == s.Digest })
-		if !b.record.names(s.Digest) && (wasNamed || now.Sub(s.since) > spareBatchLife) {
+		if !b.needed(s.Digest) && (wasNamed || now.Sub(s.since) > spareBatchLife) {
 			b.remove(i)
 		}
 	}
@@ -133,12 +133,24 @@ func (b *batches) remove(i int) {
 	b.stored = slices.Delete(b.stored, i, i+1)
 }
 
-// find returns the batch or the changes that a peer asks for, or nil.
-func (w *Witness) find(number uint64, d cosign.Digest) []byte {
+func (w *Witness) needsBatch(d cosign.Digest) bool { return w.record.names(d) || w.drafts.names(d) }
+
+// pendingChanges returns the changes d, if a candidate or a draft has them.
+func (w *Witness) pendingChanges(d cosign.Digest) []byte {
 	for _, c := range w.pool {
 		if c.statement.Changes == d && c.hasChanges() {
 			return c.Changes
 		}
+	}
+	return w.drafts.changes(d)
+}
+
+// find returns the batch or the changes that a peer asks for, or nil.
+func (w *Witness) find(number uint64, d cosign.Digest) []byte {
+	if data := w.pendingChanges(d); data != nil {
+		return data
+	}
+	for _, c := range w.pool {
 		if c.statement.Batch == d && c.tip != nil {
 			return c.tip.Batch
 		}

@@ -48,15 +48,14 @@ func (w *Witness) join(c *candidate, p *wire.Proposal) bool {
 	return true
 }
 
-// batchOf returns c's batch once the witness has all of c's payload, ready to apply.
-// Until then it sends for what is missing: first from the stream, and if that has
-// nothing more to give, by the digests in the statement itself.
-func (w *Witness) batchOf(c *candidate) (ledger.Batch, bool) {
-	if !w.roomToHold(c) {
-		return ledger.Batch{}, false
-	}
+// gatherChanges reports whether c has its changes. Until then it sends for what is missing: first
+// from the stream, and if that has nothing more to give, by the digests in the statement itself.
+func (w *Witness) gatherChanges(c *candidate) bool {
 	if c.hasChanges() || c.listed != nil && w.join(c, c.listed) {
 		c.listed = nil
+	}
+	if !c.hasChanges() {
+		c.Changes = w.drafts.changes(c.statement.Changes)
 	}
 	if !c.hasChanges() {
 		var parts []cosign.Digest
@@ -65,8 +64,16 @@ func (w *Witness) batchOf(c *candidate) (ledger.Batch, bool) {
 		}
 		if c.Changes = w.fetcher.Get(c.statement.Changes); !c.hasChanges() {
 			w.sendFor(c, c.statement.Changes, parts...)
-			return ledger.Batch{}, false
 		}
+	}
+	return c.hasChanges()
+}
+
+// batchOf returns c's batch once the witness has all of c's payload, ready to apply.
+// Until then it sends for what is missing.
+func (w *Witness) batchOf(c *candidate) (ledger.Batch, bool) {
+	if !w.roomToHold(c) || !w.gatherChanges(c) {
+		return ledger.Batch{}, false
 	}
 	d := c.statement.Batch
 	return w.takeBatch(d, func() []byte {

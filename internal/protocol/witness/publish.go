@@ -161,6 +161,7 @@ func (w *Witness) followHead() {
 	}
 	w.head, w.published = head, max(w.published, head.Number)
 	w.prune(head)
+	w.drafts.dropTo(head.Number)
 	maps.DeleteFunc(w.reported, func(n uint64, _ []cosign.Hash) bool { return n <= head.Number })
 	if head.Roster.ID() != w.roster.ID() {
 		// What the old roster certified past its handover counts for nothing.

@@ -76,7 +76,8 @@ func (w *Witness) receiveAskPending(from core.Peer, m *wire.AskPending) {
 	if !covered && !from.IsReplica() {
 		return
 	}
-	signed := w.pendingAfter(m.Published)
+	inquiry := m.Term != 0 && from.IsReplica()
+	signed := w.pendingAfter(m.Published, inquiry)
 	// A sample would get the same changes 32 times, and its answers should fit a packet.
 	forSample := m.Nonce != 0 && !from.IsReplica()
 	for i := range signed {
@@ -85,6 +86,9 @@ func (w *Witness) receiveAskPending(from core.Peer, m *wire.AskPending) {
 		}
 	}
 	answer := &wire.Pending{Nonce: m.Nonce, Uptime: m.Uptime, Wall: w.env.Clock.Wall().UnixMilli(), Signed: signed}
+	if inquiry {
+		answer.Drafts = w.reportDrafts(m.Term)
+	}
 	if w.head.Number > m.Published {
 		answer.Certificate = w.ledger.Certificate()
 	}
@@ -103,8 +107,9 @@ func (w *Witness) receiveAskPending(from core.Peer, m *wire.AskPending) {
 
 // pendingAfter returns the votes past a number, lowest first, and as many valid rivals as
 // there is room for beside them. With those, an asker learns of an equivocation from any
-// peer that saw it, and not only from those on its own side.
-func (w *Witness) pendingAfter(number uint64) (pending []wire.Proposal) {
+// peer that saw it, and not only from those on its own side. A leader's inquiry also gets
+// the valid ones that the witness could not sign, or it might stamp others in their place.
+func (w *Witness) pendingAfter(number uint64, inquiry bool) (pending []wire.Proposal) {
 	past, room := w.pool[w.pool.upTo(number):], wire.MaxPending
 	for _, c := range past {
 		if w.votedFor(c) {
@@ -114,7 +119,7 @@ func (w *Witness) pendingAfter(number uint64) (pending []wire.Proposal) {
 	for _, c := range past {
 		if w.votedFor(c) {
 			pending = append(pending, c.Proposal)
-		} else if room > 0 && c.live && c.tip != nil && len(w.pool.at(c.number())) > 1 {
+		} else if room > 0 && c.tip != nil && (inquiry || c.live && len(w.pool.at(c.number())) > 1) {
 			pending, room = append(pending, c.Proposal), room-1
 		}
 	}

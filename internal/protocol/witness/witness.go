@@ -9,6 +9,7 @@
 //     whatever order they arrived, and applies each to its parent;
 //   - sign.go puts requests to the rules, and is the only way to a signature;
 //   - record.go and batches.go remember on disk what was signed;
+//   - lodge.go and drafts.go keep statements for a leader that has yet to stamp them;
 //   - payload.go puts a statement's changes together from what the stream has brought;
 //   - prepare.go does the heavy work on a batch ahead of its statement;
 //   - publish.go moves the head when a certificate comes;
@@ -103,7 +104,8 @@ type Witness struct {
 
 	ledger   *ledger.Ledger // the published log
 	record   *record        // what it has signed; never behind a piece that has left
-	batches  *batches       // the batches that the record names, and a few spare
+	drafts   *draftStore    // what leaders have lodged with it
+	batches  *batches       // the batches that those two name, and a few spare
 	evidence *evidenceStore // against the authority
 	deposits *deposit.Box   // the full certificates that it keeps for the authority
 
@@ -121,6 +123,7 @@ type Witness struct {
 	answers   *budget.Share  // bytes of the answers to [wire.AskPending]
 
 	pool       pool         // the stamped statements past head
+	lodgings   []*lodging   // at most a window, oldest first
 	lastStamp  cosign.Stamp // of the last statement signed, or found valid
 	eagerUntil time.Time    // missing payloads are fetched until then
 	gap        gap          // paces fillGap
@@ -239,7 +242,11 @@ func (w *Witness) open() (err error) {
 	if err != nil {
 		return err
 	}
-	w.batches = openBatches(fsys, w.env.Work, w.record, files, w.started)
+	if w.drafts, err = openDrafts(fsys); err != nil {
+		return err
+	}
+	w.drafts.dropTo(w.ledger.Head().Number)
+	w.batches = openBatches(fsys, w.env.Work, w.needsBatch, files, w.started)
 	w.peerCache = readPeerCache(fsys)
 	watched := &disk.Watched{FS: fsys}
 	failure := watched.Watch()
@@ -256,6 +263,9 @@ func (w *Witness) Close() error {
 	}
 	if w.record != nil {
 		errs = append(errs, w.record.close())
+	}
+	if w.drafts != nil {
+		errs = append(errs, w.drafts.log.Close())
 	}
 	return errors.Join(errs...)
 }
@@ -276,6 +286,8 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Proposal:
 		w.receiveProposal(from, m)
+	case *wire.Lodge:
+		w.receiveLodge(from, m)
 	case *wire.Published:
 		w.receivePublished(from, m)
 	case *wire.AskPending:
@@ -308,6 +320,7 @@ func (w *Witness) Wake() time.Time {
 	w.review()
 	w.answerHolds()
 	w.deposits.Wake()
+	w.tendLodgings(now)
 	next := core.Earliest(w.fillGap(now), w.startUp(now), w.doChores(now), w.vetter.Wake(now))
 	w.updateReadiness()
 	// The lines above may have given the parts new work, with new deadlines.

@@ -1,0 +1,158 @@
+package witness
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+)
+
+const (
+	draftsName   = "drafts"
+	draftsFormat = "halden-drafts/v1"
+	draftsSize   = 32 << 10 // the room set aside on disk: about thirty quiet statements
+)
+
+// A draft is a statement that a leader has lodged here. It binds the witness to nothing but
+// keeping it, and no signing rule looks at it.
+type draft struct {
+	wire.Draft                   // with all its changes, and no Parts
+	statement  *cosign.Statement // parsed; never nil
+}
+
+// Code sets no limits, so that whatever the witness has kept, it can read back.
+func (d *draft) Code(c *wire.Codec) {
+	c.Bytes(&d.Statement, math.MaxInt)
+	wire.Number(c, &d.Ballot)
+	c.Fixed(d.Signature[:])
+	c.Bytes(&d.Changes, math.MaxInt)
+}
+
+// A draftsHeader is the first entry of a draftStore.
+type draftsHeader struct {
+	Inquired uint64 // as in [wire.Lodged]
+}
+
+func (h *draftsHeader) Code(c *wire.Codec) { wire.Number(c, &h.Inquired) }
+
+// A draftStore holds the drafts past the head. Its files are made at the first write.
+type draftStore struct {
+	draftsHeader
+	log  *disk.Log // on disk: the header, and then the drafts, some of which may have been dropped since
+	kept []*draft  // by number, and within one by ballot; all are on disk
+	// appendable says that the log has the present header, and that the last write to it worked.
+	appendable bool
+}
+
+// openDrafts keeps what it can read of a damaged store. The rest of the panel has the others.
+func openDrafts(fsys disk.FS) (*draftStore, error) {
+	log, entries, err := disk.OpenLog(fsys, draftsName, draftsSize)
+	if err != nil && !errors.Is(err, disk.ErrCorrupt) {
+		return nil, fmt.Errorf("lodged statements: %w", err)
+	}
+	s := &draftStore{log: log}
+	if len(entries) == 0 {
+		return s, nil
+	}
+	header, err := disk.Unseal(draftsFormat, entries[0])
+	if errors.Is(err, disk.ErrVersion) {
+		log.Close()
+		return nil, fmt.Errorf("lodged statements: %w", err)
+	}
+	wire.Unmarshal(header, &s.draftsHeader)
+	for _, entry := range entries[1:] {
+		if d := new(draft); wire.Unmarshal(bytes.Clone(entry), d) == nil {
+			if d.statement, err = cosign.ParseStatement(d.Statement); err == nil {
+				s.kept = s.with(d)
+			}
+		}
+	}
+	return s, nil
+}
+
+// with returns the drafts that are kept once d is. A leader lodges only within a window of what
+// is published, so those further back go. Of rivals at d's number, the highest ballot stays.
+func (s *draftStore) with(d *draft) []*draft {
+	number, rivals := d.statement.Number, 0
+	kept := []*draft{d}
+	for _, o := range slices.Backward(s.kept) {
+		if bytes.Equal(o.Statement, d.Statement) || o.statement.Number+cosign.Window <= number {
+			continue
+		}
+		if o.statement.Number == number {
+			if rivals++; rivals > 1 {
+				continue
+			}
+		}
+		kept = append(kept, o)
+	}
+	slices.SortFunc(kept, func(a, b *draft) int {
+		return cmp.Or(cmp.Compare(a.statement.Number, b.statement.Number), cmp.Compare(a.Ballot, b.Ballot))
+	})
+	return kept[max(0, len(kept)-wire.MaxDrafts):]
+}
+
+// keep returns nil only if d is on disk. That takes one sync.
+func (s *draftStore) keep(d *draft) (err error) {
+	kept := s.with(d)
+	if s.appendable && !s.log.Full() {
+		err = s.log.Append(wire.Marshal(d))
+	} else {
+		err = s.rewrite(kept)
+	}
+	if s.appendable = err == nil; s.appendable {
+		s.kept = kept
+	}
+	return err
+}
+
+// noteInquiry remembers the highest term in which a leader has asked for the drafts.
+func (s *draftStore) noteInquiry(term uint64) error {
+	if term <= s.Inquired {
+		return nil
+	}
+	s.Inquired = term
+	err := s.rewrite(s.kept)
+	s.appendable = err == nil
+	return err
+}
+
+func (s *draftStore) rewrite(drafts []*draft) error {
+	entries := [][]byte{disk.Seal(draftsFormat, wire.Marshal(&s.draftsHeader))}
+	for _, d := range drafts {
+		entries = append(entries, wire.Marshal(d))
+	}
+	return s.log.Rewrite(entries...)
+}
+
+// holds reports whether d's statement is kept, under d's ballot or a higher one.
+func (s *draftStore) holds(d *wire.Draft) bool {
+	return slices.ContainsFunc(s.kept, func(o *draft) bool { return o.Ballot >= d.Ballot && bytes.Equal(o.Statement, d.Statement) })
+}
+
+// names reports whether a draft names that batch.
+func (s *draftStore) names(batch cosign.Digest) bool {
+	return slices.ContainsFunc(s.kept, func(o *draft) bool { return o.statement.Batch == batch })
+}
+
+// changes returns the changes d, if a draft names them.
+func (s *draftStore) changes(d cosign.Digest) []byte {
+	for _, o := range s.kept {
+		if o.statement.Changes == d {
+			return o.Changes
+		}
+	}
+	return nil
+}
+
+// dropTo forgets the drafts up to a number that is certified. That needs no sync of the ledger:
+// from then on a threshold of votes, which are dropped only after one, say what stands there.
+func (s *draftStore) dropTo(number uint64) {
+	s.kept = slices.DeleteFunc(s.kept, func(o *draft) bool { return o.statement.Number <= number })
+}

@@ -1,0 +1,118 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// maxDraftChanges bounds the changes of one draft, at over twice what an honest leader's segments can hold.
+const maxDraftChanges = 8 << 20
+
+// A lodging is a leader's request to keep a draft whose payload may still be on its way.
+type lodging struct {
+	wire.Draft
+	// payload gathers that as for a proposal. It has no stamp but a number, and is in no pool.
+	payload *candidate
+	until   time.Time // when it is given up, unless the leader asks again
+}
+
+// receiveLodge answers as soon as the draft is on disk. The witness need not be able to sign, nor
+// have the statement before: what a leader finds here, it checks for itself.
+func (w *Witness) receiveLodge(from core.Peer, m *wire.Lodge) {
+	s, err := cosign.ParseStatement(m.Statement)
+	switch {
+	case err != nil || s.Changes.Size > maxDraftChanges:
+		return
+	case s.Number <= w.published:
+		w.sendCertificate(from, s.Number) // it may be of another statement
+		return
+	case s.Roster != w.roster.ID():
+		w.catchup.Hint(w.head.Number+1, from) // the witness may have missed a handover
+		return
+	case w.drafts.holds(&m.Draft):
+		w.env.Net.Send(&wire.Lodged{Number: s.Number, Tag: m.Tag(), Inquired: w.drafts.Inquired}, from)
+		return
+	}
+	now := w.env.Clock.Now()
+	i := slices.IndexFunc(w.lodgings, func(l *lodging) bool {
+		return l.Signature == m.Signature && l.Ballot == m.Ballot && slices.Equal(l.Statement, m.Statement)
+	})
+	if i < 0 {
+		if !m.SignedBy(w.roster) {
+			return
+		}
+		l := &lodging{Draft: m.Draft, payload: &candidate{statement: s}}
+		l.payload.Stamp.Number = s.Number
+		w.lodgings = append(slices.Delete(w.lodgings, 0, max(0, len(w.lodgings)+1-cosign.Window)), l)
+		i = len(w.lodgings) - 1
+	}
+	l := w.lodgings[i]
+	l.payload.from, l.until, w.eagerUntil = from, now.Add(cosign.Freshness), now.Add(cosign.Freshness)
+	if changes := w.pendingChanges(s.Changes); changes != nil {
+		l.payload.Changes = changes
+	}
+	w.takeChanges(l.payload, from, &wire.Proposal{Parts: m.Parts, Changes: m.Changes})
+	w.tendLodgings(now)
+}
+
+// tendLodgings keeps the drafts whose payloads have come, and says so.
+func (w *Witness) tendLodgings(now time.Time) {
+	w.lodgings = slices.DeleteFunc(w.lodgings, func(l *lodging) bool {
+		c := l.payload
+		if c.number() <= w.published || now.After(l.until) {
+			return true
+		}
+		if !w.gatherChanges(c) || !w.storeBatch(c) {
+			return false
+		}
+		d := &draft{l.Draft, c.statement}
+		d.Parts, d.Changes = nil, c.Changes
+		if !w.drafts.holds(&d.Draft) {
+			if err := w.drafts.keep(d); err != nil {
+				w.complain(err)
+				return true // the leader asks again
+			}
+		}
+		w.env.Net.Send(&wire.Lodged{Number: c.number(), Tag: d.Tag(), Inquired: w.drafts.Inquired}, c.from)
+		return true
+	})
+}
+
+// storeBatch reports whether c's batch is on disk, as it normally has been since it was offered.
+func (w *Witness) storeBatch(c *candidate) bool {
+	d := c.statement.Batch
+	if d.Size == 0 || w.batches.index(d) >= 0 {
+		return true
+	}
+	if i := w.preparedIndex(d); i >= 0 { // its first write failed
+		return w.batches.keep(d, w.prepared[i].batch.Data(), w.env.Clock.Now()) == nil
+	}
+	if w.preparing == nil {
+		if data := w.batchAtHand(d); data != nil {
+			w.prepare(d, data)
+		} else {
+			w.sendFor(c, d, d)
+		}
+	}
+	return w.batches.index(d) >= 0
+}
+
+// reportDrafts answers the inquiry of a leader in that term. Changes that it leaves out can be fetched.
+// It answers even if it cannot note the term on disk, since it may be the only one that knows a statement.
+func (w *Witness) reportDrafts(term uint64) (drafts []wire.Draft) {
+	if err := w.drafts.noteInquiry(term); err != nil {
+		w.complain(err)
+	}
+	for _, o := range w.drafts.kept {
+		d := o.Draft
+		if len(d.Changes) > maxEnclosed {
+			d.Changes = nil
+		}
+		drafts = append(drafts, d)
+	}
+	return drafts
+}

@@ -1,0 +1,85 @@
+package witness
+
+import (
+	"bytes"
+	"crypto"
+	"testing"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+func (n *network) draft(tip *ledger.Tip, ballot int64) *wire.Lodge {
+	d := wire.Draft{Statement: tip.Bytes, Ballot: ballot, Changes: tip.Changes}
+	copy(d.Signature[:], testnet.Must(n.keys.Authority.Sign(nil, d.Signed(), crypto.Hash(0))))
+	return &wire.Lodge{Draft: d}
+}
+
+// drafts returns what w tells a leader in doubt.
+func (n *network) drafts(w *node) []wire.Draft {
+	n.send(&wire.AskPending{Nonce: 1, Term: 7}, w)
+	answers := received[*wire.Pending](n, w)
+	return answers[len(answers)-1].Drafts
+}
+
+func TestLodgedMeansOnDiskWithItsChanges(t *testing.T) {
+	n := newNetwork(t, 1, 1)
+	w, tip := n.nodes[0], after(n.genesis, "a")
+	bare, forged := n.draft(tip, 1), n.draft(tip, 1)
+	bare.Changes, forged.Ballot = nil, 2
+	n.send(bare, w)
+	n.send(forged, w)
+	w.disk.OnWrite(func(disk.Op) disk.Fault { return disk.Lost })
+	if n.send(n.draft(tip, 1), w); len(received[*wire.Lodged](n, w)) > 0 {
+		t.Fatal("it says that it keeps what it does not")
+	}
+	w.disk.OnWrite(nil)
+	if n.send(n.draft(tip, 1), w); len(received[*wire.Lodged](n, w)) != 1 {
+		t.Fatal("no answer")
+	}
+	n.restart(w, w.disk)
+	if got := n.drafts(w); len(got) != 1 || !got[0].SignedBy(n.keys.Roster) || !bytes.Equal(got[0].Changes, tip.Changes) {
+		t.Errorf("after a power cut it has %+v", got)
+	}
+	n.restart(w, w.disk)
+	n.send(n.draft(tip, 1), w)
+	if all := received[*wire.Lodged](n, w); all[len(all)-1].Inquired != 7 {
+		t.Error("after another it has forgotten that inquiry")
+	}
+}
+
+func TestADraftBindsNobodyAndProvesNothing(t *testing.T) {
+	n := newNetwork(t, 1, 1)
+	w, other := n.nodes[0], after(n.genesis, "b")
+	n.send(n.draft(after(n.genesis, "a"), 1), w)
+	n.wantPiece(w, n.propose(other, w))
+	n.send(n.certificate(other), w)
+	n.send(n.draft(after(n.genesis, "c"), 2), w)
+	if len(w.Evidence()) > 0 || len(n.drafts(w)) > 0 || len(received[*wire.Lodged](n, w)) != 1 {
+		t.Error("it has evidence, or keeps a draft at a number that is published")
+	}
+}
+
+func TestTheDraftsThatMayHaveBeenStampedAreKept(t *testing.T) {
+	n := newNetwork(t, 1, 1)
+	w, tip := n.nodes[0], n.genesis
+	for range 20 * cosign.Window {
+		for ballot, label := range []string{"first", "highest", "stale", "staler"} {
+			n.send(n.draft(after(tip, label), []int64{3, 4, 2, 1}[ballot]), w)
+		}
+		tip = after(tip, "highest")
+	}
+	n.restart(w, w.disk)
+	highest := 0
+	for _, d := range n.drafts(w) {
+		if d.Ballot == 4 {
+			highest++
+		}
+	}
+	if highest != cosign.Window {
+		t.Errorf("it has the highest ballot at %d numbers", highest)
+	}
+}
