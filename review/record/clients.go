@@ -76,8 +76,9 @@ func (r *recorder) followFull(node int) {
 	}
 }
 
-// fullWithin is for how long the recorder goes on asking for a full certificate, as the lab does.
-const fullWithin = 5 * time.Second
+// fullWithin is for how long the recorder goes on asking for a full certificate. One that
+// its leader left open comes 6 to 8 s late.
+const fullWithin = 10 * time.Second
 
 // awaitFull asks for a full certificate, which comes some time after the first, until it is
 // served or overdue. It returns when the first answer came.
