@@ -262,8 +262,58 @@ Held: `batches-under-fire`\*, `busy-amnesia+flood@40`\*, `busy-amnesia@40`\*, `b
 
 Those were the runs that had shown F270, and `handover+flood@40`. Their first verdicts stand.
 
-### Faults of the checker, not mended
+### Faults of the checker, since mended
 
 - **Early receipts count as acknowledged.** The lab's clients ask for a receipt without a number, which promises nothing. If a starved run ends before its backlog is out, both checkers call those changes lost. No change that had been confirmed with a number was missing.
 - **The recorder sends twice, unseen.** A replica keeps 2,048 connections for a token, and closed some in the flood. Go's client then sent those changes again, and only the second answer, 429, was recorded. The replica's log has both copies.
 - **A full certificate is demanded at once,** if the recorder happens to ask only once.
+
+## At 7048615
+
+That is the product of 8fbd0fd, with those three faults mended by someone who has written no fix:
+
+- A run that ends with a backlog goes on without load, for up to 3 minutes. An overdue change that comes out then is *late*, and one that does not is *lost*. Both are violations, and nothing that comes out then makes up for a stall.
+- Each try of the recorder is an exchange of its own.
+- The recorder asks again for a full certificate. The rule that judges the answers is unchanged.
+
+All 121 runs were played once, on 6 lanes, in 2,116 s: **84 held, 37 were broken, and none was unplayed.** No change that had been confirmed with a number was missing. One bug is new: **F380**.
+
+Other work shared the 24 cores, and kept them nearly full. During the last 23 runs, which are those with `@40` and `@100`, it left so little that replicas stalled for up to 13 s. Those verdicts stand, but their times say little.
+Each of their scenarios with late ticks was on time in the simulator, which plays no flood, handover or upgrade (`rolling` was not simulated). Wherever the record shows who had it, a statement that a replica denied had been served by witnesses only, which is F273.
+
+| broken | late ticks, and the worst | why |
+| --- | --- | --- |
+| `silent-rollback` | | F36: two valid certificates, and a published change is gone |
+| `rollback-pending` | | F18: evidence against an honest authority |
+| `one-replica`, `one-replica@40` | | F183: full certificates are lost |
+| `forgetful-majority@40` | | one 404 for a full certificate after all three were rolled back; it was served again later (F183, F274) |
+| `five-replicas-storm`, `lossy-leader@40` | | F274: 27 violations, and one |
+| `full-disks` | | F273: two old heads |
+| `mass-wipe`, `end-sit-out` | | F78: the log stops |
+| `rebuild` | | F271 |
+| `witness-rollback-storm`, `simulated-witness-rollback-storm` | 60 and 57 of 75, never served | F130: the log stops |
+| `handovers-under-fire` | 44 of 74, never served | F130, in the simulator too |
+| `handovers-and-lost-disks` | 51 of 107, never served | F130: with its handovers the log stops, where the simulator has two late ticks |
+| `barely-able`, `simulated-barely-able` | 12 of 100 each, 4,094 and 3,430 ms | F89 |
+| `simulated-returning-on-slow-paths` | 7 of 70, 7,082 ms | F83 |
+| `simulated-returning-to-a-busy-zone` | 9 of 175, 11,109 ms | F90 |
+| `flood-and-drain` | 6 of 150, 14,255 ms | **F380.** Its backlog of 2,806 drained in 18 s |
+| `leader-carousel` | 1 of 83, 4,519 ms | only late, at a moment when that run was late too; on time in the simulator |
+| `slow-ticks@40`, `outage@40`, `lying-leader@40` | 2 of 20, 19 of 71 and 7 of 40; 20,849 ms | only late |
+| `mixed-liars@40` | 6 of 70, 5,615 ms | late; and the checker's fault: a full certificate was given up after 5 s |
+| `handovers@100`, `follower-faults@40`, `churn@40`, `handover+flood@40` | 18 of 150, 16 of 95, 35 of 181 and 12 of 70; 23,626 ms | F273 |
+| `all-at-once@40` | 100 of 228, 36,541 ms | F273; a full certificate was given up after 5 s |
+| `five-far-replicas@40` | 47 of 130, 27,997 ms | F273, F274 |
+| `upgrade+flood@40` | 35 of 62, 20,370 ms | F273; 96 changes were late, and none lost |
+| `outage+flood@40` | 45 of 71, 53,665 ms | 503 for over 15 s after the restart of all |
+| `false-holders@40` | 76 of 100, 123 s | F380; F273; 503 for two full certificates for 5 s; 1,602 changes were late, and none lost; 7 were passed over for 20 s |
+| `busy+flood@40` | 70 of 70, 219 s | F380; F273, for 42 s; 503 for over 15 s; 33 changes were passed over for 20 s. It ended with 5,059 unpublished, none of them overdue |
+| `busy-amnesia@40` | 112 of 112, never served | F380; F273, for 33 s; 503 for over 15 s. **It did not drain:** 107 early receipts count as lost |
+| `busy-amnesia+flood@40` | 34 of 112, 109 s | the same. **It did not drain** in 3 minutes, in which its backlog fell from 8,068 to 4,257: 1,532 count as lost |
+
+The two runs of `busy-amnesia` leave open whether those changes were late or lost. The long 503s, and the changes that were passed over, were not traced beyond the stalls.
+
+Held: `upgrade`, `operate`, `simulated-five-relays`, `damaged-witness`, `damaged-replica`, `retired-signer`, `flood`, `wild-clocks`, `clocks-years-off`, `one-disk-at-a-time`, `two-replicas-forget`, `rolled-back-in-an-outage`, `creeping-wipe`, `equivocate-and-forget`, `liars`, `busy-shifts`, `lying-authority`, `amnesia`, `forgetful-majority`, `checker`, `readme`, `tools`, `gate`, `policy`, `consent`, `restart-all`, `paused-leader`, `cut-off`, `old-replica`, `empty-replica`, `old-witness`, `lone-signer`, `full-certificates`, `revoked-token`, `rebuild-pending`, `wipe-pending`, `evidence`, `no-space`, `stale-zone`, `withdrawn-roster`, `stale-orders`, `late-revoke`, `unbound`, `killed-follower`, `replace-replica`, `new-keys`, `tls`, `simulated-leader-carousel`, `simulated-five-replicas-storm`, `simulated-full-disks`, `late-copies-paused`, `late-copies-cut`, `long-absences`, `batches-under-fire`, `same-release`, `bad-transfers`, `large-changes`, `old-resolver`, `power-cuts`, `pruned-rebuild`, `ancient-disks`, `replaced-disks`, `disk-growth`, `mixed-zones`, `retired-key`, `retired-key-and-disk`, `sudden-flood`, `stranded-full-certificates`, `fresh-evidence`, `changes-after-a-rebuild`, `awkward-networks`, `agent`, `stale-additions`, `stale-roster`, `operate-unbound`, `registry`, `registry-unbound`, `members@10`, `rebuild@10`, `policies`, `sick-leader@40`, `outage-with-amnesia@40`, `lying-authority@40`, `slow-witnesses@40`.
+
+**Changed afterwards.** The recorder asks for a full certificate for 10 s, not 5: one that its leader left open comes 6 to 8 s late (F26). And `busy` now counts only the cores that the check may use:
+with 24 of 32 full it said 75%, and so marked too few runs as starved.

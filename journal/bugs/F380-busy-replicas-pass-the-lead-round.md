@@ -2,6 +2,7 @@
 
 **How it showed.** `flood-and-drain` at 7048615, on a shared machine, 50 s after the last fault. In a flood all three replicas stalled, for up to 1.7 s. The leader gave up the lead four times in 19 s,
 "because its disk or its network is slow", and then nobody led for 0.3 to 3.9 s. Six ticks were late, the worst at 14.3 s (B13). All 40 witnesses signed each of that statement's three stamps. Nothing was lost.
+In four busy runs on starved cores, leaders resigned 18 to 36 times.
 
 **Cause.** `considerTransfer` in `authority/fitness.go` resigned after 250 ms in which its round trip was well above what another replica had last reported. Where all are busy by turns, one of them always looks better for a moment,
 and at the onset its report is from before. The election then runs over the same slow paths, and the next leader does the same.
