@@ -1,9 +1,11 @@
-# F275: named tokens and a proposed roster are lost with the disks of all the replicas
+# F275: named tokens and a proposed roster were lost with the disks of all the replicas
 
-**How it showed.** `rebuild@10` at 19320a5: a token that had been confirmed was unknown after all three disks were wiped (B29). The guide says so, but the rule for faults allows no such loss.
+**How it showed.** `rebuild@10` at 19320a5: a token that had been confirmed was unknown after all three disks were wiped (B29). The guide said so, but the rule for faults allows no such loss.
 
-**Cause.** Orders are only in the replicated log. Witnesses hold statements, and those name no token. No fix was tried.
+**Cause.** Orders were only in the replicated log.
 
-**Tests.** `TestBugATokenOutlastsTheDisksOfAllTheReplicas` is marked.
+**Fix.** The witnesses keep them too, and a rebuild takes them back: see [F6](F6-an-old-disk-undoes-an-order.md). With no disk left, the replicas are those that the operator has named for the rebuild, since the old ones may be gone for good.
 
-**Still open.** If all the replicas lose their disks, named tokens, a proposed roster and its approvals are gone after the rebuild. Keep your own list, and add them again.
+**Cost.** That of F6.
+
+**Tests.** `TestBugATokenOutlastsTheDisksOfAllTheReplicas`, `TestAProposedRosterAndItsApprovalsOutlastTheDisksOfAllTheReplicas`, `TestOrdersOutlastARebuildJustAfterTheAuthoritysKeyHasChanged`, `TestLiarsNeitherUndoOrdersNorHoldUpARebuild`.

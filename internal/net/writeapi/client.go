@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/snapshot"
 )
 
@@ -297,7 +298,11 @@ func (c *Client) attempt(ctx context.Context, server string, req request, sent t
 	if last, ok := c.down.Load(server); ok && time.Since(last.(dialFailure).at) < retryPause {
 		return nil, last.(dialFailure).err
 	}
-	ctx, cancel := context.WithTimeout(ctx, attemptLimit+10*time.Duration(len(req.body))*hedgePerByte)
+	limit := attemptLimit + 10*time.Duration(len(req.body))*hedgePerByte
+	if req.method != "GET" && req.key == "" {
+		limit += authority.EscrowTimeout // it is an order
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	r, err := http.NewRequestWithContext(ctx, req.method, strings.TrimSuffix(server, "/")+req.path, bytes.NewReader(req.body))
 	if err != nil {

@@ -61,8 +61,8 @@ type Refusal struct {
 
 func (r *Refusal) Error() string { return r.Reason }
 
-// ErrNotSafe says that an order is in effect, but that one old disk could still undo it.
-var ErrNotSafe = errors.New("it is in effect, but not yet safe: a replica is away, and until that is back or removed, one old disk could undo it. Repeat the command then")
+// ErrNotSafe says that an order is in effect, but that an old disk could still undo it.
+var ErrNotSafe = errors.New("it is in effect, but not yet safe: a replica is away, or too few witnesses have it yet, and an old disk could undo it. Repeat the command until it succeeds")
 
 // ZoneKey begins the idempotency key of a difference from one whole zone to another. The root
 // of that first zone follows, and the change is refused with 412 unless it is made to exactly that

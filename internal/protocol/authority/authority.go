@@ -25,6 +25,7 @@
 //	fitness.go   a leader that another replica would outdo gives way to it, as poll.go helps to judge
 //	signer.go    the key may be in an ssh-agent, and tokens.go says who may submit
 //	order.go     an operator's order succeeds once it is in effect, and safe
+//	escrow.go   it is safe once the witnesses hold it, and a log that has lost it gets it back
 //	serving.go   a replica answers clients only while it can show that it is current
 //	version.go   the version of the protocol in use follows what the nodes run
 //	handover.go  the roster changes, and in replicas.go the replicas do
@@ -136,6 +137,7 @@ type Replica struct {
 	leaderless time.Time                // since when it has known of no leader; zero while it knows one
 	inbox
 	memory memory
+	safety safety
 	rosters
 	poll      poll                      // of the witnesses, about this replica
 	evidence  evidence                  // against this authority; only what has been verified
@@ -271,6 +273,12 @@ func (r *Replica) Receive(from core.Peer, m wire.Message) {
 		r.onEvidence(from, m.Text)
 	case *wire.Forward:
 		r.onForward(m)
+	case *wire.Escrowed:
+		r.onEscrowed(from, m)
+	case *wire.AskSafe:
+		r.onAskSafe(from, m)
+	case *wire.Safe:
+		r.onSafe(m)
 	case *wire.Challenge:
 		r.onChallenge(from, m.Nonce)
 	case *wire.Store:
@@ -313,6 +321,7 @@ func (r *Replica) step() {
 		r.tendHearsay()
 	}
 	r.tendRequests() // first, so that a new leader's first statement has them
+	r.tendEscrow()
 	r.judge()
 	if r.leading != nil && r.takeOver() {
 		r.collect()
@@ -351,6 +360,7 @@ func (r *Replica) chores() {
 	r.full.Tend(r.now, r.keepers(), r.CaughtUp(), r.leading != nil)
 	r.judgeServing()
 	r.noteTokens()
+	r.askSafe()
 	r.tendVersion()
 	r.watchExpiry()
 	if r.leading != nil {
@@ -405,6 +415,9 @@ func (r *Replica) Find(number uint64, d cosign.Digest) []byte {
 		}
 	}
 	if data := r.log.Image(d); data != nil {
+		return data
+	}
+	if data := r.findEscrowed(d); data != nil {
 		return data
 	}
 	return r.ledger.Find(number, d)

@@ -107,7 +107,7 @@ func (r *Replica) considerTransfer() {
 	reason, slow := r.inability(), false
 	switch {
 	case reason != "":
-	case !slices.Contains(r.replicas(), r.env.Self):
+	case !slices.Contains(r.replicas(), r.env.Self) && !r.confirming():
 		reason = "it is being removed"
 	case r.now.Sub(g.deafSince) > pollEvery+2*choresEvery && own < enough/2, r.now.Sub(g.deafSince) > 3*time.Second:
 		reason = "it cannot reach the witnesses"

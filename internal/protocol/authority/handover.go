@@ -261,6 +261,9 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 	if r.next == nil || !r.approved() || r.withdrawing() || !r.sender().Kept(r.state.Proposed.File) || !r.nextIsReady() || r.keyFor(r.next) == nil {
 		return nil, nil
 	}
+	if !r.ordersInherited() {
+		return nil, nil
+	}
 	if r.next.Authority != r.head.Roster.Authority {
 		able := slices.DeleteFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool { return !n.Able })
 		if len(able) < len(r.others) || !r.keyFor(r.next).signs() {

@@ -27,6 +27,7 @@ type leaderState struct {
 	inquiry  *inquiry       // nil unless its log is in doubt
 	adopting uint64         // the last number that it has proposed to adopt, until that is applied
 	depth    depth          // how far back it can adopt
+	orders   escrowing      // see escrow.go
 	transferTimers
 	standstill standstill // see [Replica.mayHaveRival]
 	complainAt time.Time  // no problem is logged before this

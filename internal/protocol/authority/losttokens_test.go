@@ -5,13 +5,9 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority/fsm"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 func TestBugATokenOutlastsTheDisksOfAllTheReplicas(t *testing.T) {
-	if knownbug.Open(t, "F275") {
-		return
-	}
 	n := newNetwork(t, 3, func(n *network) { n.config.Rebuild = true })
 	leader, token := n.leader(), fsm.Token{Name: "alice", Hash: [32]byte{1}}
 	n.must(n.call(leader, func(done func(error)) { leader.AddToken(token, done) }))

@@ -6,15 +6,20 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // An order is an operator's request about tokens, replicas or the roster. It is judged only by a state
-// that is newer than the order itself, and succeeds only when that state would outlast an old disk.
+// that is newer than the order itself, and succeeds only when that state would outlast the replicas' disks:
+// one replica more than a majority has it, and the witnesses do (escrow.go).
+
+// EscrowTimeout is how long an order waits if only the witnesses lack it. On the worst paths that count, they take up to 8.5 s.
+const EscrowTimeout = 10 * time.Second
 
 var (
-	// ErrNotSafe means that an order is in effect, but that too few replicas have it: one old disk could
+	// ErrNotSafe means that an order is in effect, but that too few replicas or witnesses have it: an old disk could
 	// still undo it. It is an [ErrUnavailable], and the order is worth repeating once they are back.
-	ErrNotSafe = fmt.Errorf("%w: the order is in effect, but not yet safe, for a replica is away and one old disk could undo it", ErrUnavailable)
+	ErrNotSafe = fmt.Errorf("%w: the order is in effect, but not yet safe, for too few replicas or witnesses have it, and an old disk could undo it", ErrUnavailable)
 
 	errOvertaken = fmt.Errorf("%w: another request came between", ErrUnavailable)
 )
@@ -70,23 +75,30 @@ func (r *Replica) order(o order, done func(error)) {
 			done(err)
 			return
 		}
-		var inEffect uint64 // the log had the order by this index
-		q := &request{entry: fsm.Encode(o.entry(revision)), done: []func(error){done}, outcome: func() error {
+		var inEffect wire.AskSafe // the log had the order by this index, in this term
+		q := &request{entry: fsm.Encode(o.entry(revision)), done: []func(error){done}}
+		q.outcome = func() error {
 			switch err, revised := o.judge(), r.state.Revision != revision; {
-			case err != nil && inEffect > 0, err == errWaiting && revised && !o.anyRevision:
+			case err != nil && inEffect.Index > 0, err == errWaiting && revised && !o.anyRevision:
 				return errOvertaken
 			case err != nil:
 				return err
 			case o.cancels && !revised:
 				return errWaiting
-			case inEffect == 0:
-				inEffect = r.log.Applied()
+			case r.outdated(inEffect):
+				inEffect = wire.AskSafe{Term: r.log.Term(), Index: r.log.Applied()}
 			}
-			if r.log.Secured() < inEffect && !o.alone {
+			switch escrowed := r.escrowed(inEffect, q.digest); {
+			case r.log.Secured() < inEffect.Index && !o.alone:
+				return ErrNotSafe
+			case !escrowed:
+				if later := q.sent.Add(EscrowTimeout); later.After(q.deadline) {
+					q.deadline = later
+				}
 				return ErrNotSafe
 			}
 			return nil
-		}}
+		}
 		if o.file != nil {
 			q.digest, q.data = cosign.DigestOf(o.file), o.file
 		}

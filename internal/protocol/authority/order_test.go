@@ -10,7 +10,6 @@ import (
 	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // lag keeps the replicated log from r. It hears all else, and so goes on serving.
@@ -136,9 +135,7 @@ func TestAnOrderOutlastsAnOldDiskAndAReplicaThatKnowsOfItsRemoval(t *testing.T) 
 }
 
 func TestBugAnOrderOutlastsAnOldDiskAndAReplicaThatDoesNotKnowOfItsRemoval(t *testing.T) {
-	if !knownbug.Open(t, "F199") {
-		revokeAfterARemoval(t, false)
-	}
+	revokeAfterARemoval(t, false)
 }
 
 // A fourth replica joins while one of three is away. With an old disk, that one is a majority of the three that it knows.

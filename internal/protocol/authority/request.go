@@ -278,7 +278,9 @@ func (r *Replica) onForward(m *wire.Forward) {
 	default:
 		return // the others are the leader's alone to make
 	}
-	r.proposeOnce(m.Entry, entry)
+	if !r.mayLackOrders() {
+		r.proposeOnce(m.Entry, entry)
+	}
 }
 
 // proposeOnce proposes an entry, unless the same bytes are on their way already.

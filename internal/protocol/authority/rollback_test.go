@@ -40,15 +40,21 @@ func TestAnOldDiskLosesNothingWhileTheOtherHoldersAreSilent(t *testing.T) {
 	}
 }
 
-// A change is confirmed by its statement alone. An order has none, and needs one copy more than a majority.
+// A change is confirmed by its statement alone. An order needs its escrow, and one copy more than a majority.
 func TestAConfirmationWaitsForTheWitnessesOrForOneCopyMoreThanAMajority(t *testing.T) {
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			n := newNetwork(t, replicas)
 			away, c := n.followers()[:replicas/2], n.change("a")
-			n.silenceWitnesses()
 			n.kill(away[1:]...)
 			for _, want := range []error{nil, authority.ErrNotSafe} {
+				n.silenceWitnesses()
+				for _, r := range n.running() {
+					if err := n.call(r, func(done func(error)) { r.RevokeToken("alice", done) }); err != authority.ErrNotSafe {
+						t.Errorf("%s, an order with no witnesses: %v", r.peer, err)
+					}
+				}
+				n.onlyEscrows()
 				for _, r := range n.running() {
 					if err := n.confirm(r, c); !errors.Is(err, authority.ErrUnavailable) {
 						t.Errorf("%s, a change with no witnesses: %v", r.peer, err)

@@ -28,7 +28,7 @@ func TestAWipedReplicaStillCountsTowardsTheCopiesThatAnAcknowledgementNeeds(t *t
 			n.wipe(wiped)
 			n.drop = func(from, to core.Peer, m wire.Message) bool {
 				_, raft := m.(*wire.Raft)
-				return raft && to == wiped.peer || !from.IsReplica() || !to.IsReplica()
+				return raft && to == wiped.peer || (!from.IsReplica() || !to.IsReplica()) && !isEscrow(m)
 			}
 			n.start(wiped)
 			n.Run(3 * time.Second)
@@ -42,7 +42,7 @@ func TestAWipedReplicaStillCountsTowardsTheCopiesThatAnAcknowledgementNeeds(t *t
 			if err := revoke(); err != authority.ErrNotSafe {
 				t.Errorf("an order with a bare majority: %v", err)
 			}
-			n.silenceWitnesses()
+			n.onlyEscrows()
 			n.must(revoke())
 			n.insist(c)
 		})

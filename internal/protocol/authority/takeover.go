@@ -42,6 +42,7 @@ type inquiry struct {
 	endAt     time.Time      // when the rest are given up; zero until a threshold has answered
 	reports   []*report      // past the head, each statement once
 	contested bool           // the entry that says so has been proposed: see contest.go
+	escrow    bool           // some witness says that it holds orders
 }
 
 // A report is a statement that witnesses have signed, under the authority's stamp, or keep as its draft.
@@ -73,6 +74,9 @@ func (r *Replica) takeOver() bool {
 	}
 	if r.headIsHearsay() {
 		return false
+	}
+	if r.log.Doubt() && r.everOrdered() && !g.orders.settled {
+		return false // before any statement is adopted: see [Replica.claim]
 	}
 	if r.matched < r.head.Number {
 		if r.ledger.Sync() == nil { // to adopt them releases them: see [Replica.releasable]
@@ -158,6 +162,7 @@ func (r *Replica) onPending(from core.Peer, m *wire.Pending) {
 	}
 	q.answered.Add(i)
 	q.count++
+	q.escrow = q.escrow || m.Escrow
 	for _, p := range m.Signed {
 		o := q.report(p.Statement)
 		if o == nil || o.ballot != stamped {

@@ -20,7 +20,7 @@ func (r *Replica) noteTokens() {
 		return
 	}
 	next := bearers{map[[sha256.Size]byte]*fsm.Token{}, r.state.Revision}
-	for _, t := range r.state.Tokens {
+	for _, t := range r.state.Named() {
 		next.byHash[t.Hash] = t
 	}
 	r.bearers.Store(&next)
@@ -40,7 +40,7 @@ func (r *Replica) Tokens() ([]*fsm.Token, error) {
 	if !r.Serving() || r.log.Leader() == "" {
 		return nil, errCatchingUp
 	}
-	return slices.Clone(r.state.Tokens), nil
+	return r.state.Named(), nil
 }
 
 // AddToken lets t's bearer submit changes. It is an [order].
@@ -54,8 +54,8 @@ func (r *Replica) AddToken(t fsm.Token, done func(error)) {
 			return fmt.Errorf("%w: there is another token called %s: revoke it first, or choose a new name", ErrConflict, t.Name)
 		case twin >= 0:
 			return fmt.Errorf("%w: that secret is %s's already", ErrConflict, r.state.Tokens[twin].Name)
-		case len(r.state.Tokens) >= fsm.MaxTokens:
-			return fmt.Errorf("%w: there can be at most %d tokens", ErrInvalid, fsm.MaxTokens)
+		case !r.state.HasRoomFor(&t):
+			return fmt.Errorf("%w: there can be at most %d tokens, and %d MiB of them", ErrInvalid, fsm.MaxTokens-1, fsm.MaxTokenBytes>>20)
 		}
 		return errWaiting
 	}, done)

@@ -83,21 +83,10 @@ func (s *storm) probe(r *replica) {
 	s.Wake(r.peer)
 }
 
-// noteHarm counts r's disk as harmed until it has caught up. Orders need outlast only one such disk.
+// noteHarm counts r's disk as harmed until it has caught up.
 func (s *storm) noteHarm(r *replica) {
 	s.harmed, s.diskLost = append(s.harmed, r), true
 	s.stampsLost = s.stampsLost || len(s.replicas) > 1 && len(s.harmed) > 1
-	// A removed replica runs on here, and with an old disk it can outvote the rest: F199.
-	if len(s.harmed) > 1 || s.operator.replicas == 1 || s.operator.removes {
-		s.ordersLost = true
-		clear(s.operator.holds)
-		for _, c := range s.submissions {
-			c.banned = false
-		}
-		for _, t := range s.operator.tokens {
-			t.gone = false
-		}
-	}
 	var head uint64
 	for _, c := range s.running() {
 		head = max(head, c.head())

@@ -18,7 +18,6 @@ import (
 type clients struct {
 	submissions []*submission
 	operator    operator
-	ordersLost  bool // see [storm.noteHarm]
 }
 
 // An errand is one command: it sends copies of a request until one has a final answer, or it gives up.
@@ -49,8 +48,7 @@ type token struct {
 type operator struct {
 	errand   *errand // the last; there is one at a time
 	tokens   []*token
-	replicas int  // at least so many are listed
-	removes  bool // it has ordered a removal
+	replicas int // at least so many are listed
 	// holds is the last confirmed order about each subject, until another is given.
 	holds map[string]*promise
 }
@@ -202,7 +200,7 @@ func (s *storm) giveOrder(limit time.Duration) {
 			func(r *replica) bool { return r.lists(fresh) }, func(error) {})
 	case kind == 1 && s.harm != anyDisk && o.replicas >= 3:
 		old := anyOf(s, s.replicas)
-		o.replicas, o.removes = o.replicas-1, true
+		o.replicas--
 		s.order("remove", string(old.peer), limit, func(r *replica, done func(error)) { r.RemoveReplica(string(old.peer[1:]), done) },
 			func(r *replica) bool { return !r.lists(old) }, func(error) {})
 	case kind%2 == 0:
@@ -231,9 +229,6 @@ func (s *storm) order(verb, subject string, limit time.Duration, give func(*repl
 			give(r, done)
 		}
 	}, func(err error) {
-		if s.ordersLost {
-			return
-		}
 		if then(err); err == nil {
 			o.holds[subject] = &promise{name, kept}
 		}

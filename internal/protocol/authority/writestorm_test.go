@@ -43,7 +43,7 @@ type harm int
 
 const (
 	noDisk  harm = iota
-	oneDisk      // one at a time is lost or goes back, which orders must outlast
+	oneDisk      // one at a time is lost or goes back
 	anyDisk      // any number at once, with rebuilds; the replicas stay the same
 )
 

@@ -128,6 +128,7 @@ type Pending struct {
 	// can be fetched by the digests in each statement.
 	Signed []Proposal
 	Drafts []Draft // that have been lodged with it past that certificate, if the asker wants them
+	Escrow bool    // it holds an escrow of the authority's orders. Version 5 lacks it
 }
 
 func (m *Pending) Code(c *Codec) {
@@ -138,6 +139,9 @@ func (m *Pending) Code(c *Codec) {
 	List(c, &m.Signed, MaxPending, func(p *Proposal) { p.Code(c) })
 	if !c.decoding || len(c.data) > 0 {
 		List(c, &m.Drafts, MaxDrafts, func(d *Draft) { d.code(c) })
+	}
+	if !c.decoding || len(c.data) > 0 {
+		c.Bool(&m.Escrow)
 	}
 }
 

@@ -15,6 +15,7 @@ const (
 	Confirming = 6 // see [AskWhole]
 	Depositing = 6 // see [Deposit]
 	Lodging    = 6 // see [Lodge]
+	Escrowing  = 6 // see [Escrow]
 )
 
 // MaxExtension bounds the fields that a later release may add to the end of a message.

@@ -155,6 +155,9 @@ func (w *Witness) find(number uint64, d cosign.Digest) []byte {
 			return c.tip.Batch
 		}
 	}
+	if data := w.escrow.Find(d); data != nil {
+		return data
+	}
 	if data := w.ledger.Find(number, d); data != nil {
 		return data
 	}

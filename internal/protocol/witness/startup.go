@@ -85,7 +85,7 @@ func (w *Witness) receiveAskPending(from core.Peer, m *wire.AskPending) {
 			signed[i].Changes = nil
 		}
 	}
-	answer := &wire.Pending{Nonce: m.Nonce, Uptime: m.Uptime, Wall: w.env.Clock.Wall().UnixMilli(), Signed: signed}
+	answer := &wire.Pending{Nonce: m.Nonce, Uptime: m.Uptime, Wall: w.env.Clock.Wall().UnixMilli(), Signed: signed, Escrow: w.escrow.Holds()}
 	if inquiry {
 		answer.Drafts = w.reportDrafts(m.Term)
 	}

@@ -19,8 +19,8 @@
 //   - olddisk.go looks in certificates for proof that the disk is old;
 //   - gossip.go and evidence.go find out a cheating authority, and keep the proof.
 //
-// Relaying, moving changes and catching up are left to the packages tree, stream,
-// fetch and catchup, which the machine embeds.
+// Relaying, moving changes, catching up and keeping the authority's orders are left to the
+// packages tree, stream, fetch, catchup and escrow, which the machine embeds.
 package witness
 
 import (
@@ -37,6 +37,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/deposit"
 	"halden.example/halden/internal/protocol/directory"
+	"halden.example/halden/internal/protocol/escrow"
 	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/stream"
 	"halden.example/halden/internal/protocol/tree"
@@ -101,6 +102,7 @@ type Witness struct {
 	stream    *stream.Receiver  // takes changes ahead of their statement
 	fetcher   *fetch.Fetcher    // moves blobs by digest
 	catchup   *catchup.Catchup  // fills the ledger when it lacks statements
+	escrow    *escrow.Keeper    // keeps the authority's orders for it
 
 	ledger   *ledger.Ledger // the published log
 	record   *record        // what it has signed; never behind a piece that has left
@@ -180,6 +182,11 @@ func New(env core.Env, config Config) (*Witness, error) {
 	})
 	w.answers = budget.NewShare(pendingRate, 3*time.Second)
 	w.fetcher = fetch.New(env, fetch.Config{Find: w.find, Ledger: w.ledger, FS: config.FS})
+	var err error
+	if w.escrow, err = escrow.OpenKeeper(env, config.FS, w.fetcher); err != nil {
+		w.Close()
+		return nil, err
+	}
 	w.catchup = catchup.New(env, catchup.Config{
 		Ledger: w.ledger, Fetcher: w.fetcher, Replicas: config.Replicas, Far: config.Far,
 		Near: w.near, Locate: w.directory.Locate, Known: w.known, Prepare: w.takeBatch,
@@ -294,6 +301,10 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 		w.receiveAskPending(from, m)
 	case *wire.Pending:
 		w.receivePending(from, m)
+	case *wire.Escrow:
+		if w.escrow.Receive(from, m, w.roster); m.Label.Generation > w.roster.Generation {
+			w.catchup.Hint(w.head.Number+1, from) // a leader in doubt proposes nothing that would show the handover
+		}
 	case *wire.Counted:
 		w.counters.counted, w.counters.countedAt = m, w.env.Clock.Now()
 	case *wire.Gossip:
@@ -321,7 +332,7 @@ func (w *Witness) Wake() time.Time {
 	w.answerHolds()
 	w.deposits.Wake()
 	w.tendLodgings(now)
-	next := core.Earliest(w.fillGap(now), w.startUp(now), w.doChores(now), w.vetter.Wake(now))
+	next := core.Earliest(w.fillGap(now), w.startUp(now), w.doChores(now), w.vetter.Wake(now), w.escrow.Wake())
 	w.updateReadiness()
 	// The lines above may have given the parts new work, with new deadlines.
 	next = core.Earliest(next, w.catchup.Wake(), w.stream.Wake(), w.fetcher.Wake(), w.member.Wake(), w.directory.Wake())

@@ -1,0 +1,286 @@
+package authority
+
+import (
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/escrow"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// An order is safe once a threshold of witnesses hold it: see package escrow. A leader first claims a
+// ballot there. If the witnesses hold orders that outrank its log, it enters those. Then it marks its log
+// with the ballot, and only then escrows. So a log whose marker is lower than an escrow's
+// has missed it, whatever its revision. A leader in doubt takes no order and no change until it has set its marker.
+
+const (
+	// claimAfter is how long a new leader leaves the witnesses to the ticks, unless it has reason to hurry.
+	claimAfter = 10 * time.Second
+	// escrowEvery is how often it looks at an escrow that is not safe yet.
+	escrowEvery = 20 * time.Millisecond
+
+	restoreAtOnce = 256 // entries
+)
+
+// escrowing is a leader's progress with the orders.
+type escrowing struct {
+	writer  *escrow.Writer // nil until it first looks at all this
+	claimAt time.Time      // when it begins without a reason to hurry
+	tendAt  time.Time      // when it next looks at all this
+	wakeAt  time.Time      // the same, if that is worth waking for; or else never
+
+	claimed bool        // it has its ballot, and knows what the witnesses hold
+	goal    *fsm.State  // the orders that it restores; or nil
+	awaited cosign.Hash // the last entry that it has proposed for that, or for its marker
+	settled bool        // its log has all that is safe
+	marked  bool        // and the marker, so that it may escrow
+
+	revision uint64      // of the state, when it began
+	since    uint64      // see [wire.Safe]
+	wanted   uint64      // the highest index for which an order has waited
+	wantedAt time.Time   // since when
+	safe     wire.Safe   // what it last told the other replicas
+	told     []core.Peer // those, also one that waits to confirm its own removal
+}
+
+// safety is what any replica knows of the leader's escrows.
+type safety struct {
+	safe     wire.Safe    // the leader's last word
+	wanted   wire.AskSafe // the newest that an order here waits for
+	askUntil time.Time    // that order is over by then
+}
+
+// escrowed reports whether the witnesses hold the log up to some index, and a roster's file unless that is
+// zero. If not, it asks for that. A leader of version 5 makes no escrows, and an upgrade must stop nothing.
+func (r *Replica) escrowed(at wire.AskSafe, file cosign.Digest) bool {
+	s := &r.safety
+	if version := r.log.ReleaseOf(r.log.Leader()).Version; version != 0 && version < wire.Escrowing {
+		return true
+	}
+	if s.safe.Term == at.Term && s.safe.Index >= at.Index && !r.outdated(at) && (file.Size == 0 || s.safe.File == file) {
+		return true
+	}
+	if s.askUntil = r.now.Add(requestTimeout); at.Term != s.wanted.Term || at.Index > s.wanted.Index {
+		s.wanted = at
+		r.askSafe()
+	}
+	return false
+}
+
+// outdated reports whether a restoration may have undone what the log had at some index.
+func (r *Replica) outdated(at wire.AskSafe) bool {
+	return at.Term != r.log.Term() || at.Term == r.safety.safe.Term && at.Index < r.safety.safe.Since
+}
+
+func (r *Replica) askSafe() {
+	switch m, leader := r.safety.wanted, r.log.Leader(); {
+	case !r.now.Before(r.safety.askUntil) || leader == "":
+	case leader == r.env.Self:
+		r.onAskSafe(leader, &m)
+	default:
+		r.env.Net.Send(&m, leader)
+	}
+}
+
+func (r *Replica) onAskSafe(from core.Peer, m *wire.AskSafe) {
+	if r.leading == nil || m.Term != r.leading.term {
+		return
+	}
+	o := &r.leading.orders
+	if index := min(m.Index, r.log.Applied()); index > o.wanted {
+		o.wanted, o.wantedAt, o.tendAt = index, r.now, core.Earliest(o.tendAt, r.now.Add(escrowEvery))
+		o.wakeAt = o.tendAt
+		r.due(o.wakeAt)
+	}
+	if from != r.env.Self && o.safe.Index >= m.Index {
+		r.env.Net.Send(new(o.safe), from)
+	}
+}
+
+func (r *Replica) onSafe(m *wire.Safe) {
+	if s := &r.safety; m.Term == r.log.Term() && *m != s.safe && (m.Term != s.safe.Term || m.Index >= s.safe.Index) {
+		s.safe, r.tendAt = *m, r.now
+	}
+}
+
+func (r *Replica) onEscrowed(from core.Peer, m *wire.Escrowed) {
+	if r.leading != nil && r.leading.orders.writer != nil {
+		r.leading.orders.writer.Receive(from, m)
+	}
+}
+
+func (r *Replica) findEscrowed(d cosign.Digest) []byte {
+	if r.leading == nil || r.leading.orders.writer == nil {
+		return nil
+	}
+	return r.leading.orders.writer.Find(d)
+}
+
+// everOrdered reports whether the log or the inquiry shows any order. If neither does, a leader in
+// doubt needs no ballot: a log with no marker outranks no escrow.
+func (r *Replica) everOrdered() bool {
+	return r.state.Revision > 0 || r.leading.inquiry != nil && r.leading.inquiry.escrow
+}
+
+// mayLackOrders reports whether a leader must judge nothing by its orders, nor add to them.
+func (r *Replica) mayLackOrders() bool {
+	o := &r.leading.orders
+	return !o.settled && (r.log.Doubt() || o.goal != nil)
+}
+
+// confirming reports whether an order is about to be safe. A leader that is being removed stays for that.
+func (r *Replica) confirming() bool {
+	o := &r.leading.orders
+	return o.wanted > o.safe.Index && r.now.Sub(o.wantedAt) < requestTimeout
+}
+
+// ordersInherited reports whether the next roster could give a rebuilt authority its orders.
+func (r *Replica) ordersInherited() bool {
+	o := &r.leading.orders
+	return o.marked && o.writer.Inherited(r.state.Revision) || !r.state.HasRoomForMarker()
+}
+
+func (r *Replica) tendEscrow() {
+	if r.leading == nil || !r.log.Leading() {
+		return
+	}
+	o := &r.leading.orders
+	if r.now.Before(o.tendAt) {
+		r.due(o.wakeAt)
+		return
+	}
+	r.renewWriter()
+	o.told = union(o.told, r.others)
+	handingOver := r.next != nil && r.approved()
+	_, marker := r.state.Marker()
+	urgent := r.log.Doubt() && r.everOrdered() || o.wanted > 0 || r.state.Revision != o.revision || handingOver
+	if !o.marked && (urgent || r.state.Revision > 0 && (marker == 0 || !r.now.Before(o.claimAt))) {
+		r.settle()
+	}
+	if o.marked {
+		r.offerOrders()
+	}
+	o.tendAt, o.wakeAt = r.now.Add(choresEvery), core.Never
+	if (o.marked || !o.settled) && o.writer.Send(r.log.Doubt(), handingOver) {
+		o.tendAt, o.wakeAt = r.now.Add(escrowEvery), r.now.Add(escrowEvery)
+	}
+	r.due(o.wakeAt)
+}
+
+// renewWriter begins again for a new roster, or when another leader has claimed a higher ballot.
+func (r *Replica) renewWriter() {
+	o := &r.leading.orders
+	next := escrowing{claimAt: r.now.Add(claimAfter), revision: r.state.Revision, since: r.log.Applied(), safe: o.safe, goal: o.goal}
+	var outbid uint64
+	switch {
+	case o.writer == nil:
+		next.wanted = o.wanted
+	case o.writer.Roster().ID() != r.head.Roster.ID():
+		next.wanted = r.log.Applied()
+	case o.writer.Outbid() != 0:
+		if outbid = o.writer.Outbid(); o.wanted > o.safe.Index {
+			next.wanted = o.wanted
+		}
+	default:
+		return
+	}
+	next.writer = escrow.NewWriter(r.env, escrow.Config{Directory: r.directory, Pacer: r.pacer, Fetcher: r.fetcher, Sign: r.sign}, r.head.Roster, outbid)
+	*o = next
+}
+
+// settle takes the next step towards a log that has all safe orders, and this leader's marker.
+func (r *Replica) settle() {
+	o := &r.leading.orders
+	if !o.claimed && !r.claim() || r.leading.forwarded[o.awaited] != nil {
+		return
+	}
+	ballot := o.writer.Ballot()
+	if generation, marker := r.state.Marker(); generation == ballot.Generation && marker == ballot.Ballot {
+		if o.goal != nil {
+			o.since = r.log.Applied()
+		}
+		o.goal, o.settled, o.marked = nil, true, true
+		return
+	}
+	entries := r.restore()
+	if len(entries) == 0 && !r.state.HasRoomForMarker() {
+		r.complain("there are too many tokens for any order to be made safe: revoke one")
+		o.goal, o.settled = nil, true
+		return
+	} else if len(entries) == 0 {
+		entries = append(entries, r.state.SetMarker(ballot.Generation, ballot.Ballot))
+	}
+	for _, e := range entries[:min(len(entries), restoreAtOnce)] {
+		data := fsm.Encode(e)
+		r.proposeOnce(data, e)
+		if key := cosign.LeafHash(data); r.leading.forwarded[key] != nil {
+			o.awaited = key
+		} else {
+			break
+		}
+	}
+}
+
+// claim reports whether the leader has its ballot. It then has a goal, if its log lacks orders.
+func (r *Replica) claim() bool {
+	o := &r.leading.orders
+	generation, marker := r.state.Marker()
+	newer, done := o.writer.Claim(escrow.Rank{Generation: generation, Ballot: marker, Revision: r.state.Revision, Approvals: uint64(len(r.state.Approvals))})
+	if !done {
+		return false
+	}
+	if o.goal = nil; newer != nil {
+		goal, err := fsm.ParseOrders(newer)
+		if err != nil {
+			r.complain("the witnesses hold orders that a newer release of halden has written: run that", "error", err)
+			return false
+		}
+		if p := goal.Proposed; p != nil && p.From != r.head.Roster.ID() {
+			goal.Proposed = nil // it has taken office
+		}
+		// A log without a statement was founded by a rebuild from nothing, with the replicas that
+		// the operator has named for that. Those in the escrow may be gone for good.
+		if r.state.Last() == 0 {
+			goal.Replicas = nil
+		}
+		r.env.Log.Warn("taking over orders that only the witnesses remember", "entries", len(r.state.Towards(goal)))
+		o.goal = goal
+	}
+	o.claimed = true
+	return true
+}
+
+// restore returns the next entries that bring the log to the goal. The marker goes first, so that a log
+// which is left half way outranks no escrow.
+func (r *Replica) restore() []fsm.Entry {
+	goal := r.leading.orders.goal
+	if goal == nil {
+		return nil
+	}
+	if _, marker := r.state.Marker(); marker != 0 {
+		return []fsm.Entry{r.state.SetMarker(0, 0)}
+	}
+	return r.state.Towards(goal)
+}
+
+// offerOrders escrows the state, and tells the other replicas how much of it is safe.
+func (r *Replica) offerOrders() {
+	o, st := &r.leading.orders, r.state
+	orders := escrow.Orders{Revision: st.Revision, Approvals: uint64(len(st.Approvals)), Next: r.next, Entries: st.Orders, Applied: r.log.Applied(), Wanted: o.wanted}
+	if p := st.Proposed; p != nil && p.From == r.head.Roster.ID() {
+		if orders.File = p.File; r.blobs.get(p.File) == nil {
+			o.writer.FetchFile(p.File)
+		}
+	}
+	o.writer.Offer(orders)
+	safe := wire.Safe{Term: r.leading.term, Index: o.writer.Safe(r.head.Roster), Since: o.since, File: o.writer.SafeFile()}
+	if r.handingOver() {
+		safe.Index = min(safe.Index, o.writer.Safe(r.next))
+	}
+	if safe.Index >= o.safe.Index && safe != o.safe {
+		o.safe, r.safety.safe, r.tendAt = safe, safe, r.now
+		r.env.Net.Send(&safe, o.told...)
+	}
+}

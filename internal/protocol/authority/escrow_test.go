@@ -1,0 +1,301 @@
+package authority_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/snapshot"
+)
+
+// isEscrow reports whether m may be part of an escrow, and is no part of a round.
+func isEscrow(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Escrow, *wire.Escrowed, *wire.Want, *wire.Chunk:
+		return true
+	}
+	return false
+}
+
+// onlyEscrows makes an outage in which the witnesses still keep orders.
+func (n *network) onlyEscrows() {
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		return (!from.IsReplica() || !to.IsReplica()) && !isEscrow(m)
+	}
+}
+
+func mayRebuild(n *network) { n.config.Rebuild = true }
+
+func tokenOf(name string) fsm.Token {
+	return fsm.Token{Name: name, Hash: sha256.Sum256([]byte(name)), Scope: []snapshot.Name{testnet.Must(snapshot.ParseName(name + ".test."))}}
+}
+
+func (n *network) addToken(name string) error {
+	r := n.leader()
+	return n.call(r, func(done func(error)) { r.AddToken(tokenOf(name), done) })
+}
+
+func (n *network) revoke(name string) error {
+	r := n.leader()
+	return n.call(r, func(done func(error)) { r.RevokeToken(name, done) })
+}
+
+// hasTokens demands exactly these, with their hashes and scopes.
+func (n *network) hasTokens(names ...string) {
+	n.t.Helper()
+	n.recovers()
+	var got []string
+	for _, t := range testnet.Must(n.leader().Tokens()) {
+		if want := tokenOf(t.Name); t.Hash != want.Hash || !slices.Equal(t.Scope, want.Scope) {
+			n.t.Errorf("the token %s has changed", t.Name)
+		}
+		got = append(got, t.Name)
+	}
+	if !slices.Equal(got, names) {
+		n.t.Errorf("the tokens are %v, and should be %v", got, names)
+	}
+}
+
+func (n *network) rebuild() {
+	n.t.Helper()
+	head := n.head()
+	n.wipe(n.replicas...)
+	n.start(n.replicas...)
+	n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 })
+}
+
+func (n *network) backUpAll() (disks []*disk.Memory) {
+	for _, r := range n.replicas {
+		disks = append(disks, r.disk.Clone())
+	}
+	return disks
+}
+
+func (n *network) restoreAll(disks []*disk.Memory) {
+	n.kill(n.replicas...)
+	for i, r := range n.replicas {
+		r.disk = disks[i].Clone()
+	}
+	n.start(n.replicas...)
+}
+
+func TestAProposedRosterAndItsApprovalsOutlastTheDisksOfAllTheReplicas(t *testing.T) {
+	n := newNetwork(t, 3, withRealKeys, mayRebuild)
+	next, r := n.successor(n.keys.Authority), n.followers()[0]
+	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
+	n.must(n.approve(r, 0, 0, next.Roster))
+	n.must(n.approve(r, 2, 2, next.Roster))
+	n.rebuild()
+	n.recovers()
+	r = n.followers()[0]
+	if h, _, err := r.Handover(); err != nil || h == nil || h.Roster != next.Roster.ID() || len(h.Approved) != 2 {
+		t.Fatalf("after the rebuild: %+v, %v", h, err)
+	}
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	n.must(n.approve(r, 1, 1, next.Roster))
+	n.await(time.Minute, "the handover", func() bool { return r.Status().Generation == 2 })
+}
+
+// The disks go in the very moment of the handover, and the old key with them.
+func TestOrdersOutlastARebuildJustAfterTheAuthoritysKeyHasChanged(t *testing.T) {
+	key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))
+	n := newNetwork(t, 3, withRealKeys, mayRebuild, func(n *network) { n.config.NextKey = key })
+	next, r := n.successor(key), n.leader()
+	n.must(n.addToken("alice"))
+	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		d, ok := m.(*wire.Escrow)
+		return ok && d.Label.Generation == 2
+	}
+	for i := range 3 {
+		n.must(n.approve(r, i, i, next.Roster))
+	}
+	n.await(time.Minute, "the handover", func() bool { return r.Status().Generation == 2 })
+	n.config.Key, n.config.NextKey, n.config.Later, n.drop = key, nil, next.Roster, nil
+	n.rebuild()
+	n.hasTokens("alice")
+	if h, _, err := n.leader().Handover(); h != nil || err != nil {
+		t.Errorf("a roster is proposed: %+v, %v", h, err)
+	}
+}
+
+// Disks with many orders that were never safe come back after one that was.
+func TestALogThatWentAnotherWayDoesNotOutrankASafeOrder(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.must(n.addToken("alice"))
+	n.Run(time.Second)
+	before := n.backUpAll()
+	n.silenceWitnesses()
+	for i := range 6 {
+		if err := n.addToken(fmt.Sprint("unsafe", i)); err != authority.ErrNotSafe {
+			t.Fatal(err)
+		}
+	}
+	astray := n.backUpAll()
+	n.drop = nil
+	n.restoreAll(before)
+	n.hasTokens("alice")
+	n.must(n.revoke("alice"))
+	clear(n.stamped)
+	n.restoreAll(astray)
+	n.publishes(3, time.Minute)
+	n.hasTokens()
+}
+
+func TestARevocationInAnOutageIsInEffectAndOutlastsARestart(t *testing.T) {
+	n := newNetwork(t, 3, mayRebuild)
+	n.must(n.addToken("alice"))
+	n.silenceWitnesses()
+	if err := n.revoke("alice"); err != authority.ErrNotSafe {
+		t.Fatal(err)
+	}
+	if found, _ := n.leader().Bearer(tokenOf("alice").Hash); found != nil {
+		t.Error("it is not in effect")
+	}
+	n.kill(n.replicas...)
+	n.start(n.replicas...)
+	n.drop = nil
+	n.hasTokens()
+	n.rebuild() // it has become safe by itself
+	n.hasTokens()
+}
+
+// Two of seven lie, and answer first. The honest ones are all needed.
+func TestLiarsNeitherUndoOrdersNorHoldUpARebuild(t *testing.T) {
+	for _, lie := range []string{"replay", "withhold", "forge"} {
+		t.Run(lie, func(t *testing.T) {
+			n := newNetwork(t, 3, mayRebuild)
+			var last wire.Label
+			n.drop = func(_, _ core.Peer, m wire.Message) bool {
+				if d, ok := m.(*wire.Escrow); ok {
+					last = d.Label
+				}
+				return false
+			}
+			n.must(n.addToken("alice"))
+			told := last
+			n.must(n.addToken("bob"))
+			n.must(n.revoke("alice"))
+			switch note := n.drop; lie {
+			case "forge":
+				told.Ballot, told.Revision = 1<<63, 1000
+			case "withhold": // no honest witness gets this one
+				n.drop = func(from, to core.Peer, m wire.Message) bool { return note(from, to, m) || isEscrow(m) }
+				n.addToken("carol")
+				told = last
+			}
+			liars := []core.Peer{core.Witness(n.keys.Roster, 0), core.Witness(n.keys.Roster, 1)}
+			n.drop, n.Path = nil, func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+				if d, ok := m.(*wire.Escrowed); ok && slices.Contains(liars, from) {
+					return &wire.Escrowed{Ballot: d.Ballot, Other: []wire.Label{told}}, 0
+				}
+				return n.path(from, to, m)
+			}
+			n.rebuild()
+			n.hasTokens("bob")
+		})
+	}
+}
+
+func TestWitnessesSeeNoTokenAndFetchOnlyWhatHasChanged(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 1, mayRebuild, func(n *network) { n.config.LogSize = 0 })
+	var names []string
+	fetched, secret := 0, tokenOf("registrar7")
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		if data := wire.Marshal(m); bytes.Contains(data, secret.Hash[:8]) || bytes.Contains(data, []byte("registrar")) {
+			t.Fatalf("%s is shown a token in %T", to, m)
+		}
+		if c, ok := m.(*wire.Chunk); ok && to == core.Witness(n.keys.Roster, 0) {
+			fetched += len(c.Data)
+		}
+		return false
+	}
+	for i := range 1500 {
+		names = append(names, fmt.Sprint("registrar", i))
+		n.must(n.addToken(names[i]))
+	}
+	n.Run(time.Second)
+	fetched = 0
+	n.must(n.revoke(names[700]))
+	if n.Run(time.Second); fetched == 0 || fetched > 25_000 {
+		t.Errorf("a witness has fetched %d bytes, of about 100,000", fetched)
+	}
+	n.startWitness(n.keys, 0) // with an empty disk
+	fetched = 0
+	if n.Run(70 * time.Second); fetched < 90_000 {
+		t.Errorf("a witness that lost its disk has got only %d bytes back", fetched)
+	}
+	n.rebuild()
+	n.hasTokens(slices.Delete(names, 700, 701)...)
+}
+
+func TestWitnessesOfVersion5HoldUpNeitherOrdersNorARestart(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) {
+		n.meddle = func() {
+			n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+				switch h := m.(type) {
+				case *wire.Escrow:
+					return nil, 0
+				case *wire.Hello:
+					old := *h
+					old.Release.Version, m = 5, &old
+				}
+				return n.path(from, to, m)
+			}
+		}
+	})
+	n.must(n.addToken("alice"))
+	n.kill(n.replicas...)
+	n.start(n.replicas...)
+	n.hasTokens("alice")
+}
+
+// All of the replicas get disks from before a replica was removed, and a token revoked.
+func TestARemovalOutlastsOldDisksEverywhere(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.must(n.addToken("alice"))
+	old, removed := n.backUpAll(), n.followers()[0]
+	n.remove(n.leader(), removed)
+	n.must(n.revoke("alice"))
+	n.start(removed)
+	n.restoreAll(old)
+	n.Run(15 * time.Second)
+	n.kill(removed)
+	if n.hasTokens(); n.leader().lists(removed) {
+		t.Error("the removal was undone")
+	}
+}
+
+// The disk of the replica that was replaced is gone, and so is the newcomer's.
+func TestARebuildFromADiskFromBeforeAReplacementUndoesNoOrder(t *testing.T) {
+	n := newNetwork(t, 2, mayRebuild)
+	n.must(n.addToken("alice"))
+	removed, restored, fresh := n.leader(), n.followers()[0], n.listNewcomer()
+	n.add(removed, fresh)
+	old := restored.disk.Clone()
+	n.remove(restored, removed)
+	n.must(n.revoke("alice"))
+	n.wipe(n.replicas...)
+	restored.disk = old
+	n.start(n.replicas...)
+	n.Run(20 * time.Second)
+	n.kill(removed)
+	if n.hasTokens(); n.leader().lists(removed) {
+		t.Error("the removal was undone")
+	}
+}

@@ -1,0 +1,129 @@
+package fsm
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// The marker is the ballot of the last leader that has compared the log with the witnesses' escrow. It tells
+// a log that has gone on from that escrow from one that has gone another way. It has the form of a token
+// that nobody can add or bear, since version 5 must be able to read the log.
+const markerName = "(ballot)"
+
+// MaxTokenBytes bounds the names and scopes of all tokens, which every witness keeps.
+const MaxTokenBytes = 8 << 20
+
+// Marker returns the log's marker, or zeros.
+func (st *State) Marker() (generation, ballot uint64) {
+	if t := st.Token(markerName); t != nil {
+		return binary.BigEndian.Uint64(t.Hash[:]), binary.BigEndian.Uint64(t.Hash[8:])
+	}
+	return 0, 0
+}
+
+// SetMarker returns the entry that sets the marker or, with zeros, removes it.
+func (st *State) SetMarker(generation, ballot uint64) Entry {
+	e := &SetToken{st.Revision, Token{Name: markerName}}
+	binary.BigEndian.PutUint64(e.Hash[:], generation)
+	binary.BigEndian.PutUint64(e.Hash[8:], ballot)
+	return e
+}
+
+// Named returns the tokens without the marker, oldest first.
+func (st *State) Named() []*Token {
+	return slices.DeleteFunc(slices.Clone(st.Tokens), func(t *Token) bool { return t.Name == markerName })
+}
+
+// HasRoomForMarker is false only if a release without the marker has filled the list.
+func (st *State) HasRoomForMarker() bool {
+	return len(st.Tokens) < MaxTokens || st.Token(markerName) != nil
+}
+
+// HasRoomFor reports whether t may be added. One place is kept for the marker.
+func (st *State) HasRoomFor(t *Token) bool {
+	tokens, size := append(st.Named(), t), 0
+	for _, t := range tokens {
+		size += len(t.Name) + len(t.Hash)
+		for _, name := range t.Scope {
+			size += len(name) + 2
+		}
+	}
+	return len(tokens) < MaxTokens && size <= MaxTokenBytes
+}
+
+// Orders returns all that operators have ordered, as entries without their revisions.
+func (st *State) Orders() (entries [][]byte) {
+	for _, t := range st.Named() {
+		entries = append(entries, Encode(&SetToken{Token: *t}))
+	}
+	if p := st.Proposed; p != nil {
+		entries = append(entries, Encode(&Proposed{From: p.From, Roster: p.Roster, File: p.File}))
+	}
+	for _, a := range st.Approvals {
+		entries = append(entries, Encode(&a))
+	}
+	return append(entries, Encode(&SetReplicas{Replicas: st.Replicas}))
+}
+
+// ParseOrders is the inverse of [State.Orders]. The state has nothing else.
+func ParseOrders(entries [][]byte) (*State, error) {
+	st := New()
+	for _, data := range entries {
+		entry, err := Decode(data)
+		if err != nil {
+			return nil, err
+		}
+		switch e := entry.(type) {
+		case *SetToken:
+			st.Tokens = append(st.Tokens, &e.Token)
+		case *Proposed:
+			st.Proposed = e
+		case *Approve:
+			st.Approvals = append(st.Approvals, *e)
+		case *SetReplicas:
+			st.Replicas = e.Replicas
+		}
+	}
+	return st, nil
+}
+
+// Towards returns the entries that give st the orders of goal. A goal that lists no replicas leaves them as they are.
+func (st *State) Towards(goal *State) (entries []Entry) {
+	revision := st.Revision - 1
+	next := func() uint64 { revision++; return revision }
+	have, want := byName(st.Named()), byName(goal.Tokens)
+	for _, t := range st.Named() {
+		if want[t.Name] == nil {
+			entries = append(entries, &SetToken{next(), Token{Name: t.Name}})
+		}
+	}
+	for _, t := range goal.Tokens {
+		if old := have[t.Name]; old == nil || old.Hash != t.Hash || !slices.Equal(old.Scope, t.Scope) {
+			entries = append(entries, &SetToken{next(), *t})
+		}
+	}
+	p, old := goal.Proposed, st.Proposed
+	same := p != nil && old != nil && p.From == old.From && p.Roster == old.Roster
+	if p == nil && old != nil {
+		entries = append(entries, &Proposed{Revision: next(), From: old.From})
+	} else if p != nil && !same {
+		entries = append(entries, &Proposed{next(), p.From, p.Roster, p.File})
+	}
+	for _, a := range goal.Approvals {
+		if p != nil && (!same || !st.Approved(a.Witness)) {
+			entries = append(entries, &a)
+		}
+	}
+	if len(goal.Replicas) > 0 && !slices.Equal(goal.Replicas, st.Replicas) {
+		entries = append(entries, &SetReplicas{next(), goal.Replicas})
+	}
+	return entries
+}
+
+func byName(tokens []*Token) map[string]*Token {
+	all := make(map[string]*Token, len(tokens))
+	for _, t := range tokens {
+		all[t.Name] = t
+	}
+	return all
+}

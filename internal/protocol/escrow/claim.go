@@ -1,0 +1,89 @@
+package escrow
+
+import (
+	"slices"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// sourcesAtOnce is how many of those who report an escrow are drawn each time that it is asked for.
+const sourcesAtOnce = 8
+
+// A report is an escrow that witnesses say that they hold.
+type report struct {
+	*download
+	pages   key
+	holders []core.Peer
+}
+
+// Claim reports whether a threshold of witnesses have promised a ballot to this leader, and it has all
+// that they hold. If an escrow outranks own, which is the rank of its log, newer has the entries of the best.
+//
+// A liar may report an escrow that was never safe, and keep the pages to itself. So an answer
+// counts only when nothing that it reports outranks what is at hand.
+func (d *Writer) Claim(own Rank) (newer [][]byte, done bool) {
+	if d.question == nil {
+		if d.ballot == 0 {
+			if own.Generation == d.roster.Generation {
+				d.outbid = max(d.outbid, own.Ballot)
+			}
+			// The clock only spares a round in which the ballot would be too low.
+			d.ballot = max(d.outbid, uint64(min(max(0, d.env.Clock.Wall().Unix()), 1<<36))<<24) + 1 + d.env.Rand.Uint64N(1<<24)
+		}
+		if l := (wire.Label{}); d.sign(&l, nil) {
+			d.ask(&wire.Escrow{Label: l})
+		}
+		return nil, false
+	}
+	for _, o := range d.reports {
+		if !rankOf(&o.label).above(own) || !o.advance(d.Fetcher, d.env.Clock.Now(), nil, func() []core.Peer { return d.draw(o.holders) }) {
+			continue
+		}
+		if entries, ok := o.pages.entries(o.download); ok {
+			newer, own = entries, rankOf(&o.label)
+		}
+	}
+	return newer, d.enough(d.roster, func(w *witness) bool { return w.answered && !w.reported.above(own) })
+}
+
+// Ballot returns the generation and the ballot of the claim.
+func (d *Writer) Ballot() Rank { return Rank{Generation: d.roster.Generation, Ballot: d.ballot} }
+
+// Outbid returns a higher ballot that another leader has claimed, or 0. This writer is of no more use then.
+func (d *Writer) Outbid() uint64 {
+	if d.ballot == 0 || d.outbid < d.ballot {
+		return 0
+	}
+	return d.outbid
+}
+
+// hear takes the label in a witness's answer, and reports whether the answer counts. A label
+// that the authority's present key has not sealed is worth as much as none.
+func (d *Writer) hear(w *witness, l *wire.Label) bool {
+	pages, ok := d.keys[d.roster.Authority].unseal(l)
+	switch {
+	case !ok:
+	case compareBallots(l, &d.question.Label) > 0:
+		if l.Generation == d.roster.Generation {
+			d.outbid = max(d.outbid, l.Ballot)
+		}
+		return false
+	case !w.answered && l.Serial > 0 && d.question.Label.Serial == 0:
+		w.reported = rankOf(l)
+		i, found := slices.BinarySearchFunc(d.reports, w.reported, func(o *report, rank Rank) int { return rank.compare(rankOf(&o.label)) })
+		if !found {
+			d.reports = slices.Insert(d.reports, i, &report{download: newDownload(*l, nil), pages: pages})
+		}
+		d.reports[i].holders = append(d.reports[i].holders, w.peer)
+	}
+	return true
+}
+
+// draw picks at random, since liars can answer first.
+func (d *Writer) draw(peers []core.Peer) (some []core.Peer) {
+	for range min(len(peers), sourcesAtOnce) {
+		some = append(some, peers[d.env.Rand.IntN(len(peers))])
+	}
+	return some
+}

@@ -1,0 +1,130 @@
+// Package escrow keeps the authority's orders on the witnesses' disks, so that a
+// confirmed one outlasts whatever happens to those of the replicas.
+//
+// It is Paxos for one value that is overwritten, with the leaders as proposers. A leader
+// claims a ballot from a threshold of witnesses, who tell it what they hold and take no lower
+// ballot afterwards. It goes on from the newest of that, and an escrow is safe once a threshold
+// hold it. Two thresholds share an honest witness, and no witness can make up a [wire.Label].
+//
+// The orders are cut into pages, which are encrypted, and named by a table of contents. The
+// same orders make the same pages, so a witness fetches only those that an order has changed.
+//
+//   - seal.go makes labels and pages, and opens them;
+//   - keeper.go is a witness's side;
+//   - claim.go and writer.go are a leader's: the first reads, and the second writes.
+package escrow
+
+import (
+	"cmp"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/fetch"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+const (
+	// MaxBytes bounds the pages of one escrow, and so what it can cost a witness.
+	MaxBytes = 16 << 20
+	maxPages = 1 << 14
+
+	fetchEvery  = 500 * time.Millisecond
+	fetchAtOnce = 32 // pages
+)
+
+// A Rank orders the states of the authority's orders. A higher one has all that was safe in a lower one.
+type Rank struct{ Generation, Ballot, Revision, Approvals uint64 }
+
+func rankOf(l *wire.Label) Rank { return Rank{l.Generation, l.Ballot, l.Revision, l.Approvals} }
+
+func (a Rank) above(b Rank) bool { return a.compare(b) > 0 }
+
+func (a Rank) compare(b Rank) int {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Ballot, b.Ballot),
+		cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Approvals, b.Approvals))
+}
+
+func compareBallots(a, b *wire.Label) int {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Ballot, b.Ballot))
+}
+
+// contents lists the pages of an escrow, in order.
+type contents []cosign.Digest
+
+func (t *contents) Code(c *wire.Codec) { wire.List(c, (*[]cosign.Digest)(t), maxPages, c.Digest) }
+
+// parseContents reports false for a table that is malformed, or names over [MaxBytes].
+func parseContents(data []byte) (t contents, ok bool) {
+	if wire.Unmarshal(data, &t) != nil {
+		return nil, false
+	}
+	room := MaxBytes
+	for _, d := range t {
+		if d.Size == 0 || d.Size > room {
+			return nil, false
+		}
+		room -= d.Size
+	}
+	return t, true
+}
+
+// blobs are tables of contents, pages and rosters, by their digests.
+type blobs map[cosign.Digest][]byte
+
+// A download is the fetching of one escrow.
+type download struct {
+	label   wire.Label
+	got     blobs           // its parts, as far as they have come
+	spare   blobs           // those of the download that it has replaced
+	table   contents        // once it has come
+	missing []cosign.Digest // the table, or else the pages that have not come
+	asked   int             // so many of those have been asked for
+	askAt   time.Time       // when they are asked for again
+}
+
+// newDownload goes on from what has come of another, unless that is nil.
+func newDownload(l wire.Label, replaced *download) *download {
+	d := &download{label: l, got: blobs{}, missing: []cosign.Digest{l.Contents}}
+	if replaced != nil {
+		d.spare = replaced.got
+	}
+	return d
+}
+
+// advance takes what has come or is at hand, asks for more, and reports whether the escrow is whole.
+func (d *download) advance(f *fetch.Fetcher, now time.Time, atHand blobs, from func() []core.Peer) bool {
+	if !now.Before(d.askAt) {
+		d.asked, d.askAt = 0, now.Add(fetchEvery)
+	}
+	for i := 0; i < min(len(d.missing), fetchAtOnce); {
+		digest := d.missing[i]
+		data := atHand[digest]
+		if data == nil {
+			data = d.spare[digest]
+		}
+		if data == nil {
+			data = f.Get(digest)
+		}
+		if data == nil {
+			if i++; i > d.asked && digest.Size <= MaxBytes {
+				d.asked = i
+				f.Fetch(digest, 0, from())
+			}
+			continue
+		}
+		if i < d.asked {
+			d.asked--
+		}
+		d.got[digest], d.missing = data, append(d.missing[:i], d.missing[i+1:]...)
+		if digest == d.label.Contents {
+			var ok bool
+			if d.table, ok = parseContents(data); !ok {
+				d.missing = []cosign.Digest{digest}
+				return false
+			}
+			d.missing = append(d.missing, d.table...)
+		}
+	}
+	return len(d.missing) == 0
+}

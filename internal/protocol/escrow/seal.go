@@ -1,0 +1,118 @@
+package escrow
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// pageSize is the mean size of a page.
+const pageSize = 4 << 10
+
+// A key encrypts escrows. Witnesses learn their size and when they change, but no name, scope or hash of a token.
+type key [32]byte
+
+// keyMessage is signed by the authority's key to make a [key], which works because Ed25519 is
+// deterministic. So the key may be in an ssh-agent. That signature is shown to nobody.
+func keyMessage(origin string) []byte { return []byte("halden-escrow-key/v1\n" + origin) }
+
+func (k *key) derive(purpose string, parts ...[]byte) []byte {
+	mac := hmac.New(sha256.New, k[:])
+	mac.Write([]byte(purpose))
+	for _, p := range parts {
+		mac.Write(append(binary.AppendUvarint(nil, uint64(len(p))), p...))
+	}
+	return mac.Sum(nil)
+}
+
+func (k *key) aead() cipher.AEAD {
+	block, _ := aes.NewCipher(k.derive("cipher\n")) // neither fails with 32 bytes
+	aead, _ := cipher.NewGCM(block)
+	return aead
+}
+
+// seal takes its nonce from what it seals, so the same text always gives the same bytes.
+func (k *key) seal(text, context []byte) []byte {
+	aead := k.aead()
+	nonce := k.derive("nonce\n", text, context)[:aead.NonceSize()]
+	return aead.Seal(slices.Clone(nonce), nonce, text, context)
+}
+
+func (k *key) open(sealed, context []byte) ([]byte, bool) {
+	aead := k.aead()
+	if len(sealed) < aead.NonceSize() {
+		return nil, false
+	}
+	text, err := aead.Open(nil, sealed[:aead.NonceSize()], sealed[aead.NonceSize():], context)
+	return text, err == nil
+}
+
+// A page is some of the entries that make up the orders.
+type page [][]byte
+
+func (p *page) Code(c *wire.Codec) {
+	wire.List(c, (*[][]byte)(p), MaxBytes, func(entry *[]byte) { c.Bytes(entry, MaxBytes) })
+}
+
+// paginate puts the pages of some entries in b, with their table of contents, and returns the digest of that.
+// Whether a page ends after an entry depends on that entry alone, so to add or remove one changes one page or two.
+func (k *key) paginate(entries [][]byte, b blobs) cosign.Digest {
+	var table contents
+	for first, i := 0, 0; i < len(entries); i++ {
+		if i == len(entries)-1 || int(binary.BigEndian.Uint16(k.derive("cut\n", entries[i]))%pageSize) < len(entries[i]) {
+			table, first = append(table, b.add(k.seal(wire.Marshal(new(page(entries[first:i+1]))), nil))), i+1
+		}
+	}
+	return b.add(wire.Marshal(&table))
+}
+
+// entries is the inverse of paginate, for a download that is whole.
+func (k *key) entries(d *download) (entries [][]byte, ok bool) {
+	for _, digest := range d.table {
+		var p page
+		if text, ok := k.open(d.got[digest], nil); !ok || wire.Unmarshal(text, &p) != nil {
+			return nil, false
+		}
+		entries = append(entries, p...)
+	}
+	return entries, true
+}
+
+func (b blobs) add(data []byte) cosign.Digest {
+	d := cosign.DigestOf(data)
+	b[d] = data
+	return d
+}
+
+// sealed returns what a label's seals vouch for.
+func sealed(l wire.Label) []byte {
+	l.Seals, l.Signature = nil, [64]byte{}
+	return wire.Marshal(&l)
+}
+
+// unseal returns the key of a label's pages. It reports false unless whoever made the label had k.
+func (k *key) unseal(l *wire.Label) (pages key, ok bool) {
+	for _, seal := range l.Seals {
+		if text, ok := k.open(seal, sealed(*l)); ok && len(text) == len(pages) {
+			return key(text), true
+		}
+	}
+	return key{}, false
+}
+
+// signed returns what the authority's key signs of a label.
+func signed(origin string, l wire.Label) []byte {
+	l.Signature = [64]byte{}
+	return append([]byte("halden-escrow/v1\n"+origin+"\n"), wire.Marshal(&l)...)
+}
+
+func isSigned(roster *cosign.Roster, l *wire.Label) bool {
+	return l.Generation == roster.Generation && ed25519.Verify(roster.AuthorityKey(), signed(roster.Origin, *l), l.Signature[:])
+}
