@@ -33,7 +33,7 @@ type removals struct {
 // hears reports whether a replica's message counts. The transport lets in any replica
 // for which the authority's key has vouched, also one that has been removed since, and
 // Raft believes whoever claims to lead. So a removed one is heard again only when a listed
-// one follows it, which shows that it was added back. But a replica that has been away may not
+// one follows it, or the log lists it and it has the key: either shows that it was added back. But a replica that has been away may not
 // know who has joined. So it hears a stranger that has the authority's key, once those that it
 // lists have given it no leader. With no other voter to ask, it takes a removed one for such a stranger.
 // Nor may it know who has left: see [Replica.stillBelongs].
@@ -47,7 +47,7 @@ func (r *Replica) hears(from core.Peer, m wire.Message) bool {
 	case (raft || keepalive || unled) && !r.log.CaughtUp() && slices.Contains(r.newcomers(), from):
 		return !removed && r.stillBelongs(from, m) || removed && r.admitsStranger(from)
 	case removed && len(r.log.Members()) > 0 && !r.log.Alone():
-		return r.log.Followed(from)
+		return r.log.Followed(from) || slices.Contains(r.log.Others(), from) && r.hasKey(from)
 	case !removed && (slices.Contains(r.others, from) || slices.Contains(r.log.Others(), from)):
 		return r.stillBelongs(from, m)
 	case raft && r.log.Followed(from):
