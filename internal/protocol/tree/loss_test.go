@@ -98,3 +98,14 @@ func TestAWitnessThatSignsIsReachableWithoutItsHellos(t *testing.T) {
 		t.Errorf("%d of %d are reachable", got, size)
 	}
 }
+
+func TestARoundThatBeginsLateDoesNotWaitForRelays(t *testing.T) {
+	n := newTree(t)
+	for _, n.waited = range []time.Duration{sweepFrom - 1, sweepFrom} {
+		before := n.root.counters.AskedDirectly
+		n.publish()
+		if asked := n.root.counters.AskedDirectly - before; (asked >= size) != (n.waited == sweepFrom) {
+			t.Errorf("after a wait of %v, it asked %d of %d directly", n.waited, asked, size)
+		}
+	}
+}

@@ -38,6 +38,8 @@ type network struct {
 	number     uint64
 	leaderSent int // proposals
 	leaderGot  int // pieces and reports
+
+	waited time.Duration // by each statement, for its stamp
 }
 
 type countingCrypto struct {
@@ -169,7 +171,7 @@ func (n *network) path(from, to core.Peer, m wire.Message) (wire.Message, time.D
 func (n *network) begin() cosign.Stamp {
 	n.number++
 	stamp := n.Authority.Stamp(cosign.Checkpoint{Origin: n.Roster.Origin, Number: n.number}, cosign.Hash{}, n.Roster.ID(), n.Now().UnixMilli())
-	n.root.Collect(&wire.Proposal{Stamp: stamp})
+	n.root.CollectAfter(&wire.Proposal{Stamp: stamp}, n.waited)
 	n.Wake(leader)
 	return stamp
 }
