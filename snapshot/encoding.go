@@ -31,15 +31,16 @@ type sink interface {
 	io.ByteWriter
 }
 
-// writeWhole writes n with nothing hidden.
+// writeWhole writes n with nothing hidden. After an error it enters no further branch.
 func writeWhole(w sink, n *node) {
 	switch {
 	case n == nil:
 		w.WriteByte(tagEmpty)
 	case n.isBranch():
-		w.WriteByte(tagBranch)
-		writeWhole(w, n.child[0])
-		writeWhole(w, n.child[1])
+		if w.WriteByte(tagBranch) == nil {
+			writeWhole(w, n.child[0])
+			writeWhole(w, n.child[1])
+		}
 	default:
 		entries := n.run.bytes()
 		for _, b := range [4]byte{tagRun, byte(len(entries) >> 16), byte(len(entries) >> 8), byte(len(entries))} {

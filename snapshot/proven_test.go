@@ -3,6 +3,7 @@ package snapshot
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"testing"
 )
 
@@ -51,4 +52,19 @@ func FuzzReadProven(f *testing.F) {
 			t.Error("it is another snapshot")
 		}
 	})
+}
+
+// A brokenSink counts the writes that it has refused.
+type brokenSink struct{ refused int }
+
+func (b *brokenSink) Write([]byte) (int, error) { return 0, b.WriteByte(0) }
+func (b *brokenSink) WriteByte(byte) error      { b.refused++; return io.ErrClosedPipe }
+
+// Or else a reader that hangs up would cost a walk through the whole zone.
+func TestWritingStopsAtTheFirstError(t *testing.T) {
+	s, _ := provenOf(t, 4000)
+	var w brokenSink
+	if writeWhole(&w, s.root); w.refused > 1 {
+		t.Errorf("%d writes were tried", w.refused)
+	}
 }

@@ -30,6 +30,7 @@ const (
 	readCost          = 10  // for each further item read from the ledger
 	bytesAMicrosecond = 500 // hashed or copied, and sent
 	burst             = 100_000
+	slice             = largeSize / bytesAMicrosecond // the most that a request takes at once
 )
 
 const (
@@ -37,8 +38,7 @@ const (
 	largeSize = 64 << 10
 	// A reader is cut off if it keeps one write of largeSize waiting this long: it must take 52 kbit/s.
 	longestWrite = 10 * time.Second
-	// An answer may take this long, and as long again as it would at 250 kB a second. That bounds
-	// for how long a reader keeps an old snapshot in memory.
+	// An answer may take this long, and as long again as it would at 250 kB a second.
 	longestAnswer = 5 * time.Minute
 )
 
@@ -77,10 +77,13 @@ func (b *budget) admit(hr *http.Request) (*request, error) {
 
 func (r *request) release() { r.budget.requests.Add(-1) }
 
-// spend waits until the budget has that many microseconds.
+// spend waits until the budget has that many microseconds. It queues anew for each slice,
+// so a cheap request waits for one slice of each other, however dear those are.
 func (r *request) spend(cost int) error {
-	if r.budget.time.WaitN(r.Context(), min(cost, burst)) != nil {
-		return errBusy
+	for ; cost > 0; cost -= slice {
+		if r.budget.time.WaitN(r.Context(), min(cost, slice)) != nil {
+			return errBusy
+		}
 	}
 	return nil
 }

@@ -126,8 +126,8 @@ func (a *api) wholeExcerpt(number uint64) ([]byte, error) {
 	return body.Bytes(), err
 }
 
-// excerpt returns statements first to last, or to a handover if one comes sooner. It reads all their
-// payloads, so as to fail in time, but keeps only the first largeSize bytes of those.
+// excerpt returns statements first to last, or to a handover if one comes sooner. It holds the first
+// largeSize bytes of their payloads. Of the rest it reads only those that are in doubt, so as to fail in time.
 func (a *api) excerpt(first, last uint64) (_ io.WriterTo, size int, err error) {
 	if last > a.Ledger.Head().Number {
 		return nil, 0, ledger.ErrUnpublished
@@ -135,19 +135,23 @@ func (a *api) excerpt(first, last uint64) (_ io.WriterTo, size int, err error) {
 	stream := joined{nil} // the first is what comes before the entries
 	for number, attached := first, 0; number <= last; number++ {
 		data, statement, err := a.readStatement(number)
-		entry := cosign.Entry{Statement: data}
-		if err == nil {
-			if size := statement.PayloadSize(); size > 0 && size <= min(largeSize, attachedInAll-attached) {
-				entry.Attachment, err = a.Ledger.Payload(number)
-				attached += size
-			}
-		}
 		if err != nil {
 			return nil, 0, err
 		}
+		entry, along := cosign.Entry{Statement: data}, statement.PayloadSize()
+		if along > min(largeSize, attachedInAll-attached) {
+			along = 0
+		}
+		attached += along
+		late := along > 0 && attached > largeSize
+		if along > 0 && !(late && a.Ledger.SeemsToHold(number)) {
+			if entry.Attachment, err = a.Ledger.Payload(number); err != nil {
+				return nil, 0, err
+			}
+		}
 		encoded := entry.AppendTo(nil)
-		if size += len(encoded); len(entry.Attachment) > 0 && attached > largeSize {
-			a.owe(len(encoded) / bytesAMicrosecond)
+		if size += len(encoded) - len(entry.Attachment) + along; late {
+			a.owe(len(entry.Attachment) / bytesAMicrosecond)
 			stream = append(stream, lateEntry{a.Ledger, number, data})
 		} else {
 			stream = append(stream, bytes.NewReader(encoded))

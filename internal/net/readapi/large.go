@@ -1,6 +1,7 @@
 package readapi
 
 import (
+	"errors"
 	"io"
 	"maps"
 	"runtime"
@@ -51,6 +52,32 @@ func (a *api) share(key any, read func() ([]byte, error)) (*sharedBody, error) {
 	a.shared.bodies[key] = weak.Make(body)
 	return body, nil
 }
+
+// pinnedBeyond is how much the readers of old snapshots may keep in memory, beyond four times the zone.
+const pinnedBeyond = 64 << 20
+
+var errOutrun = errors.New("the zone changes faster than its reader reads")
+
+// An aging snapshot breaks off once [ledger.Ledger.Replaced] has passed a limit. That bounds what all
+// readers together keep of old versions, and no reader can cut off another.
+type aging struct {
+	snapshot io.WriterTo
+	ledger   *ledger.Ledger
+	limit    int64
+}
+
+func (a aging) WriteTo(w io.Writer) (int64, error) {
+	return a.snapshot.WriteTo(writerFunc(func(data []byte) (int, error) {
+		if a.ledger.Replaced() > a.limit {
+			return 0, errOutrun
+		}
+		return w.Write(data)
+	}))
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
 // joined is one stream after another.
 type joined []io.WriterTo

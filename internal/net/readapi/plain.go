@@ -70,15 +70,24 @@ func (a *api) payload(r *request) (response, error) {
 			answer.body, err = a.Ledger.Payload(number)
 			return answer, err
 		}
-		// All followers want the head's, which is in memory.
-		if answer.size = statement.PayloadSize(); number < a.Ledger.Head().Number {
+		if answer.size = statement.PayloadSize(); a.Ledger.SeemsToHold(number) {
 			answer.stream = a.Ledger.StreamPayload(statement)
-		}
-		if answer.stream == nil {
-			answer.stream, err = a.share(payloadKey(number), func() ([]byte, error) { return a.Ledger.Payload(number) })
+		} else {
+			answer.stream, err = a.doubtedPayload(r, statement)
 		}
 		return answer, err
 	})
+}
+
+// doubtedPayload reads a payload whole, so as to fail in time. One that was damaged, and may
+// still be, is paid for first.
+func (a *api) doubtedPayload(r *request, s *cosign.Statement) (io.WriterTo, error) {
+	if a.Ledger.OpenBatch(s.Number, s.Batch) != nil {
+		if err := r.spend(s.PayloadSize() / bytesAMicrosecond); err != nil {
+			return nil, err
+		}
+	}
+	return a.share(payloadKey(s.Number), func() ([]byte, error) { return a.Ledger.Payload(s.Number) })
 }
 
 func (a *api) readStatement(number uint64) ([]byte, *cosign.Statement, error) {
@@ -136,7 +145,8 @@ func (a *api) snapshotAs(r *request, form func(*snapshot.Snapshot) io.WriterTo) 
 	if s == nil {
 		return response{}, notFound("only recent snapshots are kept: take the number from /head")
 	}
-	return response{cache: forEver, kind: binary, stream: form(s), size: s.Size(), about: true}, nil
+	stream := aging{form(s), a.Ledger, a.Ledger.Replaced() + 4*int64(s.Size()) + pinnedBeyond}
+	return response{cache: forEver, kind: binary, stream: stream, size: s.Size(), about: true}, nil
 }
 
 func (a *api) evidence(*request) (response, error) {

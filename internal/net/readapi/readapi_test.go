@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,6 +20,8 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/net/readapi"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -284,27 +285,50 @@ type hangUp struct{ *httptest.ResponseRecorder }
 
 func (hangUp) Write([]byte) (int, error) { return 0, io.ErrClosedPipe }
 
+// A countingFS counts the bytes that are read from the files that it opens.
+type countingFS struct {
+	disk.FS
+	read int
+}
+
+type countedFile struct {
+	disk.File
+	read *int
+}
+
+func (c *countingFS) Open(name string) (disk.File, error) {
+	f, err := c.FS.Open(name)
+	return countedFile{f, &c.read}, err
+}
+
+func (f countedFile) ReadAt(data []byte, at int64) (int, error) {
+	*f.read += len(data)
+	return f.File.ReadAt(data, at)
+}
+
 func TestAReaderThatHangsUpPaysForWhatWasRead(t *testing.T) {
 	var edits []string
 	for i := range 200 {
 		edits = append(edits, fmt.Sprintf("add n%d.example. TXT %s", i, strings.Repeat("x", 250)))
 	}
-	log, changes := testlog.New(network), testlog.Changes(edits...)
+	log, changes, fsys := testlog.New(network), testlog.Changes(edits...), &countingFS{FS: new(disk.Memory)}
+	log.Ledger = must(ledger.Open(fsys, network.Roster, ledger.Config{}))
 	log.PublishBatch(bytes.Repeat(changes, 64), nil)
 	for range 64 {
 		log.PublishBatch(nil, changes)
 	}
+	must(0, log.Ledger.Sync())
 	for _, path := range []string{"/payload/1", "/entries/2/65"} {
+		fsys.read = 0
 		synctest.Test(t, func(t *testing.T) {
 			config, began := log.Config(), time.Now()
 			config.Limits = readapi.WitnessLimits
 			h := testlog.Handler(config)
-			for range 50 {
+			for range 2000 {
 				h.ServeHTTP(hangUp{httptest.NewRecorder()}, httptest.NewRequest(http.MethodGet, path, nil))
-				runtime.GC() // or the next reader would share what this one had read
 			}
 			// A fifth of a core reads 100 MB a second, after a burst of 50.
-			if read, took := 50*64*len(changes)/1e6, time.Since(began); float64(read) > 50+110*took.Seconds() {
+			if read, took := fsys.read/1e6, time.Since(began); float64(read) > 50+110*took.Seconds() {
 				t.Errorf("%s: %d MB were read in %v", path, read, took)
 			}
 		})

@@ -75,6 +75,7 @@ type Ledger struct {
 	segments    segments
 	growth      growth
 	recent      []version
+	replaced    int64 // see [Ledger.Replaced]
 	eras        []era
 	holes       [2]spans // by Lack; may include what is no longer missing
 	changed     chan struct{}
@@ -186,6 +187,7 @@ func (l *Ledger) Publish(tips []*Tip, c *cosign.Certificate) error {
 
 // setHead needs l.mu.
 func (l *Ledger) setHead(t *Tip, certificate []byte) {
+	l.replaced += min(copiedByAnEdit*int64(t.payloadSize()), int64(l.head.Snapshot.Size()))
 	if t.payloadSize() > largePayload {
 		light := *t
 		light.Batch, light.Changes, t = nil, nil, &light
@@ -225,7 +227,7 @@ func (l *Ledger) Jump(before cosign.Frontier, statement []byte, snap *snapshot.S
 	l.mu.Lock()
 	l.holes[Statements].add(head.Number+1, tip.Number)
 	l.holes[Certificates].add(head.Number+1, tip.Number-1)
-	l.recent = nil
+	l.recent, l.replaced = nil, l.replaced+int64(head.Snapshot.Size())
 	l.setHead(tip, certificate)
 	l.plan.require()
 	since := l.time

@@ -159,6 +159,17 @@ func (l *Ledger) SnapshotAt(n uint64) *snapshot.Snapshot {
 	return nil
 }
 
+// An edit copies the run that holds its name, which is about so many times its own size.
+const copiedByAnEdit = 32
+
+// Replaced estimates how many bytes of snapshots later ones have replaced, since the ledger was opened.
+// Whoever holds on to old snapshots keeps those in memory.
+func (l *Ledger) Replaced() int64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.replaced
+}
+
 // RootAt returns the root of the log at size n.
 func (l *Ledger) RootAt(n uint64) (cosign.Hash, error) {
 	if head := l.Head(); n >= head.Number {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"io"
 	"slices"
 
@@ -13,40 +14,35 @@ import (
 // streamBuffer is all that a payload takes in memory while it is streamed.
 const streamBuffer = 8 * cosign.ChunkSize
 
-// StreamPayload returns what copies a published statement's payload from the disk, on any goroutine.
-// If that turns out to be damaged, the copy fails before its end. The result is nil unless the
-// payload seems to be on the disk: [Ledger.Payload] then has it, or says why not.
-func (l *Ledger) StreamPayload(s *cosign.Statement) io.WriterTo {
-	at, _ := l.store.find(slotOf(kindPayload, s.Number))
-	if _, damaged := l.damaged.Load(s.Number); damaged || len(l.store.unsyncedBetween(at, at+1)) > 0 {
-		return nil
-	}
-	batch, changes := l.openParts(s)
-	if batch == nil {
-		return nil
-	}
-	return payloadStream{{batch, s.Batch}, {changes, s.Changes}}
+// SeemsToHold reports, without reading it, whether the payload of statement n is stored and
+// has never been found damaged. If not, [Ledger.Payload] has it all the same, or says why not.
+func (l *Ledger) SeemsToHold(n uint64) bool {
+	at, err := l.store.find(slotOf(kindPayload, n))
+	_, damaged := l.damaged.Load(n)
+	return err == nil && at != 0 && !damaged
 }
 
-// A payloadStream is a batch and its changes.
-type payloadStream [2]struct {
-	*BatchReader
-	cosign.Digest
+// StreamPayload returns what copies a payload that the ledger [Ledger.SeemsToHold], on any
+// goroutine. If that turns out to be damaged, the copy fails before its end.
+func (l *Ledger) StreamPayload(s *cosign.Statement) io.WriterTo { return payloadStream{l, s} }
+
+type payloadStream struct {
+	l *Ledger
+	s *cosign.Statement
 }
 
 func (p payloadStream) WriteTo(w io.Writer) (written int64, err error) {
 	buffer := make([]byte, streamBuffer)
-	for _, part := range p {
+	for i, part := range [2]cosign.Digest{p.s.Batch, p.s.Changes} {
 		var tree cosign.Frontier
 		for at := 0; at < part.Size; at += len(buffer) {
 			data := buffer[:min(len(buffer), part.Size-at)]
-			n, _ := part.ReadAt(data, int64(at))
+			n, _ := p.parts()[i].ReadAt(data, int64(at))
 			for chunk := range slices.Chunk(data, cosign.ChunkSize) {
 				tree = tree.Append(tlog.RecordHash(chunk))
 			}
 			if n < len(data) || at+n == part.Size && tree.Root() != part.Root {
-				part.Damaged()
-				return written, disk.ErrCorrupt
+				return written, p.l.noteMissing(kindPayload, p.s.Number, disk.ErrCorrupt)
 			}
 			n, err = w.Write(data)
 			if written += int64(n); err != nil {
@@ -55,4 +51,21 @@ func (p payloadStream) WriteTo(w io.Writer) (written int64, err error) {
 		}
 	}
 	return written, nil
+}
+
+// parts finds the batch and the changes anew for each read, so that a slow reader
+// keeps no record in memory that has been synced since.
+func (p payloadStream) parts() [2]io.ReaderAt {
+	at, _ := p.l.store.find(slotOf(kindPayload, p.s.Number))
+	if held := p.l.store.unsyncedBetween(at, at+1); len(held) > 0 {
+		body := held[0].body
+		if len(body) == p.s.PayloadSize() {
+			return [2]io.ReaderAt{bytes.NewReader(body), bytes.NewReader(body[p.s.Batch.Size:])}
+		}
+		return [2]io.ReaderAt{&BatchReader{p.l, p.s.Number, archivedBatch(p.s.Number), 0}, bytes.NewReader(body)}
+	}
+	if batch, changes := p.l.openParts(p.s); batch != nil {
+		return [2]io.ReaderAt{batch, changes}
+	}
+	return [2]io.ReaderAt{new(bytes.Reader), new(bytes.Reader)} // it has just been pruned
 }
