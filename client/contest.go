@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// trial is how long a server has a payload to itself, and how long the next gets to show its pace.
+// trial is how long a server has a payload to itself, and how long the next gets, from its first byte, to show its pace.
 const trial = time.Second
 
 // A contest is the downloads of one payload. Nothing but another server shows whether the first is
@@ -25,27 +25,31 @@ var errStandingBack = errors.New("another server is about as fast")
 // get fetches the payload from one server. It is not checked.
 func (c *contest) get(s server) ([]byte, error) {
 	var own atomic.Int64
-	before, counted := c.bytes.Load(), s
+	counted := s
 	counted.heard = func(bytes int) {
 		own.Add(int64(bytes))
 		c.bytes.Add(int64(bytes))
 		s.heard(bytes)
 	}
-	if before == 0 {
+	if c.bytes.Load() == 0 {
 		return counted.get(c.path, c.size)
 	}
 
 	ctx, end := context.WithCancelCause(s.ctx)
 	defer end(nil)
-	verdict := time.AfterFunc(trial, func() {
-		mine := own.Load()
-		if others := c.bytes.Load() - before - mine; 0 < mine && mine < int64(c.size/2) && others >= mine/2 {
-			end(errStandingBack)
-		}
-	})
-	defer verdict.Stop()
 	onTrial := counted
 	onTrial.ctx = ctx
+	onTrial.heard = func(bytes int) {
+		if before := c.bytes.Load(); bytes > 0 && own.Load() == 0 {
+			time.AfterFunc(trial, func() {
+				mine := own.Load()
+				if others := c.bytes.Load() - before - mine; mine < int64(c.size/2) && others >= mine/2 {
+					end(errStandingBack)
+				}
+			})
+		}
+		counted.heard(bytes)
+	}
 	if data, err := onTrial.get(c.path, c.size); err == nil || context.Cause(ctx) != errStandingBack {
 		return data, err
 	}

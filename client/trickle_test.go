@@ -119,3 +119,25 @@ func TestFalseBatchesKeepNobodyStandingBack(t *testing.T) {
 		}
 	})
 }
+
+// The first server sends 10 MB at 200 KB a second. The second needs 2.5 s, but is far away: its first byte takes most of a second.
+func TestATrialBeginsWithItsFirstByte(t *testing.T) {
+	skipIfShort(t)
+	log := logOf(1)
+	log.PublishBatch(changeOfKilobytes(10_000, 0), nil)
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Hour)
+		h := testlog.Handler(log.Config())
+		far := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			time.Sleep(950 * time.Millisecond)
+			h.ServeHTTP(w, r)
+		})
+		transport := byHost{"a": sharedLink{h, rate.NewLimiter(2e5, 8<<10)}, "b": sharedLink{far, rate.NewLimiter(4e6, 8<<10)}}
+		config := client.Config{Roster: network.Roster, Servers: []string{"http://a", "http://b"}, HTTP: &http.Client{Transport: transport}}
+		began := time.Now()
+		must(must(client.New(config)).FollowFrom(2).Next(t.Context()))
+		if took := time.Since(began); took > 5*time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
