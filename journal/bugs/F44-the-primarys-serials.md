@@ -26,9 +26,11 @@ showed it with Knot, failed before and pass now. `TestTransfers` has a new case,
 another version, or if the change came during its transfer. So the log is replayed instead. Four cases of `TestASerialIsRaisedOnlyForAVersionThatWasNeverPublished`, and
 `TestAVersionThatLosesItsSerialOnTheWayIsPublishedAtTheNextTry`, failed before. So did `TestAVersionAfterAChangeByHandIsPublishedByAReplicaThatHasJustStarted`,
 `TestAReplicaThatHasJustStartedRaisesOnlyAVersionThatWasNeverPublished` and `TestAVersionIsPublishedOnceTheLogCanBeRead`. `TestStepsCountOnlyIfTheDigestMatches` is new, for the ZONEMD rule.
+A second reader played 20,000 random histories of versions, changes by hand and restarts, and no change by hand was undone. But a replica that failed to read a pruned log read it all again every 30 s, and refused the later versions too,
+which it had published before this fix. It now keeps its sighting, and reads again only once the missing statement is there (`TestAPrunedLogIsReadOnceAndHoldsUpNoLaterVersion`, which failed before). The stand-in's real edits make the tests stricter.
 
 **Tried.** Where the log does not reach back, the version looks just like one that was published and then changed by hand, which must not be undone. To keep the primary's serial in the replicated state would tell them apart,
 but takes two versions of the protocol. `TestAVersionAfterAChangeByHandIsPublishedFromAPrunedLog` is marked.
 
 **Still open.** If a change by hand has taken the serial of the hidden primary's next version, every replica has started since the version before, and none can find that one in its log (it is pruned, or over 5 minutes of reading
-away, or version 5 published it and a higher serial has been written out), the new one is refused, and the log says `raise the serial`. Raise the primary's serial once more.
+away, or it came from version 5 or a zone file and a higher serial has been written out), the new one is refused, and the log says `raise the serial`. Raise the primary's serial once more.

@@ -1,7 +1,6 @@
 package primary
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -98,9 +97,12 @@ func mayLeave(change snapshot.Change, version *snapshot.Snapshot, apex snapshot.
 
 // changes returns those of a published statement.
 func (f *Follower) changes(ctx context.Context, number uint64) ([]snapshot.Change, error) {
-	data, err := f.config.Authority.Changes(number)
-	if err = cmp.Or(err, ctx.Err()); err != nil {
+	if err := ctx.Err(); err != nil {
 		return nil, err
+	}
+	data, err := f.config.Authority.Changes(number)
+	if err != nil {
+		return nil, &unread{error: err, number: number}
 	}
 	return snapshot.ParseChanges(data)
 }

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"errors"
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
@@ -21,6 +22,14 @@ type sighting struct {
 	published *snapshot.Snapshot
 	number    uint64 // of its statement
 	serial    uint32
+	unread    *unread // why the version with that serial could not be judged, or nil
+}
+
+// An unread is the error of a statement that could not be read, on the way from an earlier sighting or nil.
+type unread struct {
+	error
+	number uint64
+	since  *sighting
 }
 
 // renumber returns what to publish for next, which was transferred after the zone of statement
@@ -31,8 +40,8 @@ func (f *Follower) renumber(ctx context.Context, published *snapshot.Snapshot, n
 	if was == nil {
 		return next
 	}
-	last, unpublished := f.last, &sighting{published, number, now.Serial - 1}
-	f.last = &sighting{published, number, now.Serial}
+	last, unpublished := f.last, &sighting{published: published, number: number, serial: now.Serial - 1}
+	f.last = &sighting{published: published, number: number, serial: now.Serial}
 	switch {
 	case zone.Newer(now.Serial, was.Serial):
 		f.last = unpublished // a change by hand may yet take its serial
@@ -41,13 +50,20 @@ func (f *Follower) renumber(ctx context.Context, published *snapshot.Snapshot, n
 		return next
 	case isVersion(published, next, apex):
 		return published
+	case last != nil && last.unread != nil && now.Serial == last.serial:
+		// The log is read anew only once that statement is there. A pruned one never will be.
+		if _, err := f.changes(ctx, last.unread.number); err != nil {
+			f.last.unread = last.unread
+			return next
+		}
+		last = last.unread.since
 	case last != nil && !zone.Newer(now.Serial, last.serial):
 		return next
 	}
 	if isNew, err := f.isNew(ctx, next, last, published, number); err != nil {
 		f.config.Log.Warn("cannot tell whether the primary's zone has been published before", "reason", err)
-		if ctx.Err() == nil {
-			f.last = last // the log may be whole at the next try
+		if u, ok := errors.AsType[*unread](err); ok {
+			u.since, f.last.unread = last, u
 		}
 	} else if isNew {
 		f.last = unpublished

@@ -131,3 +131,26 @@ func TestAVersionAfterAChangeByHandIsPublishedFromAPrunedLog(t *testing.T) {
 		t.Error("it is never published")
 	}
 }
+
+// A replica that has just started cannot judge the first version that it sees, for its log is pruned.
+func TestAPrunedLogIsReadOnceAndHoldsUpNoLaterVersion(t *testing.T) {
+	a, reads := newAuthority("3 a"), 0
+	a.history = append(a.history, zoneOf("7 a hand"), zoneOf("8 a hand more"))
+	f := Follower{config: Config{Zone: "\x00", Authority: a.api(), Log: slog.New(slog.DiscardHandler)}}
+	f.config.Authority.Changes = func(number uint64) ([]byte, error) {
+		if number == 1 {
+			return nil, fs.ErrNotExist
+		}
+		reads++
+		return a.api().Changes(number)
+	}
+	for range 10 {
+		f.renumber(t.Context(), a.head(), 3, zoneOf("3 a"))
+	}
+	if reads > 2 {
+		t.Errorf("two statements were read %d times", reads)
+	}
+	if f.renumber(t.Context(), a.head(), 3, zoneOf("4 b")).Root() != zoneOf("9 b").Root() {
+		t.Error("the next version is never published")
+	}
+}
