@@ -142,9 +142,24 @@ func TestOnlyAStatementSignedAfterTheQuestionShowsTheRosterInOffice(t *testing.T
 				Roster: network.Roster, Servers: []string{"http://a"}, HTTP: &http.Client{Transport: direct{server}},
 				Now: func() time.Time { return time.Now().Add(-c.slow) },
 			}))
-			if _, err := reader.InOffice(t.Context()); !errors.Is(err, client.ErrStale) || time.Since(asked) > 11*time.Second {
+			if _, err := reader.InOffice(t.Context()); !errors.Is(err, client.ErrStale) || time.Since(asked) > 21*time.Second {
 				t.Errorf("%s: after %v: %v", name, time.Since(asked), err)
 			}
 		})
 	}
+}
+
+// Witnesses sign stamps that are up to 5 s old, and a change of leader takes a few seconds more.
+func TestTheRosterInOfficeIsFoundWhileStampsLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Hour) })
+		log := testlog.New(network)
+		log.Age = 9 * time.Second
+		log.Publish()
+		log.Run(t)
+		config := client.Config{Roster: network.Roster, Servers: []string{"http://a"}, HTTP: &http.Client{Transport: direct{testlog.Handler(log.Config())}}}
+		if _, err := must(client.New(config)).InOffice(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -62,10 +62,11 @@ func (c *Client) checkPastHandovers(head *Entry) error {
 // their clocks. So it waits for a statement with a stamp that far ahead of the call. That must also be
 // a new one, so that a server which is cut off cannot pass because this machine's clock is slow.
 //
-// If none comes within 5 s more, it fails, and [Client.Roster] is the last that is known.
+// Stamps may also lag by as much, and the log may pause. If none comes within 20 s, it fails, and
+// [Client.Roster] is the last that is known.
 func (c *Client) InOffice(ctx context.Context) (*cosign.Roster, error) {
 	p, least := c.quick(), c.config.Now().Add(cosign.Freshness)
-	p.parallel, p.tries, p.giveUp = len(c.servers), 0, time.Now().Add(2*cosign.Freshness)
+	p.parallel, p.tries, p.giveUp = len(c.servers), 0, time.Now().Add(4*cosign.Freshness)
 	first, err := c.Newest(ctx)
 	if err == nil {
 		err = c.CheckFresh(first)

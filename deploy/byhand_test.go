@@ -223,7 +223,12 @@ func (n *byHand) handOver(approvers []string, args ...string) {
 
 func (n *byHand) propose(args ...string) (id string) {
 	n.t.Helper()
-	n.save("roster.now", "roster", "fetch", n.server())
+	fetch := []string{"roster", "fetch", n.server()}
+	if n.program == "" {
+		// Only the test hands over. The wait for a new statement would give the nodes 6 s to recover from its faults.
+		fetch = append(fetch, "--stopped")
+	}
+	n.save("roster.now", fetch...)
 	n.save("roster.next", append([]string{"roster", "next", "roster.now"}, args...)...)
 	return strings.TrimSpace(n.halden("roster", "propose", "roster.next", n.server()))
 }
