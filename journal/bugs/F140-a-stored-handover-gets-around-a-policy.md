@@ -15,3 +15,4 @@ Until it is judged, a stored handover still retires the old roster.
 **Attack.** The first fix had five holes. A lax policy's word counted for a strict one; a policy written for a later roster than the pinned one took every stored handover; an earlier release's handovers counted for any policy;
 while a handover was yet to be judged, the retired roster could extend the log; and it still could if that handover was the second, or was stored while the client ran (`TestEveryStoredHandoverRetiresItsRoster`).
 Each has a test in `client/store_test.go` that failed before.
+A second reader of the last fix found no way round it, by reading, and saw its tests fail without it.
