@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"testing"
 	"testing/synctest"
@@ -158,4 +159,33 @@ func TestOnlyAReaderThatStallsIsCutOff(t *testing.T) {
 			t.Error("it is still served")
 		}
 	})
+}
+
+// The batch is in the record or in a file of its own, and the record is synced while the answer is on its way.
+func TestAPayloadIsStreamedBeforeItIsSynced(t *testing.T) {
+	for _, file := range []string{"", "batch"} {
+		log, fsys := testlog.New(network), new(disk.Memory)
+		log.Ledger = must(ledger.Open(fsys, network.Roster, ledger.Config{}))
+		changes := bytes.Repeat(testlog.Changes("add example. NS ns.example."), 2000)
+		batch := log.Ledger.Head().Prepare(bytes.Repeat(changes, 3))
+		if batch.File = file; file != "" {
+			must(0, disk.WriteFile(fsys, file, batch.Data()))
+		}
+		log.Certify(must(log.Ledger.Head().NextWith(batch, changes, nil)))
+		h, syncing := testlog.Handler(log.Config()), syncingReader{httptest.NewRecorder(), log.Ledger}
+		unsynced := get(h, "/payload/1")
+		h.ServeHTTP(syncing, httptest.NewRequest(http.MethodGet, "/payload/1", nil))
+		if want := bytes.Repeat(changes, 4); !bytes.Equal(unsynced.Body.Bytes(), want) || !bytes.Equal(syncing.Body.Bytes(), want) {
+			t.Errorf("file %q: of %d bytes, %d and %d came", file, len(want), unsynced.Body.Len(), syncing.Body.Len())
+		}
+	}
+}
+
+type syncingReader struct {
+	*httptest.ResponseRecorder
+	ledger *ledger.Ledger
+}
+
+func (s syncingReader) Write(data []byte) (int, error) {
+	return must(s, s.ledger.Sync()).ResponseRecorder.Write(data)
 }
