@@ -10,7 +10,7 @@ So that statement was signed after the question, by a roster that had not retire
 
 The first fix stays for them, and for `--stopped`: the highest head counts once every server has answered, or has failed for 2 s, or has shown no handover in 10 s ([F280](F280-a-slow-server-holds-up-the-roster.md)).
 
-**Cost.** `roster fetch` and `setup --server` take about 6 s, and a log that has stopped needs `--stopped` at once, and not after a minute. They fail if this machine's clock is over 14 s ahead of the stamps.
+**Cost.** `roster fetch` and `setup --server` take about 6 s, and a log that has stopped needs `--stopped` at once, and not after a minute. They fail if this machine's clock is over 14 s ahead of the stamps, and may if the log's `interval` is over 14 s.
 As all freshness does, the proof rests on that clock: if it is slow, a dishonest server can hide a handover for as long, though one that is only cut off cannot. Lookups and followers are not affected.
 
 **Tests.** `TestAFreshHeadDoesNotHideAHandover`, `TestBugARetiredRosterPassesIfNoServerShowsTheHandover` and `TestOnlyAStatementSignedAfterTheQuestionShowsTheRosterInOffice` fail without the fix.
