@@ -6,7 +6,9 @@
 sees it. The promise allows 10%. Likewise a burst of 128 MB is 1 s of a gigabit, whose queue holds 0.1 s.
 
 **Tried.** No fix is possible at the leader, and the threat model says that the promise is then not met. With 80 Mbit/s into 100, no tick is late and the worst takes 0.5 s. Moving the lead does not
-help, since the liars can follow it. The lab's liars still have bursts of 10 MB, and not of 128.
+help, since the liars can follow it.
+
+The lab's liars have bursts of 128 MB again. On a gigabit such a burst is short: with 2,000 witnesses, all the kept attacks hold, and so does `bursts-of-128-mb`, which sends one every 3 s. Its worst tick takes 0.8 s, and 2.5 s with all the rest on the worst paths.
 
 **Tests.** `liars-fill-a-thin-link` in `review/findings` is expected to fail, and `liars-fill-four-fifths` passes.
 

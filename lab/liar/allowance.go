@@ -11,9 +11,9 @@ import (
 const (
 	// 500 schemers send 50,000 messages a second, and can save up two seconds of those.
 	messagesPerSecond = 100
-	// They send 400 Mbit/s. What they can save up, 10 MB, fits in the 100 ms queue of 1 Gbit/s.
+	// They send 400 Mbit/s, and can save up 128 MB, which is a second of 1 Gbit/s.
 	bytesPerSecond = 100_000
-	savedUp        = 200 * time.Millisecond
+	savedUp        = 2560 * time.Millisecond
 
 	headerBytes = 80 // of a packet
 )

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/scenario"
 )
@@ -51,28 +52,53 @@ func TestRepairedWitnessesAreHeardInTime(t *testing.T) {
 	}
 }
 
+const (
+	dying      = `"do": "kill"`
+	swallowing = `"do": "lie", "how": "swallow"`
+)
+
 // On one processor, 400 witnesses are busy for five sixths of the time. A fault
-// then leaves a backlog, and whatever the leader does about it adds to that. The zone is
-// small: a hundred witnesses that load the root's at once would take the processor for 2 s.
+// then leaves a backlog, and whatever the leader does about it adds to that.
 func TestOverloadPasses(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault       string
+		delegations int
+	}{
+		"restarts, twenty names": {dying, 20}, "swallowers, twenty names": {swallowing, 20}, "swallowers, the root": {swallowing, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			overload(t, c.fault, c.delegations)
+		})
+	}
+}
+
+// A hundred witnesses that load the root zone at once take the processor for 2 s.
+func TestOverloadPassesWhenWitnessesRestartWithTheRoot(t *testing.T) {
 	if brief() {
 		t.Skip("it needs hundreds of witnesses")
 	}
-	for _, fault := range []string{`"do": "kill"`, `"do": "lie", "how": "swallow"`} {
-		t.Run(fault, func(t *testing.T) {
-			t.Parallel()
-			s := testnet.Must(scenario.Parse(fmt.Appendf(nil, `{"name": "crowded", "witnesses": 400, "threshold": 280, "authorities": 3,
-				"duration_s": 24, "interval_ms": 1000, "network": {"rtt": "cities", "loss_percent": 1, "jitter_ms": 10},
-				"changes": {"delegations": 20},
-				"faults": [{"at_s": 2.05, "for_s": 4, %s, "who": {"pick": "relays", "count": 100}}]}`, fault)))
-			r, _, err := Play(t.Context(), s, Options{Cores: 1})
-			if err != nil {
-				t.Fatal(err)
-			}
-			if first, last := r.Ticks[0].Wait, r.Ticks[len(r.Ticks)-1].Wait; r.Failed() || last > first*5/4 {
-				t.Errorf("the first wait is %v and the last %v; violations %v", first, last, r.Violations)
-			}
-		})
+	if knownbug.Open(t, "F91") {
+		return
+	}
+	overload(t, dying, 0)
+}
+
+// overload plays a fault of 100 relays, in a zone of so many delegations, or with 0 in one like the root.
+func overload(t *testing.T, fault string, delegations int) {
+	if brief() {
+		t.Skip("it needs hundreds of witnesses")
+	}
+	s := testnet.Must(scenario.Parse(fmt.Appendf(nil, `{"name": "crowded", "witnesses": 400, "threshold": 280, "authorities": 3,
+		"duration_s": 24, "interval_ms": 1000, "network": {"rtt": "cities", "loss_percent": 1, "jitter_ms": 10},
+		"changes": {"delegations": %d},
+		"faults": [{"at_s": 2.05, "for_s": 4, %s, "who": {"pick": "relays", "count": 100}}]}`, delegations, fault)))
+	r, _, err := Play(t.Context(), s, Options{Cores: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if first, last := r.Ticks[0].Wait, r.Ticks[len(r.Ticks)-1].Wait; r.Failed() || last > first*5/4 {
+		t.Errorf("the first wait is %v and the last %v; violations %v", first, last, r.Violations)
 	}
 }
 
