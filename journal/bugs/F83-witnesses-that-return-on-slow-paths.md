@@ -2,22 +2,25 @@
 
 **How it showed.** A quarter are away for 30 s and return at 300 ms and 10%, and then another quarter die. Ticks took 4.1 to 4.8 s on a quiet zone, and 19 s at 300 changes a second.
 
-**Cause.** A chain of round trips of up to 1.3 s each. A witness learned how long the log was only from its sample, so it asked for one run at a time. Runs of 16 statements were cut short, which cost another
-trip, and their 20 packets seldom all arrived at the first try. And it asked other witnesses first, who are twice as far away as a replica.
+**Cause.** A chain of round trips of up to 1.3 s each. A witness learned how long the log was only from its sample. Replicas refused a third of the questions, and the witness asked again before any answer could have come.
+An answer of a dozen packets seldom arrived whole, so half of a replica's took over 1.7 s. And the changes of each statement that was proposed meanwhile were sent for only at its turn.
 
-**Tried,** and kept. A replica answers the first hello of a witness that is over 8 statements behind with its newest certificate (`Catchup.Greet`). That witness asks for all the runs at once, in halves, of a replica
-if it knows no witness yet, and of a replica at every other try. It verifies everything as before. On a quiet zone the worst tick went from 4,605 ms to at most 2,805, in twelve seeds with 80 to 240 witnesses, and to 2,907 with 1,000.
+**Fix, for a quiet zone.** Nothing that can be foreseen may cost a round trip.
 
-With 2,000 it went from 4,135 to 2,740, and then back to 3,975, once replicas answered such questions last and counted every byte (F55, F81). They now refuse over half of the first 3,700. Asking the sample first,
-still shorter runs, and no strike for a busy replica each left 3.8 to 4.4 s. The old priority gave 3.4, and is not safe against liars. Replicas that queue the questions, and do not refuse them, were not built.
+- A replica answers the first hello of a witness that is far behind with its newest certificate.
+- A question that cannot be afforded waits, for up to a second, and the askers take turns. Each pays as before, and the answers still go last on a replica's link (`catchup/queue.go`).
+  There only questions for shards wait: when all did, liars who held answers back made the link drop five packets in `TestAnswersThatLiarsHoldBackDoNotFillTheLink`.
+- On a path of over 250 ms, or after 500 ms of catching up, runs are asked for in shards, of which any two thirds will do, with payloads of up to 176 KB in them (`catchup/shards.go`). The answer is verified like any other.
+- The witness waits for one and a half of its own round trips before it asks another, and gathers the changes of proposed statements while it catches up.
 
-**Tried,** for a busy zone. The same took the worst tick with 20 witnesses from 13.7 s to 7.1. Guessing the statements' size from the ledger's last ones misled a quiet zone, and is not kept. Each of the 30 statements needs a
-trip for itself and then two or three for its 100 KB, and the log moves on meanwhile.
+With 2,000 witnesses the worst tick went from 4,135 ms to 2,291.
 
-**Cost.** Up to one packet from each replica for a hello, and more of a mass return's questions go to the replicas, within their budget for answers. Twice as many runs can be open. No message is new.
+**Tried,** for a busy zone. The same took `returning-on-slow-paths` (20 witnesses, 300 changes a second) from 7.1 s to 3.1. Of eight seeds, three still have one late tick, of up to 3.2 s; at 70 changes a second one has, of 3,022 ms.
+With 2,000 witnesses at 300 a second the worst tick takes 11.4 s. Payloads of over 176 KB, and those of proposed statements, still come in chunks of 8 KB, of which half are lost between two such witnesses. A code for chunks was not built.
 
-**Tests.** `two-hundred-back-on-slow-paths` in `review/findings` failed without the change, and passes. `back-on-slow-paths-quiet`, `back-on-slow-paths` and `returning-on-slow-paths` are expected to fail.
+**Cost.** One more message, `Shard`, and a field that version 5 ignores. Shards take half as many bytes again, and up to 1 ms to make and 3 to decode. A replica charges 4 KB for each, so that liars who ask for them get no more messages out of it than before.
 
-**Attack.** A second reader looked for what liars can draw with hellos. Those are rationed to about 3,000 a second in all, and each certificate waits for room in the pacer, as an answer with addresses does.
+**Tests.** `back-on-slow-paths-quiet` failed before and passes now. `TestQuestionsWaitForTheirTurn` and `shards_test.go` have the rules, false shards and a peer of version 5. `back-on-slow-paths` and `back-on-slow-paths-busier` are expected to fail.
+CI leaves out `returning-on-slow-paths`, whose verdict chance can tip.
 
-**Still open.** On the slowest paths that count, hundreds of witnesses that return at once can need 6 s to sign again, and over 10 s in a busy zone. Ticks are late meanwhile if the threshold needs them. Let one group of witnesses catch up before you stop the next.
+**Still open.** In a busy zone, witnesses that return on the slowest paths that count can need 7 s to sign again, and over 10 s if hundreds return at once. Ticks are late meanwhile if the threshold needs them. Let one group of witnesses catch up before you stop the next.

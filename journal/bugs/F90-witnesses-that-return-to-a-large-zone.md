@@ -1,13 +1,20 @@
 # F90: witnesses that return to a large, busy zone are too slow to sign
 
-**How it showed.** A quarter are away for 90 s from a zone of 200,000 names with 1,000 changes a second, and then another quarter die. Ticks take up to 6.4 s, and after 150 s away up to 13.6.
+**How it showed.** A quarter are away for 90 s from a zone of 200,000 names with 1,000 changes a second, and then another quarter die. Ticks took up to 6.4 s, and after 150 s away 11.1.
 
-**Cause.** A witness must get the zone or the changes that it missed, whichever is less, and sign within 5 s of its start. A link of 100 Mbit/s passes 62 MB in that time, so beyond about 50 MB of both, nothing can help.
-But this case is not beyond it: the zone's 25 MB would take 2 s. The witness replays and jumps at once, so that liars cannot stall it by either, and so it fetches about 70 MB in 9 s.
+**Cause.** A witness must get the zone or the changes that it missed, whichever is less, and sign within 5 s of its start. It replayed and jumped at once, so that liars could not stall it by either, and the two shared its link.
+The jump asked each peer for two parts at a time, which filled a quarter of the link, and a busy peer's refusal cost it a rest.
 
-**Tried.** No replay ahead while a snapshot is being fetched: 10.1 s, which is worse, since the jump alone does not fill the link. The same with four parts asked of each peer in place of two: 4.6 s. That is still late,
-and it would let liars who feed a jump slowly hold up the replay too. Neither is kept.
+**Tried,** and kept. Six parts are asked of each peer, and questions wait for their turn ([F83](F83-witnesses-that-return-on-slow-paths.md)). A replay of over 16 MB waits while the jump has averaged 3 MB a second, not counting the first 1.5 s.
+Only verified parts of the present transfer count, and that clock is never set back, so liars can hold up the replay for 1.5 s, or else by bringing the zone.
 
-**Tests.** `back-to-a-large-zone` and `returning-to-a-busy-zone` in `review/findings` are expected to fail.
+The worst tick of `back-to-a-large-zone` is now 1.9 s, and that of `returning-to-a-busy-zone` 2.5. The second has nothing to spare: its parts are 35 MB, and with two other seeds the worst tick took 3.3 and 4.9 s.
 
-**Still open.** A witness that was away for a minute or more from a large, busy zone can need over 10 s to sign again, and ticks are late meanwhile if the threshold needs it. Let one group of witnesses catch up before you stop the next.
+**No fix is possible** for a zone much larger than that. A signer must hold the whole snapshot, and a link of 100 Mbit/s passes 75 MB in the 6 s from a start to a tick's deadline. If both the zone and the missed changes are more, it cannot be in time.
+Between about 30 MB and that, what is lost is round trips and the slow start of each path, and no more was tried.
+
+**Cost.** Where no peer can serve a jump, a heavy replay begins 1.5 s later. On links of 10 Mbit/s, which the promise does not cover, the wider window loses more packets: the worst tick went from 21 s to 26.
+
+**Tests.** Both scenarios failed before and pass now; CI plays the first. `TestAJumpThatIsNotFedDoesNotHoldUpReplay` has the rule. `back-over-a-thin-link` is the sum at a tenth of the size, and is expected to fail.
+
+**Still open.** A witness that was away for minutes from a busy zone of 200,000 names or more can need over 6 s to sign again, and longer in proportion to the zone. Ticks are late meanwhile if the threshold needs it. Let one group of witnesses catch up before you stop the next.

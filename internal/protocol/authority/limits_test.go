@@ -349,10 +349,8 @@ func allMissBatches(t *testing.T, batches int) {
 	}
 }
 
-// The time still grows with what was missed.
+// The batches outweigh the zone, so the witnesses jump.
 func TestVeryManyMissedBatchesAreFetchedInTime(t *testing.T) {
-	if knownbug.Open(t, "F85") {
-		return
-	}
+	t.Parallel()
 	allMissBatches(t, 240)
 }

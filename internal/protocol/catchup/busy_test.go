@@ -70,3 +70,27 @@ func TestLiarsCannotHoldUpABusyLog(t *testing.T) {
 		})
 	}
 }
+
+// Replay would take over 16 MB. It waits for the jump, but not for long if no peer gives a part.
+func TestAJumpThatIsNotFedDoesNotHoldUpReplay(t *testing.T) {
+	const head = far - 9
+	g := busyLog(head-1, 1200)
+	took := func(fed bool) (time.Duration, Status) {
+		w := worldOf(t, g, 1, head)
+		w.tamper = func(_, _ core.Peer, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.Part); ok && !fed {
+				return nil
+			}
+			return m
+		}
+		began := w.Now()
+		w.reach(head, 20*time.Second)
+		return w.Now().Sub(began), w.nodes[self].Status()
+	}
+	if _, s := took(true); s.Jumps != 1 || s.Replayed > 2 {
+		t.Errorf("beside a brisk jump: %+v", s)
+	}
+	if d, s := took(false); s.Jumps != 0 || d > briskAfter+6*time.Second {
+		t.Errorf("it took %v: %+v", d, s)
+	}
+}

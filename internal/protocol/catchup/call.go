@@ -41,6 +41,7 @@ type task struct {
 type question struct {
 	number   uint64                       // that a peer must have reached
 	replicas bool                         // they may be asked, in the end
+	newest   bool                         // a replica is asked first, since other witnesses may not have it yet
 	message  message                      // what is sent
 	take     func(*source, message) error // verifies an answer, and uses it
 }
@@ -52,6 +53,7 @@ type call struct {
 	task   *task     // for what
 	at     time.Time // when
 	late   bool      // the source has had a strike for it
+	shards assembly  // of its answer
 	question
 }
 
@@ -60,6 +62,10 @@ type call struct {
 func (c *Catchup) ask(now time.Time, t *task, q question) time.Time {
 	if t.since.IsZero() {
 		t.since = now
+	}
+	if k := t.latest; k != nil && c.back {
+		// No answer comes sooner than the witness's own path allows.
+		t.askAt = latest(t.askAt, k.at.Add(c.trip()*3/2))
 	}
 	if now.Before(t.askAt) {
 		return t.askAt
@@ -70,7 +76,7 @@ func (c *Catchup) ask(now time.Time, t *task, q question) time.Time {
 	replica := slices.IndexFunc(ready, c.pool.scarce)
 	turn := t.tries%3 == 2
 	if c.back {
-		turn = t.tries%2 == 1
+		turn = (t.tries%2 == 0) == q.newest
 	}
 	waited := t.tries > 0 || now.Sub(t.since) >= replicaAfter || c.back
 	switch {
@@ -82,6 +88,13 @@ func (c *Catchup) ask(now time.Time, t *task, q question) time.Time {
 		t.askAt = now.Add(lookEvery)
 	}
 	return t.askAt
+}
+
+func latest(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return b
+	}
+	return a
 }
 
 // giveUpWaiting gives the last source asked a strike, once, for not having answered.
@@ -126,8 +139,13 @@ func (c *Catchup) endCall(i int) *call {
 	return k
 }
 
+// callOf returns the index of an open call, or -1.
+func (c *Catchup) callOf(from core.Peer, id uint32) int {
+	return slices.IndexFunc(c.calls, func(k *call) bool { return k.id == id && k.source.peer == from })
+}
+
 func (c *Catchup) onAnswer(from core.Peer, m message) {
-	i := slices.IndexFunc(c.calls, func(k *call) bool { return k.id == m.Header().ID && k.source.peer == from })
+	i := c.callOf(from, m.Header().ID)
 	if i < 0 {
 		return
 	}

@@ -10,7 +10,8 @@
 //   - Filling, for the holes that those two leave behind: slowly in the background,
 //     and at once for a number that a reader wants.
 //
-// Begin at [Catchup.advance], which chooses between the first two.
+// Begin at [Catchup.advance], which chooses between the first two. serve.go and queue.go are
+// the side that answers, and shards.go is for paths that are too slow to repeat a packet.
 //
 // No peer is trusted. Every answer is verified before it is used, none is looked at
 // unless it was asked for, and a slow peer is never waited for: the question goes to
@@ -43,6 +44,8 @@ type Config struct {
 	// they are nil, only the peers from Near are used.
 	Locate func(...core.Peer)
 	Known  func(core.Peer) bool
+	// Trip, if not nil, returns the round trip to the nearest replica, or 0 if that is not known yet.
+	Trip func() time.Duration
 	// Replicas are asked when nobody else helps.
 	Replicas []core.Peer
 
@@ -95,9 +98,13 @@ type Catchup struct {
 	hint       hint      // an unverified claim beyond target
 	head       uint64    // at the last Wake
 	back       bool      // a replica has shown this witness that it is [farBehind], and it has not caught up
-	wasBehind  bool      // then
+	backAt     time.Time // when it was shown that
+	wasBehind  bool      // at the last Wake
 	movedAt    time.Time // when the head last moved, or had no need to
 	pauseUntil time.Time // nothing is fetched before this, because the ledger refused something
+
+	started  time.Time // when it was made
+	shardsAt time.Time // no run is asked for in shards before this
 
 	logAt time.Time // when a transfer is next worth a line in the log; zero if there is none
 
@@ -136,7 +143,7 @@ type Status struct {
 // New returns a Catchup that knows of nothing past the ledger's head.
 func New(env core.Env, config Config) *Catchup {
 	config.Far = cmp.Or(config.Far, 512)
-	c := &Catchup{env: env, config: config, ledger: config.Ledger}
+	c := &Catchup{env: env, config: config, ledger: config.Ledger, started: env.Clock.Now()}
 	c.server = newServer(env, config.Ledger, config.Pacer, &c.status)
 	c.server.unserved = config.Unserved
 	c.pool = pool{env: env, config: &c.config}
@@ -148,7 +155,9 @@ func New(env core.Env, config Config) *Catchup {
 func (c *Catchup) Reach(number uint64, from core.Peer) {
 	if head := c.ledger.Head().Number; number > head {
 		c.target = max(c.target, number)
-		c.back = c.back || number-head > farBehind && from.IsReplica() && !c.env.Self.IsReplica()
+		if !c.back && number-head > farBehind && from.IsReplica() && !c.env.Self.IsReplica() {
+			c.back, c.backAt = true, c.env.Clock.Now()
+		}
 		c.pool.heard(from, number)
 	}
 }
@@ -210,6 +219,8 @@ func (c *Catchup) Receive(from core.Peer, m wire.Message) bool {
 		c.server.serve(from, m.(message))
 	case *wire.Entries, *wire.Certificates, *wire.Anchor, *wire.Part, *wire.Unavailable:
 		c.onAnswer(from, m.(message))
+	case *wire.Shard:
+		c.onShard(from, m)
 	default:
 		return false
 	}
@@ -292,6 +303,9 @@ func (c *Catchup) advance(now time.Time) time.Time {
 		next = c.wakeJump(now, true) // and whichever of the two ends first wins
 	} else {
 		c.jump = nil
+	}
+	if c.yields(now, head) {
+		return core.Earliest(next, now.Add(lookEvery))
 	}
 	return core.Earliest(next, c.wakeReplay(now, c.target))
 }

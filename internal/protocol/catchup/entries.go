@@ -66,7 +66,7 @@ func chain(before []byte, list []wire.Entry) (*entries, error) {
 		}
 		frontier = frontier.Append(cosign.LeafHash(entry.Statement))
 		e.list, e.last = append(e.list, ledger.Entry(entry)), s
-		e.bytes += len(entry.Statement) + s.Changes.Size
+		e.bytes += len(entry.Statement) + max(s.Changes.Size, len(entry.Payload))
 	}
 	e.checkpoint = cosign.Checkpoint{Origin: e.last.Origin, Number: frontier.Size(), Root: frontier.Root()}
 	return e, nil

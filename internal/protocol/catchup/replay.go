@@ -19,15 +19,32 @@ const (
 	aheadBytes = 4 << 20
 	// aheadBatches bytes of later batches are fetched beside the next.
 	aheadBatches = 64 << 20
+
+	// A replay of over heavy bytes leaves the link to a jump, for as long as that averages briskRate bytes
+	// a second. The first briskAfter is not counted: in it the sources are found, and their windows open.
+	heavy      = 16 << 20
+	briskRate  = 3 << 20
+	briskAfter = 1500 * time.Millisecond
 )
 
 // A tally counts the statements that replay has verified since the ledger fell behind. They
 // stand for the rest of what is missing. Their sizes are certified, so no peer can inflate it.
 type tally struct {
-	statements int  // how many
-	bytes      int  // of them and their changes; a batch says nothing about its neighbours
-	large      int  // how many have a large payload, at which an answer ends
-	overdue    bool // the witnesses have been slow with such a payload, so the replicas are asked at once for the rest
+	statements int       // how many
+	bytes      int       // of them and their changes
+	batches    int       // bytes of their batches, but for the largest: one says nothing about its neighbours
+	largest    int       // and of that one
+	large      int       // how many have a large payload, at which an answer ends
+	heavyAt    time.Time // when replay first left the link to a jump, or zero
+	overdue    bool      // the witnesses have been slow with such a payload, so the replicas are asked at once for the rest
+}
+
+func (t *tally) add(e *entries) {
+	t.statements, t.bytes = t.statements+len(e.list), t.bytes+e.bytes
+	if e.large != nil {
+		size := e.large.Batch.Size
+		t.large, t.batches, t.largest = t.large+1, t.batches+min(size, t.largest), max(size, t.largest)
+	}
 }
 
 func (t tally) mean() int { return t.bytes / max(t.statements, 1) }
@@ -45,11 +62,10 @@ func (t tally) stride() uint64 {
 	return uint64(stride)
 }
 
-// stride is the tally's, and half of that for a witness that is back. That cannot spare the round trip
-// after an answer that is cut short, nor those in which a long answer's lost packets are repeated.
+// stride is the tally's or, in shards, what is likely to fit an answer.
 func (c *Catchup) stride() uint64 {
-	if c.back {
-		return (c.tally.stride() + 1) / 2
+	if t := c.tally; c.wantsShards() && t.large <= 1 {
+		return uint64(min(1+shardedSize/6/max(t.mean(), 1), runLength))
 	}
 	return c.tally.stride()
 }
@@ -57,7 +73,29 @@ func (c *Catchup) stride() uint64 {
 // outweighed reports whether the changes that are missing take more bytes than the zone, and
 // more than replay fetches at a time.
 func (c *Catchup) outweighed(head *ledger.Tip) bool {
-	return c.Behind() && int(c.target-head.Number)*c.tally.mean() > max(head.Snapshot.Size(), aheadBytes)
+	return c.missing(head) > max(head.Snapshot.Size(), aheadBytes)
+}
+
+// missing estimates the bytes that replay has still to fetch.
+func (c *Catchup) missing(head *ledger.Tip) int {
+	t := c.tally
+	return int(max(c.target, head.Number)-head.Number) * (t.bytes + t.batches) / max(t.statements, 1)
+}
+
+// yields reports whether replay is to wait for the jump. Only the verified parts of the present
+// transfer count, and the clock is never set back, so liars can keep it waiting only by ending the jump soon.
+func (c *Catchup) yields(now time.Time, head *ledger.Tip) bool {
+	if c.jump == nil || c.missing(head) <= heavy || head.Number < c.signed {
+		return false
+	}
+	if c.tally.heavyAt.IsZero() {
+		c.tally.heavyAt = now
+	}
+	have := 0
+	if t := c.jump.transfer; t != nil {
+		have = t.bytes
+	}
+	return float64(have) >= briskRate*(now.Sub(c.tally.heavyAt)-briskAfter).Seconds()
 }
 
 // A run is a stretch of statements past the head that one peer is to supply.
@@ -105,9 +143,14 @@ func (c *Catchup) askRun(now time.Time, r *run, first uint64) time.Time {
 	}
 	// A long answer may be what does not get through, so every fourth try asks for half as much.
 	last := first + (r.last-first)>>(r.tries/4)
-	return c.pursue(now, &r.task, question{
+	inShards, tries := c.wantsShards(), r.tries
+	if inShards && now.Before(c.shardsAt) {
+		return c.shardsAt
+	}
+	next := c.pursue(now, &r.task, question{
 		number:  first,
-		message: &wire.AskEntries{First: first, Count: int(last - first + 1)},
+		newest:  inShards && last >= c.target,
+		message: &wire.AskEntries{First: first, Count: int(last - first + 1), Sharded: inShards},
 		take: taking(func(s *source, m *wire.Entries) error {
 			e, err := chain(m.Before, m.List)
 			if err != nil {
@@ -125,10 +168,7 @@ func (c *Catchup) askRun(now time.Time, r *run, first uint64) time.Time {
 			}
 			r.entries, r.last = e, e.checkpoint.Number
 			c.target = max(c.target, r.last)
-			c.tally.statements, c.tally.bytes = c.tally.statements+len(e.list), c.tally.bytes+e.bytes
-			if e.large != nil {
-				c.tally.large++
-			}
+			c.tally.add(e)
 			if r.last < min(last, c.target) && e.large == nil && e.bytes < answerSize {
 				s.trip *= 2 // or a peer could set the pace by sending one at a time
 			}
@@ -136,6 +176,11 @@ func (c *Catchup) askRun(now time.Time, r *run, first uint64) time.Time {
 			return nil
 		}),
 	})
+	if inShards && r.tries > tries {
+		expected := min(int(last-first+1)*c.tally.mean(), shardedSize)
+		c.shardsAt = now.Add(time.Duration(expected) * time.Second / shardedRate)
+	}
+	return next
 }
 
 // replayTimeout is how long the head may stand still before replay counts as stuck.

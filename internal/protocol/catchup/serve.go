@@ -23,6 +23,8 @@ const (
 
 	// answerSize is where a run is cut short. The rest can come from another peer.
 	answerSize = 24 << 10
+	// Shards wait for no congestion window, so a run in shards is cut only at shardedSize, and holds payloads up to that size.
+	shardedSize = 176 << 10
 
 	// A snapshot that peers are fetching is kept, though the log moves on. For pinnedSurely
 	// statements, in which a million names come at 2 MB a second, no other peer has a say in
@@ -41,6 +43,11 @@ type server struct {
 	budget *budget.Share  // bytes of answers
 	pins   []pin          // at most maxPins
 
+	waiting  map[core.Peer][]waiting // oldest first; never empty
+	turns    []core.Peer             // those in waiting, whoever is next first
+	turnAt   time.Time               // they get no turn before this
+	linkFull bool                    // the pacer has had no room since the last turns began, so nobody may pass those who wait
+
 	unserved func(uint64) (cosign.Frontier, *ledger.Tip, []byte) // see [Config]
 }
 
@@ -55,39 +62,64 @@ func newServer(env core.Env, l *ledger.Ledger, p *pacer.Pacer, status *Status) s
 	if env.Self.IsReplica() {
 		bytes = replicaRate
 	}
-	return server{env: env, ledger: l, pacer: p, status: status, budget: budget.Capped(bytes, answerBurst)}
+	return server{env: env, ledger: l, pacer: p, status: status, budget: budget.Capped(bytes, answerBurst), waiting: map[core.Peer][]waiting{}}
 }
 
-func (v *server) serve(from core.Peer, question message) {
-	now := v.env.Clock.Now()
-	var answer message = &wire.Unavailable{Busy: true}
-	send, room := v.env.Net.Send, true
-	if v.pacer != nil && !from.IsReplica() {
-		if !v.pacer.Ready(pacer.Batch) { // not even for a refusal
-			v.status.Refused++
-			return
-		}
-		send, room = v.pacer.Send, v.pacer.Ready(pacer.Answer)
+// tryAnswer answers a question if the link has room and the peer can pay, and reports whether it has.
+func (v *server) tryAnswer(now time.Time, from core.Peer, question message) bool {
+	if v.paces(from) && (v.linkFull || !v.pacer.Ready(pacer.Answer)) {
+		v.linkFull = true
+		return false
 	}
-	if bill, ok := v.budget.Open(from, now); ok && room {
-		var size int
-		if answer, size = v.answer(now, question); answer == nil {
-			answer = new(wire.Unavailable)
-		}
-		bill.Pay(max(size, leastCharge))
-		v.status.Served++
-	} else {
-		v.status.Refused++
+	bill, ok := v.budget.Open(from, now)
+	if !ok {
+		return false
 	}
-	*answer.Header() = wire.Call{ID: question.Header().ID, Head: v.ledger.Head().Number}
-	send(answer, from)
+	answer, size := v.answer(now, question)
+	if answer == nil {
+		answer = new(wire.Unavailable)
+	}
+	v.headed(answer, question)
+	var shards []*wire.Shard
+	if m, ok := answer.(*wire.Entries); ok && sharded(question) {
+		shards = shardsOf(v.env.Work, m)
+	}
+	for _, shard := range shards {
+		v.send(shard, from)
+	}
+	if shards == nil {
+		v.send(answer, from)
+	}
+	each := wire.ShardSize
+	if v.env.Self.IsReplica() {
+		each = leastCharge // or at its rate, so many messages would take most of its thread
+	}
+	bill.Pay(max(size, len(shards)*each, leastCharge))
+	v.status.Served++
 
 	// A witness replays from a replica only if its peers are as far behind, and then none of them can
 	// prove to it how long the log is. Without that it would fetch one run at a time.
 	if m, ok := answer.(*wire.Entries); ok && v.env.Self.IsReplica() && !from.IsReplica() {
 		if q := question.(*wire.AskEntries); q.First == q.Head+1 && q.Head+uint64(len(m.List)) < m.Head {
-			send(&wire.Published{Certificate: v.ledger.Certificate()}, from)
+			v.send(&wire.Published{Certificate: v.ledger.Certificate()}, from)
 		}
+	}
+	return true
+}
+
+// headed makes answer the answer to a question, and returns it.
+func (v *server) headed(answer, question message) message {
+	*answer.Header() = wire.Call{ID: question.Header().ID, Head: v.ledger.Head().Number}
+	return answer
+}
+
+func (v *server) paces(to core.Peer) bool { return v.pacer != nil && !to.IsReplica() }
+
+func (v *server) send(m wire.Message, to core.Peer) {
+	if v.paces(to) {
+		v.pacer.Send(m, to)
+	} else {
+		v.env.Net.Send(m, to)
 	}
 }
 
@@ -118,18 +150,21 @@ func (v *server) entries(m *wire.AskEntries) (message, int) {
 	if m.Old && last-m.First+1 != uint64(m.Count) {
 		return nil, 0
 	}
-	answer, size := new(wire.Entries), 0
+	answer, size, inline := new(wire.Entries), 0, largePayload
+	if m.Sharded {
+		inline = shardedSize
+	}
 	for i, full := uint64(0), false; i <= last-m.First && !full; i++ {
 		n := m.First + i
 		if m.Old {
 			n = last - i
 		}
-		entry, s := v.entry(n)
-		if s == nil {
+		entry, s := v.entry(n, inline)
+		if s == nil || m.Sharded && i > 0 && size+len(entry.Payload) > shardedSize {
 			break
 		}
 		answer.List, size = append(answer.List, entry), size+len(entry.Statement)+len(entry.Payload)
-		full = size >= answerSize || s.PayloadSize() > largePayload || s.Handover != nil && !m.Old
+		full = size >= answerSize && !m.Sharded || s.PayloadSize() > inline || s.Handover != nil && !m.Old
 	}
 
 	first := m.First
@@ -168,13 +203,13 @@ func (v *server) unservedEntry(n uint64) (message, int) {
 	return &wire.Entries{Before: before.Bytes(), List: []wire.Entry{e}, Certificate: certificate}, len(e.Statement) + len(e.Payload)
 }
 
-// entry returns no statement if the ledger lacks something.
-func (v *server) entry(n uint64) (e wire.Entry, s *cosign.Statement) {
+// entry leaves out a payload of over inline bytes. It returns no statement if the ledger lacks something.
+func (v *server) entry(n uint64, inline int) (e wire.Entry, s *cosign.Statement) {
 	var err error
 	if e.Statement, err = v.ledger.Statement(n); err == nil {
 		s, err = cosign.ParseStatement(e.Statement)
 	}
-	if err == nil && s.PayloadSize() > 0 && s.PayloadSize() <= largePayload {
+	if err == nil && s.PayloadSize() > 0 && s.PayloadSize() <= inline {
 		e.Payload, err = v.ledger.Payload(n)
 	}
 	if err != nil {
@@ -260,7 +295,7 @@ func (v *server) wake(now time.Time) time.Time {
 		old++
 		return old > maxPins
 	})
-	next := core.Never
+	next := v.takeTurns(now)
 	for _, p := range v.pins {
 		next = core.Earliest(next, p.until)
 	}

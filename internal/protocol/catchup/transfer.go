@@ -12,8 +12,8 @@ import (
 
 const (
 	// Parts asked of one source at a time. A source gets its next question when it
-	// answers one, so the quickest do most of the work.
-	window        = 2
+	// answers one, so the quickest do most of the work. Six fill a path's widest congestion window.
+	window        = 6
 	replicaWindow = 8 // between replicas
 
 	// A transfer that has had no part for so long turns to the replicas, and then

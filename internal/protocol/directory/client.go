@@ -89,6 +89,16 @@ func (c *Client) SetStatus(able bool, head uint64) {
 	c.hello.Able, c.hello.Head = able, head
 }
 
+// RoundTrip returns the round trip to the nearest replica, or 0 if none has been measured.
+func (c *Client) RoundTrip() (least time.Duration) {
+	for _, r := range c.replicas {
+		if r.roundTrip > 0 && (least == 0 || r.roundTrip < least) {
+			least = r.roundTrip
+		}
+	}
+	return least
+}
+
 // Asked notes that a new proposal has come, and so that the leader knows of this witness.
 func (c *Client) Asked() { c.asked = c.env.Clock.Now() }
 

@@ -15,6 +15,8 @@ func init() {
 	register(46, Stream, new(AskPart), Rule{From: Anyone, Size: 64, Work: Transfer, Rate: askRate})
 	register(47, Bulk, new(Part), Rule{From: Anyone, Size: MaxSize, Work: Transfer, Rate: answerRate})
 	register(48, Stream, new(Unavailable), Rule{From: Anyone, Size: 32, Work: Lookup, Rate: answerRate})
+	// Only the last shard of an answer that was asked for takes a pairing. 12,000 a second fill a witness's link.
+	register(49, Datagram, new(Shard), Rule{From: Anyone, Size: OnePacket, Work: Lookup, Rate: Rate{Sure: 20, Each: 4000, All: 12_000}})
 }
 
 // Limits on the messages for catching up.
@@ -46,6 +48,8 @@ type AskEntries struct {
 	// Old says that the run is below the asker's head. It is then verified from
 	// its end, so a short answer drops entries from the start.
 	Old bool
+	// Sharded asks for the answer in [Shard]s, and with payloads of any size that fits. Version 5 ignores it.
+	Sharded bool
 }
 
 func (m *AskEntries) Code(c *Codec) {
@@ -53,6 +57,9 @@ func (m *AskEntries) Code(c *Codec) {
 	Number(c, &m.First)
 	Number(c, &m.Count)
 	c.Bool(&m.Old)
+	if !c.decoding || len(c.data) > 0 {
+		c.Bool(&m.Sharded)
+	}
 }
 
 // An Entry is a statement and its payload. A large payload is left out, to be
@@ -72,9 +79,29 @@ func (m *Entries) Code(c *Codec) {
 	c.Bytes(&m.Before, MaxFrontier)
 	List(c, &m.List, MaxEntries, func(e *Entry) {
 		c.Bytes(&e.Statement, MaxStatement)
-		c.Bytes(&e.Payload, MaxInline)
+		c.Bytes(&e.Payload, MaxSharded)
 	})
 	c.Bytes(&m.Certificate, MaxCertificate)
+}
+
+// The size of a [Shard], and of the largest answer that can be sent in 256 of them.
+const (
+	ShardSize  = 1088
+	MaxSharded = 168 * ShardSize
+)
+
+// A Shard is one packet of [Entries] under an erasure code.
+type Shard struct {
+	ID          uint32 // of the call
+	Size, Index int    // the bytes of the whole answer, and this shard's place in the code
+	Data        [ShardSize]byte
+}
+
+func (m *Shard) Code(c *Codec) {
+	Number(c, &m.ID)
+	Number(c, &m.Size)
+	Number(c, &m.Index)
+	c.Fixed(m.Data[:])
 }
 
 // AskCertificates asks for the certificates of a run of statements.

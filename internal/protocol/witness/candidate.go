@@ -168,6 +168,11 @@ func (w *Witness) examine(c *candidate) bool {
 	}
 	parent := w.parentOf(c)
 	if parent == nil {
+		// The log moves on while a witness catches up. Each statement whose changes were sent
+		// for only at its turn would take round trips of its own.
+		if c.asked != nil && w.catchup.Behind() && w.roomToHold(c) {
+			w.gatherChanges(c)
+		}
 		return false
 	}
 	var batch ledger.Batch
