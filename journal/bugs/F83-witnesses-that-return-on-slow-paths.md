@@ -9,7 +9,7 @@ An answer of a dozen packets seldom arrived whole, so half of a replica's took o
 
 - A replica answers the first hello of a witness that is far behind with its newest certificate.
 - A question that cannot be afforded waits, for up to a second, and the askers take turns. Each pays as before, and the answers still go last on a replica's link (`catchup/queue.go`).
-  There only questions for shards wait: when all did, liars who held answers back made the link drop five packets in `TestAnswersThatLiarsHoldBackDoNotFillTheLink`.
+  There only questions for shards wait, since liars can hold other answers back.
 - On a path of over 250 ms, or after 500 ms of catching up, runs are asked for in shards, of which any two thirds will do, with payloads of up to 176 KB in them (`catchup/shards.go`). The answer is verified like any other.
 - The witness waits for one and a half of its own round trips before it asks another, and gathers the changes of proposed statements while it catches up.
 

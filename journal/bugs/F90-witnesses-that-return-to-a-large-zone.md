@@ -8,7 +8,7 @@ The jump asked each peer for two parts at a time, which filled a quarter of the 
 **Tried,** and kept. Six parts are asked of each peer, and questions wait for their turn ([F83](F83-witnesses-that-return-on-slow-paths.md)). A replay of over 16 MB waits while the jump has averaged 3 MB a second, not counting the first 1.5 s.
 Only verified parts of the present transfer count, and that clock is never set back, so liars can hold up the replay for 1.5 s, or else by bringing the zone.
 
-The worst tick of `back-to-a-large-zone` is now 1.9 s, and that of `returning-to-a-busy-zone` 2.5. The second has nothing to spare: its parts are 35 MB, and with two other seeds the worst tick took 3.3 and 4.9 s.
+The worst tick of `back-to-a-large-zone` is now 1.9 s, and that of `returning-to-a-busy-zone` 2.5. The second has nothing to spare: its parts are 35 MB, and with two other seeds the worst tick took 3.3 and 4.9 s. So it is with few peers: the first, with 20 witnesses in place of 40, took 5.2 s.
 
 **No fix is possible** for a zone much larger than that. A signer must hold the whole snapshot, and a link of 100 Mbit/s passes 75 MB in the 6 s from a start to a tick's deadline. If both the zone and the missed changes are more, it cannot be in time.
 Between about 30 MB and that, what is lost is round trips and the slow start of each path, and no more was tried.

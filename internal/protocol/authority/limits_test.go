@@ -351,6 +351,5 @@ func allMissBatches(t *testing.T, batches int) {
 
 // The batches outweigh the zone, so the witnesses jump.
 func TestVeryManyMissedBatchesAreFetchedInTime(t *testing.T) {
-	t.Parallel()
 	allMissBatches(t, 240)
 }

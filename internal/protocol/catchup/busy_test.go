@@ -75,9 +75,14 @@ func TestLiarsCannotHoldUpABusyLog(t *testing.T) {
 func TestAJumpThatIsNotFedDoesNotHoldUpReplay(t *testing.T) {
 	const head = far - 9
 	g := busyLog(head-1, 1200)
+	var fetched map[uint64]bool // the statements whose changes were asked for
 	took := func(fed bool) (time.Duration, Status) {
 		w := worldOf(t, g, 1, head)
+		fetched = map[uint64]bool{}
 		w.tamper = func(_, _ core.Peer, m wire.Message) wire.Message {
+			if want, ok := m.(*wire.Want); ok {
+				fetched[want.Number] = true
+			}
 			if _, ok := m.(*wire.Part); ok && !fed {
 				return nil
 			}
@@ -87,8 +92,8 @@ func TestAJumpThatIsNotFedDoesNotHoldUpReplay(t *testing.T) {
 		w.reach(head, 20*time.Second)
 		return w.Now().Sub(began), w.nodes[self].Status()
 	}
-	if _, s := took(true); s.Jumps != 1 || s.Replayed > 2 {
-		t.Errorf("beside a brisk jump: %+v", s)
+	if _, s := took(true); s.Jumps != 1 || len(fetched) > 2 {
+		t.Errorf("beside a brisk jump it fetched the changes of %d statements: %+v", len(fetched), s)
 	}
 	if d, s := took(false); s.Jumps != 0 || d > briskAfter+6*time.Second {
 		t.Errorf("it took %v: %+v", d, s)

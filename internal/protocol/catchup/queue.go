@@ -42,7 +42,7 @@ func (v *server) serve(from core.Peer, question message) {
 }
 
 // mayWait reports whether a question may. On a paced link that is only one for shards, which leave at once.
-// Any other answer its asker can hold back, and a pacer that is kept full of those takes the link for faster than it is.
+// Any other answer its asker can hold back, and liars are to get no more of those than an idle moment allows.
 func (v *server) mayWait(from core.Peer, question message) bool {
 	return !v.paces(from) || sharded(question)
 }
