@@ -12,10 +12,12 @@ A key that an earlier release carried through a change has the present authority
 A replica has its key vouched for again at each start, so it can itself go back to a backup.
 
 **Cost.** While `authority.key.next` exists, at the first start after it, and at the first after the upgrade, a replica needs its signer before it can talk, and each peer spends a round trip on its new credential.
-One more file, which version 5 ignores, and one more signature at each start. A replica that makes a new key while its clock is behind the time when its last was vouched for is refused until it is restarted with the right time, or for a day.
+One more file, which version 5 ignores, and one more signature at each start. A replica that makes a new key while its clock is behind the time when its last was vouched for is refused until its clock has passed that time, and up to 10 s more.
 A peer that has not heard the new key cannot know of it, and believes the old one for the rest of its week, as L9 says.
 
 **Tests.** `TestNoCopyOfAFolderOutlastsTheAuthoritysKey`, `TestBugATransportKeyThatOutlastedAnEarlierChangeIsReplaced` and `TestPeersRefuseTheKeyThatAnUpgradeHasReplaced` fail without the fix.
 `TestAReplicaCanGoBackToAnOlderKey` holds what it must not break. The first case, `a-stolen-folder-outlasts-the-key` in `review/findings/`, now passes.
 
 **Attack.** A second reader went through the orders of restarts, and found no saved key that outlasts a change, but for those of earlier releases.
+Another tried wrong clocks and rollbacks, and found [F411](F411-peers-refused-a-replicas-new-key-for-a-day.md), and that the earlier key was taken back while a next roster was admitted. `outdates` now asks the newest authority that has vouched for both keys (`TestAnEarlierKeyIsRefusedDuringAHandoverToo`).
+An upgraded replica whose signer is down says so, leaves its old key for a rollback, and joins when the signer is back (`TestAnUpgradeWaitsForTheSigner`).

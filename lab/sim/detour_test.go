@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -48,7 +49,7 @@ func TestBugDetoursMakeTicksLate(t *testing.T) {
 			const perSecond, packet = 5000 + 500*5, 1280
 			shares, sent := map[*node]*budget.Detours{}, 0
 			for _, n := range w.nodes[len(w.nodes)-3:] {
-				shares[n] = budget.NewDetours()
+				shares[n] = budget.NewDetours(rand.New(rand.NewPCG(1, uint64(len(shares)))))
 			}
 			w.every(0, time.Second/perSecond, func() bool {
 				sent++

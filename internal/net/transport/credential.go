@@ -16,6 +16,8 @@ import (
 const (
 	credentialLasts = 7 * 24 * time.Hour
 	renewAfter      = 24 * time.Hour
+	// renewRefusedAfter takes the place of renewAfter when a peer says that it has refused the credential.
+	renewRefusedAfter = 10 * time.Second
 
 	clockSlack = time.Minute // by which a replica's clock may be ahead of a peer's
 
@@ -65,6 +67,12 @@ func (m *credential) endorsedBy(authority ed25519.PublicKey) endorsement {
 
 func (e endorsement) left(now time.Time) time.Duration { return time.Unix(e.expires, 0).Sub(now) }
 
+// madeWithin reports whether e is dated at most so long ago, and not in the future.
+func (e endorsement) madeWithin(d time.Duration, now time.Time) bool {
+	age := credentialLasts - e.left(now)
+	return e != endorsement{} && age >= 0 && age <= d
+}
+
 func (m *credential) equal(other *credential) bool {
 	return m.name == other.name && m.key == other.key && slices.Equal(m.endorsements, other.endorsements)
 }
@@ -76,17 +84,20 @@ type held struct {
 	// refreshAt is when to ask for a newer one: after half of the endorsement's life, or
 	// at once if the newest roster's authority has made none.
 	refreshAt time.Time
-	vouchedAt time.Time // when the newest roster's authority endorsed it; zero if it has not
+	vouchedAt []time.Time // by each admitted authority, newest first; zero if that has not endorsed it
 }
 
 // judge verifies c against authorities, of which the first is the newest.
 func judge(c credential, authorities []ed25519.PublicKey) held {
-	h := held{credential: c}
+	h := held{credential: c, vouchedAt: make([]time.Time, len(authorities))}
 	for i, authority := range authorities {
 		e := c.endorsedBy(authority)
 		expires := time.Unix(e.expires, 0)
-		if i == 0 && e != (endorsement{}) {
-			h.refreshAt, h.vouchedAt = expires.Add(-credentialLasts/2), expires.Add(-credentialLasts)
+		if i == 0 {
+			h.refreshAt = expires.Add(-credentialLasts / 2)
+		}
+		if e != (endorsement{}) {
+			h.vouchedAt[i] = expires.Add(-credentialLasts)
 		}
 		if expires.After(h.believedUntil) {
 			h.believedUntil = expires
@@ -95,8 +106,13 @@ func judge(c credential, authorities []ed25519.PublicKey) held {
 	return h
 }
 
-// outdates reports whether h shows that its replica has given up the key of other: the same
-// authority has vouched for h's key later. A date in the future came from a wrong clock, and shows nothing.
+// outdates reports whether h shows that its replica has given up the key of other: the newest authority that
+// has vouched for both did so later for h's. A date in the future came from a wrong clock, and shows nothing.
 func (h held) outdates(other held, now time.Time) bool {
-	return h.key != other.key && !other.vouchedAt.IsZero() && other.vouchedAt.Before(h.vouchedAt) && !h.vouchedAt.After(now.Add(clockSlack))
+	for i, at := range h.vouchedAt {
+		if !at.IsZero() && !other.vouchedAt[i].IsZero() {
+			return h.key != other.key && other.vouchedAt[i].Before(at) && !at.After(now.Add(clockSlack))
+		}
+	}
+	return false
 }

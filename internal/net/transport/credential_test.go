@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -8,7 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -254,4 +257,90 @@ func TestAReplicaCanGoBackToAnOlderKey(t *testing.T) {
 	if w.insist(t, startIn(t, dir, config), datagram(1)); w.keyring.heldFor(idOf(config.Self)).key != backup.key {
 		t.Error("it has not kept the key of its backup")
 	}
+}
+
+// The replica made a new key while its clock was behind, or after it had been ahead for the last one. Now it is right.
+func TestANewKeyFromAWrongClockIsSoonBelieved(t *testing.T) {
+	t.Parallel()
+	r, w := replica(t), witness(t, 0)
+	eventually(t, "it has a credential", func() bool { return r.credential.Load().endorsements[0] != endorsement{} })
+	testnet.Must(0, r.endorse(0, network.Authority.PrivateKey(), time.Now().Add(-time.Hour)))
+	if _, last := vouched(r.self, time.Now().Add(-time.Minute)); !w.keyring.offer(last, time.Now()) {
+		t.Fatal("the last key is not believed")
+	}
+	w.insist(t, r, datagram(1))
+}
+
+func TestAStrangerDrawsFewSignatures(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		signer, saves := &absent{Signer: network.Authority.PrivateKey()}, 0
+		signer.back.Store(true)
+		r := &Transport{closed: make(chan struct{})}
+		defer close(r.closed)
+		r.credential.Store(&credential{endorsements: make([]endorsement, 1)})
+		go r.keepEndorsed(0, signer, func() { saves++ })
+		for range 2500 {
+			r.refusals.Add(1)
+			time.Sleep(100 * time.Millisecond)
+		}
+		if synctest.Wait(); saves != 1 || signer.asked.Load() > 26 {
+			t.Errorf("%d signatures and %d saves in 250 s", signer.asked.Load(), saves)
+		}
+	})
+}
+
+// A next roster is admitted, whose authority has not vouched for the stolen key.
+func TestAnEarlierKeyIsRefusedDuringAHandoverToo(t *testing.T) {
+	t.Parallel()
+	old, key, k := network.Roster, testnet.Generation(2, 1, 1).Authority, idle(t).keyring
+	k.admit([]*cosign.Roster{old, testnet.Must(cosign.ParseRoster(cosign.FormatRoster(old.Origin, 2, key.Verifier(), old.Threshold, old.Listings())))})
+	_, stolen := vouched("@r", time.Now().Add(-time.Hour))
+	_, present := vouched("@r", time.Now())
+	if !k.offer(present, time.Now()) || k.offer(stolen, time.Now()) {
+		t.Error("it goes back to the stolen key")
+	}
+}
+
+func TestAnUpgradeWaitsForTheSigner(t *testing.T) {
+	t.Parallel()
+	address, dir, w := freeAddress(), t.TempDir(), witness(t, 0)
+	signer := &absent{Signer: network.Authority.PrivateKey()}
+	seed, old := vouched(core.Replica(address), time.Now().Add(-time.Hour))
+	testnet.Must(0, os.WriteFile(filepath.Join(dir, keyFile), slices.Concat(seed, wire.Marshal(&old)), 0o600))
+	w.keyring.offer(old, time.Now())
+	r := startIn(t, dir, Config{Self: old.peer(), Listen: address, Authority: []crypto.Signer{signer}})
+	eventually(t, "it says what it waits for", func() bool { return r.hasLogged("cannot vouch") })
+	if !bytes.HasPrefix(r.readFile(keyFile), seed) {
+		t.Error("the earlier release could no longer start without the signer")
+	}
+	signer.back.Store(true)
+	w.insist(t, r, datagram(1))
+}
+
+// An absent is a signer that fails until it is back.
+type absent struct {
+	crypto.Signer
+	back  atomic.Bool
+	asked atomic.Int64
+}
+
+func (a *absent) Sign(r io.Reader, text []byte, o crypto.SignerOpts) ([]byte, error) {
+	if a.asked.Add(1); !a.back.Load() {
+		return nil, io.EOF
+	}
+	return a.Signer.Sign(r, text, o)
+}
+
+// An earlier release would start with it after a rollback, and peers that know the newer key would refuse it for a day.
+func TestAKeyThatWasGivenUpIsNotLeftInTheFolder(t *testing.T) {
+	t.Parallel()
+	address, dir := freeAddress(), t.TempDir()
+	config := Config{Self: core.Replica(address), Listen: address, Authority: []crypto.Signer{network.Authority.PrivateKey()}}
+	r := startIn(t, dir, config)
+	awaitFile(t, dir, keyFile)
+	r.Close()
+	config.Authority = append(config.Authority, testnet.Generation(2, 1, 1).Authority.PrivateKey())
+	r = startIn(t, dir, config)
+	eventually(t, "the key is gone", func() bool { return len(r.readFile(keyFile)) == 0 })
 }

@@ -70,10 +70,12 @@ func (t *Transport) takeIdentity(signers []crypto.Signer) ed25519.PrivateKey {
 	}
 	t.credential.Store(&credential{string(t.self), publicOf(seed), endorsements})
 	save := func() {
-		if !changing {
-			t.writeFile(originFile, func() []byte { return originOf(seed, signers[0]) })
-			t.writeFile(keyFile, func() []byte { return slices.Concat(seed, wire.Marshal(t.credential.Load())) })
+		if changing { // peers now refuse the saved key, with which an earlier release would go on
+			t.writeFile(keyFile, func() []byte { return nil })
+			return
 		}
+		t.writeFile(originFile, func() []byte { return originOf(seed, signers[0]) })
+		t.writeFile(keyFile, func() []byte { return slices.Concat(seed, wire.Marshal(t.credential.Load())) })
 	}
 	for i, signer := range signers {
 		go t.keepEndorsed(i, signer, save) // each on its own, for one may hang
@@ -102,15 +104,20 @@ func publicOf(seed []byte) [ed25519.PublicKeySize]byte {
 }
 
 // keepEndorsed looks every second, for the date may be set at any time, and no timer notices that.
-// It also renews at the start: the key may come from a backup, and peers go back to it only on a newer word.
+// It also renews at the start, and when a peer has refused the credential: the key may come from a backup,
+// or have been dated by a wrong clock, and peers change keys only on a newer word. Anyone can claim
+// a refusal, so that draws no write, and one signature in renewRefusedAfter.
 func (t *Transport) keepEndorsed(i int, signer crypto.Signer, save func()) {
-	for renewed := false; ; {
-		now := time.Now()
-		if left := t.credential.Load().endorsements[i].left(now); !renewed || left < credentialLasts-renewAfter || left > credentialLasts {
+	var saved endorsement // by this process
+	var answered uint64   // of t.refusals
+	for {
+		now, e, refusals := time.Now(), t.credential.Load().endorsements[i], t.refusals.Load()
+		due := !saved.madeWithin(renewAfter, now) || !e.madeWithin(renewAfter, now)
+		if due || refusals != answered && !e.madeWithin(renewRefusedAfter, now) {
 			if err := t.endorse(i, signer, now); err != nil {
-				t.warn("the authority's key cannot vouch for this replica's transport key", "error", err, "time_left", max(left, 0).Round(time.Hour))
-			} else {
-				renewed = true
+				t.warn("the authority's key cannot vouch for this replica's transport key", "error", err, "time_left", max(e.left(now), 0).Round(time.Hour))
+			} else if answered = refusals; due {
+				saved = t.credential.Load().endorsements[i]
 				save()
 			}
 		}

@@ -14,7 +14,7 @@ import (
 
 // A node gets a replica's credential by asking for it, in two packets that are not sealed:
 //
-//	askByte, a nonce (16), padding
+//	askByte, a nonce (16), 1 if the last answer was refused or else 0, padding
 //	introByte, the same nonce, the credential
 //
 // It asks a replica that it knows of at that replica's own address, and only the answer
@@ -25,6 +25,8 @@ const (
 	// askSize keeps each of the two within three times the packet that draws it, which
 	// is QUIC's limit for an address that is not proven.
 	askSize = 150
+	// refusedAt is the place in an ask of the byte that says so. Version 5 takes it for padding.
+	refusedAt = 1 + len(askNonce{})
 
 	askEvery     = 200 * time.Millisecond // while nothing can be sent without the answer
 	refreshEvery = time.Second            // while the credential is believed, but getting old
@@ -34,8 +36,9 @@ type askNonce [16]byte
 
 // An asker is the part of a [peer] that fetches a replica's credential.
 type asker struct {
-	nonce askNonce // zero unless an answer is awaited
-	asked time.Time
+	nonce   askNonce // zero unless an answer is awaited
+	asked   time.Time
+	refused bool // the last answer was
 	// lastFrame is the last message of one frame that was sent once. If the replica
 	// turns out to have a new key, it is sent again.
 	lastFrame []byte
@@ -56,7 +59,11 @@ func (p *peer) ask(within time.Duration, now time.Time) {
 		p.t.asks[p.nonce] = p.name
 		p.t.mu.Unlock()
 	}
-	p.write(askPacket(p.nonce), askSize, p.addr)
+	packet := askPacket(p.nonce)
+	if p.refused {
+		packet[refusedAt] = 1
+	}
+	p.write(packet, askSize, p.addr)
 }
 
 func (p *peer) stopAsking() {
@@ -118,7 +125,8 @@ func (t *Transport) receiveIntro(s *socket, packet []byte, from netip.AddrPort) 
 	if now.Before(old.believedUntil) && (!asked || old.equal(&c)) {
 		return
 	}
-	if !t.keyring.offer(c, now) {
+	believed := t.keyring.offer(c, now)
+	if t.withKnown(name, func(p *peer) { p.refused = !believed }); !believed {
 		if t.refuse(s, len(packet), from); asked {
 			t.warn("cannot talk to a peer", "peer", c.name, "address", from, "because",
 				"the authority in this node's roster does not vouch for it, or has since vouched for another key: check that both have the same roster, and both clocks")

@@ -35,6 +35,9 @@ func (t *Transport) receive(in *socket, packet []byte, from netip.AddrPort) {
 	case kind == refusalByte && len(packet) >= 2:
 		t.receiveRefusal(packet[1], packet[2:], from)
 	case kind == askByte && len(packet) == askSize:
+		if packet[refusedAt] == 1 {
+			t.refusals.Add(1)
+		}
 		in.receiveAsk(packet, from, t.credential.Load())
 	case kind == introByte && len(packet) > len(askNonce{}):
 		t.receiveIntro(in, packet, from)

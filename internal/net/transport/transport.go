@@ -67,6 +67,7 @@ type Transport struct {
 	log          *slog.Logger
 	keyring      *keyring
 	credential   atomic.Pointer[credential] // nil unless this is a replica
+	refusals     atomic.Uint64              // of that credential, as the asks for it say
 	refusal      []byte                     // the packet
 	socket       *socket
 	inbox        chan Delivery
@@ -133,7 +134,7 @@ func Listen(c Config) (*Transport, error) {
 		sent:      map[*wire.Kind]uint64{},
 		unasked:   rate.NewLimiter(100, 20),
 		asks:      map[askNonce]core.Peer{},
-		detours:   budget.NewDetours(),
+		detours:   budget.NewDetours(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		upkeep:    budget.NewShare(wire.Upkeep(c.Self.Role()), wire.UpkeepBurst),
 		late:      budget.Capped(wire.LateRate(c.Self.Role()), wire.LateBurst),
 		recalls:   rate.NewLimiter(rate.Every(loanLasts/8), 1),

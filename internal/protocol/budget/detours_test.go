@@ -2,6 +2,7 @@ package budget
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -28,7 +29,7 @@ func TestLiarsCannotKeepLongMessagesFromADetour(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			d, start, whole, bytes := NewDetours(), time.Unix(1e9, 0), 0, 0
+			d, start, whole, bytes := NewDetours(rand.New(rand.NewPCG(1, 1))), time.Unix(1e9, 0), 0, 0
 			send := func(from core.Peer, packets int, now time.Time) (passed int) {
 				for passed < packets && d.Pass(from, fullPacket, now) {
 					passed, bytes = passed+1, bytes+fullPacket
@@ -64,4 +65,30 @@ func when(now bool, packets int) int {
 		return packets
 	}
 	return 0
+}
+
+// Witnesses gossip, and so pass on evidence, from 650 to 900 ms into a second. The liars borrow only then.
+func TestLiarsWhoTimeTheirLoansCannotCloseADetour(t *testing.T) {
+	d, start, r, next, whole := NewDetours(rand.New(rand.NewPCG(1, 1))), time.Unix(1e9, 0), rand.New(rand.NewPCG(1, 2)), 0, 0
+	send := func(from core.Peer, packets int, now time.Time) (passed int) {
+		for passed < packets && d.Pass(from, fullPacket, now) {
+			passed++
+		}
+		return passed
+	}
+	for second := range 3600 {
+		turn := 650 + 10*r.IntN(25)
+		for ms := 600; ms < 950; ms += 10 {
+			now := start.Add(time.Duration(1000*second+ms) * time.Millisecond)
+			for tries := 0; tries < 50 && d.spare.TokensAt(now) > 8*fullPacket; tries, next = tries+1, next+1 {
+				send(core.Peer(fmt.Sprint("liar", next%500)), wire.MaxDetourPackets, now)
+			}
+			if ms == turn && second >= 60 && send("honest", 20, now) == 20 {
+				whole++
+			}
+		}
+	}
+	if t.Log(whole, "passed whole"); whole < 4 {
+		t.Error("too few messages of 25 KB have passed in an hour")
+	}
 }

@@ -25,7 +25,7 @@ func (l Lane) Repeats(packets int) int {
 }
 
 // The transport sends some packets for witnesses of which no machine knows. Their rates are in
-// bytes on the link. With 500 liars, those of a replica add up to 9.6 Mbit/s, which its pacer leaves free.
+// bytes on the link. With 500 liars, those of a replica add up to 9.7 Mbit/s, which its pacer leaves free.
 var (
 	// Detours is for the packets that a replica passes on. A starting witness needs about 10 KB.
 	Detours = Rate{Sure: 1000, Each: 100_000, All: 125_000}
