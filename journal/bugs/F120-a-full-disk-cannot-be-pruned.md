@@ -14,4 +14,6 @@ The segments from the saved state on are not freed before a new state is saved. 
 
 **Tests.** `TestAFullDiskCanBePruned`, `TestBugAFullDiskCanBePrunedByOneSegment` and `TestThinningLeavesAllThatMustStay` fail without the fix. The first and the last cut the power before every write.
 
-**Attack.** A second reader pruned a ledger that had been pruned before, and found F230.
+**Attack.** A second reader pruned a ledger that had been pruned before, and found F230. Another forged records inside payloads, and found [F410](F410-a-payload-passed-for-records.md).
+Nothing that must stay was lost in 400 runs of four power cuts each, with changing limits and failing reads (`TestThinningAgainAndAgain` keeps 30). The ledgers of version 5 and of 8b69e1c went on from 33 folders cut off during thinning, with and without room.
+The tests' `smallDisk` now frees whole blocks of zeros in history. That is what a file system does with a hole, and no assertion changed.

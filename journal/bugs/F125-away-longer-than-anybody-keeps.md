@@ -15,6 +15,10 @@ A full disk is pruned first, so a power cut just then loses one segment's hashes
 **Tests.** `TestBugANodeThatWasAwayLongerThanAnybodyKeepsCatchesUp` and `TestAReplicaProvesFromWhatItHasPruned` fail without the fix. `trail_test.go` tries power cuts, errors, damage and a full disk.
 `TestBugANodeThatWasAwayLongerThanAnyTrailCatchesUp` is marked as expected to fail. `TestANewNodeNeedsNoArchive` and `TestAWitnesssRecoveriesWorkAsWritten` show the way around it.
 
+**Attack.** A second reader let a replica jump, and found [F412](F412-a-jump-broke-the-trail.md). Forged records could spoil a trail: [F410](F410-a-payload-passed-for-records.md).
+The test world gives its replica a trail as package authority does, which `TestAReplicaProvesFromWhatItHasPruned` holds. The proof below covers only the limit in bytes, and hashes that every node has deleted.
+A replica could fetch the hashes from before it joined, or from while it was away, as long as a peer has them. That has not been built: `TestBugANewReplicaGetsTheTrail` is marked as expected to fail. Copying `ledger.hashes*` to a new replica leaves a gap before its floor.
+
 **No fix is possible.** A proof from an odd size n holds the hash of statement n + 1, which follows from nothing that the asker has. A node may have stopped at any n, so the others together must keep 16 bytes for each statement since.
 Limits of B bytes in all therefore cannot serve a node that has missed over B / 16 statements. Nor can a hash that every node has already deleted be made again.
 

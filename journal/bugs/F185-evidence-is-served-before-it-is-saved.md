@@ -12,7 +12,8 @@ Evidence that gets no file of its own is written there, in place (`disk/reserve.
 **Tests.** `TestEvidenceIsSavedBeforeItIsServed` (a witness), `TestEvidenceIsCheckedAndKept` (a replica) and `TestEvidenceOutlastsACrashOnAFullDisk` (both) fail without the fix. `TestEvidenceThatTheDiskRefusesIsServedAndSavedLater` holds the exception,
 and `TestBugEvidenceThatTheDiskRefusesIsLostInACrash` is marked as expected to fail. The first case, `evidence-is-served-before-it-is-saved` in `review/findings/`, now passes.
 
-**Attack.** A second reader made the exception a marked test, and found [F282](F282-evidence-found-at-a-start-is-not-synced.md).
+**Attack.** A second reader made the exception a marked test, and found [F282](F282-evidence-found-at-a-start-is-not-synced.md). Another saw both tests of the reserve fail without its sync, and checked the proof below.
+It holds for a disk that takes no write. For btrfs and ZFS nothing is proved.
 
 **No fix is possible.** Take two runs, in one of which the authority cheats. If no disk of a node that hears of it takes a write before that node crashes, all folders are the same in both runs, and so is all that the nodes then do.
 In the honest run they must serve no evidence, so they serve none in the other. The same holds for evidence that is larger than all the room there is. To hold it back until it is on a disk would pass the marked test, but lose it just the same, and keep it from the one reader who could save it.

@@ -13,4 +13,4 @@ has risen, a node checks for each generation that it could lead a new node throu
 **Tests.** `TestBugANodeWithLimitsThatJumpsHasNoHandovers`, `TestBugAFolderThatLacksItsHandoversGetsThem` and `TestANewNodeStartsFromAMendedFolder` fail without the fix.
 `TestHandoversThatWereJumpedOverCanBeProved` tries 75 jumps.
 
-**Attack.** A second reader let segments end between the steps of a jump, and found F232.
+**Attack.** A second reader let segments end between the steps of a jump, and found F232. No test failed when the mending took a proof unchecked, so `TestAMendedFolderTakesNoFalseProof` was added; the code was right.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
@@ -94,5 +96,31 @@ func TestANewNodeStartsFromAMendedFolder(t *testing.T) {
 		w.startOn(folder, witness(1), g.Tips[0].Roster, 240)
 		w.start(self, g.Tips[0].Roster, 0)
 		w.reach(240, time.Minute)
+	}
+}
+
+// Certificates are true, and only the proofs between the handovers are false.
+func TestAMendedFolderTakesNoFalseProof(t *testing.T) {
+	w, g := prunedWorld(t, 0), sample()
+	w.start(replica, g.Tips[0].Roster, 240)
+	l := w.start(self, g.Tips[0].Roster, 0).ledger
+	testnet.Must(0, errors.Join(l.AddRoster(g.Tips[120].Roster, 120), l.AddRoster(g.Tips[150].Roster, 150),
+		l.Jump(g.Tips[238].Frontier, g.Tips[239].Bytes, g.Tips[239].Snapshot, g.Certificates[239]), g.Publish(l, 240)))
+	w.tamper = func(_, _ core.Peer, m wire.Message) wire.Message {
+		if a, ok := m.(*wire.Anchor); ok && len(a.Proof) > 1 {
+			a.Proof[1][0]++
+		}
+		return m
+	}
+	w.Wake(self)
+	w.Run(2 * time.Minute)
+	testnet.Must(l.CertificateAt(120))
+	w.tamper = nil
+	w.Run(10 * time.Minute)
+	for _, n := range []uint64{120, 150} {
+		proof, err := l.ProveTree(240, n)
+		if err := errors.Join(err, tlog.CheckTree(proof, 240, g.Tips[240].Root, int64(n), g.Tips[n].Root)); err != nil {
+			t.Errorf("from %d: %v", n, err)
+		}
 	}
 }

@@ -54,6 +54,11 @@ func (s *store) find(i slot) (place, error) {
 	if at != 0 || pruned {
 		return at, nil
 	}
+	return s.indexed(i)
+}
+
+// indexed returns the place that the index on disk has in a slot, or 0.
+func (s *store) indexed(i slot) (place, error) {
 	f, err := s.fsys.Open(i.volume())
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil

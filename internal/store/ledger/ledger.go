@@ -85,10 +85,12 @@ type Ledger struct {
 	loads    atomic.Uint64 // see [Ledger.RosterLoads]
 	damaged  sync.Map      // the numbers whose payloads have been found so since the start
 
-	saving  sync.Mutex // held while state is written, or history in the background
-	saved   place      // the end of the state on disk; under saving
-	presync *disk.Job  // see [Ledger.Presync]; for the writing goroutine
-	plan    savePlan   // under mu
+	saving      sync.Mutex     // held while state is written, or history in the background
+	saved       place          // the end of the state on disk; under saving
+	savedPlaces map[place]bool // of that state's rosters and kept records; under saving
+	trailed     uint64         // the floor at the last [Ledger.trailSkipped]; under saving
+	presync     *disk.Job      // see [Ledger.Presync]; for the writing goroutine
+	plan        savePlan       // under mu
 }
 
 type version struct {

@@ -136,7 +136,7 @@ func (l *Ledger) loadState() (place, error) {
 	}
 	l.time, l.growth, l.store.weight = s.time, s.growth, s.weight
 	l.segments.oldest, l.segments.oldestWeight = s.oldest, s.oldestWeight
-	l.saved = s.end
+	l.noteSaved(s)
 	return s.end, nil
 }
 

@@ -171,7 +171,7 @@ func (l *Ledger) save(s *state) error {
 	}
 	if err == nil {
 		l.store.forget(s.places)
-		l.saved = s.end
+		l.noteSaved(s)
 	}
 	var undeleted error
 	if s.floor > 0 && err == nil {
@@ -190,6 +190,17 @@ func (l *Ledger) save(s *state) error {
 	}
 	l.plan.weight, l.plan.savedJumps = s.weight, s.jumps
 	return nil
+}
+
+// noteSaved takes the state that is on disk.
+func (l *Ledger) noteSaved(s *state) {
+	l.saved, l.savedPlaces = s.end, map[place]bool{}
+	for _, e := range s.eras {
+		l.savedPlaces[e.place] = true
+	}
+	for _, k := range s.kept {
+		l.savedPlaces[k.place] = true
+	}
 }
 
 func (s *state) write(w io.Writer) error {

@@ -25,6 +25,9 @@ func (l *Ledger) sweep(s *state) error {
 			err = l.fsys.Remove(i.volume())
 		}
 	}
+	if l.config.Trail && err == nil {
+		err = l.trailSkipped(s)
+	}
 	return err
 }
 
@@ -62,8 +65,11 @@ func (l *Ledger) freeSegment(segment int, floor uint64, needed func(record) bool
 	var payloads []uint64
 	var t thinning
 	trail, first := trailPatch{}, l.firstTrailFile(floor)
-	err = salvage(f, func(r record, offset int64) {
-		switch t.add(r, offset, needed(r)); {
+	err = l.salvage(f, segment, func(r record, offset int64) {
+		if needed(r) {
+			t.keep(r, offset)
+		}
+		switch {
 		case r.kind == kindPayload && r.number < floor && !needed(r):
 			payloads = append(payloads, r.number)
 		case r.kind == kindHashes && l.config.Trail:
@@ -85,7 +91,7 @@ func (l *Ledger) freeSegment(segment int, floor uint64, needed func(record) bool
 	if err := errors.Join(l.fsys.SyncArchive(), l.fsys.Sync()); err != nil {
 		return err
 	}
-	if len(t.stay) > 0 {
+	if len(t) > 0 {
 		err = t.thin(f)
 	} else if err = f.Close(); err == nil { // an open file keeps its room
 		err = l.fsys.Remove(segmentFile(segment))

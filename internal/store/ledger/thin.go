@@ -3,15 +3,17 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
 	"slices"
 
 	"halden.example/halden/internal/store/disk"
 )
 
-// salvage shows visit, which must not keep them, all the records of a segment that are whole, with
-// their offsets. Unlike [scanFile], it goes on past what has been damaged or discarded.
-func salvage(f disk.File, visit func(r record, offset int64)) error {
+// salvage shows visit, which must not keep them, the records of a segment that are whole, with their
+// offsets. Unlike [scanFile], it goes on past what has been damaged or discarded. A payload can hold bytes
+// that read as records, so it goes on only from a place to which the saved state or the index refers.
+func (l *Ledger) salvage(f disk.File, segment int, visit func(r record, offset int64)) error {
 	end, whole, err := scanFile(f, 0, func(r record, at place) { visit(r, at.offset()) })
 	if err != nil || whole {
 		return err
@@ -24,11 +26,21 @@ func salvage(f disk.File, visit func(r record, offset int64)) error {
 	if _, err := f.ReadAt(rest, end.offset()); err != nil && err != io.EOF {
 		return err
 	}
-	for len(rest) > 0 {
+	for follows := false; len(rest) > 0; { // follows: a whole record ends here
+		offset := size - int64(len(rest))
 		step := max(1, len(rest)-len(bytes.TrimLeft(rest, "\x00"))-3) // a checksum may begin with zeros
-		if _, n := measureRecord(rest); n > 0 && n <= int64(len(rest)) && kind(rest[4]) <= kindPreface {
-			if r, err := parseRecord(rest[:n]); err == nil {
-				visit(r, size-int64(len(rest)))
+		_, n := measureRecord(rest)
+		if n == 0 || n > int64(len(rest)) {
+			follows = false
+		} else if !follows {
+			if follows, err = l.refersTo(placeOf(segment, offset), rest); err != nil {
+				return err
+			}
+		}
+		if follows {
+			r, err := parseRecord(rest[:n])
+			if follows = err == nil; follows {
+				visit(r, offset)
 				step = int(n)
 			}
 		}
@@ -37,44 +49,52 @@ func salvage(f disk.File, visit func(r record, offset int64)) error {
 	return nil
 }
 
-// A thinning chooses the records that stay of a segment.
-type thinning struct {
-	starts []int64 // the offset of every record
-	ends   []int64 // and where each ends
-	stay   []int64 // the offsets of those that are needed, and of their bases
+// refersTo reports whether the saved state or the index has the record with that header at a place.
+func (l *Ledger) refersTo(at place, header []byte) (bool, error) {
+	if l.savedPlaces[at] || kind(header[4]) >= indexedKinds {
+		return l.savedPlaces[at], nil
+	}
+	number, _ := binary.Uvarint(header[5:])
+	indexed, err := l.store.indexed(slotOf(kind(header[4]), number))
+	return indexed == at, err
 }
 
-// add takes the records in order.
-func (t *thinning) add(r record, offset int64, needed bool) {
-	t.starts, t.ends = append(t.starts, offset), append(t.ends, offset+r.size())
-	if needed {
-		t.stay = append(t.stay, offset)
-	}
-	if back, _ := binary.Uvarint(r.body); needed && r.kind.isText() {
-		t.stay = append(t.stay, offset-int64(back))
+// A thinning is the offsets of the records that stay of a segment.
+type thinning []int64
+
+// keep adds a record, and its base.
+func (t *thinning) keep(r record, offset int64) {
+	*t = append(*t, offset)
+	if back, _ := binary.Uvarint(r.body); r.kind.isText() {
+		*t = append(*t, offset-int64(back))
 	}
 }
 
 // thin gives back the room around the preface and the records that stay. That moves none
 // of them, and writes nothing, so it works on a full disk and a crash cannot harm them.
-func (t *thinning) thin(f disk.File) error {
+func (t thinning) thin(f disk.File) error {
+	var from int64
+	discardTo := func(offset int64) error {
+		if offset <= from {
+			return nil
+		}
+		return f.Discard(from, offset-from)
+	}
+	for _, offset := range slices.Sorted(slices.Values(append(t, 0))) {
+		r, err := readRecord(f, offset)
+		if errors.Is(err, disk.ErrCorrupt) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if err := discardTo(offset); err != nil {
+			return err
+		}
+		from = offset + r.size()
+	}
 	size, err := f.Size()
 	if err != nil {
 		return err
 	}
-	var from int64
-	stay := append(t.stay, 0, size)
-	slices.Sort(stay)
-	for _, offset := range stay {
-		if offset > from {
-			if err := f.Discard(from, offset-from); err != nil {
-				return err
-			}
-			from = offset
-		}
-		if i, ok := slices.BinarySearch(t.starts, offset); ok {
-			from = t.ends[i]
-		}
-	}
-	return f.Sync()
+	return errors.Join(discardTo(size), f.Sync())
 }

@@ -63,9 +63,6 @@ type trailHash struct {
 // add takes a record of hashes, but for those that belong in a file before first.
 func (p trailPatch) add(r record, first int) {
 	level := bits.TrailingZeros64(r.number)
-	if r.number == 0 || len(r.body)%tlog.HashSize != 0 || len(r.body) > (level+1)*tlog.HashSize {
-		return // [salvage] has found it inside a damaged record
-	}
 	for hash := range slices.Chunk(r.body, tlog.HashSize) {
 		if level >= trailLevels || int((r.number-1)>>trailLevels) >= first {
 			file, offset := trailPlace(level, int64(r.number>>level)-1)
@@ -106,6 +103,37 @@ func patchFile(fsys disk.FS, name string, hashes []trailHash) error {
 		return err
 	}
 	return f.Sync()
+}
+
+// trailSkipped gives the trail the hashes below the floor that lie in segments which stay. A jump
+// leaves such a segment for as long as the limit lasts, and its hashes lead across the hole.
+func (l *Ledger) trailSkipped(s *state) error {
+	for segment := s.oldest; l.trailed != s.floor; segment++ {
+		if p, err := l.store.preface(segment); err != nil || p.head+1 >= s.floor {
+			l.trailed = s.floor // what could not be read comes when it is pruned
+		} else if err := l.trailSegment(segment, s.floor); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) trailSegment(segment int, floor uint64) error {
+	f, err := l.fsys.Open(segmentFile(segment))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	trail, first := trailPatch{}, l.firstTrailFile(floor)
+	err = l.salvage(f, segment, func(r record, _ int64) {
+		if r.kind == kindHashes && r.number < floor {
+			trail.add(r, first)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return trail.write(l.fsys)
 }
 
 // readTrail is [Ledger.ReadHashes], with the trail for what has been pruned.

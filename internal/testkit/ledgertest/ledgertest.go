@@ -55,6 +55,9 @@ func (g *Log) Busy(statements, changes int) {
 	}
 }
 
+// Change publishes a statement with those changes.
+func (g *Log) Change(changes []byte) { g.publish(nil, changes, nil) }
+
 // Batch publishes a statement whose batch changes about that many names.
 func (g *Log) Batch(names int) { g.add(Changes(g.random, names, 10*names), nil) }
 
