@@ -21,7 +21,7 @@
 //	leader.go    a replica that Raft has elected begins as soon as it knows what it inherits
 //	takeover.go  a leader that doubts its log learns from the witnesses what it has issued
 //	hearsay.go   a certificate that only a witness has shown is not served before it is held
-//	rival.go     and a sole one with an old disk first sees whether the log goes on without it
+//	rival.go     and one whose disk is from before the group grew waits for the rest
 //	fitness.go   a leader that another replica would outdo gives way to it, as poll.go helps to judge
 //	signer.go    the key may be in an ssh-agent, and tokens.go says who may submit
 //	order.go     an operator's order succeeds once it is in effect, and safe
@@ -134,6 +134,7 @@ type Replica struct {
 	leading    *leaderState             // nil unless it leads
 	removals   removals                 // the replicas that it no longer hears
 	challenges map[core.Peer]*challenge // to other replicas, in the last 10 s
+	outgrown   bool                     // see [Replica.noteGrowth]
 	leaderless time.Time                // since when it has known of no leader; zero while it knows one
 	inbox
 	memory memory

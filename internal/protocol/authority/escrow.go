@@ -247,6 +247,7 @@ func (r *Replica) claim() bool {
 		}
 		r.env.Log.Warn("taking over orders that only the witnesses remember", "entries", len(r.state.Towards(goal)))
 		o.goal = goal
+		r.noteGrowth(goal.Replicas)
 	}
 	o.claimed = true
 	return true

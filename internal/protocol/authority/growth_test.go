@@ -11,7 +11,6 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // listNewcomer returns a replica that is in the configuration of all that start from now on.
@@ -156,9 +155,6 @@ func TestASoleLeaderInDoubtGivesWayToTheOnlyOtherVoter(t *testing.T) {
 
 // The others are down when it comes back, so the log stands still.
 func TestBugAnOldDiskWithAnOldConfigurationLeadsAloneWhileItIsCutOff(t *testing.T) {
-	if knownbug.Open(t, "F8") {
-		return
-	}
 	n := newNetwork(t, 1)
 	first := n.restoreAloneAndCutOff()
 	n.kill(n.replicas[1:]...)
@@ -170,6 +166,33 @@ func TestBugAnOldDiskWithAnOldConfigurationLeadsAloneWhileItIsCutOff(t *testing.
 	n.start(n.replicas[1:]...)
 	n.Run(10 * time.Second)
 	n.recovers()
+}
+
+// The only other voter has no leader without it, so the log stands still.
+func TestAnOldDiskThatIsCutOffWaitsForTheOnlyOtherVoter(t *testing.T) {
+	for _, end := range []string{"they meet", "the other is lost"} {
+		t.Run(end, func(t *testing.T) {
+			n := newNetwork(t, 1)
+			first := n.replicas[0]
+			old, fresh := first.disk.Clone(), n.listNewcomer()
+			n.start(fresh)
+			n.add(first, fresh)
+			n.kill(first)
+			first.disk, n.config.Replicas = old, n.config.Replicas[:1]
+			n.apart(first)
+			n.start(first)
+			head := n.head()
+			if n.Run(time.Minute); n.head() > head+1 || first.Serving() {
+				t.Error("it leads alone")
+			}
+			if n.drop = nil; end == "the other is lost" {
+				n.kill(first, fresh)
+				n.config.Rebuild = true
+				n.start(first)
+			}
+			n.recovers()
+		})
+	}
 }
 
 // The old disk has the others as removed, and they have been added back since.

@@ -1,6 +1,33 @@
 package authority
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+)
+
+// A disk from before the group grew elects a leader among too few, and the rest may have one of their own.
+// Only the witnesses can tell it so: by the list of replicas in their escrow or, where that is missing, as
+// after a leader of version 5, by a log that goes on. In a rebuild, the operator has made sure that no other replica runs.
+
+// noteGrowth takes the list of replicas that the witnesses hold, and remembers if this log has missed one.
+func (r *Replica) noteGrowth(escrowed []core.Peer) {
+	r.outgrown = r.outgrown || slices.ContainsFunc(escrowed, func(p core.Peer) bool { return !slices.Contains(r.replicas(), p) })
+}
+
+// leadsAMinority reports whether a leader in doubt must wait for replicas that it had missed. Once a majority
+// of the list have a vote in its log, they have given up any other, and the rest can elect nobody.
+func (r *Replica) leadsAMinority() bool {
+	if !r.outgrown || r.config.Rebuild {
+		return false
+	}
+	voters := slices.DeleteFunc(r.voters(), func(p core.Peer) bool { return !slices.Contains(r.replicas(), p) })
+	if r.outgrown = len(voters) <= len(r.replicas())/2; r.outgrown {
+		r.complain("this replica's data folder is from before others were added, and they may have gone on without it: start them, or if they are gone for good, start this one with --rebuild")
+	}
+	return r.outgrown
+}
 
 // stillFor is longer than any fail-over among replicas that are able.
 const stillFor = 5 * time.Second
@@ -15,7 +42,6 @@ type standstill struct {
 // mayHaveRival is asked when an inquiry has ended. A sole voter that finds the log further on than its
 // disk knows may be one of a group that has grown since, and be cut off from the rest. If they run, the log
 // goes on without it. So it asks the witnesses again and again, until the log has stood still for 5 s.
-// In a rebuild, the operator has made sure that no other replica runs.
 func (r *Replica) mayHaveRival() bool {
 	s := &r.leading.standstill
 	if !r.log.Alone() || r.config.Rebuild || r.state.Last() == 0 || r.known <= r.state.Last() && s.since.IsZero() {

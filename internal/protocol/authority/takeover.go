@@ -78,6 +78,9 @@ func (r *Replica) takeOver() bool {
 	if r.log.Doubt() && r.everOrdered() && !g.orders.settled {
 		return false // before any statement is adopted: see [Replica.claim]
 	}
+	if r.log.Doubt() && r.leadsAMinority() {
+		return false
+	}
 	if r.matched < r.head.Number {
 		if r.ledger.Sync() == nil { // to adopt them releases them: see [Replica.releasable]
 			r.adoptPublished()
