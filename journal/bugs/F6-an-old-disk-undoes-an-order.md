@@ -16,7 +16,7 @@
 
 **Cost.** An order takes three more round trips and a sync at the witnesses, and about 1.5 s with 2,000 of them, who are asked at 1,500 a second. In the simulator the first of a term took 2.5 s, a proposed roster about 6 s, and an order on the worst paths up to 8.4 s, with no tick late. In an outage of the witnesses every order ends after 10 s, and with a replica of three away
 after 4 s, as "in effect, but not yet safe". A leader in doubt needs a signature, a sync at the witnesses and a commit beside its inquiry, unless no order was ever given. A leader that is being removed stays until that is safe.
-Each witness has one more file, as large as the orders. There can be 9,999 tokens of 8 MiB in all, where there could be 10,000. A new leader's ballot can overtake an order, which the client then sends again.
+Approvals that come together share a round, but each waits for it. Each witness has one more file, as large as the orders. There can be 9,999 tokens of 8 MiB in all, where there could be 10,000. A new leader's ballot can overtake an order, which the client then sends again.
 Whoever has the authority's key can escrow orders of their own. Witnesses and leaders of version 5 give no protection.
 
 **Tests.** `TestBugAnOrderOutlastsAnOldDiskAndAVoterThatHasNotHeardOfANewcomer`, `TestBugARevocationOutlastsOneOldDisk`, all of `authority/escrow_test.go`, and the write storms, which now excuse no lost order; by hand, `revoked-token` and `withdrawn-roster`.

@@ -299,3 +299,24 @@ func TestARebuildFromADiskFromBeforeAReplacementUndoesNoOrder(t *testing.T) {
 		t.Error("the removal was undone")
 	}
 }
+
+func TestAHandoverWaitsUntilTheNextWitnessesHoldTheOrders(t *testing.T) {
+	n := newNetwork(t, 3, withRealKeys)
+	next, r := n.successor(n.keys.Authority), n.leader()
+	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		_, escrow := m.(*wire.Escrow)
+		_, old := n.keys.Roster.Index(string(to))
+		return escrow && !old
+	}
+	for i := range 3 {
+		n.must(n.approve(r, i, i, next.Roster))
+	}
+	if n.Run(30 * time.Second); r.Status().Generation != 1 {
+		t.Error("the log was handed over to witnesses of whom too few hold the orders")
+	}
+	n.drop = nil
+	n.await(5*time.Second, "the handover", func() bool { return r.Status().Generation == 2 })
+}
