@@ -28,6 +28,7 @@ type chain struct {
 	unfit   *fsm.Statement    // one that does not extend the chain
 
 	unwritten   bool      // the ledger holds statements that the disk has refused
+	markRetry   time.Time // after its disk has refused a [hearsayFile], it does not try before this
 	ledgerRetry time.Time // set while it can hold no more
 }
 

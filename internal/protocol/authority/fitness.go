@@ -39,7 +39,7 @@ func (r *Replica) fitness() wire.Fitness {
 // inability says why this replica should not lead, if there is a reason.
 func (r *Replica) inability() string {
 	switch {
-	case !r.log.Sound() || r.unwritten || !r.ledgerRetry.IsZero():
+	case !r.log.Sound() || r.unwritten || !r.ledgerRetry.IsZero() || r.now.Before(r.markRetry):
 		return "its disk refuses writes"
 	case r.log.Stalled() > followerStall && r.leading == nil, r.log.Stalled() > leaderStall:
 		return "its disk is slow"

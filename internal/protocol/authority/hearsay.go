@@ -2,6 +2,7 @@ package authority
 
 import (
 	"slices"
+	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
@@ -39,8 +40,8 @@ func (r *Replica) wantsToCheck(c *cosign.Certificate) bool {
 // premature reports whether a verified certificate from a peer must stay out of the ledger for now.
 func (r *Replica) premature(c *cosign.Certificate) bool {
 	inquiring := r.leading != nil && r.log.Doubt()
-	if inquiring && c.Number > max(r.vouched, r.head.Number) {
-		r.markHearsay()
+	if inquiring && c.Number > max(r.vouched, r.head.Number) && !r.markHearsay() {
+		return true
 	}
 	if inquiring || c.Number <= r.known {
 		return false
@@ -61,12 +62,18 @@ func (r *Replica) bypassesLog(c cosign.Checkpoint) bool {
 	return l == nil || l != r.pending[0] && r.stalledFor() > restampEvery
 }
 
-// markHearsay is called before the ledger takes a certificate on a witness's word.
-func (r *Replica) markHearsay() {
-	if r.stopServing(); !r.marked {
-		r.marked, r.vouched = true, max(r.vouched, r.head.Number)
-		_ = disk.WriteFile(r.config.FS, hearsayFile, nil) // a disk that refuses this refuses the ledger too
+// markHearsay must report success before the ledger takes a certificate on a witness's word.
+func (r *Replica) markHearsay() bool {
+	if r.stopServing(); r.marked || r.now.Before(r.markRetry) {
+		return r.marked
 	}
+	if err := disk.WriteFile(r.config.FS, hearsayFile, nil); err != nil {
+		r.env.Log.Error("cannot write the file "+hearsayFile+": free or repair this replica's disk", "error", err)
+		r.markRetry = r.now.Add(time.Second)
+		return false
+	}
+	r.marked, r.vouched = true, max(r.vouched, r.head.Number)
+	return true
 }
 
 func (r *Replica) loadMark() error {

@@ -1,12 +1,14 @@
 package authority_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 )
@@ -93,5 +95,29 @@ func TestALiarsCertificateStaysHiddenWhenTheLeaderThatTookItReturns(t *testing.T
 	n.start(first)
 	n.await(20*time.Second, "the doubt to end", n.allServe)
 	n.start(taker)
+	n.servesOnlyOnceHeld(liar, number, func(wire.Message) bool { return false })
+}
+
+// The disks have no room for a new file, though the ledgers' own can grow.
+func TestALiarsCertificateIsNotTakenUntilTheFolderIsMarked(t *testing.T) {
+	n := newNetwork(t, 3)
+	others := n.followers()
+	liar, number := n.showOnlyALiar()
+	n.kill(others...)
+	for _, r := range others {
+		r.disk.OnWrite(func(op disk.Op) disk.Fault {
+			if strings.Contains(op.Name, "hearsay") {
+				return disk.Lost
+			}
+			return disk.Works
+		})
+	}
+	n.start(others...)
+	if n.Run(10 * time.Second); n.head() >= number {
+		t.Error("it is in a ledger, and would be served after a restart")
+	}
+	for _, r := range others {
+		r.disk.OnWrite(nil)
+	}
 	n.servesOnlyOnceHeld(liar, number, func(wire.Message) bool { return false })
 }
