@@ -19,12 +19,9 @@ func init() {
 	rosterCommand.AddCommand(rosterFetch(), rosterPropose(), rosterWithdraw(), rosterProposal(), rosterApprove())
 }
 
-// presentRoster returns the roster in office. Of a log that has stopped, no new statement can show that.
+// presentRoster returns the roster in office.
 func presentRoster(ctx context.Context, file string, replicas *writeapi.Client, stopped bool) (*cosign.Roster, error) {
-	if stopped {
-		return findRoster(ctx, succession.Recent, file, replicas, true)
-	}
-	return findRoster(ctx, succession.Present, file, replicas, false)
+	return findRoster(ctx, succession.Present, file, replicas, stopped)
 }
 
 // A rosterSearch is [succession.Present] or, where a retired roster does no harm, [succession.Recent].
@@ -38,7 +35,12 @@ func findRoster(ctx context.Context, search rosterSearch, file string, replicas 
 	if err != nil {
 		return nil, err
 	}
-	if _, err := replicas.Read(ctx, "/checkpoint"); err != nil && ctx.Err() != nil {
+	sign := "/checkpoint"
+	if stopped {
+		// No new statement can show which roster is in office, and replicas may give no head.
+		search, sign = succession.Stopped, fmt.Sprint("/roster/", pinned.Generation)
+	}
+	if _, err := replicas.Read(ctx, sign); err != nil && ctx.Err() != nil {
 		return nil, fmt.Errorf("no server answered: %w", err)
 	}
 	present, err := search(ctx, pinned, replicas.Servers)

@@ -2,9 +2,11 @@ package succession
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
@@ -31,6 +33,41 @@ func Recent(ctx context.Context, pinned *cosign.Roster, servers []string) (*cosi
 		}
 		return c.CheckFresh(head)
 	})
+}
+
+// Stopped is [Recent] for a log that has stopped. Replicas then may give no head, since witnesses may hold a later
+// certificate. The last statement that they serve by number does as well as a head of any age.
+func Stopped(ctx context.Context, pinned *cosign.Roster, servers []string) (*cosign.Roster, error) {
+	last, err := Recent(ctx, pinned, servers)
+	if _, forked := errors.AsType[*client.ForkError](err); last != nil || forked || errors.Is(err, client.ErrBehind) {
+		return last, err
+	}
+	claim := furthest(ctx, servers)
+	if claim.Head == 0 {
+		return nil, err
+	}
+	return follow(pinned, servers, func(c *client.Client) error {
+		_, err := c.FollowFrom(claim.Head).Next(ctx)
+		if err == nil && c.Roster().Generation < claim.Generation {
+			return fmt.Errorf("a server knows of roster %d, and none has shown the handover to it", claim.Generation)
+		}
+		return err
+	})
+}
+
+// A position is how far a node says that its ledger goes.
+type position struct{ Head, Generation uint64 }
+
+func furthest(ctx context.Context, servers []string) (most position) {
+	for _, server := range servers {
+		var p position
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		data, err := (&writeapi.Client{Servers: []string{server}}).Read(ctx, "/status")
+		if cancel(); err == nil && json.Unmarshal(data, &p) == nil && p.Head > most.Head {
+			most = p
+		}
+	}
+	return most
 }
 
 // Lately qualifies what is said of a roster from [Recent].
