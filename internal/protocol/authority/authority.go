@@ -191,7 +191,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Fetcher: r.fetcher, Pacer: r.pacer, Near: r.sources, Unserved: r.unserved, Premature: r.premature, Far: c.Far})
 	watched := &disk.Watched{FS: c.FS}
 	failure := watched.Watch()
-	if r.full = full.Open(env, watched, r.ledger, c.Interval); failure() != nil {
+	if r.full = full.Open(env, watched, r.ledger, c.Interval, func(p core.Peer) bool { return r.directory.LacksDeposits(p) }); failure() != nil {
 		return nil, failure()
 	}
 	if r.blobs, err = openBlobs(env, c.FS, r.fetcher); err != nil {
@@ -357,7 +357,6 @@ func (r *Replica) chores() {
 	r.seekLater()
 	r.pollWitnesses()
 	r.saveEvidence()
-	r.full.UseWitnesses(r.directory.MostSpeak(wire.Depositing))
 	r.full.Tend(r.now, r.keepers(), r.CaughtUp(), r.leading != nil)
 	r.judgeServing()
 	r.noteTokens()

@@ -14,26 +14,23 @@ import (
 	"halden.example/halden/internal/protocol/core"
 )
 
-// A quarter of a large roster are 33 of 64 one time in 200,000. Otherwise they can neither make
+// A quarter of a large roster are 33 of 64 in one draw of 200,000. Otherwise they can neither make
 // up the 33, nor keep the rest from it.
-const panelSize, majority = 64, 33
+const PanelSize, majority = 64, 33
 
-// A Panel is the witnesses that keep deposits while one roster is in office.
+// A Panel is the witnesses to which a leader gives its deposits.
 type Panel struct {
-	Roster  cosign.Hash // its id
+	Roster  cosign.Hash // the id of the one from which they were drawn
 	Members []core.Peer
 	Needed  int // so many must have a deposit, for an honest one to be among them
-	Heard   int // so many must have answered a search, before the rest may be given up
 }
 
-// PanelOf draws a roster's panel from its id. So a replica that has lost everything knows whom to
-// ask, and no witness can choose its seat.
-func PanelOf(r *cosign.Roster) Panel {
+// Draw draws a panel. If it followed from anything public, an enemy would need only 32 witnesses to stop all deposits.
+func Draw(r *cosign.Roster, random *rand.Rand) Panel {
 	size := len(r.Witnesses)
 	p := Panel{Roster: r.ID(), Needed: min(size/4+1, majority)}
-	for _, i := range rand.New(rand.NewChaCha8(p.Roster)).Perm(size)[:min(size, panelSize)] {
+	for _, i := range random.Perm(size)[:min(size, PanelSize)] {
 		p.Members = append(p.Members, core.Witness(r, i))
 	}
-	p.Heard = min(len(p.Members)-p.Needed+1, len(p.Members)*r.Threshold/size)
 	return p
 }

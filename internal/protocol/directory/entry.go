@@ -33,12 +33,13 @@ type Entry struct {
 	head         uint64       // of its ledger
 	nextKey      []byte
 	release      wire.Release
+	deposits     bool          // it keeps them
 	RoundTrip    time.Duration // 0 until it has been measured, and kept across a restart
 }
 
 func (e *Entry) hear(h *wire.Hello, now time.Time) {
 	e.Contact, e.boot, e.serial, e.able, e.head, e.nextKey = h.Contact, h.Boot, h.Serial, h.Able, h.Head, h.NextKey
-	e.heard, e.release = now, h.Release
+	e.heard, e.release, e.deposits = now, h.Release, h.Deposits
 	if h.Able {
 		e.Missed = min(e.Missed, 1) // it is worth one more ask
 	}

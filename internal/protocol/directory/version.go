@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
 
@@ -72,6 +73,12 @@ func (s *Server) MostSpeak(version int) bool {
 		}
 	}
 	return lack <= len(s.roster.Witnesses)-s.roster.Threshold
+}
+
+// LacksDeposits reports whether a witness has lately said hello from a release that keeps no deposits.
+func (s *Server) LacksDeposits(p core.Peer) bool {
+	e := s.Find(p)
+	return e != nil && !e.deposits && e.heardLately(s.env.Clock.Now())
 }
 
 // A Switch holds the version in use. It is kept in no file and in no log, so that there is

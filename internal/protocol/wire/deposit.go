@@ -9,7 +9,7 @@ func init() {
 	register(113, Datagram, new(Deposits), Rule{From: Witnesses, Size: MaxSize, Work: Pairing, Rate: Rate{Sure: 2, Each: 20, All: 500}})
 }
 
-// A Deposit is a full certificate that a witness is to keep for the authority. Version 5 lacks it.
+// A Deposit is a full certificate that a witness is to keep for the authority. Its [Hello] says whether it can.
 type Deposit struct {
 	Minute      uint64 // of the log, counted in statements: it takes the place of those of 64 minutes before
 	Grade       Grade

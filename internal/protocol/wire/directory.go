@@ -58,6 +58,7 @@ type Hello struct {
 
 	RoundTrip time.Duration // to this replica; 0 until measured
 	Release   Release
+	Deposits  bool // it keeps a [Deposit]. Version 5 does not say, nor do the first builds of version 6
 }
 
 func (m *Hello) Code(c *Codec) {
@@ -70,6 +71,9 @@ func (m *Hello) Code(c *Codec) {
 	c.Bytes(&m.NextKey, ed25519.PublicKeySize)
 	Number(c, &m.RoundTrip)
 	m.Release.code(c)
+	if !c.decoding || len(c.data) > 0 {
+		c.Bool(&m.Deposits)
+	}
 }
 
 // A Welcome answers a [Hello] that asks for it.

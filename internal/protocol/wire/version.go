@@ -13,7 +13,6 @@ const (
 const (
 	Packing    = 6 // see [Symbol]
 	Confirming = 6 // see [AskWhole]
-	Depositing = 6 // see [Deposit]
 	Lodging    = 6 // see [Lodge]
 	Escrowing  = 6 // see [Escrow]
 )

@@ -21,13 +21,13 @@ const (
 // another. So it outlasts a crash of them all, and the loss of all the replicas' disks.
 type coming struct {
 	*held
-	deposited bool // witnesses have it; only one that this replica has closed begins without that
+	deposited bool // witnesses have it; one from another replica begins with that
 	saved     bool // it is on this disk
 	shared    bool // another replica has sent one of its number, which it does only from its disk
 
 	signers      int                // how many it has
 	depositaries map[core.Peer]bool // the witnesses that have said so; nil before the first ask
-	askAgain     time.Time          // when to ask the rest
+	askAgain     time.Time          // when to ask the rest; at first zero, unless it is to wait its turn
 }
 
 func (c *coming) savable() bool { return c.deposited && !c.saved }

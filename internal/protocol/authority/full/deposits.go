@@ -14,43 +14,65 @@ const (
 	// and then for the oldest few certificates only.
 	repeatAfter    = 400 * time.Millisecond
 	repeatedAtOnce = 4
+	// A panel that has completed no deposit in this time is replaced.
+	redrawAfter = 2 * time.Second
 )
 
 // depositor is a leader's state for keeping full certificates with the witnesses.
 type depositor struct {
-	depositing bool          // see [Keeper.UseWitnesses]
-	panel      deposit.Panel // of the roster in office, as of the last use
-	repeatAt   time.Time     // no deposit is repeated before this
-	moved      uint64        // from this number up, those of earlier rosters have been given to the panel; 0 for none
-	former     deposit.Panel // the last that was needed of an earlier roster
+	// excused is true of a witness whose release keeps no deposits. It counts as having each, and as having none
+	// to give back. So an upgrade stalls nothing, and a liar gains nothing that a false answer would not give it.
+	excused  func(core.Peer) bool
+	panel    deposit.Panel // of the roster in office, as of the last use
+	redrawAt time.Time     // zero unless a deposit waits
+	repeatAt time.Time     // no deposit is repeated before this
+	moved    uint64        // from this number up, those of earlier rosters have been given to the panel; 0 for none
 }
 
-// UseWitnesses says whether enough of the witnesses run a release that keeps deposits.
-func (k *Keeper) UseWitnesses(use bool) { k.depositing = use }
-
 func (k *Keeper) followRoster() {
-	if roster := k.ledger.Head().Roster; roster.ID() != k.panel.Roster {
-		k.panel, k.moved = deposit.PanelOf(roster), 0
+	if k.ledger.Head().Roster.ID() != k.panel.Roster {
+		k.drawPanel()
+		k.moved, k.forgers = 0, map[core.Peer]bool{}
 	}
 }
 
-// deposit has the panel keep the certificates that this replica has closed. Until then it neither saves nor
-// passes them on, since whatever is on a replica's disk may be served.
+// drawPanel forgets what the last panel has said, or the liars of several could add up to enough.
+func (k *Keeper) drawPanel() {
+	k.panel, k.redrawAt = deposit.Draw(k.ledger.Head().Roster, k.env.Rand), time.Time{}
+	for _, c := range k.coming {
+		clear(c.depositaries)
+	}
+}
+
+// deposit has the panel keep the certificates that this replica has closed or found. Until then it neither
+// saves nor passes them on, since whatever is on a replica's disk may be served.
 func (k *Keeper) deposit(now time.Time) time.Time {
+	if !slices.ContainsFunc(k.coming, func(c *coming) bool { return !c.deposited }) {
+		k.redrawAt = time.Time{}
+		return core.Never
+	}
+	if k.followRoster(); !k.redrawAt.IsZero() && !now.Before(k.redrawAt) && len(k.panel.Members) < len(k.ledger.Head().Roster.Witnesses) {
+		k.drawPanel()
+	}
+	if k.redrawAt.IsZero() {
+		k.redrawAt = now.Add(redrawAfter)
+	}
 	next, repeats := core.Never, 0
 	if !now.Before(k.repeatAt) {
 		repeats = repeatedAtOnce
 	}
+	asked := slices.DeleteFunc(slices.Clone(k.panel.Members), k.excused)
 	for _, c := range k.coming {
+		first := c.depositaries == nil
 		if c.deposited {
 			continue
-		}
-		k.followRoster()
-		missing := slices.DeleteFunc(slices.Clone(k.panel.Members), func(p core.Peer) bool { return c.depositaries[p] })
-		if c.deposited = !k.depositing || len(k.panel.Members)-len(missing) >= k.panel.Needed; c.deposited {
+		} else if first && now.Before(c.askAgain) {
+			next = core.Earliest(next, c.askAgain)
 			continue
 		}
-		if first := c.depositaries == nil; first || repeats > 0 && !now.Before(c.askAgain) {
+		missing := slices.DeleteFunc(slices.Clone(asked), func(p core.Peer) bool { return c.depositaries[p] })
+		c.deposited = len(k.panel.Members)-len(missing) >= k.panel.Needed
+		if first || !c.deposited && repeats > 0 && !now.Before(c.askAgain) {
 			if first {
 				c.depositaries = map[core.Peer]bool{}
 			} else {
@@ -59,7 +81,11 @@ func (k *Keeper) deposit(now time.Time) time.Time {
 			c.askAgain = now.Add(repeatAfter)
 			k.env.Net.Send(k.depositOf(c.held, c.signers), missing...)
 		}
-		next = core.Earliest(next, slices.MaxFunc([]time.Time{c.askAgain, k.repeatAt}, time.Time.Compare))
+		if c.deposited {
+			k.redrawAt = time.Time{}
+		} else {
+			next = core.Earliest(next, slices.MaxFunc([]time.Time{c.askAgain, k.repeatAt}, time.Time.Compare))
+		}
 	}
 	return next
 }
@@ -75,8 +101,8 @@ func (k *Keeper) onDeposited(from core.Peer, number uint64) {
 	}
 }
 
-// moveDeposits gives the next certificate of an earlier roster to those who have joined the panel
-// since, the newest first. At ten a second, an hour's take six minutes.
+// moveDeposits gives the next certificate of an earlier roster to those of the panel who have joined since,
+// the newest first. They make up for the keepers that have left. At ten a second, an hour's take six minutes.
 func (k *Keeper) moveDeposits() {
 	k.followRoster()
 	all := k.since(0)
@@ -89,10 +115,10 @@ func (k *Keeper) moveDeposits() {
 		}
 		k.moved = h.number
 		if roster, err := k.ledger.RosterAt(h.number); err == nil {
-			if k.former.Roster != h.roster {
-				k.former = deposit.PanelOf(roster)
-			}
-			joined := slices.DeleteFunc(slices.Clone(k.panel.Members), func(p core.Peer) bool { return slices.Contains(k.former.Members, p) })
+			joined := slices.DeleteFunc(slices.Clone(k.panel.Members), func(p core.Peer) bool {
+				_, listed := roster.Index(string(p))
+				return listed || k.excused(p)
+			})
 			k.env.Net.Send(k.depositOf(h, len(roster.Witnesses)-h.absent.Count()), joined...)
 		}
 		return

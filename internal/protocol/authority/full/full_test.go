@@ -54,7 +54,7 @@ func newPair() *pair {
 
 func (p *pair) start(self core.Peer) {
 	p.Start(self, new(core.BLS), func(env core.Env) core.Machine {
-		p.replicas[self] = &replica{full.Open(env, p.disks[self], p.log.Ledger, time.Second), env}
+		p.replicas[self] = &replica{full.Open(env, p.disks[self], p.log.Ledger, time.Second, func(core.Peer) bool { return true }), env}
 		return p.replicas[self]
 	})
 }

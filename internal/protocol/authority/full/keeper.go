@@ -77,10 +77,11 @@ type arrival struct {
 	aggregate cosign.Aggregate // the leader's; unset if there is a certificate
 }
 
-// Open returns a keeper with what fsys still has of the last hour.
-func Open(env core.Env, fsys disk.FS, l *ledger.Ledger, interval time.Duration) *Keeper {
+// Open returns a keeper with what fsys still has of the last hour. excused
+// reports whether a witness has said that it keeps no deposits.
+func Open(env core.Env, fsys disk.FS, l *ledger.Ledger, interval time.Duration, excused func(core.Peer) bool) *Keeper {
 	k := &Keeper{Store: NewStore(), env: env, ledger: l, interval: interval, files: files{fs: fsys}}
-	k.gained, k.fewest = env.Clock.Now(), int(keptFor/interval)
+	k.gained, k.fewest, k.excused = env.Clock.Now(), int(keptFor/interval), excused
 	k.filling.Store(true)
 	k.oldest.Store(1)
 	for _, c := range k.files.load() {
@@ -132,7 +133,7 @@ func (k *Keeper) enqueue(a arrival) {
 // Wake stores the arrivals whose statements are published, the newest first. It
 // must be called whenever the ledger has grown, and at the time that it returns.
 func (k *Keeper) Wake(now time.Time) time.Time {
-	return core.Earliest(k.check(now), k.deposit(now), k.pursue(now), k.release(now))
+	return core.Earliest(k.check(now), k.pursue(now), k.deposit(now), k.release(now))
 }
 
 func (k *Keeper) check(now time.Time) time.Time {
@@ -204,7 +205,7 @@ func (k *Keeper) Tend(now time.Time, others []core.Peer, caughtUp, leading bool)
 	}
 	// It has all that there is once each of the others has been asked twice in vain.
 	k.filling.Store(now.Sub(k.gained) < time.Duration(2*len(others))*askEvery)
-	if k.seek(now, leading); leading && k.depositing {
+	if k.seek(now, leading); leading {
 		k.moveDeposits()
 	}
 	if len(others) > 0 && !now.Before(k.askAt) {

@@ -13,29 +13,30 @@ import (
 	"halden.example/halden/internal/store/ledger"
 )
 
-// stragglersFor is how long the last of a panel get to answer: the longest round trip of a witness that is able.
+// stragglersFor is how long the rest get to answer once a threshold have: the longest round trip of a witness that is able.
 const stragglersFor = 1500 * time.Millisecond
 
 // A search is a leader's for some full certificates that no replica has given it. Their leader may have died
-// before it closed them, or the replicas have lost them with their disks. It asks the whole panel, since a liar
-// may give one with fewer signers, and takes the best. Where there is none, the first certificate takes
-// its place: no witness signs a statement again once it is published.
+// before it closed them, or the replicas have lost them with their disks. It asks the whole roster, since it
+// does not know the panel, and a liar may give one with fewer signers. It takes the best. Where there is none, the
+// first certificate takes its place: no witness signs a statement again once it is published.
 type search struct {
 	nonce    uint64                // an answer counts only if it repeats this
 	best     []*cosign.Certificate // so far, for each statement; they are all of one roster
-	improved int                   // how often one of those has been replaced
+	found    map[int]bool          // the places in best that a witness has filled
 	silent   []core.Peer           // those that have yet to answer
-	heard    int                   // how many of the present panel have
-	offers   []offer               // not checked yet, the fewest signers first
+	offers   []offer               // not checked yet
 	width    int                   // how many are asked next
-	askAt    time.Time             // and when
-	endAt    time.Time             // when the silent may be given up; zero until all have been asked
+	allAsked bool                  // the silent have been
+	askAt    time.Time             // when the next are asked
+	endAt    time.Time             // when the silent are given up; zero until a threshold have answered
 }
 
 // An offer is a certificate that a witness has given back.
 type offer struct {
 	*cosign.Certificate
-	from core.Peer
+	from           core.Peer
+	place, signers int // in best; how many it claims
 }
 
 func signersOf(c *cosign.Certificate) int { return c.Aggregate.Signers.Count() }
@@ -47,6 +48,8 @@ type seeker struct {
 	askedAt  time.Time // each has been by then
 	search   *search   // nil unless one is under way
 	searchAt time.Time // none begins before this
+
+	forgers map[core.Peer]bool // the witnesses of this roster whose offer has failed its check
 }
 
 // seek begins a search if one is due.
@@ -67,13 +70,13 @@ func (k *Keeper) seek(now time.Time, leading bool) {
 		return
 	}
 	k.followRoster()
-	k.search = &search{nonce: k.env.Rand.Uint64(), best: firsts, silent: slices.Clone(k.panel.Members), width: wire.MaxDeposits / len(firsts)}
-	s := k.search
-	for _, p := range deposit.PanelOf(firsts[0].Roster()).Members {
-		if _, listed := k.ledger.Head().Roster.Index(string(p)); listed && !slices.Contains(s.silent, p) {
-			s.silent = append(s.silent, p)
-		}
+	roster := k.ledger.Head().Roster
+	perKeeper := (len(roster.Witnesses) + deposit.PanelSize - 1) / deposit.PanelSize
+	s := &search{nonce: k.env.Rand.Uint64(), best: firsts, found: map[int]bool{}, width: perKeeper * wire.MaxDeposits / len(firsts)}
+	for i := range roster.Witnesses {
+		s.silent = append(s.silent, core.Witness(roster, i))
 	}
+	k.search = s
 	k.env.Rand.Shuffle(len(s.silent), func(i, j int) { s.silent[i], s.silent[j] = s.silent[j], s.silent[i] })
 }
 
@@ -109,24 +112,26 @@ func (k *Keeper) has(number uint64) bool {
 
 func (k *Keeper) onDeposits(from core.Peer, m *wire.Deposits) {
 	s := k.search
-	if s == nil || m.Nonce != s.nonce || !slices.Contains(s.silent, from) {
+	if s == nil || m.Nonce != s.nonce {
 		return
 	}
-	s.silent = slices.DeleteFunc(s.silent, func(p core.Peer) bool { return p == from })
-	if slices.Contains(k.panel.Members, from) {
-		s.heard++
+	i := slices.Index(s.silent, from)
+	if i < 0 {
+		return
+	}
+	if s.silent = slices.Delete(s.silent, i, i+1); k.forgers[from] {
+		return
 	}
 	for _, data := range m.Certificates {
-		if c, err := cosign.ParseCertificate(s.best[0].Roster(), slices.Clone(data)); err == nil && s.outdoes(c) >= 0 {
-			s.offers = append(s.offers, offer{c, from})
+		c, err := cosign.ParseCertificate(s.best[0].Roster(), slices.Clone(data))
+		if err != nil {
+			return
+		}
+		place := slices.IndexFunc(s.best, func(b *cosign.Certificate) bool { return b.Checkpoint == c.Checkpoint })
+		if place >= 0 && signersOf(c) > signersOf(s.best[place]) {
+			s.offers = append(s.offers, offer{c, from, place, signersOf(c)})
 		}
 	}
-	slices.SortStableFunc(s.offers, func(a, b offer) int { return cmp.Compare(signersOf(a.Certificate), signersOf(b.Certificate)) })
-}
-
-// outdoes returns the place in best of the certificate that c would replace, or -1.
-func (s *search) outdoes(c *cosign.Certificate) int {
-	return slices.IndexFunc(s.best, func(b *cosign.Certificate) bool { return b.Checkpoint == c.Checkpoint && signersOf(b) < signersOf(c) })
 }
 
 // pursue takes the search's next step.
@@ -135,54 +140,66 @@ func (k *Keeper) pursue(now time.Time) time.Time {
 	if s == nil {
 		return core.Never
 	}
-	if k.checkOffers(now, s); len(s.offers) > 0 {
-		return k.checkAt
-	}
-	if !k.depositing || len(s.silent) == 0 || s.heard >= k.panel.Heard && !s.endAt.IsZero() && !now.Before(s.endAt) {
-		for _, c := range s.best {
-			if !k.has(c.Number) {
-				k.coming = append(k.coming, &coming{held: heldOf(c), deposited: true})
-			}
-		}
-		k.search = nil
-		return core.Never
-	}
+	k.checkOffer(now, s)
 	if !now.Before(s.askAt) {
-		k.askPanel(now, s)
+		k.askWitnesses(now, s)
 	}
-	return s.askAt
+	roster := k.ledger.Head().Roster
+	if s.endAt.IsZero() && s.allAsked && len(s.silent) <= len(roster.Witnesses)-roster.Threshold {
+		s.endAt, s.askAt = now.Add(stragglersFor), core.Earliest(s.askAt, now.Add(repeatAfter))
+	} else if !s.endAt.IsZero() && !now.Before(s.endAt) {
+		s.silent = nil
+	}
+	switch {
+	case len(s.offers) > 0:
+		return core.Earliest(k.checkAt, s.askAt)
+	case len(s.silent) > 0:
+		return s.askAt
+	}
+	k.endSearch(now, s)
+	return core.Never
 }
 
-// checkOffers checks the best offer that is of use. A witness's first forgery is its last.
-func (k *Keeper) checkOffers(now time.Time, s *search) {
-	for len(s.offers) > 0 && !now.Before(k.checkAt) {
-		o := s.offers[len(s.offers)-1]
-		s.offers = s.offers[:len(s.offers)-1]
-		i := s.outdoes(o.Certificate)
-		if i < 0 {
-			continue
+// endSearch has what was found deposited anew, one at a time, since a liar may be the only one that has it.
+func (k *Keeper) endSearch(now time.Time, s *search) {
+	for place, c := range s.best {
+		if !k.has(c.Number) {
+			turn := now.Add(time.Duration(place) * checkEvery)
+			k.coming = append(k.coming, &coming{held: heldOf(c), signers: signersOf(c), deposited: !s.found[place], askAgain: turn})
 		}
-		if k.checkAt = now.Add(checkEvery); k.env.Crypto.CheckCertificate(o.Roster(), o.Certificate) == nil {
-			s.best[i] = o.Certificate
-			s.improved++
-		} else {
-			s.offers = slices.DeleteFunc(s.offers, func(other offer) bool { return other.from == o.from })
-		}
+	}
+	k.search = nil
+}
+
+// checkOffer checks the offer with the most signers. A witness's first forgery is its last.
+func (k *Keeper) checkOffer(now time.Time, s *search) {
+	if len(s.offers) == 0 || now.Before(k.checkAt) {
+		return
+	}
+	best := slices.MaxFunc(s.offers, func(a, b offer) int { return cmp.Compare(a.signers, b.signers) })
+	if k.checkAt = now.Add(checkEvery); k.env.Crypto.CheckCertificate(best.Roster(), best.Certificate) == nil {
+		s.best[best.place], s.found[best.place] = best.Certificate, true
+		s.offers = slices.DeleteFunc(s.offers, func(o offer) bool { return o.place == best.place })
+	} else {
+		k.forgers[best.from] = true
+		s.offers = slices.DeleteFunc(s.offers, func(o offer) bool { return o.from == best.from })
 	}
 }
 
-// askPanel asks a few at first, and eight times as many each time, until something has been found. So the
-// rest have little to send.
-func (k *Keeper) askPanel(now time.Time, s *search) {
+// askWitnesses asks a few at first, and eight times as many each time, until something has been found. So the
+// rest have little to send. In an outage it goes on slowly.
+func (k *Keeper) askWitnesses(now time.Time, s *search) {
 	ask := &wire.AskDeposits{Nonce: s.nonce}
 	for _, c := range s.best {
 		ask.Above = append(ask.Above, wire.Grade{Number: c.Number, Signers: signersOf(c)})
 	}
-	if s.improved > len(s.best)/2 || s.width >= len(s.silent) {
-		if s.width = len(s.silent); s.endAt.IsZero() {
-			s.endAt = now.Add(stragglersFor)
-		}
+	s.silent, s.askAt = slices.DeleteFunc(s.silent, k.excused), now.Add(repeatAfter)
+	if s.allAsked && s.endAt.IsZero() {
+		s.askAt = now.Add(stragglersFor)
+	}
+	if len(s.found) > len(s.best)/2 || s.width >= len(s.silent) {
+		s.width, s.allAsked = len(s.silent), true
 	}
 	k.env.Net.Send(ask, slices.Clone(s.silent[:s.width])...)
-	s.width, s.askAt = 8*s.width, now.Add(repeatAfter)
+	s.width *= 8
 }

@@ -1,0 +1,127 @@
+package authority_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/lab/fakebls"
+)
+
+func withWitnesses(size int) func(*network) {
+	return func(n *network) { n.keys = fakebls.NewNetwork(size, (size*7+9)/10) }
+}
+
+// fullsFlow requires the next statement to get a full certificate.
+func (n *network) fullsFlow(limit time.Duration) {
+	n.t.Helper()
+	number := n.head() + 1
+	n.await(limit, "a full certificate", func() bool { return n.servedFulls()[number] != nil })
+}
+
+// asEarlierBuild has some witnesses claim version 6, and know nothing of deposits.
+func (n *network) asEarlierBuild(old func(witness int) bool) {
+	isOld := func(p core.Peer) bool { i, listed := n.keys.Roster.Index(string(p)); return listed && old(i) }
+	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		switch h := m.(type) {
+		case *wire.Deposit, *wire.AskDeposits:
+			if isOld(to) {
+				return nil, 0
+			}
+		case *wire.Hello:
+			if isOld(from) {
+				short, data := new(wire.Hello), wire.Marshal(h)
+				n.must(wire.Unmarshal(data[:len(data)-1], short))
+				m = short
+			}
+		}
+		return n.path(from, to, m)
+	}
+}
+
+// The witnesses are upgraded one by one, while a quarter of them are dead. Then a leader dies with one open.
+func TestFullCertificatesGoOnThroughAnUpgradeOfTheWitnesses(t *testing.T) {
+	for name, upgraded := range map[string]int{"none": 0, "the dead": 2, "one more": 3, "most": 6} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3, withWitnesses(8), func(n *network) {
+				n.meddle = func() { n.asEarlierBuild(func(i int) bool { return i >= upgraded }) }
+			})
+			n.Kill(core.Witness(n.keys.Roster, 0))
+			n.Kill(core.Witness(n.keys.Roster, 1))
+			n.fullsFlow(4 * time.Second)
+			n.drop = func(_, _ core.Peer, m wire.Message) bool { _, full := m.(*wire.Full); return full }
+			n.Run(3 * time.Second)
+			n.kill(n.leader())
+			n.drop = nil
+			open := n.head() - 1
+			n.await(15*time.Second, "the one that was open", func() bool { return n.servedFulls()[open] != nil })
+		})
+	}
+}
+
+// The enemy sees who gets the deposits, and kills as many of them as it can: a quarter of the roster.
+func TestAChosenQuarterCannotStallTheDeposits(t *testing.T) {
+	n := newNetwork(t, 1, withWitnesses(140))
+	var panel []core.Peer
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		if _, ok := m.(*wire.Deposit); ok && !slices.Contains(panel, to) {
+			panel = append(panel, to)
+		}
+		return false
+	}
+	n.justAfterAFull()
+	for _, p := range panel[:35] {
+		n.Kill(p)
+	}
+	n.fullsFlow(8 * time.Second)
+	served := n.justAfterAFull()
+	n.loseAllReplicas()
+	n.servesAgain(served, 2*time.Minute)
+	n.await(2*time.Minute, "the end of the rebuild", n.allServe)
+}
+
+// A leader dies when only a liar has its deposit. The liar gives that to the next leader, and never again.
+func TestAFullCertificateThatOnlyALiarKeptIsDepositedBeforeItIsServed(t *testing.T) {
+	n := newNetwork(t, 3)
+	liar, number := core.Witness(n.keys.Roster, 0), n.head()+2
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		d, ok := m.(*wire.Deposit)
+		return ok && d.Grade.Number >= number && to != liar
+	}
+	n.Run(6 * time.Second)
+	n.kill(n.leader())
+	n.drop = nil
+	n.await(20*time.Second, "the liar's", func() bool { return n.servedFulls()[number] != nil })
+	served := n.servedFulls()
+	n.drop = func(from, _ core.Peer, m wire.Message) bool { _, ok := m.(*wire.Deposits); return ok && from == liar }
+	n.loseAllReplicas()
+	n.servesAgain(served, time.Minute)
+}
+
+// The only keepers are the last to be heard again after an outage.
+func TestASearchWaitsForTheRestOnceAThresholdHaveAnswered(t *testing.T) {
+	n := newNetwork(t, 1)
+	keeps := func(p core.Peer) bool { i, _ := n.keys.Roster.Index(string(p)); return i < 2 }
+	n.Run(5 * time.Second)
+	served := n.justAfterAFull()
+	var firstAsk time.Time
+	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		d, ok := m.(*wire.Deposits)
+		if ok && firstAsk.IsZero() {
+			firstAsk = n.Now()
+		}
+		switch {
+		case !ok:
+			return n.path(from, to, m)
+		case n.Now().Sub(firstAsk) < 5*time.Second:
+			return nil, 0
+		case keeps(from):
+			return m, time.Second
+		}
+		return &wire.Deposits{Nonce: d.Nonce}, 0
+	}
+	n.loseAllReplicas()
+	n.servesAgain(served, time.Minute)
+}
