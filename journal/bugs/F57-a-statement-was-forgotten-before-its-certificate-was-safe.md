@@ -15,3 +15,6 @@ The first fix left out a replica that had just started or was in doubt, and a le
 **Tests.** `TestBugTheLogGoesOnAfterALiarHasShownAFollowerACertificate` showed the bug, and `TestACertificateFromAWitnessIsCommittedBeforeItsStatementIsForgotten` fails without `releasable`.
 These fail without the rest: `TestNoReplicaServesACertificateThatOnlyALiarHolds`, `TestBugAReplicaThatHasJustStartedServesACertificateThatOnlyALiarHolds`,
 `TestALeaderInDoubtServesALiarsCertificateOnlyOnceItIsHeld`, `TestALiarsCertificateStaysHiddenWhenTheLeaderThatTookItReturns` and `TestAStuckLeaderServesALiarsCertificateOnlyOnceItIsHeld`.
+
+**Attack.** A second reader found that a disk could refuse the mark and take the ledger ([F423](F423-hearsay-without-its-mark.md)).
+`TestACertificateFromAWitnessIsCommittedBeforeItsStatementIsForgotten` could reach its case only through this bug. It now gets there in a replica's name, and asserts the same.
