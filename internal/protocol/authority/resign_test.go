@@ -36,8 +36,10 @@ func TestBugBusyReplicasPassTheLeadRound(t *testing.T) {
 	}
 }
 
-// The waits are of up to 300 ms here, which no follower takes for silence.
+// The waits are of up to 300 ms here, which no follower takes for silence. None stays quick for three
+// turns in a row, since a slow leader is meant to resign for such a one.
 func TestReplicasThatHaveBeenBusyForAWhileKeepTheirLeader(t *testing.T) {
+	const quick = 100 * time.Millisecond
 	for seed := range uint64(8) {
 		n := newSeeded(t, seed, 3)
 		queue := map[core.Peer]time.Duration{}
@@ -45,10 +47,17 @@ func TestReplicasThatHaveBeenBusyForAWhileKeepTheirLeader(t *testing.T) {
 			m, delay := n.path(from, to, m)
 			return m, delay + queue[to]
 		}
+		quickTurns := map[core.Peer]int{}
 		termAfter := func(turns int) uint64 {
 			for range turns {
 				for _, r := range n.replicas {
 					queue[r.peer] = time.Duration(n.Rand.IntN(300)) * time.Millisecond
+					if quickTurns[r.peer]++; quickTurns[r.peer] == 3 && queue[r.peer] < quick {
+						queue[r.peer] += quick
+					}
+					if queue[r.peer] >= quick {
+						quickTurns[r.peer] = 0
+					}
 				}
 				n.Run(1500 * time.Millisecond)
 			}
