@@ -8,7 +8,7 @@ In four busy runs on starved cores, leaders resigned 18 to 36 times.
 and at the onset its report is from before. The election then runs over the same slow paths, and the next leader does the same.
 
 **Fix.** The leader compares itself with the other's slowest round trip of late, and only once it has a report that is newer than its own slowness. With waits of up to 700 ms, 24 seeds of 40 s now have 4 elections in all, and a longest gap of 4.0 s.
-Eight seeds had 2 to 11 elections each, and gaps of up to 6.3 s. With waits of up to 300 ms there is none, unless one replica happens to stay quick for several turns, as in one seed of 200.
+Eight seeds had 2 to 11 elections each, and gaps of up to 6.3 s. With waits of up to 300 ms there is one in about one seed of 200: a replica happens to stay quick for several turns, which the test now rules out, or a leader steps down as all waits jump at once.
 
 **Cost.** A leader that alone is slow resigns up to a round trip later. With 300 ms and 10% at the leader, the worst tick of 20 simulated seeds went from 2,072 to 2,340 ms. With 400 ms and 20%, and with 350 ms and 50%, it did not move.
 
