@@ -300,7 +300,7 @@ Each of their scenarios with late ticks was on time in the simulator, which play
 | `flood-and-drain` | 6 of 150, 14,255 ms | **F380.** Its backlog of 2,806 drained in 18 s |
 | `leader-carousel` | 1 of 83, 4,519 ms | only late, at a moment when that run was late too; on time in the simulator |
 | `slow-ticks@40`, `outage@40`, `lying-leader@40` | 2 of 20, 19 of 71 and 7 of 40; 20,849 ms | only late |
-| `mixed-liars@40` | 6 of 70, 5,615 ms | late; and the checker's fault: a full certificate was given up after 5 s |
+| `mixed-liars@40` | 6 of 70, 5,615 ms | late; a full certificate had not come after 5 s |
 | `handovers@100`, `follower-faults@40`, `churn@40`, `handover+flood@40` | 18 of 150, 16 of 95, 35 of 181 and 12 of 70; 23,626 ms | F273 |
 | `all-at-once@40` | 100 of 228, 36,541 ms | F273; a full certificate was given up after 5 s |
 | `five-far-replicas@40` | 47 of 130, 27,997 ms | F273, F274 |
@@ -317,3 +317,12 @@ Held: `upgrade`, `operate`, `simulated-five-relays`, `damaged-witness`, `damaged
 
 **Changed afterwards.** The recorder asks for a full certificate for 10 s, not 5: one that its leader left open comes 6 to 8 s late (F26). And `busy` now counts only the cores that the check may use:
 with 24 of 32 full it said 75%, and so marked too few runs as starved.
+
+**A second reader's verdict on these changes.**
+
+- **Draining is as strict.** Every change that was called lost is still a violation, as late or as lost, and neither checker lets a statement of the drain excuse a stall.
+- **An exchange for each try is stricter,** and so is asking again: each answer is judged. `busy` changes no verdict.
+- **The wait of 10 s was weaker.** The lab had always given a full certificate 5 s, and the rule had no limit but that wait. It applies only where no replica has a fault, so the two runs were no false alarms: a leader was lost for no fault, and a full certificate came late.
+  The limit of 5 s is now in the rule (`fullDue` in `review/check/full.go`), with a planted violation. The recorder still asks for 10 s, which only tells late from lost. Both verdicts stand.
+
+The tests of `cmd/halden-lab` pass with these changes.

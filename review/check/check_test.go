@@ -184,6 +184,11 @@ func TestPlanted(t *testing.T) {
 			}
 		}},
 		{"a full certificate on asking again", "", "", tale{}, func(t *tale) { t.serve("r0", "/full/certificate/9", 10, 404, nil); t.full(9, 0, 1, 2, 3) }},
+		{"a late full certificate", Full, "it came late", tale{}, func(t *tale) {
+			t.serve("r0", "/full/certificate/9", 10, 404, nil)
+			t.full(9, 0, 1, 2, 3)
+			t.last().Began, t.last().Ended = at(16), at(16)+50
+		}},
 		{"no full certificate in a fail-over", "", "", tale{}, func(t *tale) { t.strike("kill", "r1", 9, 10); t.serve("r0", "/full/certificate/9", 10, 404, nil) }},
 		{"a full certificate forgotten", Full, "r1 had no full", tale{}, func(t *tale) { t.full(9, 0, 1, 2, 3); t.serve("r1", "/full/certificate/9", 20, 404, nil) }},
 		{"a full certificate that drops a signer", Full, "lacks one of its signers", tale{}, func(t *tale) { t.full(9, 0, 1, 3) }},

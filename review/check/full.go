@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// fullDue is how soon after a statement some replica must serve its full certificate.
+	fullDue = 5 * second
 	// fullKept is how long a replica must serve a full certificate.
 	fullKept = 3600 * second
 	// refilled is how soon after a fault a replica must have them all again: an hour's
@@ -61,9 +63,13 @@ func (c *checker) checkFulls() {
 				kind += " for 59 minutes"
 			}
 			c.require(kind, e.Status == http.StatusOK, Full, "%s had no full certificate of %d at %s, though one was served at %s", e.Server, number, clock(e.Began), clock(at))
-		} else if !served && c.ordinary(number) && !missing[number] && !c.faulty(e.Server, e.Began-calm, e.Ended) {
+		} else if (!served || at > published+fullDue) && e.Status != http.StatusOK && c.ordinary(number) && !missing[number] && !c.faulty(e.Server, e.Began-calm, e.Ended) {
 			missing[number] = true
-			c.violate(Full, "no replica had a full certificate of %d, though none had a fault", number)
+			came := "it never came"
+			if served {
+				came = "it came late, at " + clock(at)
+			}
+			c.violate(Full, "no replica had a full certificate of %d, though none had a fault: %s", number, came)
 		}
 	}
 	c.checkFullSigners(fulls)

@@ -76,8 +76,8 @@ func (r *recorder) followFull(node int) {
 	}
 }
 
-// fullWithin is for how long the recorder goes on asking for a full certificate. One that
-// its leader left open comes 6 to 8 s late.
+// fullWithin is for how long the recorder goes on asking for a full certificate. It is due
+// in half that. One that its leader left open comes 6 to 8 s late, and must not be taken for lost.
 const fullWithin = 10 * time.Second
 
 // awaitFull asks for a full certificate, which comes some time after the first, until it is
