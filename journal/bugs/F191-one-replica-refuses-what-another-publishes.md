@@ -11,4 +11,4 @@ Also, a copy that was sent while the refusal was on its way to the client passed
 
 **Tests.** `TestTwoReplicasDoNotRefuseAndPublishTheSameRequest` and `TestACopyThatCrossedTheRefusalComesToNothing` fail without the fix.
 
-**Attack.** A second reader found two faults in an outage of the witnesses: F290 and F292.
+**Attack.** A second reader found two faults in an outage of the witnesses: F290 and F292. A third found one in a flood of refusals: F431.

@@ -11,3 +11,6 @@ which is the cost of [F11](F11-a-large-change-on-a-bare-majority.md). It waits a
 **Cost.** One more message, `NotStored`. Version 5 does not send it, and is waited for as if it were silent.
 
 **Tests.** `TestBugChangesWaitAfterARebuildForOneThatNobodyHas` fails without the fix.
+
+**Attack.** No test noticed if a silent replica was taken for one that denies; `TestASilentReplicaIsWaitedForBeforeAChangeIsDropped` does. A denial counts for 2 s, so one that is out of date can drop a change
+that a replica has only just been sent again. That change was not confirmed, and its sender repeats it. The dropping itself had a fault: [F432](F432-a-dropped-change-was-published-twice.md).

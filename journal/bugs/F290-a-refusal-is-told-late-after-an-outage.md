@@ -11,3 +11,7 @@ statements published, is put in the log again when its sender asks. It then bind
 
 **Tests.** `TestBugAChangeThatWasRefusedInALongOutageIsToldSoOnceThatEnds` and `TestARefusalThatAnOutageOvertookIsToldOnceThatEnds` fail without the fix.
 `TestADifferenceIsMadeOnlyToItsOwnZone` looked for the gate's words in an outage. It now demands that the change is not taken.
+
+**Attack.** A second reader found that the renewal let a refused change through ([F430](F430-a-late-copy-passed-after-an-outage.md)), and that outages of 45 s, 8 statements apart, renewed a refusal for ever.
+The 20 statements are now counted from the gate's verdict (`TestOutagesDoNotKeepAChangeRefusedForEver`). Beyond them, a second outage costs 503s until the refusal's 60 statements are over.
+The test of the overtaken refusal fails without the renewal. The changed test is as strict: the words that it looked for were no promise, and it fails if the gate takes a stale difference.

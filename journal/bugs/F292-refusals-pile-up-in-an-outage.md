@@ -9,3 +9,5 @@
 **Cost.** Wrong changes wait at their replica in an outage, like good ones, and count towards its limit.
 
 **Tests.** `TestBugRefusalsDoNotPileUpThroughAnOutage` fails without the fix.
+
+**Attack.** A second reader saw the test fail without the fix. Renewed refusals now pass the gate too, and so are withheld in an outage like any other.

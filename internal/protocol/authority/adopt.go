@@ -57,12 +57,20 @@ func (r *Replica) adoptPublished() {
 // drop abandons changes, the last first, since each was judged with those before it. It reports whether it could.
 func (r *Replica) drop(changes []*fsm.Change) bool {
 	for _, c := range slices.Backward(changes) {
-		if c.Seq != 0 && !r.propose(&fsm.Abandon{Seq: c.Seq}) {
+		if c.Seq == 0 {
+			continue
+		}
+		if !r.propose(&fsm.Abandon{Seq: c.Seq}) {
 			return false
 		}
+		r.leading.dropping[c.Seq] = true
 	}
 	return true
 }
+
+// foresees reports whether [fsm.State.Foresee] is right about the leader's log. Until it is, no statement is made and
+// no verdict given. A change that is dropped loses its receipt, and if a statement took it, would be published twice.
+func (g *leaderState) foresees() bool { return len(g.dropping) == 0 && g.adopting == 0 }
 
 // firstToAdopt looks down from the head, and reports whether it has gone far enough.
 func (r *Replica) firstToAdopt() (first uint64, found bool) {

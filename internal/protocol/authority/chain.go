@@ -132,7 +132,7 @@ func (r application) Apply(data []byte) {
 			r.memory.startOver(e.Number - 1)
 		}
 	case *fsm.Refuse:
-		r.memory.noteRefusal(e, last)
+		r.noteRefusal(e, last)
 		r.noteChange() // it has cost the gate and Raft as much as one that was taken
 	case *fsm.Change:
 		if r.noteChange(); e.Stored.Size > 0 {
@@ -162,7 +162,7 @@ func (r application) Restore(state []byte) error {
 		r.bearers.Store(nil)
 		r.memory.startOver(a.Evicted())
 		for _, e := range a.Refusals() {
-			r.memory.noteRefusal(e, a.Last())
+			r.noteRefusal(e, a.Last())
 		}
 	}
 	return err

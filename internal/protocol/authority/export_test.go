@@ -1,6 +1,8 @@
 package authority
 
 import (
+	"slices"
+
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
@@ -22,6 +24,15 @@ func (r *Replica) StateRemembers(id [16]byte) bool {
 
 // Refusals returns how many the replica remembers.
 func (r *Replica) Refusals() int { return len(r.memory.refusals) }
+
+// ProposesToDrop reports whether its log has an [fsm.Abandon] that is not applied yet.
+func (r *Replica) ProposesToDrop() bool {
+	return slices.ContainsFunc(r.log.Unapplied(), func(data []byte) bool {
+		entry, _ := fsm.Decode(data)
+		_, drops := entry.(*fsm.Abandon)
+		return drops
+	})
+}
 
 // Believes reports whether a stranger has shown that it has the authority's key.
 func (r *Replica) Believes(p core.Peer) bool {

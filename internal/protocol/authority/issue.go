@@ -46,6 +46,7 @@ func (g *leaderState) applied(entry fsm.Entry) {
 		g.proposed, g.proposedBytes = g.proposed[min(1, len(g.proposed)):], max(0, g.proposedBytes-len(e.Data))
 	case *fsm.Abandon:
 		g.ahead = ahead{}
+		delete(g.dropping, e.Seq)
 	case *fsm.Adopt:
 		g.given = max(g.given, e.Number)
 		if g.issuer = (issuer{}); e.Number == g.adopting {
@@ -77,7 +78,7 @@ func (r *Replica) issue(tick int64) {
 	g, interval := r.leading, int64(r.config.Interval)
 	top := r.top()
 	g.drafts = slices.DeleteFunc(g.drafts, func(d draft) bool { return d.tip.Number <= top.Number })
-	if top.Number < r.state.Last() {
+	if top.Number < r.state.Last() || !g.foresees() {
 		return
 	}
 	if len(g.drafts) > 0 {

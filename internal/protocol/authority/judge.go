@@ -18,7 +18,7 @@ type gated struct{ *Replica }
 // judge by another zone than the published one, or take a change for the second time.
 func (r gated) Ahead() (*snapshot.Snapshot, []*fsm.Change) {
 	changes := r.state.Foresee(r.leading.proposed)
-	if r.extendChain(); r.top().Number != r.state.Last() || r.leading.adopting != 0 || r.matched < r.head.Number || r.mayLackOrders() || r.log.Doubt() || !r.remembers() {
+	if r.extendChain(); r.top().Number != r.state.Last() || !r.leading.foresees() || r.matched < r.head.Number || r.mayLackOrders() || r.log.Doubt() || !r.remembers() {
 		return nil, changes
 	}
 	return r.top().Snapshot, changes
@@ -34,7 +34,7 @@ func (r gated) Decided(c *fsm.Change) bool {
 }
 
 func (r gated) Propose(e fsm.Entry) bool {
-	if refuse, ok := e.(*fsm.Refuse); ok && r.withhold(refuse) {
+	if refuse, ok := e.(*fsm.Refuse); ok && r.withhold(refuse) || !r.leading.foresees() {
 		return false
 	}
 	c, isChange := e.(*fsm.Change)
@@ -68,7 +68,7 @@ func (r *Replica) checkDraft(top, tip *ledger.Tip, changes []*fsm.Change) error 
 	err, s := tip.Snapshot.Check(), top.Snapshot
 	for i := 0; err != nil && s != nil && s.Check() == nil && i < len(changes); i++ {
 		c := changes[i]
-		if s, _ = r.env.Work.Apply(s, gated{r}.Data(c)); s != nil && s.Check() != nil && r.propose(&fsm.Abandon{Seq: c.Seq}) {
+		if s, _ = r.env.Work.Apply(s, gated{r}.Data(c)); s != nil && s.Check() != nil && r.drop(changes[i:i+1]) {
 			r.env.Log.Error("a waiting change is dropped, because it is wrong without one that was lost with the replicas' disks", "id", hex.EncodeToString(c.ID[:]), "reason", s.Check())
 		}
 	}

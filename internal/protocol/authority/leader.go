@@ -20,6 +20,7 @@ type leaderState struct {
 	proposedBytes int                       // of the small ones among those, but for any that it inherited
 	gate          *gate.Gate                // judges changes before they are proposed
 	withheld      map[fsm.Attempt]bool      // what the gate would have refused in an outage: see [Replica.withhold]
+	dropping      map[uint64]bool           // the Seq of each change that it has proposed to abandon, until that is applied
 	issuer
 	lodger
 	sender   *stream.Sender // see [Replica.sender]
@@ -51,7 +52,7 @@ func (r *Replica) noteRole() {
 	if changes, ready := r.inheritance(); ready {
 		r.env.Log.Info("this replica leads", "term", r.log.Term())
 		r.leading = &leaderState{term: r.log.Term(), inherited: r.state.Last(), given: r.state.Last(), proposed: changes, forwarded: map[cosign.Hash]fsm.Entry{}}
-		r.leading.withheld = map[fsm.Attempt]bool{}
+		r.leading.withheld, r.leading.dropping = map[fsm.Attempt]bool{}, map[uint64]bool{}
 		r.leading.ballot = max(r.contest.ballot+1, r.env.Clock.Wall().UnixMilli())
 		r.leading.gate = gate.New(r.env, r.config.FS, gated{r}, r.config.Policy)
 		r.directory.Lead(true)

@@ -6,6 +6,7 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/snapshot"
 )
 
 // The replica that is left has the entry of a large change, and its bytes went with the other two disks.
@@ -24,4 +25,50 @@ func TestBugChangesWaitAfterARebuildForOneThatNobodyHas(t *testing.T) {
 	n.publishes(2, time.Minute)
 	later := n.change("b")
 	n.await(15*time.Second, "a later change", func() bool { return n.confirm(left, later) == nil })
+}
+
+// strand has changes wait, of which the first is large. Its bytes are left on one replica, which is dead.
+func (n *network) strand(changes ...snapshot.Change) (holder *replica) {
+	n.untilPhase(200 * time.Millisecond)
+	leader, holder, other := n.leader(), n.followers()[0], n.followers()[1]
+	old := leader.disk.Clone()
+	n.drop = func(_, to core.Peer, m wire.Message) bool { return carriesBatch(m) && to != holder.peer }
+	for _, c := range changes {
+		n.must(n.submit(leader, c))
+		n.await(time.Second, "the entry", func() bool { _, known := other.Receipt(c.ID); return known })
+	}
+	n.kill(leader, holder)
+	leader.disk, n.drop = old, nil
+	n.start(leader)
+	return holder
+}
+
+// The leader has just proposed to drop a large change and one behind it, when the bytes turn up.
+func TestAChangeThatIsBeingDroppedIsInNoStatement(t *testing.T) {
+	n := newNetwork(t, 3)
+	large, small := n.largeChange("a"), parseChange("small", "add x.test. 60 TXT x")
+	holder := n.strand(large, small)
+	leader := n.leader()
+	n.trip = 40 * time.Millisecond
+	n.await(45*time.Second, "the proposal to drop them", leader.ProposesToDrop)
+	follower := n.followers()[0]
+	follower.syncTime = 1200 * time.Millisecond
+	leader.Submit(large, func(error) {})
+	n.Wake(leader.peer)
+	n.Run(time.Second)
+	follower.syncTime, n.trip = 0, 10*time.Millisecond
+	n.start(holder)
+	n.Run(5 * time.Second)
+	n.insist(large)
+	n.insist(small) // and the audit finds each once
+}
+
+// Only a denial shortens the wait: the replica that says nothing may have the bytes.
+func TestASilentReplicaIsWaitedForBeforeAChangeIsDropped(t *testing.T) {
+	n := newNetwork(t, 3)
+	large := n.largeChange("a")
+	holder := n.strand(large)
+	n.Run(20 * time.Second)
+	n.start(holder)
+	n.awaitPublished(large, 10*time.Second)
 }

@@ -66,10 +66,17 @@ func (m *memory) startOver(unread uint64) {
 	}
 }
 
-func (m *memory) noteRefusal(entry *fsm.Refuse, after uint64) {
-	e := &refusal{entry, after}
+func (r *Replica) noteRefusal(entry *fsm.Refuse, after uint64) {
+	m := &r.memory
+	e := &refusal{Refuse: entry, after: after, first: after, count: m.seen()}
+	if old := m.refused[e.Attempt]; r.binds(old, after) {
+		e.first = old.first
+	}
 	m.refused[e.Attempt], m.refusals = e, append(m.refusals, e)
 }
+
+// seen counts the refusals that the replica has ever noted.
+func (m *memory) seen() int { return m.dropped + len(m.refusals) }
 
 func (m *memory) noteReceipt(r fsm.Receipt) {
 	if r.Number > m.expired {
@@ -91,7 +98,7 @@ func (r *Replica) horizon() mark {
 	if m.revision != st.Revision || m.revisedAt.IsZero() {
 		m.revision, m.revisedAt = st.Revision, r.now
 	}
-	now := mark{r.now, r.log.Applied(), st.Released, st.Taken, m.dropped + len(m.refusals)}
+	now := mark{r.now, r.log.Applied(), st.Released, st.Taken, m.seen()}
 	for len(m.marks) > 0 && now.outlasts(m.marks[0]) {
 		m.marks = m.marks[1:]
 	}

@@ -80,19 +80,7 @@ func TestTwoReplicasDoNotRefuseAndPublishTheSameRequest(t *testing.T) {
 			remembers := n.followers()[0]
 			c := n.refuseAlias(n.leader())
 			n.Run(wait)
-			for _, r := range n.replicas {
-				if r != remembers {
-					n.wipe(r)
-					n.start(r)
-					n.recovers()
-				}
-			}
-			if n.leader() == remembers {
-				n.cut(remembers)
-				n.Run(2 * time.Second)
-				n.drop = nil
-				n.recovers()
-			}
+			n.forgetAllBut(remembers)
 			sent := n.Now().Add(-time.Millisecond)
 			if here, there := n.late(remembers, c, sent), n.late(n.leader(), c, sent); errors.Is(here, authority.ErrInvalid) && there == nil {
 				t.Fatal("one says that it never will be published, and the other that it is")

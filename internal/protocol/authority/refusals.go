@@ -16,8 +16,8 @@ import (
 //   - It is told for a shorter time than it binds. Replicas forget at different moments, and one
 //     must not tell it while another lets a copy through.
 //
-// So a refusal is of no use while nothing is published. None is made in an outage, and one
-// that an outage has overtaken is made again when its sender asks.
+// So a refusal is of no use while nothing is published. None is made in an outage, and one that an
+// outage or a flood of others has overtaken is made again when its sender asks.
 
 const (
 	toldFor  = 40 * time.Second
@@ -31,6 +31,8 @@ var errRefusing = fmt.Errorf("%w: the gate has refused the change, which is not 
 type refusal struct {
 	*fsm.Refuse
 	after uint64 // the last statement when it was applied here
+	first uint64 // the same, of the refusal that it renews, or else its own
+	count int    // how many the replica had seen before it
 }
 
 // binds reports whether e holds for a request that was sent when that statement was the last released.
@@ -38,14 +40,24 @@ func (r *Replica) binds(e *refusal, asOf uint64) bool {
 	return e != nil && asOf <= e.after+uint64(max(bindsFor/r.config.Interval, 6))
 }
 
-// lapsed reports whether e may no longer be told.
+// lapsed reports whether e may no longer be told: a replica that starts from the replicated state may not know it.
 func (r *Replica) lapsed(e *refusal) bool {
-	return r.state.Age(e.Refuse) > max(toldFor, 4*r.config.Interval)
+	return r.state.Age(e.Refuse) > max(toldFor, 4*r.config.Interval) || r.memory.seen()-e.count > fsm.MaxRefusals
 }
 
-// overtaken reports whether e has lapsed with under half of the statements that were due meanwhile.
+// overtaken reports whether e has lapsed before half of its statements were made. Those are
+// counted from the gate's verdict, so that no run of outages renews it for ever.
 func (r *Replica) overtaken(e *refusal) bool {
-	return e != nil && r.lapsed(e) && r.state.Last() <= e.after+uint64(max(toldFor/r.config.Interval, 4))/2
+	return r.lapsed(e) && r.state.Last() <= e.first+uint64(max(toldFor/r.config.Interval, 4))/2
+}
+
+// orRefusal returns what to forward for a change: its entry or, if one binds it, the refusal,
+// to be renewed. The leader may not know of that refusal, and would take the change.
+func (r *Replica) orRefusal(c *fsm.Change, entry []byte) []byte {
+	if e := r.memory.refused[c.Attempt()]; r.binds(e, c.AsOf) {
+		return fsm.Encode(e.Refuse)
+	}
+	return entry
 }
 
 // inOutage reports whether a statement has outlasted its first stamp.

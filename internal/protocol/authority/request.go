@@ -67,6 +67,8 @@ type request struct {
 	base  cosign.Hash // see [fsm.Change]
 	// outcome looks in the replicated state, and returns errWaiting until the entry is there.
 	outcome func() error
+	// instead, unless it is nil, returns what to send for the entry: see [Replica.orRefusal].
+	instead func(entry []byte) []byte
 	done    []func(error) // one for each time that it was made
 	early   bool          // see [Submission]
 	age     time.Duration // when it came
@@ -212,6 +214,9 @@ func (r *Replica) advance(q *request) {
 	q.sendAt = r.now.Add(wait << min(q.sends/2, 3))
 	q.sends++
 	m := &wire.Forward{Entry: q.entry, Term: q.term, Applied: r.log.Applied(), Base: q.base}
+	if q.instead != nil {
+		m.Entry = q.instead(m.Entry)
+	}
 	if leader == r.env.Self {
 		r.onForward(m)
 	} else {
@@ -246,7 +251,7 @@ func (r *Replica) onStored(from core.Peer, d cosign.Digest) {
 	}
 }
 
-// onForward takes a change to the gate, and proposes an operator's entry, which the sender has checked.
+// onForward takes a change or an old refusal to the gate, and proposes an operator's entry, which the sender has checked.
 //
 // The sender knew of no verdict on the entry when it sent the message. That may be long ago, so the
 // leader must remember all verdicts since. A sender of version 5 does not say when it was.
@@ -260,14 +265,16 @@ func (r *Replica) onForward(m *wire.Forward) {
 	}
 	switch e := entry.(type) {
 	case *fsm.Change:
-		if old := r.memory.refused[e.Attempt()]; r.overtaken(old) {
-			r.proposeOnce(fsm.Encode(old.Refuse), old.Refuse)
-			return
-		}
 		e.Base, e.AsOf = m.Base, r.releasedBefore(func(k mark) bool { return m.Term != 0 && k.index > m.Applied })
 		if !r.backlogFull(len(e.Data), r.leading.proposedBytes) {
 			r.leading.gate.Offer(e)
 			r.judge()
+		}
+		return
+	case *fsm.Refuse:
+		_, _, taken := r.receipt(e.ID)
+		if old := r.memory.refused[e.Attempt]; !taken && (old == nil || r.lapsed(old)) {
+			r.leading.gate.Renew(e)
 		}
 		return
 	case *fsm.Proposed:

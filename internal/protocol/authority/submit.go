@@ -99,6 +99,7 @@ func (r *Replica) submit(s *Submission, done func(error)) {
 	r.request(&request{
 		entry: fsm.Encode(&e), base: e.Base, digest: e.Stored, data: s.data, age: s.Age, early: s.Early,
 		outcome: func() error { return r.outcomeOf(&e, s.Age > 0) }, done: []func(error){done},
+		instead: func(entry []byte) []byte { return r.orRefusal(&e, entry) },
 	})
 }
 

@@ -11,9 +11,9 @@ import (
 
 const (
 	// A refusal is remembered for refusalLife by the statements' ticks, or until there
-	// are maxRefusals later ones. Each replica remembers those that it has seen for longer.
+	// are MaxRefusals later ones. Each replica remembers those that it has seen for longer.
 	refusalLife = time.Minute
-	maxRefusals = 4096
+	MaxRefusals = 4096
 
 	maxReason = 900
 )
@@ -53,7 +53,7 @@ type refusals []*Refuse
 
 func (r *refusals) add(e *Refuse, tick int64) {
 	e.tick, *r = tick, append(*r, e)
-	for len(*r) > maxRefusals || (*r)[0].over(tick) {
+	for len(*r) > MaxRefusals || (*r)[0].over(tick) {
 		*r = (*r)[1:]
 	}
 }
@@ -61,7 +61,7 @@ func (r *refusals) add(e *Refuse, tick int64) {
 func (e *Refuse) over(tick int64) bool { return time.Duration(tick-e.tick).Abs() > refusalLife }
 
 func (r *refusals) code(c *wire.Codec) {
-	pointers(c, (*[]*Refuse)(r), maxRefusals, func(e *Refuse) {
+	pointers(c, (*[]*Refuse)(r), MaxRefusals, func(e *Refuse) {
 		e.Code(c)
 		wire.Number(c, &e.tick)
 	})

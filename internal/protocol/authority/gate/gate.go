@@ -89,6 +89,13 @@ func (g *Gate) Offer(c *fsm.Change) {
 	}
 }
 
+// Renew asks for a refusal to be put in the log again. Like [Gate.Offer], that may come to nothing.
+func (g *Gate) Renew(e *fsm.Refuse) {
+	if g.offered[e.ID] == nil && !g.proposed[e.ID] && g.log.Propose(e) {
+		g.proposed[e.ID] = true
+	}
+}
+
 func (g *Gate) decided(c *fsm.Change) bool { return g.proposed[c.ID] || g.log.Decided(c) }
 
 // Batches returns the digests of the large changes that have been offered, and have no verdict yet.
