@@ -217,6 +217,12 @@ func (a *ahead) named(p payload) {
 // tendOffers chooses the next batch, and goes on offering it, and the next roster.
 func (r *Replica) tendOffers() {
 	g := r.leading
+	if len(g.batch) > 1 {
+		// One of them may have overtaken a small change, which a change that signs the zone has since forbidden.
+		if queue := r.queue(); queue.InOrder && len(queue.Batch()) < len(g.batch) {
+			g.batch, g.batchData = nil, nil
+		}
+	}
 	if g.batch == nil && r.state.StoredBytes > 0 && !r.log.Doubt() {
 		queue := r.queue()
 		if g.batch = queue.Batch(); len(g.batch) == 1 {
