@@ -108,12 +108,13 @@ type Catchup struct {
 
 	logAt time.Time // when a transfer is next worth a line in the log; zero if there is none
 
-	runs   []*run       // of replay, in order of number
-	tally  tally        // of what replay has verified; zero unless the ledger is behind
-	jump   *jump        // nil unless one is under way
-	fills  []*fill      // of holes below the head
-	sweeps [2]holeSweep // by ledger.Lack
-	mender mender       // of the handovers below the floor
+	runs    []*run       // of replay, in order of number
+	tally   tally        // of what replay has verified; zero unless the ledger is behind
+	jump    *jump        // nil unless one is under way
+	fills   []*fill      // of holes below the head
+	sweeps  [2]holeSweep // by ledger.Lack
+	mender  mender       // of the handovers below the floor
+	trailer trailer      // of the hashes below the floor
 }
 
 // A hint is a claim that the log is longer than the target.
@@ -221,6 +222,10 @@ func (c *Catchup) Receive(from core.Peer, m wire.Message) bool {
 		c.onAnswer(from, m.(message))
 	case *wire.Shard:
 		c.onShard(from, m)
+	case *wire.AskHashes:
+		c.onAskHashes(from, m)
+	case *wire.Hashes:
+		c.onHashes(m)
 	default:
 		return false
 	}
@@ -236,7 +241,7 @@ func (c *Catchup) Wake() time.Time {
 	if now.Before(c.pauseUntil) {
 		return core.Earliest(next, c.pauseUntil)
 	}
-	return core.Earliest(next, c.advance(now), c.wakeFills(now), c.wakeMender(now))
+	return core.Earliest(next, c.advance(now), c.wakeFills(now), c.wakeMender(now), c.wakeTrailer(now))
 }
 
 func (c *Catchup) progress() (have, all int) {

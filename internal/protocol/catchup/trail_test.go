@@ -2,13 +2,15 @@ package catchup
 
 import (
 	"errors"
+	"math"
 	"testing"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -44,10 +46,47 @@ func TestATrailLeadsAcrossAJump(t *testing.T) {
 	}
 }
 
-// Its peers have all the hashes now, but may be replaced in their turn.
-func TestBugANewReplicaGetsTheTrail(t *testing.T) {
-	if knownbug.Open(t, "F125") {
-		return
+// The only replica that has the hashes is down at first. After a while it is replaced, and the power fails.
+func TestANewReplicaGetsTheTrail(t *testing.T) {
+	for name, old := range map[string]ledger.Config{"from a trail": little, "from history": {}} {
+		t.Run(name, func(t *testing.T) {
+			const newcomer = core.Peer("@newcomer")
+			w, roster := prunedWorld(t, 240), sample().Tips[0].Roster
+			w.Kill(replica)
+			n := w.start(newcomer, roster, 0)
+			n.Reach(240, "")
+			w.Wake(newcomer)
+			w.Run(30 * time.Second)
+			if _, err := n.ledger.ProveTree(240, 33); !errors.Is(err, ledger.ErrPruned) {
+				t.Fatalf("it has not jumped: %v", err)
+			}
+			w.ledgers = old
+			w.start(replica, roster, 240)
+			w.Run(2 * time.Minute)
+			provesUpTo(t, n.ledger, 240)
+
+			testnet.Must(0, n.ledger.Sync())
+			w.Kill(newcomer)
+			n.disk.Crash(nil)
+			w.ledgers = little
+			n = w.startOn(n.disk, newcomer, roster, 240)
+			w.Run(time.Minute)
+			w.Kill(replica)
+			w.startOn(n.disk.Clone(), replica, roster, 240)
+			w.start(self, roster, 33)
+			w.reach(240, 10*time.Minute)
+		})
 	}
-	provesUpTo(t, joined(t, 0), 240)
+}
+
+func TestAReplicaTakesOnlyTheHashesThatItLacks(t *testing.T) {
+	w := newWorld(t, 0, 0)
+	w.ledgers = little
+	n := w.start("@newcomer", sample().Tips[0].Roster, 240)
+	w.Run(time.Second)
+	for _, index := range []int64{math.MinInt64, -1, 0, 64, 1 << 40, math.MaxInt64} {
+		n.Receive(replica, &wire.AskHashes{Indexes: []int64{index}})
+		n.Receive(replica, &wire.Hashes{List: []wire.StoredHash{{Index: index, Hash: tlog.Hash{1}}}})
+	}
+	provesUpTo(t, n.ledger, 240)
 }

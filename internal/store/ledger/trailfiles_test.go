@@ -37,4 +37,9 @@ func TestEveryHashHasItsPlaceInTheTrail(t *testing.T) {
 			}
 		}
 	}
+	l.store = &store{floor: size + 1}
+	edge, first, end := l.TrailSpan()
+	if !slices.Equal(edge, []int64{first - 1}) || first != tlog.StoredHashIndex(0, 1<<trailLevels) || end != tlog.StoredHashIndex(0, size) {
+		t.Errorf("it wants %v, and from %d up to %d", edge, first, end)
+	}
 }
