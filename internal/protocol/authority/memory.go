@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 )
 
@@ -49,6 +50,7 @@ type memory struct {
 type mark struct {
 	at                     time.Time
 	index, released, taken uint64 // the last entry applied; the state's Released and Taken
+	last                   uint64 // the state's last statement
 	refusals               int    // counts all that the replica has seen
 }
 
@@ -98,7 +100,7 @@ func (r *Replica) horizon() mark {
 	if m.revision != st.Revision || m.revisedAt.IsZero() {
 		m.revision, m.revisedAt = st.Revision, r.now
 	}
-	now := mark{r.now, r.log.Applied(), st.Released, st.Taken, m.seen()}
+	now := mark{r.now, r.log.Applied(), st.Released, st.Taken, st.Last(), m.seen()}
 	for len(m.marks) > 0 && now.outlasts(m.marks[0]) {
 		m.marks = m.marks[1:]
 	}
@@ -114,6 +116,12 @@ func (r *Replica) releasedBefore(later func(mark) bool) uint64 {
 	r.horizon()
 	marks := r.memory.marks
 	return marks[sort.Search(len(marks)-1, func(i int) bool { return later(marks[i+1]) })].released
+}
+
+// precedes reports whether m was sent after the mark was made. Terms and indexes are used
+// again when the replicas lose their logs, but a number that has been published is not.
+func (k mark) precedes(m *wire.Forward) bool {
+	return m.Applied >= k.index && (m.Last == 0 || m.Last >= k.last)
 }
 
 // outlasts reports whether a verdict that came after old may be forgotten by now.

@@ -213,7 +213,7 @@ func (r *Replica) advance(q *request) {
 	wait := 50*time.Millisecond + time.Duration(len(q.entry))*5*time.Microsecond
 	q.sendAt = r.now.Add(wait << min(q.sends/2, 3))
 	q.sends++
-	m := &wire.Forward{Entry: q.entry, Term: q.term, Applied: r.log.Applied(), Base: q.base}
+	m := &wire.Forward{Entry: q.entry, Term: q.term, Applied: r.log.Applied(), Base: q.base, Last: r.state.Last()}
 	if q.instead != nil {
 		m.Entry = q.instead(m.Entry)
 	}
@@ -256,7 +256,7 @@ func (r *Replica) onStored(from core.Peer, d cosign.Digest) {
 // The sender knew of no verdict on the entry when it sent the message. That may be long ago, so the
 // leader must remember all verdicts since. A sender of version 5 does not say when it was.
 func (r *Replica) onForward(m *wire.Forward) {
-	if r.leading == nil || m.Term != 0 && (m.Term != r.leading.term || m.Applied < r.horizon().index) {
+	if r.leading == nil || m.Term != 0 && (m.Term != r.leading.term || !r.horizon().precedes(m)) {
 		return
 	}
 	entry, err := fsm.Decode(m.Entry)

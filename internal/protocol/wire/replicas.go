@@ -166,6 +166,7 @@ type Forward struct {
 	Term    uint64      // in which the receiver was thought to lead
 	Applied uint64      // up to this index, the sender's log had no verdict on the entry
 	Base    cosign.Hash // if not zero, the root of the only zone to which a change may be made
+	Last    uint64      // the last statement in the sender's log, or 0 if it does not say
 }
 
 func (m *Forward) Code(c *Codec) {
@@ -173,6 +174,9 @@ func (m *Forward) Code(c *Codec) {
 		Number(c, &m.Term)
 		Number(c, &m.Applied)
 		c.Hash(&m.Base)
+	}
+	if !c.decoding || len(c.data) > 0 {
+		Number(c, &m.Last)
 	}
 }
 

@@ -1,0 +1,11 @@
+# F390: a refused change was published, by a copy from before the replicas lost their logs
+
+**How it showed.** In write storm 100397. A change got 422, all replicas lost or rolled back their disks, and then a copy arrived that one had forwarded to another before.
+
+**Cause.** A leader takes a forwarded change only if it names the leader's term, and an index since which the leader has forgotten no verdict. After the loss, terms and indexes were used again, so the old copy passed for a new one.
+
+**Fix.** The copy also names its sender's last statement, which must not be before the leader's horizon. A refusal is told only once a later statement is published, and a log that has lost the refusal adopts that statement, which moves its horizon.
+
+**Cost.** One more number in `Forward`.
+
+**Tests.** `TestAForwardFromALogThatWasLostComesToNothing` fails without the fix.
