@@ -21,26 +21,6 @@ func (n *network) fullsFlow(limit time.Duration) {
 	n.await(limit, "a full certificate", func() bool { return n.servedFulls()[number] != nil })
 }
 
-// asEarlierBuild has some witnesses claim version 6, and know nothing of deposits.
-func (n *network) asEarlierBuild(old func(witness int) bool) {
-	isOld := func(p core.Peer) bool { i, listed := n.keys.Roster.Index(string(p)); return listed && old(i) }
-	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-		switch h := m.(type) {
-		case *wire.Deposit, *wire.AskDeposits:
-			if isOld(to) {
-				return nil, 0
-			}
-		case *wire.Hello:
-			if isOld(from) {
-				short, data := new(wire.Hello), wire.Marshal(h)
-				n.must(wire.Unmarshal(data[:len(data)-1], short))
-				m = short
-			}
-		}
-		return n.path(from, to, m)
-	}
-}
-
 // The witnesses are upgraded one by one, while a quarter of them are dead. Then a leader dies with one open.
 func TestFullCertificatesGoOnThroughAnUpgradeOfTheWitnesses(t *testing.T) {
 	for name, upgraded := range map[string]int{"none": 0, "the dead": 2, "one more": 3, "most": 6} {

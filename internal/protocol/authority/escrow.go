@@ -53,10 +53,10 @@ type safety struct {
 }
 
 // escrowed reports whether the witnesses hold the log up to some index, and a roster's file unless that is
-// zero. If not, it asks for that. A leader of version 5 makes no escrows, and an upgrade must stop nothing.
+// zero. If not, it asks for that. A leader of an earlier release makes no escrows, and an upgrade must stop nothing.
 func (r *Replica) escrowed(at wire.AskSafe, file cosign.Digest) bool {
 	s := &r.safety
-	if version := r.log.ReleaseOf(r.log.Leader()).Version; version != 0 && version < wire.Escrowing {
+	if r.log.RunsEarlier(r.log.Leader()) {
 		return true
 	}
 	if s.safe.Term == at.Term && s.safe.Index >= at.Index && !r.outdated(at) && (file.Size == 0 || s.safe.File == file) {

@@ -139,8 +139,8 @@ func (r *Replica) countKeepers(o *lodging) bool {
 	}
 	inTime, late, needed := 0, 0, keepersNeeded(r.head.Roster, len(o.panel))
 	for _, i := range o.panel {
-		// A witness of version 5 cannot keep a draft, and must not hold up the log. So it counts, as a liar could.
-		if e := r.directory.Entries()[i]; o.inTime.Has(i) || e.Speaks(wire.Oldest) && !e.Speaks(wire.Lodging) {
+		// A witness of an earlier release cannot keep a draft, and must not hold up the log. So it counts, as a liar could.
+		if e := r.directory.Entries()[i]; o.inTime.Has(i) || e.KeepsNothing() {
 			inTime++
 		} else if o.keepers.Has(i) {
 			late++

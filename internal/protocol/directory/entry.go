@@ -33,13 +33,13 @@ type Entry struct {
 	head         uint64       // of its ledger
 	nextKey      []byte
 	release      wire.Release
-	deposits     bool          // it keeps them
+	keeps        bool          // see [Entry.KeepsNothing]
 	RoundTrip    time.Duration // 0 until it has been measured, and kept across a restart
 }
 
 func (e *Entry) hear(h *wire.Hello, now time.Time) {
 	e.Contact, e.boot, e.serial, e.able, e.head, e.nextKey = h.Contact, h.Boot, h.Serial, h.Able, h.Head, h.NextKey
-	e.heard, e.release, e.deposits = now, h.Release, h.Deposits
+	e.heard, e.release, e.keeps = now, h.Release, h.Keeps
 	if h.Able {
 		e.Missed = min(e.Missed, 1) // it is worth one more ask
 	}
@@ -66,6 +66,11 @@ func (e *Entry) Expected(now time.Time) bool { return e.able && e.Reachable(now)
 
 // Speaks reports whether the witness claimed at least that version in its last hello.
 func (e *Entry) Speaks(version int) bool { return e.release.Version >= version }
+
+// KeepsNothing reports whether its last hello came from a release that takes no deposit, draft or escrow.
+func (e *Entry) KeepsNothing() bool {
+	return e.Speaks(wire.Oldest) && !(e.keeps && e.Speaks(wire.Keeping))
+}
 
 // Trip returns the round trip that the witness claims, or a guess.
 func (e *Entry) Trip() time.Duration {

@@ -78,7 +78,7 @@ func (s *Server) MostSpeak(version int) bool {
 // LacksDeposits reports whether a witness has lately said hello from a release that keeps no deposits.
 func (s *Server) LacksDeposits(p core.Peer) bool {
 	e := s.Find(p)
-	return e != nil && !e.deposits && e.heardLately(s.env.Clock.Now())
+	return e != nil && e.KeepsNothing() && e.heardLately(s.env.Clock.Now())
 }
 
 // A Switch holds the version in use. It is kept in no file and in no log, so that there is

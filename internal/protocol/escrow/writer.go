@@ -234,7 +234,7 @@ func (d *Writer) has(w *witness) bool {
 // answered, and holds nothing. A liar could say that anyway, and an upgrade must stop nothing.
 func (d *Writer) lacksVersion(w *witness) bool {
 	e := d.Directory.Find(w.peer)
-	return e != nil && e.Contact.Address != "" && !e.Speaks(wire.Escrowing)
+	return e != nil && e.KeepsNothing()
 }
 
 // enough reports whether something holds of a threshold of a roster's witnesses.

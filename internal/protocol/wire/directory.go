@@ -58,7 +58,7 @@ type Hello struct {
 
 	RoundTrip time.Duration // to this replica; 0 until measured
 	Release   Release
-	Deposits  bool // it keeps a [Deposit]. Version 5 does not say, nor do the first builds of version 6
+	Keeps     bool // it takes [Deposit], [Lodge] and [Escrow]. Version 5 does not say, nor do the first builds of version 6
 }
 
 func (m *Hello) Code(c *Codec) {
@@ -72,7 +72,7 @@ func (m *Hello) Code(c *Codec) {
 	Number(c, &m.RoundTrip)
 	m.Release.code(c)
 	if !c.decoding || len(c.data) > 0 {
-		c.Bool(&m.Deposits)
+		c.Bool(&m.Keeps)
 	}
 }
 

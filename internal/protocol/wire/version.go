@@ -13,8 +13,7 @@ const (
 const (
 	Packing    = 6 // see [Symbol]
 	Confirming = 6 // see [AskWhole]
-	Lodging    = 6 // see [Lodge]
-	Escrowing  = 6 // see [Escrow]
+	Keeping    = 6 // see Keeps in [Hello]
 )
 
 // MaxExtension bounds the fields that a later release may add to the end of a message.
