@@ -52,6 +52,7 @@ Any number is a strategy. To share the work among machines, give each its own nu
 	flags.Float64Var(&f.Changes, "changes", 20, "submit this `many` changes a second")
 	flags.IntVar(&f.Burst, "burst", 0, "also submit one batch of this `many` delegations, 5 s in")
 	flags.BoolVar(&f.Edge, "edge", false, "put every honest witness at the limit of able: 300 ms and 10% each way")
+	flags.BoolVar(&f.Sole, "sole", false, "play one replica, which lodges every statement and restarts halfway")
 	flags.Int64Var(&f.first, "strategy", 1, "the `number` of the first strategy, and the seed of the network for --tactics")
 	flags.Int64Var(&f.count, "strategies", 0, "how many strategies to draw (default 1, or none with --tactics)")
 	flags.StringArrayVar(&f.tactics, "tactics", nil, "first play this `strategy`, as a line of the output has it; may be repeated")

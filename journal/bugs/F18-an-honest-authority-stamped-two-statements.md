@@ -25,4 +25,9 @@ witnesses sync once more. In the worst round that is [too long](F330-lodging-in-
 **Tests.** `TestBugAStatementWhoseSignersAreAllSilentIsContradicted` and `by-hand rollback-pending` failed before and pass now. `lodge_test.go`, in `authority` and in `witness`, has a test for each rule above, which fails without it. The write storms excuse a second stamp
 only once several disks have been harmed at a time. `TestBugARebuildFindsAStatementWhoseSignersAreSilent` is expected to fail.
 
+**Attack.** A second reader found that a forgotten draft could publish a refused change ([F440](F440-a-forgotten-draft-held-a-refused-change.md)), and that a wrong clock brought this bug back ([F441](F441-ballots-rested-on-the-leaders-clock.md)). Both are fixed.
+A quarter with false answers, or with old, rival and withheld drafts, delayed no lodging and misled no inquiry (`liars_lodge_test.go`, `attack --sole`). A deposed leader is stopped even if its election is forgotten. A witness that is moved leaves its drafts behind, and so counts as one that has lost them.
+`TestALeaderDoesNotWaitForItsOwnDisk` had been loosened. It has its 400 ms again, with five replicas, where it need not lodge; with three, a slow disk may cost the leader no more than it costs a follower.
+`TestBugALiarThatKeepsAStatementsChangesCannotStopTheLog` now meets only a draft, and the withheld stamp is left to `TestTheLogGoesOnWithoutAStatementThatNobodyGives`, which fails if the wait is cut short or never ends. The other changed tests are as strict, or stricter.
+
 **Still open.** If all three replicas lose or roll back their disks, or two do while the third is down, and every witness that had seen a pending statement is out of reach (for 1.5 s, or a minute in a rebuild), the authority stamps a second statement at that number: no client is misled, but witnesses hold evidence against it, and the log can stop. Do not restore several replicas at once, and get the witnesses back before a rebuild.

@@ -11,4 +11,6 @@ stamped statement that it has found valid, whether or not it could sign.
 
 **Tests.** `TestBugARebuildDoesNotContradictAStampThatNobodyHasSigned` and `TestARebuildFindsAStampThatItsWitnessesCouldNotSignYet` failed before and pass now. `TestBugARebuildOfThreeDoesNotContradictAStampThatNobodyHasSigned` is expected to fail.
 
+**Attack.** See [F18](F18-an-honest-authority-stamped-two-statements.md). The test that moved into a helper is unchanged for a sole replica.
+
 **Still open.** If three or more replicas all lose or roll back their disks while a statement is on its way whose changes, or predecessor, no witness has, the authority stamps a second one at that number: no client is misled, but witnesses hold evidence against it, and the log can stop. Keep the replicas on separate disks.

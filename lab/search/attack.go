@@ -26,6 +26,8 @@ type Arena struct {
 	Burst     int     // delegations in one batch, 5 s in; or 0
 	// Edge puts every honest witness at the limit of able: 300 ms and 10% each way.
 	Edge bool
+	// Sole leaves one replica, so that every statement is lodged. It restarts halfway, with a draft out, and so inquires.
+	Sole bool
 	Data string // see [sim.Options]
 }
 
@@ -78,6 +80,11 @@ func (a Arena) Scenario(attack Attack) *scenario.Scenario {
 		honest := scenario.Who{Pick: scenario.Random, Count: new(a.Witnesses - gang)}
 		s.Faults = append(s.Faults, scenario.Fault{At: 0.5, Do: scenario.Degrade, Who: honest, Delay: 300, LossPercent: 10})
 	}
+	if a.Sole {
+		s.Authorities, s.Network.AuthoritySites = 1, s.Network.AuthoritySites[:1]
+		at := scenario.Seconds(int(a.Duration/2)) + 0.05
+		s.Faults = append(s.Faults, scenario.Fault{At: at, For: new(scenario.Seconds(1)), Do: scenario.Kill, Who: scenario.Who{Pick: scenario.Leader}})
+	}
 	return s
 }
 
@@ -118,7 +125,7 @@ func (a Arena) Play(ctx context.Context, attack Attack) (Result, error) {
 	}
 	if len(r.Violations) > 0 {
 		result.Violation = r.Violations[0].String()
-	} else if r.Covered < r.Due {
+	} else if r.Covered < r.Due && !a.Sole {
 		return result, fmt.Errorf("%s: only %d of %d ticks were covered by the promise", attack.Name, r.Covered, r.Due)
 	}
 	return result, nil

@@ -60,3 +60,15 @@ func TestPesterersLearn(t *testing.T) {
 		t.Errorf("idle: %v\npestered: %v", idle, pestered)
 	}
 }
+
+// Liars that keep no draft slow a lodging, and those that do not answer prolong the inquiry.
+func TestASoleReplicaExposesItsLodgingAndItsInquiry(t *testing.T) {
+	t.Parallel()
+	sole := Arena{Witnesses: 40, Duration: 10, Changes: 5, Sole: true}
+	idle := testnet.Must(sole.Play(t.Context(), given("drop Evidence")))
+	for _, tactics := range []string{"ignore Lodge", "drop Pending to=replicas"} {
+		if r := testnet.Must(sole.Play(t.Context(), given(tactics))); r.Mean <= idle.Mean || r.Late > 0 || r.Violation != "" {
+			t.Errorf("idle: %v\nattacked: %v", idle, r)
+		}
+	}
+}

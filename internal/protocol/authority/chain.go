@@ -158,7 +158,7 @@ func (r application) Restore(state []byte) error {
 	a, err := fsm.Parse(state)
 	if err == nil {
 		r.state, r.pending, r.matched = a, nil, 0
-		r.contest.extend(a.Last()) // the entries that would tell are gone
+		r.contest.startOver(a.Last())
 		r.bearers.Store(nil)
 		r.memory.startOver(a.Evicted())
 		for _, e := range a.Refusals() {

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"bytes"
 	"slices"
 
 	"halden.example/halden/cosign"
@@ -43,4 +44,9 @@ func (r *Replica) Believes(p core.Peer) bool {
 func KeepersNeeded(r *cosign.Roster) (panel, needed int) {
 	panel = min(lodgePanel, len(r.Witnesses))
 	return panel, keepersNeeded(r, panel)
+}
+
+// Committed reports whether that statement is committed, and not yet published.
+func (r *Replica) Committed(statement []byte) bool {
+	return slices.ContainsFunc(r.pending, func(l *pendingStatement) bool { return bytes.Equal(l.Bytes, statement) })
 }

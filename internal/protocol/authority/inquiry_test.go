@@ -117,3 +117,14 @@ func TestBugAReplicaThatHasJustStartedServesACertificateThatOnlyALiarHolds(t *te
 		t.Error("it is served, and no honest witness holds it")
 	}
 }
+
+func TestOneSilentWitnessDoesNotStopASoleReplicaWithAnOldDisk(t *testing.T) {
+	n := newNetwork(t, 1)
+	rollBack := n.backUp(n.replicas...)
+	n.publishes(3, 5*time.Second)
+	head := n.head()
+	rollBack()
+	n.Kill(core.Witness(n.keys.Roster, 0))
+	n.start(n.replicas...)
+	n.await(15*time.Second, "the log to go on", func() bool { return n.head() > head })
+}

@@ -53,7 +53,6 @@ func (r *Replica) noteRole() {
 		r.env.Log.Info("this replica leads", "term", r.log.Term())
 		r.leading = &leaderState{term: r.log.Term(), inherited: r.state.Last(), given: r.state.Last(), proposed: changes, forwarded: map[cosign.Hash]fsm.Entry{}}
 		r.leading.withheld, r.leading.dropping = map[fsm.Attempt]bool{}, map[uint64]bool{}
-		r.leading.ballot = max(r.contest.ballot+1, r.env.Clock.Wall().UnixMilli())
 		r.leading.gate = gate.New(r.env, r.config.FS, gated{r}, r.config.Policy)
 		r.directory.Lead(true)
 		r.root.Lead(true)

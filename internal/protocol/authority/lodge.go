@@ -32,9 +32,7 @@ const (
 
 // lodger is a leader's state for lodging statements.
 type lodger struct {
-	// ballot goes in its drafts. It is the time of its election in Unix milliseconds, or more if
-	// the replicated log or its inquiry shows that an earlier leader had as much.
-	ballot     int64
+	ballot     int64      // see [Replica.ballot]; 0 until it is needed
 	contesting bool       // see [Replica.proposeContest]
 	lodgings   []*lodging // of the statements that are not safe yet, oldest first
 }
@@ -85,15 +83,15 @@ func (r *Replica) mayStamp(l *pendingStatement) bool {
 		}
 		g.lodgings = slices.Delete(g.lodgings, i, i+1)
 	case !l.safe && i < 0 && securing && !r.lacksReplica():
-		g.lodge(l.tip, l.Parts, l.since.Add(lodgeAfter))
+		r.lodge(l.tip, l.Parts, l.since.Add(lodgeAfter))
 	case !l.safe && i < 0:
-		g.lodge(l.tip, l.Parts, r.now)
+		r.lodge(l.tip, l.Parts, r.now)
 	}
 	return l.safe
 }
 
 // lodgeEarly is for a statement that has just been proposed. While a replica is away, it is lodged as
-// it is committed, so that a slow commit and slow witnesses do not add up. Its number must be contested for that.
+// it is committed, so that a slow commit and slow witnesses do not add up. For that, the log must have its ballot, and contest its number.
 //
 // The statement before must be committed too. Then a later leader makes no refusal final until
 // this number is published, and so none of a change that an inquiry could still find in this draft.
@@ -102,17 +100,18 @@ func (r *Replica) lodgeEarly(tip *ledger.Tip, parts []cosign.Digest) {
 	if r.log.Alone() || !r.lacksReplica() {
 		return
 	}
-	if tip.Number <= r.contest.upTo && tip.Number == r.state.Last()+1 {
-		g.lodge(tip, parts, r.now)
+	logged := r.contest.ballot >= r.ballot()
+	if logged && tip.Number <= r.contest.upTo && tip.Number == r.state.Last()+1 {
+		r.lodge(tip, parts, r.now)
 	}
-	if tip.Number+cosign.Window/2 > r.contest.upTo && !g.contesting {
-		r.proposeContest()
+	if (!logged || tip.Number+cosign.Window/2 > r.contest.upTo) && !g.contesting {
+		r.proposeContest(beforeLodging)
 	}
 }
 
-func (g *lodger) lodge(tip *ledger.Tip, parts []cosign.Digest, at time.Time) {
-	draft := wire.Draft{Statement: tip.Bytes, Ballot: g.ballot, Parts: parts, Changes: riders(tip.Changes, parts)}
-	g.lodgings = append(g.lodgings, &lodging{Draft: draft, number: tip.Number, askAt: at})
+func (r *Replica) lodge(tip *ledger.Tip, parts []cosign.Digest, at time.Time) {
+	draft := wire.Draft{Statement: tip.Bytes, Ballot: r.ballot(), Parts: parts, Changes: riders(tip.Changes, parts)}
+	r.leading.lodgings = append(r.leading.lodgings, &lodging{Draft: draft, number: tip.Number, askAt: at})
 }
 
 func (r *Replica) tendLodgings() {

@@ -70,7 +70,7 @@ func (m *memory) startOver(unread uint64) {
 
 func (r *Replica) noteRefusal(entry *fsm.Refuse, after uint64) {
 	m := &r.memory
-	e := &refusal{Refuse: entry, after: after, first: after, count: m.seen()}
+	e := &refusal{Refuse: entry, after: after, first: after, final: max(after+1, r.contest.strays), count: m.seen()}
 	if old := m.refused[e.Attempt]; r.binds(old, after) {
 		e.first = old.first
 	}

@@ -13,6 +13,7 @@ import (
 //
 //   - A refusal is told only once a later statement is published. A log that loses it then lacks that
 //     statement too, and to adopt one drops the backlog and ends every older request: see adopt.go.
+//     After an inquiry it waits for a whole window: see [contest].
 //   - It is told for a shorter time than it binds. Replicas forget at different moments, and one
 //     must not tell it while another lets a copy through.
 //
@@ -33,6 +34,7 @@ type refusal struct {
 	after uint64 // the last statement when it was applied here
 	first uint64 // the same, of the refusal that it renews, or else its own
 	count int    // how many the replica had seen before it
+	final uint64 // it is not told before this one is published
 }
 
 // binds reports whether e holds for a request that was sent when that statement was the last released.
@@ -85,7 +87,7 @@ func (r *Replica) refusalOf(c *fsm.Change, dated bool) error {
 		return errWaiting
 	case dated && r.lapsed(e):
 		return fmt.Errorf("%w: the change was refused a moment ago, and is judged anew in under a minute: %s", ErrUnavailable, e.Reason)
-	case min(r.matched, r.head.Number) <= e.after || !r.Serving():
+	case min(r.matched, r.head.Number) < e.final || !r.Serving():
 		return errRefusing
 	}
 	if r.counters.Refused++; e.Reason == gate.ErrStaleBase.Error() {

@@ -56,7 +56,8 @@ func (r *Replica) mayHaveRival() bool {
 	if s.sure {
 		return false
 	}
-	if q := r.leading.inquiry; !r.now.Before(q.askAt) {
+	// One that all have answered at once is not repeated before its next ask. Any other has lasted longer than that.
+	if q := r.leading.inquiry; q.count < len(q.roster.Witnesses) || !r.now.Before(q.askAt) {
 		s.sure, r.leading.inquiry = r.now.Sub(s.since) > stillFor, nil
 		r.again()
 	} else {

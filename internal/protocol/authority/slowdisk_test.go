@@ -47,13 +47,38 @@ func (d laggingDisk) Background(work func()) *disk.Job {
 	return job
 }
 
+// Four disks of five secure a statement, so the leader's costs it nothing.
 func TestALeaderDoesNotWaitForItsOwnDisk(t *testing.T) {
-	n := newNetwork(t, 3)
+	n := newNetwork(t, 5)
 	old := n.leader()
 	n.untilPhase(900 * time.Millisecond)
 	old.syncTime = time.Minute
-	n.publishes(1, 560*time.Millisecond) // with 160 ms to lodge it, since only two disks have it
+	n.publishes(1, 400*time.Millisecond)
 	n.await(3*time.Second, "another leader", func() bool { return n.leader() != old })
+}
+
+// Two of three do not, so the statement is lodged. That takes no longer than if the slow disk were a follower's.
+func TestALeaderOfThreeDoesNotWaitForItsOwnDisk(t *testing.T) {
+	t.Parallel()
+	stall := func(whose func(*network) *replica, syncTime time.Duration) (*network, time.Duration) {
+		n := newSeeded(t, 1, 3, func(n *network) { n.loss = 0 })
+		r := whose(n)
+		n.untilPhase(900 * time.Millisecond)
+		began := n.Now()
+		r.syncTime = syncTime
+		n.publishes(1, 560*time.Millisecond)
+		return n, n.Now().Sub(began)
+	}
+	_, usual := stall(func(n *network) *replica { return n.followers()[0] }, time.Minute)
+	for _, syncTime := range []time.Duration{400 * time.Millisecond, time.Minute} {
+		n, took := stall((*network).leader, syncTime)
+		if took > usual+20*time.Millisecond { // four trips to witnesses vary by that much
+			t.Errorf("with syncs of %v it took %v, and with a follower's slow disk %v", syncTime, took, usual)
+		}
+		if old := n.leader(); syncTime == time.Minute {
+			n.await(3*time.Second, "another leader", func() bool { return n.leader() != old })
+		}
+	}
 }
 
 // At 20 operations a second a real disk takes half a second over each sync. That is

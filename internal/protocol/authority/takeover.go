@@ -38,6 +38,7 @@ type inquiry struct {
 	nonce     uint64         // an answer counts only if it repeats this
 	answered  cosign.Set     // by index in roster
 	count     int            // of those
+	clocks    []int64        // theirs, in Unix milliseconds
 	askAt     time.Time      // when the rest are asked again
 	endAt     time.Time      // when the rest are given up; zero until a threshold has answered
 	reports   []*report      // past the head, each statement once
@@ -88,11 +89,7 @@ func (r *Replica) takeOver() bool {
 		return false
 	}
 	if r.log.Doubt() {
-		if !r.adoptPending() || !r.coversKnown() {
-			return false
-		}
-		if q := g.inquiry; !q.contested || g.contesting {
-			q.contested = q.contested || r.proposeContest()
+		if !r.adoptPending() || !r.coversKnown() || !r.contestInquiry() {
 			return false
 		}
 		r.dropHearsay()
@@ -165,6 +162,7 @@ func (r *Replica) onPending(from core.Peer, m *wire.Pending) {
 	}
 	q.answered.Add(i)
 	q.count++
+	q.clocks = append(q.clocks, m.Wall)
 	q.escrow = q.escrow || m.Escrow
 	for _, p := range m.Signed {
 		o := q.report(p.Statement)
@@ -187,7 +185,9 @@ func (r *Replica) onPending(from core.Peer, m *wire.Pending) {
 			if !d.SignedBy(q.roster) {
 				return
 			}
-			r.leading.ballot = max(r.leading.ballot, d.Ballot+1)
+			if d.Ballot >= r.leading.ballot {
+				r.leading.ballot, q.contested = d.Ballot+1, false
+			}
 		}
 		q.note(from, s.Number, d.Statement, d.Changes, d.Ballot)
 	}

@@ -83,3 +83,14 @@ func TestTheDraftsThatMayHaveBeenStampedAreKept(t *testing.T) {
 		t.Errorf("it has the highest ballot at %d numbers", highest)
 	}
 }
+
+func TestADraftsBatchIsNotSpare(t *testing.T) {
+	n := newNetwork(t, 1, 1)
+	w, batch := n.nodes[0], manyChanges(300)
+	d := w.fetcher.Put(batch)
+	n.send(n.draft(testnet.Must(n.genesis.Next(batch, nil, nil)), 1), w)
+	w.batches.sweep(nil, w.env.Clock.Now().Add(2*spareBatchLife))
+	if len(received[*wire.Lodged](n, w)) != 1 || !bytes.Equal(w.batches.read(d), batch) {
+		t.Error("it does not keep the batch")
+	}
+}

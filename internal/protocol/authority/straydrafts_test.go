@@ -1,0 +1,156 @@
+package authority_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// Six witnesses get two drafts: one with a text, and the next with an alias in its place. The replica forgets both, and its
+// inquiry misses the six. The text is sent again and makes the same statement, and the alias is refused because of it.
+// As soon as that is told the replica restarts, and hears of the second draft, which follows the published log.
+func TestAForgottenDraftDoesNotPublishAChangeThatWasRefusedSince(t *testing.T) {
+	for _, forgetsAgain := range []bool{false, true} {
+		t.Run(fmt.Sprint("forgets again ", forgetsAgain), func(t *testing.T) {
+			n := newNetwork(t, 1, knownTwenty)
+			r := n.replicas[0]
+			text, alias := parseChange("text", "add x.test. 60 TXT hello"), parseChange("alias", "add x.test. 60 CNAME ns.test.")
+			n.untilPhase(600 * time.Millisecond)
+			rollBack := n.backUp(r)
+			n.drop = func(_, to core.Peer, _ wire.Message) bool { return n.seated(to, 6, 20) }
+			n.untilPhase(100 * time.Millisecond)
+			r.Submit(text, func(error) {})
+			n.untilPhase(100 * time.Millisecond)
+			r.Submit(parseChange("no text", "remove x.test."), func(error) {})
+			n.Run(200 * time.Millisecond)
+			r.Submit(alias, func(error) {})
+			n.untilPhase(500 * time.Millisecond)
+			rollBack()
+			n.silenceSigners()
+			n.start(r)
+			n.publishes(1, 5*time.Second)
+
+			n.must(n.submit(r, text))
+			n.await(15*time.Second, "the refusal", func() bool { return errors.Is(n.confirm(r, alias), authority.ErrInvalid) })
+			if n.kill(r); forgetsAgain {
+				rollBack()
+			}
+			n.drop = func(from, _ core.Peer, _ wire.Message) bool { return n.seated(from, 14, 20) }
+			n.start(r)
+			if n.Run(20 * time.Second); n.numberOf(alias) != 0 {
+				t.Error("it was refused, and is published")
+			}
+		})
+	}
+}
+
+// As in TestAForgottenDraftDoesNotDisplaceTheStatementThatWasStamped, but the clock goes back with the disk.
+func TestAWrongClockDoesNotRankAForgottenDraftAboveAStampedOne(t *testing.T) {
+	for name, skews := range map[string][2]time.Duration{"it was ahead": {time.Hour, 0}, "it is behind": {0, -time.Hour}} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 1, knownTwenty)
+			r := n.replicas[0]
+			n.untilPhase(400 * time.Millisecond)
+			rollBack := n.backUp(r)
+			n.kill(r)
+			r.skew = skews[0]
+			n.start(r)
+			n.await(10*time.Second, "an inquiry", func() bool { return r.Status().Inquiring })
+			n.await(10*time.Second, "its end", func() bool { return !r.Status().Inquiring })
+			r.skew = 0
+			n.publishes(3, 10*time.Second)
+			n.untilPhase(700 * time.Millisecond)
+			number := n.head() + 1
+			n.drop = func(_, to core.Peer, _ wire.Message) bool { return n.seated(to, 6, 20) }
+			n.offer(r, n.change("a"))
+			n.Run(600 * time.Millisecond)
+
+			rollBack()
+			r.skew = skews[1]
+			n.drop = func(from, to core.Peer, m wire.Message) bool {
+				_, proposal := m.(*wire.Proposal)
+				_, lodge := m.(*wire.Lodge)
+				return proposal || n.seated(from, 0, 6) || lodge && n.seated(to, 0, 6)
+			}
+			n.start(r)
+			n.await(20*time.Second, "a stamp", func() bool { _, stamped := n.stamped[number]; return stamped })
+			n.kill(r)
+			r.skew = 0
+			n.drop = func(from, _ core.Peer, _ wire.Message) bool { return n.seated(from, 14, 20) }
+			n.start(r)
+			n.publishes(3, 10*time.Second)
+		})
+	}
+}
+
+// As in TestADeposedLeaderDoesNotStampWhatItHasLodgedTooLate, but the old disk is from before that leader was
+// elected. Only the jump of a restarted replica's term puts its successor above it.
+func TestADeposedLeaderIsStoppedThoughItsElectionIsForgotten(t *testing.T) {
+	n := newNetwork(t, 3, knownTwenty)
+	lacks, pair := n.leader(), n.followers()
+	rollBacks := map[*replica]func(){pair[0]: n.backUp(pair[0]), pair[1]: n.backUp(pair[1])}
+	n.kill(lacks)
+	n.publishes(3, 10*time.Second)
+	leader, forgets := n.leader(), n.followers()[0]
+	n.untilPhase(700 * time.Millisecond)
+	number := n.head() + 1
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, lodge := m.(*wire.Lodge); return lodge }
+	n.offer(leader, n.change("a"))
+	n.Run(400 * time.Millisecond)
+	leader.paused = true
+	since := n.Now()
+	rollBacks[forgets]()
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		_, proposal := m.(*wire.Proposal)
+		return proposal || from == leader.peer || to == leader.peer
+	}
+	n.start(forgets, lacks)
+	n.await(20*time.Second, "another stamp", func() bool { _, stamped := n.stamped[number]; return stamped })
+	leader.suspended, leader.inbox = n.Now().Sub(since), nil
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		_, lodged := m.(*wire.Lodged)
+		_, proposal := m.(*wire.Proposal)
+		return proposal || to == leader.peer && !lodged || from == leader.peer && to.IsReplica()
+	}
+	n.resume(leader)
+	n.Run(3 * time.Second)
+	n.drop = nil
+	n.recovers()
+}
+
+// No disk is lost. A leader takes over from one that had contested the next numbers, and is cut off before it has committed anything.
+// If it lodged a draft now, its successor could not know that ballot, and might stamp another statement under no higher one.
+func TestNoUncommittedDraftIsLodgedUnderABallotThatTheLogLacks(t *testing.T) {
+	n := newNetwork(t, 5, knownTwenty)
+	n.kill(n.followers()[0])
+	first, cutOff := n.leader(), n.followers()[0]
+	n.cut(cutOff)
+	n.publishes(4, 6*time.Second)
+	n.drop = nil
+	n.untilPhase(900 * time.Millisecond)
+	n.kill(first)
+	var second *replica
+	n.drop = func(from, _ core.Peer, m wire.Message) bool {
+		for _, r := range n.running() {
+			if second == nil && r.peer == from && r.Status().Leading {
+				second = r
+			}
+		}
+		if second == nil || from != second.peer {
+			return false
+		}
+		if lodge, ok := m.(*wire.Lodge); ok && !second.Committed(lodge.Statement) {
+			t.Fatal("it lodges a statement that is not committed")
+		}
+		_, raft := m.(*wire.Raft)
+		return raft
+	}
+	n.Run(2 * time.Second)
+	n.drop = nil
+	n.publishes(3, 10*time.Second)
+}
