@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/strategy"
 )
@@ -70,5 +71,15 @@ func TestASoleReplicaExposesItsLodgingAndItsInquiry(t *testing.T) {
 		if r := testnet.Must(sole.Play(t.Context(), given(tactics))); r.Mean <= idle.Mean || r.Late > 0 || r.Violation != "" {
 			t.Errorf("idle: %v\nattacked: %v", idle, r)
 		}
+	}
+}
+
+func TestBugASoleReplicaIsOnTimeAfterARestartOnTheWorstPaths(t *testing.T) {
+	if knownbug.Open(t, "F443") {
+		return
+	}
+	arena := Arena{Witnesses: 40, Duration: 20, Changes: 5, Sole: true, Edge: true}
+	if r := testnet.Must(arena.Play(t.Context(), given("drop *"))); r.Late > 0 {
+		t.Error(r)
 	}
 }
