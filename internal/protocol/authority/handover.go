@@ -166,7 +166,8 @@ func (r *Replica) Approve(witness string, signature cosign.Signature, done func(
 	e := &fsm.Approve{Roster: r.next.ID(), Witness: i, Signature: signature}
 	piece := cosign.Aggregate{Signers: cosign.NewSet(len(present.Witnesses)), Signature: signature}
 	piece.Signers.Add(i)
-	if !r.state.Approved(i) && !r.env.Crypto.Verify(present, cosign.ApprovalMessage(present.ID(), e.Roster), piece)[0] {
+	// Only these very bytes have been checked. Any others may yet enter the log, if the proposal is made anew.
+	if !slices.Contains(r.state.Approvals, *e) && !r.env.Crypto.Verify(present, cosign.ApprovalMessage(present.ID(), e.Roster), piece)[0] {
 		done(fmt.Errorf("%w: that is not %s's approval of the roster that is proposed", ErrInvalid, witness))
 		return
 	}

@@ -1,0 +1,48 @@
+package authority_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority"
+)
+
+func TestAWrongApprovalIsRefusedThoughItsWitnessHasApproved(t *testing.T) {
+	n := newNetwork(t, 1, withRealKeys)
+	r, next := n.replicas[0], n.successor(n.keys.Authority).Roster
+	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next, done) }))
+	n.must(n.approve(r, 0, 0, next))
+	if err := n.approve(r, 0, 0, n.keys.Roster); !errors.Is(err, authority.ErrInvalid) {
+		t.Errorf("its approval of another roster: %v", err)
+	}
+}
+
+// Anyone may send an approval. This one comes to a follower that has not heard yet that the
+// roster was withdrawn and proposed again, and so has lost the witness's own approval.
+func TestAForgedApprovalDoesNotStopTheLog(t *testing.T) {
+	n := newNetwork(t, 3, withRealKeys)
+	leader, stale, next := n.leader(), n.followers()[0], n.successor(n.keys.Authority)
+	propose := func(roster *cosign.Roster) {
+		leader.ProposeRoster(roster, func(error) {})
+		n.Wake(leader.peer)
+		n.Run(time.Second)
+	}
+	propose(next.Roster)
+	n.must(n.approve(stale, 0, 0, next.Roster))
+	n.lag(stale)
+	propose(nil)
+	propose(next.Roster)
+	stale.Approve(n.keys.Roster.Witnesses[0].Name, n.keys.Keys[1].Sign([]byte("anything")), func(error) {})
+	n.drop = nil
+	n.Wake(stale.peer)
+	n.Run(3 * time.Second)
+
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	for i := range 3 {
+		n.must(n.approve(leader, i, i, next.Roster))
+	}
+	n.await(30*time.Second, "the handover", func() bool { return leader.Status().Generation == 2 })
+}
