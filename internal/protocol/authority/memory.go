@@ -41,6 +41,9 @@ type memory struct {
 	unread   uint64                   // the changes up to this statement may be in neither the state nor older
 	reading  *reading                 // of statement unread, or nil
 
+	freshAt    time.Time // every entry that was committed before this has been applied
+	refreshing bool      // see [Replica.hasAllBefore]
+
 	doubted   bool      // the log was in doubt at the last look
 	revision  uint64    // of the state, at the last look
 	revisedAt time.Time // when that was first seen

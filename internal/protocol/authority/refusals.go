@@ -16,6 +16,8 @@ import (
 //     After an inquiry it waits for a whole window: see [contest].
 //   - It is told for a shorter time than it binds. Replicas forget at different moments, and one
 //     must not tell it while another lets a copy through.
+//   - It is told only by a state that is newer than the request. A replica can serve and yet lag
+//     behind the log, and its old state has refusals that the others have let go.
 //
 // So a refusal is of no use while nothing is published. None is made in an outage, and one that an
 // outage or a flood of others has overtaken is made again when its sender asks.
@@ -78,16 +80,31 @@ func (r *Replica) withhold(e *fsm.Refuse) bool {
 	return r.inOutage()
 }
 
+// hasAllBefore reports whether the replica has applied every entry that was committed before t.
+// If it cannot tell, it begins to find out. All requests that wait share one [Replica.CatchUp].
+func (r *Replica) hasAllBefore(t time.Time) bool {
+	m := &r.memory
+	if began := r.now; m.freshAt.Before(t) && !m.refreshing {
+		m.refreshing = true
+		r.CatchUp(func(err error) {
+			if m.refreshing = false; err == nil {
+				m.freshAt, r.tendAt = began, r.now
+			}
+		})
+	}
+	return !m.freshAt.Before(t)
+}
+
 // refusalOf returns what to say of a change that has not been taken. A sender that does not say
 // when it sent its request is held to every refusal that is remembered.
-func (r *Replica) refusalOf(c *fsm.Change, dated bool) error {
-	e := r.memory.refused[c.Attempt()]
+func (r *Replica) refusalOf(c *fsm.Change, q *request) error {
+	e, dated := r.memory.refused[c.Attempt()], q.age > 0
 	switch {
 	case e == nil || dated && (!r.binds(e, c.AsOf) || r.overtaken(e)):
 		return errWaiting
 	case dated && r.lapsed(e):
 		return fmt.Errorf("%w: the change was refused a moment ago, and is judged anew in under a minute: %s", ErrUnavailable, e.Reason)
-	case min(r.matched, r.head.Number) < e.final || !r.Serving():
+	case dated && !r.hasAllBefore(q.came) || min(r.matched, r.head.Number) < e.final || !r.Serving():
 		return errRefusing
 	}
 	if r.counters.Refused++; e.Reason == gate.ErrStaleBase.Error() {

@@ -83,3 +83,16 @@ func TestOutagesDoNotKeepAChangeRefusedForEver(t *testing.T) {
 		n.publishes(8, 20*time.Second)
 	}
 }
+
+// A follower hears all but the log, and so serves from a state in which the refusal never grows old.
+func TestAReplicaThatLagsTellsNoRefusalThatOthersHaveLetGo(t *testing.T) {
+	n := newNetwork(t, 3)
+	stale := n.followers()[0]
+	c := n.refuseAlias(n.leader())
+	n.lag(stale)
+	n.Run(70 * time.Second)
+	sent := n.Now().Add(-time.Millisecond)
+	if here, there := n.late(stale, c, sent), n.late(n.leader(), c, sent); n.expect(c, there) != nil || !errors.Is(here, authority.ErrUnavailable) {
+		t.Fatalf("the follower says %v, and the leader %v", here, there)
+	}
+}

@@ -74,6 +74,7 @@ type request struct {
 	age     time.Duration // when it came
 
 	sent     time.Time // by its client
+	came     time.Time // the last time that it was made here
 	deadline time.Time // when an outcome that is not final becomes the answer
 	applied  bool      // this very entry has been, since the request was made
 
@@ -113,13 +114,13 @@ func (r *Replica) look(q *request) error {
 // request sees q's entry into the replicated state, after storing its data.
 func (r *Replica) request(q *request) {
 	r.now = r.env.Clock.Now()
-	q.sent = r.now.Add(-q.age)
+	q.sent, q.came = r.now.Add(-q.age), r.now
 	done, same := q.done[0], r.byEntry[q.key()]
 	switch err := r.look(q); {
 	case !q.waits(err):
 		done(err)
 	case same != nil && len(same.done) < maxRepeats:
-		same.done = append(same.done, done) // clients repeat what is slow, and must not crowd out new requests that way
+		same.done, same.came = append(same.done, done), r.now // clients repeat what is slow, and must not crowd out new requests that way
 	case same != nil:
 		done(fmt.Errorf("%w: the same request is waiting %d times already", ErrUnavailable, maxRepeats))
 	case len(r.byEntry) >= maxRequests:

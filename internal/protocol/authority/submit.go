@@ -96,17 +96,16 @@ func (r *Replica) submit(s *Submission, done func(error)) {
 	r.now = r.env.Clock.Now()
 	e, sent := s.entry, r.now.Add(-s.Age)
 	e.AsOf = r.releasedBefore(func(m mark) bool { return m.at.After(sent) })
-	r.request(&request{
-		entry: fsm.Encode(&e), base: e.Base, digest: e.Stored, data: s.data, age: s.Age, early: s.Early,
-		outcome: func() error { return r.outcomeOf(&e, s.Age > 0) }, done: []func(error){done},
-		instead: func(entry []byte) []byte { return r.orRefusal(&e, entry) },
-	})
+	q := &request{entry: fsm.Encode(&e), base: e.Base, digest: e.Stored, data: s.data, age: s.Age, early: s.Early, done: []func(error){done}}
+	q.outcome = func() error { return r.outcomeOf(&e, q) }
+	q.instead = func(entry []byte) []byte { return r.orRefusal(&e, entry) }
+	r.request(q)
 }
 
-func (r *Replica) outcomeOf(c *fsm.Change, dated bool) error {
+func (r *Replica) outcomeOf(c *fsm.Change, q *request) error {
 	sum, _, known := r.receipt(c.ID)
 	if !known {
-		return r.refusalOf(c, dated)
+		return r.refusalOf(c, q)
 	}
 	switch published, _ := r.Receipt(c.ID); {
 	case published == 0 && sum == c.Sum:
