@@ -26,9 +26,12 @@ func (s *storm) check() {
 					s.t.Errorf("%s was made to another zone, in statement %d", c.name, number)
 				}
 				s.acked = append(s.acked, change) // the audit finds any that comes after these
+			} else if s.flooded[change.ID] {
+				s.acked = append(s.acked, change)
 			}
 			zone = testnet.Must(zone.Apply(snapshot.AppendChange(nil, change)))
 		}
+		s.checkWide(r, number, zone)
 	}
 	for _, c := range s.submissions {
 		last, in := c.errands[len(c.errands)-1].answer, numbers[c]
@@ -64,6 +67,9 @@ func (n *network) payload(r *replica, number uint64) (payload []byte) {
 		}
 		return err == nil
 	})
+	if s := testnet.Must(r.Ledger().Parsed(number)); s.Handover != nil {
+		return payload[s.Batch.Size:]
+	}
 	return payload
 }
 
@@ -80,6 +86,7 @@ func (s *storm) probe(r *replica) {
 			}
 		}
 	})
+	s.probeApprovals(r)
 	s.Wake(r.peer)
 }
 

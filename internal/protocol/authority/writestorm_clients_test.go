@@ -117,6 +117,10 @@ func (s *storm) transit(longest time.Duration) time.Duration {
 // request begins one errand of any kind.
 func (s *storm) request() {
 	limit := s.upTo(20 * time.Second)
+	if s.rosters != nil && s.oneIn(3) {
+		s.requestOfRosters(limit)
+		return
+	}
 	switch s.Rand.IntN(12) {
 	case 0:
 		s.submit(s.small(), limit)
@@ -147,7 +151,9 @@ func (s *storm) large() *submission { return s.newSubmission("", 80) }
 
 // newSubmission makes a change of that edit, which also replaces the first so many names.
 func (s *storm) newSubmission(edit string, names int) *submission {
-	s.sent++
+	if s.sent++; s.signed {
+		return s.newSigned(edit, names)
+	}
 	var text strings.Builder
 	for i := range names {
 		fmt.Fprintf(&text, "replace n%d.test. 60 TXT \"change %d %s\"\n", i, s.sent, strings.Repeat("x", 200))

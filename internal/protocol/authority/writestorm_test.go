@@ -19,12 +19,14 @@ var (
 
 // Submitters and an operator (writestorm_clients_test.go) go on while replicas fail. Every answer
 // that they get is then held against what happened (writestorm_check_test.go). -v tells the story.
-func TestEveryAnswerHoldsThroughAStorm(t *testing.T) {
-	for i := range uint64(*writeStorms) {
+func TestEveryAnswerHoldsThroughAStorm(t *testing.T) { playStorms(t, *firstWriteStorm, *writeStorms) }
+
+func playStorms(t *testing.T, first uint64, count int) {
+	for i := range uint64(count) {
 		if testing.Short() && i == 6 {
 			break
 		}
-		seed := *firstWriteStorm + i
+		seed := first + i
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			s := newStorm(t, seed)
@@ -60,6 +62,7 @@ type storm struct {
 	// stampsLost excuses a second stamp at one number, once several disks have been harmed at a time: limit L11 of the threat model.
 	stampsLost bool
 	clients
+	wider
 }
 
 // An appointment is kept at its time, or as soon after that as do reports true.
@@ -75,7 +78,7 @@ type cut struct {
 
 func newStorm(t *testing.T, seed uint64) *storm {
 	s := &storm{harm: harm(seed % 3), backups: map[*replica][]*disk.Memory{}}
-	s.network = newSeeded(t, seed, []int{3, 3, 3, 5, 1}[seed%5], func(n *network) { n.config.Rebuild = s.harm == anyDisk })
+	s.network = newSeeded(t, seed, []int{3, 3, 3, 5, 1}[seed%5], func(n *network) { n.config.Rebuild = s.harm == anyDisk }, s.widen(seed))
 	s.operator = operator{replicas: len(s.replicas), holds: map[string]*promise{}}
 	s.drop = func(from, to core.Peer, m wire.Message) bool {
 		return slices.ContainsFunc(s.cuts, func(c *cut) bool { return s.Now().Before(c.until) && c.drops(from, to, m) })
@@ -140,6 +143,10 @@ func (s *storm) play(d time.Duration, requests int) {
 
 // strike begins one fault. Most are over within the lease or soon after, and overlap with the next.
 func (s *storm) strike() {
+	if s.wide && s.oneIn(4) {
+		s.strikeWide()
+		return
+	}
 	r, lasts := anyOf(s, s.replicas), s.upTo(anyOf(s, []time.Duration{2 * time.Second, 6 * time.Second, 15 * time.Second}))
 	for _, other := range s.running() {
 		if other.Status().Leading && s.oneIn(3) {
@@ -270,6 +277,9 @@ func (s *storm) calm() {
 			s.logStatus()
 			s.t.Fatalf("after the storm, %s: %v", last.name, last.answer)
 		}
+	}
+	if s.rosters != nil {
+		s.handOver()
 	}
 	s.probe(s.leader())
 	s.play(time.Second, 0)
