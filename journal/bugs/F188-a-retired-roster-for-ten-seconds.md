@@ -20,3 +20,4 @@ The first case is `a-retired-roster-for-ten-seconds` in `review/findings/`.
 A second reader of this fix found that it gave up after 10 s, and so always if the stamps were 5 s old, which witnesses allow (`TestTheRosterInOfficeIsFoundWhileStampsLag`, which failed before). The limit in
 `TestOnlyAStatementSignedAfterTheQuestionShowsTheRosterInOffice` rose with it, from 11 s to 21. The tests that were given live logs are as strict as before. `--stopped` in `review/chores.sh` and in the tests' `propose` keeps their timing
 as it was; the check `stale-roster` and `TestEveryKindOfRosterChangeUnderLoad` still go without it.
+A third reader agrees: the 21 s only follow the new time to give up, and the test still fails if an older stamp is believed.

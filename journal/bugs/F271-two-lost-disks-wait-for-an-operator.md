@@ -6,11 +6,16 @@ until all three are started with `--rebuild` (B23). Nothing that was confirmed i
 **Cause.** A replica with an empty disk has no vote until a leader gives it one, and one voter of three elects no leader. To found the group anew took an operator's word.
 
 **Fix.** The replica with the best log does it by itself, if that can lose no confirmed order and no other group can be running (`considerFounding`). Every listed replica must be in touch, and for 3 s none may know of any other.
-And it must have caught up since it started, so that its disk is not an old one, and be in no doubt. The leader then waits a minute for silent witnesses, as in any rebuild.
+And it must have caught up since it started, so that its disk is not an old one, and be in no doubt. Of four or five, two must be as sound. The leader then waits a minute for silent witnesses, as in any rebuild.
 If the lost disks were only not mounted and come back, they leave the election to the newer group.
 
 **Cost.** A number in keepalives. What is left of F18 in a rebuild can now happen without an operator's word.
 
-**Tests.** `TestTheLogGoesOnByItselfFromAReplicaThatIsSound` and `two-lost-disks-wait-for-an-operator` in `review/findings/` failed before and pass now. The other tests in `refound_test.go` each fail without one of the conditions.
+**Tests.** `TestTheLogGoesOnByItselfFromAReplicaThatIsSound` and `two-lost-disks-wait-for-an-operator` in `review/findings/` failed before and pass now. Each condition has a test in `refound_test.go`.
 
-**Still open.** If all the replicas lose their disks, or a majority do and the rest are restarted before those are back, the log does not resume by itself. Their logs say so; [rebuild](../../docs/authority.md#rebuild).
+**Attack.** A second reader found that one survivor of five was taken for enough ([F452](F452-one-survivor-of-five-rebuilt-by-itself.md)). If the unmounted disks come back and go on while the survivor sleeps, and it wakes just as both restart,
+its log wins: changes that were only waiting are lost, and nothing that was confirmed (`TestASurvivorOfAnAbandonedGroupUndoesNothingConfirmed`). 300 storms of lost and old disks, with `--rebuild` only at the end, kept every answer.
+Two earlier ones that stalled were waits that the logs named: four of five disks were harmed, and an empty group was newer than the survivor's. The survivor counts as serving meanwhile, but gives no head and confirms nothing without a leader.
+`TestRebuildingFromTheWitnesses` now restarts the survivor, and so still tests the wait.
+
+**Still open.** If all the replicas lose their disks, or all but one of four or five, or a majority do and the rest are restarted before those are back, the log does not resume by itself. Their logs say so; [rebuild](../../docs/authority.md#rebuild).

@@ -10,3 +10,5 @@ The other is then as if its disk were newer, and the rules for old disks stay as
 **Cost.** A message, `Committed`, and two numbers in a keepalive. Version 5 neither tells nor is told.
 
 **Tests.** `TestBugTheLogGoesOnWithADiskFromBeforeOneOfTwoWasReplaced` and `TestAnOldDiskLearnsOfTheOnlyOtherVoter` failed before and pass now. So does `TestBugAnOrderOutlastsAnOldDiskAndAVoterThatHasNotHeardOfANewcomer`.
+
+**Attack.** A second reader gave a forked old disk the later term and restarted it, and the good disks kept their log (`TestAnOldDiskThatLedAloneDoesNotOutlogTwoGoodOnes`). Two replicas that were removed made no second leader (`TestTwoThatWereRemovedMakeNoSecondLeader`).

@@ -10,3 +10,5 @@ A reader that hung up on a snapshot also cost a walk through the whole zone, and
 **Cost.** In a crowd, a run of 128 entries queues 20 times. The first reader of a run with a damaged payload may get an answer that breaks off, and not 503.
 
 **Tests.** `TestStrangersWhoHangUpHoldUpNoAnswer` fails without either of the first two rules, and `TestWritingStopsAtTheFirstError` without the third.
+
+**Attack.** A second reader judged the change to `TestAReaderThatHangsUpPaysForWhatWasRead`, which now counts the bytes that are read and no longer assumes them. Its limit is the same, and it fails if nothing is charged.

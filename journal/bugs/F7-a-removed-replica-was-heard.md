@@ -18,3 +18,4 @@ The protection is whole once every replica is upgraded: not for a folder from be
 `TestAReplicaFollowsALeaderThatWasAddedBackWhileItWasAway` has the way back, and `TestReplicasOfVersion5AreHeardWithoutAProof` the mix.
 
 **Attack.** A second reader got a thief past the file `removed` in three ways, which F241 closes.
+The bit in the vote was only read, and tried by `lab/upgrade/run`, which rolls back to version 5 and forward again. `TestAReplicaThatHasSeenARemovalDoesNotEvenAskForTheKey` still forbids what its name says.

@@ -134,7 +134,6 @@ type Replica struct {
 	leading    *leaderState             // nil unless it leads
 	removals   removals                 // the replicas that it no longer hears
 	challenges map[core.Peer]*challenge // to other replicas, in the last 10 s
-	outgrown   bool                     // see [Replica.noteGrowth]
 	leaderless time.Time                // since when it has known of no leader; zero while it knows one
 	inbox
 	memory memory

@@ -143,7 +143,7 @@ func (r *Replica) ordersInherited() bool {
 }
 
 func (r *Replica) tendEscrow() {
-	if r.leading == nil || !r.log.Leading() {
+	if r.leading == nil || !r.log.Leading() || r.awaitsMajority() {
 		return
 	}
 	o := &r.leading.orders
@@ -247,7 +247,6 @@ func (r *Replica) claim() bool {
 		}
 		r.env.Log.Warn("taking over orders that only the witnesses remember", "entries", len(r.state.Towards(goal)))
 		o.goal = goal
-		r.noteGrowth(goal.Replicas)
 	}
 	o.claimed = true
 	return true

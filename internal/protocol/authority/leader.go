@@ -30,8 +30,9 @@ type leaderState struct {
 	depth    depth          // how far back it can adopt
 	orders   escrowing      // see escrow.go
 	transferTimers
-	standstill standstill // see [Replica.mayHaveRival]
-	complainAt time.Time  // no problem is logged before this
+	standstill    standstill // see [Replica.mayHaveRival]
+	minoritySince time.Time  // see [Replica.awaitsMajority]
+	complainAt    time.Time  // no problem is logged before this
 }
 
 // noteRole starts or stops leading, as Raft has decided.

@@ -131,3 +131,49 @@ func TestAGroupInDoubtIsNotFoundedAnewByItself(t *testing.T) {
 		t.Error("the token is gone")
 	}
 }
+
+// Four of five secure a statement. Their disks may be only not mounted, and its signers are away for longer than the wait.
+func TestOneSurvivorOfFiveFoundsNoGroupByItself(t *testing.T) {
+	n := newNetwork(t, 5)
+	behind, signers := n.followers()[0], []core.Peer{"w0", "w1"}
+	behind.paused = true
+	n.Run(5 * time.Second)
+	n.untilPhase(900 * time.Millisecond)
+	n.drop = func(_, to core.Peer, _ wire.Message) bool { return !to.IsReplica() && !slices.Contains(signers, to) }
+	n.insist(n.change("pending"))
+	n.Run(2 * time.Second)
+	lost := n.running()
+	n.kill(lost...)
+	disks := n.backUpAll()
+	n.wipe(lost...)
+	n.drop = func(from, _ core.Peer, _ wire.Message) bool { return slices.Contains(signers, from) }
+	n.start(lost...)
+	behind.inbox = nil
+	n.resume(behind)
+	n.Run(70 * time.Second)
+	n.drop = nil
+	n.restoreAll(disks)
+	n.recovers()
+}
+
+// The survivor slept while the two, with their old disks back, went on in the old group. It wakes as they restart.
+func TestASurvivorOfAnAbandonedGroupUndoesNothingConfirmed(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.must(n.addToken("alice"))
+	survivor, first, second := n.followers()[1], n.leader().disk, n.followers()[0].disk
+	lost := n.loseMostDisks()
+	n.recovers()
+	survivor.paused = true
+	n.kill(lost...)
+	lost[0].disk, lost[1].disk = first, second
+	n.start(lost...)
+	n.publishes(5, 20*time.Second)
+	n.must(inEffect(n.revoke("alice")))
+	n.must(n.confirm(n.leader(), n.change("a")))
+	n.kill(lost...)
+	n.start(lost...)
+	survivor.inbox = nil
+	n.resume(survivor)
+	n.Run(20 * time.Second)
+	n.hasTokens()
+}

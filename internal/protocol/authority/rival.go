@@ -1,32 +1,44 @@
 package authority
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"halden.example/halden/internal/protocol/core"
 )
 
-// A disk from before the group grew elects a leader among too few, and the rest may have one of their own.
+// A disk from before the group changed elects a leader among too few, and the rest may have one of their own.
 // Only the witnesses can tell it so: by the list of replicas in their escrow or, where that is missing, as
 // after a leader of version 5, by a log that goes on. In a rebuild, the operator has made sure that no other replica runs.
 
-// noteGrowth takes the list of replicas that the witnesses hold, and remembers if this log has missed one.
-func (r *Replica) noteGrowth(escrowed []core.Peer) {
-	r.outgrown = r.outgrown || slices.ContainsFunc(escrowed, func(p core.Peer) bool { return !slices.Contains(r.replicas(), p) })
-}
-
-// leadsAMinority reports whether a leader in doubt must wait for replicas that it had missed. Once a majority
-// of the list have a vote in its log, they have given up any other, and the rest can elect nobody.
+// leadsAMinority reports whether a leader in doubt may have its list of replicas from the escrow, and is followed by
+// no majority of them. The rest may then have a leader. Those who follow this one have given up any other log.
+// A log that is being restored has no marker, which tells the next leader too.
 func (r *Replica) leadsAMinority() bool {
-	if !r.outgrown || r.config.Rebuild {
+	if !r.log.Doubt() || r.config.Rebuild || r.state.Revision == 0 {
 		return false
 	}
-	voters := slices.DeleteFunc(r.voters(), func(p core.Peer) bool { return !slices.Contains(r.replicas(), p) })
-	if r.outgrown = len(voters) <= len(r.replicas())/2; r.outgrown {
-		r.complain("this replica's data folder is from before others were added, and they may have gone on without it: start them, or if they are gone for good, start this one with --rebuild")
+	if _, marker := r.state.Marker(); marker != 0 {
+		return false
 	}
-	return r.outgrown
+	followers := slices.DeleteFunc(slices.Clone(r.replicas()), func(p core.Peer) bool { return !r.log.HasJoinedTerm(p) })
+	return len(followers) <= len(r.replicas())/2
+}
+
+// awaitsMajority reports whether the leader leads a minority. What the witnesses have told it then grows
+// old, so it forgets that. It asks them nothing more, and so takes no ballot from the other leader.
+func (r *Replica) awaitsMajority() bool {
+	g := r.leading
+	if !r.leadsAMinority() {
+		g.minoritySince = time.Time{}
+		return false
+	}
+	g.inquiry, g.orders, g.standstill = nil, escrowing{}, standstill{}
+	if g.minoritySince = cmp.Or(g.minoritySince, r.now); r.now.Sub(g.minoritySince) > stillFor {
+		r.complain("half or more of the replicas do not follow this one, whose data folder may be old, and may have gone on without it: start them, or if they are gone for good, start this one with --rebuild")
+	}
+	return true
 }
 
 // stillFor is longer than any fail-over among replicas that are able.

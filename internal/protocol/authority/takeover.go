@@ -61,7 +61,7 @@ type report struct {
 // the witnesses. It reports whether the leader may stamp and issue statements.
 func (r *Replica) takeOver() bool {
 	g := r.leading
-	if r.log.Doubt() && (!r.inquire() || r.mayHaveRival()) || g.adopting != 0 {
+	if r.awaitsMajority() || r.log.Doubt() && (!r.inquire() || r.mayHaveRival()) || g.adopting != 0 {
 		return false
 	}
 	// Within a window of a certificate, the statements may be at hand only as reports: whoever
@@ -78,9 +78,6 @@ func (r *Replica) takeOver() bool {
 	}
 	if r.log.Doubt() && r.everOrdered() && !g.orders.settled {
 		return false // before any statement is adopted: see [Replica.claim]
-	}
-	if r.log.Doubt() && r.leadsAMinority() {
-		return false
 	}
 	if r.matched < r.head.Number {
 		if r.ledger.Sync() == nil { // to adopt them releases them: see [Replica.releasable]

@@ -138,8 +138,8 @@ func (n *Node) applyMembers(e *raftpb.Entry) {
 //
 // A group that has lost most of its disks is founded anew without an operator's word if that can
 // lose nothing that was secured, and no other group can be running. So the best log must have
-// caught up since its replica started, which rules out an old disk, and be in no doubt. And for 3 s
-// none of the founders may know of a replica that is not among them.
+// caught up since its replica started, which rules out an old disk, and be in no doubt. Enough voters must
+// be as sound that one has each secured entry. And for 3 s none of the founders may know of a replica that is not among them.
 func (n *Node) considerFounding() {
 	own := n.ownKeepalive()
 	var best *wire.Keepalive
@@ -175,7 +175,7 @@ func (n *Node) considerFounding() {
 		return
 	}
 	if own.LastIndex > 0 && !n.Refound {
-		if !n.caughtUp || n.doubt || !n.noOtherIsKnown(wanted) {
+		if !n.caughtUp || n.doubt || !n.securedSurvives() || !n.noOtherIsKnown(wanted) {
 			n.Complain("a majority of the replicas have lost their disks: start this one with --rebuild to go on from its log")
 			return
 		}
@@ -196,6 +196,19 @@ func (n *Node) considerFounding() {
 	n.rewrite()
 	n.restart()
 	n.campaignAt = n.now
+}
+
+// securedSurvives reports whether more voters are sound than may lack a secured entry: one of three, or two of five.
+// This replica is sound. Another says that it is able only once it has caught up.
+func (n *Node) securedSurvives() bool {
+	sound := 0
+	for _, m := range n.store.members {
+		p := n.live(m.Peer)
+		if m.Voter && (m.ID == n.store.id || p != nil && p.ID == m.ID && p.Group == n.store.group && p.Fitness.Able) {
+			sound++
+		}
+	}
+	return sound > mayLack(len(n.electorate()))
 }
 
 // noOtherIsKnown reports whether each of these replicas, which are all in touch, knows of just these.

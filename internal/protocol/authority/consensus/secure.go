@@ -60,6 +60,8 @@ func heldByEnough(held []uint64) uint64 {
 		return 0
 	}
 	slices.Sort(held)
-	mayLack := max(0, len(held)/2-1) // two fewer than a majority
-	return held[mayLack]
+	return held[mayLack(len(held))]
 }
+
+// mayLack returns how many voters may lack a secured entry: two fewer than a majority.
+func mayLack(voters int) int { return max(0, voters/2-1) }

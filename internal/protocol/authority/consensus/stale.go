@@ -170,6 +170,13 @@ func (n *Node) Followed(leader core.Peer) bool {
 	})
 }
 
+// HasJoinedTerm reports whether a replica has a vote in this leader's log, and has taken an entry of its term.
+func (n *Node) HasJoinedTerm(name core.Peer) bool {
+	return slices.ContainsFunc(n.store.members, func(m Member) bool {
+		return m.Peer == name && m.Voter && (m.ID == n.store.id || n.progress(m.ID).Match > n.inherited)
+	})
+}
+
 // hashOf returns what stands for a name in a keepalive, which has no room for the longest.
 func hashOf(name core.Peer) cosign.Hash {
 	if name == "" {
