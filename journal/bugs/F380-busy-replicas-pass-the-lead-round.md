@@ -13,3 +13,8 @@ Eight seeds had 2 to 11 elections each, and gaps of up to 6.3 s. With waits of u
 **Cost.** A leader that alone is slow resigns up to a round trip later. With 300 ms and 10% at the leader, the worst tick of 20 simulated seeds went from 2,072 to 2,340 ms. With 400 ms and 20%, and with 350 ms and 50%, it did not move.
 
 **Tests.** `TestBugBusyReplicasPassTheLeadRound` failed before and passes now.
+
+**Attack.** A second reader played the test with 40 seeds: 17 elections, and four seeds with a gap of over 4 s, at most 5.0. In the one that was traced, the leader still resigned at the onset. `TestBugBusyReplicasAreNeverLate` shows that, and is marked.
+The fix changed the worst tick of `sick-leader` in none of six seeds. In `rough/lossy-leader` it added 0.1 to 0.6 s in six of 36, and made one tick late ([F453](F453-a-lossy-leader-is-now-and-then-late.md)).
+
+**Still open.** If all replicas are so busy that messages wait for up to 0.7 s, the leader still now and then gives up the lead, and a tick is late by a second or two. Nothing is lost. Give the replicas processors of their own.

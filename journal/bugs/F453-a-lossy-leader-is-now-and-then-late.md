@@ -1,0 +1,11 @@
+# F453: a leader whose link turns very bad now and then makes one tick late
+
+**How it showed.** `rough/lossy-leader` in the simulator, with 200 witnesses and 36 seeds, at two commits. Each time one seed had one late tick: 3,186 ms and 3,014. The median seed's worst was about 1.8 s. `sick-leader` stayed under 1 s in six seeds.
+
+**Cause.** The 3,186 was 2,642 without the fix of [F380](F380-busy-replicas-pass-the-lead-round.md): a slow leader waits for a fresh report from another replica, over the link that is bad. The 3,014 is the same without that wait, and has not been traced.
+
+**Tried.** Without the wait, no other seed is over 2.7 s, where three were over 2.9. But busy replicas then have 37 elections in 40 seeds and not 17, and gaps of 6.4 s. Half the wait gave 23 elections, and saved 230 ms at most. Neither was kept.
+
+**Tests.** `a-lossy-leader-is-late` in `review/findings/`, by hand.
+
+**Still open.** If the leader's own link suddenly loses half of its packets or more, then about one time in a hundred a tick is up to 0.2 s late before another replica has taken over. Nothing is lost, and there is nothing to do but mend the link.
