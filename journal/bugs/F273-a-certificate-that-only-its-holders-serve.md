@@ -20,5 +20,5 @@ They still serve the log by number, and take changes and orders. Behind a leader
 
 **Attack.** A second reader held each replica's head against the witnesses' of 2.1 s before, in 300 simulated storms with one-way cuts, deposed and paused leaders, wipes and old disks, and found none too old.
 With processes in an outage that left no replica a head, `status`, `doctor`, orders, waiting changes, followers and `end-sit-out` worked, and `roster fetch --stopped` did not ([F424](F424-no-roster-from-replicas-in-an-outage.md)).
-Lookups, and commands that first read the zone, wait or need a witness then. The tests that now ask `Current` ask what the read API asks, and are as strict.
+Lookups, and commands that first read the zone, wait or need a witness then. So the end of `gate.txtar`, which killed the witnesses to keep a zone from being published, could hang; `interrupt.txtar` asks the same of a log with no tick due. The tests that now ask `Current` ask what the read API asks, and are as strict.
 `TestReplicasGoOnServingThroughAnOutageOfTheWitnesses` no longer covers heads, and `TestReplicasGiveTheirHeadThroughAFailOverAndAnOutage` does.
