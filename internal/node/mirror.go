@@ -3,6 +3,8 @@ package node
 import (
 	"crypto/sha256"
 	"fmt"
+	"log/slog"
+	"os"
 	"path/filepath"
 
 	"halden.example/halden/cosign"
@@ -10,12 +12,21 @@ import (
 	"halden.example/halden/internal/store/disk"
 )
 
-// openMirror opens the part of dir that belongs to one witness of one log.
-func openMirror(dir string, first *cosign.Roster, name string) (*disk.Folder, error) {
-	owner := sha256.Sum256(fmt.Append(nil, first.ID(), " ", name))
-	folder, err := disk.OpenVolatile(filepath.Join(dir, fmt.Sprintf("%x", owner[:8])))
-	if err != nil {
-		return nil, fmt.Errorf("the mirror of the signing record needs a folder that it can write (%s names one): %w", config.MirrorVariable, err)
+// openMirror opens the part of the mirror's folder that belongs to one witness of one log. It returns nil
+// if there is no such folder, or if one that merely lies beside the data has no such part and takes none:
+// that may be somebody else's.
+func openMirror(c *config.Witness, first *cosign.Roster, name string, log *slog.Logger) (*disk.Folder, error) {
+	if dir := c.Mirror(); dir != "" {
+		owner := sha256.Sum256(fmt.Append(nil, first.ID(), " ", name))
+		own := filepath.Join(dir, fmt.Sprintf("%x", owner[:8]))
+		folder, err := disk.OpenVolatile(own)
+		if err == nil {
+			return folder, nil
+		}
+		if _, absent := os.Lstat(own); absent == nil || os.Getenv(config.MirrorVariable) != "" {
+			return nil, fmt.Errorf("the mirror of the signing record needs a folder that it can write (%s names one): %w", config.MirrorVariable, err)
+		}
 	}
-	return folder, nil
+	log.Info("keeping no mirror of the signing record, so every restore must be declared", "to_keep_one_set", config.MirrorVariable)
+	return nil, nil
 }

@@ -69,11 +69,9 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 	defer n.close()
 	machine.Roster, machine.Later, machine.FS, machine.Replicas = n.roster, n.later, n.folder, n.replicas
 	machine.Ledger.Limits = c.Keep.Limits()
-	if dir := c.Mirror(); dir != "" {
-		mirror, err := openMirror(dir, n.roster, key.Name)
-		if err != nil {
-			return err
-		}
+	if mirror, err := openMirror(c, n.roster, key.Name, n.env.Log); err != nil {
+		return err
+	} else if mirror != nil {
 		defer mirror.Close()
 		machine.Mirror = mirror
 	}

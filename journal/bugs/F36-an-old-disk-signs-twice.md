@@ -7,7 +7,7 @@ With real processes, `by-hand silent-rollback` replaced a published statement, a
 
 **Fix, within one boot.** The signing record has a mirror outside the data folder: under `/run` with the unit, and beside the folder in `halden dev`. Whatever goes into the record goes there next, and only then may a piece leave.
 At each start the witness takes from the mirror the votes that it lacks, how far it had settled, and any sit-out. So it has forgotten nothing, and signs again at once. A mere counter would have proved the restore, and cost a sit-out each time.
-The mirror only adds to the record, and an empty or declared disk sits out all the same. So one that is stale, damaged or of another boot does no harm, and it needs no boot id.
+The mirror only adds to the record, and an empty or declared disk sits out all the same. So one that is stale, damaged or of another boot takes nothing from the record, and it needs no boot id. It may still bring an old record far enough on that no certificate proves it old.
 
 **Tried, across a boot.** A certificate that lists the witness, at a number that the record has not settled, must match a vote. The witness holds every certificate that it verifies to that, and its ledger's newest at each start.
 If one fails, it sits out from that moment as with an empty disk. For a while it waited 7 s in place of 15, which clocks over 2 s apart could outrun. An intact disk never fails, so a power cut of all nodes is no halt.
@@ -23,10 +23,14 @@ Below that number the proof does not bind every protocol. One that had each stat
 easy to forget, no client would be safer, and every tick would take two rounds. It was not built.
 
 **Cost.** One more write to memory for each vote, and 256 KB there, or a few MB in a busy zone. A witness that cannot write its mirror abstains. If *every* copy of a settled statement is restored away, the witnesses now wait for it, and do not sign another;
-to go on all the same, their operators must delete the mirrors. Across a boot an old disk costs a sit-out, and too many at once stop the log: [F130](F130-restored-disks-stop-the-log.md).
+to go on all the same, their operators must delete the mirrors and restore again. Across a boot an old disk costs a sit-out, and too many at once stop the log: [F130](F130-restored-disks-stop-the-log.md).
 
 **Tests.** `mirror_test.go` has a vote that no peer saw, a settled one, a sit-out, and mirrors that are stale, damaged or full. `TestWitnessesThatAreRestoredWithinABootGoOn` has real processes, and `by-hand silent-rollback` now holds: the log goes on with the first statement.
 `TestSeedsWithRestoresWithinABoot` plays storms. `olddisk_test.go` has the proof by certificate, and `TestBugAProvedDiskIsOutrunWithClocksTenSecondsApart` passes. The model's three `no-recalls…` cases, `no-provesForgetting` and `every-certificate-is-proof` break.
 `TestBugAnOldDiskOfWhichThereIsNoProofSignsASecondStatement` is still marked, and `by-hand silent-rollback-across-a-boot` fails.
+
+**Attack.** A second reader saw the tests fail with each of four rules taken out, and found [F501](F501-a-stale-mirror-overrules-a-vote.md) and [F502](F502-a-strangers-folder-named-mirror.md). The proof holds for a restore of the whole machine.
+It does not cover one of the data folder alone after a boot, which a mirror on a second disk would meet, at the price of a second sync for each vote. That was not built. `export` and version 5 do not read the mirror, as the guide now says.
+The wait of 15 s is the stricter test, and the three cases that left the model were about the margin of 7 s; `margin-of-14-s` covers the one that is left.
 
 **Still open.** A witness that is restored from a backup without being told, and whose machine was restarted too or that keeps no mirror of its record, may sign a second statement at one number, if no peer shows it the first and no certificate shows that its disk is old. Run `halden witness restored` after every restore, before it starts.

@@ -16,6 +16,6 @@ They must sign in the first, where a threshold is able, and so they sign in the 
 **Tests.** `TestBugTheAuthorityKeepsTwoViewsApart`, the first case, failed before and passes now. There the accomplices give addresses, so it has a new case in which they do not, and the authority relents after a minute.
 `TestBugTheAuthorityAndAllWhoKnowKeepTwoViewsApart` is still marked.
 
-**Attack.** A second reader saw the test fail without the search, and found that the new answers were not charged: [F211](F211-answers-about-addresses-are-not-charged.md).
+**Attack.** A second reader saw the test fail without the search, and found that the new answers were not charged: [F211](F211-answers-about-addresses-are-not-charged.md). Another found the proof sound, for rosters without addresses.
 
 **Still open.** An authority with nearly 800 accomplices that never lets one half of the honest witnesses learn an address of the other can have them sign rival statements and leave no evidence, though it cannot get two certificates. Compare `/checkpoint` and `/status` with other operators when the log stands still.

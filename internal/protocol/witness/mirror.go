@@ -21,6 +21,9 @@ func (w *Witness) openMirror() error {
 	if err != nil && !errors.Is(err, disk.ErrCorrupt) {
 		return mirrorError(err)
 	}
+	if err != nil {
+		w.env.Log.Warn("the mirror of the signing record is damaged, and is made anew", "because", err)
+	}
 	r := w.record
 	r.mirror = log
 	if kept, err := parseRecord(entries); err == nil && kept.Name == r.Name && r.recall(kept) {
@@ -52,7 +55,8 @@ func (r *record) recall(kept *record) bool {
 		r.Barred = max(r.Barred, kept.Barred)
 	}
 
-	// Where the two differ, the mirror's vote stands: one that never got there gave no piece.
+	// Where the two differ, either may have given a piece, for the witness may have run without its
+	// mirror. So it signs nothing until the log has passed that number.
 	news := false
 	for _, v := range kept.votes {
 		own := r.voted[v.Stamp.Number]
@@ -60,7 +64,7 @@ func (r *record) recall(kept *record) bool {
 		case own == nil && v.Stamp.Number > before.Settled:
 			votes, news = append(votes, v), true
 		case own != nil && !sameClaim(&own.Stamp, &v.Stamp):
-			*own, news = *v, true
+			*own, r.Barred, news = *v, max(r.Barred, v.Stamp.Number), true
 		}
 	}
 	r.setVotes(votes)

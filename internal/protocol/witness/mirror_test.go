@@ -146,3 +146,24 @@ func TestADamagedMirrorIsMadeAnew(t *testing.T) {
 	n.restore(w, backup)
 	n.wantRefusal(w, n.proposal(after(n.genesis, "b"), 0), SignedAnother)
 }
+
+// The mirror has a vote that gave no piece, and the disk one that did, from a time without a mirror.
+func TestAStaleMirrorOverrulesNoVote(t *testing.T) {
+	n, w := mirrored(t)
+	backup := w.disk.Clone()
+	a := n.proposal(after(n.genesis, "a"), 0)
+	n.check(w.record.cast([]*vote{{Stamp: a.Stamp, Statement: a.Statement, Changes: a.Changes}}))
+	stale := w.mirror
+	w.mirror = nil
+	n.restore(w, backup)
+	n.wantPiece(w, n.propose(after(n.genesis, "b"), w))
+
+	w.mirror = stale
+	for range 2 {
+		n.restore(w, w.disk)
+		n.propose(after(n.genesis, "a"), w)
+		n.wantObstacle(w, SittingOut)
+	}
+	head := n.advance(n.genesis, 1, n.nodes...)
+	n.wantPiece(w, n.propose(after(head, "a"), w))
+}

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+func witnessIn(t *testing.T) *config.Witness {
+	c := new(config.Witness)
+	c.Data = filepath.Join(t.TempDir(), "data")
+	return c
+}
+
+// Such as /srv/mirror, beside data in /srv/halden. Not even root can make a folder in /proc.
+func TestAStrangersFolderNamedMirrorStopsNoWitness(t *testing.T) {
+	c, roster, log := witnessIn(t), testnet.New(4, 3).Roster, slog.New(slog.DiscardHandler)
+	testnet.Must(0, os.Symlink("/proc", config.MirrorBeside(c.Data)))
+	t.Setenv(config.MirrorVariable, "")
+	if folder, err := openMirror(c, roster, "w0", log); folder != nil || err != nil {
+		t.Errorf("it got %v and %v", folder, err)
+	}
+	t.Setenv(config.MirrorVariable, "/proc")
+	if _, err := openMirror(c, roster, "w0", log); err == nil {
+		t.Error("it goes without the mirror that its operator asked for")
+	}
+}
+
+func TestEachWitnessOfEachLogHasItsOwnMirror(t *testing.T) {
+	c, one, another := witnessIn(t), testnet.New(4, 3).Roster, testnet.New(5, 4).Roster
+	testnet.Must(0, os.Mkdir(config.MirrorBeside(c.Data), 0o700))
+	t.Setenv(config.MirrorVariable, "")
+	open := func(roster *cosign.Roster, name string) error {
+		folder, err := openMirror(c, roster, name, slog.New(slog.DiscardHandler))
+		if folder != nil {
+			t.Cleanup(func() { folder.Close() })
+		}
+		return err
+	}
+	if err := errors.Join(open(one, "w0"), open(one, "w1"), open(another, "w0")); err != nil {
+		t.Fatal(err)
+	}
+	if err := open(one, "w0"); !errors.Is(err, disk.ErrInUse) {
+		t.Errorf("a second copy of one witness got %v", err)
+	}
+}
