@@ -23,4 +23,7 @@ With 2,000 witnesses at 300 a second the worst tick takes 11.4 s. Payloads of ov
 **Tests.** `back-on-slow-paths-quiet` failed before and passes now. `TestQuestionsWaitForTheirTurn` and `shards_test.go` have the rules, false shards and a peer of version 5. `back-on-slow-paths` and `back-on-slow-paths-busier` are expected to fail.
 CI leaves out `returning-on-slow-paths`, whose verdict chance can tip.
 
+**Attack.** A second reader found [F503](F503-questions-for-shards-shut-out-the-rest.md), [F504](F504-a-witness-that-gets-no-shards-cannot-replay.md) and a case of [F500](F500-answers-overfill-a-thin-link.md). Version 5 and the first builds of version 6 both decode a question for shards as a plain one.
+`back-on-slow-paths-busier` is a harsher case than the one that it replaces in CI, which the check of the promises still plays.
+
 **Still open.** In a busy zone, witnesses that return on the slowest paths that count can need 7 s to sign again, and over 10 s if hundreds return at once. Ticks are late meanwhile if the threshold needs them. Let one group of witnesses catch up before you stop the next.

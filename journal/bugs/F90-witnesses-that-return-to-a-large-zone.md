@@ -17,4 +17,7 @@ Between about 30 MB and that, what is lost is round trips and the slow start of 
 
 **Tests.** Both scenarios failed before and pass now; CI plays the first. `TestAJumpThatIsNotFedDoesNotHoldUpReplay` has the rule. `back-over-a-thin-link` is the sum at a tenth of the size, and is expected to fail.
 
+**Attack.** A second reader saw the test fail without the rule. The sum holds, for bytes as they are sent, and says nothing of the cases from 30 to 75 MB, which are open and not impossible. `back-over-a-thin-link` shows only the impossible part.
+`returning-to-a-busy-zone` has left CI, and the check of the promises still plays it.
+
 **Still open.** A witness that was away for minutes from a busy zone of 200,000 names or more can need over 6 s to sign again, and longer in proportion to the zone. Ticks are late meanwhile if the threshold needs it. Let one group of witnesses catch up before you stop the next.

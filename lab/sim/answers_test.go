@@ -11,6 +11,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/lab/report"
@@ -130,5 +131,22 @@ func TestAnswersThatGoBeforeABatchLeaveItRoom(t *testing.T) {
 	})
 	if r.Failed() || r.Covered < r.Due || *r.Batch > 10_000 {
 		t.Errorf("%d of %d ticks were covered, and the batch took %v; violations %v", r.Covered, r.Due, *r.Batch, r.Violations)
+	}
+}
+
+// Shards heed no window, and questions for them may wait. Liars keep every replica's queue full of those.
+func TestBugAnswersInShardsFillTheLink(t *testing.T) {
+	if !*large {
+		t.Skip("it takes a minute, and needs -large")
+	}
+	if knownbug.Open(t, "F500") {
+		return
+	}
+	s := thinLink(12, true)
+	r, dropped := playWithLiars(t, s, time.Second/4, func(w *world, liar *node) {
+		liar.call(func() { liar.Send(&wire.AskEntries{First: 2, Count: 64, Sharded: true}, w.replicas...) })
+	})
+	if r.Failed() || r.Covered < r.Due || dropped > 0 {
+		t.Errorf("%d of %d ticks were covered, and %d packets dropped; violations %v", r.Covered, r.Due, dropped, r.Violations)
 	}
 }

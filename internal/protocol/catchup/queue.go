@@ -43,8 +43,9 @@ func (v *server) serve(from core.Peer, question message) {
 
 // mayWait reports whether a question may. On a paced link that is only one for shards, which leave at once.
 // Any other answer its asker can hold back, and liars are to get no more of those than an idle moment allows.
+// But none may pass those who wait, so while any do, all may join them, or liars who ask for shards would shut out the rest.
 func (v *server) mayWait(from core.Peer, question message) bool {
-	return !v.paces(from) || sharded(question)
+	return !v.paces(from) || sharded(question) || len(v.turns) > 0
 }
 
 // takeTurns answers what can be afforded, and refuses what has waited for too long.

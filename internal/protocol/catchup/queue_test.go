@@ -40,3 +40,29 @@ func TestQuestionsWaitForTheirTurn(t *testing.T) {
 		t.Errorf("%d peers still wait", len(v.turns))
 	}
 }
+
+// Liars keep a replica's link full with questions for shards. A witness of version 5 cannot ask for those.
+func TestQuestionsForShardsDoNotShutOutTheRest(t *testing.T) {
+	const rounds, asked = 1000, 50
+	w := worldOf(t, busyLog(20, 500), 1, 21)
+	server, answered := w.nodes[replica], 0
+	server.server.pacer = pacer.New(server.env)
+	w.tamper = func(_, to core.Peer, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Entries); ok && to == self {
+			answered++
+		}
+		return nil
+	}
+	for round := range rounds {
+		for i := 1; i < witnesses; i++ {
+			server.Receive(witness(i), &wire.AskEntries{First: 2, Count: 1, Sharded: true})
+		}
+		w.Wake(replica)
+		if w.Run(7 * time.Millisecond); round%(rounds/asked) == 0 {
+			server.Receive(self, &wire.AskEntries{First: 2, Count: 1})
+		}
+	}
+	if w.Run(maxWait); answered < asked*9/10 {
+		t.Errorf("%d of %d questions were answered", answered, asked)
+	}
+}

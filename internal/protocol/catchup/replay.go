@@ -143,7 +143,8 @@ func (c *Catchup) askRun(now time.Time, r *run, first uint64) time.Time {
 	}
 	// A long answer may be what does not get through, so every fourth try asks for half as much.
 	last := first + (r.last-first)>>(r.tries/4)
-	inShards, tries := c.wantsShards(), r.tries
+	// So may shards, which come in a burst and are never repeated: of six tries, the last two do without.
+	inShards, tries := c.wantsShards() && r.tries%6 < 4, r.tries
 	if inShards && now.Before(c.shardsAt) {
 		return c.shardsAt
 	}

@@ -79,3 +79,16 @@ func TestAnyTwoThirdsOfTheShardsGiveTheAnswer(t *testing.T) {
 		}
 	}
 }
+
+// A link with a short queue drops most of a burst, and so does the budget of a witness that liars flood with shards.
+func TestAWitnessGetsByWithoutShards(t *testing.T) {
+	w := worldOf(t, busyLog(20, 500), 1, 21)
+	w.tamper = func(_, _ core.Peer, m wire.Message) wire.Message {
+		if shard, ok := m.(*wire.Shard); ok && shard.Index >= 20 {
+			return nil
+		}
+		return m
+	}
+	w.comeBack(21)
+	w.await(21, stuckAfter-time.Second)
+}
