@@ -17,11 +17,15 @@ With `reboot`, or `--reboot`, the mirror goes too. Storms always play that.
 **No fix is possible.** In one run 601 witnesses are restored across a boot, and nothing is pending. In another, they and 799 liars have just certified a statement that nobody else has seen. They have the same disks, proofs and messages in both.
 The log cannot go on without one of them, and in the second run that one would sign twice, and complete a second certificate. So it is a halt or a fork, and a witness that knows that it has forgotten chooses the halt. The same goes for 101 beside 500 absent, who may have signed.
 
-**Cost.** Across a boot the sit-out is 33 s again, and not 24, and `amnesia` has its outage back. In the simulator's storms, operators end these sit-outs in the calm if they leave no threshold.
+**Cost.** Across a boot the sit-out is 33 s again, and not 24, and `amnesia` has its outage back. `five-replicas-storm`, which restores 4 of 30 witnesses every 9 s and held with the shorter wait, now stops for good across a boot. In the simulator's storms, operators end these sit-outs in the calm if they leave no threshold.
 
 **Tests.** `amnesia`, `rollback-storm-in-one-boot` and `handovers-under-fire-in-one-boot` pass, and `TestRestoresWithinABootBeginNoSitOut` fails without the mirror. `amnesia-across-a-boot`, `witness-rollback-storm`, `handovers-under-fire` and `handovers-and-lost-disks`
 are played with `--reboot`, and are expected to fail. `fewer-lost-disks` restores 3% at a time across a boot, and passes.
 
 **A changed test.** `BenchmarkEveryFault` demanded that a rolled-back witness signs again within 7 s, which F36's fix forbade for a while. It demands that again, since that rollback is within one boot.
+
+**Attack.** A second reader found the proof sound, and the fault tests weaker: 15 runs of the check of the promises, and its checks by hand, had come to keep the mirror, and none of the 15 was played across a boot any more. That hid the halt of `five-replicas-storm`.
+All lose the mirror again under their old names, and the played runs that show this bug have twins `…-in-one-boot`. In the simulator the other five scenarios among them, and `every-fault`, keep their verdicts across a boot. `BenchmarkEveryFault` is the stricter test within one;
+`every-fault-across-a-boot` is its other half.
 
 **Still open.** A witness that finds that it was restored from a backup, after its machine was restarted too or with no mirror of its record, sits out for about 35 s, and if that leaves fewer than 1,400, the log stops until others return or operators run `halden witness end-sit-out`. Restore a few witnesses at a time.

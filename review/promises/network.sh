@@ -30,9 +30,12 @@ crash() { local node; for node; do kill -KILL "${pid[$node]}"; done; for node; d
 pause() { local node; for node; do kill -STOP "${pid[$node]}"; done; }
 resume() { local node; for node; do kill -CONT "${pid[$node]}"; done; }
 start() { local node; for node; do "$halden" "$(role "$node")" --config "$(config "$node")" ${FLAGS:-} >>"$(home "$node")/log" 2>&1 & pid[$node]=$! && disown; done; }
-wipe() { local node; crash "$@"; for node; do rm -rf "$(home "$node")/data"; done; }
+# A witness that is wiped or rolled back loses the mirror of its signing record too, as after a boot.
+forget() { rm -rf "$(home "$1")"/{data,mirror/*}; }
+wipe() { local node; crash "$@"; for node; do forget "$node"; done; }
 save() { local node; for node; do pause "$node"; sleep 0.05; rm -rf "$node.old"; cp -a "$(home "$node")/data" "$node.old"; resume "$node"; done; }
 roll_back() { local node; wipe "$@"; for node; do cp -a "$node.old" "$(home "$node")/data"; done; }
+roll_back_in_one_boot() { local node; crash "$@"; for node; do rm -rf "$(home "$node")/data" && cp -a "$node.old" "$(home "$node")/data"; done; }
 cut_off() {
 	local port
 	port=$(sed -n 's/^listen = ".*:\(.*\)"/\1/p' "$(config "$1")")

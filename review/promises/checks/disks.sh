@@ -70,7 +70,7 @@ damaged() {
 	n=$(tip r0) && sum=$(log_of r0 "$n") && sleep 1 && crash "$node" && cp -a "$(home "$node")/data" sound
 	for file in $(cd sound && find . -type f -size +0 | sort | awk '{ kind = $0; gsub(/[0-9a-f]{8,}|-[0-9]+/, "", kind) } !seen[kind]++'); do
 		for how in flipped halved deleted; do
-			rm -rf "$(home "$node")/data" && cp -a sound "$(home "$node")/data"
+			forget "$node" && cp -a sound "$(home "$node")/data"
 			local path=$(home "$node")/data/$file
 			size=$(tr -d '\0' <"$path" | wc -c)
 			case $how in

@@ -96,10 +96,10 @@ evidence() {
 }
 
 # Four witnesses and the replicas come back on old disks, while three witnesses are silent. Nobody lies.
-silent-rollback() { silently true; }
+silent-rollback() { silently roll_back_in_one_boot; }
 # Their machines start anew as well, and so lose the mirrors of their signing records.
-silent-rollback-across-a-boot() { silently eval 'rm -rf "$net"/witness-[3-6]/mirror/*'; }
-# silently COMMAND… runs the command while they are down.
+silent-rollback-across-a-boot() { silently roll_back; }
+# silently HOW rolls them back in that way.
 silently() {
 	network && audit w{3..6} && moves r0
 	crash w7 w8 w9 && pause r0 r1 r2 && sleep 0.5 && save w{3..6}
@@ -108,7 +108,7 @@ silently() {
 	local n
 	n=$(tip r0) && get r0 "/certificate/$n" >first.certificate
 	"$halden" lookup fork. "${reading[@]}" --server "${url[r0]}" --state mark >>tools.log 2>&1
-	pause w0 w1 w2 && roll_back r0 r1 r2 w{3..6} && "$@" && start r0 r1 r2 w{3..9}
+	pause w0 w1 w2 && $1 r0 r1 r2 w{3..6} && start r0 r1 r2 w{3..9}
 	within 30 past r0 $((n + 3)) && get r0 "/certificate/$n" >second.certificate
 	expect "B6 B26" "no honest witness signs two statements at one number" one_each
 	if [ -s second.certificate ] && [ "$(head -3 first.certificate)" != "$(head -3 second.certificate)" ]; then
