@@ -121,6 +121,10 @@ func (s *storm) request() {
 		s.requestOfRosters(limit)
 		return
 	}
+	if s.signed && s.oneIn(5) {
+		s.rollKey(limit)
+		return
+	}
 	switch s.Rand.IntN(12) {
 	case 0:
 		s.submit(s.small(), limit)
@@ -151,9 +155,10 @@ func (s *storm) large() *submission { return s.newSubmission("", 80) }
 
 // newSubmission makes a change of that edit, which also replaces the first so many names.
 func (s *storm) newSubmission(edit string, names int) *submission {
-	if s.sent++; s.signed {
+	if s.signed {
 		return s.newSigned(edit, names)
 	}
+	s.sent++
 	var text strings.Builder
 	for i := range names {
 		fmt.Fprintf(&text, "replace n%d.test. 60 TXT \"change %d %s\"\n", i, s.sent, strings.Repeat("x", 200))

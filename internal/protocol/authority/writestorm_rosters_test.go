@@ -67,6 +67,11 @@ func (s *storm) requestOfRosters(limit time.Duration) {
 	switch kind := s.Rand.IntN(6); {
 	case kind < 3 && len(all) > 0:
 		s.approveAll(all[len(all)-1], anyOf(s, []int{2, 5, 7}), limit)
+		s.after(s.upTo(2*time.Second), func() { // about when the handover is issued
+			if o.errand.over && !s.over && s.oneIn(2) {
+				s.withdraw(limit)
+			}
+		})
 	case o.errand != nil && !o.errand.over:
 	case kind == 3:
 		s.withdraw(limit)

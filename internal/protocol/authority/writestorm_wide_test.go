@@ -3,7 +3,6 @@ package authority_test
 import (
 	"flag"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -17,8 +16,8 @@ import (
 )
 
 // The seeds from wideStorms on also draw outages of the witnesses, floods, orders about the roster
-// (writestorm_rosters_test.go) and signed zones. Those from deepStorms on have one flood that
-// exceeds a replica's memory for keys or for refusals, and take several seconds each.
+// (writestorm_rosters_test.go) and signed zones (writestorm_signed_test.go). Those from deepStorms on have
+// one flood that exceeds a replica's memory for keys or for refusals, and are slow.
 const (
 	wideStorms = 1_000_000
 	deepStorms = 2_000_000
@@ -102,38 +101,6 @@ func (s *storm) flood(count int, wrong bool) time.Duration {
 		return count <= 0 || s.over
 	})
 	return lasts
-}
-
-// newSigned stands in for [storm.newSubmission]. One change signs the whole zone, with the first of two keys. Others
-// take the second key away, or sign with it, so the gate takes or refuses them according to what came before.
-func (s *storm) newSigned(edit string, names int) *submission {
-	key, signed := zoneKey(1)
-	second, signedBySecond := zoneKey(2)
-	text := func(name string, large bool) string {
-		record := fmt.Sprintf("%s.test. 3600 TXT %d", name, s.sent)
-		if large {
-			record += strings.Repeat(" "+strings.Repeat("y", 200), 90)
-		}
-		return record
-	}
-	var what, edits string
-	switch name := anyOf(s, []string{"a", "b", "c"}); {
-	case edit == "remove x.test.": // a difference is of this kind, so none can pass it
-		what, edits = "signs the zone", signed(key, second)+signed("test. 3600 NS ns.test.")+
-			signed("test. 3600 SOA ns.test. admin.test. 2 1800 900 604800 86400")+signed("test. 3600 NSEC a.test. NS SOA RRSIG NSEC DNSKEY")+
-			signed(text("a", names > 1))+signed("a.test. 3600 NSEC b.test. TXT RRSIG NSEC")+
-			signed(text("b", false))+signed("b.test. 3600 NSEC c.test. TXT RRSIG NSEC")+
-			signed(text("c", false))+signed("c.test. 3600 NSEC test. TXT RRSIG NSEC")
-	case edit == "":
-		what, edits = "signs "+name, signed(text(name, names > 1))
-	case s.oneIn(2):
-		what, edits = "signs "+name+" with the second key", signedBySecond(text(name, names > 1))
-	case s.oneIn(2):
-		what, edits = "has one key", signed(key)
-	default:
-		what, edits = "has both keys", signed(key, second)
-	}
-	return &submission{Change: parseChange(fmt.Sprint(s.sent), edits), name: fmt.Sprintf("change %d (%d bytes) %q", s.sent, len(edits), what)}
 }
 
 // checkWide looks at one statement, and at the zone after it.
