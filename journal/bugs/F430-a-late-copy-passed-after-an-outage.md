@@ -9,3 +9,5 @@
 **Cost.** A leader of version 5 ignores a forwarded refusal, and the sender gets 503 until the change is judged anew.
 
 **Tests.** `TestAnOutageDoesNotLetALateCopyOfARefusedChangeThrough` fails without the fix.
+
+**Attack.** A second reader saw the test fail without the fix, and played write storms with outages of up to 100 s. No renewal let a change through.

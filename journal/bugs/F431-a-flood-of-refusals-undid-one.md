@@ -9,3 +9,6 @@
 **Cost.** After 4,096 later refusals, a repeat that comes 20 to 40 s after its refusal gets 503, as later ones always did. A renewal puts off the next verdict by up to 20 statements.
 
 **Tests.** `TestManyRefusalsDoNotMakeTwoReplicasRefuseAndPublishTheSameRequest` fails without the fix.
+
+**Attack.** A second reader saw the test fail without the fix, and played write storms with floods of 5,000 and 85,000 refusals. The rule held only for a state that is new, and of the same log: see F480 and F482.
+The setup of `TestTwoReplicasDoNotRefuseAndPublishTheSameRequest` moved unchanged, so that test is as strict.

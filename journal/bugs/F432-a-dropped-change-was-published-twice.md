@@ -10,3 +10,5 @@ The dropping then erased their receipts, their senders sent them again, and each
 **Cost.** A tick that falls just then waits for one commit.
 
 **Tests.** `TestAChangeThatIsBeingDroppedIsInNoStatement` fails without the fix.
+
+**Attack.** A second reader saw the test fail without the fix. Write storms with lost disks, outages and handovers found no change that was published twice, and no leader that waited for ever.

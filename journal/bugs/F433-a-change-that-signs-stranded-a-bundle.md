@@ -9,3 +9,5 @@
 **Cost.** What had been sent of that batch is sent again.
 
 **Tests.** `TestAChangeThatSignsDoesNotStrandBatchesThatWereBundled` fails without the fix.
+
+**Attack.** A second reader saw the test fail without the fix. In write storms that sign the zone and roll its keys among batches, every statement verified and changes went on. Those storms fail if changes to a signed zone may overtake.

@@ -34,6 +34,7 @@ type memory struct {
 	refused  map[fsm.Attempt]*refusal // the newest of each attempt in refusals
 	refusals []*refusal               // those that bind a request from the horizon or later, oldest first
 	dropped  int                      // how many came before those
+	restored int                      // how many came before the state was last replaced; it may be of another log
 
 	older    map[[16]byte]fsm.Receipt // of the last keptStatements, those that the state has let go
 	byNumber map[uint64][][16]byte    // the keys of older, by their statement

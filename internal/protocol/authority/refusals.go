@@ -45,8 +45,9 @@ func (r *Replica) binds(e *refusal, asOf uint64) bool {
 }
 
 // lapsed reports whether e may no longer be told: a replica that starts from the replicated state may not know it.
+// That state lets refusals go by age and by count, and one that has replaced it may never have had e.
 func (r *Replica) lapsed(e *refusal) bool {
-	return r.state.Age(e.Refuse) > max(toldFor, 4*r.config.Interval) || r.memory.seen()-e.count > fsm.MaxRefusals
+	return r.state.Age(e.Refuse) > max(toldFor, 4*r.config.Interval) || r.memory.seen()-e.count > fsm.MaxRefusals || e.count < r.memory.restored
 }
 
 // overtaken reports whether e has lapsed before half of its statements were made. Those are

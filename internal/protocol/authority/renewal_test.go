@@ -96,3 +96,22 @@ func TestAReplicaThatLagsTellsNoRefusalThatOthersHaveLetGo(t *testing.T) {
 		t.Fatalf("the follower says %v, and the leader %v", here, there)
 	}
 }
+
+// Two replicas go back to before a refusal, and go on. The third runs all the while, and then follows them.
+func TestARefusalFromALogThatWasLostIsNotTold(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.config.Rebuild = true })
+	remembers, others := n.followers()[0], []*replica{n.leader(), n.followers()[1]}
+	rollBack := n.backUp(others...)
+	c := n.refuseAlias(n.leader())
+	n.untilPhase(700 * time.Millisecond)
+	n.cut(remembers)
+	rollBack()
+	n.start(others...)
+	n.publishes(3, 15*time.Second)
+	n.drop = nil
+	n.recovers()
+	sent := n.Now().Add(-time.Millisecond)
+	if here, there := n.late(remembers, c, sent), n.late(n.leader(), c, sent); n.expect(c, there) == nil && errors.Is(here, authority.ErrInvalid) {
+		t.Fatal("one says that it never will be published, and the other that it is")
+	}
+}
