@@ -6,7 +6,7 @@
 **Cause.** Only replicas held full certificates, and nobody can make one again.
 
 **Fix.** The leader deposits each with a panel of 64 witnesses, and saves or passes it on only once 33 have it on disk; in a small roster, over a quarter (`internal/protocol/deposit`, `authority/full/deposits.go`).
-The leader draws the panel, and draws again if it completes no deposit in 2 s. For any of the last hour's that no replica gives it, a leader asks the whole roster, checks what comes, takes
+The leader draws the panel, and draws again if it completes no deposit in 2 s, and then in twice as long each time. For any of the last hour's that no replica gives it, a leader asks the whole roster, checks what comes, takes
 the one with the most signers, and deposits that anew (`search.go`). Only if there is none does the first certificate stand in. After a handover the leader gives the last hour's to those of the panel who are new to the roster, which takes up to six minutes.
 
 **Cost.** Four new messages. A full certificate comes a round trip to the panel and a sync later, and none is served while the panel is out of reach. In the simulator with 2,000 witnesses, the median wait for one in `steady` went from 1,250 to 1,389 ms,

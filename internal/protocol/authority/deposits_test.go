@@ -105,3 +105,47 @@ func TestASearchWaitsForTheRestOnceAThresholdHaveAnswered(t *testing.T) {
 	n.loseAllReplicas()
 	n.servesAgain(served, time.Minute)
 }
+
+// A deposit takes a round trip and several syncs, and may wait for another's.
+func TestASlowPanelIsNotReplacedForEver(t *testing.T) {
+	n := newNetwork(t, 1, withWitnesses(200))
+	for i := range 50 {
+		n.Kill(core.Witness(n.keys.Roster, i))
+	}
+	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		m, delay := n.path(from, to, m)
+		if _, ok := m.(*wire.Deposited); ok {
+			delay += 3 * time.Second
+		}
+		return m, delay
+	}
+	n.Run(3 * time.Second)
+	n.fullsFlow(10 * time.Second)
+}
+
+// A search has no answer yet when the roster changes. Then one witness leaves, and another dies.
+func TestASearchOutlastsAHandover(t *testing.T) {
+	n := newNetwork(t, 1, withRealKeys)
+	r, old, next := n.replicas[0], n.keys.Roster, n.successor(n.keys.Authority)
+	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		_, deposit := m.(*wire.Deposit)
+		_, answer := m.(*wire.Deposits)
+		return deposit || answer
+	}
+	n.Run(3 * time.Second)
+	open := n.head() - 1
+	n.kill(r)
+	n.start(r)
+	n.Run(10 * time.Second)
+	for i := range old.Threshold {
+		n.must(n.approve(r, i, i, next.Roster))
+	}
+	n.await(time.Minute, "the handover", func() bool { return r.Status().Generation == 2 })
+	n.Kill(core.Witness(old, 0))
+	n.Kill(core.Witness(old, 1))
+	n.drop = nil
+	n.await(5*time.Second, "the one that was open", func() bool { return n.servedFulls()[open] != nil })
+}

@@ -14,8 +14,9 @@ const (
 	// and then for the oldest few certificates only.
 	repeatAfter    = 400 * time.Millisecond
 	repeatedAtOnce = 4
-	// A panel that has completed no deposit in this time is replaced.
-	redrawAfter = 2 * time.Second
+	// A panel that has completed no deposit in redrawAfter is replaced. The next gets twice as long,
+	// up to maxDoublings times, since every panel may be as slow.
+	redrawAfter, maxDoublings = 2 * time.Second, 5
 )
 
 // depositor is a leader's state for keeping full certificates with the witnesses.
@@ -25,6 +26,7 @@ type depositor struct {
 	excused  func(core.Peer) bool
 	panel    deposit.Panel // of the roster in office, as of the last use
 	redrawAt time.Time     // zero unless a deposit waits
+	redraws  int           // since a deposit was last completed
 	repeatAt time.Time     // no deposit is repeated before this
 	moved    uint64        // from this number up, those of earlier rosters have been given to the panel; 0 for none
 }
@@ -53,9 +55,10 @@ func (k *Keeper) deposit(now time.Time) time.Time {
 	}
 	if k.followRoster(); !k.redrawAt.IsZero() && !now.Before(k.redrawAt) && len(k.panel.Members) < len(k.ledger.Head().Roster.Witnesses) {
 		k.drawPanel()
+		k.redraws++
 	}
 	if k.redrawAt.IsZero() {
-		k.redrawAt = now.Add(redrawAfter)
+		k.redrawAt = now.Add(redrawAfter << min(k.redraws, maxDoublings))
 	}
 	next, repeats := core.Never, 0
 	if !now.Before(k.repeatAt) {
@@ -82,7 +85,7 @@ func (k *Keeper) deposit(now time.Time) time.Time {
 			k.env.Net.Send(k.depositOf(c.held, c.signers), missing...)
 		}
 		if c.deposited {
-			k.redrawAt = time.Time{}
+			k.redrawAt, k.redraws = time.Time{}, 0
 		} else {
 			next = core.Earliest(next, slices.MaxFunc([]time.Time{c.askAgain, k.repeatAt}, time.Time.Compare))
 		}

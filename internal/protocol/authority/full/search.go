@@ -24,6 +24,7 @@ type search struct {
 	nonce    uint64                // an answer counts only if it repeats this
 	best     []*cosign.Certificate // so far, for each statement; they are all of one roster
 	found    map[int]bool          // the places in best that a witness has filled
+	roster   *cosign.Roster        // whose witnesses are asked
 	silent   []core.Peer           // those that have yet to answer
 	offers   []offer               // not checked yet
 	width    int                   // how many are asked next
@@ -69,14 +70,19 @@ func (k *Keeper) seek(now time.Time, leading bool) {
 		k.searchAt = k.askedAt
 		return
 	}
+	k.search = &search{nonce: k.env.Rand.Uint64(), best: firsts, found: map[int]bool{}}
+	k.enrol(k.search)
+}
+
+// enrol has s ask the roster in office, from the beginning. The witnesses of an earlier one may never answer.
+func (k *Keeper) enrol(s *search) {
 	k.followRoster()
-	roster := k.ledger.Head().Roster
-	perKeeper := (len(roster.Witnesses) + deposit.PanelSize - 1) / deposit.PanelSize
-	s := &search{nonce: k.env.Rand.Uint64(), best: firsts, found: map[int]bool{}, width: perKeeper * wire.MaxDeposits / len(firsts)}
-	for i := range roster.Witnesses {
-		s.silent = append(s.silent, core.Witness(roster, i))
+	s.roster, s.silent, s.allAsked = k.ledger.Head().Roster, nil, false
+	perKeeper := (len(s.roster.Witnesses) + deposit.PanelSize - 1) / deposit.PanelSize
+	s.width = perKeeper * wire.MaxDeposits / len(s.best)
+	for i := range s.roster.Witnesses {
+		s.silent = append(s.silent, core.Witness(s.roster, i))
 	}
-	k.search = s
 	k.env.Rand.Shuffle(len(s.silent), func(i, j int) { s.silent[i], s.silent[j] = s.silent[j], s.silent[i] })
 }
 
@@ -140,12 +146,14 @@ func (k *Keeper) pursue(now time.Time) time.Time {
 	if s == nil {
 		return core.Never
 	}
+	if s.endAt.IsZero() && s.roster.ID() != k.ledger.Head().Roster.ID() {
+		k.enrol(s)
+	}
 	k.checkOffer(now, s)
 	if !now.Before(s.askAt) {
 		k.askWitnesses(now, s)
 	}
-	roster := k.ledger.Head().Roster
-	if s.endAt.IsZero() && s.allAsked && len(s.silent) <= len(roster.Witnesses)-roster.Threshold {
+	if s.endAt.IsZero() && s.allAsked && len(s.silent) <= len(s.roster.Witnesses)-s.roster.Threshold {
 		s.endAt, s.askAt = now.Add(stragglersFor), core.Earliest(s.askAt, now.Add(repeatAfter))
 	} else if !s.endAt.IsZero() && !now.Before(s.endAt) {
 		s.silent = nil
