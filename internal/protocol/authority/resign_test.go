@@ -46,35 +46,40 @@ func keepBusy(t *testing.T, seeds uint64) {
 	}
 }
 
-// The waits are of up to 300 ms here, which no follower takes for silence. None stays quick for three
-// turns in a row, since a slow leader is meant to resign for such a one.
+// The waits are of up to 300 ms here. The lead may pass for two reasons only, in that turn or the next. A follower
+// has stayed quick for three turns, so a slow leader is meant to resign for it. Or a follower loses a
+// heartbeat just as its wait jumps, so that it hears none for an election timeout, as if the leader were dead.
 func TestReplicasThatHaveBeenBusyForAWhileKeepTheirLeader(t *testing.T) {
-	const quick = 100 * time.Millisecond
+	const quick, jump, timeout = 50 * time.Millisecond, 230 * time.Millisecond, 400 * time.Millisecond
 	for seed := range uint64(8) {
 		n := newSeeded(t, seed, 3)
-		queue := map[core.Peer]time.Duration{}
-		n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-			m, delay := n.path(from, to, m)
+		queue, quickTurns, jumped := map[core.Peer]time.Duration{}, map[core.Peer]int{}, map[core.Peer]time.Time{}
+		turn, excusedUntil := 0, 7 // the first turns are the onset
+		n.Path = func(from, to core.Peer, sent wire.Message) (wire.Message, time.Duration) {
+			m, delay := n.path(from, to, sent)
+			if r, ok := sent.(*wire.Raft); ok && m == nil && r.Beat > 0 && n.Now().Sub(jumped[to]) < timeout-jump {
+				excusedUntil = max(excusedUntil, turn+1)
+			}
 			return m, delay + queue[to]
 		}
-		quickTurns := map[core.Peer]int{}
-		termAfter := func(turns int) uint64 {
-			for range turns {
-				for _, r := range n.replicas {
-					queue[r.peer] = time.Duration(n.Rand.IntN(300)) * time.Millisecond
-					if quickTurns[r.peer]++; quickTurns[r.peer] == 3 && queue[r.peer] < quick {
-						queue[r.peer] += quick
-					}
-					if queue[r.peer] >= quick {
-						quickTurns[r.peer] = 0
-					}
+		for ; turn < 38; turn++ {
+			before := n.replicas[0].Status()
+			for _, r := range n.replicas {
+				wait := time.Duration(n.Rand.IntN(300)) * time.Millisecond
+				if wait-queue[r.peer] > jump {
+					jumped[r.peer] = n.Now()
 				}
-				n.Run(1500 * time.Millisecond)
+				if quickTurns[r.peer]++; wait >= quick {
+					quickTurns[r.peer] = 0
+				}
+				if queue[r.peer] = wait; quickTurns[r.peer] >= 3 && r.peer != before.Leader {
+					excusedUntil = max(excusedUntil, turn+1)
+				}
 			}
-			return n.replicas[0].Status().Term
-		}
-		if first, last := termAfter(8), termAfter(30); first != last {
-			t.Errorf("seed %d: the term has gone from %d to %d", seed, first, last)
+			n.Run(1500 * time.Millisecond)
+			if term := n.replicas[0].Status().Term; term != before.Term && turn > excusedUntil {
+				t.Errorf("seed %d: in turn %d the term has gone from %d to %d", seed, turn, before.Term, term)
+			}
 		}
 		clear(queue)
 		n.recovers()
