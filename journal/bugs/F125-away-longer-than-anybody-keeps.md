@@ -11,7 +11,7 @@ What it lacks, because it joined later or was away, it takes from the other repl
 **Tried.** To jump without a proof, or with one from a shorter log: the witness would then sign on top of a log that it has not checked against the last that it saw, which is promised.
 
 **Cost.** 64 bytes a statement, or 2 GB a year, on a replica with limits; under a limit in bytes, up to a quarter less history. The files `ledger.hashes*` are new, and version 5 ignores them and the messages `AskHashes` and `Hashes`.
-A replica looks over its trail at each start and at least once a week after that, which takes 17 hours for each year of the log. It does not verify what it is given, so another replica can spoil a proof that it did not have, but cannot make it serve a false one.
+A replica looks over its trail at each start and at least once a week after that, which takes 17 hours for each year of the log. It checks hashes only against their neighbours, so another replica can spoil a proof that it did not have, but cannot make it serve a false one.
 A full disk is pruned first, so a power cut just then loses one segment's hashes.
 
 **Tests.** `TestBugANodeThatWasAwayLongerThanAnybodyKeepsCatchesUp` and `TestAReplicaProvesFromWhatItHasPruned` fail without the trail, and `TestANewReplicaGetsTheTrail` and `TestAReplicaTakesItsTrailFromTheOthers` if it is not handed on. `trail_test.go` tries power cuts, errors, damage and a full disk.
@@ -19,7 +19,7 @@ A full disk is pruned first, so a power cut just then loses one segment's hashes
 
 **Attack.** A second reader let a replica jump, and found [F412](F412-a-jump-broke-the-trail.md). Forged records could spoil a trail: [F410](F410-a-payload-passed-for-records.md).
 The test world gives its replica a trail as package authority does, which `TestAReplicaProvesFromWhatItHasPruned` holds. The proof below covers only the limit in bytes, and hashes that every node has deleted.
-That reader added the handing on between replicas, which nobody else has attacked.
+That reader added the handing on between replicas, in which another found [F492](F492-a-damaged-trail-was-handed-on.md).
 
 **No fix is possible.** A proof from an odd size n holds the hash of statement n + 1, which follows from nothing that the asker has. A node may have stopped at any n, so the others together must keep 16 bytes for each statement since.
 Limits of B bytes in all therefore cannot serve a node that has missed over B / 16 statements. Nor can a hash that every node has already deleted be made again.

@@ -8,7 +8,7 @@ In four busy runs on starved cores, leaders resigned 18 to 36 times.
 and at the onset its report is from before. The election then runs over the same slow paths, and the next leader does the same.
 
 **Fix.** The leader compares itself with the other's slowest round trip of late, and only once it has a report that is newer than its own slowness. With waits of up to 700 ms, 24 seeds of 40 s now have 4 elections in all, and a longest gap of 4.0 s.
-Eight seeds had 2 to 11 elections each, and gaps of up to 6.3 s. With waits of up to 300 ms there is one in about one seed of 200: a replica happens to stay quick for several turns, which the test now rules out, or a leader steps down as all waits jump at once.
+Eight seeds had 2 to 11 elections each, and gaps of up to 6.3 s. With waits of up to 300 ms there is one in about one seed of 200, for one of two reasons that are meant: another replica has stayed quick for seconds, or a follower has heard no heartbeat for an election timeout.
 
 **Cost.** A leader that alone is slow resigns up to a round trip later. With 300 ms and 10% at the leader, the worst tick of 20 simulated seeds went from 2,072 to 2,340 ms. With 400 ms and 20%, and with 350 ms and 50%, it did not move.
 
@@ -16,5 +16,7 @@ Eight seeds had 2 to 11 elections each, and gaps of up to 6.3 s. With waits of u
 
 **Attack.** A second reader played the test with 40 seeds: 17 elections, and four seeds with a gap of over 4 s, at most 5.0. In the one that was traced, the leader still resigned at the onset. `TestBugBusyReplicasAreNeverLate` shows that, and is marked.
 The fix changed the worst tick of `sick-leader` in none of six seeds. In `rough/lossy-leader` it added 0.1 to 0.6 s in six of 36, and made one tick late ([F453](F453-a-lossy-leader-is-now-and-then-late.md)).
+`TestReplicasThatHaveBeenBusyForAWhileKeepTheirLeader` was wrong to forbid the two that are meant. In the cases that another reader traced, nobody led for 0.1 s and 0.9 s. The test has its first workload, and excuses only the turns in which one of them has occurred.
+It passes 600 seeds, and fails 6 of its 8 if the leader goes by the other's last round trip.
 
 **Still open.** If all replicas are so busy that messages wait for up to 0.7 s, the leader still now and then gives up the lead, and a tick is late by a second or two. Nothing is lost. Give the replicas processors of their own.

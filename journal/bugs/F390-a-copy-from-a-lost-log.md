@@ -9,3 +9,5 @@
 **Cost.** One more number in `Forward`.
 
 **Tests.** `TestAForwardFromALogThatWasLostComesToNothing` fails without the fix.
+
+**Attack.** A second reader delivered the old copy to every replica each 5 ms, with the term of the moment, from the restart on: after a wipe of all, a rollback of all or of two, and a mix. None of 24 runs published it, and 20 do without the fix.

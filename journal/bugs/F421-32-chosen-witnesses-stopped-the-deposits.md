@@ -10,3 +10,5 @@
 500 forgers can delay a leader's searches by 10 s in all. With time, any witness may have the 2.5 MB of `deposits.*`. An enemy who watches the leader's packets still learns the panel.
 
 **Tests.** `TestAChosenQuarterCannotStallTheDeposits` fails without the fix.
+
+**Attack.** A second reader found [F490](F490-a-slow-panel-was-replaced-for-ever.md) and [F491](F491-a-search-did-not-outlast-a-handover.md). With 100 forgers among 400 witnesses, the full certificate that a dead leader had left open came after 8.2 s instead of 8.1.

@@ -10,3 +10,5 @@ With them, an upgraded leader published nothing while a replica was away, or aft
 **Cost.** None. As with version 5, those protections are whole only once all nodes are upgraded.
 
 **Tests.** `TestWitnessesOfAnEarlierBuildHoldNothingUp` and `TestAnOrderDoesNotWaitForTheEscrowOfALeaderOfAnEarlierBuild` fail without the fix.
+
+**Attack.** A second reader went through every use of the flag, and ran no test of it. It stands only for its own sender, once in each count, so it gives a liar nothing that a false receipt or silence would not.

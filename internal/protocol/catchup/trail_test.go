@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"testing"
@@ -89,4 +90,21 @@ func TestAReplicaTakesOnlyTheHashesThatItLacks(t *testing.T) {
 		n.Receive(replica, &wire.Hashes{List: []wire.StoredHash{{Index: index, Hash: tlog.Hash{1}}}})
 	}
 	provesUpTo(t, n.ledger, 240)
+}
+
+// The trail has no checksum. Damage must neither stay, nor be handed on in place of a sound copy.
+func TestADamagedTrailIsMendedFromAnothers(t *testing.T) {
+	for _, damage := range [][2]int{{64, 1}, {66, 1}, {125, 1}, {32, 16}} { // the first hash, and how many
+		w, roster := prunedWorld(t, 240), sample().Tips[0].Roster
+		n := w.start("@other", roster, 240)
+		index := int64(damage[0])
+		f := testnet.Must(n.disk.Create("ledger.hashes.0"))
+		testnet.Must(f.WriteAt(bytes.Repeat([]byte{1}, damage[1]*tlog.HashSize), index*tlog.HashSize))
+		testnet.Must(0, f.Close())
+		if hash, ok := n.ledger.StoredHash(index); ok && bytes.Count(hash[:], []byte{1}) == tlog.HashSize {
+			t.Errorf("it would hand on hash %d", index)
+		}
+		w.Run(2 * time.Minute)
+		provesUpTo(t, n.ledger, 240)
+	}
 }
