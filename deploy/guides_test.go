@@ -143,6 +143,12 @@ func TestTheAuthoritysRecoveriesWorkAsWritten(t *testing.T) {
 	withAndWithoutLimits(t, func(t *testing.T, settings string) {
 		n, replicas := setUpAsGuided(t, "abc", settings), []string{"a", "b", "c"}
 		n.halden("submit", n.server(), "--token-file", n.hosts["a"].path("token"), "--wait", "add before. TXT kept")
+		token := func(args ...string) []string {
+			return append([]string{"token", n.server(), "--token-file", n.hosts["a"].path("token")}, args...)
+		}
+		n.halden(token("add", "kept")...)
+		n.halden(token("add", "revoked")...)
+		n.halden(token("revoke", "revoked")...)
 
 		n.stop(replicas...)
 		for _, name := range replicas {
@@ -167,8 +173,12 @@ func TestTheAuthoritysRecoveriesWorkAsWritten(t *testing.T) {
 			n.follow(name, "systemctl start halden-authority")
 		}
 
-		// One loses its disk, keys and all. No replica has the first zone any more.
 		awaitVotes()
+		if _, said, _ := n.try(token("list")...); !strings.Contains(said, "kept") || strings.Contains(said, "revoked") || strings.Contains(said, "ballot") {
+			t.Errorf("the tokens after the rebuild:\n%s", said)
+		}
+
+		// One loses its disk, keys and all. No replica has the first zone any more.
 		n.stop("b")
 		n.check(os.RemoveAll(n.path("b")))
 		n.exportTo("b")

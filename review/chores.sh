@@ -88,7 +88,8 @@ follow() {
 
 # hand_over [FILE…] drops the roster's first witness, which moves every other's index, and takes the files' lines.
 # All witnesses approve, APPROVERS at a time, but for the one whose index is in DISSENTER. One that fails tries again.
-# While a replica is away an answer takes seconds, and says that the order is not yet safe. So none holds up the next for over a second.
+# An answer takes seconds, for the witnesses must hold the approval. So each makes way for the next when it
+# prints the change, which is just before it sends the approval, or else after a second.
 # shellcheck disable=SC2046
 hand_over() {
 	local halden id said
@@ -99,5 +100,5 @@ hand_over() {
 	said=$("$halden" roster propose "$out/roster.next" --token-file "$(beside token)" $(servers) 2>&1) || [[ $said == *'not yet safe'* ]] || { echo "$said" && return 1; }
 	id=$(openssl dgst -sha256 -binary "$out/roster.next" | base64)
 	nodes witness "select(.index != ${DISSENTER:--1}) | .argv[-1]" |
-		xargs -P "${APPROVERS:-4}" -I CONFIG bash -c '{ "$@" || { sleep 5 && "$@"; }; } & sleep 1 & wait -n; true' - "$halden" roster approve "$id" --config CONFIG $(servers) || true
+		xargs -P "${APPROVERS:-4}" -I CONFIG bash -c 'exec 3< <({ "$@" || { sleep 5 && "$@"; }; } 2>&1); read -rt 1 -u 3 line; echo "$line"; cat <&3 &' - "$halden" roster approve "$id" --config CONFIG $(servers) || true
 } >>"$out/handover.log" 2>&1

@@ -10,3 +10,5 @@ the old disk. But that leader is in doubt, and takes the removal and all later o
 **Cost.** That of F6. Once the removal is restored, the log waits for a majority of those that stay.
 
 **Tests.** `TestAnOrderOutlastsAnOldDiskAndAReplicaThatKnowsOfItsRemoval`, `TestBugAnOrderOutlastsAnOldDiskAndAReplicaThatDoesNotKnowOfItsRemoval`, `TestARemovalOutlastsOldDisksEverywhere`, and the write storms.
+
+**Attack.** See [F6](F6-an-old-disk-undoes-an-order.md).

@@ -9,3 +9,5 @@
 **Cost.** That of F6.
 
 **Tests.** `TestBugATokenOutlastsTheDisksOfAllTheReplicas`, `TestAProposedRosterAndItsApprovalsOutlastTheDisksOfAllTheReplicas`, `TestOrdersOutlastARebuildJustAfterTheAuthoritysKeyHasChanged`, `TestLiarsNeitherUndoOrdersNorHoldUpARebuild`.
+
+**Attack.** See [F6](F6-an-old-disk-undoes-an-order.md).

@@ -1,6 +1,8 @@
 package authority
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -20,6 +22,10 @@ const (
 	claimAfter = 10 * time.Second
 	// escrowEvery is how often it looks at an escrow that is not safe yet.
 	escrowEvery = 20 * time.Millisecond
+
+	// inheritFor is how long a change of the key waits for the escrow. A thief of the old key can
+	// spoil that for good, and this is the way out: the new key begins a new one at once.
+	inheritFor = time.Minute
 
 	restoreAtOnce = 256 // entries
 )
@@ -43,6 +49,7 @@ type escrowing struct {
 	wantedAt time.Time   // since when
 	safe     wire.Safe   // what it last told the other replicas
 	told     []core.Peer // those, also one that waits to confirm its own removal
+	arrival  map[int]int // of each approver: how many had approved when it was first escrowed
 }
 
 // safety is what any replica knows of the leader's escrows.
@@ -50,6 +57,23 @@ type safety struct {
 	safe     wire.Safe    // the leader's last word
 	wanted   wire.AskSafe // the newest that an order here waits for
 	askUntil time.Time    // that order is over by then
+
+	approved            wire.AskSafe // since when the log has had
+	revision, approvals uint64       // this revision, and so many approvals
+}
+
+// approvedAt returns an index by which the log had all its approvals. Whoever repeats one
+// must not draw a new escrow by that.
+func (r *Replica) approvedAt() wire.AskSafe {
+	s, approvals := &r.safety, uint64(len(r.state.Approvals))
+	if r.outdated(s.approved) || s.revision != r.state.Revision || s.approvals != approvals {
+		s.approved, s.revision, s.approvals = r.applied(), r.state.Revision, approvals
+	}
+	return s.approved
+}
+
+func (r *Replica) applied() wire.AskSafe {
+	return wire.AskSafe{Term: r.log.Term(), Index: r.log.Applied()}
 }
 
 // escrowed reports whether the witnesses hold the log up to some index, and a roster's file unless that is
@@ -136,10 +160,11 @@ func (r *Replica) confirming() bool {
 	return o.wanted > o.safe.Index && r.now.Sub(o.wantedAt) < requestTimeout
 }
 
-// ordersInherited reports whether the next roster could give a rebuilt authority its orders.
+// ordersInherited reports whether the next roster could give a rebuilt authority its orders. That roster must be ready.
 func (r *Replica) ordersInherited() bool {
 	o := &r.leading.orders
-	return o.marked && o.writer.Inherited(r.state.Revision) || !r.state.HasRoomForMarker()
+	spoilt := r.next.Authority != r.head.Roster.Authority && r.now.Sub(r.nextReady.enoughSince) > inheritFor
+	return o.marked && o.writer.Inherited(r.state.Revision) || spoilt || !r.state.HasRoomForMarker()
 }
 
 func (r *Replica) tendEscrow() {
@@ -265,10 +290,22 @@ func (r *Replica) restore() []fsm.Entry {
 	return r.state.Towards(goal)
 }
 
+// ordersByArrival puts the newest approvals last, so that they change only the last pages.
+func (r *Replica) ordersByArrival() [][]byte {
+	o, st := &r.leading.orders, *r.state
+	arrival := make(map[int]int, len(st.Approvals))
+	for _, a := range st.Approvals {
+		arrival[a.Witness] = cmp.Or(o.arrival[a.Witness], len(st.Approvals))
+	}
+	o.arrival = arrival
+	st.Approvals = slices.SortedStableFunc(slices.Values(st.Approvals), func(a, b fsm.Approve) int { return arrival[a.Witness] - arrival[b.Witness] })
+	return st.Orders()
+}
+
 // offerOrders escrows the state, and tells the other replicas how much of it is safe.
 func (r *Replica) offerOrders() {
 	o, st := &r.leading.orders, r.state
-	orders := escrow.Orders{Revision: st.Revision, Approvals: uint64(len(st.Approvals)), Next: r.next, Entries: st.Orders, Applied: r.log.Applied(), Wanted: o.wanted}
+	orders := escrow.Orders{Revision: st.Revision, Approvals: uint64(len(st.Approvals)), Next: r.next, Entries: r.ordersByArrival, Applied: r.log.Applied(), Wanted: o.wanted}
 	if p := st.Proposed; p != nil && p.From == r.head.Roster.ID() {
 		if orders.File = p.File; r.blobs.get(p.File) == nil {
 			o.writer.FetchFile(p.File)

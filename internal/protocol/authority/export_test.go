@@ -50,3 +50,6 @@ func KeepersNeeded(r *cosign.Roster) (panel, needed int) {
 func (r *Replica) Committed(statement []byte) bool {
 	return slices.ContainsFunc(r.pending, func(l *pendingStatement) bool { return bytes.Equal(l.Bytes, statement) })
 }
+
+// EscrowEntries returns the orders as a leader would escrow them.
+func (r *Replica) EscrowEntries() [][]byte { return r.ordersByArrival() }

@@ -171,7 +171,7 @@ func (r *Replica) Approve(witness string, signature cosign.Signature, done func(
 		done(fmt.Errorf("%w: that is not %s's approval of the roster that is proposed", ErrInvalid, witness))
 		return
 	}
-	r.order(order{anyRevision: true, entry: func(uint64) fsm.Entry { return e }, judge: func() error {
+	r.order(order{approves: r.next, entry: func(uint64) fsm.Entry { return e }, judge: func() error {
 		switch p := r.state.Proposed; {
 		case r.head.Roster.ID() == e.Roster:
 			return nil

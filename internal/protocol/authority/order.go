@@ -31,7 +31,7 @@ type order struct {
 	entry func(revision uint64) fsm.Entry
 	file  []byte // stored before the entry is proposed; or nil
 
-	anyRevision bool // the entry takes effect whatever other orders come between
+	approves *cosign.Roster // if it is an approval, which takes effect whatever other orders come between
 	// cancels has the entry made even if there is nothing to take back. That keeps out
 	// an earlier order which is still on its way.
 	cancels bool
@@ -79,14 +79,18 @@ func (r *Replica) order(o order, done func(error)) {
 		q := &request{entry: fsm.Encode(o.entry(revision)), done: []func(error){done}}
 		q.outcome = func() error {
 			switch err, revised := o.judge(), r.state.Revision != revision; {
-			case err != nil && inEffect.Index > 0, err == errWaiting && revised && !o.anyRevision:
+			case err != nil && inEffect.Index > 0, err == errWaiting && revised && o.approves == nil:
 				return errOvertaken
 			case err != nil:
 				return err
 			case o.cancels && !revised:
 				return errWaiting
+			case o.approves != nil && o.approves.ID() == r.head.Roster.ID():
+				return nil // the witnesses have signed the handover
+			case o.approves != nil && r.outdated(inEffect):
+				inEffect = r.approvedAt()
 			case r.outdated(inEffect):
-				inEffect = wire.AskSafe{Term: r.log.Term(), Index: r.log.Applied()}
+				inEffect = r.applied()
 			}
 			switch escrowed := r.escrowed(inEffect, q.digest); {
 			case r.log.Secured() < inEffect.Index && !o.alone:

@@ -44,7 +44,9 @@ func TestBugTheLogGoesOnWithADiskFromBeforeOneOfTwoWasReplaced(t *testing.T) {
 
 // One of two is removed while a newcomer does not run yet, and the other loses its power just then.
 func TestBugAPowerCutDuringAReplacementDoesNotStopTheLog(t *testing.T) {
-	for after := time.Duration(0); after <= 200*time.Millisecond; after += 25 * time.Millisecond {
+	// The later times are around the removal's confirmation.
+	for _, after := range []time.Duration{0, 25, 50, 75, 100, 125, 150, 175, 200, 300, 400, 500, 700} {
+		after *= time.Millisecond
 		t.Run(fmt.Sprint("after ", after), func(t *testing.T) {
 			n := newNetwork(t, 2)
 			stays, removed, fresh := n.leader(), n.followers()[0], n.listNewcomer()

@@ -22,6 +22,10 @@ const (
 	// askPerSecond spreads the witnesses' fetching and syncing, so that no tick waits for it.
 	askPerSecond = 1500
 
+	// restPerWitness parts escrows that only add approvals, which come by the thousand. Each costs
+	// every witness a fetch and a sync, so with 2,000 of them there is one in 4 s.
+	restPerWitness = 2 * time.Millisecond
+
 	// A proposed roster is too large to send to all. It is kept by a panel, and is safe with half
 	// of that. A quarter of liars are half of the panel less than once in a million.
 	panelSize = 96
@@ -57,6 +61,7 @@ type Writer struct {
 	reports []*report // what the claim has found, each rank once, highest first
 
 	draft         *wire.Label // waits for its signature; or nil
+	restsTo       time.Time   // before this, only a new revision or seal makes another
 	revisedAt     uint64      // the first serial with the question's revision and seals
 	proposedAt    uint64      // the first with its file
 	pages, former blobs       // of the escrows since pagesSince, and of those before
@@ -151,7 +156,9 @@ func (d *Writer) Offer(o Orders) {
 	}
 	last := &d.question.Label
 	changed := last.Serial == 0 || last.Revision != o.Revision || last.Approvals != o.Approvals
-	if d.draft == nil && o.Applied > last.Serial && (changed || o.Wanted > last.Serial || next != nil && len(last.Seals) < 2) {
+	due := last.Serial == 0 || last.Revision != o.Revision || next != nil && len(last.Seals) < 2 ||
+		(changed || o.Wanted > last.Serial) && d.rested()
+	if d.draft == nil && o.Applied > last.Serial && due {
 		if d.draft = (&wire.Label{Serial: o.Applied, Revision: o.Revision, Approvals: o.Approvals, Contents: last.Contents, File: o.File}); changed {
 			d.draft.Contents = d.paginate(o.Entries())
 		}
@@ -168,7 +175,13 @@ func (d *Writer) Offer(o Orders) {
 		d.drawPanel(l.File)
 	}
 	d.draft, d.reports = nil, nil
+	d.restsTo = d.env.Clock.Now().Add(time.Duration(len(d.roster.Witnesses)) * restPerWitness)
 	d.ask(&wire.Escrow{Label: l})
+}
+
+// rested also waits until the last escrow is safe. On a full link another would only take from it.
+func (d *Writer) rested() bool {
+	return !d.env.Clock.Now().Before(d.restsTo) && d.Safe(d.roster) == d.question.Label.Serial
 }
 
 func (d *Writer) paginate(entries [][]byte) cosign.Digest {

@@ -1,0 +1,138 @@
+package authority_test
+
+import (
+	"bytes"
+	"crypto"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/lab/fakebls"
+)
+
+// watchEscrows collects the serials of those that the witnesses are asked to keep from now on.
+func (n *network) watchEscrows() map[uint64]bool {
+	serials := map[uint64]bool{}
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		if e, ok := m.(*wire.Escrow); ok {
+			serials[e.Label.Serial] = true
+		}
+		return false
+	}
+	return serials
+}
+
+// A hundred approvals come in 2 s, in no order.
+func TestApprovalsThatTrickleInShareEscrowsAndChangeOnlyTheLastPages(t *testing.T) {
+	const witnesses, threshold, approvals = 150, 105, 100
+	keys := fakebls.NewNetwork(witnesses, threshold)
+	n := newNetwork(t, 1, func(n *network) { n.keys = keys })
+	next := testnet.Must(keys.Roster.ParseSuccessor(cosign.FormatRoster(testnet.Origin, 2, keys.Authority.Verifier(), threshold, keys.Roster.Listings()[1:])))
+	r := n.leader()
+	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next, done) }))
+	escrows, confirmed := n.watchEscrows(), 0
+	for _, i := range n.Rand.Perm(witnesses)[:approvals] {
+		w, before := keys.Roster.Witnesses[i], r.EscrowEntries()
+		r.Approve(w.Name, fakebls.SignerOf(w).Sign(cosign.ApprovalMessage(keys.Roster.ID(), next.ID())), func(err error) {
+			n.must(err)
+			confirmed++
+		})
+		n.Wake(r.peer)
+		n.Run(20 * time.Millisecond)
+		if last := len(before) - 1; !slices.EqualFunc(before[:last], r.EscrowEntries()[:last], bytes.Equal) {
+			t.Fatal("an approval has moved earlier ones")
+		}
+	}
+	n.await(2*time.Second, "the last confirmation", func() bool { return confirmed == approvals })
+	if len(escrows) > 9 {
+		t.Errorf("there were %d escrows", len(escrows))
+	}
+}
+
+// That takes no token, so any one witness can do it.
+func TestARepeatedApprovalDrawsNoEscrows(t *testing.T) {
+	n := newNetwork(t, 3, withRealKeys)
+	next, r := n.successor(n.keys.Authority), n.followers()[0]
+	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
+	n.must(n.approve(r, 0, 0, next.Roster))
+	escrows := n.watchEscrows()
+	for range 20 {
+		n.must(n.approve(r, 0, 0, next.Roster))
+	}
+	if len(escrows) > 1 {
+		t.Errorf("there were %d escrows", len(escrows))
+	}
+}
+
+// The thief claims the highest ballot that there is, and leaves.
+func TestAThiefWhoSpoilsTheEscrowCannotKeepTheKeyFromChanging(t *testing.T) {
+	long(t)
+	key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))
+	n := newNetwork(t, 3, withRealKeys, mayRebuild, func(n *network) { n.config.NextKey = key })
+	n.must(n.addToken("alice"))
+	next, r := n.successor(key), n.leader()
+	spoil := func(generation uint64) {
+		l := wire.Label{Generation: generation, Ballot: math.MaxUint64}
+		message := append([]byte("halden-escrow/v1\n"+testnet.Origin+"\n"), wire.Marshal(&l)...)
+		copy(l.Signature[:], testnet.Must(n.keys.Authority.Sign(nil, message, crypto.Hash(0))))
+		for _, w := range n.witnesses {
+			w.Receive(r.peer, &wire.Escrow{Label: l})
+		}
+	}
+	spoil(1)
+	if err := n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }); err != authority.ErrNotSafe {
+		t.Fatal(err)
+	}
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	for i := range 3 {
+		n.approve(r, i, i, next.Roster)
+	}
+	n.await(2*time.Minute, "the handover", func() bool { return r.Status().Generation == 2 })
+	n.Run(time.Second)
+	spoil(2) // with the retired key
+	n.must(n.addToken("bob"))
+	n.config.Key, n.config.NextKey, n.config.Later = key, nil, next.Roster
+	n.rebuild()
+	n.hasTokens("alice", "bob")
+}
+
+func TestPowerCutsDuringARestorationLoseNoOrder(t *testing.T) {
+	for _, all := range []bool{false, true} {
+		for after := time.Duration(0); after < 200*time.Millisecond; after += 25 * time.Millisecond {
+			t.Run(fmt.Sprint(all, after), func(t *testing.T) {
+				n := newNetwork(t, 3)
+				n.must(n.addToken("alice"))
+				n.must(n.addToken("bob"))
+				old := n.backUpAll()
+				n.must(n.revoke("alice"))
+				n.must(n.addToken("carol"))
+				n.must(n.addToken("dave"))
+				n.restoreAll(old)
+				claimed := false
+				n.drop = func(_, _ core.Peer, m wire.Message) bool {
+					_, answer := m.(*wire.Escrowed)
+					claimed = claimed || answer
+					return false
+				}
+				n.await(time.Minute, "the claim", func() bool { return claimed })
+				n.Run(150*time.Millisecond + after)
+				cut := n.replicas
+				if !all {
+					cut = []*replica{n.leader()}
+				}
+				n.kill(cut...)
+				n.start(cut...)
+				n.hasTokens("bob", "carol", "dave")
+			})
+		}
+	}
+}
