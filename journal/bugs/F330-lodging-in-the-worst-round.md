@@ -1,13 +1,23 @@
-# F330: with a replica away, the worst round is late
+# F330: lodging makes the worst round late
 
 **How it showed.** As the cost of [F18](F18-an-honest-authority-stamped-two-statements.md)'s fix. With one replica of three dead, 500 liars, the other 1,500 at 300 ms and 10%, and 60 changes a second, 3 ticks of 12 were late in the simulator, the worst at 3,064 ms.
-With all three replicas, at 50 a second, the worst took 2,084 ms.
+Once every statement was lodged, it took no dead replica: ticks took up to 3.4 s, and 4.5 s across a fail-over.
 
-**Cause.** A statement that only two replicas have is lodged with witnesses before it is stamped. On those paths that is one more round trip of about 1,050 ms, and [the sum](../../docs/on-time.md#the-sum) had 150 to spare.
+**Cause.** A statement is lodged with witnesses before it is stamped. On those paths that is one more round trip of about 1,050 ms, and [the sum](../../docs/on-time.md#the-sum) had 150 to spare.
 
-**Tried.** The lodging runs beside the commit. If it has taken 600 ms, the round does not wait for relays, which takes the sum from 3.9 s to 3.3. Both are kept. With liars who are only silent, and a quiet zone, every tick is then on time, the worst at 2.9 s.
+**Fix,** in part ([`early.go`](../../internal/protocol/authority/early.go)). A statement is made before its tick, lodged and committed meanwhile, and never stamped before the tick.
+
+- On ordinary paths the head start is up to 140 ms, and the wait at 2,000 witnesses is about 350 ms, as it was.
+- Once a lodging or a round has taken 550 ms, it is 400 ms. The statement then names no segment that is still on its way, and the round after a slow lodging does not wait for relays. The sum is 2,870 ms.
+- Drafts go before the asks of the round before, behind which they lost 300 ms on a link of 100 Mbit/s.
+- The replicated log says which statements are lodged, so a successor stamps those at once.
+
+**Tried.** A head start of 900 ms: a change that is sent half a second before the tick then misses it, and waited 3.2 s.
 To stamp without lodging when it is slow would bring F18 back, since slow witnesses look just like an outage, in which a statement is most easily forgotten.
 
-**Tests.** `a-replica-away-in-the-worst-round` in `review/findings` is expected to fail, and is played with `--all`.
+**Cost.** A change that comes in the last 140 ms before a tick waits for the next. While the paths are slow, all but the shortest changes wait a tick more. In an outage one more statement is pending.
 
-**Still open.** If a replica is away or far off, or there is only one, and a quarter of the witnesses lie while all the rest are on the slowest paths that count, a statement can take up to about 3.3 s. Bring the replica back, or run five.
+**Tests.** `a-replica-away-in-the-worst-round` in `review/findings` failed before and passes now, and so do those in `early_test.go`. `failover-late-in-the-worst-round` is expected to fail, and is played with `--all`: the paths turn slow
+during a lodging, so the round has not ended when the leader dies, and that tick takes 3.7 s.
+
+**Still open.** If a quarter of the witnesses lie, and all the rest turn at once to the slowest paths that count, the first statement after that can take up to about 3.5 s, and somewhat longer if the leader dies just then. Later ones are on time. Nothing is lost, and there is nothing to do.

@@ -10,7 +10,6 @@ import (
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/lab/report"
@@ -55,11 +54,8 @@ func TestAThousandOutlastLiarsWhoChooseTheirSeatsInAQuietZone(t *testing.T) {
 }
 
 func TestBugTwoThousandAreLateWithLiarsWhoChooseTheirSeats(t *testing.T) {
-	if !*large {
+	if t.Parallel(); !*large {
 		t.Skip("it needs thousands of witnesses: run with -large")
-	}
-	if knownbug.Open(t, "F88") {
-		return
 	}
 	playSeated(t, 2000, 4, 40, threeQuarters)
 }

@@ -6,7 +6,7 @@
 //	issue.go     at the tick it is made of the waiting changes, and proposed to the replicas
 //	ahead.go     all but the newest few of those have been sent to the witnesses already
 //	chain.go     once committed, and only then, it may be shown to a witness
-//	lodge.go     it is put where no later leader can miss it; contest.go has the rivals that it may meet
+//	lodge.go     it is put where no later leader can miss it; early.go makes time for that, and contest.go orders its rivals
 //	publish.go   it is stamped and collected; its certificate is committed and, at the
 //	             same time, stored by witnesses that holders.go draws; then it is served
 //
@@ -130,7 +130,7 @@ type Replica struct {
 	full      *full.Keeper      // the last hour's full certificates
 
 	chain
-	contest    contest                  // where drafts may lie that its log lacks
+	contest    contest                  // what its log says of drafts
 	leading    *leaderState             // nil unless it leads
 	removals   removals                 // the replicas that it no longer hears
 	challenges map[core.Peer]*challenge // to other replicas, in the last 10 s

@@ -36,8 +36,7 @@ type chain struct {
 type pendingStatement struct {
 	*fsm.Statement
 	tip   *ledger.Tip // the log and the snapshot after it
-	since time.Time   // when it joined the chain
-	index uint64      // in the replicated log: that of its entry, or a later one
+	since time.Time   // when it joined the chain, or its tick if that is later
 	attempt
 }
 
@@ -92,7 +91,7 @@ func (r *Replica) stalledFor() time.Duration {
 	if len(r.pending) == 0 {
 		return 0
 	}
-	return r.now.Sub(r.pending[0].since)
+	return max(r.now.Sub(r.pending[0].since), 0)
 }
 
 // waitingSince returns from when that has been, or zero if no statement waits.
@@ -178,7 +177,6 @@ func (r application) Fitness() wire.Fitness { return r.fitness() }
 func (r *Replica) extendChain() {
 	r.noteHead()
 	for s := r.state.Statement(r.top().Number + 1); s != nil && r.addPending(s); {
-		r.pendingAt(s.Number).index = r.log.Applied()
 		s = r.state.Statement(s.Number + 1)
 	}
 	r.match()
@@ -209,7 +207,7 @@ func (r *Replica) addPending(s *fsm.Statement) bool {
 			return false
 		}
 	}
-	r.pending = append(r.pending, &pendingStatement{Statement: s, tip: tip, since: r.now})
+	r.pending = append(r.pending, &pendingStatement{Statement: s, tip: tip, since: r.now.Add(r.untilTick(s))})
 	return true
 }
 

@@ -58,12 +58,12 @@ func TestAChangeIsNotAcknowledgedByOneReplicaAlone(t *testing.T) {
 	}
 }
 
-// Here a commit takes 400 ms. The changes come just before a tick, or before their
+// Here a commit takes 400 ms. The changes come just before a statement is made, or before their
 // leader dies, with a repeat and a rival that must not be counted.
 func TestAStatementDoesNotWaitForItsChangesToBeCommitted(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.trip = 400 * time.Millisecond })
 	for round := range 6 {
-		n.untilPhase(950 * time.Millisecond)
+		n.untilPhase(550 * time.Millisecond)
 		leader, dies := n.leader(), round%2 == 1
 		if dies {
 			n.untilPhase(300 * time.Millisecond)

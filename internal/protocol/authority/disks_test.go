@@ -12,7 +12,6 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -335,9 +334,7 @@ func TestBugARebuildDoesNotContradictAStampThatNobodyHasSigned(t *testing.T) {
 }
 
 func TestBugARebuildOfThreeDoesNotContradictAStampThatNobodyHasSigned(t *testing.T) {
-	if !knownbug.Open(t, "F198") {
-		forgetAnUnsignedStamp(t, 3)
-	}
+	forgetAnUnsignedStamp(t, 3)
 }
 
 func forgetAnUnsignedStamp(t *testing.T, replicas int) {

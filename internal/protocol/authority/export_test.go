@@ -50,3 +50,8 @@ func KeepersNeeded(r *cosign.Roster) (panel, needed int) {
 func (r *Replica) Committed(statement []byte) bool {
 	return slices.ContainsFunc(r.pending, func(l *pendingStatement) bool { return bytes.Equal(l.Bytes, statement) })
 }
+
+// DraftCounts reports whether an inquiry reckons with a draft that so many of those who have answered keep.
+func DraftCounts(r *cosign.Roster, answered, keepers int) bool {
+	return (&inquiry{roster: r, count: answered}).counts(&report{ballot: 1, signers: make([]core.Peer, keepers)})
+}

@@ -21,8 +21,8 @@ func TestAStatementAtEveryTickAndNeverBefore(t *testing.T) {
 			first := n.head()
 			for i := range uint64(30) {
 				n.Run(99 * time.Millisecond)
-				if _, early := n.stamped[first+i+1]; early || n.leader().Status().Pending > 0 {
-					t.Fatalf("statement %d was begun before its tick", first+i+1)
+				if _, early := n.stamped[first+i+1]; early {
+					t.Fatalf("statement %d was stamped before its tick", first+i+1)
 				}
 				n.Run(901 * time.Millisecond)
 				for _, r := range n.replicas {
@@ -37,7 +37,7 @@ func TestAStatementAtEveryTickAndNeverBefore(t *testing.T) {
 
 func TestNoWitnessSeesAStatementBeforeItIsCommitted(t *testing.T) {
 	n := newNetwork(t, 3)
-	n.untilPhase(990 * time.Millisecond)
+	n.untilPhase(850 * time.Millisecond) // just before the statement is made
 	n.drop = func(from, to core.Peer, _ wire.Message) bool { return from.IsReplica() && to.IsReplica() }
 	head := n.head()
 	n.Run(3 * time.Second)
@@ -119,7 +119,7 @@ func TestTheLeaderFails(t *testing.T) {
 				n.insist(n.change("a"))
 				n.untilPhase(phase * time.Millisecond)
 				old, tick := n.leader(), n.Now().Truncate(time.Second)
-				if old.Status().Pending == 0 && phase > 100 {
+				if old.Status().Pending == 0 && phase > 100 || phase > 900 { // by then, what is pending is for the next tick
 					tick = tick.Add(time.Second)
 				}
 				undo := fault(n, old)
@@ -191,7 +191,7 @@ func TestAFollowerThatHearsNothingCannotDeposeTheLeader(t *testing.T) {
 
 // Statements are issued until the window is full or the oldest is overdue.
 func TestTicksMergeInAnOutage(t *testing.T) {
-	for interval, pending := range map[time.Duration]int{time.Second: 3, 250 * time.Millisecond: cosign.Window} {
+	for interval, pending := range map[time.Duration]int{time.Second: 4, 250 * time.Millisecond: cosign.Window} {
 		t.Run(interval.String(), func(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.config.Interval = interval })
 			n.untilPhase(900 * time.Millisecond)

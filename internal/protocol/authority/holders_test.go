@@ -31,7 +31,7 @@ func TestWitnessesComeToHoldUnservedStatementsThatTheyJumpedOver(t *testing.T) {
 				n.must(n.submit(n.leader(), c))
 				n.untilPhase(200 * time.Millisecond)
 			}
-			n.Run(time.Second)
+			n.Run(2 * time.Second) // until no more are issued
 
 			last := core.Witness(n.keys.Roster, 0)
 			top := n.witnesses[last].Ledger().Head().Number

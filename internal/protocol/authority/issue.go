@@ -67,7 +67,10 @@ func (r *Replica) keepTime() {
 		g.tick = r.state.Tick
 	}
 	// Not "later than", or a leader whose clock was ahead would stop all that follow it.
-	if tick != g.tick {
+	switch next := tick + interval; {
+	case g.tick == tick:
+		r.issueEarly(next, time.Duration(next-wall))
+	case g.tick != next || len(g.drafts) == 0 && r.state.Last() <= r.head.Number:
 		r.issue(tick)
 	}
 	r.cut(wall, tick+interval)

@@ -14,27 +14,24 @@ import (
 	"halden.example/halden/internal/store/ledger"
 )
 
-// To be committed is not enough for a stamp. One old disk can make the replicas forget a committed
+// To be committed is not enough for a stamp. Lost or old disks can make the replicas forget a committed
 // statement, and if the few who saw its stamp are silent, they would stamp another at that number.
-// So no stamp leaves until every later leader is sure to find its statement. Either of these will do:
 //
-//   - It is secured: on one replica more than a majority. A sole replica's never is. But see contest.go.
-//   - It is lodged: so many witnesses keep it as a draft, with its payload, that any inquiry hears an honest
-//     one. And no later leader has asked them already: they say so, or else a barrier shows that there is none.
+// So no stamp leaves until its statement is lodged: so many witnesses keep it as a draft, with its payload, that any
+// inquiry hears an honest one. And no later leader has asked them already: they say so, or else a barrier shows that there is none.
 const (
 	// lodgePanel witnesses are drawn for each statement, or all of a smaller roster.
 	lodgePanel = 400
-	// lodgeAfter is how long a replica that is in touch is waited for, before the witnesses are asked as well.
-	lodgeAfter = 50 * time.Millisecond
 	// The first three asks are lodgeEvery apart, and together reach 99 in 100 on the worst able paths. Later gaps are up to four times that.
 	lodgeEvery = 60 * time.Millisecond
 )
 
 // lodger is a leader's state for lodging statements.
 type lodger struct {
-	ballot     int64      // see [Replica.ballot]; 0 until it is needed
-	contesting bool       // see [Replica.proposeContest]
-	lodgings   []*lodging // of the statements that are not safe yet, oldest first
+	ballot     int64         // see [Replica.ballot]; 0 until it is needed
+	contesting bool          // see [Replica.proposeContest]
+	lodgings   []*lodging    // of the statements that are not safe yet, oldest first
+	lastTook   time.Duration // by the last lodging that was done
 }
 
 // A lodging is a leader's progress with one draft.
@@ -44,12 +41,13 @@ type lodging struct {
 	askAt  time.Time // when the panel is next asked
 	began  time.Time // when it first was; zero until the draft has been signed
 
-	panel   []int        // those whose word counts, by index in the roster; nil before the first ask
-	asked   int          // how often it has been asked
-	keepers cosign.Set   // the witnesses that have said that they keep the draft
-	inTime  cosign.Set   // those of them that had answered no inquiry of a later term
-	barrier *fsm.Approve // proposed once enough keep it, if too few of those were in time; or nil
-	done    bool         // every later leader's inquiry will find it
+	panel   []int         // those whose word counts, by index in the roster; nil before the first ask
+	asked   int           // how often it has been asked
+	keepers cosign.Set    // the witnesses that have said that they keep the draft
+	inTime  cosign.Set    // those of them that had answered no inquiry of a later term
+	barrier *fsm.Approve  // proposed once enough keep it, if too few of those were in time; or nil
+	done    bool          // every later leader's inquiry will find it
+	took    time.Duration // from began until then
 }
 
 // keepersNeeded returns how many of a panel must keep a draft. A quarter of the roster may lie, and an
@@ -63,55 +61,50 @@ func keepersNeeded(roster *cosign.Roster, panel int) int {
 	return min(panel*lost/n+int(math.Ceil(luck))+1, panel*roster.Threshold/n)
 }
 
-// lacksReplica reports whether too few replicas are in touch to secure a statement.
-func (r *Replica) lacksReplica() bool {
-	return len(r.log.Neighbours()) < min(len(r.others), (len(r.others)+1)/2+1)
-}
-
-// mayStamp reports whether l is secured or lodged, and otherwise sees to it.
+// mayStamp reports whether l is lodged, and otherwise sees to it.
 func (r *Replica) mayStamp(l *pendingStatement) bool {
 	if l.safe {
 		return true
 	}
-	g, securing := r.leading, l.Number > r.contest.upTo && !r.log.Alone()
-	i := slices.IndexFunc(g.lodgings, func(o *lodging) bool { return bytes.Equal(o.Statement, l.Bytes) })
-	l.safe = securing && r.log.Secured() >= l.index || i >= 0 && g.lodgings[i].done
-	switch {
-	case l.safe && i >= 0:
-		if began := g.lodgings[i].began; !began.IsZero() {
-			l.lodgingTook = r.now.Sub(began)
-		}
-		g.lodgings = slices.Delete(g.lodgings, i, i+1)
-	case !l.safe && i < 0 && securing && !r.lacksReplica():
-		r.lodge(l.tip, l.Parts, l.since.Add(lodgeAfter))
-	case !l.safe && i < 0:
+	g := r.leading
+	switch i := slices.IndexFunc(g.lodgings, func(o *lodging) bool { return bytes.Equal(o.Statement, l.Bytes) }); {
+	case i < 0 && slices.Contains(r.contest.lodged, tagOf(l.Bytes)):
+		l.safe = true
+	case i < 0:
 		r.lodge(l.tip, l.Parts, r.now)
+	case g.lodgings[i].done:
+		l.safe, l.lodgingTook = true, g.lodgings[i].took
+		g.lodgings = slices.Delete(g.lodgings, i, i+1)
+		if !r.log.Alone() {
+			r.propose(contestEntry(afterLodging, r.ballot(), tagOf(l.Bytes)))
+		}
 	}
 	return l.safe
 }
 
-// lodgeEarly is for a statement that has just been proposed. While a replica is away, it is lodged as
-// it is committed, so that a slow commit and slow witnesses do not add up. For that, the log must have its ballot, and contest its number.
+// lodgeEarly is for a statement that has just been proposed. It is lodged as it is committed,
+// so that a slow commit and slow witnesses do not add up. The leader's ballot must be in the log for that.
 //
 // The statement before must be committed too. Then a later leader makes no refusal final until
 // this number is published, and so none of a change that an inquiry could still find in this draft.
 func (r *Replica) lodgeEarly(tip *ledger.Tip, parts []cosign.Digest) {
-	g := r.leading
-	if r.log.Alone() || !r.lacksReplica() {
-		return
-	}
-	logged := r.contest.ballot >= r.ballot()
-	if logged && tip.Number <= r.contest.upTo && tip.Number == r.state.Last()+1 {
-		r.lodge(tip, parts, r.now)
-	}
-	if (!logged || tip.Number+cosign.Window/2 > r.contest.upTo) && !g.contesting {
+	switch {
+	case r.log.Alone() || r.leading.contesting:
+	case r.contest.ballot < r.ballot():
 		r.proposeContest(beforeLodging)
+	case tip.Number == r.state.Last()+1:
+		r.lodge(tip, parts, r.now)
 	}
 }
 
 func (r *Replica) lodge(tip *ledger.Tip, parts []cosign.Digest, at time.Time) {
 	draft := wire.Draft{Statement: tip.Bytes, Ballot: r.ballot(), Parts: parts, Changes: riders(tip.Changes, parts)}
 	r.leading.lodgings = append(r.leading.lodgings, &lodging{Draft: draft, number: tip.Number, askAt: at})
+}
+
+func (g *lodger) finish(o *lodging, now time.Time) {
+	o.done, o.took = true, now.Sub(o.began)
+	g.lastTook = o.took
 }
 
 func (r *Replica) tendLodgings() {
@@ -121,7 +114,8 @@ func (r *Replica) tendLodgings() {
 		if o.done {
 			continue
 		}
-		if o.done = r.countKeepers(o); o.done {
+		if r.countKeepers(o) {
+			g.finish(o, r.now)
 			r.again()
 		} else if r.now.Before(o.askAt) {
 			r.due(o.askAt)
@@ -163,8 +157,8 @@ func (r *Replica) askToKeep(o *lodging) {
 		}
 		o.began, o.keepers, o.inTime = r.now, cosign.NewSet(size), cosign.NewSet(size)
 	}
-	if !r.pacer.Ready(pacer.Ask) {
-		r.due(r.pacer.ReadyAt(pacer.Ask))
+	if !r.pacer.Ready(pacer.Draft) {
+		r.due(r.pacer.ReadyAt(pacer.Draft))
 		return
 	}
 	if o.asked%asksPerPanel == 0 {
@@ -201,7 +195,9 @@ func (r *Replica) onLodged(from core.Peer, m *wire.Lodged) {
 func (r *Replica) noteBarrier(e *fsm.Approve) {
 	if r.leading != nil {
 		for _, o := range r.leading.lodgings {
-			o.done = o.done || o.barrier != nil && o.barrier.Roster == e.Roster
+			if !o.done && o.barrier != nil && o.barrier.Roster == e.Roster {
+				r.leading.finish(o, r.now)
+			}
 		}
 	}
 }

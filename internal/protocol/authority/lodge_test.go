@@ -12,7 +12,6 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -87,9 +86,6 @@ func TestAStampedStatementIsFoundThoughItsSignersAreSilent(t *testing.T) {
 }
 
 func TestBugARebuildFindsAStatementWhoseSignersAreSilent(t *testing.T) {
-	if knownbug.Open(t, "F18") {
-		return
-	}
 	n := newNetwork(t, 3, knownTwenty)
 	n.stampInPrivate(n.change("a"))
 	n.wipe(n.replicas...)
@@ -268,6 +264,17 @@ func TestThePanelOfKeepersIsLargeEnough(t *testing.T) {
 		}
 		if p := 1 - drawsAtLeast(needed, panel, size-size/4, size); p > 1e-4 {
 			t.Errorf("of %d witnesses, %d of %d are needed, and fewer are able with probability %g", size, needed, panel, p)
+		}
+	}
+}
+
+// Of 2,000 witnesses only 400 are asked to keep a draft, so a threshold can always answer without it.
+func TestBugADraftThatOnlyAPanelKeepsIsIgnored(t *testing.T) {
+	for _, size := range []int{7, 20, 400, 500, 2000, 10000} {
+		roster := &cosign.Roster{Witnesses: make([]cosign.Witness, size), Threshold: (size*7 + 9) / 10}
+		panel, needed := authority.KeepersNeeded(roster)
+		if honest := needed - panel/4; !authority.DraftCounts(roster, size, honest) {
+			t.Errorf("all %d witnesses have answered, and a draft that %d keep is ignored", size, honest)
 		}
 	}
 }

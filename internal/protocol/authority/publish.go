@@ -28,7 +28,7 @@ const mostCaution = 3
 type attempt struct {
 	committed, signed time.Time // by the wall clock, for the operator
 
-	safe        bool          // it is secured or lodged: see lodge.go
+	safe        bool          // it is lodged: see lodge.go
 	lodgingTook time.Duration // from the first ask until then
 	dealt       bool          // see [Replica.dealAgain]
 
@@ -62,6 +62,10 @@ func (r *Replica) collect() {
 		}
 		// A stamp names the whole log, so the statements before must be safe too.
 		if safe = r.mayStamp(l) && safe; !safe {
+			continue
+		}
+		if left := r.untilTick(l.Statement); left > 0 && l.restampAt.IsZero() {
+			r.due(r.now.Add(left))
 			continue
 		}
 		if !r.now.Before(l.restampAt) {

@@ -30,7 +30,7 @@ func withOutsideKeys(n *network) {
 	}
 }
 
-// From the commit, which takes up to 30 ms, the two signatures take 600 ms and the holders up to 100. The
+// From the commit, which takes up to 30 ms, and the draft's signature, the other two take 600 ms and the holders up to 100. The
 // round, of at least 80 ms, must not add to that.
 func TestASlowSignerSignsTheCheckpointDuringTheRound(t *testing.T) {
 	n := newNetwork(t, 3, withOutsideKeys)
@@ -45,7 +45,7 @@ func TestASlowSignerSignsTheCheckpointDuringTheRound(t *testing.T) {
 	n.publishes(5, 6*time.Second)
 	recent := leader.Status().Counters.Recent
 	for _, p := range recent[len(recent)-4:] {
-		if n.leader() != leader || p.WaitMS < 300 || p.CommittedMS >= 30 || p.WaitMS-p.CommittedMS >= 2*300+100 {
+		if n.leader() != leader || p.WaitMS < 300 || p.CommittedMS >= 30+300 || p.WaitMS-p.CommittedMS >= 2*300+100 {
 			t.Errorf("%s leads, and a statement fared so: %+v", n.leader().peer, p)
 		}
 	}

@@ -47,7 +47,6 @@ func (d laggingDisk) Background(work func()) *disk.Job {
 	return job
 }
 
-// Four disks of five secure a statement, so the leader's costs it nothing.
 func TestALeaderDoesNotWaitForItsOwnDisk(t *testing.T) {
 	n := newNetwork(t, 5)
 	old := n.leader()
@@ -57,7 +56,7 @@ func TestALeaderDoesNotWaitForItsOwnDisk(t *testing.T) {
 	n.await(3*time.Second, "another leader", func() bool { return n.leader() != old })
 }
 
-// Two of three do not, so the statement is lodged. That takes no longer than if the slow disk were a follower's.
+// With three, a statement takes no longer than if the slow disk were a follower's.
 func TestALeaderOfThreeDoesNotWaitForItsOwnDisk(t *testing.T) {
 	t.Parallel()
 	stall := func(whose func(*network) *replica, syncTime time.Duration) (*network, time.Duration) {
@@ -97,11 +96,11 @@ func TestASluggishDiskDelaysNoStatement(t *testing.T) {
 
 func TestNothingIsCommittedBeforeAMajorityHaveSyncedIt(t *testing.T) {
 	n := newNetwork(t, 3)
-	n.untilPhase(900 * time.Millisecond)
+	n.untilPhase(850 * time.Millisecond) // just before the statement is made
 	leader, head := n.leader(), n.head()
 	term := leader.Status().Term
 	leader.syncTime, n.followers()[0].syncTime = 1500*time.Millisecond, 1500*time.Millisecond
-	n.Run(1590 * time.Millisecond)
+	n.Run(1500 * time.Millisecond)
 	if _, stamped := n.stamped[head+1]; stamped {
 		t.Fatal("a statement was stamped that was on one disk")
 	}

@@ -29,10 +29,9 @@ const (
 // replicated log may have forgotten some of it. To issue anything else at those
 // numbers would be to equivocate.
 //
-// Any statement that has been certified or lodged is known to some of a threshold of witnesses,
-// so that is how many must answer. One that was only secured (see lodge.go) is forgotten if several disks are lost,
-// and may then be known to a single witness. So the rest are waited for too, but not for ever, or one could
-// stop the log. If its signers are all silent for that long it is missed: limit L11 of the threat model.
+// Any statement that has been stamped was lodged, and is known to some of a threshold of witnesses, so that is how many
+// must answer. But version 5 lodges nothing, and what it stamped may be known to a single witness. So the rest
+// are waited for too, but not for ever, or one could stop the log: limit L11 of the threat model.
 type inquiry struct {
 	roster    *cosign.Roster // whose witnesses are asked
 	nonce     uint64         // an answer counts only if it repeats this
@@ -213,11 +212,14 @@ func (q *inquiry) note(from core.Peer, number uint64, statement, changes []byte,
 	o.enclose(changes)
 }
 
-// denied reports whether a threshold have answered without o. It then has no certificate, and was never lodged in full.
+// denied reports whether a threshold have answered without o. It then has no certificate.
 func (q *inquiry) denied(o *report) bool { return q.count-len(o.signers) >= q.roster.Threshold }
 
-// counts reports whether o may have been stamped, and is still to be reckoned with.
-func (q *inquiry) counts(o *report) bool { return !o.skipped && (o.ballot == stamped || !q.denied(o)) }
+// counts reports whether o may have been stamped, and is still to be reckoned with. A draft that is denied was never
+// lodged in full, if every witness was asked to keep it. Of a larger roster only a panel is, so there that shows nothing.
+func (q *inquiry) counts(o *report) bool {
+	return !o.skipped && (o.ballot == stamped || len(q.roster.Witnesses) > lodgePanel || !q.denied(o))
+}
 
 func (o *report) enclose(changes []byte) {
 	if o.changes == nil && len(changes) > 0 {

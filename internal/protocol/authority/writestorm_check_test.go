@@ -93,7 +93,6 @@ func (s *storm) probe(r *replica) {
 // noteHarm counts r's disk as harmed until it has caught up.
 func (s *storm) noteHarm(r *replica) {
 	s.harmed, s.diskLost = append(s.harmed, r), true
-	s.stampsLost = s.stampsLost || len(s.replicas) > 1 && len(s.harmed) > 1
 	var head uint64
 	for _, c := range s.running() {
 		head = max(head, c.head())

@@ -59,8 +59,6 @@ type storm struct {
 	over    bool
 	// diskLost excuses the loss of a change that was only waiting.
 	diskLost bool
-	// stampsLost excuses a second stamp at one number, once several disks have been harmed at a time: limit L11 of the threat model.
-	stampsLost bool
 	clients
 	wider
 }
@@ -84,9 +82,6 @@ func newStorm(t *testing.T, seed uint64) *storm {
 		return slices.ContainsFunc(s.cuts, func(c *cut) bool { return s.Now().Before(c.until) && c.drops(from, to, m) })
 	}
 	s.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-		if s.stampsLost {
-			clear(s.stamped)
-		}
 		if _, ok := m.(*wire.Forward); ok && !s.over && s.oneIn(20) {
 			r := s.replicas[slices.IndexFunc(s.replicas, func(r *replica) bool { return r.peer == to })]
 			s.after(s.upTo(2*time.Minute), func() {

@@ -24,6 +24,7 @@ type Priority time.Duration
 
 // The priorities, first to last.
 const (
+	Draft  = Priority(60 * time.Millisecond) // drafts, which the asks of the round before must not hold up
 	Ask    = Priority(50 * time.Millisecond) // proposals
 	Change = Priority(35 * time.Millisecond) // small changes, certificates and addresses
 	Batch  = Priority(20 * time.Millisecond) // and the stream's repairs

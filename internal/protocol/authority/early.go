@@ -1,0 +1,67 @@
+package authority
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/stream"
+)
+
+// A statement is made before its tick, by as long as a commit and the last lodging took. So it is committed and
+// lodged while the tick is awaited. It is never stamped before the tick.
+//
+// While the paths are slow, it is made just before the last cut, a whole [lead] early. The shortest changes
+// that are in time for that cut ride in it, and the others wait a tick more, so no keeper has to wait for a segment.
+const (
+	// usualHeadStart is the most on ordinary paths. By then the last segment has had its [stream.Transit].
+	usualHeadStart = lead - stream.Transit - lookAgain
+	// The paths count as slow if a lodging takes slowPaths, or a statement waits that long for its certificate.
+	slowPaths = 550 * time.Millisecond
+	// lookAgain is how often a leader looks whether the segments have arrived, in its usual head start.
+	lookAgain = 10 * time.Millisecond
+)
+
+// issueEarly makes the statement of the next tick, which is so far off, if it is time for that.
+func (r *Replica) issueEarly(tick int64, left time.Duration) {
+	g, took := r.leading, r.log.QuorumTrip()+r.leading.lodgingTakes(r.now)
+	slow, headStart := max(took, r.stalledFor()) >= slowPaths, min(took, usualHeadStart)
+	if slow {
+		headStart = lead
+	}
+	headStart = min(headStart, r.config.Interval/2)
+	switch {
+	case left > headStart:
+		r.due(r.now.Add(left - headStart))
+	case g.awaitsSegment(r.now, slow):
+		r.due(r.now.Add(lookAgain))
+	default:
+		r.issue(tick)
+	}
+}
+
+// awaitsSegment reports whether a segment is on its way that may well arrive by the tick.
+func (a *ahead) awaitsSegment(now time.Time, slow bool) bool {
+	i := slices.IndexFunc(a.segments, func(s segment) bool { return !s.Arrived(now) })
+	return i >= 0 && (!slow && a.overdue(now) <= 0 || a.segments[i].Age(now) < stream.Transit && i == 0)
+}
+
+// lodgingTakes returns how long the last lodging took, or longer if one has been under way for longer.
+func (g *lodger) lodgingTakes(now time.Time) time.Duration {
+	took := g.lastTook
+	for _, o := range g.lodgings {
+		if !o.done && !o.began.IsZero() {
+			took = max(took, now.Sub(o.began))
+		}
+	}
+	return took
+}
+
+// untilTick returns how long s has to wait for its tick. One that is over
+// an interval away was set by a wrong clock, and is not waited for.
+func (r *Replica) untilTick(s *fsm.Statement) time.Duration {
+	if left := time.Duration(s.Tick - r.env.Clock.Wall().UnixNano()); left > 0 && left <= r.config.Interval {
+		return left
+	}
+	return 0
+}

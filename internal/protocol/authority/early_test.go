@@ -1,0 +1,45 @@
+package authority_test
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// The witnesses' answers take 700 ms longer than usual. A short change that comes half a second before the tick still makes it.
+func TestOnSlowPathsAStatementIsLodgedWhileItsTickIsAwaited(t *testing.T) {
+	n := newNetwork(t, 3, knownTwenty, func(n *network) { n.loss = 0 })
+	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		m, delay := n.path(from, to, m)
+		if _, lodged := m.(*wire.Lodged); lodged {
+			delay += 700 * time.Millisecond
+		}
+		return m, delay
+	}
+	n.publishes(3, 5*time.Second)
+	n.untilPhase(500 * time.Millisecond)
+	leader := n.leader()
+	number, c := leader.head()+uint64(leader.Status().Pending)+1, n.offer(leader, n.change("a"))
+	n.await(1100*time.Millisecond, "a stamp", func() bool { _, stamped := n.stamped[number]; return stamped })
+	if got := n.awaitPublished(c, 2*time.Second); got != number {
+		t.Errorf("the change is in statement %d, not %d", got, number)
+	}
+}
+
+func TestASuccessorDoesNotLodgeAgainWhatTheLogSaysIsLodged(t *testing.T) {
+	n := newNetwork(t, 3, knownTwenty)
+	n.untilPhase(700 * time.Millisecond)
+	number := n.head() + 1
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, proposal := m.(*wire.Proposal); return proposal }
+	n.Run(600 * time.Millisecond)
+	n.kill(n.leader())
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		l, lodge := m.(*wire.Lodge)
+		return lodge && testnet.Must(cosign.ParseStatement(l.Statement)).Number == number
+	}
+	n.publishes(2, 3*time.Second)
+}
