@@ -53,3 +53,8 @@ func (r *Replica) Committed(statement []byte) bool {
 
 // EscrowEntries returns the orders as a leader would escrow them.
 func (r *Replica) EscrowEntries() [][]byte { return r.ordersByArrival() }
+
+// DraftCounts reports whether an inquiry reckons with a draft that so many of those who have answered keep.
+func DraftCounts(r *cosign.Roster, answered, keepers int) bool {
+	return (&inquiry{roster: r, count: answered}).counts(&report{ballot: 1, signers: make([]core.Peer, keepers)})
+}
