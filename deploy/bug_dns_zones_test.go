@@ -93,7 +93,8 @@ func TestBugAWholeZoneLeavesAnEarlierChangeInPlace(t *testing.T) {
 			}
 			witnesses(syscall.SIGSTOP)
 			defer witnesses(syscall.SIGCONT)
-			if out, _ := n.trySubmit("--timeout", map[bool]string{true: "3s", false: "1m"}[outage], "replace fjord. NS ns.mistake."); !strings.Contains(out, "may or may not") && !strings.Contains(out, "published") {
+			// It advances the serial itself, since replicas may answer no lookup in an outage.
+			if out, _ := n.trySubmit("--timeout", map[bool]string{true: "3s", false: "1m"}[outage], "replace fjord. NS ns.mistake.", "advance ."); !strings.Contains(out, "may or may not") && !strings.Contains(out, "published") {
 				t.Fatal(out)
 			}
 			if !outage {

@@ -149,9 +149,12 @@ func (n *byHand) try(args ...string) (stdout, all string, err error) {
 	return out.String(), out.String() + complaints.String(), err
 }
 
-func (n *byHand) halden(args ...string) string {
+func (n *byHand) halden(args ...string) (out string) {
 	n.t.Helper()
-	out, all, err := n.try(args...)
+	all, err := onceCurrent(func() (all string, err error) {
+		out, all, err = n.try(args...)
+		return all, err
+	})
 	if err != nil {
 		n.t.Fatalf("halden %s: %v\n%s", strings.Join(args, " "), err, all)
 	}
@@ -165,7 +168,11 @@ func (n *byHand) save(file string, args ...string) string {
 
 func (n *byHand) refused(because string, args ...string) {
 	n.t.Helper()
-	if _, all, err := n.try(args...); err == nil || !strings.Contains(all, because) {
+	all, err := onceCurrent(func() (string, error) {
+		_, all, err := n.try(args...)
+		return all, err
+	})
+	if err == nil || !strings.Contains(all, because) {
 		n.t.Fatalf("halden %s should fail with %q: %v\n%s", strings.Join(args, " "), because, err, all)
 	}
 }

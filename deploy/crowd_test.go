@@ -42,7 +42,7 @@ func TestACrowdGoesThroughEveryChangeUnderLoad(t *testing.T) {
 		n.handOver(approvers[:threshold], append(args, "--threshold", fmt.Sprint(next))...)
 		threshold = next
 		n.awaitSigning(names...)
-		t.Logf("by statement %d: %s", must(n.client().Head(t.Context())).Number, what)
+		t.Logf("by statement %d: %s", n.head(), what)
 	}
 
 	old, leaving, joining := names, names[:*crowd/3], named("new", *crowd/3)
@@ -78,10 +78,10 @@ func TestACrowdGoesThroughEveryChangeUnderLoad(t *testing.T) {
 	n.halden("replica", "remove", n.hosts["a"].address, n.server())
 	n.stop("a")
 	n.awaitSigning(names...)
-	t.Logf("by statement %d: a replica was replaced", must(n.client().Head(t.Context())).Number)
+	t.Logf("by statement %d: a replica was replaced", n.head())
 
 	// The retired keys are shut out two minutes after the last handover.
-	for end := must(n.client().Head(t.Context())).Number + 130; must(n.client().Head(t.Context())).Number < end; {
+	for end := n.head() + 130; n.head() < end; {
 		n.awaitSigning(names...)
 	}
 	finish()

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +12,8 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testport"
 )
 
@@ -234,6 +237,29 @@ func TestAWitnesssRecoveriesWorkAsWritten(t *testing.T) {
 		n.follow("ann", commands("witness.md", "In an outage")[0])
 		n.awaitSigning("ann", "bob")
 	})
+}
+
+// In an outage that began with a certificate on its way, a replica gives only what holds for ever.
+func TestAWitnessIsSetUpAtAReplicaThatGivesNoHead(t *testing.T) {
+	need(t)
+	t.Parallel()
+	first, second := testnet.New(4, 3), testnet.Generation(2, 4, 3)
+	log := testlog.New(first)
+	log.Publish()
+	log.HandOver(second)
+	headless, replica := log.Config(), http.NewServeMux()
+	headless.Current = func() bool { return false }
+	replica.Handle("/", testlog.Handler(headless))
+	replica.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"head": 2, "generation": 2}`) })
+
+	root := t.TempDir()
+	if out, err := output("halden", "setup", "witness", "ann", "--root", root, "--country", "NL", "--address", "192.0.2.1:7400",
+		"--authorities", "192.0.2.2:7400", "--server", testlog.Serve(t, replica), "--roster-id", first.Roster.ID().String()); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	if now := must(os.ReadFile(filepath.Join(root, "var/lib/halden/witness/roster.now"))); string(now) != string(second.Roster.Bytes()) {
+		t.Errorf("it takes this for the last roster:\n%s", now)
+	}
 }
 
 // quoted returns text, which must be in a guide as code.

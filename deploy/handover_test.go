@@ -182,7 +182,7 @@ func TestARetiredRosterCannotExtendTheLog(t *testing.T) {
 	n.awaitSigning("ann", "bob", "cat")
 	lookup := []string{"lookup", "halden.", "--roster", "roster", n.server()}
 	n.halden(append(lookup, "--state", "seen")...)
-	seen := must(n.client().Head(t.Context())).Number
+	seen := n.head()
 
 	// All the old keys go on from before the handover, until they are past it.
 	n.stop(n.all()...)
@@ -191,7 +191,7 @@ func TestARetiredRosterCannotExtendTheLog(t *testing.T) {
 		n.check(os.Rename(h.path("before"), h.path("data")))
 		n.start(name)
 	}
-	for n.awaitSigning("ann"); must(n.client().Head(t.Context())).Number <= seen; {
+	for n.awaitSigning("ann"); n.head() <= seen; {
 		n.awaitSigning("ann")
 	}
 	n.halden(lookup...) // a client that never saw the handover cannot tell

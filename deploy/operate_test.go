@@ -64,7 +64,7 @@ func TestARestoredWitnessSitsOut(t *testing.T) {
 	n.start("ann")
 	n.awaitSigning("ann")
 	n.stop("ann")
-	signed := must(n.client().Head(t.Context())).Number
+	signed := n.head()
 	n.check(os.RemoveAll(ann.path("data")))
 	n.copy(ann.path("backup"), ann.path("data"))
 	n.halden("witness", "restored", n.as("ann"))
@@ -169,7 +169,7 @@ func TestTheAuthorityIsRebuiltAfterEveryDiskIsLost(t *testing.T) {
 	for _, name := range replicas {
 		n.restart(name)
 	}
-	if log := n.halden("follow", "--roster", "roster", "--from", "1", "--count", fmt.Sprint(must(n.client().Head(t.Context())).Number), n.server()); !strings.Contains(log, "hands over") {
+	if log := n.halden("follow", "--roster", "roster", "--from", "1", "--count", fmt.Sprint(n.head()), n.server()); !strings.Contains(log, "hands over") {
 		t.Errorf("the rebuilt replicas serve a log without the handover:\n%s", log)
 	}
 	for _, name := range witnesses {

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -31,7 +32,10 @@ func TestUnboundStopsAndResumesWithOneWitness(t *testing.T) {
 	setAnswer(n, "unwitnessed")
 	awaitText(t, "unwitnessed", func() string { return n.lookup("*.halden.") })
 	missing := "line 1 asks for " + ours + ", which is absent"
-	if out, err := output("halden", "lookup", "*.halden.", "--roster", n.roster(), "--server", cache, "--policy", policy); err == nil || !strings.Contains(out, missing) {
+	out, err := onceCurrent(func() (string, error) {
+		return output("halden", "lookup", "*.halden.", "--roster", n.roster(), "--server", cache, "--policy", policy)
+	})
+	if err == nil || !strings.Contains(out, missing) {
 		t.Errorf("a lookup under the policy: %v\n%s", err, out)
 	}
 	awaitText(t, missing, s.log)
@@ -74,8 +78,15 @@ func TestEveryReplicaServesFullCertificates(t *testing.T) {
 		n.nodes[replica1].URL + "/full/certificate/999999": "404 no-store",
 		n.nodes[witness0].URL + path:                       "404 no-store",
 	} {
-		response := must(http.Get(url))
-		response.Body.Close()
+		var response *http.Response
+		eventually(t, func() error {
+			response = must(http.Get(url))
+			defer response.Body.Close()
+			if said := string(must(io.ReadAll(response.Body))); strings.Contains(said, "this node is catching up") {
+				return fmt.Errorf("%s: %s", url, said)
+			}
+			return nil
+		})
 		if got := fmt.Sprint(response.StatusCode, " ", response.Header.Get("Cache-Control")); got != want {
 			t.Errorf("%s: got %s, want %s", url, got, want)
 		}
@@ -112,7 +123,7 @@ func TestPoliciesAcrossAHandover(t *testing.T) {
 	n.start("eve")
 	n.handOver([]string{"ann", "bob", "cat"}, append(lines, "--remove", "dan")...)
 	n.awaitSigning("ann", "eve")
-	awaitText(t, fmt.Sprintf("statement %d ", must(n.client().Head(t.Context())).Number+1), ann.log)
+	awaitText(t, fmt.Sprintf("statement %d ", n.head()+1), ann.log)
 	awaitText(t, "roster 2 cannot meet the policy", dan.log)
 }
 

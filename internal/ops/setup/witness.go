@@ -85,6 +85,11 @@ func (m Machine) fetchPresent(ctx context.Context, c *config.Node, servers []str
 		return err
 	}
 	present, err := succession.Present(ctx, first, servers)
+	if present == nil { // in an outage, which may last until this witness is back, replicas may give no head
+		if present, err = succession.Stopped(ctx, first, servers); present != nil && err == nil {
+			err = fmt.Errorf("roster %d is the last that these servers know of", present.Generation)
+		}
+	}
 	switch {
 	case present == nil:
 		return fmt.Errorf("%w\nIf the log has not begun, leave out --server", err)

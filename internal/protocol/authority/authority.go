@@ -186,6 +186,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	r.pacer = pacer.New(env)
 	r.directory = directory.NewServer(env, r.pacer, r.head.Roster)
 	r.root = tree.NewRoot(env, r.directory, r.pacer)
+	r.root.RollCall = r.rollCall
 	r.fetcher = fetch.New(env, fetch.Config{Find: r.Find, Ledger: r.ledger, FS: c.FS, Pacer: r.pacer})
 	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Fetcher: r.fetcher, Pacer: r.pacer, Near: r.sources, Unserved: r.unserved, Premature: r.premature, Far: c.Far})
 	watched := &disk.Watched{FS: c.FS}

@@ -24,6 +24,8 @@ const (
 	lodgePanel = 400
 	// The first three asks are lodgeEvery apart, and together reach 99 in 100 on the worst able paths. Later gaps are up to four times that.
 	lodgeEvery = 60 * time.Millisecond
+	// lodgeOverdue is when those who have yet to keep a draft are shown as absent.
+	lodgeOverdue = 2 * time.Second
 )
 
 // lodger is a leader's state for lodging statements.
@@ -43,6 +45,7 @@ type lodging struct {
 
 	panel   []int         // those whose word counts, by index in the roster; nil before the first ask
 	asked   int           // how often it has been asked
+	chased  cosign.Set    // the witnesses that have had to be asked again
 	keepers cosign.Set    // the witnesses that have said that they keep the draft
 	inTime  cosign.Set    // those of them that had answered no inquiry of a later term
 	barrier *fsm.Approve  // proposed once enough keep it, if too few of those were in time; or nil
@@ -155,7 +158,7 @@ func (r *Replica) askToKeep(o *lodging) {
 		if copy(o.Signature[:], r.sign(roster, o.Signed())) == 0 {
 			return
 		}
-		o.began, o.keepers, o.inTime = r.now, cosign.NewSet(size), cosign.NewSet(size)
+		o.began, o.chased, o.keepers, o.inTime = r.now, cosign.NewSet(size), cosign.NewSet(size), cosign.NewSet(size)
 	}
 	if !r.pacer.Ready(pacer.Draft) {
 		r.due(r.pacer.ReadyAt(pacer.Draft))
@@ -168,6 +171,9 @@ func (r *Replica) askToKeep(o *lodging) {
 	for _, i := range o.panel {
 		if !o.keepers.Has(i) {
 			ask = append(ask, core.Witness(roster, i))
+			if o.asked%asksPerPanel > 0 {
+				o.chased.Add(i)
+			}
 		}
 	}
 	r.pacer.Send(&wire.Lodge{Draft: o.Draft}, ask...)
@@ -188,6 +194,19 @@ func (r *Replica) onLodged(from core.Peer, m *wire.Lodged) {
 			}
 		}
 	}
+}
+
+// rollCall is [tree.Root.RollCall]. No round runs while a draft waits for its keepers, so only that shows who is there.
+func (r *Replica) rollCall(witness int) (called, answered bool) {
+	if r.leading == nil {
+		return false, false
+	}
+	for _, o := range r.leading.lodgings {
+		if o.number == r.head.Number+1 && !o.done && !o.began.IsZero() && r.env.Clock.Now().Sub(o.began) >= lodgeOverdue {
+			return o.chased.Has(witness) && !r.directory.Entries()[witness].KeepsNothing(), o.keepers.Has(witness)
+		}
+	}
+	return false, false
 }
 
 // noteBarrier takes an entry that has been committed. If it is a draft's barrier, this replica

@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
@@ -326,5 +327,20 @@ func TestWitnessesOfAnEarlierBuildOfTheSameVersionStopNothing(t *testing.T) {
 				n.publishes(2*cosign.Window, 20*time.Second)
 			})
 		}
+	}
+}
+
+func TestTheLeaderShowsWhoIsAbsentWhileNothingCanBeStamped(t *testing.T) {
+	n := newNetwork(t, 1, knownTwenty)
+	n.untilPhase(900 * time.Millisecond)
+	n.drop = func(from, _ core.Peer, _ wire.Message) bool { return n.seated(from, 0, 9) }
+	n.Run(5 * time.Second)
+	if c := n.replicas[0].Status().Witnesses; c.Able != 11 || c.States[tree.Absent] != 9 {
+		t.Errorf("with nine of twenty gone, it shows %+v", c)
+	}
+	n.drop = nil
+	n.publishes(3, 10*time.Second)
+	if c := n.replicas[0].Status().Witnesses; c.Able != 20 {
+		t.Errorf("with all back, it shows %+v", c)
 	}
 }

@@ -13,6 +13,10 @@ import (
 
 // A Root is a replica's end of the tree. It has nothing to do on a standby.
 type Root struct {
+	// RollCall, which may be nil, tells whether a witness has been called since the rounds came to a stop,
+	// and whether it has answered. That is only shown, and decides nothing.
+	RollCall func(index int) (called, answered bool)
+
 	env       core.Env
 	directory *directory.Server
 	pacer     *pacer.Pacer

@@ -68,8 +68,8 @@ func (r *Root) Census() Census {
 	}
 	now := r.env.Clock.Now()
 	for _, w := range r.witnesses {
-		state := w.shownAs(now)
-		if w.Expected(now) && state != Lying {
+		state, able := r.shown(w, now)
+		if able {
 			c.Able++
 		}
 		if c.States != nil {
@@ -79,11 +79,21 @@ func (r *Root) Census() Census {
 	return c
 }
 
-func (w *witness) shownAs(now time.Time) State {
-	if w.mark.holds(now) {
-		return Lying
+// shown returns w's state, and whether it is likely to sign. A roll call is newer than the last round.
+func (r *Root) shown(w *witness, now time.Time) (_ State, able bool) {
+	var called, answered bool
+	if r.RollCall != nil {
+		called, answered = r.RollCall(w.Index)
 	}
-	return cmp.Or(w.state, Absent)
+	switch {
+	case w.mark.holds(now):
+		return Lying, false
+	case answered && w.Expected(now):
+		return Signed, true
+	case called:
+		return Absent, false
+	}
+	return cmp.Or(w.state, Absent), w.Expected(now)
 }
 
 // View returns a description that shares no memory with the root.
@@ -91,7 +101,8 @@ func (r *Root) View() View {
 	now := r.env.Clock.Now()
 	v := View{Counters: r.counters, Witnesses: make([]WitnessView, len(r.witnesses))}
 	for i, w := range r.witnesses {
-		v.Witnesses[i] = WitnessView{w.shownAs(now), w.RoundTrip.Round(time.Millisecond).Milliseconds()}
+		state, _ := r.shown(w, now)
+		v.Witnesses[i] = WitnessView{state, w.RoundTrip.Round(time.Millisecond).Milliseconds()}
 	}
 	candidates := indicesOf(r.candidates(now))
 	for _, g := range slices.Backward(r.groups) {

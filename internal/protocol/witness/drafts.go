@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
@@ -24,6 +25,7 @@ const (
 type draft struct {
 	wire.Draft                   // with all its changes, and no Parts
 	statement  *cosign.Statement // parsed; never nil
+	since      time.Time         // when it came; zero if that was before this start
 }
 
 // Code sets no limits, so that whatever the witness has kept, it can read back.

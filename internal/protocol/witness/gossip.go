@@ -226,11 +226,17 @@ func (w *Witness) clockOffset() time.Duration {
 	return offsets[len(offsets)/2]
 }
 
-// pendingFor returns how long the oldest valid statement has been uncertified.
+// pendingFor returns how long the oldest valid statement has been uncertified. One that
+// too few keep is never stamped, so a draft counts too.
 func (w *Witness) pendingFor(now time.Time) time.Duration {
 	for _, c := range w.pool {
 		if c.tip != nil && c.number() > w.published {
 			return now.Sub(c.since)
+		}
+	}
+	for _, d := range w.drafts.kept {
+		if d.statement.Number == w.published+1 && !d.since.IsZero() {
+			return now.Sub(d.since)
 		}
 	}
 	return 0

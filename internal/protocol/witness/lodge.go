@@ -69,7 +69,7 @@ func (w *Witness) tendLodgings(now time.Time) {
 		if !w.gatherChanges(c) || !w.storeBatch(c) {
 			return false
 		}
-		d := &draft{l.Draft, c.statement}
+		d := &draft{l.Draft, c.statement, now}
 		d.Parts, d.Changes = nil, c.Changes
 		if !w.drafts.holds(&d.Draft) {
 			if err := w.drafts.keep(d); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto"
 	"testing"
+	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
@@ -92,5 +93,21 @@ func TestADraftsBatchIsNotSpare(t *testing.T) {
 	w.batches.sweep(nil, w.env.Clock.Now().Add(2*spareBatchLife))
 	if len(received[*wire.Lodged](n, w)) != 1 || !bytes.Equal(w.batches.read(d), batch) {
 		t.Error("it does not keep the batch")
+	}
+}
+
+func TestTheAlarmSoundsWhileADraftGoesUnstamped(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, tip := n.nodes[0], after(n.genesis, "a")
+	n.send(n.draft(tip, 1), w)
+	if n.Run(8 * time.Second); w.Status().Alarm {
+		t.Fatal("an alarm after 8 s")
+	}
+	if n.Run(4 * time.Second); !w.Status().Alarm {
+		t.Fatal("no alarm")
+	}
+	n.send(n.certificate(after(n.genesis, "b")), w)
+	if n.Run(2 * time.Second); w.Status().Alarm {
+		t.Error("the alarm goes on")
 	}
 }
