@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -145,7 +146,7 @@ func (n *Network) members() []config.Member { return slices.Concat(n.Replicas, n
 const nodesFile = "nodes.json"
 
 // WriteNodes writes nodes.json, which tells people and programs where the nodes
-// are. It first gives those that are slow to start a moment to open their ports.
+// are. It first gives those that are slow to start up to 3 s to do so.
 func (n *Network) WriteNodes() error {
 	type node struct {
 		Role  string   `json:"role"`
@@ -158,7 +159,7 @@ func (n *Network) WriteNodes() error {
 	var nodes []node
 	deadline := time.Now().Add(3 * time.Second)
 	for i, m := range n.members() {
-		for !listening(m.HTTP) && time.Now().Before(deadline) {
+		for !started(m) && time.Now().Before(deadline) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		nodes = append(nodes, node{m.Role, m.Index, n.processes.pids[i], m.URL, m.Data, m.Argv})
@@ -170,8 +171,14 @@ func (n *Network) WriteNodes() error {
 	return disk.WriteFile(n.lock, nodesFile, append(text, '\n'))
 }
 
-func listening(address string) bool {
-	c, err := net.DialTimeout("tcp", address, time.Second)
+// started reports whether a witness has opened its port, or a replica gives its head. For that a
+// follower needs its leader's word, which can come a keepalive after the first statement.
+func started(m config.Member) bool {
+	if m.Role == "authority" {
+		response, err := (&http.Client{Timeout: time.Second}).Get(m.URL + "/readyz")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	}
+	c, err := net.DialTimeout("tcp", m.HTTP, time.Second)
 	return err == nil && c.Close() == nil
 }
 

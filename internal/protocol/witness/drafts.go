@@ -25,7 +25,7 @@ const (
 type draft struct {
 	wire.Draft                   // with all its changes, and no Parts
 	statement  *cosign.Statement // parsed; never nil
-	since      time.Time         // when it came; zero if that was before this start
+	since      time.Time         // when it came, or when the witness started if that is later
 }
 
 // Code sets no limits, so that whatever the witness has kept, it can read back.
@@ -53,7 +53,7 @@ type draftStore struct {
 }
 
 // openDrafts keeps what it can read of a damaged store. The rest of the panel has the others.
-func openDrafts(fsys disk.FS) (*draftStore, error) {
+func openDrafts(fsys disk.FS, now time.Time) (*draftStore, error) {
 	log, entries, err := disk.OpenLog(fsys, draftsName, draftsSize)
 	if err != nil && !errors.Is(err, disk.ErrCorrupt) {
 		return nil, fmt.Errorf("lodged statements: %w", err)
@@ -69,7 +69,7 @@ func openDrafts(fsys disk.FS) (*draftStore, error) {
 	}
 	wire.Unmarshal(header, &s.draftsHeader)
 	for _, entry := range entries[1:] {
-		if d := new(draft); wire.Unmarshal(bytes.Clone(entry), d) == nil {
+		if d := (&draft{since: now}); wire.Unmarshal(bytes.Clone(entry), d) == nil {
 			if d.statement, err = cosign.ParseStatement(d.Statement); err == nil {
 				s.kept = s.with(d)
 			}

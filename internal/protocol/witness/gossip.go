@@ -235,7 +235,7 @@ func (w *Witness) pendingFor(now time.Time) time.Duration {
 		}
 	}
 	for _, d := range w.drafts.kept {
-		if d.statement.Number == w.published+1 && !d.since.IsZero() {
+		if d.statement.Number == w.published+1 {
 			return now.Sub(d.since)
 		}
 	}

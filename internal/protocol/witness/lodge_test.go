@@ -106,6 +106,11 @@ func TestTheAlarmSoundsWhileADraftGoesUnstamped(t *testing.T) {
 	if n.Run(4 * time.Second); !w.Status().Alarm {
 		t.Fatal("no alarm")
 	}
+	// It has said that it keeps the draft, and is not sent it again.
+	n.restart(w, w.disk)
+	if n.Run(12 * time.Second); !w.Status().Alarm {
+		t.Fatal("no alarm after a restart")
+	}
 	n.send(n.certificate(after(n.genesis, "b")), w)
 	if n.Run(2 * time.Second); w.Status().Alarm {
 		t.Error("the alarm goes on")

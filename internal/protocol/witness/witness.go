@@ -249,7 +249,7 @@ func (w *Witness) open() (err error) {
 	if err != nil {
 		return err
 	}
-	if w.drafts, err = openDrafts(fsys); err != nil {
+	if w.drafts, err = openDrafts(fsys, w.started); err != nil {
 		return err
 	}
 	w.drafts.dropTo(w.ledger.Head().Number)
