@@ -20,7 +20,7 @@ import (
 
 // A Server is what the API needs of a replica.
 type Server struct {
-	Token   func() string // returns the main token, or "" if there is none
+	Token   func() (string, error) // returns the main token, "" if there is none, or why that is not known
 	Log     *slog.Logger
 	Replica *authority.Replica
 	// Do runs f on the machine's thread, and returns once it has run.

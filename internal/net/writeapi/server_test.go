@@ -35,6 +35,10 @@ func newAPI(t *testing.T) (*Client, *testnet.Network) {
 }
 
 func newLoggingAPI(t *testing.T, log slog.Handler) (*Client, *testnet.Network) {
+	return newAPIWith(t, log, func() (string, error) { return "secret", nil })
+}
+
+func newAPIWith(t *testing.T, log slog.Handler, token func() (string, error)) (*Client, *testnet.Network) {
 	w, keys, replicas := testworld.New(1), testnet.New(1, 1), []core.Peer{"@r"}
 	first := testnet.Must(zone.Load(strings.NewReader("test. 60 SOA ns.test. admin.test. 1 1 1 1 1\n"), "test"))
 	var replica *authority.Replica
@@ -70,7 +74,7 @@ func newLoggingAPI(t *testing.T, log slog.Handler) (*Client, *testnet.Network) {
 		}
 	}()
 	mux := http.NewServeMux()
-	Register(mux, Server{Token: func() string { return "secret" }, Log: slog.New(log), Replica: replica, Do: do})
+	Register(mux, Server{Token: token, Log: slog.New(log), Replica: replica, Do: do})
 	return &Client{Servers: []string{serve(t, mux.ServeHTTP)}, Token: "secret"}, keys
 }
 
@@ -79,6 +83,16 @@ func status(err error) int {
 		return refusal.Status
 	}
 	return 0
+}
+
+func TestAReplicaThatCannotReadItsTokenCallsNoneWrong(t *testing.T) {
+	c, _ := newAPIWith(t, slog.DiscardHandler, func() (string, error) { return "", io.ErrUnexpectedEOF })
+	r := testnet.Must(http.NewRequest("GET", c.Servers[0]+"/tokens", nil))
+	r.Header.Set("Authorization", "Bearer secret")
+	response := testnet.Must(http.DefaultClient.Do(r))
+	if response.Body.Close(); response.StatusCode != http.StatusServiceUnavailable {
+		t.Error(response.Status)
+	}
 }
 
 func TestRequestsByHand(t *testing.T) {
@@ -227,7 +241,7 @@ func (b watchedBody) Read([]byte) (int, error) {
 func TestOneTokenHasOneLargestBodyInMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mux, read, end := http.NewServeMux(), make(chan struct{}, 10), make(chan struct{})
-		Register(mux, Server{Token: func() string { return "secret" }, Log: slog.New(slog.DiscardHandler)})
+		Register(mux, Server{Token: func() (string, error) { return "secret", nil }, Log: slog.New(slog.DiscardHandler)})
 		for _, length := range []int64{cosign.MaxBatch / 2, cosign.MaxBatch / 2, cosign.MaxBatch, -1, heavyBody} {
 			r := httptest.NewRequest("POST", "/changes", watchedBody{read, end})
 			r.ContentLength, r.Header = length, http.Header{"Authorization": {"Bearer secret"}, keyHeader: {"k"}}

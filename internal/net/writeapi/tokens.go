@@ -56,7 +56,8 @@ func (s Server) bearerOf(r *http.Request) (bearer, error) {
 	if secret == "" || !strings.EqualFold(scheme, "Bearer") {
 		return bearer{}, errNoToken
 	}
-	got, want := sha256.Sum256([]byte(secret)), sha256.Sum256([]byte(s.Token()))
+	main, unread := s.Token()
+	got, want := sha256.Sum256([]byte(secret)), sha256.Sum256([]byte(main))
 	if subtle.ConstantTimeCompare(got[:], want[:]) == 1 {
 		return mainToken, nil
 	}
@@ -65,6 +66,8 @@ func (s Server) bearerOf(r *http.Request) (bearer, error) {
 		return bearer{t.Name, t}, nil
 	case !sure:
 		return bearer{}, errUnsure
+	case unread != nil:
+		return bearer{}, errUnread
 	}
 	return bearer{}, errBadToken
 }
@@ -73,6 +76,7 @@ var (
 	errNoToken  = &Refusal{http.StatusUnauthorized, `this needs a token, as "Authorization: Bearer TOKEN"`}
 	errBadToken = &Refusal{http.StatusUnauthorized, "the token is wrong, or has been revoked: check the Authorization header, or the token's file"}
 	errUnsure   = fmt.Errorf("%w: this replica does not know the token, and is catching up", authority.ErrUnavailable)
+	errUnread   = fmt.Errorf("%w: this replica cannot read its main token just now", authority.ErrUnavailable)
 )
 
 // Authorized reports whether r carries a valid token.

@@ -2,7 +2,9 @@ package config
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"sync"
@@ -27,19 +29,28 @@ func rereading[T any](first T, read func(last T) T) func() T {
 	}
 }
 
-// WatchToken returns a function that gives the token which is in a file now. If the file
-// has gone or is bad, that is "": whoever removed it meant to revoke it.
-func WatchToken(path string, log *slog.Logger) (func() string, error) {
+// WatchToken returns a function that gives the token which is in a file now. If the file has gone, is
+// closed to this process or is bad, that is "": whoever did that meant to revoke it.
+// Any other failure of the system says nothing of the token, and is returned.
+func WatchToken(path string, log *slog.Logger) (func() (string, error), error) {
+	type reading struct {
+		token string
+		err   error
+	}
 	first, err := ReadToken(path)
-	return rereading(first, func(last string) string {
+	present := rereading(reading{token: first}, func(last reading) reading {
 		token, err := ReadToken(path)
-		if err != nil && last != "" {
+		if err != nil && last.token != "" {
 			log.Error("the main token cannot be read, and lets nobody in", "error", err)
-		} else if token != last {
+		} else if token != last.token && last.err == nil {
 			log.Info("the main token has been replaced")
 		}
-		return token
-	}), err
+		if _, failed := errors.AsType[*fs.PathError](err); !failed || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+			err = nil
+		}
+		return reading{token, err}
+	})
+	return func() (string, error) { r := present(); return r.token, r.err }, err
 }
 
 // HTTPS is a second address for clients, with TLS. It is optional.

@@ -1,0 +1,44 @@
+package config
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+func TestAFailedReadOfTheTokenIsNoRevocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const secret = "0123456789abcdef"
+		path := filepath.Join(t.TempDir(), "token")
+		write := func(text string) func() error { return func() error { return os.WriteFile(path, []byte(text), 0o600) } }
+		if err := write(secret)(); err != nil {
+			t.Fatal(err)
+		}
+		token := testnet.Must(WatchToken(path, slog.New(slog.DiscardHandler)))
+		for _, c := range []struct {
+			file    string
+			make    func() error
+			want    string
+			unknown bool
+		}{
+			{"cannot be read", func() error { return os.Symlink(path, path) }, "", true},
+			{"is back", write(secret), secret, false},
+			{"is bad", write("short"), "", false},
+			{"has gone", func() error { return nil }, "", false},
+		} {
+			os.Remove(path)
+			if err := c.make(); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(rereadAfter)
+			if got, err := token(); got != c.want || (err != nil) != c.unknown {
+				t.Errorf("the file %s: got %q, %v", c.file, got, err)
+			}
+		}
+	})
+}
