@@ -46,14 +46,25 @@ func keepBusy(t *testing.T, seeds uint64) {
 	}
 }
 
-// The waits are of up to 300 ms here. The lead may pass for two reasons only, in that turn or the next. A follower
-// has stayed quick for three turns, so a slow leader is meant to resign for it. Or a follower loses a
+// The waits are of up to 300 ms here. The lead may pass for two reasons only, in that turn or the next. A follower's
+// round trip to a majority has been so short of late that the leader is meant to resign for it: the leader's is 1.5 times
+// as long and 150 ms more, or 40 ms more for three turns. A slow one is forgotten at 50 ms a second. Or a follower loses a
 // heartbeat just as its wait jumps, so that it hears none for an election timeout, as if the leader were dead.
 func TestReplicasThatHaveBeenBusyForAWhileKeepTheirLeader(t *testing.T) {
-	const quick, jump, timeout = 50 * time.Millisecond, 230 * time.Millisecond, 400 * time.Millisecond
+	const ms, jump, timeout = time.Millisecond, 230 * time.Millisecond, 400 * time.Millisecond
 	for seed := range uint64(8) {
 		n := newSeeded(t, seed, 3)
-		queue, quickTurns, jumped := map[core.Peer]time.Duration{}, map[core.Peer]int{}, map[core.Peer]time.Time{}
+		queue, jumped := map[core.Peer]time.Duration{}, map[core.Peer]time.Time{}
+		slowest, nearerTurns := map[core.Peer]time.Duration{}, map[core.Peer]int{}
+		toMajority := func(from core.Peer) time.Duration {
+			nearest := time.Hour
+			for other, wait := range queue {
+				if other != from {
+					nearest = min(nearest, wait)
+				}
+			}
+			return queue[from] + nearest + 2*n.trip
+		}
 		turn, excusedUntil := 0, 7 // the first turns are the onset
 		n.Path = func(from, to core.Peer, sent wire.Message) (wire.Message, time.Duration) {
 			m, delay := n.path(from, to, sent)
@@ -69,10 +80,15 @@ func TestReplicasThatHaveBeenBusyForAWhileKeepTheirLeader(t *testing.T) {
 				if wait-queue[r.peer] > jump {
 					jumped[r.peer] = n.Now()
 				}
-				if quickTurns[r.peer]++; wait >= quick {
-					quickTurns[r.peer] = 0
+				queue[r.peer] = wait
+			}
+			for _, r := range n.replicas {
+				slowest[r.peer] = max(toMajority(r.peer), slowest[r.peer]-75*ms)
+				excess := toMajority(before.Leader) - slowest[r.peer]*3/2
+				if nearerTurns[r.peer]++; excess <= 40*ms {
+					nearerTurns[r.peer] = 0
 				}
-				if queue[r.peer] = wait; quickTurns[r.peer] >= 3 && r.peer != before.Leader {
+				if excess > 150*ms || nearerTurns[r.peer] >= 3 {
 					excusedUntil = max(excusedUntil, turn+1)
 				}
 			}
