@@ -39,18 +39,29 @@ const DefaultMaxAge = time.Minute
 type Config struct {
 	Roster  *cosign.Roster
 	Servers []string // base URLs, the preferred first
-	Store   Store
+	// Store, if not nil, remembers how far the log has come, so that no server can turn a later run back. It is off
+	// because it needs a place to write, and costs two small reads for each head. Set it in any program that runs more
+	// than once. The gain was not measured, and no journal entry is about the choice; the cost is from
+	// journal/bugs/F42-a-second-process-turns-the-mark-back.md.
+	Store Store
 
 	// Policy, if not nil, is asked of the signers on top of the roster's threshold. The
 	// client then waits for full certificates, which come about a second later and only
 	// from replicas and their caches. While none meets the policy it stays where it
 	// is, and its errors are [cosign.ErrPolicy] and say what is missing.
+	//
+	// With it, not even the authority and a threshold together get a statement past the witnesses that it names; there is
+	// no figure for that. It is off because the client stops while those are away, and waits 1,225 ms in place of 243
+	// (simulated, with 2,000 witnesses). Set it if you trust some witnesses more than the threshold. See
+	// journal/a-policy-has-one-gate.md and journal/full-certificates.md.
 	Policy *cosign.Policy
 
 	// MaxAge is the age beyond which a head is stale.
 	MaxAge time.Duration
 	// Parallel is the number of servers that are asked at once, by default one.
 	// More cost requests, and save the time that it takes to notice a failure.
+	//
+	// Raise it if time matters more than requests. The gain was not measured. See journal/one-format-for-every-reader.md.
 	Parallel int
 	// Hedge is how long an answer may be overdue before one more server is asked,
 	// by default 250 ms.

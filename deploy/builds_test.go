@@ -9,6 +9,9 @@ import (
 	"testing"
 )
 
+// With builds, both BLS libraries must sign together in one network; there is no figure for that. It is off because it
+// needs those programs and an emulator. CI gives it; do so too after a change to package bls. See
+// journal/two-libraries-for-one-curve.md.
 var builds = flag.String("builds", "", "a folder with halden built without cgo, as linux-amd64 and linux-arm: see .ci/builds")
 
 // replace kills a node of the network. Unless program is empty, it then runs the node

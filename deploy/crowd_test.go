@@ -8,6 +8,8 @@ import (
 	"testing"
 )
 
+// A crowd tries handovers with many real keys; there is no figure for what that gains. It is off because it takes
+// minutes and many cores. Give it after a change to handovers. See journal/two-thousand-new-keys.md.
 var crowd = flag.Int("crowd", 0, "run the test of a crowd with this many witnesses, at least 30; it wants a core for every ten")
 
 // restartAll restarts witnesses a few at a time, so that a threshold goes on signing.

@@ -15,6 +15,8 @@ import (
 	"halden.example/halden/snapshot"
 )
 
+// With onTime the tests under load judge lateness too. It is off because a busy machine would fail them. Give it on a
+// quiet one. The gain was not measured, and there is no journal entry.
 var onTime = flag.Duration("on-time", 0, "fail if a tick waits longer than this under load; it takes a quiet machine")
 
 // load submits ten changes a second, and follows the log from the first roster.

@@ -45,11 +45,16 @@ func runRecord(args []string) error {
 	flags.Func("replicas", "the replicas' `URLs`, in order, with commas", record.List(&c.Replicas))
 	flags.Func("witnesses", "the witnesses' `URLs`, in the roster's order, with commas", record.List(&c.Witnesses))
 	flags.StringVar(&c.TokenFile, "token-file", "", "the `file` with the authority's token")
+	// Off by default: Client.PlainHTTP in package writeapi says why, and when to give it.
 	flags.BoolVar(&c.PlainHTTP, "plain-http", false, "send the token to another host even without TLS")
 	flags.Float64Var(&c.Writes, "writes", 2, "changes a second; 0 for none")
 	flags.Float64Var(&c.Reads, "reads", 20, "requests a second to random nodes, besides following")
 	flags.StringVar(&c.Name, "name", "lab-guest.", "the one `name` that is changed, in lower case")
+	// With it DNS servers take each change, so that the last hop is checked. It is off because the lab does not allow it.
+	// Give it with --dns. The gain was not measured, and there is no journal entry.
 	flags.BoolVar(&c.Advance, "advance", false, "advance the serial with each change, which the lab does not allow")
+	// It checks one more refusal. It is off because older releases take that change. Give it when every replica runs this
+	// one. The gain was not measured, and there is no journal entry.
 	flags.BoolVar(&c.Rare, "rare", false, "also try NS at a wildcard with a limited token, which older releases allow")
 	flags.IntVar(&c.Flood, "flood", 0, "send this `number` of changes at once, every 25 s")
 	flags.IntVar(&c.Crowd, "crowd", 0, "have this `number` of small changes confirmed, at 2,000 a second, and then end")
@@ -90,6 +95,8 @@ func runCheck(args []string) error {
 	clients := flags.String("clients", "", "a `folder` with what halden follow and halden monitor printed")
 	var needs []string
 	flags.Func("need", "fail unless checks of these `kinds` were made, with commas, and hyphens for spaces", record.List(&needs))
+	// It spares a run with two releases false alarms. It is off because it excuses answers that this release must not
+	// give. Give it only for a run of an upgrade. The gain was not measured, and there is no journal entry.
 	mixed := flags.Bool("mixed", false, "replicas also ran the release before, which confirms a change ahead of its statement")
 	healedEarly := flags.Duration("healed-early", 0, "how long before its written end a cut on real machines may have been over")
 	flags.Parse(args)

@@ -24,6 +24,9 @@ func (f *playFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.data, "data", "", "the `folder` with root-zone/ and rtt/ (default: a built-in zone and distance model)")
 	flags.IntVar(&f.witnesses, "witnesses", 0, "play with `N` witnesses; the threshold and the faults' counts follow")
 	flags.Float64Var(&f.duration, "duration", 0, "play for this many `seconds`")
+	// It plays the harder restore, under which amnesia has an outage of 20 s. It is off because a scenario's rollback is
+	// only a kill and an old data folder. Give it as well after a change to the signing record or the sit-out. See
+	// journal/bugs/F130-restored-disks-stop-the-log.md.
 	flags.BoolVar(&f.reboot, "reboot", false, "make every rollback one across a boot, which a witness's mirror does not outlast")
 }
 

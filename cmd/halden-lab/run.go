@@ -38,9 +38,18 @@ func init() {
 	flags.StringVar(&o.Out, "out", "", "the `folder` for the report, the history and the nodes' files")
 	flags.StringVar(&o.Halden, "halden", "", "run this `program` instead of building halden")
 	flags.StringVar(&o.NewHalden, "new-halden", "", "the `program` to which the scenario upgrades nodes from --halden")
+	// Off by default: Node.Profile in package config says why, and when to give it.
 	flags.BoolVar(&o.Profile, "pprof", false, "have every node serve /debug/pprof/")
+	// It tries the spreading of the first zone too. It is off because that comes before time 0, and with 2,000 witnesses
+	// on one machine took about 65 s, against under 10 s for a zone of four records. Give it to try the start of a log.
+	// The gain was not measured. See journal/a-switch-among-two-thousand-processes.md.
 	flags.BoolVar(&o.SendZone, "send-zone", false, "have the leader send the first zone, instead of giving each witness a copy")
+	// It leaves the ledgers and signing records to be looked into. It is off because each node has a copy of the log. Give
+	// it to trace a failure. Neither gain nor cost was measured, and there is no journal entry.
 	flags.BoolVar(&o.Keep, "keep", false, "keep the nodes' data folders")
+	// It starts a run that the estimate of cores, memory and threads would refuse. It is off because such a run is late
+	// for the machine's sake, or dies. Give it if the estimate is wrong, or times do not matter. The gain was not
+	// measured, and there is no journal entry.
 	flags.BoolVar(&o.Force, "force", false, "start even if the machine seems too small")
 	cmd.MarkFlagRequired("out")
 	root.AddCommand(cmd)

@@ -45,7 +45,11 @@ and replays exactly. With a file it plays that scenario, to the same report as r
 	f.add(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.out, "out", "", "with a file: the `folder` for the report and the history")
+	// Off by default, as in run.go, which says why and when to give it.
 	flags.BoolVar(&f.sendZone, "send-zone", false, "with a file: have the leader send the first zone, instead of giving each witness a copy")
+	// It replays overload that feeds itself: 800 witnesses on two processors showed waits of 2.7 s and rising. It is off
+	// because real witnesses have a machine each. Give it to explain a run on a crowded machine. See
+	// journal/overload-must-not-feed-itself.md.
 	flags.UintVar(&f.cores, "cores", 0, "with a file: make the witnesses share `N` processors (default: one each)")
 	flags.Uint64Var(&f.first, "seed", 1, "the first `seed`")
 	flags.Uint64Var(&f.seeds, "seeds", 1, "how many seeds to play")

@@ -28,6 +28,7 @@ waiting, and so not confirmed, may be lost. See "Rebuild" in docs/authority.md.`
 func init() {
 	flags := authorityCommand.Flags()
 	file := flags.String("config", "authority.toml", "the configuration `file`")
+	// Off by default: [config.Replica.Rebuild] says why, and when to give it.
 	rebuild := flags.Bool("rebuild", false, "start again from what the witnesses hold, after most replicas have lost their disks")
 	authorityCommand.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := config.ReadReplica(*file)

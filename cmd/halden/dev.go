@@ -47,6 +47,7 @@ again. Given the same DIR, the network resumes the same log.`,
 	flags.StringVar(&o.Listen, "listen", "", "the HTTP `address` of the first replica (default "+dev.DefaultListen+", if it is free)")
 	flags.StringVar(&o.Zone, "zone", "", "the zone `file` of a new log (default a small example)")
 	flags.DurationVar(&o.Interval, "interval", time.Second, "the time between statements")
+	// Off by default: Node.Profile in package config says why, and when to give it.
 	flags.BoolVar(&o.Profile, "profile", false, "serve /debug/pprof/ on every node")
 	root.AddCommand(cmd)
 }

@@ -53,6 +53,9 @@ func findRoster(ctx context.Context, search rosterSearch, file string, replicas 
 }
 
 func addStopped(cmd *cobra.Command) *bool {
+	// It lets these commands work while no new statement comes; there is no figure for that. It is off because a stale
+	// server could then pass a retired roster for the one in office. Give it only if you know that the log has stopped, as
+	// in a rebuild. See journal/bugs/F48-a-stale-server-chooses-the-roster.md.
 	return cmd.Flags().Bool("stopped", false, "the log has stopped: take a head of any age to show the roster in office")
 }
 
@@ -170,6 +173,9 @@ after vouches for a different line.`,
 		Args: cobra.ExactArgs(1),
 	}
 	file := cmd.Flags().String("config", "witness.toml", "the witness's configuration `file`")
+	// It keeps one domain's outdated file from holding up a handover; there is no figure for that. It is off because a
+	// domain that vouches for another line means a mistake or an impostor. Give it once that witness's operator has
+	// confirmed the line in another way. See journal/who-is-op8.md.
 	despite := cmd.Flags().Bool("despite-domains", false, "approve even a line whose domain vouches for another")
 	stopped := addStopped(cmd)
 	return asking(cmd, false, func(ctx context.Context, replicas *writeapi.Client, args []string) error {

@@ -38,6 +38,8 @@ but not leave any out: give each list of names a folder of its own. The exit sta
 		RunE: m.run,
 	}
 	m.addTo(cmd)
+	// It also reports the changes from before the first run. It is off because it reads the whole log. Give it to check a
+	// name's past. Neither gain nor cost was measured, and there is no journal entry.
 	cmd.Flags().BoolVar(&m.replay, "replay", false, "on the first run, start at statement 1 instead of the head")
 	cmd.Flags().DurationVar(&m.every, "every", 0, "keep running, and check this often")
 	cmd.Flags().BoolVarP(&m.verbose, "verbose", "v", false, "also say when all is well")

@@ -16,6 +16,7 @@ type policyFlag struct {
 }
 
 func (f *policyFlag) addTo(cmd *cobra.Command) {
+	// Off by default: Config.Policy in package client says why, and when to give it.
 	cmd.Flags().Var(f, "policy", "a `file` that asks for more signers than the roster's threshold: see docs/policies.md")
 }
 

@@ -55,6 +55,9 @@ After the handover, move it over the old file, which destroys the retired keys.`
 }
 
 func addKeySource(cmd *cobra.Command, s *config.KeySource) {
+	// It keeps the authority's key off the replicas' disks; there is no figure for that. It is off because every replica
+	// then needs an agent that signs within about 300 ms, and a slow one bounds the rate of changes. Give it if the key is
+	// in an HSM, or must not lie in a file. See journal/a-key-that-the-replica-does-not-hold.md.
 	cmd.Flags().StringVar(&s.Agent, "ssh-agent", "", "use an Ed25519 key that stays in the ssh-agent at this `socket`, and make none")
 	cmd.Flags().StringVar(&s.PublicFile, "ssh-key", "", "the `file` of that key's public half, if the agent has several")
 }

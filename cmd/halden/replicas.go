@@ -42,6 +42,7 @@ func asking(cmd *cobra.Command, needsToken bool, run func(ctx context.Context, r
 }
 
 func addPlainHTTP(cmd *cobra.Command, c *writeapi.Client) {
+	// Off by default: [writeapi.Client.PlainHTTP] says why, and when to give it.
 	cmd.Flags().BoolVar(&c.PlainHTTP, "plain-http", false, "send the token to another host even without TLS")
 }
 
@@ -113,6 +114,10 @@ func replicaRemove() *cobra.Command {
 		Example: "  halden replica remove a.root.example:7400 --server http://127.0.0.1:7480 --token-file token",
 		Args:    cobra.ExactArgs(1),
 	}
+	// It removes a replica that withholds its history, or is dead; there is no figure for that. It is off because old
+	// statements can be lost for good: without the wait, 539 of 600 were. Give it for a replica that is stolen or will not
+	// come back. See journal/bugs/F233-a-stolen-replica-cannot-be-removed.md and
+	// journal/bugs/F122-replacing-replicas-loses-history.md.
 	force := cmd.Flags().Bool("force", false, "do not wait for the others to fetch old statements that it may be the last to have")
 	return asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
 		// To the replicas, removing a stranger is a request that has been met already.

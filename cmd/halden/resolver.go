@@ -45,8 +45,14 @@ docs/resolver.md is the operator's guide.`,
 	flags.StringSliceVar(&f.Servers, "server", nil, "the `URL` of a cache, witness or replica (required; may be repeated, the preferred first)")
 	flags.StringVar(&f.Data, "data", "", "the `folder` for the snapshot and the place in the log (required)")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:5300", "the loopback `address` for zone transfers")
+	// With it a DNS server takes each change at once, and not at its next refresh: 0.57 to 0.68 s from the acknowledgement
+	// to Unbound's answer, on loopback. The time without it was not measured. It is off only because it needs that
+	// server's address, so give it wherever there is one. See journal/who-raises-the-serial.md and
+	// journal/a-serial-is-not-a-name.md.
 	flags.StringSliceVar(&f.notify, "notify", nil, "the `address` of a DNS server to tell of each new serial (may be repeated)")
 	flags.DurationVar(&f.MaxAge, "max-age", 24*time.Hour, "stop serving when the newest statement is this old")
+	// It lets monitoring see that the zone is stale, or was not taken. It is off because it opens another port. Give it
+	// wherever something watches the resolver. The gain was not measured, and there is no journal entry.
 	flags.StringVar(&f.http, "http", "", "the `address` for /metrics and /readyz (default none)")
 	for _, name := range []string{"roster", "server", "data"} {
 		cmd.MarkFlagRequired(name)

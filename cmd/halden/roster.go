@@ -140,6 +140,8 @@ func rosterShow() *cobra.Command {
 			return table.Flush()
 		},
 	}
+	// It shows who stands behind each name; there is no figure for that. It is off because it asks every witness's domain
+	// over the network. Give it before you first trust a roster. See journal/who-is-op8.md.
 	cmd.Flags().BoolVar(&ask, "ask-domains", false, "say for each witness whether its domain vouches for it")
 	return cmd
 }

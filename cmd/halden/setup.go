@@ -79,6 +79,9 @@ func setupResolver(m *setup.Machine) *cobra.Command {
 		Example: "  halden setup resolver --server https://192.0.2.10,http://198.51.100.7:8080 --roster-id $ID --unbound",
 		Args:    cobra.NoArgs,
 	}
+	// --unbound saves switching Unbound over by hand. With it and the package, a resolver takes 2 commands in place of 10;
+	// its own share was not measured. It is off because it changes and restarts another service. Give it if this machine's
+	// Unbound is to use the cosigned root. See journal/from-a-clean-system.md.
 	trust, unbound := addTrustFlags(cmd), cmd.Flags().Bool("unbound", false, "then switch this machine's Unbound over to the cosigned root zone, and restart it")
 	cmd.MarkFlagRequired("server")
 	cmd.RunE = func(*cobra.Command, []string) error { return m.Resolver(cmd.Context(), *trust, *unbound) }

@@ -63,7 +63,12 @@ tenth of the delegations. A change that is refused changes nothing.`,
 	flags.StringVar(&f.file, "file", "", "a `file` of edits")
 	flags.StringVar(&f.zone, "zone", "", "a zone `file` to publish whole")
 	flags.StringVar(&f.key, "key", "", "the idempotency key (default a random one)")
+	// With "advance", DNS servers see a change to a signed zone at once; with "keep", a zone goes out under a serial that
+	// is not higher. Both are off because the first breaks the SOA's signature, and DNS servers do not notice the second.
+	// Give the first if nobody validates the SOA, and the second to put an earlier zone back as it was. The gains were not
+	// measured. See journal/who-raises-the-serial.md.
 	flags.StringVar(&f.serial, "serial", "auto", `"auto"; "keep" to take the serial as it is; "advance" even if that breaks its signature`)
+	// Off by default: [writeapi.Client.Force] says why, and when to give it.
 	flags.BoolVar(&f.client.Force, "force", false, "send it even if it breaks the zone's signatures, or removes many delegations")
 	flags.Bool("wait", true, "has no effect, since every change is waited for")
 	flags.MarkHidden("wait")

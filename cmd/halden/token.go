@@ -41,6 +41,8 @@ used, so a command that was interrupted can be repeated.`,
 		Example: "  halden token add sidn --only nl.,amsterdam. --server http://127.0.0.1:7480 --token-file token",
 		Args:    cobra.ExactArgs(1),
 	}
+	// It bounds what a stolen token can change; there is no figure for that. It is off because only the operator knows the
+	// names. Give it for anyone who looks after a part of the zone. See journal/a-key-that-the-replica-does-not-hold.md.
 	only := cmd.Flags().StringSlice("only", nil, "the `names` that it may edit, with all below them (default: the whole zone)")
 	return asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
 		if cmd.Flags().Changed("only") && len(*only) == 0 {

@@ -40,6 +40,8 @@ that the authority has cheated.`,
 	cmd.Flags().StringVar(&v.rosterFile, "roster", "", "the `file` of the roster to trust (required)")
 	v.policy.addTo(cmd)
 	cmd.Flags().StringSliceVar(&v.servers, "server", nil, "the `URL` of a replica, witness or cache that has the later rosters (may be repeated)")
+	// It keeps an old certificate from passing for the present. It is off because a file that was saved long ago is still
+	// valid. Give it if the file stands for the head. The gain was not measured, and there is no journal entry.
 	cmd.Flags().DurationVar(&v.maxAge, "max-age", 0, "refuse a certificate that is older than this")
 	cmd.Flags().BoolVar(&v.json, "json", false, "print JSON, one object a line")
 	cmd.MarkFlagRequired("roster")

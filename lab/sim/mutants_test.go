@@ -15,6 +15,9 @@ import (
 	"halden.example/halden/internal/testkit/testnet"
 )
 
+// The mutants show that the simulator can fail: they were the only sign of one gap in the storms. They are off because
+// each needs a build, and the rarest once took ten minutes of a core. CI plays them; do so too after a change to the
+// signing rules or the storms. See journal/simulator.md.
 var mutantSeeds = flag.Int("mutants", 0, "give the simulator up to this many `seeds` to catch each mutant; 0 skips them")
 
 // A mutant is the product with one safeguard taken out of its source. The change

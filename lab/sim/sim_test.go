@@ -24,6 +24,10 @@ var underRace bool
 func brief() bool { return underRace || testing.Short() }
 
 // Each run of 2,000 witnesses takes a core for half a minute or more.
+//
+// So they are off, though some faults show only at that size; there is no figure for how many. Give it after a change
+// to a round or the stream. No journal entry is about it; journal/bugs/F88-liars-who-choose-their-seats.md is such a
+// fault.
 var large = flag.Bool("large", false, "also play the scenarios of 2,000 witnesses, as CI does")
 
 func TestMain(m *testing.M) {

@@ -47,12 +47,18 @@ type Client struct {
 	Servers []string // the replicas' URLs
 	Token   string
 	HTTP    *http.Client // nil means [http.DefaultClient]
-	Force   bool         // exempts its changes from the gate's policy
+	// Force exempts its changes from the gate's policy, so that a large removal or a broken signature that is meant can be
+	// published; there is no figure for that. It is off because the same would let a truncated zone through. Set it for
+	// one change, once you have read why that was refused. See journal/a-gate-in-front-of-the-log.md.
+	Force bool
 	// Waiting, if not nil, is told each time that the authority asks the client to wait.
 	Waiting func(*Busy)
 	// Taken, if not nil, is told each time that a change is found to be in the replicas' log.
 	Taken func(key string)
 	// PlainHTTP lets the token go unencrypted to another host.
+	//
+	// That saves setting up TLS. It is off because whoever reads the token can change the zone. Set it only on a network
+	// that is private or encrypted by other means. The gain was not measured, and there is no journal entry.
 	PlainHTTP bool
 
 	favourite atomic.Int32 // the server that answered last

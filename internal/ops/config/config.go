@@ -40,7 +40,10 @@ type Node struct {
 	Authorities []string `toml:"authorities"`
 
 	LogLevel slog.Level `toml:"log_level,omitzero"` // "debug", "info" (the default), "warn" or "error"
-	Profile  bool       `toml:"profile,omitempty"`  // serve /debug/pprof/
+	// Profile serves /debug/pprof/, which shows where a node's time and memory go. It is off because any reader could then
+	// draw profiles, and their tables grow to a tenth of a witness's memory. Turn it on while you look into a node that
+	// strangers cannot reach. The gain was not measured, and there is no journal entry.
+	Profile bool `toml:"profile,omitempty"`
 
 	Keep Keep `toml:"keep,omitempty"`
 }
@@ -50,6 +53,10 @@ type Witness struct {
 	Node
 	// AuditLog names a file, outside the data folder, that gets a line before
 	// each piece is released.
+	//
+	// With it a checker can hold what the witness signed against the promises, even after the data folder is lost. It is
+	// off because the file grows without limit, and the witness abstains if it cannot write there. Set it for a trial, as
+	// the lab does. Neither gain nor cost was measured; journal/independent-review.md tells of its use.
 	AuditLog string `toml:"audit_log,omitempty"`
 }
 
@@ -62,6 +69,11 @@ type Replica struct {
 
 	// Rebuild lets the authority start again from what the witnesses hold, after
 	// a majority of the replicas have lost their disks.
+	//
+	// It ends a halt that would otherwise last for good; there is no figure for that. It is off because changes that were
+	// only waiting may be lost, and an unmounted disk looks just like a lost one. Turn it on when the replicas' logs ask
+	// for it and the disks are really gone, and off again afterwards. See journal/raft-on-disks-that-forget.md and
+	// journal/bugs/F271-two-lost-disks-wait-for-an-operator.md.
 	Rebuild bool `toml:"rebuild,omitempty"`
 
 	HTTPS   HTTPS       `toml:"https,omitempty"`
@@ -70,6 +82,10 @@ type Replica struct {
 }
 
 // Primary names a DNS server whose zone the authority publishes. It is optional.
+//
+// With it, each new version there is published without "halden submit". It is off because it needs such a server and
+// its key, and each version undoes any change that was made by hand. Set it if the zone is kept or signed there. The
+// gain was not measured. See journal/who-raises-the-serial.md and journal/bugs/F44-the-primarys-serials.md.
 type Primary struct {
 	Address string `toml:"address"`  // its HOST:PORT
 	Zone    string `toml:"zone"`     // the zone's name

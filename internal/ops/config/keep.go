@@ -10,6 +10,10 @@ import (
 )
 
 // Keep limits the history that a node holds. By default it holds all.
+//
+// A limit bounds a disk that otherwise grows by 453 bytes for each empty statement, and by every change. It is off
+// because what is pruned must then come from an archive, and is gone if nobody keeps it. Set one if the disk would
+// fill and another node keeps everything. See journal/disks-that-do-not-fill.md.
 type Keep struct {
 	Days float64 `toml:"days,omitzero"`
 	GB   float64 `toml:"gb,omitzero"`

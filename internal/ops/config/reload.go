@@ -54,6 +54,10 @@ func WatchToken(path string, log *slog.Logger) (func() (string, error), error) {
 }
 
 // HTTPS is a second address for clients, with TLS. It is optional.
+//
+// It keeps tokens secret on their way. It is off because it needs a certificate, and readers verify what they get
+// without it. Set it if tokens come from other machines and no proxy adds TLS. Neither gain nor cost was measured, and
+// there is no journal entry.
 type HTTPS struct {
 	Listen      string `toml:"listen"`
 	Certificate string `toml:"certificate"` // the file of the chain, in PEM

@@ -91,6 +91,8 @@ type Config struct {
 	// has run all along still has its disk.
 	// While a majority of the disks is there, it makes an inquiry wait longer, and ends the wait
 	// for replicas that may have joined.
+	//
+	// When to turn it on, and its journal entries, are at Replica.Rebuild in package config.
 	Rebuild bool
 
 	// LogSize is the bytes of replicated log between compactions; 0 means 4 MiB.

@@ -57,6 +57,8 @@ type Config struct {
 	FS    disk.FS // the data folder
 	// Mirror, if not nil, is a folder of this witness's own that no restore of FS reaches. It
 	// need not outlast a boot.
+	//
+	// What it gains, and when to have one, is at MirrorVariable in package config.
 	Mirror disk.FS
 
 	Signer       core.Signer        // makes its pieces
@@ -70,6 +72,8 @@ type Config struct {
 
 	// Audit, if not nil, is told of every piece before it is made. If it fails,
 	// the witness abstains.
+	//
+	// What it gains, and when to set it, is at Witness.AuditLog in package config.
 	Audit func(AuditEntry) error
 
 	// Ledger and Far tune storage and catching up (see [catchup.Config]). The

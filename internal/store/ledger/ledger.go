@@ -53,6 +53,10 @@ type Config struct {
 	Rand   *rand.Rand
 	Limits Limits
 	// Trail keeps the hashes of what is pruned, for nodes that have been away for longer (trail.go).
+	//
+	// Without one such a node never catches up; there is no figure for that. It is off because it takes 64 bytes a
+	// statement, or 2 GB a year, and a few nodes are enough. Every replica turns it on. See
+	// journal/bugs/F125-away-longer-than-anybody-keeps.md.
 	Trail bool
 	Log   *slog.Logger
 	Work  core.Work

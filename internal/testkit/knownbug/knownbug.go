@@ -15,6 +15,9 @@ import (
 )
 
 // show is the variable that makes marked tests run as ordinary ones, and so fail.
+//
+// That shows how they fail. It is off so that CI passes while bugs are open. Set it while you work on one. The gain
+// was not measured, and there is no journal entry.
 const show = "HALDEN_SHOW_BUGS"
 
 // Open goes first in a test that asserts the right behaviour, and fails because of the bug id:

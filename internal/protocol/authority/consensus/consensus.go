@@ -69,6 +69,8 @@ type Config struct {
 	Courier Courier
 	// Refound allows a new group to be founded on the best surviving log, once a
 	// majority of the old group's disks are gone, even if secured entries may be lost that way.
+	//
+	// It is on only in a rebuild: see Replica.Rebuild in package config, and journal/raft-on-disks-that-forget.md.
 	Refound bool
 	// Newcomers, if not nil, returns the replicas that the log does not list, and that
 	// may have joined since this disk was written.
