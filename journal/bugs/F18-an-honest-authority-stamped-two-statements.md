@@ -27,5 +27,8 @@ Two new messages, a field in two others, and two files at each witness.
 
 **Attack.** A second reader found that a forgotten draft could publish a refused change ([F440](F440-a-forgotten-draft-held-a-refused-change.md)), and that a wrong clock brought this bug back ([F441](F441-ballots-rested-on-the-leaders-clock.md)). Both are fixed.
 A quarter with false answers, or with old, rival and withheld drafts, delayed no lodging and misled no inquiry (`liars_lodge_test.go`, `attack --sole`). A deposed leader is stopped even if its election is forgotten. A witness that is moved leaves its drafts behind, and so counts as one that has lost them.
-`TestALeaderDoesNotWaitForItsOwnDisk` had been loosened. It has its 400 ms again, with five replicas; with three, a slow disk may cost the leader no more than it costs a follower.
+`TestALeaderDoesNotWaitForItsOwnDisk` had been loosened. It has its 400 ms again, with three replicas and with five.
 `TestBugALiarThatKeepsAStatementsChangesCannotStopTheLog` now meets only a draft, and the withheld stamp is left to `TestTheLogGoesOnWithoutAStatementThatNobodyGives`, which fails if the wait is cut short or never ends. The other changed tests are as strict, or stricter.
+A third reader found that once every statement was lodged, `TestTheLogGoesOnWithoutAStatementThatNobodyGives` and the four tests that call `pendStatements` passed with nothing stamped; they have their stamps again, and fail without any.
+`TestASlowSignerSignsTheCheckpointDuringTheRound` allows 300 ms more, which is a looser limit and a cost of the third signature: with a signer of 300 ms a statement takes about 950, where 730 was the limit.
+The changes to the write storms and to the liars' inquiry are stricter, or as strict.

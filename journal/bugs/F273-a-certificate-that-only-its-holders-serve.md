@@ -22,3 +22,5 @@ They still serve the log by number, and take changes and orders. Behind a leader
 With processes in an outage that left no replica a head, `status`, `doctor`, orders, waiting changes, followers and `end-sit-out` worked, and `roster fetch --stopped` did not ([F424](F424-no-roster-from-replicas-in-an-outage.md)).
 Lookups, and commands that first read the zone, wait or need a witness then. So the end of `gate.txtar`, which killed the witnesses to keep a zone from being published, could hang; `interrupt.txtar` asks the same of a log with no tick due. The tests that now ask `Current` ask what the read API asks, and are as strict.
 `TestReplicasGoOnServingThroughAnOutageOfTheWitnesses` no longer covers heads, and `TestReplicasGiveTheirHeadThroughAFailOverAndAnOutage` does.
+A third reader found `interrupt.txtar` as strict, once it had lost a `--force` that the first did not need. Tests with processes now try a command again while a replica says that it is catching up, and two scripts after any failure to read.
+They demand the same answers, but no longer at the first try: that is this fix's cost, and only `TestReplicasGiveTheirHeadThroughAFailOverAndAnOutage` bounds it.

@@ -20,4 +20,8 @@ To stamp without lodging when it is slow would bring F18 back, since slow witnes
 **Tests.** `a-replica-away-in-the-worst-round` in `review/findings` failed before and passes now, and so do those in `early_test.go`. `failover-late-in-the-worst-round` is expected to fail, and is played with `--all`: the paths turn slow
 during a lodging, so the round has not ended when the leader dies, and that tick takes 3.7 s.
 
+**Attack.** A second reader judged the changed tests. Those that only moved their phase, or wait for one more pending statement, are as strict. `TestAStatementAtEveryTickAndNeverBefore` had lost its bound on how early a statement is begun, and
+has one again, of 150 ms. `TestBugARosterThatWasWithdrawnDoesNotTakeOffice` had come to miss its race, and meets it again from both sides.
+`failover-late-in-the-worst-round` is unchanged and was right: it passed before every statement was lodged, so its failure is a new fault, kept because F18 was worse.
+
 **Still open.** If a quarter of the witnesses lie, and all the rest turn at once to the slowest paths that count, the first statement after that can take up to about 3.5 s, and somewhat longer if the leader dies just then. Later ones are on time. Nothing is lost, and there is nothing to do.

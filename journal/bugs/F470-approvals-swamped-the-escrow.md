@@ -13,3 +13,5 @@ In `review/chores.sh` an approval makes way for the next when it is sent, and no
 **Tests.** `TestApprovalsThatTrickleInShareEscrowsAndChangeOnlyTheLastPages`, `TestARepeatedApprovalDrawsNoEscrows`.
 In the simulator, with 1,400 approvals in 35 s, all were confirmed, in 5.4 s at the median and 8.2 s at most. The slowest tick took 1.4 s, at the handover, where it takes 1.2 s with no escrow.
 With a quarter of the witnesses dead and 50 to 80 approvals a second, the median was 7.4 s, and 180 answers were "not yet safe", or 788 when the leader was killed too. The handover came within 5 s of the last approval all the same, with no tick late.
+
+**Attack.** A second reader found `hand_over` no easier: the same approvals come at least as fast as before, and each is still tried twice at most.

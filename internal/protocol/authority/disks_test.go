@@ -131,11 +131,18 @@ func TestAReplicaDiesAtEveryStageOfFounding(t *testing.T) {
 // pendStatements has three witnesses, too few to certify, sign statements that hold a change.
 func (n *network) pendStatements() {
 	n.untilPhase(900 * time.Millisecond)
-	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		switch m.(type) {
+		case *wire.Lodge, *wire.Lodged:
+			return false
+		}
 		return !to.IsReplica() && to != "w0" && to != "w1" && to != "w2" || !from.IsReplica() && from > "w2"
 	}
 	n.insist(n.change("pending"))
 	n.Run(3 * time.Second)
+	if _, stamped := n.stamped[n.head()+2]; !stamped {
+		n.t.Fatal("fewer than two statements are pending with a stamp")
+	}
 }
 
 func TestASoleReplicaIsRolledBackPastItsPendingStatements(t *testing.T) {

@@ -17,14 +17,17 @@ func TestAStatementAtEveryTickAndNeverBefore(t *testing.T) {
 	for _, replicas := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			n := newNetwork(t, replicas)
-			n.untilPhase(900 * time.Millisecond)
+			n.untilPhase(850 * time.Millisecond)
 			first := n.head()
 			for i := range uint64(30) {
-				n.Run(99 * time.Millisecond)
+				if n.leader().Status().Pending > 0 {
+					t.Fatalf("statement %d was begun 150 ms before its tick", first+i+1)
+				}
+				n.Run(149 * time.Millisecond)
 				if _, early := n.stamped[first+i+1]; early {
 					t.Fatalf("statement %d was stamped before its tick", first+i+1)
 				}
-				n.Run(901 * time.Millisecond)
+				n.Run(851 * time.Millisecond)
 				for _, r := range n.replicas {
 					if r.head() != first+i+1 || r.Status().Counters.Adopted > 0 {
 						t.Fatalf("%s is at %d after tick %d", r.peer, r.head(), first+i+1)

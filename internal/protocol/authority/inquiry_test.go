@@ -9,15 +9,22 @@ import (
 )
 
 // The only signer of a forgotten statement reports it, and neither encloses nor gives its changes.
+// Nobody reports its draft, as if version 5 had stamped it.
 func TestTheLogGoesOnWithoutAStatementThatNobodyGives(t *testing.T) {
 	n := newNetwork(t, 3)
 	r, liar := n.leader(), core.Witness(n.keys.Roster, 0)
 	n.untilPhase(700 * time.Millisecond)
 	rollBack, number := n.backUp(n.replicas...), n.head()+1
-	n.drop = func(_, to core.Peer, _ wire.Message) bool { return !to.IsReplica() && to != liar }
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		_, lodge := m.(*wire.Lodge)
+		return !to.IsReplica() && to != liar && !lodge
+	}
 	r.Submit(n.change("kept"), func(error) {})
 	n.Wake(r.peer)
 	n.untilPhase(800 * time.Millisecond)
+	if _, stamped := n.stamped[number]; !stamped {
+		t.Fatal("nothing was stamped")
+	}
 	rollBack()
 	n.drop = nil
 	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
@@ -29,6 +36,10 @@ func TestTheLogGoesOnWithoutAStatementThatNobodyGives(t *testing.T) {
 			return lie, 0
 		} else if from == liar {
 			return nil, 0
+		} else if ok {
+			unlodged := *p
+			unlodged.Drafts = nil
+			m = &unlodged
 		}
 		return n.path(from, to, m)
 	}

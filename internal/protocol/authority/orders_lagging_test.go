@@ -115,9 +115,10 @@ func TestBugARevocationOutlastsOneOldDisk(t *testing.T) {
 	}
 }
 
-// The withdrawal reaches the leader a moment before the tick at which the handover is due.
+// The withdrawal reaches the leader a moment before the handover's statement is made, or while that is committed, or just before its tick.
 func TestBugARosterThatWasWithdrawnDoesNotTakeOffice(t *testing.T) {
-	for _, phase := range []time.Duration{500 * time.Millisecond, 995 * time.Millisecond} { // the first is the control
+	for _, phase := range []time.Duration{500, 870, 880, 995} { // the first is the control
+		phase *= time.Millisecond
 		t.Run(fmt.Sprint(phase), func(t *testing.T) {
 			// A run without the withdrawal tells when the handover is issued.
 			start := func() (*network, *replica) {

@@ -48,12 +48,16 @@ func (d laggingDisk) Background(work func()) *disk.Job {
 }
 
 func TestALeaderDoesNotWaitForItsOwnDisk(t *testing.T) {
-	n := newNetwork(t, 5)
-	old := n.leader()
-	n.untilPhase(900 * time.Millisecond)
-	old.syncTime = time.Minute
-	n.publishes(1, 400*time.Millisecond)
-	n.await(3*time.Second, "another leader", func() bool { return n.leader() != old })
+	for _, replicas := range []int{3, 5} {
+		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
+			n := newNetwork(t, replicas)
+			old := n.leader()
+			n.untilPhase(900 * time.Millisecond)
+			old.syncTime = time.Minute
+			n.publishes(1, 400*time.Millisecond)
+			n.await(3*time.Second, "another leader", func() bool { return n.leader() != old })
+		})
+	}
 }
 
 // With three, a statement takes no longer than if the slow disk were a follower's.
@@ -65,7 +69,7 @@ func TestALeaderOfThreeDoesNotWaitForItsOwnDisk(t *testing.T) {
 		n.untilPhase(900 * time.Millisecond)
 		began := n.Now()
 		r.syncTime = syncTime
-		n.publishes(1, 560*time.Millisecond)
+		n.publishes(1, 400*time.Millisecond)
 		return n, n.Now().Sub(began)
 	}
 	_, usual := stall(func(n *network) *replica { return n.followers()[0] }, time.Minute)
