@@ -11,3 +11,5 @@ It is stricter: in 40 seeds it excuses 8 turns of 1,200, where it excused 25.
 **Cost.** None.
 
 **Tests.** The test itself. It passes 300 seeds. Without the fix of F380 it fails in three of its eight seeds, the same three as before.
+
+**Attack.** A second reader traced seed 4 to the same cause, and found the new test the stricter: in 600 seeds it excuses 86 turns of 18,000 in place of 343, and both elections that there are.
