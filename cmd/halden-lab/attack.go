@@ -58,7 +58,7 @@ Any number is a strategy. To share the work among machines, give each its own nu
 	// It lets the liars attack an inquiry too, and with --edge it found a tick of 5.0 s. It is off because the promise
 	// does not cover the ticks around the restart. Give it after a change to lodging or the inquiry. See
 	// journal/bugs/F443-a-restart-on-the-worst-paths.md.
-	flags.BoolVar(&f.Sole, "sole", false, "play one replica, which lodges every statement and restarts halfway")
+	flags.BoolVar(&f.Sole, "sole", false, "play one replica, which restarts halfway")
 	flags.Int64Var(&f.first, "strategy", 1, "the `number` of the first strategy, and the seed of the network for --tactics")
 	flags.Int64Var(&f.count, "strategies", 0, "how many strategies to draw (default 1, or none with --tactics)")
 	flags.StringArrayVar(&f.tactics, "tactics", nil, "first play this `strategy`, as a line of the output has it; may be repeated")

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/store/ledger"
 )
@@ -53,6 +54,31 @@ func (r *Replica) adoptPublished() {
 // A log that lacks a statement has missed some of what happened. What waits in it may have been published
 // or refused since, and was judged by another zone. None of it is confirmed, and its senders send it again.
 // So the backlog is dropped before a statement is adopted, and the changes of those that it replaces after.
+
+// couldHaveIssued reports whether o, which parses as s, is an exception: a draft that nobody has signed, and that this log might
+// have had next. It is not published, so no refusal has become final by it. And it is made of waiting
+// changes that may go first, so the verdicts on the others still hold.
+func (r *Replica) couldHaveIssued(o *report, s *cosign.Statement, payload []byte) bool {
+	fingerprints, err := fingerprintsOf(s, payload)
+	if err != nil || o.ballot == stamped || o.number != r.state.Last()+1 || o.number <= r.known || !r.leading.foresees() {
+		return false
+	}
+	listed := map[fsm.Fingerprint]bool{}
+	for _, f := range fingerprints {
+		listed[f] = true
+	}
+	queue := r.queue()
+	taken := slices.DeleteFunc(slices.Clone(queue.Changes), func(c *fsm.Change) bool { return !listed[c.Fingerprint] })
+	return len(taken) == len(fingerprints) && queue.MayGoFirst(taken)
+}
+
+// fingerprintsOf returns those of the changes in the payload of s.
+func fingerprintsOf(s *cosign.Statement, payload []byte) ([]fsm.Fingerprint, error) {
+	if s.Handover != nil {
+		payload = payload[s.Batch.Size:]
+	}
+	return fsm.Fingerprints(payload)
+}
 
 // drop abandons changes, the last first, since each was judged with those before it. It reports whether it could.
 func (r *Replica) drop(changes []*fsm.Change) bool {

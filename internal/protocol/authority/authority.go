@@ -266,6 +266,8 @@ func (r *Replica) Receive(from core.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Lodged:
 		r.onLodged(from, m)
+	case *wire.Kept:
+		r.onKept(from, m)
 	case *wire.Held:
 		r.onHeld(from, m.Number)
 	case *wire.Published:

@@ -160,10 +160,7 @@ func (r application) Restore(state []byte) error {
 		r.contest.startOver(a.Last())
 		r.bearers.Store(nil)
 		r.memory.startOver(a.Evicted())
-		r.memory.restored = r.memory.seen()
-		for _, e := range a.Refusals() {
-			r.noteRefusal(e, a.Last())
-		}
+		r.restoreRefusals()
 	}
 	return err
 }

@@ -50,7 +50,10 @@ type lodging struct {
 	inTime  cosign.Set    // those of them that had answered no inquiry of a later term
 	barrier *fsm.Approve  // proposed once enough keep it, if too few of those were in time; or nil
 	done    bool          // every later leader's inquiry will find it
-	took    time.Duration // from began until then
+	took    time.Duration // from began until the last keeper that answered by itself. Only if that is long are the paths slow
+
+	couriers int             // how many have been sent: see couriers.go
+	carried  map[errand]bool // the answers that they have yet to bring
 }
 
 // keepersNeeded returns how many of a panel must keep a draft. A quarter of the roster may lie, and an
@@ -74,7 +77,7 @@ func (r *Replica) mayStamp(l *pendingStatement) bool {
 	case i < 0 && slices.Contains(r.contest.lodged, tagOf(l.Bytes)):
 		l.safe = true
 	case i < 0:
-		r.lodge(l.tip, l.Parts, r.now)
+		r.lodge(l.tip, l.Parts)
 	case g.lodgings[i].done:
 		l.safe, l.lodgingTook = true, g.lodgings[i].took
 		g.lodgings = slices.Delete(g.lodgings, i, i+1)
@@ -96,18 +99,17 @@ func (r *Replica) lodgeEarly(tip *ledger.Tip, parts []cosign.Digest) {
 	case r.contest.ballot < r.ballot():
 		r.proposeContest(beforeLodging)
 	case tip.Number == r.state.Last()+1:
-		r.lodge(tip, parts, r.now)
+		r.lodge(tip, parts)
 	}
 }
 
-func (r *Replica) lodge(tip *ledger.Tip, parts []cosign.Digest, at time.Time) {
+func (r *Replica) lodge(tip *ledger.Tip, parts []cosign.Digest) {
 	draft := wire.Draft{Statement: tip.Bytes, Ballot: r.ballot(), Parts: parts, Changes: riders(tip.Changes, parts)}
-	r.leading.lodgings = append(r.leading.lodgings, &lodging{Draft: draft, number: tip.Number, askAt: at})
+	r.leading.lodgings = append(r.leading.lodgings, &lodging{Draft: draft, number: tip.Number, askAt: r.now})
 }
 
 func (g *lodger) finish(o *lodging, now time.Time) {
-	o.done, o.took = true, now.Sub(o.began)
-	g.lastTook = o.took
+	o.done, g.lastTook = true, now.Sub(o.began)
 }
 
 func (r *Replica) tendLodgings() {
@@ -176,7 +178,9 @@ func (r *Replica) askToKeep(o *lodging) {
 			}
 		}
 	}
-	r.pacer.Send(&wire.Lodge{Draft: o.Draft}, ask...)
+	if r.pacer.Send(&wire.Lodge{Draft: o.Draft}, ask...); r.now.Sub(o.began) >= couriersAfter {
+		r.sendCouriers(o)
+	}
 	o.askAt = r.now.Add(lodgeEvery << min(o.asked/2, 2))
 	o.asked++
 	r.again()
@@ -189,10 +193,17 @@ func (r *Replica) onLodged(from core.Peer, m *wire.Lodged) {
 	}
 	for _, o := range r.leading.lodgings {
 		if o.number == m.Number && o.number > r.head.Number && o.panel != nil && o.Tag() == m.Tag {
-			if o.keepers.Add(i); m.Inquired <= r.leading.term {
-				o.inTime.Add(i)
+			if !o.done && !o.keepers.Has(i) {
+				o.took = r.now.Sub(o.began)
 			}
+			o.hear(i, m, r.leading.term)
 		}
+	}
+}
+
+func (o *lodging) hear(keeper int, m *wire.Lodged, term uint64) {
+	if o.keepers.Add(keeper); m.Inquired <= term {
+		o.inTime.Add(keeper)
 	}
 }
 

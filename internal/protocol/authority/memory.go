@@ -32,9 +32,10 @@ type memory struct {
 	marks []mark // one a second, oldest first; the first is the horizon
 
 	refused  map[fsm.Attempt]*refusal // the newest of each attempt in refusals
-	refusals []*refusal               // those that bind a request from the horizon or later, oldest first
+	refusals []*refusal               // those that may bind a request, oldest first
 	dropped  int                      // how many came before those
 	restored int                      // how many came before the state was last replaced; it may be of another log
+	lost     *fsm.Refuse              // no refusal after this one has been lost by count; nil if none has
 
 	older    map[[16]byte]fsm.Receipt // of the last keptStatements, those that the state has let go
 	byNumber map[uint64][][16]byte    // the keys of older, by their statement
@@ -79,6 +80,21 @@ func (r *Replica) noteRefusal(entry *fsm.Refuse, after uint64) {
 		e.first = old.first
 	}
 	m.refused[e.Attempt], m.refusals = e, append(m.refusals, e)
+}
+
+// restoreRefusals takes those of a state that has just replaced the last.
+func (r *Replica) restoreRefusals() {
+	m, all := &r.memory, r.state.Refusals()
+	if m.restored = m.seen(); len(all) == fsm.MaxRefusals {
+		m.lost = all[0]
+	}
+	for _, e := range all {
+		if r.state.Age(e) <= bindsFor {
+			r.noteRefusal(e, r.state.Last())
+		} else if m.refused[e.Attempt] == nil {
+			r.noteRefusal(e, 0) // it binds only a sender that gives no time
+		}
+	}
 }
 
 // seen counts the refusals that the replica has ever noted.
@@ -138,7 +154,14 @@ func (now mark) outlasts(old mark) bool {
 func (r *Replica) tendMemory() {
 	m, h := &r.memory, r.horizon()
 	for ; m.dropped < h.refusals && !r.binds(m.refusals[0], h.released); m.dropped, m.refusals = m.dropped+1, m.refusals[1:] {
-		if e := m.refusals[0]; m.refused[e.Attempt] == e {
+		e := m.refusals[0]
+		if r.remembered(e.Refuse) {
+			if len(m.refusals) <= keptRefusals {
+				break
+			}
+			m.lost = e.Refuse
+		}
+		if m.refused[e.Attempt] == e {
 			delete(m.refused, e.Attempt)
 		}
 	}

@@ -18,6 +18,8 @@ import (
 //     must not tell it while another lets a copy through.
 //   - It is told only by a state that is newer than the request. A replica can serve and yet lag
 //     behind the log, and its old state has refusals that the others have let go.
+//   - A request that does not say when it was sent may be ten minutes old. So for that a refusal
+//     binds for [fsm.RefusalLife], and a replica that has lost one of those does not act on it.
 //
 // So a refusal is of no use while nothing is published. None is made in an outage, and one that an
 // outage or a flood of others has overtaken is made again when its sender asks.
@@ -29,7 +31,10 @@ const (
 	maxWithheld = 3 * maxRequests // what three replicas can have waiting
 )
 
-var errRefusing = fmt.Errorf("%w: the gate has refused the change, which is not final before the next statement", ErrUnavailable)
+var (
+	errRefusing = fmt.Errorf("%w: the gate has refused the change, which is not final before the next statement", ErrUnavailable)
+	errUndated  = fmt.Errorf("%w: this replica has not kept every refusal of the last ten minutes: say with Halden-Sent when the change was sent, or wait", ErrUnavailable)
+)
 
 type refusal struct {
 	*fsm.Refuse
@@ -42,6 +47,11 @@ type refusal struct {
 // binds reports whether e holds for a request that was sent when that statement was the last released.
 func (r *Replica) binds(e *refusal, asOf uint64) bool {
 	return e != nil && asOf <= e.after+uint64(max(bindsFor/r.config.Interval, 6))
+}
+
+// remembered reports whether e holds for a request that does not say when it was sent.
+func (r *Replica) remembered(e *fsm.Refuse) bool {
+	return e != nil && r.state.Age(e) <= fsm.RefusalLife
 }
 
 // lapsed reports whether e may no longer be told: a replica that starts from the replicated state may not know it.
@@ -96,16 +106,19 @@ func (r *Replica) hasAllBefore(t time.Time) bool {
 	return !m.freshAt.Before(t)
 }
 
-// refusalOf returns what to say of a change that has not been taken. A sender that does not say
-// when it sent its request is held to every refusal that is remembered.
+// refusalOf returns what to say of a change that has not been taken.
 func (r *Replica) refusalOf(c *fsm.Change, q *request) error {
 	e, dated := r.memory.refused[c.Attempt()], q.age > 0
-	switch {
-	case e == nil || dated && (!r.binds(e, c.AsOf) || r.overtaken(e)):
+	switch bound := r.binds(e, c.AsOf) || !dated && e != nil && r.remembered(e.Refuse); {
+	case !bound && !dated && r.remembered(r.memory.lost):
+		return errUndated
+	case !bound || r.overtaken(e) && r.binds(e, c.AsOf):
 		return errWaiting
-	case dated && r.lapsed(e):
+	case r.lapsed(e) && dated:
 		return fmt.Errorf("%w: the change was refused a moment ago, and is judged anew in under a minute: %s", ErrUnavailable, e.Reason)
-	case dated && !r.hasAllBefore(q.came) || min(r.matched, r.head.Number) < e.final || !r.Serving():
+	case r.lapsed(e):
+		return fmt.Errorf("%w: the change was refused, and is judged anew eleven minutes after that, or at once under a new key: %s", ErrUnavailable, e.Reason)
+	case !r.hasAllBefore(q.came) || min(r.matched, r.head.Number) < e.final || !r.Serving():
 		return errRefusing
 	}
 	if r.counters.Refused++; e.Reason == gate.ErrStaleBase.Error() {

@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // Six witnesses get two drafts: one with a text, and the next with an alias in its place. The replica forgets both, and its
@@ -153,4 +154,39 @@ func TestNoUncommittedDraftIsLodgedUnderABallotThatTheLogLacks(t *testing.T) {
 	n.Run(2 * time.Second)
 	n.drop = nil
 	n.publishes(3, 10*time.Second)
+}
+
+// No disk is lost. The leader is cut off from the other replicas as it makes a statement, and then the power fails.
+// The next leader finds that draft with the witnesses, and must not take it for a sign that its own log is old.
+func TestAStatementThatWasNeverCommittedDropsNoWaitingChange(t *testing.T) {
+	t.Run("it is empty", func(t *testing.T) { forgetADraft(t, func(*network) {}, func(*network) {}) })
+	t.Run("its change is committed", func(t *testing.T) {
+		forgetADraft(t, func(n *network) { n.commit(n.leader(), n.change("b")) }, func(*network) {})
+	})
+}
+
+func TestBugADraftWithAnUncommittedChangeDropsAWaitingOne(t *testing.T) {
+	if knownbug.Open(t, "F391") {
+		return
+	}
+	forgetADraft(t, func(*network) {}, func(n *network) { n.offer(n.leader(), n.change("b")) })
+}
+
+func forgetADraft(t *testing.T, beforeTheCut, afterIt func(*network)) {
+	n := newNetwork(t, 3, knownTwenty, func(n *network) { n.loss = 0 })
+	n.publishes(5, 8*time.Second)
+	n.untilPhase(620 * time.Millisecond)
+	leader, followers, waiting := n.leader(), n.followers(), n.largeChange("a")
+	n.commit(leader, waiting)
+	beforeTheCut(n)
+	n.Run(50 * time.Millisecond)
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, raft := m.(*wire.Raft); return raft }
+	afterIt(n)
+	n.untilPhase(200 * time.Millisecond)
+	n.kill(n.replicas...)
+	n.drop = nil
+	n.start(followers...)
+	n.publishes(3, 20*time.Second)
+	n.start(leader)
+	n.awaitPublished(waiting, 10*time.Second)
 }

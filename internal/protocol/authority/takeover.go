@@ -292,7 +292,7 @@ func (r *Replica) adoptReport(before *ledger.Tip, o *report) {
 		r.expectWork(len(payload))
 		if _, err = before.Extend(o.statement, payload); err == nil {
 			r.env.Log.Warn("taking over a statement that only the witnesses remember", "number", o.number, "signers", len(o.signers))
-			if r.drop(r.state.Foresee(r.leading.proposed)) {
+			if r.couldHaveIssued(o, s, payload) || r.drop(r.state.Foresee(r.leading.proposed)) {
 				r.adopt(o.statement, payload, false)
 			}
 			return
@@ -311,10 +311,7 @@ func (r *Replica) adopt(statement, payload []byte, published bool) bool {
 	if err != nil {
 		return false
 	}
-	if s.Handover != nil {
-		payload = payload[s.Batch.Size:]
-	}
-	fingerprints, err := fsm.Fingerprints(payload)
+	fingerprints, err := fingerprintsOf(s, payload)
 	if err != nil || !r.propose(&fsm.Adopt{Number: s.Number, Bytes: statement, Fingerprints: fingerprints[:min(len(fingerprints), fsm.MaxChanges)], Published: published}) {
 		return false
 	}

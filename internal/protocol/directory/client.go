@@ -27,7 +27,8 @@ type Client struct {
 	env    core.Env
 	config Config
 	roster *cosign.Roster
-	hello  wire.Hello // the fields that are the same for every replica
+	key    ed25519.PrivateKey // the one that it lists
+	hello  wire.Hello         // the fields that are the same for every replica
 
 	replicas []*replica    // never empty; those of the configuration first
 	gossip   []core.Peer   // the peers that the witness gossips with
@@ -71,12 +72,16 @@ func (c *Client) SetRoster(r *cosign.Roster) {
 			c.hello.NextKey = held.Public().(ed25519.PublicKey)
 		}
 	}
+	c.key = key
 	contact := &c.hello.Contact
-	copy(contact.Signature[:], ed25519.Sign(key, contact.Message(r.Origin)))
+	copy(contact.Signature[:], c.Sign(contact.Message(r.Origin)))
 	if *contact != before {
 		c.tellAll()
 	}
 }
+
+// Sign signs with the transport key that the roster lists.
+func (c *Client) Sign(message []byte) []byte { return ed25519.Sign(c.key, message) }
 
 // Head returns the witness's newest certified number.
 func (c *Client) Head() uint64 { return c.hello.Head }

@@ -10,7 +10,7 @@ func TestNothingRestsOnALongMessageThatWasNotInvited(t *testing.T) {
 		"Anchor": new(AskAnchor), "Part": new(AskPart), "Evidence": new(Gossip), "Deposits": new(AskDeposits),
 	}
 	for _, k := range Kinds() {
-		byLeader := k.Name == "Proposal" || k.Name == "Published"
+		byLeader := k.Name == "Proposal" || k.Name == "Lodge" || k.Name == "Published"
 		if k.From&Witnesses != 0 && k.Size > 32<<10 && !byLeader && !Invites(answers[k.Name]) {
 			t.Errorf("nothing invites a %s", k.Name)
 		}

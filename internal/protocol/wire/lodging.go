@@ -8,8 +8,10 @@ import (
 )
 
 func init() {
-	register(33, Paced, new(Lodge), Rule{From: Replicas, Size: MaxSize, Work: Signature})
+	register(33, Paced, new(Lodge), Rule{From: Anyone, Size: MaxSize, Work: Signature, Rate: Rate{Sure: 50, Each: 500, All: 5000}})
 	register(34, Datagram, new(Lodged), Rule{From: Witnesses, Size: 32, Work: Lookup, Rate: Rate{Sure: 50, Each: 500, All: 20000}})
+	register(35, Paced, new(PassOn), Rule{From: Replicas, Size: MaxSize, Work: Transfer})
+	register(36, Datagram, new(Kept), Rule{From: Witnesses, Size: 128, Work: Signature, Rate: Rate{Sure: 100, Each: 500, All: 20000}})
 }
 
 // A Draft is a statement that a leader means to stamp. It is signed so that no witness can make
@@ -49,7 +51,8 @@ func (d *Draft) code(c *Codec) {
 // MaxDrafts bounds the drafts that a witness keeps: two at each number of a window.
 const MaxDrafts = 2 * cosign.Window
 
-// Lodge asks a witness to keep a draft, and its payload, until its number is published.
+// Lodge asks a witness to keep a draft, and its payload, until its number is published. The answer
+// is [Lodged] to a replica, and [Kept] to a witness.
 type Lodge struct{ Draft }
 
 func (m *Lodge) Code(c *Codec) { m.code(c) }
@@ -66,4 +69,33 @@ func (m *Lodged) Code(c *Codec) {
 	Number(c, &m.Number)
 	c.Fixed(m.Tag[:])
 	Number(c, &m.Inquired)
+}
+
+// PassOn asks a witness to send a [Lodge] to others, who have not answered the leader, and to bring back their answers.
+type PassOn struct {
+	Draft
+	To []int // roster indices
+}
+
+func (m *PassOn) Code(c *Codec) {
+	m.code(c)
+	c.group(&m.To)
+}
+
+// Kept is a [Lodged] that goes by way of another witness, and so is signed with the keeper's transport key.
+type Kept struct {
+	Lodged
+	Keeper    int // its roster index
+	Signature [ed25519.SignatureSize]byte
+}
+
+// Signed returns what the keeper of d signs. Nothing else that its key signs begins so.
+func (m *Kept) Signed(d *Draft) []byte {
+	return fmt.Appendf(nil, "halden-kept/v1\ninquired %d\n%s", m.Inquired, d.Signed())
+}
+
+func (m *Kept) Code(c *Codec) {
+	m.Lodged.Code(c)
+	Number(c, &m.Keeper)
+	c.Fixed(m.Signature[:])
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -17,7 +18,8 @@ type lodging struct {
 	wire.Draft
 	// payload gathers that as for a proposal. It has no stamp but a number, and is in no pool.
 	payload *candidate
-	until   time.Time // when it is given up, unless the leader asks again
+	until   time.Time // when it is given up, unless it is asked for again
+	courier core.Peer // the last witness that has passed it on, or ""
 }
 
 // receiveLodge answers as soon as the draft is on disk. The witness need not be able to sign, nor
@@ -27,6 +29,8 @@ func (w *Witness) receiveLodge(from core.Peer, m *wire.Lodge) {
 	switch {
 	case err != nil || s.Changes.Size > maxDraftChanges:
 		return
+	case !from.IsReplica() && (s.Number <= w.published || s.Roster != w.roster.ID()):
+		return
 	case s.Number <= w.published:
 		w.sendCertificate(from, s.Number) // it may be of another statement
 		return
@@ -34,7 +38,7 @@ func (w *Witness) receiveLodge(from core.Peer, m *wire.Lodge) {
 		w.catchup.Hint(w.head.Number+1, from) // the witness may have missed a handover
 		return
 	case w.drafts.holds(&m.Draft):
-		w.env.Net.Send(&wire.Lodged{Number: s.Number, Tag: m.Tag(), Inquired: w.drafts.Inquired}, from)
+		w.sayKept(&m.Draft, s.Number, from)
 		return
 	}
 	now := w.env.Clock.Now()
@@ -43,6 +47,7 @@ func (w *Witness) receiveLodge(from core.Peer, m *wire.Lodge) {
 	})
 	if i < 0 {
 		if !m.SignedBy(w.roster) {
+			w.budget.Fine(from, budget.Trifle)
 			return
 		}
 		l := &lodging{Draft: m.Draft, payload: &candidate{statement: s}}
@@ -51,7 +56,13 @@ func (w *Witness) receiveLodge(from core.Peer, m *wire.Lodge) {
 		i = len(w.lodgings) - 1
 	}
 	l := w.lodgings[i]
-	l.payload.from, l.until, w.eagerUntil = from, now.Add(cosign.Freshness), now.Add(cosign.Freshness)
+	l.until, w.eagerUntil = now.Add(cosign.Freshness), now.Add(cosign.Freshness)
+	if !from.IsReplica() {
+		l.courier = from
+	}
+	if from.IsReplica() || !l.payload.from.IsReplica() {
+		l.payload.from = from
+	}
 	if changes := w.pendingChanges(s.Changes); changes != nil {
 		l.payload.Changes = changes
 	}
@@ -77,9 +88,22 @@ func (w *Witness) tendLodgings(now time.Time) {
 				return true // the leader asks again
 			}
 		}
-		w.env.Net.Send(&wire.Lodged{Number: c.number(), Tag: d.Tag(), Inquired: w.drafts.Inquired}, c.from)
+		if w.sayKept(&d.Draft, c.number(), c.from); l.courier != "" && l.courier != c.from {
+			w.sayKept(&d.Draft, c.number(), l.courier)
+		}
 		return true
 	})
+}
+
+func (w *Witness) sayKept(d *wire.Draft, number uint64, to core.Peer) {
+	lodged := wire.Lodged{Number: number, Tag: d.Tag(), Inquired: w.drafts.Inquired}
+	if to.IsReplica() {
+		w.env.Net.Send(&lodged, to)
+	} else if i, listed := w.roster.Index(string(w.env.Self)); listed {
+		m := &wire.Kept{Lodged: lodged, Keeper: i}
+		copy(m.Signature[:], w.directory.Sign(m.Signed(d)))
+		w.env.Net.Send(m, to)
+	}
 }
 
 // storeBatch reports whether c's batch is on disk, as it normally has been since it was offered.

@@ -130,6 +130,7 @@ type Witness struct {
 
 	pool       pool         // the stamped statements past head
 	lodgings   []*lodging   // at most a window, oldest first
+	errands    []*errand    // at most [maxErrands], oldest first
 	lastStamp  cosign.Stamp // of the last statement signed, or found valid
 	eagerUntil time.Time    // missing payloads are fetched until then
 	gap        gap          // paces fillGap
@@ -299,6 +300,10 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 		w.receiveProposal(from, m)
 	case *wire.Lodge:
 		w.receiveLodge(from, m)
+	case *wire.PassOn:
+		w.receivePassOn(from, m)
+	case *wire.Kept:
+		w.receiveKept(from, m)
 	case *wire.Published:
 		w.receivePublished(from, m)
 	case *wire.AskPending:
@@ -336,6 +341,7 @@ func (w *Witness) Wake() time.Time {
 	w.answerHolds()
 	w.deposits.Wake()
 	w.tendLodgings(now)
+	w.tendErrands(now)
 	next := core.Earliest(w.fillGap(now), w.startUp(now), w.doChores(now), w.vetter.Wake(now), w.escrow.Wake())
 	w.updateReadiness()
 	// The lines above may have given the parts new work, with new deadlines.

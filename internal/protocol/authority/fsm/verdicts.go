@@ -10,9 +10,9 @@ import (
 // This file is what the gate must remember when its leader is gone.
 
 const (
-	// A refusal is remembered for refusalLife by the statements' ticks, or until there
-	// are MaxRefusals later ones. Each replica remembers those that it has seen for longer.
-	refusalLife = time.Minute
+	// A refusal is remembered for RefusalLife by the statements' ticks, or until there are MaxRefusals
+	// later ones. That is a minute in which it is told, and ten for a copy that is held up.
+	RefusalLife = 11 * time.Minute
 	MaxRefusals = 4096
 
 	maxReason = 900
@@ -58,7 +58,7 @@ func (r *refusals) add(e *Refuse, tick int64) {
 	}
 }
 
-func (e *Refuse) over(tick int64) bool { return time.Duration(tick-e.tick).Abs() > refusalLife }
+func (e *Refuse) over(tick int64) bool { return time.Duration(tick-e.tick).Abs() > RefusalLife }
 
 func (r *refusals) code(c *wire.Codec) {
 	pointers(c, (*[]*Refuse)(r), MaxRefusals, func(e *Refuse) {
@@ -67,7 +67,7 @@ func (r *refusals) code(c *wire.Codec) {
 	})
 }
 
-// Refusals returns those of the last minute, oldest first.
+// Refusals returns those of the last [RefusalLife], oldest first.
 func (st *State) Refusals() []*Refuse {
 	return slices.DeleteFunc(slices.Clone(st.refusals), func(e *Refuse) bool { return e.over(st.Tick) })
 }

@@ -1,0 +1,60 @@
+package authority_test
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// cutFromNine cuts the replicas off from nine witnesses of twenty, which leaves one keeper too few.
+func (n *network) cutFromNine() {
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return from.IsReplica() && n.seated(to, 0, 9) || to.IsReplica() && n.seated(from, 0, 9)
+	}
+}
+
+func TestTicksAreOnTimeWhileRelaysReachWhomNoReplicaDoes(t *testing.T) {
+	n := newNetwork(t, 3, knownTwenty)
+	n.publishes(3, 5*time.Second)
+	n.untilPhase(700 * time.Millisecond)
+	n.cutFromNine()
+	first := n.head()
+	n.Run(1300 * time.Millisecond)
+	for tick := range uint64(80) {
+		if n.Run(time.Second); n.head() <= first+tick {
+			t.Fatalf("tick %d has waited for 2 s", tick)
+		}
+	}
+}
+
+func TestACourierCannotMakeUpAnAnswer(t *testing.T) {
+	for name, forge := range map[string]func(*wire.Kept){
+		"its signature":     func(m *wire.Kept) { m.Signature[0]++ },
+		"who has inquired":  func(m *wire.Kept) { m.Inquired++ },
+		"another's":         func(m *wire.Kept) { m.Keeper = (m.Keeper + 1) % 9 },
+		"one of no witness": func(m *wire.Kept) { m.Keeper = 1 << 20 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3, knownTwenty)
+			n.untilPhase(700 * time.Millisecond)
+			number, forged := n.head()+1, 0
+			n.cutFromNine()
+			n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+				if honest, ok := m.(*wire.Kept); ok && to.IsReplica() {
+					kept := *honest
+					forge(&kept)
+					m, forged = &kept, forged+1
+				}
+				return n.path(from, to, m)
+			}
+			n.Run(5 * time.Second)
+			if _, stamped := n.stamped[number]; stamped || forged == 0 {
+				t.Errorf("stamped: %v, after %d forgeries", stamped, forged)
+			}
+			n.drop = nil
+			n.publishes(3, 5*time.Second)
+		})
+	}
+}
