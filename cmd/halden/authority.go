@@ -20,8 +20,8 @@ the configuration file.`,
 }
 
 const rebuildWarning = `a rebuild goes on from what the witnesses have signed, and waits a minute for the silent.
-If a statement was pending and only those signed it, this authority will issue a second one at
-its number, and they will hold evidence against it. No client can be misled by that. To make it
+If nodes of version 5 had a statement pending and only those signed it, this authority will issue a second one
+at its number, and they will hold evidence against it. No client can be misled by that. To make it
 unlikely, have as many witnesses reachable as you can, above all after an outage. Changes that were
 waiting, and so not confirmed, may be lost. See "Rebuild" in docs/authority.md.`
 

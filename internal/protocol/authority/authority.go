@@ -148,6 +148,7 @@ type Replica struct {
 	version   directory.Switch          // of the protocol
 	others    []core.Peer               // the other replicas, as of the last chores
 	budget    *budget.Budget            // what each peer may still ask
+	commits   commitWatch               // see uncommitted.go
 	choresAt  time.Time                 // when they are next due
 	caughtUp  atomic.Bool               // see [Replica.CaughtUp]
 	serving   tenure                    // see [Replica.Serving]
@@ -360,6 +361,7 @@ func (r *Replica) chores() {
 	r.tendRosters()
 	r.seekLater()
 	r.pollWitnesses()
+	r.watchCommits()
 	r.saveEvidence()
 	r.full.Tend(r.now, r.keepers(), r.CaughtUp(), r.leading != nil)
 	r.judgeServing()

@@ -9,10 +9,11 @@ import (
 )
 
 // A round needs no direct path from the leader to most witnesses, and so a lodging must not. If one
-// drags, keepers become couriers: each passes the draft on to a few who are silent, and brings back their signed answers.
+// stalls, keepers become couriers: each passes the draft on to a few who are silent, and brings back their signed answers.
 const (
-	// couriersAfter is over the round trip of any healthy path.
-	couriersAfter = 500 * time.Millisecond
+	// couriersAfter is how long no new keeper must have answered. While answers come, however
+	// slowly, the trouble is no cut, and couriers would only add to an overload.
+	couriersAfter = 400 * time.Millisecond
 	// A courier has perCourier witnesses. Each ask takes other couriers, since any may lie.
 	perCourier = 8
 )

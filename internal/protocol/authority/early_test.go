@@ -43,3 +43,28 @@ func TestASuccessorDoesNotLodgeAgainWhatTheLogSaysIsLodged(t *testing.T) {
 	}
 	n.publishes(2, 3*time.Second)
 }
+
+// Only what could have been stamped counts as lodged. Otherwise a successor would stamp it under
+// an old ballot, which a rival that was made meanwhile may outrank.
+func TestASuccessorLodgesAgainWhatFollowsAStatementThatWasNotLodged(t *testing.T) {
+	n := newNetwork(t, 3, knownTwenty)
+	n.untilPhase(700 * time.Millisecond)
+	first := n.head() + 1
+	dropDraft := func(number uint64) {
+		n.drop = func(_, _ core.Peer, m wire.Message) bool {
+			l, lodge := m.(*wire.Lodge)
+			return lodge && testnet.Must(cosign.ParseStatement(l.Statement)).Number == number
+		}
+	}
+	dropDraft(first)
+	n.Run(1800 * time.Millisecond)
+	n.kill(n.leader())
+	dropDraft(first + 1)
+	n.publishes(1, 5*time.Second)
+	n.Run(3 * time.Second)
+	if _, stamped := n.stamped[first+1]; stamped {
+		t.Error("it is stamped")
+	}
+	n.drop = nil
+	n.publishes(3, 5*time.Second)
+}

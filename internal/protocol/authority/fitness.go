@@ -32,7 +32,7 @@ func (r *Replica) fitness() wire.Fitness {
 	given, sure := r.given()
 	return wire.Fitness{
 		Able: r.inability() == "", Head: r.safeHead(), Answers: r.poll.answers(),
-		History: r.history(), Lacking: !r.blobs.complete, Given: given, Unsure: !sure,
+		History: r.history(), Lacking: !r.blobs.complete, Given: given, Unsure: !sure, Greeted: r.directory.Greeted(),
 	}
 }
 
@@ -43,6 +43,8 @@ func (r *Replica) inability() string {
 		return "its disk refuses writes"
 	case r.log.Stalled() > followerStall && r.leading == nil, r.log.Stalled() > leaderStall:
 		return "its disk is slow"
+	case r.now.Before(r.commits.unableUntil):
+		return "its entries have not reached the other replicas"
 	case r.clockIsWrong():
 		return "its clock is wrong"
 	case r.keyFor(r.head.Roster) == nil || r.peeked != nil && r.keyFor(r.peeked) == nil:
@@ -72,6 +74,7 @@ func (r *Replica) clockIsWrong() bool {
 // transferTimers is a leader's state for deciding to transfer its leadership.
 type transferTimers struct {
 	slowSince, farSince, deafSince time.Time // since when each reason has held without a break
+	ungreetedSince                 time.Time // likewise
 	transferAt                     time.Time // no other attempt before this
 }
 
@@ -80,6 +83,9 @@ type transferTimers struct {
 // reaches the witnesses, or after 3 s if liars who answer only that one could explain it. And it does if its own round trip to a majority is 1.5 times the
 // other's slowest of late and 150 ms more for 250 ms, or 40 ms more for 3 s. A link that only loses packets
 // is for the followers to judge: see consensus/lossy.go.
+//
+// Relays and couriers can hide a cut from all that, but batches and orders need a threshold of direct answers.
+// So it also does if for 3 s only the other has the hellos of that many.
 func (r *Replica) considerTransfer() {
 	able := slices.DeleteFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool {
 		return !n.Voter || !n.Able || !slices.Contains(r.replicas(), n.Peer)
@@ -104,6 +110,10 @@ func (r *Replica) considerTransfer() {
 	if deaf := r.stuck() && (r.now.Sub(g.signed) > time.Second || r.lacksHolders()) && own < enough && best.Answers >= max(enough, own+2); !deaf || g.deafSince.IsZero() {
 		g.deafSince = r.now
 	}
+	greeted := slices.IndexFunc(able, func(n consensus.Neighbour) bool { return n.Greeted })
+	if greeted < 0 || r.directory.Greeted() || g.ungreetedSince.IsZero() {
+		g.ungreetedSince = r.now
+	}
 	reason, slow := r.inability(), false
 	switch {
 	case reason != "":
@@ -111,6 +121,8 @@ func (r *Replica) considerTransfer() {
 		reason = "it is being removed"
 	case r.now.Sub(g.deafSince) > pollEvery+2*choresEvery && own < enough/2, r.now.Sub(g.deafSince) > 3*time.Second:
 		reason = "it cannot reach the witnesses"
+	case r.now.Sub(g.ungreetedSince) > 3*time.Second:
+		reason, best = "it does not hear enough of the witnesses", able[greeted]
 	case r.now.Sub(g.slowSince) > slowFor && best.Answers >= own && best.AsOf.After(g.slowSince):
 		reason, slow = "its disk or its network is slow", true
 	case r.now.Sub(g.farSince) > 3*time.Second && r.matched == r.state.Last() && len(g.drafts) == 0:

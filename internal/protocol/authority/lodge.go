@@ -67,8 +67,9 @@ func keepersNeeded(roster *cosign.Roster, panel int) int {
 	return min(panel*lost/n+int(math.Ceil(luck))+1, panel*roster.Threshold/n)
 }
 
-// mayStamp reports whether l is lodged, and otherwise sees to it.
-func (r *Replica) mayStamp(l *pendingStatement) bool {
+// mayStamp reports whether l is lodged, and otherwise sees to it. A stamp names the whole log,
+// so its lodging counts only if the statements before are safe.
+func (r *Replica) mayStamp(l *pendingStatement, earlierAreSafe bool) bool {
 	if l.safe {
 		return true
 	}
@@ -78,7 +79,7 @@ func (r *Replica) mayStamp(l *pendingStatement) bool {
 		l.safe = true
 	case i < 0:
 		r.lodge(l.tip, l.Parts)
-	case g.lodgings[i].done:
+	case g.lodgings[i].done && earlierAreSafe:
 		l.safe, l.lodgingTook = true, g.lodgings[i].took
 		g.lodgings = slices.Delete(g.lodgings, i, i+1)
 		if !r.log.Alone() {
@@ -178,7 +179,7 @@ func (r *Replica) askToKeep(o *lodging) {
 			}
 		}
 	}
-	if r.pacer.Send(&wire.Lodge{Draft: o.Draft}, ask...); r.now.Sub(o.began) >= couriersAfter {
+	if r.pacer.Send(&wire.Lodge{Draft: o.Draft}, ask...); r.now.Sub(o.began)-o.took >= couriersAfter {
 		r.sendCouriers(o)
 	}
 	o.askAt = r.now.Add(lodgeEvery << min(o.asked/2, 2))

@@ -103,7 +103,8 @@ func TestNoStampLeavesBeforeEnoughKeepItsDraft(t *testing.T) {
 	keepers, number := 11, n.head()+1
 	n.drop = func(from, _ core.Peer, m wire.Message) bool {
 		_, lodged := m.(*wire.Lodged)
-		return lodged && !n.seated(from, 0, keepers)
+		_, kept := m.(*wire.Kept)
+		return (lodged || kept) && !n.seated(from, 0, keepers)
 	}
 	n.Run(10 * time.Second)
 	if _, stamped := n.stamped[number]; stamped {

@@ -60,8 +60,7 @@ func (r *Replica) collect() {
 			l.dealt = true
 			r.dealAgain(l)
 		}
-		// A stamp names the whole log, so the statements before must be safe too.
-		if safe = r.mayStamp(l) && safe; !safe {
+		if safe = r.mayStamp(l, safe) && safe; !safe {
 			continue
 		}
 		if left := r.untilTick(l.Statement); left > 0 && l.restampAt.IsZero() {

@@ -106,6 +106,17 @@ func (s *Server) Reachable() (n int) {
 	return n
 }
 
+// Greeted reports whether a threshold of witnesses have lately said hello to this replica, and so have a path to it.
+func (s *Server) Greeted() bool {
+	now, n := s.env.Clock.Now(), 0
+	for _, e := range s.entries {
+		if e.heardLately(now) {
+			n++
+		}
+	}
+	return n >= s.roster.Threshold
+}
+
 // Ready counts the witnesses of roster that are reachable, about at head, and in
 // possession of the keys that it lists.
 func (s *Server) Ready(roster *cosign.Roster, head uint64) (n int) {

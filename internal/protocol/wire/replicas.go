@@ -98,6 +98,7 @@ type Fitness struct {
 	Given   uint64        // the last statement of which a certificate may have left the authority. Likewise
 	Unsure  bool          // it cannot tell that, as only a leader can. Likewise
 	History History       // version 5 lacks it
+	Greeted bool          // a threshold of witnesses have lately said hello to it. Likewise
 }
 
 // History counts the published statements that a replica lacks.
@@ -139,6 +140,9 @@ func (m *Keepalive) Code(c *Codec) {
 		Number(c, &m.Members)
 		Number(c, &m.Known)
 		c.Bool(&m.Clear)
+	}
+	if !c.decoding || len(c.data) > 0 {
+		c.Bool(&m.Fitness.Greeted)
 	}
 }
 

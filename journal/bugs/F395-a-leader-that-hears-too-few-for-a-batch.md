@@ -1,0 +1,11 @@
+# F395: a leader that was cut off from a third of the witnesses kept the lead, and published no batch
+
+**How it showed.** A tester of the core found it with real processes. With the leader cut off from 4 witnesses of 10, statements went on, but a change of 200 KB was still waiting after 95 s, and `token add` was "not yet safe". `halden status` said that all was well.
+
+**Cause.** A batch and an order need a threshold to answer the leader itself, and a statement does not. The leader asked whether it was the trouble only while a statement waited.
+
+**Fix** ([`fitness.go`](../../internal/protocol/authority/fitness.go)). Each replica says in its keepalives whether it has the hellos of a threshold. A leader that has not passes the lead to one that has. That counts all witnesses, and no sample, so a quarter cannot bring it about while 1,500 are able.
+
+**Cost.** One more flag in a keepalive. A hello is remembered for 50 s, so batches and orders wait for up to a minute first.
+
+**Tests.** `TestALeaderThatHearsTooFewWitnessesForABatchGivesWay` failed before and passes now.
