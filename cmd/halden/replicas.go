@@ -134,8 +134,10 @@ func replicaRemove() *cobra.Command {
 		if !slices.ContainsFunc(all, func(s authority.ReplicaInfo) bool { return s.Address == args[0] }) {
 			return cmp.Or(err, fmt.Errorf("%s is not a replica: if it was removed, that is safe now; if not, spell it as \"halden replica list\" does", args[0]))
 		}
-		if err == nil || errors.Is(err, writeapi.ErrNotSafe) {
+		if err == nil {
 			cmd.PrintErrf("%s is removed. Stop it, and destroy its data folder and its copy of the authority's key.\n", args[0])
+		} else if errors.Is(err, writeapi.ErrNotSafe) {
+			cmd.PrintErrf("%s is removed. Stop it. Once that is safe, destroy its data folder and its copy of the authority's key.\n", args[0])
 		}
 		return err
 	})

@@ -3,6 +3,7 @@ package authority
 import (
 	"fmt"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
@@ -16,22 +17,34 @@ func (r *Replica) history() wire.History {
 	return wire.History{Pruned: r.ledger.Floor() - 1, Missing: max(r.ledger.Holes(ledger.Statements), r.ledger.Holes(ledger.Certificates))}
 }
 
-// checkHistoryStays refuses to let a replica leave while it has more of the log than any
-// other, and one of those is still fetching that. The witnesses may all have pruned it.
-// One that is out of touch may have all of it.
+// checkHistoryStays refuses to let a replica leave while it has more of the log than any that stays,
+// and one of those may still be fetching that. The witnesses may all have pruned it. Of one that
+// is out of touch the worst is assumed: that it has all if it leaves, and that it is fetching if it stays.
 func (r *Replica) checkHistoryStays(leaving core.Peer) error {
 	all := map[core.Peer]wire.History{r.env.Self: r.history()}
 	for _, n := range r.log.Neighbours() {
-		all[n.Peer] = n.History
+		// One that is far behind will jump, and only then has holes to report.
+		if all[n.Peer] = n.History; n.Peer != leaving && n.Head+cosign.Window < r.head.Number {
+			all[n.Peer] = wire.History{Pruned: n.History.Pruned, Missing: n.History.Missing + r.head.Number - n.Head}
+		}
 	}
 	own, inTouch := all[leaving]
-	delete(all, leaving)
 	var missing uint64
-	for _, h := range all {
-		if h.Pruned+h.Missing <= own.Pruned+own.Missing {
+	var unknown core.Peer
+	for _, p := range r.replicas() {
+		switch h, known := all[p]; {
+		case p == leaving:
+		case !known:
+			unknown = p
+		case h.Pruned+h.Missing <= own.Pruned+own.Missing:
 			return nil
+		default:
+			missing = max(missing, h.Missing)
 		}
-		missing = max(missing, h.Missing)
+	}
+	if unknown != "" {
+		return fmt.Errorf("%w: it may have more of the log than any other replica, and %s, which may have yet to fetch that, is out of touch: bring that back, or use --force, which may lose old statements",
+			ErrConflict, unknown[1:])
 	}
 	if missing == 0 || !inTouch && missing <= soonFetched {
 		return nil

@@ -119,3 +119,49 @@ type idle struct{}
 
 func (idle) Receive(core.Peer, wire.Message) {}
 func (idle) Wake() time.Time                 { return core.Never }
+
+// Only the first replica keeps everything. It is to be replaced by one that cannot show that it has fetched that.
+func TestTheLastReplicaWithThePastWaitsForItsSuccessor(t *testing.T) {
+	long(t)
+	for _, state := range []string{"out of touch", "empty"} {
+		t.Run(state, func(t *testing.T) {
+			n := newNetwork(t, 1, func(n *network) {
+				n.ledgers = ledger.Config{SaveEvery: 20, Limits: ledger.Limits{Age: 20 * time.Second}}
+			})
+			old := n.replicas[0]
+			join := func() *replica {
+				fresh := n.newReplica()
+				n.config.Replicas = append(slices.Clone(n.config.Replicas), fresh.peer)
+				n.start(fresh)
+				n.must(n.call(old, func(done func(error)) { old.AddReplica(fresh.Address(), done) }))
+				n.Run(3 * time.Second)
+				return fresh
+			}
+			n.config.Ledger = n.ledgers
+			pruning := []*replica{join(), join()}
+			n.await(30*time.Minute, "pruning", func() bool { return min(pruning[0].Ledger().Floor(), pruning[1].Ledger().Floor()) > 80 })
+
+			n.config.Ledger = ledger.Config{}
+			n.drop = func(from, _ core.Peer, m wire.Message) bool {
+				_, entries := m.(*wire.Entries)
+				return entries && from == old.peer
+			}
+			fresh := join()
+			if state == "out of touch" {
+				n.kill(fresh)
+			}
+			n.Run(3 * time.Second)
+			if err := n.call(old, func(done func(error)) { old.RemoveReplica(old.Address(), done) }); !errors.Is(err, authority.ErrConflict) {
+				t.Errorf("its removal gives %v", err)
+			}
+			n.drop = nil
+			if state == "out of touch" {
+				n.start(fresh)
+			}
+			n.Run(2 * time.Minute)
+			for _, r := range append([]*replica{old}, pruning...) {
+				n.remove(fresh, r) // so the audit reads the whole log from the successor
+			}
+		})
+	}
+}
