@@ -30,7 +30,7 @@ A second reader played 20,000 random histories of versions, changes by hand and 
 which it had published before this fix. It now keeps its sighting, and reads again only once the missing statement is there (`TestAPrunedLogIsReadOnceAndHoldsUpNoLaterVersion`, which failed before). The stand-in's real edits make the tests stricter.
 
 **Tried.** Where the log does not reach back, the version looks just like one that was published and then changed by hand, which must not be undone. To keep the primary's serial in the replicated state would tell them apart,
-but takes two versions of the protocol. `TestAVersionAfterAChangeByHandIsPublishedFromAPrunedLog` is marked.
+but takes two versions of the protocol. `TestAVersionAfterAChangeByHandIsPublishedFromAPrunedLog` is marked. Since [F560](F560-an-old-version-undid-a-confirmed-change.md) the tag is renewed, so even a pruned log has one while the primary is followed.
 
-**Still open.** If a change by hand has taken the serial of the hidden primary's next version, every replica has started since the version before, and none can find that one in its log (it is pruned, or over 5 minutes of reading
-away, or it came from version 5 or a zone file and a higher serial has been written out), the new one is refused, and the log says `raise the serial`. Raise the primary's serial once more.
+**Still open.** If a change by hand has taken the serial of the hidden primary's next version, every replica has started since the version before, and none can find that one in its log, the new one is refused, and the log says `raise the serial`.
+That takes a log with no recent tag: the change by hand is from before the upgrade from version 5, or no replica has reached the primary for as long as the log is kept or can be read in 5 minutes. Raise the primary's serial once more.

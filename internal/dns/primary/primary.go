@@ -7,7 +7,7 @@
 // follows by itself, and [Publish] sees to it that they do not get in each
 // other's way.
 //
-// Begin at primary.go. transfer.go takes the zone, and publish.go submits it.
+// Begin at primary.go. transfer.go takes the zone, serial.go and tag.go tell whether it is new, and publish.go submits it.
 package primary
 
 import (
@@ -83,6 +83,9 @@ type Follower struct {
 	notified chan struct{}
 	copy     *snapshot.Snapshot // the primary's zone, as last transferred; or nil
 	last     *sighting          // of the last refresh, or nil
+	found    snapshot.Hash      // the root of the last version that was found to equal the published zone
+	tag      tag                // the last in the log, up to statement tagRead
+	tagRead  uint64
 }
 
 // Open opens the port for NOTIFY.
@@ -106,7 +109,9 @@ func (f *Follower) Run(ctx context.Context) error {
 		if err := f.refresh(ctx); err == nil {
 			retry = firstRetry
 		} else if ctx.Err() == nil {
-			f.config.Log.Error("cannot follow the primary", "primary", f.config.Address, "reason", err)
+			if !errors.Is(err, errOvertaken) {
+				f.config.Log.Error("cannot follow the primary", "primary", f.config.Address, "reason", err)
+			}
 			pause, retry = retry, min(2*retry, pollEvery)
 		}
 		select {
@@ -129,10 +134,14 @@ func (f *Follower) refresh(ctx context.Context) error {
 		return fmt.Errorf("%w; the published zone stays as it was", err)
 	}
 	if f.copy = next; unread == nil && known != 0 {
+		f.readTag(ctx, known)
 		next = f.renumber(ctx, before, known, next)
+		if err := f.keepTag(ctx, before, known, f.copy); err != nil {
+			return err
+		}
 	}
 	authority := f.config.Authority
-	authority.Writer = tagger{authority.Writer, []snapshot.Edit{soaEdit(f.copy, f.config.Zone), soaEdit(next, f.config.Zone)}}
+	authority.Writer = tagger{authority.Writer, tagEdits(f.copy, next, f.config.Zone)}
 	number, err := Publish(ctx, authority, next, func(published *snapshot.Snapshot) error {
 		return CheckSerial(published, next, f.config.Zone)
 	})

@@ -175,7 +175,7 @@ func TestTransfers(t *testing.T) {
 		{"whole for IXFR", "1 a", "2 b 2", key, "2 b", ""},
 		{"steps", "1 a", "3 1 a 2 b c | 2 b 3 d 3", key, "3 c d", ""},
 		{"steps from another zone with that serial", "1 a revoked", "2 1 2 b 2", key, "2 a b", ""},
-		{"nothing new", "1 a", "1", key, "", ""},
+		{"nothing new, so only a tag", "1 a", "1", key, "1 a", ""},
 		{"broken off", "", "2 b | c", key, "", "broke off after 3 records"},
 		{"broken off in steps", "1 a", "2 1 a 2 b", key, "", "broke off"},
 		{"wrong key", "", "2 b 2", wrongKey, "", "TSIG failed"},

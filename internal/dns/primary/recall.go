@@ -4,49 +4,11 @@ import (
 	"context"
 	"slices"
 
-	"github.com/miekg/dns"
-
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/snapshot"
 )
 
-// A replica that has just started has no sighting, so the log itself says which version of the
-// primary's came last. Each change of a follower ends with a tag: two edits that replace the SOA
-// record, first by the primary's own, and then by the one to publish. They leave the zone as it would be without them.
-
-// A tagger adds the tag to the changes that it submits.
-type tagger struct {
-	Writer
-	tag []snapshot.Edit
-}
-
-func (t tagger) Submit(ctx context.Context, key string, edits []snapshot.Edit) (writeapi.Receipt, error) {
-	return t.Writer.Submit(ctx, key, slices.Concat(edits, t.tag))
-}
-
-// soaEdit returns the edit that gives a zone the SOA record of s.
-func soaEdit(s *snapshot.Snapshot, apex snapshot.Name) snapshot.Edit {
-	records := slices.DeleteFunc(s.Lookup(apex), func(r snapshot.Record) bool { return r.Type != dns.TypeSOA })
-	return snapshot.Edit{Op: snapshot.Replace, Name: apex, Type: dns.TypeSOA, Records: records}
-}
-
-// writtenSerial returns the serial that a change writes out, if it does: with a tag, the primary's own.
-func writtenSerial(edits []snapshot.Edit, apex snapshot.Name) (serial uint32, written, tagged bool) {
-	isTag := func(e snapshot.Edit) bool { return e.Op == snapshot.Replace && e.Name == apex && e.Type == dns.TypeSOA }
-	if n := len(edits); n >= 2 && isTag(edits[n-2]) && isTag(edits[n-1]) {
-		edits, tagged = edits[n-2:n-1], true
-	}
-	for _, e := range edits {
-		if e.Name != apex || e.Op == snapshot.Remove {
-			continue
-		}
-		if soa := zone.SOA(apex, e.Records); soa != nil {
-			serial, written = soa.Serial, true
-		}
-	}
-	return serial, written, tagged && written
-}
+// A replica that has just started has no sighting, so it looks in the log for the last tag.
 
 // recall reports whether the log up to statement number, whose zone is published, shows a version to be
 // newer than the primary's last, and never to have been published. It reads backwards as far as that one.
@@ -61,7 +23,8 @@ func (f *Follower) recall(ctx context.Context, version, published *snapshot.Snap
 	for d := range snapshot.Differences(withSerial(published, apex, own), version) {
 		unedited[d.Name] = true
 	}
-	doubt, higher := false, false
+	// Whether some later change may have left the version, and whether one did that wrote out a serial.
+	doubt, doubtSent, higher := false, false, false
 	for n := number; n > 0; n-- {
 		changes, err := f.changes(ctx, n)
 		if err != nil {
@@ -73,13 +36,15 @@ func (f *Follower) recall(ctx context.Context, version, published *snapshot.Snap
 			switch {
 			case tagged && !older:
 				return false, nil
-			case doubt && (tagged || older && !higher): // only a replay of the whole log can tell
+			case tagged && doubtSent, !tagged && doubt && older && !higher: // only a replay of the whole log can tell
 				return f.isNew(ctx, version, &sighting{published: snapshot.Empty()}, published, number)
 			case tagged || older && !higher:
 				return true, nil
 			}
 			higher = higher || written && zone.Newer(serial, own)
-			doubt = doubt || len(unedited) == 0 && mayLeave(change, version, apex)
+			if (!doubt || written && !doubtSent) && len(unedited) == 0 && mayLeave(change, version, apex) {
+				doubt, doubtSent = true, doubtSent || written
+			}
 			for _, e := range change.Edits {
 				delete(unedited, e.Name)
 			}

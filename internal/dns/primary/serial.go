@@ -14,8 +14,8 @@ import (
 //
 // But a replica that is late must not undo a change by hand with a version that came before
 // that change. So it raises a serial only if the log shows that the version was never published:
-// no change has made that zone since the replica last saw the primary with an older one.
-// One that has just started finds that place in the log: see recall.go.
+// since the replica last saw the primary with an older one, no change has had its tag (see tag.go),
+// and nobody has sent it whole. One that has just started finds that place in the log: see recall.go.
 
 // A sighting is a published zone, and a serial above which the log had had no version of the primary's by then.
 type sighting struct {
@@ -49,7 +49,10 @@ func (f *Follower) renumber(ctx context.Context, published *snapshot.Snapshot, n
 	case zone.SealsOf(next).Any():
 		return next
 	case isVersion(published, next, apex):
+		f.found = next.Root()
 		return published
+	case f.tag.covers(now.Serial, was.Serial):
+		return next
 	case last != nil && last.unread != nil && now.Serial == last.serial:
 		// The log is read anew only once that statement is there. A pruned one never will be.
 		if _, err := f.changes(ctx, last.unread.number); err != nil {
@@ -81,10 +84,15 @@ func (f *Follower) isNew(ctx context.Context, version *snapshot.Snapshot, last *
 	return !made, err
 }
 
-// wasMade reports whether any change after a sighting, up to statement number, left a
-// version of the primary's as the zone.
+// wasMade reports whether a version was published after a sighting, up to statement number: the last tag is
+// its own or a later one's, or a change after that has written out a serial, and left it as the zone.
+//
+// Edits that merely happen to leave its records do not count, for it would have been tagged had
+// it been there by then. But they do count in a log that has had no tag yet.
 func (f *Follower) wasMade(ctx context.Context, version *snapshot.Snapshot, since *sighting, number uint64) (bool, error) {
-	s := since.published
+	apex := f.config.Zone
+	own := zone.SOA(apex, version.Lookup(apex)).Serial
+	s, made, tagging := since.published, false, since.number > 0
 	for n := since.number + 1; n <= number; n++ {
 		changes, err := f.changes(ctx, n)
 		if err != nil {
@@ -93,12 +101,15 @@ func (f *Follower) wasMade(ctx context.Context, version *snapshot.Snapshot, sinc
 		for _, change := range changes {
 			if s, err = zone.Apply(s, change.Edits); err != nil {
 				return false, err
-			} else if isVersion(s, version, f.config.Zone) {
-				return true, nil
+			}
+			if serial, written, tagged := writtenSerial(change.Edits, apex); tagged {
+				made, tagging = !zone.Newer(own, serial), true
+			} else if !made && (written || !tagging) {
+				made = isVersion(s, version, apex)
 			}
 		}
 	}
-	return false, nil
+	return made, nil
 }
 
 // isVersion reports whether s is a version of the primary's, under its own serial or a higher one.
