@@ -213,6 +213,9 @@ func TestABrokenZoneIsHeldBack(t *testing.T) {
 			{Op: snapshot.Add, Name: name, Type: rrtype, Records: []snapshot.Record{{Type: rrtype, Data: []byte(data)}}},
 		}})
 	}
+	blob := func(size int) string {
+		return fmt.Sprintf(`add z.example. TYPE65280 \# %d %s`, size, strings.Repeat("00", size))
+	}
 	for reason, changes := range map[string][]byte{
 		"bad NS record of z.example.": raw("\x01z\x07example\x00", dns.TypeNS, "\xff\xff"),
 		"CNAME record cannot stand":   raw("\x01a\x07example\x00", dns.TypeCNAME, "\x00"),
@@ -220,6 +223,7 @@ func TestABrokenZoneIsHeldBack(t *testing.T) {
 		"x.example. has a second SOA": testlog.Changes("add x.example. SOA a. b. 9 9 9 9 9"),
 		"example. has lost its NS":    testlog.Changes("remove example. NS"),
 		"other. is outside the zone":  testlog.Changes("add other. TXT x"),
+		"BIND loads no zone":          testlog.Changes(blob(64512), blob(997)),
 		"ZONEMD":                      testlog.Changes("add example. ZONEMD 1 1 1 " + strings.Repeat("00", 48)),
 	} {
 		l := testlog.New(newLog().Network)

@@ -2,6 +2,7 @@ package zone
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -17,13 +18,14 @@ const maxIterations = 150
 type ring map[snapshot.Name]ringRecord
 
 type ringRecord struct {
-	next  snapshot.Name
-	types []uint16
+	next   snapshot.Name
+	types  []uint16
+	optOut bool
 }
 
 func newRingRecord(next string, types []uint16) ringRecord {
 	name, _ := snapshot.ParseName(next) // if that fails, the ring does not close
-	return ringRecord{name, slices.DeleteFunc(types, func(t uint16) bool { return t == dns.TypeRRSIG || t == dns.TypeNSEC })}
+	return ringRecord{next: name, types: slices.DeleteFunc(types, func(t uint16) bool { return t == dns.TypeRRSIG || t == dns.TypeNSEC })}
 }
 
 // closes checks that the records lead from each owner to the next in canonical order,
@@ -82,25 +84,68 @@ func verifyNSEC3(names []authoritative, apex snapshot.Name, p *dns.NSEC3PARAM) e
 		owner, _ := snapshot.ParseName(dns.HashName(name.String(), p.Hash, p.Iterations, p.Salt) + suffix)
 		return owner
 	}
-	r, optOut := ring{}, false
+	r := ring{}
 	for _, a := range names {
 		for _, rr := range decode[*dns.NSEC3](a.name, a.records, dns.TypeNSEC3) {
 			if rr.Iterations == p.Iterations && rr.Salt == p.Salt {
-				r[a.name], optOut = newRingRecord(rr.NextDomain+suffix, rr.TypeBitMap), optOut || rr.Flags&1 != 0
+				record := newRingRecord(rr.NextDomain+suffix, rr.TypeBitMap)
+				record.optOut = rr.Flags&1 != 0
+				r[a.name] = record
 			}
 		}
 	}
-	for _, a := range names {
-		if has(a.records, dns.TypeNSEC3) {
-			continue
+	all, hashes := existingNames(names, apex), map[snapshot.Name]snapshot.Name{}
+	owners, stray := slices.SortedFunc(maps.Keys(r), Compare), maps.Clone(r)
+	for _, e := range all {
+		hashes[e.name] = hashed(e.name)
+	}
+	for _, e := range all {
+		owner := hashes[e.name]
+		delete(stray, owner)
+		if _, found := r[owner]; !found && e.optional && len(owners) > 0 {
+			// A validator looks for opt-out at the highest name that is left out.
+			_, highest := r[hashes[e.name.Parent()]]
+			if next, _ := slices.BinarySearchFunc(owners, owner, Compare); !highest || r[owners[(next+len(owners)-1)%len(owners)]].optOut {
+				continue
+			}
 		}
-		owner := hashed(a.name)
-		if _, found := r[owner]; !found && optOut && a.cut && !has(a.records, dns.TypeDS) {
-			continue
-		}
-		if err := r.describes("NSEC3", owner, a); err != nil {
+		if err := r.describes("NSEC3", owner, e.authoritative); err != nil {
 			return err
 		}
 	}
+	// With a record left over, no proof can be made that its name is absent.
+	for _, owner := range owners {
+		if _, found := stray[owner]; found {
+			return fmt.Errorf("the NSEC3 record of %v belongs to no name of the zone", owner)
+		}
+	}
 	return r.closes("NSEC3", hashed(apex))
+}
+
+// An existing is a name that NSEC3 must not deny. It has no records if it is an empty non-terminal.
+type existing struct {
+	authoritative
+	optional bool // opt-out may leave it out: it is a delegation without DS records, or leads only to such
+}
+
+func existingNames(names []authoritative, apex snapshot.Name) (all []existing) {
+	index := map[snapshot.Name]int{}
+	for _, a := range names {
+		if !has(a.records, dns.TypeNSEC3) && a.name.Within(apex) {
+			index[a.name] = len(all)
+			all = append(all, existing{a, a.cut && !has(a.records, dns.TypeDS)})
+		}
+	}
+	for _, e := range all { // not those that are added here
+		for name := e.name; name != apex; {
+			name = name.Parent()
+			if i, found := index[name]; found {
+				all[i].optional = all[i].optional && e.optional
+			} else {
+				index[name] = len(all)
+				all = append(all, existing{authoritative{name: name}, e.optional})
+			}
+		}
+	}
+	return all
 }

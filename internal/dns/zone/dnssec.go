@@ -1,7 +1,6 @@
 package zone
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -55,9 +54,7 @@ func verifyDNSSEC(s, verified *snapshot.Snapshot, apex snapshot.Name) error {
 	keys, names := keysOf(s, apex), authoritatives(s, apex)
 	passed := map[snapshot.Name][]snapshot.Record{}
 	// A key that was added takes nothing from the signatures of the others.
-	if verified != nil && SealsOf(verified).DNSSEC && !slices.ContainsFunc(keysOf(verified, apex), func(old key) bool {
-		return !slices.ContainsFunc(keys, func(k key) bool { return dns.IsDuplicate(k.DNSKEY, old.DNSKEY) })
-	}) {
+	if verified != nil && SealsOf(verified).DNSSEC && !slices.ContainsFunc(keysOf(verified, apex), func(old key) bool { return !old.in(keys) }) {
 		for _, a := range authoritatives(verified, apex) {
 			passed[a.name] = a.records
 		}
@@ -74,33 +71,16 @@ func verifyDNSSEC(s, verified *snapshot.Snapshot, apex snapshot.Name) error {
 			}
 		}
 	}
+	if err := verifyEntry(s, verified, apex); err != nil {
+		return err
+	}
 	if parameters := decode[*dns.NSEC3PARAM](apex, s.Lookup(apex), dns.TypeNSEC3PARAM); len(parameters) > 0 {
 		return verifyNSEC3(names, apex, parameters[0])
 	}
 	return verifyNSEC(names)
 }
 
-// Vouches reports whether a key of old signs the keys of next. If none does, resolvers
-// that trust old's keys cannot trust next's.
-func Vouches(old, next *snapshot.Snapshot) bool {
-	apex := FindApex(old)
-	return verifyRRset(apex, next.Lookup(apex), dns.TypeDNSKEY, keysOf(old, apex)) == nil
-}
-
-type key struct {
-	*dns.DNSKEY
-	tag uint16
-}
-
-func keysOf(s *snapshot.Snapshot, apex snapshot.Name) (keys []key) {
-	for _, k := range decode[*dns.DNSKEY](apex, s.Lookup(apex), dns.TypeDNSKEY) {
-		keys = append(keys, key{k, k.KeyTag()})
-	}
-	return keys
-}
-
-// verifyRRset asks for one good signature. One in an algorithm that the library lacks
-// is taken on trust, as a validator that lacked it would take the zone.
+// verifyRRset asks for one good signature by one of the keys. For keys that cannot be checked, see [keysOf].
 func verifyRRset(name snapshot.Name, records []snapshot.Record, rrtype uint16, keys []key) error {
 	rrset, attempts := decode[dns.RR](name, records, rrtype), 0
 	for _, signature := range decode[*dns.RRSIG](name, records, dns.TypeRRSIG) {
@@ -109,11 +89,7 @@ func verifyRRset(name snapshot.Name, records []snapshot.Record, rrtype uint16, k
 				continue
 			}
 			attempts++
-			err := signature.Verify(k.DNSKEY, rrset)
-			if name == rootWildcard && signature.Labels == 0 {
-				err = verifyRootWildcard(signature, k.DNSKEY, records)
-			}
-			if err == nil || errors.Is(err, dns.ErrAlg) {
+			if !k.checkable() || verifySignature(signature, k.DNSKEY, name, records, rrset) == nil {
 				return nil
 			}
 		}

@@ -45,10 +45,10 @@ func SealsOf(s *snapshot.Snapshot) Seals {
 
 // Verify returns an error if s has a ZONEMD record that does not match it, or is signed
 // and has a missing or false signature or a broken chain of NSEC or NSEC3 records. It
-// ignores the dates of signatures: see [Expiry].
+// ignores the dates of signatures: see [Expiry], and also [Uncheckable].
 //
 // verified is nil, or any snapshot that has passed; signatures that are the same in
-// both are not checked again. An unsigned zone passes in constant time.
+// both are not checked again, and a key-signing key must go on signing. An unsigned zone passes in constant time.
 func Verify(s, verified *snapshot.Snapshot) error {
 	apex, seals := FindApex(s), SealsOf(s)
 	if seals.Any() && s.Check() != nil {
@@ -67,16 +67,20 @@ func Verify(s, verified *snapshot.Snapshot) error {
 
 // CheckForm returns an error unless the names that differ between two snapshots are
 // well-formed in next. That is stricter than [snapshot.Snapshot.Check], for it also
-// parses the types that the specification leaves opaque.
+// parses the types that the specification leaves opaque, and bounds the records that are added.
 func CheckForm(old, next *snapshot.Snapshot) error {
 	for d := range snapshot.Differences(old, next) {
 		if e, ok := errors.AsType[*snapshot.FormError](snapshot.CheckRecords(d.Name, d.New)); ok {
 			return fmt.Errorf("bad %v record of %v: %w", dns.Type(e.Type), e.Name, e.Err)
 		}
-		for _, r := range d.Added() {
+		added := d.Added()
+		for _, r := range added {
 			if err := check(d.Name, r); err != nil {
 				return err
 			}
+		}
+		if err := checkSizes(d.Name, d.New, added); err != nil {
+			return err
 		}
 	}
 	return nil

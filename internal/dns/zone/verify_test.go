@@ -56,6 +56,7 @@ func TestZonesThatLdnsHasSigned(t *testing.T) {
 	}
 	for _, c := range []struct{ algorithm, flags string }{
 		{"ECDSAP256SHA256", ""}, {"ED25519", "-n -t 0"}, {"RSASHA256", "-n -t 2 -s ABCD -p"}, {"ED25519", "-z 1:1"}, {"ED25519", "-n -t 0 -z 1:2"},
+		{"ED448", ""},
 	} {
 		dir := t.TempDir()
 		run := func(name string, args ...string) string {

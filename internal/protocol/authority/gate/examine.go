@@ -130,7 +130,7 @@ func (x *examination) holdsFor(other *snapshot.Snapshot) bool {
 		for _, r := range append(next.Lookup(d.Name), d.New...) {
 			size += len(r.Data) + 11 // the most that a record's numbers take
 		}
-		if size > snapshot.MaxRecords {
+		if size > min(snapshot.MaxRecords, zone.MaxRRset) {
 			return false
 		}
 	}
@@ -155,6 +155,9 @@ func (p Policy) CheckZone(work core.Work, changes []byte) error {
 		return zone.CheckForm(snapshot.Empty(), s)
 	} else if err != nil || p.Off {
 		return err
+	}
+	if zone.Uncheckable(s) {
+		return errors.New(uncheckable + ", or turn the policy off")
 	}
 	if err := zone.Verify(s, nil); err != nil {
 		return fmt.Errorf("it is signed, and does not verify: %w. Use the file as its signer made it, or turn the policy off", err)

@@ -45,6 +45,8 @@ const (
 	baseWeight    = 4 * snapshot.MaxRecords
 
 	orForce = "; if this is meant, send it with --force (in the API, ?force=1)"
+
+	uncheckable = "the zone's signatures cannot be checked, and most resolvers would ignore them: sign it with RSA, ECDSA or EdDSA"
 )
 
 // weightLimit bounds the work that a change of that size causes every witness.
@@ -106,12 +108,14 @@ func checkSeals(old, next, verified *snapshot.Snapshot) error {
 		return errors.New("the zone would lose its DNSSEC keys or their signatures, and validating resolvers would fail" + orForce)
 	case was.ZONEMD && !is.ZONEMD:
 		return errors.New("the zone would lose its ZONEMD record, which resolvers may insist on" + orForce)
+	case zone.Uncheckable(next) && !zone.Uncheckable(old): // after that, it goes on like an unsigned one
+		return errors.New(uncheckable + orForce)
 	}
 	if err := zone.Verify(next, verified); err != nil {
 		return fmt.Errorf("the zone is signed, and would not verify: %w. Make the change in the zone's signer, and send all that it signs"+orForce, err)
 	}
 	if was.DNSSEC && !zone.Vouches(old, next) {
-		return errors.New("no present key signs the new DNSKEY records, so resolvers could not trust them: publish a new key before it is used" + orForce)
+		return errors.New("no present key signs the new DNSKEY records, so resolvers could not trust them: publish a new key before it is used, and have a key-signing key sign" + orForce)
 	}
 	return nil
 }

@@ -53,6 +53,16 @@ func removals(from, to int) (lines []string) {
 	return lines
 }
 
+// inDSA returns a zone whose signatures are in an algorithm that cannot be checked.
+func inDSA(serial int) *snapshot.Snapshot {
+	const key = "add test. 60 DNSKEY 257 3 3 AAAA" // whose tag is 1028
+	lines := []string{key, "add test. 60 NSEC test. NS SOA RRSIG NSEC DNSKEY", fmt.Sprintf("replace test. 60 SOA a. b. %d 1 1 1 1", serial)}
+	for _, rrtype := range []string{"NS", "SOA", "NSEC", "DNSKEY"} {
+		lines = append(lines, "add test. 60 RRSIG "+rrtype+" 3 1 60 20300101000000 20200101000000 1028 test. AAAA")
+	}
+	return testzone.Edit(testzone.New(0), lines...)
+}
+
 func TestWhatIsRefusedAndWhatForceOverrides(t *testing.T) {
 	plain := testzone.New(100)
 	var large []string
@@ -76,6 +86,9 @@ func TestWhatIsRefusedAndWhatForceOverrides(t *testing.T) {
 		{plain, parse("remove d1.test.", "add d1.test. CNAME example."), "", true},
 		{heavy, parse(blob("large0", 65281, 6000)), "over 65535 bytes", false},
 		{heavy, parse("advance large0.test.", "advance large1.test.", "advance large2.test.", "advance large3.test.", "advance large4.test."), "too much work", false},
+		{plain, parse(blob("a", 65280, 64512), blob("a", 65280, 996)), "", true},
+		{plain, parse(blob("a", 65280, 64512), blob("a", 65280, 997)), "BIND loads no zone", false},
+		{testzone.Edit(plain, blob("a", 65280, 64512), blob("a", 65280, 997)), parse("add a.test. A 192.0.2.1"), "", true},
 		{plain, parse(removals(0, 10)...), "", true},
 		{plain, parse(removals(0, 11)...), "removes 11 of the 100", true},
 		{plain, parse("remove test. NS"), "no NS records", true},
@@ -95,6 +108,8 @@ func TestWhatIsRefusedAndWhatForceOverrides(t *testing.T) {
 		{signed, parse("remove test. ZONEMD"), "lose its ZONEMD", true},
 		{signed, to(signed, plain), "lose its DNSSEC", true},
 		{signed, to(signed, testzone.Sign(plain, 2)), "no present key", true},
+		{testzone.New(0), to(testzone.New(0), inDSA(1)), "cannot be checked", true},
+		{inDSA(1), to(inDSA(1), inDSA(2)), "", true},
 		{plain, parse("add test. ZONEMD 1 1 1 " + strings.Repeat("00", 48)), "does not match", true},
 	} {
 		s := state{snapshot: c.on, verified: c.on.Root()}
@@ -146,6 +161,7 @@ func TestAnExaminationIsHeldToTheChangesThatPassedIt(t *testing.T) {
 		{parse("add a.test. CNAME example."), parse("add a.test. A 192.0.2.1"), "beside other data"},
 		{parse(removals(0, 8)...), parse(removals(8, 16)...), "16 fewer"},
 		{parse(blob("a", 65280, 40000)), parse(blob("a", 65281, 40000)), errStale.Error()},
+		{parse(blob("a", 65280, 64512)), parse(blob("a", 65280, 997)), errStale.Error()},
 		{encode(snapshot.Diff(plain, testzone.Sign(plain, 1))), parse("add a.test. TXT x"), errStale.Error()},
 	} {
 		s := state{snapshot: plain}

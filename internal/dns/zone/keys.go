@@ -1,0 +1,89 @@
+package zone
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+type key struct {
+	*dns.DNSKEY
+	tag uint16
+}
+
+func (k key) checkable() bool { return slices.Contains(checkable, k.Algorithm) }
+
+func (k key) in(keys []key) bool {
+	return slices.ContainsFunc(keys, func(other key) bool { return dns.IsDuplicate(k.DNSKEY, other.DNSKEY) })
+}
+
+func allKeys(s *snapshot.Snapshot, apex snapshot.Name) (keys []key) {
+	for _, k := range decode[*dns.DNSKEY](apex, s.Lookup(apex), dns.TypeDNSKEY) {
+		keys = append(keys, key{k, k.KeyTag()})
+	}
+	return keys
+}
+
+// keysOf returns the keys whose signatures count: those that can be checked. If there are none, the zone
+// is [Uncheckable]. All its keys are then returned, so that a signature which is missing is still noticed.
+func keysOf(s *snapshot.Snapshot, apex snapshot.Name) []key {
+	keys := allKeys(s, apex)
+	if !slices.ContainsFunc(keys, key.checkable) {
+		return keys
+	}
+	return slices.DeleteFunc(keys, func(k key) bool { return !k.checkable() })
+}
+
+// Uncheckable reports whether s is signed, but only in algorithms that cannot be checked, such as DSA.
+// Validators that lack them take the zone for unsigned, and [Verify] says nothing of whether its signatures are true.
+func Uncheckable(s *snapshot.Snapshot) bool {
+	return SealsOf(s).DNSSEC && !slices.ContainsFunc(allKeys(s, FindApex(s)), key.checkable)
+}
+
+// entryKeys returns the keys that a trust anchor may name: they have the SEP flag, and are not revoked.
+// A validator believes no other key until such a one has signed the DNSKEY records.
+func entryKeys(s *snapshot.Snapshot, apex snapshot.Name) []key {
+	return slices.DeleteFunc(keysOf(s, apex), func(k key) bool { return k.Flags&(dns.SEP|dns.REVOKE) != dns.SEP })
+}
+
+// signKeys reports whether one of the keys signs the DNSKEY records of s.
+func signKeys(keys []key, s *snapshot.Snapshot, apex snapshot.Name) bool {
+	return verifyRRset(apex, s.Lookup(apex), dns.TypeDNSKEY, keys) == nil
+}
+
+// verifyEntry checks that no entry key has only false signatures of the DNSKEY records, for any of them
+// may be the anchor. And if one signed in verified, which may be nil, they must not all have ceased to.
+func verifyEntry(s, verified *snapshot.Snapshot, apex snapshot.Name) error {
+	keys, signatures := entryKeys(s, apex), decode[*dns.RRSIG](apex, s.Lookup(apex), dns.TypeRRSIG)
+	all, signed := keysOf(s, apex), false
+	for _, k := range keys {
+		if !slices.ContainsFunc(signatures, func(r *dns.RRSIG) bool {
+			return r.TypeCovered == dns.TypeDNSKEY && r.KeyTag == k.tag && r.Algorithm == k.Algorithm
+		}) {
+			continue
+		}
+		// Two keys may have one tag.
+		if signed = true; !signKeys(slices.DeleteFunc(slices.Clone(all), func(other key) bool { return other.tag != k.tag }), s, apex) {
+			return fmt.Errorf("the signature of the DNSKEY records by the key-signing key %d does not verify", k.tag)
+		}
+	}
+	if !signed && len(keys) > 0 && verified != nil && signKeys(entryKeys(verified, apex), verified, apex) {
+		return errors.New("the DNSKEY records have lost their signature by a key-signing key")
+	}
+	return nil
+}
+
+// Vouches reports whether resolvers that trust old's keys can trust next's: a key that is in
+// both signs the keys of next. If an entry key signed those of old, it must be an entry key.
+func Vouches(old, next *snapshot.Snapshot) bool {
+	apex := FindApex(old)
+	trusted, kept := entryKeys(old, apex), allKeys(next, apex)
+	if !signKeys(trusted, old, apex) {
+		trusted = keysOf(old, apex)
+	}
+	return signKeys(slices.DeleteFunc(trusted, func(k key) bool { return !k.in(kept) }), next, apex)
+}
