@@ -39,6 +39,7 @@ type follower struct {
 	at        position      // the last statement taken, sound or not; its snapshot is nil at first
 	good      *version      // of the last sound snapshot up to there, or nil
 	refused   *refusal      // nil unless the snapshot of at is broken
+	stored    position      // from disk, while good is nil: see regain
 	firstHead uint64        // the first head that this process was shown; 0 until then
 	savedRoot snapshot.Hash // of the snapshot on disk
 	savedAt   time.Time     // when that was last tried
@@ -53,6 +54,7 @@ func newFollower(r *Resolver) *follower {
 		r.config.Log.Warn("the stored snapshot is of no use; fetching another", "reason", err)
 	case mark != nil && (at.Number < mark.Number || at.Checkpoint == mark.Checkpoint):
 		f.savedRoot = at.snapshot.Root()
+		f.stored = at
 		f.reach(at)
 	}
 	return f
@@ -64,7 +66,10 @@ func (f *follower) run(ctx context.Context) error {
 	for replay := true; ; {
 		err := f.jump(ctx, replay)
 		if err == nil {
-			replay, err = false, f.follow(ctx)
+			replay, err = false, f.regain(ctx)
+		}
+		if err == nil {
+			err = f.follow(ctx)
 		}
 		if _, forked := errors.AsType[*client.ForkError](err); forked || errors.Is(err, errHiddenChange) {
 			return f.stop(ctx, err)
@@ -112,20 +117,50 @@ func (f *follower) jump(ctx context.Context, replay bool) error {
 func (f *follower) follow(ctx context.Context) error {
 	statements := f.client.Follow(f.at.Checkpoint)
 	for old := 0; old <= maxReplay; old++ {
-		wait, cancel := context.WithTimeout(ctx, statementTimeout)
-		e, err := statements.Next(wait)
-		if cancel(); err != nil {
+		at, err := step(ctx, statements, f.at)
+		if err != nil {
 			return err
 		}
-		s, err := e.Apply(f.at.snapshot)
-		if err != nil {
-			return fmt.Errorf("%w: %w", errHiddenChange, err)
-		}
-		asOf := cmp.Or(e.AsOf, f.at.time) // without a date of its own, it is as fresh as the one before
-		if f.reach(position{e.Checkpoint, asOf, s}); time.Since(asOf) < statementTimeout {
+		if f.reach(at); time.Since(at.time) < statementTimeout {
 			old = 0
 		}
 	}
+	return nil
+}
+
+// step returns the position after at, where statements has come to.
+func step(ctx context.Context, statements *client.Follower, at position) (position, error) {
+	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+	defer cancel()
+	e, err := statements.Next(ctx)
+	if err != nil {
+		return at, err
+	}
+	s, err := e.Apply(at.snapshot)
+	if err != nil {
+		return at, fmt.Errorf("%w: %w", errHiddenChange, err)
+	}
+	// Without a date of its own, it is as fresh as the one before.
+	return position{e.Checkpoint, cmp.Or(e.AsOf, at.time), s}, nil
+}
+
+// regain finds the last good zone again, if a jump has led to a broken one and there is no other.
+// After a crash the stored snapshot may be older than the one last offered, and the log has what lies between.
+func (f *follower) regain(ctx context.Context) (err error) {
+	if f.good != nil || f.refused == nil || f.stored.snapshot == nil {
+		return nil
+	}
+	statements, refused := f.client.Follow(f.stored.Checkpoint), f.refused
+	statements.Patience = time.Second // for the next jump may find the zone repaired
+	for f.stored.Number < f.served.state().Offered.Number {
+		if f.stored, err = step(ctx, statements, f.stored); err != nil {
+			return fmt.Errorf("looking for the last good zone: %w", err)
+		}
+	}
+	f.good = f.admit(f.stored, nil)
+	f.refused, f.stored = refused, position{}
+	f.publish()
+	f.save()
 	return nil
 }
 
@@ -143,6 +178,9 @@ func (f *follower) reach(at position) {
 		if v := f.admit(at, f.good); v != nil {
 			f.good, f.refused = v, nil
 		}
+	}
+	if f.good != nil {
+		f.stored = position{}
 	}
 	f.publish()
 	if f.good != nil && f.good.snapshot.Root() != f.savedRoot && time.Since(f.savedAt) > saveEvery {

@@ -101,3 +101,24 @@ func TestNothingIsOfferedOnTheWayToTheHead(t *testing.T) {
 	r.reaches(3)
 	r.want(0, "3 a 3")
 }
+
+func TestTheLastGoodZoneOutlastsACrashAndALongAbsence(t *testing.T) {
+	l := newLog()
+	config := configFor(t, l, l.Serve(t))
+	r := run(t, config)
+	r.reaches(1)
+	r.reaches(l.Publish("add b. TXT x", "advance .").Number)
+	file := filepath.Join(config.Data, snapshotFile)
+	beforeCrash := must(os.ReadFile(file)) // of statement 1
+	r.stop()
+	must(0, os.WriteFile(file, beforeCrash, 0o600))
+
+	l.Publish("add x. SOA a. b. 9 9 9 9 9", "advance .")
+	l.Grow(maxReplay + 10)
+	r = run(t, config)
+	r.reaches(2)
+	r.want(0, "2 a b 2")
+	eventually(t, "the alarm", func() bool { return strings.Contains(r.get("/readyz"), string(broken)) })
+	r.reaches(l.Publish("remove x.", "advance .").Number)
+	r.want(0, "4 a b 4")
+}
