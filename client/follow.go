@@ -85,11 +85,12 @@ func (f *Follower) fetch(ctx context.Context) error {
 
 	p := f.persist(c.quick())
 	path, last := fmt.Sprint("/entry/", first), first
-	if f.head < first {
-		// The server will wait. Going by the last stamp, not by when it arrived,
-		// keeps a server from adding a little delay each time.
-		onTime := f.interval + publishing
-		p.due = max(p.hedge, min(onTime-age, onTime)) + c.policyWait()
+	// Going by the last stamp, not by when it arrived, keeps a server from adding a little
+	// delay each time. So an old statement has no time to wait for its full certificate either.
+	onTime := f.interval + publishing
+	due := max(p.hedge, min(onTime-age, onTime)+c.policyWait())
+	if p.due = min(p.due, due); f.head < first {
+		p.due = due // the server will wait
 		// A server that lost its power has forgotten the request, and says nothing
 		// until it is sent something. That looks just like waiting.
 		p.remind = time.Second

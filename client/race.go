@@ -31,8 +31,7 @@ type plan struct {
 	silence time.Duration
 }
 
-// quick is the plan for a small answer that servers have at hand. A server that
-// is just behind the mark will have caught up by its last try.
+// quick is the plan for a small answer that servers have at hand.
 func (c *Client) quick() plan {
 	return plan{
 		parallel: c.config.Parallel, due: c.config.Hedge + c.policyWait(), hedge: c.config.Hedge,
@@ -52,6 +51,10 @@ func atAMegabyteASecond(size int) time.Duration { return time.Duration(size) * t
 
 const (
 	firstPause, longestPause = 50 * time.Millisecond, 500 * time.Millisecond
+
+	// A server that is behind the mark is tried for this long, however many tries that takes. A cache may
+	// keep each head for a second, and for two if it counts in whole seconds, as nginx does.
+	cached = 3 * time.Second
 
 	// Cancelling a request costs its connection, so those that lose a race get
 	// this long to finish.
@@ -92,6 +95,7 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 		last  bool
 	}
 	var none T
+	began := time.Now()
 	outcomes, over, progress := make(chan outcome), make(chan struct{}), make(chan struct{}, 1)
 	requests, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer func() {
@@ -116,7 +120,8 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 				}
 			}})
 			cancel()
-			last := !once && (p.tries > 0 && n >= p.tries || !p.giveUp.IsZero() && time.Now().After(p.giveUp))
+			spent := p.tries > 0 && n >= p.tries && (!errors.Is(err, ErrBehind) || time.Since(began) > cached)
+			last := !once && (spent || !p.giveUp.IsZero() && time.Now().After(p.giveUp))
 			select {
 			case outcomes <- outcome{index, value, err, last}:
 			case <-over:

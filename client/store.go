@@ -120,9 +120,25 @@ func (c *Client) load(name string) ([]byte, error) {
 	return data, nil
 }
 
-const markName = "mark"
+const (
+	markName = "mark"
+	// laterName is an empty file. It says that a client has pinned a roster after the first, and so stores no handover to that.
+	laterName = "pinned-later"
+)
 
-func (c *Client) saveMark(mark *cosign.Certificate) error { return c.save(markName, mark.Bytes()) }
+func (c *Client) saveMark(mark *cosign.Certificate) error {
+	if c.config.Store != nil && c.config.Roster.Generation > 1 && !c.has(laterName) {
+		if err := c.save(laterName, nil); err != nil {
+			return err
+		}
+	}
+	return c.save(markName, mark.Bytes())
+}
+
+func (c *Client) has(name string) bool {
+	_, err := c.load(name)
+	return err == nil
+}
 
 // saveHandover writes the statement last, so that a crash leaves both or neither.
 func (c *Client) saveHandover(e *Entry, next *cosign.Roster) error {
@@ -148,9 +164,9 @@ func (c *Client) restore() error {
 	if err == nil && data != nil {
 		err = c.takeMark(data, at)
 	}
-	// A first roster has none before it, and only a stored handover explains one after it.
+	// A first roster has none before it, and only a stored handover or another client's pin explains one after it.
 	if err == nil && c.mark != nil && c.mark.Roster() == nil && c.config.Roster.Generation == 1 {
-		if _, missing := c.load("handover-2"); missing != nil || c.config.Policy == nil {
+		if !c.has(laterName) && (c.config.Policy == nil || !c.has("handover-2")) {
 			err = fmt.Errorf("certificate %d: %w", at.Number, cosign.ErrOtherRoster)
 		}
 	}

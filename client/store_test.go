@@ -299,3 +299,24 @@ func TestAHandoverStoredByAnEarlierReleaseIsJudgedAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestAStoreIsSharedWithAClientThatHasPinnedTheNextRoster(t *testing.T) {
+	virtually(t, func(t *testing.T) {
+		log, state := logOf(3), client.Folder(t.TempDir())
+		open := func(roster *cosign.Roster) *client.Client {
+			return must(client.New(client.Config{Roster: roster, Servers: []string{"http://a"}, Store: state, HTTP: &http.Client{Transport: direct{testlog.Handler(log.Config())}}}))
+		}
+		place := must(open(network.Roster).Head(t.Context())).Checkpoint
+		log.Grow(5)
+		log.HandOver(second)
+		log.Grow(9)
+		must(open(second.Roster).Head(t.Context()))
+		expect(t, open(network.Roster).Follow(place), log, 4, 9)
+		log.HandOver(third)
+		log.Grow(12)
+		must(open(third.Roster).Head(t.Context()))
+		if head := must(open(network.Roster).Head(t.Context())); head.Number != 12 {
+			t.Errorf("the head is %d", head.Number)
+		}
+	})
+}

@@ -1,0 +1,59 @@
+package client_test
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/halden/client"
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/testkit/testlog"
+)
+
+// The cache has the head of one URL from before that of another.
+func TestALookupOutlastsWhatACacheKeeps(t *testing.T) {
+	for keeps, want := range map[time.Duration]error{2100 * time.Millisecond: nil, time.Minute: client.ErrBehind} {
+		virtually(t, func(t *testing.T) {
+			old, now, began := testlog.Handler(logOf(4).Config()), testlog.Handler(logOf(5).Config()), time.Now()
+			cache := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if strings.HasPrefix(r.URL.Path, "/lookup/") && time.Since(began) < keeps {
+					old.ServeHTTP(w, r)
+				} else {
+					now.ServeHTTP(w, r)
+				}
+			})
+			c := clientOf(cache, cache)
+			must(c.Head(t.Context()))
+			if _, err := c.Lookup(t.Context(), example); !errors.Is(err, want) || time.Since(began) > 4*time.Second {
+				t.Errorf("kept for %v: %v after %v", keeps, err, time.Since(began))
+			}
+		})
+	}
+}
+
+// The first server answers just within what a new statement may take under a policy.
+func TestASlowCacheDoesNotKeepAFollowerWithAPolicyBehind(t *testing.T) {
+	virtually(t, func(t *testing.T) {
+		log := testlog.New(network)
+		log.Age = 8 * time.Second
+		for range 5 {
+			log.Publish()
+			log.Close(0, 4)
+		}
+		honest, began := testlog.Handler(log.Config()), time.Now()
+		c := must(client.New(client.Config{
+			Roster: network.Roster, Policy: must(cosign.ParsePolicy([]byte(demandW3))), Servers: []string{"http://slow", "http://honest"},
+			HTTP: &http.Client{Transport: direct{http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.Host == "slow" && strings.HasPrefix(r.URL.Path, "/entr") {
+					time.Sleep(1600 * time.Millisecond)
+				}
+				honest.ServeHTTP(w, r)
+			})}},
+		}))
+		if expect(t, c.FollowFrom(1), log, 1, 5); time.Since(began) > time.Second {
+			t.Errorf("five old statements took %v", time.Since(began))
+		}
+	})
+}
