@@ -13,6 +13,7 @@ import (
 // rolled-back disk, whichever other replicas are silent". Here one follower is still copying a change when that is
 // acknowledged. Then the leader comes back with an old disk, and the other follower falls silent.
 func TestBugALargeChangeOutlastsOneOldDiskWhileAReplicaIsSilent(t *testing.T) {
+	t.Parallel()
 	long(t)
 	for _, large := range []bool{false, true} { // the first is the control
 		t.Run(fmt.Sprint("large ", large), func(t *testing.T) {

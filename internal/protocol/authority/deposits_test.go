@@ -23,6 +23,7 @@ func (n *network) fullsFlow(limit time.Duration) {
 
 // The witnesses are upgraded one by one, while a quarter of them are dead. Then a leader dies with one open.
 func TestFullCertificatesGoOnThroughAnUpgradeOfTheWitnesses(t *testing.T) {
+	t.Parallel()
 	for name, upgraded := range map[string]int{"none": 0, "the dead": 2, "one more": 3, "most": 6} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 3, withWitnesses(8), func(n *network) {

@@ -32,6 +32,7 @@ func TestAFollowerIsRolledBackUnderALeaderThatRemembersMore(t *testing.T) {
 // The leader and one follower hold a change. The leader comes back without it, at
 // a moment when the follower that never had it is the first to ask for votes.
 func TestAnOldDiskDoesNotElectTheReplicaThatMissedAChange(t *testing.T) {
+	t.Parallel()
 	for _, age := range []string{"a moment old", "older than the group"} {
 		t.Run(age, func(t *testing.T) {
 			var old *disk.Memory
@@ -71,6 +72,7 @@ func TestAnEmptyDiskHasNoVote(t *testing.T) {
 }
 
 func TestEachReplicaIsWipedInTurn(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			n := newNetwork(t, replicas)
@@ -86,6 +88,7 @@ func TestEachReplicaIsWipedInTurn(t *testing.T) {
 }
 
 func TestThePowerFailsEverywhere(t *testing.T) {
+	t.Parallel()
 	for _, returning := range []int{2, 3} {
 		t.Run(fmt.Sprint(returning, " return"), func(t *testing.T) {
 			n := newNetwork(t, 3)
@@ -185,6 +188,7 @@ func TestTwoOldDisksOutvoteTheGoodOne(t *testing.T) {
 }
 
 func TestRebuildingFromTheWitnesses(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []int{2, 3} {
 		t.Run(fmt.Sprint(lost, " disks lost"), func(t *testing.T) {
 			n := newNetwork(t, 3)

@@ -29,6 +29,7 @@ func (n *network) asEarlierBuild(old func(witness int) bool) {
 }
 
 func TestWitnessesOfAnEarlierBuildHoldNothingUp(t *testing.T) {
+	t.Parallel()
 	for name, story := range map[string]func(*network){
 		"a replica is away": func(n *network) { n.kill(n.followers()[0]) },
 		"an order":          func(n *network) { n.must(n.addToken("alice")) },

@@ -106,6 +106,7 @@ func TestAThiefWhoSpoilsTheEscrowCannotKeepTheKeyFromChanging(t *testing.T) {
 }
 
 func TestPowerCutsDuringARestorationLoseNoOrder(t *testing.T) {
+	t.Parallel()
 	for _, all := range []bool{false, true} {
 		for after := time.Duration(0); after < 200*time.Millisecond; after += 25 * time.Millisecond {
 			t.Run(fmt.Sprint(all, after), func(t *testing.T) {

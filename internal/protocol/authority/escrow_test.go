@@ -176,6 +176,7 @@ func TestARevocationInAnOutageIsInEffectAndOutlastsARestart(t *testing.T) {
 
 // Two of seven lie, and answer first. The honest ones are all needed.
 func TestLiarsNeitherUndoOrdersNorHoldUpARebuild(t *testing.T) {
+	t.Parallel()
 	for _, lie := range []string{"replay", "withhold", "forge"} {
 		t.Run(lie, func(t *testing.T) {
 			n := newNetwork(t, 3, mayRebuild)
@@ -246,6 +247,7 @@ func TestWitnessesSeeNoTokenAndFetchOnlyWhatHasChanged(t *testing.T) {
 
 // The first builds of version 6 have no escrow either.
 func TestWitnessesOfEarlierReleasesHoldUpNoOrderNorRestartNorHandover(t *testing.T) {
+	t.Parallel()
 	for _, version := range []int{5, 6} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			n := newNetwork(t, 3, withRealKeys, func(n *network) {

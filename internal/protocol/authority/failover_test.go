@@ -14,6 +14,7 @@ import (
 )
 
 func TestAStatementAtEveryTickAndNeverBefore(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			n := newNetwork(t, replicas)
@@ -92,6 +93,7 @@ func TestNothingIsServedUntilItsCertificateIsCommitted(t *testing.T) {
 
 // Each fault hits the leader at every stage of a statement's life.
 func TestTheLeaderFails(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(n *network, r *replica) (undo func()){
 		"killed": func(n *network, r *replica) func() { n.kill(r); return func() { n.start(r) } },
 		"paused": func(n *network, r *replica) func() { r.paused = true; return func() { n.resume(r) } },
@@ -194,6 +196,7 @@ func TestAFollowerThatHearsNothingCannotDeposeTheLeader(t *testing.T) {
 
 // Statements are issued until the window is full or the oldest is overdue.
 func TestTicksMergeInAnOutage(t *testing.T) {
+	t.Parallel()
 	for interval, pending := range map[time.Duration]int{time.Second: 4, 250 * time.Millisecond: cosign.Window} {
 		t.Run(interval.String(), func(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.config.Interval = interval })

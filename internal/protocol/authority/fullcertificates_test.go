@@ -56,6 +56,7 @@ func (n *network) loseAllReplicas() {
 }
 
 func TestFullCertificatesOutlastTheDisksOfAllReplicas(t *testing.T) {
+	t.Parallel()
 	for name, size := range map[string]int{"all keep them": 7, "a panel does": 80} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.keys = fakebls.NewNetwork(size, (size*7+9)/10) })

@@ -22,6 +22,7 @@ func (n *network) listNewcomer() *replica {
 
 // The guide adds a replica first, and starts it afterwards. Once it has had a vote, its disk counts.
 func TestAReplicaIsAddedBeforeItRuns(t *testing.T) {
+	t.Parallel()
 	for size := 1; size <= 4; size++ {
 		t.Run(fmt.Sprint("to ", size), func(t *testing.T) {
 			n := newNetwork(t, size)
@@ -45,6 +46,7 @@ func TestAReplicaIsAddedBeforeItRuns(t *testing.T) {
 
 // The old disk and those that it hears are a majority of the group that it remembers, and half of the present one.
 func TestADiskFromBeforeTheGroupGrewUndoesNoOrder(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{1, 3} {
 		t.Run(fmt.Sprint("from ", size), func(t *testing.T) {
 			n := newNetwork(t, size)
@@ -170,6 +172,7 @@ func TestBugAnOldDiskWithAnOldConfigurationLeadsAloneWhileItIsCutOff(t *testing.
 
 // The only other voter has no leader without it, so the log stands still.
 func TestAnOldDiskThatIsCutOffWaitsForTheOnlyOtherVoter(t *testing.T) {
+	t.Parallel()
 	for _, end := range []string{"they meet", "the other is lost"} {
 		t.Run(end, func(t *testing.T) {
 			n := newNetwork(t, 1)
@@ -197,6 +200,7 @@ func TestAnOldDiskThatIsCutOffWaitsForTheOnlyOtherVoter(t *testing.T) {
 
 // The old disk has the others as removed, and they have been added back since.
 func TestASoleOldDiskHearsThoseThatWereAddedBack(t *testing.T) {
+	t.Parallel()
 	for _, cutFor := range []time.Duration{0, 10 * time.Second} {
 		t.Run(fmt.Sprint("cut off for ", cutFor), func(t *testing.T) {
 			n := newNetwork(t, 3)

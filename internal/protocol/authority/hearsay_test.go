@@ -37,6 +37,7 @@ func (n *network) servesOnlyOnceHeld(liar core.Peer, number uint64, lost func(wi
 }
 
 func TestALeaderInDoubtServesALiarsCertificateOnlyOnceItIsHeld(t *testing.T) {
+	t.Parallel()
 	for name, restarts := range map[string]int{"all restart": 2, "one goes on": 1} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 3)

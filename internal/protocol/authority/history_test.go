@@ -45,6 +45,7 @@ func TestReplacingAReplicaLosesNoHistory(t *testing.T) {
 // Only the old replica has the past, and the others cannot get it: the old one is out of touch, or
 // is stolen and will not serve it. Then the operator has to decide, and can.
 func TestAReplicaThatWithholdsHistoryIsRemovedOnlyByForce(t *testing.T) {
+	t.Parallel()
 	long(t)
 	for _, state := range []string{"stolen", "out of touch"} {
 		t.Run(state, func(t *testing.T) {

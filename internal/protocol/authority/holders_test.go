@@ -15,6 +15,7 @@ import (
 // witnesses but one lose their disks and jump to that one's snapshot, and then it dies. Now only
 // the replicas have those statements, and they may serve none until witnesses hold it again.
 func TestWitnessesComeToHoldUnservedStatementsThatTheyJumpedOver(t *testing.T) {
+	t.Parallel()
 	for _, large := range []bool{false, true} {
 		t.Run(fmt.Sprint("large ", large), func(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.far = 1 })
@@ -86,6 +87,7 @@ func TestWitnessesThatAreAllBehindABusyLogCatchUpSoon(t *testing.T) {
 
 // A quarter say at once that they hold each certificate, and the word of the rest is lost.
 func TestACertificateIsNotServedOnTheWordOfAQuarter(t *testing.T) {
+	t.Parallel()
 	long(t)
 	for _, size := range []int{20, 400} {
 		t.Run(fmt.Sprint(size, " witnesses"), func(t *testing.T) {

@@ -43,6 +43,7 @@ func sendTraffic(n *network, r *replica, count, each int) (taken int) {
 // A client sends a large change to a replica that is cut off and, as writeapi.Client does, to the
 // next as well. That one refuses it. The client sends it no more.
 func TestBugALargeChangeThatWasRefusedIsNotPublishedLater(t *testing.T) {
+	t.Parallel()
 	long(t)
 	for _, away := range []time.Duration{50 * time.Second, 70 * time.Second} { // the first is the control
 		t.Run(fmt.Sprint(away), func(t *testing.T) {
@@ -68,6 +69,7 @@ func TestBugALargeChangeThatWasRefusedIsNotPublishedLater(t *testing.T) {
 
 // The same, but the next replica acknowledges it, and the zone is busy: 1,500 changes a second.
 func TestBugALargeChangeThatWasSentOnceIsNotPublishedTwice(t *testing.T) {
+	t.Parallel()
 	long(t)
 	for _, others := range []int{fsm.Retention - 5000, fsm.Retention + 5000} { // the first is the control
 		t.Run(fmt.Sprint(others, " later changes"), func(t *testing.T) {

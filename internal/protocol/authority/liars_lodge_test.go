@@ -23,6 +23,7 @@ func (n *network) lie(forge func(wire.Message) wire.Message) {
 }
 
 func TestAQuarterCannotDelayALodging(t *testing.T) {
+	t.Parallel()
 	for name, lie := range map[string]func(*wire.Lodged){
 		"they were asked by a later leader": func(m *wire.Lodged) { m.Inquired = math.MaxUint64 },
 		"they keep another draft":           func(m *wire.Lodged) { m.Tag[0]++ },
@@ -53,6 +54,7 @@ func TestAQuarterCannotDelayALodging(t *testing.T) {
 // The liars have kept every draft that they were ever sent. Those include a rival of the statement that was stamped last,
 // which only they saw, and the replica has forgotten both. They give no changes, and tell the inquiry what they like.
 func TestAQuarterCannotMisleadOrStallAnInquiryWithTrueDrafts(t *testing.T) {
+	t.Parallel()
 	for name, lie := range map[string]func(p *wire.Pending, rivals, old []wire.Draft){
 		"none":      func(p *wire.Pending, _, _ []wire.Draft) { p.Drafts = nil },
 		"old ones":  func(p *wire.Pending, _, old []wire.Draft) { p.Drafts = old },

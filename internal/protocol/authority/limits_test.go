@@ -79,6 +79,7 @@ func TestBugSitOutsStopTheLogForGood(t *testing.T) {
 
 // L11, first case. No disk is rolled back: the folders are empty, and the guide's rebuild is followed.
 func TestBugARebuildEquivocates(t *testing.T) {
+	t.Parallel()
 	for _, late := range []time.Duration{0, 200 * time.Millisecond} {
 		t.Run(fmt.Sprint("the signers answer ", late, " later"), func(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.loss = 0 })
@@ -138,6 +139,7 @@ func (n *network) knownForgetAStatement(rollBack bool) {
 
 // L11, second case: one old disk, and one replica that is down.
 func TestBugOneOldReplicaDiskEquivocates(t *testing.T) {
+	t.Parallel()
 	for _, rollBack := range []bool{false, true} {
 		t.Run(fmt.Sprint("rolled back ", rollBack), func(t *testing.T) {
 			n := newNetwork(t, 3, knownTwenty)
@@ -150,6 +152,7 @@ func TestBugOneOldReplicaDiskEquivocates(t *testing.T) {
 // What L11 does not say. Five liars answer the inquiry, and then sign nothing. The other fifteen
 // and two replicas are able, but six have signed one statement and nine the other.
 func TestBugAnHonestEquivocationStopsTheLogForGood(t *testing.T) {
+	t.Parallel()
 	for _, rollBack := range []bool{false, true} {
 		t.Run(fmt.Sprint("rolled back ", rollBack), func(t *testing.T) {
 			n := newNetwork(t, 3, knownTwenty)
@@ -176,6 +179,7 @@ func TestBugAnHonestEquivocationStopsTheLogForGood(t *testing.T) {
 
 // Promise 3 excepts two old disks, and a sole replica's. The change has been acknowledged.
 func TestBugOldDisksLoseAnAcknowledgedChange(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ replicas, old int }{{3, 1}, {3, 2}, {1, 1}} {
 		t.Run(fmt.Sprint(c.old, " of ", c.replicas), func(t *testing.T) {
 			n := newNetwork(t, c.replicas)
@@ -201,6 +205,7 @@ func TestBugOldDisksLoseAnAcknowledgedChange(t *testing.T) {
 // A removed replica still has its key and its credential, and knows the others' ids. It
 // waits until they have no leader, as in any fail-over, and sends each of them one message.
 func TestBugARemovedReplicaErasesTheLogsOfTheOthers(t *testing.T) {
+	t.Parallel()
 	for _, sends := range []bool{false, true} {
 		t.Run(fmt.Sprint("it sends ", sends), func(t *testing.T) {
 			n := newNetwork(t, 4)
@@ -274,6 +279,7 @@ func TestBugARemovedReplicaChangesTheZone(t *testing.T) {
 // Three liars are the first to say that they hold a certificate. The authority then goes down, just
 // as it has served it. Every signer is up.
 func TestBugOnlyLiarsHoldAServedCertificate(t *testing.T) {
+	t.Parallel()
 	for _, lie := range []bool{false, true} {
 		t.Run(fmt.Sprint("they lie ", lie), func(t *testing.T) {
 			n := newNetwork(t, 3, knownTwenty, func(n *network) { n.loss = 0 })
@@ -325,6 +331,7 @@ func TestBugOnlyLiarsHoldAServedCertificate(t *testing.T) {
 
 // As TestWitnessesThatAreAllBehindABusyLogCatchUpSoon, with batches.
 func TestBugBatchesAreFetchedOneAfterAnother(t *testing.T) {
+	t.Parallel()
 	for _, batches := range []int{1, 10, 30} {
 		t.Run(fmt.Sprint(batches, " batches"), func(t *testing.T) { allMissBatches(t, batches) })
 	}

@@ -65,6 +65,7 @@ func (n *network) silenceSigners() {
 }
 
 func TestAStampedStatementIsFoundThoughItsSignersAreSilent(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{1, 3} {
 		for _, edits := range []int{1, 5, 400} { // in the proposal, in a segment and in a batch
 			t.Run(fmt.Sprint(replicas, " replicas and ", edits, " edits"), func(t *testing.T) {
@@ -154,6 +155,7 @@ func TestADeposedLeaderDoesNotStampWhatItHasLodgedTooLate(t *testing.T) {
 // A draft reaches six witnesses, and is forgotten while they are silent. Another statement is stamped at its number, and
 // nobody signs that yet. Then the six are back, a different six are silent, and the next leader has to choose.
 func TestAForgottenDraftDoesNotDisplaceTheStatementThatWasStamped(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{1, 3} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			n := newNetwork(t, replicas, knownTwenty)
@@ -194,6 +196,7 @@ func TestAForgottenDraftDoesNotDisplaceTheStatementThatWasStamped(t *testing.T) 
 // Five liars report a draft that the authority never made, or one that it made with another ballot, or
 // keep the changes of a true one to themselves.
 func TestLiarsGainNothingByReportingDrafts(t *testing.T) {
+	t.Parallel()
 	for name, lie := range map[string]func(d *wire.Draft){
 		"the ballot is false": func(d *wire.Draft) { d.Ballot++ },
 		"it is made up":       func(d *wire.Draft) { d.Signature[0]++ },
@@ -316,6 +319,7 @@ func TestARebuildFindsAStampThatItsWitnessesCouldNotSignYet(t *testing.T) {
 
 // The replicas are upgraded first, and each statement has to be lodged. An order makes the escrow needed at the next start.
 func TestWitnessesOfAnEarlierBuildOfTheSameVersionStopNothing(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{1, 3} {
 		for _, old := range []int{20, 10} {
 			t.Run(fmt.Sprint(replicas, " replicas and ", old, " of 20"), func(t *testing.T) {

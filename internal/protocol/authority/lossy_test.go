@@ -73,6 +73,7 @@ func TestReplicasThatAreAllFarAndLossyKeepTheirLeader(t *testing.T) {
 
 // Its heartbeats all arrive, so the followers see nothing wrong. They are able, and could lead.
 func TestBugALeaderThatLosesWhatComesInKeepsTheLead(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		n := newSeeded(t, seed, 3)
 		leader := n.leader()

@@ -33,6 +33,7 @@ func (n *network) refuseAlias(r *replica) snapshot.Change {
 }
 
 func TestARefusalIsFinalHoweverLateACopyComes(t *testing.T) {
+	t.Parallel()
 	long(t)
 	for name, meanwhile := range map[string]func(n *network){
 		"two minutes":  func(n *network) { n.Run(2 * time.Minute) },

@@ -21,6 +21,7 @@ func (n *network) lag(r *replica) {
 }
 
 func TestAnOrderAtAReplicaThatServesAndLagsIsNotJudgedByItsOldState(t *testing.T) {
+	t.Parallel()
 	token := fsm.Token{Name: "alice", Hash: [32]byte{1}}
 	for name, add := range map[string]bool{"add": true, "revoke": false} {
 		t.Run(name, func(t *testing.T) {

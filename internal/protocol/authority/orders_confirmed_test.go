@@ -12,6 +12,7 @@ import (
 // An operator's order may fail. One that is confirmed must have been carried out, and must stay so.
 
 func TestBugARevocationIsLostWithOneOldDisk(t *testing.T) {
+	t.Parallel()
 	for _, rolledBack := range []bool{false, true} {
 		t.Run(fmt.Sprint("rolled back ", rolledBack), func(t *testing.T) {
 			n := newNetwork(t, 3)
@@ -46,6 +47,7 @@ func TestBugARevocationIsLostWithOneOldDisk(t *testing.T) {
 }
 
 func TestBugARevocationIsConfirmedByAnEarlierOne(t *testing.T) {
+	t.Parallel()
 	for _, cut := range []bool{false, true} {
 		t.Run(fmt.Sprint("cut off ", cut), func(t *testing.T) {
 			n := newNetwork(t, 3)
@@ -76,6 +78,7 @@ func TestBugARevocationIsConfirmedByAnEarlierOne(t *testing.T) {
 }
 
 func TestBugALaggingReplicaConfirmsAWithdrawal(t *testing.T) {
+	t.Parallel()
 	for _, cut := range []bool{false, true} {
 		t.Run(fmt.Sprint("cut off ", cut), func(t *testing.T) {
 			n := newNetwork(t, 3, withRealKeys)
@@ -100,6 +103,7 @@ func TestBugALaggingReplicaConfirmsAWithdrawal(t *testing.T) {
 }
 
 func TestBugACutOffReplicaConfirmsARemoval(t *testing.T) {
+	t.Parallel()
 	const newcomer = "192.0.2.9:7400"
 	for _, cut := range []bool{false, true} {
 		t.Run(fmt.Sprint("cut off ", cut), func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 // "halden roster withdraw" reaches a replica that has been cut off since before the proposal.
 func TestBugACutOffReplicaConfirmsAWithdrawal(t *testing.T) {
+	t.Parallel()
 	long(t)
 	for name, cutOff := range map[string]bool{"control: in touch": false, "cut off": true} {
 		t.Run(name, func(t *testing.T) {
@@ -44,6 +45,7 @@ func TestBugACutOffReplicaConfirmsAWithdrawal(t *testing.T) {
 // A token's secret is replaced while one replica is cut off. Then the new secret leaks too,
 // and the operator revokes it at that replica, just as it comes back.
 func TestBugARevocationIsConfirmedAndTheTokenStays(t *testing.T) {
+	t.Parallel()
 	for name, cutOff := range map[string]bool{"control: in touch": false, "cut off": true} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })

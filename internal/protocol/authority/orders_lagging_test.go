@@ -89,6 +89,7 @@ func TestBugARevocationAtAReplicaThatIsCatchingUpTakesEffect(t *testing.T) {
 
 // As in TestAnOldDiskLosesNothingWhileTheOtherHoldersAreSilent, but for a revocation.
 func TestBugARevocationOutlastsOneOldDisk(t *testing.T) {
+	t.Parallel()
 	for _, rolledBack := range []bool{false, true} { // the first is the control
 		t.Run(fmt.Sprint("rolled back ", rolledBack), func(t *testing.T) {
 			n := newNetwork(t, 3)
@@ -117,6 +118,7 @@ func TestBugARevocationOutlastsOneOldDisk(t *testing.T) {
 
 // The withdrawal reaches the leader a moment before the handover's statement is made, or while that is committed, or just before its tick.
 func TestBugARosterThatWasWithdrawnDoesNotTakeOffice(t *testing.T) {
+	t.Parallel()
 	for _, phase := range []time.Duration{500, 870, 880, 995} { // the first is the control
 		phase *= time.Millisecond
 		t.Run(fmt.Sprint(phase), func(t *testing.T) {

@@ -33,6 +33,7 @@ func checkRepeatedOrder(t *testing.T, options []func(*network), play func(n *net
 }
 
 func TestBugATokenThatIsAddedAtACutOffReplicaExists(t *testing.T) {
+	t.Parallel()
 	checkRepeatedOrder(t, nil, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
 		token := fsm.Token{Name: "alice", Hash: [32]byte{1}}
 		return func(r *replica, done func(error)) { r.AddToken(token, done) },
@@ -42,6 +43,7 @@ func TestBugATokenThatIsAddedAtACutOffReplicaExists(t *testing.T) {
 }
 
 func TestBugAReplicaThatIsAddedAtACutOffReplicaIsListed(t *testing.T) {
+	t.Parallel()
 	checkRepeatedOrder(t, nil, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
 		return func(r *replica, done func(error)) { r.AddReplica("fourth", done) },
 			func(r *replica, done func(error)) { r.RemoveReplica("fourth", done) },
@@ -52,6 +54,7 @@ func TestBugAReplicaThatIsAddedAtACutOffReplicaIsListed(t *testing.T) {
 }
 
 func TestBugARosterThatIsProposedAtACutOffReplicaIsProposed(t *testing.T) {
+	t.Parallel()
 	long(t)
 	checkRepeatedOrder(t, []func(*network){withRealKeys}, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
 		next := n.successor(n.keys.Authority).Roster

@@ -11,6 +11,7 @@ import (
 // docs/disks.md: whatever its limits, a node keeps its last 600 statements, and "a new node or client can start
 // from it alone". A rebuild insists on the last 1,024. Here the replicas have no limits, and lose their disks.
 func TestBugARebuildFromWitnessesThatKeepLessEnds(t *testing.T) {
+	t.Parallel()
 	long(t)
 	for _, limits := range []ledger.Limits{{}, {Bytes: 100 << 10}} { // the first is the control
 		t.Run(fmt.Sprint("bytes=", limits.Bytes), func(t *testing.T) {

@@ -21,6 +21,7 @@ func (n *network) loseMostDisks() (lost []*replica) {
 }
 
 func TestTheLogGoesOnByItselfFromAReplicaThatIsSound(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{2, 3, 5} {
 		t.Run(fmt.Sprint("of ", size), func(t *testing.T) {
 			n := newNetwork(t, size)

@@ -11,6 +11,7 @@ import (
 // A submitter whose answer was lost sends its change again, with the same key. Meanwhile
 // another has replaced the same record, and the zone has had the changes of under a minute.
 func TestBugARepeatIsPublishedTwiceInABusyZone(t *testing.T) {
+	t.Parallel()
 	long(t)
 	for _, others := range []int{1000, fsm.Retention + 2000} {
 		t.Run(fmt.Sprint("after ", others, " others"), func(t *testing.T) {

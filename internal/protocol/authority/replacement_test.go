@@ -44,6 +44,7 @@ func TestBugTheLogGoesOnWithADiskFromBeforeOneOfTwoWasReplaced(t *testing.T) {
 
 // One of two is removed while a newcomer does not run yet, and the other loses its power just then.
 func TestBugAPowerCutDuringAReplacementDoesNotStopTheLog(t *testing.T) {
+	t.Parallel()
 	// The later times are around the removal's confirmation.
 	for _, after := range []time.Duration{0, 25, 50, 75, 100, 125, 150, 175, 200, 300, 400, 500, 700} {
 		after *= time.Millisecond
@@ -70,6 +71,7 @@ func TestBugAPowerCutDuringAReplacementDoesNotStopTheLog(t *testing.T) {
 
 // The disk and the configuration are from before the newcomer, which has no leader without them.
 func TestAnOldDiskLearnsOfTheOnlyOtherVoter(t *testing.T) {
+	t.Parallel()
 	for size := 1; size <= 2; size++ {
 		t.Run(fmt.Sprint("from ", size), func(t *testing.T) {
 			n := newNetwork(t, size)
@@ -95,6 +97,7 @@ func TestAnOldDiskLearnsOfTheOnlyOtherVoter(t *testing.T) {
 
 // The removed replica runs on, and hears only the old disk.
 func TestARemovedReplicaDoesNotHelpAnOldDiskToLead(t *testing.T) {
+	t.Parallel()
 	for _, role := range []string{"leader", "follower", "follower that knows its vote is gone"} {
 		t.Run(role, func(t *testing.T) {
 			n := newNetwork(t, 2)

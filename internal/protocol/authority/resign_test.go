@@ -51,6 +51,7 @@ func keepBusy(t *testing.T, seeds uint64) {
 // as long and 150 ms more, or 40 ms more for three turns. A slow one is forgotten at 50 ms a second. Or a follower loses a
 // heartbeat just as its wait jumps, so that it hears none for an election timeout, as if the leader were dead.
 func TestReplicasThatHaveBeenBusyForAWhileKeepTheirLeader(t *testing.T) {
+	t.Parallel()
 	const ms, jump, timeout = time.Millisecond, 230 * time.Millisecond, 400 * time.Millisecond
 	for seed := range uint64(8) {
 		n := newSeeded(t, seed, 3)

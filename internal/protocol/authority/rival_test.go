@@ -132,6 +132,7 @@ func TestALeaderInDoubtKeepsNoOrderFromBeingSafe(t *testing.T) {
 
 // The others stop soon after they have joined, with a change waiting, and the old disk has the later term when they are back.
 func TestAnOldDiskThatLedAloneDoesNotOutlogTwoGoodOnes(t *testing.T) {
+	t.Parallel()
 	for restarts := range 3 {
 		t.Run(fmt.Sprint("restarts ", restarts), func(t *testing.T) {
 			n := newNetwork(t, 1)

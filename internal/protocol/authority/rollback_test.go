@@ -12,6 +12,7 @@ import (
 // A bare majority takes a change. The moment that it is acknowledged, one of them
 // returns without it and the others fall silent, so the rest go on by themselves.
 func TestAnOldDiskLosesNothingWhileTheOtherHoldersAreSilent(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		for _, large := range []bool{false, true} {
 			for _, asked := range []string{"leader", "follower"} {
@@ -42,6 +43,7 @@ func TestAnOldDiskLosesNothingWhileTheOtherHoldersAreSilent(t *testing.T) {
 
 // A change is confirmed by its statement alone. An order needs its escrow, and one copy more than a majority.
 func TestAConfirmationWaitsForTheWitnessesOrForOneCopyMoreThanAMajority(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			n := newNetwork(t, replicas)

@@ -21,6 +21,7 @@ import (
 // The leader hears the wiped replica, and so drops its old life from the voters, but
 // cannot get the log to the new one.
 func TestAWipedReplicaStillCountsTowardsTheCopiesThatAnAcknowledgementNeeds(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			n := newNetwork(t, replicas)
@@ -84,6 +85,7 @@ func (n *network) forgeHeartbeats(victim *replica) func(term uint64) *wire.Raft 
 }
 
 func TestAReplicaThatIsNotListedGainsNothingFromAnElectionOrARestart(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(n *network, victim *replica){
 		"election": func(n *network, _ *replica) { n.kill(n.leader()) },
 		"restart":  func(n *network, victim *replica) { n.kill(victim); n.start(victim) },

@@ -52,6 +52,7 @@ func TestASlowSignerSignsTheCheckpointDuringTheRound(t *testing.T) {
 }
 
 func TestAnotherReplicaTakesOverFromOneWhoseSignerFails(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(*replica){
 		"it hangs": func(r *replica) { r.signTime = 2 * time.Second },
 		"it dies":  func(r *replica) { r.signerDead = true },

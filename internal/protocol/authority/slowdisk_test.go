@@ -48,6 +48,7 @@ func (d laggingDisk) Background(work func()) *disk.Job {
 }
 
 func TestALeaderDoesNotWaitForItsOwnDisk(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			n := newNetwork(t, replicas)
@@ -118,6 +119,7 @@ func TestNothingIsCommittedBeforeAMajorityHaveSyncedIt(t *testing.T) {
 
 // Replicas apply entries that their own disks do not have yet, and then lose them.
 func TestThePowerFailsDuringSyncs(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*storms) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -28,6 +28,7 @@ func slowGateChange(n *network, prefix string) snapshot.Change {
 
 // Nothing fails. The gate takes a while over one change, as it does to verify a large signed zone.
 func TestBugAChangeThatTheGateTakesLongOverIsPublished(t *testing.T) {
+	t.Parallel()
 	long(t)
 	for _, replicas := range []int{1, 3} {
 		for _, each := range []time.Duration{25 * time.Second, 35 * time.Second} { // the first is the control
@@ -47,6 +48,7 @@ func TestBugAChangeThatTheGateTakesLongOverIsPublished(t *testing.T) {
 
 // No one examination is long. Several changes are sent side by side, and wait for each other.
 func TestBugAChangeThatQueuesAtTheGateIsPublished(t *testing.T) {
+	t.Parallel()
 	long(t)
 	for _, count := range []int{3, 4} { // the first is the control
 		t.Run(fmt.Sprint(count, " changes"), func(t *testing.T) {

@@ -18,6 +18,7 @@ var storms = flag.Int("storms", 30, "how many seeds TestStormsBeyondThePromise p
 // off from each other. Acknowledged changes may be lost that way. But Raft must not
 // panic, and once the storm is over the replicas must publish one log again.
 func TestStormsBeyondThePromise(t *testing.T) {
+	t.Parallel()
 	seeds := []uint64{1095} // a disk from before a rebuild voted without doubt
 	for seed := range uint64(*storms) {
 		seeds = append(seeds, seed)

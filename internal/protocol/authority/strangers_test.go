@@ -65,6 +65,7 @@ func TestAReplicaFollowsALeaderThatWasAddedBackWhileItWasAway(t *testing.T) {
 
 // The network fails the test if two statements are stamped at one number.
 func TestADiskFromBeforeTheGroupGrewWaitsForTheGroup(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"it is cut off", "all restart", "all restart but one", "its configuration is old too"} {
 		t.Run(fault, func(t *testing.T) {
 			n := newNetwork(t, 1)
@@ -105,6 +106,7 @@ func TestADiskFromBeforeTheGroupGrewWaitsForTheGroup(t *testing.T) {
 
 // The third replica is silent, so nothing shows the restarted one that the leader is still the leader.
 func TestTwoReplicasGoOnWhenOneOfThemIsRestarted(t *testing.T) {
+	t.Parallel()
 	for _, phase := range []time.Duration{100, 500, 900} {
 		t.Run(fmt.Sprint(phase*time.Millisecond), func(t *testing.T) {
 			n := newNetwork(t, 3)

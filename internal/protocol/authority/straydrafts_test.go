@@ -16,6 +16,7 @@ import (
 // inquiry misses the six. The text is sent again and makes the same statement, and the alias is refused because of it.
 // As soon as that is told the replica restarts, and hears of the second draft, which follows the published log.
 func TestAForgottenDraftDoesNotPublishAChangeThatWasRefusedSince(t *testing.T) {
+	t.Parallel()
 	for _, forgetsAgain := range []bool{false, true} {
 		t.Run(fmt.Sprint("forgets again ", forgetsAgain), func(t *testing.T) {
 			n := newNetwork(t, 1, knownTwenty)
@@ -52,6 +53,7 @@ func TestAForgottenDraftDoesNotPublishAChangeThatWasRefusedSince(t *testing.T) {
 
 // As in TestAForgottenDraftDoesNotDisplaceTheStatementThatWasStamped, but the clock goes back with the disk.
 func TestAWrongClockDoesNotRankAForgottenDraftAboveAStampedOne(t *testing.T) {
+	t.Parallel()
 	for name, skews := range map[string][2]time.Duration{"it was ahead": {time.Hour, 0}, "it is behind": {0, -time.Hour}} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 1, knownTwenty)

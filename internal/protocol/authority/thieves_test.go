@@ -159,6 +159,7 @@ func TestOnlyOneProofIsCheckedEachTimeThatAStrangerIsAsked(t *testing.T) {
 }
 
 func TestAReplicaThatCannotKnowOfARemovalDoesNotHearTheThief(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"old disk", "empty disk", "cut off", "paused"} {
 		for _, role := range []string{"leader", "follower"} {
 			t.Run(fault+", "+role, func(t *testing.T) {
@@ -226,6 +227,7 @@ func (n *network) speakVersion5(old ...*replica) {
 }
 
 func TestReplicasOfVersion5AreHeardWithoutAProof(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"restart", "restart with one other", "empty disk"} {
 		t.Run(fault, func(t *testing.T) {
 			n := newNetwork(t, 3)
