@@ -69,11 +69,38 @@ forgets() {
 rollback-pending() { forgets roll_back; }
 wipe-pending() { forgets wipe; }
 
-# equivocate runs the authority's key twice, as a thief would.
+# stamped NODE is like pending, but the statement is sure to have its stamp, which takes a threshold that keep its draft.
+# So the other seven run, and sit out. Their folders from before that are saved.
+stamped() {
+	local node
+	crash w{3..9}
+	for node in w{3..9}; do cp -a "$(home $node)/data" $node.old && record $node restored || give_up "witness restored"; done
+	start w{3..9} && WAIT=2 post "$1" pending 'add pending. 60 TXT "mark-pending"' >pending.answer
+	must 20 eval '(($(field w0 highest_signed) > $(field '"$1"' head) + 2))'
+	sleep 3 && pause w0 w1 w2 && crash w{3..9}
+}
+end_sit_outs() { local node; for node; do record "$node" end-sit-out --accept-the-risk || give_up end-sit-out; done; }
+rebuild-stamped() {
+	network && stamped r0 && end_sit_outs w{3..9}
+	wipe r0 r1 r2 && start w{3..9} && FLAGS=--rebuild start r0 r1 r2
+	moves w5 90
+	resume w0 w1 w2 && aftermath "B20 D84"
+}
+rollback-stamped() {
+	network && save r0 r1 r2 && moves r0 && stamped r0 && end_sit_outs w{3..9}
+	roll_back r0 r1 r2 && start w{3..9} r0 r1 r2
+	moves w5 40
+	resume w0 w1 w2 && aftermath "B24 D84"
+}
+
+# equivocate has the authority's key stamp two statements at one number, as a thief would. An honest authority does so
+# only if the witnesses have lost its drafts too, so seven go back to folders from before, since which they have signed nothing.
 equivocate() {
-	network && save r0 r1 r2 && moves r0 && pending r0
+	network && save r0 r1 r2 && moves r0 && stamped r0
+	local node
+	for node in w{3..9}; do forget $node && cp -a $node.old "$(home $node)/data"; done
 	roll_back r0 r1 r2 && start w{3..9} r0 r1 r2 && moves w5 40
-	resume w0 w1 w2
+	${MEANWHILE:-:} && resume w0 w1 w2
 }
 
 fresh-evidence() {
