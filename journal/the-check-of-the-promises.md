@@ -326,3 +326,76 @@ with 24 of 32 full it said 75%, and so marked too few runs as starved.
   The limit of 5 s is now in the rule (`fullDue` in `review/check/full.go`), with a planted violation. The recorder still asks for 10 s, which only tells late from lost. Both verdicts stand.
 
 The tests of `cmd/halden-lab` pass with these changes.
+
+## At 7fc872c
+
+Someone who had written no fix played all 127 ordinary runs, on 5 lanes and 12 cores, in 2,323 s: **96 held, 28 were broken, and 3 were unplayed.** The group `large` is not among them.
+Among those, only F36 lost anything or gave a wrong answer. The list gained D82 to D111, and the check 35 runs, which found two new bugs.
+Of the 141 promises, 113 held, 17 were broken in a run, 4 more are broken by an open bug that no run met, and 7 were not checked.
+
+The new runs were being tried on the same cores, so those were often full for half a minute in a run that has no star. A star marks a starved run.
+Each run that was late with no open bug of its own was played again on 3 lanes and 8 cores. Its first verdict stands.
+
+| broken | late ticks, and the worst | why | with room |
+| --- | --- | --- | --- |
+| `flood-and-drain` | 30 of 150, 33,062 ms | F380: changes and one full certificate were late too | held |
+| `handovers-under-fire` | 48 of 74, never served | F130: the log stops |  |
+| `handovers-and-lost-disks`\* | 33 of 107, never served | F130: the log stops |  |
+| `five-replicas-storm` | 9 of 96, never served | F130: the log stops. Once a 503 as in the next row |  |
+| `five-replicas-storm-in-one-boot`\* |  | a replica without a fault said 503 of two full certificates, for 5 to 6 s: see below | held |
+| `mass-wipe` |  | F78: the log stops |  |
+| `barely-able` | 13 of 100, 5,235 ms | F89 |  |
+| `amnesia` | 19 of 143, 20,338 ms | F130 |  |
+| `silent-rollback-across-a-boot` |  | F36: two valid certificates, and a published change is gone |  |
+| `end-sit-out` |  | F78: the log waits for an operator |  |
+| `simulated-barely-able` | 12 of 100, 4,902 ms | F89 |  |
+| `simulated-five-replicas-storm` |  | F130: the log stops |  |
+| `simulated-witness-rollback-storm` | 57 of 75, never served | F130: the log stops |  |
+| `long-absences` | 25 of 190, 16,753 ms | only late | held |
+| `batches-under-fire` | 1 of 23, 43,735 ms | only late: the tick slipped into a pause of three replicas, at a moment when `long-absences` was late too | held |
+| `outage+flood@40`\* | 3 of 71, 5,193 ms | only late | held |
+| `five-far-replicas@40`\* | 17 of 130, 5,472 ms | only late | held |
+| `follower-faults@40`\* | 2 of 95, 3,386 ms | only late | held |
+| `sick-leader@40`\* | 1 of 125, 3,713 ms | only late | held |
+| `busy-amnesia+flood@40`\* | 111 of 112, 91,120 ms | F380: changes and five full certificates were late too, and three witnesses were left out of four in a row | held |
+| `lossy-leader@40`\* | 1 of 31, 3,039 ms | F453 | **broken:** 1 of 31, 3,156 ms |
+| `churn@40` | 2 of 157, 3,336 ms | only late | held |
+| `busy-amnesia@40`\* | 72 of 112, 69,012 ms | F380: changes and one full certificate were late too | held |
+| `all-at-once@40`\* | 2 of 228, 3,324 ms | only late | held |
+| `slow-witnesses@40`\* | 1 of 85, 3,131 ms | only late | held |
+| `busy+flood@40`\* | 64 of 70, 69,707 ms | F380: five full certificates were late too, and a replica lacked one that was served | held |
+| `false-holders@40` | 1 of 100, 3,470 ms | only late | held |
+| `upgrade+flood@40` | 4 of 62, 5,586 ms | only late | held |
+
+`lossy-leader@40` was then played twice alone, and held with 2,847 and 1,643 ms. So its tick at 13 s was late in two runs of four, where F453 speaks of one in a hundred, from the simulator.
+The scenarios of all that were played again were on time in the simulator, which plays no flood. `rolling` was not simulated, and `five-replicas-storm` only across a boot. Every backlog drained, and no change was lost.
+
+**The 503s** are the case of F274: two replicas of five are cut off just as they have served a full certificate. The third now says 503, as that fix intends, and has it 6 s later.
+The checker excuses that only at a replica that has had a fault, and the specification names only a leader's death and a lost disk. The rule is unchanged.
+
+| unplayed | why | played again |
+| --- | --- | --- |
+| `witness-rollback-storm` | a faulty draft of a new run killed one of its witnesses, by a process id that had been used again | **broken,** 60 of 75, never served. F130: the log stops |
+| `evidence`, `fresh-evidence` | since the fix of F18, replicas on old disks no longer stamp twice | held. Seven witnesses now lose their drafts too; what is demanded is the same |
+
+Held: `upgrade`, `operate`, `simulated-five-relays`, `simulated-returning-to-a-busy-zone`, `damaged-witness`, `damaged-replica`, `retired-signer`, `flood`\*, `handovers-under-fire-in-one-boot`\*, `handovers-and-lost-disks-in-one-boot`\*, `leader-carousel`, `full-disks`\*, `witness-rollback-storm-in-one-boot`\*, `wild-clocks`, `clocks-years-off`, `one-disk-at-a-time`, `two-replicas-forget`, `rolled-back-in-an-outage`, `creeping-wipe`, `equivocate-and-forget`, `liars`, `busy-shifts`, `lying-authority`, `amnesia-in-one-boot`, `forgetful-majority`, `one-replica`, `checker`, `readme`, `tools`, `gate`, `policy`, `consent`, `restart-all`, `paused-leader`, `cut-off`, `old-replica`, `empty-replica`, `old-witness`, `lone-signer`, `full-certificates`, `revoked-token`, `rebuild`, `rebuild-pending`, `rollback-pending`, `wipe-pending`, `silent-rollback`, `no-space`, `stale-zone`, `withdrawn-roster`, `stale-orders`, `late-revoke`, `unbound`, `killed-follower`, `replace-replica`, `new-keys`, `tls`, `simulated-returning-on-slow-paths`, `simulated-leader-carousel`, `simulated-full-disks`, `late-copies-paused`, `late-copies-cut`, `same-release`, `bad-transfers`, `large-changes`, `old-resolver`, `power-cuts`\*, `pruned-rebuild`\*, `ancient-disks`, `replaced-disks`\*, `disk-growth`, `mixed-zones`, `retired-key`, `retired-key-and-disk`, `sudden-flood`, `stranded-full-certificates`, `changes-after-a-rebuild`, `awkward-networks`, `agent`, `stale-additions`, `stale-roster`, `operate-unbound`, `registry`, `registry-unbound`, `members@10`, `rebuild@10`, `policies`\*, `handovers@100`\*, `outage@40`\*, `slow-ticks@40`\*, `outage-with-amnesia@40`\*, `lying-authority@40`\*, `forgetful-majority@40`, `one-replica@40`, `lying-leader@40`, `mixed-liars@40`\*, `handover+flood@40`\*.
+
+### The new runs
+
+They have the requests and faults behind F6, F35, F42, F43, F75, F120, F122, F125, F140 and many of the bugs from F183 on, which no run had met.
+Since statements are lodged, the three runs `…-pending` mostly leave only a draft with the silent witnesses. They stay, and `rebuild-stamped` and `rollback-stamped` leave a stamped statement.
+
+They were played with `evidence` and `fresh-evidence`, on 4 lanes and 4 cores: 33 held, 3 were broken, and one was unplayed.
+
+Held: `evidence`, `fresh-evidence`, `orders-and-all-disks`, `orders-and-a-new-key`, `orders-in-an-outage`, `forged-approval`, `deposits`, `rebuild-stamped`, `rollback-stamped`, `removed-and-running`, `one-of-two-replaced-by-a-stranger`, `newcomer-not-running`, `grown-from-one`, `five-lose-disks`, `two-lost-disks`, `refusal-and-an-outage`, `refusal-and-old-disks`, `refusal-and-lost-disks`, `refusal-among-thousands`, `refusal-in-an-outage`, `lost-receipt`, `unheard-holders`, `stopped-roster`, `mirrors`, `old-exports`, `evidence-on-a-full-disk`, `long-away`\*, `slow-readers`\*, `shared-mark`\*, `shared-handover`\*, `lied-to-resolver`\*, `odd-records`\*, `last-with-history`\*.
+
+`pruning-a-full-disk`\* was unplayed, since its log grew too slowly, and held alone. While they were being written, each was tried once or twice with the same verdict, but for `last-with-history`, which was broken, and two that were not tried before.
+Not counted, since the script was at fault: the first tries of `mirrors`, `old-exports`, `stopped-roster`, `lost-receipt` and `refusal-and-lost-disks`, and two of `refusal-among-thousands`.
+
+### Two new bugs
+
+- **The last replica with the whole log could leave** (F398). `last-with-history-in-a-restart`\* was broken: with the newcomer down for a moment, the removal took effect, and old statements were then gone for good.
+  `last-with-history` was broken once in two, with no fault, when the removal came within a keepalive of the newcomer's vote. A script that repeats that step showed it in 2 tries of 87, and the restart in 2 of 2. With the fix, at 0cc0e4f, both runs held, as did `evidence`, `rollback-stamped`, `lost-receipt`, `refusal-and-old-disks` and `refusal-and-lost-disks`.
+- **A halt after a replica was added back.** `one-of-two-replaced` and `one-of-two-replaced-and-running` were broken, twice each. One of two replicas is replaced by an address that was once removed, and the other gets a disk from between.
+  That disk hears the newcomer only on the word of the replica that has gone, so no leader is elected, and no log says why. Nothing is lost: their lines about tokens fail because every answer is 503.
+  With a new address the log goes on (`one-of-two-replaced-by-a-stranger`). It is a sibling of F302 and F310.
