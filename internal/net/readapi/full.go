@@ -12,6 +12,7 @@ import (
 type Full interface {
 	Certificate(number uint64) []byte // or nil
 	Newest() (number uint64, certificate []byte)
+	Outdated(head uint64) bool  // whether another replica may well have a later one than that
 	MayCome(number uint64) bool // whether another replica may have it, now or soon
 	Changed() <-chan struct{}   // closed when there is one more
 }
@@ -30,8 +31,10 @@ func (a *api) fullCheckpoint(*request) (response, error) {
 	if a.Full == nil {
 		return response{}, errOnlyReplicas
 	}
+	head := a.Ledger.Head().Number
+	outdated := a.Full.Outdated(head)
 	_, certificate := a.Full.Newest()
-	if head := a.Ledger.Head().Number; certificate == nil && head > 0 && a.Full.MayCome(head) {
+	if outdated || certificate == nil && head > 0 && a.Full.MayCome(head) {
 		return response{}, errFullComing
 	} else if certificate == nil {
 		return response{}, notFound("no full certificate is here yet")

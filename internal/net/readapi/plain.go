@@ -138,6 +138,9 @@ func (a *api) provenSnapshot(r *request) (response, error) {
 
 func (a *api) snapshotAs(r *request, form func(*snapshot.Snapshot) io.WriterTo) (response, error) {
 	number, err := r.number("n")
+	if err == nil {
+		err = a.reach(r, number)
+	}
 	if err != nil {
 		return response{}, err
 	}

@@ -167,6 +167,41 @@ func TestSignerAsksOthersFirst(t *testing.T) {
 	})
 }
 
+func TestASignerDeniesNoTileAndNoSnapshotOfWhatItSigned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := someLog()
+		config := log.Config()
+		config.MayHaveSigned = func(n uint64) bool { return n <= 256 }
+		config.Want = func(n uint64) {
+			if n == 6 {
+				log.Grow(6)
+			}
+		}
+		h := testlog.Handler(config)
+		status(t, h, "/tile/0/000.p/6", 200)
+		for _, path := range []string{"/tile/0/000.p/7", "/tile/entries/000.p/7", "/tile/0/000", "/tile/1/000.p/1", "/snapshot/7", "/snapshot/7/proven"} {
+			status(t, h, path, 503)
+		}
+		for _, path := range []string{"/tile/0/001.p/1", "/tile/1/000.p/2", "/tile/7/001", "/tile/8/000.p/1", "/snapshot/257"} {
+			status(t, h, path, 404)
+		}
+	})
+}
+
+type outdatedFull struct{ readapi.Full }
+
+func (outdatedFull) Outdated(uint64) bool { return true }
+
+func TestAnOutdatedFullCertificateIsNotGivenAsTheNewest(t *testing.T) {
+	log := someLog()
+	log.Close(0, len(log.Network.Roster.Witnesses))
+	config := log.Config()
+	status(t, testlog.Handler(config), "/full/checkpoint", 200)
+	config.Full = outdatedFull{config.Full}
+	status(t, testlog.Handler(config), "/full/checkpoint", 503)
+	status(t, testlog.Handler(config), "/full/certificate/5", 200)
+}
+
 func TestAStrandedSignerServesWhatItHoldsAndDeniesNothing(t *testing.T) {
 	config := someLog().Config()
 	config.Serving, config.Stranded = func() bool { return false }, func() bool { return true }

@@ -18,10 +18,13 @@ func (a *api) tile(r *request) (response, error) {
 	if err != nil || level == "data" {
 		return response{}, notFound("not a path of c2sp.org/tlog-tiles")
 	}
-	// Shifting the head down cannot overflow, as shifting the tile up could.
-	hashes := a.Ledger.Head().Number >> (8 * min(max(tile.L, 0), 8))
-	if uint64(tile.N) > hashes>>8 || uint64(tile.N)<<8+uint64(tile.W) > hashes {
+	// Each hash of the tile covers 1<<shift statements. No log has as many as 1<<62.
+	shift := 8 * min(max(tile.L, 0), 8)
+	if uint64(tile.N) >= 1<<54>>shift {
 		return response{}, ledger.ErrUnpublished
+	}
+	if err := a.reach(r, (uint64(tile.N)<<8+uint64(tile.W))<<shift); err != nil {
+		return response{}, err
 	}
 	if err := r.spend(readCost * tile.W); err != nil {
 		return response{}, err

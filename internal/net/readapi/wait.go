@@ -23,6 +23,17 @@ func fetch[T any](a *api, r *request, number uint64, read func(uint64) (T, error
 	return await(a, r, number, 0, askingWait, read)
 }
 
+// reach returns nil if the ledger has got to a number, having first asked other nodes as [fetch] does.
+func (a *api) reach(r *request, number uint64) error {
+	_, err := fetch(a, r, number, func(uint64) (none struct{}, err error) {
+		if number > a.Ledger.Head().Number {
+			err = ledger.ErrUnpublished
+		}
+		return none, err
+	})
+	return err
+}
+
 // await calls read whenever the ledger changes, until it finds the number or the
 // time is up. If askAfter is positive, it also waits for a number that is yet to be published.
 func await[T any](a *api, r *request, number uint64, askAfter, limit time.Duration, read func(uint64) (T, error)) (T, error) {

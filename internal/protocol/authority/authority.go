@@ -23,6 +23,7 @@
 //	hearsay.go   a certificate that only a witness has shown is not served before it is held
 //	rival.go     and one whose disk is from before the group grew waits for the rest
 //	fitness.go   a leader that another replica would outdo gives way to it, as poll.go helps to judge
+//	cramped.go   so does one whose disk has room for the ticks, and not for more
 //	signer.go    the key may be in an ssh-agent, and tokens.go says who may submit
 //	order.go     an operator's order succeeds once it is in effect, and safe
 //	escrow.go   it is safe once the witnesses hold it, and a log that has lost it gets it back
@@ -132,11 +133,12 @@ type Replica struct {
 	full      *full.Keeper      // the last hour's full certificates
 
 	chain
-	contest    contest                  // what its log says of drafts
-	leading    *leaderState             // nil unless it leads
-	removals   removals                 // the replicas that it no longer hears
-	challenges map[core.Peer]*challenge // to other replicas, in the last 10 s
-	leaderless time.Time                // since when it has known of no leader; zero while it knows one
+	contest      contest                  // what its log says of drafts
+	leading      *leaderState             // nil unless it leads
+	removals     removals                 // the replicas that it no longer hears
+	challenges   map[core.Peer]*challenge // to other replicas, in the last 10 s
+	refusedWrite error                    // see [Replica.noteRefusedWrites]
+	leaderless   time.Time                // since when it has known of no leader; zero while it knows one
 	inbox
 	memory memory
 	safety safety
@@ -364,6 +366,7 @@ func (r *Replica) chores() {
 	r.watchCommits()
 	r.saveEvidence()
 	r.full.Tend(r.now, r.keepers(), r.CaughtUp(), r.leading != nil)
+	r.noteRefusedWrites()
 	r.judgeServing()
 	r.noteTokens()
 	r.askSafe()

@@ -23,6 +23,9 @@ const (
 
 	// blobLife is how long a blob is kept after anything last named it.
 	blobLife = 30 * time.Second
+	// A write that has failed is tried again after half a second, and a second more for each 20 MB.
+	// Each try may fill the disk for a moment, and the ledger needs the room in between.
+	rewriteAfter, rewriteAfterPerByte = 500 * time.Millisecond, 50 * time.Nanosecond
 	// remindEvery is how often the other replicas are told that a blob is still needed.
 	remindEvery = time.Second
 	// abandonAfter is how long a leader must have asked for a change, with no replica saying that it has it.
@@ -49,6 +52,7 @@ type blob struct {
 	digest   cosign.Digest // of data
 	data     []byte        // nil while it is fetched
 	durable  bool          // its file is synced
+	failure  error         // of its last write
 	batch    *ledger.Batch // nil until it has been prepared
 	work     *work         // nil unless that is under way
 	retryAt  time.Time     // of the fetch or the write
@@ -63,9 +67,9 @@ type blob struct {
 // work is the writing of a blob and its preparation as a batch. That is done in
 // the background, so that statements go on meanwhile, and its own is not slow.
 type work struct {
-	job     *disk.Job     // fills in the rest
-	durable bool          // the file was written and synced
-	batch   *ledger.Batch // the prepared batch, if it could be made
+	job   *disk.Job     // fills in the rest
+	err   error         // nil if the file was written and synced
+	batch *ledger.Batch // the prepared batch, if it could be made
 }
 
 func (s *blobStore) store(it *blob, on *ledger.Tip) {
@@ -73,11 +77,21 @@ func (s *blobStore) store(it *blob, on *ledger.Tip) {
 	it.work = w
 	s.env.Work.Expect(core.Long)
 	w.job = s.fs.Background(func() {
-		if w.durable = disk.WriteFile(s.fs, file, data) == nil; w.durable {
+		if w.err = disk.WriteFile(s.fs, file, data); w.err == nil {
 			w.batch = new(on.Prepare(data))
 			w.batch.File = file
 		}
 	})
+}
+
+// failure returns the error of any blob whose last write failed.
+func (s *blobStore) failure() error {
+	for _, it := range s.all {
+		if it.failure != nil {
+			return it.failure
+		}
+	}
+	return nil
 }
 
 // prepared returns the batch d, if that has been done.
@@ -202,11 +216,11 @@ func (r *Replica) receiveStored() {
 			it.retryAt, r.choresAt = time.Time{}, time.Time{}
 		}
 		if !it.durable && it.work == nil && !r.now.Before(it.retryAt) {
-			it.retryAt = r.now.Add(500 * time.Millisecond)
 			r.blobs.store(it, r.top())
 		}
 		if w := it.work; w != nil && w.job.Done() {
-			it.durable, it.batch, it.work, r.tendAt = w.durable, w.batch, nil, r.now
+			it.durable, it.failure, it.batch, it.work, r.tendAt = w.err == nil, w.err, w.batch, nil, r.now
+			it.retryAt = r.now.Add(rewriteAfter + time.Duration(len(it.data))*rewriteAfterPerByte)
 		}
 		if it.durable && len(it.askers) > 0 {
 			r.env.Net.Send(&wire.Stored{Digest: it.digest}, it.askers...)
@@ -259,7 +273,7 @@ func (r *Replica) tendBlobs() {
 	r.blobs.all = slices.DeleteFunc(r.blobs.all, func(it *blob) bool {
 		// The ledger's copy must be durable before this one goes.
 		return r.now.Sub(it.named) > blobLife && it.work == nil &&
-			(it.data == nil || r.ledger.Presync() && r.ledger.Sync() == nil && r.config.FS.Remove(it.file()) == nil)
+			(it.data == nil || r.ledger.Presync() && r.syncLedger() == nil && r.config.FS.Remove(it.file()) == nil)
 	})
 }
 

@@ -29,6 +29,7 @@ type chain struct {
 
 	unwritten   bool      // the ledger holds statements that the disk has refused
 	markRetry   time.Time // after its disk has refused a [hearsayFile], it does not try before this
+	syncRetry   time.Time // set while its last sync has failed
 	ledgerRetry time.Time // set while it can hold no more
 }
 
@@ -293,6 +294,9 @@ func (r *Replica) serve(c *cosign.Certificate) bool {
 // tendLedger notices a full disk early. Nothing else would: Raft's log has its space already,
 // and the ledger keeps many minutes of statements in memory.
 func (r *Replica) tendLedger() {
+	if !r.syncRetry.IsZero() && !r.now.Before(r.syncRetry) {
+		r.syncLedger()
+	}
 	err := r.ledger.Flush()
 	if err != nil && !r.unwritten {
 		r.env.Log.Error("the disk refuses writes, and published statements wait in memory: free some space, or replace it", "error", err)
@@ -300,6 +304,18 @@ func (r *Replica) tendLedger() {
 		r.env.Log.Info("the published statements are on the disk again")
 	}
 	r.unwritten = err != nil
+}
+
+// syncLedger makes the ledger durable. After a failure the replica is unable, and tries again each second.
+func (r *Replica) syncLedger() error {
+	err := r.ledger.Sync()
+	if err != nil && r.syncRetry.IsZero() {
+		r.env.Log.Error("cannot sync the ledger: free or repair this replica's disk", "error", err)
+	}
+	if r.syncRetry = (time.Time{}); err != nil {
+		r.syncRetry = r.now.Add(time.Second)
+	}
+	return err
 }
 
 // serveCommitted publishes the first pending statement with the certificate in the replicated state. The

@@ -22,7 +22,7 @@ const (
 // misused. An honest operator is the first who needs to know.
 type evidence struct {
 	kept    atomic.Pointer[[]*cosign.Evidence] // in order of arrival; replaced, and never changed in place
-	unsaved bool                               // the file lacks some of it
+	failure error                              // why the file lacks some of it, if it does
 	atRisk  []*cosign.Evidence                 // what neither the file nor the folder's reserve has
 }
 
@@ -94,7 +94,7 @@ func (r *Replica) keepEvidence(e *cosign.Evidence) {
 
 // saveEvidence tries again if the disk has refused.
 func (r *Replica) saveEvidence() {
-	if r.evidence.unsaved {
+	if r.evidence.failure != nil {
 		r.writeEvidence(r.Evidence())
 	}
 }
@@ -105,8 +105,8 @@ func (r *Replica) writeEvidence(all []*cosign.Evidence) {
 	for _, e := range all {
 		text = append(text, e.Bytes()...)
 	}
-	r.evidence.unsaved = disk.WriteFile(r.config.FS, evidenceFile, disk.Seal(evidenceFormat, text)) != nil
+	r.evidence.failure = disk.WriteFile(r.config.FS, evidenceFile, disk.Seal(evidenceFormat, text))
 	r.evidence.atRisk = slices.DeleteFunc(r.evidence.atRisk, func(e *cosign.Evidence) bool {
-		return !r.evidence.unsaved || disk.AddToReserve(r.config.FS, e.Bytes()) == nil
+		return r.evidence.failure == nil || disk.AddToReserve(r.config.FS, e.Bytes()) == nil
 	})
 }

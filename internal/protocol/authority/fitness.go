@@ -24,7 +24,12 @@ const (
 	// before that does not count: the others may have turned as slow, and then an election is slower still.
 	slowFor = 250 * time.Millisecond
 
+	// crampedFor lets the others try the same write, and say how that went.
+	crampedFor = time.Second
+
 	transferEvery = 1500 * time.Millisecond
+
+	refusesWrites = "its disk refuses writes"
 )
 
 // fitness says how well this replica could lead.
@@ -33,14 +38,15 @@ func (r *Replica) fitness() wire.Fitness {
 	return wire.Fitness{
 		Able: r.inability() == "", Head: r.safeHead(), Answers: r.poll.answers(),
 		History: r.history(), Lacking: !r.blobs.complete, Given: given, Unsure: !sure, Greeted: r.directory.Greeted(),
+		Cramped: r.refusedWrite != nil,
 	}
 }
 
-// inability says why this replica should not lead, if there is a reason.
+// inability says why this replica could not even keep time as the leader, if there is a reason.
 func (r *Replica) inability() string {
 	switch {
-	case !r.log.Sound() || r.unwritten || !r.ledgerRetry.IsZero() || r.now.Before(r.markRetry):
-		return "its disk refuses writes"
+	case !r.log.Sound() || r.unwritten || !r.ledgerRetry.IsZero() || !r.syncRetry.IsZero() || r.now.Before(r.markRetry):
+		return refusesWrites
 	case r.log.Stalled() > followerStall && r.leading == nil, r.log.Stalled() > leaderStall:
 		return "its disk is slow"
 	case r.now.Before(r.commits.unableUntil):
@@ -74,7 +80,7 @@ func (r *Replica) clockIsWrong() bool {
 // transferTimers is a leader's state for deciding to transfer its leadership.
 type transferTimers struct {
 	slowSince, farSince, deafSince time.Time // since when each reason has held without a break
-	ungreetedSince                 time.Time // likewise
+	ungreetedSince, crampedSince   time.Time // likewise
 	transferAt                     time.Time // no other attempt before this
 }
 
@@ -85,7 +91,7 @@ type transferTimers struct {
 // is for the followers to judge: see consensus/lossy.go.
 //
 // Relays and couriers can hide a cut from all that, but batches and orders need a threshold of direct answers.
-// So it also does if for 3 s only the other has the hellos of that many.
+// So it also does if for 3 s only the other has the hellos of that many, or for 1 s only the other has room: see cramped.go.
 func (r *Replica) considerTransfer() {
 	able := slices.DeleteFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool {
 		return !n.Voter || !n.Able || !slices.Contains(r.replicas(), n.Peer)
@@ -114,6 +120,10 @@ func (r *Replica) considerTransfer() {
 	if greeted < 0 || r.directory.Greeted() || g.ungreetedSince.IsZero() {
 		g.ungreetedSince = r.now
 	}
+	roomy := slices.IndexFunc(able, r.couldKeepTheLead)
+	if roomy < 0 || r.refusedWrite == nil || g.crampedSince.IsZero() {
+		g.crampedSince = r.now
+	}
 	reason, slow := r.inability(), false
 	switch {
 	case reason != "":
@@ -123,9 +133,11 @@ func (r *Replica) considerTransfer() {
 		reason = "it cannot reach the witnesses"
 	case r.now.Sub(g.ungreetedSince) > 3*time.Second:
 		reason, best = "it does not hear enough of the witnesses", able[greeted]
+	case r.now.Sub(g.crampedSince) > crampedFor:
+		reason, best = refusesWrites, able[roomy]
 	case r.now.Sub(g.slowSince) > slowFor && best.Answers >= own && best.AsOf.After(g.slowSince):
 		reason, slow = "its disk or its network is slow", true
-	case r.now.Sub(g.farSince) > 3*time.Second && r.matched == r.state.Last() && len(g.drafts) == 0:
+	case r.now.Sub(g.farSince) > 3*time.Second && r.matched == r.state.Last() && len(g.drafts) == 0 && r.couldKeepTheLead(best):
 		reason = "another replica is nearer to the rest"
 	}
 	if reason != "" && !r.now.Before(g.transferAt) {
@@ -135,4 +147,9 @@ func (r *Replica) considerTransfer() {
 			r.log.Resign() // over such a link the transfer may fail, and silence cannot
 		}
 	}
+}
+
+// couldKeepTheLead reports whether another replica would not have to pass the lead straight back.
+func (r *Replica) couldKeepTheLead(n consensus.Neighbour) bool {
+	return !n.Cramped && (n.Greeted || !r.directory.Greeted() || r.log.RunsEarlier(n.Peer))
 }

@@ -154,7 +154,7 @@ func (r *Replica) releasable() uint64 {
 			continue
 		}
 		certificate, err := r.ledger.CertificateAt(n)
-		if err == nil && !r.propose(&fsm.Certify{Number: n, Certificate: certificate}) || err != nil && r.ledger.Sync() != nil {
+		if err == nil && !r.propose(&fsm.Certify{Number: n, Certificate: certificate}) || err != nil && r.syncLedger() != nil {
 			return n - 1
 		}
 	}

@@ -127,7 +127,7 @@ func (r *Replica) Status() Status {
 	r.now = r.env.Clock.Now()
 	return Status{
 		Leading: r.leading != nil, Leader: r.log.Leader(), Term: r.log.Term(), Serving: r.Serving(),
-		Problem: r.inability(), Inquiring: r.leading != nil && r.log.Doubt(),
+		Problem: r.problem(), Inquiring: r.leading != nil && r.log.Doubt(),
 		Head: r.head.Number, Generation: r.head.Roster.Generation, Threshold: r.head.Roster.Threshold,
 		Reachable: r.directory.Reachable(), Pending: len(r.pending), StalledMS: r.stalledFor().Milliseconds(),
 		Backlog: len(r.state.Backlog), BacklogBytes: r.state.InlineBytes + r.state.StoredBytes, Batch: r.batchProgress(),

@@ -28,6 +28,7 @@ type removals struct {
 	listed  []core.Peer // all that the log has listed since the last removal was noted
 	removed []core.Peer // those that it listed once, and did not when it was last current
 	unsaved bool        // the file differs from removed
+	failure error       // of its last write
 }
 
 // hears reports whether a replica's message counts. The transport lets in any replica
@@ -105,7 +106,8 @@ func (r *Replica) noteRemovals() {
 		for _, p := range m.removed {
 			text = fmt.Appendln(text, p)
 		}
-		m.unsaved = disk.WriteFile(r.config.FS, removedFile, disk.Seal(removedFormat, text)) != nil
+		m.failure = disk.WriteFile(r.config.FS, removedFile, disk.Seal(removedFormat, text))
+		m.unsaved = m.failure != nil
 	}
 }
 

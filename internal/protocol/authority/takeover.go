@@ -79,7 +79,7 @@ func (r *Replica) takeOver() bool {
 		return false // before any statement is adopted: see [Replica.claim]
 	}
 	if r.matched < r.head.Number {
-		if r.ledger.Sync() == nil { // to adopt them releases them: see [Replica.releasable]
+		if r.syncLedger() == nil { // to adopt them releases them: see [Replica.releasable]
 			r.adoptPublished()
 		}
 		return false

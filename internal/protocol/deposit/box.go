@@ -1,6 +1,7 @@
 package deposit
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -121,8 +122,10 @@ func (b *Box) answer(to core.Peer, ask *wire.AskDeposits) {
 }
 
 // Wake writes the files that have changed, one at a time and in the background, and confirms what is on the disk.
-func (b *Box) Wake() {
-	for b.endSaving() && len(b.owed) > 0 {
+// It returns the error of any write that has just failed.
+func (b *Box) Wake() error {
+	err := b.endSaving()
+	for b.saving == nil && len(b.owed) > 0 {
 		s, next := new(saving), b.owed[0].file
 		b.owed = slices.DeleteFunc(b.owed, func(r receipt) bool {
 			if r.file == next {
@@ -133,17 +136,21 @@ func (b *Box) Wake() {
 		contents := slices.Clone(b.files[next])
 		b.saving = s
 		s.job = b.fs.Background(func() { s.err = disk.WriteFile(b.fs, nameOf(next), disk.Seal(fileFormat, wire.Marshal(&contents))) })
+		err = cmp.Or(b.endSaving(), err)
 	}
+	return err
 }
 
-// endSaving reports whether no write is under way. After a failure, the replica asks again.
-func (b *Box) endSaving() bool {
-	if s := b.saving; s != nil && s.job.Done() {
-		if b.saving = nil; s.err == nil {
-			for _, r := range s.receipts {
-				b.net.Send(&wire.Deposited{Number: r.number}, r.to)
-			}
+// endSaving confirms a write that has ended, or returns its error. The replica then asks again.
+func (b *Box) endSaving() error {
+	s := b.saving
+	if s == nil || !s.job.Done() {
+		return nil
+	}
+	if b.saving = nil; s.err == nil {
+		for _, r := range s.receipts {
+			b.net.Send(&wire.Deposited{Number: r.number}, r.to)
 		}
 	}
-	return b.saving == nil
+	return s.err
 }

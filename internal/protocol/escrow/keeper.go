@@ -58,6 +58,7 @@ type Keeper struct {
 
 	saved, latest *kept     // what is on disk, and what is to be
 	saving        *saving   // nil unless a write is under way
+	failure       error     // see [Keeper.Failure]
 	coming        *download // of the promised ballot, or nil
 	comingSince   time.Time
 	fileAt        time.Time // when the roster is next asked for
@@ -125,8 +126,7 @@ func (k *Keeper) Wake() time.Time {
 	now := k.env.Clock.Now()
 	whole := k.fetchEscrow(now) && k.fetchFile(now)
 	if err := k.save(); err != nil {
-		k.env.Log.Warn("cannot write the escrow of the authority's orders", "error", err)
-		k.asked = nil // the leader asks again
+		k.asked, k.failure = nil, err // the leader asks again
 		return core.Never
 	}
 	if k.saved != k.latest {
@@ -199,6 +199,12 @@ func (k *Keeper) fetchFile(now time.Time) bool {
 	k.latest = &kept{k.latest.promised, k.latest.held, maps.Clone(k.latest.blobs)}
 	k.latest.blobs[d] = file
 	return true
+}
+
+// Failure returns the error of a write that has failed since the last call, or nil.
+func (k *Keeper) Failure() (err error) {
+	err, k.failure = k.failure, nil
+	return err
 }
 
 // save moves the latest state towards the disk, in the background.

@@ -99,6 +99,7 @@ type Fitness struct {
 	Unsure  bool          // it cannot tell that, as only a leader can. Likewise
 	History History       // version 5 lacks it
 	Greeted bool          // a threshold of witnesses have lately said hello to it. Likewise
+	Cramped bool          // its disk refuses writes that no tick waits for. Likewise
 }
 
 // History counts the published statements that a replica lacks.
@@ -143,6 +144,9 @@ func (m *Keepalive) Code(c *Codec) {
 	}
 	if !c.decoding || len(c.data) > 0 {
 		c.Bool(&m.Fitness.Greeted)
+	}
+	if !c.decoding || len(c.data) > 0 {
+		c.Bool(&m.Fitness.Cramped)
 	}
 }
 

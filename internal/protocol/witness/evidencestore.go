@@ -131,13 +131,17 @@ func (s *evidenceStore) add(x *storedEvidence) bool {
 
 // save writes what is new. What the disk refuses goes into the reserve, and the chores try again.
 // If that fails too, the evidence is served and passed on all the same, for then only others can keep it.
-func (s *evidenceStore) save() {
+func (s *evidenceStore) save() (failure error) {
 	for _, x := range s.kept {
-		x.saved = x.saved || disk.WriteFile(s.fsys, x.file(), disk.Seal(evidenceFormat, x.text)) == nil
+		if !x.saved {
+			err := disk.WriteFile(s.fsys, x.file(), disk.Seal(evidenceFormat, x.text))
+			x.saved, failure = err == nil, cmp.Or(failure, err)
+		}
 		if !x.saved && !x.reserved {
 			x.reserved = disk.AddToReserve(s.fsys, x.text) == nil
 		}
 	}
+	return failure
 }
 
 func (s *evidenceStore) all() []*cosign.Evidence { return *s.public.Load() }

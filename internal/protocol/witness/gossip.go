@@ -75,7 +75,7 @@ func (w *Witness) doChores(now time.Time) time.Time {
 	w.settle()
 	w.tendPrepared(now)
 	w.stream.Tidy()
-	w.evidence.save()
+	w.complain(w.evidence.save())
 	return g.next
 }
 

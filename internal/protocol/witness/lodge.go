@@ -112,8 +112,8 @@ func (w *Witness) storeBatch(c *candidate) bool {
 	if d.Size == 0 || w.batches.index(d) >= 0 {
 		return true
 	}
-	if i := w.preparedIndex(d); i >= 0 { // its first write failed
-		return w.batches.keep(d, w.prepared[i].batch.Data(), w.env.Clock.Now()) == nil
+	if i := w.preparedIndex(d); i >= 0 {
+		return w.keepPrepared(w.prepared[i])
 	}
 	if w.preparing == nil {
 		if data := w.batchAtHand(d); data != nil {

@@ -131,8 +131,8 @@ func (w *Witness) keepOffered(d cosign.Digest, leader core.Peer) (held, kept boo
 	if stored >= 0 && w.batches.stored[stored].prepared {
 		return true, true
 	}
-	if i := w.preparedIndex(d); i >= 0 { // its first write failed
-		return true, w.batches.keep(d, w.prepared[i].batch.Data(), w.env.Clock.Now()) == nil
+	if i := w.preparedIndex(d); i >= 0 {
+		return true, w.keepPrepared(w.prepared[i])
 	}
 	if w.preparing != nil {
 		return stored >= 0 || w.preparing.digest == d, false

@@ -35,6 +35,7 @@ type preparation struct {
 
 	job   *disk.Job    // fills in batch
 	batch ledger.Batch // valid once job is done
+	err   error        // of its write; likewise
 }
 
 // prepare starts on a batch, unless the witness is busy with one.
@@ -50,7 +51,10 @@ func (w *Witness) prepare(d cosign.Digest, data []byte) {
 	}
 	p.job = fsys.Background(func() {
 		// A write that fails is tried again by whoever needs the batch on disk.
-		if p.batch = tip.Prepare(data); !stored && disk.WriteFile(fsys, BatchFile(d), data) == nil {
+		if p.batch = tip.Prepare(data); stored {
+			return
+		}
+		if p.err = disk.WriteFile(fsys, BatchFile(d), data); p.err == nil {
 			p.batch.File = BatchFile(d)
 		}
 	})
@@ -74,7 +78,7 @@ func (w *Witness) collect() bool {
 	}
 	w.preparing, w.batches.writing = nil, cosign.Digest{}
 	w.prepared = append(slices.Delete(w.prepared, 0, max(0, len(w.prepared)+1-maxPrepared)), p)
-	if p.batch.File != "" {
+	if w.complain(p.err); p.batch.File != "" {
 		w.batches.stored = append(w.batches.stored, storedBatch{Digest: p.digest, since: p.since})
 	}
 	i := w.batches.index(p.digest)
@@ -82,6 +86,15 @@ func (w *Witness) collect() bool {
 		w.batches.stored[i].prepared = true
 	}
 	return i >= 0
+}
+
+// keepPrepared writes again a batch whose first write failed, and reports whether it is on disk.
+func (w *Witness) keepPrepared(p *preparation) bool {
+	err := w.batches.keep(p.digest, p.batch.Data(), w.env.Clock.Now())
+	if err != errPreparing {
+		w.complain(err)
+	}
+	return err == nil
 }
 
 func (w *Witness) preparedIndex(d cosign.Digest) int {

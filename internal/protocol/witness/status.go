@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -51,7 +52,7 @@ func (r Refusal) passes() bool {
 type Status struct {
 	// Obstacle is why the witness cannot sign at all just now, or empty.
 	Obstacle Refusal `json:"obstacle,omitempty"`
-	Trouble  string  `json:"trouble,omitempty"` // the error behind DiskFailed
+	Trouble  string  `json:"trouble,omitempty"` // the error behind DiskFailed, or of any write in the last 3 s
 	Serving  bool    `json:"serving"`
 
 	Generation    uint64 `json:"generation"`
@@ -103,7 +104,8 @@ type counters struct {
 	countedAt time.Time     // when it came
 
 	trouble     error     // the last failure to write, until a write succeeds
-	lastFailure time.Time // of any write; zero once that is over
+	failure     error     // the last of any write; nil once that is over
+	lastFailure time.Time // when that was
 	alarm       bool      // a statement has been pending for alarmAfter
 	lastWarned  time.Time // of the last warning, which comes once a minute at most
 }
@@ -129,8 +131,8 @@ func (w *Witness) Status() Status {
 	if c.counted != nil {
 		s.Counted, s.CountedAge = c.counted, w.env.Clock.Now().Sub(c.countedAt)
 	}
-	if c.trouble != nil {
-		s.Trouble = c.trouble.Error()
+	if err := cmp.Or(c.trouble, c.failure); err != nil {
+		s.Trouble = err.Error()
 	}
 	if !w.record.SittingOut && w.record.Barred > w.head.Number {
 		s.SitsOutUntil = w.record.Barred
@@ -158,19 +160,21 @@ func (w *Witness) refuse(reason Refusal, s *cosign.Stamp) {
 
 // noteWrite returns err, the outcome of a write without which the witness cannot sign.
 func (w *Witness) noteWrite(err error) error {
-	if w.counters.trouble = err; err != nil {
-		w.complain(err)
-	}
+	w.counters.trouble = err
+	w.complain(err)
 	return err
 }
 
-// complain logs a failed write, and then no other until none has failed for 3 s: on a full
-// disk, some writes work and others do not.
+// complain takes the outcome of any write. It logs a failure, and then no other until none has
+// failed for 3 s: on a full disk, some writes work and others do not.
 func (w *Witness) complain(err error) {
-	if w.counters.lastFailure.IsZero() {
+	if err == nil {
+		return
+	}
+	if w.counters.failure == nil {
 		w.env.Log.Error("the disk refuses writes, and the witness signs nothing that it cannot store: free some space, or replace it", "because", err)
 	}
-	w.counters.lastFailure = w.env.Clock.Now()
+	w.counters.failure, w.counters.lastFailure = err, w.env.Clock.Now()
 }
 
 // retryDisk lets a witness that is not asked to sign find out that it could again.
@@ -179,8 +183,8 @@ func (w *Witness) retryDisk(now time.Time) {
 	if w.record.unsaved || c.trouble != nil {
 		w.noteWrite(w.record.save())
 	}
-	if !c.lastFailure.IsZero() && now.Sub(c.lastFailure) > 3*time.Second {
-		c.lastFailure = time.Time{}
+	if c.failure != nil && now.Sub(c.lastFailure) > 3*time.Second {
+		c.failure = nil
 		w.env.Log.Info("the disk takes writes again")
 	}
 }

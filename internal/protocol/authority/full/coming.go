@@ -74,6 +74,9 @@ func (k *Keeper) release(now time.Time) time.Time {
 	return k.confirmAt
 }
 
+// Failure returns the error of the last write, which is tried again each second.
+func (k *Keeper) Failure() error { return k.failure }
+
 func (k *Keeper) beginSaving(now time.Time) {
 	if k.saving != nil || now.Before(k.saveAt) || !slices.ContainsFunc(k.coming, (*coming).savable) {
 		return
@@ -98,7 +101,8 @@ func (k *Keeper) endSaving(now time.Time) {
 	if s == nil || !s.job.Done() {
 		return
 	}
-	if k.saving = nil; s.err != nil {
+	k.saving, k.failure = nil, s.err
+	if k.withholding.Store(s.err != nil); s.err != nil {
 		k.saveAt = now.Add(askEvery)
 		return
 	}

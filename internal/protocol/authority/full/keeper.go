@@ -52,6 +52,7 @@ type Keeper struct {
 	waiting []arrival
 	coming  []*coming // checked, and not served yet
 	saving  *saving   // nil unless some of those are being written
+	failure error     // of the last write
 	saveAt  time.Time // after a failure, nothing is written before this
 	depositor
 	seeker
@@ -82,6 +83,7 @@ type arrival struct {
 func Open(env core.Env, fsys disk.FS, l *ledger.Ledger, interval time.Duration, excused func(core.Peer) bool) *Keeper {
 	k := &Keeper{Store: NewStore(), env: env, ledger: l, interval: interval, files: files{fs: fsys}}
 	k.gained, k.fewest, k.excused = env.Clock.Now(), int(keptFor/interval), excused
+	k.lag = max(uint64(overdue/interval), 1)
 	k.filling.Store(true)
 	k.oldest.Store(1)
 	for _, c := range k.files.load() {

@@ -24,6 +24,9 @@ type Store struct {
 	oldest   atomic.Uint64 // the first of the last hour's statements; 0 if no keeper fills the store
 	// fewest are kept whatever their times say: an hour's statements. Else one wrong time would drop them all.
 	fewest int
+
+	withholding atomic.Bool // there are others, which the disk has refused
+	lag         uint64      // the newest is overdue if it is more statements than this behind the head; 0 if no keeper fills the store
 }
 
 // contents never change.
@@ -105,6 +108,13 @@ func (s *Store) Newest() (uint64, []byte) {
 		return 0, nil
 	}
 	return all[len(all)-1].number, all[len(all)-1].bytes
+}
+
+// Outdated reports whether another replica may well have a later certificate than [Store.Newest] gives,
+// when the log is at head.
+func (s *Store) Outdated(head uint64) bool {
+	newest, _ := s.Newest()
+	return newest < head && (s.withholding.Load() || s.lag > 0 && newest+s.lag < head)
 }
 
 // Filling reports whether the other replicas may still have certificates that are missing here.

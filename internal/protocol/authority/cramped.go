@@ -1,0 +1,27 @@
+package authority
+
+import "cmp"
+
+// A replica is cramped if its disk takes the replicated log and the ledger, and refuses something else: a
+// large change, or any new file. It can keep time, so it counts as able, for one change that is too large
+// cramps them all. But a cramped leader gives way to a replica that is not.
+
+// noteRefusedWrites looks at every write beside those of the replicated log and the ledger. Each is tried
+// again for as long as it is needed, and its error stays until then.
+func (r *Replica) noteRefusedWrites() {
+	err := cmp.Or(r.blobs.failure(), r.full.Failure(), r.evidence.failure, r.removals.failure)
+	if err != nil && r.refusedWrite == nil {
+		r.env.Log.Error("the disk refuses some writes: free some space, or replace it", "error", err)
+	} else if err == nil && r.refusedWrite != nil {
+		r.env.Log.Info("no write waits for the disk any more")
+	}
+	r.refusedWrite = err
+}
+
+// problem says why this replica should not lead, if there is a reason.
+func (r *Replica) problem() string {
+	if reason := r.inability(); reason != "" || r.refusedWrite == nil {
+		return reason
+	}
+	return refusesWrites
+}

@@ -1,0 +1,129 @@
+package authority_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+)
+
+// refuse has a disk fail one kind of write, to the files whose names begin so.
+func (r *replica) refuse(kind, prefix string) {
+	r.disk.OnWrite(func(op disk.Op) disk.Fault {
+		if op.Kind == kind && strings.HasPrefix(op.Name, prefix) {
+			return disk.Lost
+		}
+		return disk.Works
+	})
+}
+
+func (n *network) blamesItsDisk(r *replica) {
+	n.t.Helper()
+	if problem := r.Status().Problem; !strings.Contains(problem, "disk") {
+		n.t.Errorf("the problem of %s is %q", r.peer, problem)
+	}
+}
+
+func TestALeaderWithNoRoomForALargeChangeSaysSoAndHandsOver(t *testing.T) {
+	for sentTo := range 2 {
+		t.Run(fmt.Sprint("sent to replica ", sentTo), func(t *testing.T) {
+			n := newNetwork(t, 3)
+			cramped := n.leader()
+			cramped.refuse("write", "stored-")
+			n.must(n.confirm(n.replicas[sentTo], n.largeChange("a")))
+			n.blamesItsDisk(cramped)
+			cramped.disk.OnWrite(nil)
+			n.await(time.Second, "the problem to pass", func() bool { return cramped.Status().Problem == "" })
+		})
+	}
+}
+
+// It stops nothing else, and a leader that is unable meanwhile still has somebody to give way to.
+func TestAChangeThatIsTooLargeForEveryDiskStopsNothingElse(t *testing.T) {
+	n := newNetwork(t, 3)
+	for _, r := range n.replicas {
+		r.refuse("write", "stored-")
+	}
+	leader, large := n.leader(), n.largeChange("a")
+	term := leader.Status().Term
+	for range 10 {
+		leader.Submit(large, func(error) {})
+		n.must(n.confirm(leader, n.change("small")))
+		n.publishes(1, 1500*time.Millisecond)
+	}
+	if now := n.leader().Status().Term; now != term {
+		t.Errorf("there were %d elections", now-term)
+	}
+	for _, r := range n.replicas {
+		n.blamesItsDisk(r)
+	}
+	leader.skew = -2 * time.Second
+	n.await(4*time.Second, "another leader", func() bool { return n.leader() != leader })
+	leader.skew = 0
+	for _, r := range n.replicas {
+		r.disk.OnWrite(nil)
+	}
+	n.insist(large)
+}
+
+func TestALeaderThatCannotSaveFullCertificatesSaysSoAndHandsOver(t *testing.T) {
+	for _, kind := range []string{"create", "rename"} {
+		t.Run(kind, func(t *testing.T) {
+			n := newNetwork(t, 3)
+			cramped, sound := n.leader(), n.followers()[0]
+			cramped.refuse(kind, "full.")
+			last := n.head() + 5
+			n.await(12*time.Second, "every full certificate", func() bool {
+				for number := uint64(1); number <= last; number++ {
+					if sound.Full().Certificate(number) == nil {
+						return false
+					}
+				}
+				return true
+			})
+			n.blamesItsDisk(cramped)
+		})
+	}
+}
+
+func TestAReplicaKnowsThatItsNewestFullCertificateIsOutdated(t *testing.T) {
+	for _, why := range []string{"its disk refuses them", "they do not arrive"} {
+		t.Run(why, func(t *testing.T) {
+			n := newNetwork(t, 3)
+			r, after := n.followers()[0], 2
+			outdated := func() bool { return r.Full().Outdated(r.head()) }
+			for range 100 {
+				if n.Run(50 * time.Millisecond); outdated() {
+					t.Fatal("it is outdated with nothing wrong")
+				}
+			}
+			if why == "its disk refuses them" {
+				r.refuse("write", "full.")
+			} else {
+				after, n.drop = 5, func(_, to core.Peer, m wire.Message) bool { _, full := m.(*wire.Full); return full && to == r.peer }
+			}
+			if n.publishes(after, 6*time.Second); !outdated() {
+				t.Error("it would give an old one as the newest")
+			}
+			n.drop = nil
+			r.disk.OnWrite(nil)
+			n.await(3*time.Second, "a new one", func() bool { return !outdated() })
+		})
+	}
+}
+
+// The ledger is synced before a stored change is deleted.
+func TestAReplicaThatCannotSyncItsLedgerSaysSo(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })
+	r := n.leader()
+	n.must(n.confirm(r, n.largeChange("a")))
+	r.refuse("sync", "ledger")
+	n.await(40*time.Second, "another leader", func() bool { return n.leader() != r })
+	n.blamesItsDisk(r)
+	r.disk.OnWrite(nil)
+	n.await(2*time.Second, "the problem to pass", func() bool { return r.Status().Problem == "" })
+}
