@@ -28,6 +28,7 @@ const (
 // witnesses that pass everything on come to agree, and fall silent.
 type evidenceStore struct {
 	fsys        disk.FS
+	mirror      disk.FS                            // see [Config]; may be nil
 	kept        []*storedEvidence                  // by number, then kind
 	fingerprint uint64                             // of those that fit in a message
 	public      atomic.Pointer[[]*cosign.Evidence] // a copy of kept, for other threads
@@ -38,6 +39,7 @@ type storedEvidence struct {
 	text     []byte // its encoding
 	saved    bool   // its file has been written
 	reserved bool   // until then, it is durable in the folder's reserve
+	mirrored bool   // failing that, it is in the mirror's, which outlasts the process
 }
 
 func (x *storedEvidence) file() string {
@@ -46,8 +48,8 @@ func (x *storedEvidence) file() string {
 
 func (x *storedEvidence) large() bool { return len(x.text) > wire.MaxEvidence }
 
-func openEvidenceStore(fsys disk.FS, files []string, log *slog.Logger) *evidenceStore {
-	s := &evidenceStore{fsys: fsys}
+func openEvidenceStore(fsys, mirror disk.FS, files []string, log *slog.Logger) *evidenceStore {
+	s := &evidenceStore{fsys: fsys, mirror: mirror}
 	s.public.Store(new([]*cosign.Evidence))
 	for _, file := range files {
 		if !strings.HasPrefix(file, evidencePrefix) || strings.HasSuffix(file, ".new") {
@@ -66,6 +68,12 @@ func openEvidenceStore(fsys disk.FS, files []string, log *slog.Logger) *evidence
 		}
 	}
 	texts, _ := disk.Reserved(fsys) // the caller watches for reads that fail
+	if mirror != nil {
+		mirrored, err := disk.Reserved(mirror)
+		if texts = append(texts, mirrored...); err != nil {
+			log.Warn("cannot read the evidence in the mirror", "because", err)
+		}
+	}
 	for _, text := range texts {
 		if e, err := cosign.ParseEvidence(text); err == nil && s.wants(e.Kind, e.Number) {
 			s.add(&storedEvidence{Evidence: e, text: text})
@@ -129,8 +137,8 @@ func (s *evidenceStore) add(x *storedEvidence) bool {
 	return true
 }
 
-// save writes what is new. What the disk refuses goes into the reserve, and the chores try again.
-// If that fails too, the evidence is served and passed on all the same, for then only others can keep it.
+// save writes what is new. What the disk refuses goes into the reserve, or else the mirror, and the chores
+// try again. If all fail, the evidence is served and passed on all the same, for then only others can keep it.
 func (s *evidenceStore) save() (failure error) {
 	for _, x := range s.kept {
 		if !x.saved {
@@ -139,6 +147,9 @@ func (s *evidenceStore) save() (failure error) {
 		}
 		if !x.saved && !x.reserved {
 			x.reserved = disk.AddToReserve(s.fsys, x.text) == nil
+		}
+		if !x.saved && !x.reserved && !x.mirrored && s.mirror != nil {
+			x.mirrored = disk.MakeReserve(s.mirror) == nil && disk.AddToReserve(s.mirror, x.text) == nil
 		}
 	}
 	return failure

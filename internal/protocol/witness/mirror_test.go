@@ -167,3 +167,14 @@ func TestAStaleMirrorOverrulesNoVote(t *testing.T) {
 	head := n.advance(n.genesis, 1, n.nodes...)
 	n.wantPiece(w, n.propose(after(head, "a"), w))
 }
+
+func TestEvidenceThatTheDiskRefusesOutlastsTheProcess(t *testing.T) {
+	n, w := mirrored(t)
+	n.isolate(w)
+	w.disk.OnWrite(func(disk.Op) disk.Fault { return disk.Lost })
+	w.Receive(n.nodes[1].name, twoStamps(n))
+	n.restore(w, w.disk)
+	n.wantEvidence(cosign.TwoStamps, w)
+	n.restart(w, w.disk) // the disk has it now
+	n.wantEvidence(cosign.TwoStamps, w)
+}

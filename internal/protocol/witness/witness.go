@@ -262,7 +262,7 @@ func (w *Witness) open() (err error) {
 	w.peerCache = readPeerCache(fsys)
 	watched := &disk.Watched{FS: fsys}
 	failure := watched.Watch()
-	w.evidence = openEvidenceStore(watched, files, w.env.Log)
+	w.evidence = openEvidenceStore(watched, w.config.Mirror, files, w.env.Log)
 	w.deposits = deposit.Open(w.env.Net, watched, files)
 	return failure()
 }

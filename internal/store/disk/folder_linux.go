@@ -26,3 +26,11 @@ func (f *folderFile) Discard(offset, size int64) error {
 	}
 	return nil
 }
+
+// writeInPlace is "chattr +C", which btrfs obeys. Other file systems refuse it, and most have no need of it.
+func (f *folderFile) writeInPlace() {
+	const noCopyOnWrite = 0x00800000 // FS_NOCOW_FL
+	if flags, err := unix.IoctlGetUint32(int(f.Fd()), unix.FS_IOC_GETFLAGS); err == nil {
+		_ = unix.IoctlSetPointerInt(int(f.Fd()), unix.FS_IOC_SETFLAGS, int(flags|noCopyOnWrite))
+	}
+}

@@ -17,6 +17,9 @@ const (
 	reserveSize   = 320 << 10 // the longest message, and dozens of common ones
 )
 
+// A copiedOnWrite is a [File] that may need a new block for every write, unless it is told otherwise while it is empty.
+type copiedOnWrite interface{ writeInPlace() }
+
 // MakeReserve gives a folder a reserve, or what its reserve still lacks of its size.
 func MakeReserve(fsys FS) error {
 	f, err := fsys.Create(reserveFile)
@@ -27,6 +30,9 @@ func MakeReserve(fsys FS) error {
 	size, err := f.Size()
 	if err != nil || size >= reserveSize {
 		return err
+	}
+	if f, ok := f.(copiedOnWrite); ok && size == 0 {
+		f.writeInPlace()
 	}
 	_, err = f.WriteAt(make([]byte, reserveSize-size), size)
 	return errors.Join(err, f.Sync(), fsys.Sync())
