@@ -13,6 +13,8 @@ import (
 const (
 	// confirmEvery is how often a leader offers its own to the others, until one has saved it.
 	confirmEvery = 50 * time.Millisecond
+	// saveAgainAfter a failure, which stands as the replica's problem until then.
+	saveAgainAfter = 500 * time.Millisecond
 	// maxComing bounds those that wait for a disk. The rest are asked for later.
 	maxComing = 256
 )
@@ -74,7 +76,7 @@ func (k *Keeper) release(now time.Time) time.Time {
 	return k.confirmAt
 }
 
-// Failure returns the error of the last write, which is tried again each second.
+// Failure returns the error of the last write, which is tried again until it works.
 func (k *Keeper) Failure() error { return k.failure }
 
 func (k *Keeper) beginSaving(now time.Time) {
@@ -103,7 +105,7 @@ func (k *Keeper) endSaving(now time.Time) {
 	}
 	k.saving, k.failure = nil, s.err
 	if k.withholding.Store(s.err != nil); s.err != nil {
-		k.saveAt = now.Add(askEvery)
+		k.saveAt = now.Add(saveAgainAfter)
 		return
 	}
 	for _, c := range s.of {
