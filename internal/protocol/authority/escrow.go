@@ -250,6 +250,10 @@ func (r *Replica) settle() {
 
 // claim reports whether the leader has its ballot. It then has a goal, if its log lacks orders.
 func (r *Replica) claim() bool {
+	// Disks that are only not mounted make a group too. It must not put its replicas into the escrow.
+	if r.state.Last() == 0 && !r.config.Rebuild && r.log.Doubt() && (!r.inquire() || r.needsRebuild()) {
+		return false
+	}
 	o := &r.leading.orders
 	generation, marker := r.state.Marker()
 	newer, done := o.writer.Claim(escrow.Rank{Generation: generation, Ballot: marker, Revision: r.state.Revision, Approvals: uint64(len(r.state.Approvals))})
@@ -265,9 +269,9 @@ func (r *Replica) claim() bool {
 		if p := goal.Proposed; p != nil && p.From != r.head.Roster.ID() {
 			goal.Proposed = nil // it has taken office
 		}
-		// A log without a statement was founded by a rebuild from nothing, with the replicas that
-		// the operator has named for that. Those in the escrow may be gone for good.
-		if r.state.Last() == 0 {
+		// A rebuild from nothing has the replicas that the operator has named for it. Those in
+		// the escrow may be gone for good.
+		if r.state.Last() == 0 && r.config.Rebuild {
 			goal.Replicas = nil
 		}
 		r.env.Log.Warn("taking over orders that only the witnesses remember", "entries", len(r.state.Towards(goal)))
@@ -290,14 +294,15 @@ func (r *Replica) restore() []fsm.Entry {
 	return r.state.Towards(goal)
 }
 
-// ordersByArrival puts the newest approvals last, so that they change only the last pages.
+// ordersByArrival puts the newest approvals last, so that they change only the last pages. It names
+// the replicas even if no order has changed them: a disk from before a rebuild has other founders.
 func (r *Replica) ordersByArrival() [][]byte {
 	o, st := &r.leading.orders, *r.state
 	arrival := make(map[int]int, len(st.Approvals))
 	for _, a := range st.Approvals {
 		arrival[a.Witness] = cmp.Or(o.arrival[a.Witness], len(st.Approvals))
 	}
-	o.arrival = arrival
+	o.arrival, st.Replicas = arrival, r.replicas()
 	st.Approvals = slices.SortedStableFunc(slices.Values(st.Approvals), func(a, b fsm.Approve) int { return arrival[a.Witness] - arrival[b.Witness] })
 	return st.Orders()
 }

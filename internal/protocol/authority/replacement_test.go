@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // replaceOneOfTwo replaces the leader, which runs on. Then the other replica's power
@@ -128,4 +130,79 @@ func TestARemovedReplicaDoesNotHelpAnOldDiskToLead(t *testing.T) {
 			n.publishes(3, 15*time.Second)
 		})
 	}
+}
+
+// The disk is from when the newcomer's address had been removed, and the only other voter that it knows is gone.
+func TestTheLogGoesOnWithADiskFromBeforeAReplicaWasAddedBack(t *testing.T) {
+	n := newNetwork(t, 3)
+	leaving, restored, back := n.leader(), n.followers()[0], n.followers()[1]
+	n.remove(leaving, back)
+	n.wipe(back)
+	n.publishes(3, 10*time.Second)
+	old := restored.disk.Clone()
+	n.start(back)
+	n.add(leaving, back)
+	n.remove(restored, leaving)
+	n.publishes(5, 10*time.Second)
+	n.kill(leaving, restored)
+	n.config.Replicas, restored.disk = []core.Peer{restored.peer, back.peer}, old
+	n.start(restored)
+	n.publishes(3, time.Minute)
+}
+
+// The two that were added back have a leader, and the old disk knows neither as anything but removed.
+func TestAnOldDiskFollowsAGroupOfWhichAllOthersWereAddedBack(t *testing.T) {
+	n := newNetwork(t, 4)
+	leaving, restored, back := n.leader(), n.followers()[0], n.followers()[1:]
+	for _, r := range back {
+		n.remove(leaving, r)
+	}
+	old := restored.disk.Clone()
+	for _, r := range back {
+		n.wipe(r)
+		n.start(r)
+		n.add(leaving, r)
+	}
+	n.remove(restored, leaving)
+	n.kill(restored)
+	restored.disk = old
+	n.start(restored)
+	n.recovers()
+}
+
+// It has the authority's key and runs on, and the configuration still lists it.
+func TestARemovedReplicaThatWasNotAddedBackIsNotAskedForTheKey(t *testing.T) {
+	n := newNetwork(t, 3)
+	r, victim, removed := n.leader(), n.followers()[0], n.followers()[1]
+	n.remove(r, removed)
+	n.kill(r, victim)
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		if _, asks := m.(*wire.Challenge); asks && from == victim.peer && to == removed.peer {
+			t.Fatal("it asks")
+		}
+		return false
+	}
+	n.start(victim, removed)
+	n.Run(20 * time.Second)
+	n.kill(removed)
+	n.start(r)
+	n.recovers()
+}
+
+func TestAThiefThatClaimsToHaveBeenAddedBackIsNotHeard(t *testing.T) {
+	n := newNetwork(t, 3)
+	r, victim, removed := n.leader(), n.followers()[0], n.followers()[1]
+	n.remove(r, removed)
+	heartbeat, term := n.forgeHeartbeats(victim), victim.Status().Term+100
+	n.kill(r)
+	for i := range 100 {
+		victim.Receive(removed.peer, &wire.Keepalive{Group: heartbeat(term).Group, ID: 7, Sent: time.Duration(i), Applied: 1 << 40, Members: 1})
+		victim.Receive(removed.peer, new(wire.Proof))
+		victim.Receive(removed.peer, heartbeat(term))
+		if n.Run(100 * time.Millisecond); victim.Status().Term >= term {
+			t.Fatal("it follows the thief")
+		}
+	}
+	n.start(r)
+	n.recovers()
 }

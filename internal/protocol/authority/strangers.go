@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -34,7 +35,8 @@ type removals struct {
 // hears reports whether a replica's message counts. The transport lets in any replica
 // for which the authority's key has vouched, also one that has been removed since, and
 // Raft believes whoever claims to lead. So a removed one is heard again only when a listed
-// one follows it, or the log lists it and it has the key: either shows that it was added back. But a replica that has been away may not
+// one follows it, or it has the key and either the log lists it or, after 2 s without a leader, it is ahead
+// with other members: each shows that it was added back. But a replica that has been away may not
 // know who has joined. So it hears a stranger that has the authority's key, once those that it
 // lists have given it no leader. With no other voter to ask, it takes a removed one for such a stranger.
 // Nor may it know who has left: see [Replica.stillBelongs].
@@ -48,7 +50,8 @@ func (r *Replica) hears(from core.Peer, m wire.Message) bool {
 	case (raft || keepalive || unled) && !r.log.CaughtUp() && slices.Contains(r.newcomers(), from):
 		return !removed && r.stillBelongs(from, m) || removed && r.admitsStranger(from)
 	case removed && len(r.log.Members()) > 0 && !r.log.Alone():
-		return r.log.Followed(from) || slices.Contains(r.log.Others(), from) && r.hasKey(from)
+		back := slices.Contains(r.log.Others(), from) || r.unledFor() >= strangersAfter && r.log.AheadWithOthers(from, m)
+		return r.log.Followed(from) || back && r.hasKey(from)
 	case !removed && (slices.Contains(r.others, from) || slices.Contains(r.log.Others(), from)):
 		return r.stillBelongs(from, m)
 	case raft && r.log.Followed(from):
@@ -98,6 +101,10 @@ func (r *Replica) noteRemovals() {
 	if r.log.CaughtUp() && r.log.Leader() != "" {
 		removed := slices.DeleteFunc(union(m.removed, m.listed), func(p core.Peer) bool { return slices.Contains(r.others, p) })
 		m.unsaved = m.unsaved || !slices.Equal(removed, m.removed)
+		// A proof from before a removal does not show that the replica is back.
+		maps.DeleteFunc(r.challenges, func(p core.Peer, _ *challenge) bool {
+			return slices.Contains(removed, p) && !slices.Contains(m.removed, p)
+		})
 		m.listed, m.removed = r.others, removed
 	}
 	// The log goes first, or after a restart it might need a vote that this replica will not hear.

@@ -68,7 +68,7 @@ func (r *Replica) takeOver() bool {
 	if r.log.Doubt() && (r.head.Number < r.state.Released || r.head.Number+cosign.Window < r.known) {
 		return false
 	}
-	if r.state.Last() == 0 && !r.config.Rebuild && (r.known > 0 || r.head.Number > 0 || g.inquiry != nil && slices.ContainsFunc(g.inquiry.reports, g.inquiry.counts)) {
+	if r.needsRebuild() {
 		r.complain("the witnesses know a log of which no replica has a record: check the data folders, and if they are lost, start the replicas with --rebuild")
 		return false
 	}
@@ -95,6 +95,12 @@ func (r *Replica) takeOver() bool {
 		g.inquiry, r.choresAt = nil, time.Time{}
 	}
 	return true
+}
+
+// needsRebuild reports whether the witnesses know a log of which this leader has no record, nor leave to go on from them.
+func (r *Replica) needsRebuild() bool {
+	q := r.leading.inquiry
+	return r.state.Last() == 0 && !r.config.Rebuild && (r.known > 0 || r.head.Number > 0 || q != nil && slices.ContainsFunc(q.reports, q.counts))
 }
 
 // coversKnown reports whether the chain leads to the newest statement that is known to be certified.

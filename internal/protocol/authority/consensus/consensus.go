@@ -11,6 +11,7 @@
 //     stands first, and transfers leadership. lossy.go and deaf.go replace a leader with a bad link.
 //   - members.go: founding the group, and replacing a replica that lost its disk.
 //     committed.go spreads a change of members while there is no leader.
+//     groups.go has the disks from before the group was founded anew.
 //   - guard.go: disks that have gone back in time. stale.go has the leaders and the members
 //     that such a disk has missed, and secure.go says which entries outlast one.
 //   - current.go: how old this replica's list of members may be.
@@ -102,7 +103,8 @@ type Node struct {
 	membersTerm uint64    // its own term when the members last changed, or when it started
 	tendAt      time.Time // when the members are next looked at
 
-	strandedSince time.Time // since when only the wait has kept it from founding the group anew
+	strandedSince   time.Time // since when only the wait has kept it from founding the group anew
+	supersededSince time.Time // since when only the wait has kept it from leaving its group
 }
 
 // New loads the log, and applies the entries that it knows to be committed.

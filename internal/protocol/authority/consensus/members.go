@@ -54,14 +54,16 @@ func (n *Node) isMember(id uint64) bool {
 	return slices.ContainsFunc(n.store.members, func(m Member) bool { return m.ID == id })
 }
 
-// tendMembers proposes the next change of members, or founds a group. It looks every 20 ms at
+// tendMembers proposes the next change of members, or founds or leaves a group. It looks every 20 ms at
 // most, since the node is woken for every witness's answer.
 func (n *Node) tendMembers() {
 	if n.now.Before(n.tendAt) {
 		return
 	}
 	n.tendAt = n.now.Add(heartbeat / 4)
-	if n.Leading() && n.appliedThisTerm() && !n.transferring() && n.store.applied >= n.changing {
+	if n.superseded() {
+		n.leaveGroup()
+	} else if n.Leading() && n.appliedThisTerm() && !n.transferring() && n.store.applied >= n.changing {
 		n.tendAt = n.now.Add(heartbeat)
 		if m, kind, ok := n.nextChange(); ok {
 			// Raft turns the change into an empty entry if another is under way.
@@ -166,9 +168,7 @@ func (n *Node) considerFounding() {
 		}
 	}
 	if own.Group != 0 && elsewhere > len(wanted)/2 {
-		n.env.Log.Warn("the other replicas have founded a new group; joining them")
-		n.store.reset(0, n.newID())
-		n.startEmpty()
+		n.leaveGroup()
 		return
 	}
 	if len(founders) < len(wanted) || best != own || n.missedMembers() || own.LastIndex > 0 && !n.beyondRepair(founders) {
@@ -190,7 +190,7 @@ func (n *Node) considerFounding() {
 			n.App.Apply(e.GetData())
 		}
 	}
-	n.store.reset(newest+1+n.env.Rand.Uint64N(1<<20), own.ID)
+	n.store.reset(n.nextGroup(newest), own.ID)
 	n.store.jump(1, 1, founders)
 	n.guard = guard{doubt: true, newGroup: true}
 	n.rewrite()
@@ -243,17 +243,4 @@ func (n *Node) beyondRepair(living []Member) bool {
 		}
 	}
 	return left <= voters/2
-}
-
-// enter reports whether the node belongs to a group from which it has a message.
-// It enters a newer group that knows its ID, unless its own is alive.
-func (n *Node) enter(group uint64) bool {
-	if group > n.store.group && n.lead == raft.None {
-		// A disk that does not know the group may have been rolled back from it.
-		restarted, suspicion := n.restarted, n.suspicion
-		n.store.reset(group, n.store.id)
-		n.startEmpty()
-		n.restarted, n.suspicion, n.doubt, n.newGroup = restarted, suspicion, true, true
-	}
-	return group == n.store.group && n.Sound()
 }

@@ -1,0 +1,120 @@
+package authority_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/store/disk"
+)
+
+// replaceThenRebuild replaces the third replica by a fourth, and rebuilds from nothing with clocks
+// that are so far off. It returns the disks from before the replacement.
+func (n *network) replaceThenRebuild(skew time.Duration) (old []*disk.Memory) {
+	old, fresh := n.backUpAll(), n.listNewcomer()
+	n.start(fresh)
+	n.add(n.replicas[0], fresh)
+	n.remove(n.replicas[0], n.replicas[2])
+	rest, head := n.running(), n.head()
+	n.wipe(rest...)
+	n.config.Replicas, n.config.Rebuild = []core.Peer{rest[0].peer, rest[1].peer, fresh.peer}, true
+	for _, r := range rest {
+		r.skew = skew
+	}
+	n.start(rest...)
+	n.Run(time.Second)
+	for _, r := range rest {
+		r.skew = 0
+	}
+	n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 })
+	n.recovers()
+	n.config.Rebuild = false
+	return old
+}
+
+func TestAReplacementOutlastsARebuildAndThenOldDisks(t *testing.T) {
+	n := newNetwork(t, 3)
+	old := n.replaceThenRebuild(0)
+	n.kill(n.replicas[:2]...)
+	n.replicas[0].disk, n.replicas[1].disk = old[0], old[1]
+	n.start(n.replicas[:2]...)
+	n.Run(20 * time.Second)
+	if r := n.leader(); r.lists(n.replicas[2]) || !r.lists(n.replicas[3]) {
+		t.Fatalf("the replicas are %v", r.Replicas())
+	}
+	n.recovers()
+}
+
+// All start without their disks, and with a configuration from before the removal. Then the disks are back.
+func TestAGroupThatKnowsNothingLeavesTheEscrowAlone(t *testing.T) {
+	n := newNetwork(t, 3)
+	old := n.backUpAll()
+	n.remove(n.replicas[0], n.replicas[2])
+	n.wipe(n.replicas...)
+	n.start(n.replicas...)
+	n.Run(10 * time.Second)
+	n.restoreAll(old)
+	n.Run(20 * time.Second)
+	if n.kill(n.replicas[2]); n.leader().lists(n.replicas[2]) {
+		t.Error("the removal was undone")
+	}
+	n.recovers()
+}
+
+// A clock that is behind gives the new group a lower number than the old one has.
+func TestADiskFromBeforeARebuildAndAReplacementRejoins(t *testing.T) {
+	for seed := range uint64(4) {
+		for _, skew := range []time.Duration{0, -time.Hour} {
+			t.Run(fmt.Sprint("seed ", seed, ", clocks off by ", skew), func(t *testing.T) {
+				t.Parallel()
+				n := newSeeded(t, seed, 3)
+				old, r := n.replaceThenRebuild(skew), n.replicas[0]
+				n.kill(r)
+				r.disk = old[0]
+				n.start(r)
+				n.Run(5 * time.Second)
+				n.recovers()
+			})
+		}
+	}
+}
+
+// It has been elected by the time that it hears the others.
+func TestASoleDiskFromBeforeARebuildGivesWay(t *testing.T) {
+	n := newNetwork(t, 1)
+	first := n.replicas[0]
+	old := first.disk.Clone()
+	for range 2 {
+		fresh := n.listNewcomer()
+		n.start(fresh)
+		n.add(first, fresh)
+	}
+	n.config.Rebuild = true
+	n.rebuild()
+	n.kill(first)
+	first.disk, n.config.Replicas, n.config.Rebuild = old, n.config.Replicas[:1], false
+	n.apart(first)
+	n.start(first)
+	n.Run(10 * time.Second)
+	n.drop = nil
+	n.Run(5 * time.Second)
+	n.recovers()
+}
+
+// The other of two is sound, and goes on by itself only if its log is taken for the better one.
+func TestALogFromAfterARebuildIsBetterThanOneFromBefore(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			n := newSeeded(t, seed, 2)
+			r, old := n.replicas[0], n.replicas[0].disk.Clone()
+			n.config.Rebuild = true
+			n.rebuild()
+			n.kill(r)
+			r.disk, n.config.Rebuild = old, false
+			n.start(r)
+			n.publishes(3, 30*time.Second)
+		})
+	}
+}
