@@ -179,7 +179,7 @@ func (c *Catchup) Greet(witness core.Peer, head uint64) {
 func (c *Catchup) Offer(number uint64, from core.Peer) { c.pool.heard(from, number) }
 
 // Hint says that from claims number to be published. It costs a few questions at
-// most, however often it is called.
+// most, however often it is called. A lower claim does not end the questions about a higher one.
 func (c *Catchup) Hint(number uint64, from core.Peer) {
 	if number <= c.ledger.Head().Number {
 		return
@@ -189,7 +189,7 @@ func (c *Catchup) Hint(number uint64, from core.Peer) {
 	if r.tries == 0 && !c.env.Clock.Now().Before(r.restUntil) {
 		*r = hint{tries: hintTries}
 	}
-	r.number, r.replica = number, r.replica || from == "" || from.IsReplica()
+	r.number, r.replica = max(r.number, number), r.replica || from == "" || from.IsReplica()
 }
 
 // Want asks peers for what the ledger lacks of statement number, with a few tries.

@@ -173,6 +173,9 @@ func (c *Catchup) askRun(now time.Time, r *run, first uint64) time.Time {
 			if r.last < min(last, c.target) && e.large == nil && e.bytes < answerSize {
 				s.trip *= 2 // or a peer could set the pace by sending one at a time
 			}
+			if m.Head > r.last+runLength {
+				c.hint = hint{} // the last claim has proved true, so this one gets all its questions
+			}
 			c.Hint(m.Head, s.peer)
 			return nil
 		}),
