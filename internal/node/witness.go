@@ -83,7 +83,7 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 	n.attach(w)
 	go keepHeapSmall(ctx, w.Ledger())
 
-	mux := n.newMux(w.Serving, func() metrics.Source {
+	mux := n.newMux(w.Ready, func() metrics.Source {
 		return WitnessStatus{"witness", key.Name, wire.ReleaseCalled(n.env.Release), w.Status(), n.transport.Stats(), n.diskStatus(w.Ledger())}
 	})
 	readapi.Register(mux, readapi.Config{

@@ -74,8 +74,12 @@ func (e *exam) judgeWitness(s *node.WitnessStatus) Finding {
 			fix(`if this lasts, save the output of "halden roster fetch" as %s, and restart it`, e.config.LaterRosterFile())
 	case s.Obstacle == witness.DiskFailed:
 		return found(Bad, "it cannot write: %s", s.Trouble).fix("%s", remedies[s.Obstacle])
+	case s.CutOff:
+		return found(Bad, "it is at statement %d, and has heard no other node for over 20 s", s.Head).fix("Check that UDP gets in and out.")
 	case s.Obstacle != "":
 		return found(Note, "it is at statement %d, and does not sign yet: %s", s.Head, s.Obstacle).fix("%s", remedies[s.Obstacle])
+	case s.Stopped:
+		return found(Note, "it has been at statement %d for over 20 s", s.Head).fix("If other witnesses are further on, check the way to the authority.")
 	case s.Alarm:
 		return found(Note, "statement %d has been pending for %.0f s", s.Published+1, s.PendingFor.Seconds()).
 			fix("keep the witness running: too few others are signing, or the authority is holding the certificate back")

@@ -136,6 +136,8 @@ func (s *Summary) witness(w node.WitnessStatus) {
 	s.common(w.Evidence, w.ClockOffset, w.Transport)
 	s.troubleIf(w.Obstacle != "", "It cannot sign (%s): %s.", w.Obstacle, cmp.Or(advice[w.Obstacle], "see its log"))
 	s.troubleIf(!w.Serving, "It serves no readers, for it has not caught up with the log.")
+	s.troubleIf(w.CutOff, "It has heard no other node for over 20 s, and may be far behind: check that UDP gets in and out.")
+	s.troubleIf(w.Stopped && !w.CutOff, "It has had no new statement for over 20 s: the log has stopped, or does not reach this witness.")
 	s.troubleIf(w.Trouble != "", "The disk says: %s", w.Trouble)
 	s.troubleIf(w.Alarm, "A statement has had no certificate for %v: the network has stalled, or this witness is cut off from it.", w.PendingFor.Round(time.Second))
 }

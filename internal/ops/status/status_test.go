@@ -9,6 +9,8 @@ var cases = []struct{ json, want string }{
 	{`{"role":"witness","name":"w","refusals":{"stale":2,"forged":1}}`, "1 forged, 2 stale"},
 	{`{"role":"witness","syncs":4,"sync_time_ns":8000000}`, "a sync takes 2ms"},
 	{`{"role":"witness","serving":true}`, "All is well."},
+	{`{"role":"witness","serving":true,"stopped":true}`, "! It has had no new statement"},
+	{`{"role":"witness","serving":true,"stopped":true,"cut_off":true}`, "! It has heard no other node"},
 	{`{"role":"witness"}`, "! It serves no readers"},
 	{`{"role":"authority","leader":"@a","threshold":7,"witnesses":{"able":9},"serving":true}`, "All is well."},
 	{`{"role":"authority","leader":"@a","threshold":7,"witnesses":{"able":9}}`, "! It serves no readers"},

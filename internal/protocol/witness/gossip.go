@@ -62,6 +62,7 @@ func (w *Witness) doChores(now time.Time) time.Time {
 		g.next = g.next.Add(time.Second) // waking up twice to gossip is a tenth of a statement's cost
 	}
 	g.turn++
+	w.watchSilence(now)
 	g.shared, g.head = false, w.head.Number
 
 	w.sendGossip()

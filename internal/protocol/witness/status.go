@@ -67,6 +67,9 @@ type Status struct {
 	// Alarm is raised when a statement has been pending for ten seconds.
 	Alarm      bool          `json:"alarm"`
 	PendingFor time.Duration `json:"pending_for_ns"`
+	// Stopped says that the head has not moved for 20 s, and CutOff that no node has been heard for as long.
+	Stopped bool `json:"stopped,omitempty"`
+	CutOff  bool `json:"cut_off,omitempty"`
 	// ClockOffset is how far the clock is ahead of the peers', plus the way here.
 	ClockOffset time.Duration `json:"clock_offset_ns"`
 
@@ -123,6 +126,7 @@ func (w *Witness) Status() Status {
 		Obstacle: w.obstacle(), Serving: w.Serving(),
 		Generation: w.roster.Generation, Head: w.head.Number, Published: w.published, HighestSigned: w.highest.Load(),
 		Alarm: c.alarm, PendingFor: w.pendingFor(w.env.Clock.Now()), ClockOffset: w.clockOffset(),
+		Stopped: w.env.Clock.Now().Sub(w.silence.movedAt) >= silentAfter, CutOff: w.cutOff.Load(),
 		Signed: c.signed, Certificates: c.certificates, Refusals: maps.Clone(c.refusals), Ignored: w.budget.Refused(),
 		Evidence: len(w.evidence.kept),
 		Syncs:    c.syncs, SyncTime: c.syncTime, SlowestSync: c.slowestSync,

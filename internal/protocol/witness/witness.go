@@ -151,11 +151,13 @@ type Witness struct {
 	peerCache peerCache // whom to ask if no replica answers
 
 	gossip   gossip         // compares heads and evidence with other witnesses
+	silence  silence        // since when nothing has come
 	budget   *budget.Budget // what each peer may still ask
 	counters counters       // for the status and the log
 
 	serving  atomic.Bool   // see [Witness.Serving]
 	stranded atomic.Bool   // see [Witness.Stranded]
+	cutOff   atomic.Bool   // see [Witness.Ready]
 	highest  atomic.Uint64 // see [Witness.MayHaveSigned]; never falls
 }
 
@@ -172,6 +174,7 @@ func New(env core.Env, config Config) (*Witness, error) {
 	}
 	w.head = w.ledger.Head()
 	w.published, w.firstHead = w.head.Number, w.head.Number
+	w.silence = silence{heardAt: w.started, movedAt: w.started}
 	w.highest.Store(w.record.reach())
 	w.planSettling()
 
@@ -287,6 +290,7 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 	if !w.budget.Admit(from, m) {
 		return
 	}
+	w.silence.heard = true
 	if w.stream.Receive(from, m) || w.directory.Receive(from, m) || w.member.Receive(from, m) || w.fetcher.Receive(from, m) || w.deposits.Receive(from, m) {
 		return
 	}

@@ -1,0 +1,32 @@
+package witness
+
+import "time"
+
+// silentAfter is how long the head may stand still, or no node be heard, before the witness says so.
+// After half of that without a word it asks: while the log stands still, nobody else need speak to it.
+const silentAfter = 20 * time.Second
+
+// silence tells a witness that is cut off from one whose log has stopped. It is noted at each turn of the chores.
+type silence struct {
+	heard   bool      // a message has come since the last turn
+	heardAt time.Time // the last turn at which one had
+	movedAt time.Time // the last turn at which the head had moved
+}
+
+func (w *Witness) watchSilence(now time.Time) {
+	s := &w.silence
+	if w.head.Number > w.gossip.head {
+		s.movedAt = now
+	}
+	if s.heard {
+		s.heard, s.heardAt = false, now
+	}
+	if peers := w.gossip.peers; now.Sub(s.heardAt) >= silentAfter/2 && len(peers) > 0 {
+		w.askPending(0, peers[w.gossip.turn%len(peers)])
+	}
+	w.cutOff.Store(now.Sub(s.heardAt) >= silentAfter)
+}
+
+// Ready reports whether the witness serves, and has heard some node in the last 20 s. One that has not goes on
+// serving, for it may be the last that is left, but others may know more. It is safe for concurrent use.
+func (w *Witness) Ready() bool { return w.Serving() && !w.cutOff.Load() }

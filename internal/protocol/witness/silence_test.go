@@ -1,0 +1,46 @@
+package witness
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+func TestAWitnessThatIsCutOffIsNotReady(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w := n.nodes[0]
+	n.advance(n.genesis, 2, n.nodes...)
+	n.lose = func(from, to core.Peer, _ wire.Message) bool { return from == w.name || to == w.name }
+	if n.Run(40 * time.Second); w.Ready() || !w.Status().CutOff || !w.Serving() {
+		t.Errorf("cut off: %+v", w.Status())
+	}
+	n.lose = nil
+	if n.Run(5 * time.Second); !w.Ready() {
+		t.Errorf("back: %+v", w.Status())
+	}
+}
+
+// No peer gossips with it, as happens to a few of a large roster.
+func TestAWitnessWithoutAnAuthoritySaysSoAndStaysReady(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, tip := n.nodes[0], n.advance(n.genesis, 2, n.nodes...)
+	n.lose = func(from, to core.Peer, m wire.Message) bool {
+		_, gossip := m.(*wire.Gossip)
+		return from.IsReplica() || gossip && to == w.name
+	}
+	for range 90 {
+		if n.Run(time.Second); !w.Ready() {
+			t.Fatal("it is not ready")
+		}
+	}
+	if !w.Status().Stopped {
+		t.Error("it does not say that the log has stopped")
+	}
+	n.lose = nil
+	n.advance(tip, 1, n.nodes...)
+	if n.Run(3 * time.Second); w.Status().Stopped {
+		t.Error("it says that the log has stopped")
+	}
+}
