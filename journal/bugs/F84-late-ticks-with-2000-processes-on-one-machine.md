@@ -14,6 +14,7 @@ These are `bursts` with 2,000 processes and the recorder, played by turns on 32 
 | after | 0, 0, 0 | 2,069, 2,813, 2,810 | 15.0, 11.8, 15.8 |
 
 At 8fbd0fd, `harder/busy` had 64 late ticks of 70 on one host, and none on a quicker one. There its changes took 7.8 s at the median, and none was reported lost.
+The fixes after that made it worse: [F550](F550-less-room-on-a-crowded-machine.md) has all four runs, before and after.
 
 **What is left.** Slow witnesses miss full certificates in every one of these runs, since those close a second after the first. At a handover each witness reads the roster and meets a new group of 127 at the same moment. That took 28 ms each with 512 witnesses,
 spread over a dozen steps. And all witnesses apply a batch at once, which the leader does not pace. The simulator's cores serve in order of arrival, so that shows there sooner than with processes.
