@@ -15,4 +15,6 @@ and the state keeps it that long. A replica that has lost one of those to a floo
 
 **Tests.** `TestARefusalHoldsForTenMinutesForASenderThatGivesNoTime` and `TestARefusalIsNotToldWhenItIsAboutToBeForgotten` failed before and pass now. `TestBugARebuildForgetsARefusalForASenderThatGivesNoTime` is expected to fail.
 
+**Attack.** A tester found that a refusal was told all through an outage, since its age went by the statements, and was forgotten soon after. For such a sender it now goes by the clock too: `TestARefusalIsNotToldThroughALongOutage`.
+
 **Still open.** If most of the replicas lose or roll back their disks just after a change was refused, a copy of that request which arrives afterwards without `Halden-Sent` is judged anew, and may be published. Send that header, as `halden` does.

@@ -9,3 +9,7 @@
 **Cost.** One more flag in a keepalive. A hello is remembered for 50 s, so batches and orders wait for up to a minute first.
 
 **Tests.** `TestALeaderThatHearsTooFewWitnessesForABatchGivesWay` failed before and passes now.
+
+**Attack.** A tester cut only the packets from the leader, so that hellos still came. A witness whose probe has no echo now asks for a welcome, and after eight in vain says that it is deaf to that replica, and does not count.
+That takes up to three minutes: `TestALeaderThatTooFewWitnessesHearGivesWay`. The tester also saw the lead go straight back to a nearer replica that heard too few, which [F600](F600-a-refused-write-is-dropped-in-silence.md) has ended.
+The flag makes a hello a byte longer, so the stand-in for an earlier build now cuts two bytes off, and not one.

@@ -11,3 +11,6 @@ While a removal is not yet safe, the command says to keep the folder.
 **Cost.** If every replica in touch has pruned more than the one that is to leave, and another is out of touch, the removal needs `--force`.
 
 **Tests.** `TestTheLastReplicaWithThePastWaitsForItsSuccessor` failed before in both cases, and passes now.
+
+**Attack.** A tester lost old certificates in two more ways: the old replica was stopped while its successor lacked 64 or fewer, or had more holes of its own, in other places. Now only a replica with no hole at all vouches for the past, and the test has both cases.
+So if every replica lacks statements that nobody has, a removal needs `--force`.

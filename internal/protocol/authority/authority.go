@@ -415,6 +415,9 @@ func (r *Replica) Find(number uint64, d cosign.Digest) []byte {
 	if data := r.blobs.get(d); data != nil {
 		return data
 	}
+	if g := r.leading; g != nil && g.batch != nil && g.batchDigest == d {
+		return g.batchData // a bundle of changes is in no blob
+	}
 	for _, l := range r.pending {
 		switch s := l.tip.Statement; d {
 		case s.Batch:

@@ -26,6 +26,17 @@ func TestALeaderThatHearsTooFewWitnessesForABatchGivesWay(t *testing.T) {
 	n.drop = nil
 }
 
+func TestALeaderThatTooFewWitnessesHearGivesWay(t *testing.T) {
+	n := newNetwork(t, 3, knownTwenty)
+	leader := n.leader()
+	n.Run(2 * time.Minute)
+	n.drop = func(from, to core.Peer, _ wire.Message) bool { return from == leader.peer && n.seated(to, 0, 7) }
+	batch := n.largeChange("a")
+	n.commit(leader, batch)
+	n.awaitPublished(batch, 3*time.Minute)
+	n.drop = nil
+}
+
 func TestALeaderWhoseLargePacketsAreLostGivesWay(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader := n.leader()

@@ -216,11 +216,12 @@ func (r *Replica) extend(s *fsm.Statement) (*ledger.Tip, error) {
 		return nil, err
 	}
 	part := func(d cosign.Digest, changes []*fsm.Change) []byte {
-		if s.Tick == 0 || len(changes) == 0 {
-			return r.blobs.get(d)
+		if s.Tick != 0 && len(changes) > 0 {
+			if data, ok := (fsm.Queue{Load: r.blobs.get}).Join(changes); ok {
+				return data
+			}
 		}
-		data, _ := fsm.Queue{Load: r.blobs.get}.Join(changes)
-		return data
+		return r.blobs.get(d) // witnesses know it only whole
 	}
 	batch, inline := part(parsed.Batch, s.Batch), part(parsed.Changes, s.Inline)
 	if len(batch)+len(inline) != parsed.PayloadSize() {

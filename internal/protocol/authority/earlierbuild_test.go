@@ -20,7 +20,7 @@ func (n *network) asEarlierBuild(old func(witness int) bool) {
 		case *wire.Hello:
 			if isOld(from) {
 				short, data := new(wire.Hello), wire.Marshal(h)
-				n.must(wire.Unmarshal(data[:len(data)-1], short))
+				n.must(wire.Unmarshal(data[:len(data)-2], short)) // without Keeps and Deaf
 				m = short
 			}
 		}

@@ -17,8 +17,8 @@ func (r *Replica) history() wire.History {
 	return wire.History{Pruned: r.ledger.Floor() - 1, Missing: max(r.ledger.Holes(ledger.Statements), r.ledger.Holes(ledger.Certificates))}
 }
 
-// checkHistoryStays refuses to let a replica leave while it has more of the log than any that stays,
-// and one of those may still be fetching that. The witnesses may all have pruned it. Of one that
+// checkHistoryStays refuses to let a replica leave unless one that stays has all that it has, or none
+// of those is still fetching. The witnesses may all have pruned it. Of one that
 // is out of touch the worst is assumed: that it has all if it leaves, and that it is fetching if it stays.
 func (r *Replica) checkHistoryStays(leaving core.Peer) error {
 	all := map[core.Peer]wire.History{r.env.Self: r.history()}
@@ -28,7 +28,7 @@ func (r *Replica) checkHistoryStays(leaving core.Peer) error {
 			all[n.Peer] = wire.History{Pruned: n.History.Pruned, Missing: n.History.Missing + r.head.Number - n.Head}
 		}
 	}
-	own, inTouch := all[leaving]
+	own := all[leaving]
 	var missing uint64
 	var unknown core.Peer
 	for _, p := range r.replicas() {
@@ -36,7 +36,7 @@ func (r *Replica) checkHistoryStays(leaving core.Peer) error {
 		case p == leaving:
 		case !known:
 			unknown = p
-		case h.Pruned+h.Missing <= own.Pruned+own.Missing:
+		case h.Missing == 0 && h.Pruned <= own.Pruned: // counts of holes cannot be compared: they may be different ones
 			return nil
 		default:
 			missing = max(missing, h.Missing)
@@ -46,7 +46,7 @@ func (r *Replica) checkHistoryStays(leaving core.Peer) error {
 		return fmt.Errorf("%w: it may have more of the log than any other replica, and %s, which may have yet to fetch that, is out of touch: bring that back, or use --force, which may lose old statements",
 			ErrConflict, unknown[1:])
 	}
-	if missing == 0 || !inTouch && missing <= soonFetched {
+	if missing == 0 {
 		return nil
 	}
 	why := ErrConflict

@@ -121,44 +121,60 @@ type idle struct{}
 func (idle) Receive(core.Peer, wire.Message) {}
 func (idle) Wake() time.Time                 { return core.Never }
 
+// join adds a replica with those limits, and does not wait for it to catch up.
+func (n *network) join(limits ledger.Config) *replica {
+	via, fresh := n.leader(), n.newReplica()
+	n.config.Replicas, n.config.Ledger = append(slices.Clone(n.config.Replicas), fresh.peer), limits
+	n.start(fresh)
+	n.must(n.call(via, func(done func(error)) { via.AddReplica(fresh.Address(), done) }))
+	n.Run(3 * time.Second)
+	return fresh
+}
+
 // Only the first replica keeps everything. It is to be replaced by one that cannot show that it has fetched that.
 func TestTheLastReplicaWithThePastWaitsForItsSuccessor(t *testing.T) {
 	long(t)
-	for _, state := range []string{"out of touch", "empty"} {
+	lacks := func(n *network, missing map[core.Peer]uint64) {
+		n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+			if k, ok := m.(*wire.Keepalive); ok && missing[from] > 0 {
+				told := *k
+				told.Fitness.Head, told.Fitness.History.Missing, m = n.head(), missing[from], &told
+			}
+			return n.path(from, to, m)
+		}
+	}
+	for state, arrange := range map[string]func(n *network, old, fresh *replica){
+		"empty":        func(*network, *replica, *replica) {},
+		"out of touch": func(n *network, _, fresh *replica) { n.kill(fresh) },
+		"nearly done, and the old one is stopped": func(n *network, old, fresh *replica) {
+			lacks(n, map[core.Peer]uint64{fresh.peer: 40})
+			n.kill(old)
+		},
+		"fewer holes than the old one": func(n *network, old, fresh *replica) {
+			lacks(n, map[core.Peer]uint64{fresh.peer: 100, old.peer: 120})
+		},
+	} {
 		t.Run(state, func(t *testing.T) {
 			n := newNetwork(t, 1, func(n *network) {
 				n.ledgers = ledger.Config{SaveEvery: 20, Limits: ledger.Limits{Age: 20 * time.Second}}
 			})
-			old := n.replicas[0]
-			join := func() *replica {
-				fresh := n.newReplica()
-				n.config.Replicas = append(slices.Clone(n.config.Replicas), fresh.peer)
-				n.start(fresh)
-				n.must(n.call(old, func(done func(error)) { old.AddReplica(fresh.Address(), done) }))
-				n.Run(3 * time.Second)
-				return fresh
-			}
-			n.config.Ledger = n.ledgers
-			pruning := []*replica{join(), join()}
-			n.await(30*time.Minute, "pruning", func() bool { return min(pruning[0].Ledger().Floor(), pruning[1].Ledger().Floor()) > 80 })
-
-			n.config.Ledger = ledger.Config{}
+			old, pruning := n.replicas[0], []*replica{n.join(n.ledgers), n.join(n.ledgers), n.join(n.ledgers)}
+			n.await(30*time.Minute, "pruning", func() bool {
+				return !slices.ContainsFunc(pruning, func(r *replica) bool { return r.Ledger().Floor() <= 150 })
+			})
 			n.drop = func(from, _ core.Peer, m wire.Message) bool {
 				_, entries := m.(*wire.Entries)
 				return entries && from == old.peer
 			}
-			fresh := join()
-			if state == "out of touch" {
-				n.kill(fresh)
-			}
+			fresh := n.join(ledger.Config{})
+			arrange(n, old, fresh)
 			n.Run(3 * time.Second)
-			if err := n.call(old, func(done func(error)) { old.RemoveReplica(old.Address(), done) }); !errors.Is(err, authority.ErrConflict) {
-				t.Errorf("its removal gives %v", err)
+			err := n.call(pruning[0], func(done func(error)) { pruning[0].RemoveReplica(string(old.peer[1:]), done) })
+			if err == nil || !strings.Contains(err.Error(), "more of the log") {
+				t.Fatalf("its removal gives %v", err)
 			}
-			n.drop = nil
-			if state == "out of touch" {
-				n.start(fresh)
-			}
+			n.Path, n.drop = n.path, nil
+			n.start(slices.DeleteFunc([]*replica{old, fresh}, func(r *replica) bool { return r.Replica != nil })...)
 			n.Run(2 * time.Minute)
 			for _, r := range append([]*replica{old}, pruning...) {
 				n.remove(fresh, r) // so the audit reads the whole log from the successor

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
 
@@ -71,4 +73,45 @@ func TestASilentReplicaIsWaitedForBeforeAChangeIsDropped(t *testing.T) {
 	n.Run(20 * time.Second)
 	n.start(holder)
 	n.awaitPublished(large, 10*time.Second)
+}
+
+// offerBundle has two large changes wait behind a third, so that they go as one batch.
+func (n *network) offerBundle() (changes []snapshot.Change) {
+	changes = []snapshot.Change{n.largeChange("a"), n.largeChange("b"), n.largeChange("c")}
+	for _, c := range changes {
+		n.commit(n.leader(), c)
+	}
+	return changes
+}
+
+// Witnesses know a bundle only by its own digest, and fetch it by that once the stream has no more to give.
+func TestABundleIsPublishedAfterItsSymbolsWereLost(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, symbol := m.(*wire.Symbol); return symbol }
+	for _, c := range n.offerBundle() {
+		n.awaitPublished(c, time.Minute)
+	}
+}
+
+// The replica that is left has the entries of a statement, and the changes in its bundle went with the other two disks.
+func TestAStatementsBundleIsTakenFromTheWitnesses(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader, storing, left := n.leader(), n.followers()[0], n.followers()[1]
+	var bundled *cosign.Statement
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		p, proposal := m.(*wire.Proposal)
+		if proposal && bundled == nil {
+			if s := testnet.Must(cosign.ParseStatement(p.Statement)); s.Batch.Size > 150<<10 {
+				bundled = s
+			}
+		}
+		return proposal && bundled != nil || carriesBatch(m) && to == left.peer
+	}
+	n.offerBundle()
+	n.await(20*time.Second, "a statement with the bundle", func() bool { return bundled != nil })
+	n.Run(500 * time.Millisecond)
+	n.wipe(leader, storing)
+	n.drop = nil
+	n.start(leader, storing)
+	n.await(2*time.Minute, "that statement", func() bool { return n.head() > bundled.Number })
 }

@@ -57,7 +57,14 @@ func (r *Replica) remembered(e *fsm.Refuse) bool {
 // lapsed reports whether e may no longer be told: a replica that starts from the replicated state may not know it.
 // That state lets refusals go by age and by count, and one that has replaced it may never have had e.
 func (r *Replica) lapsed(e *refusal) bool {
-	return r.state.Age(e.Refuse) > max(toldFor, 4*r.config.Interval) || r.memory.seen()-e.count > fsm.MaxRefusals || e.count < r.memory.restored
+	return r.state.Age(e.Refuse) > r.tellsFor() || r.memory.seen()-e.count > fsm.MaxRefusals || e.count < r.memory.restored
+}
+
+func (r *Replica) tellsFor() time.Duration { return max(toldFor, 4*r.config.Interval) }
+
+// ageByClock returns what the age of e will be with the next statement. By the statements alone it stands still in an outage.
+func (r *Replica) ageByClock(e *refusal) time.Duration {
+	return r.state.Age(e.Refuse) + time.Duration(max(0, r.env.Clock.Wall().UnixNano()-r.state.Tick))
 }
 
 // overtaken reports whether e has lapsed before half of its statements were made. Those are
@@ -116,7 +123,7 @@ func (r *Replica) refusalOf(c *fsm.Change, q *request) error {
 		return errWaiting
 	case r.lapsed(e) && dated:
 		return fmt.Errorf("%w: the change was refused a moment ago, and is judged anew in under a minute: %s", ErrUnavailable, e.Reason)
-	case r.lapsed(e):
+	case !dated && (r.lapsed(e) || r.ageByClock(e) > r.tellsFor()):
 		return fmt.Errorf("%w: the change was refused, and is judged anew eleven minutes after that, or at once under a new key: %s", ErrUnavailable, e.Reason)
 	case !r.hasAllBefore(q.came) || min(r.matched, r.head.Number) < e.final || !r.Serving():
 		return errRefusing

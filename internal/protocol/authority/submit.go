@@ -43,7 +43,7 @@ func NewSubmission(work core.Work, c snapshot.Change, force bool) (*Submission, 
 	return newSubmission(work, data, len(data) > fsm.Large, force), nil
 }
 
-// SentWith notes the token that the change came with. The gate refuses the change if
+// SentWith notes the token that the change came with. The gate does not take the change if
 // that has been revoked by then.
 func (s *Submission) SentWith(t *fsm.Token) { s.entry.Token = t.ID() }
 
@@ -104,7 +104,9 @@ func (r *Replica) submit(s *Submission, done func(error)) {
 
 func (r *Replica) outcomeOf(c *fsm.Change, q *request) error {
 	sum, _, known := r.receipt(c.ID)
-	if !known {
+	if !known && c.Token != "" && !r.state.HasToken(c.Token) {
+		return fmt.Errorf("%w: the token %s has been revoked: ask the authority for another", ErrUnavailable, c.Token)
+	} else if !known {
 		return r.refusalOf(c, q)
 	}
 	switch published, _ := r.Receipt(c.ID); {

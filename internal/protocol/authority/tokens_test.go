@@ -51,6 +51,21 @@ func TestARevokedTokenIsNoUseAtAReplicaThatHasNotHeard(t *testing.T) {
 	}
 }
 
+func TestAChangeThatMetARevocationCanBeSentAgainWithANewSecret(t *testing.T) {
+	n := newNetwork(t, 3)
+	old, fresh, leader, c := fsm.Token{Name: "alice", Hash: [32]byte{1}}, fsm.Token{Name: "alice", Hash: [32]byte{2}}, n.leader(), n.change("a")
+	send := func(token *fsm.Token) error {
+		s := testnet.Must(authority.NewSubmission(core.Work{}, c, false))
+		s.SentWith(token)
+		return n.call(leader, func(done func(error)) { leader.Take(s, done) })
+	}
+	n.must(n.call(leader, func(done func(error)) { leader.AddToken(fresh, done) }))
+	if send(&old) == nil {
+		t.Fatal("the old secret will do")
+	}
+	n.must(n.expect(c, send(&fresh)))
+}
+
 // To replace a secret that has leaked, an operator revokes the token and adds it again.
 func TestANewTokenOfTheSameNameDoesNotReviveTheOldSecret(t *testing.T) {
 	n := newNetwork(t, 3)

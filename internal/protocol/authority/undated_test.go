@@ -70,3 +70,17 @@ func TestBugARebuildForgetsARefusalForASenderThatGivesNoTime(t *testing.T) {
 	n.rebuild()
 	n.neverTakes(c)
 }
+
+// No statement marks the time that passes in an outage, and the first one after it marks it all.
+func TestARefusalIsNotToldThroughALongOutage(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 3)
+	c := n.refuseAlias(n.leader())
+	n.silenceWitnesses()
+	n.Run(9 * time.Minute)
+	told := errors.Is(n.confirm(n.leader(), c), authority.ErrInvalid)
+	n.drop = nil
+	if n.Run(5 * time.Minute); told {
+		n.neverTakes(c)
+	}
+}

@@ -33,13 +33,14 @@ type Entry struct {
 	head         uint64       // of its ledger
 	nextKey      []byte
 	release      wire.Release
+	deaf         bool          // it did not hear this replica
 	keeps        bool          // see [Entry.KeepsNothing]
 	RoundTrip    time.Duration // 0 until it has been measured, and kept across a restart
 }
 
 func (e *Entry) hear(h *wire.Hello, now time.Time) {
 	e.Contact, e.boot, e.serial, e.able, e.head, e.nextKey = h.Contact, h.Boot, h.Serial, h.Able, h.Head, h.NextKey
-	e.heard, e.release, e.keeps = now, h.Release, h.Keeps
+	e.heard, e.release, e.keeps, e.deaf = now, h.Release, h.Keeps, h.Deaf
 	if h.Able {
 		e.Missed = min(e.Missed, 1) // it is worth one more ask
 	}

@@ -25,16 +25,23 @@ const (
 	// MovedBy is the least change in a round trip that is not taken for jitter.
 	MovedBy = 15 * time.Millisecond
 
+	// A witness is deaf to a replica that has left deafAfter hellos in a row unanswered. On the worst able paths that is one time in 400,000.
+	deafAfter = 8
+	// A probe that has had no echo for probeLostAfter is followed by such hellos.
+	probeLostAfter = 4 * time.Second
+
 	maxReplicas = 16
 )
 
 // A replica is a witness's dealings with one.
 type replica struct {
-	peer     core.Peer
-	welcomed bool      // it has answered since the witness last had news
-	said     time.Time // the last hello
-	helloAt  time.Time // the next; zero if there is news that has not been sent
+	peer       core.Peer
+	welcomed   bool      // it has answered since the witness last had news
+	said       time.Time // the last hello
+	helloAt    time.Time // the next; zero if there is news that has not been sent
+	unanswered int       // hellos in a row that have asked for a welcome
 
+	probing   bool            // the last probe has had no echo
 	samples   []time.Duration // the last round trips, oldest first
 	roundTrip time.Duration   // the least of them, or 0 if there are none
 	probeAt   time.Time       // when the next probe is due
@@ -51,6 +58,7 @@ func (c *Client) tellAll() {
 }
 
 func (r *replica) measured(sample time.Duration) {
+	r.probing = false
 	r.samples = append(r.samples[max(0, len(r.samples)+1-probeSamples):], max(sample, time.Microsecond))
 	least := slices.Min(r.samples)
 	if r.roundTrip == 0 || (least-r.roundTrip).Abs() > MovedBy {
@@ -87,6 +95,10 @@ func (c *Client) around(d time.Duration) time.Time {
 // greet sends r the probe and the hello that are due, and returns when the next are.
 func (c *Client) greet(r *replica, now time.Time) time.Time {
 	if !now.Before(r.probeAt) {
+		if r.probing && r.welcomed && r.probeGap >= probeLostAfter {
+			r.tell()
+		}
+		r.probing = true
 		c.env.Net.Probe(r.peer)
 		r.probeAt = c.around(max(r.probeGap, firstProbeGap))
 	}
@@ -100,11 +112,13 @@ func (c *Client) greet(r *replica, now time.Time) time.Time {
 	r.welcomed = r.welcomed && now.Before(silentAt)
 	c.hello.Serial++
 	hello := c.hello
-	hello.Unheard, hello.RoundTrip = !r.welcomed, r.roundTrip
+	hello.Unheard, hello.RoundTrip, hello.Deaf = !r.welcomed, r.roundTrip, r.unanswered >= deafAfter
 	c.env.Net.Send(&hello, r.peer)
 	r.said, r.helloAt = now, c.around(helloRetry)
 	if r.welcomed {
 		r.helloAt = c.around(helloEvery)
+	} else {
+		r.unanswered++
 	}
 	return core.Earliest(r.probeAt, r.helloAt, now.Add(longSilence))
 }
@@ -113,6 +127,10 @@ func (c *Client) onWelcome(r *replica) {
 	if !r.welcomed && !r.helloAt.IsZero() {
 		r.welcomed, r.helloAt = true, c.around(helloEvery)
 	}
+	if r.unanswered > deafAfter {
+		r.tell() // the replica has been told that it is not heard
+	}
+	r.unanswered = 0
 }
 
 // onRally greets a replica that has lost touch, at some moment in the next second.

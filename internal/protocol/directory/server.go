@@ -106,11 +106,11 @@ func (s *Server) Reachable() (n int) {
 	return n
 }
 
-// Greeted reports whether a threshold of witnesses have lately said hello to this replica, and so have a path to it.
+// Greeted reports whether a threshold of witnesses have lately said hello to this replica, and hear it too.
 func (s *Server) Greeted() bool {
 	now, n := s.env.Clock.Now(), 0
 	for _, e := range s.entries {
-		if e.heardLately(now) {
+		if e.heardLately(now) && !e.deaf {
 			n++
 		}
 	}

@@ -59,6 +59,7 @@ type Hello struct {
 	RoundTrip time.Duration // to this replica; 0 until measured
 	Release   Release
 	Keeps     bool // it takes [Deposit], [Lodge] and [Escrow]. Version 5 does not say, nor do the first builds of version 6
+	Deaf      bool // the replica has answered none of its last several hellos. Likewise
 }
 
 func (m *Hello) Code(c *Codec) {
@@ -73,6 +74,9 @@ func (m *Hello) Code(c *Codec) {
 	m.Release.code(c)
 	if !c.decoding || len(c.data) > 0 {
 		c.Bool(&m.Keeps)
+	}
+	if !c.decoding || len(c.data) > 0 {
+		c.Bool(&m.Deaf)
 	}
 }
 

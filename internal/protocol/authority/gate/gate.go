@@ -14,7 +14,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -237,7 +236,8 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 		err = ErrStaleBase
 	}
 	if w.Token != "" && !g.log.State().HasToken(w.Token) {
-		err = fmt.Errorf("the token %s has been revoked: ask the authority for another", w.Token)
+		delete(g.offered, w.ID) // with no refusal, which would hold for the same change under another token
+		return
 	}
 	if err == errStale {
 		w.stale, g.slow = true, slices.Insert(g.slow, 0, w)
