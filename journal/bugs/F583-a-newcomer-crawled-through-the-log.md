@@ -9,4 +9,4 @@ And that claim inherited what was left of the guess's three questions, which wen
 
 **Cost.** Up to three more questions for each run that has been verified. A newcomer still asks witnesses first, which takes a few seconds for each handover in the log.
 
-**Tests.** `TestANewcomerJumpsOverHandovers` failed before and passes now. With real processes the handover came after 10 s, where it had taken 155 s and 282 s.
+**Tests.** `TestANewcomerJumpsOverHandovers` failed before and passes now. So does `TestANodeThatKeepsAskingForTheNextStatementJumps`, which also guesses as often as a replica that is being rebuilt. With real processes the handover came after 10 s, where it had taken 155 s and 282 s.

@@ -360,6 +360,7 @@ func (r *Replica) chores() {
 	r.tendMark()
 	r.tendBlobs()
 	r.tendMemory()
+	r.directory.SetHead(r.head.Number)
 	r.tendRosters()
 	r.seekLater()
 	r.pollWitnesses()

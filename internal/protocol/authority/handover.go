@@ -65,7 +65,7 @@ func (r *Replica) Handover() (*Handover, *cosign.Roster, error) {
 	present := r.head.Roster
 	h := &Handover{
 		From: present.ID(), Roster: r.next.ID(), Generation: r.next.Generation, Approved: []string{}, Needed: present.Threshold,
-		Ready: r.directory.Ready(r.next, r.head.Number), ReadyNeeded: r.next.Threshold,
+		Ready: r.directory.Ready(r.next), ReadyNeeded: r.next.Threshold,
 	}
 	for _, a := range r.state.Approvals {
 		h.Approved = append(h.Approved, present.Witnesses[a.Witness].Name)
@@ -250,7 +250,7 @@ func (r *Replica) approved() bool {
 }
 
 func (r *Replica) nextIsReady() bool {
-	return r.nextReady.ready(r.now, r.directory.Ready(r.next, r.head.Number), r.next.Threshold, (r.next.Threshold+len(r.next.Witnesses)+1)/2)
+	return r.nextReady.ready(r.now, r.directory.Ready(r.next), r.next.Threshold, (r.next.Threshold+len(r.next.Witnesses)+1)/2)
 }
 
 // readyHandover returns the handover and its batch if it can be issued without a

@@ -127,7 +127,7 @@ func TestALateHelloDoesNotUndoALaterOne(t *testing.T) {
 
 	first.Able = false // as a witness is when it has just started
 	n.servers[0].Receive("w0", first)
-	if ready := n.servers[0].Ready(n.Roster, 0); ready != 4 {
+	if ready := n.servers[0].Ready(n.Roster); ready != 4 {
 		t.Errorf("%d of 4 witnesses count as ready", ready)
 	}
 }

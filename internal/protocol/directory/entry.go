@@ -30,7 +30,7 @@ type Entry struct {
 	Contact      wire.Contact // its Address is "" until the first
 	boot, serial uint64       // order its hellos: which start, and which hello since
 	able         bool         // it could sign
-	head         uint64       // of its ledger
+	caughtUp     bool         // its ledger was within [maxLag] of this replica's
 	nextKey      []byte
 	release      wire.Release
 	deaf         bool          // it did not hear this replica
@@ -39,7 +39,7 @@ type Entry struct {
 }
 
 func (e *Entry) hear(h *wire.Hello, now time.Time) {
-	e.Contact, e.boot, e.serial, e.able, e.head, e.nextKey = h.Contact, h.Boot, h.Serial, h.Able, h.Head, h.NextKey
+	e.Contact, e.boot, e.serial, e.able, e.nextKey = h.Contact, h.Boot, h.Serial, h.Able, h.NextKey
 	e.heard, e.release, e.keeps, e.deaf = now, h.Release, h.Keeps, h.Deaf
 	if h.Able {
 		e.Missed = min(e.Missed, 1) // it is worth one more ask

@@ -15,6 +15,10 @@ import (
 // witnesses. Their hellos take a second, so it is the same as their own [longSilence].
 const rallyEvery = longSilence
 
+// maxLag is how far behind a witness may be when it says hello, and count as caught up. One
+// that is not listed yet gets no proposals, and asks for the log every second or two.
+const maxLag = 4 * cosign.Window
+
 // A Server is a replica's list of the witnesses. It is a deterministic part of a core.Machine.
 type Server struct {
 	env   core.Env
@@ -24,6 +28,7 @@ type Server struct {
 	entries      []*Entry             // by index in roster
 	byPeer       map[core.Peer]*Entry // the witnesses of both rosters
 
+	head     uint64      // of this replica's ledger
 	replicas []core.Peer // the others
 	leading  bool
 	rallyAt  time.Time               // when a standby next looks whether it has lost touch
@@ -69,6 +74,9 @@ func (s *Server) SetReplicas(others []core.Peer) {
 	s.replicas = others
 	s.env.Net.Keep(others)
 }
+
+// SetHead says how far this replica's ledger goes.
+func (s *Server) SetHead(number uint64) { s.head = number }
 
 // Lead says whether this replica leads. Either way, it forgets who missed its rounds.
 func (s *Server) Lead(leading bool) {
@@ -117,17 +125,16 @@ func (s *Server) Greeted() bool {
 	return n >= s.roster.Threshold
 }
 
-// Ready counts the witnesses of roster that are reachable, about at head, and in
+// Ready counts the witnesses of roster that are reachable, caught up, and in
 // possession of the keys that it lists.
-func (s *Server) Ready(roster *cosign.Roster, head uint64) (n int) {
+func (s *Server) Ready(roster *cosign.Roster) (n int) {
 	now := s.env.Clock.Now()
 	for i, listing := range roster.Witnesses {
 		e := s.byPeer[core.Witness(roster, i)]
 		if e == nil || !e.heardLately(now) {
 			continue
 		}
-		// A hello is up to helloEvery old, and so is the head in it.
-		ready := e.head > 0 && e.head+32*cosign.Window >= head
+		ready := e.caughtUp
 		switch {
 		case e.Index < 0: // it could not have been heard without its key
 		case listing.TransportKey.Equal(s.roster.Witnesses[e.Index].TransportKey):
@@ -187,6 +194,7 @@ func (s *Server) onHello(e *Entry, h *wire.Hello) {
 		s.env.Net.Locate(e.Peer, h.Contact.Address)
 	}
 	e.hear(h, s.env.Clock.Now())
+	e.caughtUp = h.Head > 0 && h.Head+maxLag >= s.head
 	if h.Unheard {
 		s.pacer.Send(new(wire.Welcome), e.Peer)
 	}
