@@ -75,6 +75,9 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 		defer mirror.Close()
 		machine.Mirror = mirror
 	}
+	later := &laterRoster{config: &c.Node, log: n.env.Log}
+	defer later.writes.Wait()
+	machine.InOffice = later.keep
 	w, err := witness.New(n.env, machine)
 	if err != nil {
 		return err

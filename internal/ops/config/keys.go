@@ -56,10 +56,10 @@ func (k *WitnessKey) Listing() cosign.Listing {
 	return k.Signing.Listing(cosign.Witness{Name: k.Name, Country: k.Country, TransportKey: k.Transport.Public().(ed25519.PublicKey)})
 }
 
-// ListedIn returns the one of keys that r lists, or nil.
+// ListedIn returns the one of keys that r lists, or nil. r may be from [Node.ReadLaterRoster].
 func ListedIn(r *cosign.Roster, keys []*WitnessKey) *WitnessKey {
 	for _, k := range keys {
-		if i, ok := r.Index(k.Name); ok && r.Key(i) == k.Signing.PublicKey() && r.Witnesses[i].TransportKey.Equal(k.Transport.Public()) {
+		if i, ok := r.Index(k.Name); ok && r.Listings()[i].Key == k.Signing.PublicKey() && r.Witnesses[i].TransportKey.Equal(k.Transport.Public()) {
 			return k
 		}
 	}

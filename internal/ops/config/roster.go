@@ -59,6 +59,15 @@ func (n *Node) ReadLaterRoster(first *cosign.Roster) (*cosign.Roster, error) {
 	return later, nil
 }
 
+// AdvanceLaterRoster makes r the later roster, unless the file has that one or a successor.
+// It returns the one that the file has in the end.
+func (n *Node) AdvanceLaterRoster(r *cosign.Roster) (*cosign.Roster, error) {
+	if held, _ := n.ReadLaterRoster(r); held != nil && (held.Generation > r.Generation || held.ID() == r.ID()) {
+		return held, nil
+	}
+	return r, WritePublic(n.LaterRosterFile(), r.Bytes())
+}
+
 // keepChecked ignores errors: in a read-only folder, starts are only slower.
 func keepChecked(path string, checked []byte) {
 	f, err := os.CreateTemp(filepath.Dir(path), ".checked")

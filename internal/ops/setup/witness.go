@@ -93,10 +93,15 @@ func (m Machine) fetchPresent(ctx context.Context, c *config.Node, servers []str
 	switch {
 	case present == nil:
 		return fmt.Errorf("%w\nIf the log has not begun, leave out --server", err)
-	case err != nil: // the node follows later handovers by itself
-		m.say("Note that %v.", err)
-	default:
+	case err == nil:
 		m.say("Roster %d is in office.", present.Generation)
+		return config.WritePublic(c.LaterRosterFile(), present.Bytes())
 	}
-	return config.WritePublic(c.LaterRosterFile(), present.Bytes())
+	// The node follows later handovers by itself, if it can find anybody. These servers may know less than it does.
+	m.say("Note that %v.", err)
+	kept, err := c.AdvanceLaterRoster(present)
+	if kept.Generation > present.Generation {
+		m.say("Keeping roster %d in %s.", kept.Generation, c.LaterRosterFile())
+	}
+	return err
 }

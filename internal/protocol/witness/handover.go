@@ -23,6 +23,9 @@ func (w *Witness) switchRoster(roster *cosign.Roster) {
 		w.env.Log.Info("the log was handed over", "generation", roster.Generation, "witnesses", len(roster.Witnesses))
 	}
 	w.roster, w.vetter = roster, ledger.Vetter{}
+	if w.config.InOffice != nil {
+		w.config.InOffice(roster)
+	}
 	w.admitRosters(nil)
 	w.stream.SetRoster(roster, w.head.Number > 0 && w.head.Number == w.firstHead)
 	var err error

@@ -76,6 +76,10 @@ type Config struct {
 	// What it gains, and when to set it, is at Witness.AuditLog in package config.
 	Audit func(AuditEntry) error
 
+	// InOffice, if not nil, is told of the roster of the ledger's head: at the start, and after each
+	// handover. It must not block.
+	InOffice func(*cosign.Roster)
+
 	// Ledger and Far tune storage and catching up (see [catchup.Config]). The
 	// zero values are good.
 	Ledger ledger.Config
