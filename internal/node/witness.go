@@ -90,7 +90,7 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 		return WitnessStatus{"witness", key.Name, wire.ReleaseCalled(n.env.Release), w.Status(), n.transport.Stats(), n.diskStatus(w.Ledger())}
 	})
 	readapi.Register(mux, readapi.Config{
-		Ledger: w.Ledger(), Serving: w.Serving, Stranded: w.Stranded, Evidence: w.Evidence, MayHaveSigned: w.MayHaveSigned,
+		Ledger: w.Ledger(), Serving: w.Serving, Sure: w.Sure, Stranded: w.Stranded, Evidence: w.Evidence, MayHaveSigned: w.MayHaveSigned,
 		Want:   func(number uint64) { n.driver.post(func() { w.Want(number) }) },
 		Limits: readapi.WitnessLimits, Archive: c.Keep.Archive,
 	})

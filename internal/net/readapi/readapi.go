@@ -38,6 +38,9 @@ type Config struct {
 	// then gives only the answers that hold for ever.
 	Current  func() bool
 	Evidence func() []*cosign.Evidence
+	// Sure, which may be nil, reports false while the node cannot show that nothing is published
+	// past its head. It then gives all that it has, and denies no statement.
+	Sure func() bool
 	// Stranded, which may be nil, reports that the node has waited in vain to catch up. It then
 	// serves the statements that it holds, since those never change, and nothing else.
 	Stranded func() bool
@@ -136,6 +139,7 @@ var (
 	errCatchingUp = failure{http.StatusServiceUnavailable, "this node is catching up: ask another"}
 	// Nobody's silence shows that a statement has no certificate.
 	errUnconfirmed = failure{http.StatusServiceUnavailable, "this witness has signed that statement, and cannot learn whether it was published: ask another"}
+	errUnsure      = failure{http.StatusServiceUnavailable, "this witness has no news of the log, and cannot learn whether that was published: ask another"}
 	errBusy        = failure{http.StatusServiceUnavailable, "this node has too many readers: ask another, or a cache"}
 )
 
@@ -149,6 +153,9 @@ func (a *api) whenServing(e endpoint) endpoint {
 		answer, err := e(r)
 		if !current && (err != nil || answer.cache != forEver) && !errors.Is(err, ledger.ErrPruned) {
 			return response{}, errCatchingUp
+		}
+		if errors.Is(err, ledger.ErrUnpublished) && a.Sure != nil && !a.Sure() {
+			return response{}, errUnsure
 		}
 		return answer, err
 	}

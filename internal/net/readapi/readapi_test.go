@@ -117,6 +117,19 @@ func TestANodeThatIsNotCurrentSaysOnlyWhatHoldsForEver(t *testing.T) {
 	}
 }
 
+func TestAWitnessThatIsNotSureGivesAllThatItHasAndDeniesNothing(t *testing.T) {
+	config := someLog().Config()
+	config.Sure = func() bool { return false }
+	h := testlog.Handler(config)
+	for path := range goodPaths {
+		status(t, h, path, 200)
+	}
+	for _, path := range strings.Fields(`/statement/6 /certificate/6 /payload/6 /roster/3 /handover/3
+		/entry/99 /entries/6/7 /consistency/1/6 /tile/0/000.p/6`) {
+		status(t, h, path, 503) // and not 404
+	}
+}
+
 func TestFollowersAreAnsweredTheMomentItIsPublished(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := someLog()

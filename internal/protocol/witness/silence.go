@@ -30,3 +30,16 @@ func (w *Witness) watchSilence(now time.Time) {
 // Ready reports whether the witness serves, and has heard some node in the last 20 s. One that has not goes on
 // serving, for it may be the last that is left, but others may know more. It is safe for concurrent use.
 func (w *Witness) Ready() bool { return w.Serving() && !w.cutOff.Load() }
+
+// newsLasts is how long a head that has just moved counts as the newest.
+const newsLasts = 2500 * time.Millisecond
+
+func (w *Witness) noteNews() { w.sureUntil.Store(new(w.env.Clock.Now().Add(newsLasts))) }
+
+// Sure reports whether the witness may say that a number past its head is not published. Once the head
+// stands still it may not: the log may have stopped, or go on without it and the peers that it hears. Sure is
+// safe for concurrent use, and reads the clock, since a witness that was paused is asked before its next step.
+func (w *Witness) Sure() bool {
+	until := w.sureUntil.Load()
+	return until != nil && w.env.Clock.Now().Before(*until)
+}

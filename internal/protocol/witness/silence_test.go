@@ -44,3 +44,24 @@ func TestAWitnessWithoutAnAuthoritySaysSoAndStaysReady(t *testing.T) {
 		t.Error("it says that the log has stopped")
 	}
 }
+
+func TestWitnessesThatAreCutOffTogetherDenyNothing(t *testing.T) {
+	n := newNetwork(t, 7, 5)
+	n.leftOut = 2
+	w, head := n.nodes[0], n.advance(n.genesis, 2, n.nodes...)
+	if !w.Sure() {
+		t.Fatal("it is not sure of a head that has just moved")
+	}
+	inside := func(p core.Peer) bool { return p == "w0" || p == "w1" }
+	n.lose = func(from, to core.Peer, _ wire.Message) bool { return inside(from) != inside(to) }
+	head = n.advance(head, 2, n.nodes...)
+	for range 10 {
+		if n.Run(newsLasts); w.Sure() || !w.Serving() {
+			t.Fatalf("the log is at %d: sure = %v, %+v", head.Number, w.Sure(), w.Status())
+		}
+	}
+	n.lose = nil
+	if !n.RunUntil(10*time.Second, w.Sure) || w.head.Number != head.Number {
+		t.Errorf("after the cut: %+v", w.Status())
+	}
+}

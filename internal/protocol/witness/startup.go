@@ -290,6 +290,11 @@ func (w *Witness) updateReadiness() {
 	// A witness that no roster lists has no sample, and goes by its head moving.
 	informed := w.serving.Load() || w.sampled() || w.peerCache.suffice() || w.sample == nil && w.head.Number > w.firstHead
 	lag := max(w.published, w.record.Settled, w.head.Number) - w.head.Number
-	w.serving.Store(informed && (lag == 0 || lag <= maxLag && w.serving.Load()))
+	was := w.serving.Load()
+	serving := informed && (lag == 0 || lag <= maxLag && was)
+	if serving && !was {
+		w.noteNews() // it has just heard its peers
+	}
+	w.serving.Store(serving)
 	w.stranded.Store(!w.serving.Load() && w.sinceStart() > strandedAfter)
 }

@@ -163,6 +163,8 @@ type Witness struct {
 	stranded atomic.Bool   // see [Witness.Stranded]
 	cutOff   atomic.Bool   // see [Witness.Ready]
 	highest  atomic.Uint64 // see [Witness.MayHaveSigned]; never falls
+
+	sureUntil atomic.Pointer[time.Time] // see [Witness.Sure]; nil before the first news
 }
 
 // New opens a witness's data folder. If that has no signing record, or a damaged
