@@ -127,3 +127,24 @@ func TestAReplicaThatCannotSyncItsLedgerSaysSo(t *testing.T) {
 	r.disk.OnWrite(nil)
 	n.await(2*time.Second, "the problem to pass", func() bool { return r.Status().Problem == "" })
 }
+
+// One replica is 240 ms away. The lead goes to the nearest that has room, and stays there.
+func TestACrampedLeaderGivesWayOnceThoughAReplicaIsFar(t *testing.T) {
+	for _, cramped := range []int{1, 2} {
+		n := newSeeded(t, 1, 3)
+		leader, far, near := n.leader(), n.followers()[0], n.followers()[1]
+		far.delay = 120 * time.Millisecond
+		n.Run(5 * time.Second)
+		term, all := leader.Status().Term, []*replica{leader, near}
+		for _, r := range all[:cramped] {
+			r.refuse("write", "full")
+		}
+		n.Run(30 * time.Second)
+		if got, want := n.leader(), []*replica{near, far}[cramped-1]; got != want || got.Status().Term > term+uint64(cramped) {
+			t.Errorf("with %d cramped, %s leads after %d elections", cramped, got.peer, got.Status().Term-term)
+		}
+		for _, r := range all {
+			r.disk.OnWrite(nil)
+		}
+	}
+}

@@ -102,9 +102,10 @@ func (r *Replica) considerTransfer() {
 		return
 	}
 	enough := r.poll.enough
-	best := slices.MinFunc(able, func(a, b consensus.Neighbour) int {
+	slices.SortStableFunc(able, func(a, b consensus.Neighbour) int {
 		return cmp.Or(cmp.Compare(min(b.Answers, enough), min(a.Answers, enough)), cmp.Compare(a.Quorum, b.Quorum))
 	})
+	best := able[0]
 	if slow := r.log.QuorumTrip() > best.Slowest*3/2+150*time.Millisecond; !slow || g.slowSince.IsZero() {
 		g.slowSince = r.now
 	}
@@ -135,7 +136,7 @@ func (r *Replica) considerTransfer() {
 		reason, best = "it does not hear enough of the witnesses", able[greeted]
 	case r.now.Sub(g.crampedSince) > crampedFor:
 		reason, best = refusesWrites, able[roomy]
-	case r.now.Sub(g.slowSince) > slowFor && best.Answers >= own && best.AsOf.After(g.slowSince):
+	case r.now.Sub(g.slowSince) > slowFor && best.Answers >= own && best.AsOf.After(g.slowSince) && r.couldKeepTheLead(best):
 		reason, slow = "its disk or its network is slow", true
 	case r.now.Sub(g.farSince) > 3*time.Second && r.matched == r.state.Last() && len(g.drafts) == 0 && r.couldKeepTheLead(best):
 		reason = "another replica is nearer to the rest"

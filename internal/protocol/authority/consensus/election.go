@@ -85,7 +85,7 @@ func (n *Node) changeRole(s *raft.SoftState) {
 		n.campaignAt, n.beatAt, n.voteRequests = n.now.Add(n.retryTime()), n.now.Add(heartbeat), nil
 		n.candidacies++
 	case was == raft.StateLeader && n.lead == raft.None:
-		n.campaignAt = n.now.Add(n.retryTime())
+		n.campaignAt = later(n.now.Add(n.retryTime()), n.transferUntil)
 	}
 }
 
@@ -117,7 +117,11 @@ func (n *Node) yield(m *raftpb.Message) bool {
 		return true // with a refusal, or as before
 	}
 	if m.GetType() == raftpb.MsgVote {
-		n.campaignAt = later(n.campaignAt, n.now.Add(n.retryTime()))
+		wait := n.retryTime()
+		if p := n.live(n.peerOf(m.GetFrom())); p != nil {
+			wait = max(wait, p.trip()+heartbeat) // if it wins, that is known no sooner
+		}
+		n.campaignAt = later(n.campaignAt, n.now.Add(wait))
 		return true
 	}
 	if n.role == raft.StatePreCandidate {
