@@ -13,3 +13,5 @@ A version takes effect when its tag is published, like any other: a change by ha
 
 **Tests.** `TestAVersionThatEqualsThePublishedZoneUndoesNoLaterChange`, `TestATagThatIsOvertakenIsWrittenAtTheNextTry`, `TestAPrimaryThatGoesBackAndForthUndoesNothing`, `TestAPrunedLogStillHasATag` and the random histories of `TestEachVersionIsPublishedOnce` failed before and pass now.
 `TestALateTagDoesNotFollowANewerOne` and `TestASerialThatIsPutBackVoidsTheTag` guard the new rule. The case of `TestTransfers` in which nothing is new now expects the tag, and the same zone.
+
+**Attack.** A tester played 263 random steps of versions, changes by hand, restarts and pauses, and found only the cost above. It found the case "nothing new" of `TestTransfers` weaker than before, since a whole transfer would have passed. That case again answers none, and now looks for the tag.

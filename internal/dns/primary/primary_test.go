@@ -191,7 +191,7 @@ func TestTransfers(t *testing.T) {
 			go port.Serve(t.Context(), dns.HandlerFunc(func(w dns.ResponseWriter, request *dns.Msg) {
 				defer w.Close()
 				answer := c.answer
-				if c.copy != "" && c.want != "" && request.Question[0].Qtype == dns.TypeAXFR {
+				if c.copy != "" && c.want != "" && c.want != c.copy && request.Question[0].Qtype == dns.TypeAXFR {
 					answer = c.want + " " + c.want[:1]
 				}
 				for message := range strings.SplitSeq(answer, "|") {
@@ -215,6 +215,9 @@ func TestTransfers(t *testing.T) {
 				a.want(t, "1 a")
 			} else {
 				a.want(t, "1 a", c.want)
+			}
+			if _, _, tagged := writtenSerial(a.made[2], "\x00"); c.want == "1 a" && !tagged {
+				t.Error("the change that alters nothing is no tag")
 			}
 		})
 	}
