@@ -9,3 +9,5 @@
 **Cost.** If a far candidate dies during its election, the next begins up to one of its round trips later.
 
 **Tests.** `TestACrampedLeaderGivesWayOnceThoughAReplicaIsFar` failed before, with 38 elections in each case, and passes now.
+
+**Attack.** The same tester found that a slow leader then stayed while all replicas were short of room. One that is no worse off than the leader now counts: `TestASlowLeaderGivesWayThoughAllAreCramped`.

@@ -52,13 +52,17 @@ func TestShrinkKeepsOnlyWhatHarms(t *testing.T) {
 }
 
 // A pesterer is not told what to ask for, and must find something that draws more than it sends.
+// It tries requests at random, and one seed in three is unlucky for ten seconds, so the median of seven is judged.
 func TestPesterersLearn(t *testing.T) {
 	t.Parallel()
 	small := Arena{Witnesses: 100, Duration: 10, Changes: 5}
 	idle := testnet.Must(small.Play(t.Context(), given("drop Evidence")))
-	pestered := testnet.Must(small.Play(t.Context(), given("pester * to=leader rate=20")))
-	if pestered.ReplicaKiB < 2*idle.ReplicaKiB {
-		t.Errorf("idle: %v\npestered: %v", idle, pestered)
+	var drawn []float64
+	for attack := given("pester * to=leader rate=20"); len(drawn) < 7; attack.Seed++ {
+		drawn = append(drawn, testnet.Must(small.Play(t.Context(), attack)).ReplicaKiB)
+	}
+	if slices.Sort(drawn); drawn[len(drawn)/2] < 2*idle.ReplicaKiB {
+		t.Errorf("idle: %v\npestered: %.0f KiB", idle, drawn)
 	}
 }
 

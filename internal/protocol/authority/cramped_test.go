@@ -148,3 +148,18 @@ func TestACrampedLeaderGivesWayOnceThoughAReplicaIsFar(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowLeaderGivesWayThoughAllAreCramped(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader := n.leader()
+	for _, r := range n.replicas {
+		r.refuse("write", "full")
+	}
+	n.Run(5 * time.Second)
+	leader.delay = 150 * time.Millisecond
+	n.await(10*time.Second, "another leader", func() bool { return n.leader() != leader })
+	leader.delay = 0
+	for _, r := range n.replicas {
+		r.disk.OnWrite(nil)
+	}
+}

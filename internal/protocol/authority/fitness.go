@@ -121,7 +121,7 @@ func (r *Replica) considerTransfer() {
 	if greeted < 0 || r.directory.Greeted() || g.ungreetedSince.IsZero() {
 		g.ungreetedSince = r.now
 	}
-	roomy := slices.IndexFunc(able, r.couldKeepTheLead)
+	roomy := slices.IndexFunc(able, func(n consensus.Neighbour) bool { return !n.Cramped && r.couldKeepTheLead(n) })
 	if roomy < 0 || r.refusedWrite == nil || g.crampedSince.IsZero() {
 		g.crampedSince = r.now
 	}
@@ -152,5 +152,5 @@ func (r *Replica) considerTransfer() {
 
 // couldKeepTheLead reports whether another replica would not have to pass the lead straight back.
 func (r *Replica) couldKeepTheLead(n consensus.Neighbour) bool {
-	return !n.Cramped && (n.Greeted || !r.directory.Greeted() || r.log.RunsEarlier(n.Peer))
+	return (!n.Cramped || r.refusedWrite != nil) && (n.Greeted || !r.directory.Greeted() || r.log.RunsEarlier(n.Peer))
 }
