@@ -335,6 +335,7 @@ func (r *Replica) step() {
 		r.collect()
 		r.tendLodgings()
 		r.keepTime()
+		r.lodgeEarly()
 	}
 	if r.leading != nil {
 		r.sender().Waiting(r.waitingSince())

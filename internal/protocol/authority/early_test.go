@@ -68,3 +68,27 @@ func TestASuccessorLodgesAgainWhatFollowsAStatementThatWasNotLodged(t *testing.T
 	n.drop = nil
 	n.publishes(3, 5*time.Second)
 }
+
+// A commit takes longer than the interval, so each statement is proposed before the last is committed.
+func TestAmongFarReplicasADraftGoesOutOnceTheStatementBeforeIsCommitted(t *testing.T) {
+	n := newNetwork(t, 3)
+	for n.trip < 1200*time.Millisecond {
+		n.trip += 50 * time.Millisecond
+		n.Run(time.Second)
+	}
+	var newest uint64
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		if l, lodge := m.(*wire.Lodge); lodge {
+			newest = max(newest, testnet.Must(cosign.ParseStatement(l.Statement)).Number)
+		}
+		return false
+	}
+	n.Run(3 * time.Second)
+	for range 5 {
+		last, leader := newest, n.leader()
+		n.await(2*time.Second, "a draft", func() bool { return newest > last })
+		if committed := leader.head() + uint64(leader.Status().Pending); committed != newest-1 {
+			t.Errorf("draft %d went out when statement %d was committed", newest, committed)
+		}
+	}
+}

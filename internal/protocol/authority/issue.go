@@ -24,8 +24,9 @@ type issuer struct {
 }
 
 type draft struct {
-	tip     *ledger.Tip   // the log with this statement, which is proposed to Raft and not yet committed
-	changes []*fsm.Change // those that it takes, the batch first
+	tip     *ledger.Tip     // the log with this statement, which is proposed to Raft and not yet committed
+	changes []*fsm.Change   // those that it takes, the batch first
+	parts   []cosign.Digest // the segments that it names
 }
 
 // built returns the tip after s if this leader made s, so that it need not be
@@ -138,10 +139,9 @@ func (r *Replica) issue(tick int64) {
 		r.counters.MergedTicks += uint64(max(1, (tick-g.tick)/interval) - 1)
 	}
 	r.counters.Issued++
-	g.drafts = append(g.drafts, draft{tip, slices.Concat(batch, inline)})
+	g.drafts = append(g.drafts, draft{tip, slices.Concat(batch, inline), p.parts()})
 	g.tick, g.seen = tick, r.state.Taken
 	g.named(p)
-	r.lodgeEarly(tip, p.parts())
 }
 
 // releasable returns the number up to which the replicated state may forget the statements. One that

@@ -74,7 +74,7 @@ func (r *Replica) mayStamp(l *pendingStatement, earlierAreSafe bool) bool {
 		return true
 	}
 	g := r.leading
-	switch i := slices.IndexFunc(g.lodgings, func(o *lodging) bool { return bytes.Equal(o.Statement, l.Bytes) }); {
+	switch i := g.lodgingOf(l.Bytes); {
 	case i < 0 && slices.Contains(r.contest.lodged, tagOf(l.Bytes)):
 		l.safe = true
 	case i < 0:
@@ -89,19 +89,28 @@ func (r *Replica) mayStamp(l *pendingStatement, earlierAreSafe bool) bool {
 	return l.safe
 }
 
-// lodgeEarly is for a statement that has just been proposed. It is lodged as it is committed,
+// lodgeEarly is for the statements that have been proposed. Each is lodged as it is committed,
 // so that a slow commit and slow witnesses do not add up. The leader's ballot must be in the log for that.
 //
-// The statement before must be committed too. Then a later leader makes no refusal final until
+// It waits until the statement before is committed. Then a later leader makes no refusal final until
 // this number is published, and so none of a change that an inquiry could still find in this draft.
-func (r *Replica) lodgeEarly(tip *ledger.Tip, parts []cosign.Digest) {
-	switch {
-	case r.log.Alone() || r.leading.contesting:
+func (r *Replica) lodgeEarly() {
+	g := r.leading
+	if len(g.drafts) == 0 || r.log.Alone() || g.contesting {
+		return
+	}
+	switch next := g.drafts[0]; {
 	case r.contest.ballot < r.ballot():
 		r.proposeContest(beforeLodging)
-	case tip.Number == r.state.Last()+1:
-		r.lodge(tip, parts)
+	case next.tip.Number == r.state.Last()+1 && g.lodgingOf(next.tip.Bytes) < 0:
+		r.lodge(next.tip, next.parts)
+		r.again()
 	}
+}
+
+// lodgingOf returns the index of that statement's lodging, or -1.
+func (g *lodger) lodgingOf(statement []byte) int {
+	return slices.IndexFunc(g.lodgings, func(o *lodging) bool { return bytes.Equal(o.Statement, statement) })
 }
 
 func (r *Replica) lodge(tip *ledger.Tip, parts []cosign.Digest) {
