@@ -26,8 +26,8 @@ const (
 
 // An audit counts a round the careful way: its sum holds only what has been verified. A clean one
 // begins with the valid total of a round that is done, and any other with the reports that are valid
-// singly. Neither has a use for later reports, since the leader has by then asked everyone itself.
-// At worst it takes a pairing for every witness, and one for every lot and relay.
+// singly. Neither has a use for the relays' later reports, since the leader has by then asked everyone itself.
+// At worst it takes a pairing for every witness, and one for every lot, relay and [courier].
 type audit struct {
 	*sum
 	fresh   []*part // unmarked pieces that wait for a lot to fill
@@ -108,6 +108,9 @@ func (r *Root) continueAudit(o *round, now time.Time, closing bool) {
 	a, slice := o.audit, sliceOpen
 	if o.done() {
 		slice = sliceDone
+	}
+	if wanted := o.roster.Threshold - a.count - len(a.fresh); !o.done() && wanted > 0 {
+		r.auditCouriers(o, wanted, now)
 	}
 	repairable := o.repairable(now)
 	hoped := a.count + len(a.fresh) + len(a.suspect)

@@ -42,6 +42,9 @@ type round struct {
 	marked  []*part    // the pieces of marked witnesses, which are in no tally
 	audit   *audit     // nil while the round hopes
 
+	couriersAt time.Time        // when the next couriers are sent
+	couriers   map[int]*courier // by roster index: see couriers.go
+
 	result *cosign.Aggregate // the first that reached the threshold, or nil
 
 	hurried    bool // see [hurryEvery]
@@ -57,6 +60,7 @@ type tally struct {
 	members  []*witness
 	indices  []int // theirs, ascending
 	carriers []*carrier
+	couriers []*courier
 
 	best  *part // the report with the most signers, or nil
 	count int   // the members that are in best, or have an unmarked piece
@@ -85,6 +89,7 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 		roster: r.roster, witnesses: r.witnesses,
 		tallyOf: make([]*tally, n), pieces: make([]*part, n), asks: make([]askCount, n), relayed: cosign.NewSet(n),
 		checkAt: r.roster.Threshold, hurried: r.lossy && n <= mostAtOnce,
+		couriersAt: now.Add(sweepFrom), couriers: map[int]*courier{},
 	}
 	if o.checkAt > longAudit {
 		o.checkAt /= 2
@@ -129,6 +134,7 @@ func (r *Root) onPiece(o *round, w *witness, m *wire.Piece) {
 	}
 	p, t := newPiece(w.Index, m.Signature), o.tallyOf[w.Index]
 	o.pieces[w.Index] = p
+	o.putOffCouriers(r.env.Clock.Now())
 	switch {
 	case w.mark.holds(r.env.Clock.Now()):
 		p.marked, o.marked = true, append(o.marked, p)
@@ -142,6 +148,9 @@ func (r *Root) onPiece(o *round, w *witness, m *wire.Piece) {
 
 // onReport takes a relay's sum of some of its own group, if that is its largest yet.
 func (r *Root) onReport(o *round, w *witness, m *wire.Report) {
+	if c := o.couriers[w.Index]; c != nil {
+		c.hear(w.Index, m)
+	}
 	for _, t := range o.tallies {
 		for _, c := range t.carriers {
 			if c.relay != w || c.ended {
@@ -219,7 +228,7 @@ func (r *Root) advance(o *round) time.Time {
 		r.close(o, total)
 		return core.Never
 	}
-	next := core.Earliest(r.climb(o, now), o.closeAt)
+	next := core.Earliest(r.climb(o, now), r.sendCouriers(o, now), o.closeAt)
 	if !o.judged && now.Before(judgeAt) {
 		next = core.Earliest(next, judgeAt)
 	} else if !o.judged {
