@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -32,14 +33,16 @@ func (n *Node) nameSuccessor() {
 
 // maySkipPreVote reports whether to ask for votes without a pre-vote. That saves a round
 // trip, but deposes the leader if it is alive after all. So it is only for a successor
-// that is far from a majority, and has heard them since it last heard the leader.
+// that is far from a majority, and has heard them since it last heard the leader. One
+// whose log is better does not count: it would refuse, and the new term would spoil its own campaign.
 func (n *Node) maySkipPreVote() bool {
 	if n.successor != n.store.id || n.QuorumTrip() <= longTrip {
 		return false
 	}
-	electorate, heard := n.electorate(), 1
+	electorate, heard, last := n.electorate(), 1, n.store.last()
 	for _, name := range electorate {
-		if p := n.live(name); p != nil && p.at.Sub(n.leaderHeard) > electionTimeout-keepaliveEvery-heartbeat/4 {
+		if p := n.live(name); p != nil && p.at.Sub(n.leaderHeard) > electionTimeout-keepaliveEvery-heartbeat/4 &&
+			cmp.Or(cmp.Compare(p.LastTerm, n.store.termAt(last)), cmp.Compare(p.LastIndex, last)) <= 0 {
 			heard++
 		}
 	}
