@@ -9,6 +9,7 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/knownbug"
 )
 
 func TestALostRequestForVotesCostsNoElection(t *testing.T) {
@@ -93,5 +94,49 @@ func TestALeaderIsReplacedOnlyIfTheBadLinkIsItsOwn(t *testing.T) {
 		if replaced := w.RunUntil(2*time.Second, func() bool { return group[1].Term() > term }); replaced != c.replaced {
 			t.Errorf("with %s link bad, the leader was replaced: %v", name, replaced)
 		}
+	}
+}
+
+// The replicas are far apart, and the leader's last entry reaches only the follower that is not its successor.
+func TestASuccessorWithTheLesserLogCostsNoElection(t *testing.T) {
+	w, group := newGroup(t)
+	var cut core.Peer
+	w.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if to == cut && raftIn(m).GetType() == raftpb.MsgApp && from == group[0].env.Self {
+			return nil, 0
+		}
+		return m, 110 * time.Millisecond
+	}
+	w.Run(3 * time.Second)
+	term := group[0].Term()
+	cut = group[0].peerOf(group[0].successor)
+	group[0].Propose([]byte("last"), true)
+	w.Wake(group[0].env.Self)
+	w.Run(200 * time.Millisecond)
+	w.Kill(group[0].env.Self)
+	if !w.RunUntil(5*time.Second, func() bool { return group[1].Leading() || group[2].Leading() }) || group[1].Term() != term+1 {
+		t.Errorf("it took %d terms", group[1].Term()-term)
+	}
+}
+
+// Four packets in five to the leader are lost. It has so many entries that some answer comes between any two heartbeats.
+func TestBugAnswersToAppendsHideALeadersLoss(t *testing.T) {
+	if knownbug.Open(t, "F643") {
+		return
+	}
+	w, group := newGroup(t)
+	leader := group[0]
+	w.Path = func(_, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if to == leader.env.Self && w.Rand.IntN(5) > 0 {
+			return nil, 0
+		}
+		return m, 10 * time.Millisecond
+	}
+	for end := w.Now().Add(2 * time.Second); leader.Elected(); w.Run(5 * time.Millisecond) {
+		if w.Now().After(end) {
+			t.Fatal("it still leads")
+		}
+		leader.Propose([]byte("entry"), false)
+		w.Wake(leader.env.Self)
 	}
 }
