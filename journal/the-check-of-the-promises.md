@@ -378,6 +378,10 @@ The checker excuses that only at a replica that has had a fault, and the specifi
 | `witness-rollback-storm` | a faulty draft of a new run killed one of its witnesses, by a process id that had been used again | **broken,** 60 of 75, never served. F130: the log stops |
 | `evidence`, `fresh-evidence` | since the fix of F18, replicas on old disks no longer stamp twice | held. Seven witnesses now lose their drafts too; what is demanded is the same |
 
+A second reader judged that change, which is in f8a299d: **both runs are as strict as before.** No line that they demand and no limit has changed, only the way to two stamps at one number.
+That way now checks that the first statement was stamped, which the old one took for granted. If no witness comes to hold evidence, a run is unplayed and cannot hold, as before.
+What they no longer meet, a second stamp from old disks of the replicas alone, is now a fault, and `rollback-stamped` demands that it does not happen.
+
 Held: `upgrade`, `operate`, `simulated-five-relays`, `simulated-returning-to-a-busy-zone`, `damaged-witness`, `damaged-replica`, `retired-signer`, `flood`\*, `handovers-under-fire-in-one-boot`\*, `handovers-and-lost-disks-in-one-boot`\*, `leader-carousel`, `full-disks`\*, `witness-rollback-storm-in-one-boot`\*, `wild-clocks`, `clocks-years-off`, `one-disk-at-a-time`, `two-replicas-forget`, `rolled-back-in-an-outage`, `creeping-wipe`, `equivocate-and-forget`, `liars`, `busy-shifts`, `lying-authority`, `amnesia-in-one-boot`, `forgetful-majority`, `one-replica`, `checker`, `readme`, `tools`, `gate`, `policy`, `consent`, `restart-all`, `paused-leader`, `cut-off`, `old-replica`, `empty-replica`, `old-witness`, `lone-signer`, `full-certificates`, `revoked-token`, `rebuild`, `rebuild-pending`, `rollback-pending`, `wipe-pending`, `silent-rollback`, `no-space`, `stale-zone`, `withdrawn-roster`, `stale-orders`, `late-revoke`, `unbound`, `killed-follower`, `replace-replica`, `new-keys`, `tls`, `simulated-returning-on-slow-paths`, `simulated-leader-carousel`, `simulated-full-disks`, `late-copies-paused`, `late-copies-cut`, `same-release`, `bad-transfers`, `large-changes`, `old-resolver`, `power-cuts`\*, `pruned-rebuild`\*, `ancient-disks`, `replaced-disks`\*, `disk-growth`, `mixed-zones`, `retired-key`, `retired-key-and-disk`, `sudden-flood`, `stranded-full-certificates`, `changes-after-a-rebuild`, `awkward-networks`, `agent`, `stale-additions`, `stale-roster`, `operate-unbound`, `registry`, `registry-unbound`, `members@10`, `rebuild@10`, `policies`\*, `handovers@100`\*, `outage@40`\*, `slow-ticks@40`\*, `outage-with-amnesia@40`\*, `lying-authority@40`\*, `forgetful-majority@40`, `one-replica@40`, `lying-leader@40`, `mixed-liars@40`\*, `handover+flood@40`\*.
 
 ### The new runs

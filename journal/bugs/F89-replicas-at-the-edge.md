@@ -15,4 +15,4 @@ with one of the two commits, and promises 2 and 3 rest on those.
 
 **Attack.** By reading: among distant replicas a lossy leader must lose nearly every heartbeat before a follower ignores it, which is the cost above. Replicas that are near each other are not affected.
 
-**Still open.** If the replicas themselves are on the slowest paths that count, every statement takes 3.2 to 4.3 s, and longer during an election; on three continents a fail-over can take over 4 s. Keep a majority of the replicas within about 50 ms of each other.
+**Still open.** If the replicas themselves are on the slowest paths that count, statements take about 3 to 4.6 s, and longer during an election; on three continents a fail-over can take over 4 s. Keep a majority of the replicas within about 50 ms of each other.
