@@ -151,15 +151,22 @@ func TestACrampedLeaderGivesWayOnceThoughAReplicaIsFar(t *testing.T) {
 
 func TestASlowLeaderGivesWayThoughAllAreCramped(t *testing.T) {
 	n := newNetwork(t, 3)
-	leader := n.leader()
+	leader, large := n.leader(), n.largeChange("a")
 	for _, r := range n.replicas {
-		r.refuse("write", "full")
+		r.refuse("write", "stored-")
 	}
-	n.Run(5 * time.Second)
-	leader.delay = 150 * time.Millisecond
-	n.await(10*time.Second, "another leader", func() bool { return n.leader() != leader })
+	for second := 0; n.leader() == leader; second++ {
+		if second == 3 {
+			leader.delay = 150 * time.Millisecond
+		} else if second == 10 {
+			t.Fatal("it keeps the lead")
+		}
+		leader.Submit(large, func(error) {})
+		n.Run(time.Second)
+	}
 	leader.delay = 0
 	for _, r := range n.replicas {
 		r.disk.OnWrite(nil)
 	}
+	n.insist(large)
 }
