@@ -212,3 +212,41 @@ func TestAStalledOriginIsSparedTheCrowd(t *testing.T) {
 		t.Errorf("%d requests of %d reached the origin", len(arrived()), readers)
 	}
 }
+
+// The first copy of an order may arrive after the second has been answered.
+func TestTheFrontDatesEveryCopyOfAnOrder(t *testing.T) {
+	need(t, "nginx")
+	t.Parallel()
+	dates := make(chan string, 3)
+	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		dates <- r.Header.Get("Halden-Sent")
+		if len(dates) == 1 && r.Method == "DELETE" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	t.Cleanup(replica.Close)
+	address := testport.Free()
+	pairs := []string{"listen 443 ssl", "listen " + address, "ssl_certificate", "# ssl_certificate"}
+	for i := range 3 {
+		pairs = append(pairs, fmt.Sprintf("192.0.2.%d:7480", i+1), strings.TrimPrefix(replica.URL, "http://")+" max_fails=0")
+	}
+	runNginx(t, t.TempDir(), address, "access_log off;"+adapt(t, "nginx/authority.conf", pairs...))
+	send := func(method, path string, date ...string) (arrived []string) {
+		r := must(http.NewRequest(method, "http://"+address+path, nil))
+		r.Header["Halden-Sent"] = date
+		for must(http.DefaultClient.Do(r)).Body.Close(); len(dates) > 0; {
+			arrived = append(arrived, <-dates)
+		}
+		return arrived
+	}
+	if got := send("DELETE", "/tokens/ops"); len(got) != 2 || got[0] != got[1] || len(got[0]) != len(fmt.Sprint(time.Now().UnixMilli())) {
+		t.Errorf("the copies of an order are dated %q", got)
+	}
+	if got := send("PUT", "/handover", "7"); !slices.Equal(got, []string{"7"}) {
+		t.Errorf("the sender's own date became %q", got)
+	}
+	// Its sender may have sent it before, so a new date would let it past a refusal.
+	if got := send("POST", "/changes"); !slices.Equal(got, []string{""}) {
+		t.Errorf("a change is dated %q", got)
+	}
+}

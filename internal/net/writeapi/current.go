@@ -116,14 +116,26 @@ func (s Server) catchUp(ctx context.Context) error {
 	}
 }
 
-// order is like [Server.await], for an operator's request.
+// order is like [Server.await], for an operator's request. A sender who has hung up may have
+// been answered elsewhere and have given further orders, so nothing is begun for one.
 func (s Server) order(r *http.Request, start func(done func(error))) (any, error) {
 	sent, err := sentAt(r)
+	if err == nil && sent.IsZero() {
+		if r.Method == http.MethodDelete {
+			sent = time.Now() // it must not cancel what the replica has yet to hear of
+		}
+		// Only its connection can show that this request is late. A close that came with it is noticed meanwhile.
+		err = s.catchUp(r.Context())
+	}
 	if err != nil {
 		return nil, err
 	}
 	return struct{}{}, s.await(r.Context(), func(done func(error)) {
-		if err := s.Replica.AdmitsOrder(time.Since(sent)); err != nil && !sent.IsZero() {
+		err := r.Context().Err()
+		if err == nil && !sent.IsZero() {
+			err = s.Replica.AdmitsOrder(time.Since(sent))
+		}
+		if err != nil {
 			done(err)
 		} else {
 			start(done)

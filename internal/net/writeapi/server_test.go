@@ -23,6 +23,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
 	"halden.example/halden/snapshot"
@@ -39,6 +40,11 @@ func newLoggingAPI(t *testing.T, log slog.Handler) (*Client, *testnet.Network) {
 }
 
 func newAPIWith(t *testing.T, log slog.Handler, token func() (string, error)) (*Client, *testnet.Network) {
+	mux, keys := newMux(t, log, token)
+	return &Client{Servers: []string{serve(t, mux.ServeHTTP)}, Token: "secret"}, keys
+}
+
+func newMux(t *testing.T, log slog.Handler, token func() (string, error)) (*http.ServeMux, *testnet.Network) {
 	w, keys, replicas := testworld.New(1), testnet.New(1, 1), []core.Peer{"@r"}
 	first := testnet.Must(zone.Load(strings.NewReader("test. 60 SOA ns.test. admin.test. 1 1 1 1 1\n"), "test"))
 	var replica *authority.Replica
@@ -75,7 +81,7 @@ func newAPIWith(t *testing.T, log slog.Handler, token func() (string, error)) (*
 	}()
 	mux := http.NewServeMux()
 	Register(mux, Server{Token: token, Log: slog.New(log), Replica: replica, Do: do})
-	return &Client{Servers: []string{serve(t, mux.ServeHTTP)}, Token: "secret"}, keys
+	return mux, keys
 }
 
 func status(err error) int {
@@ -334,5 +340,39 @@ func TestALimitedTokenAddsNothingThatADNSServerMightRefuse(t *testing.T) {
 		if _, err := client.Submit(t.Context(), edit, testnet.Must(zone.ParseEdits(strings.NewReader(edit)))); status(err) != want {
 			t.Errorf("%s: %v", edit, err)
 		}
+	}
+}
+
+func TestAnOrderIsNotBegunForASenderWhoHasHungUp(t *testing.T) {
+	mux, _ := newMux(t, slog.DiscardHandler, func() (string, error) { return "secret", nil })
+	send := func(ctx context.Context, method, path, body string) *httptest.ResponseRecorder {
+		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, method, path, strings.NewReader(body))
+		r.Header.Set("Authorization", "Bearer secret")
+		mux.ServeHTTP(w, r)
+		return w
+	}
+	c := &Client{Servers: []string{serve(t, mux.ServeHTTP)}, Token: "secret"}
+	testnet.Must(0, c.AddToken(t.Context(), "ops", "ops", nil))
+	closed, hangUp := context.WithCancel(t.Context())
+	hangUp()
+	send(closed, "DELETE", "/tokens/ops", "")
+	testnet.Must(0, c.AddToken(t.Context(), "later", "later", nil))
+	if listed := send(t.Context(), "GET", "/tokens", "").Body.String(); !strings.Contains(listed, `"ops"`) {
+		t.Errorf("the token is gone: %s", listed)
+	}
+}
+
+// The first copy is held up on a connection that stays open, and the sender is answered for a second.
+func TestBugALateOrderWithoutADateUndoesALaterOne(t *testing.T) {
+	if knownbug.Open(t, "F670") {
+		return
+	}
+	c, _ := newAPI(t)
+	held := testnet.Must(http.NewRequest("DELETE", c.Servers[0]+"/tokens/ops", nil))
+	held.Header.Set("Authorization", "Bearer secret")
+	testnet.Must(0, errors.Join(c.AddToken(t.Context(), "ops", "old", nil), c.RevokeToken(t.Context(), "ops"), c.AddToken(t.Context(), "ops", "new", nil)))
+	testnet.Must(http.DefaultClient.Do(held)).Body.Close()
+	if len(testnet.Must(c.Tokens(t.Context()))) != 1 {
+		t.Error("the new token is gone")
 	}
 }
