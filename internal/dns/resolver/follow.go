@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"time"
 
 	"halden.example/halden/client"
+	"halden.example/halden/cosign"
 	"halden.example/halden/snapshot"
 )
 
@@ -18,8 +18,6 @@ const (
 	maxReplay = 600
 	// With no statement for this long, the servers may lack the one that is next.
 	statementTimeout = 30 * time.Second
-	// A snapshot that keeps changing is written this often, and at the end.
-	saveEvery = time.Minute
 )
 
 var errHiddenChange = errors.New("a hidden change was certified")
@@ -40,38 +38,28 @@ type follower struct {
 	good      *version      // of the last sound snapshot up to there, or nil
 	refused   *refusal      // nil unless the snapshot of at is broken
 	stored    position      // from disk, while good is nil: see regain
+	regained  position      // how far regain has come from there
 	firstHead uint64        // the first head that this process was shown; 0 until then
 	savedRoot snapshot.Hash // of the snapshot on disk
 	savedAt   time.Time     // when that was last tried
-}
-
-func newFollower(r *Resolver) *follower {
-	f := &follower{Resolver: r}
-	at, err := load(r.folder, r.config.Roster.Origin)
-	switch mark := r.client.Mark(); {
-	case errors.Is(err, fs.ErrNotExist):
-	case err != nil:
-		r.config.Log.Warn("the stored snapshot is of no use; fetching another", "reason", err)
-	case mark != nil && (at.Number < mark.Number || at.Checkpoint == mark.Checkpoint):
-		f.savedRoot = at.snapshot.Root()
-		f.stored = at
-		f.reach(at)
-	}
-	return f
+	notedAt   time.Time     // when the zone's age was last recorded
 }
 
 func (f *follower) run(ctx context.Context) error {
 	defer f.save()
 	var complained time.Time
 	for replay := true; ; {
-		err := f.jump(ctx, replay)
+		err := f.regain(ctx)
+		if !isLie(err) { // the head may be sound, and then the last good zone is not needed
+			err = f.jump(ctx, replay)
+		}
 		if err == nil {
 			replay, err = false, f.regain(ctx)
 		}
 		if err == nil {
 			err = f.follow(ctx)
 		}
-		if _, forked := errors.AsType[*client.ForkError](err); forked || errors.Is(err, errHiddenChange) {
+		if isLie(err) {
 			return f.stop(ctx, err)
 		}
 		if err != nil && ctx.Err() == nil && time.Since(complained) > repeatEvery {
@@ -85,10 +73,18 @@ func (f *follower) run(ctx context.Context) error {
 	}
 }
 
+func isLie(err error) bool {
+	_, forked := errors.AsType[*client.ForkError](err)
+	return forked || errors.Is(err, errHiddenChange)
+}
+
 // jump moves to a fresh head, unless replay allows following from where it is.
 func (f *follower) jump(ctx context.Context, replay bool) error {
 	if f.at.snapshot != nil {
 		head, err := f.client.Head(ctx)
+		if errors.Is(err, cosign.ErrPolicy) && f.current.Load() == nil && f.stillNewest(ctx) {
+			f.show()
+		}
 		if err != nil {
 			return err
 		}
@@ -144,26 +140,6 @@ func step(ctx context.Context, statements *client.Follower, at position) (positi
 	return position{e.Checkpoint, cmp.Or(e.AsOf, at.time), s}, nil
 }
 
-// regain finds the last good zone again, if a jump has led to a broken one and there is no other.
-// After a crash the stored snapshot may be older than the one last offered, and the log has what lies between.
-func (f *follower) regain(ctx context.Context) (err error) {
-	if f.good != nil || f.refused == nil || f.stored.snapshot == nil {
-		return nil
-	}
-	statements, refused := f.client.Follow(f.stored.Checkpoint), f.refused
-	statements.Patience = time.Second // for the next jump may find the zone repaired
-	for f.stored.Number < f.served.state().Offered.Number {
-		if f.stored, err = step(ctx, statements, f.stored); err != nil {
-			return fmt.Errorf("looking for the last good zone: %w", err)
-		}
-	}
-	f.good = f.admit(f.stored, nil)
-	f.refused, f.stored = refused, position{}
-	f.publish()
-	f.save()
-	return nil
-}
-
 // reach moves to a verified position, and offers it if it is a sound zone.
 func (f *follower) reach(at position) {
 	f.at = at
@@ -180,19 +156,20 @@ func (f *follower) reach(at position) {
 		}
 	}
 	if f.good != nil {
-		f.stored = position{}
+		f.stored, f.regained = position{}, position{}
 	}
 	f.publish()
-	if f.good != nil && f.good.snapshot.Root() != f.savedRoot && time.Since(f.savedAt) > saveEvery {
-		f.save()
-	}
+	f.remember()
 }
 
 // publish shows the other half what the follower has found, once it has caught up.
 func (f *follower) publish() {
-	if f.firstHead == 0 || f.at.Number < f.firstHead {
-		return
+	if f.firstHead != 0 && f.at.Number >= f.firstHead {
+		f.show()
 	}
+}
+
+func (f *follower) show() {
 	v, was := f.good, f.serving()
 	if f.refused == nil {
 		f.broken.Store(nil)
@@ -215,10 +192,10 @@ func (f *follower) publish() {
 func (f *follower) admit(at position, old *version) *version {
 	v, err := newVersion(at, old)
 	if err == nil && at.snapshot.Root() != f.served.state().Offered.Root { // which passed then
-		err = v.check(old)
+		err = v.check(cmp.Or(old, f.storedVersion()))
 	}
 	if err != nil {
-		if old != nil && old.snapshot.Root() != f.savedRoot {
+		if f.refused == nil {
 			f.save() // so that the last good zone outlasts a crash
 		}
 		f.refused = &refusal{at.stated(), err}
@@ -231,18 +208,4 @@ func (f *follower) admit(at position, old *version) *version {
 	}
 	v.inherit(old, unspent)
 	return v
-}
-
-// save stores the last sound version.
-func (f *follower) save() {
-	v := f.good
-	if v == nil {
-		return
-	}
-	f.savedAt = time.Now()
-	if err := store(f.folder, v.position); err != nil {
-		f.config.Log.Error("cannot store the snapshot; the next start will fetch one", "reason", err)
-		return
-	}
-	f.savedRoot = v.snapshot.Root()
 }

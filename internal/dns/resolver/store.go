@@ -14,8 +14,12 @@ import (
 
 // The file of a position is a sealed header, and then the snapshot. Like the
 // client's mark beside it, it is checked for damage but otherwise trusted.
+//
+// A snapshot is written only when it changes. So a second file has a header alone: that of
+// the last statement at which the last good zone was known to be the newest.
 const (
 	snapshotFile   = "snapshot"
+	newestFile     = "newest"
 	snapshotFormat = "halden-resolver/v1"
 )
 
@@ -25,6 +29,21 @@ type header struct {
 	Root, Snapshot cosign.Hash
 }
 
+func (p position) header() header {
+	return header{p.Number, p.time.UnixMilli(), p.Root, p.snapshot.Root()}
+}
+
+func (h header) position(origin string, s *snapshot.Snapshot) position {
+	return position{cosign.Checkpoint{Origin: origin, Number: h.Number, Root: h.Root}, time.UnixMilli(h.Time), s}
+}
+
+func unseal(data []byte) (h header, err error) {
+	if data, err = disk.Unseal(snapshotFormat, data); err == nil {
+		_, err = binary.Decode(data, binary.BigEndian, &h)
+	}
+	return h, err
+}
+
 func (h header) seal() []byte {
 	data, _ := binary.Append(nil, binary.BigEndian, h) // cannot fail: its size is fixed
 	return disk.Seal(snapshotFormat, data)
@@ -32,7 +51,7 @@ func (h header) seal() []byte {
 
 func store(fsys disk.FS, at position) error {
 	return disk.WriteStream(fsys, snapshotFile, func(w io.Writer) error {
-		if _, err := w.Write(header{at.Number, at.time.UnixMilli(), at.Root, at.snapshot.Root()}.seal()); err != nil {
+		if _, err := w.Write(at.header().seal()); err != nil {
 			return err
 		}
 		_, err := at.snapshot.WriteTo(w)
@@ -47,15 +66,12 @@ func load(fsys disk.FS, origin string) (position, error) {
 	}
 	defer file.Close()
 	r := bufio.NewReader(io.NewSectionReader(file, 0, math.MaxInt64))
-	var h header
-	data := h.seal()
+	data := header{}.seal()
 	if _, err := io.ReadFull(r, data); err != nil {
 		return position{}, err
 	}
-	if data, err = disk.Unseal(snapshotFormat, data); err != nil {
-		return position{}, err
-	}
-	if _, err := binary.Decode(data, binary.BigEndian, &h); err != nil {
+	h, err := unseal(data)
+	if err != nil {
 		return position{}, err
 	}
 	s, err := snapshot.Read(r)
@@ -65,5 +81,25 @@ func load(fsys disk.FS, origin string) (position, error) {
 	if s.Root() != h.Snapshot {
 		return position{}, disk.ErrCorrupt
 	}
-	return position{cosign.Checkpoint{Origin: origin, Number: h.Number, Root: h.Root}, time.UnixMilli(h.Time), s}, nil
+	return h.position(origin, s), nil
+}
+
+func storeNewest(fsys disk.FS, at position) error {
+	return disk.WriteFile(fsys, newestFile, at.header().seal())
+}
+
+// loadNewest returns the last position that is recorded for the snapshot of at, which may be at itself.
+func loadNewest(fsys disk.FS, at position, mark *cosign.Certificate) position {
+	data, _ := disk.ReadFile(fsys, newestFile) // without it, the zone only seems older
+	h, err := unseal(data)
+	newest := h.position(at.Origin, at.snapshot)
+	if err != nil || h.Snapshot != at.snapshot.Root() || h.Number < at.Number || !newest.under(mark) {
+		return at
+	}
+	return newest
+}
+
+// under reports whether a stored position is one that the client, with that mark, can have accepted.
+func (p position) under(mark *cosign.Certificate) bool {
+	return mark != nil && (p.Number < mark.Number || p.Checkpoint == mark.Checkpoint)
 }

@@ -1,0 +1,119 @@
+package resolver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"halden.example/halden/client"
+	"halden.example/halden/snapshot"
+)
+
+// A follower that starts takes up where the last one left off, however that ended: with the zone
+// that was last offered, and the time at which that was last the newest. Only then does it judge
+// the head. So a restart changes neither what counts as broken, nor how long the last good zone lasts.
+
+// A snapshot that keeps changing is written this often, and at the end.
+const saveEvery = time.Minute
+
+func newFollower(r *Resolver) *follower {
+	f := &follower{Resolver: r}
+	at, err := load(r.folder, r.config.Roster.Origin)
+	switch mark := r.client.Mark(); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		r.config.Log.Warn("the stored snapshot is of no use; fetching another", "reason", err)
+	case at.under(mark):
+		f.savedRoot = at.snapshot.Root()
+		if f.reach(loadNewest(r.folder, at, mark)); f.good == nil && f.refused == nil {
+			f.stored, f.regained = f.at, f.at
+		}
+	}
+	return f
+}
+
+// regain finds the zone that was last offered, unless there is a good one. After a crash
+// the stored snapshot may be older than that, and the log has what lies between.
+func (f *follower) regain(ctx context.Context) (err error) {
+	offered := f.served.state().Offered
+	if f.good != nil || f.stored.snapshot == nil {
+		return nil
+	}
+	if offered.Root == (snapshot.Hash{}) && f.refused == nil {
+		return nil // the record is lost, so the way may be long: it is worth it only if the head is broken
+	}
+	statements := f.client.Follow(f.regained.Checkpoint)
+	statements.Patience = time.Second // for a jump may find a sound zone
+	for f.regained.Number < offered.Number {
+		if f.regained, err = step(ctx, statements, f.regained); err != nil {
+			return fmt.Errorf("looking for the last good zone: %w", err)
+		}
+	}
+	at := loadNewest(f.folder, f.regained, f.client.Mark())
+	if f.at.Number <= at.Number {
+		f.reach(at)
+		return nil
+	}
+	refused := f.refused // of the head, to which a jump has led meanwhile
+	f.good = f.admit(at, nil)
+	f.refused, f.stored, f.regained = refused, position{}, position{}
+	f.publish()
+	f.save()
+	return nil
+}
+
+// storedVersion returns the stored zone, which was sound, or nil. A new one is judged against
+// that for as long as no server has the statements that [follower.regain] needs.
+func (f *follower) storedVersion() *version {
+	if f.stored.snapshot == nil {
+		return nil
+	}
+	v, _ := newVersion(f.stored, nil)
+	return v
+}
+
+// stillNewest reports whether a fresh head, which need not meet the policy, names the good zone.
+// That shows that the disk is not an old one, and nothing more: the zone's age stays what the policy made it.
+func (f *follower) stillNewest(ctx context.Context) bool {
+	c, err := client.New(client.Config{Roster: f.client.Roster(), Servers: f.config.Servers, MaxAge: f.config.MaxAge})
+	if err != nil || f.good == nil {
+		return false
+	}
+	head, err := c.Head(ctx)
+	return err == nil && head.Number >= f.client.Mark().Number && head.Statement.Snapshot == f.good.snapshot.Root()
+}
+
+// remember records the good zone and its age, if that is due.
+func (f *follower) remember() {
+	switch {
+	case f.good == nil:
+	case f.good.snapshot.Root() != f.savedRoot && time.Since(f.savedAt) > saveEvery:
+		f.save()
+	case f.refused == nil && time.Since(f.notedAt) > f.freshFor():
+		f.note()
+	}
+}
+
+// save records the good zone, if there is one, and its age.
+func (f *follower) save() {
+	v := f.good
+	if v == nil {
+		return
+	}
+	f.note()
+	f.savedAt = time.Now()
+	if err := store(f.folder, v.position); err != nil {
+		f.config.Log.Error("cannot store the snapshot; the next start will fetch one", "reason", err)
+		return
+	}
+	f.savedRoot = v.snapshot.Root()
+}
+
+func (f *follower) note() {
+	f.notedAt = time.Now()
+	if err := storeNewest(f.folder, f.good.position); err != nil {
+		f.config.Log.Error("cannot record the zone's age; after a crash it will seem older", "reason", err)
+	}
+}
