@@ -105,6 +105,9 @@ func (a *api) entries(r *request) (response, error) {
 
 func (a *api) handover(r *request) (response, error) {
 	generation, err := r.number("g")
+	if err == nil {
+		err = a.reachGeneration(r, generation)
+	}
 	if err != nil {
 		return response{}, err
 	}

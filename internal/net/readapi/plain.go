@@ -16,6 +16,9 @@ func (a *api) currentRoster(*request) (response, error) {
 
 func (a *api) roster(r *request) (response, error) {
 	generation, err := r.number("g")
+	if err == nil {
+		err = a.reachGeneration(r, generation)
+	}
 	if err != nil {
 		return response{}, err
 	}

@@ -201,6 +201,24 @@ func TestASignerDeniesNoTileAndNoSnapshotOfWhatItSigned(t *testing.T) {
 	})
 }
 
+func TestASignerDeniesNoHandoverThatItMayHaveSigned(t *testing.T) {
+	for _, path := range []string{"/handover/3", "/roster/3"} {
+		synctest.Test(t, func(t *testing.T) {
+			log := someLog()
+			signer, told := log.Config(), log.Config()
+			signer.MayHaveSigned = func(n uint64) bool { return n <= 7 }
+			told.Published = func() uint64 { return 7 }
+			h := testlog.Handler(signer)
+			status(t, h, path, 503)
+			status(t, testlog.Handler(told), path, 503)
+			log.Grow(6)
+			status(t, h, path, 503)
+			time.AfterFunc(time.Second, func() { log.Grow(7) })
+			status(t, h, path, 404)
+		})
+	}
+}
+
 type outdatedFull struct{ readapi.Full }
 
 func (outdatedFull) Outdated(uint64) bool { return true }

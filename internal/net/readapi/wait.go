@@ -2,6 +2,8 @@ package readapi
 
 import (
 	"errors"
+	"math"
+	"sort"
 	"time"
 
 	"halden.example/halden/internal/store/ledger"
@@ -32,6 +34,27 @@ func (a *api) reach(r *request, number uint64) error {
 		return none, err
 	})
 	return err
+}
+
+// reachGeneration returns nil if the ledger can tell whether there is such a generation. Any statement past
+// the head may be the handover to it. So the ledger must first [api.reach] all that the node may have
+// signed, or knows to be published, by now.
+func (a *api) reachGeneration(r *request, generation uint64) error {
+	head := a.Ledger.Head()
+	if generation <= head.Roster.Generation {
+		return nil
+	}
+	last := head.Number
+	if a.MayHaveSigned != nil {
+		last += uint64(sort.Search(math.MaxInt32, func(i int) bool { return !a.MayHaveSigned(head.Number + 1 + uint64(i)) }))
+	}
+	if a.Published != nil {
+		last = max(last, a.Published())
+	}
+	if err := a.reach(r, last); generation > a.Ledger.Head().Roster.Generation {
+		return err
+	}
+	return nil
 }
 
 // await calls read whenever the ledger changes, until it finds the number or the
