@@ -33,6 +33,33 @@ func TestALookupOutlastsWhatACacheKeeps(t *testing.T) {
 	}
 }
 
+// Whenever the cache answers, another client of the store has just gone one statement further.
+func TestALookupIsHeldToTheMarkAsItBegan(t *testing.T) {
+	virtually(t, func(t *testing.T) {
+		log, store := logOf(4), client.Folder(t.TempDir())
+		honest := testlog.Handler(log.Config())
+		sharing := func(h http.Handler) *client.Client {
+			return must(client.New(client.Config{Roster: network.Roster, Servers: []string{"http://a"}, Store: store, HTTP: &http.Client{Transport: direct{h}}}))
+		}
+		other := sharing(honest)
+		must(other.Head(t.Context()))
+		c := sharing(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if honest.ServeHTTP(w, r); strings.HasPrefix(r.URL.Path, "/lookup/") {
+				log.Publish()
+				must(other.Head(t.Context()))
+			}
+		}))
+		for want := uint64(4); want <= 6; want++ {
+			if answer, err := c.Lookup(t.Context(), example); err != nil || answer.Head.Number != want {
+				t.Fatalf("want statement %d: %v, %v", want, answer, err)
+			}
+		}
+		if mark := sharing(honest).Mark(); mark.Number != 7 {
+			t.Errorf("the stored mark is %d", mark.Number)
+		}
+	})
+}
+
 // The first server answers just within what a new statement may take under a policy.
 func TestASlowCacheDoesNotKeepAFollowerWithAPolicyBehind(t *testing.T) {
 	virtually(t, func(t *testing.T) {

@@ -169,12 +169,16 @@ var (
 // Head returns the newest statement of the first server that is up to date, or
 // else the newest that any has. It jumps there from the mark with a consistency proof.
 func (c *Client) Head(ctx context.Context) (*Entry, error) {
+	floor, err := c.floor()
+	if err != nil {
+		return nil, err
+	}
 	return race(ctx, c, c.quick(), func(s server) (*Entry, error) {
 		head, _, err := s.head("/head")
 		if err != nil {
 			return nil, err
 		}
-		return head, s.acceptNewest(head)
+		return head, s.acceptNewest(head, floor)
 	})
 }
 
@@ -182,6 +186,10 @@ func (c *Client) Head(ctx context.Context) (*Entry, error) {
 func (c *Client) Lookup(ctx context.Context, name snapshot.Name) (*Answer, error) {
 	if !name.Valid() {
 		return nil, errors.New("the name is not in canonical form: make it with snapshot.ParseName")
+	}
+	floor, err := c.floor()
+	if err != nil {
+		return nil, err
 	}
 	path := "/lookup/" + url.PathEscape(strings.TrimSuffix(name.String(), "."))
 	return race(ctx, c, c.quick(), func(s server) (*Answer, error) {
@@ -193,34 +201,41 @@ func (c *Client) Lookup(ctx context.Context, name snapshot.Name) (*Answer, error
 		if err != nil {
 			return nil, err
 		}
-		return &Answer{name, records, proof, head}, s.acceptNewest(head)
+		return &Answer{name, records, proof, head}, s.acceptNewest(head, floor)
 	})
 }
 
-// acceptHead moves the mark to a head that is fresh, and not below it.
-func (s server) acceptHead(head *Entry) error {
+// floor returns the number of the mark, here or in the store, as a call begins. The call is held to that, and
+// not to what other clients store while it runs: they could keep it behind a cache's head for ever.
+func (c *Client) floor() (uint64, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := c.refresh(); err != nil || c.mark == nil {
+		return 0, err
+	}
+	return c.mark.Number, nil
+}
+
+// acceptHead moves the mark to a head that is fresh, and not below the call's floor.
+func (s server) acceptHead(head *Entry, floor uint64) error {
 	if err := s.checkAge(head.Number, head.Time()); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	err := s.refresh()
-	mark := s.mark
-	s.mu.Unlock()
-	if err != nil {
-		return fatal{err}
-	}
-	if mark != nil && head.Number < mark.Number {
-		return behind(head.Number, mark.Number)
+	if head.Number < floor {
+		return behind(head.Number, floor)
 	}
 	if err := s.accept(head); err != nil {
 		return err
 	}
 	// Another call may have gone further meanwhile, and a policy may have changed the certificate.
 	s.mu.Lock()
-	reached := s.reached
+	reached, mark := s.reached, s.mark.Number
 	s.mu.Unlock()
 	if head.Number < reached {
 		return behind(head.Number, reached)
+	}
+	if head.AsOf.IsZero() && head.Number < mark {
+		return behind(head.Number, mark)
 	}
 	return s.CheckFresh(head)
 }
@@ -230,8 +245,8 @@ func behind(at, seen uint64) error {
 }
 
 // acceptNewest is acceptHead for a race in which other servers may have a later head.
-func (s server) acceptNewest(head *Entry) error {
-	if err := s.acceptHead(head); err != nil {
+func (s server) acceptNewest(head *Entry, floor uint64) error {
+	if err := s.acceptHead(head, floor); err != nil {
 		return err
 	}
 	return s.checkLag(head.Number, head.AsOf)

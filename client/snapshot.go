@@ -18,14 +18,15 @@ func (c *Client) Snapshot(ctx context.Context) (*snapshot.Snapshot, *Entry, erro
 		head     *Entry
 	}
 	// This raises the mark, so that a server which lags cannot offer its snapshot.
-	if _, err := c.Head(ctx); err != nil {
+	first, err := c.Head(ctx)
+	if err != nil {
 		return nil, nil, err
 	}
 	r, err := race(ctx, c, c.bulk(4<<20, c.policyWait()), func(s server) (r result, err error) {
 		if r.head, _, err = s.head("/head"); err != nil {
 			return r, err
 		}
-		if err := s.acceptHead(r.head); err != nil {
+		if err := s.acceptHead(r.head, first.Number); err != nil {
 			return r, err
 		}
 		r.snapshot, err = s.snapshotOf(r.head)
