@@ -23,7 +23,8 @@ func init() {
 		Use:   "follow",
 		Short: "Print each statement as it is published, verified",
 		Long: `Print every statement in order, without gaps, whichever servers lie, lag or fail.
-It starts at the head or, with --state, after the last statement that it printed.`,
+It starts at the head or, with --state, after the last statement that it printed.
+A --state folder holds one such place, so give each follower a folder of its own.`,
 		Example: `  halden follow --roster roster.txt --server https://a.example --server https://b.example
   halden follow --roster roster.txt --server https://a.example --from 1 --count 10 --changes --json`,
 		Args: cobra.NoArgs,
@@ -56,6 +57,13 @@ func (f *followCommand) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	if f.state != "" {
+		unlock, err := f.lockPlace()
+		if err != nil {
+			return err
+		}
+		defer unlock()
+	}
 	follower, err := f.start(cmd.Context(), c)
 	if err != nil {
 		return err
@@ -79,6 +87,33 @@ func (f *followCommand) run(cmd *cobra.Command) error {
 		printed++
 	}
 	return nil
+}
+
+// lockPlace keeps out a second follower, which would make this one skip what that one has printed.
+// It allows 3 s for one that is just ending.
+func (f *followCommand) lockPlace() (unlock func(), err error) {
+	type lock struct {
+		unlock func()
+		err    error
+	}
+	locked, tooLate := make(chan lock), make(chan struct{})
+	go func() {
+		unlock, err := client.Lock(f.store(), followName)
+		select {
+		case locked <- lock{unlock, err}:
+		case <-tooLate:
+			if err == nil {
+				unlock()
+			}
+		}
+	}()
+	select {
+	case l := <-locked:
+		return l.unlock, l.err
+	case <-time.After(3 * time.Second):
+		close(tooLate)
+		return nil, fmt.Errorf("another halden follow keeps its place in %s: give this one a --state of its own", f.state)
+	}
 }
 
 // next complains while it waits, but never gives up: that would throw away a payload that is on its way.
