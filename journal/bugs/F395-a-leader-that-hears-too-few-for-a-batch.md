@@ -13,3 +13,4 @@
 **Attack.** A tester cut only the packets from the leader, so that hellos still came. A witness whose probe has no echo now asks for a welcome, and after eight in vain says that it is deaf to that replica, and does not count.
 That takes up to three minutes: `TestALeaderThatTooFewWitnessesHearGivesWay`. The tester also saw the lead go straight back to a nearer replica that heard too few, which [F600](F600-a-refused-write-is-dropped-in-silence.md) has ended.
 The flag makes a hello a byte longer, so the stand-in for an earlier build now cuts two bytes off, and not one.
+A reader who did not write that change finds it as strict: `Keeps` and `Deaf` are the last two bytes, so the stand-in sends the same hello as before. Cutting one would have left `Keeps` in.

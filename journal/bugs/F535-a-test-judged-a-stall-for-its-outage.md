@@ -10,3 +10,6 @@ first expiry in the whole log. Before the outage that the test made, the resolve
 **Cost.** None.
 
 **Tests.** The test itself. All the tests of `deploy` also passed twice while every replica was paused for 3 s about every 12 s.
+
+**Second reading.** A reader who did not write the change finds the test as strict. No limit or timing has changed, and the outage's own warning and expiry can only come after the last "up to date". A warning from an earlier stall could satisfy the old test, and now cannot
+if the zone recovered. With the warning taken out of the resolver, the test fails.
