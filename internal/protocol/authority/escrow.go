@@ -161,10 +161,11 @@ func (r *Replica) confirming() bool {
 }
 
 // ordersInherited reports whether the next roster could give a rebuilt authority its orders. That roster must be ready.
+// Those that are not confirmed yet can follow, since from the handover on none is until both rosters hold it.
 func (r *Replica) ordersInherited() bool {
 	o := &r.leading.orders
 	spoilt := r.next.Authority != r.head.Roster.Authority && r.now.Sub(r.nextReady.enoughSince) > inheritFor
-	return o.marked && o.writer.Inherited(r.state.Revision) || spoilt || !r.state.HasRoomForMarker()
+	return o.marked && o.writer.Inherited(r.state.Proposed.File, r.state.Revision, o.safe.Index) || spoilt || !r.state.HasRoomForMarker()
 }
 
 func (r *Replica) tendEscrow() {

@@ -352,3 +352,48 @@ func TestAHandoverWaitsUntilTheNextWitnessesHoldTheOrders(t *testing.T) {
 	n.drop = nil
 	n.await(5*time.Second, "the handover", func() bool { return r.Status().Generation == 2 })
 }
+
+func TestAStreamOfOrdersDoesNotHoldUpAHandover(t *testing.T) {
+	n := newNetwork(t, 3, withRealKeys)
+	next, r := n.successor(n.keys.Authority), n.leader()
+	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	for i := range 2 {
+		n.must(n.approve(r, i, i, next.Roster))
+	}
+	// An escrow takes longer than the time between two orders, as it does with thousands of witnesses.
+	for i := 0; r.Status().Generation == 1; i++ {
+		switch i {
+		case 20:
+			approval := n.keys.Keys[2].Sign(cosign.ApprovalMessage(n.keys.Roster.ID(), next.Roster.ID()))
+			r.Approve(n.keys.Roster.Witnesses[2].Name, approval, func(error) {})
+		case 500:
+			t.Fatal("after 10 s the handover still waits for the newest order")
+		}
+		r.AddToken(tokenOf(fmt.Sprint("t", i)), func(error) {})
+		n.Wake(r.peer)
+		n.Run(20 * time.Millisecond)
+	}
+}
+
+func TestAHandoverWaitsForAConfirmedOrderThatTheNextWitnessesLack(t *testing.T) {
+	n := newNetwork(t, 3, withRealKeys)
+	next, r := n.successor(n.keys.Authority), n.leader()
+	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	n.Run(10 * time.Second) // they have the escrow that names their roster
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		_, escrow := m.(*wire.Escrow)
+		_, old := n.keys.Roster.Index(string(to))
+		return escrow && !old
+	}
+	n.must(n.addToken("late"))
+	for i := range 3 {
+		n.must(n.approve(r, i, i, next.Roster))
+	}
+	if n.Run(10 * time.Second); r.Status().Generation != 1 {
+		t.Error("the log was handed over to witnesses of whom too few hold a confirmed order")
+	}
+}

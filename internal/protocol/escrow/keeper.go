@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"time"
@@ -17,7 +16,10 @@ import (
 )
 
 const (
-	keptFile   = "escrow"
+	// The escrow is the one record of a log, which is overwritten in place. Every order makes every
+	// witness write it, and to replace a file takes two syncs of metadata, which a vote on that disk waits for.
+	keptName   = "escrow"
+	keptSize   = 16 << 10 // the room set aside, which grows with the orders
 	keptFormat = "halden-escrow/v1"
 
 	// A witness fetches for so long after it was last asked to.
@@ -54,6 +56,7 @@ func (k *kept) Code(c *wire.Codec) {
 type Keeper struct {
 	env     core.Env
 	fs      disk.FS
+	log     *disk.Log // while a write is under way, only that uses it
 	fetcher *fetch.Fetcher
 
 	saved, latest *kept     // what is on disk, and what is to be
@@ -77,18 +80,26 @@ type saving struct {
 
 // OpenKeeper reads a witness's escrow. One that is damaged is as good as none, and the leader replaces it.
 func OpenKeeper(env core.Env, fsys disk.FS, f *fetch.Fetcher) (*Keeper, error) {
-	k := new(kept)
-	data, err := disk.ReadFile(fsys, keptFile)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("the file %s: %w", keptFile, err)
+	log, records, err := disk.OpenLog(fsys, keptName, keptSize)
+	if err != nil && !errors.Is(err, disk.ErrCorrupt) {
+		return nil, fmt.Errorf("the escrow: %w", err)
 	}
-	saved := &kept{blobs: blobs{}}
-	if data, err = disk.Unseal(keptFormat, data); err != nil || wire.Unmarshal(data, k) != nil {
-		k = saved
+	k := &kept{blobs: blobs{}}
+	if err == nil && len(records) == 1 {
+		read := new(kept)
+		if data, err := disk.Unseal(keptFormat, records[0]); err == nil && wire.Unmarshal(data, read) == nil {
+			k = read
+		}
 	}
-	// A process that was killed before its sync can leave a file that a power cut would take. So
-	// what was read is written again before anybody is told of it.
-	return &Keeper{env: env, fs: fsys, fetcher: f, saved: saved, latest: k}, nil
+	return &Keeper{env: env, fs: fsys, log: log, fetcher: f, saved: k, latest: k}, nil
+}
+
+// Close closes the files, unless a write is still using them.
+func (k *Keeper) Close() error {
+	if k.saving != nil && !k.saving.job.Done() {
+		return nil
+	}
+	return k.log.Close()
 }
 
 // Holds reports whether the witness has any escrow.
@@ -108,7 +119,8 @@ func (k *Keeper) Receive(from core.Peer, m *wire.Escrow, roster *cosign.Roster) 
 		k.env.Net.Send(&wire.Escrowed{Ballot: l.Ballot, Other: []wire.Label{k.latest.promised}}, from)
 		return
 	case 1:
-		k.latest, k.coming, k.asked, k.askers = &kept{*l, k.latest.held, k.latest.blobs}, nil, nil, nil
+		k.latest = &kept{*l, k.latest.held, k.latest.blobs}
+		k.dismiss()
 	}
 	if k.asked == nil || l.Serial >= k.asked.Label.Serial {
 		k.asked = m
@@ -143,10 +155,21 @@ func (k *Keeper) Wake() time.Time {
 		k.env.Net.Send(answer, slices.Clone(k.askers)...)
 	}
 	if whole || now.Sub(k.askedAt) > fetchFor {
-		k.asked, k.askers, k.coming = nil, nil, nil
+		k.dismiss()
 		return core.Never
 	}
 	return now.Add(fetchEvery)
+}
+
+// dismiss forgets the question, and stops fetching for it. Its leader may have restarted without
+// the pages, and all witnesses would go on asking it for each, three times a second.
+func (k *Keeper) dismiss() {
+	if k.coming != nil {
+		for _, d := range k.coming.missing {
+			k.fetcher.Drop(d)
+		}
+	}
+	k.asked, k.askers, k.coming = nil, nil, nil
 }
 
 func (k *kept) escrow() []wire.Label {
@@ -212,7 +235,7 @@ func (k *Keeper) save() error {
 	for k.saving != nil || k.saved != k.latest {
 		if k.saving == nil {
 			s := &saving{kept: k.latest}
-			s.job = k.fs.Background(func() { s.err = disk.WriteFile(k.fs, keptFile, disk.Seal(keptFormat, wire.Marshal(s.kept))) })
+			s.job = k.fs.Background(func() { s.err = k.log.Rewrite(disk.Seal(keptFormat, wire.Marshal(s.kept))) })
 			k.saving = s
 		}
 		s := k.saving

@@ -4,6 +4,7 @@ import (
 	"crypto"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -83,5 +84,32 @@ func TestAKeeperStandsByItsWordAcrossPowerCuts(t *testing.T) {
 	forged := b.label(2, 7)
 	if forged.Ballot = 3; b.ask(forged) != nil {
 		t.Error("a label that the authority has not signed is answered")
+	}
+}
+
+func TestAFurtherEscrowTakesOneSyncAndNoChangeOfTheFolder(t *testing.T) {
+	b := &bench{keys: testnet.New(4, 3), disk: new(disk.Memory)}
+	b.restart()
+	b.ask(b.label(1, 5))
+	var ops []string
+	b.disk.OnWrite(func(op disk.Op) disk.Fault {
+		ops = append(ops, op.Kind)
+		return disk.Works
+	})
+	if a := b.ask(b.label(1, 6)); a == nil || a.Serial != 6 || !slices.Equal(ops, []string{"write", "sync"}) {
+		t.Errorf("the answer %+v took %v", a, ops)
+	}
+}
+
+func TestAKeeperStopsFetchingForALeaderThatIsOutbid(t *testing.T) {
+	b := &bench{keys: testnet.New(4, 3), disk: new(disk.Memory)}
+	b.restart()
+	lost := b.label(1, 5)
+	b.keeper.fetcher.Drop(lost.Contents)
+	if b.ask(lost); b.keeper.fetcher.AskedAt(lost.Contents).IsZero() {
+		t.Fatal("it does not fetch the escrow")
+	}
+	if b.ask(b.label(2, 0)); !b.keeper.fetcher.AskedAt(lost.Contents).IsZero() {
+		t.Error("it still fetches the escrow of the earlier ballot")
 	}
 }

@@ -63,6 +63,7 @@ type Writer struct {
 	draft         *wire.Label // waits for its signature; or nil
 	restsTo       time.Time   // before this, only a new revision or seal makes another
 	revisedAt     uint64      // the first serial with the question's revision and seals
+	sealedAt      uint64      // the first with its seals
 	proposedAt    uint64      // the first with its file
 	pages, former blobs       // of the escrows since pagesSince, and of those before
 	pagesSince    time.Time
@@ -167,7 +168,9 @@ func (d *Writer) Offer(o Orders) {
 		return
 	}
 	l := *d.draft
-	if last.Serial == 0 || l.Revision != last.Revision || len(l.Seals) != len(last.Seals) {
+	if last.Serial == 0 || len(l.Seals) != len(last.Seals) {
+		d.sealedAt, d.revisedAt = l.Serial, l.Serial
+	} else if l.Revision != last.Revision {
 		d.revisedAt = l.Serial
 	}
 	if l.File != last.File {
@@ -279,9 +282,14 @@ func (d *Writer) Safe(roster *cosign.Roster) uint64 {
 	return serials[len(serials)-roster.Threshold]
 }
 
-// Inherited reports whether the proposed roster's witnesses hold that revision of the orders, for its authority's key.
-func (d *Writer) Inherited(revision uint64) bool {
-	return d.revisedAt > 0 && d.question.Label.Revision == revision && d.Safe(d.next) >= d.revisedAt
+// Inherited reports whether the witnesses of the roster in that file hold, for its authority's key, that revision of the
+// orders, or else all that are confirmed, up to that index. While orders keep coming, they never hold the newest.
+func (d *Writer) Inherited(file cosign.Digest, revision, confirmed uint64) bool {
+	if d.revisedAt == 0 || d.question.Label.File != file {
+		return false
+	}
+	held := d.Safe(d.next)
+	return d.question.Label.Revision == revision && held >= d.revisedAt || held >= max(d.sealedAt, d.proposedAt, confirmed)
 }
 
 // SafeFile returns the digest of the proposed roster if enough of its panel keep it, or else zero.

@@ -288,6 +288,9 @@ func (w *Witness) Close() error {
 	if w.drafts != nil {
 		errs = append(errs, w.drafts.log.Close())
 	}
+	if w.escrow != nil {
+		errs = append(errs, w.escrow.Close())
+	}
 	return errors.Join(errs...)
 }
 
