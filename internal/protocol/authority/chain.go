@@ -168,6 +168,8 @@ func (r application) Restore(state []byte) error {
 
 func (r application) Flush() error { return r.ledger.Sync() }
 
+func (r application) Blank() bool { return r.state.Last() == 0 }
+
 func (r application) Replicas() []core.Peer { return r.replicas() }
 
 func (r application) Fitness() wire.Fitness { return r.fitness() }

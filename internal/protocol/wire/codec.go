@@ -108,6 +108,21 @@ func (c *Codec) Bool(v *bool) {
 	}
 }
 
+// Bools codes up to seven flags in one byte, the first in its lowest bit.
+func (c *Codec) Bools(flags ...*bool) {
+	n := 0
+	for i, v := range flags {
+		if *v {
+			n |= 1 << i
+		}
+	}
+	if n = c.length(n, 1<<len(flags)-1); c.decoding {
+		for i, v := range flags {
+			*v = n>>i&1 == 1
+		}
+	}
+}
+
 // Fixed codes a field whose length both sides know.
 func (c *Codec) Fixed(v []byte) {
 	if c.decoding {

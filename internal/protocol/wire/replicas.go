@@ -83,6 +83,7 @@ type Keepalive struct {
 	Members uint64 // a fingerprint of the members as of that
 	Known   uint64 // a fingerprint of the names of all the replicas that it knows of, with its own
 	Clear   bool   // it loses few packets from a majority of the voters that does not include its leader
+	Blank   bool   // its log has been begun, has no statement, and is in doubt
 }
 
 // AnswersChallenges reports whether the sender knows [Challenge].
@@ -146,7 +147,7 @@ func (m *Keepalive) Code(c *Codec) {
 		c.Bool(&m.Fitness.Greeted)
 	}
 	if !c.decoding || len(c.data) > 0 {
-		c.Bool(&m.Fitness.Cramped)
+		c.Bools(&m.Fitness.Cramped, &m.Blank)
 	}
 }
 

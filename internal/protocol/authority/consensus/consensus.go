@@ -11,7 +11,7 @@
 //     stands first, and transfers leadership. lossy.go and deaf.go replace a leader with a bad link.
 //   - members.go: founding the group, and replacing a replica that lost its disk.
 //     committed.go spreads a change of members while there is no leader.
-//     groups.go has the disks from before the group was founded anew.
+//     groups.go has the disks from before the group was founded anew, and blank.go those of a group that knows nothing.
 //   - guard.go: disks that have gone back in time. stale.go has the leaders and the members
 //     that such a disk has missed, and secure.go says which entries outlast one.
 //   - current.go: how old this replica's list of members may be.
@@ -49,6 +49,8 @@ type Application interface {
 	// Flush makes durable whatever Apply has done beyond changing the state. The
 	// entries are about to be forgotten.
 	Flush() error
+	// Blank reports whether the state has no record of any work, as after a start with empty disks.
+	Blank() bool
 	// Replicas lists the replicas that should be members, in order of preference.
 	Replicas() []core.Peer
 	// Fitness says how well this replica could lead.

@@ -32,6 +32,7 @@ func (m *member) Apply(entry []byte)         { m.state = append(m.state, entry..
 func (m *member) State() []byte              { return m.state }
 func (m *member) Restore(state []byte) error { m.state = slices.Clone(state); return nil }
 func (m *member) Flush() error               { return nil }
+func (m *member) Blank() bool                { return false }
 func (m *member) Replicas() []core.Peer      { return m.peers }
 func (m *member) Fitness() wire.Fitness      { return wire.Fitness{Able: true} }
 

@@ -55,7 +55,7 @@ func (n *Node) superseded() bool {
 
 // leaveGroup begins a new life with no log, which any group may take in.
 func (n *Node) leaveGroup() {
-	n.env.Log.Warn("the other replicas have founded a new group; joining them")
+	n.env.Log.Warn("other replicas have a better log, of another group; joining them")
 	n.store.reset(0, n.newID())
 	n.startEmpty()
 }

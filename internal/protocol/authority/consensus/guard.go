@@ -147,7 +147,7 @@ func (n *Node) skipTo(term uint64) {
 
 // maySupport reports whether the node may vote, or stand, for a log that ends so.
 func (n *Node) maySupport(lastTerm, lastIndex uint64) bool {
-	if n.restarted || n.mayBeOutlived() || n.outdated() {
+	if n.restarted || n.mayBeOutlived() || n.mayBeOutweighed() || n.outdated() {
 		return false
 	}
 	if !n.doubt {

@@ -178,7 +178,7 @@ func (n *Node) ownKeepalive() *wire.Keepalive {
 	return &wire.Keepalive{
 		Group: s.group, ID: s.id, Term: n.Term(), LastTerm: s.termAt(s.last()), LastIndex: s.last(),
 		Led: n.lead != raft.None, Leader: hashOf(n.Leader()), Resigned: n.resigned, Release: wire.ReleaseCalled(n.env.Release),
-		Applied: s.applied, Members: s.membersFingerprint(),
+		Applied: s.applied, Members: s.membersFingerprint(), Blank: n.blank(),
 	}
 }
 

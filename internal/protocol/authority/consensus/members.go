@@ -61,7 +61,7 @@ func (n *Node) tendMembers() {
 		return
 	}
 	n.tendAt = n.now.Add(heartbeat / 4)
-	if n.superseded() {
+	if n.superseded() || n.outweighed() {
 		n.leaveGroup()
 	} else if n.Leading() && n.appliedThisTerm() && !n.transferring() && n.store.applied >= n.changing {
 		n.tendAt = n.now.Add(heartbeat)
@@ -155,6 +155,9 @@ func (n *Node) considerFounding() {
 			p = &live.Keepalive
 		} else if peer != n.env.Self {
 			continue
+		}
+		if p.Blank && p.Group != own.Group && own.LastIndex > 0 && !own.Blank {
+			continue // it is about to drop its log, and will have another ID
 		}
 		if p.Led {
 			if p.Group != own.Group {
