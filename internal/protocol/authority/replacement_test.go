@@ -196,7 +196,7 @@ func TestAThiefThatClaimsToHaveBeenAddedBackIsNotHeard(t *testing.T) {
 	heartbeat, term := n.forgeHeartbeats(victim), victim.Status().Term+100
 	n.kill(r)
 	for i := range 100 {
-		victim.Receive(removed.peer, &wire.Keepalive{Group: heartbeat(term).Group, ID: 7, Sent: time.Duration(i), Applied: 1 << 40, Members: 1})
+		victim.Receive(removed.peer, &wire.Keepalive{Group: heartbeat(term).Group, ID: 7, Sent: time.Duration(i), LastTerm: term, Applied: 1 << 40, Members: 1})
 		victim.Receive(removed.peer, new(wire.Proof))
 		victim.Receive(removed.peer, heartbeat(term))
 		if n.Run(100 * time.Millisecond); victim.Status().Term >= term {

@@ -50,7 +50,7 @@ func (r *Replica) hears(from core.Peer, m wire.Message) bool {
 	case (raft || keepalive || unled) && !r.log.CaughtUp() && slices.Contains(r.newcomers(), from):
 		return !removed && r.stillBelongs(from, m) || removed && r.admitsStranger(from)
 	case removed && len(r.log.Members()) > 0 && !r.log.Alone():
-		back := slices.Contains(r.log.Others(), from) || r.unledFor() >= strangersAfter && r.log.AheadWithOthers(from, m)
+		back := slices.Contains(r.log.Others(), from) || r.unledFor() >= strangersAfter && r.log.AheadWithOthers(from, m, time.Unix(0, r.state.Tick))
 		return r.log.Followed(from) || back && r.hasKey(from)
 	case !removed && (slices.Contains(r.others, from) || slices.Contains(r.log.Others(), from)):
 		return r.stillBelongs(from, m)

@@ -162,15 +162,22 @@ func (n *Node) outgrownBy(m *wire.Keepalive) bool {
 	return n.doubt && m.Group == n.store.group && m.Applied > n.store.last() && m.Members != n.store.membersFingerprint()
 }
 
-// AheadWithOthers reports whether a replica claims a newer group, or to have applied more than this one and to
-// have other members. It goes by m if that is a keepalive, or else by the last one. A replica that has been
-// removed from this log, and not added back, either is behind it or knows of its removal.
-func (n *Node) AheadWithOthers(name core.Peer, m wire.Message) bool {
+// AheadWithOthers reports whether a replica claims a log that can have come after this one, whose last work was at
+// that time: of a group that was founded since, or with more applied, no earlier term, and other members. It goes by m
+// if that is a keepalive, or else by the last one. A replica that has been removed from this log, and not added back,
+// is behind it, or knows of its removal, or has a log that a restore has left behind.
+func (n *Node) AheadWithOthers(name core.Peer, m wire.Message, worked time.Time) bool {
 	k, ok := m.(*wire.Keepalive)
 	if p := n.peers[name]; !ok && p != nil {
 		k = &p.Keepalive
 	}
-	return k != nil && (k.Group > n.store.group || k.Group == n.store.group && k.Applied > n.store.applied && k.Members != n.store.membersFingerprint())
+	if k == nil || k.Blank {
+		return false
+	}
+	if k.Group != n.store.group {
+		return k.Group > max(n.store.group, uint64(max(0, worked.UnixMicro())))
+	}
+	return k.Applied > n.store.applied && k.LastTerm >= n.store.termAt(n.store.applied) && k.Members != n.store.membersFingerprint()
 }
 
 // Followed reports whether one of the others is in touch, and has that replica as its leader.
