@@ -274,12 +274,28 @@ func (r *Replica) claim() bool {
 		// the escrow may be gone for good.
 		if r.state.Last() == 0 && r.config.Rebuild {
 			goal.Replicas = nil
+		} else if r.wentOnWithout(goal.Replicas) {
+			if r.log.Doubt() && !r.inquire() {
+				return false
+			}
+			if r.known <= r.state.Last() { // so this is no old disk, but the log that the witnesses follow
+				goal.Replicas = nil
+			}
 		}
 		r.env.Log.Warn("taking over orders that only the witnesses remember", "entries", len(r.state.Towards(goal)))
 		o.goal = goal
 	}
 	o.claimed = true
 	return true
+}
+
+// wentOnWithout reports whether this log looks like a rebuild by version 5, which neither reads nor writes the escrow: it has no
+// marker, has issued statements since the escrow's ballot, and has other replicas in the place of half or more of those listed there.
+func (r *Replica) wentOnWithout(listed []core.Peer) bool {
+	_, marker := r.state.Marker()
+	own := r.replicas()
+	kept := slices.DeleteFunc(slices.Clone(own), func(p core.Peer) bool { return !slices.Contains(listed, p) })
+	return marker == 0 && len(kept) < len(own) && len(kept) <= len(listed)/2 && time.Unix(0, r.state.Tick).After(r.leading.orders.writer.LastClaimed())
 }
 
 // restore returns the next entries that bring the log to the goal. The marker goes first, so that a log

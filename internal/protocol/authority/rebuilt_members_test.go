@@ -2,11 +2,14 @@ package authority_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // replaceThenRebuild replaces the third replica by a fourth, and rebuilds from nothing with clocks
@@ -116,5 +119,47 @@ func TestALogFromAfterARebuildIsBetterThanOneFromBefore(t *testing.T) {
 			n.start(r)
 			n.publishes(3, 30*time.Second)
 		})
+	}
+}
+
+// rebuildByVersion5 rebuilds from nothing with so many new replicas, and leaves the escrow as it was. Then it upgrades.
+func (n *network) rebuildByVersion5(fresh int) {
+	n.must(n.addToken("alice"))
+	n.Run(5 * time.Second)
+	n.wipe(n.replicas...)
+	rest := slices.Clone(n.replicas[fresh:])
+	for range fresh {
+		rest = append(rest, n.newReplica())
+	}
+	n.config.Replicas = []core.Peer{rest[0].peer, rest[1].peer, rest[2].peer}
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		if p, ok := m.(*wire.Pending); ok {
+			p.Escrow = false
+		}
+		_, escrow := m.(*wire.Escrow)
+		return escrow
+	}
+	n.start(rest...)
+	n.recovers()
+	n.kill(rest...)
+	n.drop, n.config.Rebuild = nil, false
+	n.start(rest...)
+	n.Run(10 * time.Second)
+}
+
+func TestAnUpgradeKeepsTheReplicasOfARebuildByVersion5(t *testing.T) {
+	n := newNetwork(t, 3, mayRebuild)
+	n.rebuildByVersion5(2)
+	n.recovers()
+	n.hasTokens("alice")
+}
+
+func TestBugAnUpgradeKeepsOneNewReplicaOfARebuildByVersion5(t *testing.T) {
+	if knownbug.Open(t, "F693") {
+		return
+	}
+	n := newNetwork(t, 3, mayRebuild)
+	if n.rebuildByVersion5(1); !n.leader().lists(n.replicas[3]) {
+		t.Error("the new replica is out")
 	}
 }
