@@ -206,3 +206,18 @@ func TestAThiefThatClaimsToHaveBeenAddedBackIsNotHeard(t *testing.T) {
 	n.start(r)
 	n.recovers()
 }
+
+// The order is confirmed while the leader still has its vote. Either replica can tell when that is over.
+func TestTheLeaderOfTwoCanBeStoppedOnceItsVoteIsNotNeeded(t *testing.T) {
+	for _, asked := range []string{"leader", "follower"} {
+		t.Run("at the "+asked, func(t *testing.T) {
+			n := newNetwork(t, 2)
+			leaving := n.leader()
+			via := map[string]*replica{"leader": leaving, "follower": n.followers()[0]}[asked]
+			n.must(n.call(via, func(done func(error)) { via.RemoveReplica(leaving.Address(), done) }))
+			n.await(3*time.Second, "its departure", func() bool { return !via.NeedsVoteOf(leaving.Address()) })
+			n.kill(leaving)
+			n.publishes(3, 10*time.Second)
+		})
+	}
+}

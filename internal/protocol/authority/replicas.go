@@ -116,6 +116,24 @@ func (r *Replica) removeReplica(address string, force bool, done func(error)) {
 	}, done)
 }
 
+// NeedsVoteOf reports whether a removed replica still runs with its vote, and the rest have no majority without it.
+// They need that vote to take over, and to strike it off. It knows that they have when they stop talking to it.
+func (r *Replica) NeedsVoteOf(address string) bool {
+	peer, voters, neighbours := core.Replica(address), r.voters(), r.log.Neighbours()
+	runs, rest := peer == r.env.Self && len(neighbours) > 0, 0
+	if peer != r.env.Self && slices.Contains(voters, r.env.Self) {
+		rest++
+	}
+	for _, n := range neighbours {
+		if n.Peer == peer {
+			runs = true
+		} else if n.Voter {
+			rest++
+		}
+	}
+	return runs && rest <= len(voters)/2 && slices.Contains(voters, peer) && !slices.Contains(r.replicas(), peer)
+}
+
 func (r *Replica) canSpare(address string) error {
 	voters, inTouch := 0, 0
 	for _, s := range r.Replicas() {
