@@ -163,3 +163,25 @@ func TestBugAnUpgradeKeepsOneNewReplicaOfARebuildByVersion5(t *testing.T) {
 		t.Error("the new replica is out")
 	}
 }
+
+// No order was ever given, so nothing is escrowed.
+func TestBugTheReplicasOfARebuildOutlastOldDisksWithoutAnyOrder(t *testing.T) {
+	if knownbug.Open(t, "F695") {
+		return
+	}
+	n := newNetwork(t, 3, mayRebuild)
+	old, first, second := n.backUpAll(), n.replicas[0], n.replicas[1]
+	n.wipe(n.replicas...)
+	fresh := n.newReplica()
+	n.config.Replicas = []core.Peer{first.peer, second.peer, fresh.peer}
+	n.start(first, second, fresh)
+	n.recovers()
+	n.kill(first, second, fresh)
+	first.disk, second.disk, n.config.Rebuild = old[0], old[1], false
+	n.start(first, second)
+	n.Run(5 * time.Second)
+	n.start(fresh)
+	if n.Run(30 * time.Second); !n.leader().lists(fresh) {
+		t.Error("the new replica is out")
+	}
+}
