@@ -27,6 +27,7 @@ func TestAWitnessFetchesItsLedgerAgainAfterAllKeysHaveChanged(t *testing.T) {
 	}
 
 	n.stop("ann")
+	n.check(os.RemoveAll(n.hosts["ann"].path("roster.now"))) // under the shipped unit it can write only in data
 	files := must(filepath.Glob(n.hosts["ann"].path("data/ledger.*")))
 	if len(files) == 0 {
 		t.Fatal("there is no ledger to delete")

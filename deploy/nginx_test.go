@@ -228,7 +228,7 @@ func TestTheFrontDatesEveryCopyOfAnOrder(t *testing.T) {
 	address := testport.Free()
 	pairs := []string{"listen 443 ssl", "listen " + address, "ssl_certificate", "# ssl_certificate"}
 	for i := range 3 {
-		pairs = append(pairs, fmt.Sprintf("192.0.2.%d:7480", i+1), strings.TrimPrefix(replica.URL, "http://")+" max_fails=0")
+		pairs = append(pairs, fmt.Sprintf("192.0.2.%d:7480", i+1), strings.TrimPrefix(replica.URL, "http://"))
 	}
 	runNginx(t, t.TempDir(), address, "access_log off;"+adapt(t, "nginx/authority.conf", pairs...))
 	send := func(method, path string, date ...string) (arrived []string) {
@@ -248,5 +248,31 @@ func TestTheFrontDatesEveryCopyOfAnOrder(t *testing.T) {
 	// Its sender may have sent it before, so a new date would let it past a refusal.
 	if got := send("POST", "/changes"); !slices.Equal(got, []string{""}) {
 		t.Errorf("a change is dated %q", got)
+	}
+}
+
+func TestA503FromEveryOriginShutsOutNoOtherRequest(t *testing.T) {
+	need(t, "nginx")
+	t.Parallel()
+	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/certificate/9") {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	t.Cleanup(origin.Close)
+	front := testport.Free()
+	pairs := []string{"listen 443 ssl", "listen " + front, "ssl_certificate", "# ssl_certificate"}
+	for i := range 3 {
+		pairs = append(pairs, fmt.Sprintf("192.0.2.%d:7480", i+1), strings.TrimPrefix(origin.URL, "http://"))
+	}
+	runNginx(t, t.TempDir(), front, "access_log off;"+adapt(t, "nginx/authority.conf", pairs...))
+	for _, url := range []string{"http://" + front, startNginx(t, slices.Repeat([]string{origin.URL}, 3))} {
+		for i := range 8 { // each worker keeps its own count
+			must(http.Get(fmt.Sprint(url, "/certificate/9", i))).Body.Close()
+		}
+		response := must(http.Get(url + "/certificate/1"))
+		if response.Body.Close(); response.StatusCode != http.StatusOK {
+			t.Errorf("%s says %s", url, response.Status)
+		}
 	}
 }

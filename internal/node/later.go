@@ -8,7 +8,7 @@ import (
 	"halden.example/halden/internal/ops/config"
 )
 
-// A laterRoster keeps the roster in office in a witness's roster.now. Without its ledger the
+// A laterRoster keeps the roster in office in a witness's data folder. Without its ledger the
 // witness begins again at the first roster, and by then no node may have a key that it lists.
 type laterRoster struct {
 	config *config.Node
@@ -25,7 +25,7 @@ func (l *laterRoster) keep(r *cosign.Roster) {
 	l.writes.Go(func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if _, err := l.config.AdvanceLaterRoster(r); err != nil {
+		if _, err := config.AdvanceRoster(l.config.OwnRosterFile(), r); err != nil {
 			l.log.Warn(`cannot keep the roster in office: save the output of "halden roster fetch" there`, "file", l.config.LaterRosterFile(), "because", err)
 		}
 	})

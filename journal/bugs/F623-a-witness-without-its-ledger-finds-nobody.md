@@ -9,3 +9,5 @@
 **Cost.** One file is written after a handover, in the background. If its folder is read-only, the witness warns.
 
 **Tests.** `TestAWitnessFetchesItsLedgerAgainAfterAllKeysHaveChanged` fails without the fix.
+
+**Attack.** A tester found that the shipped unit lets a witness write only in its data folder, so the fix did nothing there. The witness now keeps its own copy in that folder, and starts from the later of the two. The test now removes the one outside, and fails without that.

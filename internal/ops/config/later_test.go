@@ -9,7 +9,7 @@ import (
 
 func TestKeysAreFoundInTheLaterRoster(t *testing.T) {
 	n, second := Node{Roster: filepath.Join(t.TempDir(), "roster")}, testnet.Generation(2, 4, 3)
-	testnet.Must(n.AdvanceLaterRoster(second.Roster))
+	testnet.Must(AdvanceRoster(n.LaterRosterFile(), second.Roster))
 	later := testnet.Must(n.ReadLaterRoster(second.Roster))
 	listed := &WitnessKey{Name: later.Witnesses[1].Name, Signing: second.Keys[1], Transport: second.TransportKeys[1]}
 	other := &WitnessKey{Name: listed.Name, Signing: second.Keys[2], Transport: listed.Transport}

@@ -41,9 +41,20 @@ func ReadRoster(path string) (*cosign.Roster, error) {
 // every handover. The later one only says who is to be found on the network today.
 func (n *Node) LaterRosterFile() string { return n.Roster + ".now" }
 
-// ReadLaterRoster returns nil if there is no such file.
+// OwnRosterFile returns where a witness keeps the same by itself. Its unit lets it write only in its data folder.
+func (n *Node) OwnRosterFile() string { return filepath.Join(n.Data, "roster.now") }
+
+// ReadLaterRoster returns the later of those two, or nil if there is neither. A damaged one of the node's own is passed over.
 func (n *Node) ReadLaterRoster(first *cosign.Roster) (*cosign.Roster, error) {
-	data, err := os.ReadFile(n.LaterRosterFile())
+	given, err := readLaterRoster(n.LaterRosterFile(), first)
+	if own, _ := readLaterRoster(n.OwnRosterFile(), first); err == nil && own != nil && (given == nil || own.Generation > given.Generation) {
+		return own, nil
+	}
+	return given, err
+}
+
+func readLaterRoster(path string, first *cosign.Roster) (*cosign.Roster, error) {
+	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 { // as a failed fetch leaves it
 		return nil, nil
 	} else if err != nil {
@@ -54,18 +65,18 @@ func (n *Node) ReadLaterRoster(first *cosign.Roster) (*cosign.Roster, error) {
 		err = errors.New("it is the roster of another log")
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w: replace it by the output of \"halden roster fetch\"", n.LaterRosterFile(), err)
+		return nil, fmt.Errorf("%s: %w: replace it by the output of \"halden roster fetch\"", path, err)
 	}
 	return later, nil
 }
 
-// AdvanceLaterRoster makes r the later roster, unless the file has that one or a successor.
+// AdvanceRoster writes r to one of those files, unless that has r or a successor.
 // It returns the one that the file has in the end.
-func (n *Node) AdvanceLaterRoster(r *cosign.Roster) (*cosign.Roster, error) {
-	if held, _ := n.ReadLaterRoster(r); held != nil && (held.Generation > r.Generation || held.ID() == r.ID()) {
+func AdvanceRoster(path string, r *cosign.Roster) (*cosign.Roster, error) {
+	if held, _ := readLaterRoster(path, r); held != nil && (held.Generation > r.Generation || held.ID() == r.ID()) {
 		return held, nil
 	}
-	return r, WritePublic(n.LaterRosterFile(), r.Bytes())
+	return r, WritePublic(path, r.Bytes())
 }
 
 // keepChecked ignores errors: in a read-only folder, starts are only slower.

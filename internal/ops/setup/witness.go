@@ -99,7 +99,7 @@ func (m Machine) fetchPresent(ctx context.Context, c *config.Node, servers []str
 	}
 	// The node follows later handovers by itself, if it can find anybody. These servers may know less than it does.
 	m.say("Note that %v.", err)
-	kept, err := c.AdvanceLaterRoster(present)
+	kept, err := config.AdvanceRoster(c.LaterRosterFile(), present)
 	if kept.Generation > present.Generation {
 		m.say("Keeping roster %d in %s.", kept.Generation, c.LaterRosterFile())
 	}

@@ -160,7 +160,9 @@ func (w *Witness) followHead() {
 		return
 	}
 	w.head, w.published = head, max(w.published, head.Number)
-	w.noteNews()
+	if w.headIsFresh() {
+		w.noteNews()
+	}
 	w.prune(head)
 	w.drafts.dropTo(head.Number)
 	maps.DeleteFunc(w.reported, func(n uint64, _ []cosign.Hash) bool { return n <= head.Number })

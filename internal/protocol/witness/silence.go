@@ -1,6 +1,10 @@
 package witness
 
-import "time"
+import (
+	"time"
+
+	"halden.example/halden/cosign"
+)
 
 // silentAfter is how long the head may stand still, or no node be heard, before the witness says so.
 // After half of that without a word it asks: while the log stands still, nobody else need speak to it.
@@ -35,6 +39,13 @@ func (w *Witness) Ready() bool { return w.Serving() && !w.cutOff.Load() }
 const newsLasts = 2500 * time.Millisecond
 
 func (w *Witness) noteNews() { w.sureUntil.Store(new(w.env.Clock.Now().Add(newsLasts))) }
+
+// headIsFresh tells news from the old certificates that wait for a witness which was paused.
+func (w *Witness) headIsFresh() bool {
+	_, latest := w.ledger.Latest()
+	c, err := cosign.ParseCertificate(w.roster, latest)
+	return err == nil && w.env.Clock.Wall().Sub(time.UnixMilli(c.Time)) <= cosign.Freshness
+}
 
 // Sure reports whether the witness may say that a number past its head is not published. Once the head
 // stands still it may not: the log may have stopped, or go on without it and the peers that it hears. Sure is

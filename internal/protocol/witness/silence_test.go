@@ -61,7 +61,21 @@ func TestWitnessesThatAreCutOffTogetherDenyNothing(t *testing.T) {
 		}
 	}
 	n.lose = nil
-	if !n.RunUntil(10*time.Second, w.Sure) || w.head.Number != head.Number {
-		t.Errorf("after the cut: %+v", w.Status())
+	if !n.RunUntil(10*time.Second, func() bool { return w.head.Number == head.Number }) || w.Sure() {
+		t.Errorf("after the cut, with a head that is 25 s old: sure = %v, %+v", w.Sure(), w.Status())
+	}
+	if n.advance(head, 1, n.nodes...); !w.Sure() {
+		t.Errorf("with a new head: %+v", w.Status())
+	}
+}
+
+func TestAnOldCertificateThatComesLateIsNoNews(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, tip := n.nodes[0], after(n.advance(n.genesis, 2, n.nodes...), "a")
+	n.propose(tip, w)
+	held := n.certificate(tip)
+	n.Run(30 * time.Second)
+	if n.send(held, w); w.head.Number != tip.Number || w.Sure() {
+		t.Errorf("at %d, sure = %v", w.head.Number, w.Sure())
 	}
 }
