@@ -10,9 +10,9 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F3](F3-a-late-copy-is-published.md) | a late copy published a change twice, or one that had been refused | fixed |
 | [F4](F4-a-repeat-is-published-twice.md) | a change that was sent again was published twice | fixed |
 | [F5](F5-a-lagging-replica-confirms-orders.md) | a lagging replica confirmed orders that were never carried out | fixed |
-| [F6](F6-an-old-disk-undoes-an-order.md) | one old disk undid a confirmed revocation | **open** |
-| [F7](F7-a-removed-replica-was-heard.md) | a removed replica could erase the others' logs, or change the zone | **open** |
-| [F8](F8-an-old-disk-led-alone.md) | a disk from when a replica was alone made it a second leader | **open** |
+| [F6](F6-an-old-disk-undoes-an-order.md) | one old disk undid a confirmed revocation | fixed |
+| [F7](F7-a-removed-replica-was-heard.md) | a removed replica could erase the others' logs, or change the zone | fixed |
+| [F8](F8-an-old-disk-led-alone.md) | a disk from when a replica was alone made it a second leader | fixed |
 | [F9](F9-replacing-disks-loses-large-changes.md) | replacing disks one at a time lost waiting large changes | fixed |
 | [F10](F10-abandoned-while-two-disks-have-it.md) | a change was abandoned while two disks held it | fixed |
 | [F11](F11-a-large-change-on-a-bare-majority.md) | a large change was acknowledged with its bytes on a bare majority | fixed |
@@ -22,7 +22,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F15](F15-a-sync-after-a-failed-one.md) | a sync after a failed one confirmed history that was gone | fixed |
 | [F16](F16-one-failed-read-gives-up-history.md) | one failed read at the start made a node give up its history | fixed |
 | [F17](F17-pruning-drops-a-handover.md) | a shortage of files made pruning drop a handover for good | fixed |
-| [F18](F18-an-honest-authority-stamped-two-statements.md) | an honest authority stamped two statements at one number | **open** |
+| [F18](F18-an-honest-authority-stamped-two-statements.md) | an honest authority stamped two statements at one number | fixed |
 | [F19](F19-an-old-disk-followed-a-deposed-leader.md) | an old disk caught up with a deposed leader | fixed |
 | [F20](F20-a-cut-off-replica-answers-as-if-current.md) | a woken or cut-off replica answered as if it were current | fixed |
 | [F21](F21-nothing-was-changed-and-it-was.md) | `submit` said "nothing was changed" of a change that was published | fixed |
@@ -31,7 +31,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F24](F24-only-liars-held-a-certificate.md) | three liars could be all of a served certificate's holders | fixed |
 | [F25](F25-a-signer-does-not-serve-what-it-signed.md) | a signer did not serve what it had signed | fixed |
 | [F26](F26-full-certificates-were-lost.md) | full certificates were lost in a crash, or never made | fixed |
-| [F27](F27-a-jump-keeps-no-handover.md) | a node with limits that joined after a handover never held it | **open** |
+| [F27](F27-a-jump-keeps-no-handover.md) | a node with limits that joined after a handover never held it | fixed |
 | [F28](F28-a-jump-drops-what-was-signed.md) | after a power cut and a jump, a witness dropped its only copy of what it had signed | fixed |
 | [F29](F29-pruning-above-the-floor.md) | after a kill in mid-jump, pruning deleted a certificate above the floor | fixed |
 | [F30](F30-a-hijack-unseen-by-the-monitor.md) | the authority could hijack a name unseen by the monitor | fixed |
@@ -61,14 +61,14 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F54](F54-false-receipts-stopped-the-log.md) | one witness stopped the log with false receipts | fixed |
 | [F55](F55-one-greedy-witness-stopped-every-batch.md) | one witness, within its budget, kept every batch from being published | fixed |
 | [F56](F56-one-liar-stopped-the-inquiry.md) | one liar stopped a new leader's inquiry for good | fixed |
-| [F57](F57-a-statement-was-forgotten-before-its-certificate-was-safe.md) | a liar's certificate, and then a power cut, stopped the log | **open** |
+| [F57](F57-a-statement-was-forgotten-before-its-certificate-was-safe.md) | a liar's certificate, and then a power cut, stopped the log | fixed |
 | [F58](F58-a-paused-signer-never-caught-up.md) | after one pause of a slow ssh-agent, the log did not resume | fixed |
 | [F59](F59-a-rebuild-never-ends.md) | a rebuild never ended if nodes had limits on their disks | fixed |
 | [F60](F60-a-fork-just-after-catching-up.md) | a fork just after catching up made a witness panic | fixed |
 | [F61](F61-no-bound-on-a-witnesss-memory.md) | a witness's memory had no bound in bytes | fixed |
 | [F62](F62-a-valid-statement-keeps-the-ledger-shut.md) | a valid statement left a folder that would not open | fixed |
 | [F63](F63-a-limited-token-took-gigabytes.md) | a token for one name took gigabytes of a replica's memory, and any number of connections | fixed |
-| [F64](F64-one-server-fills-the-clients-memory.md) | any server could take 1 GiB of a client's memory with an answer of 1.2 MB | **open** |
+| [F64](F64-one-server-fills-the-clients-memory.md) | any server could take 1 GiB of a client's memory with an answer of 1.2 MB | fixed |
 | [F65](F65-a-handover-to-a-key-that-does-not-sign.md) | a lone replica handed the log to a key that does not sign | fixed |
 | [F66](F66-liars-that-take-turns.md) | liars that took turns kept a witness from catching up | fixed |
 | [F67](F67-three-liars-held-a-jump.md) | three quick liars stretched a jump from 0.1 s to 7 minutes | fixed |
@@ -79,7 +79,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F72](F72-liars-shut-out-large-messages.md) | a few liars shut out every witness's large messages | fixed |
 | [F73](F73-a-ledger-that-never-writes-again.md) | a ledger whose saves had failed for days never wrote again | fixed |
 | [F74](F74-unreachable-after-the-clock-is-set.md) | a replica stayed unreachable for an hour after its clock was set right | fixed |
-| [F75](F75-readers-that-read-nothing.md) | strangers who read nothing shut others out of large answers | **open** |
+| [F75](F75-readers-that-read-nothing.md) | strangers who read nothing shut others out of large answers | fixed |
 | [F76](F76-the-proposed-roster-was-not-paced.md) | strangers could take the protocol's thread at /handover/roster | fixed |
 | [F77](F77-systemd-gives-up-on-the-resolver.md) | systemd would give up on the resolver | fixed |
 | [F78](F78-sit-outs-stop-the-log.md) | too many sit-outs stop the log until operators act | **open** |
@@ -89,10 +89,10 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F82](F82-a-fail-over-at-the-edge.md) | a fail-over on the worst paths makes a tick late | **open** |
 | [F83](F83-witnesses-that-return-on-slow-paths.md) | witnesses that return on the worst paths are too slow to sign | **open** |
 | [F84](F84-late-ticks-with-2000-processes-on-one-machine.md) | with 2,000 processes on one machine, load makes ticks late | **open** |
-| [F85](F85-batches-were-fetched-one-after-another.md) | missed batches were fetched one after another | **open** |
+| [F85](F85-batches-were-fetched-one-after-another.md) | missed batches were fetched one after another | fixed |
 | [F86](F86-tiny-chunks-held-up-every-fetch.md) | with 500 liars asking, 2,000 bytes from a witness took 9 s | fixed |
 | [F87](F87-the-first-busy-statements-at-the-edge.md) | the first busy statements on the worst paths were late | fixed |
-| [F88](F88-liars-who-choose-their-seats.md) | liars who choose their seats make ticks late | **open** |
+| [F88](F88-liars-who-choose-their-seats.md) | liars who choose their seats make ticks late | fixed |
 | [F89](F89-replicas-at-the-edge.md) | replicas that are far apart make ticks late | **open** |
 | [F90](F90-witnesses-that-return-to-a-large-zone.md) | witnesses that return to a large, busy zone are too slow to sign | **open** |
 | [F91](F91-many-restarts-on-few-cores.md) | many witnesses that restart on few cores make ticks late | **open** |
@@ -106,29 +106,29 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F99](F99-ci-could-pass-without-checking.md) | CI could pass without having checked | fixed |
 | [F100](F100-the-lab-reported-false-losses-after-a-handover.md) | the lab reported false losses after a handover | fixed |
 | [F101](F101-a-test-missed-its-premise.md) | a test's premise held only for some seeds | fixed |
-| [F120](F120-a-full-disk-cannot-be-pruned.md) | a disk that was quite full could not be pruned | **open** |
+| [F120](F120-a-full-disk-cannot-be-pruned.md) | a disk that was quite full could not be pruned | fixed |
 | [F121](F121-a-damaged-state-gives-up-history.md) | a damaged state made a node with limits give up its history | fixed |
 | [F122](F122-replacing-replicas-loses-history.md) | replacing replicas as the guide says lost old statements | fixed |
 | [F123](F123-a-restored-witness-starts-at-boot.md) | a restored machine started its witness before the restore could be declared | fixed |
 | [F124](F124-new-keys-were-not-backed-up.md) | the guide had a witness's old backups destroyed, and never said to back up its new keys | fixed |
 | [F125](F125-away-longer-than-anybody-keeps.md) | a node that was away longer than anybody keeps never catches up | **open** |
 | [F130](F130-restored-disks-stop-the-log.md) | many restored disks at once stop the log | **open** |
-| [F140](F140-a-stored-handover-gets-around-a-policy.md) | a client without a policy could lead one with a policy through a handover | **open** |
+| [F140](F140-a-stored-handover-gets-around-a-policy.md) | a client without a policy could lead one with a policy through a handover | fixed |
 | [F160](F160-every-candidate-held-a-batch.md) | each of a witness's 64 candidates could hold a batch | fixed |
 | [F161](F161-asking-what-is-pending-filled-a-link.md) | liars filled a witness's link by asking what was pending | fixed |
 | [F162](F162-pongs-and-receipts-were-free.md) | pongs, receipts and repeats filled a replica's link | fixed |
-| [F171](F171-a-leader-that-loses-what-comes-in.md) | a leader that loses only incoming packets keeps the lead | **open** |
-| [F172](F172-a-server-that-trickles-a-batch.md) | a server that trickles a batch holds a follower up | **open** |
+| [F171](F171-a-leader-that-loses-what-comes-in.md) | a leader that loses only incoming packets keeps the lead | fixed |
+| [F172](F172-a-server-that-trickles-a-batch.md) | a server that trickles a batch holds a follower up | fixed |
 | [F173](F173-changes-wait-too-long-at-the-edge.md) | on the worst paths, changes that were taken can wait for over 16 statements | **open** |
-| [F180](F180-a-stolen-data-folder-outlasts-a-change-of-key.md) | whoever has copied a replica's data folder can still speak as that replica after the authority's key is changed | **open** |
+| [F180](F180-a-stolen-data-folder-outlasts-a-change-of-key.md) | whoever has copied a replica's data folder can still speak as that replica after the authority's key is changed | fixed |
 | [F181](F181-a-sudden-flood-passes-the-backlogs-limit.md) | changes that come all at once pass the limit on the backlog, and then shut everybody out | fixed |
 | [F182](F182-one-wrong-time-drops-the-full-certificates.md) | one certificate with a time far ahead makes every replica drop its hour of full certificates | fixed |
-| [F183](F183-full-certificates-go-with-the-replicas-disks.md) | full certificates that were served are lost with the replicas' disks | **open** |
+| [F183](F183-full-certificates-go-with-the-replicas-disks.md) | full certificates that were served were lost with the replicas' disks | fixed |
 | [F184](F184-in-an-outage-a-replica-denies-the-newest-full-certificates.md) | while the log waits, a replica that lacks the newest full certificates never gets them, and says 404 | fixed |
 | [F185](F185-evidence-is-served-before-it-is-saved.md) | evidence that a witness has served is gone if it crashes within a moment | **open** |
 | [F186](F186-a-stale-replica-still-says-404.md) | a replica that knows that it is not current still says 404 of published statements | fixed |
 | [F187](F187-a-replica-counts-as-current-while-it-lags.md) | a replica that hears a majority counts as current, though it lacks a published statement | fixed |
-| [F188](F188-a-retired-roster-for-ten-seconds.md) | for 10 s after a handover, one server that is cut off still makes the retired roster pass for the one in office | **open** |
+| [F188](F188-a-retired-roster-for-ten-seconds.md) | for 10 s after a handover, one server that is cut off still makes the retired roster pass for the one in office | fixed |
 | [F189](F189-no-change-is-taken-after-a-rebuild.md) | after a rebuild from a surviving replica the log moves, but no change is taken | fixed |
 | [F190](F190-a-refusal-is-lost-with-old-disks.md) | a refused change was published after old disks had lost its refusal | fixed |
 | [F191](F191-one-replica-refuses-what-another-publishes.md) | one replica refused a request that another published | fixed |
@@ -138,11 +138,11 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F195](F195-a-rebuild-waited-for-a-voter-that-had-left.md) | a second rebuild never began | fixed |
 | [F196](F196-a-removal-left-no-majority.md) | a removal left no majority, and the log stopped | fixed |
 | [F197](F197-a-later-term-was-lower.md) | one old disk undid a confirmed order, through a term that nobody remembered | fixed |
-| [F198](F198-a-stamp-that-nobody-had-signed.md) | a rebuilt authority contradicted a stamp that witnesses had seen, and none had signed | **open** |
-| [F199](F199-a-removed-replica-and-an-old-disk.md) | a removed replica that runs on and one old disk undo confirmed orders | **open** |
+| [F198](F198-a-stamp-that-nobody-had-signed.md) | a rebuilt authority contradicted a stamp that witnesses had seen, and none had signed | fixed |
+| [F199](F199-a-removed-replica-and-an-old-disk.md) | a removed replica that runs on and one old disk undid confirmed orders | fixed |
 | [F200](F200-held-back-answers-filled-the-link.md) | liars held long answers back, and let them go together | fixed |
 | [F201](F201-strangers-drew-credentials-unpaced.md) | a stranger drew a third of a replica's link in credentials | fixed |
-| [F202](F202-a-busy-detour-passed-no-whole-answer.md) | a busy detour passed no answer whole | **open** |
+| [F202](F202-a-busy-detour-passed-no-whole-answer.md) | a busy detour passed no answer whole | fixed |
 | [F203](F203-the-lab-overlooked-a-batch-kept-out.md) | the lab overlooked a batch that was kept out | fixed |
 | [F210](F210-an-earlier-export-revives-its-folder.md) | an earlier export revived its folder | fixed |
 | [F211](F211-answers-about-addresses-are-not-charged.md) | a witness's answers about addresses were not charged | fixed |
@@ -159,17 +159,120 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F260](F260-a-zone-was-not-sent-during-a-stall.md) | `halden submit --zone` gave up after a second and a half, whatever its `--timeout` | fixed |
 | [F270](F270-holders-serve-what-the-replicas-deny.md) | while the replicas cannot commit, they deny a statement that witnesses already serve | fixed |
 | [F271](F271-two-lost-disks-wait-for-an-operator.md) | when two replicas of three have lost their disks, the log waits for an operator | **open** |
-| [F272](F272-changes-wait-after-a-rebuild.md) | after a rebuild from a survivor, all changes can wait 30 s for one that nobody has | **open** |
-| [F273](F273-a-certificate-that-only-its-holders-serve.md) | replicas still deny a statement that only its holders serve, if those go unheard or the leader has died | **open** |
-| [F274](F274-a-full-certificate-that-others-serve.md) | a replica says 404 of a full certificate that others serve, until it has got it from them | **open** |
-| [F275](F275-tokens-go-with-the-replicas-disks.md) | named tokens and a proposed roster are lost with the disks of all the replicas | **open** |
+| [F272](F272-changes-wait-after-a-rebuild.md) | after a rebuild from a survivor, all changes can wait 30 s for one that nobody has | fixed |
+| [F273](F273-a-certificate-that-only-its-holders-serve.md) | replicas denied a statement that only its holders served, if those went unheard or the leader had died | fixed |
+| [F274](F274-a-full-certificate-that-others-serve.md) | a replica said 404 of a full certificate that others served, until it had got it from them | fixed |
+| [F275](F275-tokens-go-with-the-replicas-disks.md) | named tokens and a proposed roster were lost with the disks of all the replicas | fixed |
 | [F280](F280-a-slow-server-holds-up-the-roster.md) | one slow server held up `roster fetch`, `setup` and `doctor` | fixed |
 | [F281](F281-a-server-is-dropped-between-handovers.md) | a good server was dropped between two handovers, and a retired roster passed | fixed |
 | [F282](F282-evidence-found-at-a-start-is-not-synced.md) | evidence that a witness found at its start could still be lost | fixed |
-| [F290](F290-a-refusal-is-told-late-after-an-outage.md) | after a long outage, a refused change gets 503 for another minute | **open** |
+| [F290](F290-a-refusal-is-told-late-after-an-outage.md) | after a long outage, a refused change gets 503 for another minute | fixed |
 | [F291](F291-wrong-proofs-kept-a-replica-busy.md) | a stranger could keep a replica's thread busy with wrong proofs | fixed |
-| [F292](F292-refusals-pile-up-in-an-outage.md) | refusals pile up in a replica's memory for as long as an outage lasts | **open** |
+| [F292](F292-refusals-pile-up-in-an-outage.md) | refusals pile up in a replica's memory for as long as an outage lasts | fixed |
 | [F293](F293-removing-the-leader-of-two-stopped-the-log.md) | removing the leader of two stopped the log, if a newcomer did not run yet | fixed |
-| [F300](F300-an-old-disk-elects-a-replaced-replica.md) | a replica of two that was replaced, and runs on, is elected by an old disk | **open** |
-| [F301](F301-a-power-cut-during-a-replacement.md) | a power cut just after one of two replicas is removed stops the log until the newcomer runs | **open** |
-| [F302](F302-an-old-disk-after-one-of-two-was-replaced.md) | after one of two replicas was replaced, an old disk of the other stops the log | **open** |
+| [F300](F300-an-old-disk-elects-a-replaced-replica.md) | a replica of two that was replaced, and runs on, is elected by an old disk | fixed |
+| [F301](F301-a-power-cut-during-a-replacement.md) | a power cut just after one of two replicas is removed stops the log until the newcomer runs | fixed |
+| [F302](F302-an-old-disk-after-one-of-two-was-replaced.md) | after one of two replicas was replaced, an old disk of the other stops the log | fixed |
+| [F310](F310-a-sole-old-disk-heard-nobody.md) | a sole old disk that learned of the others heard none of them | fixed |
+| [F330](F330-lodging-in-the-worst-round.md) | lodging makes the worst round late | **open** |
+| [F380](F380-busy-replicas-pass-the-lead-round.md) | when all replicas are busy, the lead goes round, and the log waits longer than if it had stayed | **open** |
+| [F390](F390-a-copy-from-a-lost-log.md) | a refused change was published, by a copy from before the replicas lost their logs | fixed |
+| [F391](F391-a-draft-dropped-the-waiting-changes.md) | a draft that was never committed made the next leader drop the waiting changes | **open** |
+| [F392](F392-a-refusal-and-a-sender-that-gives-no-time.md) | a change that was refused was published, if its sender did not say when it had sent it | **open** |
+| [F393](F393-a-failed-read-refused-the-main-token.md) | a read that failed became a final 401 for the good main token | fixed |
+| [F394](F394-a-draft-needed-a-direct-path.md) | a draft needed a direct path from the leader, so a partial cut made ticks late or stopped the log | fixed |
+| [F395](F395-a-leader-that-hears-too-few-for-a-batch.md) | a leader that was cut off from a third of the witnesses kept the lead, and published no batch | fixed |
+| [F396](F396-a-leader-whose-large-packets-are-lost.md) | a leader whose large packets were lost kept the lead, and the log stopped | fixed |
+| [F397](F397-lodged-behind-a-statement-that-was-not.md) | a statement counted as lodged though the one before it was not | fixed |
+| [F398](F398-the-last-replica-with-the-past-could-leave.md) | the last replica with the whole log could be removed before its successor had fetched it | fixed |
+| [F399](F399-a-bundle-was-in-no-blob.md) | a bundle of batches could be stranded, or stop the log | fixed |
+| [F400](F400-slow-readers-keep-old-versions.md) | slow readers keep every old version in memory | fixed |
+| [F401](F401-readers-that-hang-up-delay-all.md) | readers that hang up delay all answers | fixed |
+| [F410](F410-a-payload-passed-for-records.md) | bytes of a payload passed for records of history | fixed |
+| [F411](F411-peers-refused-a-replicas-new-key-for-a-day.md) | peers refused a replica's new key for a day | fixed |
+| [F412](F412-a-jump-broke-the-trail.md) | after a jump, a replica could not prove from its trail | fixed |
+| [F420](F420-deposits-stalled-in-an-upgrade.md) | full certificates stalled while the witnesses were being upgraded | fixed |
+| [F421](F421-32-chosen-witnesses-stopped-the-deposits.md) | 32 chosen witnesses could stop all full certificates | fixed |
+| [F422](F422-a-search-believed-too-soon.md) | a full certificate that a search had found could be lost, and a search could end too soon | fixed |
+| [F423](F423-hearsay-without-its-mark.md) | a liar's certificate went into a ledger whose folder was not marked | fixed |
+| [F424](F424-no-roster-from-replicas-in-an-outage.md) | `roster fetch --stopped` failed at replicas in an outage | fixed |
+| [F425](F425-earlier-builds-stopped-the-log.md) | nodes of an earlier build of version 6 could stop the log, and hold up orders | fixed |
+| [F430](F430-a-late-copy-passed-after-an-outage.md) | after an outage, a late copy of a refused change was published | fixed |
+| [F431](F431-a-flood-of-refusals-undid-one.md) | after 4,096 other refusals, one replica refused a request that another published | fixed |
+| [F432](F432-a-dropped-change-was-published-twice.md) | a change that was being dropped was published, and then published again | fixed |
+| [F433](F433-a-change-that-signs-stranded-a-bundle.md) | a change that brought a key stopped all changes | fixed |
+| [F440](F440-a-forgotten-draft-held-a-refused-change.md) | a forgotten draft published a change that had been refused | fixed |
+| [F441](F441-ballots-rested-on-the-leaders-clock.md) | a wrong clock ranked a forgotten draft above the one that was stamped | fixed |
+| [F442](F442-one-silent-witness-stopped-a-sole-replica.md) | one silent witness stopped a sole replica with an old disk | fixed |
+| [F443](F443-a-restart-on-the-worst-paths.md) | after a restart of a sole replica on the worst paths, ticks are late | **open** |
+| [F450](F450-two-old-disks-made-a-second-leader.md) | disks from before the group grew still made a second leader | fixed |
+| [F451](F451-a-leader-that-waited-used-old-answers.md) | an old disk that waited for the others undid a revocation | fixed |
+| [F452](F452-one-survivor-of-five-rebuilt-by-itself.md) | one survivor of five rebuilt by itself, and stamped a second statement | fixed |
+| [F453](F453-a-lossy-leader-is-now-and-then-late.md) | a leader whose link turns very bad now and then makes one tick late | **open** |
+| [F460](F460-a-draft-that-only-a-panel-keeps.md) | in a large roster, an inquiry ignored a draft that had been lodged | fixed |
+| [F470](F470-approvals-swamped-the-escrow.md) | approvals that trickled in swamped the escrow | fixed |
+| [F471](F471-a-thief-could-keep-the-key-from-changing.md) | with one message, a thief could keep the authority's key from ever changing | fixed |
+| [F480](F480-a-lagging-replica-told-an-old-refusal.md) | a replica that lagged refused a request that another published | fixed |
+| [F481](F481-a-forged-approval-stopped-the-log.md) | a forged approval was confirmed, and could stop the log | fixed |
+| [F482](F482-a-refusal-from-a-lost-log-was-told.md) | a refusal from a log that was lost was told, and the change was published | fixed |
+| [F490](F490-a-slow-panel-was-replaced-for-ever.md) | no full certificate came while deposits took over 2 s | fixed |
+| [F491](F491-a-search-did-not-outlast-a-handover.md) | a search that was under way at a handover might never end | fixed |
+| [F492](F492-a-damaged-trail-was-handed-on.md) | damage to a trail stayed for good, and was handed on | fixed |
+| [F500](F500-answers-overfill-a-thin-link.md) | liars' questions still overfill a thin link now and then | **open** |
+| [F501](F501-a-stale-mirror-overrules-a-vote.md) | a stale mirror overruled a vote, and the witness signed twice | fixed |
+| [F502](F502-a-strangers-folder-named-mirror.md) | any folder named `mirror` beside the data could keep a witness from starting | fixed |
+| [F503](F503-questions-for-shards-shut-out-the-rest.md) | questions for shards shut out all others | fixed |
+| [F504](F504-a-witness-that-gets-no-shards-cannot-replay.md) | a witness that gets too few shards could not replay | fixed |
+| [F530](F530-an-outage-showed-nobody-absent.md) | in an outage the leader showed every witness as present | fixed |
+| [F531](F531-no-alarm-while-a-draft-waits.md) | no witness raised its alarm in an outage | fixed |
+| [F532](F532-no-witness-could-be-set-up-in-an-outage.md) | `setup witness --server` failed at replicas in an outage | fixed |
+| [F533](F533-dev-named-replicas-that-were-not-ready.md) | `halden dev` named replicas that were not ready, and tests took a head for granted | fixed |
+| [F534](F534-a-test-took-a-wait-for-a-round-trip.md) | a test forbade a resignation that is meant | fixed |
+| [F535](F535-a-test-judged-a-stall-for-its-outage.md) | a test judged an earlier stall in place of its own outage | fixed |
+| [F550](F550-less-room-on-a-crowded-machine.md) | since statements are lodged, a crowded machine is late sooner | **open** |
+| [F551](F551-a-stream-of-orders-held-up-a-handover.md) | a stream of orders held up a handover for as long as it lasted | fixed |
+| [F552](F552-witnesses-went-on-fetching-a-lost-escrow.md) | witnesses went on fetching an escrow whose leader had lost it | fixed |
+| [F560](F560-an-old-version-undid-a-confirmed-change.md) | a replica that restarted or woke undid a confirmed change with an old version of the primary's | fixed |
+| [F561](F561-a-new-serial-was-never-published.md) | a new serial of the primary's was never published, and a change by hand stayed for good | fixed |
+| [F562](F562-a-broken-nsec3-chain-passed.md) | a broken chain of NSEC3 records passed | fixed |
+| [F563](F563-ed448-signatures-were-never-checked.md) | Ed448 signatures were never checked | fixed |
+| [F564](F564-a-false-signature-of-the-keys-passed.md) | a false signature by the key-signing key passed | fixed |
+| [F565](F565-two-txt-records-stopped-bind.md) | a token for one name made BIND refuse the whole zone | fixed |
+| [F566](F566-a-crash-lost-the-last-good-zone.md) | after a crash, the resolver had lost the last good zone | fixed |
+| [F567](F567-lookups-through-nginx-failed.md) | lookups through the shipped nginx cache often failed | fixed |
+| [F568](F568-a-shared-state-was-called-damaged.md) | a shared state was called damaged once one client had the next roster pinned | fixed |
+| [F569](F569-a-slow-cache-kept-a-policy-behind.md) | under a policy, a slow cache kept the resolver 10 to 22 s behind | fixed |
+| [F580](F580-a-rebuild-took-the-replicas-out-of-the-escrow.md) | after a rebuild from nothing, a restore undid confirmed changes of the replicas | fixed |
+| [F581](F581-a-disk-from-before-a-rebuild-never-rejoined.md) | a disk from before a rebuild never rejoined, if the replicas had also changed | fixed |
+| [F582](F582-an-old-disk-never-heard-one-that-was-added-back.md) | an old disk never heard a replica that was added back, once its other voters were gone | fixed |
+| [F583](F583-a-newcomer-crawled-through-the-log.md) | once a log had had a handover, a joining witness replayed it from the start | fixed |
+| [F584](F584-a-cut-off-witness-said-all-is-well.md) | a witness that was cut off, or had no authority, said "All is well." | fixed |
+| [F600](F600-a-refused-write-is-dropped-in-silence.md) | a leader whose disk refuses only some writes keeps the lead, and calls itself well | fixed |
+| [F601](F601-an-old-full-certificate-is-given-as-the-newest.md) | a replica gives an ever older full certificate as the newest | fixed |
+| [F602](F602-a-signer-denies-tiles-and-snapshots.md) | a signer says 404 of the tiles and the snapshot of a published statement that it signed | fixed |
+| [F621](F621-a-newcomer-far-behind-is-called-ready.md) | a newcomer that was far behind was called ready | fixed |
+| [F622](F622-a-witness-that-is-cut-off-says-404.md) | a witness that was cut off said 404 of published statements | fixed |
+| [F623](F623-a-witness-without-its-ledger-finds-nobody.md) | after all keys had changed, a witness whose ledger was deleted found nobody | fixed |
+| [F624](F624-setup-puts-an-older-roster-in-place.md) | `setup witness` at a stale server replaced `roster.now` by an older roster | fixed |
+| [F625](F625-the-doctor-crashes-on-a-later-roster.md) | `halden doctor` crashed on a witness that had a `roster.now` | fixed |
+| [F640](F640-far-replicas-lodged-only-after-the-commit.md) | among far replicas a statement was lodged only after its commit | fixed |
+| [F641](F641-a-round-that-is-cut-off-from-its-relays.md) | a round that was cut off from its relays waited for a second stamp | fixed |
+| [F642](F642-a-successor-with-the-lesser-log.md) | a successor with the lesser log spoiled the election | fixed |
+| [F643](F643-answers-to-appends-hide-a-leaders-loss.md) | answers to appends hide a leader's loss | **open** |
+| [F660](F660-a-new-secret-was-told-that-it-was-revoked.md) | a valid token was told that it had been revoked | fixed |
+| [F661](F661-a-transfer-to-a-far-replica-came-straight-back.md) | a leader that was short of room gave the lead to a far replica, and took it straight back | fixed |
+| [F662](F662-a-test-of-the-pesterers-rested-on-one-seed.md) | a test of the lab's pesterers rested on one seed's luck | fixed |
+| [F663](F663-nginx-took-every-origin-for-dead.md) | after a 503 from every origin, the shipped nginx said 502 to everybody for 10 s | fixed |
+| [F670](F670-the-front-sent-an-order-twice.md) | the shipped front sent an order twice, and the late copy revoked a new token | **open** |
+| [F671](F671-after-a-crash-a-broken-zone-was-fed.md) | after a crash, the resolver fed a broken zone that it would have held back | fixed |
+| [F672](F672-after-a-crash-a-quiet-zone-seemed-old.md) | after a crash, the last good zone aged from its last change | fixed |
+| [F673](F673-a-restart-under-an-unmet-policy-served-nothing.md) | a resolver that restarted while its policy was unmet served nothing | **open** |
+| [F674](F674-a-signer-denied-a-handover.md) | a signer of a handover said 404 of `/handover/G` and `/roster/G` | fixed |
+| [F675](F675-a-shared-mark-outran-the-cache.md) | with a shared `--state`, lookups through the shipped cache still failed | fixed |
+| [F676](F676-two-followers-shared-one-place.md) | two `halden follow` on one `--state` made each other skip statements | fixed |
+| [F690](F690-a-rebuild-preferred-an-empty-log.md) | a rebuild preferred the empty log of a start without disks, and undid a removal | fixed |
+| [F691](F691-intact-logs-gave-way-to-an-empty-one.md) | disks that were mounted one at a time threw their logs away | fixed |
+| [F692](F692-a-replica-removed-after-a-restore-was-heard.md) | a replica that was removed after a restore passed for one that was added back | fixed |
+| [F693](F693-an-upgrade-threw-out-rebuilt-replicas.md) | after a rebuild by version 5 on other machines, the upgrade threw out the live replicas | **open** |
+| [F694](F694-stopping-a-removed-leader-stopped-the-log.md) | stopping the removed leader of two, as the command said to, stopped the log | fixed |
+| [F695](F695-without-orders-old-disks-bring-back-old-replicas.md) | in an authority that has never given an order, a restore brings back the replicas from before a rebuild | **open** |
