@@ -10,3 +10,5 @@ It was heard, the others dropped their logs for its group, and it led until the 
 **Cost.** The rule goes by clocks, as groups' numbers and the terms after a restore do. An old disk does not hear a replica that was added back in a group whose founder's clock was behind that disk's last statement. It then has to be emptied.
 
 **Tests.** `TestAReplicaThatWasRemovedAfterARestoreIsNotTakenForAddedBack` failed before and passes now. The thief in `TestAThiefThatClaimsToHaveBeenAddedBackIsNotHeard` now claims a late term too, so that it is still the key that stops him.
+
+**Attack.** A second reader would not rest this on clocks and terms alone. The replica must now also be in `authorities`, which the guide says to bring up to date after a removal: `TestARemovedReplicaThatTheConfigurationLeavesOutIsNotTakenForAddedBack` fails without that.

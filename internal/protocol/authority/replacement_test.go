@@ -221,3 +221,25 @@ func TestTheLeaderOfTwoCanBeStoppedOnceItsVoteIsNotNeeded(t *testing.T) {
 		})
 	}
 }
+
+// Whatever it claims, and whatever the clocks say.
+func TestARemovedReplicaThatTheConfigurationLeavesOutIsNotTakenForAddedBack(t *testing.T) {
+	n := newNetwork(t, 3)
+	r, victim, removed := n.leader(), n.followers()[0], n.followers()[1]
+	n.remove(r, removed)
+	n.kill(r, victim)
+	n.config.Replicas = []core.Peer{r.peer, victim.peer}
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		if _, asks := m.(*wire.Challenge); asks && to == removed.peer {
+			t.Fatal("it is asked for the key")
+		}
+		return false
+	}
+	n.start(victim)
+	for i := range 100 {
+		victim.Receive(removed.peer, &wire.Keepalive{Group: uint64(n.Now().UnixMicro()), ID: 7, Sent: time.Duration(i), Applied: 1 << 40, Members: 1})
+		n.Run(100 * time.Millisecond)
+	}
+	n.start(r)
+	n.recovers()
+}

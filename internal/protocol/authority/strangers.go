@@ -35,8 +35,8 @@ type removals struct {
 // hears reports whether a replica's message counts. The transport lets in any replica
 // for which the authority's key has vouched, also one that has been removed since, and
 // Raft believes whoever claims to lead. So a removed one is heard again only when a listed
-// one follows it, or it has the key and either the log lists it or, after 2 s without a leader, it is ahead
-// with other members: each shows that it was added back. But a replica that has been away may not
+// one follows it, or it has the key and either the log lists it or, after 2 s without a leader, the
+// configuration does and it is ahead with other members: each shows that it was added back. But a replica that has been away may not
 // know who has joined. So it hears a stranger that has the authority's key, once those that it
 // lists have given it no leader. With no other voter to ask, it takes a removed one for such a stranger.
 // Nor may it know who has left: see [Replica.stillBelongs].
@@ -50,7 +50,8 @@ func (r *Replica) hears(from core.Peer, m wire.Message) bool {
 	case (raft || keepalive || unled) && !r.log.CaughtUp() && slices.Contains(r.newcomers(), from):
 		return !removed && r.stillBelongs(from, m) || removed && r.admitsStranger(from)
 	case removed && len(r.log.Members()) > 0 && !r.log.Alone():
-		back := slices.Contains(r.log.Others(), from) || r.unledFor() >= strangersAfter && r.log.AheadWithOthers(from, m, time.Unix(0, r.state.Tick))
+		back := slices.Contains(r.log.Others(), from) ||
+			slices.Contains(r.config.Replicas, from) && r.unledFor() >= strangersAfter && r.log.AheadWithOthers(from, m, time.Unix(0, r.state.Tick))
 		return r.log.Followed(from) || back && r.hasKey(from)
 	case !removed && (slices.Contains(r.others, from) || slices.Contains(r.log.Others(), from)):
 		return r.stillBelongs(from, m)
