@@ -21,7 +21,7 @@ A first form committed one more entry after each lodging, in place of the witnes
 **Cost.** For each statement the leader sends 400 to 1,200 more packets, signs once more and commits one more entry, and a fifth of the witnesses sync once more. So a key in an ssh-agent must sign within about 300 ms.
 The cost in time is in [F330](F330-lodging-in-the-worst-round.md). If the power fails between a lodging and its commit, the next leader takes the draft over and drops the changes that were waiting. None of those was confirmed, and their senders send them again.
 With 2,000 processes on a quiet machine of 32 cores, three runs of `five-relays` had a median wait of 454 to 457 ms, against 410 to 422 at 8fbd0fd, and no late tick. The busiest replica took about 160 ms of CPU a statement instead of 95,
-and sent 1,470 KiB instead of 770. That includes the deposits of full certificates, which came after 1,510 ms instead of 1,285. Where processors are short, [it costs far more](F550-less-room-on-a-crowded-machine.md).
+and sent 1,470 KiB instead of 770. That includes the deposits of full certificates, which came after 1,510 ms instead of 1,285. [F550](F550-less-room-on-a-crowded-machine.md) has what it costs on a crowded machine.
 Two new messages, a field in two others, and two files at each witness.
 
 **Tests.** `TestBugAStatementWhoseSignersAreAllSilentIsContradicted` and `by-hand rollback-pending` failed before and pass now. `lodge_test.go`, in `authority` and in `witness`, has a test for each rule above, which fails without it. The write storms excuse no second stamp.

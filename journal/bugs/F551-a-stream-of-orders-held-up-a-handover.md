@@ -1,6 +1,6 @@
 # F551: a stream of orders held up a handover for as long as it lasted
 
-**How it showed.** In the check of the promises, `failover` with 2,000 processes ended without its handover ([F550](F550-less-room-on-a-crowded-machine.md)). The roster had its approvals a minute before the end.
+**How it showed.** In the check of the promises, `failover` with 2,000 processes ended without its handover ([F550](F550-less-room-on-a-crowded-machine.md)). In a repeat, the roster was being sent to the witnesses, and so had its approvals, at least 40 s before the end.
 
 **Cause.** Since [F6](F6-an-old-disk-undoes-an-order.md), a handover waited until the next roster's witnesses held the newest revision of the orders. With 2,000 an escrow takes seconds, and the recorder
 adds or revokes a token about as often. So at every tick there was a newer one.
@@ -11,4 +11,4 @@ The others can follow: once the handover is issued, none is confirmed until both
 **Cost.** None.
 
 **Tests.** `TestAStreamOfOrdersDoesNotHoldUpAHandover` fails without the fix, and `TestAHandoverWaitsForAConfirmedOrderThatTheNextWitnessesLack` fails if the confirmed orders are not waited for.
-The same run then had its handover at 126 s. A trace showed that the old rule would have allowed it at no tick.
+The same run then had its handover at 126 s, and again at 129 s. A trace of the first showed that the old rule would have allowed it at no tick.
