@@ -9,3 +9,5 @@
 **Cost.** A handover waits until a threshold are that near.
 
 **Tests.** `TestANewcomerIsReadyOnlyOnceItHasCaughtUp`.
+
+**Attack.** A tester found that with an interval of 20 ms a handover then waited a minute or more, since a newcomer asks only every second or two. It may now also be 5 s of statements behind: `TestANewcomerMayBeTwoSecondsBehindAtAnyInterval`.

@@ -361,7 +361,7 @@ func (r *Replica) chores() {
 	r.tendMark()
 	r.tendBlobs()
 	r.tendMemory()
-	r.directory.SetHead(r.head.Number)
+	r.directory.SetHead(r.head.Number, r.config.Interval)
 	r.tendRosters()
 	r.seekLater()
 	r.pollWitnesses()

@@ -15,9 +15,9 @@ import (
 // witnesses. Their hellos take a second, so it is the same as their own [longSilence].
 const rallyEvery = longSilence
 
-// maxLag is how far behind a witness may be when it says hello, and count as caught up. One
-// that is not listed yet gets no proposals, and asks for the log every second or two.
-const maxLag = 4 * cosign.Window
+// A witness counts as caught up if, at its hello, it is at most maxLag statements behind, or those of
+// lagTime if that is more. One that is not listed yet gets no proposals, and asks for the log every second or two.
+const maxLag, lagTime = 4 * cosign.Window, 5 * time.Second
 
 // A Server is a replica's list of the witnesses. It is a deterministic part of a core.Machine.
 type Server struct {
@@ -28,7 +28,7 @@ type Server struct {
 	entries      []*Entry             // by index in roster
 	byPeer       map[core.Peer]*Entry // the witnesses of both rosters
 
-	head     uint64      // of this replica's ledger
+	recent   uint64      // a ledger that goes so far is caught up
 	replicas []core.Peer // the others
 	leading  bool
 	rallyAt  time.Time               // when a standby next looks whether it has lost touch
@@ -75,8 +75,10 @@ func (s *Server) SetReplicas(others []core.Peer) {
 	s.env.Net.Keep(others)
 }
 
-// SetHead says how far this replica's ledger goes.
-func (s *Server) SetHead(number uint64) { s.head = number }
+// SetHead says how far this replica's ledger goes, and how far apart statements are.
+func (s *Server) SetHead(number uint64, interval time.Duration) {
+	s.recent = number - min(number, max(maxLag, uint64(lagTime/interval)))
+}
 
 // Lead says whether this replica leads. Either way, it forgets who missed its rounds.
 func (s *Server) Lead(leading bool) {
@@ -194,7 +196,7 @@ func (s *Server) onHello(e *Entry, h *wire.Hello) {
 		s.env.Net.Locate(e.Peer, h.Contact.Address)
 	}
 	e.hear(h, s.env.Clock.Now())
-	e.caughtUp = h.Head > 0 && h.Head+maxLag >= s.head
+	e.caughtUp = h.Head > 0 && h.Head >= s.recent
 	if h.Unheard {
 		s.pacer.Send(new(wire.Welcome), e.Peer)
 	}
