@@ -12,3 +12,6 @@ The others can follow: once the handover is issued, none is confirmed until both
 
 **Tests.** `TestAStreamOfOrdersDoesNotHoldUpAHandover` fails without the fix, and `TestAHandoverWaitsForAConfirmedOrderThatTheNextWitnessesLack` fails if the confirmed orders are not waited for.
 The same run then had its handover at 126 s, and again at 129 s. A trace of the first showed that the old rule would have allowed it at no tick.
+
+**Attack.** A tester put the next roster 50 to 140 ms farther away, and the handover waited again, since the present roster confirmed each order first. Once it waits for nothing else, orders now wait for both rosters, for up to 4 s in every 15.
+`TestAStreamOfOrdersDoesNotHoldUpAHandoverToFartherWitnesses` failed before that.

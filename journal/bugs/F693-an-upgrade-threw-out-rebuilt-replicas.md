@@ -4,11 +4,11 @@
 
 **Cause.** Version 5 leaves the escrow as it is, and since F580 that always names the replicas. The upgraded leader took its own log for an old disk.
 
-**Fix.** A leader keeps its replicas if half or more of the escrowed ones have been replaced in its log, and that log is no old disk: it has no marker, has issued statements since the escrow's ballot, and has the newest that the witnesses know
-(`wentOnWithout` in `authority/escrow.go`). The other orders come back as before.
+**Tried, and undone.** A leader kept its replicas if its log had no marker, had gone on since the escrow's ballot, and had others in the place of half of the escrowed ones. But a rollback with a backup looks just the same.
+A tester so had a confirmed removal undone, which is worse than this halt.
 
-**Cost.** Such a leader waits for its inquiry before it restores. If version 5 was restored from before half of the replicas were replaced, and went on with the old ones, the upgrade no longer replaces them again.
+**Cost.** None.
 
-**Tests.** `TestAnUpgradeKeepsTheReplicasOfARebuildByVersion5` failed before and passes now. `TestBugAnUpgradeKeepsOneNewReplicaOfARebuildByVersion5` shows the rest. That case looks just like a restore by version 5 from before a confirmed replacement, which the upgrade must make again.
+**Tests.** `TestAnUpgradeKeepsTheReplicasOfARebuildByVersion5` and `TestBugAnUpgradeKeepsOneNewReplicaOfARebuildByVersion5` are expected to fail. `TestAnUpgradeAfterARollbackWithABackupRemovesAReplicaAgain` fails with the rule that was undone.
 
-**Still open.** If you rebuild from nothing while rolled back to version 5, with fewer than half of the replicas at new addresses, the next upgrade lists the old addresses again. The log goes on. Put `halden replica list` right with `replica add` and `replica remove`.
+**Still open.** If you upgrade, roll back to version 5, and there rebuild from nothing at new addresses, the next upgrade lists the old addresses again. If most of those are gone, the log stops. Upgrade before you rebuild, or afterwards rebuild from nothing once more.

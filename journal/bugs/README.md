@@ -276,3 +276,5 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F693](F693-an-upgrade-threw-out-rebuilt-replicas.md) | after a rebuild by version 5 on other machines, the upgrade threw out the live replicas | **open** |
 | [F694](F694-stopping-a-removed-leader-stopped-the-log.md) | stopping the removed leader of two, as the command said to, stopped the log | fixed |
 | [F695](F695-without-orders-old-disks-bring-back-old-replicas.md) | in an authority that has never given an order, a restore brings back the replicas from before a rebuild | **open** |
+| [F696](F696-a-rebuild-waits-for-a-dead-replica.md) | after a start without disks, a rebuild waits for a dead replica that is no longer configured | **open** |
+| [F697](F697-a-removed-replica-founds-a-group-with-empty-disks.md) | a removed replica that still ran took over after the others had started without their disks | **open** |

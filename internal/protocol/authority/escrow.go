@@ -27,6 +27,10 @@ const (
 	// spoil that for good, and this is the way out: the new key begins a new one at once.
 	inheritFor = time.Minute
 
+	// The next roster may be slower than the present one, and so never hold all that is confirmed. While a handover waits for
+	// that alone, orders wait for both rosters: for holdBackFor in every holdBackEvery, so that it cannot hold up a revocation.
+	holdBackFor, holdBackEvery = 4 * time.Second, 15 * time.Second
+
 	restoreAtOnce = 256 // entries
 )
 
@@ -47,6 +51,7 @@ type escrowing struct {
 	since    uint64      // see [wire.Safe]
 	wanted   uint64      // the highest index for which an order has waited
 	wantedAt time.Time   // since when
+	heldBack time.Time   // when it last began to confirm only what the next roster holds too
 	safe     wire.Safe   // what it last told the other replicas
 	told     []core.Peer // those, also one that waits to confirm its own removal
 	arrival  map[int]int // of each approver: how many had approved when it was first escrowed
@@ -274,28 +279,12 @@ func (r *Replica) claim() bool {
 		// the escrow may be gone for good.
 		if r.state.Last() == 0 && r.config.Rebuild {
 			goal.Replicas = nil
-		} else if r.wentOnWithout(goal.Replicas) {
-			if r.log.Doubt() && !r.inquire() {
-				return false
-			}
-			if r.known <= r.state.Last() { // so this is no old disk, but the log that the witnesses follow
-				goal.Replicas = nil
-			}
 		}
 		r.env.Log.Warn("taking over orders that only the witnesses remember", "entries", len(r.state.Towards(goal)))
 		o.goal = goal
 	}
 	o.claimed = true
 	return true
-}
-
-// wentOnWithout reports whether this log looks like a rebuild by version 5, which neither reads nor writes the escrow: it has no
-// marker, has issued statements since the escrow's ballot, and has other replicas in the place of half or more of those listed there.
-func (r *Replica) wentOnWithout(listed []core.Peer) bool {
-	_, marker := r.state.Marker()
-	own := r.replicas()
-	kept := slices.DeleteFunc(slices.Clone(own), func(p core.Peer) bool { return !slices.Contains(listed, p) })
-	return marker == 0 && len(kept) < len(own) && len(kept) <= len(listed)/2 && time.Unix(0, r.state.Tick).After(r.leading.orders.writer.LastClaimed())
 }
 
 // restore returns the next entries that bring the log to the goal. The marker goes first, so that a log
@@ -335,7 +324,7 @@ func (r *Replica) offerOrders() {
 	}
 	o.writer.Offer(orders)
 	safe := wire.Safe{Term: r.leading.term, Index: o.writer.Safe(r.head.Roster), Since: o.since, File: o.writer.SafeFile()}
-	if r.handingOver() {
+	if r.handingOver() || r.next != nil && r.now.Sub(o.heldBack) < holdBackFor {
 		safe.Index = min(safe.Index, o.writer.Safe(r.next))
 	}
 	if safe.Index >= o.safe.Index && safe != o.safe {

@@ -353,8 +353,21 @@ func TestAHandoverWaitsUntilTheNextWitnessesHoldTheOrders(t *testing.T) {
 	n.await(5*time.Second, "the handover", func() bool { return r.Status().Generation == 2 })
 }
 
-func TestAStreamOfOrdersDoesNotHoldUpAHandover(t *testing.T) {
+func TestAStreamOfOrdersDoesNotHoldUpAHandover(t *testing.T) { handOverAmongOrders(t, 0) }
+
+func TestAStreamOfOrdersDoesNotHoldUpAHandoverToFartherWitnesses(t *testing.T) {
+	handOverAmongOrders(t, 200*time.Millisecond)
+}
+
+func handOverAmongOrders(t *testing.T, farther time.Duration) {
 	n := newNetwork(t, 3, withRealKeys)
+	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		m, delay := n.path(from, to, m)
+		if _, listed := n.keys.Roster.Index(string(from)); !listed && !from.IsReplica() {
+			delay += farther
+		}
+		return m, delay
+	}
 	next, r := n.successor(n.keys.Authority), n.leader()
 	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
 	n.startWitness(next, 3)

@@ -263,6 +263,9 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 		return nil, nil
 	}
 	if !r.ordersInherited() {
+		if o := &r.leading.orders; r.now.Sub(o.heldBack) >= holdBackEvery {
+			o.heldBack = r.now
+		}
 		return nil, nil
 	}
 	if r.next.Authority != r.head.Roster.Authority {

@@ -122,6 +122,17 @@ func TestALogFromAfterARebuildIsBetterThanOneFromBefore(t *testing.T) {
 	}
 }
 
+// withoutEscrow has the replicas neither read nor write it, like version 5.
+func (n *network) withoutEscrow() {
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		if p, ok := m.(*wire.Pending); ok {
+			p.Escrow = false
+		}
+		_, escrow := m.(*wire.Escrow)
+		return escrow
+	}
+}
+
 // rebuildByVersion5 rebuilds from nothing with so many new replicas, and leaves the escrow as it was. Then it upgrades.
 func (n *network) rebuildByVersion5(fresh int) {
 	n.must(n.addToken("alice"))
@@ -132,13 +143,7 @@ func (n *network) rebuildByVersion5(fresh int) {
 		rest = append(rest, n.newReplica())
 	}
 	n.config.Replicas = []core.Peer{rest[0].peer, rest[1].peer, rest[2].peer}
-	n.drop = func(_, _ core.Peer, m wire.Message) bool {
-		if p, ok := m.(*wire.Pending); ok {
-			p.Escrow = false
-		}
-		_, escrow := m.(*wire.Escrow)
-		return escrow
-	}
+	n.withoutEscrow()
 	n.start(rest...)
 	n.recovers()
 	n.kill(rest...)
@@ -148,6 +153,9 @@ func (n *network) rebuildByVersion5(fresh int) {
 }
 
 func TestAnUpgradeKeepsTheReplicasOfARebuildByVersion5(t *testing.T) {
+	if knownbug.Open(t, "F693") {
+		return
+	}
 	n := newNetwork(t, 3, mayRebuild)
 	n.rebuildByVersion5(2)
 	n.recovers()
@@ -183,5 +191,72 @@ func TestBugTheReplicasOfARebuildOutlastOldDisksWithoutAnyOrder(t *testing.T) {
 	n.start(fresh)
 	if n.Run(30 * time.Second); !n.leader().lists(fresh) {
 		t.Error("the new replica is out")
+	}
+}
+
+// The restored log has no marker and goes on for a while, just as a rebuild by version 5 does.
+func TestAnUpgradeAfterARollbackWithABackupRemovesAReplicaAgain(t *testing.T) {
+	n := newNetwork(t, 3)
+	old, founders := n.backUpAll(), slices.Clone(n.replicas)
+	for range 2 {
+		fresh := n.listNewcomer()
+		n.start(fresh)
+		n.add(founders[0], fresh)
+	}
+	n.remove(founders[0], founders[2])
+	n.kill(n.running()...)
+	founders[0].disk, founders[1].disk = old[0], old[1]
+	all := n.config.Replicas
+	n.config.Replicas = all[:3]
+	n.withoutEscrow()
+	n.start(founders[:2]...)
+	n.Run(30 * time.Second)
+	n.publishes(3, time.Minute)
+	n.kill(founders[:2]...)
+	n.drop, n.config.Replicas = nil, slices.Concat(all[:2], all[3:])
+	n.start(slices.Concat(founders[:2], n.replicas[3:])...)
+	n.await(time.Minute, "the removal", func() bool { return !founders[0].lists(founders[2]) })
+	n.recovers()
+}
+
+func TestBugARebuildWaitsForADeadReplicaThatIsNoLongerConfigured(t *testing.T) {
+	if knownbug.Open(t, "F696") {
+		return
+	}
+	n := newNetwork(t, 3)
+	n.wipe(n.replicas...)
+	n.start(n.replicas...)
+	n.Run(20 * time.Second)
+	n.kill(n.replicas...)
+	n.config.Replicas, n.config.Rebuild = n.config.Replicas[:2], true
+	n.start(n.replicas[:2]...)
+	n.publishes(8, 2*time.Minute)
+}
+
+// No disk is lost, but the witnesses keep no escrow, as during an upgrade.
+func TestBugARemovedReplicaThatRunsOnTakesOverAfterAStartWithoutDisks(t *testing.T) {
+	if knownbug.Open(t, "F697") {
+		return
+	}
+	n := newNetwork(t, 3)
+	n.asEarlierBuild(func(int) bool { return true })
+	n.Run(30 * time.Second)
+	removed, rest := n.followers()[0], []*replica{n.leader(), n.followers()[1]}
+	n.cut(removed)
+	n.must(n.call(rest[0], func(done func(error)) { rest[0].ExpelReplica(removed.Address(), done) }))
+	n.Run(5 * time.Second)
+	n.drop = nil
+	disks := []*disk.Memory{rest[0].disk, rest[1].disk}
+	n.kill(rest...)
+	rest[0].disk, rest[1].disk = new(disk.Memory), new(disk.Memory)
+	n.start(rest...)
+	for i, r := range rest {
+		n.Run(15 * time.Second)
+		n.kill(r)
+		r.disk = disks[i]
+		n.start(r)
+	}
+	if n.Run(30 * time.Second); rest[0].lists(removed) {
+		t.Error("its removal is undone")
 	}
 }

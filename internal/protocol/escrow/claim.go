@@ -2,7 +2,6 @@ package escrow
 
 import (
 	"slices"
-	"time"
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
@@ -46,15 +45,6 @@ func (d *Writer) Claim(own Rank) (newer [][]byte, done bool) {
 		}
 	}
 	return newer, d.enough(d.roster, func(w *witness) bool { return w.answered && !w.reported.above(own) })
-}
-
-// LastClaimed returns when the ballot of the latest escrow that a witness has reported was claimed, or a later time.
-func (d *Writer) LastClaimed() time.Time {
-	var ballot uint64
-	for _, o := range d.reports {
-		ballot = max(ballot, o.label.Ballot)
-	}
-	return time.Unix(int64(ballot>>24)+1, 0)
 }
 
 // Ballot returns the generation and the ballot of the claim.
