@@ -403,3 +403,40 @@ Not counted, since the script was at fault: the first tries of `mirrors`, `old-e
 - **A halt after a replica was added back.** `one-of-two-replaced` and `one-of-two-replaced-and-running` were broken, twice each. One of two replicas is replaced by an address that was once removed, and the other gets a disk from between.
   That disk hears the newcomer only on the word of the replica that has gone, so no leader is elected, and no log says why. Nothing is lost: their lines about tokens fail because every answer is 503.
   With a new address the log goes on (`one-of-two-replaced-by-a-stranger`). It is a sibling of F302 and F310.
+
+## At cbec5f7
+
+The check was repeated after the fixes that followed, on 9 lanes and 22 cores of a machine that did other work too. It was stopped for want of time after 21 minutes, with all of `core` and `findings` played, and 10 of the 29 runs of `wider`.
+Of those 143 runs, **126 held and 17 were broken.** Each was played once, and none was changed. Only F36 lost anything or gave a wrong answer. A star marks a starved run.
+Of the 141 promises, 109 held, 12 were broken in a run, 12 more are broken by an open bug that no run met, and 8 were not checked.
+More are broken without a run than at 7fc872c, since the bugs that were found by other means now count.
+
+| broken | late ticks, and the worst | why | at 7fc872c |
+| --- | --- | --- | --- |
+| `flood-and-drain` | 13 of 150, 13,299 ms | F380, in the shared stall: one full certificate was late too | broken |
+| `handovers-under-fire` | 46 of 74, never served | F130: the log stops | broken |
+| `handovers-under-fire-in-one-boot` | 2 of 82, 3,191 ms | only late, in the shared stall | **held** |
+| `handovers-and-lost-disks` | 47 of 107, never served | F130: the log stops | broken |
+| `handovers-and-lost-disks-in-one-boot` | 7 of 107, 7,134 ms | only late, in the shared stall | **held** |
+| `leader-carousel` | 8 of 83, 10,415 ms | only late, in the shared stall | **held** |
+| `five-replicas-storm` | 68 of 138, never served | F130: the log stops | broken |
+| `witness-rollback-storm` | 60 of 75, never served | F130: the log stops | unplayed, then broken |
+| `mass-wipe` |  | F78: the log stops | broken |
+| `barely-able` | 13 of 100, 4,922 ms | F89 | broken |
+| `amnesia` | 19 of 143, 20,334 ms | F130 | broken |
+| `silent-rollback-across-a-boot` |  | F36: two valid certificates, and a published change is gone | broken |
+| `end-sit-out` |  | F78: the log waits for an operator | broken |
+| `simulated-barely-able` | 10 of 100, 4,129 ms | F89 | broken |
+| `simulated-five-replicas-storm` |  | F130: the log stops | broken |
+| `simulated-witness-rollback-storm`\* | 56 of 75, never served | F130: the log stops | broken |
+| `lossy-leader@40` | 1 of 31, 3,198 ms | F453 | broken |
+
+**The shared stall.** Four runs turned late within the same six seconds, at 15, 27, 64 and 120 s of their scenarios, and nodes of each logged stalls of 1.0 to 1.6 s just then. That points to the machine's cores or disk, and to F380, but was not traced further.
+None has a star, since the cores were only 73 to 79% busy over each whole run. They were not played again with room, so their verdicts stand. `leader-carousel` was on time in the simulator.
+
+**Broken at 7fc872c, and held now:** `last-with-history` and `last-with-history-in-a-restart` (F398), and `one-of-two-replaced` and `one-of-two-replaced-and-running` (the halt, which is F582).
+The same goes for `five-replicas-storm-in-one-boot`, `long-absences`, `batches-under-fire` and `outage+flood@40`, which had held with room then too.
+
+Held: `upgrade`, `operate`, `simulated-five-relays`, `simulated-returning-to-a-busy-zone`, `damaged-witness`, `damaged-replica`, `retired-signer`, `flood`\*, `five-replicas-storm-in-one-boot`, `full-disks`, `witness-rollback-storm-in-one-boot`, `wild-clocks`, `clocks-years-off`, `one-disk-at-a-time`, `two-replicas-forget`, `rolled-back-in-an-outage`, `creeping-wipe`, `equivocate-and-forget`, `liars`, `busy-shifts`, `lying-authority`, `amnesia-in-one-boot`, `forgetful-majority`, `one-replica`, `checker`, `readme`, `tools`, `gate`, `policy`, `consent`, `restart-all`, `paused-leader`, `cut-off`, `old-replica`, `empty-replica`, `old-witness`, `lone-signer`, `full-certificates`, `revoked-token`, `rebuild`, `rebuild-pending`, `rollback-pending`, `wipe-pending`, `evidence`, `silent-rollback`, `no-space`, `stale-zone`\*, `withdrawn-roster`, `stale-orders`, `late-revoke`, `unbound`, `killed-follower`, `replace-replica`, `new-keys`, `tls`, `simulated-returning-on-slow-paths`, `simulated-leader-carousel`, `simulated-full-disks`, `late-copies-paused`, `late-copies-cut`, `long-absences`, `batches-under-fire`, `same-release`, `bad-transfers`, `large-changes`, `old-resolver`, `power-cuts`, `pruned-rebuild`, `ancient-disks`, `replaced-disks`, `disk-growth`, `mixed-zones`, `retired-key`, `retired-key-and-disk`, `sudden-flood`, `stranded-full-certificates`, `fresh-evidence`, `changes-after-a-rebuild`, `awkward-networks`, `agent`, `stale-additions`, `stale-roster`, `orders-and-all-disks`, `orders-and-a-new-key`, `orders-in-an-outage`, `forged-approval`, `deposits`, `rebuild-stamped`, `rollback-stamped`, `removed-and-running`, `one-of-two-replaced`, `one-of-two-replaced-and-running`, `one-of-two-replaced-by-a-stranger`, `newcomer-not-running`, `grown-from-one`, `five-lose-disks`, `two-lost-disks`, `refusal-and-an-outage`, `refusal-and-old-disks`, `refusal-and-lost-disks`, `refusal-among-thousands`, `refusal-in-an-outage`, `lost-receipt`, `unheard-holders`, `stopped-roster`, `mirrors`, `old-exports`, `evidence-on-a-full-disk`, `pruning-a-full-disk`, `long-away`, `slow-readers`, `shared-mark`, `shared-handover`, `lied-to-resolver`, `odd-records`, `last-with-history`, `last-with-history-in-a-restart`, `operate-unbound`, `registry`, `registry-unbound`, `members@10`, `rebuild@10`, `policies`, `handovers@100`, `outage@40`, `outage+flood@40`.
+
+**Not played,** or stopped before their verdict: `slow-ticks@40`, `five-far-replicas@40`, `follower-faults@40`, `sick-leader@40`, `outage-with-amnesia@40`, `busy-amnesia+flood@40`, `lying-authority@40`, `forgetful-majority@40`, `one-replica@40`, `lying-leader@40`, `churn@40`, `mixed-liars@40`, `busy-amnesia@40`, `all-at-once@40`, `slow-witnesses@40`, `busy+flood@40`, `false-holders@40`, `upgrade+flood@40`, `handover+flood@40`. Nor was the group `large`.
