@@ -15,3 +15,7 @@ The same run then had its handover at 126 s, and again at 129 s. A trace of the 
 
 **Attack.** A tester put the next roster 50 to 140 ms farther away, and the handover waited again, since the present roster confirmed each order first. Once it waits for nothing else, orders now wait for both rosters, for up to 4 s in every 15.
 `TestAStreamOfOrdersDoesNotHoldUpAHandoverToFartherWitnesses` failed before that.
+A second tester lost no order in 12 rebuilds just after such a handover, and held a revocation up for 4.2 s at most. But the 4 s are over before the next tick if the interval is longer, and are too few at 45% loss.
+`TestBugAStreamOfOrdersHoldsUpAHandoverToLossyWitnesses` is expected to fail.
+
+**Still open.** Orders that come without a pause can still hold up a handover, if the interval is over 4 s and the new witnesses are farther away, or if they lose a third of their packets. Give no order for a few ticks.

@@ -230,7 +230,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F534](F534-a-test-took-a-wait-for-a-round-trip.md) | a test forbade a resignation that is meant | fixed |
 | [F535](F535-a-test-judged-a-stall-for-its-outage.md) | a test judged an earlier stall in place of its own outage | fixed |
 | [F550](F550-less-room-on-a-crowded-machine.md) | since statements are lodged, a crowded machine is late sooner | **open** |
-| [F551](F551-a-stream-of-orders-held-up-a-handover.md) | a stream of orders held up a handover for as long as it lasted | fixed |
+| [F551](F551-a-stream-of-orders-held-up-a-handover.md) | a stream of orders held up a handover for as long as it lasted | **open** |
 | [F552](F552-witnesses-went-on-fetching-a-lost-escrow.md) | witnesses went on fetching an escrow whose leader had lost it | fixed |
 | [F560](F560-an-old-version-undid-a-confirmed-change.md) | a replica that restarted or woke undid a confirmed change with an old version of the primary's | fixed |
 | [F561](F561-a-new-serial-was-never-published.md) | a new serial of the primary's was never published, and a change by hand stayed for good | fixed |

@@ -15,6 +15,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -353,18 +354,28 @@ func TestAHandoverWaitsUntilTheNextWitnessesHoldTheOrders(t *testing.T) {
 	n.await(5*time.Second, "the handover", func() bool { return r.Status().Generation == 2 })
 }
 
-func TestAStreamOfOrdersDoesNotHoldUpAHandover(t *testing.T) { handOverAmongOrders(t, 0) }
+func TestAStreamOfOrdersDoesNotHoldUpAHandover(t *testing.T) { handOverAmongOrders(t, 0, 0) }
 
 func TestAStreamOfOrdersDoesNotHoldUpAHandoverToFartherWitnesses(t *testing.T) {
-	handOverAmongOrders(t, 200*time.Millisecond)
+	handOverAmongOrders(t, 200*time.Millisecond, 0)
 }
 
-func handOverAmongOrders(t *testing.T, farther time.Duration) {
+func TestBugAStreamOfOrdersHoldsUpAHandoverToLossyWitnesses(t *testing.T) {
+	if knownbug.Open(t, "F551") {
+		return
+	}
+	handOverAmongOrders(t, 0, 0.45)
+}
+
+func handOverAmongOrders(t *testing.T, farther time.Duration, loss float64) {
 	n := newNetwork(t, 3, withRealKeys)
 	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
 		m, delay := n.path(from, to, m)
 		if _, listed := n.keys.Roster.Index(string(from)); !listed && !from.IsReplica() {
 			delay += farther
+		}
+		if _, listed := n.keys.Roster.Index(string(to)); !listed && !to.IsReplica() && loss > 0 && n.Rand.Float64() < loss {
+			return nil, 0
 		}
 		return m, delay
 	}
