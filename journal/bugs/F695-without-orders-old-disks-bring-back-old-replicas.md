@@ -4,10 +4,9 @@
 
 **Cause.** Nothing is escrowed before the first order, so the witnesses have no list of replicas.
 
-**Fix.** None yet. A rebuild from nothing could enter its founders as an order.
+**Fix.** A rebuild is over only when the witnesses hold its list of replicas. If there has been no order, its leader makes one of the founders (`escrowFounders` in `authority/replicas.go`).
+Witnesses that keep no escrow cannot be told, and are not waited for.
 
-**Cost.** None.
+**Cost.** A rebuild takes one escrow longer, or two round trips more if it is the first.
 
-**Tests.** `TestBugTheReplicasOfARebuildOutlastOldDisksWithoutAnyOrder` shows it.
-
-**Still open.** If you have never given an order, rebuild from nothing at other addresses, and then restore most replicas from before that, the old addresses are listed again. No order is undone. Give any order after such a rebuild, such as `halden token add`, or put `halden replica list` right after the restore.
+**Tests.** `TestBugTheReplicasOfARebuildOutlastOldDisksWithoutAnyOrder` failed before and passes now. The stand-in for a rebuild by version 5, in the tests of [F693](F693-an-upgrade-threw-out-rebuilt-replicas.md), now hides that the witnesses keep an escrow.

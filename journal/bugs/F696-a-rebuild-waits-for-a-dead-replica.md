@@ -4,8 +4,8 @@
 
 **Cause.** Their blank logs list it as a founder, and a rebuild waits for every replica that the log lists.
 
-**Fix.** None yet. With `--rebuild`, a blank log whose founders differ from `authorities` could be dropped. F690's fix stays, since its bug undid confirmed orders.
+**Fix.** With `--rebuild`, a blank log from an earlier run is dropped if its founders differ from `authorities` (`misfounded` in `consensus/blank.go`). It counts for no more than an empty disk there either.
 
-**Tests.** `TestBugARebuildWaitsForADeadReplicaThatIsNoLongerConfigured` is expected to fail.
+**Cost.** None.
 
-**Still open.** If all replicas have been started on empty disks without `--rebuild`, and one of them then dies for good, a rebuild waits for it even once it is out of `authorities`. Empty the data folders again, and rebuild.
+**Tests.** `TestBugARebuildWaitsForADeadReplicaThatIsNoLongerConfigured` failed before and passes now.

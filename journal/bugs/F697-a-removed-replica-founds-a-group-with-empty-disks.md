@@ -5,8 +5,9 @@ With witnesses that keep no escrow, both orders were undone for good. With curre
 
 **Cause.** A replica founds the group anew by itself if it has caught up at any time since its start, however long it has had no leader. The sound disks hear it, because a listed replica follows it, and drop their logs for its group.
 
-**Fix.** None yet. A replica could found by itself only if it had a leader until shortly before the others came back empty, or none could leave its group for a leader that it knows to be removed.
+**Fix.** A replica cannot know that it has not missed its removal. So it founds by itself only if what it may have missed can be had from the escrow: ever since it last had a leader, a threshold
+of the witnesses have said that they keep one, and no replica ran version 5 then (`noteEscrowKept` in `authority/replicas.go`). It takes no change or order before it has read that escrow, and then gives up the lead.
 
-**Tests.** `TestBugARemovedReplicaThatRunsOnTakesOverAfterAStartWithoutDisks` is expected to fail.
+**Cost.** While the witnesses or the replicas are not upgraded, the loss of most disks needs `--rebuild`, as it did in version 5.
 
-**Still open.** If a replica that missed its removal is left running and in `authorities`, and the others start without their disks, it can lead for a while. If the witnesses have not been upgraded yet, its removal and later orders are undone. Stop a replica that you remove, and take it out of `authorities` at once.
+**Tests.** `TestBugARemovedReplicaThatRunsOnTakesOverAfterAStartWithoutDisks` failed before and passes now.

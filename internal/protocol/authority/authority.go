@@ -139,6 +139,7 @@ type Replica struct {
 	challenges   map[core.Peer]*challenge // to other replicas, in the last 10 s
 	refusedWrite error                    // see [Replica.noteRefusedWrites]
 	leaderless   time.Time                // since when it has known of no leader; zero while it knows one
+	escrowKept   bool                     // see [Replica.noteEscrowKept]
 	inbox
 	memory memory
 	safety safety
@@ -214,7 +215,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	if err := r.loadRemovals(); err != nil {
 		return nil, err
 	}
-	r.log, err = consensus.New(env, consensus.Config{FS: c.FS, LogSize: c.LogSize, App: application{r}, Courier: r.fetcher, Refound: c.Rebuild, Newcomers: r.newcomers})
+	r.log, err = consensus.New(env, consensus.Config{FS: c.FS, LogSize: c.LogSize, App: application{r}, Courier: r.fetcher, Refound: c.Rebuild, Configured: c.Replicas, Newcomers: r.newcomers})
 	if err != nil {
 		return nil, err
 	}
@@ -356,6 +357,7 @@ func (r *Replica) chores() {
 		r.pacer.SetReplicas(others)
 	}
 	r.noteRemovals()
+	r.noteEscrowKept()
 	r.followNeighbours()
 	r.tendLedger()
 	r.tendMark()

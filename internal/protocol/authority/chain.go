@@ -170,6 +170,8 @@ func (r application) Flush() error { return r.ledger.Sync() }
 
 func (r application) Blank() bool { return r.state.Last() == 0 }
 
+func (r application) Recoverable() bool { return r.escrowKept }
+
 func (r application) Replicas() []core.Peer { return r.replicas() }
 
 func (r application) Fitness() wire.Fitness { return r.fitness() }

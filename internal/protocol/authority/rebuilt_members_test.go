@@ -143,11 +143,15 @@ func (n *network) rebuildByVersion5(fresh int) {
 		rest = append(rest, n.newReplica())
 	}
 	n.config.Replicas = []core.Peer{rest[0].peer, rest[1].peer, rest[2].peer}
-	n.withoutEscrow()
+	// A rebuild writes an escrow, unless it has heard by then that the witnesses keep none.
+	n.asEarlierBuild(func(int) bool { return true })
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, answer := m.(*wire.Pending); return answer }
 	n.start(rest...)
+	n.Run(30 * time.Second)
+	n.withoutEscrow()
 	n.recovers()
 	n.kill(rest...)
-	n.drop, n.config.Rebuild = nil, false
+	n.drop, n.Path, n.config.Rebuild = nil, n.path, false
 	n.start(rest...)
 	n.Run(10 * time.Second)
 }
@@ -174,9 +178,6 @@ func TestBugAnUpgradeKeepsOneNewReplicaOfARebuildByVersion5(t *testing.T) {
 
 // No order was ever given, so nothing is escrowed.
 func TestBugTheReplicasOfARebuildOutlastOldDisksWithoutAnyOrder(t *testing.T) {
-	if knownbug.Open(t, "F695") {
-		return
-	}
 	n := newNetwork(t, 3, mayRebuild)
 	old, first, second := n.backUpAll(), n.replicas[0], n.replicas[1]
 	n.wipe(n.replicas...)
@@ -220,9 +221,6 @@ func TestAnUpgradeAfterARollbackWithABackupRemovesAReplicaAgain(t *testing.T) {
 }
 
 func TestBugARebuildWaitsForADeadReplicaThatIsNoLongerConfigured(t *testing.T) {
-	if knownbug.Open(t, "F696") {
-		return
-	}
 	n := newNetwork(t, 3)
 	n.wipe(n.replicas...)
 	n.start(n.replicas...)
@@ -235,9 +233,6 @@ func TestBugARebuildWaitsForADeadReplicaThatIsNoLongerConfigured(t *testing.T) {
 
 // No disk is lost, but the witnesses keep no escrow, as during an upgrade.
 func TestBugARemovedReplicaThatRunsOnTakesOverAfterAStartWithoutDisks(t *testing.T) {
-	if knownbug.Open(t, "F697") {
-		return
-	}
 	n := newNetwork(t, 3)
 	n.asEarlierBuild(func(int) bool { return true })
 	n.Run(30 * time.Second)

@@ -85,7 +85,7 @@ func (r *Replica) takeOver() bool {
 		return false
 	}
 	if r.log.Doubt() {
-		if !r.adoptPending() || !r.coversKnown() || !r.contestInquiry() {
+		if !r.adoptPending() || !r.coversKnown() || !r.escrowFounders() || !r.contestInquiry() {
 			return false
 		}
 		r.dropHearsay()

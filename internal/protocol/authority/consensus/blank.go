@@ -24,6 +24,12 @@ func (n *Node) outweighed() bool {
 	return n.blank() && slices.ContainsFunc(n.App.Replicas(), n.hasRecordElsewhere)
 }
 
+// misfounded reports whether a rebuild has found a blank log from an earlier run, with other founders than the
+// operator names now. Like an empty disk, it has no say in who they are.
+func (n *Node) misfounded() bool {
+	return n.Refound && n.restarted && n.blank() && len(n.Unapplied()) == 0 && namesFingerprint(n.App.Replicas()) != namesFingerprint(n.Configured)
+}
+
 // mayBeOutweighed reports whether a blank log from an earlier run must not be rebuilt from yet.
 // A replica that is silent may have got its disk back since.
 func (n *Node) mayBeOutweighed() bool {

@@ -51,6 +51,8 @@ type Application interface {
 	Flush() error
 	// Blank reports whether the state has no record of any work, as after a start with empty disks.
 	Blank() bool
+	// Recoverable reports whether all that was confirmed since this replica last had a leader is kept outside the group too.
+	Recoverable() bool
 	// Replicas lists the replicas that should be members, in order of preference.
 	Replicas() []core.Peer
 	// Fitness says how well this replica could lead.
@@ -75,6 +77,8 @@ type Config struct {
 	//
 	// It is on only in a rebuild: see Replica.Rebuild in package config, and journal/raft-on-disks-that-forget.md.
 	Refound bool
+	// Configured are the replicas that would found a group if all disks were empty.
+	Configured []core.Peer
 	// Newcomers, if not nil, returns the replicas that the log does not list, and that
 	// may have joined since this disk was written.
 	Newcomers func() []core.Peer

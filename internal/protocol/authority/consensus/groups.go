@@ -53,9 +53,13 @@ func (n *Node) superseded() bool {
 	return n.now.Sub(n.supersededSince) >= giveWayAfter
 }
 
-// leaveGroup begins a new life with no log, which any group may take in.
 func (n *Node) leaveGroup() {
 	n.env.Log.Warn("other replicas have a better log, of another group; joining them")
+	n.dropLog()
+}
+
+// dropLog begins a new life with no log, which any group may take in.
+func (n *Node) dropLog() {
 	n.store.reset(0, n.newID())
 	n.startEmpty()
 }

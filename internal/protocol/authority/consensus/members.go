@@ -61,7 +61,10 @@ func (n *Node) tendMembers() {
 		return
 	}
 	n.tendAt = n.now.Add(heartbeat / 4)
-	if n.superseded() || n.outweighed() {
+	if n.misfounded() {
+		n.env.Log.Warn("the replicated log has no record of any work, and lists other replicas than the configuration; rebuilding without it")
+		n.dropLog()
+	} else if n.superseded() || n.outweighed() {
 		n.leaveGroup()
 	} else if n.Leading() && n.appliedThisTerm() && !n.transferring() && n.store.applied >= n.changing {
 		n.tendAt = n.now.Add(heartbeat)
@@ -142,6 +145,7 @@ func (n *Node) applyMembers(e *raftpb.Entry) {
 // lose nothing that was secured, and no other group can be running. So the best log must have
 // caught up since its replica started, which rules out an old disk, and be in no doubt. Enough voters must
 // be as sound that one has each secured entry. And for 3 s none of the founders may know of a replica that is not among them.
+// This replica may still have missed its own removal, and all that was secured without it. So that must be recoverable.
 func (n *Node) considerFounding() {
 	own := n.ownKeepalive()
 	var best *wire.Keepalive
@@ -178,7 +182,7 @@ func (n *Node) considerFounding() {
 		return
 	}
 	if own.LastIndex > 0 && !n.Refound {
-		if !n.caughtUp || n.doubt || !n.securedSurvives() || !n.noOtherIsKnown(wanted) {
+		if !n.caughtUp || n.doubt || !n.securedSurvives() || !n.noOtherIsKnown(wanted) || n.Mixed() || !n.App.Recoverable() {
 			n.Complain("a majority of the replicas have lost their disks: start this one with --rebuild to go on from its log")
 			return
 		}
