@@ -126,6 +126,8 @@ func (r application) Apply(data []byte) {
 		r.noteBarrier(e)
 	case *fsm.SetToken:
 		r.choresAt = time.Time{}
+	case *fsm.Proposed:
+		r.proposedTo = e.From
 	case *fsm.Adopt:
 		r.memory.marks = nil // a log that had lost a statement may have lost verdicts too
 		if r.pending, r.matched = nil, 0; e.Number > last+1 {

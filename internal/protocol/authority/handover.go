@@ -41,6 +41,8 @@ type rosters struct {
 	rejected  cosign.Hash    // the id of the last proposed one that was invalid
 	nextReady margin         // whether enough of next's witnesses can sign
 
+	proposedTo cosign.Hash // the roster in office at the last proposal or withdrawal that this replica has applied
+
 	retired   *cosign.Roster // the one before, while it may still connect
 	retiredAt time.Time      // when the handover was published
 }
@@ -116,11 +118,21 @@ func (r *Replica) ProposeRoster(next *cosign.Roster, done func(error)) {
 			return fmt.Errorf("%w: the handover has been issued, and cannot be taken back", ErrConflict)
 		case r.head.Number < r.state.Released:
 			return errCatchingUp // one of those statements may be the handover
+		case next == nil && (p == nil || p.From != present.ID()) && r.justHandedOver():
+			return fmt.Errorf("%w: no roster is proposed: generation %d has just taken office, and that cannot be taken back", ErrConflict, present.Generation)
 		default:
 			return waitUntil(p == nil && next == nil || p != nil && p.Roster == e.Roster)
 		}
 	}
 	r.order(o, done)
+}
+
+// justHandedOver reports whether the roster took office within the last [keptStatements], and no other is known to have
+// been proposed since. A withdrawal names no roster, so it was then meant for that one, and has come too late.
+func (r *Replica) justHandedOver() bool {
+	present := r.head.Roster
+	number, err := r.ledger.Handover(present.Generation)
+	return err == nil && number+keptStatements > r.head.Number && r.proposedTo != present.ID()
 }
 
 // handoverIssued reports whether a committed statement hands the log over from the roster in office.

@@ -74,3 +74,31 @@ func TestBugARevocationIsConfirmedAndTheTokenStays(t *testing.T) {
 		})
 	}
 }
+
+// The replica that is asked is cut off while the last approval arrives at another. Its client tries again and again.
+func TestAWithdrawalThatTheHandoverOvertookFails(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 3, withRealKeys)
+	next, leader, asked := n.successor(n.keys.Authority), n.leader(), n.followers()[0]
+	withdraw := func() error { return n.call(asked, func(done func(error)) { asked.ProposeRoster(nil, done) }) }
+	n.must(n.call(leader, func(done func(error)) { leader.ProposeRoster(next.Roster, done) }))
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	n.Run(2 * time.Second)
+	n.cut(asked)
+	for _, i := range []int{0, 1, 3} {
+		n.must(inEffect(n.approve(leader, i, i, next.Roster)))
+	}
+	n.await(time.Minute, "the handover", func() bool { return leader.Status().Generation == 2 })
+	if err := n.call(leader, func(done func(error)) { leader.ProposeRoster(nil, done) }); !errors.Is(err, authority.ErrConflict) {
+		t.Errorf("at once: %v", err)
+	}
+	n.drop = nil
+	for range 2 {
+		if n.Run(10 * time.Second); !errors.Is(withdraw(), authority.ErrConflict) {
+			t.Error("it was not told that the roster has taken office")
+		}
+		n.kill(asked)
+		n.start(asked)
+	}
+}
