@@ -82,7 +82,7 @@ func isLie(err error) bool {
 func (f *follower) jump(ctx context.Context, replay bool) error {
 	if f.at.snapshot != nil {
 		head, err := f.client.Head(ctx)
-		if errors.Is(err, cosign.ErrPolicy) && f.current.Load() == nil && f.stillNewest(ctx) {
+		if errors.Is(err, cosign.ErrPolicy) && f.current.Load() == nil && f.markMeetsPolicy() && f.stillNewest(ctx) {
 			f.show()
 		}
 		if err != nil {

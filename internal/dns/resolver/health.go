@@ -133,26 +133,30 @@ func (r *Resolver) watch(ctx context.Context) {
 // Handler serves /metrics, and /readyz, which fails while there is any trouble.
 func (r *Resolver) Handler() http.Handler {
 	registry := prometheus.NewRegistry()
+	register := func(name, help string, value func() float64) {
+		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "halden_resolver_" + name, Help: help}, value))
+	}
+	// A gauge is of the current version, and has the value without while there is none.
 	gauge := func(name, help string, without float64, value func(*version) float64) {
-		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "halden_resolver_" + name, Help: help}, func() float64 {
+		register(name, help, func() float64 {
 			if v := r.current.Load(); v != nil {
 				return value(v)
 			}
 			return without
-		}))
+		})
 	}
 	flag := map[bool]float64{true: 1}
 	gauge("age_seconds", "Age of the newest verified statement.", math.Inf(1), func(v *version) float64 { return time.Since(v.time).Seconds() })
 	gauge("statement", "Number of the newest verified statement.", 0, func(v *version) float64 { return float64(v.Number) })
 	gauge("serial", "Serial of the zone.", 0, func(v *version) float64 { return float64(v.soa.Serial) })
 	gauge("serving", "1 while the zone is served.", 0, func(*version) float64 { return flag[r.serving() != nil] })
-	gauge("policy_unmet", "1 while no certificate of the next statement meets the policy.", 0, func(*version) float64 { return flag[r.client.Unmet() != nil] })
+	register("policy_unmet", "1 while no certificate of the next statement meets the policy.", func() float64 { return flag[r.client.Unmet() != nil] })
 	gauge("serial_stuck", "1 while the zone has changed without a higher serial.", 0, func(v *version) float64 {
 		_, stuck := r.served.judge(v)
 		return flag[stuck]
 	})
 	gauge("copy_age_seconds", "Time since every DNS server last held the newest zone.", math.Inf(1), func(v *version) float64 { return r.copyAge(v).Seconds() })
-	gauge("zone_broken", "1 while the last good zone is served in place of a broken one.", 0, func(*version) float64 { return flag[r.broken.Load() != nil] })
+	register("zone_broken", "1 while the newest cosigned zone is broken, and is held back.", func() float64 { return flag[r.broken.Load() != nil] })
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))

@@ -74,6 +74,13 @@ func (f *follower) storedVersion() *version {
 	return v
 }
 
+// markMeetsPolicy reports whether the policy vouches for the mark, and so for the stored zone, which is
+// never past it. The folder may have been written under a weaker policy, or under none.
+func (f *follower) markMeetsPolicy() bool {
+	mark := f.client.Mark()
+	return mark != nil && mark.Roster() != nil && f.config.Policy.Check(mark) == nil
+}
+
 // stillNewest reports whether a fresh head, which need not meet the policy, names the good zone.
 // That shows that the disk is not an old one, and nothing more: the zone's age stays what the policy made it.
 func (f *follower) stillNewest(ctx context.Context) bool {
