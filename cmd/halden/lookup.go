@@ -35,11 +35,11 @@ delegation, a DNAME or a wildcard, that is proved and printed too.`,
 			if err != nil {
 				return withEvidence(err)
 			}
-			result := describeAnswer(answer)
 			cover, err := c.Cover(cmd.Context(), answer)
 			if err != nil {
 				return withEvidence(err)
 			}
+			result := describeAnswer(answer)
 			if cover != nil {
 				result.Cover = describeAnswer(cover)
 				result.Cover.Kind = kindOfCover(cover)
