@@ -31,26 +31,38 @@ func rereading[T any](first T, read func(last T) T) func() T {
 
 // WatchToken returns a function that gives the token which is in a file now. If the file has gone, is
 // closed to this process or is bad, that is "": whoever did that meant to revoke it.
-// Any other failure of the system says nothing of the token, and is returned.
+// That holds from the start, so that a revocation stops no restart. Any other failure of the system
+// says nothing of the token, and is returned.
 func WatchToken(path string, log *slog.Logger) (func() (string, error), error) {
 	type reading struct {
 		token string
 		err   error
 	}
+	const unread = "the main token cannot be read, and lets nobody in"
 	first, err := ReadToken(path)
+	if isRevocation(err) {
+		log.Error(unread, "error", err)
+		err = nil
+	}
 	present := rereading(reading{token: first}, func(last reading) reading {
 		token, err := ReadToken(path)
 		if err != nil && last.token != "" {
-			log.Error("the main token cannot be read, and lets nobody in", "error", err)
+			log.Error(unread, "error", err)
 		} else if token != last.token && last.err == nil {
 			log.Info("the main token has been replaced")
 		}
-		if _, failed := errors.AsType[*fs.PathError](err); !failed || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		if isRevocation(err) {
 			err = nil
 		}
 		return reading{token, err}
 	})
 	return func() (string, error) { r := present(); return r.token, r.err }, err
+}
+
+// isRevocation reports whether an error of [ReadToken] is somebody's doing, and no failure of the system.
+func isRevocation(err error) bool {
+	_, failed := errors.AsType[*fs.PathError](err)
+	return err != nil && !failed || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission)
 }
 
 // HTTPS is a second address for clients, with TLS. It is optional.

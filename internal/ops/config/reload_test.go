@@ -42,3 +42,25 @@ func TestAFailedReadOfTheTokenIsNoRevocation(t *testing.T) {
 		}
 	})
 }
+
+func TestARevokedTokenStopsNoStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const secret = "0123456789abcdef"
+		gone, emptied := filepath.Join(t.TempDir(), "token"), filepath.Join(t.TempDir(), "token")
+		testnet.Must(0, os.WriteFile(emptied, nil, 0o600))
+		for _, path := range []string{gone, emptied} {
+			token, err := WatchToken(path, slog.New(slog.DiscardHandler))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if got := testnet.Must(token()); got != "" {
+				t.Errorf("the token is %q", got)
+			}
+			testnet.Must(0, os.WriteFile(path, []byte(secret), 0o600))
+			time.Sleep(rereadAfter)
+			if got := testnet.Must(token()); got != secret {
+				t.Errorf("after one is written, the token is %q", got)
+			}
+		}
+	})
+}
