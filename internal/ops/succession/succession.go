@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/ops/config"
 )
 
 // An Amendment says how the next roster is to differ from the present one.
@@ -18,7 +19,7 @@ type Amendment struct {
 	Listings  []cosign.Listing // each is added, or replaces the one of its name
 	Remove    []string
 	Authority string // if empty, it stays
-	Threshold int    // if 0, it stays the same share of the witnesses, rounded up
+	Threshold int    // if 0, it keeps its share: see [keepShare]
 }
 
 // Draft returns the roster that follows present.
@@ -41,8 +42,7 @@ func Draft(present *cosign.Roster, a Amendment) (*cosign.Roster, error) {
 		}
 	}
 	listings = slices.DeleteFunc(listings, func(l cosign.Listing) bool { return slices.Contains(a.Remove, l.Name) })
-	n := len(present.Witnesses)
-	threshold := cmp.Or(a.Threshold, (present.Threshold*len(listings)+n-1)/n)
+	threshold := cmp.Or(a.Threshold, keepShare(present.Threshold, len(present.Witnesses), len(listings)))
 	return present.ParseSuccessor(cosign.FormatRoster(present.Origin, present.Generation+1, cmp.Or(a.Authority, present.Authority), threshold, listings))
 }
 
@@ -89,6 +89,9 @@ func Describe(old, next *cosign.Roster, vouching func(name string) string) strin
 	}
 	line("\n%d of %d witnesses must sign (was %d of %d)", next.Threshold, len(next.Witnesses), old.Threshold, len(old.Witnesses))
 	line("the log goes on with %d absent (was %d)", len(next.Witnesses)-next.Threshold, len(old.Witnesses)-old.Threshold)
+	if n := len(next.Witnesses); n-next.Threshold < n/4 {
+		line("! it stops if a quarter of the witnesses are away: the usual threshold is %d", config.DefaultThreshold(n))
+	}
 	line("forking it takes the authority and %d dishonest witnesses (was %d)", forkers(next), forkers(old))
 	if fresh >= forkers(next) {
 		line("! the %d with new keys are enough for that: make sure that they are independent", fresh)

@@ -1,0 +1,23 @@
+package succession
+
+import "halden.example/halden/internal/ops/config"
+
+// keepShare returns the threshold for next witnesses, given that for the present number.
+//
+// A threshold is a share that was rounded up, so to round up its own share again would raise it with every
+// roster. The share that counts is the roundest one above half that gives the present threshold: 70% if
+// that does, or else a multiple of 10%, of 5%, of 1% and so on, and of those the highest.
+func keepShare(threshold, present, next int) int {
+	if threshold == config.DefaultThreshold(present) {
+		return config.DefaultThreshold(next)
+	}
+	const whole = 100_000 // more than any roster has witnesses, so the last step always fits
+	of := func(share int64, witnesses int) int { return int((share*int64(witnesses) + whole - 1) / whole) }
+	exact := int64(threshold) * whole / int64(present)
+	for _, step := range []int64{10_000, 5_000, 1_000, 100, 10} {
+		if share := exact - exact%step; share > whole/2 && of(share, present) == threshold {
+			return of(share, next)
+		}
+	}
+	return max(of(exact, next), next/2+1)
+}

@@ -1,0 +1,45 @@
+package succession
+
+import (
+	"strings"
+	"testing"
+
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+func TestAWitnessThatLeavesAndComesBackLeavesTheThresholdAsItWas(t *testing.T) {
+	for _, threshold := range []int{6, 7, 8, 10} {
+		first := testnet.New(10, threshold).Roster
+		without := testnet.Must(Draft(first, Amendment{Remove: []string{"w9"}}))
+		if back := testnet.Must(Draft(without, Amendment{Listings: first.Listings()[9:]})); back.Threshold != threshold {
+			t.Errorf("%d of 10 became %d of 9, and then %d of 10", threshold, without.Threshold, back.Threshold)
+		}
+	}
+}
+
+func TestAThresholdThatCannotSpareAQuarterIsPointedOut(t *testing.T) {
+	for threshold, want := range map[int]bool{8: false, 9: true} {
+		r := testnet.New(10, threshold).Roster
+		if got := Describe(r, r, strings.ToUpper); strings.Contains(got, "a quarter") != want {
+			t.Errorf("with %d of 10:\n%s", threshold, got)
+		}
+	}
+}
+
+func TestNoThresholdCreeps(t *testing.T) {
+	for _, n := range []int{3, 4, 9, 10, 101, 2000} {
+		for first := n/2 + 1; first <= n; first++ {
+			threshold := first
+			for i := range 200 {
+				other := n - 1 + i%2*2
+				between := keepShare(threshold, n, other)
+				if threshold = keepShare(between, other, n); between <= other/2 || between > other || threshold <= n/2 || threshold > n {
+					t.Fatalf("%d of %d became %d of %d, and then %d", first, n, between, other, threshold)
+				}
+			}
+			if keepShare(first, n, n) != first || max(threshold-first, first-threshold) > 2 || first == 1400 && threshold != 1400 {
+				t.Errorf("%d of %d became %d", first, n, threshold)
+			}
+		}
+	}
+}
