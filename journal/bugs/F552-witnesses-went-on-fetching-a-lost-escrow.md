@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Tests.** `TestAKeeperStopsFetchingForALeaderThatIsOutbid` fails without the fix. The same run then had about 300 a second.
+
+**Attack.** A reader feared that this drops the witness's own fetch of a proposed roster. It does not: it drops only the table and the pages, which are encrypted, and so are no roster
+(`TestAKeeperThatGivesUpLeavesTheFetchOfAProposedRosterAlone`).

@@ -23,9 +23,12 @@ const (
 	// escrowEvery is how often it looks at an escrow that is not safe yet.
 	escrowEvery = 20 * time.Millisecond
 
-	// inheritFor is how long a change of the key waits for the escrow. A thief of the old key can
-	// spoil that for good, and this is the way out: the new key begins a new one at once.
+	// inheritFor is how long a change of the key waits for an escrow that a thief of the old key has spoilt,
+	// perhaps for good. The new key then begins a new one at once. Any other escrow is waited for without a limit.
 	inheritFor = time.Minute
+	// An earlier leader can outbid this one once or twice. Whoever does it maxOutbids times
+	// while the handover waits is using the key now, or has claimed a ballot that leaves no room.
+	maxOutbids = 16
 
 	// The next roster may be slower than the present one, and so never hold all that is confirmed. While a handover waits for
 	// that alone, orders wait for both rosters: for holdBackFor in every holdBackEvery, so that it cannot hold up a revocation.
@@ -46,6 +49,9 @@ type escrowing struct {
 	awaited cosign.Hash // the last entry that it has proposed for that, or for its marker
 	settled bool        // its log has all that is safe
 	marked  bool        // and the marker, so that it may escrow
+
+	spoilt  bool // a writer for this roster has met a thief's work
+	outbids int  // how often one was outbid, since the next roster has been approved and ready
 
 	revision uint64      // of the state, when it began
 	since    uint64      // see [wire.Safe]
@@ -169,8 +175,9 @@ func (r *Replica) confirming() bool {
 // Those that are not confirmed yet can follow, since from the handover on none is until both rosters hold it.
 func (r *Replica) ordersInherited() bool {
 	o := &r.leading.orders
-	spoilt := r.next.Authority != r.head.Roster.Authority && r.now.Sub(r.nextReady.enoughSince) > inheritFor
-	return o.marked && o.writer.Inherited(r.state.Proposed.File, r.state.Revision, o.safe.Index) || spoilt || !r.state.HasRoomForMarker()
+	spoilt := o.spoilt || o.outbids >= maxOutbids
+	givenUp := spoilt && r.next.Authority != r.head.Roster.Authority && r.now.Sub(r.nextReady.enoughSince) > inheritFor
+	return o.marked && o.writer.Inherited(r.state.Proposed.File, r.state.Revision, o.safe.Index) || givenUp || !r.state.HasRoomForMarker()
 }
 
 func (r *Replica) tendEscrow() {
@@ -183,6 +190,9 @@ func (r *Replica) tendEscrow() {
 		return
 	}
 	r.renewWriter()
+	if o.spoilt = o.spoilt || o.writer.Spoilt(); r.nextReady.enoughSince.IsZero() {
+		o.outbids = 0
+	}
 	o.told = union(o.told, r.others)
 	handingOver := r.next != nil && r.approved()
 	_, marker := r.state.Marker()
@@ -211,6 +221,7 @@ func (r *Replica) renewWriter() {
 	case o.writer.Roster().ID() != r.head.Roster.ID():
 		next.wanted = r.log.Applied()
 	case o.writer.Outbid() != 0:
+		next.spoilt, next.outbids = o.spoilt || o.writer.Spoilt(), o.outbids+1
 		if outbid = o.writer.Outbid(); o.wanted > o.safe.Index {
 			next.wanted = o.wanted
 		}
@@ -270,6 +281,7 @@ func (r *Replica) claim() bool {
 		goal, err := fsm.ParseOrders(newer)
 		if err != nil {
 			r.complain("the witnesses hold orders that a newer release of halden has written: run that", "error", err)
+			o.spoilt = o.spoilt || !r.log.Doubt() // a log that is not in doubt has all that its replicas have escrowed
 			return false
 		}
 		if p := goal.Proposed; p != nil && p.From != r.head.Roster.ID() {

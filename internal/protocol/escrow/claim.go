@@ -42,6 +42,8 @@ func (d *Writer) Claim(own Rank) (newer [][]byte, done bool) {
 		}
 		if entries, ok := o.pages.entries(o.download); ok {
 			newer, own = entries, rankOf(&o.label)
+		} else {
+			d.spoilt = true
 		}
 	}
 	return newer, d.enough(d.roster, func(w *witness) bool { return w.answered && !w.reported.above(own) })
@@ -58,13 +60,21 @@ func (d *Writer) Outbid() uint64 {
 	return d.outbid
 }
 
+// Spoilt reports whether a witness has shown something that took the authority's present key to make,
+// and that no leader makes. Only a thief of that key can bring this about.
+func (d *Writer) Spoilt() bool { return d.spoilt }
+
 // hear takes the label in a witness's answer, and reports whether the answer counts. A label
 // that the authority's present key has not sealed is worth as much as none.
 func (d *Writer) hear(w *witness, l *wire.Label) bool {
 	pages, ok := d.keys[d.roster.Authority].unseal(l)
-	switch {
+	switch order := compareBallots(l, &d.question.Label); {
+	case order > 0 && !ok, order == 0 && displaces(l, &d.question.Label):
+		if !w.accused && l.Generation == d.roster.Generation {
+			w.accused, d.spoilt = true, d.spoilt || isSigned(d.roster, l)
+		}
 	case !ok:
-	case compareBallots(l, &d.question.Label) > 0:
+	case order > 0:
 		if l.Generation == d.roster.Generation {
 			d.outbid = max(d.outbid, l.Ballot)
 		}

@@ -49,6 +49,12 @@ func compareBallots(a, b *wire.Label) int {
 	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Ballot, b.Ballot))
 }
 
+// displaces reports whether a witness that works on a will not turn to b, of the same ballot.
+// A leader makes one label for each serial, so none of its own displaces its newest.
+func displaces(a, b *wire.Label) bool {
+	return a.Serial > b.Serial || a.Serial == b.Serial && a.Signature != b.Signature
+}
+
 // contents lists the pages of an escrow, in order.
 type contents []cosign.Digest
 

@@ -122,8 +122,10 @@ func (k *Keeper) Receive(from core.Peer, m *wire.Escrow, roster *cosign.Roster) 
 		k.latest = &kept{*l, k.latest.held, k.latest.blobs}
 		k.dismiss()
 	}
-	if k.asked == nil || l.Serial >= k.asked.Label.Serial {
+	if k.asked == nil || !displaces(&k.asked.Label, l) {
 		k.asked = m
+	} else if l.Serial > 0 { // either the question is late, or the leader must learn that the other is a thief's
+		k.env.Net.Send(&wire.Escrowed{Ballot: l.Ballot, Other: []wire.Label{k.asked.Label}}, from)
 	}
 	if k.askedAt, k.owes = now, true; !slices.Contains(k.askers, from) {
 		k.askers = append(k.askers, from)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/wire"
@@ -111,5 +112,28 @@ func TestAKeeperStopsFetchingForALeaderThatIsOutbid(t *testing.T) {
 	}
 	if b.ask(b.label(2, 0)); !b.keeper.fetcher.AskedAt(lost.Contents).IsZero() {
 		t.Error("it still fetches the escrow of the earlier ballot")
+	}
+}
+
+// The keeper shares its fetcher with the witness, which needs that roster to sign the handover.
+func TestAKeeperThatGivesUpLeavesTheFetchOfAProposedRosterAlone(t *testing.T) {
+	file := cosign.DigestOf([]byte("a roster"))
+	for _, hasPages := range []bool{false, true} {
+		b := &bench{keys: testnet.New(4, 3), disk: new(disk.Memory)}
+		b.restart()
+		b.keeper.fetcher.Fetch(file, 7, []core.Peer{"near"})
+		l := b.label(1, 5)
+		l.File = file
+		copy(l.Signature[:], testnet.Must(b.keys.Authority.Sign(nil, signed(b.keys.Roster.Origin, l), crypto.Hash(0))))
+		if !hasPages {
+			b.keeper.fetcher.Drop(l.Contents)
+		}
+		b.keeper.Receive("@r", &wire.Escrow{Label: l, File: true}, b.keys.Roster)
+		if b.keeper.Wake(); b.keeper.Holds() != hasPages || b.keeper.asked == nil {
+			t.Fatal("the keeper is not fetching")
+		}
+		if b.ask(b.label(2, 0)); b.keeper.fetcher.AskedAt(file).IsZero() {
+			t.Errorf("with the pages %v: the witness's fetch is gone", hasPages)
+		}
 	}
 }

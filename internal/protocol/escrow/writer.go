@@ -51,6 +51,7 @@ type Writer struct {
 	keys         map[string]*key // by the authority's key that they come from
 	ballot       uint64          // 0 before the claim
 	outbid       uint64          // the highest that is known of another leader
+	spoilt       bool            // see [Writer.Spoilt]
 
 	question  *wire.Escrow // what the witnesses are asked; nil at first
 	witnesses []*witness   // of both rosters
@@ -77,6 +78,7 @@ type witness struct {
 	serial   uint64 // of the newest that it says that it holds
 	inPanel  bool   // it is asked to keep the proposed roster
 	hasFile  bool   // it keeps the one that this escrow names
+	accused  bool   // it has shown a label as a thief's. Only one is checked, since that costs a signature
 
 	askedAt time.Time // when it was last asked; zero if it may be at once
 	asks    int       // how often it has been asked the present question

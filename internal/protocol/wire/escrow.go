@@ -56,7 +56,8 @@ type Escrowed struct {
 	Serial uint64 // of the escrow that it holds of that ballot, or 0
 	File   bool   // it holds the roster which that escrow names
 	// Other has the label of a higher ballot, if the sender has had one. Otherwise
-	// it has that of the sender's escrow, if that is of a lower ballot.
+	// it has that of the sender's escrow, if that is of a lower ballot, or that of another escrow
+	// of this ballot, which the sender is fetching in place of the one in the question.
 	Other []Label
 }
 
