@@ -33,7 +33,8 @@ These are all the further runs with 2,000 processes and the recorder, in cells a
 The runs are few, and the host took most from the worst, so they do not show how much of the gain is the fix's. `harder/busy` was not played again.
 
 **What is left.** The 17 late ticks of `failover` are not explained. The log was slowest 90 to 100 s in, after the leader was wiped.
-With 1,400 approvals among the orders, a new leader's first escrow was safe only after 7 to over 25 s, and orders and the handover wait for it. It sorts the approvals anew, so the likely reason is that every witness fetches all their pages again.
+With 1,400 approvals among the orders, a new leader's first escrow was safe only after 7 to over 25 s, and orders and the handover wait for it. Every witness fetched all their pages again, which is fixed
+([F731](F731-a-new-leader-cut-the-approvals-anew.md)). Each still writes them all twice, for the claim and for the escrow, and the run was not repeated.
 
 **Cost.** Two files of at least 16 KiB at each witness, in place of one. The file `escrow`, which only builds after 8fbd0fd wrote, is no longer read: the leader gives such a witness the escrow again.
 

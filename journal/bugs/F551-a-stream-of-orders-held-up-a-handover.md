@@ -13,9 +13,13 @@ The others can follow: once the handover is issued, none is confirmed until both
 **Tests.** `TestAStreamOfOrdersDoesNotHoldUpAHandover` fails without the fix, and `TestAHandoverWaitsForAConfirmedOrderThatTheNextWitnessesLack` fails if the confirmed orders are not waited for.
 The same run then had its handover at 126 s, and again at 129 s. A trace of the first showed that the old rule would have allowed it at no tick.
 
-**Attack.** A tester put the next roster 50 to 140 ms farther away, and the handover waited again, since the present roster confirmed each order first. Once it waits for nothing else, orders now wait for both rosters, for up to 4 s in every 15.
+**Attack.** A tester put the next roster 50 to 140 ms farther away, and the handover waited again, since the present roster confirmed each order first. Once it waited for nothing else, orders then waited for both rosters, for up to 4 s in every 15.
 `TestAStreamOfOrdersDoesNotHoldUpAHandoverToFartherWitnesses` failed before that.
 A second tester lost no order in 12 rebuilds just after such a handover, and held a revocation up for 4.2 s at most. But the 4 s are over before the next tick if the interval is longer, and are too few at 45% loss.
-`TestBugAStreamOfOrdersHoldsUpAHandoverToLossyWitnesses` is expected to fail.
 
-**Still open.** Orders that come without a pause can still hold up a handover, if the interval is over 4 s and the new witnesses are farther away, or if they lose a third of their packets. Give no order for a few ticks.
+**The rest of the fix.** Once a handover waits for the escrow alone, orders wait for both rosters until it is issued, whatever the interval (`authority/holdback.go`). If the next roster falls behind by more than
+a patience, they go on without it until it has caught up to that point. The patience then doubles, from 4 s. So any next roster that works gets its handover, and one that has stopped holds orders up once.
+At 45% loss that still took up to 34 s, since each lost packet stopped a witness's fetch for 2.3 s. It now asks again after half a second, and a replica queues no chunk twice for a witness. Ten seeds then took 6 s at most.
+
+That costs a confirmation up to twice the patience, which grows only with a next roster that is that slow. The order is in effect meanwhile. On paths of over half a second, a witness may get one part of an escrow twice.
+`TestAStreamOfOrdersDoesNotHoldUpAHandoverToLossyWitnesses`, `TestAStreamOfOrdersHoldsUpNoHandoverAtAnyIntervalOrDistance` and `TestANextRosterThatKeepsNoEscrowHoldsUpOrdersOnlyOnce` failed before.

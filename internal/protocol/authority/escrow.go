@@ -30,11 +30,9 @@ const (
 	// while the handover waits is using the key now, or has claimed a ballot that leaves no room.
 	maxOutbids = 16
 
-	// The next roster may be slower than the present one, and so never hold all that is confirmed. While a handover waits for
-	// that alone, orders wait for both rosters: for holdBackFor in every holdBackEvery, so that it cannot hold up a revocation.
-	holdBackFor, holdBackEvery = 4 * time.Second, 15 * time.Second
-
 	restoreAtOnce = 256 // entries
+	// fewApprovals fill about a page, so their order does not matter.
+	fewApprovals = 32
 )
 
 // escrowing is a leader's progress with the orders.
@@ -57,7 +55,7 @@ type escrowing struct {
 	since    uint64      // see [wire.Safe]
 	wanted   uint64      // the highest index for which an order has waited
 	wantedAt time.Time   // since when
-	heldBack time.Time   // when it last began to confirm only what the next roster holds too
+	heldBack holdBack    // for a handover
 	safe     wire.Safe   // what it last told the other replicas
 	told     []core.Peer // those, also one that waits to confirm its own removal
 	arrival  map[int]int // of each approver: how many had approved when it was first escrowed
@@ -200,7 +198,7 @@ func (r *Replica) tendEscrow() {
 	if !o.marked && (urgent || r.state.Revision > 0 && (marker == 0 || !r.now.Before(o.claimAt))) {
 		r.settle()
 	}
-	if o.marked {
+	if o.marked && r.knowsArrival() {
 		r.offerOrders()
 	}
 	o.tendAt, o.wakeAt = r.now.Add(choresEvery), core.Never
@@ -312,6 +310,26 @@ func (r *Replica) restore() []fsm.Entry {
 	return r.state.Towards(goal)
 }
 
+// knowsArrival reports whether the leader may cut its pages. A new one first reads in which order the witnesses have
+// the approvals, and keeps that. In any other, every witness would have to fetch them all again.
+func (r *Replica) knowsArrival() bool {
+	o := &r.leading.orders
+	if o.arrival != nil || len(r.state.Approvals) < fewApprovals {
+		return true
+	}
+	entries, done := o.writer.Commonest()
+	if !done {
+		return false
+	}
+	o.arrival = map[int]int{}
+	if held, err := fsm.ParseOrders(entries); err == nil {
+		for i, a := range held.Approvals {
+			o.arrival[a.Witness] = i + 1
+		}
+	}
+	return true
+}
+
 // ordersByArrival puts the newest approvals last, so that they change only the last pages. It names
 // the replicas even if no order has changed them: a disk from before a rebuild has other founders.
 func (r *Replica) ordersByArrival() [][]byte {
@@ -336,8 +354,10 @@ func (r *Replica) offerOrders() {
 	}
 	o.writer.Offer(orders)
 	safe := wire.Safe{Term: r.leading.term, Index: o.writer.Safe(r.head.Roster), Since: o.since, File: o.writer.SafeFile()}
-	if r.handingOver() || r.next != nil && r.now.Sub(o.heldBack) < holdBackFor {
+	if r.handingOver() {
 		safe.Index = min(safe.Index, o.writer.Safe(r.next))
+	} else if r.next != nil && r.next == o.heldBack.next {
+		safe.Index = o.heldBack.confirmable(r.now, safe.Index, o.writer.Safe(r.next))
 	}
 	if safe.Index >= o.safe.Index && safe != o.safe {
 		o.safe, r.safety.safe, r.tendAt = safe, safe, r.now

@@ -15,7 +15,6 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -360,10 +359,7 @@ func TestAStreamOfOrdersDoesNotHoldUpAHandoverToFartherWitnesses(t *testing.T) {
 	handOverAmongOrders(t, 200*time.Millisecond, 0)
 }
 
-func TestBugAStreamOfOrdersHoldsUpAHandoverToLossyWitnesses(t *testing.T) {
-	if knownbug.Open(t, "F551") {
-		return
-	}
+func TestAStreamOfOrdersDoesNotHoldUpAHandoverToLossyWitnesses(t *testing.T) {
 	handOverAmongOrders(t, 0, 0.45)
 }
 

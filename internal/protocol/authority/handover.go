@@ -275,9 +275,7 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 		return nil, nil
 	}
 	if !r.ordersInherited() {
-		if o := &r.leading.orders; r.now.Sub(o.heldBack) >= holdBackEvery {
-			o.heldBack = r.now
-		}
+		r.leading.orders.heldBack.begin(r.next)
 		return nil, nil
 	}
 	if r.next.Authority != r.head.Roster.Authority {

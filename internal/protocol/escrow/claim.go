@@ -2,13 +2,18 @@ package escrow
 
 import (
 	"slices"
+	"time"
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// sourcesAtOnce is how many of those who report an escrow are drawn each time that it is asked for.
-const sourcesAtOnce = 8
+const (
+	// sourcesAtOnce is how many of those who report an escrow are drawn each time that it is asked for.
+	sourcesAtOnce = 8
+	// readFor is how long a leader waits for an escrow that it can do without.
+	readFor = 3 * time.Second
+)
 
 // A report is an escrow that witnesses say that they hold.
 type report struct {
@@ -37,7 +42,7 @@ func (d *Writer) Claim(own Rank) (newer [][]byte, done bool) {
 		return nil, false
 	}
 	for _, o := range d.reports {
-		if !rankOf(&o.label).above(own) || !o.advance(d.Fetcher, d.env.Clock.Now(), nil, func() []core.Peer { return d.draw(o.holders) }) {
+		if !rankOf(&o.label).above(own) || !d.fetch(o) {
 			continue
 		}
 		if entries, ok := o.pages.entries(o.download); ok {
@@ -47,6 +52,28 @@ func (d *Writer) Claim(own Rank) (newer [][]byte, done bool) {
 		}
 	}
 	return newer, d.enough(d.roster, func(w *witness) bool { return w.answered && !w.reported.above(own) })
+}
+
+func (d *Writer) fetch(o *report) (whole bool) {
+	return o.advance(d.Fetcher, d.env.Clock.Now(), nil, func() []core.Peer { return d.draw(o.holders) })
+}
+
+// Commonest fetches the escrow that most witnesses reported in the claim. It is done with the entries
+// of that, or with none if there is none, or it has not come in time. It is for before the first [Writer.Offer].
+func (d *Writer) Commonest() (entries [][]byte, done bool) {
+	if len(d.reports) == 0 {
+		return nil, true
+	}
+	now := d.env.Clock.Now()
+	if d.readsTo.IsZero() {
+		d.readsTo = now.Add(readFor)
+	}
+	o := slices.MaxFunc(d.reports, func(a, b *report) int { return len(a.holders) - len(b.holders) })
+	if !d.fetch(o) {
+		return nil, now.After(d.readsTo)
+	}
+	entries, _ = o.pages.entries(o.download)
+	return entries, true
 }
 
 // Ballot returns the generation and the ballot of the claim.

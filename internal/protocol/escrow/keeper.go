@@ -197,6 +197,8 @@ func (k *Keeper) fetchEscrow(now time.Time) bool {
 		}
 		d := k.coming
 		if !d.advance(k.fetcher, now, k.latest.blobs, func() []core.Peer { return k.askers }) {
+			// Left to itself, the fetcher takes over 2 s for each packet that is lost, and orders wait for that.
+			k.fetcher.Retry(d.missing[0], fetchEvery)
 			return false
 		}
 		if file := k.latest.blobs[d.label.File]; file != nil {

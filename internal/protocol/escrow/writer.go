@@ -60,6 +60,7 @@ type Writer struct {
 	askedAt   time.Time // when any last was
 
 	reports []*report // what the claim has found, each rank once, highest first
+	readsTo time.Time // see [Writer.Commonest]
 
 	draft         *wire.Label // waits for its signature; or nil
 	restsTo       time.Time   // before this, only a new revision or seal makes another

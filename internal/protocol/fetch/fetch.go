@@ -146,6 +146,21 @@ func (s *Fetcher) Fetch(d cosign.Digest, number uint64, from []core.Peer) {
 	}
 }
 
+// Retry asks again for what the sources of d owe, if they have been silent for so long. That is
+// for a small blob with one source: no later chunk shows that its only one was lost.
+func (s *Fetcher) Retry(d cosign.Digest, silence time.Duration) {
+	b, now := s.find(d), s.env.Clock.Now()
+	if b == nil || b.fetch == nil {
+		return
+	}
+	for _, source := range b.fetch.sources {
+		if len(source.owed) > 0 && now.Sub(source.heard) >= silence {
+			b.fetch.rest(source, now)
+			s.changed = true
+		}
+	}
+}
+
 // AskedAt returns when [Fetcher.Fetch] was last called for d, or zero if the node no longer waits for it.
 func (s *Fetcher) AskedAt(d cosign.Digest) time.Time {
 	if b := s.find(d); b != nil && !b.spare(s.env.Clock.Now()) {

@@ -230,3 +230,13 @@ func TestManyDownloadsWaitTheirTurn(t *testing.T) {
 		t.Errorf("%d of %d blobs are missing, after %d chunks", len(missing)-40, len(blobs), n.chunks[leader])
 	}
 }
+
+func TestAWitnessThatAsksAgainIsQueuedOnce(t *testing.T) {
+	n := newNetwork(1, Config{})
+	for range 3 {
+		n.nodes[leader].Receive("w0", &wire.Want{Digest: n.digest, Chunks: []int{0, 1}})
+	}
+	if queued := n.nodes[leader].server.queued; queued != 2 {
+		t.Errorf("%d chunks are queued", queued)
+	}
+}

@@ -70,7 +70,8 @@ func (v *server) enqueue(to core.Peer, b *blob, chunk int) {
 	if to.IsReplica() {
 		turns, room = &v.replicas, wire.MaxWanted-len(v.waiting[to])
 	}
-	if room <= 0 {
+	// A witness that asks again may only have had to wait for its turn.
+	if room <= 0 || !to.IsReplica() && slices.Contains(v.waiting[to], delivery{b, chunk}) {
 		return
 	}
 	if len(v.waiting[to]) == 0 {
