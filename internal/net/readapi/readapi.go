@@ -161,7 +161,7 @@ func (a *api) whenServing(e endpoint) endpoint {
 	}
 }
 
-// holdsStranded reports whether the node is stranded, and r names a number or a generation that it has reached.
+// holdsStranded reports whether the node is stranded, and r names a number, a tile or a generation that it has reached.
 func (a *api) holdsStranded(r *request) bool {
 	if a.Stranded == nil || !a.Stranded() {
 		return false
@@ -171,6 +171,9 @@ func (a *api) holdsStranded(r *request) bool {
 		return err == nil && number <= newest
 	}
 	head := a.Ledger.Head()
+	if _, last, err := tileOf(r); err == nil {
+		return last <= head.Number
+	}
 	return reached("n", head.Number) || reached("last", head.Number) || reached("new", head.Number) || reached("g", head.Roster.Generation)
 }
 

@@ -245,6 +245,18 @@ func TestAStrandedSignerServesWhatItHoldsAndDeniesNothing(t *testing.T) {
 	}
 }
 
+func TestAStrandedSignerServesTheTilesThatItHolds(t *testing.T) {
+	config := someLog().Config()
+	config.Serving, config.Stranded = func() bool { return false }, func() bool { return true }
+	h := testlog.Handler(config)
+	for _, path := range []string{"/tile/0/000.p/5", "/tile/entries/000.p/5", "/tile/entries/000.p/1"} {
+		status(t, h, path, 200)
+	}
+	for _, path := range []string{"/tile/0/000.p/6", "/tile/entries/000.p/6", "/tile/0/000", "/tile/1/000.p/1", "/tile/9/000"} {
+		status(t, h, path, 503)
+	}
+}
+
 func TestNodeThatKnowsItLagsDoesNotDenyAStatement(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := someLog()
