@@ -8,6 +8,6 @@
 
 **Cost.** A handover waits until a threshold are that near.
 
-**Tests.** `TestANewcomerIsReadyOnlyOnceItHasCaughtUp`.
+**Tests.** `TestANewcomerIsReadyOnlyOnceItHasCaughtUp` fails without the fix.
 
-**Attack.** A tester found that with an interval of 20 ms a handover then waited a minute or more, since a newcomer asks only every second or two. It may now also be 5 s of statements behind: `TestANewcomerMayBeTwoSecondsBehindAtAnyInterval`.
+**Attack.** A tester found that with an interval of 20 ms a handover then waited a minute or more, since a newcomer asks only every second or two. It may now also be 5 s of statements behind: `TestANewcomerMayBeTwoSecondsBehindAtAnyInterval` fails without that, but passed with 60 s too. `TestANewcomerMayBe32StatementsOrFiveSecondsBehindAndNoMore` holds both limits exactly.

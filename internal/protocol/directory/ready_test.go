@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -32,5 +33,49 @@ func TestANewcomerMayBeTwoSecondsBehindAtAnyInterval(t *testing.T) {
 	s.Receive("w4", &wire.Hello{Contact: wire.Contact{Name: "w4", Address: "w4:1"}, Head: 900})
 	if s.Ready(next) != 1 {
 		t.Error("it is not ready")
+	}
+}
+
+func TestANewcomerMayBe32StatementsOrFiveSecondsBehindAndNoMore(t *testing.T) {
+	for interval, lag := range map[time.Duration]uint64{time.Second: 32, 100 * time.Millisecond: 50, 20 * time.Millisecond: 250} {
+		n := newNetwork(4, "somewhere")
+		s, next := n.servers[0], testnet.Generation(2, 5, 4).Roster
+		s.SetRoster(n.Roster, next)
+		s.SetHead(1000, interval)
+		for want, head := range []uint64{1000 - lag - 1, 1000 - lag} {
+			s.Receive("w4", &wire.Hello{Contact: wire.Contact{Name: "w4", Address: "w4:1"}, Head: head})
+			if ready := s.Ready(next); ready != want {
+				t.Errorf("at an interval of %v, with the newcomer at %d of 1000, %d are ready", interval, head, ready)
+			}
+		}
+	}
+}
+
+// Of any three hellos in a row, two are lost.
+func TestANewcomerIsReadyWhileItRunsAndNotLongAfter(t *testing.T) {
+	n := newNetwork(4, "somewhere")
+	s, next, hellos := n.servers[0], testnet.Generation(2, 5, 4), 0
+	s.SetRoster(n.Roster, next.Roster)
+	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if _, hello := m.(*wire.Hello); hello && from == "w4" && to == replicas[0] {
+			if hellos++; hellos%3 != 1 {
+				return nil, 0
+			}
+		}
+		return m, 20 * time.Millisecond
+	}
+	n.Start("w4", nil, func(env core.Env) core.Machine {
+		c := NewClient(env, Config{Roster: n.Roster, Replicas: replicas, Address: "w4:1", TransportKey: next.TransportKeys[4]})
+		c.SetStatus(false, 1)
+		return machine{c}
+	})
+	for range 600 {
+		if n.Run(100 * time.Millisecond); s.Ready(next.Roster) != 1 {
+			t.Fatalf("after %d hellos it is not ready", hellos)
+		}
+	}
+	n.Kill("w4")
+	if n.Run(6100 * time.Millisecond); s.Ready(next.Roster) != 0 {
+		t.Error("it is dead, and ready")
 	}
 }

@@ -19,6 +19,10 @@ const rallyEvery = longSilence
 // lagTime if that is more. One that is not listed yet gets no proposals, and asks for the log every second or two.
 const maxLag, lagTime = 4 * cosign.Window, 5 * time.Second
 
+// A newcomer counts as ready for newcomerLasts after its hello. No round shows whether it lives, but
+// without proposals it says hello after every [longSilence], and then each second until it is welcomed.
+const newcomerLasts = 2*longSilence + helloRetry
+
 // A Server is a replica's list of the witnesses. It is a deterministic part of a core.Machine.
 type Server struct {
 	env   core.Env
@@ -139,6 +143,7 @@ func (s *Server) Ready(roster *cosign.Roster) (n int) {
 		ready := e.caughtUp
 		switch {
 		case e.Index < 0: // it could not have been heard without its key
+			ready = ready && now.Sub(e.heard) < newcomerLasts
 		case listing.TransportKey.Equal(s.roster.Witnesses[e.Index].TransportKey):
 			ready = e.Expected(now)
 		default:
