@@ -133,6 +133,8 @@ func (p *parser) run(words []string, add func(dns.RR)) error {
 	return nil
 }
 
+var x25Address = regexp.MustCompile(`^([0-9]{4,}|"[0-9]{4,}")$`)
+
 // literalData returns the data of a record that is in the generic form of RFC 3597, or is
 // only strings. For other records it returns nil.
 func literalData(rrtype uint16, words []string) (data []byte, err error) {
@@ -142,8 +144,11 @@ func literalData(rrtype uint16, words []string) (data []byte, err error) {
 		}
 		return data, nil
 	}
+	if rrtype == dns.TypeX25 && !x25Address.MatchString(words[0]) {
+		return nil, errors.New("an X25 record has an address of at least four digits")
+	}
 	switch rrtype {
-	case dns.TypeTXT, dns.TypeSPF, dns.TypeHINFO, dns.TypeISDN, dns.TypeNINFO, dns.TypeAVC, dns.TypeRESINFO:
+	case dns.TypeTXT, dns.TypeSPF, dns.TypeHINFO, dns.TypeISDN, dns.TypeX25, dns.TypeNINFO, dns.TypeAVC, dns.TypeRESINFO:
 		for _, word := range words {
 			text, err := characterString(word)
 			if err != nil {
