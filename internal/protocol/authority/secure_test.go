@@ -125,3 +125,20 @@ func TestAReplicaFollowsALeaderThatJoinedWhileItWasAway(t *testing.T) {
 	n.start(away)
 	n.recovers()
 }
+
+// The order to add it overtakes the new leader's entry that strikes it off.
+func TestAReplicaThatIsAddedAgainAtOnceHoldsUpNoOrder(t *testing.T) {
+	n := newNetwork(t, 3)
+	old, r := n.leader(), n.followers()[0]
+	n.must(n.call(r, func(done func(error)) { r.RemoveReplica(string(old.peer[1:]), done) }))
+	n.kill(old)
+	n.must(n.call(r, func(done func(error)) { r.AddReplica(string(old.peer[1:]), done) }))
+	n.must(n.addToken("alice"))
+
+	n.start(old)
+	n.recovers()
+	n.kill(old)
+	if err := n.revoke("alice"); err != authority.ErrNotSafe {
+		t.Errorf("once it has voted again, an order without it: %v", err)
+	}
+}

@@ -128,7 +128,7 @@ func (n *Node) applyMembers(e *raftpb.Entry) {
 		return
 	}
 	n.store.members, n.store.applied, n.offered = members, e.GetIndex(), nil
-	n.joining = slices.DeleteFunc(n.joining, func(p core.Peer) bool { return p == m.Peer && m.Voter })
+	n.noteMember(m)
 	n.membersTerm = n.Term()
 	n.raft.ApplyConfChange(change)
 	if n.role == raft.StateLeader {

@@ -54,6 +54,17 @@ func (n *Node) apply(entry []byte) {
 	n.joining = slices.DeleteFunc(n.joining, func(p core.Peer) bool { return !slices.Contains(wanted, p) || slices.Contains(n.electorate(), p) })
 }
 
+// noteMember follows a change of the members. A replica's last life is struck off only because it
+// was removed. If it is wanted all the same, it has been added again meanwhile, and joins anew.
+func (n *Node) noteMember(changed Member) {
+	gone := !slices.ContainsFunc(n.store.members, func(m Member) bool { return m.Peer == changed.Peer })
+	if changed.Voter {
+		n.joining = slices.DeleteFunc(n.joining, func(p core.Peer) bool { return p == changed.Peer })
+	} else if gone && slices.Contains(n.App.Replicas(), changed.Peer) {
+		n.joining = append(n.joining, changed.Peer)
+	}
+}
+
 // heldByEnough returns the highest of some indexes that one more than a majority have reached.
 func heldByEnough(held []uint64) uint64 {
 	if len(held) == 0 {
