@@ -142,6 +142,12 @@ func (s *Summary) witness(w node.WitnessStatus) {
 	s.troubleIf(w.Alarm, "A statement has had no certificate for %v: the network has stalled, or this witness is cut off from it.", w.PendingFor.Round(time.Second))
 }
 
+// batchOverdue is several times what the largest change takes to reach the witnesses.
+const batchOverdue = 5 * time.Minute
+
+// A witness with no room, or no free inode, can still sign, so the margin does not show it.
+const checkDisks = `run "halden status" on some witnesses: their disks may be full.`
+
 func (s *Summary) replica(r node.ReplicaStatus) {
 	role := "a standby"
 	if r.Leading {
@@ -151,6 +157,7 @@ func (s *Summary) replica(r node.ReplicaStatus) {
 	s.line("head", "statement %d, roster %d; %d pending, %d changes waiting", r.Head, r.Generation, r.Pending, r.Backlog)
 	if b := r.Batch; b != nil {
 		s.line("batch", "%.1f MB; %.0f%% has reached the witnesses, and %d have applied it", float64(b.Bytes)/1e6, 100*b.Arrived, b.Kept)
+		s.troubleIf(b.WaitedMS > batchOverdue.Milliseconds(), "A large change has waited %d s for the witnesses. If it has reached them, "+checkDisks, b.WaitedMS/1000)
 	}
 	var waits []float64
 	for _, p := range r.Counters.Recent {
@@ -177,6 +184,8 @@ func (s *Summary) replica(r node.ReplicaStatus) {
 	s.troubleIf(r.Leader == "", "There is no leader: it takes a majority of the replicas.")
 	s.troubleIf(!r.Serving, "It serves no readers, for it has not caught up or is no member. If all replicas say so, the log has stopped: see their logs.")
 	s.troubleIf(r.StalledMS > 3000, "Statement %d has waited %d s.", r.Head+1, r.StalledMS/1000)
+	s.troubleIf(r.FullOverdue, "Full certificates are overdue, so clients with a policy stand still. If all replicas say so, "+checkDisks)
+	s.troubleIf(r.OrderOverdue, "An order is not yet safe, for too few witnesses keep it. If enough can sign, "+checkDisks)
 	s.troubleIf(margin < 0, "Too few witnesses can sign: the status page shows which are absent.")
 	s.troubleIf(margin == 0, "There is no margin: the log stops if one more witness does. The status page shows which are absent.")
 	s.troubleIf(r.Problem != "", "This replica should not lead: %s.", r.Problem)

@@ -38,6 +38,7 @@ type ahead struct {
 	batch       []*fsm.Change // the one that is being offered, or nil
 	batchData   []byte        // its encoding
 	batchDigest cosign.Digest // of that
+	batchSince  time.Time     // when it was chosen
 }
 
 // A segment is small changes that were sent together.
@@ -160,7 +161,7 @@ func (r *Replica) batchProgress() *BatchProgress {
 		return nil
 	}
 	arrived, kept := r.sender().Progress(r.leading.batchDigest)
-	return &BatchProgress{Bytes: r.leading.batchDigest.Size, Arrived: arrived, Kept: kept}
+	return &BatchProgress{Bytes: r.leading.batchDigest.Size, Arrived: arrived, Kept: kept, WaitedMS: r.now.Sub(r.leading.batchSince).Milliseconds()}
 }
 
 // A payload is the changes of one statement.
@@ -225,7 +226,7 @@ func (r *Replica) tendOffers() {
 	}
 	if g.batch == nil && r.state.StoredBytes > 0 && !r.log.Doubt() {
 		queue := r.queue()
-		if g.batch = queue.Batch(); len(g.batch) == 1 {
+		if g.batch, g.batchSince = queue.Batch(), r.now; len(g.batch) == 1 {
 			g.batchData, g.batchDigest = queue.Data(g.batch[0]), g.batch[0].Stored
 		} else if g.batch != nil {
 			g.batchData, _ = queue.Join(g.batch)

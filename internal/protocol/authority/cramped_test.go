@@ -170,3 +170,31 @@ func TestASlowLeaderGivesWayThoughAllAreCramped(t *testing.T) {
 	}
 	n.insist(large)
 }
+
+// The witnesses go on signing, since a vote takes no new file.
+func TestTheLeaderSaysWhatWaitsForWitnessesWithoutAFreeInode(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader := n.leader()
+	allIsWell := func() bool { s := leader.Status(); return !s.FullOverdue && !s.OrderOverdue && s.Batch == nil }
+	if !allIsWell() {
+		t.Fatalf("with nothing wrong: %+v", leader.Status())
+	}
+	for _, fs := range n.witnessDisks {
+		fs.OnWrite(func(op disk.Op) disk.Fault {
+			if op.Kind == "create" {
+				return disk.Lost
+			}
+			return disk.Works
+		})
+	}
+	n.must(n.submit(leader, n.largeChange("a")))
+	n.must(inEffect(n.addToken("alice")))
+	n.publishes(10, 11*time.Second)
+	if s := leader.Status(); !s.FullOverdue || !s.OrderOverdue || s.Batch == nil || s.Batch.WaitedMS < 10_000 || s.Batch.WaitedMS > 30_000 {
+		t.Errorf("full certificates are overdue: %v, the order: %v, the batch: %+v", s.FullOverdue, s.OrderOverdue, s.Batch)
+	}
+	for _, fs := range n.witnessDisks {
+		fs.OnWrite(nil)
+	}
+	n.await(20*time.Second, "the trouble to pass", allIsWell)
+}

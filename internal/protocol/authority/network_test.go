@@ -39,9 +39,10 @@ type network struct {
 	config   authority.Config
 	replicas []*replica
 
-	witnesses map[core.Peer]*witness.Witness // the latest run of each
-	far       int                            // as in [witness.Config]
-	ledgers   ledger.Config                  // of the witnesses
+	witnesses    map[core.Peer]*witness.Witness // the latest run of each
+	witnessDisks []*disk.Memory                 // of all that were started
+	far          int                            // as in [witness.Config]
+	ledgers      ledger.Config                  // of the witnesses
 
 	trip    time.Duration // between replicas
 	loss    float64
@@ -143,6 +144,7 @@ func (n *network) newReplica() *replica {
 
 func (n *network) startWitness(keys *testnet.Network, i int) {
 	w, fs := keys.Roster.Witnesses[i], new(disk.Memory)
+	n.witnessDisks = append(n.witnessDisks, fs)
 	c := witness.Config{Roster: n.keys.Roster, FS: fs, Signer: fakebls.SignerOf(w), TransportKey: keys.TransportKeys[i], Replicas: n.config.Replicas, Address: w.Name, Far: n.far, Ledger: n.ledgers}
 	if len(keys.Keys) > 0 {
 		c.Signer = keys.Keys[i]

@@ -34,6 +34,10 @@ type Status struct {
 	// ClockOffsetMS is how far this clock was ahead of the witnesses', when last in question.
 	ClockOffsetMS int64 `json:"clock_offset_ms"`
 	Evidence      int   `json:"evidence"`
+	// FullOverdue says that the newest full certificate here is too far behind the head to be served as the newest.
+	FullOverdue bool `json:"full_overdue,omitempty"`
+	// OrderOverdue says, on the leader, that the witnesses have lacked an order for longer than [EscrowTimeout].
+	OrderOverdue bool `json:"order_overdue,omitempty"`
 	// SignaturesExpire is when the first DNSSEC signature of the published zone does.
 	SignaturesExpire time.Time `json:"signatures_expire,omitzero"`
 
@@ -57,6 +61,8 @@ type BatchProgress struct {
 	Bytes   int     `json:"bytes"`
 	Arrived float64 `json:"arrived"` // how much of it the median witness has, from 0 to 1
 	Kept    int     `json:"kept"`    // the witnesses that have stored and applied it
+	// WaitedMS is for how long it has been on offer.
+	WaitedMS int64 `json:"waited_ms"`
 }
 
 // Counters count what a replica has done since it started.
@@ -122,6 +128,14 @@ func (c *Counters) note(l *pendingStatement, certificate *cosign.Certificate, wa
 	c.Recent = append(c.Recent[max(0, len(c.Recent)+1-recentPublications):], p)
 }
 
+func (r *Replica) orderOverdue() bool {
+	if r.leading == nil {
+		return false
+	}
+	o := &r.leading.orders
+	return o.wanted > o.safe.Index && !o.wantedAt.IsZero() && r.now.Sub(o.wantedAt) > EscrowTimeout
+}
+
 // Status returns the replica's state.
 func (r *Replica) Status() Status {
 	r.now = r.env.Clock.Now()
@@ -132,6 +146,7 @@ func (r *Replica) Status() Status {
 		Reachable: r.directory.Reachable(), Pending: len(r.pending), StalledMS: r.stalledFor().Milliseconds(),
 		Backlog: len(r.state.Backlog), BacklogBytes: r.state.InlineBytes + r.state.StoredBytes, Batch: r.batchProgress(),
 		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()), SignaturesExpire: r.expiry.first,
+		FullOverdue: r.full.Outdated(r.head.Number), OrderOverdue: r.orderOverdue(),
 		Version: r.version.InUse(), MayLack: directory.MayLack(r.head.Roster), Versions: r.directory.Versions(),
 		Replicas: r.Replicas(), Witnesses: r.root.Census(), Full: r.full.Summarize(r.head.Roster),
 		Counters: r.counters, Tree: r.root.Counters(), Catchup: r.catchup.Status(),
