@@ -124,13 +124,14 @@ func (f *Follower) Run(ctx context.Context) error {
 }
 
 // refresh brings the copy up to date, and publishes it if that is still to do.
-func (f *Follower) refresh(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, publishLimit)
+func (f *Follower) refresh(outer context.Context) error {
+	ctx, cancel := context.WithTimeout(outer, publishLimit)
 	defer cancel()
 	before, known, unread := f.config.Authority.Published(ctx)
 	next, err := f.transfer(ctx, f.copy)
 	if err != nil {
 		f.copy = nil // which may be the cause, so the next transfer is a whole one
+		f.repeatTag(outer)
 		return fmt.Errorf("%w; the published zone stays as it was", err)
 	}
 	if f.copy = next; unread == nil && known != 0 {

@@ -32,6 +32,9 @@ var errOvertaken = errors.New("another change came before the tag")
 type tag struct {
 	serial uint32
 	number uint64 // 0 if none is known
+
+	edit snapshot.Edit // the first of the two
+	last bool          // all of the log since has been read, and no change there has written out a serial
 }
 
 // covers reports whether the tag is that of the version with serial own, or of a later one.
@@ -43,19 +46,23 @@ func (t tag) covers(own, published uint32) bool {
 // readTag brings f.tag up to statement number, as far as the log can be read.
 func (f *Follower) readTag(ctx context.Context, number uint64) {
 	from := max(f.tagRead, number-min(number, tagHorizon))
-	f.tagRead = number
+	stillLast, last := f.tag.last && from == f.tagRead, true
+	f.tagRead, f.tag.last = number, false
 	for n := number; n > from; n-- {
 		changes, err := f.changes(ctx, n)
 		if err != nil {
 			return
 		}
 		for _, change := range slices.Backward(changes) {
-			if serial, _, tagged := writtenSerial(change.Edits, f.config.Zone); tagged {
-				f.tag = tag{serial, n}
+			serial, written, tagged := writtenSerial(change.Edits, f.config.Zone)
+			if tagged {
+				f.tag = tag{serial, n, change.Edits[len(change.Edits)-2], last}
 				return
 			}
+			last = last && !written
 		}
 	}
+	f.tag.last = stillLast && last
 }
 
 // keepTag writes the tag of a version that has been published, if that is missing or old.
@@ -74,8 +81,31 @@ func (f *Follower) keepTag(ctx context.Context, published *snapshot.Snapshot, nu
 	if !missing && !old {
 		return nil
 	}
+	return f.submitTag(ctx, published, tagEdits(version, published, apex))
+}
+
+// repeatTag writes the last tag again if it is old, while the primary is out of reach. It does not if a serial has
+// been written out since: that may have been the primary's next version, which the tag would declare unpublished.
+func (f *Follower) repeatTag(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, pollEvery)
+	defer cancel()
+	published, number, err := f.config.Authority.Published(ctx)
+	if err != nil || number == 0 {
+		return
+	}
+	f.readTag(ctx, number)
+	apex := f.config.Zone
+	if !f.tag.last || number < f.tag.number+renewTagAfter || zone.SOA(apex, published.Lookup(apex)) == nil || zone.SealsOf(published).Any() {
+		return
+	}
+	if err := f.submitTag(ctx, published, []snapshot.Edit{f.tag.edit, soaEdit(published, apex)}); err != nil && !errors.Is(err, errOvertaken) {
+		f.config.Log.Warn("cannot note the primary's serial in the log again", "reason", err)
+	}
+}
+
+func (f *Follower) submitTag(ctx context.Context, published *snapshot.Snapshot, edits []snapshot.Edit) error {
 	key := fmt.Sprintf("%s%v tag after %d", writeapi.ZoneKey, published.Root(), f.tag.number)
-	_, err := f.config.Authority.Writer.Submit(ctx, key, tagEdits(version, published, apex))
+	_, err := f.config.Authority.Writer.Submit(ctx, key, edits)
 	if refusal, ok := errors.AsType[*writeapi.Refusal](err); ok && (refusal.Status == http.StatusConflict || refusal.Status == http.StatusPreconditionFailed) {
 		return errOvertaken
 	}

@@ -154,6 +154,44 @@ func TestAPrunedLogStillHasATag(t *testing.T) {
 	}
 }
 
+// outage lets 1,500 statements pass, in which no replica reaches the primary. One starts anew for each look, and keeps 600.
+func (s *site) outage(t *testing.T, also ...*Follower) {
+	for range 50 {
+		for range 30 {
+			s.history = append(s.history, s.head())
+		}
+		s.pruned = uint64(max(len(s.history)-600, 0))
+		for _, f := range append(also, s.replica()) {
+			was := s.head().Root()
+			if f.config.Address = "no address"; f.refresh(t.Context()) == nil || s.head().Root() != was {
+				t.Fatal("the primary was reached, or the zone has changed")
+			}
+		}
+	}
+}
+
+func TestAPrunedLogStillHasATagAfterAnOutageOfThePrimary(t *testing.T) {
+	s := newSite(t)
+	s.look(t, s.replica(), "1 a", "1 a")
+	s.byHand(addX)
+	s.outage(t)
+	s.look(t, s.replica(), "1 a", "2 a x")
+	if s.look(t, s.replica(), "2 b", "3 b"); len(s.numbers) > 5 {
+		t.Errorf("that took %d changes", len(s.numbers))
+	}
+}
+
+func TestAVersionThatWasSentByHandInAnOutageUndoesNoLaterChange(t *testing.T) {
+	s := newSite(t)
+	running := s.replica()
+	s.look(t, running, "1 a", "1 a")
+	s.look(t, running, "1 a", "1 a")
+	must(0, s.publish("2 b", true))
+	s.byHand(addX)
+	s.outage(t, running)
+	s.look(t, s.replica(), "2 b", "3 b x")
+}
+
 // The first replica to see a version publishes it, whatever its records, and no later look changes the zone.
 func TestEachVersionIsPublishedOnce(t *testing.T) {
 	s := newSite(t)
