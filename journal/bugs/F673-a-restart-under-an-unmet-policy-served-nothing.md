@@ -5,11 +5,17 @@
 **Cause.** Since its disk may be an old one, it serves nothing until it has been shown a head. Under a policy, that head had to meet the policy.
 
 **Fix** ([`restart.go`](../../internal/dns/resolver/restart.go)). A fresh head with only the threshold is enough to start, if it names the very zone that is stored. It does not make that zone any younger.
-If it names another, an old disk could be told from a whole one only by the full certificates of all the statements between. Those are kept for an hour, so there the resolver chooses safety.
+If it names another, the resolver chooses safety.
 
 **Cost.** One more request for each try, while it starts under an unmet policy.
 
 **Tests.** `TestItServesAfterAStartWhileThePolicyIsUnmet` failed before and passes now, and `TestAnOldDiskIsNotServedWhileThePolicyIsUnmet` holds the limit.
 `TestBugNothingIsServedAfterAStartIfTheZoneChangedWhileThePolicyWasUnmet` is expected to fail.
+
+**Tried.** To fetch the full certificate of every statement since the stored one, and to serve if none meets the policy. That passes the marked test, but fails `TestAnOldDiskIsNotServedThoughNoCertificateShowsThatItIsOld`: it serves a zone that the resolver had replaced.
+
+**No fix is possible from the folder and the log.** Take two runs with the same folder and the same statements. In one the policy has not been met since the zone changed. In the other it was, the resolver served the new zone, and its disk was then put back.
+The certificate that met the policy need not be on any server now. Full ones are kept for an hour, a statement can get another when its leader dies, and only the authority serves them, whom a policy is meant not to trust. So the answers are the same in both runs, and to serve in the first is to undo a change in the second.
+Only a memory outside the folder could tell them apart, as a witness's mirror does until its machine restarts. A resolver has none, and that was not tried.
 
 **Still open.** If the zone has changed since your policy was last met, a `halden resolver` that restarts serves nothing until the policy is met again. Avoid restarting it meanwhile, or start it with a policy that the present witnesses meet.

@@ -26,7 +26,8 @@ import (
 
 func must[T any](v T, err error) T { return testnet.Must(v, err) }
 
-const firstSOA = "add . 60 SOA a. b. 1 1 1 1000000 1"
+// firstSOA makes the least that is a zone.
+const firstSOA = "add . 60 SOA a. b. 1 1 1 1000000 1\nadd . 60 NS first."
 
 func newLog() *testlog.Log {
 	l := testlog.New(testnet.New(4, 3))
@@ -75,7 +76,7 @@ func (r *running) reaches(number uint64) {
 }
 
 // transfer returns an AXFR, or an IXFR from a serial, in shorthand: the serial
-// of each SOA record, and between them the sorted owners of the others.
+// of each SOA record, and between them the sorted owners of the others, less the NS record of firstSOA.
 func (r *running) transfer(from uint32) string {
 	request := new(dns.Msg).SetAxfr(".")
 	if from != 0 {
@@ -91,7 +92,7 @@ func (r *running) transfer(from uint32) string {
 			if soa, ok := rr.(*dns.SOA); ok {
 				slices.Sort(words[start:])
 				words, start = append(words, fmt.Sprint(soa.Serial)), len(words)+1
-			} else {
+			} else if ns, ok := rr.(*dns.NS); !ok || ns.Ns != "first." {
 				words = append(words, strings.TrimSuffix(rr.Header().Name, "."))
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 )
@@ -118,7 +119,10 @@ func restartUnderAnUnmetPolicy(t *testing.T, meanwhile func(*testlog.Log)) *vers
 	meanwhile(l)
 	l.Publish()
 	l.Close(0, 3)
+	return startUnderAnUnmetPolicy(t, config)
+}
 
+func startUnderAnUnmetPolicy(t *testing.T, config Config) *version {
 	opened := must(Open(config))
 	defer opened.folder.Close()
 	defer opened.port.Close()
@@ -137,6 +141,33 @@ func TestItServesAfterAStartWhileThePolicyIsUnmet(t *testing.T) {
 func TestAnOldDiskIsNotServedWhileThePolicyIsUnmet(t *testing.T) {
 	if v := restartUnderAnUnmetPolicy(t, func(l *testlog.Log) { l.Publish("remove a.", "advance ."); l.Close(0, 4) }); v != nil && v.Number == 1 {
 		t.Error("it serves a zone that the policy has seen replaced")
+	}
+}
+
+// The certificate that met the policy is one that no server gives any more. They now answer just as they do in the
+// next test, to the same folder. So whatever would let that one serve would undo a change here.
+func TestAnOldDiskIsNotServedThoughNoCertificateShowsThatItIsOld(t *testing.T) {
+	l := newLog()
+	l.Close(0, 4)
+	config := configFor(t, l, l.Serve(t))
+	config.Policy = must(cosign.ParsePolicy([]byte("quorum w3")))
+	r := run(t, config)
+	r.reaches(1)
+	r.stop()
+	backup := oldDiskCopy(t, config.Data)
+	l.Publish("remove a.", "advance .")
+	l.Close(0, 4)
+	r = run(t, config)
+	r.reaches(2)
+	r.stop()
+
+	l.Full = full.NewStore()
+	l.Close(0, 3)
+	l.Publish()
+	l.Close(0, 3)
+	config.Data, config.Servers = backup, []string{l.Serve(t)}
+	if v := startUnderAnUnmetPolicy(t, config); v != nil {
+		t.Errorf("it had served statement 2, and now serves %d", v.Number)
 	}
 }
 

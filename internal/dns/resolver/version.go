@@ -76,7 +76,14 @@ func (v *version) check(good *version) error {
 	if err := zone.CheckForm(old, v.snapshot); err != nil {
 		return err
 	}
-	return zone.Verify(v.snapshot, old)
+	if err := zone.Verify(v.snapshot, old); err != nil || old.Len() > 0 {
+		return err
+	}
+	// No earlier zone shows what this one has lost, so it must have all that a zone may not lose.
+	if !has(v.snapshot.Lookup(v.apex), dns.TypeNS) {
+		return fmt.Errorf("%v has no NS records", v.apex)
+	}
+	return zone.CheckEntry(v.snapshot)
 }
 
 // inherit gives v the bases of old, which may be nil, and itself if its serial is new.

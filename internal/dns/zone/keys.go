@@ -77,6 +77,15 @@ func verifyEntry(s, verified *snapshot.Snapshot, apex snapshot.Name) error {
 	return nil
 }
 
+// CheckEntry returns an error if s is signed and has key-signing keys, but none of them signs its DNSKEY records.
+func CheckEntry(s *snapshot.Snapshot) error {
+	apex := FindApex(s)
+	if keys := entryKeys(s, apex); SealsOf(s).DNSSEC && len(keys) > 0 && !signKeys(keys, s, apex) {
+		return errors.New("the DNSKEY records have no signature by a key-signing key")
+	}
+	return nil
+}
+
 // Vouches reports whether resolvers that trust old's keys can trust next's: a key that is in
 // both signs the keys of next. If an entry key signed those of old, it must be an entry key.
 func Vouches(old, next *snapshot.Snapshot) bool {
