@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -32,7 +33,11 @@ func TestAWitnessFetchesItsLedgerAgainAfterAllKeysHaveChanged(t *testing.T) {
 	if len(files) == 0 {
 		t.Fatal("there is no ledger to delete")
 	}
-	for _, file := range files {
+	if kept, err := os.ReadFile(n.hosts["ann"].path("data/roster.now")); err != nil || must(cosign.PeekRoster(kept)).Generation != 2 {
+		t.Fatalf("it has not kept the roster in office: %v", err)
+	}
+	// For a while after a handover, the new roster is also among the batches.
+	for _, file := range append(files, must(filepath.Glob(n.hosts["ann"].path("data/batch-*")))...) {
 		n.check(os.Remove(file))
 	}
 	n.start("ann")

@@ -38,7 +38,7 @@ With 1,400 approvals among the orders, a new leader's first escrow was safe only
 
 **Cost.** Two files of at least 16 KiB at each witness, in place of one. The file `escrow`, which only builds after 8fbd0fd wrote, is no longer read: the leader gives such a witness the escrow again.
 
-**Tests.** `TestAFurtherEscrowTakesOneSyncAndNoChangeOfTheFolder` holds the rule. `review/promises/check OUT '^large/'` plays the runs. They depend on the machine's speed, so CI does not judge them.
+**Tests.** `TestAFurtherEscrowTakesOneSyncAndNoChangeOfTheFolder` holds the rule, and fails if the file is replaced. `review/promises/check OUT '^large/'` plays the runs. They depend on the machine's speed, so CI does not judge them.
 `pestered-on-few-cores` in `review/findings` is expected to fail. It shows an overload, but has no orders: the simulator has 7 late ticks of 14 there, and had 5 at 8fbd0fd.
 
 **Still open.** With all 2,000 witnesses on one machine of 32 cores, a leader that fails during a handover can make ticks late by up to 10 s, and keep orders and the handover waiting for half a minute. Hundreds of changes a second make ticks late there too. Use fewer witnesses on one machine, or more machines.

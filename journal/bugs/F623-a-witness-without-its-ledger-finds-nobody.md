@@ -11,3 +11,4 @@
 **Tests.** `TestAWitnessFetchesItsLedgerAgainAfterAllKeysHaveChanged` fails without the fix.
 
 **Attack.** A tester found that the shipped unit lets a witness write only in its data folder, so the fix did nothing there. The witness now keeps its own copy in that folder, and starts from the later of the two. The test now removes the one outside, and fails without that.
+With the fix undone, that test still passed in three runs of six, since the witness could find the new roster among its batches. It now deletes those too, and then failed in four runs of four. It also looks for the file itself.
