@@ -128,3 +128,11 @@ func TestAnOutageCanBeSeen(t *testing.T) {
 	awaitText(t, "has had no certificate", status(witnesses[0].URL))
 	awaitText(t, "connection refused", status(witnesses[3].URL))
 }
+
+func TestARunningWitnessDeniesNoStatementInAnOutage(t *testing.T) {
+	t.Parallel()
+	n := setUp(t, "a", 2, "ann", "bob", "cat")
+	n.awaitSigning("ann")
+	n.stop("a")
+	awaitText(t, "no news of the log", func() string { return fetch(n.hosts["ann"].url() + "/statement/1000000") })
+}

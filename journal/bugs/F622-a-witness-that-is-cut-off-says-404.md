@@ -9,7 +9,7 @@ It gives all that it has as before, its head too, since readers and a rebuild ne
 
 **Cost.** In an outage, and before a log has begun, witnesses say 503 past their head where they said 404. For up to 2.5 s after it is cut off, a witness can still say 404 of a new statement.
 
-**Tests.** `TestWitnessesThatAreCutOffTogetherDenyNothing`, `TestAWitnessThatIsNotSureGivesAllThatItHasAndDeniesNothing`. Each fails without its half of the fix.
+**Tests.** `TestWitnessesThatAreCutOffTogetherDenyNothing`, `TestAWitnessThatIsNotSureGivesAllThatItHasAndDeniesNothing`. Each fails without its half of the fix. Neither sees whether a real node joins the two, so `TestARunningWitnessDeniesNoStatementInAnOutage` does.
 
 **Attack.** A tester woke a paused witness, which said 404 for up to 0.3 s while it read the old certificates that had waited. Only a fresh one is news now: `TestAnOldCertificateThatComesLateIsNoNews` fails without that.
 `TestWitnessesThatAreCutOffTogetherDenyNothing` had demanded that a witness be sure of a head 25 s old, which is that fault. It now forbids that, and demands it of the next head.
