@@ -95,3 +95,19 @@ func (k Key) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) (signature [
 	})
 	return signature, err
 }
+
+// ErrVaries is what [Try] says of a signer that draws a new nonce each time. The authority derives a secret from a signature, and cannot use that.
+var ErrVaries = errors.New("its signatures of one message differ, and RFC 8032's do not")
+
+// Try has a key sign a message twice.
+func Try(key crypto.Signer, message []byte) error {
+	first, err := key.Sign(nil, message, crypto.Hash(0))
+	if err != nil {
+		return err
+	}
+	second, err := key.Sign(nil, message, crypto.Hash(0))
+	if err == nil && !bytes.Equal(first, second) {
+		return ErrVaries
+	}
+	return err
+}

@@ -13,6 +13,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/net/sshagent"
+	"halden.example/halden/internal/protocol/authority"
 )
 
 // An agentKey is an authority's key that stays in an ssh-agent. Its file holds no secret,
@@ -73,6 +74,9 @@ func (s KeySource) Create(path, name string) (verifier string, err error) {
 	key, err := sshagent.Find(socket, public)
 	if err != nil {
 		return "", err
+	}
+	if err := sshagent.Try(key, []byte(authority.ProbeMessage)); err != nil {
+		return "", fmt.Errorf("that key cannot be the authority's: %w", err)
 	}
 	if verifier, err = note.NewEd25519VerifierKey(name, key.PublicKey); err != nil {
 		return "", err

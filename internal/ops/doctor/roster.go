@@ -3,13 +3,13 @@ package doctor
 import (
 	"cmp"
 	"context"
-	"crypto"
 	"errors"
 	"io/fs"
 	"slices"
 	"strings"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/net/sshagent"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/ops/succession"
 	"halden.example/halden/internal/protocol/authority"
@@ -26,7 +26,9 @@ func (e *exam) checkKeys(context.Context) Finding {
 		e.authorityKeys, e.witnessKeys = nil, nil
 	}
 	for _, k := range e.authorityKeys {
-		if _, err := k.Sign(nil, []byte(authority.ProbeMessage), crypto.Hash(0)); err != nil {
+		if err := sshagent.Try(k, []byte(authority.ProbeMessage)); errors.Is(err, sshagent.ErrVaries) {
+			return found(Bad, "%s confirms no order: %v", k.Verifier(), err).fix("keep the key in an agent that signs deterministically")
+		} else if err != nil {
 			return found(Bad, "%s does not sign: %v", k.Verifier(), err).fix("start the agent, and give it the key with ssh-add")
 		}
 	}

@@ -55,6 +55,8 @@ func (r *Replica) inability() string {
 		return "its clock is wrong"
 	case r.keyFor(r.head.Roster) == nil || r.peeked != nil && r.keyFor(r.peeked) == nil:
 		return "it lacks the authority's new key"
+	case r.keyFor(r.head.Roster).seed.varies || r.peeked != nil && r.keyFor(r.peeked).seed.varies:
+		return "its ssh-agent does not sign deterministically"
 	case r.keyFor(r.head.Roster).failure != nil || r.peeked != nil && r.keyFor(r.peeked).failure != nil:
 		return "its ssh-agent does not sign"
 	case !r.log.CaughtUp() || r.head.Number+cosign.Window < r.known || !r.remembers():

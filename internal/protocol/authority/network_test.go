@@ -68,6 +68,7 @@ type replica struct {
 	signTime           time.Duration // if not 0, its key is an outsideKey
 	signsUntil         time.Time     // it is busy with earlier requests until then
 	signerDead         bool
+	signerVaries       bool // as one does that draws a new nonce each time
 	world              *testworld.World
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/escrow"
 	"halden.example/halden/internal/store/disk"
 )
 
@@ -28,7 +29,10 @@ const (
 // ProbeMessage is what a key signs to show that it can, alone or before a challenge. Nothing else that it signs begins so.
 const ProbeMessage = "halden-probe/v1\n"
 
-var errSignerStalled = errors.New("it takes over " + signerStall.String())
+var (
+	errSignerStalled = errors.New("it takes over " + signerStall.String())
+	errSignerVaries  = errors.New("its signatures of one message differ, so no order could be read back from the witnesses: use a signer that follows RFC 8032")
+)
 
 // A signer is one of the authority's keys, and the requests to it.
 type signer struct {
@@ -36,6 +40,20 @@ type signer struct {
 	requests []*signature // oldest first; only the last can be under way
 	endedAt  time.Time    // when one last ended; zero before the first
 	failure  error        // why the last one to end or stall was no good; nil after a good one
+	seed     seed
+}
+
+// A seed is the signature from which the escrow's key is made. Some signers draw a new nonce each time, and
+// no other leader could then open the escrow. So it is used only once it has come out the same twice.
+type seed struct {
+	bytes  []byte // the last that was made
+	sure   bool   // the one before was the same
+	varies bool   // it was not
+}
+
+func (s *seed) note(signature []byte) {
+	same := bytes.Equal(s.bytes, signature)
+	*s = seed{signature, same, !same && s.bytes != nil}
 }
 
 type signature struct {
@@ -88,12 +106,22 @@ func (r *Replica) signWith(s *signer, message []byte) []byte {
 		signed, _ := s.Sign(nil, message, crypto.Hash(0))
 		return signed
 	}
-	if q := s.request(message); q == nil {
+	if r.makesSeed(message) {
+		if s.seed.sure {
+			return s.seed.bytes
+		} else if !s.seed.varies { // or it is left to the probes
+			r.askSigner(s, message)
+		}
+	} else if q := s.request(message); q == nil {
 		r.askSigner(s, message)
 	} else if q.job == nil {
 		return q.bytes
 	}
 	return nil
+}
+
+func (r *Replica) makesSeed(message []byte) bool {
+	return bytes.Equal(message, escrow.KeyMessage(r.head.Roster.Origin))
 }
 
 // presign has a signature made that [Replica.sign] will soon be asked for.
@@ -127,6 +155,12 @@ func (r *Replica) tendSigners() {
 				if q.job, s.failure = nil, q.err; q.err == nil && age > signerStall {
 					s.failure = errSignerStalled
 				}
+				if q.err == nil && r.makesSeed(q.message) {
+					s.seed.note(q.bytes)
+				}
+				if s.seed.varies {
+					s.failure = errSignerVaries
+				}
 				q.since, s.endedAt, age = r.now, r.now, 0
 			} else if q.job != nil && age > signerStall {
 				s.failure = errSignerStalled
@@ -138,8 +172,10 @@ func (r *Replica) tendSigners() {
 		} else if was != nil && s.failure == nil {
 			r.env.Log.Info("the authority's key signs again", "key", s.Verifier())
 		}
-		if r.now.Sub(s.endedAt) >= probeEvery {
+		if idle := r.now.Sub(s.endedAt) >= probeEvery; idle && s.seed.sure {
 			r.askSigner(s, []byte(ProbeMessage))
+		} else if idle {
+			r.askSigner(s, escrow.KeyMessage(r.head.Roster.Origin))
 		}
 	}
 }

@@ -1,14 +1,17 @@
 package authority_test
 
 import (
+	"bytes"
 	"crypto"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/escrow"
 )
 
 // An outsideKey is kept outside a replica. See [laggingDisk] for how long it takes.
@@ -21,7 +24,11 @@ func (k outsideKey) Sign(rand io.Reader, message []byte, options crypto.SignerOp
 	if k.r.signerDead {
 		return nil, errors.New("connection refused")
 	}
-	return k.AuthoritySigner.Sign(rand, message, options)
+	signature, err := k.AuthoritySigner.Sign(rand, message, options)
+	if k.r.signerVaries && bytes.HasPrefix(message, escrow.KeyMessage("")) { // nobody verifies that one
+		signature = fmt.Append(signature, k.r.world.Rand.Uint64())
+	}
+	return signature, err
 }
 
 func withOutsideKeys(n *network) {
@@ -91,4 +98,29 @@ func TestTheLogResumesAfterEverySignerHasBeenDead(t *testing.T) {
 	n.followers()[0].signerDead = false
 	n.publishes(1, 3*time.Second)
 	n.awaitPublished(c, 5*time.Second)
+}
+
+// Each leader would seal the escrow with a key of its own.
+func TestNoOrderIsConfirmedThroughASignerWhoseSignaturesVary(t *testing.T) {
+	n := newNetwork(t, 3, withOutsideKeys, mayRebuild, func(n *network) {
+		for _, r := range n.replicas {
+			r.signerVaries = true
+		}
+	})
+	if err := n.addToken("alice"); err == nil {
+		t.Error("it is confirmed")
+	}
+	if problem := n.leader().Status().Problem; !strings.Contains(problem, "deterministic") {
+		t.Errorf("the problem is %q", problem)
+	}
+	n.publishes(3, 5*time.Second)
+
+	n.followers()[0].signerVaries = false
+	n.Run(5 * time.Second)
+	n.must(n.addToken("bob"))
+	for _, r := range n.replicas {
+		r.signerVaries = false
+	}
+	n.rebuild()
+	n.hasTokens("alice", "bob")
 }

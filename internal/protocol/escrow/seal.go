@@ -19,9 +19,9 @@ const pageSize = 4 << 10
 // A key encrypts escrows. Witnesses learn their size and when they change, but no name, scope or hash of a token.
 type key [32]byte
 
-// keyMessage is signed by the authority's key to make a [key], which works because Ed25519 is
-// deterministic. So the key may be in an ssh-agent. That signature is shown to nobody.
-func keyMessage(origin string) []byte { return []byte("halden-escrow-key/v1\n" + origin) }
+// KeyMessage is signed by the authority's key to make a [key], so that may be in an ssh-agent. The signature
+// is shown to nobody. It must be the same each time, as RFC 8032 has it: [Config.Sign] gives no other.
+func KeyMessage(origin string) []byte { return []byte("halden-escrow-key/v1\n" + origin) }
 
 func (k *key) derive(purpose string, parts ...[]byte) []byte {
 	mac := hmac.New(sha256.New, k[:])

@@ -115,7 +115,7 @@ func (d *Writer) Find(digest cosign.Digest) []byte {
 // keyOf returns nil until the roster's authority has signed for it.
 func (d *Writer) keyOf(roster *cosign.Roster) *key {
 	if d.keys[roster.Authority] == nil {
-		if signature := d.Sign(roster, keyMessage(roster.Origin)); signature != nil {
+		if signature := d.Sign(roster, KeyMessage(roster.Origin)); signature != nil {
 			d.keys[roster.Authority] = new(key(sha256.Sum256(signature)))
 		}
 	}
