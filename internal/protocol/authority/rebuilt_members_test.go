@@ -255,3 +255,34 @@ func TestBugARemovedReplicaThatRunsOnTakesOverAfterAStartWithoutDisks(t *testing
 		t.Error("its removal is undone")
 	}
 }
+
+// Two machines are gone for good, and the operator lists two others in their place.
+func TestARebuildGoesOnFromASurvivorThatListsDeadMachines(t *testing.T) {
+	t.Parallel()
+	for name, before := range map[string]func(*network){
+		"with no order":     func(*network) {},
+		"after an order":    func(n *network) { n.must(n.addToken("alice")) },
+		"after an addition": func(n *network) { fresh := n.listNewcomer(); n.start(fresh); n.add(n.replicas[0], fresh) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3)
+			before(n)
+			survivor, head, dead := n.replicas[0], n.head(), slices.Clone(n.replicas[1:])
+			n.kill(n.replicas...)
+			all := []*replica{survivor, n.newReplica(), n.newReplica()}
+			n.config.Replicas, n.config.Rebuild = []core.Peer{all[0].peer, all[1].peer, all[2].peer}, true
+			n.start(all...)
+			n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 })
+			for _, r := range all[1:] {
+				n.must(n.call(survivor, func(done func(error)) { survivor.AddReplica(string(r.peer[1:]), done) }))
+			}
+			n.recovers()
+			for _, r := range dead {
+				n.must(inEffect(n.call(survivor, func(done func(error)) { survivor.RemoveReplica(string(r.peer[1:]), done) })))
+			}
+			n.recovers()
+			n.kill(survivor)
+			n.publishes(3, 10*time.Second)
+		})
+	}
+}

@@ -152,7 +152,7 @@ func (n *Node) considerFounding() {
 	var founders []Member
 	since := n.strandedSince
 	n.strandedSince = time.Time{}
-	newest, elsewhere, wanted := own.Group, 0, n.App.Replicas()
+	newest, elsewhere, wanted := own.Group, 0, n.wantedAsFounders()
 	for _, peer := range wanted {
 		p := own
 		if live := n.live(peer); live != nil {
@@ -177,6 +177,9 @@ func (n *Node) considerFounding() {
 	if own.Group != 0 && elsewhere > len(wanted)/2 {
 		n.leaveGroup()
 		return
+	}
+	if n.Refound && n.restarted && len(founders)+elsewhere < len(wanted) && n.now.Sub(n.started) > yieldFor {
+		n.Complain("a rebuild waits for every replica in authorities: start them all, or take out those that are gone for good")
 	}
 	if len(founders) < len(wanted) || best != own || n.missedMembers() || own.LastIndex > 0 && !n.beyondRepair(founders) {
 		return
@@ -203,6 +206,23 @@ func (n *Node) considerFounding() {
 	n.rewrite()
 	n.restart()
 	n.campaignAt = n.now
+}
+
+// wantedAsFounders returns the replicas that the log wants. But a rebuild gives up those that the operator has
+// taken out of the configuration, once they have been silent for 10 s. It then waits for those put in their place.
+func (n *Node) wantedAsFounders() []core.Peer {
+	wanted := n.App.Replicas()
+	if !n.Refound || n.caughtUp || n.now.Sub(n.started) < yieldFor {
+		return wanted
+	}
+	left := slices.DeleteFunc(slices.Clone(wanted), func(p core.Peer) bool {
+		heard := n.peers[p] != nil && n.now.Sub(n.peers[p].at) < yieldFor
+		return !heard && !slices.Contains(n.Configured, p)
+	})
+	if len(left) == len(wanted) {
+		return wanted
+	}
+	return append(left, n.Newcomers()...)
 }
 
 // securedSurvives reports whether more voters are sound than may lack a secured entry: one of three, or two of five.
