@@ -34,7 +34,7 @@ func (r *Replica) adoptPublished() {
 	if !found {
 		return
 	}
-	if !r.drop(r.state.Foresee(r.leading.proposed)) {
+	if first > r.matched+1 && !r.retractUnmatched() || !r.drop(r.state.Foresee(r.leading.proposed)) {
 		return
 	}
 	for n := first; n <= min(r.head.Number, first+adoptAtOnce); n++ {
@@ -49,6 +49,19 @@ func (r *Replica) adoptPublished() {
 			return
 		}
 	}
+}
+
+// retractUnmatched reports whether the state has no statement left that has not been found in the ledger. To adopt a later one
+// would release such a statement, and confirm its changes. So a void one is adopted in its place, which no ledger ever takes.
+func (r *Replica) retractUnmatched() bool {
+	s := r.state.Statement(r.matched + 1)
+	if s == nil || len(s.Bytes) == 0 {
+		return true
+	}
+	if r.propose(&fsm.Adopt{Number: s.Number}) {
+		r.leading.adopting = s.Number
+	}
+	return false
 }
 
 // A log that lacks a statement has missed some of what happened. What waits in it may have been published

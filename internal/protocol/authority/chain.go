@@ -132,6 +132,8 @@ func (r application) Apply(data []byte) {
 		r.memory.marks = nil // a log that had lost a statement may have lost verdicts too
 		if r.pending, r.matched = nil, 0; e.Number > last+1 {
 			r.memory.startOver(e.Number - 1)
+		} else if len(e.Bytes) == 0 {
+			r.memory.startOver(e.Number) // see [Replica.retractUnmatched]
 		}
 	case *fsm.Refuse:
 		r.noteRefusal(e, last)

@@ -77,7 +77,7 @@ type Certify struct {
 // in place of any that it has from that number on.
 type Adopt struct {
 	Number       uint64        // past [State.Released], or the entry does nothing
-	Bytes        []byte        // the statement
+	Bytes        []byte        // the statement, or none if it only retracts the others
 	Fingerprints []Fingerprint // of the changes in it
 	Published    bool          // it has a certificate, so all up to it is released
 }
