@@ -72,8 +72,11 @@ func (e *exam) judgeWitness(s *node.WitnessStatus) Finding {
 	case e.present != nil && s.Generation < e.present.Generation:
 		return found(Bad, "it has only got to roster %d, and may not know the keys of the others", s.Generation).
 			fix(`if this lasts, save the output of "halden roster fetch" as %s, and restart it`, e.config.LaterRosterFile())
-	case s.Obstacle == witness.DiskFailed:
-		return found(Bad, "it cannot write: %s", s.Trouble).fix("%s", remedies[s.Obstacle])
+	case s.Obstacle == witness.DiskFailed || s.Hindrance == witness.DiskFailed:
+		return found(Bad, "it cannot write: %s", s.Trouble).fix("%s", remedies[witness.DiskFailed])
+	case s.Hindrance == witness.SittingOut:
+		return found(Note, "it is not listed yet and has lost its record, so a handover does not count it as ready").
+			fix(`it sits out for about 35 s after the handover; if that waits for it, and this key has never signed, see "halden witness end-sit-out --help"`)
 	case s.CutOff:
 		return found(Bad, "it is at statement %d, and has heard no other node for over 20 s", s.Head).fix("Check that UDP gets in and out.")
 	case s.Obstacle != "":

@@ -37,7 +37,7 @@ func (r *Replica) fitness() wire.Fitness {
 	given, sure := r.given()
 	return wire.Fitness{
 		Able: r.inability() == "", Head: r.safeHead(), Answers: r.poll.answers(),
-		History: r.history(), Lacking: !r.blobs.complete, Given: given, Unsure: !sure, Greeted: r.directory.Greeted(),
+		History: r.history(), Lacking: !r.blobs.complete || r.hasUnreadProposal(), Given: given, Unsure: !sure, Greeted: r.directory.Greeted(),
 		Cramped: r.refusedWrite != nil,
 	}
 }

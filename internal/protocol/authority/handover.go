@@ -225,6 +225,11 @@ func (r *Replica) tendRosters() {
 		r.next, r.nextReady = next, margin{}
 		r.admit()
 	}
+	if g := r.leading; g != nil && r.next != nil && g.proposal != r.next.ID() {
+		g.proposal, g.proposalBy = r.next.ID(), r.log.Applied()
+	} else if g != nil && r.next == nil {
+		g.proposal = cosign.Hash{}
+	}
 	if r.leading != nil && r.next != nil && r.approved() {
 		r.nextIsReady()
 	}
@@ -278,11 +283,8 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 		r.leading.orders.heldBack.begin(r.next)
 		return nil, nil
 	}
-	if r.next.Authority != r.head.Roster.Authority {
-		able := slices.DeleteFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool { return !n.Able })
-		if len(able) < len(r.others) || !r.keyFor(r.next).signs() {
-			return nil, nil
-		}
+	if r.next.Authority != r.head.Roster.Authority && !r.allHaveNextKey() {
+		return nil, nil
 	}
 	h := &cosign.Handover{Roster: r.next.ID(), Approvals: cosign.Aggregate{Signers: cosign.NewSet(len(r.head.Roster.Witnesses))}}
 	var signatures []cosign.Signature
@@ -296,4 +298,20 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 		return nil, nil
 	}
 	return h, r.next.Bytes()
+}
+
+// allHaveNextKey reports whether every replica is in touch, and signs with the next roster's key. That one
+// is able says so only once it has read the proposal. Version 5 does not say what it has applied.
+func (r *Replica) allHaveNextKey() bool {
+	g := r.leading
+	have := slices.DeleteFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool {
+		return !n.Able || n.Lacking || n.Applied < g.proposalBy && !r.log.RunsEarlier(n.Peer)
+	})
+	return g.proposal == r.next.ID() && len(have) >= len(r.others) && r.keyFor(r.next).signs()
+}
+
+// hasUnreadProposal reports whether a roster is proposed, and this replica does not know yet which key it names.
+func (r *Replica) hasUnreadProposal() bool {
+	p := r.state.Proposed
+	return p != nil && p.From == r.head.Roster.ID() && p.Roster != r.rejected && (r.peeked == nil || r.peeked.ID() != p.Roster)
 }

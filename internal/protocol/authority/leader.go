@@ -23,12 +23,14 @@ type leaderState struct {
 	dropping      map[uint64]bool           // the Seq of each change that it has proposed to abandon, until that is applied
 	issuer
 	lodger
-	sender   *stream.Sender // see [Replica.sender]
-	hearsay  hearsay        // see hearsay.go
-	inquiry  *inquiry       // nil unless its log is in doubt
-	adopting uint64         // the last number that it has proposed to adopt, until that is applied
-	depth    depth          // how far back it can adopt
-	orders   escrowing      // see escrow.go
+	sender     *stream.Sender // see [Replica.sender]
+	hearsay    hearsay        // see hearsay.go
+	inquiry    *inquiry       // nil unless its log is in doubt
+	adopting   uint64         // the last number that it has proposed to adopt, until that is applied
+	depth      depth          // how far back it can adopt
+	orders     escrowing      // see escrow.go
+	proposal   cosign.Hash    // the proposed roster that it has checked, or zero
+	proposalBy uint64         // an index by which the log had that
 	transferTimers
 	standstill    standstill // see [Replica.mayHaveRival]
 	minoritySince time.Time  // see [Replica.awaitsMajority]

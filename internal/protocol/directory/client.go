@@ -24,11 +24,12 @@ type Config struct {
 // A Client keeps the replicas informed of where a witness is, and finds its peers.
 // It is a deterministic part of a core.Machine.
 type Client struct {
-	env    core.Env
-	config Config
-	roster *cosign.Roster
-	key    ed25519.PrivateKey // the one that it lists
-	hello  wire.Hello         // the fields that are the same for every replica
+	env      core.Env
+	config   Config
+	roster   *cosign.Roster
+	key      ed25519.PrivateKey // the one that it lists
+	hello    wire.Hello         // the fields that are the same for every replica
+	hindered bool               // see [Client.SetHindered]
 
 	replicas []*replica    // never empty; those of the configuration first
 	gossip   []core.Peer   // the peers that the witness gossips with
@@ -92,6 +93,15 @@ func (c *Client) SetStatus(able bool, head uint64) {
 		c.tellAll()
 	}
 	c.hello.Able, c.hello.Head = able, head
+}
+
+// SetHindered says whether a witness that is not listed would be unable to sign once it was. Its
+// hellos then name no head, so no replica of any release counts it as ready for a handover.
+func (c *Client) SetHindered(hindered bool) {
+	if hindered != c.hindered {
+		c.tellAll()
+	}
+	c.hindered = hindered
 }
 
 // RoundTrip returns the round trip to the nearest replica, or 0 if none has been measured.

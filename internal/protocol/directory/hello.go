@@ -112,6 +112,9 @@ func (c *Client) greet(r *replica, now time.Time) time.Time {
 	r.welcomed = r.welcomed && now.Before(silentAt)
 	c.hello.Serial++
 	hello := c.hello
+	if c.hindered {
+		hello.Head = 0
+	}
 	hello.Unheard, hello.RoundTrip, hello.Deaf = !r.welcomed, r.roundTrip, r.unanswered >= deafAfter
 	c.env.Net.Send(&hello, r.peer)
 	r.said, r.helloAt = now, c.around(helloRetry)

@@ -276,6 +276,15 @@ func (w *Witness) obstacle() Refusal {
 	)
 }
 
+// hindrance returns what would keep a witness that is not listed from signing once it was, or "". Its sit-out
+// ends only with a certificate of a roster that lists it, so no handover must count on its signature.
+func (w *Witness) hindrance() Refusal {
+	if w.signer != nil {
+		return ""
+	}
+	return cmp.Or(when(w.counters.trouble != nil, DiskFailed), notSittingOut(&request{head: w.head, record: w.record}))
+}
+
 // maxLag is how far a certificate may overtake its statement before the witness
 // tells others that it is catching up.
 const maxLag = 2
@@ -286,6 +295,7 @@ const strandedAfter = 10 * time.Second
 // updateReadiness tells the tree and the read API what they can expect.
 func (w *Witness) updateReadiness() {
 	w.directory.SetStatus(w.obstacle() == "", w.head.Number)
+	w.directory.SetHindered(w.hindrance() != "")
 
 	// A witness that no roster lists has no sample, and goes by its head moving.
 	informed := w.serving.Load() || w.sampled() || w.peerCache.suffice() || w.sample == nil && w.head.Number > w.firstHead

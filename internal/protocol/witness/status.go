@@ -52,8 +52,10 @@ func (r Refusal) passes() bool {
 type Status struct {
 	// Obstacle is why the witness cannot sign at all just now, or empty.
 	Obstacle Refusal `json:"obstacle,omitempty"`
-	Trouble  string  `json:"trouble,omitempty"` // the error behind DiskFailed, or of any write in the last 3 s
-	Serving  bool    `json:"serving"`
+	// Hindrance is what the obstacle would be if a witness that is not listed were, or empty.
+	Hindrance Refusal `json:"hindrance,omitempty"`
+	Trouble   string  `json:"trouble,omitempty"` // the error behind DiskFailed, or of any write in the last 3 s
+	Serving   bool    `json:"serving"`
 
 	Generation    uint64 `json:"generation"`
 	Head          uint64 `json:"head"`
@@ -123,7 +125,7 @@ func (c *counters) noteSync(took time.Duration) {
 func (w *Witness) Status() Status {
 	c := &w.counters
 	s := Status{
-		Obstacle: w.obstacle(), Serving: w.Serving(),
+		Obstacle: w.obstacle(), Hindrance: w.hindrance(), Serving: w.Serving(),
 		Generation: w.roster.Generation, Head: w.head.Number, Published: w.published, HighestSigned: w.highest.Load(),
 		Alarm: c.alarm, PendingFor: w.pendingFor(w.env.Clock.Now()), ClockOffset: w.clockOffset(),
 		Stopped: w.env.Clock.Now().Sub(w.silence.movedAt) >= silentAfter, CutOff: w.cutOff.Load(),

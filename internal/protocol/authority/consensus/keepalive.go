@@ -45,12 +45,13 @@ func (p *peer) trip() time.Duration { return slices.Min(p.trips) }
 // A Neighbour is another replica that hears this one and is heard by it.
 type Neighbour struct {
 	wire.Fitness
-	Peer   core.Peer     // its name
-	Voter  bool          // its present life has a vote
-	Trip   time.Duration // the least of the last four round trips
-	Offset time.Duration // how far its clock is ahead
-	Term   uint64        // the latest that it has seen
-	AsOf   time.Time     // what it last said was so no earlier than this
+	Peer    core.Peer     // its name
+	Voter   bool          // its present life has a vote
+	Trip    time.Duration // the least of the last four round trips
+	Offset  time.Duration // how far its clock is ahead
+	Term    uint64        // the latest that it has seen
+	Applied uint64        // the last index that it has applied, or 0 if that is of another group
+	AsOf    time.Time     // what it last said was so no earlier than this
 
 	// Slowest is the longest round trip to a majority that it has reported, less 50 ms for each second since.
 	Slowest time.Duration
@@ -62,7 +63,11 @@ func (n *Node) Neighbours() []Neighbour {
 	for _, name := range n.Others() {
 		if p := n.live(name); p != nil {
 			voter := slices.Contains(n.store.members, Member{p.ID, name, true})
-			all = append(all, Neighbour{p.Fitness, name, voter, p.trip(), p.offset, p.Term, p.confirmed.Add(-p.trips[len(p.trips)-1]), p.slowest})
+			applied := p.Applied
+			if p.Group != n.store.group {
+				applied = 0
+			}
+			all = append(all, Neighbour{p.Fitness, name, voter, p.trip(), p.offset, p.Term, applied, p.confirmed.Add(-p.trips[len(p.trips)-1]), p.slowest})
 		}
 	}
 	return all

@@ -1,0 +1,67 @@
+package authority_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/witness"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// The next roster has four of five for its threshold. One newcomer is absent, and the other has lost its record.
+func TestAHandoverDoesNotCountOnANewcomerThatSitsOut(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 3, withRealKeys)
+	next, leader := n.successor(n.keys.Authority), n.leader()
+	n.must(n.call(leader, func(done func(error)) { leader.ProposeRoster(next.Roster, done) }))
+	w := next.Roster.Witnesses[3]
+	c := witness.Config{Roster: n.keys.Roster, FS: new(disk.Memory), Signer: next.Keys[3], TransportKey: next.TransportKeys[3], Replicas: n.config.Replicas, Address: w.Name}
+	n.Start(core.Peer(w.Name), n.crypto(), func(env core.Env) core.Machine { return testnet.Must(witness.New(env, c)) })
+	for _, i := range []int{0, 1, 3} {
+		n.must(n.approve(leader, i, i, next.Roster))
+	}
+	n.Run(30 * time.Second)
+	n.publishes(3, 5*time.Second)
+
+	n.startWitness(next, 4)
+	n.await(time.Minute, "the handover", func() bool { return leader.Status().Generation == 2 })
+	n.publishes(3, 5*time.Second)
+}
+
+// It was away while the roster was proposed, and comes back at any moment before a tick.
+func TestTheKeyIsNotChangedWhileAReplicaThatHasBeenAwayLacksIt(t *testing.T) {
+	t.Parallel()
+	long(t)
+	for phase := 500 * time.Millisecond; phase < time.Second; phase += 100 * time.Millisecond {
+		t.Run(fmt.Sprint("back at ", phase), func(t *testing.T) {
+			key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))
+			n := newNetwork(t, 3, withRealKeys, func(n *network) { n.config.NextKey = key })
+			next, leader, away := n.successor(key), n.leader(), n.followers()[0]
+			n.kill(away)
+			n.config.NextKey = nil
+			n.start(away)
+			n.recovers()
+			n.cut(away)
+			n.must(inEffect(n.call(leader, func(done func(error)) { leader.ProposeRoster(next.Roster, done) })))
+			n.startWitness(next, 3)
+			n.startWitness(next, 4)
+			for _, i := range []int{0, 1, 3} {
+				n.must(inEffect(n.approve(leader, i, i, next.Roster)))
+			}
+			n.untilPhase(phase)
+			n.drop, away.delay = nil, 40*time.Millisecond
+			if n.Run(4 * time.Second); leader.Status().Generation != 1 {
+				t.Fatal("the key was changed")
+			}
+			n.kill(away)
+			n.config.NextKey = key
+			n.start(away)
+			n.await(20*time.Second, "the handover", func() bool { return leader.Status().Generation == 2 })
+		})
+	}
+}
