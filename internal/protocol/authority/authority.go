@@ -30,6 +30,7 @@
 //	serving.go   a replica answers clients only while it can show that it is current
 //	version.go   the version of the protocol in use follows what the nodes run
 //	handover.go  the roster changes, and in replicas.go the replicas do
+//	holdback.go  orders wait for the next roster too, so that they cannot hold up its handover
 //	strangers.go which other replicas are heard: no longer one that was removed
 //	challenge.go one that no current list names must show that it has the authority's key
 //
