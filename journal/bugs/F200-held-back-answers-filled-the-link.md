@@ -9,6 +9,6 @@ A first try allowed a replica 4 MiB, and made a tick take 5.3 s, since these pac
 
 **Cost.** Answers that do not fit their peer's window, and the free repeats of long answers, share that rate. A usual answer fits an open window.
 
-**Tests.** `TestAnswersThatWereHeldBackLeaveSlowly` fails without the fix. `TestWhatIsSentBesideThePacerTakesRoom` is new. `TestAnswersThatLiarsHoldBackDoNotFillTheLink` plays the first case, with `-large`: the worst tick takes 2.3 s. Whether a few packets are still dropped is chance: [F500](F500-answers-overfill-a-thin-link.md).
+**Tests.** `TestAnswersThatWereHeldBackLeaveSlowly` fails without the fix. `TestWhatIsSentBesideThePacerTakesRoom` is new. `TestAnswersThatLiarsHoldBackDoNotFillTheLink` plays the first case, with `-large`: the worst tick takes 2.3 s. A few packets were still dropped now and then: [F500](F500-answers-overfill-a-thin-link.md).
 
 **Attack.** Another reader went through the fix, saw its test fail with the rule taken out, and found nothing more.

@@ -1,14 +1,16 @@
-# F500: liars' questions still overfill a thin link now and then
+# F500: liars' questions overfilled a thin link now and then
 
-**How it showed.** `TestAnswersThatLiarsHoldBackDoNotFillTheLink` (with `-large`) passes or fails with unrelated changes. Of seeds 1 to 4, two passed, one dropped 8 packets, and one dropped none and had a tick of 3,082 ms.
-With that last seed and liars who ask nothing, no tick was late, but 4 packets were dropped: a few drops come from the round on the worst paths alone.
-When the 500 liars ask for shards instead, a replica of 100 Mbit/s drops 50 packets in 12 s. No tick was late there.
+**How it showed.** `TestAnswersThatLiarsHoldBackDoNotFillTheLink` (with `-large`) passed or failed with unrelated changes: at 39cba5d a leader of 100 Mbit/s dropped 56 packets. When the 500 liars asked for shards instead, it dropped 561.
 
-**Cause.** Not fully known. All that were looked at were a replica's echoes of other replicas' probes. Its queue then held up to 96 ms, where the pacer means to allow about 50. The simulator adds what a busy thread has yet to send, which takes it past the limit of 100.
-The pacer counts an answer that is held back as sent, so an echo can prove a rate that the link lacks. That does not explain the shards, which leave at once.
+**Cause.** The link's queue was up to 45 ms longer than the pacer believed, and a full link works off such an error only by a tenth of its rate. A trace of every packet showed two sources, and a test of the pacer alone a third.
 
-**Tried.** One change to the pacer, which failed. [F503](F503-questions-for-shards-shut-out-the-rest.md)'s fix took the flood's drops from 283 to 50.
+- The pacer took the time at which it saw an echo, less the round trip, for the time at which the probe had left. An echo that had waited for a busy thread so proved later probes, and the bursts before them.
+- A leader asked for holders, and deposited full certificates, beside the pacer. That is up to 25 ms of such a link at once.
+- An answer that its receiver holds back is charged, and never leaves. Echoes so proved a rate of 40 MB a second, and the next proposals made a queue of 190 ms.
 
-**Tests.** `TestBugAnswersInShardsFillTheLink` is marked. It needs `-large` and over a minute, so CI leaves it out, like the first.
+**Fix.** An echo says when its probe left. All that a replica sends to a witness is charged, whichever part sends it (`pacer/net.go`). And only bytes that the transport has written prove a rate.
 
-**Still open.** Hundreds of lying witnesses that ask for long answers can overfill the queue of a replica's link of 100 Mbit/s for a moment, so that it loses a few packets, and on the worst paths a tick can be just late. Give replicas 1 Gbit/s.
+**Cost.** None was seen in the waits: the worst tick of the two tests took 2,876 ms before. A replica of over 100 Mbit/s takes long answers for a fifth less proof of its speed, since their free repeats no longer count.
+
+**Tests.** The three tests of `pacer/queue_test.go` each fail without their rule. Both tests above drop no packet, and CI now runs them ([F720](F720-ci-missed-tests.md)).
+The simulator still adds to a queue what a busy thread has yet to send, so it is somewhat harder on echoes than a real link.

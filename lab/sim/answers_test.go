@@ -11,7 +11,6 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/lab/report"
@@ -37,7 +36,7 @@ func thinLink(seconds int, atTheEdge bool) *scenario.Scenario {
 // playWithLiars is Play, but from 1 s on the liars take turns at act, each once in that period.
 // It also returns how many packets were dropped at full queues.
 func playWithLiars(t *testing.T, s *scenario.Scenario, period time.Duration, act func(w *world, liar *node)) (_ *report.Report, dropped int) {
-	if !*large {
+	if !large(t) {
 		t.Skip("it takes a minute, and needs -large")
 	}
 	t.Parallel()
@@ -136,12 +135,6 @@ func TestAnswersThatGoBeforeABatchLeaveItRoom(t *testing.T) {
 
 // Shards heed no window, and questions for them may wait. Liars keep every replica's queue full of those.
 func TestBugAnswersInShardsFillTheLink(t *testing.T) {
-	if !*large {
-		t.Skip("it takes a minute, and needs -large")
-	}
-	if knownbug.Open(t, "F500") {
-		return
-	}
 	s := thinLink(12, true)
 	r, dropped := playWithLiars(t, s, time.Second/4, func(w *world, liar *node) {
 		liar.call(func() { liar.Send(&wire.AskEntries{First: 2, Count: 64, Sharded: true}, w.replicas...) })

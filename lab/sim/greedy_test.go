@@ -100,6 +100,7 @@ func TestBugOneGreedyWitnessStopsEveryBatch(t *testing.T) {
 // Raft all wait 100 ms and are dropped. The rest is the worst case of docs/on-time.md.
 func TestBugChunksOverfillThePacedLink(t *testing.T) {
 	long(t)
+	t.Parallel()
 	for name, perSecond := range map[string]int{"control": 0, "one greedy witness": 400} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -111,7 +112,7 @@ func TestBugChunksOverfillThePacedLink(t *testing.T) {
 				"faults": [
 					{"at_s": 0.5, "do": "lie", "who": {"pick": "nearest", "count": 500}, "how": "scheme", "tactics": "ignore Proposal"},
 					{"at_s": 0.5, "do": "degrade", "who": {"pick": "random", "count": 1500}, "delay_ms": 300, "loss_percent": 10}]}`)))
-			if *large {
+			if large(t) {
 				s.Changes.PerSecond = 60 // of the 70 that the promise allows on such paths
 			} else {
 				s.Resize(200)

@@ -236,6 +236,9 @@ func (n *node) Keep([]core.Peer) {}
 // Unpaced implements [core.Net].
 func (n *node) Unpaced() int64 { return n.unpaced }
 
+// Written implements [core.Net].
+func (n *node) Written() int64 { return n.written }
+
 // Probe implements [core.Net].
 func (n *node) Probe(name core.Peer) {
 	w, l := n.world, n.linkTo(name)
@@ -250,7 +253,7 @@ func (n *node) Probe(name core.Peer) {
 		back := &link{from: peer, peer: n, located: true}
 		back.launchAt(peer.readAt(n, w.now+peer.downlink.delay(w.now)), smallPacket, event{do: func() {
 			if passed, ok := n.downlink.pass(w.now, smallPacket); ok {
-				echo := newParcel(&wire.Echo{RoundTrip: passed - sent}, wire.Datagram, 0)
+				echo := newParcel(&wire.Echo{Left: epoch.Add(sent), RoundTrip: passed - sent}, wire.Datagram, 0)
 				w.push(passed, event{node: n, boot: n.boot, do: func() { n.deliver(back, echo) }})
 			}
 		}})

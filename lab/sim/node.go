@@ -65,6 +65,7 @@ type node struct {
 	upkeep           *budget.Share // nil until a peer has had to pay for a repeat
 	late             *budget.Share // nil until part of a long answer has had to wait
 	unpaced          int64         // the bytes that have been paid from it
+	written          int64         // all the bytes that have been launched
 	admitted         []*cosign.Roster
 	admissions       int // counts the calls of Admit
 	uplink, downlink queue

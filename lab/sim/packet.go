@@ -52,6 +52,7 @@ func (l *link) launchAt(at time.Duration, bytes int, e event) {
 	n, w := l.from, l.from.world
 	w.packets++
 	n.sentBytes += bytes
+	n.written += int64(bytes)
 	if left, ok := n.uplink.pass(at, bytes); ok && l.passes() && !w.lost(n, l.peer) {
 		e.node, e.boot, e.link = l.peer, l.peer.boot, l
 		w.push(left+w.delay(n, l.peer)+w.jitter(w.scenario.Network.Jitter.D()), e)

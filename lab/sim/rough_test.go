@@ -104,7 +104,7 @@ func overload(t *testing.T, fault string, delegations int) {
 
 // The whole of a busy zone's proposal cannot go down a thin link to 2,000, as asks or as chunks.
 func TestABusyZoneDoesNotFillAThinLink(t *testing.T) {
-	if t.Parallel(); !*large {
+	if t.Parallel(); !large(t) {
 		t.Skip("it needs thousands of witnesses: run with -large")
 	}
 	if r, _ := play(t, testnet.Must(scenario.Load("../scenarios/rough/thin-and-busy.json"))); r.Failed() || r.Covered < r.Due {
@@ -114,7 +114,7 @@ func TestABusyZoneDoesNotFillAThinLink(t *testing.T) {
 
 // A star of 2,000 takes a thin link longer than the other replicas wait for a heartbeat.
 func TestAStarDoesNotFillAThinLink(t *testing.T) {
-	if t.Parallel(); !*large {
+	if t.Parallel(); !large(t) {
 		t.Skip("it needs thousands of witnesses: run with -large")
 	}
 	s := testnet.Must(scenario.Load("../scenarios/rough/thin-links.json"))

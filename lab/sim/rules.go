@@ -238,4 +238,5 @@ func (*ear) Locate(core.Peer, string) {}
 func (*ear) Keep([]core.Peer)         {}
 func (*ear) Probe(core.Peer)          {}
 func (*ear) Unpaced() int64           { return 0 }
+func (*ear) Written() int64           { return 0 }
 func (*ear) Admit(...*cosign.Roster)  {}

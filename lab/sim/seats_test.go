@@ -38,7 +38,7 @@ func threeQuarters(i, witnesses, groups int) bool {
 }
 
 func TestBugLiarsWhoChooseTheirSeatsMakeTicksLate(t *testing.T) {
-	if t.Parallel(); !*large {
+	if t.Parallel(); !large(t) {
 		t.Skip("it needs thousands of witnesses: run with -large")
 	}
 	t.Run("any", func(t *testing.T) { t.Parallel(); playSeated(t, 2000, 1, 50, nil) })
@@ -47,14 +47,14 @@ func TestBugLiarsWhoChooseTheirSeatsMakeTicksLate(t *testing.T) {
 
 // At 40 changes a second, every segment is named by the clock.
 func TestAThousandOutlastLiarsWhoChooseTheirSeatsInAQuietZone(t *testing.T) {
-	if t.Parallel(); !*large {
+	if t.Parallel(); !large(t) {
 		t.Skip("it needs a thousand witnesses: run with -large")
 	}
 	playSeated(t, 1024, 4, 40, threeQuarters)
 }
 
 func TestBugTwoThousandAreLateWithLiarsWhoChooseTheirSeats(t *testing.T) {
-	if t.Parallel(); !*large {
+	if t.Parallel(); !large(t) {
 		t.Skip("it needs thousands of witnesses: run with -large")
 	}
 	playSeated(t, 2000, 4, 40, threeQuarters)

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"reflect"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -23,16 +24,12 @@ var underRace bool
 
 func brief() bool { return underRace || testing.Short() }
 
-// Each run of 2,000 witnesses takes a core for half a minute or more.
-//
-// So they are off, though some faults show only at that size; there is no figure for how many. Give it after a change
-// to a round or the stream. No journal entry is about it; journal/bugs/F88-liars-who-choose-their-seats.md is such a
-// fault.
-var large = flag.Bool("large", false, "also play the scenarios of 2,000 witnesses, as CI does")
-
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(300) // collecting was an eighth of the time
 	debug.SetMemoryLimit(4 << 30)
+	if flag.Parse(); *largeFlag { // a gigabyte for each run that is played at once
+		debug.SetMemoryLimit(int64(min(max(4, runtime.GOMAXPROCS(0)), 16)) << 30)
+	}
 	m.Run()
 }
 
@@ -154,8 +151,9 @@ func TestSmoke(t *testing.T) {
 // Two sets of 1,400 among 2,000 share 800 witnesses, so that is how many
 // accomplices it takes. The second case shows that the first could fail.
 func TestAccomplices(t *testing.T) {
+	t.Parallel()
 	witnesses, needed := 2000, 800
-	if !*large {
+	if !large(t) {
 		witnesses, needed = 100, 40
 	}
 	for _, accomplices := range []int{needed - 1, needed} {

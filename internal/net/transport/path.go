@@ -164,7 +164,7 @@ func (p *peer) receivePong(nonce []byte, from netip.AddrPort, now time.Time) {
 	})
 	p.measured(now.Sub(sent.at))
 	if sent.purpose == forMachine {
-		p.hand(&wire.Echo{RoundTrip: now.Sub(sent.at)}, 0)
+		p.hand(&wire.Echo{Left: sent.at, RoundTrip: now.Sub(sent.at)}, 0)
 	} else if sent.to != p.addr {
 		p.followed = true
 		p.moveTo(sent.to, now)

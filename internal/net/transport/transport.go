@@ -244,6 +244,11 @@ func (t *Transport) Probe(name core.Peer) {
 // Unpaced implements [core.Net].
 func (t *Transport) Unpaced() int64 { return int64(t.counts.unpaced.Load()) }
 
+// Written implements [core.Net].
+func (t *Transport) Written() int64 {
+	return int64(t.counts.bytesSent.Load() + ipOverhead*t.counts.packetsSent.Load())
+}
+
 // Admit implements [core.Net].
 func (t *Transport) Admit(rosters ...*cosign.Roster) {
 	t.keyring.admit(rosters)

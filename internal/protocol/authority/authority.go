@@ -125,7 +125,7 @@ type Replica struct {
 	log       *consensus.Node   // the replicated log
 	state     *fsm.State        // what its committed entries come to
 	ledger    *ledger.Ledger    // the published log
-	pacer     *pacer.Pacer      // all that goes to witnesses in bulk passes it
+	pacer     *pacer.Pacer      // all that goes to witnesses passes it
 	directory *directory.Server // who is where
 	root      *tree.Root        // the leader's end of the tree
 	fetcher   *fetch.Fetcher    // moves blobs by digest, to and from other nodes
@@ -176,7 +176,9 @@ func New(env core.Env, c Config) (*Replica, error) {
 		c.LogSize = 4 << 20
 	}
 	c.Ledger.Rand, c.Ledger.Log, c.Ledger.Work, c.Ledger.Trail = env.Rand, env.Log, env.Work, true
-	r := &Replica{env: env, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock), challenges: map[core.Peer]*challenge{}}
+	paced := pacer.New(env)
+	env.Net = paced.Net()
+	r := &Replica{env: env, pacer: paced, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock), challenges: map[core.Peer]*challenge{}}
 	r.inbox = inbox{byEntry: map[string]*request{}, intake: newIntake()}
 	var err error
 	if r.ledger, err = ledger.Open(c.FS, c.Roster, c.Ledger); err != nil {
@@ -190,7 +192,6 @@ func New(env core.Env, c Config) (*Replica, error) {
 		return nil, fmt.Errorf("the roster's authority is %s, but this replica's key is %s: if the key was changed, save the output of \"halden roster fetch\" as roster.now",
 			r.head.Roster.Authority, c.Key.Verifier())
 	}
-	r.pacer = pacer.New(env)
 	r.directory = directory.NewServer(env, r.pacer, r.head.Roster)
 	r.root = tree.NewRoot(env, r.directory, r.pacer)
 	r.root.RollCall = r.rollCall
@@ -257,7 +258,7 @@ func (r *Replica) Receive(from core.Peer, m wire.Message) {
 	}
 	if echo, ok := m.(*wire.Echo); ok {
 		if from.IsReplica() {
-			r.pacer.Echo(echo.RoundTrip)
+			r.pacer.Echo(echo)
 		}
 		return
 	}

@@ -94,6 +94,9 @@ type Net interface {
 	// the [wire.LateRate] part of long answers, and the answers to strangers.
 	Unpaced() int64
 
+	// Written counts all the bytes that have been put on the link. What a peer holds back is not among them.
+	Written() int64
+
 	// Admit replaces the rosters whose witnesses and authorities are listened to.
 	// Where they give a node different keys, those of the first are preferred.
 	Admit(rosters ...*cosign.Roster)

@@ -50,7 +50,7 @@ type Pacer struct {
 	gone   int64     // how much of sent had left by goneAt; never more than sent
 	goneAt time.Time // when gone was last brought up to date
 	probed position  // the last probe
-	proved int64     // the position of the last probe that was echoed
+	proved position  // the last probe that was echoed
 
 	probes []position // unanswered, oldest first: when each left, and its position
 	echoes []position // recent, oldest first: when each came, and the position that it proved
@@ -58,8 +58,9 @@ type Pacer struct {
 
 // A position is how far the sending had got at one moment.
 type position struct {
-	at    time.Time // when a probe left, or its echo came
-	bytes int64     // all that had been sent before that probe
+	at      time.Time // when a probe left, or its echo came
+	bytes   int64     // all that had been sent before that probe
+	written int64     // the network's count of what it had put on the link by then
 }
 
 // maxProbes bounds the probes that are remembered while no echo comes.
@@ -79,12 +80,13 @@ func (p *Pacer) ReadyAt(priority Priority) time.Time {
 	now := p.drain()
 	// What the link has just passed in a round trip and that queue, it can pass again.
 	// The first echo in that time only starts the clock: what it proves may have taken longer.
+	// An answer that its receiver holds back is charged, but shows nothing of the link's rate.
 	var passed int64
 	if i := slices.IndexFunc(p.echoes, func(e position) bool { return now.Sub(e.at) <= p.trip+time.Duration(priority) }); i >= 0 {
-		passed = p.proved - p.echoes[i].bytes
+		passed = min(p.proved.bytes-p.echoes[i].bytes, p.proved.written-p.echoes[i].written)
 	}
 	excess := p.sent - p.gone - bytesIn(time.Duration(priority))
-	if excess < 0 || p.sent-p.proved < passed {
+	if excess < 0 || p.sent-p.proved.bytes < passed {
 		return now
 	}
 	return now.Add(time.Millisecond + time.Duration(excess)*time.Second/leastRate)
@@ -93,7 +95,7 @@ func (p *Pacer) ReadyAt(priority Priority) time.Time {
 // probe asks the other replicas whether all that has been sent has left.
 func (p *Pacer) probe() {
 	now := p.env.Clock.Now()
-	p.probed = position{now, p.sent}
+	p.probed = position{now, p.sent, p.env.Net.Written()}
 	p.probes = append(p.probes[max(0, len(p.probes)-maxProbes):], p.probed)
 	for _, replica := range p.replicas {
 		p.env.Net.Probe(replica)
@@ -119,20 +121,21 @@ func (p *Pacer) Send(m wire.Message, to ...core.Peer) {
 	}
 }
 
-// Echo takes the round trip of a probe to another replica, whoever sent the probe.
-func (p *Pacer) Echo(roundTrip time.Duration) {
+// Echo takes the echo of a probe to another replica, whoever sent the probe. It proves only what was sent before
+// that probe left, and counts from when it came, however long it has waited for a busy thread since.
+func (p *Pacer) Echo(m *wire.Echo) {
 	now := p.drain()
-	if p.trip == 0 || roundTrip < p.trip {
-		p.trip = roundTrip
+	if p.trip == 0 || m.RoundTrip < p.trip {
+		p.trip = m.RoundTrip
 	}
-	before, left := p.proved, now.Add(-roundTrip)
-	for len(p.probes) > 0 && !p.probes[0].at.After(left) {
-		p.proved, p.probes = p.probes[0].bytes, p.probes[1:]
+	before := p.proved.bytes
+	for len(p.probes) > 0 && !p.probes[0].at.After(m.Left) {
+		p.proved, p.probes = p.probes[0], p.probes[1:]
 	}
-	p.gone = max(p.gone, p.proved)
+	p.gone = max(p.gone, p.proved.bytes)
 	p.echoes = slices.DeleteFunc(p.echoes, func(e position) bool { return now.Sub(e.at) > p.trip+time.Duration(Ask) })
-	if p.proved > before {
-		p.echoes = append(p.echoes, position{now, p.proved})
+	if p.proved.bytes > before {
+		p.echoes = append(p.echoes, position{m.Left.Add(m.RoundTrip), p.proved.bytes, p.proved.written})
 	}
 }
 

@@ -25,6 +25,8 @@ func (l *link) Wall() time.Time { return l.now }
 
 func (l *link) Unpaced() int64 { return l.unpaced }
 
+func (l *link) Written() int64 { return int64(l.bytes) }
+
 func (l *link) queue() time.Duration { return max(0, l.free.Sub(l.now)) }
 
 func (l *link) Send(m wire.Message, to ...core.Peer) {
@@ -58,7 +60,7 @@ func TestTheLinkIsUsedAndNotFilled(t *testing.T) {
 				var longest time.Duration
 				for end := l.now.Add(10 * time.Second); l.now.Before(end); {
 					for l.now = l.now.Add(time.Millisecond); len(l.echoes) > 0 && !l.echoes[0][1].After(l.now); l.echoes = l.echoes[1:] {
-						p.Echo(l.echoes[0][1].Sub(l.echoes[0][0])) // as the transport timed it, up to a millisecond ago
+						p.Echo(&wire.Echo{Left: l.echoes[0][0], RoundTrip: l.echoes[0][1].Sub(l.echoes[0][0])})
 					}
 					for p.Ready(priority) {
 						p.Send(m, group...)

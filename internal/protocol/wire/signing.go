@@ -147,6 +147,9 @@ func (m *Pending) Code(c *Codec) {
 
 // An Echo reports the round trip that a probe measured. It comes from the
 // node's own transport and has no kind, so no peer can send one.
-type Echo struct{ RoundTrip time.Duration }
+type Echo struct {
+	Left      time.Time // when the probe did, by the node's steady clock; the echo may have waited since it came
+	RoundTrip time.Duration
+}
 
 func (m *Echo) Code(c *Codec) { Number(c, &m.RoundTrip) }

@@ -97,9 +97,13 @@ type node struct {
 	machine  core.Machine
 	wakeAt   time.Time
 	admitted []*cosign.Roster
+	written  int64 // counted only for a replica, whose pacer asks
 }
 
 func (n *node) Send(m wire.Message, to ...core.Peer) {
+	if n.self.IsReplica() {
+		n.written += int64(wire.CostOf(m) * len(to))
+	}
 	for _, p := range to {
 		if m, delay := n.world.Path(n.self, p, m); m != nil {
 			n.world.deliver(n.self, p, m, delay)
@@ -111,13 +115,14 @@ func (n *node) Probe(p core.Peer) {
 	out, there := n.world.Path(n.self, p, new(wire.Echo))
 	in, back := n.world.Path(p, n.self, new(wire.Echo))
 	if out != nil && in != nil && n.world.nodes[p] != nil {
-		n.world.deliver(p, n.self, &wire.Echo{RoundTrip: there + back}, there+back)
+		n.world.deliver(p, n.self, &wire.Echo{Left: n.world.now, RoundTrip: there + back}, there+back)
 	}
 }
 
 func (*node) Locate(core.Peer, string) {}
 func (*node) Keep([]core.Peer)         {}
 func (*node) Unpaced() int64           { return 0 }
+func (n *node) Written() int64         { return n.written }
 
 func (n *node) Admit(rosters ...*cosign.Roster) { n.admitted = rosters }
 
