@@ -33,7 +33,8 @@ type Raft struct {
 	Successor uint64
 	// Busy is how long a leader expects to be silent.
 	Busy time.Duration
-	// Beat numbers a leader's regular heartbeats from 1, and is 0 in any other message. Version 5 lacks it.
+	// Beat numbers a leader's regular heartbeats from 1, and likewise every copy of a follower's answers to
+	// heartbeats and appends. It is 0 in any other message. Version 5 lacks it.
 	Beat uint64
 	// Applied and Last are how far a leader's log is committed, and where it ends. Only
 	// heartbeats have them, and version 5 lacks them.

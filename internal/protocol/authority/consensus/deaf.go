@@ -22,13 +22,31 @@ type answerCount struct {
 	missed uint16    // one bit for each heartbeat that counts, with the latest lowest
 	silent int       // heartbeats since the last answer
 	heard  time.Time // when that came
+
+	// A busy follower answers many times between two heartbeats, so it numbers its answers.
+	came           uint64 // how many have come since the last heartbeat
+	newest, before uint64 // the highest number among those, and among the last before them; or 0
+	mostLost       bool   // at the last heartbeat before which any came, over two had been lost for each
 }
 
-// count is called before each heartbeat. One silence counts for four at most: the
-// path may only have become slow, or the follower may have stalled.
+// noteAnswer takes the number of an answer, which is 0 from an earlier release.
+func (n *Node) noteAnswer(from, number uint64) {
+	c := n.answers[from]
+	c.came, c.newest = c.came+1, max(c.newest, number)
+	n.answers[from] = c
+}
+
+// count is called before each heartbeat. The last is unanswered if no answer has come, or most were lost. One silence
+// counts for four at most: the path may only have become slow, or the follower may have stalled.
 func (c *answerCount) count(heard time.Time) {
+	if c.came > 0 {
+		c.mostLost = c.before > 0 && c.newest > c.before+3*c.came
+		c.came, c.newest, c.before = 0, 0, c.newest
+	}
 	if heard.After(c.heard) {
-		c.missed, c.silent, c.heard = c.missed<<1, 0, heard
+		if c.missed, c.silent, c.heard = c.missed<<1, 0, heard; c.mostLost {
+			c.missed |= 1
+		}
 	} else if c.silent++; c.silent <= longestSilence {
 		c.missed = c.missed<<1 | 1
 	}

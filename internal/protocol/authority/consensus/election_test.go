@@ -9,7 +9,6 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 func TestALostRequestForVotesCostsNoElection(t *testing.T) {
@@ -121,9 +120,6 @@ func TestASuccessorWithTheLesserLogCostsNoElection(t *testing.T) {
 
 // Four packets in five to the leader are lost. It has so many entries that some answer comes between any two heartbeats.
 func TestBugAnswersToAppendsHideALeadersLoss(t *testing.T) {
-	if knownbug.Open(t, "F643") {
-		return
-	}
 	w, group := newGroup(t)
 	leader := group[0]
 	w.Path = func(_, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
@@ -138,5 +134,27 @@ func TestBugAnswersToAppendsHideALeadersLoss(t *testing.T) {
 		}
 		leader.Propose([]byte("entry"), false)
 		w.Wake(leader.env.Self)
+	}
+}
+
+// F453: a follower's link lost half of its packets until 4 s ago. Then the leader's begins to.
+func TestALinkThatHasBeenMendedExcusesNoLeader(t *testing.T) {
+	w, group := newGroup(t)
+	bad := core.Peer("@c")
+	w.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if (from == bad || to == bad) && w.Now().UnixMilli()%480 < 240 {
+			return nil, 0
+		}
+		return m, 10 * time.Millisecond
+	}
+	w.Run(8 * time.Second)
+	bad = ""
+	if w.Run(4 * time.Second); !group[0].Leading() {
+		t.Fatal("a follower's link has cost the leader its lead")
+	}
+	bad = "@a"
+	term := group[1].Term()
+	if !w.RunUntil(1500*time.Millisecond, func() bool { return group[1].Term() > term }) {
+		t.Error("the leader has not been replaced")
 	}
 }

@@ -204,6 +204,7 @@ func (n *Node) receiveRaft(from core.Peer, envelope *wire.Raft) {
 				return
 			}
 			n.heard[m.GetFrom()], n.feedAt = n.now, n.now
+			n.noteAnswer(m.GetFrom(), envelope.Beat)
 		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if m.GetTerm() >= n.Term() {

@@ -22,6 +22,8 @@ const (
 	// listenFor is how long a follower that nobody has joined then follows, before it tries again.
 	// Its disk is needed to secure changes, and for the majority if another replica dies.
 	listenFor = 4 * ignoreFor
+	// A link counts as mended once so many keepalives in a row have come, which takes 3 s.
+	mendedAfter = 12
 )
 
 // A beatCount is a leader's numbering of its heartbeats.
@@ -92,7 +94,7 @@ func (n *Node) ignoreIf(excess int) {
 		if p == nil || name == n.watched {
 			continue
 		}
-		needed := bits.OnesCount32(p.missed)/2 + excess
+		needed := p.loss() + excess
 		if p.trip() > slowElection {
 			needed += tooManyMissed
 		}
@@ -103,4 +105,13 @@ func (n *Node) ignoreIf(excess int) {
 	if better > len(electorate)/2 {
 		n.ignoreUntil = n.now.Add(ignoreFor)
 	}
+}
+
+// loss returns how many keepalives in 16 the link to p loses. What it lost before it was mended
+// does not count, or for 8 s that would excuse a leader whose own link has turned bad since.
+func (p *peer) loss() int {
+	if bits.TrailingZeros32(p.missed) >= mendedAfter {
+		return 0
+	}
+	return bits.OnesCount32(p.missed) / 2
 }

@@ -16,6 +16,7 @@ const longTrip = 100 * time.Millisecond
 // sender is what a node remembers about messages, within one run of Raft.
 type sender struct {
 	answeredAt time.Time // when the leader was last shown that this follower is there
+	answered   uint64    // how many copies of answers it has sent
 	feeds
 	appends
 	images
@@ -155,6 +156,10 @@ func (n *Node) send(m *raftpb.Message) {
 		copies = 2 * n.copiesFor(to)
 	}
 	for range copies {
+		if m.GetType() == raftpb.MsgHeartbeatResp || m.GetType() == raftpb.MsgAppResp {
+			n.answered++
+			out.Beat = n.answered
+		}
 		n.env.Net.Send(new(out), to)
 		out.Beat = 0
 	}
