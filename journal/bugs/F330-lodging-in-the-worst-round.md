@@ -15,13 +15,14 @@ Once every statement was lodged, it took no dead replica: ticks took up to 3.4 s
 **Tried.** A head start of 900 ms: a change that is sent half a second before the tick then misses it, and waited 3.2 s.
 To stamp without lodging when it is slow would bring F18 back, since slow witnesses look just like an outage, in which a statement is most easily forgotten.
 To count the relays' 600 ms from the tick left `failover-after-a-slow-lodging` at 3.8 s. To skip the relays if a lodging without couriers has made the stamp 250 ms late brought it to 2.75 s, and cost nothing with a quarter dead.
-But a test of a lossy leader then met [F643](F643-answers-to-appends-hide-a-leaders-loss.md), so that rule is left out until F643 is fixed.
+But a test of a lossy leader then met [F643](F643-answers-to-appends-hide-a-leaders-loss.md), so that rule was left out. It has not been tried again since F643 was fixed.
 
 **Cost.** A change that comes in the last 140 ms before a tick waits for the next. While the paths are slow, all but the shortest changes wait a tick more. In an outage one more statement is pending.
 
 **Tests.** `a-replica-away-in-the-worst-round` in `review/findings` failed before and passes now, and so do those in `early_test.go`. `failover-late-in-the-worst-round` passes again, at 2.7 s, but only by luck: it did with 31 seeds of 32.
 `failover-after-a-slow-lodging` is the same with the other seed. It is expected to fail, and is played with `--all`. The paths turn slow during a lodging, the stamp is 340 ms late, and the round then waits 600 ms for relays.
 So it has not ended when the leader dies, and that tick takes 3.8 s. If the leader dies 300 ms sooner, it takes 3.3 to 3.4 s, as it did before every statement was lodged.
+In `failover-after-a-lodging-on-slow-paths` the paths turn slow 50 ms sooner. That took 3.8 s with each of three seeds, and CI plays it as expected to fail.
 
 **Attack.** A second reader judged the changed tests. Those that only moved their phase, or wait for one more pending statement, are as strict. `TestAStatementAtEveryTickAndNeverBefore` had lost its bound on how early a statement is begun, and
 has one again, of 150 ms. `TestBugARosterThatWasWithdrawnDoesNotTakeOffice` had come to miss its race, and meets it again from both sides.

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // BenchmarkCrowdSync has 2,000 writers each make a record durable at the same
@@ -99,7 +101,9 @@ func TestDiscardFreesBlocksAndKeepsTheRest(t *testing.T) {
 	}
 	defer f.Close()
 	if err := f.Discard(100, 1<<20-200); errors.Is(err, errors.ErrUnsupported) {
-		t.Skip(err)
+		prereq.Missing(t, "this file system cannot free part of a file: %v", err)
+	} else if err != nil {
+		t.Fatal(err)
 	}
 	clear(want[100 : 1<<20-100])
 	var stat syscall.Stat_t
