@@ -157,10 +157,11 @@ func (r *Replica) everOrdered() bool {
 	return r.state.Revision > 0 || r.leading.inquiry != nil && r.leading.inquiry.escrow
 }
 
-// mayLackOrders reports whether a leader must judge nothing by its orders, nor add to them.
+// mayLackOrders reports whether a leader must judge nothing by its orders, nor add to them. In doubt
+// it may have all that are in escrow, and yet lack the handover that has carried one out.
 func (r *Replica) mayLackOrders() bool {
 	o := &r.leading.orders
-	return !o.settled && (r.log.Doubt() || o.goal != nil)
+	return r.log.Doubt() || !o.settled && o.goal != nil
 }
 
 // confirming reports whether an order is about to be safe. A leader that is being removed stays for that.
@@ -359,7 +360,7 @@ func (r *Replica) offerOrders() {
 	} else if r.next != nil && r.next == o.heldBack.next {
 		safe.Index = o.heldBack.confirmable(r.now, safe.Index, o.writer.Safe(r.next))
 	}
-	if safe.Index >= o.safe.Index && safe != o.safe {
+	if safe.Index >= o.safe.Index && safe != o.safe && !r.mayLackOrders() {
 		o.safe, r.safety.safe, r.tendAt = safe, safe, r.now
 		r.env.Net.Send(&safe, o.told...)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
@@ -63,5 +64,65 @@ func TestTheKeyIsNotChangedWhileAReplicaThatHasBeenAwayLacksIt(t *testing.T) {
 			n.start(away)
 			n.await(20*time.Second, "the handover", func() bool { return leader.Status().Generation == 2 })
 		})
+	}
+}
+
+func TestAReplicaThatIsAddedAfterTheNewcomersHaveStartedHandsOver(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 1, withRealKeys)
+	next, first := n.successor(n.keys.Authority), n.leader()
+	n.must(n.call(first, func(done func(error)) { first.ProposeRoster(next.Roster, done) }))
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	fresh := n.listNewcomer()
+	n.start(fresh)
+	n.add(first, fresh)
+	first.skew = time.Second // so that it gives up the lead
+	n.await(20*time.Second, "the new replica to lead", func() bool { return fresh.Status().Leading })
+	for _, i := range []int{0, 1, 3} {
+		n.must(n.approve(fresh, i, i, next.Roster))
+	}
+	n.await(30*time.Second, "the handover", func() bool { return fresh.Status().Generation == 2 })
+}
+
+// The handover is pending. Two replicas come back with disks from just before it, and the third, which has
+// run all along, is asked while their leader waits for the last witness.
+func TestALeaderInDoubtTakesNoWithdrawal(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 3, withRealKeys)
+	next, leader := n.successor(n.keys.Authority), n.leader()
+	n.must(n.call(leader, func(done func(error)) { leader.ProposeRoster(next.Roster, done) }))
+	for _, i := range []int{0, 1, 3} {
+		n.must(n.approve(leader, i, i, next.Roster))
+	}
+	old, pending := n.backUpAll(), false
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		p, ok := m.(*wire.Proposal)
+		pending = pending || ok && testnet.Must(cosign.ParseStatement(p.Statement)).Handover != nil
+		return ok && pending && to != core.Witness(n.keys.Roster, 0)
+	}
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	n.await(time.Minute, "the handover's stamp", func() bool { return pending })
+	n.Run(time.Second)
+
+	asked, restored, away := n.replicas[2], n.replicas[:2], true
+	n.kill(restored...)
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return from == core.Witness(n.keys.Roster, 3) || away && (from == asked.peer || to == asked.peer || !from.IsReplica())
+	}
+	restored[0].disk, restored[1].disk = old[0], old[1]
+	n.start(restored...)
+	n.Run(8 * time.Second)
+	away = false
+	var withdrawn bool
+	for range 100 {
+		asked.ProposeRoster(nil, func(err error) { withdrawn = withdrawn || err == nil })
+		n.Wake(asked.peer)
+		n.Run(100 * time.Millisecond)
+	}
+	n.drop = nil
+	if n.Run(20 * time.Second); withdrawn && asked.Status().Generation == 2 {
+		t.Error("the withdrawal was confirmed, and the roster has taken office")
 	}
 }

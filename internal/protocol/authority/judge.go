@@ -18,7 +18,7 @@ type gated struct{ *Replica }
 // judge by another zone than the published one, or take a change for the second time.
 func (r gated) Ahead() (*snapshot.Snapshot, []*fsm.Change) {
 	changes := r.state.Foresee(r.leading.proposed)
-	if r.extendChain(); r.top().Number != r.state.Last() || !r.leading.foresees() || r.matched < r.head.Number || r.mayLackOrders() || r.log.Doubt() || !r.remembers() {
+	if r.extendChain(); r.top().Number != r.state.Last() || !r.leading.foresees() || r.matched < r.head.Number || r.mayLackOrders() || !r.remembers() {
 		return nil, changes
 	}
 	return r.top().Snapshot, changes

@@ -37,11 +37,13 @@ type Server struct {
 	leading  bool
 	rallyAt  time.Time               // when a standby next looks whether it has lost touch
 	rallied  map[core.Peer]time.Time // when the leader last called on the witnesses for a standby
+	introductions
 }
 
 // NewServer returns a standby's server, which has heard from nobody.
 func NewServer(env core.Env, p *pacer.Pacer, roster *cosign.Roster) *Server {
 	s := &Server{env: env, pacer: p, rallied: map[core.Peer]time.Time{}}
+	s.introduced = map[core.Peer]time.Time{}
 	s.SetRoster(roster, nil)
 	return s
 }
@@ -169,7 +171,9 @@ func (s *Server) Receive(from core.Peer, m wire.Message) bool {
 	case *wire.Where:
 		s.onWhere(from, m)
 	case *wire.Rally:
-		if from.IsReplica() {
+		if from.IsReplica() && m.Replica == "" {
+			s.introduce(from)
+		} else if from.IsReplica() {
 			s.onRally(from)
 		}
 	default:
@@ -242,7 +246,7 @@ func (s *Server) onRally(lost core.Peer) {
 
 // Wake does what is due, and returns when there will be more.
 func (s *Server) Wake() time.Time {
-	if s.leading {
+	if s.seekNewcomers(); s.leading {
 		return core.Never
 	}
 	if now := s.env.Clock.Now(); !now.Before(s.rallyAt) {

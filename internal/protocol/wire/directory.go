@@ -86,7 +86,8 @@ type Welcome struct{}
 func (*Welcome) Code(*Codec) {}
 
 // A Rally asks every witness to say hello to a replica that has lost touch with
-// them. That replica sends it to the leader, which tells the witnesses.
+// them. That replica sends it to the leader, which tells the witnesses. One that
+// names nobody is for the newcomers of the next roster alone, and any replica passes it on in its sender's name.
 type Rally struct{ Replica string }
 
 func (m *Rally) Code(c *Codec) { c.String(&m.Replica, MaxName) }
