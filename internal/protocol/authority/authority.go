@@ -176,6 +176,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 		c.LogSize = 4 << 20
 	}
 	c.Ledger.Rand, c.Ledger.Log, c.Ledger.Work, c.Ledger.Trail = env.Rand, env.Log, env.Work, true
+	c.Ledger.Recall = recall(c.Interval, c.Ledger.Limits)
 	paced := pacer.New(env)
 	env.Net = paced.Net()
 	r := &Replica{env: env, pacer: paced, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock), challenges: map[core.Peer]*challenge{}}

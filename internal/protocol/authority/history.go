@@ -2,8 +2,10 @@ package authority
 
 import (
 	"fmt"
+	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
@@ -11,6 +13,16 @@ import (
 
 // soonFetched statements take about ten seconds to fetch. A client asks again for that long.
 const soonFetched = 64
+
+// recall returns how many statements a replica with limits fetches behind a jump. It needs those of an hour, to
+// recognise a change that is sent again and to get back the full certificates, but takes none that are too old to keep.
+func recall(interval time.Duration, limits ledger.Limits) uint64 {
+	statements := max(adoptDepth, uint64(full.Kept/interval))
+	if limits.Age > 0 {
+		return min(statements, uint64(limits.Age/interval))
+	}
+	return statements
+}
 
 // history says how much of the published log this replica lacks.
 func (r *Replica) history() wire.History {

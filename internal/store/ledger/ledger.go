@@ -52,6 +52,9 @@ type Config struct {
 	// Rand chooses when to save, so that nodes do not all pause together.
 	Rand   *rand.Rand
 	Limits Limits
+	// Recall is how many statements a ledger with limits fetches behind a jump, as far as
+	// [Limits.Bytes] leaves room. It fetches SaveEvery whatever this says.
+	Recall uint64
 	// Trail keeps the hashes of what is pruned, for nodes that have been away for longer (trail.go).
 	//
 	// Without one such a node never catches up; there is no figure for that. It is off because it takes 64 bytes a

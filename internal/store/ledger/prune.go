@@ -64,6 +64,7 @@ func (l *Ledger) tendSegments() {
 	if limits != (Limits{}) && head >= g.retryAt {
 		if pruned, err := l.prune(g); err == nil {
 			g = pruned
+			l.stopRecalling(g)
 		} else {
 			l.config.Log.Warn("cannot prune history, and will try again", "error", err)
 			g.retryAt = head + uint64(l.config.SaveEvery)
@@ -109,9 +110,10 @@ func (l *Ledger) size(g segments, floor uint64) int64 {
 }
 
 // skip is for a jump from the head. A ledger with limits would only fetch the hole to
-// prune it, if it has nothing before or what it has is too old.
+// prune it, if it has nothing before or what it has is too old. So it gives up all but
+// the last [Config.Recall] statements.
 func (l *Ledger) skip(from *Tip, fromTime int64, to *cosign.Certificate) {
-	limits, least := l.config.Limits, uint64(l.config.SaveEvery)
+	limits, least := l.config.Limits, max(uint64(l.config.SaveEvery), l.config.Recall)
 	if limits == (Limits{}) || to.Number <= from.Number+least || from.Number > 0 && !limits.exceeded(0, to.Time-fromTime) {
 		return
 	}
@@ -125,6 +127,22 @@ func (l *Ledger) skip(from *Tip, fromTime int64, to *cosign.Certificate) {
 		floor = min(floor, oldest.head+1)
 	}
 	l.raiseFloor(floor, 0) // if that fails, the hole is filled
+}
+
+// stopRecalling gives up the holes before the last [Config.SaveEvery] statements, if the ledger is over
+// [Limits.Bytes] after pruning. What fills a hole lies in the newest segments, which cannot go yet.
+func (l *Ledger) stopRecalling(g segments) {
+	least := uint64(l.config.SaveEvery)
+	if l.config.Recall <= least || l.head.Number <= least || !l.config.Limits.exceeded(l.size(g, l.store.floor), 0) {
+		return
+	}
+	l.mu.RLock()
+	hole, found := l.holes[Statements].highest(l.head.Number - least)
+	l.mu.RUnlock()
+	// Holes are filled from the top, and the floor must not cut through a run that is on its way.
+	if found && hole.last < l.head.Number-least && hole.last >= l.store.floor {
+		l.raiseFloor(hole.last+1, 0) // if that fails, the next write tries again
+	}
 }
 
 // raiseFloor gives up the numbers below floor, and the places before start. What must stay

@@ -174,7 +174,10 @@ func (k *Keeper) open(a arrival) (*cosign.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	if root, err := k.ledger.RootAt(a.Number); err != nil || root != a.Root {
+	root, err := k.ledger.RootAt(a.Number)
+	// Where the limits have left no statement to compare it with, a threshold of signatures is the proof.
+	pruned := errors.Is(err, ledger.ErrPruned) && a.certificate != nil
+	if !pruned && (err != nil || root != a.Root) {
 		return nil, cmp.Or(err, errors.New("it is not of the statement that was published"))
 	}
 	if a.certificate != nil {

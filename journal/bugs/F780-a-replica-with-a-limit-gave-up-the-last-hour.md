@@ -1,0 +1,13 @@
+# F780: a replica with any limit gave up most of the last hour when it jumped
+
+**How it showed.** A tester of the operator's guides saw it in two ways, with `[keep] days = 90` on the replicas and witnesses that kept everything. After a rebuild, a change of 700 statements before was sent again under its key, was published a second time, and undid a later one. And a replica that started on an empty disk answered 503 for every full certificate that was over 600 statements older than its start. It fetched and refused the same ten each second. After a rebuild no replica served them.
+
+**Cause.** An empty ledger with limits, however wide, set its floor 600 statements below its first jump. A rebuilt leader reads back no further than its floor, and a full certificate was taken only if the ledger had its statement.
+
+**Fix.** A replica that jumps fetches the statements of an hour, and at least 3,600, as far as its limits allow: none that are too old to keep, and no more once it is over `gb`. A full certificate from another replica whose statement is below the floor is taken on its signatures.
+
+**Cost.** A new replica with limits fetches an hour of the log in place of ten minutes, and its rebuild takes as long as one without limits. If no node has all of that hour, it reports the rest as missing, as a replica without limits does.
+
+**Tests.** `TestARebuildWithLimitsRecognisesTheRepeatsOfAnHour`, `TestARebuildWithLimitsGetsBackTheFullCertificatesOfAnHour`, `TestAReplicaTakesTheFullCertificatesOfWhatItHasNoRoomFor`, `TestAJumpLeavesWhatIsToBeRecalled` and `TestRecallingStopsAtTheLimitOfBytes`. `TestARebuildWithoutRoomForAnHourGetsBackItsFullCertificates` is expected to fail.
+
+**Still open.** If the replicas' `[keep]` limits have no room for an hour of the log, a rebuild gets back the full certificates, and recognises the repeats, only of the statements that they keep: at least the last 600. Give every replica room for an hour.
