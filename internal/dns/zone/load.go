@@ -116,10 +116,18 @@ func (b *Builder) addAll(in io.ByteReader) (line int, err error) {
 			}
 		}
 	}()
+	ttls := newTTLCheck()
+	add := func(rr dns.RR) error {
+		name, r, err := Record(rr)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(ttls.check(name, r), b.add(name, r))
+	}
 	for lot := range lots {
 		for i := 0; i < len(lot) && err == nil; i++ {
 			if line, err = lot[i].line, lot[i].err; err == nil {
-				err = b.Add(lot[i].rr)
+				err = add(lot[i].rr)
 			}
 			if err != nil {
 				close(failed)
@@ -150,6 +158,10 @@ func (b *Builder) Add(rr dns.RR) error {
 	if err != nil {
 		return err
 	}
+	return b.add(name, r)
+}
+
+func (b *Builder) add(name snapshot.Name, r snapshot.Record) error {
 	// An endless input must not fill the memory.
 	if b.size += len(r.Data) + 3; b.size > snapshot.MaxSize || len(b.blocks) > 3*snapshot.MaxSize/blockSize {
 		return errTooLarge

@@ -23,6 +23,8 @@ type parser struct {
 	owner  string // of the last record
 	ttl    string // for a record that gives none; "" until there is one
 	fixed  bool   // $TTL has set ttl, so records no longer do
+
+	firstTTLs map[rrsetType]uint32 // of the RRsets since the owner last changed
 }
 
 // parse calls add with each record of an entry.
@@ -36,9 +38,9 @@ func (p *parser) parse(e entry, add func(dns.RR)) error {
 	case e.indented && p.owner == "":
 		return errors.New("the record has no owner")
 	case e.indented:
-		return p.records([]string{p.owner}, e.words, add)
+		return p.records([]string{p.owner}, e.words, func(rr dns.RR) { p.join(rr); add(rr) })
 	case directive[0] != '$':
-		return p.records(e.words[:1], e.words[1:], func(rr dns.RR) { p.owner = rr.Header().Name; add(rr) })
+		return p.records(e.words[:1], e.words[1:], func(rr dns.RR) { p.join(rr); add(rr) })
 	case directive == "$GENERATE" && len(e.words) > 3:
 		if strings.ContainsAny(strings.Join(e.words, ""), `"\`) {
 			return errors.New("$GENERATE cannot have quotes or escapes: write the records out")

@@ -1,0 +1,58 @@
+package zone
+
+import (
+	"fmt"
+	"hash/maphash"
+	"strconv"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+// An RRset has one TTL. Where a zone file gives it two, BIND takes the first if the records stand
+// together under one owner, and so does [parser.join]. Otherwise it takes the first or the last,
+// by what stands between them, and [ttlCheck] refuses the file.
+
+// An rrsetType tells the RRsets of one owner apart.
+type rrsetType struct{ rrtype, covers uint16 }
+
+// join makes rr the last record, and gives it the TTL of its RRset. Later records inherit that one.
+func (p *parser) join(rr dns.RR) {
+	h := rr.Header()
+	if h.Name != p.owner || p.firstTTLs == nil {
+		p.owner, p.firstTTLs = h.Name, map[rrsetType]uint32{}
+	}
+	set := rrsetType{rrtype: h.Rrtype}
+	if signature, ok := rr.(*dns.RRSIG); ok {
+		set.covers = signature.TypeCovered
+	} else if h.Rrtype == dns.TypeRRSIG || h.Rrtype == dns.TypeSIG {
+		return // a rare form, which is left to ttlCheck
+	}
+	if first, ok := p.firstTTLs[set]; !ok {
+		p.firstTTLs[set] = h.Ttl
+	} else if h.Ttl = first; !p.fixed {
+		p.ttl = strconv.FormatUint(uint64(first), 10)
+	}
+}
+
+// A ttlCheck has the TTL of each RRset so far. It knows them by a hash, since a zone can have millions.
+type ttlCheck struct {
+	seed maphash.Seed
+	ttls map[uint64]uint32
+}
+
+func newTTLCheck() ttlCheck { return ttlCheck{maphash.MakeSeed(), map[uint64]uint32{}} }
+
+func (c ttlCheck) check(name snapshot.Name, r snapshot.Record) error {
+	type rrset struct {
+		snapshot.Name
+		rrsetType
+	}
+	key := maphash.Comparable(c.seed, rrset{name, rrsetType{r.Type, r.Covers()}})
+	if earlier, ok := c.ttls[key]; ok && earlier != r.TTL {
+		return fmt.Errorf("the %v records of %v have the TTLs %d and %d: give them one", dns.Type(r.Type), name, earlier, r.TTL)
+	}
+	c.ttls[key] = r.TTL
+	return nil
+}
