@@ -9,9 +9,9 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// maxAttempts bounds the signatures that are tried for one RRset, as validators have
-// since KeyTrap (CVE-2023-50387).
-const maxAttempts = 8
+// maxFailures bounds the checks that may fail for one RRset, as validators have
+// since KeyTrap (CVE-2023-50387). A true signature fails under another key of the same tag.
+const maxFailures = 8
 
 // An authoritative is a name that is not below a delegation.
 type authoritative struct {
@@ -52,12 +52,9 @@ func authoritatives(s *snapshot.Snapshot, apex snapshot.Name) (all []authoritati
 // verifyDNSSEC checks that a validating resolver could verify every answer from s.
 func verifyDNSSEC(s, verified *snapshot.Snapshot, apex snapshot.Name) error {
 	keys, names := keysOf(s, apex), authoritatives(s, apex)
-	passed := map[snapshot.Name][]snapshot.Record{}
-	// A key that was added takes nothing from the signatures of the others.
-	if verified != nil && SealsOf(verified).DNSSEC && !slices.ContainsFunc(keysOf(verified, apex), func(old key) bool { return !old.in(keys) }) {
-		for _, a := range authoritatives(verified, apex) {
-			passed[a.name] = a.records
-		}
+	var passed map[snapshot.Name][]snapshot.Record
+	if verified != nil && SealsOf(verified).DNSSEC {
+		passed = stillVerified(verified, apex, keys)
 	}
 	for _, a := range names {
 		if slices.EqualFunc(a.records, passed[a.name], snapshot.Record.Equal) {
@@ -80,22 +77,56 @@ func verifyDNSSEC(s, verified *snapshot.Snapshot, apex snapshot.Name) error {
 	return verifyNSEC(names)
 }
 
-// verifyRRset asks for one good signature by one of the keys. For keys that cannot be checked, see [keysOf].
-func verifyRRset(name snapshot.Name, records []snapshot.Record, rrtype uint16, keys []key) error {
-	rrset, attempts := decode[dns.RR](name, records, rrtype), 0
-	for _, signature := range decode[*dns.RRSIG](name, records, dns.TypeRRSIG) {
-		for _, k := range keys {
-			if signature.TypeCovered != rrtype || signature.KeyTag != k.tag || signature.Algorithm != k.Algorithm || attempts == maxAttempts {
-				continue
-			}
-			attempts++
-			if !k.checkable() || verifySignature(signature, k.DNSKEY, name, records, rrset) == nil {
-				return nil
-			}
+// stillVerified returns the names of a zone that has passed which would also pass under keys.
+// A key that was added takes nothing from the signatures of the others, but its own have never been checked.
+func stillVerified(verified *snapshot.Snapshot, apex snapshot.Name, keys []key) map[snapshot.Name][]snapshot.Record {
+	old, passed := keysOf(verified, apex), map[snapshot.Name][]snapshot.Record{}
+	if slices.ContainsFunc(old, func(k key) bool { return !k.in(keys) }) {
+		return nil
+	}
+	added := slices.DeleteFunc(slices.Clone(keys), func(k key) bool { return k.in(old) })
+	byAdded := func(s *dns.RRSIG) bool { return slices.ContainsFunc(added, func(k key) bool { return k.isNamedBy(s) }) }
+	for _, a := range authoritatives(verified, apex) {
+		if len(added) == 0 || !slices.ContainsFunc(decode[*dns.RRSIG](a.name, a.records, dns.TypeRRSIG), byAdded) {
+			passed[a.name] = a.records
 		}
 	}
-	if attempts == 0 {
+	return passed
+}
+
+// verifyRRset asks for a true signature by one of the keys, and for no false one: BIND gives up at the first of those.
+func verifyRRset(name snapshot.Name, records []snapshot.Record, rrtype uint16, keys []key) error {
+	switch good, bad := countSignatures(name, records, rrtype, keys); {
+	case bad > 0 && good > 0:
+		return fmt.Errorf("a signature of the %v records of %v does not verify, though another does: remove it", dns.Type(rrtype), name)
+	case bad > 0:
+		return fmt.Errorf("the signature of the %v records of %v does not verify", dns.Type(rrtype), name)
+	case good == 0:
 		return fmt.Errorf("the %v records of %v have no signature by a key of the zone", dns.Type(rrtype), name)
 	}
-	return fmt.Errorf("the signature of the %v records of %v does not verify", dns.Type(rrtype), name)
+	return nil
+}
+
+// countSignatures judges those signatures of an RRset that name one of the keys. For keys that cannot be checked, see [keysOf].
+func countSignatures(name snapshot.Name, records []snapshot.Record, rrtype uint16, keys []key) (good, bad int) {
+	rrset, failures := decode[dns.RR](name, records, rrtype), 0
+	for _, signature := range decode[*dns.RRSIG](name, records, dns.TypeRRSIG) {
+		named, verifies := false, false
+		for _, k := range keys {
+			if verifies || signature.TypeCovered != rrtype || !k.isNamedBy(signature) {
+				continue
+			}
+			named = true
+			verifies = !k.checkable() || failures < maxFailures && verifySignature(signature, k.DNSKEY, name, records, rrset) == nil
+			if !verifies {
+				failures++
+			}
+		}
+		if verifies {
+			good++
+		} else if named {
+			bad++
+		}
+	}
+	return good, bad
 }

@@ -2,7 +2,6 @@ package zone
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/miekg/dns"
@@ -16,6 +15,8 @@ type key struct {
 }
 
 func (k key) checkable() bool { return slices.Contains(checkable, k.Algorithm) }
+
+func (k key) isNamedBy(s *dns.RRSIG) bool { return s.KeyTag == k.tag && s.Algorithm == k.Algorithm }
 
 func (k key) in(keys []key) bool {
 	return slices.ContainsFunc(keys, func(other key) bool { return dns.IsDuplicate(k.DNSKEY, other.DNSKEY) })
@@ -52,26 +53,14 @@ func entryKeys(s *snapshot.Snapshot, apex snapshot.Name) []key {
 
 // signKeys reports whether one of the keys signs the DNSKEY records of s.
 func signKeys(keys []key, s *snapshot.Snapshot, apex snapshot.Name) bool {
-	return verifyRRset(apex, s.Lookup(apex), dns.TypeDNSKEY, keys) == nil
+	good, _ := countSignatures(apex, s.Lookup(apex), dns.TypeDNSKEY, keys)
+	return good > 0
 }
 
-// verifyEntry checks that no entry key has only false signatures of the DNSKEY records, for any of them
-// may be the anchor. And if one signed in verified, which may be nil, they must not all have ceased to.
+// verifyEntry checks that if an entry key signed the DNSKEY records in verified, which may be nil, they have not all ceased to.
 func verifyEntry(s, verified *snapshot.Snapshot, apex snapshot.Name) error {
-	keys, signatures := entryKeys(s, apex), decode[*dns.RRSIG](apex, s.Lookup(apex), dns.TypeRRSIG)
-	all, signed := keysOf(s, apex), false
-	for _, k := range keys {
-		if !slices.ContainsFunc(signatures, func(r *dns.RRSIG) bool {
-			return r.TypeCovered == dns.TypeDNSKEY && r.KeyTag == k.tag && r.Algorithm == k.Algorithm
-		}) {
-			continue
-		}
-		// Two keys may have one tag.
-		if signed = true; !signKeys(slices.DeleteFunc(slices.Clone(all), func(other key) bool { return other.tag != k.tag }), s, apex) {
-			return fmt.Errorf("the signature of the DNSKEY records by the key-signing key %d does not verify", k.tag)
-		}
-	}
-	if !signed && len(keys) > 0 && verified != nil && signKeys(entryKeys(verified, apex), verified, apex) {
+	keys := entryKeys(s, apex)
+	if len(keys) > 0 && verified != nil && !signKeys(keys, s, apex) && signKeys(entryKeys(verified, apex), verified, apex) {
 		return errors.New("the DNSKEY records have lost their signature by a key-signing key")
 	}
 	return nil
