@@ -33,24 +33,31 @@ func knownDigests(s *snapshot.Snapshot, apex snapshot.Name) []*dns.ZONEMD {
 }
 
 // verifyDigest follows RFC 8976, section 4. One ZONEMD record that matches is enough,
-// and those of unknown schemes and algorithms do not count.
+// and those of unknown schemes and algorithms do not count. But if there are only
+// such, each must pass the steps that need no digest, or Unbound drops the zone.
 func verifyDigest(s *snapshot.Snapshot, apex snapshot.Name) (err error) {
 	records := s.Lookup(apex)
-	soa, seen := SOA(apex, records), map[uint8]bool{}
+	soa, seen := SOA(apex, records), map[[2]uint8]bool{}
 	if soa == nil {
 		return errors.New("the zone has a ZONEMD record, but no SOA record")
 	}
 	known := knownDigests(s, apex)
-	for _, z := range known {
-		if seen[z.Hash] {
+	judged := known
+	if len(known) == 0 {
+		judged = decode[*dns.ZONEMD](apex, records, dns.TypeZONEMD)
+	}
+	for _, z := range judged {
+		kind := [2]uint8{z.Scheme, z.Hash}
+		if seen[kind] {
 			return errors.New("the zone has two ZONEMD records of one algorithm")
 		}
-		seen[z.Hash] = true
+		seen[kind] = true
 	}
-	for _, z := range known {
+	for _, z := range judged {
 		switch {
 		case z.Serial != soa.Serial:
 			err = fmt.Errorf("the ZONEMD record is for serial %d, but the zone's is %d", z.Serial, soa.Serial)
+		case len(known) == 0:
 		case z.Digest != hex.EncodeToString(Digest(s, apex, digestHashes[z.Hash]())):
 			err = errors.New("the ZONEMD record does not match the zone")
 		default:
