@@ -79,7 +79,13 @@ func (l deadlineListener) Accept() (net.Conn, error) {
 	return deadlineConn{conn}, err
 }
 
+// Write also fails if the peer is known to have hung up without the data. The first write after
+// that succeeds, and draws a reset. On loopback that is back at once, and an empty write finds it.
 func (c deadlineConn) Write(data []byte) (int, error) {
 	c.SetWriteDeadline(time.Now().Add(writeTimeout))
-	return c.Conn.Write(data)
+	n, err := c.Conn.Write(data)
+	if err == nil {
+		_, err = c.Conn.Write(nil)
+	}
+	return n, err
 }

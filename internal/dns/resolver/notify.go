@@ -25,14 +25,19 @@ type dnsServer struct {
 	answered atomic.Pointer[time.Time]
 }
 
+// remindEvery is how often a server is told of a zone that it seems to have taken: in time for it to fetch that while its copy is fresh.
+func (r *Resolver) remindEvery() time.Duration { return r.freshFor() / 2 }
+
 // notify tells one DNS server of each new zone, until the zone has been taken. An
 // acknowledgement is not enough: Unbound gives one and does nothing if the serial is not
-// newer than the one that it holds, even while it is fetching another.
+// newer than the one that it holds, even while it is fetching another. After that it goes on
+// slowly, for a server may have given up a transfer that it was sent in full.
 func (r *Resolver) notify(ctx context.Context, server *dnsServer) {
 	// Servers take NOTIFY only from the address that they transfer from.
 	c := dns.Client{Dialer: &net.Dialer{LocalAddr: &net.UDPAddr{IP: r.port.Addr().IP}, Timeout: time.Second}}
 	var retry <-chan time.Time
-	var err error // of the last NOTIFY
+	var sentAt time.Time // of the last NOTIFY
+	var err error        // of that
 	for pause := firstRetry; ; {
 		select {
 		case <-ctx.Done():
@@ -40,7 +45,8 @@ func (r *Resolver) notify(ctx context.Context, server *dnsServer) {
 		case <-server.changed:
 			pause = firstRetry
 		case <-retry:
-			if v := r.serving(); v != nil && err == nil && r.served.taken(v) {
+			if v := r.serving(); v != nil && err == nil && r.served.taken(v) && time.Since(sentAt) < r.remindEvery() {
+				retry = time.After(r.remindEvery() - time.Since(sentAt))
 				continue
 			}
 		}
@@ -52,6 +58,7 @@ func (r *Resolver) notify(ctx context.Context, server *dnsServer) {
 		request := new(dns.Msg).SetNotify(v.apex.String())
 		request.Answer = []dns.RR{zone.Opaque(v.soaIn(v.snapshot))}
 		failed := err != nil
+		sentAt = time.Now()
 		var reply *dns.Msg
 		if reply, _, err = c.ExchangeContext(ctx, request, server.address.String()); err == nil && reply.Rcode != dns.RcodeSuccess {
 			err = fmt.Errorf("it answered %s", dns.RcodeToString[reply.Rcode])

@@ -125,37 +125,50 @@ func (s *served) offer(old, v *version) (unspent bool, err error) {
 
 // begin records that a server is about to be sent v.
 func (s *served) begin(v *version) {
-	s.update(func(next *servedState) {
-		switch {
-		case v.snapshot.Root() == next.Sent.Root, v.Number < next.Sent.Number:
-		case next.Sent.Number == 0, zone.Newer(v.soa.Serial, next.Highest):
-			next.Highest, next.Sent, next.Transfers = v.soa.Serial, v.stated(), 0
-		default:
-			next.Sent, next.Transfers = stated{Number: v.Number}, 0
-		}
-	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	next := s.servedState
+	switch {
+	case v.snapshot.Root() == next.Sent.Root, v.Number < next.Sent.Number:
+	case next.Sent.Number == 0, zone.Newer(v.soa.Serial, next.Highest):
+		next.Highest, next.Sent, next.Transfers = v.soa.Serial, v.stated(), 0
+	default:
+		next.Sent, next.Transfers = stated{Number: v.Number}, 0
+	}
+	s.record(next)
 }
 
-// end records that a server has been sent all of v. One that asked for IXFR has shown
-// that it held an older serial; AXFR may have been asked for by anyone, such as dig.
-func (s *served) end(v *version, incremental bool) {
-	s.update(func(next *servedState) {
-		if incremental && s.renewed < s.servers {
-			if s.renewing != v.snapshot.Root() {
-				s.renewing, s.renewed = v.snapshot.Root(), 0
-			}
-			s.renewed++
+// end sends the last message of a transfer of v, and records the transfer unless that fails. The
+// record goes first, so that whoever has the message finds it, but nobody sees it before the outcome.
+func (s *served) end(v *version, incremental bool, send func() error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before := s.servedState
+	s.record(s.afterTransfer(v, incremental))
+	if send() != nil {
+		s.record(before)
+	} else if incremental && s.renewed < s.servers {
+		if s.renewing != v.snapshot.Root() {
+			s.renewing, s.renewed = v.snapshot.Root(), 0
 		}
-		if incremental && next.Sent == (stated{Number: next.Sent.Number}) && v.Number >= next.Sent.Number {
-			next.Highest, next.Sent = v.soa.Serial, v.stated()
-		}
-		if v.snapshot.Root() != next.Sent.Root {
-			return
-		}
-		if next.Transfers = min(next.Transfers+1, s.servers); next.Transfers == s.servers {
-			next.Known, next.Current = true, max(next.Current, v.time.UnixMilli())
-		}
-	})
+		s.renewed++
+	}
+}
+
+// afterTransfer returns the state once a server has been sent all of v. One that asked for IXFR has
+// shown that it held an older serial; AXFR may have been asked for by anyone, such as dig.
+func (s *served) afterTransfer(v *version, incremental bool) servedState {
+	next := s.servedState
+	if incremental && next.Sent == (stated{Number: next.Sent.Number}) && v.Number >= next.Sent.Number {
+		next.Highest, next.Sent = v.soa.Serial, v.stated()
+	}
+	if v.snapshot.Root() != next.Sent.Root {
+		return next
+	}
+	if next.Transfers = min(next.Transfers+1, s.servers); next.Transfers == s.servers {
+		next.Known, next.Current = true, max(next.Current, v.time.UnixMilli())
+	}
+	return next
 }
 
 // allRenewed reports whether every server holds what this process has sent it.
@@ -165,16 +178,15 @@ func (s *served) allRenewed() bool {
 	return s.renewed == s.servers
 }
 
-// update goes on if the disk fails, for a DNS server without a zone is worse off than
-// one whose copy is misjudged after a restart.
-func (s *served) update(change func(*servedState)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	before := s.servedState
-	if change(&s.servedState); s.servedState != before {
-		if err := s.write(s.servedState); err != nil {
-			s.log.Error("cannot record a transfer", "reason", err)
-		}
+// record needs s.mu. It goes on if the disk fails, for a DNS server without a zone is worse
+// off than one whose copy is misjudged after a restart.
+func (s *served) record(next servedState) {
+	if next == s.servedState {
+		return
+	}
+	s.servedState = next
+	if err := s.write(next); err != nil {
+		s.log.Error("cannot record a transfer", "reason", err)
 	}
 }
 

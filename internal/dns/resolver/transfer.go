@@ -43,11 +43,11 @@ func (r *Resolver) answer(w dns.ResponseWriter, request *dns.Msg) {
 		}
 		reply.Answer = append(reply.Answer, zone.Opaque(name, record))
 	}
-	// This goes first, so that whoever has the last message finds it recorded.
 	if transfer {
-		r.served.end(v, request.Question[0].Qtype == dns.TypeIXFR)
+		r.served.end(v, request.Question[0].Qtype == dns.TypeIXFR, func() error { return w.WriteMsg(reply) })
+	} else {
+		w.WriteMsg(reply)
 	}
-	w.WriteMsg(reply)
 }
 
 // records is what an answer holds, in order.
