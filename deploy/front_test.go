@@ -1,0 +1,75 @@
+package deploy
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"halden.example/halden/internal/testkit/testport"
+)
+
+// startFront returns the address of nginx with authority.conf before three replicas.
+func startFront(t *testing.T, replicas ...string) string {
+	address := testport.Free()
+	pairs := []string{"listen 443 ssl", "listen " + address, "ssl_certificate", "# ssl_certificate"}
+	for i, url := range replicas {
+		pairs = append(pairs, fmt.Sprintf("192.0.2.%d:7480", i+1), strings.TrimPrefix(url, "http://"))
+	}
+	runNginx(t, t.TempDir(), address, "access_log off;"+adapt(t, "nginx/authority.conf", pairs...))
+	return address
+}
+
+func order(front, method, path, body string) (status int, answer string) {
+	response := must(http.DefaultClient.Do(must(http.NewRequest(method, "http://"+front+path, strings.NewReader(body)))))
+	defer response.Body.Close()
+	return response.StatusCode, string(must(io.ReadAll(response.Body)))
+}
+
+// The first replica may have carried out the order, and any other would refuse it.
+func TestTheFrontSendsAnOrderToOneReplica(t *testing.T) {
+	need(t, "nginx")
+	t.Parallel()
+	var copies atomic.Int32
+	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case copies.Add(1) > 1:
+			w.WriteHeader(http.StatusUnauthorized)
+		case r.URL.RawQuery == "crash":
+			panic(http.ErrAbortHandler)
+		default:
+			http.Error(w, "not yet safe", http.StatusServiceUnavailable)
+		}
+	}))
+	t.Cleanup(replica.Close)
+	front := startFront(t, replica.URL, replica.URL, replica.URL)
+	for _, request := range []string{"DELETE /tokens/ops", "PUT /replicas/a:1", "DELETE /replicas/a:1", "PUT /handover", "DELETE /handover"} {
+		for query, want := range map[string]string{"": "not yet safe", "?crash": "may or may not"} {
+			copies.Store(0)
+			method, path, _ := strings.Cut(request+query, " ")
+			if status, answer := order(front, method, path, ""); status != http.StatusServiceUnavailable || !strings.Contains(answer, want) {
+				t.Errorf("%s%s: %d copies, and the answer is %d %q", request, query, copies.Load(), status, answer)
+			}
+		}
+	}
+}
+
+func TestTheFrontTakesAnOrderPastReplicasThatAreDown(t *testing.T) {
+	need(t, "nginx")
+	t.Parallel()
+	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.Error(w, fmt.Sprint(r.Method, " ", len(must(io.ReadAll(r.Body)))), http.StatusConflict)
+	}))
+	t.Cleanup(replica.Close)
+	const down = "127.0.0.1:1"
+	front := startFront(t, down, down, replica.URL)
+	if status, answer := order(front, "PUT", "/handover", strings.Repeat("x", 2e6)); status != http.StatusConflict || answer != "PUT 2000000\n" {
+		t.Errorf("with two replicas down: %d %q", status, answer)
+	}
+	if status, answer := order(startFront(t, down, down, down), "DELETE", "/handover", ""); status != http.StatusServiceUnavailable {
+		t.Errorf("with all down: %d %q", status, answer)
+	}
+}
