@@ -8,13 +8,15 @@ And such a sender was told a refusal until the moment when it was forgotten, so 
 **Fix** ([`refusals.go`](../../internal/protocol/authority/refusals.go)). One rule for both kinds of sender: a refusal is told for 40 s, by a state that is newer than the request. For a sender that gives no time it then binds for eleven minutes,
 and the state keeps it that long. A replica that has lost one of those to a flood says 503 to such senders.
 
-**Tried.** To say 503 to them for eleven minutes after a log has turned out to be old, too. That stops every such sender after each rebuild, and `TestStormsBeyondThePromise` and
-`TestASurvivorOfAnAbandonedGroupUndoesNothingConfirmed`, which demand that changes go on, then fail. Not tried: to put refusals in escrow with the witnesses, as orders are.
+**Lost disks.** To say 503 to all such senders for eleven minutes after any log has turned out to be old failed `TestStormsBeyondThePromise` and `TestASurvivorOfAnAbandonedGroupUndoesNothingConfirmed`, which demand that changes go on.
+So that is done only if there was something to forget ([`notice.go`](../../internal/protocol/authority/notice.go)). Before such a sender is told a refusal, the witnesses hold a notice in escrow that covers the next two minutes.
+A leader that finds its log old gets the notice back with the orders, and marks it as forgotten. Witnesses that keep no escrow cannot help in this.
 
 **Cost.** From 40 s to eleven minutes after a refusal, a repeat without the header gets 503 with the reason, where it got 422. After 4,096 refusals in eleven minutes and a restart, or after 65,536, every new change without the header gets 503 for the rest of that time.
+So it does for up to 13 minutes from the last such refusal, if the log has lost a statement since. The first such refusal in two minutes waits for an escrow, and an order that crosses the notice gets 503 and is repeated.
+With 9,999 tokens there is no room for a notice, and such a sender gets 503 in place of a refusal. The notice takes the place of one token.
 
-**Tests.** `TestARefusalHoldsForTenMinutesForASenderThatGivesNoTime` and `TestARefusalIsNotToldWhenItIsAboutToBeForgotten` failed before and pass now. `TestBugARebuildForgetsARefusalForASenderThatGivesNoTime` is expected to fail.
+**Tests.** `TestARefusalHoldsForTenMinutesForASenderThatGivesNoTime` and `TestARefusalIsNotToldWhenItIsAboutToBeForgotten` failed before and pass now.
+So do `TestBugARebuildForgetsARefusalForASenderThatGivesNoTime`, `TestOldDisksUndoNoRefusalForASenderThatGivesNoTime` and `TestNoRefusalIsToldToASenderThatGivesNoTimeBeforeItsNoticeIsInEscrow`.
 
 **Attack.** A tester found that a refusal was told all through an outage, since its age went by the statements, and was forgotten soon after. For such a sender it now goes by the clock too: `TestARefusalIsNotToldThroughALongOutage`.
-
-**Still open.** If most of the replicas lose or roll back their disks just after a change was refused, a copy of that request which arrives afterwards without `Halden-Sent` is judged anew, and may be published. Send that header, as `halden` does.

@@ -119,13 +119,15 @@ func (r *Replica) refusalOf(c *fsm.Change, q *request) error {
 	switch bound := r.binds(e, c.AsOf) || !dated && e != nil && r.remembered(e.Refuse); {
 	case !bound && !dated && r.remembered(r.memory.lost):
 		return errUndated
+	case !bound && !dated && r.mayHaveForgotten():
+		return errForgotten
 	case !bound || r.overtaken(e) && r.binds(e, c.AsOf):
 		return errWaiting
 	case r.lapsed(e) && dated:
 		return fmt.Errorf("%w: the change was refused a moment ago, and is judged anew in under a minute: %s", ErrUnavailable, e.Reason)
 	case !dated && (r.lapsed(e) || r.ageByClock(e) > r.tellsFor()):
 		return fmt.Errorf("%w: the change was refused, and is judged anew eleven minutes after that, or at once under a new key: %s", ErrUnavailable, e.Reason)
-	case !r.hasAllBefore(q.came) || min(r.matched, r.head.Number) < e.final || !r.Serving():
+	case !dated && !r.hasGivenNotice() || !r.hasAllBefore(q.came) || min(r.matched, r.head.Number) < e.final || !r.Serving():
 		return errRefusing
 	}
 	if r.counters.Refused++; e.Reason == gate.ErrStaleBase.Error() {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/snapshot"
 )
 
@@ -62,9 +61,6 @@ func TestARefusalIsNotToldWhenItIsAboutToBeForgotten(t *testing.T) {
 }
 
 func TestBugARebuildForgetsARefusalForASenderThatGivesNoTime(t *testing.T) {
-	if knownbug.Open(t, "F392") {
-		return
-	}
 	n := newNetwork(t, 3, func(n *network) { n.config.Rebuild = true })
 	c := n.refuseAlias(n.leader())
 	n.rebuild()

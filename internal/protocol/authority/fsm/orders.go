@@ -29,8 +29,41 @@ func (st *State) SetMarker(generation, ballot uint64) Entry {
 	return e
 }
 
-// Named returns the tokens without the marker, oldest first.
+// A Notice says that refusals are being told to senders that give no time. It is escrowed like an order, so it outlasts
+// those refusals. It has the form of a token for the same reason as the marker.
+type Notice struct {
+	Until     uint64 // none is told by a state that has a later statement
+	Forgotten uint64 // the log has lost some, under a notice with this Until; or 0
+}
+
+const noticeName = "(refusals)"
+
+// Notice returns the log's notice, or zeros.
+func (st *State) Notice() Notice {
+	if t := st.Token(noticeName); t != nil {
+		return Notice{binary.BigEndian.Uint64(t.Hash[:]), binary.BigEndian.Uint64(t.Hash[8:])}
+	}
+	return Notice{}
+}
+
+// SetNotice returns the entry that replaces the notice, or nil if that would take the marker's place.
+func (st *State) SetNotice(n Notice) Entry {
+	if st.Token(noticeName) == nil && len(st.ordered()) >= MaxTokens-1 {
+		return nil
+	}
+	e := &SetToken{st.Revision, Token{Name: noticeName}}
+	binary.BigEndian.PutUint64(e.Hash[:], n.Until)
+	binary.BigEndian.PutUint64(e.Hash[8:], n.Forgotten)
+	return e
+}
+
+// Named returns the tokens that operators have added, oldest first.
 func (st *State) Named() []*Token {
+	return slices.DeleteFunc(st.ordered(), func(t *Token) bool { return t.Name == noticeName })
+}
+
+// ordered returns those that are escrowed, which is all but the marker.
+func (st *State) ordered() []*Token {
 	return slices.DeleteFunc(slices.Clone(st.Tokens), func(t *Token) bool { return t.Name == markerName })
 }
 
@@ -41,7 +74,7 @@ func (st *State) HasRoomForMarker() bool {
 
 // HasRoomFor reports whether t may be added. One place is kept for the marker.
 func (st *State) HasRoomFor(t *Token) bool {
-	tokens, size := append(st.Named(), t), 0
+	tokens, size := append(st.ordered(), t), 0
 	for _, t := range tokens {
 		size += len(t.Name) + len(t.Hash)
 		for _, name := range t.Scope {
@@ -53,7 +86,7 @@ func (st *State) HasRoomFor(t *Token) bool {
 
 // Orders returns all that operators have ordered, as entries without their revisions.
 func (st *State) Orders() (entries [][]byte) {
-	for _, t := range st.Named() {
+	for _, t := range st.ordered() {
 		entries = append(entries, Encode(&SetToken{Token: *t}))
 	}
 	if p := st.Proposed; p != nil {
@@ -91,8 +124,8 @@ func ParseOrders(entries [][]byte) (*State, error) {
 func (st *State) Towards(goal *State) (entries []Entry) {
 	revision := st.Revision - 1
 	next := func() uint64 { revision++; return revision }
-	have, want := byName(st.Named()), byName(goal.Tokens)
-	for _, t := range st.Named() {
+	have, want := byName(st.ordered()), byName(goal.Tokens)
+	for _, t := range st.ordered() {
 		if want[t.Name] == nil {
 			entries = append(entries, &SetToken{next(), Token{Name: t.Name}})
 		}

@@ -1,0 +1,56 @@
+package authority_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// The disks are from before any order, and all replicas restart once more after the restore.
+func TestOldDisksUndoNoRefusalForASenderThatGivesNoTime(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 3)
+	old := n.backUpAll()
+	c := n.refuseAlias(n.leader())
+	n.restoreAll(old)
+	n.recovers()
+	n.neverTakes(c)
+	n.kill(n.replicas...)
+	n.start(n.replicas...)
+	n.Run(9 * time.Minute)
+	n.neverTakes(c)
+	n.hasTokens()
+
+	other, r := n.change("a"), n.leader()
+	dated := testnet.Must(authority.NewSubmission(core.Work{}, other, false))
+	dated.Age = time.Millisecond
+	n.must(n.expect(other, n.call(r, func(done func(error)) { r.Take(dated, done) })))
+	n.Run(4 * time.Minute)
+	n.must(n.confirm(r, c))
+}
+
+func TestARestartOfAllKeepsNoSenderWaitingThatGivesNoTime(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.refuseAlias(n.leader())
+	n.kill(n.replicas...)
+	n.start(n.replicas...)
+	n.recovers()
+	n.must(n.confirm(n.leader(), n.change("a")))
+}
+
+func TestNoRefusalIsToldToASenderThatGivesNoTimeBeforeItsNoticeIsInEscrow(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.withoutEscrow()
+	c := parseChange("outside", "add outside. 60 TXT x")
+	if err := n.confirm(n.leader(), c); !errors.Is(err, authority.ErrUnavailable) {
+		t.Errorf("without an escrow: %v", err)
+	}
+	n.drop = nil
+	if err := n.confirm(n.followers()[0], c); !errors.Is(err, authority.ErrInvalid) {
+		t.Errorf("with one: %v", err)
+	}
+}
