@@ -178,7 +178,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F380](F380-busy-replicas-pass-the-lead-round.md) | when all replicas are busy, the lead goes round, and the log waits longer than if it had stayed | **open** |
 | [F390](F390-a-copy-from-a-lost-log.md) | a refused change was published, by a copy from before the replicas lost their logs | fixed |
 | [F391](F391-a-draft-dropped-the-waiting-changes.md) | a draft that was never committed made the next leader drop the waiting changes | **open** |
-| [F392](F392-a-refusal-and-a-sender-that-gives-no-time.md) | a change that was refused was published, if its sender did not say when it had sent it | **open** |
+| [F392](F392-a-refusal-and-a-sender-that-gives-no-time.md) | a change that was refused was published, if its sender did not say when it had sent it | fixed |
 | [F393](F393-a-failed-read-refused-the-main-token.md) | a read that failed became a final 401 for the good main token | fixed |
 | [F394](F394-a-draft-needed-a-direct-path.md) | a draft needed a direct path from the leader, so a partial cut made ticks late or stopped the log | fixed |
 | [F395](F395-a-leader-that-hears-too-few-for-a-batch.md) | a leader that was cut off from a third of the witnesses kept the lead, and published no batch | fixed |
@@ -218,7 +218,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F490](F490-a-slow-panel-was-replaced-for-ever.md) | no full certificate came while deposits took over 2 s | fixed |
 | [F491](F491-a-search-did-not-outlast-a-handover.md) | a search that was under way at a handover might never end | fixed |
 | [F492](F492-a-damaged-trail-was-handed-on.md) | damage to a trail stayed for good, and was handed on | fixed |
-| [F500](F500-answers-overfill-a-thin-link.md) | liars' questions still overfill a thin link now and then | **open** |
+| [F500](F500-answers-overfill-a-thin-link.md) | liars' questions overfilled a thin link now and then | fixed |
 | [F501](F501-a-stale-mirror-overrules-a-vote.md) | a stale mirror overruled a vote, and the witness signed twice | fixed |
 | [F502](F502-a-strangers-folder-named-mirror.md) | any folder named `mirror` beside the data could keep a witness from starting | fixed |
 | [F503](F503-questions-for-shards-shut-out-the-rest.md) | questions for shards shut out all others | fixed |
@@ -230,7 +230,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F534](F534-a-test-took-a-wait-for-a-round-trip.md) | a test forbade a resignation that is meant | fixed |
 | [F535](F535-a-test-judged-a-stall-for-its-outage.md) | a test judged an earlier stall in place of its own outage | fixed |
 | [F550](F550-less-room-on-a-crowded-machine.md) | since statements are lodged, a crowded machine is late sooner | **open** |
-| [F551](F551-a-stream-of-orders-held-up-a-handover.md) | a stream of orders held up a handover for as long as it lasted | **open** |
+| [F551](F551-a-stream-of-orders-held-up-a-handover.md) | a stream of orders held up a handover for as long as it lasted | fixed |
 | [F552](F552-witnesses-went-on-fetching-a-lost-escrow.md) | witnesses went on fetching an escrow whose leader had lost it | fixed |
 | [F560](F560-an-old-version-undid-a-confirmed-change.md) | a replica that restarted or woke undid a confirmed change with an old version of the primary's | fixed |
 | [F561](F561-a-new-serial-was-never-published.md) | a new serial of the primary's was never published, and a change by hand stayed for good | fixed |
@@ -258,7 +258,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F640](F640-far-replicas-lodged-only-after-the-commit.md) | among far replicas a statement was lodged only after its commit | fixed |
 | [F641](F641-a-round-that-is-cut-off-from-its-relays.md) | a round that was cut off from its relays waited for a second stamp | fixed |
 | [F642](F642-a-successor-with-the-lesser-log.md) | a successor with the lesser log spoiled the election | fixed |
-| [F643](F643-answers-to-appends-hide-a-leaders-loss.md) | answers to appends hide a leader's loss | **open** |
+| [F643](F643-answers-to-appends-hide-a-leaders-loss.md) | answers to appends hide a leader's loss | fixed |
 | [F660](F660-a-new-secret-was-told-that-it-was-revoked.md) | a valid token was told that it had been revoked | fixed |
 | [F661](F661-a-transfer-to-a-far-replica-came-straight-back.md) | a leader that was short of room gave the lead to a far replica, and took it straight back | fixed |
 | [F662](F662-a-test-of-the-pesterers-rested-on-one-seed.md) | a test of the lab's pesterers rested on one seed's luck | fixed |
@@ -275,6 +275,34 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F692](F692-a-replica-removed-after-a-restore-was-heard.md) | a replica that was removed after a restore passed for one that was added back | fixed |
 | [F693](F693-an-upgrade-threw-out-rebuilt-replicas.md) | after a rebuild by version 5 on other machines, the upgrade threw out the live replicas | **open** |
 | [F694](F694-stopping-a-removed-leader-stopped-the-log.md) | stopping the removed leader of two, as the command said to, stopped the log | fixed |
-| [F695](F695-without-orders-old-disks-bring-back-old-replicas.md) | in an authority that has never given an order, a restore brings back the replicas from before a rebuild | **open** |
-| [F696](F696-a-rebuild-waits-for-a-dead-replica.md) | after a start without disks, a rebuild waits for a dead replica that is no longer configured | **open** |
-| [F697](F697-a-removed-replica-founds-a-group-with-empty-disks.md) | a removed replica that still ran took over after the others had started without their disks | **open** |
+| [F695](F695-without-orders-old-disks-bring-back-old-replicas.md) | in an authority that has never given an order, a restore brings back the replicas from before a rebuild | fixed |
+| [F696](F696-a-rebuild-waits-for-a-dead-replica.md) | after a start without disks, a rebuild waits for a dead replica that is no longer configured | fixed |
+| [F697](F697-a-removed-replica-founds-a-group-with-empty-disks.md) | a removed replica that still ran took over after the others had started without their disks | fixed |
+| [F700](F700-a-withdrawal-that-came-too-late-succeeded.md) | a withdrawal succeeded, although the roster had taken office meanwhile | fixed |
+| [F701](F701-a-signer-whose-signatures-vary-lost-orders.md) | with an agent whose signatures vary, confirmed orders were lost | fixed |
+| [F702](F702-a-rebuild-waited-for-dead-machines.md) | a rebuild never ended if a surviving disk listed machines that were gone | fixed |
+| [F703](F703-a-rebuild-confirmed-a-statement-that-was-never-published.md) | after a rebuild, changes were confirmed that are in no statement | fixed |
+| [F704](F704-a-handover-counted-newcomers-that-sit-out.md) | a handover counted newcomers that could not sign, and stopped the log for good | fixed |
+| [F705](F705-the-key-changed-while-a-replica-lacked-it.md) | the authority's key was changed although a replica did not have it | fixed |
+| [F706](F706-a-withdrawal-in-doubt-was-confirmed.md) | a leader in doubt confirmed a withdrawal, and then took over the handover | fixed |
+| [F707](F707-newcomers-never-heard-of-a-new-replica.md) | no handover came while a replica led that was added after the newcomers had started | fixed |
+| [F720](F720-ci-missed-tests.md) | CI missed some tests without saying so | fixed |
+| [F730](F730-a-change-of-the-key-left-orders-behind.md) | a change of the key could leave confirmed orders behind | fixed |
+| [F731](F731-a-new-leader-cut-the-approvals-anew.md) | a new leader made every witness fetch all the approvals again | fixed |
+| [F740](F740-a-new-resolver-took-a-broken-zone.md) | a resolver with an empty folder fed a broken zone that a running one held back | fixed |
+| [F741](F741-a-retired-witness-withheld-its-tiles.md) | a witness that had left the roster said 503 for tiles that it had | fixed |
+| [F742](F742-a-dead-newcomer-was-ready.md) | a new witness of a proposed roster counted as ready for 50 s after it had died | fixed |
+| [F743](F743-a-replica-that-was-added-again-held-up-orders.md) | a replica that was removed and at once added again made every order "not yet safe" | fixed |
+| [F744](F744-the-leader-was-well-while-no-witness-had-an-inode.md) | the leader said "All is well" while no witness could make a file | fixed |
+| [F745](F745-a-quoted-x25-address-was-refused.md) | `X25 "3110"` was refused | fixed |
+| [F760](F760-a-stored-zone-escaped-a-new-policy.md) | a resolver that was restarted with a new policy served a zone that had never met it | fixed |
+| [F761](F761-gauges-hid-why-there-was-no-zone.md) | a resolver without a zone did not say why in its metrics | fixed |
+| [F762](F762-a-lookup-mixed-two-statements.md) | `halden lookup` proved a name absent that no statement lacked | fixed |
+| [F763](F763-no-start-after-the-main-token-was-revoked.md) | after the main token was revoked, no replica could start again | fixed |
+| [F764](F764-the-threshold-crept-up.md) | the threshold crept up with each change of the roster | fixed |
+| [F780](F780-a-replica-with-a-limit-gave-up-the-last-hour.md) | a replica with any limit gave up most of the last hour when it jumped | **open** |
+| [F781](F781-an-rrset-with-two-ttls-was-misread.md) | a zone file's RRset with two TTLs was not read as BIND reads it | fixed |
+| [F782](F782-a-false-signature-passed-beside-a-true-one.md) | a false signature passed if a true one was beside it | fixed |
+| [F783](F783-a-zonemd-of-an-unknown-algorithm.md) | a ZONEMD record of an unknown algorithm passed with any serial | fixed |
+| [F784](F784-a-transfer-into-a-closed-connection-counted.md) | a transfer into a closed connection counted, and the resolver was ready with an old zone | fixed |
+| [F785](F785-the-front-refused-an-order-that-was-in-effect.md) | through the shipped front, an order got 401 and was in effect | fixed |
