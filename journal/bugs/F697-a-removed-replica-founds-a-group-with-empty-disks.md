@@ -5,9 +5,13 @@ With witnesses that keep no escrow, both orders were undone for good. With curre
 
 **Cause.** A replica founds the group anew by itself if it has caught up at any time since its start, however long it has had no leader. The sound disks hear it, because a listed replica follows it, and drop their logs for its group.
 
-**Fix.** A replica cannot know that it has not missed its removal. So it founds by itself only if what it may have missed can be had from the escrow: ever since it last had a leader, a threshold
-of the witnesses have said that they keep one, and no replica ran version 5 then (`noteEscrowKept` in `authority/replicas.go`). It takes no change or order before it has read that escrow, and then gives up the lead.
+**Fix.** A replica cannot know that it has not missed its removal. So it founds by itself only if what it may have missed can be had from the escrow: a threshold of the witnesses say that they keep one, and no replica ran version 5
+when it was last current. They must also have just said that the log has not gone on for more than a few seconds without it (`considerFounding`). It takes no change or order before it has read that escrow.
 
-**Cost.** While the witnesses or the replicas are not upgraded, the loss of most disks needs `--rebuild`, as it did in version 5.
+**Cost.** The loss of most disks needs `--rebuild`, as it did in version 5, while an upgrade is not finished, or if the survivor was out of touch for over 8 statements or 5 s before it.
 
 **Tests.** `TestBugARemovedReplicaThatRunsOnTakesOverAfterAStartWithoutDisks` failed before and passes now.
+So does the tester's case.
+
+**Attack.** A first fix went by whether the witnesses had kept an escrow since the replica last had a leader. A tester rolled the other two back while it was cut off, so that they wrote none, and the orders were undone again.
+That fix also kept a survivor waiting that had started in an outage. `TestAReplicaThatTheLogHasLeftBehindFoundsNoGroupByItself` and `TestASurvivorThatStartedInAnOutageFoundsAGroupByItself` failed before the present one.

@@ -6,6 +6,9 @@
 
 **Fix.** With `--rebuild`, one that is out of `authorities` and has been silent for 10 s is given up, and those that are listed in its place become founders (`wantedAsFounders` in `consensus/members.go`). A rebuild that waits says so.
 
-**Cost.** None. As before, the operator must make sure that no other replica still runs.
+**Cost.** As before, the operator must make sure that no other replica still runs.
 
 **Tests.** `TestARebuildGoesOnFromASurvivorThatListsDeadMachines` failed before and passes now, and so does the tester's case.
+
+**Attack.** A tester had a configuration that was only out of date, and witnesses without an escrow. The one sound replica started 15 s late, was given up, and confirmed orders were undone. So none is given up unless the witnesses keep an escrow,
+and no replica ran version 5. Until then the way out is an empty replica at the dead one's address, as the log says. `TestARebuildWithoutAnEscrowWaitsForAReplicaThatTheConfigurationLacks` failed before that.

@@ -174,7 +174,14 @@ func (r application) Flush() error { return r.ledger.Sync() }
 
 func (r application) Blank() bool { return r.state.Last() == 0 }
 
-func (r application) Recoverable() bool { return r.escrowKept }
+func (r application) Escrows() bool {
+	kept, _ := r.directory.MostKeep()
+	return kept
+}
+
+func (r application) MissedNothing() bool {
+	return r.directory.MostAreAt(r.state.Last() + max(cosign.Window, r.statementsIn(stillFor)))
+}
 
 func (r application) Replicas() []core.Peer { return r.replicas() }
 

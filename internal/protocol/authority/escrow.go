@@ -272,9 +272,16 @@ func (r *Replica) claim() bool {
 	}
 	o := &r.leading.orders
 	generation, marker := r.state.Marker()
-	newer, done := o.writer.Claim(escrow.Rank{Generation: generation, Ballot: marker, Revision: r.state.Revision, Approvals: uint64(len(r.state.Approvals))})
+	own := escrow.Rank{Generation: generation, Ballot: marker, Revision: r.state.Revision, Approvals: uint64(len(r.state.Approvals))}
+	newer, done := o.writer.Claim(own)
 	if !done {
 		return false
+	}
+	if newer == nil && r.log.Doubt() && o.writer.Misses(own) {
+		r.complain("the witnesses hold orders that this replica's signer cannot open: bring back the ssh-agent that was used before, or start with --rebuild to go on without them, and then check the tokens and the replicas")
+		if !r.config.Rebuild {
+			return false
+		}
 	}
 	if o.goal = nil; newer != nil {
 		goal, err := fsm.ParseOrders(newer)

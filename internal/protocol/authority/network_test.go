@@ -69,6 +69,7 @@ type replica struct {
 	signsUntil         time.Time     // it is busy with earlier requests until then
 	signerDead         bool
 	signerVaries       bool // as one does that draws a new nonce each time
+	signerSalted       bool // it repeats itself, but not what another says
 	world              *testworld.World
 }
 

@@ -286,3 +286,59 @@ func TestARebuildGoesOnFromASurvivorThatListsDeadMachines(t *testing.T) {
 		})
 	}
 }
+
+// The witnesses keep an escrow, but the others were rolled back, and wrote none.
+func TestAReplicaThatTheLogHasLeftBehindFoundsNoGroupByItself(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.Run(10 * time.Second)
+	behind, rest := n.followers()[0], []*replica{n.leader(), n.followers()[1]}
+	n.cut(behind)
+	n.Run(20 * time.Second)
+	n.wipe(rest...)
+	n.drop = nil
+	n.start(rest...)
+	if n.Run(30 * time.Second); behind.Status().Leader != "" {
+		t.Error("it has founded a group")
+	}
+	n.kill(n.replicas...)
+	n.config.Rebuild = true
+	n.start(n.replicas...)
+	n.recovers()
+}
+
+func TestASurvivorThatStartedInAnOutageFoundsAGroupByItself(t *testing.T) {
+	n := newNetwork(t, 3)
+	survivor, rest := n.followers()[0], []*replica{n.leader(), n.followers()[1]}
+	n.drop = func(from, to core.Peer, _ wire.Message) bool { return !from.IsReplica() || !to.IsReplica() }
+	n.kill(survivor)
+	n.start(survivor)
+	n.Run(10 * time.Second)
+	n.wipe(rest...)
+	n.start(rest...)
+	n.Run(5 * time.Second)
+	n.drop = nil
+	n.publishes(3, 30*time.Second)
+}
+
+// The witnesses keep no escrow. The configuration is from before the sound replica joined, and that starts late.
+func TestARebuildWithoutAnEscrowWaitsForAReplicaThatTheConfigurationLacks(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.asEarlierBuild(func(int) bool { return true })
+	n.Run(30 * time.Second)
+	first, second, founders, sound := n.replicas[0], n.replicas[1], n.config.Replicas, n.listNewcomer()
+	n.start(sound)
+	n.add(first, sound)
+	n.remove(first, n.replicas[2])
+	n.must(n.addToken("alice"))
+	old := first.disk.Clone()
+	n.must(n.revoke("alice"))
+	n.wipe(first, second)
+	n.kill(sound)
+	first.disk, n.config.Replicas, n.config.Rebuild = old, founders[:3], true
+	n.start(first, second)
+	n.Run(30 * time.Second)
+	n.config.Replicas = []core.Peer{first.peer, second.peer, sound.peer}
+	n.start(sound)
+	n.publishes(5, 2*time.Minute)
+	n.hasTokens()
+}

@@ -22,6 +22,8 @@ const (
 	signerStall = 500 * time.Millisecond
 	// probeEvery is how often a signer that has had nothing to do is tried.
 	probeEvery = time.Second
+	// retrySeedEvery is how often one whose signatures vary is, even while it has work.
+	retrySeedEvery = 3 * time.Second
 	// signatureLife is how long a signature waits to be used. A round takes no longer.
 	signatureLife = restampEvery
 )
@@ -49,11 +51,12 @@ type seed struct {
 	bytes  []byte // the last that was made
 	sure   bool   // the one before was the same
 	varies bool   // it was not
+	madeAt time.Time
 }
 
-func (s *seed) note(signature []byte) {
+func (s *seed) note(signature []byte, now time.Time) {
 	same := bytes.Equal(s.bytes, signature)
-	*s = seed{signature, same, !same && s.bytes != nil}
+	*s = seed{signature, same, !same && s.bytes != nil, now}
 }
 
 type signature struct {
@@ -156,7 +159,7 @@ func (r *Replica) tendSigners() {
 					s.failure = errSignerStalled
 				}
 				if q.err == nil && r.makesSeed(q.message) {
-					s.seed.note(q.bytes)
+					s.seed.note(q.bytes, r.now)
 				}
 				if s.seed.varies {
 					s.failure = errSignerVaries
@@ -174,7 +177,7 @@ func (r *Replica) tendSigners() {
 		}
 		if idle := r.now.Sub(s.endedAt) >= probeEvery; idle && s.seed.sure {
 			r.askSigner(s, []byte(ProbeMessage))
-		} else if idle {
+		} else if idle || s.seed.varies && r.now.Sub(s.seed.madeAt) >= retrySeedEvery {
 			r.askSigner(s, escrow.KeyMessage(r.head.Roster.Origin))
 		}
 	}

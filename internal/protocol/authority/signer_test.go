@@ -28,6 +28,9 @@ func (k outsideKey) Sign(rand io.Reader, message []byte, options crypto.SignerOp
 	if k.r.signerVaries && bytes.HasPrefix(message, escrow.KeyMessage("")) { // nobody verifies that one
 		signature = fmt.Append(signature, k.r.world.Rand.Uint64())
 	}
+	if k.r.signerSalted && bytes.HasPrefix(message, escrow.KeyMessage("")) {
+		signature = append(signature, 1)
+	}
 	return signature, err
 }
 
@@ -123,4 +126,36 @@ func TestNoOrderIsConfirmedThroughASignerWhoseSignaturesVary(t *testing.T) {
 	}
 	n.rebuild()
 	n.hasTokens("alice", "bob")
+}
+
+func TestALeaderNoticesThatItsSignerNoLongerVaries(t *testing.T) {
+	n := newNetwork(t, 1, withOutsideKeys, func(n *network) { n.replicas[0].signerVaries = true })
+	if err := n.addToken("alice"); err == nil {
+		t.Error("it is confirmed")
+	}
+	n.replicas[0].signerVaries = false
+	n.Run(7 * time.Second)
+	n.must(n.addToken("alice"))
+}
+
+func TestOldDisksDoNotGoOnPastAnEscrowThatTheirSignersCannotOpen(t *testing.T) {
+	n := newNetwork(t, 3, withOutsideKeys)
+	n.must(n.addToken("alice"))
+	old := n.backUpAll()
+	n.must(n.revoke("alice"))
+	for _, r := range n.replicas {
+		r.signerSalted = true
+	}
+	n.restoreAll(old)
+	head := n.head()
+	if n.Run(20 * time.Second); n.head() > head+cosign.Window {
+		t.Error("the log goes on, with the token")
+	}
+	for _, r := range n.replicas {
+		r.signerSalted = false
+	}
+	n.kill(n.replicas...)
+	n.start(n.replicas...)
+	n.recovers()
+	n.hasTokens()
 }

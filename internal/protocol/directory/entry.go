@@ -31,6 +31,7 @@ type Entry struct {
 	boot, serial uint64       // order its hellos: which start, and which hello since
 	able         bool         // it could sign
 	caughtUp     bool         // its ledger was within [maxLag] of this replica's
+	head         uint64
 	nextKey      []byte
 	release      wire.Release
 	deaf         bool          // it did not hear this replica
@@ -40,7 +41,7 @@ type Entry struct {
 
 func (e *Entry) hear(h *wire.Hello, now time.Time) {
 	e.Contact, e.boot, e.serial, e.able, e.nextKey = h.Contact, h.Boot, h.Serial, h.Able, h.NextKey
-	e.heard, e.release, e.keeps, e.deaf = now, h.Release, h.Keeps, h.Deaf
+	e.heard, e.head, e.release, e.keeps, e.deaf = now, h.Head, h.Release, h.Keeps, h.Deaf
 	if h.Able {
 		e.Missed = min(e.Missed, 1) // it is worth one more ask
 	}

@@ -133,6 +133,18 @@ func (s *Server) Greeted() bool {
 	return n >= s.roster.Threshold
 }
 
+// MostAreAt reports whether a threshold of witnesses have just said that their logs go no further than
+// that statement. They say so that often only while they get no proposals.
+func (s *Server) MostAreAt(number uint64) bool {
+	now, n := s.env.Clock.Now(), 0
+	for _, e := range s.entries {
+		if now.Sub(e.heard) < newcomerLasts && e.head <= number {
+			n++
+		}
+	}
+	return n >= s.roster.Threshold
+}
+
 // Ready counts the witnesses of roster that are reachable, caught up, and in
 // possession of the keys that it lists.
 func (s *Server) Ready(roster *cosign.Roster) (n int) {

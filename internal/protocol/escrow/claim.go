@@ -91,6 +91,10 @@ func (d *Writer) Outbid() uint64 {
 // and that no leader makes. Only a thief of that key can bring this about.
 func (d *Writer) Spoilt() bool { return d.spoilt }
 
+// Misses reports whether the present key has signed an escrow that outranks own, and this writer cannot open it.
+// The signer then gives another signature of [KeyMessage] than it did, unless a thief has made that escrow.
+func (d *Writer) Misses(own Rank) bool { return d.unopened.above(own) }
+
 // hear takes the label in a witness's answer, and reports whether the answer counts. A label
 // that the authority's present key has not sealed is worth as much as none.
 func (d *Writer) hear(w *witness, l *wire.Label) bool {
@@ -101,6 +105,9 @@ func (d *Writer) hear(w *witness, l *wire.Label) bool {
 			w.accused, d.spoilt = true, d.spoilt || isSigned(d.roster, l)
 		}
 	case !ok:
+		if !w.answered && l.Serial > 0 && rankOf(l).above(d.unopened) && isSigned(d.roster, l) {
+			d.unopened = rankOf(l)
+		}
 	case order > 0:
 		if l.Generation == d.roster.Generation {
 			d.outbid = max(d.outbid, l.Ballot)

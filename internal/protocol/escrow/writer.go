@@ -59,8 +59,9 @@ type Writer struct {
 	turn      int       // who of them is looked at next
 	askedAt   time.Time // when any last was
 
-	reports []*report // what the claim has found, each rank once, highest first
-	readsTo time.Time // see [Writer.Commonest]
+	reports  []*report // what the claim has found, each rank once, highest first
+	unopened Rank      // see [Writer.Misses]
+	readsTo  time.Time // see [Writer.Commonest]
 
 	draft         *wire.Label // waits for its signature; or nil
 	restsTo       time.Time   // before this, only a new revision or seal makes another

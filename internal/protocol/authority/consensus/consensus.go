@@ -51,8 +51,10 @@ type Application interface {
 	Flush() error
 	// Blank reports whether the state has no record of any work, as after a start with empty disks.
 	Blank() bool
-	// Recoverable reports whether all that was confirmed since this replica last had a leader is kept outside the group too.
-	Recoverable() bool
+	// Escrows reports whether what an operator orders is kept outside the group too.
+	Escrows() bool
+	// MissedNothing reports whether the work is known not to have gone on for long past this state.
+	MissedNothing() bool
 	// Replicas lists the replicas that should be members, in order of preference.
 	Replicas() []core.Peer
 	// Fitness says how well this replica could lead.

@@ -33,7 +33,8 @@ func (m *member) State() []byte              { return m.state }
 func (m *member) Restore(state []byte) error { m.state = slices.Clone(state); return nil }
 func (m *member) Flush() error               { return nil }
 func (m *member) Blank() bool                { return false }
-func (m *member) Recoverable() bool          { return true }
+func (m *member) Escrows() bool              { return true }
+func (m *member) MissedNothing() bool        { return true }
 func (m *member) Replicas() []core.Peer      { return m.peers }
 func (m *member) Fitness() wire.Fitness      { return wire.Fitness{Able: true} }
 

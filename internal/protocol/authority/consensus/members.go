@@ -145,7 +145,8 @@ func (n *Node) applyMembers(e *raftpb.Entry) {
 // lose nothing that was secured, and no other group can be running. So the best log must have
 // caught up since its replica started, which rules out an old disk, and be in no doubt. Enough voters must
 // be as sound that one has each secured entry. And for 3 s none of the founders may know of a replica that is not among them.
-// This replica may still have missed its own removal, and all that was secured without it. So that must be recoverable.
+// This replica may still have missed its own removal, and all that was secured without it. So that must be in escrow,
+// and the others must not have gone on for long without it: it cannot know which release they ran meanwhile.
 func (n *Node) considerFounding() {
 	own := n.ownKeepalive()
 	var best *wire.Keepalive
@@ -179,13 +180,13 @@ func (n *Node) considerFounding() {
 		return
 	}
 	if n.Refound && n.restarted && len(founders)+elsewhere < len(wanted) && n.now.Sub(n.started) > yieldFor {
-		n.Complain("a rebuild waits for every replica in authorities: start them all, or take out those that are gone for good")
+		n.Complain("a rebuild waits for every replica: start them all. Take one that is gone for good out of authorities or, if an upgrade from version 5 is not finished, start an empty one at its address")
 	}
 	if len(founders) < len(wanted) || best != own || n.missedMembers() || own.LastIndex > 0 && !n.beyondRepair(founders) {
 		return
 	}
 	if own.LastIndex > 0 && !n.Refound {
-		if !n.caughtUp || n.doubt || !n.securedSurvives() || !n.noOtherIsKnown(wanted) || n.Mixed() || !n.App.Recoverable() {
+		if !n.caughtUp || n.doubt || !n.securedSurvives() || !n.noOtherIsKnown(wanted) || !n.escrows() || !n.App.MissedNothing() {
 			n.Complain("a majority of the replicas have lost their disks: start this one with --rebuild to go on from its log")
 			return
 		}
@@ -210,9 +211,10 @@ func (n *Node) considerFounding() {
 
 // wantedAsFounders returns the replicas that the log wants. But a rebuild gives up those that the operator has
 // taken out of the configuration, once they have been silent for 10 s. It then waits for those put in their place.
+// The configuration may only be out of date, and the silent one have the best disk. So its orders must be in escrow.
 func (n *Node) wantedAsFounders() []core.Peer {
 	wanted := n.App.Replicas()
-	if !n.Refound || n.caughtUp || n.now.Sub(n.started) < yieldFor {
+	if !n.Refound || n.caughtUp || n.now.Sub(n.started) < yieldFor || !n.escrows() {
 		return wanted
 	}
 	left := slices.DeleteFunc(slices.Clone(wanted), func(p core.Peer) bool {
@@ -224,6 +226,8 @@ func (n *Node) wantedAsFounders() []core.Peer {
 	}
 	return append(left, n.Newcomers()...)
 }
+
+func (n *Node) escrows() bool { return !n.Mixed() && n.App.Escrows() }
 
 // securedSurvives reports whether more voters are sound than may lack a secured entry: one of three, or two of five.
 // This replica is sound. Another says that it is able only once it has caught up.
