@@ -18,9 +18,13 @@ import (
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/ops/submit"
+	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/snapshot"
 )
+
+// keyLasts is a little less than the ten minutes for which the authority remembers a key.
+const keyLasts = 8 * time.Minute
 
 type submitFlags struct {
 	client                             writeapi.Client
@@ -161,9 +165,12 @@ func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err 
 	if f.key == "" {
 		f.key = rand.Text()
 	}
+	began := time.Now()
 	receipt, err := f.client.Submit(ctx, f.key, edits)
 	if _, refused := errors.AsType[*writeapi.Refusal](err); refused {
 		return fmt.Errorf("nothing was changed: %w", err)
+	} else if err != nil && (time.Since(began) > keyLasts || strings.Contains(err.Error(), authority.ErrKeyTooOld.Error())) {
+		return fmt.Errorf("the change may or may not be made, and its key %q may be forgotten by now: look at the zone before you send it again: %w", f.key, err)
 	} else if err != nil {
 		return fmt.Errorf("the change may or may not be made; it is safe to send it again with --key %q: %w", f.key, err)
 	}

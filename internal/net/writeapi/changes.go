@@ -48,6 +48,10 @@ func (s Server) postChange(r *http.Request, by bearer) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	firstSent, err := timeIn(r, firstSentHeader)
+	if err != nil {
+		return nil, err
+	}
 	body, err := readBody(r, by.maxBody())
 	if statusOf(err) == http.StatusRequestEntityTooLarge {
 		_, _ = io.CopyN(io.Discard, r.Body, cosign.MaxBatch) // or the sender may not get to read the refusal
@@ -59,7 +63,7 @@ func (s Server) postChange(r *http.Request, by bearer) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := change{by: by, from: r.RemoteAddr, key: key, edits: edits, sent: sent}
+	c := change{by: by, from: r.RemoteAddr, key: key, edits: edits, sent: sent, firstSent: firstSent}
 	c.force, c.early = r.URL.Query().Get("force") == "1", r.Header.Get("Prefer") == respondAsync
 	receipt, err := s.submit(r.Context(), c)
 	receipt.Warning = zone.ExpiryWarning(expiryOf(edits), time.Now())
@@ -72,6 +76,7 @@ type change struct {
 	from, key string
 	edits     []snapshot.Edit
 	sent      time.Time // zero if it does not say
+	firstSent time.Time // likewise: see [firstSentHeader]
 	force     bool
 	early     bool // the sender asks for a receipt without a number, and will ask for that
 }
@@ -88,6 +93,9 @@ func (s Server) submit(ctx context.Context, c change) (Receipt, error) {
 		err = s.await(ctx, func(done func(error)) {
 			if !c.sent.IsZero() {
 				submission.Age = max(time.Since(c.sent), 1)
+			}
+			if !c.firstSent.IsZero() {
+				submission.FirstAge = time.Since(c.firstSent)
 			}
 			s.Replica.Take(submission, func(err error) {
 				n, _ := s.Replica.Receipt(id)

@@ -114,14 +114,15 @@ func busy(response *http.Response, reason string) *Busy {
 }
 
 // Submit makes edits as one change. Without an error that is published, and with a [*Refusal] it
-// never will be. After any other error it is not known. Changes with the same key are made only once.
+// never will be. After any other error it is not known. One call makes its change only once,
+// however long it lasts, and so do calls with the same key within 600 statements.
 func (c *Client) Submit(ctx context.Context, key string, edits []snapshot.Edit) (Receipt, error) {
 	for _, e := range edits {
 		if err := e.Check(); err != nil {
 			return Receipt{}, &Refusal{http.StatusBadRequest, err.Error()}
 		}
 	}
-	req := request{method: "POST", path: "/changes", key: key, body: snapshot.AppendEdits(nil, edits)}
+	req := request{method: "POST", path: "/changes", key: key, body: snapshot.AppendEdits(nil, edits), copies: new(copies)}
 	if c.Force {
 		req.path += "?force=1"
 	}
@@ -170,6 +171,7 @@ type request struct {
 	body              []byte
 	patience          time.Duration // how much longer than usual the answer may take
 	mayBeTaken        bool          // an earlier copy may have been
+	copies            *copies       // nil unless it is a change
 }
 
 // call decodes the first good answer into result, unless that is nil.
@@ -300,7 +302,7 @@ func didNothing(err error) bool {
 	return refused || busy || op != nil && op.Op == "dial"
 }
 
-func (c *Client) attempt(ctx context.Context, server string, req request, sent time.Time) ([]byte, error) {
+func (c *Client) attempt(ctx context.Context, server string, req request, sent time.Time) (_ []byte, err error) {
 	if last, ok := c.down.Load(server); ok && time.Since(last.(dialFailure).at) < retryPause {
 		return nil, last.(dialFailure).err
 	}
@@ -322,10 +324,21 @@ func (c *Client) attempt(ctx context.Context, server string, req request, sent t
 			return nil, err
 		}
 		r.Header.Set(keyHeader, req.key)
+		r.GetBody = nil // or net/http would repeat it, and a failure to dial for that copy would pass for the first one's
 		r.Header.Set("Content-Type", binaryType)
 		r.Header.Set("Prefer", respondAsync) // or a slow replica could not be told from a slow statement
 	}
-	c.clocks.stamp(r, server, sent)
+	c.clocks.stamp(r, sentHeader, server, sent)
+	if req.copies != nil {
+		if first := req.copies.add(); !first.IsZero() {
+			c.clocks.stamp(r, firstSentHeader, server, first)
+		}
+		defer func() {
+			if didNothing(err) {
+				req.copies.remove()
+			}
+		}()
+	}
 	client := *cmp.Or(c.HTTP, http.DefaultClient)
 	if c.Token != "" {
 		// It would take the token along, even from https to http.

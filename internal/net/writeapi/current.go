@@ -17,22 +17,26 @@ import (
 const (
 	// sentHeader is that time in Unix milliseconds, by the clock of the replica that is asked.
 	sentHeader = "Halden-Sent"
+	// firstSentHeader is the same for the first copy of a change that may have been taken, if this is a later one.
+	firstSentHeader = "Halden-First-Sent"
 	// maxAhead allows for a client that has not seen the replica's clock yet.
 	maxAhead = 2 * time.Second
 )
 
 // sentAt returns when r was sent or, if it does not say, zero.
-func sentAt(r *http.Request) (time.Time, error) {
+func sentAt(r *http.Request) (time.Time, error) { return timeIn(r, sentHeader) }
+
+func timeIn(r *http.Request, header string) (time.Time, error) {
 	now := time.Now()
-	if r.Header.Get(sentHeader) == "" {
+	if r.Header.Get(header) == "" {
 		return time.Time{}, nil
 	}
-	ms, err := strconv.ParseInt(r.Header.Get(sentHeader), 10, 64)
+	ms, err := strconv.ParseInt(r.Header.Get(header), 10, 64)
 	if err != nil || ms < 0 {
-		return now, &Refusal{http.StatusBadRequest, sentHeader + " is a time in Unix milliseconds"}
+		return now, &Refusal{http.StatusBadRequest, header + " is a time in Unix milliseconds"}
 	}
 	if ms > now.Add(maxAhead).UnixMilli() {
-		return now, fmt.Errorf("%w: %s is ahead of this replica's clock, which is in Date", authority.ErrUnavailable, sentHeader)
+		return now, fmt.Errorf("%w: %s is ahead of this replica's clock, which is in Date", authority.ErrUnavailable, header)
 	}
 	return now.Add(-max(0, now.Sub(time.UnixMilli(ms)))), nil
 }
@@ -40,10 +44,10 @@ func sentAt(r *http.Request) (time.Time, error) {
 // clocks is how far each server's clock is ahead of the client's, where they differ by over [maxAhead].
 type clocks struct{ ahead sync.Map }
 
-func (c *clocks) stamp(r *http.Request, server string, sent time.Time) {
+func (c *clocks) stamp(r *http.Request, header, server string, sent time.Time) {
 	ahead, _ := c.ahead.Load(server)
 	by, _ := ahead.(time.Duration)
-	r.Header.Set(sentHeader, strconv.FormatInt(sent.Add(by).UnixMilli(), 10))
+	r.Header.Set(header, strconv.FormatInt(sent.Add(by).UnixMilli(), 10))
 }
 
 // unanswered is when each copy of a change was sent whose answer has not been read, by server.
@@ -58,6 +62,32 @@ func (u *unanswered) since() time.Time {
 		age = max(age, now.Sub(sent.(time.Time)))
 	}
 	return now.Add(-min(age, attemptLimit))
+}
+
+// copies counts those of one change that are under way, or that may have been taken. A later one says
+// when the first of them was sent, so that it is not taken for new once its key has been forgotten.
+type copies struct {
+	mu    sync.Mutex
+	count int
+	first time.Time
+}
+
+// add counts one more, and returns when the first of the others was sent, or zero.
+func (c *copies) add() (first time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.count++; c.count > 1 {
+		return c.first
+	}
+	c.first = time.Now()
+	return time.Time{}
+}
+
+// remove is for one that did nothing.
+func (c *copies) remove() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.count--
 }
 
 // note takes an answer's Date. That is rounded down, and old by now, so a request seems older and never newer.

@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -26,6 +27,9 @@ const (
 )
 
 var errTooOld = fmt.Errorf("%w: this replica cannot tell what has happened since the request was sent: send it again", ErrUnavailable)
+
+// ErrKeyTooOld means that a change may have been published, and its key forgotten. It is an [ErrUnavailable].
+var ErrKeyTooOld = fmt.Errorf("%w: an earlier copy of the change is too old for this replica to know whether it was published: look at the zone before you send it anew", ErrUnavailable)
 
 // memory adds to the replicated state's, which is bounded by counts, what it takes to be bounded by time.
 type memory struct {
@@ -187,6 +191,24 @@ func (r *Replica) tendMemory() {
 // remembers reports whether the replica knows every change of the last [keptStatements].
 func (r *Replica) remembers() bool {
 	return r.memory.unread == 0 || r.memory.unread+keptStatements <= r.state.Released
+}
+
+// remembersKeys reports whether the replica would recognise a change that was published up to so long ago.
+// Unlike its horizon, the keys of the last [keptStatements] outlast a restart.
+func (r *Replica) remembersKeys(age time.Duration) bool {
+	const surely = keptStatements - 100 // the rest allow for clocks, and for the time until the change is judged
+	if r.head.Number <= surely || age < surely*r.config.Interval || r.env.Clock.Now().Add(-age).After(r.horizon().at) {
+		return true
+	}
+	// The log may have stood still meanwhile.
+	number := r.head.Number - surely
+	roster, rosterErr := r.ledger.RosterAt(number)
+	data, err := r.ledger.CertificateAt(number)
+	if rosterErr != nil || err != nil {
+		return false
+	}
+	c, err := cosign.ParseCertificate(roster, data)
+	return err == nil && c.Time < r.env.Clock.Wall().Add(-age).UnixMilli()
 }
 
 func (r *Replica) readBack() {

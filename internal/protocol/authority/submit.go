@@ -23,6 +23,8 @@ var (
 type Submission struct {
 	// Age is how long ago the client sent it, or 0 if it has not said.
 	Age time.Duration
+	// FirstAge is how long ago it sent the first copy that may have been taken, or 0.
+	FirstAge time.Duration
 	// Early asks for [ErrPending] as soon as that is so, in place of the wait for a statement.
 	Early bool
 
@@ -84,7 +86,12 @@ func (r *Replica) Take(s *Submission, done func(error)) {
 		done(fmt.Errorf("%w: this replica is catching up, or has nothing published yet", ErrUnavailable))
 		return
 	}
-	if _, _, known := r.receipt(s.entry.ID); !known && r.busy(len(s.entry.Data)+len(s.data)) {
+	_, _, known := r.receipt(s.entry.ID)
+	if !known && s.FirstAge > 0 && !r.remembersKeys(s.FirstAge) {
+		done(ErrKeyTooOld)
+		return
+	}
+	if !known && r.busy(len(s.entry.Data)+len(s.data)) {
 		r.counters.Deferred++
 		done(ErrBusy)
 		return
