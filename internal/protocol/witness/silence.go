@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"sync/atomic"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -12,9 +13,9 @@ const silentAfter = 20 * time.Second
 
 // silence tells a witness that is cut off from one whose log has stopped. It is noted at each turn of the chores.
 type silence struct {
-	heard   bool      // a message has come since the last turn
-	heardAt time.Time // the last turn at which one had
-	movedAt time.Time // the last turn at which the head had moved
+	heard   bool                      // a message has come since the last turn
+	heardAt atomic.Pointer[time.Time] // the last turn at which one had
+	movedAt time.Time                 // the last turn at which the head had moved
 }
 
 func (w *Witness) watchSilence(now time.Time) {
@@ -23,17 +24,22 @@ func (w *Witness) watchSilence(now time.Time) {
 		s.movedAt = now
 	}
 	if s.heard {
-		s.heard, s.heardAt = false, now
+		s.heard = false
+		s.heardAt.Store(new(now))
 	}
-	if peers := w.gossip.peers; now.Sub(s.heardAt) >= silentAfter/2 && len(peers) > 0 {
+	if peers := w.gossip.peers; now.Sub(*s.heardAt.Load()) >= silentAfter/2 && len(peers) > 0 {
 		w.askPending(0, peers[w.gossip.turn%len(peers)])
 	}
-	w.cutOff.Store(now.Sub(s.heardAt) >= silentAfter)
+}
+
+// cutOff reads the clock, since a witness whose disk hangs takes no more turns.
+func (w *Witness) cutOff() bool {
+	return w.env.Clock.Now().Sub(*w.silence.heardAt.Load()) >= silentAfter
 }
 
 // Ready reports whether the witness serves, and has heard some node in the last 20 s. One that has not goes on
 // serving, for it may be the last that is left, but others may know more. It is safe for concurrent use.
-func (w *Witness) Ready() bool { return w.Serving() && !w.cutOff.Load() }
+func (w *Witness) Ready() bool { return w.Serving() && !w.cutOff() }
 
 // newsLasts is how long a head that has just moved counts as the newest.
 const newsLasts = 2500 * time.Millisecond

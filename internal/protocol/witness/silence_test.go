@@ -79,3 +79,17 @@ func TestAnOldCertificateThatComesLateIsNoNews(t *testing.T) {
 		t.Errorf("at %d, sure = %v", w.head.Number, w.Sure())
 	}
 }
+
+// Its thread waits for a disk that hangs, and so takes no step at all.
+func TestAWitnessThatIsStuckIsNotReady(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w := n.nodes[0]
+	if n.advance(n.genesis, 2, n.nodes...); !w.Ready() {
+		t.Fatal("it was never ready")
+	}
+	stuck := w.Witness
+	n.restart(w, w.disk) // which leaves the first run without steps
+	if n.Run(silentAfter); stuck.Ready() {
+		t.Error("it is ready after 20 s without a step")
+	}
+}

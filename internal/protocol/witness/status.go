@@ -128,7 +128,7 @@ func (w *Witness) Status() Status {
 		Obstacle: w.obstacle(), Hindrance: w.hindrance(), Serving: w.Serving(),
 		Generation: w.roster.Generation, Head: w.head.Number, Published: w.published, HighestSigned: w.highest.Load(),
 		Alarm: c.alarm, PendingFor: w.pendingFor(w.env.Clock.Now()), ClockOffset: w.clockOffset(),
-		Stopped: w.env.Clock.Now().Sub(w.silence.movedAt) >= silentAfter, CutOff: w.cutOff.Load(),
+		Stopped: w.env.Clock.Now().Sub(w.silence.movedAt) >= silentAfter, CutOff: w.cutOff(),
 		Signed: c.signed, Certificates: c.certificates, Refusals: maps.Clone(c.refusals), Ignored: w.budget.Refused(),
 		Evidence: len(w.evidence.kept),
 		Syncs:    c.syncs, SyncTime: c.syncTime, SlowestSync: c.slowestSync,

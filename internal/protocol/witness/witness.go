@@ -161,7 +161,6 @@ type Witness struct {
 
 	serving  atomic.Bool   // see [Witness.Serving]
 	stranded atomic.Bool   // see [Witness.Stranded]
-	cutOff   atomic.Bool   // see [Witness.Ready]
 	highest  atomic.Uint64 // see [Witness.MayHaveSigned]; never falls
 
 	sureUntil atomic.Pointer[time.Time] // see [Witness.Sure]; nil before the first news
@@ -180,7 +179,8 @@ func New(env core.Env, config Config) (*Witness, error) {
 	}
 	w.head = w.ledger.Head()
 	w.published, w.firstHead = w.head.Number, w.head.Number
-	w.silence = silence{heardAt: w.started, movedAt: w.started}
+	w.silence.movedAt = w.started
+	w.silence.heardAt.Store(new(w.started))
 	w.highest.Store(w.record.reach())
 	w.planSettling()
 
