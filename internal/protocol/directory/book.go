@@ -68,6 +68,9 @@ func (c *Client) Known(p core.Peer) bool {
 	return ok || p.IsReplica()
 }
 
+// AddressOf returns where a witness is, or "" if that is not known.
+func (c *Client) AddressOf(p core.Peer) string { return c.known[p].Address }
+
 // Locate looks up peers that are needed now, known ones too: they may have moved.
 func (c *Client) Locate(peers ...core.Peer) {
 	now := c.env.Clock.Now()

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ const (
 type peerCache struct {
 	list     []cachedPeer // as read from disk, or as last saved
 	answered []core.Peer  // those of list that have answered since the start
-	saved    bool         // list has been replaced since the start
+	from     *sample      // of which list was made; nil if it was read from disk
 }
 
 type cachedPeer struct{ name, address string }
@@ -78,21 +79,14 @@ func (n addressNoter) Locate(p core.Peer, address string) {
 	n.Net.Locate(p, address)
 }
 
-// tendPeerCache asks the cached peers while no replica answers, and replaces them once a
-// sample is complete.
+// tendPeerCache asks the cached peers while no replica answers, and replaces them once the
+// sample of each roster is complete.
 func (w *Witness) tendPeerCache() {
 	pc, s := &w.peerCache, w.sample
 	switch {
-	case s == nil || pc.saved:
+	case s == nil || pc.from == s:
 	case s.complete && (len(pc.list) == 0 || w.sinceStart() > refreshAfter):
-		*pc = peerCache{saved: true}
-		for _, m := range s.members {
-			if m.answered && m.address != "" && len(pc.list) < firstSample {
-				pc.list = append(pc.list, cachedPeer{string(m.peer), m.address})
-			}
-		}
-		data, fsys := disk.Seal(peerCacheFormat, wire.Marshal(pc)), w.config.FS
-		fsys.Background(func() { disk.WriteFile(fsys, peerCacheFile, data) }) // if it fails, the old ones stay
+		w.savePeers()
 	case !s.complete && !pc.suffice() && w.sinceStart() > replicasSilent &&
 		!slices.ContainsFunc(s.members, func(m sampled) bool { return m.address != "" }):
 		for _, q := range pc.list {
@@ -102,6 +96,22 @@ func (w *Witness) tendPeerCache() {
 			}
 		}
 	}
+}
+
+// savePeers does nothing until it has the address of a peer that has answered.
+func (w *Witness) savePeers() {
+	next := peerCache{from: w.sample}
+	for _, m := range w.sample.members {
+		if address := cmp.Or(w.directory.AddressOf(m.peer), m.address); m.answered && address != "" && len(next.list) < firstSample {
+			next.list = append(next.list, cachedPeer{string(m.peer), address})
+		}
+	}
+	if len(next.list) == 0 {
+		return
+	}
+	w.peerCache = next
+	data, fsys := disk.Seal(peerCacheFormat, wire.Marshal(&next)), w.config.FS
+	fsys.Background(func() { disk.WriteFile(fsys, peerCacheFile, data) }) // if it fails, the old ones stay
 }
 
 // known reports whether p can be sent to.
