@@ -131,16 +131,18 @@ func Claim(fsys FS, origin, owner string) error {
 	if err != nil || string(data) == want {
 		return err
 	}
+	// The file has no checksum, so whatever else it says may be damage.
+	const orDamaged = `; but if this node and release used the folder last, its file "identity" is damaged: delete that file`
 	lines := strings.Split(string(data), "\n")
 	if lines[0] != identityFormat && strings.HasPrefix(lines[0], "halden-data/") {
-		return fmt.Errorf("the data folder's format is %.40q, not %q: %w", lines[0], identityFormat, ErrVersion)
+		return fmt.Errorf("the data folder's format is %.40q, not %q: %w%s", lines[0], identityFormat, ErrVersion, orDamaged)
 	}
 	if len(lines) == 4 && lines[0] == identityFormat {
 		otherOrigin, ok1 := strings.CutPrefix(lines[1], "origin ")
 		otherOwner, ok2 := strings.CutPrefix(lines[2], "owner ")
 		if ok1 && ok2 {
-			return fmt.Errorf("the data folder belongs to %q of log %q, not to %q of log %q: choose another folder",
-				otherOwner, otherOrigin, owner, origin)
+			return fmt.Errorf("the data folder belongs to %q of log %q, not to %q of log %q: choose another folder%s",
+				otherOwner, otherOrigin, owner, origin, orDamaged)
 		}
 	}
 	return fmt.Errorf("the data folder's file %q is %w: if the folder is this node's, delete that file", identityFile, ErrCorrupt)

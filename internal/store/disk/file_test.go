@@ -127,3 +127,18 @@ func FuzzFiles(f *testing.F) {
 		}
 	})
 }
+
+// The file has no checksum, so damage can make it name another log, owner or format.
+func TestEveryFlippedBitOfTheIdentityNamesTheFileAndTheCure(t *testing.T) {
+	m := new(Memory)
+	check(t, Claim(m, "a.example", "witness w"))
+	sound := must(ReadFile(m, identityFile))
+	for bit := range 8 * len(sound) {
+		data := slices.Clone(sound)
+		data[bit/8] ^= 1 << (bit % 8)
+		check(t, WriteFile(m, identityFile, data))
+		if err := Claim(m, "a.example", "witness w"); err == nil || !strings.Contains(err.Error(), `"identity"`) || !strings.Contains(err.Error(), "delete that file") {
+			t.Fatalf("%q gives %v", data, err)
+		}
+	}
+}
