@@ -12,6 +12,7 @@ import (
 
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/ledgertest"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -161,5 +162,20 @@ func TestThinningLeavesAllThatMustStay(t *testing.T) {
 	})
 	if finish(d); discards == 0 {
 		t.Error("nothing was thinned")
+	}
+}
+
+// It had no limit before, so all of its history is in the segment that is being written.
+func TestBugAFullDiskCanBePrunedWithinItsOnlySegment(t *testing.T) {
+	if knownbug.Open(t, "F806") {
+		return
+	}
+	d := &smallDisk{new(disk.Memory), 1 << 30}
+	l := openLimited(t, d, ledger.Limits{})
+	check(t, errors.Join(long().Publish(l, 100), l.Sync()))
+	d.room = d.used()
+	l = openLimited(t, d, ledger.Limits{Age: 20 * time.Millisecond})
+	if err := errors.Join(long().Publish(l, 150), l.Sync()); err != nil {
+		t.Errorf("with %d of 150 statements pruned: %v", l.Floor()-1, err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 const (
 	placeSize   = 8
 	pageSize    = 4096
+	pageNumbers = pageSize / placeSize / indexedKinds
 	volumeSlots = indexedKinds << 16 // 2 MiB, or 18 hours at a statement a second
 )
 
@@ -122,4 +123,34 @@ func (s *store) forget(saved map[slot]place) {
 		}
 	}
 	s.places = left
+}
+
+// noteShortVolumes lists as holes the numbers up to the saved head that no volume reaches. Those
+// are holes already, unless a volume has been deleted or cut short.
+func (l *Ledger) noteShortVolumes() error {
+	for n := l.Floor(); n <= l.head.Number; {
+		volume := slotOf(0, n) / volumeSlots * volumeSlots
+		size, err := l.store.volumeSize(volume)
+		if err != nil {
+			return err
+		}
+		next := (volume + volumeSlots).number()
+		reached, last := (volume + slot(size/placeSize)).number(), min(next-1, l.head.Number)
+		for lack := range l.holes {
+			l.holes[lack].add(max(n, reached), last)
+		}
+		n = next
+	}
+	return nil
+}
+
+func (s *store) volumeSize(i slot) (int64, error) {
+	f, err := s.fsys.Open(i.volume())
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	return f.Size()
 }

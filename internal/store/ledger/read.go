@@ -75,6 +75,13 @@ func (l *Ledger) noteMissing(k kind, n uint64, err error) error {
 	}
 	l.mu.Lock()
 	isNew := l.holes[lack].add(n, n)
+	if isNew && err == errAbsent && k != kindCertificate {
+		// The index has lost its place, and a disk loses a page at a time.
+		first := n / pageNumbers * pageNumbers
+		for lack := range l.holes {
+			l.holes[lack].add(max(first, floor), min(first+pageNumbers-1, l.head.Number))
+		}
+	}
 	if k.isText() && err != errAbsent {
 		// Its neighbours may be differences from it, or from the same base.
 		l.holes[lack].add(max(n, floor+baseServes)-baseServes, min(n+baseServes, l.head.Number))

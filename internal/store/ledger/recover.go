@@ -44,6 +44,9 @@ func (l *Ledger) recover() error {
 			return err
 		}
 	}
+	if err := l.noteShortVolumes(); err != nil {
+		return err
+	}
 	l.plan.weight = l.store.weight
 	if err := l.store.scan(from, l.noteRoster); err != nil {
 		return err
