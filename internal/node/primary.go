@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"halden.example/halden/internal/dns/primary"
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/snapshot"
@@ -17,7 +18,7 @@ func (n *node) followPrimary(c config.Primary, writes writeapi.Server) (stop fun
 		return func() {}, nil
 	}
 	p := primary.Config{Address: c.Address, Listen: c.Notify, Log: n.env.Log}
-	if p.Zone, err = snapshot.ParseName(c.Zone); err != nil {
+	if p.Zone, err = zone.ParseName(c.Zone); err != nil {
 		return nil, fmt.Errorf("the primary's zone: %w", err)
 	}
 	text, err := os.ReadFile(c.Key)

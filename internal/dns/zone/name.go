@@ -5,6 +5,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/miekg/dns"
 	"golang.org/x/net/idna"
 
 	"halden.example/halden/snapshot"
@@ -16,7 +17,7 @@ var unicodeNames = idna.New(idna.MapForLookup(), idna.BidiRule(), idna.StrictDom
 // ParseName reads a name as a person types it. That is [snapshot.ParseName], except
 // that "рф" means "xn--p1ai.". Other bytes above 127 are written as escapes.
 func ParseName(text string) (snapshot.Name, error) {
-	if !strings.ContainsFunc(text, func(r rune) bool { return r > unicode.MaxASCII }) {
+	if isASCII(text) {
 		return snapshot.ParseName(text)
 	}
 	ascii, err := unicodeNames.ToASCII(text)
@@ -24,4 +25,31 @@ func ParseName(text string) (snapshot.Name, error) {
 		return "", fmt.Errorf("the name %q has no form in ASCII: %w", text, err)
 	}
 	return snapshot.ParseName(ascii)
+}
+
+func isASCII(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool { return r > unicode.MaxASCII })
+}
+
+// nameWords says which words of a record's data are names, counting from 0.
+var nameWords = map[uint16][]int{
+	dns.TypeNS: {0}, dns.TypeCNAME: {0}, dns.TypeDNAME: {0}, dns.TypePTR: {0}, dns.TypeNSEC: {0}, dns.TypeNSAPPTR: {0},
+	dns.TypeMD: {0}, dns.TypeMF: {0}, dns.TypeMB: {0}, dns.TypeMG: {0}, dns.TypeMR: {0},
+	dns.TypeSOA: {0, 1}, dns.TypeMINFO: {0, 1}, dns.TypeRP: {0, 1}, dns.TypeTALINK: {0, 1}, dns.TypePX: {1, 2},
+	dns.TypeMX: {1}, dns.TypeAFSDB: {1}, dns.TypeRT: {1}, dns.TypeKX: {1}, dns.TypeLP: {1}, dns.TypeSVCB: {1}, dns.TypeHTTPS: {1},
+	dns.TypeSRV: {3}, dns.TypeIPSECKEY: {3}, dns.TypeAMTRELAY: {3}, dns.TypeNAPTR: {5}, dns.TypeSIG: {7}, dns.TypeRRSIG: {7},
+}
+
+// respellNames gives the names in a record's data the meaning that [ParseName] gives them.
+func respellNames(rrtype uint16, data []string) error {
+	for _, i := range nameWords[rrtype] {
+		if i < len(data) && !isASCII(data[i]) {
+			name, err := ParseName(data[i])
+			if err != nil {
+				return err
+			}
+			data[i] = name.String()
+		}
+	}
+	return nil
 }

@@ -23,6 +23,7 @@ type parser struct {
 	owner  string // of the last record
 	ttl    string // for a record that gives none; "" until there is one
 	fixed  bool   // $TTL has set ttl, so records no longer do
+	typed  bool   // it reads an edit, whose names may be in Unicode
 
 	firstTTLs map[rrsetType]uint32 // of the RRsets since the owner last changed
 }
@@ -99,6 +100,11 @@ func (p *parser) records(owner, words []string, add func(dns.RR)) error {
 			add(rr)
 		})
 		return cmp.Or(err, split)
+	}
+	if p.typed {
+		if err := respellNames(rrtype, data); err != nil {
+			return err
+		}
 	}
 	wire, err := literalData(rrtype, data)
 	if err != nil {
@@ -246,7 +252,7 @@ func parseRecord(owner snapshot.Name, text string) (r snapshot.Record, err error
 		return r, err
 	}
 	var rr dns.RR
-	p := parser{origin: ".", owner: owner.String(), ttl: strconv.Itoa(defaultTTL)}
+	p := parser{origin: ".", owner: owner.String(), ttl: strconv.Itoa(defaultTTL), typed: true}
 	if err := p.parse(e, func(parsed dns.RR) { rr = parsed }); err != nil {
 		return r, err
 	}

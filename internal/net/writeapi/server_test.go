@@ -376,3 +376,14 @@ func TestBugALateOrderWithoutADateUndoesALaterOne(t *testing.T) {
 		t.Error("the new token is gone")
 	}
 }
+
+func TestATokenForANameInUnicodeCanEditIt(t *testing.T) {
+	c, _ := newAPI(t)
+	if err := c.AddToken(t.Context(), "ru", "its secret", []string{"рф.test."}); err != nil {
+		t.Fatal(err)
+	}
+	bearer := &Client{Servers: c.Servers, Token: "its secret"}
+	if _, err := bearer.Submit(t.Context(), "k", testnet.Must(zone.ParseEdits(strings.NewReader("add рф.test. TXT a")))); err != nil {
+		t.Error(err)
+	}
+}

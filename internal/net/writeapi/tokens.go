@@ -153,7 +153,7 @@ func (s Server) postToken(r *http.Request) (any, error) {
 	}
 	token := fsm.Token{Name: t.Name, Hash: [sha256.Size]byte(t.SHA256)}
 	for _, text := range t.Names {
-		name, err := snapshot.ParseName(text)
+		name, err := zone.ParseName(text)
 		if err != nil {
 			return nil, &Refusal{http.StatusBadRequest, err.Error()}
 		}

@@ -28,7 +28,6 @@ import (
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/snapshot"
 )
 
 //go:embed static
@@ -109,7 +108,7 @@ type lookup struct {
 const maxRecords = 100
 
 func (p *Page) name(r *http.Request) (any, error) {
-	name, err := snapshot.ParseName(strings.TrimSpace(r.FormValue("q")))
+	name, err := zone.ParseName(strings.TrimSpace(r.FormValue("q")))
 	if err != nil {
 		return nil, notFound{err}
 	}

@@ -1,0 +1,11 @@
+# F803: a name in Unicode had two meanings
+
+**How it showed.** A tester saw that `add рф. NS ns.рф.` delegated `xn--p1ai.` to a name of raw UTF-8, which nobody can resolve. A token made with `--only рф.` could not edit `рф.`.
+
+**Cause.** Only an edit's owner, `lookup` and `monitor` went through `zone.ParseName`.
+
+**Fix.** So do the names in an edit's data, a token's names, the status page's search, and the hidden primary's `zone`. A zone file is read as BIND reads it, as before.
+
+**Cost.** A record that was added with such a name is now removed by its escapes, as `halden lookup` prints them, or by its type. A token that was made for such a name must be made again.
+
+**Tests.** `TestEveryNameOfAnEditMayBeInUnicode` and `TestATokenForANameInUnicodeCanEditIt` fail without the fix.
