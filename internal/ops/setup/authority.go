@@ -169,6 +169,9 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 	if files["tls.crt"] != nil {
 		m.say("The TLS certificate is the original's. Unless it is for this machine's name too, replace tls.crt and tls.key.")
 	}
+	if c.Keep != (config.Keep{}) {
+		m.say("It has the original's [keep], and so will not fetch all of the log. For a replica that keeps everything, export from one that does.")
+	}
 	c.Listen, c.Advertise = config.Endpoints(address)
 	if c.HTTP = cmp.Or(http, c.HTTP); !slices.Contains(c.Authorities, address) {
 		m.say(`%s is not one of %v. It will take part once "halden replica add" has added it.`, address, c.Authorities)

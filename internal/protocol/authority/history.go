@@ -26,18 +26,22 @@ func recall(interval time.Duration, limits ledger.Limits) uint64 {
 
 // history says how much of the published log this replica lacks.
 func (r *Replica) history() wire.History {
-	return wire.History{Pruned: r.ledger.Floor() - 1, Missing: max(r.ledger.Holes(ledger.Statements), r.ledger.Holes(ledger.Certificates))}
+	return wire.History{
+		Pruned: r.ledger.Floor() - 1, Missing: max(r.ledger.Holes(ledger.Statements), r.ledger.Holes(ledger.Certificates)),
+		Limited: r.config.Ledger.Limits != ledger.Limits{},
+	}
 }
 
 // checkHistoryStays refuses to let a replica leave unless one that stays has all that it has, or none
-// of those is still fetching. The witnesses may all have pruned it. Of one that
-// is out of touch the worst is assumed: that it has all if it leaves, and that it is fetching if it stays.
+// of those is still fetching. One that keeps everything can be succeeded only by another that does. The witnesses may all have
+// pruned it. Of one that is out of touch the worst is assumed: that it has all if it leaves, and that it is fetching if it stays.
 func (r *Replica) checkHistoryStays(leaving core.Peer) error {
 	all := map[core.Peer]wire.History{r.env.Self: r.history()}
 	for _, n := range r.log.Neighbours() {
 		// One that is far behind will jump, and only then has holes to report.
 		if all[n.Peer] = n.History; n.Peer != leaving && n.Head+cosign.Window < r.head.Number {
-			all[n.Peer] = wire.History{Pruned: n.History.Pruned, Missing: n.History.Missing + r.head.Number - n.Head}
+			n.History.Missing += r.head.Number - n.Head
+			all[n.Peer] = n.History
 		}
 	}
 	own := all[leaving]
@@ -48,6 +52,7 @@ func (r *Replica) checkHistoryStays(leaving core.Peer) error {
 		case p == leaving:
 		case !known:
 			unknown = p
+		case own.KeepsAll() && !h.KeepsAll():
 		case h.Missing == 0 && h.Pruned <= own.Pruned: // counts of holes cannot be compared: they may be different ones
 			return nil
 		default:
@@ -58,7 +63,10 @@ func (r *Replica) checkHistoryStays(leaving core.Peer) error {
 		return fmt.Errorf("%w: it may have more of the log than any other replica, and %s, which may have yet to fetch that, is out of touch: bring that back, or use --force, which may lose old statements",
 			ErrConflict, unknown[1:])
 	}
-	if missing == 0 {
+	if missing == 0 && own.KeepsAll() {
+		return fmt.Errorf("%w: it may be the last replica that keeps everything: first add one without [keep] in its configuration, or use --force, which may lose old statements",
+			ErrConflict)
+	} else if missing == 0 {
 		return nil
 	}
 	why := ErrConflict

@@ -182,3 +182,25 @@ func TestTheLastReplicaWithThePastWaitsForItsSuccessor(t *testing.T) {
 		})
 	}
 }
+
+// The successor has a limit, as it does when it is set up from a replica that has one.
+func TestTheLastReplicaThatKeepsEverythingIsNotReplacedByOneWithALimit(t *testing.T) {
+	for state, age := range map[string]time.Duration{"it has pruned": 10 * time.Second, "it will prune": time.Hour} {
+		t.Run(state, func(t *testing.T) {
+			n := newNetwork(t, 1)
+			old, limited := n.replicas[0], n.join(ledger.Config{SaveEvery: 10, Limits: ledger.Limits{Age: age}})
+			n.Run(40 * time.Second)
+			if pruned := limited.Ledger().Floor() > 1; pruned != (age < time.Minute) {
+				t.Fatalf("its floor is %d", limited.Ledger().Floor())
+			}
+			err := n.call(limited, func(done func(error)) { limited.RemoveReplica(old.Address(), done) })
+			if !errors.Is(err, authority.ErrConflict) || !strings.Contains(err.Error(), "keeps everything") {
+				t.Fatalf("its removal gives %v", err)
+			}
+			whole := n.join(ledger.Config{})
+			n.Run(30 * time.Second)
+			n.remove(whole, old)
+			n.remove(whole, limited)
+		})
+	}
+}

@@ -108,7 +108,11 @@ type Fitness struct {
 type History struct {
 	Pruned  uint64 // for good
 	Missing uint64 // until it has fetched them
+	Limited bool   // it has limits, and so will prune
 }
+
+// KeepsAll reports whether the replica has given up no statement, and will not.
+func (h History) KeepsAll() bool { return !h.Limited && h.Pruned == 0 }
 
 func (m *Keepalive) Code(c *Codec) {
 	Number(c, &m.Group)
@@ -149,6 +153,9 @@ func (m *Keepalive) Code(c *Codec) {
 	}
 	if !c.decoding || len(c.data) > 0 {
 		c.Bools(&m.Fitness.Cramped, &m.Blank)
+	}
+	if !c.decoding || len(c.data) > 0 {
+		c.Bool(&m.Fitness.History.Limited)
 	}
 }
 
