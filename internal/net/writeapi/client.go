@@ -328,7 +328,15 @@ func (c *Client) attempt(ctx context.Context, server string, req request, sent t
 		r.Header.Set("Content-Type", binaryType)
 		r.Header.Set("Prefer", respondAsync) // or a slow replica could not be told from a slow statement
 	}
-	c.clocks.stamp(r, sentHeader, server, sent)
+	if req.method != "GET" {
+		if err := c.readClock(ctx, server); err != nil {
+			return nil, err
+		}
+		if req.key == "" {
+			sent = time.Now() // or it might seem older than the order before it
+		}
+		c.clocks.stamp(r, sentHeader, server, sent)
+	}
 	if req.copies != nil {
 		if first := req.copies.add(); !first.IsZero() {
 			c.clocks.stamp(r, firstSentHeader, server, first)
@@ -339,20 +347,11 @@ func (c *Client) attempt(ctx context.Context, server string, req request, sent t
 			}
 		}()
 	}
-	client := *cmp.Or(c.HTTP, http.DefaultClient)
-	if c.Token != "" {
-		// It would take the token along, even from https to http.
-		client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	}
-	response, err := client.Do(r)
+	response, err := c.send(r, server)
 	if err != nil {
-		if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" && ctx.Err() == nil {
-			c.down.Store(server, dialFailure{err, time.Now()})
-		}
 		return nil, err
 	}
 	defer response.Body.Close()
-	c.clocks.note(response, server)
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
 	if err != nil || response.StatusCode/100 == 2 {
 		return body, err
@@ -371,6 +370,22 @@ func (c *Client) attempt(ctx context.Context, server string, req request, sent t
 		return nil, &Refusal{response.StatusCode, reason}
 	}
 	return nil, fmt.Errorf("%s: %s", server, cmp.Or(reason, response.Status))
+}
+
+// send notes whether the server is down, and what its clock says.
+func (c *Client) send(r *http.Request, server string) (*http.Response, error) {
+	client := *cmp.Or(c.HTTP, http.DefaultClient)
+	if c.Token != "" {
+		// It would take the token along, even from https to http.
+		client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	}
+	response, err := client.Do(r)
+	if err == nil {
+		c.clocks.note(response, server)
+	} else if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" && r.Context().Err() == nil {
+		c.down.Store(server, dialFailure{err, time.Now()})
+	}
+	return response, err
 }
 
 // CheckServers returns a [*Refusal] if the token would cross a network in the clear.

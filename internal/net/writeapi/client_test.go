@@ -24,15 +24,28 @@ import (
 	"halden.example/halden/snapshot"
 )
 
+// serve leaves h all but the client's question for the time.
 func serve(t *testing.T, h http.HandlerFunc) string {
-	s := httptest.NewServer(h)
+	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/time" {
+			tellTime(w)
+		} else {
+			h(w, r)
+		}
+	}))
 	t.Cleanup(s.Close)
 	return s.URL
 }
 
+// A roundTripper gets all but the client's question for the time.
 type roundTripper func(*http.Request) (*http.Response, error)
 
-func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == "/time" {
+		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+	}
+	return f(r)
+}
 
 // A thousand changes come in a second, and each waits a second for its statement.
 func TestABusyClientDialsADeadReplicaTenTimesASecond(t *testing.T) {

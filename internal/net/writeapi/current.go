@@ -19,7 +19,7 @@ const (
 	sentHeader = "Halden-Sent"
 	// firstSentHeader is the same for the first copy of a change that may have been taken, if this is a later one.
 	firstSentHeader = "Halden-First-Sent"
-	// maxAhead allows for a client that has not seen the replica's clock yet.
+	// maxAhead allows for a sender that goes by its own clock, or by another replica's.
 	maxAhead = 2 * time.Second
 )
 
@@ -36,18 +36,9 @@ func timeIn(r *http.Request, header string) (time.Time, error) {
 		return now, &Refusal{http.StatusBadRequest, header + " is a time in Unix milliseconds"}
 	}
 	if ms > now.Add(maxAhead).UnixMilli() {
-		return now, fmt.Errorf("%w: %s is ahead of this replica's clock, which is in Date", authority.ErrUnavailable, header)
+		return now, fmt.Errorf("%w: %s is ahead of this replica's clock, which is in Halden-Time", authority.ErrUnavailable, header)
 	}
 	return now.Add(-max(0, now.Sub(time.UnixMilli(ms)))), nil
-}
-
-// clocks is how far each server's clock is ahead of the client's, where they differ by over [maxAhead].
-type clocks struct{ ahead sync.Map }
-
-func (c *clocks) stamp(r *http.Request, header, server string, sent time.Time) {
-	ahead, _ := c.ahead.Load(server)
-	by, _ := ahead.(time.Duration)
-	r.Header.Set(header, strconv.FormatInt(sent.Add(by).UnixMilli(), 10))
 }
 
 // unanswered is when each copy of a change was sent whose answer has not been read, by server.
@@ -88,19 +79,6 @@ func (c *copies) remove() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.count--
-}
-
-// note takes an answer's Date. That is rounded down, and old by now, so a request seems older and never newer.
-func (c *clocks) note(response *http.Response, server string) {
-	date, err := http.ParseTime(response.Header.Get("Date"))
-	if err != nil {
-		return
-	}
-	if ahead := time.Until(date); ahead.Abs() > maxAhead {
-		c.ahead.Store(server, ahead)
-	} else {
-		c.ahead.Delete(server)
-	}
 }
 
 // catchUpEvery bounds the entries that strangers can have put in the replicated log.

@@ -36,6 +36,7 @@ func Register(mux *http.ServeMux, s Server) {
 	for pattern, h := range map[string]handler{
 		"POST /changes":              s.forBearers(s.postChange),
 		"GET /changes/{key}":         s.forBearers(s.getChange),
+		"GET /time":                  getTime,
 		"GET /tree":                  paced(s.getTree),
 		"GET /reach/{witness}":       s.getReach(newPacer(20 * time.Millisecond)),
 		"PUT /handover":              s.guarded(s.putHandover),
@@ -60,6 +61,7 @@ type handler func(*http.Request) (any, error)
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	answer, err := h(r)
+	tellTime(w)
 	if err != nil {
 		status := statusOf(err)
 		if status == http.StatusUnauthorized {

@@ -1,0 +1,82 @@
+package writeapi
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// A client dates no write by its own clock. If that is ahead, a copy that is held up for as long passes for
+// new, and can undo a refusal or an order. So it reads the replica's clock first, and again with every answer.
+
+const (
+	// timeHeader is in every answer. It is the replica's clock in Unix milliseconds, where Date has only seconds.
+	timeHeader = "Halden-Time"
+	// readingLasts bounds how far two clocks drift apart: by 6 ms, at 100 in a million.
+	readingLasts = time.Minute
+)
+
+func tellTime(w http.ResponseWriter) {
+	w.Header().Set(timeHeader, strconv.FormatInt(time.Now().UnixMilli(), 10))
+}
+
+func getTime(*http.Request) (any, error) { return struct{}{}, nil }
+
+// clocks holds the last [reading] of each server.
+type clocks struct{ sync.Map }
+
+// A reading is what a server's clock said, and when the client learnt that. It is rounded
+// down, and old by then, so a request seems older and never newer.
+type reading struct {
+	said, at time.Time
+	precise  bool // it is from timeHeader
+}
+
+func (c *clocks) last(server string) (r reading, recent bool) {
+	v, _ := c.Load(server)
+	r, found := v.(reading)
+	return r, found && time.Since(r.at) < readingLasts
+}
+
+// note takes the time from an answer. A proxy or an earlier release gives only Date, and
+// the client's own clock is the better guess if it is within [maxAhead] of that.
+func (c *clocks) note(response *http.Response, server string) {
+	now := time.Now()
+	if ms, err := strconv.ParseInt(response.Header.Get(timeHeader), 10, 64); err == nil {
+		c.Store(server, reading{time.UnixMilli(ms), now, true})
+	} else if last, recent := c.last(server); !recent || !last.precise {
+		date, err := http.ParseTime(response.Header.Get("Date"))
+		if err != nil || date.Sub(now).Abs() <= maxAhead {
+			date = now
+		}
+		c.Store(server, reading{date, now, false})
+	}
+}
+
+// readClock asks a server for the time, unless it has lately told that. Any answer will do.
+func (c *Client) readClock(ctx context.Context, server string) error {
+	if _, recent := c.clocks.last(server); recent {
+		return nil
+	}
+	r, err := http.NewRequestWithContext(ctx, "GET", strings.TrimSuffix(server, "/")+"/time", nil)
+	if err != nil {
+		return err
+	}
+	response, err := c.send(r, server)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, io.LimitReader(response.Body, 4<<10)) // so that the connection is used again
+	return err
+}
+
+// stamp gives a moment of the client's by the server's clock, which has been read.
+func (c *clocks) stamp(r *http.Request, header, server string, sent time.Time) {
+	last, _ := c.last(server)
+	r.Header.Set(header, strconv.FormatInt(last.said.Add(sent.Sub(last.at)).UnixMilli(), 10))
+}
