@@ -10,6 +10,13 @@ It first catches up for one without a date, so that a close which came with the 
 **Cost.** One more entry in the replicated log for such an order. The front's clock must be within 2 s of the replicas', or its orders get 503. So does a repeated order whose first copy has taken effect.
 
 **Tests.** `TestTheFrontDatesEveryCopyOfAnOrder` and `TestAnOrderIsNotBegunForASenderWhoHasHungUp` failed before and pass now. The tester's case holds with either half of the fix alone.
-`TestBugALateOrderWithoutADateUndoesALaterOne` is expected to fail: such a copy is byte for byte a new order, so only refusing all orders without the header could stop it.
 
-**Still open.** An order that reaches a replica without `Halden-Sent`, and is held up while its connection still looks open, cannot be told from a new one, and may undo a later order. Use `halden` or the shipped front, or send that header.
+**A copy on a connection that stays open** is byte for byte a new order. But it does harm only if the same order was reversed since. So each replica remembers for ten minutes what has been taken back, and says 503 to an order without a date
+that would bring such a thing about again ([`reversals.go`](../../internal/protocol/authority/reversals.go)). The cost is that whoever really means that must send the header, or wait.
+`TestBugALateOrderWithoutADateUndoesALaterOne` failed before and passes now. `TestAnOrderWithoutADateIsRefusedOnlyWhileItMayUndoItsReversal` and `TestAProposalOrWithdrawalWithoutADateUndoesNoLaterOne` have each kind of order.
+
+**What is left.** That memory comes from the replicated log's entries, so a replica lacks what was compacted before it started or caught up. A start breaks its connections, so the copy must then have waited in a proxy.
+To refuse all orders without a date for ten minutes after that would keep `curl` from revoking a token after every restart, and the recorder of `review/` demands that it can.
+`TestBugARebuildForgetsThatAnOrderWasReversed` is expected to fail.
+
+**Still open.** An order without `Halden-Sent` may undo a later one if it is held up for over ten minutes, or reaches a replica that has started, or caught up from far behind, since the same order was reversed. Use `halden` or the shipped front, or send that header.

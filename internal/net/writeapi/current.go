@@ -126,13 +126,14 @@ func (s Server) catchUp(ctx context.Context) error {
 
 // order is like [Server.await], for an operator's request. A sender who has hung up may have
 // been answered elsewhere and have given further orders, so nothing is begun for one.
-func (s Server) order(r *http.Request, start func(done func(error))) (any, error) {
+func (s Server) order(r *http.Request, aim authority.Aim, start func(done func(error))) (any, error) {
 	sent, err := sentAt(r)
-	if err == nil && sent.IsZero() {
+	undated := sent.IsZero()
+	if err == nil && undated {
 		if r.Method == http.MethodDelete {
 			sent = time.Now() // it must not cancel what the replica has yet to hear of
 		}
-		// Only its connection can show that this request is late. A close that came with it is noticed meanwhile.
+		// A close that came with this request shows that it is late, and is noticed meanwhile.
 		err = s.catchUp(r.Context())
 	}
 	if err != nil {
@@ -142,6 +143,9 @@ func (s Server) order(r *http.Request, start func(done func(error))) (any, error
 		err := r.Context().Err()
 		if err == nil && !sent.IsZero() {
 			err = s.Replica.AdmitsOrder(time.Since(sent))
+		}
+		if err == nil && undated {
+			err = s.Replica.AdmitsUndated(aim)
 		}
 		if err != nil {
 			done(err)

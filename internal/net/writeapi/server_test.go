@@ -23,7 +23,6 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
 	"halden.example/halden/snapshot"
@@ -364,9 +363,6 @@ func TestAnOrderIsNotBegunForASenderWhoHasHungUp(t *testing.T) {
 
 // The first copy is held up on a connection that stays open, and the sender is answered for a second.
 func TestBugALateOrderWithoutADateUndoesALaterOne(t *testing.T) {
-	if knownbug.Open(t, "F670") {
-		return
-	}
 	c, _ := newAPI(t)
 	held := testnet.Must(http.NewRequest("DELETE", c.Servers[0]+"/tokens/ops", nil))
 	held.Header.Set("Authorization", "Bearer secret")

@@ -160,7 +160,7 @@ func (s Server) postToken(r *http.Request) (any, error) {
 		token.Scope = append(token.Scope, name)
 	}
 	s.Log.Info("a token is to be added", "name", token.Name, "names", token.Scope)
-	return s.order(r, func(done func(error)) { s.Replica.AddToken(token, done) })
+	return s.order(r, authority.ToAddToken(token), func(done func(error)) { s.Replica.AddToken(token, done) })
 }
 
 // RevokeToken ends a named token, on all replicas.
@@ -173,7 +173,7 @@ func (s Server) deleteToken(r *http.Request) (any, error) {
 	if !tokenName.MatchString(name) {
 		return nil, &Refusal{http.StatusNotFound, "no token can have that name"}
 	}
-	return s.order(r, func(done func(error)) { s.Replica.RevokeToken(name, done) })
+	return s.order(r, authority.ToRevokeToken(name), func(done func(error)) { s.Replica.RevokeToken(name, done) })
 }
 
 // Tokens lists the named tokens.

@@ -27,6 +27,7 @@
 //	cramped.go   so does one whose disk has room for the ticks, and not for more
 //	signer.go    the key may be in an ssh-agent, and tokens.go says who may submit
 //	order.go     an operator's order succeeds once it is in effect, and safe
+//	reversals.go one that gives no time must not be a late copy of what has been reversed
 //	escrow.go   it is safe once the witnesses hold it, and a log that has lost it gets it back
 //	serving.go   a replica answers clients only while it can show that it is current
 //	version.go   the version of the protocol in use follows what the nodes run
@@ -145,6 +146,7 @@ type Replica struct {
 	memory  memory
 	safety  safety
 	notices notices
+	met     map[Aim]time.Time // see reversals.go
 	rosters
 	poll      poll                      // of the witnesses, about this replica
 	evidence  evidence                  // against this authority; only what has been verified

@@ -116,6 +116,7 @@ func (r application) Apply(data []byte) {
 		q.applied = true
 	}
 	last := r.state.Last()
+	r.noteAims(entry)
 	released := r.state.Apply(entry)
 	for _, receipt := range r.state.Evict() {
 		r.memory.noteReceipt(receipt)
