@@ -9,14 +9,16 @@ And such a sender was told a refusal until the moment when it was forgotten, so 
 and the state keeps it that long. A replica that has lost one of those to a flood says 503 to such senders.
 
 **Lost disks.** To say 503 to all such senders for eleven minutes after any log has turned out to be old failed `TestStormsBeyondThePromise` and `TestASurvivorOfAnAbandonedGroupUndoesNothingConfirmed`, which demand that changes go on.
-So that is done only if there was something to forget ([`notice.go`](../../internal/protocol/authority/notice.go)). Before such a sender is told a refusal, the witnesses hold a notice in escrow that covers the next two minutes.
+So that is done only if there was something to forget ([`notice.go`](../../internal/protocol/authority/notice.go)). Before any sender is told a refusal, the witnesses hold a notice in escrow that covers the next two minutes.
 A leader that finds its log old gets the notice back with the orders, and marks it as forgotten. Witnesses that keep no escrow cannot help in this.
 
 **Cost.** From 40 s to eleven minutes after a refusal, a repeat without the header gets 503 with the reason, where it got 422. After 4,096 refusals in eleven minutes and a restart, or after 65,536, every new change without the header gets 503 for the rest of that time.
-So it does for up to 13 minutes from the last such refusal, if the log has lost a statement since. The first such refusal in two minutes waits for an escrow, and an order that crosses the notice gets 503 and is repeated.
-With 9,999 tokens there is no room for a notice, and such a sender gets 503 in place of a refusal. The notice takes the place of one token.
+So it does for up to 13 minutes from the last refusal, if the log has lost a statement since. The first refusal in two minutes waits for an escrow, and an order that crosses the notice gets 503 and is repeated.
+With 9,999 tokens there is no room for a notice, and a sender gets 503 in place of a refusal. The notice takes the place of one token.
 
 **Tests.** `TestARefusalHoldsForTenMinutesForASenderThatGivesNoTime` and `TestARefusalIsNotToldWhenItIsAboutToBeForgotten` failed before and pass now.
 So do `TestBugARebuildForgetsARefusalForASenderThatGivesNoTime`, `TestOldDisksUndoNoRefusalForASenderThatGivesNoTime` and `TestNoRefusalIsToldToASenderThatGivesNoTimeBeforeItsNoticeIsInEscrow`.
 
 **Attack.** A tester found that a refusal was told all through an outage, since its age went by the statements, and was forgotten soon after. For such a sender it now goes by the clock too: `TestARefusalIsNotToldThroughALongOutage`.
+A tester of the notice had it refuse a copy with the header, while one without was on its way. So every refusal needs the notice now. And a draft that was never published marked it as forgotten, with no disk lost.
+`TestARefusalOfACopyThatGivesItsTimeBindsOneThatDoesNot` and `TestAForgottenDraftKeepsNoSenderWaitingThatGivesNoTime` failed before.

@@ -70,7 +70,8 @@ func (r *Replica) retractUnmatched() bool {
 
 // couldHaveIssued reports whether o, which parses as s, is an exception: a draft that nobody has signed, and that this log might
 // have had next. It is not published, so no refusal has become final by it. And it is made of waiting
-// changes that may go first, so the verdicts on the others still hold.
+// changes that may go first, so the verdicts on the others still hold. It may also have changes that the log
+// lacks, if its leader had all that wait. Those were then judged after them, and let go first, as in any statement.
 func (r *Replica) couldHaveIssued(o *report, s *cosign.Statement, payload []byte) bool {
 	fingerprints, err := fingerprintsOf(s, payload)
 	if err != nil || o.ballot == stamped || o.number != r.state.Last()+1 || o.number <= r.known || !r.leading.foresees() {
@@ -82,7 +83,7 @@ func (r *Replica) couldHaveIssued(o *report, s *cosign.Statement, payload []byte
 	}
 	queue := r.queue()
 	taken := slices.DeleteFunc(slices.Clone(queue.Changes), func(c *fsm.Change) bool { return !listed[c.Fingerprint] })
-	return len(taken) == len(fingerprints) && queue.MayGoFirst(taken)
+	return (len(taken) == len(fingerprints) || r.contest.judge != 0 && o.ballot == r.contest.judge) && queue.MayGoFirst(taken)
 }
 
 // fingerprintsOf returns those of the changes in the payload of s.

@@ -18,6 +18,10 @@ import (
 type contest struct {
 	lodged []tag // of the last [cosign.Window] statements that such entries have named
 	ballot int64 // the highest that such an entry has named; 0 if that is not known
+	// judge is the ballot of the last leader that named one, and judgeTerm its term. It had all the
+	// changes that wait in its log. It is 0 once another leader has taken one, or if that is not known.
+	judge     int64
+	judgeTerm uint64
 	// strays is the last number at which there may be a forgotten draft that one inquiry has missed, and
 	// the next will take. It may hold any change, so no refusal is final until that number is published.
 	strays uint64
@@ -48,7 +52,7 @@ func (c *contest) expectStrays(last uint64) {
 
 // startOver is for a state that has come without its entries. It assumes the worst.
 func (c *contest) startOver(last uint64) {
-	c.ballot = 0
+	c.ballot, c.judge = 0, 0
 	c.expectStrays(last)
 }
 
@@ -102,7 +106,15 @@ func (r *Replica) noteContest(e *fsm.Approve) {
 	case reason == afterInquiry:
 		c.expectStrays(r.state.Last())
 	}
+	c.judge, c.judgeTerm = ballot, r.log.Applying()
 	if c.ballot = max(c.ballot, ballot); r.leading != nil && reason != afterLodging {
 		r.leading.contesting = false
+	}
+}
+
+// noteTaken is for each change that enters the log, in that term.
+func (c *contest) noteTaken(term uint64) {
+	if term != c.judgeTerm || term == 0 {
+		c.judge = 0
 	}
 }

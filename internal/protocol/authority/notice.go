@@ -12,7 +12,7 @@ import (
 // A log that has lost statements may have lost refusals too. A request that says when it was sent is then too old.
 // One that does not might be a late copy of what was refused, and only the witnesses can say whether anything was:
 //
-//   - A refusal is told to such a sender only under a notice that they hold in escrow.
+//   - A refusal is told only under a notice that they hold in escrow. Any sender may have such a copy on its way.
 //   - A leader that finds its log old marks the notice as forgotten, before it takes any change.
 //   - Until each refusal under that notice would have run out, such senders are told to say when they sent.
 //
@@ -33,7 +33,7 @@ type notices struct {
 
 func (r *Replica) statementsIn(d time.Duration) uint64 { return uint64(d/r.config.Interval) + 1 }
 
-// hasGivenNotice reports whether a refusal may be told to a sender that gives no time. If not, it sees to that.
+// hasGivenNotice reports whether a refusal may be told. If not, it sees to that.
 func (r *Replica) hasGivenNotice() bool {
 	n, until := &r.notices, r.state.Notice().Until
 	if r.state.Last() <= min(n.safe, until) {

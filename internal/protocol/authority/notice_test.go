@@ -7,6 +7,7 @@ import (
 
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -53,4 +54,33 @@ func TestNoRefusalIsToldToASenderThatGivesNoTimeBeforeItsNoticeIsInEscrow(t *tes
 	if err := n.confirm(n.followers()[0], c); !errors.Is(err, authority.ErrInvalid) {
 		t.Errorf("with one: %v", err)
 	}
+}
+
+func TestARefusalOfACopyThatGivesItsTimeBindsOneThatDoesNot(t *testing.T) {
+	n := newNetwork(t, 3, mayRebuild)
+	n.insist(parseChange("text", "add x.test. 60 TXT hello"))
+	c, r := parseChange("alias", "add x.test. 60 CNAME ns.test."), n.leader()
+	dated := testnet.Must(authority.NewSubmission(core.Work{}, c, false))
+	dated.Age = time.Millisecond
+	if err := n.call(r, func(done func(error)) { r.Take(dated, done) }); !errors.Is(err, authority.ErrInvalid) {
+		t.Fatal(err)
+	}
+	n.must(n.confirm(r, parseChange("other", "remove x.test.")))
+	n.rebuild()
+	n.neverTakes(c)
+}
+
+func TestAForgottenDraftKeepsNoSenderWaitingThatGivesNoTime(t *testing.T) {
+	n := newNetwork(t, 3, knownTwenty, func(n *network) { n.loss = 0 })
+	n.refuseAlias(n.leader())
+	n.untilPhase(700 * time.Millisecond)
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, raft := m.(*wire.Raft); return raft }
+	followers := n.followers()
+	n.offer(n.leader(), n.change("b"))
+	n.untilPhase(200 * time.Millisecond)
+	n.kill(n.replicas...)
+	n.drop = nil
+	n.start(followers...)
+	n.publishes(3, 20*time.Second)
+	n.must(n.confirm(n.leader(), n.change("a")))
 }

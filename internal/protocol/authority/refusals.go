@@ -127,7 +127,7 @@ func (r *Replica) refusalOf(c *fsm.Change, q *request) error {
 		return fmt.Errorf("%w: the change was refused a moment ago, and is judged anew in under a minute: %s", ErrUnavailable, e.Reason)
 	case !dated && (r.lapsed(e) || r.ageByClock(e) > r.tellsFor()):
 		return fmt.Errorf("%w: the change was refused, and is judged anew eleven minutes after that, or at once under a new key: %s", ErrUnavailable, e.Reason)
-	case !dated && !r.hasGivenNotice() || !r.hasAllBefore(q.came) || min(r.matched, r.head.Number) < e.final || !r.Serving():
+	case !r.hasGivenNotice() || !r.hasAllBefore(q.came) || min(r.matched, r.head.Number) < e.final || !r.Serving():
 		return errRefusing
 	}
 	if r.counters.Refused++; e.Reason == gate.ErrStaleBase.Error() {

@@ -168,10 +168,23 @@ func TestAStatementThatWasNeverCommittedDropsNoWaitingChange(t *testing.T) {
 }
 
 func TestBugADraftWithAnUncommittedChangeDropsAWaitingOne(t *testing.T) {
+	forgetADraft(t, func(*network) {}, func(n *network) { n.offer(n.leader(), n.change("b")) })
+}
+
+// The others then have no entry that names the leader's ballot.
+func TestBugADraftJustAfterACompactionDropsAWaitingChange(t *testing.T) {
 	if knownbug.Open(t, "F391") {
 		return
 	}
-	forgetADraft(t, func(*network) {}, func(n *network) { n.offer(n.leader(), n.change("b")) })
+	forgetADraft(t, func(n *network) {
+		for i := range 30 {
+			n.offer(n.leader(), n.change(fmt.Sprint("c", i), fmt.Sprint("d", i), fmt.Sprint("e", i), fmt.Sprint("f", i)))
+		}
+		n.Run(30 * time.Millisecond)
+	}, func(n *network) {
+		n.offer(n.leader(), n.change("b"))
+		n.Run(3 * time.Second)
+	})
 }
 
 func forgetADraft(t *testing.T, beforeTheCut, afterIt func(*network)) {

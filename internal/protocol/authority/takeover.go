@@ -297,12 +297,12 @@ func (r *Replica) adoptReport(before *ledger.Tip, o *report) {
 		}
 		r.expectWork(len(payload))
 		if _, err = before.Extend(o.statement, payload); err == nil {
-			ordinary := r.couldHaveIssued(o, s, payload)
-			if !ordinary && !r.forgetRefusals() {
+			// No refusal has become final by a statement that is not published.
+			if (o.ballot == stamped || o.number <= r.known) && !r.forgetRefusals() {
 				return
 			}
 			r.env.Log.Warn("taking over a statement that only the witnesses remember", "number", o.number, "signers", len(o.signers))
-			if ordinary || r.drop(r.state.Foresee(r.leading.proposed)) {
+			if r.couldHaveIssued(o, s, payload) || r.drop(r.state.Foresee(r.leading.proposed)) {
 				r.adopt(o.statement, payload, false)
 			}
 			return

@@ -109,6 +109,7 @@ type Node struct {
 	sender
 	changing    uint64    // the index of the last change of members that it proposed
 	membersTerm uint64    // its own term when the members last changed, or when it started
+	applying    uint64    // see [Node.Applying]
 	tendAt      time.Time // when the members are next looked at
 
 	strandedSince   time.Time // since when only the wait has kept it from founding the group anew

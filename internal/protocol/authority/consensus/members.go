@@ -196,6 +196,7 @@ func (n *Node) considerFounding() {
 		n.env.Log.Error("a majority of the replicas have lost their disks: going on from this one's log, as with --rebuild")
 	}
 	// What the old group may have committed is kept, in case it did.
+	n.applying = 0
 	for _, e := range n.store.after(n.store.applied, math.MaxUint64) {
 		if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
 			n.App.Apply(e.GetData())

@@ -64,6 +64,7 @@ func (n *Node) route(m *raftpb.Message) {
 			if e.GetType() == raftpb.EntryConfChange {
 				n.applyMembers(e)
 			} else if len(e.GetData()) > 0 {
+				n.applying = e.GetTerm()
 				n.apply(e.GetData())
 			}
 			n.store.applied, n.feedAt = e.GetIndex(), n.now

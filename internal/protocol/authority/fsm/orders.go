@@ -29,7 +29,7 @@ func (st *State) SetMarker(generation, ballot uint64) Entry {
 	return e
 }
 
-// A Notice says that refusals are being told to senders that give no time. It is escrowed like an order, so it outlasts
+// A Notice says that refusals are being told. It is escrowed like an order, so it outlasts
 // those refusals. It has the form of a token for the same reason as the marker.
 type Notice struct {
 	Until     uint64 // none is told by a state that has a later statement
