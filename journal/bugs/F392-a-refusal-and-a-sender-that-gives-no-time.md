@@ -22,3 +22,4 @@ So do `TestBugARebuildForgetsARefusalForASenderThatGivesNoTime`, `TestOldDisksUn
 **Attack.** A tester found that a refusal was told all through an outage, since its age went by the statements, and was forgotten soon after. For such a sender it now goes by the clock too: `TestARefusalIsNotToldThroughALongOutage`.
 A tester of the notice had it refuse a copy with the header, while one without was on its way. So every refusal needs the notice now. And a draft that was never published marked it as forgotten, with no disk lost.
 `TestARefusalOfACopyThatGivesItsTimeBindsOneThatDoesNot` and `TestAForgottenDraftKeepsNoSenderWaitingThatGivesNoTime` failed before.
+The same tester raised the interval in a rebuild, which ended the notice early. It now says how many statements a refusal lasts (`TestALongerIntervalEndsNoNoticeEarly`). So an outage, or a longer interval, stretches the 13 minutes.

@@ -21,7 +21,7 @@ import (
 // noticeLasts is how long one notice covers. It is renewed when a refusal needs that.
 const noticeLasts = 2 * time.Minute
 
-var errForgotten = fmt.Errorf("%w: the replicas have lost their record of recent refusals: say with Halden-Sent when the change was sent, or wait for up to 13 minutes", ErrUnavailable)
+var errForgotten = fmt.Errorf("%w: the replicas have lost their record of recent refusals: say with Halden-Sent when the change was sent, or wait until the log has gone on for 13 minutes", ErrUnavailable)
 
 // notices is what a replica knows of those in its log.
 type notices struct {
@@ -32,6 +32,9 @@ type notices struct {
 }
 
 func (r *Replica) statementsIn(d time.Duration) uint64 { return uint64(d/r.config.Interval) + 1 }
+
+// lifeOf allows for an interval that has changed since n was given.
+func (r *Replica) lifeOf(n fsm.Notice) uint64 { return max(n.Life, r.statementsIn(fsm.RefusalLife)) }
 
 // hasGivenNotice reports whether a refusal may be told. If not, it sees to that.
 func (r *Replica) hasGivenNotice() bool {
@@ -54,7 +57,10 @@ func (r *Replica) hasGivenNotice() bool {
 
 func (r *Replica) renewNotice() {
 	next, revision := r.state.Notice(), r.state.Revision
-	next.Until = r.state.Last() + r.statementsIn(noticeLasts)
+	if r.state.Last() > next.Until+next.Life {
+		next.Life = 0
+	}
+	next.Until, next.Life = r.state.Last()+r.statementsIn(noticeLasts), r.lifeOf(next)
 	if e := r.state.SetNotice(next); e != nil && !r.notices.asking {
 		r.notices.asking = true
 		r.request(&request{
@@ -68,10 +74,11 @@ func (r *Replica) renewNotice() {
 // forgetRefusals is for a leader whose log has turned out to be old. It reports whether the log says so, or need not.
 func (r *Replica) forgetRefusals() bool {
 	n := r.state.Notice()
-	if n.Forgotten == n.Until || r.head.Number > n.Until+r.statementsIn(fsm.RefusalLife) {
+	if n.Forgotten == n.Until || r.head.Number > n.Until+r.lifeOf(n) {
 		return true
 	}
-	e := r.state.SetNotice(fsm.Notice{Until: n.Until, Forgotten: n.Until})
+	n.Forgotten = n.Until
+	e := r.state.SetNotice(n)
 	r.proposeOnce(fsm.Encode(e), e)
 	return false
 }
@@ -79,5 +86,5 @@ func (r *Replica) forgetRefusals() bool {
 // mayHaveForgotten reports whether a request that gives no time may be a copy of one whose refusal the log has lost.
 func (r *Replica) mayHaveForgotten() bool {
 	n := r.state.Notice()
-	return n.Forgotten > 0 && r.state.Last() <= n.Forgotten+r.statementsIn(fsm.RefusalLife)
+	return n.Forgotten > 0 && r.state.Last() <= n.Forgotten+r.lifeOf(n)
 }

@@ -84,3 +84,19 @@ func TestAForgottenDraftKeepsNoSenderWaitingThatGivesNoTime(t *testing.T) {
 	n.publishes(3, 20*time.Second)
 	n.must(n.confirm(n.leader(), n.change("a")))
 }
+
+func TestALongerIntervalEndsNoNoticeEarly(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 3, mayRebuild)
+	c := n.refuseAlias(n.leader())
+	n.Run(4 * time.Minute)
+	n.config.Interval = 10 * time.Second
+	n.rebuild()
+	if err := n.confirm(n.leader(), c); err == nil || err == authority.ErrPending {
+		t.Error("it was refused, and is taken")
+	}
+	n.kill(n.replicas...)
+	n.config.Interval = time.Second
+	n.start(n.replicas...)
+	n.recovers()
+}

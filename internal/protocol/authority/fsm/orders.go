@@ -34,6 +34,7 @@ func (st *State) SetMarker(generation, ballot uint64) Entry {
 type Notice struct {
 	Until     uint64 // none is told by a state that has a later statement
 	Forgotten uint64 // the log has lost some, under a notice with this Until; or 0
+	Life      uint64 // the statements in a [RefusalLife], at the shortest interval under which those were told
 }
 
 const noticeName = "(refusals)"
@@ -41,7 +42,7 @@ const noticeName = "(refusals)"
 // Notice returns the log's notice, or zeros.
 func (st *State) Notice() Notice {
 	if t := st.Token(noticeName); t != nil {
-		return Notice{binary.BigEndian.Uint64(t.Hash[:]), binary.BigEndian.Uint64(t.Hash[8:])}
+		return Notice{binary.BigEndian.Uint64(t.Hash[:]), binary.BigEndian.Uint64(t.Hash[8:]), binary.BigEndian.Uint64(t.Hash[16:])}
 	}
 	return Notice{}
 }
@@ -54,6 +55,7 @@ func (st *State) SetNotice(n Notice) Entry {
 	e := &SetToken{st.Revision, Token{Name: noticeName}}
 	binary.BigEndian.PutUint64(e.Hash[:], n.Until)
 	binary.BigEndian.PutUint64(e.Hash[8:], n.Forgotten)
+	binary.BigEndian.PutUint64(e.Hash[16:], n.Life)
 	return e
 }
 
