@@ -11,4 +11,5 @@ as `Halden-Time`. The client counts on from there by its monotonic clock, so a c
 **Cost.** One more round trip before the first write to a replica, and after a minute without an answer from it. A replica of an earlier release gives only `Date`, so there a
 client may still be 2 s ahead. Behind a front, a date is as good as the agreement of the replicas' clocks.
 
-**Tests.** `TestEvenAFirstCopyIsDatedByTheReplicasClock` fails without the fix. `TestAReplicaTellsAnybodyTheTime`.
+**Tests.** `TestEvenAFirstCopyIsDatedByTheReplicasClock` fails without the fix. `TestAReplicaTellsAnybodyTheTime`. A replica that is paused now gets no copy from a new client,
+so F3's two scripts send that copy themselves.
