@@ -19,7 +19,7 @@ type Amendment struct {
 	Listings  []cosign.Listing // each is added, or replaces the one of its name
 	Remove    []string
 	Authority string // if empty, it stays
-	Threshold int    // if 0, it keeps its share: see [keepShare]
+	Threshold int    // if 0, it keeps its share: see [nextThreshold]
 }
 
 // Draft returns the roster that follows present.
@@ -42,7 +42,13 @@ func Draft(present *cosign.Roster, a Amendment) (*cosign.Roster, error) {
 		}
 	}
 	listings = slices.DeleteFunc(listings, func(l cosign.Listing) bool { return slices.Contains(a.Remove, l.Name) })
-	threshold := cmp.Or(a.Threshold, keepShare(present.Threshold, len(present.Witnesses), len(listings)))
+	threshold := a.Threshold
+	if threshold == 0 {
+		var err error
+		if threshold, err = nextThreshold(present.Threshold, len(present.Witnesses), len(listings)); err != nil {
+			return nil, err
+		}
+	}
 	return present.ParseSuccessor(cosign.FormatRoster(present.Origin, present.Generation+1, cmp.Or(a.Authority, present.Authority), threshold, listings))
 }
 

@@ -1,6 +1,24 @@
 package succession
 
-import "halden.example/halden/internal/ops/config"
+import (
+	"fmt"
+
+	"halden.example/halden/internal/ops/config"
+)
+
+// nextThreshold returns what [keepShare] does, if the way back leads to the present threshold. A smaller
+// roster has fewer thresholds, so not every share can be kept, and the choice is then the operator's.
+func nextThreshold(threshold, present, next int) (int, error) {
+	kept := keepShare(threshold, present, next)
+	if next == 0 {
+		return kept, nil // the roster is refused
+	}
+	if back := keepShare(kept, next, present); back != threshold {
+		return 0, fmt.Errorf("the threshold cannot keep its share: %d of %d would become %d of %d, and that %d of %d: give --threshold, now and if the number of witnesses changes back",
+			threshold, present, kept, next, back, present)
+	}
+	return kept, nil
+}
 
 // keepShare returns the threshold for next witnesses, given that for the present number.
 //

@@ -43,3 +43,15 @@ func TestNoThresholdCreeps(t *testing.T) {
 		}
 	}
 }
+
+func TestAThresholdThatWouldNotComeBackIsLeftToTheOperator(t *testing.T) {
+	first := testnet.New(10, 9).Roster
+	if r, err := Draft(first, Amendment{Remove: []string{"w9"}}); err == nil {
+		t.Errorf("9 of 10 became %d of 9", r.Threshold)
+	} else if !strings.Contains(err.Error(), "--threshold") {
+		t.Error(err)
+	}
+	if r := testnet.Must(Draft(first, Amendment{Remove: []string{"w9"}, Threshold: 8})); r.Threshold != 8 {
+		t.Errorf("the threshold is %d", r.Threshold)
+	}
+}
