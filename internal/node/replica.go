@@ -65,10 +65,7 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 		return err
 	}
 	defer n.close()
-	token, err := config.WatchToken(c.Token, n.env.Log)
-	if err != nil {
-		return err
-	}
+	token := config.WatchToken(c.Token, n.env.Log)
 	listeners := []net.Listener{n.listener}
 	if c.HTTPS.Listen != "" {
 		secure, err := listenTLS(c.HTTPS, n.env.Log)

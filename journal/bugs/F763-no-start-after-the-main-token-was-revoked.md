@@ -6,6 +6,6 @@
 
 **Fix** ([`reload.go`](../../internal/ops/config/reload.go)). It does at the first too. The replica logs an error, and takes up a token as soon as one is written.
 
-**Cost.** A wrong path or mode of that file no longer stops a replica. It shows in its log, and as a 401 for the main token.
+**Cost.** A wrong path or mode of that file no longer stops a replica. It shows in its log, and as a 401 for the main token, or since F833 a 503 if the file is there.
 
 **Tests.** `TestARevokedTokenStopsNoStart` failed before and passes now.

@@ -121,11 +121,13 @@ func ReadKeys[K any](n *Node, read func(path string) (K, error)) ([]K, error) {
 func ReadToken(path string) (string, error) {
 	return readSecret(path, func(token string) (string, error) {
 		if len(token) < 16 || strings.ContainsAny(token, " \t\r\n") {
-			return "", errors.New("a token must be one word of at least 16 characters")
+			return "", errNoToken
 		}
 		return token, nil
 	})
 }
+
+var errNoToken = errors.New("a token must be one word of at least 16 characters")
 
 func readSecret[T any](path string, parse func(string) (T, error)) (secret T, err error) {
 	info, err := os.Stat(path)

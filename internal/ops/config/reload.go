@@ -29,40 +29,37 @@ func rereading[T any](first T, read func(last T) T) func() T {
 	}
 }
 
-// WatchToken returns a function that gives the token which is in a file now. If the file has gone, is
-// closed to this process or is bad, that is "": whoever did that meant to revoke it.
-// That holds from the start, so that a revocation stops no restart. Any other failure of the system
-// says nothing of the token, and is returned.
-func WatchToken(path string, log *slog.Logger) (func() (string, error), error) {
+// WatchToken returns a function that gives the token which is in a file now. If the file has gone, or
+// holds no token, that is "": whoever did that meant to revoke it. A file that cannot be read says nothing
+// of the token, and the function gives the error. Neither stops a start.
+func WatchToken(path string, log *slog.Logger) func() (string, error) {
 	type reading struct {
 		token string
 		err   error
 	}
 	const unread = "the main token cannot be read, and lets nobody in"
 	first, err := ReadToken(path)
-	if isRevocation(err) {
+	if err != nil {
 		log.Error(unread, "error", err)
-		err = nil
 	}
-	present := rereading(reading{token: first}, func(last reading) reading {
+	present := rereading(reading{first, unlessRevoked(err)}, func(last reading) reading {
 		token, err := ReadToken(path)
 		if err != nil && last.token != "" {
 			log.Error(unread, "error", err)
 		} else if token != last.token && last.err == nil {
 			log.Info("the main token has been replaced")
 		}
-		if isRevocation(err) {
-			err = nil
-		}
-		return reading{token, err}
+		return reading{token, unlessRevoked(err)}
 	})
-	return func() (string, error) { r := present(); return r.token, r.err }, err
+	return func() (string, error) { r := present(); return r.token, r.err }
 }
 
-// isRevocation reports whether an error of [ReadToken] is somebody's doing, and no failure of the system.
-func isRevocation(err error) bool {
-	_, failed := errors.AsType[*fs.PathError](err)
-	return err != nil && !failed || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission)
+// unlessRevoked returns an error of [ReadToken], unless it shows that there is no token.
+func unlessRevoked(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errNoToken) {
+		return nil
+	}
+	return err
 }
 
 // HTTPS is a second address for clients, with TLS. It is optional.

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -19,7 +20,7 @@ func TestAFailedReadOfTheTokenIsNoRevocation(t *testing.T) {
 		if err := write(secret)(); err != nil {
 			t.Fatal(err)
 		}
-		token := testnet.Must(WatchToken(path, slog.New(slog.DiscardHandler)))
+		token := WatchToken(path, slog.New(slog.DiscardHandler))
 		for _, c := range []struct {
 			file    string
 			make    func() error
@@ -27,6 +28,8 @@ func TestAFailedReadOfTheTokenIsNoRevocation(t *testing.T) {
 			unknown bool
 		}{
 			{"cannot be read", func() error { return os.Symlink(path, path) }, "", true},
+			{"is a folder", func() error { return errors.Join(os.Mkdir(path, 0o755), os.Chmod(path, 0o755)) }, "", true},
+			{"is open to others", func() error { return errors.Join(write(secret)(), os.Chmod(path, 0o644)) }, "", true},
 			{"is back", write(secret), secret, false},
 			{"is bad", write("short"), "", false},
 			{"has gone", func() error { return nil }, "", false},
@@ -49,10 +52,7 @@ func TestARevokedTokenStopsNoStart(t *testing.T) {
 		gone, emptied := filepath.Join(t.TempDir(), "token"), filepath.Join(t.TempDir(), "token")
 		testnet.Must(0, os.WriteFile(emptied, nil, 0o600))
 		for _, path := range []string{gone, emptied} {
-			token, err := WatchToken(path, slog.New(slog.DiscardHandler))
-			if err != nil {
-				t.Fatal(err)
-			}
+			token := WatchToken(path, slog.New(slog.DiscardHandler))
 			if got := testnet.Must(token()); got != "" {
 				t.Errorf("the token is %q", got)
 			}
