@@ -1,6 +1,8 @@
 package main
 
 import (
+	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -8,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 )
 
@@ -37,5 +40,34 @@ func TestAnOrderThatIsNotYetSafeSaysSoAndFails(t *testing.T) {
 		if err == nil || !strings.Contains(string(out), "in effect, but not yet safe") || !strings.Contains(string(out), alsoSays) {
 			t.Errorf("%s: %v\n%s", order, err, out)
 		}
+	}
+}
+
+func TestARevocationWithAnUnknownOutcomeLeavesNoSecretToBeAddedAgain(t *testing.T) {
+	secret := strings.Repeat("secret", 8)
+	var revoked atomic.Bool
+	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		hash := sha256.Sum256([]byte(secret))
+		switch {
+		case r.Method == http.MethodDelete:
+			revoked.Store(true)
+			w.WriteHeader(http.StatusServiceUnavailable)
+		case revoked.Load():
+			fmt.Fprint(w, "[]")
+		default:
+			fmt.Fprintf(w, `[{"name": "alice", "sha256": %q}]`, base64.StdEncoding.EncodeToString(hash[:]))
+		}
+	}))
+	defer replica.Close()
+	cmd := exec.Command("halden", "token", "revoke", "alice", "--server", replica.URL, "--token-file", "token", "--timeout", "2s")
+	cmd.Dir = t.TempDir()
+	for _, file := range []string{"token", "alice.token"} {
+		if err := os.WriteFile(filepath.Join(cmd.Dir, file), []byte(secret), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	out, _ := cmd.CombinedOutput()
+	if _, err := os.Stat(filepath.Join(cmd.Dir, "alice.token")); err == nil && revoked.Load() {
+		t.Errorf("the token is revoked, and alice.token is still there:\n%s", out)
 	}
 }

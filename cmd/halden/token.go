@@ -102,18 +102,20 @@ func tokenRevoke() *cobra.Command {
 			return err
 		}
 		i := slices.IndexFunc(all, func(t writeapi.Token) bool { return t.Name == args[0] })
+		// The secret goes first, whatever becomes of the order, or "token add" could bring it back.
+		var kept error
+		file := args[0] + ".token"
+		if secret, unread := config.ReadToken(file); unread == nil && i >= 0 && sha256.Sum256([]byte(secret)) == [sha256.Size]byte(all[i].SHA256) {
+			kept = os.Remove(file)
+		}
 		// Even if it is not listed, for this may be the repeat of a revocation that was not yet safe.
 		err = replicas.RevokeToken(ctx, args[0])
 		if err != nil && !errors.Is(err, writeapi.ErrNotSafe) {
-			return err
+			return errors.Join(err, kept)
 		} else if i < 0 {
 			return cmp.Or(err, fmt.Errorf("there is no token called %s: if it was revoked, that is safe now; if not, spell it as \"halden token list\" does", args[0]))
 		}
 		cmd.PrintErrf("%s is revoked. Changes that are waiting already may still be published.\n", args[0])
-		// Or "token add" would bring the same secret back.
-		if secret, unread := config.ReadToken(args[0] + ".token"); unread == nil && sha256.Sum256([]byte(secret)) == [sha256.Size]byte(all[i].SHA256) {
-			err = errors.Join(err, os.Remove(args[0]+".token"))
-		}
-		return err
+		return errors.Join(err, kept)
 	})
 }
