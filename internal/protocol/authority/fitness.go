@@ -7,6 +7,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/consensus"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
 
@@ -54,6 +55,9 @@ func (r *Replica) inability() string {
 	case r.clockIsWrong():
 		return "its clock is wrong"
 	case r.keyFor(r.head.Roster) == nil || r.peeked != nil && r.keyFor(r.peeked) == nil:
+		if later := core.Awaited(r.config.Later, r.head.Roster); later != nil && r.keyFor(later) != nil {
+			return "it is catching up" // the key that it lacks has been retired
+		}
 		return "it lacks the authority's new key"
 	case r.keyFor(r.head.Roster).seed.varies || r.peeked != nil && r.keyFor(r.peeked).seed.varies:
 		return "its ssh-agent does not sign deterministically"

@@ -54,6 +54,8 @@ type network struct {
 }
 
 type replica struct {
+	log *strings.Builder // if not nil, takes what it logs from its next start on
+
 	*authority.Replica // nil while it is dead
 	peer               core.Peer
 	disk               *disk.Memory
@@ -199,6 +201,9 @@ func (n *network) start(replicas ...*replica) {
 					}
 					return a
 				}}))
+			}
+			if r.log != nil {
+				env.Log = slog.New(slog.NewTextHandler(r.log, nil))
 			}
 			c := n.config
 			c.FS = laggingDisk{r.disk, r}

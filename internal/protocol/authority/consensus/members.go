@@ -182,6 +182,9 @@ func (n *Node) considerFounding() {
 	if n.Refound && n.restarted && len(founders)+elsewhere < len(wanted) && n.now.Sub(n.started) > yieldFor {
 		n.Complain("a rebuild waits for every replica: start them all. Take one that is gone for good out of authorities or, if an upgrade from version 5 is not finished, start an empty one at its address")
 	}
+	if !n.Refound && elsewhere == 0 && len(founders) < len(wanted) {
+		n.explainLostMajority(founders)
+	}
 	if len(founders) < len(wanted) || best != own || n.missedMembers() || own.LastIndex > 0 && !n.beyondRepair(founders) {
 		return
 	}

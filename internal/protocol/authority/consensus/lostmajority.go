@@ -1,0 +1,24 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// explainLostMajority tells the operator what to do if most replicas are in touch, and yet can elect nobody, since
+// some have lost their votes with their disks. No group is founded while one is silent: it may have the best log.
+func (n *Node) explainLostMajority(living []Member) {
+	stuck := n.now.Sub(later(n.started, n.leaderHeard)) > yieldFor && n.store.last() > 0 && n.beyondRepair(living)
+	if !stuck || len(living) <= len(n.App.Replicas())/2 {
+		return
+	}
+	var silent []string
+	for _, p := range n.App.Replicas() {
+		if !slices.ContainsFunc(living, func(m Member) bool { return m.Peer == p }) {
+			silent = append(silent, strings.TrimPrefix(string(p), "@"))
+		}
+	}
+	n.Complain(fmt.Sprintf("too few of the replicas that answer have their disks to elect a leader: start %s; "+
+		"or take any that was removed or is gone for good out of authorities, and restart the others with --rebuild", strings.Join(silent, " and ")))
+}
