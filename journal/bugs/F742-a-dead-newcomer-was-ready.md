@@ -4,7 +4,7 @@
 
 **Cause.** A hello counted for 50 s, since a witness in office says one every 20 s. The rounds show sooner that such a one is gone, but a newcomer takes part in none.
 
-**Fix.** A newcomer gets no proposals, and so says hello every 2.5 s, and each second if it is not welcomed. It is ready for 6 s after a hello (`newcomerLasts`). One that dies within those can still be counted, as can one that dies just after the handover.
+**Fix.** A newcomer gets no proposals, and so says hello every 2.5 s, and each second if it is not welcomed. It is ready for 6 s after a hello (`freshFor`). One that dies within those can still be counted, as can one that dies just after the handover.
 
 **Cost.** A newcomer that loses four hellos in a row is not ready until the next. No message changes, and version 5 says hello as often.
 

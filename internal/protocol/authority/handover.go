@@ -54,7 +54,7 @@ type Handover struct {
 	Generation uint64      `json:"generation"`
 	Approved   []string    `json:"approved"` // witnesses of the present roster
 	Needed     int         `json:"needed"`
-	// Ready counts the witnesses of the proposed roster that are reachable and caught up.
+	// Ready counts the witnesses of the proposed roster that would sign if it took office now.
 	Ready       int `json:"ready"`
 	ReadyNeeded int `json:"ready_needed"`
 }

@@ -104,6 +104,14 @@ func (c *Client) SetHindered(hindered bool) {
 	c.hindered = hindered
 }
 
+// SetKeyless says whether the roster in office lists none of the witness's keys.
+func (c *Client) SetKeyless(keyless bool) {
+	if keyless != c.hello.Keyless {
+		c.tellAll()
+	}
+	c.hello.Keyless = keyless
+}
+
 // RoundTrip returns the round trip to the nearest replica, or 0 if none has been measured.
 func (c *Client) RoundTrip() (least time.Duration) {
 	for _, r := range c.replicas {
@@ -114,8 +122,13 @@ func (c *Client) RoundTrip() (least time.Duration) {
 	return least
 }
 
-// Asked notes that a new proposal has come, and so that the leader knows of this witness.
-func (c *Client) Asked() { c.asked = c.env.Clock.Now() }
+// Asked notes that a new proposal has come, and so that the leader knows of this witness. One that
+// is keyless cannot answer it, and has only its hellos to show that it lives.
+func (c *Client) Asked() {
+	if !c.hello.Keyless {
+		c.asked = c.env.Clock.Now()
+	}
+}
 
 // SetGossipPeers replaces the witnesses that can always reach this one, as the replicas can.
 func (c *Client) SetGossipPeers(peers []core.Peer) {

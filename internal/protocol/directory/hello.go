@@ -112,6 +112,7 @@ func (c *Client) greet(r *replica, now time.Time) time.Time {
 	r.welcomed = r.welcomed && now.Before(silentAt)
 	c.hello.Serial++
 	hello := c.hello
+	hello.Wall = max(1, c.env.Clock.Wall().UnixMilli())
 	if c.hindered {
 		hello.Head = 0
 	}

@@ -1,9 +1,12 @@
 package directory
 
 import (
+	"crypto/ed25519"
+	"slices"
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
@@ -77,5 +80,74 @@ func TestANewcomerIsReadyWhileItRunsAndNotLongAfter(t *testing.T) {
 	n.Kill("w4")
 	if n.Run(6100 * time.Millisecond); s.Ready(next.Roster) != 0 {
 		t.Error("it is dead, and ready")
+	}
+}
+
+// startRekeyed replaces w0 by one whose hellos offer another key, and returns a roster of it alone with that key.
+func (n *network) startRekeyed(able, keyless bool) (*Client, *cosign.Roster) {
+	key := testnet.Generation(2, 5, 4).TransportKeys[4]
+	next := &cosign.Roster{Witnesses: slices.Clone(n.Roster.Witnesses[:1])}
+	next.Witnesses[0].TransportKey = key.Public().(ed25519.PublicKey)
+	var c *Client
+	n.Kill("w0")
+	n.Start("w0", nil, func(env core.Env) core.Machine {
+		c = NewClient(env, Config{Roster: n.Roster, Replicas: replicas, Address: "w0:1", TransportKey: n.TransportKeys[0], NextTransportKey: key})
+		c.SetStatus(able, 1)
+		c.SetKeyless(keyless)
+		return machine{c}
+	})
+	n.Run(2 * time.Second)
+	return c, next
+}
+
+func TestAWitnessWithNewKeysIsReadyOnlyIfItIsAbleOrLacksTheOldOnes(t *testing.T) {
+	for _, c := range []struct {
+		able, keyless bool
+		ready         int
+	}{{true, false, 1}, {false, true, 1}, {false, false, 0}} {
+		n := newNetwork(4, "somewhere")
+		if _, next := n.startRekeyed(c.able, c.keyless); n.servers[0].Ready(next) != c.ready {
+			t.Errorf("want %+v", c)
+		}
+	}
+}
+
+func TestAWitnessThatHasLostItsKeysIsReadyWhileItRunsAndNotLongAfter(t *testing.T) {
+	n := newNetwork(4, "somewhere")
+	c, next := n.startRekeyed(false, true)
+	for i := range 60 {
+		c.Asked()
+		if n.Run(time.Second); n.servers[0].Ready(next) != 1 {
+			t.Fatalf("after %d s it is not ready", i)
+		}
+	}
+	n.Kill("w0")
+	if n.Run(6100 * time.Millisecond); n.servers[0].Ready(next) != 0 {
+		t.Error("it is dead, and ready")
+	}
+}
+
+func TestANewLeaderCountsNoWitnessThatDiedUnderTheLast(t *testing.T) {
+	n := newNetwork(4, "somewhere")
+	n.Kill("w0")
+	n.Run(6100 * time.Millisecond)
+	if n.servers[0].Lead(true); n.servers[0].Ready(n.Roster) != 3 {
+		t.Errorf("%d of 4 are ready", n.servers[0].Ready(n.Roster))
+	}
+}
+
+func TestNoWitnessWithAWrongClockIsReady(t *testing.T) {
+	for offset, want := range map[time.Duration]int{-6 * time.Second: 3, -3 * time.Second: 5, 3 * time.Second: 5, 6 * time.Second: 3} {
+		n := newNetwork(4, "somewhere")
+		s, newcomer := n.servers[0], testnet.Generation(2, 5, 4).Roster.Witnesses[4]
+		next := &cosign.Roster{Witnesses: append(slices.Clone(n.Roster.Witnesses), newcomer)}
+		s.SetRoster(n.Roster, next)
+		for _, name := range []string{"w0", "w4"} {
+			wall := s.env.Clock.Wall().Add(offset).UnixMilli()
+			s.Receive(core.Peer(name), &wire.Hello{Contact: wire.Contact{Name: name, Address: name + ":1"}, Able: name == "w0", Head: 1, Wall: wall})
+		}
+		if ready := s.Ready(next); ready != want {
+			t.Errorf("with a newcomer's clock and a member's off by %v, %d are ready", offset, ready)
+		}
 	}
 }

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"bytes"
 	"maps"
 	"time"
 
@@ -18,10 +17,6 @@ const rallyEvery = longSilence
 // A witness counts as caught up if, at its hello, it is at most maxLag statements behind, or those of
 // lagTime if that is more. One that is not listed yet gets no proposals, and asks for the log every second or two.
 const maxLag, lagTime = 4 * cosign.Window, 5 * time.Second
-
-// A newcomer counts as ready for newcomerLasts after its hello. No round shows whether it lives, but
-// without proposals it says hello after every [longSilence], and then each second until it is welcomed.
-const newcomerLasts = 2*longSilence + helloRetry
 
 // A Server is a replica's list of the witnesses. It is a deterministic part of a core.Machine.
 type Server struct {
@@ -138,36 +133,11 @@ func (s *Server) Greeted() bool {
 func (s *Server) MostAreAt(number uint64) bool {
 	now, n := s.env.Clock.Now(), 0
 	for _, e := range s.entries {
-		if now.Sub(e.heard) < newcomerLasts && e.head <= number {
+		if now.Sub(e.heard) < freshFor && e.head <= number {
 			n++
 		}
 	}
 	return n >= s.roster.Threshold
-}
-
-// Ready counts the witnesses of roster that are reachable, caught up, and in
-// possession of the keys that it lists.
-func (s *Server) Ready(roster *cosign.Roster) (n int) {
-	now := s.env.Clock.Now()
-	for i, listing := range roster.Witnesses {
-		e := s.byPeer[core.Witness(roster, i)]
-		if e == nil || !e.heardLately(now) {
-			continue
-		}
-		ready := e.caughtUp
-		switch {
-		case e.Index < 0: // it could not have been heard without its key
-			ready = ready && now.Sub(e.heard) < newcomerLasts
-		case listing.TransportKey.Equal(s.roster.Witnesses[e.Index].TransportKey):
-			ready = e.Expected(now)
-		default:
-			ready = bytes.Equal(e.nextKey, listing.TransportKey) && (e.Expected(now) || ready && !e.able)
-		}
-		if ready {
-			n++
-		}
-	}
-	return n
 }
 
 // Receive reports whether it has dealt with a message.
@@ -218,6 +188,7 @@ func (s *Server) onHello(e *Entry, h *wire.Hello) {
 	}
 	e.hear(h, s.env.Clock.Now())
 	e.caughtUp = h.Head > 0 && h.Head >= s.recent
+	e.clockIsOff = h.Wall != 0 && s.env.Clock.Wall().Sub(time.UnixMilli(h.Wall)).Abs() > maxClockOffset
 	if h.Unheard {
 		s.pacer.Send(new(wire.Welcome), e.Peer)
 	}

@@ -60,6 +60,9 @@ type Hello struct {
 	Release   Release
 	Keeps     bool // it takes [Deposit], [Lodge] and [Escrow]. Version 5 does not say, nor do the first builds of version 6
 	Deaf      bool // the replica has answered none of its last several hellos. Likewise
+
+	Keyless bool  // the roster in office lists none of its keys. Likewise
+	Wall    int64 // its clock, in Unix milliseconds. Likewise
 }
 
 func (m *Hello) Code(c *Codec) {
@@ -77,6 +80,10 @@ func (m *Hello) Code(c *Codec) {
 	}
 	if !c.decoding || len(c.data) > 0 {
 		c.Bool(&m.Deaf)
+	}
+	if !c.decoding || len(c.data) > 0 {
+		c.Bool(&m.Keyless)
+		Number(c, &m.Wall)
 	}
 }
 

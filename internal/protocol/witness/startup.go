@@ -295,6 +295,7 @@ const strandedAfter = 10 * time.Second
 // updateReadiness tells the tree and the read API what they can expect.
 func (w *Witness) updateReadiness() {
 	w.directory.SetStatus(w.obstacle() == "", w.head.Number)
+	w.directory.SetKeyless(w.signer == nil)
 	w.directory.SetHindered(w.hindrance() != "")
 
 	// A witness that no roster lists has no sample, and goes by its head moving.
