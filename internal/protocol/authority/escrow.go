@@ -199,7 +199,7 @@ func (r *Replica) tendEscrow() {
 	if !o.marked && (urgent || r.state.Revision > 0 && (marker == 0 || !r.now.Before(o.claimAt))) {
 		r.settle()
 	}
-	if o.marked && r.knowsArrival() {
+	if o.marked && r.knowsArrival() && r.knowsHandovers() {
 		r.offerOrders()
 	}
 	o.tendAt, o.wakeAt = r.now.Add(choresEvery), core.Never
@@ -318,6 +318,22 @@ func (r *Replica) restore() []fsm.Entry {
 	return r.state.Towards(goal)
 }
 
+// knowsHandovers reports whether the leader can tell if the log is being handed over. Until then it escrows nothing,
+// for it might replace the escrow that the next key opens with one that it does not.
+func (r *Replica) knowsHandovers() bool {
+	q := r.leading.inquiry
+	return r.head.Number >= r.state.Released && (!r.log.Doubt() || q != nil && q.adopted)
+}
+
+// successor returns the roster of a pending handover, or else the proposed one, or nil.
+// After a loss of disks, a log can have the handover without the proposal.
+func (r *Replica) successor() *cosign.Roster {
+	if next := r.top().Roster; next.ID() != r.head.Roster.ID() {
+		return next
+	}
+	return r.next
+}
+
 // knowsArrival reports whether the leader may cut its pages. A new one first reads in which order the witnesses have
 // the approvals, and keeps that. In any other, every witness would have to fetch them all again.
 func (r *Replica) knowsArrival() bool {
@@ -354,7 +370,10 @@ func (r *Replica) ordersByArrival() [][]byte {
 // offerOrders escrows the state, and tells the other replicas how much of it is safe.
 func (r *Replica) offerOrders() {
 	o, st := &r.leading.orders, r.state
-	orders := escrow.Orders{Revision: st.Revision, Approvals: uint64(len(st.Approvals)), Next: r.next, Entries: r.ordersByArrival, Applied: r.log.Applied(), Wanted: o.wanted}
+	orders := escrow.Orders{
+		Revision: st.Revision, Approvals: uint64(len(st.Approvals)), Next: r.successor(), HandingOver: r.handingOver(),
+		Entries: r.ordersByArrival, Applied: r.log.Applied(), Wanted: o.wanted,
+	}
 	if p := st.Proposed; p != nil && p.From == r.head.Roster.ID() {
 		if orders.File = p.File; r.blobs.get(p.File) == nil {
 			o.writer.FetchFile(p.File)
@@ -362,8 +381,8 @@ func (r *Replica) offerOrders() {
 	}
 	o.writer.Offer(orders)
 	safe := wire.Safe{Term: r.leading.term, Index: o.writer.Safe(r.head.Roster), Since: o.since, File: o.writer.SafeFile()}
-	if r.handingOver() {
-		safe.Index = min(safe.Index, o.writer.Safe(r.next))
+	if orders.HandingOver {
+		safe.Index = min(safe.Index, o.writer.Safe(orders.Next))
 	} else if r.next != nil && r.next == o.heldBack.next {
 		safe.Index = o.heldBack.confirmable(r.now, safe.Index, o.writer.Safe(r.next))
 	}

@@ -176,3 +176,42 @@ func TestAThiefWhoSealsItsLabelsCannotKeepTheKeyFromChanging(t *testing.T) {
 		})
 	}
 }
+
+// The replicas lose their disks while the handover is pending, and again when it has been published.
+func TestARebuildLeavesAnEscrowThatTheKeyOfAPendingHandoverOpens(t *testing.T) {
+	t.Parallel()
+	for _, keys := range []string{"the present key", "both keys"} {
+		t.Run(keys, func(t *testing.T) {
+			n, next := proposeNewKey(t)
+			r, key := n.leader(), n.config.NextKey.(*cosign.AuthorityKey)
+			n.drop = func(from, _ core.Peer, m wire.Message) bool {
+				_, piece := m.(*wire.Piece)
+				return piece && r.HandoverIssued()
+			}
+			for i := range 3 {
+				n.must(n.approve(r, i, i, next.Roster))
+			}
+			n.await(10*time.Second, "the handover", r.HandoverIssued)
+			if n.Run(2 * time.Second); r.Status().Generation != 1 {
+				t.Fatal("the handover is not pending")
+			}
+			n.wipe(n.replicas...)
+			if keys == "the present key" {
+				n.config.NextKey = nil
+			}
+			n.drop = func(_, _ core.Peer, m wire.Message) bool {
+				e, ok := m.(*wire.Escrow)
+				if ok && e.Label.Generation == 1 && e.Label.Serial > 0 && len(e.Label.Seals) < 2 {
+					t.Fatal("an escrow lacks the next key's seal")
+				}
+				return ok && e.Label.Generation == 2
+			}
+			n.start(n.replicas...)
+			n.await(2*time.Minute, "the publication", func() bool { return n.replicas[0].Status().Generation == 2 })
+			n.Run(time.Second)
+			n.config.Key, n.config.NextKey, n.config.Later, n.drop = key, nil, next.Roster, nil
+			n.rebuild()
+			n.hasTokens("alice")
+		})
+	}
+}

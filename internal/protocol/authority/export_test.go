@@ -58,3 +58,5 @@ func (r *Replica) EscrowEntries() [][]byte { return r.ordersByArrival() }
 func DraftCounts(r *cosign.Roster, answered, keepers int) bool {
 	return (&inquiry{roster: r, count: answered}).counts(&report{ballot: 1, signers: make([]core.Peer, keepers)})
 }
+
+func (r *Replica) HandoverIssued() bool { return r.handoverIssued() }

@@ -30,10 +30,11 @@ func (r *Replica) replicas() []core.Peer {
 
 // escrowFounders reports whether a rebuild may end: the witnesses hold its replicas, and can tell a disk from before
 // it that its own are out of date. There is no escrow before the first order, so if need be the founders are made one.
+// A leader that lacks the key to which the log is being handed over can make none, and only publishes that handover.
 func (r *Replica) escrowFounders() bool {
 	o := &r.leading.orders
 	rebuilt := r.config.Rebuild && r.head.Number > 0 && (r.log.InNewGroup() || r.leading.depth.from != 0)
-	if _, kept := r.directory.MostKeep(); !rebuilt || !kept {
+	if _, kept := r.directory.MostKeep(); !rebuilt || !kept || r.keyFor(r.top().Roster) == nil {
 		return true
 	}
 	if r.state.Revision == 0 {

@@ -42,6 +42,7 @@ type inquiry struct {
 	endAt     time.Time      // when the rest are given up; zero until a threshold has answered
 	reports   []*report      // past the head, each statement once
 	contested bool           // the entry that says so has been proposed: see contest.go
+	adopted   bool           // the log has every statement that counts
 	escrow    bool           // some witness says that it holds orders
 }
 
@@ -85,7 +86,8 @@ func (r *Replica) takeOver() bool {
 		return false
 	}
 	if r.log.Doubt() {
-		if !r.adoptPending() || !r.coversKnown() || !r.escrowFounders() || !r.contestInquiry() {
+		g.inquiry.adopted = r.adoptPending() && r.coversKnown()
+		if !g.inquiry.adopted || !r.escrowFounders() || !r.contestInquiry() {
 			return false
 		}
 		r.dropHearsay()

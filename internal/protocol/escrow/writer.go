@@ -143,16 +143,21 @@ type Orders struct {
 	Revision, Approvals uint64
 	File                cosign.Digest   // of the proposed roster, or zero
 	Next                *cosign.Roster  // that roster, once it has been checked
+	HandingOver         bool            // the handover to it has been issued
 	Entries             func() [][]byte // returns all of it, in at most half of [MaxBytes]
 	Applied             uint64          // the index at which the log has this state
 	Wanted              uint64          // an order waits for an escrow that was made at this index, or later
 }
 
 // Offer makes a new escrow, if the last is out of date. It is for after the claim.
+// A handover rests on an escrow that the next key opens, so from then on no other takes its place.
 func (d *Writer) Offer(o Orders) {
 	var next *key
 	if o.Next != nil && o.Next.Authority != d.roster.Authority {
 		next = d.keyOf(o.Next)
+	}
+	if o.HandingOver && (o.Next == nil || d.keyOf(o.Next) == nil) {
+		return
 	}
 	if o.Next != d.next {
 		if d.next = o.Next; o.Next != nil {
