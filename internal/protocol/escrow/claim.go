@@ -104,6 +104,7 @@ func (d *Writer) hear(w *witness, l *wire.Label) bool {
 		if !w.accused && l.Generation == d.roster.Generation {
 			w.accused, d.spoilt = true, d.spoilt || isSigned(d.roster, l)
 		}
+		return order > 0 // a label of this very ballot says nothing of what the witness held before
 	case !ok:
 		if !w.answered && l.Serial > 0 && rankOf(l).above(d.unopened) && isSigned(d.roster, l) {
 			d.unopened = rankOf(l)

@@ -71,3 +71,17 @@ func TestOnlyAThiefCanMakeAnEscrowCountAsSpoilt(t *testing.T) {
 		}
 	}
 }
+
+func TestAWitnessThatShowsAThiefsLabelHasNotAnsweredTheClaim(t *testing.T) {
+	b := &bench{keys: testnet.New(4, 3)}
+	d := b.claimant()
+	l := d.question.Label
+	l.Serial = 1
+	copy(l.Signature[:], d.Sign(d.roster, signed(d.roster.Origin, l)))
+	for _, w := range d.witnesses {
+		d.Receive(w.peer, &wire.Escrowed{Ballot: d.ballot, Other: []wire.Label{l}})
+	}
+	if _, done := d.Claim(Rank{}); done || !d.Spoilt() {
+		t.Errorf("done is %v, and spoilt is %v", done, d.Spoilt())
+	}
+}

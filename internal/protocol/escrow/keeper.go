@@ -124,7 +124,7 @@ func (k *Keeper) Receive(from core.Peer, m *wire.Escrow, roster *cosign.Roster) 
 	}
 	if k.asked == nil || !displaces(&k.asked.Label, l) {
 		k.asked = m
-	} else if l.Serial > 0 { // either the question is late, or the leader must learn that the other is a thief's
+	} else { // either the question is late, or the leader must learn that the other is a thief's
 		k.env.Net.Send(&wire.Escrowed{Ballot: l.Ballot, Other: []wire.Label{k.asked.Label}}, from)
 	}
 	if k.askedAt, k.owes = now, true; !slices.Contains(k.askers, from) {
