@@ -227,7 +227,7 @@ func (r *Replica) renewWriter() {
 	default:
 		return
 	}
-	next.writer = escrow.NewWriter(r.env, escrow.Config{Directory: r.directory, Pacer: r.pacer, Fetcher: r.fetcher, Sign: r.sign}, r.head.Roster, outbid)
+	next.writer = escrow.NewWriter(r.env, escrow.Config{Directory: r.directory, Pacer: r.pacer, Fetcher: r.fetcher, Sign: r.sign, SignNext: r.signNext}, r.head.Roster, outbid)
 	*o = next
 }
 
@@ -273,6 +273,11 @@ func (r *Replica) claim() bool {
 	o := &r.leading.orders
 	generation, marker := r.state.Marker()
 	own := escrow.Rank{Generation: generation, Ballot: marker, Revision: r.state.Revision, Approvals: uint64(len(r.state.Approvals))}
+	if r.meetsThief(own) {
+		r.complain("somebody who lacks the authority's next key has escrowed orders: go on with the change of the key or, if that was a second set of replicas, withdraw the roster to take its orders over")
+		o.spoilt = true
+		return false
+	}
 	newer, done := o.writer.Claim(own)
 	if !done {
 		return false
@@ -303,6 +308,17 @@ func (r *Replica) claim() bool {
 	}
 	o.claimed = true
 	return true
+}
+
+// meetsThief reports whether the leader must neither take over the witnesses' escrow, nor replace it. A marked log that is not
+// in doubt has all that its own replicas have escrowed. While it proposes a new key, any other replica shows itself by that key.
+func (r *Replica) meetsThief(own escrow.Rank) bool {
+	if r.hasUnreadProposal() {
+		r.tendRosters()
+	}
+	next := cmp.Or(r.next, r.peeked)
+	changesKey := next != nil && next.Authority != r.head.Roster.Authority
+	return changesKey && own.Ballot != 0 && !r.mayLackOrders() && r.leading.orders.writer.Foreign(own, next)
 }
 
 // restore returns the next entries that bring the log to the goal. The marker goes first, so that a log

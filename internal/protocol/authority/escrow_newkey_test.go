@@ -201,7 +201,7 @@ func TestARebuildLeavesAnEscrowThatTheKeyOfAPendingHandoverOpens(t *testing.T) {
 			}
 			n.drop = func(_, _ core.Peer, m wire.Message) bool {
 				e, ok := m.(*wire.Escrow)
-				if ok && e.Label.Generation == 1 && e.Label.Serial > 0 && len(e.Label.Seals) < 2 {
+				if ok && e.Label.Generation == 1 && e.Label.Serial > 0 && (len(e.Label.Seals) < 2 || len(e.Label.Seals[1]) < len(e.Label.Seals[0])) {
 					t.Fatal("an escrow lacks the next key's seal")
 				}
 				return ok && e.Label.Generation == 2

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/escrow"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -14,7 +16,6 @@ import (
 // The thief outbids the leader once. Its label of the leader's next ballot then reaches the witnesses before the claim.
 func TestAThiefWhoOvertakesAClaimCannotKeepTheKeyFromChanging(t *testing.T) {
 	long(t)
-	t.Parallel()
 	n, next := proposeNewKey(t)
 	r := n.leader()
 	n.startEscrowThief(new(escrowThief), 1<<62)
@@ -42,4 +43,55 @@ func TestAThiefWhoOvertakesAClaimCannotKeepTheKeyFromChanging(t *testing.T) {
 	}
 	n.await(70*time.Second, "the handover", func() bool { return r.Status().Generation == 2 })
 	n.must(n.revoke("bob"))
+}
+
+// Again and again, the thief escrows orders that have no token, no proposal, and a replica of its own.
+func TestAThiefsOrdersDoNotWithdrawAChangeOfTheKey(t *testing.T) {
+	long(t)
+	n, next := proposeNewKey(t)
+	r, orders := n.leader(), fsm.New()
+	orders.Replicas = []core.Peer{core.Replica("thief")}
+	h := &escrowThief{entries: orders.Orders()}
+	n.startEscrowThief(h, 1<<62)
+	for i := range 3 {
+		n.Run(time.Second)
+		n.approve(r, i, i, next.Roster)
+		h.claimAgain()
+	}
+	n.await(70*time.Second, "the handover", func() bool { return r.Status().Generation == 2 })
+	n.must(n.addToken("bob"))
+	n.config.Key, n.config.NextKey, n.config.Later = n.config.NextKey.(*cosign.AuthorityKey), nil, next.Roster
+	n.rebuild()
+	n.hasTokens("alice", "bob")
+}
+
+func (h *escrowThief) claimAgain() {
+	h.claimed, h.writer = false, escrow.NewWriter(h.env, h.config, h.writer.Roster(), h.writer.Ballot().Ballot+1<<32)
+}
+
+// Here the other writer stands for a second set of replicas, which has withdrawn the roster and revoked a token.
+func TestTheOrdersOfOtherReplicasAreTakenOverDuringAChangeOfTheKey(t *testing.T) {
+	t.Parallel()
+	for name, hasNextKey := range map[string]bool{"at once, if they have the next key": true, "otherwise after a withdrawal": false} {
+		t.Run(name, func(t *testing.T) {
+			n, _ := proposeNewKey(t)
+			r, other := n.leader(), &escrowThief{entries: fsm.New().Orders()}
+			n.startEscrowThief(other, 1<<62)
+			if hasNextKey {
+				other.writer.SignNext = func(message []byte) []byte {
+					return testnet.Must(n.config.NextKey.Sign(nil, message, crypto.Hash(0)))
+				}
+			}
+			n.Run(2 * time.Second)
+			n.addToken("unsafe")
+			if !hasNextKey { // their orders wait at the witnesses
+				n.call(r, func(done func(error)) { r.ProposeRoster(nil, done) })
+			}
+			n.Run(2 * time.Second)
+			n.hasTokens()
+			if h, _, err := r.Handover(); h != nil || err != nil {
+				t.Errorf("a roster is proposed: %+v, %v", h, err)
+			}
+		})
+	}
 }

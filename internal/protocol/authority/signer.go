@@ -104,6 +104,14 @@ func (r *Replica) sign(roster *cosign.Roster, message []byte) []byte {
 	return nil
 }
 
+// signNext is the same with the next key, if the replica has one that is not in office yet.
+func (r *Replica) signNext(message []byte) []byte {
+	if len(r.keys) < 2 || r.keys[1].Verifier() == r.head.Roster.Authority {
+		return nil
+	}
+	return r.signWith(r.keys[1], message)
+}
+
 func (r *Replica) signWith(s *signer, message []byte) []byte {
 	if s.inProcess() {
 		signed, _ := s.Sign(nil, message, crypto.Hash(0))

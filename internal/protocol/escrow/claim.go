@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -94,6 +95,15 @@ func (d *Writer) Spoilt() bool { return d.spoilt }
 // Misses reports whether the present key has signed an escrow that outranks own, and this writer cannot open it.
 // The signer then gives another signature of [KeyMessage] than it did, unless a thief has made that escrow.
 func (d *Writer) Misses(own Rank) bool { return d.unopened.above(own) }
+
+// Foreign reports whether the best escrow that the claim has found outranks own, and was made without the key of next.
+func (d *Writer) Foreign(own Rank, next *cosign.Roster) bool {
+	if len(d.reports) == 0 || !rankOf(&d.reports[0].label).above(own) {
+		return false
+	}
+	k := d.keyOf(next)
+	return k != nil && !k.vouchesFor(&d.reports[0].label)
+}
 
 // hear takes the label in a witness's answer, and reports whether the answer counts. A label
 // that the authority's present key has not sealed is worth as much as none.

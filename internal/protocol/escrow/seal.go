@@ -23,6 +23,14 @@ type key [32]byte
 // is shown to nobody. It must be the same each time, as RFC 8032 has it: [Config.Sign] gives no other.
 func KeyMessage(origin string) []byte { return []byte("halden-escrow-key/v1\n" + origin) }
 
+// keyFrom makes a key of that signature, or nil of none.
+func keyFrom(signature []byte) *key {
+	if signature == nil {
+		return nil
+	}
+	return new(key(sha256.Sum256(signature)))
+}
+
 func (k *key) derive(purpose string, parts ...[]byte) []byte {
 	mac := hmac.New(sha256.New, k[:])
 	mac.Write([]byte(purpose))
@@ -106,6 +114,17 @@ func (k *key) unseal(l *wire.Label) (pages key, ok bool) {
 	}
 	return key{}, false
 }
+
+// vouchesFor reports whether whoever made a label had k, even if its seal is an empty one.
+func (k *key) vouchesFor(l *wire.Label) bool {
+	return slices.ContainsFunc(l.Seals, func(seal []byte) bool {
+		_, ok := k.open(seal, sealed(*l))
+		return ok
+	})
+}
+
+// opensTwice reports whether the next key's seal has the key of the pages too.
+func opensTwice(l *wire.Label) bool { return len(l.Seals) == 2 && len(l.Seals[1]) == len(l.Seals[0]) }
 
 // signed returns what the authority's key signs of a label.
 func signed(origin string, l wire.Label) []byte {

@@ -1,7 +1,6 @@
 package escrow
 
 import (
-	"crypto/sha256"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -41,6 +40,8 @@ type Config struct {
 	Fetcher   *fetch.Fetcher
 	// Sign returns a signature by a roster's authority, or nil if that is not ready.
 	Sign func(*cosign.Roster, []byte) []byte
+	// SignNext, unless nil, is the same for the next key, which need not be proposed yet.
+	SignNext func([]byte) []byte
 }
 
 // A Writer is a leader's side of the escrow, for one ballot. It is a deterministic part of a [core.Machine].
@@ -116,14 +117,20 @@ func (d *Writer) Find(digest cosign.Digest) []byte {
 // keyOf returns nil until the roster's authority has signed for it.
 func (d *Writer) keyOf(roster *cosign.Roster) *key {
 	if d.keys[roster.Authority] == nil {
-		if signature := d.Sign(roster, KeyMessage(roster.Origin)); signature != nil {
-			d.keys[roster.Authority] = new(key(sha256.Sum256(signature)))
-		}
+		d.keys[roster.Authority] = keyFrom(d.Sign(roster, KeyMessage(roster.Origin)))
 	}
 	return d.keys[roster.Authority]
 }
 
-// sign completes a label, and reports whether it could yet. next, unless nil, gets a seal too.
+func (d *Writer) spareKey() *key {
+	if d.SignNext == nil {
+		return nil
+	}
+	return keyFrom(d.SignNext(KeyMessage(d.roster.Origin)))
+}
+
+// sign completes a label, and reports whether it could yet. next, unless nil, gets a seal too. A next key that
+// is not proposed gets an empty one: that opens nothing, and tells this leader from a thief. See [Writer.Foreign].
 func (d *Writer) sign(l *wire.Label, next *key) bool {
 	k := d.keyOf(d.roster)
 	if k == nil {
@@ -133,6 +140,8 @@ func (d *Writer) sign(l *wire.Label, next *key) bool {
 		l.Generation, l.Ballot = d.roster.Generation, d.ballot
 		if l.Seals = [][]byte{k.seal(k[:], sealed(*l))}; next != nil {
 			l.Seals = append(l.Seals, next.seal(k[:], sealed(*l)))
+		} else if spare := d.spareKey(); spare != nil {
+			l.Seals = append(l.Seals, spare.seal(nil, sealed(*l)))
 		}
 	}
 	return copy(l.Signature[:], d.Sign(d.roster, signed(d.roster.Origin, *l))) > 0
@@ -166,7 +175,7 @@ func (d *Writer) Offer(o Orders) {
 	}
 	last := &d.question.Label
 	changed := last.Serial == 0 || last.Revision != o.Revision || last.Approvals != o.Approvals
-	due := last.Serial == 0 || last.Revision != o.Revision || next != nil && len(last.Seals) < 2 ||
+	due := last.Serial == 0 || last.Revision != o.Revision || next != nil && !opensTwice(last) ||
 		(changed || o.Wanted > last.Serial) && d.rested()
 	if d.draft == nil && o.Applied > last.Serial && due {
 		if d.draft = (&wire.Label{Serial: o.Applied, Revision: o.Revision, Approvals: o.Approvals, Contents: last.Contents, File: o.File}); changed {
@@ -177,7 +186,7 @@ func (d *Writer) Offer(o Orders) {
 		return
 	}
 	l := *d.draft
-	if last.Serial == 0 || len(l.Seals) != len(last.Seals) {
+	if last.Serial == 0 || opensTwice(&l) != opensTwice(last) {
 		d.sealedAt, d.revisedAt = l.Serial, l.Serial
 	} else if l.Revision != last.Revision {
 		d.revisedAt = l.Serial
@@ -276,7 +285,7 @@ func (d *Writer) enough(roster *cosign.Roster, holds func(*witness) bool) bool {
 // Safe returns the newest serial that a threshold of a roster's witnesses hold, or 0.
 // The roster is the one in office, or the proposed one.
 func (d *Writer) Safe(roster *cosign.Roster) uint64 {
-	if d.question == nil || roster == nil || roster.Authority != d.roster.Authority && len(d.question.Label.Seals) < 2 {
+	if d.question == nil || roster == nil || roster.Authority != d.roster.Authority && !opensTwice(&d.question.Label) {
 		return 0
 	}
 	serials := make([]uint64, len(roster.Witnesses))

@@ -22,7 +22,7 @@ type Label struct {
 	File                cosign.Digest // names the proposed roster, if there is one
 
 	// Seals has the pages' key, and vouches for the fields above: once for the authority's
-	// present key, and once for the next, if another is proposed.
+	// present key, and once for the next, if another is proposed. Before that, the next key's seal only vouches.
 	Seals     [][]byte
 	Signature [64]byte // by the present key, of all the rest
 }
