@@ -120,6 +120,19 @@ func TestLayOutResumes(t *testing.T) {
 	}
 }
 
+func TestANetworkResumesWithoutItsToken(t *testing.T) {
+	sites := []Site{{Listen: "127.0.0.1:1", HTTP: ":1"}}
+	plan := Plan{Dir: t.TempDir(), Replicas: sites, Witnesses: sites}
+	file := testnet.Must(LayOut(plan)).TokenFile
+	testnet.Must(0, os.Remove(file))
+	if n, err := LayOut(plan); err != nil || n.Token != "" {
+		t.Errorf("got %+v, %v", n, err)
+	}
+	if _, err := os.Stat(file); err == nil {
+		t.Error("a token was made anew")
+	}
+}
+
 func FuzzConfiguration(f *testing.F) {
 	f.Add(common + `audit_log = "audit"`)
 	f.Add(common + "token = 't'\ninterval = '100ms'\nlog_level = 'warn'")

@@ -101,7 +101,8 @@ func LayOut(p Plan) (*Network, error) {
 	if have := len(n.Roster.Witnesses); have != len(n.Witnesses) {
 		return nil, fmt.Errorf("%s holds a network of %d witnesses, not %d: choose another folder", dir, have, len(n.Witnesses))
 	}
-	if n.Token, err = ReadToken(n.TokenFile); err != nil {
+	// A token that has been revoked stays so, and stops no start.
+	if n.Token, err = ReadToken(n.TokenFile); unlessRevoked(err) != nil {
 		return nil, err
 	}
 	return n, n.configure(p, authorities)
