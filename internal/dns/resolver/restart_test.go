@@ -66,6 +66,7 @@ func TestAfterACrashTheHeadIsJudgedAgainstTheLastGoodZone(t *testing.T) {
 			} else {
 				r.want(0, notServing)
 			}
+			r.wantReady(". has lost its NS records") // which only an earlier zone can show
 		})
 	}
 }
