@@ -27,14 +27,15 @@ another version, or if the change came during its transfer. So the log is replay
 `TestAVersionThatLosesItsSerialOnTheWayIsPublishedAtTheNextTry`, failed before. So did `TestAVersionAfterAChangeByHandIsPublishedByAReplicaThatHasJustStarted`,
 `TestAReplicaThatHasJustStartedRaisesOnlyAVersionThatWasNeverPublished` and `TestAVersionIsPublishedOnceTheLogCanBeRead`. `TestStepsCountOnlyIfTheDigestMatches` is new, for the ZONEMD rule.
 A second reader played 20,000 random histories of versions, changes by hand and restarts, and no change by hand was undone. But a replica that failed to read a pruned log read it all again every 30 s, and refused the later versions too,
-which it had published before this fix. It now keeps its sighting, and reads again only once the missing statement is there (`TestAPrunedLogIsReadOnceAndHoldsUpNoLaterVersion`, which failed before). The stand-in's real edits make the tests stricter.
+which it had published before this fix. It now keeps its sighting, and reads again only once the missing statement is there (`TestAPrunedLogIsReadOnceAndHoldsUpNoVersionAboveItsSerial`; since [F844](F844-a-primary-that-came-back-undid-a-change.md), the sighting counts only for serials above the one that was then published). The stand-in's real edits make the tests stricter.
 
 **An outage of the primary.** Since [F560](F560-an-old-version-undid-a-confirmed-change.md) the tag is renewed, but that took an answer from the primary, so pruning could take the last one meanwhile. A replica that cannot reach the primary now copies the last tag from the log (`repeatTag`), which costs the same change every 500 statements.
 It does not if a change has written out a serial since, for that may have been the next version, sent by hand. `TestAPrunedLogStillHasATagAfterAnOutageOfThePrimary` fails without the copy, and `TestAVersionThatWasSentByHandInAnOutageUndoesNoLaterChange` without that limit.
+A tester showed that this was too narrow. The tag is now renewed whatever the primary offers ([F840](F840-the-tag-was-not-renewed-under-a-refused-version.md)), a replica that has stayed up uses it too ([F841](F841-a-replica-that-stayed-up-ignored-the-tag.md)), and a version that was sent by hand gets one ([F842](F842-a-version-sent-by-hand-had-no-tag.md)).
 
 **No fix is possible for the rest.** Take two logs with the same zone, of which the part that differs has been pruned. In one the primary's version was never published. In the other it was, by version 5 or by hand, and a later change by hand has altered it. A replica that starts sees the same in both,
 and to publish would undo a confirmed change in the second. A serial in the replicated state would not tell them apart either: version 5 kept none, and nobody knows a zone that is sent by hand for the primary's while that is out of reach.
 `TestAVersionAfterAChangeByHandIsPublishedFromAPrunedLog` is marked.
 
-**Still open.** If a change by hand has taken the serial of the hidden primary's next version, every replica has started since the version before, and none can find that one in its log, the new one is refused, and the log says `raise the serial`.
-That takes a log with no recent tag: the change by hand is from before the upgrade from version 5, or the replicas were not set to follow the primary, or a whole zone or an SOA record was sent by hand while it was out of reach, and that for as long as the log is kept or can be read in 5 minutes. Raise the primary's serial once more.
+**Still open.** If a change by hand has taken the serial of the hidden primary's next version, and no replica can find the version before in its log, the new one is refused, and the log says `raise the serial`. Raise the primary's serial above the published one.
+That takes a log with no recent tag: the change by hand is from before the upgrade from version 5, or the replicas were not set to follow the primary, or a whole zone or an SOA record was sent by hand while the primary was out of reach, had gone back or offered a version that was refused, and that for as long as the log is kept or can be read in 5 minutes.

@@ -83,7 +83,8 @@ type Follower struct {
 	notified chan struct{}
 	copy     *snapshot.Snapshot // the primary's zone, as last transferred; or nil
 	last     *sighting          // of the last refresh, or nil
-	found    snapshot.Hash      // the root of the last version that was found to equal the published zone
+	unsure   *uint32            // a published serial, up to which no sighting shows a version to be new; or nil
+	found    snapshot.Hash      // the root of the last version that was found to be published, perhaps without a tag
 	tag      tag                // the last in the log, up to statement tagRead
 	tagRead  uint64
 }
@@ -124,14 +125,15 @@ func (f *Follower) Run(ctx context.Context) error {
 }
 
 // refresh brings the copy up to date, and publishes it if that is still to do.
-func (f *Follower) refresh(outer context.Context) error {
-	ctx, cancel := context.WithTimeout(outer, publishLimit)
+// Whatever comes of that, the log must keep a tag.
+func (f *Follower) refresh(ctx context.Context) error {
+	defer f.repeatTag(ctx)
+	ctx, cancel := context.WithTimeout(ctx, publishLimit)
 	defer cancel()
 	before, known, unread := f.config.Authority.Published(ctx)
 	next, err := f.transfer(ctx, f.copy)
 	if err != nil {
 		f.copy = nil // which may be the cause, so the next transfer is a whole one
-		f.repeatTag(outer)
 		return fmt.Errorf("%w; the published zone stays as it was", err)
 	}
 	if f.copy = next; unread == nil && known != 0 {

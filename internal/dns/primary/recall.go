@@ -8,7 +8,8 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// A replica that has just started has no sighting, so it looks in the log for the last tag.
+// A replica that has just started has no sighting, and one that prunes may have lost the way from its own.
+// So it looks in the log for the last tag.
 
 // recall reports whether the log up to statement number, whose zone is published, shows a version to be
 // newer than the primary's last, and never to have been published. It reads backwards as far as that one.
@@ -37,7 +38,8 @@ func (f *Follower) recall(ctx context.Context, version, published *snapshot.Snap
 			case tagged && !older:
 				return false, nil
 			case tagged && doubtSent, !tagged && doubt && older && !higher: // only a replay of the whole log can tell
-				return f.isNew(ctx, version, &sighting{published: snapshot.Empty()}, published, number)
+				made, err := f.wasMade(ctx, version, &sighting{published: snapshot.Empty()}, number)
+				return !made, err
 			case tagged || older && !higher:
 				return true, nil
 			}
@@ -51,6 +53,23 @@ func (f *Follower) recall(ctx context.Context, version, published *snapshot.Snap
 		}
 	}
 	return false, nil
+}
+
+// wroteLast reports whether the last serial that a change has written out, up to statement number, is this one.
+// It looks no further back than [tagHorizon].
+func (f *Follower) wroteLast(ctx context.Context, serial uint32, number uint64) bool {
+	for n := number; n > number-min(number, tagHorizon); n-- {
+		changes, err := f.changes(ctx, n)
+		if err != nil {
+			return false
+		}
+		for _, change := range slices.Backward(changes) {
+			if last, written, _ := writtenSerial(change.Edits, f.config.Zone); written {
+				return last == serial
+			}
+		}
+	}
+	return false
 }
 
 // mayLeave reports whether a change can have left a version as the zone. If it did, then to

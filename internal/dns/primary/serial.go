@@ -15,7 +15,7 @@ import (
 // But a replica that is late must not undo a change by hand with a version that came before
 // that change. So it raises a serial only if the log shows that the version was never published:
 // since the replica last saw the primary with an older one, no change has had its tag (see tag.go),
-// and nobody has sent it whole. One that has just started finds that place in the log: see recall.go.
+// and nobody has sent it whole. One that has just started, or has pruned that place, looks for another: see recall.go.
 
 // A sighting is a published zone, and a serial above which the log had had no version of the primary's by then.
 type sighting struct {
@@ -63,25 +63,49 @@ func (f *Follower) renumber(ctx context.Context, published *snapshot.Snapshot, n
 	case last != nil && !zone.Newer(now.Serial, last.serial):
 		return next
 	}
-	if isNew, err := f.isNew(ctx, next, last, published, number); err != nil {
+	unsure := f.unsure != nil && !zone.Newer(now.Serial, *f.unsure)
+	if unsure {
+		last = nil
+	}
+	switch isNew, err := f.isNew(ctx, next, last, published, number); {
+	case err != nil:
 		f.config.Log.Warn("cannot tell whether the primary's zone has been published before", "reason", err)
 		if u, ok := errors.AsType[*unread](err); ok {
 			u.since, f.last.unread = last, u
 		}
-	} else if isNew {
+	case isNew:
 		f.last = unpublished
 		return withSerial(next, apex, was.Serial+1)
+	case f.wroteLast(ctx, now.Serial, number):
+		f.found = next.Root() // it was sent by hand, and needs a tag like any other
+		return next
+	}
+	// The primary may have gone back, from any serial up to the published one. To return there is no new version.
+	if !unsure {
+		f.unsure = &was.Serial
 	}
 	return next
 }
 
 // isNew reports whether a version was never published up to statement number, which has that zone. last may be nil.
 func (f *Follower) isNew(ctx context.Context, version *snapshot.Snapshot, last *sighting, published *snapshot.Snapshot, number uint64) (bool, error) {
+	if apex := f.config.Zone; f.tag.last && f.tagRead == number { // it says all that a replay would, however long
+		return zone.Newer(zone.SOA(apex, version.Lookup(apex)).Serial, f.tag.serial), nil
+	}
 	if last == nil {
 		return f.recall(ctx, version, published, number)
 	}
 	made, err := f.wasMade(ctx, version, last, number)
-	return !made, err
+	gap, ok := errors.AsType[*unread](err)
+	if !ok {
+		return !made, err
+	}
+	// A sighting that the log no longer reaches is as good as none.
+	isNew, err := f.recall(ctx, version, published, number)
+	if u, ok := errors.AsType[*unread](err); ok && u.number < gap.number {
+		return false, gap // of two missing statements, the later is the one that may come back
+	}
+	return isNew, err
 }
 
 // wasMade reports whether a version was published after a sighting, up to statement number: the last tag is

@@ -133,7 +133,7 @@ func TestAVersionAfterAChangeByHandIsPublishedFromAPrunedLog(t *testing.T) {
 }
 
 // A replica that has just started cannot judge the first version that it sees, for its log is pruned.
-func TestAPrunedLogIsReadOnceAndHoldsUpNoLaterVersion(t *testing.T) {
+func TestAPrunedLogIsReadOnceAndHoldsUpNoVersionAboveItsSerial(t *testing.T) {
 	a, reads := newAuthority("3 a"), 0
 	a.history = append(a.history, zoneOf("7 a hand"), zoneOf("8 a hand more"))
 	f := Follower{config: Config{Zone: "\x00", Authority: a.api(), Log: slog.New(slog.DiscardHandler)}}
@@ -150,7 +150,11 @@ func TestAPrunedLogIsReadOnceAndHoldsUpNoLaterVersion(t *testing.T) {
 	if reads > 2 {
 		t.Errorf("two statements were read %d times", reads)
 	}
-	if f.renumber(t.Context(), a.head(), 3, zoneOf("4 b")).Root() != zoneOf("9 b").Root() {
+	if f.renumber(t.Context(), a.head(), 3, zoneOf("4 b")).Root() != zoneOf("4 b").Root() {
+		t.Error("a version that the pruned statement may have had is raised")
+	}
+	a.history = append(a.history, zoneOf("9 a hand again"))
+	if f.renumber(t.Context(), a.head(), 4, zoneOf("9 b")).Root() != zoneOf("10 b").Root() {
 		t.Error("the next version is never published")
 	}
 }

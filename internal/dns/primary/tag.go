@@ -84,8 +84,9 @@ func (f *Follower) keepTag(ctx context.Context, published *snapshot.Snapshot, nu
 	return f.submitTag(ctx, published, tagEdits(version, published, apex))
 }
 
-// repeatTag writes the last tag again if it is old, while the primary is out of reach. It does not if a serial has
-// been written out since: that may have been the primary's next version, which the tag would declare unpublished.
+// repeatTag writes the last tag again if it is old. That needs no word from the primary, which may be out
+// of reach, or have gone back, or offer a version that is refused. It does not if a serial has been written
+// out since: that may have been the primary's next version, which the tag would declare unpublished.
 func (f *Follower) repeatTag(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, pollEvery)
 	defer cancel()
