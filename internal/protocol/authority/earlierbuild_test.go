@@ -19,11 +19,9 @@ func (n *network) asEarlierBuild(old func(witness int) bool) {
 			}
 		case *wire.Hello:
 			if isOld(from) {
-				short := *h
-				short.Wall = 0 // and so one byte long
-				data := wire.Marshal(&short)
-				m = new(wire.Hello)
-				n.must(wire.Unmarshal(data[:len(data)-4], m)) // without Keeps and all that follows
+				short, data := new(wire.Hello), wire.Marshal(h)
+				n.must(wire.Unmarshal(data[:len(data)-2], short)) // without Keeps and Deaf
+				m = short
 			}
 		}
 		return n.path(from, to, m)

@@ -30,6 +30,7 @@ type Client struct {
 	key      ed25519.PrivateKey // the one that it lists
 	hello    wire.Hello         // the fields that are the same for every replica
 	hindered bool               // see [Client.SetHindered]
+	keyless  bool               // see [Client.SetKeyless]
 
 	replicas []*replica    // never empty; those of the configuration first
 	gossip   []core.Peer   // the peers that the witness gossips with
@@ -106,10 +107,10 @@ func (c *Client) SetHindered(hindered bool) {
 
 // SetKeyless says whether the roster in office lists none of the witness's keys.
 func (c *Client) SetKeyless(keyless bool) {
-	if keyless != c.hello.Keyless {
+	if keyless != c.keyless {
 		c.tellAll()
 	}
-	c.hello.Keyless = keyless
+	c.keyless = keyless
 }
 
 // RoundTrip returns the round trip to the nearest replica, or 0 if none has been measured.
@@ -125,7 +126,7 @@ func (c *Client) RoundTrip() (least time.Duration) {
 // Asked notes that a new proposal has come, and so that the leader knows of this witness. One that
 // is keyless cannot answer it, and has only its hellos to show that it lives.
 func (c *Client) Asked() {
-	if !c.hello.Keyless {
+	if !c.keyless {
 		c.asked = c.env.Clock.Now()
 	}
 }

@@ -124,6 +124,9 @@ func TestALateHelloDoesNotUndoALaterOne(t *testing.T) {
 	}
 	n.startClient(0, "somewhere")
 	n.Run(4 * time.Second)
+	for _, e := range n.servers[0].Entries() {
+		e.Answered(n.servers[0].env.Clock.Now())
+	}
 
 	first.Able = false // as a witness is when it has just started
 	n.servers[0].Receive("w0", first)

@@ -25,14 +25,13 @@ type Entry struct {
 	answered time.Time // when the last round that it answered was closed
 	heard    time.Time // when its last hello came
 	called   time.Time // when it was last asked for one
+	keyless  keyless   // from its last [wire.Keyless]
 
 	// The rest is from that hello, and may be false.
 	Contact      wire.Contact // its Address is "" until the first
 	boot, serial uint64       // order its hellos: which start, and which hello since
 	able         bool         // it could sign
 	caughtUp     bool         // its ledger was within [maxLag] of this replica's
-	keyless      bool         // the roster in office lists none of its keys
-	clockIsOff   bool         // by over [maxClockOffset] from this replica's
 	head         uint64
 	nextKey      []byte
 	release      wire.Release
@@ -43,7 +42,7 @@ type Entry struct {
 
 func (e *Entry) hear(h *wire.Hello, now time.Time) {
 	e.Contact, e.boot, e.serial, e.able, e.nextKey = h.Contact, h.Boot, h.Serial, h.Able, h.NextKey
-	e.heard, e.head, e.release, e.keeps, e.deaf, e.keyless = now, h.Head, h.Release, h.Keeps, h.Deaf, h.Keyless
+	e.heard, e.head, e.release, e.keeps, e.deaf = now, h.Head, h.Release, h.Keeps, h.Deaf
 	if h.Able {
 		e.Missed = min(e.Missed, 1) // it is worth one more ask
 	}
@@ -57,9 +56,7 @@ func (e *Entry) heardLately(now time.Time) bool {
 }
 
 // Answered notes that the witness has taken part in a round. So it is able, even if the hello that said so was lost.
-func (e *Entry) Answered(now time.Time) {
-	e.answered, e.Missed, e.able, e.keyless = now, 0, true, false
-}
+func (e *Entry) Answered(now time.Time) { e.answered, e.Missed, e.able = now, 0, true }
 
 // Reachable reports whether the witness has lately said hello or signed, and has answered
 // one of the last two rounds. To miss one takes only a lost packet.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 const (
@@ -112,12 +113,13 @@ func (c *Client) greet(r *replica, now time.Time) time.Time {
 	r.welcomed = r.welcomed && now.Before(silentAt)
 	c.hello.Serial++
 	hello := c.hello
-	hello.Wall = max(1, c.env.Clock.Wall().UnixMilli())
 	if c.hindered {
 		hello.Head = 0
 	}
 	hello.Unheard, hello.RoundTrip, hello.Deaf = !r.welcomed, r.roundTrip, r.unanswered >= deafAfter
-	c.env.Net.Send(&hello, r.peer)
+	if c.env.Net.Send(&hello, r.peer); c.keyless {
+		c.env.Net.Send(&wire.Keyless{Boot: hello.Boot, Wall: max(0, c.env.Clock.Wall().UnixMilli())}, r.peer)
+	}
 	r.said, r.helloAt = now, c.around(helloRetry)
 	if r.welcomed {
 		r.helloAt = c.around(helloEvery)

@@ -96,6 +96,7 @@ func (n *network) startRekeyed(able, keyless bool) (*Client, *cosign.Roster) {
 		c.SetKeyless(keyless)
 		return machine{c}
 	})
+	n.servers[0].Lead(false)
 	n.Run(2 * time.Second)
 	return c, next
 }
@@ -127,27 +128,29 @@ func TestAWitnessThatHasLostItsKeysIsReadyWhileItRunsAndNotLongAfter(t *testing.
 	}
 }
 
-func TestANewLeaderCountsNoWitnessThatDiedUnderTheLast(t *testing.T) {
+// One has died under the last leader. Another says that it is able, and signs nothing: its clock is wrong.
+func TestALeaderCountsOnlyTheMembersThatSign(t *testing.T) {
 	n := newNetwork(4, "somewhere")
+	s := n.servers[0]
+	s.Lead(true)
+	s.Find("w0").Answered(s.env.Clock.Now())
 	n.Kill("w0")
-	n.Run(6100 * time.Millisecond)
-	if n.servers[0].Lead(true); n.servers[0].Ready(n.Roster) != 3 {
-		t.Errorf("%d of 4 are ready", n.servers[0].Ready(n.Roster))
+	s.Find("w2").Answered(s.env.Clock.Now())
+	s.Find("w3").Answered(s.env.Clock.Now())
+	if n.Run(6100 * time.Millisecond); s.Ready(n.Roster) != 2 {
+		t.Errorf("%d of 4 are ready", s.Ready(n.Roster))
 	}
 }
 
-func TestNoWitnessWithAWrongClockIsReady(t *testing.T) {
-	for offset, want := range map[time.Duration]int{-6 * time.Second: 3, -3 * time.Second: 5, 3 * time.Second: 5, 6 * time.Second: 3} {
+func TestANewcomerWithAWrongClockIsNotReady(t *testing.T) {
+	for offset, want := range map[time.Duration]int{-6 * time.Second: 0, -3 * time.Second: 1, 3 * time.Second: 1, 6 * time.Second: 0} {
 		n := newNetwork(4, "somewhere")
-		s, newcomer := n.servers[0], testnet.Generation(2, 5, 4).Roster.Witnesses[4]
-		next := &cosign.Roster{Witnesses: append(slices.Clone(n.Roster.Witnesses), newcomer)}
+		s, next := n.servers[0], testnet.Generation(2, 5, 4).Roster
 		s.SetRoster(n.Roster, next)
-		for _, name := range []string{"w0", "w4"} {
-			wall := s.env.Clock.Wall().Add(offset).UnixMilli()
-			s.Receive(core.Peer(name), &wire.Hello{Contact: wire.Contact{Name: name, Address: name + ":1"}, Able: name == "w0", Head: 1, Wall: wall})
-		}
+		s.Receive("w4", &wire.Hello{Contact: wire.Contact{Name: "w4", Address: "w4:1"}, Boot: 1, Head: 1})
+		s.Receive("w4", &wire.Keyless{Boot: 1, Wall: s.env.Clock.Wall().Add(offset).UnixMilli()})
 		if ready := s.Ready(next); ready != want {
-			t.Errorf("with a newcomer's clock and a member's off by %v, %d are ready", offset, ready)
+			t.Errorf("with a clock that is off by %v, %d are ready", offset, ready)
 		}
 	}
 }

@@ -150,6 +150,10 @@ func (s *Server) Receive(from core.Peer, m wire.Message) bool {
 		if e := s.byPeer[from]; e != nil && m.Contact.Name == string(from) && m.Contact.Address != "" {
 			s.onHello(e, m)
 		}
+	case *wire.Keyless:
+		if e := s.byPeer[from]; e != nil {
+			s.onKeyless(e, m)
+		}
 	case *wire.Where:
 		s.onWhere(from, m)
 	case *wire.Rally:
@@ -188,7 +192,6 @@ func (s *Server) onHello(e *Entry, h *wire.Hello) {
 	}
 	e.hear(h, s.env.Clock.Now())
 	e.caughtUp = h.Head > 0 && h.Head >= s.recent
-	e.clockIsOff = h.Wall != 0 && s.env.Clock.Wall().Sub(time.UnixMilli(h.Wall)).Abs() > maxClockOffset
 	if h.Unheard {
 		s.pacer.Send(new(wire.Welcome), e.Peer)
 	}

@@ -12,6 +12,7 @@ func init() {
 	register(12, Datagram, new(Rally), Rule{From: Replicas, Size: OnePacket, Work: Lookup})
 	register(13, Datagram, new(Where), Rule{From: Witnesses, Size: OnePacket, Work: Lookup, Rate: Rate{Sure: 2, Each: 20, All: 2000}})
 	register(14, Datagram, new(Addresses), Rule{From: Anyone, Size: OnePacket, Work: Signature, Rate: Rate{Sure: 1, Each: 2, All: 100}})
+	register(130, Datagram, new(Keyless), Rule{From: Witnesses, Size: 32, Work: Lookup, Rate: Rate{Sure: 2, Each: 20, All: 2000}})
 }
 
 // MaxWhere is about as many contacts as fit in one packet.
@@ -60,9 +61,6 @@ type Hello struct {
 	Release   Release
 	Keeps     bool // it takes [Deposit], [Lodge] and [Escrow]. Version 5 does not say, nor do the first builds of version 6
 	Deaf      bool // the replica has answered none of its last several hellos. Likewise
-
-	Keyless bool  // the roster in office lists none of its keys. Likewise
-	Wall    int64 // its clock, in Unix milliseconds. Likewise
 }
 
 func (m *Hello) Code(c *Codec) {
@@ -81,10 +79,18 @@ func (m *Hello) Code(c *Codec) {
 	if !c.decoding || len(c.data) > 0 {
 		c.Bool(&m.Deaf)
 	}
-	if !c.decoding || len(c.data) > 0 {
-		c.Bool(&m.Keyless)
-		Number(c, &m.Wall)
-	}
+}
+
+// Keyless follows each [Hello] of a witness none of whose keys is in the roster in office. Such a one
+// signs nothing, so no round shows whether its clock is right. Earlier builds do not send it.
+type Keyless struct {
+	Boot uint64 // as in the hello
+	Wall int64  // its clock, in Unix milliseconds
+}
+
+func (m *Keyless) Code(c *Codec) {
+	Number(c, &m.Boot)
+	Number(c, &m.Wall)
 }
 
 // A Welcome answers a [Hello] that asks for it.
