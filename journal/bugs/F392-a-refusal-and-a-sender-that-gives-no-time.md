@@ -8,18 +8,20 @@ And such a sender was told a refusal until the moment when it was forgotten, so 
 **Fix** ([`refusals.go`](../../internal/protocol/authority/refusals.go)). One rule for both kinds of sender: a refusal is told for 40 s, by a state that is newer than the request. For a sender that gives no time it then binds for eleven minutes,
 and the state keeps it that long. A replica that has lost one of those to a flood says 503 to such senders.
 
-**Lost disks.** To say 503 to all such senders for eleven minutes after any log has turned out to be old failed `TestStormsBeyondThePromise` and `TestASurvivorOfAnAbandonedGroupUndoesNothingConfirmed`, which demand that changes go on.
-So that is done only if there was something to forget ([`notice.go`](../../internal/protocol/authority/notice.go)). Before any sender is told a refusal, the witnesses hold a notice in escrow that covers the next two minutes.
-A leader that finds its log old gets the notice back with the orders, and marks it as forgotten. Witnesses that keep no escrow cannot help in this.
+**Lost disks.** The state's refusals go into the escrow with the orders, and one is told only once the witnesses hold it. A leader in doubt lists in its log those that it lacks, and a copy without the header gets 503 until they have run out
+([`lost.go`](../../internal/protocol/authority/fsm/lost.go)). Witnesses that keep no escrow cannot help in this.
+
+**Tried.** To say 503 to all such senders for eleven minutes after a log has turned out to be old failed `TestStormsBeyondThePromise` and `TestASurvivorOfAnAbandonedGroupUndoesNothingConfirmed`, which demand that changes go on.
+To do so only after a recent refusal passed those, and broke five runs of the check of the promises in the same way.
 
 **Cost.** From 40 s to eleven minutes after a refusal, a repeat without the header gets 503 with the reason, where it got 422. After 4,096 refusals in eleven minutes and a restart, or after 65,536, every new change without the header gets 503 for the rest of that time.
-So it does for up to 13 minutes from the last refusal, if the log has lost a statement since. The first refusal in two minutes waits for an escrow, and an order that crosses the notice gets 503 and is repeated.
-With 9,999 tokens there is no room for a notice, and a sender gets 503 in place of a refusal. The notice takes the place of one token.
+So it does after 4,096 refusals and a loss of disks.
+Every refusal waits for an escrow, which costs each witness a fetch and a sync. Refusals share escrows as approvals do, so while many come to a roster of 2,000, each takes about 5 s. They add up to 190 KB to an escrow.
+The list takes the place of one token, and with 9,999 there is no room for it.
 
 **Tests.** `TestARefusalHoldsForTenMinutesForASenderThatGivesNoTime` and `TestARefusalIsNotToldWhenItIsAboutToBeForgotten` failed before and pass now.
-So do `TestBugARebuildForgetsARefusalForASenderThatGivesNoTime`, `TestOldDisksUndoNoRefusalForASenderThatGivesNoTime` and `TestNoRefusalIsToldToASenderThatGivesNoTimeBeforeItsNoticeIsInEscrow`.
+So do `TestBugARebuildForgetsARefusalForASenderThatGivesNoTime`, `TestOldDisksUndoNoRefusalForASenderThatGivesNoTime` and `TestNoRefusalIsToldToASenderThatGivesNoTimeBeforeItIsInEscrow`.
 
 **Attack.** A tester found that a refusal was told all through an outage, since its age went by the statements, and was forgotten soon after. For such a sender it now goes by the clock too: `TestARefusalIsNotToldThroughALongOutage`.
-A tester of the notice had it refuse a copy with the header, while one without was on its way. So every refusal needs the notice now. And a draft that was never published marked it as forgotten, with no disk lost.
-`TestARefusalOfACopyThatGivesItsTimeBindsOneThatDoesNot` and `TestAForgottenDraftKeepsNoSenderWaitingThatGivesNoTime` failed before.
-The same tester raised the interval in a rebuild, which ended the notice early. It now says how many statements a refusal lasts (`TestALongerIntervalEndsNoNoticeEarly`). So an outage, or a longer interval, stretches the 13 minutes.
+Another broke the second attempt in three ways: a copy with the header was refused while one without was on its way, a draft shut such senders out with no disk lost, and a longer interval ended the wait early.
+`lost_refusals_test.go` has each of those, and that other changes go on.

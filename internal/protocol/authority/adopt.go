@@ -34,7 +34,7 @@ func (r *Replica) adoptPublished() {
 	if !found {
 		return
 	}
-	if !r.forgetRefusals() || first > r.matched+1 && !r.retractUnmatched() || !r.drop(r.state.Foresee(r.leading.proposed)) {
+	if first > r.matched+1 && !r.retractUnmatched() || !r.drop(r.state.Foresee(r.leading.proposed)) {
 		return
 	}
 	for n := first; n <= min(r.head.Number, first+adoptAtOnce); n++ {

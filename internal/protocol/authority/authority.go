@@ -15,7 +15,6 @@
 //	submit.go    changes come in, at any replica (request.go gets them to the leader)
 //	memory.go    what became of each is remembered, so that a late copy comes to nothing
 //	refusals.go  when a refusal is final, and which requests it binds
-//	notice.go    what stands in for refusals that are lost with the disks
 //	judge.go     the leader's gate takes or refuses each
 //	blobs.go     large ones are replicated beside the log
 //	busy.go      when too many wait, their senders are told to; allowance.go sets the pace
@@ -143,10 +142,9 @@ type Replica struct {
 	refusedWrite error                    // see [Replica.noteRefusedWrites]
 	leaderless   time.Time                // since when it has known of no leader; zero while it knows one
 	inbox
-	memory  memory
-	safety  safety
-	notices notices
-	met     map[Aim]time.Time // see reversals.go
+	memory memory
+	safety safety
+	met    map[Aim]time.Time // see reversals.go
 	rosters
 	poll      poll                      // of the witnesses, about this replica
 	evidence  evidence                  // against this authority; only what has been verified

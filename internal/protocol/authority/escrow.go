@@ -52,6 +52,7 @@ type escrowing struct {
 	outbids int  // how often one was outbid, since the next roster has been approved and ready
 
 	revision uint64      // of the state, when it began
+	refusals int         // how many were too old to matter then
 	since    uint64      // see [wire.Safe]
 	wanted   uint64      // the highest index for which an order has waited
 	wantedAt time.Time   // since when
@@ -212,7 +213,7 @@ func (r *Replica) tendEscrow() {
 // renewWriter begins again for a new roster, or when another leader has claimed a higher ballot.
 func (r *Replica) renewWriter() {
 	o := &r.leading.orders
-	next := escrowing{claimAt: r.now.Add(claimAfter), revision: r.state.Revision, since: r.log.Applied(), safe: o.safe, goal: o.goal}
+	next := escrowing{claimAt: r.now.Add(claimAfter), revision: r.state.Revision, since: r.log.Applied(), safe: o.safe, goal: o.goal, refusals: r.memory.dropped}
 	var outbid uint64
 	switch {
 	case o.writer == nil:
@@ -303,11 +304,22 @@ func (r *Replica) claim() bool {
 		if r.state.Last() == 0 && r.config.Rebuild {
 			goal.Replicas = nil
 		}
-		r.env.Log.Warn("taking over orders that only the witnesses remember", "entries", len(r.state.Towards(goal)))
-		o.goal = goal
+		if r.log.Doubt() {
+			r.state.ListLost(goal)
+		}
+		if !o.writer.OnlyAdds(own) || !r.hasOrdersOf(*goal) {
+			r.env.Log.Warn("taking over orders that only the witnesses remember", "entries", len(r.state.Towards(goal)))
+			o.goal = goal
+		}
 	}
 	o.claimed = true
 	return true
+}
+
+// hasOrdersOf reports whether the log lacks nothing of an escrow of its own revision. Refusals let that outrank it all the same.
+func (r *Replica) hasOrdersOf(goal fsm.State) bool {
+	goal.Replicas = nil
+	return len(r.state.Towards(&goal)) == 0
 }
 
 // meetsThief reports whether the leader must neither take over the witnesses' escrow, nor replace it. A marked log that is not
@@ -386,8 +398,9 @@ func (r *Replica) ordersByArrival() [][]byte {
 // offerOrders escrows the state, and tells the other replicas how much of it is safe.
 func (r *Replica) offerOrders() {
 	o, st := &r.leading.orders, r.state
+	// Refusals add to a revision as approvals do, and count as those.
 	orders := escrow.Orders{
-		Revision: st.Revision, Approvals: uint64(len(st.Approvals)), Next: r.successor(), HandingOver: r.handingOver(),
+		Revision: st.Revision, Approvals: uint64(len(st.Approvals) + r.memory.seen() - o.refusals), Next: r.successor(), HandingOver: r.handingOver(),
 		Entries: r.ordersByArrival, Applied: r.log.Applied(), Wanted: o.wanted,
 	}
 	if p := st.Proposed; p != nil && p.From == r.head.Roster.ID() {

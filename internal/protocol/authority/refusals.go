@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/authority/gate"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // A client that is told of a refusal may have other copies of its request on the way, to any replica.
@@ -20,6 +22,8 @@ import (
 //     behind the log, and its old state has refusals that the others have let go.
 //   - A request that does not say when it was sent may be ten minutes old. So for that a refusal
 //     binds for [fsm.RefusalLife], and a replica that has lost one of those does not act on it.
+//   - That holds even if the replicas lose their disks. So it is told only once the witnesses hold it in
+//     escrow, and a leader in doubt gets it back from there: see [fsm.State.ListLost].
 //
 // So a refusal is of no use while nothing is published. None is made in an outage, and one that an
 // outage or a flood of others has overtaken is made again when its sender asks.
@@ -34,6 +38,7 @@ const (
 var (
 	errRefusing = fmt.Errorf("%w: the gate has refused the change, which is not final before the next statement", ErrUnavailable)
 	errUndated  = fmt.Errorf("%w: this replica has not kept every refusal of the last ten minutes: say with Halden-Sent when the change was sent, or wait", ErrUnavailable)
+	errLost     = fmt.Errorf("%w: the change may have been refused before the replicas lost their disks: say with Halden-Sent when it was sent, or wait for eleven minutes", ErrUnavailable)
 )
 
 type refusal struct {
@@ -42,6 +47,9 @@ type refusal struct {
 	first uint64 // the same, of the refusal that it renews, or else its own
 	count int    // how many the replica had seen before it
 	final uint64 // it is not told before this one is published
+
+	by       wire.AskSafe // an index by which the log had it; zero until a sender waits for it
+	escrowed bool         // the witnesses hold it
 }
 
 // binds reports whether e holds for a request that was sent when that statement was the last released.
@@ -113,21 +121,30 @@ func (r *Replica) hasAllBefore(t time.Time) bool {
 	return !m.freshAt.Before(t)
 }
 
+// isEscrowed reports whether the witnesses hold e, and otherwise asks for that.
+func (r *Replica) isEscrowed(e *refusal) bool {
+	if !e.escrowed && r.outdated(e.by) {
+		e.by = r.applied()
+	}
+	e.escrowed = e.escrowed || r.escrowed(e.by, cosign.Digest{})
+	return e.escrowed
+}
+
 // refusalOf returns what to say of a change that has not been taken.
 func (r *Replica) refusalOf(c *fsm.Change, q *request) error {
 	e, dated := r.memory.refused[c.Attempt()], q.age > 0
 	switch bound := r.binds(e, c.AsOf) || !dated && e != nil && r.remembered(e.Refuse); {
 	case !bound && !dated && r.remembered(r.memory.lost):
 		return errUndated
-	case !bound && !dated && r.mayHaveForgotten():
-		return errForgotten
+	case !bound && !dated && r.state.MayHaveRefused(c.Attempt()):
+		return errLost
 	case !bound || r.overtaken(e) && r.binds(e, c.AsOf):
 		return errWaiting
 	case r.lapsed(e) && dated:
 		return fmt.Errorf("%w: the change was refused a moment ago, and is judged anew in under a minute: %s", ErrUnavailable, e.Reason)
 	case !dated && (r.lapsed(e) || r.ageByClock(e) > r.tellsFor()):
 		return fmt.Errorf("%w: the change was refused, and is judged anew eleven minutes after that, or at once under a new key: %s", ErrUnavailable, e.Reason)
-	case !r.hasGivenNotice() || !r.hasAllBefore(q.came) || min(r.matched, r.head.Number) < e.final || !r.Serving():
+	case !r.isEscrowed(e) || !r.hasAllBefore(q.came) || min(r.matched, r.head.Number) < e.final || !r.Serving():
 		return errRefusing
 	}
 	if r.counters.Refused++; e.Reason == gate.ErrStaleBase.Error() {

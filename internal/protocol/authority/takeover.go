@@ -299,10 +299,6 @@ func (r *Replica) adoptReport(before *ledger.Tip, o *report) {
 		}
 		r.expectWork(len(payload))
 		if _, err = before.Extend(o.statement, payload); err == nil {
-			// No refusal has become final by a statement that is not published.
-			if (o.ballot == stamped || o.number <= r.known) && !r.forgetRefusals() {
-				return
-			}
 			r.env.Log.Warn("taking over a statement that only the witnesses remember", "number", o.number, "signers", len(o.signers))
 			if r.couldHaveIssued(o, s, payload) || r.drop(r.state.Foresee(r.leading.proposed)) {
 				r.adopt(o.statement, payload, false)

@@ -48,6 +48,7 @@ func (d *Writer) Claim(own Rank) (newer [][]byte, done bool) {
 		}
 		if entries, ok := o.pages.entries(o.download); ok {
 			newer, own = entries, rankOf(&o.label)
+			d.found = own
 		} else {
 			d.spoilt = true
 		}
@@ -75,6 +76,12 @@ func (d *Writer) Commonest() (entries [][]byte, done bool) {
 	}
 	entries, _ = o.pages.entries(o.download)
 	return entries, true
+}
+
+// OnlyAdds reports whether the escrow that [Writer.Claim] has found is of the same ballot and revision as own.
+func (d *Writer) OnlyAdds(own Rank) bool {
+	own.Approvals = d.found.Approvals
+	return own == d.found
 }
 
 // Ballot returns the generation and the ballot of the claim.

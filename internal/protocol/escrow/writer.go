@@ -62,6 +62,7 @@ type Writer struct {
 
 	reports  []*report // what the claim has found, each rank once, highest first
 	unopened Rank      // see [Writer.Misses]
+	found    Rank      // of the best that the claim has read
 	readsTo  time.Time // see [Writer.Commonest]
 
 	draft         *wire.Label // waits for its signature; or nil

@@ -29,39 +29,9 @@ func (st *State) SetMarker(generation, ballot uint64) Entry {
 	return e
 }
 
-// A Notice says that refusals are being told. It is escrowed like an order, so it outlasts
-// those refusals. It has the form of a token for the same reason as the marker.
-type Notice struct {
-	Until     uint64 // none is told by a state that has a later statement
-	Forgotten uint64 // the log has lost some, under a notice with this Until; or 0
-	Life      uint64 // the statements in a [RefusalLife], at the shortest interval under which those were told
-}
-
-const noticeName = "(refusals)"
-
-// Notice returns the log's notice, or zeros.
-func (st *State) Notice() Notice {
-	if t := st.Token(noticeName); t != nil {
-		return Notice{binary.BigEndian.Uint64(t.Hash[:]), binary.BigEndian.Uint64(t.Hash[8:]), binary.BigEndian.Uint64(t.Hash[16:])}
-	}
-	return Notice{}
-}
-
-// SetNotice returns the entry that replaces the notice, or nil if that would take the marker's place.
-func (st *State) SetNotice(n Notice) Entry {
-	if st.Token(noticeName) == nil && len(st.ordered()) >= MaxTokens-1 {
-		return nil
-	}
-	e := &SetToken{st.Revision, Token{Name: noticeName}}
-	binary.BigEndian.PutUint64(e.Hash[:], n.Until)
-	binary.BigEndian.PutUint64(e.Hash[8:], n.Forgotten)
-	binary.BigEndian.PutUint64(e.Hash[16:], n.Life)
-	return e
-}
-
 // Named returns the tokens that operators have added, oldest first.
 func (st *State) Named() []*Token {
-	return slices.DeleteFunc(st.ordered(), func(t *Token) bool { return t.Name == noticeName })
+	return slices.DeleteFunc(st.ordered(), func(t *Token) bool { return t.Name == lostName })
 }
 
 // ordered returns those that are escrowed, which is all but the marker.
@@ -86,7 +56,7 @@ func (st *State) HasRoomFor(t *Token) bool {
 	return len(tokens) < MaxTokens && size <= MaxTokenBytes
 }
 
-// Orders returns all that operators have ordered, as entries without their revisions.
+// Orders returns all that operators have ordered, as entries without their revisions, and the recent refusals.
 func (st *State) Orders() (entries [][]byte) {
 	for _, t := range st.ordered() {
 		entries = append(entries, Encode(&SetToken{Token: *t}))
@@ -97,7 +67,7 @@ func (st *State) Orders() (entries [][]byte) {
 	for _, a := range st.Approvals {
 		entries = append(entries, Encode(&a))
 	}
-	return append(entries, Encode(&SetReplicas{Replicas: st.Replicas}))
+	return slices.Concat(entries, [][]byte{Encode(&SetReplicas{Replicas: st.Replicas})}, st.escrowedRefusals())
 }
 
 // ParseOrders is the inverse of [State.Orders]. The state has nothing else.
@@ -117,6 +87,8 @@ func ParseOrders(entries [][]byte) (*State, error) {
 			st.Approvals = append(st.Approvals, *e)
 		case *SetReplicas:
 			st.Replicas = e.Replicas
+		case *Refuse:
+			st.parseRefusal(e)
 		}
 	}
 	return st, nil

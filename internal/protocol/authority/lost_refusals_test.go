@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -26,10 +27,8 @@ func TestOldDisksUndoNoRefusalForASenderThatGivesNoTime(t *testing.T) {
 	n.neverTakes(c)
 	n.hasTokens()
 
-	other, r := n.change("a"), n.leader()
-	dated := testnet.Must(authority.NewSubmission(core.Work{}, other, false))
-	dated.Age = time.Millisecond
-	n.must(n.expect(other, n.call(r, func(done func(error)) { r.Take(dated, done) })))
+	r := n.leader()
+	n.must(n.confirm(r, n.change("a")))
 	n.Run(4 * time.Minute)
 	n.must(n.confirm(r, c))
 }
@@ -43,7 +42,7 @@ func TestARestartOfAllKeepsNoSenderWaitingThatGivesNoTime(t *testing.T) {
 	n.must(n.confirm(n.leader(), n.change("a")))
 }
 
-func TestNoRefusalIsToldToASenderThatGivesNoTimeBeforeItsNoticeIsInEscrow(t *testing.T) {
+func TestNoRefusalIsToldToASenderThatGivesNoTimeBeforeItIsInEscrow(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.withoutEscrow()
 	c := parseChange("outside", "add outside. 60 TXT x")
@@ -85,7 +84,7 @@ func TestAForgottenDraftKeepsNoSenderWaitingThatGivesNoTime(t *testing.T) {
 	n.must(n.confirm(n.leader(), n.change("a")))
 }
 
-func TestALongerIntervalEndsNoNoticeEarly(t *testing.T) {
+func TestALongerIntervalEndsNoRefusalEarly(t *testing.T) {
 	long(t)
 	n := newNetwork(t, 3, mayRebuild)
 	c := n.refuseAlias(n.leader())
@@ -99,4 +98,30 @@ func TestALongerIntervalEndsNoNoticeEarly(t *testing.T) {
 	n.config.Interval = time.Second
 	n.start(n.replicas...)
 	n.recovers()
+}
+
+func TestARefusalOutlastsTwoRebuildsAndHoldsUpNoOtherChange(t *testing.T) {
+	n := newNetwork(t, 3, mayRebuild)
+	c := n.refuseAlias(n.leader())
+	for range 2 {
+		n.rebuild()
+		n.recovers()
+		n.must(n.confirm(n.leader(), n.change("a")))
+		n.neverTakes(c)
+	}
+}
+
+func TestARefusalAmongTooManyToListOutlastsARebuild(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 3, mayRebuild)
+	c := n.refuseAlias(n.leader())
+	for i := range 5000 {
+		if n.leader().Submit(parseChange(fmt.Sprint(i), "add outside. 60 TXT x"), func(error) {}); i%10 == 0 {
+			n.Wake(n.leader().peer)
+			n.Run(10 * time.Millisecond)
+		}
+	}
+	n.Run(5 * time.Second)
+	n.rebuild()
+	n.neverTakes(c)
 }
