@@ -17,6 +17,8 @@ import (
 const (
 	// sentHeader is that time in Unix milliseconds, by the clock of the replica that is asked.
 	sentHeader = "Halden-Sent"
+	// undatedHeader says that a front has put that in, and the order may be older.
+	undatedHeader = "Halden-Undated"
 	// firstSentHeader is the same for the first copy of a change that may have been taken, if this is a later one.
 	firstSentHeader = "Halden-First-Sent"
 	// maxAhead allows for a sender that goes by its own clock, or by another replica's.
@@ -128,9 +130,9 @@ func (s Server) catchUp(ctx context.Context) error {
 // been answered elsewhere and have given further orders, so nothing is begun for one.
 func (s Server) order(r *http.Request, aim authority.Aim, start func(done func(error))) (any, error) {
 	sent, err := sentAt(r)
-	undated := sent.IsZero()
+	undated := sent.IsZero() || r.Header.Get(undatedHeader) != ""
 	if err == nil && undated {
-		if r.Method == http.MethodDelete {
+		if r.Method == http.MethodDelete && sent.IsZero() {
 			sent = time.Now() // it must not cancel what the replica has yet to hear of
 		}
 		// A close that came with this request shows that it is late, and is noticed meanwhile.

@@ -383,3 +383,16 @@ func TestATokenForANameInUnicodeCanEditIt(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestALateOrderThatAFrontHasDatedUndoesNoLaterOne(t *testing.T) {
+	c, _ := newAPI(t)
+	testnet.Must(0, errors.Join(c.AddToken(t.Context(), "ops", "old", nil), c.RevokeToken(t.Context(), "ops"), c.AddToken(t.Context(), "ops", "new", nil)))
+	held := testnet.Must(http.NewRequest("DELETE", c.Servers[0]+"/tokens/ops", nil))
+	held.Header.Set("Authorization", "Bearer secret")
+	held.Header.Set(sentHeader, fmt.Sprint(time.Now().Add(time.Second).UnixMilli()))
+	held.Header.Set("Halden-Undated", "1")
+	testnet.Must(http.DefaultClient.Do(held)).Body.Close()
+	if len(testnet.Must(c.Tokens(t.Context()))) != 1 {
+		t.Error("the new token is gone")
+	}
+}

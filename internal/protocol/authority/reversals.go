@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -56,11 +57,17 @@ func proposalOf(roster cosign.Hash) Aim { return Aim{rosterProposed, string(rost
 
 // AdmitsUndated is for after [Replica.CatchUp]. It returns an error if an order that gives no time might undo a later one.
 func (r *Replica) AdmitsUndated(a Aim) error {
-	met := func(a Aim) bool { at, ok := r.met[a]; return ok && r.env.Clock.Now().Sub(at) < keptFor }
-	if (met(a) || a.kind == replicaRemoved && met(Aim{kind: replicaRemoved})) && !r.meets(a) {
+	name, _, _ := strings.Cut(a.subject, " ")
+	late := r.hasMet(a) || a.kind == replicaRemoved && r.hasMet(Aim{kind: replicaRemoved}) || a.kind == tokenAdded && r.hasMet(Aim{tokenAdded, name})
+	if late && !r.meets(a) {
 		return errMayBeLate
 	}
 	return nil
+}
+
+func (r *Replica) hasMet(a Aim) bool {
+	at, ok := r.met[a]
+	return ok && r.env.Clock.Now().Sub(at) < keptFor
 }
 
 func (r *Replica) meets(a Aim) bool {
@@ -87,6 +94,8 @@ func (r *Replica) noteAims(entry fsm.Entry) {
 			aims = append(aims, ToRevokeToken(e.Name))
 			if old := r.state.Token(e.Name); old != nil {
 				aims = append(aims, ToAddToken(*old))
+			} else if !r.hasMet(ToRevokeToken(e.Name)) {
+				aims = append(aims, Aim{tokenAdded, e.Name}) // it is meant for one that is still on its way
 			}
 		}
 	case *fsm.SetReplicas:

@@ -34,6 +34,9 @@ func TestAnOrderWithoutADateIsRefusedOnlyWhileItMayUndoItsReversal(t *testing.T)
 	order(func(done func(error)) { r.AddToken(second, done) })
 	n.admitsUndated(false, authority.ToAddToken(first), authority.ToRevokeToken("ops"))
 
+	n.must(n.revoke("unseen"))
+	n.admitsUndated(false, authority.ToAddToken(fsm.Token{Name: "unseen", Hash: [32]byte{3}}))
+
 	for _, address := range []string{"a", "b"} {
 		order(func(done func(error)) { r.AddReplica(address, done) })
 		n.admitsUndated(true, authority.ToRemoveReplica(address))
