@@ -12,4 +12,4 @@ as `Halden-Time`. The client counts on from there by its monotonic clock, so a c
 client may still be 2 s ahead. Behind a front, a date is as good as the agreement of the replicas' clocks.
 
 **Tests.** `TestEvenAFirstCopyIsDatedByTheReplicasClock` fails without the fix. `TestAReplicaTellsAnybodyTheTime`. A replica that is paused now gets no copy from a new client,
-so F3's two scripts send that copy themselves.
+so in F3's two scripts and in `late-copies-paused` the leader tells the time for it (`review/relay`), and the copy is still the client's own.

@@ -47,18 +47,26 @@ func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) {
 	return f(r)
 }
 
+// A wholeRoundTripper gets that question too.
+type wholeRoundTripper func(*http.Request) (*http.Response, error)
+
+func (f wholeRoundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
 // A thousand changes come in a second, and each waits a second for its statement.
 func TestABusyClientDialsADeadReplicaTenTimesASecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var dials atomic.Int32
 		c := &Client{Servers: []string{"http://dead", "http://live"}}
-		c.HTTP = &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+		live := roundTripper(func(*http.Request) (*http.Response, error) {
+			time.Sleep(time.Second + retryPause/2) // so that no retry is cancelled under way
+			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"number": 1}`))}, nil
+		})
+		c.HTTP = &http.Client{Transport: wholeRoundTripper(func(r *http.Request) (*http.Response, error) {
 			if r.Host == "dead" {
 				dials.Add(1)
 				return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
 			}
-			time.Sleep(time.Second + retryPause/2) // so that no retry is cancelled under way
-			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"number": 1}`))}, nil
+			return live.RoundTrip(r)
 		})}
 		var all sync.WaitGroup
 		began := time.Now()
@@ -118,10 +126,14 @@ func TestOnlyAChangeThatIsSlowerThanTheOthersIsHedged(t *testing.T) {
 func TestTheClientGoesPastDeadPausedAndUnreadyReplicas(t *testing.T) {
 	dead := httptest.NewServer(nil)
 	dead.Close()
+	hang := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.ReadAll(r.Body); <-r.Context().Done() })
+	paused := httptest.NewServer(hang)
+	defer paused.Close()
 	var asked atomic.Int32
 	c := &Client{Servers: []string{
 		dead.URL,
-		serve(t, func(_ http.ResponseWriter, r *http.Request) { _, _ = io.ReadAll(r.Body); <-r.Context().Done() }),
+		paused.URL,
+		serve(t, hang), // it is paused once it has told the time
 		serve(t, func(w http.ResponseWriter, r *http.Request) {
 			if asked.Add(1) < 3 {
 				http.Error(w, "no leader", http.StatusServiceUnavailable)
@@ -133,7 +145,7 @@ func TestTheClientGoesPastDeadPausedAndUnreadyReplicas(t *testing.T) {
 	if receipt, err := c.Submit(t.Context(), "k", nil); err != nil || receipt.Key != "k" {
 		t.Fatal(receipt, err)
 	}
-	if c.favourite.Load() != 2 {
+	if c.favourite.Load() != 3 {
 		t.Error("it will not begin with the replica that answered")
 	}
 }

@@ -63,7 +63,9 @@ ancient-disks() {
 late() {
 	network && elect "${replicas[@]}"
 	local stale=${others[0]} i since
-	submit() { "$halden" submit "${writing[@]}" $(servers "$stale" "$leader") --serial keep --wait "$1" >>tools.log 2>&1; }
+	"$root/review/relay" 127.9.0.1:6999 "${url[$stale]}" "${url[$leader]}" 2>relay.log &
+	pid[relay]=$! url[relay]=http://127.9.0.1:6999 && disown && must 10 is 200 ask relay /time
+	submit() { "$halden" submit "${writing[@]}" $(servers relay "$leader") --serial keep --wait "$1" >>tools.log 2>&1; }
 	both() { WAIT=500 post "$stale" "$1" "$2" >>late-answers & sleep 0.1; post "$leader" "$1" "$2"; }
 	publish "$leader" obstacles "$(seq -f 'add x%g. 60 TXT "here"' 10)"
 	$1 "$stale"
