@@ -17,7 +17,7 @@ To do so only after a recent refusal passed those, and broke five runs of the ch
 **Cost.** From 40 s to eleven minutes after a refusal, a repeat without the header gets 503 with the reason, where it got 422. After 4,096 refusals in eleven minutes and a restart, or after 65,536, every new change without the header gets 503 for the rest of that time.
 So it does after 4,096 refusals and a loss of disks.
 Every refusal waits for an escrow, which costs each witness a fetch and a sync. Refusals share escrows as approvals do, so while many come to a roster of 2,000, each takes about 5 s. They add up to 190 KB to an escrow.
-The list takes the place of one token, and with 9,999 there is no room for it.
+After a refusal, as after an order, a restart of all replicas needs a threshold of witnesses that can write. The list takes the place of one token, and with 9,999 there is no room for it.
 
 **Tests.** `TestARefusalHoldsForTenMinutesForASenderThatGivesNoTime` and `TestARefusalIsNotToldWhenItIsAboutToBeForgotten` failed before and pass now.
 So do `TestBugARebuildForgetsARefusalForASenderThatGivesNoTime`, `TestOldDisksUndoNoRefusalForASenderThatGivesNoTime` and `TestNoRefusalIsToldToASenderThatGivesNoTimeBeforeItIsInEscrow`.

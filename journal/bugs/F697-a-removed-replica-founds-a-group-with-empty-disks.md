@@ -5,13 +5,17 @@ With witnesses that keep no escrow, both orders were undone for good. With curre
 
 **Cause.** A replica founds the group anew by itself if it has caught up at any time since its start, however long it has had no leader. The sound disks hear it, because a listed replica follows it, and drop their logs for its group.
 
-**Fix.** A replica cannot know that it has not missed its removal. So it founds by itself only if what it may have missed can be had from the escrow: a threshold of the witnesses say that they keep one, and no replica ran version 5
+**Fix.** A replica cannot know that it has not missed its removal. So it founds by itself only if what it may have missed can be had from the escrow: a threshold of the witnesses have said that they keep one ever since it last had a leader, and no replica ran version 5
 when it was last current. They must also have just said that the log has not gone on for more than a few seconds without it (`considerFounding`). It takes no change or order before it has read that escrow.
 
-**Cost.** The loss of most disks needs `--rebuild`, as it did in version 5, while an upgrade is not finished, or if the survivor was out of touch for over 8 statements or 5 s before it.
+**Cost.** The loss of most disks needs `--rebuild`, as it did in version 5, while an upgrade is not finished, if the survivor was out of touch for over 8 statements or 5 s before it, or if it has not heard a threshold of witnesses while it had a leader.
 
 **Tests.** `TestBugARemovedReplicaThatRunsOnTakesOverAfterAStartWithoutDisks` failed before and passes now.
 So does the tester's case.
 
-**Attack.** A first fix went by whether the witnesses had kept an escrow since the replica last had a leader. A tester rolled the other two back while it was cut off, so that they wrote none, and the orders were undone again.
-That fix also kept a survivor waiting that had started in an outage. `TestAReplicaThatTheLogHasLeftBehindFoundsNoGroupByItself` and `TestASurvivorThatStartedInAnOutageFoundsAGroupByItself` failed before the present one.
+**Attack.** A first fix went only by the witnesses' escrow. A tester rolled the other two back while the replica was cut off, so that they wrote none. A second went only by the statements, and another tester had the removal confirmed while the witnesses
+were stopped for their upgrade. The orders were undone each time, so now both must hold. `TestAReplicaThatTheLogHasLeftBehindFoundsNoGroupByItself` and `TestAReplicaThatWasCutOffBeforeTheWitnessesUpgradeFoundsNoGroupByItself` failed before.
+
+**What is left.** The replica sees neither sign if the others are rolled back to version 5 and remove it during an outage of the witnesses. Only never to found by itself would stop that, which is the halt of [F271](F271-two-lost-disks-wait-for-an-operator.md). `TestBugAReplicaThatVersion5RemovedInAnOutageFoundsAGroupByItself` is expected to fail.
+
+**Still open.** If version 5 removes a cut-off replica during an outage of the witnesses, that one is left running and in `authorities`, and the others are upgraded and start without their disks, the removal and later orders can be undone. Stop a replica that you remove, and take it out of `authorities` at once.

@@ -15,3 +15,4 @@ A revocation was confirmed. After a restore the token published a change, and af
 **Attack.** A tester swapped the agents for ones that repeat themselves, but not what the first had said. A restore undid the revocation again. A leader in doubt now stops if the key has signed an escrow that outranks its log and that it cannot open.
 It says to bring back the former agent, or to go on without those orders by `--rebuild`. A thief of the key can so stop a leader in doubt too. And a leader that was busy never tried its mended agent again; it now does every 3 s.
 `TestOldDisksDoNotGoOnPastAnEscrowThatTheirSignersCannotOpen` and `TestALeaderNoticesThatItsSignerNoLongerVaries` failed before.
+One witness with an older escrow that did open switched that stop off: `TestAnOlderEscrowThatOpensHidesNoNewerOneThatDoesNot`. Since [F392](F392-a-refusal-and-a-sender-that-gives-no-time.md), a leader whose signatures vary tells no refusal either.

@@ -12,3 +12,4 @@
 
 **Attack.** A tester had a configuration that was only out of date, and witnesses without an escrow. The one sound replica started 15 s late, was given up, and confirmed orders were undone. So none is given up unless the witnesses keep an escrow,
 and no replica ran version 5. Until then the way out is an empty replica at the dead one's address, as the log says. `TestARebuildWithoutAnEscrowWaitsForAReplicaThatTheConfigurationLacks` failed before that.
+Another had the witnesses upgraded during the outage. So the configuration must also list a replica that the log has never had, which shows that it was edited after that disk was written. The same test has that case.

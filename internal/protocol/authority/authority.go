@@ -141,6 +141,7 @@ type Replica struct {
 	challenges   map[core.Peer]*challenge // to other replicas, in the last 10 s
 	refusedWrite error                    // see [Replica.noteRefusedWrites]
 	leaderless   time.Time                // since when it has known of no leader; zero while it knows one
+	escrowKept   bool                     // see [Replica.noteEscrowKept]
 	inbox
 	memory memory
 	safety safety
@@ -361,6 +362,7 @@ func (r *Replica) chores() {
 		r.pacer.SetReplicas(others)
 	}
 	r.noteRemovals()
+	r.noteEscrowKept()
 	r.followNeighbours()
 	r.tendLedger()
 	r.tendMark()

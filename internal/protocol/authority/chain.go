@@ -182,7 +182,7 @@ func (r application) Escrows() bool {
 }
 
 func (r application) MissedNothing() bool {
-	return r.directory.MostAreAt(r.state.Last() + max(cosign.Window, uint64(stillFor/r.config.Interval)))
+	return r.escrowKept && r.directory.MostAreAt(r.state.Last()+max(cosign.Window, uint64(stillFor/r.config.Interval)))
 }
 
 func (r application) Replicas() []core.Peer { return r.replicas() }

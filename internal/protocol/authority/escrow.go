@@ -283,7 +283,7 @@ func (r *Replica) claim() bool {
 	if !done {
 		return false
 	}
-	if newer == nil && r.log.Doubt() && o.writer.Misses(own) {
+	if r.log.Doubt() && o.writer.Misses(own) {
 		r.complain("the witnesses hold orders that this replica's signer cannot open: bring back the ssh-agent that was used before, or start with --rebuild to go on without them, and then check the tokens and the replicas")
 		if !r.config.Rebuild {
 			return false

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 // replaceThenRebuild replaces the third replica by a fourth, and rebuilds from nothing with clocks
@@ -274,13 +276,13 @@ func TestARebuildGoesOnFromASurvivorThatListsDeadMachines(t *testing.T) {
 			n.start(all...)
 			n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 })
 			for _, r := range all[1:] {
-				n.must(n.call(survivor, func(done func(error)) { survivor.AddReplica(string(r.peer[1:]), done) }))
+				n.must(inEffect(n.call(survivor, func(done func(error)) { survivor.AddReplica(string(r.peer[1:]), done) })))
 			}
 			n.recovers()
 			for _, r := range dead {
 				n.must(inEffect(n.call(survivor, func(done func(error)) { survivor.RemoveReplica(string(r.peer[1:]), done) })))
 			}
-			n.recovers()
+			n.must(n.addToken("bob")) // orders are safe again once the dead are off the list
 			n.kill(survivor)
 			n.publishes(3, 10*time.Second)
 		})
@@ -306,22 +308,48 @@ func TestAReplicaThatTheLogHasLeftBehindFoundsNoGroupByItself(t *testing.T) {
 	n.recovers()
 }
 
-func TestASurvivorThatStartedInAnOutageFoundsAGroupByItself(t *testing.T) {
+func TestAReplicaThatWasCutOffBeforeTheWitnessesUpgradeFoundsNoGroupByItself(t *testing.T) {
 	n := newNetwork(t, 3)
-	survivor, rest := n.followers()[0], []*replica{n.leader(), n.followers()[1]}
-	n.drop = func(from, to core.Peer, _ wire.Message) bool { return !from.IsReplica() || !to.IsReplica() }
-	n.kill(survivor)
-	n.start(survivor)
-	n.Run(10 * time.Second)
-	n.wipe(rest...)
+	n.asEarlierBuild(func(int) bool { return true })
+	n.removeInAnOutage()
+}
+
+// A leader of version 5 would confirm the removal without an escrow.
+func TestBugAReplicaThatVersion5RemovedInAnOutageFoundsAGroupByItself(t *testing.T) {
+	if knownbug.Open(t, "F697") {
+		return
+	}
+	newNetwork(t, 3).removeInAnOutage()
+}
+
+// removeInAnOutage does so while no statement can show the replica what it has missed. Then the others start without their disks.
+func (n *network) removeInAnOutage() {
+	n.Run(30 * time.Second)
+	removed, rest := n.followers()[0], []*replica{n.leader(), n.followers()[1]}
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return !from.IsReplica() || !to.IsReplica() || from == removed.peer || to == removed.peer
+	}
+	n.must(inEffect(n.call(rest[0], func(done func(error)) { rest[0].ExpelReplica(removed.Address(), done) })))
+	n.kill(rest...)
+	disks := []*disk.Memory{rest[0].disk, rest[1].disk}
+	rest[0].disk, rest[1].disk, n.drop, n.Path = new(disk.Memory), new(disk.Memory), nil, n.path
 	n.start(rest...)
-	n.Run(5 * time.Second)
-	n.drop = nil
-	n.publishes(3, 30*time.Second)
+	if n.Run(30 * time.Second); removed.Status().Leader != "" {
+		n.t.Error("it has founded a group")
+	}
+	n.kill(n.replicas...)
+	rest[0].disk, rest[1].disk = disks[0], disks[1]
+	n.start(rest...)
+	n.recovers()
 }
 
 // The witnesses keep no escrow. The configuration is from before the sound replica joined, and that starts late.
 func TestARebuildWithoutAnEscrowWaitsForAReplicaThatTheConfigurationLacks(t *testing.T) {
+	t.Run("the witnesses stay as they are", func(t *testing.T) { rebuildWithAnOldConfiguration(t, func(*network) {}) })
+	t.Run("they are upgraded meanwhile", func(t *testing.T) { rebuildWithAnOldConfiguration(t, func(n *network) { n.Path = n.path }) })
+}
+
+func rebuildWithAnOldConfiguration(t *testing.T, meanwhile func(*network)) {
 	n := newNetwork(t, 3)
 	n.asEarlierBuild(func(int) bool { return true })
 	n.Run(30 * time.Second)
@@ -334,6 +362,7 @@ func TestARebuildWithoutAnEscrowWaitsForAReplicaThatTheConfigurationLacks(t *tes
 	n.must(n.revoke("alice"))
 	n.wipe(first, second)
 	n.kill(sound)
+	meanwhile(n)
 	first.disk, n.config.Replicas, n.config.Rebuild = old, founders[:3], true
 	n.start(first, second)
 	n.Run(30 * time.Second)
@@ -341,4 +370,25 @@ func TestARebuildWithoutAnEscrowWaitsForAReplicaThatTheConfigurationLacks(t *tes
 	n.start(sound)
 	n.publishes(5, 2*time.Minute)
 	n.hasTokens()
+}
+
+// The backup is from before the escrow, and version 5 then confirms an order without one.
+func TestBugAnUpgradeUndoesWhatVersion5OrderedAfterARestore(t *testing.T) {
+	if knownbug.Open(t, "F708") {
+		return
+	}
+	n := newNetwork(t, 3)
+	old := n.backUpAll()
+	n.must(n.addToken("alice"))
+	n.withoutEscrow()
+	n.restoreAll(old)
+	n.recovers()
+	n.must(inEffect(n.addToken("bob")))
+	n.kill(n.replicas...)
+	n.drop = nil
+	n.start(n.replicas...)
+	n.recovers()
+	if !slices.ContainsFunc(testnet.Must(n.leader().Tokens()), func(t *fsm.Token) bool { return t.Name == "bob" }) {
+		t.Error("the token is gone")
+	}
 }

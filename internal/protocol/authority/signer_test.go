@@ -11,7 +11,10 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/escrow"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
 )
 
 // An outsideKey is kept outside a replica. See [laggingDisk] for how long it takes.
@@ -158,4 +161,34 @@ func TestOldDisksDoNotGoOnPastAnEscrowThatTheirSignersCannotOpen(t *testing.T) {
 	n.start(n.replicas...)
 	n.recovers()
 	n.hasTokens()
+}
+
+// One witness has missed the escrow that the second signers made, and reports the one before.
+func TestAnOlderEscrowThatOpensHidesNoNewerOneThatDoesNot(t *testing.T) {
+	n := newNetwork(t, 3, withOutsideKeys)
+	restart := func(disks []*disk.Memory, salted bool) {
+		for _, r := range n.replicas {
+			r.signerSalted = salted
+		}
+		n.restoreAll(disks)
+	}
+	old := n.backUpAll()
+	n.must(n.addToken("alice"))
+	n.Run(5 * time.Second)
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		_, asks := m.(*wire.Escrow)
+		return asks && to != "w0" && to != "w1" && to != "w2" && to != "w3" && to != "w4"
+	}
+	restart(n.backUpAll(), true)
+	n.recovers()
+	n.must(n.revoke("alice"))
+	current, head := n.backUpAll(), n.head()
+	n.drop = func(from, _ core.Peer, _ wire.Message) bool { return from == "w0" || from == "w1" }
+	restart(old, false)
+	if n.Run(20 * time.Second); n.head() > head+cosign.Window {
+		t.Error("the log goes on, with the token")
+	}
+	n.drop = nil
+	restart(current, true)
+	n.recovers()
 }

@@ -99,9 +99,9 @@ func (d *Writer) Outbid() uint64 {
 // and that no leader makes. Only a thief of that key can bring this about.
 func (d *Writer) Spoilt() bool { return d.spoilt }
 
-// Misses reports whether the present key has signed an escrow that outranks own, and this writer cannot open it.
+// Misses reports whether the present key has signed an escrow that outranks own and all that was read, and this writer cannot open it.
 // The signer then gives another signature of [KeyMessage] than it did, unless a thief has made that escrow.
-func (d *Writer) Misses(own Rank) bool { return d.unopened.above(own) }
+func (d *Writer) Misses(own Rank) bool { return d.unopened.above(own) && d.unopened.above(d.found) }
 
 // Foreign reports whether the best escrow that the claim has found outranks own, and was made without the key of next.
 func (d *Writer) Foreign(own Rank, next *cosign.Roster) bool {

@@ -53,7 +53,7 @@ type Application interface {
 	Blank() bool
 	// Escrows reports whether what an operator orders is kept outside the group too.
 	Escrows() bool
-	// MissedNothing reports whether the work is known not to have gone on for long past this state.
+	// MissedNothing reports whether that has been so since it last had a leader, and the work has not gone on for long past this state.
 	MissedNothing() bool
 	// Replicas lists the replicas that should be members, in order of preference.
 	Replicas() []core.Peer

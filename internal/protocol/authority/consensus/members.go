@@ -180,7 +180,7 @@ func (n *Node) considerFounding() {
 		return
 	}
 	if n.Refound && n.restarted && len(founders)+elsewhere < len(wanted) && n.now.Sub(n.started) > yieldFor {
-		n.Complain("a rebuild waits for every replica: start them all. Take one that is gone for good out of authorities or, if an upgrade from version 5 is not finished, start an empty one at its address")
+		n.Complain("a rebuild waits for every replica: start them all. List a new one in authorities in the place of one that is gone for good or, if an upgrade from version 5 is not finished, start an empty one at its address")
 	}
 	if !n.Refound && elsewhere == 0 && len(founders) < len(wanted) {
 		n.explainLostMajority(founders)
@@ -215,7 +215,8 @@ func (n *Node) considerFounding() {
 
 // wantedAsFounders returns the replicas that the log wants. But a rebuild gives up those that the operator has
 // taken out of the configuration, once they have been silent for 10 s. It then waits for those put in their place.
-// The configuration may only be out of date, and the silent one have the best disk. So its orders must be in escrow.
+// The configuration may only be out of date, and the silent one have the best disk. So it must name a replica that this
+// log has never had, which shows it to be the newer of the two. And the orders must be in escrow.
 func (n *Node) wantedAsFounders() []core.Peer {
 	wanted := n.App.Replicas()
 	if !n.Refound || n.caughtUp || n.now.Sub(n.started) < yieldFor || !n.escrows() {
@@ -225,7 +226,7 @@ func (n *Node) wantedAsFounders() []core.Peer {
 		heard := n.peers[p] != nil && n.now.Sub(n.peers[p].at) < yieldFor
 		return !heard && !slices.Contains(n.Configured, p)
 	})
-	if len(left) == len(wanted) {
+	if len(left) == len(wanted) || len(n.Newcomers()) == 0 {
 		return wanted
 	}
 	return append(left, n.Newcomers()...)
