@@ -277,7 +277,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F694](F694-stopping-a-removed-leader-stopped-the-log.md) | stopping the removed leader of two, as the command said to, stopped the log | fixed |
 | [F695](F695-without-orders-old-disks-bring-back-old-replicas.md) | in an authority that has never given an order, a restore brings back the replicas from before a rebuild | fixed |
 | [F696](F696-a-rebuild-waits-for-a-dead-replica.md) | after a start without disks, a rebuild waits for a dead replica that is no longer configured | fixed |
-| [F697](F697-a-removed-replica-founds-a-group-with-empty-disks.md) | a removed replica that still ran took over after the others had started without their disks | fixed |
+| [F697](F697-a-removed-replica-founds-a-group-with-empty-disks.md) | a removed replica that still ran took over after the others had started without their disks | **open** |
 | [F700](F700-a-withdrawal-that-came-too-late-succeeded.md) | a withdrawal succeeded, although the roster had taken office meanwhile | fixed |
 | [F701](F701-a-signer-whose-signatures-vary-lost-orders.md) | with an agent whose signatures vary, confirmed orders were lost | fixed |
 | [F702](F702-a-rebuild-waited-for-dead-machines.md) | a rebuild never ended if a surviving disk listed machines that were gone | fixed |
@@ -286,6 +286,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F705](F705-the-key-changed-while-a-replica-lacked-it.md) | the authority's key was changed although a replica did not have it | fixed |
 | [F706](F706-a-withdrawal-in-doubt-was-confirmed.md) | a leader in doubt confirmed a withdrawal, and then took over the handover | fixed |
 | [F707](F707-newcomers-never-heard-of-a-new-replica.md) | no handover came while a replica led that was added after the newcomers had started | fixed |
+| [F708](F708-an-upgrade-undoes-orders-after-a-restore.md) | an upgrade undoes what version 5 ordered after a restore | **open** |
 | [F720](F720-ci-missed-tests.md) | CI missed some tests without saying so | fixed |
 | [F730](F730-a-change-of-the-key-left-orders-behind.md) | a change of the key could leave confirmed orders behind | fixed |
 | [F731](F731-a-new-leader-cut-the-approvals-anew.md) | a new leader made every witness fetch all the approvals again | fixed |
@@ -306,3 +307,25 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F783](F783-a-zonemd-of-an-unknown-algorithm.md) | a ZONEMD record of an unknown algorithm passed with any serial | fixed |
 | [F784](F784-a-transfer-into-a-closed-connection-counted.md) | a transfer into a closed connection counted, and the resolver was ready with an old zone | fixed |
 | [F785](F785-the-front-refused-an-order-that-was-in-effect.md) | through the shipped front, an order got 401 and was in effect | fixed |
+| [F786](F786-one-submit-published-its-change-twice.md) | one run of `halden submit` published its change twice | fixed |
+| [F800](F800-a-stuck-witness-stayed-ready.md) | a witness whose disk hung stayed ready | fixed |
+| [F801](F801-the-last-whole-history-could-be-removed.md) | the last replica that kept everything was removed without a word | fixed |
+| [F802](F802-a-fast-clock-misdated-the-first-copy.md) | a client whose clock was ahead misdated its first copy | fixed |
+| [F803](F803-a-name-in-unicode-had-two-meanings.md) | a name in Unicode had two meanings | fixed |
+| [F804](F804-a-newcomer-saved-no-peers.md) | a witness that had joined saved no peers | fixed |
+| [F805](F805-a-lost-index-was-mended-a-record-at-a-time.md) | a lost index was mended one record at a time | fixed |
+| [F806](F806-a-limit-frees-nothing-of-the-newest-segment.md) | a limit frees nothing of the newest segment | **open** |
+| [F807](F807-a-damaged-identity-blamed-another-log.md) | a damaged `identity` blamed another log | fixed |
+| [F820](F820-a-rebuild-took-the-next-keys-seal-off-the-escrow.md) | a rebuild took the next key's seal off the escrow, and confirmed orders were lost | fixed |
+| [F821](F821-a-thief-could-hide-behind-a-claim.md) | a thief who overtook the leader's claim held up a change of the key without a limit | fixed |
+| [F822](F822-a-thiefs-orders-withdrew-a-change-of-the-key.md) | a thief's orders withdrew the change of the key, as often as it liked | fixed |
+| [F830](F830-a-handover-counts-witnesses-that-would-not-sign.md) | a handover counted witnesses that would not sign, and stopped the log | fixed |
+| [F831](F831-nine-of-ten-creeps-to-ten.md) | a threshold of 9 of 10 still crept to 10 of 10 | fixed |
+| [F832](F832-replicas-that-can-elect-nobody-do-not-say-so.md) | replicas that could elect nobody did not say so, and one asked for a key that it had | fixed |
+| [F833](F833-an-unreadable-token-file-gives-401.md) | a main token that could not be read was called wrong | fixed |
+| [F834](F834-a-revoked-secret-is-left-behind.md) | `token revoke` could leave the secret behind, for `token add` to bring back | fixed |
+| [F840](F840-the-tag-was-not-renewed-under-a-refused-version.md) | the tag was not renewed while the primary's version was refused, or it had gone back | fixed |
+| [F841](F841-a-replica-that-stayed-up-ignored-the-tag.md) | replicas that stayed up through an outage of the primary never published its next version | fixed |
+| [F842](F842-a-version-sent-by-hand-had-no-tag.md) | a version of the primary's that was sent by hand had no tag, and could undo a later change | fixed |
+| [F843](F843-halden-dev-did-not-resume-without-its-token.md) | `halden dev` did not resume once its token had been revoked | fixed |
+| [F844](F844-a-primary-that-came-back-undid-a-change.md) | in a log without a tag, a primary that went back and returned undid a confirmed change | fixed |
