@@ -9,3 +9,6 @@
 **Cost.** A record that was added with such a name is now removed by its escapes, as `halden lookup` prints them, or by its type. A token that was made for such a name must be made again.
 
 **Tests.** `TestEveryNameOfAnEditMayBeInUnicode` and `TestATokenForANameInUnicodeCanEditIt` fail without the fix.
+
+**Attack.** A tester found that a quote or an escape went into the punycode, and that HIP's servers were left out. Such a name is now refused, and those are respelt:
+`TestAUnicodeNameWithAQuoteOrAnEscapeIsRefused` and `TestTheServersOfAHIPRecordAreNames` failed before.

@@ -20,6 +20,9 @@ func ParseName(text string) (snapshot.Name, error) {
 	if isASCII(text) {
 		return snapshot.ParseName(text)
 	}
+	if strings.ContainsAny(text, `"\`) {
+		return "", fmt.Errorf("the name %s has Unicode and a quote or an escape: write it in ASCII", text)
+	}
 	ascii, err := unicodeNames.ToASCII(text)
 	if err != nil {
 		return "", fmt.Errorf("the name %q has no form in ASCII: %w", text, err)
@@ -42,7 +45,11 @@ var nameWords = map[uint16][]int{
 
 // respellNames gives the names in a record's data the meaning that [ParseName] gives them.
 func respellNames(rrtype uint16, data []string) error {
-	for _, i := range nameWords[rrtype] {
+	words := nameWords[rrtype]
+	for i := 3; rrtype == dns.TypeHIP && i < len(data); i++ {
+		words = append(words, i) // its servers are any number
+	}
+	for _, i := range words {
 		if i < len(data) && !isASCII(data[i]) {
 			name, err := ParseName(data[i])
 			if err != nil {

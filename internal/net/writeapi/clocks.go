@@ -18,6 +18,9 @@ const (
 	timeHeader = "Halden-Time"
 	// readingLasts bounds how far two clocks drift apart: by 6 ms, at 100 in a million.
 	readingLasts = time.Minute
+	// Behind a front the answers come from the replicas in turn, and one may have a fast clock.
+	// So a time that is ahead is believed only when so many answers in a row have given it.
+	aheadInARow = 3
 )
 
 func tellTime(w http.ResponseWriter) {
@@ -34,6 +37,7 @@ type clocks struct{ sync.Map }
 type reading struct {
 	said, at time.Time
 	precise  bool // it is from timeHeader
+	doubted  int  // the answers in a row that were ahead of it
 }
 
 func (c *clocks) last(server string) (r reading, recent bool) {
@@ -47,14 +51,26 @@ func (c *clocks) last(server string) (r reading, recent bool) {
 func (c *clocks) note(response *http.Response, server string) {
 	now := time.Now()
 	if ms, err := strconv.ParseInt(response.Header.Get(timeHeader), 10, 64); err == nil {
-		c.Store(server, reading{time.UnixMilli(ms), now, true})
+		c.believe(server, reading{said: time.UnixMilli(ms), at: now, precise: true})
 	} else if last, recent := c.last(server); !recent || !last.precise {
 		date, err := http.ParseTime(response.Header.Get("Date"))
 		if err != nil || date.Sub(now).Abs() <= maxAhead {
 			date = now
 		}
-		c.Store(server, reading{date, now, false})
+		c.Store(server, reading{said: date, at: now})
 	}
+}
+
+func (c *clocks) believe(server string, r reading) {
+	last, _ := c.last(server)
+	expected := r.at
+	if !last.at.IsZero() {
+		expected = last.said.Add(r.at.Sub(last.at))
+	}
+	if r.said.Sub(expected) > maxAhead && last.doubted+1 < aheadInARow {
+		r.said, r.doubted = expected.Round(0), last.doubted+1
+	}
+	c.Store(server, r)
 }
 
 // readClock asks a server for the time, unless it has lately told that. Any answer will do.

@@ -160,7 +160,7 @@ func TestARequestThatIsOlderThanTheMemoryComesToNothing(t *testing.T) {
 
 	// A client whose clock is wrong learns the replica's.
 	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
-		c.clocks.Store(c.Servers[0], reading{time.Now().Add(wrong), time.Now(), true})
+		c.clocks.Store(c.Servers[0], reading{said: time.Now().Add(wrong), at: time.Now(), precise: true})
 		testnet.Must(c.Submit(t.Context(), wrong.String(), nil))
 	}
 }
