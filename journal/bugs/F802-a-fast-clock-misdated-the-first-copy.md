@@ -15,4 +15,4 @@ client may still be 2 s ahead. Behind a front, a date is as good as the agreemen
 so in F3's two scripts and in `late-copies-paused` the leader tells the time for it (`review/relay`), and the copy is still the client's own.
 
 **Attack.** A tester gave one replica behind the front a fast clock. It told the time, another got the order, and a late copy brought a revoked token back. A time that is over 2 s ahead is now believed only after three answers in a row
-(`TestOneFastClockBehindAFrontDatesNoWrite`, which failed before). So a client whose own clock is behind may need two tries more.
+(`TestOneFastClockBehindAFrontDatesNoWrite`, which failed before). So a client whose own clock is behind asks for the time three times.

@@ -73,11 +73,20 @@ func (c *clocks) believe(server string, r reading) {
 	c.Store(server, r)
 }
 
-// readClock asks a server for the time, unless it has lately told that. Any answer will do.
+// readClock asks a server for the time, unless it has lately told that and was believed. Any answer will do.
 func (c *Client) readClock(ctx context.Context, server string) error {
-	if _, recent := c.clocks.last(server); recent {
-		return nil
+	for range aheadInARow {
+		if last, recent := c.clocks.last(server); recent && last.doubted == 0 {
+			break
+		}
+		if err := c.askTime(ctx, server); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+func (c *Client) askTime(ctx context.Context, server string) error {
 	r, err := http.NewRequestWithContext(ctx, "GET", strings.TrimSuffix(server, "/")+"/time", nil)
 	if err != nil {
 		return err
