@@ -25,3 +25,5 @@ So do `TestBugARebuildForgetsARefusalForASenderThatGivesNoTime`, `TestOldDisksUn
 **Attack.** A tester found that a refusal was told all through an outage, since its age went by the statements, and was forgotten soon after. For such a sender it now goes by the clock too: `TestARefusalIsNotToldThroughALongOutage`.
 Another broke the second attempt in three ways: a copy with the header was refused while one without was on its way, a draft shut such senders out with no disk lost, and a longer interval ended the wait early.
 `lost_refusals_test.go` has each of those, and that other changes go on.
+A tester of the escrowed refusals found that they let a log's own escrow outrank it. A leader then took that for a thief's, and a thief could slip one in between. One that is not in doubt now reads no escrow of its own revision.
+And a stream of refusals kept a removed leader in office, which now stays for 10 s at most. `TestALeaderTakesNoEscrowOfItsOwnRevisionForAThiefs` and `TestAStreamOfRefusalsKeepsNoRemovedLeaderInOffice` failed before.

@@ -15,6 +15,7 @@ So does the tester's case.
 
 **Attack.** A first fix went only by the witnesses' escrow. A tester rolled the other two back while the replica was cut off, so that they wrote none. A second went only by the statements, and another tester had the removal confirmed while the witnesses
 were stopped for their upgrade. The orders were undone each time, so now both must hold. `TestAReplicaThatTheLogHasLeftBehindFoundsNoGroupByItself` and `TestAReplicaThatWasCutOffBeforeTheWitnessesUpgradeFoundsNoGroupByItself` failed before.
+The second fix had let a survivor that started in an outage found by itself. Its test now has the operator rebuild: `TestASurvivorThatStartedInAnOutageGoesOnByARebuild`.
 
 **What is left.** The replica sees neither sign if the others are rolled back to version 5 and remove it during an outage of the witnesses. Only never to found by itself would stop that, which is the halt of [F271](F271-two-lost-disks-wait-for-an-operator.md). `TestBugAReplicaThatVersion5RemovedInAnOutageFoundsAGroupByItself` is expected to fail.
 

@@ -8,8 +8,13 @@
 
 **Cost.** As before, the operator must make sure that no other replica still runs.
 
-**Tests.** `TestARebuildGoesOnFromASurvivorThatListsDeadMachines` failed before and passes now, and so does the tester's case.
+**Tests.** `TestARebuildGoesOnFromASurvivorThatListsDeadMachines` failed before and passes now, and so does the tester's case. While half of the listed replicas are dead, it lets an addition be not yet safe.
 
 **Attack.** A tester had a configuration that was only out of date, and witnesses without an escrow. The one sound replica started 15 s late, was given up, and confirmed orders were undone. So none is given up unless the witnesses keep an escrow,
 and no replica ran version 5. Until then the way out is an empty replica at the dead one's address, as the log says. `TestARebuildWithoutAnEscrowWaitsForAReplicaThatTheConfigurationLacks` failed before that.
-Another had the witnesses upgraded during the outage. So the configuration must also list a replica that the log has never had, which shows that it was edited after that disk was written. The same test has that case.
+Another had the witnesses upgraded during the outage. So none is given up while the configuration lists a replica that was removed, which shows that it is out of date. The same test has that case.
+
+**What is left.** A configuration that merely never got the sound replica looks like one from which that was taken out. To demand a new address in it failed [F832](F832-replicas-that-can-elect-nobody-do-not-say-so.md)'s tests, which rebuild with fewer replicas.
+This much is new with the fix. It stays, since before it the only way to end such a rebuild was to delete the last disk or reuse the dead addresses. `TestBugARebuildGivesUpAReplicaThatWasNeverConfigured` is expected to fail.
+
+**Still open.** A rebuild gives up a replica that `authorities` leaves out, if it is 10 s late. If that one has the only sound disk, orders that version 5 confirmed without an escrow can be undone. Bring `authorities` up to date before you rebuild, and start the sound replicas first.

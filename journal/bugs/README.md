@@ -280,7 +280,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F697](F697-a-removed-replica-founds-a-group-with-empty-disks.md) | a removed replica that still ran took over after the others had started without their disks | **open** |
 | [F700](F700-a-withdrawal-that-came-too-late-succeeded.md) | a withdrawal succeeded, although the roster had taken office meanwhile | fixed |
 | [F701](F701-a-signer-whose-signatures-vary-lost-orders.md) | with an agent whose signatures vary, confirmed orders were lost | fixed |
-| [F702](F702-a-rebuild-waited-for-dead-machines.md) | a rebuild never ended if a surviving disk listed machines that were gone | fixed |
+| [F702](F702-a-rebuild-waited-for-dead-machines.md) | a rebuild never ended if a surviving disk listed machines that were gone | **open** |
 | [F703](F703-a-rebuild-confirmed-a-statement-that-was-never-published.md) | after a rebuild, changes were confirmed that are in no statement | fixed |
 | [F704](F704-a-handover-counted-newcomers-that-sit-out.md) | a handover counted newcomers that could not sign, and stopped the log for good | fixed |
 | [F705](F705-the-key-changed-while-a-replica-lacked-it.md) | the authority's key was changed although a replica did not have it | fixed |

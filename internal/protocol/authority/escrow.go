@@ -2,6 +2,7 @@ package authority
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -165,7 +166,7 @@ func (r *Replica) mayLackOrders() bool {
 	return r.log.Doubt() || !o.settled && o.goal != nil
 }
 
-// confirming reports whether an order is about to be safe. A leader that is being removed stays for that.
+// confirming reports whether an order is about to be safe. A leader that is being removed stays for that, but only for an [EscrowTimeout]: others can keep it so.
 func (r *Replica) confirming() bool {
 	o := &r.leading.orders
 	return o.wanted > o.safe.Index && r.now.Sub(o.wantedAt) < requestTimeout
@@ -274,6 +275,9 @@ func (r *Replica) claim() bool {
 	o := &r.leading.orders
 	generation, marker := r.state.Marker()
 	own := escrow.Rank{Generation: generation, Ballot: marker, Revision: r.state.Revision, Approvals: uint64(len(r.state.Approvals))}
+	if !r.log.Doubt() {
+		own.Approvals = math.MaxUint64 // it has all that was added to its revision, and refusals are among that
+	}
 	if r.meetsThief(own) {
 		r.complain("somebody who lacks the authority's next key has escrowed orders: go on with the change of the key or, if that was a second set of replicas, withdraw the roster to take its orders over")
 		o.spoilt = true

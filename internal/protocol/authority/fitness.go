@@ -85,9 +85,9 @@ func (r *Replica) clockIsWrong() bool {
 
 // transferTimers is a leader's state for deciding to transfer its leadership.
 type transferTimers struct {
-	slowSince, farSince, deafSince time.Time // since when each reason has held without a break
-	ungreetedSince, crampedSince   time.Time // likewise
-	transferAt                     time.Time // no other attempt before this
+	slowSince, farSince, deafSince              time.Time // since when each reason has held without a break
+	ungreetedSince, crampedSince, unlistedSince time.Time // likewise
+	transferAt                                  time.Time // no other attempt before this
 }
 
 // considerTransfer passes the leadership to the best other replica that is able. It does so at
@@ -131,10 +131,13 @@ func (r *Replica) considerTransfer() {
 	if roomy < 0 || r.refusedWrite == nil || g.crampedSince.IsZero() {
 		g.crampedSince = r.now
 	}
+	if slices.Contains(r.replicas(), r.env.Self) || g.unlistedSince.IsZero() {
+		g.unlistedSince = r.now
+	}
 	reason, slow := r.inability(), false
 	switch {
 	case reason != "":
-	case !slices.Contains(r.replicas(), r.env.Self) && !r.confirming():
+	case !slices.Contains(r.replicas(), r.env.Self) && (!r.confirming() || r.now.Sub(g.unlistedSince) > EscrowTimeout):
 		reason = "it is being removed"
 	case r.now.Sub(g.deafSince) > pollEvery+2*choresEvery && own < enough/2, r.now.Sub(g.deafSince) > 3*time.Second:
 		reason = "it cannot reach the witnesses"

@@ -3,9 +3,11 @@ package authority_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
@@ -124,4 +126,51 @@ func TestARefusalAmongTooManyToListOutlastsARebuild(t *testing.T) {
 	n.Run(5 * time.Second)
 	n.rebuild()
 	n.neverTakes(c)
+}
+
+func (n *network) sendBadChange(r *replica) {
+	n.sent++
+	r.Submit(parseChange(fmt.Sprint("bad-", n.sent), "add outside. 60 TXT x"), func(error) {})
+	n.Wake(r.peer)
+}
+
+func TestAStreamOfRefusalsKeepsNoRemovedLeaderInOffice(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 3)
+	leader, other := n.leader(), n.followers()[0]
+	for i := range 800 {
+		if n.sendBadChange(other); i == 50 {
+			other.RemoveReplica(leader.Address(), func(error) {})
+		}
+		n.Run(20 * time.Millisecond)
+	}
+	if n.leader() == leader {
+		t.Error("it still leads")
+	}
+	n.kill(leader)
+}
+
+// A replica without the next key has led for a while, and escrowed refusals.
+func TestALeaderTakesNoEscrowOfItsOwnRevisionForAThiefs(t *testing.T) {
+	key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))
+	n := newNetwork(t, 3, withRealKeys)
+	first := n.leader()
+	restart := func(r *replica, next cosign.AuthoritySigner) {
+		n.kill(r)
+		n.config.NextKey = next
+		n.start(r)
+		n.recovers()
+	}
+	restart(first, key)
+	n.must(n.call(first, func(done func(error)) { first.ProposeRoster(n.successor(key).Roster, done) }))
+	n.Run(3 * time.Second)
+	n.kill(first)
+	n.Run(3 * time.Second)
+	n.refuseAlias(n.leader())
+	n.start(first)
+	n.await(20*time.Second, "the replica with the key to lead", func() bool { return first.Status().Leading })
+	n.Run(12 * time.Second)
+	if err := n.confirm(first, parseChange("outside", "add outside. 60 TXT x")); !errors.Is(err, authority.ErrInvalid) {
+		t.Errorf("a bad change: %v", err)
+	}
 }

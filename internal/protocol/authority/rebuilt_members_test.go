@@ -276,7 +276,11 @@ func TestARebuildGoesOnFromASurvivorThatListsDeadMachines(t *testing.T) {
 			n.start(all...)
 			n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 })
 			for _, r := range all[1:] {
-				n.must(inEffect(n.call(survivor, func(done func(error)) { survivor.AddReplica(string(r.peer[1:]), done) })))
+				err := n.call(survivor, func(done func(error)) { survivor.AddReplica(string(r.peer[1:]), done) })
+				if len(dead) > 2 {
+					err = inEffect(err) // half of those that are listed are dead
+				}
+				n.must(err)
 			}
 			n.recovers()
 			for _, r := range dead {
@@ -314,6 +318,21 @@ func TestAReplicaThatWasCutOffBeforeTheWitnessesUpgradeFoundsNoGroupByItself(t *
 	n.removeInAnOutage()
 }
 
+// It cannot tell whether the witnesses kept an escrow while it had a leader.
+func TestASurvivorThatStartedInAnOutageGoesOnByARebuild(t *testing.T) {
+	n := newNetwork(t, 3)
+	survivor, rest := n.followers()[0], []*replica{n.leader(), n.followers()[1]}
+	n.drop = func(from, to core.Peer, _ wire.Message) bool { return !from.IsReplica() || !to.IsReplica() }
+	n.kill(survivor)
+	n.start(survivor)
+	n.Run(10 * time.Second)
+	n.wipe(rest...)
+	n.kill(survivor)
+	n.drop, n.config.Rebuild = nil, true
+	n.start(n.replicas...)
+	n.publishes(3, 30*time.Second)
+}
+
 // A leader of version 5 would confirm the removal without an escrow.
 func TestBugAReplicaThatVersion5RemovedInAnOutageFoundsAGroupByItself(t *testing.T) {
 	if knownbug.Open(t, "F697") {
@@ -349,6 +368,14 @@ func TestARebuildWithoutAnEscrowWaitsForAReplicaThatTheConfigurationLacks(t *tes
 	t.Run("they are upgraded meanwhile", func(t *testing.T) { rebuildWithAnOldConfiguration(t, func(n *network) { n.Path = n.path }) })
 }
 
+// The configuration looks like one from which the sound replica has been taken out.
+func TestBugARebuildGivesUpAReplicaThatWasNeverConfigured(t *testing.T) {
+	if knownbug.Open(t, "F702") {
+		return
+	}
+	rebuildWithAnOldConfiguration(t, func(n *network) { n.Path, n.config.Replicas = n.path, n.config.Replicas[:2] })
+}
+
 func rebuildWithAnOldConfiguration(t *testing.T, meanwhile func(*network)) {
 	n := newNetwork(t, 3)
 	n.asEarlierBuild(func(int) bool { return true })
@@ -362,8 +389,8 @@ func rebuildWithAnOldConfiguration(t *testing.T, meanwhile func(*network)) {
 	n.must(n.revoke("alice"))
 	n.wipe(first, second)
 	n.kill(sound)
-	meanwhile(n)
 	first.disk, n.config.Replicas, n.config.Rebuild = old, founders[:3], true
+	meanwhile(n)
 	n.start(first, second)
 	n.Run(30 * time.Second)
 	n.config.Replicas = []core.Peer{first.peer, second.peer, sound.peer}

@@ -180,7 +180,7 @@ func (n *Node) considerFounding() {
 		return
 	}
 	if n.Refound && n.restarted && len(founders)+elsewhere < len(wanted) && n.now.Sub(n.started) > yieldFor {
-		n.Complain("a rebuild waits for every replica: start them all. List a new one in authorities in the place of one that is gone for good or, if an upgrade from version 5 is not finished, start an empty one at its address")
+		n.Complain("a rebuild waits for every replica: start them all. Take any that was removed or is gone for good out of authorities or, if an upgrade from version 5 is not finished, start an empty one at its address")
 	}
 	if !n.Refound && elsewhere == 0 && len(founders) < len(wanted) {
 		n.explainLostMajority(founders)
@@ -215,21 +215,25 @@ func (n *Node) considerFounding() {
 
 // wantedAsFounders returns the replicas that the log wants. But a rebuild gives up those that the operator has
 // taken out of the configuration, once they have been silent for 10 s. It then waits for those put in their place.
-// The configuration may only be out of date, and the silent one have the best disk. So it must name a replica that this
-// log has never had, which shows it to be the newer of the two. And the orders must be in escrow.
+// The configuration may only be out of date, and the silent one have the best disk. So it must name
+// none that has been removed, which would show that. And the orders must be in escrow.
 func (n *Node) wantedAsFounders() []core.Peer {
 	wanted := n.App.Replicas()
-	if !n.Refound || n.caughtUp || n.now.Sub(n.started) < yieldFor || !n.escrows() {
+	if !n.Refound || n.caughtUp || n.newGroup || n.now.Sub(n.started) < yieldFor || !n.escrows() {
 		return wanted
 	}
 	left := slices.DeleteFunc(slices.Clone(wanted), func(p core.Peer) bool {
 		heard := n.peers[p] != nil && n.now.Sub(n.peers[p].at) < yieldFor
 		return !heard && !slices.Contains(n.Configured, p)
 	})
-	if len(left) == len(wanted) || len(n.Newcomers()) == 0 {
+	if len(left) == len(wanted) {
 		return wanted
 	}
-	return append(left, n.Newcomers()...)
+	founders := append(left, n.Newcomers()...)
+	if slices.ContainsFunc(n.Configured, func(p core.Peer) bool { return !slices.Contains(founders, p) && p != n.env.Self }) {
+		return wanted
+	}
+	return founders
 }
 
 func (n *Node) escrows() bool { return !n.Mixed() && n.App.Escrows() }
