@@ -33,9 +33,17 @@ which it had published before this fix. It now keeps its sighting, and reads aga
 It does not if a change has written out a serial since, for that may have been the next version, sent by hand. `TestAPrunedLogStillHasATagAfterAnOutageOfThePrimary` fails without the copy, and `TestAVersionThatWasSentByHandInAnOutageUndoesNoLaterChange` without that limit.
 A tester showed that this was too narrow. The tag is now renewed whatever the primary offers ([F840](F840-the-tag-was-not-renewed-under-a-refused-version.md)), a replica that has stayed up uses it too ([F841](F841-a-replica-that-stayed-up-ignored-the-tag.md)), and a version that was sent by hand gets one ([F842](F842-a-version-sent-by-hand-had-no-tag.md)).
 
-**No fix is possible for the rest.** Take two logs with the same zone, of which the part that differs has been pruned. In one the primary's version was never published. In the other it was, by version 5 or by hand, and a later change by hand has altered it. A replica that starts sees the same in both,
+**No fix is possible for a log without a tag.** Take two logs with the same zone, of which the part that differs has been pruned. In one the primary's version was never published. In the other it was, by version 5 or by hand, and a later change by hand has altered it. A replica that starts sees the same in both,
 and to publish would undo a confirmed change in the second. A serial in the replicated state would not tell them apart either: version 5 kept none, and nobody knows a zone that is sent by hand for the primary's while that is out of reach.
 `TestAVersionAfterAChangeByHandIsPublishedFromAPrunedLog` is marked.
 
+**What a tag cannot say.** A tag holds one serial, so it cannot say that 8 is published now and that a zone which may be the primary's 9 was sent before. To refuse 8 would hold up every version after any high serial by hand, and the log cannot tell the two apart.
+To keep the zones that were sent in memory beyond a tag was tried: it protects no replica that restarts, and it dropped a good version that returned to such records (`TestAVersionMayReturnToTheRecordsOfOneThatWasSentByHand`). Tags that list those zones have not been tried.
+`TestAVersionThatWasSentByHandIsNotPublishedAgainAfterAnOlderOne` and `TestAVersionThatWasSentByHandIsNotTakenForAnOlderOneWithItsRecords` are marked.
+For the same reason, since [F850](F850-a-forced-version-was-published-again.md) no tag is renewed past a serial that was written by hand, and `TestAVersionAfterAZoneByHandIsPublishedFromAPrunedLog` is marked.
+
 **Still open.** If a change by hand has taken the serial of the hidden primary's next version, and no replica can find the version before in its log, the new one is refused, and the log says `raise the serial`. Raise the primary's serial above the published one.
-That takes a log with no recent tag: the change by hand is from before the upgrade from version 5, or the replicas were not set to follow the primary, or a whole zone or an SOA record was sent by hand while the primary was out of reach, had gone back or offered a version that was refused, and that for as long as the log is kept or can be read in 5 minutes.
+That takes a log with no recent tag, for as long as the log is kept or can be read in 5 minutes: the change by hand is from before the upgrade from version 5, or the replicas were not set to follow the primary, or a whole zone or an SOA record was sent by hand.
+In the last case it also takes that every replica has since restarted, or for that long has lost the primary, or has seen it offer a serial above the published one.
+And a version that you sent by hand can be published once more, which undoes the changes by hand since. That takes a primary that goes back before the replicas have noted that version, to an older one that was never published, or that has the same records, and then returns.
+So after you send a version by hand, let the primary offer it for a minute before you make another change, or do not let it start from an older zone.

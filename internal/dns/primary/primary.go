@@ -7,7 +7,7 @@
 // follows by itself, and [Publish] sees to it that they do not get in each
 // other's way.
 //
-// Begin at primary.go. transfer.go takes the zone, serial.go and tag.go tell whether it is new, and publish.go submits it.
+// Begin at primary.go. transfer.go takes the zone, serial.go, sighting.go and tag.go tell whether it is new, and publish.go submits it.
 package primary
 
 import (
@@ -83,8 +83,8 @@ type Follower struct {
 	notified chan struct{}
 	copy     *snapshot.Snapshot // the primary's zone, as last transferred; or nil
 	last     *sighting          // of the last refresh, or nil
-	unsure   *uint32            // a published serial, up to which no sighting shows a version to be new; or nil
-	found    snapshot.Hash      // the root of the last version that was found to be published, perhaps without a tag
+	refused  *refusal           // or nil
+	found    snapshot.Hash      // the root of a version that was found to be published, perhaps without a tag
 	tag      tag                // the last in the log, up to statement tagRead
 	tagRead  uint64
 }

@@ -8,7 +8,7 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// A replica that has just started has no sighting, and one that prunes may have lost the way from its own.
+// A replica that has just started has seen nothing of the log, and one that prunes may have missed a part.
 // So it looks in the log for the last tag.
 
 // recall reports whether the log up to statement number, whose zone is published, shows a version to be
@@ -38,7 +38,7 @@ func (f *Follower) recall(ctx context.Context, version, published *snapshot.Snap
 			case tagged && !older:
 				return false, nil
 			case tagged && doubtSent, !tagged && doubt && older && !higher: // only a replay of the whole log can tell
-				made, err := f.wasMade(ctx, version, &sighting{published: snapshot.Empty()}, number)
+				made, err := f.wasMade(ctx, version, number)
 				return !made, err
 			case tagged || older && !higher:
 				return true, nil
@@ -53,6 +53,25 @@ func (f *Follower) recall(ctx context.Context, version, published *snapshot.Snap
 		}
 	}
 	return false, nil
+}
+
+// wasMade replays the log up to statement number, and reports whether a version was published: the last tag
+// is its own or a later one's, or a change after that has written out a serial, and left it as the zone.
+//
+// Edits that merely happen to leave its records do not count, for it would have been tagged had
+// it been there by then. But they do count in a log that has had no tag yet.
+func (f *Follower) wasMade(ctx context.Context, version *snapshot.Snapshot, number uint64) (bool, error) {
+	apex := f.config.Zone
+	own := zone.SOA(apex, version.Lookup(apex)).Serial
+	made, tagging := false, false
+	err := f.replay(ctx, snapshot.Empty(), 0, number, func(edits []snapshot.Edit, s *snapshot.Snapshot) {
+		if serial, written, tagged := writtenSerial(edits, apex); tagged {
+			made, tagging = !zone.Newer(own, serial), true
+		} else if !made && (written || !tagging) {
+			made = isVersion(s, version, apex)
+		}
+	})
+	return made, err
 }
 
 // wroteLast reports whether the last serial that a change has written out, up to statement number, is this one.

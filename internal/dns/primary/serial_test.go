@@ -35,7 +35,7 @@ func checkLooksOf(t *testing.T, restarts bool, looks []look) {
 		}
 		version <- l[1]
 		if f.copy = nil; restarts {
-			f.last = nil
+			f.last, f.refused = nil, nil
 		}
 		if err := f.refresh(t.Context()); a.head().Root() != zoneOf(l[2]).Root() {
 			t.Fatalf("look %d: with %q at the primary, the published zone is not %q: %v", i+1, l[1], l[2], err)

@@ -43,11 +43,13 @@ func (t tag) covers(own, published uint32) bool {
 	return t.number != 0 && !zone.Newer(own, t.serial) && !zone.Newer(t.serial, published)
 }
 
-// readTag brings f.tag up to statement number, as far as the log can be read.
+// readTag brings f.tag up to statement number, as far as the log can be read. It forgets f.found if a serial
+// may have been written out meanwhile: that may be a later version, which a tag for the one found would hide.
 func (f *Follower) readTag(ctx context.Context, number uint64) {
 	from := max(f.tagRead, number-min(number, tagHorizon))
-	stillLast, last := f.tag.last && from == f.tagRead, true
-	f.tagRead, f.tag.last = number, false
+	whole, wasLast, last := from == f.tagRead, f.tag.last, true
+	found := f.found
+	f.tagRead, f.tag.last, f.found = number, false, snapshot.Hash{}
 	for n := number; n > from; n-- {
 		changes, err := f.changes(ctx, n)
 		if err != nil {
@@ -57,15 +59,20 @@ func (f *Follower) readTag(ctx context.Context, number uint64) {
 			serial, written, tagged := writtenSerial(change.Edits, f.config.Zone)
 			if tagged {
 				f.tag = tag{serial, n, change.Edits[len(change.Edits)-2], last}
+				if last {
+					f.found = found
+				}
 				return
 			}
 			last = last && !written
 		}
 	}
-	f.tag.last = stillLast && last
+	if whole && last {
+		f.tag.last, f.found = wasLast, found
+	}
 }
 
-// keepTag writes the tag of a version that has been published, if that is missing or old.
+// keepTag writes the tag of a version that has been published, if that is missing.
 // The version was transferred after the zone of statement number was read.
 //
 // The key names that zone and the tag before, so a replica that is late cannot put an older tag after a newer.
@@ -75,10 +82,7 @@ func (f *Follower) keepTag(ctx context.Context, published *snapshot.Snapshot, nu
 	if was == nil || zone.SealsOf(version).Any() {
 		return nil // a signed version keeps its serial, which says all
 	}
-	covered := f.tag.covers(own, was.Serial)
-	missing := !covered && version.Root() == f.found
-	old := covered && own == f.tag.serial && number >= f.tag.number+renewTagAfter
-	if !missing && !old {
+	if f.tag.covers(own, was.Serial) || version.Root() != f.found {
 		return nil
 	}
 	return f.submitTag(ctx, published, tagEdits(version, published, apex))
