@@ -329,3 +329,5 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F842](F842-a-version-sent-by-hand-had-no-tag.md) | a version of the primary's that was sent by hand had no tag, and could undo a later change | fixed |
 | [F843](F843-halden-dev-did-not-resume-without-its-token.md) | `halden dev` did not resume once its token had been revoked | fixed |
 | [F844](F844-a-primary-that-came-back-undid-a-change.md) | in a log without a tag, a primary that went back and returned undid a confirmed change | fixed |
+| [F850](F850-a-forced-version-was-published-again.md) | a version that was forced by hand was published again, over a confirmed change | fixed |
+| [F851](F851-a-running-replica-refused-a-good-version.md) | after a version was forced under a higher serial, replicas that stayed up refused the next | fixed |
