@@ -27,3 +27,4 @@ Another broke the second attempt in three ways: a copy with the header was refus
 `lost_refusals_test.go` has each of those, and that other changes go on.
 A tester of the escrowed refusals found that they let a log's own escrow outrank it. A leader then took that for a thief's, and a thief could slip one in between. One that is not in doubt now reads no escrow of its own revision.
 And a stream of refusals kept a removed leader in office, which now stays for 10 s at most. `TestALeaderTakesNoEscrowOfItsOwnRevisionForAThiefs` and `TestAStreamOfRefusalsKeepsNoRemovedLeaderInOffice` failed before.
+A last one had a handover go through before the next roster held the refusals: `TestAHandoverWaitsForARefusalThatTheNextWitnessesLack`.

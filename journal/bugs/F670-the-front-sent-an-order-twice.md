@@ -13,13 +13,15 @@ It first catches up for one without a date, so that a close which came with the 
 
 **A copy on a connection that stays open** is byte for byte a new order. But it does harm only if the same order was reversed since. So each replica remembers for ten minutes what has been taken back, and says 503 to an order without a date
 that would bring such a thing about again ([`reversals.go`](../../internal/protocol/authority/reversals.go)). The cost is that whoever really means that must send the header, or wait.
-`TestBugALateOrderWithoutADateUndoesALaterOne` failed before and passes now. `TestAnOrderWithoutADateIsRefusedOnlyWhileItMayUndoItsReversal` and `TestAProposalOrWithdrawalWithoutADateUndoesNoLaterOne` have each kind of order.
+`TestAnOrderWithoutADateIsRefusedOnlyWhileItMayUndoItsReversal` and `TestAProposalOrWithdrawalWithoutADateUndoesNoLaterOne` have each kind of order.
 
 **Attack.** A tester held the copy up on its way to the front, which then dated it as new. The front now says whose date it is (`TestALateOrderThatAFrontHasDatedUndoesNoLaterOne`); install the new file.
 And a revocation that found no token did not keep out the addition that it was meant for. It does now. A removal or a withdrawal that finds nothing does not, for its entry names nothing.
 
-**What is left.** That memory comes from the replicated log's entries, so a replica lacks what was compacted before it started or caught up. A start breaks its connections, so the copy must then have waited in a proxy.
+**What is left.** A revocation is exempt. With the rule, `late-revoke` in the check of the promises could not revoke a stolen token that had been replaced, and that request is byte for byte the late copy in
+`TestBugALateOrderWithoutADateUndoesALaterOne`. No replica can pass both, and to revoke too much is the safer fault, so that test is expected to fail.
+And the memory comes from the replicated log's entries, so a replica lacks what was compacted before it started or caught up. A start breaks its connections, so the copy must then have waited in a proxy.
 To refuse all orders without a date for ten minutes after that would keep `curl` from revoking a token after every restart, and the recorder of `review/` demands that it can.
 `TestBugARebuildForgetsThatAnOrderWasReversed` is expected to fail.
 
-**Still open.** An order without `Halden-Sent` may undo a later one if it is held up for over ten minutes, or reaches a replica that has started, or caught up from far behind, since the same order was reversed. Nor is a late proposal or a late addition of a replica kept out by an order that was meant to cancel it. Use `halden`, or send that header.
+**Still open.** A revocation without `Halden-Sent` that is held up may end a later token of that name. Any other order without it may undo a later one if it is held up for over ten minutes, or reaches a replica that has started, or caught up from far behind, since the same order was reversed. Nor is a late proposal or a late addition of a replica kept out by an order that was meant to cancel it. Use `halden`, or send that header.

@@ -15,3 +15,5 @@ To ignore every such escrow would be simpler, and would lose the confirmed order
 and are left behind if the key changes. Before the proposal, and to a leader in doubt, a thief can still give orders, as the threat model says. A label is 28 bytes and a length longer while a next key is configured.
 
 **Tests.** `TestAThiefsOrdersDoNotWithdrawAChangeOfTheKey` fails without the fix. `TestTheOrdersOfOtherReplicasAreTakenOverDuringAChangeOfTheKey` has what the fix must not lose.
+
+**Attack.** A tester proposed the key before all replicas had it, and a leader without it took the thief's orders over. Such a leader now takes none: `TestALeaderThatLacksTheNextKeyTakesNoOrdersOfAThief` failed before.

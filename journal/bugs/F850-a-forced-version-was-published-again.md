@@ -13,3 +13,5 @@ During that time each look replays the changes since the last, and a replica kee
 
 **Tests.** The five cases of `TestAVersionThatWasSentByHandUndoesNothingAfterThePrimaryShowedTheOneBefore`, `TestATagThatIsOvertakenHidesNoVersionThatWasSentByHand` and the random histories of `TestEachVersionIsPublishedOnceThoughThePrimaryGoesBack` failed before and pass now.
 `TestAReplicaThatStaysUpRemembersAZoneThatWasSentByHand` limits the cost.
+
+**Attack.** A tester put the published serial back, and an old refusal then held up a good version. Every look now ends such a refusal: `TestARefusalEndsWhenTheSerialIsPutBack` failed before.

@@ -38,6 +38,9 @@ func (f *Follower) renumber(ctx context.Context, published *snapshot.Snapshot, n
 	if was == nil {
 		return next
 	}
+	if f.refused != nil && zone.Newer(f.refused.serial, was.Serial) {
+		f.refused = nil // the published serial has been put back
+	}
 	if zone.Newer(now.Serial, was.Serial) || zone.SealsOf(next).Any() {
 		// It needs no replay now, but a change by hand may yet take its serial.
 		f.last = &sighting{published: published, number: number, serial: was.Serial}
@@ -48,7 +51,7 @@ func (f *Follower) renumber(ctx context.Context, published *snapshot.Snapshot, n
 	case isVersion(published, next, apex):
 		f.found = next.Root()
 		return published
-	case f.tag.covers(now.Serial, was.Serial), f.found == next.Root(), f.staysRefused(ctx, now.Serial, was.Serial):
+	case f.tag.covers(now.Serial, was.Serial), f.found == next.Root(), f.staysRefused(ctx, now.Serial):
 		return next
 	}
 	isNew, sentLast, err := f.judge(ctx, next)
@@ -66,11 +69,8 @@ func (f *Follower) renumber(ctx context.Context, published *snapshot.Snapshot, n
 }
 
 // staysRefused reports whether the version with serial own need not be judged, since it or a later one has been.
-func (f *Follower) staysRefused(ctx context.Context, own, published uint32) bool {
+func (f *Follower) staysRefused(ctx context.Context, own uint32) bool {
 	r := f.refused
-	if r != nil && zone.Newer(r.serial, published) { // the published serial has been put back
-		r, f.refused = nil, nil
-	}
 	if r == nil || zone.Newer(own, r.serial) {
 		return false
 	}

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -183,4 +184,15 @@ func TestEachVersionIsPublishedOnceThoughThePrimaryGoesBack(t *testing.T) {
 			},
 		})
 	})
+}
+
+func TestARefusalEndsWhenTheSerialIsPutBack(t *testing.T) {
+	s, f := sentByHand(t)
+	s.look(t, f, "8 b", "9 b x")
+	edits := must(zone.ParseEdits(strings.NewReader("replace . 60 SOA a. b. 5 1 1 1 1")))
+	s.history = append(s.history, must(zone.Apply(s.head(), edits)))
+	s.made[uint64(len(s.history))] = edits
+	s.look(t, f, "7 d", "7 d")
+	s.byHand(addX)
+	s.look(t, f, "8 e", "9 e")
 }

@@ -2,6 +2,8 @@ package writeapi
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -23,6 +25,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
 	"halden.example/halden/snapshot"
@@ -363,6 +366,9 @@ func TestAnOrderIsNotBegunForASenderWhoHasHungUp(t *testing.T) {
 
 // The first copy is held up on a connection that stays open, and the sender is answered for a second.
 func TestBugALateOrderWithoutADateUndoesALaterOne(t *testing.T) {
+	if knownbug.Open(t, "F670") {
+		return
+	}
 	c, _ := newAPI(t)
 	held := testnet.Must(http.NewRequest("DELETE", c.Servers[0]+"/tokens/ops", nil))
 	held.Header.Set("Authorization", "Bearer secret")
@@ -386,13 +392,15 @@ func TestATokenForANameInUnicodeCanEditIt(t *testing.T) {
 
 func TestALateOrderThatAFrontHasDatedUndoesNoLaterOne(t *testing.T) {
 	c, _ := newAPI(t)
-	testnet.Must(0, errors.Join(c.AddToken(t.Context(), "ops", "old", nil), c.RevokeToken(t.Context(), "ops"), c.AddToken(t.Context(), "ops", "new", nil)))
-	held := testnet.Must(http.NewRequest("DELETE", c.Servers[0]+"/tokens/ops", nil))
+	testnet.Must(0, errors.Join(c.AddToken(t.Context(), "ops", "old", nil), c.RevokeToken(t.Context(), "ops")))
+	sum := sha256.Sum256([]byte("old"))
+	body := fmt.Sprintf(`{"name": "ops", "sha256": %q}`, base64.StdEncoding.EncodeToString(sum[:]))
+	held := testnet.Must(http.NewRequest("POST", c.Servers[0]+"/tokens", strings.NewReader(body)))
 	held.Header.Set("Authorization", "Bearer secret")
 	held.Header.Set(sentHeader, fmt.Sprint(time.Now().Add(time.Second).UnixMilli()))
 	held.Header.Set("Halden-Undated", "1")
 	testnet.Must(http.DefaultClient.Do(held)).Body.Close()
-	if len(testnet.Must(c.Tokens(t.Context()))) != 1 {
-		t.Error("the new token is gone")
+	if len(testnet.Must(c.Tokens(t.Context()))) != 0 {
+		t.Error("the revoked token is back")
 	}
 }

@@ -178,7 +178,7 @@ func (r *Replica) ordersInherited() bool {
 	o := &r.leading.orders
 	spoilt := o.spoilt || o.outbids >= maxOutbids
 	givenUp := spoilt && r.next.Authority != r.head.Roster.Authority && r.now.Sub(r.nextReady.enoughSince) > inheritFor
-	return o.marked && o.writer.Inherited(r.state.Proposed.File, r.state.Revision, o.safe.Index) || givenUp || !r.state.HasRoomForMarker()
+	return o.marked && o.writer.Inherited(r.state.Proposed.File, r.state.Revision, o.safe.Index, len(r.state.Refusals()) > 0) || givenUp || !r.state.HasRoomForMarker()
 }
 
 func (r *Replica) tendEscrow() {
@@ -334,7 +334,11 @@ func (r *Replica) meetsThief(own escrow.Rank) bool {
 	}
 	next := cmp.Or(r.next, r.peeked)
 	changesKey := next != nil && next.Authority != r.head.Roster.Authority
-	return changesKey && own.Ballot != 0 && !r.mayLackOrders() && r.leading.orders.writer.Foreign(own, next)
+	if !changesKey || own.Ballot == 0 || r.mayLackOrders() {
+		return false
+	}
+	w := r.leading.orders.writer
+	return w.Foreign(own, next) || r.keyFor(next) == nil && w.Outranks(own) // without that key it cannot tell
 }
 
 // restore returns the next entries that bring the log to the goal. The marker goes first, so that a log

@@ -95,3 +95,19 @@ func TestTheOrdersOfOtherReplicasAreTakenOverDuringAChangeOfTheKey(t *testing.T)
 		})
 	}
 }
+
+func TestALeaderThatLacksTheNextKeyTakesNoOrdersOfAThief(t *testing.T) {
+	n, _ := proposeNewKey(t)
+	key := n.config.NextKey
+	n.kill(n.replicas...)
+	n.config.NextKey = nil
+	n.start(n.replicas...)
+	n.Run(15 * time.Second)
+	n.startEscrowThief(&escrowThief{entries: fsm.New().Orders()}, 1<<62)
+	n.Run(2 * time.Second)
+	n.addToken("unsafe")
+	if h, _, _ := n.leader().Handover(); h == nil {
+		t.Error("the proposal is gone")
+	}
+	n.config.NextKey = key
+}

@@ -174,3 +174,26 @@ func TestALeaderTakesNoEscrowOfItsOwnRevisionForAThiefs(t *testing.T) {
 		t.Errorf("a bad change: %v", err)
 	}
 }
+
+func TestAHandoverWaitsForARefusalThatTheNextWitnessesLack(t *testing.T) {
+	n := newNetwork(t, 3, withRealKeys)
+	next, r := n.successor(n.keys.Authority), n.leader()
+	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	n.Run(10 * time.Second) // they have the escrow that names their roster
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		_, escrow := m.(*wire.Escrow)
+		_, old := n.keys.Roster.Index(string(to))
+		return escrow && !old
+	}
+	n.refuseAlias(r)
+	for i := range 3 {
+		n.must(n.approve(r, i, i, next.Roster))
+	}
+	if n.Run(10 * time.Second); r.Status().Generation != 1 {
+		t.Error("the log was handed over to witnesses of whom too few hold the refusal")
+	}
+	n.drop = nil
+	n.await(time.Minute, "the handover", func() bool { return r.Status().Generation == 2 })
+}

@@ -56,10 +56,11 @@ func ToProposeRoster(next *cosign.Roster) Aim {
 func proposalOf(roster cosign.Hash) Aim { return Aim{rosterProposed, string(roster[:])} }
 
 // AdmitsUndated is for after [Replica.CatchUp]. It returns an error if an order that gives no time might undo a later one.
+// A revocation always passes: to refuse a true one would leave a stolen token working.
 func (r *Replica) AdmitsUndated(a Aim) error {
 	name, _, _ := strings.Cut(a.subject, " ")
 	late := r.hasMet(a) || a.kind == replicaRemoved && r.hasMet(Aim{kind: replicaRemoved}) || a.kind == tokenAdded && r.hasMet(Aim{tokenAdded, name})
-	if late && !r.meets(a) {
+	if late && !r.meets(a) && a.kind != tokenRevoked {
 		return errMayBeLate
 	}
 	return nil

@@ -32,7 +32,8 @@ func TestAnOrderWithoutADateIsRefusedOnlyWhileItMayUndoItsReversal(t *testing.T)
 	n.must(n.revoke("ops"))
 	n.admitsUndated(true, authority.ToAddToken(second), authority.ToRevokeToken("ops"))
 	order(func(done func(error)) { r.AddToken(second, done) })
-	n.admitsUndated(false, authority.ToAddToken(first), authority.ToRevokeToken("ops"))
+	n.admitsUndated(false, authority.ToAddToken(first))
+	n.admitsUndated(true, authority.ToRevokeToken("ops"))
 
 	n.must(n.revoke("unseen"))
 	n.admitsUndated(false, authority.ToAddToken(fsm.Token{Name: "unseen", Hash: [32]byte{3}}))
@@ -68,8 +69,9 @@ func TestBugARebuildForgetsThatAnOrderWasReversed(t *testing.T) {
 		return
 	}
 	n := newNetwork(t, 3, mayRebuild)
+	r, token := n.leader(), fsm.Token{Name: "ops", Hash: [32]byte{1}}
+	n.must(n.call(r, func(done func(error)) { r.AddToken(token, done) }))
 	n.must(n.revoke("ops"))
-	n.must(n.addToken("ops"))
 	n.rebuild()
-	n.admitsUndated(false, authority.ToRevokeToken("ops"))
+	n.admitsUndated(false, authority.ToAddToken(token))
 }

@@ -103,9 +103,14 @@ func (d *Writer) Spoilt() bool { return d.spoilt }
 // The signer then gives another signature of [KeyMessage] than it did, unless a thief has made that escrow.
 func (d *Writer) Misses(own Rank) bool { return d.unopened.above(own) && d.unopened.above(d.found) }
 
+// Outranks reports whether the claim has found an escrow that outranks own.
+func (d *Writer) Outranks(own Rank) bool {
+	return len(d.reports) > 0 && rankOf(&d.reports[0].label).above(own)
+}
+
 // Foreign reports whether the best escrow that the claim has found outranks own, and was made without the key of next.
 func (d *Writer) Foreign(own Rank, next *cosign.Roster) bool {
-	if len(d.reports) == 0 || !rankOf(&d.reports[0].label).above(own) {
+	if !d.Outranks(own) {
 		return false
 	}
 	k := d.keyOf(next)

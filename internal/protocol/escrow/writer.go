@@ -303,12 +303,13 @@ func (d *Writer) Safe(roster *cosign.Roster) uint64 {
 
 // Inherited reports whether the witnesses of the roster in that file hold, for its authority's key, that revision of the
 // orders, or else all that are confirmed, up to that index. While orders keep coming, they never hold the newest.
-func (d *Writer) Inherited(file cosign.Digest, revision, confirmed uint64) bool {
+// Refusals raise no revision, so with recent ones only the index will do.
+func (d *Writer) Inherited(file cosign.Digest, revision, confirmed uint64, refusals bool) bool {
 	if d.revisedAt == 0 || d.question.Label.File != file {
 		return false
 	}
 	held := d.Safe(d.next)
-	return d.question.Label.Revision == revision && held >= d.revisedAt || held >= max(d.sealedAt, d.proposedAt, confirmed)
+	return !refusals && d.question.Label.Revision == revision && held >= d.revisedAt || held >= max(d.sealedAt, d.proposedAt, confirmed)
 }
 
 // SafeFile returns the digest of the proposed roster if enough of its panel keep it, or else zero.
