@@ -440,3 +440,52 @@ The same goes for `five-replicas-storm-in-one-boot`, `long-absences`, `batches-u
 Held: `upgrade`, `operate`, `simulated-five-relays`, `simulated-returning-to-a-busy-zone`, `damaged-witness`, `damaged-replica`, `retired-signer`, `flood`\*, `five-replicas-storm-in-one-boot`, `full-disks`, `witness-rollback-storm-in-one-boot`, `wild-clocks`, `clocks-years-off`, `one-disk-at-a-time`, `two-replicas-forget`, `rolled-back-in-an-outage`, `creeping-wipe`, `equivocate-and-forget`, `liars`, `busy-shifts`, `lying-authority`, `amnesia-in-one-boot`, `forgetful-majority`, `one-replica`, `checker`, `readme`, `tools`, `gate`, `policy`, `consent`, `restart-all`, `paused-leader`, `cut-off`, `old-replica`, `empty-replica`, `old-witness`, `lone-signer`, `full-certificates`, `revoked-token`, `rebuild`, `rebuild-pending`, `rollback-pending`, `wipe-pending`, `evidence`, `silent-rollback`, `no-space`, `stale-zone`\*, `withdrawn-roster`, `stale-orders`, `late-revoke`, `unbound`, `killed-follower`, `replace-replica`, `new-keys`, `tls`, `simulated-returning-on-slow-paths`, `simulated-leader-carousel`, `simulated-full-disks`, `late-copies-paused`, `late-copies-cut`, `long-absences`, `batches-under-fire`, `same-release`, `bad-transfers`, `large-changes`, `old-resolver`, `power-cuts`, `pruned-rebuild`, `ancient-disks`, `replaced-disks`, `disk-growth`, `mixed-zones`, `retired-key`, `retired-key-and-disk`, `sudden-flood`, `stranded-full-certificates`, `fresh-evidence`, `changes-after-a-rebuild`, `awkward-networks`, `agent`, `stale-additions`, `stale-roster`, `orders-and-all-disks`, `orders-and-a-new-key`, `orders-in-an-outage`, `forged-approval`, `deposits`, `rebuild-stamped`, `rollback-stamped`, `removed-and-running`, `one-of-two-replaced`, `one-of-two-replaced-and-running`, `one-of-two-replaced-by-a-stranger`, `newcomer-not-running`, `grown-from-one`, `five-lose-disks`, `two-lost-disks`, `refusal-and-an-outage`, `refusal-and-old-disks`, `refusal-and-lost-disks`, `refusal-among-thousands`, `refusal-in-an-outage`, `lost-receipt`, `unheard-holders`, `stopped-roster`, `mirrors`, `old-exports`, `evidence-on-a-full-disk`, `pruning-a-full-disk`, `long-away`, `slow-readers`, `shared-mark`, `shared-handover`, `lied-to-resolver`, `odd-records`, `last-with-history`, `last-with-history-in-a-restart`, `operate-unbound`, `registry`, `registry-unbound`, `members@10`, `rebuild@10`, `policies`, `handovers@100`, `outage@40`, `outage+flood@40`.
 
 **Not played,** or stopped before their verdict: `slow-ticks@40`, `five-far-replicas@40`, `follower-faults@40`, `sick-leader@40`, `outage-with-amnesia@40`, `busy-amnesia+flood@40`, `lying-authority@40`, `forgetful-majority@40`, `one-replica@40`, `lying-leader@40`, `churn@40`, `mixed-liars@40`, `busy-amnesia@40`, `all-at-once@40`, `slow-witnesses@40`, `busy+flood@40`, `false-holders@40`, `upgrade+flood@40`, `handover+flood@40`. Nor was the group `large`.
+
+## Between cbec5f7 and ca71715
+
+[A partial check at 39cba5d](the-promises-in-random-mixes.md) has its own page.
+
+At 3830996, 21 runs with lost disks and refusals were played: **16 held, and 5 were broken.** The names of the 16 are not recorded.
+`one-replica`, `forgetful-majority`, `rebuild@10`, `refusal-and-old-disks` and `refusal-and-lost-disks` were broken by a second attempt at [F392](bugs/F392-a-refusal-and-a-sender-that-gives-no-time.md).
+Once that had been replaced, those five and `stale-additions` held.
+
+## At ca71715
+
+Someone who wrote none of the code played the check on 7 lanes and 16 cores of a machine that did other work too. It was stopped for want of time after 26 minutes.
+Of the 139 runs that had ended, **124 held and 15 were broken.** Each was played once, and none was changed. A star marks a starved run.
+Of the 181 promises, 109 held, 14 were broken in a run, 12 more are broken by an open bug that no run met, and 46 were not checked.
+
+| broken | late ticks, and the worst | why |
+| --- | --- | --- |
+| `flood-and-drain` | 63 of 150, 22,522 ms | probably F380, on overloaded cores: see below |
+| `handovers-under-fire` | 48 of 74, some never served | F130: the log stops |
+| `handovers-and-lost-disks` | 30 of 107, some never served | F130: the log stops |
+| `five-replicas-storm` | 9 of 96, some never served | F130: the log stops |
+| `witness-rollback-storm` | 52 of 75, some never served | F130: the log stops |
+| `mass-wipe` |  | F78: the log stops |
+| `barely-able` | 13 of 100, 4,755 ms | F89 |
+| `amnesia` | 19 of 143, 20,326 ms | F130 |
+| `silent-rollback-across-a-boot` |  | F36: two valid certificates, and a published change is gone |
+| `end-sit-out` |  | F78: the log waits for an operator |
+| `late-revoke` |  | **a regression,** from F670's fix: see below |
+| `simulated-barely-able` | 11 of 100, 9,138 ms | F89, but worse than before: see below |
+| `simulated-five-replicas-storm` | 94 of 216, some never served | F130: the log stops |
+| `simulated-witness-rollback-storm` | 54 of 75, some never served | F130: the log stops |
+| `policies` |  | two full certificates never came, and one was late: probably the machine, see below |
+
+**`late-revoke` held at cbec5f7, and is now broken in all four rounds,** also the one without a fault. A token is revoked, added again with a new secret, and revoked again without `Halden-Sent`.
+That revocation is not confirmed in 30 s of repeats, and the token goes on publishing. None was falsely confirmed: the run's lines about that follow from the first failure.
+By the code, the guard of [F670](bugs/F670-the-front-sent-an-order-twice.md) takes it for a late copy of the first, and says 503 for ten minutes. The run does not keep the answers to its repeats.
+Since 676db01 a revocation is exempt from that guard. This check did not play that commit.
+
+**`flood-and-drain`** was later than at cbec5f7 (13 ticks, 13,299 ms), and changes waited until the load had ended. Nothing was lost. It turned late just when the nodes of other runs began to log stalls too, of up to 1.9 s, and the lead then went round.
+It was not played again with room, so a regression is not ruled out.
+
+**`policies`** held at cbec5f7. At about the time of those three statements, many witnesses that had no fault stalled together, for up to 11.7 s, and the leader was then killed as planned.
+The cores were only 42% busy over the whole run. The stall was not traced, and the run was not played again.
+
+**`simulated-barely-able`** is late while all replicas are on the slowest paths, as before. But its worst tick took 4,129 ms at cbec5f7 and at 39cba5d. That is one seed, and the change was not traced.
+
+Held: `upgrade`, `operate`, `simulated-five-relays`, `simulated-returning-to-a-busy-zone`, `damaged-witness`, `damaged-replica`, `retired-signer`, `flood`\*, `handovers-under-fire-in-one-boot`\*, `handovers-and-lost-disks-in-one-boot`, `leader-carousel`, `five-replicas-storm-in-one-boot`, `full-disks`, `witness-rollback-storm-in-one-boot`, `wild-clocks`, `clocks-years-off`, `one-disk-at-a-time`, `two-replicas-forget`, `rolled-back-in-an-outage`, `creeping-wipe`, `equivocate-and-forget`, `liars`, `busy-shifts`, `lying-authority`, `amnesia-in-one-boot`, `forgetful-majority`, `one-replica`, `checker`, `readme`, `tools`, `gate`, `policy`, `consent`, `restart-all`, `paused-leader`, `cut-off`, `old-replica`, `empty-replica`, `old-witness`, `lone-signer`, `full-certificates`, `revoked-token`, `rebuild`, `rebuild-pending`, `rollback-pending`, `wipe-pending`, `evidence`, `silent-rollback`, `no-space`, `stale-zone`, `withdrawn-roster`, `stale-orders`, `unbound`, `killed-follower`, `replace-replica`, `new-keys`, `tls`, `simulated-returning-on-slow-paths`, `simulated-leader-carousel`, `simulated-full-disks`, `late-copies-paused`, `late-copies-cut`, `long-absences`, `batches-under-fire`, `same-release`, `bad-transfers`, `large-changes`, `old-resolver`, `power-cuts`, `pruned-rebuild`, `ancient-disks`, `replaced-disks`, `disk-growth`, `mixed-zones`, `retired-key`, `retired-key-and-disk`, `sudden-flood`, `stranded-full-certificates`, `fresh-evidence`, `changes-after-a-rebuild`, `awkward-networks`, `agent`, `stale-additions`, `stale-roster`, `orders-and-all-disks`, `orders-and-a-new-key`, `orders-in-an-outage`, `forged-approval`, `deposits`, `rebuild-stamped`, `rollback-stamped`, `removed-and-running`, `one-of-two-replaced`, `one-of-two-replaced-and-running`, `one-of-two-replaced-by-a-stranger`, `newcomer-not-running`, `grown-from-one`, `five-lose-disks`, `two-lost-disks`, `refusal-and-an-outage`, `refusal-and-old-disks`, `refusal-and-lost-disks`, `refusal-among-thousands`, `refusal-in-an-outage`, `lost-receipt`, `unheard-holders`, `stopped-roster`, `mirrors`, `old-exports`, `evidence-on-a-full-disk`, `pruning-a-full-disk`, `long-away`, `slow-readers`, `shared-mark`, `shared-handover`, `lied-to-resolver`\*, `odd-records`\*, `last-with-history`, `last-with-history-in-a-restart`, `operate-unbound`, `registry`, `registry-unbound`, `members@10`, `rebuild@10`.
+
+**Not played,** or stopped before their verdict: `handovers@100`, `outage@40`, `outage+flood@40`, `slow-ticks@40`, `five-far-replicas@40`, `follower-faults@40`, `sick-leader@40`, `outage-with-amnesia@40`, `busy-amnesia+flood@40`, `lossy-leader@40`, `lying-authority@40`, `forgetful-majority@40`, `one-replica@40`, `lying-leader@40`, `churn@40`, `mixed-liars@40`, `busy-amnesia@40`, `all-at-once@40`, `slow-witnesses@40`, `busy+flood@40`, `false-holders@40`, `upgrade+flood@40`, `handover+flood@40`. Nor was the group `large`.
