@@ -16,7 +16,7 @@ that would bring such a thing about again ([`reversals.go`](../../internal/proto
 `TestAnOrderWithoutADateIsRefusedOnlyWhileItMayUndoItsReversal` and `TestAProposalOrWithdrawalWithoutADateUndoesNoLaterOne` have each kind of order.
 
 **Attack.** A tester held the copy up on its way to the front, which then dated it as new. The front now says whose date it is (`TestALateOrderThatAFrontHasDatedUndoesNoLaterOne`); install the new file.
-And a revocation that found no token did not keep out the addition that it was meant for. It does now. A removal or a withdrawal that finds nothing does not, for its entry names nothing.
+And a revocation that found no token did not keep out the addition that it was meant for. It does now. The entry of a removal or a withdrawal that finds nothing names nothing, so for ten minutes it keeps out every addition of a replica, or every proposal, that has no date (`TestAnOrderWithoutADateIsKeptOutByOneThatWasMeantToCancelIt`).
 
 **What is left.** A revocation is exempt. With the rule, `late-revoke` in the check of the promises could not revoke a stolen token that had been replaced, and that request is byte for byte the late copy in
 `TestBugALateOrderWithoutADateUndoesALaterOne`. No replica can pass both, and to revoke too much is the safer fault, so that test is expected to fail.
@@ -24,4 +24,4 @@ And the memory comes from the replicated log's entries, so a replica lacks what 
 To refuse all orders without a date for ten minutes after that would keep `curl` from revoking a token after every restart, and the recorder of `review/` demands that it can.
 `TestBugARebuildForgetsThatAnOrderWasReversed` is expected to fail.
 
-**Still open.** A revocation without `Halden-Sent` that is held up may end a later token of that name. Any other order without it may undo a later one if it is held up for over ten minutes, or reaches a replica that has started, or caught up from far behind, since the same order was reversed. Nor is a late proposal or a late addition of a replica kept out by an order that was meant to cancel it. Use `halden`, or send that header.
+**Still open.** A revocation without `Halden-Sent` that is held up may end a later token of that name. Any other order without it may undo a later one if it is held up for over ten minutes, or reaches a replica that has started, or caught up from far behind, since the same order was reversed. Use `halden`, or send that header.

@@ -14,7 +14,10 @@
 and no replica ran version 5. Until then the way out is an empty replica at the dead one's address, as the log says. `TestARebuildWithoutAnEscrowWaitsForAReplicaThatTheConfigurationLacks` failed before that.
 Another had the witnesses upgraded during the outage. So none is given up while the configuration lists a replica that was removed, which shows that it is out of date. The same test has that case.
 
-**What is left.** A configuration that merely never got the sound replica looks like one from which that was taken out. To demand a new address in it failed [F832](F832-replicas-that-can-elect-nobody-do-not-say-so.md)'s tests, which rebuild with fewer replicas.
-This much is new with the fix. It stays, since before it the only way to end such a rebuild was to delete the last disk or reuse the dead addresses. `TestBugARebuildGivesUpAReplicaThatWasNeverConfigured` is expected to fail.
+A configuration that merely never got the sound replica looks like one from which that was taken out. To demand a new address in it failed [F832](F832-replicas-that-can-elect-nobody-do-not-say-so.md)'s tests, which rebuild with fewer replicas.
+So the rebuild now asks 21 witnesses, and gives nobody up unless most of them do hold an escrow, or its log has never had an order. Such a log lists only the founders, which every configuration once had. `TestBugARebuildGivesUpAReplicaThatWasNeverConfigured` failed before that.
 
-**Still open.** A rebuild gives up a replica that `authorities` leaves out, if it is 10 s late. If that one has the only sound disk, orders that version 5 confirmed without an escrow can be undone. Bring `authorities` up to date before you rebuild, and start the sound replicas first.
+**What is left.** An escrow from before the witnesses were rolled back looks current once they are upgraded again, since version 5 leaves no trace in it.
+This much is new with the fix. It stays, since before it the only way to end such a rebuild was to delete the last disk or reuse the dead addresses. `TestBugARebuildGivesUpAReplicaForAnEscrowFromBeforeARollback` is expected to fail.
+
+**Still open.** A rebuild gives up a replica that `authorities` leaves out, if it is 10 s late. If that one has the only sound disk, and the witnesses were rolled back to version 5 and then upgraded again during the outage, orders from the time of the rollback can be undone. Bring `authorities` up to date before you rebuild, and start the sound replicas first.

@@ -160,11 +160,15 @@ func (r application) Apply(data []byte) {
 
 func (r application) State() []byte { return r.state.Bytes() }
 
-func (r application) Restore(state []byte) error {
+func (r application) Memo() wire.Memo {
+	return wire.Memo{Ballot: uint64(r.contest.judge), Term: r.contest.judgeTerm}
+}
+
+func (r application) Restore(state []byte, memo wire.Memo) error {
 	a, err := fsm.Parse(state)
 	if err == nil {
 		r.state, r.pending, r.matched = a, nil, 0
-		r.contest.startOver(a.Last())
+		r.contest.startOver(a.Last(), memo)
 		r.bearers.Store(nil)
 		r.memory.startOver(a.Evicted())
 		r.restoreRefusals()
@@ -180,6 +184,8 @@ func (r application) Escrows() bool {
 	kept, _ := r.directory.MostKeep()
 	return kept
 }
+
+func (r application) Escrowed() bool { return r.state.Revision == 0 || r.poll.escrowed }
 
 func (r application) MissedNothing() bool {
 	return r.escrowKept && r.directory.MostAreAt(r.state.Last()+max(cosign.Window, uint64(stillFor/r.config.Interval)))

@@ -6,6 +6,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // Witnesses may keep a draft that the replicated log lacks: it was forgotten, or never committed. A later leader then
@@ -50,9 +51,9 @@ func (c *contest) expectStrays(last uint64) {
 	}
 }
 
-// startOver is for a state that has come without its entries. It assumes the worst.
-func (c *contest) startOver(last uint64) {
-	c.ballot, c.judge = 0, 0
+// startOver is for a state that has come without its entries. Of all that the memo does not say, it assumes the worst.
+func (c *contest) startOver(last uint64, memo wire.Memo) {
+	c.ballot, c.judge, c.judgeTerm = 0, int64(memo.Ballot), memo.Term
 	c.expectStrays(last)
 }
 

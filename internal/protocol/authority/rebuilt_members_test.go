@@ -370,14 +370,24 @@ func TestARebuildWithoutAnEscrowWaitsForAReplicaThatTheConfigurationLacks(t *tes
 
 // The configuration looks like one from which the sound replica has been taken out.
 func TestBugARebuildGivesUpAReplicaThatWasNeverConfigured(t *testing.T) {
+	rebuildWithAnOldConfiguration(t, upgradeAndLeaveOut)
+}
+
+func upgradeAndLeaveOut(n *network) { n.Path, n.config.Replicas = n.path, n.config.Replicas[:2] }
+
+// The witnesses still hold an escrow from before they were rolled back.
+func TestBugARebuildGivesUpAReplicaForAnEscrowFromBeforeARollback(t *testing.T) {
 	if knownbug.Open(t, "F702") {
 		return
 	}
-	rebuildWithAnOldConfiguration(t, func(n *network) { n.Path, n.config.Replicas = n.path, n.config.Replicas[:2] })
+	rebuildWithAnOldConfiguration(t, upgradeAndLeaveOut, func(n *network) { n.must(n.addToken("alice")) })
 }
 
-func rebuildWithAnOldConfiguration(t *testing.T, meanwhile func(*network)) {
+func rebuildWithAnOldConfiguration(t *testing.T, meanwhile func(*network), earlier ...func(*network)) {
 	n := newNetwork(t, 3)
+	for _, do := range earlier {
+		do(n)
+	}
 	n.asEarlierBuild(func(int) bool { return true })
 	n.Run(30 * time.Second)
 	first, second, founders, sound := n.replicas[0], n.replicas[1], n.config.Replicas, n.listNewcomer()

@@ -21,14 +21,14 @@ var errMayBeLate = fmt.Errorf("%w: the same order was reversed in the last ten m
 // An Aim is what an order is to bring about. The same order has the same aim.
 type Aim struct {
 	kind    byte
-	subject string // a token's name or ID, a replica, or a roster's ID
+	subject string // a token's name or ID, a replica, or a roster's ID; "" stands for any
 }
 
 const (
 	tokenAdded = iota
 	tokenRevoked
 	replicaAdded
-	replicaRemoved // with no subject, it was one that the list lacked already
+	replicaRemoved
 	rosterProposed
 	rosterWithdrawn
 )
@@ -59,7 +59,7 @@ func proposalOf(roster cosign.Hash) Aim { return Aim{rosterProposed, string(rost
 // A revocation always passes: to refuse a true one would leave a stolen token working.
 func (r *Replica) AdmitsUndated(a Aim) error {
 	name, _, _ := strings.Cut(a.subject, " ")
-	late := r.hasMet(a) || a.kind == replicaRemoved && r.hasMet(Aim{kind: replicaRemoved}) || a.kind == tokenAdded && r.hasMet(Aim{tokenAdded, name})
+	late := r.hasMet(a) || r.hasMet(Aim{kind: a.kind}) || a.kind == tokenAdded && r.hasMet(Aim{tokenAdded, name})
 	if late && !r.meets(a) && a.kind != tokenRevoked {
 		return errMayBeLate
 	}
@@ -86,7 +86,8 @@ func (r *Replica) meets(a Aim) bool {
 	}
 }
 
-// noteAims is called before an entry is applied. It notes the aims that the entry takes back, or meets by taking back.
+// noteAims is called before an entry is applied. It notes the aims that the entry takes back, or meets by taking back. One that finds nothing to take
+// back is meant for an order that is still on its way, and its entry may not say which.
 func (r *Replica) noteAims(entry fsm.Entry) {
 	var aims []Aim
 	switch e := entry.(type) {
@@ -96,7 +97,7 @@ func (r *Replica) noteAims(entry fsm.Entry) {
 			if old := r.state.Token(e.Name); old != nil {
 				aims = append(aims, ToAddToken(*old))
 			} else if !r.hasMet(ToRevokeToken(e.Name)) {
-				aims = append(aims, Aim{tokenAdded, e.Name}) // it is meant for one that is still on its way
+				aims = append(aims, Aim{tokenAdded, e.Name})
 			}
 		}
 	case *fsm.SetReplicas:
@@ -104,7 +105,7 @@ func (r *Replica) noteAims(entry fsm.Entry) {
 			break
 		}
 		if slices.Equal(e.Replicas, r.replicas()) {
-			aims = append(aims, Aim{kind: replicaRemoved})
+			aims = append(aims, Aim{kind: replicaRemoved}, Aim{kind: replicaAdded})
 		}
 		for _, p := range r.replicas() {
 			if !slices.Contains(e.Replicas, p) {
@@ -117,6 +118,8 @@ func (r *Replica) noteAims(entry fsm.Entry) {
 		}
 		if old := r.state.Proposed; e.Revision == r.state.Revision && old != nil {
 			aims = append(aims, proposalOf(old.Roster))
+		} else if len(aims) > 0 {
+			aims = append(aims, Aim{kind: rosterProposed})
 		}
 	}
 	if len(aims) == 0 {

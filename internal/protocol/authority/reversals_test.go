@@ -64,6 +64,16 @@ func TestAProposalOrWithdrawalWithoutADateUndoesNoLaterOne(t *testing.T) {
 	n.admitsUndated(false, authority.ToProposeRoster(nil))
 }
 
+func TestAnOrderWithoutADateIsKeptOutByOneThatWasMeantToCancelIt(t *testing.T) {
+	n := newNetwork(t, 3, withRealKeys)
+	r, next := n.leader(), n.successor(n.keys.Authority).Roster
+	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(nil, done) }))
+	n.admitsUndated(false, authority.ToProposeRoster(next))
+	n.admitsUndated(true, authority.ToAddReplica("a"))
+	n.must(n.call(r, func(done func(error)) { r.RemoveReplica("a", done) }))
+	n.admitsUndated(false, authority.ToAddReplica("a"))
+}
+
 func TestBugARebuildForgetsThatAnOrderWasReversed(t *testing.T) {
 	if knownbug.Open(t, "F670") {
 		return

@@ -9,7 +9,6 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // Six witnesses get two drafts: one with a text, and the next with an alias in its place. The replica forgets both, and its
@@ -173,9 +172,6 @@ func TestBugADraftWithAnUncommittedChangeDropsAWaitingOne(t *testing.T) {
 
 // The others then have no entry that names the leader's ballot.
 func TestBugADraftJustAfterACompactionDropsAWaitingChange(t *testing.T) {
-	if knownbug.Open(t, "F391") {
-		return
-	}
 	forgetADraft(t, func(n *network) {
 		for i := range 30 {
 			n.offer(n.leader(), n.change(fmt.Sprint("c", i), fmt.Sprint("d", i), fmt.Sprint("e", i), fmt.Sprint("f", i)))

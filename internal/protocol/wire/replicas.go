@@ -165,6 +165,16 @@ type Committed struct {
 	Group, Index, Term uint64
 	Image              cosign.Digest // of all that the log comes to there, or zero if that is not on offer
 	Doubt              bool          // the sender's log may have lost committed entries
+	Memo               Memo          // of the image. Earlier builds send none
+}
+
+// A Memo is what the replicated log's entries say beyond their state: the ballot and the term
+// of the leader that last had all the waiting changes. It is zero if that is not known.
+type Memo struct{ Ballot, Term uint64 }
+
+func (m *Memo) Code(c *Codec) {
+	Number(c, &m.Ballot)
+	Number(c, &m.Term)
 }
 
 func (m *Committed) Code(c *Codec) {
@@ -173,6 +183,9 @@ func (m *Committed) Code(c *Codec) {
 	Number(c, &m.Term)
 	c.Digest(&m.Image)
 	c.Bool(&m.Doubt)
+	if !c.decoding || len(c.data) > 0 {
+		m.Memo.Code(c)
+	}
 }
 
 // Forward asks the leader to put an entry in the replicated log. There is no

@@ -45,7 +45,7 @@ func (n *Node) tellCommitted(own *wire.Keepalive, to core.Peer) {
 	if !n.mayBeOutlived() {
 		n.tendImages()
 		offer := n.offerImage()
-		m.Index, m.Term, m.Image = offer.GetMetadata().GetIndex(), offer.GetMetadata().GetTerm(), digestIn(offer)
+		m.Index, m.Term, m.Image, m.Memo = offer.GetMetadata().GetIndex(), offer.GetMetadata().GetTerm(), digestIn(offer), n.offeredMemo
 	}
 	n.env.Net.Send(m, to)
 }
@@ -81,7 +81,7 @@ func (n *Node) takeCommitted() {
 	if hard := n.store.hard; n.store.termAt(m.Index) == m.Term {
 		n.store.save(&raftpb.HardState{Term: hard.Term, Vote: hard.Vote, Commit: new(m.Index)}, nil)
 	} else if data := n.Courier.Get(m.Image); data == nil || wire.Unmarshal(data, new(image)) != nil ||
-		!n.restoreImage(&raftpb.Snapshot{Data: data, Metadata: &raftpb.SnapshotMetadata{Index: &m.Index, Term: &m.Term}}) {
+		!n.restoreImage(&raftpb.Snapshot{Data: data, Metadata: &raftpb.SnapshotMetadata{Index: &m.Index, Term: &m.Term}}, m.Memo) {
 		return
 	}
 	n.env.Log.Info("this replica had missed a change of the replicas, and has it from another")

@@ -44,8 +44,10 @@ type Application interface {
 	Apply(entry []byte)
 	// State returns the result of all entries so far, for Restore.
 	State() []byte
-	// Restore replaces the state. No bytes are the state before any entry.
-	Restore(state []byte) error
+	// Memo returns what goes with that state.
+	Memo() wire.Memo
+	// Restore replaces the state. No bytes are the state before any entry. The memo may have been lost.
+	Restore(state []byte, memo wire.Memo) error
 	// Flush makes durable whatever Apply has done beyond changing the state. The
 	// entries are about to be forgotten.
 	Flush() error
@@ -53,6 +55,8 @@ type Application interface {
 	Blank() bool
 	// Escrows reports whether what an operator orders is kept outside the group too.
 	Escrows() bool
+	// Escrowed reports whether the orders can be had from there. It need only find out while [Node.WouldGiveUp].
+	Escrowed() bool
 	// MissedNothing reports whether that has been so since it last had a leader, and the work has not gone on for long past this state.
 	MissedNothing() bool
 	// Replicas lists the replicas that should be members, in order of preference.
@@ -125,7 +129,7 @@ func New(env core.Env, c Config) (*Node, error) {
 		return nil, err
 	}
 	n.store, n.membersTerm = store, store.hard.GetTerm()
-	if err := c.App.Restore(state); err != nil {
+	if err := c.App.Restore(state, store.memo); err != nil {
 		return nil, fmt.Errorf("the replicated log: %w", err)
 	}
 	if damage != nil {
@@ -288,7 +292,7 @@ func (n *Node) Compact() {
 func (n *Node) rewrite() {
 	err := n.App.Flush()
 	if err == nil {
-		err = n.store.rewrite(n.App.State())
+		err = n.store.rewrite(n.App.State(), n.App.Memo())
 	}
 	if err != nil {
 		n.fail(err)

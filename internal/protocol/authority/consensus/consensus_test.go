@@ -25,18 +25,25 @@ type member struct {
 	*Node
 	fetcher *fetch.Fetcher
 	state   []byte
+	memo    wire.Memo
 	peers   []core.Peer
 }
 
-func (m *member) Apply(entry []byte)         { m.state = append(m.state, entry...) }
-func (m *member) State() []byte              { return m.state }
-func (m *member) Restore(state []byte) error { m.state = slices.Clone(state); return nil }
-func (m *member) Flush() error               { return nil }
-func (m *member) Blank() bool                { return false }
-func (m *member) Escrows() bool              { return true }
-func (m *member) MissedNothing() bool        { return true }
-func (m *member) Replicas() []core.Peer      { return m.peers }
-func (m *member) Fitness() wire.Fitness      { return wire.Fitness{Able: true} }
+func (m *member) Apply(entry []byte)    { m.state = append(m.state, entry...) }
+func (m *member) State() []byte         { return m.state }
+func (m *member) Memo() wire.Memo       { return m.memo }
+func (m *member) Escrowed() bool        { return true }
+func (m *member) Flush() error          { return nil }
+func (m *member) Blank() bool           { return false }
+func (m *member) Escrows() bool         { return true }
+func (m *member) MissedNothing() bool   { return true }
+func (m *member) Replicas() []core.Peer { return m.peers }
+func (m *member) Fitness() wire.Fitness { return wire.Fitness{Able: true} }
+
+func (m *member) Restore(state []byte, memo wire.Memo) error {
+	m.state, m.memo = slices.Clone(state), memo
+	return nil
+}
 
 func (m *member) Receive(from core.Peer, message wire.Message) {
 	_ = m.Node.Receive(from, message) || m.fetcher.Receive(from, message)
@@ -202,7 +209,7 @@ func TestTheLogInMemoryAndOnDiskStaysShort(t *testing.T) {
 func FuzzLoad(f *testing.F) {
 	hard := &raftpb.HardState{Term: new(uint64(2)), Commit: new(uint64(2))}
 	entry := &raftpb.Entry{Term: new(uint64(2)), Index: new(uint64(2)), Data: []byte("entry")}
-	f.Add(wire.Marshal(&base{1, 1, 1, 1, image{[]Member{{1, "@a", true}}, []byte("state")}}), encodeUpdate(hard, []*raftpb.Entry{entry}))
+	f.Add(wire.Marshal(&base{1, 1, 1, 1, image{[]Member{{1, "@a", true}}, []byte("state")}}), wire.Marshal(newUpdate(hard, []*raftpb.Entry{entry})))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		s := new(storage)
 		if _, err := s.load([][]byte{disk.Seal(logFormat, first), second, second}); err == nil && (s.hard.GetCommit() > s.last() || s.hard.GetCommit() < s.applied) {

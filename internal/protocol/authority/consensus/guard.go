@@ -329,7 +329,7 @@ func (n *Node) discard() {
 
 // startEmpty goes on from a log that has just been emptied in memory.
 func (n *Node) startEmpty() {
-	must(n.App.Restore(nil))
+	must(n.App.Restore(nil, wire.Memo{}))
 	n.guard = guard{}
 	n.rewrite()
 	n.restart()

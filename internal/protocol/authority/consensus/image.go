@@ -19,11 +19,13 @@ const imageLife = time.Minute
 type images struct {
 	offered      *raftpb.Snapshot // a leader's latest, or nil
 	offeredBytes []byte           // the image whose digest it carries
+	offeredMemo  wire.Memo        // of that image
 	offeredAt    time.Time        // when it was made
 	imagesSent   []uint64         // to these members, since the last heartbeat
 
 	awaited       *raftpb.Message // the leader's message, while a follower fetches its image; or nil
 	awaitedDigest cosign.Digest   // of that image
+	awaitedMemo   wire.Memo       // and what came with it
 
 	told *wire.Committed // what a replica without a leader is about to take; or nil
 }
@@ -44,7 +46,7 @@ func digestIn(offer *raftpb.Snapshot) cosign.Digest {
 func (n *Node) offerImage() *raftpb.Snapshot {
 	s := n.store
 	if n.offered == nil || s.termAt(n.offered.GetMetadata().GetIndex()) == 0 {
-		n.offeredBytes, n.offeredAt = wire.Marshal(&image{s.members, n.App.State()}), n.now
+		n.offeredBytes, n.offeredMemo, n.offeredAt = wire.Marshal(&image{s.members, n.App.State()}), n.App.Memo(), n.now
 		n.offered = &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
 			Index: new(s.applied), Term: new(s.termAt(s.applied)), ConfState: confState(s.members),
 		}}
@@ -76,7 +78,7 @@ func (n *Node) tendImages() {
 
 func (n *Node) fetchImage(from core.Peer, m *raftpb.Message) {
 	if d := digestIn(m.GetSnapshot()); d.Size > 0 {
-		n.awaited, n.awaitedDigest = m, d
+		n.awaited, n.awaitedDigest, n.awaitedMemo = m, d, memoIn(m)
 		n.Courier.Fetch(d, 0, []core.Peer{from})
 	}
 }
@@ -100,10 +102,10 @@ func (n *Node) installImage() {
 }
 
 // restoreImage replaces the state and the log, and reports whether it could.
-func (n *Node) restoreImage(s *raftpb.Snapshot) bool {
+func (n *Node) restoreImage(s *raftpb.Snapshot, memo wire.Memo) bool {
 	var im image
 	must(wire.Unmarshal(s.GetData(), &im))
-	if err := n.App.Restore(im.state); err != nil {
+	if err := n.App.Restore(im.state, memo); err != nil {
 		n.env.Log.Error("cannot read the leader's state: run the same release on every replica", "error", err)
 		n.restart()
 		return false

@@ -216,24 +216,29 @@ func (n *Node) considerFounding() {
 // wantedAsFounders returns the replicas that the log wants. But a rebuild gives up those that the operator has
 // taken out of the configuration, once they have been silent for 10 s. It then waits for those put in their place.
 // The configuration may only be out of date, and the silent one have the best disk. So it must name
-// none that has been removed, which would show that. And the orders must be in escrow.
+// none that has been removed, which would show that. And the orders must be in escrow:
+// that the witnesses could keep one does not show it, since they may have been upgraded during the outage.
 func (n *Node) wantedAsFounders() []core.Peer {
 	wanted := n.App.Replicas()
-	if !n.Refound || n.caughtUp || n.newGroup || n.now.Sub(n.started) < yieldFor || !n.escrows() {
+	if !n.WouldGiveUp() || !n.App.Escrowed() {
 		return wanted
 	}
-	left := slices.DeleteFunc(slices.Clone(wanted), func(p core.Peer) bool {
-		heard := n.peers[p] != nil && n.now.Sub(n.peers[p].at) < yieldFor
-		return !heard && !slices.Contains(n.Configured, p)
-	})
-	if len(left) == len(wanted) {
-		return wanted
-	}
-	founders := append(left, n.Newcomers()...)
+	founders := append(slices.DeleteFunc(slices.Clone(wanted), n.forsaken), n.Newcomers()...)
 	if slices.ContainsFunc(n.Configured, func(p core.Peer) bool { return !slices.Contains(founders, p) && p != n.env.Self }) {
 		return wanted
 	}
 	return founders
+}
+
+// WouldGiveUp reports whether a rebuild has a replica that it may go on without, if the orders are in escrow.
+func (n *Node) WouldGiveUp() bool {
+	rebuilding := n.Refound && !n.caughtUp && !n.newGroup
+	return rebuilding && n.now.Sub(n.started) >= yieldFor && slices.ContainsFunc(n.App.Replicas(), n.forsaken) && n.escrows()
+}
+
+func (n *Node) forsaken(p core.Peer) bool {
+	heard := n.peers[p] != nil && n.now.Sub(n.peers[p].at) < yieldFor
+	return !heard && !slices.Contains(n.Configured, p)
 }
 
 func (n *Node) escrows() bool { return !n.Mixed() && n.App.Escrows() }

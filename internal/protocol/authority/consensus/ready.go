@@ -29,7 +29,7 @@ func (n *Node) drain() {
 		if rd.SoftState != nil {
 			n.changeRole(rd.SoftState)
 		}
-		if !raft.IsEmptySnap(rd.Snapshot) && !n.restoreImage(rd.Snapshot) {
+		if !raft.IsEmptySnap(rd.Snapshot) && !n.restoreImage(rd.Snapshot, n.awaitedMemo) {
 			return
 		}
 		voted := !raft.IsEmptyHardState(rd.HardState) && raft.MustSync(rd.HardState, n.store.hard, 0)
@@ -126,6 +126,9 @@ func (n *Node) send(m *raftpb.Message) {
 	to := n.peerOf(m.GetTo())
 	if to == "" {
 		return
+	}
+	if m.GetType() == raftpb.MsgSnap && n.offered != nil && digestIn(m.GetSnapshot()) == digestIn(n.offered) {
+		m.Context = wire.Marshal(&n.offeredMemo)
 	}
 	body, err := proto.Marshal(m)
 	must(err)

@@ -72,13 +72,13 @@ func (m *update) Code(c *wire.Codec) {
 	})
 }
 
-func encodeUpdate(hard *raftpb.HardState, entries []*raftpb.Entry) []byte {
-	u := update{term: hard.GetTerm(), vote: hard.GetVote(), commit: hard.GetCommit()}
+func newUpdate(hard *raftpb.HardState, entries []*raftpb.Entry) *update {
+	u := &update{term: hard.GetTerm(), vote: hard.GetVote(), commit: hard.GetCommit()}
 	for _, e := range entries {
 		u.first = entries[0].GetIndex()
 		u.entries = append(u.entries, storedEntry{e.GetTerm(), e.GetType() == raftpb.EntryConfChange, e.GetData()})
 	}
-	return wire.Marshal(&u)
+	return u
 }
 
 // storage is the log on disk, with a copy in memory for Raft to read.
@@ -90,14 +90,19 @@ type storage struct {
 	applied   uint64            // the last index given to the application
 	members   []Member          // as of applied
 	mixed     bool              // see [Node.Mixed]
+	memo      wire.Memo         // of the state that was loaded
 }
 
 // record returns an update for the disk.
 func (s *storage) record(hard *raftpb.HardState, entries []*raftpb.Entry) []byte {
+	return wire.Marshal(s.update(hard, entries))
+}
+
+func (s *storage) update(hard *raftpb.HardState, entries []*raftpb.Entry) *update {
 	if !s.mixed {
 		hard = &raftpb.HardState{Term: hard.Term, Vote: new(hard.GetVote() | unmixed), Commit: hard.Commit}
 	}
-	return encodeUpdate(hard, entries)
+	return newUpdate(hard, entries)
 }
 
 func (s *storage) setMixed(mixed bool) {
@@ -145,6 +150,9 @@ func (s *storage) load(records [][]byte) (state []byte, err error) {
 		if len(u.entries) > 0 && (u.first <= b.index || u.first > s.last()+1) {
 			return nil, fmt.Errorf("entry %d is out of place", u.first)
 		}
+		if len(u.entries) == 0 {
+			s.loadMemo(u.first)
+		}
 		entries := make([]*raftpb.Entry, len(u.entries))
 		for i, e := range u.entries {
 			entries[i] = &raftpb.Entry{Term: new(e.term), Index: new(u.first + uint64(i)), Data: e.data}
@@ -187,9 +195,10 @@ func (s *storage) save(hard *raftpb.HardState, entries []*raftpb.Entry) {
 }
 
 // rewrite replaces the file by state, which is as of s.applied, and what follows it.
-func (s *storage) rewrite(state []byte) error {
+func (s *storage) rewrite(state []byte, memo wire.Memo) error {
 	b := base{s.group, s.id, s.applied, s.termAt(s.applied), image{s.members, state}}
-	err := s.writer.rewrite(disk.Seal(logFormat, wire.Marshal(&b)), s.record(s.hard, s.after(s.applied, math.MaxUint64)))
+	records := [][]byte{disk.Seal(logFormat, wire.Marshal(&b)), s.record(s.hard, s.after(s.applied, math.MaxUint64))}
+	err := s.writer.rewrite(append(records, s.memoRecords(memo)...)...)
 	if first, _ := s.FirstIndex(); s.applied > first+keptEntries {
 		must(s.MemoryStorage.Compact(s.applied - keptEntries))
 	}

@@ -12,7 +12,7 @@ import (
 func TestALogThatVersion5HasWrittenLastIsOfAMixedGroup(t *testing.T) {
 	hard := &raftpb.HardState{Term: new(uint64(2)), Vote: new(uint64(7))}
 	first := disk.Seal(logFormat, wire.Marshal(&base{group: 1, id: 1}))
-	byThis, byVersion5 := new(storage).record(hard, nil), encodeUpdate(hard, nil)
+	byThis, byVersion5 := new(storage).record(hard, nil), wire.Marshal(newUpdate(hard, nil))
 	for mixed, records := range map[bool][][]byte{true: {first, byThis, byVersion5}, false: {first, byVersion5, byThis}} {
 		s := new(storage)
 		if _, err := s.load(records); err != nil || s.mixed != mixed || s.hard.GetVote() != 7 {
