@@ -48,7 +48,7 @@ type followCommand struct {
 	changes     bool
 }
 
-// The file in which follow keeps its place: this line, a checkpoint, an empty line.
+// The file in which follow keeps its place: this line, a checkpoint, an empty line. Before statement 1 it has only this line.
 const followName, followHeader = "follow", "halden-follow/v1\n"
 
 func (f *followCommand) run(cmd *cobra.Command) error {
@@ -68,18 +68,21 @@ func (f *followCommand) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	out := &report{Writer: cmd.OutOrStdout()}
 	for printed := uint64(0); f.count == 0 || printed < f.count; {
 		e, err := f.next(cmd.Context(), follower, log)
 		if err != nil {
 			return err
 		}
 		line, err := f.describe(e)
-		if err == nil {
-			err = show(cmd.OutOrStdout(), f.json, line)
+		if err == nil && printed == 0 {
+			err = f.keepPlace(out, cosign.Checkpoint{Origin: e.Origin, Number: e.Number - 1, Root: e.Statement.History})
 		}
-		// Stored after it is printed, so a crash may repeat a statement but not skip one.
-		if err == nil && f.state != "" {
-			err = f.store().Save(followName, []byte(followHeader+e.Text()+"\n"))
+		if err == nil {
+			err = show(out, f.json, line)
+		}
+		if err == nil {
+			err = f.keepPlace(out, e.Checkpoint)
 		}
 		if err != nil {
 			return err
@@ -87,6 +90,22 @@ func (f *followCommand) run(cmd *cobra.Command) error {
 		printed++
 	}
 	return nil
+}
+
+// keepPlace notes that all up to a checkpoint is printed, once that would outlast a power cut. There is
+// a place before the first line too. So a crash may repeat a statement, but not skip one.
+func (f *followCommand) keepPlace(out *report, after cosign.Checkpoint) error {
+	if f.state == "" {
+		return nil
+	}
+	if err := out.flush(); err != nil {
+		return err
+	}
+	place := followHeader
+	if after.Number > 0 {
+		place += after.Text() + "\n"
+	}
+	return f.store().Save(followName, []byte(place))
 }
 
 // lockPlace keeps out a second follower, which would make this one skip what that one has printed.
@@ -140,6 +159,9 @@ func (f *followCommand) start(ctx context.Context, c *client.Client) (*client.Fo
 	if f.state != "" {
 		if data, err := f.store().Load(followName); !errors.Is(err, fs.ErrNotExist) {
 			data, ok := bytes.CutPrefix(data, []byte(followHeader))
+			if ok && len(data) == 0 {
+				return c.FollowFrom(1), nil
+			}
 			after, malformed := cosign.PeekCheckpoint(data)
 			if !ok || malformed != nil {
 				return nil, errors.Join(fmt.Errorf("cannot read the file %q in %s: use --from to start afresh", followName, f.state), err)

@@ -91,13 +91,13 @@ func (m *monitorCommand) run(cmd *cobra.Command, args []string) error {
 	return err
 }
 
-// A report is the monitor's output, and the first error in writing it.
+// A report is the output of a command that keeps its place, and the first error in writing it.
 type report struct {
 	io.Writer
 	err error
 }
 
-// flush syncs the output if it is a file, since the monitor's place will be.
+// flush syncs the output if it is a file, since the place will be.
 func (r *report) flush() error {
 	if file, ok := r.Writer.(*os.File); ok && r.err == nil {
 		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {

@@ -331,3 +331,5 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F844](F844-a-primary-that-came-back-undid-a-change.md) | in a log without a tag, a primary that went back and returned undid a confirmed change | fixed |
 | [F850](F850-a-forced-version-was-published-again.md) | a version that was forced by hand was published again, over a confirmed change | fixed |
 | [F851](F851-a-running-replica-refused-a-good-version.md) | after a version was forced under a higher serial, replicas that stayed up refused the next | fixed |
+| [F890](F890-follow-skipped-statements-after-a-crash.md) | `halden follow --state` skipped statements after a crash | fixed |
+| [F891](F891-a-narrowed-token-kept-its-rights.md) | a token that was narrowed could still edit any name | fixed |

@@ -9,13 +9,13 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
-	"slices"
 	"strings"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/snapshot"
 )
 
@@ -94,28 +94,13 @@ func (b bearer) changeID(key string) [16]byte {
 	return snapshot.ChangeID(key)
 }
 
-// allows checks a change against the bearer's scope. Any bearer may advance the serial
-// by one, or DNS servers would not notice its changes. None with a scope may add a record
-// that could stop everyone else's from reaching those servers.
+// allows checks a change against the bearer's scope.
 func (b bearer) allows(edits []snapshot.Edit, force bool) error {
 	if !b.limited() {
 		return nil
 	}
-	if force {
-		return &Refusal{http.StatusForbidden, fmt.Sprintf("the token %s is limited to some names, and cannot force a change", b.label)}
-	}
-	advanced := false
-	for _, e := range edits {
-		if e.Op == snapshot.Advance && !advanced {
-			advanced = true
-		} else if !slices.ContainsFunc(b.token.Scope, e.Name.Within) {
-			return &Refusal{http.StatusForbidden, fmt.Sprintf("the token %s may not edit %v", b.label, e.Name)}
-		}
-		for _, r := range e.Records {
-			if err := zone.CheckOrdinary(e.Name, r.Type); err != nil && e.Op != snapshot.Remove {
-				return &Refusal{http.StatusForbidden, fmt.Sprintf("%v, so the token %s may not add that at %v: send it with a token for the whole zone", err, b.label, e.Name)}
-			}
-		}
+	if err := gate.CheckScope(b.token, edits, force); err != nil {
+		return &Refusal{http.StatusForbidden, err.Error()}
 	}
 	return nil
 }

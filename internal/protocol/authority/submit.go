@@ -46,7 +46,7 @@ func NewSubmission(work core.Work, c snapshot.Change, force bool) (*Submission, 
 }
 
 // SentWith notes the token that the change came with. The gate does not take the change if
-// that has been revoked by then.
+// that has been revoked by then, or no longer allows it.
 func (s *Submission) SentWith(t *fsm.Token) { s.entry.Token = t.ID() }
 
 // MadeFrom notes that the change is a difference from one zone. The gate refuses it with

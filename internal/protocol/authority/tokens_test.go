@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/snapshot"
 )
 
 func TestARevokedTokenIsNoUseAtAReplicaThatHasNotHeard(t *testing.T) {
@@ -64,6 +65,26 @@ func TestAChangeThatMetARevocationCanBeSentAgainWithANewSecret(t *testing.T) {
 		t.Fatal("the old secret will do")
 	}
 	n.must(n.expect(c, send(&fresh)))
+}
+
+// The replica that receives the change checks it by the token as it was.
+func TestATokenThatWasNarrowedEditsOnlyItsNewNames(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader, inside, outside := n.leader(), n.change("a"), n.change("b")
+	wide := fsm.Token{Name: "alice", Hash: [32]byte{1}}
+	narrow := fsm.Token{Name: wide.Name, Hash: wide.Hash, Scope: []snapshot.Name{inside.Edits[0].Name}}
+	send := func(c snapshot.Change, force bool) error {
+		s := testnet.Must(authority.NewSubmission(core.Work{}, c, force))
+		s.SentWith(&wide)
+		return n.call(leader, func(done func(error)) { leader.Take(s, done) })
+	}
+	n.must(n.call(leader, func(done func(error)) { leader.AddToken(wide, done) }))
+	n.must(n.revoke("alice"))
+	n.must(n.call(leader, func(done func(error)) { leader.AddToken(narrow, done) }))
+	if send(outside, false) == nil || send(inside, true) == nil {
+		t.Error("it still has its old rights")
+	}
+	n.must(n.expect(inside, send(inside, false)))
 }
 
 // To replace a secret that has leaked, an operator revokes the token and adds it again.

@@ -26,7 +26,7 @@ type Token struct {
 
 const maxTokenID = MaxTokenName + len(" (0123456789abcdef)")
 
-// ID tells t from an earlier or a later token of the same name.
+// ID tells t from an earlier or a later token of the same name, unless that has the same secret.
 func (t *Token) ID() string { return fmt.Sprintf("%s (%x)", t.Name, t.Hash[:8]) }
 
 // SetToken adds a token or, without a hash, revokes the one of that name.
@@ -55,10 +55,15 @@ func (st *State) Token(name string) *Token {
 }
 
 // HasToken reports whether the token with that ID is still valid.
-func (st *State) HasToken(id string) bool {
+func (st *State) HasToken(id string) bool { return st.TokenByID(id) != nil }
+
+// TokenByID returns the valid token with that ID, or nil.
+func (st *State) TokenByID(id string) *Token {
 	name, _, _ := strings.Cut(id, " ")
-	t := st.Token(name)
-	return t != nil && t.ID() == id
+	if t := st.Token(name); t != nil && t.ID() == id {
+		return t
+	}
+	return nil
 }
 
 func (st *State) setToken(e *SetToken) {

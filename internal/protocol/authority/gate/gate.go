@@ -235,7 +235,7 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 	if !g.isBase(w.Change) {
 		err = ErrStaleBase
 	}
-	if w.Token != "" && !g.log.State().HasToken(w.Token) {
+	if !g.authorized(w.Change) {
 		delete(g.offered, w.ID) // with no refusal, which would hold for the same change under another token
 		return
 	}
