@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -141,8 +142,9 @@ func (f *submitFlags) readEdits(in io.Reader, args []string) ([]snapshot.Edit, e
 func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err error) {
 	ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)
 	defer cancel()
+	var otherwise []snapshot.Edit
 	if f.serial != "keep" && !submit.SetsSerial(edits) {
-		if edits, err = f.withSerial(ctx, cmd.ErrOrStderr(), edits); err != nil {
+		if edits, otherwise, err = f.withSerial(ctx, cmd.ErrOrStderr(), edits); err != nil {
 			return err
 		}
 	}
@@ -167,6 +169,9 @@ func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err 
 	}
 	began := time.Now()
 	receipt, err := f.client.Submit(ctx, f.key, edits)
+	if r, ok := errors.AsType[*writeapi.Refusal](err); ok && r.Status == http.StatusConflict && otherwise != nil {
+		receipt, err = f.client.Submit(ctx, f.key, otherwise) // the key is taken, so this only asks by what
+	}
 	if _, refused := errors.AsType[*writeapi.Refusal](err); refused {
 		return fmt.Errorf("nothing was changed: %w", err)
 	} else if err != nil && (time.Since(began) > keyLasts || strings.Contains(err.Error(), authority.ErrKeyTooOld.Error())) {
@@ -178,18 +183,23 @@ func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err 
 	return show(cmd.OutOrStdout(), f.json, submitted(receipt))
 }
 
-// withSerial adds an edit that advances the serial, unless that would break a signature.
-func (f *submitFlags) withSerial(ctx context.Context, warnings io.Writer, edits []snapshot.Edit) ([]snapshot.Edit, error) {
+// withSerial adds an edit that advances the serial, unless that would break a signature. The zone may have been signed,
+// or not, when the same command was run before. If that makes a difference, other is what the command made then.
+func (f *submitFlags) withSerial(ctx context.Context, warnings io.Writer, edits []snapshot.Edit) (now, other []snapshot.Edit, err error) {
 	apex, err := submit.FindApex(ctx, &f.client, edits[0].Name)
 	if err != nil {
-		return nil, fmt.Errorf("nothing was sent: %w", err)
+		return nil, nil, fmt.Errorf("nothing was sent: %w", err)
 	}
-	if apex.Signed && f.serial != "advance" {
+	advancing := append(slices.Clip(edits), snapshot.Edit{Op: snapshot.Advance, Name: apex.Name})
+	switch {
+	case f.serial == "advance":
+		return advancing, nil, nil
+	case apex.Signed:
 		fmt.Fprintln(warnings, "halden: the zone is signed, so its serial stays as it is, and DNS servers will see this change only",
 			"with the next. Send a signed SOA record with the change, or use --serial advance.")
-		return edits, nil
+		return edits, advancing, nil
 	}
-	return append(edits, snapshot.Edit{Op: snapshot.Advance, Name: apex.Name}), nil
+	return advancing, edits, nil
 }
 
 func (f *submitFlags) sendZone(cmd *cobra.Command) error {

@@ -6,7 +6,7 @@ Eight rounds of proposing and approving changed nothing (D108).
 **Cause.** A leader took over any escrow that outranked its log, and could not tell a thief from another leader.
 
 **Fix.** The next key tells them apart, for the thief lacks it. A leader that has one seals every label with it, and that seal is empty until the key is proposed.
-A marked log that is not in doubt has all that its own replicas have escrowed. So while it proposes a new key, an escrow that outranks it and lacks that key's seal is not the authority's (`meetsThief`).
+A marked log that is not in doubt has all that its own replicas have escrowed. So while it proposes a new key, an escrow that outranks it and lacks that key's seal is not the authority's (`guardingKey`).
 The leader neither takes that over nor replaces it. It says so, orders are "not yet safe", and the key changes a minute after the next roster is ready.
 
 To ignore every such escrow would be simpler, and would lose the confirmed orders of a second set of replicas, even if no key is being changed.
@@ -17,3 +17,4 @@ and are left behind if the key changes. Before the proposal, and to a leader in 
 **Tests.** `TestAThiefsOrdersDoNotWithdrawAChangeOfTheKey` fails without the fix. `TestTheOrdersOfOtherReplicasAreTakenOverDuringAChangeOfTheKey` has what the fix must not lose.
 
 **Attack.** A tester proposed the key before all replicas had it, and a leader without it took the thief's orders over. Such a leader now takes none: `TestALeaderThatLacksTheNextKeyTakesNoOrdersOfAThief` failed before.
+Another had the key in an ssh-agent that was empty. A leader now takes such orders over only once that key has signed, and so can tell (`TestALeaderWhoseNextKeyDoesNotSignTakesNoOrdersOfAThief`).

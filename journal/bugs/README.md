@@ -333,3 +333,5 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F851](F851-a-running-replica-refused-a-good-version.md) | after a version was forced under a higher serial, replicas that stayed up refused the next | fixed |
 | [F890](F890-follow-skipped-statements-after-a-crash.md) | `halden follow --state` skipped statements after a crash | fixed |
 | [F891](F891-a-narrowed-token-kept-its-rights.md) | a token that was narrowed could still edit any name | fixed |
+| [F892](F892-a-repeat-after-signing-was-another-change.md) | `submit --key`, run again, said "nothing was changed" of a published change | fixed |
+| [F893](F893-one-slow-clock-stopped-every-write.md) | one replica with a slow clock, behind a front, stopped every write | fixed |

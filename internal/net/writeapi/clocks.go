@@ -19,7 +19,8 @@ const (
 	// readingLasts bounds how far two clocks drift apart: by 6 ms, at 100 in a million.
 	readingLasts = time.Minute
 	// Behind a front the answers come from the replicas in turn, and one may have a fast clock.
-	// So a time that is ahead is believed only when so many answers in a row have given it.
+	// So a time that is ahead is believed only when so many answers in a row have given it. One that is behind is
+	// safe, but gets every write refused. So that is believed once the next answer has not refuted it.
 	aheadInARow = 3
 )
 
@@ -37,8 +38,11 @@ type clocks struct{ sync.Map }
 type reading struct {
 	said, at time.Time
 	precise  bool // it is from timeHeader
-	doubted  int  // the answers in a row that were ahead of it
+	ahead    int  // the answers that were ahead of it, since one last agreed with it
+	behind   bool // one was behind it
 }
+
+func (r reading) doubted() bool { return r.ahead > 0 || r.behind }
 
 func (c *clocks) last(server string) (r reading, recent bool) {
 	v, _ := c.Load(server)
@@ -67,8 +71,11 @@ func (c *clocks) believe(server string, r reading) {
 	if !last.at.IsZero() {
 		expected = last.said.Add(r.at.Sub(last.at))
 	}
-	if r.said.Sub(expected) > maxAhead && last.doubted+1 < aheadInARow {
-		r.said, r.doubted = expected.Round(0), last.doubted+1
+	switch off := r.said.Sub(expected); {
+	case off > maxAhead && last.ahead+1 < aheadInARow:
+		r.said, r.ahead, r.behind = expected.Round(0), last.ahead+1, last.behind
+	case off < -maxAhead && !last.doubted():
+		r.said, r.behind = expected.Round(0), true
 	}
 	c.Store(server, r)
 }
@@ -76,7 +83,7 @@ func (c *clocks) believe(server string, r reading) {
 // readClock asks a server for the time, unless it has lately told that and was believed. Any answer will do.
 func (c *Client) readClock(ctx context.Context, server string) error {
 	for range aheadInARow {
-		if last, recent := c.clocks.last(server); recent && last.doubted == 0 {
+		if last, recent := c.clocks.last(server); recent && !last.doubted() {
 			break
 		}
 		if err := c.askTime(ctx, server); err != nil {

@@ -1,9 +1,12 @@
 package writeapi
 
 import (
+	"context"
 	"net/http"
+	"net/http/httptest"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -23,5 +26,39 @@ func TestOneFastClockBehindAFrontDatesNoWrite(t *testing.T) {
 	}
 	if got := hear(time.Hour); got < 59*time.Minute {
 		t.Errorf("all replicas are an hour ahead, and a write is dated %s ahead", got)
+	}
+}
+
+// A front passes requests to its replicas in turn.
+type front struct {
+	behind []time.Duration // each replica's clock
+	turn   int
+}
+
+func (f *front) RoundTrip(r *http.Request) (*http.Response, error) {
+	f.turn++
+	now, w := time.Now().Add(-f.behind[f.turn%len(f.behind)]), httptest.NewRecorder()
+	w.Header().Set(timeHeader, strconv.FormatInt(now.UnixMilli(), 10))
+	sent, _ := strconv.ParseInt(r.Header.Get(sentHeader), 10, 64)
+	if r.Method != "GET" && (f.behind[f.turn%len(f.behind)] != 0 || now.Sub(time.UnixMilli(sent)).Abs() > time.Second) {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+	w.WriteString("{}")
+	return w.Result(), nil
+}
+
+func TestOneWrongClockBehindAFrontStopsNoWrite(t *testing.T) {
+	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
+		for turn := range 3 {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+				defer cancel()
+				c := &Client{Servers: []string{"http://front"}, HTTP: &http.Client{Transport: &front{[]time.Duration{0, 0, wrong}, turn}}}
+				if err := c.RevokeToken(ctx, "a"); err != nil {
+					t.Errorf("one is %v behind, turn %d: %v", wrong, turn, err)
+				}
+				time.Sleep(retryPause) // for the last retry to end
+			})
+		}
 	}
 }

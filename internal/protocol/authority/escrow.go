@@ -278,10 +278,15 @@ func (r *Replica) claim() bool {
 	if !r.log.Doubt() {
 		own.Approvals = math.MaxUint64 // it has all that was added to its revision, and refusals are among that
 	}
-	if r.meetsThief(own) {
-		r.complain("somebody who lacks the authority's next key has escrowed orders: go on with the change of the key or, if that was a second set of replicas, withdraw the roster to take its orders over")
-		o.spoilt = true
-		return false
+	if next := r.guardingKey(own); next != nil && o.writer.Outranks(own) {
+		if foreign, sure := o.writer.Foreign(next); !sure {
+			r.complain("somebody else has escrowed orders, and only the authority's next key can tell whether that was a thief: give this replica that key, or its ssh-agent")
+			return false
+		} else if foreign {
+			r.complain("somebody who lacks the authority's next key has escrowed orders: go on with the change of the key or, if that was a second set of replicas, withdraw the roster to take its orders over")
+			o.spoilt = true
+			return false
+		}
 	}
 	newer, done := o.writer.Claim(own)
 	if !done {
@@ -326,19 +331,18 @@ func (r *Replica) hasOrdersOf(goal fsm.State) bool {
 	return len(r.state.Towards(&goal)) == 0
 }
 
-// meetsThief reports whether the leader must neither take over the witnesses' escrow, nor replace it. A marked log that is not
+// guardingKey returns the roster whose key must have sealed any escrow that the leader takes over, or nil. A marked log that is not
 // in doubt has all that its own replicas have escrowed. While it proposes a new key, any other replica shows itself by that key.
-func (r *Replica) meetsThief(own escrow.Rank) bool {
+// An escrow without that seal is a thief's, and the leader neither takes it over nor replaces it.
+func (r *Replica) guardingKey(own escrow.Rank) *cosign.Roster {
 	if r.hasUnreadProposal() {
 		r.tendRosters()
 	}
 	next := cmp.Or(r.next, r.peeked)
-	changesKey := next != nil && next.Authority != r.head.Roster.Authority
-	if !changesKey || own.Ballot == 0 || r.mayLackOrders() {
-		return false
+	if next == nil || next.Authority == r.head.Roster.Authority || own.Ballot == 0 || r.mayLackOrders() {
+		return nil
 	}
-	w := r.leading.orders.writer
-	return w.Foreign(own, next) || r.keyFor(next) == nil && w.Outranks(own) // without that key it cannot tell
+	return next
 }
 
 // restore returns the next entries that bring the log to the goal. The marker goes first, so that a log

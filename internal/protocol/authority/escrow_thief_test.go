@@ -97,10 +97,20 @@ func TestTheOrdersOfOtherReplicasAreTakenOverDuringAChangeOfTheKey(t *testing.T)
 }
 
 func TestALeaderThatLacksTheNextKeyTakesNoOrdersOfAThief(t *testing.T) {
+	meetAThiefWith(t, func(cosign.AuthoritySigner) cosign.AuthoritySigner { return nil })
+}
+
+func TestALeaderWhoseNextKeyDoesNotSignTakesNoOrdersOfAThief(t *testing.T) {
+	meetAThiefWith(t, func(key cosign.AuthoritySigner) cosign.AuthoritySigner {
+		return outsideKey{key, &replica{signerDead: true}}
+	})
+}
+
+func meetAThiefWith(t *testing.T, nextKey func(cosign.AuthoritySigner) cosign.AuthoritySigner) {
 	n, _ := proposeNewKey(t)
 	key := n.config.NextKey
 	n.kill(n.replicas...)
-	n.config.NextKey = nil
+	n.config.NextKey = nextKey(key)
 	n.start(n.replicas...)
 	n.Run(15 * time.Second)
 	n.startEscrowThief(&escrowThief{entries: fsm.New().Orders()}, 1<<62)

@@ -96,7 +96,7 @@ func (r *Replica) noteAims(entry fsm.Entry) {
 			aims = append(aims, ToRevokeToken(e.Name))
 			if old := r.state.Token(e.Name); old != nil {
 				aims = append(aims, ToAddToken(*old))
-			} else if !r.hasMet(ToRevokeToken(e.Name)) {
+			} else {
 				aims = append(aims, Aim{tokenAdded, e.Name})
 			}
 		}

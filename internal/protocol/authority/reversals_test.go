@@ -72,6 +72,11 @@ func TestAnOrderWithoutADateIsKeptOutByOneThatWasMeantToCancelIt(t *testing.T) {
 	n.admitsUndated(true, authority.ToAddReplica("a"))
 	n.must(n.call(r, func(done func(error)) { r.RemoveReplica("a", done) }))
 	n.admitsUndated(false, authority.ToAddReplica("a"))
+
+	n.must(n.addToken("ops"))
+	n.must(n.revoke("ops"))
+	n.must(n.revoke("ops"))
+	n.admitsUndated(false, authority.ToAddToken(fsm.Token{Name: "ops", Hash: [32]byte{3}}))
 }
 
 func TestBugARebuildForgetsThatAnOrderWasReversed(t *testing.T) {

@@ -108,13 +108,11 @@ func (d *Writer) Outranks(own Rank) bool {
 	return len(d.reports) > 0 && rankOf(&d.reports[0].label).above(own)
 }
 
-// Foreign reports whether the best escrow that the claim has found outranks own, and was made without the key of next.
-func (d *Writer) Foreign(own Rank, next *cosign.Roster) bool {
-	if !d.Outranks(own) {
-		return false
-	}
+// Foreign reports whether the best escrow that the claim has found was made without the key of next.
+// It is not sure until that key has signed. The claim must have found one.
+func (d *Writer) Foreign(next *cosign.Roster) (foreign, sure bool) {
 	k := d.keyOf(next)
-	return k != nil && !k.vouchesFor(&d.reports[0].label)
+	return k != nil && !k.vouchesFor(&d.reports[0].label), k != nil
 }
 
 // hear takes the label in a witness's answer, and reports whether the answer counts. A label
