@@ -335,3 +335,5 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F891](F891-a-narrowed-token-kept-its-rights.md) | a token that was narrowed could still edit any name | fixed |
 | [F892](F892-a-repeat-after-signing-was-another-change.md) | `submit --key`, run again, said "nothing was changed" of a published change | fixed |
 | [F893](F893-one-slow-clock-stopped-every-write.md) | one replica with a slow clock, behind a front, stopped every write | fixed |
+| [F894](F894-a-late-joiner-served-old-heads.md) | a witness that joined at a later handover answered before it had caught up | fixed |
+| [F895](F895-version-5-was-taken-to-have-the-past.md) | during an upgrade, `replica remove` dropped the only copy of old statements | fixed |

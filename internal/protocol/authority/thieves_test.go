@@ -220,6 +220,7 @@ func (n *network) speakVersion5(old ...*replica) {
 		}
 		if k, ok := m.(*wire.Keepalive); ok {
 			k.Leader, k.Applied, k.Members, k.Known, k.Clear = cosign.Hash{}, 0, 0, 0, false
+			k.Fitness.History = wire.History{}
 		}
 		_, proof := m.(*wire.Proof)
 		return proof

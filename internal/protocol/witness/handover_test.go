@@ -107,3 +107,20 @@ func TestARetiredWitnessThatRestartsIsStranded(t *testing.T) {
 		t.Errorf("stranded = %v, %+v", w.Stranded(), w.Status())
 	}
 }
+
+// It is listed by a later roster, and passes through those before as it catches up.
+func TestAWitnessThatIsNotListedYetServesNoOldHead(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	first := after(n.genesis, "a")
+	proposal, certificate := n.proposal(first, 0), n.certificate(first)
+	n.Run(time.Minute)
+	later := testnet.Generation(3, 9, 7)
+	w := n.add(core.Witness(later.Roster, 8), Config{Signer: later.Keys[8], TransportKey: later.TransportKeys[8]})
+	n.send(proposal, w)
+	if n.send(certificate, w); w.head.Number != 1 || w.Serving() || w.Sure() {
+		t.Fatalf("at statement %d, it serves: %v, and is sure: %v", w.head.Number, w.Serving(), w.Sure())
+	}
+	if n.advance(first, 1, w); !w.Serving() {
+		t.Error("it does not serve a fresh head")
+	}
+}

@@ -298,8 +298,9 @@ func (w *Witness) updateReadiness() {
 	w.directory.SetKeyless(w.signer == nil)
 	w.directory.SetHindered(w.hindrance() != "")
 
-	// A witness that no roster lists has no sample, and goes by its head moving.
-	informed := w.serving.Load() || w.sampled() || w.peerCache.suffice() || w.sample == nil && w.head.Number > w.firstHead
+	// A witness that no roster has listed yet has no sample, and goes by its head moving to a fresh
+	// statement. It cannot verify a later roster's certificates, so no lag tells it of those.
+	informed := w.serving.Load() || w.sampled() || w.peerCache.suffice() || w.sample == nil && w.head.Number > w.firstHead && w.headIsFresh()
 	lag := max(w.published, w.record.Settled, w.head.Number) - w.head.Number
 	was := w.serving.Load()
 	serving := informed && (lag == 0 || lag <= maxLag && was)
