@@ -337,3 +337,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F893](F893-one-slow-clock-stopped-every-write.md) | one replica with a slow clock, behind a front, stopped every write | fixed |
 | [F894](F894-a-late-joiner-served-old-heads.md) | a witness that joined at a later handover answered before it had caught up | fixed |
 | [F895](F895-version-5-was-taken-to-have-the-past.md) | during an upgrade, `replica remove` dropped the only copy of old statements | fixed |
+| [F896](F896-badly-signed-zones-passed.md) | five kinds of badly signed zone passed the gate | fixed |

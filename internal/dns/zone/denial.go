@@ -59,6 +59,28 @@ func (r ring) describes(kind string, owner snapshot.Name, a authoritative) error
 	return nil
 }
 
+// verifyDenials checks the chain that the zone names. Unbound denies by any NSEC record
+// that it has, also below a delegation or beside NSEC3. So those must be a whole chain, or none.
+func verifyDenials(s *snapshot.Snapshot, names []authoritative, apex snapshot.Name) error {
+	chained := map[snapshot.Name]bool{}
+	for _, a := range names {
+		if has(a.records, dns.TypeNSEC) {
+			chained[a.name] = true
+		}
+	}
+	for name, records := range s.All() {
+		if has(records, dns.TypeNSEC) && !chained[name] {
+			return fmt.Errorf("%v has an NSEC record, though a delegation or a DNAME record hides it", name)
+		}
+	}
+	if parameters := decode[*dns.NSEC3PARAM](apex, s.Lookup(apex), dns.TypeNSEC3PARAM); len(parameters) > 0 {
+		if err := verifyNSEC3(names, apex, parameters[0]); err != nil || len(chained) == 0 {
+			return err
+		}
+	}
+	return verifyNSEC(names)
+}
+
 func verifyNSEC(names []authoritative) error {
 	r := ring{}
 	for _, a := range names {

@@ -3,6 +3,7 @@ package zone
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/miekg/dns"
 
@@ -71,10 +72,7 @@ func verifyDNSSEC(s, verified *snapshot.Snapshot, apex snapshot.Name) error {
 	if err := verifyEntry(s, verified, apex); err != nil {
 		return err
 	}
-	if parameters := decode[*dns.NSEC3PARAM](apex, s.Lookup(apex), dns.TypeNSEC3PARAM); len(parameters) > 0 {
-		return verifyNSEC3(names, apex, parameters[0])
-	}
-	return verifyNSEC(names)
+	return verifyDenials(s, names, apex)
 }
 
 // stillVerified returns the names of a zone that has passed which would also pass under keys.
@@ -108,25 +106,36 @@ func verifyRRset(name snapshot.Name, records []snapshot.Record, rrtype uint16, k
 }
 
 // countSignatures judges those signatures of an RRset that name one of the keys. For keys that cannot be checked, see [keysOf].
+// A true signature by a revoked key is neither good nor bad: it shows only the revocation (RFC 5011).
 func countSignatures(name snapshot.Name, records []snapshot.Record, rrtype uint16, keys []key) (good, bad int) {
 	rrset, failures := decode[dns.RR](name, records, rrtype), 0
 	for _, signature := range decode[*dns.RRSIG](name, records, dns.TypeRRSIG) {
-		named, verifies := false, false
+		named, verifies, revoked := false, false, false
 		for _, k := range keys {
 			if verifies || signature.TypeCovered != rrtype || !k.isNamedBy(signature) {
 				continue
 			}
-			named = true
-			verifies = !k.checkable() || failures < maxFailures && verifySignature(signature, k.DNSKEY, name, records, rrset) == nil
+			named, revoked = true, k.Flags&dns.REVOKE != 0
+			verifies = !k.checkable() || failures < maxFailures && isMadeFor(signature, name) && verifySignature(signature, k.DNSKEY, name, records, rrset) == nil
 			if !verifies {
 				failures++
 			}
 		}
-		if verifies {
+		if verifies && !revoked {
 			good++
-		} else if named {
+		} else if named && !verifies {
 			bad++
 		}
 	}
 	return good, bad
+}
+
+// isMadeFor reports whether a signature counts the labels of its owner, less the star of a wildcard. With
+// fewer it is a wildcard's, which verifies at any name below, and a validator then wants proof that the name is absent.
+func isMadeFor(s *dns.RRSIG, name snapshot.Name) bool {
+	count := len(labels(nil, name))
+	if strings.HasPrefix(string(name), "\x01*") {
+		count--
+	}
+	return int(s.Labels) == count
 }

@@ -45,7 +45,7 @@ func SealsOf(s *snapshot.Snapshot) Seals {
 
 // Verify returns an error if s has a ZONEMD record that does not match it, or is signed
 // and has a missing or false signature or a broken chain of NSEC or NSEC3 records. It
-// ignores the dates of signatures: see [Expiry], and also [Uncheckable].
+// ignores the dates of signatures: see [Inception] and [Expiry], and also [Uncheckable].
 //
 // verified is nil, or any snapshot that has passed; signatures that are the same in
 // both are not checked again, and a key-signing key must go on signing. An unsigned zone passes in constant time.
@@ -114,6 +114,31 @@ func ExpiryOf(records []snapshot.Record) (first time.Time) {
 		return first
 	}
 	return time.Unix(seconds, 0).UTC()
+}
+
+// Inception returns when the last RRset of a signed zone gets its first valid signature,
+// or the zero time if the zone is not signed. It reads all of a signed zone.
+func Inception(s *snapshot.Snapshot) time.Time {
+	if !SealsOf(s).DNSSEC {
+		return time.Time{}
+	}
+	var last uint32
+	first := map[uint16]uint32{}
+	for _, records := range s.All() {
+		clear(first)
+		for _, r := range records {
+			if r.Type != dns.TypeRRSIG || r.Check() != nil {
+				continue
+			}
+			if earlier, found := first[r.Covers()]; !found || be.Uint32(r.Data[12:]) < earlier {
+				first[r.Covers()] = be.Uint32(r.Data[12:])
+			}
+		}
+		for _, t := range first {
+			last = max(last, t)
+		}
+	}
+	return time.Unix(int64(last), 0).UTC()
 }
 
 // ExpiresSoon is how long before its expiry a signature is worth a warning. It is the

@@ -25,6 +25,7 @@ type examination struct {
 	tried   *snapshot.Prepared // the change, applied to base
 	weight  int                // the bytes of the records that it touches
 	removed int                // delegations
+	validAt time.Time          // the inception of the result, if its signatures are checked
 	err     error              // the reason to refuse it, or nil
 }
 
@@ -78,6 +79,7 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 		return errSlow
 	}
 	work.Charge(core.Checking, next.Size())
+	x.validAt = zone.Inception(next)
 	if s.verified == x.base.Root() {
 		return checkSeals(x.base, next, x.base)
 	}
@@ -98,6 +100,9 @@ func (x *examination) decide(work core.Work, s state, now time.Time) (state, err
 		next = work.Rebase(x.tried, old).Result()
 	}
 	if err := checkResult(next); err != nil {
+		return s, err
+	}
+	if err := checkInception(x.validAt, now); err != nil {
 		return s, err
 	}
 	average := float64(next.Delegations()) // a forced change makes a new beginning
@@ -138,7 +143,7 @@ func (x *examination) holdsFor(other *snapshot.Snapshot) bool {
 }
 
 // Check returns why a gate with this policy would refuse a change to s, if there is a reason.
-// It does not know of recent removals.
+// It does not know of recent removals, nor the time.
 func (p Policy) Check(s *snapshot.Snapshot, change []byte) error {
 	before := state{snapshot: s}
 	_, err := before.examine(core.Work{}, p, change, false).decide(core.Work{}, before, time.Time{})

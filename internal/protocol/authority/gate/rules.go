@@ -44,6 +44,9 @@ const (
 	weightPerByte = 256
 	baseWeight    = 4 * snapshot.MaxRecords
 
+	// maxEarly is how far a signer's clock may be ahead. Unbound allows that much.
+	maxEarly = time.Hour
+
 	orForce = "; if this is meant, send it with --force (in the API, ?force=1)"
 
 	uncheckable = "the zone's signatures cannot be checked, and most resolvers would ignore them: sign it with RSA, ECDSA or EdDSA"
@@ -116,6 +119,14 @@ func checkSeals(old, next, verified *snapshot.Snapshot) error {
 	}
 	if was.DNSSEC && !zone.Vouches(old, next) {
 		return errors.New("no present key signs the new DNSKEY records, so resolvers could not trust them: publish a new key before it is used, and have a key-signing key sign" + orForce)
+	}
+	return nil
+}
+
+// checkInception refuses signatures that are not valid yet, unless the time is not known.
+func checkInception(validAt, now time.Time) error {
+	if !now.IsZero() && validAt.Sub(now) > maxEarly {
+		return fmt.Errorf("some records have no signature that is valid before %s: set the signer's clock, and sign the zone again"+orForce, validAt.Format(time.RFC3339))
 	}
 	return nil
 }

@@ -231,3 +231,13 @@ func BenchmarkASmallChange(b *testing.B) {
 		})
 	}
 }
+
+// They were made at 2020-01-01, in an algorithm that spares the test a signer.
+func TestSignaturesThatAreNotValidYetAreRefused(t *testing.T) {
+	made, change := time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC), encode(snapshot.Diff(inDSA(1), inDSA(2)))
+	s := state{snapshot: inDSA(1)}
+	wantError(t, s.take(Policy{}, change, made.Add(-2*time.Hour)), "valid before 2020-01-01")
+	wantError(t, s.take(Policy{}, change, made.Add(-time.Hour)), "")
+	s = state{snapshot: inDSA(1)}
+	wantError(t, s.take(forced, change, made.Add(-2*time.Hour)), "")
+}

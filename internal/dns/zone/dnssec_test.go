@@ -1,0 +1,65 @@
+package zone
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+// signedLines returns the zone "test." with a key of those flags, an SOA record and those lines, each an RRset.
+// A line is signed unless it begins with "!". One that ends in "; as NAME" has the signature that it would have at that name.
+func signedLines(flags uint16, lines ...string) *snapshot.Snapshot {
+	secret := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	k := &dns.DNSKEY{Hdr: dns.RR_Header{Name: "test.", Rrtype: dns.TypeDNSKEY, Class: dns.ClassINET}, Flags: flags, Protocol: 3, Algorithm: dns.ED25519}
+	k.PublicKey = base64.StdEncoding.EncodeToString(secret.Public().(ed25519.PublicKey))
+	var b Builder
+	for _, line := range append(slices.Clip(lines), k.String(), "test. 0 SOA a. b. 1 1 1 1 1") {
+		line, unsigned := strings.CutPrefix(line, "!")
+		rr := must(dns.NewRR(line))
+		if must(0, b.Add(rr)); unsigned {
+			continue
+		}
+		s, covered := &dns.RRSIG{Algorithm: dns.ED25519, KeyTag: k.KeyTag(), SignerName: "test."}, dns.Copy(rr)
+		if _, name, moved := strings.Cut(line, "; as "); moved {
+			covered.Header().Name = name
+		}
+		must(0, s.Sign(secret, []dns.RR{covered}))
+		s.Hdr.Name = rr.Header().Name
+		must(0, b.Add(s))
+	}
+	return must(b.Snapshot())
+}
+
+func TestAZoneThatUnboundWouldNotValidateDoesNotVerify(t *testing.T) {
+	chain := func(owner, types string) []string {
+		return []string{"test. 0 NSEC " + owner + " SOA RRSIG NSEC DNSKEY", owner + " 0 NSEC test. " + types}
+	}
+	delegation := append(chain("d.test.", "NS RRSIG NSEC"), "!d.test. 0 NS a.d.test.", "!a.d.test. 0 A 192.0.2.1")
+	hash := dns.HashName("test.", dns.SHA1, 0, "")
+	hashed := []string{"test. 0 NSEC3PARAM 1 0 0 -", hash + ".test. 0 NSEC3 1 0 0 - " + hash + " SOA RRSIG DNSKEY NSEC3PARAM"}
+	for name, c := range map[string]struct {
+		flags uint16
+		lines []string
+		want  string
+	}{
+		"glue":                    {dns.ZONE, delegation, "<nil>"},
+		"glue with NSEC":          {dns.ZONE, append(slices.Clip(delegation), "!a.d.test. 0 NSEC b.d.test. A"), "hides it"},
+		"only a revoked key":      {dns.ZONE | dns.REVOKE, delegation, "no signature"},
+		"a wildcard":              {dns.ZONE, append(chain("*.test.", "TXT RRSIG NSEC"), "*.test. 0 TXT x"), "<nil>"},
+		"its signature elsewhere": {dns.ZONE, append(chain("a.test.", "TXT RRSIG NSEC"), "a.test. 0 TXT x ; as *.test."), "does not verify"},
+		"NSEC3":                   {dns.ZONE, hashed, "<nil>"},
+		"and a whole NSEC chain":  {dns.ZONE, append(slices.Clip(hashed), "test. 0 NSEC test. SOA RRSIG NSEC DNSKEY NSEC3PARAM"), "<nil>"},
+		"and a part of one":       {dns.ZONE, append(slices.Clip(hashed), "test. 0 NSEC a.test. SOA RRSIG NSEC DNSKEY NSEC3PARAM"), "which has none"},
+	} {
+		if err := Verify(signedLines(c.flags, c.lines...), nil); !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
