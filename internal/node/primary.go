@@ -48,6 +48,13 @@ func (n *node) followPrimary(c config.Primary, writes writeapi.Server) (stop fun
 		}
 		return statement.ChangesIn(payload), nil
 	}
+	p.Authority.Root = func(number uint64) (snapshot.Hash, error) {
+		statement, err := r.Ledger().Parsed(number)
+		if err != nil {
+			return snapshot.Hash{}, err
+		}
+		return statement.Snapshot, nil
+	}
 	follower, err := primary.Open(p)
 	if err != nil {
 		return nil, err

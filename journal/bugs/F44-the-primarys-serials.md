@@ -37,13 +37,22 @@ A tester showed that this was too narrow. The tag is now renewed whatever the pr
 and to publish would undo a confirmed change in the second. A serial in the replicated state would not tell them apart either: version 5 kept none, and nobody knows a zone that is sent by hand for the primary's while that is out of reach.
 `TestAVersionAfterAChangeByHandIsPublishedFromAPrunedLog` is marked.
 
-**What a tag cannot say.** A tag holds one serial, so it cannot say that 8 is published now and that a zone which may be the primary's 9 was sent before. To refuse 8 would hold up every version after any high serial by hand, and the log cannot tell the two apart.
-To keep the zones that were sent in memory beyond a tag was tried: it protects no replica that restarts, and it dropped a good version that returned to such records (`TestAVersionMayReturnToTheRecordsOfOneThatWasSentByHand`). Tags that list those zones have not been tried.
-`TestAVersionThatWasSentByHandIsNotPublishedAgainAfterAnOlderOne` and `TestAVersionThatWasSentByHandIsNotTakenForAnOlderOneWithItsRecords` are marked.
-For the same reason, since [F850](F850-a-forced-version-was-published-again.md) no tag is renewed past a serial that was written by hand, and `TestAVersionAfterAZoneByHandIsPublishedFromAPrunedLog` is marked.
+**A tag that lists the zones that were sent by hand.** A tag held one serial, so it could not say that 8 is published now and that a zone which may be the primary's 9 was sent before. So 9 could be published once more, over later changes by hand, and since [F850](F850-a-forced-version-was-published-again.md) no tag was renewed past a serial that was written by hand.
+To refuse every version up to such a serial would be simpler, but one forced zone with a high serial would then hold up all that follow. Now a tag holds all that a replica knows ([`sighting.go`](../../internal/dns/primary/sighting.go), [`tagedits.go`](../../internal/dns/primary/tagedits.go)):
+the last version's serial and root, and the serial and root of each zone above it that was sent by hand. The roots come from the statements, so a replica that has just started knows as much as one that stayed up, nothing is replayed, and the tag is always renewed.
+A version that has the records of a listed zone is refused if there is a change by hand to undo. If the zone is just as a version left it, there is none, and the version goes out.
+
+That costs a third edit while a zone is listed, with about 80 bytes for each, and at most 256 of them. A version with the records of a listed zone is refused after a change by hand even if it is a new one, for nothing tells the two apart.
+If another change follows a zone in its statement, its root is not known, and that goes for every version up to its serial; likewise for the lowest beyond 256, and for the part of a log without a tag that was not read. A serial above the published one ends each of these refusals.
+
+`TestAVersionThatWasSentByHandIsNotPublishedAgainAfterAnOlderOne`, `TestAVersionThatWasSentByHandIsNotTakenForAnOlderOneWithItsRecords` and `TestAVersionAfterAZoneByHandIsPublishedFromAPrunedLog` were marked, and pass now.
+`TestBugAVersionThatWasSentByHandIsPublishedAgain`, with Knot, `TestAVersionThatWasSentByHandStaysListedInAPrunedLog`, `TestATagAloneLetsNoVersionUndoAZoneByHand`, `TestAZoneThatSharesItsStatementMayBeAnyVersionUpToItsSerial` and `TestATagIsBoundedAndForgetsNoZone`
+failed before, and so did some of the random histories of `TestNoVersionUndoesAChangeByHandTwice`. The work also showed [F860](F860-a-version-undid-a-zone-with-a-lower-serial.md), [F861](F861-a-zone-that-kept-its-serial-was-not-noted.md), [F862](F862-a-void-tag-counted-again.md) and [F863](F863-an-unsigned-version-after-a-signed-one.md).
+
+**Serials that begin anew.** Once the published serial has been put back, and the primary has shown a zone that is published under the new serials, an old version can be told from a new one only by its root. A tag lists the last version, and up to 32 before it that the log still shows.
+Of a version that has been pruned nothing is left, and no tag of bounded size can hold all. To refuse every serial that was once used would forbid to lower a serial at all. `TestAPrunedVersionUndoesNothingOnceSerialsHaveBegunAnew` is marked.
 
 **Still open.** If a change by hand has taken the serial of the hidden primary's next version, and no replica can find the version before in its log, the new one is refused, and the log says `raise the serial`. Raise the primary's serial above the published one.
-That takes a log with no recent tag, for as long as the log is kept or can be read in 5 minutes: the change by hand is from before the upgrade from version 5, or the replicas were not set to follow the primary, or a whole zone or an SOA record was sent by hand.
-In the last case it also takes that every replica has since restarted, or for that long has lost the primary, or has seen it offer a serial above the published one.
-And a version that you sent by hand can be published once more, which undoes the changes by hand since. That takes a primary that goes back before the replicas have noted that version, to an older one that was never published, or that has the same records, and then returns.
-So after you send a version by hand, let the primary offer it for a minute before you make another change, or do not let it start from an older zone.
+That takes a log with no recent tag, for as long as the log is kept or can be read in 5 minutes: the change by hand is from before the upgrade from version 5, or the replicas were not set to follow the primary, or the zone was signed until then and every replica has restarted.
+And if you put the published serial back with `--serial keep`, a version with a higher serial from before that can be published once more, which undoes the changes by hand since. That takes a primary that offers it again, and a log that no longer shows it: it is pruned, or over 32 versions back, or the zone is signed and a replica starts before the others have noted the lower serial, which takes them up to 30 s.
+So after you lower a serial, do not let the primary start from a zone with the old serials.

@@ -7,7 +7,8 @@
 // follows by itself, and [Publish] sees to it that they do not get in each
 // other's way.
 //
-// Begin at primary.go. transfer.go takes the zone, serial.go, sighting.go and tag.go tell whether it is new, and publish.go submits it.
+// Begin at primary.go. transfer.go takes the zone, serial.go tells whether it is new, and publish.go submits it.
+// sighting.go reads in the log what has been published, and tag.go writes it there.
 package primary
 
 import (
@@ -24,7 +25,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halden.example/halden/internal/dns/dnsserver"
-	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
 
@@ -82,11 +82,10 @@ type Follower struct {
 	port     *dnsserver.Port
 	notified chan struct{}
 	copy     *snapshot.Snapshot // the primary's zone, as last transferred; or nil
-	last     *sighting          // of the last refresh, or nil
+	last     *sighting          // or nil
 	refused  *refusal           // or nil
+	doubted  doubt              // the last, since a serial was put back
 	found    snapshot.Hash      // the root of a version that was found to be published, perhaps without a tag
-	tag      tag                // the last in the log, up to statement tagRead
-	tagRead  uint64
 }
 
 // Open opens the port for NOTIFY.
@@ -137,22 +136,44 @@ func (f *Follower) refresh(ctx context.Context) error {
 		return fmt.Errorf("%w; the published zone stays as it was", err)
 	}
 	if f.copy = next; unread == nil && known != 0 {
-		f.readTag(ctx, known)
+		f.sight(ctx, before, known, tagHorizon)
 		next = f.renumber(ctx, before, known, next)
-		if err := f.keepTag(ctx, before, known, f.copy); err != nil {
+		if err := f.keepTag(ctx, before, f.copy); err != nil || next == before {
 			return err
 		}
 	}
-	authority := f.config.Authority
-	authority.Writer = tagger{authority.Writer, tagEdits(f.copy, next, f.config.Zone)}
-	number, err := Publish(ctx, authority, next, func(published *snapshot.Snapshot) error {
-		return CheckSerial(published, next, f.config.Zone)
-	})
+	number, err := f.publish(ctx, f.copy, next)
 	if number != 0 {
-		serial := zone.SOA(f.config.Zone, next.Lookup(f.config.Zone)).Serial
-		f.config.Log.Info("published the primary's zone", "serial", serial, "statement", number)
+		f.config.Log.Info("published the primary's zone", "serial", serialOf(next, f.config.Zone), "statement", number)
 	}
 	return err
+}
+
+// publish publishes a version as target, with its tag. The zone may move on meanwhile,
+// so the version is judged, and the tag is made, anew for each zone that it would replace.
+func (f *Follower) publish(ctx context.Context, version, target *snapshot.Snapshot) (uint64, error) {
+	apex, authority := f.config.Zone, f.config.Authority
+	writer := &tagger{Writer: authority.Writer}
+	var number uint64 // of the zone that was read last
+	authority.Writer, authority.Published = writer, func(ctx context.Context) (s *snapshot.Snapshot, _ uint64, err error) {
+		s, number, err = f.config.Authority.Published(ctx)
+		return s, number, err
+	}
+	return Publish(ctx, authority, target, func(published *snapshot.Snapshot) error {
+		if err := CheckSerial(published, target, apex); err != nil {
+			return err
+		}
+		if f.sight(ctx, published, number, tagHorizon); !f.isNew(version, published) {
+			return fmt.Errorf("the version with serial %d has been published before, and would undo a later change by hand: raise the serial", serialOf(version, apex))
+		}
+		if err := f.checkPutBack(ctx, version); err != nil {
+			return err
+		}
+		t := f.tallyWith(ctx, version, published)
+		t.clean = true
+		writer.tag = t.edits(target, apex)
+		return nil
+	})
 }
 
 // answer takes a NOTIFY. It only ever causes a transfer, so its content is ignored.

@@ -32,11 +32,13 @@ var (
 )
 
 // records reads a shorthand: a number is an SOA record with that serial, and a
-// word is a name with a TXT record.
+// word is a name with a TXT record. The word "signed" is a ZONEMD record.
 func records(text string) (rrs []dns.RR) {
 	for _, word := range strings.Fields(text) {
 		line := word + ". 60 TXT x"
-		if word[0] <= '9' {
+		if word == "signed" {
+			line = ". 60 ZONEMD 0 1 1 " + strings.Repeat("00", 48)
+		} else if word[0] <= '9' {
 			line = ". 60 SOA a. b. " + word + " 1 1 1 1"
 		}
 		rrs = append(rrs, must(dns.NewRR(line)))
@@ -52,11 +54,12 @@ type authority struct {
 	numbers map[string]uint64
 	edits   map[string]string          // encoded
 	made    map[uint64][]snapshot.Edit // by statement, if they were submitted
+	joined  map[uint64][]snapshot.Edit // a second change of that statement
 	before  func()                     // runs ahead of the next Submit
 }
 
 func newAuthority(first string) *authority {
-	return &authority{history: []*snapshot.Snapshot{zoneOf(first)}, numbers: map[string]uint64{}, edits: map[string]string{}, made: map[uint64][]snapshot.Edit{}}
+	return &authority{history: []*snapshot.Snapshot{zoneOf(first)}, numbers: map[string]uint64{}, edits: map[string]string{}, made: map[uint64][]snapshot.Edit{}, joined: map[uint64][]snapshot.Edit{}}
 }
 
 func (a *authority) head() *snapshot.Snapshot { return a.history[len(a.history)-1] }
@@ -88,8 +91,12 @@ func (a *authority) api() Authority {
 		if edits == nil {
 			edits = snapshot.Diff(all[number-1], all[number])
 		}
-		return snapshot.AppendChange(nil, snapshot.Change{Edits: edits}), nil
-	}}
+		changes := snapshot.AppendChange(nil, snapshot.Change{Edits: edits})
+		if second := a.joined[number]; second != nil {
+			changes = snapshot.AppendChange(changes, snapshot.Change{Edits: second})
+		}
+		return changes, nil
+	}, Root: func(number uint64) (snapshot.Hash, error) { return a.history[number-1].Root(), nil }}
 }
 
 func (a *authority) publish(text string, checkSerial bool) error {

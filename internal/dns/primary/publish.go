@@ -19,7 +19,9 @@ type Authority struct {
 	Published func(context.Context) (*snapshot.Snapshot, uint64, error)
 	// Changes returns those of a statement up to there. Only a [Follower] needs it.
 	Changes func(number uint64) ([]byte, error)
-	Writer  Writer
+	// Root returns that of such a statement's snapshot. Only a [Follower] needs it.
+	Root   func(number uint64) (snapshot.Hash, error)
+	Writer Writer
 }
 
 // A Writer makes changes, as [writeapi.Client] does.
@@ -53,7 +55,7 @@ func Publish(ctx context.Context, a Authority, target *snapshot.Snapshot, allow 
 			return 0, err
 		}
 		key := fmt.Sprintf("%s%v after %d", writeapi.ZoneKey, base.Root(), used)
-		receipt, err := a.Writer.Submit(ctx, key, snapshot.Diff(base, target))
+		receipt, err := a.submit(ctx, key, base, target)
 		number, ours := receipt.Number, err == nil
 		switch refusal, refused := errors.AsType[*writeapi.Refusal](err); {
 		case ours:
@@ -83,6 +85,20 @@ func Publish(ctx context.Context, a Authority, target *snapshot.Snapshot, allow 
 		}
 	}
 	return 0, nil
+}
+
+// submit sends the edits that make target of base. They write out the serial even if it stays,
+// for that is how a [Follower] knows a whole zone, which may be one of the primary's versions.
+// A token that is limited to some names may not do that, and its edits go as they are.
+func (a Authority) submit(ctx context.Context, key string, base, target *snapshot.Snapshot) (writeapi.Receipt, error) {
+	edits, apex := snapshot.Diff(base, target), zone.FindApex(target)
+	if _, written, _ := writtenSerial(edits, apex); !written && apex != "" {
+		receipt, err := a.Writer.Submit(ctx, key, append(edits, soaEdit(target, apex)))
+		if refusal, refused := errors.AsType[*writeapi.Refusal](err); !refused || refusal.Status != http.StatusForbidden {
+			return receipt, err
+		}
+	}
+	return a.Writer.Submit(ctx, key, edits)
 }
 
 // after returns a published snapshot, once there is one at or after a number.

@@ -2,20 +2,22 @@ package primary
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
 
-// A replica that has just started has seen nothing of the log, and one that prunes may have missed a part.
-// So it looks in the log for the last tag.
+// Version 5 wrote no tags, and nor do replicas that follow no primary. So a log may have none, or only an old one.
+
+var errTagged = errors.New("the log has a tag, which tells")
 
 // recall reports whether the log up to statement number, whose zone is published, shows a version to be
-// newer than the primary's last, and never to have been published. It reads backwards as far as that one.
+// newer than the primary's last, and never to have been published. It reads backwards, and if it meets a tag it returns errTagged.
 //
-// Version 5 wrote no tags, and nor does a zone that is sent by hand. So a change that writes out a lower serial
-// than the version's ends the search too, unless a later one wrote a higher: that may be a primary that has gone back.
+// A change that writes out a lower serial than the version's ends the search, unless a later one
+// wrote a higher: that may be a primary that has gone back.
 func (f *Follower) recall(ctx context.Context, version, published *snapshot.Snapshot, number uint64) (bool, error) {
 	apex := f.config.Zone
 	own := zone.SOA(apex, version.Lookup(apex)).Serial
@@ -24,8 +26,7 @@ func (f *Follower) recall(ctx context.Context, version, published *snapshot.Snap
 	for d := range snapshot.Differences(withSerial(published, apex, own), version) {
 		unedited[d.Name] = true
 	}
-	// Whether some later change may have left the version, and whether one did that wrote out a serial.
-	doubt, doubtSent, higher := false, false, false
+	doubt, higher := false, false // whether some later change may have left the version, or wrote a higher serial
 	for n := number; n > 0; n-- {
 		changes, err := f.changes(ctx, n)
 		if err != nil {
@@ -33,20 +34,17 @@ func (f *Follower) recall(ctx context.Context, version, published *snapshot.Snap
 		}
 		for _, change := range slices.Backward(changes) {
 			serial, written, tagged := writtenSerial(change.Edits, apex)
-			older := written && zone.Newer(own, serial)
-			switch {
-			case tagged && !older:
-				return false, nil
-			case tagged && doubtSent, !tagged && doubt && older && !higher: // only a replay of the whole log can tell
+			switch older := written && zone.Newer(own, serial) && !higher; {
+			case tagged:
+				return false, errTagged
+			case older && doubt: // only a replay of the whole log can tell
 				made, err := f.wasMade(ctx, version, number)
 				return !made, err
-			case tagged || older && !higher:
+			case older:
 				return true, nil
 			}
 			higher = higher || written && zone.Newer(serial, own)
-			if (!doubt || written && !doubtSent) && len(unedited) == 0 && mayLeave(change, version, apex) {
-				doubt, doubtSent = true, doubtSent || written
-			}
+			doubt = doubt || len(unedited) == 0 && mayLeave(change, version, apex)
 			for _, e := range change.Edits {
 				delete(unedited, e.Name)
 			}
@@ -64,31 +62,24 @@ func (f *Follower) wasMade(ctx context.Context, version *snapshot.Snapshot, numb
 	apex := f.config.Zone
 	own := zone.SOA(apex, version.Lookup(apex)).Serial
 	made, tagging := false, false
-	err := f.replay(ctx, snapshot.Empty(), 0, number, func(edits []snapshot.Edit, s *snapshot.Snapshot) {
-		if serial, written, tagged := writtenSerial(edits, apex); tagged {
-			made, tagging = !zone.Newer(own, serial), true
-		} else if !made && (written || !tagging) {
-			made = isVersion(s, version, apex)
-		}
-	})
-	return made, err
-}
-
-// wroteLast reports whether the last serial that a change has written out, up to statement number, is this one.
-// It looks no further back than [tagHorizon].
-func (f *Follower) wroteLast(ctx context.Context, serial uint32, number uint64) bool {
-	for n := number; n > number-min(number, tagHorizon); n-- {
+	s := snapshot.Empty()
+	for n := uint64(1); n <= number; n++ {
 		changes, err := f.changes(ctx, n)
 		if err != nil {
-			return false
+			return false, err
 		}
-		for _, change := range slices.Backward(changes) {
-			if last, written, _ := writtenSerial(change.Edits, f.config.Zone); written {
-				return last == serial
+		for _, change := range changes {
+			if s, err = zone.Apply(s, change.Edits); err != nil {
+				return false, err
+			}
+			if serial, written, tagged := writtenSerial(change.Edits, apex); tagged {
+				made, tagging = !zone.Newer(own, serial), true
+			} else if !made && (written || !tagging) {
+				made = isVersion(s, version, apex)
 			}
 		}
 	}
-	return false
+	return made, nil
 }
 
 // mayLeave reports whether a change can have left a version as the zone. If it did, then to

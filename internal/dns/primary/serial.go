@@ -14,11 +14,11 @@ import (
 // newer. So it goes out under the next free serial, unless it is signed.
 //
 // But a replica that is late must not undo a change by hand with a version that came before
-// that change. So it raises a serial only if the log shows that the version was never published:
-// no change has had its tag (see tag.go), and nobody has sent it whole. A replica keeps what the log has shown
-// of that (see sighting.go). One that has just started, or has missed a part, reads backwards: see recall.go.
+// that change. So it publishes a version only if the log shows that it was never published:
+// no change has had its tag (see tag.go), and nobody has sent it whole (see sighting.go).
+// In a log without a tag it reads backwards: see recall.go.
 
-// A refusal is the highest serial that a replica has judged and not found to be new. Nor is any below it.
+// A refusal is the highest serial that a replica has judged without a tag, and not found to be new. Nor is any below it.
 type refusal struct {
 	serial uint32
 	unread *unread // why it could not be judged, or nil
@@ -31,72 +31,106 @@ type unread struct {
 }
 
 // renumber returns what to publish for next, which was transferred after the zone of statement
-// number was read. That is next itself, or next with a higher serial.
+// number was read. That is next itself, or next with a higher serial, or the published zone if that is next.
 func (f *Follower) renumber(ctx context.Context, published *snapshot.Snapshot, number uint64, next *snapshot.Snapshot) *snapshot.Snapshot {
 	apex := f.config.Zone
-	was, now := zone.SOA(apex, published.Lookup(apex)), zone.SOA(apex, next.Lookup(apex))
-	if was == nil {
-		return next
+	if f.last == nil || f.last.number != number {
+		f.last = unseen(published, number, apex)
 	}
-	if f.refused != nil && zone.Newer(f.refused.serial, was.Serial) {
+	was, own := serialOf(published, apex), serialOf(next, apex)
+	if f.refused != nil && zone.Newer(f.refused.serial, was) {
 		f.refused = nil // the published serial has been put back
 	}
-	if zone.Newer(now.Serial, was.Serial) || zone.SealsOf(next).Any() {
-		// It needs no replay now, but a change by hand may yet take its serial.
-		f.last = &sighting{published: published, number: number, serial: was.Serial}
-		return next
-	}
-	f.sight(ctx, published, number)
-	switch {
-	case isVersion(published, next, apex):
+	switch signed := zone.SealsOf(next).Any(); {
+	case published.Root() == next.Root(), !signed && isVersion(published, next, apex):
 		f.found = next.Root()
 		return published
-	case f.tag.covers(now.Serial, was.Serial), f.found == next.Root(), f.staysRefused(ctx, now.Serial):
+	case signed, zone.SOA(apex, published.Lookup(apex)) == nil, zone.Newer(own, was):
 		return next
 	}
-	isNew, sentLast, err := f.judge(ctx, next)
+	if f.last.untagged && !zone.Newer(own, f.last.serial) && f.found != next.Root() {
+		f.judge(ctx, published, next)
+	}
+	if !f.last.clean && slices.ContainsFunc(f.last.sent, func(z sentZone) bool { return z.is(next, apex) && f.last.mayTag(z) }) {
+		f.found = next.Root() // it needs a tag like any other
+	}
+	if !f.isNew(next, published) {
+		return next
+	}
+	return withSerial(next, apex, was+1)
+}
+
+// isNew reports whether a version may replace the published zone, of which f.last is the sighting.
+func (f *Follower) isNew(version, published *snapshot.Snapshot) bool {
+	apex := f.config.Zone
+	own := serialOf(version, apex)
+	above := zone.SOA(apex, published.Lookup(apex)) == nil || zone.Newer(own, serialOf(published, apex))
+	return (above || zone.Newer(own, f.last.serial)) && version.Root() != f.found && !f.last.wasSent(version, published, apex)
+}
+
+// wasSent reports whether a version may be among the zones that were sent by hand.
+//
+// That counts only if there is a change by hand to undo, so a version may return to the records of such a zone.
+// And above the published serial only the version itself counts, so a higher serial ends every doubt.
+func (s *sighting) wasSent(version, published *snapshot.Snapshot, apex snapshot.Name) bool {
+	own := serialOf(version, apex)
+	above := zone.Newer(own, serialOf(published, apex))
+	return !s.clean && slices.ContainsFunc(s.sent, func(z sentZone) bool {
+		switch {
+		case above:
+			return z.root == version.Root()
+		case z.unknown(): // without a tag, those up to s.serial are left to [Follower.judge]
+			return !zone.Newer(own, z.serial) && (!s.untagged || zone.Newer(own, s.serial))
+		}
+		return z.is(version, apex)
+	})
+}
+
+// mayTag reports whether a version that was sent as z may get a tag. In a log without one, a zone
+// with a higher serial may be a later version that version 5 has published: then the primary has gone back.
+func (s *sighting) mayTag(z sentZone) bool {
+	return !s.untagged || !slices.ContainsFunc(s.sent, func(later sentZone) bool { return zone.Newer(later.serial, z.serial) })
+}
+
+// judge is for a version of which f.last, having no tag, says nothing. It reads further back, and notes what that shows.
+func (f *Follower) judge(ctx context.Context, published, version *snapshot.Snapshot) {
+	own, last := serialOf(version, f.config.Zone), f.last
+	if r := f.refused; r != nil && !zone.Newer(own, r.serial) && (r.unread == nil || !f.canRead(ctx, r.unread)) {
+		return
+	}
+	isNew, err := f.recall(ctx, version, published, last.number)
 	switch {
+	case err == errTagged:
+		f.last = nil
+		if f.sight(ctx, published, last.number, last.number); f.last.untagged {
+			f.last = last
+		}
+		return
 	case err != nil:
 		f.config.Log.Warn("cannot tell whether the primary's zone has been published before", "reason", err)
 	case isNew:
-		return withSerial(next, apex, was.Serial+1)
-	case sentLast:
-		f.found = next.Root() // it needs a tag like any other
+		last.serial, last.untagged, last.void = own-1, false, false
+		last.sent = slices.DeleteFunc(last.sent, sentZone.unknown)
+		return
+	case slices.ContainsFunc(last.sent, func(z sentZone) bool { return z.serial == own && last.mayTag(z) }):
+		f.found = version.Root()
 	}
 	gap, _ := errors.AsType[*unread](err)
-	f.refused = &refusal{now.Serial, gap}
-	return next
+	f.refused = &refusal{own, gap}
 }
 
-// staysRefused reports whether the version with serial own need not be judged, since it or a later one has been.
-func (f *Follower) staysRefused(ctx context.Context, own uint32) bool {
-	r := f.refused
-	if r == nil || zone.Newer(own, r.serial) {
-		return false
-	}
-	if r.unread == nil {
-		return true
-	}
-	// The log is read anew only once that statement is there. A pruned one never will be.
-	_, err := f.changes(ctx, r.unread.number)
-	return err != nil
+// canRead reports whether a statement that could not be read is there now. A pruned one never will be.
+func (f *Follower) canRead(ctx context.Context, gap *unread) bool {
+	_, err := f.changes(ctx, gap.number)
+	return err == nil
 }
 
-// judge reports whether a version was never published up to f.last, and if it was, whether it is the last
-// zone that was sent by hand, under its own serial. Only then may it get a tag, which declares all higher versions unpublished.
-func (f *Follower) judge(ctx context.Context, version *snapshot.Snapshot) (isNew, sentLast bool, err error) {
-	apex, last := f.config.Zone, f.last
-	own := zone.SOA(apex, version.Lookup(apex)).Serial
-	if !zone.Newer(own, last.serial) {
-		isNew, err = f.recall(ctx, version, last.published, last.number)
-		return isNew, err == nil && !isNew && f.wroteLast(ctx, own, last.number), err
+// serialOf returns that of a zone, or 0 if s is none.
+func serialOf(s *snapshot.Snapshot, apex snapshot.Name) uint32 {
+	if soa := zone.SOA(apex, s.Lookup(apex)); soa != nil {
+		return soa.Serial
 	}
-	for i, z := range slices.Backward(last.sent) {
-		if z.is(version, apex) {
-			return false, i == len(last.sent)-1 && z.serial == own, nil
-		}
-	}
-	return true, false, nil
+	return 0
 }
 
 // isVersion reports whether s is a version of the primary's, under its own serial or a higher one.

@@ -2,69 +2,180 @@ package primary
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
 
-// A sighting is what a replica knows of the log up to one statement, and keeps when that is pruned:
-// no version above serial has been published, unless it is among the zones that were sent by hand.
-//
-// It comes from the log alone. The primary's serial shows nothing, for the primary may have gone back.
-type sighting struct {
-	published *snapshot.Snapshot
-	number    uint64
-	serial    uint32
-	sent      []sentZone // since the last tag, in the order of the log
+// maxSent bounds the zones that a sighting lists, and so a tag to about 20 KB.
+const maxSent = 256
+
+// A tally says which versions may have been published: those up to serial, and the zones in sent. No other has.
+// Each tag holds one.
+type tally struct {
+	serial  uint32
+	version snapshot.Hash // the root of the version with that serial, if it is known
+	sent    []sentZone    // those above serial; all, once it is void
+	clean   bool          // a version has replaced the zone, and no change by hand has followed
+
+	// The published serial has been put back below serial since. So the primary's may begin anew, and the next
+	// version that is found to be published takes its place, however low. Until then it holds, for the primary may not have.
+	void bool
 }
 
-// A sentZone is what a change has left that wrote out a serial, and had no tag.
+// A sentZone is what a change by hand has left that wrote out a serial. It may be a version with that serial, or a lower one.
 type sentZone struct {
 	serial uint32
-	root   snapshot.Hash
+	root   snapshot.Hash // zero if it is not known: then it may be any of those versions
 }
 
 // is reports whether the zone is that version, under its own serial or a higher one.
 func (z sentZone) is(version *snapshot.Snapshot, apex snapshot.Name) bool {
-	return !zone.Newer(zone.SOA(apex, version.Lookup(apex)).Serial, z.serial) && withSerial(version, apex, z.serial).Root() == z.root
+	return !zone.Newer(serialOf(version, apex), z.serial) && withSerial(version, apex, z.serial).Root() == z.root
 }
 
-// sight brings f.last up to statement number, whose zone is published.
-func (f *Follower) sight(ctx context.Context, published *snapshot.Snapshot, number uint64) {
-	apex := f.config.Zone
-	// If the log shows no more, at least no version above the published serial has been published.
-	next := &sighting{published: published, number: number, serial: zone.SOA(apex, published.Lookup(apex)).Serial}
-	if f.tag.last && f.tagRead == number { // that spares a replay, however long
-		next.serial = f.tag.serial
-	} else if last := f.last; last != nil && last.number <= number {
-		serial, sent := last.serial, last.sent
-		err := f.replay(ctx, last.published, last.number, number, func(edits []snapshot.Edit, s *snapshot.Snapshot) {
-			if own, written, tagged := writtenSerial(edits, apex); tagged {
-				serial, sent = own, nil
-			} else if soa := zone.SOA(apex, s.Lookup(apex)); written && soa != nil {
-				sent = append(sent, sentZone{soa.Serial, s.Root()})
-			}
-		})
-		if err == nil {
-			next.serial, next.sent = serial, sent
+func (z sentZone) unknown() bool { return z.root == snapshot.Hash{} }
+
+// with returns the tally once a version has been published too.
+func (t tally) with(version *snapshot.Snapshot, apex snapshot.Name) tally {
+	t.serial, t.version, t.void = serialOf(version, apex), version.Root(), false
+	t.sent = slices.DeleteFunc(slices.Clone(t.sent), func(z sentZone) bool { return !zone.Newer(z.serial, t.serial) })
+	return t
+}
+
+// list adds a zone. Beyond [maxSent], the two lowest become one that is not known.
+func (t *tally) list(z sentZone) {
+	if slices.Contains(t.sent, z) {
+		return
+	}
+	t.sent = append(slices.Clone(t.sent), z)
+	if len(t.sent) > maxSent {
+		slices.SortStableFunc(t.sent, func(a, b sentZone) int { return int(int32(a.serial - b.serial)) })
+		t.sent = t.sent[1:]
+		t.sent[0].root = snapshot.Hash{}
+	}
+}
+
+// add notes a zone that was sent by hand. If that voids the tally, its version is listed too, to outlast it.
+func (t *tally) add(z sentZone) {
+	if zone.Newer(t.serial, z.serial) {
+		if t.void = true; t.version != (snapshot.Hash{}) {
+			t.list(sentZone{t.serial, t.version})
 		}
 	}
-	f.last = next
+	if t.void || z.serial != t.serial {
+		t.list(z)
+	}
 }
 
-// replay applies the changes after statement from, whose zone is s, up to statement to. It shows each, and the zone that it left.
-func (f *Follower) replay(ctx context.Context, s *snapshot.Snapshot, from, to uint64, show func([]snapshot.Edit, *snapshot.Snapshot)) error {
-	for n := from + 1; n <= to; n++ {
+// A sighting is the tally that the log shows up to one statement. A replica keeps it when that is pruned.
+//
+// It comes from the log alone. The primary's serial shows nothing, for the primary may have gone back.
+type sighting struct {
+	tally
+	number uint64
+	tagged uint64 // the statement with the last tag, or 0 if none is known
+
+	// Without a tag, serial is only the one that was published when the replica first looked. Then sent also has
+	// the zones below it, and an unknown one for the part of the log that was not read.
+	untagged bool
+	gap      *unread // why it read no further back, or nil
+}
+
+// unseen returns the sighting of a replica that has read none of the log.
+func unseen(published *snapshot.Snapshot, number uint64, apex snapshot.Name) *sighting {
+	serial := serialOf(published, apex)
+	return &sighting{tally: tally{serial: serial, sent: []sentZone{{serial: serial}}}, number: number, untagged: true}
+}
+
+// sight brings f.last up to statement number, whose zone is published. It reads at most horizon statements.
+func (f *Follower) sight(ctx context.Context, published *snapshot.Snapshot, number, horizon uint64) {
+	apex, last := f.config.Zone, f.last
+	if last != nil && (last.number > number || last.untagged && last.gap != nil && f.canRead(ctx, last.gap)) {
+		last = nil
+	}
+	from := number - min(number, horizon)
+	if last != nil {
+		from = max(from, last.number)
+	}
+	r, err := f.readBack(ctx, from, number)
+	var next sighting
+	switch {
+	case r.tagged != 0:
+		next = sighting{tally: r.tag, tagged: r.tagged}
+	case err == nil && last != nil && last.number == from:
+		next = *last
+	default:
+		f.last = r.withoutTag(unseen(published, number, apex), err == nil && from == 0)
+		if f.last.gap, _ = errors.AsType[*unread](err); err != nil && f.last.gap == nil {
+			f.last.gap = &unread{err, number} // it was interrupted, and tries again
+		}
+		return
+	}
+	for _, z := range r.sent {
+		next.add(z)
+	}
+	next.number, next.clean = number, next.clean && !r.changed
+	f.last = &next
+}
+
+// A reading is what some statements hold from their last tag on.
+type reading struct {
+	tag     tally
+	tagged  uint64     // the statement with that tag, or 0 if they have none
+	sent    []sentZone // in the order of the log
+	changed bool       // by hand
+}
+
+// readBack reads the statements after from, backwards from number. With an error, it returns what it has read.
+func (f *Follower) readBack(ctx context.Context, from, number uint64) (r reading, err error) {
+	apex := f.config.Zone
+	for n := number; n > from; n-- {
 		changes, err := f.changes(ctx, n)
 		if err != nil {
-			return err
+			return r, err
 		}
-		for _, change := range changes {
-			if s, err = zone.Apply(s, change.Edits); err != nil {
-				return err
+		for i, change := range slices.Backward(changes) {
+			if t, ok := readTag(change.Edits, apex); ok {
+				r.tag, r.tagged = t, n
+				return r, nil
 			}
-			show(change.Edits, s)
+			r.changed = r.changed || len(change.Edits) > 0
+			if z, sent, err := f.sentBy(changes, i, n); err != nil {
+				return r, err
+			} else if sent {
+				r.sent = slices.Insert(r.sent, 0, z)
+			}
 		}
 	}
-	return nil
+	return r, nil
+}
+
+// sentBy returns the zone that change i of a statement has left, if it wrote out a serial, and had no tag.
+func (f *Follower) sentBy(changes []snapshot.Change, i int, number uint64) (z sentZone, sent bool, err error) {
+	serial, written, tagged := writtenSerial(changes[i].Edits, f.config.Zone)
+	if !written || tagged {
+		return z, false, nil
+	}
+	if z.serial = serial; i == len(changes)-1 { // a statement has only the root that its last change leaves
+		if z.root, err = f.config.Authority.Root(number); err != nil {
+			return z, false, &unread{err, number}
+		}
+	}
+	return z, true, nil
+}
+
+// withoutTag adds a reading that has no tag to a sighting of nothing. whole says that it began with the log.
+func (r reading) withoutTag(s *sighting, whole bool) *sighting {
+	if whole {
+		s.sent = nil
+	} else if len(r.sent) > 0 && zone.Newer(s.serial, r.sent[0].serial) {
+		s.sent[0].serial = r.sent[0].serial // no serial before that zone was higher
+	}
+	for _, z := range r.sent {
+		s.list(z)
+	}
+	return s
 }

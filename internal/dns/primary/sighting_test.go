@@ -8,7 +8,6 @@ import (
 	"pgregory.net/rapid"
 
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // sentByHand returns a site at which the primary had "7 a", and "8 b" was then sent by hand and changed. The replica saw only the first.
@@ -99,18 +98,12 @@ func TestAReplicaThatStaysUpRemembersAZoneThatWasSentByHand(t *testing.T) {
 }
 
 func TestAVersionAfterAZoneByHandIsPublishedFromAPrunedLog(t *testing.T) {
-	if knownbug.Open(t, "F44") {
-		return
-	}
 	s, f := sentByHand(t)
 	s.wait(t, f, "7 a", "9 b x")
 	s.look(t, s.replica(), "8 c", "10 c")
 }
 
 func TestAVersionThatWasSentByHandIsNotPublishedAgainAfterAnOlderOne(t *testing.T) {
-	if knownbug.Open(t, "F44") {
-		return
-	}
 	s := newSite(t)
 	s.look(t, s.replica(), "7 a", "7 a")
 	must(0, s.publish("9 c", true))
@@ -120,9 +113,6 @@ func TestAVersionThatWasSentByHandIsNotPublishedAgainAfterAnOlderOne(t *testing.
 }
 
 func TestAVersionThatWasSentByHandIsNotTakenForAnOlderOneWithItsRecords(t *testing.T) {
-	if knownbug.Open(t, "F44") {
-		return
-	}
 	s := newSite(t)
 	s.look(t, s.replica(), "7 a", "7 a")
 	must(0, s.publish("9 b", true))

@@ -14,6 +14,7 @@ import (
 
 	"halden.example/halden/internal/dns/dnsserver"
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/snapshot"
 )
 
 // A site is a hidden primary and an authority, which both begin with the zone "1 a".
@@ -50,6 +51,13 @@ func (s *site) replica() *Follower {
 			return nil, fs.ErrNotExist
 		}
 		return changes(number)
+	}
+	root := api.Root
+	api.Root = func(number uint64) (snapshot.Hash, error) {
+		if number <= s.pruned {
+			return snapshot.Hash{}, fs.ErrNotExist
+		}
+		return root(number)
 	}
 	return &Follower{config: Config{Address: s.address, Zone: "\x00", Key: key, Authority: api, Log: slog.New(slog.DiscardHandler)}}
 }
