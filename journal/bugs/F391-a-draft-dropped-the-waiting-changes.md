@@ -12,7 +12,7 @@ It now goes with the state, on disk and to a follower, in room that version 5 ig
 **Tried.** To lodge only what is committed, or only once its changes are. Each made 3 to 15 ticks late in `TestReplicasOnPoorLinks`, which has none. To wait only while the replicas are near still made up to 2 late, since a link can turn slow at once.
 To judge the waiting changes anew cannot be done: the log does not hold the zone from which a difference was made.
 
-**Cost.** Two more records of a few bytes at each compaction, and two numbers with each offer of an image.
+**Cost.** Three more records of a few bytes at each compaction, and three numbers with each offer of an image.
 
 **Tests.** `TestAStatementThatWasNeverCommittedDropsNoWaitingChange` failed before in both cases, and passes now. So do `TestBugADraftWithAnUncommittedChangeDropsAWaitingOne` and `TestBugADraftJustAfterACompactionDropsAWaitingChange`.
 `TestAMemoGoesWithItsStateToAFollowerAndToItsDisk` is new.

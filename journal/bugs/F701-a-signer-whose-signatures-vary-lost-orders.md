@@ -16,3 +16,4 @@ A revocation was confirmed. After a restore the token published a change, and af
 It says to bring back the former agent, or to go on without those orders by `--rebuild`. A thief of the key can so stop a leader in doubt too. And a leader that was busy never tried its mended agent again; it now does every 3 s.
 `TestOldDisksDoNotGoOnPastAnEscrowThatTheirSignersCannotOpen` and `TestALeaderNoticesThatItsSignerNoLongerVaries` failed before.
 One witness with an older escrow that did open switched that stop off: `TestAnOlderEscrowThatOpensHidesNoNewerOneThatDoesNot`. Since [F392](F392-a-refusal-and-a-sender-that-gives-no-time.md), a leader whose signatures vary tells no refusal either.
+Nor did it stop if the escrow's ballot was higher than its own, as after a clock that was ahead: a witness then shows only its promise. A promise that does not open now counts too (`TestAnEscrowOfALaterBallotThatDoesNotOpenStopsOldDisksToo`).

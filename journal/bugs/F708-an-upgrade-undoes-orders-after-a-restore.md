@@ -9,4 +9,4 @@ The log's state keeps no revoked tokens, and other orders can make the two revis
 
 **Tests.** `TestBugAnUpgradeUndoesWhatVersion5OrderedAfterARestore` is expected to fail.
 
-**Still open.** If you roll the replicas back to version 5 and restore a backup or rebuild there, the next upgrade brings back the orders as they were before the rollback, and undoes those given since. Roll back with the data folders as they are, or check `halden token list` and `halden replica list` after the upgrade.
+**Still open.** If you roll the replicas back to version 5 and restore a backup or rebuild there, the next upgrade brings back the orders as they were before the rollback, and undoes those given since. The same goes for a restore or a rebuild while 40% of the witnesses are rolled back, where either the earlier orders or the later ones can be undone. Roll back with the data folders as they are, or check `halden token list` and `halden replica list` after the upgrade.

@@ -12,3 +12,5 @@
 
 **Attack.** A tester found that a quote or an escape went into the punycode, and that HIP's servers were left out. Such a name is now refused, and those are respelt:
 `TestAUnicodeNameWithAQuoteOrAnEscapeIsRefused` and `TestTheServersOfAHIPRecordAreNames` failed before.
+
+**Attack.** A tester typed a full-width backslash, and a no-break space, which become a backslash and a space only in the mapping. The mapped name is checked too, and the same test has both cases.

@@ -20,8 +20,9 @@ func ParseName(text string) (snapshot.Name, error) {
 	if isASCII(text) {
 		return snapshot.ParseName(text)
 	}
-	if strings.ContainsAny(text, `"\`) {
-		return "", fmt.Errorf("the name %s has Unicode and a quote or an escape: write it in ASCII", text)
+	// The mapping makes those of other characters too, such as a no-break space.
+	if mapped, _ := unicodeNames.ToUnicode(text); strings.ContainsAny(text+mapped, `"\ `) {
+		return "", fmt.Errorf("the name %s has Unicode and a quote, a space or an escape: write it in ASCII", text)
 	}
 	ascii, err := unicodeNames.ToASCII(text)
 	if err != nil {

@@ -7,7 +7,7 @@ import (
 )
 
 func TestAUnicodeNameWithAQuoteOrAnEscapeIsRefused(t *testing.T) {
-	for _, edit := range []string{`add n. 60 CNAME "рф."`, `add n. 60 RP иван\.петров.рф. .`} {
+	for _, edit := range []string{`add n. 60 CNAME "рф."`, `add n. 60 RP иван\.петров.рф. .`, "add n. 60 CNAME a\uff3c046б.", "add n. 60 CNAME рф.\u00a0"} {
 		if _, err := ParseEdits(strings.NewReader(edit)); err == nil {
 			t.Errorf("%s is taken", edit)
 		}

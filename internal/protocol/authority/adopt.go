@@ -12,10 +12,10 @@ import (
 
 const (
 	// A leader whose log lacks published statements reads back their changes, so that one submitted
-	// again is recognised: those of an hour, or beyond [keptStatements] until it has read adoptBytes.
+	// again is recognised: those of an hour, or beyond [keptStatements] as many as the state remembers.
 	adoptDepth = 3600
-	adoptBytes = 64 << 20
-	// It goes no further back than it can get: nodes may have pruned the rest.
+	// It goes no further back than it can get: nodes may have pruned the rest. It
+	// concludes that once nothing has come for so long, while the witnesses were answering.
 	adoptTimeout = 5 * time.Second
 
 	adoptAtOnce = 32
@@ -24,8 +24,9 @@ const (
 // depth is the search for the first statement to adopt.
 type depth struct {
 	from    uint64    // the ledger has all from here to the head; 0 before the search
-	bytes   int       // of their payloads
-	movedAt time.Time // when from last fell
+	changes int       // they have at least so many
+	fetched int       // the most bytes that have been on their way since from last fell
+	movedAt time.Time // when either last moved, or the witnesses were silent
 }
 
 // adoptPublished enters in the replicated state the statements that only the ledger has.
@@ -118,7 +119,10 @@ func (r *Replica) firstToAdopt() (first uint64, found bool) {
 	if d.from == 0 {
 		*d = depth{from: head + 1, movedAt: r.now}
 	}
-	for d.from > r.matched+1 && head+1-d.from < adoptDepth && (head+1-d.from < keptStatements || d.bytes < adoptBytes) {
+	if fetched, _ := r.fetcher.Progress(); fetched > d.fetched || r.poll.answers() < r.poll.enough {
+		d.fetched, d.movedAt = max(d.fetched, fetched), r.now
+	}
+	for d.from > r.matched+1 && head+1-d.from < adoptDepth && (head+1-d.from < keptStatements || d.changes < fsm.Retention) {
 		s, err := r.ledger.Parsed(d.from - 1)
 		if err != nil || r.ledger.Lacks(ledger.Statements, d.from-1) {
 			if d.from > head || d.from > r.ledger.Floor() && r.now.Sub(d.movedAt) < adoptTimeout {
@@ -127,7 +131,12 @@ func (r *Replica) firstToAdopt() (first uint64, found bool) {
 			}
 			break
 		}
-		d.from, d.bytes, d.movedAt = d.from-1, d.bytes+s.PayloadSize(), r.now
+		// A batch is too large to read here, and has few changes for its size.
+		if d.changes < fsm.Retention && s.Batch.Size == 0 && s.Changes.Size > 0 {
+			changes, _ := r.changesIn(s.Number)
+			d.changes += len(changes)
+		}
+		d.from, d.fetched, d.movedAt = d.from-1, 0, r.now
 	}
 	return max(d.from, r.matched+1), true
 }

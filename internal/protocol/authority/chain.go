@@ -161,7 +161,7 @@ func (r application) Apply(data []byte) {
 func (r application) State() []byte { return r.state.Bytes() }
 
 func (r application) Memo() wire.Memo {
-	return wire.Memo{Ballot: uint64(r.contest.judge), Term: r.contest.judgeTerm}
+	return wire.Memo{Ballot: uint64(r.contest.judge), Term: r.contest.judgeTerm, Gap: r.memory.gap}
 }
 
 func (r application) Restore(state []byte, memo wire.Memo) error {
@@ -170,7 +170,7 @@ func (r application) Restore(state []byte, memo wire.Memo) error {
 		r.state, r.pending, r.matched = a, nil, 0
 		r.contest.startOver(a.Last(), memo)
 		r.bearers.Store(nil)
-		r.memory.startOver(a.Evicted())
+		r.memory.startOver(max(a.Evicted(), memo.Gap))
 		r.restoreRefusals()
 	}
 	return err

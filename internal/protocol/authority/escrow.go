@@ -47,7 +47,7 @@ type escrowing struct {
 	goal    *fsm.State  // the orders that it restores; or nil
 	awaited cosign.Hash // the last entry that it has proposed for that, or for its marker
 	settled bool        // its log has all that is safe
-	marked  bool        // and the marker, so that it may escrow
+	marked  bool        // and the marker, so that it may escrow; or its writer is muted
 
 	spoilt  bool // a writer for this roster has met a thief's work
 	outbids int  // how often one was outbid, since the next roster has been approved and ready
@@ -211,7 +211,7 @@ func (r *Replica) tendEscrow() {
 	r.due(o.wakeAt)
 }
 
-// renewWriter begins again for a new roster, or when another leader has claimed a higher ballot.
+// renewWriter begins again for a new roster, for witnesses that have been upgraded, or when another leader has claimed a higher ballot.
 func (r *Replica) renewWriter() {
 	o := &r.leading.orders
 	next := escrowing{claimAt: r.now.Add(claimAfter), revision: r.state.Revision, since: r.log.Applied(), safe: o.safe, goal: o.goal, refusals: r.memory.dropped}
@@ -219,7 +219,7 @@ func (r *Replica) renewWriter() {
 	switch {
 	case o.writer == nil:
 		next.wanted = o.wanted
-	case o.writer.Roster().ID() != r.head.Roster.ID():
+	case o.writer.Roster().ID() != r.head.Roster.ID(), o.writer.Muted() && !o.writer.Blind():
 		next.wanted = r.log.Applied()
 	case o.writer.Outbid() != 0:
 		next.spoilt, next.outbids = o.spoilt || o.writer.Spoilt(), o.outbids+1
@@ -237,6 +237,10 @@ func (r *Replica) renewWriter() {
 func (r *Replica) settle() {
 	o := &r.leading.orders
 	if !o.claimed && !r.claim() || r.leading.forwarded[o.awaited] != nil {
+		return
+	}
+	if o.writer.Muted() {
+		o.settled, o.marked = true, true
 		return
 	}
 	ballot := o.writer.Ballot()
@@ -320,6 +324,8 @@ func (r *Replica) claim() bool {
 			r.env.Log.Warn("taking over orders that only the witnesses remember", "entries", len(r.state.Towards(goal)))
 			o.goal = goal
 		}
+	} else if o.writer.Blind() {
+		o.writer.Mute() // a new marker or escrow would outrank one that those witnesses cannot show yet
 	}
 	o.claimed = true
 	return true

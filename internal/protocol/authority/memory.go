@@ -44,6 +44,7 @@ type memory struct {
 	older    map[[16]byte]fsm.Receipt // of the last keptStatements, those that the state has let go
 	byNumber map[uint64][][16]byte    // the keys of older, by their statement
 	expired  uint64                   // byNumber has nothing up to this one
+	gap      uint64                   // the changes up to this statement may never have been in the state
 	unread   uint64                   // the changes up to this statement may be in neither the state nor older
 	reading  *reading                 // of statement unread, or nil
 
@@ -71,7 +72,7 @@ type reading struct {
 
 // startOver is for a state that has not come from the last one entry by entry.
 func (m *memory) startOver(unread uint64) {
-	m.marks, m.unread, m.reading, m.revisedAt = nil, unread, nil, time.Time{}
+	m.marks, m.gap, m.unread, m.reading, m.revisedAt = nil, unread, unread, nil, time.Time{}
 	if m.older == nil {
 		m.refused, m.older, m.byNumber = map[fsm.Attempt]*refusal{}, map[[16]byte]fsm.Receipt{}, map[uint64][][16]byte{}
 	}

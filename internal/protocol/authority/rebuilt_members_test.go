@@ -409,6 +409,23 @@ func rebuildWithAnOldConfiguration(t *testing.T, meanwhile func(*network), earli
 	n.hasTokens()
 }
 
+func TestAnUpgradeOfTheWitnessesBringsBackTheOrdersThatARestoreHasUndone(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.must(n.addToken("alice"))
+	old := n.backUpAll()
+	n.must(n.revoke("alice"))
+	n.must(n.addToken("bob"))
+	n.asEarlierBuild(func(int) bool { return true })
+	n.restoreAll(old)
+	n.recovers()
+	n.Run(30 * time.Second)
+	n.kill(n.leader())
+	n.Run(30 * time.Second)
+	n.Path = n.path
+	n.Run(time.Minute)
+	n.hasTokens("bob")
+}
+
 // The backup is from before the escrow, and version 5 then confirms an order without one.
 func TestBugAnUpgradeUndoesWhatVersion5OrderedAfterARestore(t *testing.T) {
 	if knownbug.Open(t, "F708") {

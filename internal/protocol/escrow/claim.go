@@ -78,6 +78,24 @@ func (d *Writer) Commonest() (entries [][]byte, done bool) {
 	return entries, true
 }
 
+// Blind reports whether so many witnesses have been rolled back to version 5, or are not upgraded yet, that a
+// claim can miss a safe escrow. That takes 40% of them, which is more than may lie.
+func (d *Writer) Blind() bool {
+	count := 0
+	for i := range d.roster.Witnesses {
+		if d.keepsNothing(core.Witness(d.roster, i)) {
+			count++
+		}
+	}
+	return count >= max(1, 2*d.roster.Threshold-len(d.roster.Witnesses))
+}
+
+// Mute has every witness count as one of version 5 from now on: none is sent an escrow, and none is waited for.
+func (d *Writer) Mute() { d.muted = true }
+
+// Muted reports whether [Writer.Mute] has been called.
+func (d *Writer) Muted() bool { return d.muted }
+
 // OnlyAdds reports whether the escrow that [Writer.Claim] has found is of the same ballot and revision as own.
 func (d *Writer) OnlyAdds(own Rank) bool {
 	own.Approvals = d.found.Approvals
@@ -119,16 +137,18 @@ func (d *Writer) Foreign(next *cosign.Roster) (foreign, sure bool) {
 // that the authority's present key has not sealed is worth as much as none.
 func (d *Writer) hear(w *witness, l *wire.Label) bool {
 	pages, ok := d.keys[d.roster.Authority].unseal(l)
-	switch order := compareBallots(l, &d.question.Label); {
+	order := compareBallots(l, &d.question.Label)
+	// A witness that has promised a higher ballot shows only that, and not the escrow that it holds.
+	if !ok && !w.answered && (l.Serial > 0 || order > 0) && rankOf(l).above(d.unopened) && isSigned(d.roster, l) {
+		d.unopened = rankOf(l)
+	}
+	switch {
 	case order > 0 && !ok, order == 0 && displaces(l, &d.question.Label):
 		if !w.accused && l.Generation == d.roster.Generation {
 			w.accused, d.spoilt = true, d.spoilt || isSigned(d.roster, l)
 		}
 		return order > 0 // a label of this very ballot says nothing of what the witness held before
 	case !ok:
-		if !w.answered && l.Serial > 0 && rankOf(l).above(d.unopened) && isSigned(d.roster, l) {
-			d.unopened = rankOf(l)
-		}
 	case order > 0:
 		if l.Generation == d.roster.Generation {
 			d.outbid = max(d.outbid, l.Ballot)

@@ -53,6 +53,7 @@ type Writer struct {
 	ballot       uint64          // 0 before the claim
 	outbid       uint64          // the highest that is known of another leader
 	spoilt       bool            // see [Writer.Spoilt]
+	muted        bool            // see [Writer.Mute]
 
 	question  *wire.Escrow // what the witnesses are asked; nil at first
 	witnesses []*witness   // of both rosters
@@ -267,8 +268,10 @@ func (d *Writer) has(w *witness) bool {
 
 // lacksVersion reports whether w says that it cannot keep an escrow. It then counts as one that has
 // answered, and holds nothing. A liar could say that anyway, and an upgrade must stop nothing.
-func (d *Writer) lacksVersion(w *witness) bool {
-	e := d.Directory.Find(w.peer)
+func (d *Writer) lacksVersion(w *witness) bool { return d.muted || d.keepsNothing(w.peer) }
+
+func (d *Writer) keepsNothing(p core.Peer) bool {
+	e := d.Directory.Find(p)
 	return e != nil && e.KeepsNothing()
 }
 

@@ -168,13 +168,16 @@ type Committed struct {
 	Memo               Memo          // of the image. Earlier builds send none
 }
 
-// A Memo is what the replicated log's entries say beyond their state: the ballot and the term
-// of the leader that last had all the waiting changes. It is zero if that is not known.
-type Memo struct{ Ballot, Term uint64 }
+// A Memo is what the replicated log's entries say beyond their state. It is zero if that is not known.
+type Memo struct {
+	Ballot, Term uint64 // of the leader that last had all the waiting changes
+	Gap          uint64 // the state may lack the receipts of statements up to this one
+}
 
 func (m *Memo) Code(c *Codec) {
 	Number(c, &m.Ballot)
 	Number(c, &m.Term)
+	Number(c, &m.Gap)
 }
 
 func (m *Committed) Code(c *Codec) {

@@ -10,26 +10,23 @@ import (
 // the entries is its [wire.Memo]. That goes wherever the state goes in their place, in room that version 5 ignores.
 // So a release that drops or replaces the state drops the memo with it, and a memo is never of another state.
 
-// memoRecords returns what follows a base on disk: two updates without entries, with the memo for their first index.
+// memoRecords returns what follows a base on disk: for each number of the memo, an update
+// without entries. Its first index is that number plus 1, where any other such update has 0.
 func (s *storage) memoRecords(memo wire.Memo) (records [][]byte) {
-	if memo.Ballot == 0 || memo.Term == 0 {
-		return nil
-	}
-	for _, number := range []uint64{memo.Ballot, memo.Term} {
+	for _, number := range []uint64{memo.Ballot, memo.Term, memo.Gap} {
 		u := s.update(s.hard, nil)
-		u.first = number
+		u.first = number + 1
 		records = append(records, wire.Marshal(u))
 	}
 	return records
 }
 
-// loadMemo takes the first index of an update without entries, which is 0 unless it is part of the memo.
-func (s *storage) loadMemo(number uint64) {
-	if s.memo.Ballot == 0 {
-		s.memo.Ballot = number
-	} else if s.memo.Term == 0 {
-		s.memo.Term = number
+// memoOf takes the first indexes of those updates, and returns zero unless it has them all.
+func memoOf(firsts []uint64) wire.Memo {
+	if len(firsts) < 3 {
+		return wire.Memo{}
 	}
+	return wire.Memo{Ballot: firsts[0] - 1, Term: firsts[1] - 1, Gap: firsts[2] - 1}
 }
 
 // memoIn returns the memo that came with the offer of an image, or zero.

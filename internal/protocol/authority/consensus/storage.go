@@ -142,6 +142,7 @@ func (s *storage) load(records [][]byte) (state []byte, err error) {
 	}
 	s.reset(b.group, b.id)
 	s.jump(b.index, b.term, b.members)
+	var memo []uint64
 	for _, record := range records[1:] {
 		var u update
 		if err := wire.Unmarshal(record, &u); err != nil {
@@ -150,8 +151,8 @@ func (s *storage) load(records [][]byte) (state []byte, err error) {
 		if len(u.entries) > 0 && (u.first <= b.index || u.first > s.last()+1) {
 			return nil, fmt.Errorf("entry %d is out of place", u.first)
 		}
-		if len(u.entries) == 0 {
-			s.loadMemo(u.first)
+		if len(u.entries) == 0 && u.first > 0 {
+			memo = append(memo, u.first)
 		}
 		entries := make([]*raftpb.Entry, len(u.entries))
 		for i, e := range u.entries {
@@ -164,6 +165,7 @@ func (s *storage) load(records [][]byte) (state []byte, err error) {
 		s.hard = &raftpb.HardState{Term: new(u.term), Vote: new(u.vote &^ unmixed), Commit: new(min(max(u.commit, b.index), s.last()))}
 		s.mixed = u.vote&unmixed == 0
 	}
+	s.memo = memoOf(memo)
 	return b.state, nil
 }
 

@@ -1,0 +1,13 @@
+# F899: a restore while the witnesses were rolled back undid orders for good
+
+**How it showed.** A tester of the operator's tools revoked a token, rolled the witnesses back to version 5, restored the replicas from before the revocation, and upgraded the witnesses. The token published a change (B29).
+
+**Cause.** A witness of version 5 counts as having answered a claim, with nothing. The leader marked its old log with a new ballot, which outranked the escrow that those witnesses still had on disk.
+
+**Fix.** While 40% of the witnesses keep no escrow, a claim can miss a safe one. A leader whose claim finds nothing newer then sets no marker, and sends no escrow. It claims again once fewer are left (`Blind` in [`claim.go`](../../internal/protocol/escrow/claim.go)).
+Liars are under 40%, so they cannot bring that about by themselves.
+
+**Cost.** Until over 60% of the witnesses are upgraded, those that are may get no orders. An order was only as safe as the replicas' disks then anyway.
+What is ordered between such a restore and the upgrade now competes with the escrow, as in [F708](F708-an-upgrade-undoes-orders-after-a-restore.md).
+
+**Tests.** `TestAnUpgradeOfTheWitnessesBringsBackTheOrdersThatARestoreHasUndone` failed before and passes now. So does the tester's case.
