@@ -331,6 +331,10 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F844](F844-a-primary-that-came-back-undid-a-change.md) | in a log without a tag, a primary that went back and returned undid a confirmed change | fixed |
 | [F850](F850-a-forced-version-was-published-again.md) | a version that was forced by hand was published again, over a confirmed change | fixed |
 | [F851](F851-a-running-replica-refused-a-good-version.md) | after a version was forced under a higher serial, replicas that stayed up refused the next | fixed |
+| [F860](F860-a-version-undid-a-zone-with-a-lower-serial.md) | an old version of the primary's undid a zone that was sent by hand with a lower serial | fixed |
+| [F861](F861-a-zone-that-kept-its-serial-was-not-noted.md) | a version that was sent by hand under the published serial was published again | fixed |
+| [F862](F862-a-void-tag-counted-again.md) | a tag that had been made void counted again, and held up the primary's new serials | fixed |
+| [F863](F863-an-unsigned-version-after-a-signed-one.md) | an unsigned version of the primary's after a signed one was refused | fixed |
 | [F890](F890-follow-skipped-statements-after-a-crash.md) | `halden follow --state` skipped statements after a crash | fixed |
 | [F891](F891-a-narrowed-token-kept-its-rights.md) | a token that was narrowed could still edit any name | fixed |
 | [F892](F892-a-repeat-after-signing-was-another-change.md) | `submit --key`, run again, said "nothing was changed" of a published change | fixed |
@@ -338,3 +342,6 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F894](F894-a-late-joiner-served-old-heads.md) | a witness that joined at a later handover answered before it had caught up | fixed |
 | [F895](F895-version-5-was-taken-to-have-the-past.md) | during an upgrade, `replica remove` dropped the only copy of old statements | fixed |
 | [F896](F896-badly-signed-zones-passed.md) | five kinds of badly signed zone passed the gate | fixed |
+| [F897](F897-a-rebuild-stopped-reading-back.md) | after a rebuild, a repeat from the last hour was published twice | fixed |
+| [F898](F898-a-restart-forgot-keys-that-were-read-late.md) | after a rebuild, a restart forgot keys of the last 600 statements | fixed |
+| [F899](F899-rolled-back-witnesses-hid-their-escrow.md) | a restore while the witnesses were rolled back undid orders for good | fixed |
