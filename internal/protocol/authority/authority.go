@@ -365,6 +365,7 @@ func (r *Replica) chores() {
 	r.noteEscrowKept()
 	r.followNeighbours()
 	r.tendLedger()
+	r.ledger.Scrub(r.now)
 	r.tendMark()
 	r.tendBlobs()
 	r.tendMemory()

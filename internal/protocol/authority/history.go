@@ -24,10 +24,11 @@ func recall(interval time.Duration, limits ledger.Limits) uint64 {
 	return statements
 }
 
-// history says how much of the published log this replica lacks.
+// history says how much of the published log this replica lacks. It vouches for nothing
+// that it has yet to read back since its start.
 func (r *Replica) history() wire.History {
 	return wire.History{
-		Pruned: r.ledger.Floor() - 1, Missing: max(r.ledger.Holes(ledger.Statements), r.ledger.Holes(ledger.Certificates)),
+		Pruned: r.ledger.Floor() - 1, Missing: max(r.ledger.Holes(ledger.Statements), r.ledger.Holes(ledger.Certificates), r.ledger.Unread()),
 		Limited: r.config.Ledger.Limits != ledger.Limits{},
 	}
 }
@@ -77,6 +78,6 @@ func (r *Replica) checkHistoryStays(leaving core.Peer) error {
 	if missing <= soonFetched {
 		why = ErrUnavailable
 	}
-	return fmt.Errorf("%w: it may have more of the log than any other replica, and one has yet to fetch %d old statements: wait for that, or use --force, which may lose them",
+	return fmt.Errorf("%w: it may have more of the log than any other replica, and one has yet to fetch %d old statements, or to read them back after its start: wait for that, or use --force, which may lose them",
 		why, missing)
 }

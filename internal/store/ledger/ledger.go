@@ -16,7 +16,7 @@
 //
 // Below the head there can be holes: after a jump, where one certificate vouched
 // for a run of statements, or where the disk has damaged a record. The ledger
-// lists them, and package catchup fills them.
+// lists them, and package catchup fills them. A scrub finds the damage that no reader has (scrub.go).
 //
 // With [Limits], the oldest history is pruned (prune.go).
 //
@@ -89,6 +89,7 @@ type Ledger struct {
 	retired     *cosign.Roster // the last earlier roster that was asked for
 
 	incoming *incoming     // for the writing goroutine
+	scrub    scrub         // likewise
 	loads    atomic.Uint64 // see [Ledger.RosterLoads]
 	damaged  sync.Map      // the numbers whose payloads have been found so since the start
 
@@ -130,6 +131,7 @@ func Open(fsys disk.FS, roster *cosign.Roster, config Config) (*Ledger, error) {
 		l.store.close()
 		return nil, fmt.Errorf("opening the ledger: %w", err)
 	}
+	l.scrub.next = l.head.Number
 	return l, nil
 }
 

@@ -1,0 +1,68 @@
+package ledger_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+func zero(m *disk.Memory, name string, offset int64) error {
+	_, err := testnet.Must(m.Open(name)).WriteAt(make([]byte, 4096), offset)
+	return err
+}
+
+// wantLossesListed requires that the ledger has lost something, and that all of that is in holes.
+func wantLossesListed(t *testing.T, l *ledger.Ledger) {
+	t.Helper()
+	listed := [2]uint64{l.Holes(ledger.Statements), l.Holes(ledger.Certificates)} // before any read below adds to them
+	var lost [2]uint64
+	for lack := range lost {
+		for n := uint64(1); n <= l.Head().Number; n++ {
+			if l.Lacks(ledger.Lack(lack), n) {
+				lost[lack]++
+			}
+		}
+	}
+	if lost == [2]uint64{} || listed[0] < lost[0] || listed[1] < lost[1] {
+		t.Errorf("it has lost %v, and lists %v", lost, listed)
+	}
+}
+
+func TestAScrubFindsWhatNobodyHasRead(t *testing.T) {
+	for name, damage := range map[string]func(*disk.Memory) error{
+		"a page of the index": func(m *disk.Memory) error { return zero(m, "ledger.index.0", 0) },
+		"a page of history":   func(m *disk.Memory) error { return zero(m, "ledger.history.0", 16<<10) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, now := new(disk.Memory), time.Unix(1, 0)
+			l := openLimited(t, m, ledger.Limits{})
+			check(t, errors.Join(long().Publish(l, 150), l.Sync(), l.Close()))
+			scrub := func(l *ledger.Ledger) {
+				for range 4 {
+					l.Scrub(now)
+				}
+			}
+
+			stopped := m.Clone()
+			check(t, damage(stopped))
+			if l = openLimited(t, stopped, ledger.Limits{}); l.Unread() != 150 {
+				t.Errorf("at its start, %d are unread", l.Unread())
+			}
+			scrub(l)
+			wantLossesListed(t, l)
+
+			l = openLimited(t, m, ledger.Limits{})
+			if scrub(l); l.Unread()+l.Holes(ledger.Statements)+l.Holes(ledger.Certificates) > 0 {
+				t.Fatal("a sound ledger is in doubt")
+			}
+			check(t, damage(m))
+			now = now.Add(7 * 24 * time.Hour)
+			scrub(l)
+			wantLossesListed(t, l)
+		})
+	}
+}
