@@ -27,10 +27,28 @@ func recall(interval time.Duration, limits ledger.Limits) uint64 {
 // history says how much of the published log this replica lacks. It vouches for nothing
 // that it has yet to read back since its start.
 func (r *Replica) history() wire.History {
-	return wire.History{
+	h := wire.History{
 		Pruned: r.ledger.Floor() - 1, Missing: max(r.ledger.Holes(ledger.Statements), r.ledger.Holes(ledger.Certificates), r.ledger.Unread()),
 		Limited: r.config.Ledger.Limits != ledger.Limits{},
 	}
+	for lack := range h.Extents {
+		h.Extents[lack].EmptyTo, h.Extents[lack].WholeAfter = r.ledger.Extent(ledger.Lack(lack))
+	}
+	return h
+}
+
+// hasAllOf reports whether one replica has all that another has. Counts of holes cannot be compared, for
+// they may be different ones. So it may have holes only below all that the other has.
+func hasAllOf(h, other wire.History) bool {
+	if h.Missing > 0 && h.Extents == [2]wire.Extent{} {
+		return false // it does not say where they are
+	}
+	for i, e := range h.Extents {
+		if max(h.Pruned, e.WholeAfter) > max(other.Pruned, other.Extents[i].EmptyTo) {
+			return false
+		}
+	}
+	return true
 }
 
 // checkHistoryStays refuses to let a replica leave unless one that stays has all that it has, or none
@@ -45,7 +63,7 @@ func (r *Replica) checkHistoryStays(leaving core.Peer) error {
 		}
 		// One that is far behind will jump, and only then has holes to report.
 		if all[n.Peer] = n.History; n.Peer != leaving && n.Head+cosign.Window < r.head.Number {
-			n.History.Missing += r.head.Number - n.Head
+			n.History.Missing, n.History.Extents = n.History.Missing+r.head.Number-n.Head, [2]wire.Extent{}
 			all[n.Peer] = n.History
 		}
 	}
@@ -58,7 +76,7 @@ func (r *Replica) checkHistoryStays(leaving core.Peer) error {
 		case !known:
 			unknown = p
 		case own.KeepsAll() && !h.KeepsAll():
-		case h.Missing == 0 && h.Pruned <= own.Pruned: // counts of holes cannot be compared: they may be different ones
+		case hasAllOf(h, own):
 			return nil
 		default:
 			missing = max(missing, h.Missing)

@@ -109,6 +109,14 @@ type History struct {
 	Pruned  uint64 // for good
 	Missing uint64 // until it has fetched them
 	Limited bool   // it has limits, and so will prune
+	// Extents are those of its statements and of its certificates. From an earlier build they are zero.
+	Extents [2]Extent
+}
+
+// An Extent bounds what a replica has.
+type Extent struct {
+	EmptyTo    uint64 // up to here it has nothing but handovers
+	WholeAfter uint64 // after this it has all
 }
 
 // KeepsAll reports whether the replica has given up no statement, and will not.
@@ -156,6 +164,12 @@ func (m *Keepalive) Code(c *Codec) {
 	}
 	if !c.decoding || len(c.data) > 0 {
 		c.Bool(&m.Fitness.History.Limited)
+	}
+	if !c.decoding || len(c.data) > 0 {
+		for i := range m.Fitness.History.Extents {
+			Number(c, &m.Fitness.History.Extents[i].EmptyTo)
+			Number(c, &m.Fitness.History.Extents[i].WholeAfter)
+		}
 	}
 }
 

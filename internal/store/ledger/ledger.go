@@ -90,6 +90,7 @@ type Ledger struct {
 
 	incoming *incoming     // for the writing goroutine
 	scrub    scrub         // likewise
+	emptyTo  [2]uint64     // by Lack: see [Ledger.Extent]; likewise
 	loads    atomic.Uint64 // see [Ledger.RosterLoads]
 	damaged  sync.Map      // the numbers whose payloads have been found so since the start
 
@@ -269,6 +270,7 @@ func (l *Ledger) AddCertificate(c *cosign.Certificate) error {
 
 // append adds records to history. If the store refuses them, a save may be what it waits for.
 func (l *Ledger) append(records ...record) error {
+	l.noteHeld(records)
 	err := l.store.append(records...)
 	if err != nil {
 		l.saveIfDue()

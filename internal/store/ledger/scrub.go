@@ -24,8 +24,11 @@ type scrub struct {
 	againAt  time.Time // when the next begins; zero while one is under way
 }
 
-// Scrub takes a step of reading history back, in the background. It should be called about ten times a second.
+// Scrub takes a step of reading history back, in the background, and one of measuring the [Ledger.Extent].
+// It should be called about ten times a second.
 func (l *Ledger) Scrub(now time.Time) {
+	l.measureEmpty(Statements)
+	l.measureEmpty(Certificates)
 	s := &l.scrub
 	if s.job != nil && s.job.Done() {
 		s.job, s.next = nil, s.next-min(s.next, scrubStep)
