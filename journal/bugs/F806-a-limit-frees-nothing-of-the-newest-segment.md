@@ -1,13 +1,15 @@
-# F806: a limit frees nothing of the newest segment
+# F806: a limit freed nothing of the newest segment
 
 **How it showed.** A tester suspected it, and a test showed it. A node without limits and with under 64 MB of history had a full disk. It was given a limit and restarted, and freed nothing.
 
-**Cause.** Pruning takes whole segments, and only once the next has begun and has 600 statements. A full disk has no room for those.
+**Cause.** Pruning took whole segments, and only once the next had begun and had 600 statements. A full disk has no room for those.
 
-**Fix.** None. It would take holes punched in the segment that is being written. After a crash that one is scanned from the last saved state, and the scan ends at the first hole, so a mistake there would lose the head. No data is lost as it is, and `docs/disks.md` now says what a limit can free.
+**Fix** ([`cut.go`](../../internal/store/ledger/cut.go)). While the disk refuses history for want of room, the floor rises into the oldest segment, as far as the limits say, and holes are punched there even if it is the newest.
+A scan ends at the first hole, so three rules protect the head. Only what an earlier process wrote before the saved state is thinned. The bases of all records after that state stay, and if one of those records cannot be read, nothing is thinned.
+And a ledger that has lost its state does not scan from the start of a segment that has holes: it jumps, and its records stay.
+A crash can bring back the old floor. The ledger then finds the holes above it, and raises it again. So that the room lasts, what must stay is not copied while its segment stays, and a save follows as soon as history is written.
 
-**Cost.** None.
+**Cost.** It takes Linux, as all thinning does. A start without a state reads the first segment twice.
 
-**Tests.** `TestBugAFullDiskCanBePrunedWithinItsOnlySegment` shows it, and is expected to fail.
-
-**Still open.** On a disk that is full, a new limit frees nothing of the newest file of history, which has up to 64 MB. If the node has no older one, it stays stuck. Free some room by other means, or stop the node and delete `data/ledger.*` and `data/archive/`, if another node keeps that history.
+**Tests.** `TestBugAFullDiskCanBePrunedWithinItsOnlySegment` failed before and passes now. `TestThinningTheNewestSegmentLosesNothingWithinTheLimits` cuts the power at every step.
+`TestThinningLeavesTheBasesOfWhatAStartReplays` fails without the second rule, `TestALostStateDoesNotCutOffWhatFollowsAThinnedPart` without the third, and `TestAFullDiskLosesNothingToLimitsThatItIsWithin` holds the limit.

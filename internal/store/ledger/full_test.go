@@ -12,7 +12,6 @@ import (
 
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/ledgertest"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -167,9 +166,6 @@ func TestThinningLeavesAllThatMustStay(t *testing.T) {
 
 // It had no limit before, so all of its history is in the segment that is being written.
 func TestBugAFullDiskCanBePrunedWithinItsOnlySegment(t *testing.T) {
-	if knownbug.Open(t, "F806") {
-		return
-	}
 	d := &smallDisk{new(disk.Memory), 1 << 30}
 	l := openLimited(t, d, ledger.Limits{})
 	check(t, errors.Join(long().Publish(l, 100), l.Sync()))

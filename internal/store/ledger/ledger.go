@@ -74,6 +74,8 @@ type Ledger struct {
 	config Config
 	pinned *cosign.Roster
 	store  *store
+	// startedOver is set if it was opened without its state, and has not scanned its history.
+	startedOver bool
 
 	mu          sync.RWMutex
 	head        *Tip
@@ -90,6 +92,7 @@ type Ledger struct {
 
 	incoming *incoming     // for the writing goroutine
 	scrub    scrub         // likewise
+	cutting  cutting       // likewise
 	emptyTo  [2]uint64     // by Lack: see [Ledger.Extent]; likewise
 	loads    atomic.Uint64 // see [Ledger.RosterLoads]
 	damaged  sync.Map      // the numbers whose payloads have been found so since the start
@@ -132,7 +135,7 @@ func Open(fsys disk.FS, roster *cosign.Roster, config Config) (*Ledger, error) {
 		l.store.close()
 		return nil, fmt.Errorf("opening the ledger: %w", err)
 	}
-	l.scrub.next = l.head.Number
+	l.cutting.opened, l.scrub.next = l.head.Number, l.head.Number
 	return l, nil
 }
 

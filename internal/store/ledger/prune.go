@@ -61,10 +61,12 @@ func (l *Ledger) tendSegments() {
 			g.newest = next
 		}
 	}
+	cut := false
 	if limits != (Limits{}) && head >= g.retryAt {
 		if pruned, err := l.prune(g); err == nil {
 			g = pruned
 			l.stopRecalling(g)
+			cut = l.cut(g)
 		} else {
 			l.config.Log.Warn("cannot prune history, and will try again", "error", err)
 			g.retryAt = head + uint64(l.config.SaveEvery)
@@ -72,7 +74,7 @@ func (l *Ledger) tendSegments() {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.plan.due = l.plan.due || g.oldest > l.segments.oldest
+	l.plan.due = l.plan.due || cut || g.oldest > l.segments.oldest
 	l.segments = g
 }
 
@@ -118,7 +120,7 @@ func (l *Ledger) skip(from *Tip, fromTime int64, to *cosign.Certificate) {
 		return
 	}
 	floor := to.Number - least + 1
-	if from.Number == 0 && l.segments.newest.head > 0 {
+	if from.Number == 0 && (l.startedOver || l.segments.newest.head > 0) {
 		// It has lost only its state. Its history stays until the limits say otherwise.
 		oldest, err := l.store.preface(l.segments.oldest)
 		if err != nil {
@@ -161,7 +163,9 @@ func (l *Ledger) raiseFloor(floor uint64, start place) error {
 	}
 	kept := map[slot]place{}
 	for _, i := range l.landmarks(floor) {
-		if at, _ := l.store.find(i); at != 0 && at >= start && i.number() < l.store.floor {
+		// If no segment goes, a copy would only take room. But a batch's file goes by its number.
+		inPlace := start == 0 && i.number() < floor && (kind(i%indexedKinds) != kindPayload || !l.isArchived(i.number()))
+		if at, _ := l.store.find(i); at != 0 && at >= start && (i.number() < l.store.floor || inPlace) {
 			kept[i] = at
 		} else if i.number() >= floor && (at == 0 || at >= start) {
 			continue // only a stray is in danger

@@ -83,12 +83,17 @@ func (l *Ledger) startOver(why error, first era, segments []int) (place, error) 
 	defer f.Close()
 	size, err := f.Size()
 	newest, _ := l.store.preface(last)
-	if err != nil || segments[0] == 0 && newest.weight+size <= limit {
+	if err != nil {
 		return 0, err
+	}
+	if segments[0] == 0 && newest.weight+size <= limit {
+		if thinned, err := l.isThinned(); !thinned {
+			return 0, err
+		}
 	}
 	oldest, _ := l.store.preface(segments[0])
 	l.segments.oldest, l.segments.oldestWeight, l.store.weight = segments[0], oldest.weight, newest.weight+size
-	l.eras = []era{eraOf(l.pinned)}
+	l.eras, l.startedOver = []era{eraOf(l.pinned)}, true
 	l.plan.require()
 	return placeOf(last, size), nil
 }

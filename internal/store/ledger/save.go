@@ -34,6 +34,7 @@ type savePlan struct {
 	due     bool   // whatever their number
 	weight  int64  // of the store at the last save
 	wait    int    // writes to go before a failed save is tried again
+	refused bool   // that save could only make room, since history was not written
 	// History alone cannot lead past a jump: that takes a save.
 	jumps, savedJumps int
 }
@@ -57,7 +58,9 @@ func (l *Ledger) saveIfDue() {
 	size := l.head.Snapshot.Size()
 	limit := int64(max(saveBytes, size/4))
 	limit += limit * int64(p.phase) / int64(l.config.SaveEvery)
-	p.wait = max(0, p.wait-1)
+	if p.wait = max(0, p.wait-1); p.refused && len(l.store.unwritten) == 0 {
+		p.wait, p.refused = 0, false // only a save frees the rest, and the room that was made will not last
+	}
 	due := p.wait == 0 && (p.due || p.jumps > p.savedJumps || p.periods > size/saveBytes || l.store.weight-p.weight > limit)
 	l.mu.Unlock()
 	stuck := len(l.store.unwritten) > 0 && !(isFull(l.store.refused) && l.store.floor > 0)
@@ -185,7 +188,7 @@ func (l *Ledger) save(s *state) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err != nil {
-		l.plan.due, l.plan.wait = true, retryAfter
+		l.plan.due, l.plan.wait, l.plan.refused = true, retryAfter, s.refused != nil
 		return err
 	}
 	l.plan.weight, l.plan.savedJumps = s.weight, s.jumps

@@ -12,7 +12,7 @@ func (l *Ledger) sweep(s *state) error {
 	names, err := l.fsys.List()
 	for _, segment := range numbered(names, segmentPrefix) {
 		if segment < s.oldest && err == nil {
-			err = l.freeSegment(segment, s.floor, func(record) bool { return false })
+			err = l.freeSegment(segment, s.floor, 0, func(record) bool { return false })
 		}
 	}
 	for _, file := range numbered(names, trailPrefix) {
@@ -34,21 +34,27 @@ func (l *Ledger) sweep(s *state) error {
 func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // makeRoom is [Ledger.sweep] for a state that the disk has no room for. A crash would bring back
-// the state before, to which the pruned segments are then holes until it prunes them again. So the segments
-// that follow that state stay, and so do the rosters, which it reads before it knows of any copy.
-// Unless their copies are synced, so do the strays and the records that are kept.
+// the state before, to which the pruned segments are then holes until it prunes them again. So the history
+// that follows that state stays, and so do the rosters, which it reads before it knows of any copy.
+// Unless their copies are synced, so do the strays and the records that are kept. A segment that
+// cannot go whole is thinned of what is below the floor (cut.go).
 func (l *Ledger) makeRoom(s *state, synced bool) error {
 	kept := map[slot]bool{}
 	for _, k := range s.kept {
 		kept[k.slot] = true
 	}
-	needed := func(r record) bool {
-		return r.kind == kindRoster || !synced && r.kind < indexedKinds && (r.number >= s.floor || kept[slotOf(r.kind, r.number)])
+	stays := func(r record) bool {
+		return r.kind == kindRoster || r.kind < indexedKinds && (r.number >= s.floor || kept[slotOf(r.kind, r.number)])
 	}
+	needed := func(r record) bool { return r.kind == kindRoster || !synced && stays(r) }
+	old := min(l.saved, l.store.scanned)
 	names, err := l.fsys.List()
 	for _, segment := range numbered(names, segmentPrefix) {
-		if segment < min(s.oldest, l.saved.segment()) {
-			err = errors.Join(err, l.freeSegment(segment, s.floor, needed))
+		switch {
+		case segment < min(s.oldest, l.saved.segment()):
+			err = errors.Join(err, l.freeSegment(segment, s.floor, 0, needed))
+		case segment <= s.oldest && placeOf(segment, 0) < old:
+			err = errors.Join(err, l.freeSegment(segment, s.floor, old, stays))
 		}
 	}
 	return err
@@ -56,21 +62,31 @@ func (l *Ledger) makeRoom(s *state, synced bool) error {
 
 // freeSegment deletes a pruned segment, or all of it but the records that are needed. It goes
 // after its batches, of which it is the only list, and once the trail has its hashes.
-func (l *Ledger) freeSegment(segment int, floor uint64, needed func(record) bool) error {
+// Unless tail is 0, the file stays, and so does all from that place on.
+func (l *Ledger) freeSegment(segment int, floor uint64, tail place, needed func(record) bool) error {
 	f, err := l.fsys.Open(segmentFile(segment))
 	if err != nil {
 		return err
 	}
 	defer f.Close()
+	end, err := f.Size()
 	var payloads []uint64
+	var later map[uint64]bool // the payloads of the tail
 	var t thinning
+	if err == nil && tail != 0 && tail.segment() == segment {
+		end = tail.offset()
+		later, err = l.keepTail(f, tail, &t)
+	}
+	if err != nil {
+		return err
+	}
 	trail, first := trailPatch{}, l.firstTrailFile(floor)
 	err = l.salvage(f, segment, func(r record, offset int64) {
 		if needed(r) {
 			t.keep(r, offset)
 		}
 		switch {
-		case r.kind == kindPayload && r.number < floor && !needed(r):
+		case r.kind == kindPayload && r.number < floor && !needed(r) && offset < end && !later[r.number]:
 			payloads = append(payloads, r.number)
 		case r.kind == kindHashes && l.config.Trail:
 			trail.add(r, first)
@@ -91,8 +107,8 @@ func (l *Ledger) freeSegment(segment int, floor uint64, needed func(record) bool
 	if err := errors.Join(l.fsys.SyncArchive(), l.fsys.Sync()); err != nil {
 		return err
 	}
-	if len(t) > 0 {
-		err = t.thin(f)
+	if len(t) > 0 || tail != 0 {
+		err = t.thin(f, end)
 	} else if err = f.Close(); err == nil { // an open file keeps its room
 		err = l.fsys.Remove(segmentFile(segment))
 	}

@@ -70,9 +70,9 @@ func (t *thinning) keep(r record, offset int64) {
 	}
 }
 
-// thin gives back the room around the preface and the records that stay. That moves none
+// thin gives back the room around the preface and the records that stay, up to end. That moves none
 // of them, and writes nothing, so it works on a full disk and a crash cannot harm them.
-func (t thinning) thin(f disk.File) error {
+func (t thinning) thin(f disk.File, end int64) error {
 	var from int64
 	discardTo := func(offset int64) error {
 		if offset <= from {
@@ -81,6 +81,9 @@ func (t thinning) thin(f disk.File) error {
 		return f.Discard(from, offset-from)
 	}
 	for _, offset := range slices.Sorted(slices.Values(append(t, 0))) {
+		if offset >= end {
+			break
+		}
 		r, err := readRecord(f, offset)
 		if errors.Is(err, disk.ErrCorrupt) {
 			continue
@@ -92,9 +95,32 @@ func (t thinning) thin(f disk.File) error {
 		}
 		from = offset + r.size()
 	}
-	size, err := f.Size()
+	return errors.Join(discardTo(end), f.Sync())
+}
+
+// isThinned reports whether the first segment breaks off before a place that the index has. The index is written only
+// after a sync, so that is no torn end. A scan from the start would take it for one, and all after it would be written over.
+func (l *Ledger) isThinned() (bool, error) {
+	f, err := l.fsys.Open(segmentFile(0))
 	if err != nil {
-		return err
+		return false, err
 	}
-	return errors.Join(discardTo(size), f.Sync())
+	defer f.Close()
+	end, whole, err := scanFile(f, 0, func(record, place) {})
+	if err != nil || whole {
+		return false, err
+	}
+	names, err := l.fsys.List()
+	for _, volume := range numbered(names, volumePrefix) {
+		places, err := disk.ReadFile(l.fsys, (slot(volume) * volumeSlots).volume())
+		if err != nil {
+			return false, err
+		}
+		for ; len(places) >= placeSize; places = places[placeSize:] {
+			if place(be.Uint64(places)) > end {
+				return true, nil
+			}
+		}
+	}
+	return false, err
 }
