@@ -9,10 +9,12 @@ import (
 )
 
 func TestTheUnitKeepsTheMirrorThroughAStop(t *testing.T) {
-	unit := string(must(os.ReadFile("halden-witness.service")))
-	for _, line := range []string{"RuntimeDirectory=halden-witness", "RuntimeDirectoryPreserve=yes", "Environment=" + config.MirrorVariable + "=%t/halden-witness"} {
-		if !strings.Contains(unit, "\n"+line+"\n") {
-			t.Errorf("the unit lacks %s", line)
+	for _, name := range []string{"halden-witness", "halden-resolver"} {
+		unit := string(must(os.ReadFile(name + ".service")))
+		for _, line := range []string{"RuntimeDirectory=" + name, "RuntimeDirectoryPreserve=yes", "Environment=" + config.MirrorVariable + "=%t/" + name} {
+			if !strings.Contains(unit, "\n"+line+"\n") {
+				t.Errorf("%s lacks %s", name, line)
+			}
 		}
 	}
 }

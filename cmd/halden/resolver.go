@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -79,7 +80,7 @@ func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
 	if f.Roster, err = config.ReadRoster(f.roster); err != nil {
 		return err
 	}
-	f.Policy = f.policy.Policy
+	f.Policy, f.Mirror = f.policy.Policy, os.Getenv(config.MirrorVariable)
 	f.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	r, err := resolver.Open(f.Config)
 	if err != nil {

@@ -16,6 +16,10 @@ If it names another, the resolver chooses safety.
 
 **No fix is possible from the folder and the log.** Take two runs with the same folder and the same statements. In one the policy has not been met since the zone changed. In the other it was, the resolver served the new zone, and its disk was then put back.
 The certificate that met the policy need not be on any server now. Full ones are kept for an hour, a statement can get another when its leader dies, and only the authority serves them, whom a policy is meant not to trust. So the answers are the same in both runs, and to serve in the first is to undo a change in the second.
-Only a memory outside the folder could tell them apart, as a witness's mirror does until its machine restarts. A resolver has none, and that was not tried.
+Only a memory outside the folder can tell them apart.
 
-**Still open.** If the zone has changed since your policy was last met, a `halden resolver` that restarts serves nothing until the policy is met again. Avoid restarting it meanwhile, or start it with a policy that the present witnesses meet.
+**Second fix** ([`mirror.go`](../../internal/dns/resolver/mirror.go)). The resolver now has a mirror, as a witness does. Before it serves a zone it names that there, or failing that deletes the file. After a start under an unmet policy, it serves its zone if the mirror names it.
+That costs one small write to memory for each new zone, and a new zone waits while the file can be neither written nor deleted. A resolver that has run without its mirror leaves that behind, so the guide says to empty it then.
+`TestWithAMirrorItServesAfterAStartThoughTheZoneHasChanged` fails without it, and `TestAMirrorDoesNotVouchForAnOldDisk` holds the limit. A boot takes the mirror, and then the proof above applies. The marked test is that case.
+
+**Still open.** If the zone has changed since your policy was last met, a `halden resolver` whose machine restarts serves nothing until the policy is met again. So does one that is restarted without a mirror, which the unit gives it. Avoid that meanwhile, or start it with a policy that the present witnesses meet.

@@ -82,7 +82,7 @@ func isLie(err error) bool {
 func (f *follower) jump(ctx context.Context, replay bool) error {
 	if f.at.snapshot != nil {
 		head, err := f.client.Head(ctx)
-		if errors.Is(err, cosign.ErrPolicy) && f.current.Load() == nil && f.markMeetsPolicy() && f.stillNewest(ctx) {
+		if errors.Is(err, cosign.ErrPolicy) && f.current.Load() == nil && f.markMeetsPolicy() && (f.mirror.names(f.good) || f.stillNewest(ctx)) {
 			f.show()
 		}
 		if err != nil {
@@ -171,6 +171,10 @@ func (f *follower) publish() {
 
 func (f *follower) show() {
 	v, was := f.good, f.serving()
+	if err := f.mirror.note(v); err != nil {
+		f.config.Log.Error("cannot record a new zone in the mirror, and so cannot offer it; still trying", "reason", err)
+		return
+	}
 	if f.refused == nil {
 		f.broken.Store(nil)
 	}

@@ -34,6 +34,7 @@ type Config struct {
 	Policy  *cosign.Policy // may be nil
 	Servers []string       // any mix of replicas, caches and witnesses, the preferred first
 	Data    string         // the data folder
+	Mirror  string         // if not empty, a folder that no restore of that reaches: see mirror.go
 
 	Listen netip.AddrPort   // for transfers; on loopback
 	Notify []netip.AddrPort // all the DNS servers that take them
@@ -50,6 +51,7 @@ type Resolver struct {
 	config Config
 	client *client.Client
 	folder *disk.Folder
+	mirror *mirror // may be nil
 	port   *dnsserver.Port
 
 	current atomic.Pointer[version] // nil until there is one
@@ -76,6 +78,7 @@ func Open(config Config) (_ *Resolver, err error) {
 	defer func() {
 		if err != nil {
 			r.folder.Close()
+			r.mirror.close()
 		}
 	}()
 	if err := disk.Claim(r.folder, config.Roster.Origin, "resolver"); err != nil {
@@ -99,6 +102,9 @@ func Open(config Config) (_ *Resolver, err error) {
 	if r.served = openServed(watched, len(config.Notify), mark, config.Log); failure() != nil {
 		return nil, failure()
 	}
+	if r.mirror, err = openMirror(config); err != nil {
+		return nil, err
+	}
 	if r.port, err = dnsserver.Listen(config.Listen.String()); err != nil {
 		return nil, err
 	}
@@ -116,6 +122,7 @@ func (r *Resolver) Addr() string { return r.port.Addr().String() }
 // if its port does.
 func (r *Resolver) Run(ctx context.Context) error {
 	defer r.folder.Close()
+	defer r.mirror.close()
 	r.config.Log.Info("listening for zone transfers", "address", r.Addr())
 	f := newFollower(r)
 	group, ctx := errgroup.WithContext(ctx)

@@ -12,6 +12,8 @@ import (
 // 33 s. It costs 256 KB, or a few MB in a busy zone. The unit sets it, and "halden dev" makes the folder. Elsewhere it
 // is off, because only the operator knows a folder that no restore reaches: set it wherever there is one. See
 // journal/bugs/F36-an-old-disk-signs-twice.md and journal/bugs/F130-restored-disks-stop-the-log.md.
+//
+// A resolver keeps there the name of the zone that it last served, and so can start while its policy is unmet.
 const MirrorVariable = "HALDEN_MIRROR"
 
 // MirrorBeside returns the folder that serves for the mirror, if it exists and the variable is not set.
