@@ -8,6 +8,10 @@
 
 **Cost.** A new replica with limits fetches an hour of the log in place of ten minutes, and its rebuild takes as long as one without limits. If no node has all of that hour, it reports the rest as missing, as a replica without limits does.
 
-**Tests.** `TestARebuildWithLimitsRecognisesTheRepeatsOfAnHour`, `TestARebuildWithLimitsGetsBackTheFullCertificatesOfAnHour`, `TestAReplicaTakesTheFullCertificatesOfWhatItHasNoRoomFor`, `TestAJumpLeavesWhatIsToBeRecalled` and `TestRecallingStopsAtTheLimitOfBytes`. `TestARebuildWithoutRoomForAnHourGetsBackItsFullCertificates` is expected to fail.
+**Tests.** `TestARebuildWithLimitsRecognisesTheRepeatsOfAnHour`, `TestARebuildWithLimitsGetsBackTheFullCertificatesOfAnHour`, `TestAReplicaTakesTheFullCertificatesOfWhatItHasNoRoomFor`, `TestAJumpLeavesWhatIsToBeRecalled` and `TestRecallingStopsAtTheLimitOfBytes`.
 
-**Still open.** If the replicas' `[keep]` limits have no room for an hour of the log, a rebuild gets back the full certificates, and recognises the repeats, only of the statements that they keep: at least the last 600. Give every replica room for an hour.
+**Second fix** ([`search.go`](../../internal/protocol/authority/full/search.go)). A leader also asks the witnesses for the full certificates of statements that it has pruned or cannot get, and all replicas take those on their signatures. That costs one search in a term for each that nobody has.
+`TestARebuildWithoutRoomForAnHourGetsBackItsFullCertificates` and `TestARebuildGetsBackTheFullCertificatesOfStatementsThatNobodyHas` fail without it. The hole of a replica that cannot get its hour was [F871](F871-a-removal-waited-for-history-that-nobody-had.md).
+`TestARebuildWithoutRoomForAnHourRecognisesItsRepeats` is expected to fail.
+
+**Still open.** If the replicas' `[keep]` limits have no room for an hour of the log, a rebuild recognises the repeats only of the statements that they keep: at least the last 600. An older change that is sent again is published again. Give every replica room for an hour.

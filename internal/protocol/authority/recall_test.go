@@ -26,13 +26,25 @@ func (n *network) liftLimits() {
 }
 
 func TestARebuildWithLimitsRecognisesTheRepeatsOfAnHour(t *testing.T) {
+	rebuildRecognisesARepeat(t, newNetwork(t, 3), generous)
+}
+
+func TestARebuildWithoutRoomForAnHourRecognisesItsRepeats(t *testing.T) {
+	if knownbug.Open(t, "F780") {
+		return
+	}
 	n := newNetwork(t, 3)
+	rebuildRecognisesARepeat(t, n, tiny)
+	n.liftLimits()
+}
+
+func rebuildRecognisesARepeat(t *testing.T, n *network, limits ledger.Limits) {
 	first, later := n.change("a"), n.change("a")
 	n.insist(first)
 	n.insist(later)
 	number := n.awaitPublished(first, 5*time.Second)
 	n.publishes(60, 2*time.Minute)
-	n.limitReplicas(generous)
+	n.limitReplicas(limits)
 	n.loseAllReplicas()
 	n.await(2*time.Minute, "the end of the rebuild", n.allServe)
 	n.insist(first)
@@ -46,12 +58,15 @@ func TestARebuildWithLimitsGetsBackTheFullCertificatesOfAnHour(t *testing.T) {
 }
 
 func TestARebuildWithoutRoomForAnHourGetsBackItsFullCertificates(t *testing.T) {
-	if knownbug.Open(t, "F780") {
-		return
-	}
 	n := newNetwork(t, 3)
 	rebuildGetsBackFulls(n, tiny)
 	n.liftLimits()
+}
+
+func TestARebuildGetsBackTheFullCertificatesOfStatementsThatNobodyHas(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.witnessesForget(30)
+	rebuildGetsBackFulls(n, generous)
 }
 
 func rebuildGetsBackFulls(n *network, limits ledger.Limits) {

@@ -175,9 +175,9 @@ func (k *Keeper) open(a arrival) (*cosign.Certificate, error) {
 		return nil, err
 	}
 	root, err := k.ledger.RootAt(a.Number)
-	// Where the limits have left no statement to compare it with, a threshold of signatures is the proof.
-	pruned := errors.Is(err, ledger.ErrPruned) && a.certificate != nil
-	if !pruned && (err != nil || root != a.Root) {
+	// Where the limits or a hole have left no statement to compare it with, a threshold of signatures is the proof.
+	absent := (errors.Is(err, ledger.ErrPruned) || errors.Is(err, ledger.ErrMissing)) && a.certificate != nil
+	if !absent && (err != nil || root != a.Root) {
 		return nil, cmp.Or(err, errors.New("it is not of the statement that was published"))
 	}
 	if a.certificate != nil {

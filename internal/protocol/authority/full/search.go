@@ -3,6 +3,7 @@ package full
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,10 +20,13 @@ const stragglersFor = 1500 * time.Millisecond
 // A search is a leader's for some full certificates that no replica has given it. Their leader may have died
 // before it closed them, or the replicas have lost them with their disks. It asks the whole roster, since it
 // does not know the panel, and a liar may give one with fewer signers. It takes the best. Where there is none, the
-// first certificate takes its place: no witness signs a statement again once it is published.
+// first certificate takes its place: no witness signs a statement again once it is published. If the ledger has none
+// either, a threshold of signatures is the proof of what comes back, and such a statement is searched for only once.
 type search struct {
 	nonce    uint64                // an answer counts only if it repeats this
-	best     []*cosign.Certificate // so far, for each statement; they are all of one roster
+	numbers  []uint64              // of the statements
+	signedBy *cosign.Roster        // all of those
+	best     []*cosign.Certificate // so far, for each statement; nil while there is none
 	found    map[int]bool          // the places in best that a witness has filled
 	roster   *cosign.Roster        // whose witnesses are asked
 	silent   []core.Peer           // those that have yet to answer
@@ -40,7 +44,12 @@ type offer struct {
 	place, signers int // in best; how many it claims
 }
 
-func signersOf(c *cosign.Certificate) int { return c.Aggregate.Signers.Count() }
+func signersOf(c *cosign.Certificate) int {
+	if c == nil {
+		return 0
+	}
+	return c.Aggregate.Signers.Count()
+}
 
 // seeker is a leader's state for its searches.
 type seeker struct {
@@ -51,6 +60,7 @@ type seeker struct {
 	searchAt time.Time // none begins before this
 
 	forgers map[core.Peer]bool // the witnesses of this roster whose offer has failed its check
+	vain    map[uint64]bool    // the statements of the last hour for which a search of this term has found no certificate at all
 }
 
 // seek begins a search if one is due.
@@ -60,18 +70,18 @@ func (k *Keeper) seek(now time.Time, leading bool) {
 		k.searchAt = now
 	}
 	if !leading {
-		k.search = nil
+		k.search, k.vain = nil, nil
 	}
 	if !leading || k.search != nil || k.Filling() || now.Before(k.searchAt) || len(k.coming) >= maxComing-wire.MaxDeposits {
 		return
 	}
-	firsts := k.firstsOfMissing()
-	if len(firsts) == 0 {
+	s := k.nextSearch()
+	if len(s.numbers) == 0 {
 		k.searchAt = k.askedAt
 		return
 	}
-	k.search = &search{nonce: k.env.Rand.Uint64(), best: firsts, found: map[int]bool{}}
-	k.enrol(k.search)
+	k.search, s.nonce = s, k.env.Rand.Uint64()
+	k.enrol(s)
 }
 
 // enrol has s ask the roster in office, from the beginning. The witnesses of an earlier one may never answer.
@@ -86,20 +96,32 @@ func (k *Keeper) enrol(s *search) {
 	k.env.Rand.Shuffle(len(s.silent), func(i, j int) { s.silent[i], s.silent[j] = s.silent[j], s.silent[i] })
 }
 
-// firstsOfMissing returns the first certificates of the newest statements that are to be searched for,
-// as many as one answer can hold.
-func (k *Keeper) firstsOfMissing() (firsts []*cosign.Certificate) {
-	size := 0
-	for n := k.sought; n >= max(k.oldest.Load(), k.ledger.Floor()) && len(firsts) < wire.MaxDeposits && size < wire.MaxSize/2; n-- {
-		if k.has(n) || k.ledger.Lacks(ledger.Certificates, n) {
+// nextSearch returns one for the newest statements that are to be searched for, as many as one answer can hold.
+// It begins with their first certificates.
+func (k *Keeper) nextSearch() *search {
+	s, size := &search{found: map[int]bool{}}, 0
+	for n := k.sought; n >= k.oldest.Load() && len(s.numbers) < wire.MaxDeposits && size < wire.MaxSize/2; n-- {
+		if k.has(n) {
 			continue
 		}
-		c, err := k.first(n)
-		if err == nil && (len(firsts) == 0 || c.Roster().ID() == firsts[0].Roster().ID()) {
-			firsts, size = append(firsts, c), size+len(c.Bytes())
+		var c *cosign.Certificate
+		roster, err := k.ledger.RosterAt(n)
+		if n >= k.ledger.Floor() && !k.ledger.Lacks(ledger.Certificates, n) {
+			c, err = k.first(n)
+		} else if k.vain[n] {
+			continue
+		}
+		if err != nil || s.signedBy != nil && roster.ID() != s.signedBy.ID() {
+			continue
+		}
+		s.signedBy, s.numbers, s.best = roster, append(s.numbers, n), append(s.best, c)
+		if c != nil {
+			size += len(c.Bytes())
+		} else {
+			size += len(k.ledger.Certificate())
 		}
 	}
-	return firsts
+	return s
 }
 
 // first returns the ledger's certificate of a statement.
@@ -129,15 +151,24 @@ func (k *Keeper) onDeposits(from core.Peer, m *wire.Deposits) {
 		return
 	}
 	for _, data := range m.Certificates {
-		c, err := cosign.ParseCertificate(s.best[0].Roster(), slices.Clone(data))
+		c, err := cosign.ParseCertificate(s.signedBy, slices.Clone(data))
 		if err != nil {
 			return
 		}
-		place := slices.IndexFunc(s.best, func(b *cosign.Certificate) bool { return b.Checkpoint == c.Checkpoint })
-		if place >= 0 && signersOf(c) > signersOf(s.best[place]) {
+		place := slices.Index(s.numbers, c.Number)
+		if place >= 0 && signersOf(c) > signersOf(s.best[place]) && k.fits(c, s.best[place]) {
 			s.offers = append(s.offers, offer{c, from, place, signersOf(c)})
 		}
 	}
+}
+
+// fits reports whether c is of the same statement as best, or without that, of none that the ledger contradicts.
+func (k *Keeper) fits(c, best *cosign.Certificate) bool {
+	if best != nil {
+		return c.Checkpoint == best.Checkpoint
+	}
+	root, err := k.ledger.RootAt(c.Number)
+	return err != nil || root == c.Root
 }
 
 // pursue takes the search's next step.
@@ -170,8 +201,14 @@ func (k *Keeper) pursue(now time.Time) time.Time {
 
 // endSearch has what was found deposited anew, one at a time, since a liar may be the only one that has it.
 func (k *Keeper) endSearch(now time.Time, s *search) {
+	if k.vain == nil {
+		k.vain = map[uint64]bool{}
+	}
+	maps.DeleteFunc(k.vain, func(n uint64, _ bool) bool { return n < k.oldest.Load() })
 	for place, c := range s.best {
-		if !k.has(c.Number) {
+		if c == nil {
+			k.vain[s.numbers[place]] = true
+		} else if !k.has(c.Number) {
 			turn := now.Add(time.Duration(place) * checkEvery)
 			k.coming = append(k.coming, &coming{held: heldOf(c), signers: signersOf(c), deposited: !s.found[place], askAgain: turn})
 		}
@@ -198,8 +235,8 @@ func (k *Keeper) checkOffer(now time.Time, s *search) {
 // rest have little to send. In an outage it goes on slowly.
 func (k *Keeper) askWitnesses(now time.Time, s *search) {
 	ask := &wire.AskDeposits{Nonce: s.nonce}
-	for _, c := range s.best {
-		ask.Above = append(ask.Above, wire.Grade{Number: c.Number, Signers: signersOf(c)})
+	for place, c := range s.best {
+		ask.Above = append(ask.Above, wire.Grade{Number: s.numbers[place], Signers: signersOf(c)})
 	}
 	s.silent, s.askAt = slices.DeleteFunc(s.silent, k.excused), now.Add(repeatAfter)
 	if s.allAsked && s.endAt.IsZero() {
