@@ -9,7 +9,7 @@ import (
 )
 
 func TestTheUnitKeepsTheMirrorThroughAStop(t *testing.T) {
-	for _, name := range []string{"halden-witness", "halden-resolver"} {
+	for _, name := range []string{"halden-witness", "halden-resolver", "halden-authority"} {
 		unit := string(must(os.ReadFile(name + ".service")))
 		for _, line := range []string{"RuntimeDirectory=" + name, "RuntimeDirectoryPreserve=yes", "Environment=" + config.MirrorVariable + "=%t/" + name} {
 			if !strings.Contains(unit, "\n"+line+"\n") {

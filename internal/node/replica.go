@@ -77,6 +77,10 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 	}
 	machine.Roster, machine.Later, machine.FS, machine.Replicas = n.roster, n.later, n.folder, n.replicas
 	machine.Ledger.Limits = c.Keep.Limits()
+	if mirror := openReplicaMirror(n.roster, string(n.env.Self), n.env.Log); mirror != nil {
+		defer mirror.Close()
+		machine.Mirror = mirror
+	}
 	if c.Zone != "" {
 		machine.Zone = func() ([]byte, error) {
 			first, err := zone.LoadFileSaying(c.Zone, func(progress string) { n.env.Log.Info(progress) })

@@ -19,9 +19,11 @@ It holds for a disk that takes no write.
 And a witness whose disk takes no write at all puts evidence into its mirror, which outlasts the process though not the machine. It goes to the disk from there at the next start.
 `TestTheReserveTakesARecordOnAFullDiskThatCopiesOnWrite` and `TestEvidenceThatTheDiskRefusesOutlastsTheProcess` fail without those. ZFS has no such mark, and was not tried. No release made a reserve without it: 8fbd0fd made none.
 
+**A replica's mirror.** A replica had none, so a restart of its process was enough. It now uses one as a witness does, and its unit names the folder. The replica's `TestEvidenceThatTheDiskRefusesOutlastsTheProcess` fails without that.
+
 **No fix is possible for the rest.** Take two runs, in one of which the authority cheats. If no disk of a node that hears of it takes a write before its machine goes down, all folders are the same in both runs, and so is all that the nodes then do.
 In the honest run they must serve no evidence, so they serve none in the other. The same holds for evidence that is larger than all the room there is. To hold it back until it is on a disk would pass the marked test, but lose it just the same, and keep it from the one reader who could save it.
 
-A full disk that takes no write into the reserve is such a disk. On btrfs a snapshot holds on to the reserve's blocks, so to delete it would free none. On ZFS without snapshots, a file of random bytes that is deleted in need might make room; that was not tried, for want of a ZFS to test it on.
+A full disk that takes no write into the reserve is such a disk. On btrfs a snapshot holds on to the reserve's blocks, so to delete it would free none. On ZFS without snapshots, a file of random bytes that is deleted in need might make room; that could not be shown. On zfs-fuse 0.7, a full dataset took 700 bytes and 200 KB into the reserve without it. OpenZFS, which may refuse them, was not tried.
 
-**Still open.** Evidence against the authority is lost if every node that has it goes down while its disk takes no write at all. For a witness with a mirror, that takes the whole machine. A disk that is merely full keeps 320 KiB of evidence, except on ZFS, and on btrfs after a snapshot. Keep a copy of what `/evidence` gives.
+**Still open.** Evidence against the authority is lost if every node that has it goes down while its disk takes no write at all. For a node with a mirror, which the units give it, that takes the whole machine. A disk that is merely full keeps 320 KiB of evidence, except on ZFS, and on btrfs after a snapshot. Keep a copy of what `/evidence` gives.

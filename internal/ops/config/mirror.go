@@ -14,6 +14,7 @@ import (
 // journal/bugs/F36-an-old-disk-signs-twice.md and journal/bugs/F130-restored-disks-stop-the-log.md.
 //
 // A resolver keeps there the name of the zone that it last served, and so can start while its policy is unmet.
+// A replica, like a witness, keeps there the evidence that its disk refuses.
 const MirrorVariable = "HALDEN_MIRROR"
 
 // MirrorBeside returns the folder that serves for the mirror, if it exists and the variable is not set.

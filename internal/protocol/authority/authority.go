@@ -73,6 +73,8 @@ type Config struct {
 	Later *cosign.Roster
 	FS    disk.FS                // the data folder
 	Key   cosign.AuthoritySigner // the one that the roster in office names
+	// Mirror, if not nil, is a folder that outlasts the process. It takes the evidence that FS refuses.
+	Mirror disk.FS
 	// NextKey, if not nil, is the key that a coming roster names.
 	NextKey cosign.AuthoritySigner
 	// Replicas lists them all, this one too, in the same order everywhere. Once

@@ -52,6 +52,12 @@ func (r *Replica) loadEvidence() error {
 	}
 	r.evidence.kept.Store(&kept)
 	reserved, err := disk.Reserved(r.config.FS)
+	if r.config.Mirror != nil {
+		mirrored, err := disk.Reserved(r.config.Mirror)
+		if reserved = append(reserved, mirrored...); err != nil {
+			r.env.Log.Warn("cannot read the evidence in the mirror", "because", err)
+		}
+	}
 	for _, text := range reserved {
 		if e, err := cosign.ParseEvidence(text); err == nil && !r.hasEvidence(e.Kind) {
 			r.keepEvidence(e)
@@ -99,7 +105,7 @@ func (r *Replica) saveEvidence() {
 	}
 }
 
-// writeEvidence puts into the reserve what the disk has no other room for.
+// writeEvidence puts into the reserve what the disk has no other room for, and into the mirror what it refuses there too.
 func (r *Replica) writeEvidence(all []*cosign.Evidence) {
 	var text []byte
 	for _, e := range all {
@@ -109,4 +115,9 @@ func (r *Replica) writeEvidence(all []*cosign.Evidence) {
 	r.evidence.atRisk = slices.DeleteFunc(r.evidence.atRisk, func(e *cosign.Evidence) bool {
 		return r.evidence.failure == nil || disk.AddToReserve(r.config.FS, e.Bytes()) == nil
 	})
+	for _, e := range r.evidence.atRisk {
+		if mirror := r.config.Mirror; mirror != nil && disk.MakeReserve(mirror) == nil {
+			disk.AddToReserve(mirror, e.Bytes()) // if that fails too, the chores try again
+		}
+	}
 }
