@@ -28,6 +28,7 @@ type Follower struct {
 
 	client   *Client
 	last     cosign.Checkpoint // its root is zero if not known
+	stored   bool              // last was read from a disk, and the mark is at least as far
 	fetched  []*Entry          // those after last
 	head     uint64            // what a server has shown to be published
 	asked    time.Time         // when that was asked
@@ -41,6 +42,17 @@ type Follower struct {
 // that the caller has accepted. The zero checkpoint starts with statement 1.
 func (c *Client) Follow(after cosign.Checkpoint) *Follower {
 	return &Follower{client: c, last: after, interval: time.Second}
+}
+
+// ErrBadPlace means that a stored checkpoint is not of the log that the client's mark is of.
+var ErrBadPlace = errors.New("the stored place is not of the log that this client has seen, so it is damaged, or from another folder: remove it to start afresh")
+
+// Resume is [Client.Follow] for a checkpoint that was accepted with this client's store, and kept without its
+// certificate. That is no ground to accuse anybody: if the log agrees with the mark, the error is [ErrBadPlace].
+func (c *Client) Resume(place cosign.Checkpoint) *Follower {
+	f, mark := c.Follow(place), c.Mark()
+	f.stored = mark != nil && mark.Number >= place.Number
+	return f
 }
 
 // FollowFrom returns a follower that starts with statement first.
@@ -74,7 +86,7 @@ func (f *Follower) Next(ctx context.Context) (*Entry, error) {
 }
 
 func (f *Follower) fetch(ctx context.Context) error {
-	c, after := f.client, f.last
+	c, after, stored := f.client, f.last, f.stored
 	first, age := after.Number+1, c.config.Now().Sub(f.stamped)
 	if mark := c.Mark(); mark != nil {
 		f.head = max(f.head, mark.Number)
@@ -105,7 +117,7 @@ func (f *Follower) fetch(ctx context.Context) error {
 	}
 	f.slow = false
 	entries, err := race(ctx, c, p, func(s server) ([]*Entry, error) {
-		entries, err := s.entriesAfter(after, path)
+		entries, err := s.entriesAfter(after, stored, path)
 		if err != nil {
 			return nil, err
 		}
@@ -122,7 +134,7 @@ func (f *Follower) fetch(ctx context.Context) error {
 	if gap := stamped.Sub(f.stamped); len(entries) == 1 && gap > 0 && gap < suspiciousAge {
 		f.interval = gap
 	}
-	f.fetched, f.stamped = entries, stamped
+	f.fetched, f.stamped, f.stored = entries, stamped, false
 	return nil
 }
 
@@ -144,7 +156,7 @@ func (f *Follower) askHead(ctx context.Context) {
 }
 
 // entriesAfter fetches and accepts the statements that follow a checkpoint.
-func (s server) entriesAfter(after cosign.Checkpoint, path string) ([]*Entry, error) {
+func (s server) entriesAfter(after cosign.Checkpoint, stored bool, path string) ([]*Entry, error) {
 	data, err := s.get(path, cosign.MaxExcerpt)
 	if err != nil {
 		return nil, err
@@ -169,6 +181,9 @@ func (s server) entriesAfter(after cosign.Checkpoint, path string) ([]*Entry, er
 		}
 	}
 	if after.Root != (cosign.Hash{}) && entries[0].Statement.History != after.Root {
+		if stored && !earlier && s.accept(entries...) == nil {
+			return nil, fatal{ErrBadPlace}
+		}
 		fork := &ForkError{Number: after.Number}
 		if mark := s.Mark(); mark != nil {
 			fork.Evidence = s.evidenceAgainst(mark, entries[0].Certificate)

@@ -3,11 +3,13 @@ package deploy
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"halden.example/halden/internal/testkit/testport"
 )
@@ -74,5 +76,23 @@ func TestTheFrontTakesAnOrderPastReplicasThatAreDown(t *testing.T) {
 	}
 	if status, answer := order(startFront(t, down, down, down), "DELETE", "/handover", ""); status != http.StatusServiceUnavailable {
 		t.Errorf("with all down: %d %q", status, answer)
+	}
+}
+
+// Without a limit of its own, nginx waits for a minute.
+func TestTheFrontTakesAReadPastAReplicaThatIsPaused(t *testing.T) {
+	need(t, "nginx")
+	t.Parallel()
+	paused := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer paused.Close()
+	replica := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	t.Cleanup(replica.Close)
+	front, client := startFront(t, paused.Addr().String(), replica.URL, replica.URL), http.Client{Timeout: 45 * time.Second}
+	for _, path := range []string{"/head", "/consistency/1/2", "/snapshot/2"} {
+		response, err := client.Get("http://" + front + path)
+		if err != nil || response.StatusCode != http.StatusOK {
+			t.Fatalf("%s: %v, %v", path, response, err)
+		}
+		response.Body.Close()
 	}
 }

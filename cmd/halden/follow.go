@@ -166,7 +166,7 @@ func (f *followCommand) start(ctx context.Context, c *client.Client) (*client.Fo
 			if !ok || malformed != nil {
 				return nil, errors.Join(fmt.Errorf("cannot read the file %q in %s: use --from to start afresh", followName, f.state), err)
 			}
-			return c.Follow(after), nil
+			return c.Resume(after), nil
 		}
 	}
 	head, err := c.Head(ctx)

@@ -345,3 +345,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F897](F897-a-rebuild-stopped-reading-back.md) | after a rebuild, a repeat from the last hour was published twice | fixed |
 | [F898](F898-a-restart-forgot-keys-that-were-read-late.md) | after a rebuild, a restart forgot keys of the last 600 statements | fixed |
 | [F899](F899-rolled-back-witnesses-hid-their-escrow.md) | a restore while the witnesses were rolled back undid orders for good | fixed |
+| [F900](F900-a-paused-replica-stopped-whole-zones.md) | with one replica paused, no whole zone got through the shipped front | fixed |
+| [F901](F901-a-damaged-place-accused-the-authority.md) | one wrong bit in a client's place accused an honest authority | fixed |
+| [F902](F902-a-replaced-main-token-still-worked.md) | a main token that had been replaced still worked for five minutes | fixed |
+| [F903](F903-an-adopted-statement-confirmed-another-change.md) | after two restores, a change was confirmed by a statement that had another under its key | fixed |

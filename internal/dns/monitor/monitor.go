@@ -175,7 +175,7 @@ func (m *Monitor) start(ctx context.Context) error {
 }
 
 func (m *Monitor) replay(ctx context.Context, head uint64) error {
-	follower := m.Client.Follow(m.at)
+	follower := m.Client.Resume(m.at)
 	follower.Patience = patience
 	for m.at.Number < head {
 		e, err := follower.Next(ctx)

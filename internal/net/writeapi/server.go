@@ -1,6 +1,7 @@
 package writeapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -130,8 +131,27 @@ func (s Server) forBearers(h func(*http.Request, bearer) (any, error)) handler {
 		if heavy {
 			procs.Expect(procs.Heavy)
 		}
+		if by == mainToken {
+			r = r.WithContext(r.Context()) // a copy: the server still needs its own body
+			r.Body = authorizedBody{r.Body, func() error { return s.stillMain(r) }}
+		}
 		return h(r, by)
 	}
+}
+
+// An authorizedBody checks the token again at its end, which its sender can hold back for minutes.
+// That is for the main token: the gate checks a named one.
+type authorizedBody struct {
+	io.ReadCloser
+	check func() error
+}
+
+func (b authorizedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if err == io.EOF {
+		err = cmp.Or(b.check(), err)
+	}
+	return n, err
 }
 
 // reserve waits until the heavy bodies of one token that are in memory, with r's, take at most

@@ -79,6 +79,14 @@ var (
 	errUnread   = fmt.Errorf("%w: this replica cannot read its main token just now", authority.ErrUnavailable)
 )
 
+func (s Server) stillMain(r *http.Request) error {
+	by, err := s.bearerOf(r)
+	if err == nil && by != mainToken {
+		return errBadToken
+	}
+	return err
+}
+
 // Authorized reports whether r carries a valid token.
 func (s Server) Authorized(r *http.Request) bool {
 	_, err := s.bearerOf(r)

@@ -263,11 +263,13 @@ func (st *State) adopt(e *Adopt) (released []*Statement) {
 	}
 	if s := st.Statement(e.Number); s == nil || !bytes.Equal(s.Bytes, e.Bytes) {
 		st.retract(e.Number)
-		listed := map[[16]byte]bool{}
+		keys, listed := map[[16]byte]bool{}, map[Fingerprint]bool{}
 		for _, m := range e.Fingerprints {
-			listed[m.ID] = true
+			keys[m.ID], listed[m] = true, true
 		}
-		s = &Statement{Number: e.Number, Bytes: e.Bytes, Inline: st.take(func(c *Change) bool { return listed[c.ID] }, e.Number)}
+		// A waiting change whose key the statement has for another change is forgotten.
+		st.take(func(c *Change) bool { return keys[c.ID] && !listed[c.Fingerprint] }, 0)
+		s = &Statement{Number: e.Number, Bytes: e.Bytes, Inline: st.take(func(c *Change) bool { return keys[c.ID] }, e.Number)}
 		for _, m := range e.Fingerprints {
 			if _, known := st.receipts[m.ID]; !known {
 				s.Inline, st.receipts[m.ID] = append(s.Inline, &Change{Fingerprint: m}), receipt{m.Sum, e.Number}

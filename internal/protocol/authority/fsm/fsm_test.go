@@ -240,3 +240,12 @@ func TestAdvancingTheSerialWaitsOnlyForOtherEditsOfTheApex(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAdoptedStatementDecidesWhichChangeHasAKey(t *testing.T) {
+	own, other := change("k", 1, "a."), change("k", 1, "b.")
+	st := play(own, &Issue{Number: 1, Tick: 1, Bytes: []byte("own"), Inline: []uint64{1}},
+		&Adopt{Number: 1, Bytes: []byte("other"), Fingerprints: []Fingerprint{other.Fingerprint}, Published: true}, &Abandon{Seq: 1})
+	if sum, number, _ := st.Receipt(own.ID); sum != other.Sum || number != 1 || len(st.Backlog) > 0 {
+		t.Errorf("the key is of statement %d, and of the change that it has: %v; %d wait", number, sum == other.Sum, len(st.Backlog))
+	}
+}
