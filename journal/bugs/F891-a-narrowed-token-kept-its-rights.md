@@ -9,3 +9,6 @@
 **Cost.** The leader parses each change of a limited token once more.
 
 **Tests.** `TestATokenThatWasNarrowedEditsOnlyItsNewNames` failed before and passes now. So do both of the tester's cases.
+
+**Attack.** The first fix checked while the replica waited, and each edit against each name. A tester's change of 2 MB, by a token with 500 names, so stalled one leader after another for 2.3 s.
+The scope is now a set, and a large change is checked in the background with the rest of its examination. `TestTheScopeOfALargeChangeIsCheckedInTheBackground` failed before, and `TestATokenThatIsNarrowedDuringTheExaminationAllowsNothingByIt` is new.

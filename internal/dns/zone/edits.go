@@ -130,6 +130,9 @@ func parseEdit(line string) (e snapshot.Edit, err error) {
 	case e.Op == snapshot.Advance:
 		return e, errors.New("advance takes only a name")
 	case e.Op == snapshot.Remove && rest == "":
+		if strings.EqualFold(first, "ANY") {
+			return e, errors.New("no record has the type ANY: to remove all, give only the name")
+		}
 		if e.Type = parseType(first); e.Type == 0 {
 			return e, fmt.Errorf("%.40q is not a record type", first)
 		}
@@ -170,7 +173,7 @@ func FormatEdit(e snapshot.Edit) []string {
 		line := fmt.Sprint(op, " ", e.Name)
 		for _, rrtype := range []uint16{e.Type, e.Covers} {
 			if word := dns.Type(rrtype).String(); rrtype != 0 {
-				if parseType(word) != rrtype {
+				if parseType(word) != rrtype || rrtype == dns.TypeANY {
 					word = fmt.Sprint("TYPE", rrtype)
 				}
 				line += " " + word

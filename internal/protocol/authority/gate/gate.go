@@ -72,7 +72,9 @@ type Gate struct {
 
 type waiter struct {
 	*fsm.Change
-	stale bool // it was examined in vain once, so the next time none may pass it
+	token   *fsm.Token // its own, as of its examination; or nil
+	allowed bool       // by that token
+	stale   bool       // it was examined in vain once, so the next time none may pass it
 }
 
 // New returns the gate of a leader. fs runs its work in the background.
@@ -195,7 +197,7 @@ func (g *Gate) brief(w *waiter) (data []byte, policy Policy) {
 		delete(g.offered, w.ID)
 		return nil, policy
 	}
-	policy = g.policy
+	w.token, policy = g.log.State().TokenByID(w.Token), g.policy
 	policy.Off = policy.Off || w.Force
 	return data, policy
 }
@@ -213,6 +215,7 @@ func (g *Gate) tryQuickly(w *waiter) int {
 	if x.err == errSlow {
 		g.slow = append(g.slow, w)
 	} else {
+		w.allowed = x.err == ErrStaleBase || allows(w.token, data, w.Force) // the first can be large, and is only refused
 		g.conclude(w, x)
 	}
 	return len(w.Data) + x.weight
@@ -225,7 +228,8 @@ func (g *Gate) trySlowly(w *waiter) {
 	}
 	var x *examination
 	s := g.state
-	g.job, g.halting = g.fs.Background(func() { x = s.examine(g.env.Work, policy, data, false) }), w.stale
+	g.job = g.fs.Background(func() { x, w.allowed = s.examine(g.env.Work, policy, data, false), allows(w.token, data, w.Force) })
+	g.halting = w.stale
 	g.finish = func() { g.conclude(w, x) }
 }
 
@@ -235,7 +239,7 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 	if !g.isBase(w.Change) {
 		err = ErrStaleBase
 	}
-	if !g.authorized(w.Change) {
+	if w.Token != "" && (!w.allowed || w.token == nil || w.token != g.log.State().TokenByID(w.Token)) {
 		delete(g.offered, w.ID) // with no refusal, which would hold for the same change under another token
 		return
 	}

@@ -2,7 +2,6 @@ package gate
 
 import (
 	"fmt"
-	"slices"
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority/fsm"
@@ -19,11 +18,14 @@ func CheckScope(t *fsm.Token, edits []snapshot.Edit, force bool) error {
 	if force {
 		return fmt.Errorf("the token %s is limited to some names, and cannot force a change", t.Name)
 	}
-	advanced := false
+	advanced, scope := false, make(map[snapshot.Name]bool, len(t.Scope))
+	for _, name := range t.Scope {
+		scope[name] = true
+	}
 	for _, e := range edits {
 		if e.Op == snapshot.Advance && !advanced {
 			advanced = true
-		} else if !slices.ContainsFunc(t.Scope, e.Name.Within) {
+		} else if !within(e.Name, scope) {
 			return fmt.Errorf("the token %s may not edit %v", t.Name, e.Name)
 		}
 		for _, r := range e.Records {
@@ -35,16 +37,19 @@ func CheckScope(t *fsm.Token, edits []snapshot.Edit, force bool) error {
 	return nil
 }
 
-// authorized reports whether a change's token allows it now. The replica that received it has checked that too,
-// but the token may since have been revoked, and added again with the same secret and a narrower scope.
-func (g *Gate) authorized(c *fsm.Change) bool {
-	if c.Token == "" {
-		return true
+func within(name snapshot.Name, scope map[snapshot.Name]bool) bool {
+	for !scope[name] && len(name) > 1 {
+		name = name.Parent()
 	}
-	t := g.log.State().TokenByID(c.Token)
+	return scope[name]
+}
+
+// allows reports whether t, which may be nil, may make an encoded change. The replica that received it has checked that
+// too, but the token may since have been revoked, and added again with the same secret and a narrower scope.
+func allows(t *fsm.Token, data []byte, force bool) bool {
 	if t == nil || len(t.Scope) == 0 {
 		return t != nil
 	}
-	changes, err := snapshot.ParseChanges(g.log.Data(c))
-	return err == nil && len(changes) == 1 && CheckScope(t, changes[0].Edits, c.Force) == nil
+	changes, err := snapshot.ParseChanges(data)
+	return err == nil && len(changes) == 1 && CheckScope(t, changes[0].Edits, force) == nil
 }
