@@ -314,7 +314,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F803](F803-a-name-in-unicode-had-two-meanings.md) | a name in Unicode had two meanings | fixed |
 | [F804](F804-a-newcomer-saved-no-peers.md) | a witness that had joined saved no peers | fixed |
 | [F805](F805-a-lost-index-was-mended-a-record-at-a-time.md) | a lost index was mended one record at a time | fixed |
-| [F806](F806-a-limit-frees-nothing-of-the-newest-segment.md) | a limit frees nothing of the newest segment | **open** |
+| [F806](F806-a-limit-frees-nothing-of-the-newest-segment.md) | a limit frees nothing of the newest segment | fixed |
 | [F807](F807-a-damaged-identity-blamed-another-log.md) | a damaged `identity` blamed another log | fixed |
 | [F820](F820-a-rebuild-took-the-next-keys-seal-off-the-escrow.md) | a rebuild took the next key's seal off the escrow, and confirmed orders were lost | fixed |
 | [F821](F821-a-thief-could-hide-behind-a-claim.md) | a thief who overtook the leader's claim held up a change of the key without a limit | fixed |
@@ -335,6 +335,8 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F861](F861-a-zone-that-kept-its-serial-was-not-noted.md) | a version that was sent by hand under the published serial was published again | fixed |
 | [F862](F862-a-void-tag-counted-again.md) | a tag that had been made void counted again, and held up the primary's new serials | fixed |
 | [F863](F863-an-unsigned-version-after-a-signed-one.md) | an unsigned version of the primary's after a signed one was refused | fixed |
+| [F870](F870-damage-that-nobody-had-read-counted-as-history.md) | damage that nobody had read counted as history that a replica held | fixed |
+| [F871](F871-a-removal-waited-for-history-that-nobody-had.md) | a removal waited for history that nobody had | fixed |
 | [F890](F890-follow-skipped-statements-after-a-crash.md) | `halden follow --state` skipped statements after a crash | fixed |
 | [F891](F891-a-narrowed-token-kept-its-rights.md) | a token that was narrowed could still edit any name | fixed |
 | [F892](F892-a-repeat-after-signing-was-another-change.md) | `submit --key`, run again, said "nothing was changed" of a published change | fixed |
@@ -349,3 +351,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F901](F901-a-damaged-place-accused-the-authority.md) | one wrong bit in a client's place accused an honest authority | fixed |
 | [F902](F902-a-replaced-main-token-still-worked.md) | a main token that had been replaced still worked for five minutes | fixed |
 | [F903](F903-an-adopted-statement-confirmed-another-change.md) | after two restores, a change was confirmed by a statement that had another under its key | fixed |
+| [F904](F904-remove-any-removed-nothing.md) | `remove NAME ANY` was confirmed, and removed nothing | fixed |
