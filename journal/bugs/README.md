@@ -352,3 +352,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F902](F902-a-replaced-main-token-still-worked.md) | a main token that had been replaced still worked for five minutes | fixed |
 | [F903](F903-an-adopted-statement-confirmed-another-change.md) | after two restores, a change was confirmed by a statement that had another under its key | fixed |
 | [F904](F904-remove-any-removed-nothing.md) | `remove NAME ANY` was confirmed, and removed nothing | fixed |
+| [F905](F905-a-restored-sole-replica-said-nothing.md) | a sole replica that was restored from before a removal waited, and did not say why | fixed |

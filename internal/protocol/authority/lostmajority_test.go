@@ -76,3 +76,15 @@ func TestADiskFromBeforeAChangeOfTheKeyAsksForNoKey(t *testing.T) {
 	n.config.Key, n.config.Later = n.keys.Authority, nil
 	n.start(n.replicas...)
 }
+
+func TestASoleReplicaThatIsRestoredFromBeforeARemovalSaysWhatToDo(t *testing.T) {
+	n := newNetwork(t, 2)
+	n.must(n.addToken("alice"))
+	r, removed := n.leader(), n.followers()[0]
+	rollBack := n.backUp(r)
+	n.remove(r, removed)
+	rollBack()
+	n.config.Replicas, r.log = []core.Peer{r.peer}, new(strings.Builder)
+	n.start(r)
+	n.asksForARebuildWithout(r, removed)
+}
