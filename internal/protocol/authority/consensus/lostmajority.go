@@ -12,7 +12,9 @@ import (
 // some have lost their votes with their disks. No group is founded while one is silent: it may have the best log.
 // It does so too if all that the configuration lists are in touch, and the log is from before the others were removed.
 func (n *Node) explainLostMajority(living []Member) {
-	absent := func(p core.Peer) bool { return !slices.ContainsFunc(living, func(m Member) bool { return m.Peer == p }) }
+	absent := func(p core.Peer) bool {
+		return !slices.ContainsFunc(living, func(m Member) bool { return m.Peer == p })
+	}
 	stuck := n.now.Sub(later(n.started, n.leaderHeard)) > yieldFor && n.store.last() > 0 && n.beyondRepair(living)
 	if !stuck || len(living) <= len(n.App.Replicas())/2 && (n.caughtUp || slices.ContainsFunc(n.Configured, absent)) {
 		return
