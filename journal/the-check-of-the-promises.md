@@ -489,3 +489,7 @@ The cores were only 42% busy over the whole run. The stall was not traced, and t
 Held: `upgrade`, `operate`, `simulated-five-relays`, `simulated-returning-to-a-busy-zone`, `damaged-witness`, `damaged-replica`, `retired-signer`, `flood`\*, `handovers-under-fire-in-one-boot`\*, `handovers-and-lost-disks-in-one-boot`, `leader-carousel`, `five-replicas-storm-in-one-boot`, `full-disks`, `witness-rollback-storm-in-one-boot`, `wild-clocks`, `clocks-years-off`, `one-disk-at-a-time`, `two-replicas-forget`, `rolled-back-in-an-outage`, `creeping-wipe`, `equivocate-and-forget`, `liars`, `busy-shifts`, `lying-authority`, `amnesia-in-one-boot`, `forgetful-majority`, `one-replica`, `checker`, `readme`, `tools`, `gate`, `policy`, `consent`, `restart-all`, `paused-leader`, `cut-off`, `old-replica`, `empty-replica`, `old-witness`, `lone-signer`, `full-certificates`, `revoked-token`, `rebuild`, `rebuild-pending`, `rollback-pending`, `wipe-pending`, `evidence`, `silent-rollback`, `no-space`, `stale-zone`, `withdrawn-roster`, `stale-orders`, `unbound`, `killed-follower`, `replace-replica`, `new-keys`, `tls`, `simulated-returning-on-slow-paths`, `simulated-leader-carousel`, `simulated-full-disks`, `late-copies-paused`, `late-copies-cut`, `long-absences`, `batches-under-fire`, `same-release`, `bad-transfers`, `large-changes`, `old-resolver`, `power-cuts`, `pruned-rebuild`, `ancient-disks`, `replaced-disks`, `disk-growth`, `mixed-zones`, `retired-key`, `retired-key-and-disk`, `sudden-flood`, `stranded-full-certificates`, `fresh-evidence`, `changes-after-a-rebuild`, `awkward-networks`, `agent`, `stale-additions`, `stale-roster`, `orders-and-all-disks`, `orders-and-a-new-key`, `orders-in-an-outage`, `forged-approval`, `deposits`, `rebuild-stamped`, `rollback-stamped`, `removed-and-running`, `one-of-two-replaced`, `one-of-two-replaced-and-running`, `one-of-two-replaced-by-a-stranger`, `newcomer-not-running`, `grown-from-one`, `five-lose-disks`, `two-lost-disks`, `refusal-and-an-outage`, `refusal-and-old-disks`, `refusal-and-lost-disks`, `refusal-among-thousands`, `refusal-in-an-outage`, `lost-receipt`, `unheard-holders`, `stopped-roster`, `mirrors`, `old-exports`, `evidence-on-a-full-disk`, `pruning-a-full-disk`, `long-away`, `slow-readers`, `shared-mark`, `shared-handover`, `lied-to-resolver`\*, `odd-records`\*, `last-with-history`, `last-with-history-in-a-restart`, `operate-unbound`, `registry`, `registry-unbound`, `members@10`, `rebuild@10`.
 
 **Not played,** or stopped before their verdict: `handovers@100`, `outage@40`, `outage+flood@40`, `slow-ticks@40`, `five-far-replicas@40`, `follower-faults@40`, `sick-leader@40`, `outage-with-amnesia@40`, `busy-amnesia+flood@40`, `lossy-leader@40`, `lying-authority@40`, `forgetful-majority@40`, `one-replica@40`, `lying-leader@40`, `churn@40`, `mixed-liars@40`, `busy-amnesia@40`, `all-at-once@40`, `slow-witnesses@40`, `busy+flood@40`, `false-holders@40`, `upgrade+flood@40`, `handover+flood@40`. Nor was the group `large`.
+
+**Traced afterwards.** `simulated-barely-able` is no regression: one seed in 12 took over 9 s at both commits, which was [F880](bugs/F880-a-leader-stepped-down-before-a-slow-path-could-answer.md).
+`flood-and-drain` shows none in the simulator. No tick was late at 39cba5d or at ca71715, with three seeds of the scenario (1,517 and 1,556 ms at worst), nor with two seeds of its first 32 or 45 s at 3,300 changes a second (1,430 ms at both).
+The simulator has no HTTP and no garbage collector, so it cannot rule out one that lies there.

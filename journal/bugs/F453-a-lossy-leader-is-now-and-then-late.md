@@ -7,13 +7,17 @@ With 40 witnesses it is more common, and two real runs of four had it. Lodging i
 It is always the tick at 13 s, 100 ms before the link turns to 350 ms and 50%. In three late seeds the leader took 2.1 to 2.6 s to resign, the election 0.4 to 0.5, and its successor the rest.
 The followers should have replaced that leader sooner. But one of them had had a bad link itself until 3 s before, and they went by the keepalives of the last 8 s. So each took the fault for its own.
 
-**Fix,** in part. A link over which 12 keepalives in a row have come counts as mended (`consensus/lossy.go`). With 40 witnesses, 6 seeds of 100 were late before and 2 of 150 after, by up to 0.2 s.
+**Fix.** A link over which 12 keepalives in a row have come counts as mended (`consensus/lossy.go`). With 40 witnesses, 6 seeds of 100 were late before and 2 of 150 after, by up to 0.2 s.
 In those two the followers still did not act, and the leader resigned after 2.2 and 2.6 s. Without the earlier fault, none of 150 seeds was late.
 
-**Cost.** On lossy links between near replicas, a lucky run of keepalives makes a needless election a little likelier.
+Those two had causes of their own. A follower that had given up on its leader still waited out an election timeout of 400 ms, and kept that leader's lease. It now stands and votes at once.
+And one lost keepalive brought back all the old losses of a mended link. Those are now forgotten once a link that lost 9 of 22 has lost at most one of 10.
+Of 250 seeds none is late now, and the worst takes 2,345 ms. The median seed's worst is 1.5 s.
+
+**Cost.** On lossy links between near replicas, a lucky run of keepalives makes a needless election a little likelier. With all replicas at 10% and up to 20 ms more, the worst tick of 24 seeds was 1.6 s before and after.
 
 **Tried.** Without the wait, no other seed is over 2.7 s, where three were over 2.9. But busy replicas then have 37 elections in 40 seeds and not 17, and gaps of 6.4 s. Half the wait gave 23 elections, and saved 230 ms at most. Neither was kept.
 
-**Tests.** `a-lossy-leader-is-late` in `review/findings/` plays seeds with 40 witnesses until one is late, and CI expects it to fail. `TestALinkThatHasBeenMendedExcusesNoLeader` fails without the fix.
+**Tests.** `a-lossy-leader-is-late` in `review/findings/` plays 100 seeds with 40 witnesses, of which two were late. `TestALinkThatHasBeenMendedExcusesNoLeader`, `TestFollowersThatGiveUpOnTheLeaderElectAnotherAtOnce` and `TestOneLossDoesNotBringBackThoseOfAMendedLink` each fail without their part of the fix.
 
-**Still open.** If the leader's own link suddenly loses half of its packets or more, then now and then (in the simulator, about one time in 75, and only soon after another replica's link was bad) a tick is up to 0.4 s late before another replica has taken over. Nothing is lost, and there is nothing to do but mend the link.
+**Attack.** Equal loss on long paths made ticks late, before this fix too: that is [F883](F883-equal-loss-on-long-paths-deposed-leaders.md).

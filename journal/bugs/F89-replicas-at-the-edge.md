@@ -7,7 +7,7 @@ came from elections, which take 4 s there. Those paths lose 19%, so now and then
 
 **Tried.** Followers that are over 500 ms apart now need twice that evidence. That is kept: 16 runs of 40 s had 5 elections where they had 41, and the worst median fell from 10.7 s to 3.3. The five were at
 the onset, when the leader saw its own round trips grow before it heard that the others' had, and resigned. It now waits for their news (F380): 24 runs of 12 s had 2 elections where they had 7. The 3.24 s could go only
-with one of the two commits, and promises 2 and 3 rest on those.
+with one of the two commits, and promises 2 and 3 rest on those. [F880](F880-a-leader-stepped-down-before-a-slow-path-could-answer.md) was another cause of elections at the onset, and since [F883](F883-equal-loss-on-long-paths-deposed-leaders.md) the 500 ms are 400.
 
 **Cost.** Among replicas that far apart, a leader that loses between 40 and 75% more than the others keeps the lead for longer.
 

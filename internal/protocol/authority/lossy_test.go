@@ -103,3 +103,23 @@ func TestALeaderDoesNotTakeASuddenDelayForItsOwnLoss(t *testing.T) {
 		t.Errorf("%d of 20 runs had an election", elections)
 	}
 }
+
+// Every path turns as slow as an able one may be, and for 0.8 s only one keepalive from each follower gets through.
+// The next answers come after over 1.2 s.
+func TestBugALeaderStepsDownBeforeASlowPathCanAnswer(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		n := newSeeded(t, seed, 3)
+		leader, began := n.leader(), n.Now()
+		term := leader.Status().Term
+		n.trip, n.loss = 1200*time.Millisecond, 0
+		n.drop = func(_, to core.Peer, m wire.Message) bool {
+			_, keepalive := m.(*wire.Keepalive)
+			since := n.Now().Sub(began)
+			return to == leader.peer && since < 800*time.Millisecond && (!keepalive || since > 250*time.Millisecond)
+		}
+		if n.Run(6 * time.Second); leader.Status().Term != term {
+			t.Errorf("seed %d: the term has gone from %d to %d", seed, term, leader.Status().Term)
+		}
+	}
+}

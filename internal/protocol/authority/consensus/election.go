@@ -181,9 +181,10 @@ func (n *Node) beat() {
 	}
 	slices.SortFunc(heard, time.Time.Compare)
 	answered := heard[(len(heard)-1)/2] // by a majority
-	if n.now.Sub(answered) > 2*n.timeout()+electionTimeout && n.now.After(n.slowDiskUntil) {
-		// Step down: the followers may still hear this replica, and then would never elect
-		// another. The wait is at least 1.2 s, so that a path which has just become slow can answer.
+	if n.now.Sub(answered) > 3*electionTimeout+2*n.latestQuorumTrip() && n.now.After(n.slowDiskUntil) {
+		// Step down: the followers may still hear this replica, and then would never elect another. The wait is
+		// 1.2 s and two of the latest round trips. Able paths can turn so slow at once that an answer takes over
+		// 1.2 s, but a keepalive shows that after 0.6 s.
 		n.env.Log.Warn("no longer leading: a majority of replicas does not answer")
 		n.restart()
 		return

@@ -34,6 +34,7 @@ type peer struct {
 	confirmed time.Time       // when one last showed that the peer hears this replica
 	trips     []time.Duration // the last four round trips; a keepalive that was lost counts as the next
 	missed    uint32          // one bit for each of the last keepalives, set if it was lost
+	halved    uint32          // likewise, set if it was sent twice and has come once
 	offset    time.Duration   // how far its wall clock is ahead
 	slowest   time.Duration   // see [Neighbour]
 	raftID    uint64          // from its last Raft message
@@ -101,6 +102,11 @@ func (n *Node) RunsEarlier(name core.Peer) bool {
 
 // QuorumTrip returns the round trip within which a majority answers, or last did.
 func (n *Node) QuorumTrip() time.Duration { return n.quorumBy((*peer).trip) }
+
+// latestQuorumTrip is the same by the last keepalives alone. It shows a sudden delay a second sooner.
+func (n *Node) latestQuorumTrip() time.Duration {
+	return n.quorumBy(func(p *peer) time.Duration { return p.trips[len(p.trips)-1] })
+}
 
 func (n *Node) quorumBy(trip func(*peer) time.Duration) time.Duration {
 	var trips []time.Duration
@@ -195,7 +201,7 @@ func (n *Node) keepalive() time.Time {
 	own := n.ownKeepalive()
 	own.Sent, own.Wall, own.Fitness = n.now.Sub(n.epoch), max(0, n.env.Clock.Wall().UnixMilli()), n.App.Fitness()
 	// The latest, or a leader would transfer to a replica that has just become as slow.
-	own.Fitness.Quorum = n.quorumBy(func(p *peer) time.Duration { return p.trips[len(p.trips)-1] })
+	own.Fitness.Quorum = n.latestQuorumTrip()
 	n.able, own.Known, own.Clear = own.Fitness.Able, n.known(), n.clear()
 	for _, name := range n.audience() {
 		m := *own
@@ -215,6 +221,9 @@ func (n *Node) keepalive() time.Time {
 
 func (n *Node) receiveKeepalive(from core.Peer, m *wire.Keepalive) {
 	p := n.peer(from)
+	if p != nil && m.Sent == p.Sent {
+		p.halved &^= 1
+	}
 	if p == nil || m.ID == raft.None || m.Sent <= p.Sent && p.Sent-m.Sent < maxTrip {
 		return
 	}
@@ -234,6 +243,10 @@ func (n *Node) receiveKeepalive(from core.Peer, m *wire.Keepalive) {
 			p.trips, p.missed = append(p.trips[max(0, len(p.trips)-3):], trip), p.missed<<1|1
 		}
 		p.missed, p.confirmed = p.missed&^1, n.now
+		if p.halved <<= due; p.trip() > longTrip*5/4 { // so the peer too finds it long: see [Node.copiesFor]
+			p.halved |= 1
+		}
+		p.forgetMended()
 		p.offset = time.UnixMilli(m.Wall).Add(p.trip() / 2).Sub(n.env.Clock.Wall())
 	}
 	if n.Alone() && n.Elected() && (n.ledByAnother(m) || n.outgrownBy(m)) {

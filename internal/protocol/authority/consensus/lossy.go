@@ -15,8 +15,8 @@ const (
 	// tooManyMissed of the last 16 heartbeats is the loss at which a leader's ticks begin to be late.
 	tooManyMissed = 6
 	// Among replicas that are over slowElection apart, an election costs more than that loss does, and able
-	// paths lose a fifth by themselves. There it takes tooManyMissed more.
-	slowElection = 500 * time.Millisecond
+	// paths lose a fifth by themselves. There it takes tooManyMissed more. No sound path across the world is so long.
+	slowElection = 400 * time.Millisecond
 	// ignoreFor is long enough for the other followers to come to the same view, and for an election.
 	ignoreFor = time.Second
 	// listenFor is how long a follower that nobody has joined then follows, before it tries again.
@@ -102,16 +102,29 @@ func (n *Node) ignoreIf(excess int) {
 			better++
 		}
 	}
-	if better > len(electorate)/2 {
-		n.ignoreUntil = n.now.Add(ignoreFor)
+	if better <= len(electorate)/2 {
+		return
+	}
+	// It has heard enough, so it does not wait out a silence of its own making before it stands or votes.
+	if !n.now.Before(n.ignoreUntil) {
+		n.leaderHeard, n.campaignAt = core.Earliest(n.leaderHeard, n.now.Add(-electionTimeout)), core.Earliest(n.campaignAt, n.now.Add(n.jitter()))
+	}
+	n.ignoreUntil = n.now.Add(ignoreFor)
+}
+
+// forgetMended drops what a very bad link has lost, once it is good again: 9 or more of 22 keepalives, and then at most
+// one of 10. Sound paths lose one now and then, and that must not bring back the rest.
+func (p *peer) forgetMended() {
+	if recent := p.missed & (1<<10 - 1); bits.OnesCount32(recent) <= 1 && bits.OnesCount32(p.missed^recent) >= 9 {
+		p.missed, p.halved = recent, p.halved&(1<<10-1)
 	}
 }
 
-// loss returns how many keepalives in 16 the link to p loses. What it lost before it was mended
-// does not count, or for 8 s that would excuse a leader whose own link has turned bad since.
+// loss returns how many packets in 16 the link to p loses. It counts each copy of a keepalive, since only one copy of a heartbeat counts.
+// What it lost before it was mended is left out, or for 8 s that would excuse a leader whose own link has turned bad since.
 func (p *peer) loss() int {
-	if bits.TrailingZeros32(p.missed) >= mendedAfter {
+	if bits.TrailingZeros32(p.missed|p.halved) >= mendedAfter {
 		return 0
 	}
-	return bits.OnesCount32(p.missed) / 2
+	return (2*bits.OnesCount32(p.missed) + bits.OnesCount32(p.halved)) / 4
 }
