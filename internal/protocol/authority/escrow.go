@@ -410,7 +410,7 @@ func (r *Replica) ordersByArrival() [][]byte {
 	}
 	o.arrival, st.Replicas = arrival, r.replicas()
 	st.Approvals = slices.SortedStableFunc(slices.Values(st.Approvals), func(a, b fsm.Approve) int { return arrival[a.Witness] - arrival[b.Witness] })
-	return st.Orders()
+	return st.Orders(max(len(r.head.Roster.Witnesses), len(cmp.Or(r.successor(), r.head.Roster).Witnesses)))
 }
 
 // offerOrders escrows the state, and tells the other replicas how much of it is safe.

@@ -51,7 +51,7 @@ func TestAThiefsOrdersDoNotWithdrawAChangeOfTheKey(t *testing.T) {
 	n, next := proposeNewKey(t)
 	r, orders := n.leader(), fsm.New()
 	orders.Replicas = []core.Peer{core.Replica("thief")}
-	h := &escrowThief{entries: orders.Orders()}
+	h := &escrowThief{entries: orders.Orders(1)}
 	n.startEscrowThief(h, 1<<62)
 	for i := range 3 {
 		n.Run(time.Second)
@@ -75,7 +75,7 @@ func TestTheOrdersOfOtherReplicasAreTakenOverDuringAChangeOfTheKey(t *testing.T)
 	for name, hasNextKey := range map[string]bool{"at once, if they have the next key": true, "otherwise after a withdrawal": false} {
 		t.Run(name, func(t *testing.T) {
 			n, _ := proposeNewKey(t)
-			r, other := n.leader(), &escrowThief{entries: fsm.New().Orders()}
+			r, other := n.leader(), &escrowThief{entries: fsm.New().Orders(1)}
 			n.startEscrowThief(other, 1<<62)
 			if hasNextKey {
 				other.writer.SignNext = func(message []byte) []byte {
@@ -113,7 +113,7 @@ func meetAThiefWith(t *testing.T, nextKey func(cosign.AuthoritySigner) cosign.Au
 	n.config.NextKey = nextKey(key)
 	n.start(n.replicas...)
 	n.Run(15 * time.Second)
-	n.startEscrowThief(&escrowThief{entries: fsm.New().Orders()}, 1<<62)
+	n.startEscrowThief(&escrowThief{entries: fsm.New().Orders(1)}, 1<<62)
 	n.Run(2 * time.Second)
 	n.addToken("unsafe")
 	if h, _, _ := n.leader().Handover(); h == nil {

@@ -138,6 +138,8 @@ func (r *Replica) refusalOf(c *fsm.Change, q *request) error {
 		return errUndated
 	case !bound && !dated && r.state.MayHaveRefused(c.Attempt()):
 		return errLost
+	case bound && q.refused && r.overtaken(e) && r.binds(e, c.AsOf):
+		return errRefusing // among over [fsm.MaxRefusals] that wait, each renewal would call for the next
 	case !bound || r.overtaken(e) && r.binds(e, c.AsOf):
 		return errWaiting
 	case r.lapsed(e) && dated:
@@ -145,6 +147,7 @@ func (r *Replica) refusalOf(c *fsm.Change, q *request) error {
 	case !dated && (r.lapsed(e) || r.ageByClock(e) > r.tellsFor()):
 		return fmt.Errorf("%w: the change was refused, and is judged anew eleven minutes after that, or at once under a new key: %s", ErrUnavailable, e.Reason)
 	case !r.isEscrowed(e) || !r.hasAllBefore(q.came) || min(r.matched, r.head.Number) < e.final || !r.Serving():
+		q.refused = true
 		return errRefusing
 	}
 	if r.counters.Refused++; e.Reason == gate.ErrStaleBase.Error() {

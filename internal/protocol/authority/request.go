@@ -77,6 +77,7 @@ type request struct {
 	came     time.Time // the last time that it was made here
 	deadline time.Time // when an outcome that is not final becomes the answer
 	applied  bool      // this very entry has been, since the request was made
+	refused  bool      // it has waited for a refusal to become final, and so renews none
 
 	// The entry may name a blob that a majority must store first.
 	digest cosign.Digest // zero if it names none

@@ -18,6 +18,10 @@ const (
 
 	tagsPerName = 14 // each is a label of the token's scope
 	maxLost     = tagsPerName * MaxScope
+
+	// Every witness fetches each refusal that an escrow lists, and orders wait behind that. So of those in each listedIn,
+	// only so many are listed that listedCopies go out: 6 MB, or half a second of the slowest link. That is 65 for 2,000 witnesses.
+	listedIn, listedCopies = 10 * time.Second, 128 << 10
 )
 
 // lost is the refusals that a log has had back from an escrow.
@@ -34,12 +38,24 @@ func (a Attempt) tag() string {
 }
 
 // escrowedRefusals has each one's tick in the place of its reason. Earlier releases pass over these entries.
-func (st *State) escrowedRefusals() (entries [][]byte) {
-	all := st.Refusals()
+func (st *State) escrowedRefusals(witnesses int) (entries [][]byte) {
+	all, count, unlisted := st.Refusals(), map[int64]int{}, new(Refuse)
 	if len(all) == MaxRefusals {
-		all = append(all, &Refuse{tick: all[0].tick})
+		unlisted.tick = all[0].tick
 	}
+	var listed []*Refuse
 	for _, e := range all {
+		period := e.tick / int64(listedIn)
+		if count[period]++; count[period]*witnesses <= listedCopies {
+			listed = append(listed, e)
+		} else {
+			unlisted.tick = max(unlisted.tick, e.tick)
+		}
+	}
+	if unlisted.tick != 0 {
+		listed = append(listed, unlisted)
+	}
+	for _, e := range listed {
 		entries = append(entries, Encode(&Refuse{Attempt: e.Attempt, Reason: string(binary.BigEndian.AppendUint64(nil, uint64(e.tick)))}))
 	}
 	return entries

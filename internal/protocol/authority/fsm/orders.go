@@ -56,8 +56,8 @@ func (st *State) HasRoomFor(t *Token) bool {
 	return len(tokens) < MaxTokens && size <= MaxTokenBytes
 }
 
-// Orders returns all that operators have ordered, as entries without their revisions, and the recent refusals.
-func (st *State) Orders() (entries [][]byte) {
+// Orders returns all that operators have ordered, as entries without their revisions, and the recent refusals, for so many witnesses to keep.
+func (st *State) Orders(witnesses int) (entries [][]byte) {
 	for _, t := range st.ordered() {
 		entries = append(entries, Encode(&SetToken{Token: *t}))
 	}
@@ -67,7 +67,7 @@ func (st *State) Orders() (entries [][]byte) {
 	for _, a := range st.Approvals {
 		entries = append(entries, Encode(&a))
 	}
-	return slices.Concat(entries, [][]byte{Encode(&SetReplicas{Replicas: st.Replicas})}, st.escrowedRefusals())
+	return slices.Concat(entries, [][]byte{Encode(&SetReplicas{Replicas: st.Replicas})}, st.escrowedRefusals(witnesses))
 }
 
 // ParseOrders is the inverse of [State.Orders]. The state has nothing else.
