@@ -16,7 +16,7 @@ that would bring such a thing about again ([`reversals.go`](../../internal/proto
 `TestAnOrderWithoutADateIsRefusedOnlyWhileItMayUndoItsReversal` and `TestAProposalOrWithdrawalWithoutADateUndoesNoLaterOne` have each kind of order.
 
 **Attack.** A tester held the copy up on its way to the front, which then dated it as new. The front now says whose date it is (`TestALateOrderThatAFrontHasDatedUndoesNoLaterOne`); install the new file. That keeps out every order but a revocation, which the tester's was: see below.
-And a revocation that found no token did not keep out the addition that it was meant for. It does now, and since another tester's case also if that name was revoked just before. A repeated revocation looks the same, so after one a new token of that name needs the header too. The entry of a removal or a withdrawal that finds nothing names nothing, so for ten minutes it keeps out every addition of a replica, or every proposal, that has no date (`TestAnOrderWithoutADateIsKeptOutByOneThatWasMeantToCancelIt`).
+And a revocation that found no token did not keep out the addition that it was meant for. It does now, and since another tester's case also if that name was revoked just before. A repeated revocation looks the same, so after one a new token of that name needs the header too. The entry of a removal or a withdrawal that finds nothing names nothing, so for ten minutes it keeps out every addition of a replica, or every proposal, that has no date (`TestAnOrderWithoutADateIsKeptOutByOneThatWasMeantToCancelIt`). The entry in which a rebuild names its replicas can look the same, and then costs the same.
 
 **What is left.** A revocation is exempt. With the rule, `late-revoke` in the check of the promises could not revoke a stolen token that had been replaced, and that request is byte for byte the late copy in
 `TestBugALateOrderWithoutADateUndoesALaterOne`. No replica can pass both, and to revoke too much is the safer fault, so that test is expected to fail.

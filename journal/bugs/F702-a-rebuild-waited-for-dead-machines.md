@@ -17,6 +17,8 @@ Another had the witnesses upgraded during the outage. So none is given up while 
 A configuration that merely never got the sound replica looks like one from which that was taken out. To demand a new address in it failed [F832](F832-replicas-that-can-elect-nobody-do-not-say-so.md)'s tests, which rebuild with fewer replicas.
 So the rebuild now asks 21 witnesses, and gives nobody up unless most of them do hold an escrow, or its log has never had an order. Such a log lists only the founders, which every configuration once had. `TestBugARebuildGivesUpAReplicaThatWasNeverConfigured` failed before that.
 
+A tester restored a backup from before half of the witnesses were replaced, and the rebuild never ended: it waited for word of the old roster's. It now asks the roster in office (`TestARebuildFromBeforeAHandoverGivesUpDeadMachinesToo`).
+
 **What is left.** An escrow from before the witnesses were rolled back looks current once they are upgraded again, since version 5 leaves no trace in it.
 This much is new with the fix. It stays, since before it the only way to end such a rebuild was to delete the last disk or reuse the dead addresses. `TestBugARebuildGivesUpAReplicaForAnEscrowFromBeforeARollback` is expected to fail.
 

@@ -9,3 +9,5 @@
 **Cost.** A client whose own clock is ahead asks for the time twice.
 
 **Tests.** `TestOneWrongClockBehindAFrontStopsNoWrite` failed before and passes now. So does the tester's case.
+
+**Attack.** With one replica down as well, a tester found every write going to the slow one, and every question about the time to the other. Once an answer has confirmed the time, one that disagrees now draws no question. The test has that case too.

@@ -39,6 +39,7 @@ type reading struct {
 	said, at time.Time
 	precise  bool // it is from timeHeader
 	ahead    int  // the answers that were ahead of it, since one last agreed with it
+	settled  bool // an answer has agreed with it, so it is not just the client's own clock
 	behind   bool // one was behind it
 }
 
@@ -66,7 +67,7 @@ func (c *clocks) note(response *http.Response, server string) {
 }
 
 func (c *clocks) believe(server string, r reading) {
-	last, _ := c.last(server)
+	last, recent := c.last(server)
 	expected := r.at
 	if !last.at.IsZero() {
 		expected = last.said.Add(r.at.Sub(last.at))
@@ -77,13 +78,15 @@ func (c *clocks) believe(server string, r reading) {
 	case off < -maxAhead && !last.doubted():
 		r.said, r.behind = expected.Round(0), true
 	}
+	r.settled = !r.doubted() || recent && last.settled
 	c.Store(server, r)
 }
 
 // readClock asks a server for the time, unless it has lately told that and was believed. Any answer will do.
+// One that disagrees later draws no question, which could keep the writes in step with a front's turns.
 func (c *Client) readClock(ctx context.Context, server string) error {
 	for range aheadInARow {
-		if last, recent := c.clocks.last(server); recent && !last.doubted() {
+		if last, recent := c.clocks.last(server); recent && (last.settled || !last.doubted()) {
 			break
 		}
 		if err := c.askTime(ctx, server); err != nil {

@@ -49,11 +49,12 @@ func (f *front) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestOneWrongClockBehindAFrontStopsNoWrite(t *testing.T) {
 	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
-		for turn := range 3 {
+		for turn := range 5 {
+			replicas := []time.Duration{wrong, 0, 0}[:3-turn/3] // or one is down
 			synctest.Test(t, func(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 				defer cancel()
-				c := &Client{Servers: []string{"http://front"}, HTTP: &http.Client{Transport: &front{[]time.Duration{0, 0, wrong}, turn}}}
+				c := &Client{Servers: []string{"http://front"}, HTTP: &http.Client{Transport: &front{replicas, turn}}}
 				if err := c.RevokeToken(ctx, "a"); err != nil {
 					t.Errorf("one is %v behind, turn %d: %v", wrong, turn, err)
 				}

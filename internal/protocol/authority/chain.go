@@ -185,7 +185,13 @@ func (r application) Escrows() bool {
 	return kept
 }
 
-func (r application) Escrowed() bool { return r.state.Revision == 0 || r.poll.escrowed }
+// Escrowed goes by the poll alone if a later roster is in office: without a leader, the ledger does not get there.
+func (r application) Escrowed() bool {
+	if core.Awaited(r.config.Later, r.head.Roster) != nil {
+		return r.poll.escrowed
+	}
+	return r.Escrows() && (r.poll.escrowed || r.state.Revision == 0)
+}
 
 func (r application) MissedNothing() bool {
 	return r.escrowKept && r.directory.MostAreAt(r.state.Last()+max(cosign.Window, uint64(stillFor/r.config.Interval)))

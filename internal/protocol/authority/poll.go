@@ -55,6 +55,9 @@ func (r *Replica) pollWitnesses() {
 		r.complain("this replica's clock disagrees with the witnesses': set it", "ahead_by", p.offset)
 	}
 	roster := r.head.Roster
+	if later := core.Awaited(r.config.Later, roster); later != nil && r.log.WouldGiveUp() {
+		roster = later
+	}
 	size := min(pollSize, len(roster.Witnesses))
 	*p = poll{nonce: r.env.Rand.Uint64(), sentAt: r.now, earlier: len(p.offsets), enough: size * roster.Threshold / len(roster.Witnesses), offset: p.offset, escrowed: p.escrowed}
 	// Every replica draws the same sample, so that luck has no part in comparing them.

@@ -362,6 +362,31 @@ func (n *network) removeInAnOutage() {
 	n.recovers()
 }
 
+func TestARebuildFromBeforeAHandoverGivesUpDeadMachinesToo(t *testing.T) {
+	n := newNetwork(t, 3, withRealKeys)
+	n.must(n.addToken("alice"))
+	next, r, survivor := n.successor(n.keys.Authority), n.leader(), n.replicas[0]
+	rollBack := n.backUp(survivor)
+	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	for i := range 3 {
+		n.must(n.approve(r, i, i, next.Roster))
+	}
+	n.await(time.Minute, "the handover", func() bool { return r.Status().Generation == 2 })
+	n.publishes(10, time.Minute)
+	for i := range 2 { // too many for the old roster, but not for the new
+		n.Kill(core.Witness(n.keys.Roster, i))
+	}
+	head := n.head()
+	n.kill(n.replicas...)
+	rollBack()
+	all := []*replica{survivor, n.newReplica(), n.newReplica()}
+	n.config.Replicas, n.config.Rebuild, n.config.Later = []core.Peer{all[0].peer, all[1].peer, all[2].peer}, true, next.Roster
+	n.start(all...)
+	n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 })
+}
+
 // The witnesses keep no escrow. The configuration is from before the sound replica joined, and that starts late.
 func TestARebuildWithoutAnEscrowWaitsForAReplicaThatTheConfigurationLacks(t *testing.T) {
 	t.Run("the witnesses stay as they are", func(t *testing.T) { rebuildWithAnOldConfiguration(t, func(*network) {}) })

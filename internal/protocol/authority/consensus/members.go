@@ -233,7 +233,7 @@ func (n *Node) wantedAsFounders() []core.Peer {
 // WouldGiveUp reports whether a rebuild has a replica that it may go on without, if the orders are in escrow.
 func (n *Node) WouldGiveUp() bool {
 	rebuilding := n.Refound && !n.caughtUp && !n.newGroup
-	return rebuilding && n.now.Sub(n.started) >= yieldFor && slices.ContainsFunc(n.App.Replicas(), n.forsaken) && n.escrows()
+	return rebuilding && n.now.Sub(n.started) >= yieldFor && slices.ContainsFunc(n.App.Replicas(), n.forsaken) && !n.Mixed()
 }
 
 func (n *Node) forsaken(p core.Peer) bool {
