@@ -12,3 +12,5 @@ The gate and the resolver share those rules. The gate also refuses an RRset whos
 Knot 3.2 leaves an NSEC record behind when a name that it has signed becomes glue. All its versions are refused from then on, where Unbound would fail for some names. [The guide](../../docs/zones.md#the-gate) has the way out.
 
 **Tests.** `TestAZoneThatUnboundWouldNotValidateDoesNotVerify` and `TestSignaturesThatAreNotValidYetAreRefused` failed before and pass now. The tester's five cases are refused.
+
+**Attack.** A tester found no good zone of BIND, Knot or ldns refused. But early signatures passed in a log's first zone, and beside expired ones. Both are refused now, and the tests have them (`TestAFirstZoneThatIsNotValidYetIsRefused`).

@@ -208,7 +208,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F450](F450-two-old-disks-made-a-second-leader.md) | disks from before the group grew still made a second leader | fixed |
 | [F451](F451-a-leader-that-waited-used-old-answers.md) | an old disk that waited for the others undid a revocation | fixed |
 | [F452](F452-one-survivor-of-five-rebuilt-by-itself.md) | one survivor of five rebuilt by itself, and stamped a second statement | fixed |
-| [F453](F453-a-lossy-leader-is-now-and-then-late.md) | a leader whose link turns very bad now and then makes one tick late | **open** |
+| [F453](F453-a-lossy-leader-is-now-and-then-late.md) | a leader whose link turns very bad now and then makes one tick late | fixed |
 | [F460](F460-a-draft-that-only-a-panel-keeps.md) | in a large roster, an inquiry ignored a draft that had been lodged | fixed |
 | [F470](F470-approvals-swamped-the-escrow.md) | approvals that trickled in swamped the escrow | fixed |
 | [F471](F471-a-thief-could-keep-the-key-from-changing.md) | with one message, a thief could keep the authority's key from ever changing | fixed |
@@ -337,6 +337,10 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F863](F863-an-unsigned-version-after-a-signed-one.md) | an unsigned version of the primary's after a signed one was refused | fixed |
 | [F870](F870-damage-that-nobody-had-read-counted-as-history.md) | damage that nobody had read counted as history that a replica held | fixed |
 | [F871](F871-a-removal-waited-for-history-that-nobody-had.md) | a removal waited for history that nobody had | fixed |
+| [F880](F880-a-leader-stepped-down-before-a-slow-path-could-answer.md) | a leader stepped down before a path that had turned slow could answer | fixed |
+| [F881](F881-bad-changes-kept-orders-waiting.md) | with 2,000 witnesses, a stream of bad changes kept orders and refusals waiting | fixed |
+| [F882](F882-renewed-refusals-shut-out-good-changes.md) | refusals renewed each other, and good changes were told to wait | fixed |
+| [F883](F883-equal-loss-on-long-paths-deposed-leaders.md) | on long paths that all lost alike, the followers deposed one leader after another | fixed |
 | [F890](F890-follow-skipped-statements-after-a-crash.md) | `halden follow --state` skipped statements after a crash | fixed |
 | [F891](F891-a-narrowed-token-kept-its-rights.md) | a token that was narrowed could still edit any name | fixed |
 | [F892](F892-a-repeat-after-signing-was-another-change.md) | `submit --key`, run again, said "nothing was changed" of a published change | fixed |

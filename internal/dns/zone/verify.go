@@ -116,9 +116,9 @@ func ExpiryOf(records []snapshot.Record) (first time.Time) {
 	return time.Unix(seconds, 0).UTC()
 }
 
-// Inception returns when the last RRset of a signed zone gets its first valid signature,
-// or the zero time if the zone is not signed. It reads all of a signed zone.
-func Inception(s *snapshot.Snapshot) time.Time {
+// Inception returns when the last RRset of a signed zone gets its first valid signature, of those that have
+// not expired by now; or the zero time if the zone is not signed. It reads all of a signed zone.
+func Inception(s *snapshot.Snapshot, now time.Time) time.Time {
 	if !SealsOf(s).DNSSEC {
 		return time.Time{}
 	}
@@ -127,7 +127,7 @@ func Inception(s *snapshot.Snapshot) time.Time {
 	for _, records := range s.All() {
 		clear(first)
 		for _, r := range records {
-			if r.Type != dns.TypeRRSIG || r.Check() != nil {
+			if r.Type != dns.TypeRRSIG || r.Check() != nil || int64(be.Uint32(r.Data[8:])) < now.Unix() {
 				continue
 			}
 			if earlier, found := first[r.Covers()]; !found || be.Uint32(r.Data[12:]) < earlier {

@@ -186,7 +186,7 @@ func (r *Replica) loadZone() (err error) {
 	} else if err != nil {
 		return fmt.Errorf("loading the zone: %w", err)
 	}
-	if err := r.config.Policy.CheckZone(r.env.Work, r.zone); err != nil {
+	if err := r.config.Policy.CheckZone(r.env.Work, r.zone, r.env.Clock.Wall()); err != nil {
 		return fmt.Errorf("the first zone: %w", err)
 	}
 	if len(r.zone) > cosign.MaxBatch {

@@ -220,7 +220,7 @@ func (n *network) speakVersion5(old ...*replica) {
 		}
 		if k, ok := m.(*wire.Keepalive); ok {
 			k.Leader, k.Applied, k.Members, k.Known, k.Clear = cosign.Hash{}, 0, 0, 0, false
-			k.Fitness.History = wire.History{}
+			k.Blank, k.Fitness = false, wire.Fitness{Able: k.Fitness.Able, Head: k.Fitness.Head, Answers: k.Fitness.Answers, Quorum: k.Fitness.Quorum}
 		}
 		_, proof := m.(*wire.Proof)
 		return proof

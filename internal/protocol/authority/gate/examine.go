@@ -16,6 +16,7 @@ type state struct {
 	snapshot *snapshot.Snapshot // the zone
 	verified snapshot.Hash      // the root of the last snapshot that passed [zone.Verify]
 	average  fsm.Average        // of its number of delegations, for the hourly limit on removals
+	now      time.Time          // when a change was last given to the background; zero if that is not known
 }
 
 // An examination is all of a verdict that takes time: one change, tried on one state.
@@ -79,7 +80,7 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 		return errSlow
 	}
 	work.Charge(core.Checking, next.Size())
-	x.validAt = zone.Inception(next)
+	x.validAt = zone.Inception(next, s.now)
 	if s.verified == x.base.Root() {
 		return checkSeals(x.base, next, x.base)
 	}
@@ -151,7 +152,7 @@ func (p Policy) Check(s *snapshot.Snapshot, change []byte) error {
 }
 
 // CheckZone returns why a log may not begin with these changes, if there is a reason.
-func (p Policy) CheckZone(work core.Work, changes []byte) error {
+func (p Policy) CheckZone(work core.Work, changes []byte, now time.Time) error {
 	s, err := work.Apply(snapshot.Empty(), changes)
 	if err == nil {
 		err = s.Check()
@@ -166,6 +167,9 @@ func (p Policy) CheckZone(work core.Work, changes []byte) error {
 	}
 	if err := zone.Verify(s, nil); err != nil {
 		return fmt.Errorf("it is signed, and does not verify: %w. Use the file as its signer made it, or turn the policy off", err)
+	}
+	if validAt := zone.Inception(s, now); validAt.Sub(now) > maxEarly {
+		return fmt.Errorf("some records have no signature that is valid before %s: set the clocks right, or turn the policy off", validAt.Format(time.RFC3339))
 	}
 	return nil
 }

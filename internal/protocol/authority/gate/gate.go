@@ -227,6 +227,7 @@ func (g *Gate) trySlowly(w *waiter) {
 		return
 	}
 	var x *examination
+	g.now = g.env.Clock.Wall()
 	s := g.state
 	g.job = g.fs.Background(func() { x, w.allowed = s.examine(g.env.Work, policy, data, false), allows(w.token, data, w.Force) })
 	g.halting = w.stale

@@ -198,7 +198,7 @@ func TestEveryRealRootZonePassesAndOneCutShortDoesNot(t *testing.T) {
 	lines := strings.SplitAfter(texts[len(texts)-1], "\n")
 	wantError(t, s.become(Policy{}, load(strings.Join(lines[:3000], ""))), "check that the zone file is whole")
 	wantError(t, s.become(Policy{}, load(strings.Join(lines[:len(lines)-2], ""))), "would not verify")
-	wantError(t, Policy{}.CheckZone(core.Work{}, zone.FirstChanges(testzone.Edit(s.snapshot, "add hello. TXT x"))), "does not verify")
+	wantError(t, Policy{}.CheckZone(core.Work{}, zone.FirstChanges(testzone.Edit(s.snapshot, "add hello. TXT x")), start), "does not verify")
 }
 
 func TestAYearOfGovPassesInNoTime(t *testing.T) {
@@ -240,4 +240,17 @@ func TestSignaturesThatAreNotValidYetAreRefused(t *testing.T) {
 	wantError(t, s.take(Policy{}, change, made.Add(-time.Hour)), "")
 	s = state{snapshot: inDSA(1)}
 	wantError(t, s.take(forced, change, made.Add(-2*time.Hour)), "")
+
+	expired := testzone.Edit(inDSA(2), "add test. 60 RRSIG SOA 3 1 60 20190101000000 20180101000000 1028 test. AAAA")
+	for _, rrtype := range []string{"NS", "NSEC", "DNSKEY"} {
+		expired = testzone.Edit(expired, "add test. 60 RRSIG "+rrtype+" 3 1 60 20190101000000 20180101000000 1028 test. AAAA")
+	}
+	s = state{snapshot: inDSA(1), now: made.Add(-2 * time.Hour)}
+	wantError(t, s.take(Policy{}, encode(snapshot.Diff(s.snapshot, expired)), s.now), "valid before 2020-01-01")
+}
+
+func TestAFirstZoneThatIsNotValidYetIsRefused(t *testing.T) {
+	first := zone.FirstChanges(load(readData(t, "root-zone/*.zone")[0]))
+	wantError(t, Policy{}.CheckZone(core.Work{}, first, start), "")
+	wantError(t, Policy{}.CheckZone(core.Work{}, first, time.Unix(1e9, 0)), "valid before")
 }
