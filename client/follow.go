@@ -28,7 +28,7 @@ type Follower struct {
 
 	client   *Client
 	last     cosign.Checkpoint // its root is zero if not known
-	stored   bool              // last was read from a disk, and the mark is at least as far
+	stored   bool              // last was read from a disk, and so was the mark
 	fetched  []*Entry          // those after last
 	head     uint64            // what a server has shown to be published
 	asked    time.Time         // when that was asked
@@ -49,9 +49,10 @@ var ErrBadPlace = errors.New("the stored place is not of the log that this clien
 
 // Resume is [Client.Follow] for a checkpoint that was accepted with this client's store, and kept without its
 // certificate. That is no ground to accuse anybody: if the log agrees with the mark, the error is [ErrBadPlace].
+// The mark, if there is one, must be from before this run.
 func (c *Client) Resume(place cosign.Checkpoint) *Follower {
-	f, mark := c.Follow(place), c.Mark()
-	f.stored = mark != nil && mark.Number >= place.Number
+	f := c.Follow(place)
+	f.stored = c.Mark() != nil
 	return f
 }
 

@@ -4,8 +4,10 @@
 
 **Cause.** That checkpoint is kept without its certificate or a checksum, and any mismatch with it was a fork.
 
-**Fix.** If the client's signed mark is at least as far, and the statement agrees with that, the place is called damaged, with status 1 (`Client.Resume`). No file changes.
+**Fix.** If the client has a signed mark, and the statement agrees with that, the place is called damaged, with status 1 (`Client.Resume`). No file changes.
 
-**Cost.** None. Whoever deletes the mark, keeps the place, and lets another command take a mark from a fork, is told of damage and not of that fork.
+**Cost.** None. Whoever deletes the mark and keeps the place is told of a fork only by the first run that meets it.
 
 **Tests.** `TestADamagedPlaceAccusesNobody` failed before and passes now. So does the tester's case.
+
+**Attack.** A tester found that a monitor without a mark took one from a true fork before it looked at its place, and so called that damaged; the test has that case now. And a place whose number had grown past the mark still accused the log.

@@ -58,6 +58,7 @@ type Monitor struct {
 
 	at       cosign.Checkpoint // of the last statement that was reported on
 	view     *view             // of its snapshot; nil before the first pass
+	lostMark bool              // the client had no mark when a pass began, so the one that it has now says nothing of the place
 	fresh    bool              // this pass has seen a fresh statement
 	reported map[cosign.EvidenceKind]bool
 }
@@ -68,7 +69,7 @@ const patience = 2 * time.Minute
 // Pass compares the servers, and reports what has happened up to the highest statement
 // that is known. An error means that the owner cannot be told that all is well.
 func (m *Monitor) Pass(ctx context.Context) error {
-	m.fresh = false
+	m.fresh, m.lostMark = false, m.lostMark || m.Client.Mark() == nil
 	views := m.Client.Survey(ctx)
 	if !m.survey(ctx, views) {
 		return errors.New("no server has a valid head")
@@ -176,6 +177,9 @@ func (m *Monitor) start(ctx context.Context) error {
 
 func (m *Monitor) replay(ctx context.Context, head uint64) error {
 	follower := m.Client.Resume(m.at)
+	if m.lostMark {
+		follower = m.Client.Follow(m.at)
+	}
 	follower.Patience = patience
 	for m.at.Number < head {
 		e, err := follower.Next(ctx)

@@ -153,10 +153,11 @@ func (r *Replica) findEscrowed(d cosign.Digest) []byte {
 	return r.leading.orders.writer.Find(d)
 }
 
-// everOrdered reports whether the log or the inquiry shows any order. If neither does, a leader in
+// everOrdered reports whether the log or the inquiry shows any order, or the witnesses could not. If not, a leader in
 // doubt needs no ballot: a log with no marker outranks no escrow.
 func (r *Replica) everOrdered() bool {
-	return r.state.Revision > 0 || r.leading.inquiry != nil && r.leading.inquiry.escrow
+	q, w := r.leading.inquiry, r.leading.orders.writer
+	return r.state.Revision > 0 || q != nil && (q.escrow || r.head.Number > 0 && w != nil && w.Blind())
 }
 
 // mayLackOrders reports whether a leader must judge nothing by its orders, nor add to them. In doubt
@@ -240,7 +241,7 @@ func (r *Replica) settle() {
 		return
 	}
 	if o.writer.Muted() {
-		o.settled, o.marked = true, true
+		r.settleMuted()
 		return
 	}
 	ballot := o.writer.Ballot()
@@ -268,6 +269,21 @@ func (r *Replica) settle() {
 			break
 		}
 	}
+}
+
+// settleMuted is for a leader that cannot read the escrow. A log without orders gets a marker of generation 0, which outranks
+// no escrow, and has later leaders look for one. After a rebuild from nothing its ballot says which escrows list earlier replicas.
+func (r *Replica) settleMuted() {
+	o, ballot := &r.leading.orders, uint64(1)
+	if r.state.Revision > 0 {
+		o.settled, o.marked = true, true
+		return
+	}
+	if r.state.Last() == 0 && r.config.Rebuild {
+		ballot = o.writer.Ballot().Ballot
+	}
+	e := r.state.SetMarker(0, ballot)
+	r.proposeOnce(fsm.Encode(e), e)
 }
 
 // claim reports whether the leader has its ballot. It then has a goal, if its log lacks orders.
@@ -314,7 +330,7 @@ func (r *Replica) claim() bool {
 		}
 		// A rebuild from nothing has the replicas that the operator has named for it. Those in
 		// the escrow may be gone for good.
-		if r.state.Last() == 0 && r.config.Rebuild {
+		if r.state.Last() == 0 && r.config.Rebuild || generation == 0 && marker > o.writer.Found().Ballot {
 			goal.Replicas = nil
 		}
 		if r.log.Doubt() {
@@ -345,7 +361,7 @@ func (r *Replica) guardingKey(own escrow.Rank) *cosign.Roster {
 		r.tendRosters()
 	}
 	next := cmp.Or(r.next, r.peeked)
-	if next == nil || next.Authority == r.head.Roster.Authority || own.Ballot == 0 || r.mayLackOrders() {
+	if next == nil || next.Authority == r.head.Roster.Authority || own.Generation == 0 || r.mayLackOrders() {
 		return nil
 	}
 	return next
@@ -358,7 +374,7 @@ func (r *Replica) restore() []fsm.Entry {
 	if goal == nil {
 		return nil
 	}
-	if _, marker := r.state.Marker(); marker != 0 {
+	if generation, _ := r.state.Marker(); generation != 0 {
 		return []fsm.Entry{r.state.SetMarker(0, 0)}
 	}
 	return r.state.Towards(goal)

@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/lab/fakebls"
 )
 
 // replaceThenRebuild replaces the third replica by a fourth, and rebuilds from nothing with clocks
@@ -152,6 +153,7 @@ func (n *network) rebuildByVersion5(fresh int) {
 	n.Run(30 * time.Second)
 	n.withoutEscrow()
 	n.recovers()
+	n.must(inEffect(n.revoke("(ballot)"))) // version 5 sets no marker
 	n.kill(rest...)
 	n.drop, n.Path, n.config.Rebuild = nil, n.path, false
 	n.start(rest...)
@@ -449,6 +451,38 @@ func TestAnUpgradeOfTheWitnessesBringsBackTheOrdersThatARestoreHasUndone(t *test
 	n.Path = n.path
 	n.Run(time.Minute)
 	n.hasTokens("bob")
+}
+
+func TestAnUpgradeOfTheWitnessesKeepsTheReplicasOfARebuildAndBringsBackTheTokens(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.must(n.addToken("alice"))
+	n.asEarlierBuild(func(int) bool { return true })
+	n.withoutEscrow()
+	n.kill(n.replicas...)
+	all, head := []*replica{n.newReplica(), n.newReplica(), n.newReplica()}, n.head()
+	n.config.Replicas, n.config.Rebuild = []core.Peer{all[0].peer, all[1].peer, all[2].peer}, true
+	n.start(all...)
+	n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+8 })
+	n.drop, n.Path = nil, n.path
+	n.Run(time.Minute)
+	n.hasTokens("alice")
+	n.kill(n.leader())
+	n.publishes(3, 10*time.Second)
+}
+
+func TestOrdersAreEscrowedWhileAThresholdOfWitnessesAreUpgraded(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.keys = fakebls.NewNetwork(5, 3) })
+	n.must(n.addToken("alice"))
+	old := n.backUpAll()
+	n.asEarlierBuild(func(i int) bool { return i == 0 })
+	n.kill(n.replicas...)
+	n.start(n.replicas...)
+	n.recovers()
+	n.must(n.revoke("alice"))
+	n.Path = n.path
+	n.restoreAll(old)
+	n.recovers()
+	n.hasTokens()
 }
 
 // The backup is from before the escrow, and version 5 then confirms an order without one.

@@ -19,7 +19,7 @@ func (r *Replica) leadsAMinority() bool {
 	if !r.log.Doubt() || r.config.Rebuild || r.state.Revision == 0 {
 		return false
 	}
-	if _, marker := r.state.Marker(); marker != 0 {
+	if generation, _ := r.state.Marker(); generation != 0 {
 		return false
 	}
 	followers := slices.DeleteFunc(slices.Clone(r.replicas()), func(p core.Peer) bool { return !r.log.HasJoinedTerm(p) })

@@ -79,7 +79,7 @@ func (d *Writer) Commonest() (entries [][]byte, done bool) {
 }
 
 // Blind reports whether so many witnesses have been rolled back to version 5, or are not upgraded yet, that a
-// claim can miss a safe escrow. That takes 40% of them, which is more than may lie.
+// claim can miss a safe escrow, and the rest are no threshold. Of 2,000 that takes 800, which is more than may lie.
 func (d *Writer) Blind() bool {
 	count := 0
 	for i := range d.roster.Witnesses {
@@ -87,7 +87,8 @@ func (d *Writer) Blind() bool {
 			count++
 		}
 	}
-	return count >= max(1, 2*d.roster.Threshold-len(d.roster.Witnesses))
+	all, threshold := len(d.roster.Witnesses), d.roster.Threshold
+	return count >= 2*threshold-all && all-count < threshold
 }
 
 // Mute has every witness count as one of version 5 from now on: none is sent an escrow, and none is waited for.
@@ -101,6 +102,9 @@ func (d *Writer) OnlyAdds(own Rank) bool {
 	own.Approvals = d.found.Approvals
 	return own == d.found
 }
+
+// Found returns the rank of the escrow whose entries [Writer.Claim] has returned.
+func (d *Writer) Found() Rank { return d.found }
 
 // Ballot returns the generation and the ballot of the claim.
 func (d *Writer) Ballot() Rank { return Rank{Generation: d.roster.Generation, Ballot: d.ballot} }
