@@ -475,8 +475,11 @@ func TestOrdersAreEscrowedWhileAThresholdOfWitnessesAreUpgraded(t *testing.T) {
 	n.must(n.addToken("alice"))
 	old := n.backUpAll()
 	n.asEarlierBuild(func(i int) bool { return i == 0 })
-	n.kill(n.replicas...)
-	n.start(n.replicas...)
+	n.Run(30 * time.Second)
+	leader := n.leader()
+	n.kill(leader)
+	n.Run(5 * time.Second)
+	n.start(leader)
 	n.recovers()
 	n.must(n.revoke("alice"))
 	n.Path = n.path
