@@ -161,6 +161,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [The tests on a starved machine](tests-on-a-starved-machine.md) | One failed, because a leader that outran a witness starved its timers and its peers |
 | [Where the scenario format can be read two ways](reading-the-scenario-format.md) | We took the reading that is harder on the system |
 | [The promises in random mixes](the-promises-in-random-mixes.md) | 43 saved runs, and twelve mixes with a second checker, which found three bugs |
+| [The whole check at e9f67b1](the-whole-check-at-e9f67b1.md) | All 198 ordinary runs, 36 of them new, and the four of 2,000 processes |
 | [The closing check](the-closing-check.md) | The promises, listed again from the documents, against the present code. Three faults were fixed; three runs of 2,000 on one machine are late |
 | [A hostile reading of the new path](a-hostile-reading-of-the-new-path.md) | Three readings, and a test that failed first for each fault. Nothing was found that puts off the last step of a round |
 | [An independent review](independent-review.md) | Seven rounds with a second checker that shares no code |

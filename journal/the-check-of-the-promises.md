@@ -493,3 +493,7 @@ Held: `upgrade`, `operate`, `simulated-five-relays`, `simulated-returning-to-a-b
 **Traced afterwards.** `simulated-barely-able` is no regression: one seed in 12 took over 9 s at both commits, which was [F880](bugs/F880-a-leader-stepped-down-before-a-slow-path-could-answer.md).
 `flood-and-drain` shows none in the simulator. No tick was late at 39cba5d or at ca71715, with three seeds of the scenario (1,517 and 1,556 ms at worst), nor with two seeds of its first 32 or 45 s at 3,300 changes a second (1,430 ms at both).
 The simulator has no HTTP and no garbage collector, so it cannot rule out one that lies there.
+
+## Since
+
+[The whole check at e9f67b1](the-whole-check-at-e9f67b1.md) has its own page.
