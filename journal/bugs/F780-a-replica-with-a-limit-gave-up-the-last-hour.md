@@ -12,6 +12,10 @@
 
 **Second fix** ([`search.go`](../../internal/protocol/authority/full/search.go)). A leader also asks the witnesses for the full certificates of statements that it has pruned or cannot get, and all replicas take those on their signatures. That costs one search in a term for each that nobody has.
 `TestARebuildWithoutRoomForAnHourGetsBackItsFullCertificates` and `TestARebuildGetsBackTheFullCertificatesOfStatementsThatNobodyHas` fail without it. The hole of a replica that cannot get its hour was [F871](F871-a-removal-waited-for-history-that-nobody-had.md).
-`TestARebuildWithoutRoomForAnHourRecognisesItsRepeats` is expected to fail.
 
-**Still open.** If the replicas' `[keep]` limits have no room for an hour of the log, a rebuild recognises the repeats only of the statements that they keep: at least the last 600. An older change that is sent again is published again. Give every replica room for an hour.
+**Third fix** ([`readback.go`](../../internal/protocol/catchup/readback.go)). If the limits had no room for an hour, a rebuild still recognised only the repeats of what the replicas kept.
+Now the leader fetches the statements below its floor without storing them. Each is checked against the root that the next one names, and only the statement and the fingerprints of its changes stay, in memory, until they are adopted.
+To let the ledger exceed its limits meanwhile was not tried: the limits may be all the room that the disk has.
+A rebuild or a restore with narrow limits now fetches as much as one without, and waits 5 s more if no node has the whole hour. A new leader fetches again what the last had not adopted. No message or file has changed.
+`TestARebuildWithoutRoomForAnHourRecognisesItsRepeats`, `TestARebuildReadsBackBatchesThatItDoesNotKeep`, `TestARestoreReadsBackWhatItDoesNotKeep`, `TestTheNextLeaderReadsBackTheRest` and `TestLiarsCannotHideKeysFromARebuild` fail without it.
+Its sibling is [F920](F920-a-rebuild-took-a-refused-batch-for-a-pruned-one.md).

@@ -23,13 +23,19 @@ const (
 
 // depth is the search for the first statement to adopt.
 type depth struct {
-	from    uint64    // the ledger has all from here to the head; 0 before the search
-	changes int       // they have at least so many
-	fetched int       // the most bytes that have been on their way since from last fell
-	movedAt time.Time // when either last moved, or the witnesses were silent
+	from    uint64      // all from here to the head is in the ledger or [unstored]; 0 before the search
+	root    cosign.Hash // of the log before from
+	changes int         // they have at least so many
+	direct  bool        // the ledger will not take the rest, so what it lacks goes to [unstored]
+	fetched int         // the most bytes that have been on their way since from last fell
+	movedAt time.Time   // when either last moved, or the witnesses were silent
 }
 
-// adoptPublished enters in the replicated state the statements that only the ledger has.
+// unstored holds, by number, the entries for statements that the ledger does not keep. Neither its limits nor its disk
+// may shorten the memory of keys, so those are fetched all the same, and their payloads let go.
+type unstored map[uint64]*fsm.Adopt
+
+// adoptPublished enters in the replicated state the published statements that it lacks.
 func (r *Replica) adoptPublished() {
 	first, found := r.firstToAdopt()
 	if !found {
@@ -39,17 +45,39 @@ func (r *Replica) adoptPublished() {
 		return
 	}
 	for n := first; n <= min(r.head.Number, first+adoptAtOnce); n++ {
-		statement, err := r.ledger.Statement(n)
-		payload, payloadErr := r.ledger.Payload(n)
-		if errors.Join(err, payloadErr) != nil {
+		e, err := r.adoptionAt(n)
+		if err != nil {
 			r.catchup.Want(n)
 			r.leading.depth = depth{}
 			return
 		}
-		if !r.adopt(statement, payload, true) {
+		if !r.adopt(e) {
 			return
 		}
 	}
+}
+
+// adoptionAt returns the entry for a published statement that is at hand.
+func (r *Replica) adoptionAt(number uint64) (*fsm.Adopt, error) {
+	if e := r.leading.unstored[number]; e != nil {
+		return e, nil
+	}
+	statement, err := r.ledger.Statement(number)
+	payload, payloadErr := r.ledger.Payload(number)
+	if err := errors.Join(err, payloadErr); err != nil {
+		return nil, err
+	}
+	return adoption(statement, payload, true)
+}
+
+// adoption returns the entry for a statement that has been checked against its payload.
+func adoption(statement, payload []byte, published bool) (*fsm.Adopt, error) {
+	s, err := cosign.ParseStatement(statement)
+	if err != nil {
+		return nil, err
+	}
+	fingerprints, err := fingerprintsOf(s, payload)
+	return &fsm.Adopt{Number: s.Number, Bytes: statement, Fingerprints: fingerprints[:min(len(fingerprints), fsm.MaxChanges)], Published: published}, err
 }
 
 // retractUnmatched reports whether the state has no statement left that has not been found in the ledger. To adopt a later one
@@ -117,26 +145,72 @@ func (g *leaderState) foresees() bool { return len(g.dropping) == 0 && g.adoptin
 func (r *Replica) firstToAdopt() (first uint64, found bool) {
 	d, head := &r.leading.depth, r.head.Number
 	if d.from == 0 {
-		*d = depth{from: head + 1, movedAt: r.now}
+		*d = depth{from: head + 1, root: r.head.Root, movedAt: r.now}
 	}
-	if fetched, _ := r.fetcher.Progress(); fetched > d.fetched || r.poll.answers() < r.poll.enough {
+	fetched, _ := r.fetcher.Progress()
+	timeout := adoptTimeout
+	if d.direct {
+		var awaited bool
+		if fetched, awaited = r.catchup.ReadBackBytes(); awaited {
+			timeout = withheldAfter // some node has the statement, so its payload is more likely slow than pruned
+		}
+	}
+	if fetched > d.fetched || r.poll.answers() < r.poll.enough {
 		d.fetched, d.movedAt = max(d.fetched, fetched), r.now
 	}
 	for d.from > r.matched+1 && head+1-d.from < adoptDepth && (head+1-d.from < keptStatements || d.changes < fsm.Retention) {
-		s, err := r.ledger.Parsed(d.from - 1)
-		if err != nil || r.ledger.Lacks(ledger.Statements, d.from-1) {
-			if d.from > head || d.from > r.ledger.Floor() && r.now.Sub(d.movedAt) < adoptTimeout {
-				r.catchup.Want(d.from - 1)
-				return 0, false
-			}
-			break
+		s, changes := r.lookBack(d)
+		switch late := r.now.Sub(d.movedAt) >= timeout; {
+		case s != nil:
+			d.from, d.root, d.changes = s.Number, s.History, d.changes+changes
+		case !d.direct && (late || d.from <= r.ledger.Floor()): // if it is late, the disk may have refused it
+			d.direct = true
+		case !late || d.from > head:
+			return 0, false
+		default:
+			return d.from, true
 		}
-		// A batch is too large to read here, and has few changes for its size.
-		if d.changes < fsm.Retention && s.Batch.Size == 0 && s.Changes.Size > 0 {
-			changes, _ := r.changesIn(s.Number)
-			d.changes += len(changes)
-		}
-		d.from, d.fetched, d.movedAt = d.from-1, 0, r.now
+		d.fetched, d.movedAt = 0, r.now
 	}
 	return max(d.from, r.matched+1), true
+}
+
+// lookBack returns the statement before d, which has at least so many changes. If that is not at hand it asks for it, and returns nil.
+func (r *Replica) lookBack(d *depth) (s *cosign.Statement, changes int) {
+	g, number := r.leading, d.from-1
+	s, err := r.ledger.Parsed(number)
+	if err != nil || number < r.ledger.Floor() || r.ledger.Lacks(ledger.Statements, number) {
+		if g.unstored[number] == nil && d.direct {
+			r.fetchUnstored(number, d.root)
+		} else if g.unstored[number] == nil {
+			r.catchup.Want(number)
+		}
+		e := g.unstored[number]
+		if e == nil {
+			return nil, 0
+		}
+		s, _ = cosign.ParseStatement(e.Bytes) // see [adoption]
+		return s, len(e.Fingerprints)
+	}
+	// A batch is too large to read here, and has few changes for its size.
+	if d.changes < fsm.Retention && s.Batch.Size == 0 && s.Changes.Size > 0 {
+		fingerprints, _ := r.changesIn(number)
+		changes = len(fingerprints)
+	}
+	return s, changes
+}
+
+// fetchUnstored adds a statement to [unstored] if it has come. root is that of the log up to it.
+func (r *Replica) fetchUnstored(number uint64, root cosign.Hash) {
+	entry, next := r.catchup.ReadBack(number, root, r.matched+1)
+	if r.due(next); entry == nil {
+		return
+	}
+	// A copy, or it would keep in memory the payloads that came with it.
+	if e, err := adoption(slices.Clone(entry.Statement), entry.Payload, true); err == nil {
+		if r.leading.unstored == nil {
+			r.leading.unstored = unstored{}
+		}
+		r.leading.unstored[number] = e
+	}
 }

@@ -14,8 +14,8 @@ import (
 // soonFetched statements take about ten seconds to fetch. A client asks again for that long.
 const soonFetched = 64
 
-// recall returns how many statements a replica with limits fetches behind a jump. It needs those of an hour, to
-// recognise a change that is sent again and to get back the full certificates, but takes none that are too old to keep.
+// recall returns how many statements a replica with limits fetches behind a jump. It wants those of an hour, which
+// a rebuild reads back and whose full certificates it serves, but takes none that are too old to keep: see [unstored].
 func recall(interval time.Duration, limits ledger.Limits) uint64 {
 	statements := max(adoptDepth, uint64(full.Kept/interval))
 	if limits.Age > 0 {

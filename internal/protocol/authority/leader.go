@@ -28,6 +28,7 @@ type leaderState struct {
 	inquiry    *inquiry       // nil unless its log is in doubt
 	adopting   uint64         // the last number that it has proposed to adopt, until that is applied
 	depth      depth          // how far back it can adopt
+	unstored   unstored       // what it has read back for that, and the ledger lacks
 	orders     escrowing      // see escrow.go
 	proposal   cosign.Hash    // the proposed roster that it has checked, or zero
 	proposalBy uint64         // an index by which the log had that

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 var (
@@ -30,9 +29,6 @@ func TestARebuildWithLimitsRecognisesTheRepeatsOfAnHour(t *testing.T) {
 }
 
 func TestARebuildWithoutRoomForAnHourRecognisesItsRepeats(t *testing.T) {
-	if knownbug.Open(t, "F780") {
-		return
-	}
 	n := newNetwork(t, 3)
 	rebuildRecognisesARepeat(t, n, tiny)
 	n.liftLimits()

@@ -85,6 +85,7 @@ func (r *Replica) takeOver() bool {
 		}
 		return false
 	}
+	g.depth, g.unstored = depth{}, nil
 	if r.log.Doubt() {
 		g.inquiry.adopted = r.adoptPending() && r.coversKnown()
 		if !g.inquiry.adopted || !r.escrowFounders() || !r.contestInquiry() {
@@ -301,7 +302,9 @@ func (r *Replica) adoptReport(before *ledger.Tip, o *report) {
 		if _, err = before.Extend(o.statement, payload); err == nil {
 			r.env.Log.Warn("taking over a statement that only the witnesses remember", "number", o.number, "signers", len(o.signers))
 			if r.couldHaveIssued(o, s, payload) || r.drop(r.state.Foresee(r.leading.proposed)) {
-				r.adopt(o.statement, payload, false)
+				if e, err := adoption(o.statement, payload, false); err == nil {
+					r.adopt(e)
+				}
 			}
 			return
 		}
@@ -314,20 +317,15 @@ func (r *Replica) adoptReport(before *ledger.Tip, o *report) {
 }
 
 // adopt proposes a statement that has been checked against its payload.
-func (r *Replica) adopt(statement, payload []byte, published bool) bool {
-	s, err := cosign.ParseStatement(statement)
-	if err != nil {
+func (r *Replica) adopt(e *fsm.Adopt) bool {
+	if !r.propose(e) {
 		return false
 	}
-	fingerprints, err := fingerprintsOf(s, payload)
-	if err != nil || !r.propose(&fsm.Adopt{Number: s.Number, Bytes: statement, Fingerprints: fingerprints[:min(len(fingerprints), fsm.MaxChanges)], Published: published}) {
-		return false
-	}
-	r.leading.adopting = s.Number
+	r.leading.adopting = e.Number
 	r.counters.Adopted++
 	var replaced []*fsm.Change
-	if own := r.state.Statement(s.Number); own != nil && !bytes.Equal(own.Bytes, statement) {
-		for n := s.Number; n <= r.state.Last(); n++ {
+	if own := r.state.Statement(e.Number); own != nil && !bytes.Equal(own.Bytes, e.Bytes) {
+		for n := e.Number; n <= r.state.Last(); n++ {
 			replaced = slices.Concat(replaced, r.state.Statement(n).Batch, r.state.Statement(n).Inline)
 		}
 	}

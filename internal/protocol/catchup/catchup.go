@@ -10,7 +10,7 @@
 //   - Filling, for the holes that those two leave behind: slowly in the background,
 //     and at once for a number that a reader wants.
 //
-// Begin at [Catchup.advance], which chooses between the first two. serve.go and queue.go are
+// Begin at [Catchup.advance], which chooses between the first two. readback.go fetches what is not to be stored. serve.go and queue.go are
 // the side that answers, and shards.go is for paths that are too slow to repeat a packet.
 //
 // No peer is trusted. Every answer is verified before it is used, none is looked at
@@ -115,6 +115,8 @@ type Catchup struct {
 	sweeps  [2]holeSweep // by ledger.Lack
 	mender  mender       // of the handovers below the floor
 	trailer trailer      // of the hashes below the floor
+
+	readBack *readBack // nil unless a run is being read back
 }
 
 // A hint is a claim that the log is longer than the target.

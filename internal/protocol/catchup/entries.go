@@ -135,9 +135,9 @@ func (c *Catchup) prepare(now time.Time, e *entries) bool {
 }
 
 // release lets go of a large batch that has been handed on, which would otherwise stay in
-// memory for half a minute.
+// memory for half a minute. One that is also being read back stays for that.
 func (c *Catchup) release(s *cosign.Statement) {
-	if s.Batch.Size > ledger.LargeBatch {
+	if other := c.readBack.awaits(); s.Batch.Size > ledger.LargeBatch && (other == nil || other.Batch != s.Batch) {
 		c.config.Fetcher.Drop(s.Batch)
 	}
 }

@@ -180,6 +180,16 @@ func (s *Fetcher) Progress() (have, all int) {
 	return have, all
 }
 
+// ProgressOf returns about how many bytes of the blob d have come.
+func (s *Fetcher) ProgressOf(d cosign.Digest) int {
+	if b := s.find(d); b != nil && b.fetch != nil {
+		return (len(b.has) - b.missing) * cosign.ChunkSize
+	} else if b != nil && b.whole() {
+		return d.Size
+	}
+	return 0
+}
+
 // Drop forgets the blob d. One that is not dropped is forgotten half a minute
 // after it was last asked for.
 func (s *Fetcher) Drop(d cosign.Digest) {
