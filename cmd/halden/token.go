@@ -97,15 +97,20 @@ func tokenRevoke() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	return asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
+		file := args[0] + ".token"
+		secret, unread := config.ReadToken(file)
 		all, err := replicas.Tokens(ctx)
-		if err != nil {
+		if err != nil && unread == nil && secret != replicas.Token {
+			// Nothing shows that the file is that token's, so it is only put where "token add" does not look.
+			cmd.PrintErrf("Nothing is revoked yet. %s is now %[1]s.old.\n", file)
+			return errors.Join(err, os.Rename(file, file+".old"))
+		} else if err != nil {
 			return err
 		}
 		i := slices.IndexFunc(all, func(t writeapi.Token) bool { return t.Name == args[0] })
 		// The secret goes first, whatever becomes of the order, or "token add" could bring it back.
 		var kept error
-		file := args[0] + ".token"
-		if secret, unread := config.ReadToken(file); unread == nil && i >= 0 && sha256.Sum256([]byte(secret)) == [sha256.Size]byte(all[i].SHA256) {
+		if unread == nil && i >= 0 && sha256.Sum256([]byte(secret)) == [sha256.Size]byte(all[i].SHA256) {
 			kept = os.Remove(file)
 		}
 		// Even if it is not listed, for this may be the repeat of a revocation that was not yet safe.

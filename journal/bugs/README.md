@@ -301,7 +301,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F762](F762-a-lookup-mixed-two-statements.md) | `halden lookup` proved a name absent that no statement lacked | fixed |
 | [F763](F763-no-start-after-the-main-token-was-revoked.md) | after the main token was revoked, no replica could start again | fixed |
 | [F764](F764-the-threshold-crept-up.md) | the threshold crept up with each change of the roster | fixed |
-| [F780](F780-a-replica-with-a-limit-gave-up-the-last-hour.md) | a replica with any limit gave up most of the last hour when it jumped | **open** |
+| [F780](F780-a-replica-with-a-limit-gave-up-the-last-hour.md) | a replica with any limit gave up most of the last hour when it jumped | fixed |
 | [F781](F781-an-rrset-with-two-ttls-was-misread.md) | a zone file's RRset with two TTLs was not read as BIND reads it | fixed |
 | [F782](F782-a-false-signature-passed-beside-a-true-one.md) | a false signature passed if a true one was beside it | fixed |
 | [F783](F783-a-zonemd-of-an-unknown-algorithm.md) | a ZONEMD record of an unknown algorithm passed with any serial | fixed |
@@ -357,3 +357,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F903](F903-an-adopted-statement-confirmed-another-change.md) | after two restores, a change was confirmed by a statement that had another under its key | fixed |
 | [F904](F904-remove-any-removed-nothing.md) | `remove NAME ANY` was confirmed, and removed nothing | fixed |
 | [F905](F905-a-restored-sole-replica-said-nothing.md) | a sole replica that was restored from before a removal waited, and did not say why | fixed |
+| [F906](F906-a-revocation-left-the-secret.md) | `token revoke` left the token's file if no replica answered | fixed |
+| [F907](F907-a-minority-does-not-fetch-the-last-certificate.md) | a replica without a majority says 503 of a certificate that witnesses serve | **open** |
+| [F908](F908-a-statement-overtook-its-segment.md) | on the slowest paths and a full link, a statement overtook its changes | fixed |
+| [F920](F920-a-rebuild-took-a-refused-batch-for-a-pruned-one.md) | a rebuild took a batch that its disk refused for one that every node had pruned | fixed |

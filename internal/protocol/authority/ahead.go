@@ -177,9 +177,9 @@ func (r *Replica) choose(queue fsm.Queue, handover *cosign.Handover) (p payload)
 	if handover == nil && g.batch != nil && r.sender().Kept(g.batchDigest) && queue.MayGoFirst(g.batch) {
 		p.batch = g.batch
 	}
-	count := len(p.batch)
+	count, slow := len(p.batch), g.lodgingTakes(r.now) >= slowPaths
 	for i, s := range g.segments {
-		if !s.Arrived(r.now) || count+len(s.changes) > fsm.MaxChanges {
+		if !s.Arrived(r.now) || slow && s.MayLag(r.now) || count+len(s.changes) > fsm.MaxChanges {
 			break
 		}
 		p.segments, count = g.segments[:i+1], count+len(s.changes)

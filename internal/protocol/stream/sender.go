@@ -16,6 +16,9 @@ import (
 // takes two hops of up to 150 ms, and the ask that follows it at least 50.
 const Transit = 250 * time.Millisecond
 
+// slowTransit is the same on the slowest paths, where the two hops take 1,000 ms or more, and a draft at least 400.
+const slowTransit = 600 * time.Millisecond
+
 // slice is how long the sender keeps the replica's thread. A block for 16 groups is a
 // thousand packets, or 20 ms, for which Raft and a round's reports must not wait.
 const slice = 2 * time.Millisecond
@@ -84,6 +87,12 @@ func (t *Transfer) Delivered(now time.Time) bool {
 // Arrived reports whether a statement may name the segment: it is delivered, and any stragglers have had their time.
 func (t *Transfer) Arrived(now time.Time) bool {
 	return t.Delivered(now) && (t.confirmation == nil || now.Sub(t.confirmation.at) >= t.confirmation.grace)
+}
+
+// MayLag reports whether a statement could overtake the segment on the slowest paths. Nobody confirms it,
+// and it left under [slowTransit] ago, as when it has waited for a full link.
+func (t *Transfer) MayLag(now time.Time) bool {
+	return t.confirmation == nil && now.Sub(t.sentAt) < slowTransit
 }
 
 // Age returns the time since the segment was queued, less what its stragglers get. That must not make it too old to name.
