@@ -43,7 +43,7 @@ the last version's serial and root, and the serial and root of each zone above i
 A version that has the records of a listed zone is refused if there is a change by hand to undo. If the zone is just as a version left it, there is none, and the version goes out.
 
 That costs a third edit while a zone is listed, with about 80 bytes for each, and at most 256 of them. A version with the records of a listed zone is refused after a change by hand even if it is a new one, for nothing tells the two apart.
-If another change follows a zone in its statement, its root is not known, and that goes for every version up to its serial; likewise for the lowest beyond 256, and for the part of a log without a tag that was not read. A serial above the published one ends each of these refusals.
+If another change follows a zone in its statement, its root is not known, and that goes for every version up to its serial; likewise for the lowest beyond 256, and for the part of a log without a tag that was not read. A serial above the published one and that zone's ends each of these refusals.
 
 `TestAVersionThatWasSentByHandIsNotPublishedAgainAfterAnOlderOne`, `TestAVersionThatWasSentByHandIsNotTakenForAnOlderOneWithItsRecords` and `TestAVersionAfterAZoneByHandIsPublishedFromAPrunedLog` were marked, and pass now.
 `TestBugAVersionThatWasSentByHandIsPublishedAgain`, with Knot, `TestAVersionThatWasSentByHandStaysListedInAPrunedLog`, `TestATagAloneLetsNoVersionUndoAZoneByHand`, `TestAZoneThatSharesItsStatementMayBeAnyVersionUpToItsSerial` and `TestATagIsBoundedAndForgetsNoZone`
@@ -52,7 +52,9 @@ failed before, and so did some of the random histories of `TestNoVersionUndoesAC
 **Serials that begin anew.** Once the published serial has been put back, and the primary has shown a zone that is published under the new serials, an old version can be told from a new one only by its root. A tag lists the last version, and up to 32 before it that the log still shows.
 Of a version that has been pruned nothing is left, and no tag of bounded size can hold all. To refuse every serial that was once used would forbid to lower a serial at all. `TestAPrunedVersionUndoesNothingOnceSerialsHaveBegunAnew` is marked.
 
-**Still open.** If a change by hand has taken the serial of the hidden primary's next version, and no replica can find the version before in its log, the new one is refused, and the log says `raise the serial`. Raise the primary's serial above the published one.
-That takes a log with no recent tag, for as long as the log is kept or can be read in 5 minutes: the change by hand is from before the upgrade from version 5, or the replicas were not set to follow the primary, or the zone was signed until then and every replica has restarted.
-And if you put the published serial back with `--serial keep`, a version with a higher serial from before that can be published once more, which undoes the changes by hand since. That takes a primary that offers it again, and a log that no longer shows it: it is pruned, or over 32 versions back, or the zone is signed and a replica starts before the others have noted the lower serial, which takes them up to 30 s.
-So after you lower a serial, do not let the primary start from a zone with the old serials.
+A zone that shares its statement leaves no root, and one that is sent under a higher serial does not leave its own. If both hold, nothing in a tag tells it from the new serials, and to refuse all that it may be was [F866](F866-an-unknown-zone-held-up-new-serials.md).
+To replay its statement could tell for as long as the log has that; this has not been built. `TestARenumberedVersionInASharedStatementUndoesNothingOnceSerialsHaveBegunAnew` is marked. A tester's other finds are [F864](F864-the-gate-refused-a-tag.md) to [F869](F869-a-signed-zone-had-no-recent-tag.md).
+
+**Still open.** If a change by hand has taken the serial of the hidden primary's next version, and the log has no recent tag, as after the upgrade from version 5 or when the replicas first follow the primary, that version may be refused with `raise the serial`. Raise the primary's serial above the published one.
+And if you put the published serial back with `--serial keep`, and the primary offers a version from before that, it can be published once more, which undoes the changes by hand since. That takes a log with no recent tag, or new serials that have begun and an old version that was pruned, is over 32 versions back, or was sent by hand under a higher serial with another change in its statement.
+So after you lower a serial, do not let the primary offer a zone with the old serials.

@@ -8,7 +8,7 @@
 Any other version up to the old serial is published only if the log, read back to a tag below it, shows that it never was. When the primary shows a zone that is published under the new serials, the tag lists up to 32 old versions, and the reading ends.
 
 **Cost.** To have version 8 after all, raise its serial or send it by hand. After a serial is put back, each version up to the old serial costs a reading of the log until one is published. If that part is pruned it is refused, and the message says to send it with `halden submit --zone`.
-Until the serials pass the old ones, each tag lists those versions, and a signed zone too gets its tag every 500 statements. [F44](F44-the-primarys-serials.md) has what is left.
+Until the serials pass the old ones, each tag lists those versions. [F44](F44-the-primarys-serials.md) has what is left.
 
 **Tests.** `TestTheLastVersionUndoesNoZoneWithALowerSerial`, `TestAVersionIsJudgedAgainIfTheZoneMovesOnBeforeItsChange`, `TestAnOlderVersionUndoesNoZoneWithALowerSerial`, `TestSerialsBeginAnewInAPrunedLogOnceAVersionIsSentByHand`,
 `TestAnOlderVersionUndoesNothingOnceSerialsHaveBegunAnew` and the random histories of `TestNoVersionUndoesAChangeByHandThoughSerialsArePutBack` failed before and pass now.

@@ -8,7 +8,7 @@
 // other's way.
 //
 // Begin at primary.go. transfer.go takes the zone, serial.go tells whether it is new, and publish.go submits it.
-// sighting.go reads in the log what has been published, and tag.go writes it there.
+// sighting.go reads in the log what has been published, which is a tally (tally.go), and tag.go writes it there.
 package primary
 
 import (
@@ -146,6 +146,10 @@ func (f *Follower) refresh(ctx context.Context) error {
 	if number != 0 {
 		f.config.Log.Info("published the primary's zone", "serial", serialOf(next, f.config.Zone), "statement", number)
 	}
+	// An IXFR would not show another zone under the copy's serial. So while that may still be published, take the whole zone.
+	if err != nil && (f.last == nil || f.last.void || f.last.version != f.copy.Root()) {
+		f.copy = nil
+	}
 	return err
 }
 
@@ -164,7 +168,7 @@ func (f *Follower) publish(ctx context.Context, version, target *snapshot.Snapsh
 			return err
 		}
 		if f.sight(ctx, published, number, tagHorizon); !f.isNew(version, published) {
-			return fmt.Errorf("the version with serial %d has been published before, and would undo a later change by hand: raise the serial", serialOf(version, apex))
+			return f.last.notNew(version, published, apex)
 		}
 		if err := f.checkPutBack(ctx, version); err != nil {
 			return err

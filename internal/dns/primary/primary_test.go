@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"crypto/sha512"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"halden.example/halden/internal/dns/dnsserver"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/internal/testkit/testzone"
 	"halden.example/halden/snapshot"
 )
@@ -32,11 +34,15 @@ var (
 )
 
 // records reads a shorthand: a number is an SOA record with that serial, and a
-// word is a name with a TXT record. The word "signed" is a ZONEMD record.
+// word is a name with a TXT record. The word "signed" is a ZONEMD record
+// that matches what comes before it, and "broken" is one that matches nothing.
 func records(text string) (rrs []dns.RR) {
 	for _, word := range strings.Fields(text) {
 		line := word + ". 60 TXT x"
 		if word == "signed" {
+			s := must(collect(rrs))
+			line = fmt.Sprintf(". 60 ZONEMD %d 1 1 %x", serialOf(s, "\x00"), zone.Digest(s, "\x00", sha512.New384()))
+		} else if word == "broken" {
 			line = ". 60 ZONEMD 0 1 1 " + strings.Repeat("00", 48)
 		} else if word[0] <= '9' {
 			line = ". 60 SOA a. b. " + word + " 1 1 1 1"
@@ -48,7 +54,7 @@ func records(text string) (rrs []dns.RR) {
 
 func zoneOf(text string) *snapshot.Snapshot { return must(collect(records(text))) }
 
-// An authority publishes each change at once, and once for each key.
+// An authority publishes each change that the gate takes at once, and once for each key.
 type authority struct {
 	history []*snapshot.Snapshot // that of statement 1 first
 	numbers map[string]uint64
@@ -56,6 +62,7 @@ type authority struct {
 	made    map[uint64][]snapshot.Edit // by statement, if they were submitted
 	joined  map[uint64][]snapshot.Edit // a second change of that statement
 	before  func()                     // runs ahead of the next Submit
+	policy  gate.Policy
 }
 
 func newAuthority(first string) *authority {
@@ -72,6 +79,9 @@ func (a *authority) Submit(_ context.Context, key string, edits []snapshot.Edit)
 	if a.numbers[key] == 0 && !strings.HasPrefix(key, writeapi.ZoneKey+a.head().Root().String()) {
 		return writeapi.Receipt{}, &writeapi.Refusal{Status: http.StatusPreconditionFailed, Reason: "the zone has changed"}
 	} else if a.numbers[key] == 0 {
+		if err := a.policy.Check(a.head(), snapshot.AppendChange(nil, snapshot.Change{Edits: edits})); err != nil {
+			return writeapi.Receipt{}, &writeapi.Refusal{Status: http.StatusUnprocessableEntity, Reason: err.Error()}
+		}
 		a.history = append(a.history, must(zone.Apply(a.head(), edits)))
 		a.numbers[key], a.edits[key] = uint64(len(a.history)), string(snapshot.AppendEdits(nil, edits))
 		a.made[a.numbers[key]] = edits
@@ -99,7 +109,10 @@ func (a *authority) api() Authority {
 	}, Root: func(number uint64) (snapshot.Hash, error) { return a.history[number-1].Root(), nil }}
 }
 
+// publish sends a zone by hand, with --force.
 func (a *authority) publish(text string, checkSerial bool) error {
+	defer func(p gate.Policy) { a.policy = p }(a.policy)
+	a.policy.Off = true
 	target := zoneOf(text)
 	_, err := Publish(context.Background(), a.api(), target, func(published *snapshot.Snapshot) error {
 		if !checkSerial {

@@ -30,7 +30,7 @@ func (f *Follower) checkPutBack(ctx context.Context, version *snapshot.Snapshot)
 	}
 	if d := f.doubted; d.root != version.Root() || d.unread != nil && f.canRead(ctx, d.unread) {
 		zones, err := f.publishedFrom(ctx, own)
-		if err == nil && !slices.ContainsFunc(zones, func(z sentZone) bool { return z.unknown() || z.is(version, f.config.Zone) }) {
+		if err == nil && !slices.ContainsFunc(zones, func(z sentZone) bool { return z.mayBe(version, f.config.Zone) }) {
 			return nil
 		}
 		gap, _ := errors.AsType[*unread](err)
@@ -39,21 +39,37 @@ func (f *Follower) checkPutBack(ctx context.Context, version *snapshot.Snapshot)
 	return fmt.Errorf("the published serial has been put back, and version %d may be from before that: raise the serial above %d, or send this version with halden submit --zone", own, f.last.serial)
 }
 
-// tallyWith returns that of f.last once a version has been published too. If the serials begin
-// anew with that, it lists the last of the old versions that the log shows within [pollEvery].
+// beginsAnew reports whether a version of the primary's shows that its serials have followed the published one back.
+// It must be the published zone, or one that was sent since: what was found before, or has been taken back, shows nothing.
+func (s *sighting) beginsAnew(version, published *snapshot.Snapshot, apex snapshot.Name) bool {
+	putBack := s.void || !zone.Newer(s.serial, serialOf(version, apex)) && slices.ContainsFunc(s.sent, barsAbove(serialOf(published, apex)))
+	return putBack && (isVersion(published, version, apex) || s.lists(version, apex))
+}
+
+// barsAbove returns a test for an unknown zone that holds up every version from above the published serial to its own.
+func barsAbove(published uint32) func(sentZone) bool {
+	return func(z sentZone) bool { return z.unknown() && !z.exact && zone.Newer(z.serial, published) }
+}
+
+// tallyWith returns that of f.last once a version has been published too. If a void tally
+// ends with that, it lists the last of the old versions that the log shows within [pollEvery].
+//
+// An unknown zone of the old serials would hold up all new ones until those reach it. So from now on it stands only for its own.
 func (f *Follower) tallyWith(ctx context.Context, version, published *snapshot.Snapshot) tally {
 	t := f.last.with(version, f.config.Zone)
 	if f.last.void {
-		// An unknown zone of the old serials would hold up the new ones until those reach it.
-		serial := serialOf(published, f.config.Zone)
-		t.sent = slices.DeleteFunc(t.sent, func(z sentZone) bool { return z.unknown() && zone.Newer(z.serial, serial) })
 		ctx, cancel := context.WithTimeout(ctx, pollEvery)
 		defer cancel()
 		zones, _ := f.publishedFrom(ctx, t.serial+1)
-		zones = slices.DeleteFunc(zones, sentZone.unknown)
 		for _, z := range zones[:min(len(zones), keptVersions)] {
+			i := slices.IndexFunc(t.sent, z.same)
+			z.takenBack = i < 0 || t.sent[i].takenBack // a void tally lists all that were sent since
 			t.list(z)
 		}
+	}
+	bars := barsAbove(serialOf(published, f.config.Zone))
+	for i, z := range t.sent {
+		t.sent[i].exact = z.exact || bars(z)
 	}
 	return t
 }
@@ -61,11 +77,14 @@ func (f *Follower) tallyWith(ctx context.Context, version, published *snapshot.S
 // publishedFrom returns the versions and the zones by hand that have had a serial of at least least, the last first.
 // It reads the log backwards from f.last, as far as a tag below that. With an error, it returns what it has read.
 func (f *Follower) publishedFrom(ctx context.Context, least uint32) (zones []sentZone, err error) {
-	seen := map[sentZone]bool{}
+	places := map[sentZone]int{} // in zones
 	note := func(all ...sentZone) {
 		for _, z := range all {
-			if !seen[z] && !zone.Newer(least, z.serial) {
-				seen[z], zones = true, append(zones, z)
+			key := sentZone{serial: z.serial, root: z.root}
+			if i, seen := places[key]; seen {
+				zones[i].exact = zones[i].exact && z.exact
+			} else if !zone.Newer(least, z.serial) {
+				places[key], zones = len(zones), append(zones, z)
 			}
 		}
 	}
@@ -79,7 +98,7 @@ func (f *Follower) publishedFrom(ctx context.Context, least uint32) (zones []sen
 				note(t.sent...)
 				return zones, nil
 			} else if tagged {
-				note(sentZone{t.serial, t.version})
+				note(t.lastVersion())
 			} else if z, sent, err := f.sentBy(changes, i, n); err != nil {
 				return zones, err
 			} else if sent {

@@ -3,6 +3,7 @@ package primary
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"halden.example/halden/internal/dns/zone"
@@ -51,7 +52,7 @@ func (f *Follower) renumber(ctx context.Context, published *snapshot.Snapshot, n
 	if f.last.untagged && !zone.Newer(own, f.last.serial) && f.found != next.Root() {
 		f.judge(ctx, published, next)
 	}
-	if !f.last.clean && slices.ContainsFunc(f.last.sent, func(z sentZone) bool { return z.is(next, apex) && f.last.mayTag(z) }) {
+	if f.last.lists(next, apex) {
 		f.found = next.Root() // it needs a tag like any other
 	}
 	if !f.isNew(next, published) {
@@ -65,25 +66,42 @@ func (f *Follower) isNew(version, published *snapshot.Snapshot) bool {
 	apex := f.config.Zone
 	own := serialOf(version, apex)
 	above := zone.SOA(apex, published.Lookup(apex)) == nil || zone.Newer(own, serialOf(published, apex))
-	return (above || zone.Newer(own, f.last.serial)) && version.Root() != f.found && !f.last.wasSent(version, published, apex)
+	return (above || zone.Newer(own, f.last.serial)) && version.Root() != f.found && f.last.sentAs(version, published, apex) == nil
 }
 
-// wasSent reports whether a version may be among the zones that were sent by hand.
+// sentAs returns the zones sent by hand that may be this version. One that is above the published serial has been taken back.
 //
-// That counts only if there is a change by hand to undo, so a version may return to the records of such a zone.
-// And above the published serial only the version itself counts, so a higher serial ends every doubt.
-func (s *sighting) wasSent(version, published *snapshot.Snapshot, apex snapshot.Name) bool {
+// They count only if there is a change by hand to undo, so a version may return to the records of such a zone.
+func (s *sighting) sentAs(version, published *snapshot.Snapshot, apex snapshot.Name) (zones []sentZone) {
 	own := serialOf(version, apex)
 	above := zone.Newer(own, serialOf(published, apex))
-	return !s.clean && slices.ContainsFunc(s.sent, func(z sentZone) bool {
+	for _, z := range s.sent {
 		switch {
-		case above:
-			return z.root == version.Root()
-		case z.unknown(): // without a tag, those up to s.serial are left to [Follower.judge]
-			return !zone.Newer(own, z.serial) && (!s.untagged || zone.Newer(own, s.serial))
+		case s.clean:
+		case z.exact && above && z.serial != own: // the new serials may have the records of an old version
+		case z.unknown() && s.untagged && !above && !zone.Newer(own, s.serial): // that is left to [Follower.judge]
+		case z.mayBe(version, apex):
+			zones = append(zones, z)
 		}
-		return z.is(version, apex)
-	})
+	}
+	return zones
+}
+
+// notNew returns the error for a version that [Follower.isNew] has refused, with the serial that ends the doubt.
+func (s *sighting) notNew(version, published *snapshot.Snapshot, apex snapshot.Name) error {
+	own := serialOf(version, apex)
+	highest := own
+	for _, z := range s.sentAs(version, published, apex) {
+		if zone.Newer(z.serial, highest) {
+			highest = z.serial
+		}
+	}
+	return fmt.Errorf("the version with serial %d may have been published before, and would undo a later change by hand: raise the serial above %d, or send this version with halden submit --zone", own, highest)
+}
+
+// lists reports whether a version was sent by hand and not taken back, and may get a tag for that.
+func (s *sighting) lists(version *snapshot.Snapshot, apex snapshot.Name) bool {
+	return !s.clean && slices.ContainsFunc(s.sent, func(z sentZone) bool { return !z.takenBack && z.is(version, apex) && s.mayTag(z) })
 }
 
 // mayTag reports whether a version that was sent as z may get a tag. In a log without one, a zone
@@ -136,7 +154,7 @@ func serialOf(s *snapshot.Snapshot, apex snapshot.Name) uint32 {
 // isVersion reports whether s is a version of the primary's, under its own serial or a higher one.
 func isVersion(s, version *snapshot.Snapshot, apex snapshot.Name) bool {
 	soa := zone.SOA(apex, s.Lookup(apex))
-	return soa != nil && s.Len() == version.Len() && sentZone{soa.Serial, s.Root()}.is(version, apex)
+	return soa != nil && s.Len() == version.Len() && sentZone{serial: soa.Serial, root: s.Root()}.is(version, apex)
 }
 
 // withSerial returns s, which is a zone, with another serial.

@@ -34,10 +34,13 @@ var errOvertaken = errors.New("another change came before the tag")
 func (f *Follower) keepTag(ctx context.Context, published, version *snapshot.Snapshot) error {
 	apex, last := f.config.Zone, f.last
 	own := serialOf(version, apex)
-	if version.Root() != f.found || zone.Newer(own, serialOf(published, apex)) || !last.untagged && !last.void && !zone.Newer(own, last.serial) {
+	if version.Root() != f.found || zone.Newer(own, serialOf(published, apex)) {
 		return nil
 	}
-	if zone.SealsOf(version).Any() { // each change to a signed zone is costly, so its tag waits for [Follower.repeatTag]
+	if !last.untagged && !zone.Newer(own, last.serial) && !last.beginsAnew(version, published, apex) {
+		return nil
+	}
+	if zone.SealsOf(version).Any() { // it is never given another serial, so its tag can wait for [Follower.repeatTag]
 		last.tally, last.untagged = f.tallyWith(ctx, version, published), false
 		return nil
 	}
@@ -47,7 +50,7 @@ func (f *Follower) keepTag(ctx context.Context, published, version *snapshot.Sna
 // repeatTag writes the last tag again if it is old, with the zones that have been sent by hand since. That needs no word
 // from the primary, which may be out of reach, or have gone back, or offer a version that is refused.
 //
-// A signed version is never given another serial. So a signed zone needs a tag only if its serial has been put back.
+// A signed zone needs one too, for its serial may be put back at any time, and only a tag tells that to a replica that starts.
 func (f *Follower) repeatTag(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, pollEvery)
 	defer cancel()
@@ -57,9 +60,8 @@ func (f *Follower) repeatTag(ctx context.Context) {
 		return
 	}
 	f.sight(ctx, published, number, tagHorizon)
-	last, serial := f.last, serialOf(published, apex)
-	wasPutBack := last.void || slices.ContainsFunc(last.sent, func(z sentZone) bool { return zone.Newer(z.serial, serial) })
-	if last.untagged || number < last.tagged+renewTagAfter || zone.SealsOf(published).Any() && !wasPutBack {
+	last := f.last
+	if last.untagged || number < last.tagged+renewTagAfter {
 		return
 	}
 	if err := f.submitTag(ctx, published, last.tally); err != nil && !errors.Is(err, errOvertaken) {

@@ -31,6 +31,9 @@ func newSite(t *testing.T) *site {
 	go port.Serve(t.Context(), dns.HandlerFunc(func(w dns.ResponseWriter, request *dns.Msg) {
 		reply, rrs := new(dns.Msg).SetReply(request), records(s.version.Load().(string))
 		reply.Answer = append(rrs, rrs[0])
+		if len(request.Ns) == 1 && request.Ns[0].(*dns.SOA).Serial == rrs[0].(*dns.SOA).Serial {
+			reply.Answer = rrs[:1] // an IXFR goes by the serial alone
+		}
 		w.WriteMsg(key.sign(reply))
 	}), key.secrets())
 	s.reset()

@@ -14,7 +14,7 @@ import (
 // A tag is two or three edits of the SOA record, of which the last undoes the others:
 //
 //	replace APEX SOA ROOT. tag. SERIAL CLEAN VOID 0 0  the tally's version
-//	remove  APEX SOA ROOT. tag. SERIAL 0 0 0 0         a record for each zone that was sent, if any was
+//	remove  APEX SOA ROOT. tag. SERIAL EXACT BACK 0 0  a record for each zone that was sent, if any was
 //	replace APEX SOA ...                               the record to publish
 const tagMailbox = "tag."
 
@@ -23,19 +23,19 @@ var rootLabel = base32.NewEncoding("0123456789abcdefghijklmnopqrstuv").WithPaddi
 // edits returns the tag that holds t, for a change that leaves the zone as target.
 func (t tally) edits(target *snapshot.Snapshot, apex snapshot.Name) []snapshot.Edit {
 	bit := map[bool]uint32{true: 1}
-	record := func(z sentZone, clean, void bool) snapshot.Record {
+	record := func(z sentZone, refresh, retry bool) snapshot.Record {
 		_, r, _ := zone.Record(&dns.SOA{ // it is well-formed
 			Hdr: dns.RR_Header{Name: apex.String(), Rrtype: dns.TypeSOA, Class: dns.ClassINET},
-			Ns:  rootLabel.EncodeToString(z.root[:]) + ".", Mbox: tagMailbox, Serial: z.serial, Refresh: bit[clean], Retry: bit[void],
+			Ns:  rootLabel.EncodeToString(z.root[:]) + ".", Mbox: tagMailbox, Serial: z.serial, Refresh: bit[refresh], Retry: bit[retry],
 		})
 		return r
 	}
-	first := record(sentZone{t.serial, t.version}, t.clean, t.void)
+	first := record(t.lastVersion(), t.clean, t.void)
 	edits := []snapshot.Edit{{Op: snapshot.Replace, Name: apex, Type: dns.TypeSOA, Records: []snapshot.Record{first}}}
 	if len(t.sent) > 0 {
 		list := snapshot.Edit{Op: snapshot.Remove, Name: apex, Type: dns.TypeSOA}
 		for _, z := range t.sent {
-			list.Records = append(list.Records, record(z, false, false))
+			list.Records = append(list.Records, record(z, z.exact, z.takenBack))
 		}
 		edits = append(edits, list)
 	}
@@ -62,7 +62,7 @@ func readTag(edits []snapshot.Edit, apex snapshot.Name) (t tally, ok bool) {
 		if soa = zone.SOA(apex, []snapshot.Record{r}); soa == nil || soa.Mbox != tagMailbox {
 			return tally{}, false
 		}
-		t.list(sentZone{soa.Serial, rootIn(soa)})
+		t.list(sentZone{serial: soa.Serial, root: rootIn(soa), exact: soa.Refresh == 1, takenBack: soa.Retry == 1})
 	}
 	return t, true
 }

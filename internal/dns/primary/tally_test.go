@@ -102,9 +102,10 @@ func TestAnUnsignedVersionFollowsASignedOne(t *testing.T) {
 	for name, restarts := range map[string]bool{"while the zone is signed": false, "after an unsigned zone by hand": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)
-			f, want := s.replica(), "9 a signed x"
-			s.wait(t, f, "8 a signed", "8 a signed")
-			if len(s.numbers) != 1 {
+			s.policy.Off = true // or no version could take the signatures off
+			f, want := s.replica(), "9 a broken x"
+			s.wait(t, f, "8 a broken", "8 a broken")
+			if len(s.numbers) != 3 { // the version, and a tag every 500 statements
 				t.Errorf("a signed zone took %d changes", len(s.numbers))
 			}
 			if restarts {
@@ -113,7 +114,7 @@ func TestAnUnsignedVersionFollowsASignedOne(t *testing.T) {
 			} else {
 				s.byHand(addX)
 			}
-			if s.wait(t, f, "8 a signed", want); restarts {
+			if s.wait(t, f, "8 a broken", want); restarts {
 				f = s.replica()
 			}
 			s.look(t, f, "9 b", "10 b")
@@ -151,7 +152,7 @@ func TestAPrimaryThatHasGoneBackGetsNoFirstTag(t *testing.T) {
 // A tally that is read from any edits is read the same from its own tag, which alters nothing.
 func FuzzReadTag(f *testing.F) {
 	s := zoneOf("9 a")
-	for _, t := range []tally{{serial: 7, clean: true}, {serial: 8, version: s.Root(), sent: []sentZone{{serial: 9}, {10, s.Root()}}, void: true}} {
+	for _, t := range []tally{{serial: 7, clean: true}, {serial: 8, version: s.Root(), sent: []sentZone{{serial: 9}, {10, s.Root(), true, true}}, void: true}} {
 		f.Add(snapshot.AppendEdits(nil, t.edits(s, "\x00")))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -72,6 +72,9 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 	if x.removed, err = checkNames(x.base, next); err != nil || !sealed(x.base) && !sealed(next) {
 		return err
 	}
+	if next.Root() == x.base.Root() {
+		return nil // it breaks nothing, even if the zone was broken by force; a primary's tag is such a change
+	}
 	// A zone file that was cut short should be called that, and not badly signed.
 	if err := x.policy.checkRemovals(x.base, next, x.removed, 0); err != nil {
 		return err
@@ -112,7 +115,9 @@ func (x *examination) decide(work core.Work, s state, now time.Time) (state, err
 		if err := x.policy.checkRemovals(old, next, x.removed, average); err != nil {
 			return s, err
 		}
-		s.verified = next.Root()
+		if next.Root() != old.Root() { // or else it has not been verified
+			s.verified = next.Root()
+		}
 	}
 	if s.snapshot = next; next.Delegations() != old.Delegations() {
 		s.average = fsm.Average{Millionths: int64(average * 1e6), Time: now.UnixMilli()}

@@ -132,6 +132,14 @@ func TestASignatureThatWasBrokenByForceIsNotTakenAsVerified(t *testing.T) {
 	wantError(t, s.become(Policy{}, signed), "")
 }
 
+func TestAChangeThatAltersNothingPassesAndVerifiesNothing(t *testing.T) {
+	signed := testzone.Sign(testzone.New(3), 1)
+	s := state{snapshot: signed, verified: signed.Root()}
+	wantError(t, s.take(forced, parse("add d1.test. DS 1 13 2 "+strings.Repeat("00", 32)), start), "")
+	wantError(t, s.take(Policy{}, parse("remove absent.test."), start), "")
+	wantError(t, s.take(Policy{}, parse("replace d2.test. NS elsewhere."), start), "d1.test.")
+}
+
 func TestRemovalsAddUpOverAnHour(t *testing.T) {
 	s, gone := state{snapshot: testzone.New(1000)}, 0
 	drain := func(now time.Time) (count int) {

@@ -1,0 +1,96 @@
+package primary
+
+import (
+	"slices"
+
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/snapshot"
+)
+
+// maxSent bounds the zones that a sighting lists, and so a tag to about 20 KB.
+const maxSent = 256
+
+// A tally says which versions may have been published: those up to serial, and the zones in sent. No other has.
+// Each tag holds one.
+type tally struct {
+	serial  uint32
+	version snapshot.Hash // the root of the version with that serial, if it is known
+	sent    []sentZone    // those above serial, and those that put the published serial back; all, once it is void
+	clean   bool          // a version has replaced the zone, and no change by hand has followed
+
+	// The published serial has been put back below serial since. So the primary's may begin anew, and the next
+	// version that is found to be published takes its place, however low. Until then it holds, for the primary may not have.
+	void bool
+}
+
+// A sentZone is what a change by hand has left that wrote out a serial. It may be a version with that serial, or a lower one.
+type sentZone struct {
+	serial uint32
+	root   snapshot.Hash // zero if it is not known: then it may be any of those versions
+
+	exact     bool // it stands only for a version with this very serial
+	takenBack bool // the published serial has been put back below it since, so it shows nothing of the present serials
+}
+
+// is reports whether the zone is that version, under its own serial or a higher one.
+func (z sentZone) is(version *snapshot.Snapshot, apex snapshot.Name) bool {
+	return !zone.Newer(serialOf(version, apex), z.serial) && withSerial(version, apex, z.serial).Root() == z.root
+}
+
+func (z sentZone) unknown() bool { return z.root == snapshot.Hash{} }
+
+// mayBe reports whether the zone is that version, or is not known and may be.
+func (z sentZone) mayBe(version *snapshot.Snapshot, apex snapshot.Name) bool {
+	if !z.unknown() {
+		return z.is(version, apex)
+	}
+	own := serialOf(version, apex)
+	return own == z.serial || !z.exact && !zone.Newer(own, z.serial)
+}
+
+func (z sentZone) same(other sentZone) bool { return z.serial == other.serial && z.root == other.root }
+
+// lastVersion returns the tally's version as a zone to list.
+func (t tally) lastVersion() sentZone {
+	return sentZone{serial: t.serial, root: t.version, exact: true}
+}
+
+// with returns the tally once a version has been published too.
+func (t tally) with(version *snapshot.Snapshot, apex snapshot.Name) tally {
+	t.serial, t.version, t.void = serialOf(version, apex), version.Root(), false
+	t.sent = slices.DeleteFunc(slices.Clone(t.sent), func(z sentZone) bool { return !zone.Newer(z.serial, t.serial) })
+	return t
+}
+
+// list adds a zone. Beyond [maxSent], the two lowest become one that is not known.
+func (t *tally) list(z sentZone) {
+	t.sent = slices.Clone(t.sent)
+	if i := slices.IndexFunc(t.sent, z.same); i >= 0 {
+		z.exact = z.exact && t.sent[i].exact
+		t.sent[i] = z
+	} else if t.sent = append(t.sent, z); len(t.sent) > maxSent {
+		slices.SortStableFunc(t.sent, func(a, b sentZone) int { return int(int32(a.serial - b.serial)) })
+		t.sent = t.sent[1:]
+		t.sent[0] = sentZone{serial: t.sent[0].serial}
+	}
+}
+
+// add notes a zone that was sent by hand, which takes back every zone with a higher serial.
+// If that voids the tally, its version is listed too, to outlast it.
+func (t *tally) add(z sentZone) {
+	if zone.Newer(t.serial, z.serial) {
+		if t.void = true; t.version != (snapshot.Hash{}) {
+			t.list(t.lastVersion())
+		}
+	}
+	lower := t.void
+	t.sent = slices.Clone(t.sent)
+	for i, old := range t.sent {
+		if zone.Newer(old.serial, z.serial) {
+			t.sent[i].takenBack, lower = true, true
+		}
+	}
+	if lower || z.serial != t.serial {
+		t.list(z)
+	}
+}

@@ -1,0 +1,12 @@
+# F866: a high serial that had been taken back held up the primary's versions for good
+
+**How it showed.** A tester of [F44](F44-the-primarys-serials.md)'s fix set the serial 7000000 by hand, with another change in its statement, and then sent Knot's version 7 with `--serial keep`. From then on each version whose serial a change by hand had taken was refused. That fix had brought this.
+
+**Cause.** A zone whose root is not known stands for every version up to its serial. It was dropped only if the serial went below the tag's own.
+
+**Fix** ([`putback.go`](../../internal/dns/primary/putback.go)). The serials begin anew once the primary shows the published zone, or one that was sent since, whatever the tag's serial. From then on an unknown zone above the published serial stands only for a version with its very serial.
+A tag says so with a bit in that zone's record.
+
+**Cost.** A new version with just that serial is refused while there is a change by hand to undo. [F44](F44-the-primarys-serials.md) has what is left.
+
+**Tests.** Both cases of `TestAnUnknownZoneThatWasTakenBackHoldsUpNoNewSerials` failed before and pass now.
