@@ -10,3 +10,6 @@
 Damage that comes after a reading is found by the next, so `docs/disks.md` says to restart the replica that stays before the last other copy goes. A witness does not scrub, since nothing relies on what it says that it holds.
 
 **Tests.** `TestAReplicaIsNotReplacedByOneWhoseDiskHasLostHistory` fails without the fix. `TestAScrubFindsWhatNobodyHasRead` covers the ledger's part, and the second reading.
+
+**Attack.** A tester restarted the replica that was to stay, and removed the other within a second. That went by the last keepalive of the process that had ended, and the only sound copy was lost.
+A removal now first waits for a new word from each replica that is in touch, which takes up to a second more (`TestARemovalDoesNotGoByTheWordOfAReplicaThatHasJustStopped`).

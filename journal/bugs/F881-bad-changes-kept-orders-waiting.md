@@ -8,6 +8,8 @@ Ticks and good changes were on time.
 **Fix** ([`lost.go`](../../internal/protocol/authority/fsm/lost.go)). Of the refusals of each 10 s, an escrow lists only 131,072 divided by the number of witnesses: 65 for 2,000, and all for up to 32.
 One entry stands for the rest, as it did for those beyond 4,096, and binds as long as the newest of them. So none is forgotten, and the format is the same.
 
-**Cost.** After more refusals than that in 10 s, and then a loss of disks or a restart of all replicas, every new change without `Halden-Sent` gets 503 until eleven minutes after the last of them. Before, that took 4,096 refusals.
+**Cost.** After more refusals than that in 10 s, and then a loss of disks, or a restart of most replicas before the next statement, every new change without `Halden-Sent` gets 503 until eleven minutes after the last of them. Before, that took 4,096 refusals.
 
 **Tests.** `TestBugBadChangesKeepOrdersAndGoodChangesWaiting` in `lab/sim`, with `-large`, plays that case. `TestAnEscrowListsOnlyWhatAllWitnessesCanFetchAndStandsForTheRest` holds the bound, and that each refusal binds for its whole time.
+
+**Attack.** A tester restarted two replicas after a burst, with their disks whole, and met that cost. A log that has the escrow's marker and a later statement lacks none of those refusals, and now goes by its own (`TestARestartAfterManyRefusalsKeepsNoSenderWaitingThatGivesNoTime`).

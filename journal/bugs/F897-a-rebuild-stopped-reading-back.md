@@ -10,3 +10,5 @@ That took 64 MiB of batches since, or witnesses that were silent for 7 s while t
 **Cost.** After a rebuild or a restore, the log waits until the leader has fetched up to an hour of batches, however large.
 
 **Tests.** `TestARebuildReadsBackPastLargeBatches` and `TestARebuildDoesNotTakeSilentWitnessesForPrunedOnes` failed before and pass now. So do both of the testers' cases.
+
+**Attack.** With few witnesses to spare and 15% loss, a tester's rebuild waited for minutes, since each poor poll began the 5 s anew. They are now added up (`TestARebuildGivesUpOnPrunedStatementsThoughTheWitnessesComeAndGo`).

@@ -360,4 +360,5 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F906](F906-a-revocation-left-the-secret.md) | `token revoke` left the token's file if no replica answered | fixed |
 | [F907](F907-a-minority-does-not-fetch-the-last-certificate.md) | a replica without a majority says 503 of a certificate that witnesses serve | **open** |
 | [F908](F908-a-statement-overtook-its-segment.md) | on the slowest paths and a full link, a statement overtook its changes | fixed |
+| [F909](F909-an-old-hole-kept-newer-ones-waiting.md) | a hole that nobody could fill kept newer ones from being filled | fixed |
 | [F920](F920-a-rebuild-took-a-refused-batch-for-a-pruned-one.md) | a rebuild took a batch that its disk refused for one that every node had pruned | fixed |

@@ -23,12 +23,13 @@ const (
 
 // depth is the search for the first statement to adopt.
 type depth struct {
-	from    uint64      // all from here to the head is in the ledger or [unstored]; 0 before the search
-	root    cosign.Hash // of the log before from
-	changes int         // they have at least so many
-	direct  bool        // the ledger will not take the rest, so what it lacks goes to [unstored]
-	fetched int         // the most bytes that have been on their way since from last fell
-	movedAt time.Time   // when either last moved, or the witnesses were silent
+	from     uint64        // all from here to the head is in the ledger or [unstored]; 0 before the search
+	root     cosign.Hash   // of the log before from
+	changes  int           // they have at least so many
+	direct   bool          // the ledger will not take the rest, so what it lacks goes to [unstored]
+	fetched  int           // the most bytes that have been on their way since from last fell
+	waited   time.Duration // since either last moved, while the witnesses were answering
+	lookedAt time.Time     // when that was last added to
 }
 
 // unstored holds, by number, the entries for statements that the ledger does not keep. Neither its limits nor its disk
@@ -145,7 +146,7 @@ func (g *leaderState) foresees() bool { return len(g.dropping) == 0 && g.adoptin
 func (r *Replica) firstToAdopt() (first uint64, found bool) {
 	d, head := &r.leading.depth, r.head.Number
 	if d.from == 0 {
-		*d = depth{from: head + 1, root: r.head.Root, movedAt: r.now}
+		*d = depth{from: head + 1, root: r.head.Root, lookedAt: r.now}
 	}
 	fetched, _ := r.fetcher.Progress()
 	timeout := adoptTimeout
@@ -155,12 +156,15 @@ func (r *Replica) firstToAdopt() (first uint64, found bool) {
 			timeout = withheldAfter // some node has the statement, so its payload is more likely slow than pruned
 		}
 	}
-	if fetched > d.fetched || r.poll.answers() < r.poll.enough {
-		d.fetched, d.movedAt = max(d.fetched, fetched), r.now
+	if r.poll.answers() >= r.poll.enough {
+		d.waited += r.now.Sub(d.lookedAt)
+	}
+	if d.lookedAt = r.now; fetched > d.fetched {
+		d.fetched, d.waited = fetched, 0
 	}
 	for d.from > r.matched+1 && head+1-d.from < adoptDepth && (head+1-d.from < keptStatements || d.changes < fsm.Retention) {
 		s, changes := r.lookBack(d)
-		switch late := r.now.Sub(d.movedAt) >= timeout; {
+		switch late := d.waited >= timeout; {
 		case s != nil:
 			d.from, d.root, d.changes = s.Number, s.History, d.changes+changes
 		case !d.direct && (late || d.from <= r.ledger.Floor()): // if it is late, the disk may have refused it
@@ -170,7 +174,7 @@ func (r *Replica) firstToAdopt() (first uint64, found bool) {
 		default:
 			return d.from, true
 		}
-		d.fetched, d.movedAt = 0, r.now
+		d.fetched, d.waited = 0, 0
 	}
 	return max(d.from, r.matched+1), true
 }

@@ -76,3 +76,21 @@ func TestKeysThatARebuildHasReadLateOutlastARestart(t *testing.T) {
 		t.Errorf("it was in statement %d, and is in %d", number, again)
 	}
 }
+
+// Nobody serves the old statements, and the witnesses answer only every other few seconds.
+func TestARebuildGivesUpOnPrunedStatementsThoughTheWitnessesComeAndGo(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 1, mayRebuild)
+	n.Run(700 * time.Second)
+	head := n.head()
+	n.wipe(n.replicas...)
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		ask, old := m.(*wire.AskEntries)
+		_, answer := m.(*wire.Pending)
+		return old && ask.First < 20 || answer && n.Now().Unix()%6 < 3
+	}
+	n.start(n.replicas...)
+	n.await(3*time.Minute, "the rebuild", func() bool { return n.head() > head+3 })
+	n.drop = nil
+	n.Run(time.Minute)
+}

@@ -333,6 +333,10 @@ func (r *Replica) claim() bool {
 		if r.state.Last() == 0 && r.config.Rebuild || generation == 0 && marker > o.writer.Found().Ballot {
 			goal.Replicas = nil
 		}
+		// A log with the escrow's own marker has gone no other way, so it has every refusal from before its last statement.
+		if found := o.writer.Found(); found.Generation == generation && found.Ballot == marker {
+			goal.DropUnlistedBefore(r.state.Tick)
+		}
 		if r.log.Doubt() {
 			r.state.ListLost(goal)
 		}

@@ -216,3 +216,22 @@ func TestAReplicaOfVersion5IsNotTakenToHaveThePast(t *testing.T) {
 		t.Errorf("its removal gives %v", err)
 	}
 }
+
+// Only the replica that is killed could vouch for the past, and its last keepalive did.
+func TestARemovalDoesNotGoByTheWordOfAReplicaThatHasJustStopped(t *testing.T) {
+	n := newNetwork(t, 2)
+	limits := ledger.Config{SaveEvery: 10, Limits: ledger.Limits{Age: time.Hour}}
+	via, leaving, staying := n.join(limits), n.replicas[0], n.replicas[1]
+	n.join(limits)
+	n.join(limits)
+	n.Run(20 * time.Second)
+	if n.leader() == staying {
+		leaving, staying = staying, leaving
+	}
+	n.kill(staying)
+	if err := n.call(via, func(done func(error)) { via.RemoveReplica(leaving.Address(), done) }); !errors.Is(err, authority.ErrConflict) {
+		t.Errorf("its removal gives %v", err)
+	}
+	n.config.Ledger = ledger.Config{}
+	n.start(staying)
+}

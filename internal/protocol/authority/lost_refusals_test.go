@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/lab/fakebls"
 )
 
 // The disks are from before any order, and all replicas restart once more after the restore.
@@ -38,6 +39,22 @@ func TestOldDisksUndoNoRefusalForASenderThatGivesNoTime(t *testing.T) {
 func TestARestartOfAllKeepsNoSenderWaitingThatGivesNoTime(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.refuseAlias(n.leader())
+	n.kill(n.replicas...)
+	n.start(n.replicas...)
+	n.recovers()
+	n.must(n.confirm(n.leader(), n.change("a")))
+}
+
+// With 400 witnesses an escrow lists 327 refusals in 10 s, and one entry stands for the rest.
+func TestARestartAfterManyRefusalsKeepsNoSenderWaitingThatGivesNoTime(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 3, func(n *network) { n.keys = fakebls.NewNetwork(400, 280) })
+	for i := range 700 {
+		n.leader().Submit(parseChange(fmt.Sprint("outside", i), "add outside. 60 TXT x"), func(error) {})
+		n.Wake(n.leader().peer)
+		n.Run(5 * time.Millisecond)
+	}
+	n.Run(10 * time.Second)
 	n.kill(n.replicas...)
 	n.start(n.replicas...)
 	n.recovers()

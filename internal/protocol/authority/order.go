@@ -2,10 +2,13 @@ package authority
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/consensus"
 	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
 
@@ -35,12 +38,16 @@ type order struct {
 	// cancels has the entry made even if there is nothing to take back. That keeps out
 	// an earlier order which is still on its way.
 	cancels bool
+	asksAll bool // it is judged by what the other replicas say, which must not be from a process that has ended
 	alone   bool // there is no second disk to wait for
 }
 
 // CatchUp calls done without an error once this replica has applied every entry that
 // was committed before the call. Only then may it say that something does not exist.
-func (r *Replica) CatchUp(done func(error)) {
+func (r *Replica) CatchUp(done func(error)) { r.catchUp(false, done) }
+
+// With everyone, it also waits until each replica that is in touch has spoken since the call.
+func (r *Replica) catchUp(everyone bool, done func(error)) {
 	if !r.Serving() {
 		done(errCatchingUp)
 		return
@@ -50,7 +57,14 @@ func (r *Replica) CatchUp(done func(error)) {
 		r.noteTokens()
 		done(err)
 	})
-	q.outcome = func() error { return waitUntil(q.applied) }
+	asked := r.env.Clock.Now()
+	q.outcome = func() error {
+		if everyone && slices.ContainsFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool { return n.AsOf.Before(asked) }) {
+			r.tendAt = core.Earliest(r.tendAt, r.now.Add(choresEvery))
+			return errWaiting
+		}
+		return waitUntil(q.applied)
+	}
 	r.request(q)
 }
 
@@ -67,7 +81,7 @@ func (r *Replica) AdmitsOrder(age time.Duration) error {
 // order calls done exactly once, now or within a few seconds.
 func (r *Replica) order(o order, done func(error)) {
 	revision := r.state.Revision
-	r.CatchUp(func(err error) {
+	r.catchUp(o.asksAll, func(err error) {
 		if err == nil && o.cancels && r.state.Revision != revision {
 			err = errOvertaken
 		}

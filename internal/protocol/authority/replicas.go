@@ -120,7 +120,7 @@ func (r *Replica) ExpelReplica(address string, done func(error)) {
 func (r *Replica) removeReplica(address string, force bool, done func(error)) {
 	peer, checked := core.Replica(address), false
 	r.order(order{
-		cancels: true,
+		cancels: true, asksAll: !force,
 		judge: func() error {
 			listed := slices.Contains(r.replicas(), peer)
 			if listed && !checked { // only before the entry is sent, since a refusal is final

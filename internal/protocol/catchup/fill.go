@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -39,12 +40,19 @@ type fill struct {
 	entries *entries    // verified, and waiting for a payload
 }
 
-// holeSweep is the sweep, from the head down, over the holes of one kind.
+// holeSweep is the sweep, from the head down, over the holes of one kind. A hole that nobody can fill takes hours
+// to pass, and newer ones must not wait for that. So two cursors take turns at each failure, and one stays near the top.
 type holeSweep struct {
-	at     time.Time // when the next fill may start; zero while there are no holes
-	cursor uint64    // 0 to start from the top
-	fill   *fill     // the one under way, or nil
+	at      time.Time // when the next fill may start; zero while there are no holes
+	cursors [2]uint64 // the deep one and the near one; 0 to start from the top
+	misses  int       // the fills that have failed. While that is odd, it is the near cursor's turn
+	fill    *fill     // the one under way, or nil
 }
+
+// nearMisses of the near cursor send it back to the top.
+const nearMisses = 4
+
+func (t *holeSweep) cursor() *uint64 { return &t.cursors[t.misses%2] }
 
 func (c *Catchup) wantOld(n uint64) {
 	if n == 0 || len(c.fills) >= maxFills || slices.ContainsFunc(c.fills, func(f *fill) bool { return f.wanted && f.first == n }) {
@@ -91,11 +99,8 @@ func (c *Catchup) tend(now time.Time, lack ledger.Lack) {
 	case t.at.IsZero() || c.target > c.head+cosign.Window:
 		t.at = c.backOff(now)
 	default:
-		if t.cursor == 0 {
-			t.cursor = math.MaxUint64
-		}
 		f := &fill{lack: lack}
-		f.first, f.count, t.cursor = c.ledger.Hole(lack, t.cursor, fillSize[lack])
+		f.first, f.count, *t.cursor() = c.ledger.Hole(lack, cmp.Or(*t.cursor(), math.MaxUint64), fillSize[lack])
 		if t.at = now.Add(lookEvery); f.count > 0 {
 			t.fill, c.fills = f, append(c.fills, f)
 		}
@@ -109,7 +114,9 @@ func (c *Catchup) endFill(now time.Time, f *fill) {
 		if f.done {
 			// Going over it again tells the ledger what is whole, and finds what a
 			// short answer left out.
-			t.at, t.cursor = now.Add(tendEvery), f.first+uint64(f.count)-1
+			t.at, *t.cursor() = now.Add(tendEvery), f.first+uint64(f.count)-1
+		} else if t.misses++; t.misses%(2*nearMisses) == 0 {
+			t.cursors[1] = 0
 		}
 	}
 	f.done = true

@@ -15,7 +15,7 @@ const (
 	// tooManyMissed of the last 16 heartbeats is the loss at which a leader's ticks begin to be late.
 	tooManyMissed = 6
 	// Among replicas that are over slowElection apart, an election costs more than that loss does, and able
-	// paths lose a fifth by themselves. There it takes tooManyMissed more. No sound path across the world is so long.
+	// paths lose a fifth by themselves. There it takes tooManyMissed more. Few sound paths are so long.
 	slowElection = 400 * time.Millisecond
 	// ignoreFor is long enough for the other followers to come to the same view, and for an election.
 	ignoreFor = time.Second

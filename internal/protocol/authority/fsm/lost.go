@@ -82,6 +82,12 @@ func (st *State) MayHaveRefused(a Attempt) bool {
 	return st.binds(unlisted) || st.binds(tick) && slices.Contains(tagsOf(t), a.tag())
 }
 
+// DropUnlistedBefore is for a state from [ParseOrders]. It takes out the entry that
+// stands for refusals which are not listed, if they are all from before that tick.
+func (st *State) DropUnlistedBefore(tick int64) {
+	st.refusals = slices.DeleteFunc(st.refusals, func(e *Refuse) bool { return e.Attempt == Attempt{} && e.tick < tick })
+}
+
 // ListLost adds to the tokens of goal, which is from [ParseOrders], a record of the refusals that it has and st lacks.
 func (st *State) ListLost(goal *State) {
 	var l lost

@@ -1,0 +1,39 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/ledgertest"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// To pass the old hole takes eight minutes.
+func TestAHoleThatNobodyCanFillKeepsNoNewerOneWaiting(t *testing.T) {
+	g := ledgertest.New(testnet.New(witnesses, 7))
+	g.Grow(1150)
+	w := worldOf(t, g, 0, 1000)
+	w.tamper = func(_, _ core.Peer, m wire.Message) wire.Message {
+		if ask, ok := m.(*wire.AskCertificates); ok && ask.First < 1000 {
+			return nil
+		}
+		return m
+	}
+	w.reach(1000, 10*time.Second)
+	w.Run(time.Minute)
+	for p, other := range w.nodes {
+		if p != self {
+			testnet.Must(0, g.Publish(other.ledger, 1150))
+		}
+	}
+	w.reach(1150, 10*time.Second)
+	w.Run(90 * time.Second)
+	for number := uint64(1001); number <= 1150; number++ {
+		if w.nodes[self].ledger.Lacks(ledger.Certificates, number) {
+			t.Fatalf("it lacks certificate %d", number)
+		}
+	}
+}
