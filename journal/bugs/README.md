@@ -335,6 +335,12 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F861](F861-a-zone-that-kept-its-serial-was-not-noted.md) | a version that was sent by hand under the published serial was published again | fixed |
 | [F862](F862-a-void-tag-counted-again.md) | a tag that had been made void counted again, and held up the primary's new serials | fixed |
 | [F863](F863-an-unsigned-version-after-a-signed-one.md) | an unsigned version of the primary's after a signed one was refused | fixed |
+| [F864](F864-the-gate-refused-a-tag.md) | the gate refused the tag of a signed zone that had been broken by force, and a version that was taken back returned | fixed |
+| [F865](F865-a-version-by-hand-undid-a-lower-serial.md) | a version that had been sent by hand undid a zone with a lower serial | fixed |
+| [F866](F866-an-unknown-zone-held-up-new-serials.md) | a high serial that had been taken back held up the primary's versions for good | fixed |
+| [F867](F867-a-version-that-was-taken-back-got-a-tag.md) | a version that had been taken back got a tag, and the repaired one was refused | fixed |
+| [F868](F868-a-repaired-version-was-never-fetched.md) | a repaired version under the serial of a refused one was never fetched | fixed |
+| [F869](F869-a-signed-zone-had-no-recent-tag.md) | a replica that started just after a signed zone was put back published the old version | fixed |
 | [F870](F870-damage-that-nobody-had-read-counted-as-history.md) | damage that nobody had read counted as history that a replica held | fixed |
 | [F871](F871-a-removal-waited-for-history-that-nobody-had.md) | a removal waited for history that nobody had | fixed |
 | [F880](F880-a-leader-stepped-down-before-a-slow-path-could-answer.md) | a leader stepped down before a path that had turned slow could answer | fixed |
