@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -64,7 +65,16 @@ func (pc *peerCache) count(p core.Peer) {
 	}
 }
 
-func (pc *peerCache) suffice() bool { return len(pc.list) > 0 && 3*len(pc.answered) >= 2*len(pc.list) }
+// suffice counts only the answers of those whom the roster lists. One that has retired knows of nothing since.
+func (pc *peerCache) suffice(roster *cosign.Roster) bool {
+	listed := 0
+	for _, p := range pc.answered {
+		if _, ok := roster.Index(string(p)); ok {
+			listed++
+		}
+	}
+	return len(pc.list) > 0 && 3*listed >= 2*len(pc.list)
+}
 
 // An addressNoter is the directory's [core.Net]. It overhears the sample's addresses.
 type addressNoter struct {
@@ -87,7 +97,7 @@ func (w *Witness) tendPeerCache() {
 	case s == nil || pc.from == s:
 	case s.complete && (len(pc.list) == 0 || w.sinceStart() > refreshAfter):
 		w.savePeers()
-	case !s.complete && !pc.suffice() && w.sinceStart() > replicasSilent &&
+	case !s.complete && !pc.suffice(w.roster) && w.sinceStart() > replicasSilent &&
 		!slices.ContainsFunc(s.members, func(m sampled) bool { return m.address != "" }):
 		for _, q := range pc.list {
 			if p := core.Peer(q.name); !slices.Contains(pc.answered, p) {

@@ -298,9 +298,10 @@ func (w *Witness) updateReadiness() {
 	w.directory.SetKeyless(w.signer == nil)
 	w.directory.SetHindered(w.hindrance() != "")
 
-	// A witness that no roster has listed yet has no sample, and goes by its head moving to a fresh
-	// statement. It cannot verify a later roster's certificates, so no lag tells it of those.
-	informed := w.serving.Load() || w.sampled() || w.peerCache.suffice() || w.sample == nil && w.head.Number > w.firstHead && w.headIsFresh()
+	// A witness that the roster in office does not list has no sample of it, and goes by its head moving to
+	// a fresh statement. It cannot verify a later roster's certificates, so no lag tells it of those.
+	listed := w.sample != nil && w.sample.roster == w.roster
+	informed := w.serving.Load() || listed && w.sampled() || w.peerCache.suffice(w.roster) || !listed && w.head.Number > w.firstHead && w.headIsFresh()
 	lag := max(w.published, w.record.Settled, w.head.Number) - w.head.Number
 	was := w.serving.Load()
 	serving := informed && (lag == 0 || lag <= maxLag && was)
