@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -173,6 +174,10 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 		m.say("It has the original's [keep], and so will not fetch all of the log. For a replica that keeps everything, export from one that does.")
 	}
 	c.Listen, c.Advertise = config.Endpoints(address)
+	c.HTTPS.Listen, c.Primary.Notify = m.ownAddress("[https] listen", c.HTTPS.Listen), m.ownAddress("[primary] notify", c.Primary.Notify)
+	if _, ok := portOnOneMachine(c.HTTP); ok && http == "" {
+		m.say("It has the original's http = %q. Unless this machine has that address too, change it in %s.", c.HTTP, replicaConfig)
+	}
 	if c.HTTP = cmp.Or(http, c.HTTP); !slices.Contains(c.Authorities, address) {
 		m.say(`%s is not one of %v. It will take part once "halden replica add" has added it.`, address, c.Authorities)
 		c.Authorities = append(c.Authorities, address)
@@ -194,4 +199,22 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 		return err
 	}
 	return m.start(ctx, "authority", "http://"+c.HTTP+"/healthz", "ok")
+}
+
+// ownAddress returns where this machine is to listen for what the original takes at address. It is
+// only for what has TLS or TSIG, and so may be reached from anywhere.
+func (m Machine) ownAddress(setting, address string) string {
+	port, ok := portOnOneMachine(address)
+	if !ok {
+		return address
+	}
+	m.say("The original's %s is %q. Here it is %q, which is all of this machine's addresses: narrow that in %s if you wish.", setting, address, ":"+port, replicaConfig)
+	return ":" + port
+}
+
+// portOnOneMachine returns the port of an address, and whether its host is one that not every machine can listen at.
+func portOnOneMachine(address string) (string, bool) {
+	host, port, _ := net.SplitHostPort(address)
+	ip := net.ParseIP(host)
+	return port, host != "" && host != "localhost" && !ip.IsLoopback() && !ip.IsUnspecified()
 }
