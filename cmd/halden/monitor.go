@@ -31,7 +31,9 @@ but not leave any out: give each list of names a folder of its own. The exit sta
   0  nothing has changed
   1  it could not check: no server is valid and fresh, or evidence could not be fetched
   2  a watched name has changed, or a record that it rests on
-  3  the authority has cheated`,
+  3  the authority has cheated
+
+With --every, it is 0 only if the last pass could check.`,
 		Example: `  halden monitor example. --roster roster.txt --state ~/.halden-monitor \
       --server https://cache.example --server https://witness.example`,
 		Args: cobra.MinimumNArgs(1),
@@ -76,8 +78,7 @@ func (m *monitorCommand) run(cmd *cobra.Command, args []string) error {
 			cmd.PrintErrln("halden:", err)
 		}
 		select {
-		case <-cmd.Context().Done():
-			err = nil
+		case <-cmd.Context().Done(): // the last pass's error stands
 		case <-time.After(m.every):
 			err = watcher.Pass(cmd.Context())
 		}

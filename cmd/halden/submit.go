@@ -72,7 +72,7 @@ tenth of the delegations. A change that is refused changes nothing.`,
 	// is not higher. Both are off because the first breaks the SOA's signature, and DNS servers do not notice the second.
 	// Give the first if nobody validates the SOA, and the second to put an earlier zone back as it was. The gains were not
 	// measured. See journal/who-raises-the-serial.md.
-	flags.StringVar(&f.serial, "serial", "auto", `"auto"; "keep" to take the serial as it is; "advance" even if that breaks its signature`)
+	flags.StringVar(&f.serial, "serial", "auto", `"auto"; "keep" to take the serial as it is; "advance" even if that breaks its signature, which takes --force`)
 	// Off by default: [writeapi.Client.Force] says why, and when to give it.
 	flags.BoolVar(&f.client.Force, "force", false, "send it even if it breaks the zone's signatures, or removes many delegations")
 	flags.Bool("wait", true, "has no effect, since every change is waited for")
@@ -196,7 +196,7 @@ func (f *submitFlags) withSerial(ctx context.Context, warnings io.Writer, edits 
 		return advancing, nil, nil
 	case apex.Signed:
 		fmt.Fprintln(warnings, "halden: the zone is signed, so its serial stays as it is, and DNS servers will see this change only",
-			"with the next. Send a signed SOA record with the change, or use --serial advance.")
+			"with the next. Send a signed SOA record with the change. Or, if nobody validates the SOA record, break its signature with --serial advance --force.")
 		return edits, advancing, nil
 	}
 	return advancing, edits, nil
