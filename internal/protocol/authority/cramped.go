@@ -18,10 +18,15 @@ func (r *Replica) noteRefusedWrites() {
 	r.refusedWrite = err
 }
 
-// problem says why this replica should not lead, if there is a reason.
+// problem says why this replica should not lead, or what stops it as the leader, if there is a reason.
 func (r *Replica) problem() string {
-	if reason := r.inability(); reason != "" || r.refusedWrite == nil {
+	switch reason := r.inability(); {
+	case reason != "":
 		return reason
+	case r.refusedWrite != nil:
+		return refusesWrites
+	case r.leading != nil && r.now.Before(r.leading.complaintUntil):
+		return r.leading.complaint
 	}
-	return refusesWrites
+	return ""
 }

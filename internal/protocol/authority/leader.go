@@ -36,6 +36,9 @@ type leaderState struct {
 	standstill    standstill // see [Replica.mayHaveRival]
 	minoritySince time.Time  // see [Replica.awaitsMajority]
 	complainAt    time.Time  // no problem is logged before this
+
+	complaint      string    // what last stopped it
+	complaintUntil time.Time // that has passed, unless it is met again before this
 }
 
 // noteRole starts or stops leading, as Raft has decided.
@@ -93,8 +96,17 @@ func (r *Replica) propose(e fsm.Entry) bool {
 	return taken
 }
 
-// complain logs what keeps a leader from publishing, at most every 30 s.
+// complaintLasts spans several inquiries, since some problems are met only at the end of each.
+const complaintLasts = 3 * time.Second
+
+// complain reports what stops a leader: in the log, and as its problem for as long as it is repeated.
 func (r *Replica) complain(problem string, args ...any) {
+	r.leading.complaint, r.leading.complaintUntil = problem, r.now.Add(complaintLasts)
+	r.logProblem(problem, args...)
+}
+
+// logProblem logs at most every 30 s.
+func (r *Replica) logProblem(problem string, args ...any) {
 	if !r.now.Before(r.leading.complainAt) {
 		r.leading.complainAt = r.now.Add(30 * time.Second)
 		r.env.Log.Error(problem, args...)

@@ -52,7 +52,8 @@ func (r *Replica) pollWitnesses() {
 		return
 	}
 	if wrong && r.leading != nil {
-		r.complain("this replica's clock disagrees with the witnesses': set it", "ahead_by", p.offset)
+		// Liars can bring this about, so only [Replica.clockIsWrong] makes it the replica's problem.
+		r.logProblem("this replica's clock disagrees with the witnesses': set it", "ahead_by", p.offset)
 	}
 	roster := r.head.Roster
 	if later := core.Awaited(r.config.Later, roster); later != nil && r.log.WouldGiveUp() {

@@ -17,7 +17,7 @@ type Status struct {
 	Leader  core.Peer `json:"leader"` // empty if none is known
 	Term    uint64    `json:"term"`
 	Serving bool      `json:"serving"`
-	// Problem says why this replica should not lead, if there is a reason.
+	// Problem says why this replica should not lead, or what stops it as the leader, if there is a reason.
 	Problem string `json:"problem,omitempty"`
 	// Inquiring says that the leader waits to hear from a threshold of witnesses.
 	Inquiring bool `json:"inquiring"`
