@@ -13,7 +13,7 @@ the one with the most signers, and deposits that anew (`search.go`). Only if the
 and the leader sends 597 KiB a statement instead of 549. The wait for a statement stayed at 343 ms. Each of the 64 rewrites
 a file of up to 40 KB, and keeps 2.5 MB on disk and in memory (32 MiB under a hostile authority). A witness whose release keeps no deposits counts as having each, so the protection is whole only once all are upgraded.
 
-It rests on one honest witness that has the deposit answering within 1.5 s, once a threshold have. So it does not cover the loss of all the replicas' disks just after a handover that has replaced all its keepers.
+It rests on one honest witness that has the deposit answering within 1.5 s, once a threshold have. For a handover that replaces all its keepers, see [F910](F910-full-certificates-went-with-the-retired-witnesses.md).
 
 **Tests.** `TestFullCertificatesOutlastTheDisksOfAllReplicas`, `TestALiarCannotSpoilTheFullCertificatesThatComeBack`, `TestNoFullCertificateIsServedOnTheWordOfAQuarter` and `TestFullCertificatesOutlastTheWitnessesThatFirstKeptThem`
 fail without the fix. The first case is `full-certificates-go-with-the-disks` in `review/findings/`: `one-replica` and `rebuild@10` hold now.

@@ -378,6 +378,7 @@ func (r *Replica) chores() {
 	r.watchCommits()
 	r.saveEvidence()
 	r.full.Tend(r.now, r.keepers(), r.CaughtUp(), r.leading != nil)
+	r.full.GiveTo(r.now, r.successors())
 	r.noteRefusedWrites()
 	r.judgeServing()
 	r.noteTokens()

@@ -266,6 +266,14 @@ func (r *Replica) approved() bool {
 	return p != nil && p.Roster == r.next.ID() && len(r.state.Approvals) >= r.head.Roster.Threshold
 }
 
+// successors returns the roster to which this replica means to hand the log over, or nil.
+func (r *Replica) successors() *cosign.Roster {
+	if r.leading == nil || r.next == nil || !r.approved() {
+		return nil
+	}
+	return r.next
+}
+
 func (r *Replica) nextIsReady() bool {
 	return r.nextReady.ready(r.now, r.directory.Ready(r.next), r.next.Threshold, (r.next.Threshold+len(r.next.Witnesses)+1)/2)
 }
@@ -277,6 +285,9 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 		return nil, nil // a statement has one batch, and the first one's is the zone
 	}
 	if r.next == nil || !r.approved() || r.withdrawing() || !r.sender().Kept(r.state.Proposed.File) || !r.nextIsReady() || r.keyFor(r.next) == nil {
+		return nil, nil
+	}
+	if !r.full.SafeWith(r.next) {
 		return nil, nil
 	}
 	if !r.ordersInherited() {

@@ -1,6 +1,7 @@
 package full
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -68,6 +69,8 @@ func (k *Keeper) release(now time.Time) time.Time {
 	}
 	if !now.Before(k.confirmAt) {
 		k.confirmAt = now.Add(confirmEvery)
+		// The newest go first, or /full/checkpoint would wait for all that a search has found.
+		slices.SortFunc(unshared, func(a, b *coming) int { return cmp.Compare(b.number, a.number) })
 		for _, c := range unshared[:min(len(unshared), perAnswer)] {
 			k.env.Net.Send(&wire.Full{Certificate: c.bytes}, k.others...)
 			k.env.Net.Send(&wire.AskFull{First: c.number, Wanted: cosign.Set(nil).Complement(1)}, k.others...)

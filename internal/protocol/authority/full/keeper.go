@@ -8,7 +8,8 @@
 //	keeper.go  the leader makes them, and the replicas pass them on. Begin here
 //	coming.go  what must happen before one is served
 //	deposits.go the leader has witnesses keep each
-//	search.go  and takes back from them those that no replica has
+//	successors.go and the next roster too, before most of the present one leave
+//	search.go  it takes back from them those that no replica has
 //	store.go   the last hour of them, for readers on any goroutine
 //	files.go   the same on disk, so that they outlast a restart
 //	shares.go  what they say of each witness and each country
@@ -54,6 +55,7 @@ type Keeper struct {
 	saving  *saving   // nil unless some of those are being written
 	failure error     // of the last write
 	saveAt  time.Time // after a failure, nothing is written before this
+	giving  *giving   // nil unless this replica leads, and most witnesses are about to leave
 	depositor
 	seeker
 	confirmAt time.Time   // no other replica is asked before this whether it has the leader's own
@@ -109,7 +111,9 @@ func (k *Keeper) Receive(from core.Peer, m wire.Message) bool {
 			k.answer(from, m)
 		}
 	case *wire.Deposited:
-		k.onDeposited(from, m.Number)
+		if k.onDeposited(from, m.Number); k.giving != nil {
+			k.giving.onDeposited(from, m.Number)
+		}
 	case *wire.Deposits:
 		k.onDeposits(from, m)
 	default:
@@ -118,8 +122,8 @@ func (k *Keeper) Receive(from core.Peer, m wire.Message) bool {
 	return true
 }
 
-// enqueue keeps the lowest numbers if there are too many. A replica whose ledger is
-// behind will get to those first, and asks for the others later.
+// enqueue drops one if there are too many, which is asked for later: the highest if the ledger has
+// not got that far, and otherwise the lowest, since readers wait for the newest.
 func (k *Keeper) enqueue(a arrival) {
 	if c := k.comingAt(a.Number); c != nil {
 		c.shared = c.shared || a.certificate != nil
@@ -128,7 +132,11 @@ func (k *Keeper) enqueue(a arrival) {
 	i, found := slices.BinarySearchFunc(k.waiting, a.Number, func(a arrival, n uint64) int { return cmp.Compare(a.Number, n) })
 	if !found && k.Certificate(a.Number) == nil {
 		k.waiting = slices.Insert(k.waiting, i, a)
-		k.waiting = k.waiting[:min(len(k.waiting), 4*perAnswer)]
+	}
+	if last := len(k.waiting) - 1; last >= 4*perAnswer && k.waiting[last].Number > k.ledger.Head().Number {
+		k.waiting = k.waiting[:last]
+	} else if last >= 4*perAnswer {
+		k.waiting = slices.Delete(k.waiting, 0, 1)
 	}
 }
 

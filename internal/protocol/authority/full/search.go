@@ -72,7 +72,8 @@ func (k *Keeper) seek(now time.Time, leading bool) {
 	if !leading {
 		k.search, k.vain = nil, nil
 	}
-	if !leading || k.search != nil || k.Filling() || now.Before(k.searchAt) || len(k.coming) >= maxComing-wire.MaxDeposits {
+	// What it finds must leave room for new ones.
+	if !leading || k.search != nil || k.Filling() || now.Before(k.searchAt) || len(k.coming) >= maxComing-2*wire.MaxDeposits {
 		return
 	}
 	s := k.nextSearch()

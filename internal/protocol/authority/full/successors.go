@@ -1,0 +1,119 @@
+package full
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/deposit"
+)
+
+// A handover at which over half of the witnesses leave may leave no honest keeper of some full
+// certificate. So it waits until the leader has deposited the last hour's with the next roster.
+
+const (
+	// givenPerTurn, for each statement a second, makes it three minutes for an hour's.
+	givenPerTurn = 2
+	// maxUnconfirmed is half of the answers that a witness may owe.
+	maxUnconfirmed = 32
+	// passes is how often the leader goes up to the newest. Each leaves a twentieth as many as the one before.
+	passes = 2
+)
+
+// A giving is a leader's state for that. It begins anew with each leader.
+type giving struct {
+	panel       deposit.Panel // of the next roster
+	unconfirmed []*coming     // sent, and too few have said that they have it; oldest first
+	sent        uint64        // all up to here have been
+	goal        uint64        // the pass ends once all up to here are confirmed
+	passed      int           // counts the passes that have ended, up to [passes]
+	redrawAt    time.Time     // when the panel is replaced; zero while nothing waits for it
+	redraws     int           // since one was last confirmed
+	repeatAt    time.Time     // none is repeated before this
+}
+
+// mostLeave reports whether next lacks over half of the witnesses of present.
+func mostLeave(present, next *cosign.Roster) bool {
+	leave := 0
+	for i := range present.Witnesses {
+		if _, stays := next.Index(present.Witnesses[i].Name); !stays {
+			leave++
+		}
+	}
+	return 2*leave > len(present.Witnesses)
+}
+
+// SafeWith reports whether the full certificates would be safe with the witnesses of next alone.
+func (k *Keeper) SafeWith(next *cosign.Roster) bool {
+	g := k.giving
+	return g != nil && g.panel.Roster == next.ID() && g.passed == passes || !mostLeave(k.ledger.Head().Roster, next)
+}
+
+// GiveTo makes that so. It should be called about ten times a second: with the roster that
+// is approved if this replica leads, and otherwise with nil.
+func (k *Keeper) GiveTo(now time.Time, next *cosign.Roster) {
+	if next == nil || !mostLeave(k.ledger.Head().Roster, next) {
+		k.giving = nil
+		return
+	}
+	newest, _ := k.Newest()
+	if k.giving == nil || k.giving.panel.Roster != next.ID() {
+		k.giving = &giving{panel: deposit.Draw(next, k.env.Rand), goal: newest}
+		k.env.Log.Info("most witnesses are to leave, so the handover waits until the next have the last hour's full certificates")
+	}
+	g := k.giving
+	k.reviewGiving(now, next)
+	for g.passed < passes && g.sent >= g.goal && (len(g.unconfirmed) == 0 || g.unconfirmed[0].number > g.goal) {
+		g.passed, g.goal = g.passed+1, newest
+	}
+	give := func(c *coming) {
+		c.askAgain = now.Add(repeatAfter)
+		k.env.Net.Send(k.depositOf(c.held, c.signers), k.lacking(c)...)
+	}
+	if !now.Before(g.repeatAt) {
+		due := slices.DeleteFunc(slices.Clone(g.unconfirmed), func(c *coming) bool { return now.Before(c.askAgain) })
+		for _, c := range due[:min(len(due), repeatedAtOnce)] {
+			g.repeatAt = now.Add(repeatAfter)
+			give(c)
+		}
+	}
+	rest := k.since(g.sent + 1)
+	for _, h := range rest[:min(len(rest), givenPerTurn*max(1, int(time.Second/k.interval)), maxUnconfirmed-len(g.unconfirmed))] {
+		g.sent = h.number
+		if roster, err := k.ledger.RosterAt(h.number); err == nil {
+			c := &coming{held: h, signers: len(roster.Witnesses) - h.absent.Count(), depositaries: map[core.Peer]bool{}}
+			g.unconfirmed = append(g.unconfirmed, c)
+			give(c)
+		}
+	}
+}
+
+// lacking returns those of the next roster's panel who have yet to confirm c.
+func (k *Keeper) lacking(c *coming) []core.Peer {
+	return slices.DeleteFunc(slices.Clone(k.giving.panel.Members), func(p core.Peer) bool { return c.depositaries[p] || k.excused(p) })
+}
+
+// reviewGiving drops those that are confirmed, and replaces a panel that stalls, as [Keeper.deposit] does.
+func (k *Keeper) reviewGiving(now time.Time, next *cosign.Roster) {
+	g := k.giving
+	before := len(g.unconfirmed)
+	g.unconfirmed = slices.DeleteFunc(g.unconfirmed, func(c *coming) bool { return len(g.panel.Members)-len(k.lacking(c)) >= g.panel.Needed })
+	switch {
+	case before == 0 || len(g.unconfirmed) < before:
+		g.redrawAt, g.redraws = time.Time{}, 0
+	case g.redrawAt.IsZero():
+		g.redrawAt = now.Add(redrawAfter << min(g.redraws, maxDoublings))
+	case !now.Before(g.redrawAt) && len(g.panel.Members) < len(next.Witnesses):
+		g.panel, g.redrawAt, g.redraws = deposit.Draw(next, k.env.Rand), time.Time{}, g.redraws+1
+		for _, c := range g.unconfirmed {
+			clear(c.depositaries)
+		}
+	}
+}
+
+func (g *giving) onDeposited(from core.Peer, number uint64) {
+	if i := slices.IndexFunc(g.unconfirmed, func(c *coming) bool { return c.number == number }); i >= 0 && slices.Contains(g.panel.Members, from) {
+		g.unconfirmed[i].depositaries[from] = true
+	}
+}

@@ -1,0 +1,119 @@
+package authority_test
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// proposeStrangers proposes a roster in which nobody stays, and starts its witnesses.
+func (n *network) proposeStrangers() *testnet.Network {
+	r, old, more := n.leader(), n.keys.Roster, testnet.Generation(2, 8, 6)
+	next := &testnet.Network{
+		Roster: testnet.Must(old.ParseSuccessor(cosign.FormatRoster(testnet.Origin, 2, n.keys.Authority.Verifier(), 3, more.Roster.Listings()[4:]))),
+		Keys:   more.Keys[4:], TransportKeys: more.TransportKeys[4:],
+	}
+	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
+	for i := range next.Roster.Witnesses {
+		n.startWitness(next, i)
+	}
+	return next
+}
+
+func (n *network) approveAll(next *testnet.Network) {
+	for i := range n.keys.Roster.Threshold {
+		n.must(n.approve(n.leader(), i, i, next.Roster))
+	}
+}
+
+func (n *network) hasHandedOver() bool {
+	return n.leader() != nil && n.leader().Status().Generation == 2
+}
+
+// loseAllButTheNewcomers stops the retired witnesses, and rebuilds from no replica's disk.
+func (n *network) loseAllButTheNewcomers(next *testnet.Network) {
+	n.await(time.Minute, "the handover", n.hasHandedOver)
+	n.publishes(2, 5*time.Second)
+	for i := range n.keys.Roster.Witnesses {
+		n.Kill(core.Witness(n.keys.Roster, i))
+	}
+	n.config.Later = next.Roster
+	n.loseAllReplicas()
+}
+
+func TestFullCertificatesOutlastAHandoverInWhichNobodyStays(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 1, withRealKeys)
+	next := n.proposeStrangers()
+	n.Run(100 * time.Second)
+	served := n.justAfterAFull()
+	n.approveAll(next)
+	n.loseAllButTheNewcomers(next)
+	n.servesAgain(served, time.Minute)
+}
+
+// At first only a quarter of them keep any. Meanwhile the log goes on, and the leader changes.
+func TestAHandoverInWhichNobodyStaysWaitsForTheDeposits(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 3, withRealKeys)
+	next := n.proposeStrangers()
+	n.drop = func(from, _ core.Peer, m wire.Message) bool {
+		i, newcomer := next.Roster.Index(string(from))
+		_, deposited := m.(*wire.Deposited)
+		return deposited && newcomer && i > 0
+	}
+	n.approveAll(next)
+	if n.Run(20 * time.Second); n.hasHandedOver() {
+		t.Fatal("it has handed over")
+	}
+	n.fullsFlow(4 * time.Second)
+	n.kill(n.leader())
+	n.Kill(core.Witness(next.Roster, 3))
+	n.drop = nil
+	n.await(30*time.Second, "the handover", n.hasHandedOver)
+}
+
+func TestBugHistoryOutlastsAHandoverInWhichNobodyStays(t *testing.T) {
+	if knownbug.Open(t, "F911") {
+		return
+	}
+	n := newNetwork(t, 1, withRealKeys)
+	n.Run(200 * time.Second)
+	next := n.proposeStrangers()
+	n.approveAll(next)
+	n.loseAllButTheNewcomers(next)
+	n.await(time.Minute, "the first certificate", func() bool {
+		_, err := n.replicas[0].Ledger().CertificateAt(1)
+		return err == nil
+	})
+}
+
+// The witnesses in office keep everything, and listen to no newcomer.
+func TestBugANewcomerThatWasAwayLongerThanAnyTrailCatchesUp(t *testing.T) {
+	if knownbug.Open(t, "F913") {
+		return
+	}
+	n := newNetwork(t, 1, withRealKeys, func(n *network) { n.config.Ledger = ledger.Config{SaveEvery: 10, Limits: ledger.Limits{Bytes: 2000}} })
+	next, away := n.proposeStrangers(), false
+	isNew := func(p core.Peer) bool { _, listed := next.Roster.Index(string(p)); return listed }
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return isNew(from) && (away || !to.IsReplica() && !n.hasHandedOver())
+	}
+	n.Run(10 * time.Second)
+	away = true
+	n.Run(150 * time.Second)
+	away = false
+	n.approveAll(next)
+	n.await(time.Minute, "the handover", n.hasHandedOver)
+
+	n.config.Ledger = ledger.Config{} // the closing audit reads the whole log
+	n.drop = nil
+	n.loseAllReplicas()
+	n.Run(time.Minute)
+}
