@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/snapshot"
 )
 
@@ -155,4 +156,42 @@ func TestLiarsCannotHideKeysFromARebuild(t *testing.T) {
 	}
 	n.Path = n.path
 	n.liftLimits()
+}
+
+// A replica fetches from the 16 nearest witnesses. Here only the furthest of 60 keeps more than the last 50 statements.
+func TestARebuildFindsTheOneWitnessThatKeepsTheHour(t *testing.T) {
+	for name, limits := range map[string]ledger.Limits{"no limits": {}, "narrow ones": tiny} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 1, func(n *network) { n.keys = fakebls.NewNetwork(60, 42) })
+			recognised := n.publishOld(n.change("a"), n.hugeChange("1"), n.change("a"))
+			keeper, floor := core.Witness(n.keys.Roster, 58), n.head()-50
+			n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+				m, delay := n.path(from, to, m)
+				if from == keeper || to == keeper {
+					return m, delay + 30*time.Millisecond
+				}
+				return prunedBelow(floor, m), delay
+			}
+			n.limitReplicas(limits)
+			n.loseAllReplicas()
+			recognised()
+			n.Path = n.path
+			n.liftLimits()
+		})
+	}
+}
+
+// prunedBelow returns what m would be if the node that answers had pruned the statements before floor.
+func prunedBelow(floor uint64, m wire.Message) wire.Message {
+	switch m := m.(type) {
+	case *wire.Entries:
+		if testnet.Must(cosign.ParseFrontier(m.Before)).Size()+1 < floor {
+			return &wire.Unavailable{Call: m.Call}
+		}
+	case *wire.Want:
+		if m.Number != 0 && m.Number < floor {
+			return nil
+		}
+	}
+	return m
 }

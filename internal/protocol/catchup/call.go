@@ -147,6 +147,9 @@ func (c *Catchup) callOf(from core.Peer, id uint32) int {
 func (c *Catchup) onAnswer(from core.Peer, m message) {
 	i := c.callOf(from, m.Header().ID)
 	if i < 0 {
+		if entries, ok := m.(*wire.Entries); ok {
+			c.onCanvassed(from, entries)
+		}
 		return
 	}
 	now, k := c.env.Clock.Now(), c.endCall(i)

@@ -117,6 +117,7 @@ type Catchup struct {
 	trailer trailer      // of the hashes below the floor
 
 	readBack *readBack // nil unless a run is being read back
+	canvass  canvass   // for a peer that has it
 }
 
 // A hint is a claim that the log is longer than the target.

@@ -30,14 +30,18 @@ func (c *Catchup) ReadBack(number uint64, root cosign.Hash, lowest uint64) (entr
 	}
 	e := b.entries
 	if e == nil {
-		return nil, c.ask(now, &b.task, question{
+		next = c.ask(now, &b.task, question{
 			number: number, replicas: true,
 			message: &wire.AskEntries{First: b.first, Count: int(number + 1 - b.first), Old: true},
 			take:    taking(func(_ *source, m *wire.Entries) error { return b.take(m, root) }),
 		})
+		return nil, core.Earliest(next, c.seek(now, number, root))
 	}
 	// A payload that nobody gives must not keep back the statements above it.
 	if e.large != nil && e.large.Number == number && !c.complete(now, e) {
+		if c.config.Fetcher.ProgressOf(e.large.Batch) == 0 {
+			return nil, core.Earliest(now.Add(recruitEvery), c.seek(now, number, root))
+		}
 		return nil, now.Add(recruitEvery)
 	}
 	if number == b.first {
@@ -69,6 +73,9 @@ func (b *readBack) take(m *wire.Entries, root cosign.Hash) error {
 	}
 	if e.checkpoint.Number != b.last || e.checkpoint.Root != root || e.before.Size()+1 < b.first {
 		return errors.New("other statements than were asked for")
+	}
+	if e.large != nil && e.large.PayloadSize() <= largePayload {
+		return errors.New("a statement without its small payload")
 	}
 	b.first, b.entries = e.before.Size()+1, e
 	return nil
