@@ -367,4 +367,14 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F907](F907-a-minority-does-not-fetch-the-last-certificate.md) | a replica without a majority says 503 of a certificate that witnesses serve | **open** |
 | [F908](F908-a-statement-overtook-its-segment.md) | on the slowest paths and a full link, a statement overtook its changes | fixed |
 | [F909](F909-an-old-hole-kept-newer-ones-waiting.md) | a hole that nobody could fill kept newer ones from being filled | fixed |
+| [F910](F910-full-certificates-went-with-the-retired-witnesses.md) | full certificates went with the retired witnesses | fixed |
+| [F911](F911-a-handover-does-not-wait-for-history.md) | a handover does not wait until the newcomers have the log's history | **open** |
+| [F912](F912-retired-witnesses-vouched-for-an-old-head.md) | retired witnesses made a restored one serve an old head | fixed |
+| [F913](F913-a-newcomer-can-ask-only-the-replicas.md) | a newcomer that fell behind can ask only the replicas for a proof | **open** |
+| [F914](F914-new-full-certificates-waited-for-old-ones.md) | after a rebuild, new full certificates waited for old ones | fixed |
+| [F915](F915-a-new-replica-listened-at-the-originals-addresses.md) | `halden setup replica` copied addresses that only the original has | fixed |
+| [F916](F916-a-monitor-that-checked-nothing-exited-0.md) | `halden monitor --every` exited with 0 though it had checked nothing | fixed |
+| [F917](F917-advice-that-the-gate-refuses.md) | `halden submit` gave advice that the gate refuses | fixed |
+| [F918](F918-a-leader-that-had-stopped-showed-no-problem.md) | a leader that had stopped showed no problem | fixed |
 | [F920](F920-a-rebuild-took-a-refused-batch-for-a-pruned-one.md) | a rebuild took a batch that its disk refused for one that every node had pruned | fixed |
+| [F921](F921-a-rebuild-asked-only-the-nearest-witnesses.md) | a rebuild asked only the nearest witnesses for the last hour | fixed |
