@@ -12,3 +12,4 @@ That took 64 MiB of batches since, or witnesses that were silent for 7 s while t
 **Tests.** `TestARebuildReadsBackPastLargeBatches` and `TestARebuildDoesNotTakeSilentWitnessesForPrunedOnes` failed before and pass now. So do both of the testers' cases.
 
 **Attack.** With few witnesses to spare and 15% loss, a tester's rebuild waited for minutes, since each poor poll began the 5 s anew. They are now added up (`TestARebuildGivesUpOnPrunedStatementsThoughTheWitnessesComeAndGo`).
+Another paused the leader for 8 s at a time, which counted as such a wait, and a repeat was published again. A pause now counts for a second at most (`TestARebuildDoesNotTakeItsOwnPauseForPruning`).

@@ -157,7 +157,7 @@ func (r *Replica) firstToAdopt() (first uint64, found bool) {
 		}
 	}
 	if r.poll.answers() >= r.poll.enough {
-		d.waited += r.now.Sub(d.lookedAt)
+		d.waited += min(r.now.Sub(d.lookedAt), pollEvery) // the leader's own pauses do not count
 	}
 	if d.lookedAt = r.now; fetched > d.fetched {
 		d.fetched, d.waited = fetched, 0

@@ -94,3 +94,21 @@ func TestARebuildGivesUpOnPrunedStatementsThoughTheWitnessesComeAndGo(t *testing
 	n.drop = nil
 	n.Run(time.Minute)
 }
+
+// The statements are slow to come, and the leader is paused twice meanwhile.
+func TestARebuildDoesNotTakeItsOwnPauseForPruning(t *testing.T) {
+	repeatAfterARebuild(t, func(*network) {}, func(n *network) {
+		r := n.replicas[0]
+		n.await(time.Minute, "the head", func() bool { return r.Ledger().Head().Number > 700 })
+		n.drop = func(_, _ core.Peer, m wire.Message) bool { _, entries := m.(*wire.Entries); return entries }
+		for range 2 {
+			n.Run(1500 * time.Millisecond)
+			r.paused = true
+			n.Run(8 * time.Second)
+			r.paused = false
+			n.Wake(r.peer)
+		}
+		n.Run(100 * time.Millisecond)
+		n.drop = nil
+	})
+}
