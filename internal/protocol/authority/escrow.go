@@ -309,7 +309,7 @@ func (r *Replica) claim() bool {
 		}
 	}
 	newer, done := o.writer.Claim(own)
-	if !done {
+	if !done || r.log.Doubt() && o.writer.MayMiss(own) {
 		return false
 	}
 	if r.log.Doubt() && o.writer.Misses(own) {

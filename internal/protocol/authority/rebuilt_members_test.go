@@ -488,6 +488,28 @@ func TestOrdersAreEscrowedWhileAThresholdOfWitnessesAreUpgraded(t *testing.T) {
 	n.hasTokens()
 }
 
+// Of those that answer first, one is rolled back, and the others have missed the revocation.
+func TestARestoreWaitsForEnoughWitnessesThatKeepEscrows(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.keys = fakebls.NewNetwork(5, 3) })
+	silent := func(first, end int) {
+		n.drop = func(_, to core.Peer, m wire.Message) bool {
+			_, escrow := m.(*wire.Escrow)
+			return escrow && n.seated(to, first, end)
+		}
+	}
+	n.must(n.addToken("alice"))
+	old := n.backUpAll()
+	silent(3, 5)
+	n.must(n.revoke("alice"))
+	n.asEarlierBuild(func(i int) bool { return i == 0 })
+	silent(1, 3)
+	n.restoreAll(old)
+	n.Run(30 * time.Second)
+	n.drop, n.Path = nil, n.path
+	n.Run(time.Minute)
+	n.hasTokens()
+}
+
 // The backup is from before the escrow, and version 5 then confirms an order without one.
 func TestBugAnUpgradeUndoesWhatVersion5OrderedAfterARestore(t *testing.T) {
 	if knownbug.Open(t, "F708") {
