@@ -51,10 +51,11 @@ failed before, and so did some of the random histories of `TestNoVersionUndoesAC
 
 **Serials that begin anew.** Once the published serial has been put back, and the primary has shown a zone that is published under the new serials, an old version can be told from a new one only by its root. A tag lists the last version, and up to 32 before it that the log still shows.
 Of a version that has been pruned nothing is left, and no tag of bounded size can hold all. To refuse every serial that was once used would forbid to lower a serial at all. `TestAPrunedVersionUndoesNothingOnceSerialsHaveBegunAnew` is marked.
+So is `TestAVersionBehindAFullTagUndoesNothingOnceSerialsHaveBegunAnew`: a tag holds 256 zones in all, and loses the lowest.
 
 A zone that shares its statement leaves no root, and one that is sent under a higher serial does not leave its own. If both hold, nothing in a tag tells it from the new serials, and to refuse all that it may be was [F866](F866-an-unknown-zone-held-up-new-serials.md).
 To replay its statement could tell for as long as the log has that; this has not been built. `TestARenumberedVersionInASharedStatementUndoesNothingOnceSerialsHaveBegunAnew` is marked. A tester's other finds are [F864](F864-the-gate-refused-a-tag.md) to [F869](F869-a-signed-zone-had-no-recent-tag.md).
 
 **Still open.** If a change by hand has taken the serial of the hidden primary's next version, and the log has no recent tag, as after the upgrade from version 5 or when the replicas first follow the primary, that version may be refused with `raise the serial`. Raise the primary's serial above the published one.
-And if you put the published serial back with `--serial keep`, and the primary offers a version from before that, it can be published once more, which undoes the changes by hand since. That takes a log with no recent tag, or new serials that have begun and an old version that was pruned, is over 32 versions back, or was sent by hand under a higher serial with another change in its statement.
+And if you put the published serial back with `--serial keep`, and the primary offers a version from before that, it can be published once more, which undoes the changes by hand since. That takes a log with no recent tag, or new serials that have begun and an old version that was pruned, is over 32 versions back, is below some 250 zones that you sent by hand, or was sent by hand under a higher serial with another change in its statement.
 So after you lower a serial, do not let the primary offer a zone with the old serials.

@@ -10,3 +10,12 @@ A tag says so with a bit in that zone's record.
 **Cost.** A new version with just that serial is refused while there is a change by hand to undo. [F44](F44-the-primarys-serials.md) has what is left.
 
 **Tests.** Both cases of `TestAnUnknownZoneThatWasTakenBackHoldsUpNoNewSerials` failed before and pass now.
+
+**Attack.** A tester found that the old unknown zones, which a tag now keeps, took the places of its 32 old versions. After 40 changes by hand that wrote out a serial and shared their statements, the version before the last was published again, and undid a confirmed change.
+Versions, zones by hand and unknown zones now have 32 places each, which can add about 5 KB to a tag. Both cases of `TestZonesByHandPushNoOldVersionOutOfATag` failed before.
+
+**Attack.** If changes by hand brought the published serial up to the unknown zone's before a replica had fetched the version, that zone still held up every version up to its serial. Now it is enough that it has been taken back.
+Both cases of `TestAnUnknownZoneStaysTakenBackThoughThePublishedSerialHasReachedIt` failed before.
+
+**Attack.** For a signed zone the new beginning was only in memory until the tag was next renewed, so replicas that restarted refused the new versions. A signed zone now gets its tag at once, like any other: one more change that alters nothing for each version that is sent by hand.
+`TestTheSerialsOfASignedZoneBeginAnewInTheLog` failed before. `TestASignedVersionIsGivenNoOtherSerial` is for a rule that had no test.

@@ -9,3 +9,5 @@
 **Cost.** While the primary offers such a version, each replica transfers the whole zone at each try: five times in the first 30 s, and then every 30 s.
 
 **Tests.** Both cases of `TestAnotherZoneUnderARefusedSerialIsFetched` failed before and pass now.
+
+**Attack.** Another zone can be published under the tag's serial after all, by hand: [F930](F930-a-zone-repaired-under-the-tags-serial.md). And the tests' new primary hid some versions from `TestNoVersionUndoesAChangeByHandThoughSerialsArePutBack`, which now takes the whole zone at each look.

@@ -130,13 +130,18 @@ func (f *Follower) refresh(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, publishLimit)
 	defer cancel()
 	before, known, unread := f.config.Authority.Published(ctx)
+	sighted := unread == nil && known != 0
+	if sighted {
+		if f.sight(ctx, before, known, tagHorizon); f.copy != nil && f.last.needsWhole(f.copy, before, f.config.Zone) {
+			f.copy = nil
+		}
+	}
 	next, err := f.transfer(ctx, f.copy)
 	if err != nil {
 		f.copy = nil // which may be the cause, so the next transfer is a whole one
 		return fmt.Errorf("%w; the published zone stays as it was", err)
 	}
-	if f.copy = next; unread == nil && known != 0 {
-		f.sight(ctx, before, known, tagHorizon)
+	if f.copy = next; sighted {
 		next = f.renumber(ctx, before, known, next)
 		if err := f.keepTag(ctx, before, f.copy); err != nil || next == before {
 			return err

@@ -202,8 +202,9 @@ func TestTransfers(t *testing.T) {
 		{"unsigned", "", "2 b 2", Key{}, "", "TSIG failed"},
 		{"no SOA", "", "b c", key, "", "did not send the zone"},
 		{"another SOA at the end", "", "2 b 3", key, "", "does not end with"},
-		{"steps from elsewhere", "1 a", "3 2 3 b 3", key, "", "starts at serial 2"},
-		{"steps that do not fit", "1 a", "2 1 z 2 2", key, "", "do not fit"},
+		{"steps from elsewhere", "1 a", "3 2 3 b 3", key, "3 c", ""},
+		{"steps that do not fit", "1 a", "2 1 z 2 2", key, "2 c", ""},
+		{"another serial without steps", "4 a", "2", key, "2 c", ""},
 		{"old serial", "", "0 b 0", key, "", "raise the serial"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -279,6 +280,11 @@ func TestStepsCountOnlyIfTheDigestMatches(t *testing.T) {
 func TestStepsMakeTheZone(t *testing.T) {
 	if got := must(assemble(zoneOf("1 a"), "\x00", records("3 1 a 2 b c 2 b 3 d 3"))); got.Root() != zoneOf("3 c d").Root() {
 		t.Error("they make another")
+	}
+	for steps, want := range map[string]string{"3 2 3 b 3": "starts at serial 2", "2 1 z 2 2": "do not fit"} {
+		if _, err := assemble(zoneOf("1 a"), "\x00", records(steps)); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 // serials that have begun anew. A tally has the root of only the last, so for the others the log must tell.
 
 // keptVersions is how many of the old versions a tally lists once the serials have begun anew.
+// Apart from those it lists as many zones that were sent by hand, and as many unknown ones.
 const keptVersions = 32
 
 // A doubt is a version that the log has not shown to be new.
@@ -42,13 +43,23 @@ func (f *Follower) checkPutBack(ctx context.Context, version *snapshot.Snapshot)
 // beginsAnew reports whether a version of the primary's shows that its serials have followed the published one back.
 // It must be the published zone, or one that was sent since: what was found before, or has been taken back, shows nothing.
 func (s *sighting) beginsAnew(version, published *snapshot.Snapshot, apex snapshot.Name) bool {
-	putBack := s.void || !zone.Newer(s.serial, serialOf(version, apex)) && slices.ContainsFunc(s.sent, barsAbove(serialOf(published, apex)))
+	putBack := s.void || !zone.Newer(s.serial, serialOf(version, apex)) && slices.ContainsFunc(s.sent, oldBar(serialOf(published, apex)))
 	return putBack && (isVersion(published, version, apex) || s.lists(version, apex))
 }
 
-// barsAbove returns a test for an unknown zone that holds up every version from above the published serial to its own.
-func barsAbove(published uint32) func(sentZone) bool {
-	return func(z sentZone) bool { return z.unknown() && !z.exact && zone.Newer(z.serial, published) }
+// oldBar returns a test for an unknown zone of the old serials that holds up every version up to its own.
+// It is above the published serial, or has been: changes by hand may have made up the difference since.
+func oldBar(published uint32) func(sentZone) bool {
+	return func(z sentZone) bool {
+		return z.unknown() && !z.exact && (z.takenBack || zone.Newer(z.serial, published))
+	}
+}
+
+// needsWhole reports whether another zone under the serial of the copy would matter, which an IXFR cannot show.
+// It would if that is the published zone, or if the serials may begin anew with it.
+func (s *sighting) needsWhole(held, published *snapshot.Snapshot, apex snapshot.Name) bool {
+	serial := serialOf(published, apex)
+	return serial == serialOf(held, apex) && !isVersion(published, held, apex) || s.void || slices.ContainsFunc(s.sent, oldBar(serial))
 }
 
 // tallyWith returns that of f.last once a version has been published too. If a void tally
@@ -61,17 +72,30 @@ func (f *Follower) tallyWith(ctx context.Context, version, published *snapshot.S
 		ctx, cancel := context.WithTimeout(ctx, pollEvery)
 		defer cancel()
 		zones, _ := f.publishedFrom(ctx, t.serial+1)
-		for _, z := range zones[:min(len(zones), keptVersions)] {
+		for _, z := range lastOfEachKind(zones) {
 			i := slices.IndexFunc(t.sent, z.same)
 			z.takenBack = i < 0 || t.sent[i].takenBack // a void tally lists all that were sent since
 			t.list(z)
 		}
 	}
-	bars := barsAbove(serialOf(published, f.config.Zone))
+	bars := oldBar(serialOf(published, f.config.Zone))
 	for i, z := range t.sent {
 		t.sent[i].exact = z.exact || bars(z)
 	}
 	return t
+}
+
+// lastOfEachKind returns the first [keptVersions] of the versions, of the zones by hand and of the unknown zones, which come the last first.
+func lastOfEachKind(zones []sentZone) (kept []sentZone) {
+	type kind struct{ unknown, version bool }
+	counts := map[kind]int{}
+	for _, z := range zones {
+		k := kind{z.unknown(), z.exact && !z.unknown()}
+		if counts[k]++; counts[k] <= keptVersions {
+			kept = append(kept, z)
+		}
+	}
+	return kept
 }
 
 // publishedFrom returns the versions and the zones by hand that have had a serial of at least least, the last first.

@@ -135,6 +135,7 @@ func TestNoVersionUndoesAChangeByHandThoughSerialsArePutBack(t *testing.T) {
 		show := func(version string) bool {
 			was := s.head().Root()
 			s.version.Store(version)
+			f.copy = nil // or a serial that is used again might go unseen
 			f.refresh(t.Context())
 			return s.head().Root() != was
 		}

@@ -40,10 +40,6 @@ func (f *Follower) keepTag(ctx context.Context, published, version *snapshot.Sna
 	if !last.untagged && !zone.Newer(own, last.serial) && !last.beginsAnew(version, published, apex) {
 		return nil
 	}
-	if zone.SealsOf(version).Any() { // it is never given another serial, so its tag can wait for [Follower.repeatTag]
-		last.tally, last.untagged = f.tallyWith(ctx, version, published), false
-		return nil
-	}
 	return f.submitTag(ctx, published, f.tallyWith(ctx, version, published))
 }
 

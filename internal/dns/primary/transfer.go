@@ -22,6 +22,7 @@ const silenceLimit = 10 * time.Second
 // Steps name the zone that they start from only by its serial, and the primary may have
 // had two zones under that. So their result counts only if its own ZONEMD record vouches
 // for it. Otherwise they say only that there is something new, and the whole zone is taken.
+// So it is if the answer does not fit old.
 func (f *Follower) transfer(ctx context.Context, old *snapshot.Snapshot) (*snapshot.Snapshot, error) {
 	apex := f.config.Zone
 	request := new(dns.Msg).SetAxfr(apex.String())
@@ -66,12 +67,12 @@ func (f *Follower) transfer(ctx context.Context, old *snapshot.Snapshot) (*snaps
 		return nil, fmt.Errorf("the transfer is malformed: %w", err)
 	}
 	next, err := assemble(old, apex, rrs)
-	if err != nil {
-		return nil, fmt.Errorf("the transferred zone is bad: %w", err)
-	}
-	if hasSteps(old, rrs) && !zone.MatchesDigest(next) {
+	if old != nil && (err != nil || hasSteps(old, rrs) && !zone.MatchesDigest(next)) {
 		conn.Close()
 		return f.transfer(ctx, nil)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the transferred zone is bad: %w", err)
 	}
 	return next, nil
 }
