@@ -100,7 +100,7 @@ func tokenRevoke() *cobra.Command {
 		file := args[0] + ".token"
 		secret, unread := config.ReadToken(file)
 		all, err := replicas.Tokens(ctx)
-		if err != nil && unread == nil && secret != replicas.Token {
+		if _, refused := errors.AsType[*writeapi.Refusal](err); err != nil && unread == nil && secret != replicas.Token && !refused {
 			// Nothing shows that the file is that token's, so it is only put where "token add" does not look.
 			cmd.PrintErrf("Nothing is revoked yet. %s is now %[1]s.old.\n", file)
 			return errors.Join(err, os.Rename(file, file+".old"))

@@ -9,3 +9,6 @@
 **Cost.** Such a handover comes up to three and a half minutes after the last approval, and a new leader begins that anew. Meanwhile the leader sends 20 certificates a second to up to 64 witnesses. Other handovers are as before.
 
 **Tests.** `TestFullCertificatesOutlastAHandoverInWhichNobodyStays` and `TestAHandoverInWhichNobodyStaysWaitsForTheDeposits` fail without the fix.
+
+**Attack.** A tester found two ways round the wait. After a rebuild the store was still empty, so the leader had soon given all of it: it now first gets back what it can, which makes any such handover some ten seconds later (`TestAHandoverThatWaitsThroughARebuildWaitsForTheFullCertificatesToo`).
+And two handovers of half each did not wait: the next roster is now compared with each that has signed in the last hour (`TestFullCertificatesOutlastTwoHandoversOfHalfEach`).

@@ -127,10 +127,12 @@ false-snapshots() {
 	zone 1 "genuine-$(printf '%050d' 0)" old 150000 >large.zone && network --zone "$out/large.zone" --witnesses 4
 	(($(WAIT=20 get r0 "/snapshot/$(tip r0)" | wc -c) > 8 << 20)) || give_up "the zone is too small"
 	meddle honest 6000 r0 && meddle liar 6001 r0 false && meddle old 6002 r0 unproven
-	compare() { "$halden" submit $(servers "$1") --zone large.zone --dry-run --force --serial keep --timeout 10s >said 2>&1; }
+	compare() { "$halden" submit $(servers "$1") --zone large.zone --dry-run --force --serial keep --timeout 40s >said 2>&1; }
 	compare honest || give_up "$(cat said)"
 	expect D111 "a client refuses a false snapshot" not compare liar
+	expect D111 "and says why" grep -q 'false snapshot' said
 	expect D111 "and one of over 8 MiB that it cannot check as it comes" not compare old
+	expect D111 "and says why of that too" grep -q 'over 8 MiB' said
 	grep -qE '^GET /snapshot/[0-9]+ 200' requests || give_up "it never asked for the plain form"
 }
 

@@ -24,6 +24,7 @@ const (
 // A giving is a leader's state for that. It begins anew with each leader.
 type giving struct {
 	panel       deposit.Panel // of the next roster
+	lacking     uint64        // nothing is sent until the store has recovered up to here; then 0
 	unconfirmed []*coming     // sent, and too few have said that they have it; oldest first
 	sent        uint64        // all up to here have been
 	goal        uint64        // the pass ends once all up to here are confirmed
@@ -44,25 +45,53 @@ func mostLeave(present, next *cosign.Roster) bool {
 	return 2*leave > len(present.Witnesses)
 }
 
+// keepersLeave reports whether next lacks most of the roster in office, or of an earlier one that has signed in the last hour.
+func (k *Keeper) keepersLeave(next *cosign.Roster) bool {
+	var last cosign.Hash
+	for _, h := range k.since(0) {
+		if h.roster == last {
+			continue
+		}
+		if roster, err := k.ledger.RosterAt(h.number); err == nil && mostLeave(roster, next) {
+			return true
+		}
+		last = h.roster
+	}
+	return mostLeave(k.ledger.Head().Roster, next)
+}
+
+// hasRecovered reports whether the store has all up to a number that can still be had, as it may not after a rebuild.
+func (k *Keeper) hasRecovered(number uint64) bool {
+	if k.sought < number || k.Filling() || k.search != nil || slices.ContainsFunc(k.coming, func(c *coming) bool { return c.number <= number }) {
+		return false
+	}
+	return !slices.ContainsFunc(k.nextSearch().numbers, func(n uint64) bool { return n <= number })
+}
+
 // SafeWith reports whether the full certificates would be safe with the witnesses of next alone.
 func (k *Keeper) SafeWith(next *cosign.Roster) bool {
 	g := k.giving
-	return g != nil && g.panel.Roster == next.ID() && g.passed == passes || !mostLeave(k.ledger.Head().Roster, next)
+	return g != nil && g.panel.Roster == next.ID() && g.passed == passes || !k.keepersLeave(next)
 }
 
 // GiveTo makes that so. It should be called about ten times a second: with the roster that
 // is approved if this replica leads, and otherwise with nil.
 func (k *Keeper) GiveTo(now time.Time, next *cosign.Roster) {
-	if next == nil || !mostLeave(k.ledger.Head().Roster, next) {
+	if next == nil || !k.keepersLeave(next) {
 		k.giving = nil
 		return
 	}
 	newest, _ := k.Newest()
 	if k.giving == nil || k.giving.panel.Roster != next.ID() {
-		k.giving = &giving{panel: deposit.Draw(next, k.env.Rand), goal: newest}
+		k.giving = &giving{panel: deposit.Draw(next, k.env.Rand), lacking: k.ledger.Head().Number}
 		k.env.Log.Info("most witnesses are to leave, so the handover waits until the next have the last hour's full certificates")
 	}
 	g := k.giving
+	if g.lacking > 0 && !k.hasRecovered(g.lacking) {
+		return
+	} else if g.lacking > 0 {
+		g.lacking, g.goal = 0, newest
+	}
 	k.reviewGiving(now, next)
 	for g.passed < passes && g.sent >= g.goal && (len(g.unconfirmed) == 0 || g.unconfirmed[0].number > g.goal) {
 		g.passed, g.goal = g.passed+1, newest
