@@ -379,3 +379,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F920](F920-a-rebuild-took-a-refused-batch-for-a-pruned-one.md) | a rebuild took a batch that its disk refused for one that every node had pruned | fixed |
 | [F921](F921-a-rebuild-asked-only-the-nearest-witnesses.md) | a rebuild asked only the nearest witnesses for the last hour | fixed |
 | [F930](F930-a-zone-repaired-under-the-tags-serial.md) | a zone that was repaired under the tag's own serial was never fetched, and the next version was late or refused | fixed |
+| [F931](F931-a-timeout-hid-the-reason.md) | `submit --zone` sometimes said only that time had run out | fixed |

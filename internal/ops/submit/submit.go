@@ -50,11 +50,14 @@ func Published(ctx context.Context, c *writeapi.Client) (func(context.Context) (
 // awaitSnapshot asks until ctx ends, since the reader gives up within seconds, and replicas
 // say 503 for as long as they are not current. A log that has stopped or forked is not waited for.
 func awaitSnapshot(ctx context.Context, reader *client.Client) (*snapshot.Snapshot, *client.Entry, error) {
-	for {
+	for last := error(nil); ; {
 		s, head, err := reader.Snapshot(ctx)
 		if _, forked := errors.AsType[*client.ForkError](err); err == nil || forked || errors.Is(err, client.ErrStale) {
 			return s, head, err
+		} else if ctx.Err() != nil && last != nil { // this try was cut short, and may have learnt nothing
+			return nil, nil, errors.Join(ctx.Err(), last)
 		}
+		last = err
 		select {
 		case <-ctx.Done():
 			return nil, nil, err
