@@ -12,3 +12,4 @@
 
 **Attack.** A tester found two ways round the wait. After a rebuild the store was still empty, so the leader had soon given all of it: it now first gets back what it can, which makes any such handover some ten seconds later (`TestAHandoverThatWaitsThroughARebuildWaitsForTheFullCertificatesToo`).
 And two handovers of half each did not wait: the next roster is now compared with each that has signed in the last hour (`TestFullCertificatesOutlastTwoHandoversOfHalfEach`).
+That has a cost, which another tester showed: while no follower's disk takes full certificates, such a handover waits. The log goes on, and the followers' status names the fault.

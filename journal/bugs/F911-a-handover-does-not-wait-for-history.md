@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Tests.** `TestBugHistoryOutlastsAHandoverInWhichNobodyStays` is marked as expected to fail. Its log is short, and F910's wait came to be long enough to fetch it, so it now withholds the oldest certificates until the handover.
+**Tests.** `TestBugHistoryOutlastsAHandoverInWhichNobodyStays` is marked as expected to fail. Its log is short, and F910's wait came to be long enough to fetch it, so it now withholds the oldest certificates until the disks are lost. A second reader found that it fails for the right reason. A fix that holds the handover would have to lift that sooner.
 
 **Still open.** If a handover replaces every witness that has the log's history, and all the replicas lose their disks before a newcomer has fetched it, no running node has the old statements and certificates. Let some witnesses that keep everything stay, or keep the retired ones' data folders, until the newcomers' `/status` shows no `missing_statements` and no `missing_certificates`.
