@@ -11,7 +11,7 @@ It first catches up for one without a date, so that a close which came with the 
 
 **Tests.** `TestTheFrontDatesEveryCopyOfAnOrder` and `TestAnOrderIsNotBegunForASenderWhoHasHungUp` failed before and pass now. The tester's case holds with either half of the fix alone.
 
-**A copy on a connection that stays open** is byte for byte a new order. But it does harm only if the same order was reversed since. So each replica remembers for ten minutes what has been taken back, and says 503 to an order without a date
+**A copy on a connection that stays open** is byte for byte a new order. But it does harm only if the same order was reversed since. So the replicas remember for ten minutes what has been taken back, and say 503 to an order without a date
 that would bring such a thing about again ([`reversals.go`](../../internal/protocol/authority/reversals.go)). The cost is that whoever really means that must send the header, or wait.
 `TestAnOrderWithoutADateIsRefusedOnlyWhileItMayUndoItsReversal` and `TestAProposalOrWithdrawalWithoutADateUndoesNoLaterOne` have each kind of order.
 
@@ -20,8 +20,11 @@ And a revocation that found no token did not keep out the addition that it was m
 
 **What is left.** A revocation is exempt. With the rule, `late-revoke` in the check of the promises could not revoke a stolen token that had been replaced, and that request is byte for byte the late copy in
 `TestBugALateOrderWithoutADateUndoesALaterOne`. No replica can pass both, and to revoke too much is the safer fault, so that test is expected to fail.
-And the memory comes from the replicated log's entries, so a replica lacks what was compacted before it started or caught up. A start breaks its connections, so the copy must then have waited in a proxy.
-To refuse all orders without a date for ten minutes after that would keep `curl` from revoking a token after every restart, and the recorder of `review/` demands that it can.
-`TestBugARebuildForgetsThatAnOrderWasReversed` is expected to fail.
+Nor can a copy be kept out for longer than a true order of the same bytes is: some limit there must be, and it is ten minutes.
 
-**Still open.** A revocation without `Halden-Sent` that is held up may end a later token of that name. Any other order without it may undo a later one if it is held up for over ten minutes, or reaches a replica that has started, or caught up from far behind, since the same order was reversed. Use `halden`, or send that header.
+**Across restarts and rebuilds.** That memory came from the replicated log's entries, so a replica lacked what was compacted before it started or caught up. Now an entry that takes something back leaves a refusal in the replicated state, like the gate's.
+Those outlast a restart, and the witnesses hold them in escrow. A refusal is dated by the last statement, so one that is made in an outage is dated again by the next.
+That costs about 60 bytes of state for eleven minutes. And a replica that has lost count of the refusals ([F881](F881-bad-changes-kept-orders-waiting.md)) now says 503 to orders without a date too, except revocations.
+`TestBugARebuildForgetsThatAnOrderWasReversed` was marked, and passes. `TestAReversalOutlastsTheEntryThatMadeIt`, `TestAReversalIsNotLostAmongRefusals` and `TestAReversalAtTheEndOfAnOutageLastsTenMinutes` failed before.
+
+**Still open.** A revocation without `Halden-Sent` that is held up may end a later token of that name. Any other order without it may undo a later one if it is held up for over ten minutes. Use `halden`, or send that header.

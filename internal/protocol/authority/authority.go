@@ -147,7 +147,6 @@ type Replica struct {
 	inbox
 	memory memory
 	safety safety
-	met    map[Aim]time.Time // see reversals.go
 	rosters
 	poll      poll                      // of the witnesses, about this replica
 	evidence  evidence                  // against this authority; only what has been verified

@@ -116,8 +116,12 @@ func (r application) Apply(data []byte) {
 		q.applied = true
 	}
 	last := r.state.Last()
-	r.noteAims(entry)
+	reversals := r.reversalsBy(entry)
 	released := r.state.Apply(entry)
+	for _, e := range reversals {
+		r.state.Apply(e)
+		r.noteRefusal(e, last)
+	}
 	for _, receipt := range r.state.Evict() {
 		r.memory.noteReceipt(receipt)
 	}

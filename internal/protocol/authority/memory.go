@@ -94,10 +94,13 @@ func (r *Replica) restoreRefusals() {
 		m.lost = all[0]
 	}
 	for _, e := range all {
-		if r.state.Age(e) <= bindsFor {
+		switch old := m.refused[e.Attempt]; {
+		case r.state.Age(e) <= bindsFor:
 			r.noteRefusal(e, r.state.Last())
-		} else if m.refused[e.Attempt] == nil {
+		case old == nil:
 			r.noteRefusal(e, 0) // it binds only a sender that gives no time
+		case r.state.Age(e) < r.state.Age(old.Refuse):
+			r.noteRefusal(e, old.after) // and does so for longer than an earlier one
 		}
 	}
 }

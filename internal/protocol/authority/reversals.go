@@ -1,8 +1,8 @@
 package authority
 
 import (
+	"crypto/sha256"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -13,10 +13,17 @@ import (
 )
 
 // An order that does not say when it was sent may be a copy that is ten minutes old. It can do harm only if
-// another copy was confirmed, and a later order has reversed that. So a replica remembers for that long what has been
-// taken back. An order that takes back always leaves an entry. One that adds need not, but then its reversal does.
+// another copy was confirmed, and a later order has reversed that. So an entry that takes something back also leaves a refusal
+// of the order that would bring it about again. That is kept like the gate's (refusals.go): in the state, and in escrow.
+// An order that takes back always leaves an entry. One that adds need not, but then its reversal does.
 
-var errMayBeLate = fmt.Errorf("%w: the same order was reversed in the last ten minutes, and this may be a late copy: say with Halden-Sent when it was sent, or wait", ErrUnavailable)
+const (
+	// A refusal is dated by the last statement. If the next comes over datedWithin later, that dates a reversal once more.
+	datedWithin             = 2 * time.Second
+	reversed, reversedAgain = "an order was reversed", "an order was reversed before this statement"
+)
+
+var errMayBeLate = fmt.Errorf("%w: the same order may have been reversed in the last ten minutes, and this may be a late copy: say with Halden-Sent when it was sent, or wait", ErrUnavailable)
 
 // An Aim is what an order is to bring about. The same order has the same aim.
 type Aim struct {
@@ -55,28 +62,33 @@ func ToProposeRoster(next *cosign.Roster) Aim {
 
 func proposalOf(roster cosign.Hash) Aim { return Aim{rosterProposed, string(roster[:])} }
 
+// attempt stands for the aim among the refusals. No change has it, since the sum is not of bytes that begin with the ID.
+func (a Aim) attempt() fsm.Attempt {
+	sum := sha256.Sum256(fmt.Appendf(nil, "aim %d %s", a.kind, a.subject))
+	return fsm.Attempt{Fingerprint: fsm.Fingerprint{Sum: [16]byte(sum[:])}}
+}
+
 // AdmitsUndated is for after [Replica.CatchUp]. It returns an error if an order that gives no time might undo a later one.
 // A revocation always passes: to refuse a true one would leave a stolen token working.
 func (r *Replica) AdmitsUndated(a Aim) error {
 	name, _, _ := strings.Cut(a.subject, " ")
-	late := r.hasMet(a) || r.hasMet(Aim{kind: a.kind}) || a.kind == tokenAdded && r.hasMet(Aim{tokenAdded, name})
-	if late && !r.meets(a) && a.kind != tokenRevoked {
+	late := r.mayBeReversed(a) || r.mayBeReversed(Aim{kind: a.kind}) || a.kind == tokenAdded && r.mayBeReversed(Aim{tokenAdded, name})
+	if late && a.kind != tokenRevoked && !r.meets(a) {
 		return errMayBeLate
 	}
 	return nil
 }
 
-func (r *Replica) hasMet(a Aim) bool {
-	at, ok := r.met[a]
-	return ok && r.env.Clock.Now().Sub(at) < keptFor
+// mayBeReversed is also true if the replica has lost refusals, and cannot tell which.
+func (r *Replica) mayBeReversed(a Aim) bool {
+	e := r.memory.refused[a.attempt()]
+	return e != nil && r.state.Age(e.Refuse) <= keptFor+datedWithin || r.remembered(r.memory.lost) || r.state.MayHaveRefused(a.attempt())
 }
 
 func (r *Replica) meets(a Aim) bool {
 	switch p := r.state.Proposed; a.kind {
 	case tokenAdded:
 		return r.state.HasToken(a.subject)
-	case tokenRevoked:
-		return r.state.Token(a.subject) == nil
 	case replicaAdded, replicaRemoved:
 		return slices.Contains(r.replicas(), core.Peer(a.subject)) == (a.kind == replicaAdded)
 	case rosterProposed:
@@ -86,14 +98,27 @@ func (r *Replica) meets(a Aim) bool {
 	}
 }
 
-// noteAims is called before an entry is applied. It notes the aims that the entry takes back, or meets by taking back. One that finds nothing to take
+// reversalsBy is called before an entry is applied, and returns the refusals that it leaves.
+func (r *Replica) reversalsBy(entry fsm.Entry) (reversals []*fsm.Refuse) {
+	for _, a := range r.aimsOf(entry) {
+		reversals = append(reversals, &fsm.Refuse{Attempt: a.attempt(), Reason: reversed})
+	}
+	if s, ok := entry.(*fsm.Issue); ok && s.Number == r.state.Last()+1 && time.Duration(s.Tick-r.state.Tick).Abs() > datedWithin {
+		for _, e := range r.state.Refusals() {
+			if e.Reason == reversed && r.state.Age(e) == 0 {
+				reversals = append(reversals, &fsm.Refuse{Attempt: e.Attempt, Reason: reversedAgain})
+			}
+		}
+	}
+	return reversals
+}
+
+// aimsOf returns the aims that an entry takes back, or meets by taking back. One that finds nothing to take
 // back is meant for an order that is still on its way, and its entry may not say which.
-func (r *Replica) noteAims(entry fsm.Entry) {
-	var aims []Aim
+func (r *Replica) aimsOf(entry fsm.Entry) (aims []Aim) {
 	switch e := entry.(type) {
 	case *fsm.SetToken:
-		if e.Revision == r.state.Revision && e.Hash == (fsm.Token{}).Hash {
-			aims = append(aims, ToRevokeToken(e.Name))
+		if e.Revision == r.state.Revision && e.Revokes() {
 			if old := r.state.Token(e.Name); old != nil {
 				aims = append(aims, ToAddToken(*old))
 			} else {
@@ -122,14 +147,5 @@ func (r *Replica) noteAims(entry fsm.Entry) {
 			aims = append(aims, Aim{kind: rosterProposed})
 		}
 	}
-	if len(aims) == 0 {
-		return
-	}
-	now := r.env.Clock.Now()
-	if maps.DeleteFunc(r.met, func(_ Aim, at time.Time) bool { return now.Sub(at) >= keptFor }); r.met == nil {
-		r.met = map[Aim]time.Time{}
-	}
-	for _, a := range aims {
-		r.met[a] = now
-	}
+	return aims
 }

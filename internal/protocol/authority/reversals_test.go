@@ -1,12 +1,12 @@
 package authority_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/fsm"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 func (n *network) admitsUndated(want bool, aims ...authority.Aim) {
@@ -80,13 +80,107 @@ func TestAnOrderWithoutADateIsKeptOutByOneThatWasMeantToCancelIt(t *testing.T) {
 }
 
 func TestBugARebuildForgetsThatAnOrderWasReversed(t *testing.T) {
-	if knownbug.Open(t, "F670") {
-		return
-	}
 	n := newNetwork(t, 3, mayRebuild)
 	r, token := n.leader(), fsm.Token{Name: "ops", Hash: [32]byte{1}}
 	n.must(n.call(r, func(done func(error)) { r.AddToken(token, done) }))
 	n.must(n.revoke("ops"))
 	n.rebuild()
 	n.admitsUndated(false, authority.ToAddToken(token))
+}
+
+// restartFromTheState has every replica start from a log whose entries so far have been compacted away.
+func (n *network) restartFromTheState() {
+	n.refuseOthers(1000)
+	n.Run(5 * time.Second)
+	n.kill(n.replicas...)
+	n.start(n.replicas...)
+	n.recovers()
+}
+
+func TestAReversalOutlastsTheEntryThatMadeIt(t *testing.T) {
+	for name, revoke := range map[string]func(n *network){
+		"a restart": func(n *network) {
+			n.must(n.revoke("ops"))
+			n.restartFromTheState()
+		},
+		"an empty disk": func(n *network) {
+			n.must(n.revoke("ops"))
+			n.refuseOthers(1000)
+			emptied := n.followers()[0]
+			n.wipe(emptied)
+			n.start(emptied)
+			n.recovers()
+		},
+		"old disks": func(n *network) {
+			disks := n.backUpAll()
+			n.must(n.revoke("ops"))
+			n.restoreAll(disks)
+			n.restartFromTheState()
+		},
+		"two rebuilds": func(n *network) {
+			n.must(n.revoke("ops"))
+			n.rebuild()
+			n.rebuild()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3, mayRebuild)
+			n.must(n.addToken("ops"))
+			revoke(n)
+			n.admitsUndated(false, authority.ToAddToken(tokenOf("ops")))
+			n.admitsUndated(true, authority.ToAddToken(tokenOf("other")))
+		})
+	}
+}
+
+func TestAReversalIsNotLostAmongRefusals(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 3)
+	n.must(n.addToken("ops"))
+	n.must(n.revoke("ops"))
+	n.refuseOthers(fsm.MaxRefusals)
+	n.admitsUndated(true, authority.ToAddToken(tokenOf("other")))
+	n.restartFromTheState()
+	n.admitsUndated(false, authority.ToAddToken(tokenOf("ops")))
+	n.admitsUndated(true, authority.ToRevokeToken("ops"))
+	n.Run(fsm.RefusalLife)
+	n.admitsUndated(true, authority.ToAddToken(tokenOf("ops")))
+}
+
+// The last statement is older than a reversal lasts, and the next is dated twelve minutes on.
+func TestAReversalAtTheEndOfAnOutageLastsTenMinutes(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 3, mayRebuild)
+	n.must(n.addToken("ops"))
+	n.silenceWitnesses()
+	n.Run(12 * time.Minute)
+	n.must(inEffect(n.revoke("ops")))
+	n.drop = nil
+	n.recovers()
+	n.restartFromTheState()
+	n.Run(9 * time.Minute)
+	n.admitsUndated(false, authority.ToAddToken(tokenOf("ops")))
+	n.rebuild()
+	n.admitsUndated(false, authority.ToAddToken(tokenOf("ops")))
+	n.Run(2 * time.Minute)
+	n.admitsUndated(true, authority.ToAddToken(tokenOf("ops")))
+}
+
+func TestARestartKeepsTheLaterOfTwoRefusalsOfOneChange(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 3)
+	n.insist(parseChange("text", "add x.test. 60 TXT hello"))
+	c := parseChange("alias", "add x.test. 60 CNAME ns.test.")
+	for range 2 {
+		if err := n.late(n.leader(), c, n.Now().Add(-time.Millisecond)); !errors.Is(err, authority.ErrInvalid) {
+			t.Fatal(err)
+		}
+		n.Run(4 * time.Minute)
+	}
+	n.must(n.confirm(n.leader(), parseChange("other", "remove x.test.")))
+	n.restartFromTheState()
+	n.Run(4 * time.Minute)
+	if err := n.submit(n.leader(), c); err == nil {
+		t.Error("a copy without a date was taken eight minutes after the change was refused")
+	}
 }

@@ -46,6 +46,11 @@ func (e *SetToken) Code(c *wire.Codec) {
 	e.Token.code(c)
 }
 
+// Revokes reports whether e is the revocation of an operator's token.
+func (e *SetToken) Revokes() bool {
+	return e.Hash == [sha256.Size]byte{} && e.Name != markerName && e.Name != lostName
+}
+
 // Token returns the token of that name, or nil.
 func (st *State) Token(name string) *Token {
 	if i := slices.IndexFunc(st.Tokens, func(t *Token) bool { return t.Name == name }); i >= 0 {
