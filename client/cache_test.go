@@ -60,6 +60,25 @@ func TestALookupIsHeldToTheMarkAsItBegan(t *testing.T) {
 	})
 }
 
+func TestALookupIsNotHeldToWhatOtherCallsAcceptMeanwhile(t *testing.T) {
+	virtually(t, func(t *testing.T) {
+		log := logOf(4)
+		honest := testlog.Handler(log.Config())
+		var c *client.Client
+		c = must(client.New(client.Config{Roster: network.Roster, Servers: []string{"http://a"}, HTTP: &http.Client{Transport: direct{http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if honest.ServeHTTP(w, r); strings.HasPrefix(r.URL.Path, "/lookup/") {
+				log.Publish()
+				must(c.Head(t.Context()))
+			}
+		})}}}))
+		for want := uint64(4); want <= 6; want++ {
+			if answer, err := c.Lookup(t.Context(), example); err != nil || answer.Head.Number != want {
+				t.Fatalf("want statement %d: %v, %v", want, answer, err)
+			}
+		}
+	})
+}
+
 // The first server answers just within what a new statement may take under a policy.
 func TestASlowCacheDoesNotKeepAFollowerWithAPolicyBehind(t *testing.T) {
 	virtually(t, func(t *testing.T) {

@@ -72,7 +72,7 @@ type Config struct {
 	Now  func() time.Time // the clock by which age is judged
 }
 
-// A Client is safe for concurrent use.
+// A Client is safe for concurrent use. A call returns no head below one that was returned before it began.
 type Client struct {
 	config     Config
 	servers    []string
@@ -83,9 +83,6 @@ type Client struct {
 	mu    sync.Mutex
 	terms []term              // the pinned roster, then one for each handover
 	mark  *cosign.Certificate // nil at first
-	// reached is the highest number that this client has accepted itself. Others that share
-	// its store may have moved the mark further.
-	reached uint64
 	// handover is the highest number of a certified handover that it has seen, with or without its roster.
 	handover uint64
 	// Many answers share a few recent certificates, so these are remembered, each
@@ -205,31 +202,38 @@ func (c *Client) Lookup(ctx context.Context, name snapshot.Name) (*Answer, error
 	})
 }
 
-// floor returns the number of the mark, here or in the store, as a call begins. The call is held to that, and
-// not to what other clients store while it runs: they could keep it behind a cache's head for ever.
-func (c *Client) floor() (uint64, error) {
+// A floor is the lowest head that one call may return: the mark as the call began, or what it has accepted
+// since. What other calls accept meanwhile does not count, for they could keep it behind a cache's head for ever.
+type floor struct{ number uint64 } // guarded by the client's mutex
+
+// floor begins at the mark, here or in the store.
+func (c *Client) floor() (*floor, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err := c.refresh(); err != nil || c.mark == nil {
-		return 0, err
+		return new(floor), err
 	}
-	return c.mark.Number, nil
+	return &floor{c.mark.Number}, nil
 }
 
 // acceptHead moves the mark to a head that is fresh, and not below the call's floor.
-func (s server) acceptHead(head *Entry, floor uint64) error {
+func (s server) acceptHead(head *Entry, f *floor) error {
 	if err := s.checkAge(head.Number, head.Time()); err != nil {
 		return err
 	}
-	if head.Number < floor {
-		return behind(head.Number, floor)
+	s.mu.Lock()
+	reached := f.number
+	s.mu.Unlock()
+	if head.Number < reached {
+		return behind(head.Number, reached)
 	}
 	if err := s.accept(head); err != nil {
 		return err
 	}
-	// Another call may have gone further meanwhile, and a policy may have changed the certificate.
+	// Another server may have taken the call further meanwhile, and a policy may have changed the certificate.
 	s.mu.Lock()
-	reached, mark := s.reached, s.mark.Number
+	f.number = max(f.number, head.Number)
+	reached, mark := f.number, s.mark.Number
 	s.mu.Unlock()
 	if head.Number < reached {
 		return behind(head.Number, reached)
@@ -245,8 +249,8 @@ func behind(at, seen uint64) error {
 }
 
 // acceptNewest is acceptHead for a race in which other servers may have a later head.
-func (s server) acceptNewest(head *Entry, floor uint64) error {
-	if err := s.acceptHead(head, floor); err != nil {
+func (s server) acceptNewest(head *Entry, f *floor) error {
+	if err := s.acceptHead(head, f); err != nil {
 		return err
 	}
 	return s.checkLag(head.Number, head.AsOf)

@@ -201,7 +201,6 @@ func (c *Client) commit(mark *cosign.Certificate, path []cosign.Checkpoint, last
 		}
 		c.mark = last.Certificate
 	}
-	c.reached = max(c.reached, last.Number)
 	for _, checkpoint := range path {
 		c.roots[checkpoint.Number%uint64(len(c.roots))] = checkpoint
 	}

@@ -22,11 +22,12 @@ func (c *Client) Snapshot(ctx context.Context) (*snapshot.Snapshot, *Entry, erro
 	if err != nil {
 		return nil, nil, err
 	}
+	from := &floor{first.Number}
 	r, err := race(ctx, c, c.bulk(4<<20, c.policyWait()), func(s server) (r result, err error) {
 		if r.head, _, err = s.head("/head"); err != nil {
 			return r, err
 		}
-		if err := s.acceptHead(r.head, first.Number); err != nil {
+		if err := s.acceptHead(r.head, from); err != nil {
 			return r, err
 		}
 		r.snapshot, err = s.snapshotOf(r.head)

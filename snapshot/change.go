@@ -124,6 +124,16 @@ func ChangeIDs(data []byte) ([][16]byte, error) {
 	return ids, nil
 }
 
+// Removals returns those edits of a list of changes that remove single records. They share memory with data.
+func Removals(data []byte) (edits []Edit, err error) {
+	err = scanChanges(data, func([16]byte) {}, func(e rawEdit, _, _ int) {
+		if e.op == Remove && len(e.records) > 0 {
+			edits = append(edits, e.decode())
+		}
+	})
+	return edits, err
+}
+
 // ParseEdits decodes what [AppendEdits] wrote. The records share memory with data.
 func ParseEdits(data []byte) ([]Edit, error) {
 	var edits []Edit

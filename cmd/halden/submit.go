@@ -68,11 +68,11 @@ tenth of the delegations. A change that is refused changes nothing.`,
 	flags.StringVar(&f.file, "file", "", "a `file` of edits")
 	flags.StringVar(&f.zone, "zone", "", "a zone `file` to publish whole")
 	flags.StringVar(&f.key, "key", "", "the idempotency key (default a random one)")
-	// With "advance", DNS servers see a change to a signed zone at once; with "keep", a zone goes out under a serial that
-	// is not higher. Both are off because the first breaks the SOA's signature, and DNS servers do not notice the second.
-	// Give the first if nobody validates the SOA, and the second to put an earlier zone back as it was. The gains were not
-	// measured. See journal/who-raises-the-serial.md.
-	flags.StringVar(&f.serial, "serial", "auto", `"auto"; "keep" to take the serial as it is; "advance" even if that breaks its signature, which takes --force`)
+	// With "advance", a signed zone's serial rises too; with "keep", a zone goes out under a serial that is not higher. Both
+	// are off: the first breaks the SOA's signature, so that halden resolver holds the zone back, and DNS servers do not notice
+	// the second. Give the first only if the zone's readers check no signatures, and the second to put an earlier zone back
+	// as it was. The gains were not measured. See journal/who-raises-the-serial.md.
+	flags.StringVar(&f.serial, "serial", "auto", `"auto"; "keep" to take the serial as it is; "advance", with --force, even in a signed zone, which halden resolver then holds back`)
 	// Off by default: [writeapi.Client.Force] says why, and when to give it.
 	flags.BoolVar(&f.client.Force, "force", false, "send it even if it breaks the zone's signatures, or removes many delegations")
 	flags.Bool("wait", true, "has no effect, since every change is waited for")
@@ -196,7 +196,7 @@ func (f *submitFlags) withSerial(ctx context.Context, warnings io.Writer, edits 
 		return advancing, nil, nil
 	case apex.Signed:
 		fmt.Fprintln(warnings, "halden: the zone is signed, so its serial stays as it is, and DNS servers will see this change only",
-			"with the next. Send a signed SOA record with the change. Or, if nobody validates the SOA record, break its signature with --serial advance --force.")
+			"with the next. Send a signed SOA record with the change.")
 		return edits, advancing, nil
 	}
 	return advancing, edits, nil

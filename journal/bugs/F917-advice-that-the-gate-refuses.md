@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `repeat.txtar` requires the new words, and follows them.
+
+**Attack.** The mended advice was wrong too, and is gone: [F941](F941-submit-gave-advice-that-stops-resolvers.md).

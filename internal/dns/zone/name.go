@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"unicode"
@@ -16,7 +17,14 @@ var unicodeNames = idna.New(idna.MapForLookup(), idna.BidiRule(), idna.StrictDom
 
 // ParseName reads a name as a person types it. That is [snapshot.ParseName], except
 // that "рф" means "xn--p1ai.". Other bytes above 127 are written as escapes.
+// What a zone file would not take for a name's bytes is refused.
 func ParseName(text string) (snapshot.Name, error) {
+	if text == "@" {
+		return "", errors.New("@ stands for no name here: write the zone's name, or \\@ for that character")
+	}
+	if i := indexUnescaped(text, `"();`); i >= 0 {
+		return "", fmt.Errorf("the name %.255s has %c: leave that out, or write \\%[2]c", text, text[i])
+	}
 	if isASCII(text) {
 		return snapshot.ParseName(text)
 	}
@@ -29,6 +37,17 @@ func ParseName(text string) (snapshot.Name, error) {
 		return "", fmt.Errorf("the name %q has no form in ASCII: %w", text, err)
 	}
 	return snapshot.ParseName(ascii)
+}
+
+func indexUnescaped(text, chars string) int {
+	for i := 0; i < len(text); i++ {
+		if text[i] == '\\' {
+			i++
+		} else if strings.IndexByte(chars, text[i]) >= 0 {
+			return i
+		}
+	}
+	return -1
 }
 
 func isASCII(text string) bool {

@@ -26,7 +26,7 @@ type coming struct {
 	*held
 	deposited bool // witnesses have it; one from another replica begins with that
 	saved     bool // it is on this disk
-	shared    bool // another replica has sent one of its number, which it does only from its disk
+	shared    bool // another replica has sent these bytes, which it does only from its disk
 
 	signers      int                // how many it has
 	depositaries map[core.Peer]bool // the witnesses that have said so; nil before the first ask

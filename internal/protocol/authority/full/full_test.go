@@ -240,3 +240,34 @@ func TestFewestCountries(t *testing.T) {
 		}
 	}
 }
+
+func TestACertificateThatOnlyOneReplicaHasGivesWayToOneThatIsServed(t *testing.T) {
+	p := newPair()
+	tip := p.log.Publish()
+	served := p.replicas[standby].Add(network.CertifyBy(tip.Checkpoint, p.Wall().UnixMilli(), 0, 8))
+	p.close(tip.Checkpoint, 9)
+	for range 2 {
+		if p.Run(time.Second); !slices.Equal(p.replicas[leader].Certificate(1), served) {
+			t.Error("the replicas serve different certificates")
+		}
+		p.start(leader)
+	}
+}
+
+// Its witnesses answer only when it is back, and the others have searched by then.
+func TestAFormerLeaderGivesUpAnOverdueCertificate(t *testing.T) {
+	p := newPair()
+	reachable := false
+	p.Start(standby, new(core.BLS), func(env core.Env) core.Machine {
+		p.replicas[standby] = &replica{full.Open(env, p.disks[standby], p.log.Ledger, time.Second, func(core.Peer) bool { return reachable }), env}
+		return p.replicas[standby]
+	})
+	p.Path = func(core.Peer, core.Peer, wire.Message) (wire.Message, time.Duration) { return nil, 0 }
+	stamp := &cosign.Stamp{Checkpoint: p.log.Publish().Checkpoint, Roster: network.Roster.ID(), Time: p.Wall().UnixMilli()}
+	p.replicas[standby].Close(stamp, network.Sign(stamp.Message(), 0, 9))
+	p.Run(10 * time.Second)
+	reachable = true
+	p.Run(time.Second)
+	p.start(standby)
+	p.holds(t, standby, 0, 0)
+}

@@ -16,6 +16,7 @@
 package full
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -126,8 +127,9 @@ func (k *Keeper) Receive(from core.Peer, m wire.Message) bool {
 // not got that far, and otherwise the lowest, since readers wait for the newest.
 func (k *Keeper) enqueue(a arrival) {
 	if c := k.comingAt(a.Number); c != nil {
-		c.shared = c.shared || a.certificate != nil
-		return
+		if c.shared = c.shared || bytes.Equal(a.certificate, c.bytes); c.shared || a.certificate == nil {
+			return
+		}
 	}
 	i, found := slices.BinarySearchFunc(k.waiting, a.Number, func(a arrival, n uint64) int { return cmp.Compare(a.Number, n) })
 	if !found && k.Certificate(a.Number) == nil {
@@ -161,10 +163,13 @@ func (k *Keeper) check(now time.Time) time.Time {
 			}
 			k.checkAt = now.Add(checkEvery)
 		}
-		if k.waiting = slices.Delete(k.waiting, i, i+1); k.has(a.Number) {
+		// One that only this replica has gives way to another's, which may have been served.
+		own := k.comingAt(a.Number)
+		if k.waiting = slices.Delete(k.waiting, i, i+1); k.has(a.Number) && (own == nil || own.shared || a.certificate == nil) {
 			continue
 		}
 		if c, err := k.open(a); err == nil {
+			k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool { return c == own })
 			k.coming = append(k.coming, &coming{held: heldOf(c), signers: signersOf(c), deposited: a.certificate != nil, shared: a.certificate != nil})
 			if a.certificate != nil && a.Number+uint64(overdue/k.interval) <= k.ledger.Head().Number {
 				k.gained = now
@@ -220,6 +225,9 @@ func (k *Keeper) Tend(now time.Time, others []core.Peer, caughtUp, leading bool)
 	k.filling.Store(now.Sub(k.gained) < time.Duration(2*len(others))*askEvery)
 	if k.seek(now, leading); leading {
 		k.moveDeposits()
+	} else {
+		// The present leader may have searched for these in vain, and put others in their place.
+		k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool { return !c.deposited && c.number <= k.lastOverdue(now) })
 	}
 	if len(others) > 0 && !now.Before(k.askAt) {
 		if ask := k.gaps(now); ask != nil {

@@ -69,6 +69,11 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 		return fmt.Errorf("%w: send it in smaller changes", err)
 	}
 	next := x.tried.Result()
+	if !x.policy.Off {
+		if err := zone.CheckRemovals(x.base, next, data); err != nil {
+			return fmt.Errorf("%w"+orForce, err)
+		}
+	}
 	if x.removed, err = checkNames(x.base, next); err != nil || !sealed(x.base) && !sealed(next) {
 		return err
 	}

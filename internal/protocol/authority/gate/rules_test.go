@@ -262,3 +262,22 @@ func TestAFirstZoneThatIsNotValidYetIsRefused(t *testing.T) {
 	wantError(t, Policy{}.CheckZone(core.Work{}, first, start), "")
 	wantError(t, Policy{}.CheckZone(core.Work{}, first, time.Unix(1e9, 0)), "valid before")
 }
+
+func TestARemovalThatLeavesTheRecordInOtherCapitalsIsRefused(t *testing.T) {
+	on := testzone.Edit(testzone.New(1), "add a.test. NS NS1.OLD.NET.", "add a.test. NS ns2.net.", "add a.test. NS NS2.net.", "add b.test. MX 65 mx.net.", "add b.test. TXT A")
+	for refusal, changes := range map[string][][]string{
+		`send "remove a.test. NS NS1.OLD.NET."`: {{"remove a.test. NS ns1.old.net."}},
+		`send "remove a.test. NS NS2.net."`:     {{"remove a.test. NS ns2.net."}},
+		"": {
+			{"remove a.test. NS NS1.OLD.NET."},
+			{"remove a.test. NS ns2.net.", "remove a.test. NS NS2.net."},
+			{"remove a.test. NS NS1.OLD.NET.", "add a.test. NS ns1.old.net."},
+			{"remove a.test. NS absent.net.", "remove b.test. MX 97 mx.net.", "remove b.test. TXT a"},
+		},
+	} {
+		for _, lines := range changes {
+			wantError(t, Policy{}.Check(on, parse(lines...)), refusal)
+			wantError(t, forced.Check(on, parse(lines...)), "")
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# F945: a former leader served a full certificate that no other replica had
+
+**How it showed.** A tester of the core cut the leader off for 14 s, just after a statement. The next leader found no full certificate, and took the first. The old one came back and served its own, with one signer more, until it lost its disk.
+
+**Cause.** Any certificate of that number from another replica counted as a second copy, whatever its bytes.
+
+**Fix.** Only the same bytes count. One that is not served yet gives way to another replica's. And a replica that no longer leads gives up those that are overdue and that the witnesses do not hold yet, since its successor may have searched for them ([`keeper.go`](../../internal/protocol/authority/full/keeper.go)).
+
+**Cost.** For that one statement, a certificate with more signers may be given up before anybody has seen it.
+
+**Tests.** `TestACertificateThatOnlyOneReplicaHasGivesWayToOneThatIsServed` and `TestAFormerLeaderGivesUpAnOverdueCertificate` failed before.
