@@ -380,3 +380,9 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F921](F921-a-rebuild-asked-only-the-nearest-witnesses.md) | a rebuild asked only the nearest witnesses for the last hour | fixed |
 | [F930](F930-a-zone-repaired-under-the-tags-serial.md) | a zone that was repaired under the tag's own serial was never fetched, and the next version was late or refused | fixed |
 | [F931](F931-a-timeout-hid-the-reason.md) | `submit --zone` sometimes said only that time had run out | fixed |
+| [F940](F940-a-restart-kept-the-earlier-of-two-refusals.md) | a restart kept only the earlier of two refusals of one change | fixed |
+| [F941](F941-submit-gave-advice-that-stops-resolvers.md) | `halden submit` gave advice that stops every resolver | fixed |
+| [F942](F942-concurrent-lookups-failed-through-a-cache.md) | concurrent lookups on one client failed through the shipped cache | fixed |
+| [F943](F943-a-removal-in-other-capitals-removed-nothing.md) | a removal in other capitals was confirmed, and removed nothing | fixed |
+| [F944](F944-an-edit-of-the-owner-at.md) | an edit of `@` was confirmed, and made a new name | fixed |
+| [F945](F945-a-full-certificate-on-one-disk.md) | a former leader served a full certificate that no other replica had | fixed |
