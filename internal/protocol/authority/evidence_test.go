@@ -1,9 +1,12 @@
 package authority_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
@@ -25,4 +28,27 @@ func TestEvidenceThatTheDiskRefusesOutlastsTheProcess(t *testing.T) {
 		}
 		n.config.Mirror = nil // the disk has it now
 	}
+}
+
+func TestAReplicaThatWasAddedHearsOfEvidence(t *testing.T) {
+	n := newNetwork(t, 1)
+	for range 2 {
+		r := n.newReplica()
+		n.config.Replicas = append(slices.Clip(n.config.Replicas), r.peer)
+		n.start(r)
+		n.add(n.leader(), r)
+	}
+	early, late := n.replicas[1], n.replicas[2]
+	n.Run(30 * time.Second)
+	n.kill(late)
+	var stamps [2]cosign.Stamp
+	for i := range stamps {
+		root := cosign.Hash{byte(i)}
+		stamps[i] = n.keys.Authority.Stamp(cosign.Checkpoint{Origin: testnet.Origin, Number: 2, Root: root}, root, n.keys.Roster.ID(), 1)
+	}
+	n.witnesses[core.Witness(n.keys.Roster, 0)].Receive(core.Witness(n.keys.Roster, 1), &wire.Evidence{Text: cosign.NewTwoStamps(&stamps[0], &stamps[1]).Bytes()})
+	n.await(time.Second, "the evidence", func() bool { return len(early.Evidence()) > 0 })
+	n.Run(5 * time.Second)
+	n.start(late)
+	n.await(30*time.Second, "the evidence at a replica that was down", func() bool { return len(late.Evidence()) > 0 })
 }

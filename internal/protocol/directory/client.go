@@ -113,6 +113,14 @@ func (c *Client) SetKeyless(keyless bool) {
 	c.keyless = keyless
 }
 
+// Replicas returns those of the configuration, and those that the witness has heard of since.
+func (c *Client) Replicas() (all []core.Peer) {
+	for _, r := range c.replicas {
+		all = append(all, r.peer)
+	}
+	return all
+}
+
 // RoundTrip returns the round trip to the nearest replica, or 0 if none has been measured.
 func (c *Client) RoundTrip() (least time.Duration) {
 	for _, r := range c.replicas {

@@ -92,7 +92,7 @@ func (w *Witness) keepEvidence(e *cosign.Evidence) bool {
 	}
 	w.env.Log.Error("the authority has cheated: fetch /evidence and check it with halden verify", "kind", e.Kind.String(), "number", e.Number, "evidence", e.String())
 	if len(text) <= wire.MaxEvidence {
-		w.env.Net.Send(&wire.Evidence{Text: text}, slices.Concat(w.gossip.peers, w.config.Replicas)...)
+		w.env.Net.Send(&wire.Evidence{Text: text}, slices.Concat(w.gossip.peers, w.directory.Replicas())...)
 	}
 	return true
 }

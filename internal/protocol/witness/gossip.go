@@ -169,7 +169,7 @@ func (w *Witness) chooseGossipPeers() {
 // knows is long retired, or does not list it yet. It also repeats evidence to
 // the replicas, from a few witnesses each second, for any that was down.
 func (w *Witness) askReplicas() {
-	replicas := w.config.Replicas
+	replicas := w.directory.Replicas()
 	if len(replicas) == 0 {
 		return
 	}
