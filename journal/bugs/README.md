@@ -386,3 +386,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F943](F943-a-removal-in-other-capitals-removed-nothing.md) | a removal in other capitals was confirmed, and removed nothing | fixed |
 | [F944](F944-an-edit-of-the-owner-at.md) | an edit of `@` was confirmed, and made a new name | fixed |
 | [F945](F945-a-full-certificate-on-one-disk.md) | a former leader served a full certificate that no other replica had | fixed |
+| [F946](F946-an-added-replica-never-heard-of-evidence.md) | a replica that was added never heard of evidence | fixed |
