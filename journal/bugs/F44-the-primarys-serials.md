@@ -43,19 +43,38 @@ the last version's serial and root, and the serial and root of each zone above i
 A version that has the records of a listed zone is refused if there is a change by hand to undo. If the zone is just as a version left it, there is none, and the version goes out.
 
 That costs a third edit while a zone is listed, with about 80 bytes for each, and at most 256 of them. A version with the records of a listed zone is refused after a change by hand even if it is a new one, for nothing tells the two apart.
-If another change follows a zone in its statement, its root is not known, and that goes for every version up to its serial; likewise for the lowest beyond 256, and for the part of a log without a tag that was not read. A serial above the published one and that zone's ends each of these refusals.
+If another change follows a zone in its statement, and no replica can replay that, its root is not known, and that goes for every version up to its serial; likewise for the lowest beyond 256, and for the part of a log without a tag that was not read. A serial above the published one and that zone's ends each of these refusals.
 
 `TestAVersionThatWasSentByHandIsNotPublishedAgainAfterAnOlderOne`, `TestAVersionThatWasSentByHandIsNotTakenForAnOlderOneWithItsRecords` and `TestAVersionAfterAZoneByHandIsPublishedFromAPrunedLog` were marked, and pass now.
 `TestBugAVersionThatWasSentByHandIsPublishedAgain`, with Knot, `TestAVersionThatWasSentByHandStaysListedInAPrunedLog`, `TestATagAloneLetsNoVersionUndoAZoneByHand`, `TestAZoneThatSharesItsStatementMayBeAnyVersionUpToItsSerial` and `TestATagIsBoundedAndForgetsNoZone`
 failed before, and so did some of the random histories of `TestNoVersionUndoesAChangeByHandTwice`. The work also showed [F860](F860-a-version-undid-a-zone-with-a-lower-serial.md), [F861](F861-a-zone-that-kept-its-serial-was-not-noted.md), [F862](F862-a-void-tag-counted-again.md) and [F863](F863-an-unsigned-version-after-a-signed-one.md).
 
 **Serials that begin anew.** Once the published serial has been put back, and the primary has shown a zone that is published under the new serials, an old version can be told from a new one only by its root. A tag lists the last version, and up to 32 before it that the log still shows.
-Of a version that has been pruned nothing is left, and no tag of bounded size can hold all. To refuse every serial that was once used would forbid to lower a serial at all. `TestAPrunedVersionUndoesNothingOnceSerialsHaveBegunAnew` is marked.
-So is `TestAVersionBehindAFullTagUndoesNothingOnceSerialsHaveBegunAnew`: a tag holds 256 zones in all, and loses the lowest.
+A tester's finds in that are [F864](F864-the-gate-refused-a-tag.md) to [F869](F869-a-signed-zone-had-no-recent-tag.md). But an old version without a root in the tag was taken for a new one, and undid confirmed changes by hand:
+one that was pruned, was over 32 versions back, was the lowest in a full tag, or had been sent under a higher serial in a shared statement. Three things have ended that.
 
-A zone that shares its statement leaves no root, and one that is sent under a higher serial does not leave its own. If both hold, nothing in a tag tells it from the new serials, and to refuse all that it may be was [F866](F866-an-unknown-zone-held-up-new-serials.md).
-To replay its statement could tell for as long as the log has that; this has not been built. `TestARenumberedVersionInASharedStatementUndoesNothingOnceSerialsHaveBegunAnew` is marked. A tester's other finds are [F864](F864-the-gate-refused-a-tag.md) to [F869](F869-a-signed-zone-had-no-recent-tag.md).
+*A tag leaves nothing out* ([`putback.go`](../../internal/dns/primary/putback.go), [`serial.go`](../../internal/dns/primary/serial.go)). For the versions that it cannot name, it lists one unknown zone with the highest serial that they may have had.
+A version up to the serial of an old unknown zone is refused if it would undo a change by hand that the primary has not had too. So a primary is followed as ever until somebody changes the zone by hand.
+Each tag also says how far its version is above all that it does not name, so that one version which is taken back leaves no doubt, even in a pruned log.
+
+*A shared statement is replayed* ([`replay.go`](../../internal/dns/primary/replay.go)), from the zone that the replica last saw, or from the start of a log of up to 3,600 statements. The root goes into a tag at once. So a zone is unknown only if a replica that could not do that writes the next tag.
+
+*In a log without a recent tag* ([`sighting.go`](../../internal/dns/primary/sighting.go), [`tag.go`](../../internal/dns/primary/tag.go)), a replica that starts reads on for 10 s beyond its 3,600 statements. What it cannot read may have had any serial up to the first that it can. And a replica that finds a put-back writes a tag at once.
+
+The cost: while a tag has such an unknown zone above the primary's serial, the version after each change by hand is refused, until you send it with `halden submit --zone`, make the same change at the primary, or raise the serial above the one in the message.
+After a long way back, as from a date to 1, that lasts. A shared statement with a zone costs a replay, normally of 30 s of changes, and one more change that alters nothing. The first version in a long log without a tag can be 10 s later, and once a put-back has given such a log its tag, a version whose serial a change by hand had taken by then is refused.
+A tag uses one more field of its records, in which 0 is the cautious value.
+
+`TestAPrunedVersionUndoesNothingOnceSerialsHaveBegunAnew`, `TestAVersionBehindAFullTagUndoesNothingOnceSerialsHaveBegunAnew` and `TestARenumberedVersionInASharedStatementUndoesNothingOnceSerialsHaveBegunAnew` were marked, and pass now. The second also wanted a new version 8 to be published, which a full tag cannot tell from the old; it now wants a refusal that names the way out, and takes that.
+`TestAForgottenVersionUndoesNoChangeThatThePrimaryHasNotHad`, `TestARootThatTookAReplayIsKeptInTheLog`, `TestAPutBackInALogWithoutARecentTagIsNotUndone` and the random histories of `TestNoVersionUndoesAChangeByHandWhateverIsForgotten` failed before, and so did `TestNoVersionUndoesAChangeByHandHoweverItWasSent` without the exception that it had.
+With Knot, a version 36 back and one from a shared statement were each published again before, and are refused now. The random histories showed that a first try held up the primary after a repair under the same serial: `TestAZoneThatIsRepairedUnderItsSerialHoldsUpNoNewSerials`.
+`TestOneVersionThatIsTakenBackHoldsUpNoneInAPrunedLog` and `TestAnOldPutBackInALogWithoutATagHoldsUpNoVersion` limit the cost.
+
+**No fix is possible for two cases,** short of not following the primary. In both, a replica sees the same as if the version were new.
+If the published zone is one that the primary has had, a forgotten version looks like the primary's next. To refuse it is to refuse every version up to the old serial, and so to forbid to lower a serial. No tag of bounded size can hold every root. `TestAForgottenVersionDoesNotFollowThePrimarysOwnZone` is marked.
+And if no replica followed the primary when the serial was put back, and the higher serials are pruned, nothing shows that there were any. To refuse then is to refuse every version of every primary that the replicas begin to follow in a pruned log, for no serial is known to be high enough. `TestAPutBackThatNoReplicaSawIsNotUndoneInAPrunedLog` is marked.
+The same goes for serials that are further back than a replica reads in 10 s. Those could be read, but at over 31 million statements a year the first version would wait for that.
 
 **Still open.** If a change by hand has taken the serial of the hidden primary's next version, and the log has no recent tag, as after the upgrade from version 5 or when the replicas first follow the primary, that version may be refused with `raise the serial`. Raise the primary's serial above the published one.
-And if you put the published serial back with `--serial keep`, and the primary offers a version from before that, it can be published once more, which undoes the changes by hand since. That takes a log with no recent tag, or new serials that have begun and an old version that was pruned, is over 32 versions back, is below some 250 zones that you sent by hand, or was sent by hand under a higher serial with another change in its statement.
-So after you lower a serial, do not let the primary offer a zone with the old serials.
+And if you put the published serial back with `--serial keep`, and the primary later offers a version from before that, the replicas may no longer know it, and publish it once more. It then replaces only a zone that the primary has had itself, such as the one that you put back.
+It can undo other changes by hand only if you put the serial back before the replicas kept tags, and the higher serials are pruned or far back in the log. So after you lower a serial, do not let the primary offer a zone with the old serials.

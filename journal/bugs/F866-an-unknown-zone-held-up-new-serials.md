@@ -9,6 +9,8 @@ A tag says so with a bit in that zone's record.
 
 **Cost.** A new version with just that serial is refused while there is a change by hand to undo. [F44](F44-the-primarys-serials.md) has what is left.
 
+**Since then** a shared statement is replayed, so such a zone is seldom unknown. One that is also refuses a lower version that would undo a change by hand: see F44.
+
 **Tests.** Both cases of `TestAnUnknownZoneThatWasTakenBackHoldsUpNoNewSerials` failed before and pass now.
 
 **Attack.** A tester found that the old unknown zones, which a tag now keeps, took the places of its 32 old versions. After 40 changes by hand that wrote out a serial and shared their statements, the version before the last was published again, and undid a confirmed change.

@@ -3,12 +3,10 @@ package primary
 import (
 	"fmt"
 	"testing"
-
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // checkOldVersionBehind sends that many zones by hand after versions 8 and 9. Then the serials begin anew, and the primary offers 8.
-func checkOldVersionBehind(t *testing.T, zones int, shared bool) {
+func checkOldVersionBehind(t *testing.T, zones int, shared bool) *site {
 	s := newSite(t)
 	s.look(t, s.replica(), "8 bad", "8 bad")
 	s.look(t, s.replica(), "9 worse", "9 worse")
@@ -21,20 +19,21 @@ func checkOldVersionBehind(t *testing.T, zones int, shared bool) {
 	s.look(t, s.replica(), "5 a", "5 a")
 	s.byHand(addX)
 	s.look(t, s.replica(), "8 bad", "6 a x")
-	s.look(t, s.replica(), "8 new", "8 new")
+	return s
 }
 
 func TestZonesByHandPushNoOldVersionOutOfATag(t *testing.T) {
-	t.Run("unknown", func(t *testing.T) { checkOldVersionBehind(t, keptVersions+8, true) })
-	t.Run("known", func(t *testing.T) { checkOldVersionBehind(t, keptVersions+8, false) })
+	for name, shared := range map[string]bool{"shared": true, "alone": false} {
+		t.Run(name, func(t *testing.T) {
+			s := checkOldVersionBehind(t, keptVersions+8, shared)
+			s.look(t, s.replica(), "8 new", "8 new")
+		})
+	}
 }
 
-// The tag is full, and version 8 is its lowest zone.
+// The tag is full, and version 8 is its lowest zone. So a new version 8 cannot be told from it.
 func TestAVersionBehindAFullTagUndoesNothingOnceSerialsHaveBegunAnew(t *testing.T) {
-	if knownbug.Open(t, "F44") {
-		return
-	}
-	checkOldVersionBehind(t, maxSent, true)
+	checkOldVersionBehind(t, maxSent, true).checkDoubt(t, "8 new", "9 next")
 }
 
 func TestTheSerialsOfASignedZoneBeginAnewInTheLog(t *testing.T) {

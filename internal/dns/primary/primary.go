@@ -8,7 +8,7 @@
 // other's way.
 //
 // Begin at primary.go. transfer.go takes the zone, serial.go tells whether it is new, and publish.go submits it.
-// sighting.go reads in the log what has been published, which is a tally (tally.go), and tag.go writes it there.
+// sighting.go reads in the log what has been published, with replay.go. That is a tally (tally.go), and tag.go writes it there.
 package primary
 
 import (
@@ -33,7 +33,9 @@ const (
 	pollEvery    = 30 * time.Second
 	firstRetry   = time.Second
 	publishLimit = 5 * time.Minute
-	fudge        = 300 // seconds of clock error that TSIG allows, as RFC 8945 advises
+	// In a log without a recent tag, a replica that starts reads on for this long, since the serial may have been put back.
+	lookFar = 10 * time.Second
+	fudge   = 300 // seconds of clock error that TSIG allows, as RFC 8945 advises
 )
 
 // A Key is a TSIG key.
@@ -83,6 +85,8 @@ type Follower struct {
 	notified chan struct{}
 	copy     *snapshot.Snapshot // the primary's zone, as last transferred; or nil
 	last     *sighting          // or nil
+	base     base               // the zone of the last sighting
+	lookFar  time.Duration      // see [Follower.sight]
 	refused  *refusal           // or nil
 	doubted  doubt              // the last, since a serial was put back
 	found    snapshot.Hash      // the root of a version that was found to be published, perhaps without a tag
@@ -97,7 +101,7 @@ func Open(config Config) (*Follower, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Follower{config: config, port: port, notified: make(chan struct{}, 1)}, nil
+	return &Follower{config: config, port: port, notified: make(chan struct{}, 1), lookFar: lookFar}, nil
 }
 
 // Run follows the primary until ctx ends. It logs failures, and tries again.
@@ -169,10 +173,11 @@ func (f *Follower) publish(ctx context.Context, version, target *snapshot.Snapsh
 		return s, number, err
 	}
 	return Publish(ctx, authority, target, func(published *snapshot.Snapshot) error {
-		if err := CheckSerial(published, target, apex); err != nil {
+		f.sight(ctx, published, number, tagHorizon)
+		if err := CheckSerial(published, target, apex); err != nil && f.last.sentAs(version, published, apex) == nil {
 			return err
 		}
-		if f.sight(ctx, published, number, tagHorizon); !f.isNew(version, published) {
+		if !f.isNew(version, published) {
 			return f.last.notNew(version, published, apex)
 		}
 		if err := f.checkPutBack(ctx, version); err != nil {

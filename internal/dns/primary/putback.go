@@ -47,6 +47,13 @@ func (s *sighting) beginsAnew(version, published *snapshot.Snapshot, apex snapsh
 	return putBack && (isVersion(published, version, apex) || s.lists(version, apex))
 }
 
+// repairedAs reports whether a version is published in place of the tally's, under that one's serial, while old
+// zones are unknown. It needs a tag, or the next version would seem to undo a change by hand: see [sighting.primaryHad].
+func (s *sighting) repairedAs(version, published *snapshot.Snapshot, apex snapshot.Name) bool {
+	return serialOf(version, apex) == s.serial && version.Root() != s.version && isVersion(published, version, apex) &&
+		slices.ContainsFunc(s.sent, func(z sentZone) bool { return z.exact && z.unknown() })
+}
+
 // oldBar returns a test for an unknown zone of the old serials that holds up every version up to its own.
 // It is above the published serial, or has been: changes by hand may have made up the difference since.
 func oldBar(published uint32) func(sentZone) bool {
@@ -56,23 +63,41 @@ func oldBar(published uint32) func(sentZone) bool {
 }
 
 // needsWhole reports whether another zone under the serial of the copy would matter, which an IXFR cannot show.
-// It would if that is the published zone, or if the serials may begin anew with it.
+// It would if that is the published zone or was sent by hand since a serial was put back, or if the serials may begin anew with it.
 func (s *sighting) needsWhole(held, published *snapshot.Snapshot, apex snapshot.Name) bool {
-	serial := serialOf(published, apex)
-	return serial == serialOf(held, apex) && !isVersion(published, held, apex) || s.void || slices.ContainsFunc(s.sent, oldBar(serial))
+	serial, own := serialOf(published, apex), serialOf(held, apex)
+	repaired := func(z sentZone) bool {
+		return z.serial == own && own == s.serial && !z.takenBack && z.root != held.Root()
+	}
+	return serial == own && !isVersion(published, held, apex) || slices.ContainsFunc(s.sent, repaired) ||
+		s.void || slices.ContainsFunc(s.sent, oldBar(serial))
 }
 
 // tallyWith returns that of f.last once a version has been published too. If a void tally
 // ends with that, it lists the last of the old versions that the log shows within [pollEvery].
+// For all the others it lists one unknown zone, with the highest serial that they may have had: nothing is left out.
 //
-// An unknown zone of the old serials would hold up all new ones until those reach it. So from now on it stands only for its own.
+// An unknown zone of the old serials would hold up all new ones until those reach it. So it is marked: see [sighting.sentAs].
 func (f *Follower) tallyWith(ctx context.Context, version, published *snapshot.Snapshot) tally {
 	t := f.last.with(version, f.config.Zone)
 	if f.last.void {
 		ctx, cancel := context.WithTimeout(ctx, pollEvery)
 		defer cancel()
-		zones, _ := f.publishedFrom(ctx, t.serial+1)
-		for _, z := range lastOfEachKind(zones) {
+		zones, err := f.publishedFrom(ctx, t.serial+1)
+		kept, rest := lastOfEachKind(zones)
+		highest := t.serial
+		if err != nil && zone.Newer(f.last.unnamedUpTo(), highest) {
+			highest = f.last.unnamedUpTo()
+		}
+		for _, z := range rest {
+			if zone.Newer(z.serial, highest) && !slices.ContainsFunc(t.sent, z.same) {
+				highest = z.serial
+			}
+		}
+		if highest != t.serial {
+			kept = append(kept, sentZone{serial: highest, exact: true, forgotten: true})
+		}
+		for _, z := range kept {
 			i := slices.IndexFunc(t.sent, z.same)
 			z.takenBack = i < 0 || t.sent[i].takenBack // a void tally lists all that were sent since
 			t.list(z)
@@ -85,17 +110,20 @@ func (f *Follower) tallyWith(ctx context.Context, version, published *snapshot.S
 	return t
 }
 
-// lastOfEachKind returns the first [keptVersions] of the versions, of the zones by hand and of the unknown zones, which come the last first.
-func lastOfEachKind(zones []sentZone) (kept []sentZone) {
+// lastOfEachKind returns the first [keptVersions] of the versions, of the zones by hand and of the unknown zones, which come the last first,
+// and the rest.
+func lastOfEachKind(zones []sentZone) (kept, rest []sentZone) {
 	type kind struct{ unknown, version bool }
 	counts := map[kind]int{}
 	for _, z := range zones {
 		k := kind{z.unknown(), z.exact && !z.unknown()}
 		if counts[k]++; counts[k] <= keptVersions {
 			kept = append(kept, z)
+		} else {
+			rest = append(rest, z)
 		}
 	}
-	return kept
+	return kept, rest
 }
 
 // publishedFrom returns the versions and the zones by hand that have had a serial of at least least, the last first.
@@ -106,12 +134,13 @@ func (f *Follower) publishedFrom(ctx context.Context, least uint32) (zones []sen
 		for _, z := range all {
 			key := sentZone{serial: z.serial, root: z.root}
 			if i, seen := places[key]; seen {
-				zones[i].exact = zones[i].exact && z.exact
+				zones[i].exact, zones[i].forgotten = zones[i].exact && z.exact, zones[i].forgotten && z.forgotten
 			} else if !zone.Newer(least, z.serial) {
 				places[key], zones = len(zones), append(zones, z)
 			}
 		}
 	}
+	next := f.last.tally // the first after the change that is being read
 	for n := f.last.number; n > 0; n-- {
 		changes, err := f.changes(ctx, n)
 		if err != nil {
@@ -123,12 +152,24 @@ func (f *Follower) publishedFrom(ctx context.Context, least uint32) (zones []sen
 				return zones, nil
 			} else if tagged {
 				note(t.lastVersion())
+				next = t
 			} else if z, sent, err := f.sentBy(changes, i, n); err != nil {
 				return zones, err
 			} else if sent {
-				note(z)
+				note(next.standsFor(z)...)
 			}
 		}
 	}
 	return zones, nil
+}
+
+// standsFor returns what is known of a zone that was sent before the tally, and after any other.
+// If it shared its statement, the tally lists it: with its root, or as unknown, or within an unknown zone above it.
+func (t tally) standsFor(z sentZone) []sentZone {
+	if !z.shared || !slices.ContainsFunc(t.sent, func(l sentZone) bool { return l.serial == z.serial }) {
+		return []sentZone{{serial: z.serial, root: z.root}}
+	}
+	return slices.DeleteFunc(slices.Clone(t.sent), func(l sentZone) bool {
+		return l.serial != z.serial && !(l.unknown() && zone.Newer(l.serial, z.serial))
+	})
 }

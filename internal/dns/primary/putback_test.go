@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
-
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 func TestTheLastVersionUndoesNoZoneWithALowerSerial(t *testing.T) {
@@ -109,11 +107,8 @@ func TestSerialsThatBeginAnewForgetOnlyTheOldUnknownZones(t *testing.T) {
 	s.look(t, s.replica(), "4 e", "5 e")
 }
 
-// Nothing is left of version 8, so it is taken for a new one with that serial.
+// Nothing is left of version 8, and the tag says so.
 func TestAPrunedVersionUndoesNothingOnceSerialsHaveBegunAnew(t *testing.T) {
-	if knownbug.Open(t, "F44") {
-		return
-	}
 	s := putBack(t)
 	s.outage(t)
 	s.look(t, s.replica(), "7 a", "7 a")

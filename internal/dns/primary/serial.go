@@ -72,13 +72,17 @@ func (f *Follower) isNew(version, published *snapshot.Snapshot) bool {
 // sentAs returns the zones sent by hand that may be this version. One that is above the published serial has been taken back.
 //
 // They count only if there is a change by hand to undo, so a version may return to the records of such a zone.
+//
+// Once the serials have begun anew, an unknown zone of the old ones may be any version up to its own. To refuse all those
+// would stop the primary. So they are refused only if they would undo a change by hand that the primary has not had too.
 func (s *sighting) sentAs(version, published *snapshot.Snapshot, apex snapshot.Name) (zones []sentZone) {
 	own := serialOf(version, apex)
 	above := zone.Newer(own, serialOf(published, apex))
 	for _, z := range s.sent {
 		switch {
 		case s.clean:
-		case z.exact && above && z.serial != own: // the new serials may have the records of an old version
+		case z.exact && !z.unknown() && above && z.serial != own: // the new serials may have the records of an old version
+		case z.exact && z.unknown() && (z.forgotten || z.serial != own) && s.primaryHad(published, version, apex):
 		case z.unknown() && s.untagged && !above && !zone.Newer(own, s.serial): // that is left to [Follower.judge]
 		case z.mayBe(version, apex):
 			zones = append(zones, z)
@@ -87,10 +91,22 @@ func (s *sighting) sentAs(version, published *snapshot.Snapshot, apex snapshot.N
 	return zones
 }
 
+// primaryHad reports whether the published zone has the records of the primary's last version, or of the one that it offers.
+func (s *sighting) primaryHad(published, version *snapshot.Snapshot, apex snapshot.Name) bool {
+	if zone.SOA(apex, published.Lookup(apex)) == nil {
+		return false
+	}
+	return !s.void && withSerial(published, apex, s.serial).Root() == s.version ||
+		withSerial(published, apex, serialOf(version, apex)).Root() == version.Root()
+}
+
 // notNew returns the error for a version that [Follower.isNew] has refused, with the serial that ends the doubt.
 func (s *sighting) notNew(version, published *snapshot.Snapshot, apex snapshot.Name) error {
 	own := serialOf(version, apex)
 	highest := own
+	if was := serialOf(published, apex); zone.Newer(was, own) {
+		highest = was
+	}
 	for _, z := range s.sentAs(version, published, apex) {
 		if zone.Newer(z.serial, highest) {
 			highest = z.serial
@@ -106,8 +122,9 @@ func (s *sighting) lists(version *snapshot.Snapshot, apex snapshot.Name) bool {
 
 // mayTag reports whether a version that was sent as z may get a tag. In a log without one, a zone
 // with a higher serial may be a later version that version 5 has published: then the primary has gone back.
+// One that has been taken back is not.
 func (s *sighting) mayTag(z sentZone) bool {
-	return !s.untagged || !slices.ContainsFunc(s.sent, func(later sentZone) bool { return zone.Newer(later.serial, z.serial) })
+	return !s.untagged || !slices.ContainsFunc(s.sent, func(later sentZone) bool { return !later.takenBack && zone.Newer(later.serial, z.serial) })
 }
 
 // judge is for a version of which f.last, having no tag, says nothing. It reads further back, and notes what that shows.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
-	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
 
@@ -29,25 +29,33 @@ func unseen(published *snapshot.Snapshot, number uint64, apex snapshot.Name) *si
 	return &sighting{tally: tally{serial: serial, sent: []sentZone{{serial: serial}}}, number: number, untagged: true}
 }
 
-// sight brings f.last up to statement number, whose zone is published. It reads at most horizon statements.
+// sight brings f.last up to statement number, whose zone is published. It reads horizon statements
+// back for a tag, and then goes on for f.lookFar.
 func (f *Follower) sight(ctx context.Context, published *snapshot.Snapshot, number, horizon uint64) {
 	apex, last := f.config.Zone, f.last
 	if last != nil && (last.number > number || last.untagged && last.gap != nil && f.canRead(ctx, last.gap)) {
 		last = nil
 	}
-	from := number - min(number, horizon)
+	var from uint64
 	if last != nil {
-		from = max(from, last.number)
+		from = last.number
 	}
-	r, err := f.readBack(ctx, from, number)
+	r, err := f.readBack(ctx, from, number, horizon)
+	roots := f.replay(ctx, r.shared())
+	for i, z := range r.sent {
+		if z.shared {
+			r.sent[i].root = roots[r.places[i]]
+		}
+	}
+	f.base = base{published, number}
 	var next sighting
 	switch {
 	case r.tagged != 0:
 		next = sighting{tally: r.tag, tagged: r.tagged}
-	case err == nil && last != nil && last.number == from:
+	case r.whole && last != nil:
 		next = *last
 	default:
-		f.last = r.withoutTag(unseen(published, number, apex), err == nil && from == 0)
+		f.last = r.withoutTag(unseen(published, number, apex))
 		if f.last.gap, _ = errors.AsType[*unread](err); err != nil && f.last.gap == nil {
 			f.last.gap = &unread{err, number} // it was interrupted, and tries again
 		}
@@ -65,13 +73,29 @@ type reading struct {
 	tag     tally
 	tagged  uint64     // the statement with that tag, or 0 if they have none
 	sent    []sentZone // in the order of the log
+	places  []place    // of those zones
 	changed bool       // by hand
+	whole   bool       // they have no tag, and all were read
+}
+
+// shared returns the places of the zones that share their statement.
+func (r reading) shared() (places []place) {
+	for i, z := range r.sent {
+		if z.shared {
+			places = append(places, r.places[i])
+		}
+	}
+	return places
 }
 
 // readBack reads the statements after from, backwards from number. With an error, it returns what it has read.
-func (f *Follower) readBack(ctx context.Context, from, number uint64) (r reading, err error) {
-	apex := f.config.Zone
+func (f *Follower) readBack(ctx context.Context, from, number, horizon uint64) (r reading, err error) {
+	defer func() { slices.Reverse(r.sent); slices.Reverse(r.places) }()
+	apex, until := f.config.Zone, time.Now().Add(f.lookFar)
 	for n := number; n > from; n-- {
+		if number-n >= horizon && !time.Now().Before(until) {
+			return r, nil
+		}
 		changes, err := f.changes(ctx, n)
 		if err != nil {
 			return r, err
@@ -85,10 +109,11 @@ func (f *Follower) readBack(ctx context.Context, from, number uint64) (r reading
 			if z, sent, err := f.sentBy(changes, i, n); err != nil {
 				return r, err
 			} else if sent {
-				r.sent = slices.Insert(r.sent, 0, z)
+				r.sent, r.places = append(r.sent, z), append(r.places, place{n, i})
 			}
 		}
 	}
+	r.whole = true
 	return r, nil
 }
 
@@ -98,7 +123,7 @@ func (f *Follower) sentBy(changes []snapshot.Change, i int, number uint64) (z se
 	if !written || tagged {
 		return z, false, nil
 	}
-	if z.serial = serial; i == len(changes)-1 { // a statement has only the root that its last change leaves
+	if z.serial, z.shared = serial, i < len(changes)-1; !z.shared {
 		if z.root, err = f.config.Authority.Root(number); err != nil {
 			return z, false, &unread{err, number}
 		}
@@ -106,14 +131,17 @@ func (f *Follower) sentBy(changes []snapshot.Change, i int, number uint64) (z se
 	return z, true, nil
 }
 
-// withoutTag adds a reading that has no tag to a sighting of nothing. whole says that it began with the log.
-func (r reading) withoutTag(s *sighting, whole bool) *sighting {
-	if whole {
+// withoutTag adds a reading that has no tag to a sighting of nothing.
+//
+// The part that was not read is taken to have no serial above that of the first zone after it.
+func (r reading) withoutTag(s *sighting) *sighting {
+	if r.whole {
 		s.sent = nil
-	} else if len(r.sent) > 0 && zone.Newer(s.serial, r.sent[0].serial) {
-		s.sent[0].serial = r.sent[0].serial // no serial before that zone was higher
+	} else if len(r.sent) > 0 {
+		s.sent[0].serial = r.sent[0].serial
 	}
 	for _, z := range r.sent {
+		s.takeBack(z.serial)
 		s.list(z)
 	}
 	return s

@@ -22,7 +22,7 @@ import (
 const (
 	// The last tag is written again after this many statements, since a pruned log keeps only 600.
 	renewTagAfter = 500
-	// A replica looks at most this many statements back for a tag, unless a version depends on it.
+	// A replica looks this many statements back for a tag, however long that takes.
 	tagHorizon = 3600
 )
 
@@ -37,7 +37,7 @@ func (f *Follower) keepTag(ctx context.Context, published, version *snapshot.Sna
 	if version.Root() != f.found || zone.Newer(own, serialOf(published, apex)) {
 		return nil
 	}
-	if !last.untagged && !zone.Newer(own, last.serial) && !last.beginsAnew(version, published, apex) {
+	if !last.untagged && !zone.Newer(own, last.serial) && !last.beginsAnew(version, published, apex) && !last.repairedAs(version, published, apex) {
 		return nil
 	}
 	return f.submitTag(ctx, published, f.tallyWith(ctx, version, published))
@@ -56,13 +56,21 @@ func (f *Follower) repeatTag(ctx context.Context) {
 		return
 	}
 	f.sight(ctx, published, number, tagHorizon)
-	last := f.last
-	if last.untagged || number < last.tagged+renewTagAfter {
+	if !f.last.tagIsDue(serialOf(published, apex)) {
 		return
 	}
-	if err := f.submitTag(ctx, published, last.tally); err != nil && !errors.Is(err, errOvertaken) {
+	if err := f.submitTag(ctx, published, f.last.tally); err != nil && !errors.Is(err, errOvertaken) {
 		f.config.Log.Warn("cannot note the primary's serial in the log again", "reason", err)
 	}
+}
+
+// tagIsDue reports whether the last tag is old, or the sighting has what a replica that starts might not find out:
+// a root that took a replay, or in a log without a tag, that the serial has been put back.
+func (s *sighting) tagIsDue(published uint32) bool {
+	if s.untagged {
+		return s.void || slices.ContainsFunc(s.sent, func(z sentZone) bool { return zone.Newer(z.serial, published) })
+	}
+	return s.number >= s.tagged+renewTagAfter || slices.ContainsFunc(s.sent, func(z sentZone) bool { return z.shared && !z.unknown() })
 }
 
 func (f *Follower) submitTag(ctx context.Context, published *snapshot.Snapshot, t tally) error {

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
-
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // renew lets statements pass, with a replica that looks every 100, and then prunes all but 600.
@@ -159,11 +157,8 @@ func TestAnotherZoneUnderARefusedSerialIsFetched(t *testing.T) {
 	})
 }
 
-// Neither the root nor the serial of version 8 is in the log.
+// No statement has the root or the serial of version 8.
 func TestARenumberedVersionInASharedStatementUndoesNothingOnceSerialsHaveBegunAnew(t *testing.T) {
-	if knownbug.Open(t, "F44") {
-		return
-	}
 	s := newSite(t)
 	s.look(t, s.replica(), "7 a", "7 a")
 	must(0, s.publish("9 bad", true))
@@ -174,39 +169,28 @@ func TestARenumberedVersionInASharedStatementUndoesNothingOnceSerialsHaveBegunAn
 }
 
 // Versions are sent by hand with any serial, under their own or a higher one, and alone in their statement or not. None undoes
-// a change by hand, but for the case above. And once the primary's version has been sent by hand, its new serials are followed.
+// a change by hand. And once the primary's version has been sent by hand, its new serials are followed.
 func TestNoVersionUndoesAChangeByHandHoweverItWasSent(t *testing.T) {
 	s := newSite(t)
 	rapid.Check(t, func(r *rapid.T) {
 		s.reset()
-		type version struct {
-			text string
-			lost bool // it was sent under a higher serial, in a shared statement
-		}
-		f, published, changed, made := s.replica(), []version{{text: "1 a"}}, false, 0
+		f, published, changed, made := s.replica(), []string{"1 a"}, false, 0
 		f.refresh(t.Context())
-		shared := map[int]bool{} // the serials of zones that shared their statement
 		serials, sharing := rapid.IntRange(1, 12), rapid.SampledFrom([]bool{false, false, true})
 		fresh := func(serial int) string {
 			made++
 			return fmt.Sprint(serial, " v", made)
 		}
 		show := func(text string) bool {
-			was, tags := s.head().Root(), len(s.numbers)
+			was := s.head().Root()
 			s.version.Store(text)
 			f.copy = nil // or a serial that is used again might go unseen
-			if f.refresh(t.Context()); len(s.numbers) > tags {
-				for i, v := range published {
-					if v.lost { // its serials may have begun anew
-						published[i] = version{text: "1 a"}
-					}
-				}
-			}
+			f.refresh(t.Context())
 			return s.head().Root() != was
 		}
 		look := func(r *rapid.T) {
-			if v := rapid.SampledFrom(published).Draw(r, "version"); show(v.text) && changed {
-				r.Fatalf("%q was published again", v.text)
+			if v := rapid.SampledFrom(published).Draw(r, "version"); show(v) && changed {
+				r.Fatalf("%q was published again", v)
 			}
 		}
 		r.Repeat(map[string]func(*rapid.T){
@@ -219,10 +203,9 @@ func TestNoVersionUndoesAChangeByHandHoweverItWasSent(t *testing.T) {
 					return
 				}
 				own, step, shares := serials.Draw(r, "serial"), rapid.IntRange(0, 2).Draw(r, "step"), sharing.Draw(r, "shares")
-				published, changed = append(published, version{fresh(own), shares && step > 0}), true
+				published, changed = append(published, fresh(own)), true
 				if must(0, s.publish(fmt.Sprint(own+step, " v", made), false)); shares {
 					s.byHandAtOnce(addY)
-					shared[own+step] = true
 				}
 			},
 			"version": func(r *rapid.T) {
@@ -230,7 +213,7 @@ func TestNoVersionUndoesAChangeByHandHoweverItWasSent(t *testing.T) {
 					return
 				}
 				if text := fresh(serials.Draw(r, "serial")); show(text) {
-					published, changed = append(published, version{text: text}), false
+					published, changed = append(published, text), false
 				}
 			},
 			"begin anew": func(r *rapid.T) {
@@ -242,9 +225,9 @@ func TestNoVersionUndoesAChangeByHandHoweverItWasSent(t *testing.T) {
 				must(0, s.publish(first, false))
 				show(first)
 				s.byHand(addX)
-				if published, changed = append(published, version{text: first}), true; show(next) {
-					published, changed = append(published, version{text: next}), false
-				} else if !shared[own+1] {
+				if published, changed = append(published, first), true; show(next) {
+					published, changed = append(published, next), false
+				} else {
 					r.Fatalf("%q was not published", next)
 				}
 			},

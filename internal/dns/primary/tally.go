@@ -15,6 +15,7 @@ const maxSent = 256
 type tally struct {
 	serial  uint32
 	version snapshot.Hash // the root of the version with that serial, if it is known
+	lead    uint32        // how far serial is above every version and zone that is not named here, at the least
 	sent    []sentZone    // those above serial, and those that put the published serial back; all, once it is void
 	clean   bool          // a version has replaced the zone, and no change by hand has followed
 
@@ -28,7 +29,10 @@ type sentZone struct {
 	serial uint32
 	root   snapshot.Hash // zero if it is not known: then it may be any of those versions
 
-	exact     bool // it stands only for a version with this very serial
+	// It is a version with this very serial. Or if it is unknown, the serials have begun anew since: see [sighting.sentAs].
+	exact     bool
+	forgotten bool // it is no zone, but stands for old ones up to its serial that are pruned, or too many to list
+	shared    bool // another change followed it in its statement, and no tag has listed it yet
 	takenBack bool // the published serial has been put back below it since, so it shows nothing of the present serials
 }
 
@@ -44,8 +48,7 @@ func (z sentZone) mayBe(version *snapshot.Snapshot, apex snapshot.Name) bool {
 	if !z.unknown() {
 		return z.is(version, apex)
 	}
-	own := serialOf(version, apex)
-	return own == z.serial || !z.exact && !zone.Newer(own, z.serial)
+	return !zone.Newer(serialOf(version, apex), z.serial)
 }
 
 func (z sentZone) same(other sentZone) bool { return z.serial == other.serial && z.root == other.root }
@@ -55,10 +58,22 @@ func (t tally) lastVersion() sentZone {
 	return sentZone{serial: t.serial, root: t.version, exact: true}
 }
 
+// unnamedUpTo returns the highest serial that a version or zone may have had which the tally does not name.
+func (t tally) unnamedUpTo() uint32 { return t.serial - t.lead }
+
 // with returns the tally once a version has been published too.
 func (t tally) with(version *snapshot.Snapshot, apex snapshot.Name) tally {
-	t.serial, t.version, t.void = serialOf(version, apex), version.Root(), false
-	t.sent = slices.DeleteFunc(slices.Clone(t.sent), func(z sentZone) bool { return !zone.Newer(z.serial, t.serial) })
+	own, unnamed := serialOf(version, apex), t.unnamedUpTo()
+	for _, z := range append([]sentZone{t.lastVersion()}, t.sent...) {
+		if z.root != version.Root() && !zone.Newer(z.serial, own) && zone.Newer(z.serial, unnamed) {
+			unnamed = z.serial
+		}
+	}
+	if t.lead = 0; zone.Newer(own, unnamed) {
+		t.lead = own - unnamed
+	}
+	t.serial, t.version, t.void = own, version.Root(), false
+	t.sent = slices.DeleteFunc(slices.Clone(t.sent), func(z sentZone) bool { return !z.shared && !zone.Newer(z.serial, own) })
 	return t
 }
 
@@ -66,7 +81,8 @@ func (t tally) with(version *snapshot.Snapshot, apex snapshot.Name) tally {
 func (t *tally) list(z sentZone) {
 	t.sent = slices.Clone(t.sent)
 	if i := slices.IndexFunc(t.sent, z.same); i >= 0 {
-		z.exact = z.exact && t.sent[i].exact
+		old := t.sent[i]
+		z.exact, z.forgotten, z.shared = z.exact && old.exact, z.forgotten && old.forgotten, z.shared || old.shared
 		t.sent[i] = z
 	} else if t.sent = append(t.sent, z); len(t.sent) > maxSent {
 		slices.SortStableFunc(t.sent, func(a, b sentZone) int { return int(int32(a.serial - b.serial)) })
@@ -83,14 +99,20 @@ func (t *tally) add(z sentZone) {
 			t.list(t.lastVersion())
 		}
 	}
-	lower := t.void
+	if t.takeBack(z.serial) || t.void || z.shared || z.serial != t.serial {
+		t.list(z)
+	} else if z.root != t.version {
+		t.lead = 0
+	}
+}
+
+// takeBack marks the zones above a serial, and reports whether there are any.
+func (t *tally) takeBack(serial uint32) (found bool) {
 	t.sent = slices.Clone(t.sent)
-	for i, old := range t.sent {
-		if zone.Newer(old.serial, z.serial) {
-			t.sent[i].takenBack, lower = true, true
+	for i, z := range t.sent {
+		if zone.Newer(z.serial, serial) {
+			t.sent[i].takenBack, found = true, true
 		}
 	}
-	if lower || z.serial != t.serial {
-		t.list(z)
-	}
+	return found
 }
