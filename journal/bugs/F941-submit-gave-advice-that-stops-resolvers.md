@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `repeat.txtar` required the advice, and now requires that it is gone. It failed before.
+**Tests.** `repeat.txtar` required the advice, and now requires that it is gone. It failed before. The tester's script gives those flags whatever it is told, so its zone is still held back, as it must be.
