@@ -387,3 +387,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F944](F944-an-edit-of-the-owner-at.md) | an edit of `@` was confirmed, and made a new name | fixed |
 | [F945](F945-a-full-certificate-on-one-disk.md) | a former leader served a full certificate that no other replica had | fixed |
 | [F946](F946-an-added-replica-never-heard-of-evidence.md) | a replica that was added never heard of evidence | fixed |
+| [F947](F947-a-large-change-waited-for-a-paused-replica.md) | through the front, a large change waited out its timeout for a paused replica | fixed |
