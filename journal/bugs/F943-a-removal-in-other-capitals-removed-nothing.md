@@ -9,3 +9,5 @@
 **Cost.** To remove one of two spellings takes `--force`, or `replace`.
 
 **Tests.** `TestARemovalThatLeavesTheRecordInOtherCapitalsIsRefused` failed before.
+
+**Attack.** A tester stopped the log with 800 removals at a name of 1,500 records, since the check read the name again for each. It now reads each name once: `TestManyRemovalsAtOneNameReadItOnce` failed before.

@@ -12,31 +12,45 @@ import (
 
 // CheckRemovals returns an error if the change that makes next of old removes a record, and leaves one that DNS takes
 // for the same. An edit compares a record's data byte for byte, and DNS ignores the case of the names in it.
+// Its work follows the size of the change, and of the names that it touches, each counted once.
 func CheckRemovals(old, next *snapshot.Snapshot, change []byte) error {
 	removals, err := snapshot.Removals(change)
+	left := map[snapshot.Name]map[spelling]snapshot.Record{}
 	for _, e := range removals {
 		if nameWords[e.Type] == nil {
 			continue
 		}
-		had, left := map[string]bool{}, map[string]snapshot.Record{}
-		for _, r := range old.Lookup(e.Name) {
-			if r.Type == e.Type {
-				had[string(r.Data)] = true
-			}
-		}
-		for _, r := range next.Lookup(e.Name) {
-			if r.Type == e.Type && had[string(r.Data)] {
-				left[folded(r.Data)] = r
-			}
+		if left[e.Name] == nil {
+			left[e.Name] = inBoth(old.Lookup(e.Name), next.Lookup(e.Name))
 		}
 		for _, r := range e.Records {
-			twin, found := left[folded(r.Data)]
+			// A twin is as long as r.
+			twin, found := left[e.Name][spelling{r.Type, folded(r.Data)}]
 			if found && !bytes.Equal(twin.Data, r.Data) && isDuplicate(e.Name, r, twin) {
 				return fmt.Errorf("%v would keep that record, which is there in other capitals: send \"remove %v %s\"", e.Name, e.Name, typeAndData(twin))
 			}
 		}
 	}
 	return err
+}
+
+type spelling struct {
+	rrtype uint16
+	data   string
+}
+
+// inBoth returns the records that a change has left, by their data in small letters.
+func inBoth(old, next []snapshot.Record) map[spelling]snapshot.Record {
+	had, left := map[spelling]bool{}, map[spelling]snapshot.Record{}
+	for _, r := range old {
+		had[spelling{r.Type, string(r.Data)}] = true
+	}
+	for _, r := range next {
+		if had[spelling{r.Type, string(r.Data)}] {
+			left[spelling{r.Type, folded(r.Data)}] = r
+		}
+	}
+	return left
 }
 
 func folded(data []byte) string {

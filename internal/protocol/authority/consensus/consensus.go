@@ -145,7 +145,9 @@ func New(env core.Env, c Config) (*Node, error) {
 	if store.group == 0 || damage != nil {
 		n.rewrite()
 	}
-	n.restart()
+	if n.restart(); n.borrowsID() {
+		n.takeOwnID()
+	}
 	return n, nil
 }
 

@@ -54,6 +54,33 @@ func (n *Node) isMember(id uint64) bool {
 	return slices.ContainsFunc(n.store.members, func(m Member) bool { return m.ID == id })
 }
 
+func (n *Node) isMemberAs(id uint64, peer core.Peer) bool {
+	return slices.ContainsFunc(n.store.members, func(m Member) bool { return m.ID == id && m.Peer == peer })
+}
+
+// borrowsID reports whether this replica runs on a copy of another's folder. It may only have moved,
+// unless that other is still in the configuration, or speaks with the same ID.
+func (n *Node) borrowsID() bool {
+	id := n.store.id
+	if n.isMemberAs(id, n.env.Self) {
+		return false
+	}
+	for name := range n.peers {
+		if p := n.live(name); p != nil && p.ID == id {
+			return true
+		}
+	}
+	return slices.ContainsFunc(n.Configured, func(p core.Peer) bool { return n.isMemberAs(id, p) })
+}
+
+// takeOwnID begins a new life. The log stays, since it may be the best that is left.
+func (n *Node) takeOwnID() {
+	n.env.Log.Warn("the data folder is a copy of another replica's: going on from it as a new member")
+	n.store.id = n.newID()
+	n.rewrite()
+	n.restart()
+}
+
 // tendMembers proposes the next change of members, or founds or leaves a group. It looks every 20 ms at
 // most, since the node is woken for every witness's answer.
 func (n *Node) tendMembers() {
@@ -61,7 +88,9 @@ func (n *Node) tendMembers() {
 		return
 	}
 	n.tendAt = n.now.Add(heartbeat / 4)
-	if n.misfounded() {
+	if n.borrowsID() {
+		n.takeOwnID()
+	} else if n.misfounded() {
 		n.env.Log.Warn("the replicated log has no record of any work, and lists other replicas than the configuration; rebuilding without it")
 		n.dropLog()
 	} else if n.superseded() || n.outweighed() {
@@ -87,7 +116,7 @@ func (n *Node) nextChange() (Member, raftpb.ConfChangeType, bool) {
 	wanted := n.App.Replicas()
 	for _, m := range n.store.members {
 		p := n.live(m.Peer)
-		replaced := m.ID != n.store.id && (m.Peer == n.env.Self || p != nil && p.ID != m.ID && n.isMember(p.ID))
+		replaced := m.ID != n.store.id && (m.Peer == n.env.Self || p != nil && p.ID != m.ID && n.isMemberAs(p.ID, m.Peer))
 		if m.ID != n.store.id && !slices.Contains(wanted, m.Peer) || replaced {
 			return m, raftpb.ConfChangeRemoveNode, true
 		}
@@ -169,6 +198,9 @@ func (n *Node) considerFounding() {
 				elsewhere++
 			}
 			continue
+		}
+		if slices.ContainsFunc(founders, func(m Member) bool { return m.ID == p.ID }) {
+			continue // one of the two is about to take another ID
 		}
 		founders, newest = append(founders, Member{p.ID, peer, true}), max(newest, p.Group)
 		if best == nil || compareLogs(p, best) > 0 {

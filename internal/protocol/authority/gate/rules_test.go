@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -279,5 +280,20 @@ func TestARemovalThatLeavesTheRecordInOtherCapitalsIsRefused(t *testing.T) {
 			wantError(t, Policy{}.Check(on, parse(lines...)), refusal)
 			wantError(t, forced.Check(on, parse(lines...)), "")
 		}
+	}
+}
+
+func TestManyRemovalsAtOneNameReadItOnce(t *testing.T) {
+	var servers []string
+	for i := range 1000 {
+		servers = append(servers, fmt.Sprintf("add a.test. NS n%d.", i))
+	}
+	on := testzone.Edit(testzone.New(1), servers...)
+	allocations := func(removals int) float64 {
+		change := parse(slices.Repeat([]string{"remove a.test. NS absent."}, removals)...)
+		return testing.AllocsPerRun(1, func() { wantError(t, Policy{}.Check(on, change), "") })
+	}
+	if one, many := allocations(1), allocations(100); many > 2*one {
+		t.Errorf("one removal takes %v allocations, and a hundred %v", one, many)
 	}
 }
