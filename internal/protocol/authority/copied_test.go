@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/core"
 )
 
 func TestReplicasGoOnFromTheBackupOfAnother(t *testing.T) {
@@ -39,5 +40,29 @@ func TestANewcomerMayBeginWithTheBackupOfAnother(t *testing.T) {
 }
 
 func (n *network) votersInTouch() int {
-	return len(slices.DeleteFunc(n.replicas[0].Replicas(), func(r authority.ReplicaInfo) bool { return !r.Voter || !r.InTouch }))
+	return len(slices.DeleteFunc(n.running()[0].Replicas(), func(r authority.ReplicaInfo) bool { return !r.Voter || !r.InTouch }))
+}
+
+func TestARebuildGoesOnFromDisksAtNewAddresses(t *testing.T) {
+	for _, c := range []struct{ replicas, disks int }{{1, 1}, {3, 1}, {3, 3}} {
+		t.Run(fmt.Sprint(c.disks, " of ", c.replicas), func(t *testing.T) {
+			n := newNetwork(t, c.replicas, mayRebuild)
+			n.must(n.addToken("alice"))
+			n.must(n.confirm(n.leader(), n.change("old")))
+			old := slices.Clone(n.replicas)
+			n.kill(old...)
+			n.config.Replicas = nil
+			for i, r := range old {
+				fresh := n.newReplica()
+				if n.config.Replicas = append(n.config.Replicas, fresh.peer); i < c.disks {
+					fresh.disk = r.disk.Clone()
+				}
+			}
+			head := n.witnesses[core.Witness(n.keys.Roster, 0)].Ledger().Head().Number
+			n.start(n.replicas[c.replicas:]...)
+			n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 && n.votersInTouch() == c.replicas })
+			n.insist(n.change("new"))
+			n.hasTokens("alice")
+		})
+	}
 }

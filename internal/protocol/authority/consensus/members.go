@@ -73,6 +73,10 @@ func (n *Node) borrowsID() bool {
 	return slices.ContainsFunc(n.Configured, func(p core.Peer) bool { return n.isMemberAs(id, p) })
 }
 
+// moved reports whether the log knows this replica only by another address. It can found no group
+// from that log, which would want the replicas that are gone.
+func (n *Node) moved() bool { return n.isMember(n.store.id) && !n.isMemberAs(n.store.id, n.env.Self) }
+
 // takeOwnID begins a new life. The log stays, since it may be the best that is left.
 func (n *Node) takeOwnID() {
 	n.env.Log.Warn("the data folder is a copy of another replica's: going on from it as a new member")
@@ -90,6 +94,9 @@ func (n *Node) tendMembers() {
 	n.tendAt = n.now.Add(heartbeat / 4)
 	if n.borrowsID() {
 		n.takeOwnID()
+	} else if n.moved() && n.WouldGiveUp() && n.App.Escrowed() {
+		n.env.Log.Warn("the replicated log is from another address; rebuilding without it, from the published log and the orders that the witnesses hold")
+		n.dropLog()
 	} else if n.misfounded() {
 		n.env.Log.Warn("the replicated log has no record of any work, and lists other replicas than the configuration; rebuilding without it")
 		n.dropLog()
