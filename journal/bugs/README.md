@@ -389,3 +389,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F946](F946-an-added-replica-never-heard-of-evidence.md) | a replica that was added never heard of evidence | fixed |
 | [F947](F947-a-large-change-waited-for-a-paused-replica.md) | through the front, a large change waited out its timeout for a paused replica | fixed |
 | [F949](F949-a-replica-on-the-backup-of-another.md) | a replica on the backup of another made the sound one crash, or was dropped | fixed |
+| [F950](F950-a-rebuild-from-disks-at-new-addresses.md) | a rebuild never ended if an old disk was started at a new address | fixed |
