@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -210,6 +212,34 @@ func TestAStalledOriginIsSparedTheCrowd(t *testing.T) {
 	}
 	if crowd.Wait(); len(arrived()) == 0 || len(arrived()) > readers/10 {
 		t.Errorf("%d requests of %d reached the origin", len(arrived()), readers)
+	}
+}
+
+func TestReadersWhoComeTogetherGetNoOldHead(t *testing.T) {
+	need(t, "nginx")
+	t.Parallel()
+	var newest atomic.Int32
+	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(300 * time.Millisecond)
+		w.Header().Set("Cache-Control", "public, max-age=1")
+		fmt.Fprint(w, newest.Load())
+	}))
+	t.Cleanup(origin.Close)
+	cache := startNginx(t, slices.Repeat([]string{origin.URL}, 3))
+	for range 2 {
+		want := fmt.Sprint(newest.Add(1))
+		var readers sync.WaitGroup
+		for _, path := range slices.Repeat([]string{"/head", "/checkpoint", "/full/checkpoint", "/evidence", "/roster", "/lookup/a"}, 4) {
+			readers.Go(func() {
+				response := must(http.Get(cache + path))
+				defer response.Body.Close()
+				if got := string(must(io.ReadAll(response.Body))); got != want {
+					t.Errorf("%s gives %q, after %s", path, got, want)
+				}
+			})
+		}
+		readers.Wait()
+		time.Sleep(3 * time.Second)
 	}
 }
 
