@@ -240,7 +240,8 @@ func (r *Replica) tendRosters() {
 func (r *Replica) seekLater() {
 	if later := core.Awaited(r.config.Later, r.head.Roster); later != nil {
 		if p := core.Witness(later, r.env.Rand.IntN(len(later.Witnesses))); r.directory.AddressOf(p) != "" {
-			r.catchup.Hint(r.head.Number+1, p)
+			// A distant head leads to the handovers, also if nobody has the next statement any more.
+			r.catchup.Hint(max(r.head.Number+1, r.directory.Find(p).Head()), p)
 		}
 	}
 }

@@ -40,6 +40,12 @@ type Entry struct {
 	RoundTrip    time.Duration // 0 until it has been measured, and kept across a restart
 }
 
+// Boot differs after each start of the witness.
+func (e *Entry) Boot() uint64 { return e.boot }
+
+// Head is the length of its log, by its last hello.
+func (e *Entry) Head() uint64 { return e.head }
+
 func (e *Entry) hear(h *wire.Hello, now time.Time) {
 	e.Contact, e.boot, e.serial, e.able, e.nextKey = h.Contact, h.Boot, h.Serial, h.Able, h.NextKey
 	e.heard, e.head, e.release, e.keeps, e.deaf = now, h.Head, h.Release, h.Keeps, h.Deaf

@@ -87,6 +87,9 @@ type witness struct {
 
 	askedAt time.Time // when it was last asked; zero if it may be at once
 	asks    int       // how often it has been asked the present question
+
+	boot      uint64 // of its last hello, at the last look
+	restarted bool   // it has not shown since that it still holds the escrow
 }
 
 // NewWriter begins with no ballot. Its claim will be higher than outbid.
@@ -257,7 +260,7 @@ func (d *Writer) Receive(from core.Peer, m *wire.Escrowed) {
 	if (serial > w.serial || !w.answered) && serial < d.question.Label.Serial {
 		w.askedAt = time.Time{} // it is ready for the next
 	}
-	w.answered, w.serial = true, max(w.serial, serial)
+	w.answered, w.serial, w.restarted = true, max(w.serial, serial), w.restarted && serial < d.question.Label.Serial
 	w.hasFile = w.hasFile || m.File && serial >= d.proposedAt
 }
 
@@ -357,16 +360,22 @@ func (d *Writer) Send(hurry, handingOver bool) (busy bool) {
 }
 
 func (d *Writer) isDue(w *witness, now time.Time, busy bool) bool {
+	e := d.Directory.Find(w.peer)
+	if e != nil && e.Boot() != w.boot {
+		if w.boot != 0 && d.has(w) { // it may have moved, or lost its disk
+			w.restarted, w.asks = true, 0
+		}
+		w.boot = e.Boot()
+	}
 	wait := askEvery
-	if d.has(w) {
+	if d.has(w) && !w.restarted {
 		wait = refreshEvery
-	} else if !busy {
+	} else if !busy || d.has(w) {
 		wait = min(askEvery<<min(w.asks, 10), refreshEvery)
 	}
 	if now.Sub(w.askedAt) < wait {
 		return false
 	}
 	// One that has not said hello yet may still be within reach. One of neither roster is not.
-	e := d.Directory.Find(w.peer)
 	return e != nil && (e.Index >= 0 || e.Contact.Address != "") && !d.lacksVersion(w)
 }
