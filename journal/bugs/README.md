@@ -390,3 +390,6 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F947](F947-a-large-change-waited-for-a-paused-replica.md) | through the front, a large change waited out its timeout for a paused replica | fixed |
 | [F949](F949-a-replica-on-the-backup-of-another.md) | a replica on the backup of another made the sound one crash, or was dropped | fixed |
 | [F950](F950-a-rebuild-from-disks-at-new-addresses.md) | a rebuild never ended if an old disk was started at a new address | fixed |
+| [F952](F952-a-rebuild-needed-the-first-statement.md) | with the first roster gone, a rebuild needed the first statement | fixed |
+| [F953](F953-witnesses-that-move-left-the-escrow-behind.md) | witnesses that moved were without the escrow for a minute | fixed |
+| [F954](F954-the-cache-gave-an-old-head.md) | the shipped cache gave a head of any age to readers who came together | fixed |
