@@ -152,6 +152,9 @@ func rosterProposal() *cobra.Command {
 			text, _ := describeChange(cmd.Context(), present, next)
 			fmt.Fprintf(out, "%s\napproved by %d operators (it takes %d)\n%d of its witnesses are ready (it takes %d)\n",
 				text, len(progress.Approved), progress.Needed, progress.Ready, progress.ReadyNeeded)
+			if n := len(progress.Fetching); n > 0 {
+				fmt.Fprintf(out, "it waits for witnesses to fetch the log's history: %s (%d in all)\n", strings.Join(progress.Fetching[:min(n, 10)], ", "), n)
+			}
 		}
 		return nil
 	})

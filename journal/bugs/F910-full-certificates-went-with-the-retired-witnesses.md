@@ -6,7 +6,7 @@
 
 **Fix.** If over half of the witnesses are to leave, the leader deposits the last hour's with a panel of the next roster as soon as that is approved, and the handover waits for their confirmations (`full/successors.go`). It goes up to the newest twice, and after that keeps sending without waiting. So only those of the last few seconds may still be on their way at the handover. No message is new.
 
-**Cost.** Such a handover comes up to three and a half minutes after the last approval, and a new leader begins that anew. Meanwhile the leader sends 20 certificates a second to up to 64 witnesses. Other handovers are as before.
+**Cost.** Such a handover comes up to three and a half minutes after the last approval, and a new leader begins that anew, unless it has led since ([F965](F965-changes-of-leader-held-up-a-handover.md)). Meanwhile the leader sends 20 certificates a second to up to 64 witnesses. Other handovers are as before.
 
 **Tests.** `TestFullCertificatesOutlastAHandoverInWhichNobodyStays` and `TestAHandoverInWhichNobodyStaysWaitsForTheDeposits` fail without the fix.
 

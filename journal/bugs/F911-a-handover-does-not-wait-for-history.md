@@ -4,10 +4,20 @@
 
 **Cause.** A newcomer is ready once it has the head. It fetches what came before in the background, at some 16 certificates a second.
 
-**Not done.** To hold the handover until the newcomers have it all. That is three weeks for each year of the log, during which a failing roster could not be replaced, and for ever if they have limits. No promise covers the loss of every disk that has a statement; the guide now says how not to get there.
+**Fix.** With its hellos a witness says whether it has limits, and what it has yet to fetch (`Archive`). If a witness without limits is to leave, the handover waits while the next roster fetches (`directory/inheritance.go`).
+It goes on once more have the history than can lie, or more than leave with it. Newcomers can now fetch it from the witnesses in office, too ([F913](F913-a-newcomer-can-ask-only-the-replicas.md)).
 
-**Cost.** None.
+Nothing holds it up for good. Witnesses with limits are not waited for, nor is one that has got no further in ten minutes. Once anybody has the history, it takes more than a quarter who are fetching to keep it waiting, so liars alone cannot.
+Where no honest newcomer keeps everything they can, for a second for each statement of the log; that begins anew at a replica that restarts. And it goes on once the roster in office has been failing for ten minutes. Time in which the log stands still, or the next roster is not ready, does not count.
 
-**Tests.** `TestBugHistoryOutlastsAHandoverInWhichNobodyStays` is marked as expected to fail. Its log is short, and F910's wait came to be long enough to fetch it, so it now withholds the oldest certificates until the disks are lost. A second reader found that it fails for the right reason. A fix that holds the handover would have to lift that sooner.
+**Cost.** A handover in which too few with the history stay comes three to five weeks later for each year of the log, and later still if the log is busy. `halden roster proposal` names those for whom it waits. One in which over a quarter stay, and have it, is as before.
+A witness of the next roster that is down can cost ten minutes. So can ticks that are faster than the fetching. A newcomer, or a witness with old holes or limits, sends one more small datagram with each hello.
 
-**Still open.** If a handover replaces every witness that has the log's history, and all the replicas lose their disks before a newcomer has fetched it, no running node has the old statements and certificates. Let some witnesses that keep everything stay, or keep the retired ones' data folders, until the newcomers' `/status` shows no `missing_statements` and no `missing_certificates`.
+**Tests.** `TestHistoryOutlastsAHandoverInWhichNobodyStays` and `TestAHandoverWaitsForTheOnlyNewcomerThatKeepsEverything` fail without the fix. The first was the marked test, which withheld the oldest certificates until after the handover; it now lets them through slowly.
+`TestHowLongAHandoverWaitsForHistory` has 23 cases of liars, limits and outages. `TestBugHistoryOutlastsTheHandoverOfAFailingRoster` is marked as expected to fail.
+
+With real processes, four newcomers fetched 2,500 statements that only the retiring witnesses had, at 10 certificates a second, and the handover came after that.
+
+**Not done.** To wait under a failing roster too: one more loss would stop the log for good, whereas the history is lost only if every replica's copy is. To have retired witnesses go on serving newcomers: that helps only for as long as somebody runs them.
+
+**Still open.** A handover does not wait for the newcomers to fetch the log's history if the roster in office has had no witness to spare, or lacked over a quarter, for ten minutes; nor for newcomers that have limits, run an earlier build, or have got no further in ten minutes. If it then replaces every witness that has the history, and no replica keeps its copy, no running node has the old statements and certificates. Keep the retired witnesses' data folders until the newcomers' `/status` shows no `missing_statements` and no `missing_certificates`.

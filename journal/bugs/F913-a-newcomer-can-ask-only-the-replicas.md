@@ -1,13 +1,15 @@
 # F913: a newcomer that fell behind can ask only the replicas for a proof
 
 **How it showed.** A tester of the guides saw a handover that never came, with limits of 50 KB on all replicas. With real processes, newcomers that were stopped at statement 46 and started at 2,000 stayed at 46, though a witness kept everything. Newcomers with empty folders caught up.
+A reader found the sibling: under such replicas no newcomer could fetch the history, so it went with the retired witnesses though no disk was lost.
 
-**Cause.** As in [F125](F125-away-longer-than-anybody-keeps.md), it needs a proof that the log extends its own, and no replica has the hashes. Witnesses do not listen to it until the handover.
+**Cause.** As in [F125](F125-away-longer-than-anybody-keeps.md), it needs a proof that the log extends its own, and no replica has the hashes. Witnesses did not listen to it until the handover.
 
-**Not done.** To have witnesses admit a roster that nobody has approved, or a replica pass on an answer that it cannot check. Either gives liars something, to save an operator one step. Nothing is lost, no answer is wrong, and the log goes on under the old roster.
+**Fix.** When an approved handover has waited 10 s for its newcomers, the leader shows the approvals to the witnesses in office (`Approved`). One that has verified them lets the newcomers ask for the published log, and for nothing else (`witness/guests.go`).
+It believes neither that roster's key for the authority, nor its new keys for witnesses that it knows. It shuts the newcomers out two minutes after the leader last asked, as after a withdrawal.
 
-**Cost.** None.
+**Cost.** One new message, which earlier builds drop. While such a handover waits, each witness gets it every 20 s, and spends one pairing on it. The newcomers share the budget for answers with the other witnesses.
+Such a newcomer catches up only after the approvals, and under a name that is not in office: one that comes back with new keys starts with an empty folder, as before.
 
-**Tests.** `TestBugANewcomerThatWasAwayLongerThanAnyTrailCatchesUp` is marked as expected to fail.
-
-**Still open.** If every replica has limits, a witness of a proposed roster that has run before does not catch up when no replica has the hashes from that time, even if a witness in office keeps everything. The handover may then wait for it. Let one replica keep everything; or stop that witness and delete `data/ledger.*` and `data/archive/`, and nothing else.
+**Tests.** `TestANewcomerThatWasAwayLongerThanAnyTrailCatchesUp` and `TestNewcomersFetchTheHistoryThatOnlyWitnessesHave` fail without the fix. The first was the marked test, whose network refused newcomers by their names; it now goes by what each witness admits.
+`TestOnlyTheNewcomersOfAnApprovedRosterAreGuests` has false approvals and a withdrawal.

@@ -31,6 +31,7 @@
 //	serving.go   a replica answers clients only while it can show that it is current
 //	version.go   the version of the protocol in use follows what the nodes run
 //	handover.go  the roster changes, and in replicas.go the replicas do
+//	invitation.go newcomers that a handover waits for may read the log from the witnesses in office
 //	holdback.go  orders wait for the next roster too, so that they cannot hold up its handover
 //	strangers.go which other replicas are heard: no longer one that was removed
 //	challenge.go one that no current list names must show that it has the authority's key
@@ -206,6 +207,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	if r.full = full.Open(env, watched, r.ledger, c.Interval, func(p core.Peer) bool { return r.directory.LacksDeposits(p) }); failure() != nil {
 		return nil, failure()
 	}
+	r.full.Keyless = r.directory.Keyless
 	if r.blobs, err = openBlobs(env, c.FS, r.fetcher); err != nil {
 		return nil, err
 	}
@@ -372,12 +374,13 @@ func (r *Replica) chores() {
 	r.tendMemory()
 	r.directory.SetHead(r.head.Number, r.config.Interval)
 	r.tendRosters()
+	r.directory.WatchFetching(r.approvedNext())
 	r.seekLater()
 	r.pollWitnesses()
 	r.watchCommits()
 	r.saveEvidence()
 	r.full.Tend(r.now, r.keepers(), r.CaughtUp(), r.leading != nil)
-	r.full.GiveTo(r.now, r.successors())
+	r.full.GiveTo(r.now, r.approvedNext(), r.leading != nil)
 	r.noteRefusedWrites()
 	r.judgeServing()
 	r.noteTokens()
@@ -386,6 +389,7 @@ func (r *Replica) chores() {
 	r.watchExpiry()
 	if r.leading != nil {
 		r.tendOffers()
+		r.tendInvitation()
 		r.considerTransfer()
 	}
 	// Just after a statement is published, the next is furthest away.

@@ -57,6 +57,8 @@ type Handover struct {
 	// Ready counts the witnesses of the proposed roster that would sign if it took office now.
 	Ready       int `json:"ready"`
 	ReadyNeeded int `json:"ready_needed"`
+	// Fetching names the witnesses for which it waits, until they have the log's history.
+	Fetching []string `json:"fetching,omitempty"`
 }
 
 // Handover returns the proposed roster and how far it has got, or nil if there is none.
@@ -67,7 +69,7 @@ func (r *Replica) Handover() (*Handover, *cosign.Roster, error) {
 	present := r.head.Roster
 	h := &Handover{
 		From: present.ID(), Roster: r.next.ID(), Generation: r.next.Generation, Approved: []string{}, Needed: present.Threshold,
-		Ready: r.directory.Ready(r.next), ReadyNeeded: r.next.Threshold,
+		Ready: r.directory.Ready(r.next), ReadyNeeded: r.next.Threshold, Fetching: r.directory.Fetching(r.approvedNext()),
 	}
 	for _, a := range r.state.Approvals {
 		h.Approved = append(h.Approved, present.Witnesses[a.Witness].Name)
@@ -267,9 +269,9 @@ func (r *Replica) approved() bool {
 	return p != nil && p.Roster == r.next.ID() && len(r.state.Approvals) >= r.head.Roster.Threshold
 }
 
-// successors returns the roster to which this replica means to hand the log over, or nil.
-func (r *Replica) successors() *cosign.Roster {
-	if r.leading == nil || r.next == nil || !r.approved() {
+// approvedNext returns the proposed roster if it has its approvals, or nil.
+func (r *Replica) approvedNext() *cosign.Roster {
+	if r.next == nil || !r.approved() {
 		return nil
 	}
 	return r.next
@@ -288,7 +290,7 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 	if r.next == nil || !r.approved() || r.withdrawing() || !r.sender().Kept(r.state.Proposed.File) || !r.nextIsReady() || r.keyFor(r.next) == nil {
 		return nil, nil
 	}
-	if !r.full.SafeWith(r.next) {
+	if !r.full.SafeWith(r.next) || len(r.directory.Fetching(r.next)) > 0 {
 		return nil, nil
 	}
 	if !r.ordersInherited() {
@@ -298,6 +300,14 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 	if r.next.Authority != r.head.Roster.Authority && !r.allHaveNextKey() {
 		return nil, nil
 	}
+	if h := r.approvals(); h != nil {
+		return h, r.next.Bytes()
+	}
+	return nil, nil
+}
+
+// approvals adds up those of the proposed roster. It returns nil if that fails.
+func (r *Replica) approvals() *cosign.Handover {
 	h := &cosign.Handover{Roster: r.next.ID(), Approvals: cosign.Aggregate{Signers: cosign.NewSet(len(r.head.Roster.Witnesses))}}
 	var signatures []cosign.Signature
 	for _, a := range r.state.Approvals {
@@ -307,9 +317,9 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 	var err error
 	if h.Approvals.Signature, err = r.env.Crypto.Add(signatures); err != nil {
 		r.complain("cannot add the approvals", "error", err)
-		return nil, nil
+		return nil
 	}
-	return h, r.next.Bytes()
+	return h
 }
 
 // allHaveNextKey reports whether every replica is in touch, and signs with the next roster's key. That one

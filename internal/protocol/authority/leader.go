@@ -32,6 +32,7 @@ type leaderState struct {
 	orders     escrowing      // see escrow.go
 	proposal   cosign.Hash    // the proposed roster that it has checked, or zero
 	proposalBy uint64         // an index by which the log had that
+	invitation invitation     // see invitation.go
 	transferTimers
 	standstill    standstill // see [Replica.mayHaveRival]
 	minoritySince time.Time  // see [Replica.awaitsMajority]

@@ -8,8 +8,6 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -121,49 +119,4 @@ func TestAHandoverInWhichNobodyStaysWaitsForTheDeposits(t *testing.T) {
 	n.Kill(core.Witness(next.Roster, 3))
 	n.drop = nil
 	n.await(30*time.Second, "the handover", n.hasHandedOver)
-}
-
-func TestBugHistoryOutlastsAHandoverInWhichNobodyStays(t *testing.T) {
-	if knownbug.Open(t, "F911") {
-		return
-	}
-	n := newNetwork(t, 1, withRealKeys)
-	n.Run(200 * time.Second)
-	next := n.proposeStrangers()
-	// The newcomers have not come to the oldest by the handover, as they would not in a long log.
-	n.drop = func(_, _ core.Peer, m wire.Message) bool {
-		ask, ok := m.(*wire.AskCertificates)
-		return ok && ask.First < 50
-	}
-	n.approveAll(next)
-	n.loseAllButTheNewcomers(next)
-	n.drop = nil
-	n.await(time.Minute, "the first certificate", func() bool {
-		_, err := n.replicas[0].Ledger().CertificateAt(1)
-		return err == nil
-	})
-}
-
-// The witnesses in office keep everything, and listen to no newcomer.
-func TestBugANewcomerThatWasAwayLongerThanAnyTrailCatchesUp(t *testing.T) {
-	if knownbug.Open(t, "F913") {
-		return
-	}
-	n := newNetwork(t, 1, withRealKeys, func(n *network) { n.config.Ledger = ledger.Config{SaveEvery: 10, Limits: ledger.Limits{Bytes: 2000}} })
-	next, away := n.proposeStrangers(), false
-	isNew := func(p core.Peer) bool { _, listed := next.Roster.Index(string(p)); return listed }
-	n.drop = func(from, to core.Peer, _ wire.Message) bool {
-		return isNew(from) && (away || !to.IsReplica() && !n.hasHandedOver())
-	}
-	n.Run(10 * time.Second)
-	away = true
-	n.Run(150 * time.Second)
-	away = false
-	n.approveAll(next)
-	n.await(time.Minute, "the handover", n.hasHandedOver)
-
-	n.config.Ledger = ledger.Config{} // the closing audit reads the whole log
-	n.drop = nil
-	n.loseAllReplicas()
-	n.Run(time.Minute)
 }

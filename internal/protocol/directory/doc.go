@@ -9,7 +9,8 @@
 // lie about both. They decide who is tried first, and never who is asked or counted.
 //
 // And it says which release the witness runs, from which version.go chooses the version of
-// the protocol to use.
+// the protocol to use. With it goes how much of the log's history the witness lacks, for which
+// inheritance.go holds a handover.
 //
 // Begin with server.go, then client.go.
 package directory

@@ -33,6 +33,12 @@ func (s *Server) onKeyless(e *Entry, m *wire.Keyless) {
 	e.keyless = keyless{m.Boot, s.env.Clock.Now(), offset.Abs() > maxClockOffset}
 }
 
+// Keyless reports whether a witness in office has said, since its start, that it has none of its keys.
+func (s *Server) Keyless(p core.Peer) bool {
+	e := s.byPeer[p]
+	return e != nil && e.Index >= 0 && !e.able && !e.keyless.heard.IsZero() && e.keyless.boot == e.boot
+}
+
 // Ready counts the witnesses of roster that would sign if it took office now.
 func (s *Server) Ready(roster *cosign.Roster) (n int) {
 	now := s.env.Clock.Now()

@@ -27,12 +27,15 @@ type Server struct {
 	entries      []*Entry             // by index in roster
 	byPeer       map[core.Peer]*Entry // the witnesses of both rosters
 
-	recent   uint64      // a ledger that goes so far is caught up
-	replicas []core.Peer // the others
+	head     uint64        // of this replica's ledger
+	interval time.Duration // between statements
+	recent   uint64        // a ledger that goes so far is caught up
+	replicas []core.Peer   // the others
 	leading  bool
 	rallyAt  time.Time               // when a standby next looks whether it has lost touch
 	rallied  map[core.Peer]time.Time // when the leader last called on the witnesses for a standby
 	introductions
+	inheritance inheritance
 }
 
 // NewServer returns a standby's server, which has heard from nobody.
@@ -78,6 +81,7 @@ func (s *Server) SetReplicas(others []core.Peer) {
 
 // SetHead says how far this replica's ledger goes, and how far apart statements are.
 func (s *Server) SetHead(number uint64, interval time.Duration) {
+	s.head, s.interval = number, interval
 	s.recent = number - min(number, max(maxLag, uint64(lagTime/interval)))
 }
 
@@ -142,7 +146,9 @@ func (s *Server) MostAreAt(number uint64) bool {
 
 // Receive reports whether it has dealt with a message.
 func (s *Server) Receive(from core.Peer, m wire.Message) bool {
-	if _, hello := m.(*wire.Hello); !hello {
+	switch m.(type) {
+	case *wire.Hello, *wire.Archive:
+	default:
 		s.callIfUnknown(from)
 	}
 	switch m := m.(type) {
@@ -153,6 +159,10 @@ func (s *Server) Receive(from core.Peer, m wire.Message) bool {
 	case *wire.Keyless:
 		if e := s.byPeer[from]; e != nil {
 			s.onKeyless(e, m)
+		}
+	case *wire.Archive:
+		if e := s.byPeer[from]; e != nil {
+			e.archive, e.archiveHeard = *m, s.env.Clock.Now()
 		}
 	case *wire.Where:
 		s.onWhere(from, m)
@@ -192,6 +202,7 @@ func (s *Server) onHello(e *Entry, h *wire.Hello) {
 	}
 	e.hear(h, s.env.Clock.Now())
 	e.caughtUp = h.Head > 0 && h.Head >= s.recent
+	e.current = e.caughtUp || h.Able && s.recent == 0
 	if h.Unheard {
 		s.pacer.Send(new(wire.Welcome), e.Peer)
 	}

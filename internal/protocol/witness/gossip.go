@@ -70,6 +70,7 @@ func (w *Witness) doChores(now time.Time) time.Time {
 	w.askReplicas()
 	w.tendPeerCache()
 	w.retire(now)
+	w.tendGuests(now)
 	w.recheckClocks()
 	w.soundAlarm(now)
 	w.retryDisk(now)

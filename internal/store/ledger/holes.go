@@ -72,6 +72,18 @@ func (l *Ledger) Holes(lack Lack) (count uint64) {
 	return count
 }
 
+// FirstHole returns the lowest number that may lack its statement or its certificate, or 0 if none does.
+func (l *Ledger) FirstHole() (first uint64) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, list := range l.holes {
+		if len(list) > 0 && (first == 0 || list[0].first < first) {
+			first = list[0].first
+		}
+	}
+	return first
+}
+
 // Fill stores entries up to the head, the first of which follows before. The
 // caller has verified that they are the published ones, and so are their payloads.
 // At most one may have a large batch, for which the error is [ErrStoring] at first.

@@ -126,8 +126,13 @@ func (n *node) Written() int64         { return n.written }
 
 func (n *node) Admit(rosters ...*cosign.Roster) { n.admitted = rosters }
 
-// Admitted returns the rosters that p admits. The world does not enforce that.
-func (w *World) Admitted(p core.Peer) []*cosign.Roster { return w.nodes[p].admitted }
+// Admitted returns the rosters that p admits, or none if it is dead. The world does not enforce that.
+func (w *World) Admitted(p core.Peer) []*cosign.Roster {
+	if n := w.nodes[p]; n != nil {
+		return n.admitted
+	}
+	return nil
+}
 
 func (w *World) deliver(from, to core.Peer, m wire.Message, delay time.Duration) {
 	w.after(delay, func() {

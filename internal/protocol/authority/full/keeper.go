@@ -45,6 +45,9 @@ const (
 // A Keeper is the part of a replica's machine that fills its [Store].
 type Keeper struct {
 	*Store
+	// Keyless, if not nil, reports whether a witness has none of the keys that the roster in office lists.
+	Keyless func(core.Peer) bool
+
 	env      core.Env
 	ledger   *ledger.Ledger // has the statements and rosters against which arrivals are checked
 	interval time.Duration  // between ticks
@@ -56,7 +59,7 @@ type Keeper struct {
 	saving  *saving   // nil unless some of those are being written
 	failure error     // of the last write
 	saveAt  time.Time // after a failure, nothing is written before this
-	giving  *giving   // nil unless this replica leads, and most witnesses are about to leave
+	giving  *giving   // nil unless most witnesses are about to leave, and this replica has led since that was approved
 	depositor
 	seeker
 	confirmAt time.Time   // no other replica is asked before this whether it has the leader's own

@@ -21,10 +21,13 @@ const (
 	passes = 2
 )
 
-// A giving is a leader's state for that. It begins anew with each leader.
+// A giving is a leader's state for that. A replica that leads again goes on with what it had done, or
+// terms of under three minutes would hold the handover up for good.
 type giving struct {
 	panel       deposit.Panel // of the next roster
+	paused      bool          // this replica has stopped leading since
 	lacking     uint64        // nothing is sent until the store has recovered up to here; then 0
+	recovered   uint64        // what that was; up to here none that has been passed over can still come
 	unconfirmed []*coming     // sent, and too few have said that they have it; oldest first
 	sent        uint64        // all up to here have been
 	goal        uint64        // the pass ends once all up to here are confirmed
@@ -34,11 +37,13 @@ type giving struct {
 	repeatAt    time.Time     // none is repeated before this
 }
 
-// mostLeave reports whether next lacks over half of the witnesses of present.
-func mostLeave(present, next *cosign.Roster) bool {
+// mostLeave reports whether next lacks over half of the witnesses of present. One that is to have
+// another key, and has lost the old one, may share only its name with the one that had the deposits.
+func (k *Keeper) mostLeave(present, next *cosign.Roster) bool {
 	leave := 0
 	for i := range present.Witnesses {
-		if _, stays := next.Index(present.Witnesses[i].Name); !stays {
+		w := &present.Witnesses[i]
+		if j, stays := next.Index(w.Name); !stays || !w.TransportKey.Equal(next.Witnesses[j].TransportKey) && k.Keyless != nil && k.Keyless(core.Peer(w.Name)) {
 			leave++
 		}
 	}
@@ -52,12 +57,12 @@ func (k *Keeper) keepersLeave(next *cosign.Roster) bool {
 		if h.roster == last {
 			continue
 		}
-		if roster, err := k.ledger.RosterAt(h.number); err == nil && mostLeave(roster, next) {
+		if roster, err := k.ledger.RosterAt(h.number); err == nil && k.mostLeave(roster, next) {
 			return true
 		}
 		last = h.roster
 	}
-	return mostLeave(k.ledger.Head().Roster, next)
+	return k.mostLeave(k.ledger.Head().Roster, next)
 }
 
 // hasRecovered reports whether the store has all up to a number that can still be had, as it may not after a rebuild.
@@ -71,13 +76,17 @@ func (k *Keeper) hasRecovered(number uint64) bool {
 // SafeWith reports whether the full certificates would be safe with the witnesses of next alone.
 func (k *Keeper) SafeWith(next *cosign.Roster) bool {
 	g := k.giving
-	return g != nil && g.panel.Roster == next.ID() && g.passed == passes || !k.keepersLeave(next)
+	return g != nil && !g.paused && g.panel.Roster == next.ID() && g.passed == passes || !k.keepersLeave(next)
 }
 
 // GiveTo makes that so. It should be called about ten times a second: with the roster that
-// is approved if this replica leads, and otherwise with nil.
-func (k *Keeper) GiveTo(now time.Time, next *cosign.Roster) {
-	if next == nil || !k.keepersLeave(next) {
+// is approved, or nil.
+func (k *Keeper) GiveTo(now time.Time, next *cosign.Roster, leading bool) {
+	if g := k.giving; g != nil && !leading && next != nil {
+		g.paused = true
+		return
+	}
+	if next == nil || !leading || !k.keepersLeave(next) {
 		k.giving = nil
 		return
 	}
@@ -87,10 +96,17 @@ func (k *Keeper) GiveTo(now time.Time, next *cosign.Roster) {
 		k.env.Log.Info("most witnesses are to leave, so the handover waits until the next have the last hour's full certificates")
 	}
 	g := k.giving
+	if g.paused {
+		sent := min(g.sent, g.recovered)
+		if len(g.unconfirmed) > 0 {
+			sent = min(sent, g.unconfirmed[0].number-1)
+		}
+		*g = giving{panel: g.panel, lacking: k.ledger.Head().Number, recovered: g.recovered, sent: sent}
+	}
 	if g.lacking > 0 && !k.hasRecovered(g.lacking) {
 		return
 	} else if g.lacking > 0 {
-		g.lacking, g.goal = 0, newest
+		g.lacking, g.recovered, g.goal = 0, g.lacking, newest
 	}
 	k.reviewGiving(now, next)
 	for g.passed < passes && g.sent >= g.goal && (len(g.unconfirmed) == 0 || g.unconfirmed[0].number > g.goal) {

@@ -1,0 +1,110 @@
+package authority_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// Giving the full certificates takes longer than anybody leads, as an hour's do with terms of under three minutes.
+func TestAHandoverInWhichNobodyStaysComesThoughLeadersKeepChanging(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 3, withRealKeys)
+	next := n.proposeStrangers()
+	n.Run(400 * time.Second)
+	served := n.justAfterAFull()
+	n.approveAll(next)
+	for terms := 0; !n.hasHandedOver(); terms++ {
+		if terms == 15 {
+			t.Fatalf("after %d terms there is no handover", terms)
+		}
+		n.Run(12 * time.Second)
+		leader := n.leader()
+		n.cut(leader)
+		n.Run(3 * time.Second)
+		n.drop = nil
+	}
+	n.loseAllButTheNewcomers(next)
+	n.servesAgain(served, 2*time.Minute)
+}
+
+func TestFollowersWithStaleStoresDoNotHoldUpAHandover(t *testing.T) {
+	t.Parallel()
+	long(t)
+	for name, spoil := range map[string]func(n *network){
+		"one is restored": func(n *network) {
+			old, r := n.backUpAll(), n.followers()[0]
+			n.Run(100 * time.Second)
+			n.kill(r)
+			r.disk = old[slices.Index(n.replicas, r)]
+			n.start(r)
+		},
+		"one is dead": func(n *network) {
+			n.kill(n.followers()[0])
+			n.Run(100 * time.Second)
+		},
+		"one gets none": func(n *network) {
+			r := n.followers()[0]
+			n.drop = func(_, to core.Peer, m wire.Message) bool { _, full := m.(*wire.Full); return full && to == r.peer }
+			n.Run(100 * time.Second)
+		},
+		"both have had none": func(n *network) {
+			n.drop = func(_, _ core.Peer, m wire.Message) bool { _, full := m.(*wire.Full); return full }
+			n.Run(100 * time.Second)
+			n.drop = nil
+		},
+		"the leader has had none, and the other is dead": func(n *network) {
+			first, stale, other := n.leader(), n.followers()[0], n.followers()[1]
+			n.drop = func(_, to core.Peer, m wire.Message) bool { _, full := m.(*wire.Full); return full && to == stale.peer }
+			n.Run(100 * time.Second)
+			n.drop = nil
+			n.kill(other)
+			first.skew = time.Second // so that it gives up the lead
+			n.await(20*time.Second, "it to lead", func() bool { return stale.Status().Leading })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3, withRealKeys)
+			next := n.proposeStrangers()
+			spoil(n)
+			for i := range n.keys.Roster.Threshold {
+				n.must(inEffect(n.approve(n.leader(), i, i, next.Roster)))
+			}
+			n.await(time.Minute, "the handover", n.hasHandedOver)
+		})
+	}
+}
+
+// Two leave. A third keeps its name, on a new machine with new keys.
+func TestAWitnessThatComesBackWithoutItsKeysDoesNotCountAsStaying(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 1, withRealKeys)
+	r, old, more := n.leader(), n.keys, testnet.Generation(2, 6, 4)
+	listings := slices.Concat(more.Roster.Listings()[3:], old.Roster.Listings()[:1])
+	next := &testnet.Network{
+		Roster: testnet.Must(old.Roster.ParseSuccessor(cosign.FormatRoster(testnet.Origin, 2, old.Authority.Verifier(), 3, listings))),
+		Keys:   more.Keys[3:], TransportKeys: more.TransportKeys[3:],
+	}
+	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
+	n.Kill(core.Witness(next.Roster, 0))
+	for i := range next.Keys {
+		n.startWitness(next, i)
+	}
+	n.drop = func(from, _ core.Peer, m wire.Message) bool {
+		i, listed := next.Roster.Index(string(from))
+		_, deposited := m.(*wire.Deposited)
+		return deposited && listed && i < len(next.Keys)
+	}
+	n.Run(5 * time.Second)
+	n.approveAll(next)
+	if n.Run(20 * time.Second); n.hasHandedOver() {
+		t.Fatal("it has handed over")
+	}
+	n.drop = nil
+	n.await(30*time.Second, "the handover", n.hasHandedOver)
+}
