@@ -9,7 +9,11 @@ A reader found the sibling: under such replicas no newcomer could fetch the hist
 It believes neither that roster's key for the authority, nor its new keys for witnesses that it knows. It shuts the newcomers out two minutes after the leader last asked, as after a withdrawal.
 
 **Cost.** One new message, which earlier builds drop. While such a handover waits, each witness gets it every 20 s, and spends one pairing on it. The newcomers share the budget for answers with the other witnesses.
-Such a newcomer catches up only after the approvals, and under a name that is not in office: one that comes back with new keys starts with an empty folder, as before.
+Such a newcomer catches up only after the approvals.
 
 **Tests.** `TestANewcomerThatWasAwayLongerThanAnyTrailCatchesUp` and `TestNewcomersFetchTheHistoryThatOnlyWitnessesHave` fail without the fix. The first was the marked test, whose network refused newcomers by their names; it now goes by what each witness admits.
-`TestOnlyTheNewcomersOfAnApprovedRosterAreGuests` has false approvals and a withdrawal.
+`TestOnlyTheNewcomersOfAnApprovedRosterAreGuests` has false approvals and a withdrawal. `TestBugAWitnessWithNewKeysThatWasAwayLongerThanAnyTrailCatchesUp` is marked as expected to fail.
+
+**Not done.** To admit a new key under a name that is in office. The transport does not say which key sealed a message, so the holder could speak for that witness, though the roster may be withdrawn.
+
+**Still open.** If every replica has limits, a witness in office that has lost its keys, and gets new ones in a proposed roster, does not catch up when no replica has the hashes from the time when it last ran. The handover may then wait for it. Stop that witness and delete `data/ledger.*` and `data/archive/`, and nothing else.

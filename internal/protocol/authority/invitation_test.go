@@ -9,6 +9,8 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 func withForgetfulReplicas(n *network) {
@@ -54,4 +56,41 @@ func TestNewcomersFetchTheHistoryThatOnlyWitnessesHave(t *testing.T) {
 	n.await(3*time.Minute, "the handover", n.hasHandedOver)
 	n.config.Ledger = ledger.Config{}
 	n.hasTheFirstCertificateAfterTheWorst(next)
+}
+
+// It has lost its keys, and the next roster, which needs all four, gives it new ones.
+func TestBugAWitnessWithNewKeysThatWasAwayLongerThanAnyTrailCatchesUp(t *testing.T) {
+	if knownbug.Open(t, "F913") {
+		return
+	}
+	n := newNetwork(t, 1, withRealKeys, withForgetfulReplicas)
+	r, old, next := n.leader(), n.keys, testnet.Generation(2, 4, 4)
+	listings := slices.Concat(old.Roster.Listings()[:3], next.Roster.Listings()[3:])
+	next.Roster = testnet.Must(old.Roster.ParseSuccessor(cosign.FormatRoster(testnet.Origin, 2, old.Authority.Verifier(), 4, listings)))
+	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
+	rekeyed, away := core.Witness(next.Roster, 3), false
+	hasItsKey := func(r *cosign.Roster) bool {
+		i, listed := r.Index(string(rekeyed))
+		return listed && r.Witnesses[i].TransportKey.Equal(listings[3].TransportKey)
+	}
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		other := to
+		if to == rekeyed {
+			other = from
+		}
+		return (from == rekeyed || to == rekeyed) && (away || !slices.ContainsFunc(n.Admitted(other), hasItsKey))
+	}
+	n.Kill(rekeyed)
+	n.startWitness(next, 3)
+	n.Run(10 * time.Second)
+	away = true
+	n.Run(150 * time.Second)
+	away = false
+	n.approveAll(next)
+	n.await(time.Minute, "the handover", n.hasHandedOver)
+
+	n.config.Ledger = ledger.Config{} // the closing audit reads the whole log
+	n.drop = nil
+	n.loseAllReplicas()
+	n.Run(time.Minute)
 }
