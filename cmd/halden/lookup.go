@@ -19,7 +19,8 @@ func init() {
 		Long: `Print the records that the newest statement holds for this name, having checked
 the statement's certificate and the proof that they are all. A name without
 records is proved absent, which is not an error. If the name lies under a
-delegation, a DNAME or a wildcard, that is proved and printed too.`,
+delegation, a DNAME or a wildcard, that is proved and printed too. DNS ignores a
+wildcard if this name, or one between the two, has names below it.`,
 		Example: `  halden lookup example. --roster roster.txt --server https://cache.example`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -84,6 +85,9 @@ func (l lookedUp) String() string {
 	switch {
 	case l.Cover != nil && l.Present:
 		return fmt.Sprintf("%s\n; but the %s at %s has the last word on it:\n%v", text, l.Cover.Kind, l.Cover.Name, l.Cover)
+	case l.Cover != nil && l.Cover.Kind == "wildcard":
+		return fmt.Sprintf("; %s has no records of its own in this zone, but lies under the wildcard at %s\n"+
+			"; DNS ignores that if this name, or one between the two, has names below it, which no proof can rule out\n%v", l.Name, l.Cover.Name, l.Cover)
 	case l.Cover != nil:
 		return fmt.Sprintf("; %s has no records of its own in this zone, but lies under the %s at %s\n%v", l.Name, l.Cover.Kind, l.Cover.Name, l.Cover)
 	case !l.Present:
