@@ -45,7 +45,8 @@ type blobStore struct {
 	fetcher  *fetch.Fetcher
 	all      []*blob // each digest at most once
 	lacking  bool    // something that the replicated state names is still being fetched
-	complete bool    // the replica has caught up, and all that the state names is on its disk
+	complete bool    // the replica has caught up, and all that the state names is on its disk, or nowhere
+	nowhere  bool    // see [Replica.isNowhere]
 }
 
 type blob struct {
@@ -263,8 +264,11 @@ func (r *Replica) tendBlobs() {
 			}
 		}
 	}
-	if p := r.state.Proposed; p != nil {
-		need(p.File, 0)
+	r.blobs.nowhere = false
+	if p, complete := r.state.Proposed, r.blobs.complete; p != nil {
+		if need(p.File, 0); r.isNowhere(p.File) {
+			r.blobs.nowhere, r.blobs.complete = true, complete
+		}
 	}
 	r.keepComing()
 	if !r.log.CaughtUp() || !r.Serving() || r.log.Leader() == "" {
@@ -312,6 +316,17 @@ func (r *Replica) remind(it *blob) {
 		it.remindAt = r.now.Add(remindEvery)
 		r.env.Net.Send(&wire.Store{Digest: it.digest}, r.others...)
 	}
+}
+
+// isNowhere reports whether a proposed roster has been missing for [abandonAfter], and every replica in touch lacks it too.
+// That is no reason to keep a replica from voting. The proposal stays, for it may have been confirmed, and its keepers be away.
+func (r *Replica) isNowhere(d cosign.Digest) bool {
+	it := r.blobs.name(d)
+	if it.data != nil || r.now.Sub(it.offered) < abandonAfter || r.log.Leader() == "" {
+		return false
+	}
+	r.remind(it)
+	return !slices.ContainsFunc(r.neighbours(), func(p core.Peer) bool { return r.now.Sub(it.denied[p]) > 2*remindEvery })
 }
 
 // isLost reports whether this replica has led for [abandonAfter] without d, and no other has offered it.

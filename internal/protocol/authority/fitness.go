@@ -38,7 +38,7 @@ func (r *Replica) fitness() wire.Fitness {
 	given, sure := r.given()
 	return wire.Fitness{
 		Able: r.inability() == "", Head: r.safeHead(), Answers: r.poll.answers(),
-		History: r.history(), Lacking: !r.blobs.complete || r.hasUnreadProposal(), Given: given, Unsure: !sure, Greeted: r.directory.Greeted(),
+		History: r.history(), Lacking: !r.blobs.complete || r.hasUnreadProposal() && !r.blobs.nowhere, Given: given, Unsure: !sure, Greeted: r.directory.Greeted(),
 		Cramped: r.refusedWrite != nil,
 	}
 }
@@ -65,6 +65,8 @@ func (r *Replica) inability() string {
 		return "its ssh-agent does not sign"
 	case !r.log.CaughtUp() || r.head.Number+cosign.Window < r.known || !r.remembers():
 		return "it is catching up"
+	case r.blobs.nowhere:
+		return "no replica in touch has the file of the proposed roster, and no witness has given it: propose it again, or withdraw it"
 	case r.blobs.lacking:
 		return "it is fetching a large change"
 	}

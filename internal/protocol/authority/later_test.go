@@ -1,9 +1,12 @@
 package authority_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -39,4 +42,32 @@ func TestWitnessesThatMoveGetTheOrdersAgainAtOnce(t *testing.T) {
 	n.restoreAll(old)
 	n.await(2*time.Minute, "the restore", func() bool { return n.head() > head+3 })
 	n.hasTokens()
+}
+
+func TestAProposalWhoseFileIsLostKeepsNoReplicaFromVoting(t *testing.T) {
+	n := newNetwork(t, 3, withRealKeys, mayRebuild)
+	next := n.successor(n.keys.Authority).Roster
+	propose := func() error {
+		r := n.leader()
+		return n.call(r, func(done func(error)) { r.ProposeRoster(next, done) })
+	}
+	n.drop = func(from, _ core.Peer, m wire.Message) bool {
+		want, ok := m.(*wire.Want)
+		return ok && !from.IsReplica() && want.Digest == cosign.DigestOf(next.Bytes())
+	}
+	if err := propose(); !errors.Is(err, authority.ErrNotSafe) {
+		t.Fatal(err)
+	}
+	n.rebuild()
+	n.drop = nil
+	emptied := n.followers()[0]
+	n.wipe(emptied)
+	n.start(emptied)
+	n.Run(5 * time.Second)
+	n.await(time.Minute, "three voters", func() bool { return n.votersInTouch() == 3 })
+	n.hasProblem("propose it again")
+	n.must(propose())
+	if n.recovers(); n.leader().Status().Problem != "" {
+		t.Error(n.leader().Status().Problem)
+	}
 }

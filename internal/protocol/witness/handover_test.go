@@ -124,3 +124,16 @@ func TestAWitnessThatIsNotListedYetServesNoOldHead(t *testing.T) {
 		t.Error("it does not serve a fresh head")
 	}
 }
+
+func TestAWitnessThatIsNotListedDeniesNothingByAHeadThatIsSecondsOld(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	later := testnet.Generation(3, 9, 7)
+	w := n.add(core.Witness(later.Roster, 8), Config{Signer: later.Keys[8], TransportKey: later.TransportKeys[8]})
+	first := after(n.genesis, "a")
+	proposal, certificate := n.proposal(first, 0), n.certificate(first)
+	n.Run(3 * time.Second)
+	n.send(proposal, w)
+	if n.send(certificate, w); !w.Serving() || w.Sure() {
+		t.Errorf("it serves: %v, and is sure: %v", w.Serving(), w.Sure())
+	}
+}

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -44,13 +45,26 @@ func (w *Witness) Ready() bool { return w.Serving() && !w.cutOff() }
 // newsLasts is how long a head that has just moved counts as the newest.
 const newsLasts = 2500 * time.Millisecond
 
-func (w *Witness) noteNews() { w.sureUntil.Store(new(w.env.Clock.Now().Add(newsLasts))) }
+// noteNews counts from the head's stamp if the roster does not list the witness. Nobody tells
+// such a one of a new statement, so the one that it has fetched may be seconds old.
+func (w *Witness) noteNews() {
+	lasts := newsLasts
+	if _, listed := w.head.Roster.Index(string(w.env.Self)); !listed {
+		lasts -= min(max(0, w.headAge()), newsLasts)
+	}
+	w.sureUntil.Store(new(w.env.Clock.Now().Add(lasts)))
+}
 
 // headIsFresh tells news from the old certificates that wait for a witness which was paused.
-func (w *Witness) headIsFresh() bool {
+func (w *Witness) headIsFresh() bool { return w.headAge() <= cosign.Freshness }
+
+func (w *Witness) headAge() time.Duration {
 	_, latest := w.ledger.Latest()
 	c, err := cosign.ParseCertificate(w.roster, latest)
-	return err == nil && w.env.Clock.Wall().Sub(time.UnixMilli(c.Time)) <= cosign.Freshness
+	if err != nil {
+		return math.MaxInt64
+	}
+	return w.env.Clock.Wall().Sub(time.UnixMilli(c.Time))
 }
 
 // Sure reports whether the witness may say that a number past its head is not published. Once the head
