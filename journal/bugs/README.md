@@ -394,5 +394,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F953](F953-witnesses-that-move-left-the-escrow-behind.md) | witnesses that moved were without the escrow for a minute | fixed |
 | [F954](F954-the-cache-gave-an-old-head.md) | the shipped cache gave a head of any age to readers who came together | fixed |
 | [F955](F955-lookup-named-a-wildcard-that-dns-ignores.md) | `halden lookup` named a wildcard that DNS may ignore, as if that were proved | fixed |
+| [F956](F956-a-lost-proposal-kept-replicas-from-voting.md) | a proposal whose file was lost kept every new disk from voting | fixed |
+| [F957](F957-an-unlisted-witness-denied-a-statement.md) | a witness that the roster does not list denied a statement that was 3 s old | fixed |
 | [F965](F965-changes-of-leader-held-up-a-handover.md) | changes of leader held up a handover of most witnesses | fixed |
 | [F966](F966-a-name-counted-as-a-keeper.md) | a new machine under an old name counted as a witness that stays | fixed |
