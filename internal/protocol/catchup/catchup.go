@@ -8,7 +8,7 @@
 //   - A jump, when it is far in statements or in bytes: a recent certificate with a proof
 //     that it extends the head, and then its snapshot, in parts from many peers at once.
 //   - Filling, for the holes that those two leave behind: slowly in the background,
-//     and at once for a number that a reader wants.
+//     and at once for a number that a reader wants. search.go finds a witness that keeps what the near ones have pruned.
 //
 // Begin at [Catchup.advance], which chooses between the first two. readback.go fetches what is not to be stored. serve.go and queue.go are
 // the side that answers, and shards.go is for paths that are too slow to repeat a packet.
@@ -44,6 +44,9 @@ type Config struct {
 	// they are nil, only the peers from Near are used.
 	Locate func(...core.Peer)
 	Known  func(core.Peer) bool
+	// Visit and CanVisit are the like for a witness that is asked only once. If they are nil, any can be asked at once.
+	Visit    func(...core.Peer)
+	CanVisit func(core.Peer) bool
 	// Trip, if not nil, returns the round trip to the nearest replica, or 0 if that is not known yet.
 	Trip func() time.Duration
 	// Replicas are asked when nobody else helps.
@@ -108,13 +111,14 @@ type Catchup struct {
 
 	logAt time.Time // when a transfer is next worth a line in the log; zero if there is none
 
-	runs    []*run       // of replay, in order of number
-	tally   tally        // of what replay has verified; zero unless the ledger is behind
-	jump    *jump        // nil unless one is under way
-	fills   []*fill      // of holes below the head
-	sweeps  [2]holeSweep // by ledger.Lack
-	mender  mender       // of the handovers below the floor
-	trailer trailer      // of the hashes below the floor
+	runs     []*run       // of replay, in order of number
+	tally    tally        // of what replay has verified; zero unless the ledger is behind
+	jump     *jump        // nil unless one is under way
+	fills    []*fill      // of holes below the head
+	sweeps   [2]holeSweep // by ledger.Lack
+	archives []*source    // that have filled what the pool could not, the latest first; at most maxArchives
+	mender   mender       // of the handovers below the floor
+	trailer  trailer      // of the hashes below the floor
 
 	readBack *readBack // nil unless a run is being read back
 	canvass  canvass   // for a peer that has it

@@ -144,8 +144,9 @@ func (c *Catchup) release(s *cosign.Statement) {
 
 // A fetcher paces the requests to package fetch.
 type fetcher struct {
-	since time.Time // of the first request; zero before it
-	askAt time.Time // no request is made before this
+	since time.Time   // of the first request; zero before it
+	askAt time.Time   // no request is made before this
+	also  []core.Peer // asked before those of the pool
 }
 
 func (f *fetcher) asked(now time.Time) {
@@ -170,7 +171,7 @@ func (c *Catchup) fetch(now time.Time, f *fetcher, number uint64, d cosign.Diges
 		overdue = overdue || c.tally.overdue
 		c.tally.overdue = overdue
 	}
-	var peers []core.Peer
+	peers := slices.Clone(f.also)
 	for _, s := range c.pool.ready(now, number, want, overdue) {
 		peers = append(peers, s.peer)
 	}

@@ -38,19 +38,32 @@ type fill struct {
 	count   int         // how many numbers
 	wanted  bool        // by a reader, who needs the certificate too
 	entries *entries    // verified, and waiting for a payload
+
+	others      []*source // outside the pool, and yet to be asked: the archives, or those whom a search has come to
+	led         bool      // the first of others is asked before the pool; the rest only after it
+	archived    bool      // one of others has answered
+	searchUntil time.Time // when a search gives up; zero unless it is one, which does not ask the pool
+	visitAt     time.Time // a search looks up no address before this
 }
 
 // holeSweep is the sweep, from the head down, over the holes of one kind. A hole that nobody can fill takes hours
 // to pass, and newer ones must not wait for that. So two cursors take turns at each failure, and one stays near the top.
+// Nor must they wait for a long hole that can be filled, so the near cursor also gets a turn after [longRun] fills.
 type holeSweep struct {
 	at      time.Time // when the next fill may start; zero while there are no holes
 	cursors [2]uint64 // the deep one and the near one; 0 to start from the top
 	misses  int       // the fills that have failed. While that is odd, it is the near cursor's turn
 	fill    *fill     // the one under way, or nil
+	run     int       // the fills that have succeeded since a cursor last took its turn
+	leads   int       // for how many more fills an archive is asked first
+	search  search    // for an archive
 }
 
 // nearMisses of the near cursor send it back to the top.
 const nearMisses = 4
+
+// longRun fills take half a minute.
+const longRun = 64
 
 func (t *holeSweep) cursor() *uint64 { return &t.cursors[t.misses%2] }
 
@@ -59,9 +72,9 @@ func (c *Catchup) wantOld(n uint64) {
 		return
 	}
 	if c.ledger.Lacks(ledger.Statements, n) {
-		c.fills = append(c.fills, &fill{lack: ledger.Statements, first: n, count: 1, wanted: true})
+		c.fills = append(c.fills, &fill{lack: ledger.Statements, first: n, count: 1, wanted: true, others: slices.Clone(c.archives)})
 	} else if _, err := c.ledger.CertificateAt(n); errors.Is(err, ledger.ErrMissing) {
-		c.fills = append(c.fills, &fill{lack: ledger.Certificates, first: n, count: 1, wanted: true})
+		c.fills = append(c.fills, &fill{lack: ledger.Certificates, first: n, count: 1, wanted: true, others: slices.Clone(c.archives)})
 	}
 }
 
@@ -78,6 +91,9 @@ func (c *Catchup) wakeFills(now time.Time) time.Time {
 		}
 	}
 	for _, t := range c.sweeps {
+		if f := t.search.fill; f != nil && f.tries == 0 {
+			next = core.Earliest(next, now.Add(lookEvery))
+		}
 		if t.fill == nil && !t.at.IsZero() {
 			next = core.Earliest(next, t.at)
 		}
@@ -99,7 +115,7 @@ func (c *Catchup) tend(now time.Time, lack ledger.Lack) {
 	case t.at.IsZero() || c.target > c.head+cosign.Window:
 		t.at = c.backOff(now)
 	default:
-		f := &fill{lack: lack}
+		f := &fill{lack: lack, others: slices.Clone(c.archives), led: t.leads > 0}
 		f.first, f.count, *t.cursor() = c.ledger.Hole(lack, cmp.Or(*t.cursor(), math.MaxUint64), fillSize[lack])
 		if t.at = now.Add(lookEvery); f.count > 0 {
 			t.fill, c.fills = f, append(c.fills, f)
@@ -112,20 +128,44 @@ func (c *Catchup) endFill(now time.Time, f *fill) {
 	if t := &c.sweeps[f.lack]; t.fill == f {
 		t.fill, t.at = nil, c.backOff(now)
 		if f.done {
-			// Going over it again tells the ledger what is whole, and finds what a
-			// short answer left out.
-			t.at, *t.cursor() = now.Add(tendEvery), f.first+uint64(f.count)-1
-		} else if t.misses++; t.misses%(2*nearMisses) == 0 {
-			t.cursors[1] = 0
+			t.at = now.Add(tendEvery)
+			t.succeeded(f)
+		} else if t.failed(); t.misses >= searchAfter {
+			c.searchFor(now, &t.search, f)
 		}
+	} else if t.search.fill == f {
+		t.search.end(now, f.done)
 	}
 	f.done = true
 }
 
+func (t *holeSweep) succeeded(f *fill) {
+	// Going over it again tells the ledger what is whole, and finds what a short answer left out.
+	*t.cursor() = f.first + uint64(f.count) - 1
+	if t.run++; t.run == longRun {
+		t.cursors, t.misses, t.run = [2]uint64{*t.cursor(), 0}, t.misses|1, 0
+	}
+	switch {
+	case !f.archived:
+		t.leads = 0
+	case f.led:
+		t.leads--
+	default:
+		t.leads = archiveLeads
+	}
+}
+
+func (t *holeSweep) failed() {
+	t.run, t.leads = 0, 0
+	if t.misses++; t.misses%(2*nearMisses) == 0 {
+		t.cursors[1] = 0
+	}
+}
+
 func (c *Catchup) wakeFill(now time.Time, f *fill) (next time.Time, over bool) {
 	if e := f.entries; e != nil {
-		if !c.complete(now, e) {
-			f.done = now.Sub(f.since) < fillLasts
+		if e.fetcher.also = peersOf(c.archives); !c.complete(now, e) {
+			f.done = now.Sub(f.since) < fillLasts && !c.withheld(now, f)
 			return now.Add(recruitEvery), !f.done
 		}
 		if err := c.ledger.Fill(e.before, e.list); errors.Is(err, ledger.ErrStoring) {
@@ -137,9 +177,21 @@ func (c *Catchup) wakeFill(now time.Time, f *fill) (next time.Time, over bool) {
 		}
 		return core.Never, true
 	}
-	if f.spent(now) {
+	switch spent := f.spent(now); {
+	case f.done:
+		return core.Never, true
+	case !f.searchUntil.IsZero():
+		return c.wakeSearch(now, f)
+	case len(f.others) > 0 && (spent || f.led && f.tries == 0):
+		c.askOther(now, f, 0)
+		return f.askAt, false
+	case spent:
 		return core.Never, true
 	}
+	return c.ask(now, &f.task, c.questionFor(f)), false
+}
+
+func (c *Catchup) questionFor(f *fill) question {
 	q := question{number: f.first + uint64(f.count) - 1, replicas: true}
 	if f.lack == ledger.Statements {
 		q.message = &wire.AskEntries{First: f.first, Count: f.count, Old: true}
@@ -148,7 +200,7 @@ func (c *Catchup) wakeFill(now time.Time, f *fill) (next time.Time, over bool) {
 		q.message = &wire.AskCertificates{First: f.first, Count: f.count}
 		q.take = taking(func(_ *source, m *wire.Certificates) error { return c.takeCertificates(f, m) })
 	}
-	return c.ask(now, &f.task, q), false
+	return q
 }
 
 // spent reports whether a task in the background is done, or has had its tries.

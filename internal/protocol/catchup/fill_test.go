@@ -37,3 +37,24 @@ func TestAHoleThatNobodyCanFillKeepsNoNewerOneWaiting(t *testing.T) {
 		}
 	}
 }
+
+// To fill the old hole takes over three minutes.
+func TestALongHoleThatIsBeingFilledKeepsNoNewerOneWaiting(t *testing.T) {
+	g := ledgertest.New(testnet.New(witnesses, 7))
+	g.Grow(3150)
+	w := worldOf(t, g, 0, 3000)
+	w.reach(3000, 10*time.Second)
+	w.Run(10 * time.Second)
+	for p, other := range w.nodes {
+		if p != self {
+			testnet.Must(0, g.Publish(other.ledger, 3150))
+		}
+	}
+	w.reach(3150, 10*time.Second)
+	w.Run(time.Minute)
+	for number := uint64(3001); number <= 3150; number++ {
+		if w.nodes[self].ledger.Lacks(ledger.Certificates, number) {
+			t.Fatalf("it lacks certificate %d", number)
+		}
+	}
+}

@@ -103,13 +103,15 @@ func (w *world) startOn(folder *disk.Memory, p core.Peer, pinned *cosign.Roster,
 	l := testnet.Must(ledger.Open(n.disk, pinned, config))
 	testnet.Must(0, w.log.Publish(l, head))
 	w.Start(p, new(core.BLS), func(env core.Env) core.Machine {
-		var located []core.Peer
+		var located, visited []core.Peer
 		n.fetcher = fetch.New(env, fetch.Config{Find: l.Find, Ledger: l, FS: n.disk})
 		n.Catchup = New(env, Config{
 			Ledger: l, Fetcher: n.fetcher, Replicas: []core.Peer{replica}, Far: far,
-			Near:   func() []core.Peer { return []core.Peer{"w1", "w2"} },
-			Locate: func(peers ...core.Peer) { located = append(located, peers...) },
-			Known:  func(p core.Peer) bool { return slices.Contains(located, p) },
+			Near:     func() []core.Peer { return []core.Peer{"w1", "w2"} },
+			Locate:   func(peers ...core.Peer) { located = append(located, peers...) },
+			Known:    func(p core.Peer) bool { return slices.Contains(located, p) },
+			Visit:    func(peers ...core.Peer) { visited = append(visited, peers...) },
+			CanVisit: func(p core.Peer) bool { return slices.Contains(visited, p) },
 		})
 		return n
 	})

@@ -37,6 +37,8 @@ type book struct {
 
 	consulted core.Peer // the witness whose answer is awaited, if any: see [Client.Consult]
 	about     []string  // the names that it was asked for
+
+	visits []visit // the last maxVisits, oldest first
 }
 
 // A pace spaces lookups by [lookupTakes].
@@ -116,6 +118,11 @@ func (c *Client) Meet(contacts []wire.Contact) {
 		}
 		i, ok := c.roster.Index(contact.Name)
 		if !ok || !c.env.Work.Verify(c.roster.Witnesses[i].TransportKey[:], contact.Message(c.roster.Origin), contact.Signature[:]) {
+			continue
+		}
+		if v := c.visitTo(p); v != nil && !known && c.wanted[p] == nil {
+			v.located = true
+			c.env.Net.Locate(p, contact.Address)
 			continue
 		}
 		if !known && len(c.known) >= maxBook {
