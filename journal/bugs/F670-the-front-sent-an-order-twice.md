@@ -26,5 +26,6 @@ Nor can a copy be kept out for longer than a true order of the same bytes is: so
 Those outlast a restart, and the witnesses hold them in escrow. A refusal is dated by the last statement, so one that is made in an outage is dated again by the next.
 That costs about 60 bytes of state for eleven minutes. And a replica that has lost count of the refusals ([F881](F881-bad-changes-kept-orders-waiting.md)) now says 503 to orders without a date too, except revocations.
 `TestBugARebuildForgetsThatAnOrderWasReversed` was marked, and passes. `TestAReversalOutlastsTheEntryThatMadeIt`, `TestAReversalIsNotLostAmongRefusals` and `TestAReversalAtTheEndOfAnOutageLastsTenMinutes` failed before.
+A tester lost all disks just as a revocation was confirmed at the end of a long outage, before it was dated again. In an outage the escrow now dates it by the clock (`TestAReversalThatIsConfirmedInAnOutageOutlastsARebuild`).
 
 **Still open.** A revocation without `Halden-Sent` that is held up may end a later token of that name. Any other order without it may undo a later one if it is held up for over ten minutes. Use `halden`, or send that header.

@@ -11,3 +11,4 @@
 **Tests.** `TestARemovalThatLeavesTheRecordInOtherCapitalsIsRefused` failed before.
 
 **Attack.** A tester stopped the log with 800 removals at a name of 1,500 records, since the check read the name again for each. It now reads each name once: `TestManyRemovalsAtOneNameReadItOnce` failed before.
+The same tester found that HIP's servers were left out, and that with two spellings each refusal said to send the other. It now says to add that edit.

@@ -9,3 +9,5 @@
 **Cost.** Such a name must be written with its escapes, as `halden` prints it.
 
 **Tests.** `TestAnOwnerThatAZoneFileWouldReadOtherwiseIsRefused` failed before.
+
+**Attack.** A tester typed them in full width. The mapped name is checked too.

@@ -9,3 +9,5 @@
 **Cost.** For that one statement, a certificate with more signers may be given up before anybody has seen it.
 
 **Tests.** `TestACertificateThatOnlyOneReplicaHasGivesWayToOneThatIsServed` and `TestAFormerLeaderGivesUpAnOverdueCertificate` failed before.
+
+**Attack.** A tester paused the leader instead. It woke and gave its own to the witnesses before it knew that it no longer led, and a later rebuild served that in the place of the one served before. After a pause of 4 s, a replica now closes none that was stamped before: `TestALeaderThatWasPausedClosesNoCertificateFromBefore` failed before.

@@ -17,7 +17,7 @@ func CheckRemovals(old, next *snapshot.Snapshot, change []byte) error {
 	removals, err := snapshot.Removals(change)
 	left := map[snapshot.Name]map[spelling]snapshot.Record{}
 	for _, e := range removals {
-		if nameWords[e.Type] == nil {
+		if nameWords[e.Type] == nil && e.Type != dns.TypeHIP {
 			continue
 		}
 		if left[e.Name] == nil {
@@ -27,7 +27,7 @@ func CheckRemovals(old, next *snapshot.Snapshot, change []byte) error {
 			// A twin is as long as r.
 			twin, found := left[e.Name][spelling{r.Type, folded(r.Data)}]
 			if found && !bytes.Equal(twin.Data, r.Data) && isDuplicate(e.Name, r, twin) {
-				return fmt.Errorf("%v would keep that record, which is there in other capitals: send \"remove %v %s\"", e.Name, e.Name, typeAndData(twin))
+				return fmt.Errorf("%v would keep that record, which is there in other capitals: add \"remove %v %s\" to the change", e.Name, e.Name, typeAndData(twin))
 			}
 		}
 	}

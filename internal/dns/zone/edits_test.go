@@ -13,7 +13,7 @@ func TestARemovalOfTheTypeANYIsRefused(t *testing.T) {
 }
 
 func TestAnOwnerThatAZoneFileWouldReadOtherwiseIsRefused(t *testing.T) {
-	for owner, taken := range map[string]bool{"@": false, `"a"`: false, "a;b": false, "(a)": false, `\@`: true, `a\;b`: true, `\"a\"`: true, "a@b": true} {
+	for owner, taken := range map[string]bool{"@": false, `"a"`: false, "a;b": false, "(a)": false, "＠": false, "a；b": false, `\@`: true, `a\;b`: true, `\"a\"`: true, "a@b": true} {
 		if _, err := ParseEdits(strings.NewReader("replace " + owner + " 60 TXT new")); (err == nil) != taken {
 			t.Errorf("%s: %v", owner, err)
 		}

@@ -36,7 +36,7 @@ func ParseName(text string) (snapshot.Name, error) {
 	if err != nil {
 		return "", fmt.Errorf("the name %q has no form in ASCII: %w", text, err)
 	}
-	return snapshot.ParseName(ascii)
+	return ParseName(ascii) // the mapping may have made an @ or a ;
 }
 
 func indexUnescaped(text, chars string) int {

@@ -430,7 +430,8 @@ func (r *Replica) ordersByArrival() [][]byte {
 	}
 	o.arrival, st.Replicas = arrival, r.replicas()
 	st.Approvals = slices.SortedStableFunc(slices.Values(st.Approvals), func(a, b fsm.Approve) int { return arrival[a.Witness] - arrival[b.Witness] })
-	return st.Orders(max(len(r.head.Roster.Witnesses), len(cmp.Or(r.successor(), r.head.Roster).Witnesses)))
+	orders := st.Orders(max(len(r.head.Roster.Witnesses), len(cmp.Or(r.successor(), r.head.Roster).Witnesses)))
+	return append(orders, r.reversalsInAnOutage()...)
 }
 
 // offerOrders escrows the state, and tells the other replicas how much of it is safe.

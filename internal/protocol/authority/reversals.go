@@ -104,13 +104,27 @@ func (r *Replica) reversalsBy(entry fsm.Entry) (reversals []*fsm.Refuse) {
 		reversals = append(reversals, &fsm.Refuse{Attempt: a.attempt(), Reason: reversed})
 	}
 	if s, ok := entry.(*fsm.Issue); ok && s.Number == r.state.Last()+1 && time.Duration(s.Tick-r.state.Tick).Abs() > datedWithin {
-		for _, e := range r.state.Refusals() {
-			if e.Reason == reversed && r.state.Age(e) == 0 {
-				reversals = append(reversals, &fsm.Refuse{Attempt: e.Attempt, Reason: reversedAgain})
-			}
+		for _, e := range r.freshReversals() {
+			reversals = append(reversals, &fsm.Refuse{Attempt: e.Attempt, Reason: reversedAgain})
 		}
 	}
 	return reversals
+}
+
+// freshReversals returns those since the last statement.
+func (r *Replica) freshReversals() []*fsm.Refuse {
+	return slices.DeleteFunc(r.state.Refusals(), func(e *fsm.Refuse) bool { return e.Reason != reversed || r.state.Age(e) > 0 })
+}
+
+// reversalsInAnOutage dates those by the clock, for an escrow. It may confirm their orders before the next statement dates them.
+// What comes back from an escrow binds for a minute more than it must, which covers a shorter outage.
+func (r *Replica) reversalsInAnOutage() (entries [][]byte) {
+	if now := r.env.Clock.Wall().UnixNano(); time.Duration(now-r.state.Tick) > (fsm.RefusalLife-keptFor)/2 {
+		for _, e := range r.freshReversals() {
+			entries = append(entries, e.Escrowed(now))
+		}
+	}
+	return entries
 }
 
 // aimsOf returns the aims that an entry takes back, or meets by taking back. One that finds nothing to take

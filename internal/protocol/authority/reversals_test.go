@@ -7,6 +7,8 @@ import (
 
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 func (n *network) admitsUndated(want bool, aims ...authority.Aim) {
@@ -183,4 +185,16 @@ func TestARestartKeepsTheLaterOfTwoRefusalsOfOneChange(t *testing.T) {
 	if err := n.submit(n.leader(), c); err == nil {
 		t.Error("a copy without a date was taken eight minutes after the change was refused")
 	}
+}
+
+func TestAReversalThatIsConfirmedInAnOutageOutlastsARebuild(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 3, mayRebuild)
+	n.must(n.addToken("ops"))
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, proposal := m.(*wire.Proposal); return proposal }
+	n.Run(12 * time.Minute)
+	n.must(n.revoke("ops"))
+	n.drop = nil
+	n.rebuild()
+	n.admitsUndated(false, authority.ToAddToken(tokenOf("ops")))
 }

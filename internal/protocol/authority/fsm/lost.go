@@ -56,9 +56,14 @@ func (st *State) escrowedRefusals(witnesses int) (entries [][]byte) {
 		listed = append(listed, unlisted)
 	}
 	for _, e := range listed {
-		entries = append(entries, Encode(&Refuse{Attempt: e.Attempt, Reason: string(binary.BigEndian.AppendUint64(nil, uint64(e.tick)))}))
+		entries = append(entries, e.Escrowed(e.tick))
 	}
 	return entries
+}
+
+// Escrowed returns the entry by which an escrow says that a was refused at that tick.
+func (a Attempt) Escrowed(tick int64) []byte {
+	return Encode(&Refuse{Attempt: a, Reason: string(binary.BigEndian.AppendUint64(nil, uint64(tick)))})
 }
 
 func (st *State) parseRefusal(e *Refuse) {

@@ -271,3 +271,18 @@ func TestAFormerLeaderGivesUpAnOverdueCertificate(t *testing.T) {
 	p.start(standby)
 	p.holds(t, standby, 0, 0)
 }
+
+func TestALeaderThatWasPausedClosesNoCertificateFromBefore(t *testing.T) {
+	p := newPair()
+	p.play(1, 10)
+	paused := p.replicas[leader]
+	stamp := &cosign.Stamp{Checkpoint: p.log.Publish().Checkpoint, Roster: network.Roster.ID(), Time: p.Wall().UnixMilli()}
+	p.Kill(leader)
+	p.Run(8 * time.Second)
+	paused.Close(stamp, network.Sign(stamp.Message(), 0, 9))
+	p.Start(leader, new(core.BLS), func(env core.Env) core.Machine { return paused })
+	p.Run(time.Second)
+	if c, err := network.Roster.OpenCertificate(paused.Certificate(2)); err == nil && c.Aggregate.Signers.Count() == 9 {
+		t.Error("it has closed its own")
+	}
+}

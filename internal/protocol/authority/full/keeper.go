@@ -38,6 +38,8 @@ const (
 	perAnswer = wire.MaxInTransit
 	// A full certificate is overdue this long after its tick: 3 s for the first, and 1 s more.
 	overdue = 4 * time.Second
+	// A replica that has not woken for pausedAfter may have had a successor for a while.
+	pausedAfter = overdue
 	// tellEvery is how often the leader tells each witness whether it is counted.
 	tellEvery = time.Minute
 )
@@ -67,6 +69,8 @@ type Keeper struct {
 	alone     bool        // it is known that there are none
 	head      uint64      // the ledger's, at the last Tend
 	movedAt   time.Time   // when that last changed
+	wokeAt    time.Time   // by the wall clock, the last Wake
+	resumed   int64       // likewise the first after a pause, in Unix milliseconds
 	checkAt   time.Time   // no signature is checked before this
 	askAt     time.Time   // no gap is asked for before this
 	gained    time.Time   // when it last filled a gap, or its ledger was behind
@@ -148,6 +152,11 @@ func (k *Keeper) enqueue(a arrival) {
 // Wake stores the arrivals whose statements are published, the newest first. It
 // must be called whenever the ledger has grown, and at the time that it returns.
 func (k *Keeper) Wake(now time.Time) time.Time {
+	wall := k.env.Clock.Wall()
+	if !k.wokeAt.IsZero() && wall.Sub(k.wokeAt).Abs() > pausedAfter && !k.alone {
+		k.resumed = wall.UnixMilli()
+	}
+	k.wokeAt = wall
 	return core.Earliest(k.check(now), k.pursue(now), k.deposit(now), k.release(now))
 }
 
@@ -170,6 +179,9 @@ func (k *Keeper) check(now time.Time) time.Time {
 		own := k.comingAt(a.Number)
 		if k.waiting = slices.Delete(k.waiting, i, i+1); k.has(a.Number) && (own == nil || own.shared || a.certificate == nil) {
 			continue
+		}
+		if a.certificate == nil && a.time < k.resumed {
+			continue // another leader may have searched for it, and a later search must find what that one serves
 		}
 		if c, err := k.open(a); err == nil {
 			k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool { return c == own })

@@ -265,10 +265,11 @@ func TestAFirstZoneThatIsNotValidYetIsRefused(t *testing.T) {
 }
 
 func TestARemovalThatLeavesTheRecordInOtherCapitalsIsRefused(t *testing.T) {
-	on := testzone.Edit(testzone.New(1), "add a.test. NS NS1.OLD.NET.", "add a.test. NS ns2.net.", "add a.test. NS NS2.net.", "add b.test. MX 65 mx.net.", "add b.test. TXT A")
+	on := testzone.Edit(testzone.New(1), "add a.test. NS NS1.OLD.NET.", "add a.test. NS ns2.net.", "add a.test. NS NS2.net.", "add b.test. MX 65 mx.net.", "add b.test. TXT A", "add c.test. HIP 2 00 AA== RVS.net.")
 	for refusal, changes := range map[string][][]string{
-		`send "remove a.test. NS NS1.OLD.NET."`: {{"remove a.test. NS ns1.old.net."}},
-		`send "remove a.test. NS NS2.net."`:     {{"remove a.test. NS ns2.net."}},
+		`add "remove a.test. NS NS1.OLD.NET."`: {{"remove a.test. NS ns1.old.net."}},
+		`RVS.net." to the change`:              {{"remove c.test. HIP 2 00 AA== rvs.net."}},
+		`add "remove a.test. NS NS2.net."`:     {{"remove a.test. NS ns2.net."}},
 		"": {
 			{"remove a.test. NS NS1.OLD.NET."},
 			{"remove a.test. NS ns2.net.", "remove a.test. NS NS2.net."},
