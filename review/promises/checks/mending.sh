@@ -3,7 +3,7 @@
 # nobody-stays replaces all four witnesses. Those stop as the roster changes, and the replicas lose their disks.
 nobody-stays() {
 	network --witnesses 4 && must 40 past r0 20
-	local i last next=(w10 w11 w12 w13)
+	local i last sum next=(w10 w11 w12 w13)
 	for i in 10 11 12 13; do
 		mkdir "$(home w$i)" && cp "$net/roster" "$(home w$i)" && url[w$i]=http://127.0.0.1:191$i
 		"$halden" keygen witness "new-$i" --country NL --dir "$(home w$i)" --address "127.0.0.1:190$i" --http "127.0.0.1:191$i" \
@@ -11,12 +11,13 @@ nobody-stays() {
 	done
 	"$halden" roster next "$net/roster" w1?.line --remove=witness-{0..3} >roster.next 2>>tools.log && tell r0 roster propose roster.next >>tools.log || give_up "roster propose"
 	fulls() { curl -s -m 60 -w '%{http_code}\n' "${url[$1]}/full/certificate/[3-$last]"; }
-	last=$(tip r0) && must 20 eval '[ "$(fulls r0 | tee fulls | grep -acx 200)" = $((last - 2)) ]'
+	last=$(tip r0) && sum=$(log_of r0 "$last") && must 20 eval '[ "$(fulls r0 | tee fulls | grep -acx 200)" = $((last - 2)) ]'
 	id=$(openssl dgst -sha256 -binary roster.next | base64) && start "${next[@]}" && approve r0 w{0..2}
 	expect "D127 D152" "the roster takes office within four minutes" within 240 handed_over r0
 	crash w{0..3} && moves r0 && "$halden" roster fetch "${reading[@]}" $(servers r0) >"$net/roster.now" 2>>tools.log || give_up "roster fetch"
 	wipe "${replicas[@]}" && FLAGS=--rebuild start "${replicas[@]}" && moves r0 100 || give_up "the rebuild"
 	for node in "${replicas[@]}"; do expect "D54 D85 D152" "$node serves the same $((last - 2)) full certificates again" within 120 eval 'fulls $node | cmp -s - fulls'; done
+	expect "B8 B30 D167" "and the whole log is there" within 60 whole r0 "$last" "$sum"
 }
 
 # evidence-in-a-mirror has every write to a witness's data folder fail while the evidence comes.
@@ -190,4 +191,38 @@ far-keeper() {
 	lists r{0..3} && admit r1 r3 && start r3 && settled r{0..3} && moves r3
 	expect "B9 B23 D33" "the newcomer has the whole log within three minutes" within 180 eval '[ "$(field r3 "catchup | .missing_statements + .missing_certificates")" = 0 ]'
 	WITHIN=30s expect "D33 D103" "and the far replica can then be removed" tell r1 replica remove "$(address r0)"
+}
+
+# reversal-and-lost-disks sends a copy of an order without a date, after its reversal and then a restart or a rebuild.
+reversal-and-lost-disks() {
+	network && grant r0 gone && token r0 revoke gone || give_up "see tools.log"
+	local node fault
+	restart() { crash "${replicas[@]}" && start "${replicas[@]}"; }
+	for fault in restart lost_disks; do
+		$fault && moves r0 90 && must 30 all_vote || give_up "the log does not go on"
+		for node in "${replicas[@]}"; do expect "B29 D131 D170" "$fault: $node does not add the revoked token again" not regrant "$node" gone; done
+		expect "D35 D170" "$fault: it stays revoked" within 10 unlisted r0 gone
+	done
+}
+
+# anothers-disk starts a replica on an old copy of the leader's data folder, while changes are sent.
+anothers-disk() {
+	network && elect "${replicas[@]}"
+	local old=$leader copy=${others[0]}
+	writer &
+	save "$old" && must 20 all_vote && moves "$old" && cp -a "$old.old" "$copy.old" && roll_back "$copy" && start "$copy"
+	expect "B24 D169" "it comes to vote again" eval 'sleep 3; within 60 all_vote'
+	crash "$old"
+	expect "B23 D169" "and makes a majority with the third" moves "$copy" 30
+	kill %% && moves "$copy" && moves "$copy"
+	account "$copy"
+}
+
+odd-edits() {
+	network --witnesses 4
+	local owner
+	for owner in @ '"x".' '(x).' 'x;y.'; do expect D171 "the owner $owner is refused" not put "add $owner 60 TXT \"x\""; done
+	put 'add x. 60 NS NS.Example.' && put 'add x. 60 NS other.example.' || give_up "$(cat said)"
+	expect D172 "the removal of a record that is there in other capitals is refused" not put 'remove x. NS ns.example.'
+	expect D172 "in its own it is taken" eval 'put "remove x. NS NS.Example." && ! has r0 x. NS.Example'
 }
