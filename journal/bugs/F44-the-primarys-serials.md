@@ -54,27 +54,31 @@ A tester's finds in that are [F864](F864-the-gate-refused-a-tag.md) to [F869](F8
 one that was pruned, was over 32 versions back, was the lowest in a full tag, or had been sent under a higher serial in a shared statement. Three things have ended that.
 
 *A tag leaves nothing out* ([`putback.go`](../../internal/dns/primary/putback.go), [`serial.go`](../../internal/dns/primary/serial.go)). For the versions that it cannot name, it lists one unknown zone with the highest serial that they may have had.
-A version up to the serial of an old unknown zone is refused if it would undo a change by hand that the primary has not had too. So a primary is followed as ever until somebody changes the zone by hand.
+A version up to the serial of an old unknown zone is looked for in the log ([F961](F961-the-log-was-not-searched-for-an-old-version.md)). If that cannot tell, it is refused if it would undo a change by hand that the primary has not had too. So a primary is followed as ever until somebody changes the zone by hand.
 Each tag also says how far its version is above all that it does not name, so that one version which is taken back leaves no doubt, even in a pruned log.
 
 *A shared statement is replayed* ([`replay.go`](../../internal/dns/primary/replay.go)), from the zone that the replica last saw, or from the start of a log of up to 3,600 statements. The root goes into a tag at once. So a zone is unknown only if a replica that could not do that writes the next tag.
 
-*In a log without a recent tag* ([`sighting.go`](../../internal/dns/primary/sighting.go), [`tag.go`](../../internal/dns/primary/tag.go)), a replica that starts reads on for 10 s beyond its 3,600 statements. What it cannot read may have had any serial up to the first that it can. And a replica that finds a put-back writes a tag at once.
+*In a log without a recent tag* ([`sighting.go`](../../internal/dns/primary/sighting.go), [`tag.go`](../../internal/dns/primary/tag.go)), a replica that starts reads on for 10 s beyond its 3,600 statements. What it cannot read may have had any serial up to the first that it can. And a replica that finds a put-back writes a tag at once, which says that it has no version ([F960](F960-the-first-tag-invented-a-version.md)).
 
-The cost: while a tag has such an unknown zone above the primary's serial, the version after each change by hand is refused, until you send it with `halden submit --zone`, make the same change at the primary, or raise the serial above the one in the message.
-After a long way back, as from a date to 1, that lasts. A shared statement with a zone costs a replay, normally of 30 s of changes, and one more change that alters nothing. The first version in a long log without a tag can be 10 s later, and once a put-back has given such a log its tag, a version whose serial a change by hand had taken by then is refused.
+The cost: while a tag has such an unknown zone above the primary's serial, and the log cannot tell, the version after each change by hand is refused, until you send it by hand or raise the serial, as the message says ([F962](F962-the-way-out-of-a-refusal-failed.md)).
+After a long way back, as from a date to 1, that lasts. A shared statement with a zone costs a replay, normally of 30 s of changes, and one more change that alters nothing. The first version in a long log without a tag can be 10 s later.
 A tag uses one more field of its records, in which 0 is the cautious value.
 
-`TestAPrunedVersionUndoesNothingOnceSerialsHaveBegunAnew`, `TestAVersionBehindAFullTagUndoesNothingOnceSerialsHaveBegunAnew` and `TestARenumberedVersionInASharedStatementUndoesNothingOnceSerialsHaveBegunAnew` were marked, and pass now. The second also wanted a new version 8 to be published, which a full tag cannot tell from the old; it now wants a refusal that names the way out, and takes that.
+`TestAPrunedVersionUndoesNothingOnceSerialsHaveBegunAnew`, `TestAVersionBehindAFullTagUndoesNothingOnceSerialsHaveBegunAnew` and `TestARenumberedVersionInASharedStatementUndoesNothingOnceSerialsHaveBegunAnew` were marked, and pass now. The second also wants a new version 8 to be published, or in a pruned log a refusal that names the way out.
 `TestAForgottenVersionUndoesNoChangeThatThePrimaryHasNotHad`, `TestARootThatTookAReplayIsKeptInTheLog`, `TestAPutBackInALogWithoutARecentTagIsNotUndone` and the random histories of `TestNoVersionUndoesAChangeByHandWhateverIsForgotten` failed before, and so did `TestNoVersionUndoesAChangeByHandHoweverItWasSent` without the exception that it had.
 With Knot, a version 36 back and one from a shared statement were each published again before, and are refused now. The random histories showed that a first try held up the primary after a repair under the same serial: `TestAZoneThatIsRepairedUnderItsSerialHoldsUpNoNewSerials`.
 `TestOneVersionThatIsTakenBackHoldsUpNoneInAPrunedLog` and `TestAnOldPutBackInALogWithoutATagHoldsUpNoVersion` limit the cost.
 
-**No fix is possible for two cases,** short of not following the primary. In both, a replica sees the same as if the version were new.
-If the published zone is one that the primary has had, a forgotten version looks like the primary's next. To refuse it is to refuse every version up to the old serial, and so to forbid to lower a serial. No tag of bounded size can hold every root. `TestAForgottenVersionDoesNotFollowThePrimarysOwnZone` is marked.
+**Attack.** A tester found that this had brought two regressions (F960), that the ways out of its refusal failed (F962), and that a whole log still had the old versions which were taken for new ones (F961).
+The tester also found the older tests of shared statements weaker, since a replay made their zones known: `oldBar` could lose `takenBack`, and `needsWhole` could lose `oldBar`, and no test failed. The tests in `unreplayed_test.go` play those histories where nobody can replay them, with the cost above, and fail for both.
+
+**No fix is possible for two cases in a pruned log,** short of not following the primary. In both, a replica sees the same as if the version were new.
+If the published zone is one that the primary has had, a pruned version looks like the primary's next. To refuse it is to refuse every version up to the old serial, and so to forbid to lower a serial. No tag of bounded size can hold every root. `TestAForgottenVersionDoesNotFollowThePrimarysOwnZone` is marked.
 And if no replica followed the primary when the serial was put back, and the higher serials are pruned, nothing shows that there were any. To refuse then is to refuse every version of every primary that the replicas begin to follow in a pruned log, for no serial is known to be high enough. `TestAPutBackThatNoReplicaSawIsNotUndoneInAPrunedLog` is marked.
-The same goes for serials that are further back than a replica reads in 10 s. Those could be read, but at over 31 million statements a year the first version would wait for that.
+Both remain in a whole log too, for what is further back than a replica reads: in a minute for the first, and in 10 s for the second. That could be read, but at over 31 million statements a year a version would wait for it, and in the first case each one after a change by hand. `TestAPutBackBeyondWhatAReplicaReadsIsNotUndone` is marked.
+The first also remains for a zone that shared its statement, if no replica could replay it.
 
 **Still open.** If a change by hand has taken the serial of the hidden primary's next version, and the log has no recent tag, as after the upgrade from version 5 or when the replicas first follow the primary, that version may be refused with `raise the serial`. Raise the primary's serial above the published one.
-And if you put the published serial back with `--serial keep`, and the primary later offers a version from before that, the replicas may no longer know it, and publish it once more. It then replaces only a zone that the primary has had itself, such as the one that you put back.
+And if you put the published serial back with `--serial keep`, and the primary later offers a version from before that, the replicas may publish it once more if they cannot find it in the log: it is pruned, is further back than they read in a minute, or you sent it by hand in one statement with another change. It then replaces only a zone that the primary has had itself, such as the one that you put back.
 It can undo other changes by hand only if you put the serial back before the replicas kept tags, and the higher serials are pruned or far back in the log. So after you lower a serial, do not let the primary offer a zone with the old serials.

@@ -14,7 +14,7 @@ A tag says so with a bit in that zone's record.
 **Tests.** Both cases of `TestAnUnknownZoneThatWasTakenBackHoldsUpNoNewSerials` failed before and pass now.
 
 **Attack.** A tester found that the old unknown zones, which a tag now keeps, took the places of its 32 old versions. After 40 changes by hand that wrote out a serial and shared their statements, the version before the last was published again, and undid a confirmed change.
-Versions, zones by hand and unknown zones now have 32 places each, which can add about 5 KB to a tag. Both cases of `TestZonesByHandPushNoOldVersionOutOfATag` failed before.
+Versions, zones by hand and unknown zones now have 32 places each, which can add about 5 KB to a tag. Two cases of `TestZonesByHandPushNoOldVersionOutOfATag` failed before.
 
 **Attack.** If changes by hand brought the published serial up to the unknown zone's before a replica had fetched the version, that zone still held up every version up to its serial. Now it is enough that it has been taken back.
 Both cases of `TestAnUnknownZoneStaysTakenBackThoughThePublishedSerialHasReachedIt` failed before.

@@ -2,14 +2,16 @@ package primary
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 )
 
 // checkOldVersionBehind sends that many zones by hand after versions 8 and 9. Then the serials begin anew, and the primary offers 8.
-func checkOldVersionBehind(t *testing.T, zones int, shared bool) *site {
+func checkOldVersionBehind(t *testing.T, zones int, shared bool, pruned uint64) *site {
 	s := newSite(t)
 	s.look(t, s.replica(), "8 bad", "8 bad")
 	s.look(t, s.replica(), "9 worse", "9 worse")
+	s.pruned = pruned
 	for i := range zones {
 		if must(0, s.publish(fmt.Sprint(100+2*i, " hand"), true)); shared {
 			s.byHandAtOnce(addY)
@@ -25,15 +27,27 @@ func checkOldVersionBehind(t *testing.T, zones int, shared bool) *site {
 func TestZonesByHandPushNoOldVersionOutOfATag(t *testing.T) {
 	for name, shared := range map[string]bool{"shared": true, "alone": false} {
 		t.Run(name, func(t *testing.T) {
-			s := checkOldVersionBehind(t, keptVersions+8, shared)
+			s := checkOldVersionBehind(t, keptVersions+8, shared, 0)
 			s.look(t, s.replica(), "8 new", "8 new")
 		})
 	}
+	t.Run("unknown", func(t *testing.T) {
+		s := checkOldVersionBehind(t, keptVersions+8, true, 1)
+		f := s.replica()
+		if s.look(t, f, "8 bad", "6 a x"); !slices.ContainsFunc(f.last.sent, func(z sentZone) bool { return z.root == zoneOf("8 bad").Root() }) {
+			t.Error("the tag lacks version 8")
+		}
+		s.checkDoubt(t, "8 new", "9 next") // any of the unknown zones may be that version
+	})
 }
 
-// The tag is full, and version 8 is its lowest zone. So a new version 8 cannot be told from it.
+// The tag is full, and version 8 is its lowest zone. So only the log tells a new version 8 from it.
 func TestAVersionBehindAFullTagUndoesNothingOnceSerialsHaveBegunAnew(t *testing.T) {
-	checkOldVersionBehind(t, maxSent, true).checkDoubt(t, "8 new", "9 next")
+	t.Run("the log is whole", func(t *testing.T) {
+		s := checkOldVersionBehind(t, maxSent, true, 0)
+		s.look(t, s.replica(), "8 new", "8 new")
+	})
+	t.Run("it is pruned", func(t *testing.T) { checkOldVersionBehind(t, maxSent, true, 1).checkDoubt(t, "8 new", "9 next") })
 }
 
 func TestTheSerialsOfASignedZoneBeginAnewInTheLog(t *testing.T) {

@@ -1,7 +1,9 @@
 package primary
 
 import (
+	"cmp"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -11,17 +13,34 @@ import (
 	"halden.example/halden/internal/testkit/knownbug"
 )
 
+// sendAsTold does what the refusal of a version says, and is refused wherever halden submit --zone would be.
+func (s *site) sendAsTold(version string, refusal error) error {
+	told := regexp.MustCompile(`, or (?:send this version|write the serial (\d+) in a copy of this version, and send that) with halden submit --zone$`).FindStringSubmatch(fmt.Sprint(refusal))
+	if told == nil {
+		return fmt.Errorf("no way out is named for %q: %v", version, refusal)
+	}
+	serial, names, _ := strings.Cut(version, " ")
+	return s.publish(cmp.Or(told[1], serial)+" "+names, true)
+}
+
 // checkDoubt wants a version to be refused with the way out, and the next to be followed once that has been taken.
 func (s *site) checkDoubt(t *testing.T, version, next string) {
 	t.Helper()
 	was := s.head().Root()
 	s.version.Store(version)
-	if err := s.replica().refresh(t.Context()); s.head().Root() != was || !strings.Contains(fmt.Sprint(err), "submit --zone") {
-		t.Fatalf("%q was published, or no way out is named: %v", version, err)
+	refusal := s.replica().refresh(t.Context())
+	if s.head().Root() != was {
+		t.Fatalf("%q was published", version)
 	}
-	must(0, s.publish(version, false))
-	s.look(t, s.replica(), version, version)
-	s.look(t, s.replica(), next, next)
+	if err := s.sendAsTold(version, refusal); err != nil {
+		t.Fatal(err)
+	}
+	for _, v := range []string{version, next} {
+		s.version.Store(v)
+		if err := s.replica().refresh(t.Context()); !isVersion(s.head(), zoneOf(v), "\x00") {
+			t.Fatalf("%q is not published: %v", v, err)
+		}
+	}
 }
 
 // forgotten returns a site whose serials have begun anew at 2, and whose tag lacks the root of version "8 bad".
@@ -199,6 +218,18 @@ func TestAPutBackThatNoReplicaSawIsNotUndoneInAPrunedLog(t *testing.T) {
 	must(0, s.publish("8 bad", true))
 	must(0, s.publish("7 a", false))
 	s.pruned = 2
+	s.look(t, s.replica(), "8 bad", "7 a")
+}
+
+// The replica has no time to read beyond its horizon.
+func TestAPutBackBeyondWhatAReplicaReadsIsNotUndone(t *testing.T) {
+	if knownbug.Open(t, "F44") {
+		return
+	}
+	s := newSite(t)
+	must(0, s.publish("8 bad", true))
+	must(0, s.publish("7 a", false))
+	s.idle(tagHorizon)
 	s.look(t, s.replica(), "8 bad", "7 a")
 }
 

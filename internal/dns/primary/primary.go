@@ -8,7 +8,7 @@
 // other's way.
 //
 // Begin at primary.go. transfer.go takes the zone, serial.go tells whether it is new, and publish.go submits it.
-// sighting.go reads in the log what has been published, with replay.go. That is a tally (tally.go), and tag.go writes it there.
+// sighting.go reads in the log what has been published, with replay.go and search.go. That is a tally (tally.go), and tag.go writes it there.
 package primary
 
 import (
@@ -89,6 +89,8 @@ type Follower struct {
 	lookFar  time.Duration      // see [Follower.sight]
 	refused  *refusal           // or nil
 	doubted  doubt              // the last, since a serial was put back
+	searched search             // the last
+	heldUp   heldVersion        // the last
 	found    snapshot.Hash      // the root of a version that was found to be published, perhaps without a tag
 }
 
@@ -174,11 +176,11 @@ func (f *Follower) publish(ctx context.Context, version, target *snapshot.Snapsh
 	}
 	return Publish(ctx, authority, target, func(published *snapshot.Snapshot) error {
 		f.sight(ctx, published, number, tagHorizon)
-		if err := CheckSerial(published, target, apex); err != nil && f.last.sentAs(version, published, apex) == nil {
+		if err := CheckSerial(published, target, apex); err != nil && f.sentAs(ctx, version, published) == nil {
 			return err
 		}
-		if !f.isNew(version, published) {
-			return f.last.notNew(version, published, apex)
+		if !f.isNew(ctx, version, published) {
+			return f.holdUp(ctx, version, published)
 		}
 		if err := f.checkPutBack(ctx, version); err != nil {
 			return err

@@ -37,7 +37,7 @@ func (f *Follower) checkPutBack(ctx context.Context, version *snapshot.Snapshot)
 		gap, _ := errors.AsType[*unread](err)
 		f.doubted = doubt{version.Root(), gap}
 	}
-	return fmt.Errorf("the published serial has been put back, and version %d may be from before that: raise the serial above %d, or send this version with halden submit --zone", own, f.last.serial)
+	return fmt.Errorf("the published serial has been put back, and version %d may be from before that: raise the serial above %d, or %s", own, f.last.serial, sendIt)
 }
 
 // beginsAnew reports whether a version of the primary's shows that its serials have followed the published one back.
@@ -48,7 +48,7 @@ func (s *sighting) beginsAnew(version, published *snapshot.Snapshot, apex snapsh
 }
 
 // repairedAs reports whether a version is published in place of the tally's, under that one's serial, while old
-// zones are unknown. It needs a tag, or the next version would seem to undo a change by hand: see [sighting.primaryHad].
+// zones are unknown. It needs a tag, or the next version would seem to undo a change by hand: see [Follower.primaryHad].
 func (s *sighting) repairedAs(version, published *snapshot.Snapshot, apex snapshot.Name) bool {
 	return serialOf(version, apex) == s.serial && version.Root() != s.version && isVersion(published, version, apex) &&
 		slices.ContainsFunc(s.sent, func(z sentZone) bool { return z.exact && z.unknown() })
@@ -77,7 +77,7 @@ func (s *sighting) needsWhole(held, published *snapshot.Snapshot, apex snapshot.
 // ends with that, it lists the last of the old versions that the log shows within [pollEvery].
 // For all the others it lists one unknown zone, with the highest serial that they may have had: nothing is left out.
 //
-// An unknown zone of the old serials would hold up all new ones until those reach it. So it is marked: see [sighting.sentAs].
+// An unknown zone of the old serials would hold up all new ones until those reach it. So it is marked: see [Follower.sentAs].
 func (f *Follower) tallyWith(ctx context.Context, version, published *snapshot.Snapshot) tally {
 	t := f.last.with(version, f.config.Zone)
 	if f.last.void {
@@ -86,7 +86,7 @@ func (f *Follower) tallyWith(ctx context.Context, version, published *snapshot.S
 		zones, err := f.publishedFrom(ctx, t.serial+1)
 		kept, rest := lastOfEachKind(zones)
 		highest := t.serial
-		if err != nil && zone.Newer(f.last.unnamedUpTo(), highest) {
+		if err != nil && !f.last.untagged && zone.Newer(f.last.unnamedUpTo(), highest) {
 			highest = f.last.unnamedUpTo()
 		}
 		for _, z := range rest {
@@ -151,8 +151,9 @@ func (f *Follower) publishedFrom(ctx context.Context, least uint32) (zones []sen
 				note(t.sent...)
 				return zones, nil
 			} else if tagged {
-				note(t.lastVersion())
-				next = t
+				if next = t; !t.untagged {
+					note(t.lastVersion())
+				}
 			} else if z, sent, err := f.sentBy(changes, i, n); err != nil {
 				return zones, err
 			} else if sent {

@@ -14,7 +14,7 @@ import (
 var errTagged = errors.New("the log has a tag, which tells")
 
 // recall reports whether the log up to statement number, whose zone is published, shows a version to be
-// newer than the primary's last, and never to have been published. It reads backwards, and if it meets a tag it returns errTagged.
+// newer than the primary's last, and never to have been published. It reads backwards, and if it meets a version's tag it returns errTagged.
 //
 // A change that writes out a lower serial than the version's ends the search, unless a later one
 // wrote a higher: that may be a primary that has gone back.
@@ -33,6 +33,9 @@ func (f *Follower) recall(ctx context.Context, version, published *snapshot.Snap
 			return false, err
 		}
 		for _, change := range slices.Backward(changes) {
+			if hasNoVersion(change, apex) {
+				continue
+			}
 			serial, written, tagged := writtenSerial(change.Edits, apex)
 			switch older := written && zone.Newer(own, serial) && !higher; {
 			case tagged:
@@ -72,6 +75,9 @@ func (f *Follower) wasMade(ctx context.Context, version *snapshot.Snapshot, numb
 			if s, err = zone.Apply(s, change.Edits); err != nil {
 				return false, err
 			}
+			if hasNoVersion(change, apex) {
+				continue
+			}
 			if serial, written, tagged := writtenSerial(change.Edits, apex); tagged {
 				made, tagging = !zone.Newer(own, serial), true
 			} else if !made && (written || !tagging) {
@@ -80,6 +86,12 @@ func (f *Follower) wasMade(ctx context.Context, version *snapshot.Snapshot, numb
 		}
 	}
 	return made, nil
+}
+
+// hasNoVersion reports whether a change is a tag from before the first version's. It alters nothing, and its serial is not the primary's.
+func hasNoVersion(change snapshot.Change, apex snapshot.Name) bool {
+	t, _ := readTag(change.Edits, apex)
+	return t.untagged
 }
 
 // mayLeave reports whether a change can have left a version as the zone. If it did, then to

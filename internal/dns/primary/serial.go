@@ -25,6 +25,12 @@ type refusal struct {
 	unread *unread // why it could not be judged, or nil
 }
 
+// A heldVersion has been refused for a zone that it may be.
+type heldVersion struct {
+	sentZone
+	after snapshot.Hash // the root of the last version then
+}
+
 // An unread is the error of a statement that could not be read.
 type unread struct {
 	error
@@ -55,34 +61,49 @@ func (f *Follower) renumber(ctx context.Context, published *snapshot.Snapshot, n
 	if f.last.lists(next, apex) {
 		f.found = next.Root() // it needs a tag like any other
 	}
-	if !f.isNew(next, published) {
+	if !f.isNew(ctx, next, published) {
 		return next
 	}
 	return withSerial(next, apex, was+1)
 }
 
 // isNew reports whether a version may replace the published zone, of which f.last is the sighting.
-func (f *Follower) isNew(version, published *snapshot.Snapshot) bool {
+func (f *Follower) isNew(ctx context.Context, version, published *snapshot.Snapshot) bool {
+	return f.isAhead(version, published) && f.sentAs(ctx, version, published) == nil
+}
+
+// isAhead reports whether a version is new unless it is one of the zones in f.last.
+func (f *Follower) isAhead(version, published *snapshot.Snapshot) bool {
 	apex := f.config.Zone
 	own := serialOf(version, apex)
 	above := zone.SOA(apex, published.Lookup(apex)) == nil || zone.Newer(own, serialOf(published, apex))
-	return (above || zone.Newer(own, f.last.serial)) && version.Root() != f.found && f.last.sentAs(version, published, apex) == nil
+	return (above || zone.Newer(own, f.last.serial)) && version.Root() != f.found
 }
 
 // sentAs returns the zones sent by hand that may be this version. One that is above the published serial has been taken back.
 //
 // They count only if there is a change by hand to undo, so a version may return to the records of such a zone.
 //
-// Once the serials have begun anew, an unknown zone of the old ones may be any version up to its own. To refuse all those
-// would stop the primary. So they are refused only if they would undo a change by hand that the primary has not had too.
-func (s *sighting) sentAs(version, published *snapshot.Snapshot, apex snapshot.Name) (zones []sentZone) {
+// Once the serials have begun anew, an unknown zone of the old ones may be any version up to its own. Then the log decides.
+// If it cannot, to refuse all those would stop the primary. So they are refused only if they would undo a change by hand
+// that the primary has not had too.
+func (f *Follower) sentAs(ctx context.Context, version, published *snapshot.Snapshot) (zones []sentZone) {
+	s, apex := f.last, f.config.Zone
+	if s.clean {
+		return nil
+	}
 	own := serialOf(version, apex)
 	above := zone.Newer(own, serialOf(published, apex))
+	old := func(z sentZone) bool { return z.exact && z.unknown() && z.mayBe(version, apex) }
+	inLog := unsure
+	if slices.ContainsFunc(s.sent, old) && f.isAhead(version, published) {
+		inLog = f.lookUp(ctx, version)
+	}
 	for _, z := range s.sent {
 		switch {
-		case s.clean:
 		case z.exact && !z.unknown() && above && z.serial != own: // the new serials may have the records of an old version
-		case z.exact && z.unknown() && (z.forgotten || z.serial != own) && s.primaryHad(published, version, apex):
+		case old(z) && inLog == absent:
+		case old(z) && inLog == unsure && (z.forgotten || z.serial != own) && f.primaryHad(published, version):
 		case z.unknown() && s.untagged && !above && !zone.Newer(own, s.serial): // that is left to [Follower.judge]
 		case z.mayBe(version, apex):
 			zones = append(zones, z)
@@ -91,28 +112,43 @@ func (s *sighting) sentAs(version, published *snapshot.Snapshot, apex snapshot.N
 	return zones
 }
 
-// primaryHad reports whether the published zone has the records of the primary's last version, or of the one that it offers.
-func (s *sighting) primaryHad(published, version *snapshot.Snapshot, apex snapshot.Name) bool {
-	if zone.SOA(apex, published.Lookup(apex)) == nil {
-		return false
-	}
-	return !s.void && withSerial(published, apex, s.serial).Root() == s.version ||
-		withSerial(published, apex, serialOf(version, apex)).Root() == version.Root()
+// primaryHad reports whether the published zone has the records of the primary's last version, of the one that it offers,
+// or of one that was held up since the last, and has then been sent by hand.
+func (f *Follower) primaryHad(published, version *snapshot.Snapshot) bool {
+	s, apex := f.last, f.config.Zone
+	has := func(z sentZone) bool { return withSerial(published, apex, z.serial).Root() == z.root }
+	return zone.SOA(apex, published.Lookup(apex)) != nil &&
+		(!s.void && has(s.lastVersion()) || has(sentZone{serial: serialOf(version, apex), root: version.Root()}) ||
+			f.heldUp.after == s.version && has(f.heldUp.sentZone))
 }
 
-// notNew returns the error for a version that [Follower.isNew] has refused, with the serial that ends the doubt.
-func (s *sighting) notNew(version, published *snapshot.Snapshot, apex snapshot.Name) error {
-	own := serialOf(version, apex)
-	highest := own
-	if was := serialOf(published, apex); zone.Newer(was, own) {
-		highest = was
+// sendIt is the way out for a version that is above the published serial.
+const sendIt = "send this version with halden submit --zone"
+
+// holdUp notes a version that [Follower.isNew] has refused. It returns the error, with the serial that ends the doubt.
+func (f *Follower) holdUp(ctx context.Context, version, published *snapshot.Snapshot) error {
+	apex := f.config.Zone
+	own, was := serialOf(version, apex), serialOf(published, apex)
+	highest, send := own, sendIt
+	if !zone.Newer(own, was) {
+		highest, send = was, fmt.Sprintf("write the serial %d in a copy of this version, and send that with halden submit --zone", was+1)
 	}
-	for _, z := range s.sentAs(version, published, apex) {
+	if f.last.void && zone.Newer(f.last.serial, highest) {
+		highest = f.last.serial
+	}
+	for _, z := range f.sentAs(ctx, version, published) {
 		if zone.Newer(z.serial, highest) {
 			highest = z.serial
 		}
 	}
-	return fmt.Errorf("the version with serial %d may have been published before, and would undo a later change by hand: raise the serial above %d, or send this version with halden submit --zone", own, highest)
+	if f.isAhead(version, published) {
+		f.heldUp = heldVersion{sentZone{serial: own, root: version.Root()}, f.last.version}
+	}
+	const text = "the version with serial %d may have been published before, and would undo a later change by hand: raise the serial above %d"
+	if !zone.Newer(own, was) && zone.SealsOf(version).Any() { // another serial would break its signatures
+		return fmt.Errorf(text, own, highest)
+	}
+	return fmt.Errorf(text+", or %s", own, highest, send)
 }
 
 // lists reports whether a version was sent by hand and not taken back, and may get a tag for that.
@@ -137,7 +173,7 @@ func (f *Follower) judge(ctx context.Context, published, version *snapshot.Snaps
 	switch {
 	case err == errTagged:
 		f.last = nil
-		if f.sight(ctx, published, last.number, last.number); f.last.untagged {
+		if f.sight(ctx, published, last.number, toAVersion); f.last.untagged {
 			f.last = last
 		}
 		return
@@ -145,7 +181,7 @@ func (f *Follower) judge(ctx context.Context, published, version *snapshot.Snaps
 		f.config.Log.Warn("cannot tell whether the primary's zone has been published before", "reason", err)
 	case isNew:
 		last.serial, last.untagged, last.void = own-1, false, false
-		last.sent = slices.DeleteFunc(last.sent, sentZone.unknown)
+		last.sent = slices.DeleteFunc(last.sent, func(z sentZone) bool { return z.unknown() && !z.takenBack })
 		return
 	case slices.ContainsFunc(last.sent, func(z sentZone) bool { return z.serial == own && last.mayTag(z) }):
 		f.found = version.Root()

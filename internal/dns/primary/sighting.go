@@ -3,6 +3,7 @@ package primary
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -15,22 +16,21 @@ import (
 type sighting struct {
 	tally
 	number uint64
-	tagged uint64 // the statement with the last tag, or 0 if none is known
-
-	// Without a tag, serial is only the one that was published when the replica first looked. Then sent also has
-	// the zones below it, and an unknown one for the part of the log that was not read.
-	untagged bool
-	gap      *unread // why it read no further back, or nil
+	tagged uint64  // the statement with the last tag, or 0 if none is known
+	gap    *unread // why it read no further back, if it found none; or nil
 }
 
 // unseen returns the sighting of a replica that has read none of the log.
 func unseen(published *snapshot.Snapshot, number uint64, apex snapshot.Name) *sighting {
 	serial := serialOf(published, apex)
-	return &sighting{tally: tally{serial: serial, sent: []sentZone{{serial: serial}}}, number: number, untagged: true}
+	return &sighting{tally: tally{serial: serial, sent: []sentZone{{serial: serial}}, untagged: true}, number: number}
 }
 
+// toAVersion is the horizon of a reading that passes over the tags without a version, however long it takes.
+const toAVersion = math.MaxUint64
+
 // sight brings f.last up to statement number, whose zone is published. It reads horizon statements
-// back for a tag, and then goes on for f.lookFar.
+// back for a tag, and then goes on for f.lookFar. With [toAVersion], it reads on to a tag that has one.
 func (f *Follower) sight(ctx context.Context, published *snapshot.Snapshot, number, horizon uint64) {
 	apex, last := f.config.Zone, f.last
 	if last != nil && (last.number > number || last.untagged && last.gap != nil && f.canRead(ctx, last.gap)) {
@@ -101,7 +101,9 @@ func (f *Follower) readBack(ctx context.Context, from, number, horizon uint64) (
 			return r, err
 		}
 		for i, change := range slices.Backward(changes) {
-			if t, ok := readTag(change.Edits, apex); ok {
+			if t, ok := readTag(change.Edits, apex); ok && t.untagged && horizon == toAVersion {
+				continue
+			} else if ok {
 				r.tag, r.tagged = t, n
 				return r, nil
 			}

@@ -65,9 +65,9 @@ func (f *Follower) repeatTag(ctx context.Context) {
 }
 
 // tagIsDue reports whether the last tag is old, or the sighting has what a replica that starts might not find out:
-// a root that took a replay, or in a log without a tag, that the serial has been put back.
+// a root that took a replay, or in a log without a tag, that the serial has been put back. That tag has no version, and says so.
 func (s *sighting) tagIsDue(published uint32) bool {
-	if s.untagged {
+	if s.untagged && s.tagged == 0 {
 		return s.void || slices.ContainsFunc(s.sent, func(z sentZone) bool { return zone.Newer(z.serial, published) })
 	}
 	return s.number >= s.tagged+renewTagAfter || slices.ContainsFunc(s.sent, func(z sentZone) bool { return z.shared && !z.unknown() })

@@ -13,9 +13,9 @@ import (
 
 // A tag is two or three edits of the SOA record, of which the last undoes the others:
 //
-//	replace APEX SOA ROOT. tag. SERIAL CLEAN VOID LEAD 0       the tally's version
-//	remove  APEX SOA ROOT. tag. SERIAL EXACT BACK FORGOTTEN 0  a record for each zone that was sent, if any was
-//	replace APEX SOA ...                                       the record to publish
+//	replace APEX SOA ROOT. tag. SERIAL CLEAN VOID LEAD UNTAGGED  the tally's version
+//	remove  APEX SOA ROOT. tag. SERIAL EXACT BACK FORGOTTEN 0    a record for each zone that was sent, if any was
+//	replace APEX SOA ...                                         the record to publish
 const tagMailbox = "tag."
 
 var rootLabel = base32.NewEncoding("0123456789abcdefghijklmnopqrstuv").WithPadding(base32.NoPadding)
@@ -23,19 +23,19 @@ var rootLabel = base32.NewEncoding("0123456789abcdefghijklmnopqrstuv").WithPaddi
 // edits returns the tag that holds t, for a change that leaves the zone as target.
 func (t tally) edits(target *snapshot.Snapshot, apex snapshot.Name) []snapshot.Edit {
 	bit := map[bool]uint32{true: 1}
-	record := func(z sentZone, refresh, retry bool, expire uint32) snapshot.Record {
+	record := func(z sentZone, refresh, retry bool, expire, minimum uint32) snapshot.Record {
 		_, r, _ := zone.Record(&dns.SOA{ // it is well-formed
 			Hdr: dns.RR_Header{Name: apex.String(), Rrtype: dns.TypeSOA, Class: dns.ClassINET},
-			Ns:  rootLabel.EncodeToString(z.root[:]) + ".", Mbox: tagMailbox, Serial: z.serial, Refresh: bit[refresh], Retry: bit[retry], Expire: expire,
+			Ns:  rootLabel.EncodeToString(z.root[:]) + ".", Mbox: tagMailbox, Serial: z.serial, Refresh: bit[refresh], Retry: bit[retry], Expire: expire, Minttl: minimum,
 		})
 		return r
 	}
-	first := record(t.lastVersion(), t.clean, t.void, t.lead)
+	first := record(t.lastVersion(), t.clean, t.void, t.lead, bit[t.untagged])
 	edits := []snapshot.Edit{{Op: snapshot.Replace, Name: apex, Type: dns.TypeSOA, Records: []snapshot.Record{first}}}
 	if len(t.sent) > 0 {
 		list := snapshot.Edit{Op: snapshot.Remove, Name: apex, Type: dns.TypeSOA}
 		for _, z := range t.sent {
-			list.Records = append(list.Records, record(z, z.exact, z.takenBack, bit[z.forgotten]))
+			list.Records = append(list.Records, record(z, z.exact, z.takenBack, bit[z.forgotten], 0))
 		}
 		edits = append(edits, list)
 	}
@@ -57,6 +57,7 @@ func readTag(edits []snapshot.Edit, apex snapshot.Name) (t tally, ok bool) {
 	}
 	if t.serial = soa.Serial; soa.Mbox == tagMailbox { // the first tags had the primary's own record here
 		t.version, t.clean, t.void, t.lead = rootIn(soa), soa.Refresh == 1, soa.Retry == 1, soa.Expire
+		t.untagged = soa.Minttl == 1
 	}
 	for _, r := range list {
 		if soa = zone.SOA(apex, []snapshot.Record{r}); soa == nil || soa.Mbox != tagMailbox {

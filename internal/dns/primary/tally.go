@@ -22,6 +22,10 @@ type tally struct {
 	// The published serial has been put back below serial since. So the primary's may begin anew, and the next
 	// version that is found to be published takes its place, however low. Until then it holds, for the primary may not have.
 	void bool
+
+	// No version has had a tag yet, and serial is only the one that was published when a replica first looked.
+	// Then sent also has the zones up to that, and an unknown one for the part of the log that was not read.
+	untagged bool
 }
 
 // A sentZone is what a change by hand has left that wrote out a serial. It may be a version with that serial, or a lower one.
@@ -29,7 +33,7 @@ type sentZone struct {
 	serial uint32
 	root   snapshot.Hash // zero if it is not known: then it may be any of those versions
 
-	// It is a version with this very serial. Or if it is unknown, the serials have begun anew since: see [sighting.sentAs].
+	// It is a version with this very serial. Or if it is unknown, the serials have begun anew since: see [Follower.sentAs].
 	exact     bool
 	forgotten bool // it is no zone, but stands for old ones up to its serial that are pruned, or too many to list
 	shared    bool // another change followed it in its statement, and no tag has listed it yet
@@ -72,7 +76,7 @@ func (t tally) with(version *snapshot.Snapshot, apex snapshot.Name) tally {
 	if t.lead = 0; zone.Newer(own, unnamed) {
 		t.lead = own - unnamed
 	}
-	t.serial, t.version, t.void = own, version.Root(), false
+	t.serial, t.version, t.void, t.untagged = own, version.Root(), false, false
 	t.sent = slices.DeleteFunc(slices.Clone(t.sent), func(z sentZone) bool { return !z.shared && !zone.Newer(z.serial, own) })
 	return t
 }
@@ -87,7 +91,7 @@ func (t *tally) list(z sentZone) {
 	} else if t.sent = append(t.sent, z); len(t.sent) > maxSent {
 		slices.SortStableFunc(t.sent, func(a, b sentZone) int { return int(int32(a.serial - b.serial)) })
 		t.sent = t.sent[1:]
-		t.sent[0] = sentZone{serial: t.sent[0].serial}
+		t.sent[0] = sentZone{serial: t.sent[0].serial, takenBack: t.untagged && t.sent[0].takenBack}
 	}
 }
 
@@ -99,7 +103,7 @@ func (t *tally) add(z sentZone) {
 			t.list(t.lastVersion())
 		}
 	}
-	if t.takeBack(z.serial) || t.void || z.shared || z.serial != t.serial {
+	if t.takeBack(z.serial) || t.void || t.untagged || z.shared || z.serial != t.serial {
 		t.list(z)
 	} else if z.root != t.version {
 		t.lead = 0

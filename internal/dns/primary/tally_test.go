@@ -152,7 +152,7 @@ func TestAPrimaryThatHasGoneBackGetsNoFirstTag(t *testing.T) {
 // A tally that is read from any edits is read the same from its own tag, which alters nothing.
 func FuzzReadTag(f *testing.F) {
 	s := zoneOf("9 a")
-	for _, t := range []tally{{serial: 7, clean: true}, {serial: 8, version: s.Root(), sent: []sentZone{{serial: 9}, {serial: 10, root: s.Root(), exact: true, forgotten: true, takenBack: true}}, void: true, lead: 2}} {
+	for _, t := range []tally{{serial: 7, clean: true}, {serial: 8, version: s.Root(), sent: []sentZone{{serial: 9}, {serial: 10, root: s.Root(), exact: true, forgotten: true, takenBack: true}}, void: true, lead: 2}, {serial: 9, untagged: true}} {
 		f.Add(snapshot.AppendEdits(nil, t.edits(s, "\x00")))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
