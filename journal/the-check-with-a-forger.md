@@ -2,7 +2,7 @@
 
 Someone who wrote none of the code played all 217 ordinary runs of [the check](the-check-of-the-promises.md), 19 of them new, from 80f3d03 to a77e061. Those with the oldest verdicts went first.
 198 held and 19 were broken. One bug is new: [a far replica is not asked](#a-far-replica-is-not-asked). Only F36 and F670 gave a wrong answer, or undid what was confirmed.
-[The list](../review/promises/README.md) has 24 more promises, and D71, D108 and D138 now have runs.
+[The list](../review/promises/README.md) has 25 more promises, and D71, D108 and D138 now have runs.
 
 Up to nine ran at once on ten cores, of a machine that did other work too. A first verdict stands, and a star marks a starved run. The group `large` was not played.
 A fix was met only by the runs at its commit or a later one.
@@ -44,6 +44,8 @@ It says 503 of those certificates (B9), and `halden replica remove` waits (B23, 
 From reading [`catchup`](../internal/protocol/catchup/pool.go): sources are ranked by round trip, times four for each strike. A fill has four tries and then rests for about 4 s, so it gives one strike a second,
 while each source is forgiven one in 10 s. With over ten near sources that have pruned, the far one seldom comes first. A witness asks a replica at every third try, but a replica has no such rule.
 
+The search that mended [F948](bugs/F948-history-that-only-a-far-witness-kept-was-never-fetched.md) asks only witnesses. With it, at f2b5325, `far-keeper` was broken as before, and `last-with-history` held, with room.
+
 ## The new runs
 
 Four use [`lab/forger`](../lab/forger/main.go), which has keys from the network's folder. The nodes and clients are unchanged. To see that a run can fail, some were also played on earlier builds:
@@ -59,7 +61,7 @@ Four use [`lab/forger`](../lab/forger/main.go), which has keys from the network'
 Most were tried once while they were written, and held. Not counted, since the script was at fault: one try of `nobody-stays`, which rebuilt without `roster.now`,
 and three of `new-key-and-no-thief`, whose fault did not reach the disk; the last of those said BROKEN. A thief who outbids ten times a second held nothing up on a loopback, so that run was dropped.
 
-Still without a run: B19, D166, D168 and D173 to D175.
+Still without a run: B19, D166, D168 and D173 to D176.
 
 ## Held
 
