@@ -96,3 +96,25 @@ func TestTheFrontTakesAReadPastAReplicaThatIsPaused(t *testing.T) {
 		response.Body.Close()
 	}
 }
+
+func TestTheFrontGivesUpOnAPausedReplicaBeforeASubmitterDoes(t *testing.T) {
+	need(t, "nginx")
+	t.Parallel()
+	paused := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer paused.Close()
+	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, r.Method, r.URL, len(must(io.ReadAll(r.Body))))
+	}))
+	t.Cleanup(replica.Close)
+	front, client := startFront(t, paused.Addr().String(), replica.URL, replica.URL), http.Client{Timeout: 45 * time.Second}
+	response, err := client.Post("http://"+front+"/changes", "", strings.NewReader(strings.Repeat("x", 1_500_000)))
+	if err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusGatewayTimeout {
+		t.Fatalf("%v, %v", response, err)
+	}
+	front = startFront(t, replica.URL, replica.URL, replica.URL)
+	for _, size := range []int{10, 9_999_999, 40_000_000} {
+		if _, answer := order(front, "POST", "/changes?force=1", strings.Repeat("x", size)); answer != fmt.Sprint("POST/changes?force=1 ", size) {
+			t.Errorf("%d bytes: %.200q", size, answer)
+		}
+	}
+}

@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/escrow"
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testport"
 )
 
@@ -53,6 +56,29 @@ func TestAWitnessMovesWithoutANewRoster(t *testing.T) {
 	n.stop("ann")
 	n.start("ann")
 	n.await("FAIL  outside   the replica gets no answer at "+c.Advertise, "doctor", n.as("ann"), n.server())
+}
+
+func TestAWitnessThatMovesTakesTheEscrowAlong(t *testing.T) {
+	t.Parallel()
+	n := setUp(t, "a", 2, "ann", "bob")
+	old := n.hosts["ann"]
+	eventually(t, func() error {
+		_, _, err := n.try("token", "add", "ops", "--token-file", "token", n.server())
+		return err
+	})
+	n.stop("a")
+	n.stop("ann")
+	n.halden("witness", "export", "ann.record", n.as("ann"))
+	moved := n.place("ann", "witness")
+	n.copy(old.config(), moved.dir)
+	n.halden("witness", "import", "ann.record", n.as("ann"))
+	folder := must(disk.OpenFolder(moved.path("data")))
+	defer folder.Close()
+	keeper := must(escrow.OpenKeeper(core.Env{}, folder, nil))
+	defer keeper.Close()
+	if !keeper.Holds() {
+		t.Error("the escrow has stayed behind")
+	}
 }
 
 func TestARestoredWitnessSitsOut(t *testing.T) {

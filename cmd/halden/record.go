@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/protocol/escrow"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
 )
@@ -46,20 +47,24 @@ func witnessExport() *cobra.Command {
 		Short: "Take the signing record out, to move the witness to another machine",
 		Long: `Write the signing record to a new file, for "halden witness import". The witness
 will not start from this data folder again, because two copies of it could sign
-two statements at one number. The file holds no secret.
+two statements at one number. The file holds no secret. If the witness keeps the
+authority's orders in escrow, those go in FILE.escrow: take that along too.
 
 A second export from the same folder may be out of date, so a witness that
 imports it sits out, as after a restore.`,
 		Example: "  halden witness export alice.record --config witness.toml",
 		Args:    cobra.ExactArgs(1),
-	}, "Exported. Take the file, the key, the roster and the configuration to the new machine, and run \"halden witness import\" there.",
+	}, "Exported. Take the file, any .escrow beside it, the key, the roster and the configuration to the new machine, and run \"halden witness import\" there.",
 		func(folder disk.FS, args []string) error {
 			// The file comes first, so that a mistyped path does not retire the folder.
 			f, err := os.OpenFile(args[0], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 			if err != nil {
 				return err
 			}
-			record, err := witness.Export(folder)
+			var record []byte
+			if err = exportEscrow(folder, args[0]+escrowSuffix); err == nil {
+				record, err = witness.Export(folder)
+			}
 			if err == nil {
 				_, err = f.Write(record)
 			}
@@ -69,6 +74,35 @@ imports it sits out, as after a restore.`,
 			}
 			return config.SyncFolder(filepath.Dir(args[0]))
 		})
+}
+
+// escrowSuffix names a file of its own, so that earlier releases can still import the record.
+const escrowSuffix = ".escrow"
+
+func exportEscrow(folder disk.FS, name string) error {
+	data, err := escrow.Export(folder)
+	if err != nil || data == nil {
+		return err
+	}
+	f, err := os.Create(name)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	return errors.Join(err, f.Sync(), f.Close())
+}
+
+func importEscrow(folder disk.FS, name string) error {
+	data, err := os.ReadFile(name)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := escrow.Import(folder, data); err != nil {
+		return err
+	}
+	return os.Remove(name)
 }
 
 func witnessImport() *cobra.Command {
@@ -93,6 +127,9 @@ import a copy of it: start with an empty data folder instead.`,
 			}
 			if err := os.Remove(args[0]); err != nil {
 				return fmt.Errorf("the record is imported, but you must delete its file yourself: %w", err)
+			}
+			if err := importEscrow(folder, args[0]+escrowSuffix); err != nil {
+				return fmt.Errorf("the record is imported, but not the escrow, which the witness will get from a leader: %w", err)
 			}
 			return config.SyncFolder(filepath.Dir(args[0]))
 		})

@@ -4,8 +4,10 @@
 
 **Cause.** One try may take 40 µs for each byte, and with one URL the client had nobody else to ask. The front sends a POST to one replica only, as it must.
 
-**Fix.** With a sole server, a change of over 37 KB that has no answer after 5 s and 4 µs a byte is sent there again meanwhile, at most twice ([`client.go`](../../internal/net/writeapi/client.go)). Its key makes that safe.
+**Fix.** [The front](../../deploy/nginx/authority.conf) gives a replica 20 s to answer a change of under 10 MB. The client then sends it again, which its key makes safe. Install the new file.
 
-**Cost.** On a link of under 2 Mbit/s, such a change may be sent three times, as it is when three replicas are named.
+**Cost.** Such a change takes 20 s longer if it meets a paused replica. A larger one takes a minute longer, as before, and needs a longer `--timeout` then.
 
-**Tests.** `TestALargeChangeIsSentAgainToAFrontThatKeepsItWaiting` failed before.
+**Tests.** `TestTheFrontGivesUpOnAPausedReplicaBeforeASubmitterDoes` failed before.
+
+**Attack.** The first fix had the client send more copies meanwhile. A tester showed that on a link of 300 kbit/s they crowded each other out, so that a change of 1 MB never arrived. That fix is gone.

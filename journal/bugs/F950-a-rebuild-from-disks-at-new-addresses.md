@@ -4,8 +4,11 @@
 
 **Cause.** The founders were those whom the log lists, and the newcomers among the others. A replica that the log knew only by its old address was neither.
 
-**Fix.** When it would give up that address ([F702](F702-a-rebuild-waited-for-dead-machines.md)), it drops the replicated log, and takes part in the rebuild like an empty replica that has the published log ([`members.go`](../../internal/protocol/authority/consensus/members.go)). The orders come from the witnesses' escrow.
+**Fix.** When a rebuild gives up the old addresses ([F702](F702-a-rebuild-waited-for-dead-machines.md)), such a replica is a founder too, and its log counts like any other ([`members.go`](../../internal/protocol/authority/consensus/members.go)).
+As in a rebuild from nothing, the replicas are then those that the operator has named.
 
-**Cost.** Changes that were waiting are lost, as in any rebuild from nothing. None of those was confirmed. Without an escrow it waits, as before.
+**Cost.** None. Without an escrow it waits, as before.
 
 **Tests.** `TestARebuildGoesOnFromDisksAtNewAddresses` failed before.
+
+**Attack.** The first fix dropped the log, and took the orders from the witnesses. A tester restored the witnesses from a backup too, and a confirmed revocation was undone that three current disks had. And one backup on several new machines still waited for ever, since [F949](F949-a-replica-on-the-backup-of-another.md) had given each a new ID. The test has both cases.

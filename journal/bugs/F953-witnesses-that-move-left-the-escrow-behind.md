@@ -9,3 +9,5 @@
 **Cost.** One small message for each witness that restarts.
 
 **Tests.** `TestWitnessesThatMoveGetTheOrdersAgainAtOnce` failed before.
+
+**Attack.** A tester moved them while the replicas were down, so that nobody asked. `halden witness export` now writes the escrow in a second file, and `import` takes it: `TestAWitnessThatMovesTakesTheEscrowAlong` failed before.

@@ -4,8 +4,10 @@
 
 **Cause.** While one request renews an entry, nginx gives the others the old one, which may be a day old. That keeps a crowd from the origin, and has no bound on age.
 
-**Fix.** [The cache](../../deploy/nginx/halden.conf) keeps heads, lookups, the roster and evidence under the second in which they were asked for, in a folder of their own. Its lock still lets only one request through. Install the new file.
+**Fix.** [The cache](../../deploy/nginx/halden.conf) does that only for what is asked for by its number. An expired head, lookup, roster or evidence is never given. Install the new file.
 
-**Cost.** A reader who comes while another fetches that second's answer waits for up to half a second, since nginx looks no more often. A stalled origin gets one request a second for each such URL.
+**Cost.** Those who come while such an entry is renewed go to the origin too: for 30 ms, about 3% of its readers. While all origins stall, all do. Followers ask by number, and are not affected.
 
 **Tests.** `TestReadersWhoComeTogetherGetNoOldHead` failed before.
+
+**Attack.** The first fix kept each second's answer under a key of its own, so that the lock held. A tester paused the origins, and readers who had left used up nginx's connections, for it does not notice that while they wait for a lock. That fix is gone.

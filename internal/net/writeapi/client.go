@@ -191,7 +191,8 @@ func (c *Client) call(ctx context.Context, req request, result any) error {
 // The gate's refusals are the same at every replica. But each has a main token of its own and its own view of the
 // others, and a server may be no replica at all. Such a refusal is the answer only if no other copy may have been taken.
 func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
-	if len(c.Servers) == 0 {
+	n := len(c.Servers)
+	if n == 0 {
 		return nil, errors.New("no replica to ask: give the URL of at least one")
 	}
 	if err := c.CheckServers(); err != nil {
@@ -205,13 +206,6 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 		err    error
 	}
 	answers, copying := make(chan answer), time.Duration(len(req.body))*hedgePerByte
-	// A sole server may be a front that has given a change to a paused replica. One try of a
-	// large change may last for minutes, so it is asked again meanwhile, as if it were three.
-	servers, leastWait := c.Servers, time.Duration(0)
-	if len(servers) == 1 && req.key != "" && copying > hedgeAfter {
-		servers, leastWait = slices.Repeat(servers, 3), attemptLimit+copying
-	}
-	n := len(servers)
 	var open atomic.Int32 // copies that are under way, or that may have been taken; negative once there may be no more
 	var awaited unanswered
 	persist := func(server int) {
@@ -223,7 +217,7 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 			if req.key != "" {
 				awaited.Store(server, began)
 			}
-			body, err := c.attempt(ctx, servers[server], req, awaited.since())
+			body, err := c.attempt(ctx, c.Servers[server], req, awaited.since())
 			if _, refused := errors.AsType[*Refusal](err); !refused || req.isLocal(err) {
 				awaited.Delete(server)
 			}
@@ -266,7 +260,7 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 			if asked < n {
 				go persist((first + asked) % n)
 				asked++
-				next.Reset(max(c.slowest.get()+hedgeAfter+copying+req.patience, leastWait))
+				next.Reset(c.slowest.get() + hedgeAfter + copying + req.patience)
 			}
 		case a := <-answers:
 			if req.isLocal(a.err) && req.method != "GET" && (req.mayBeTaken || !open.CompareAndSwap(0, math.MinInt32)) {
@@ -285,7 +279,7 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 				failure = a.err
 			}
 			if busy, ok := errors.AsType[*Busy](a.err); !ok {
-				next.Reset(leastWait)
+				next.Reset(0)
 			} else if next.Stop(); c.Waiting != nil { // the other replicas would say the same
 				c.Waiting(busy)
 			}

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -276,28 +275,4 @@ func TestACopyCountsAsSentWithTheOldestThatIsUnanswered(t *testing.T) {
 		}
 		time.Sleep(retryPause) // for the last retries to end
 	})
-}
-
-func TestALargeChangeIsSentAgainToAFrontThatKeepsItWaiting(t *testing.T) {
-	edit := snapshot.Edit{Op: snapshot.Add, Name: "\x01a\x00", Type: 65280, Records: []snapshot.Record{{Type: 65280, Data: make([]byte, 50_000)}}}
-	for paused := range int32(3) {
-		synctest.Test(t, func(t *testing.T) {
-			var posts atomic.Int32
-			c := &Client{Servers: []string{"http://front"}}
-			c.HTTP = &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
-				if r.Method == "POST" && posts.Add(1) <= paused {
-					<-r.Context().Done()
-					return nil, r.Context().Err()
-				}
-				time.Sleep(4 * time.Second)
-				return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"number": 1}`))}, nil
-			})}
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			if _, err := c.Submit(ctx, "k", slices.Repeat([]snapshot.Edit{edit}, 30)); err != nil || posts.Load() != paused+1 {
-				t.Errorf("%d copies, of which %d met a paused replica: %v", posts.Load(), paused, err)
-			}
-			time.Sleep(time.Minute)
-		})
-	}
 }

@@ -8,6 +8,8 @@ import (
 
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
 )
 
 func TestReplicasGoOnFromTheBackupOfAnother(t *testing.T) {
@@ -44,25 +46,53 @@ func (n *network) votersInTouch() int {
 }
 
 func TestARebuildGoesOnFromDisksAtNewAddresses(t *testing.T) {
-	for _, c := range []struct{ replicas, disks int }{{1, 1}, {3, 1}, {3, 3}} {
-		t.Run(fmt.Sprint(c.disks, " of ", c.replicas), func(t *testing.T) {
+	stay := func(*network) {}
+	for name, c := range map[string]struct {
+		replicas int
+		disks    []int          // whose each new machine gets
+		before   func(*network) // the disks are copied
+		after    func(*network)
+		tokens   []string
+	}{
+		"a sole one":     {1, []int{0}, stay, stay, []string{"alice"}},
+		"one of three":   {3, []int{0}, stay, stay, []string{"alice"}},
+		"each its own":   {3, []int{0, 1, 2}, stay, stay, []string{"alice"}},
+		"one backup":     {3, []int{0, 0, 0}, stay, stay, []string{"alice"}},
+		"an old one":     {3, []int{0, 1}, stay, func(n *network) { n.must(n.revoke("alice")) }, nil},
+		"a changed list": {4, []int{0, 1, 2}, func(n *network) { n.remove(n.replicas[0], n.replicas[3]) }, stay, []string{"alice"}},
+		"an old escrow": {3, []int{0, 1, 2}, func(n *network) {
+			n.drop = func(_, _ core.Peer, m wire.Message) bool { return isEscrow(m) }
+			n.must(inEffect(n.revoke("alice")))
+		}, stay, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, c.replicas, mayRebuild)
 			n.must(n.addToken("alice"))
-			n.must(n.confirm(n.leader(), n.change("old")))
-			old := slices.Clone(n.replicas)
-			n.kill(old...)
-			n.config.Replicas = nil
-			for i, r := range old {
+			c.before(n)
+			n.insist(n.change("old"))
+			n.Run(3 * time.Second)
+			var disks []*disk.Memory
+			for _, i := range c.disks {
+				disks = append(disks, n.replicas[i].disk.Clone())
+			}
+			c.after(n)
+			head, count := n.head(), min(c.replicas, 3)
+			n.kill(n.running()...)
+			n.config.Replicas, n.drop = nil, nil
+			for i := range count {
 				fresh := n.newReplica()
-				if n.config.Replicas = append(n.config.Replicas, fresh.peer); i < c.disks {
-					fresh.disk = r.disk.Clone()
+				if n.config.Replicas = append(n.config.Replicas, fresh.peer); i < len(disks) {
+					fresh.disk = disks[i]
 				}
 			}
-			head := n.witnesses[core.Witness(n.keys.Roster, 0)].Ledger().Head().Number
 			n.start(n.replicas[c.replicas:]...)
-			n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 && n.votersInTouch() == c.replicas })
+			n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 && n.votersInTouch() == count })
 			n.insist(n.change("new"))
-			n.hasTokens("alice")
+			n.hasTokens(c.tokens...)
+			n.must(n.addToken("bob"))
+			if listed := n.leader().Replicas(); len(listed) != count {
+				t.Errorf("the replicas are %+v", listed)
+			}
 		})
 	}
 }

@@ -137,3 +137,21 @@ func TestAKeeperThatGivesUpLeavesTheFetchOfAProposedRosterAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeeperThatHasMovedStandsByItsWord(t *testing.T) {
+	b := &bench{keys: testnet.New(4, 3), disk: new(disk.Memory)}
+	b.restart()
+	if file := testnet.Must(Export(b.disk)); file != nil {
+		t.Error("there is a file of no escrow")
+	}
+	first := b.label(1, 5)
+	b.ask(first)
+	file := testnet.Must(Export(b.disk))
+	if b.disk = new(disk.Memory); Import(b.disk, file[1:]) == nil || Import(b.disk, file) != nil {
+		t.Fatal("it takes a damaged file, or not a whole one")
+	}
+	b.restart()
+	if a := b.ask(b.label(2, 0)); a == nil || len(a.Other) != 1 || a.Other[0].Serial != 5 || b.keeper.Find(first.Contents) == nil {
+		t.Errorf("a claim: %+v", a)
+	}
+}

@@ -73,9 +73,22 @@ func (n *Node) borrowsID() bool {
 	return slices.ContainsFunc(n.Configured, func(p core.Peer) bool { return n.isMemberAs(id, p) })
 }
 
-// moved reports whether the log knows this replica only by another address. It can found no group
-// from that log, which would want the replicas that are gone.
-func (n *Node) moved() bool { return n.isMember(n.store.id) && !n.isMemberAs(n.store.id, n.env.Self) }
+// moved reports whether the log is from another address than this replica's. That of one which was removed does not
+// list it either. But it does not have its ID, and the configuration of such a one names some of those that it lists.
+func (n *Node) moved() bool {
+	id, wanted := n.store.id, n.App.Replicas()
+	allGone := !slices.ContainsFunc(wanted, func(p core.Peer) bool { return !n.forsaken(p) })
+	return !slices.Contains(wanted, n.env.Self) && !n.isMemberAs(id, n.env.Self) && (n.isMember(id) || allGone)
+}
+
+// MovedTo returns the founders of the group, while it is new, if this replica has founded it from a log that had moved.
+// As in a rebuild from nothing, they take the place of the replicas that the log or the escrow lists.
+func (n *Node) MovedTo() []core.Peer {
+	if !n.newGroup {
+		return nil
+	}
+	return n.movedTo
+}
 
 // takeOwnID begins a new life. The log stays, since it may be the best that is left.
 func (n *Node) takeOwnID() {
@@ -94,9 +107,6 @@ func (n *Node) tendMembers() {
 	n.tendAt = n.now.Add(heartbeat / 4)
 	if n.borrowsID() {
 		n.takeOwnID()
-	} else if n.moved() && n.WouldGiveUp() && n.App.Escrowed() {
-		n.env.Log.Warn("the replicated log is from another address; rebuilding without it, from the published log and the orders that the witnesses hold")
-		n.dropLog()
 	} else if n.misfounded() {
 		n.env.Log.Warn("the replicated log has no record of any work, and lists other replicas than the configuration; rebuilding without it")
 		n.dropLog()
@@ -237,6 +247,7 @@ func (n *Node) considerFounding() {
 		}
 		n.env.Log.Error("a majority of the replicas have lost their disks: going on from this one's log, as with --rebuild")
 	}
+	moved := own.LastIndex > 0 && n.moved()
 	// What the old group may have committed is kept, in case it did.
 	n.applying = 0
 	for _, e := range n.store.after(n.store.applied, math.MaxUint64) {
@@ -246,7 +257,9 @@ func (n *Node) considerFounding() {
 	}
 	n.store.reset(n.nextGroup(newest), own.ID)
 	n.store.jump(1, 1, founders)
-	n.guard = guard{doubt: true, newGroup: true}
+	if n.guard = (guard{doubt: true, newGroup: true}); moved {
+		n.movedTo = wanted
+	}
 	n.rewrite()
 	n.restart()
 	n.campaignAt = n.now
@@ -262,7 +275,11 @@ func (n *Node) wantedAsFounders() []core.Peer {
 	if !n.WouldGiveUp() || !n.App.Escrowed() {
 		return wanted
 	}
-	founders := append(slices.DeleteFunc(slices.Clone(wanted), n.forsaken), n.Newcomers()...)
+	newcomers := n.Newcomers()
+	if n.moved() {
+		newcomers = slices.Sorted(slices.Values(append(newcomers, n.env.Self))) // all must break a tie alike
+	}
+	founders := append(slices.DeleteFunc(slices.Clone(wanted), n.forsaken), newcomers...)
 	if slices.ContainsFunc(n.Configured, func(p core.Peer) bool { return !slices.Contains(founders, p) && p != n.env.Self }) {
 		return wanted
 	}
