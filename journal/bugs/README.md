@@ -397,6 +397,9 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F955](F955-lookup-named-a-wildcard-that-dns-ignores.md) | `halden lookup` named a wildcard that DNS may ignore, as if that were proved | fixed |
 | [F956](F956-a-lost-proposal-kept-replicas-from-voting.md) | a proposal whose file was lost kept every new disk from voting | fixed |
 | [F957](F957-an-unlisted-witness-denied-a-statement.md) | a witness that the roster does not list denied a statement that was 3 s old | fixed |
+| [F960](F960-the-first-tag-invented-a-version.md) | a tag from before the primary's first version held up the primary | fixed |
+| [F961](F961-the-log-was-not-searched-for-an-old-version.md) | an old version that the log still had undid a confirmed put-back | fixed |
+| [F962](F962-the-way-out-of-a-refusal-failed.md) | the ways out of a refused version failed | fixed |
 | [F965](F965-changes-of-leader-held-up-a-handover.md) | changes of leader held up a handover of most witnesses | fixed |
 | [F966](F966-a-name-counted-as-a-keeper.md) | a new machine under an old name counted as a witness that stays | fixed |
 | [F970](F970-a-long-hole-kept-newer-ones-waiting.md) | a long hole that was being filled kept newer ones waiting | fixed |
