@@ -36,12 +36,14 @@ type Server struct {
 	rallied  map[core.Peer]time.Time // when the leader last called on the witnesses for a standby
 	introductions
 	inheritance inheritance
+	search
 }
 
 // NewServer returns a standby's server, which has heard from nobody.
 func NewServer(env core.Env, p *pacer.Pacer, roster *cosign.Roster) *Server {
 	s := &Server{env: env, pacer: p, rallied: map[core.Peer]time.Time{}}
 	s.introduced = map[core.Peer]time.Time{}
+	s.search = search{searchAt: env.Clock.Now().Add(firstSearchAfter), searchedFor: map[core.Peer]time.Time{}}
 	s.SetRoster(roster, nil)
 	return s
 }
@@ -172,6 +174,8 @@ func (s *Server) Receive(from core.Peer, m wire.Message) bool {
 		} else if from.IsReplica() {
 			s.onRally(from)
 		}
+	case *wire.Unheard:
+		s.onUnheard(from, m)
 	default:
 		return false
 	}
@@ -243,6 +247,7 @@ func (s *Server) onRally(lost core.Peer) {
 
 // Wake does what is due, and returns when there will be more.
 func (s *Server) Wake() time.Time {
+	s.seekUnheard()
 	if s.seekNewcomers(); s.leading {
 		return core.Never
 	}

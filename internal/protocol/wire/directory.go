@@ -4,6 +4,8 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"time"
+
+	"halden.example/halden/cosign"
 )
 
 func init() {
@@ -13,6 +15,7 @@ func init() {
 	register(13, Datagram, new(Where), Rule{From: Witnesses, Size: OnePacket, Work: Lookup, Rate: Rate{Sure: 2, Each: 20, All: 2000}})
 	register(14, Datagram, new(Addresses), Rule{From: Anyone, Size: OnePacket, Work: Signature, Rate: Rate{Sure: 1, Each: 2, All: 100}})
 	register(130, Datagram, new(Keyless), Rule{From: Witnesses, Size: 32, Work: Lookup, Rate: Rate{Sure: 2, Each: 20, All: 2000}})
+	register(133, Datagram, new(Unheard), Rule{From: Replicas, Size: 16 + MaxWitnesses/8, Work: Lookup})
 }
 
 // MaxWhere is about as many contacts as fit in one packet.
@@ -104,6 +107,18 @@ func (*Welcome) Code(*Codec) {}
 type Rally struct{ Replica string }
 
 func (m *Rally) Code(c *Codec) { c.String(&m.Replica, MaxName) }
+
+// Unheard tells another replica which witnesses in office have not lately said hello to the sender.
+// It sends a [Rally] in the sender's name to those of them that it hears. Earlier builds drop it.
+type Unheard struct {
+	Generation uint64 // of the roster
+	Witnesses  cosign.Set
+}
+
+func (m *Unheard) Code(c *Codec) {
+	Number(c, &m.Generation)
+	c.Bytes((*[]byte)(&m.Witnesses), MaxWitnesses/8)
+}
 
 // Where asks a replica, or another witness, for the [Addresses] of some witnesses.
 type Where struct{ Names []string }
