@@ -11,3 +11,4 @@
 **Tests.** `TestACertificateThatOnlyOneReplicaHasGivesWayToOneThatIsServed` and `TestAFormerLeaderGivesUpAnOverdueCertificate` failed before.
 
 **Attack.** A tester paused the leader instead. It woke and gave its own to the witnesses before it knew that it no longer led, and a later rebuild served that in the place of the one served before. After a pause of 4 s, a replica now closes none that was stamped before: `TestALeaderThatWasPausedClosesNoCertificateFromBefore` failed before.
+Another cut it off first, so that it had closed one already. That is given up too (`TestALeaderThatWasPausedRepeatsNoDepositFromBefore`).

@@ -46,6 +46,13 @@ func (c *Catchup) searchFor(now time.Time, v *search, failed *fill) {
 	if c.env.Self.IsReplica() {
 		count = replicaSearches
 	}
+	f := &fill{lack: failed.lack, first: failed.first, count: failed.count, searchUntil: now.Add(searchWaits)}
+	// The far one may be a replica. Those ask each other every time, and a witness asks them once in a pass.
+	if v.left == 0 || c.env.Self.IsReplica() {
+		for _, peer := range c.otherReplicas() {
+			f.others, count = append(f.others, &source{peer: peer, trip: strangerTrip}), count+1
+		}
+	}
 	if v.left == 0 {
 		// From a random place, or all would ask the same witness, and each always about the same part of a hole.
 		v.next, v.left = c.env.Rand.IntN(len(roster.Witnesses)), len(roster.Witnesses)
@@ -53,7 +60,6 @@ func (c *Catchup) searchFor(now time.Time, v *search, failed *fill) {
 	if v.since.IsZero() {
 		v.since = now
 	}
-	f := &fill{lack: failed.lack, first: failed.first, count: failed.count, searchUntil: now.Add(searchWaits)}
 	for ; v.left > 0 && len(f.others) < count; v.next, v.left = v.next+1, v.left-1 {
 		if peer := core.Witness(roster, v.next%len(roster.Witnesses)); peer != c.env.Self {
 			f.others = append(f.others, &source{peer: peer, trip: strangerTrip})
@@ -67,11 +73,12 @@ func (c *Catchup) wakeSearch(now time.Time, f *fill) (next time.Time, over bool)
 	if now.Before(f.askAt) {
 		return f.askAt, false
 	}
-	if c.config.Visit != nil && len(f.others) > 0 && !now.Before(f.visitAt) {
+	if witnesses := witnessesOf(f.others); c.config.Visit != nil && len(witnesses) > 0 && !now.Before(f.visitAt) {
 		f.visitAt = now.Add(searchWaits / 2)
-		c.config.Visit(peersOf(f.others)...)
+		c.config.Visit(witnesses...)
 	}
-	if i := slices.IndexFunc(f.others, func(s *source) bool { return c.config.Visit == nil || c.config.CanVisit(s.peer) }); i >= 0 {
+	known := func(s *source) bool { return c.config.Visit == nil || s.peer.IsReplica() || c.config.CanVisit(s.peer) }
+	if i := slices.IndexFunc(f.others, known); i >= 0 {
 		c.askOther(now, f, i)
 		f.askAt, f.searchUntil = now.Add(lookEvery), now.Add(searchWaits)
 	}
@@ -121,4 +128,8 @@ func peersOf(sources []*source) (peers []core.Peer) {
 		peers = append(peers, s.peer)
 	}
 	return peers
+}
+
+func witnessesOf(sources []*source) []core.Peer {
+	return slices.DeleteFunc(peersOf(sources), core.Peer.IsReplica)
 }

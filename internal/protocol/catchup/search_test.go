@@ -87,6 +87,27 @@ func TestHistoryIsFetchedFromTheOneFarWitnessThatKeepsIt(t *testing.T) {
 	}
 }
 
+func TestHistoryIsFetchedFromTheOneFarReplicaThatKeepsIt(t *testing.T) {
+	const near, far = core.Peer("@near"), core.Peer("@far")
+	for _, seeker := range []core.Peer{replica, self} {
+		t.Run(string(seeker), func(t *testing.T) {
+			w, n := prunedCrowd(t, seeker, func(p core.Peer) bool { return p == far })
+			w.start(near, w.log.Tips[0].Roster, 200)
+			w.start(far, w.log.Tips[0].Roster, 200)
+			n.config.Replicas = []core.Peer{near, far}
+			path := w.Path
+			w.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+				m, delay := path(from, to, m)
+				if from == near || to == near {
+					delay = time.Millisecond
+				}
+				return m, delay
+			}
+			w.fillsAll(n, 90*time.Second)
+		})
+	}
+}
+
 // A quarter have the history. Each gives one true answer, which makes it an archive, and then none.
 func TestLiarsCannotHideTheWitnessThatKeepsHistory(t *testing.T) {
 	answered := map[core.Peer]bool{}

@@ -286,3 +286,24 @@ func TestALeaderThatWasPausedClosesNoCertificateFromBefore(t *testing.T) {
 		t.Error("it has closed its own")
 	}
 }
+
+func TestALeaderThatWasPausedRepeatsNoDepositFromBefore(t *testing.T) {
+	p := newPair()
+	var paused *replica
+	p.Start(leader, new(core.BLS), func(env core.Env) core.Machine {
+		paused = &replica{full.Open(env, p.disks[leader], p.log.Ledger, time.Second, func(core.Peer) bool { return false }), env}
+		p.replicas[leader] = paused
+		return paused
+	})
+	p.play(1, 9)
+	p.Kill(leader)
+	p.Run(8 * time.Second)
+	p.Path = func(_, _ core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if _, ok := m.(*wire.Deposit); ok {
+			t.Fatal("it has gone on with its own")
+		}
+		return m, 0
+	}
+	p.Start(leader, new(core.BLS), func(core.Env) core.Machine { return paused })
+	p.Run(time.Second)
+}

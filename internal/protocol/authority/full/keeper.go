@@ -155,6 +155,7 @@ func (k *Keeper) Wake(now time.Time) time.Time {
 	wall := k.env.Clock.Wall()
 	if !k.wokeAt.IsZero() && wall.Sub(k.wokeAt).Abs() > pausedAfter && !k.alone {
 		k.resumed = wall.UnixMilli()
+		k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool { return !c.deposited })
 	}
 	k.wokeAt = wall
 	return core.Earliest(k.check(now), k.pursue(now), k.deposit(now), k.release(now))
