@@ -391,12 +391,14 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F948](F948-history-that-only-a-far-witness-kept-was-never-fetched.md) | history that only a far witness kept was never fetched | fixed |
 | [F949](F949-a-replica-on-the-backup-of-another.md) | a replica on the backup of another made the sound one crash, or was dropped | fixed |
 | [F950](F950-a-rebuild-from-disks-at-new-addresses.md) | a rebuild never ended if an old disk was started at a new address | fixed |
+| [F951](F951-witnesses-that-were-away-never-heard-of-a-new-replica.md) | witnesses that were away when a replica was added never learned of it | fixed |
 | [F952](F952-a-rebuild-needed-the-first-statement.md) | with the first roster gone, a rebuild needed the first statement | fixed |
 | [F953](F953-witnesses-that-move-left-the-escrow-behind.md) | witnesses that moved were without the escrow for a minute | fixed |
 | [F954](F954-the-cache-gave-an-old-head.md) | the shipped cache gave a head of any age to readers who came together | fixed |
 | [F955](F955-lookup-named-a-wildcard-that-dns-ignores.md) | `halden lookup` named a wildcard that DNS may ignore, as if that were proved | fixed |
 | [F956](F956-a-lost-proposal-kept-replicas-from-voting.md) | a proposal whose file was lost kept every new disk from voting | fixed |
 | [F957](F957-an-unlisted-witness-denied-a-statement.md) | a witness that the roster does not list denied a statement that was 3 s old | fixed |
+| [F958](F958-history-that-only-a-far-replica-kept.md) | history that only a far replica kept was hardly ever fetched | fixed |
 | [F960](F960-the-first-tag-invented-a-version.md) | a tag from before the primary's first version held up the primary | fixed |
 | [F961](F961-the-log-was-not-searched-for-an-old-version.md) | an old version that the log still had undid a confirmed put-back | fixed |
 | [F962](F962-the-way-out-of-a-refusal-failed.md) | the ways out of a refused version failed | fixed |
