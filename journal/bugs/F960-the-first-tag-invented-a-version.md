@@ -8,7 +8,7 @@ And when the replicas first followed a primary at 7, in a log with an old put-ba
 **Fix** ([`tally.go`](../../internal/dns/primary/tally.go), [`recall.go`](../../internal/dns/primary/recall.go)). Such a tag says that it has no version, and a replica that reads it knows just what its writer knew. It counts as no version, and a reading for the last version passes over it.
 What it keeps must then outlast that reading: a zone that was sent under its very serial is listed, and an unknown zone that was taken back stays.
 
-**Cost.** One more field of the tag's first record, in which 0 means what every tag meant before. If a log without a version's tag is pruned and shows a put-back, a version up to the old serial is refused until the primary has shown a zone that you sent.
+**Cost.** One more field of the tag's first record, in which 0 means what every tag meant before. If a log without a version's tag is pruned and shows a put-back, a version up to the old serial is refused. It must be sent by hand, or have a higher serial. A tester found that this is so even if the published zone is the primary's own, where such a version went out before. That stays, since nothing tells it from an old one.
 A replica that has been up for long takes the serial of such a tag for that of its own first look, so it may refuse a version that one which has just started would refuse: see F44.
 
 **Tests.** `TestATagWithoutAVersionInventsNoOldOne`, `TestATagWithoutAVersionHoldsUpNoneBelowItsSerial`, `TestATagWithoutAVersionHidesNoOlderTag` and the random histories of `TestAPrimaryIsFollowedWhateverCameBeforeItsFirstVersion` failed before. Both cases pass with Knot now.

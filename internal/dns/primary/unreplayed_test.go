@@ -170,3 +170,28 @@ func TestNoVersionUndoesAChangeByHandHoweverItWasSentWithoutAReplay(t *testing.T
 		})
 	})
 }
+
+func TestAZoneThatWasRepairedBelowAVoidTagIsFetched(t *testing.T) {
+	s := newSite(t)
+	f := s.replica()
+	s.look(t, f, "5 a", "5 a")
+	s.look(t, s.replica(), "8 bad", "8 bad")
+	must(0, s.publish("5 fixed", false))
+	s.byHand(addX)
+	if s.look(t, f, "5 fixed", "6 fixed x"); f.found != zoneOf("5 fixed").Root() {
+		t.Error("the repaired zone was not found")
+	}
+}
+
+func TestKnownZonesByHandPushNoOldVersionOutOfATagInAPrunedLog(t *testing.T) {
+	s := newSite(t)
+	s.look(t, s.replica(), "8 bad", "8 bad")
+	s.look(t, s.replica(), "9 worse", "9 worse")
+	for i := range keptVersions + 8 {
+		must(0, s.publish(fmt.Sprint(100+2*i, " hand"), true))
+	}
+	must(0, s.publish("5 a", false))
+	s.look(t, s.replica(), "5 a", "5 a")
+	s.outage(t)
+	s.look(t, s.replica(), "8 bad", "5 a")
+}

@@ -307,3 +307,15 @@ func TestALeaderThatWasPausedRepeatsNoDepositFromBefore(t *testing.T) {
 	p.Start(leader, new(core.BLS), func(core.Env) core.Machine { return paused })
 	p.Run(time.Second)
 }
+
+func TestACertificateOfAnotherStampIsNoWorseThanTheFirst(t *testing.T) {
+	p := newPair()
+	tip := p.log.Publish()
+	first := testnet.Must(p.log.Ledger.CertificateAt(1))
+	c := testnet.Must(network.Roster.OpenCertificate(first))
+	stamp := &cosign.Stamp{Checkpoint: tip.Checkpoint, Roster: network.Roster.ID(), Time: c.Time + 1000}
+	p.replicas[leader].Close(stamp, network.Sign(stamp.Message(), 0, c.Aggregate.Signers.Count()))
+	if p.Run(time.Second); !slices.Equal(p.replicas[leader].Certificate(1), first) {
+		t.Error("it serves one that a rebuild would not bring back")
+	}
+}

@@ -224,7 +224,10 @@ func (k *Keeper) open(a arrival) (*cosign.Certificate, error) {
 	if a.aggregate.Signers.Count() < roster.Threshold {
 		return nil, errors.New("it has fewer signers than the threshold")
 	}
-	c.Time, c.Aggregate = a.time, a.aggregate
+	// The first may be an earlier leader's. A search finds only one with more signers than that has.
+	if a.time == c.Time || a.aggregate.Signers.Count() > signersOf(c) {
+		c.Time, c.Aggregate = a.time, a.aggregate
+	}
 	return c, nil
 }
 
