@@ -6,7 +6,7 @@
 
 **Fix.** [The front](../../deploy/nginx/authority.conf) gives a replica 20 s to answer a change of under 10 MB. The client then sends it again, which its key makes safe. Install the new file.
 
-**Cost.** Such a change takes 20 s longer if it meets a paused replica. A larger one takes a minute longer, as before, and needs a longer `--timeout` then.
+**Cost.** Such a change takes 20 s longer if it meets a paused replica. One that waits for 20 s behind a slow upload of the same token gets 504, and is sent again. A larger one takes a minute longer, as before, and needs a longer `--timeout` then.
 
 **Tests.** `TestTheFrontGivesUpOnAPausedReplicaBeforeASubmitterDoes` failed before.
 

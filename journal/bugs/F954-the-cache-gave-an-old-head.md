@@ -6,7 +6,7 @@
 
 **Fix.** [The cache](../../deploy/nginx/halden.conf) does that only for what is asked for by its number. An expired head, lookup, roster or evidence is never given. Install the new file.
 
-**Cost.** Those who come while such an entry is renewed go to the origin too: for 30 ms, about 3% of its readers. While all origins stall, all do. Followers ask by number, and are not affected.
+**Cost.** Those who come while such an entry is renewed go to the origin too: for 30 ms, about 3% of its readers. While all origins stall, all do, and each holds two of nginx's connections until it gives up. A tester used up 4,096 with 500 readers a second, and then other answers fail too; the advised 16,384 held at 600.
 
 **Tests.** `TestReadersWhoComeTogetherGetNoOldHead` failed before.
 

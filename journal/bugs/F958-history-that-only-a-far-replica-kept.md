@@ -9,3 +9,5 @@
 **Cost.** While fills fail, that many more questions.
 
 **Tests.** `TestHistoryIsFetchedFromTheOneFarReplicaThatKeepsIt` failed before for a replica; a witness, with only two replicas to choose from, got there. `far-keeper`, in the check of the promises, has it with real processes.
+
+**Attack.** A tester found that a witness asked only the replicas in its configuration. It now asks those that it has heard of too: `TestAWitnessFetchesHistoryFromAReplicaThatItHasOnlyHeardOf` failed before.

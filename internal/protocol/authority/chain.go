@@ -180,6 +180,8 @@ func (r application) Restore(state []byte, memo wire.Memo) error {
 	return err
 }
 
+func (r application) Move(to []core.Peer) { r.state.Move(to) }
+
 func (r application) Flush() error { return r.ledger.Sync() }
 
 func (r application) Blank() bool { return r.state.Last() == 0 }

@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/knownbug"
 )
 
 func TestReplicasGoOnFromTheBackupOfAnother(t *testing.T) {
@@ -95,4 +96,81 @@ func TestARebuildGoesOnFromDisksAtNewAddresses(t *testing.T) {
 			}
 		})
 	}
+}
+
+// moveTo starts so many new replicas, the first with that disk, as the only ones in the configuration.
+func (n *network) moveTo(count int, from *disk.Memory) (fresh []*replica) {
+	n.config.Replicas = nil
+	for range count {
+		r := n.newReplica()
+		fresh, n.config.Replicas = append(fresh, r), append(n.config.Replicas, r.peer)
+	}
+	fresh[0].disk = from
+	n.start(fresh...)
+	return fresh
+}
+
+// interruptARebuildAtNewAddresses restarts its replicas when the moment has come.
+func interruptARebuildAtNewAddresses(t *testing.T, moment func(founder *replica) bool) {
+	n := newNetwork(t, 4, mayRebuild)
+	n.remove(n.replicas[0], n.replicas[3])
+	n.must(n.addToken("alice"))
+	backup := n.replicas[0].disk.Clone()
+	n.must(n.revoke("alice"))
+	head := n.head()
+	n.kill(n.running()...)
+	n.Kill(core.Witness(n.keys.Roster, 0)) // so the leader waits for a minute
+	fresh := n.moveTo(3, backup)
+	n.await(time.Minute, "the moment", func() bool { return slices.ContainsFunc(fresh, moment) })
+	n.kill(fresh...)
+	n.start(fresh...)
+	n.await(5*time.Minute, "the rebuild", func() bool { return n.head() > head+3 && n.votersInTouch() == 3 })
+	n.hasTokens()
+}
+
+func TestARebuildAtNewAddressesOutlastsItsFirstLeader(t *testing.T) {
+	var since time.Time
+	interruptARebuildAtNewAddresses(t, func(r *replica) bool {
+		if since.IsZero() && r.Status().Leading {
+			since = r.Now()
+		}
+		return !since.IsZero() && r.Now().Sub(since) > 10*time.Second
+	})
+}
+
+func TestBugARebuildAtNewAddressesOutlastsALeaderThatHasNotReadTheEscrow(t *testing.T) {
+	if knownbug.Open(t, "F950") {
+		return
+	}
+	interruptARebuildAtNewAddresses(t, func(r *replica) bool { return r.Status().Leading })
+}
+
+func TestARebuildAtNewAddressesTakesNoRemovedReplicaBack(t *testing.T) {
+	n := newNetwork(t, 4, mayRebuild)
+	n.must(n.addToken("alice"))
+	backup, removed := n.replicas[0].disk.Clone(), n.replicas[3]
+	n.remove(n.replicas[0], removed)
+	head := n.head()
+	n.kill(n.running()...)
+	removed.disk = new(disk.Memory)
+	n.start(removed)
+	fresh := n.moveTo(3, backup)
+	n.Run(time.Minute)
+	n.kill(removed)
+	n.await(3*time.Minute, "the rebuild", func() bool { return n.head() > head+3 })
+	if listed := fresh[0].Replicas(); len(listed) != 3 {
+		t.Errorf("the replicas are %+v", listed)
+	}
+}
+
+func TestARebuildGoesOnFromACopyBesideItsEmptyOwner(t *testing.T) {
+	n := newNetwork(t, 3, mayRebuild)
+	n.must(n.addToken("alice"))
+	owner, fresh, head := n.replicas[1], n.newReplica(), n.head()
+	fresh.disk = owner.disk.Clone()
+	n.kill(n.running()...)
+	owner.disk, n.config.Replicas = new(disk.Memory), []core.Peer{owner.peer, fresh.peer}
+	n.start(owner, fresh)
+	n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 && n.votersInTouch() == 2 })
+	n.hasTokens("alice")
 }

@@ -328,9 +328,9 @@ func (r *Replica) claim() bool {
 		if p := goal.Proposed; p != nil && p.From != r.head.Roster.ID() {
 			goal.Proposed = nil // it has taken office
 		}
-		// A rebuild from nothing has the replicas that the operator has named for it. Those in
-		// the escrow may be gone for good.
-		if r.state.Last() == 0 && r.config.Rebuild || generation == 0 && marker > o.writer.Found().Ballot {
+		// A rebuild from nothing, or from a disk that has moved, has the replicas that the operator has named for it.
+		// Those in the escrow may be gone for good.
+		if r.state.Last() == 0 && r.config.Rebuild || r.log.HasMoved() || generation == 0 && marker > o.writer.Found().Ballot {
 			goal.Replicas = nil
 		}
 		// A log with the escrow's own marker has gone no other way, so it has every refusal from before its last statement.

@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,4 +71,29 @@ func TestAProposalWhoseFileIsLostKeepsNoReplicaFromVoting(t *testing.T) {
 	if n.recovers(); n.leader().Status().Problem != "" {
 		t.Error(n.leader().Status().Problem)
 	}
+}
+
+func TestAWitnessFetchesHistoryFromAReplicaThatItHasOnlyHeardOf(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 1, func(n *network) { n.far = 20 })
+	old := slices.Clone(n.config.Replicas)
+	fresh := n.listNewcomer()
+	n.start(fresh)
+	n.add(n.replicas[0], fresh)
+	n.publishes(100, 3*time.Minute)
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		switch m := m.(type) {
+		case *wire.AskEntries:
+			return to != fresh.peer && m.Old
+		case *wire.AskCertificates:
+			return to != fresh.peer && m.First < 50
+		case *wire.Published: // a greeting would name it as a source
+			return from == fresh.peer && n.leader() != fresh
+		}
+		return false
+	}
+	n.config.Replicas = old
+	n.startWitness(n.keys, 0)
+	l := n.witnesses[core.Witness(n.keys.Roster, 0)].Ledger()
+	n.await(10*time.Minute, "the history", func() bool { _, err := l.CertificateAt(5); return err == nil })
 }

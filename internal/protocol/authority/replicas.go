@@ -12,9 +12,6 @@ import (
 
 // replicas lists the replicas that there should be.
 func (r *Replica) replicas() []core.Peer {
-	if r.listsOldAddress() {
-		return r.log.MovedTo()
-	}
 	if len(r.state.Replicas) > 0 {
 		return r.state.Replicas
 	}
@@ -31,11 +28,6 @@ func (r *Replica) replicas() []core.Peer {
 	return r.config.Replicas
 }
 
-// listsOldAddress reports whether a rebuild from a disk that has moved has yet to enter its replicas.
-func (r *Replica) listsOldAddress() bool {
-	return r.log.MovedTo() != nil && len(r.state.Replicas) > 0 && !slices.Contains(r.state.Replicas, r.env.Self)
-}
-
 // noteEscrowKept notes whether the witnesses have kept an escrow ever since this replica last had a leader. If not, a
 // removal that it has missed, and every order after that, may be on the other replicas' disks alone.
 func (r *Replica) noteEscrowKept() {
@@ -48,11 +40,6 @@ func (r *Replica) noteEscrowKept() {
 // A leader that lacks the key to which the log is being handed over can make none, and only publishes that handover.
 func (r *Replica) escrowFounders() bool {
 	o := &r.leading.orders
-	if r.listsOldAddress() {
-		e := &fsm.SetReplicas{Revision: r.state.Revision, Replicas: slices.Clone(r.replicas())}
-		r.proposeOnce(fsm.Encode(e), e)
-		return false
-	}
 	rebuilt := r.config.Rebuild && r.head.Number > 0 && (r.log.InNewGroup() || r.leading.depth.from != 0)
 	if _, kept := r.directory.MostKeep(); !rebuilt || !kept || r.keyFor(r.top().Roster) == nil {
 		return true

@@ -201,6 +201,12 @@ func (w *Witness) near() []core.Peer {
 	return peers
 }
 
+// sources is near with the replicas that the configuration lacks. They may be the only ones with some history.
+func (w *Witness) sources() []core.Peer {
+	added := slices.DeleteFunc(w.directory.Replicas(), func(p core.Peer) bool { return slices.Contains(w.config.Replicas, p) })
+	return append(w.near(), added...)
+}
+
 // gapRetry is how often a witness asks for what keeps it from signing.
 const gapRetry = 200 * time.Millisecond
 

@@ -205,7 +205,7 @@ func New(env core.Env, config Config) (*Witness, error) {
 	}
 	w.catchup = catchup.New(env, catchup.Config{
 		Ledger: w.ledger, Fetcher: w.fetcher, Replicas: config.Replicas, Far: config.Far,
-		Near: w.near, Locate: w.directory.Locate, Known: w.known, Trip: w.directory.RoundTrip, Prepare: w.takeBatch,
+		Near: w.sources, Locate: w.directory.Locate, Known: w.known, Trip: w.directory.RoundTrip, Prepare: w.takeBatch,
 		Visit: w.directory.Visit, CanVisit: w.directory.CanVisit,
 	})
 	// It signs nothing until the ledger is back where it once was, and its peers

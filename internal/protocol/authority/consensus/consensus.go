@@ -44,6 +44,8 @@ type Application interface {
 	Apply(entry []byte)
 	// State returns the result of all entries so far, for Restore.
 	State() []byte
+	// Move makes these the replicas that the state wants, without an entry. It is for the first state of a new group.
+	Move(to []core.Peer)
 	// Memo returns what goes with that state.
 	Memo() wire.Memo
 	// Restore replaces the state. No bytes are the state before any entry. The memo may have been lost.

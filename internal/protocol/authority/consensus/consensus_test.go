@@ -34,6 +34,7 @@ func (m *member) State() []byte         { return m.state }
 func (m *member) Memo() wire.Memo       { return m.memo }
 func (m *member) Escrowed() bool        { return true }
 func (m *member) Flush() error          { return nil }
+func (m *member) Move([]core.Peer)      {}
 func (m *member) Blank() bool           { return false }
 func (m *member) Escrows() bool         { return true }
 func (m *member) MissedNothing() bool   { return true }

@@ -30,7 +30,8 @@ type guard struct {
 	leaderless time.Time   // since when it has heard a majority, but no leader
 	doubt      bool        // see [Node.Doubt]
 	newGroup   bool        // see [Node.InNewGroup]
-	movedTo    []core.Peer // see [Node.MovedTo]
+	hasMoved   bool        // see [Node.HasMoved]
+	copied     bool        // it has taken an ID of its own since it started
 	caughtUp   bool        // see [Node.CaughtUp]
 	secured    uint64      // see [Node.Secured]
 	joining    []core.Peer // those that it has seen added, and not yet seen vote

@@ -78,22 +78,17 @@ func (n *Node) borrowsID() bool {
 func (n *Node) moved() bool {
 	id, wanted := n.store.id, n.App.Replicas()
 	allGone := !slices.ContainsFunc(wanted, func(p core.Peer) bool { return !n.forsaken(p) })
-	return !slices.Contains(wanted, n.env.Self) && !n.isMemberAs(id, n.env.Self) && (n.isMember(id) || allGone)
+	return !slices.Contains(wanted, n.env.Self) && !n.isMemberAs(id, n.env.Self) && (n.isMember(id) || n.copied || allGone)
 }
 
-// MovedTo returns the founders of the group, while it is new, if this replica has founded it from a log that had moved.
-// As in a rebuild from nothing, they take the place of the replicas that the log or the escrow lists.
-func (n *Node) MovedTo() []core.Peer {
-	if !n.newGroup {
-		return nil
-	}
-	return n.movedTo
-}
+// HasMoved reports whether the group is new, and this replica has founded it from a log that had moved.
+// As in a rebuild from nothing, the founders take the place of the replicas that the escrow lists.
+func (n *Node) HasMoved() bool { return n.newGroup && n.hasMoved }
 
 // takeOwnID begins a new life. The log stays, since it may be the best that is left.
 func (n *Node) takeOwnID() {
 	n.env.Log.Warn("the data folder is a copy of another replica's: going on from it as a new member")
-	n.store.id = n.newID()
+	n.store.id, n.copied = n.newID(), true
 	n.rewrite()
 	n.restart()
 }
@@ -257,8 +252,8 @@ func (n *Node) considerFounding() {
 	}
 	n.store.reset(n.nextGroup(newest), own.ID)
 	n.store.jump(1, 1, founders)
-	if n.guard = (guard{doubt: true, newGroup: true}); moved {
-		n.movedTo = wanted
+	if n.guard = (guard{doubt: true, newGroup: true, hasMoved: moved}); moved {
+		n.App.Move(wanted)
 	}
 	n.rewrite()
 	n.restart()
@@ -277,6 +272,10 @@ func (n *Node) wantedAsFounders() []core.Peer {
 	}
 	newcomers := n.Newcomers()
 	if n.moved() {
+		// The founders become the replicas, so none may be one that the operator has not named: it may have been removed since.
+		if slices.ContainsFunc(wanted, func(p core.Peer) bool { return !n.forsaken(p) && !slices.Contains(n.Configured, p) }) {
+			return wanted
+		}
 		newcomers = slices.Sorted(slices.Values(append(newcomers, n.env.Self))) // all must break a tie alike
 	}
 	founders := append(slices.DeleteFunc(slices.Clone(wanted), n.forsaken), newcomers...)

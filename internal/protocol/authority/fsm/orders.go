@@ -3,6 +3,8 @@ package fsm
 import (
 	"encoding/binary"
 	"slices"
+
+	"halden.example/halden/internal/protocol/core"
 )
 
 // The marker is the ballot of the last leader that has compared the log with the witnesses' escrow. It tells
@@ -27,6 +29,14 @@ func (st *State) SetMarker(generation, ballot uint64) Entry {
 	binary.BigEndian.PutUint64(e.Hash[:], generation)
 	binary.BigEndian.PutUint64(e.Hash[8:], ballot)
 	return e
+}
+
+// Move replaces the list of replicas, if there is one. No entry does that: it is for the state with which a new group begins.
+// The revision stays, or the log would rank with an escrow that has one order more.
+func (st *State) Move(to []core.Peer) {
+	if len(st.Replicas) > 0 {
+		st.Replicas = slices.Clone(to)
+	}
 }
 
 // Named returns the tokens that operators have added, oldest first.
