@@ -390,7 +390,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F947](F947-a-large-change-waited-for-a-paused-replica.md) | through the front, a large change waited out its timeout for a paused replica | fixed |
 | [F948](F948-history-that-only-a-far-witness-kept-was-never-fetched.md) | history that only a far witness kept was never fetched | fixed |
 | [F949](F949-a-replica-on-the-backup-of-another.md) | a replica on the backup of another made the sound one crash, or was dropped | fixed |
-| [F950](F950-a-rebuild-from-disks-at-new-addresses.md) | a rebuild never ended if an old disk was started at a new address | fixed |
+| [F950](F950-a-rebuild-from-disks-at-new-addresses.md) | a rebuild never ended if an old disk was started at a new address | **open** |
 | [F951](F951-witnesses-that-were-away-never-heard-of-a-new-replica.md) | witnesses that were away when a replica was added never learned of it | fixed |
 | [F952](F952-a-rebuild-needed-the-first-statement.md) | with the first roster gone, a rebuild needed the first statement | fixed |
 | [F953](F953-witnesses-that-move-left-the-escrow-behind.md) | witnesses that moved were without the escrow for a minute | fixed |
