@@ -18,6 +18,16 @@ A witness of the next roster that is down can cost ten minutes. So can ticks tha
 
 With real processes, four newcomers fetched 2,500 statements that only the retiring witnesses had, at 10 certificates a second, and the handover came after that.
 
+**Attack.** A tester found three faults in that fix, with real processes.
+
+1. One lost `Archive` ended the wait: the replica paired a new hello with what an empty ledger had said, or took the silence for an earlier build's. An `Archive` now names the boot and serial of its hello, and counts for no later one (`directory/archive.go`).
+   Silence is believed only after six hellos in a row. Until then the handover waits, for ten minutes at most, and the leader asks those that stay for hellos. That can cost some six seconds after a restart, or fifteen for a newcomer of an earlier build, and makes the datagram 12 bytes longer.
+2. A restart counted as progress, so ordinary restarts kept a handover waiting for history that nobody had. Now only missing less than before counts. Nor does filling the holes that the restart left, unless there are over 600.
+3. With witnesses of the last release in office, newcomers fetched 2.8 certificates a second and at times 0.15, against 17. Those do not serve newcomers. That is not made faster: the guide gives the figure, says to upgrade first, and how to go on in an emergency.
+
+The table has 12 more cases, of lost and stale archives and of restarts. `TestOnlyTheNewcomersOfAnApprovedRosterAreGuests` passed without the check in `Witness.Receive`, and now sends a guest's gossip through that.
+The tester also saw that one liar can end the wait for a lone honest keeper. A replica cannot tell that from one honest keeper beside a liar that never ends, which would then hold a handover for as long as the log is old. `TestBugALiarDoesNotEndTheWaitForTheOnlyHonestKeeper` is marked as expected to fail.
+
 **Not done.** To wait under a failing roster too: one more loss would stop the log for good, whereas the history is lost only if every replica's copy is. To have retired witnesses go on serving newcomers: that helps only for as long as somebody runs them.
 
-**Still open.** A handover does not wait for the newcomers to fetch the log's history if the roster in office has had no witness to spare, or lacked over a quarter, for ten minutes; nor for newcomers that have limits, run an earlier build, or have got no further in ten minutes. If it then replaces every witness that has the history, and no replica keeps its copy, no running node has the old statements and certificates. Keep the retired witnesses' data folders until the newcomers' `/status` shows no `missing_statements` and no `missing_certificates`.
+**Still open.** A handover does not wait for the newcomers to fetch the log's history if the roster in office has had no witness to spare, or lacked over a quarter, for ten minutes; nor for newcomers that have limits, run an earlier build, or have got no further in ten minutes. If no more than a quarter of the next roster are fetching, one witness that falsely says that it has the history ends the wait too. If the handover then replaces every witness that has the history, and no replica keeps its copy, no running node has the old statements and certificates. Keep the retired witnesses' data folders until the newcomers' `/status` shows no `missing_statements` and no `missing_certificates`. With witnesses of an earlier release in office the wait is six times as long or more, so upgrade them first.

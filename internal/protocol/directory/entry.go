@@ -10,8 +10,6 @@ import (
 const (
 	// forgottenAfter allows for one lost hello, and for the spread of the next.
 	forgottenAfter = 2 * helloEvery * 5 / 4
-	// archiveLasts allows for several that are lost, and for a reboot.
-	archiveLasts = patience / 2
 	// unknownTrip stands in until a witness has measured its own: about the furthest on Earth.
 	unknownTrip = 300 * time.Millisecond
 )
@@ -29,8 +27,8 @@ type Entry struct {
 	called   time.Time // when it was last asked for one
 	keyless  keyless   // from its last [wire.Keyless]
 
-	archive      wire.Archive // its last, which may be false; zero if none has come with its hellos for [archiveLasts]
-	archiveHeard time.Time    // when that came
+	archive wire.Archive // its last, which may be false or out of date: see [Entry.history]
+	quiet   int          // hellos in a row, of this boot and current, that came with no word of limits or holes
 
 	// The rest is from that hello, and may be false.
 	Contact      wire.Contact // its Address is "" until the first
@@ -55,9 +53,6 @@ func (e *Entry) Head() uint64 { return e.head }
 func (e *Entry) hear(h *wire.Hello, now time.Time) {
 	e.Contact, e.boot, e.serial, e.able, e.nextKey = h.Contact, h.Boot, h.Serial, h.Able, h.NextKey
 	e.heard, e.head, e.release, e.keeps, e.deaf = now, h.Head, h.Release, h.Keeps, h.Deaf
-	if now.Sub(e.archiveHeard) > archiveLasts {
-		e.archive = wire.Archive{}
-	}
 	if h.Able {
 		e.Missed = min(e.Missed, 1) // it is worth one more ask
 	}

@@ -144,6 +144,7 @@ func (c *Client) sendArchive(r *replica) {
 	}
 	if r.archives > 0 {
 		r.archives--
+		a.Boot, a.Serial = c.hello.Boot, c.hello.Serial
 		c.env.Net.Send(&a, r.peer)
 	}
 }

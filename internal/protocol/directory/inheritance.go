@@ -6,6 +6,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // The witnesses that retire may be the last with the log's history. So a handover waits while those of
@@ -25,6 +26,8 @@ const (
 	// waitPerStatement bounds what liars gain where no honest witness keeps everything.
 	waitPerStatement = time.Second
 	watchEvery       = time.Second
+	// To fill the holes that a restart has left is no progress, unless there are over smallSetback: those of five minutes away.
+	smallSetback = 600
 )
 
 // An inheritance is a replica's record of how the approved roster gets on. Standbys keep it too,
@@ -43,10 +46,30 @@ type inheritance struct {
 }
 
 type progress struct {
-	known bool          // false while the witness is behind
-	boot  uint64        // as in its hellos
-	least uint64        // the fewest that it has missed since it started, or was last behind
-	at    time.Duration // what [inheritance.waited] was when that was set
+	known  bool          // it has said what it misses
+	behind bool          // it has been behind since it last did
+	boot   uint64        // as in its hellos then
+	least  uint64        // the fewest that it has missed since its last large setback
+	at     time.Duration // what [inheritance.waited] was when that last fell
+}
+
+// after returns p as it is after a look at the witness.
+func (p progress) after(e *Entry, waited time.Duration) progress {
+	if e == nil || !e.caughtUp {
+		p.behind = true // it may jump, which leaves new holes
+		return p
+	}
+	a, sure := e.history()
+	switch {
+	case !sure:
+		return p
+	case !p.known || a.Missing < p.least:
+		p.least, p.at = a.Missing, waited
+	case (p.behind || p.boot != e.boot) && a.Missing-p.least > smallSetback:
+		p.least = a.Missing
+	}
+	p.known, p.behind, p.boot = true, false, e.boot
+	return p
 }
 
 // WatchFetching should be called at least once a second, with the roster that is approved, or nil.
@@ -77,11 +100,10 @@ func (s *Server) WatchFetching(next *cosign.Roster) {
 	}
 	for i := range next.Witnesses {
 		peer := core.Witness(next, i)
-		if e, p := s.byPeer[peer], h.progress[peer]; e == nil || !e.caughtUp {
-			h.progress[peer] = progress{at: p.at} // it may jump, which leaves new holes
-		} else if !p.known || p.boot != e.boot || e.archive.Missing < p.least {
-			h.progress[peer] = progress{true, e.boot, e.archive.Missing, h.waited}
-		}
+		h.progress[peer] = h.progress[peer].after(s.byPeer[peer], h.waited)
+	}
+	if s.leading {
+		s.callDoubtful(next)
 	}
 	if !h.logged && h.waited >= freshHoles && len(s.Fetching(next)) > 0 {
 		h.logged = true
@@ -109,11 +131,15 @@ func (s *Server) Fetching(next *cosign.Roster) (names []string) {
 	leave, leastMissing := s.keepersThatLeave(next, h.waited < patience)
 	have, stay := 0, 0
 	for i, w := range next.Witnesses {
-		switch e := s.byPeer[core.Witness(next, i)]; {
-		case e == nil || e.archive.Limited:
-		case e.Contact.Address != "" && !e.archive.KeepsAll && e.Index < 0:
+		e := s.byPeer[core.Witness(next, i)]
+		if e == nil {
+			continue
+		}
+		switch a, sure := e.history(); {
+		case a.Limited:
+		case sure && !a.KeepsAll && e.Index < 0:
 			// A newcomer of an earlier build does not say. One in office that does not has it all, or is taken to.
-		case e.heardLately(now) && e.current && (s.isWhole(e) || e.archive.Missing <= leastMissing):
+		case sure && e.heardLately(now) && e.current && (s.isWhole(a) || a.Missing <= leastMissing):
 			if have++; e.Index >= 0 {
 				stay++
 			}
@@ -133,20 +159,21 @@ func (s *Server) Fetching(next *cosign.Roster) (names []string) {
 func (s *Server) keepersThatLeave(next *cosign.Roster, unheardToo bool) (n int, leastMissing uint64) {
 	leastMissing = math.MaxUint64
 	for _, e := range s.entries {
-		if _, stays := next.Index(string(e.Peer)); stays || e.archive.Limited || e.Contact.Address == "" && !unheardToo {
+		a, _ := e.history() // in doubt, it has it all
+		if _, stays := next.Index(string(e.Peer)); stays || a.Limited || e.Contact.Address == "" && !unheardToo {
 			continue
 		}
-		if n++; s.isWhole(e) {
+		if n++; s.isWhole(a) {
 			leastMissing = 0
 		} else {
-			leastMissing = min(leastMissing, e.archive.Missing)
+			leastMissing = min(leastMissing, a.Missing)
 		}
 	}
 	return n, leastMissing
 }
 
 // isWhole reports whether a witness has named no hole but fresh ones.
-func (s *Server) isWhole(e *Entry) bool {
-	first := e.archive.FirstHole
+func (s *Server) isWhole(a wire.Archive) bool {
+	first := a.FirstHole
 	return first == 0 || first > 1 && time.Duration(s.head-min(first, s.head))*s.interval < freshHoles
 }

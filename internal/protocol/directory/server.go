@@ -164,7 +164,7 @@ func (s *Server) Receive(from core.Peer, m wire.Message) bool {
 		}
 	case *wire.Archive:
 		if e := s.byPeer[from]; e != nil {
-			e.archive, e.archiveHeard = *m, s.env.Clock.Now()
+			e.hearArchive(m)
 		}
 	case *wire.Where:
 		s.onWhere(from, m)
@@ -204,9 +204,13 @@ func (s *Server) onHello(e *Entry, h *wire.Hello) {
 	if h.Contact != e.Contact {
 		s.env.Net.Locate(e.Peer, h.Contact.Address)
 	}
+	restarted, repeated := h.Boot != e.boot, h.Boot == e.boot && h.Serial == e.serial
 	e.hear(h, s.env.Clock.Now())
 	e.caughtUp = h.Head > 0 && h.Head >= s.recent
 	e.current = e.caughtUp || h.Able && s.recent == 0
+	if !repeated {
+		e.countQuiet(restarted)
+	}
 	if h.Unheard {
 		s.pacer.Send(new(wire.Welcome), e.Peer)
 	}

@@ -4,7 +4,7 @@ import "halden.example/halden/cosign"
 
 func init() {
 	register(131, Datagram, new(Approved), Rule{From: Replicas, Size: 16 << 10, Work: Pairing})
-	register(132, Datagram, new(Archive), Rule{From: Witnesses, Size: 32, Work: Lookup, Rate: Rate{Sure: 2, Each: 20, All: 2000}})
+	register(132, Datagram, new(Archive), Rule{From: Witnesses, Size: 48, Work: Lookup, Rate: Rate{Sure: 2, Each: 20, All: 2000}})
 }
 
 // Approved shows a witness in office that a threshold of the operators have approved the roster that it has
@@ -30,6 +30,8 @@ type Archive struct {
 	KeepsAll  bool   // neither
 	Missing   uint64 // the statements and the certificates that it has yet to fetch, added up
 	FirstHole uint64 // the lowest number among those; 0 if there are none
+
+	Boot, Serial uint64 // of the hello that it goes with
 }
 
 func (m *Archive) Code(c *Codec) {
@@ -37,4 +39,6 @@ func (m *Archive) Code(c *Codec) {
 	c.Bool(&m.KeepsAll)
 	Number(c, &m.Missing)
 	Number(c, &m.FirstHole)
+	Number(c, &m.Boot)
+	Number(c, &m.Serial)
 }

@@ -54,8 +54,11 @@ func TestOnlyTheNewcomersOfAnApprovedRosterAreGuests(t *testing.T) {
 	if w.Status().Catchup.Served != served+1 {
 		t.Error("a guest gets no certificate")
 	}
-	if !w.guests.oversteps("w4", new(wire.Gossip)) || w.guests.oversteps("w1", new(wire.Gossip)) {
-		t.Error("a guest may gossip, or a member may not")
+	for from, member := range map[core.Peer]bool{"w4": false, "w1": true} {
+		w.gossip.offsets = nil
+		if w.Receive(from, w.view()); (len(w.gossip.offsets) > 0) != member {
+			t.Errorf("after the gossip of %s, the clocks noted are %v", from, w.gossip.offsets)
+		}
 	}
 	n.Run(core.Retirement / 2)
 	n.send(approved(next, next, next), w)
