@@ -23,7 +23,7 @@ With real processes, four newcomers fetched 2,500 statements that only the retir
 1. One lost `Archive` ended the wait: the replica paired a new hello with what an empty ledger had said, or took the silence for an earlier build's. An `Archive` now names the boot and serial of its hello, and counts for no later one (`directory/archive.go`).
    Silence is believed only after six hellos in a row. Until then the handover waits, for ten minutes at most, and the leader asks those that stay for hellos. That can cost some six seconds after a restart, or fifteen for a newcomer of an earlier build, and makes the datagram 12 bytes longer.
 2. A restart counted as progress, so ordinary restarts kept a handover waiting for history that nobody had. Now only missing less than before counts. Nor does filling the holes that the restart left, unless there are over 600.
-   That mends the table's cases, but the tester's run, with a restart every four minutes, still had no handover after 903 s. Why is not known.
+   The tester's run still had no handover after 903 s, because a ledger that starts names again all the holes that it has filled since it was last saved, until it has looked. So they are now counted a minute later.
 3. With witnesses of the last release in office, newcomers fetched 2.8 certificates a second and at times 0.15, against 17. Those do not serve newcomers. That is not made faster: the guide gives the figure, says to upgrade first, and how to go on in an emergency.
 
 The table has 12 more cases, of lost and stale archives and of restarts. `TestOnlyTheNewcomersOfAnApprovedRosterAreGuests` passed without the check in `Witness.Receive`, and now sends a guest's gossip through that.
@@ -31,4 +31,4 @@ The tester also saw that one liar can end the wait for a lone honest keeper. A r
 
 **Not done.** To wait under a failing roster too: one more loss would stop the log for good, whereas the history is lost only if every replica's copy is. To have retired witnesses go on serving newcomers: that helps only for as long as somebody runs them.
 
-**Still open.** A handover does not wait for the newcomers to fetch the log's history if the roster in office has had no witness to spare, or lacked over a quarter, for ten minutes; nor for newcomers that have limits, run an earlier build, or have got no further in ten minutes. If no more than a quarter of the next roster are fetching, one witness that falsely says that it has the history ends the wait too. If the handover then replaces every witness that has the history, and no replica keeps its copy, no running node has the old statements and certificates. Keep the retired witnesses' data folders until the newcomers' `/status` shows no `missing_statements` and no `missing_certificates`. With witnesses of an earlier release in office the wait is six times as long or more, so upgrade them first. A newcomer that is restarted every few minutes can still keep a handover waiting for history that nobody has: leave it running, or restart it with `[keep]`.
+**Still open.** A handover does not wait for the newcomers to fetch the log's history if the roster in office has had no witness to spare, or lacked over a quarter, for ten minutes; nor for newcomers that have limits, run an earlier build, or have got no further in ten minutes. If no more than a quarter of the next roster are fetching, one witness that falsely says that it has the history ends the wait too. If the handover then replaces every witness that has the history, and no replica keeps its copy, no running node has the old statements and certificates. Keep the retired witnesses' data folders until the newcomers' `/status` shows no `missing_statements` and no `missing_certificates`. With witnesses of an earlier release in office the wait is six times as long or more, so upgrade them first.

@@ -27,7 +27,8 @@ const (
 	waitPerStatement = time.Second
 	watchEvery       = time.Second
 	// To fill the holes that a restart has left is no progress, unless there are over smallSetback: those of five minutes away.
-	smallSetback = 600
+	// They are counted recountIn after it, for at first a ledger names again all that it has filled since it was last saved.
+	smallSetback, recountIn = 600, time.Minute
 )
 
 // An inheritance is a replica's record of how the approved roster gets on. Standbys keep it too,
@@ -46,11 +47,12 @@ type inheritance struct {
 }
 
 type progress struct {
-	known  bool          // it has said what it misses
-	behind bool          // it has been behind since it last did
-	boot   uint64        // as in its hellos then
-	least  uint64        // the fewest that it has missed since its last large setback
-	at     time.Duration // what [inheritance.waited] was when that last fell
+	known   bool          // it has said what it misses
+	behind  bool          // it has been behind since it last did
+	boot    uint64        // as in its hellos then
+	least   uint64        // the fewest that it has missed since its last large setback
+	at      time.Duration // what [inheritance.waited] was when that last fell
+	recount time.Duration // what it will be when a setback is judged; 0 if none is to be
 }
 
 // after returns p as it is after a look at the witness.
@@ -65,8 +67,12 @@ func (p progress) after(e *Entry, waited time.Duration) progress {
 		return p
 	case !p.known || a.Missing < p.least:
 		p.least, p.at = a.Missing, waited
-	case (p.behind || p.boot != e.boot) && a.Missing-p.least > smallSetback:
-		p.least = a.Missing
+	case p.behind || p.boot != e.boot:
+		p.recount = waited + recountIn
+	case p.recount != 0 && waited >= p.recount:
+		if p.recount = 0; a.Missing-p.least > smallSetback {
+			p.least = a.Missing
+		}
 	}
 	p.known, p.behind, p.boot = true, false, e.boot
 	return p

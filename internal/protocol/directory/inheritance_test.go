@@ -84,6 +84,15 @@ func restarts(holes uint64) sayer {
 	}
 }
 
+// recounts is like restarts. For ten seconds it names holes that it has filled.
+func recounts(second uint64) *wire.Archive {
+	a := restarts(0)(second)
+	if a.Boot > 0 {
+		a.Missing += 200 * (10 - min(10, second%240))
+	}
+	return a
+}
+
 func freshHole(second uint64) *wire.Archive {
 	return &wire.Archive{KeepsAll: true, Missing: 1, FirstHole: logLength + second - 3}
 }
@@ -127,6 +136,7 @@ func TestHowLongAHandoverWaitsForHistory(t *testing.T) {
 		"or of one that is fetching":             {all(whole)[:1], []sayer{lossy(honest), limited, limited}, all(honest)[:1], 2000},
 		"a restart is no progress":               {all(whole), nil, one(restarts(0)), 600},
 		"nor is making up for it":                {all(whole), nil, one(restarts(20)), 600},
+		"nor is counting its holes again":        {all(whole), nil, one(recounts), 600},
 		"one begins anew, and gets on":           {all(whole), nil, one(between(0, 1000, honest, restarted(fetches(4000, 0)))), 4000},
 	} {
 		t.Run(name, c.run)
