@@ -17,4 +17,6 @@ now the group's first state has it (`TestARebuildAtNewAddressesOutlastsItsFirstL
 
 **What is left.** A later leader cannot tell the addresses from which its log has moved from replicas that have replaced its own, and to guess would undo removals, as in [F693](F693-an-upgrade-threw-out-rebuilt-replicas.md). `TestBugARebuildAtNewAddressesOutlastsALeaderThatHasNotReadTheEscrow` is expected to fail.
 
-**Still open.** A rebuild from a backup at new addresses halts if its first leader is interrupted before it has read the orders from the witnesses. So does one from a copy of a replica's folder beside that replica, if the copy has been started before. Stop the replicas, delete `data/raft.*` and nothing else, and rebuild again.
+A third tester found no order undone and no new halt, and played the way out over 25 times.
+
+**Still open.** A rebuild from a backup at new addresses fails if its first leader is interrupted before it has taken over the orders from the witnesses: it halts, or one replica publishes alone and takes no orders. One from a copy of a replica's folder may halt if the copy has been started before and some replica keeps its address. Stop the replicas, move `data/raft.*` away and nothing else, and rebuild again. The orders are then those that the witnesses have: check `halden token list`.
