@@ -9,4 +9,4 @@ After a storm of faults, replicas have also said 503 for a few seconds of a full
 
 **Tests.** `TestBugAMinorityDoesNotFetchTheLastCertificate` is expected to fail.
 
-**Still open.** If most replicas fail just as a statement is published, the others can say 503 of it until there is a leader again. The witnesses serve it, so give clients a witness's address too.
+**Still open.** If most replicas fail just as a statement is published, the others can say 503 of it until there is a leader again. The witnesses serve it, so give clients a witness's address too. And if the replicas that have a new full certificate are cut off, the others can say 503 of that for some seconds.

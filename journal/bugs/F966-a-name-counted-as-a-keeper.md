@@ -4,8 +4,10 @@
 
 **Cause.** Those that leave were counted by name.
 
-**Fix.** One that is to have another key, and says that it has lost the old one, counts as leaving.
+**Fix.** One that is to have another key, counts as leaving unless it has lately said that it can sign with the old one.
 
-**Cost.** Such a handover waits as in F910. A witness that changes its keys in the ordinary way still counts as staying.
+**Cost.** Such a handover waits as in F910. A witness that changes its keys in the ordinary way still counts as staying, while it runs.
 
 **Tests.** `TestAWitnessThatComesBackWithoutItsKeysDoesNotCountAsStaying` fails without the fix.
+
+**Attack.** The first fix went by the witness's word that it had lost its key. A tester lost that datagram, or started the new machine late, and the handover did not wait. Doubt now counts as leaving: `TestAWitnessThatIsNotHeardMayHaveLostItsKeys`.

@@ -399,6 +399,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F956](F956-a-lost-proposal-kept-replicas-from-voting.md) | a proposal whose file was lost kept every new disk from voting | fixed |
 | [F957](F957-an-unlisted-witness-denied-a-statement.md) | a witness that the roster does not list denied a statement that was 3 s old | fixed |
 | [F958](F958-history-that-only-a-far-replica-kept.md) | history that only a far replica kept was hardly ever fetched | fixed |
+| [F959](F959-too-many-token-names-for-an-escrow.md) | version 5 takes more names in its tokens than an escrow holds | **open** |
 | [F960](F960-the-first-tag-invented-a-version.md) | a tag from before the primary's first version held up the primary | fixed |
 | [F961](F961-the-log-was-not-searched-for-an-old-version.md) | an old version that the log still had undid a confirmed put-back | fixed |
 | [F962](F962-the-way-out-of-a-refusal-failed.md) | the ways out of a refused version failed | fixed |

@@ -207,7 +207,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	if r.full = full.Open(env, watched, r.ledger, c.Interval, func(p core.Peer) bool { return r.directory.LacksDeposits(p) }); failure() != nil {
 		return nil, failure()
 	}
-	r.full.Keyless = r.directory.Keyless
+	r.full.Keyless = r.directory.MayBeKeyless
 	if r.blobs, err = openBlobs(env, c.FS, r.fetcher); err != nil {
 		return nil, err
 	}

@@ -60,3 +60,8 @@ func DraftCounts(r *cosign.Roster, answered, keepers int) bool {
 }
 
 func (r *Replica) HandoverIssued() bool { return r.handoverIssued() }
+
+// EnterToken has a leader add a token without a look at the room that is left, as version 5 does.
+func (r *Replica) EnterToken(t fsm.Token) {
+	r.propose(&fsm.SetToken{Revision: r.state.Revision, Token: t})
+}

@@ -2,14 +2,19 @@ package authority_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/snapshot"
 )
 
 func TestARebuildNeedsNeitherTheFirstRosterNorTheFirstStatement(t *testing.T) {
@@ -96,4 +101,20 @@ func TestAWitnessFetchesHistoryFromAReplicaThatItHasOnlyHeardOf(t *testing.T) {
 	n.startWitness(n.keys, 0)
 	l := n.witnesses[core.Witness(n.keys.Roster, 0)].Ledger()
 	n.await(10*time.Minute, "the history", func() bool { _, err := l.CertificateAt(5); return err == nil })
+}
+
+func TestBugOrdersBecomeSafeBesideAllTheTokensThatVersion5Takes(t *testing.T) {
+	if knownbug.Open(t, "F959") {
+		return
+	}
+	n := newNetwork(t, 1)
+	label := "\x3c" + strings.Repeat("a", 60)
+	for i := range 150 {
+		token := tokenOf(fmt.Sprint("t", i))
+		token.Scope = slices.Repeat([]snapshot.Name{snapshot.Name(strings.Repeat(label, 4) + "\x00")}, fsm.MaxScope)
+		n.leader().EnterToken(token)
+		n.Run(100 * time.Millisecond)
+	}
+	n.Run(time.Minute)
+	n.must(n.revoke("t0"))
 }

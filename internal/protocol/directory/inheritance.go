@@ -134,7 +134,7 @@ func (s *Server) Fetching(next *cosign.Roster) (names []string) {
 	if h.failing >= patience || h.waited > h.longest {
 		return nil
 	}
-	leave, leastMissing := s.keepersThatLeave(next, h.waited < patience)
+	leave, best := s.keepersThatLeave(next, h.waited < patience)
 	have, stay := 0, 0
 	for i, w := range next.Witnesses {
 		e := s.byPeer[core.Witness(next, i)]
@@ -145,7 +145,7 @@ func (s *Server) Fetching(next *cosign.Roster) (names []string) {
 		case a.Limited:
 		case sure && !a.KeepsAll && e.Index < 0:
 			// A newcomer of an earlier build does not say. One in office that does not has it all, or is taken to.
-		case sure && e.heardLately(now) && e.current && (s.isWhole(a) || a.Missing <= leastMissing):
+		case sure && e.heardLately(now) && e.current && (s.isWhole(a) || a.Missing <= best.Missing && a.FirstHole >= best.FirstHole):
 			if have++; e.Index >= 0 {
 				stay++
 			}
@@ -161,21 +161,21 @@ func (s *Server) Fetching(next *cosign.Roster) (names []string) {
 }
 
 // keepersThatLeave counts the witnesses without limits that next lacks, and if asked, those never heard. It also
-// returns the fewest that any of them misses: nobody is expected to have more than they do.
-func (s *Server) keepersThatLeave(next *cosign.Roster, unheardToo bool) (n int, leastMissing uint64) {
-	leastMissing = math.MaxUint64
+// returns the fewest that any of them misses, and the latest first hole: nobody is expected to have more than they do.
+func (s *Server) keepersThatLeave(next *cosign.Roster, unheardToo bool) (n int, best wire.Archive) {
+	best.Missing = math.MaxUint64
 	for _, e := range s.entries {
 		a, _ := e.history() // in doubt, it has it all
 		if _, stays := next.Index(string(e.Peer)); stays || a.Limited || e.Contact.Address == "" && !unheardToo {
 			continue
 		}
 		if n++; s.isWhole(a) {
-			leastMissing = 0
+			best.Missing = 0
 		} else {
-			leastMissing = min(leastMissing, a.Missing)
+			best.Missing, best.FirstHole = min(best.Missing, a.Missing), max(best.FirstHole, a.FirstHole)
 		}
 	}
-	return n, leastMissing
+	return n, best
 }
 
 // isWhole reports whether a witness has named no hole but fresh ones.

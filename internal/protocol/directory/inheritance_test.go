@@ -93,6 +93,10 @@ func recounts(second uint64) *wire.Archive {
 	return a
 }
 
+func lacksRecent(uint64) *wire.Archive {
+	return &wire.Archive{KeepsAll: true, Missing: 5000, FirstHole: logLength / 2}
+}
+
 func freshHole(second uint64) *wire.Archive {
 	return &wire.Archive{KeepsAll: true, Missing: 1, FirstHole: logLength + second - 3}
 }
@@ -137,6 +141,7 @@ func TestHowLongAHandoverWaitsForHistory(t *testing.T) {
 		"a restart is no progress":               {all(whole), nil, one(restarts(0)), 600},
 		"nor is making up for it":                {all(whole), nil, one(restarts(20)), 600},
 		"nor is counting its holes again":        {all(whole), nil, one(recounts), 600},
+		"one that leaves lacks more, but later":  {[]sayer{lacksRecent, limited, limited, limited}, nil, one(honest), 2000},
 		"one begins anew, and gets on":           {all(whole), nil, one(between(0, 1000, honest, restarted(fetches(4000, 0)))), 4000},
 	} {
 		t.Run(name, c.run)
@@ -263,5 +268,24 @@ func TestAWitnessInOfficeSpeaksOfItsHistoryOnlyWhileItLacksSome(t *testing.T) {
 	sent = 0
 	if n.Run(time.Minute); sent > 0 {
 		t.Errorf("it has sent %d more", sent)
+	}
+}
+
+func TestAWitnessThatIsNotHeardMayHaveLostItsKeys(t *testing.T) {
+	n := newNetwork(4, "somewhere")
+	s := n.servers[0]
+	e := s.Find("w0")
+	hello := func(able bool) {
+		s.Receive("w0", &wire.Hello{Contact: e.Contact, Boot: e.boot + 1, Serial: 1, Able: able})
+	}
+	n.Kill("w0")
+	if hello(false); !s.MayBeKeyless("w0") {
+		t.Error("it counts on one that cannot sign, and has not said why")
+	}
+	if hello(true); s.MayBeKeyless("w0") {
+		t.Error("it doubts one that can")
+	}
+	if n.Run(forgottenAfter); !s.MayBeKeyless("w0") {
+		t.Error("it counts on one that is gone")
 	}
 }

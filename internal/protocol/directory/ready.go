@@ -33,10 +33,10 @@ func (s *Server) onKeyless(e *Entry, m *wire.Keyless) {
 	e.keyless = keyless{m.Boot, s.env.Clock.Now(), offset.Abs() > maxClockOffset}
 }
 
-// Keyless reports whether a witness in office has said, since its start, that it has none of its keys.
-func (s *Server) Keyless(p core.Peer) bool {
+// MayBeKeyless reports whether a witness in office has not lately said that it can sign.
+func (s *Server) MayBeKeyless(p core.Peer) bool {
 	e := s.byPeer[p]
-	return e != nil && e.Index >= 0 && !e.able && !e.keyless.heard.IsZero() && e.keyless.boot == e.boot
+	return e != nil && e.Index >= 0 && !(e.able && e.heardLately(s.env.Clock.Now()))
 }
 
 // Ready counts the witnesses of roster that would sign if it took office now.

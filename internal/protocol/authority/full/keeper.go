@@ -47,7 +47,7 @@ const (
 // A Keeper is the part of a replica's machine that fills its [Store].
 type Keeper struct {
 	*Store
-	// Keyless, if not nil, reports whether a witness has none of the keys that the roster in office lists.
+	// Keyless, if not nil, reports whether a witness may have none of the keys that the roster in office lists.
 	Keyless func(core.Peer) bool
 
 	env      core.Env

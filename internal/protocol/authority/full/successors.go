@@ -38,7 +38,7 @@ type giving struct {
 }
 
 // mostLeave reports whether next lacks over half of the witnesses of present. One that is to have
-// another key, and has lost the old one, may share only its name with the one that had the deposits.
+// another key, and may have lost the old one, may share only its name with the one that had the deposits.
 func (k *Keeper) mostLeave(present, next *cosign.Roster) bool {
 	leave := 0
 	for i := range present.Witnesses {

@@ -1,0 +1,11 @@
+# F959: version 5 takes more names in its tokens than an escrow holds
+
+**How it showed.** A tester of the operator's tools gave version 5 tokens with 24 MB of names, and upgraded. Orders then took effect, and stayed "not yet safe". With 5 MB all was well.
+
+**Cause.** A witness keeps an escrow of at most 16 MiB. This release takes 8 MiB of names, and version 5 had no such bound.
+
+**Not done.** To raise the bound: version 5 takes over a gigabyte, which every witness would have to keep for whoever has the authority's key. Nothing false is confirmed meanwhile.
+
+**Tests.** `TestBugOrdersBecomeSafeBesideAllTheTokensThatVersion5Takes` is expected to fail.
+
+**Still open.** If the tokens that you made under version 5 have over 16 MiB of names in all, then after the upgrade no order becomes safe, and refusals and handovers wait too. Revoke tokens until they have less; that takes effect at once.
