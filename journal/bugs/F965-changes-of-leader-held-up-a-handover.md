@@ -10,3 +10,5 @@ The same reader suspected that a follower with a stale store could hold it up. T
 **Cost.** None. Each replica still does it all by itself, and anew after a restart: so the handover comes once one has led for some three minutes in all.
 
 **Tests.** `TestAHandoverInWhichNobodyStaysComesThoughLeadersKeepChanging` fails without the fix. `TestFollowersWithStaleStoresDoNotHoldUpAHandover` needed none.
+
+**Attack.** With terms of 35 s, a tester saw the handover come after 325 s. With terms of 15 s it had not come after 470 s, when the run ended. Each term seems to lose some seconds to its start; that it never comes was not shown.
