@@ -496,4 +496,4 @@ The simulator has no HTTP and no garbage collector, so it cannot rule out one th
 
 ## Since
 
-[The whole check at e9f67b1](the-whole-check-at-e9f67b1.md) has its own page, and so have [the check after the last fixes](the-check-after-the-last-fixes.md) and [the check with a forger](the-check-with-a-forger.md).
+[The whole check at e9f67b1](the-whole-check-at-e9f67b1.md) has its own page, and so have [the check after the last fixes](the-check-after-the-last-fixes.md), [the check with a forger](the-check-with-a-forger.md) and [the check on one build](the-check-on-one-build.md).
