@@ -4,10 +4,11 @@
 
 **Cause.** Those that leave were counted by name.
 
-**Fix.** One that is to have another key, counts as leaving unless it has lately said that it can sign with the old one.
+**Fix.** One that is to have another key, counts as leaving unless it has lately said that it can sign with the old one, and has the new one.
 
 **Cost.** Such a handover waits as in F910. A witness that changes its keys in the ordinary way still counts as staying, while it runs.
 
 **Tests.** `TestAWitnessThatComesBackWithoutItsKeysDoesNotCountAsStaying` fails without the fix.
 
 **Attack.** The first fix went by the witness's word that it had lost its key. A tester lost that datagram, or started the new machine late, and the handover did not wait. Doubt now counts as leaving: `TestAWitnessThatIsNotHeardMayHaveLostItsKeys`.
+Another had the approvals come while the dead machine's last hello still counted. That hello must now name the new key too.

@@ -406,3 +406,6 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F965](F965-changes-of-leader-held-up-a-handover.md) | changes of leader held up a handover of most witnesses | fixed |
 | [F966](F966-a-name-counted-as-a-keeper.md) | a new machine under an old name counted as a witness that stays | fixed |
 | [F970](F970-a-long-hole-kept-newer-ones-waiting.md) | a long hole that was being filled kept newer ones waiting | fixed |
+| [F976](F976-a-leader-skipped-a-stamped-statement.md) | a leader skipped a stamped statement, and stamped another at its number | fixed |
+| [F977](F977-a-takeover-drops-waiting-changes.md) | a takeover can drop waiting changes, though no disk was lost | **open** |
+| [F978](F978-a-new-leader-gave-up-a-change-at-once.md) | a new leader gave up a large change without having asked for it | fixed |

@@ -338,6 +338,9 @@ func (r *Replica) isLost(d cosign.Digest) bool {
 		it.offered = r.now
 		return false
 	}
+	if it.offered.Before(r.leading.since) {
+		it.offered = r.leading.since // the entry may have waited in its log since long before
+	}
 	wait := deniedFor
 	if slices.ContainsFunc(r.others, func(p core.Peer) bool { return r.now.Sub(it.denied[p]) > 2*remindEvery }) {
 		wait = abandonAfter

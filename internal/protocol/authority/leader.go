@@ -13,6 +13,7 @@ import (
 type leaderState struct {
 	pace
 	term          uint64                    // in which it was elected
+	since         time.Time                 // when it began
 	inherited     uint64                    // the last statement that an earlier leader issued
 	given         uint64                    // see [Replica.given]
 	forwarded     map[cosign.Hash]fsm.Entry // entries that it has proposed for others, and not yet applied
@@ -59,7 +60,7 @@ func (r *Replica) noteRole() {
 	}
 	if changes, ready := r.inheritance(); ready {
 		r.env.Log.Info("this replica leads", "term", r.log.Term())
-		r.leading = &leaderState{term: r.log.Term(), inherited: r.state.Last(), given: r.state.Last(), proposed: changes, forwarded: map[cosign.Hash]fsm.Entry{}}
+		r.leading = &leaderState{term: r.log.Term(), since: r.now, inherited: r.state.Last(), given: r.state.Last(), proposed: changes, forwarded: map[cosign.Hash]fsm.Entry{}}
 		r.leading.withheld, r.leading.dropping = map[fsm.Attempt]bool{}, map[uint64]bool{}
 		r.leading.gate = gate.New(r.env, r.config.FS, gated{r}, r.config.Policy)
 		r.directory.Lead(true)

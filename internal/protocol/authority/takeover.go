@@ -54,6 +54,7 @@ type report struct {
 	signers   []core.Peer // the witnesses that reported it
 	changes   []byte      // what one of them enclosed, if that is all its changes
 	skipped   bool        // the leader goes on without it
+	misfit    *ledger.Tip // the statement that it does not follow, if that is why; or nil
 	sought    time.Time   // since when its payload has been asked for; zero before that
 }
 
@@ -259,6 +260,10 @@ func (r *Replica) adoptPending() bool {
 			if o.number != number {
 				continue
 			}
+			// That may have been a statement of this log's alone, which the published one has replaced since.
+			if o.misfit != nil && o.misfit.Root != before.Root {
+				o.skipped, o.misfit = false, nil
+			}
 			if o.ballot == stamped && own != nil && bytes.Equal(o.statement, own.Bytes) {
 				best = o
 				break
@@ -312,7 +317,7 @@ func (r *Replica) adoptReport(before *ledger.Tip, o *report) {
 	if o.ballot == stamped { // a draft may follow one that was given up
 		r.env.Log.Error("the authority's key has stamped a statement that does not follow the log", "number", o.number, "error", err)
 	}
-	o.skipped = true
+	o.skipped, o.misfit = true, before
 	r.again()
 }
 

@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"time"
+
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
@@ -12,9 +14,12 @@ import (
 // of the datagrams lost, that is wrong one time in a million.
 const quietHellos = 6
 
-func (e *Entry) hearArchive(a *wire.Archive) {
+func (e *Entry) hearArchive(a *wire.Archive, now time.Time) {
 	if a.Boot == e.archive.Boot && a.Serial < e.archive.Serial {
 		return // it was overtaken
+	}
+	if e.Contact.Address != "" && max(a.Missing, e.archive.Missing)-min(a.Missing, e.archive.Missing) > cosign.Window {
+		e.recounted = now
 	}
 	if e.archive = *a; a.Limited || a.Missing > 0 {
 		e.quiet = 0

@@ -27,8 +27,9 @@ type Entry struct {
 	called   time.Time // when it was last asked for one
 	keyless  keyless   // from its last [wire.Keyless]
 
-	archive wire.Archive // its last, which may be false or out of date: see [Entry.history]
-	quiet   int          // hellos in a row, of this boot and current, that came with no word of limits or holes
+	archive   wire.Archive // its last, which may be false or out of date: see [Entry.history]
+	quiet     int          // hellos in a row, of this boot and current, that came with no word of limits or holes
+	recounted time.Time    // when what it misses last changed by more than a few
 
 	// The rest is from that hello, and may be false.
 	Contact      wire.Contact // its Address is "" until the first

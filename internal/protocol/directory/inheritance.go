@@ -169,7 +169,8 @@ func (s *Server) keepersThatLeave(next *cosign.Roster, unheardToo bool) (n int, 
 		if _, stays := next.Index(string(e.Peer)); stays || a.Limited || e.Contact.Address == "" && !unheardToo {
 			continue
 		}
-		if n++; s.isWhole(a) {
+		// One that has just started, or is filling new holes, has more than its count shows.
+		if n++; s.isWhole(a) || s.env.Clock.Now().Sub(e.recounted) < recountIn {
 			best.Missing = 0
 		} else {
 			best.Missing, best.FirstHole = min(best.Missing, a.Missing), max(best.FirstHole, a.FirstHole)

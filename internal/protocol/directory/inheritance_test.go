@@ -142,6 +142,7 @@ func TestHowLongAHandoverWaitsForHistory(t *testing.T) {
 		"nor is making up for it":                {all(whole), nil, one(restarts(20)), 600},
 		"nor is counting its holes again":        {all(whole), nil, one(recounts), 600},
 		"one that leaves lacks more, but later":  {[]sayer{lacksRecent, limited, limited, limited}, nil, one(honest), 2000},
+		"or counts its holes again":              {[]sayer{between(100, 130, restarted(lacks(5000)), whole), limited, limited, limited}, nil, one(honest), 2000},
 		"one begins anew, and gets on":           {all(whole), nil, one(between(0, 1000, honest, restarted(fetches(4000, 0)))), 4000},
 	} {
 		t.Run(name, c.run)
@@ -276,16 +277,19 @@ func TestAWitnessThatIsNotHeardMayHaveLostItsKeys(t *testing.T) {
 	s := n.servers[0]
 	e := s.Find("w0")
 	hello := func(able bool) {
-		s.Receive("w0", &wire.Hello{Contact: e.Contact, Boot: e.boot + 1, Serial: 1, Able: able})
+		s.Receive("w0", &wire.Hello{Contact: e.Contact, Boot: e.boot + 1, Serial: 1, Able: able, NextKey: []byte("next")})
 	}
 	n.Kill("w0")
-	if hello(false); !s.MayBeKeyless("w0") {
+	if hello(false); !s.MayBeKeyless("w0", []byte("next")) {
 		t.Error("it counts on one that cannot sign, and has not said why")
 	}
-	if hello(true); s.MayBeKeyless("w0") {
+	if hello(true); s.MayBeKeyless("w0", []byte("next")) {
 		t.Error("it doubts one that can")
 	}
-	if n.Run(forgottenAfter); !s.MayBeKeyless("w0") {
+	if !s.MayBeKeyless("w0", []byte("other")) {
+		t.Error("it counts on one that does not have the next key")
+	}
+	if n.Run(forgottenAfter); !s.MayBeKeyless("w0", []byte("next")) {
 		t.Error("it counts on one that is gone")
 	}
 }

@@ -33,10 +33,10 @@ func (s *Server) onKeyless(e *Entry, m *wire.Keyless) {
 	e.keyless = keyless{m.Boot, s.env.Clock.Now(), offset.Abs() > maxClockOffset}
 }
 
-// MayBeKeyless reports whether a witness in office has not lately said that it can sign.
-func (s *Server) MayBeKeyless(p core.Peer) bool {
+// MayBeKeyless reports whether a witness in office has not lately said that it can sign, and has that next key too.
+func (s *Server) MayBeKeyless(p core.Peer, next []byte) bool {
 	e := s.byPeer[p]
-	return e != nil && e.Index >= 0 && !(e.able && e.heardLately(s.env.Clock.Now()))
+	return e != nil && e.Index >= 0 && !(e.able && e.heardLately(s.env.Clock.Now()) && bytes.Equal(e.nextKey, next))
 }
 
 // Ready counts the witnesses of roster that would sign if it took office now.

@@ -164,7 +164,7 @@ func (s *Server) Receive(from core.Peer, m wire.Message) bool {
 		}
 	case *wire.Archive:
 		if e := s.byPeer[from]; e != nil {
-			e.hearArchive(m)
+			e.hearArchive(m, s.env.Clock.Now())
 		}
 	case *wire.Where:
 		s.onWhere(from, m)

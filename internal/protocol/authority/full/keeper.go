@@ -48,7 +48,7 @@ const (
 type Keeper struct {
 	*Store
 	// Keyless, if not nil, reports whether a witness may have none of the keys that the roster in office lists.
-	Keyless func(core.Peer) bool
+	Keyless func(p core.Peer, nextKey []byte) bool
 
 	env      core.Env
 	ledger   *ledger.Ledger // has the statements and rosters against which arrivals are checked

@@ -43,7 +43,7 @@ func (k *Keeper) mostLeave(present, next *cosign.Roster) bool {
 	leave := 0
 	for i := range present.Witnesses {
 		w := &present.Witnesses[i]
-		if j, stays := next.Index(w.Name); !stays || !w.TransportKey.Equal(next.Witnesses[j].TransportKey) && k.Keyless != nil && k.Keyless(core.Peer(w.Name)) {
+		if j, stays := next.Index(w.Name); !stays || !w.TransportKey.Equal(next.Witnesses[j].TransportKey) && k.Keyless != nil && k.Keyless(core.Peer(w.Name), next.Witnesses[j].TransportKey) {
 			leave++
 		}
 	}

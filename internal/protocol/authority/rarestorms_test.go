@@ -1,0 +1,22 @@
+package authority_test
+
+import (
+	"testing"
+
+	"halden.example/halden/internal/testkit/knownbug"
+)
+
+// Each of these storms is one of 20,000.
+
+func TestAStampedStatementIsNotSkippedForOneThatWasNeverPublished(t *testing.T) {
+	playStorms(t, 218000, 1)
+}
+
+func TestANewLeaderAsksForAChangeBeforeItGivesThatUp(t *testing.T) { playStorms(t, 208353, 1) }
+
+func TestBugAChangeThatWaitsOutlastsTheTakeoverOfADraft(t *testing.T) {
+	if knownbug.Open(t, "F977") {
+		return
+	}
+	playStorms(t, 207336, 1)
+}
