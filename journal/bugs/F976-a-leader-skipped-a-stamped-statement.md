@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestAStampedStatementIsNotSkippedForOneThatWasNeverPublished` plays that storm, and failed before.
+
+**Attack.** A reader found that such a report would have had no time to fetch its payload again. Its wait now begins anew; no test shows that.

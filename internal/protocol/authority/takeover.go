@@ -262,7 +262,7 @@ func (r *Replica) adoptPending() bool {
 			}
 			// That may have been a statement of this log's alone, which the published one has replaced since.
 			if o.misfit != nil && o.misfit.Root != before.Root {
-				o.skipped, o.misfit = false, nil
+				o.skipped, o.misfit, o.sought = false, nil, time.Time{}
 			}
 			if o.ballot == stamped && own != nil && bytes.Equal(o.statement, own.Bytes) {
 				best = o
