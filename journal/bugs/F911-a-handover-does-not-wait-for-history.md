@@ -28,7 +28,7 @@ With real processes, four newcomers fetched 2,500 statements that only the retir
 
 The table has 12 more cases, of lost and stale archives and of restarts. `TestOnlyTheNewcomersOfAnApprovedRosterAreGuests` passed without the check in `Witness.Receive`, and now sends a guest's gossip through that.
 The tester also saw that one liar can end the wait for a lone honest keeper. A replica cannot tell that from one honest keeper beside a liar that never ends, which would then hold a handover for as long as the log is old. `TestBugALiarDoesNotEndTheWaitForTheOnlyHonestKeeper` is marked as expected to fail.
-Another tester had the leaving keeper return from an outage. It then missed more than the newcomer, which so counted as having all that could be had, though it lacked the oldest. The first holes are now compared too, and the table has that case. A third restarted the leaver, or gave everybody the same first hole. So a leaver's count is believed only once it has stood still for a minute.
+Another tester had the leaving keeper return from an outage. It then missed more than the newcomer, which so counted as having all that could be had, though it lacked the oldest. The first holes are now compared too, and the table has that case. A third restarted the leaver, or gave everybody the same first hole. So a leaver's count is believed only once its hellos have given the same for a minute; a fourth tester showed that time in which it is down must not count. The case of the same first hole was not confirmed with real processes, since the script failed in its setup.
 
 **Not done.** To wait under a failing roster too: one more loss would stop the log for good, whereas the history is lost only if every replica's copy is. To have retired witnesses go on serving newcomers: that helps only for as long as somebody runs them.
 

@@ -170,7 +170,7 @@ func (s *Server) keepersThatLeave(next *cosign.Roster, unheardToo bool) (n int, 
 			continue
 		}
 		// One that has just started, or is filling new holes, has more than its count shows.
-		if n++; s.isWhole(a) || s.env.Clock.Now().Sub(e.recounted) < recountIn {
+		if n++; s.isWhole(a) || e.heard.Sub(e.recounted) < recountIn {
 			best.Missing = 0
 		} else {
 			best.Missing, best.FirstHole = min(best.Missing, a.Missing), max(best.FirstHole, a.FirstHole)

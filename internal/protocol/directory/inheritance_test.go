@@ -143,6 +143,7 @@ func TestHowLongAHandoverWaitsForHistory(t *testing.T) {
 		"nor is counting its holes again":        {all(whole), nil, one(recounts), 600},
 		"one that leaves lacks more, but later":  {[]sayer{lacksRecent, limited, limited, limited}, nil, one(honest), 2000},
 		"or counts its holes again":              {[]sayer{between(100, 130, restarted(lacks(5000)), whole), limited, limited, limited}, nil, one(honest), 2000},
+		"and is down again at once":              {[]sayer{between(100, 101, restarted(lacks(5000)), between(102, 300, down, whole)), limited, limited, limited}, nil, one(honest), 2000},
 		"one begins anew, and gets on":           {all(whole), nil, one(between(0, 1000, honest, restarted(fetches(4000, 0)))), 4000},
 	} {
 		t.Run(name, c.run)
