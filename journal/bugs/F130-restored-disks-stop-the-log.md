@@ -28,4 +28,6 @@ are played with `--reboot`, and are expected to fail. `fewer-lost-disks` restore
 All lose the mirror again under their old names, and the played runs that show this bug have twins `…-in-one-boot`. In the simulator the other five scenarios among them, and `every-fault`, keep their verdicts across a boot. `BenchmarkEveryFault` is the stricter test within one;
 `every-fault-across-a-boot` is its other half.
 
+The simulated `handovers-and-lost-disks` no longer shows it, and must now pass. Nothing was fixed for that: other changes have shifted its timing, and with real processes it still fails. `amnesia-across-a-boot`, `witness-rollback-storm` and `handovers-under-fire` still show it.
+
 **Still open.** A witness that finds that it was restored from a backup, after its machine was restarted too or with no mirror of its record, sits out for about 35 s, and if that leaves fewer than 1,400, the log stops until others return or operators run `halden witness end-sit-out`. Restore a few witnesses at a time.
