@@ -31,7 +31,8 @@ var mayImport = map[string]string{
 	"internal/protocol/core": "snapshot cosign internal/protocol/wire",
 	"internal/store/disk":    tuning,
 	"internal/store/ledger":  "snapshot cosign internal/store/disk internal/protocol/core internal/protocol/wire",
-	"internal/dns/zone":      "snapshot",
+	"internal/userfile":      "",
+	"internal/dns/zone":      "snapshot internal/userfile",
 	"internal/protocol":      "snapshot cosign internal/store internal/dns/zone",
 
 	// The world around them.
@@ -51,7 +52,7 @@ var mayImport = map[string]string{
 
 const (
 	tuning  = "internal/node/procs internal/node/slack"
-	product = "snapshot cosign client internal/protocol internal/store internal/net internal/dns internal/node internal/ops"
+	product = "snapshot cosign client internal/protocol internal/store internal/net internal/dns internal/node internal/ops internal/userfile"
 )
 
 func under(name, folder string) bool { return name == folder || strings.HasPrefix(name, folder+"/") }
@@ -116,7 +117,7 @@ func TestTheProtocolIsDeterministic(t *testing.T) {
 	const (
 		packages = "os net syscall runtime unsafe context crypto/rand path/filepath golang.org/x/sys golang.org/x/net golang.org/x/sync"
 		names    = "time.Now time.Since time.Until time.Sleep time.After time.AfterFunc time.Tick time.NewTimer time.NewTicker " +
-			"disk.OpenFolder disk.Folder zone.LoadFile zone.LoadFileSaying"
+			"disk.OpenFolder disk.Folder zone.LoadFile zone.LoadFileSaying zone.LoadFileOf"
 		seeded = "Rand New NewPCG NewChaCha8" // the rest of package rand draws from a source that all share
 	)
 	eachFile(t, "internal/protocol", func(name string, f *ast.File) {

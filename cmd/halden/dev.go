@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -70,6 +71,7 @@ func runDev(ctx context.Context, out io.Writer, o dev.Options) error {
 
 	const stallTimeout = 10 * time.Second
 	silence := time.NewTimer(3*stallTimeout + o.Interval)
+	var ended []dev.Exit
 	for first := true; ; {
 		select {
 		case <-watching.Done():
@@ -83,6 +85,10 @@ func runDev(ctx context.Context, out io.Writer, o dev.Options) error {
 			}
 			if ctx.Err() == nil {
 				fmt.Fprintf(out, "%s %d has ended: %s\n", exit.Role, exit.Index, exit.Reason)
+				ended = append(ended, exit)
+				if shortage := n.Shortage(ended); shortage != "" {
+					fmt.Fprintln(out, shortage)
+				}
 			}
 		case <-silence.C:
 			fmt.Fprintf(out, "Nothing is being published. That takes two replicas and %d witnesses; the first replica's log is %s\n",
@@ -92,7 +98,7 @@ func runDev(ctx context.Context, out io.Writer, o dev.Options) error {
 				if err := n.WriteNodes(); err != nil {
 					return err
 				}
-				fmt.Fprintf(out, devHints, n.Replicas[0].URL, n.RosterFile, n.TokenFile, n.Dir, program())
+				fmt.Fprintf(out, devHints, n.Replicas[0].URL, n.RosterFile, n.TokenFile, n.Dir, program(), strings.Join(replicaURLs(n), ","))
 				first = false
 			}
 			silence.Reset(stallTimeout + o.Interval)
@@ -107,12 +113,12 @@ func runDev(ctx context.Context, out io.Writer, o dev.Options) error {
 }
 
 const devHints = `
-The status page is at %[1]s/, and metrics at %[1]s/metrics.
+The status page is at %[1]s/, and metrics at %[1]s/metrics. Each of the three replicas serves the same pages.
 Things to try, in another terminal:
   curl %[1]s/checkpoint
-  %[5]s lookup example --roster %[2]s --server %[1]s
-  %[5]s follow --roster %[2]s --server %[1]s
-  echo 'add demo. 3600 NS a.nic.example.' | %[5]s submit --token-file %[3]s --server %[1]s
+  %[5]s lookup example --roster %[2]s --server %[6]s
+  %[5]s follow --roster %[2]s --server %[6]s
+  echo 'add demo. 3600 NS a.nic.example.' | %[5]s submit --token-file %[3]s --server %[6]s
   kill a few of the processes in %[4]s/nodes.json
 
 `
@@ -131,12 +137,16 @@ func program() string {
 	return self
 }
 
+func replicaURLs(n *dev.Network) (urls []string) {
+	for _, m := range n.Replicas {
+		urls = append(urls, m.URL)
+	}
+	return urls
+}
+
 // watchDev sends every statement from the first that this run has published.
 func watchDev(ctx context.Context, n *dev.Network, began time.Time, entries chan<- *client.Entry) error {
-	var servers []string
-	for _, m := range n.Replicas {
-		servers = append(servers, m.URL)
-	}
+	servers := replicaURLs(n)
 	// The first replica is the one that people are about to be sent to.
 	front, err := client.New(client.Config{Roster: n.Roster, Servers: servers[:1]})
 	if err != nil {

@@ -2,11 +2,11 @@ package main
 
 import (
 	"errors"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/userfile"
 )
 
 // A policyFlag reads the file that --policy names. Without that flag, Policy is nil.
@@ -27,7 +27,7 @@ func (f *policyFlag) Set(path string) error {
 	if f.Policy != nil {
 		return errors.New("give one policy: put the lines of both in one file")
 	}
-	data, err := os.ReadFile(path)
+	data, err := userfile.Text(path, cosign.MaxPolicy)
 	if err == nil {
 		f.path = path
 		f.Policy, err = cosign.ParsePolicy(data)

@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/internal/protocol/escrow"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/userfile"
 )
 
 func init() {
@@ -92,8 +93,11 @@ func exportEscrow(folder disk.FS, name string) error {
 	return errors.Join(err, f.Sync(), f.Close())
 }
 
+// maxExport bounds an exported record or escrow, with room to spare.
+const maxExport = 8 * escrow.MaxBytes
+
 func importEscrow(folder disk.FS, name string) error {
-	data, err := os.ReadFile(name)
+	data, err := userfile.Bytes(name, maxExport)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -118,7 +122,7 @@ import a copy of it: start with an empty data folder instead.`,
 		Args:    cobra.ExactArgs(1),
 	}, "Imported, and the file is deleted. Delete its copies too, and start the witness.",
 		func(folder disk.FS, args []string) error {
-			record, err := os.ReadFile(args[0])
+			record, err := userfile.Bytes(args[0], maxExport)
 			if err != nil {
 				return err
 			}

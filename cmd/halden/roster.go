@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"text/tabwriter"
 
@@ -14,6 +13,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/ops/vouch"
+	"halden.example/halden/internal/userfile"
 )
 
 var rosterCommand = &cobra.Command{
@@ -69,7 +69,7 @@ needed.`,
 
 func readRosterLines(files []string) (authority string, listings []cosign.Listing, err error) {
 	for _, file := range files {
-		text, err := os.ReadFile(file)
+		text, err := userfile.Text(file, cosign.MaxRoster)
 		if err != nil {
 			return "", nil, err
 		}
@@ -147,7 +147,7 @@ func rosterShow() *cobra.Command {
 }
 
 func parseRosterFile(path string, parse func([]byte) (*cosign.Roster, error)) (*cosign.Roster, error) {
-	data, err := os.ReadFile(path)
+	data, err := userfile.Exact(path, cosign.MaxRoster)
 	if err != nil {
 		return nil, err
 	}

@@ -27,6 +27,9 @@ import (
 // keyLasts is a little less than the ten minutes for which the authority remembers a key.
 const keyLasts = 8 * time.Minute
 
+// statusUnmatched ends a take-down that is published, and has missed something.
+const statusUnmatched = 3
+
 type submitFlags struct {
 	client                             writeapi.Client
 	tokenFile, file, zone, key, serial string
@@ -50,6 +53,11 @@ is published only once. If the authority is busy, this waits and says so.
 
 DNS servers notice a change only by its serial, so the change also advances that,
 unless it sets the SOA record itself or the zone is signed.
+
+A removal that finds nothing to remove is named. If the change only removes, the
+exit status is then 3, though the change is published.
+
+A file and the standard input must end with a newline, or they count as cut short.
 
 With --zone, make the published zone equal to a zone file.
 
@@ -121,6 +129,9 @@ func (f *submitFlags) run(cmd *cobra.Command, args []string) (err error) {
 func (f *submitFlags) readEdits(in io.Reader, args []string) ([]snapshot.Edit, error) {
 	switch {
 	case len(args) > 0 && !strings.ContainsAny(args[0], " \t"): // one edit, without quotes
+		if lostQuotes(args) {
+			return nil, errors.New(`the shell has taken the quotes off a string: put single quotes around the whole edit, as in 'add a. TXT "b c"'`)
+		}
 		in = strings.NewReader(strings.Join(args, " "))
 	case len(args) > 0:
 		in = strings.NewReader(strings.Join(args, "\n"))
@@ -130,13 +141,21 @@ func (f *submitFlags) readEdits(in io.Reader, args []string) ([]snapshot.Edit, e
 			return nil, err
 		}
 		defer file.Close()
-		in = file
+		in = zone.Whole(file)
+	default:
+		in = zone.Whole(in)
 	}
 	edits, err := zone.ParseEdits(in)
 	if err == nil && len(edits) == 0 {
 		err = errors.New(`there are no edits: see "halden submit --help"`)
 	}
 	return edits, err
+}
+
+// lostQuotes reports whether a string of a TXT record is an argument that would be split, or be cut at a semicolon.
+func lostQuotes(args []string) bool {
+	i := slices.IndexFunc(args, func(arg string) bool { return strings.EqualFold(arg, "TXT") })
+	return i > 1 && slices.ContainsFunc(args[i:], func(arg string) bool { return strings.ContainsAny(arg, " \t;") && arg[0] != '"' })
 }
 
 func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err error) {
@@ -162,6 +181,7 @@ func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err 
 			return err
 		}
 		f.warnOfGate(cmd, published, edits)
+		warn(cmd, zone.UnmatchedWarning(zone.Unmatched(published, edits)))
 		return submit.WriteDifference(cmd.OutOrStdout(), published, next)
 	}
 	if f.key == "" {
@@ -180,7 +200,11 @@ func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err 
 		return fmt.Errorf("the change may or may not be made; it is safe to send it again with --key %q: %w", f.key, err)
 	}
 	warn(cmd, receipt.Warning)
-	return show(cmd.OutOrStdout(), f.json, submitted(receipt))
+	err = show(cmd.OutOrStdout(), f.json, submitted(receipt))
+	if err == nil && len(receipt.Unmatched) > 0 && submit.OnlyRemoves(edits) {
+		err = exitError{statusUnmatched, errors.New("a removal removed nothing, so what you meant may still be in the zone")}
+	}
+	return err
 }
 
 // withSerial adds an edit that advances the serial, unless that would break a signature. The zone may have been signed,
@@ -203,7 +227,12 @@ func (f *submitFlags) withSerial(ctx context.Context, warnings io.Writer, edits 
 }
 
 func (f *submitFlags) sendZone(cmd *cobra.Command) error {
-	target, err := zone.LoadFileSaying(f.zone, func(progress string) { fmt.Fprintln(os.Stderr, progress) })
+	publishedName := func() (snapshot.Name, error) {
+		ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)
+		defer cancel()
+		return submit.ZoneName(ctx, &f.client)
+	}
+	target, err := zone.LoadFileOf(publishedName, f.zone, func(progress string) { fmt.Fprintln(os.Stderr, progress) })
 	if err != nil {
 		return err
 	}

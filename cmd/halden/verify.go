@@ -1,7 +1,7 @@
 package main
 
 import (
-	"bytes"
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -14,6 +14,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/ops/succession"
+	"halden.example/halden/internal/userfile"
 )
 
 func init() {
@@ -97,13 +98,21 @@ func (v *verifyCommand) file(path string, in io.Reader) error {
 		defer file.Close()
 		in = file
 	}
-	data, err := io.ReadAll(io.LimitReader(in, cosign.MaxEvidence+1))
+	const evidenceHeader = "halden-evidence/"
+	buffered, limit := bufio.NewReader(in), userfile.Small
+	start, _ := buffered.Peek(len(evidenceHeader))
+	isEvidence := string(start) == evidenceHeader
+	if isEvidence {
+		limit = cosign.MaxEvidence
+	}
+	data, err := userfile.Read(buffered, limit)
 	switch {
 	case err != nil:
 		return err
 	case len(data) == 0:
 		return errors.New("it is empty")
-	case !bytes.HasPrefix(data, []byte("halden-evidence/")):
+	}
+	if err = userfile.CheckExact(data); !isEvidence && err == nil {
 		return v.certificate(data)
 	}
 	for _, file := range cosign.SplitEvidence(data) {

@@ -3,12 +3,12 @@ package node
 import (
 	"context"
 	"fmt"
-	"os"
 
 	"halden.example/halden/internal/dns/primary"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/userfile"
 	"halden.example/halden/snapshot"
 )
 
@@ -21,7 +21,7 @@ func (n *node) followPrimary(c config.Primary, writes writeapi.Server) (stop fun
 	if p.Zone, err = zone.ParseName(c.Zone); err != nil {
 		return nil, fmt.Errorf("the primary's zone: %w", err)
 	}
-	text, err := os.ReadFile(c.Key)
+	text, err := userfile.Text(c.Key, userfile.Small)
 	if err != nil {
 		return nil, fmt.Errorf("the primary's tsig_key: %w", err)
 	}

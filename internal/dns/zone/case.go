@@ -10,6 +10,13 @@ import (
 	"halden.example/halden/snapshot"
 )
 
+// typesWithNames lists the types in whose data the library finds names.
+var typesWithNames = []uint16{
+	dns.TypeNS, dns.TypeCNAME, dns.TypeDNAME, dns.TypePTR, dns.TypeNSEC, dns.TypeNSAPPTR, dns.TypeMD, dns.TypeMF, dns.TypeMB, dns.TypeMG,
+	dns.TypeMR, dns.TypeSOA, dns.TypeMINFO, dns.TypeRP, dns.TypeTALINK, dns.TypePX, dns.TypeMX, dns.TypeAFSDB, dns.TypeRT, dns.TypeKX, dns.TypeLP,
+	dns.TypeSVCB, dns.TypeHTTPS, dns.TypeSRV, dns.TypeIPSECKEY, dns.TypeAMTRELAY, dns.TypeNAPTR, dns.TypeSIG, dns.TypeRRSIG, dns.TypeHIP,
+}
+
 // CheckRemovals returns an error if the change that makes next of old removes a record, and leaves one that DNS takes
 // for the same. An edit compares a record's data byte for byte, and DNS ignores the case of the names in it.
 // Its work follows the size of the change, and of the names that it touches, each counted once.
@@ -17,7 +24,7 @@ func CheckRemovals(old, next *snapshot.Snapshot, change []byte) error {
 	removals, err := snapshot.Removals(change)
 	left := map[snapshot.Name]map[spelling]snapshot.Record{}
 	for _, e := range removals {
-		if nameWords[e.Type] == nil && e.Type != dns.TypeHIP {
+		if !slices.Contains(typesWithNames, e.Type) {
 			continue
 		}
 		if left[e.Name] == nil {

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/userfile"
 	"halden.example/halden/snapshot"
 )
 
@@ -26,6 +26,7 @@ advance NAME                   add one to the serial of the name's SOA record`
 const (
 	defaultTTL = 3600
 	maxLine    = 5 * snapshot.MaxRecords // room for the largest record with every byte escaped
+	maxChange  = 256 << 20               // no statement has room for more
 )
 
 // An rrset names the records that one replace line is about. Signatures count
@@ -40,10 +41,16 @@ type rrset struct {
 func ParseEdits(r io.Reader) ([]snapshot.Edit, error) {
 	var edits []snapshot.Edit
 	replaced := map[rrset]bool{}
-	lines := bufio.NewScanner(r)
+	lines := bufio.NewScanner(userfile.Decode(r))
 	lines.Buffer(nil, maxLine)
-	for number := 1; lines.Scan(); number++ {
-		line := strings.TrimLeft(lines.Text(), " \t")
+	number, size := 1, 0
+	for ; lines.Scan(); number++ {
+		line := strings.TrimRight(strings.TrimLeft(lines.Text(), " \t"+byteOrderMark), "\r")
+		if strings.Contains(line, "\x00") {
+			return nil, fmt.Errorf("line %d: %w", number, userfile.ErrZeroByte)
+		} else if strings.Contains(line, "\r") { // a comment would hide the lines after it
+			return nil, fmt.Errorf("line %d: %w", number, errCarriageReturn)
+		}
 		if line == "" || line[0] == '#' || line[0] == ';' {
 			continue
 		}
@@ -55,6 +62,11 @@ func ParseEdits(r io.Reader) ([]snapshot.Edit, error) {
 			}
 			return nil, fmt.Errorf("line %d: %w", number, err)
 		}
+		for _, r := range e.Records {
+			if size += len(r.Data) + 3; size > maxChange {
+				return nil, fmt.Errorf("line %d: the edits are over the limit of %d MiB: send them in smaller changes", number, maxChange>>20)
+			}
+		}
 		set := rrset{e.Name, e.Type, e.Covers}
 		if e.Op == snapshot.Replace && replaced[set] {
 			e.Op = snapshot.Add
@@ -62,12 +74,16 @@ func ParseEdits(r io.Reader) ([]snapshot.Edit, error) {
 			replaced[set] = true
 		}
 		if n := len(edits) - 1; n >= 0 && extends(edits[n], e) {
-			edits[n].Records = append(edits[n].Records, e.Records...)
+			if edits[n].Records = append(edits[n].Records, e.Records...); len(edits[n].Records) > snapshot.MaxRecords {
+				return nil, fmt.Errorf("line %d: the records of %v take over %d bytes", number, e.Name, snapshot.MaxRecords)
+			}
 		} else if edits = append(edits, e); len(edits) > snapshot.MaxEdits {
 			return nil, snapshot.ErrTooManyEdits
 		}
 	}
-	if err := lines.Err(); err != nil {
+	if err := lines.Err(); err == bufio.ErrTooLong {
+		return nil, fmt.Errorf("line %d is over %d bytes long", number, maxLine)
+	} else if err != nil {
 		return nil, fmt.Errorf("reading edits: %w", err)
 	}
 	if err := Check(edits); err != nil {
@@ -114,7 +130,7 @@ func cut(line string) (word, rest string) {
 func parseEdit(line string) (e snapshot.Edit, err error) {
 	verb, record := cut(line)
 	ops := []snapshot.Op{snapshot.Add, snapshot.Replace, snapshot.Remove, snapshot.Advance}
-	i := slices.IndexFunc(ops, func(op snapshot.Op) bool { return op.String() == verb })
+	i := slices.IndexFunc(ops, func(op snapshot.Op) bool { return strings.EqualFold(op.String(), verb) })
 	if i < 0 {
 		return e, errors.New("its first word is not add, replace, remove or advance") // unquoted, for it may be a secret
 	}
@@ -123,41 +139,32 @@ func parseEdit(line string) (e snapshot.Edit, err error) {
 	if e.Name, err = ParseName(owner); err != nil {
 		return e, err
 	}
-	first, rest := cut(rest)
+	words, err := splitWords(rest)
 	switch {
-	case first == "" && (e.Op == snapshot.Remove || e.Op == snapshot.Advance):
+	case err != nil:
+		return e, err
+	case len(words) == 0 && (e.Op == snapshot.Remove || e.Op == snapshot.Advance):
 		return e, nil
 	case e.Op == snapshot.Advance:
 		return e, errors.New("advance takes only a name")
-	case e.Op == snapshot.Remove && rest == "":
-		if strings.EqualFold(first, "ANY") {
+	case e.Op == snapshot.Remove && len(words) == 1:
+		if strings.EqualFold(words[0], "ANY") {
 			return e, errors.New("no record has the type ANY: to remove all, give only the name")
 		}
-		if e.Type = parseType(first); e.Type == 0 {
-			return e, fmt.Errorf("%.40q is not a record type", first)
+		if e.Type = parseType(words[0]); e.Type == 0 {
+			return e, fmt.Errorf("%.40q is not a record type", words[0])
 		}
 		return e, nil
-	case e.Op == snapshot.Remove && parseType(first) == dns.TypeRRSIG && parseType(strings.TrimSpace(rest)) != 0:
-		e.Type, e.Covers = dns.TypeRRSIG, parseType(strings.TrimSpace(rest))
+	case e.Op == snapshot.Remove && len(words) == 2 && parseType(words[0]) == dns.TypeRRSIG && parseType(words[1]) != 0:
+		e.Type, e.Covers = dns.TypeRRSIG, parseType(words[1])
 		return e, nil
 	}
-	r, err := parseRecord(e.Name, first+" "+rest)
+	r, err := parseRecord(e.Name, words)
 	if err != nil {
 		return e, fmt.Errorf("want %s NAME [TTL] TYPE DATA: %w", verb, err)
 	}
 	e.Type, e.Covers, e.Records = r.Type, r.Covers(), []snapshot.Record{r}
 	return e, nil
-}
-
-// parseType returns 0 for what is not the name of a type.
-func parseType(word string) uint16 {
-	word = strings.ToUpper(word)
-	if digits, ok := strings.CutPrefix(word, "TYPE"); ok {
-		if n, err := strconv.ParseUint(digits, 10, 16); err == nil {
-			return uint16(n)
-		}
-	}
-	return dns.StringToType[word]
 }
 
 // FormatEdit returns lines in [EditSyntax] that have the effect of e.

@@ -4,16 +4,26 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
+
+	"halden.example/halden/internal/userfile"
 )
 
 // An entry is a record or a directive of a zone file (RFC 1035, section 5.1), without its
-// brackets and comments. The library is only ever shown one entry, on one line: left to a
-// whole file, it ends in silence at a stray bracket, and joins the words of two lines.
+// brackets and comments.
 type entry struct {
 	line     int      // on which it begins
 	indented bool     // so it names no owner
 	words    []string // with their quotes and escapes
 }
+
+const byteOrderMark = "\ufeff"
+
+var (
+	errCarriageReturn = errors.New("a carriage return is in the middle of a line: end lines with a line feed")
+	errByteOrderMark  = errors.New("a byte-order mark is within the text, as where two files were joined: remove it")
+)
 
 // An entryReader splits text into entries.
 type entryReader struct {
@@ -31,15 +41,17 @@ func (r *entryReader) next() (e entry, err error) {
 		if ended := err == io.EOF; ended {
 			c = '\n'
 		} else if err != nil {
-			return e, err
+			return entry{line: r.lines + 1}, err
 		}
 		if column == 0 && open == 0 {
 			e.line, e.indented = r.lines+1, c == ' ' || c == '\t'
 		}
 		if returned && c != '\n' && c != '\r' {
-			return e, errors.New("a carriage return is in the middle of a line: end lines with a line feed")
+			return e, errCarriageReturn
 		}
 		switch returned = c == '\r' && !quoted && !escaped; {
+		case c == 0:
+			return e, userfile.ErrZeroByte
 		case c == '\n' && (quoted || escaped):
 			return e, errors.New("a line ends within quotes, or after a backslash")
 		case c == '\n' && open > 0 && err != nil:
@@ -57,6 +69,8 @@ func (r *entryReader) next() (e entry, err error) {
 			quoted, escaped = quoted != (c == '"' && !escaped), c == '\\' && !escaped
 			if r.word, size = append(r.word, c), size+1; size > maxLine {
 				return e, fmt.Errorf("a record is over %d bytes long", maxLine)
+			} else if len(r.word) == len(byteOrderMark) && string(r.word) == byteOrderMark {
+				return e, errByteOrderMark
 			}
 		case c == ')' && open == 0:
 			return e, errors.New("a bracket is closed that was never opened")
@@ -79,4 +93,32 @@ func (r *entryReader) endWord(e *entry) {
 	if len(r.word) > 0 {
 		e.words, r.word = append(e.words, string(r.word)), r.word[:0]
 	}
+}
+
+// splitWords returns the words of one line.
+func splitWords(line string) ([]string, error) {
+	e, err := (&entryReader{in: strings.NewReader(line)}).next()
+	if err == io.EOF {
+		err = nil
+	}
+	return e.words, err
+}
+
+// splitAtQuotes makes a word of each string in quotes, though no space sets it apart.
+func splitAtQuotes(words []string) (split []string) {
+	if !slices.ContainsFunc(words, func(word string) bool { return strings.Contains(word, `"`) }) {
+		return words
+	}
+	for _, word := range words {
+		for word != "" {
+			end := indexUnescaped(word, `"`)
+			if end == 0 {
+				end = indexUnescaped(word[1:], `"`) + 2 // an entry's quotes are in pairs
+			} else if end < 0 {
+				end = len(word)
+			}
+			split, word = append(split, word[:end]), word[end:]
+		}
+	}
+	return split
 }

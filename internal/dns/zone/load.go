@@ -4,29 +4,37 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/userfile"
 	"halden.example/halden/snapshot"
 )
 
-// LoadFile is [Load] for the file at path.
+// LoadFile is [Load] for the file at path, whose text must be [Whole].
 func LoadFile(path string) (*snapshot.Snapshot, error) { return LoadFileSaying(path, func(string) {}) }
 
 // LoadFileSaying is [LoadFile], and says every two seconds how far it has got.
 func LoadFileSaying(path string, say func(progress string)) (*snapshot.Snapshot, error) {
+	return LoadFileOf(nil, path, say)
+}
+
+// LoadFileOf is [LoadFileSaying] for a zone whose name can be asked, if the file needs it and does not give it.
+func LoadFileOf(zoneName func() (snapshot.Name, error), path string, say func(progress string)) (*snapshot.Snapshot, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading the zone: %w", err)
 	}
 	defer f.Close()
-	return Load(&narrator{file: f, say: say, said: time.Now()}, path)
+	return load(&narrator{file: f, say: say, said: time.Now()}, path, Whole, zoneName)
 }
 
 type narrator struct {
@@ -49,11 +57,15 @@ func (r *narrator) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Load reads a zone file, which must pass [Apex]. Names are relative to the
-// root until $ORIGIN says otherwise; $INCLUDE is refused. The file's name is
+// Load reads a zone file, which must pass [Apex]. Names are relative to the owner of
+// the SOA record until $ORIGIN says otherwise; $INCLUDE is refused. The file's name is
 // used only in errors. It also takes what [snapshot.Snapshot.WriteTo] wrote, which
-// is ten times quicker.
-func Load(r io.Reader, file string) (s *snapshot.Snapshot, err error) {
+// is quicker.
+func Load(r io.Reader, file string) (*snapshot.Snapshot, error) {
+	return load(r, file, userfile.Decode, nil)
+}
+
+func load(r io.Reader, file string, text func(io.Reader) io.Reader, zoneName func() (snapshot.Name, error)) (s *snapshot.Snapshot, err error) {
 	in := bufio.NewReaderSize(r, 64<<10)
 	if start, _ := in.Peek(len(snapshot.FileHeader)); string(start) == snapshot.FileHeader {
 		if s, err = snapshot.Read(in); err == nil {
@@ -61,7 +73,7 @@ func Load(r io.Reader, file string) (s *snapshot.Snapshot, err error) {
 		}
 	} else {
 		var b Builder
-		if line, err := b.addAll(in); err != nil {
+		if line, err := b.addAll(bufio.NewReader(text(in)), zoneName); err != nil {
 			return nil, lineError(err, file, line, b.count)
 		}
 		s, err = b.Snapshot()
@@ -72,69 +84,45 @@ func Load(r io.Reader, file string) (s *snapshot.Snapshot, err error) {
 	return s, nil
 }
 
-// An unparsed error is about text that is no record at all.
-type unparsed struct{ error }
+// A rejected error is about a record that was read, and cannot be in the zone.
+type rejected struct{ error }
 
 func lineError(err error, file string, line, after int) error {
-	if _, is := err.(unparsed); is && after == 0 && strings.Contains(err.Error(), `"`) {
-		// The library quotes what it found, and this may be a secret that was named by mistake.
-		return fmt.Errorf("zone %s does not parse: its first record, at line %d, is not NAME TTL TYPE DATA", file, line)
-	} else if is {
-		return fmt.Errorf("zone %s does not parse: %v, at line: %d", file, err, line)
+	if _, is := err.(rejected); is || err == errCutShort {
+		return fmt.Errorf("zone %s: %w, at line: %d", file, err, line)
+	} else if after == 0 && strings.Contains(err.Error(), `"`) && !errors.Is(err, errNoOrigin) {
+		// The error quotes what was found, and this may be a secret that was named by mistake.
+		return fmt.Errorf("zone %s does not parse: its first record, at line %d, is not NAME TTL TYPE DATA: %s", file, line, quotation.ReplaceAllString(err.Error(), "a word"))
 	}
-	return fmt.Errorf("zone %s: %w, at line: %d", file, err, line)
+	return fmt.Errorf("zone %s does not parse: %w, at line: %d", file, err, line)
 }
 
+var quotation = regexp.MustCompile(`".*"`)
+
 // addAll adds the records of a zone file. With an error it returns the line at fault.
-// It parses on another goroutine, since that takes as long as all the rest.
-func (b *Builder) addAll(in io.ByteReader) (line int, err error) {
-	const together = 512
-	type parsed struct {
-		line int
-		rr   dns.RR
-		err  error
-	}
-	lots, failed := make(chan []parsed, 8), make(chan struct{})
-	go func() {
-		defer close(lots)
-		entries, p := entryReader{in: in}, parser{origin: "."}
-		for err := error(nil); err == nil; {
-			lot := make([]parsed, 0, together)
-			for err == nil && len(lot) < together {
-				var e entry
-				if e, err = entries.next(); err == nil {
-					err = p.parse(e, func(rr dns.RR) { lot = append(lot, parsed{line: e.line, rr: rr}) })
-				}
-				if err != nil && err != io.EOF {
-					lot = append(lot, parsed{line: e.line, err: unparsed{err}})
-				}
-			}
-			select {
-			case lots <- lot:
-			case <-failed:
-				return
-			}
+func (b *Builder) addAll(in io.ByteReader, zoneName func() (snapshot.Name, error)) (line int, err error) {
+	entries, p, ttls := entryReader{in: in}, parser{zoneName: zoneName}, newTTLCheck()
+	p.add = func(name snapshot.Name, r snapshot.Record) error {
+		err := check(name, r)
+		if err == nil {
+			err = cmp.Or(ttls.check(name, r), b.add(name, r))
 		}
-	}()
-	ttls := newTTLCheck()
-	add := func(rr dns.RR) error {
-		name, r, err := Record(rr)
 		if err != nil {
-			return err
+			return rejected{err}
 		}
-		return cmp.Or(ttls.check(name, r), b.add(name, r))
+		return nil
 	}
-	for lot := range lots {
-		for i := 0; i < len(lot) && err == nil; i++ {
-			if line, err = lot[i].line, lot[i].err; err == nil {
-				err = add(lot[i].rr)
-			}
-			if err != nil {
-				close(failed)
-			}
+	for {
+		e, err := entries.next()
+		if err == io.EOF {
+			return 0, nil
+		} else if err == nil {
+			err = p.parse(e)
+		}
+		if err != nil {
+			return e.line, err
 		}
 	}
-	return line, err
 }
 
 // A Builder collects the records of a whole zone. The zero value is empty.

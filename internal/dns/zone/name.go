@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
-	"github.com/miekg/dns"
 	"golang.org/x/net/idna"
 
 	"halden.example/halden/snapshot"
@@ -24,6 +24,12 @@ func ParseName(text string) (snapshot.Name, error) {
 	}
 	if i := indexUnescaped(text, `"();`); i >= 0 {
 		return "", fmt.Errorf("the name %.255s has %c: leave that out, or write \\%[2]c", text, text[i])
+	}
+	if strings.ContainsFunc(text, unicode.IsControl) {
+		return "", fmt.Errorf(`the name %.255q has a control character, such as a carriage return: leave that out, or write \DDD`, text)
+	}
+	if !utf8.ValidString(text) {
+		return "", fmt.Errorf("the name %.255q is not in UTF-8: save the text as that", text)
 	}
 	if isASCII(text) {
 		return snapshot.ParseName(text)
@@ -52,31 +58,4 @@ func indexUnescaped(text, chars string) int {
 
 func isASCII(text string) bool {
 	return !strings.ContainsFunc(text, func(r rune) bool { return r > unicode.MaxASCII })
-}
-
-// nameWords says which words of a record's data are names, counting from 0.
-var nameWords = map[uint16][]int{
-	dns.TypeNS: {0}, dns.TypeCNAME: {0}, dns.TypeDNAME: {0}, dns.TypePTR: {0}, dns.TypeNSEC: {0}, dns.TypeNSAPPTR: {0},
-	dns.TypeMD: {0}, dns.TypeMF: {0}, dns.TypeMB: {0}, dns.TypeMG: {0}, dns.TypeMR: {0},
-	dns.TypeSOA: {0, 1}, dns.TypeMINFO: {0, 1}, dns.TypeRP: {0, 1}, dns.TypeTALINK: {0, 1}, dns.TypePX: {1, 2},
-	dns.TypeMX: {1}, dns.TypeAFSDB: {1}, dns.TypeRT: {1}, dns.TypeKX: {1}, dns.TypeLP: {1}, dns.TypeSVCB: {1}, dns.TypeHTTPS: {1},
-	dns.TypeSRV: {3}, dns.TypeIPSECKEY: {3}, dns.TypeAMTRELAY: {3}, dns.TypeNAPTR: {5}, dns.TypeSIG: {7}, dns.TypeRRSIG: {7},
-}
-
-// respellNames gives the names in a record's data the meaning that [ParseName] gives them.
-func respellNames(rrtype uint16, data []string) error {
-	words := nameWords[rrtype]
-	for i := 3; rrtype == dns.TypeHIP && i < len(data); i++ {
-		words = append(words, i) // its servers are any number
-	}
-	for _, i := range words {
-		if i < len(data) && !isASCII(data[i]) {
-			name, err := ParseName(data[i])
-			if err != nil {
-				return err
-			}
-			data[i] = name.String()
-		}
-	}
-	return nil
 }

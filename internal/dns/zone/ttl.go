@@ -3,7 +3,6 @@ package zone
 import (
 	"fmt"
 	"hash/maphash"
-	"strconv"
 
 	"github.com/miekg/dns"
 
@@ -17,22 +16,22 @@ import (
 // An rrsetType tells the RRsets of one owner apart.
 type rrsetType struct{ rrtype, covers uint16 }
 
-// join makes rr the last record, and gives it the TTL of its RRset. Later records inherit that one.
-func (p *parser) join(rr dns.RR) {
-	h := rr.Header()
-	if h.Name != p.owner || p.firstTTLs == nil {
-		p.owner, p.firstTTLs = h.Name, map[rrsetType]uint32{}
+func rrsetOf(r snapshot.Record) rrsetType {
+	if r.Type == dns.TypeSIG && len(r.Data) >= 2 {
+		return rrsetType{r.Type, be.Uint16(r.Data)}
 	}
-	set := rrsetType{rrtype: h.Rrtype}
-	if signature, ok := rr.(*dns.RRSIG); ok {
-		set.covers = signature.TypeCovered
-	} else if h.Rrtype == dns.TypeRRSIG || h.Rrtype == dns.TypeSIG {
-		return // a rare form, which is left to ttlCheck
+	return rrsetType{r.Type, r.Covers()}
+}
+
+// join makes r the last record, and gives it the TTL of its RRset. Later records inherit that one.
+func (p *parser) join(owner string, r *snapshot.Record) {
+	if owner != p.owner || p.firstTTLs == nil {
+		p.owner, p.firstTTLs = owner, map[rrsetType]uint32{}
 	}
-	if first, ok := p.firstTTLs[set]; !ok {
-		p.firstTTLs[set] = h.Ttl
-	} else if h.Ttl = first; !p.fixed {
-		p.ttl = strconv.FormatUint(uint64(first), 10)
+	if first, ok := p.firstTTLs[rrsetOf(*r)]; !ok {
+		p.firstTTLs[rrsetOf(*r)] = r.TTL
+	} else if r.TTL = first; !p.fixed {
+		p.ttl = first
 	}
 }
 
@@ -49,7 +48,7 @@ func (c ttlCheck) check(name snapshot.Name, r snapshot.Record) error {
 		snapshot.Name
 		rrsetType
 	}
-	key := maphash.Comparable(c.seed, rrset{name, rrsetType{r.Type, r.Covers()}})
+	key := maphash.Comparable(c.seed, rrset{name, rrsetOf(r)})
 	if earlier, ok := c.ttls[key]; ok && earlier != r.TTL {
 		return fmt.Errorf("the %v records of %v have the TTLs %d and %d: give them one", dns.Type(r.Type), name, earlier, r.TTL)
 	}

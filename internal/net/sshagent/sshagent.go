@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"time"
 
@@ -31,8 +32,16 @@ func ask(socket string, request func(agent.Agent) error) error {
 	conn, err := net.DialTimeout("unix", socket, timeout)
 	if err == nil {
 		defer conn.Close()
-		conn.SetDeadline(time.Now().Add(timeout))
-		err = request(agent.NewClient(conn))
+		deadline := time.Now().Add(timeout)
+		conn.SetDeadline(deadline)
+		heard := &io.LimitedReader{R: conn, N: math.MaxInt64}
+		err = request(agent.NewClient(struct {
+			io.Reader
+			io.Writer
+		}{heard, conn}))
+		if err != nil && heard.N == math.MaxInt64 && time.Now().Before(deadline) {
+			err = fmt.Errorf("%w: it hung up without an answer, as OpenSSH's does to every user but its own and root: run it as the same user as halden", err)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("the ssh-agent at %s: %w", socket, err)

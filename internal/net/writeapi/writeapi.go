@@ -44,8 +44,10 @@ type Receipt struct {
 	Number uint64 `json:"number,omitempty"`
 	// Sum comes in place of the number, and is for asking: another change may yet get the key.
 	Sum string `json:"sum,omitempty"`
-	// Warning says if the change has DNSSEC signatures that have expired, or soon will.
+	// Warning says if the change has DNSSEC signatures that have expired, or soon will, or has Unmatched edits.
 	Warning string `json:"warning,omitempty"`
+	// Unmatched lists up to ten removals that found nothing to remove. The change is made all the same.
+	Unmatched []string `json:"unmatched,omitempty"`
 }
 
 // An Approval is an operator's consent to the proposed roster.

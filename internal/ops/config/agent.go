@@ -5,7 +5,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -14,6 +13,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/net/sshagent"
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/userfile"
 )
 
 // An agentKey is an authority's key that stays in an ssh-agent. Its file holds no secret,
@@ -63,7 +63,7 @@ func (s KeySource) Create(path, name string) (verifier string, err error) {
 	}
 	var public []byte
 	if s.PublicFile != "" {
-		if public, err = os.ReadFile(s.PublicFile); err != nil {
+		if public, err = userfile.Text(s.PublicFile, userfile.Small); err != nil {
 			return "", err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/userfile"
 )
 
 // A WitnessKey is all of a witness's secrets, with the name that they belong to.
@@ -138,7 +139,7 @@ func readSecret[T any](path string, parse func(string) (T, error)) (secret T, er
 	if info.Mode().Perm()&0o027 != 0 {
 		return secret, fmt.Errorf("%s is open to other users: run chmod 600 on it", path)
 	}
-	text, err := os.ReadFile(path)
+	text, err := userfile.Text(path, userfile.Small)
 	if err != nil {
 		return secret, err
 	}

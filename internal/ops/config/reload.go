@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"sync"
 	"time"
+
+	"halden.example/halden/internal/userfile"
 )
 
 // rereadAfter is how soon a secret that has been replaced takes effect.
@@ -74,7 +75,7 @@ type HTTPS struct {
 }
 
 func (h HTTPS) read() (*tls.Certificate, error) {
-	chain, err := os.ReadFile(h.Certificate)
+	chain, err := userfile.Text(h.Certificate, userfile.Small)
 	if err != nil {
 		return nil, fmt.Errorf("https.certificate: %w", err)
 	}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/userfile"
 )
 
 // DefaultThreshold returns 70% of the witnesses, rounded up.
@@ -19,11 +20,11 @@ func DefaultThreshold(witnesses int) int { return (7*witnesses + 9) / 10 }
 // roster, with ".checked" after its name. That place is as well guarded as the
 // roster itself, and outlasts the data folder.
 func ReadRoster(path string) (*cosign.Roster, error) {
-	data, err := os.ReadFile(path)
+	data, err := userfile.Exact(path, cosign.MaxRoster)
 	if err != nil {
 		return nil, fmt.Errorf("%w: get the roster from the authority, and compare its id with other operators", err)
 	}
-	if checked, err := os.ReadFile(path + ".checked"); err == nil {
+	if checked, err := userfile.Bytes(path+".checked", cosign.MaxRoster); err == nil {
 		if r, err := cosign.LoadRoster(data, checked); err == nil {
 			return r, nil
 		}
@@ -54,7 +55,7 @@ func (n *Node) ReadLaterRoster(first *cosign.Roster) (*cosign.Roster, error) {
 }
 
 func readLaterRoster(path string, first *cosign.Roster) (*cosign.Roster, error) {
-	data, err := os.ReadFile(path)
+	data, err := userfile.Exact(path, cosign.MaxRoster)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 { // as a failed fetch leaves it
 		return nil, nil
 	} else if err != nil {

@@ -20,6 +20,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/userfile"
 )
 
 const (
@@ -64,7 +65,7 @@ func (m Machine) Authority(ctx context.Context, log Log) (roster *cosign.Roster,
 	if err != nil {
 		return nil, err
 	}
-	text, err := os.ReadFile(log.Zone)
+	text, err := userfile.Bytes(log.Zone, maxZoneFile)
 	if err != nil {
 		return nil, err
 	}
@@ -124,8 +125,11 @@ func (m Machine) Export(w io.Writer) error {
 	})
 }
 
+// maxZoneFile bounds the first zone, which is the largest of a replica's files, and is copied in memory.
+const maxZoneFile = 2<<30 - 1
+
 func addFile(archive *tar.Writer, name, path string) error {
-	data, err := os.ReadFile(path)
+	data, err := userfile.Bytes(path, maxZoneFile)
 	if err == nil {
 		err = archive.WriteHeader(&tar.Header{Name: name, Mode: 0o600, Size: int64(len(data))})
 	}
@@ -146,7 +150,7 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 	for archive := tar.NewReader(export); files[replicaConfig] == nil; { // which comes last
 		header, err := archive.Next()
 		if err == nil && (slices.Contains(replicaFiles, header.Name) || named[header.Name] != nil || header.Name == replicaConfig) {
-			files[header.Name], err = io.ReadAll(archive)
+			files[header.Name], err = userfile.Read(archive, maxZoneFile)
 		}
 		if err != nil {
 			return fmt.Errorf(`the input is not the whole output of "halden setup export": %w`, err)

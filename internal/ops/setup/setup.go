@@ -25,6 +25,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/userfile"
 )
 
 // A Machine is where a node is set up.
@@ -141,7 +142,7 @@ type Trust struct {
 // file that has the id.
 func (t Trust) roster(ctx context.Context) (*cosign.Roster, error) {
 	if t.File != "" {
-		data, err := os.ReadFile(t.File)
+		data, err := userfile.Exact(t.File, cosign.MaxRoster)
 		if err != nil {
 			return nil, err
 		}

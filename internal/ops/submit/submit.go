@@ -147,6 +147,27 @@ func SetsSerial(edits []snapshot.Edit) bool {
 	})
 }
 
+// ZoneName returns the name of the published zone. It fetches all of that.
+func ZoneName(ctx context.Context, c *writeapi.Client) (snapshot.Name, error) {
+	read, err := Published(ctx, c)
+	if err != nil {
+		return "", err
+	}
+	published, _, err := read(ctx)
+	if err != nil {
+		return "", err
+	}
+	if name := zone.FindApex(published); name != "" {
+		return name, nil
+	}
+	return "", errors.New("no zone is published yet")
+}
+
+// OnlyRemoves reports whether edits are a take-down: they add no record.
+func OnlyRemoves(edits []snapshot.Edit) bool {
+	return !slices.ContainsFunc(edits, func(e snapshot.Edit) bool { return e.Op != snapshot.Remove && e.Op != snapshot.Advance })
+}
+
 // WriteDifference writes the records that go and come, in the manner of diff,
 // and then a summary.
 func WriteDifference(w io.Writer, old, next *snapshot.Snapshot) error {
