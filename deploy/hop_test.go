@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -51,7 +52,8 @@ func (h *hop) startServer() {
 	}
 	// Unbound writes its copy to this file after each transfer. It must not read it back.
 	os.Remove(h.path("copy"))
-	h.server = startUnbound(h.t, h.address, h.primary, "", `name: "."`, fmt.Sprintf("name: %q\n zonefile: %q", h.apex, h.path("copy")))
+	h.server = startUnbound(h.t, h.address, h.primary, "", `"."`, strconv.Quote(h.apex), "_halden.", "_halden."+strings.TrimPrefix(h.apex, "."),
+		"zonemd-check: yes", fmt.Sprintf("zonemd-check: yes\n zonefile: %q", h.path("copy")))
 }
 
 func (h *hop) pause(paused bool) {

@@ -41,7 +41,7 @@ var mayImport = map[string]string{
 	"internal/net":        "snapshot cosign internal/protocol internal/store internal/dns/zone " + tuning,
 	"internal/dns":        "snapshot cosign client internal/store/disk internal/net/writeapi",
 	"internal/node":       product,
-	"internal/ops":        product,
+	"internal/ops":        product + " deploy",
 	"cmd/halden":          product,
 	"deploy":              "",
 

@@ -50,8 +50,8 @@ docs/resolver.md is the operator's guide.`,
 	// to Unbound's answer, on loopback. The time without it was not measured. It is off only because it needs that
 	// server's address, so give it wherever there is one. See journal/who-raises-the-serial.md and
 	// journal/a-serial-is-not-a-name.md.
-	flags.StringSliceVar(&f.notify, "notify", nil, "the `address` of a DNS server to tell of each new serial (may be repeated)")
-	flags.DurationVar(&f.MaxAge, "max-age", 24*time.Hour, "stop serving when the newest statement is this old")
+	flags.StringSliceVar(&f.notify, "notify", nil, "the `address` of a DNS server to tell of each new serial, and to watch (may be repeated; /readyz fails without one)")
+	flags.DurationVar(&f.MaxAge, "max-age", resolver.DefaultMaxAge, "stop serving when the newest statement is this old")
 	// It lets monitoring see that the zone is stale, or was not taken. It is off because it opens another port. Give it
 	// wherever something watches the resolver. The gain was not measured, and there is no journal entry.
 	flags.StringVar(&f.http, "http", "", "the `address` for /metrics and /readyz (default none)")

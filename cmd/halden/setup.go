@@ -82,9 +82,10 @@ func setupResolver(m *setup.Machine) *cobra.Command {
 	// --unbound saves switching Unbound over by hand. With it and the package, a resolver takes 2 commands in place of 10;
 	// its own share was not measured. It is off because it changes and restarts another service. Give it if this machine's
 	// Unbound is to use the cosigned root. See journal/from-a-clean-system.md.
-	trust, unbound := addTrustFlags(cmd), cmd.Flags().Bool("unbound", false, "then switch this machine's Unbound over to the cosigned root zone, and restart it")
+	trust, unbound := addTrustFlags(cmd), cmd.Flags().Bool("unbound", false, "then switch this machine's Unbound over to the cosigned zone, and restart it")
+	zoneName := cmd.Flags().String("zone-name", "", "the `name` of the log's zone, for an image that is built where no server can be asked")
 	cmd.MarkFlagRequired("server")
-	cmd.RunE = func(*cobra.Command, []string) error { return m.Resolver(cmd.Context(), *trust, *unbound) }
+	cmd.RunE = func(*cobra.Command, []string) error { return m.Resolver(cmd.Context(), *trust, *zoneName, *unbound) }
 	return cmd
 }
 

@@ -2,8 +2,6 @@ package resolver
 
 import (
 	"context"
-	"crypto/rand"
-	"strings"
 	"time"
 
 	"github.com/miekg/dns"
@@ -21,7 +19,7 @@ func (r *Resolver) audit(ctx context.Context, server *dnsServer) {
 			continue
 		}
 		serial, holds := r.ask(ctx, server, v)
-		if holds {
+		if holds && server.inspect(ctx, v) {
 			server.answered.Store(&asked)
 		}
 		switch {
@@ -53,7 +51,7 @@ func (r *Resolver) ask(ctx context.Context, server *dnsServer, v *version) (seri
 	}
 	// Unbound does not answer for its copy. But it needs that to resolve a name that is
 	// in no cache. The type is one for which no alias is followed.
-	request.SetQuestion("halden-"+rand.Text()+"."+strings.TrimPrefix(v.apex.String(), "."), dns.TypeCNAME)
+	request.SetQuestion(v.newName(""), dns.TypeCNAME)
 	request.CheckingDisabled = true
 	reply, err = dns.ExchangeContext(ctx, request, server.address.String())
 	if err != nil || reply.Rcode != dns.RcodeSuccess && reply.Rcode != dns.RcodeNameError {

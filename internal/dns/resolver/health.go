@@ -30,6 +30,11 @@ const (
 	unasked trouble = "the zone is verified, and waits for the DNS servers' first transfer"
 	silent  trouble = "the zone is verified, but a DNS server does not answer from it: see that it runs, and its log"
 	cheated trouble = "NOT SERVING: the authority has cheated"
+
+	unwatched trouble = "the zone is verified, but nothing shows that a DNS server holds it: name that server with --notify"
+	forwards  trouble = "the zone is verified, but a DNS server sends questions around it: remove its forward-zone, and give it the halden.conf of this release"
+	credulous trouble = "the zone is verified, but a DNS server answers from it without validating: give it the halden.conf of this release"
+	rejected  trouble = "the zone is verified, but a DNS server cannot resolve or validate it: see that server's log and its trust anchor"
 )
 
 // freshFor is the age up to which the DNS servers' copy counts as fresh.
@@ -79,6 +84,9 @@ func (r *Resolver) troubleWith(v *version) trouble {
 	for _, server := range r.servers {
 		if at := server.answered.Load(); at == nil || time.Since(*at) > r.silentAfter() {
 			return silent
+		}
+		if flaw := *server.flaw.Load(); flaw != none {
+			return flaw
 		}
 	}
 	return none
@@ -130,7 +138,7 @@ func (r *Resolver) watch(ctx context.Context) {
 	}
 }
 
-// Handler serves /metrics, and /readyz, which fails while there is any trouble.
+// Handler serves /metrics, and /readyz, which fails while there is any trouble, or no DNS server to ask.
 func (r *Resolver) Handler() http.Handler {
 	registry := prometheus.NewRegistry()
 	register := func(name, help string, value func() float64) {
@@ -162,7 +170,11 @@ func (r *Resolver) Handler() http.Handler {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		v := r.current.Load()
-		if t := r.trouble(v); t != none {
+		t := r.trouble(v)
+		if t == none && len(r.servers) == 0 {
+			t = unwatched
+		}
+		if t != none {
 			http.Error(w, string(t), http.StatusServiceUnavailable)
 			if unmet := r.client.Unmet(); unmet != nil {
 				fmt.Fprintln(w, unmet)

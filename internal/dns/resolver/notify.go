@@ -23,6 +23,8 @@ type dnsServer struct {
 	stalled atomic.Pointer[time.Time]
 	// answered is when it was last asked a question that it answered from a copy of the zone, or nil.
 	answered atomic.Pointer[time.Time]
+	// flaw is what those answers showed: see [dnsServer.inspect]. It is set before answered is.
+	flaw atomic.Pointer[trouble]
 }
 
 // remindEvery is how often a server is told of a zone that it seems to have taken: in time for it to fetch that while its copy is fresh.

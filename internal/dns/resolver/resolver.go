@@ -6,7 +6,8 @@
 // between them is a version: a snapshot that a certified statement names. No
 // record is ever made up, altered or left out here, not even the serial: a snapshot
 // that could not go out as it is does not go out at all (version.go). What the DNS
-// servers hold is in served.go and audit.go, and what that means for /readyz in health.go.
+// servers hold is in served.go and audit.go, whether they use it in flaws.go, and what that
+// means for /readyz in health.go.
 package resolver
 
 import (
@@ -27,6 +28,9 @@ import (
 	"halden.example/halden/internal/dns/dnsserver"
 	"halden.example/halden/internal/store/disk"
 )
+
+// DefaultMaxAge is the [Config.MaxAge] of "halden resolver", unless it is given another.
+const DefaultMaxAge = 24 * time.Hour
 
 // A Config says what to follow and where to serve it.
 type Config struct {

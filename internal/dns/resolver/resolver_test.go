@@ -138,8 +138,9 @@ func TestTransfers(t *testing.T) {
 	publish("advance .")
 	r.want(4, "5 b c d 5")
 	r.want(3, "5 3 b 5 b d 5")
-	if ready := r.get("/readyz"); !strings.HasPrefix(ready, "serving . with serial 5") {
-		t.Error(ready)
+	r.wantReady(none)
+	if metrics := r.get("/metrics"); !strings.Contains(metrics, "halden_resolver_serial 5\n") {
+		t.Error(metrics)
 	}
 }
 

@@ -31,6 +31,9 @@ func soa(serial uint32) string { return fmt.Sprintf("replace . 60 SOA a. b. %d 1
 
 func (r *running) wantReady(want trouble) {
 	r.t.Helper()
+	if want == none && len(r.servers) == 0 {
+		want = unwatched // which is said only if there is no other trouble
+	}
 	if got := r.get("/readyz"); !strings.Contains(got, string(want)) || (want == none) != strings.HasPrefix(got, "serving") {
 		r.t.Errorf("/readyz says %q, want %q", got, want)
 	}
@@ -163,6 +166,10 @@ func TestItIsNotReadyBeforeTheFirstTransfer(t *testing.T) {
 	// Like Unbound, it answers only by recursion.
 	var rcode atomic.Int64
 	go port.Serve(t.Context(), dns.HandlerFunc(func(w dns.ResponseWriter, request *dns.Msg) {
+		if strings.HasSuffix(request.Question[0].Name, "._halden.") {
+			w.WriteMsg(new(dns.Msg).SetRcode(request, dns.RcodeServerFailure))
+			return
+		}
 		w.WriteMsg(new(dns.Msg).SetRcode(request, map[bool]int{true: int(rcode.Load()), false: dns.RcodeRefused}[request.RecursionDesired]))
 	}), nil)
 	becomes := func(want string) {
@@ -172,6 +179,16 @@ func TestItIsNotReadyBeforeTheFirstTransfer(t *testing.T) {
 	becomes("serving")
 	rcode.Store(dns.RcodeServerFailure)
 	becomes(string(silent))
+}
+
+// A transfer may be dig's, and whoever took it may have died since.
+func TestItIsNeverReadyWithoutAServerToAsk(t *testing.T) {
+	l := newLog()
+	r := run(t, configFor(t, l, l.Serve(t)))
+	r.reaches(1)
+	r.wantReady(unwatched)
+	r.want(0, "1 a 1")
+	r.wantReady(unwatched)
 }
 
 // A cache that replays yesterday comes first in the list.

@@ -4,12 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
+	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"halden.example/halden/client"
+	"halden.example/halden/cosign"
+	"halden.example/halden/deploy"
+	"halden.example/halden/internal/dns/resolver"
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/snapshot"
 )
 
 // These are as halden-resolver.service has them.
@@ -18,27 +26,34 @@ const (
 	resolverReady = "http://127.0.0.1:9530/readyz"
 )
 
-// Resolver starts "halden resolver". With unbound, once that has a verified zone, it
-// makes the machine's Unbound take the root zone from there.
-func (m Machine) Resolver(ctx context.Context, trust Trust, unbound bool) error {
+// Resolver starts "halden resolver", and writes the files with which Unbound or BIND takes the log's zone
+// from there. With unbound, once there is a verified zone, it makes the machine's Unbound do so.
+// The zone's name may be empty, and is then taken from the log.
+func (m Machine) Resolver(ctx context.Context, trust Trust, zoneName string, unbound bool) error {
 	roster, err := trust.roster(ctx)
 	if err != nil {
 		return err
 	} else if roster == nil {
 		return errors.New("give --roster-id, with an id that you have from others than the authority, or a --roster file")
 	}
-	if _, err := client.New(client.Config{Roster: roster, Servers: trust.Servers}); err != nil {
+	if roster, err = cosign.ParseRoster(roster.Bytes()); err != nil {
+		return err
+	}
+	c, err := client.New(client.Config{Roster: roster, Servers: trust.Servers, MaxAge: resolver.DefaultMaxAge})
+	if err != nil {
 		return err
 	}
 	dir, unboundDir := m.path(resolverDir), m.path("/etc/unbound/unbound.conf.d")
-	var snippet []byte
-	if unbound {
-		if !exists(unboundDir) {
-			return fmt.Errorf("there is no %s: install Unbound first", unboundDir)
-		}
-		if snippet, err = shipped("unbound/halden.conf"); err != nil {
-			return err
-		}
+	if unbound && !exists(unboundDir) {
+		return fmt.Errorf("there is no %s: install Unbound first", unboundDir)
+	}
+	apex, err := zoneOf(ctx, c, zoneName)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(trust.Servers, func(server string) bool { return m.findsWithout(apex, server) }) {
+		return fmt.Errorf("give at least one --server by its address, or list its name in /etc/hosts: "+
+			"after a restart, this machine can look up no name in %v until it has reached a server", apex)
 	}
 	if err := m.makeDir(dir); err != nil {
 		return err
@@ -46,12 +61,19 @@ func (m Machine) Resolver(ctx context.Context, trust Trust, unbound bool) error 
 	if err := m.pin(filepath.Join(dir, "roster.txt"), roster); err != nil {
 		return err
 	}
-	// This checks every key, and keeps the outcome where the service could not write it.
+	// This keeps the outcome of checking every key, where the service could not write it.
 	if _, err := config.ReadRoster(filepath.Join(dir, "roster.txt")); err != nil {
 		return err
 	}
 	if err := config.WritePublic(filepath.Join(dir, "resolver.env"), fmt.Appendf(nil, "SERVERS=%s\n", strings.Join(trust.Servers, ","))); err != nil {
 		return err
+	}
+	snippet := deploy.Unbound(apex.String())
+	if err := errors.Join(config.WritePublic(filepath.Join(dir, "unbound.conf"), snippet), config.WritePublic(filepath.Join(dir, "bind.conf"), deploy.BIND(apex.String()))); err != nil {
+		return err
+	}
+	if !unbound {
+		m.say("The log has the zone %q. Have your DNS server include %s/unbound.conf or %[2]s/bind.conf.", apex.String(), resolverDir)
 	}
 	if err := m.start(ctx, "resolver", resolverReady, "serving", "the zone is verified"); err != nil || !unbound {
 		return err
@@ -60,24 +82,52 @@ func (m Machine) Resolver(ctx context.Context, trust Trust, unbound bool) error 
 	if err := config.WritePublic(filepath.Join(unboundDir, "halden.conf"), snippet); err != nil || m.Root != "" {
 		return err
 	}
-	// That service would send every question around the local copy. Only Debian has it.
-	_ = m.run("systemctl", "disable", "--now", "unbound-resolvconf")
+	if apex == apex.Parent() {
+		// That service would send every question around a copy of the root. Only Debian has it.
+		_ = m.run("systemctl", "disable", "--now", "unbound-resolvconf")
+	}
 	if err := m.run("systemctl", "restart", "unbound"); err != nil {
 		return err
 	}
-	m.say("Unbound now takes the root zone from halden-resolver, and from nowhere else. To undo that, remove %s.", filepath.Join(unboundDir, "halden.conf"))
+	m.say("Unbound now takes the zone %q from halden-resolver, and from nowhere else. To undo that, remove %s.", apex.String(), filepath.Join(unboundDir, "halden.conf"))
 	return await(ctx, resolverReady, "serving")
 }
 
-// shipped reads a file that the package or the archive has put beside the program.
-func shipped(name string) ([]byte, error) {
-	self, err := os.Executable()
-	if err != nil {
-		return nil, err
+// zoneOf returns the apex of the log's zone, unless one is given.
+func zoneOf(ctx context.Context, c *client.Client, given string) (snapshot.Name, error) {
+	if given != "" {
+		return zone.ParseName(given)
 	}
-	data, err := os.ReadFile(filepath.Join(self, "../../share/halden", name))
+	s, _, err := c.Snapshot(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("%w: install halden from its package or its archive", err)
+		return "", fmt.Errorf("no server shows which zone the log has; check --server, or give --zone-name: %w", err)
 	}
-	return data, nil
+	apex := zone.FindApex(s)
+	if zone.SOA(apex, s.Lookup(apex)) == nil {
+		return "", errors.New("not all of the log's names lie under one SOA record")
+	}
+	return apex, nil
+}
+
+// findsWithout reports whether the machine can find a server's address while it has no copy of the zone.
+func (m Machine) findsWithout(apex snapshot.Name, server string) bool {
+	u, err := url.Parse(server)
+	if err != nil {
+		return false
+	}
+	host := strings.ToLower(strings.TrimSuffix(u.Hostname(), "."))
+	if _, err := netip.ParseAddr(host); err == nil || host == "localhost" {
+		return true
+	}
+	if name, err := zone.ParseName(host); err == nil && !name.Within(apex) {
+		return true
+	}
+	hosts, _ := os.ReadFile(m.path("/etc/hosts")) // a file that cannot be read lists nobody
+	for line := range strings.Lines(strings.ToLower(string(hosts))) {
+		line, _, _ = strings.Cut(line, "#")
+		if slices.Index(strings.Fields(line), host) > 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -1,0 +1,84 @@
+package resolver
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"strings"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/internal/dns/zone"
+)
+
+// inspect asks a DNS server that holds v whether its clients get answers from v, and validated ones.
+// It records the flaw that it finds, or none, and reports whether the server has answered.
+func (s *dnsServer) inspect(ctx context.Context, v *version) bool {
+	apex := v.apex.String()
+	own := new(dns.Msg).SetQuestion(apex, dns.TypeSOA)
+	own.RecursionDesired = false
+	copyShown, err := dns.ExchangeContext(ctx, own, s.address.String())
+	if err != nil {
+		return false
+	}
+	request := new(dns.Msg).SetQuestion(apex, dns.TypeDNSKEY).SetEdns0(1232, true)
+	keys, err := dns.ExchangeContext(ctx, request, s.address.String())
+	if err == nil && keys.Truncated {
+		keys, _, err = (&dns.Client{Net: "tcp"}).ExchangeContext(ctx, request, s.address.String())
+	}
+	if err != nil {
+		return false
+	}
+	flaw := v.flawIn(keys)
+	// BIND shows its copy, and its file turns forwarders off. Unbound's file cannot. It has an
+	// empty zone at this name, which fails unless Unbound forwards.
+	if flaw == none && !copyShown.Authoritative {
+		canary := new(dns.Msg).SetQuestion(v.newName("empty."), dns.TypeCNAME)
+		canary.CheckingDisabled = true
+		reply, err := dns.ExchangeContext(ctx, canary, s.address.String())
+		if err != nil {
+			return false
+		}
+		if reply.Rcode != dns.RcodeServerFailure {
+			flaw = forwards
+		}
+	}
+	s.flaw.Store(&flaw)
+	return true
+}
+
+// newName returns a name that is in no cache, with some labels in its middle. Unbound's file
+// sees to it that no cached denial answers for it either.
+func (v *version) newName(labels string) string {
+	return rand.Text() + "." + labels + "_halden." + strings.TrimPrefix(v.apex.String(), ".")
+}
+
+// flawIn judges a server's answer to a client that asks for the zone's keys.
+func (v *version) flawIn(keys *dns.Msg) trouble {
+	switch {
+	case !keys.RecursionAvailable: // it is no resolver
+		return none
+	case keys.Authoritative && has(v.snapshot.Lookup(v.apex), dns.TypeDNSKEY):
+		return credulous
+	case keys.Rcode == dns.RcodeServerFailure:
+		return rejected
+	case keys.AuthenticatedData && !slices.ContainsFunc(keys.Answer, v.signedBy): // it has cached other keys
+		return rejected
+	}
+	return none
+}
+
+// signedBy reports whether a record is a key that a signature of the SOA record names.
+func (v *version) signedBy(record dns.RR) bool {
+	key, ok := record.(*dns.DNSKEY)
+	if !ok {
+		return false
+	}
+	for _, r := range v.snapshot.Lookup(v.apex) {
+		rr, _ := zone.RR(v.apex, r) // a version has no malformed record
+		if sig, ok := rr.(*dns.RRSIG); ok && sig.TypeCovered == dns.TypeSOA && sig.KeyTag == key.KeyTag() && sig.Algorithm == key.Algorithm {
+			return true
+		}
+	}
+	return false
+}
