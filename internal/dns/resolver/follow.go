@@ -10,6 +10,7 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
 
@@ -197,6 +198,9 @@ func (f *follower) admit(at position, old *version) *version {
 	v, err := newVersion(at, old)
 	if err == nil && at.snapshot.Root() != f.served.state().Offered.Root { // which passed then
 		err = v.check(cmp.Or(old, f.storedVersion()))
+	}
+	if err == nil {
+		v.sent, err = zone.Served(at.snapshot)
 	}
 	if err != nil {
 		if f.refused == nil {

@@ -22,12 +22,13 @@ type position struct {
 
 func (p position) stated() stated { return stated{p.Number, p.snapshot.Root()} }
 
-// A version is a position whose snapshot is a zone that DNS servers can load, whole
-// and unaltered. It is immutable once it is offered.
+// A version is a position whose snapshot is a zone that DNS servers can load.
+// It is immutable once it is offered.
 type version struct {
 	position
 	apex snapshot.Name
 	soa  *dns.SOA
+	sent *snapshot.Snapshot // what a transfer holds: see [zone.Served]
 
 	// bases are the recent snapshots that IXFR may start from. Each is the only one
 	// that was ever offered under its serial: see [served].
@@ -93,7 +94,7 @@ func (v *version) inherit(old *version, unspent bool) {
 	}
 	v.bases = slices.DeleteFunc(slices.Clone(old.bases), func(b base) bool { return b.serial == v.soa.Serial })
 	if unspent {
-		v.bases = append(v.bases[max(len(v.bases)-maxBases, 0):], base{v.soa.Serial, v.snapshot})
+		v.bases = append(v.bases[max(len(v.bases)-maxBases, 0):], base{v.soa.Serial, v.sent})
 	}
 }
 

@@ -22,7 +22,12 @@ func TestAResolverWithAnEmptyFolderTakesNoZoneWithoutNSRecords(t *testing.T) {
 
 // signedZone has a zone-signing key and a key-signing key. Those with these flags sign the DNSKEY records.
 func signedZone(signers ...uint16) *version {
-	var edits []string
+	edits := signedEdits(signers, ". 0 SOA a. b. 1 1 1 1 1", ". 0 NS a.", ". 0 NSEC . NS SOA RRSIG NSEC DNSKEY")
+	return must(newVersion(positionAfter(edits...), nil))
+}
+
+// signedEdits add those keys, and the lines, each an RRset, with signatures.
+func signedEdits(signers []uint16, lines ...string) (edits []string) {
 	var keys []dns.RR
 	sign := map[uint16]func(...dns.RR){}
 	for _, flags := range []uint16{dns.ZONE, dns.ZONE | dns.SEP} {
@@ -39,11 +44,11 @@ func signedZone(signers ...uint16) *version {
 	for _, flags := range signers {
 		sign[flags](keys...)
 	}
-	for _, line := range []string{". 0 SOA a. b. 1 1 1 1 1", ". 0 NS a.", ". 0 NSEC . NS SOA RRSIG NSEC DNSKEY"} {
+	for _, line := range lines {
 		edits = append(edits, "add "+line)
 		sign[dns.ZONE](must(dns.NewRR(line)))
 	}
-	return must(newVersion(positionAfter(edits...), nil))
+	return edits
 }
 
 func TestTheFirstZoneNeedsTheSignatureOfAKeySigningKey(t *testing.T) {

@@ -4,36 +4,21 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/miekg/dns"
 
 	"halden.example/halden/snapshot"
 )
 
-// maxIterations of NSEC3's hash are the most that BIND and Unbound will compute.
-const maxIterations = 150
-
-// A ring is the NSEC or NSEC3 records of a zone, by their owners.
-type ring map[snapshot.Name]ringRecord
-
-type ringRecord struct {
-	next   snapshot.Name
-	types  []uint16
-	optOut bool
-}
-
-func newRingRecord(next string, types []uint16) ringRecord {
-	name, _ := snapshot.ParseName(next) // if that fails, the ring does not close
-	return ringRecord{next: name, types: slices.DeleteFunc(types, func(t uint16) bool { return t == dns.TypeRRSIG || t == dns.TypeNSEC })}
-}
+// A ring is the records of one chain, by their owners.
+type ring map[snapshot.Name][]link
 
 // closes checks that the records lead from each owner to the next in canonical order,
 // and from the last to the first. That holds if one walk takes in all, and turns back once.
-func (r ring) closes(kind string, start snapshot.Name) error {
+func (r ring) closes(kind chain, start snapshot.Name) error {
 	at, turns := start, 0
 	for steps := 1; ; steps++ {
-		next := r[at].next
+		next := r[at][0].next
 		if _, found := r[next]; !found {
 			return fmt.Errorf("the %s record of %v leads to %v, which has none", kind, at, next)
 		}
@@ -49,89 +34,52 @@ func (r ring) closes(kind string, start snapshot.Name) error {
 	}
 }
 
-// describes checks that the record at owner lists the types of a.
-func (r ring) describes(kind string, owner snapshot.Name, a authoritative) error {
-	if record, found := r[owner]; !found {
-		return fmt.Errorf("%v has no %s record", a.name, kind)
-	} else if !slices.Equal(record.types, a.types()) {
-		return fmt.Errorf("the %s record for %v lists other types than it has", kind, a.name)
+// verifyDenials checks the chain that the zone names. Unbound denies by any NSEC record that it has, also
+// below a delegation or beside NSEC3. So where [Served] cannot leave those out, they must be a whole chain, or none.
+func verifyDenials(s *snapshot.Snapshot, nodes []node, apex snapshot.Name) error {
+	c := chainAt(s.Lookup(apex))
+	if err := verifyChain(c, nodes, apex); err != nil || !SealsOf(s).ZONEMD {
+		return err
 	}
-	return nil
-}
-
-// verifyDenials checks the chain that the zone names. Unbound denies by any NSEC record
-// that it has, also below a delegation or beside NSEC3. So those must be a whole chain, or none.
-func verifyDenials(s *snapshot.Snapshot, names []authoritative, apex snapshot.Name) error {
-	chained := map[snapshot.Name]bool{}
-	for _, a := range names {
-		if has(a.records, dns.TypeNSEC) {
-			chained[a.name] = true
-		}
-	}
-	for name, records := range s.All() {
-		if has(records, dns.TypeNSEC) && !chained[name] {
-			return fmt.Errorf("%v has an NSEC record, though a delegation or a DNAME record hides it", name)
-		}
-	}
-	if parameters := decode[*dns.NSEC3PARAM](apex, s.Lookup(apex), dns.TypeNSEC3PARAM); len(parameters) > 0 {
-		if err := verifyNSEC3(names, apex, parameters[0]); err != nil || len(chained) == 0 {
-			return err
-		}
-	}
-	return verifyNSEC(names)
-}
-
-func verifyNSEC(names []authoritative) error {
-	r := ring{}
-	for _, a := range names {
-		for _, rr := range decode[*dns.NSEC](a.name, a.records, dns.TypeNSEC) {
-			r[a.name] = newRingRecord(rr.NextDomain, rr.TypeBitMap)
-		}
-		if has(a.records, dns.TypeNSEC3) {
-			continue // of a chain that the signer is still building
-		}
-		if err := r.describes("NSEC", a.name, a); err != nil {
-			return err
-		}
-	}
-	return r.closes("NSEC", names[slices.IndexFunc(names, func(a authoritative) bool { return has(a.records, dns.TypeSOA) })].name)
-}
-
-func verifyNSEC3(names []authoritative, apex snapshot.Name, p *dns.NSEC3PARAM) error {
-	if p.Iterations > maxIterations {
-		return fmt.Errorf("NSEC3 has %d iterations, and resolvers take at most %d", p.Iterations, maxIterations)
-	}
-	suffix := "." + strings.TrimPrefix(apex.String(), ".")
-	hashed := func(name snapshot.Name) snapshot.Name {
-		owner, _ := snapshot.ParseName(dns.HashName(name.String(), p.Hash, p.Iterations, p.Salt) + suffix)
-		return owner
-	}
-	r := ring{}
-	for _, a := range names {
-		for _, rr := range decode[*dns.NSEC3](a.name, a.records, dns.TypeNSEC3) {
-			if rr.Iterations == p.Iterations && rr.Salt == p.Salt {
-				record := newRingRecord(rr.NextDomain+suffix, rr.TypeBitMap)
-				record.optOut = rr.Flags&1 != 0
-				r[a.name] = record
+	chained := false
+	for _, n := range nodes {
+		if has(n.records, dns.TypeNSEC) {
+			if chained = true; n.hidden {
+				return fmt.Errorf("%v has an NSEC record, though a delegation or a DNAME record hides it", n.name)
 			}
 		}
 	}
-	all, hashes := existingNames(names, apex), map[snapshot.Name]snapshot.Name{}
-	owners, stray := slices.SortedFunc(maps.Keys(r), Compare), maps.Clone(r)
-	for _, e := range all {
-		hashes[e.name] = hashed(e.name)
+	if c == nsec || !chained {
+		return nil
 	}
-	for _, e := range all {
-		owner := hashes[e.name]
+	return verifyChain(nsec, nodes, apex)
+}
+
+func verifyChain(c chain, nodes []node, apex snapshot.Name) error {
+	if err := c.check(); err != nil {
+		return err
+	}
+	r := ring{}
+	for _, n := range nodes {
+		if links := c.links(n.records, apex); links != nil && !(n.hidden && c == nsec) {
+			r[n.name] = links
+		}
+	}
+	owners, stray := slices.SortedFunc(maps.Keys(r), Compare), maps.Clone(r)
+	for _, e := range existingNames(nodes, apex) {
+		if c == nsec && !e.answers() {
+			continue
+		}
+		owner := c.owner(e.name, apex)
 		delete(stray, owner)
-		if _, found := r[owner]; !found && e.optional && len(owners) > 0 {
+		if c != nsec && r[owner] == nil && e.mayLack && len(owners) > 0 {
 			// A validator looks for opt-out at the highest name that is left out.
-			_, highest := r[hashes[e.name.Parent()]]
-			if next, _ := slices.BinarySearchFunc(owners, owner, Compare); !highest || r[owners[(next+len(owners)-1)%len(owners)]].optOut {
+			highest := r[c.owner(e.name.Parent(), apex)] != nil
+			if next, _ := slices.BinarySearchFunc(owners, owner, Compare); !highest || r[owners[(next+len(owners)-1)%len(owners)]][0].optOut {
 				continue
 			}
 		}
-		if err := r.describes("NSEC3", owner, e.authoritative); err != nil {
+		if err := e.checkLinks(c, r[owner]); err != nil {
 			return err
 		}
 	}
@@ -141,33 +89,54 @@ func verifyNSEC3(names []authoritative, apex snapshot.Name, p *dns.NSEC3PARAM) e
 			return fmt.Errorf("the NSEC3 record of %v belongs to no name of the zone", owner)
 		}
 	}
-	return r.closes("NSEC3", hashed(apex))
+	return r.closes(c, c.owner(apex, apex))
 }
 
-// An existing is a name that NSEC3 must not deny. It has no records if it is an empty non-terminal.
+// An existing is a name that must not be denied. It has no records if it is an empty non-terminal.
 type existing struct {
-	authoritative
-	optional bool // opt-out may leave it out: it is a delegation without DS records, or leads only to such
+	node
+	mayLack bool // opt-out may leave it out: it is a delegation without DS records, or leads only to such
 }
 
-func existingNames(names []authoritative, apex snapshot.Name) (all []existing) {
+func existingNames(nodes []node, apex snapshot.Name) (all []existing) {
 	index := map[snapshot.Name]int{}
-	for _, a := range names {
-		if !has(a.records, dns.TypeNSEC3) && a.name.Within(apex) {
-			index[a.name] = len(all)
-			all = append(all, existing{a, a.cut && !has(a.records, dns.TypeDS)})
+	for _, n := range nodes {
+		if n.answers() {
+			index[n.name] = len(all)
+			all = append(all, existing{n, n.optional()})
 		}
 	}
 	for _, e := range all { // not those that are added here
 		for name := e.name; name != apex; {
 			name = name.Parent()
 			if i, found := index[name]; found {
-				all[i].optional = all[i].optional && e.optional
+				all[i].mayLack = all[i].mayLack && e.mayLack
 			} else {
 				index[name] = len(all)
-				all = append(all, existing{authoritative{name: name}, e.optional})
+				all = append(all, existing{node{name: name}, e.mayLack})
 			}
 		}
 	}
 	return all
+}
+
+// Served returns what DNS servers should be given of a zone that has passed [Verify]: all but the NSEC and NSEC3
+// records that are not in the chain by which it denies names. No answer needs those, but Unbound would deny by them, and fail
+// to validate that. A zone with a ZONEMD record can only be given whole.
+func Served(s *snapshot.Snapshot) (*snapshot.Snapshot, error) {
+	if SealsOf(s) != (Seals{DNSSEC: true}) {
+		return s, nil
+	}
+	apex := FindApex(s)
+	c := chainAt(s.Lookup(apex))
+	var edits []snapshot.Edit
+	for _, n := range nodesOf(s, apex) {
+		if spares := n.spares(c); spares != nil {
+			edits = append(edits, snapshot.Edit{Op: snapshot.Remove, Name: n.name, Records: spares})
+		}
+	}
+	if edits == nil {
+		return s, nil
+	}
+	return Apply(s, edits)
 }

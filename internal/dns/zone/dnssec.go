@@ -3,7 +3,6 @@ package zone
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/miekg/dns"
 
@@ -14,45 +13,26 @@ import (
 // since KeyTrap (CVE-2023-50387). A true signature fails under another key of the same tag.
 const maxFailures = 8
 
-// An authoritative is a name that is not below a delegation.
-type authoritative struct {
-	name    snapshot.Name
-	records []snapshot.Record
-	cut     bool // it is a delegation
-}
-
-// types lists the types for which the zone answers at a, less those of the proofs themselves.
-func (a authoritative) types() (types []uint16) {
-	for _, r := range a.records {
-		if r.Type != dns.TypeRRSIG && r.Type != dns.TypeNSEC && (!a.cut || r.Type == dns.TypeNS || r.Type == dns.TypeDS) {
-			types = append(types, r.Type)
-		}
-	}
-	return slices.Compact(types)
-}
-
-// authoritatives leaves out glue, and whatever else a delegation or a DNAME record hides.
-func authoritatives(s *snapshot.Snapshot, apex snapshot.Name) (all []authoritative) {
+func nodesOf(s *snapshot.Snapshot, apex snapshot.Name) (all []node) {
 	hides := map[snapshot.Name]bool{}
 	for name, records := range s.All() {
-		a := authoritative{name, records, name != apex && has(records, dns.TypeNS)}
-		if all = append(all, a); a.cut || has(records, dns.TypeDNAME) {
+		n := node{name, records, name != apex && has(records, dns.TypeNS), !name.Within(apex)}
+		if all = append(all, n); n.hides() {
 			hides[name] = true
 		}
 	}
-	return slices.DeleteFunc(all, func(a authoritative) bool {
-		for name := a.name; len(name) > len(apex) && !has(a.records, dns.TypeNSEC3); {
-			if name = name.Parent(); hides[name] {
-				return true
-			}
+	for i, n := range all {
+		for name := n.name; !all[i].hidden && name != apex; {
+			name = name.Parent()
+			all[i].hidden = hides[name]
 		}
-		return false
-	})
+	}
+	return all
 }
 
 // verifyDNSSEC checks that a validating resolver could verify every answer from s.
 func verifyDNSSEC(s, verified *snapshot.Snapshot, apex snapshot.Name) error {
-	keys, names := keysOf(s, apex), authoritatives(s, apex)
+	keys, names := keysOf(s, apex), nodesOf(s, apex)
 	var passed map[snapshot.Name][]snapshot.Record
 	if verified != nil && SealsOf(verified).DNSSEC {
 		passed = stillVerified(verified, apex, keys)
@@ -61,11 +41,9 @@ func verifyDNSSEC(s, verified *snapshot.Snapshot, apex snapshot.Name) error {
 		if slices.EqualFunc(a.records, passed[a.name], snapshot.Record.Equal) {
 			continue
 		}
-		for _, rrtype := range append(a.types(), dns.TypeNSEC) {
-			if has(a.records, rrtype) && !(a.cut && rrtype == dns.TypeNS) {
-				if err := verifyRRset(a.name, a.records, rrtype, keys); err != nil {
-					return err
-				}
+		for _, rrtype := range a.signed() {
+			if err := verifyRRset(a.name, a.records, rrtype, keys); err != nil {
+				return err
 			}
 		}
 	}
@@ -83,9 +61,11 @@ func stillVerified(verified *snapshot.Snapshot, apex snapshot.Name, keys []key) 
 		return nil
 	}
 	added := slices.DeleteFunc(slices.Clone(keys), func(k key) bool { return k.in(old) })
-	byAdded := func(s *dns.RRSIG) bool { return slices.ContainsFunc(added, func(k key) bool { return k.isNamedBy(s) }) }
-	for _, a := range authoritatives(verified, apex) {
-		if len(added) == 0 || !slices.ContainsFunc(decode[*dns.RRSIG](a.name, a.records, dns.TypeRRSIG), byAdded) {
+	byAdded := func(r snapshot.Record) bool {
+		return r.Type == dns.TypeRRSIG && slices.ContainsFunc(added, func(k key) bool { return k.isNamedBy(r.Data) })
+	}
+	for _, a := range nodesOf(verified, apex) {
+		if !a.hidden && !slices.ContainsFunc(a.records, byAdded) {
 			passed[a.name] = a.records
 		}
 	}
@@ -108,15 +88,15 @@ func verifyRRset(name snapshot.Name, records []snapshot.Record, rrtype uint16, k
 // countSignatures judges those signatures of an RRset that name one of the keys. For keys that cannot be checked, see [keysOf].
 // A true signature by a revoked key is neither good nor bad: it shows only the revocation (RFC 5011).
 func countSignatures(name snapshot.Name, records []snapshot.Record, rrtype uint16, keys []key) (good, bad int) {
-	rrset, failures := decode[dns.RR](name, records, rrtype), 0
-	for _, signature := range decode[*dns.RRSIG](name, records, dns.TypeRRSIG) {
+	failures := 0
+	for _, r := range records {
 		named, verifies, revoked := false, false, false
 		for _, k := range keys {
-			if verifies || signature.TypeCovered != rrtype || !k.isNamedBy(signature) {
+			if verifies || r.Covers() != rrtype || !k.isNamedBy(r.Data) {
 				continue
 			}
 			named, revoked = true, k.Flags&dns.REVOKE != 0
-			verifies = !k.checkable() || failures < maxFailures && isMadeFor(signature, name) && verifySignature(signature, k.DNSKEY, name, records, rrset) == nil
+			verifies = !k.checkable() || failures < maxFailures && rrsig(r.Data).isTrue(k, name, records)
 			if !verifies {
 				failures++
 			}
@@ -128,14 +108,4 @@ func countSignatures(name snapshot.Name, records []snapshot.Record, rrtype uint1
 		}
 	}
 	return good, bad
-}
-
-// isMadeFor reports whether a signature counts the labels of its owner, less the star of a wildcard. With
-// fewer it is a wildcard's, which verifies at any name below, and a validator then wants proof that the name is absent.
-func isMadeFor(s *dns.RRSIG, name snapshot.Name) bool {
-	count := len(labels(nil, name))
-	if strings.HasPrefix(string(name), "\x01*") {
-		count--
-	}
-	return int(s.Labels) == count
 }

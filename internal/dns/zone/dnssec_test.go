@@ -10,6 +10,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/snapshot"
 )
 
@@ -44,22 +45,53 @@ func TestAZoneThatUnboundWouldNotValidateDoesNotVerify(t *testing.T) {
 	delegation := append(chain("d.test.", "NS RRSIG NSEC"), "!d.test. 0 NS a.d.test.", "!a.d.test. 0 A 192.0.2.1")
 	hash := dns.HashName("test.", dns.SHA1, 0, "")
 	hashed := []string{"test. 0 NSEC3PARAM 1 0 0 -", hash + ".test. 0 NSEC3 1 0 0 - " + hash + " SOA RRSIG DNSKEY NSEC3PARAM"}
+	// With a digest, which is of an unknown hash here, DNS servers must be given every record.
+	withDigest := func(lines ...string) (all []string) {
+		for _, line := range lines {
+			if strings.Contains(line, "DNSKEY") {
+				line += " ZONEMD"
+			}
+			all = append(all, line)
+		}
+		return append(all, "test. 0 ZONEMD 1 1 200 "+strings.Repeat("00", 12))
+	}
+	hiddenNSEC := append(slices.Clip(delegation), "a.d.test. 0 NSEC b.d.test. A")
+	partOfAChain := append(slices.Clip(hashed), "test. 0 NSEC a.test. SOA RRSIG NSEC DNSKEY NSEC3PARAM")
+	for _, lines := range [][]string{hiddenNSEC, partOfAChain, append(slices.Clip(delegation), hashed[1])} {
+		s := signedLines(dns.ZONE, lines...)
+		if err := Verify(s, nil); err != nil || must(Served(s)).Root() != signedLines(dns.ZONE, lines[:len(lines)-1]...).Root() {
+			t.Errorf("the zone is not served without just %s: %v", lines[len(lines)-1], err)
+		}
+	}
 	for name, c := range map[string]struct {
 		flags uint16
 		lines []string
 		want  string
 	}{
 		"glue":                    {dns.ZONE, delegation, "<nil>"},
-		"glue with NSEC":          {dns.ZONE, append(slices.Clip(delegation), "!a.d.test. 0 NSEC b.d.test. A"), "hides it"},
+		"glue with NSEC":          {dns.ZONE, withDigest(hiddenNSEC...), "hides it"},
 		"only a revoked key":      {dns.ZONE | dns.REVOKE, delegation, "no signature"},
 		"a wildcard":              {dns.ZONE, append(chain("*.test.", "TXT RRSIG NSEC"), "*.test. 0 TXT x"), "<nil>"},
 		"its signature elsewhere": {dns.ZONE, append(chain("a.test.", "TXT RRSIG NSEC"), "a.test. 0 TXT x ; as *.test."), "does not verify"},
 		"NSEC3":                   {dns.ZONE, hashed, "<nil>"},
-		"and a whole NSEC chain":  {dns.ZONE, append(slices.Clip(hashed), "test. 0 NSEC test. SOA RRSIG NSEC DNSKEY NSEC3PARAM"), "<nil>"},
-		"and a part of one":       {dns.ZONE, append(slices.Clip(hashed), "test. 0 NSEC a.test. SOA RRSIG NSEC DNSKEY NSEC3PARAM"), "which has none"},
+		"and a whole NSEC chain":  {dns.ZONE, withDigest(hashed[0], hashed[1], "test. 0 NSEC test. SOA RRSIG NSEC DNSKEY NSEC3PARAM"), "<nil>"},
+		"NSEC3PARAM with a flag":  {dns.ZONE, []string{"test. 0 NSEC3PARAM 1 1 0 -", "test. 0 NSEC test. SOA RRSIG NSEC DNSKEY NSEC3PARAM"}, "<nil>"},
+		"unsigned NSEC3 at a cut": {dns.ZONE, []string{hashed[0], "!" + hashed[1], "!" + hash + ".test. 0 NS a."}, "no signature"},
+		"and a part of one":       {dns.ZONE, withDigest(partOfAChain...), "which has none"},
 	} {
 		if err := Verify(signedLines(c.flags, c.lines...), nil); !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestBugAHiddenNSECRecordStopsAZoneWithADigest(t *testing.T) {
+	if knownbug.Open(t, "F1042") {
+		return
+	}
+	s := signedLines(dns.ZONE, "test. 0 ZONEMD 1 1 200 "+strings.Repeat("00", 12), "test. 0 NSEC d.test. SOA RRSIG NSEC DNSKEY ZONEMD",
+		"!d.test. 0 NS a.d.test.", "d.test. 0 NSEC test. NS RRSIG NSEC", "!a.d.test. 0 A 192.0.2.1", "a.d.test. 0 NSEC test. A RRSIG NSEC")
+	if err := Verify(s, nil); err != nil {
+		t.Error(err)
 	}
 }

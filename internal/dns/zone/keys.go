@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"encoding/base64"
 	"errors"
 	"slices"
 
@@ -11,12 +12,14 @@ import (
 
 type key struct {
 	*dns.DNSKEY
-	tag uint16
+	owner    snapshot.Name
+	tag      uint16
+	verifies checker // nil if the algorithm cannot be checked
 }
 
-func (k key) checkable() bool { return slices.Contains(checkable, k.Algorithm) }
+func (k key) checkable() bool { return k.verifies != nil }
 
-func (k key) isNamedBy(s *dns.RRSIG) bool { return s.KeyTag == k.tag && s.Algorithm == k.Algorithm }
+func (k key) isNamedBy(s rrsig) bool { return s.tag() == k.tag && s.algorithm() == k.Algorithm }
 
 func (k key) in(keys []key) bool {
 	return slices.ContainsFunc(keys, func(other key) bool { return dns.IsDuplicate(k.DNSKEY, other.DNSKEY) })
@@ -24,7 +27,12 @@ func (k key) in(keys []key) bool {
 
 func allKeys(s *snapshot.Snapshot, apex snapshot.Name) (keys []key) {
 	for _, k := range decode[*dns.DNSKEY](apex, s.Lookup(apex), dns.TypeDNSKEY) {
-		keys = append(keys, key{k, k.KeyTag()})
+		var verifies checker
+		if read := checkers[k.Algorithm]; read != nil {
+			public, _ := base64.StdEncoding.DecodeString(k.PublicKey) // the library has just encoded it
+			verifies = read(public)
+		}
+		keys = append(keys, key{k, apex, k.KeyTag(), verifies})
 	}
 	return keys
 }

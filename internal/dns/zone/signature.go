@@ -6,10 +6,9 @@ import (
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
-	"crypto/rsa"
-	"encoding/base64"
 	"math/big"
 	"slices"
+	"strings"
 
 	"github.com/cloudflare/circl/sign/ed448"
 	"github.com/miekg/dns"
@@ -17,72 +16,68 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// checkable lists the algorithms whose signatures can be checked. They are all that validators must or should have (RFC 8624).
-var checkable = []uint8{
-	dns.RSASHA1, dns.RSASHA1NSEC3SHA1, dns.RSASHA256, dns.RSASHA512, dns.ECDSAP256SHA256, dns.ECDSAP384SHA384, dns.ED25519, dns.ED448,
+// Signatures are checked on their wire form. The DNS library lacks Ed448, fails on the root's
+// wildcard, and like crypto/rsa refuses RSA keys that validators take.
+
+// An rrsig is the data of a well-formed RRSIG record.
+type rrsig []byte
+
+const signerAt = 18
+
+func (s rrsig) algorithm() uint8 { return s[2] }
+func (s rrsig) tag() uint16      { return be.Uint16(s[16:]) }
+
+// isMadeFor reports whether s counts the labels of its owner, less the star of a wildcard. With
+// fewer it is a wildcard's, which verifies at any name below, and a validator then wants proof that the name is absent.
+func (s rrsig) isMadeFor(name snapshot.Name) bool {
+	count := len(labels(nil, name))
+	if strings.HasPrefix(string(name), "\x01*") {
+		count--
+	}
+	return int(s[3]) == count
 }
 
-// rootWildcard is the one owner whose signatures the library cannot verify: for a
-// signature of 0 labels, it makes the name "*..".
-const rootWildcard snapshot.Name = "\x01*\x00"
-
-// verifySignature is [dns.RRSIG.Verify], also for that owner and for Ed448. rrset is those of the records that s covers.
-func verifySignature(s *dns.RRSIG, k *dns.DNSKEY, name snapshot.Name, records []snapshot.Record, rrset []dns.RR) error {
-	if k.Algorithm == dns.ED448 || name == rootWildcard && s.Labels == 0 {
-		return verifyWire(s, k, name, records)
+// isTrue reports whether s is k's signature of those of a name's records that it covers. See RFC 4034, section 3.1.8.1.
+func (s rrsig) isTrue(k key, name snapshot.Name, records []snapshot.Record) bool {
+	signed, end := canonical(snapshot.Record{Type: dns.TypeRRSIG, Data: s}), signerAt+len(k.owner)
+	if !s.isMadeFor(name) || !bytes.HasPrefix(signed[signerAt:], []byte(k.owner)) || k.Protocol != 3 || k.Flags&dns.ZONE == 0 {
+		return false
 	}
-	return s.Verify(k, rrset)
-}
-
-// verifyWire does without the library, by RFC 4034, section 3.1.8.1.
-func verifyWire(s *dns.RRSIG, k *dns.DNSKEY, name snapshot.Name, records []snapshot.Record) error {
-	whole, err := pack(s)
-	signature, _ := base64.StdEncoding.DecodeString(s.Signature)
-	public, _ := base64.StdEncoding.DecodeString(k.PublicKey)
-	if err != nil || dns.CanonicalName(s.SignerName) != k.Hdr.Name || k.Protocol != 3 || k.Flags&dns.ZONE == 0 {
-		return dns.ErrKey
-	}
-	// A signature that counts fewer labels than its owner has is that of a wildcard.
-	switch extra := len(labels(nil, name)) - int(s.Labels); {
-	case extra < 0:
-		return dns.ErrRRset
-	case extra > 0:
-		for range extra {
-			name = name.Parent()
-		}
-		name = "\x01*" + name
-	}
+	covered, ttl := be.Uint16(s), be.Uint32(s[4:])
 	var rrset [][]byte
 	for _, r := range records {
-		if r.Type == s.TypeCovered {
+		if r.Type == covered {
 			rrset = append(rrset, canonical(r))
 		}
 	}
 	slices.SortFunc(rrset, bytes.Compare)
-	signed := canonical(snapshot.Record{Type: dns.TypeRRSIG, Data: whole[:len(whole)-len(signature)]})
+	signed = signed[:end]
 	for _, data := range slices.CompactFunc(rrset, bytes.Equal) {
-		signed = be.AppendUint16(be.AppendUint16(append(signed, name...), s.TypeCovered), dns.ClassINET)
-		signed = append(be.AppendUint16(be.AppendUint32(signed, s.OrigTtl), uint16(len(data))), data...)
+		signed = be.AppendUint16(be.AppendUint16(append(signed, name...), covered), dns.ClassINET)
+		signed = append(be.AppendUint16(be.AppendUint32(signed, ttl), uint16(len(data))), data...)
 	}
-	var valid bool
-	switch hash := dns.AlgorithmToHash[k.Algorithm]; k.Algorithm {
-	case dns.ED25519:
-		valid = len(public) == ed25519.PublicKeySize && ed25519.Verify(public, signed, signature)
-	case dns.ED448:
-		valid = ed448.Verify(public, signed, signature, "")
-	case dns.ECDSAP256SHA256:
-		valid = verifyECDSA(elliptic.P256(), public, sum(hash, signed), signature)
-	case dns.ECDSAP384SHA384:
-		valid = verifyECDSA(elliptic.P384(), public, sum(hash, signed), signature)
-	case dns.RSASHA1, dns.RSASHA1NSEC3SHA1, dns.RSASHA256, dns.RSASHA512:
-		valid = verifyRSA(hash, public, sum(hash, signed), signature)
-	default:
-		return dns.ErrAlg
-	}
-	if !valid {
-		return dns.ErrSig
-	}
-	return nil
+	return k.verifies(signed, s[end:])
+}
+
+// A checker reports whether a signature of some bytes is by one key.
+type checker func(signed, signature []byte) bool
+
+// checkers reads the public keys of every algorithm that validators must or should have (RFC 8624).
+var checkers = map[uint8]func(public []byte) checker{
+	dns.RSASHA1:          rsaChecker(crypto.SHA1),
+	dns.RSASHA1NSEC3SHA1: rsaChecker(crypto.SHA1),
+	dns.RSASHA256:        rsaChecker(crypto.SHA256),
+	dns.RSASHA512:        rsaChecker(crypto.SHA512),
+	dns.ECDSAP256SHA256:  ecdsaChecker(elliptic.P256(), crypto.SHA256),
+	dns.ECDSAP384SHA384:  ecdsaChecker(elliptic.P384(), crypto.SHA384),
+	dns.ED25519: func(public []byte) checker {
+		return func(signed, signature []byte) bool {
+			return len(public) == ed25519.PublicKeySize && ed25519.Verify(public, signed, signature)
+		}
+	},
+	dns.ED448: func(public []byte) checker {
+		return func(signed, signature []byte) bool { return ed448.Verify(public, signed, signature, "") }
+	},
 }
 
 func sum(hash crypto.Hash, data []byte) []byte {
@@ -91,20 +86,57 @@ func sum(hash crypto.Hash, data []byte) []byte {
 	return h.Sum(nil)
 }
 
-// verifyECDSA takes the forms of RFC 6605.
-func verifyECDSA(curve elliptic.Curve, public, digest, signature []byte) bool {
-	key, err := ecdsa.ParseUncompressedPublicKey(curve, append([]byte{4}, public...))
-	half := len(signature) / 2
-	return err == nil && len(signature) == len(public) &&
-		ecdsa.Verify(key, digest, new(big.Int).SetBytes(signature[:half]), new(big.Int).SetBytes(signature[half:]))
+func number(data []byte) *big.Int { return new(big.Int).SetBytes(data) }
+
+// ecdsaChecker takes the forms of RFC 6605.
+func ecdsaChecker(curve elliptic.Curve, hash crypto.Hash) func([]byte) checker {
+	return func(public []byte) checker {
+		key, err := ecdsa.ParseUncompressedPublicKey(curve, append([]byte{4}, public...))
+		return func(signed, signature []byte) bool {
+			half := len(signature) / 2
+			return err == nil && len(signature) == len(public) && ecdsa.Verify(key, sum(hash, signed), number(signature[:half]), number(signature[half:]))
+		}
+	}
 }
 
-// verifyRSA takes the forms of RFC 3110. Like the library, it allows an exponent of 4 bytes and a modulus of 512.
-func verifyRSA(hash crypto.Hash, public, digest, signature []byte) bool {
-	if len(public) < 64 || public[0] < 1 || public[0] > 4 || len(public) > 1+int(public[0])+512 {
-		return false
+// maxRSABits bounds a modulus, and so its exponent (RFC 3110, section 2).
+const maxRSABits = 4096
+
+// digestInfo is what stands before a digest in an RSA signature (RFC 3110, section 3, and RFC 5702, section 3).
+var digestInfo = map[crypto.Hash]string{
+	crypto.SHA1:   "\x30\x21\x30\x09\x06\x05\x2b\x0e\x03\x02\x1a\x05\x00\x04\x14",
+	crypto.SHA256: "\x30\x31\x30\x0d\x06\x09\x60\x86\x48\x01\x65\x03\x04\x02\x01\x05\x00\x04\x20",
+	crypto.SHA512: "\x30\x51\x30\x0d\x06\x09\x60\x86\x48\x01\x65\x03\x04\x02\x03\x05\x00\x04\x40",
+}
+
+// rsaChecker follows RFC 8017, section 8.2.2: it makes the whole block that a true signature gives, and parses none.
+func rsaChecker(hash crypto.Hash) func([]byte) checker {
+	return func(public []byte) checker {
+		e, n := rsaKey(public)
+		size := (n.BitLen() + 7) / 8
+		padding := size - 3 - len(digestInfo[hash]) - hash.Size()
+		if padding < 8 || n.BitLen() > maxRSABits || n.Bit(0) == 0 || e.BitLen() < 2 || e.Cmp(n) >= 0 {
+			return func(_, _ []byte) bool { return false }
+		}
+		start := slices.Concat([]byte{0, 1}, bytes.Repeat([]byte{0xff}, padding), []byte{0}, []byte(digestInfo[hash]))
+		return func(signed, signature []byte) bool {
+			s := number(signature)
+			return len(signature) == size && s.Cmp(n) < 0 && s.Exp(s, e, n).Cmp(number(slices.Concat(start, sum(hash, signed)))) == 0
+		}
 	}
-	exponent, modulus := public[1:][:public[0]], public[1:][public[0]:]
-	key := rsa.PublicKey{N: new(big.Int).SetBytes(modulus), E: int(new(big.Int).SetBytes(exponent).Int64())}
-	return rsa.VerifyPKCS1v15(&key, hash, digest, signature) == nil
+}
+
+// rsaKey takes the forms of RFC 3110. It returns zeros for a key that is cut short.
+func rsaKey(public []byte) (exponent, modulus *big.Int) {
+	if len(public) < 3 {
+		return number(nil), number(nil)
+	}
+	size, rest := int(public[0]), public[1:]
+	if size == 0 {
+		size, rest = int(be.Uint16(rest)), rest[2:]
+	}
+	if size > len(rest) {
+		return number(nil), number(nil)
+	}
+	return number(rest[:size]), number(rest[size:])
 }

@@ -100,10 +100,10 @@ func TestARingMustTakeInEveryOwnerInOrder(t *testing.T) {
 		r := ring{}
 		for _, cycle := range strings.Fields(order) {
 			for i := range cycle {
-				r[must(snapshot.ParseName(cycle[i:i+1]))] = newRingRecord(string(cycle[(i+1)%len(cycle)]), nil)
+				r[must(snapshot.ParseName(cycle[i:i+1]))] = []link{{next: must(snapshot.ParseName(string(cycle[(i+1)%len(cycle)])))}}
 			}
 		}
-		if err := r.closes("NSEC", "\x01a\x00"); (err == nil) != closes {
+		if err := r.closes(nsec, "\x01a\x00"); (err == nil) != closes {
 			t.Errorf("%s: %v", order, err)
 		}
 	}
