@@ -111,6 +111,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | --- | --- |
 | [One format for every reader](one-format-for-every-reader.md) | Heads, lookups and runs of statements are all excerpts, and one function verifies them |
 | [A policy has one gate](a-policy-has-one-gate.md) | The client's mark moves only to what its policy vouches for |
+| [Spare NSEC and NSEC3 records are left out of transfers](spare-denial-records.md) | What a signer leaves behind neither stops the zone nor reaches Unbound |
 | [A serial is not a name](a-serial-is-not-a-name.md) | Every serial is on disk before it is offered, so IXFR never starts from the wrong zone |
 | [Who raises the serial](who-raises-the-serial.md) â€  | An edit that adds one, which cannot race |
 | [Forty million resolvers](forty-million-resolvers.md) | 5,000 followers behind nginx cost the origin one request a statement |

@@ -8,8 +8,8 @@ part of an NSEC chain beside NSEC3; a wildcard's records and signature, copied t
 **Fix** ([`dnssec.go`](../../internal/dns/zone/dnssec.go), [`denial.go`](../../internal/dns/zone/denial.go)). A revoked key's signature is never a good one. A signature must count its owner's labels. All NSEC records must make one whole chain.
 The gate and the resolver share those rules. The gate also refuses an RRset whose signatures all begin over an hour from now. The resolver does not judge dates, as before, and is not ready while its server refuses them.
 
-**Cost.** The gate reads a signed zone twice more. A published zone with such a fault must be repaired: until then the gate refuses other changes. A signer's versions between NSEC and NSEC3 can be refused until the old chain is gone.
-Knot 3.2 leaves an NSEC record behind when a name that it has signed becomes glue. All its versions are refused from then on, where Unbound would fail for some names. [The guide](../../docs/zones.md#the-gate) has the way out.
+**Cost.** The gate reads a signed zone twice more. A published zone with such a fault must be repaired: until then the gate refuses other changes.
+The rule for NSEC records also refused valid zones of Knot and BIND. Since [F1041](F1041-spare-denial-records.md) it holds only beside ZONEMD, and elsewhere the resolver leaves those records out.
 
 **Tests.** `TestAZoneThatUnboundWouldNotValidateDoesNotVerify` and `TestSignaturesThatAreNotValidYetAreRefused` failed before and pass now. The tester's five cases are refused.
 

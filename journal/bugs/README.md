@@ -409,3 +409,6 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F976](F976-a-leader-skipped-a-stamped-statement.md) | a leader skipped a stamped statement, and stamped another at its number | fixed |
 | [F977](F977-a-takeover-drops-waiting-changes.md) | a takeover can drop waiting changes, though no disk was lost | **open** |
 | [F978](F978-a-new-leader-gave-up-a-change-at-once.md) | a new leader gave up a large change without having asked for it | fixed |
+| [F1040](F1040-valid-signed-zones-were-refused.md) | valid signed zones were refused | fixed |
+| [F1041](F1041-spare-denial-records.md) | spare NSEC and NSEC3 records stopped the zone, or made Unbound fail | fixed |
+| [F1042](F1042-two-valid-zones-are-still-refused.md) | spare NSEC records beside ZONEMD, and a CNAME record at a hash, stop a zone | **open** |
