@@ -2,6 +2,7 @@ package zone
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -132,7 +133,8 @@ func parseEdit(line string) (e snapshot.Edit, err error) {
 	ops := []snapshot.Op{snapshot.Add, snapshot.Replace, snapshot.Remove, snapshot.Advance}
 	i := slices.IndexFunc(ops, func(op snapshot.Op) bool { return strings.EqualFold(op.String(), verb) })
 	if i < 0 {
-		return e, errors.New("its first word is not add, replace, remove or advance") // unquoted, for it may be a secret
+		_, err := splitWords(verb)
+		return e, cmp.Or(err, errors.New("its first word is not add, replace, remove or advance")) // unquoted, for it may be a secret
 	}
 	e.Op = ops[i]
 	owner, rest := cut(record)

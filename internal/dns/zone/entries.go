@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"halden.example/halden/internal/userfile"
 )
@@ -20,10 +21,14 @@ type entry struct {
 
 const byteOrderMark = "\ufeff"
 
-var (
-	errCarriageReturn = errors.New("a carriage return is in the middle of a line: end lines with a line feed")
-	errByteOrderMark  = errors.New("a byte-order mark is within the text, as where two files were joined: remove it")
-)
+var errCarriageReturn = errors.New("a carriage return is in the middle of a line: end lines with a line feed")
+
+// invisible has the characters that come with pasted text, and that BIND would make part of a name.
+var invisible = map[rune]string{
+	'\ufeff': "a byte-order mark, as where two files were joined: remove it",
+	'\u00a0': "a no-break space: put a plain one in its place",
+	'\u200b': "a zero-width space: remove it",
+}
 
 // An entryReader splits text into entries.
 type entryReader struct {
@@ -69,8 +74,10 @@ func (r *entryReader) next() (e entry, err error) {
 			quoted, escaped = quoted != (c == '"' && !escaped), c == '\\' && !escaped
 			if r.word, size = append(r.word, c), size+1; size > maxLine {
 				return e, fmt.Errorf("a record is over %d bytes long", maxLine)
-			} else if len(r.word) == len(byteOrderMark) && string(r.word) == byteOrderMark {
-				return e, errByteOrderMark
+			} else if c >= utf8.RuneSelf && !quoted {
+				if last, _ := utf8.DecodeLastRune(r.word); invisible[last] != "" {
+					return e, fmt.Errorf("the text has %s", invisible[last])
+				}
 			}
 		case c == ')' && open == 0:
 			return e, errors.New("a bracket is closed that was never opened")

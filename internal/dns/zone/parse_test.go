@@ -17,6 +17,7 @@ func TestARelativeNameIsTheZonesOrIsRefused(t *testing.T) {
 		"$ORIGIN .\ntld" + soa + "x.tld 1 NS ns\n":        "NS ns.",
 		"tld." + soa + "$ORIGIN x\n@ 1 NS ns\n":           "NS ns.x.tld.",
 		"x.tld. 1 NS ns\ntld." + soa:                      "the zone's name, at line: 1",
+		"tld." + soa + "x\u00a01 NS ns\n":                 "no-break space: put a plain one in its place, at line: 2",
 		"@" + soa + "x 1 NS ns\n":                         "the zone's name, at line: 1",
 		"tld." + soa + "\ufeffx.tld. 1 NS ns\n":           "two files were joined: remove it, at line: 2",
 		"tld." + soa + "$GENERATE 0-2000000000 x$ NS a\n": "numbers, at line: 2",
