@@ -113,11 +113,20 @@ func header(name snapshot.Name, r snapshot.Record) dns.RR_Header {
 
 // Text returns a record as a line of a zone file, without the newline.
 func Text(name snapshot.Name, r snapshot.Record) string {
-	return fmt.Sprintf("%v %v", name, r)
+	return fmt.Sprintf("%v %d IN %s", name, r.TTL, typeAndData(r))
 }
 
-// typeAndData returns the text of a record without its TTL and class.
-func typeAndData(r snapshot.Record) string { return strings.SplitN(r.String(), " ", 3)[2] }
+// typeAndData returns the text of a record without its TTL and class. That is in the
+// generic form if BIND would not read the library's spelling as the same bytes.
+func typeAndData(r snapshot.Record) string {
+	text := strings.SplitN(r.String(), " ", 3)[2]
+	if words, err := splitWords(text); err == nil && parseType(words[0]) == r.Type {
+		if data, err := new(parser).data(r.Type, words[1:]); err == nil && bytes.Equal(data, r.Data) {
+			return text
+		}
+	}
+	return fmt.Sprintf(`TYPE%d \# %d %x`, r.Type, len(r.Data), r.Data)
+}
 
 // Lines returns the [Text] of each of a name's records.
 func Lines(name snapshot.Name, records []snapshot.Record) []string {

@@ -1,6 +1,8 @@
 package zone
 
 import (
+	"fmt"
+	"iter"
 	"strings"
 
 	"halden.example/halden/snapshot"
@@ -13,50 +15,76 @@ const maxUnmatched = 10
 // Each may be a typing error. To clear a name or a type that has no records is not one, if the change
 // does something else to that name: "remove a. NS" and "remove a. DS" take down any delegation.
 func Unmatched(before *snapshot.Snapshot, edits []snapshot.Edit) (lines []string) {
-	type selection struct {
-		rrset
-		data string // "" for all the records
+	exists := map[selection]bool{}      // for each that is removed
+	altered := map[snapshot.Name]bool{} // for each name of those
+	for _, e := range edits {
+		for s := range removedBy(e) {
+			exists[s], altered[e.Name] = false, false
+		}
 	}
-	var misses []snapshot.Edit
-	exists, read, altered := map[selection]bool{}, map[snapshot.Name]bool{}, map[snapshot.Name]bool{}
 	note := func(name snapshot.Name, records []snapshot.Record) {
 		for _, r := range records {
 			set := rrset{name, r.Type, r.Covers()}
 			for _, s := range [...]selection{{rrset{name, 0, 0}, ""}, {rrset{name, r.Type, 0}, ""}, {set, ""}, {set, string(r.Data)}} {
-				exists[s] = true
-			}
-		}
-	}
-	for _, e := range edits {
-		if e.Op == snapshot.Remove && !read[e.Name] {
-			read[e.Name] = true
-			note(e.Name, before.Lookup(e.Name))
-		}
-	}
-	for _, e := range edits {
-		switch {
-		case !read[e.Name] || e.Op == snapshot.Advance:
-		case e.Op != snapshot.Remove:
-			altered[e.Name] = true
-			note(e.Name, e.Records)
-		case len(e.Records) == 0 && !exists[selection{rrset{e.Name, e.Type, e.Covers}, ""}]:
-			misses = append(misses, e)
-		default:
-			altered[e.Name] = true
-			for _, r := range e.Records {
-				if !exists[selection{rrset{e.Name, r.Type, r.Covers()}, string(r.Data)}] {
-					misses = append(misses, snapshot.Edit{Op: e.Op, Name: e.Name, Type: r.Type, Records: []snapshot.Record{r}})
+				if _, removed := exists[s]; removed {
+					exists[s] = true
 				}
 			}
 		}
 	}
-	for _, e := range misses {
-		if len(lines) < maxUnmatched && (len(e.Records) > 0 || !altered[e.Name]) {
-			line := FormatEdit(e)[0]
-			lines = append(lines, line[:min(len(line), 1024)])
+	for name := range altered {
+		note(name, before.Lookup(name))
+	}
+	var misses []selection
+	for _, e := range edits {
+		if _, removed := altered[e.Name]; removed && e.Op != snapshot.Remove && e.Op != snapshot.Advance {
+			altered[e.Name] = true
+			note(e.Name, e.Records)
+		}
+		for s := range removedBy(e) {
+			if exists[s] {
+				altered[e.Name] = true
+			} else {
+				misses = append(misses, s)
+			}
+		}
+	}
+	for _, s := range misses {
+		if len(lines) < maxUnmatched && (s.data != "" || !altered[s.name]) {
+			lines = append(lines, s.removal())
 		}
 	}
 	return lines
+}
+
+// A selection is what a removal is about. Each field but the name may be zero, for any.
+type selection struct {
+	rrset
+	data string
+}
+
+func removedBy(e snapshot.Edit) iter.Seq[selection] {
+	return func(yield func(selection) bool) {
+		if e.Op != snapshot.Remove {
+			return
+		} else if len(e.Records) == 0 {
+			yield(selection{rrset{e.Name, e.Type, e.Covers}, ""})
+		}
+		for _, r := range e.Records {
+			if !yield(selection{rrset{e.Name, r.Type, r.Covers()}, string(r.Data)}) {
+				return
+			}
+		}
+	}
+}
+
+// removal returns the edit that removes s, or its first KiB.
+func (s selection) removal() string {
+	e := snapshot.Edit{Op: snapshot.Remove, Name: s.name, Type: s.rrtype, Covers: s.covers}
+	if s.data != "" {
+		e.Records = []snapshot.Record{{Type: s.rrtype, Data: []byte(s.data)}}
+	}
+	return fmt.Sprintf("%.1024s", FormatEdit(e)[0])
 }
 
 // UnmatchedWarning returns what to say of the result of [Unmatched], or "" if that is empty.
