@@ -63,7 +63,7 @@ func TestTheFrontTakesAnOrderPastReplicasThatAreDown(t *testing.T) {
 	need(t, "nginx")
 	t.Parallel()
 	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Halden-Sent") == "" || r.Header.Get("Halden-Undated") == "" {
+		if r.Header.Get("Halden-Sent") != "" { // only the sender knows that
 			t.Errorf("the third try has the headers %v", r.Header)
 		}
 		http.Error(w, fmt.Sprint(r.Method, " ", len(must(io.ReadAll(r.Body)))), http.StatusConflict)

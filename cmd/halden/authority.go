@@ -20,9 +20,7 @@ the configuration file.`,
 }
 
 const rebuildWarning = `a rebuild goes on from what the witnesses have signed, and waits a minute for the silent.
-If nodes of version 5 had a statement pending and only those signed it, this authority will issue a second one
-at its number, and they will hold evidence against it. No client can be misled by that. To make it
-unlikely, have as many witnesses reachable as you can, above all after an outage. Changes that were
+Have as many witnesses reachable as you can, above all after an outage. Changes that were
 waiting, and so not confirmed, may be lost. See "Rebuild" in docs/authority.md.`
 
 func init() {
@@ -30,11 +28,14 @@ func init() {
 	file := flags.String("config", "authority.toml", "the configuration `file`")
 	// Off by default: [config.Replica.Rebuild] says why, and when to give it.
 	rebuild := flags.Bool("rebuild", false, "start again from what the witnesses hold, after most replicas have lost their disks")
+	gone := flags.StringSlice("gone", nil, "with --rebuild, the `addresses` of replicas that will never run again; it waits for all others")
+	orders := flags.String("orders", "", "`whose` orders hold if a folder of version 5 and the witnesses differ: folder or witnesses")
 	authorityCommand.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := config.ReadReplica(*file)
 		if err != nil {
 			return err
 		}
+		c.Gone, c.Orders = *gone, *orders
 		if c.Rebuild = c.Rebuild || *rebuild; c.Rebuild {
 			warn(cmd, rebuildWarning)
 		}

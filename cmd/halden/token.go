@@ -44,6 +44,9 @@ used, so a command that was interrupted can be repeated.`,
 	// It bounds what a stolen token can change; there is no figure for that. It is off because only the operator knows the
 	// names. Give it for anyone who looks after a part of the zone. See journal/a-key-that-the-replica-does-not-hold.md.
 	only := cmd.Flags().StringSlice("only", nil, "the `names` that it may edit, with all below them (default: the whole zone)")
+	// It lets a submitter mend a zone without the main token; there is no figure for that. It is off because whoever can force can
+	// replace the zone's keys. Give it only for a token that is kept like the main one. See journal/bugs/F981-any-token-could-force.md.
+	mayForce := cmd.Flags().Bool("may-force", false, "let it override the gate's policy with --force")
 	return asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
 		if cmd.Flags().Changed("only") && len(*only) == 0 {
 			return errors.New("--only names nothing: leave it out if the token is for the whole zone")
@@ -58,7 +61,9 @@ used, so a command that was interrupted can be repeated.`,
 		if err != nil {
 			return err
 		}
-		err = replicas.AddToken(ctx, args[0], secret, *only)
+		token := writeapi.NewToken(args[0], secret, *only)
+		token.MayForce = *mayForce
+		err = replicas.PostToken(ctx, token)
 		if _, refused := errors.AsType[*writeapi.Refusal](err); refused && isNew {
 			os.Remove(file)
 		} else if err == nil || errors.Is(err, writeapi.ErrNotSafe) {
@@ -83,7 +88,11 @@ func tokenList() *cobra.Command {
 		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "name\tmay edit")
 		for _, t := range all {
-			fmt.Fprintf(table, "%s\t%s\n", t.Name, cmp.Or(strings.Join(t.Names, " "), "the whole zone"))
+			rights := cmp.Or(strings.Join(t.Names, " "), "the whole zone")
+			if t.MayForce {
+				rights += ", also with --force"
+			}
+			fmt.Fprintf(table, "%s\t%s\n", t.Name, rights)
 		}
 		return table.Flush()
 	})

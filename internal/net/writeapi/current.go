@@ -1,6 +1,7 @@
 package writeapi
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -17,7 +18,7 @@ import (
 const (
 	// sentHeader is that time in Unix milliseconds, by the clock of the replica that is asked.
 	sentHeader = "Halden-Sent"
-	// undatedHeader says that a front has put that in, and the order may be older.
+	// undatedHeader says that a proxy has put that in. Only the sender knows when a request was sent.
 	undatedHeader = "Halden-Undated"
 	// firstSentHeader is the same for the first copy of a change that may have been taken, if this is a later one.
 	firstSentHeader = "Halden-First-Sent"
@@ -126,30 +127,20 @@ func (s Server) catchUp(ctx context.Context) error {
 	}
 }
 
+var errUndatedOrder = &Refusal{http.StatusPreconditionRequired, "an order must say when it was sent, or a late copy could undo a later order: " +
+	"take Halden-Time from GET /time, and send it as " + sentHeader}
+
 // order is like [Server.await], for an operator's request. A sender who has hung up may have
 // been answered elsewhere and have given further orders, so nothing is begun for one.
-func (s Server) order(r *http.Request, aim authority.Aim, start func(done func(error))) (any, error) {
+func (s Server) order(r *http.Request, start func(done func(error))) (any, error) {
 	sent, err := sentAt(r)
-	undated := sent.IsZero() || r.Header.Get(undatedHeader) != ""
-	if err == nil && undated {
-		if r.Method == http.MethodDelete && sent.IsZero() {
-			sent = time.Now() // it must not cancel what the replica has yet to hear of
-		}
-		// A close that came with this request shows that it is late, and is noticed meanwhile.
-		err = s.catchUp(r.Context())
-	}
 	if err != nil {
 		return nil, err
+	} else if sent.IsZero() || r.Header.Get(undatedHeader) != "" {
+		return nil, errUndatedOrder
 	}
 	return struct{}{}, s.await(r.Context(), func(done func(error)) {
-		err := r.Context().Err()
-		if err == nil && !sent.IsZero() {
-			err = s.Replica.AdmitsOrder(time.Since(sent))
-		}
-		if err == nil && undated {
-			err = s.Replica.AdmitsUndated(aim)
-		}
-		if err != nil {
+		if err := cmp.Or(r.Context().Err(), s.Replica.AdmitsOrder(time.Since(sent))); err != nil {
 			done(err)
 		} else {
 			start(done)

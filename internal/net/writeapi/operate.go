@@ -33,7 +33,7 @@ func (s Server) putHandover(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, &Refusal{http.StatusUnprocessableEntity, err.Error()}
 	}
-	return s.order(r, authority.ToProposeRoster(next), func(done func(error)) { s.Replica.ProposeRoster(next, done) })
+	return s.order(r, func(done func(error)) { s.Replica.ProposeRoster(next, done) })
 }
 
 // WithdrawRoster drops the proposal, and its approvals.
@@ -42,7 +42,7 @@ func (c *Client) WithdrawRoster(ctx context.Context) error {
 }
 
 func (s Server) deleteHandover(r *http.Request) (any, error) {
-	return s.order(r, authority.ToProposeRoster(nil), func(done func(error)) { s.Replica.ProposeRoster(nil, done) })
+	return s.order(r, func(done func(error)) { s.Replica.ProposeRoster(nil, done) })
 }
 
 // Handover returns the state of the proposal. If there is none, the refusal's status is 404.
@@ -165,7 +165,7 @@ func (c *Client) AddReplica(ctx context.Context, address string) error {
 
 func (s Server) putReplica(r *http.Request) (any, error) {
 	address := r.PathValue("address")
-	return s.order(r, authority.ToAddReplica(address), func(done func(error)) { s.Replica.AddReplica(address, done) })
+	return s.order(r, func(done func(error)) { s.Replica.AddReplica(address, done) })
 }
 
 // RemoveReplica takes the replica at address out of the authority.
@@ -183,7 +183,7 @@ func (s Server) deleteReplica(r *http.Request) (any, error) {
 	if r.URL.Query().Get("force") == "true" {
 		remove = s.Replica.ExpelReplica
 	}
-	answer, err := s.order(r, authority.ToRemoveReplica(address), func(done func(error)) { remove(address, done) })
+	answer, err := s.order(r, func(done func(error)) { remove(address, done) })
 	if err == nil || errors.Is(err, authority.ErrNotSafe) {
 		err = cmp.Or(s.awaitDeparture(r.Context(), address), err)
 	}

@@ -25,7 +25,6 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
 	"halden.example/halden/snapshot"
@@ -135,6 +134,9 @@ func TestRequestsByHand(t *testing.T) {
 		request := testnet.Must(http.NewRequest(method, c.Servers[0]+path, strings.NewReader(r.body)))
 		request.Header.Set("Authorization", "Bearer "+r.token)
 		request.Header.Set(keyHeader, r.key)
+		if method == http.MethodDelete {
+			request.Header.Set(sentHeader, fmt.Sprint(time.Now().Add(time.Second).UnixMilli()))
+		}
 		response := testnet.Must(http.DefaultClient.Do(request))
 		answer := string(testnet.Must(io.ReadAll(response.Body)))
 		response.Body.Close()
@@ -350,6 +352,7 @@ func TestAnOrderIsNotBegunForASenderWhoHasHungUp(t *testing.T) {
 	send := func(ctx context.Context, method, path, body string) *httptest.ResponseRecorder {
 		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, method, path, strings.NewReader(body))
 		r.Header.Set("Authorization", "Bearer secret")
+		r.Header.Set(sentHeader, fmt.Sprint(time.Now().Add(time.Second).UnixMilli()))
 		mux.ServeHTTP(w, r)
 		return w
 	}
@@ -366,9 +369,6 @@ func TestAnOrderIsNotBegunForASenderWhoHasHungUp(t *testing.T) {
 
 // The first copy is held up on a connection that stays open, and the sender is answered for a second.
 func TestBugALateOrderWithoutADateUndoesALaterOne(t *testing.T) {
-	if knownbug.Open(t, "F670") {
-		return
-	}
 	c, _ := newAPI(t)
 	held := testnet.Must(http.NewRequest("DELETE", c.Servers[0]+"/tokens/ops", nil))
 	held.Header.Set("Authorization", "Bearer secret")
@@ -376,6 +376,40 @@ func TestBugALateOrderWithoutADateUndoesALaterOne(t *testing.T) {
 	testnet.Must(http.DefaultClient.Do(held)).Body.Close()
 	if len(testnet.Must(c.Tokens(t.Context()))) != 1 {
 		t.Error("the new token is gone")
+	}
+}
+
+func TestAnOrderWithoutADateGets428(t *testing.T) {
+	c, _ := newAPI(t)
+	token := fmt.Sprintf(`{"name": "ops", "sha256": %q}`, base64.StdEncoding.EncodeToString(sha256.New().Sum(nil)))
+	for _, order := range []string{"POST /tokens", "DELETE /tokens/ops", "PUT /replicas/a:1", "DELETE /replicas/a:1", "DELETE /handover"} {
+		method, path, _ := strings.Cut(order, " ")
+		r := testnet.Must(http.NewRequest(method, c.Servers[0]+path, strings.NewReader(token)))
+		r.Header.Set("Authorization", "Bearer secret")
+		answer := testnet.Must(http.DefaultClient.Do(r))
+		if answer.Body.Close(); answer.StatusCode != http.StatusPreconditionRequired {
+			t.Errorf("%s: %s", order, answer.Status)
+		}
+	}
+	if len(testnet.Must(c.Tokens(t.Context()))) != 0 || len(testnet.Must(c.Replicas(t.Context()))) != 1 {
+		t.Error("one was carried out")
+	}
+}
+
+func TestOnlyATokenWithThatRightForces(t *testing.T) {
+	c, _ := newAPI(t)
+	trusted := NewToken("trusted", "trusted", nil)
+	trusted.MayForce = true
+	testnet.Must(0, errors.Join(c.AddToken(t.Context(), "plain", "plain", nil), c.PostToken(t.Context(), trusted)))
+	if err := c.AddToken(t.Context(), "trusted", "trusted", nil); status(err) != http.StatusConflict {
+		t.Errorf("the same token without the right: %v", err)
+	}
+	edits := testnet.Must(zone.ParseEdits(strings.NewReader("add a.test. TXT a")))
+	for token, want := range map[string]int{"plain": http.StatusForbidden, "trusted": 0, "secret": 0} {
+		bearer := &Client{Servers: c.Servers, Token: token, Force: true}
+		if _, err := bearer.Submit(t.Context(), "k", edits); status(err) != want {
+			t.Errorf("%s: %v", token, err)
+		}
 	}
 }
 

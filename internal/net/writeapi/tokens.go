@@ -102,9 +102,9 @@ func (b bearer) changeID(key string) [16]byte {
 	return snapshot.ChangeID(key)
 }
 
-// allows checks a change against the bearer's scope.
+// allows checks a change against the bearer's rights.
 func (b bearer) allows(edits []snapshot.Edit, force bool) error {
-	if !b.limited() {
+	if b.token == nil {
 		return nil
 	}
 	if err := gate.CheckScope(b.token, edits, force); err != nil {
@@ -118,12 +118,24 @@ type Token struct {
 	Name   string   `json:"name"`
 	SHA256 []byte   `json:"sha256"`          // of the secret
 	Names  []string `json:"names,omitempty"` // it may edit these and those below them; if there are none, all
+
+	MayForce bool `json:"may_force,omitempty"` // it may override the gate's policy
+}
+
+// NewToken returns the token for a secret.
+func NewToken(name, secret string, names []string) Token {
+	hash := sha256.Sum256([]byte(secret))
+	return Token{Name: name, SHA256: hash[:], Names: names}
 }
 
 // AddToken lets whoever has the secret submit changes, to some names or else to all.
 func (c *Client) AddToken(ctx context.Context, name, secret string, names []string) error {
-	hash := sha256.Sum256([]byte(secret))
-	body, err := json.Marshal(Token{name, hash[:], names})
+	return c.PostToken(ctx, NewToken(name, secret, names))
+}
+
+// PostToken adds a token with any rights.
+func (c *Client) PostToken(ctx context.Context, t Token) error {
+	body, err := json.Marshal(t)
 	if err != nil {
 		return err
 	}
@@ -141,10 +153,12 @@ func (s Server) postToken(r *http.Request) (any, error) {
 		return nil, &Refusal{http.StatusBadRequest, `a token is {"name": NAME, "sha256": 32 BYTES IN BASE64, "names": [NAME, ...]}`}
 	case !tokenName.MatchString(t.Name):
 		return nil, &Refusal{http.StatusBadRequest, fmt.Sprintf("a token's name has up to %d of a-z, 0-9, dots and hyphens, and begins with a letter or a digit", fsm.MaxTokenName)}
+	case t.MayForce && len(t.Names) > 0:
+		return nil, &Refusal{http.StatusBadRequest, "a token that is limited to some names cannot force a change"}
 	case len(t.Names) > fsm.MaxScope:
 		return nil, &Refusal{http.StatusBadRequest, fmt.Sprintf("a token can be limited to at most %d names: make several", fsm.MaxScope)}
 	}
-	token := fsm.Token{Name: t.Name, Hash: [sha256.Size]byte(t.SHA256)}
+	token := fsm.Token{Name: t.Name, Hash: [sha256.Size]byte(t.SHA256), MayForce: t.MayForce}
 	for _, text := range t.Names {
 		name, err := zone.ParseName(text)
 		if err != nil {
@@ -152,8 +166,8 @@ func (s Server) postToken(r *http.Request) (any, error) {
 		}
 		token.Scope = append(token.Scope, name)
 	}
-	s.Log.Info("a token is to be added", "name", token.Name, "names", token.Scope)
-	return s.order(r, authority.ToAddToken(token), func(done func(error)) { s.Replica.AddToken(token, done) })
+	s.Log.Info("a token is to be added", "name", token.Name, "names", token.Scope, "may_force", token.MayForce)
+	return s.order(r, func(done func(error)) { s.Replica.AddToken(token, done) })
 }
 
 // RevokeToken ends a named token, on all replicas.
@@ -166,7 +180,7 @@ func (s Server) deleteToken(r *http.Request) (any, error) {
 	if !tokenName.MatchString(name) {
 		return nil, &Refusal{http.StatusNotFound, "no token can have that name"}
 	}
-	return s.order(r, authority.ToRevokeToken(name), func(done func(error)) { s.Replica.RevokeToken(name, done) })
+	return s.order(r, func(done func(error)) { s.Replica.RevokeToken(name, done) })
 }
 
 // Tokens lists the named tokens.
@@ -190,7 +204,7 @@ func (s Server) getTokens(r *http.Request) (any, error) {
 	}
 	all := []Token{}
 	for _, t := range tokens {
-		listed := Token{Name: t.Name, SHA256: t.Hash[:]}
+		listed := Token{Name: t.Name, SHA256: t.Hash[:], MayForce: t.MayForce}
 		for _, name := range t.Scope {
 			listed.Names = append(listed.Names, name.String())
 		}

@@ -19,7 +19,7 @@
 //	DELETE /tokens/NAME        * revoke one
 //
 // Requests marked * need "Authorization: Bearer TOKEN" with the main token, and those
-// marked + with any. Each named token has idempotency keys of its own. A change also needs an
+// marked + with any. Those marked *, but for GET, are orders, and get 428 without Halden-Sent. Each named token has idempotency keys of its own. A change also needs an
 // Idempotency-Key, and is either text as package zone reads it or, with the type
 // application/octet-stream, what [snapshot.AppendEdits] writes. The status 422
 // means that the gate has refused it; ?force=1 overrides the gate's policy.

@@ -75,6 +75,9 @@ type Replica struct {
 	// for it and the disks are really gone, and off again afterwards. See journal/raft-on-disks-that-forget.md and
 	// journal/bugs/F271-two-lost-disks-wait-for-an-operator.md.
 	Rebuild bool `toml:"rebuild,omitempty"`
+	// Gone and Orders are answers to questions in the replica's log. They hold for one run, so no file has them.
+	Gone   []string `toml:"-"`
+	Orders string   `toml:"-"`
 
 	HTTPS   HTTPS       `toml:"https,omitempty"`
 	Policy  gate.Policy `toml:"policy,omitempty"`

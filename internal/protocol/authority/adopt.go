@@ -12,7 +12,7 @@ import (
 
 const (
 	// A leader whose log lacks published statements reads back their changes, so that one submitted
-	// again is recognised: those of an hour, or beyond [keptStatements] as many as the state remembers.
+	// again is recognised: all after [Replica.forgettable], and up to adoptDepth statements if the state has room.
 	adoptDepth = 3600
 	// It goes no further back than it can get: nodes may have pruned the rest. It
 	// concludes that once nothing has come for so long, while the witnesses were answering.
@@ -52,7 +52,7 @@ func (r *Replica) adoptPublished() {
 			r.leading.depth = depth{}
 			return
 		}
-		if !r.adopt(e) {
+		if !r.adopt(e, r.replacedBy(e)) {
 			return
 		}
 	}
@@ -92,28 +92,6 @@ func (r *Replica) retractUnmatched() bool {
 		r.leading.adopting = s.Number
 	}
 	return false
-}
-
-// A log that lacks a statement has missed some of what happened. What waits in it may have been published
-// or refused since, and was judged by another zone. None of it is confirmed, and its senders send it again.
-// So the backlog is dropped before a statement is adopted, and the changes of those that it replaces after.
-
-// couldHaveIssued reports whether o, which parses as s, is an exception: a draft that nobody has signed, and that this log might
-// have had next. It is not published, so no refusal has become final by it. And it is made of waiting
-// changes that may go first, so the verdicts on the others still hold. It may also have changes that the log
-// lacks, if its leader had all that wait. Those were then judged after them, and let go first, as in any statement.
-func (r *Replica) couldHaveIssued(o *report, s *cosign.Statement, payload []byte) bool {
-	fingerprints, err := fingerprintsOf(s, payload)
-	if err != nil || o.ballot == stamped || o.number != r.state.Last()+1 || o.number <= r.known || !r.leading.foresees() {
-		return false
-	}
-	listed := map[fsm.Fingerprint]bool{}
-	for _, f := range fingerprints {
-		listed[f] = true
-	}
-	queue := r.queue()
-	taken := slices.DeleteFunc(slices.Clone(queue.Changes), func(c *fsm.Change) bool { return !listed[c.Fingerprint] })
-	return (len(taken) == len(fingerprints) || r.contest.judge != 0 && o.ballot == r.contest.judge) && queue.MayGoFirst(taken)
 }
 
 // fingerprintsOf returns those of the changes in the payload of s.
@@ -162,7 +140,7 @@ func (r *Replica) firstToAdopt() (first uint64, found bool) {
 	if d.lookedAt = r.now; fetched > d.fetched {
 		d.fetched, d.waited = fetched, 0
 	}
-	for d.from > r.matched+1 && head+1-d.from < adoptDepth && (head+1-d.from < keptStatements || d.changes < fsm.Retention) {
+	for d.from > r.matched+1 && (d.from > r.forgettable(head)+1 || head+1-d.from < adoptDepth && d.changes < fsm.Retention) {
 		s, changes := r.lookBack(d)
 		switch late := d.waited >= timeout; {
 		case s != nil:

@@ -61,10 +61,8 @@ func (r *Replica) sender() *stream.Sender {
 		g.segments = nil
 		g.sender = stream.NewSender(r.env, stream.SenderConfig{
 			Roster: roster, Pacer: r.pacer,
-			Alive:    func(i int) bool { return r.directory.Entries()[i].Reachable(r.now) },
-			Confirms: func(i int) bool { return r.directory.Entries()[i].Speaks(wire.Confirming) },
-			MayPack:  func() bool { return r.version.InUse() >= wire.Packing },
-			Sign:     func(message []byte) []byte { return r.sign(roster, message) },
+			Alive: func(i int) bool { return r.directory.Entries()[i].Reachable(r.now) },
+			Sign:  func(message []byte) []byte { return r.sign(roster, message) },
 		})
 	}
 	return g.sender
@@ -114,7 +112,7 @@ func (r *Replica) cut(wall, tick int64) {
 	// A segment that must be confirmed may miss the tick, and so may any behind it. The shortest
 	// new changes need not miss it too, for they can ride.
 	send := r.sender().Send
-	lean := (at < last || len(data) > stream.SureSize || g.allowance.spent > 0) && r.directory.MostSpeak(wire.Confirming)
+	lean := at < last || len(data) > stream.SureSize || g.allowance.spent > 0
 	if lean {
 		send = r.sender().SendLean
 	}

@@ -20,13 +20,14 @@
 //	busy.go      when too many wait, their senders are told to; allowance.go sets the pace
 //	leader.go    a replica that Raft has elected begins as soon as it knows what it inherits
 //	takeover.go  a leader that doubts its log learns from the witnesses what it has issued
+//	retrial.go   and judges the waiting changes again after a draft that it finds there
 //	hearsay.go   a certificate that only a witness has shown is not served before it is held
 //	rival.go     and one whose disk is from before the group grew waits for the rest
 //	fitness.go   a leader that another replica would outdo gives way to it, as poll.go helps to judge
 //	cramped.go   so does one whose disk has room for the ticks, and not for more
 //	signer.go    the key may be in an ssh-agent, and tokens.go says who may submit
 //	order.go     an operator's order succeeds once it is in effect, and safe
-//	reversals.go one that gives no time must not be a late copy of what has been reversed
+//	imported.go  a folder of version 5 may have other orders than the escrow
 //	escrow.go   it is safe once the witnesses hold it, and a log that has lost it gets it back
 //	serving.go   a replica answers clients only while it can show that it is current
 //	version.go   the version of the protocol in use follows what the nodes run
@@ -95,11 +96,14 @@ type Config struct {
 	// not confirmed, may then be lost, and a statement that few witnesses had signed
 	// may be contradicted, which is why it takes an operator's word, unless a replica that
 	// has run all along still has its disk.
-	// While a majority of the disks is there, it makes an inquiry wait longer, and ends the wait
-	// for replicas that may have joined.
+	// While a majority of the disks is there, it makes an inquiry wait longer.
 	//
 	// When to turn it on, and its journal entries, are at Replica.Rebuild in package config.
 	Rebuild bool
+	// Gone lists the replicas that the operator knows will never run again. A rebuild waits for any other.
+	Gone []core.Peer
+	// Orders is the operator's answer if an imported folder and the escrow are at odds.
+	Orders OrderSource
 
 	// LogSize is the bytes of replicated log between compactions; 0 means 4 MiB.
 	LogSize int
@@ -144,7 +148,6 @@ type Replica struct {
 	challenges   map[core.Peer]*challenge // to other replicas, in the last 10 s
 	refusedWrite error                    // see [Replica.noteRefusedWrites]
 	leaderless   time.Time                // since when it has known of no leader; zero while it knows one
-	escrowKept   bool                     // see [Replica.noteEscrowKept]
 	inbox
 	memory memory
 	safety safety
@@ -173,6 +176,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	if err := c.check(env.Self); err != nil {
 		return nil, err
 	}
+	c.Replicas = c.withoutGone(c.Replicas)
 	if err := disk.Claim(c.FS, c.Roster.Origin, "authority"); err != nil {
 		return nil, err
 	}
@@ -223,7 +227,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	if err := r.loadRemovals(); err != nil {
 		return nil, err
 	}
-	r.log, err = consensus.New(env, consensus.Config{FS: c.FS, LogSize: c.LogSize, App: application{r}, Courier: r.fetcher, Refound: c.Rebuild, Configured: c.Replicas, Newcomers: r.newcomers})
+	r.log, err = consensus.New(env, consensus.Config{FS: c.FS, LogSize: c.LogSize, App: application{r}, Courier: r.fetcher, Refound: c.Rebuild, Gone: c.Gone, Configured: c.Replicas, Newcomers: r.newcomers})
 	if err != nil {
 		return nil, err
 	}
@@ -240,8 +244,18 @@ func (c *Config) check(self core.Peer) error {
 		return fmt.Errorf("this replica, %s, must be in the list of replicas", self)
 	case len(distinct) != len(c.Replicas) || len(distinct) > fsm.MaxReplicas:
 		return fmt.Errorf("list each replica once, and at most %d", fsm.MaxReplicas)
+	case !slices.Contains([]OrderSource{Undecided, FromFolder, FromWitnesses}, c.Orders):
+		return fmt.Errorf("--orders is %s or %s, not %q", FromFolder, FromWitnesses, c.Orders)
+	case len(c.Gone) > 0 && !c.Rebuild:
+		return errors.New("--gone is only for --rebuild: while the log goes on, use \"halden replica remove\"")
+	case slices.Contains(c.Gone, self):
+		return fmt.Errorf("--gone names this replica, %s", self[1:])
 	}
 	return nil
+}
+
+func (c *Config) withoutGone(replicas []core.Peer) []core.Peer {
+	return slices.DeleteFunc(slices.Clone(replicas), func(p core.Peer) bool { return slices.Contains(c.Gone, p) })
 }
 
 // Receive implements [core.Machine].
@@ -365,7 +379,6 @@ func (r *Replica) chores() {
 		r.pacer.SetReplicas(others)
 	}
 	r.noteRemovals()
-	r.noteEscrowKept()
 	r.followNeighbours()
 	r.tendLedger()
 	r.ledger.Scrub(r.now)

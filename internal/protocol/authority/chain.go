@@ -116,12 +116,7 @@ func (r application) Apply(data []byte) {
 		q.applied = true
 	}
 	last := r.state.Last()
-	reversals := r.reversalsBy(entry)
 	released := r.state.Apply(entry)
-	for _, e := range reversals {
-		r.state.Apply(e)
-		r.noteRefusal(e, last)
-	}
 	for _, receipt := range r.state.Evict() {
 		r.memory.noteReceipt(receipt)
 	}
@@ -144,7 +139,6 @@ func (r application) Apply(data []byte) {
 		r.noteRefusal(e, last)
 		r.noteChange() // it has cost the gate and Raft as much as one that was taken
 	case *fsm.Change:
-		r.contest.noteTaken(r.log.Applying())
 		if r.noteChange(); e.Stored.Size > 0 {
 			r.choresAt = time.Time{}
 		}
@@ -165,14 +159,14 @@ func (r application) Apply(data []byte) {
 func (r application) State() []byte { return r.state.Bytes() }
 
 func (r application) Memo() wire.Memo {
-	return wire.Memo{Ballot: uint64(r.contest.judge), Term: r.contest.judgeTerm, Gap: r.memory.gap}
+	return wire.Memo{Gap: r.memory.gap}
 }
 
 func (r application) Restore(state []byte, memo wire.Memo) error {
 	a, err := fsm.Parse(state)
 	if err == nil {
 		r.state, r.pending, r.matched = a, nil, 0
-		r.contest.startOver(a.Last(), memo)
+		r.contest.startOver(a.Last())
 		r.bearers.Store(nil)
 		r.memory.startOver(max(a.Evicted(), memo.Gap))
 		r.restoreRefusals()
@@ -186,21 +180,8 @@ func (r application) Flush() error { return r.ledger.Sync() }
 
 func (r application) Blank() bool { return r.state.Last() == 0 }
 
-func (r application) Escrows() bool {
-	kept, _ := r.directory.MostKeep()
-	return kept
-}
-
-// Escrowed goes by the poll alone if a later roster is in office: without a leader, the ledger does not get there.
-func (r application) Escrowed() bool {
-	if core.Awaited(r.config.Later, r.head.Roster) != nil {
-		return r.poll.escrowed
-	}
-	return r.Escrows() && (r.poll.escrowed || r.state.Revision == 0)
-}
-
 func (r application) MissedNothing() bool {
-	return r.escrowKept && r.directory.MostAreAt(r.state.Last()+max(cosign.Window, uint64(stillFor/r.config.Interval)))
+	return r.directory.MostAreAt(r.state.Last() + max(cosign.Window, uint64(stillFor/r.config.Interval)))
 }
 
 func (r application) Replicas() []core.Peer { return r.replicas() }

@@ -28,7 +28,6 @@ type challenge struct {
 	askAt    time.Time // it is not asked again before this
 	open     bool      // no proof has come since it was last asked
 	provenAt time.Time // when it was first asked for the last nonce that it has signed, or zero
-	mute     bool      // its last keepalive said that it cannot answer
 }
 
 // challengeText names the replica that answers, so that no other can pass the answer off as its own.
@@ -39,30 +38,13 @@ func challengeText(prover core.Peer, nonce uint64) []byte {
 
 // stillBelongs reports whether there is a reason to think that a listed replica has not been removed since.
 // While its group has a leader, a replica asks for no proof, and so one whose ssh-agent hangs still counts.
-// Version 5 can give none, so in a mixed group the list has to do.
 func (r *Replica) stillBelongs(from core.Peer, m wire.Message) bool {
 	age := r.env.Clock.Now().Sub(r.log.CurrentAt())
-	if age < renewAfter || r.log.Mixed() || r.hasKey(from) {
+	if age < renewAfter || r.hasKey(from) {
 		return true
-	}
-	if k, ok := m.(*wire.Keepalive); ok {
-		r.noteMute(from, !k.AnswersChallenges())
 	}
 	_, asks := m.(*wire.Challenge)
 	return age < reasonLife || asks || r.log.Followed(from)
-}
-
-// noteMute lets a replica without a log join a group of which most speak version 5.
-func (r *Replica) noteMute(from core.Peer, mute bool) {
-	if r.challenges[from].mute = mute; !mute {
-		return
-	}
-	all := slices.DeleteFunc(slices.Clone(r.config.Replicas), func(p core.Peer) bool { return r.challenges[p] == nil || !r.challenges[p].mute })
-	if len(r.log.Members()) == 0 && len(all) > len(r.config.Replicas)/2 {
-		r.log.AssumeMixed()
-	} else if r.unledFor() > reasonLife {
-		r.log.Complain("the replica " + string(from[1:]) + " speaks only version 5, and cannot show that it has not been removed: upgrade it, or roll this one back")
-	}
 }
 
 // hasKey reports whether a replica has lately shown that it has the authority's key, and asks it to before that lapses.

@@ -6,7 +6,6 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/fsm"
-	"halden.example/halden/internal/protocol/wire"
 )
 
 // Witnesses may keep a draft that the replicated log lacks: it was forgotten, or never committed. A later leader then
@@ -19,10 +18,6 @@ import (
 type contest struct {
 	lodged []tag // of the last [cosign.Window] statements that such entries have named
 	ballot int64 // the highest that such an entry has named; 0 if that is not known
-	// judge is the ballot of the last leader that named one, and judgeTerm its term. It had all the
-	// changes that wait in its log. It is 0 once another leader has taken one, or if that is not known.
-	judge     int64
-	judgeTerm uint64
 	// strays is the last number at which there may be a forgotten draft that one inquiry has missed, and
 	// the next will take. It may hold any change, so no refusal is final until that number is published.
 	strays uint64
@@ -51,9 +46,9 @@ func (c *contest) expectStrays(last uint64) {
 	}
 }
 
-// startOver is for a state that has come without its entries. Of all that the memo does not say, it assumes the worst.
-func (c *contest) startOver(last uint64, memo wire.Memo) {
-	c.ballot, c.judge, c.judgeTerm = 0, int64(memo.Ballot), memo.Term
+// startOver is for a state that has come without its entries. It assumes the worst.
+func (c *contest) startOver(last uint64) {
+	c.ballot = 0
 	c.expectStrays(last)
 }
 
@@ -82,7 +77,7 @@ func (r *Replica) contestInquiry() bool {
 	return q.contested && !g.contesting
 }
 
-// contestEntry is a barrier, so version 5 reads it too, and does nothing.
+// contestEntry is a barrier, which leaves the state as it is.
 func contestEntry(reason uint64, ballot int64, lodged tag) *fsm.Approve {
 	e := fsm.Barrier(reason, uint64(ballot)).(*fsm.Approve)
 	copy(e.Roster[16:], lodged[:])
@@ -107,15 +102,7 @@ func (r *Replica) noteContest(e *fsm.Approve) {
 	case reason == afterInquiry:
 		c.expectStrays(r.state.Last())
 	}
-	c.judge, c.judgeTerm = ballot, r.log.Applying()
 	if c.ballot = max(c.ballot, ballot); r.leading != nil && reason != afterLodging {
 		r.leading.contesting = false
-	}
-}
-
-// noteTaken is for each change that enters the log, in that term.
-func (c *contest) noteTaken(term uint64) {
-	if term != c.judgeTerm || term == 0 {
-		c.judge = 0
 	}
 }

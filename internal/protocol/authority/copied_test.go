@@ -86,6 +86,7 @@ func TestARebuildGoesOnFromDisksAtNewAddresses(t *testing.T) {
 					fresh.disk = disks[i]
 				}
 			}
+			n.giveUpTheDead()
 			n.start(n.replicas[c.replicas:]...)
 			n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 && n.votersInTouch() == count })
 			n.insist(n.change("new"))
@@ -106,6 +107,7 @@ func (n *network) moveTo(count int, from *disk.Memory) (fresh []*replica) {
 		fresh, n.config.Replicas = append(fresh, r), append(n.config.Replicas, r.peer)
 	}
 	fresh[0].disk = from
+	n.giveUpTheDead()
 	n.start(fresh...)
 	return fresh
 }
@@ -154,6 +156,7 @@ func TestARebuildAtNewAddressesTakesNoRemovedReplicaBack(t *testing.T) {
 	n.kill(n.running()...)
 	removed.disk = new(disk.Memory)
 	n.start(removed)
+	n.config.Gone = []core.Peer{removed.peer}
 	fresh := n.moveTo(3, backup)
 	n.Run(time.Minute)
 	n.kill(removed)
@@ -170,6 +173,7 @@ func TestARebuildGoesOnFromACopyBesideItsEmptyOwner(t *testing.T) {
 	fresh.disk = owner.disk.Clone()
 	n.kill(n.running()...)
 	owner.disk, n.config.Replicas = new(disk.Memory), []core.Peer{owner.peer, fresh.peer}
+	n.giveUpTheDead()
 	n.start(owner, fresh)
 	n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 && n.votersInTouch() == 2 })
 	n.hasTokens("alice")

@@ -26,7 +26,7 @@ func (r *Replica) sendCouriers(o *lodging) {
 	for _, i := range o.panel {
 		if o.keepers.Has(i) {
 			couriers = append(couriers, i)
-		} else if !r.directory.Entries()[i].KeepsNothing() {
+		} else {
 			silent = append(silent, i)
 		}
 	}

@@ -21,25 +21,18 @@ func (n *network) fullsFlow(limit time.Duration) {
 	n.await(limit, "a full certificate", func() bool { return n.servedFulls()[number] != nil })
 }
 
-// The witnesses are upgraded one by one, while a quarter of them are dead. Then a leader dies with one open.
-func TestFullCertificatesGoOnThroughAnUpgradeOfTheWitnesses(t *testing.T) {
-	t.Parallel()
-	for name, upgraded := range map[string]int{"none": 0, "the dead": 2, "one more": 3, "most": 6} {
-		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t, 3, withWitnesses(8), func(n *network) {
-				n.meddle = func() { n.asEarlierBuild(func(i int) bool { return i >= upgraded }) }
-			})
-			n.Kill(core.Witness(n.keys.Roster, 0))
-			n.Kill(core.Witness(n.keys.Roster, 1))
-			n.fullsFlow(4 * time.Second)
-			n.drop = func(_, _ core.Peer, m wire.Message) bool { _, full := m.(*wire.Full); return full }
-			n.Run(3 * time.Second)
-			n.kill(n.leader())
-			n.drop = nil
-			open := n.head() - 1
-			n.await(15*time.Second, "the one that was open", func() bool { return n.servedFulls()[open] != nil })
-		})
-	}
+// A quarter of the witnesses are dead. Then a leader dies with one open.
+func TestFullCertificatesGoOnWithoutAQuarterOfTheWitnesses(t *testing.T) {
+	n := newNetwork(t, 3, withWitnesses(8))
+	n.Kill(core.Witness(n.keys.Roster, 0))
+	n.Kill(core.Witness(n.keys.Roster, 1))
+	n.fullsFlow(4 * time.Second)
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, full := m.(*wire.Full); return full }
+	n.Run(3 * time.Second)
+	n.kill(n.leader())
+	n.drop = nil
+	open := n.head() - 1
+	n.await(15*time.Second, "the one that was open", func() bool { return n.servedFulls()[open] != nil })
 }
 
 // The enemy sees who gets the deposits, and kills as many of them as it can: a quarter of the roster.

@@ -18,6 +18,8 @@ const (
 	usualHeadStart = lead - stream.Transit - lookAgain
 	// The paths count as slow if a lodging takes slowPaths, or a statement waits that long for its certificate.
 	slowPaths = 550 * time.Millisecond
+	// longestHeadStart is for when a commit is as slow. Four slow steps then come to nearly 2 s, and a change that just misses a statement to 3.
+	longestHeadStart = lead * 6 / 5
 	// lookAgain is how often a leader looks whether the segments have arrived, in its usual head start.
 	lookAgain = 10 * time.Millisecond
 )
@@ -28,6 +30,9 @@ func (r *Replica) issueEarly(tick int64, left time.Duration) {
 	slow, headStart := max(took, r.stalledFor()) >= slowPaths, min(took, usualHeadStart)
 	if slow {
 		headStart = lead
+	}
+	if r.log.QuorumTrip() >= slowPaths {
+		headStart = longestHeadStart
 	}
 	headStart = min(headStart, r.config.Interval/2)
 	switch {

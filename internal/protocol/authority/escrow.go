@@ -47,7 +47,9 @@ type escrowing struct {
 	goal    *fsm.State  // the orders that it restores; or nil
 	awaited cosign.Hash // the last entry that it has proposed for that, or for its marker
 	settled bool        // its log has all that is safe
-	marked  bool        // and the marker, so that it may escrow; or its writer is muted
+	marked  bool        // and the marker, so that it may escrow
+
+	oversized bool // see [fsm.State.HasTooManyNames], as of the last escrow
 
 	spoilt  bool // a writer for this roster has met a thief's work
 	outbids int  // how often one was outbid, since the next roster has been approved and ready
@@ -88,12 +90,9 @@ func (r *Replica) applied() wire.AskSafe {
 }
 
 // escrowed reports whether the witnesses hold the log up to some index, and a roster's file unless that is
-// zero. If not, it asks for that. A leader of an earlier release makes no escrows, and an upgrade must stop nothing.
+// zero. If not, it asks for that.
 func (r *Replica) escrowed(at wire.AskSafe, file cosign.Digest) bool {
 	s := &r.safety
-	if r.log.RunsEarlier(r.log.Leader()) {
-		return true
-	}
 	if s.safe.Term == at.Term && s.safe.Index >= at.Index && !r.outdated(at) && (file.Size == 0 || s.safe.File == file) {
 		return true
 	}
@@ -153,11 +152,11 @@ func (r *Replica) findEscrowed(d cosign.Digest) []byte {
 	return r.leading.orders.writer.Find(d)
 }
 
-// everOrdered reports whether the log or the inquiry shows any order, or the witnesses could not. If not, a leader in
+// everOrdered reports whether the log or the inquiry shows any order. If not, a leader in
 // doubt needs no ballot: a log with no marker outranks no escrow.
 func (r *Replica) everOrdered() bool {
-	q, w := r.leading.inquiry, r.leading.orders.writer
-	return r.state.Revision > 0 || q != nil && (q.escrow || r.head.Number > 0 && w != nil && w.Blind())
+	q := r.leading.inquiry
+	return r.state.Revision > 0 || q != nil && q.escrow
 }
 
 // mayLackOrders reports whether a leader must judge nothing by its orders, nor add to them. In doubt
@@ -179,7 +178,7 @@ func (r *Replica) ordersInherited() bool {
 	o := &r.leading.orders
 	spoilt := o.spoilt || o.outbids >= maxOutbids
 	givenUp := spoilt && r.next.Authority != r.head.Roster.Authority && r.now.Sub(r.nextReady.enoughSince) > inheritFor
-	return o.marked && o.writer.Inherited(r.state.Proposed.File, r.state.Revision, o.safe.Index, len(r.state.Refusals()) > 0) || givenUp || !r.state.HasRoomForMarker()
+	return o.marked && o.writer.Inherited(r.state.Proposed.File, r.state.Revision, o.safe.Index, len(r.state.Refusals()) > 0) || givenUp
 }
 
 func (r *Replica) tendEscrow() {
@@ -205,6 +204,9 @@ func (r *Replica) tendEscrow() {
 	if o.marked && r.knowsArrival() && r.knowsHandovers() {
 		r.offerOrders()
 	}
+	if o.oversized {
+		r.complain(tooManyNames)
+	}
 	o.tendAt, o.wakeAt = r.now.Add(choresEvery), core.Never
 	if (o.marked || !o.settled) && o.writer.Send(r.log.Doubt(), handingOver) {
 		o.tendAt, o.wakeAt = r.now.Add(escrowEvery), r.now.Add(escrowEvery)
@@ -212,7 +214,7 @@ func (r *Replica) tendEscrow() {
 	r.due(o.wakeAt)
 }
 
-// renewWriter begins again for a new roster, for witnesses that have been upgraded, or when another leader has claimed a higher ballot.
+// renewWriter begins again for a new roster, or when another leader has claimed a higher ballot.
 func (r *Replica) renewWriter() {
 	o := &r.leading.orders
 	next := escrowing{claimAt: r.now.Add(claimAfter), revision: r.state.Revision, since: r.log.Applied(), safe: o.safe, goal: o.goal, refusals: r.memory.dropped}
@@ -220,7 +222,7 @@ func (r *Replica) renewWriter() {
 	switch {
 	case o.writer == nil:
 		next.wanted = o.wanted
-	case o.writer.Roster().ID() != r.head.Roster.ID(), o.writer.Muted() && !o.writer.Blind():
+	case o.writer.Roster().ID() != r.head.Roster.ID():
 		next.wanted = r.log.Applied()
 	case o.writer.Outbid() != 0:
 		next.spoilt, next.outbids = o.spoilt || o.writer.Spoilt(), o.outbids+1
@@ -240,10 +242,6 @@ func (r *Replica) settle() {
 	if !o.claimed && !r.claim() || r.leading.forwarded[o.awaited] != nil {
 		return
 	}
-	if o.writer.Muted() {
-		r.settleMuted()
-		return
-	}
 	ballot := o.writer.Ballot()
 	if generation, marker := r.state.Marker(); generation == ballot.Generation && marker == ballot.Ballot {
 		if o.goal != nil {
@@ -253,11 +251,7 @@ func (r *Replica) settle() {
 		return
 	}
 	entries := r.restore()
-	if len(entries) == 0 && !r.state.HasRoomForMarker() {
-		r.complain("there are too many tokens for any order to be made safe: revoke one")
-		o.goal, o.settled = nil, true
-		return
-	} else if len(entries) == 0 {
+	if len(entries) == 0 {
 		entries = append(entries, r.state.SetMarker(ballot.Generation, ballot.Ballot))
 	}
 	for _, e := range entries[:min(len(entries), restoreAtOnce)] {
@@ -269,21 +263,6 @@ func (r *Replica) settle() {
 			break
 		}
 	}
-}
-
-// settleMuted is for a leader that cannot read the escrow. A log without orders gets a marker of generation 0, which outranks
-// no escrow, and has later leaders look for one. After a rebuild from nothing its ballot says which escrows list earlier replicas.
-func (r *Replica) settleMuted() {
-	o, ballot := &r.leading.orders, uint64(1)
-	if r.state.Revision > 0 {
-		o.settled, o.marked = true, true
-		return
-	}
-	if r.state.Last() == 0 && r.config.Rebuild {
-		ballot = o.writer.Ballot().Ballot
-	}
-	e := r.state.SetMarker(0, ballot)
-	r.proposeOnce(fsm.Encode(e), e)
 }
 
 // claim reports whether the leader has its ballot. It then has a goal, if its log lacks orders.
@@ -309,7 +288,7 @@ func (r *Replica) claim() bool {
 		}
 	}
 	newer, done := o.writer.Claim(own)
-	if !done || r.log.Doubt() && o.writer.MayMiss(own) {
+	if !done {
 		return false
 	}
 	if r.log.Doubt() && o.writer.Misses(own) {
@@ -330,7 +309,7 @@ func (r *Replica) claim() bool {
 		}
 		// A rebuild from nothing, or from a disk that has moved, has the replicas that the operator has named for it.
 		// Those in the escrow may be gone for good.
-		if r.state.Last() == 0 && r.config.Rebuild || r.log.HasMoved() || generation == 0 && marker > o.writer.Found().Ballot {
+		if r.state.Last() == 0 && r.config.Rebuild || r.log.HasMoved() {
 			goal.Replicas = nil
 		}
 		// A log with the escrow's own marker has gone no other way, so it has every refusal from before its last statement.
@@ -340,12 +319,14 @@ func (r *Replica) claim() bool {
 		if r.log.Doubt() {
 			r.state.ListLost(goal)
 		}
-		if !o.writer.OnlyAdds(own) || !r.hasOrdersOf(*goal) {
+		source := r.sourceOfOrders(goal)
+		if source == Undecided {
+			return false
+		}
+		if source == FromWitnesses && (!o.writer.OnlyAdds(own) || !r.hasOrdersOf(*goal)) {
 			r.env.Log.Warn("taking over orders that only the witnesses remember", "entries", len(r.state.Towards(goal)))
 			o.goal = goal
 		}
-	} else if o.writer.Blind() {
-		o.writer.Mute() // a new marker or escrow would outrank one that those witnesses cannot show yet
 	}
 	o.claimed = true
 	return true
@@ -428,10 +409,9 @@ func (r *Replica) ordersByArrival() [][]byte {
 	for _, a := range st.Approvals {
 		arrival[a.Witness] = cmp.Or(o.arrival[a.Witness], len(st.Approvals))
 	}
-	o.arrival, st.Replicas = arrival, r.replicas()
+	o.arrival, o.oversized, st.Replicas = arrival, st.HasTooManyNames(), r.replicas()
 	st.Approvals = slices.SortedStableFunc(slices.Values(st.Approvals), func(a, b fsm.Approve) int { return arrival[a.Witness] - arrival[b.Witness] })
-	orders := st.Orders(max(len(r.head.Roster.Witnesses), len(cmp.Or(r.successor(), r.head.Roster).Witnesses)))
-	return append(orders, r.reversalsInAnOutage()...)
+	return st.Orders(max(len(r.head.Roster.Witnesses), len(cmp.Or(r.successor(), r.head.Roster).Witnesses)))
 }
 
 // offerOrders escrows the state, and tells the other replicas how much of it is safe.

@@ -245,58 +245,6 @@ func TestWitnessesSeeNoTokenAndFetchOnlyWhatHasChanged(t *testing.T) {
 	n.hasTokens(slices.Delete(names, 700, 701)...)
 }
 
-// The first builds of version 6 have no escrow either.
-func TestWitnessesOfEarlierReleasesHoldUpNoOrderNorRestartNorHandover(t *testing.T) {
-	t.Parallel()
-	for _, version := range []int{5, 6} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			n := newNetwork(t, 3, withRealKeys, func(n *network) {
-				n.meddle = func() {
-					n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-						switch h := m.(type) {
-						case *wire.Escrow:
-							return nil, 0
-						case *wire.Hello:
-							old := *h
-							old.Release.Version, old.Keeps, m = version, false, &old
-						}
-						return n.path(from, to, m)
-					}
-				}
-			})
-			n.must(n.addToken("alice"))
-			n.kill(n.replicas...)
-			n.start(n.replicas...)
-			n.hasTokens("alice")
-			next, r := n.successor(n.keys.Authority), n.leader()
-			n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
-			n.startWitness(next, 3)
-			n.startWitness(next, 4)
-			for i := range 3 {
-				n.must(n.approve(r, i, i, next.Roster))
-			}
-			n.await(time.Minute, "the handover", func() bool { return r.Status().Generation == 2 })
-		})
-	}
-}
-
-func TestALeaderOfAnEarlierBuildOfVersion6HoldsUpNoOrder(t *testing.T) {
-	n := newNetwork(t, 3)
-	leader, r := n.leader(), n.followers()[0]
-	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-		switch k := m.(type) {
-		case *wire.AskSafe, *wire.Safe:
-			return nil, 0
-		case *wire.Keepalive:
-			if old := *k; from == leader.peer {
-				old.Applied, old.Members, old.Known, old.Clear, m = 0, 0, 0, false, &old
-			}
-		}
-		return n.path(from, to, m)
-	}
-	n.must(n.call(r, func(done func(error)) { r.AddToken(tokenOf("alice"), done) }))
-}
-
 // All of the replicas get disks from before a replica was removed, and a token revoked.
 func TestARemovalOutlastsOldDisksEverywhere(t *testing.T) {
 	n := newNetwork(t, 4)

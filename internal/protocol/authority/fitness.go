@@ -163,5 +163,5 @@ func (r *Replica) considerTransfer() {
 
 // couldKeepTheLead reports whether another replica would not have to pass the lead straight back.
 func (r *Replica) couldKeepTheLead(n consensus.Neighbour) bool {
-	return (!n.Cramped || r.refusedWrite != nil) && (n.Greeted || !r.directory.Greeted() || r.log.RunsEarlier(n.Peer))
+	return (!n.Cramped || r.refusedWrite != nil) && (n.Greeted || !r.directory.Greeted())
 }

@@ -83,7 +83,7 @@ func TestARebuildEndsTheWaitForReplicasThatNeverRan(t *testing.T) {
 	}
 	n.Run(time.Second)
 	n.kill(r)
-	n.config.Rebuild = true
+	n.config.Rebuild, n.config.Gone = true, []core.Peer{"@typo", "@another"}
 	n.start(r)
 	n.recovers()
 }
@@ -191,6 +191,12 @@ func TestAnOldDiskThatIsCutOffWaitsForTheOnlyOtherVoter(t *testing.T) {
 			if n.drop = nil; end == "the other is lost" {
 				n.kill(first, fresh)
 				n.config.Rebuild = true
+				n.start(first)
+				if n.Run(2 * time.Minute); first.Serving() {
+					t.Error("--rebuild alone gives the other up")
+				}
+				n.kill(first)
+				n.config.Gone = []core.Peer{fresh.peer}
 				n.start(first)
 			}
 			n.recovers()

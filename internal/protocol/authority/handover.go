@@ -323,11 +323,11 @@ func (r *Replica) approvals() *cosign.Handover {
 }
 
 // allHaveNextKey reports whether every replica is in touch, and signs with the next roster's key. That one
-// is able says so only once it has read the proposal. Version 5 does not say what it has applied.
+// is able says so only once it has read the proposal.
 func (r *Replica) allHaveNextKey() bool {
 	g := r.leading
 	have := slices.DeleteFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool {
-		return !n.Able || n.Lacking || n.Applied < g.proposalBy && !r.log.RunsEarlier(n.Peer)
+		return !n.Able || n.Lacking || n.Applied < g.proposalBy
 	})
 	return g.proposal == r.next.ID() && len(have) >= len(r.others) && r.keyFor(r.next).signs()
 }

@@ -54,13 +54,9 @@ func hasAllOf(h, other wire.History) bool {
 // checkHistoryStays refuses to let a replica leave unless one that stays has all that it has, or none
 // of those is still fetching. One that keeps everything can be succeeded only by another that does. The witnesses may all have
 // pruned it. Of one that is out of touch the worst is assumed: that it has all if it leaves, and that it is fetching if it stays.
-// The same goes for one of version 5, which does not say what it has.
 func (r *Replica) checkHistoryStays(leaving core.Peer) error {
 	all := map[core.Peer]wire.History{r.env.Self: r.history()}
 	for _, n := range r.log.Neighbours() {
-		if r.log.RunsEarlier(n.Peer) {
-			continue
-		}
 		// One that is far behind will jump, and only then has holes to report.
 		if all[n.Peer] = n.History; n.Peer != leaving && n.Head+cosign.Window < r.head.Number {
 			n.History.Missing, n.History.Extents = n.History.Missing+r.head.Number-n.Head, [2]wire.Extent{}

@@ -205,18 +205,6 @@ func TestTheLastReplicaThatKeepsEverythingIsNotReplacedByOneWithALimit(t *testin
 	}
 }
 
-func TestAReplicaOfVersion5IsNotTakenToHaveThePast(t *testing.T) {
-	n := newNetwork(t, 1)
-	limits := ledger.Config{SaveEvery: 10, Limits: ledger.Limits{Age: 10 * time.Second}}
-	old, upgraded, earlier := n.replicas[0], n.join(limits), n.join(limits)
-	n.Run(40 * time.Second)
-	n.speakVersion5(earlier)
-	n.Run(2 * time.Second)
-	if err := n.call(upgraded, func(done func(error)) { upgraded.RemoveReplica(old.Address(), done) }); !errors.Is(err, authority.ErrConflict) {
-		t.Errorf("its removal gives %v", err)
-	}
-}
-
 // Only the replica that is killed could vouch for the past, and its last keepalive did.
 func TestARemovalDoesNotGoByTheWordOfAReplicaThatHasJustStopped(t *testing.T) {
 	n := newNetwork(t, 2)

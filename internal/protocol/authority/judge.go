@@ -38,6 +38,9 @@ func (r gated) Propose(e fsm.Entry) bool {
 		return false
 	}
 	c, isChange := e.(*fsm.Change)
+	if isChange {
+		c.Admit()
+	}
 	// Others may have filled the backlog while it waited at the gate.
 	if isChange && r.backlogFull(len(c.Data), r.leading.proposedBytes) || !r.log.Propose(fsm.Encode(e), false) {
 		return false

@@ -13,7 +13,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
 
@@ -103,10 +103,7 @@ func TestAWitnessFetchesHistoryFromAReplicaThatItHasOnlyHeardOf(t *testing.T) {
 	n.await(10*time.Minute, "the history", func() bool { _, err := l.CertificateAt(5); return err == nil })
 }
 
-func TestBugOrdersBecomeSafeBesideAllTheTokensThatVersion5Takes(t *testing.T) {
-	if knownbug.Open(t, "F959") {
-		return
-	}
+func TestTooManyImportedNamesAreReportedUntilEnoughAreRevoked(t *testing.T) {
 	n := newNetwork(t, 1)
 	label := "\x3c" + strings.Repeat("a", 60)
 	for i := range 150 {
@@ -116,5 +113,17 @@ func TestBugOrdersBecomeSafeBesideAllTheTokensThatVersion5Takes(t *testing.T) {
 		n.Run(100 * time.Millisecond)
 	}
 	n.Run(time.Minute)
-	n.must(n.revoke("t0"))
+	n.hasProblem("MiB of names")
+	if err := n.revoke("t0"); err != authority.ErrNotSafe {
+		t.Fatalf("a revocation that no witness keeps gives %v", err)
+	}
+	for i := 1; i < 90; i++ {
+		n.leader().EnterToken(fsm.Token{Name: fmt.Sprint("t", i)})
+		n.Run(100 * time.Millisecond)
+	}
+	n.Run(time.Minute)
+	n.must(n.revoke("t90"))
+	if r := n.leader(); r.Status().Problem != "" || len(testnet.Must(r.Tokens())) != 59 {
+		t.Errorf("%d tokens are left, and the problem is %q", len(testnet.Must(r.Tokens())), r.Status().Problem)
+	}
 }

@@ -21,43 +21,6 @@ func (n *network) submitBurst(leader *replica) {
 	}
 }
 
-// The replicas have been upgraded, and the witnesses not yet. After one busy second, the zone is quiet.
-func TestWitnessesOfTheLastVersionDoNotHoldChangesUp(t *testing.T) {
-	n := newNetwork(t, 3, func(n *network) {
-		n.meddle = func() {
-			n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-				switch m := m.(type) {
-				case *wire.AskWhole:
-					return nil, 0
-				case *wire.Hello:
-					old := *m
-					old.Release.Version = wire.Oldest
-					return n.path(from, to, &old)
-				}
-				return n.path(from, to, m)
-			}
-		}
-	})
-	leader := n.leader()
-	n.submitBurst(leader)
-	for i := range 120 { // four changes a second
-		c, began := n.change("b", fmt.Sprint("c", i)), n.Now()
-		leader.offer(c, func(err error) {
-			if err == nil {
-				n.acked = append(n.acked, c)
-			} else if i > 40 {
-				t.Errorf("after %d s: %v", i/4, err)
-			}
-		})
-		n.Wake(leader.peer)
-		if n.Run(250 * time.Millisecond); i == 119 {
-			if n.awaitPublished(c, 10*time.Second); n.Now().Sub(began) > 2*time.Second {
-				t.Errorf("30 s later, a change took %v", n.Now().Sub(began))
-			}
-		}
-	}
-}
-
 // Of 20 witnesses, 6 are of the last version, and 5 others never say that they have a segment.
 func TestLiarsCannotHoldChangesUpDuringAnUpgrade(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) {
@@ -68,7 +31,7 @@ func TestLiarsCannotHoldChangesUpDuringAnUpgrade(t *testing.T) {
 				peers = append(peers, core.Witness(n.keys.Roster, i))
 			}
 			n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-				if _, ok := m.(*wire.Whole); ok && slices.Contains(peers, from) {
+				if _, ok := m.(*wire.Whole); ok && slices.Contains(peers[6:], from) {
 					return nil, 0
 				}
 				if hello, ok := m.(*wire.Hello); ok && slices.Contains(peers[:6], from) {

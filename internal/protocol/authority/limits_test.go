@@ -306,11 +306,19 @@ func TestBugOnlyLiarsHoldAServedCertificate(t *testing.T) {
 			}
 			n.Wake(leader.peer)
 			n.Run(150 * time.Millisecond)
-			served, err := leader.Ledger().CertificateAt(number)
-			if n.Path = direct; err != nil {
-				t.Log("it waits for more holders than three")
-				return
+			if leader.head() >= number {
+				t.Fatal("it is served on the word of three holders")
 			}
+			// From now on, honest witnesses get the certificate only when they are asked to hold it.
+			n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+				if p, ok := m.(*wire.Published); ok && from.IsReplica() && !to.IsReplica() && (!p.Hold || lie && slices.Contains(first, to)) {
+					return nil, 0
+				}
+				return direct(from, to, m)
+			}
+			n.await(3*time.Second, "enough holders", func() bool { return leader.head() >= number })
+			served := testnet.Must(leader.Ledger().CertificateAt(number))
+			n.Path = direct
 			n.kill(n.replicas...)
 			signers := testnet.Must(cosign.ParseCertificate(n.keys.Roster, served)).Aggregate.Signers
 			for i := range signers.All() {

@@ -147,8 +147,7 @@ func (r *Replica) countKeepers(o *lodging) bool {
 	}
 	inTime, late, needed := 0, 0, keepersNeeded(r.head.Roster, len(o.panel))
 	for _, i := range o.panel {
-		// A witness of an earlier release cannot keep a draft, and must not hold up the log. So it counts, as a liar could.
-		if e := r.directory.Entries()[i]; o.inTime.Has(i) || e.KeepsNothing() {
+		if o.inTime.Has(i) {
 			inTime++
 		} else if o.keepers.Has(i) {
 			late++
@@ -224,7 +223,7 @@ func (r *Replica) rollCall(witness int) (called, answered bool) {
 	}
 	for _, o := range r.leading.lodgings {
 		if o.number == r.head.Number+1 && !o.done && !o.began.IsZero() && r.env.Clock.Now().Sub(o.began) >= lodgeOverdue {
-			return o.chased.Has(witness) && !r.directory.Entries()[witness].KeepsNothing(), o.keepers.Has(witness)
+			return o.chased.Has(witness), o.keepers.Has(witness)
 		}
 	}
 	return false, false

@@ -317,24 +317,6 @@ func TestARebuildFindsAStampThatItsWitnessesCouldNotSignYet(t *testing.T) {
 	n.awaitPublished(c, 10*time.Second)
 }
 
-// The replicas are upgraded first, and each statement has to be lodged. An order makes the escrow needed at the next start.
-func TestWitnessesOfAnEarlierBuildOfTheSameVersionStopNothing(t *testing.T) {
-	t.Parallel()
-	for _, replicas := range []int{1, 3} {
-		for _, old := range []int{20, 10} {
-			t.Run(fmt.Sprint(replicas, " replicas and ", old, " of 20"), func(t *testing.T) {
-				n := newNetwork(t, replicas, knownTwenty)
-				n.must(n.addToken("alice"))
-				n.asEarlierBuild(func(i int) bool { return i < old })
-				n.kill(n.replicas...)
-				n.start(n.replicas[:replicas/2+1]...)
-				n.await(20*time.Second, "a leader that serves", func() bool { return n.allServe() })
-				n.publishes(2*cosign.Window, 20*time.Second)
-			})
-		}
-	}
-}
-
 func TestTheLeaderShowsWhoIsAbsentWhileNothingCanBeStamped(t *testing.T) {
 	n := newNetwork(t, 1, knownTwenty)
 	n.untilPhase(900 * time.Millisecond)

@@ -15,7 +15,7 @@ import (
 func (n *network) asksForARebuildWithout(r, silent *replica) {
 	n.t.Helper()
 	n.Run(15 * time.Second)
-	if said := r.log.String(); !strings.Contains(said, "start "+string(silent.peer[1:])) || !strings.Contains(said, "--rebuild") {
+	if said := r.log.String(); !strings.Contains(said, "start "+string(silent.peer[1:])) || !strings.Contains(said, "--rebuild --gone "+string(silent.peer[1:])) {
 		n.t.Errorf("the log does not say what to do:\n%s", said)
 	}
 	rest, head := n.running(), n.head()
@@ -24,6 +24,7 @@ func (n *network) asksForARebuildWithout(r, silent *replica) {
 	for _, r := range rest {
 		n.config.Replicas = append(n.config.Replicas, r.peer)
 	}
+	n.config.Gone = []core.Peer{silent.peer}
 	n.start(rest...)
 	n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+8 })
 	n.hasTokens("alice")

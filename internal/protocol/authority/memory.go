@@ -16,8 +16,8 @@ import (
 // change since some moment, its horizon, and acts on no request that was sent before that.
 
 const (
-	// The key of a published change is remembered for keptStatements, however many changes those
-	// hold. Every node keeps that many, so a rebuilt authority can read them back.
+	// The key of a published change is remembered for keptFor and for keptStatements, however many changes those
+	// hold. Nodes keep that much, so a rebuilt authority can read them back.
 	keptStatements = 600
 	// The horizon is at most keptFor ago. It is nearer if keptRefusals have come since.
 	keptFor      = 10 * time.Minute
@@ -41,12 +41,14 @@ type memory struct {
 	restored int                      // how many came before the state was last replaced; it may be of another log
 	lost     *fsm.Refuse              // no refusal after this one has been lost by count; nil if none has
 
-	older    map[[16]byte]fsm.Receipt // of the last keptStatements, those that the state has let go
+	older    map[[16]byte]fsm.Receipt // of the statements after [Replica.forgettable], those that the state has let go
 	byNumber map[uint64][][16]byte    // the keys of older, by their statement
 	expired  uint64                   // byNumber has nothing up to this one
 	gap      uint64                   // the changes up to this statement may never have been in the state
 	unread   uint64                   // the changes up to this statement may be in neither the state nor older
 	reading  *reading                 // of statement unread, or nil
+
+	reckonedAt, forgettable uint64 // the last argument and result of [Replica.forgettable]
 
 	freshAt    time.Time // every entry that was committed before this has been applied
 	refreshing bool      // see [Replica.hasAllBefore]
@@ -129,7 +131,7 @@ func (r *Replica) horizon() mark {
 		m.revision, m.revisedAt = st.Revision, r.now
 	}
 	now := mark{r.now, r.log.Applied(), st.Released, st.Taken, st.Last(), m.seen()}
-	for len(m.marks) > 0 && now.outlasts(m.marks[0]) {
+	for len(m.marks) > 0 && now.outlasts(m.marks[0], r.keptStatements()) {
 		m.marks = m.marks[1:]
 	}
 	if len(m.marks) == 0 || r.now.Sub(m.marks[len(m.marks)-1].at) >= markEvery {
@@ -153,7 +155,7 @@ func (k mark) precedes(m *wire.Forward) bool {
 }
 
 // outlasts reports whether a verdict that came after old may be forgotten by now.
-func (now mark) outlasts(old mark) bool {
+func (now mark) outlasts(old mark, keptStatements uint64) bool {
 	return now.at.Sub(old.at) > keptFor || now.refusals-old.refusals > keptRefusals ||
 		now.released-old.released > keptStatements && now.taken-old.taken > fsm.Retention-2*maxBacklogChanges
 }
@@ -173,7 +175,7 @@ func (r *Replica) tendMemory() {
 			delete(m.refused, e.Attempt)
 		}
 	}
-	if expired := r.state.Released - min(r.state.Released, keptStatements); expired != m.expired {
+	if expired := r.forgettable(r.state.Released); expired != m.expired {
 		m.expired = expired
 		for number, ids := range m.byNumber {
 			if number > expired {
@@ -192,27 +194,56 @@ func (r *Replica) tendMemory() {
 	}
 }
 
-// remembers reports whether the replica knows every change of the last [keptStatements].
-func (r *Replica) remembers() bool {
-	return r.memory.unread == 0 || r.memory.unread+keptStatements <= r.state.Released
+// keptStatements returns how many statements fill [keptFor] at the present interval, and at least 600.
+func (r *Replica) keptStatements() uint64 {
+	return max(keptStatements, uint64(keptFor/r.config.Interval))
 }
 
-// remembersKeys reports whether the replica would recognise a change that was published up to so long ago.
-// Unlike its horizon, the keys of the last [keptStatements] outlast a restart.
-func (r *Replica) remembersKeys(age time.Duration) bool {
-	const surely = keptStatements - 100 // the rest allow for clocks, and for the time until the change is judged
-	if r.head.Number <= surely || age < surely*r.config.Interval || r.env.Clock.Now().Add(-age).After(r.horizon().at) {
-		return true
+// forgettable returns the last statement whose keys may be forgotten once another is published.
+// The interval may have been shorter before a restart, so it goes by the certificates too, where it has them.
+func (r *Replica) forgettable(published uint64) uint64 {
+	if m := &r.memory; m.reckonedAt != published {
+		number, kept := published, r.keptStatements()
+		// 5 s of slack keep a statement that was a little late from doubling the memory.
+		for recent := true; recent && number > 0; {
+			number -= min(number, kept)
+			age, known := r.ageOf(number)
+			recent = known && age >= 0 && age < keptFor-5*time.Second
+		}
+		m.reckonedAt, m.forgettable = published, number
 	}
-	// The log may have stood still meanwhile.
-	number := r.head.Number - surely
+	return r.memory.forgettable
+}
+
+// ageOf returns how long ago a statement was certified, if the ledger has its certificate.
+func (r *Replica) ageOf(number uint64) (age time.Duration, known bool) {
 	roster, rosterErr := r.ledger.RosterAt(number)
 	data, err := r.ledger.CertificateAt(number)
 	if rosterErr != nil || err != nil {
-		return false
+		return 0, false
 	}
 	c, err := cosign.ParseCertificate(roster, data)
-	return err == nil && c.Time < r.env.Clock.Wall().Add(-age).UnixMilli()
+	if err != nil {
+		return 0, false
+	}
+	return r.env.Clock.Wall().Sub(time.UnixMilli(c.Time)), true
+}
+
+// remembers reports whether the replica knows every change after [Replica.forgettable].
+func (r *Replica) remembers() bool {
+	return r.memory.unread == 0 || r.memory.unread <= r.forgettable(r.state.Released)
+}
+
+// remembersKeys reports whether the replica would recognise a change that was published up to so long ago.
+// Unlike its horizon, the keys of the last [Replica.keptStatements] outlast a restart.
+func (r *Replica) remembersKeys(age time.Duration) bool {
+	surely := r.keptStatements() * 5 / 6 // the rest allow for clocks, and for the time until the change is judged
+	if r.head.Number <= surely || age < time.Duration(surely)*r.config.Interval || r.env.Clock.Now().Add(-age).After(r.horizon().at) {
+		return true
+	}
+	// The log may have stood still meanwhile.
+	oldest, known := r.ageOf(r.head.Number - surely)
+	return known && oldest > age
 }
 
 func (r *Replica) readBack() {

@@ -233,6 +233,15 @@ func (n *network) wipe(replicas ...*replica) {
 	}
 }
 
+// giveUpTheDead has the operator name as gone every replica that is dead, and not in the configuration.
+func (n *network) giveUpTheDead() {
+	for _, r := range n.replicas {
+		if r.Replica == nil && !slices.Contains(n.config.Replicas, r.peer) {
+			n.config.Gone = append(n.config.Gone, r.peer)
+		}
+	}
+}
+
 func (n *network) resume(r *replica) {
 	r.paused = false
 	n.Wake(r.peer) // its timers fire before it reads any news

@@ -99,9 +99,13 @@ func TestBugARevocationOutlastsOneOldDisk(t *testing.T) {
 			n.untilPhase(400 * time.Millisecond)
 			old := leader.disk.Clone()
 			n.cut(lacks)
-			err := n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) })
+			lagging := lacks.disk.Clone()
+			n.revokeOnceAllAreBack(leader, "alice")
+			n.kill(lacks)
 			n.publishes(3, 5*time.Second)
 
+			lacks.disk = lagging // so that only the silent replica and the witnesses have the revocation
+			n.start(lacks)
 			if n.kill(leader); rolledBack {
 				leader.disk = old
 			}
@@ -109,7 +113,7 @@ func TestBugARevocationOutlastsOneOldDisk(t *testing.T) {
 			n.cut(has)
 			n.Run(3 * time.Second)
 			n.drop = nil
-			if n.recovers(); err == nil && tokenWorks(n, &leaked) {
+			if n.recovers(); tokenWorks(n, &leaked) {
 				t.Error("the revocation succeeded, and a change with that token is taken")
 			}
 		})

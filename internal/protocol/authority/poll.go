@@ -18,8 +18,7 @@ const (
 // A poll asks a sample of witnesses for the time, while there is reason to wonder
 // whether this replica is the trouble. Two replicas whose clocks disagree cannot
 // tell which is wrong, but the witnesses' opinion is the one that counts. And how
-// many answer shows whether another replica reaches more of them. A rebuild asks them too,
-// before it gives up a replica, to learn whether they hold the orders.
+// many answer shows whether another replica reaches more of them.
 type poll struct {
 	nonce   uint64          // an answer counts only if it repeats this
 	sentAt  time.Time       // zero while there is no reason to ask
@@ -27,10 +26,8 @@ type poll struct {
 	offsets []time.Duration // one for each answer
 	earlier int             // answers to the poll before
 	enough  int             // answers that stand for a threshold
-	holders int             // answers that tell of an escrow
 
-	offset   time.Duration // the verdict: how far this clock is ahead
-	escrowed bool          // and whether most of those asked have held an escrow
+	offset time.Duration // the verdict: how far this clock is ahead
 }
 
 func (p *poll) answers() int { return max(len(p.offsets), p.earlier) }
@@ -47,7 +44,7 @@ func (r *Replica) pollWitnesses() {
 	}
 	wrong := p.offset.Abs() > clockTolerance
 	disputed := slices.ContainsFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool { return n.Offset.Abs() > clockTolerance+n.Trip/2 })
-	if !wrong && !disputed && !r.stuck() && !r.log.WouldGiveUp() {
+	if !wrong && !disputed && !r.stuck() {
 		*p = poll{offset: p.offset}
 		return
 	}
@@ -56,11 +53,8 @@ func (r *Replica) pollWitnesses() {
 		r.logProblem("this replica's clock disagrees with the witnesses': set it", "ahead_by", p.offset)
 	}
 	roster := r.head.Roster
-	if later := core.Awaited(r.config.Later, roster); later != nil && r.log.WouldGiveUp() {
-		roster = later
-	}
 	size := min(pollSize, len(roster.Witnesses))
-	*p = poll{nonce: r.env.Rand.Uint64(), sentAt: r.now, earlier: len(p.offsets), enough: size * roster.Threshold / len(roster.Witnesses), offset: p.offset, escrowed: p.escrowed}
+	*p = poll{nonce: r.env.Rand.Uint64(), sentAt: r.now, earlier: len(p.offsets), enough: size * roster.Threshold / len(roster.Witnesses), offset: p.offset}
 	// Every replica draws the same sample, so that luck has no part in comparing them.
 	draw := rand.New(rand.NewPCG(r.head.Number, uint64(r.env.Clock.Wall().Unix()/16)))
 	for _, i := range draw.Perm(len(roster.Witnesses))[:size] {
@@ -87,8 +81,4 @@ func (p *poll) hear(from core.Peer, m *wire.Pending, clock core.Clock) {
 	all := append(slices.Repeat([]time.Duration{p.offset}, len(p.silent)), p.offsets...)
 	slices.Sort(all)
 	p.offset = all[len(all)/2]
-	if m.Escrow {
-		p.holders++
-		p.escrowed = p.escrowed || p.holders > len(all)/2
-	}
 }

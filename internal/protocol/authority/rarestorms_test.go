@@ -2,8 +2,6 @@ package authority_test
 
 import (
 	"testing"
-
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // Each of these storms is one of 20,000.
@@ -15,8 +13,5 @@ func TestAStampedStatementIsNotSkippedForOneThatWasNeverPublished(t *testing.T) 
 func TestANewLeaderAsksForAChangeBeforeItGivesThatUp(t *testing.T) { playStorms(t, 208353, 1) }
 
 func TestBugAChangeThatWaitsOutlastsTheTakeoverOfADraft(t *testing.T) {
-	if knownbug.Open(t, "F977") {
-		return
-	}
 	playStorms(t, 207336, 1)
 }

@@ -3,15 +3,13 @@ package authority_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
-	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 )
 
@@ -125,7 +123,7 @@ func TestALogFromAfterARebuildIsBetterThanOneFromBefore(t *testing.T) {
 	}
 }
 
-// withoutEscrow has the replicas neither read nor write it, like version 5.
+// withoutEscrow has the replicas neither read nor write it.
 func (n *network) withoutEscrow() {
 	n.drop = func(_, _ core.Peer, m wire.Message) bool {
 		if p, ok := m.(*wire.Pending); ok {
@@ -133,50 +131,6 @@ func (n *network) withoutEscrow() {
 		}
 		_, escrow := m.(*wire.Escrow)
 		return escrow
-	}
-}
-
-// rebuildByVersion5 rebuilds from nothing with so many new replicas, and leaves the escrow as it was. Then it upgrades.
-func (n *network) rebuildByVersion5(fresh int) {
-	n.must(n.addToken("alice"))
-	n.Run(5 * time.Second)
-	n.wipe(n.replicas...)
-	rest := slices.Clone(n.replicas[fresh:])
-	for range fresh {
-		rest = append(rest, n.newReplica())
-	}
-	n.config.Replicas = []core.Peer{rest[0].peer, rest[1].peer, rest[2].peer}
-	// A rebuild writes an escrow, unless it has heard by then that the witnesses keep none.
-	n.asEarlierBuild(func(int) bool { return true })
-	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, answer := m.(*wire.Pending); return answer }
-	n.start(rest...)
-	n.Run(30 * time.Second)
-	n.withoutEscrow()
-	n.recovers()
-	n.must(inEffect(n.revoke("(ballot)"))) // version 5 sets no marker
-	n.kill(rest...)
-	n.drop, n.Path, n.config.Rebuild = nil, n.path, false
-	n.start(rest...)
-	n.Run(10 * time.Second)
-}
-
-func TestAnUpgradeKeepsTheReplicasOfARebuildByVersion5(t *testing.T) {
-	if knownbug.Open(t, "F693") {
-		return
-	}
-	n := newNetwork(t, 3, mayRebuild)
-	n.rebuildByVersion5(2)
-	n.recovers()
-	n.hasTokens("alice")
-}
-
-func TestBugAnUpgradeKeepsOneNewReplicaOfARebuildByVersion5(t *testing.T) {
-	if knownbug.Open(t, "F693") {
-		return
-	}
-	n := newNetwork(t, 3, mayRebuild)
-	if n.rebuildByVersion5(1); !n.leader().lists(n.replicas[3]) {
-		t.Error("the new replica is out")
 	}
 }
 
@@ -235,10 +189,9 @@ func TestBugARebuildWaitsForADeadReplicaThatIsNoLongerConfigured(t *testing.T) {
 	n.publishes(8, 2*time.Minute)
 }
 
-// No disk is lost, but the witnesses keep no escrow, as during an upgrade.
+// No disk is lost.
 func TestBugARemovedReplicaThatRunsOnTakesOverAfterAStartWithoutDisks(t *testing.T) {
 	n := newNetwork(t, 3)
-	n.asEarlierBuild(func(int) bool { return true })
 	n.Run(30 * time.Second)
 	removed, rest := n.followers()[0], []*replica{n.leader(), n.followers()[1]}
 	n.cut(removed)
@@ -275,6 +228,7 @@ func TestARebuildGoesOnFromASurvivorThatListsDeadMachines(t *testing.T) {
 			n.kill(n.replicas...)
 			all := []*replica{survivor, n.newReplica(), n.newReplica()}
 			n.config.Replicas, n.config.Rebuild = []core.Peer{all[0].peer, all[1].peer, all[2].peer}, true
+			n.giveUpTheDead()
 			n.start(all...)
 			n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 })
 			for _, r := range all[1:] {
@@ -295,7 +249,6 @@ func TestARebuildGoesOnFromASurvivorThatListsDeadMachines(t *testing.T) {
 	}
 }
 
-// The witnesses keep an escrow, but the others were rolled back, and wrote none.
 func TestAReplicaThatTheLogHasLeftBehindFoundsNoGroupByItself(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.Run(10 * time.Second)
@@ -314,12 +267,6 @@ func TestAReplicaThatTheLogHasLeftBehindFoundsNoGroupByItself(t *testing.T) {
 	n.recovers()
 }
 
-func TestAReplicaThatWasCutOffBeforeTheWitnessesUpgradeFoundsNoGroupByItself(t *testing.T) {
-	n := newNetwork(t, 3)
-	n.asEarlierBuild(func(int) bool { return true })
-	n.removeInAnOutage()
-}
-
 // It cannot tell whether the witnesses kept an escrow while it had a leader.
 func TestASurvivorThatStartedInAnOutageGoesOnByARebuild(t *testing.T) {
 	n := newNetwork(t, 3)
@@ -335,33 +282,35 @@ func TestASurvivorThatStartedInAnOutageGoesOnByARebuild(t *testing.T) {
 	n.publishes(3, 30*time.Second)
 }
 
-// A leader of version 5 would confirm the removal without an escrow.
-func TestBugAReplicaThatVersion5RemovedInAnOutageFoundsAGroupByItself(t *testing.T) {
-	if knownbug.Open(t, "F697") {
-		return
-	}
-	newNetwork(t, 3).removeInAnOutage()
-}
-
-// removeInAnOutage does so while no statement can show the replica what it has missed. Then the others start without their disks.
-func (n *network) removeInAnOutage() {
+// No statement shows the replica what it has missed. Then the others start without their disks.
+func TestARemovalOutlastsAGroupThatTheRemovedReplicaFounds(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.must(n.addToken("alice"))
 	n.Run(30 * time.Second)
 	removed, rest := n.followers()[0], []*replica{n.leader(), n.followers()[1]}
-	n.drop = func(from, to core.Peer, _ wire.Message) bool {
-		return !from.IsReplica() || !to.IsReplica() || from == removed.peer || to == removed.peer
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		_, proposal := m.(*wire.Proposal)
+		return proposal || from == removed.peer || to == removed.peer
 	}
-	n.must(inEffect(n.call(rest[0], func(done func(error)) { rest[0].ExpelReplica(removed.Address(), done) })))
+	n.must(n.call(rest[0], func(done func(error)) { rest[0].ExpelReplica(removed.Address(), done) }))
+	n.must(n.revoke("alice"))
 	n.kill(rest...)
 	disks := []*disk.Memory{rest[0].disk, rest[1].disk}
-	rest[0].disk, rest[1].disk, n.drop, n.Path = new(disk.Memory), new(disk.Memory), nil, n.path
+	rest[0].disk, rest[1].disk, n.drop = new(disk.Memory), new(disk.Memory), nil
 	n.start(rest...)
-	if n.Run(30 * time.Second); removed.Status().Leader != "" {
-		n.t.Error("it has founded a group")
+	n.Run(30 * time.Second)
+	if alice, sure := removed.Bearer(tokenOf("alice").Hash); alice != nil && sure {
+		t.Error("the removed replica takes the revoked token")
 	}
-	n.kill(n.replicas...)
+	n.kill(rest...)
 	rest[0].disk, rest[1].disk = disks[0], disks[1]
 	n.start(rest...)
+	n.Run(30 * time.Second)
+	n.kill(removed)
 	n.recovers()
+	if n.hasTokens(); n.leader().lists(removed) {
+		t.Error("its removal is undone")
+	}
 }
 
 func TestARebuildFromBeforeAHandoverGivesUpDeadMachinesToo(t *testing.T) {
@@ -385,111 +334,44 @@ func TestARebuildFromBeforeAHandoverGivesUpDeadMachinesToo(t *testing.T) {
 	rollBack()
 	all := []*replica{survivor, n.newReplica(), n.newReplica()}
 	n.config.Replicas, n.config.Rebuild, n.config.Later = []core.Peer{all[0].peer, all[1].peer, all[2].peer}, true, next.Roster
+	n.giveUpTheDead()
 	n.start(all...)
 	n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 })
 }
 
-// The witnesses keep no escrow. The configuration is from before the sound replica joined, and that starts late.
-func TestARebuildWithoutAnEscrowWaitsForAReplicaThatTheConfigurationLacks(t *testing.T) {
-	t.Run("the witnesses stay as they are", func(t *testing.T) { rebuildWithAnOldConfiguration(t, func(*network) {}) })
-	t.Run("they are upgraded meanwhile", func(t *testing.T) { rebuildWithAnOldConfiguration(t, func(n *network) { n.Path = n.path }) })
-}
-
-// The configuration looks like one from which the sound replica has been taken out.
-func TestBugARebuildGivesUpAReplicaThatWasNeverConfigured(t *testing.T) {
-	rebuildWithAnOldConfiguration(t, upgradeAndLeaveOut)
-}
-
-func upgradeAndLeaveOut(n *network) { n.Path, n.config.Replicas = n.path, n.config.Replicas[:2] }
-
-// The witnesses still hold an escrow from before they were rolled back.
-func TestBugARebuildGivesUpAReplicaForAnEscrowFromBeforeARollback(t *testing.T) {
-	if knownbug.Open(t, "F702") {
-		return
+// The revocation is not in escrow, so only the sound replica has it. That one starts late.
+func TestARebuildWaitsForAReplicaThatTheConfigurationLacks(t *testing.T) {
+	t.Parallel()
+	for _, configured := range []int{2, 3} {
+		t.Run(fmt.Sprint(configured, " founders are listed"), func(t *testing.T) {
+			n := newNetwork(t, 3)
+			first, second, founders, sound := n.replicas[0], n.replicas[1], n.config.Replicas, n.listNewcomer()
+			n.start(sound)
+			n.add(first, sound)
+			n.remove(first, n.replicas[2])
+			n.must(n.addToken("alice"))
+			old := first.disk.Clone()
+			n.withoutEscrow()
+			n.must(inEffect(n.revoke("alice")))
+			head := n.head()
+			n.wipe(first, second)
+			n.kill(sound)
+			first.disk, first.log = old, new(strings.Builder)
+			n.drop, n.config.Replicas, n.config.Rebuild = nil, founders[:configured], true
+			n.start(first, second)
+			if n.Run(3 * time.Minute); n.head() > head+1 || !strings.Contains(first.log.String(), "--gone r3") {
+				t.Fatalf("it is at %d, from %d, and says:\n%s", n.head(), head, first.log)
+			}
+			n.config.Replicas = []core.Peer{first.peer, second.peer, sound.peer}
+			n.start(sound)
+			n.publishes(20, 2*time.Minute)
+			n.hasTokens()
+		})
 	}
-	rebuildWithAnOldConfiguration(t, upgradeAndLeaveOut, func(n *network) { n.must(n.addToken("alice")) })
 }
 
-func rebuildWithAnOldConfiguration(t *testing.T, meanwhile func(*network), earlier ...func(*network)) {
-	n := newNetwork(t, 3)
-	for _, do := range earlier {
-		do(n)
-	}
-	n.asEarlierBuild(func(int) bool { return true })
-	n.Run(30 * time.Second)
-	first, second, founders, sound := n.replicas[0], n.replicas[1], n.config.Replicas, n.listNewcomer()
-	n.start(sound)
-	n.add(first, sound)
-	n.remove(first, n.replicas[2])
-	n.must(n.addToken("alice"))
-	old := first.disk.Clone()
-	n.must(n.revoke("alice"))
-	n.wipe(first, second)
-	n.kill(sound)
-	first.disk, n.config.Replicas, n.config.Rebuild = old, founders[:3], true
-	meanwhile(n)
-	n.start(first, second)
-	n.Run(30 * time.Second)
-	n.config.Replicas = []core.Peer{first.peer, second.peer, sound.peer}
-	n.start(sound)
-	n.publishes(5, 2*time.Minute)
-	n.hasTokens()
-}
-
-func TestAnUpgradeOfTheWitnessesBringsBackTheOrdersThatARestoreHasUndone(t *testing.T) {
-	n := newNetwork(t, 3)
-	n.must(n.addToken("alice"))
-	old := n.backUpAll()
-	n.must(n.revoke("alice"))
-	n.must(n.addToken("bob"))
-	n.asEarlierBuild(func(int) bool { return true })
-	n.restoreAll(old)
-	n.recovers()
-	n.Run(30 * time.Second)
-	n.kill(n.leader())
-	n.Run(30 * time.Second)
-	n.Path = n.path
-	n.Run(time.Minute)
-	n.hasTokens("bob")
-}
-
-func TestAnUpgradeOfTheWitnessesKeepsTheReplicasOfARebuildAndBringsBackTheTokens(t *testing.T) {
-	n := newNetwork(t, 3)
-	n.must(n.addToken("alice"))
-	n.asEarlierBuild(func(int) bool { return true })
-	n.withoutEscrow()
-	n.kill(n.replicas...)
-	all, head := []*replica{n.newReplica(), n.newReplica(), n.newReplica()}, n.head()
-	n.config.Replicas, n.config.Rebuild = []core.Peer{all[0].peer, all[1].peer, all[2].peer}, true
-	n.start(all...)
-	n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+8 })
-	n.drop, n.Path = nil, n.path
-	n.Run(time.Minute)
-	n.hasTokens("alice")
-	n.kill(n.leader())
-	n.publishes(3, 10*time.Second)
-}
-
-func TestOrdersAreEscrowedWhileAThresholdOfWitnessesAreUpgraded(t *testing.T) {
-	n := newNetwork(t, 3, func(n *network) { n.keys = fakebls.NewNetwork(5, 3) })
-	n.must(n.addToken("alice"))
-	old := n.backUpAll()
-	n.asEarlierBuild(func(i int) bool { return i == 0 })
-	n.Run(30 * time.Second)
-	leader := n.leader()
-	n.kill(leader)
-	n.Run(5 * time.Second)
-	n.start(leader)
-	n.recovers()
-	n.must(n.revoke("alice"))
-	n.Path = n.path
-	n.restoreAll(old)
-	n.recovers()
-	n.hasTokens()
-}
-
-// Of those that answer first, one is rolled back, and the others have missed the revocation.
-func TestARestoreWaitsForEnoughWitnessesThatKeepEscrows(t *testing.T) {
+// Of those that answer first, two have missed the revocation.
+func TestARestoreWaitsForAThresholdOfAnswersToItsClaim(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.keys = fakebls.NewNetwork(5, 3) })
 	silent := func(first, end int) {
 		n.drop = func(_, to core.Peer, m wire.Message) bool {
@@ -501,32 +383,10 @@ func TestARestoreWaitsForEnoughWitnessesThatKeepEscrows(t *testing.T) {
 	old := n.backUpAll()
 	silent(3, 5)
 	n.must(n.revoke("alice"))
-	n.asEarlierBuild(func(i int) bool { return i == 0 })
-	silent(1, 3)
+	silent(0, 3)
 	n.restoreAll(old)
 	n.Run(30 * time.Second)
 	n.drop, n.Path = nil, n.path
 	n.Run(time.Minute)
 	n.hasTokens()
-}
-
-// The backup is from before the escrow, and version 5 then confirms an order without one.
-func TestBugAnUpgradeUndoesWhatVersion5OrderedAfterARestore(t *testing.T) {
-	if knownbug.Open(t, "F708") {
-		return
-	}
-	n := newNetwork(t, 3)
-	old := n.backUpAll()
-	n.must(n.addToken("alice"))
-	n.withoutEscrow()
-	n.restoreAll(old)
-	n.recovers()
-	n.must(inEffect(n.addToken("bob")))
-	n.kill(n.replicas...)
-	n.drop = nil
-	n.start(n.replicas...)
-	n.recovers()
-	if !slices.ContainsFunc(testnet.Must(n.leader().Tokens()), func(t *fsm.Token) bool { return t.Name == "bob" }) {
-		t.Error("the token is gone")
-	}
 }

@@ -13,9 +13,14 @@ import (
 func TestBugARepeatIsPublishedTwiceInABusyZone(t *testing.T) {
 	t.Parallel()
 	long(t)
-	for _, others := range []int{1000, fsm.Retention + 2000} {
-		t.Run(fmt.Sprint("after ", others, " others"), func(t *testing.T) {
-			n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })
+	const many, short = fsm.Retention + 2000, 50 * time.Millisecond
+	for _, c := range []struct {
+		others, replicas int
+		interval, later  time.Duration
+	}{{1000, 3, time.Second, time.Second}, {many, 3, time.Second, time.Second}, {many, 1, short, short}, {many, 1, short, time.Second}} {
+		t.Run(fmt.Sprint("after ", c.others, " others, every ", c.interval, " and then ", c.later), func(t *testing.T) {
+			others := c.others
+			n := newNetwork(t, c.replicas, func(n *network) { n.config.LogSize, n.config.Interval = 0, c.interval })
 			first, later := n.change("a"), n.change("a")
 			n.insist(first)
 			n.insist(later)
@@ -36,7 +41,12 @@ func TestBugARepeatIsPublishedTwiceInABusyZone(t *testing.T) {
 				n.Wake(leader.peer)
 				n.Run(100 * time.Millisecond)
 			}
-			n.publishes(3, 10*time.Second)
+			n.Run(3 * time.Second)
+			if c.later != c.interval {
+				n.kill(n.replicas...)
+				n.config.Interval = c.later
+				n.start(n.replicas...)
+			}
 			n.insist(first)
 			if again := n.awaitPublished(first, 10*time.Second); again != number {
 				t.Errorf("it was in statement %d, and %v later it is in %d too, where it undoes a later change", number, n.Now().Sub(began).Round(time.Second), again)

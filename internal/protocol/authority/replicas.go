@@ -28,20 +28,13 @@ func (r *Replica) replicas() []core.Peer {
 	return r.config.Replicas
 }
 
-// noteEscrowKept notes whether the witnesses have kept an escrow ever since this replica last had a leader. If not, a
-// removal that it has missed, and every order after that, may be on the other replicas' disks alone.
-func (r *Replica) noteEscrowKept() {
-	kept, _ := r.directory.MostKeep()
-	r.escrowKept = kept && (r.escrowKept || r.log.Leader() != "" && r.log.CaughtUp())
-}
-
 // escrowFounders reports whether a rebuild may end: the witnesses hold its replicas, and can tell a disk from before
 // it that its own are out of date. There is no escrow before the first order, so if need be the founders are made one.
 // A leader that lacks the key to which the log is being handed over can make none, and only publishes that handover.
 func (r *Replica) escrowFounders() bool {
 	o := &r.leading.orders
 	rebuilt := r.config.Rebuild && r.head.Number > 0 && (r.log.InNewGroup() || r.leading.depth.from != 0)
-	if _, kept := r.directory.MostKeep(); !rebuilt || !kept || r.keyFor(r.top().Roster) == nil {
+	if !rebuilt || r.keyFor(r.top().Roster) == nil {
 		return true
 	}
 	if r.state.Revision == 0 {

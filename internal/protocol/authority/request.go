@@ -256,9 +256,9 @@ func (r *Replica) onStored(from core.Peer, d cosign.Digest) {
 // onForward takes a change or an old refusal to the gate, and proposes an operator's entry, which the sender has checked.
 //
 // The sender knew of no verdict on the entry when it sent the message. That may be long ago, so the
-// leader must remember all verdicts since. A sender of version 5 does not say when it was.
+// leader must remember all verdicts since.
 func (r *Replica) onForward(m *wire.Forward) {
-	if r.leading == nil || m.Term != 0 && (m.Term != r.leading.term || !r.horizon().precedes(m)) {
+	if r.leading == nil || m.Term != r.leading.term || !r.horizon().precedes(m) {
 		return
 	}
 	entry, err := fsm.Decode(m.Entry)
@@ -267,7 +267,7 @@ func (r *Replica) onForward(m *wire.Forward) {
 	}
 	switch e := entry.(type) {
 	case *fsm.Change:
-		e.Base, e.AsOf = m.Base, r.releasedBefore(func(k mark) bool { return m.Term != 0 && k.index > m.Applied })
+		e.Base, e.AsOf = m.Base, r.releasedBefore(func(k mark) bool { return k.index > m.Applied })
 		if !r.backlogFull(len(e.Data), r.leading.proposedBytes) {
 			r.leading.gate.Offer(e)
 			r.judge()

@@ -5,25 +5,30 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/internal/protocol/authority/consensus"
 	"halden.example/halden/internal/protocol/core"
 )
 
 // A disk from before the group changed elects a leader among too few, and the rest may have one of their own.
-// Only the witnesses can tell it so: by the list of replicas in their escrow or, where that is missing, as
-// after a leader of version 5, by a log that goes on. In a rebuild, the operator has made sure that no other replica runs.
+// Only the witnesses can tell it so: by the list of replicas in their escrow or, where the change
+// was not yet safe, by a log that goes on. Only the operator can say that a replica is gone.
 
 // leadsAMinority reports whether a leader in doubt may have its list of replicas from the escrow, and is followed by
 // no majority of them. The rest may then have a leader. Those who follow this one have given up any other log.
 // A log that is being restored has no marker, which tells the next leader too.
 func (r *Replica) leadsAMinority() bool {
-	if !r.log.Doubt() || r.config.Rebuild || r.state.Revision == 0 {
+	if !r.log.Doubt() || r.state.Revision == 0 {
 		return false
 	}
 	if generation, _ := r.state.Marker(); generation != 0 {
 		return false
 	}
-	followers := slices.DeleteFunc(slices.Clone(r.replicas()), func(p core.Peer) bool { return !r.log.HasJoinedTerm(p) })
-	return len(followers) <= len(r.replicas())/2
+	absent := len(r.notFollowing())
+	return absent > 0 && 2*absent >= len(r.config.withoutGone(r.replicas()))
+}
+
+func (r *Replica) notFollowing() []core.Peer {
+	return slices.DeleteFunc(r.config.withoutGone(r.replicas()), r.log.HasJoinedTerm)
 }
 
 // awaitsMajority reports whether the leader leads a minority. What the witnesses have told it then grows
@@ -36,7 +41,7 @@ func (r *Replica) awaitsMajority() bool {
 	}
 	g.inquiry, g.orders, g.standstill = nil, escrowing{}, standstill{}
 	if g.minoritySince = cmp.Or(g.minoritySince, r.now); r.now.Sub(g.minoritySince) > stillFor {
-		r.complain("half or more of the replicas do not follow this one, whose data folder may be old, and may have gone on without it: start them, or if they are gone for good, start this one with --rebuild")
+		r.complain("half or more of the replicas do not follow this one, whose data folder may be old, and may have gone on without it: " + consensus.StartOrName(r.notFollowing()))
 	}
 	return true
 }
@@ -56,7 +61,7 @@ type standstill struct {
 // goes on without it. So it asks the witnesses again and again, until the log has stood still for 5 s.
 func (r *Replica) mayHaveRival() bool {
 	s := &r.leading.standstill
-	if !r.log.Alone() || r.config.Rebuild || r.state.Last() == 0 || r.known <= r.state.Last() && s.since.IsZero() {
+	if !r.log.Alone() || r.state.Last() == 0 || r.known <= r.state.Last() && s.since.IsZero() {
 		return false
 	}
 	if r.known > s.at {

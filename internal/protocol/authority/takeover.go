@@ -30,7 +30,7 @@ const (
 // numbers would be to equivocate.
 //
 // Any statement that has been stamped was lodged, and is known to some of a threshold of witnesses, so that is how many
-// must answer. But version 5 lodges nothing, and what it stamped may be known to a single witness. So the rest
+// must answer. But if over a quarter lie, it may be known to few honest witnesses. So the rest
 // are waited for too, but not for ever, or one could stop the log: limit L11 of the threat model.
 type inquiry struct {
 	roster    *cosign.Roster // whose witnesses are asked
@@ -56,6 +56,7 @@ type report struct {
 	skipped   bool        // the leader goes on without it
 	misfit    *ledger.Tip // the statement that it does not follow, if that is why; or nil
 	sought    time.Time   // since when its payload has been asked for; zero before that
+	retrial   *retrial    // of the waiting changes, after this draft; or nil
 }
 
 // takeOver makes the replicated state agree with the ledger and, if it is in doubt, with
@@ -123,7 +124,8 @@ func (r *Replica) inquire() bool {
 		return true
 	}
 	if q.count >= roster.Threshold && q.endAt.IsZero() {
-		if q.endAt = r.now.Add(stragglersFor); r.config.Rebuild || r.log.InNewGroup() && r.state.Last() > 0 {
+		rebuilding, repeated := r.config.Rebuild || r.log.InNewGroup() && r.state.Last() > 0, !g.standstill.since.IsZero()
+		if q.endAt = r.now.Add(stragglersFor); rebuilding && !repeated {
 			q.endAt = r.now.Add(stragglersInRebuild)
 			r.env.Log.Info("a threshold of witnesses have answered; the rest get a minute", "unheard", len(roster.Witnesses)-q.count)
 		}
@@ -303,13 +305,19 @@ func (r *Replica) adoptReport(before *ledger.Tip, o *report) {
 			}
 			return
 		}
+		if o.retrial.waits() {
+			return
+		}
 		r.expectWork(len(payload))
-		if _, err = before.Extend(o.statement, payload); err == nil {
-			r.env.Log.Warn("taking over a statement that only the witnesses remember", "number", o.number, "signers", len(o.signers))
-			if r.couldHaveIssued(o, s, payload) || r.drop(r.state.Foresee(r.leading.proposed)) {
-				if e, err := adoption(o.statement, payload, false); err == nil {
-					r.adopt(e)
-				}
+		var after *ledger.Tip
+		if after, err = before.Extend(o.statement, payload); err == nil {
+			e, err := adoption(o.statement, payload, false)
+			if err != nil {
+				return
+			}
+			if wrong, known := r.wrongAfter(o, e, before.Snapshot, after.Snapshot); known {
+				r.env.Log.Warn("taking over a statement that only the witnesses remember", "number", o.number, "signers", len(o.signers), "changes_dropped", len(wrong))
+				r.adopt(e, wrong)
 			}
 			return
 		}
@@ -321,18 +329,31 @@ func (r *Replica) adoptReport(before *ledger.Tip, o *report) {
 	r.again()
 }
 
-// adopt proposes a statement that has been checked against its payload.
-func (r *Replica) adopt(e *fsm.Adopt) bool {
-	if !r.propose(e) {
+// adopt proposes a statement that has been checked against its payload, and drops changes that must not follow it.
+// Those in the backlog go before it, and those of the statements that it replaces can go only after.
+func (r *Replica) adopt(e *fsm.Adopt, wrong []*fsm.Change) bool {
+	var waiting, replaced []*fsm.Change
+	for _, c := range wrong {
+		if _, number, _ := r.state.Receipt(c.ID); number == 0 {
+			waiting = append(waiting, c)
+		} else {
+			replaced = append(replaced, c)
+		}
+	}
+	if !r.drop(waiting) || !r.propose(e) {
 		return false
 	}
 	r.leading.adopting = e.Number
 	r.counters.Adopted++
-	var replaced []*fsm.Change
+	return r.drop(replaced)
+}
+
+// replacedBy returns the changes of the statements that e would replace.
+func (r *Replica) replacedBy(e *fsm.Adopt) (replaced []*fsm.Change) {
 	if own := r.state.Statement(e.Number); own != nil && !bytes.Equal(own.Bytes, e.Bytes) {
 		for n := e.Number; n <= r.state.Last(); n++ {
 			replaced = slices.Concat(replaced, r.state.Statement(n).Batch, r.state.Statement(n).Inline)
 		}
 	}
-	return r.drop(replaced)
+	return replaced
 }

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
@@ -195,7 +194,7 @@ func TestAReplicaThatCannotKnowOfARemovalDoesNotHearTheThief(t *testing.T) {
 					return last
 				}
 				before := says()
-				// It claims to speak version 5, and to lead, and to have founded a newer group.
+				// It claims to lead, and to have founded a newer group.
 				newer := &wire.Raft{Group: heartbeat.Group + 1, Body: testnet.Must(proto.Marshal(&raftpb.Message{To: &before.ID, Term: new(uint64(1))}))}
 				for range 20 {
 					victim.Receive(removed.peer, &wire.Keepalive{ID: 7})
@@ -209,40 +208,5 @@ func TestAReplicaThatCannotKnowOfARemovalDoesNotHearTheThief(t *testing.T) {
 				n.recovers()
 			})
 		}
-	}
-}
-
-// speakVersion5 takes from the messages of those replicas what version 5 lacks.
-func (n *network) speakVersion5(old ...*replica) {
-	n.drop = func(from, _ core.Peer, m wire.Message) bool {
-		if !slices.ContainsFunc(old, func(r *replica) bool { return r.peer == from }) {
-			return false
-		}
-		if k, ok := m.(*wire.Keepalive); ok {
-			k.Leader, k.Applied, k.Members, k.Known, k.Clear = cosign.Hash{}, 0, 0, 0, false
-			k.Blank, k.Fitness = false, wire.Fitness{Able: k.Fitness.Able, Head: k.Fitness.Head, Answers: k.Fitness.Answers, Quorum: k.Fitness.Quorum}
-		}
-		_, proof := m.(*wire.Proof)
-		return proof
-	}
-}
-
-func TestReplicasOfVersion5AreHeardWithoutAProof(t *testing.T) {
-	t.Parallel()
-	for _, fault := range []string{"restart", "restart with one other", "empty disk"} {
-		t.Run(fault, func(t *testing.T) {
-			n := newNetwork(t, 3)
-			r, others := n.followers()[0], []*replica{n.leader(), n.followers()[1]}
-			n.speakVersion5(others...)
-			n.Run(2 * time.Second)
-			switch n.kill(r); fault {
-			case "restart with one other":
-				n.kill(others[0])
-			case "empty disk":
-				n.wipe(r)
-			}
-			n.start(r)
-			n.recovers()
-		})
 	}
 }

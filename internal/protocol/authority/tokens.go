@@ -48,14 +48,14 @@ func (r *Replica) AddToken(t fsm.Token, done func(error)) {
 	r.setToken(t, func() error {
 		old := r.state.Token(t.Name)
 		switch twin := slices.IndexFunc(r.state.Tokens, func(other *fsm.Token) bool { return other.Hash == t.Hash }); {
-		case old != nil && old.Hash == t.Hash && slices.Equal(old.Scope, t.Scope):
+		case t.Equal(old):
 			return nil
 		case old != nil:
 			return fmt.Errorf("%w: there is another token called %s: revoke it first, or choose a new name", ErrConflict, t.Name)
 		case twin >= 0:
 			return fmt.Errorf("%w: that secret is %s's already", ErrConflict, r.state.Tokens[twin].Name)
 		case !r.state.HasRoomFor(&t):
-			return fmt.Errorf("%w: there can be at most %d tokens, and %d MiB of them", ErrInvalid, fsm.MaxTokens-1, fsm.MaxTokenBytes>>20)
+			return fmt.Errorf("%w: there can be at most %d tokens, and %d MiB of them", ErrInvalid, fsm.MaxTokens, fsm.MaxTokenBytes>>20)
 		}
 		return errWaiting
 	}, done)

@@ -101,3 +101,19 @@ func TestANewTokenOfTheSameNameDoesNotReviveTheOldSecret(t *testing.T) {
 		t.Errorf("a change with the revoked token: %v", err)
 	}
 }
+
+func TestTheRightToForceOutlastsACompactionAndARebuild(t *testing.T) {
+	n := newNetwork(t, 1, mayRebuild)
+	trusted := tokenOf("trusted")
+	trusted.MayForce = true
+	n.must(n.addToken("plain"))
+	n.must(n.call(n.leader(), func(done func(error)) { n.leader().AddToken(trusted, done) }))
+	n.Run(2 * time.Minute)
+	for _, fault := range []func(){func() { n.restoreAll(n.backUpAll()) }, n.rebuild} {
+		fault()
+		n.recovers()
+		if all := testnet.Must(n.leader().Tokens()); len(all) != 2 || all[0].MayForce || !all[1].MayForce {
+			t.Fatalf("the tokens are %+v and %+v", all[0], all[1])
+		}
+	}
+}

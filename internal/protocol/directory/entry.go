@@ -83,7 +83,7 @@ func (e *Entry) Speaks(version int) bool { return e.release.Version >= version }
 
 // KeepsNothing reports whether its last hello came from a release that takes no deposit, draft or escrow.
 func (e *Entry) KeepsNothing() bool {
-	return e.Speaks(wire.Oldest) && !(e.keeps && e.Speaks(wire.Keeping))
+	return e.Speaks(wire.Oldest) && !e.keeps
 }
 
 // Trip returns the round trip that the witness claims, or a guess.

@@ -63,32 +63,6 @@ func (s *Server) Common(most int) int {
 	return s.Common(most - 1)
 }
 
-// MostSpeak reports whether those who say that they lack a version could all be spared.
-// It is for what they can do without. Unlike a version in use, a quarter cannot hold it back.
-func (s *Server) MostSpeak(version int) bool {
-	lack := 0
-	for claimed, n := range s.Versions() {
-		if claimed < version {
-			lack += n
-		}
-	}
-	return lack <= len(s.roster.Witnesses)-s.roster.Threshold
-}
-
-// MostKeep reports whether a threshold of the witnesses keep deposits, drafts and escrows: surely,
-// since they have said so, or maybe, since they have not said otherwise.
-func (s *Server) MostKeep() (surely, maybe bool) {
-	keep, unheard := 0, 0
-	for _, e := range s.Entries() {
-		if !e.Speaks(wire.Oldest) {
-			unheard++
-		} else if !e.KeepsNothing() {
-			keep++
-		}
-	}
-	return keep >= s.roster.Threshold, keep+unheard >= s.roster.Threshold
-}
-
 // LacksDeposits reports whether a witness has lately said hello from a release that keeps no deposits.
 func (s *Server) LacksDeposits(p core.Peer) bool {
 	e := s.Find(p)

@@ -78,39 +78,6 @@ func (d *Writer) Commonest() (entries [][]byte, done bool) {
 	return entries, true
 }
 
-// Blind reports whether so many witnesses have been rolled back to version 5, or are not upgraded yet, that a
-// claim can miss a safe escrow, and the rest are no threshold. Of 2,000 that takes 800, which is more than may lie.
-func (d *Writer) Blind() bool {
-	count := d.count(d.keepsNothing)
-	all, threshold := len(d.roster.Witnesses), d.roster.Threshold
-	return count >= 2*threshold-all && all-count < threshold
-}
-
-// MayMiss reports whether those whose answers to the claim count could all lack a safe escrow, though the writer is not
-// [Writer.Blind] and more could answer. That takes witnesses of version 5, and a threshold of two thirds or less.
-func (d *Writer) MayMiss(own Rank) bool {
-	if d.found.above(own) {
-		own = d.found
-	}
-	answered := d.count(func(p core.Peer) bool { return d.byPeer[p].answered && !d.byPeer[p].reported.above(own) })
-	return answered <= len(d.roster.Witnesses)-d.roster.Threshold && !d.Blind()
-}
-
-func (d *Writer) count(is func(core.Peer) bool) (count int) {
-	for i := range d.roster.Witnesses {
-		if is(core.Witness(d.roster, i)) {
-			count++
-		}
-	}
-	return count
-}
-
-// Mute has every witness count as one of version 5 from now on: none is sent an escrow, and none is waited for.
-func (d *Writer) Mute() { d.muted = true }
-
-// Muted reports whether [Writer.Mute] has been called.
-func (d *Writer) Muted() bool { return d.muted }
-
 // OnlyAdds reports whether the escrow that [Writer.Claim] has found is of the same ballot and revision as own.
 func (d *Writer) OnlyAdds(own Rank) bool {
 	own.Approvals = d.found.Approvals

@@ -53,7 +53,6 @@ type Writer struct {
 	ballot       uint64          // 0 before the claim
 	outbid       uint64          // the highest that is known of another leader
 	spoilt       bool            // see [Writer.Spoilt]
-	muted        bool            // see [Writer.Mute]
 
 	question  *wire.Escrow // what the witnesses are asked; nil at first
 	witnesses []*witness   // of both rosters
@@ -269,20 +268,11 @@ func (d *Writer) has(w *witness) bool {
 	return w.answered && w.serial >= d.question.Label.Serial && (w.hasFile || !w.inPanel)
 }
 
-// lacksVersion reports whether w says that it cannot keep an escrow. It then counts as one that has
-// answered, and holds nothing. A liar could say that anyway, and an upgrade must stop nothing.
-func (d *Writer) lacksVersion(w *witness) bool { return d.muted || d.keepsNothing(w.peer) }
-
-func (d *Writer) keepsNothing(p core.Peer) bool {
-	e := d.Directory.Find(p)
-	return e != nil && e.KeepsNothing()
-}
-
 // enough reports whether something holds of a threshold of a roster's witnesses.
 func (d *Writer) enough(roster *cosign.Roster, holds func(*witness) bool) bool {
 	count := 0
 	for i := range roster.Witnesses {
-		if w := d.byPeer[core.Witness(roster, i)]; w != nil && (holds(w) || d.lacksVersion(w)) {
+		if w := d.byPeer[core.Witness(roster, i)]; w != nil && holds(w) {
 			count++
 		}
 	}
@@ -297,9 +287,7 @@ func (d *Writer) Safe(roster *cosign.Roster) uint64 {
 	}
 	serials := make([]uint64, len(roster.Witnesses))
 	for i := range serials {
-		if w := d.byPeer[core.Witness(roster, i)]; w != nil && d.lacksVersion(w) {
-			serials[i] = d.question.Label.Serial
-		} else if w != nil {
+		if w := d.byPeer[core.Witness(roster, i)]; w != nil {
 			serials[i] = w.serial
 		}
 	}
@@ -322,7 +310,7 @@ func (d *Writer) Inherited(file cosign.Digest, revision, confirmed uint64, refus
 func (d *Writer) SafeFile() cosign.Digest {
 	count := 0
 	for _, w := range d.witnesses {
-		if w.inPanel && (w.hasFile || d.lacksVersion(w)) {
+		if w.inPanel && w.hasFile {
 			count++
 		}
 	}
@@ -377,5 +365,5 @@ func (d *Writer) isDue(w *witness, now time.Time, busy bool) bool {
 		return false
 	}
 	// One that has not said hello yet may still be within reach. One of neither roster is not.
-	return e != nil && (e.Index >= 0 || e.Contact.Address != "") && !d.lacksVersion(w)
+	return e != nil && (e.Index >= 0 || e.Contact.Address != "")
 }

@@ -84,15 +84,13 @@ func (s shape) coder() reedsolomon.Encoder {
 }
 
 // encode returns the symbols of one block of a segment, without their signature, and
-// the root of their tree. The first k symbols are the block itself, compressed if that is
-// allowed and makes it shorter.
-func encode(d cosign.Digest, segment []byte, block int, mayPack bool) ([]*wire.Symbol, wire.Node) {
+// the root of their tree. The first k symbols are the block itself, compressed if that
+// makes it shorter.
+func encode(d cosign.Digest, segment []byte, block int, pack func(dst, src []byte) []byte) ([]*wire.Symbol, wire.Node) {
 	s := shapeOf(d.Size, block, 0)
 	data := segment[s.from:s.to]
-	if mayPack {
-		if packed := s2.Encode(nil, data); len(packed) < len(data) {
-			s, data = shapeOf(d.Size, block, len(packed)), packed
-		}
+	if packed := pack(nil, data); len(packed) < len(data) {
+		s, data = shapeOf(d.Size, block, len(packed)), packed
 	}
 	all := make([]byte, s.n*s.size)
 	copy(all, data)

@@ -39,7 +39,7 @@ func (s *Sender) SendLean(data []byte) *Transfer {
 func (s *Sender) await(t *Transfer) {
 	c := t.confirmation
 	for _, i := range s.env.Rand.Perm(len(s.config.Roster.Witnesses)) {
-		if len(c.silent) < sampleSize && s.config.Alive(i) && s.config.Confirms(i) {
+		if len(c.silent) < sampleSize && s.config.Alive(i) {
 			c.silent = append(c.silent, core.Witness(s.config.Roster, i))
 		}
 	}

@@ -27,7 +27,7 @@ func TestBugSegmentsFillAWitnesssMemory(t *testing.T) {
 		data[0] = byte(i)
 		d := cosign.DigestOf(data)
 		for block := range blocksIn(d.Size) {
-			symbols, root := encode(d, data, block, false)
+			symbols, root := encode(d, data, block, unpacked)
 			symbols[0].Sent = n.Wall().UnixMilli()
 			signature := ed25519.Sign(n.keys.Authority.PrivateKey(), signed(n.keys.Roster.Origin, symbols[0], root))
 			for _, s := range symbols[:shapeOf(d.Size, block, 0).k] {

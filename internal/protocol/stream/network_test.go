@@ -28,7 +28,6 @@ type network struct {
 
 	// tamper may replace a message, or return nil to lose it.
 	tamper  func(from, to int, m wire.Message) wire.Message
-	older   bool // the version in use lacks packing
 	delay   time.Duration
 	symbols map[int]int // sent by each witness, and at -1 by the leader
 }
@@ -87,10 +86,8 @@ func newNetwork(t *testing.T, witnesses int) *network {
 func (n *network) newLeader() {
 	n.Start(leader, nil, func(env core.Env) core.Machine {
 		n.sender = NewSender(env, SenderConfig{
-			Confirms: func(int) bool { return true },
-			Roster:   n.keys.Roster, Pacer: pacer.New(env), Alive: func(i int) bool { return !n.witnesses[i].dead },
-			MayPack: func() bool { return !n.older },
-			Sign:    func(message []byte) []byte { return ed25519.Sign(n.keys.Authority.PrivateKey(), message) },
+			Roster: n.keys.Roster, Pacer: pacer.New(env), Alive: func(i int) bool { return !n.witnesses[i].dead },
+			Sign: func(message []byte) []byte { return ed25519.Sign(n.keys.Authority.PrivateKey(), message) },
 		})
 		return n
 	})

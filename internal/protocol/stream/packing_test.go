@@ -18,14 +18,18 @@ func (n *network) halfRepeats(size int) (data []byte) {
 	return data[:size]
 }
 
-func TestBlocksArePackedOnlyIfTheVersionAllows(t *testing.T) {
-	for older, want := range map[bool]int{true: 48, false: 26} {
+func unpacked(_, src []byte) []byte { return src }
+
+var packers = map[bool]func(dst, src []byte) []byte{true: s2.Encode, false: unpacked}
+
+func TestPackingSavesSymbols(t *testing.T) {
+	for packed, want := range map[bool]int{false: 48, true: 26} {
 		n := newNetwork(t, 16)
-		n.older = older
+		n.sender.pack = packers[packed]
 		data := n.halfRepeats(BlockSize)
 		n.sendLean(data)
 		if n.Run(time.Second); n.symbols[-1] != want || len(n.lacking(data, nil)) > 0 {
-			t.Errorf("older %v: %d symbols were dealt, and %v lack it", older, n.symbols[-1], n.lacking(data, nil))
+			t.Errorf("packed %v: %d symbols were dealt, and %v lack it", packed, n.symbols[-1], n.lacking(data, nil))
 		}
 	}
 }
@@ -41,8 +45,8 @@ func TestANewLeaderMayPackABlockOtherwise(t *testing.T) {
 	data := n.halfRepeats(BlockSize)
 	n.send(data)
 	n.Run(100 * time.Millisecond)
-	n.older = true
 	n.newLeader()
+	n.sender.pack = unpacked
 	n.send(data)
 	if n.Run(100 * time.Millisecond); len(n.lacking(data, nil)) > 0 {
 		t.Errorf("%v lack it", n.lacking(data, nil))

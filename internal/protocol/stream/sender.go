@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/klauspost/compress/s2"
+
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/pacer"
@@ -35,15 +37,13 @@ type SenderConfig struct {
 	Sign func(message []byte) []byte
 	// Alive reports whether the witness at that index has been heard from lately.
 	Alive func(index int) bool
-	// Confirms reports whether it claims a version that answers [wire.AskWhole].
-	Confirms func(index int) bool
-	// MayPack reports whether the version in use allows compressed blocks.
-	MayPack func() bool
-	Pacer   *pacer.Pacer
+	Pacer *pacer.Pacer
 }
 
 // A Sender is the leader's side of the stream. It lasts for one term and one roster.
 type Sender struct {
+	pack func(dst, src []byte) []byte // the next leader's may give other bytes
+
 	env    core.Env
 	config SenderConfig
 
@@ -105,7 +105,7 @@ func (t *Transfer) Age(now time.Time) time.Duration {
 
 // NewSender returns a Sender with nothing to send.
 func NewSender(env core.Env, config SenderConfig) *Sender {
-	s := &Sender{env: env, config: config, cache: newCache(leaderAnswers), room: cosign.MaxBatch, batchPace: rate.NewLimiter(batchRate, wire.MaxSymbols*wire.SymbolPacket)}
+	s := &Sender{pack: s2.Encode, env: env, config: config, cache: newCache(leaderAnswers), room: cosign.MaxBatch, batchPace: rate.NewLimiter(batchRate, wire.MaxSymbols*wire.SymbolPacket)}
 	s.undealt = make([][]int, groupsIn(len(config.Roster.Witnesses)))
 	return s
 }
@@ -208,7 +208,7 @@ func (s *Sender) next() (*Transfer, pacer.Priority) {
 // code queues the symbols of t's next block, and reports whether it could sign them.
 func (s *Sender) code(t *Transfer) bool {
 	if t.unsigned == nil {
-		t.unsigned, t.root = encode(t.Digest, t.data, t.coded, s.config.MayPack())
+		t.unsigned, t.root = encode(t.Digest, t.data, t.coded, s.pack)
 		shape := shapeIn(t.unsigned[0])
 		s.env.Work.Charge(core.Coding, shape.coded()*(shape.n-shape.k))
 		s.env.Work.Charge(core.Hashing, shape.n*shape.size+4*(shape.to-shape.from)) // packing takes four times as long

@@ -22,7 +22,7 @@ func TestAnyKSymbolsGiveTheBlockBack(t *testing.T) {
 		d := cosign.DigestOf(data)
 		var whole []byte
 		for block := range blocksIn(d.Size) {
-			symbols, root := encode(d, data, block, rapid.Bool().Draw(t, "packed"))
+			symbols, root := encode(d, data, block, packers[rapid.Bool().Draw(t, "packed")])
 			shape := shapeIn(symbols[0])
 			some := rapid.Permutation(symbols).Draw(t, "order")[:shape.k]
 			if slices.ContainsFunc(some, func(m *wire.Symbol) bool { return !wellFormed(m) || rootOf(m) != root }) {

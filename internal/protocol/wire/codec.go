@@ -72,6 +72,14 @@ func Number[T ~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, v 
 	*v, c.data = T(u), c.data[n:]
 }
 
+// More reports whether to code a last field: if it is wanted, or in decoding if it is there.
+func (c *Codec) More(wanted bool) bool {
+	if c.decoding {
+		return len(c.data) > 0
+	}
+	return wanted
+}
+
 // Optional codes a last number, which is left out if it is 0.
 func (c *Codec) Optional(v *uint64) {
 	if c.decoding && len(c.data) == 0 || !c.decoding && *v == 0 {

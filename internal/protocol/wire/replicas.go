@@ -34,11 +34,12 @@ type Raft struct {
 	// Busy is how long a leader expects to be silent.
 	Busy time.Duration
 	// Beat numbers a leader's regular heartbeats from 1, and likewise every copy of a follower's answers to
-	// heartbeats and appends. It is 0 in any other message. Version 5 lacks it.
+	// heartbeats and appends. It is 0 in any other message.
 	Beat uint64
-	// Applied and Last are how far a leader's log is committed, and where it ends. Only
-	// heartbeats have them, and version 5 lacks them.
+	// Applied and Last are how far a leader's log is committed, and where it ends. Only heartbeats have them.
 	Applied, Last uint64
+	// Imported says that a leader's log may have orders that were never offered to the escrow.
+	Imported bool
 }
 
 func (m *Raft) Code(c *Codec) {
@@ -50,12 +51,11 @@ func (m *Raft) Code(c *Codec) {
 	Number(c, &m.Secured)
 	Number(c, &m.Successor)
 	Number(c, &m.Busy)
-	if !c.decoding || len(c.data) > 0 {
-		Number(c, &m.Beat)
-	}
-	if !c.decoding || len(c.data) > 0 {
-		Number(c, &m.Applied)
-		Number(c, &m.Last)
+	Number(c, &m.Beat)
+	Number(c, &m.Applied)
+	Number(c, &m.Last)
+	if c.More(true) {
+		c.Bool(&m.Imported)
 	}
 }
 
@@ -76,10 +76,9 @@ type Keepalive struct {
 
 	Fitness Fitness
 	Release Release
-	// Leader is the hash of its leader's name, or zero if it has none. Version 5 lacks it.
+	// Leader is the hash of its leader's name, or zero if it has none.
 	Leader cosign.Hash
 
-	// The rest is zero from version 5.
 	Applied uint64 // the last index that it has applied
 	Members uint64 // a fingerprint of the members as of that
 	Known   uint64 // a fingerprint of the names of all the replicas that it knows of, with its own
@@ -87,21 +86,18 @@ type Keepalive struct {
 	Blank   bool   // its log has been begun, has no statement, and is in doubt
 }
 
-// AnswersChallenges reports whether the sender knows [Challenge].
-func (m *Keepalive) AnswersChallenges() bool { return m.Members != 0 }
-
 // Fitness is a replica's own view of how well it could lead.
 type Fitness struct {
 	Able    bool          // its disk, clock, key and ledger are in order
 	Head    uint64        // the newest statement that it serves
 	Answers int           // to its latest poll of witnesses, if it has had reason for one
 	Quorum  time.Duration // its round trip to a majority of replicas
-	Lacking bool          // it may not have all that its log names. Version 5 does not say
-	Given   uint64        // the last statement of which a certificate may have left the authority. Likewise
-	Unsure  bool          // it cannot tell that, as only a leader can. Likewise
-	History History       // version 5 lacks it
-	Greeted bool          // a threshold of witnesses have lately said hello to it. Likewise
-	Cramped bool          // its disk refuses writes that no tick waits for. Likewise
+	Lacking bool          // it may not have all that its log names
+	Given   uint64        // the last statement of which a certificate may have left the authority
+	Unsure  bool          // it cannot tell that, as only a leader can
+	History History       // how much of the published log it lacks
+	Greeted bool          // a threshold of witnesses have lately said hello to it
+	Cramped bool          // its disk refuses writes that no tick waits for
 }
 
 // History counts the published statements that a replica lacks.
@@ -109,7 +105,7 @@ type History struct {
 	Pruned  uint64 // for good
 	Missing uint64 // until it has fetched them
 	Limited bool   // it has limits, and so will prune
-	// Extents are those of its statements and of its certificates. From an earlier build they are zero.
+	// Extents are those of its statements and of its certificates.
 	Extents [2]Extent
 }
 
@@ -174,23 +170,22 @@ func (m *Keepalive) Code(c *Codec) {
 }
 
 // Committed tells a replica that has missed a change of members, while there is no leader
-// to do so, of an entry that is committed. Version 5 lacks it.
+// to do so, of an entry that is committed.
 type Committed struct {
 	Group, Index, Term uint64
 	Image              cosign.Digest // of all that the log comes to there, or zero if that is not on offer
 	Doubt              bool          // the sender's log may have lost committed entries
-	Memo               Memo          // of the image. Earlier builds send none
+	Memo               Memo          // of the image
 }
 
 // A Memo is what the replicated log's entries say beyond their state. It is zero if that is not known.
 type Memo struct {
-	Ballot, Term uint64 // of the leader that last had all the waiting changes
-	Gap          uint64 // the state may lack the receipts of statements up to this one
+	Gap uint64 // the state may lack the receipts of statements up to this one
 }
 
 func (m *Memo) Code(c *Codec) {
-	Number(c, &m.Ballot)
-	Number(c, &m.Term)
+	Number(c, new(uint64)) // two numbers have no use
+	Number(c, new(uint64))
 	Number(c, &m.Gap)
 }
 
@@ -208,8 +203,7 @@ func (m *Committed) Code(c *Codec) {
 // Forward asks the leader to put an entry in the replicated log. There is no
 // answer: the sender sees it there, or asks again.
 type Forward struct {
-	Entry []byte
-	// The rest is zero from version 5.
+	Entry   []byte
 	Term    uint64      // in which the receiver was thought to lead
 	Applied uint64      // up to this index, the sender's log had no verdict on the entry
 	Base    cosign.Hash // if not zero, the root of the only zone to which a change may be made
@@ -238,12 +232,12 @@ type Stored struct{ Digest cosign.Digest }
 
 func (m *Stored) Code(c *Codec) { c.Digest(&m.Digest) }
 
-// NotStored answers [Store] while the sender lacks the bytes. Version 5 says nothing then.
+// NotStored answers [Store] while the sender lacks the bytes.
 type NotStored struct{ Digest cosign.Digest }
 
 func (m *NotStored) Code(c *Codec) { c.Digest(&m.Digest) }
 
-// A Challenge asks a replica to show that it has the authority's key. Version 5 lacks it.
+// A Challenge asks a replica to show that it has the authority's key.
 type Challenge struct{ Nonce uint64 }
 
 func (m *Challenge) Code(c *Codec) { Number(c, &m.Nonce) }

@@ -5,15 +5,8 @@ import "errors"
 // Version is the newest version of the protocol that this release speaks, and Oldest the
 // oldest: the one before it, if there is one. docs/upgrades.md has the rules for raising them.
 const (
-	Version = 6
-	Oldest  = 5
-)
-
-// The first version that has each of these.
-const (
-	Packing    = 6 // see [Symbol]
-	Confirming = 6 // see [AskWhole]
-	Keeping    = 6 // see Keeps in [Hello]
+	Version = 7
+	Oldest  = 6
 )
 
 // MaxExtension bounds the fields that a later release may add to the end of a message.

@@ -16,8 +16,7 @@ import (
 // stream sends a segment to the witnesses, as a leader would.
 func (n *network) stream(segment []byte) cosign.Digest {
 	s := stream.NewSender(n.env, stream.SenderConfig{
-		MayPack: func() bool { return true },
-		Roster:  n.keys.Roster, Pacer: pacer.New(n.env), Alive: func(int) bool { return true },
+		Roster: n.keys.Roster, Pacer: pacer.New(n.env), Alive: func(int) bool { return true },
 		Sign: func(message []byte) []byte { return ed25519.Sign(n.keys.Authority.PrivateKey(), message) },
 	})
 	t := s.Send(segment)

@@ -55,11 +55,7 @@ type Application interface {
 	Flush() error
 	// Blank reports whether the state has no record of any work, as after a start with empty disks.
 	Blank() bool
-	// Escrows reports whether what an operator orders is kept outside the group too.
-	Escrows() bool
-	// Escrowed reports whether the orders can be had from there. It need only find out while [Node.WouldGiveUp].
-	Escrowed() bool
-	// MissedNothing reports whether that has been so since it last had a leader, and the work has not gone on for long past this state.
+	// MissedNothing reports whether the work has not gone on for long past this state.
 	MissedNothing() bool
 	// Replicas lists the replicas that should be members, in order of preference.
 	Replicas() []core.Peer
@@ -85,6 +81,8 @@ type Config struct {
 	//
 	// It is on only in a rebuild: see Replica.Rebuild in package config, and journal/raft-on-disks-that-forget.md.
 	Refound bool
+	// Gone are the replicas that the operator has given up. No other is, however long it is silent.
+	Gone []core.Peer
 	// Configured are the replicas that would found a group if all disks were empty.
 	Configured []core.Peer
 	// Newcomers, if not nil, returns the replicas that the log does not list, and that
@@ -115,7 +113,6 @@ type Node struct {
 	sender
 	changing    uint64    // the index of the last change of members that it proposed
 	membersTerm uint64    // its own term when the members last changed, or when it started
-	applying    uint64    // see [Node.Applying]
 	tendAt      time.Time // when the members are next looked at
 
 	strandedSince   time.Time // since when only the wait has kept it from founding the group anew

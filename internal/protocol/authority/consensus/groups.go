@@ -42,7 +42,7 @@ func (n *Node) superseded() bool {
 	}
 	own, other := false, false
 	for name := range n.peers {
-		if p := n.live(name); p != nil && p.AnswersChallenges() && p.Leader == hashOf(name) && !p.Fitness.Unsure {
+		if p := n.live(name); p != nil && p.Leader == hashOf(name) && !p.Fitness.Unsure {
 			own, other = own || p.Group == n.store.group, other || p.Group != n.store.group
 		}
 	}

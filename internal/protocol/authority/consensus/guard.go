@@ -54,7 +54,14 @@ type goal struct {
 func (n *Node) Doubt() bool { return n.doubt }
 
 // EndDoubt ends a leader's doubt.
-func (n *Node) EndDoubt() { n.doubt, n.newGroup = false, false }
+func (n *Node) EndDoubt() {
+	n.doubt, n.newGroup = false, false
+	n.store.setImported(false)
+}
+
+// Imported reports whether version 5 has had a hand in the log since a leader last ended its doubt.
+// The log may then have orders that were never offered to the escrow. A follower takes this from its leader, with the log.
+func (n *Node) Imported() bool { return n.store.imported }
 
 // InNewGroup reports whether the node has been in doubt ever since it founded its group, or entered it.
 func (n *Node) InNewGroup() bool { return n.newGroup }
@@ -210,7 +217,7 @@ func (n *Node) receiveRaft(from core.Peer, envelope *wire.Raft) {
 		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if m.GetTerm() >= n.Term() {
-			if n.believes(m.GetTerm(), envelope) && !n.ignores(from, m.GetTerm(), envelope.Beat) {
+			if n.believes(from, m.GetTerm(), envelope) && !n.ignores(from, m.GetTerm(), envelope.Beat) {
 				n.follow(from, m, envelope)
 			}
 			return
@@ -229,6 +236,7 @@ func (n *Node) follow(from core.Peer, m *raftpb.Message, envelope *wire.Raft) {
 	}
 	n.doubt = envelope.Doubt || n.doubt && !n.upToDate()
 	n.newGroup = n.newGroup && n.doubt
+	n.store.setImported(envelope.Imported || n.store.imported && n.doubt)
 	switch m.GetType() {
 	case raftpb.MsgApp:
 		if wellFormed(m) {
@@ -332,7 +340,7 @@ func (n *Node) discard() {
 // startEmpty goes on from a log that has just been emptied in memory.
 func (n *Node) startEmpty() {
 	must(n.App.Restore(nil, wire.Memo{}))
-	n.guard = guard{}
+	n.guard, n.store.imported = guard{}, false
 	n.rewrite()
 	n.restart()
 }

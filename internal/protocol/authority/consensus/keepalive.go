@@ -94,12 +94,6 @@ func (n *Node) ReleaseOf(name core.Peer) wire.Release {
 	return wire.Release{}
 }
 
-// RunsEarlier reports whether another replica's last keepalive was of version 5, or of the first builds of version 6.
-func (n *Node) RunsEarlier(name core.Peer) bool {
-	p := n.peers[name]
-	return p != nil && p.Release.Version != 0 && (p.Release.Version < wire.Keeping || !p.AnswersChallenges())
-}
-
 // QuorumTrip returns the round trip within which a majority answers, or last did.
 func (n *Node) QuorumTrip() time.Duration { return n.quorumBy((*peer).trip) }
 

@@ -12,19 +12,29 @@ import (
 // some have lost their votes with their disks. No group is founded while one is silent: it may have the best log.
 // It does so too if all that the configuration lists are in touch, and the log is from before the others were removed.
 func (n *Node) explainLostMajority(living []Member) {
-	absent := func(p core.Peer) bool {
-		return !slices.ContainsFunc(living, func(m Member) bool { return m.Peer == p })
-	}
 	stuck := n.now.Sub(later(n.started, n.leaderHeard)) > yieldFor && n.store.last() > 0 && n.beyondRepair(living)
-	if !stuck || len(living) <= len(n.App.Replicas())/2 && (n.caughtUp || slices.ContainsFunc(n.Configured, absent)) {
+	if !stuck || len(living) <= len(n.App.Replicas())/2 && (n.caughtUp || len(absentFrom(living, n.Configured)) > 0) {
 		return
 	}
-	var silent []string
-	for _, p := range n.App.Replicas() {
-		if absent(p) {
-			silent = append(silent, strings.TrimPrefix(string(p), "@"))
-		}
+	n.Complain("too few of the replicas that answer have their disks to elect a leader: " + StartOrName(absentFrom(living, n.App.Replicas())))
+}
+
+func absentFrom(living []Member, all []core.Peer) []core.Peer {
+	return slices.DeleteFunc(slices.Clone(all), func(p core.Peer) bool {
+		return slices.ContainsFunc(living, func(m Member) bool { return m.Peer == p })
+	})
+}
+
+// StartOrName tells the operator how to end a wait for some replicas.
+func StartOrName(absent []core.Peer) string {
+	return fmt.Sprintf("start %[1]s or, if they will never run again, restart the others with --rebuild --gone %[1]s", Addresses(absent))
+}
+
+// Addresses lists replicas as a flag takes them.
+func Addresses(replicas []core.Peer) string {
+	addresses := make([]string, len(replicas))
+	for i, p := range replicas {
+		addresses[i] = strings.TrimPrefix(string(p), "@")
 	}
-	n.Complain(fmt.Sprintf("too few of the replicas that answer have their disks to elect a leader: start %s; "+
-		"or take any that was removed or is gone for good out of authorities, and restart the others with --rebuild", strings.Join(silent, " and ")))
+	return strings.Join(addresses, ",")
 }

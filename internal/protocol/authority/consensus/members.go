@@ -186,8 +186,7 @@ func (n *Node) applyMembers(e *raftpb.Entry) {
 // lose nothing that was secured, and no other group can be running. So the best log must have
 // caught up since its replica started, which rules out an old disk, and be in no doubt. Enough voters must
 // be as sound that one has each secured entry. And for 3 s none of the founders may know of a replica that is not among them.
-// This replica may still have missed its own removal, and all that was secured without it. So that must be in escrow,
-// and the others must not have gone on for long without it: it cannot know which release they ran meanwhile.
+// This replica may still have missed its own removal, and all that was secured without it. That is in escrow.
 func (n *Node) considerFounding() {
 	own := n.ownKeepalive()
 	var best *wire.Keepalive
@@ -223,8 +222,8 @@ func (n *Node) considerFounding() {
 		n.leaveGroup()
 		return
 	}
-	if n.Refound && n.restarted && len(founders)+elsewhere < len(wanted) && n.now.Sub(n.started) > yieldFor {
-		n.Complain("a rebuild waits for every replica: start them all. Take any that was removed or is gone for good out of authorities or, if an upgrade from version 5 is not finished, start an empty one at its address")
+	if n.Refound && !n.started.IsZero() && !n.caughtUp && len(founders)+elsewhere < len(wanted) && n.now.Sub(n.started) > yieldFor {
+		n.Complain("a rebuild waits for every replica: " + StartOrName(absentFrom(founders, wanted)))
 	}
 	if !n.Refound && elsewhere == 0 && len(founders) < len(wanted) {
 		n.explainLostMajority(founders)
@@ -233,7 +232,7 @@ func (n *Node) considerFounding() {
 		return
 	}
 	if own.LastIndex > 0 && !n.Refound {
-		if !n.caughtUp || n.doubt || !n.securedSurvives() || !n.noOtherIsKnown(wanted) || !n.escrows() || !n.App.MissedNothing() {
+		if !n.caughtUp || n.doubt || !n.securedSurvives() || !n.noOtherIsKnown(wanted) || !n.App.MissedNothing() {
 			n.Complain("a majority of the replicas have lost their disks: start this one with --rebuild to go on from its log")
 			return
 		}
@@ -244,7 +243,6 @@ func (n *Node) considerFounding() {
 	}
 	moved := own.LastIndex > 0 && n.moved()
 	// What the old group may have committed is kept, in case it did.
-	n.applying = 0
 	for _, e := range n.store.after(n.store.applied, math.MaxUint64) {
 		if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
 			n.App.Apply(e.GetData())
@@ -261,13 +259,11 @@ func (n *Node) considerFounding() {
 }
 
 // wantedAsFounders returns the replicas that the log wants. But a rebuild gives up those that the operator has
-// taken out of the configuration, once they have been silent for 10 s. It then waits for those put in their place.
-// The configuration may only be out of date, and the silent one have the best disk. So it must name
-// none that has been removed, which would show that. And the orders must be in escrow:
-// that the witnesses could keep one does not show it, since they may have been upgraded during the outage.
+// named as gone, unless they speak. It then waits for those put in their place.
 func (n *Node) wantedAsFounders() []core.Peer {
 	wanted := n.App.Replicas()
-	if !n.WouldGiveUp() || !n.App.Escrowed() {
+	rebuilding := n.Refound && !n.caughtUp && !n.newGroup
+	if !rebuilding || n.now.Sub(n.started) < yieldFor || !slices.ContainsFunc(wanted, n.forsaken) {
 		return wanted
 	}
 	newcomers := n.Newcomers()
@@ -285,18 +281,10 @@ func (n *Node) wantedAsFounders() []core.Peer {
 	return founders
 }
 
-// WouldGiveUp reports whether a rebuild has a replica that it may go on without, if the orders are in escrow.
-func (n *Node) WouldGiveUp() bool {
-	rebuilding := n.Refound && !n.caughtUp && !n.newGroup
-	return rebuilding && n.now.Sub(n.started) >= yieldFor && slices.ContainsFunc(n.App.Replicas(), n.forsaken) && !n.Mixed()
-}
-
 func (n *Node) forsaken(p core.Peer) bool {
 	heard := n.peers[p] != nil && n.now.Sub(n.peers[p].at) < yieldFor
-	return !heard && !slices.Contains(n.Configured, p)
+	return !heard && slices.Contains(n.Gone, p)
 }
-
-func (n *Node) escrows() bool { return !n.Mixed() && n.App.Escrows() }
 
 // securedSurvives reports whether more voters are sound than may lack a secured entry: one of three, or two of five.
 // This replica is sound. Another says that it is able only once it has caught up.

@@ -6,14 +6,12 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// The application's state has a form that version 5 must be able to read. What else the application knows from
-// the entries is its [wire.Memo]. That goes wherever the state goes in their place, in room that version 5 ignores.
-// So a release that drops or replaces the state drops the memo with it, and a memo is never of another state.
+// What the application knows from the entries beyond its state is its [wire.Memo]. That goes wherever the state goes in their place.
 
-// memoRecords returns what follows a base on disk: for each number of the memo, an update
+// memoRecords returns what follows a base on disk: for each of three numbers, of which the memo uses the last, an update
 // without entries. Its first index is that number plus 1, where any other such update has 0.
 func (s *storage) memoRecords(memo wire.Memo) (records [][]byte) {
-	for _, number := range []uint64{memo.Ballot, memo.Term, memo.Gap} {
+	for _, number := range []uint64{0, 0, memo.Gap} {
 		u := s.update(s.hard, nil)
 		u.first = number + 1
 		records = append(records, wire.Marshal(u))
@@ -26,7 +24,7 @@ func memoOf(firsts []uint64) wire.Memo {
 	if len(firsts) < 3 {
 		return wire.Memo{}
 	}
-	return wire.Memo{Ballot: firsts[0] - 1, Term: firsts[1] - 1, Gap: firsts[2] - 1}
+	return wire.Memo{Gap: firsts[2] - 1}
 }
 
 // memoIn returns the memo that came with the offer of an image, or zero.

@@ -19,7 +19,7 @@ func TestAMemoGoesWithItsStateToAFollowerAndToItsDisk(t *testing.T) {
 		}
 		return m, 10 * time.Millisecond
 	}
-	leader.memo = wire.Memo{Ballot: 7, Term: leader.Term(), Gap: 9}
+	leader.memo = wire.Memo{Gap: 9}
 	for i := range 3 * keptEntries {
 		commitTime(w, leader, fmt.Sprintf("%50d", i), false)
 	}

@@ -64,7 +64,6 @@ func (n *Node) route(m *raftpb.Message) {
 			if e.GetType() == raftpb.EntryConfChange {
 				n.applyMembers(e)
 			} else if len(e.GetData()) > 0 {
-				n.applying = e.GetTerm()
 				n.apply(e.GetData())
 			}
 			n.store.applied, n.feedAt = e.GetIndex(), n.now
@@ -132,7 +131,7 @@ func (n *Node) send(m *raftpb.Message) {
 	}
 	body, err := proto.Marshal(m)
 	must(err)
-	out := wire.Raft{Group: n.store.group, Body: body, Doubt: n.doubt, Busy: max(0, n.busyUntil.Sub(n.now)), Successor: n.successor}
+	out := wire.Raft{Group: n.store.group, Body: body, Doubt: n.doubt, Imported: n.store.imported, Busy: max(0, n.busyUntil.Sub(n.now)), Successor: n.successor}
 	copies := 1
 	switch m.GetType() {
 	case raftpb.MsgHeartbeat:

@@ -9,9 +9,6 @@ import (
 // Applied returns the index of the last entry that the application was given.
 func (n *Node) Applied() uint64 { return n.store.applied }
 
-// Applying returns the term of the entry that the application is being given, or 0 if it is of a group that is being founded anew.
-func (n *Node) Applying() uint64 { return n.applying }
-
 // Secured returns the index up to which the log outlasts the rollback of any one disk.
 //
 // To be committed is not enough for that. The next leader's majority may share just

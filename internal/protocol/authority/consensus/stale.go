@@ -20,7 +20,7 @@ type suspicion struct {
 	wary        bool      // it has yet to find a leader that it can believe, and answers none
 
 	// heardTerm is that of the last leader that it has heard, and heardLast is where that
-	// one's log ended at the first heartbeat.
+	// one's log ended at some time since the restart. Only a keepalive's echo shows that: a heartbeat may be older.
 	heardTerm, heardLast uint64
 }
 
@@ -28,12 +28,12 @@ type suspicion struct {
 // would let it commit a second entry at some index. So a restarted replica first needs one of
 // two proofs: enough voters are in no later term, or the leader has committed a new entry
 // without its help. With neither, the leader steps down, and the next is in doubt.
-func (n *Node) believes(term uint64, m *wire.Raft) bool {
+func (n *Node) believes(leader core.Peer, term uint64, m *wire.Raft) bool {
 	if !n.wary {
 		return true
 	}
-	if m.Last > 0 && term != n.heardTerm {
-		n.heardTerm, n.heardLast = term, m.Last
+	if p := n.live(leader); p != nil && p.Term == term && term != n.heardTerm {
+		n.heardTerm, n.heardLast = term, max(p.LastIndex, m.Last)
 	}
 	n.wary = !(term == n.heardTerm && m.Applied > n.heardLast) && !n.noTermAfter(term)
 	return !n.wary
@@ -89,16 +89,15 @@ func (n *Node) outsiders() []core.Peer {
 
 // mayBeLeftOut reports whether this replica and those in touch would be no majority of a group
 // that has grown. Half is too few: all other disks that have a secured entry could be in the other half.
-// A sole voter also listens for 1 s, in case one that it has never heard of has joined. In a
-// rebuild, the operator has made sure that no other replica runs.
+// A sole voter also listens for 1 s, in case one that it has never heard of has joined.
 func (n *Node) mayBeLeftOut() bool {
-	outsiders, all := n.outsiders(), n.audience()
+	outsiders, all := n.outsiders(), slices.DeleteFunc(n.audience(), n.forsaken)
 	silent := slices.DeleteFunc(slices.Clone(all), func(p core.Peer) bool { return n.live(p) != nil })
-	if len(outsiders) == 0 || len(silent) <= len(all)/2 || n.Refound {
+	if len(outsiders) == 0 || len(silent) <= len(all)/2 {
 		return n.Alone() && n.now.Before(n.listenUntil)
 	}
 	if n.now.Sub(n.started) > maxTrip {
-		n.Complain("half or more of the replicas that this one knows of do not answer, and may have gone on without it: start them, or if they were removed, take them out of authorities in its configuration; if they never ran, start this one with --rebuild")
+		n.Complain("half or more of the replicas that this one knows of do not answer, and may have gone on without it: take any that was removed out of authorities, and " + StartOrName(silent))
 	}
 	return true
 }

@@ -19,10 +19,8 @@ const (
 	// keptEntries outlive a compaction in memory, for followers that are a little behind.
 	keptEntries = 512
 
-	// unmixed is a bit that no ID has, and that is set in the vote on disk unless the group is [Node.Mixed].
-	// Version 5 takes it for a vote for somebody else, and drops it with the next term. So the mark lasts
-	// only until another replica has been rolled back too, which a file of its own would outlive.
-	unmixed = 1 << 62
+	// native is a bit that no ID has. It is set in the vote on disk unless the log is [Node.Imported].
+	native = 1 << 62
 )
 
 // An image is all that the log up to some entry comes to.
@@ -89,7 +87,7 @@ type storage struct {
 	hard      *raftpb.HardState // term, vote and commit index, perhaps not on disk yet
 	applied   uint64            // the last index given to the application
 	members   []Member          // as of applied
-	mixed     bool              // see [Node.Mixed]
+	imported  bool              // see [Node.Imported]
 	memo      wire.Memo         // of the state that was loaded
 }
 
@@ -99,15 +97,15 @@ func (s *storage) record(hard *raftpb.HardState, entries []*raftpb.Entry) []byte
 }
 
 func (s *storage) update(hard *raftpb.HardState, entries []*raftpb.Entry) *update {
-	if !s.mixed {
-		hard = &raftpb.HardState{Term: hard.Term, Vote: new(hard.GetVote() | unmixed), Commit: hard.Commit}
+	if !s.imported {
+		hard = &raftpb.HardState{Term: hard.Term, Vote: new(hard.GetVote() | native), Commit: hard.Commit}
 	}
 	return newUpdate(hard, entries)
 }
 
-func (s *storage) setMixed(mixed bool) {
-	if s.mixed != mixed {
-		s.mixed = mixed
+func (s *storage) setImported(imported bool) {
+	if s.imported != imported {
+		s.imported = imported
 		s.writer.queue(s.record(s.hard, nil))
 	}
 }
@@ -162,8 +160,8 @@ func (s *storage) load(records [][]byte) (state []byte, err error) {
 			}
 		}
 		must(s.Append(entries))
-		s.hard = &raftpb.HardState{Term: new(u.term), Vote: new(u.vote &^ unmixed), Commit: new(min(max(u.commit, b.index), s.last()))}
-		s.mixed = u.vote&unmixed == 0
+		s.hard = &raftpb.HardState{Term: new(u.term), Vote: new(u.vote &^ native), Commit: new(min(max(u.commit, b.index), s.last()))}
+		s.imported = u.vote&native == 0
 	}
 	s.memo = memoOf(memo)
 	return b.state, nil
@@ -171,7 +169,7 @@ func (s *storage) load(records [][]byte) (state []byte, err error) {
 
 // reset empties the copy in memory. Like jump, it is followed by a rewrite.
 func (s *storage) reset(group, id uint64) {
-	*s = storage{MemoryStorage: raft.NewMemoryStorage(), writer: s.writer, group: group, id: id, hard: &raftpb.HardState{}, mixed: s.mixed}
+	*s = storage{MemoryStorage: raft.NewMemoryStorage(), writer: s.writer, group: group, id: id, hard: &raftpb.HardState{}, imported: s.imported}
 }
 
 // jump drops all entries, and goes on from a state that stands for those up to index.

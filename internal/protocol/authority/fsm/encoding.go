@@ -17,6 +17,7 @@ type encoded struct {
 	*State
 	proposed []*Proposed // at most one
 	done     []Receipt   // the receipts of published changes, oldest first
+	later    [][]byte    // see [State.later]
 }
 
 // Bytes returns the state's encoding, which is the same on every replica.
@@ -28,6 +29,9 @@ func (st *State) Bytes() []byte {
 	for i, id := range st.released {
 		r := st.receipts[id]
 		e.done[i] = Receipt{Fingerprint{id, r.sum}, r.number}
+	}
+	for _, entry := range st.later() {
+		e.later = append(e.later, Encode(entry))
 	}
 	return disk.Seal(format, wire.Marshal(&e))
 }
@@ -48,6 +52,13 @@ func Parse(sealed []byte) (*State, error) {
 	}
 	if st.Last() < st.Released {
 		return nil, errors.New("the statements' numbers overflow")
+	}
+	for _, data := range e.later {
+		entry, err := Decode(data)
+		if err != nil {
+			return nil, err
+		}
+		st.takeLater(entry)
 	}
 	for _, p := range e.proposed {
 		st.Proposed = p
@@ -91,13 +102,36 @@ func (e *encoded) Code(c *wire.Codec) {
 	codeReplicas(c, &e.Replicas)
 	pointers(c, &e.proposed, 1, func(p *Proposed) { p.Code(c) })
 	wire.List(c, &e.Approvals, wire.MaxWitnesses, func(a *Approve) { a.Code(c) })
-	pointers(c, &e.Tokens, MaxTokens, func(t *Token) { t.code(c) })
+	pointers(c, &e.Tokens, maxRecords, func(t *Token) { t.code(c) })
 	e.Average.code(c)
 	e.refusals.code(c)
 	wire.List(c, &e.done, Retention, func(d *Receipt) {
 		d.Fingerprint.code(c)
 		wire.Number(c, &d.Number)
 	})
+	if c.More(len(e.later) > 0) {
+		wire.List(c, &e.later, math.MaxInt32, func(entry *[]byte) { c.Bytes(entry, wire.MaxSize) })
+	}
+}
+
+// later returns, as entries, the orders that have no place in the rest of the encoding.
+func (st *State) later() (entries []Entry) {
+	for _, t := range st.Tokens {
+		if t.MayForce {
+			entries = append(entries, &SetToken{Token: Token{Name: t.Name, MayForce: true}})
+		}
+	}
+	return entries
+}
+
+// takeLater takes back an entry of [State.later].
+func (st *State) takeLater(entry Entry) {
+	switch e := entry.(type) {
+	case *SetToken:
+		if t := st.Token(e.Name); t != nil {
+			t.MayForce = e.MayForce
+		}
+	}
 }
 
 // pointers is [wire.List] for a list of pointers.

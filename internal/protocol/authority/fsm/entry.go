@@ -33,6 +33,7 @@ type Change struct {
 	Data   []byte
 	Stored cosign.Digest
 	// Token is the [Token.ID] of the one that it was sent with, unless that was the authority's own.
+	// The gate checks it, and the log has no use for it: see [Change.Admit].
 	Token string
 	// Force exempts it from the gate's policy.
 	Force bool
@@ -49,6 +50,19 @@ type Change struct {
 	names []uint64 // see [Queue.names]; nil until they are needed
 	signs *bool    // see [Queue.Signs]; likewise
 }
+
+// anyZone is no token's ID.
+const anyZone = "*"
+
+// Admit is for a change that has passed the gate. It puts in the token's place whether there was a Base.
+func (c *Change) Admit() {
+	if c.Token = ""; c.Base == (snapshot.Hash{}) {
+		c.Token = anyZone
+	}
+}
+
+// FitsAnyZone reports whether a change in the log is known to have had no Base.
+func (c *Change) FitsAnyZone() bool { return c.Token == anyZone }
 
 // Size returns the length of the encoded change.
 func (c *Change) Size() int { return len(c.Data) + c.Stored.Size }

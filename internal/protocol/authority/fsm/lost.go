@@ -12,7 +12,7 @@ import (
 )
 
 // Refusals are escrowed with the orders, without their reasons. A log that gets them back cannot enter them as they were,
-// since that would date them anew. So it lists them in one record, which has the form of a token for the same reason as the marker.
+// since that would date them anew. So it lists them in one record, which has the form of a token, like the marker.
 const (
 	lostName = "(refusals)"
 
@@ -37,7 +37,7 @@ func (a Attempt) tag() string {
 	return fmt.Sprintf("%x", sum[:8])
 }
 
-// escrowedRefusals has each one's tick in the place of its reason. Earlier releases pass over these entries.
+// escrowedRefusals has each one's tick in the place of its reason.
 func (st *State) escrowedRefusals(witnesses int) (entries [][]byte) {
 	all, count, unlisted := st.Refusals(), map[int64]int{}, new(Refuse)
 	if len(all) == MaxRefusals {
@@ -116,9 +116,8 @@ func (st *State) ListLost(goal *State) {
 		}
 		added = true
 	}
-	// The last place is the marker's.
-	if named := goal.Named(); added && len(named) < MaxTokens-1 {
-		goal.Tokens = append(named, l.token())
+	if added {
+		goal.Tokens = append(goal.Named(), l.token())
 	}
 }
 

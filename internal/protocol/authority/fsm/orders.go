@@ -9,7 +9,7 @@ import (
 
 // The marker is the ballot of the last leader that has compared the log with the witnesses' escrow. It tells
 // a log that has gone on from that escrow from one that has gone another way. It has the form of a token
-// that nobody can add or bear, since version 5 must be able to read the log.
+// that nobody can add or bear.
 const markerName = "(ballot)"
 
 // MaxTokenBytes bounds the names and scopes of all tokens, which every witness keeps.
@@ -39,9 +39,12 @@ func (st *State) Move(to []core.Peer) {
 	}
 }
 
+// IsNamed reports whether an operator has added t.
+func (t *Token) IsNamed() bool { return t.Name != markerName && t.Name != lostName }
+
 // Named returns the tokens that operators have added, oldest first.
 func (st *State) Named() []*Token {
-	return slices.DeleteFunc(st.ordered(), func(t *Token) bool { return t.Name == lostName })
+	return slices.DeleteFunc(slices.Clone(st.Tokens), func(t *Token) bool { return !t.IsNamed() })
 }
 
 // ordered returns those that are escrowed, which is all but the marker.
@@ -49,21 +52,23 @@ func (st *State) ordered() []*Token {
 	return slices.DeleteFunc(slices.Clone(st.Tokens), func(t *Token) bool { return t.Name == markerName })
 }
 
-// HasRoomForMarker is false only if a release without the marker has filled the list.
-func (st *State) HasRoomForMarker() bool {
-	return len(st.Tokens) < MaxTokens || st.Token(markerName) != nil
+// HasRoomFor reports whether t may be added.
+func (st *State) HasRoomFor(t *Token) bool {
+	tokens := append(st.Named(), t)
+	return len(tokens) <= MaxTokens && sizeOf(tokens) <= MaxTokenBytes
 }
 
-// HasRoomFor reports whether t may be added. One place is kept for the marker.
-func (st *State) HasRoomFor(t *Token) bool {
-	tokens, size := append(st.ordered(), t), 0
+// HasTooManyNames reports whether the tokens are over [MaxTokenBytes], as those of an imported folder can be.
+func (st *State) HasTooManyNames() bool { return sizeOf(st.Named()) > MaxTokenBytes }
+
+func sizeOf(tokens []*Token) (size int) {
 	for _, t := range tokens {
 		size += len(t.Name) + len(t.Hash)
 		for _, name := range t.Scope {
 			size += len(name) + 2
 		}
 	}
-	return len(tokens) < MaxTokens && size <= MaxTokenBytes
+	return size
 }
 
 // Orders returns all that operators have ordered, as entries without their revisions, and the recent refusals, for so many witnesses to keep.
@@ -115,7 +120,7 @@ func (st *State) Towards(goal *State) (entries []Entry) {
 		}
 	}
 	for _, t := range goal.Tokens {
-		if old := have[t.Name]; old == nil || old.Hash != t.Hash || !slices.Equal(old.Scope, t.Scope) {
+		if !t.Equal(have[t.Name]) {
 			entries = append(entries, &SetToken{next(), *t})
 		}
 	}

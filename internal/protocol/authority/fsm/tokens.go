@@ -15,6 +15,8 @@ const (
 	MaxTokens    = 10_000
 	MaxTokenName = 63
 	MaxScope     = 500 // names of one token, which keeps an entry within a message
+
+	maxRecords = MaxTokens + 2 // with the marker, and the record of lost refusals
 )
 
 // A Token lets its bearer submit changes.
@@ -22,6 +24,13 @@ type Token struct {
 	Name  string            // the operator's for it
 	Hash  [sha256.Size]byte // of the secret
 	Scope []snapshot.Name   // it may edit these names and those below them; if there are none, all
+
+	MayForce bool // it may override the gate's policy
+}
+
+// Equal reports whether other, which may be nil, is the same token with the same rights.
+func (t *Token) Equal(other *Token) bool {
+	return other != nil && t.Name == other.Name && t.Hash == other.Hash && slices.Equal(t.Scope, other.Scope) && t.MayForce == other.MayForce
 }
 
 const maxTokenID = MaxTokenName + len(" (0123456789abcdef)")
@@ -44,11 +53,14 @@ func (t *Token) code(c *wire.Codec) {
 func (e *SetToken) Code(c *wire.Codec) {
 	wire.Number(c, &e.Revision)
 	e.Token.code(c)
+	if c.More(e.MayForce) {
+		c.Bool(&e.MayForce)
+	}
 }
 
 // Revokes reports whether e is the revocation of an operator's token.
 func (e *SetToken) Revokes() bool {
-	return e.Hash == [sha256.Size]byte{} && e.Name != markerName && e.Name != lostName
+	return e.Hash == [sha256.Size]byte{} && e.IsNamed()
 }
 
 // Token returns the token of that name, or nil.
@@ -76,7 +88,7 @@ func (st *State) setToken(e *SetToken) {
 		return
 	}
 	st.Revision, st.Tokens = st.Revision+1, slices.DeleteFunc(st.Tokens, func(t *Token) bool { return t.Name == e.Name })
-	if e.Hash != [sha256.Size]byte{} && len(st.Tokens) < MaxTokens {
+	if e.Hash != [sha256.Size]byte{} && len(st.Tokens) < maxRecords {
 		st.Tokens = append(st.Tokens, &e.Token)
 	}
 }

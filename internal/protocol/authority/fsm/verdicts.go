@@ -21,7 +21,6 @@ const (
 // Refuse records that the gate has refused a change. A client sends copies of a change
 // to several replicas. Were the refusal not in the log, one of them could pass a moment
 // later or under the next leader, after the client had been told that nothing was done.
-// A replica also applies one of its own making for each order that an entry reverses.
 type Refuse struct {
 	Attempt
 	Reason string // what the client is told

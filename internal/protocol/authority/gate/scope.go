@@ -12,11 +12,11 @@ import (
 // by one, or DNS servers would not notice its changes. None with a scope may add a record
 // that could stop everyone else's from reaching those servers.
 func CheckScope(t *fsm.Token, edits []snapshot.Edit, force bool) error {
+	if force && !t.MayForce {
+		return fmt.Errorf("the token %s cannot force a change: that takes the main token, or one that was made with --may-force", t.Name)
+	}
 	if len(t.Scope) == 0 {
 		return nil
-	}
-	if force {
-		return fmt.Errorf("the token %s is limited to some names, and cannot force a change", t.Name)
 	}
 	advanced, scope := false, make(map[snapshot.Name]bool, len(t.Scope))
 	for _, name := range t.Scope {
@@ -48,7 +48,7 @@ func within(name snapshot.Name, scope map[snapshot.Name]bool) bool {
 // too, but the token may since have been revoked, and added again with the same secret and a narrower scope.
 func allows(t *fsm.Token, data []byte, force bool) bool {
 	if t == nil || len(t.Scope) == 0 {
-		return t != nil
+		return t != nil && CheckScope(t, nil, force) == nil
 	}
 	changes, err := snapshot.ParseChanges(data)
 	return err == nil && len(changes) == 1 && CheckScope(t, changes[0].Edits, force) == nil
