@@ -11,3 +11,5 @@
 **Tests.** `TestBugAnOldDiskDoesNotCatchUpWithADeposedLeader` failed before and passes now. `TestTwoReplicasGoOnWhenOneOfThemIsRestarted` bounds the cost, and `TestARestartedReplicaThatHearsOnlyTheLeaderCatchesUp` has the second proof.
 
 **Attack.** A second reader checked the first proof for groups of two to four, and found no gap. The second trusts that a heartbeat is newer than the restart; no test was made of one that is not.
+
+**Late heartbeats** did deceive it: two from before the restart show an entry committed without this replica. The end of the leader's log is now taken from a keepalive that echoes this run's clock. `TestLateHeartbeatsDoNotMakeAnOldDiskBelieveADeposedLeader`.

@@ -9,3 +9,5 @@
 **Cost.** A replica that is left running with `--rebuild` lacks that protection of F8.
 
 **Tests.** `TestARebuildEndsTheWaitForReplicasThatNeverRan` failed before and passes now.
+
+**Since [F702](F702-a-rebuild-waited-for-dead-machines.md),** `--rebuild` ends no wait for a replica. Only `--gone` does, for those that it names, so that cost is gone. `TestAnOldDiskThatIsCutOffWaitsForTheOnlyOtherVoter` has it.

@@ -28,4 +28,4 @@ That costs about 60 bytes of state for eleven minutes. And a replica that has lo
 `TestBugARebuildForgetsThatAnOrderWasReversed` was marked, and passes. `TestAReversalOutlastsTheEntryThatMadeIt`, `TestAReversalIsNotLostAmongRefusals` and `TestAReversalAtTheEndOfAnOutageLastsTenMinutes` failed before.
 A tester lost all disks just as a revocation was confirmed at the end of a long outage, before it was dated again. In an outage the escrow now dates it by the clock (`TestAReversalThatIsConfirmedInAnOutageOutlastsARebuild`).
 
-**Still open.** A revocation without `Halden-Sent` that is held up may end a later token of that name. Any other order without it may undo a later one if it is held up for over ten minutes. Use `halden`, or send that header.
+**The end.** An order without `Halden-Sent` gets 428, and so does one that a proxy has dated. The memory of reversals went, with 165 lines and its tests: it could never be whole, because the request lacked the one fact that decides. `TestAnOrderWithoutADateGets428`, and the formerly marked test passes.

@@ -11,4 +11,4 @@ A tester so had a confirmed removal undone, which is worse than this halt.
 
 **Tests.** `TestAnUpgradeKeepsTheReplicasOfARebuildByVersion5` and `TestBugAnUpgradeKeepsOneNewReplicaOfARebuildByVersion5` are expected to fail. `TestAnUpgradeAfterARollbackWithABackupRemovesAReplicaAgain` fails with the rule that was undone.
 
-**Still open.** If you upgrade, roll back to version 5, and there rebuild from nothing at new addresses, the next upgrade lists the old addresses again. If most of those are gone, the log stops. Upgrade before you rebuild, or afterwards rebuild from nothing once more.
+**The end.** The leader asks, as in [F708](F708-an-upgrade-undoes-orders-after-a-restore.md), whose test has two lists of replicas too.

@@ -19,4 +19,4 @@ The second fix had let a survivor that started in an outage found by itself. Its
 
 **What is left.** The replica sees neither sign if the others are rolled back to version 5 and remove it during an outage of the witnesses. Only never to found by itself would stop that, which is the halt of [F271](F271-two-lost-disks-wait-for-an-operator.md). `TestBugAReplicaThatVersion5RemovedInAnOutageFoundsAGroupByItself` is expected to fail.
 
-**Still open.** If version 5 removes a cut-off replica during an outage of the witnesses, that one is left running and in `authorities`, and the others are upgraded and start without their disks, the removal and later orders can be undone. Stop a replica that you remove, and take it out of `authorities` at once.
+**The end.** Version 5 no longer runs beside this release, so every confirmed removal is in escrow, and a removed replica that founds a group reads it before it takes anything. `TestARemovalOutlastsAGroupThatTheRemovedReplicaFounds` takes the place of the marked test. Folders that version 5 has written are imported with all replicas stopped: see [F708](F708-an-upgrade-undoes-orders-after-a-restore.md).

@@ -19,3 +19,5 @@ The protection is whole once every replica is upgraded: not for a folder from be
 
 **Attack.** A second reader got a thief past the file `removed` in three ways, which F241 closes.
 The bit in the vote was only read, and tried by `lab/upgrade/run`, which rolls back to version 5 and forward again. `TestAReplicaThatHasSeenARemovalDoesNotEvenAskForTheKey` still forbids what its name says.
+
+**Without version 5,** every replica is asked for its proof, whatever it claims to run, so the protection is whole.

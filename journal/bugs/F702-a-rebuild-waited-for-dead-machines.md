@@ -22,4 +22,4 @@ A tester restored a backup from before half of the witnesses were replaced, and 
 **What is left.** An escrow from before the witnesses were rolled back looks current once they are upgraded again, since version 5 leaves no trace in it.
 This much is new with the fix. It stays, since before it the only way to end such a rebuild was to delete the last disk or reuse the dead addresses. `TestBugARebuildGivesUpAReplicaForAnEscrowFromBeforeARollback` is expected to fail.
 
-**Still open.** A rebuild gives up a replica that `authorities` leaves out, if it is 10 s late. If that one has the only sound disk, and the witnesses were rolled back to version 5 and then upgraded again during the outage, orders from the time of the rollback can be undone. Bring `authorities` up to date before you rebuild, and start the sound replicas first.
+**The end.** No silence gives a replica up. The operator names the dead with `--gone`, and the log says whom the rebuild waits for. The poll for an escrow went. `TestARebuildWaitsForAReplicaThatTheConfigurationLacks` has an order that only the late replica holds, and takes the place of the three tests above.

@@ -9,4 +9,4 @@ The log's state keeps no revoked tokens, and other orders can make the two revis
 
 **Tests.** `TestBugAnUpgradeUndoesWhatVersion5OrderedAfterARestore` is expected to fail.
 
-**Still open.** If you roll the replicas back to version 5 and restore a backup or rebuild there, the next upgrade brings back the orders as they were before the rollback, and undoes those given since. The same goes for a restore or a rebuild while 40% of the witnesses are rolled back, where either the earlier orders or the later ones can be undone. Roll back with the data folders as they are, or check `halden token list` and `halden replica list` after the upgrade.
+**The end.** The proof shows that no replica can choose. It does not show that one must. A log that version 5 wrote last lacks a bit in its vote, and that mark now travels with the log to followers. If an escrow outranks such a log and has other orders, the leader stops, lists the differences, and waits for `--orders folder` or `--orders witnesses` (`authority/imported.go`). The cost is that a true old backup of version 5 needs that answer too. `TestAnImportThatIsAtOddsWithTheEscrowStopsAndAsks` takes the place of the marked test. A witness that keeps no escrow is no longer counted as if it did, which ends the other half.

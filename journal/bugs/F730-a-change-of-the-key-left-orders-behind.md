@@ -19,3 +19,5 @@ if the handover waits for those, restart the leader. After a theft the orders ar
 
 **Tests.** `TestAChangeOfTheKeyWaitsForTheEscrowHoweverLongItTakes` fails without the fix. F471's test is unchanged. `TestAThiefWhoPosesAsTheLeaderCannotKeepTheKeyFromChanging` and
 `TestAThiefWhoSealsItsLabelsCannotKeepTheKeyFromChanging` add four ways to spoil an escrow, and `TestOnlyAThiefCanMakeAnEscrowCountAsSpoilt` has what a liar can show.
+
+**A full list of tokens** also ended the wait, with no thief, because the marker had no room. The marker no longer counts towards the 10,000, and that exception is gone.

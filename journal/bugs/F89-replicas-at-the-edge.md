@@ -16,3 +16,14 @@ with one of the two commits, and promises 2 and 3 rest on those. [F880](F880-a-l
 **Attack.** By reading: among distant replicas a lossy leader must lose nearly every heartbeat before a follower ignores it, which is the cost above. Replicas that are near each other are not affected.
 
 **Still open.** If the replicas themselves are on the slowest paths that count, statements take about 3 to 4.6 s, and longer during an election; on three continents a fail-over can take over 4 s. Keep a majority of the replicas within about 50 ms of each other.
+
+**The only majority has a slow leader.** `TestReplicasOnPoorLinks` has four seeds of this. One turned late, at 3,046 ms, when a message grew by a byte. Of 100 seeds, 25 have a late tick at a1858023, so the four had passed by luck. A statement takes four slow steps, about 1,900 ms, and a change that just misses one waits 1,000 more.
+
+| head start, while a commit is slow | seeds of 100 with a late tick | median of the worst waits | median wait of seed 1 |
+| --- | --: | --: | --: |
+| 400 ms, as before | 25 | 2,966 | 1,926 |
+| none, so that a forwarded change is in time | over 50 | 3,270 | 2,274 |
+| 600 ms | 8 | 2,846 | 2,670 |
+| 480 ms, which is kept | 10 | 2,906 | 1,806 |
+
+The rest needs fewer steps.

@@ -8,4 +8,4 @@
 
 **Tests.** `TestBugOrdersBecomeSafeBesideAllTheTokensThatVersion5Takes` is expected to fail.
 
-**Still open.** If the tokens that you made under version 5 have over 16 MiB of names in all, then after the upgrade no order becomes safe, and refusals and handovers wait too. Revoke tokens until they have less; that takes effect at once.
+**The end.** The bound stays, and nothing is dropped. The leader now names the cause and the cure as its problem, and orders become safe once enough tokens are revoked: `TestTooManyImportedNamesAreReportedUntilEnoughAreRevoked`.

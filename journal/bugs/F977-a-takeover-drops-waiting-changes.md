@@ -6,4 +6,9 @@
 
 **Tests.** `TestBugAChangeThatWaitsOutlastsTheTakeoverOfADraft` is expected to fail.
 
-**Still open.** After several changes of leader in a row, a change that was waiting, and not yet confirmed, can be dropped though no disk was lost. `halden submit` sends it again. A program that got 202 must do so too, after a 404.
+**The end.** The cause: the log named the one leader that had all waiting changes, and that was void once another leader had taken one. That record went. After a draft that was never stamped, the waiting changes are judged again on the zone that it leaves, and only those that the gate would now refuse are dropped (`authority/retrial.go`).
+A difference from one zone must not be applied to another, and the log did not say which changes those are. A new field would have stopped replicas of a1858023, so the mark takes the place of the token, for which the log has no use.
+
+A stamped statement that the log lacks still drops the backlog. That takes a lost or old disk, and a refusal may have been told since.
+
+The marked storm passed by chance once messages grew by a byte, so a seed is no test of this. `TestWaitingChangesAreJudgedAgainAfterADraftOfAnotherLeader` plays the story.

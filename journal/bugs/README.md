@@ -263,7 +263,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F661](F661-a-transfer-to-a-far-replica-came-straight-back.md) | a leader that was short of room gave the lead to a far replica, and took it straight back | fixed |
 | [F662](F662-a-test-of-the-pesterers-rested-on-one-seed.md) | a test of the lab's pesterers rested on one seed's luck | fixed |
 | [F663](F663-nginx-took-every-origin-for-dead.md) | after a 503 from every origin, the shipped nginx said 502 to everybody for 10 s | fixed |
-| [F670](F670-the-front-sent-an-order-twice.md) | the shipped front sent an order twice, and the late copy revoked a new token | **open** |
+| [F670](F670-the-front-sent-an-order-twice.md) | the shipped front sent an order twice, and the late copy revoked a new token | fixed |
 | [F671](F671-after-a-crash-a-broken-zone-was-fed.md) | after a crash, the resolver fed a broken zone that it would have held back | fixed |
 | [F672](F672-after-a-crash-a-quiet-zone-seemed-old.md) | after a crash, the last good zone aged from its last change | fixed |
 | [F673](F673-a-restart-under-an-unmet-policy-served-nothing.md) | a resolver that restarted while its policy was unmet served nothing | **open** |
@@ -273,20 +273,20 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F690](F690-a-rebuild-preferred-an-empty-log.md) | a rebuild preferred the empty log of a start without disks, and undid a removal | fixed |
 | [F691](F691-intact-logs-gave-way-to-an-empty-one.md) | disks that were mounted one at a time threw their logs away | fixed |
 | [F692](F692-a-replica-removed-after-a-restore-was-heard.md) | a replica that was removed after a restore passed for one that was added back | fixed |
-| [F693](F693-an-upgrade-threw-out-rebuilt-replicas.md) | after a rebuild by version 5 on other machines, the upgrade threw out the live replicas | **open** |
+| [F693](F693-an-upgrade-threw-out-rebuilt-replicas.md) | after a rebuild by version 5 on other machines, the upgrade threw out the live replicas | fixed |
 | [F694](F694-stopping-a-removed-leader-stopped-the-log.md) | stopping the removed leader of two, as the command said to, stopped the log | fixed |
 | [F695](F695-without-orders-old-disks-bring-back-old-replicas.md) | in an authority that has never given an order, a restore brings back the replicas from before a rebuild | fixed |
 | [F696](F696-a-rebuild-waits-for-a-dead-replica.md) | after a start without disks, a rebuild waits for a dead replica that is no longer configured | fixed |
-| [F697](F697-a-removed-replica-founds-a-group-with-empty-disks.md) | a removed replica that still ran took over after the others had started without their disks | **open** |
+| [F697](F697-a-removed-replica-founds-a-group-with-empty-disks.md) | a removed replica that still ran took over after the others had started without their disks | fixed |
 | [F700](F700-a-withdrawal-that-came-too-late-succeeded.md) | a withdrawal succeeded, although the roster had taken office meanwhile | fixed |
 | [F701](F701-a-signer-whose-signatures-vary-lost-orders.md) | with an agent whose signatures vary, confirmed orders were lost | fixed |
-| [F702](F702-a-rebuild-waited-for-dead-machines.md) | a rebuild never ended if a surviving disk listed machines that were gone | **open** |
+| [F702](F702-a-rebuild-waited-for-dead-machines.md) | a rebuild never ended if a surviving disk listed machines that were gone | fixed |
 | [F703](F703-a-rebuild-confirmed-a-statement-that-was-never-published.md) | after a rebuild, changes were confirmed that are in no statement | fixed |
 | [F704](F704-a-handover-counted-newcomers-that-sit-out.md) | a handover counted newcomers that could not sign, and stopped the log for good | fixed |
 | [F705](F705-the-key-changed-while-a-replica-lacked-it.md) | the authority's key was changed although a replica did not have it | fixed |
 | [F706](F706-a-withdrawal-in-doubt-was-confirmed.md) | a leader in doubt confirmed a withdrawal, and then took over the handover | fixed |
 | [F707](F707-newcomers-never-heard-of-a-new-replica.md) | no handover came while a replica led that was added after the newcomers had started | fixed |
-| [F708](F708-an-upgrade-undoes-orders-after-a-restore.md) | an upgrade undoes what version 5 ordered after a restore | **open** |
+| [F708](F708-an-upgrade-undoes-orders-after-a-restore.md) | an upgrade undoes what version 5 ordered after a restore | fixed |
 | [F720](F720-ci-missed-tests.md) | CI missed some tests without saying so | fixed |
 | [F730](F730-a-change-of-the-key-left-orders-behind.md) | a change of the key could leave confirmed orders behind | fixed |
 | [F731](F731-a-new-leader-cut-the-approvals-anew.md) | a new leader made every witness fetch all the approvals again | fixed |
@@ -399,7 +399,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F956](F956-a-lost-proposal-kept-replicas-from-voting.md) | a proposal whose file was lost kept every new disk from voting | fixed |
 | [F957](F957-an-unlisted-witness-denied-a-statement.md) | a witness that the roster does not list denied a statement that was 3 s old | fixed |
 | [F958](F958-history-that-only-a-far-replica-kept.md) | history that only a far replica kept was hardly ever fetched | fixed |
-| [F959](F959-too-many-token-names-for-an-escrow.md) | version 5 takes more names in its tokens than an escrow holds | **open** |
+| [F959](F959-too-many-token-names-for-an-escrow.md) | version 5 takes more names in its tokens than an escrow holds | fixed |
 | [F960](F960-the-first-tag-invented-a-version.md) | a tag from before the primary's first version held up the primary | fixed |
 | [F961](F961-the-log-was-not-searched-for-an-old-version.md) | an old version that the log still had undid a confirmed put-back | fixed |
 | [F962](F962-the-way-out-of-a-refusal-failed.md) | the ways out of a refused version failed | fixed |
@@ -407,8 +407,10 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F966](F966-a-name-counted-as-a-keeper.md) | a new machine under an old name counted as a witness that stays | fixed |
 | [F970](F970-a-long-hole-kept-newer-ones-waiting.md) | a long hole that was being filled kept newer ones waiting | fixed |
 | [F976](F976-a-leader-skipped-a-stamped-statement.md) | a leader skipped a stamped statement, and stamped another at its number | fixed |
-| [F977](F977-a-takeover-drops-waiting-changes.md) | a takeover can drop waiting changes, though no disk was lost | **open** |
+| [F977](F977-a-takeover-drops-waiting-changes.md) | a takeover can drop waiting changes, though no disk was lost | fixed |
 | [F978](F978-a-new-leader-gave-up-a-change-at-once.md) | a new leader gave up a large change without having asked for it | fixed |
+| [F980](F980-keys-lasted-600-statements.md) | at a short interval, a repeat was published twice | fixed |
+| [F981](F981-any-token-could-force.md) | any token for the whole zone could replace the zone's keys | fixed |
 | [F1040](F1040-valid-signed-zones-were-refused.md) | valid signed zones were refused | fixed |
 | [F1041](F1041-spare-denial-records.md) | spare NSEC and NSEC3 records stopped the zone, or made Unbound fail | fixed |
 | [F1042](F1042-two-valid-zones-are-still-refused.md) | spare NSEC records beside ZONEMD, and a CNAME record at a hash, stop a zone | **open** |

@@ -25,7 +25,7 @@ const (
 	// askSize keeps each of the two within three times the packet that draws it, which
 	// is QUIC's limit for an address that is not proven.
 	askSize = 150
-	// refusedAt is the place in an ask of the byte that says so. Version 5 takes it for padding.
+	// refusedAt is the place in an ask of the byte that says so.
 	refusedAt = 1 + len(askNonce{})
 
 	askEvery     = 200 * time.Millisecond // while nothing can be sent without the answer

@@ -51,7 +51,7 @@ func (c *clocks) last(server string) (r reading, recent bool) {
 	return r, found && time.Since(r.at) < readingLasts
 }
 
-// note takes the time from an answer. A proxy or an earlier release gives only Date, and
+// note takes the time from an answer. A proxy gives only Date, and
 // the client's own clock is the better guess if it is within [maxAhead] of that.
 func (c *clocks) note(response *http.Response, server string) {
 	now := time.Now()

@@ -29,7 +29,7 @@ type answerCount struct {
 	mostLost       bool   // at the last heartbeat before which any came, over two had been lost for each
 }
 
-// noteAnswer takes the number of an answer, which is 0 from an earlier release.
+// noteAnswer takes the number of an answer.
 func (n *Node) noteAnswer(from, number uint64) {
 	c := n.answers[from]
 	c.came, c.newest = c.came+1, max(c.newest, number)
