@@ -23,6 +23,7 @@ const (
 type tally struct {
 	names, size int
 	delegations int // names with NS records and no SOA record
+	secured     int // delegations with DS records
 	malformed   int // names whose records break the rules of form.go
 }
 
@@ -32,9 +33,12 @@ func (t *tally) count(entries []byte, sign int) []byte {
 	_, records, rest := nextEntry(entries)
 	t.names += sign
 	t.size += sign * (len(entries) - len(rest))
-	delegates, _, err := examine(records)
+	delegates, secured, _, err := examine(records)
 	if delegates {
 		t.delegations += sign
+	}
+	if secured {
+		t.secured += sign
 	}
 	if err != nil {
 		t.malformed += sign
@@ -46,11 +50,15 @@ func (t *tally) add(other tally, sign int) {
 	t.names += sign * other.names
 	t.size += sign * other.size
 	t.delegations += sign * other.delegations
+	t.secured += sign * other.secured
 	t.malformed += sign * other.malformed
 }
 
 // Delegations returns the number of names that have NS records and no SOA record.
 func (s *Snapshot) Delegations() int { return s.delegations }
+
+// Secured returns the number of delegations that have DS records.
+func (s *Snapshot) Secured() int { return s.secured }
 
 var (
 	// ErrMalformed means that the records of some name are not well-formed.
@@ -80,7 +88,7 @@ func CheckRecords(name Name, records []Record) error {
 	for _, r := range sorted(records) {
 		encoded = appendRecord(encoded, r)
 	}
-	if _, culprit, err := examine(encoded); err != nil {
+	if _, _, culprit, err := examine(encoded); err != nil {
 		return &FormError{name, culprit, err}
 	}
 	return nil

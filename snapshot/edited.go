@@ -18,3 +18,14 @@ func Adds(changes []byte, types ...uint16) (found bool) {
 	})
 	return found
 }
+
+// FindChange returns the edits of the change with that ID in a list of changes. They share memory with the list.
+func FindChange(changes []byte, id [16]byte) (edits []Edit, found bool) {
+	var within bool
+	err := scanChanges(changes, func(next [16]byte) { within, found = next == id, found || next == id }, func(e rawEdit, _, _ int) {
+		if within {
+			edits = append(edits, e.decode())
+		}
+	})
+	return edits, found && err == nil
+}

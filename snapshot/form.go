@@ -20,6 +20,7 @@ const (
 	typeKEY   = 25
 	typeDNAME = 39
 	typeOPT   = 41
+	typeDS    = 43
 	typeNSEC  = 47
 )
 
@@ -187,10 +188,10 @@ func (r Record) Check() error {
 }
 
 // examine checks the encoded records of one name, alone and together. It reports
-// whether they are a delegation, and with an error, the type that is at fault.
-func examine(records []byte) (delegates bool, culprit uint16, err error) {
+// whether they are a delegation, whether that has DS records, and with an error, the type that is at fault.
+func examine(records []byte) (delegates, secured bool, culprit uint16, err error) {
 	var last uint16
-	var alias, other, soa, ns bool
+	var alias, other, soa, ns, ds bool
 	for len(records) > 0 {
 		r, size := nextRecord(records)
 		fault := r.Check()
@@ -205,14 +206,14 @@ func examine(records []byte) (delegates bool, culprit uint16, err error) {
 			alias = true
 		case typeRRSIG, typeNSEC, typeKEY: // RFC 4035, section 2.5
 		default:
-			other, soa, ns = true, soa || r.Type == typeSOA, ns || r.Type == typeNS
+			other, soa, ns, ds = true, soa || r.Type == typeSOA, ns || r.Type == typeNS, ds || r.Type == typeDS
 		}
 		last, records = r.Type, records[size:]
 	}
 	if alias && other && err == nil {
 		culprit, err = typeCNAME, errAlias
 	}
-	return ns && !soa, culprit, err
+	return ns && !soa, ns && !soa && ds, culprit, err
 }
 
 // A FormError names records that no witness would sign.

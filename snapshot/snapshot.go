@@ -71,12 +71,31 @@ func (s *Snapshot) Lookup(name Name) []Record {
 // All yields every name with its records, in the order of the names' hashes.
 func (s *Snapshot) All() iter.Seq2[Name, []Record] {
 	return func(yield func(Name, []Record) bool) {
-		for r := range s.runs {
-			for entries := r.bytes(); len(entries) > 0; {
-				name, records, rest := nextEntry(entries)
-				if entries = rest; !yield(Name(name), decodeRecords(records)) {
-					return
-				}
+		for name, records := range s.entries {
+			if !yield(Name(name), decodeRecords(records)) {
+				return
+			}
+		}
+	}
+}
+
+// Names is like [Snapshot.All], and saves decoding the records.
+func (s *Snapshot) Names() iter.Seq[Name] {
+	return func(yield func(Name) bool) {
+		for name := range s.entries {
+			if !yield(Name(name)) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Snapshot) entries(yield func(name, records []byte) bool) {
+	for r := range s.runs {
+		for entries := r.bytes(); len(entries) > 0; {
+			name, records, rest := nextEntry(entries)
+			if entries = rest; !yield(name, records) {
+				return
 			}
 		}
 	}

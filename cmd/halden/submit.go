@@ -145,7 +145,7 @@ func (f *submitFlags) readEdits(in io.Reader, args []string) ([]snapshot.Edit, e
 	default:
 		in = zone.Whole(in)
 	}
-	edits, err := zone.ParseEdits(in)
+	edits, err := zone.ParseOpenEdits(in)
 	if err == nil && len(edits) == 0 {
 		err = errors.New(`there are no edits: see "halden submit --help"`)
 	}
@@ -176,6 +176,7 @@ func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err 
 		if err != nil {
 			return err
 		}
+		zone.SettleTTLs(published, edits)
 		next, err := zone.Apply(published, edits)
 		if err != nil {
 			return err
@@ -250,6 +251,9 @@ func (f *submitFlags) sendZone(cmd *cobra.Command) error {
 		if err := primary.CheckSerial(published, target, apex); err != nil && f.serial != "keep" {
 			return fmt.Errorf("%w (--serial keep sends it all the same)", err)
 		}
+		if err := zone.CheckForKnot(published, target); err != nil && !f.client.Force { // the gate spares a whole zone that
+			return fmt.Errorf("%w; if this is meant, send it with --force", err)
+		}
 		return nil
 	}
 	warn(cmd, zone.ExpiryWarning(zone.Expiry(target), time.Now()))
@@ -275,7 +279,11 @@ func (f *submitFlags) sendZone(cmd *cobra.Command) error {
 
 // warnOfGate is for a dry run. It only warns, since the authority may have another policy.
 func (f *submitFlags) warnOfGate(cmd *cobra.Command, published *snapshot.Snapshot, edits []snapshot.Edit) {
-	if err := (gate.Policy{Off: f.client.Force}).Check(published, snapshot.AppendChange(nil, snapshot.Change{Edits: edits})); err != nil {
+	policy := gate.Policy{Off: f.client.Force}
+	if f.zone != "" {
+		policy = policy.ForWholeZones()
+	}
+	if err := policy.CheckAt(time.Now(), published, snapshot.AppendChange(nil, snapshot.Change{Edits: edits})); err != nil {
 		warn(cmd, "by default the authority refuses this: "+err.Error())
 	}
 }

@@ -200,6 +200,9 @@ func (r *recorder) send(url string, e *Exchange) error {
 	// With GetBody, the transport would send a change again if its connection closed, and
 	// the record would have only the last answer. Each try must be an exchange of its own.
 	request.GetBody = nil
+	if e.Path == "/changes" {
+		request.URL.RawQuery = "serial=keep" // the log must hold exactly what was sent
+	}
 	if e.secret != "" {
 		request.Header.Set("Authorization", "Bearer "+e.secret)
 	}

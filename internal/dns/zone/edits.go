@@ -39,7 +39,12 @@ type rrset struct {
 
 // ParseEdits reads edits in [EditSyntax], one a line. Empty lines and lines
 // that start with # or ; are skipped. A missing TTL is an hour.
-func ParseEdits(r io.Reader) ([]snapshot.Edit, error) {
+func ParseEdits(r io.Reader) ([]snapshot.Edit, error) { return parseEdits(r, false) }
+
+// ParseOpenEdits is [ParseEdits] for edits that go to the authority: an add without a TTL [LeavesTTLOpen].
+func ParseOpenEdits(r io.Reader) ([]snapshot.Edit, error) { return parseEdits(r, true) }
+
+func parseEdits(r io.Reader, open bool) ([]snapshot.Edit, error) {
 	var edits []snapshot.Edit
 	replaced := map[rrset]bool{}
 	lines := bufio.NewScanner(userfile.Decode(r))
@@ -55,7 +60,7 @@ func ParseEdits(r io.Reader) ([]snapshot.Edit, error) {
 		if line == "" || line[0] == '#' || line[0] == ';' {
 			continue
 		}
-		e, err := parseEdit(line)
+		e, hasTTL, err := parseEdit(line)
 		if err != nil {
 			// A reader that failed, at a limit for one, has cut this line short.
 			if !lines.Scan() && lines.Err() != nil {
@@ -73,6 +78,9 @@ func ParseEdits(r io.Reader) ([]snapshot.Edit, error) {
 			e.Op = snapshot.Add
 		} else if e.Op == snapshot.Replace {
 			replaced[set] = true
+		}
+		if open && e.Op == snapshot.Add && !hasTTL {
+			e.Type, e.Covers = 0, 0 // see [LeavesTTLOpen]
 		}
 		if n := len(edits) - 1; n >= 0 && extends(edits[n], e) {
 			if edits[n].Records = append(edits[n].Records, e.Records...); len(edits[n].Records) > snapshot.MaxRecords {
@@ -95,8 +103,12 @@ func ParseEdits(r io.Reader) ([]snapshot.Edit, error) {
 
 // extends reports whether e only adds records to those of the edit before it.
 func extends(last, e snapshot.Edit) bool {
-	return e.Op == snapshot.Add && (last.Op == snapshot.Add || last.Op == snapshot.Replace) &&
-		last.Name == e.Name && last.Type == e.Type && last.Covers == e.Covers
+	if e.Op != snapshot.Add || last.Op != snapshot.Add && last.Op != snapshot.Replace {
+		return false
+	}
+	r := e.Records[0]
+	return last.Name == e.Name && last.Records[0].Type == r.Type && last.Records[0].Covers() == r.Covers() &&
+		(last.Type == e.Type || e.Type == 0 && last.Records[0].TTL == r.TTL)
 }
 
 // Check returns an error if an edit is malformed, or would add a record that a
@@ -107,7 +119,7 @@ func Check(edits []snapshot.Edit) error {
 			return err
 		}
 		for _, r := range e.Records {
-			if _, err := RR(e.Name, r); err != nil && e.Op != snapshot.Remove {
+			if err := check(e.Name, r); err != nil && e.Op != snapshot.Remove {
 				return err
 			}
 		}
@@ -128,45 +140,45 @@ func cut(line string) (word, rest string) {
 	return line, ""
 }
 
-func parseEdit(line string) (e snapshot.Edit, err error) {
+func parseEdit(line string) (e snapshot.Edit, hasTTL bool, err error) {
 	verb, record := cut(line)
 	ops := []snapshot.Op{snapshot.Add, snapshot.Replace, snapshot.Remove, snapshot.Advance}
 	i := slices.IndexFunc(ops, func(op snapshot.Op) bool { return strings.EqualFold(op.String(), verb) })
 	if i < 0 {
 		_, err := splitWords(verb)
-		return e, cmp.Or(err, errors.New("its first word is not add, replace, remove or advance")) // unquoted, for it may be a secret
+		return e, hasTTL, cmp.Or(err, errors.New("its first word is not add, replace, remove or advance")) // unquoted, for it may be a secret
 	}
 	e.Op = ops[i]
 	owner, rest := cut(record)
 	if e.Name, err = ParseName(owner); err != nil {
-		return e, err
+		return e, hasTTL, err
 	}
 	words, err := splitWords(rest)
 	switch {
 	case err != nil:
-		return e, err
+		return e, hasTTL, err
 	case len(words) == 0 && (e.Op == snapshot.Remove || e.Op == snapshot.Advance):
-		return e, nil
+		return e, hasTTL, nil
 	case e.Op == snapshot.Advance:
-		return e, errors.New("advance takes only a name")
+		return e, hasTTL, errors.New("advance takes only a name")
 	case e.Op == snapshot.Remove && len(words) == 1:
 		if strings.EqualFold(words[0], "ANY") {
-			return e, errors.New("no record has the type ANY: to remove all, give only the name")
+			return e, hasTTL, errors.New("no record has the type ANY: to remove all, give only the name")
 		}
 		if e.Type = parseType(words[0]); e.Type == 0 {
-			return e, fmt.Errorf("%.40q is not a record type", words[0])
+			return e, hasTTL, fmt.Errorf("%.40q is not a record type", words[0])
 		}
-		return e, nil
+		return e, hasTTL, nil
 	case e.Op == snapshot.Remove && len(words) == 2 && parseType(words[0]) == dns.TypeRRSIG && parseType(words[1]) != 0:
 		e.Type, e.Covers = dns.TypeRRSIG, parseType(words[1])
-		return e, nil
+		return e, hasTTL, nil
 	}
-	r, err := parseRecord(e.Name, words)
+	r, hasTTL, err := parseRecord(e.Name, words)
 	if err != nil {
-		return e, fmt.Errorf("want %s NAME [TTL] TYPE DATA: %w", verb, err)
+		return e, hasTTL, fmt.Errorf("want %s NAME [TTL] TYPE DATA: %w", verb, err)
 	}
 	e.Type, e.Covers, e.Records = r.Type, r.Covers(), []snapshot.Record{r}
-	return e, nil
+	return e, hasTTL, nil
 }
 
 // FormatEdit returns lines in [EditSyntax] that have the effect of e.

@@ -9,23 +9,28 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// CheckForm returns an error unless the names that differ between two snapshots are
-// well-formed in next. That is stricter than [snapshot.Snapshot.Check], for it also
-// parses the types that the specification leaves opaque, and bounds the records that are added.
+// CheckForm returns an error unless the names that differ between two snapshots pass [CheckName].
 func CheckForm(old, next *snapshot.Snapshot) error {
 	for d := range snapshot.Differences(old, next) {
-		if e, ok := errors.AsType[*snapshot.FormError](snapshot.CheckRecords(d.Name, d.New)); ok {
-			return fmt.Errorf("bad %v record of %v: %w", dns.Type(e.Type), e.Name, e.Err)
-		}
-		added := d.Added()
-		for _, r := range added {
-			if err := check(d.Name, r); err != nil {
-				return err
-			}
-		}
-		if err := checkSizes(d.Name, d.New, added); err != nil {
+		if err := CheckName(d); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// CheckName returns an error unless a name's new records are well-formed. That is stricter than [snapshot.Snapshot.Check]
+// for the records that are added: it parses the types that witnesses leave opaque, and bounds their RRsets.
+// Resolvers hold back a zone that fails it, so it must go on passing all that has been published.
+func CheckName(d snapshot.Difference) error {
+	if e, ok := errors.AsType[*snapshot.FormError](snapshot.CheckRecords(d.Name, d.New)); ok {
+		return fmt.Errorf("bad %v record of %v: %w", dns.Type(e.Type), e.Name, e.Err)
+	}
+	added := d.Added()
+	for _, r := range added {
+		if err := check(d.Name, r); err != nil {
+			return err
+		}
+	}
+	return checkSizes(d.Name, d.New, added)
 }

@@ -147,9 +147,9 @@ func (p *parser) name(word string) (string, error) {
 }
 
 // parseRecord reads what follows the owner in an edit.
-func parseRecord(owner snapshot.Name, words []string) (r snapshot.Record, err error) {
+func parseRecord(owner snapshot.Name, words []string) (r snapshot.Record, hasTTL bool, err error) {
 	p := parser{origin: "\x00", owner: string(owner), ttl: defaultTTL, typed: true}
 	p.add = func(_ snapshot.Name, parsed snapshot.Record) error { r = parsed; return check(owner, r) }
 	err = p.parse(entry{indented: true, words: words})
-	return r, err
+	return r, p.hasTTL, err
 }

@@ -32,10 +32,10 @@ func Record(rr dns.RR) (snapshot.Name, snapshot.Record, error) {
 	return name, r, check(name, r)
 }
 
-// check returns the error that [RR] would. NS and DS records are nearly all of a
-// registry's zone, and for those the snapshot's own check leaves the library nothing to find.
+// check returns an error if neither DNS servers nor the library can read a record. Each takes some
+// that the other does not. What only the library reads is for [CheckForBIND] to refuse.
 func check(name snapshot.Name, r snapshot.Record) error {
-	if (r.Type == dns.TypeNS || r.Type == dns.TypeDS) && r.Check() == nil {
+	if r.Check() == nil && serversRead(r) {
 		return nil
 	}
 	_, err := RR(name, r)
@@ -137,7 +137,7 @@ func Lines(name snapshot.Name, records []snapshot.Record) []string {
 	return lines
 }
 
-// ordinary lists the types whose form is checked here as strictly as BIND checks it.
+// ordinary lists the types on whose form all versions of all DNS servers agree.
 var ordinary = []uint16{
 	dns.TypeA, dns.TypeAAAA, dns.TypeCNAME, dns.TypeDNAME, dns.TypeDS, dns.TypeMX, dns.TypeNS,
 	dns.TypePTR, dns.TypeSOA, dns.TypeSRV, dns.TypeSSHFP, dns.TypeTLSA, dns.TypeTXT,

@@ -222,7 +222,7 @@ func FuzzCheck(f *testing.F) {
 
 func TestAnX25AddressIsDigitsWithOrWithoutQuotes(t *testing.T) {
 	for data, valid := range map[string]bool{`"3110"`: true, `3110`: true, `311`: false, `311a`: false, `"3110" 1`: false} {
-		r, err := parseRecord("\x00", strings.Fields("X25 "+data))
+		r, _, err := parseRecord("\x00", strings.Fields("X25 "+data))
 		if (err == nil) != valid || valid && string(r.Data) != "\x043110" {
 			t.Errorf("%s: %q, %v", data, r.Data, err)
 		}

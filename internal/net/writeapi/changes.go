@@ -29,7 +29,7 @@ const waitLimit = 3 * time.Second
 // parseEdits reads the body of a change.
 func parseEdits(contentType string, body []byte) (edits []snapshot.Edit, err error) {
 	if media, _, _ := mime.ParseMediaType(contentType); media != binaryType {
-		edits, err = zone.ParseEdits(bytes.NewReader(body))
+		edits, err = zone.ParseOpenEdits(bytes.NewReader(body))
 	} else if edits, err = snapshot.ParseEdits(body); err == nil {
 		err = zone.Check(edits)
 	}
@@ -65,7 +65,15 @@ func (s Server) postChange(r *http.Request, by bearer) (any, error) {
 	}
 	c := change{by: by, from: r.RemoteAddr, key: key, edits: edits, sent: sent, firstSent: firstSent}
 	c.force, c.early = r.URL.Query().Get("force") == "1", r.Header.Get("Prefer") == respondAsync
+	if r.URL.Query().Get("serial") != "keep" {
+		if err := s.advance(r.Context(), &c); err != nil {
+			return nil, err
+		}
+	}
 	receipt, err := s.submit(r.Context(), c)
+	if c.breaksSOA && statusOf(err) == http.StatusUnprocessableEntity {
+		err = fmt.Errorf("%w. A change to a signed zone must bring a signed SOA record with a higher serial, or say ?serial=keep", err)
+	}
 	receipt.Warning = zone.ExpiryWarning(expiryOf(edits), time.Now())
 	return receipt, err
 }
@@ -79,6 +87,9 @@ type change struct {
 	firstSent time.Time // likewise: see [firstSentHeader]
 	force     bool
 	early     bool // the sender asks for a receipt without a number, and will ask for that
+
+	openSerial bool // the sender has left the serial to the authority
+	breaksSOA  bool // and the edit that advances it is in a signed zone
 }
 
 // submit takes a change to the replica. It logs the change first, so that none is ever
@@ -106,6 +117,9 @@ func (s Server) submit(ctx context.Context, c change) (Receipt, error) {
 		if err == nil {
 			receipt.Number = <-number
 		}
+	}
+	if errors.Is(err, authority.ErrConflict) && (c.openSerial || slices.ContainsFunc(c.edits, zone.LeavesTTLOpen)) {
+		receipt.Number, err = s.findRepeated(ctx, c, err)
 	}
 	switch status := statusOf(err); {
 	case c.early && errors.Is(err, authority.ErrPending):

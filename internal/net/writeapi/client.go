@@ -113,7 +113,8 @@ func busy(response *http.Response, reason string) *Busy {
 	return &Busy{reason, wait + rand.N(wait/2)}
 }
 
-// Submit makes edits as one change. Without an error that is published, and with a [*Refusal] it
+// Submit makes edits as one change, and leaves the serial to them.
+// Without an error that is published, and with a [*Refusal] it
 // never will be. After any other error it is not known. One call makes its change only once,
 // however long it lasts, and so do calls with the same key within 600 statements.
 func (c *Client) Submit(ctx context.Context, key string, edits []snapshot.Edit) (Receipt, error) {
@@ -123,8 +124,15 @@ func (c *Client) Submit(ctx context.Context, key string, edits []snapshot.Edit) 
 		}
 	}
 	req := request{method: "POST", path: "/changes", key: key, body: snapshot.AppendEdits(nil, edits), copies: new(copies)}
+	query := url.Values{}
 	if c.Force {
-		req.path += "?force=1"
+		query.Set("force", "1")
+	}
+	if !slices.ContainsFunc(edits, isAdvance) {
+		query.Set("serial", "keep")
+	}
+	if len(query) > 0 {
+		req.path += "?" + query.Encode()
 	}
 	for {
 		var receipt Receipt

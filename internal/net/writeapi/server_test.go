@@ -46,6 +46,13 @@ func newAPIWith(t *testing.T, log slog.Handler, token func() (string, error)) (*
 }
 
 func newMux(t *testing.T, log slog.Handler, token func() (string, error)) (*http.ServeMux, *testnet.Network) {
+	s, keys := newServer(t, log, token)
+	mux := http.NewServeMux()
+	Register(mux, s)
+	return mux, keys
+}
+
+func newServer(t *testing.T, log slog.Handler, token func() (string, error)) (Server, *testnet.Network) {
 	w, keys, replicas := testworld.New(1), testnet.New(1, 1), []core.Peer{"@r"}
 	first := testnet.Must(zone.Load(strings.NewReader("test. 60 SOA ns.test. admin.test. 1 1 1 1 1\n"), "test"))
 	var replica *authority.Replica
@@ -80,9 +87,7 @@ func newMux(t *testing.T, log slog.Handler, token func() (string, error)) (*http
 			_ = do(ctx, func() { w.Run(20 * time.Millisecond) })
 		}
 	}()
-	mux := http.NewServeMux()
-	Register(mux, Server{Token: token, Log: slog.New(log), Replica: replica, Do: do})
-	return mux, keys
+	return Server{Token: token, Log: slog.New(log), Replica: replica, Do: do}, keys
 }
 
 func status(err error) int {

@@ -67,6 +67,9 @@ func newSubmission(work core.Work, data []byte, large, force bool) *Submission {
 	return s
 }
 
+// Policy returns the gate's policy, on any goroutine.
+func (r *Replica) Policy() gate.Policy { return r.config.Policy }
+
 // Submit is [NewSubmission] and then [Replica.Take], for a change that is not forced.
 func (r *Replica) Submit(c snapshot.Change, done func(error)) {
 	if s, err := NewSubmission(r.env.Work, c, false); err != nil {

@@ -38,17 +38,36 @@ func Edit(s *snapshot.Snapshot, lines ...string) *snapshot.Snapshot {
 // Sign returns an unsigned zone without glue, signed with NSEC and ZONEMD by a key
 // that follows from seed.
 func Sign(s *snapshot.Snapshot, seed byte) *snapshot.Snapshot {
-	apex, secret := zone.FindApex(s), ed25519.NewKeyFromSeed(slices.Repeat([]byte{seed}, ed25519.SeedSize))
+	return signWith(s, true, Expiry, []byte{seed}, []byte{seed})
+}
+
+// SignWithoutDigest is like [Sign], with no ZONEMD record and several keys. The first of those that
+// are published signs the DNSKEY records, and the signers sign the others.
+func SignWithoutDigest(s *snapshot.Snapshot, expiry uint32, published []byte, signers ...byte) *snapshot.Snapshot {
+	return signWith(s, false, expiry, published, signers)
+}
+
+func signWith(s *snapshot.Snapshot, digested bool, expiry uint32, published, signers []byte) *snapshot.Snapshot {
+	apex := zone.FindApex(s)
 	header := func(name snapshot.Name, rrtype uint16) dns.RR_Header {
 		return dns.RR_Header{Name: name.String(), Rrtype: rrtype, Class: dns.ClassINET, Ttl: 60}
 	}
-	replace := func(rr dns.RR) {
+	// put makes rr the first record of its RRset, or a further one.
+	put := func(i int, rr dns.RR) {
+		op := snapshot.Add
+		if i == 0 {
+			op = snapshot.Replace
+		}
 		name, r, err := zone.Record(rr)
-		edit := snapshot.Edit{Op: snapshot.Replace, Name: name, Type: r.Type, Covers: r.Covers(), Records: []snapshot.Record{testnet.Must(r, err)}}
+		edit := snapshot.Edit{Op: op, Name: name, Type: r.Type, Covers: r.Covers(), Records: []snapshot.Record{testnet.Must(r, err)}}
 		s = testnet.Must(zone.Apply(s, []snapshot.Edit{edit}))
 	}
-	key := &dns.DNSKEY{Hdr: header(apex, dns.TypeDNSKEY), Flags: 257, Protocol: 3, Algorithm: dns.ED25519}
-	key.PublicKey = base64.StdEncoding.EncodeToString(secret.Public().(ed25519.PublicKey))
+	keyOf := func(seed byte) (*dns.DNSKEY, ed25519.PrivateKey) {
+		secret := ed25519.NewKeyFromSeed(slices.Repeat([]byte{seed}, ed25519.SeedSize))
+		key := &dns.DNSKEY{Hdr: header(apex, dns.TypeDNSKEY), Flags: 257, Protocol: 3, Algorithm: dns.ED25519}
+		key.PublicKey = base64.StdEncoding.EncodeToString(secret.Public().(ed25519.PublicKey))
+		return key, secret
+	}
 	sign := func(name snapshot.Name, rrtype uint16) {
 		var rrset []dns.RR
 		for _, r := range s.Lookup(name) {
@@ -56,12 +75,24 @@ func Sign(s *snapshot.Snapshot, seed byte) *snapshot.Snapshot {
 				rrset = append(rrset, testnet.Must(zone.RR(name, r)))
 			}
 		}
-		signature := &dns.RRSIG{Hdr: header(name, dns.TypeRRSIG), Algorithm: dns.ED25519, KeyTag: key.KeyTag(), SignerName: apex.String(), Expiration: Expiry}
-		replace(testnet.Must(signature, signature.Sign(secret, rrset)))
+		seeds := signers
+		if rrtype == dns.TypeDNSKEY {
+			seeds = published[:1]
+		}
+		for i, seed := range seeds {
+			key, secret := keyOf(seed)
+			signature := &dns.RRSIG{Hdr: header(name, dns.TypeRRSIG), Algorithm: dns.ED25519, KeyTag: key.KeyTag(), SignerName: apex.String(), Expiration: expiry}
+			put(i, testnet.Must(signature, signature.Sign(secret, rrset)))
+		}
 	}
 	digest := &dns.ZONEMD{Hdr: header(apex, dns.TypeZONEMD), Serial: zone.SOA(apex, s.Lookup(apex)).Serial, Scheme: 1, Hash: 1, Digest: strings.Repeat("00", 48)}
-	replace(key)
-	replace(digest)
+	for i, seed := range published {
+		key, _ := keyOf(seed)
+		put(i, key)
+	}
+	if digested {
+		put(0, digest)
+	}
 
 	var names []snapshot.Name
 	for name := range s.All() {
@@ -75,15 +106,18 @@ func Sign(s *snapshot.Snapshot, seed byte) *snapshot.Snapshot {
 		}
 		slices.Sort(types)
 		types = slices.Compact(types)
-		replace(&dns.NSEC{Hdr: header(name, dns.TypeNSEC), NextDomain: names[(i+1)%len(names)].String(), TypeBitMap: types})
+		put(0, &dns.NSEC{Hdr: header(name, dns.TypeNSEC), NextDomain: names[(i+1)%len(names)].String(), TypeBitMap: types})
 		for _, rrtype := range types {
 			if rrtype != dns.TypeRRSIG && (rrtype != dns.TypeNS || name == apex) {
 				sign(name, rrtype)
 			}
 		}
 	}
+	if !digested {
+		return s
+	}
 	digest.Digest = hex.EncodeToString(zone.Digest(s, apex, sha512.New384()))
-	replace(digest)
+	put(0, digest)
 	sign(apex, dns.TypeZONEMD)
 	return s
 }

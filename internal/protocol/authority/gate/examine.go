@@ -1,9 +1,12 @@
 package gate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority/fsm"
@@ -25,7 +28,8 @@ type examination struct {
 	base    *snapshot.Snapshot // the zone before the change
 	tried   *snapshot.Prepared // the change, applied to base
 	weight  int                // the bytes of the records that it touches
-	removed int                // delegations
+	lost    losses             // by the zone
+	settled []byte             // the change with the TTLs that it left open, or nil if it goes into the log as it came
 	validAt time.Time          // the inception of the result, if its signatures are checked
 	err     error              // the reason to refuse it, or nil
 }
@@ -50,7 +54,7 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 	sealed := func(s *snapshot.Snapshot) bool { return !x.policy.Off && zone.SealsOf(s).Any() }
 	limit := weightLimit(len(data))
 	if quick {
-		if limit = quickWeight - len(data); limit < 0 || sealed(x.base) {
+		if limit = quickWeight - len(data); limit < 0 || sealed(x.base) || !x.policy.Off && snapshot.Adds(data, dns.TypeDNAME) {
 			return errSlow
 		}
 	}
@@ -65,24 +69,40 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 	if err := checkWeight(weight, len(data)); err != nil {
 		return err
 	}
+	if x.settled = settle(x.base, data); x.settled != nil {
+		data = x.settled
+		if _, err := x.base.Weigh(data, limit); err != nil { // a longer TTL takes more room
+			return fmt.Errorf("%w: give that name fewer", err)
+		}
+	}
 	if x.tried, err = work.Prepare(x.base, data); err != nil {
 		return fmt.Errorf("%w: send it in smaller changes", err)
 	}
 	next := x.tried.Result()
-	if !x.policy.Off {
-		if err := zone.CheckRemovals(x.base, next, data); err != nil {
-			return fmt.Errorf("%w"+orForce, err)
-		}
-	}
-	if x.removed, err = checkNames(x.base, next); err != nil || !sealed(x.base) && !sealed(next) {
+	if x.lost, err = x.policy.checkNames(x.base, next); err != nil || x.policy.Off {
 		return err
 	}
+	if err := cmp.Or(
+		forcible(zone.CheckRemovals(x.base, next, data)),
+		x.policy.checkRemovals(x.base, next, x.lost.removed, 0), // a zone file that was cut short should be called that
+		x.policy.checkFinalDots(x.base, x.lost),
+		x.policy.checkSecured(x.base, x.lost),
+		forcible(checkOwnServers(x.base, next)),
+		x.policy.checkForKnot(x.base, next),
+	); err != nil {
+		return err
+	}
+	if sealed(x.base) || sealed(next) {
+		err = x.verify(work, s, quick)
+	}
+	return cmp.Or(err, x.policy.checkSerial(x.base, next, data))
+}
+
+// verify is the rest of the examination, for a zone that is signed before or after the change.
+func (x *examination) verify(work core.Work, s state, quick bool) error {
+	next := x.tried.Result()
 	if next.Root() == x.base.Root() {
 		return nil // it breaks nothing, even if the zone was broken by force; a primary's tag is such a change
-	}
-	// A zone file that was cut short should be called that, and not badly signed.
-	if err := x.policy.checkRemovals(x.base, next, x.removed, 0); err != nil {
-		return err
 	}
 	if quick {
 		return errSlow
@@ -90,9 +110,25 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 	work.Charge(core.Checking, next.Size())
 	x.validAt = zone.Inception(next, s.now)
 	if s.verified == x.base.Root() {
-		return checkSeals(x.base, next, x.base)
+		return cmp.Or(checkSeals(x.base, next, x.base), checkSuccession(x.base, next, s.now))
 	}
-	return checkSeals(x.base, next, nil)
+	return cmp.Or(checkSeals(x.base, next, nil), checkSuccession(x.base, next, s.now))
+}
+
+// settle returns a change after [zone.SettleTTLs], or nil if that does not alter it. A large
+// change stays as it is, since the replicas have stored it before it comes to the gate.
+func settle(s *snapshot.Snapshot, data []byte) []byte {
+	if len(data) > fsm.Large {
+		return nil
+	}
+	changes, err := snapshot.ParseChanges(data)
+	if err != nil || len(changes) != 1 || !zone.SettleTTLs(s, changes[0].Edits) {
+		return nil
+	}
+	if data = snapshot.AppendChange(nil, changes[0]); len(data) > fsm.Large {
+		return nil
+	}
+	return data
 }
 
 // decide returns the state after the change, or why it is refused. s may have moved on
@@ -111,13 +147,16 @@ func (x *examination) decide(work core.Work, s state, now time.Time) (state, err
 	if err := checkResult(next); err != nil {
 		return s, err
 	}
+	if old.Root() != x.base.Root() && !x.agreesWith(next) {
+		return s, errStale
+	}
 	if err := checkInception(x.validAt, now); err != nil {
 		return s, err
 	}
 	average := float64(next.Delegations()) // a forced change makes a new beginning
 	if !x.policy.Off {
 		average = averageAt(s.average, old.Delegations(), now)
-		if err := x.policy.checkRemovals(old, next, x.removed, average); err != nil {
+		if err := x.policy.checkRemovals(old, next, x.lost.removed, average); err != nil {
 			return s, err
 		}
 		if next.Root() != old.Root() { // or else it has not been verified
@@ -153,12 +192,33 @@ func (x *examination) holdsFor(other *snapshot.Snapshot) bool {
 	return true
 }
 
-// Check returns why a gate with this policy would refuse a change to s, if there is a reason.
+// agreesWith reports whether the changes that passed the examination, and with it made next, would also have been taken after it.
+func (x *examination) agreesWith(next *snapshot.Snapshot) bool {
+	for d := range snapshot.Differences(x.tried.Result(), next) {
+		if zone.CheckTTLs(d) != nil {
+			return false
+		}
+	}
+	return x.policy.checkForKnot(x.tried.Result(), next) == nil
+}
+
+// Check returns why a gate with this policy would refuse a change to s, as the difference to a whole zone, if there is a reason.
 // It does not know of recent removals, nor the time.
 func (p Policy) Check(s *snapshot.Snapshot, change []byte) error {
-	before := state{snapshot: s}
-	_, err := before.examine(core.Work{}, p, change, false).decide(core.Work{}, before, time.Time{})
+	return p.ForWholeZones().CheckAt(time.Time{}, s, change)
+}
+
+// CheckAt is [Policy.Check] at a time, and for edits unless the policy is [Policy.ForWholeZones].
+func (p Policy) CheckAt(now time.Time, s *snapshot.Snapshot, change []byte) error {
+	before := state{snapshot: s, now: now}
+	_, err := before.examine(core.Work{}, p, change, false).decide(core.Work{}, before, now)
 	return err
+}
+
+// ForWholeZones returns the policy as it is for the difference between two versions of the zone.
+func (p Policy) ForWholeZones() Policy {
+	p.wholeZone = true
+	return p
 }
 
 // CheckZone returns why a log may not begin with these changes, if there is a reason.
@@ -170,6 +230,15 @@ func (p Policy) CheckZone(work core.Work, changes []byte, now time.Time) error {
 	if errors.Is(err, snapshot.ErrMalformed) {
 		return zone.CheckForm(snapshot.Empty(), s)
 	} else if err != nil || p.Off {
+		return err
+	}
+	for name, records := range s.All() {
+		d := snapshot.Difference{Name: name, New: records}
+		if err := cmp.Or(zone.CheckName(d), zone.CheckTTLs(d), zone.CheckForBIND(d)); err != nil {
+			return fmt.Errorf("%w: correct the file", err)
+		}
+	}
+	if err := checkOwnServers(snapshot.Empty(), s); err != nil {
 		return err
 	}
 	if zone.Uncheckable(s) {

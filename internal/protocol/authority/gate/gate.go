@@ -198,7 +198,7 @@ func (g *Gate) brief(w *waiter) (data []byte, policy Policy) {
 		return nil, policy
 	}
 	w.token, policy = g.log.State().TokenByID(w.Token), g.policy
-	policy.Off = policy.Off || w.Force
+	policy.Off, policy.wholeZone = policy.Off || w.Force, w.Base != snapshot.Hash{}
 	return data, policy
 }
 
@@ -254,6 +254,10 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 			g.proposed[w.ID] = true
 		}
 		return
+	}
+	if x.settled != nil { // a refusal is of the change as it was sent, so that it holds for every copy
+		w.Change = new(*w.Change)
+		w.Fingerprint, w.Data, w.Stored = fsm.FingerprintOf(x.settled), x.settled, cosign.Digest{}
 	}
 	if next.average != g.average {
 		w.Average = next.average

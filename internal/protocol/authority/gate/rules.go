@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -25,8 +26,11 @@ type Policy struct {
 	// every resolver. Set it only where the signatures are not meant to verify, as in the lab. See
 	// journal/a-gate-in-front-of-the-log.md.
 	Off bool `toml:"off,omitempty"`
-	// RemovalPercent of the delegations may go in one change, or in one hour. 0 means 10.
+	// RemovalPercent of the delegations may go in one change, or in one hour. As large a share may lose
+	// their DS records, or their final dots, in one change. 0 means 10.
 	RemovalPercent float64 `toml:"removal_percent,omitzero"`
+
+	wholeZone bool // the change at hand is the difference between two versions of the zone
 }
 
 const (
@@ -62,34 +66,114 @@ func checkWeight(weight, size int) error {
 	return nil
 }
 
-// checkNames looks at the names that differ: their form, and that they are the zone's.
-// It returns how many of them are no longer delegated.
-func checkNames(old, next *snapshot.Snapshot) (removed int, err error) {
-	if err := zone.CheckForm(old, next); err != nil {
-		return 0, fmt.Errorf("%w: correct the records, or remove those in the way in the same change", err)
-	}
+// checkNames holds each name that differs to the rules for one name, and counts what the zone loses.
+func (p Policy) checkNames(old, next *snapshot.Snapshot) (lost losses, err error) {
 	apex, founds := zone.FindApex(old), false
 	for d := range snapshot.Differences(old, next) {
-		switch soa := has(d.New, dns.TypeSOA); {
-		case apex == "": // a log may begin without a zone
-			founds = founds || soa
-		case len(d.New) > 0 && !d.Name.Within(apex):
-			return 0, fmt.Errorf("%v is outside the zone %v: leave it out", d.Name, apex)
-		case soa && d.Name != apex:
-			return 0, fmt.Errorf("%v cannot have an SOA record, for only %v can: leave it out", d.Name, apex)
-		case !soa && d.Name == apex:
-			return 0, fmt.Errorf("%v would have no SOA record: to alter that record, replace it", apex)
+		if err := cmp.Or(checkForm(d), checkPlace(d, apex)); err != nil {
+			return lost, err
 		}
-		if d.Name != apex && has(d.Old, dns.TypeNS) && !has(d.New, dns.TypeNS) {
-			removed++
+		if !p.Off && err == nil {
+			err = zone.CheckForBIND(d) // what cannot be forced is said first
+			lost.count(d, apex)
 		}
+		founds = founds || apex == "" && has(d.New, dns.TypeSOA)
 	}
 	if founds {
 		if _, err := zone.Apex(next); err != nil {
-			return 0, fmt.Errorf("the result would be no zone, for %w: remove what is in the way in the same change", err)
+			return lost, fmt.Errorf("the result would be no zone, for %w: remove what is in the way in the same change", err)
 		}
 	}
-	return removed, nil
+	return lost, forcible(err)
+}
+
+// forcible adds to an error, which may be nil, that it is only the policy's.
+func forcible(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w"+orForce, err)
+}
+
+// checkForm refuses malformed records, and an RRset with two TTLs.
+func checkForm(d snapshot.Difference) error {
+	if err := cmp.Or(zone.CheckName(d), zone.CheckTTLs(d)); err != nil {
+		return fmt.Errorf("%w: correct the records, or remove those in the way in the same change", err)
+	}
+	return nil
+}
+
+// checkPlace refuses a name outside the zone, and keeps the one SOA record at the apex.
+func checkPlace(d snapshot.Difference, apex snapshot.Name) error {
+	switch soa := has(d.New, dns.TypeSOA); {
+	case apex == "": // a log may begin without a zone
+	case len(d.New) > 0 && !d.Name.Within(apex):
+		return fmt.Errorf("%v is outside the zone %v: leave it out", d.Name, apex)
+	case soa && d.Name != apex:
+		return fmt.Errorf("%v cannot have an SOA record, for only %v can: leave it out", d.Name, apex)
+	case !soa && d.Name == apex:
+		return fmt.Errorf("%v would have no SOA record: to alter that record, replace it", apex)
+	}
+	return nil
+}
+
+// checkForKnot refuses what only Knot would not load. A whole zone is exempt: a registrant's DNAME
+// record at a hidden primary would otherwise stop the zone for all the servers that do load it.
+func (p Policy) checkForKnot(old, next *snapshot.Snapshot) error {
+	if p.Off || p.wholeZone {
+		return nil
+	}
+	return forcible(zone.CheckForKnot(old, next))
+}
+
+// checkSerial refuses edits that set the SOA record and do not raise its serial, since no DNS server would fetch
+// the result. The sender of a whole zone has compared the serials itself.
+func (p Policy) checkSerial(old, next *snapshot.Snapshot, change []byte) error {
+	if p.wholeZone || old.Root() == next.Root() || !snapshot.Adds(change, dns.TypeSOA) {
+		return nil
+	}
+	apex := zone.FindApex(old)
+	if was, is := zone.SOA(apex, old.Lookup(apex)), zone.SOA(apex, next.Lookup(apex)); was != nil && is != nil && !zone.Newer(is.Serial, was.Serial) {
+		return fmt.Errorf("DNS servers would not fetch this change, since its serial %d is not above %d: raise the serial"+orForce, is.Serial, was.Serial)
+	}
+	return nil
+}
+
+// checkOwnServers refuses to give the zone a name server that nobody can find. Those of the root are known without it.
+// A first zone cannot be forced, so there only a name that ends in the zone's twice is refused.
+func checkOwnServers(old, next *snapshot.Snapshot) error {
+	apex := zone.FindApex(next)
+	for _, r := range (snapshot.Difference{Old: old.Lookup(apex), New: next.Lookup(apex)}).Added() {
+		if r.Type == dns.TypeNS && len(apex) > 1 && isLost(next, apex, serverOf(r)) && (old.Len() > 0 || serverOf(r).Within(apex[:len(apex)-1]+apex)) {
+			return fmt.Errorf("the zone's own name server %v would have no address: check its final dot, or add the address", serverOf(r))
+		}
+	}
+	return nil
+}
+
+// checkFinalDots refuses a zone whose export has dropped the final dots of many names.
+func (p Policy) checkFinalDots(old *snapshot.Snapshot, lost losses) error {
+	if limit := p.allowance(float64(old.Delegations())); lost.undotted > limit {
+		return fmt.Errorf("the change appends %v to what the records of %d names point to, and the limit is %d: check that the zone file has its final dots"+orForce, zone.FindApex(old), lost.undotted, limit)
+	}
+	return nil
+}
+
+// checkSecured refuses to take DNSSEC from many delegations at once.
+func (p Policy) checkSecured(old *snapshot.Snapshot, lost losses) error {
+	if limit := p.allowance(float64(old.Secured())); lost.unsecured > limit {
+		return fmt.Errorf("the change takes the DS records from %d of the %d delegations that have them, and the limit is %d: check that the export has them"+orForce, lost.unsecured, old.Secured(), limit)
+	}
+	return nil
+}
+
+// checkSuccession refuses expired signatures in place of current ones, and a key rollover that leaves out a step,
+// unless the time is not known.
+func checkSuccession(old, next *snapshot.Snapshot, now time.Time) error {
+	if now.IsZero() {
+		return nil
+	}
+	return forcible(zone.CheckSuccession(old, next, now))
 }
 
 // checkResult is what every witness will check. It takes constant time.

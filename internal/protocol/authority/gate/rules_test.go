@@ -37,7 +37,7 @@ func (s *state) take(p Policy, change []byte, now time.Time) (err error) {
 }
 
 func (s *state) become(p Policy, next *snapshot.Snapshot) error {
-	return s.take(p, encode(snapshot.Diff(s.snapshot, next)), start)
+	return s.take(p.ForWholeZones(), encode(snapshot.Diff(s.snapshot, next)), start)
 }
 
 func wantError(t *testing.T, err error, want string) {
@@ -223,7 +223,7 @@ func TestAYearOfGovPassesInNoTime(t *testing.T) {
 	}
 	atOnce := state{snapshot: first}
 	wantError(t, atOnce.become(Policy{}, s.snapshot), "")
-	t.Logf("%d days, from %d delegations to %d, of which %d were removed", len(days), first.Delegations(), s.snapshot.Delegations(), testnet.Must(checkNames(first, s.snapshot)))
+	t.Logf("%d days, from %d delegations to %d, of which %d were removed", len(days), first.Delegations(), s.snapshot.Delegations(), testnet.Must(Policy{}.checkNames(first, s.snapshot)).removed)
 }
 
 // BenchmarkASmallChange should take much the same time in a zone of any size.

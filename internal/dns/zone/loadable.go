@@ -1,0 +1,92 @@
+package zone
+
+import (
+	"encoding/base32"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+// This file is what makes a DNS server refuse a whole zone whose records are well-formed. NSD and Unbound refuse
+// nothing more than BIND does. Only what a change brings is judged, so a fault that a zone has holds up nothing else.
+
+// CheckForBIND returns an error if BIND would refuse the zone for the records that a name gains.
+func CheckForBIND(d snapshot.Difference) error {
+	for _, r := range d.Added() {
+		switch {
+		case !serversRead(r):
+			return fmt.Errorf("BIND loads no zone with the malformed record %.120s", Text(d.Name, r))
+		case r.Type == dns.TypeNS && strings.HasPrefix(string(d.Name), "\x01*"):
+			return fmt.Errorf("BIND loads no zone with NS records at a wildcard, such as %v", d.Name)
+		case r.Type == dns.TypeNSEC3 && !beginsWithHash(d.Name):
+			return fmt.Errorf("BIND loads no zone with an NSEC3 record at %v, whose first label is no hash", d.Name)
+		case r.Type == dns.TypeNSEC3PARAM && r.Data[0] != dns.SHA1 && has(d.New, dns.TypeSOA):
+			return fmt.Errorf("DNS servers load no zone whose NSEC3PARAM record names the unknown hash %d", r.Data[0])
+		}
+	}
+	return nil
+}
+
+var hashDigits = base32.NewEncoding("0123456789abcdefghijklmnopqrstuv").WithPadding(base32.NoPadding)
+
+func beginsWithHash(name snapshot.Name) bool {
+	label := string(name[1:][:name[0]])
+	hash, err := hashDigits.DecodeString(label)
+	return err == nil && label != "" && hashDigits.EncodeToString(hash) == label
+}
+
+// CheckForKnot returns an error if next has a new fault for which Knot refuses a zone, though other servers load it.
+// Its work follows the difference, unless a name gains a DNAME record: only a look at all names shows those below it.
+func CheckForKnot(old, next *snapshot.Snapshot) error {
+	redirected := map[snapshot.Name]bool{}
+	for d := range snapshot.Differences(old, next) {
+		if fault := mixture(d.New); fault != "" && fault != mixture(d.Old) {
+			return fmt.Errorf("%v would have %s, and Knot loads no such zone", d.Name, fault)
+		}
+		if has(d.New, dns.TypeDNAME) && !has(d.Old, dns.TypeDNAME) {
+			redirected[d.Name] = true
+		}
+		if len(d.Old) > 0 {
+			continue
+		}
+		if err := checkAncestors(d.Name, func(n snapshot.Name) bool { return has(next.Lookup(n), dns.TypeDNAME) }); err != nil {
+			return err
+		}
+	}
+	if len(redirected) == 0 {
+		return nil
+	}
+	for name := range next.Names() {
+		if err := checkAncestors(name, func(n snapshot.Name) bool { return redirected[n] }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mixture describes records that Knot does not take together at one name, or returns "".
+func mixture(records []snapshot.Record) string {
+	parameters := slices.IndexFunc(records, func(r snapshot.Record) bool { return r.Type == dns.TypeNSEC3PARAM })
+	switch apex := has(records, dns.TypeSOA); {
+	case has(records, dns.TypeCNAME) && has(records, dns.TypeKEY):
+		return "a KEY record beside a CNAME record"
+	case !apex && has(records, dns.TypeDNAME) && has(records, dns.TypeNS):
+		return "a DNAME record beside NS records"
+	case apex && has(records[parameters+1:], dns.TypeNSEC3PARAM):
+		return "two NSEC3PARAM records"
+	}
+	return ""
+}
+
+func checkAncestors(name snapshot.Name, hasDNAME func(snapshot.Name) bool) error {
+	for above := name; len(above) > 1; {
+		if above = above.Parent(); hasDNAME(above) {
+			return fmt.Errorf("%v would be below the DNAME record of %v, and Knot loads no such zone", name, above)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package zone
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+// This file is how one signed zone may follow another, each of which verifies. It reads only the names that differ.
+
+// A keyName is how a signature names its key.
+type keyName struct {
+	algorithm uint8
+	tag       uint16
+}
+
+// A keyring holds the public keys of one version of a zone. Two can have one name.
+type keyring map[keyName][]string
+
+func keyringOf(s *snapshot.Snapshot, apex snapshot.Name) keyring {
+	ring := keyring{}
+	for _, r := range s.Lookup(apex) {
+		rr, _ := RR(apex, r)
+		if k, ok := rr.(*dns.DNSKEY); ok && k.Flags&dns.REVOKE == 0 {
+			name := keyName{k.Algorithm, k.KeyTag()}
+			ring[name] = append(ring[name], k.PublicKey)
+		}
+	}
+	return ring
+}
+
+// shared returns the test of whether a name is that of a key in both rings.
+func (ring keyring) shared(other keyring) func(keyName) bool {
+	return func(name keyName) bool {
+		return slices.ContainsFunc(ring[name], func(key string) bool { return slices.Contains(other[name], key) })
+	}
+}
+
+// A signing is what the zone's keys have done for one RRset.
+type signing struct {
+	by    []keyName // the keys whose signatures have not expired
+	until time.Time // when the last signature expires, or zero if there is none
+}
+
+func (ring keyring) signing(records []snapshot.Record, rrtype uint16, now time.Time) (s signing) {
+	for _, r := range records {
+		if r.Covers() != rrtype {
+			continue
+		}
+		name, expiry := keyName{r.Data[2], be.Uint16(r.Data[16:])}, time.Unix(int64(be.Uint32(r.Data[8:])), 0).UTC()
+		if ring[name] == nil {
+			continue
+		}
+		if expiry.After(s.until) {
+			s.until = expiry
+		}
+		if !expiry.Before(now) {
+			s.by = append(s.by, name)
+		}
+	}
+	return s
+}
+
+// CheckSuccession returns an error if resolvers that validate old would fail when next takes its place: its
+// signatures have expired, or a step of a key rollover is left out (RFC 6781, section 4.1.1). Both must be well-formed.
+// If the SOA record of old has no current signature, resolvers cannot do worse, and anything may follow.
+func CheckSuccession(old, next *snapshot.Snapshot, now time.Time) error {
+	apex := FindApex(old)
+	oldKeys, newKeys := keyringOf(old, apex), keyringOf(next, apex)
+	if oldKeys.signing(old.Lookup(apex), dns.TypeSOA, now).by == nil {
+		return nil
+	}
+	inBoth := oldKeys.shared(newKeys)
+	for d := range snapshot.Differences(old, next) {
+		for i, r := range d.New {
+			if i > 0 && r.Type == d.New[i-1].Type {
+				continue
+			}
+			var fault string
+			switch was, is := oldKeys.signing(d.Old, r.Type, now), newKeys.signing(d.New, r.Type, now); {
+			case is.until.IsZero():
+			case is.by == nil && (was.until.IsZero() || is.until.Before(was.until)):
+				fault = fmt.Sprintf("would have only signatures that expired by %s: check the signer's clock, and that this is its newest zone", is.until.Format(time.RFC3339))
+			case is.by == nil || r.Type == dns.TypeDNSKEY || r.Type == dns.TypeCDS || r.Type == dns.TypeCDNSKEY: // the last three go by [Vouches]
+			case !slices.ContainsFunc(is.by, inBoth):
+				fault = fmt.Sprintf("would be signed only by the new key %d, which resolvers have not cached: publish a key a DNSKEY TTL before it signs alone", is.by[0].tag)
+			case was.by != nil && !slices.ContainsFunc(was.by, inBoth):
+				fault = fmt.Sprintf("are in caches with a signature only by the key %d, which would be gone: keep a key for the zone's longest TTL after it has signed alone", was.by[0].tag)
+			}
+			if fault != "" && answersFor(next, apex, d.Name, r.Type) {
+				return fmt.Errorf("the %v records of %v %s", dns.Type(r.Type), d.Name, fault)
+			}
+		}
+	}
+	return nil
+}
+
+// answersFor reports whether no delegation or DNAME record hides an RRset. Signers leave old signatures on what is hidden.
+func answersFor(s *snapshot.Snapshot, apex, name snapshot.Name, rrtype uint16) bool {
+	if rrtype == dns.TypeNSEC3 {
+		return true
+	}
+	hidden := name != apex && has(s.Lookup(name), dns.TypeNS) && rrtype != dns.TypeDS && rrtype != dns.TypeNSEC
+	for !hidden && len(name) > len(apex) {
+		name = name.Parent()
+		hidden = name != apex && has(s.Lookup(name), dns.TypeNS) || has(s.Lookup(name), dns.TypeDNAME)
+	}
+	return !hidden
+}

@@ -1,0 +1,79 @@
+package writeapi
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/snapshot"
+)
+
+// A sender may leave two things to the authority: the serial, which this file sees to, and the TTL of an add,
+// which the gate does. So what is published under a key can differ from a repeat of the request that made it.
+
+// advance makes c advance the serial, unless c sees to that itself. DNS servers notice no other change.
+//
+// That breaks the SOA's signature in a signed zone, so the gate refuses the change, as it should. Where the gate
+// would not, the serial is left alone.
+func (s Server) advance(ctx context.Context, c *change) error {
+	head := s.Replica.Ledger().Head()
+	if head.Number == 0 {
+		return fmt.Errorf("%w: this replica is catching up, or has nothing published yet", authority.ErrUnavailable)
+	}
+	published := head.Snapshot
+	if zone.FindApex(published) == "" { // another replica may just have confirmed the first zone
+		if err := s.catchUp(ctx); err != nil {
+			return err
+		}
+		published = s.Replica.Ledger().Head().Snapshot
+	}
+	apex := zone.FindApex(published)
+	c.openSerial = len(c.edits) > 0 && !slices.ContainsFunc(c.edits, func(e snapshot.Edit) bool {
+		return e.Name == apex && (isAdvance(e) || e.Op != snapshot.Remove && zone.SOA(apex, e.Records) != nil)
+	})
+	signed := zone.SealsOf(published).Any()
+	if c.openSerial && apex != "" && !(signed && (c.force || s.Replica.Policy().Off)) {
+		// To advance any other name does nothing.
+		c.edits = append(slices.DeleteFunc(c.edits, isAdvance), snapshot.Edit{Op: snapshot.Advance, Name: apex})
+		c.breaksSOA = signed
+	}
+	return nil
+}
+
+func isAdvance(e snapshot.Edit) bool { return e.Op == snapshot.Advance }
+
+// findRepeated returns the statement that has published c under its key, or else the error conflict.
+func (s Server) findRepeated(ctx context.Context, c change, conflict error) (uint64, error) {
+	receipt, _, err := s.receipt(ctx, c.by, Receipt{Key: c.key}, false)
+	if err != nil {
+		return 0, err
+	}
+	payload, _ := s.Replica.Ledger().Payload(receipt.Number)
+	switch published, found := snapshot.FindChange(payload, c.by.changeID(c.key)); {
+	case !found:
+		return 0, fmt.Errorf("%w: this replica cannot read the change that has the key", authority.ErrUnavailable)
+	case !c.mayBecome(published):
+		return 0, conflict
+	}
+	return receipt.Number, nil
+}
+
+// mayBecome reports whether the published edits are c's, but for what c leaves open.
+func (c change) mayBecome(published []snapshot.Edit) bool {
+	sent := c.edits
+	if c.openSerial {
+		sent, published = slices.DeleteFunc(slices.Clone(sent), isAdvance), slices.DeleteFunc(published, isAdvance)
+	}
+	return slices.EqualFunc(sent, published, func(a, b snapshot.Edit) bool {
+		open := zone.LeavesTTLOpen(a)
+		return a.Op == b.Op && a.Name == b.Name && (open || a.Type == b.Type && a.Covers == b.Covers) &&
+			slices.EqualFunc(a.Records, b.Records, func(x, y snapshot.Record) bool {
+				if open {
+					x.TTL = y.TTL
+				}
+				return x.Equal(y)
+			})
+	})
+}

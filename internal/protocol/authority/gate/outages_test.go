@@ -1,0 +1,138 @@
+package gate
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/testkit/testzone"
+	"halden.example/halden/snapshot"
+)
+
+// each returns a line for each of the first delegations.
+func each(count int, format string) (lines []string) {
+	for i := range count {
+		lines = append(lines, fmt.Sprintf(format, i))
+	}
+	return lines
+}
+
+// wantForcible checks the verdict on a change, and that force overrides a refusal.
+func wantForcible(t *testing.T, p Policy, on *snapshot.Snapshot, change []byte, refusal string) {
+	t.Helper()
+	err := p.CheckAt(start, on, change)
+	if wantError(t, err, refusal); err != nil {
+		wantError(t, err, "--force")
+	}
+	wantError(t, forced.CheckAt(start, on, change), "")
+}
+
+func TestABadExportIsRefusedAndARegistrantsMistakeIsNot(t *testing.T) {
+	t.Parallel()
+	secure := "add d%d.test. DS 1 13 2 " + strings.Repeat("00", 32)
+	plain := testzone.Edit(testzone.New(200), "add test. 60 NS ns.nic.test.", "add ns.nic.test. A 192.0.2.1", "add example.test. NS x.")
+	many, one := testzone.Edit(plain, each(100, secure)...), testzone.Edit(plain, each(1, secure)...)
+	undotted := testzone.Edit(plain, append(each(200, "replace d%d.test. NS ns.example.test."), "replace test. NS ns.nic.test.test.")...)
+	for _, c := range []struct {
+		on      *snapshot.Snapshot
+		lines   []string
+		refusal string
+	}{
+		{many, each(100, "remove d%d.test. DS"), "from 100 of the 100"},
+		{many, each(11, "remove d%d.test. DS"), "from 11 of the 100"},
+		{many, each(10, "remove d%d.test. DS"), ""},
+		{many, each(20, "remove d%d.test."), ""},
+		{many, each(100, strings.Replace(secure, "add d%d.test. DS 1", "replace d%d.test. DS 2", 1)), ""},
+		{one, each(1, "remove d%d.test. DS"), ""},
+
+		{plain, each(21, "replace d%d.test. NS ns.example.test."), "final dots"},
+		{plain, each(20, "replace d%d.test. NS ns.example.test."), ""},
+		{plain, each(200, "replace d%d.test. NS ns.renamed.test."), ""},
+		{plain, []string{"replace test. NS NS.nic.test.test."}, "ns.nic.test.test. would have no address"},
+		{plain, []string{"replace test. NS NS.NIC.test.", "add test. NS ns.d1.test."}, ""},
+		{undotted, each(100, "replace d%d.test. NS ns.example."), ""},
+		{undotted, []string{"add test. NS ns.nic.test."}, ""},
+	} {
+		wantForcible(t, Policy{}.ForWholeZones(), c.on, parse(c.lines...), c.refusal)
+	}
+	wantError(t, Policy{}.CheckZone(core.Work{}, zone.FirstChanges(undotted), start), "final dot")
+}
+
+func TestAFaultThatAZoneHasHoldsUpNothingElse(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ fault, refusal, other, mend string }{
+		{"add *.test. NS x.\nadd *.test. NS y.", "wildcard", "add *.test. TXT x", "remove *.test. NS x."},
+		{`add a.test. TYPE257 \# 3 00012d`, "malformed", `add a.test. CAA 0 issue ";"`, "remove a.test. CAA"},
+		{"add d0.test. DNAME x.", "beside NS", "replace d0.test. NS y.", "remove d0.test. DNAME"},
+		{"add a.test. DNAME x.\nadd c.b.a.test. TXT x", "below the DNAME", "replace a.test. DNAME y.", "remove c.b.a.test."},
+	} {
+		wantForcible(t, Policy{}, testzone.New(1), parse(c.fault), c.refusal)
+		faulty := testzone.Edit(testzone.New(1), c.fault)
+		wantForcible(t, Policy{}, faulty, parse(c.other), "")
+		wantForcible(t, Policy{}, faulty, parse(c.mend), "")
+	}
+	twoTTLs := testzone.Edit(testzone.New(1), "add d0.test. 70 NS x.", "add d0.test. 80 NS y.")
+	wantForcible(t, Policy{}, twoTTLs, parse("add d0.test. TXT x", "remove d0.test. NS y."), "")
+	wantError(t, Policy{}.CheckZone(core.Work{}, zone.FirstChanges(twoTTLs), start), "TTLs")
+	wantError(t, Policy{}.CheckZone(core.Work{}, zone.FirstChanges(testzone.Edit(testzone.New(1), "add *.test. NS x.")), start), "wildcard")
+}
+
+func TestADNAMEOverAnOldNameIsRefusedButStopsNoWholeZone(t *testing.T) {
+	t.Parallel()
+	on, change := testzone.Edit(testzone.New(1), "add c.b.a.test. A 192.0.2.1"), parse("add a.test. DNAME x.")
+	wantForcible(t, Policy{}, on, change, "c.b.a.test. would be below")
+	wantForcible(t, Policy{}.ForWholeZones(), on, change, "")
+}
+
+func TestTwoChangesThatPassEachOtherMakeNoFault(t *testing.T) {
+	t.Parallel()
+	for slow, quick := range map[string]string{
+		"add a.test. 60 TXT x": "add a.test. 70 TXT y",
+		"add a.test. DNAME x.": "add b.a.test. TXT y",
+		"add b.a.test. TXT y":  "add a.test. DNAME x.",
+	} {
+		s := state{snapshot: testzone.New(1)}
+		x := s.examine(core.Work{}, Policy{}, parse(slow), false)
+		wantError(t, s.take(Policy{}, parse(quick), start), "")
+		_, err := x.decide(core.Work{}, s, start)
+		wantError(t, err, errStale.Error())
+	}
+}
+
+func TestWhichSignedZoneMayFollowWhich(t *testing.T) {
+	t.Parallel()
+	// Key 1 signs the keys. Those that are published follow it, and the signatures last so many days from now.
+	version := func(days int, published string, signers ...byte) *snapshot.Snapshot {
+		return testzone.SignWithoutDigest(testzone.New(3), uint32(start.AddDate(0, 0, days).Unix()), []byte("\x01"+published), signers...)
+	}
+	for _, c := range []struct {
+		old, next *snapshot.Snapshot
+		refusal   string
+	}{
+		{version(9, "a", 'a'), version(-1, "a", 'a'), "expired"},
+		{version(9, "a", 'a'), version(1, "a", 'a'), ""},
+		{version(-9, "a", 'a'), version(-1, "a", 'a'), ""},
+		{version(-1, "a", 'a'), version(9, "b", 'b'), ""},
+
+		{version(9, "a", 'a'), version(9, "b", 'b'), "new key"},
+		{version(9, "a", 'a'), version(9, "ab", 'b'), "new key"},
+		{version(9, "ab", 'a'), version(9, "b", 'b'), "would be gone"},
+		// Pre-publication.
+		{version(9, "a", 'a'), version(9, "ab", 'a'), ""},
+		{version(9, "ab", 'a'), version(9, "ab", 'b'), ""},
+		{version(9, "ab", 'b'), version(9, "bc", 'b'), ""},
+		// Double signatures.
+		{version(9, "a", 'a'), version(9, "ab", 'a', 'b'), ""},
+		{version(9, "ab", 'a', 'b'), version(9, "b", 'b'), ""},
+	} {
+		wantForcible(t, Policy{}.ForWholeZones(), c.old, encode(snapshot.Diff(c.old, c.next)), c.refusal)
+	}
+
+	// A signer leaves its signatures on what a new delegation hides, and there they expire.
+	old := version(9, "a", 'a')
+	stale := testzone.SignWithoutDigest(testzone.Edit(testzone.New(0), "add ns.d1.test. A 192.0.2.1"), 1, []byte("a"), 'a')
+	const glue = "\x02ns\x02d1\x04test\x00"
+	wantForcible(t, Policy{}, old, encode([]snapshot.Edit{{Op: snapshot.Add, Name: glue, Records: stale.Lookup(glue)}}), "")
+}
