@@ -75,6 +75,9 @@ func (s Server) postChange(r *http.Request, by bearer) (any, error) {
 		err = fmt.Errorf("%w. A change to a signed zone must bring a signed SOA record with a higher serial, or say ?serial=keep", err)
 	}
 	receipt.Warning = zone.ExpiryWarning(expiryOf(edits), time.Now())
+	if err == nil {
+		s.noteUnmatched(&receipt, edits)
+	}
 	return receipt, err
 }
 
