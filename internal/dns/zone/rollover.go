@@ -21,8 +21,8 @@ type keyName struct {
 // A keyring holds the public keys of one version of a zone. Two can have one name.
 type keyring map[keyName][]string
 
-func keyringOf(s *snapshot.Snapshot, apex snapshot.Name) keyring {
-	ring := keyring{}
+func keyringOf(s *snapshot.Snapshot) keyring {
+	ring, apex := keyring{}, FindApex(s)
 	for _, r := range s.Lookup(apex) {
 		rr, _ := RR(apex, r)
 		if k, ok := rr.(*dns.DNSKEY); ok && k.Flags&dns.REVOKE == 0 {
@@ -38,6 +38,42 @@ func (ring keyring) shared(other keyring) func(keyName) bool {
 	return func(name keyName) bool {
 		return slices.ContainsFunc(ring[name], func(key string) bool { return slices.Contains(other[name], key) })
 	}
+}
+
+// RecentKeys holds, for public keys that were added lately, when all resolvers will have them. It is never modified.
+type RecentKeys map[string]time.Time
+
+// signersLead is how long before its publication a signer may have begun to count a key's age.
+const signersLead = time.Minute
+
+// After returns the recent keys once next has taken the place of old.
+func (recent RecentKeys) After(old, next *snapshot.Snapshot, now time.Time) RecentKeys {
+	after, had := RecentKeys{}, keyringOf(old)
+	var ttl time.Duration
+	for _, r := range old.Lookup(FindApex(old)) {
+		if r.Type == dns.TypeDNSKEY {
+			ttl = time.Duration(r.TTL) * time.Second
+		}
+	}
+	for name, keys := range keyringOf(next) {
+		for _, key := range keys {
+			if after[key] = recent[key]; !slices.Contains(had[name], key) {
+				after[key] = now.Add(ttl - signersLead)
+			}
+		}
+	}
+	return after
+}
+
+// cachedBy returns when all resolvers will have one of the ring's keys that have those names.
+func (recent RecentKeys) cachedBy(ring keyring, names []keyName) time.Time {
+	var times []time.Time
+	for _, name := range names {
+		for _, key := range ring[name] {
+			times = append(times, recent[key])
+		}
+	}
+	return slices.MinFunc(times, time.Time.Compare)
 }
 
 // A signing is what the zone's keys have done for one RRset.
@@ -68,11 +104,14 @@ func (ring keyring) signing(records []snapshot.Record, rrtype uint16, now time.T
 // CheckSuccession returns an error if resolvers that validate old would fail when next takes its place: its
 // signatures have expired, or a step of a key rollover is left out (RFC 6781, section 4.1.1). Both must be well-formed.
 // If the SOA record of old has no current signature, resolvers cannot do worse, and anything may follow.
-func CheckSuccession(old, next *snapshot.Snapshot, now time.Time) error {
+func CheckSuccession(old, next *snapshot.Snapshot, recent RecentKeys, now time.Time) error {
 	apex := FindApex(old)
-	oldKeys, newKeys := keyringOf(old, apex), keyringOf(next, apex)
-	if oldKeys.signing(old.Lookup(apex), dns.TypeSOA, now).by == nil {
+	oldKeys, newKeys := keyringOf(old), keyringOf(next)
+	signers := oldKeys.signing(old.Lookup(apex), dns.TypeSOA, now).by
+	if signers == nil {
 		return nil
+	} else if recent.cachedBy(oldKeys, signers).After(now) {
+		recent = nil // the zone relies on them already, as when it is first signed
 	}
 	inBoth := oldKeys.shared(newKeys)
 	for d := range snapshot.Differences(old, next) {
@@ -88,6 +127,8 @@ func CheckSuccession(old, next *snapshot.Snapshot, now time.Time) error {
 			case is.by == nil || r.Type == dns.TypeDNSKEY || r.Type == dns.TypeCDS || r.Type == dns.TypeCDNSKEY: // the last three go by [Vouches]
 			case !slices.ContainsFunc(is.by, inBoth):
 				fault = fmt.Sprintf("would be signed only by the new key %d, which resolvers have not cached: publish a key a DNSKEY TTL before it signs alone", is.by[0].tag)
+			case recent.cachedBy(newKeys, is.by).After(now):
+				fault = fmt.Sprintf("would be signed only by the key %d, which some resolvers lack until %s: wait, or sign with the old key too", is.by[0].tag, recent.cachedBy(newKeys, is.by).UTC().Format(time.RFC3339))
 			case was.by != nil && !slices.ContainsFunc(was.by, inBoth):
 				fault = fmt.Sprintf("are in caches with a signature only by the key %d, which would be gone: keep a key for the zone's longest TTL after it has signed alone", was.by[0].tag)
 			}
@@ -101,13 +142,14 @@ func CheckSuccession(old, next *snapshot.Snapshot, now time.Time) error {
 
 // answersFor reports whether no delegation or DNAME record hides an RRset. Signers leave old signatures on what is hidden.
 func answersFor(s *snapshot.Snapshot, apex, name snapshot.Name, rrtype uint16) bool {
-	if rrtype == dns.TypeNSEC3 {
-		return true
+	at := func(name snapshot.Name) node {
+		records := s.Lookup(name)
+		return node{name: name, records: records, cut: name != apex && has(records, dns.TypeNS)}
 	}
-	hidden := name != apex && has(s.Lookup(name), dns.TypeNS) && rrtype != dns.TypeDS && rrtype != dns.TypeNSEC
-	for !hidden && len(name) > len(apex) {
+	n := at(name)
+	for !n.hidden && len(name) > len(apex) {
 		name = name.Parent()
-		hidden = name != apex && has(s.Lookup(name), dns.TypeNS) || has(s.Lookup(name), dns.TypeDNAME)
+		n.hidden = at(name).hides()
 	}
-	return !hidden
+	return slices.Contains(n.signed(), rrtype)
 }

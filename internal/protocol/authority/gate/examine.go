@@ -19,6 +19,7 @@ type state struct {
 	snapshot *snapshot.Snapshot // the zone
 	verified snapshot.Hash      // the root of the last snapshot that passed [zone.Verify]
 	average  fsm.Average        // of its number of delegations, for the hourly limit on removals
+	recent   zone.RecentKeys    // of those that this gate has taken since the last forced change
 	now      time.Time          // when a change was last given to the background; zero if that is not known
 }
 
@@ -110,9 +111,9 @@ func (x *examination) verify(work core.Work, s state, quick bool) error {
 	work.Charge(core.Checking, next.Size())
 	x.validAt = zone.Inception(next, s.now)
 	if s.verified == x.base.Root() {
-		return cmp.Or(checkSeals(x.base, next, x.base), checkSuccession(x.base, next, s.now))
+		return cmp.Or(checkSeals(x.base, next, x.base), checkSuccession(x.base, next, s.recent, s.now))
 	}
-	return cmp.Or(checkSeals(x.base, next, nil), checkSuccession(x.base, next, s.now))
+	return cmp.Or(checkSeals(x.base, next, nil), checkSuccession(x.base, next, s.recent, s.now))
 }
 
 // settle returns a change after [zone.SettleTTLs], or nil if that does not alter it. A large
@@ -162,6 +163,11 @@ func (x *examination) decide(work core.Work, s state, now time.Time) (state, err
 		if next.Root() != old.Root() { // or else it has not been verified
 			s.verified = next.Root()
 		}
+	}
+	if x.policy.Off {
+		s.recent = nil
+	} else if !x.validAt.IsZero() {
+		s.recent = s.recent.After(old, next, now)
 	}
 	if s.snapshot = next; next.Delegations() != old.Delegations() {
 		s.average = fsm.Average{Millionths: int64(average * 1e6), Time: now.UnixMilli()}

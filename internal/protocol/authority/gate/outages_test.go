@@ -2,11 +2,16 @@ package gate
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testzone"
 	"halden.example/halden/snapshot"
 )
@@ -129,6 +134,20 @@ func TestWhichSignedZoneMayFollowWhich(t *testing.T) {
 	} {
 		wantForcible(t, Policy{}.ForWholeZones(), c.old, encode(snapshot.Diff(c.old, c.next)), c.refusal)
 	}
+
+	// A key may sign alone once the DNSKEY records without it have left the caches, or nearly.
+	s := state{snapshot: version(9, "a", 'a')}
+	keys := slices.DeleteFunc(s.snapshot.Lookup("\x04test\x00"), func(r snapshot.Record) bool { return r.Type != dns.TypeDNSKEY })
+	keys[0].TTL, keys[1].TTL = 3600, 3600
+	s.snapshot = testnet.Must(zone.Apply(s.snapshot, []snapshot.Edit{{Op: snapshot.Add, Name: "\x04test\x00", Records: keys}}))
+	after := func(wait time.Duration, next *snapshot.Snapshot) error {
+		s.now = start.Add(wait)
+		return s.take(Policy{}.ForWholeZones(), encode(snapshot.Diff(s.snapshot, next)), s.now)
+	}
+	wantError(t, after(0, version(9, "ab", 'a')), "")
+	wantError(t, after(time.Minute, version(9, "ab", 'a', 'b')), "")
+	wantError(t, after(58*time.Minute, version(9, "ab", 'b')), "lack until 2027-01-15T08:59:00Z")
+	wantError(t, after(59*time.Minute, version(9, "ab", 'b')), "")
 
 	// A signer leaves its signatures on what a new delegation hides, and there they expire.
 	old := version(9, "a", 'a')

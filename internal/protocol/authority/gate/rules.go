@@ -167,13 +167,13 @@ func (p Policy) checkSecured(old *snapshot.Snapshot, lost losses) error {
 	return nil
 }
 
-// checkSuccession refuses expired signatures in place of current ones, and a key rollover that leaves out a step,
+// checkSuccession refuses expired signatures in place of current ones, and a key rollover that leaves out a step or a wait,
 // unless the time is not known.
-func checkSuccession(old, next *snapshot.Snapshot, now time.Time) error {
+func checkSuccession(old, next *snapshot.Snapshot, recent zone.RecentKeys, now time.Time) error {
 	if now.IsZero() {
 		return nil
 	}
-	return forcible(zone.CheckSuccession(old, next, now))
+	return forcible(zone.CheckSuccession(old, next, recent, now))
 }
 
 // checkResult is what every witness will check. It takes constant time.
