@@ -80,6 +80,10 @@ type Client struct {
 	unmet      atomic.Pointer[error] // what the policy is waiting for, or nil
 	complaints sync.Map              // the keys of the warnings that were lately logged
 
+	// writing is held by the one goroutine that has, or waits for, the store's lock. It is
+	// taken before mu, so a process that is paused with that lock keeps no call past its deadline.
+	writing sync.Mutex
+
 	mu    sync.Mutex
 	terms []term              // the pinned roster, then one for each handover
 	mark  *cosign.Certificate // nil at first

@@ -67,24 +67,6 @@ func (s server) accept(entries ...*Entry) error {
 	return nil
 }
 
-// dateHandover returns the time of the statement before a handover, or zero. Honest witnesses who
-// are kept from the handover's certificate will sign it again at any time, but nothing below it.
-func (s server) dateHandover(e *Entry) time.Time {
-	path, policy := "/certificate/", s.config.Policy
-	if policy != nil {
-		path = "/full/certificate/"
-	}
-	data, err := s.get(fmt.Sprint(path, e.Number-1), cosign.MaxCertificate)
-	if err != nil {
-		return time.Time{}
-	}
-	c, err := e.Certificate.Roster().OpenCertificate(data)
-	if err != nil || c.Number != e.Number-1 || c.Root != e.Statement.History || policy != nil && policy.Check(c) != nil {
-		return time.Time{}
-	}
-	return time.UnixMilli(min(c.Time, e.Certificate.Time))
-}
-
 // asOf returns the time at which an accepted entry was the newest statement, or zero.
 // A later certificate says only that it no longer was. And the keys of a roster whose
 // successor has published may be in any hands, so their word on time is worth nothing.
@@ -167,14 +149,19 @@ func (c *Client) isKnown(checkpoint cosign.Checkpoint) bool {
 // commit ends accept, unless the mark is no longer the one that was proved
 // against, here or in the store. What it stores is stored before any caller can act on it.
 func (c *Client) commit(mark *cosign.Certificate, path []cosign.Checkpoint, last *Entry, next *cosign.Roster) (done bool, err error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if next != nil || mark == nil || last.Number > mark.Number {
+	writes := next != nil || mark == nil || last.Number > mark.Number
+	if writes {
+		c.writing.Lock()
+		defer c.writing.Unlock()
 		unlock, err := Lock(c.config.Store, markName)
 		if err != nil {
 			return false, fatal{fmt.Errorf("storing the client's mark: %w", err)}
 		}
 		defer unlock()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if writes {
 		if err := c.refresh(); err != nil {
 			return false, fatal{err}
 		}

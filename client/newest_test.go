@@ -163,3 +163,30 @@ func TestTheRosterInOfficeIsFoundWhileStampsLag(t *testing.T) {
 		}
 	})
 }
+
+// F188: the client's clock is 30 s slow, and a server plays the log just as late. By itself that
+// is an honest server of 30 s ago, byte for byte. One honest server beside it shows the handover.
+func TestOneHonestServerShowsAHandoverDespiteASlowClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Hour) })
+		const slow = 30 * time.Second
+		late, log := testlog.New(network), logOf(30)
+		late.Age = slow
+		late.Publish(addExample)
+		late.Run(t)
+		log.HandOver(second)
+		log.Publish()
+		log.Run(t)
+		honest := roundTripper(func(r *http.Request) (*http.Response, error) {
+			time.Sleep(time.Second)
+			return direct{testlog.Handler(log.Config())}.RoundTrip(r)
+		})
+		roster, err := must(client.New(client.Config{
+			Roster: network.Roster, Servers: []string{"http://late", "http://honest"}, Now: func() time.Time { return time.Now().Add(-slow) },
+			HTTP: &http.Client{Transport: byHost{"late": direct{testlog.Handler(late.Config())}, "honest": honest}},
+		})).InOffice(t.Context())
+		if err != nil || roster.Generation != 2 {
+			t.Errorf("roster 2 is not found to be in office: %v", err)
+		}
+	})
+}

@@ -2,10 +2,8 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
-	"net/http"
 
 	"halden.example/halden/snapshot"
 )
@@ -39,30 +37,9 @@ func (c *Client) Snapshot(ctx context.Context) (*snapshot.Snapshot, *Entry, erro
 // snapshotOf checks a snapshot as it comes, so a server can make the client hold no more than the true one.
 func (s server) snapshotOf(e *Entry) (*snapshot.Snapshot, error) {
 	body, err := s.open(fmt.Sprint("/snapshot/", e.Number, "/proven"), math.MaxInt)
-	if status, ok := errors.AsType[*statusError](err); ok && status.code == http.StatusNotFound {
-		return s.plainSnapshotOf(e)
-	} else if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	return snapshot.ReadProven(body, e.Statement.Snapshot)
-}
-
-// maxPlainSnapshot is how much is taken on trust. The DNS root takes 2 MB.
-const maxPlainSnapshot = 8 << 20
-
-// plainSnapshotOf is for servers of version 5, whose snapshots can be checked only at their end.
-func (s server) plainSnapshotOf(e *Entry) (*snapshot.Snapshot, error) {
-	body, err := s.open(fmt.Sprint("/snapshot/", e.Number), maxPlainSnapshot)
 	if err != nil {
 		return nil, err
 	}
 	defer body.Close()
-	whole, err := snapshot.Read(body)
-	if _, over := errors.AsType[*http.MaxBytesError](err); over {
-		return nil, fmt.Errorf("its snapshot is over %d MiB, and cannot be checked as it comes: name a server of version 6 or later", maxPlainSnapshot>>20)
-	} else if err == nil && whole.Root() != e.Statement.Snapshot {
-		return nil, fmt.Errorf("its snapshot is not that of statement %d", e.Number)
-	}
-	return whole, err
+	return snapshot.ReadProven(body, e.Statement.Snapshot)
 }

@@ -36,7 +36,7 @@ func Lock(store Store, name string) (unlock func(), err error) {
 }
 
 // A Folder is a [Store] on disk. It is made when it is first needed. Processes may share
-// it on Linux, macOS and the BSDs, and elsewhere the clients of one process may.
+// it, except in wasm, where only the clients of one process may.
 type Folder string
 
 // Lock implements [Locker].

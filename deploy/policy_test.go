@@ -96,7 +96,7 @@ func TestEveryReplicaServesFullCertificates(t *testing.T) {
 	reading = append(reading, "--server", n.nodes[witness0].URL+","+n.nodes[replica2].URL)
 	for command, want := range map[string]string{"lookup": "signed by 4 of 4", "monitor": "watching halden."} {
 		awaitText(t, want, func() string {
-			out, _ := output(append([]string{"halden", command, "halden."}, reading...)...)
+			out, _ := output(append([]string{"halden", command, "halden.", "--state", t.TempDir()}, reading...)...)
 			return out
 		})
 	}

@@ -12,6 +12,8 @@ import (
 
 	"halden.example/halden/internal/dns/monitor"
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/snapshot"
 )
 
 func init() {
@@ -24,9 +26,11 @@ each other, and report each change to these names, to names below them, or to a
 record that they rest on: the delegations and wildcards above them, what their
 aliases lead to, the addresses of their name servers, and in turn the same for those.
 
-The first run prints their records. With --state, each later run carries on where
-the last one stopped, and prints nothing if all is well. A later run may add names,
-but not leave any out: give each list of names a folder of its own. The exit status is
+The first run prints their records. Each later run carries on where the last one
+stopped, and prints nothing if all is well. The place is kept in --state. A later
+run may add names, but not leave any out: give each list of names a folder of its own.
+Without --state, each roster file and list of names gets one in ~/.local/state/halden,
+or in $XDG_STATE_HOME, and --replay reads the whole log every time. The exit status is
 
   0  nothing has changed
   1  it could not check: no server is valid and fresh, or evidence could not be fetched
@@ -56,7 +60,7 @@ type monitorCommand struct {
 
 func (m *monitorCommand) run(cmd *cobra.Command, args []string) error {
 	seen, out := map[monitor.Kind]bool{}, report{Writer: cmd.OutOrStdout()}
-	watcher := monitor.Monitor{Store: m.store(), Replay: m.replay, Flush: out.flush, Report: func(e monitor.Event) {
+	watcher := monitor.Monitor{Replay: m.replay, Flush: out.flush, Report: func(e monitor.Event) {
 		if seen[e.Kind] = true; out.err == nil && (e.Kind != monitor.Checked || m.verbose) {
 			out.err = show(out, m.json, monitored(e))
 		}
@@ -69,6 +73,12 @@ func (m *monitorCommand) run(cmd *cobra.Command, args []string) error {
 		watcher.Names = append(watcher.Names, name)
 	}
 	var err error
+	if m.state == "" && !m.replay {
+		if m.state, err = m.defaultState(cmd, watcher.Names); err != nil {
+			return err
+		}
+	}
+	watcher.Store = m.store()
 	if watcher.Client, err = m.client(nil); err != nil {
 		return err
 	}
@@ -90,6 +100,22 @@ func (m *monitorCommand) run(cmd *cobra.Command, args []string) error {
 		return exitError{statusChanged, errors.Join(errors.New("a watched name has changed"), err)}
 	}
 	return err
+}
+
+// defaultState returns a folder for the place. Without one, every run would be the first, and see no change.
+func (m *monitorCommand) defaultState(cmd *cobra.Command, names []snapshot.Name) (string, error) {
+	roster, err := config.ReadRoster(m.roster)
+	if err != nil {
+		return "", err
+	}
+	folder, err := monitor.DefaultFolder(roster, names)
+	if err != nil {
+		return "", fmt.Errorf("give --state, for the monitor must keep its place: %w", err)
+	}
+	if _, err := os.Stat(folder); err != nil && m.every == 0 {
+		cmd.PrintErrf("halden: this is the first run with this roster and these names; the place is kept in %s\n", folder)
+	}
+	return folder, nil
 }
 
 // A report is the output of a command that keeps its place, and the first error in writing it.

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
@@ -34,6 +35,10 @@ func init() {
 		log := logNamed(ts, args[0])
 		number := log.Publish(args[1:]...).Number
 		ts.Check(os.WriteFile(ts.MkAbs(args[0]+"."+strconv.FormatUint(number, 10)), log.Ledger.Certificate(), 0o644))
+	}
+	// age NAME DURATION backdates the certificates that follow.
+	scriptCommands["age"] = func(ts *testscript.TestScript, _ bool, args []string) {
+		logNamed(ts, args[0]).Age = testnet.Must(time.ParseDuration(args[1]))
 	}
 	// equivocate NAME has the log's server hold evidence, and writes it to evidence.txt.
 	scriptCommands["equivocate"] = func(ts *testscript.TestScript, _ bool, args []string) {

@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"halden.example/halden/client"
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/ops/succession"
@@ -26,7 +29,10 @@ func init() {
 The file - is standard input. Given two conflicting certificates, it names the
 witnesses that signed both.
 
-That must be the roster that was in office at the time. For evidence, you can give
+A certificate must be fresh, or any server could pass the past off as the present.
+For a saved one, give --max-age 0. Evidence and conflicting certificates never age.
+
+The roster must be the one that was in office at the time. For evidence, you can give
 an earlier one and --server, from which the later ones are fetched and verified.
 
 The exit status is 0 if every file is valid, and 1 if not. Valid evidence means
@@ -41,9 +47,7 @@ that the authority has cheated.`,
 	cmd.Flags().StringVar(&v.rosterFile, "roster", "", "the `file` of the roster to trust (required)")
 	v.policy.addTo(cmd)
 	cmd.Flags().StringSliceVar(&v.servers, "server", nil, "the `URL` of a replica, witness or cache that has the later rosters (may be repeated)")
-	// It keeps an old certificate from passing for the present. It is off because a file that was saved long ago is still
-	// valid. Give it if the file stands for the head. The gain was not measured, and there is no journal entry.
-	cmd.Flags().DurationVar(&v.maxAge, "max-age", 0, "refuse a certificate that is older than this")
+	cmd.Flags().DurationVar(&v.maxAge, "max-age", client.DefaultMaxAge, "refuse a certificate that is older than this; 0 takes one of any age")
 	cmd.Flags().BoolVar(&v.json, "json", false, "print JSON, one object a line")
 	cmd.MarkFlagRequired("roster")
 	root.AddCommand(cmd)
@@ -61,6 +65,7 @@ type verifyCommand struct {
 	roster *cosign.Roster
 	line   []*cosign.Roster // roster and its successors
 	seen   map[uint64]*cosign.Certificate
+	stale  map[uint64]error // for each number whose certificate is too old, and in no conflict so far
 	out    io.Writer
 }
 
@@ -78,13 +83,16 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) (err error) {
 			return err
 		}
 	}
-	v.seen, v.out = map[uint64]*cosign.Certificate{}, cmd.OutOrStdout()
+	v.seen, v.stale, v.out = map[uint64]*cosign.Certificate{}, map[uint64]error{}, cmd.OutOrStdout()
 	for _, path := range args {
 		if err := v.file(path, cmd.InOrStdin()); errors.Is(err, cosign.ErrOtherRoster) {
 			return fmt.Errorf("%s: %w\n%s", path, err, handedOver)
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
+	}
+	if len(v.stale) > 0 {
+		return v.stale[slices.Min(slices.Collect(maps.Keys(v.stale)))]
 	}
 	return nil
 }
@@ -130,19 +138,19 @@ func (v *verifyCommand) certificate(data []byte) error {
 	if err != nil {
 		return err
 	}
-	if age := time.Since(time.UnixMilli(c.Time)); v.maxAge > 0 && age > v.maxAge {
-		return fmt.Errorf("certificate %d is stale: it is %v old", c.Number, age.Round(time.Second))
-	}
 	if v.policy.Policy != nil {
 		if err := v.policy.Check(c); err != nil {
 			return fmt.Errorf("%w\nA replica has a certificate with everyone who answered, at /full/certificate/%d", err, c.Number)
 		}
 	}
 	absent := v.roster.Names(c.Aggregate.Signers.Complement(len(v.roster.Witnesses)))
-	if err := show(v.out, v.json, validCertificate{"certificate", describeCertificate(c), absent}); err != nil {
+	if age := time.Since(time.UnixMilli(c.Time)); v.maxAge > 0 && age > v.maxAge {
+		v.stale[c.Number] = fmt.Errorf("certificate %d is stale: it is %v old. If it need not be the newest, give --max-age 0", c.Number, age.Round(time.Second))
+	} else if err := show(v.out, v.json, validCertificate{"certificate", describeCertificate(c), absent}); err != nil {
 		return err
 	}
 	if other := v.seen[c.Number]; other != nil && other.Root != c.Root {
+		delete(v.stale, c.Number)
 		return v.evidence(cosign.NewTwoCertificates(other, c))
 	}
 	v.seen[c.Number] = c

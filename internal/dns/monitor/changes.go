@@ -2,7 +2,9 @@ package monitor
 
 import (
 	"cmp"
+	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"halden.example/halden/client"
@@ -21,7 +23,13 @@ func newView(s *snapshot.Snapshot, watched []snapshot.Name) *view {
 }
 
 func (m *Monitor) isWatched(name snapshot.Name) bool {
-	return slices.ContainsFunc(m.Names, name.Within)
+	if m.watched == nil {
+		m.watched = make(map[snapshot.Name]snapshot.Name, len(m.Names))
+		for _, name := range m.Names {
+			m.watched[name] = name
+		}
+	}
+	return above(m.watched, name) != ""
 }
 
 // restedOn returns those records for which watcher gives a name, and one such name.
@@ -61,7 +69,7 @@ func (m *Monitor) reportRecords(made time.Time) {
 // advance moves to the snapshot of the next statement. It reports every change at or
 // below a watched name, and every change to what one of those rests on, before the
 // statement or after it.
-func (m *Monitor) advance(e *client.Entry, s *snapshot.Snapshot) {
+func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snapshot) {
 	differences := slices.Collect(snapshot.Differences(m.view.Snapshot, s))
 	old, next := m.view, &view{s, m.view.dependencies}
 	if slices.ContainsFunc(differences, old.outdatedBy) {
@@ -69,6 +77,7 @@ func (m *Monitor) advance(e *client.Entry, s *snapshot.Snapshot) {
 	}
 	m.at, m.view = e.Checkpoint, next
 	slices.SortFunc(differences, func(a, b snapshot.Difference) int { return zone.Compare(a.Name, b.Name) })
+	made := sync.OnceValue(func() time.Time { return m.Client.Date(ctx, e).UTC() })
 	for _, d := range differences {
 		watcher := func(r snapshot.Record) snapshot.Name { return cmp.Or(old.onChange(d, r), next.onChange(d, r)) }
 		removed, first := restedOn(d.Removed(), watcher)
@@ -76,7 +85,7 @@ func (m *Monitor) advance(e *client.Entry, s *snapshot.Snapshot) {
 		if len(removed)+len(added) == 0 {
 			continue
 		}
-		event := Event{Kind: Change, Number: e.Number, Time: e.Time().UTC(), Name: d.Name.String()}
+		event := Event{Kind: Change, Number: e.Number, Time: made(), Name: d.Name.String()}
 		if !m.isWatched(d.Name) {
 			event.For = cmp.Or(first, second).String()
 		}

@@ -61,6 +61,7 @@ type Monitor struct {
 	lostMark bool              // the client had no mark when a pass began, so the one that it has now says nothing of the place
 	fresh    bool              // this pass has seen a fresh statement
 	reported map[cosign.EvidenceKind]bool
+	watched  map[snapshot.Name]snapshot.Name // each of Names, to itself; nil until it is first needed
 }
 
 // patience is how long a pass keeps asking for a statement that is known to be published.
@@ -191,7 +192,7 @@ func (m *Monitor) replay(ctx context.Context, head uint64) error {
 			m.Report(Event{Kind: Evidence, Number: e.Number, Server: e.Server, Text: "a hidden change was certified: " + err.Error()})
 			return err
 		}
-		m.advance(e, next)
+		m.advance(ctx, e, next)
 		m.date(e)
 	}
 	return nil

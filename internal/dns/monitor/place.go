@@ -2,9 +2,12 @@ package monitor
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -39,7 +42,7 @@ func (m *Monitor) save() error {
 	}
 	defer unlock()
 	stored, err := m.checkNames()
-	if err == nil && stored != m.namesFile() { // another first run has come between
+	if err == nil && stored != namesFile(m.Names) { // another first run has come between
 		err = m.saveNames()
 	}
 	if err != nil {
@@ -85,7 +88,7 @@ func (m *Monitor) load() error {
 		return err
 	}
 	m.at, m.view = at, newView(s, m.Names)
-	if stored == m.namesFile() {
+	if stored == namesFile(m.Names) {
 		return nil
 	}
 	// Watching starts here for some names, or the place is from before names were stored.
@@ -99,14 +102,29 @@ func (m *Monitor) load() error {
 	return err
 }
 
-func (m *Monitor) namesFile() (file string) {
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(m.Names))) {
-		file += name.String() + "\n"
+func namesFile(names []snapshot.Name) string {
+	var file strings.Builder
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		file.WriteString(name.String() + "\n")
 	}
-	return file
+	return file.String()
 }
 
-func (m *Monitor) saveNames() error { return m.Store.Save(namesName, []byte(m.namesFile())) }
+// DefaultFolder returns where this user's monitor of some names keeps its place, unless it is given a folder.
+func DefaultFolder(pinned *cosign.Roster, names []snapshot.Name) (string, error) {
+	state := os.Getenv("XDG_STATE_HOME")
+	if !filepath.IsAbs(state) {
+		home, err := os.UserHomeDir()
+		if err != nil {
+			return "", err
+		}
+		state = filepath.Join(home, ".local", "state")
+	}
+	id := sha256.Sum256(fmt.Appendln(nil, pinned.ID(), namesFile(names)))
+	return filepath.Join(state, "halden", fmt.Sprintf("monitor-%x", id[:12])), nil
+}
+
+func (m *Monitor) saveNames() error { return m.Store.Save(namesName, []byte(namesFile(m.Names))) }
 
 // checkNames returns the file of names, and fails if the monitor does not watch them all.
 func (m *Monitor) checkNames() (string, error) {

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -166,7 +167,7 @@ func TestEveryChangeOfAnAnswerIsReported(t *testing.T) {
 			if next.Check() != nil {
 				continue
 			}
-			m.advance(&client.Entry{Certificate: new(cosign.Certificate)}, next)
+			m.advance(context.Background(), &client.Entry{Certificate: new(cosign.Certificate)}, next)
 			if z, story = plainZoneOf(next), story+"\n"+strings.Join(edits, "; "); z.apex() == "" {
 				continue
 			}

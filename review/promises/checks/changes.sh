@@ -27,7 +27,7 @@ account() {
 log_of() { curl -s -m 5 -w '%{http_code}\n' "${url[$1]}/{statement,payload}/[1-$2]" | sha256sum; }
 certified() {
 	rm -rf certificates && curl -s -m 5 --create-dirs -o 'certificates/#1' "${url[$1]}/certificate/[1-$2]" &&
-		"$halden" verify "${reading[@]}" certificates/* >verify.log 2>&1
+		"$halden" verify "${reading[@]}" --max-age 0 certificates/* >verify.log 2>&1
 }
 whole() { [ "$(log_of "$1" "$2")" = "$3" ] && certified "$1" "$2"; }
 

@@ -17,7 +17,7 @@ forged-stamps() {
 		expect "D62 D71" "and the monitor does not say that all is well" not watch $cache
 	done
 	look own --policy policy.txt --max-age 1h --json >aged || give_up "see tools.log"
-	get r0 "/full/certificate/$(jq .number aged)" | "$halden" verify "${reading[@]}" --json - >meeting 2>>tools.log || give_up "see tools.log"
+	get r0 "/full/certificate/$(jq .number aged)" | "$halden" verify "${reading[@]}" --max-age 0 --json - >meeting 2>>tools.log || give_up "see tools.log"
 	expect D71 "where any age will do, its time is no later than that of the certificate which meets the policy" \
 		test "$(date -d "$(jq -r .time aged)" +%s%3N)" -le "$(date -d "$(jq -r .time meeting)" +%s%3N)"
 }

@@ -117,7 +117,7 @@ evidence() {
 	get w5 /evidence >proof
 	expect D10 "halden verify takes it" exits 0 "$halden" verify "${reading[@]}" proof
 	expect D61 "halden status says 3" exits 3 "$halden" status --server "${url[w5]}"
-	expect D62 "halden monitor says 3" exits 3 "$halden" monitor example. "${reading[@]}" --server "${url[w5]}"
+	expect D62 "halden monitor says 3" exits 3 "$halden" monitor example. "${reading[@]}" --state monitor --server "${url[w5]}"
 	crash r0 r1 r2 w{0..9} && start w5
 	expect B30 "it outlasts a crash of every node" within 10 evidence_at w5
 }
@@ -140,7 +140,7 @@ silently() {
 	expect "B6 B26" "no honest witness signs two statements at one number" one_each
 	if [ -s second.certificate ] && [ "$(head -3 first.certificate)" != "$(head -3 second.certificate)" ]; then
 		"$halden" verify "${reading[@]}" first.certificate second.certificate 2>&1 | sed 's/^/        /'
-		expect B7 "no two conflicting statements are both valid" not exits 0 "$halden" verify "${reading[@]}" second.certificate
+		expect B7 "no two conflicting statements are both valid" not exits 0 "$halden" verify "${reading[@]}" --max-age 0 second.certificate
 		expect "B8 B28" "a published change is still there" has r0 fork. first
 		expect D58 "a client that saw the first does not take the second" not exits 0 timeout 20 "$halden" lookup fork. "${reading[@]}" --server "${url[r0]}" --state mark
 	fi

@@ -21,7 +21,7 @@ tools() {
 	expect B2 "verify takes a certificate" exits 0 "$halden" verify "${reading[@]}" good
 	for bitmap in '\xff\x03' '\x0f\x00' '\x00\x00'; do
 		{ head -n -1 good; echo "$(tail -1 good | cut -d' ' -f1-2) $({ tail -1 good | cut -d' ' -f3 | base64 -d | head -c -2; printf "$bitmap"; } | base64 -w0)"; } >forged
-		cmp -s good forged || expect B2 "verify refuses it with the absent changed to $bitmap" exits 1 "$halden" verify "${reading[@]}" forged
+		cmp -s good forged || expect B2 "verify refuses it with the absent changed to $bitmap" exits 1 "$halden" verify "${reading[@]}" --max-age 0 forged
 	done
 	token r0 add narrow --only mine.
 	expect D36 "a narrow token edits its name" within 5 is 20 post r1 n1 'add a.mine. 60 TXT "x"' narrow.token

@@ -1,12 +1,10 @@
-//go:build !(darwin || dragonfly || freebsd || linux || netbsd || openbsd)
-
 package client
 
 import "sync"
 
 var locks sync.Map // of paths to mutexes
 
-// lockFile has no flock here, and so keeps out only the clients of this process.
+// lockFile can lock no file here, and so keeps out only the clients of this process.
 func lockFile(path string) (unlock func(), err error) {
 	lock, _ := locks.LoadOrStore(path, new(sync.Mutex))
 	mu := lock.(*sync.Mutex)
