@@ -68,9 +68,9 @@ func TestBugThePrimarysNextSerialIsSkippedAfterAChangeByHand(t *testing.T) {
 	n.submit("--wait", "add hand. TXT made")
 	reload(exampleWith(4, "first. TXT four"))
 	// A replica asks every 30 s in any case.
-	if !zonesBugWithin(waitLimit, func() bool { return strings.Contains(n.lookup("first."), "four") }) {
+	if !zonesBugWithin(40*time.Second, func() bool { return strings.Contains(n.lookup("first."), "four") }) {
 		log := replicas[0].log()
-		t.Errorf("long after the primary's serial 4, the published zone has:\n%s%s\nand a replica says: %s",
+		t.Errorf("40 s after the primary's serial 4, the published zone has:\n%s%s\nand a replica says: %s",
 			n.lookup("first."), n.lookup("hand."), log[strings.LastIndexByte(log, '\n')+1:])
 	}
 }
@@ -161,10 +161,13 @@ func TestBugTwoWholeZonesMix(t *testing.T) {
 
 // If the primary has held two zones under one serial, an IXFR is no difference from a replica's
 // copy. Every later version would be cosigned with the error, as a zone that the primary never had.
+// A comparison with the whole zone, once a minute, must mend that and say so.
 func TestBugAPrimaryThatReusedASerialIsNeverMatchedAgain(t *testing.T) {
 	need(t, "knotd", "knotc")
+	t.Parallel()
 	for _, reused := range []bool{false, true} { // the first is the control
 		t.Run(fmt.Sprint("reused=", reused), func(t *testing.T) {
+			t.Parallel()
 			n := startNetwork(t)
 			_, reload, restart := zonesBugKnot(t, n, exampleWith(2, "revoked. NS ns.old."))
 			awaitText(t, "ns.old.", func() string { return n.lookup("revoked.") })
@@ -174,6 +177,14 @@ func TestBugAPrimaryThatReusedASerialIsNeverMatchedAgain(t *testing.T) {
 				time.Sleep(3 * time.Second)
 				reload(exampleWith(serial, fmt.Sprint("version. TXT v", serial)))
 				awaitText(t, fmt.Sprint("v", serial), func() string { return n.lookup("version.") })
+			}
+			if reused {
+				awaitText(t, "proved absent", func() string { return n.lookup("revoked.") })
+				for i := range 3 {
+					awaitText(t, "\nhalden_authority_primary_false_transfers_total 1\n", n.metrics(i))
+				}
+				reload(exampleWith(6, "version. TXT v6"))
+				awaitText(t, "v6", func() string { return n.lookup("version.") })
 			}
 			if published := n.lookup("revoked."); strings.Contains(published, "ns.old.") {
 				t.Errorf("the primary's serials 4 and 5 lack revoked., and were cosigned with it:\n%s", published)

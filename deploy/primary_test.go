@@ -19,7 +19,12 @@ func exampleWith(serial int, more string) string {
 }
 
 // followPrimary restarts the replicas with a [primary] table in their configuration.
-func (n *network) followPrimary(primary string, listen []string, secrets ...string) (replicas []*process) {
+func (n *network) followPrimary(primary string, listen []string, secrets ...string) []*process {
+	return n.followPrimaryWith("", primary, listen, secrets...)
+}
+
+// followPrimaryWith adds some settings to that table.
+func (n *network) followPrimaryWith(settings, primary string, listen []string, secrets ...string) (replicas []*process) {
 	for _, node := range n.nodes {
 		if node.Role != "authority" {
 			continue
@@ -27,7 +32,7 @@ func (n *network) followPrimary(primary string, listen []string, secrets ...stri
 		i, config := len(replicas), node.Argv[len(node.Argv)-1]
 		write(n.t, filepath.Join(filepath.Dir(config), "tsig.key"), "hmac-sha256:halden:"+secrets[i]+"\n")
 		write(n.t, config, fmt.Sprintf("%s\n[primary]\naddress = %q\nzone = \".\"\ntsig_key = \"tsig.key\"\nnotify = %q\n",
-			must(os.ReadFile(config)), primary, listen[i]))
+			must(os.ReadFile(config)), primary, listen[i])+settings)
 		syscall.Kill(node.Pid, syscall.SIGTERM)
 		awaitText(n.t, fmt.Sprintf("authority %d has ended", i), n.log)
 		replicas = append(replicas, start(n.t, node.Argv...))

@@ -138,6 +138,18 @@ groups:
         annotations:
           summary: This replica could not take over.
           action: halden status says why.
+      - alert: HaldenBehindPrimary
+        expr: halden_authority_primary_behind_seconds > 300
+        labels: {severity: critical}
+        annotations:
+          summary: The log may have lacked the hidden primary's newest version for five minutes. If all replicas say so, the zone is frozen.
+          action: halden status says why, and this replica's log has the details.
+      - alert: HaldenPrimaryProblem
+        expr: min_over_time(halden_authority_primary_problem[1m]) == 1 or increase(halden_authority_primary_false_transfers_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The hidden primary is out of reach, its version is refused, or its IXFR was false.
+          action: halden status says which, and this replica's log has the details.
       - alert: HaldenSignaturesExpire
         expr: halden_authority_signatures_expire_timestamp_seconds - time() < 48 * 3600
         labels: {severity: warning}

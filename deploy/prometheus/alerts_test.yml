@@ -78,6 +78,12 @@ tests:
       - {series: 'halden_authority_replicas{instance="ill"}', values: 3x80}
       - {series: 'halden_authority_replicas_in_touch{instance="ill"}', values: 2x80}
       - {series: 'halden_authority_signatures_expire_timestamp_seconds{instance="ill"}', values: 86400x80}
+      - {series: 'halden_authority_primary_behind_seconds{instance="ill"}', values: 0+15x80}
+      - {series: 'halden_authority_primary_problem{instance="ill"}', values: 1x80}
+      - {series: 'halden_authority_primary_false_transfers_total{instance="misled"}', values: 0x79 1}
+      - {series: 'halden_authority_primary_behind_seconds{instance="well"}', values: 3x80}
+      - {series: 'halden_authority_primary_problem{instance="well"}', values: 0x79 1}
+      - {series: 'halden_authority_primary_false_transfers_total{instance="well"}', values: 0x80}
       - {series: 'halden_authority_fit{instance="ill"}', values: 0x80}
       - {series: 'halden_authority_witnesses{instance="ill", state="lying"}', values: 0x79 1}
       - {series: 'halden_authority_leading{instance="well"}', values: 0x80}
@@ -93,6 +99,9 @@ tests:
           - {labels: '{alertname="HaldenThinMargin", instance="ill"}', value: 1}
           - {labels: '{alertname="HaldenReplicaMissing", instance="ill"}', value: 1}
           - {labels: '{alertname="HaldenReplicaUnfit", instance="ill"}', value: 1}
+          - {labels: '{alertname="HaldenBehindPrimary", instance="ill"}', value: 1}
+          - {labels: '{alertname="HaldenPrimaryProblem", instance="ill"}', value: 1}
+          - {labels: '{alertname="HaldenPrimaryProblem", instance="misled"}', value: 1}
           - {labels: '{alertname="HaldenSignaturesExpire", instance="ill"}', value: 1}
           - {labels: '{alertname="HaldenWitnessLying", instance="ill"}', value: 1}
 

@@ -12,12 +12,12 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// followPrimary starts to follow the hidden primary, if c names one, until stop.
-func (n *node) followPrimary(c config.Primary, writes writeapi.Server) (stop func(), err error) {
+// openPrimary returns the follower of the hidden primary, or nil if c names none.
+func (n *node) openPrimary(c config.Primary, writes writeapi.Server) (_ *primary.Follower, err error) {
 	if c == (config.Primary{}) {
-		return func() {}, nil
+		return nil, nil
 	}
-	p := primary.Config{Address: c.Address, Listen: c.Notify, Log: n.env.Log}
+	p := primary.Config{Address: c.Address, Standby: c.Standby, Listen: c.Notify, Log: n.env.Log}
 	if p.Zone, err = zone.ParseName(c.Zone); err != nil {
 		return nil, fmt.Errorf("the primary's zone: %w", err)
 	}
@@ -25,11 +25,20 @@ func (n *node) followPrimary(c config.Primary, writes writeapi.Server) (stop fun
 	if err != nil {
 		return nil, fmt.Errorf("the primary's tsig_key: %w", err)
 	}
-	if p.Key, err = primary.ParseKey(string(text)); err != nil {
+	if p.Keys, err = primary.ParseKeys(string(text)); err != nil {
 		return nil, fmt.Errorf("%s: %w", c.Key, err)
 	}
+	if c.TLSRoots != "" {
+		if text, err = userfile.Text(c.TLSRoots, userfile.Small); err == nil {
+			p.TLS, err = primary.ParseTLS(text, c.TLSName)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the primary's tls_ca: %w", err)
+		}
+	}
 	r := writes.Replica
-	p.Authority.Writer = writeapi.Primary{Server: writes, Address: c.Address}
+	api := writeapi.Primary{Server: writes, Address: c.Address}
+	p.Authority.Writer, p.Orders, p.Leads = api, api, api.Leads
 	p.Authority.Published = func(context.Context) (*snapshot.Snapshot, uint64, error) {
 		if !r.Serving() {
 			return nil, 0, nil
@@ -37,7 +46,7 @@ func (n *node) followPrimary(c config.Primary, writes writeapi.Server) (stop fun
 		head := r.Ledger().Head()
 		return head.Snapshot, head.Number, nil
 	}
-	p.Authority.Changes = func(number uint64) ([]byte, error) {
+	p.Changes = func(number uint64) ([]snapshot.Change, error) {
 		statement, err := r.Ledger().Parsed(number)
 		if err != nil || statement.PayloadSize() == 0 {
 			return nil, err
@@ -46,18 +55,15 @@ func (n *node) followPrimary(c config.Primary, writes writeapi.Server) (stop fun
 		if err != nil {
 			return nil, err
 		}
-		return statement.ChangesIn(payload), nil
+		return snapshot.ParseChanges(statement.ChangesIn(payload))
 	}
-	p.Authority.Root = func(number uint64) (snapshot.Hash, error) {
-		statement, err := r.Ledger().Parsed(number)
-		if err != nil {
-			return snapshot.Hash{}, err
-		}
-		return statement.Snapshot, nil
-	}
-	follower, err := primary.Open(p)
-	if err != nil {
-		return nil, err
+	return primary.Open(p)
+}
+
+// follow runs a follower, unless that is nil, until stop.
+func (n *node) follow(follower *primary.Follower) (stop func()) {
+	if follower == nil {
+		return func() {}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
@@ -67,5 +73,5 @@ func (n *node) followPrimary(c config.Primary, writes writeapi.Server) (stop fun
 			n.env.Log.Error("no longer following the primary", "reason", err)
 		}
 	}()
-	return func() { cancel(); <-done }, nil
+	return func() { cancel(); <-done }
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 
+	"halden.example/halden/internal/dns/primary"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/net/readapi"
 	"halden.example/halden/internal/net/transport"
@@ -28,11 +29,13 @@ type ReplicaStatus struct {
 	authority.Status
 	Transport transport.Stats `json:"transport"`
 	Disk      DiskStatus      `json:"disk"`
+	Primary   *primary.Status `json:"primary,omitempty"` // nil unless it follows a hidden primary
 }
 
 // Measure implements [metrics.Source].
 func (s ReplicaStatus) Measure(m metrics.Sheet) {
 	m.Replica(s.Status)
+	m.Primary(s.Primary)
 	m.Transport(s.Transport)
 	m.Disk(s.Disk.Usage, s.Disk.Free)
 }
@@ -95,21 +98,22 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 		return err
 	}
 	n.makeReserve()
-	page := statuspage.New(statuspage.Config{
-		Self: n.env.Self, Replica: r, Send: n.env.Net.Send,
-		Do: func(ctx context.Context, f func()) error { return n.driver.do(ctx, f) },
-	})
-	n.attach(watchedReplica{r, page})
 	// What has gathered must be in before the machine's next deadline is judged.
-	writes := writeapi.Server{Token: token, Log: n.env.Log, Replica: r, Do: n.driver.do}
-	stopPrimary, err := n.followPrimary(c.Primary, writes)
+	do := func(ctx context.Context, f func()) error { return n.driver.do(ctx, f) }
+	writes := writeapi.Server{Token: token, Log: n.env.Log, Replica: r, Do: do}
+	follower, err := n.openPrimary(c.Primary, writes)
 	if err != nil {
 		return err
 	}
-	defer stopPrimary()
+	page := statuspage.New(statuspage.Config{
+		Self: n.env.Self, Replica: r, Send: n.env.Net.Send,
+		Do: do, Primary: follower.Status,
+	})
+	n.attach(watchedReplica{r, page})
+	defer n.follow(follower)()
 
 	mux := n.newMux(r.Current, func() metrics.Source {
-		return ReplicaStatus{"authority", n.env.Self, r.Status(), n.transport.Stats(), n.diskStatus(r.Ledger())}
+		return ReplicaStatus{"authority", n.env.Self, r.Status(), n.transport.Stats(), n.diskStatus(r.Ledger()), follower.Status()}
 	})
 	readapi.Register(mux, readapi.Config{
 		Ledger: r.Ledger(), Serving: r.CaughtUp, Current: r.Current, Evidence: r.Evidence, Published: r.Published, Full: r.Full(),

@@ -38,7 +38,7 @@ and to publish would undo a confirmed change in the second. A serial in the repl
 `TestAVersionAfterAChangeByHandIsPublishedFromAPrunedLog` is marked.
 
 **A tag that lists the zones that were sent by hand.** A tag held one serial, so it could not say that 8 is published now and that a zone which may be the primary's 9 was sent before. So 9 could be published once more, over later changes by hand, and since [F850](F850-a-forced-version-was-published-again.md) no tag was renewed past a serial that was written by hand.
-To refuse every version up to such a serial would be simpler, but one forced zone with a high serial would then hold up all that follow. Now a tag holds all that a replica knows ([`sighting.go`](../../internal/dns/primary/sighting.go), [`tagedits.go`](../../internal/dns/primary/tagedits.go)):
+To refuse every version up to such a serial would be simpler, but one forced zone with a high serial would then hold up all that follow. Now a tag holds all that a replica knows (`sighting.go`, `tagedits.go`):
 the last version's serial and root, and the serial and root of each zone above it that was sent by hand. The roots come from the statements, so a replica that has just started knows as much as one that stayed up, nothing is replayed, and the tag is always renewed.
 A version that has the records of a listed zone is refused if there is a change by hand to undo. If the zone is just as a version left it, there is none, and the version goes out.
 
@@ -53,13 +53,13 @@ failed before, and so did some of the random histories of `TestNoVersionUndoesAC
 A tester's finds in that are [F864](F864-the-gate-refused-a-tag.md) to [F869](F869-a-signed-zone-had-no-recent-tag.md). But an old version without a root in the tag was taken for a new one, and undid confirmed changes by hand:
 one that was pruned, was over 32 versions back, was the lowest in a full tag, or had been sent under a higher serial in a shared statement. Three things have ended that.
 
-*A tag leaves nothing out* ([`putback.go`](../../internal/dns/primary/putback.go), [`serial.go`](../../internal/dns/primary/serial.go)). For the versions that it cannot name, it lists one unknown zone with the highest serial that they may have had.
+*A tag leaves nothing out* (`putback.go`, [`serial.go`](../../internal/dns/primary/serial.go)). For the versions that it cannot name, it lists one unknown zone with the highest serial that they may have had.
 A version up to the serial of an old unknown zone is looked for in the log ([F961](F961-the-log-was-not-searched-for-an-old-version.md)). If that cannot tell, it is refused if it would undo a change by hand that the primary has not had too. So a primary is followed as ever until somebody changes the zone by hand.
 Each tag also says how far its version is above all that it does not name, so that one version which is taken back leaves no doubt, even in a pruned log.
 
-*A shared statement is replayed* ([`replay.go`](../../internal/dns/primary/replay.go)), from the zone that the replica last saw, or from the start of a log of up to 3,600 statements. The root goes into a tag at once. So a zone is unknown only if a replica that could not do that writes the next tag.
+*A shared statement is replayed* (`replay.go`), from the zone that the replica last saw, or from the start of a log of up to 3,600 statements. The root goes into a tag at once. So a zone is unknown only if a replica that could not do that writes the next tag.
 
-*In a log without a recent tag* ([`sighting.go`](../../internal/dns/primary/sighting.go), [`tag.go`](../../internal/dns/primary/tag.go)), a replica that starts reads on for 10 s beyond its 3,600 statements. What it cannot read may have had any serial up to the first that it can. And a replica that finds a put-back writes a tag at once, which says that it has no version ([F960](F960-the-first-tag-invented-a-version.md)).
+*In a log without a recent tag* (`sighting.go`, `tag.go`), a replica that starts reads on for 10 s beyond its 3,600 statements. What it cannot read may have had any serial up to the first that it can. And a replica that finds a put-back writes a tag at once, which says that it has no version ([F960](F960-the-first-tag-invented-a-version.md)).
 
 The cost: while a tag has such an unknown zone above the primary's serial, and the log cannot tell, the version after each change by hand is refused, until you send it by hand or raise the serial, as the message says ([F962](F962-the-way-out-of-a-refusal-failed.md)).
 After a long way back, as from a date to 1, that lasts. A shared statement with a zone costs a replay, normally of 30 s of changes, and one more change that alters nothing. The first version in a long log without a tag can be 10 s later.
@@ -79,6 +79,10 @@ And if no replica followed the primary when the serial was put back, and the hig
 Both remain in a whole log too, for what is further back than a replica reads: in a minute for the first, and in 10 s for the second. That could be read, but at over 31 million statements a year a version would wait for it, and in the first case each one after a change by hand. `TestAPutBackBeyondWhatAReplicaReadsIsNotUndone` is marked.
 The first also remains for a zone that shared its statement, if no replica could replay it.
 
-**Still open.** If a change by hand has taken the serial of the hidden primary's next version, and the log has no recent tag, as after the upgrade from version 5 or when the replicas first follow the primary, that version may be refused with `raise the serial`. Raise the primary's serial above the published one.
+**What stayed open with the tags.** If a change by hand has taken the serial of the hidden primary's next version, and the log has no recent tag, as after the upgrade from version 5 or when the replicas first follow the primary, that version may be refused with `raise the serial`. Raise the primary's serial above the published one.
 And if you put the published serial back with `--serial keep`, and the primary later offers a version from before that, the replicas may publish it once more if they cannot find it in the log: it is pruned, is further back than they read in a minute, or you sent it by hand in one statement with another change. It then replaces only a zone that the primary has had itself, such as the one that you put back.
 It can undo other changes by hand only if you put the serial back before the replicas kept tags, and the higher serials are pruned or far back in the log. So after you lower a serial, do not let the primary offer a zone with the old serials.
+
+**The end.** The tags, the searches and their tests are gone, for [one rule](../the-highest-serial.md): a version is published only if its serial is higher than any before. A put-back is escrowed before it is taken, so it needs no log and no follower.
+`TestSerials` and `TestRandomHistories` play versions, changes and zones by hand, orders, restarts and pruning; `TestARandomHistoryOfVersionsAndChangesByHand` has Knot and real replicas; and `TestTheHighestSerialOutlastsTheDisksOfAllTheReplicas` has the escrow.
+An IXFR [is believed again](../believing-an-ixfr.md), so a serial that is used twice now gives a false zone until the next comparison.

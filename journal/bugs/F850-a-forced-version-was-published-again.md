@@ -5,7 +5,7 @@
 **Cause.** A sighting and a tag both say that no version above their serial has been published. Three places said so on the primary's word alone, though the primary had gone back: each look moved the sighting on under the primary's serial,
 an old tag was renewed if the primary had its serial, and a tag that had been overtaken was written later, whatever had overtaken it. Each hid the zone that was sent by hand.
 
-**Fix** ([`sighting.go`](../../internal/dns/primary/sighting.go)). A sighting comes from the log alone: the last tag's serial, and the serial and root of each zone that was sent by hand since. Where the log does not show that, it has the published serial, and a version up to there is judged by reading backwards.
+**Fix** (`sighting.go`). A sighting comes from the log alone: the last tag's serial, and the serial and root of each zone that was sent by hand since. Where the log does not show that, it has the published serial, and a version up to there is judged by reading backwards.
 That takes the place of [F844](F844-a-primary-that-came-back-undid-a-change.md)'s special case. A tag is renewed, or tried again, only if no serial has been written out meanwhile.
 
 **Cost.** After a whole zone or an SOA record by hand that is not the primary's version, the tag is not renewed until the next version, even if the primary is well. If the log is pruned meanwhile and every replica restarts, a version whose serial has been taken is refused: see [F44](F44-the-primarys-serials.md), which also has what is left of this bug.

@@ -4,7 +4,7 @@
 
 **Cause.** Version 2 got no tag, since another serial was written out. F844's fix then gave up the replica's sighting, and the log no longer reached a tag.
 
-**Fix** ([`sighting.go`](../../internal/dns/primary/sighting.go)). Since [F850](F850-a-forced-version-was-published-again.md) a sighting holds the zones that were sent by hand, so it stays true whatever the primary offers, and is kept. Version 3 is none of them, and is published.
+**Fix** (`sighting.go`). Since [F850](F850-a-forced-version-was-published-again.md) a sighting holds the zones that were sent by hand, so it stays true whatever the primary offers, and is kept. Version 3 is none of them, and is published.
 Version 2 still gets no tag: what was sent may have been a version 3 with the same records, which the tag would declare unpublished.
 
 **Cost.** That of F850. Replicas that have all restarted, with a pruned log, refuse the version as they did before: see [F44](F44-the-primarys-serials.md).

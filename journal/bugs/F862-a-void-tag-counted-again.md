@@ -4,7 +4,7 @@
 
 **Cause.** A tag was void only while the published serial was below it. So the primary's 6 got no tag of its own.
 
-**Fix** ([`sighting.go`](../../internal/dns/primary/sighting.go)). A tag stays void, and says so when it is renewed, until a version is published or is found to be. That one takes its place, however low its serial.
+**Fix** (`sighting.go`). A tag stays void, and says so when it is renewed, until a version is published or is found to be. That one takes its place, however low its serial.
 
 **Cost.** None. Until then, a version that is above neither the old tag nor the published serial is still refused: the primary may only have gone back.
 

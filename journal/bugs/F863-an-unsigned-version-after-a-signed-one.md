@@ -4,7 +4,7 @@
 
 **Cause.** A signed zone's tag was not renewed, and none was written once the zone was unsigned.
 
-**Fix** ([`tag.go`](../../internal/dns/primary/tag.go)). A replica that finds a signed version published remembers that like a tag, and writes it as soon as the zone is unsigned, or since [F869](F869-a-signed-zone-had-no-recent-tag.md) when the last is old.
+**Fix** (`tag.go`). A replica that finds a signed version published remembers that like a tag, and writes it as soon as the zone is unsigned, or since [F869](F869-a-signed-zone-had-no-recent-tag.md) when the last is old.
 
 **Cost.** None. The gate still refuses a version that takes the signatures off, so that one is sent by hand, with `--force`. With the policy off, [F44](F44-the-primarys-serials.md) has what is left.
 

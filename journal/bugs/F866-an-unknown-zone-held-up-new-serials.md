@@ -4,7 +4,7 @@
 
 **Cause.** A zone whose root is not known stands for every version up to its serial. It was dropped only if the serial went below the tag's own.
 
-**Fix** ([`putback.go`](../../internal/dns/primary/putback.go)). The serials begin anew once the primary shows the published zone, or one that was sent since, whatever the tag's serial. From then on an unknown zone above the published serial stands only for a version with its very serial.
+**Fix** (`putback.go`). The serials begin anew once the primary shows the published zone, or one that was sent since, whatever the tag's serial. From then on an unknown zone above the published serial stands only for a version with its very serial.
 A tag says so with a bit in that zone's record.
 
 **Cost.** A new version with just that serial is refused while there is a change by hand to undo. [F44](F44-the-primarys-serials.md) has what is left.

@@ -4,7 +4,7 @@
 
 **Cause.** Once the published serial was 8 again, the old 8 was found among the listed zones, or remembered, and so taken for the first of the new serials.
 
-**Fix** ([`tally.go`](../../internal/dns/primary/tally.go)). A zone by hand marks each listed one with a higher serial as taken back, with a bit in its record. Such a zone still refuses its version, but gets it no tag. Nor does what a replica found before.
+**Fix** (`tally.go`). A zone by hand marks each listed one with a higher serial as taken back, with a bit in its record. Such a zone still refuses its version, but gets it no tag. Nor does what a replica found before.
 
 **Cost.** None.
 

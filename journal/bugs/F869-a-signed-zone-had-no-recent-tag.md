@@ -4,7 +4,7 @@
 
 **Cause.** A signed zone's tag was renewed only once its serial had been put back. Until then a replica that started found none, and so could not tell that the serial had been higher.
 
-**Fix** ([`tag.go`](../../internal/dns/primary/tag.go)). Every zone's tag is renewed.
+**Fix** (`tag.go`). Every zone's tag is renewed.
 
 **Cost.** A signed zone too gets a change that alters nothing every 500 statements. Since [F864](F864-the-gate-refused-a-tag.md) the gate does not verify the zone for it.
 

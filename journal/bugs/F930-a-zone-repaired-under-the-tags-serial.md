@@ -5,7 +5,7 @@ If an unknown zone with a high serial had come before the repair, 9 was refused 
 
 **Cause.** A replica kept its copy of the tag's version, so an IXFR said that nothing was new, and the serials never began anew. The steps to 9 did not fit that copy, and the whole transfer waited for the next try.
 
-**Fix** ([`putback.go`](../../internal/dns/primary/putback.go), [`transfer.go`](../../internal/dns/primary/transfer.go)). A replica reads the log before the transfer. It takes the whole zone if another is published under its copy's serial, or while the serials may begin anew.
+**Fix** (`putback.go`, [`transfer.go`](../../internal/dns/primary/transfer.go)). A replica reads the log before the transfer. It takes the whole zone if another is published under its copy's serial, or while the serials may begin anew.
 If the answer to an IXFR does not fit the copy, it takes the whole zone at once.
 
 **Cost.** In those two states each replica transfers the whole zone at each try, as in F868.

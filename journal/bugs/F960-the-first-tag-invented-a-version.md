@@ -5,7 +5,7 @@ And when the replicas first followed a primary at 7, in a log with an old put-ba
 
 **Cause.** A replica that finds a put-back in a log without a tag writes one at once. That tag gave the published serial as that of the primary's last version, with an unknown root. So it invented an old version, and hid that the log had to be read to judge a lower one.
 
-**Fix** ([`tally.go`](../../internal/dns/primary/tally.go), [`recall.go`](../../internal/dns/primary/recall.go)). Such a tag says that it has no version, and a replica that reads it knows just what its writer knew. It counts as no version, and a reading for the last version passes over it.
+**Fix** (`tally.go`, `recall.go`). Such a tag says that it has no version, and a replica that reads it knows just what its writer knew. It counts as no version, and a reading for the last version passes over it.
 What it keeps must then outlast that reading: a zone that was sent under its very serial is listed, and an unknown zone that was taken back stays.
 
 **Cost.** One more field of the tag's first record, in which 0 means what every tag meant before. If a log without a version's tag is pruned and shows a put-back, a version up to the old serial is refused. It must be sent by hand, or have a higher serial. A tester found that this is so even if the published zone is the primary's own, where such a version went out before. That stays, since nothing tells it from an old one.

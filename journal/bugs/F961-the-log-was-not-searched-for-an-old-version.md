@@ -5,7 +5,7 @@ In the same log, a new version was refused after a change by hand, which that fi
 
 **Cause.** A tag names 32 old versions, and has one unknown zone for the rest. A replica judged by that zone alone.
 
-**Fix** ([`search.go`](../../internal/dns/primary/search.go)). Before an old unknown zone decides on a version, the replica looks for the version in the log: in the tags, and in the zones that were sent by hand, with a replay for those that share their statement.
+**Fix** (`search.go`). Before an old unknown zone decides on a version, the replica looks for the version in the log: in the tags, and in the zones that were sent by hand, with a replay for those that share their statement.
 If it is there, it undoes no change by hand. If the log shows that it never was, it is published. Only if the log cannot tell does the unknown zone decide, as before.
 
 **Cost.** While the primary's serial is below an old unknown zone, the version after each change by hand waits for a reading of the log, for at most a minute. For a version that stays refused, that is repeated with each tag, so every 500 statements. F44 has what is left.

@@ -1,124 +1,132 @@
 // Package primary keeps the published zone equal to that of a hidden primary:
 // the DNS server at the end of an authority's existing pipeline.
 //
-// It acts as a secondary, with NOTIFY, IXFR and AXFR, all under TSIG. Only a
-// transfer that is whole, authentic and a valid zone is ever submitted, as one
-// change, so every failure leaves the published zone as it was. Every replica
-// follows by itself, and [Publish] sees to it that they do not get in each
-// other's way.
+// It acts as a secondary, with NOTIFY, IXFR and AXFR, all under TSIG. Only a transfer that is complete and
+// authentic is ever submitted, as one change, so every failure leaves the published zone as it was.
+// The leader publishes each version. The other replicas keep their copies current, and publish what the leader has not.
 //
-// Begin at primary.go. transfer.go takes the zone, serial.go tells whether it is new, and publish.go submits it.
-// sighting.go reads in the log what has been published, with replay.go and search.go. That is a tally (tally.go), and tag.go writes it there.
+// Begin at primary.go.
+//
+//   - server.go asks for the zone, answer.go and tsig.go read the answer, and transfer.go and steps.go put the zone together;
+//   - version.go says whether to publish it, by the rule of serial.go, and publish.go submits it;
+//   - compare.go finds an IXFR that was false, standby.go chooses between two servers, and status.go says how far the log is behind.
 package primary
 
 import (
 	"context"
-	"encoding/base64"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
 	"golang.org/x/sync/errgroup"
 
 	"halden.example/halden/internal/dns/dnsserver"
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/snapshot"
 )
 
 const (
 	// The primary is asked this often in any case, since a NOTIFY can be lost.
-	pollEvery    = 30 * time.Second
-	firstRetry   = time.Second
-	publishLimit = 5 * time.Minute
-	// In a log without a recent tag, a replica that starts reads on for this long, since the serial may have been put back.
-	lookFar = 10 * time.Second
-	fudge   = 300 // seconds of clock error that TSIG allows, as RFC 8945 advises
+	pollEvery  = 30 * time.Second
+	firstRetry = time.Second
+	// A replica leaves a version to the leader for as long as a change may take.
+	standbyWait = 3 * time.Second
 )
-
-// A Key is a TSIG key.
-type Key struct{ algorithm, name, secret string }
-
-// ParseKey reads a key in the form that dig -y takes: ALGORITHM:NAME:BASE64.
-func ParseKey(text string) (Key, error) {
-	fields := strings.Split(strings.TrimSpace(text), ":")
-	if len(fields) != 3 {
-		return Key{}, errors.New("a TSIG key must be one line, such as hmac-sha256:NAME:BASE64")
-	}
-	name, err := snapshot.ParseName(fields[1])
-	if err != nil {
-		return Key{}, errors.New("the TSIG key's name, between the colons, is not a domain name")
-	}
-	k := Key{dns.CanonicalName(fields[0]), name.String(), fields[2]}
-	if k.algorithm != dns.HmacSHA256 && k.algorithm != dns.HmacSHA384 && k.algorithm != dns.HmacSHA512 {
-		return Key{}, errors.New("the TSIG key's algorithm must be hmac-sha256, hmac-sha384 or hmac-sha512")
-	}
-	if secret, err := base64.StdEncoding.DecodeString(k.secret); err != nil || len(secret) < 16 {
-		return Key{}, errors.New("the TSIG key's secret must be at least 16 bytes, in base64")
-	}
-	return k, nil
-}
-
-func (k Key) secrets() map[string]string { return map[string]string{k.name: k.secret} }
-
-func (k Key) sign(m *dns.Msg) *dns.Msg {
-	return m.SetTsig(k.name, k.algorithm, fudge, time.Now().Unix())
-}
 
 // A Config names a primary, and what follows it.
 type Config struct {
 	Address string // the primary's HOST:PORT
+	Standby string // that of another server with the same zone, or empty
 	Zone    snapshot.Name
-	Key     Key
-	Listen  string // for NOTIFY
+	Keys    []Key
+	TLS     *tls.Config // nil for plain TCP
+	Listen  string      // for NOTIFY
 
 	Authority Authority
+	Orders    Orders
+	Changes   func(number uint64) ([]snapshot.Change, error) // those of a published statement
+	Leads     func(context.Context) bool                     // whether this replica does
 	Log       *slog.Logger
 }
 
 // A Follower follows a primary.
 type Follower struct {
-	config   Config
-	port     *dnsserver.Port
-	notified chan struct{}
-	copy     *snapshot.Snapshot // the primary's zone, as last transferred; or nil
-	last     *sighting          // or nil
-	base     base               // the zone of the last sighting
-	lookFar  time.Duration      // see [Follower.sight]
-	refused  *refusal           // or nil
-	doubted  doubt              // the last, since a serial was put back
-	searched search             // the last
-	heldUp   heldVersion        // the last
-	found    snapshot.Hash      // the root of a version that was found to be published, perhaps without a tag
+	Config
+	servers     []server                      // the primary, and its standby if it has one
+	followed    atomic.Int32                  // an index in servers
+	otherSerial atomic.Pointer[heard[uint32]] // see [Follower.probe]
+	port        *dnsserver.Port
+	notified    chan struct{}
+	wholes      chan heard[*snapshot.Snapshot] // whole transfers, to be compared with the copy
+	counter     counter
+	health      health
+
+	// The rest belongs to [Follower.follow].
+	copy     *snapshot.Snapshot // the primary's zone, as last transferred; nil if the next transfer is to be whole
+	stepped  bool               // an IXFR may have moved the copy on, since it was last known to be true
+	believed *snapshot.Snapshot // a copy that IXFRs have made false, and that this replica may have published; or nil
+	judged   bool               // a version has been
+	highest  uint32             // the highest serial taken, when a version was last judged
+	refused  bool               // no look has succeeded since a version was refused
+	standsIn bool               // it has published the last version itself, and so waits for no leader
 }
 
 // Open opens the port for NOTIFY.
-func Open(config Config) (*Follower, error) {
-	if _, _, err := net.SplitHostPort(config.Address); err != nil {
-		return nil, fmt.Errorf("the primary's address must be HOST:PORT, not %q", config.Address)
+func Open(config Config) (_ *Follower, err error) {
+	f, addresses := newFollower(config), []string{config.Address}
+	if config.Standby != "" {
+		addresses = append(addresses, config.Standby)
 	}
-	port, err := dnsserver.Listen(config.Listen)
-	if err != nil {
+	for _, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("the primary's address must be HOST:PORT, not %q", address)
+		}
+		f.servers = append(f.servers, remote{config, address})
+	}
+	if f.port, err = dnsserver.Listen(config.Listen); err != nil {
 		return nil, err
 	}
-	return &Follower{config: config, port: port, notified: make(chan struct{}, 1), lookFar: lookFar}, nil
+	return f, nil
+}
+
+func newFollower(config Config, servers ...server) *Follower {
+	return &Follower{Config: config, servers: servers, counter: counter{Config: config}, notified: make(chan struct{}, 1), wholes: make(chan heard[*snapshot.Snapshot], 1)}
 }
 
 // Run follows the primary until ctx ends. It logs failures, and tries again.
 func (f *Follower) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return f.port.Serve(ctx, dns.HandlerFunc(f.answer), f.config.Key.secrets()) })
+	group.Go(func() error { return f.port.Serve(ctx, dns.HandlerFunc(f.onNotify), secrets(f.Keys...)) })
+	for _, job := range f.jobs() {
+		group.Go(func() error { job(ctx); return nil })
+	}
+	return group.Wait()
+}
+
+func (f *Follower) jobs() []func(context.Context) {
+	return []func(context.Context){f.follow, f.takeWholes, f.keepSerial, f.probe}
+}
+
+func (f *Follower) follow(ctx context.Context) {
 	for retry := firstRetry; ctx.Err() == nil; {
-		pause := pollEvery
-		if err := f.refresh(ctx); err == nil {
+		pause, other := pollEvery, f.otherSerial.Load()
+		err := f.refresh(ctx)
+		if err == nil {
 			retry = firstRetry
+		} else if errors.Is(err, errOvertaken) {
+			pause = firstRetry
 		} else if ctx.Err() == nil {
-			if !errors.Is(err, errOvertaken) {
-				f.config.Log.Error("cannot follow the primary", "primary", f.config.Address, "reason", err)
-			}
+			f.Log.Error("cannot follow the primary", "reason", err)
 			pause, retry = retry, min(2*retry, pollEvery)
+		}
+		if _, inDoubt := errors.AsType[inDoubtError](err); !inDoubt && f.move(other) {
+			continue
 		}
 		select {
 		case <-ctx.Done():
@@ -126,88 +134,103 @@ func (f *Follower) Run(ctx context.Context) error {
 		case <-time.After(pause):
 		}
 	}
-	return group.Wait()
 }
 
-// refresh brings the copy up to date, and publishes it if that is still to do.
-// Whatever comes of that, the log must keep a tag.
-func (f *Follower) refresh(ctx context.Context) error {
-	defer f.repeatTag(ctx)
-	ctx, cancel := context.WithTimeout(ctx, publishLimit)
-	defer cancel()
-	before, known, unread := f.config.Authority.Published(ctx)
-	sighted := unread == nil && known != 0
-	if sighted {
-		if f.sight(ctx, before, known, tagHorizon); f.copy != nil && f.last.needsWhole(f.copy, before, f.config.Zone) {
-			f.copy = nil
+// keepSerial needs no word from the primary, and an order that waits for the witnesses holds up no version.
+func (f *Follower) keepSerial(ctx context.Context) {
+	for sleep(ctx, pollEvery) {
+		if err := f.counter.note(ctx); err != nil && ctx.Err() == nil {
+			f.Log.Warn("cannot note the highest serial among the orders", "reason", err)
 		}
 	}
-	next, err := f.transfer(ctx, f.copy)
+}
+
+// An inDoubtError is no fault of the primary's: the authority has neither published its version, nor refused it.
+type inDoubtError struct{ error }
+
+// refresh brings the copy up to date, and publishes it if that is still to do.
+func (f *Follower) refresh(ctx context.Context) error {
+	f.health.looking()
+	version, err := f.fetch(ctx)
 	if err != nil {
-		f.copy = nil // which may be the cause, so the next transfer is a whole one
+		f.health.failed("no transfer from the primary succeeds: this replica's log says why")
 		return fmt.Errorf("%w; the published zone stays as it was", err)
 	}
-	if f.copy = next; sighted {
-		next = f.renumber(ctx, before, known, next)
-		if err := f.keepTag(ctx, before, f.copy); err != nil || next == before {
-			return err
+	serial, isNews := serialOf(version, f.Zone), !f.judged || zone.Newer(serialOf(version, f.Zone), f.highest)
+	f.health.offered(serial)
+	if f.copy = version; isNews && !f.standsIn && !f.Leads(ctx) {
+		sleep(ctx, standbyWait)
+	}
+	number, err := f.publish(ctx, version)
+	_, refused := errors.AsType[*writeapi.Refusal](err)
+	_, badSerial := errors.AsType[serialError](err)
+	switch {
+	case err == nil, errors.Is(err, errOvertaken):
+		if number != 0 {
+			f.highest = serial
+			f.Log.Info("published the primary's zone", "serial", serial, "statement", number)
 		}
+		f.believed, f.refused, f.standsIn = nil, false, number != 0 || f.standsIn && !isNews
+		f.health.caughtUp()
+		f.share(ctx)
+	case badSerial:
+		f.health.failed(err.Error())
+	case refused:
+		f.health.failed(fmt.Sprintf("the primary's version %d is refused: this replica's log says why", serial))
+	default:
+		err = inDoubtError{err}
+		f.health.failed(fmt.Sprintf("the primary's version %d is not known to be published: this replica's log says why", serial))
 	}
-	number, err := f.publish(ctx, f.copy, next)
-	if number != 0 {
-		f.config.Log.Info("published the primary's zone", "serial", serialOf(next, f.config.Zone), "statement", number)
-	}
-	// An IXFR would not show another zone under the copy's serial. So while that may still be published, take the whole zone.
-	if err != nil && (f.last == nil || f.last.void || f.last.version != f.copy.Root()) {
-		f.copy = nil
+	if f.refused = f.refused || refused || badSerial; f.refused {
+		f.copy = nil // an IXFR would not show a repair under the same serial
 	}
 	return err
 }
 
-// publish publishes a version as target, with its tag. The zone may move on meanwhile,
-// so the version is judged, and the tag is made, anew for each zone that it would replace.
-func (f *Follower) publish(ctx context.Context, version, target *snapshot.Snapshot) (uint64, error) {
-	apex, authority := f.config.Zone, f.config.Authority
-	writer := &tagger{Writer: authority.Writer}
-	var number uint64 // of the zone that was read last
-	authority.Writer, authority.Published = writer, func(ctx context.Context) (s *snapshot.Snapshot, _ uint64, err error) {
-		s, number, err = f.config.Authority.Published(ctx)
-		return s, number, err
+// share has the copy use the memory of the published zone, where the two agree.
+func (f *Follower) share(ctx context.Context) {
+	published, number, err := f.Authority.Published(ctx)
+	if err != nil || number == 0 || f.copy == nil {
+		return
 	}
-	return Publish(ctx, authority, target, func(published *snapshot.Snapshot) error {
-		f.sight(ctx, published, number, tagHorizon)
-		if err := CheckSerial(published, target, apex); err != nil && f.sentAs(ctx, version, published) == nil {
-			return err
-		}
-		if !f.isNew(ctx, version, published) {
-			return f.holdUp(ctx, version, published)
-		}
-		if err := f.checkPutBack(ctx, version); err != nil {
-			return err
-		}
-		t := f.tallyWith(ctx, version, published)
-		t.clean = true
-		writer.tag = t.edits(target, apex)
-		return nil
-	})
+	if edits := snapshot.Diff(published, f.copy); len(edits) == 0 {
+		f.copy = published
+	} else if shared, err := zone.Apply(published, edits); err == nil && shared.Root() == f.copy.Root() {
+		f.copy = shared
+	}
 }
 
-// answer takes a NOTIFY. It only ever causes a transfer, so its content is ignored.
-func (f *Follower) answer(w dns.ResponseWriter, request *dns.Msg) {
-	reply := new(dns.Msg).SetReply(request)
+func (f *Follower) wake() {
+	select {
+	case f.notified <- struct{}{}:
+	default:
+	}
+}
+
+// sleep reports false if ctx has ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// onNotify takes a NOTIFY. It only ever causes a transfer, so its content is ignored.
+func (f *Follower) onNotify(w dns.ResponseWriter, request *dns.Msg) {
+	reply, t := new(dns.Msg).SetReply(request), request.IsTsig()
+	signed := func() *dns.Msg { return reply.SetTsig(t.Hdr.Name, t.Algorithm, fudge, time.Now().Unix()) }
 	switch {
-	case request.Opcode != dns.OpcodeNotify || len(request.Question) != 1 || request.IsTsig() == nil:
+	case request.Opcode != dns.OpcodeNotify || len(request.Question) != 1 || t == nil:
 		reply.Rcode = dns.RcodeRefused
 	case w.TsigStatus() != nil:
 		reply.Rcode = dns.RcodeNotAuth
-	case dns.CanonicalName(request.Question[0].Name) != f.config.Zone.String():
-		f.config.Key.sign(reply).Rcode = dns.RcodeNotAuth
+	case dns.CanonicalName(request.Question[0].Name) != f.Zone.String():
+		signed().Rcode = dns.RcodeNotAuth
 	default:
-		f.config.Key.sign(reply).Authoritative = true
-		select {
-		case f.notified <- struct{}{}:
-		default:
-		}
+		signed().Authoritative = true
+		f.wake()
 	}
 	w.WriteMsg(reply)
 }

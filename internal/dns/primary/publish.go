@@ -17,11 +17,7 @@ type Authority struct {
 	// Published returns the snapshot of a recent statement and that one's number,
 	// or the number 0 while it knows none.
 	Published func(context.Context) (*snapshot.Snapshot, uint64, error)
-	// Changes returns those of a statement up to there. Only a [Follower] needs it.
-	Changes func(number uint64) ([]byte, error)
-	// Root returns that of such a statement's snapshot. Only a [Follower] needs it.
-	Root   func(number uint64) (snapshot.Hash, error)
-	Writer Writer
+	Writer    Writer
 }
 
 // A Writer makes changes, as [writeapi.Client] does.
@@ -38,11 +34,35 @@ const (
 // Publish makes target the published zone, with one change that holds the
 // difference. It returns the number of the statement that published the change,
 // or 0 if none was needed. allow may veto the zone that would be replaced.
+func Publish(ctx context.Context, a Authority, target *snapshot.Snapshot, allow func(published *snapshot.Snapshot) error) (uint64, error) {
+	apex, limited := zone.FindApex(target), false
+	plan := func(published *snapshot.Snapshot, _ uint64) ([]snapshot.Edit, error) {
+		if published.Root() == target.Root() {
+			return nil, nil
+		}
+		if err := allow(published); err != nil {
+			return nil, err
+		}
+		edits := snapshot.Diff(published, target)
+		if serials, _ := serialsOf(edits, apex); serials == nil && apex != "" && !limited {
+			edits = append(edits, soaEdit(target, apex, serialOf(target, apex))) // a whole zone takes its serial, even if that stays
+		}
+		return edits, nil
+	}
+	number, err := a.change(ctx, plan)
+	if refusal, refused := errors.AsType[*writeapi.Refusal](err); refused && refusal.Status == http.StatusForbidden {
+		limited = true // a token for some names may not write the SOA record
+		return a.change(ctx, plan)
+	}
+	return number, err
+}
+
+// change submits the edits that plan makes for the published zone, if it makes any, and returns their statement's number.
 //
 // A difference must be applied to the snapshot that it was made from: to any other, it would cosign
 // a mixture that nobody made. So the idempotency key names that snapshot's root, and the gate
-// refuses the change if the zone has moved on, or is about to. Then Publish starts again.
-func Publish(ctx context.Context, a Authority, target *snapshot.Snapshot, allow func(published *snapshot.Snapshot) error) (uint64, error) {
+// refuses the change if the zone has moved on, or is about to. Then plan is asked again.
+func (a Authority) change(ctx context.Context, plan func(published *snapshot.Snapshot, number uint64) ([]snapshot.Edit, error)) (uint64, error) {
 	base, baseNumber, err := a.after(ctx, 0)
 	if err != nil {
 		return 0, err
@@ -50,12 +70,13 @@ func Publish(ctx context.Context, a Authority, target *snapshot.Snapshot, allow 
 	// A zone that has been here before has used up its key. The number of that
 	// use, on which everyone agrees, makes the next key.
 	var used uint64
-	for base.Root() != target.Root() {
-		if err := allow(base); err != nil {
+	for {
+		edits, err := plan(base, baseNumber)
+		if err != nil || edits == nil {
 			return 0, err
 		}
 		key := fmt.Sprintf("%s%v after %d", writeapi.ZoneKey, base.Root(), used)
-		receipt, err := a.submit(ctx, key, base, target)
+		receipt, err := a.Writer.Submit(ctx, key, edits)
 		number, ours := receipt.Number, err == nil
 		switch refusal, refused := errors.AsType[*writeapi.Refusal](err); {
 		case ours:
@@ -84,21 +105,6 @@ func Publish(ctx context.Context, a Authority, target *snapshot.Snapshot, allow 
 			used = baseNumber // the old key stays refused
 		}
 	}
-	return 0, nil
-}
-
-// submit sends the edits that make target of base. They write out the serial even if it stays,
-// for that is how a [Follower] knows a whole zone, which may be one of the primary's versions.
-// A token that is limited to some names may not do that, and its edits go as they are.
-func (a Authority) submit(ctx context.Context, key string, base, target *snapshot.Snapshot) (writeapi.Receipt, error) {
-	edits, apex := snapshot.Diff(base, target), zone.FindApex(target)
-	if _, written, _ := writtenSerial(edits, apex); !written && apex != "" {
-		receipt, err := a.Writer.Submit(ctx, key, append(edits, soaEdit(target, apex)))
-		if refusal, refused := errors.AsType[*writeapi.Refusal](err); !refused || refusal.Status != http.StatusForbidden {
-			return receipt, err
-		}
-	}
-	return a.Writer.Submit(ctx, key, edits)
 }
 
 // after returns a published snapshot, once there is one at or after a number.

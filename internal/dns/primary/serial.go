@@ -2,219 +2,164 @@ package primary
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
+	"sync"
+
+	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/snapshot"
 )
 
-// A change by hand advances the published serial, and so takes the one that the primary
-// will use next. That version must still be published, and DNS servers must take it for
-// newer. So it goes out under the next free serial, unless it is signed.
+// A version is published only if its serial is higher than any before.
 //
-// But a replica that is late must not undo a change by hand with a version that came before
-// that change. So it publishes a version only if the log shows that it was never published:
-// no change has had its tag (see tag.go), and nobody has sent it whole (see sighting.go).
-// In a log without a tag it reads backwards: see recall.go.
-
-// A refusal is the highest serial that a replica has judged without a tag, and not found to be new. Nor is any below it.
-type refusal struct {
-	serial uint32
-	unread *unread // why it could not be judged, or nil
-}
-
-// A heldVersion has been refused for a zone that it may be.
-type heldVersion struct {
-	sentZone
-	after snapshot.Hash // the root of the last version then
-}
-
-// An unread is the error of a statement that could not be read.
-type unread struct {
-	error
-	number uint64
-}
-
-// renumber returns what to publish for next, which was transferred after the zone of statement
-// number was read. That is next itself, or next with a higher serial, or the published zone if that is next.
-func (f *Follower) renumber(ctx context.Context, published *snapshot.Snapshot, number uint64, next *snapshot.Snapshot) *snapshot.Snapshot {
-	apex := f.config.Zone
-	if f.last == nil || f.last.number != number {
-		f.last = unseen(published, number, apex)
-	}
-	was, own := serialOf(published, apex), serialOf(next, apex)
-	if f.refused != nil && zone.Newer(f.refused.serial, was) {
-		f.refused = nil // the published serial has been put back
-	}
-	switch signed := zone.SealsOf(next).Any(); {
-	case published.Root() == next.Root(), !signed && isVersion(published, next, apex):
-		f.found = next.Root()
-		return published
-	case signed, zone.SOA(apex, published.Lookup(apex)) == nil, zone.Newer(own, was):
-		return next
-	}
-	if f.last.untagged && !zone.Newer(own, f.last.serial) && f.found != next.Root() {
-		f.judge(ctx, published, next)
-	}
-	if f.last.lists(next, apex) {
-		f.found = next.Root() // it needs a tag like any other
-	}
-	if !f.isNew(ctx, next, published) {
-		return next
-	}
-	return withSerial(next, apex, was+1)
-}
-
-// isNew reports whether a version may replace the published zone, of which f.last is the sighting.
-func (f *Follower) isNew(ctx context.Context, version, published *snapshot.Snapshot) bool {
-	return f.isAhead(version, published) && f.sentAs(ctx, version, published) == nil
-}
-
-// isAhead reports whether a version is new unless it is one of the zones in f.last.
-func (f *Follower) isAhead(version, published *snapshot.Snapshot) bool {
-	apex := f.config.Zone
-	own := serialOf(version, apex)
-	above := zone.SOA(apex, published.Lookup(apex)) == nil || zone.Newer(own, serialOf(published, apex))
-	return (above || zone.Newer(own, f.last.serial)) && version.Root() != f.found
-}
-
-// sentAs returns the zones sent by hand that may be this version. One that is above the published serial has been taken back.
+// A change takes the serial that it writes in the SOA record. An edit that only advances the serial takes none, so that
+// the primary's next version still goes out. The highest serial taken is therefore the published one, with two exceptions,
+// and for those it is kept among the authority's orders:
 //
-// They count only if there is a change by hand to undo, so a version may return to the records of such a zone.
-//
-// Once the serials have begun anew, an unknown zone of the old ones may be any version up to its own. Then the log decides.
-// If it cannot, to refuse all those would stop the primary. So they are refused only if they would undo a change by hand
-// that the primary has not had too.
-func (f *Follower) sentAs(ctx context.Context, version, published *snapshot.Snapshot) (zones []sentZone) {
-	s, apex := f.last, f.config.Zone
-	if s.clean {
-		return nil
+//   - It is higher after a serial was put back. The leader escrows that order before it takes the change.
+//   - It is lower after an advance. The log shows that, and a follower makes an order of it before the log is pruned.
+//     If none does, the advanced serials count as taken: that can hold a version up, and never publishes one twice.
+
+const (
+	// An order is made at most once in noteEvery statements, since each goes to every witness. A pruned log keeps 600.
+	noteEvery = 60
+	// A replica that starts reads at most lookBack statements.
+	lookBack = 3600
+)
+
+// Orders keeps the highest serial, as [writeapi.Primary] does.
+type Orders interface {
+	// Serial returns the order as it was at some time after the call.
+	Serial(context.Context) (writeapi.SerialOrder, error)
+	// NoteSerial replaces the order, if that is still old.
+	NoteSerial(ctx context.Context, old, next writeapi.SerialOrder) error
+}
+
+// A tally is the highest serial that was taken up to a statement.
+type tally struct {
+	order   writeapi.SerialOrder // from which it was counted
+	number  uint64               // of the statement; 0 if nothing is counted yet
+	highest uint32
+	clean   bool // the log shows that no change has followed the last that took a serial
+}
+
+// A counter keeps a tally up to date. It is safe for concurrent use.
+type counter struct {
+	Config
+	mu   sync.Mutex
+	last tally
+}
+
+// count returns the tally up to statement number at least. published is that one's zone, and has an SOA record.
+func (c *counter) count(ctx context.Context, published *snapshot.Snapshot, number uint64) (tally, error) {
+	order, err := c.Orders.Serial(ctx) // after the zone, so it covers any put-back that has made that zone
+	if err != nil {
+		return tally{}, err
 	}
-	own := serialOf(version, apex)
-	above := zone.Newer(own, serialOf(published, apex))
-	old := func(z sentZone) bool { return z.exact && z.unknown() && z.mayBe(version, apex) }
-	inLog := unsure
-	if slices.ContainsFunc(s.sent, old) && f.isAhead(version, published) {
-		inLog = f.lookUp(ctx, version)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t := c.last
+	if t.number == 0 || t.order != order {
+		t = tally{order: order, number: order.AsOf, highest: order.Highest}
 	}
-	for _, z := range s.sent {
-		switch {
-		case z.exact && !z.unknown() && above && z.serial != own: // the new serials may have the records of an old version
-		case old(z) && inLog == absent:
-		case old(z) && inLog == unsure && (z.forgotten || z.serial != own) && f.primaryHad(published, version):
-		case z.unknown() && s.untagged && !above && !zone.Newer(own, s.serial): // that is left to [Follower.judge]
-		case z.mayBe(version, apex):
-			zones = append(zones, z)
+	// Read back to there. Unless those statements take a serial, before is the one that was published ahead of them.
+	var taken []uint32
+	n, before, isLast := number, serialOf(published, c.Zone), true
+	for ; n > t.number && number-n < lookBack; n-- {
+		changes, err := c.Changes(n)
+		if err != nil {
+			break // it is pruned
+		}
+		for _, change := range slices.Backward(changes) {
+			serials, advances := serialsOf(change.Edits, c.Zone)
+			if isLast {
+				t.clean, isLast = serials != nil, false
+			}
+			if taken = append(taken, serials...); len(taken) == 0 {
+				before -= advances
+			}
 		}
 	}
-	return zones
-}
-
-// primaryHad reports whether the published zone has the records of the primary's last version, of the one that it offers,
-// or of one that was held up since the last, and has then been sent by hand.
-func (f *Follower) primaryHad(published, version *snapshot.Snapshot) bool {
-	s, apex := f.last, f.config.Zone
-	has := func(z sentZone) bool { return withSerial(published, apex, z.serial).Root() == z.root }
-	return zone.SOA(apex, published.Lookup(apex)) != nil &&
-		(!s.void && has(s.lastVersion()) || has(sentZone{serial: serialOf(version, apex), root: version.Root()}) ||
-			f.heldUp.after == s.version && has(f.heldUp.sentZone))
-}
-
-// sendIt is the way out for a version that is above the published serial.
-const sendIt = "send this version with halden submit --zone"
-
-// holdUp notes a version that [Follower.isNew] has refused. It returns the error, with the serial that ends the doubt.
-func (f *Follower) holdUp(ctx context.Context, version, published *snapshot.Snapshot) error {
-	apex := f.config.Zone
-	own, was := serialOf(version, apex), serialOf(published, apex)
-	highest, send := own, sendIt
-	if !zone.Newer(own, was) {
-		highest, send = was, fmt.Sprintf("write the serial %d in a copy of this version, and send that with halden submit --zone", was+1)
-	}
-	if f.last.void && zone.Newer(f.last.serial, highest) {
-		highest = f.last.serial
-	}
-	for _, z := range f.sentAs(ctx, version, published) {
-		if zone.Newer(z.serial, highest) {
-			highest = z.serial
+	if n > t.number || t.number == 0 && !order.Given {
+		if len(taken) == 0 {
+			t.highest = order.At(before)
+		} else {
+			t.highest = order.AtLeast(taken[len(taken)-1])
 		}
 	}
-	if f.isAhead(version, published) {
-		f.heldUp = heldVersion{sentZone{serial: own, root: version.Root()}, f.last.version}
-	}
-	const text = "the version with serial %d may have been published before, and would undo a later change by hand: raise the serial above %d"
-	if !zone.Newer(own, was) && zone.SealsOf(version).Any() { // another serial would break its signatures
-		return fmt.Errorf(text, own, highest)
-	}
-	return fmt.Errorf(text+", or %s", own, highest, send)
-}
-
-// lists reports whether a version was sent by hand and not taken back, and may get a tag for that.
-func (s *sighting) lists(version *snapshot.Snapshot, apex snapshot.Name) bool {
-	return !s.clean && slices.ContainsFunc(s.sent, func(z sentZone) bool { return !z.takenBack && z.is(version, apex) && s.mayTag(z) })
-}
-
-// mayTag reports whether a version that was sent as z may get a tag. In a log without one, a zone
-// with a higher serial may be a later version that version 5 has published: then the primary has gone back.
-// One that has been taken back is not.
-func (s *sighting) mayTag(z sentZone) bool {
-	return !s.untagged || !slices.ContainsFunc(s.sent, func(later sentZone) bool { return !later.takenBack && zone.Newer(later.serial, z.serial) })
-}
-
-// judge is for a version of which f.last, having no tag, says nothing. It reads further back, and notes what that shows.
-func (f *Follower) judge(ctx context.Context, published, version *snapshot.Snapshot) {
-	own, last := serialOf(version, f.config.Zone), f.last
-	if r := f.refused; r != nil && !zone.Newer(own, r.serial) && (r.unread == nil || !f.canRead(ctx, r.unread)) {
-		return
-	}
-	isNew, err := f.recall(ctx, version, published, last.number)
-	switch {
-	case err == errTagged:
-		f.last = nil
-		if f.sight(ctx, published, last.number, toAVersion); f.last.untagged {
-			f.last = last
+	for _, serial := range slices.Backward(taken) {
+		if zone.Newer(serial, t.highest) {
+			t.highest = serial
 		}
-		return
-	case err != nil:
-		f.config.Log.Warn("cannot tell whether the primary's zone has been published before", "reason", err)
-	case isNew:
-		last.serial, last.untagged, last.void = own-1, false, false
-		last.sent = slices.DeleteFunc(last.sent, func(z sentZone) bool { return z.unknown() && !z.takenBack })
-		return
-	case slices.ContainsFunc(last.sent, func(z sentZone) bool { return z.serial == own && last.mayTag(z) }):
-		f.found = version.Root()
 	}
-	gap, _ := errors.AsType[*unread](err)
-	f.refused = &refusal{own, gap}
+	t.number = max(t.number, number)
+	c.last = t
+	return t, nil
 }
 
-// canRead reports whether a statement that could not be read is there now. A pruned one never will be.
-func (f *Follower) canRead(ctx context.Context, gap *unread) bool {
-	_, err := f.changes(ctx, gap.number)
-	return err == nil
+// note makes an order of the tally, if the present order and the published serial would not give it.
+func (c *counter) note(ctx context.Context) error {
+	published, number, err := c.Authority.Published(ctx)
+	if err != nil || number == 0 || !hasSOA(published, c.Zone) {
+		return err
+	}
+	serial := serialOf(published, c.Zone)
+	t, err := c.count(ctx, published, number)
+	if err != nil || t.order.At(serial) == t.highest || t.order.AsOf != 0 && number < t.order.AsOf+noteEvery {
+		return err
+	}
+	c.Log.Info("noting the highest serial among the orders", "serial", t.highest, "published", serial)
+	return c.Orders.NoteSerial(ctx, t.order, writeapi.SerialOrder{Given: true, Highest: t.highest, Published: serial, AsOf: number})
 }
 
-// serialOf returns that of a zone, or 0 if s is none.
+// serialsOf returns the serials that a change takes, and how often it advances the serial.
+// A version that goes out under another serial writes its own first: see [versionEdits].
+func serialsOf(edits []snapshot.Edit, apex snapshot.Name) (taken []uint32, advances uint32) {
+	var written []uint32
+	for _, e := range edits {
+		if e.Name != apex {
+			continue
+		}
+		if e.Op == snapshot.Advance {
+			advances++
+		}
+		for i := range e.Records {
+			switch soa := zone.SOA(apex, e.Records[i:i+1]); {
+			case soa != nil && e.Op != snapshot.Remove:
+				written = append(written, soa.Serial)
+			case soa != nil && soa.Mbox == "tag.": // version 6 has no order, and lists so the serials that were taken
+				taken = append(taken, soa.Serial)
+			}
+		}
+	}
+	if len(written) > 0 {
+		taken = append(taken, written[max(len(written)-2, 0)])
+	}
+	return taken, advances
+}
+
+func hasSOA(s *snapshot.Snapshot, apex snapshot.Name) bool {
+	return zone.SOA(apex, s.Lookup(apex)) != nil
+}
+
+// serialOf returns that of a zone.
 func serialOf(s *snapshot.Snapshot, apex snapshot.Name) uint32 {
-	if soa := zone.SOA(apex, s.Lookup(apex)); soa != nil {
-		return soa.Serial
-	}
-	return 0
+	return zone.SOA(apex, s.Lookup(apex)).Serial
 }
 
-// isVersion reports whether s is a version of the primary's, under its own serial or a higher one.
-func isVersion(s, version *snapshot.Snapshot, apex snapshot.Name) bool {
-	soa := zone.SOA(apex, s.Lookup(apex))
-	return soa != nil && s.Len() == version.Len() && sentZone{serial: soa.Serial, root: s.Root()}.is(version, apex)
+// soaEdit returns the edit that writes the SOA record of a zone, with some serial.
+func soaEdit(s *snapshot.Snapshot, apex snapshot.Name, serial uint32) snapshot.Edit {
+	records := slices.DeleteFunc(s.Lookup(apex), func(r snapshot.Record) bool { return r.Type != dns.TypeSOA })
+	data := slices.Clone(records[0].Data)
+	be.PutUint32(data[len(data)-20:], serial) // the first of five numbers
+	records[0].Data = data
+	return snapshot.Edit{Op: snapshot.Replace, Name: apex, Type: dns.TypeSOA, Records: records}
 }
 
-// withSerial returns s, which is a zone, with another serial.
-func withSerial(s *snapshot.Snapshot, apex snapshot.Name, serial uint32) *snapshot.Snapshot {
-	soa := zone.SOA(apex, s.Lookup(apex))
-	soa.Serial = serial
-	_, r, _ := zone.Record(soa) // neither can fail, for the record was well-formed
-	s, _ = zone.Apply(s, []snapshot.Edit{{Op: snapshot.Replace, Name: apex, Type: r.Type, Records: []snapshot.Record{r}}})
-	return s
+// sameRecords reports whether two zones differ in no more than their serials.
+func sameRecords(a, b *snapshot.Snapshot, apex snapshot.Name) bool {
+	renumbered, err := zone.Apply(a, []snapshot.Edit{soaEdit(a, apex, serialOf(b, apex))})
+	return err == nil && renumbered.Root() == b.Root()
 }

@@ -1,160 +1,247 @@
 package primary
 
 import (
-	"io/fs"
-	"log/slog"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/miekg/dns"
+	"pgregory.net/rapid"
 
-	"halden.example/halden/internal/dns/dnsserver"
-	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/snapshot"
 )
 
-// A look is the zones that others have published since the last one, between commas, then the
-// primary's zone, and then the published one after a replica's refresh.
-type look [3]string
+func leads(does bool) func(context.Context) bool { return func(context.Context) bool { return does } }
 
-func checkLooks(t *testing.T, looks ...look) { checkLooksOf(t, false, looks) }
+// look has a follower look at its primary until it has a verdict.
+func look(f *Follower) error {
+	if err := f.refresh(context.Background()); !errors.Is(err, errOvertaken) {
+		return err
+	}
+	return f.refresh(context.Background())
+}
 
-// checkLooksOf has a replica make the looks, and if it restarts, that is before each.
-func checkLooksOf(t *testing.T, restarts bool, looks []look) {
-	a, version := newAuthority("3 a"), make(chan string, 1)
-	port := must(dnsserver.Listen("127.0.0.1:0"))
-	go port.Serve(t.Context(), dns.HandlerFunc(func(w dns.ResponseWriter, request *dns.Msg) {
-		reply := new(dns.Msg).SetReply(request)
-		reply.Answer = records(<-version)
-		reply.Answer = append(reply.Answer, reply.Answer[0])
-		w.WriteMsg(key.sign(reply))
-	}), key.secrets())
-	f := Follower{config: Config{Address: port.Addr().String(), Zone: "\x00", Key: key, Authority: a.api(), Log: slog.New(slog.DiscardHandler)}}
-	for i, l := range looks {
-		for _, text := range strings.FieldsFunc(l[0], func(c rune) bool { return c == ',' }) {
-			a.history = append(a.history, zoneOf(text))
-		}
-		version <- l[1]
-		if f.copy = nil; restarts {
-			f.last, f.refused = nil, nil
-		}
-		if err := f.refresh(t.Context()); a.head().Root() != zoneOf(l[2]).Root() {
-			t.Fatalf("look %d: with %q at the primary, the published zone is not %q: %v", i+1, l[1], l[2], err)
-		}
+// A site is an authority, and a primary that offers what it is told to.
+type site struct {
+	*authority
+	offered *snapshot.Snapshot
+}
+
+func (s *site) replica() *Follower { return s.follower(Config{}, s) }
+
+func (s *site) serial(context.Context) (uint32, error) { return serialOf(s.offered, root), nil }
+
+func (s *site) transfer(context.Context, *snapshot.Snapshot, *uint32) (*snapshot.Snapshot, error) {
+	return s.offered, nil
+}
+
+func (s *site) offer(f *Follower, version string) error {
+	s.offered = zoneOf(version)
+	return look(f)
+}
+
+func byHand(name string) []snapshot.Edit {
+	return must(zone.ParseEdits(strings.NewReader("add " + name + ". 60 TXT x\nadvance .")))
+}
+
+func (a *authority) idle(statements int) {
+	for range statements {
+		a.issue()
 	}
 }
 
-func TestASerialIsRaisedOnlyForAVersionThatWasNeverPublished(t *testing.T) {
-	begin := look{"", "3 a", "3 a"}
-	for name, looks := range map[string][]look{
-		"one change by hand":         {begin, {"4 a hand", "4 b", "5 b"}, {"", "4 b", "5 b"}, {"", "5 c", "6 c"}, {"", "9 d", "9 d"}},
-		"several":                    {begin, {"7 a hand", "3 a", "7 a hand"}, {"", "4 b", "8 b"}},
-		"several, just now":          {begin, {"4 a hand, 5 a hand more", "4 b", "6 b"}},
-		"two versions in a row":      {begin, {"7 a hand", "3 a", "7 a hand"}, {"", "4 b", "8 b"}, {"", "5 c", "9 c"}},
-		"only a new serial":          {begin, {"4 a hand, 5 a hand more", "4 a", "6 a"}},
-		"another replica was first":  {begin, {"4 a hand, 5 b", "4 b", "5 b"}},
-		"a late replica":             {begin, {"4 bad, 5 a", "4 bad", "5 a"}, {"", "4 bad", "5 a"}},
-		"late, and the serial kept":  {begin, {"4 b, 4 b hand", "4 b", "4 b hand"}, {"", "4 b", "4 b hand"}},
-		"a change after its own try": {begin, {"4 a hand", "4 b", "5 b"}, {"6 b hand", "4 b", "6 b hand"}},
-		"a serial used twice":        {begin, {"", "3 b", "3 a"}},
-		"an older primary":           {begin, {"", "2 b", "3 a"}},
+// setHighest is what halden serial does.
+func (a *authority) setHighest(serial uint32) {
+	a.order = writeapi.SerialOrder{Given: true, Highest: serial, Published: serialOf(a.head(), root), AsOf: uint64(len(a.history))}
+}
+
+// Each story is played by a replica that stays up, by one that starts anew for each step, and by one that also finds the log pruned.
+func TestSerials(t *testing.T) {
+	for name, story := range map[string]string{
+		"an advance takes no serial":            "offer 8 b, hand x, offer 8 b, want 9 b x, offer 9 c, want 10 c, offer 10 d, want 11 d, offer 20 e, want 20 e",
+		"a version goes out once":               "hand x, offer 8 b, hand y, offer 8 b, refuse 7 a, offer 8 b, want 10 b y",
+		"a version may have the last's records": "hand x, hand y, offer 8 a, want 10 a",
+		"a version that alters nothing counts":  "hand x, offer 8 a x, want 8 a x, hand y, offer 8 a x, want 9 a x y",
+		"a whole zone takes its serial":         "send 10 s, refuse 9 b, refuse 10 b, hand x, offer 10 s, want 11 s x, offer 11 c, want 12 c",
+		"even if that stays":                    "hand x, send 8 b, hand y, offer 8 b, want 9 b y",
+		"a serial is used twice":                "offer 8 b, refuse 8 c, hand x, offer 9 c, want 10 c",
+		"a put-back stands":                     "offer 8 b, offer 9 bad, send 7 a, refuse 9 bad, refuse 8 b, hand x, hand y, hand z, refuse 8 b, offer 9 bad, want 10 a x y z, offer 10 c, want 11 c",
+		"serials begin anew by an order":        "offer 2027010100 b, send 1 c, refuse 2 d, order 1, offer 2 d, want 2 d, hand x, offer 2 d, want 3 d x",
+		"or go on below the published":          "offer 500 b, refuse 1 c, order 0, offer 1 c, want 501 c, hand x, offer 1 c, offer 2 d, want 503 d",
+		"serials wrap":                          "send 6 a, offer 2000000000 b, offer 4000000000 c, offer 4294967295 d, hand x, offer 0 e, want 1 e, refuse 4294967295 d, offer 5 f, want 5 f",
+		"half the circle is not higher":         "refuse 2147483655 b, offer 2147483654 b, want 2147483654 b",
+		"a signed version keeps its serial":     "hand x, refuse 8 b signed, offer 9 b signed, want 9 b signed",
+		"a signed put-back stands":              "offer 8 a signed, offer 9 bad signed, send 8 a signed, refuse 9 bad signed, offer 10 b signed, want 10 b signed",
+		"a refused version takes no serial":     "offer 8 a signed, refuse 9 b broken, offer 9 b signed, want 9 b signed",
 	} {
-		t.Run(name, func(t *testing.T) { checkLooks(t, looks...) })
-	}
-}
-
-// The replica reads the published zone, and a change by hand takes the serial during the transfer.
-func TestAVersionThatLosesItsSerialOnTheWayIsPublishedAtTheNextTry(t *testing.T) {
-	a := newAuthority("3 a")
-	f := Follower{config: Config{Zone: "\x00", Authority: a.api()}}
-	f.renumber(t.Context(), a.head(), 1, zoneOf("3 a"))
-	f.renumber(t.Context(), a.head(), 1, zoneOf("4 b"))
-	a.history = append(a.history, zoneOf("4 a hand"))
-	if f.renumber(t.Context(), a.head(), 2, zoneOf("4 b")).Root() != zoneOf("5 b").Root() {
-		t.Error("it is never published")
-	}
-}
-
-// Every replica has started since the primary's last version, so none knows where in the log to begin.
-func TestAVersionAfterAChangeByHandIsPublishedByAReplicaThatHasJustStarted(t *testing.T) {
-	checkLooks(t, look{"4 a hand", "4 b", "5 b"})
-}
-
-func TestAReplicaThatHasJustStartedRaisesOnlyAVersionThatWasNeverPublished(t *testing.T) {
-	begin := look{"", "4 a", "4 a"}
-	for name, looks := range map[string][]look{
-		"one change by hand":           {begin, {"5 a hand", "5 b", "6 b"}, {"", "5 b", "6 b"}, {"", "6 b c", "7 b c"}, {"", "9 d", "9 d"}},
-		"a high serial by hand":        {begin, {"8 a hand", "4 a", "8 a hand"}, {"", "5 b", "9 b"}, {"", "6 b c", "10 b c"}},
-		"only a new serial":            {begin, {"5 a hand, 6 a hand more", "5 a", "7 a"}},
-		"a change after the version":   {begin, {"", "5 b", "5 b"}, {"6 b hand", "5 b", "6 b hand"}},
-		"a change after a raised one":  {begin, {"5 a hand", "5 b", "6 b"}, {"7 b hand", "5 b", "7 b hand"}},
-		"the version was made by hand": {begin, {"5 b, 6 b hand", "5 b", "6 b hand"}},
-		"or by version 5":              {{"4 b, 4 b hand", "4 b", "4 b hand"}},
-		"only a replay can tell":       {{"", "4 a b", "4 a b"}, {"5 a b c, 6 a c d, 7 a b c d, 8 a c", "5 a b c d e", "9 a b c d e"}},
-		"a serial used twice":          {begin, {"", "4 b", "4 a"}},
-		"an older primary":             {begin, {"", "8 b", "8 b"}, {"9 b hand", "6 c", "9 b hand"}},
-		"older than one of version 5":  {{"8 b", "6 c", "8 b"}},
-		"older than the first zone":    {{"", "2 b", "3 a"}},
-	} {
-		t.Run(name, func(t *testing.T) { checkLooksOf(t, true, looks) })
-	}
-}
-
-func TestAVersionIsPublishedOnceTheLogCanBeRead(t *testing.T) {
-	a := newAuthority("3 a")
-	f := Follower{config: Config{Zone: "\x00", Authority: a.api(), Log: slog.New(slog.DiscardHandler)}}
-	f.renumber(t.Context(), a.head(), 1, zoneOf("3 a"))
-	a.history = append(a.history, zoneOf("4 a hand"))
-	f.config.Authority.Changes = func(uint64) ([]byte, error) { return nil, fs.ErrNotExist }
-	if f.renumber(t.Context(), a.head(), 2, zoneOf("4 b")).Root() != zoneOf("4 b").Root() {
-		t.Error("its serial is raised unseen")
-	}
-	if f.config.Authority = a.api(); f.renumber(t.Context(), a.head(), 2, zoneOf("4 b")).Root() != zoneOf("5 b").Root() {
-		t.Error("it is never published")
-	}
-}
-
-// A replica has just started, and has pruned the statement with the primary's last version.
-func TestAVersionAfterAChangeByHandIsPublishedFromAPrunedLog(t *testing.T) {
-	if knownbug.Open(t, "F44") {
-		return
-	}
-	a := newAuthority("3 a")
-	a.history = append(a.history, zoneOf("4 a hand"))
-	f := Follower{config: Config{Zone: "\x00", Authority: a.api(), Log: slog.New(slog.DiscardHandler)}}
-	f.config.Authority.Changes = func(number uint64) ([]byte, error) {
-		if number == 1 {
-			return nil, fs.ErrNotExist
+		for _, how := range []string{"stays up", "restarts", "pruned"} {
+			t.Run(name+"/"+how, func(t *testing.T) {
+				s := &site{authority: newAuthority("7 a")}
+				f := s.replica()
+				for step := range strings.SplitSeq(story, ", ") {
+					s.play(t, f, step)
+					if how == "pruned" {
+						s.idle(noteEvery)
+						must(0, f.counter.note(t.Context()))
+						s.idle(1)
+						s.pruned = uint64(len(s.history))
+					}
+					if how != "stays up" {
+						f = s.replica()
+					}
+				}
+			})
 		}
-		return a.api().Changes(number)
-	}
-	if f.renumber(t.Context(), a.head(), 2, zoneOf("4 b")).Root() != zoneOf("5 b").Root() {
-		t.Error("it is never published")
 	}
 }
 
-// A replica that has just started cannot judge the first version that it sees, for its log is pruned.
-func TestAPrunedLogIsReadOnceAndHoldsUpNoVersionAboveItsSerial(t *testing.T) {
-	a, reads := newAuthority("3 a"), 0
-	a.history = append(a.history, zoneOf("7 a hand"), zoneOf("8 a hand more"))
-	f := Follower{config: Config{Zone: "\x00", Authority: a.api(), Log: slog.New(slog.DiscardHandler)}}
-	f.config.Authority.Changes = func(number uint64) ([]byte, error) {
-		if number == 1 {
-			return nil, fs.ErrNotExist
+func (s *site) play(t *testing.T, f *Follower, steps ...string) {
+	t.Helper()
+	for _, step := range steps {
+		switch verb, text, _ := strings.Cut(step, " "); verb {
+		case "offer", "refuse":
+			was := s.head()
+			if err := s.offer(f, text); (err != nil) != (verb == "refuse") || (err != nil) != (f.Status().Problem != "") || err != nil && s.head() != was {
+				t.Fatalf("%s: %v, with the status %+v", step, err, f.Status())
+			}
+		case "hand":
+			s.issue(byHand(text))
+		case "send":
+			must(0, s.publish(text, false))
+		case "order":
+			s.setHighest(uint32(must(strconv.Atoi(text))))
+		default:
+			if s.head().Root() != zoneOf(text).Root() {
+				var have strings.Builder
+				zone.Write(&have, s.head())
+				t.Fatalf("%s, and have:\n%s", step, &have)
+			}
 		}
-		reads++
-		return a.api().Changes(number)
 	}
-	for range 10 {
-		f.renumber(t.Context(), a.head(), 3, zoneOf("3 a"))
+}
+
+func TestAnAdvanceThatNoFollowerSawCountsAsTaken(t *testing.T) {
+	s := &site{authority: newAuthority("7 a")}
+	s.issue(byHand("x"))
+	s.pruned = 2
+	s.play(t, s.replica(), "refuse 8 b", "order 7", "offer 8 b", "want 9 b")
+}
+
+func TestAnotherZoneUnderTheSerialOfARenumberedVersionIsAProblem(t *testing.T) {
+	s := &site{authority: newAuthority("7 a")}
+	s.play(t, s.replica(), "hand x", "offer 8 b", "refuse 8 c")
+}
+
+func TestAVersionIsJudgedAgainIfTheZoneMovesOnBeforeItsChange(t *testing.T) {
+	for between, want := range map[string]string{"hand x": "9 b", "offer 8 b,hand x": "9 b x", "send 8 b,send 7 a": "7 a", "offer 8 b,send 7 a": "7 a"} {
+		s := &site{authority: newAuthority("7 a")}
+		s.before = func() { s.play(t, s.replica(), strings.Split(between, ",")...) }
+		s.offer(s.replica(), "8 b")
+		s.play(t, nil, "want "+want)
 	}
-	if reads > 2 {
-		t.Errorf("two statements were read %d times", reads)
+}
+
+// Version 6 made no order. It ended the primary's changes with these edits, and repeated them every 500 statements.
+func TestTheSerialsOfVersion6AreTakenOver(t *testing.T) {
+	tag := func(s *site, version int, sent ...int) {
+		edit := func(op snapshot.Op, serial int) snapshot.Edit {
+			_, r, _ := zone.Record(must(dns.NewRR(fmt.Sprintf(". 0 SOA root. tag. %d 0 0 0 0", serial))))
+			return snapshot.Edit{Op: op, Name: root, Type: dns.TypeSOA, Records: []snapshot.Record{r}}
+		}
+		edits := []snapshot.Edit{edit(snapshot.Replace, version)}
+		for _, serial := range sent {
+			edits = append(edits, edit(snapshot.Remove, serial))
+		}
+		s.issue(append(edits, soaEdit(s.head(), root, serialOf(s.head(), root))))
+		s.pruned = 1
+		must(0, s.replica().counter.note(t.Context()))
+		s.idle(1)
+		s.pruned = 3
 	}
-	if f.renumber(t.Context(), a.head(), 3, zoneOf("4 b")).Root() != zoneOf("4 b").Root() {
-		t.Error("a version that the pruned statement may have had is raised")
+	advanced, putBack, sent := &site{authority: newAuthority("9 a x")}, &site{authority: newAuthority("7 a")}, &site{authority: newAuthority("7 a")}
+	tag(advanced, 7)
+	advanced.play(t, advanced.replica(), "offer 7 a", "want 9 a x", "offer 8 b", "want 10 b")
+	tag(putBack, 8)
+	putBack.play(t, putBack.replica(), "refuse 8 bad", "offer 9 b", "want 9 b")
+	tag(sent, 7, 12)
+	sent.play(t, sent.replica(), "refuse 12 bad", "offer 13 b", "want 13 b")
+}
+
+func TestVersionsCostNoOrderUnlessTheSerialsDiffer(t *testing.T) {
+	s := &site{authority: newAuthority("1 a")}
+	f, serial := s.replica(), 1
+	flow := func() int {
+		for range 5 * noteEvery {
+			serial++
+			must(0, errors.Join(s.offer(f, fmt.Sprint(serial, " v", serial)), f.counter.note(t.Context())))
+		}
+		return s.notes
 	}
-	a.history = append(a.history, zoneOf("9 a hand again"))
-	if f.renumber(t.Context(), a.head(), 4, zoneOf("9 b")).Root() != zoneOf("10 b").Root() {
-		t.Error("the next version is never published")
+	if notes := flow(); notes != 0 {
+		t.Errorf("%d orders", notes)
 	}
+	if s.issue(byHand("x")); flow() != 5 {
+		t.Errorf("%d orders after a change by hand", s.notes)
+	}
+}
+
+// The model is one number: the highest serial of a version or a whole zone that was published. A version that is offered
+// goes out if and only if it is above that, so none goes out twice, and no old one undoes a change by hand.
+func TestRandomHistories(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		highest := rapid.SampledFrom([]uint32{7, 1<<31 - 3, 1<<32 - 3}).Draw(r, "first")
+		s := &site{authority: newAuthority(fmt.Sprint(highest, " a"))}
+		replicas := []*Follower{s.replica(), s.replica(), s.replica()}
+		which, names := rapid.IntRange(0, 2), rapid.SampledFrom([]string{" a", " b", " a x", " b x y"})
+		near := func(r *rapid.T) uint32 { return highest + uint32(rapid.IntRange(-3, 3).Draw(r, "step")) }
+		raise := func(serial uint32) {
+			if zone.Newer(serial, highest) {
+				highest = serial
+			}
+		}
+		offer := func(r *rapid.T) {
+			serial, was := near(r), s.head()
+			s.offer(replicas[which.Draw(r, "replica")], fmt.Sprint(serial, names.Draw(r, "names")))
+			switch isNew, changed := zone.Newer(serial, highest), s.head().Root() != was.Root(); {
+			case !isNew && changed:
+				r.Fatalf("version %d was published after %d", serial, highest)
+			case isNew && slices.ContainsFunc(snapshot.Diff(s.head(), s.offered), func(e snapshot.Edit) bool { return e.Name != root }):
+				r.Fatalf("version %d was not published after %d", serial, highest)
+			case changed && !zone.Newer(serialOf(s.head(), root), serialOf(was, root)):
+				r.Fatalf("DNS servers would ignore version %d", serial)
+			}
+			raise(serial)
+		}
+		r.Repeat(map[string]func(*rapid.T){
+			"offer": offer, "offer too": offer,
+			"by hand": func(r *rapid.T) { s.issue(byHand(rapid.SampledFrom([]string{"x", "y"}).Draw(r, "name"))) },
+			"zone by hand": func(r *rapid.T) {
+				serial, was := near(r), serialOf(s.head(), root)
+				target := zoneOf(fmt.Sprint(serial, names.Draw(r, "names")))
+				changes := [][]snapshot.Edit{append(snapshot.Diff(s.head(), target), soaEdit(target, root, serial)), byHand("y")}
+				s.issue(changes[:rapid.IntRange(1, 2).Draw(r, "in its statement")]...)
+				if raise(serial); zone.Newer(was, serial) {
+					raise(was)
+				}
+			},
+			"order": func(r *rapid.T) {
+				highest = near(r)
+				s.setHighest(highest)
+			},
+			"restart": func(r *rapid.T) { replicas[which.Draw(r, "replica")] = s.replica() },
+			"note":    func(r *rapid.T) { must(0, replicas[which.Draw(r, "replica")].counter.note(t.Context())) },
+			"prune": func(r *rapid.T) {
+				s.idle(noteEvery)
+				must(0, replicas[which.Draw(r, "replica")].counter.note(t.Context()))
+				s.idle(2)
+				s.pruned = uint64(len(s.history) - rapid.IntRange(0, 4).Draw(r, "kept"))
+			},
+		})
+	})
 }

@@ -48,6 +48,7 @@ func Register(mux *http.ServeMux, s Server) {
 		"GET /replicas":              s.guarded(s.getReplicas),
 		"PUT /replicas/{address}":    s.guarded(s.putReplica),
 		"DELETE /replicas/{address}": s.guarded(s.deleteReplica),
+		"PUT /serial/{serial}":       s.guarded(s.putSerial),
 		"GET /tokens":                s.guarded(s.getTokens),
 		"POST /tokens":               s.guarded(s.postToken),
 		"DELETE /tokens/{name}":      s.guarded(s.deleteToken),

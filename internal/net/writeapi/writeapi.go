@@ -14,6 +14,7 @@
 //	GET    /replicas           * the replicas, and which of them vote
 //	PUT    /replicas/ADDRESS   * add a replica
 //	DELETE /replicas/ADDRESS   * remove one
+//	PUT    /serial/SERIAL      * count that serial as the highest so far, for a hidden primary's versions
 //	GET    /tokens             * the named tokens
 //	POST   /tokens             * add the [Token] in the body
 //	DELETE /tokens/NAME        * revoke one

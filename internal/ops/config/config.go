@@ -88,12 +88,19 @@ type Replica struct {
 //
 // With it, each new version there is published without "halden submit". It is off because it needs such a server and
 // its key, and each version undoes any change that was made by hand. Set it if the zone is kept or signed there. The
-// gain was not measured. See journal/who-raises-the-serial.md and journal/bugs/F44-the-primarys-serials.md.
+// gain was not measured. See journal/who-raises-the-serial.md and journal/the-highest-serial.md.
 type Primary struct {
 	Address string `toml:"address"`  // its HOST:PORT
 	Zone    string `toml:"zone"`     // the zone's name
-	Key     string `toml:"tsig_key"` // the file of a TSIG key: one line of ALGORITHM:NAME:BASE64
+	Key     string `toml:"tsig_key"` // the file of the TSIG keys: a line of ALGORITHM:NAME:BASE64 for each
 	Notify  string `toml:"notify"`   // the address at which this replica takes NOTIFY
+
+	Standby string `toml:"standby,omitempty"` // the HOST:PORT of a second server with the same zone, if there is one
+	// TLSRoots is the file of the certificates to trust for transfers over TLS. That hides the zone on its way here; TSIG
+	// authenticates it in any case. It is off because the primary must be set up for it, and its cost was not measured.
+	// Set it if the primary insists on TLS. See journal/believing-an-ixfr.md.
+	TLSRoots string `toml:"tls_ca,omitempty"`
+	TLSName  string `toml:"tls_name,omitempty"` // in the server's certificate; by default, the host in its address
 }
 
 // ReadWitness reads a witness's configuration file.
@@ -155,7 +162,7 @@ func parseWitness(text, dir string) (*Witness, error) {
 
 func parseReplica(text, dir string) (*Replica, error) {
 	c := &Replica{Interval: time.Second}
-	switch err := c.parse(text, dir, c, &c.Token, &c.Zone, &c.Primary.Key, &c.HTTPS.Certificate, &c.HTTPS.Key); {
+	switch err := c.parse(text, dir, c, &c.Token, &c.Zone, &c.Primary.Key, &c.Primary.TLSRoots, &c.HTTPS.Certificate, &c.HTTPS.Key); {
 	case err != nil:
 		return nil, err
 	case c.Token == "":
@@ -168,6 +175,8 @@ func parseReplica(text, dir string) (*Replica, error) {
 		return nil, errors.New("https needs all of listen, certificate and key")
 	case c.Primary != Primary{} && slices.Contains([]string{c.Primary.Address, c.Primary.Zone, c.Primary.Key, c.Primary.Notify}, ""):
 		return nil, errors.New("primary needs all of address, zone, tsig_key and notify")
+	case c.Primary.TLSName != "" && c.Primary.TLSRoots == "":
+		return nil, errors.New("primary.tls_name needs tls_ca, or the transfers would not use TLS")
 	case !slices.Contains(c.Authorities, c.Advertise):
 		return nil, fmt.Errorf("authorities must list this replica's own address, %q", c.Advertise)
 	}

@@ -103,6 +103,8 @@ func judgeReplica(s *node.ReplicaStatus) Finding {
 	case s.StalledMS > stalled.Milliseconds():
 		return found(Bad, "the log has stood at statement %d for %d s", s.Head, s.StalledMS/1000).
 			fix("too few of the witnesses that it reaches can sign: ask the operators to run \"halden doctor\"")
+	case s.Primary != nil && s.Primary.Problem != "":
+		return found(Bad, "the log is up to %d s behind the hidden primary, and %s", s.Primary.BehindMS/1000, s.Primary.Problem)
 	}
 	return found(Good, "it is at statement %d, and reaches %d witnesses, of which it needs %d", s.Head, s.Reachable, s.Threshold)
 }

@@ -34,7 +34,7 @@ var replicaFiles = []string{"authority.key", "authority.key.next", "token", "ros
 
 // namedFiles returns the settings that name further files, by the names of those in an export.
 func namedFiles(c *config.Replica) map[string]*string {
-	return map[string]*string{"tsig.key": &c.Primary.Key, "tls.crt": &c.HTTPS.Certificate, "tls.key": &c.HTTPS.Key}
+	return map[string]*string{"tsig.key": &c.Primary.Key, "primary.crt": &c.Primary.TLSRoots, "tls.crt": &c.HTTPS.Certificate, "tls.key": &c.HTTPS.Key}
 }
 
 // A Log is what the first replica begins with.

@@ -177,6 +177,10 @@ func (s *Summary) replica(r node.ReplicaStatus) {
 	} else {
 		s.line("leader", "%s", cmp.Or(strings.TrimPrefix(string(r.Leader), "@"), "none"))
 	}
+	if p := r.Primary; p != nil {
+		s.line("primary", "serial %d; the log is up to %d s behind it", p.Serial, p.BehindMS/1000)
+		s.troubleIf(p.Problem != "", "The hidden primary is not followed as it should be: %s.", p.Problem)
+	}
 	s.full(r.Full)
 	s.versions(r.Status)
 	s.history(r.Disk, r.Catchup)

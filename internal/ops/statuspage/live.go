@@ -1,10 +1,12 @@
 package statuspage
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/dns/primary"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/tree"
@@ -16,9 +18,10 @@ type report struct {
 	Status authority.Status `json:"status"`
 	// States has one of the letters for each witness, in the roster's order. It is
 	// empty unless the report is the leader's.
-	States   string    `json:"states"`
-	AgeMS    int64     `json:"age_ms"` // of the newest certificate; 0 if there is none
-	Evidence []exhibit `json:"evidence"`
+	States   string          `json:"states"`
+	AgeMS    int64           `json:"age_ms"` // of the newest certificate; 0 if there is none
+	Evidence []exhibit       `json:"evidence"`
+	Primary  *primary.Status `json:"primary,omitempty"`
 }
 
 var letters = map[tree.State]byte{tree.Signed: 's', tree.Late: 'l', tree.Absent: 'a', tree.Lying: 'x'}
@@ -31,7 +34,7 @@ type exhibit struct {
 }
 
 func (p *Page) report() *report {
-	r := &report{From: p.Self, Status: p.Replica.Status(), Evidence: p.exhibits()}
+	r := &report{From: p.Self, Status: p.Replica.Status(), Evidence: p.exhibits(), Primary: p.primary()}
 	c := p.certificate(r.Status.Head)
 	if c != nil {
 		r.AgeMS = time.Now().UnixMilli() - c.Time
@@ -43,6 +46,13 @@ func (p *Page) report() *report {
 		r.States = spell(p.Replica.View().Witnesses, c)
 	}
 	return r
+}
+
+func (p *Page) primary() *primary.Status {
+	if p.Primary == nil {
+		return nil
+	}
+	return p.Primary()
 }
 
 // spell returns the witnesses' letters. The tree judges each group at its own time,
@@ -101,6 +111,7 @@ func (p *Page) liveNow() (*live, error) {
 			l.Evidence = append(slices.Clip(l.Evidence), e)
 		}
 	}
+	l.Primary = cmp.Or(l.Primary, p.primary()) // the leader may follow none
 	return l, nil
 }
 

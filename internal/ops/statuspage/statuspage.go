@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/dns/primary"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/full"
@@ -50,6 +51,8 @@ type Config struct {
 	Do func(ctx context.Context, f func()) error
 	// Send is called on the machine's goroutine.
 	Send func(m wire.Message, to ...core.Peer)
+	// Primary, unless it is nil, returns the status of the hidden primary, or nil.
+	Primary func() *primary.Status
 }
 
 // A Page is one replica's status page.

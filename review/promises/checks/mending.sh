@@ -91,17 +91,18 @@ primarys-serials() {
 	must 45 has r0 n1. second && offer 102 short 10 && must 45 eval '(($(refusals delegations) > 0))' && offer 102 repaired
 	expect D159 "a version that is repaired under its serial is published, with no restart" within 45 has r0 n1. repaired
 	version 110 sent >sent.zone && by_hand --zone sent.zone && by_hand 'replace x. 60 NS byhand.'
-	elect "${replicas[@]}" && crash "$leader" && start "$leader" && must 30 all_vote && offer 110 sent
+	elect "${replicas[@]}" && crash "$leader" && start "$leader" && must 30 all_vote && offer 109 sent
 	expect D160 "a version that was sent by hand is refused, with advice" within 45 eval '(($(refusals "raise the serial") > 0))'
-	expect "B28 D160" "and undoes no change by hand" not within 5 undone
+	offer 110 sent
+	expect "B28 D160" "and undoes no change by hand" not within 35 undone
 	offer 120 fourth && must 45 has r0 n1. fourth
 	version 50 back >back.zone && by_hand --zone back.zone --serial keep --force && by_hand 'replace x. 60 NS byhand.'
 	crash "${replicas[@]}" && start "${replicas[@]}" && must 30 all_vote
 	expect "B28 D161" "after the serial is put back, the last version is not published again" not within 35 undone
 	offer 102 repaired
 	expect "B28 D161" "nor is an earlier one" not within 35 undone
-	version 5 anew >anew.zone && by_hand --zone anew.zone --serial keep --force && offer 5 anew && sleep 35 && offer 6 onward
-	expect D162 "serials begin anew with a version that was sent by hand, and then fetched" within 45 has r0 n1. onward
+	version 5 anew >anew.zone && by_hand --zone anew.zone --serial keep --force && offer 5 anew && exits 0 "$halden" serial 5 "${writing[@]}" $(servers r0) && offer 6 onward
+	expect D162 "serials begin anew with a version that was sent by hand, and an order" within 45 has r0 n1. onward
 }
 
 nsec-zones() {

@@ -94,7 +94,7 @@ notifies() {
 
 # primary-and-hand changes a zone by hand, and then has its primary stay away, go back and return, while the replicas restart.
 primary-and-hand() {
-	local secret node n
+	local secret node
 	secret=$(openssl rand -base64 32) && (umask 077 && echo "hmac-sha256:halden:$secret" >tsig.key)
 	# offer SERIAL SERVER [DELEGATIONS] runs BIND anew, on that version.
 	offer() {
@@ -106,18 +106,18 @@ primary-and-hand() {
 		pid[named]=$! && disown
 	}
 	restart() { for node in "${replicas[@]}"; do crash "$node" && start "$node" && must 30 all_vote; done; sleep 3; }
-	notes() { cat "$net"/authority-*/log | grep -c 'is submitted.*tag after'; }
-	noted() { n=$(notes); must 100 past r0 $(($(tip r0) + 500)); within 35 eval '(($(notes) > n))'; }
+	noted() { within 35 grep -q 'noting the highest serial.* serial=2 ' "$net"/authority-*/log; }
+	shows() { get r0 /status | grep -q "$1"; }
 	offer 1 old && network --zone "$out/primary.zone" --interval 50ms --witnesses 4 && offer 2 second
 	for node in "${replicas[@]}"; do printf '[primary]\naddress = "127.0.0.1:5353"\nzone = "."\ntsig_key = "%s"\nnotify = "127.0.0.1:536%s"\n' "$out/tsig.key" "${node#r}" >>"$(config "$node")"; done
 	restart && must 45 has r0 n1. second && put 'replace x. 60 NS byhand.' && crash named || give_up "$(cat said)"
-	expect D150 "the serial is noted again while the primary is out of reach" noted
+	expect D150 "the serial is noted while the primary is out of reach" noted
 	offer 1 old
-	expect D150 "and while it has gone back" noted
+	expect D150 "the status says that it has gone back" within 45 shows "serial 1 is not above 2"
 	restart && offer 2 second && sleep 2 && restart
 	expect "B28 D124" "the version that returns undoes no change by hand" eval 'moves r0 && has r0 x. byhand'
 	offer 3 short 10
-	expect D150 "it is noted while a version is refused" noted
+	expect D150 "and that a version is refused" within 45 shows "version 3 is"
 	offer 3 third && sleep 2 && restart
 	expect "D44 D124" "the corrected version is published, though its serial was taken" within 45 has r0 n1. third
 }

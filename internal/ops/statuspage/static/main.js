@@ -18,6 +18,7 @@ async function refresh() {
   // Around a handover the states may be those of another roster.
   if (roster.generation !== live.status.generation) live.states = "";
   showHealth(live);
+  showPrimary(live);
   showStatements(live);
   showWitnesses(live, roster);
   showReplicas(live);
@@ -40,7 +41,7 @@ function say(className, health, notice = "") {
   Object.assign($("notice"), {hidden: !notice, textContent: notice});
 }
 
-function showHealth({status, evidence}) {
+function showHealth({status, evidence, primary}) {
   const missing = status.threshold - status.witnesses.able;
   if (!status.leading) {
     say("bad", "No leader", "This replica has no word from a leader, so what follows is only its own view.");
@@ -49,11 +50,20 @@ function showHealth({status, evidence}) {
       (missing > 0 ? `It needs ${count(missing)} more of the witnesses.` : status.problem ?? ""));
   } else if (status.inquiring || status.head === 0) {
     say("warn", "Starting", "The leader is waiting to hear from a threshold of the witnesses.");
+  } else if (primary?.problem) {
+    say("bad", "Behind the primary", `The hidden primary is not followed as it should be: ${primary.problem}.`);
   } else if (missing >= 0) {
     say("warn", "Publishing", "There is no margin: the log stops if one more witness does.");
   } else {
     say(evidence?.length ? "warn" : "good", "Publishing");
   }
+}
+
+function showPrimary({primary}) {
+  $("primary").hidden = !primary;
+  if (!primary) return;
+  $("primary").textContent = primary.behind_ms > stalledAfter || primary.problem && primary.behind_ms ?
+    `up to ${duration(primary.behind_ms)} behind the hidden primary` : `in step with the hidden primary, at serial ${primary.serial}`;
 }
 
 function showReplicas({self, from, status}) {

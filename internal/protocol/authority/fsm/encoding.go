@@ -116,6 +116,9 @@ func (e *encoded) Code(c *wire.Codec) {
 
 // later returns, as entries, the orders that have no place in the rest of the encoding.
 func (st *State) later() (entries []Entry) {
+	if st.Serial.Given {
+		entries = append(entries, &SetSerial{Serial: st.Serial})
+	}
 	for _, t := range st.Tokens {
 		if t.MayForce {
 			entries = append(entries, &SetToken{Token: Token{Name: t.Name, MayForce: true}})
@@ -127,6 +130,8 @@ func (st *State) later() (entries []Entry) {
 // takeLater takes back an entry of [State.later].
 func (st *State) takeLater(entry Entry) {
 	switch e := entry.(type) {
+	case *SetSerial:
+		st.Serial = e.Serial
 	case *SetToken:
 		if t := st.Token(e.Name); t != nil {
 			t.MayForce = e.MayForce

@@ -19,7 +19,7 @@ const MaxReplicas = 9
 const MaxChanges = 5900
 
 // An Entry is one step of the replicated log: a pointer to one of the structs in this file,
-// or to a [Refuse] or a [SetToken].
+// or to a [Refuse], a [SetToken] or a [SetSerial].
 type Entry interface {
 	wire.Message
 	kind() byte
@@ -148,7 +148,7 @@ func Decode(data []byte) (Entry, error) {
 	if len(data) == 0 {
 		return nil, errors.New("an empty entry")
 	}
-	for _, e := range []Entry{new(Change), new(Issue), new(Certify), new(Adopt), new(Abandon), new(SetReplicas), new(Proposed), new(Approve), new(Refuse), new(SetToken)} {
+	for _, e := range []Entry{new(Change), new(Issue), new(Certify), new(Adopt), new(Abandon), new(SetReplicas), new(Proposed), new(Approve), new(Refuse), new(SetToken), new(SetSerial)} {
 		if e.kind() == data[0] {
 			return e, wire.Unmarshal(data[1:], e)
 		}

@@ -41,6 +41,7 @@ type State struct {
 	Replicas  []core.Peer // empty until it is first changed
 	Proposed  *Proposed   // the next roster; nil unless one waits for approval
 	Approvals []Approve   // of Proposed, by witness
+	Serial    Serial      // the highest that a change has taken
 	Tokens    []*Token    // oldest first
 
 	Average  Average  // as the last change set it
@@ -134,6 +135,8 @@ func (st *State) Apply(entry Entry) (released []*Statement) {
 		}
 	case *SetToken:
 		st.setToken(e)
+	case *SetSerial:
+		st.setSerial(e)
 	case *Refuse:
 		st.refusals.add(e, st.Tick)
 	case *Issue:

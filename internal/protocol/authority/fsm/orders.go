@@ -79,6 +79,9 @@ func (st *State) Orders(witnesses int) (entries [][]byte) {
 	if p := st.Proposed; p != nil {
 		entries = append(entries, Encode(&Proposed{From: p.From, Roster: p.Roster, File: p.File}))
 	}
+	if st.Serial.Given {
+		entries = append(entries, Encode(&SetSerial{Serial: st.Serial}))
+	}
 	for _, a := range st.Approvals {
 		entries = append(entries, Encode(&a))
 	}
@@ -102,6 +105,8 @@ func ParseOrders(entries [][]byte) (*State, error) {
 			st.Approvals = append(st.Approvals, *e)
 		case *SetReplicas:
 			st.Replicas = e.Replicas
+		case *SetSerial:
+			st.Serial = e.Serial
 		case *Refuse:
 			st.parseRefusal(e)
 		}
@@ -135,6 +140,9 @@ func (st *State) Towards(goal *State) (entries []Entry) {
 		if p != nil && (!same || !st.Approved(a.Witness)) {
 			entries = append(entries, &a)
 		}
+	}
+	if goal.Serial != st.Serial {
+		entries = append(entries, &SetSerial{next(), goal.Serial})
 	}
 	if len(goal.Replicas) > 0 && !slices.Equal(goal.Replicas, st.Replicas) {
 		entries = append(entries, &SetReplicas{next(), goal.Replicas})

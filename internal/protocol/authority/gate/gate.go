@@ -37,6 +37,8 @@ type Log interface {
 	State() *fsm.State
 	// Decided reports whether a committed entry has taken a change with c's ID, or refused c.
 	Decided(c *fsm.Change) bool
+	// MayFollow reports whether a change may make next of old now. If not, it must wait.
+	MayFollow(old, next *snapshot.Snapshot) bool
 }
 
 const (
@@ -262,7 +264,7 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 	if next.average != g.average {
 		w.Average = next.average
 	}
-	if g.fitsInAnyOrder(next.snapshot) && g.log.Propose(w.Change) {
+	if g.fitsInAnyOrder(next.snapshot) && g.log.MayFollow(g.snapshot, next.snapshot) && g.log.Propose(w.Change) {
 		g.ceiling += max(0, next.snapshot.Size()-g.snapshot.Size())
 		g.state, g.proposed[w.ID] = next, true
 	}

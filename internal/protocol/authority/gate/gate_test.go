@@ -131,6 +131,8 @@ func TestTheZoneStaysWithinItsBoundInWhicheverOrderChangesArePublished(t *testin
 	b.want(t, "no too much", "room", "fits later")
 }
 
+func (b *bench) MayFollow(_, _ *snapshot.Snapshot) bool { return true }
+
 func (b *bench) Decided(c *fsm.Change) bool {
 	_, _, known := b.State().Receipt(c.ID)
 	return known || slices.ContainsFunc(b.State().Refusals(), func(e *fsm.Refuse) bool { return e.Attempt == c.Attempt() })

@@ -6,9 +6,10 @@ import (
 	"testing"
 )
 
-// Version 5 is sent by hand, and Knot then has an older one that was never published. Its tag lists the zone that was sent.
+// Version 5 is sent by hand, and Knot then has an older one that was never published. Neither may undo a change by hand.
 func TestBugAVersionThatWasSentByHandIsPublishedAgain(t *testing.T) {
 	need(t, "knotd", "knotc")
+	t.Parallel()
 	n := startNetwork(t)
 	replicas, reload, _ := zonesBugKnot(t, n, exampleWith(2, "first. TXT two"))
 	first := func() string { return n.lookup("first.") }
@@ -16,21 +17,16 @@ func TestBugAVersionThatWasSentByHandIsPublishedAgain(t *testing.T) {
 	five := exampleWith(5, "first. TXT five")
 	n.submit("--zone", write(t, filepath.Join(t.TempDir(), "root.zone"), five))
 	reload(exampleWith(4, "first. TXT four"))
-	awaitText(t, "four", first)
+	awaitText(t, "serial 4 is not above 5", replicas[0].log)
 
 	n.submit("--wait", "add hand. TXT made")
 	reload(five)
-	awaitText(t, "refused", func() string {
-		if strings.Contains(first(), "five") {
-			t.Fatal("version 5 was published again")
-		}
-		for _, r := range replicas {
-			if !strings.Contains(r.log(), "its serial 5 is not above 7") {
-				return ""
-			}
-		}
-		return "refused"
-	})
+	for i := range replicas {
+		n.awaitLook(i, 5)
+	}
+	if got := first() + n.lookup("hand."); !strings.Contains(got, "five") || !strings.Contains(got, `"made"`) {
+		t.Fatalf("an old version was published:\n%s", got)
+	}
 	reload(exampleWith(6, "first. TXT six"))
 	awaitText(t, "six", first)
 }

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"halden.example/halden/internal/net/writeapi"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "serial SERIAL",
+		Short: "Let a hidden primary's serials begin anew",
+		Long: `A hidden primary's version is published only if its serial is higher than any before.
+This makes SERIAL count as the highest so far. If the primary has a version above
+SERIAL, that is published within 30 seconds, even if it was published before, and
+undoes any change that was made by hand.
+
+A signed version must also be above the published serial. So first send it with
+"halden submit --zone FILE --serial keep", and then give its serial here.`,
+		Example: "  halden serial 41 --server http://127.0.0.1:7480 --token-file token",
+		Args:    cobra.ExactArgs(1),
+	}
+	root.AddCommand(asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
+		serial, err := strconv.ParseUint(args[0], 10, 32)
+		if err != nil {
+			return fmt.Errorf("a serial is a number from 0 to 4294967295, not %q", args[0])
+		}
+		if err = replicas.SetHighestSerial(ctx, uint32(serial)); err == nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "the primary's versions above %d will be published\n", serial)
+		}
+		return err
+	}))
+}

@@ -1,0 +1,137 @@
+package primary
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/snapshot"
+)
+
+const (
+	// silenceLimit is how long the primary may take for each message.
+	silenceLimit = 10 * time.Second
+	// maxAnswer bounds the names and the data of a transfer. An IXFR can hold a zone twice, and repeats the names.
+	maxAnswer  = 3 * int64(snapshot.MaxSize)
+	headerSize = 12
+)
+
+// An answer is the records of one transfer, as they arrive. None is authentic until [answer.end] has said so.
+type answer struct {
+	conn     net.Conn
+	apex     string
+	key      Key
+	verifier *verifier
+	unread   []zone.WireRecord // of the last message
+	count    int               // of the records in all messages so far
+	size     int64             // of those
+}
+
+// A denial is an error that another key might not meet.
+type denial struct{ error }
+
+func send(conn net.Conn, key Key, m *dns.Msg) (*answer, error) {
+	packed, v, err := key.ask(m)
+	if err != nil {
+		return nil, err
+	}
+	conn.SetDeadline(time.Now().Add(silenceLimit))
+	_, err = conn.Write(append(be.AppendUint16(nil, uint16(len(packed))), packed...))
+	return &answer{conn: conn, apex: m.Question[0].Name, key: key, verifier: v}, err
+}
+
+// next returns the next record.
+func (a *answer) next() (r zone.WireRecord, err error) {
+	for len(a.unread) == 0 {
+		if err := a.readMessage(); err != nil {
+			return r, err
+		}
+	}
+	if r, a.unread = a.unread[0], a.unread[1:]; r.Class != dns.ClassINET {
+		return r, fmt.Errorf("a record of %v has class %v; only IN can be published", r.Name, dns.Class(r.Class))
+	}
+	return r, nil
+}
+
+// end returns an error unless the answer ends here, and is signed up to here.
+func (a *answer) end() error {
+	for len(a.unread) == 0 && a.verifier.unsigned > 0 { // the last signature may come in a message of its own
+		if err := a.readMessage(); err != nil {
+			return fmt.Errorf("the end of the transfer is not signed: %w", err)
+		}
+	}
+	if len(a.unread) > 0 {
+		return errors.New("records follow the transfer's last SOA record")
+	}
+	return nil
+}
+
+func (a *answer) readMessage() error {
+	a.conn.SetDeadline(time.Now().Add(silenceLimit))
+	message := make([]byte, 2)
+	_, err := io.ReadFull(a.conn, message)
+	if err == nil {
+		message = make([]byte, be.Uint16(message))
+		_, err = io.ReadFull(a.conn, message)
+	}
+	if err != nil {
+		return fmt.Errorf("the transfer broke off after %d records: %w", a.count, err)
+	}
+	records, tsigAt, err := parseMessage(message)
+	if err != nil {
+		return fmt.Errorf("the transfer is malformed: %w", err)
+	}
+	if tsigAt == 0 {
+		err = a.verifier.pass(message)
+	} else {
+		err = a.verifier.check(message, tsigAt)
+	}
+	rcode := int(message[3] & 0xf)
+	if err != nil {
+		return denial{fmt.Errorf("TSIG failed (%w, with the code %s): check that the primary has the key %s with the same secret, allows it to transfer %v, and has the right time",
+			err, dns.RcodeToString[rcode], a.key.name, a.apex)}
+	}
+	if rcode != dns.RcodeSuccess {
+		return denial{fmt.Errorf("the primary did not send the zone (%s): check that it has loaded %v, and allows the key %s to transfer it", dns.RcodeToString[rcode], a.apex, a.key.name)}
+	}
+	for _, r := range records {
+		a.size += int64(len(r.Name) + len(r.Data))
+	}
+	if a.unread, a.count = records, a.count+len(records); a.size > maxAnswer {
+		return errors.New("the transfer is larger than any zone may be")
+	}
+	return nil
+}
+
+// parseMessage returns the records of a message's answer section, and the offset of its TSIG record, or 0.
+func parseMessage(message []byte) (answers []zone.WireRecord, tsigAt int, err error) {
+	if len(message) < headerSize {
+		return nil, 0, dns.ErrShortRead
+	}
+	count := func(section int) int { return int(be.Uint16(message[4+2*section:])) }
+	at := headerSize
+	for range count(0) {
+		if _, at, err = dns.UnpackDomainName(message, at); err != nil {
+			return nil, 0, err
+		}
+		at += 4 // the question's type and class
+	}
+	for left := count(1) + count(2) + count(3); left > 0; left-- {
+		r, end, err := zone.ReadRecord(message, at)
+		if err != nil {
+			return nil, 0, err
+		}
+		if len(answers) < count(1) {
+			answers = append(answers, r)
+		} else if left == 1 && count(3) > 0 && r.Type == dns.TypeTSIG {
+			tsigAt = at
+		}
+		at = end
+	}
+	return answers, tsigAt, nil
+}

@@ -1,0 +1,112 @@
+package primary
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/snapshot"
+)
+
+// transferLimit allows for the largest zone at 2 Mbit/s.
+const transferLimit = time.Hour
+
+// A server is the primary, or its standby.
+type server interface {
+	// transfer returns its zone. With a base, it believes what the server says has changed since that one's serial.
+	// It stops at the version with the serial until, if that is not nil and the server tells of it.
+	transfer(ctx context.Context, base *snapshot.Snapshot, until *uint32) (*snapshot.Snapshot, error)
+	// serial returns that of its zone.
+	serial(ctx context.Context) (uint32, error)
+}
+
+// A remote is a [server] on the network.
+type remote struct {
+	Config
+	address string
+}
+
+// transfer lets an IXFR that fails, or does not fit its base, give way to an AXFR.
+func (r remote) transfer(ctx context.Context, base *snapshot.Snapshot, until *uint32) (next *snapshot.Snapshot, err error) {
+	request := new(dns.Msg).SetAxfr(r.Zone.String())
+	if base != nil {
+		have := zone.SOA(r.Zone, base.Lookup(r.Zone))
+		request.SetIxfr(r.Zone.String(), have.Serial, have.Ns, have.Mbox)
+	}
+	reached := false
+	err = r.ask(ctx, request, func(read recordReader) (err error) {
+		reached = true
+		next, err = assemble(read, r.Zone, base, until)
+		return err
+	})
+	switch {
+	case err == nil:
+		return next, nil
+	case base == nil || !reached || ctx.Err() != nil:
+		return nil, err
+	}
+	r.Log.Info("taking the primary's whole zone, since its IXFR has failed", "reason", err)
+	return r.transfer(ctx, nil, nil)
+}
+
+func (r remote) serial(ctx context.Context) (serial uint32, err error) {
+	request := new(dns.Msg).SetQuestion(r.Zone.String(), dns.TypeSOA)
+	request.RecursionDesired = false
+	err = r.ask(ctx, request, func(read recordReader) (err error) {
+		serial, err = firstSerial(read, r.Zone)
+		return err
+	})
+	return serial, err
+}
+
+// ask has take read the answer to a request, and fails unless that was all of it, and authentic. It tries the keys in turn.
+func (r remote) ask(ctx context.Context, request *dns.Msg, take func(recordReader) error) (err error) {
+	for _, key := range r.Keys {
+		if err = r.askWith(ctx, key, request.Copy(), take); err == nil {
+			return nil
+		} else if _, denied := errors.AsType[denial](err); !denied {
+			break
+		}
+	}
+	return fmt.Errorf("%s: %w", r.address, err)
+}
+
+func (r remote) askWith(ctx context.Context, key Key, request *dns.Msg, take func(recordReader) error) error {
+	ctx, cancel := context.WithTimeout(ctx, transferLimit)
+	defer cancel()
+	plain := &net.Dialer{Timeout: silenceLimit}
+	dial := plain.DialContext
+	if r.TLS != nil {
+		dial = (&tls.Dialer{NetDialer: plain, Config: r.TLS}).DialContext
+	}
+	conn, err := dial(ctx, "tcp", r.address)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	a, err := send(conn, key, request)
+	if err == nil {
+		err = take(a.next)
+	}
+	if err == nil {
+		err = a.end()
+	}
+	return err
+}
+
+// ParseTLS returns the settings for transfers over TLS, as in RFC 9103. The server's certificate must be one of
+// those in pem, or be issued by one. It must be for name or, if that is empty, for the host in the server's address.
+func ParseTLS(pem []byte, name string) (*tls.Config, error) {
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(pem) {
+		return nil, errors.New("it has no certificate in PEM")
+	}
+	return &tls.Config{RootCAs: roots, ServerName: name, MinVersion: tls.VersionTLS13, NextProtos: []string{"dot"}}, nil
+}

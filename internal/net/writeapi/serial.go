@@ -1,0 +1,48 @@
+package writeapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"halden.example/halden/internal/protocol/authority/fsm"
+)
+
+// This file has both ends of the order for the highest serial, and a hidden primary's use of it.
+
+// A SerialOrder keeps the highest serial that a change has taken.
+type SerialOrder = fsm.Serial
+
+// SetHighestSerial has a hidden primary's versions published from above that serial on, whatever came before.
+func (c *Client) SetHighestSerial(ctx context.Context, serial uint32) error {
+	return c.call(ctx, request{method: "PUT", path: fmt.Sprint("/serial/", serial)}, nil)
+}
+
+func (s Server) putSerial(r *http.Request) (any, error) {
+	serial, err := strconv.ParseUint(r.PathValue("serial"), 10, 32)
+	if err != nil {
+		return nil, &Refusal{http.StatusBadRequest, "a serial is a number from 0 to 4294967295"}
+	}
+	return s.order(r, func(done func(error)) { s.Replica.SetHighestSerial(uint32(serial), done) })
+}
+
+// Serial returns the order as it was at some time after the call.
+func (p Primary) Serial(ctx context.Context) (SerialOrder, error) {
+	s := p.Server
+	if err := s.await(ctx, s.Replica.CatchUp); err != nil {
+		return SerialOrder{}, err
+	}
+	return ask(ctx, s, s.Replica.Serial)
+}
+
+// NoteSerial replaces the order, if that is still old.
+func (p Primary) NoteSerial(ctx context.Context, old, next SerialOrder) error {
+	return p.Server.await(ctx, func(done func(error)) { p.Server.Replica.NoteSerial(old, next, done) })
+}
+
+// Leads reports whether the replica is known to be the leader.
+func (p Primary) Leads(ctx context.Context) bool {
+	leads, _ := ask(ctx, p.Server, p.Server.Replica.Leads)
+	return leads
+}

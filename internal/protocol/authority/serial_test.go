@@ -1,0 +1,88 @@
+package authority_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/snapshot"
+)
+
+// mayPutBack has every change taken as if it were forced.
+func mayPutBack(n *network) { n.config.Policy.Off = true }
+
+func writesSerial(serial uint32) snapshot.Change {
+	return parseChange(fmt.Sprint("serial ", serial), fmt.Sprintf("replace test. 60 SOA a.test. b.test. %d 1 1 1 1", serial))
+}
+
+func (n *network) hasHighestSerial(want uint32) {
+	n.t.Helper()
+	n.recovers()
+	for _, r := range n.running() {
+		if n.must(n.call(r, r.CatchUp)); !r.Serial().Given || r.Serial().Highest != want {
+			n.t.Errorf("the order is %+v, and the highest serial should be %d", r.Serial(), want)
+		}
+	}
+}
+
+func TestTheHighestSerialOutlastsTheDisksOfAllTheReplicas(t *testing.T) {
+	n := newNetwork(t, 3, mayPutBack, withRealKeys, mayRebuild)
+	n.must(n.confirm(n.leader(), writesSerial(900)))
+	if order := n.leader().Serial(); order.Given {
+		t.Errorf("no serial was put back, and the order is %+v", order)
+	}
+	old := n.backUpAll()
+	n.must(n.confirm(n.followers()[0], writesSerial(700)))
+	n.restoreAll(old)
+	n.hasHighestSerial(900)
+	n.rebuild()
+	n.must(n.confirm(n.leader(), writesSerial(600)))
+	n.hasHighestSerial(900)
+
+	r, before := n.followers()[0], n.leader().Serial()
+	n.must(n.call(r, func(done func(error)) { r.SetHighestSerial(5, done) }))
+	if err := n.call(r, func(done func(error)) { r.NoteSerial(before, fsm.Serial{Given: true, Highest: 901}, done) }); err == nil {
+		t.Error("a late note has replaced the operator's order")
+	}
+	n.rebuild()
+	n.hasHighestSerial(5)
+}
+
+func TestASerialIsNotPutBackUntilTheWitnessesKeepTheOld(t *testing.T) {
+	n := newNetwork(t, 3, mayPutBack)
+	n.must(n.confirm(n.leader(), writesSerial(900)))
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, is := m.(*wire.Escrow); return is }
+	if err := n.submit(n.leader(), writesSerial(700)); !errors.Is(err, authority.ErrUnavailable) || n.numberOf(writesSerial(700)) != 0 {
+		t.Fatalf("without an escrow: %v", err)
+	}
+	n.insist(parseChange("another", "advance test."))
+
+	n.drop = nil
+	n.kill(n.followers()[0]) // a put-back needs no more replicas than any change
+	n.insist(writesSerial(700))
+	n.hasHighestSerial(901)
+}
+
+func TestASerialIsPutBackInABusyZone(t *testing.T) {
+	n := newNetwork(t, 3, mayPutBack)
+	n.must(n.confirm(n.leader(), writesSerial(900)))
+	outcome := errors.New("no answer")
+	for i := range 800 {
+		c := parseChange(fmt.Sprint("advance ", i), "advance test.")
+		if i == 100 {
+			c = writesSerial(7)
+		}
+		n.followers()[0].offer(c, func(err error) {
+			if n.expect(c, err); i == 100 {
+				outcome = err
+			}
+		})
+		n.Run(5 * time.Millisecond)
+	}
+	n.must(outcome)
+}
