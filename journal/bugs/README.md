@@ -48,7 +48,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F41](F41-the-monitor-uses-changes-up.md) | the monitor used changes up without reporting them | fixed |
 | [F42](F42-a-second-process-turns-the-mark-back.md) | two processes with one state folder turned the mark back | fixed |
 | [F43](F43-records-altered-in-silence.md) | records were altered in silence | fixed |
-| [F44](F44-the-primarys-serials.md) | after a serial was used twice, the published zone was not the primary's | **open** |
+| [F44](F44-the-primarys-serials.md) | after a serial was used twice, the published zone was not the primary's | fixed |
 | [F45](F45-large-evidence-cannot-be-read.md) | a change hidden in a large batch left evidence that nothing could read | fixed |
 | [F46](F46-no-evidence-around-a-change-of-key.md) | around a change of the authority's key, a fork left no evidence, and valid evidence was thrown away | fixed |
 | [F47](F47-the-authority-keeps-two-views-apart.md) | by keeping back addresses, the authority keeps two views apart | **open** |
@@ -414,3 +414,5 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1040](F1040-valid-signed-zones-were-refused.md) | valid signed zones were refused | fixed |
 | [F1041](F1041-spare-denial-records.md) | spare NSEC and NSEC3 records stopped the zone, or made Unbound fail | fixed |
 | [F1042](F1042-two-valid-zones-are-still-refused.md) | spare NSEC records beside ZONEMD, and a CNAME record at a hash, stop a zone | **open** |
+| [F1060](F1060-valid-transfers-were-refused.md) | a valid transfer was refused, for its TSIG or for one record | fixed |
+| [F1061](F1061-a-frozen-zone-looked-healthy.md) | a zone that had lost its primary looked healthy | fixed |
