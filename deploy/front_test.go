@@ -1,11 +1,13 @@
 package deploy
 
 import (
+	"encoding/pem"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,15 +16,50 @@ import (
 	"halden.example/halden/internal/testkit/testport"
 )
 
-// startFront returns the address of nginx with authority.conf before three replicas.
+// startFront returns the address of nginx with authority.conf before three replicas, which have no TLS.
 func startFront(t *testing.T, replicas ...string) string {
+	return runFront(t, replicas, "https://", "http://", "proxy_ssl", "# proxy_ssl")
+}
+
+// startTLSFront is for replicas that have the certificate of one, and expects that to be for a name.
+func startTLSFront(t *testing.T, one *httptest.Server, name string, replicas ...string) string {
+	trusted := write(t, filepath.Join(t.TempDir(), "trusted"), string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: one.Certificate().Raw})))
+	return runFront(t, replicas, "/etc/ssl/certs/ca-certificates.crt", trusted, "proxy_ssl_name root.example", "proxy_ssl_name "+name)
+}
+
+func runFront(t *testing.T, replicas []string, pairs ...string) string {
 	address := testport.Free()
-	pairs := []string{"listen 443 ssl", "listen " + address, "ssl_certificate", "# ssl_certificate"}
+	pairs = append(pairs, "listen 443 ssl", "listen "+address, "ssl_certificate", "# ssl_certificate")
 	for i, url := range replicas {
-		pairs = append(pairs, fmt.Sprintf("192.0.2.%d:7480", i+1), strings.TrimPrefix(url, "http://"))
+		pairs = append(pairs, fmt.Sprintf("192.0.2.%d:7443", i+1), url[strings.LastIndexByte(url, '/')+1:])
 	}
 	runNginx(t, t.TempDir(), address, "access_log off;"+adapt(t, "nginx/authority.conf", pairs...))
 	return address
+}
+
+// F1089
+func TestTheFrontGivesATokenOnlyToAReplicaThatProvesItsName(t *testing.T) {
+	need(t, "nginx")
+	t.Parallel()
+	var arrived atomic.Int32
+	count := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { arrived.Add(1) })
+	secure, plain := httptest.NewTLSServer(count), httptest.NewServer(count)
+	t.Cleanup(secure.Close)
+	t.Cleanup(plain.Close)
+	name := secure.Certificate().DNSNames[0]
+	for front, want := range map[string]int32{
+		startTLSFront(t, secure, name, plain.URL, plain.URL, secure.URL):           1,
+		startTLSFront(t, secure, name, plain.URL, plain.URL, plain.URL):            0,
+		startTLSFront(t, secure, "other.test", secure.URL, secure.URL, secure.URL): 0,
+	} {
+		for _, request := range []string{"DELETE /tokens/a", "POST /changes", "GET /tokens", "GET /head"} {
+			method, path, _ := strings.Cut(request, " ")
+			status, _ := order(front, method, path, "")
+			if got := arrived.Swap(0); got != want || (status == http.StatusOK) != (want == 1) {
+				t.Errorf("%s arrives %d times, not %d, and the status is %d", request, got, want, status)
+			}
+		}
+	}
 }
 
 func order(front, method, path, body string) (status int, answer string) {
@@ -36,7 +73,7 @@ func TestTheFrontSendsAnOrderToOneReplica(t *testing.T) {
 	need(t, "nginx")
 	t.Parallel()
 	var copies atomic.Int32
-	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	replica := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case copies.Add(1) > 1:
 			w.WriteHeader(http.StatusUnauthorized)
@@ -47,7 +84,7 @@ func TestTheFrontSendsAnOrderToOneReplica(t *testing.T) {
 		}
 	}))
 	t.Cleanup(replica.Close)
-	front := startFront(t, replica.URL, replica.URL, replica.URL)
+	front := startTLSFront(t, replica, replica.Certificate().DNSNames[0], replica.URL, replica.URL, replica.URL)
 	for _, request := range []string{"DELETE /tokens/ops", "PUT /replicas/a:1", "DELETE /replicas/a:1", "PUT /handover", "DELETE /handover"} {
 		for query, want := range map[string]string{"": "not yet safe", "?crash": "may or may not"} {
 			copies.Store(0)

@@ -280,12 +280,7 @@ func TestA503FromEveryOriginShutsOutNoOtherRequest(t *testing.T) {
 		}
 	}))
 	t.Cleanup(origin.Close)
-	front := testport.Free()
-	pairs := []string{"listen 443 ssl", "listen " + front, "ssl_certificate", "# ssl_certificate"}
-	for i := range 3 {
-		pairs = append(pairs, fmt.Sprintf("192.0.2.%d:7480", i+1), strings.TrimPrefix(origin.URL, "http://"))
-	}
-	runNginx(t, t.TempDir(), front, "access_log off;"+adapt(t, "nginx/authority.conf", pairs...))
+	front := startFront(t, origin.URL, origin.URL, origin.URL)
 	for _, url := range []string{"http://" + front, startNginx(t, slices.Repeat([]string{origin.URL}, 3))} {
 		for i := range 8 { // each worker keeps its own count
 			must(http.Get(fmt.Sprint(url, "/certificate/9", i))).Body.Close()

@@ -97,7 +97,7 @@ front() {
 	for i in 0 1 2; do meddle "m$i" "600$i" "r$i"; done
 	{
 		echo "daemon off; master_process off; pid front.pid; events {} http { access_log off; $(printf '%s_temp_path front.tmp; ' client_body proxy fastcgi uwsgi scgi)"
-		sed 's/192.0.2.1:7480/127.0.0.1:6000/; s/192.0.2.2:7480/127.0.0.1:6001/; s/192.0.2.3:7480/127.0.0.1:6002/; s/443 ssl/127.0.0.1:6443/; /ssl_cert/d' "$root/deploy/nginx/authority.conf"
+		sed 's/192.0.2.1:7443/127.0.0.1:6000/; s/192.0.2.2:7443/127.0.0.1:6001/; s/192.0.2.3:7443/127.0.0.1:6002/; s/443 ssl/127.0.0.1:6443/; /ssl_/d; s/https:/http:/' "$root/deploy/nginx/authority.conf"
 		echo '}'
 	} >front.conf
 	/usr/sbin/nginx -e stderr -p "$PWD" -c front.conf 2>front.log &

@@ -53,8 +53,8 @@ front-and-a-pause() {
 	network && elect "${replicas[@]}"
 	{
 		echo "daemon off; master_process off; pid front.pid; events {} http { access_log off; $(printf '%s_temp_path front.tmp; ' client_body proxy fastcgi uwsgi scgi)"
-		sed "s|192.0.2.1:7480|${url[${others[0]}]#http://}|; s|192.0.2.2:7480|${url[${others[1]}]#http://}|; s|192.0.2.3:7480|${url[$leader]#http://}|
-			s/443 ssl/127.0.0.1:6443/; /ssl_cert/d" "$root/deploy/nginx/authority.conf"
+		sed "s|192.0.2.1:7443|${url[${others[0]}]#http://}|; s|192.0.2.2:7443|${url[${others[1]}]#http://}|; s|192.0.2.3:7443|${url[$leader]#http://}|
+			s/443 ssl/127.0.0.1:6443/; /ssl_/d; s/https:/http:/" "$root/deploy/nginx/authority.conf"
 		echo '}'
 	} >front.conf
 	/usr/sbin/nginx -e stderr -p "$PWD" -c front.conf 2>front.log &
