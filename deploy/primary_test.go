@@ -99,7 +99,7 @@ func TestSubmit(t *testing.T) {
 
 	for want, args := range map[string][]string{
 		"does not parse":          {"--zone", file(exampleWith(2, "a. A nonsense"))},
-		"has no SOA record":       {"--zone", file("a. 60 A 192.0.2.1")},
+		"has no SOA record":       {"--zone", file("a. 60 A 192.0.2.1\n")},
 		"raise the serial":        {"--zone", file(exampleWith(1, "a. A 192.0.2.1"))},
 		"line 2: ":                {"add a. A 192.0.2.1", "add b. A nonsense"},
 		"no SOA record: to alter": {"remove ."},

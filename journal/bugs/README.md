@@ -411,6 +411,11 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F978](F978-a-new-leader-gave-up-a-change-at-once.md) | a new leader gave up a large change without having asked for it | fixed |
 | [F980](F980-keys-lasted-600-statements.md) | at a short interval, a repeat was published twice | fixed |
 | [F981](F981-any-token-could-force.md) | any token for the whole zone could replace the zone's keys | fixed |
+| [F1000](F1000-relative-names-were-the-roots.md) | relative names were completed with the root | fixed |
+| [F1001](F1001-a-file-that-was-cut-short-was-published.md) | a file that was cut short was published | fixed |
+| [F1002](F1002-records-were-misread-or-refused.md) | some records were misread, and valid ones were refused | fixed |
+| [F1003](F1003-files-as-people-save-them.md) | files as people save them were misread, or refused without the cause | fixed |
+| [F1004](F1004-a-removal-of-nothing-looked-like-success.md) | a removal of nothing looked like success | fixed |
 | [F1040](F1040-valid-signed-zones-were-refused.md) | valid signed zones were refused | fixed |
 | [F1041](F1041-spare-denial-records.md) | spare NSEC and NSEC3 records stopped the zone, or made Unbound fail | fixed |
 | [F1042](F1042-two-valid-zones-are-still-refused.md) | spare NSEC records beside ZONEMD, and a CNAME record at a hash, stop a zone | **open** |

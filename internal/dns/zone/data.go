@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
 )
 
 // data returns the wire form of the words that follow a record's type.
@@ -26,12 +28,15 @@ func (p *parser) data(rrtype uint16, words []string) ([]byte, error) {
 		d.generic()
 	} else if !d.fields(rrtype) {
 		d.fail(errors.New(`write it as \# LENGTH HEX`))
+	} else if r := (snapshot.Record{Type: rrtype, Data: d.data}); !d.more() && r.Check() == nil && !serversRead(r) {
+		// The generic form is left to the gate, so that such a record can be removed.
+		d.fail(errors.New("its fields break the rules of that type, and BIND would not load it"))
 	}
 	if d.more() {
 		d.fail(fmt.Errorf("%.40q follows its end", d.words[0]))
 	}
 	if d.err != nil {
-		return nil, fmt.Errorf("the data of the %v record: %w", dns.Type(rrtype), d.err)
+		return nil, fmt.Errorf("the data of the %v record: %w", formatType(rrtype), d.err)
 	}
 	return d.data, nil
 }
@@ -182,10 +187,10 @@ func (d *dataReader) quoted() *dataReader {
 	return d
 }
 
-// bare fails if the next word is in quotes.
+// bare fails if the next word has quotes or escapes.
 func (d *dataReader) bare() *dataReader {
 	if d.more() {
-		d.want(d.words[0][0] != '"', d.words[0], "a word without quotes")
+		d.want(!strings.ContainsAny(d.words[0], `"\`), d.words[0], "a word without quotes or escapes")
 	}
 	return d
 }
@@ -267,15 +272,23 @@ func (d *dataReader) typeName() uint16 {
 	return rrtype
 }
 
-// date is YYYYMMDDHHmmSS or a number of seconds, modulo 2^32 (RFC 4034, section 3.2).
+// moment is a date or a number of seconds (RFC 4034, section 3.2).
+func (d *dataReader) moment() *dataReader {
+	if d.more() && len(d.words[0]) <= 10 {
+		return d.uint(32)
+	}
+	return d.date()
+}
+
+// date is YYYYMMDDHHmmSS, as seconds modulo 2^32.
 func (d *dataReader) date() *dataReader {
 	word := d.next()
-	if len(word) <= 10 {
-		return d.put(32, d.decimal(word, 32))
+	if len(word) != 14 {
+		return d.want(false, word, "a date of 14 digits")
 	}
-	minute, err := time.Parse("200601021504", word[:len(word)-2])
-	second := d.decimal(word[len(word)-2:], 8) // 60 is a leap second
-	return d.want(err == nil && len(word) == 14 && second <= 60, word, "a date").put(32, uint64(minute.Unix())+second)
+	minute, err := time.Parse("200601021504", word[:12])
+	second := d.decimal(word[12:], 8) // 60 is a leap second
+	return d.want(err == nil && second <= 60, word, "a date").put(32, uint64(minute.Unix())+second)
 }
 
 func (d *dataReader) salt() *dataReader {

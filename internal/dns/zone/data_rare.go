@@ -59,6 +59,9 @@ func (d *dataReader) angle(degrees uint64, plus, minus string) uint64 {
 // fixedPoint returns a number with so many decimal places, in units of the last.
 func (d *dataReader) fixedPoint(word string, places int, limit uint64) uint64 {
 	whole, fraction, pointed := strings.Cut(word, ".")
+	if places > 0 && whole != "+" {
+		whole = strings.TrimPrefix(whole, "+")
+	}
 	n, err := strconv.ParseUint(cmp.Or(whole, "0")+fraction+strings.Repeat("0", max(0, places-len(fraction))), 10, 64)
 	ok := err == nil && whole+fraction != "" && len(fraction) <= places && (places > 0 || !pointed) && n <= limit
 	d.want(ok, word, fmt.Sprintf("a number up to %.*f, with at most %[1]d decimals", places, float64(limit)/math.Pow10(places)))

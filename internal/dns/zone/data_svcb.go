@@ -15,7 +15,7 @@ var serviceKeys = []string{"mandatory", "alpn", "no-default-alpn", "port", "ipv4
 func (d *dataReader) serviceTarget() *dataReader { return d.nameOf(unquote(d.next())) }
 
 func (d *dataReader) serviceKey(word string) uint64 {
-	if i := slices.Index(serviceKeys, strings.ToLower(word)); i >= 0 {
+	if i := slices.Index(serviceKeys, word); i >= 0 {
 		return uint64(i)
 	}
 	n, err := strconv.ParseUint(strings.TrimPrefix(word, "key"), 10, 16)
@@ -33,7 +33,7 @@ func (d *dataReader) serviceParameters() *dataReader {
 		d.want(!twice, name, "given only once")
 		d.want(indexUnescaped(unquote(value), `"`) < 0, value, "one string")
 		var v dataReader
-		v.serviceValue(strings.ToLower(name), value)
+		v.serviceValue(name, value)
 		values[key] = v.data
 		d.fail(v.err)
 	}

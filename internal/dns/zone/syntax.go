@@ -81,7 +81,9 @@ func (d *dataReader) fields(rrtype uint16) bool {
 		if d.keyFlags().named(8, keyProtocolWords).named(8, algorithmWords); d.data[0] < 0xc0 { // or it says that it has no key
 			d.base64()
 		}
-	case dns.TypeRRSIG, dns.TypeSIG:
+	case dns.TypeRRSIG:
+		d.rrtype().named(8, algorithmWords).uint(8).uint(32).moment().moment().uint(16).name().base64()
+	case dns.TypeSIG:
 		d.rrtype().named(8, algorithmWords).uint(8).uint(32).date().date().uint(16).name().base64()
 	case dns.TypeNSEC:
 		d.name().types(1)

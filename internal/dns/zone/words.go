@@ -107,3 +107,12 @@ func parseType(word string) uint16 {
 	}
 	return moreTypes[word]
 }
+
+func formatType(rrtype uint16) string {
+	for name, number := range moreTypes {
+		if number == rrtype {
+			return name
+		}
+	}
+	return dns.Type(rrtype).String()
+}
