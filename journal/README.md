@@ -71,6 +71,8 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Lean segments](lean-segments.md) | Little parity, and a sample's word that it was enough, take over half of the packets off a busy zone |
 | [The rival](the-rival.md) | Changes in the proposal cost a third less, and make ticks late when the paths turn bad |
 | [Reading records as BIND does](reading-records-as-bind-does.md) | A parser of our own, held against BIND on generated text, and what a file cannot say |
+| [Asking the servers](asking-the-servers.md) | The gate's rules are what BIND, Knot, NSD and Unbound were seen to refuse, and what has taken registries down |
+| [What a sender leaves open](what-a-sender-leaves-open.md) | The gate fills in a TTL and the API a serial, and a repeat is held against what was published |
 | [A gate in front of the log](a-gate-in-front-of-the-log.md) | The leader tries each change on the zone before it is acknowledged |
 | [A batch is paid for before its statement](a-batch-is-paid-for-before-its-statement.md) | Witnesses apply a batch in the background, so its tick is like any other |
 | [The snapshot trie](the-snapshot-trie.md) | A binary trie, stored in runs of 2 KiB, with one kind of proof |

@@ -59,11 +59,14 @@ exit status is then 3, though the change is published.
 
 A file and the standard input must end with a newline, or they count as cut short.
 
+An add without a TTL takes that of the name's other records of its type.
+
 With --zone, make the published zone equal to a zone file.
 
 The authority refuses malformed records, a CNAME beside other data and too large a
-zone. Without --force it also refuses to break a signed zone, or to remove over a
-tenth of the delegations. A change that is refused changes nothing.`,
+zone. Without --force it also refuses what DNS servers would not load, to break
+a signed zone, or to harm over a tenth of the delegations. A change that is
+refused changes nothing.`,
 		Example: `  halden submit --server http://127.0.0.1:8080 --token-file token \
     'replace example. 3600 NS a.nic.example.' 'remove b.nic.example.'
   halden submit --server http://127.0.0.1:8080 --zone root.zone --dry-run`,

@@ -1,0 +1,13 @@
+# F1021: the gate passed expired signatures, a swapped key and a bad export
+
+**How it showed.** A zone whose signatures had expired replaced a valid one, with a warning. A zone with a new zone-signing key did so with none. Unbound answered SERVFAIL after both.
+An export without its final dots, or without its DS records, was published too.
+
+**Cause.** Each of those zones is sound by itself. The gate compared a zone with the one before only for its delegations and its key-signing keys.
+
+**Fix.** [`rollover.go`](../../internal/dns/zone/rollover.go) and [`losses.go`](../../internal/protocol/authority/gate/losses.go) compare the names that differ.
+[The journal](../asking-the-servers.md#mistakes-that-every-server-loads) has the choices.
+
+**What is left.** Only the leader that took a key knows its age, so after a change of leader the key may sign alone too soon. DS records that go in many small changes are not added up.
+
+**Tests.** `TestWhichSignedZoneMayFollowWhich` and `TestABadExportIsRefusedAndARegistrantsMistakeIsNot`.
