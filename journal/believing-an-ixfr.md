@@ -9,7 +9,8 @@
 | A new leader starts from the published zone | Not built. A zone that was sent by hand has a serial of the primary's and other records, so we would make false IXFRs ourselves |
 | **Every replica keeps a copy by IXFR, the leader publishes, and each compares the whole zone in the background** | Chosen. A copy shares the memory of the published zone. The primary sends each change three times, and a replica that starts takes the whole zone once |
 
-Another replica publishes a version that the leader has not within 3 s, and the next ones at once, until somebody else is first.
+Another replica publishes a version that the leader has not within 3 s, and the next ones at once, until somebody else is first, or for a minute.
+Without that minute all three went on publishing each version of a busy Knot, 81 to 83 each: their changes were the same, so each took itself for the first.
 
 One new name takes 0.84 to 0.87 ms in an unsigned zone of 1,000 names, and 1.07 to 1.11 ms in one of a million: from the request over loopback through the gate, on a busy machine (`go test ./internal/dns/primary -run - -bench OneUpdate`).
 

@@ -235,6 +235,9 @@ func TestAStandbyPublishesOnlyWhatTheLeaderHasNot(t *testing.T) {
 		offer("4 d", leader, standby)
 		offer("5 e", standby)
 		p.after(standbyWait-1, "4 d")
+		p.after(standInFor, "5 e")
+		offer("6 f", standby)
+		p.after(standbyWait-1, "5 e")
 	})
 }
 

@@ -37,6 +37,8 @@ const (
 	firstRetry = time.Second
 	// A replica leaves a version to the leader for as long as a change may take.
 	standbyWait = 3 * time.Second
+	// One that has stood in waits again after this long. The leader's change may have been the same, and then both get its receipt.
+	standInFor = time.Minute
 )
 
 // A Config names a primary, and what follows it.
@@ -74,7 +76,8 @@ type Follower struct {
 	judged   bool               // a version has been
 	highest  uint32             // the highest serial taken, when a version was last judged
 	refused  bool               // no look has succeeded since a version was refused
-	standsIn bool               // it has published the last version itself, and so waits for no leader
+	standsIn bool               // it has published the last version itself
+	waitedAt time.Time          // when it last left a version to the leader
 }
 
 // Open opens the port for NOTIFY.
@@ -158,7 +161,8 @@ func (f *Follower) refresh(ctx context.Context) error {
 	}
 	serial, isNews := serialOf(version, f.Zone), !f.judged || zone.Newer(serialOf(version, f.Zone), f.highest)
 	f.health.offered(serial)
-	if f.copy = version; isNews && !f.standsIn && !f.Leads(ctx) {
+	if f.copy = version; isNews && (!f.standsIn || time.Since(f.waitedAt) > standInFor) && !f.Leads(ctx) {
+		f.waitedAt = time.Now()
 		sleep(ctx, standbyWait)
 	}
 	number, err := f.publish(ctx, version)

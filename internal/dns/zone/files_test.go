@@ -71,15 +71,14 @@ func TestBugATrueSignatureOfTheRootsWildcardIsCalledFalse(t *testing.T) {
 	}
 }
 
-func FuzzAnswers(f *testing.F) {
-	f.Add(must((&dns.Msg{Question: []dns.Question{{Name: "."}}, Answer: []dns.RR{must(dns.NewRR("a. NS a.")), must(dns.NewRR("a. TXT x"))}}).Pack()))
+func FuzzReadRecord(f *testing.F) {
+	for _, line := range []string{"a. NS a.", "a. TXT x", `a. NAPTR 1 2 "b" "" "c" a.`} {
+		f.Add(must((&dns.Msg{Answer: []dns.RR{must(dns.NewRR(line))}, Compress: true}).Pack()))
+	}
 	f.Fuzz(func(t *testing.T, message []byte) {
-		answers, _ := Answers(message)
-		for _, rr := range answers {
-			_, r, err := Record(rr)
-			if _, hasNames := foldedNames[r.Type]; err == nil && !hasNames && !strings.Contains(string(message), string(r.Data)) {
-				t.Fatalf("%v was not in the message", r)
-			}
+		r, _, err := ReadRecord(message, 12)
+		if _, hasNames := foldedNames[r.Type]; err == nil && (!r.Name.Valid() || !hasNames && !strings.Contains(string(message), string(r.Data))) {
+			t.Fatalf("%v was not in the message", r)
 		}
 	})
 }

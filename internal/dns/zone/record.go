@@ -69,39 +69,6 @@ func RR(name snapshot.Name, r snapshot.Record) (dns.RR, error) {
 	return rr, nil
 }
 
-// Answers returns the answers of a DNS message with their data as it came. The library
-// would lose some, such as the backslashes of CAA and URI records. It is left only the
-// types in whose data a name may be compressed.
-func Answers(message []byte) ([]dns.RR, error) {
-	const headerSize = 12
-	if len(message) < headerSize {
-		return nil, dns.ErrShortRead
-	}
-	at, err := headerSize, error(nil)
-	for range be.Uint16(message[4:]) {
-		if _, at, err = dns.UnpackDomainName(message, at); err != nil {
-			return nil, err
-		}
-		at += 4 // the question's type and class
-	}
-	var answers []dns.RR
-	for range be.Uint16(message[6:]) {
-		if at >= len(message) {
-			return nil, dns.ErrShortRead
-		}
-		var rr dns.RR
-		if rr, at, err = dns.UnpackRR(message, at); err != nil {
-			return nil, err
-		}
-		h := rr.Header()
-		if _, hasNames := foldedNames[h.Rrtype]; !hasNames {
-			rr = &dns.RFC3597{Hdr: *h, Rdata: hex.EncodeToString(message[at-int(h.Rdlength) : at])}
-		}
-		answers = append(answers, rr)
-	}
-	return answers, nil
-}
-
 // Opaque returns a record whose data goes into a DNS message exactly as it is.
 func Opaque(name snapshot.Name, r snapshot.Record) dns.RR {
 	return &dns.RFC3597{Hdr: header(name, r), Rdata: hex.EncodeToString(r.Data)}

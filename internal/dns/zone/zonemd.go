@@ -20,12 +20,6 @@ var be = binary.BigEndian
 
 var digestHashes = map[uint8]func() hash.Hash{dns.ZoneMDHashAlgSHA384: sha512.New384, dns.ZoneMDHashAlgSHA512: sha512.New}
 
-// MatchesDigest reports whether s has a ZONEMD record of a known algorithm that matches it.
-func MatchesDigest(s *snapshot.Snapshot) bool {
-	apex := FindApex(s)
-	return len(knownDigests(s, apex)) > 0 && s.Check() == nil && verifyDigest(s, apex) == nil
-}
-
 func knownDigests(s *snapshot.Snapshot, apex snapshot.Name) []*dns.ZONEMD {
 	return slices.DeleteFunc(decode[*dns.ZONEMD](apex, s.Lookup(apex), dns.TypeZONEMD), func(z *dns.ZONEMD) bool {
 		return z.Scheme != dns.ZoneMDSchemeSimple || digestHashes[z.Hash] == nil

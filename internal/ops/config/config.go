@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -23,6 +22,7 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"halden.example/halden/internal/protocol/authority/gate"
+	"halden.example/halden/internal/userfile"
 )
 
 // Node is what every configuration file says. Paths are relative to the file.
@@ -134,7 +134,7 @@ func Write[C Witness | Replica](path string, c *C) error {
 }
 
 func read[C any](path string, parse func(text, dir string) (*C, error)) (*C, error) {
-	text, err := os.ReadFile(path)
+	text, err := userfile.Text(path, userfile.Small)
 	if err != nil {
 		return nil, fmt.Errorf("%w: \"halden keygen\" writes a configuration file", err)
 	}

@@ -36,7 +36,7 @@ type leaderState struct {
 	invitation invitation     // see invitation.go
 	transferTimers
 	standstill    standstill // see [Replica.mayHaveRival]
-	putBackUntil  time.Time  // no change raises the serial before this: see [gated.MayFollow]
+	putBackUntil  time.Time  // only a put-back is taken before this: see [gated.MayFollow]
 	minoritySince time.Time  // see [Replica.awaitsMajority]
 	complainAt    time.Time  // no problem is logged before this
 

@@ -69,7 +69,7 @@ func (t *retrial) run(policy gate.Policy, data map[*fsm.Change][]byte, inDraft m
 		own.Off = own.Off || c.Force
 		switch {
 		case inDraft[c.Fingerprint]:
-		case !usedKeys[c.ID] && (met.Root() == judged.Root() || c.FitsAnyZone() && own.Check(met, data[c]) == nil):
+		case !usedKeys[c.ID] && (met.Root() == judged.Root() || c.FitsAnyZone() && own.Check(met, data[c]) == nil && !putsBack(met, applied(met, data[c]))):
 			met = applied(met, data[c])
 		default:
 			t.wrong = append(t.wrong, c)

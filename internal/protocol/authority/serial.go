@@ -70,17 +70,15 @@ func (r *Replica) anyLacksSerial() bool {
 }
 
 // MayFollow has a change that puts the serial back wait for its order, which it proposes.
-// Changes that raise the serial wait meanwhile, or the order would never be high enough.
+// Other changes wait meanwhile, or they would raise the serial past each order.
 func (r gated) MayFollow(old, next *snapshot.Snapshot) bool {
-	was, had := serialOf(old)
-	switch serial, _ := serialOf(next); {
-	case !had || serial == was:
-		return true
-	case zone.Newer(serial, was):
+	if !putsBack(old, next) {
 		return !r.now.Before(r.leading.putBackUntil)
-	case r.anyLacksSerial() || r.mayLackOrders():
+	}
+	if r.anyLacksSerial() || r.mayLackOrders() {
 		return false
 	}
+	was, _ := serialOf(old)
 	kept := r.state.Serial
 	covered := kept.Given && !zone.Newer(was, kept.Highest)
 	if covered && r.escrowed(r.approvedAt(), cosign.Digest{}) {
@@ -91,8 +89,17 @@ func (r gated) MayFollow(old, next *snapshot.Snapshot) bool {
 		e := &fsm.SetSerial{Revision: r.state.Revision, Serial: fsm.Serial{Given: true, Highest: was, Published: was, AsOf: kept.AsOf}}
 		r.proposeOnce(fsm.Encode(e), e)
 	}
-	r.leading.putBackUntil = r.now.Add(putBackTurn)
+	if !r.orderOverdue() { // witnesses whose disks are full still sign, and the others need not wait for those
+		r.leading.putBackUntil = r.now.Add(putBackTurn)
+	}
 	return false
+}
+
+// putsBack reports whether next has another serial than old, and no higher one.
+func putsBack(old, next *snapshot.Snapshot) bool {
+	was, had := serialOf(old)
+	serial, _ := serialOf(next)
+	return had && serial != was && !zone.Newer(serial, was)
 }
 
 // serialOf returns the serial of s, if that is a zone.

@@ -86,3 +86,38 @@ func TestASerialIsPutBackInABusyZone(t *testing.T) {
 	}
 	n.must(outcome)
 }
+
+func TestAPutBackThatCannotBeEscrowedHoldsUpOtherChangesOnlyForAWhile(t *testing.T) {
+	n := newNetwork(t, 3, mayPutBack)
+	n.must(n.confirm(n.leader(), writesSerial(900)))
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, is := m.(*wire.Escrow); return is }
+	var repeat func(error)
+	r := n.leader()
+	repeat = func(error) { r.offer(writesSerial(700), func(err error) { repeat(err) }) }
+	repeat(nil)
+	n.Run(time.Second)
+	n.insist(n.change("takedown"))
+	repeat, n.drop = func(error) {}, nil
+	n.insist(writesSerial(700))
+}
+
+func TestAWaitingChangePutsNoSerialBackAfterADraftOfAnotherLeader(t *testing.T) {
+	n := newNetwork(t, 3, mayPutBack, func(n *network) { n.loss = 0 })
+	n.untilPhase(500 * time.Millisecond)
+	deposed, others := n.leader(), n.followers()
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return (from == others[0].peer || from == others[1].peer) != (to == others[0].peer || to == others[1].peer)
+	}
+	deposed.Submit(writesSerial(900), func(error) {})
+	n.Wake(deposed.peer)
+	n.acked = append(n.acked, writesSerial(900))
+	n.Run(2 * time.Second)
+	r := n.leader()
+	n.must(n.call(r, func(done func(error)) { r.offer(writesSerial(700), done) }))
+	n.kill(n.replicas...)
+	n.drop = nil
+	n.start(n.replicas...)
+	n.awaitPublished(writesSerial(900), 10*time.Second)
+	n.insist(writesSerial(700))
+	n.hasHighestSerial(900)
+}
