@@ -68,7 +68,7 @@ func (s *site) newKey() string {
 // publish replaces the zone by one in which a name, and all below it, has the text "cosigned". Without a key it is unsigned.
 func (s *site) publish(label, key string) {
 	s.serial++
-	file := write(s.t, s.path("zone"), fmt.Sprintf("$ORIGIN %s\n$TTL 3600\n@ SOA ns h %d 1800 900 604800 0\n@ NS ns\nns A 127.0.0.9\n%s TXT cosigned\n*.%[3]s 0 TXT cosigned\n", s.apex, s.serial, label))
+	file := write(s.t, s.path("zone"), fmt.Sprintf("$ORIGIN %s\n$TTL 3600\n@ SOA ns h %d 1800 900 604800 3600\n@ NS ns\nns A 127.0.0.9\nchild NS ns\n%s TXT cosigned\n*.%[3]s 0 TXT cosigned\n", s.apex, s.serial, label))
 	if key != "" {
 		s.run("ldns-signzone", "-f", file, file, key)
 	}
@@ -122,8 +122,7 @@ func TestTheDNSServerKeepsItsTrustAnchor(t *testing.T) {
 				awaitText(t, "flags: qr rd ra ad; QUERY: 1, ANSWER: 1", s.ask("first"))
 
 				s.publish("forged", map[string]string{"another key": s.newKey()}[forgery])
-				// Unbound drops the whole zone. Both still have the first key in their caches.
-				awaitText(t, map[string]string{"unbound": "does not answer from it", "bind": "cannot resolve or validate"}[s.kind], s.ready)
+				awaitText(t, "but a DNS server", s.ready) // though it still has the first key in its cache
 				if answer := s.ask("forged")(); strings.Contains(answer, "cosigned") {
 					t.Error(answer)
 				}
@@ -139,6 +138,29 @@ func TestNotReadyWhileBINDBelievesTheZone(t *testing.T) {
 	s := newSite(t, "bind", ".")
 	runBIND(t, s.address, "dnssec-validation yes;", fmt.Sprintf(`%s zone "." { type secondary; notify no; primaries port %s { 127.0.0.1; }; };`, s.anchor(), portOf(s.primary)))
 	awaitText(t, "without validating", s.ready)
+}
+
+// F1086: a TLD is validated by its DS record in the root. The denials that Unbound caches are no sign of a forwarder.
+func TestUnboundValidatesATLDFromTheRoot(t *testing.T) {
+	need(t, "unbound", "dig", "ldns-signzone")
+	t.Parallel()
+	s := newSite(t, "unbound", "tld.")
+	ds := string(must(os.ReadFile(s.key + ".ds")))
+	s.key = s.path(s.run("ldns-keygen", "-a", "ECDSAP256SHA256", "-k", "."))
+	s.run("ldns-signzone", write(t, s.path("root"), ". 3600 SOA a. b. 1 1 1 1000 1\n. 3600 NS ns.tld.\ntld. 3600 NS ns.tld.\n"+ds), s.key)
+	s.serve(fmt.Sprintf(`auth-zone: name: "." for-downstream: no zonefile: %q`, s.path("root.signed")), "")
+	awaitText(t, "serving", s.ready)
+	awaitText(t, "flags: qr rd ra ad; QUERY: 1, ANSWER: 1", s.ask("first"))
+	awaitText(t, "NXDOMAIN", func() string { return dig(s.address, "a.tld.") })
+	s.resolver.stop(syscall.SIGTERM)
+	s.startResolver()
+	awaitText(t, "serving", s.ready)
+
+	s.publish("forged", "")
+	awaitText(t, "but a DNS server", s.ready)
+	if answer := s.ask("forged")(); strings.Contains(answer, "cosigned") {
+		t.Error(answer)
+	}
 }
 
 // F1081
@@ -165,6 +187,7 @@ func TestForwardersGetNoQuestionWhileItIsReady(t *testing.T) {
 		if s.kind == "bind" || s.apex != "." {
 			forward(".")
 			awaitText(t, "serving", s.ready)
+			dig(s.address, "+time=1", "www.child."+strings.TrimPrefix(s.apex, ".")) // whose server is down
 			if awaitText(t, "cosigned", s.ask("first")); asked.Load() != 0 {
 				t.Errorf("the forwarder was asked %d times", asked.Load())
 			}

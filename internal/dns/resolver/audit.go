@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"context"
+	"crypto/rand"
 	"time"
 
 	"github.com/miekg/dns"
@@ -51,7 +52,7 @@ func (r *Resolver) ask(ctx context.Context, server *dnsServer, v *version) (seri
 	}
 	// Unbound does not answer for its copy. But it needs that to resolve a name that is
 	// in no cache. The type is one for which no alias is followed.
-	request.SetQuestion(v.newName(""), dns.TypeCNAME)
+	request.SetQuestion(v.below("halden-"+rand.Text()+"."), dns.TypeCNAME)
 	request.CheckingDisabled = true
 	reply, err = dns.ExchangeContext(ctx, request, server.address.String())
 	if err != nil || reply.Rcode != dns.RcodeSuccess && reply.Rcode != dns.RcodeNameError {

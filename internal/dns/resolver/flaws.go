@@ -33,7 +33,7 @@ func (s *dnsServer) inspect(ctx context.Context, v *version) bool {
 	// BIND shows its copy, and its file turns forwarders off. Unbound's file cannot. It has an
 	// empty zone at this name, which fails unless Unbound forwards.
 	if flaw == none && !copyShown.Authoritative {
-		canary := new(dns.Msg).SetQuestion(v.newName("empty."), dns.TypeCNAME)
+		canary := new(dns.Msg).SetQuestion(v.below(rand.Text()+"._halden."), dns.TypeCNAME)
 		canary.CheckingDisabled = true
 		reply, err := dns.ExchangeContext(ctx, canary, s.address.String())
 		if err != nil {
@@ -47,10 +47,9 @@ func (s *dnsServer) inspect(ctx context.Context, v *version) bool {
 	return true
 }
 
-// newName returns a name that is in no cache, with some labels in its middle. Unbound's file
-// sees to it that no cached denial answers for it either.
-func (v *version) newName(labels string) string {
-	return rand.Text() + "." + labels + "_halden." + strings.TrimPrefix(v.apex.String(), ".")
+// below returns the name that labels, which end in a dot, have in the zone.
+func (v *version) below(labels string) string {
+	return labels + strings.TrimPrefix(v.apex.String(), ".")
 }
 
 // flawIn judges a server's answer to a client that asks for the zone's keys.

@@ -166,7 +166,7 @@ func TestItIsNotReadyBeforeTheFirstTransfer(t *testing.T) {
 	// Like Unbound, it answers only by recursion.
 	var rcode atomic.Int64
 	go port.Serve(t.Context(), dns.HandlerFunc(func(w dns.ResponseWriter, request *dns.Msg) {
-		if strings.HasSuffix(request.Question[0].Name, ".empty._halden.") {
+		if strings.HasSuffix(request.Question[0].Name, "._halden.") {
 			w.WriteMsg(new(dns.Msg).SetRcode(request, dns.RcodeServerFailure))
 			return
 		}
