@@ -7,7 +7,7 @@ data, behind a list of special cases. Three more misreadings turned up (`mandato
 | --- | --- |
 | More special cases before the library | Not built. Each would mend one example, and the library knows nothing of DSYNC, WALLET and seven more of BIND's types |
 | Run `named-compilezone` | Not built. Replicas read edits too, and would need BIND |
-| A table of fields for each type, from text straight to bytes | Chosen. It is about 800 lines longer than what it replaced |
+| A table of fields for each type, from text straight to bytes | Chosen. It is about 900 lines longer than what it replaced |
 
 | 2,000,000 NS records, three runs in turn, on a busy machine | wall time | CPU |
 | --- | --- | --- |
@@ -20,7 +20,7 @@ So the second goroutine went. Three root zones and that of `gov.` give the same 
 what Halden prints. A second test does the same for whole files, with inherited owners, TTLs and origins. `-reading.seed` and `-reading.rounds` make longer runs.
 `kzonecheck` 3.2 prints no records, so Knot is not compared.
 
-The first run, of 14,404 records, found no other bytes than BIND's. It corrected two guesses: the target of an SVCB record may be in quotes, and a port may have no escape.
+Of the same 14,700 spellings, the code before misread 19, took 127 that BIND refuses, and refused over 1,000 that BIND takes. The first run of the table, with 14,404 records, found no other bytes than BIND's. It corrected two guesses: the target of an SVCB record may be in quotes, and a port may have no escape.
 It seemed to show that keys may be in capitals, but a longer run found that BIND then leaves the value of `ECH=` undecoded. So they are refused.
 It also showed that BIND takes some typing errors, such as junk after an EUI48 address, `25A` for a key's flags, or `Z` for `ZONE`. Those stay refused.
 After that, two runs of 142,000 records and 2,000 files each found no difference but the refusals that [the guide](../docs/zones.md) lists.
