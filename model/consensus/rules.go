@@ -1,0 +1,188 @@
+package consensus
+
+// rules are the rules of journal/one-consensus.md, under its numbers. They only look, and
+// change nothing. They are values so that a mutant can replace one.
+type rules struct {
+	admits       func(p promise, b ballot) bool
+	spares       func(p promise, renews ballot) bool
+	mayClaim     func(r *run) []ballot
+	countsAnswer func(answer holding) holding
+	claimIsDone  func(r *run, l uint8) bool
+	findings     func(g *leader) holding
+	ownPlan      func(renewed *leader) plan
+	bestPlan     func(p, q plan) plan
+	startsFrom   func(found holding) chain
+	hides        func(o orders, d draft) bool
+	adopts       func(g *leader, d draft) bool
+	stillStand   func(e entries, c chain) entries
+
+	mayDraft func(g *leader, x content) bool
+	keepers  func(g *leader, n uint8) rosters
+	isLodged func(r *run, l, n uint8) bool
+	mayStamp func(r *run, g *leader, n uint8) bool
+	syncs    func(certificate chain) chain
+
+	mayWrite    func(r *run, g *leader) bool
+	areSafe     func(r *run, l, serial uint8, with rosters) bool
+	mayTell     func(g *leader) entries
+	mayHandOver func(g *leader) bool
+	spreads     func(e entries) entries
+
+	isOfSet       func(s standing) bool
+	maySendDraft  func(r *run, l, n uint8) bool
+	maySendOrders func(r *run, l, serial uint8) bool
+	handsDown     func(p promise, b ballot) bool
+	hasSucceeded  func(r *run, l uint8) bool
+
+	aboveFloor  func(w *witness, b ballot) bool
+	mayAnswer   func(w *witness) bool
+	hasCaughtUp func(w *witness) bool
+}
+
+var design = rules{
+	admits, admits, mayClaim, countsAnswer, claimIsDone, findings, ownPlan, newer, startsFrom, hides, adopts, stillStand,
+	mayDraft, keepers, isLodged, mayStamp, syncs,
+	mayWrite, areSafe, mayTell, mayHandOver, spreads,
+	isOfSet, maySendDraft, maySendOrders, handsDown, hasSucceeded,
+	aboveFloor, mayAnswer, hasCaughtUp,
+}
+
+// Rule 1: nobody answers or keeps anything of a ballot below its promise. A leader that claims
+// anew has its present ballot spared, by those who admitted that until then.
+func admits(p promise, b ballot) bool { return b >= p.promised || b == p.spared }
+
+// Rule 2: a ballot is dated no later than now. It is of the next roster only once the handover is
+// certified. A replica that has not heard of that may still claim from the first.
+func mayClaim(r *run) []ballot {
+	b := ballotAt(r.now + 1)
+	if r.certified.has(handover) {
+		return []ballot{b, b | ofNextRoster}
+	}
+	return []ballot{b}
+}
+
+// Rule 3: an answer counts only with all that it names...
+func countsAnswer(answer holding) holding { return answer }
+
+// ...and a claim needs those of a threshold of witnesses.
+func claimIsDone(r *run, l uint8) bool {
+	return r.count(l, answered, r.leaders[l].ballot.roster()) >= r.threshold
+}
+
+// Of the replicas' plans the newest, and no other, is one more answer...
+func findings(g *leader) holding { return g.found.plus(g.newest.holding()) }
+
+// ...and a leader that has claimed anew counts its own among them, as it is when the claim ends.
+func ownPlan(renewed *leader) plan { return renewed.plan }
+
+// Rule 4: a leader starts from the newest statement that is known to be stamped, or that the orders name...
+func startsFrom(found holding) chain { return max(found.stamped, found.orders.head) }
+
+// ...ignores every draft of a lower ballot than the orders'...
+func hides(o orders, d draft) bool { return d.ballot < o.ballot }
+
+// ...and adopts the highest draft at each number, whatever it holds, until one is missing or does not follow.
+func adopts(g *leader, d draft) bool {
+	return d.chain.number() == g.chain.number()+1 && d.chain.extends(g.chain)
+}
+
+// Rule 5: the chain outranks the orders. What it holds is not refused or withdrawn, even if adopted orders say so.
+func stillStand(e entries, c chain) entries {
+	if c.has(change) {
+		e &^= refusal
+	}
+	if c.has(handover) {
+		e &^= withdrawal
+	}
+	return e
+}
+
+// Rule 6: a leader drafts nothing that its chain has, or that its orders bar.
+func mayDraft(g *leader, x content) bool {
+	return !hasEnded(g) && isNew(g.chain, x) && !bars(g.entries, x)
+}
+
+func isNew(c chain, x content) bool { return x == empty || !c.has(x) }
+
+func bars(e entries, x content) bool {
+	return x == change && e&(revocation|refusal) != 0 || x == handover && e&withdrawal != 0
+}
+
+// Rule 7: a draft is lodged with the ballot's roster...
+func keepers(g *leader, _ uint8) rosters { return g.ballot.roster() }
+
+// ...once more keep it than can lie or be missed by a claim.
+func isLodged(r *run, l, n uint8) bool {
+	return r.count(l, keptDraft(n), r.keepers(&r.leaders[l], n)) >= r.lodgesWith
+}
+
+// It is stamped once it and all earlier drafts are lodged under this very ballot. A certificate does not stand in for that.
+func mayStamp(_ *run, g *leader, n uint8) bool {
+	return n == g.lodged+1 && g.enough&keptDraft(n) != 0
+}
+
+// A witness lets go of a draft only for a certificate that is on its own disk.
+func syncs(certificate chain) chain { return certificate }
+
+// Rule 8: a leader writes orders only once all that it adopted is certified.
+func mayWrite(r *run, g *leader) bool {
+	return r.certified.extends(g.chain.upTo(g.adopted)) && !hasEnded(g)
+}
+
+// They are safe once a threshold keep them...
+func areSafe(r *run, l, serial uint8, with rosters) bool {
+	return r.count(l, keptOrders(serial), with) >= r.threshold
+}
+
+// ...and an order is confirmed, or a refusal told, only from safe orders of the leader's own ballot.
+func mayTell(g *leader) (e entries) {
+	for _, o := range g.written[:g.writes] {
+		if g.enough&keptOrders(o.serial) != 0 {
+			e |= o.entries
+		}
+	}
+	return e
+}
+
+// Rule 9: a leader drafts a handover only once a threshold of the next roster keep its newest orders...
+func mayHandOver(g *leader) bool { return g.writes > 0 && g.inherited == g.writes }
+
+// ...and behind a handover, its ballot drafts nothing and writes nothing.
+func hasEnded(g *leader) bool { return g.ballot.roster() == first && g.chain.has(handover) }
+
+// Rule 10: revocations and withdrawals go to the replicas at once, and are merged by union.
+func spreads(e entries) entries { return e & (revocation | withdrawal) }
+
+// Rule 11: a claim's set is the processes that answered it. One that restarts is another process.
+func isOfSet(s standing) bool { return s.inSet && !s.restarted }
+
+// A draft goes to no witness before most of the set have a plan with it...
+func maySendDraft(r *run, l, n uint8) bool {
+	return r.mostOfSet(l, func(s standing) bool { return s.drafts >= n })
+}
+
+// ...and nor do orders.
+func maySendOrders(r *run, l, serial uint8) bool {
+	return r.mostOfSet(l, func(s standing) bool { return s.writes >= serial })
+}
+
+// Rule 12: a process promises each sub-ballot to one successor...
+func handsDown(p promise, b ballot) bool { return b > p.promised }
+
+// ...who leads once most of the set have, if one of them had a plan of that claim.
+func hasSucceeded(r *run, l uint8) bool { return mostHandDown(r, l) && hasPlan(&r.leaders[l]) }
+
+func mostHandDown(r *run, l uint8) bool {
+	return r.mostOfSet(l, func(s standing) bool { return s.handsDown })
+}
+
+func hasPlan(g *leader) bool { return g.newest.ballot.claim() == g.ballot.claim() }
+
+// Rule 13: a witness that has forgotten keeps nothing of a ballot that is dated before its return...
+func aboveFloor(w *witness, b ballot) bool { return b.time() >= w.floor }
+
+// ...and answers no claim...
+func mayAnswer(w *witness) bool { return w.floor == 0 }
+
+// ...until it keeps the orders of a later ballot.
+func hasCaughtUp(w *witness) bool { return aboveFloor(w, w.orders.ballot) }
