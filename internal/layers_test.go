@@ -43,6 +43,7 @@ var mayImport = map[string]string{
 	"internal/node":       product,
 	"internal/ops":        product + " deploy",
 	"cmd/halden":          product,
+	"model":               "",
 	"deploy":              "",
 
 	"internal/testkit": product,

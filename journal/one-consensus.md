@@ -93,7 +93,7 @@ ID, never by a name that can be used again, and is dropped once safe orders have
 | `plan.chain` | only grows. It extends every statement that a lower ballot has stamped or ever will |
 | `base ≤ plan.lodged ≤` the chain's number | every draft above `base` and up to `lodged` is lodged under this ballot. Nothing above `lodged` is stamped |
 | `adopted` | the chain's number when the claim ended. No orders are written until that is certified |
-| `entries` | have all that a lower ballot has confirmed or ever will, and bar nothing that the chain holds |
+| `entries` | have all that a lower ballot has confirmed or ever will, and refuse or withdraw nothing that the chain holds |
 | `copied[replica]` | the plan's serial that a process of the set has. Witnesses are sent only what most of those cover |
 | `safe`, `inherited` | the highest serial of orders that a threshold of this roster keep, and of the next |
 
@@ -129,9 +129,9 @@ Payloads and pages are fetched by digest. A witness never sees a successor's cla
 
 | | up to 500 liars | up to 799, with sound replicas | up to 799 |
 | --- | --- | --- | --- |
-| a certified statement is never replaced, and a change is published at most once | yes | yes | yes |
+| a certified statement is never replaced, which is promise 2 and has its own model; a change is published at most once | yes | yes | yes |
 | every later leader has a confirmed order | yes | yes | yes |
-| one stamp at a number; a claim finds every stamp, and a whole chain | yes | yes | **no** |
+| one stamp at a number; a claim finds every stamp, and so every confirmed change | yes | yes | **no** |
 | nothing is published that was refused or withdrawn, or sent after its token's revocation was confirmed | yes | yes | **no** |
 | a sole replica with an empty disk and a threshold can publish, confirm orders and readmit everyone | yes | yes | **no** |
 
@@ -141,7 +141,7 @@ Of five replicas, a set of three has a majority that a claim can miss, so there 
 Three things follow, and the threat model must say them.
 
 - The first version said that over 500 liars cost only a second stamp. They can also publish a revoked or refused change: a deposed leader that no replica stops lodges with the liars, and
-  witnesses sign whatever is stamped (`many-liars-pass-a-revoked-change`). Raft prevents that today. It is the price of going on without a majority.
+  witnesses sign whatever is stamped (`many-liars-pass-a-revoked-change`). Raft prevents that today. It is the price of going on without a majority. And a second stamp can split the witnesses, which stops the log (`many-liars-stop-the-log`).
 - A witness whose loss goes unnoticed counts among the liars (`unnoticed-loss` holds, and `unnoticed-loss-beside-a-liar` does not). So does one after `end-sit-out`.
 - If those who remember are no threshold, the log waits for their operators. That is L2, and with up to 500 liars it is the only dead end that was found.
 
@@ -168,7 +168,7 @@ The first version also had a circle, which needed no search. A leader that adopt
 
 | question | chosen | rejected, and why |
 | --- | --- | --- |
-| when orders may be written | once the adopted chain is certified. They then need no mark but their head, and that holds up to 799 liars | once it is lodged again: half a second sooner, but the mark is then only as good as the panel |
+| when orders may be written | once the adopted chain is certified. They then need no mark but their head, and that holds up to 799 liars | once it is lodged again: a round sooner, but the mark is then only as good as the panel |
 | orders during a handover | none, for a second or two | on both rosters: a second count in every confirmation |
 | a forgotten promise | a floor by the clock, which needs no message | a list of returned witnesses in the orders, whose older answers a claim discards: no clock, but 2,000 more entries and a readmission message. Two rounds for each claim: a round trip more. Neither was modelled |
 | a claim by the leader | it spares its own ballot | it stops lodging meanwhile: over a second on the worst paths, whenever a replica restarts or a liar says that it forgot |
@@ -176,6 +176,7 @@ The first version also had a circle, which needed no search. A leader that adopt
 
 Two guesses were wrong. It seemed that orders which are written behind certified statements need name no head, since a claim would see the votes. But answers can be older than the votes (`orders-name-no-head`).
 And rule 13 at first had the witness fetch the certificate that the orders name. The mutant without that held in all its 7.7 million states, because the orders show that head themselves, so the rule went.
+The checker was wrong once too. To save states it had a threshold sign in one step, and so could not split the witnesses. That showed only because each limit must have a counter-example.
 
 ## What the model leaves out
 
@@ -198,5 +199,5 @@ Today a draft's ballot is a time in milliseconds, an escrow's is a generation an
 2. Old orders hide no draft and name no head, since the two old ballots cannot be compared. The first new orders hide all old drafts.
 3. Until it promises a new ballot, a witness serves the old leader as before. From then on it gives **no answer** to an old lodging, inquiry or escrow. To report a later term is not enough: the old leader counts such keepers once it has committed a barrier.
 4. The replicas restart together, once a threshold with some margin can answer a claim. A witness that cannot is absent. It must not count as a keeper, as one of version 5 does today.
-5. A replica imports its ledger, its waiting changes into the outbox, and its orders at the rank of their marker. Raft's pending statements become payloads only, and **never a plan**: an old disk's would pass for lodged.
+5. A replica imports its ledger, its waiting changes into the outbox, and its orders at the rank of their marker. Raft's pending statements become payloads only, and **never a plan**: an old disk's could outrank a lodged draft.
 6. Rolling a witness back after it has promised a new ballot is an unnoticed loss.

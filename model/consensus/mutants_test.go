@@ -175,6 +175,7 @@ func readmitByAcceptedBallot(lost loss) func(*world) {
 var limits = []mutant{
 	{"many-liars-cost-a-second-stamp", "many-liars", twoStamps, func(*world) {}},
 	{"many-liars-pass-a-revoked-change", "many-liars", publishedBarred, func(*world) {}},
+	{"many-liars-stop-the-log", "many-liars", deadEnd, func(*world) {}},
 	{"unnoticed-loss-beside-a-liar", "loss", twoStamps, func(w *world) { w.unnoticed = true }},
 }
 

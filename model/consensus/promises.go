@@ -5,7 +5,6 @@ type breach uint8
 
 const (
 	twoStamps breach = 1 << iota
-	lostChange
 	lostOrder
 	publishedTwice
 	publishedBarred

@@ -185,7 +185,6 @@ func (r *run) sign(w *witness, c chain) {
 		}
 	}
 	if pieces >= r.threshold {
-		r.breach(lostChange, c.rivals(r.certified))
 		r.certified = max(r.certified, c)
 	}
 }

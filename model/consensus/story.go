@@ -132,7 +132,6 @@ func (l loss) String() string    { return names(l, "its promise", "its statement
 func (b breach) String() string {
 	return names(b,
 		"two statements are stamped at one number",
-		"a certified statement is replaced",
 		"a later leader lacks a confirmed order",
 		"a change is published twice",
 		"something is published that was refused, revoked or withdrawn",

@@ -13,6 +13,9 @@ type roster struct {
 
 func (o roster) honest() int { return o.size - o.liars }
 
+// panelFails reports whether all of a draft's keepers can be liars, or missed by a claim.
+func (o roster) panelFails() bool { return o.liars+o.size-o.threshold >= o.lodgesWith }
+
 // A world is the rules, who there is, and how much may happen.
 type world struct {
 	rules
@@ -256,11 +259,11 @@ func (m *menu) addDeliveries(r *run, l uint8) {
 	r.eachSent(l, func(n uint8) { toAll(keepsDraft, n) }, func(serial uint8) { toAll(keepsOrders, serial) })
 }
 
-// addRounds has witnesses sign one by one where they can forget. Elsewhere just enough sign at
-// once, since an earlier vote shows a claim only a stamp, which the liars can show or not.
+// addRounds has witnesses sign one by one where they can forget, or be split between two stamps. Elsewhere just
+// enough sign at once, since an earlier vote shows a claim only a stamp, which the liars can show or not.
 func (m *menu) addRounds(r *run, c chain) {
 	atOnce := r.threshold - r.liars
-	if r.maxLosses > 0 {
+	if r.maxLosses > 0 || r.panelFails() {
 		atOnce = 1
 	}
 	for set := range 1 << len(r.allWitnesses()) {

@@ -94,10 +94,10 @@ func wide(o roster, replaced int, soundReplicas bool) scene {
 }
 
 // promises returns those that a world must keep. Beyond the liars that a panel allows for, and without
-// sound replicas, only certificates and confirmed orders are safe. The limits show that the rest do break.
+// sound replicas, those are few. The limits show that the rest do break.
 func (s scene) promises() breach {
-	if s.liars+s.size-s.threshold >= s.lodgesWith && !s.soundReplicas {
-		return lostChange | lostOrder | publishedTwice | brokenChain
+	if s.panelFails() && !s.soundReplicas {
+		return lostOrder | publishedTwice | brokenChain
 	}
 	return ^breach(0)
 }
