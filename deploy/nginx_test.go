@@ -244,7 +244,7 @@ func TestReadersWhoComeTogetherGetNoOldHead(t *testing.T) {
 }
 
 // An order may arrive after its sender has given up, and has sent it again.
-func TestTheFrontDatesEveryCopyOfAnOrder(t *testing.T) {
+func TestTheFrontLeavesTheDateToTheSender(t *testing.T) {
 	need(t, "nginx")
 	t.Parallel()
 	dates := make(chan string, 3)
@@ -259,8 +259,8 @@ func TestTheFrontDatesEveryCopyOfAnOrder(t *testing.T) {
 		}
 		return arrived
 	}
-	if got := send("DELETE", "/tokens/ops"); len(got) != 1 || len(got[0]) != len(fmt.Sprint(time.Now().UnixMilli())) {
-		t.Errorf("the copies of an order are dated %q", got)
+	if got := send("DELETE", "/tokens/ops"); !slices.Equal(got, []string{""}) {
+		t.Errorf("an order is dated %q", got)
 	}
 	if got := send("PUT", "/handover", "7"); !slices.Equal(got, []string{"7"}) {
 		t.Errorf("the sender's own date became %q", got)
