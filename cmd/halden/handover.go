@@ -8,15 +8,18 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/mod/sumdb/tlog"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/ops/status"
 	"halden.example/halden/internal/ops/succession"
+	"halden.example/halden/internal/protocol/authority"
 )
 
 func init() {
-	rosterCommand.AddCommand(rosterFetch(), rosterPropose(), rosterWithdraw(), rosterProposal(), rosterApprove())
+	rosterCommand.AddCommand(rosterFetch(), rosterPropose(), rosterWithdraw(), rosterProposal(), rosterApprove(), rosterAbandonHistory())
 }
 
 // presentRoster returns the roster in office.
@@ -104,6 +107,9 @@ proposal and its approvals. Its new witnesses can connect and catch up from now 
 		}
 		fmt.Fprintln(cmd.OutOrStdout(), next.ID())
 		cmd.PrintErrf("Roster %d is proposed. Tell the operators this id, and follow their approvals with \"halden roster proposal\".\n", next.Generation)
+		if h, err := replicas.Handover(ctx); err == nil { // the proposal stands in any case
+			cmd.PrintErr(status.Obstacles(authority.Obstacles{Advice: h.Advice}))
+		}
 		return nil
 	})
 }
@@ -117,6 +123,27 @@ func rosterWithdraw() *cobra.Command {
 	}
 	return asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, _ []string) error {
 		return replicas.WithdrawRoster(ctx)
+	})
+}
+
+func rosterAbandonHistory() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "abandon-history ID",
+		Short: "Let the proposed roster take office though no replica has the log's whole history",
+		Long: `A handover waits for a replica that has the log's whole history, and no limits.
+This ends that wait, for the proposed roster with that id. It deletes nothing, but
+old statements that only the retiring witnesses have will go with those. To take
+it back before the handover, withdraw the proposal.`,
+		Example: `  halden roster abandon-history 4Xk0mPq7ZcT1vN8yHs2LwE5uRb9JdA6oFg3iKxYtC0M= \
+      --server http://127.0.0.1:7480 --token-file token`,
+		Args: cobra.ExactArgs(1),
+	}
+	return asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
+		id, err := tlog.ParseHash(args[0])
+		if err != nil {
+			return fmt.Errorf(`%q is not a roster's id: "halden roster proposal" shows that`, args[0])
+		}
+		return replicas.AbandonHistory(ctx, id)
 	})
 }
 
@@ -152,9 +179,7 @@ func rosterProposal() *cobra.Command {
 			text, _ := describeChange(cmd.Context(), present, next)
 			fmt.Fprintf(out, "%s\napproved by %d operators (it takes %d)\n%d of its witnesses are ready (it takes %d)\n",
 				text, len(progress.Approved), progress.Needed, progress.Ready, progress.ReadyNeeded)
-			if n := len(progress.Fetching); n > 0 {
-				fmt.Fprintf(out, "it waits for witnesses to fetch the log's history: %s (%d in all)\n", strings.Join(progress.Fetching[:min(n, 10)], ", "), n)
-			}
+			fmt.Fprint(out, status.Obstacles(progress.Obstacles))
 		}
 		return nil
 	})

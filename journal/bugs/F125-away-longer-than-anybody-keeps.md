@@ -24,5 +24,8 @@ That reader added the handing on between replicas, in which another found [F492]
 **No fix is possible.** A proof from an odd size n holds the hash of statement n + 1, which follows from nothing that the asker has. A node may have stopped at any n, so the others together must keep 16 bytes for each statement since.
 Limits of B bytes in all therefore cannot serve a node that has missed over B / 16 statements. Nor can a hash that every node has already deleted be made again.
 
-**Still open.** If every node has limits, one that was away does not catch up by itself when no replica has the hashes from that time: because it was away for over 45 days for each `gb` of their limits, or because every replica has lost them, or pruned that time under an earlier release. Let one replica keep
-everything; or stop that node and delete `data/ledger.*` and `data/archive/`, and nothing else.
+**Second fix.** That proof says that a limit in bytes and the promise cannot both hold, and the limit now gives way: no hash is ever deleted. The hashes count against up to a quarter of `gb`, and beyond that come on top, at 2 GB a year.
+Two more ways of losing them are closed ([F1122](F1122-the-hashes-left-with-a-replica.md)). The marked test passes, as `TestANodeThatWasAwayCatchesUpUnderAnyLimitInBytes`, and `TestNoLimitInBytesDeletesAHash` replaces the test of the limit.
+
+**What no rule brings back.** Hashes that an earlier release has deleted on every replica, or that went with all the replicas' disks. A node that needs those gets its proof from a witness that keeps everything, and a newcomer from a replica without limits.
+If there is none, its ledger has to be deleted, as `docs/disks.md` says.

@@ -20,3 +20,5 @@ fail without the fix. The first case is `full-certificates-go-with-the-disks` in
 
 **Attack.** A second reader broke it three ways: [F420](F420-deposits-stalled-in-an-upgrade.md), [F421](F421-32-chosen-witnesses-stopped-the-deposits.md) and [F422](F422-a-search-believed-too-soon.md).
 With all three disks and a quarter of the witnesses gone, 3,257 certificates came back in 160 s of virtual time once the rebuild was over. The change to `wire/cost_test.go` only lists the new kind.
+
+**Later.** No witness is excused any more, and in a roster of up to 58 nothing rests on the 1.5 s: [F1121](F1121-two-full-certificates-of-one-statement.md).

@@ -11,3 +11,4 @@
 **Tests.** `TestWhatWasServedOutlastsAPowerCutOfAllAndOneDisk`, `TestNoneIsServedThatTheDiskRefuses` and `TestAStatementThatItsLeaderLeftOpenGetsOneAllTheSame` fail without the fix. The first replaces a test that waited 5 s before its power cut. `by-hand full-certificates` now holds in all four points.
 
 **Attack.** A second reader found by reading that a leader which restarts serves one that only its own disk has, until another replica asks for it. To lose it takes that disk too, within seconds. The test that replaced the old one is stricter.
+Since [F183](F183-full-certificates-go-with-the-replicas-disks.md) that loses nothing, for the witnesses have it before that disk does: `TestWhatALeaderServesAfterARestartOutlastsItsDisk` needed no fix.

@@ -7,7 +7,7 @@
 **Fix** ([`scrub.go`](../../internal/store/ledger/scrub.go)). A replica reads all of its history back after each start, and a week after each reading. What it cannot read is a hole, and is fetched again. Until the first reading has ended, it reports what is unread as missing.
 
 **Cost.** 2,560 statements are read in a second, in the background, with up to half a core: 34 s for a day of the log, and 3.4 hours for a year. If all the replicas that stay have just started, a removal waits that long, or takes `--force`.
-Damage that comes after a reading is found by the next, so `docs/disks.md` says to restart the replica that stays before the last other copy goes. A witness does not scrub, since nothing relies on what it says that it holds.
+Damage that comes after a reading is found by the next, so `docs/disks.md` says to restart the replica that stays before the last other copy goes. Witnesses did not scrub until [F1120](F1120-witnesses-never-scrubbed.md), which also made a reading 16 times as quick.
 
 **Tests.** `TestAReplicaIsNotReplacedByOneWhoseDiskHasLostHistory` fails without the fix. `TestAScrubFindsWhatNobodyHasRead` covers the ledger's part, and the second reading.
 

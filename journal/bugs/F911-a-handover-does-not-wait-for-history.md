@@ -32,4 +32,6 @@ Another tester had the leaving keeper return from an outage. It then missed more
 
 **Not done.** To wait under a failing roster too: one more loss would stop the log for good, whereas the history is lost only if every replica's copy is. To have retired witnesses go on serving newcomers: that helps only for as long as somebody runs them.
 
-**Still open.** A handover does not wait for the newcomers to fetch the log's history if the roster in office has had no witness to spare, or lacked over a quarter, for ten minutes; nor for newcomers that have limits, run an earlier build, or have got no further in ten minutes. If no more than a quarter of the next roster are fetching, one witness that falsely says that it has the history ends the wait too. If the handover then replaces every witness that has the history, and no replica keeps its copy, no running node has the old statements and certificates. Keep the retired witnesses' data folders until the newcomers' `/status` shows no `missing_statements` and no `missing_certificates`. With witnesses of an earlier release in office the wait is six times as long or more, so upgrade them first.
+**What was left.** Time-outs and the witnesses' own word decided. A failing roster, newcomers with limits, one that got no further, or a single liar ended the wait, and the history could go with the retired witnesses.
+
+**Second fix.** All of the above is deleted. A handover needs a replica that has the whole history and no limits, or the order `halden roster abandon-history`. [Who keeps the history](../who-keeps-the-history.md) has the reasons, the cost and the tests.

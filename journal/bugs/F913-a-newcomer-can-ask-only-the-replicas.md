@@ -16,4 +16,5 @@ Such a newcomer catches up only after the approvals.
 
 **Not done.** To admit a new key under a name that is in office. The transport does not say which key sealed a message, so the holder could speak for that witness, though the roster may be withdrawn.
 
-**Still open.** If every replica has limits, a witness in office that has lost its keys, and gets new ones in a proposed roster, does not catch up when no replica has the hashes from the time when it last ran. The handover may then wait for it. Stop that witness and delete `data/ledger.*` and `data/archive/`, and nothing else.
+**Second fix.** Guests are deleted, with their message. Replicas now keep every hash ([F125](F125-away-longer-than-anybody-keeps.md)), and a handover waits for one that has the whole history ([F911](F911-a-handover-does-not-wait-for-history.md)), so a newcomer needs nobody else.
+That also covers a witness in office with new keys, which could not be a guest. Both tests of catching up pass, in `newcomer_away_test.go`.

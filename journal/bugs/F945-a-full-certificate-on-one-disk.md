@@ -13,3 +13,4 @@
 **Attack.** A tester paused the leader instead. It woke and gave its own to the witnesses before it knew that it no longer led, and a later rebuild served that in the place of the one served before. After a pause of 4 s, a replica now closes none that was stamped before: `TestALeaderThatWasPausedClosesNoCertificateFromBefore` failed before.
 Another cut it off first, so that it had closed one already. That is given up too (`TestALeaderThatWasPausedRepeatsNoDepositFromBefore`).
 That tester also found the commoner cause of the same change: the ledger had the old leader's first certificate, and the new leader closed one of its own stamp with no more signers, which no search finds. The first is now served in its place (`TestACertificateOfAnotherStampIsNoWorseThanTheFirst`).
+A storm still showed two different ones: [F1121](F1121-two-full-certificates-of-one-statement.md).

@@ -12,3 +12,7 @@ The same reader suspected that a follower with a stale store could hold it up. T
 **Tests.** `TestAHandoverInWhichNobodyStaysComesThoughLeadersKeepChanging` fails without the fix. `TestFollowersWithStaleStoresDoNotHoldUpAHandover` needed none.
 
 **Attack.** With terms of 35 s, a tester saw the handover come after 325 s. With terms of 15 s it had not come after 470 s, when the run ended. Each term seems to lose some seconds to its start; that it never comes was not shown.
+
+**Second fix.** The wait for history had no part in it. Each term first waited some ten seconds for its store to be whole, and then went over it twice, so a shorter term got nowhere.
+A replica that has begun to deposit now goes on when it no longer leads. It notes each number that it has sent, and the handover needs every number up to 4 s before the head: the passes and the wait are gone.
+With a change of leader every 6 s and 200 certificates, the handover comes within 18 s (`TestAHandoverInWhichNobodyStaysComesThoughNoTermLastsSixSeconds`). It costs the same traffic on each replica that has led since the approval.

@@ -10,6 +10,8 @@ import (
 	"net/url"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority"
 )
@@ -43,6 +45,19 @@ func (c *Client) WithdrawRoster(ctx context.Context) error {
 
 func (s Server) deleteHandover(r *http.Request) (any, error) {
 	return s.order(r, func(done func(error)) { s.Replica.ProposeRoster(nil, done) })
+}
+
+// AbandonHistory lets the proposed roster, which has that id, take office though no replica has the log's whole history.
+func (c *Client) AbandonHistory(ctx context.Context, roster cosign.Hash) error {
+	return c.call(ctx, request{method: "DELETE", path: "/handover/history?roster=" + url.QueryEscape(roster.String())}, nil)
+}
+
+func (s Server) deleteHistory(r *http.Request) (any, error) {
+	roster, err := tlog.ParseHash(r.URL.Query().Get("roster"))
+	if err != nil {
+		return nil, &Refusal{http.StatusBadRequest, "give the proposed roster's id, percent-encoded, as ?roster="}
+	}
+	return s.order(r, func(done func(error)) { s.Replica.AbandonHistory(roster, done) })
 }
 
 // Handover returns the state of the proposal. If there is none, the refusal's status is 404.

@@ -42,6 +42,7 @@ func Register(mux *http.ServeMux, s Server) {
 		"GET /reach/{witness}":       s.getReach(newPacer(20 * time.Millisecond)),
 		"PUT /handover":              s.guarded(s.putHandover),
 		"DELETE /handover":           s.guarded(s.deleteHandover),
+		"DELETE /handover/history":   s.guarded(s.deleteHistory),
 		"GET /handover":              paced(s.getHandover),
 		"GET /handover/roster":       paced(s.getProposedRoster),
 		"POST /handover/approvals":   s.postApproval(newPacer(10 * time.Millisecond)),

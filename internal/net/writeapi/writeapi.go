@@ -8,6 +8,7 @@
 //	GET    /reach/WITNESS        whether a witness answers at its address, and this replica's clock
 //	PUT    /handover           * propose the roster in the body as the next
 //	DELETE /handover           * withdraw the proposal
+//	DELETE /handover/history   * let the proposal ?roster=ID go ahead though no replica has the whole history
 //	GET    /handover             the proposal, and who has approved it
 //	GET    /handover/roster      the proposed roster's file
 //	POST   /handover/approvals   an operator's [Approval], which speaks for itself

@@ -184,6 +184,7 @@ func (s *Summary) replica(r node.ReplicaStatus) {
 	s.full(r.Full)
 	s.versions(r.Status)
 	s.history(r.Disk, r.Catchup)
+	s.handover(r.Handover)
 	s.common(r.Evidence, time.Duration(r.ClockOffsetMS)*time.Millisecond, r.Transport)
 	s.troubleIf(r.Leader == "", "There is no leader: it takes a majority of the replicas.")
 	s.troubleIf(!r.Serving, "It serves no readers, for it has not caught up or is no member. If all replicas say so, the log has stopped: see their logs.")

@@ -32,7 +32,7 @@
 //	serving.go   a replica answers clients only while it can show that it is current
 //	version.go   the version of the protocol in use follows what the nodes run
 //	handover.go  the roster changes, and in replicas.go the replicas do
-//	invitation.go newcomers that a handover waits for may read the log from the witnesses in office
+//	history.go   no replica leaves with the last copy of the log's history, nor, by keeper.go, do witnesses
 //	holdback.go  orders wait for the next roster too, so that they cannot hold up its handover
 //	strangers.go which other replicas are heard: no longer one that was removed
 //	challenge.go one that no current list names must show that it has the authority's key
@@ -208,7 +208,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Fetcher: r.fetcher, Pacer: r.pacer, Near: r.sources, Unserved: r.unserved, Premature: r.premature, Far: c.Far})
 	watched := &disk.Watched{FS: c.FS}
 	failure := watched.Watch()
-	if r.full = full.Open(env, watched, r.ledger, c.Interval, func(p core.Peer) bool { return r.directory.LacksDeposits(p) }); failure() != nil {
+	if r.full = full.Open(env, watched, r.ledger, c.Interval); failure() != nil {
 		return nil, failure()
 	}
 	r.full.Keyless = r.directory.MayBeKeyless
@@ -382,12 +382,12 @@ func (r *Replica) chores() {
 	r.followNeighbours()
 	r.tendLedger()
 	r.ledger.Scrub(r.now)
+	r.ledger.Settle()
 	r.tendMark()
 	r.tendBlobs()
 	r.tendMemory()
 	r.directory.SetHead(r.head.Number, r.config.Interval)
 	r.tendRosters()
-	r.directory.WatchFetching(r.approvedNext())
 	r.seekLater()
 	r.pollWitnesses()
 	r.watchCommits()
@@ -402,7 +402,6 @@ func (r *Replica) chores() {
 	r.watchExpiry()
 	if r.leading != nil {
 		r.tendOffers()
-		r.tendInvitation()
 		r.considerTransfer()
 	}
 	// Just after a statement is published, the next is furthest away.

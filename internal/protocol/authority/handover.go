@@ -57,8 +57,7 @@ type Handover struct {
 	// Ready counts the witnesses of the proposed roster that would sign if it took office now.
 	Ready       int `json:"ready"`
 	ReadyNeeded int `json:"ready_needed"`
-	// Fetching names the witnesses for which it waits, until they have the log's history.
-	Fetching []string `json:"fetching,omitempty"`
+	Obstacles
 }
 
 // Handover returns the proposed roster and how far it has got, or nil if there is none.
@@ -69,7 +68,7 @@ func (r *Replica) Handover() (*Handover, *cosign.Roster, error) {
 	present := r.head.Roster
 	h := &Handover{
 		From: present.ID(), Roster: r.next.ID(), Generation: r.next.Generation, Approved: []string{}, Needed: present.Threshold,
-		Ready: r.directory.Ready(r.next), ReadyNeeded: r.next.Threshold, Fetching: r.directory.Fetching(r.approvedNext()),
+		Ready: r.directory.Ready(r.next), ReadyNeeded: r.next.Threshold, Obstacles: r.obstacles(),
 	}
 	for _, a := range r.state.Approvals {
 		h.Approved = append(h.Approved, present.Witnesses[a.Witness].Name)
@@ -290,7 +289,7 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 	if r.next == nil || !r.approved() || r.withdrawing() || !r.sender().Kept(r.state.Proposed.File) || !r.nextIsReady() || r.keyFor(r.next) == nil {
 		return nil, nil
 	}
-	if !r.full.SafeWith(r.next) || len(r.directory.Fetching(r.next)) > 0 {
+	if !r.historyMayChangeHands() || !r.full.SafeWith(r.next) {
 		return nil, nil
 	}
 	if !r.ordersInherited() {

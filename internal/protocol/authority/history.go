@@ -25,16 +25,33 @@ func recall(interval time.Duration, limits ledger.Limits) uint64 {
 }
 
 // history says how much of the published log this replica lacks. It vouches for nothing
-// that it has yet to read back since its start.
+// that it has yet to read back since its start, or to sync since it fetched it.
 func (r *Replica) history() wire.History {
 	h := wire.History{
 		Pruned: r.ledger.Floor() - 1, Missing: max(r.ledger.Holes(ledger.Statements), r.ledger.Holes(ledger.Certificates), r.ledger.Unread()),
 		Limited: r.config.Ledger.Limits != ledger.Limits{},
 	}
+	h.Unhashed.AtLeast, h.Unhashed.AtMost = r.catchup.Unhashed()
+	if r.ledger.Unsynced() {
+		h.Missing = max(h.Missing, 1)
+	}
 	for lack := range h.Extents {
 		h.Extents[lack].EmptyTo, h.Extents[lack].WholeAfter = r.ledger.Extent(ledger.Lack(lack))
 	}
 	return h
+}
+
+// histories returns what this replica, and each that is in touch, lacks of the log. leaving is one that is to leave, or "".
+func (r *Replica) histories(leaving core.Peer) map[core.Peer]wire.History {
+	all := map[core.Peer]wire.History{r.env.Self: r.history()}
+	for _, n := range r.log.Neighbours() {
+		// One that is far behind, or has lost its disk, will jump, and only then has holes to report.
+		if n.Peer != leaving && (n.Head+cosign.Window < r.head.Number || n.Head == 0) {
+			n.History.Missing, n.History.Extents = n.History.Missing+r.head.Number-n.Head, [2]wire.Extent{}
+		}
+		all[n.Peer] = n.History
+	}
+	return all
 }
 
 // hasAllOf reports whether one replica has all that another has. Counts of holes cannot be compared, for
@@ -55,14 +72,7 @@ func hasAllOf(h, other wire.History) bool {
 // of those is still fetching. One that keeps everything can be succeeded only by another that does. The witnesses may all have
 // pruned it. Of one that is out of touch the worst is assumed: that it has all if it leaves, and that it is fetching if it stays.
 func (r *Replica) checkHistoryStays(leaving core.Peer) error {
-	all := map[core.Peer]wire.History{r.env.Self: r.history()}
-	for _, n := range r.log.Neighbours() {
-		// One that is far behind will jump, and only then has holes to report.
-		if all[n.Peer] = n.History; n.Peer != leaving && n.Head+cosign.Window < r.head.Number {
-			n.History.Missing, n.History.Extents = n.History.Missing+r.head.Number-n.Head, [2]wire.Extent{}
-			all[n.Peer] = n.History
-		}
-	}
+	all := r.histories(leaving)
 	own := all[leaving]
 	var missing uint64
 	var unknown core.Peer
@@ -72,6 +82,8 @@ func (r *Replica) checkHistoryStays(leaving core.Peer) error {
 		case !known:
 			unknown = p
 		case own.KeepsAll() && !h.KeepsAll():
+		case h.Unhashed.AtMost > own.Unhashed.AtLeast:
+			missing = max(missing, h.Missing, (h.Unhashed.AtMost-own.Unhashed.AtLeast+1)/2) // a statement has two hashes
 		case hasAllOf(h, own):
 			return nil
 		default:
@@ -79,7 +91,7 @@ func (r *Replica) checkHistoryStays(leaving core.Peer) error {
 		}
 	}
 	if unknown != "" {
-		return fmt.Errorf("%w: it may have more of the log than any other replica, and %s, which may have yet to fetch that, is out of touch or not upgraded: bring that back or upgrade it, or use --force, which may lose old statements",
+		return fmt.Errorf("%w: it may have more of the log than any other replica, and %s, which may have yet to fetch that, is out of touch: bring that back, or use --force, which may lose old statements",
 			ErrConflict, unknown[1:])
 	}
 	if missing == 0 && own.KeepsAll() {
@@ -92,6 +104,6 @@ func (r *Replica) checkHistoryStays(leaving core.Peer) error {
 	if missing <= soonFetched {
 		why = ErrUnavailable
 	}
-	return fmt.Errorf("%w: it may have more of the log than any other replica, and one has yet to fetch %d old statements, or to read them back after its start: wait for that, or use --force, which may lose them",
+	return fmt.Errorf("%w: it may have more of the log than any other replica, and one has yet to fetch %d old statements or their hashes, or to read them back after its start: wait for that, or use --force, which may lose them",
 		why, missing)
 }

@@ -38,3 +38,22 @@ func TestAReplicaIsNotReplacedByOneWhoseDiskHasLostHistory(t *testing.T) {
 		})
 	}
 }
+
+func TestAWitnessMendsDamageThatNobodyReads(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 1, func(n *network) { n.ledgers = ledger.Config{SaveEvery: 20} })
+	n.publishes(50, time.Minute)
+	files := []string{"ledger.index.0", "ledger.history.0"}
+	for i, file := range files {
+		testnet.Must(testnet.Must(n.witnessDisks[i].Open(file)).WriteAt(make([]byte, 512), 512))
+	}
+	n.Run(6 * time.Minute)
+	for i, file := range files {
+		l := n.witnesses[core.Witness(n.keys.Roster, i)].Ledger()
+		for number := uint64(1); number <= 50; number++ {
+			if l.Lacks(ledger.Statements, number) || l.Lacks(ledger.Certificates, number) {
+				t.Fatalf("with %s damaged, it still lacks statement %d", file, number)
+			}
+		}
+	}
+}

@@ -33,7 +33,6 @@ type leaderState struct {
 	orders     escrowing      // see escrow.go
 	proposal   cosign.Hash    // the proposed roster that it has checked, or zero
 	proposalBy uint64         // an index by which the log had that
-	invitation invitation     // see invitation.go
 	transferTimers
 	standstill    standstill // see [Replica.mayHaveRival]
 	putBackUntil  time.Time  // only a put-back is taken before this: see [gated.MayFollow]

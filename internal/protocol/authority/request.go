@@ -283,7 +283,7 @@ func (r *Replica) onForward(m *wire.Forward) {
 		if r.handingOver() {
 			return
 		}
-	case *fsm.SetReplicas, *fsm.Approve, *fsm.SetToken, *fsm.SetSerial:
+	case *fsm.SetReplicas, *fsm.Approve, *fsm.SetToken, *fsm.SetSerial, *fsm.AbandonHistory:
 	default:
 		return // the others are the leader's alone to make
 	}

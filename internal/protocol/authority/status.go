@@ -38,6 +38,8 @@ type Status struct {
 	FullOverdue bool `json:"full_overdue,omitempty"`
 	// OrderOverdue says, on the leader, that the witnesses have lacked an order for longer than [EscrowTimeout].
 	OrderOverdue bool `json:"order_overdue,omitempty"`
+	// Handover says what keeps the proposed roster, if there is one, from taking office.
+	Handover Obstacles `json:"handover,omitzero"`
 	// SignaturesExpire is when the first DNSSEC signature of the published zone does.
 	SignaturesExpire time.Time `json:"signatures_expire,omitzero"`
 
@@ -146,7 +148,7 @@ func (r *Replica) Status() Status {
 		Reachable: r.directory.Reachable(), Pending: len(r.pending), StalledMS: r.stalledFor().Milliseconds(),
 		Backlog: len(r.state.Backlog), BacklogBytes: r.state.InlineBytes + r.state.StoredBytes, Batch: r.batchProgress(),
 		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()), SignaturesExpire: r.expiry.first,
-		FullOverdue: r.full.Outdated(r.head.Number), OrderOverdue: r.orderOverdue(),
+		FullOverdue: r.full.Outdated(r.head.Number), OrderOverdue: r.orderOverdue(), Handover: r.obstacles(),
 		Version: r.version.InUse(), MayLack: directory.MayLack(r.head.Roster), Versions: r.directory.Versions(),
 		Replicas: r.Replicas(), Witnesses: r.root.Census(), Full: r.full.Summarize(r.head.Roster),
 		Counters: r.counters, Tree: r.root.Counters(), Catchup: r.catchup.Status(),

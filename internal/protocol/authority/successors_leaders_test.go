@@ -33,6 +33,25 @@ func TestAHandoverInWhichNobodyStaysComesThoughLeadersKeepChanging(t *testing.T)
 	n.servesAgain(served, 2*time.Minute)
 }
 
+func TestAHandoverInWhichNobodyStaysComesThoughNoTermLastsSixSeconds(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 3, withRealKeys)
+	next := n.proposeStrangers()
+	n.Run(200 * time.Second)
+	served := n.justAfterAFull()
+	n.approveAll(next)
+	for began := n.Now(); !n.hasHandedOver(); n.Run(4 * time.Second) {
+		if n.Now().Sub(began) > 90*time.Second {
+			t.Fatal("there is no handover")
+		}
+		n.cut(n.leader())
+		n.Run(2 * time.Second)
+		n.drop = nil
+	}
+	n.loseAllButTheNewcomers(next)
+	n.servesAgain(served, 2*time.Minute)
+}
+
 func TestFollowersWithStaleStoresDoNotHoldUpAHandover(t *testing.T) {
 	t.Parallel()
 	long(t)

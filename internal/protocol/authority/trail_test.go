@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -42,4 +44,37 @@ func TestAReplicaTakesItsTrailFromTheOthers(t *testing.T) {
 		return err == nil && r.Ledger().Floor() > 40
 	})
 	n.kill(r) // the closing audit reads the whole log
+}
+
+// No witness has the first statements either, and at first the successor gets no hashes.
+func TestTheHashesOutlastTheReplicaThatPrunedThem(t *testing.T) {
+	t.Parallel()
+	long(t)
+	for name, limits := range map[string]ledger.Limits{"no limits": {}, "the same": tiny} {
+		t.Run(name, func(t *testing.T) {
+			n := newPrunedNetwork(t, 1)
+			forgotten := n.drop
+			n.drop = func(from, to core.Peer, m wire.Message) bool {
+				_, hashes := m.(*wire.Hashes)
+				return hashes || forgotten(from, to, m)
+			}
+			old, fresh := n.replicas[0], n.join(ledger.Config{SaveEvery: 20, Limits: limits})
+			n.Run(time.Minute)
+			if err := n.call(fresh, func(done func(error)) { fresh.RemoveReplica(old.Address(), done) }); err == nil || !strings.Contains(err.Error(), "hashes") {
+				t.Fatalf("its removal gives %v", err)
+			}
+			n.drop = forgotten
+			n.Run(2 * time.Minute)
+			n.remove(fresh, old)
+			for size := uint64(1); size < 60; size++ {
+				if _, err := fresh.Ledger().ProveTree(fresh.head(), size); err != nil {
+					t.Fatal(err)
+				}
+			}
+			n.drop = nil
+			n.join(ledger.Config{}) // the closing audit reads the whole log
+			n.Run(time.Minute)
+			n.remove(n.replicas[2], fresh)
+		})
+	}
 }

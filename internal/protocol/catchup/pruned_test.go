@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 var little = ledger.Config{SaveEvery: 10, Limits: ledger.Limits{Age: 20 * time.Millisecond}}
@@ -47,10 +46,7 @@ func TestBugANodeThatWasAwayLongerThanAnybodyKeepsCatchesUp(t *testing.T) {
 }
 
 // The replica's limit in bytes is less than the hashes of the log take.
-func TestBugANodeThatWasAwayLongerThanAnyTrailCatchesUp(t *testing.T) {
-	if knownbug.Open(t, "F125") {
-		return
-	}
+func TestANodeThatWasAwayCatchesUpUnderAnyLimitInBytes(t *testing.T) {
 	w := prunedWorld(t, 33)
 	w.ledgers.Limits.Bytes = 2000
 	w.start(replica, sample().Tips[0].Roster, 240)

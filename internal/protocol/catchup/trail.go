@@ -17,45 +17,60 @@ const (
 	wantedHashes = 8 * wire.MaxHashes
 )
 
-// A trailer has a replica with limits take the hashes that its trail lacks from the other replicas, so that
-// they outlast the replicas that pruned them. It goes over the whole trail in passes, and asks once in each.
+// A trailer has a replica take the hashes that its trail lacks from the other replicas, so that they outlast
+// the replicas that pruned them. It goes over the whole trail in passes, and asks once in each. Between
+// two passes it follows the trail's end.
 type trailer struct {
-	at     time.Time // of the next step
-	began  time.Time // of the pass; zero between passes
-	next   int64     // the index to look at next
-	wanted []int64   // what has lately been asked for, and has not come
+	at      time.Time // no step comes before this
+	began   time.Time // when the pass did; zero before the first
+	againAt time.Time // when the next begins; zero until this one has reached the end
+	next    int64     // the index to look at next
+	lacking uint64    // counts the hashes below that which have been asked for, and have not come
+	wanted  []int64   // the latest of those
 }
 
 func (c *Catchup) wakeTrailer(now time.Time) time.Time {
-	t := &c.trailer
-	if now.Before(t.at) {
-		return t.at
-	}
-	indexes, first, end := c.ledger.TrailSpan()
+	t, end := &c.trailer, c.ledger.TrailEnd()
 	if end == 0 {
 		return core.Never
 	}
-	others := c.otherReplicas()
-	if len(others) == 0 {
-		t.at = now.Add(time.Second)
+	if t.began.IsZero() || !t.againAt.IsZero() && !now.Before(t.againAt) {
+		*t = trailer{began: now}
+	}
+	if t.next >= end {
+		if t.againAt.IsZero() {
+			t.againAt = now.Add(min(max(100*now.Sub(t.began), shortestTrailPause), longestTrailPause))
+		}
+		return t.againAt
+	}
+	if now.Before(t.at) {
 		return t.at
 	}
-	if t.began.IsZero() {
-		t.began, t.next = now, first
-	} else {
-		indexes = nil
+	others := c.otherReplicas()
+	if len(others) == 0 {
+		t.at, t.began = now.Add(time.Second), t.began.Add(time.Second) // waiting does not lengthen the pause
+		return t.at
 	}
-	for t.next = max(t.next, first); t.next < end && len(indexes) < wire.MaxHashes; t.next++ {
-		indexes = append(indexes, t.next)
+	var indexes []int64
+	for last := min(end, t.next+wire.MaxHashes); t.next < last; t.next++ {
+		if !c.hasHash(t.next) {
+			indexes = append(indexes, t.next)
+		}
 	}
-	if indexes = slices.DeleteFunc(indexes, c.hasHash); len(indexes) > 0 {
+	if len(indexes) > 0 {
+		t.lacking += uint64(len(indexes))
 		t.wanted = append(t.wanted[max(0, len(t.wanted)-wantedHashes):], indexes...)
 		c.env.Net.Send(&wire.AskHashes{Indexes: indexes}, others...)
 	}
-	if t.at = now.Add(trailStep); t.next >= end {
-		t.at, t.began = now.Add(min(max(100*now.Sub(t.began), shortestTrailPause), longestTrailPause)), time.Time{}
-	}
+	t.at = now.Add(trailStep)
 	return t.at
+}
+
+// Unhashed bounds the number of hashes that the ledger's trail lacks.
+func (c *Catchup) Unhashed() (atLeast, atMost uint64) {
+	t, end := &c.trailer, c.ledger.TrailEnd()
+	atLeast = min(t.lacking, uint64(end))
+	return atLeast, atLeast + uint64(max(0, end-t.next))
 }
 
 func (c *Catchup) hasHash(index int64) bool {
@@ -88,7 +103,7 @@ func (c *Catchup) onHashes(m *wire.Hashes) {
 			if !c.hasHash(h.Index) && c.ledger.AddToTrail(h.Index, h.Hash) != nil {
 				return // the next pass tries again
 			}
-			t.wanted = slices.Delete(t.wanted, i, i+1)
+			t.wanted, t.lacking = slices.Delete(t.wanted, i, i+1), t.lacking-1
 		}
 	}
 }

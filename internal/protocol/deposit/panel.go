@@ -22,13 +22,13 @@ const PanelSize, majority = 64, 33
 type Panel struct {
 	Roster  cosign.Hash // the id of the one from which they were drawn
 	Members []core.Peer
-	Needed  int // so many must have a deposit, for an honest one to be among them
+	Needed  int // so many must have a deposit, for an honest one to be among any threshold that answers a search
 }
 
 // Draw draws a panel. If it followed from anything public, an enemy would need only 32 witnesses to stop all deposits.
 func Draw(r *cosign.Roster, random *rand.Rand) Panel {
 	size := len(r.Witnesses)
-	p := Panel{Roster: r.ID(), Needed: min(size/4+1, majority)}
+	p := Panel{Roster: r.ID(), Needed: min(size-r.Threshold+size/4+1, r.Threshold, majority)}
 	for _, i := range random.Perm(size)[:min(size, PanelSize)] {
 		p.Members = append(p.Members, core.Witness(r, i))
 	}

@@ -19,8 +19,6 @@ type Config struct {
 	TransportKey ed25519.PrivateKey
 	// NextTransportKey, if not nil, takes over under the first roster that lists it.
 	NextTransportKey ed25519.PrivateKey
-	// Archive, if not nil, is called before each hello.
-	Archive func() wire.Archive
 }
 
 // A Client keeps the replicas informed of where a witness is, and finds its peers.

@@ -27,16 +27,11 @@ type Entry struct {
 	called   time.Time // when it was last asked for one
 	keyless  keyless   // from its last [wire.Keyless]
 
-	archive   wire.Archive // its last, which may be false or out of date: see [Entry.history]
-	quiet     int          // hellos in a row, of this boot and current, that came with no word of limits or holes
-	recounted time.Time    // when what it misses last changed by more than a few
-
 	// The rest is from that hello, and may be false.
 	Contact      wire.Contact // its Address is "" until the first
 	boot, serial uint64       // order its hellos: which start, and which hello since
 	able         bool         // it could sign
 	caughtUp     bool         // its ledger was within [maxLag] of this replica's
-	current      bool         // that, or it was able when the log was no longer than that lag
 	head         uint64
 	nextKey      []byte
 	release      wire.Release

@@ -40,7 +40,6 @@ type replica struct {
 	welcomed   bool      // it has answered since the witness last had news
 	said       time.Time // the last hello
 	helloAt    time.Time // the next; zero if there is news that has not been sent
-	archives   int       // hellos that are still to have a [wire.Archive] before them
 	unanswered int       // hellos in a row that have asked for a welcome
 
 	probing   bool            // the last probe has had no echo
@@ -117,7 +116,6 @@ func (c *Client) greet(r *replica, now time.Time) time.Time {
 	if c.hindered {
 		hello.Head = 0
 	}
-	c.sendArchive(r)
 	hello.Unheard, hello.RoundTrip, hello.Deaf = !r.welcomed, r.roundTrip, r.unanswered >= deafAfter
 	if c.env.Net.Send(&hello, r.peer); c.keyless {
 		c.env.Net.Send(&wire.Keyless{Boot: hello.Boot, Wall: max(0, c.env.Clock.Wall().UnixMilli())}, r.peer)
@@ -129,24 +127,6 @@ func (c *Client) greet(r *replica, now time.Time) time.Time {
 		r.unanswered++
 	}
 	return core.Earliest(r.probeAt, r.helloAt, now.Add(longSilence))
-}
-
-// sendArchive sends one if there is something to say, and with the next two hellos, to say that that is over.
-func (c *Client) sendArchive(r *replica) {
-	if c.config.Archive == nil {
-		return
-	}
-	a := c.config.Archive()
-	if c.keyless || a.Limited || a.FirstHole > 0 && a.FirstHole+maxLag < c.hello.Head {
-		r.archives = 3
-	} else {
-		a = wire.Archive{KeepsAll: true} // it is the last word, and fresh holes will soon be filled
-	}
-	if r.archives > 0 {
-		r.archives--
-		a.Boot, a.Serial = c.hello.Boot, c.hello.Serial
-		c.env.Net.Send(&a, r.peer)
-	}
 }
 
 func (c *Client) onWelcome(r *replica) {

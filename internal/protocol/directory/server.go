@@ -27,15 +27,12 @@ type Server struct {
 	entries      []*Entry             // by index in roster
 	byPeer       map[core.Peer]*Entry // the witnesses of both rosters
 
-	head     uint64        // of this replica's ledger
-	interval time.Duration // between statements
-	recent   uint64        // a ledger that goes so far is caught up
-	replicas []core.Peer   // the others
+	recent   uint64      // a ledger that goes so far is caught up
+	replicas []core.Peer // the others
 	leading  bool
 	rallyAt  time.Time               // when a standby next looks whether it has lost touch
 	rallied  map[core.Peer]time.Time // when the leader last called on the witnesses for a standby
 	introductions
-	inheritance inheritance
 	search
 }
 
@@ -83,7 +80,6 @@ func (s *Server) SetReplicas(others []core.Peer) {
 
 // SetHead says how far this replica's ledger goes, and how far apart statements are.
 func (s *Server) SetHead(number uint64, interval time.Duration) {
-	s.head, s.interval = number, interval
 	s.recent = number - min(number, max(maxLag, uint64(lagTime/interval)))
 }
 
@@ -148,9 +144,7 @@ func (s *Server) MostAreAt(number uint64) bool {
 
 // Receive reports whether it has dealt with a message.
 func (s *Server) Receive(from core.Peer, m wire.Message) bool {
-	switch m.(type) {
-	case *wire.Hello, *wire.Archive:
-	default:
+	if _, hello := m.(*wire.Hello); !hello {
 		s.callIfUnknown(from)
 	}
 	switch m := m.(type) {
@@ -161,10 +155,6 @@ func (s *Server) Receive(from core.Peer, m wire.Message) bool {
 	case *wire.Keyless:
 		if e := s.byPeer[from]; e != nil {
 			s.onKeyless(e, m)
-		}
-	case *wire.Archive:
-		if e := s.byPeer[from]; e != nil {
-			e.hearArchive(m, s.env.Clock.Now())
 		}
 	case *wire.Where:
 		s.onWhere(from, m)
@@ -204,13 +194,8 @@ func (s *Server) onHello(e *Entry, h *wire.Hello) {
 	if h.Contact != e.Contact {
 		s.env.Net.Locate(e.Peer, h.Contact.Address)
 	}
-	restarted, repeated := h.Boot != e.boot, h.Boot == e.boot && h.Serial == e.serial
 	e.hear(h, s.env.Clock.Now())
 	e.caughtUp = h.Head > 0 && h.Head >= s.recent
-	e.current = e.caughtUp || h.Able && s.recent == 0
-	if !repeated {
-		e.countQuiet(restarted)
-	}
 	if h.Unheard {
 		s.pacer.Send(new(wire.Welcome), e.Peer)
 	}

@@ -107,6 +107,8 @@ type History struct {
 	Limited bool   // it has limits, and so will prune
 	// Extents are those of its statements and of its certificates.
 	Extents [2]Extent
+	// Unhashed bounds how many hashes it lacks, of the oldest statements that it does not have.
+	Unhashed struct{ AtLeast, AtMost uint64 }
 }
 
 // An Extent bounds what a replica has.
@@ -166,6 +168,10 @@ func (m *Keepalive) Code(c *Codec) {
 			Number(c, &m.Fitness.History.Extents[i].EmptyTo)
 			Number(c, &m.Fitness.History.Extents[i].WholeAfter)
 		}
+	}
+	if !c.decoding || len(c.data) > 0 { // version 6 ends here
+		Number(c, &m.Fitness.History.Unhashed.AtLeast)
+		Number(c, &m.Fitness.History.Unhashed.AtMost)
 	}
 }
 

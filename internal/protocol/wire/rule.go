@@ -84,11 +84,14 @@ var (
 	kindByType = map[reflect.Type]*Kind{}
 )
 
+// retiredTags were those of kinds that are gone. Older nodes may still send them.
+var retiredTags = []byte{131, 132}
+
 // register declares a kind of message.
 func register(tag byte, lane Lane, m Message, rule Rule) {
 	k := &Kind{rule, reflect.TypeOf(m).Elem().Name(), tag, lane, reflect.TypeOf(m)}
 	switch rate := rule.Rate; {
-	case kindByTag[tag] != nil:
+	case kindByTag[tag] != nil || slices.Contains(retiredTags, tag):
 		panic(fmt.Sprintf("wire: tag %d is used twice", tag))
 	case rule.From == 0 || rule.Size <= 0 || rule.Size > MaxSize:
 		panic("wire: " + k.Name + " needs senders, and a size of at most MaxSize")

@@ -70,13 +70,13 @@ func (w *Witness) doChores(now time.Time) time.Time {
 	w.askReplicas()
 	w.tendPeerCache()
 	w.retire(now)
-	w.tendGuests(now)
 	w.recheckClocks()
 	w.soundAlarm(now)
 	w.retryDisk(now)
 	w.settle()
 	w.tendPrepared(now)
 	w.stream.Tidy()
+	w.ledger.ScrubSlowly(now)
 	w.complain(w.evidence.save())
 	return g.next
 }

@@ -7,7 +7,6 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
 )
 
@@ -23,7 +22,7 @@ func (w *Witness) switchRoster(roster *cosign.Roster) {
 		w.retired, w.retiresAt = w.roster, time.Time{}
 		w.env.Log.Info("the log was handed over", "generation", roster.Generation, "witnesses", len(roster.Witnesses))
 	}
-	w.roster, w.vetter, w.guests = roster, ledger.Vetter{}, guests{}
+	w.roster, w.vetter = roster, ledger.Vetter{}
 	if w.config.InOffice != nil {
 		w.config.InOffice(roster)
 	}
@@ -56,11 +55,7 @@ func (w *Witness) signerIn(roster *cosign.Roster) (core.Signer, error) {
 // admitRosters says who is listened to. next is that of a pending handover, or nil.
 func (w *Witness) admitRosters(next *cosign.Roster) {
 	rosters := []*cosign.Roster{core.Awaited(w.config.Later, w.roster), w.roster, next, w.retired}
-	rosters = slices.DeleteFunc(rosters, func(r *cosign.Roster) bool { return r == nil })
-	if w.pending, w.guests.roster = next, w.guests.beside(rosters, w.roster); w.guests.roster != nil {
-		rosters = append(rosters, w.guests.roster)
-	}
-	w.env.Net.Admit(rosters...)
+	w.env.Net.Admit(slices.DeleteFunc(rosters, func(r *cosign.Roster) bool { return r == nil })...)
 }
 
 // retire shuts out the last roster, but not before the new one has published. A
@@ -75,12 +70,4 @@ func (w *Witness) retire(now time.Time) {
 		w.retired = nil
 		w.admitRosters(nil)
 	}
-}
-
-// archive is for the replicas, which hold a handover until the next roster has the log's history.
-func (w *Witness) archive() wire.Archive {
-	if w.config.Ledger.Limits != (ledger.Limits{}) || w.ledger.Floor() > 1 {
-		return wire.Archive{Limited: true}
-	}
-	return wire.Archive{KeepsAll: true, Missing: w.ledger.Holes(ledger.Statements) + w.ledger.Holes(ledger.Certificates), FirstHole: w.ledger.FirstHole()}
 }

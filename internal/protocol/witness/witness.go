@@ -13,7 +13,7 @@
 //   - payload.go puts a statement's changes together from what the stream has brought;
 //   - prepare.go does the heavy work on a batch ahead of its statement;
 //   - publish.go moves the head when a certificate comes;
-//   - handover.go goes from one roster to the next, and guests.go lets the next one's newcomers read the log before that;
+//   - handover.go goes from one roster to the next;
 //   - startup.go and sample.go ask peers what an old disk may have forgotten;
 //   - mirror.go keeps the record a second time, where a restore does not reach;
 //   - olddisk.go looks in certificates for proof that the disk is old;
@@ -125,8 +125,6 @@ type Witness struct {
 
 	retired   *cosign.Roster // the one before, while it may still connect
 	retiresAt time.Time      // when retired is shut out; zero until the new roster has published
-	pending   *cosign.Roster // that of a handover which is stamped and not certified, or nil
-	guests    guests         // the newcomers of an approved one
 	vetter    ledger.Vetter  // of a roster that has been offered
 
 	preparing *preparation   // in the background, or nil
@@ -190,7 +188,7 @@ func New(env core.Env, config Config) (*Witness, error) {
 	noting.Net = addressNoter{env.Net, w}
 	w.directory = directory.NewClient(noting, directory.Config{
 		Roster: w.head.Roster, Replicas: config.Replicas, Address: config.Address,
-		TransportKey: config.TransportKey, NextTransportKey: config.NextTransportKey, Archive: w.archive,
+		TransportKey: config.TransportKey, NextTransportKey: config.NextTransportKey,
 	})
 	w.member = tree.NewMember(env, w.directory)
 	w.stream = stream.NewReceiver(env, stream.ReceiverConfig{
@@ -299,10 +297,10 @@ func (w *Witness) Close() error {
 
 // Receive implements [core.Machine].
 func (w *Witness) Receive(from core.Peer, m wire.Message) {
-	if w.guests.oversteps(from, m) || !w.budget.Admit(from, m) {
+	if !w.budget.Admit(from, m) {
 		return
 	}
-	w.silence.heard = w.silence.heard || !w.guests.has(from)
+	w.silence.heard = true
 	if w.stream.Receive(from, m) || w.directory.Receive(from, m) || w.member.Receive(from, m) || w.fetcher.Receive(from, m) || w.deposits.Receive(from, m) {
 		return
 	}
@@ -330,8 +328,6 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 		if w.escrow.Receive(from, m, w.roster); m.Label.Generation > w.roster.Generation {
 			w.catchup.Hint(w.head.Number+1, from) // a leader in doubt proposes nothing that would show the handover
 		}
-	case *wire.Approved:
-		w.receiveApproved(m)
 	case *wire.Counted:
 		w.counters.counted, w.counters.countedAt = m, w.env.Clock.Now()
 	case *wire.Gossip:

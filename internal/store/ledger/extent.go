@@ -31,10 +31,7 @@ func (l *Ledger) isEmpty(lack Lack, n uint64) bool {
 	if _, handover := l.findEra(func(e era) bool { return e.handover == n }); handover {
 		return n < l.head.Number
 	}
-	l.mu.RLock()
-	hole, _ := l.holes[lack].highest(n)
-	l.mu.RUnlock()
-	if hole.last != n {
+	if !l.isListed(lack, n) {
 		return false
 	}
 	at, err := l.store.find(slotOf(recordOf[lack], n))

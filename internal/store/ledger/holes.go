@@ -62,6 +62,14 @@ func (l *Ledger) Lacks(lack Lack, n uint64) bool {
 	return err != nil || len(hashes) != (bits.TrailingZeros64(n)+1)*tlog.HashSize || l.store.isStray(kindStatement, n)
 }
 
+// isListed reports whether n is in the list of holes.
+func (l *Ledger) isListed(lack Lack, n uint64) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	hole, _ := l.holes[lack].highest(n)
+	return hole.last == n
+}
+
 // Holes returns how many numbers, at most, lack what is asked about.
 func (l *Ledger) Holes(lack Lack) (count uint64) {
 	l.mu.RLock()
@@ -70,18 +78,6 @@ func (l *Ledger) Holes(lack Lack) (count uint64) {
 		count += s.last - s.first + 1
 	}
 	return count
-}
-
-// FirstHole returns the lowest number that may lack its statement or its certificate, or 0 if none does.
-func (l *Ledger) FirstHole() (first uint64) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	for _, list := range l.holes {
-		if len(list) > 0 && (first == 0 || list[0].first < first) {
-			first = list[0].first
-		}
-	}
-	return first
 }
 
 // Fill stores entries up to the head, the first of which follows before. The
@@ -110,8 +106,19 @@ func (l *Ledger) Fill(before cosign.Frontier, entries []Entry) error {
 	if err := l.append(records...); err != nil {
 		return err
 	}
+	l.filled = l.store.end()
 	l.wrote()
 	return nil
+}
+
+// Unsynced reports whether a power cut could open a hole again that has been filled. It is for the writing goroutine.
+func (l *Ledger) Unsynced() bool { return len(l.store.unsyncedBetween(0, l.filled)) > 0 }
+
+// Settle syncs in the background once the last hole has been filled. It should be called about ten times a second.
+func (l *Ledger) Settle() {
+	if l.settling || l.Unsynced() && l.Holes(Statements)+l.Holes(Certificates) == 0 {
+		l.settling = !l.Presync()
+	}
 }
 
 // A span is the numbers from first to last.

@@ -94,6 +94,8 @@ type Ledger struct {
 	scrub    scrub         // likewise
 	cutting  cutting       // likewise
 	emptyTo  [2]uint64     // by Lack: see [Ledger.Extent]; likewise
+	filled   place         // the end of the last record that may have filled a hole; likewise
+	settling bool          // [Ledger.Settle] has begun a sync; likewise
 	loads    atomic.Uint64 // see [Ledger.RosterLoads]
 	damaged  sync.Map      // the numbers whose payloads have been found so since the start
 
@@ -135,7 +137,7 @@ func Open(fsys disk.FS, roster *cosign.Roster, config Config) (*Ledger, error) {
 		l.store.close()
 		return nil, fmt.Errorf("opening the ledger: %w", err)
 	}
-	l.cutting.opened, l.scrub.next = l.head.Number, l.head.Number
+	l.cutting.opened, l.scrub.next, l.filled = l.head.Number, l.head.Number, l.store.scanned
 	return l, nil
 }
 
@@ -267,6 +269,7 @@ func (l *Ledger) AddCertificate(c *cosign.Certificate) error {
 	if err := l.append(record{kindCertificate, c.Number, c.Bytes()}); err != nil {
 		return err
 	}
+	l.filled = l.store.end()
 	l.wrote()
 	return nil
 }

@@ -23,7 +23,7 @@ var ErrPruned = errors.New("older than this node keeps")
 // get from the first roster to the head.
 type Limits struct {
 	Age   time.Duration // by the times in certificates
-	Bytes int64         // of history, batches, index and trail; the snapshot comes on top
+	Bytes int64         // of history, batches and index, and in part of the trail; the snapshot comes on top
 }
 
 // A segment ends after maxSegment bytes or an eighth of a limit, so a ledger keeps up to
@@ -107,8 +107,8 @@ func (m Limits) exceeded(bytes, ageMS int64) bool {
 
 // size returns what counts against [Limits.Bytes].
 func (l *Ledger) size(g segments, floor uint64) int64 {
-	return l.store.weight - g.oldestWeight + int64(l.head.Number-min(floor, l.head.Number))*indexedKinds*placeSize +
-		int64(l.trailLength(floor))*trailBytes
+	trail, _ := l.trailSize(floor)
+	return l.store.weight - g.oldestWeight + int64(l.head.Number-min(floor, l.head.Number))*indexedKinds*placeSize + trail
 }
 
 // skip is for a jump from the head. A ledger with limits would only fetch the hole to
@@ -257,7 +257,7 @@ func (g *growth) add(bytes, ms int64) {
 // Usage says what a ledger takes of its disk.
 type Usage struct {
 	Oldest      uint64 `json:"oldest_statement"`
-	Bytes       int64  `json:"bytes"`         // as [Limits.Bytes] counts them
+	Bytes       int64  `json:"bytes"`         // of history, batches, index and trail
 	BytesPerDay int64  `json:"bytes_per_day"` // 0 until it has seen ten seconds of the log
 	// MostBytes is where its limits will stop it at that pace, or 0 if they will not.
 	MostBytes int64 `json:"most_bytes"`
@@ -274,9 +274,10 @@ func (l *Ledger) Usage() Usage {
 		perDay = float64(l.growth.bytes) / float64(l.growth.ms) * float64((24 * time.Hour).Milliseconds())
 	}
 	u = u.At(perDay, l.config.Limits)
-	if l.config.Trail && u.MostBytes > 0 { // the trail grows on, so this looks a year ahead, at a statement a second
-		u.MostBytes += int64(l.trailLength(u.Oldest+365*24*60*60)) * trailBytes
-		u.MostBytes = min(u.MostBytes, cmp.Or(l.config.Limits.Bytes, u.MostBytes))
+	_, onTop := l.trailSize(u.Oldest)
+	if u.Bytes += onTop; l.config.Trail && u.MostBytes > 0 { // the trail grows on, so this looks a year ahead, at a statement a second
+		counted, onTop := l.trailSize(u.Oldest + 365*24*60*60)
+		u.MostBytes = min(u.MostBytes+counted, cmp.Or(l.config.Limits.Bytes, math.MaxInt64)) + onTop
 	}
 	return u
 }

@@ -244,7 +244,7 @@ func (l *Ledger) ProveTree(newer, older uint64) (tlog.TreeProof, error) {
 		return nil, nil
 	}
 	proof, err := tlog.ProveTree(int64(newer), int64(older), l)
-	if errors.Is(err, ErrPruned) && l.config.Trail {
+	if isAbsent(err) && l.config.Trail {
 		if proof, ok := l.proveByTrail(newer, older); ok {
 			return proof, nil
 		}

@@ -10,8 +10,10 @@ import (
 // Only a read shows that the disk has zeroed a page of the index, or has damaged or lost some of history.
 // A scrub reads all of it, from the head down, and lists as holes what it cannot.
 const (
-	// scrubStep numbers are read at a time. At ten steps a second, a day of the log takes 34 s.
-	scrubStep = 256
+	// scrubStep numbers are read at a time. A year of the log takes 13 minutes
+	// at ten steps a second, and 5 days at one in each slowScrubEvery.
+	scrubStep      = 4096
+	slowScrubEvery = time.Minute
 	// scrubRest lies between two scrubs.
 	scrubRest = 7 * 24 * time.Hour
 )
@@ -22,6 +24,8 @@ type scrub struct {
 	job      *disk.Job // nil unless the scrubStep numbers down from next are being read
 	repeated bool      // all has been read once since the ledger was opened
 	againAt  time.Time // when the next begins; zero while one is under way
+	stepAt   time.Time // a slow scrub takes no step before this; zero until the first call
+	partial  bool      // this one began below the head, so the next follows at once
 }
 
 // Scrub takes a step of reading history back, in the background, and one of measuring the [Ledger.Extent].
@@ -29,6 +33,24 @@ type scrub struct {
 func (l *Ledger) Scrub(now time.Time) {
 	l.measureEmpty(Statements)
 	l.measureEmpty(Certificates)
+	l.stepScrub(now)
+}
+
+// ScrubSlowly is [Ledger.Scrub] for a node on whose reading nothing waits. It may be called at any pace, and takes a step
+// a minute. It begins at a statement that the head's hash picks, or a node that often restarts would never get to the oldest.
+func (l *Ledger) ScrubSlowly(now time.Time) {
+	switch s := &l.scrub; {
+	case now.Before(s.stepAt):
+		return
+	case s.stepAt.IsZero():
+		s.next, s.partial = be.Uint64(l.head.Root[:])%(l.head.Number+1), true
+	default:
+		l.stepScrub(now)
+	}
+	l.scrub.stepAt = now.Add(slowScrubEvery)
+}
+
+func (l *Ledger) stepScrub(now time.Time) {
 	s := &l.scrub
 	if s.job != nil && s.job.Done() {
 		s.job, s.next = nil, s.next-min(s.next, scrubStep)
@@ -38,10 +60,15 @@ func (l *Ledger) Scrub(now time.Time) {
 	case s.next >= l.Floor():
 		last := s.next
 		s.job = l.fsys.Background(func() {
-			for n := last; n >= l.Floor() && last-n < scrubStep; n-- {
-				l.readBack(n)
+			v := sieve{store: l.store}
+			for n := max(l.Floor(), last+1-min(last, scrubStep)); n <= last; n++ {
+				if empty := v.find(slotOf(kindStatement, n)) == 0 && l.isListed(Statements, n) && l.isListed(Certificates, n); !empty && !v.passes(n) {
+					l.readBack(n)
+				}
 			}
 		})
+	case s.partial:
+		s.next, s.partial = l.head.Number, false
 	case s.againAt.IsZero():
 		*s = scrub{repeated: true, againAt: now.Add(scrubRest)}
 	case !now.Before(s.againAt):

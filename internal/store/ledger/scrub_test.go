@@ -15,11 +15,8 @@ func zero(m *disk.Memory, name string, offset int64) error {
 	return err
 }
 
-// wantLossesListed requires that the ledger has lost something, and that all of that is in holes.
-func wantLossesListed(t *testing.T, l *ledger.Ledger) {
-	t.Helper()
-	listed := [2]uint64{l.Holes(ledger.Statements), l.Holes(ledger.Certificates)} // before any read below adds to them
-	var lost [2]uint64
+func losses(l *ledger.Ledger) (lost, listed [2]uint64) {
+	listed = [2]uint64{l.Holes(ledger.Statements), l.Holes(ledger.Certificates)} // before any read below adds to them
 	for lack := range lost {
 		for n := uint64(1); n <= l.Head().Number; n++ {
 			if l.Lacks(ledger.Lack(lack), n) {
@@ -27,7 +24,13 @@ func wantLossesListed(t *testing.T, l *ledger.Ledger) {
 			}
 		}
 	}
-	if lost == [2]uint64{} || listed[0] < lost[0] || listed[1] < lost[1] {
+	return lost, listed
+}
+
+// wantLossesListed requires that the ledger has lost something, and that all of that is in holes.
+func wantLossesListed(t *testing.T, l *ledger.Ledger) {
+	t.Helper()
+	if lost, listed := losses(l); lost == [2]uint64{} || listed[0] < lost[0] || listed[1] < lost[1] {
 		t.Errorf("it has lost %v, and lists %v", lost, listed)
 	}
 }
@@ -64,5 +67,23 @@ func TestAScrubFindsWhatNobodyHasRead(t *testing.T) {
 			scrub(l)
 			wantLossesListed(t, l)
 		})
+	}
+}
+
+// Some of those bytes are in bases, on which later records depend.
+func TestAScrubFindsAnyDamagedByte(t *testing.T) {
+	t.Parallel()
+	sound := new(disk.Memory)
+	l := openLimited(t, sound, ledger.Limits{})
+	check(t, errors.Join(long().Publish(l, 150), l.Sync(), l.Close()))
+	history := testnet.Must(disk.ReadFile(sound, "ledger.history.0"))
+	for at := 200; at < len(history)/2; at += 211 {
+		m := sound.Clone()
+		l := openLimited(t, m, ledger.Limits{})
+		testnet.Must(testnet.Must(m.Open("ledger.history.0")).WriteAt([]byte{^history[at]}, int64(at)))
+		l.Scrub(time.Unix(1, 0))
+		if lost, listed := losses(l); listed[0] < lost[0] || listed[1] < lost[1] {
+			t.Fatalf("with byte %d it has lost %v, and lists %v", at, lost, listed)
+		}
 	}
 }

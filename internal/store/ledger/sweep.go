@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"fmt"
 	"syscall"
 )
 
@@ -13,11 +12,6 @@ func (l *Ledger) sweep(s *state) error {
 	for _, segment := range numbered(names, segmentPrefix) {
 		if segment < s.oldest && err == nil {
 			err = l.freeSegment(segment, s.floor, 0, func(record) bool { return false })
-		}
-	}
-	for _, file := range numbered(names, trailPrefix) {
-		if file < l.firstTrailFile(s.floor) && err == nil {
-			err = l.fsys.Remove(fmt.Sprint(trailPrefix, file))
 		}
 	}
 	for _, volume := range numbered(names, volumePrefix) {
@@ -80,7 +74,7 @@ func (l *Ledger) freeSegment(segment int, floor uint64, tail place, needed func(
 	if err != nil {
 		return err
 	}
-	trail, first := trailPatch{}, l.firstTrailFile(floor)
+	trail := trailPatch{}
 	err = l.salvage(f, segment, func(r record, offset int64) {
 		if needed(r) {
 			t.keep(r, offset)
@@ -89,7 +83,7 @@ func (l *Ledger) freeSegment(segment int, floor uint64, tail place, needed func(
 		case r.kind == kindPayload && r.number < floor && !needed(r) && offset < end && !later[r.number]:
 			payloads = append(payloads, r.number)
 		case r.kind == kindHashes && l.config.Trail:
-			trail.add(r, first)
+			trail.add(r)
 		}
 	})
 	if err != nil {

@@ -23,7 +23,7 @@ const (
 	trailPrefix = trailFile + "."
 	trailLevels = 16
 	trailBytes  = 2 * tlog.HashSize // for each statement
-	// trailShare is the part of [Limits.Bytes] that the trail may take: a quarter.
+	// The trail counts against a quarter of [Limits.Bytes] at most. The rest of it comes on top, for no limit deletes a hash.
 	trailShare = 4
 )
 
@@ -36,20 +36,16 @@ func trailPlace(level int, n int64) (file string, offset int64) {
 	return fmt.Sprint(trailPrefix, n/perFile), tlog.StoredHashIndex(level, n%perFile) * tlog.HashSize
 }
 
-// trailLength returns for how many of the statements below floor the limits leave room in the trail.
-func (l *Ledger) trailLength(floor uint64) uint64 {
-	switch bytes := l.config.Limits.Bytes; {
-	case !l.config.Trail || floor == 0:
-		return 0
-	case bytes > 0:
-		return min(floor-1, uint64(bytes/trailShare/trailBytes))
+// trailSize returns the bytes of the trail below floor: those that count against the limits, and the rest.
+func (l *Ledger) trailSize(floor uint64) (counted, onTop int64) {
+	if !l.config.Trail || floor == 0 {
+		return 0, 0
 	}
-	return floor - 1
-}
-
-// firstTrailFile returns the number of the oldest file that the limits leave room for.
-func (l *Ledger) firstTrailFile(floor uint64) int {
-	return int((floor - 1 - l.trailLength(floor) + 1<<trailLevels - 1) >> trailLevels)
+	all := int64(floor-1) * trailBytes
+	if counted = all; l.config.Limits.Bytes > 0 {
+		counted = min(all, l.config.Limits.Bytes/trailShare)
+	}
+	return counted, all - counted
 }
 
 // A trailPatch is hashes on their way to the trail, by file.
@@ -60,14 +56,12 @@ type trailHash struct {
 	hash   tlog.Hash
 }
 
-// add takes a record of hashes, but for those that belong in a file before first.
-func (p trailPatch) add(r record, first int) {
+// add takes a record of hashes.
+func (p trailPatch) add(r record) {
 	level := bits.TrailingZeros64(r.number)
 	for hash := range slices.Chunk(r.body, tlog.HashSize) {
-		if level >= trailLevels || int((r.number-1)>>trailLevels) >= first {
-			file, offset := trailPlace(level, int64(r.number>>level)-1)
-			p[file] = append(p[file], trailHash{offset, tlog.Hash(hash)})
-		}
+		file, offset := trailPlace(level, int64(r.number>>level)-1)
+		p[file] = append(p[file], trailHash{offset, tlog.Hash(hash)})
 		level--
 	}
 }
@@ -124,10 +118,10 @@ func (l *Ledger) trailSegment(segment int, floor uint64) error {
 		return err
 	}
 	defer f.Close()
-	trail, first := trailPatch{}, l.firstTrailFile(floor)
+	trail := trailPatch{}
 	err = l.salvage(f, segment, func(r record, _ int64) {
 		if r.kind == kindHashes && r.number < floor {
-			trail.add(r, first)
+			trail.add(r)
 		}
 	})
 	if err != nil {
@@ -136,13 +130,13 @@ func (l *Ledger) trailSegment(segment int, floor uint64) error {
 	return trail.write(l.fsys)
 }
 
-// readTrail is [Ledger.ReadHashes], with the trail for what has been pruned.
+// readTrail is [Ledger.ReadHashes], with the trail for what history lacks.
 func (l *Ledger) readTrail(indexes []int64) ([]tlog.Hash, error) {
 	hashes := make([]tlog.Hash, len(indexes))
 	for i, index := range indexes {
 		level, n := tlog.SplitStoredHashIndex(index)
 		var err error
-		if hashes[i], err = l.subtree(uint64(n+1)<<level, level); errors.Is(err, ErrPruned) {
+		if hashes[i], err = l.subtree(uint64(n+1)<<level, level); isAbsent(err) {
 			hashes[i], err = l.trailHash(level, n)
 		}
 		if err != nil {
@@ -163,7 +157,7 @@ func (l *Ledger) trailHash(level int, n int64) (hash tlog.Hash, err error) {
 	return hash, err
 }
 
-// proveByTrail is [Ledger.ProveTree] from a size that has been pruned.
+// proveByTrail is [Ledger.ProveTree] from a size whose hashes history lacks.
 func (l *Ledger) proveByTrail(newer, older uint64) (proof tlog.TreeProof, ok bool) {
 	newRoot, err := l.RootAt(newer)
 	if err != nil {
@@ -175,3 +169,5 @@ func (l *Ledger) proveByTrail(newer, older uint64) (proof tlog.TreeProof, ok boo
 	}
 	return proof, err == nil && tlog.CheckTree(proof, int64(newer), newRoot, int64(older), oldRoot) == nil
 }
+
+func isAbsent(err error) bool { return errors.Is(err, ErrPruned) || errors.Is(err, ErrMissing) }

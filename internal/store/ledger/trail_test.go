@@ -82,13 +82,15 @@ func TestTheTrailIsLaidOnAFullDisk(t *testing.T) {
 	}
 }
 
-func TestTheTrailKeepsToALimitInBytes(t *testing.T) {
-	m, limits := new(disk.Memory), ledger.Limits{Bytes: 20_000}
-	l := openTrailed(m, limits)
+func TestNoLimitInBytesDeletesAHash(t *testing.T) {
+	l := openTrailed(new(disk.Memory), ledger.Limits{Bytes: 2000})
 	for n := uint64(1); n <= 150; n++ {
 		check(t, long().Publish(l, n))
-		if trail, _ := disk.ReadFile(m, "ledger.hashes.0"); len(trail) > 5000 {
-			t.Fatalf("at %d it takes %d bytes", n, len(trail))
-		}
+	}
+	if n := unprovable(t, l); n > 0 || l.Floor() < 100 {
+		t.Errorf("no proof from %d of %d sizes", n, l.Floor()-1)
+	}
+	if u := l.Usage(); u.Bytes < 64*int64(l.Floor()-1) || u.MostBytes < 2e9 {
+		t.Errorf("its usage leaves out the hashes, or those of the year ahead: %+v", u)
 	}
 }

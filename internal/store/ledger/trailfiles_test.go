@@ -9,7 +9,7 @@ import (
 	"halden.example/halden/internal/store/disk"
 )
 
-// The log is three files long, and the limit leaves room for two.
+// The log is three files long, and the trail's share of the limit is two.
 func TestEveryHashHasItsPlaceInTheTrail(t *testing.T) {
 	const size = 3 << trailLevels
 	l := &Ledger{fsys: &disk.Watched{FS: new(disk.Memory)}, config: Config{Trail: true, Limits: Limits{Bytes: 2 << trailLevels * trailBytes * trailShare}}}
@@ -24,7 +24,7 @@ func TestEveryHashHasItsPlaceInTheTrail(t *testing.T) {
 			h := hash(end, level)
 			body = slices.Concat(h[:], body)
 		}
-		patch.add(record{kindHashes, end, body}, l.firstTrailFile(size+1))
+		patch.add(record{kindHashes, end, body})
 	}
 	if err := patch.write(l.fsys); err != nil {
 		t.Fatal(err)
@@ -32,14 +32,13 @@ func TestEveryHashHasItsPlaceInTheTrail(t *testing.T) {
 	for level := range trailLevels + 2 {
 		for end := uint64(1) << level; end <= size; end += 1 << level {
 			got, err := l.trailHash(level, int64(end>>level)-1)
-			if kept := level >= trailLevels || end > 1<<trailLevels; kept != (err == nil) || kept && got != hash(end, level) {
+			if err != nil || got != hash(end, level) {
 				t.Fatalf("level %d, up to %d: %v, %v", level, end, got, err)
 			}
 		}
 	}
 	l.store = &store{floor: size + 1}
-	edge, first, end := l.TrailSpan()
-	if !slices.Equal(edge, []int64{first - 1}) || first != tlog.StoredHashIndex(0, 1<<trailLevels) || end != tlog.StoredHashIndex(0, size) {
-		t.Errorf("it wants %v, and from %d up to %d", edge, first, end)
+	if end := l.TrailEnd(); end != tlog.StoredHashIndex(0, size) {
+		t.Errorf("it wants %d hashes", end)
 	}
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"math/bits"
 
 	"golang.org/x/mod/sumdb/tlog"
 )
@@ -11,19 +10,13 @@ import (
 // hashes from other replicas. They are not synced: one that is lost is missed and taken again.
 // So is one that its neighbours show to be damaged.
 
-// TrailSpan returns the indexes of the hashes that the trail should hold: those from first up to end,
-// and before them those of edge. A ledger that keeps no trail has none.
-func (l *Ledger) TrailSpan() (edge []int64, first, end int64) {
-	floor := l.Floor()
-	size := uint64(l.firstTrailFile(floor)) << trailLevels
-	if !l.config.Trail || size >= floor-1 {
-		return nil, 0, 0
+// TrailEnd returns how many hashes the trail should hold: those of the oldest statements, which the ledger has
+// pruned or never had. It is 0 for a ledger that keeps no trail, and is for the writing goroutine.
+func (l *Ledger) TrailEnd() int64 {
+	if !l.config.Trail {
+		return 0
 	}
-	for n := size; n > 0; n &= n - 1 {
-		level := bits.TrailingZeros64(n)
-		edge = append(edge, tlog.StoredHashIndex(level, int64(n>>level)-1))
-	}
-	return edge, tlog.StoredHashCount(int64(size)), tlog.StoredHashCount(int64(floor - 1))
+	return tlog.StoredHashCount(int64(max(l.Floor()-1, l.emptyTo[Statements])))
 }
 
 // StoredHash returns the hash at any index, if history or the trail has it. It takes one for
@@ -64,7 +57,7 @@ func (l *Ledger) uncheckedHash(index int64) (hash tlog.Hash, ok bool) {
 	return hashes[0], hashes[0] != tlog.Hash{}
 }
 
-// AddToTrail stores the hash at an index of the [Ledger.TrailSpan].
+// AddToTrail stores the hash at an index below [Ledger.TrailEnd].
 func (l *Ledger) AddToTrail(index int64, hash tlog.Hash) error {
 	name, offset := trailPlace(tlog.SplitStoredHashIndex(index))
 	f, err := l.fsys.Create(name)

@@ -115,7 +115,8 @@ func (e *encoded) Code(c *wire.Codec) {
 }
 
 // later returns, as entries, the orders that have no place in the rest of the encoding.
-func (st *State) later() (entries []Entry) {
+func (st *State) later() []Entry {
+	entries := st.abandonment()
 	if st.Serial.Given {
 		entries = append(entries, &SetSerial{Serial: st.Serial})
 	}
@@ -132,6 +133,8 @@ func (st *State) takeLater(entry Entry) {
 	switch e := entry.(type) {
 	case *SetSerial:
 		st.Serial = e.Serial
+	case *AbandonHistory:
+		st.HistoryAbandoned = true
 	case *SetToken:
 		if t := st.Token(e.Name); t != nil {
 			t.MayForce = e.MayForce

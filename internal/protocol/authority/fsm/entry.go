@@ -148,7 +148,7 @@ func Decode(data []byte) (Entry, error) {
 	if len(data) == 0 {
 		return nil, errors.New("an empty entry")
 	}
-	for _, e := range []Entry{new(Change), new(Issue), new(Certify), new(Adopt), new(Abandon), new(SetReplicas), new(Proposed), new(Approve), new(Refuse), new(SetToken), new(SetSerial)} {
+	for _, e := range []Entry{new(Change), new(Issue), new(Certify), new(Adopt), new(Abandon), new(SetReplicas), new(Proposed), new(Approve), new(Refuse), new(SetToken), new(SetSerial), new(AbandonHistory)} {
 		if e.kind() == data[0] {
 			return e, wire.Unmarshal(data[1:], e)
 		}

@@ -43,6 +43,8 @@ type State struct {
 	Approvals []Approve   // of Proposed, by witness
 	Serial    Serial      // the highest that a change has taken
 	Tokens    []*Token    // oldest first
+	// HistoryAbandoned is set by an [AbandonHistory], for as long as Proposed stays the same.
+	HistoryAbandoned bool
 
 	Average  Average  // as the last change set it
 	refusals refusals // the gate's recent ones
@@ -156,11 +158,13 @@ func (st *State) Apply(entry Entry) (released []*Statement) {
 		}
 	case *Proposed:
 		if e.Revision == st.Revision {
-			st.Revision, st.Proposed, st.Approvals = st.Revision+1, e, nil
+			st.Revision, st.Proposed, st.Approvals, st.HistoryAbandoned = st.Revision+1, e, nil, false
 			if e.File.Size == 0 {
 				st.Proposed = nil
 			}
 		}
+	case *AbandonHistory:
+		st.abandonHistory(e)
 	case *Approve:
 		if i, found := st.approval(e.Witness); !found && st.Proposed != nil && st.Proposed.Roster == e.Roster {
 			st.Approvals = slices.Insert(st.Approvals, i, *e)
@@ -245,7 +249,7 @@ func (st *State) release(number uint64) []*Statement {
 			continue
 		}
 		if parsed, err := cosign.ParseStatement(s.Bytes); err == nil && parsed.Handover != nil && parsed.Roster == st.Proposed.From {
-			st.Revision, st.Proposed, st.Approvals = st.Revision+1, nil, nil
+			st.Revision, st.Proposed, st.Approvals, st.HistoryAbandoned = st.Revision+1, nil, nil, false
 		}
 	}
 	for ; len(st.released) > Retention; st.released = st.released[1:] {

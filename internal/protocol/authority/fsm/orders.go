@@ -82,6 +82,9 @@ func (st *State) Orders(witnesses int) (entries [][]byte) {
 	if st.Serial.Given {
 		entries = append(entries, Encode(&SetSerial{Serial: st.Serial}))
 	}
+	for _, e := range st.abandonment() {
+		entries = append(entries, Encode(e))
+	}
 	for _, a := range st.Approvals {
 		entries = append(entries, Encode(&a))
 	}
@@ -103,6 +106,8 @@ func ParseOrders(entries [][]byte) (*State, error) {
 			st.Proposed = e
 		case *Approve:
 			st.Approvals = append(st.Approvals, *e)
+		case *AbandonHistory:
+			st.HistoryAbandoned = true
 		case *SetReplicas:
 			st.Replicas = e.Replicas
 		case *SetSerial:
@@ -130,7 +135,7 @@ func (st *State) Towards(goal *State) (entries []Entry) {
 		}
 	}
 	p, old := goal.Proposed, st.Proposed
-	same := p != nil && old != nil && p.From == old.From && p.Roster == old.Roster
+	same := p != nil && old != nil && p.From == old.From && p.Roster == old.Roster && (goal.HistoryAbandoned || !st.HistoryAbandoned)
 	if p == nil && old != nil {
 		entries = append(entries, &Proposed{Revision: next(), From: old.From})
 	} else if p != nil && !same {
@@ -143,6 +148,9 @@ func (st *State) Towards(goal *State) (entries []Entry) {
 	}
 	if goal.Serial != st.Serial {
 		entries = append(entries, &SetSerial{next(), goal.Serial})
+	}
+	if p != nil && goal.HistoryAbandoned && !(same && st.HistoryAbandoned) {
+		entries = append(entries, &AbandonHistory{next(), p.Roster})
 	}
 	if len(goal.Replicas) > 0 && !slices.Equal(goal.Replicas, st.Replicas) {
 		entries = append(entries, &SetReplicas{next(), goal.Replicas})

@@ -21,9 +21,6 @@ const (
 
 // depositor is a leader's state for keeping full certificates with the witnesses.
 type depositor struct {
-	// excused is true of a witness whose release keeps no deposits. It counts as having each, and as having none
-	// to give back. So an upgrade stalls nothing, and a liar gains nothing that a false answer would not give it.
-	excused  func(core.Peer) bool
 	panel    deposit.Panel // of the roster in office, as of the last use
 	redrawAt time.Time     // zero unless a deposit waits
 	redraws  int           // since a deposit was last completed
@@ -64,7 +61,6 @@ func (k *Keeper) deposit(now time.Time) time.Time {
 	if !now.Before(k.repeatAt) {
 		repeats = repeatedAtOnce
 	}
-	asked := slices.DeleteFunc(slices.Clone(k.panel.Members), k.excused)
 	for _, c := range k.coming {
 		first := c.depositaries == nil
 		if c.deposited {
@@ -73,7 +69,7 @@ func (k *Keeper) deposit(now time.Time) time.Time {
 			next = core.Earliest(next, c.askAgain)
 			continue
 		}
-		missing := slices.DeleteFunc(slices.Clone(asked), func(p core.Peer) bool { return c.depositaries[p] })
+		missing := slices.DeleteFunc(slices.Clone(k.panel.Members), func(p core.Peer) bool { return c.depositaries[p] })
 		c.deposited = len(k.panel.Members)-len(missing) >= k.panel.Needed
 		if first || !c.deposited && repeats > 0 && !now.Before(c.askAgain) {
 			if first {
@@ -120,7 +116,7 @@ func (k *Keeper) moveDeposits() {
 		if roster, err := k.ledger.RosterAt(h.number); err == nil {
 			joined := slices.DeleteFunc(slices.Clone(k.panel.Members), func(p core.Peer) bool {
 				_, listed := roster.Index(string(p))
-				return listed || k.excused(p)
+				return listed
 			})
 			k.env.Net.Send(k.depositOf(h, len(roster.Witnesses)-h.absent.Count()), joined...)
 		}

@@ -11,8 +11,10 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/deposit"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
@@ -47,14 +49,33 @@ type pair struct {
 
 func newPair() *pair {
 	p := &pair{testworld.New(1), testlog.New(network), map[core.Peer]*replica{}, map[core.Peer]*disk.Memory{leader: {}, standby: {}}}
+	for i := range network.Roster.Witnesses {
+		p.Start(core.Witness(network.Roster, i), nil, func(env core.Env) core.Machine { return witness{deposit.Open(env.Net, new(disk.Memory), nil)} })
+	}
 	p.start(leader)
 	p.start(standby)
 	return p
 }
 
+// A witness only keeps deposits.
+type witness struct{ box *deposit.Box }
+
+func (w witness) Receive(from core.Peer, m wire.Message) { w.box.Receive(from, m) }
+
+func (w witness) Wake() time.Time { return testnet.Must(core.Never, w.box.Wake()) }
+
+// publish adds a statement that is stamped now.
+func (p *pair) publish() *ledger.Tip { return p.publishAt(p.Wall()) }
+
+// publishAt adds a statement with a bare threshold of signers.
+func (p *pair) publishAt(stamped time.Time) *ledger.Tip {
+	tip := testnet.Must(p.log.Ledger.Head().Next(nil, nil, nil))
+	return testnet.Must(tip, p.log.Ledger.Publish([]*ledger.Tip{tip}, network.CertifyBy(tip.Checkpoint, stamped.UnixMilli(), 0, 7)))
+}
+
 func (p *pair) start(self core.Peer) {
 	p.Start(self, new(core.BLS), func(env core.Env) core.Machine {
-		p.replicas[self] = &replica{full.Open(env, p.disks[self], p.log.Ledger, time.Second, func(core.Peer) bool { return true }), env}
+		p.replicas[self] = &replica{full.Open(env, p.disks[self], p.log.Ledger, time.Second), env}
 		return p.replicas[self]
 	})
 }
@@ -68,7 +89,7 @@ func (p *pair) close(c cosign.Checkpoint, end int) {
 // play publishes and closes a statement each second.
 func (p *pair) play(statements, signers int) {
 	for range statements {
-		p.close(p.log.Publish().Checkpoint, signers)
+		p.close(p.publish().Checkpoint, signers)
 		p.Run(time.Second)
 	}
 }
@@ -92,7 +113,7 @@ func TestNothingIsServedBeforeItsStatement(t *testing.T) {
 	p.close(tip.Checkpoint, 10)
 	p.Run(time.Second)
 	p.holds(t, leader, 0, 0)
-	p.log.Certify(tip)
+	p.publishAt(p.Wall().Add(-time.Second))
 	p.Run(time.Second)
 	p.holds(t, leader, 1, 1)
 	p.holds(t, standby, 1, 1)
@@ -100,7 +121,7 @@ func TestNothingIsServedBeforeItsStatement(t *testing.T) {
 
 func TestFalseCertificatesAreRefused(t *testing.T) {
 	p := newPair()
-	tip := p.log.Publish()
+	tip := p.publish()
 	padded := network.CertifyBy(tip.Checkpoint, 1, 0, 9)
 	padded.Aggregate.Signers.Add(9)
 	rival := cosign.Checkpoint{Origin: tip.Origin, Number: 1, Root: cosign.Hash{1}}
@@ -151,7 +172,7 @@ func TestWhatWasServedOutlastsAPowerCutOfAllAndOneDisk(t *testing.T) {
 		for _, survivor := range []core.Peer{leader, standby} {
 			p := newPair()
 			p.play(79, 10)
-			p.close(p.log.Publish().Checkpoint, 10)
+			p.close(p.publish().Checkpoint, 10)
 			p.Wake(leader)
 			p.RunUntil(time.Second, func() bool { return p.replicas[first].Certificate(80) != nil })
 			p.Kill(leader)
@@ -176,7 +197,7 @@ func TestNoneIsServedThatTheDiskRefuses(t *testing.T) {
 func TestAStatementThatItsLeaderLeftOpenGetsOneAllTheSame(t *testing.T) {
 	p := newPair()
 	p.play(5, 10)
-	p.log.Publish()
+	p.publish()
 	p.play(10, 10)
 	p.holds(t, leader, 1, 16)
 	p.holds(t, standby, 1, 16)
@@ -186,7 +207,8 @@ func TestAWrongTimeDropsNothing(t *testing.T) {
 	p := newPair()
 	p.play(5, 10)
 	// It falls in the same file as those before it.
-	stamp := &cosign.Stamp{Checkpoint: p.log.Publish().Checkpoint, Roster: network.Roster.ID(), Time: p.Wall().Add(640 * 64 * time.Minute).UnixMilli()}
+	wrong := p.Wall().Add(640 * 64 * time.Minute)
+	stamp := &cosign.Stamp{Checkpoint: p.publishAt(wrong).Checkpoint, Roster: network.Roster.ID(), Time: wrong.UnixMilli()}
 	p.replicas[leader].Close(stamp, network.Sign(stamp.Message(), 0, 10))
 	p.Run(time.Second)
 	p.holds(t, leader, 1, 6)
@@ -243,7 +265,7 @@ func TestFewestCountries(t *testing.T) {
 
 func TestACertificateThatOnlyOneReplicaHasGivesWayToOneThatIsServed(t *testing.T) {
 	p := newPair()
-	tip := p.log.Publish()
+	tip := p.publish()
 	served := p.replicas[standby].Add(network.CertifyBy(tip.Checkpoint, p.Wall().UnixMilli(), 0, 8))
 	p.close(tip.Checkpoint, 9)
 	for range 2 {
@@ -257,16 +279,12 @@ func TestACertificateThatOnlyOneReplicaHasGivesWayToOneThatIsServed(t *testing.T
 // Its witnesses answer only when it is back, and the others have searched by then.
 func TestAFormerLeaderGivesUpAnOverdueCertificate(t *testing.T) {
 	p := newPair()
-	reachable := false
-	p.Start(standby, new(core.BLS), func(env core.Env) core.Machine {
-		p.replicas[standby] = &replica{full.Open(env, p.disks[standby], p.log.Ledger, time.Second, func(core.Peer) bool { return reachable }), env}
-		return p.replicas[standby]
-	})
 	p.Path = func(core.Peer, core.Peer, wire.Message) (wire.Message, time.Duration) { return nil, 0 }
-	stamp := &cosign.Stamp{Checkpoint: p.log.Publish().Checkpoint, Roster: network.Roster.ID(), Time: p.Wall().UnixMilli()}
+	stamp := &cosign.Stamp{Checkpoint: p.publish().Checkpoint, Roster: network.Roster.ID(), Time: p.Wall().UnixMilli()}
 	p.replicas[standby].Close(stamp, network.Sign(stamp.Message(), 0, 9))
 	p.Run(10 * time.Second)
-	reachable = true
+	p.Path = func(_, _ core.Peer, m wire.Message) (wire.Message, time.Duration) { return m, time.Millisecond }
+	p.Kill(leader) // or it would put the first in that place
 	p.Run(time.Second)
 	p.start(standby)
 	p.holds(t, standby, 0, 0)
@@ -276,7 +294,7 @@ func TestALeaderThatWasPausedClosesNoCertificateFromBefore(t *testing.T) {
 	p := newPair()
 	p.play(1, 10)
 	paused := p.replicas[leader]
-	stamp := &cosign.Stamp{Checkpoint: p.log.Publish().Checkpoint, Roster: network.Roster.ID(), Time: p.Wall().UnixMilli()}
+	stamp := &cosign.Stamp{Checkpoint: p.publish().Checkpoint, Roster: network.Roster.ID(), Time: p.Wall().UnixMilli()}
 	p.Kill(leader)
 	p.Run(8 * time.Second)
 	paused.Close(stamp, network.Sign(stamp.Message(), 0, 9))
@@ -287,14 +305,21 @@ func TestALeaderThatWasPausedClosesNoCertificateFromBefore(t *testing.T) {
 	}
 }
 
+func TestALeaderClosesNoCertificateOfItsLastTerm(t *testing.T) {
+	p := newPair()
+	stamp := &cosign.Stamp{Checkpoint: p.publish().Checkpoint, Roster: network.Roster.ID(), Time: p.Wall().UnixMilli()}
+	p.Run(time.Second)
+	p.replicas[leader].Tend(p.Now(), []core.Peer{standby}, true, false)
+	p.replicas[leader].Close(stamp, network.Sign(stamp.Message(), 0, 9))
+	if p.Run(10 * time.Second); !slices.Equal(p.replicas[leader].Certificate(1), testnet.Must(p.log.Ledger.CertificateAt(1))) {
+		t.Error("it does not serve the first, as the leader between may have")
+	}
+}
+
 func TestALeaderThatWasPausedRepeatsNoDepositFromBefore(t *testing.T) {
 	p := newPair()
-	var paused *replica
-	p.Start(leader, new(core.BLS), func(env core.Env) core.Machine {
-		paused = &replica{full.Open(env, p.disks[leader], p.log.Ledger, time.Second, func(core.Peer) bool { return false }), env}
-		p.replicas[leader] = paused
-		return paused
-	})
+	paused := p.replicas[leader]
+	p.Path = func(core.Peer, core.Peer, wire.Message) (wire.Message, time.Duration) { return nil, 0 }
 	p.play(1, 9)
 	p.Kill(leader)
 	p.Run(8 * time.Second)
@@ -308,14 +333,57 @@ func TestALeaderThatWasPausedRepeatsNoDepositFromBefore(t *testing.T) {
 	p.Run(time.Second)
 }
 
-func TestACertificateOfAnotherStampIsNoWorseThanTheFirst(t *testing.T) {
+func TestOnlyTheStampThatWasPublishedIsClosed(t *testing.T) {
+	for _, signers := range []int{7, 10} {
+		p := newPair()
+		p.close(p.publishAt(p.Wall().Add(-time.Second)).Checkpoint, signers)
+		if p.Run(10 * time.Second); !slices.Equal(p.replicas[leader].Certificate(1), testnet.Must(p.log.Ledger.CertificateAt(1))) {
+			t.Errorf("with %d signers of another stamp, it does not serve the first", signers)
+		}
+	}
+}
+
+// servesAfterLosingAll wipes both replicas, and expects the same full certificate of the first statement as before.
+func (p *pair) servesAfterLosingAll(t *testing.T) {
+	t.Helper()
+	served := p.replicas[leader].Certificate(1)
+	for _, r := range []core.Peer{leader, standby} {
+		p.disks[r] = new(disk.Memory)
+		p.start(r)
+	}
+	if p.Run(15 * time.Second); served != nil && !slices.Equal(p.replicas[leader].Certificate(1), served) {
+		t.Error("the one that was served has not come back")
+	}
+}
+
+func TestWhatALeaderServesAfterARestartOutlastsItsDisk(t *testing.T) {
 	p := newPair()
-	tip := p.log.Publish()
-	first := testnet.Must(p.log.Ledger.CertificateAt(1))
-	c := testnet.Must(network.Roster.OpenCertificate(first))
-	stamp := &cosign.Stamp{Checkpoint: tip.Checkpoint, Roster: network.Roster.ID(), Time: c.Time + 1000}
-	p.replicas[leader].Close(stamp, network.Sign(stamp.Message(), 0, c.Aggregate.Signers.Count()))
-	if p.Run(time.Second); !slices.Equal(p.replicas[leader].Certificate(1), first) {
-		t.Error("it serves one that a rebuild would not bring back")
+	p.Kill(standby)
+	p.play(1, 10)
+	p.start(leader)
+	p.holds(t, leader, 1, 1)
+	p.servesAfterLosingAll(t)
+}
+
+// The deposit reaches only the first few witnesses. Then three of those are down, and two deny it.
+func TestASearchNeedsNoAnswerBeyondAThreshold(t *testing.T) {
+	for reached := 1; reached <= 6; reached++ {
+		p, searching := newPair(), false
+		p.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+			receiver, _ := network.Roster.Index(string(to))
+			sender, _ := network.Roster.Index(string(from))
+			switch d, answer := m.(*wire.Deposits); {
+			case !searching && !to.IsReplica() && receiver >= reached, answer && sender < 3:
+				return nil, 0
+			case answer && sender < 5:
+				m = &wire.Deposits{Nonce: d.Nonce}
+			}
+			return m, time.Millisecond
+		}
+		if p.play(1, 10); reached == 6 {
+			p.holds(t, leader, 1, 1)
+		}
+		searching = true
+		p.servesAfterLosingAll(t)
 	}
 }

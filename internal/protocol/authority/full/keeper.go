@@ -5,6 +5,9 @@
 // against the ledger, and is served only once its statement is published, and it is on the
 // disks of some witnesses, of this replica and of another.
 //
+// All replicas serve the same one for a statement. Only the leader whose stamp was published closes
+// it, and any other must search the witnesses, who have it before any replica's disk does.
+//
 //	keeper.go  the leader makes them, and the replicas pass them on. Begin here
 //	coming.go  what must happen before one is served
 //	deposits.go the leader has witnesses keep each
@@ -70,7 +73,7 @@ type Keeper struct {
 	head      uint64      // the ledger's, at the last Tend
 	movedAt   time.Time   // when that last changed
 	wokeAt    time.Time   // by the wall clock, the last Wake
-	resumed   int64       // likewise the first after a pause, in Unix milliseconds
+	resumed   int64       // likewise since when it has led without a pause, in Unix milliseconds
 	checkAt   time.Time   // no signature is checked before this
 	askAt     time.Time   // no gap is asked for before this
 	gained    time.Time   // when it last filled a gap, or its ledger was behind
@@ -88,11 +91,10 @@ type arrival struct {
 	aggregate cosign.Aggregate // the leader's; unset if there is a certificate
 }
 
-// Open returns a keeper with what fsys still has of the last hour. excused
-// reports whether a witness has said that it keeps no deposits.
-func Open(env core.Env, fsys disk.FS, l *ledger.Ledger, interval time.Duration, excused func(core.Peer) bool) *Keeper {
+// Open returns a keeper with what fsys still has of the last hour.
+func Open(env core.Env, fsys disk.FS, l *ledger.Ledger, interval time.Duration) *Keeper {
 	k := &Keeper{Store: NewStore(), env: env, ledger: l, interval: interval, files: files{fs: fsys}}
-	k.gained, k.fewest, k.excused = env.Clock.Now(), int(keptFor/interval), excused
+	k.gained, k.fewest = env.Clock.Now(), int(keptFor/interval)
 	k.lag = max(uint64(overdue/interval), 1)
 	k.filling.Store(true)
 	k.oldest.Store(1)
@@ -154,12 +156,15 @@ func (k *Keeper) enqueue(a arrival) {
 func (k *Keeper) Wake(now time.Time) time.Time {
 	wall := k.env.Clock.Wall()
 	if !k.wokeAt.IsZero() && wall.Sub(k.wokeAt).Abs() > pausedAfter && !k.alone {
-		k.resumed = wall.UnixMilli()
+		k.resumed, k.search = wall.UnixMilli(), nil
 		k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool { return !c.deposited })
 	}
 	k.wokeAt = wall
 	return core.Earliest(k.check(now), k.pursue(now), k.deposit(now), k.release(now))
 }
+
+// checkGap is [checkEvery], or less if the checks would fall behind the ticks.
+func (k *Keeper) checkGap() time.Duration { return min(checkEvery, k.interval/4) }
 
 func (k *Keeper) check(now time.Time) time.Time {
 	for i := len(k.waiting) - 1; i >= 0; i-- {
@@ -174,7 +179,7 @@ func (k *Keeper) check(now time.Time) time.Time {
 			if now.Before(k.checkAt) {
 				return k.checkAt
 			}
-			k.checkAt = now.Add(checkEvery)
+			k.checkAt = now.Add(k.checkGap())
 		}
 		// One that only this replica has gives way to another's, which may have been served.
 		own := k.comingAt(a.Number)
@@ -190,12 +195,14 @@ func (k *Keeper) check(now time.Time) time.Time {
 			if a.certificate != nil && a.Number+uint64(overdue/k.interval) <= k.ledger.Head().Number {
 				k.gained = now
 			}
-		} else if !errors.Is(err, ledger.ErrMissing) {
+		} else if !errors.Is(err, ledger.ErrMissing) && err != errOtherStamp {
 			k.env.Log.Warn("a full certificate was refused", "number", a.Number, "because", err)
 		}
 	}
 	return core.Never
 }
+
+var errOtherStamp = errors.New("the statement was published with another stamp, which its own leader may have closed")
 
 // open returns the certificate of an arrival, if it is valid and of the ledger's statement.
 func (k *Keeper) open(a arrival) (*cosign.Certificate, error) {
@@ -224,10 +231,10 @@ func (k *Keeper) open(a arrival) (*cosign.Certificate, error) {
 	if a.aggregate.Signers.Count() < roster.Threshold {
 		return nil, errors.New("it has fewer signers than the threshold")
 	}
-	// The first may be an earlier leader's. A search finds only one with more signers than that has.
-	if a.time == c.Time || a.aggregate.Signers.Count() > signersOf(c) {
-		c.Time, c.Aggregate = a.time, a.aggregate
+	if a.time != c.Time {
+		return nil, errOtherStamp
 	}
+	c.Aggregate = a.aggregate
 	return c, nil
 }
 
@@ -245,6 +252,7 @@ func (k *Keeper) Tend(now time.Time, others []core.Peer, caughtUp, leading bool)
 	if k.seek(now, leading); leading {
 		k.moveDeposits()
 	} else {
+		k.resumed = k.env.Clock.Wall().UnixMilli()
 		// The present leader may have searched for these in vain, and put others in their place.
 		k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool { return !c.deposited && c.number <= k.lastOverdue(now) })
 	}

@@ -19,7 +19,7 @@ const stragglersFor = 1500 * time.Millisecond
 
 // A search is a leader's for some full certificates that no replica has given it. Their leader may have died
 // before it closed them, or the replicas have lost them with their disks. It asks the whole roster, since it
-// does not know the panel, and a liar may give one with fewer signers. It takes the best. Where there is none, the
+// does not know the panel, and a liar may give one with fewer signers. It takes the best deposit. Only where there is none, the
 // first certificate takes its place: no witness signs a statement again once it is published. If the ledger has none
 // either, a threshold of signatures is the proof of what comes back, and such a statement is searched for only once.
 type search struct {
@@ -44,11 +44,15 @@ type offer struct {
 	place, signers int // in best; how many it claims
 }
 
-func signersOf(c *cosign.Certificate) int {
-	if c == nil {
+func signersOf(c *cosign.Certificate) int { return c.Aggregate.Signers.Count() }
+
+// toBeat returns the signers of the best deposit so far. Those of the ledger's certificate
+// do not count: it may be of another stamp than the deposit, which may have been served.
+func (s *search) toBeat(place int) int {
+	if !s.found[place] {
 		return 0
 	}
-	return c.Aggregate.Signers.Count()
+	return signersOf(s.best[place])
 }
 
 // seeker is a leader's state for its searches.
@@ -157,7 +161,7 @@ func (k *Keeper) onDeposits(from core.Peer, m *wire.Deposits) {
 			return
 		}
 		place := slices.Index(s.numbers, c.Number)
-		if place >= 0 && signersOf(c) > signersOf(s.best[place]) && k.fits(c, s.best[place]) {
+		if place >= 0 && signersOf(c) > s.toBeat(place) && k.fits(c, s.best[place]) {
 			s.offers = append(s.offers, offer{c, from, place, signersOf(c)})
 		}
 	}
@@ -200,7 +204,7 @@ func (k *Keeper) pursue(now time.Time) time.Time {
 	return core.Never
 }
 
-// endSearch has what was found deposited anew, one at a time, since a liar may be the only one that has it.
+// endSearch has its results deposited, one at a time, so that a later search finds the same. A liar may be the only one that has them.
 func (k *Keeper) endSearch(now time.Time, s *search) {
 	if k.vain == nil {
 		k.vain = map[uint64]bool{}
@@ -210,8 +214,8 @@ func (k *Keeper) endSearch(now time.Time, s *search) {
 		if c == nil {
 			k.vain[s.numbers[place]] = true
 		} else if !k.has(c.Number) {
-			turn := now.Add(time.Duration(place) * checkEvery)
-			k.coming = append(k.coming, &coming{held: heldOf(c), signers: signersOf(c), deposited: !s.found[place], askAgain: turn})
+			turn := now.Add(time.Duration(place) * k.checkGap())
+			k.coming = append(k.coming, &coming{held: heldOf(c), signers: signersOf(c), askAgain: turn})
 		}
 	}
 	k.search = nil
@@ -223,7 +227,7 @@ func (k *Keeper) checkOffer(now time.Time, s *search) {
 		return
 	}
 	best := slices.MaxFunc(s.offers, func(a, b offer) int { return cmp.Compare(a.signers, b.signers) })
-	if k.checkAt = now.Add(checkEvery); k.env.Crypto.CheckCertificate(best.Roster(), best.Certificate) == nil {
+	if k.checkAt = now.Add(k.checkGap()); k.env.Crypto.CheckCertificate(best.Roster(), best.Certificate) == nil {
 		s.best[best.place], s.found[best.place] = best.Certificate, true
 		s.offers = slices.DeleteFunc(s.offers, func(o offer) bool { return o.place == best.place })
 	} else {
@@ -236,10 +240,10 @@ func (k *Keeper) checkOffer(now time.Time, s *search) {
 // rest have little to send. In an outage it goes on slowly.
 func (k *Keeper) askWitnesses(now time.Time, s *search) {
 	ask := &wire.AskDeposits{Nonce: s.nonce}
-	for place, c := range s.best {
-		ask.Above = append(ask.Above, wire.Grade{Number: s.numbers[place], Signers: signersOf(c)})
+	for place, number := range s.numbers {
+		ask.Above = append(ask.Above, wire.Grade{Number: number, Signers: s.toBeat(place)})
 	}
-	s.silent, s.askAt = slices.DeleteFunc(s.silent, k.excused), now.Add(repeatAfter)
+	s.askAt = now.Add(repeatAfter)
 	if s.allAsked && s.endAt.IsZero() {
 		s.askAt = now.Add(stragglersFor)
 	}

@@ -1,6 +1,7 @@
 package full
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -17,24 +18,18 @@ const (
 	givenPerTurn = 2
 	// maxUnconfirmed is half of the answers that a witness may owe.
 	maxUnconfirmed = 32
-	// passes is how often the leader goes up to the newest. Each leaves a twentieth as many as the one before.
-	passes = 2
 )
 
-// A giving is a leader's state for that. A replica that leads again goes on with what it had done, or
-// terms of under three minutes would hold the handover up for good.
+// A giving is a replica's state for that. A leader begins it, and goes on when it no longer
+// leads, or short terms would hold the handover up for good.
 type giving struct {
-	panel       deposit.Panel // of the next roster
-	paused      bool          // this replica has stopped leading since
-	lacking     uint64        // nothing is sent until the store has recovered up to here; then 0
-	recovered   uint64        // what that was; up to here none that has been passed over can still come
-	unconfirmed []*coming     // sent, and too few have said that they have it; oldest first
-	sent        uint64        // all up to here have been
-	goal        uint64        // the pass ends once all up to here are confirmed
-	passed      int           // counts the passes that have ended, up to [passes]
-	redrawAt    time.Time     // when the panel is replaced; zero while nothing waits for it
-	redraws     int           // since one was last confirmed
-	repeatAt    time.Time     // none is repeated before this
+	panel       deposit.Panel   // of the next roster
+	sent        map[uint64]bool // the numbers that have been, of the last hour
+	unconfirmed []*coming       // those of them that too few have said they have
+	least       uint64          // the head when it began
+	redrawAt    time.Time       // when the panel is replaced; zero while nothing waits for it
+	redraws     int             // since one was last confirmed
+	repeatAt    time.Time       // none is repeated before this
 }
 
 // mostLeave reports whether next lacks over half of the witnesses of present. One that is to have
@@ -65,53 +60,42 @@ func (k *Keeper) keepersLeave(next *cosign.Roster) bool {
 	return k.mostLeave(k.ledger.Head().Roster, next)
 }
 
-// hasRecovered reports whether the store has all up to a number that can still be had, as it may not after a rebuild.
-func (k *Keeper) hasRecovered(number uint64) bool {
-	if k.sought < number || k.Filling() || k.search != nil || slices.ContainsFunc(k.coming, func(c *coming) bool { return c.number <= number }) {
-		return false
+// hasGiven reports whether the next roster has confirmed each of the last hour's, up to a number, that can still be had.
+func (k *Keeper) hasGiven(number uint64) bool {
+	for n := number; n >= k.oldest.Load(); n-- {
+		if k.giving.sent[n] || k.vain[n] {
+			continue
+		}
+		if _, err := k.ledger.RosterAt(n); err == nil {
+			return false
+		}
 	}
-	return !slices.ContainsFunc(k.nextSearch().numbers, func(n uint64) bool { return n <= number })
+	return !slices.ContainsFunc(k.giving.unconfirmed, func(c *coming) bool { return c.number <= number })
 }
 
-// SafeWith reports whether the full certificates would be safe with the witnesses of next alone.
+// SafeWith reports whether the full certificates would be safe with the witnesses of next alone: all
+// from before the approval, and all since but those of the last 4 s.
 func (k *Keeper) SafeWith(next *cosign.Roster) bool {
-	g := k.giving
-	return g != nil && !g.paused && g.panel.Roster == next.ID() && g.passed == passes || !k.keepersLeave(next)
+	g, head := k.giving, k.ledger.Head().Number
+	return g != nil && g.panel.Roster == next.ID() && k.hasGiven(max(g.least, head-min(head, k.lag))) || !k.keepersLeave(next)
 }
 
 // GiveTo makes that so. It should be called about ten times a second: with the roster that
 // is approved, or nil.
 func (k *Keeper) GiveTo(now time.Time, next *cosign.Roster, leading bool) {
-	if g := k.giving; g != nil && !leading && next != nil {
-		g.paused = true
-		return
-	}
-	if next == nil || !leading || !k.keepersLeave(next) {
+	if next == nil || !k.keepersLeave(next) {
 		k.giving = nil
 		return
 	}
-	newest, _ := k.Newest()
 	if k.giving == nil || k.giving.panel.Roster != next.ID() {
-		k.giving = &giving{panel: deposit.Draw(next, k.env.Rand), lacking: k.ledger.Head().Number}
+		if k.giving = nil; !leading {
+			return
+		}
+		k.giving = &giving{panel: deposit.Draw(next, k.env.Rand), sent: map[uint64]bool{}, least: k.head}
 		k.env.Log.Info("most witnesses are to leave, so the handover waits until the next have the last hour's full certificates")
 	}
 	g := k.giving
-	if g.paused {
-		sent := min(g.sent, g.recovered)
-		if len(g.unconfirmed) > 0 {
-			sent = min(sent, g.unconfirmed[0].number-1)
-		}
-		*g = giving{panel: g.panel, lacking: k.ledger.Head().Number, recovered: g.recovered, sent: sent}
-	}
-	if g.lacking > 0 && !k.hasRecovered(g.lacking) {
-		return
-	} else if g.lacking > 0 {
-		g.lacking, g.recovered, g.goal = 0, g.lacking, newest
-	}
 	k.reviewGiving(now, next)
-	for g.passed < passes && g.sent >= g.goal && (len(g.unconfirmed) == 0 || g.unconfirmed[0].number > g.goal) {
-		g.passed, g.goal = g.passed+1, newest
-	}
 	give := func(c *coming) {
 		c.askAgain = now.Add(repeatAfter)
 		k.env.Net.Send(k.depositOf(c.held, c.signers), k.lacking(c)...)
@@ -123,9 +107,10 @@ func (k *Keeper) GiveTo(now time.Time, next *cosign.Roster, leading bool) {
 			give(c)
 		}
 	}
-	rest := k.since(g.sent + 1)
+	maps.DeleteFunc(g.sent, func(n uint64, _ bool) bool { return n < k.oldest.Load() })
+	rest := slices.DeleteFunc(slices.Clone(k.since(k.oldest.Load())), func(h *held) bool { return g.sent[h.number] })
 	for _, h := range rest[:min(len(rest), givenPerTurn*max(1, int(time.Second/k.interval)), maxUnconfirmed-len(g.unconfirmed))] {
-		g.sent = h.number
+		g.sent[h.number] = true
 		if roster, err := k.ledger.RosterAt(h.number); err == nil {
 			c := &coming{held: h, signers: len(roster.Witnesses) - h.absent.Count(), depositaries: map[core.Peer]bool{}}
 			g.unconfirmed = append(g.unconfirmed, c)
@@ -136,7 +121,7 @@ func (k *Keeper) GiveTo(now time.Time, next *cosign.Roster, leading bool) {
 
 // lacking returns those of the next roster's panel who have yet to confirm c.
 func (k *Keeper) lacking(c *coming) []core.Peer {
-	return slices.DeleteFunc(slices.Clone(k.giving.panel.Members), func(p core.Peer) bool { return c.depositaries[p] || k.excused(p) })
+	return slices.DeleteFunc(slices.Clone(k.giving.panel.Members), func(p core.Peer) bool { return c.depositaries[p] })
 }
 
 // reviewGiving drops those that are confirmed, and replaces a panel that stalls, as [Keeper.deposit] does.

@@ -9,7 +9,6 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -24,7 +23,7 @@ func (n *network) isRefused(from, to core.Peer) bool {
 }
 
 // Only the witnesses in office keep everything.
-func TestANewcomerThatWasAwayLongerThanAnyTrailCatchesUp(t *testing.T) {
+func TestANewcomerThatWasAwayLongerThanAnyReplicaKeepsCatchesUp(t *testing.T) {
 	long(t)
 	n := newNetwork(t, 1, withRealKeys, withForgetfulReplicas)
 	next, away := n.proposeStrangers(), false
@@ -36,6 +35,7 @@ func TestANewcomerThatWasAwayLongerThanAnyTrailCatchesUp(t *testing.T) {
 	away = true
 	n.Run(150 * time.Second)
 	away = false
+	n.must(n.abandonHistory(n.leader(), next.Roster.ID()))
 	n.approveAll(next)
 	n.await(time.Minute, "the handover", n.hasHandedOver)
 
@@ -45,24 +45,9 @@ func TestANewcomerThatWasAwayLongerThanAnyTrailCatchesUp(t *testing.T) {
 	n.Run(time.Minute)
 }
 
-// No disk is lost before the handover: the retired witnesses are all that had the history.
-func TestNewcomersFetchTheHistoryThatOnlyWitnessesHave(t *testing.T) {
-	long(t)
-	n := newNetwork(t, 1, withRealKeys, withForgetfulReplicas, func(n *network) { n.far = 50 })
-	n.Run(200 * time.Second)
-	n.drop = func(from, to core.Peer, _ wire.Message) bool { return n.isRefused(from, to) }
-	next := n.proposeStrangers()
-	n.approveAll(next)
-	n.await(3*time.Minute, "the handover", n.hasHandedOver)
-	n.config.Ledger = ledger.Config{}
-	n.hasTheFirstCertificateAfterTheWorst(next)
-}
-
 // It has lost its keys, and the next roster, which needs all four, gives it new ones.
-func TestBugAWitnessWithNewKeysThatWasAwayLongerThanAnyTrailCatchesUp(t *testing.T) {
-	if knownbug.Open(t, "F913") {
-		return
-	}
+func TestAWitnessWithNewKeysThatWasAwayLongerThanAnyReplicaKeepsCatchesUp(t *testing.T) {
+	long(t)
 	n := newNetwork(t, 1, withRealKeys, withForgetfulReplicas)
 	r, old, next := n.leader(), n.keys, testnet.Generation(2, 4, 4)
 	listings := slices.Concat(old.Roster.Listings()[:3], next.Roster.Listings()[3:])
@@ -86,6 +71,7 @@ func TestBugAWitnessWithNewKeysThatWasAwayLongerThanAnyTrailCatchesUp(t *testing
 	away = true
 	n.Run(150 * time.Second)
 	away = false
+	n.must(n.abandonHistory(n.leader(), next.Roster.ID()))
 	n.approveAll(next)
 	n.await(time.Minute, "the handover", n.hasHandedOver)
 

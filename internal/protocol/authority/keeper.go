@@ -1,0 +1,66 @@
+package authority
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/core"
+)
+
+// The witnesses that retire may be the last with the log's history, and newcomers can fetch it only from nodes that stay.
+// So a handover needs a replica that has all of it and no limits, or an operator's order to do without.
+
+func (r *Replica) historyMayChangeHands() bool {
+	all := r.histories("")
+	return r.state.HistoryAbandoned || slices.ContainsFunc(r.replicas(), func(p core.Peer) bool {
+		h, inTouch := all[p]
+		return inTouch && h.KeepsAll() && h.Missing == 0
+	})
+}
+
+// adviseOnHistory says why no replica counts as having the whole history, and how to go on.
+func (r *Replica) adviseOnHistory() string {
+	all, mend := r.histories(""), "Add a replica without [keep], or take that out of one that has deleted nothing yet"
+	var states []string
+	for _, p := range r.replicas() {
+		state := "is out of touch"
+		switch h, inTouch := all[p]; {
+		case h.Pruned > 0:
+			state = fmt.Sprint("has deleted the statements up to ", h.Pruned)
+		case h.Limited:
+			state = "has limits under [keep]"
+		case inTouch:
+			state = fmt.Sprintf("has up to %d statements to fetch, or to read back after its start", h.Missing)
+			fallthrough
+		default:
+			mend = "Let a replica without [keep] run until it has it all"
+		}
+		states = append(states, string(p[1:])+" "+state)
+	}
+	return fmt.Sprintf(`No replica is known to keep the log's whole history: %s. %s. Or go on with "halden roster abandon-history %s", which may lose the old statements that only retiring witnesses have.`,
+		strings.Join(states, "; "), mend, r.next.ID())
+}
+
+// AbandonHistory lets the proposed roster, which must have that id, take office though no replica has the
+// whole history. It deletes nothing, and lapses with the proposal. It is an [order].
+func (r *Replica) AbandonHistory(roster cosign.Hash, done func(error)) {
+	r.order(order{
+		entry: func(revision uint64) fsm.Entry { return &fsm.AbandonHistory{Revision: revision, Roster: roster} },
+		judge: func() error {
+			switch p := r.state.Proposed; {
+			case r.head.Roster.ID() == roster:
+				return nil
+			case slices.ContainsFunc(r.others, func(p core.Peer) bool { return r.log.ReleaseOf(p).Version == 6 }):
+				return fmt.Errorf("%w: a replica of version 6 could not read that order: first upgrade every replica", ErrConflict)
+			case p != nil && p.Roster == roster:
+				return waitUntil(r.state.HistoryAbandoned)
+			case r.head.Number < r.state.Released:
+				return errCatchingUp // one of those statements may be the handover
+			}
+			return fmt.Errorf(`%w: no roster with that id is proposed: see "halden roster proposal"`, ErrConflict)
+		},
+	}, done)
+}

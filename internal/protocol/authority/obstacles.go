@@ -1,0 +1,37 @@
+package authority
+
+import "fmt"
+
+// Obstacles tell an operator what keeps a proposed roster from taking office. [Replica.readyHandover] decides that.
+type Obstacles struct {
+	// Each of WaitsFor ends the sentence "The handover waits for". Only the leader knows them all.
+	WaitsFor []string `json:"waits_for,omitempty"`
+	// Advice says how to go on, if no replica has the log's whole history.
+	Advice string `json:"advice,omitempty"`
+}
+
+func (r *Replica) obstacles() (o Obstacles) {
+	present, next := r.head.Roster, r.next
+	if next == nil {
+		return o
+	}
+	waitsIf := func(waits bool, format string, args ...any) {
+		if waits {
+			o.WaitsFor = append(o.WaitsFor, fmt.Sprintf(format, args...))
+		}
+	}
+	if !r.historyMayChangeHands() {
+		o.Advice = r.adviseOnHistory()
+	}
+	ready := r.directory.Ready(next)
+	waitsIf(!r.approved(), "approvals: it has %d of %d", len(r.state.Approvals), present.Threshold)
+	waitsIf(ready < next.Threshold, "the next roster's witnesses to run and catch up: %d of %d have", ready, next.Threshold)
+	waitsIf(o.Advice != "", "a replica that keeps the log's whole history")
+	if r.leading != nil && r.approved() {
+		waitsIf(!r.sender().Kept(r.state.Proposed.File), "the witnesses in office to fetch the next roster, and check its keys")
+		waitsIf(!r.full.SafeWith(next), "the next roster to store the last hour's full certificates: allow four minutes")
+		waitsIf(len(o.WaitsFor) == 0 && !r.ordersInherited(), "the next roster to store the operators' orders")
+		waitsIf(next.Authority != present.Authority && (r.keyFor(next) == nil || !r.allHaveNextKey()), "every replica to be in touch, and to sign with authority.key.next")
+	}
+	return o
+}
