@@ -111,7 +111,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F122](F122-replacing-replicas-loses-history.md) | replacing replicas as the guide says lost old statements | fixed |
 | [F123](F123-a-restored-witness-starts-at-boot.md) | a restored machine started its witness before the restore could be declared | fixed |
 | [F124](F124-new-keys-were-not-backed-up.md) | the guide had a witness's old backups destroyed, and never said to back up its new keys | fixed |
-| [F125](F125-away-longer-than-anybody-keeps.md) | a node that was away longer than anybody keeps never catches up | **open** |
+| [F125](F125-away-longer-than-anybody-keeps.md) | a node that was away longer than anybody keeps never catches up | fixed |
 | [F130](F130-restored-disks-stop-the-log.md) | many restored disks at once stop the log | **open** |
 | [F140](F140-a-stored-handover-gets-around-a-policy.md) | a client without a policy could lead one with a policy through a handover | fixed |
 | [F160](F160-every-candidate-held-a-batch.md) | each of a witness's 64 candidates could hold a batch | fixed |
@@ -368,9 +368,9 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F908](F908-a-statement-overtook-its-segment.md) | on the slowest paths and a full link, a statement overtook its changes | fixed |
 | [F909](F909-an-old-hole-kept-newer-ones-waiting.md) | a hole that nobody could fill kept newer ones from being filled | fixed |
 | [F910](F910-full-certificates-went-with-the-retired-witnesses.md) | full certificates went with the retired witnesses | fixed |
-| [F911](F911-a-handover-does-not-wait-for-history.md) | a handover does not wait until the newcomers have the log's history | **open** |
+| [F911](F911-a-handover-does-not-wait-for-history.md) | a handover does not wait until the newcomers have the log's history | fixed |
 | [F912](F912-retired-witnesses-vouched-for-an-old-head.md) | retired witnesses made a restored one serve an old head | fixed |
-| [F913](F913-a-newcomer-can-ask-only-the-replicas.md) | a newcomer that fell behind can ask only the replicas for a proof | **open** |
+| [F913](F913-a-newcomer-can-ask-only-the-replicas.md) | a newcomer that fell behind can ask only the replicas for a proof | fixed |
 | [F914](F914-new-full-certificates-waited-for-old-ones.md) | after a rebuild, new full certificates waited for old ones | fixed |
 | [F915](F915-a-new-replica-listened-at-the-originals-addresses.md) | `halden setup replica` copied addresses that only the original has | fixed |
 | [F916](F916-a-monitor-that-checked-nothing-exited-0.md) | `halden monitor --every` exited with 0 though it had checked nothing | fixed |
@@ -424,3 +424,6 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1042](F1042-two-valid-zones-are-still-refused.md) | spare NSEC records beside ZONEMD, and a CNAME record at a hash, stop a zone | **open** |
 | [F1060](F1060-valid-transfers-were-refused.md) | a valid transfer was refused, for its TSIG or for one record | fixed |
 | [F1061](F1061-a-frozen-zone-looked-healthy.md) | a zone that had lost its primary looked healthy | fixed |
+| [F1120](F1120-witnesses-never-scrubbed.md) | damage that nobody read stayed on a witness for good | fixed |
+| [F1121](F1121-two-full-certificates-of-one-statement.md) | replicas served two full certificates of one statement | fixed |
+| [F1122](F1122-the-hashes-left-with-a-replica.md) | the hashes of pruned statements could leave with a replica | fixed |
