@@ -128,6 +128,8 @@ func TestRequestsByHand(t *testing.T) {
 		{"GET /tree", "", "", "", 200, "{"},
 		{"PUT /handover", "", "", "", 401, "Authorization"},
 		{"DELETE /handover", "", "", "", 401, "Authorization"},
+		{"DELETE /handover/history", "", "", "", 401, "Authorization"},
+		{"DELETE /handover/history?roster=2", "secret", "", "", 400, "roster's id"},
 		{"PUT /handover", "secret", "", "not a roster", 422, "roster"},
 		{"POST /handover/approvals", "", "", "{}", 400, "an approval is"},
 		{"POST /handover/approvals", "", "", strings.Repeat(" ", 2000), 413, "over"},
@@ -212,6 +214,9 @@ func TestOperators(t *testing.T) {
 	}
 	if h := testnet.Must(stranger.Handover(ctx)); h.Roster != next.ID() || !slices.Equal(h.Approved, []string{"w0"}) || h.Ready != 1 {
 		t.Errorf("%+v", h)
+	}
+	if other, proposed := c.AbandonHistory(ctx, cosign.Hash{0xfb}), c.AbandonHistory(ctx, next.ID()); status(other) != http.StatusConflict || proposed != nil {
+		t.Errorf("to abandon the history gives %v, and for another roster %v", proposed, other)
 	}
 	if err := errors.Join(c.WithdrawRoster(ctx), c.AddReplica(ctx, "[::1]:7000")); err != nil {
 		t.Fatal(err)

@@ -30,6 +30,8 @@ var cases = []struct{ json, want string }{
 	{`{"role":"authority","full_overdue":true}`, "! Full certificates are overdue"},
 	{`{"role":"authority","order_overdue":true}`, "! An order is not yet safe"},
 	{`{"role":"authority","batch":{"waited_ms":301000}}`, "! A large change has waited 301 s"},
+	{`{"role":"authority","handover":{"waits_for":["approvals"]}}`, "handover   waits for approvals"},
+	{`{"role":"authority","handover":{"advice":"Add a replica."}}`, "! Add a replica."},
 	{`{"role":"authority"}`, "! There is no leader"},
 	{`{"role":"witness","release":{"name":"v1.2.0","version":6}}`, "release    v1.2.0, protocol 6"},
 	{`{"role":"authority","version":5,"may_lack":50,"versions":{"5":70,"6":1900}}`, "protocol   5 is in use; 70 witnesses speak up to 5, 1900 up to 6\nnext       6 waits for 20 more witnesses"},

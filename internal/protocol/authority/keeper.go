@@ -53,7 +53,7 @@ func (r *Replica) AbandonHistory(roster cosign.Hash, done func(error)) {
 			switch p := r.state.Proposed; {
 			case r.head.Roster.ID() == roster:
 				return nil
-			case slices.ContainsFunc(r.others, func(p core.Peer) bool { return r.log.ReleaseOf(p).Version == 6 }):
+			case r.anyRunsVersion6():
 				return fmt.Errorf("%w: a replica of version 6 could not read that order: first upgrade every replica", ErrConflict)
 			case p != nil && p.Roster == roster:
 				return waitUntil(r.state.HistoryAbandoned)

@@ -54,15 +54,15 @@ func (r *Replica) NoteSerial(old, next fsm.Serial, done func(error)) {
 }
 
 func (r *Replica) orderSerial(o order, done func(error)) {
-	if r.anyLacksSerial() {
+	if r.anyRunsVersion6() {
 		done(errOldReplica)
 		return
 	}
 	r.order(o, done)
 }
 
-// anyLacksSerial reports whether a replica is known to run a release that would stop at the order.
-func (r *Replica) anyLacksSerial() bool {
+// anyRunsVersion6 reports whether a replica is known to run a release that would stop at the orders of version 7.
+func (r *Replica) anyRunsVersion6() bool {
 	return slices.ContainsFunc(r.others, func(p core.Peer) bool {
 		version := r.log.ReleaseOf(p).Version
 		return version != 0 && version < serialVersion
@@ -75,7 +75,7 @@ func (r gated) MayFollow(old, next *snapshot.Snapshot) bool {
 	if !putsBack(old, next) {
 		return !r.now.Before(r.leading.putBackUntil)
 	}
-	if r.anyLacksSerial() || r.mayLackOrders() {
+	if r.anyRunsVersion6() || r.mayLackOrders() {
 		return false
 	}
 	was, _ := serialOf(old)

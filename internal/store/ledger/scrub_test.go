@@ -87,3 +87,20 @@ func TestAScrubFindsAnyDamagedByte(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatFillsTheLastHoleIsSynced(t *testing.T) {
+	m, keys := new(disk.Memory), testnet.New(4, 3)
+	l := testnet.Must(ledger.Open(m, keys.Roster, ledger.Config{}))
+	first := testnet.Must(l.Head().Next(nil, nil, nil))
+	second := testnet.Must(first.Next(nil, nil, nil))
+	check(t, errors.Join(l.Publish([]*ledger.Tip{first, second}, keys.Certify(second.Checkpoint, 2)), l.Sync(), l.AddCertificate(keys.Certify(first.Checkpoint, 1))))
+	l.Hole(ledger.Certificates, 2, 10) // which takes it off the list
+	before := l.Unsynced()
+	if l.Settle(); !before || l.Unsynced() {
+		t.Errorf("it is unsynced: %v, and after settling: %v", before, l.Unsynced())
+	}
+	m.Crash(nil)
+	if testnet.Must(ledger.Open(m, keys.Roster, ledger.Config{})).Lacks(ledger.Certificates, 1) {
+		t.Error("a power cut has opened the hole again")
+	}
+}
