@@ -12,6 +12,7 @@ The first fix stays for them, and for `--stopped`: the highest head counts once 
 
 **Cost.** `roster fetch` and `setup --server` take about 6 s, and a log that has stopped needs `--stopped` at once, and not after a minute. They fail if this machine's clock is over 14 s ahead of the stamps, and may if the log's `interval` is over 14 s.
 As all freshness does, the proof rests on that clock: if it is slow, a dishonest server can hide a handover for as long, though one that is only cut off cannot. Lookups and followers are not affected.
+That takes every server in the list (`TestOneHonestServerShowsAHandoverDespiteASlowClock`). No client can do better, for it then sees just what it would have seen at the time that its clock shows.
 
 **Tests.** `TestAFreshHeadDoesNotHideAHandover`, `TestBugARetiredRosterPassesIfNoServerShowsTheHandover` and `TestOnlyAStatementSignedAfterTheQuestionShowsTheRosterInOffice` fail without the fix.
 The first case is `a-retired-roster-for-ten-seconds` in `review/findings/`.

@@ -6,6 +6,6 @@
 
 **Fix** ([`follow.go`](../../cmd/halden/follow.go)). A follower holds a lock on the place for as long as it runs. A second waits for 3 s, and then fails and says why. The help says that a folder holds one place: followers that take turns count as one.
 
-**Cost.** Each follower needs a folder of its own. Other commands may still share it. Where there is no `flock`, as on Windows, nothing keeps a second one out.
+**Cost.** Each follower needs a folder of its own. Other commands may still share it. Every system for which `halden` builds has the lock.
 
-**Tests.** `TestASecondFollowerOfOneStateIsRefused` failed before and passes now.
+**Tests.** `TestASecondFollowerOfOneStateIsRefused` failed before and passes now. `TestFollowersThatTakeTurnsSkipNothing` kills one after another, and found no gap.

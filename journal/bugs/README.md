@@ -424,6 +424,18 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1042](F1042-two-valid-zones-are-still-refused.md) | spare NSEC records beside ZONEMD, and a CNAME record at a hash, stop a zone | **open** |
 | [F1060](F1060-valid-transfers-were-refused.md) | a valid transfer was refused, for its TSIG or for one record | fixed |
 | [F1061](F1061-a-frozen-zone-looked-healthy.md) | a zone that had lost its primary looked healthy | fixed |
+| [F1080](F1080-bind-ignored-its-trust-anchor.md) | with our file, BIND ignored its trust anchor | fixed |
+| [F1081](F1081-bind-answered-strangers.md) | with our file, a closed BIND served the zone to anyone | fixed |
+| [F1082](F1082-forwarders-went-around-the-zone.md) | forwarders went around the zone while `/readyz` succeeded | fixed |
+| [F1083](F1083-ready-with-no-server.md) | `/readyz` succeeded with no DNS server at all | fixed |
+| [F1084](F1084-a-monitor-without-state-saw-nothing.md) | a monitor without `--state` always said that nothing had changed | fixed |
+| [F1085](F1085-history-was-dated-late.md) | a monitor dated an old change by a later statement | fixed |
+| [F1086](F1086-setup-took-every-zone-for-the-root.md) | `setup resolver` took every zone for the root | fixed |
+| [F1087](F1087-no-server-could-be-looked-up.md) | `setup resolver` took servers that could not be looked up after a restart | fixed |
+| [F1088](F1088-verify-took-any-age.md) | `halden verify` took an old checkpoint for valid | fixed |
+| [F1089](F1089-the-front-sent-tokens-in-the-clear.md) | the shipped front sent tokens to the replicas in the clear | fixed |
+| [F1090](F1090-evidence-one-reader-at-a-time.md) | the cache served `/evidence` to one reader at a time | fixed |
+| [F1091](F1091-the-monitor-was-quadratic.md) | a monitor's run grew with the square of its names | fixed |
 | [F1120](F1120-witnesses-never-scrubbed.md) | damage that nobody read stayed on a witness for good | fixed |
 | [F1121](F1121-two-full-certificates-of-one-statement.md) | replicas served two full certificates of one statement | fixed |
 | [F1122](F1122-the-hashes-left-with-a-replica.md) | the hashes of pruned statements could leave with a replica | fixed |
