@@ -10,7 +10,6 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
 
@@ -196,11 +195,13 @@ func (f *follower) show() {
 // admit returns the version of a snapshot that is to replace old, or nil if it must not.
 func (f *follower) admit(at position, old *version) *version {
 	v, err := newVersion(at, old)
-	if err == nil && at.snapshot.Root() != f.served.state().Offered.Root { // which passed then
+	if err == nil && at.snapshot.Root() == f.served.state().Offered.Root { // which passed then
+		err = v.recall()
+	} else if err == nil {
 		err = v.check(cmp.Or(old, f.storedVersion()))
 	}
 	if err == nil {
-		v.sent, err = zone.Served(at.snapshot)
+		v.sent, err = v.verified.Served()
 	}
 	if err != nil {
 		if f.refused == nil {

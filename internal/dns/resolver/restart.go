@@ -70,7 +70,10 @@ func (f *follower) storedVersion() *version {
 	if f.stored.snapshot == nil {
 		return nil
 	}
-	v, _ := newVersion(f.stored, nil)
+	v, err := newVersion(f.stored, nil)
+	if err != nil || v.recall() != nil {
+		return nil
+	}
 	return v
 }
 

@@ -28,7 +28,10 @@ type version struct {
 	position
 	apex snapshot.Name
 	soa  *dns.SOA
-	sent *snapshot.Snapshot // what a transfer holds: see [zone.Served]
+	sent *snapshot.Snapshot // what a transfer holds: see [zone.Verified.Served]
+
+	// verified lets the next version be checked by its difference. It is nil until v is checked or recalled.
+	verified *zone.Verified
 
 	// bases are the recent snapshots that IXFR may start from. Each is the only one
 	// that was ever offered under its serial: see [served].
@@ -59,10 +62,10 @@ func newVersion(at position, old *version) (*version, error) {
 
 // check returns an error if a DNS server would refuse v, load only part of it, or find
 // its signatures false. It looks at what differs from good, which has passed or is nil.
-func (v *version) check(good *version) error {
-	old := snapshot.Empty()
+func (v *version) check(good *version) (err error) {
+	old, verified := snapshot.Empty(), (*zone.Verified)(nil)
 	if good != nil && good.apex == v.apex {
-		old = good.snapshot
+		old, verified = good.snapshot, good.verified
 	}
 	for d := range snapshot.Differences(old, v.snapshot) {
 		switch {
@@ -77,7 +80,10 @@ func (v *version) check(good *version) error {
 	if err := zone.CheckForm(old, v.snapshot); err != nil {
 		return err
 	}
-	if err := zone.Verify(v.snapshot, old); err != nil || old.Len() > 0 {
+	if v.verified, err = verified.Next(v.snapshot); err != nil {
+		return err
+	}
+	if err := zone.CheckEntryKept(old, v.snapshot); err != nil || old.Len() > 0 {
 		return err
 	}
 	// No earlier zone shows what this one has lost, so it must have all that a zone may not lose.
@@ -85,6 +91,12 @@ func (v *version) check(good *version) error {
 		return fmt.Errorf("%v has no NS records", v.apex)
 	}
 	return zone.CheckEntry(v.snapshot)
+}
+
+// recall is check for a version that an earlier process has passed. It makes the indexes, and checks no signature.
+func (v *version) recall() (err error) {
+	v.verified, err = v.verified.Recall(v.snapshot)
+	return err
 }
 
 // inherit gives v the bases of old, which may be nil, and itself if its serial is new.

@@ -59,17 +59,14 @@ func (c chain) check() error {
 	return nil
 }
 
-// owner returns where the record stands that describes a name.
-func (c chain) owner(name, apex snapshot.Name) snapshot.Name {
-	if c == nsec {
-		return name
-	}
+// hash returns the NSEC3 hash of a name.
+func (c chain) hash(name snapshot.Name) string {
 	salt, buffer := c[5:], make([]byte, 0, 128)
 	hash := sha1.Sum(append(append(buffer, name...), salt...))
 	for range c.iterations() {
 		hash = sha1.Sum(append(append(buffer, hash[:]...), salt...))
 	}
-	return hashedName(hash[:], apex)
+	return string(hash[:])
 }
 
 var hashText = base32.NewEncoding("0123456789abcdefghijklmnopqrstuv").WithPadding(base32.NoPadding)
@@ -80,6 +77,12 @@ func hashedName(hash []byte, apex snapshot.Name) snapshot.Name {
 		return "\x00"
 	}
 	return snapshot.Name(hashText.AppendEncode([]byte{32}, hash)) + apex
+}
+
+// hashIn is the inverse of [hashedName].
+func hashIn(owner, apex snapshot.Name) (hash string, ok bool) {
+	data, err := hashText.DecodeString(string(owner[1:][:owner[0]]))
+	return string(data), err == nil && len(data) == sha1.Size && owner[0] == 32 && owner.Parent() == apex
 }
 
 // A link is an NSEC or NSEC3 record.

@@ -2,141 +2,70 @@ package zone
 
 import (
 	"fmt"
-	"maps"
-	"slices"
-
-	"github.com/miekg/dns"
 
 	"halden.example/halden/snapshot"
 )
 
-// A ring is the records of one chain, by their owners.
-type ring map[snapshot.Name][]link
+// This file has the rules that both kinds of chain share. Those of NSEC3 alone are in nsec3.go.
 
-// closes checks that the records lead from each owner to the next in canonical order,
-// and from the last to the first. That holds if one walk takes in all, and turns back once.
-func (r ring) closes(kind chain, start snapshot.Name) error {
-	at, turns := start, 0
-	for steps := 1; ; steps++ {
-		next := r[at][0].next
-		if _, found := r[next]; !found {
-			return fmt.Errorf("the %s record of %v leads to %v, which has none", kind, at, next)
-		}
-		if Compare(next, at) <= 0 {
-			turns++
-		}
-		if turns > 1 || (next == start) != (steps == len(r)) {
-			return fmt.Errorf("the chain of %s records skips names, or is out of order", kind)
-		}
-		if at = next; at == start {
-			return nil
-		}
-	}
-}
-
-// verifyDenials checks the chain that the zone names. Unbound denies by any NSEC record that it has, also
-// below a delegation or beside NSEC3. So where [Served] cannot leave those out, they must be a whole chain, or none.
-func verifyDenials(s *snapshot.Snapshot, nodes []node, apex snapshot.Name) error {
-	c := chainAt(s.Lookup(apex))
-	if err := verifyChain(c, nodes, apex); err != nil || !SealsOf(s).ZONEMD {
-		return err
-	}
-	chained := false
-	for _, n := range nodes {
-		if has(n.records, dns.TypeNSEC) {
-			if chained = true; n.hidden {
-				return fmt.Errorf("%v has an NSEC record, though a delegation or a DNAME record hides it", n.name)
-			}
-		}
-	}
-	if c == nsec || !chained {
+// linksAt returns the records of the zone's chain that stand at n.
+func (v view) linksAt(n node) []link {
+	if n.hidden && v.chain == nsec {
 		return nil
 	}
-	return verifyChain(nsec, nodes, apex)
+	return v.chain.links(n.records, v.apex)
 }
 
-func verifyChain(c chain, nodes []node, apex snapshot.Name) error {
-	if err := c.check(); err != nil {
+// checkOwner checks what the links that stand at n show without the rest of the zone.
+func (v view) checkOwner(n node, links []link) error {
+	switch {
+	case v.chain == nsec && n.answers():
+		return n.checkLinks(nsec, links)
+	case len(links) == 0:
+		return nil
+	case len(links) > 1:
+		return fmt.Errorf("%v has %d NSEC3 records of one chain, and may have one", n.name, len(links))
+	}
+	if _, ok := hashIn(n.name, v.apex); !ok {
+		return strayError(n.name)
+	}
+	return nil
+}
+
+// place returns the shortest key for an owner in the chain.
+func (v view) place(owner snapshot.Name) string {
+	if v.chain == nsec {
+		return nameKey(owner)
+	}
+	hash, _ := hashIn(owner, v.apex)
+	return hash
+}
+
+func (v view) ownerAt(place string) snapshot.Name {
+	if v.chain == nsec {
+		return nameAt(place)
+	}
+	return hashedName([]byte(place), v.apex)
+}
+
+// checkChain checks that the links of v match its names, and lead from each owner to the next
+// in canonical order, and from the last to the first.
+func (s *step) checkChain(v *Verified) error {
+	if err := s.checkHashes(v); err != nil {
 		return err
 	}
-	r := ring{}
-	for _, n := range nodes {
-		if links := c.links(n.records, apex); links != nil && !(n.hidden && c == nsec) {
-			r[n.name] = links
+	for place := range v.tables[looseEnds].from("") {
+		if owner := v.ownerAt(place); v.linksAt(v.lookup(owner)) == nil {
+			return fmt.Errorf("an %v record leads to %v, which has none", v.chain, owner)
 		}
 	}
-	owners, stray := slices.SortedFunc(maps.Keys(r), Compare), maps.Clone(r)
-	for _, e := range existingNames(nodes, apex) {
-		if c == nsec && !e.answers() {
-			continue
-		}
-		owner := c.owner(e.name, apex)
-		delete(stray, owner)
-		if c != nsec && r[owner] == nil && e.mayLack && len(owners) > 0 {
-			// A validator looks for opt-out at the highest name that is left out.
-			highest := r[c.owner(e.name.Parent(), apex)] != nil
-			if next, _ := slices.BinarySearchFunc(owners, owner, Compare); !highest || r[owners[(next+len(owners)-1)%len(owners)]][0].optOut {
-				continue
-			}
-		}
-		if err := e.checkLinks(c, r[owner]); err != nil {
-			return err
+	for place, count := range v.tables[looseEnds].from("") {
+		if count > 0 { // the counts add up to 0, so if there are any, there is such a one
+			return fmt.Errorf("the chain of %v records skips %v", v.chain, v.ownerAt(place))
 		}
 	}
-	// With a record left over, no proof can be made that its name is absent.
-	for _, owner := range owners {
-		if _, found := stray[owner]; found {
-			return fmt.Errorf("the NSEC3 record of %v belongs to no name of the zone", owner)
-		}
+	if t := v.tables[turns]; t == nil || t.size != 1 {
+		return fmt.Errorf("the chain of %v records is out of order", v.chain)
 	}
-	return r.closes(c, c.owner(apex, apex))
-}
-
-// An existing is a name that must not be denied. It has no records if it is an empty non-terminal.
-type existing struct {
-	node
-	mayLack bool // opt-out may leave it out: it is a delegation without DS records, or leads only to such
-}
-
-func existingNames(nodes []node, apex snapshot.Name) (all []existing) {
-	index := map[snapshot.Name]int{}
-	for _, n := range nodes {
-		if n.answers() {
-			index[n.name] = len(all)
-			all = append(all, existing{n, n.optional()})
-		}
-	}
-	for _, e := range all { // not those that are added here
-		for name := e.name; name != apex; {
-			name = name.Parent()
-			if i, found := index[name]; found {
-				all[i].mayLack = all[i].mayLack && e.mayLack
-			} else {
-				index[name] = len(all)
-				all = append(all, existing{node{name: name}, e.mayLack})
-			}
-		}
-	}
-	return all
-}
-
-// Served returns what DNS servers should be given of a zone that has passed [Verify]: all but the NSEC and NSEC3
-// records that are not in the chain by which it denies names. No answer needs those, but Unbound would deny by them, and fail
-// to validate that. A zone with a ZONEMD record can only be given whole.
-func Served(s *snapshot.Snapshot) (*snapshot.Snapshot, error) {
-	if SealsOf(s) != (Seals{DNSSEC: true}) {
-		return s, nil
-	}
-	apex := FindApex(s)
-	c := chainAt(s.Lookup(apex))
-	var edits []snapshot.Edit
-	for _, n := range nodesOf(s, apex) {
-		if spares := n.spares(c); spares != nil {
-			edits = append(edits, snapshot.Edit{Op: snapshot.Remove, Name: n.name, Records: spares})
-		}
-	}
-	if edits == nil {
-		return s, nil
-	}
-	return Apply(s, edits)
+	return nil
 }

@@ -34,7 +34,7 @@ func TestNSEC3RecordsAndNamesMatchBothWays(t *testing.T) {
 			text += fmt.Sprintf("%s NSEC3 1 %d 0 - %s %s\n", hash(owner), c.flags, hash(owners[(i+1)%len(owners)]), types[owner])
 		}
 		s := must(Load(strings.NewReader(text), "test"))
-		err := verifyChain("\x01\x00\x00\x00\x00", nodesOf(s, FindApex(s)), FindApex(s))
+		_, err := nothingVerified.stepTo(view{snapshot: s, apex: testApex, chain: unsalted}, true)
 		if (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("%v: %v", c, err)
 		}

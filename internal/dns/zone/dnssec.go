@@ -2,7 +2,7 @@ package zone
 
 import (
 	"fmt"
-	"slices"
+	"iter"
 
 	"github.com/miekg/dns"
 
@@ -13,68 +13,9 @@ import (
 // since KeyTrap (CVE-2023-50387). A true signature fails under another key of the same tag.
 const maxFailures = 8
 
-func nodesOf(s *snapshot.Snapshot, apex snapshot.Name) (all []node) {
-	hides := map[snapshot.Name]bool{}
-	for name, records := range s.All() {
-		n := node{name, records, name != apex && has(records, dns.TypeNS), !name.Within(apex)}
-		if all = append(all, n); n.hides() {
-			hides[name] = true
-		}
-	}
-	for i, n := range all {
-		for name := n.name; !all[i].hidden && name != apex; {
-			name = name.Parent()
-			all[i].hidden = hides[name]
-		}
-	}
-	return all
-}
-
-// verifyDNSSEC checks that a validating resolver could verify every answer from s.
-func verifyDNSSEC(s, verified *snapshot.Snapshot, apex snapshot.Name) error {
-	keys, names := keysOf(s, apex), nodesOf(s, apex)
-	var passed map[snapshot.Name][]snapshot.Record
-	if verified != nil && SealsOf(verified).DNSSEC {
-		passed = stillVerified(verified, apex, keys)
-	}
-	for _, a := range names {
-		if slices.EqualFunc(a.records, passed[a.name], snapshot.Record.Equal) {
-			continue
-		}
-		for _, rrtype := range a.signed() {
-			if err := verifyRRset(a.name, a.records, rrtype, keys); err != nil {
-				return err
-			}
-		}
-	}
-	if err := verifyEntry(s, verified, apex); err != nil {
-		return err
-	}
-	return verifyDenials(s, names, apex)
-}
-
-// stillVerified returns the names of a zone that has passed which would also pass under keys.
-// A key that was added takes nothing from the signatures of the others, but its own have never been checked.
-func stillVerified(verified *snapshot.Snapshot, apex snapshot.Name, keys []key) map[snapshot.Name][]snapshot.Record {
-	old, passed := keysOf(verified, apex), map[snapshot.Name][]snapshot.Record{}
-	if slices.ContainsFunc(old, func(k key) bool { return !k.in(keys) }) {
-		return nil
-	}
-	added := slices.DeleteFunc(slices.Clone(keys), func(k key) bool { return k.in(old) })
-	byAdded := func(r snapshot.Record) bool {
-		return r.Type == dns.TypeRRSIG && slices.ContainsFunc(added, func(k key) bool { return k.isNamedBy(r.Data) })
-	}
-	for _, a := range nodesOf(verified, apex) {
-		if !a.hidden && !slices.ContainsFunc(a.records, byAdded) {
-			passed[a.name] = a.records
-		}
-	}
-	return passed
-}
-
 // verifyRRset asks for a true signature by one of the keys, and for no false one: BIND gives up at the first of those.
-func verifyRRset(name snapshot.Name, records []snapshot.Record, rrtype uint16, keys []key) error {
-	switch good, bad := countSignatures(name, records, rrtype, keys); {
+func verifyRRset(name snapshot.Name, records []snapshot.Record, rrtype uint16, keys []key, known func(rrsig) bool) error {
+	switch good, bad := countSignatures(name, records, rrtype, keys, known); {
 	case bad > 0 && good > 0:
 		return fmt.Errorf("a signature of the %v records of %v does not verify, though another does: remove it", dns.Type(rrtype), name)
 	case bad > 0:
@@ -87,16 +28,17 @@ func verifyRRset(name snapshot.Name, records []snapshot.Record, rrtype uint16, k
 
 // countSignatures judges those signatures of an RRset that name one of the keys. For keys that cannot be checked, see [keysOf].
 // A true signature by a revoked key is neither good nor bad: it shows only the revocation (RFC 5011).
-func countSignatures(name snapshot.Name, records []snapshot.Record, rrtype uint16, keys []key) (good, bad int) {
+// known, which may be nil, reports whether a signature is known to be true under every key that it names.
+func countSignatures(name snapshot.Name, records []snapshot.Record, rrtype uint16, keys []key, known func(rrsig) bool) (good, bad int) {
 	failures := 0
-	for _, r := range records {
+	for s := range signaturesOf(records, rrtype) {
 		named, verifies, revoked := false, false, false
 		for _, k := range keys {
-			if verifies || r.Covers() != rrtype || !k.isNamedBy(r.Data) {
+			if verifies || k.id != s.keyID() {
 				continue
 			}
-			named, revoked = true, k.Flags&dns.REVOKE != 0
-			verifies = !k.checkable() || failures < maxFailures && rrsig(r.Data).isTrue(k, name, records)
+			named, revoked = true, k.revoked()
+			verifies = !k.checkable() || failures < maxFailures && (known != nil && known(s) || s.isTrue(k, name, records))
 			if !verifies {
 				failures++
 			}
@@ -108,4 +50,14 @@ func countSignatures(name snapshot.Name, records []snapshot.Record, rrtype uint1
 		}
 	}
 	return good, bad
+}
+
+func signaturesOf(records []snapshot.Record, rrtype uint16) iter.Seq[rrsig] {
+	return func(yield func(rrsig) bool) {
+		for _, r := range records {
+			if r.Covers() == rrtype && !yield(r.Data) {
+				return
+			}
+		}
+	}
 }

@@ -59,7 +59,7 @@ func TestAZoneThatUnboundWouldNotValidateDoesNotVerify(t *testing.T) {
 	partOfAChain := append(slices.Clip(hashed), "test. 0 NSEC a.test. SOA RRSIG NSEC DNSKEY NSEC3PARAM")
 	for _, lines := range [][]string{hiddenNSEC, partOfAChain, append(slices.Clip(delegation), hashed[1])} {
 		s := signedLines(dns.ZONE, lines...)
-		if err := Verify(s, nil); err != nil || must(Served(s)).Root() != signedLines(dns.ZONE, lines[:len(lines)-1]...).Root() {
+		if v, err := nothingVerified.Next(s); err != nil || must(v.Served()).Root() != signedLines(dns.ZONE, lines[:len(lines)-1]...).Root() {
 			t.Errorf("the zone is not served without just %s: %v", lines[len(lines)-1], err)
 		}
 	}

@@ -10,16 +10,23 @@ import (
 	"halden.example/halden/snapshot"
 )
 
+// A keyID is how a signature names its key: by algorithm and tag. Two keys can have the same.
+type keyID [3]byte
+
+func idOf(algorithm uint8, tag uint16) keyID { return keyID{algorithm, byte(tag >> 8), byte(tag)} }
+
+func (id keyID) tag() uint16 { return be.Uint16(id[1:]) }
+
 type key struct {
 	*dns.DNSKEY
 	owner    snapshot.Name
-	tag      uint16
+	id       keyID
 	verifies checker // nil if the algorithm cannot be checked
 }
 
 func (k key) checkable() bool { return k.verifies != nil }
 
-func (k key) isNamedBy(s rrsig) bool { return s.tag() == k.tag && s.algorithm() == k.Algorithm }
+func (k key) revoked() bool { return k.Flags&dns.REVOKE != 0 }
 
 func (k key) in(keys []key) bool {
 	return slices.ContainsFunc(keys, func(other key) bool { return dns.IsDuplicate(k.DNSKEY, other.DNSKEY) })
@@ -32,7 +39,7 @@ func allKeys(s *snapshot.Snapshot, apex snapshot.Name) (keys []key) {
 			public, _ := base64.StdEncoding.DecodeString(k.PublicKey) // the library has just encoded it
 			verifies = read(public)
 		}
-		keys = append(keys, key{k, apex, k.KeyTag(), verifies})
+		keys = append(keys, key{k, apex, idOf(k.Algorithm, k.KeyTag()), verifies})
 	}
 	return keys
 }
@@ -48,7 +55,7 @@ func keysOf(s *snapshot.Snapshot, apex snapshot.Name) []key {
 }
 
 // Uncheckable reports whether s is signed, but only in algorithms that cannot be checked, such as DSA.
-// Validators that lack them take the zone for unsigned, and [Verify] says nothing of whether its signatures are true.
+// Validators that lack them take the zone for unsigned, and [Verified.Next] says nothing of whether its signatures are true.
 func Uncheckable(s *snapshot.Snapshot) bool {
 	return SealsOf(s).DNSSEC && !slices.ContainsFunc(allKeys(s, FindApex(s)), key.checkable)
 }
@@ -61,14 +68,13 @@ func entryKeys(s *snapshot.Snapshot, apex snapshot.Name) []key {
 
 // signKeys reports whether one of the keys signs the DNSKEY records of s.
 func signKeys(keys []key, s *snapshot.Snapshot, apex snapshot.Name) bool {
-	good, _ := countSignatures(apex, s.Lookup(apex), dns.TypeDNSKEY, keys)
+	good, _ := countSignatures(apex, s.Lookup(apex), dns.TypeDNSKEY, keys, nil)
 	return good > 0
 }
 
-// verifyEntry checks that if an entry key signed the DNSKEY records in verified, which may be nil, they have not all ceased to.
-func verifyEntry(s, verified *snapshot.Snapshot, apex snapshot.Name) error {
-	keys := entryKeys(s, apex)
-	if len(keys) > 0 && verified != nil && !signKeys(keys, s, apex) && signKeys(entryKeys(verified, apex), verified, apex) {
+// CheckEntryKept returns an error if a key-signing key signed the DNSKEY records of old, and s is signed and has such keys, but none of them does.
+func CheckEntryKept(old, s *snapshot.Snapshot) error {
+	if apex := FindApex(s); CheckEntry(s) != nil && signKeys(entryKeys(old, apex), old, apex) {
 		return errors.New("the DNSKEY records have lost their signature by a key-signing key")
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/base64"
-	"fmt"
 	"strings"
 	"testing"
 
@@ -86,18 +85,5 @@ func TestTheKeysMustBeSignedAsATrustAnchorNeeds(t *testing.T) {
 		if err := Verify(next, old); (err == nil) != c.verifies || Vouches(old, next) != c.vouches {
 			t.Errorf("%s: vouched for: %v; verified: %v", c.name, Vouches(old, next), err)
 		}
-	}
-}
-
-func TestASignatureIsCheckedOnceItsKeyIsAdded(t *testing.T) {
-	withFalse := func(s *snapshot.Snapshot) *snapshot.Snapshot {
-		b := allKeys(keyed("b", "b", ""), FindApex(s))[0]
-		text := fmt.Sprintf("add a.test. 0 RRSIG TXT 15 2 0 20300101000000 20200101000000 %d test. AAAA", b.tag)
-		return must(Apply(s, must(ParseEdits(strings.NewReader(text)))))
-	}
-	old, next := withFalse(keyed("aK", "aK", "")), withFalse(keyed("abK", "aK", ""))
-	apex, name := FindApex(old), must(snapshot.ParseName("a.test."))
-	if stillVerified(old, apex, keysOf(old, apex))[name] == nil || stillVerified(old, apex, keysOf(next, apex))[name] != nil {
-		t.Error("a name is not checked again just if a key was added that one of its signatures names")
 	}
 }

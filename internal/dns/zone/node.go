@@ -2,6 +2,7 @@ package zone
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/miekg/dns"
@@ -18,17 +19,50 @@ type node struct {
 	hidden  bool // it is below a cut or a DNAME record, as glue is, or outside the zone
 }
 
-// hides reports whether the names below n are hidden by n's own records.
-func (n node) hides() bool { return n.cut || has(n.records, dns.TypeDNAME) }
+// A view is a well-formed signed zone, with what its apex says of all its names.
+type view struct {
+	snapshot *snapshot.Snapshot
+	apex     snapshot.Name
+	keys     []key
+	chain    chain
+	moved    bool // the apex has a DNAME record
+}
+
+func viewOf(s *snapshot.Snapshot) view {
+	apex := FindApex(s)
+	records := s.Lookup(apex)
+	return view{s, apex, keysOf(s, apex), chainAt(records), has(records, dns.TypeDNAME)}
+}
+
+// above yields the names between a name of the zone and the apex.
+func (v view) above(name snapshot.Name) iter.Seq[snapshot.Name] {
+	return func(yield func(snapshot.Name) bool) {
+		for above := name.Parent(); len(above) > len(v.apex) && yield(above); {
+			above = above.Parent()
+		}
+	}
+}
+
+func (v view) lookup(name snapshot.Name) node { return v.node(name, v.snapshot.Lookup(name)) }
+
+func (v view) node(name snapshot.Name, records []snapshot.Record) node {
+	n := node{name, records, name != v.apex && has(records, dns.TypeNS), !name.Within(v.apex) || v.moved && name != v.apex}
+	for above := range v.above(name) {
+		n.hidden = n.hidden || hidesBelow(v.snapshot.Lookup(above))
+	}
+	return n
+}
+
+// hidesBelow reports whether the records of a name, other than the apex, hide the names below it.
+func hidesBelow(records []snapshot.Record) bool {
+	return has(records, dns.TypeNS) || has(records, dns.TypeDNAME)
+}
 
 // answers reports whether the zone answers for n from records of its own.
 func (n node) answers() bool {
 	own := func(r snapshot.Record) bool { return r.Type != dns.TypeNSEC3 && r.Type != dns.TypeRRSIG }
 	return !n.hidden && len(n.records) > 0 && (!has(n.records, dns.TypeNSEC3) || slices.ContainsFunc(n.records, own))
 }
-
-// optional reports whether opt-out may leave n out, for all that its own records say.
-func (n node) optional() bool { return !n.answers() || n.cut && !has(n.records, dns.TypeDS) }
 
 // types lists the types for which the zone answers at n, less the proofs.
 func (n node) types() (types []uint16) {
@@ -65,19 +99,15 @@ func (n node) checkLinks(c chain, links []link) error {
 	return nil
 }
 
-// spares returns those NSEC and NSEC3 records of n that are not in chain c, with their signatures.
-// A signer leaves them below a new delegation, and has them while it builds a chain or takes one down.
-func (n node) spares(c chain) (spares []snapshot.Record) {
-	for _, rrtype := range []uint16{dns.TypeNSEC, dns.TypeNSEC3} {
-		used := slices.ContainsFunc(n.records, func(r snapshot.Record) bool {
-			of, _ := chainOf(r)
-			return r.Type == rrtype && of == c && !(n.hidden && c == nsec)
-		})
-		for _, r := range n.records {
-			if !used && (r.Type == rrtype || r.Covers() == rrtype && has(n.records, rrtype)) {
-				spares = append(spares, r)
-			}
+// signers yields the key that each of n's signatures names, whether or not the signature is needed.
+func (n node) signers(yield func(keyID) bool) {
+	for _, r := range n.records {
+		if r.Type == dns.TypeRRSIG && !yield(rrsig(r.Data).keyID()) {
+			return
 		}
 	}
-	return spares
+}
+
+func (n node) rrset(rrtype uint16) []snapshot.Record {
+	return slices.DeleteFunc(slices.Clone(n.records), func(r snapshot.Record) bool { return r.Type != rrtype })
 }

@@ -12,21 +12,15 @@ import (
 
 // This file is how one signed zone may follow another, each of which verifies. It reads only the names that differ.
 
-// A keyName is how a signature names its key.
-type keyName struct {
-	algorithm uint8
-	tag       uint16
-}
-
 // A keyring holds the public keys of one version of a zone. Two can have one name.
-type keyring map[keyName][]string
+type keyring map[keyID][]string
 
 func keyringOf(s *snapshot.Snapshot) keyring {
 	ring, apex := keyring{}, FindApex(s)
 	for _, r := range s.Lookup(apex) {
 		rr, _ := RR(apex, r)
 		if k, ok := rr.(*dns.DNSKEY); ok && k.Flags&dns.REVOKE == 0 {
-			name := keyName{k.Algorithm, k.KeyTag()}
+			name := idOf(k.Algorithm, k.KeyTag())
 			ring[name] = append(ring[name], k.PublicKey)
 		}
 	}
@@ -34,8 +28,8 @@ func keyringOf(s *snapshot.Snapshot) keyring {
 }
 
 // shared returns the test of whether a name is that of a key in both rings.
-func (ring keyring) shared(other keyring) func(keyName) bool {
-	return func(name keyName) bool {
+func (ring keyring) shared(other keyring) func(keyID) bool {
+	return func(name keyID) bool {
 		return slices.ContainsFunc(ring[name], func(key string) bool { return slices.Contains(other[name], key) })
 	}
 }
@@ -66,7 +60,7 @@ func (recent RecentKeys) After(old, next *snapshot.Snapshot, now time.Time) Rece
 }
 
 // cachedBy returns when all resolvers will have one of the ring's keys that have those names.
-func (recent RecentKeys) cachedBy(ring keyring, names []keyName) time.Time {
+func (recent RecentKeys) cachedBy(ring keyring, names []keyID) time.Time {
 	var times []time.Time
 	for _, name := range names {
 		for _, key := range ring[name] {
@@ -78,7 +72,7 @@ func (recent RecentKeys) cachedBy(ring keyring, names []keyName) time.Time {
 
 // A signing is what the zone's keys have done for one RRset.
 type signing struct {
-	by    []keyName // the keys whose signatures have not expired
+	by    []keyID   // the keys whose signatures have not expired
 	until time.Time // when the last signature expires, or zero if there is none
 }
 
@@ -87,7 +81,7 @@ func (ring keyring) signing(records []snapshot.Record, rrtype uint16, now time.T
 		if r.Covers() != rrtype {
 			continue
 		}
-		name, expiry := keyName{r.Data[2], be.Uint16(r.Data[16:])}, time.Unix(int64(be.Uint32(r.Data[8:])), 0).UTC()
+		name, expiry := rrsig(r.Data).keyID(), time.Unix(int64(rrsig(r.Data).expiry()), 0).UTC()
 		if ring[name] == nil {
 			continue
 		}
@@ -113,7 +107,7 @@ func CheckSuccession(old, next *snapshot.Snapshot, recent RecentKeys, now time.T
 	} else if recent.cachedBy(oldKeys, signers).After(now) {
 		recent = nil // the zone relies on them already, as when it is first signed
 	}
-	inBoth := oldKeys.shared(newKeys)
+	after, inBoth := viewOf(next), oldKeys.shared(newKeys)
 	for d := range snapshot.Differences(old, next) {
 		for i, r := range d.New {
 			if i > 0 && r.Type == d.New[i-1].Type {
@@ -126,30 +120,16 @@ func CheckSuccession(old, next *snapshot.Snapshot, recent RecentKeys, now time.T
 				fault = fmt.Sprintf("would have only signatures that expired by %s: check the signer's clock, and that this is its newest zone", is.until.Format(time.RFC3339))
 			case is.by == nil || r.Type == dns.TypeDNSKEY || r.Type == dns.TypeCDS || r.Type == dns.TypeCDNSKEY: // the last three go by [Vouches]
 			case !slices.ContainsFunc(is.by, inBoth):
-				fault = fmt.Sprintf("would be signed only by the new key %d, which resolvers have not cached: publish a key a DNSKEY TTL before it signs alone", is.by[0].tag)
+				fault = fmt.Sprintf("would be signed only by the new key %d, which resolvers have not cached: publish a key a DNSKEY TTL before it signs alone", is.by[0].tag())
 			case recent.cachedBy(newKeys, is.by).After(now):
-				fault = fmt.Sprintf("would be signed only by the key %d, which some resolvers lack until %s: wait, or sign with the old key too", is.by[0].tag, recent.cachedBy(newKeys, is.by).UTC().Format(time.RFC3339))
+				fault = fmt.Sprintf("would be signed only by the key %d, which some resolvers lack until %s: wait, or sign with the old key too", is.by[0].tag(), recent.cachedBy(newKeys, is.by).UTC().Format(time.RFC3339))
 			case was.by != nil && !slices.ContainsFunc(was.by, inBoth):
-				fault = fmt.Sprintf("are in caches with a signature only by the key %d, which would be gone: keep a key for the zone's longest TTL after it has signed alone", was.by[0].tag)
+				fault = fmt.Sprintf("are in caches with a signature only by the key %d, which would be gone: keep a key for the zone's longest TTL after it has signed alone", was.by[0].tag())
 			}
-			if fault != "" && answersFor(next, apex, d.Name, r.Type) {
+			if fault != "" && slices.Contains(after.node(d.Name, d.New).signed(), r.Type) { // signers leave old signatures on what is hidden
 				return fmt.Errorf("the %v records of %v %s", dns.Type(r.Type), d.Name, fault)
 			}
 		}
 	}
 	return nil
-}
-
-// answersFor reports whether no delegation or DNAME record hides an RRset. Signers leave old signatures on what is hidden.
-func answersFor(s *snapshot.Snapshot, apex, name snapshot.Name, rrtype uint16) bool {
-	at := func(name snapshot.Name) node {
-		records := s.Lookup(name)
-		return node{name: name, records: records, cut: name != apex && has(records, dns.TypeNS)}
-	}
-	n := at(name)
-	for !n.hidden && len(name) > len(apex) {
-		name = name.Parent()
-		n.hidden = at(name).hides()
-	}
-	return slices.Contains(n.signed(), rrtype)
 }

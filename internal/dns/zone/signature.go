@@ -24,8 +24,9 @@ type rrsig []byte
 
 const signerAt = 18
 
-func (s rrsig) algorithm() uint8 { return s[2] }
-func (s rrsig) tag() uint16      { return be.Uint16(s[16:]) }
+func (s rrsig) keyID() keyID      { return idOf(s[2], be.Uint16(s[16:])) }
+func (s rrsig) expiry() uint32    { return be.Uint32(s[8:]) }
+func (s rrsig) inception() uint32 { return be.Uint32(s[12:]) }
 
 // isMadeFor reports whether s counts the labels of its owner, less the star of a wildcard. With
 // fewer it is a wildcard's, which verifies at any name below, and a validator then wants proof that the name is absent.

@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -155,19 +156,20 @@ func (b bench) bogus(s *snapshot.Snapshot) (questions []string) {
 
 // follow checks that each version that a signer has made passes after the one before, and that Unbound validates what it is given of it.
 func (b bench) follow(versions ...*snapshot.Snapshot) {
-	var last *snapshot.Snapshot
+	var last *Verified
 	for i, s := range versions {
-		if err := Verify(s, last); err != nil {
+		v, err := last.Next(s)
+		if err := cmp.Or(err, plainVerify(s)); err != nil {
 			b.Errorf("version %d is refused: %v", i, err)
 			continue
 		}
-		if last != nil && !Vouches(last, s) {
+		if last != nil && (!Vouches(last.snapshot, s) || CheckEntryKept(last.snapshot, s) != nil) {
 			b.Errorf("the keys before version %d do not vouch for it", i)
 		}
-		if questions := b.bogus(must(Served(s))); questions != nil {
+		if questions := b.bogus(must(v.Served())); questions != nil {
 			b.Errorf("version %d passes, but Unbound fails for %q", i, questions)
 		}
-		last = s
+		last = v
 	}
 }
 

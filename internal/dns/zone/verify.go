@@ -1,10 +1,8 @@
 package zone
 
 import (
-	"fmt"
-	"math"
+	"cmp"
 	"slices"
-	"time"
 
 	"github.com/miekg/dns"
 
@@ -42,105 +40,59 @@ func SealsOf(s *snapshot.Snapshot) Seals {
 	return Seals{has(records, dns.TypeDNSKEY) && has(records, dns.TypeRRSIG), has(records, dns.TypeZONEMD)}
 }
 
-// Verify returns an error if s has a ZONEMD record that does not match it, or is signed
-// and has a missing or false signature or a broken chain of NSEC or NSEC3 records. It
-// ignores the dates of signatures: see [Inception] and [Expiry], and also [Uncheckable].
+// A Verified is a zone that has passed, with the indexes by which another can be checked at the cost of their
+// difference. It is immutable. A nil one stands for the empty zone, so the whole check is the same code as any other.
+type Verified struct {
+	view
+	tables [tables]*tally // all nil unless the zone has DNSSEC
+	// uncovered has the names, by their hashes, that lack an NSEC3 record outside any opt-out span.
+	// They may, since their parents lack one too. Only a zone that mixes both kinds of span has any.
+	uncovered map[string]snapshot.Name
+	read      int
+}
+
+// Next returns an error if s has a ZONEMD record that does not match it, or is signed and has a missing or false
+// signature or a broken chain of NSEC or NSEC3 records. It ignores the dates of signatures: see [Verified.Inception] and
+// [Verified.Expiry], and also [Uncheckable].
 //
-// verified is nil, or any snapshot that has passed; signatures that are the same in
-// both are not checked again, and a key-signing key must go on signing. An unsigned zone passes in constant time.
+// Whether s passes does not depend on v, but the cost does. It follows their difference, and large work uses all
+// cores. All names are read for a ZONEMD record, and as [step.bearsOnAll] says. An unsigned zone passes in constant time.
+func (v *Verified) Next(s *snapshot.Snapshot) (*Verified, error) {
+	next, err := v.advance(s, false)
+	if err != nil || !SealsOf(s).ZONEMD {
+		return next, err
+	}
+	if err := cmp.Or(next.checkSpares(), verifyDigest(s, FindApex(s))); err != nil {
+		return nil, err
+	}
+	next.read += s.Size()
+	return next, nil
+}
+
+// Recall is [Verified.Next] for a snapshot that is known to have passed. It checks no signature and no digest.
+func (v *Verified) Recall(s *snapshot.Snapshot) (*Verified, error) { return v.advance(s, true) }
+
+func (v *Verified) advance(s *snapshot.Snapshot, trusted bool) (*Verified, error) {
+	switch seals := SealsOf(s); {
+	case seals.Any() && s.Check() != nil:
+		return nil, s.Check()
+	case !seals.DNSSEC:
+		return &Verified{view: view{snapshot: s}}, nil
+	}
+	return v.stepTo(viewOf(s), trusted)
+}
+
+// Read returns how many bytes of records were read to make v.
+func (v *Verified) Read() int { return v.read }
+
+// Verify is [Verified.Next] and [CheckEntryKept], for one who keeps no indexes. verified is nil, or a snapshot that has passed.
 func Verify(s, verified *snapshot.Snapshot) error {
-	apex, seals := FindApex(s), SealsOf(s)
-	if seals.Any() && s.Check() != nil {
-		return s.Check()
+	verified = cmp.Or(verified, snapshot.Empty())
+	v, _ := (*Verified)(nil).Recall(verified) // if that fails, all of s is checked
+	if _, err := v.Next(s); err != nil {
+		return err
 	}
-	if seals.DNSSEC {
-		if err := verifyDNSSEC(s, verified, apex); err != nil {
-			return err
-		}
-	}
-	if seals.ZONEMD {
-		return verifyDigest(s, apex)
-	}
-	return nil
-}
-
-// Expiry returns when the first RRset of a signed zone loses its last signature, or
-// the zero time if the zone is not signed. It reads all of a signed zone.
-func Expiry(s *snapshot.Snapshot) (first time.Time) {
-	if !SealsOf(s).DNSSEC {
-		return first
-	}
-	for _, records := range s.All() {
-		first = Sooner(first, ExpiryOf(records))
-	}
-	return first
-}
-
-// ExpiryOf is [Expiry] for some records of one name.
-func ExpiryOf(records []snapshot.Record) (first time.Time) {
-	last := map[uint16]int64{}
-	for _, r := range records {
-		if r.Type == dns.TypeRRSIG && r.Check() == nil {
-			last[r.Covers()] = max(last[r.Covers()], int64(be.Uint32(r.Data[8:])))
-		}
-	}
-	seconds := int64(math.MaxInt64)
-	for _, t := range last {
-		seconds = min(seconds, t)
-	}
-	if len(last) == 0 {
-		return first
-	}
-	return time.Unix(seconds, 0).UTC()
-}
-
-// Inception returns when the last RRset of a signed zone gets its first valid signature, of those that have
-// not expired by now; or the zero time if the zone is not signed. It reads all of a signed zone.
-func Inception(s *snapshot.Snapshot, now time.Time) time.Time {
-	if !SealsOf(s).DNSSEC {
-		return time.Time{}
-	}
-	var last uint32
-	first := map[uint16]uint32{}
-	for _, records := range s.All() {
-		clear(first)
-		for _, r := range records {
-			if r.Type != dns.TypeRRSIG || r.Check() != nil || int64(be.Uint32(r.Data[8:])) < now.Unix() {
-				continue
-			}
-			if earlier, found := first[r.Covers()]; !found || be.Uint32(r.Data[12:]) < earlier {
-				first[r.Covers()] = be.Uint32(r.Data[12:])
-			}
-		}
-		for _, t := range first {
-			last = max(last, t)
-		}
-	}
-	return time.Unix(int64(last), 0).UTC()
-}
-
-// ExpiresSoon is how long before its expiry a signature is worth a warning. It is the
-// TTL of a delegation in the root zone, for which a cache may keep one.
-const ExpiresSoon = 48 * time.Hour
-
-// ExpiryWarning returns what to say of an expiry, or "" if it is far off.
-func ExpiryWarning(expiry, now time.Time) string {
-	if expiry.IsZero() || expiry.Sub(now) > ExpiresSoon {
-		return ""
-	}
-	verb := "expire"
-	if expiry.Before(now) {
-		verb = "expired"
-	}
-	return fmt.Sprintf("some DNSSEC signatures %s at %s, and validating resolvers refuse those: sign the zone again", verb, expiry.Format(time.RFC3339))
-}
-
-// Sooner returns the earlier of two expiries, of which the zero time is never.
-func Sooner(a, b time.Time) time.Time {
-	if a.IsZero() || !b.IsZero() && b.Before(a) {
-		return b
-	}
-	return a
+	return CheckEntryKept(verified, s)
 }
 
 func has(records []snapshot.Record, rrtype uint16) bool {

@@ -97,13 +97,14 @@ func TestZonesThatLdnsHasSigned(t *testing.T) {
 
 func TestARingMustTakeInEveryOwnerInOrder(t *testing.T) {
 	for order, closes := range map[string]bool{"a": true, "abc": true, "acb": false, "ab c": false, "ac bd": false} {
-		r := ring{}
+		name := func(letter byte) string { return strings.TrimPrefix(string(letter)+".test.", "a.") }
+		text := "test. 0 SOA a. b. 1 1 1 1 1\n"
 		for _, cycle := range strings.Fields(order) {
 			for i := range cycle {
-				r[must(snapshot.ParseName(cycle[i:i+1]))] = []link{{next: must(snapshot.ParseName(string(cycle[(i+1)%len(cycle)])))}}
+				text += name(cycle[i]) + " 0 NSEC " + name(cycle[(i+1)%len(cycle)]) + map[byte]string{'a': " SOA"}[cycle[i]] + " NSEC\n"
 			}
 		}
-		if err := r.closes(nsec, "\x01a\x00"); (err == nil) != closes {
+		if _, err := nothingVerified.stepTo(viewOf(must(Load(strings.NewReader(text), "ring"))), true); (err == nil) != closes {
 			t.Errorf("%s: %v", order, err)
 		}
 	}
@@ -111,10 +112,10 @@ func TestARingMustTakeInEveryOwnerInOrder(t *testing.T) {
 
 func BenchmarkVerifyTheRootZone(b *testing.B) {
 	s := must(LoadFile(slices.Max(rootZones(b))))
-	for name, verified := range map[string]*snapshot.Snapshot{"all": nil, "known": s} {
+	for name, verified := range map[string]*Verified{"all": nil, "known": must(nothingVerified.Next(s))} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				must(0, Verify(s, verified))
+				must(verified.Next(s))
 			}
 		})
 	}

@@ -155,7 +155,7 @@ type Replica struct {
 	poll      poll                      // of the witnesses, about this replica
 	evidence  evidence                  // against this authority; only what has been verified
 	keys      []*signer                 // Key, and NextKey if there is one
-	expiry    expiry                    // of the zone's signatures
+	dnssec    dnssec                    // the zone's signatures
 	version   directory.Switch          // of the protocol
 	others    []core.Peer               // the other replicas, as of the last chores
 	budget    *budget.Budget            // what each peer may still ask
@@ -399,7 +399,7 @@ func (r *Replica) chores() {
 	r.noteTokens()
 	r.askSafe()
 	r.tendVersion()
-	r.watchExpiry()
+	r.watchDNSSEC()
 	if r.leading != nil {
 		r.tendOffers()
 		r.considerTransfer()

@@ -6,7 +6,7 @@ import (
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority/fsm"
-	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/snapshot"
 )
@@ -27,6 +27,8 @@ func (r gated) Ahead() (*snapshot.Snapshot, []*fsm.Change) {
 func (r gated) Data(c *fsm.Change) []byte { return fsm.Queue{Load: r.blobs.get}.Data(c) }
 
 func (r gated) State() *fsm.State { return r.state }
+
+func (r gated) Watch() *gate.Watch { return &r.dnssec.watch }
 
 func (r gated) Decided(c *fsm.Change) bool {
 	_, _, known := r.receipt(c.ID)
@@ -78,34 +80,19 @@ func (r *Replica) checkDraft(top, tip *ledger.Tip, changes []*fsm.Change) error 
 	return err
 }
 
-// expiry is when the published zone's first signature expires.
-type expiry struct {
-	first    time.Time     // zero if the zone is not signed
-	of       snapshot.Hash // the root of the snapshot that was last read for it
-	readAt   time.Time     // no other is read before this
-	job      *disk.Job     // nil unless one is being read
-	found    *time.Time    // belongs to the job
-	warnedAt time.Time     // of the last warning, which comes once an hour at most
+// dnssec is what a replica knows of the signatures in the published zone.
+type dnssec struct {
+	watch    gate.Watch // verifies them
+	warnedAt time.Time  // of the last warning of their expiry, which comes once an hour at most
 }
 
-// watchExpiry reads a signed zone that has changed, at most every 10 s, and warns each hour.
-func (r *Replica) watchExpiry() {
-	e, s := &r.expiry, r.head.Snapshot
-	if e.job == nil && s.Root() != e.of && !r.now.Before(e.readAt) {
-		found := new(time.Time)
-		e.of, e.readAt, e.found = s.Root(), r.now.Add(10*time.Second), found
-		if !zone.SealsOf(s).DNSSEC {
-			e.first, e.readAt = time.Time{}, r.now
-		} else {
-			e.job = r.config.FS.Background(func() { *found = zone.Expiry(s) })
-		}
-	}
-	if e.job != nil && e.job.Done() {
-		e.first, e.job = *e.found, nil
-	}
-	if e.warnedAt.IsZero() || r.now.Sub(e.warnedAt) >= time.Hour {
-		if warning := zone.ExpiryWarning(e.first, r.env.Clock.Wall()); warning != "" {
-			e.warnedAt = r.now
+// watchDNSSEC keeps the replica ready to judge a signed zone, and warns each hour of its expiry.
+func (r *Replica) watchDNSSEC() {
+	s := &r.dnssec
+	s.watch.Tend(r.config.FS, r.config.Policy, r.head.Snapshot, r.now)
+	if s.warnedAt.IsZero() || r.now.Sub(s.warnedAt) >= time.Hour {
+		if warning := zone.ExpiryWarning(s.watch.Expiry(), r.env.Clock.Wall()); warning != "" {
+			s.warnedAt = r.now
 			r.env.Log.Warn(warning)
 		}
 	}

@@ -17,7 +17,7 @@ import (
 // A state is the zone after some changes, with what the rules must know of its past.
 type state struct {
 	snapshot *snapshot.Snapshot // the zone
-	verified snapshot.Hash      // the root of the last snapshot that passed [zone.Verify]
+	verified *zone.Verified     // this zone or an earlier one, by whose difference signatures are checked; or nil
 	average  fsm.Average        // of its number of delegations, for the hourly limit on removals
 	recent   zone.RecentKeys    // of those that this gate has taken since the last forced change
 	now      time.Time          // when a change was last given to the background; zero if that is not known
@@ -25,14 +25,15 @@ type state struct {
 
 // An examination is all of a verdict that takes time: one change, tried on one state.
 type examination struct {
-	policy  Policy             // off, if the change is forced
-	base    *snapshot.Snapshot // the zone before the change
-	tried   *snapshot.Prepared // the change, applied to base
-	weight  int                // the bytes of the records that it touches
-	lost    losses             // by the zone
-	settled []byte             // the change with the TTLs that it left open, or nil if it goes into the log as it came
-	validAt time.Time          // the inception of the result, if its signatures are checked
-	err     error              // the reason to refuse it, or nil
+	policy   Policy             // off, if the change is forced
+	base     *snapshot.Snapshot // the zone before the change
+	tried    *snapshot.Prepared // the change, applied to base
+	weight   int                // the bytes of the records that it touches
+	lost     losses             // by the zone
+	settled  []byte             // the change with the TTLs that it left open, or nil if it goes into the log as it came
+	verified *zone.Verified     // the result, if its signatures have passed
+	validAt  time.Time          // its inception, if that is still to come
+	err      error              // the reason to refuse it, or nil
 }
 
 // quickWeight is the most that a change may take and touch to be examined while the
@@ -108,12 +109,13 @@ func (x *examination) verify(work core.Work, s state, quick bool) error {
 	if quick {
 		return errSlow
 	}
-	work.Charge(core.Checking, next.Size())
-	x.validAt = zone.Inception(next, s.now)
-	if s.verified == x.base.Root() {
-		return cmp.Or(checkSeals(x.base, next, x.base), checkSuccession(x.base, next, s.recent, s.now))
+	verified, err := checkSeals(x.base, next, s.verified)
+	if err != nil {
+		return err
 	}
-	return cmp.Or(checkSeals(x.base, next, nil), checkSuccession(x.base, next, s.recent, s.now))
+	work.Charge(core.Checking, verified.Read())
+	x.verified, x.validAt = verified, verified.Inception(s.now)
+	return checkSuccession(x.base, next, s.recent, s.now)
 }
 
 // settle returns a change after [zone.SettleTTLs], or nil if that does not alter it. A large
@@ -161,12 +163,14 @@ func (x *examination) decide(work core.Work, s state, now time.Time) (state, err
 			return s, err
 		}
 		if next.Root() != old.Root() { // or else it has not been verified
-			s.verified = next.Root()
+			s.verified = x.verified
 		}
+	} else if next.Root() != old.Root() {
+		s.verified = nil // the watch will verify what was forced
 	}
 	if x.policy.Off {
 		s.recent = nil
-	} else if !x.validAt.IsZero() {
+	} else if x.verified != nil {
 		s.recent = s.recent.After(old, next, now)
 	}
 	if s.snapshot = next; next.Delegations() != old.Delegations() {
@@ -250,10 +254,11 @@ func (p Policy) CheckZone(work core.Work, changes []byte, now time.Time) error {
 	if zone.Uncheckable(s) {
 		return errors.New(uncheckable + ", or turn the policy off")
 	}
-	if err := zone.Verify(s, nil); err != nil {
+	verified, err := (*zone.Verified)(nil).Next(s)
+	if err != nil {
 		return fmt.Errorf("it is signed, and does not verify: %w. Use the file as its signer made it, or turn the policy off", err)
 	}
-	if validAt := zone.Inception(s, now); validAt.Sub(now) > maxEarly {
+	if validAt := verified.Inception(now); validAt.Sub(now) > maxEarly {
 		return fmt.Errorf("some records have no signature that is valid before %s: set the clocks right, or turn the policy off", validAt.Format(time.RFC3339))
 	}
 	return nil

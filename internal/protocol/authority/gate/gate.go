@@ -37,6 +37,8 @@ type Log interface {
 	State() *fsm.State
 	// Decided reports whether a committed entry has taken a change with c's ID, or refused c.
 	Decided(c *fsm.Change) bool
+	// Watch returns that of the replica.
+	Watch() *Watch
 	// MayFollow reports whether a change may make next of old now. If not, it must wait.
 	MayFollow(old, next *snapshot.Snapshot) bool
 }
@@ -147,7 +149,7 @@ func (g *Gate) Wake() (again bool) {
 	for ; len(g.waiting) > 0 && budget > 0 && !g.halting; g.waiting = g.waiting[1:] {
 		budget -= g.tryQuickly(g.waiting[0])
 	}
-	for ; len(g.slow) > 0 && g.job == nil; g.slow = g.slow[1:] {
+	for ; len(g.slow) > 0 && g.job == nil && g.borrowVerified(g.slow[0]); g.slow = g.slow[1:] {
 		g.trySlowly(g.slow[0])
 	}
 	return budget <= 0 || g.job != nil && g.job.Done()
@@ -267,6 +269,9 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 	if g.fitsInAnyOrder(next.snapshot) && g.log.MayFollow(g.snapshot, next.snapshot) && g.log.Propose(w.Change) {
 		g.ceiling += max(0, next.snapshot.Size()-g.snapshot.Size())
 		g.state, g.proposed[w.ID] = next, true
+		if x.verified != nil {
+			g.log.Watch().pass(x.tried.Result().Root())
+		}
 	}
 }
 

@@ -26,6 +26,7 @@ type bench struct {
 	verdicts  []string // the keys of the changes, with "no " before those that were refused
 	keys      map[[16]byte]string
 	work      []func()
+	watch     Watch
 }
 
 func newBench(published *snapshot.Snapshot) *bench {
@@ -37,6 +38,7 @@ func newBench(published *snapshot.Snapshot) *bench {
 func (b *bench) Ahead() (*snapshot.Snapshot, []*fsm.Change) { return b.published, b.state.Backlog }
 func (b *bench) Data(c *fsm.Change) []byte                  { return c.Data }
 func (b *bench) State() *fsm.State                          { return b.state }
+func (b *bench) Watch() *Watch                              { return &b.watch }
 
 func (b *bench) Propose(entry fsm.Entry) bool {
 	switch e := entry.(type) {

@@ -187,24 +187,28 @@ func checkResult(next *snapshot.Snapshot) error {
 	return nil
 }
 
-// checkSeals refuses a zone that validating resolvers would. verified is as for [zone.Verify].
-func checkSeals(old, next, verified *snapshot.Snapshot) error {
+// checkSeals refuses a zone that validating resolvers would. It checks the difference from good, which may be nil.
+func checkSeals(old, next *snapshot.Snapshot, good *zone.Verified) (*zone.Verified, error) {
 	was, is := zone.SealsOf(old), zone.SealsOf(next)
 	switch {
 	case was.DNSSEC && !is.DNSSEC:
-		return errors.New("the zone would lose its DNSSEC keys or their signatures, and validating resolvers would fail" + orForce)
+		return nil, errors.New("the zone would lose its DNSSEC keys or their signatures, and validating resolvers would fail" + orForce)
 	case was.ZONEMD && !is.ZONEMD:
-		return errors.New("the zone would lose its ZONEMD record, which resolvers may insist on" + orForce)
+		return nil, errors.New("the zone would lose its ZONEMD record, which resolvers may insist on" + orForce)
 	case zone.Uncheckable(next) && !zone.Uncheckable(old): // after that, it goes on like an unsigned one
-		return errors.New(uncheckable + orForce)
+		return nil, errors.New(uncheckable + orForce)
 	}
-	if err := zone.Verify(next, verified); err != nil {
-		return fmt.Errorf("the zone is signed, and would not verify: %w. Make the change in the zone's signer, and send all that it signs"+orForce, err)
+	verified, err := good.Next(next)
+	if err == nil {
+		err = zone.CheckEntryKept(old, next)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the zone is signed, and would not verify: %w. Make the change in the zone's signer, and send all that it signs"+orForce, err)
 	}
 	if was.DNSSEC && !zone.Vouches(old, next) {
-		return errors.New("no present key signs the new DNSKEY records, so resolvers could not trust them: publish a new key before it is used, and have a key-signing key sign" + orForce)
+		return nil, errors.New("no present key signs the new DNSKEY records, so resolvers could not trust them: publish a new key before it is used, and have a key-signing key sign" + orForce)
 	}
-	return nil
+	return verified, nil
 }
 
 // checkInception refuses signatures that are not valid yet, unless the time is not known.

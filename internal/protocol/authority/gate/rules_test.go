@@ -113,7 +113,7 @@ func TestWhatIsRefusedAndWhatForceOverrides(t *testing.T) {
 		{inDSA(1), to(inDSA(1), inDSA(2)), "", true},
 		{plain, parse("add test. ZONEMD 1 1 1 " + strings.Repeat("00", 48)), "does not match", true},
 	} {
-		s := state{snapshot: c.on, verified: c.on.Root()}
+		s := verifiedState(c.on)
 		err := s.take(Policy{}, c.change, start)
 		if wantError(t, err, c.refusal); err != nil && (s.snapshot != c.on || strings.Contains(err.Error(), "--force") != c.forcible) {
 			t.Errorf("%q changes the zone, or gives the wrong advice: %v", c.refusal, err)
@@ -127,7 +127,7 @@ func TestWhatIsRefusedAndWhatForceOverrides(t *testing.T) {
 
 func TestASignatureThatWasBrokenByForceIsNotTakenAsVerified(t *testing.T) {
 	signed := testzone.Sign(testzone.New(3), 1)
-	s := state{snapshot: signed, verified: signed.Root()}
+	s := verifiedState(signed)
 	wantError(t, s.take(forced, parse("add d1.test. DS 1 13 2 "+strings.Repeat("00", 32)), start), "")
 	wantError(t, s.take(Policy{}, parse("replace d2.test. NS elsewhere."), start), "d1.test.")
 	wantError(t, s.become(Policy{}, signed), "")
@@ -135,7 +135,7 @@ func TestASignatureThatWasBrokenByForceIsNotTakenAsVerified(t *testing.T) {
 
 func TestAChangeThatAltersNothingPassesAndVerifiesNothing(t *testing.T) {
 	signed := testzone.Sign(testzone.New(3), 1)
-	s := state{snapshot: signed, verified: signed.Root()}
+	s := verifiedState(signed)
 	wantError(t, s.take(forced, parse("add d1.test. DS 1 13 2 "+strings.Repeat("00", 32)), start), "")
 	wantError(t, s.take(Policy{}, parse("remove absent.test."), start), "")
 	wantError(t, s.take(Policy{}, parse("replace d2.test. NS elsewhere."), start), "d1.test.")

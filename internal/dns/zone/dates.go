@@ -1,0 +1,121 @@
+package zone
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+// A period is the time in which one signature is the earliest of an RRset's that have not expired. All are Unix seconds.
+type period struct{ inception, from, until uint32 }
+
+// periods returns those of an RRset, in order. Signatures that name no key in use count for nothing.
+func (v view) periods(n node, rrtype uint16) (periods []period) {
+	byInception := func(a, b rrsig) int { return cmp.Compare(a.inception(), b.inception()) }
+	from := int64(0)
+	for _, s := range slices.SortedStableFunc(signaturesOf(n.records, rrtype), byInception) {
+		if int64(s.expiry()) >= from && slices.ContainsFunc(v.keys, func(k key) bool { return k.id == s.keyID() && !k.revoked() }) {
+			periods, from = append(periods, period{s.inception(), uint32(from), s.expiry()}), int64(s.expiry())+1
+		}
+	}
+	return periods
+}
+
+func timesKey(times ...uint32) string {
+	key := make([]byte, 0, 12)
+	for _, t := range times {
+		key = be.AppendUint32(key, t)
+	}
+	return string(key)
+}
+
+// timeIn returns the time at that index of a [timesKey].
+func timeIn(key string, i int) time.Time {
+	return time.Unix(int64(be.Uint32([]byte(key[4*i:]))), 0).UTC()
+}
+
+// Expiry returns when the first RRset that needs a signature loses its last, or the zero time if the zone is not signed.
+func (v *Verified) Expiry() time.Time {
+	if v.tables[expiries] == nil {
+		return time.Time{}
+	}
+	return timeIn(v.tables[expiries].first, 0)
+}
+
+// Inception returns when the last RRset gets its first valid signature, of those that have
+// not expired by now. If that is not after now, it returns the zero time.
+func (v *Verified) Inception(now time.Time) (last time.Time) {
+	now = time.Unix(max(now.Unix(), 0), 0)
+	for key := range v.tables[inceptions].from(timesKey(uint32(min(now.Unix()+1, math.MaxUint32)))) {
+		if !now.Before(timeIn(key, 1)) && !now.After(timeIn(key, 2)) {
+			last = timeIn(key, 0)
+		}
+	}
+	return last
+}
+
+// Expiry is [Verified.Expiry] for a zone that need not verify. It reads all of a signed zone.
+func Expiry(s *snapshot.Snapshot) (first time.Time) {
+	if !SealsOf(s).DNSSEC || errors.Is(s.Check(), snapshot.ErrMalformed) {
+		return first
+	}
+	v := viewOf(s)
+	for name, records := range s.All() {
+		n := v.node(name, records)
+		for _, rrtype := range n.signed() {
+			if periods := v.periods(n, rrtype); periods != nil {
+				first = Sooner(first, time.Unix(int64(periods[len(periods)-1].until), 0).UTC())
+			}
+		}
+	}
+	return first
+}
+
+// ExpiryOf is [Expiry] for some records of one name.
+func ExpiryOf(records []snapshot.Record) (first time.Time) {
+	last := map[uint16]int64{}
+	for _, r := range records {
+		if r.Type == dns.TypeRRSIG && r.Check() == nil {
+			last[r.Covers()] = max(last[r.Covers()], int64(be.Uint32(r.Data[8:])))
+		}
+	}
+	seconds := int64(math.MaxInt64)
+	for _, t := range last {
+		seconds = min(seconds, t)
+	}
+	if len(last) == 0 {
+		return first
+	}
+	return time.Unix(seconds, 0).UTC()
+}
+
+// ExpiresSoon is how long before its expiry a signature is worth a warning. It is the
+// TTL of a delegation in the root zone, for which a cache may keep one.
+const ExpiresSoon = 48 * time.Hour
+
+// ExpiryWarning returns what to say of an expiry, or "" if it is far off.
+func ExpiryWarning(expiry, now time.Time) string {
+	if expiry.IsZero() || expiry.Sub(now) > ExpiresSoon {
+		return ""
+	}
+	verb := "expire"
+	if expiry.Before(now) {
+		verb = "expired"
+	}
+	return fmt.Sprintf("some DNSSEC signatures %s at %s, and validating resolvers refuse those: sign the zone again", verb, expiry.Format(time.RFC3339))
+}
+
+// Sooner returns the earlier of two expiries, of which the zero time is never.
+func Sooner(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,88 @@
+package gate
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/snapshot"
+)
+
+// rereadAfter is the pause after a reading that took in the whole zone, and would again.
+const rereadAfter = 10 * time.Second
+
+// A Watch verifies the published zone in the background, by each difference. Every replica has one, so a
+// new leader's gate begins with a zone that has passed. It saves work, and no verdict depends on it.
+type Watch struct {
+	last   reading         // the newest that has ended
+	job    *disk.Job       // nil unless a zone is being read
+	next   *reading        // belongs to the job
+	of     snapshot.Hash   // the root of the snapshot whose reading began last
+	began  time.Time       // when that was
+	passed []snapshot.Hash // the roots that this replica's gate has verified, and that were not read yet; oldest first
+}
+
+type reading struct {
+	good   *zone.Verified // the last published zone that passed, or nil
+	expiry time.Time      // of the zone that was read, even if it did not pass
+	whole  bool           // it has a ZONEMD record, or did not pass
+}
+
+// Tend begins to read s, unless that has been done or must wait.
+func (w *Watch) Tend(fs disk.FS, policy Policy, s *snapshot.Snapshot, now time.Time) {
+	if w.collect(); w.job != nil || s.Root() == w.of {
+		return
+	}
+	if !zone.SealsOf(s).DNSSEC {
+		w.last, w.of = reading{}, s.Root()
+		return
+	}
+	if w.last.whole && now.Sub(w.began) < rereadAfter {
+		return
+	}
+	i := slices.Index(w.passed, s.Root())
+	next := new(w.last)
+	w.next, w.of, w.began, w.passed = next, s.Root(), now, w.passed[i+1:]
+	w.job = fs.Background(func() { next.read(s, i >= 0 || policy.Off) }) // with the policy off, only the expiry is used
+	w.collect()
+}
+
+func (r *reading) read(s *snapshot.Snapshot, trusted bool) {
+	check := r.good.Next
+	if trusted {
+		check = r.good.Recall
+	}
+	if good, err := check(s); err == nil {
+		*r = reading{good, good.Expiry(), zone.SealsOf(s).ZONEMD}
+	} else {
+		r.expiry, r.whole = zone.Expiry(s), true
+	}
+}
+
+func (w *Watch) collect() {
+	if w.job != nil && w.job.Done() {
+		w.last, w.job, w.next = *w.next, nil, nil
+	}
+}
+
+// Expiry returns when the published zone's first signature expires, or the zero time if it is not signed.
+func (w *Watch) Expiry() time.Time { return w.last.expiry }
+
+// pass spares the watch the signatures of a zone that the gate has verified.
+func (w *Watch) pass(root snapshot.Hash) {
+	w.passed = append(w.passed[max(0, len(w.passed)-maxWaiting):], root)
+}
+
+// borrowVerified gives a gate that has no verified zone that of the watch. It reports
+// false while the watch is at work, since to begin beside it would only do that work twice.
+func (g *Gate) borrowVerified(w *waiter) bool {
+	if g.verified != nil || g.policy.Off || w.Force {
+		return true
+	}
+	watch := g.log.Watch()
+	if watch.collect(); watch.job == nil {
+		g.verified = watch.last.good
+	}
+	return watch.job == nil
+}
