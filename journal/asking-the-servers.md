@@ -36,7 +36,7 @@ and only when a name gains a DNAME record. An index would cost every unsigned zo
 A hidden primary cannot force, so no registrant may be able to trip these rules ([F1021](bugs/F1021-the-gate-passed-known-outages.md)).
 
 - **Lost final dots.** To count delegations whose servers do not exist fails twice: a hoster that renames one host trips it, and `com.tld.` may well be registered. So the gate counts names whose record comes back with the zone's name appended.
-- **DS records.** "All of them" is one registrant's in a young zone. So it is a share, and five may always go.
+- **DS records.** "All of them" is one registrant's in a young zone. So, often, is a tenth of them, which we tried first. The limit is half of them, or what the rule for removals allows if that is less, and five may always go. Gains are set against losses, or one name could fill the count by going back and forth.
 - **Expiry.** Only signatures that a change brings count, and only on records for which the zone answers. A zone whose SOA record has no current signature may be followed by anything, so old root zones still replay.
 - **Rollovers.** A rule on the DNSKEY records alone cannot tell pre-publication from a swap. So each changed RRset needs a signature by a key in both versions, before and after.
 

@@ -8,6 +8,6 @@ An export without its final dots, or without its DS records, was published too.
 **Fix.** [`rollover.go`](../../internal/dns/zone/rollover.go) and [`losses.go`](../../internal/protocol/authority/gate/losses.go) compare the names that differ.
 [The journal](../asking-the-servers.md#mistakes-that-every-server-loads) has the choices.
 
-**What is left.** Only the leader that took a key knows its age, so after a change of leader the key may sign alone too soon. DS records that go in many small changes are not added up.
+**What is left** is [F1023](F1023-a-new-leader-forgets.md).
 
-**Tests.** `TestWhichSignedZoneMayFollowWhich` and `TestABadExportIsRefusedAndARegistrantsMistakeIsNot`.
+**Tests.** `TestWhichSignedZoneMayFollowWhich`, `TestLostDSRecordsAddUpOverAnHour` and `TestABadExportIsRefusedAndARegistrantsMistakeIsNot`.

@@ -419,6 +419,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1020](F1020-the-gate-passed-what-servers-refuse.md) | the gate passed what DNS servers refuse, and refused what they take | fixed |
 | [F1021](F1021-the-gate-passed-known-outages.md) | the gate passed expired signatures, a swapped key and a bad export | fixed |
 | [F1022](F1022-cosigned-and-not-served.md) | an RRset got two TTLs, and a change without a serial reached no DNS server | fixed |
+| [F1023](F1023-a-new-leader-forgets.md) | a new leader forgets a key's age, and the DS records that were lost lately | **open** |
 | [F1040](F1040-valid-signed-zones-were-refused.md) | valid signed zones were refused | fixed |
 | [F1041](F1041-spare-denial-records.md) | spare NSEC and NSEC3 records stopped the zone, or made Unbound fail | fixed |
 | [F1042](F1042-two-valid-zones-are-still-refused.md) | spare NSEC records beside ZONEMD, and a CNAME record at a hash, stop a zone | **open** |

@@ -16,11 +16,12 @@ import (
 
 // A state is the zone after some changes, with what the rules must know of its past.
 type state struct {
-	snapshot *snapshot.Snapshot // the zone
-	verified *zone.Verified     // this zone or an earlier one, by whose difference signatures are checked; or nil
-	average  fsm.Average        // of its number of delegations, for the hourly limit on removals
-	recent   zone.RecentKeys    // of those that this gate has taken since the last forced change
-	now      time.Time          // when a change was last given to the background; zero if that is not known
+	snapshot  *snapshot.Snapshot // the zone
+	verified  *zone.Verified     // this zone or an earlier one, by whose difference signatures are checked; or nil
+	average   fsm.Average        // of its number of delegations, for the hourly limit on removals
+	unsecured fsm.Average        // see [Policy.checkSecured]; it decays to 0, and counts what this gate has taken
+	recent    zone.RecentKeys    // of those that this gate has taken since the last forced change
+	now       time.Time          // when a change was last given to the background; zero if that is not known
 }
 
 // An examination is all of a verdict that takes time: one change, tried on one state.
@@ -88,7 +89,6 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 		forcible(zone.CheckRemovals(x.base, next, data)),
 		x.policy.checkRemovals(x.base, next, x.lost.removed, 0), // a zone file that was cut short should be called that
 		x.policy.checkFinalDots(x.base, x.lost),
-		x.policy.checkSecured(x.base, x.lost),
 		forcible(checkOwnServers(x.base, next)),
 		x.policy.checkForKnot(x.base, next),
 	); err != nil {
@@ -159,9 +159,12 @@ func (x *examination) decide(work core.Work, s state, now time.Time) (state, err
 	average := float64(next.Delegations()) // a forced change makes a new beginning
 	if !x.policy.Off {
 		average = averageAt(s.average, old.Delegations(), now)
-		if err := x.policy.checkRemovals(old, next, x.lost.removed, average); err != nil {
+		lately := averageAt(s.unsecured, 0, now)
+		if err := cmp.Or(x.policy.checkRemovals(old, next, x.lost.removed, average), x.policy.checkSecured(old, x.lost, lately)); err != nil {
 			return s, err
 		}
+		lately = max(0, lately+float64(x.lost.unsecured-x.lost.secured))
+		s.unsecured = fsm.Average{Millionths: int64(lately * 1e6), Time: now.UnixMilli()}
 		if next.Root() != old.Root() { // or else it has not been verified
 			s.verified = x.verified
 		}
@@ -169,7 +172,7 @@ func (x *examination) decide(work core.Work, s state, now time.Time) (state, err
 		s.verified = nil // the watch will verify what was forced
 	}
 	if x.policy.Off {
-		s.recent = nil
+		s.recent, s.unsecured = nil, fsm.Average{}
 	} else if x.verified != nil {
 		s.recent = s.recent.After(old, next, now)
 	}

@@ -14,6 +14,7 @@ import (
 type losses struct {
 	removed   int // they are no longer delegated
 	unsecured int // they stay delegated, and lose all their DS records
+	secured   int // they gain their first DS records, which makes up for as many
 	undotted  int // a record comes back with the zone's name appended to the name in its data
 }
 
@@ -23,6 +24,8 @@ func (l *losses) count(d snapshot.Difference, apex snapshot.Name) {
 		l.removed++
 	case has(d.New, dns.TypeNS) && has(d.Old, dns.TypeDS) && !has(d.New, dns.TypeDS):
 		l.unsecured++
+	case !has(d.Old, dns.TypeDS) && has(d.New, dns.TypeDS):
+		l.secured++
 	}
 	if len(apex) > 1 && lostADot(d, apex) {
 		l.undotted++

@@ -11,10 +11,13 @@ import (
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testzone"
 	"halden.example/halden/snapshot"
 )
+
+var secure = "add d%d.test. DS 1 13 2 " + strings.Repeat("00", 32)
 
 // each returns a line for each of the first delegations.
 func each(count int, format string) (lines []string) {
@@ -36,9 +39,8 @@ func wantForcible(t *testing.T, p Policy, on *snapshot.Snapshot, change []byte, 
 
 func TestABadExportIsRefusedAndARegistrantsMistakeIsNot(t *testing.T) {
 	t.Parallel()
-	secure := "add d%d.test. DS 1 13 2 " + strings.Repeat("00", 32)
 	plain := testzone.Edit(testzone.New(200), "add test. 60 NS ns.nic.test.", "add ns.nic.test. A 192.0.2.1", "add example.test. NS x.")
-	many, one := testzone.Edit(plain, each(100, secure)...), testzone.Edit(plain, each(1, secure)...)
+	many, few, one := testzone.Edit(plain, each(100, secure)...), testzone.Edit(plain, each(16, secure)...), testzone.Edit(plain, each(1, secure)...)
 	undotted := testzone.Edit(plain, append(each(200, "replace d%d.test. NS ns.example.test."), "replace test. NS ns.nic.test.test.")...)
 	for _, c := range []struct {
 		on      *snapshot.Snapshot
@@ -46,8 +48,10 @@ func TestABadExportIsRefusedAndARegistrantsMistakeIsNot(t *testing.T) {
 		refusal string
 	}{
 		{many, each(100, "remove d%d.test. DS"), "from 100 of the 100"},
-		{many, each(11, "remove d%d.test. DS"), "from 11 of the 100"},
-		{many, each(10, "remove d%d.test. DS"), ""},
+		{many, each(21, "remove d%d.test. DS"), "from 21 of the 100"},
+		{many, each(20, "remove d%d.test. DS"), ""},
+		{few, each(9, "remove d%d.test. DS"), "from 9 of the 16"},
+		{few, each(8, "remove d%d.test. DS"), ""},
 		{many, each(20, "remove d%d.test."), ""},
 		{many, each(100, strings.Replace(secure, "add d%d.test. DS 1", "replace d%d.test. DS 2", 1)), ""},
 		{one, each(1, "remove d%d.test. DS"), ""},
@@ -63,6 +67,31 @@ func TestABadExportIsRefusedAndARegistrantsMistakeIsNot(t *testing.T) {
 		wantForcible(t, Policy{}.ForWholeZones(), c.on, parse(c.lines...), c.refusal)
 	}
 	wantError(t, Policy{}.CheckZone(core.Work{}, zone.FirstChanges(undotted), start), "final dot")
+}
+
+func TestLostDSRecordsAddUpOverAnHour(t *testing.T) {
+	t.Parallel()
+	s := state{snapshot: testzone.Edit(testzone.New(200), each(200, secure)...)}
+	for range 50 { // one registrant's do not
+		wantError(t, s.take(Policy{}, parse("remove d0.test. DS"), start), "")
+		wantError(t, s.take(Policy{}, parse(each(1, secure)...), start), "")
+	}
+	for _, line := range each(20, "remove d%d.test. DS") {
+		wantError(t, s.take(Policy{}, parse(line), start), "")
+	}
+	wantError(t, s.take(Policy{}, parse("remove d20.test. DS"), start), "from 21 of the 200")
+	wantError(t, s.take(Policy{}, parse("remove d21.test."), start), "")
+	wantError(t, s.take(Policy{}, parse("remove d20.test. DS"), start.Add(time.Hour)), "")
+}
+
+func TestBugANewLeaderForgetsLostDSRecords(t *testing.T) {
+	if knownbug.Open(t, "F1023") {
+		return
+	}
+	s := state{snapshot: testzone.Edit(testzone.New(200), each(200, secure)...)}
+	wantError(t, s.take(Policy{}, parse(each(20, "remove d%d.test. DS")...), start), "")
+	s = state{snapshot: s.snapshot, average: s.average} // all that [Gate.open] finds in the log
+	wantError(t, s.take(Policy{}, parse("remove d20.test. DS"), start), "from 21 of the 200")
 }
 
 func TestAFaultThatAZoneHasHoldsUpNothingElse(t *testing.T) {

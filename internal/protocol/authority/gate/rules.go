@@ -27,7 +27,7 @@ type Policy struct {
 	// journal/a-gate-in-front-of-the-log.md.
 	Off bool `toml:"off,omitempty"`
 	// RemovalPercent of the delegations may go in one change, or in one hour. As large a share may lose
-	// their DS records, or their final dots, in one change. 0 means 10.
+	// their DS records, or their final dots. 0 means 10.
 	RemovalPercent float64 `toml:"removal_percent,omitzero"`
 
 	wholeZone bool // the change at hand is the difference between two versions of the zone
@@ -159,10 +159,12 @@ func (p Policy) checkFinalDots(old *snapshot.Snapshot, lost losses) error {
 	return nil
 }
 
-// checkSecured refuses to take DNSSEC from many delegations at once.
-func (p Policy) checkSecured(old *snapshot.Snapshot, lost losses) error {
-	if limit := p.allowance(float64(old.Secured())); lost.unsecured > limit {
-		return fmt.Errorf("the change takes the DS records from %d of the %d delegations that have them, and the limit is %d: check that the export has them"+orForce, lost.unsecured, old.Secured(), limit)
+// checkSecured refuses to take DNSSEC from as many delegations as may not be removed, or from most that have it.
+// lately is how many have lost it in the last hour or so, less those that have gained it.
+func (p Policy) checkSecured(old *snapshot.Snapshot, lost losses, lately float64) error {
+	had, gone := float64(old.Secured())+lately, lost.unsecured+int(math.Round(lately))
+	if limit := min(p.allowance(float64(old.Delegations())), max(p.allowance(had), int(had/2))); lost.unsecured > 0 && gone > limit {
+		return fmt.Errorf("within an hour, the DS records would go from %d of the %.0f delegations that had them, and the limit is %d: check that the export has them"+orForce, gone, had, limit)
 	}
 	return nil
 }
