@@ -1,0 +1,24 @@
+package zone
+
+import (
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+// Whatever the gate takes, resolvers must pass on.
+func FuzzRecordData(f *testing.F) {
+	f.Add(dns.TypeNAPTR, []byte("\x00\x01\x00\x01\x01u\x00\x11!^([0-9]{1,})!\\1!\x00"))
+	f.Add(dns.TypeHTTPS, []byte("\x00\x01\x00\x00\x00\x00\x02\x00\x07\x00\x07\x00\x07/{?dns}"))
+	for rrtype := range layouts {
+		f.Add(rrtype, make([]byte, 20))
+	}
+	f.Fuzz(func(t *testing.T, rrtype uint16, data []byte) {
+		d := snapshot.Difference{Name: "\x0200\x00", New: []snapshot.Record{{Type: rrtype, Data: data}}}
+		if err := CheckName(d); err != nil && d.New[0].Check() == nil && CheckForBIND(d) == nil {
+			t.Error(err)
+		}
+	})
+}
