@@ -45,7 +45,7 @@ var scenes = map[string]scene{
 	"renewal":                  {quick, world{roster: four, numbers: 1, maxClaims: 3, renewals: true}, lodgedWhileRenewing},
 	"pipeline":                 {quick, world{roster: four, numbers: 2, maxClaims: 2, certificates: true}, adoptedPipeline | strandedDraft | lodgedOutOfOrder},
 	"pipeline-of-three-claims": {slow, world{roster: four, numbers: 2, maxClaims: 3}, adoptedPipeline | strandedDraft},
-	"pipeline-on-a-panel":      {slow, world{roster: five, numbers: 2, maxClaims: 2, maxWritten: 1, orders: refusal}, adoptedPipeline | refusalOfDrafted},
+	"pipeline-on-a-panel":      {vast, world{roster: five, numbers: 2, maxClaims: 2, maxWritten: 1, orders: refusal}, adoptedPipeline | refusalOfDrafted},
 
 	"orders":              {quick, world{roster: four, numbers: 1, maxClaims: 2, maxWritten: 1, orders: revocation | refusal}, strayBehindBar | refusalOfDrafted},
 	"hiding":              {slow, world{roster: four, numbers: 1, maxClaims: 3, maxWritten: 2, orders: refusal}, hiddenDraft | overtakenOrder},
@@ -63,7 +63,7 @@ var scenes = map[string]scene{
 	"handover-to-strangers":     {slow, world{roster: four, replaced: 3, numbers: 1, maxClaims: 2, maxWritten: 1, orders: revocation | withdrawal}, adoptedHandover | ordersCrossHandover},
 	"handover-and-three-claims": {slow, world{roster: four, replaced: 3, numbers: 1, maxClaims: 3, maxWritten: 1, orders: revocation}, adoptedHandover | ordersCrossHandover},
 	"handover-and-loss":         {slow, world{roster: four, replaced: 3, numbers: 1, maxClaims: 2, maxWritten: 1, maxLosses: 1, orders: revocation}, readmission | ordersCrossHandover},
-	"handover-and-withdrawal":   {slow, world{roster: four, replaced: 3, numbers: 1, maxClaims: 2, maxWritten: 2, orders: withdrawal}, adoptedHandover},
+	"handover-and-withdrawal":   {vast, world{roster: four, replaced: 3, numbers: 1, maxClaims: 2, maxWritten: 2, orders: withdrawal}, adoptedHandover},
 	"handover-and-hand-down":    {vast, world{roster: four, replaced: 3, standbys: 2, numbers: 1, maxClaims: 1, maxHandDowns: 1, maxWritten: 2, orders: withdrawal}, adoptedHandover},
 	"beyond-a-handover":         {vast, world{roster: four, replaced: 3, numbers: 2, maxClaims: 3, maxWritten: 3, orders: revocation}, nextRosterStamps},
 
