@@ -189,7 +189,7 @@ The checker was wrong once too. To save states it had a threshold sign in one st
 - **Late plans.** A replica gets the leader's present plan or none. Drafts, orders and claims may be late by any amount.
 - **The upgrade.**
 
-The worlds are small, and [the model's page](../model/README.md#the-authority-with-one-ballot) has their bounds. All 65 million states of 27 of them were tried, and held.
+The worlds are small, and [the model's page](../model/README.md#the-authority-with-one-ballot) has their bounds. All 64 million states of 27 of them were tried, and held.
 Two of those, `pipeline-on-a-panel` and `handover-and-withdrawal`, now get only random walks, to keep `model/check` short.
 
 ## The upgrade [r]
