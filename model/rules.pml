@@ -66,7 +66,7 @@
 
 /* ---- startrules.go ---- */
 
-#define startRules (caughtUp && heardFromSample && notSittingOut && adoptsReported && noConflictingReports)
+#define startRules (caughtUp && heardFromSample && knowsAThreshold && notSittingOut && adoptsReported && noConflictingReports)
 
 /* The head has reached every certificate heard of, and what the ledger once held. */
 #define caughtUp (head >= sample[w].told && head >= record[w].settled)
@@ -83,6 +83,15 @@
 
 /* ...and where they report two, none. */
 #define noConflictingReports ((branch & sample[w].reported & rivalsOf(sample[w].reported)) == 0)
+
+/* It has the addresses of a threshold of the roster in office. Unless the case is a SPLIT, it is given them all. */
+#define knowsAThreshold (!SPLIT || rollCallSuffices(1 + countOf(addressesOf(w, inOffice))))
+
+/* That is so many, with the liar's and its own, or all of a draw... */
+#define rollCallSuffices(known) ((known) >= 3 - 1 || (known) >= drawSize)
+
+/* ...which among three peers is no smaller. */
+#define drawSize 2
 
 /* A certificate that lists the witness past its record proves that its disk is old. */
 #define provesForgetting(n) ((n) > record[w].highest && (n) > record[w].settled)

@@ -9,6 +9,7 @@
  *	SETTLES   how often a witness may drop the votes that its ledger covers
  *	ROUNDS    how many rounds the authority may keep half signed at once
  *	SILENT    if 1, a disk that is lost comes back as an old one, and nobody says so
+ *	SPLIT     if 1, a witness has only the addresses that the authority has given it
  */
 
 /*
@@ -59,6 +60,12 @@ typedef Sample {
 	byte reported /* the contested statements among them */
 }
 Sample sample[HONEST];
+
+/* The honest peers whose addresses a witness has, as a bit for each. */
+byte addresses[HONEST];
+#define addressesOf(w, roster) (addresses[w] & ~(1 << ((roster) == OLD -> 3 : 1)))
+#define countOf(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3))
+#define tells(w) (addresses[w] | 1 << (w)) /* hearsay.go */
 
 /* What the authority holds. It shows any of this to anyone, at any time, or never. */
 byte certified, certifiedSide; /* the highest certified statement */
@@ -144,6 +151,11 @@ inline sign() {
 #endif
 	promise((released[w] & rivalsOf(asked)) == 0, "BROKEN: it has signed two statements at one number\n");
 	promise(number >= handedOver[w], "BROKEN: it has signed below a handover, so a retired roster can make that fresh\n");
+#if SPLIT
+	for (each : 0 .. HONEST - 1) {
+		promise((released[each] & rivalsOf(asked)) == 0 || (tells(each) & tells(w)) != 0, "BROKEN: rivals are signed, and no honest witness is told of both\n")
+	}
+#endif
 	handedOver[w] = (handsOver -> number : handedOver[w]);
 	released[w] = released[w] | (SILENT && started[w] > 0 -> 0 : asked);
 	if
@@ -326,6 +338,11 @@ active proctype authority() {
 			fi
 		:: d_step { restoreWithinABoot() }
 		:: sample[w].waiting -> hearSample()
+#if SPLIT
+		:: select(each : 0 .. HONEST - 1);
+			printf("witness %d is given the address of witness %d\n", w, each);
+			addresses[w] = (addresses[w] | 1 << each) & ~(1 << w)
+#endif
 #if SILENT
 		:: listedAt[w] != 0 -> d_step { checkMemory() }
 #endif

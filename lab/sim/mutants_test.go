@@ -68,6 +68,7 @@ var mutants = []mutant{
 	{"start: catch up with its own record", Thinking, twice, []edit{startRule("caughtUp")}},
 	{"start: wait for the sample", "", "enough of its sample", []edit{startRule("heardFromSample")}},
 	{"start: two thirds of it", "", "enough of its sample", []edit{returns("protocol/witness/startrules.go", "sampleSuffices", "answered > 0")}},
+	{"start: the addresses of a threshold", "", "addresses of a threshold", []edit{startRule("knowsAThreshold")}},
 	{"start: adopt what it reports", "equivocate", "sample had signed another", []edit{startRule("adoptsReported")}},
 	{"start: nothing at a disputed number", "equivocate", "sample had signed another", []edit{startRule("noConflictingReports")}},
 	{"empty disk: sit out", "wipe", "sat out", []edit{startRule("notSittingOut")}},

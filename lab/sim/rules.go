@@ -43,8 +43,9 @@ type past struct {
 	nonce    uint64
 	answered []*node
 	clocks   clocks
-	reported []stampKey // by the honest among the first that it had to wait for
-	told     uint64     // the newest certificate among those answers
+	reported []stampKey      // by the honest among the first that it had to wait for
+	told     uint64          // the newest certificate among those answers
+	located  map[string]bool // the peers whose addresses it has been sent, as far as [observer.addressesNeeded]
 }
 
 // A memory is the part of a witness's past that goes with its disk.
@@ -66,6 +67,7 @@ func (m memory) clone() memory {
 func (o *observer) starting(n *node) {
 	p := &n.past
 	p.nonce, p.answered, p.reported, p.told, p.clocks = 0, nil, nil, 0, clocks{}
+	p.located = map[string]bool{}
 	if p.wiped && p.woke == 0 {
 		p.woke, p.slowest, p.misled = unix(o.now), 0, 0
 	}
@@ -110,8 +112,13 @@ func (o *observer) delivered(from, to *node, m wire.Message) {
 	o.traceMessage(to, "hears from", from, m)
 	o.fingerprint = (o.fingerprint ^ uint64(to.time()) ^ uint64(from.id)<<48) * 0x100000001b3
 
-	answer, ok := m.(*wire.Pending)
 	p := &to.past
+	if addresses, ok := m.(*wire.Addresses); ok && p.located != nil && len(p.located) < o.addressesNeeded() {
+		for _, c := range addresses.Contacts {
+			p.located[c.Name] = true
+		}
+	}
+	answer, ok := m.(*wire.Pending)
 	if !ok || answer.Nonce != p.nonce || from.isReplica() {
 		return
 	}
@@ -139,6 +146,9 @@ func (o *observer) sampleNeeds() int {
 	return min((2*size+2)/3, (size*(o.scenario.Threshold-1)+peers-1)/max(peers, 1))
 }
 
+// addressesNeeded is the rest of a threshold, or the 8 below which no draw could be proof of a majority.
+func (o *observer) addressesNeeded() int { return min(o.scenario.Threshold-1, 8) }
+
 // slowWrite allows for the time between a witness's look at its clock and its piece.
 const slowWrite = 100 * time.Millisecond
 
@@ -159,6 +169,7 @@ func (o *observer) released(n *node, r witness.AuditEntry) {
 	require(!o.chance(o.inspections()) || o.survives(n, r), "before that was safe on its disk")
 
 	require(len(p.answered) >= o.sampleNeeds(), "before enough of its sample had answered")
+	require(len(p.located) >= o.addressesNeeded(), "without the addresses of a threshold")
 	require(r.Number > p.told, "although its sample had shown it to be published")
 	require(!slices.ContainsFunc(p.reported, func(s stampKey) bool { return s.number == r.Number && s.statement != r.Statement }),
 		"although its sample had signed another")

@@ -35,9 +35,6 @@ type book struct {
 
 	urgent, sought pace // each has its own, so that neither can starve the other
 
-	consulted core.Peer // the witness whose answer is awaited, if any: see [Client.Consult]
-	about     []string  // the names that it was asked for
-
 	visits []visit // the last maxVisits, oldest first
 }
 
@@ -116,8 +113,7 @@ func (c *Client) Meet(contacts []wire.Contact) {
 			delete(c.wanted, p)
 			continue
 		}
-		i, ok := c.roster.Index(contact.Name)
-		if !ok || !c.env.Work.Verify(c.roster.Witnesses[i].TransportKey[:], contact.Message(c.roster.Origin), contact.Signature[:]) {
+		if !Genuine(c.env.Work, c.roster, &contact) {
 			continue
 		}
 		if v := c.visitTo(p); v != nil && !known && c.wanted[p] == nil {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -32,16 +31,15 @@ type Client struct {
 	hindered bool               // see [Client.SetHindered]
 	keyless  bool               // see [Client.SetKeyless]
 
-	replicas []*replica    // never empty; those of the configuration first
-	gossip   []core.Peer   // the peers that the witness gossips with
-	asked    time.Time     // when the last new proposal came
-	answers  *budget.Share // bytes of the addresses given to other witnesses
+	replicas []*replica  // never empty; those of the configuration first
+	gossip   []core.Peer // the peers that the witness gossips with
+	asked    time.Time   // when the last new proposal came
 	book
 }
 
 // NewClient returns the client for the witness env.Self.
 func NewClient(env core.Env, config Config) *Client {
-	c := &Client{env: env, config: config, asked: env.Clock.Now(), answers: budget.NewShare(addressRate, 3*time.Second)}
+	c := &Client{env: env, config: config, asked: env.Clock.Now()}
 	c.book = book{known: map[core.Peer]wire.Contact{}, wanted: map[core.Peer]*want{}, urgent: pace{burst: urgentBurst}, turn: env.Rand.IntN(len(config.Replicas))}
 	contact := wire.Contact{Name: string(env.Self), Address: config.Address, Time: max(0, env.Clock.Wall().UnixMilli())}
 	c.hello = wire.Hello{Contact: contact, Boot: env.Rand.Uint64(), Release: wire.ReleaseCalled(env.Release), Keeps: true}
@@ -157,7 +155,7 @@ func (c *Client) keep() {
 // that was added after the witness was configured when that first speaks.
 func (c *Client) Receive(from core.Peer, m wire.Message) bool {
 	if !from.IsReplica() {
-		return c.receiveFromPeer(from, m)
+		return false
 	}
 	r := c.replica(from)
 	switch m := m.(type) {

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -239,36 +238,5 @@ func TestAWitnessThatSignsIsExpected(t *testing.T) {
 	e.hear(&wire.Hello{Contact: wire.Contact{Address: "somewhere"}}, now)
 	if e.Answered(now); !e.Expected(now) {
 		t.Error("it is taken for unable, so a handover that needs it would wait")
-	}
-}
-
-// Each of 500 liars asks a witness for a full packet of addresses as often as the budget lets it.
-func TestAWitnessGivesFewAddressesToTheGreedy(t *testing.T) {
-	n := newNetwork(40, "somewhere")
-	c, ask := n.clients[0], new(wire.Where)
-	for i := range wire.MaxWhere {
-		c.Locate(core.Witness(n.Roster, 1+i))
-		ask.Names = append(ask.Names, string(core.Witness(n.Roster, 1+i)))
-	}
-	n.Run(time.Second)
-	sent := 0
-	n.seen = func(from core.Peer, m wire.Message) {
-		if _, answer := m.(*wire.Addresses); answer && !from.IsReplica() {
-			sent += wire.CostOf(m)
-		}
-	}
-	const seconds = 20
-	for range 6 * seconds {
-		for liar := range 500 {
-			c.Receive(core.Peer(fmt.Sprint("liar", liar)), ask)
-		}
-		n.Run(time.Second / 6)
-	}
-	if sent > 300_000*seconds {
-		t.Errorf("the answers take %d bytes a second", sent/seconds)
-	}
-	before := sent
-	if c.Receive(core.Witness(n.Roster, 39), ask); sent == before {
-		t.Error("an honest peer gets no answer")
 	}
 }

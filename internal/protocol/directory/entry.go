@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"crypto/ed25519"
 	"time"
 
 	"halden.example/halden/internal/protocol/core"
@@ -26,6 +27,8 @@ type Entry struct {
 	heard    time.Time // when its last hello came
 	called   time.Time // when it was last asked for one
 	keyless  keyless   // from its last [wire.Keyless]
+
+	contactKey ed25519.PublicKey // that has signed Contact; nil if no roster lists it
 
 	// The rest is from that hello, and may be false.
 	Contact      wire.Contact // its Address is "" until the first

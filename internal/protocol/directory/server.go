@@ -26,6 +26,7 @@ type Server struct {
 	roster, next *cosign.Roster       // next is nil unless a handover is being prepared
 	entries      []*Entry             // by index in roster
 	byPeer       map[core.Peer]*Entry // the witnesses of both rosters
+	censuses     [2]census            // of roster and of next
 
 	recent   uint64      // a ledger that goes so far is caught up
 	replicas []core.Peer // the others
@@ -158,6 +159,8 @@ func (s *Server) Receive(from core.Peer, m wire.Message) bool {
 		}
 	case *wire.Where:
 		s.onWhere(from, m)
+	case *wire.AskLocated:
+		s.onAskLocated(from, m)
 	case *wire.Rally:
 		if from.IsReplica() && m.Replica == "" {
 			s.introduce(from)
@@ -186,13 +189,16 @@ func (s *Server) callIfUnknown(p core.Peer) {
 	}
 }
 
-// onHello costs one small reply at most, whatever the hello says.
+// onHello costs two checks of a signature and one small reply at most, whatever the hello says.
 func (s *Server) onHello(e *Entry, h *wire.Hello) {
 	if h.Boot == e.boot && h.Serial < e.serial {
 		return // it was overtaken, and what it says may no longer be true
 	}
 	if h.Contact != e.Contact {
 		s.env.Net.Locate(e.Peer, h.Contact.Address)
+	}
+	if h.Contact != e.Contact || e.contactKey == nil {
+		s.checkContact(e, &h.Contact)
 	}
 	e.hear(h, s.env.Clock.Now())
 	e.caughtUp = h.Head > 0 && h.Head >= s.recent
@@ -207,12 +213,18 @@ func (s *Server) onWhere(from core.Peer, m *wire.Where) {
 	if !s.pacer.Ready(pacer.Change) {
 		return
 	}
-	reply := addressesOf(m.Names, func(p core.Peer) (contact wire.Contact) {
-		if e := s.byPeer[p]; e != nil {
-			contact = e.Contact
+	reply := new(wire.Addresses)
+	for _, name := range m.Names {
+		e := s.byPeer[core.Peer(name)]
+		if e == nil || e.Contact.Address == "" {
+			continue
 		}
-		return contact
-	})
+		longer := &wire.Addresses{Contacts: append(reply.Contacts, e.Contact)}
+		if len(wire.Encode(longer)) > wire.OnePacket {
+			break // the witness asks again for the rest
+		}
+		reply = longer
+	}
 	if len(reply.Contacts) > 0 {
 		s.pacer.Send(reply, from)
 	}

@@ -120,7 +120,7 @@ func (m *Unheard) Code(c *Codec) {
 	c.Bytes((*[]byte)(&m.Witnesses), MaxWitnesses/8)
 }
 
-// Where asks a replica, or another witness, for the [Addresses] of some witnesses.
+// Where asks a replica for the [Addresses] of some witnesses.
 type Where struct{ Names []string }
 
 func (m *Where) Code(c *Codec) { c.names(&m.Names, MaxWhere) }

@@ -19,9 +19,9 @@ func (w *Witness) contradict(s *cosign.Stamp) *cosign.Evidence {
 	if s.Number <= w.head.Number {
 		return w.contradictPublished(s)
 	}
-	for _, c := range w.pool.at(s.Number) {
-		if c.Stamp.Roster == s.Roster && (c.Stamp.Root != s.Root || c.Stamp.Statement != s.Statement) {
-			return cosign.NewTwoStamps(&c.Stamp, s)
+	for _, seen := range w.stampsAt(s.Number, s.Roster) {
+		if !sameClaim(seen, s) {
+			return cosign.NewTwoStamps(seen, s)
 		}
 	}
 	return nil

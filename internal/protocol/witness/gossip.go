@@ -15,8 +15,6 @@ const (
 	// every rotateEvery turns, so that dead and dishonest ones do not last.
 	gossipPeers = 4
 	rotateEvery = 20
-	// Every seekEvery turns it also tries a peer that has never answered its sample.
-	seekEvery = 10
 
 	// alarmAfter is how long a statement may be pending before the operator hears.
 	alarmAfter = 10 * time.Second
@@ -31,6 +29,7 @@ type gossip struct {
 	head   uint64      // at the last turn
 	peers  []core.Peer // oldest first
 	cursor int         // in the sample, where the next peer is looked for
+	toured int         // counts the calls of [Witness.tour]
 
 	offsets []clockReading // the latest of each of a few peers, oldest first
 	shared  bool           // evidence has been sent to a peer in this turn
@@ -66,7 +65,7 @@ func (w *Witness) doChores(now time.Time) time.Time {
 	g.shared, g.head = false, w.head.Number
 
 	w.sendGossip()
-	w.seekTheSilent()
+	w.tour(now)
 	w.askReplicas()
 	w.tendPeerCache()
 	w.retire(now)
@@ -97,30 +96,6 @@ func (w *Witness) sendGossip() {
 			w.directory.Locate(peer)
 		}
 		w.env.Net.Send(w.view(), peer)
-	}
-}
-
-// seekTheSilent keeps looking for those of the sample who have not answered. The authority could
-// have chosen them, by keeping back their addresses, to be the far side of a split. So the witness
-// asks a peer for those as well as the replicas, and sends its view to one of them.
-func (w *Witness) seekTheSilent() {
-	g := &w.gossip
-	if g.turn%seekEvery != 0 || len(g.peers) == 0 || w.sample == nil {
-		return
-	}
-	var silent []core.Peer
-	for _, m := range w.sample.members {
-		if !m.answered {
-			silent = append(silent, m.peer)
-		}
-	}
-	if len(silent) == 0 {
-		return
-	}
-	w.env.Rand.Shuffle(len(silent), func(i, j int) { silent[i], silent[j] = silent[j], silent[i] })
-	w.directory.Consult(g.peers[w.env.Rand.IntN(len(g.peers))], silent...)
-	if i := slices.IndexFunc(silent, w.directory.Known); i >= 0 {
-		w.env.Net.Send(w.view(), silent[i])
 	}
 }
 
@@ -188,6 +163,7 @@ func (w *Witness) receiveGossip(from core.Peer, m *wire.Gossip) {
 	if e := w.contradict(&m.Stamp); !w.keepEvidence(e) {
 		w.budget.Fine(from, budget.Forgery)
 	}
+	w.noteHearsay(from, &m.Stamp)
 	switch root, known := w.rootAt(m.Published); {
 	case m.Published > w.head.Number:
 		// The peer will see that this witness is behind, and send its certificate.

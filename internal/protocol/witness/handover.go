@@ -34,8 +34,11 @@ func (w *Witness) switchRoster(roster *cosign.Roster) {
 	}
 	if _, listed := roster.Index(string(w.env.Self)); listed {
 		w.sample, w.nextRound = w.sample.redrawn(w.env, roster), time.Time{}
+		w.beginRollCall()
+	} else {
+		w.rollCall = nil
 	}
-	w.gossip.peers = nil
+	w.gossip.peers, w.nextRollCall = nil, nil
 }
 
 func (w *Witness) signerIn(roster *cosign.Roster) (core.Signer, error) {

@@ -31,6 +31,7 @@ type network struct {
 	genesis  *ledger.Tip
 	env      core.Env // the authority's
 	contacts map[string]wire.Contact
+	located  *wire.Located // its answer to AskLocated, or nil for none
 	pieces   map[wire.Round]map[core.Peer]cosign.Signature
 	inbox    []letter
 	// leftOut is how many witnesses, from w0 on, certificates do not list. A witness that is
@@ -173,6 +174,10 @@ func (n *network) Receive(from core.Peer, m wire.Message) {
 			}
 		}
 		n.env.Net.Send(&found, from)
+	case *wire.AskLocated:
+		if n.located != nil {
+			n.env.Net.Send(n.located, from)
+		}
 	case *wire.Piece:
 		if n.pieces[m.Round] == nil {
 			n.pieces[m.Round] = map[core.Peer]cosign.Signature{}

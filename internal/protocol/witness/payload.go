@@ -144,7 +144,11 @@ func (w *Witness) keepOffered(d cosign.Digest, leader core.Peer) (held, kept boo
 		}
 		return false, false
 	}
-	if next, err := w.vetter.Vet(w.roster, data, vetEvery, w.env.Clock.Now()); next != nil || err != nil {
+	next, err := w.vetter.Vet(w.roster, data, vetEvery, w.env.Clock.Now())
+	if next != nil {
+		w.expectRoster(next)
+	}
+	if next != nil || err != nil {
 		w.prepare(d, data)
 	}
 	return true, w.preparedIndex(d) >= 0 && w.batches.index(d) >= 0

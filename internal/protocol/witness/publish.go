@@ -164,6 +164,7 @@ func (w *Witness) followHead() {
 		w.noteNews()
 	}
 	w.prune(head)
+	w.judgeHearsay()
 	w.drafts.dropTo(head.Number)
 	maps.DeleteFunc(w.reported, func(n uint64, _ []cosign.Hash) bool { return n <= head.Number })
 	if head.Roster.ID() != w.roster.ID() {

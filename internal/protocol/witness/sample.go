@@ -54,8 +54,12 @@ func shuffledPeers(env core.Env, roster *cosign.Roster) (order []int32) {
 			order = append(order, int32(i))
 		}
 	}
-	env.Rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	shuffle(env, order)
 	return order
+}
+
+func shuffle(env core.Env, peers []int32) {
+	env.Rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 }
 
 // begin draws the first n members.

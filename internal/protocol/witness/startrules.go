@@ -2,6 +2,7 @@ package witness
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -21,12 +22,17 @@ const (
 	// signers' clocks, those 5 s ahead of the true time, and the clock that dates the
 	// start 5 s behind it.
 	sitOutMargin = 3 * cosign.Freshness
+
+	// firstDrawError is the chance that the first draw of a roll call is complete although fewer than a threshold
+	// of the addresses are to be had. Each later draw has half the chance of the last, so all have under 1 in 32,768.
+	firstDrawError = 1.0 / (1 << 16)
 )
 
 // startupFacts is all that the start-up rules may know, besides a request.
 type startupFacts struct {
 	sampled  *cosign.Roster // of which enough of a sample has answered, or nil
 	reported reports        // what the sample has signed past the head
+	called   *cosign.Roster // of which the roll call is complete, or nil
 }
 
 // reports lists, by number, the statements that the authority stamped and a
@@ -38,6 +44,7 @@ func startRules(r *request, m *startupFacts) Refusal {
 	return cmp.Or(
 		caughtUp(r),
 		heardFromSample(r, m),
+		knowsAThreshold(r, m),
 		notSittingOut(r),
 		adoptsReported(r, m),
 		noConflictingReports(r, m),
@@ -83,6 +90,26 @@ func noConflictingReports(r *request, m *startupFacts) Refusal {
 		}
 	}
 	return ""
+}
+
+// It can have the addresses of a threshold of the roster in office, itself included. Any two thresholds share
+// an honest witness. So the authority cannot keep those who sign rivals apart by keeping back addresses.
+func knowsAThreshold(r *request, m *startupFacts) Refusal {
+	return when(m.called == nil || m.called.ID() != r.head.Roster.ID(), Starting)
+}
+
+// It believes that once it has so many, each signed by its owner, or all of a random draw...
+func rollCallSuffices(roster *cosign.Roster, known, missingOfDraw int) bool {
+	return known >= roster.Threshold-1 || missingOfDraw == 0
+}
+
+// ...that is so large that, with even one address too few to be had, it would hardly be complete.
+func drawSize(roster *cosign.Roster, among, earlierDraws int) (size int) {
+	tooFew := roster.Threshold - 2
+	for chance := 1.0; size <= tooFew && chance >= math.Ldexp(firstDrawError, -earlierDraws); size++ {
+		chance *= float64(tooFew-size) / float64(among-size)
+	}
+	return size
 }
 
 // Every piece leaves a vote in the record first. So a certificate that lists the witness, at a

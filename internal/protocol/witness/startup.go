@@ -28,6 +28,9 @@ func (w *Witness) startupFacts() *startupFacts {
 	if w.sampled() {
 		facts.sampled = w.sample.roster
 	}
+	if w.rollCall.complete() {
+		facts.called = w.rollCall.roster
+	}
 	return facts
 }
 

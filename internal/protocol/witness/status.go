@@ -34,7 +34,7 @@ const (
 	FarAhead       Refusal = "far_ahead"    // rule 4, or a handover ahead of the certificate before it
 	OtherRoster    Refusal = "other_roster" // the handover is not certified yet
 	CatchingUp     Refusal = "catching_up"
-	Starting       Refusal = "starting" // too little of the sample has answered
+	Starting       Refusal = "starting" // too little of the sample has answered, or addresses are missing
 	SittingOut     Refusal = "sitting_out"
 	AdoptedAnother Refusal = "adopted_another"
 	Disputed       Refusal = "disputed"
@@ -65,6 +65,8 @@ type Status struct {
 
 	SampleSize    int `json:"sample_size"`
 	SampleAnswers int `json:"sample_answers"`
+	// MissingAddresses is how many peers' addresses the replicas must still give before the witness signs.
+	MissingAddresses int `json:"missing_addresses,omitempty"`
 
 	// Alarm is raised when a statement has been pending for ten seconds.
 	Alarm      bool          `json:"alarm"`
@@ -133,6 +135,9 @@ func (w *Witness) Status() Status {
 		Evidence: len(w.evidence.kept),
 		Syncs:    c.syncs, SyncTime: c.syncTime, SlowestSync: c.slowestSync,
 		Catchup: w.catchup.Status(),
+	}
+	if r := w.rollCall; r != nil && !r.complete() {
+		s.MissingAddresses = len(r.missing)
 	}
 	if c.counted != nil {
 		s.Counted, s.CountedAge = c.counted, w.env.Clock.Now().Sub(c.countedAt)

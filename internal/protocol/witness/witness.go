@@ -15,6 +15,7 @@
 //   - publish.go moves the head when a certificate comes;
 //   - handover.go goes from one roster to the next;
 //   - startup.go and sample.go ask peers what an old disk may have forgotten;
+//   - rollcall.go makes sure of a threshold's addresses, and hearsay.go uses them to bring two views together;
 //   - mirror.go keeps the record a second time, where a restore does not reach;
 //   - olddisk.go looks in certificates for proof that the disk is old;
 //   - gossip.go and evidence.go find out a cheating authority, and keep the proof.
@@ -152,12 +153,15 @@ type Witness struct {
 	nextRound time.Time     // when the sample is next asked
 	reported  reports       // by the sample, at numbers past head
 
-	peerCache peerCache // whom to ask if no replica answers
+	rollCall     *rollCall // of roster; nil unless that lists this witness
+	nextRollCall *rollCall // of a roster that has been offered, or nil
+	peerCache    peerCache // whom to ask if no replica answers
 
-	gossip   gossip         // compares heads and evidence with other witnesses
-	silence  silence        // since when nothing has come
-	budget   *budget.Budget // what each peer may still ask
-	counters counters       // for the status and the log
+	gossip   gossip          // compares heads and evidence with other witnesses
+	hearsay  []*cosign.Stamp // genuine, of roster, past head, and shown only in gossip; one a number at most
+	silence  silence         // since when nothing has come
+	budget   *budget.Budget  // what each peer may still ask
+	counters counters        // for the status and the log
 
 	serving  atomic.Bool   // see [Witness.Serving]
 	stranded atomic.Bool   // see [Witness.Stranded]
@@ -301,6 +305,10 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 		return
 	}
 	w.silence.heard = true
+	if addresses, ok := m.(*wire.Addresses); ok && w.directory.Receive(from, m) {
+		w.receiveAddresses(addresses)
+		return
+	}
 	if w.stream.Receive(from, m) || w.directory.Receive(from, m) || w.member.Receive(from, m) || w.fetcher.Receive(from, m) || w.deposits.Receive(from, m) {
 		return
 	}
@@ -330,6 +338,8 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 		}
 	case *wire.Counted:
 		w.counters.counted, w.counters.countedAt = m, w.env.Clock.Now()
+	case *wire.Located:
+		w.receiveLocated(from, m)
 	case *wire.Gossip:
 		w.receiveGossip(from, m)
 	case *wire.Evidence:
@@ -357,7 +367,7 @@ func (w *Witness) Wake() time.Time {
 	w.complain(w.escrow.Failure())
 	w.tendLodgings(now)
 	w.tendErrands(now)
-	next := core.Earliest(w.fillGap(now), w.startUp(now), w.doChores(now), w.vetter.Wake(now), w.escrow.Wake())
+	next := core.Earliest(w.fillGap(now), w.startUp(now), w.callRolls(now), w.doChores(now), w.vetter.Wake(now), w.escrow.Wake())
 	w.updateReadiness()
 	// The lines above may have given the parts new work, with new deadlines.
 	next = core.Earliest(next, w.catchup.Wake(), w.stream.Wake(), w.fetcher.Wake(), w.member.Wake(), w.directory.Wake())
