@@ -96,6 +96,9 @@
 /* A certificate that lists the witness past its record proves that its disk is old. */
 #define provesForgetting(n) ((n) > record[w].highest && (n) > record[w].settled)
 
+/* So may be files that are a copy. */
+#define mayBeOld true
+
 /* With such a disk, an empty one, or one declared restored, it sits out... */
 #define emptyDiskRecord true
 

@@ -334,7 +334,8 @@ active proctype authority() {
 			d_step { loseMemory() };
 			if
 			:: record[w].barred = 0; record[w].barredBy = 0 /* an empty disk */
-			:: skip /* a restore, of a disk that may tell of an earlier sit-out */
+			:: /* A restore, of files that may tell of an earlier sit-out. */
+				record[w].sittingOut = record[w].sittingOut && mayBeOld
 			fi
 		:: d_step { restoreWithinABoot() }
 		:: sample[w].waiting -> hearSample()

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"errors"
 	"fmt"
 
 	"halden.example/halden/internal/store/disk"
@@ -12,13 +11,13 @@ import (
 // there next, and only then may a piece leave. So a data folder that is restored while the
 // machine stays up has forgotten nothing that binds the witness.
 //
-// The mirror only ever adds to the record, and excuses no sit-out. So nothing rests on its
-// being whole, recent, or of this boot.
+// The mirror only ever adds to the record. The one sit-out that it spares is that of restored
+// files, and only if its own mark shows that it was not restored with them.
 
 // openMirror takes from the mirror what the record lacks, and starts the mirror anew from both.
 func (w *Witness) openMirror() error {
-	log, entries, err := disk.OpenLog(w.config.Mirror, recordName, recordSize)
-	if err != nil && !errors.Is(err, disk.ErrCorrupt) {
+	log, entries, origin, err := openMarked(w.config.Mirror)
+	if log == nil {
 		return mirrorError(err)
 	}
 	if err != nil {
@@ -26,7 +25,8 @@ func (w *Witness) openMirror() error {
 	}
 	r := w.record
 	r.mirror = log
-	if kept, err := parseRecord(entries); err == nil && kept.Name == r.Name && r.recall(kept) {
+	whole := err == nil && origin == disk.Original
+	if kept, err := parseRecord(entries); err == nil && kept.Name == r.Name && r.recall(kept, whole) {
 		w.env.Log.Warn("the data folder is older than the mirror of its signing record, and has been told what it lacked", "signed_up_to", r.reach())
 		w.noteWrite(r.save())
 	} else if err := log.Rewrite(r.entries()...); err != nil {
@@ -44,8 +44,12 @@ func mirrorError(err error) error {
 }
 
 // recall binds r to all that kept is bound to, and reports whether any of that is new.
-func (r *record) recall(kept *record) bool {
+// If kept is whole, a record that was restored has then forgotten nothing.
+func (r *record) recall(kept *record, whole bool) bool {
 	before, votes := r.recordHeader, r.votes
+	if r.restored && whole && kept.reach() >= r.reach() {
+		r.SittingOut, r.Excused, r.restored = kept.SittingOut, kept.Excused, false
+	}
 	r.Settled = max(r.Settled, kept.Settled)
 
 	// A sit-out that the disk has lost track of begins anew, unless an operator has just ended it.

@@ -122,7 +122,10 @@ func (n *network) start(w *node) {
 	n.Start(w.name, new(core.BLS), func(env core.Env) core.Machine {
 		env.Clock = skewed{env.Clock, &w.skew}
 		config := w.config
-		config.Roster, config.FS, config.Replicas, config.Address = n.genesis.Roster, slowDisk{w.disk, w}, []core.Peer{replica}, string(w.name)+":1"
+		config.Roster, config.Replicas, config.Address = n.genesis.Roster, []core.Peer{replica}, string(w.name)+":1"
+		if config.FS == nil {
+			config.FS = slowDisk{w.disk, w}
+		}
 		if w.mirror != nil {
 			config.Mirror = w.mirror
 		}

@@ -84,16 +84,32 @@ type record struct {
 	// unsaved says that memory is ahead of the disk. A write that fails may
 	// still have happened, so nothing is ever taken back from memory.
 	unsaved bool
+	// restored says that SittingOut was set when the record was opened, because its files are a copy.
+	restored bool
 }
 
 // errNoRecord means that the folder is empty, or as good as empty.
 var errNoRecord = errors.New("the data folder has no usable signing record")
 
-// openRecord reads the signing record. If it is missing or damaged, the error is
-// errNoRecord, and the record returned is an unsaved one that sits out.
+// openMarked opens a log with a signing record. If that is damaged, it returns the log as well as the error.
+func openMarked(fsys disk.FS) (*disk.Log, [][]byte, disk.Origin, error) {
+	log, entries, damage := disk.OpenLog(fsys, recordName, recordSize)
+	if log == nil {
+		return nil, nil, 0, damage
+	}
+	origin, err := log.Mark()
+	if err != nil {
+		log.Close()
+		return nil, nil, 0, err
+	}
+	return log, entries, origin, damage
+}
+
+// openRecord reads the signing record. If it is missing or damaged, the error is errNoRecord, and the record
+// returned is an unsaved one that sits out. One that was restored from a backup is unsaved and sits out too.
 func openRecord(fsys disk.FS) (*record, error) {
-	log, entries, err := disk.OpenLog(fsys, recordName, recordSize)
-	if err != nil && !errors.Is(err, disk.ErrCorrupt) {
+	log, entries, origin, err := openMarked(fsys)
+	if log == nil {
 		return nil, fmt.Errorf("signing record: %w", err)
 	}
 	var r *record
@@ -106,6 +122,9 @@ func openRecord(fsys disk.FS) (*record, error) {
 	}
 	if err != nil {
 		r, err = emptyDiskRecord(), fmt.Errorf("%w: %w", errNoRecord, err)
+	}
+	if mayBeOld(origin) && !r.SittingOut {
+		r.SittingOut, r.Excused, r.restored, r.unsaved = true, 0, true, true
 	}
 	r.log = log
 	return r, err

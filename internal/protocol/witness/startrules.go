@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/store/disk"
 )
 
 // This file is the start-up rules. An old disk looks intact, so at every start
@@ -119,7 +120,12 @@ func provesForgetting(c *cosign.Certificate, r *record) bool {
 	return c.Number > max(r.Settled, r.Barred, r.Excused) && (v == nil || v.Stamp.Root != c.Root)
 }
 
-// With a disk that is empty, damaged, or known to be old, the witness also sits out...
+// Files that are a copy may be old too, though nothing proves it.
+func mayBeOld(files disk.Origin) bool {
+	return files == disk.Restored
+}
+
+// With a disk that is empty, damaged, or may be old, the witness also sits out...
 func emptyDiskRecord() *record {
 	return newRecord(recordHeader{SittingOut: true})
 }

@@ -257,6 +257,10 @@ func (w *Witness) open() (err error) {
 			return err
 		}
 	}
+	if w.record.restored {
+		w.env.Log.Warn("sitting out until the log has passed all that this key may have signed", "because", "the data folder is a copy, or was restored from one")
+		w.noteWrite(w.record.save())
+	}
 	tuning := w.config.Ledger
 	tuning.Rand, tuning.Log, tuning.Work = w.env.Rand, w.env.Log, w.env.Work
 	// Enough for a peer to jump to. On a busy log, more would be most of the heap.

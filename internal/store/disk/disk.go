@@ -35,6 +35,9 @@ type FS interface {
 	Remove(name string) error
 	// List returns the names of the files, sorted.
 	List() ([]string, error)
+	// Identity returns a word that no copy of the file has. It outlasts a rename, a boot, and any change of
+	// owner, mode or times. Only a snapshot of the whole file system has it too.
+	Identity(name string) (string, error)
 	// Sync makes what Create, Rename and Remove have done durable.
 	Sync() error
 	// Link gives a file a second name, which starts with [Archive], in place of any

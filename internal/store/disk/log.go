@@ -15,7 +15,7 @@ import (
 //
 // After an error from either method, the log may or may not come back with that
 // write after a crash. It is ready for the next write all the same, and once
-// that has succeeded the failed one is gone for good.
+// that has succeeded the failed one is gone for good, unless only its [mark] failed.
 //
 // A Log is not safe for concurrent use.
 type Log struct {
@@ -31,6 +31,7 @@ type Log struct {
 
 	damage error // why Append is refused until the next Rewrite
 	unsure bool  // a Rewrite failed, and may yet be found after a crash
+	mark   *mark // nil unless [Log.Mark] has been called
 }
 
 const (
@@ -149,7 +150,7 @@ func (l *Log) Append(records ...[]byte) error {
 		return err
 	}
 	l.end += len(frame) / sectorSize
-	return nil
+	return l.moveMark()
 }
 
 // makeRoom makes sure that file i has sectors for a frame of records at that sector,
@@ -199,7 +200,7 @@ func (l *Log) Rewrite(records ...[]byte) error {
 	l.epoch++
 	l.base, l.end = len(frame)/sectorSize, len(frame)/sectorSize
 	l.unsure, l.damage = false, nil
-	return nil
+	return l.moveMark()
 }
 
 // shrink gives back the space that a burst of large records took, once it is over.

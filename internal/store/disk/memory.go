@@ -291,6 +291,9 @@ func (m *Memory) List() ([]string, error) {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.names)), func(name string) bool { return strings.HasPrefix(name, Archive) }), nil
 }
 
+// Identity implements [FS]. A Memory is only ever copied whole, by [Memory.Clone], so one word does for all files.
+func (m *Memory) Identity(string) (string, error) { return "0", nil }
+
 // Background implements [FS].
 func (m *Memory) Background(work func()) *Job {
 	job := new(Job)
