@@ -117,8 +117,8 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 	})
 	readapi.Register(mux, readapi.Config{
 		Ledger: r.Ledger(), Serving: r.CaughtUp, Current: r.Current, Evidence: r.Evidence, Published: r.Published, Full: r.Full(),
-		Want:   func(number uint64) { n.driver.post(func() { r.Want(number) }) },
-		Limits: readapi.ReplicaLimits, Archive: c.Keep.Archive,
+		Want: func(number uint64) { n.driver.post(func() { r.Want(number) }) },
+		Wall: n.env.Clock.Wall, Untold: r.Untold, Limits: readapi.ReplicaLimits, Archive: c.Keep.Archive,
 	})
 	mux.Handle("GET /releases", n.asJSON(func() any { return r.Runners() }))
 	page.Register(mux)

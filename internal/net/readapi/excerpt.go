@@ -54,7 +54,9 @@ func (a *api) entry(r *request) (response, error) {
 		return response{}, err
 	}
 	if number > a.Ledger.Head().Number+cosign.Window {
-		return response{}, ledger.ErrUnpublished
+		if err := a.reach(r, number); err != nil {
+			return response{}, err
+		}
 	}
 	body, err := await(a, r, number, followerAskAfter, followerWait, a.single)
 	if errors.Is(err, ledger.ErrUnpublished) {
@@ -90,8 +92,11 @@ func (a *api) entries(r *request) (response, error) {
 	if last-first >= cosign.MaxEntries {
 		return response{}, notFound("ask for at most %d statements at once", cosign.MaxEntries)
 	}
+	if err := a.reach(r, first); err != nil {
+		return response{}, err
+	}
 	cache := forEver
-	if head := a.Ledger.Head().Number; first <= head && head < last {
+	if head := a.Ledger.Head().Number; head < last {
 		last, cache = head, never
 	}
 	return fetch(a, r, last, func(uint64) (response, error) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/store/ledger"
 )
 
 // Full is a replica's full certificates.
@@ -49,8 +48,10 @@ func (a *api) fullCertificate(r *request) (response, error) {
 		return response{}, err
 	case a.Full == nil:
 		return response{}, errOnlyReplicas
-	case number > a.Ledger.Head().Number && (a.Published == nil || number > a.Published()):
-		return response{}, ledger.ErrUnpublished
+	case a.Published == nil || number > a.Published():
+		if err := a.reach(r, number); err != nil {
+			return response{}, err
+		}
 	}
 	for timeout := time.After(fullWait); ; a.owe(readCost) {
 		changed := a.Full.Changed()

@@ -22,6 +22,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 	"weak"
 
 	"halden.example/halden/cosign"
@@ -41,6 +42,10 @@ type Config struct {
 	// Sure, which may be nil, reports false while the node cannot show that nothing is published
 	// past its head. It then gives all that it has, and denies no statement.
 	Sure func() bool
+	// Wall, which may be nil, is the node's clock. A number that is due by that is denied only after news.
+	Wall func() time.Time
+	// Untold, which may be nil, returns how long ago the leader last knew that nothing past the head was published.
+	Untold func() time.Duration
 	// Stranded, which may be nil, reports that the node has waited in vain to catch up. It then
 	// serves the statements that it holds, since those never change, and nothing else.
 	Stranded func() bool
@@ -70,6 +75,7 @@ type api struct {
 		body   []byte
 	}
 	before atomic.Pointer[cosign.Frontier] // of the log without its head
+	pace   atomic.Pointer[pace]
 	shared sharedBodies
 }
 
@@ -139,7 +145,7 @@ var (
 	errCatchingUp = failure{http.StatusServiceUnavailable, "this node is catching up: ask another"}
 	// Nobody's silence shows that a statement has no certificate.
 	errUnconfirmed = failure{http.StatusServiceUnavailable, "this witness has signed that statement, and cannot learn whether it was published: ask another"}
-	errUnsure      = failure{http.StatusServiceUnavailable, "this witness has no news of the log, and cannot learn whether that was published: ask another"}
+	errUnsure      = failure{http.StatusServiceUnavailable, "this node has no news of the log, and cannot learn whether that was published: ask another"}
 	errBusy        = failure{http.StatusServiceUnavailable, "this node has too many readers: ask another, or a cache"}
 )
 
@@ -150,16 +156,19 @@ func (a *api) whenServing(e endpoint) endpoint {
 			return response{}, errCatchingUp
 		}
 		current := serving && (a.Current == nil || a.Current())
+		sure := a.mayDeny()
 		answer, err := e(r)
 		if !current && (err != nil || answer.cache != forEver) && !errors.Is(err, ledger.ErrPruned) {
 			return response{}, errCatchingUp
 		}
-		if errors.Is(err, ledger.ErrUnpublished) && a.Sure != nil && !a.Sure() {
+		if errors.Is(err, ledger.ErrUnpublished) && !(sure && a.mayDeny()) {
 			return response{}, errUnsure
 		}
 		return answer, err
 	}
 }
+
+func (a *api) mayDeny() bool { return (a.Sure == nil || a.Sure()) && (a.Current == nil || a.Current()) }
 
 // holdsStranded reports whether the node is stranded, and r names a number, a tile or a generation that it has reached.
 func (a *api) holdsStranded(r *request) bool {

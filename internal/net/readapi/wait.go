@@ -17,6 +17,8 @@ const (
 	// askingWait is how long others get to supply what this node lacks.
 	askingWait = 2 * time.Second
 	askAgain   = 500 * time.Millisecond
+	// lookAgain is how often a request looks whether the leader has spoken.
+	lookAgain = 100 * time.Millisecond
 )
 
 // fetch returns what read returns, having first asked other nodes if it concerns
@@ -38,7 +40,7 @@ func (a *api) reach(r *request, number uint64) error {
 
 // reachGeneration returns nil if the ledger can tell whether there is such a generation. Any statement past
 // the head may be the handover to it. So the ledger must first [api.reach] all that the node may have
-// signed, or knows to be published, by now.
+// signed, or knows to be published, and all that is due.
 func (a *api) reachGeneration(r *request, generation uint64) error {
 	head := a.Ledger.Head()
 	if generation <= head.Roster.Generation {
@@ -51,6 +53,9 @@ func (a *api) reachGeneration(r *request, generation uint64) error {
 	if a.Published != nil {
 		last = max(last, a.Published())
 	}
+	if a.mayDeny() {
+		last = max(last, a.horizon(0))
+	}
 	if err := a.reach(r, last); generation > a.Ledger.Head().Roster.Generation {
 		return err
 	}
@@ -60,7 +65,7 @@ func (a *api) reachGeneration(r *request, generation uint64) error {
 // await calls read whenever the ledger changes, until it finds the number or the
 // time is up. If askAfter is positive, it also waits for a number that is yet to be published.
 func await[T any](a *api, r *request, number uint64, askAfter, limit time.Duration, read func(uint64) (T, error)) (T, error) {
-	start := time.Now()
+	start, mayDeny := time.Now(), a.mayDeny() // a node that denies nothing anyway need not wait for news
 	for {
 		changed := a.Ledger.Changed()
 		value, err := read(number)
@@ -73,15 +78,23 @@ func await[T any](a *api, r *request, number uint64, askAfter, limit time.Durati
 		if waited >= limit && signed && askAfter == 0 {
 			return value, errUnconfirmed
 		}
-		if waited >= limit || !missing && !signed && !(unpublished && askAfter > 0) {
+		due := unpublished && askAfter == 0 && mayDeny && number <= a.horizon(waited)
+		if waited >= limit && due {
+			return value, errUnsure
+		}
+		if waited >= limit || !missing && !signed && !due && !(unpublished && askAfter > 0) {
 			return value, err
 		}
 		if (missing || signed && waited >= askAfter) && a.wants.Allow() {
 			a.Want(number)
 		}
+		pause := max(askAfter-waited, askAgain)
+		if due && !signed {
+			pause = lookAgain
+		}
 		select {
 		case <-changed:
-		case <-time.After(min(max(askAfter-waited, askAgain), limit-waited)):
+		case <-time.After(min(pause, limit-waited)):
 		case <-r.Context().Done():
 			return value, err
 		}

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,15 @@ func (r *Replica) Serving() bool { return r.serving.holds(r.env.Clock) }
 // Witnesses serve a certificate as soon as they are given it, which is before it is committed, and whether
 // or not their answers arrive. Only a leader can tell that none has been given out: see [Replica.given].
 func (r *Replica) Current() bool { return r.Serving() && r.current.holds(r.env.Clock) }
+
+// Untold returns the age of the word on which the replica is [Replica.Current]. It is safe for concurrent use.
+func (r *Replica) Untold() time.Duration {
+	until := r.current.until.Load()
+	if until == nil {
+		return math.MaxInt64
+	}
+	return r.env.Clock.Now().Sub(until.Add(-lease))
+}
 
 // A word is what a replica had heard at one moment.
 type word struct {

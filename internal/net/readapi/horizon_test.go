@@ -1,0 +1,82 @@
+package readapi_test
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"halden.example/halden/internal/net/readapi"
+	"halden.example/halden/internal/testkit/testlog"
+)
+
+// noFulls is a replica's store of full certificates, which the tests never reach.
+type noFulls struct{ readapi.Full }
+
+// ticking returns a log whose twelfth statement has just come.
+func ticking(interval time.Duration) (*testlog.Log, readapi.Config) {
+	log := testlog.New(network)
+	for range 12 {
+		time.Sleep(interval)
+		log.Publish()
+	}
+	config := log.Config()
+	config.Wall, config.Full = time.Now, noFulls{}
+	return log, config
+}
+
+func TestANumberThatIsDueIsNotDeniedWithoutNews(t *testing.T) {
+	t.Parallel()
+	for _, path := range strings.Fields(`/statement/13 /certificate/13 /full/certificate/13 /payload/13 /roster/2 /handover/2
+		/entries/13/14 /consistency/1/13 /snapshot/13 /snapshot/13/proven /tile/0/000.p/13`) {
+		synctest.Test(t, func(t *testing.T) {
+			_, config := ticking(time.Second)
+			h, began := testlog.Handler(config), time.Now()
+			status(t, h, path, 404)
+			time.Sleep(time.Second)
+			status(t, h, "/certificate/14", 404)
+			if took := time.Since(began) - time.Second; took > 0 {
+				t.Errorf("to deny what is not due took %v", took)
+			}
+			status(t, h, path, 503)
+		})
+	}
+}
+
+func TestMoreIsDueWhereTicksAreClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, config := ticking(50 * time.Millisecond)
+		time.Sleep(time.Second)
+		status(t, testlog.Handler(config), "/entry/40", 404)
+		status(t, testlog.Handler(config), "/entry/32", 503)
+	})
+}
+
+// The statements that were pending in an outage are stamped again, and published together.
+func TestALateHeadMayHaveSuccessorsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, config := ticking(time.Second)
+		time.Sleep(time.Minute)
+		log.Publish()
+		status(t, testlog.Handler(config), "/certificate/14", 503)
+		for path, want := range map[string]int{"/certificate/14": 200, "/certificate/30": 404} {
+			time.AfterFunc(time.Second, func() { log.Publish() })
+			status(t, testlog.Handler(config), path, want)
+			time.Sleep(2 * time.Second)
+		}
+	})
+}
+
+func TestInAnOutageAReplicaDeniesOnTheLeadersNextWord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, config := ticking(time.Second)
+		time.Sleep(time.Minute)
+		config.Untold = func() time.Duration { return 250 * time.Millisecond }
+		status(t, testlog.Handler(config), "/certificate/13", 404)
+
+		cut := time.Now()
+		config.Untold = func() time.Duration { return time.Since(cut) }
+		config.Current = func() bool { return time.Since(cut) < time.Second }
+		status(t, testlog.Handler(config), "/certificate/13", 503)
+	})
+}
