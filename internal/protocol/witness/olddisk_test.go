@@ -121,7 +121,7 @@ func TestOldCertificatesDoNotUndoTheEndOfASitOut(t *testing.T) {
 	n.wantObstacle(w, SittingOut)
 }
 
-// What is left of L1: a restore across a boot. Nothing that the witness can see differs from a
+// What is left of L1: a snapshot of the whole disk, across a boot. Nothing that the witness can see differs from a
 // power cut in which nothing was pending: the authority and the liar keep the certificate to themselves.
 func TestBugAnOldDiskOfWhichThereIsNoProofSignsASecondStatement(t *testing.T) {
 	if knownbug.Open(t, "F36") {

@@ -34,7 +34,7 @@ lied-to-resolver() {
 	resume "${forgers[@]}"
 	resolver &
 	publish r0 first 'add fork. 60 TXT "first"' && must 20 gives first
-	crash w0 w1 w2 && roll_back "${forgers[@]}" && start "${forgers[@]}" && publish r0 second 'add fork. 60 TXT "second"'
+	crash w0 w1 w2 && roll_back "${forgers[@]}" && as_snapshots w{3..9} && start "${forgers[@]}" && publish r0 second 'add fork. 60 TXT "second"'
 	expect "D58 D101" "it exits with 3" within 40 grep -qsx 3 status
 	rm -f status; resolver &
 	expect "D12 D101" "started again on that folder, it serves nothing of the second log" not within 5 gives second

@@ -99,7 +99,7 @@ equivocate() {
 	network && save r0 r1 r2 && moves r0 && stamped r0
 	local node
 	for node in w{3..9}; do forget $node && cp -a $node.old "$(home $node)/data"; done
-	roll_back r0 r1 r2 && start w{3..9} r0 r1 r2 && moves w5 40
+	as_snapshots w{3..9} && roll_back r0 r1 r2 && start w{3..9} r0 r1 r2 && moves w5 40
 	${MEANWHILE:-:} && resume w0 w1 w2
 }
 
