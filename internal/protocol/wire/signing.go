@@ -108,9 +108,7 @@ func (m *AskPending) Code(c *Codec) {
 	Number(c, &m.Nonce)
 	Number(c, &m.Published)
 	Number(c, &m.Uptime)
-	if !c.decoding || len(c.data) > 0 {
-		Number(c, &m.Term)
-	}
+	Number(c, &m.Term)
 }
 
 // MaxPending bounds the proposals in a [Pending]. It is many windows, because a
@@ -128,7 +126,7 @@ type Pending struct {
 	// can be fetched by the digests in each statement.
 	Signed []Proposal
 	Drafts []Draft // that have been lodged with it past that certificate, if the asker wants them
-	Escrow bool    // it holds an escrow of the authority's orders. Version 5 lacks it
+	Escrow bool    // it holds an escrow of the authority's orders
 }
 
 func (m *Pending) Code(c *Codec) {
@@ -137,12 +135,8 @@ func (m *Pending) Code(c *Codec) {
 	Number(c, &m.Wall)
 	c.Bytes(&m.Certificate, MaxCertificate)
 	List(c, &m.Signed, MaxPending, func(p *Proposal) { p.Code(c) })
-	if !c.decoding || len(c.data) > 0 {
-		List(c, &m.Drafts, MaxDrafts, func(d *Draft) { d.code(c) })
-	}
-	if !c.decoding || len(c.data) > 0 {
-		c.Bool(&m.Escrow)
-	}
+	List(c, &m.Drafts, MaxDrafts, func(d *Draft) { d.code(c) })
+	c.Bool(&m.Escrow)
 }
 
 // An Echo reports the round trip that a probe measured. It comes from the
