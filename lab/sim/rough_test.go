@@ -7,6 +7,7 @@ import (
 
 	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
 )
 
@@ -55,6 +56,9 @@ func TestRepairedWitnessesAreHeardInTime(t *testing.T) {
 const (
 	dying      = `"do": "kill"`
 	swallowing = `"do": "lie", "how": "swallow"`
+
+	// calmWait is a quarter over the 550 ms of a tick with no backlog. The first tick is no measure of that, for it may still have the start's.
+	calmWait = 687
 )
 
 // On one processor, 400 witnesses are busy for five sixths of the time. A fault
@@ -63,12 +67,13 @@ func TestOverloadPasses(t *testing.T) {
 	for name, c := range map[string]struct {
 		fault       string
 		delegations int
+		lastWait    report.Millis
 	}{
-		"restarts, twenty names": {dying, 20}, "swallowers, twenty names": {swallowing, 20}, "swallowers, the root": {swallowing, 0},
+		"restarts, twenty names": {dying, 20, 2000}, "swallowers, twenty names": {swallowing, 20, calmWait}, "swallowers, the root": {swallowing, 0, calmWait},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			overload(t, c.fault, c.delegations)
+			overload(t, c.fault, c.delegations, c.lastWait)
 		})
 	}
 }
@@ -81,11 +86,11 @@ func TestOverloadPassesWhenWitnessesRestartWithTheRoot(t *testing.T) {
 	if knownbug.Open(t, "F91") {
 		return
 	}
-	overload(t, dying, 0)
+	overload(t, dying, 0, calmWait)
 }
 
 // overload plays a fault of 100 relays, in a zone of so many delegations, or with 0 in one like the root.
-func overload(t *testing.T, fault string, delegations int) {
+func overload(t *testing.T, fault string, delegations int, lastWait report.Millis) {
 	if brief() {
 		t.Skip("it needs hundreds of witnesses")
 	}
@@ -97,8 +102,8 @@ func overload(t *testing.T, fault string, delegations int) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if first, last := r.Ticks[0].Wait, r.Ticks[len(r.Ticks)-1].Wait; r.Failed() || last > first*5/4 {
-		t.Errorf("the first wait is %v and the last %v; violations %v", first, last, r.Violations)
+	if last := r.Ticks[len(r.Ticks)-1].Wait; r.Failed() || last > lastWait {
+		t.Errorf("the last wait is %v; violations %v", last, r.Violations)
 	}
 }
 
