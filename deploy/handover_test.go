@@ -3,6 +3,7 @@ package deploy
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -189,6 +190,9 @@ func TestARetiredRosterCannotExtendTheLog(t *testing.T) {
 	for name, h := range n.hosts {
 		n.check(os.RemoveAll(h.path("data")))
 		n.check(os.Rename(h.path("before"), h.path("data")))
+		for _, mark := range must(filepath.Glob(h.path("data/record-mark*"))) {
+			n.check(os.Remove(mark)) // or the witness would notice the copy, and sit out
+		}
 		n.start(name)
 	}
 	for n.awaitSigning("ann"); n.head() <= seen; {
