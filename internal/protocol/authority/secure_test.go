@@ -126,19 +126,39 @@ func TestAReplicaFollowsALeaderThatJoinedWhileItWasAway(t *testing.T) {
 	n.recovers()
 }
 
-// The order to add it overtakes the new leader's entry that strikes it off.
+// The order to add it overtakes the new leader's entry that strikes it off. One time in twenty it comes
+// before that entry is even made. The replica then keeps its vote, and orders rightly wait for its disk.
 func TestAReplicaThatIsAddedAgainAtOnceHoldsUpNoOrder(t *testing.T) {
-	n := newNetwork(t, 3)
+	t.Parallel()
+	struckOff := 0
+	for seed := range uint64(8) {
+		if newSeeded(t, seed, 3).addAgainAtOnce() {
+			struckOff++
+		}
+	}
+	if struckOff < 5 {
+		t.Errorf("it was struck off in only %d runs of 8", struckOff)
+	}
+}
+
+func (n *network) addAgainAtOnce() (struckOff bool) {
 	old, r := n.leader(), n.followers()[0]
 	n.must(n.call(r, func(done func(error)) { r.RemoveReplica(string(old.peer[1:]), done) }))
 	n.kill(old)
-	n.must(n.call(r, func(done func(error)) { r.AddReplica(string(old.peer[1:]), done) }))
-	n.must(n.addToken("alice"))
+	err := n.call(r, func(done func(error)) { r.AddReplica(string(old.peer[1:]), done) })
+	struckOff = slices.ContainsFunc(n.leader().Replicas(), func(s authority.ReplicaInfo) bool { return !s.Voter })
+	if struckOff {
+		n.must(err)
+		n.must(n.addToken("alice"))
+	} else if err != authority.ErrNotSafe {
+		n.t.Errorf("while it has its vote, an order without it: %v", err)
+	}
 
 	n.start(old)
 	n.recovers()
 	n.kill(old)
 	if err := n.revoke("alice"); err != authority.ErrNotSafe {
-		t.Errorf("once it has voted again, an order without it: %v", err)
+		n.t.Errorf("once it has voted again, an order without it: %v", err)
 	}
+	return struckOff
 }
