@@ -30,4 +30,4 @@ All lose the mirror again under their old names, and the played runs that show t
 
 The simulated `handovers-and-lost-disks` no longer shows it, and must now pass. Nothing was fixed for that: other changes have shifted its timing, and with real processes it still fails. `amnesia-across-a-boot`, `witness-rollback-storm` and `handovers-under-fire` still show it.
 
-**Still open.** A witness that finds that it was restored from a backup, after its machine was restarted too or with no mirror of its record, sits out for about 35 s, and if that leaves fewer than 1,400, the log stops until others return or operators run `halden witness end-sit-out`. Restore a few witnesses at a time.
+**A limit.** What is left is L2 of [the threat model](../../docs/threat-model.md#what-is-not-promised).

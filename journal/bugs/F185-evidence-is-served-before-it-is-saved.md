@@ -26,4 +26,4 @@ In the honest run they must serve no evidence, so they serve none in the other. 
 
 A full disk that takes no write into the reserve is such a disk. On btrfs a snapshot holds on to the reserve's blocks, so to delete it would free none. On ZFS without snapshots, a file of random bytes that is deleted in need might make room; that could not be shown. On zfs-fuse 0.7, a full dataset took 700 bytes and 200 KB into the reserve without it. OpenZFS, which may refuse them, was not tried.
 
-**Still open.** Evidence against the authority is lost if every node that has it goes down while its disk takes no write at all. For a node with a mirror, which the units give it, that takes the whole machine. A disk that is merely full keeps 320 KiB of evidence, except on ZFS, and on btrfs after a snapshot. Keep a copy of what `/evidence` gives.
+**A limit.** What is left is L12 of [the threat model](../../docs/threat-model.md#what-is-not-promised).

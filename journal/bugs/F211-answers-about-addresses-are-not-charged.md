@@ -11,3 +11,5 @@
 **Tests.** `TestAWitnessGivesFewAddressesToTheGreedy`, which is the first case, failed before and passes now.
 
 **Attack.** Another reader went through the fix, saw its test fail with the rule taken out, and found nothing more.
+
+**Since.** With [the roll call](../the-roll-call.md), witnesses give no addresses at all, and the test is `TestAWitnessGivesNoAddresses`.

@@ -12,7 +12,9 @@ The mirror only adds to the record, and an empty or declared disk sits out all t
 **Tried, across a boot.** A certificate that lists the witness, at a number that the record has not settled, must match a vote. The witness holds every certificate that it verifies to that, and its ledger's newest at each start.
 If one fails, it sits out from that moment as with an empty disk. For a while it waited 7 s in place of 15, which clocks over 2 s apart could outrun. An intact disk never fails, so a power cut of all nodes is no halt.
 
-That leaves exactly this. A witness can sign twice if its disk was restored and nobody said so; its mirror lacks the vote, because the machine was restarted, or restored whole, or the witness ran without one; no certificate that lists it
+**Fix, for files.** The record has [a mark](../a-mark-against-restores.md) that no copy of its files keeps, so the witness notices and sits out (`restore_test.go`).
+
+That leaves exactly this. A witness can sign twice if its whole disk was put back from a snapshot and nobody said so; its mirror lacks the vote, because the machine was restarted, or restored whole, or the witness ran without one; no certificate that lists it
 past its record has reached it *yet*; no peer that answered its sample knew the first statement; and the authority stamps a second. The authority may do so honestly, if its replicas were restored too.
 
 **No fix is possible.** In one run all lose power while nothing is pending. In another, 601 honest witnesses and 799 liars have certified a statement that nobody else has seen; then all lose power, and the 601 come back with disks
@@ -27,10 +29,10 @@ to go on all the same, their operators must delete the mirrors and restore again
 
 **Tests.** `mirror_test.go` has a vote that no peer saw, a settled one, a sit-out, and mirrors that are stale, damaged or full. `TestWitnessesThatAreRestoredWithinABootGoOn` has real processes, and `by-hand silent-rollback` now holds: the log goes on with the first statement.
 `TestSeedsWithRestoresWithinABoot` plays storms. `olddisk_test.go` has the proof by certificate, and `TestBugAProvedDiskIsOutrunWithClocksTenSecondsApart` passes. The model's three `no-recalls…` cases, `no-provesForgetting` and `every-certificate-is-proof` break.
-`TestBugAnOldDiskOfWhichThereIsNoProofSignsASecondStatement` is still marked, and `by-hand silent-rollback-across-a-boot` fails.
+`TestBugAnOldDiskOfWhichThereIsNoProofSignsASecondStatement` is still marked: it plays a snapshot.
 
 **Attack.** A second reader saw the tests fail with each of four rules taken out, and found [F501](F501-a-stale-mirror-overrules-a-vote.md) and [F502](F502-a-strangers-folder-named-mirror.md). The proof holds for a restore of the whole machine.
 It does not cover one of the data folder alone after a boot, which a mirror on a second disk would meet, at the price of a second sync for each vote. That was not built. `export` and version 5 do not read the mirror, as the guide now says.
 The wait of 15 s is the stricter test, and the three cases that left the model were about the margin of 7 s; `margin-of-14-s` covers the one that is left.
 
-**Still open.** A witness that is restored from a backup without being told, and whose machine was restarted too or that keeps no mirror of its record, may sign a second statement at one number, if no peer shows it the first and no certificate shows that its disk is old. Run `halden witness restored` after every restore, before it starts.
+**A limit.** What is left is L1 of [the threat model](../../docs/threat-model.md#what-is-not-promised).

@@ -22,4 +22,4 @@ Only a memory outside the folder can tell them apart.
 That costs one small write to memory for each new zone, and a new zone waits while the file can be neither written nor deleted. A resolver that has run without its mirror leaves that behind, so the guide says to empty it then.
 `TestWithAMirrorItServesAfterAStartThoughTheZoneHasChanged` fails without it, and `TestAMirrorDoesNotVouchForAnOldDisk` holds the limit. A boot takes the mirror, and then the proof above applies. The marked test is that case.
 
-**Still open.** If the zone has changed since your policy was last met, a `halden resolver` whose machine restarts serves nothing until the policy is met again. So does one that is restarted without a mirror, which the unit gives it. Avoid that meanwhile, or start it with a policy that the present witnesses meet.
+**A limit.** What is left is L13 of [the threat model](../../docs/threat-model.md#what-is-not-promised).

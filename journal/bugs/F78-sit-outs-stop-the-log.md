@@ -22,4 +22,4 @@ not the first half of the promise, since the authority alone can have shown X to
 
 **Attack.** A second reader checked the two runs, and found no way to tell them apart.
 
-**Still open.** If witnesses that have just lost their disks and witnesses that are gone are together over 600, the log does not resume by itself. Bring the absent back, or have enough operators agree that nobody has seen evidence and run `halden witness end-sit-out --accept-the-risk`.
+**A limit.** What is left is L2 of [the threat model](../../docs/threat-model.md#what-is-not-promised).

@@ -1,7 +1,7 @@
 # The bugs
 
 One file for each: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Those that are open, wholly or in part, are also among the README's
-[known issues](../../README.md#known-issues), and have a test that is expected to fail.
+[known issues](../../README.md#known-issues), and have a test that is expected to fail. So has each that is proved to be a limit, and is stated in [the threat model](../../docs/threat-model.md#what-is-not-promised).
 
 | | what went wrong | |
 | --- | --- | --- |
@@ -40,7 +40,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F33](F33-false-roots-pass-for-votes.md) | stamps with false roots passed for votes | fixed |
 | [F34](F34-a-sample-of-the-retired-roster.md) | a sample of the retired roster counted for the new one | fixed |
 | [F35](F35-a-second-export.md) | a second export brought back an old record | fixed |
-| [F36](F36-an-old-disk-signs-twice.md) | a witness whose disk was silently restored signs twice | **open** |
+| [F36](F36-an-old-disk-signs-twice.md) | a witness whose disk was silently restored signs twice | fixed, but for the limit L1 |
 | [F37](F37-a-retired-roster-makes-an-old-head-fresh.md) | a retired roster made an old head fresh | fixed |
 | [F38](F38-a-resolver-on-an-old-disk.md) | a resolver on an old folder handed out an old zone, or one that nobody cosigned | fixed |
 | [F39](F39-ready-without-a-dns-server.md) | the resolver's /readyz was green while the DNS server was dead, or had no zone | fixed |
@@ -51,7 +51,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F44](F44-the-primarys-serials.md) | after a serial was used twice, the published zone was not the primary's | fixed |
 | [F45](F45-large-evidence-cannot-be-read.md) | a change hidden in a large batch left evidence that nothing could read | fixed |
 | [F46](F46-no-evidence-around-a-change-of-key.md) | around a change of the authority's key, a fork left no evidence, and valid evidence was thrown away | fixed |
-| [F47](F47-the-authority-keeps-two-views-apart.md) | by keeping back addresses, the authority keeps two views apart | **open** |
+| [F47](F47-the-authority-keeps-two-views-apart.md) | by keeping back addresses, the authority keeps two views apart | fixed |
 | [F48](F48-a-stale-server-chooses-the-roster.md) | one stale server made a retired roster pass for the one in office | fixed |
 | [F49](F49-status-said-all-is-well.md) | halden status said "All is well." of a replica that served nothing | fixed |
 | [F50](F50-half-a-snapshot-passed-for-whole.md) | a stopping node ended half a snapshot as a complete answer | fixed |
@@ -82,7 +82,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F75](F75-readers-that-read-nothing.md) | strangers who read nothing shut others out of large answers | fixed |
 | [F76](F76-the-proposed-roster-was-not-paced.md) | strangers could take the protocol's thread at /handover/roster | fixed |
 | [F77](F77-systemd-gives-up-on-the-resolver.md) | systemd would give up on the resolver | fixed |
-| [F78](F78-sit-outs-stop-the-log.md) | too many sit-outs stop the log until operators act | **open** |
+| [F78](F78-sit-outs-stop-the-log.md) | too many sit-outs stop the log until operators act | a limit, L2 |
 | [F79](F79-liars-deposed-a-leader.md) | liars deposed a healthy leader with a false time | fixed |
 | [F80](F80-detours-took-the-leaders-link.md) | liars' detours took most of a replica's link | fixed |
 | [F81](F81-chunks-were-undercharged.md) | the pacer undercharged chunks, so one witness overfilled the link | fixed |
@@ -112,7 +112,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F123](F123-a-restored-witness-starts-at-boot.md) | a restored machine started its witness before the restore could be declared | fixed |
 | [F124](F124-new-keys-were-not-backed-up.md) | the guide had a witness's old backups destroyed, and never said to back up its new keys | fixed |
 | [F125](F125-away-longer-than-anybody-keeps.md) | a node that was away longer than anybody keeps never catches up | fixed |
-| [F130](F130-restored-disks-stop-the-log.md) | many restored disks at once stop the log | **open** |
+| [F130](F130-restored-disks-stop-the-log.md) | many restored disks at once stop the log | a limit, L2 |
 | [F140](F140-a-stored-handover-gets-around-a-policy.md) | a client without a policy could lead one with a policy through a handover | fixed |
 | [F160](F160-every-candidate-held-a-batch.md) | each of a witness's 64 candidates could hold a batch | fixed |
 | [F161](F161-asking-what-is-pending-filled-a-link.md) | liars filled a witness's link by asking what was pending | fixed |
@@ -125,7 +125,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F182](F182-one-wrong-time-drops-the-full-certificates.md) | one certificate with a time far ahead makes every replica drop its hour of full certificates | fixed |
 | [F183](F183-full-certificates-go-with-the-replicas-disks.md) | full certificates that were served were lost with the replicas' disks | fixed |
 | [F184](F184-in-an-outage-a-replica-denies-the-newest-full-certificates.md) | while the log waits, a replica that lacks the newest full certificates never gets them, and says 404 | fixed |
-| [F185](F185-evidence-is-served-before-it-is-saved.md) | evidence that a witness has served is gone if it crashes within a moment | **open** |
+| [F185](F185-evidence-is-served-before-it-is-saved.md) | evidence that a witness has served is gone if it crashes within a moment | fixed, but for the limit L12 |
 | [F186](F186-a-stale-replica-still-says-404.md) | a replica that knows that it is not current still says 404 of published statements | fixed |
 | [F187](F187-a-replica-counts-as-current-while-it-lags.md) | a replica that hears a majority counts as current, though it lacks a published statement | fixed |
 | [F188](F188-a-retired-roster-for-ten-seconds.md) | for 10 s after a handover, one server that is cut off still makes the retired roster pass for the one in office | fixed |
@@ -266,7 +266,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F670](F670-the-front-sent-an-order-twice.md) | the shipped front sent an order twice, and the late copy revoked a new token | fixed |
 | [F671](F671-after-a-crash-a-broken-zone-was-fed.md) | after a crash, the resolver fed a broken zone that it would have held back | fixed |
 | [F672](F672-after-a-crash-a-quiet-zone-seemed-old.md) | after a crash, the last good zone aged from its last change | fixed |
-| [F673](F673-a-restart-under-an-unmet-policy-served-nothing.md) | a resolver that restarted while its policy was unmet served nothing | **open** |
+| [F673](F673-a-restart-under-an-unmet-policy-served-nothing.md) | a resolver that restarted while its policy was unmet served nothing | fixed, but for the limit L13 |
 | [F674](F674-a-signer-denied-a-handover.md) | a signer of a handover said 404 of `/handover/G` and `/roster/G` | fixed |
 | [F675](F675-a-shared-mark-outran-the-cache.md) | with a shared `--state`, lookups through the shipped cache still failed | fixed |
 | [F676](F676-two-followers-shared-one-place.md) | two `halden follow` on one `--state` made each other skip statements | fixed |
@@ -437,6 +437,8 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1089](F1089-the-front-sent-tokens-in-the-clear.md) | the shipped front sent tokens to the replicas in the clear | fixed |
 | [F1090](F1090-evidence-one-reader-at-a-time.md) | the cache served `/evidence` to one reader at a time | fixed |
 | [F1091](F1091-the-monitor-was-quadratic.md) | a monitor's run grew with the square of its names | fixed |
+| [F1100](F1100-a-node-just-cut-off-denies-a-statement.md) | a node that had just been cut off denied a confirmed statement | fixed |
+| [F1101](F1101-gossip-forgot-the-stamps-that-it-heard.md) | a witness that was told of two rival stamps made no evidence | fixed |
 | [F1120](F1120-witnesses-never-scrubbed.md) | damage that nobody read stayed on a witness for good | fixed |
 | [F1121](F1121-two-full-certificates-of-one-statement.md) | replicas served two full certificates of one statement | fixed |
 | [F1122](F1122-the-hashes-left-with-a-replica.md) | the hashes of pruned statements could leave with a replica | fixed |

@@ -21,7 +21,7 @@ const onEvidence = `save /evidence, and check it with "halden verify"`
 var remedies = map[witness.Refusal]string{
 	witness.NotListed:  "it signs once a roster that lists it is in office; if its keys were changed, restart it",
 	witness.CatchingUp: "wait: it is fetching the log",
-	witness.Starting:   "wait: it signs once two thirds of the peers that it asks have answered",
+	witness.Starting:   "wait: it signs once two thirds of the peers that it asks have answered, and the replicas have the addresses of a threshold",
 	witness.SittingOut: `wait: that ends about 35 s after its start, if the log moves; if it never will, see "halden witness end-sit-out --help"`,
 	witness.DiskFailed: "free some space, or replace the disk",
 }

@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of bugs that are still open as expected to fail.
+// Package knownbug marks the tests of bugs that are still open, or are proved limits, as expected to fail.
 package knownbug
 
 import (

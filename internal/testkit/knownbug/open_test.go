@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-// A bug is open if its page in the journal says so. It needs a test with a mark, or
+// A bug is open, or a proved limit, if its page in the journal says so. It needs a test with a mark, or
 // a case of review/findings that is expected to fail and is not left to be played by hand.
 func TestCIShowsEveryOpenBug(t *testing.T) {
 	root := os.DirFS("../../..")
@@ -36,7 +36,7 @@ func TestCIShowsEveryOpenBug(t *testing.T) {
 			for _, m := range matches(file, `knownbug\.Open\(t, "(F\d+)"\)`) {
 				shown[m[1]] = true
 			}
-		case path.Dir(file) == "journal/bugs" && len(matches(file, `(?m)^\*\*Still open`)) > 0:
+		case path.Dir(file) == "journal/bugs" && len(matches(file, `(?m)^\*\*(Still open|A limit)`)) > 0:
 			open = append(open, path.Base(file))
 		}
 		return err
