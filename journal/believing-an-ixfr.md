@@ -12,6 +12,9 @@
 Another replica publishes a version that the leader has not within 3 s, and the next ones at once, until somebody else is first, or for a minute.
 Without that minute all three went on publishing each version of a busy Knot, 81 to 83 each: their changes were the same, so each took itself for the first.
 
+That wait had a cost which we had not foreseen. Knot's journal has 20 versions by default, and at 7 updates a second the replicas that waited fell out of it: 34 whole transfers in 135 s, where 6 were comparisons.
+So a replica now goes on transferring while its version waits, and the same run took only those 6.
+
 One new name takes 0.84 to 0.87 ms in an unsigned zone of 1,000 names, and 1.07 to 1.11 ms in one of a million: from the request over loopback through the gate, on a busy machine (`go test ./internal/dns/primary -run - -bench OneUpdate`).
 
 **Steps must fit exactly.** A step may not remove what is missing, add what is there, or give an RRset a second TTL. We used to count the records, in which the first two cancel. After a misfit, a refusal or `halden serial`, the next transfer is whole.
@@ -22,6 +25,7 @@ If the two differ, that is an alarm. If this replica has published the false zon
 At first we mended every difference. But then a primary that went back to a bad version, under the serial of its repair, had that published again (`TestAComparisonBringsBackNoOldVersion`).
 
 **We read transfers ourselves** ([F1060](bugs/F1060-valid-transfers-were-refused.md)). The library still signs the requests, and the tests' answers.
+OpenDNSSEC says that nothing is new with two SOA records. Our first reader took that for a fault, and so fetched the whole zone every 30 s.
 
 **A standby primary.** To move to it on any failure is the obvious rule, and is wrong: a standby that answers and is stale would then freeze the zone, with all green. To follow both at once would swap every signature whenever the other signer is a moment sooner.
 So a replica moves when the other server has had a higher serial than any before for 5 s, and never for another reason.

@@ -66,7 +66,7 @@ func (a *answer) end() error {
 		}
 	}
 	if len(a.unread) > 0 {
-		return errors.New("records follow the transfer's last SOA record")
+		return fmt.Errorf("%d records follow the transfer's last SOA record, from %.300s on", len(a.unread), zone.Text(a.unread[0].Name, a.unread[0].Record))
 	}
 	return nil
 }

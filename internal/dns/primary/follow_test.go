@@ -24,6 +24,7 @@ type livePrimary struct {
 	journal map[uint32]*snapshot.Snapshot // the last zone under each serial
 	takes   time.Duration                 // for a whole transfer
 	wholes  int
+	longest uint32 // the most versions that one IXFR has spanned
 }
 
 func live(t *testing.T, first string, test func(*testing.T, *livePrimary)) {
@@ -52,6 +53,7 @@ func (p *livePrimary) transfer(ctx context.Context, base *snapshot.Snapshot, unt
 	if base == nil {
 		p.wholes, takes = p.wholes+1, p.takes
 	} else if next != nil {
+		p.longest = max(p.longest, serialOf(next, root)-serialOf(base, root))
 		next = must(zone.Apply(base, snapshot.Diff(p.journal[serialOf(base, root)], next)))
 	}
 	if p.mu.Unlock(); !sleep(ctx, takes) || next == nil {
@@ -238,6 +240,20 @@ func TestAStandbyPublishesOnlyWhatTheLeaderHasNot(t *testing.T) {
 		p.after(standInFor, "5 e")
 		offer("6 f", standby)
 		p.after(standbyWait-1, "5 e")
+	})
+}
+
+func TestACopyKeepsUpWhileItsVersionWaits(t *testing.T) {
+	live(t, "1 a", func(t *testing.T, p *livePrimary) {
+		f := p.start(false)
+		for serial := 2; serial <= 100; serial++ {
+			p.load(fmt.Sprint(serial, " v", serial))
+			f.wake()
+			pass(20 * time.Millisecond)
+		}
+		if p.after(2*standbyWait, "100 v100"); p.longest != 1 {
+			t.Errorf("the journal had to hold %d versions", p.longest)
+		}
 	})
 }
 

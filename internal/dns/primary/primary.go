@@ -161,11 +161,15 @@ func (f *Follower) refresh(ctx context.Context) error {
 	}
 	serial, isNews := serialOf(version, f.Zone), !f.judged || zone.Newer(serialOf(version, f.Zone), f.highest)
 	f.health.offered(serial)
+	stopReading := f.readAhead(ctx, version)
 	if f.copy = version; isNews && (!f.standsIn || time.Since(f.waitedAt) > standInFor) && !f.Leads(ctx) {
 		f.waitedAt = time.Now()
 		sleep(ctx, standbyWait)
 	}
 	number, err := f.publish(ctx, version)
+	if ahead := stopReading(); ahead != version && f.copy != nil {
+		f.copy, f.stepped = ahead, true
+	}
 	_, refused := errors.AsType[*writeapi.Refusal](err)
 	_, badSerial := errors.AsType[serialError](err)
 	switch {
@@ -189,6 +193,31 @@ func (f *Follower) refresh(ctx context.Context) error {
 		f.copy = nil // an IXFR would not show a repair under the same serial
 	}
 	return err
+}
+
+// readAhead answers each NOTIFY with a transfer until stop, which returns the newest version. A primary's journal
+// can be shorter than the wait for a statement: Knot's has 20 versions by default, and then it sends the whole zone.
+func (f *Follower) readAhead(ctx context.Context, version *snapshot.Snapshot) (stop func() *snapshot.Snapshot) {
+	stopped, notified := make(chan struct{}), false
+	go func() {
+		for {
+			select {
+			case stopped <- struct{}{}:
+				return
+			case <-f.notified:
+				notified = true
+				if next, err := f.servers[f.followed.Load()].transfer(ctx, version, nil); err == nil {
+					version = next
+				}
+			}
+		}
+	}()
+	return func() *snapshot.Snapshot {
+		if <-stopped; notified {
+			f.wake()
+		}
+		return version
+	}
 }
 
 // share has the copy use the memory of the published zone, where the two agree.

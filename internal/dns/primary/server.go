@@ -49,6 +49,8 @@ func (r remote) transfer(ctx context.Context, base *snapshot.Snapshot, until *ui
 	switch {
 	case err == nil:
 		return next, nil
+	case next != nil && next == base:
+		return base, nil // the first record says so, and is signed; OpenDNSSEC then repeats it
 	case base == nil || !reached || ctx.Err() != nil:
 		return nil, err
 	}

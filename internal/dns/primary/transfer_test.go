@@ -87,6 +87,7 @@ func TestTransfers(t *testing.T) {
 		{"steps", "1 a", "3 1 a 2 b c | 2 b 3 d 3", "", "3 c d", ""},
 		{"steps, with a message for each record", "1 a", "2 | 1 | a | 2 | b | 2", "", "2 b", ""},
 		{"nothing new", "1 a", "1", "", "", ""},
+		{"nothing new, as OpenDNSSEC says it", "1 a", "1 1", "", "", ""},
 		{"no IXFR", "1 a", "", "2 c 2", "2 c", ""},
 		{"steps from elsewhere", "1 a", "3 2 3 b 3", "3 c 3", "3 c", ""},
 		{"steps that end early", "1 a", "3 1 2 b 3", "3 c 3", "3 c", ""},
