@@ -54,6 +54,9 @@ func (c *checker) ownSubmissions() (all []*Submission) {
 			continue
 		} else if s == nil {
 			s = &Submission{Key: key, Change: encode(key, e.Sent), Sent: e.Began, text: e.Sent, refused: true}
+			if e.Completed {
+				s.Change = encode(key, e.Sent+"advance .\n")
+			}
 			s.Burst = len(s.Change) > 16<<10
 			byKey[key], all = s, append(all, s)
 		}

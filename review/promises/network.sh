@@ -52,7 +52,8 @@ bearer() { echo "Authorization: Bearer $(cat "${1:-$net/token}")"; }
 post() { ask "$1" "/changes${QUERY:-}" -H "$(bearer "${4:-}")" -H "Idempotency-Key: $2" --data-binary "$3"; }
 is() { [[ $("${@:2}") =~ ^($1) ]]; }
 # published NODE KEY CHANGE sends a change until a receipt names its statement, and publish gives up if none does.
-published() { QUERY='?wait=1' within "${PATIENCE:-40}" is '20. .*"number"' post "$@"; }
+# The change advances the serial, unless KEEP is set.
+published() { QUERY="?wait=1${KEEP:+&serial=keep}" within "${PATIENCE:-40}" is '20. .*"number"' post "$@"; }
 publish() { published "$@" || give_up "timed out: publish $2"; }
 receipt() { ask "$1" "/changes/$2" -H "$(bearer)"; }
 field() { get "$1" /status | jq -r ".$2"; }
@@ -79,7 +80,10 @@ grant() {
 }
 regrant() { order "$1" /tokens --data-binary "{\"name\": \"$2\", \"sha256\": \"$(tr -d '\n' <"$2.secret" | openssl dgst -sha256 -binary | base64)\"}"; }
 revoke() { order "$1" "/tokens/$2" -X DELETE; must 20 unlisted "$1" "$2"; }
-order() { confirmed=true; is 2 ask "$@" -H "$(bearer)" || confirmed=false; $confirmed; }
+order() { confirmed=true; is 2 decree "$@" || confirmed=false; $confirmed; }
+# decree NODE PATH [curl's flags] is ask for an order. It is dated now, or at $SENT, or not at all if that is empty.
+decree() { ask "$@" -H "$(bearer)" -H "Halden-Sent:${SENT-$(now_ms)}"; }
+now_ms() { date +%s%3N; }
 tokens() { curl -fs -m 3 -H "$(bearer)" "${url[$1]}/tokens"; }
 listed() { [[ $(tokens "$1") == *"\"$2\""* ]]; }
 unlisted() { local all; all=$(tokens "$1") && [[ $all != *"\"$2\""* ]]; }

@@ -36,6 +36,9 @@ type Exchange struct {
 	Body    []byte `json:"body,omitempty"`
 	Error   string `json:"error,omitempty"`
 
+	// Completed says that the change left the serial to the authority, which must add "advance .".
+	Completed bool `json:"completed,omitempty"`
+
 	// These are headers of the answer.
 	Cache      string `json:"cache_control,omitempty"`
 	Location   string `json:"location,omitempty"`
@@ -188,6 +191,20 @@ func (r *recorder) write(e Exchange) {
 	}
 }
 
+// date says when an order is sent, by the clock of the replica at url.
+func (r *recorder) date(order *http.Request, url string) error {
+	request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, url+"/time", nil)
+	if err != nil {
+		return err
+	}
+	response, err := r.client.Do(request)
+	if err != nil {
+		return err
+	}
+	order.Header.Set("Halden-Sent", response.Header.Get("Halden-Time"))
+	return response.Body.Close()
+}
+
 func (r *recorder) send(url string, e *Exchange) error {
 	method := cmp.Or(e.Method, http.MethodGet)
 	if e.Sent != "" {
@@ -200,8 +217,13 @@ func (r *recorder) send(url string, e *Exchange) error {
 	// With GetBody, the transport would send a change again if its connection closed, and
 	// the record would have only the last answer. Each try must be an exchange of its own.
 	request.GetBody = nil
-	if e.Path == "/changes" {
+	if e.Path == "/changes" && !e.Completed {
 		request.URL.RawQuery = "serial=keep" // the log must hold exactly what was sent
+	}
+	if strings.HasPrefix(e.Path, "/tokens") {
+		if err := r.date(request, url); err != nil {
+			return err
+		}
 	}
 	if e.secret != "" {
 		request.Header.Set("Authorization", "Bearer "+e.secret)

@@ -30,10 +30,11 @@ func (r *recorder) anyReplica() int { return rand.IntN(len(r.Replicas)) }
 func (r *recorder) change(padding int) Exchange {
 	key := fmt.Sprint(r.prefix, "-", r.keys.Add(1))
 	text := fmt.Sprintf("replace %s 60 TXT %q%s\n", r.Name, key, strings.Repeat(fmt.Sprintf(" %q", strings.Repeat("x", 250)), padding))
-	if r.Advance {
+	completed := r.Advance && rand.IntN(2) == 0
+	if r.Advance && !completed {
 		text += "advance .\n"
 	}
-	return Exchange{Path: "/changes", Key: key, Sent: text, secret: r.token}
+	return Exchange{Path: "/changes", Key: key, Sent: text, Completed: completed, secret: r.token}
 }
 
 // settle repeats a request at one replica after another until the answer is final, and returns its status.

@@ -64,29 +64,34 @@ late-orders() {
 	local sent node
 	sent=$(now_ms) && sleep 1 && token r0 add later || give_up "token add"
 	for node in "${replicas[@]}"; do
-		expect D112 "$node says 503 to an order from before the last" is 503 ask "$node" /tokens/ops -X DELETE -H "$(bearer)" -H "Halden-Sent: $sent"
+		SENT=$sent expect D112 "$node says 503 to an order from before the last" is 503 decree "$node" /tokens/ops -X DELETE
 	done
 	elect "${replicas[@]}" && pause "${others[0]}" && WAIT=1 order "${others[0]}" /tokens/ops -X DELETE
 	resume "${others[0]}" && sleep 4
 	expect "B29 D112" "neither those nor one whose sender has hung up take effect" listed "$leader" ops
-	must 30 all_vote && grant r0 gone && revoke r0 gone && propose r0 && exits 0 "$halden" roster withdraw "${writing[@]}" $(servers r0) || give_up "see tools.log"
+	must 30 all_vote && sent=$(now_ms) && grant r0 gone && revoke r0 gone && propose r0 && exits 0 "$halden" roster withdraw "${writing[@]}" $(servers r0) || give_up "see tools.log"
+	local proposal=(/handover -X PUT --data-binary @roster.next)
 	for node in "${replicas[@]}"; do
-		expect D131 "$node does not add a revoked token again without a date" not regrant "$node" gone
-		expect D131 "or propose a withdrawn roster" is 503 ask "$node" /handover -X PUT --data-binary @roster.next -H "$(bearer)"
-		expect D131 "nor with a front's date" is 503 ask "$node" /handover -X PUT --data-binary @roster.next -H "$(bearer)" -H "Halden-Sent: $(now_ms)" -H 'Halden-Undated: 1'
+		SENT='' expect D131 "$node does not add a revoked token again without a date" not regrant "$node" gone
+		SENT=$sent expect D112 "nor with its first date" not regrant "$node" gone
+		SENT='' expect D131 "or propose a withdrawn roster without a date" is 428 decree "$node" "${proposal[@]}"
+		SENT=$sent expect D112 "with its first date" is 503 decree "$node" "${proposal[@]}"
+		expect D131 "or with the date of a front of the last release" is 428 decree "$node" "${proposal[@]}" -H 'Halden-Undated: 1'
 	done
 	expect "B29 D131" "both stay reversed" eval 'sleep 2; unlisted r0 gone && ! proposed r0'
-	expect D131 "with its sender's date the proposal is taken" is 2 ask r0 /handover -X PUT --data-binary @roster.next -H "$(bearer)" -H "Halden-Sent: $(now_ms)"
-	withdraw_again() { ask r1 /handover -X DELETE -H "$(bearer)"; }
-	expect "B29 D131" "and a second withdrawal without a date does not undo it" eval 'is 503 withdraw_again && proposed r0'
+	sent=$(now_ms)
+	expect D131 "with its sender's date the proposal is taken" is 2 decree r0 "${proposal[@]}"
+	SENT='' expect "B29 D131" "a second withdrawal without a date does not undo it" eval 'is 428 decree r1 /handover -X DELETE && proposed r0'
+	SENT=$sent expect "B29 D112" "nor does one from before it" eval 'is 503 decree r1 /handover -X DELETE && proposed r0'
 }
 
-# held-up-revocation has a revocation without a date wait in a proxy, while it is repeated and the name gets a new token.
+# held-up-revocation has a revocation wait in a proxy, with and without a date, while it is repeated and the name gets a new token.
 held-up-revocation() {
 	network && token r0 add ops && meddle proxy 6001 r1 hold
+	SENT='' WAIT=2 order proxy /tokens/ops -X DELETE
 	WAIT=2 order proxy /tokens/ops -X DELETE
 	token r0 revoke ops && token r0 add ops || give_up "see tools.log"
-	sleep 1 && touch healed && must 20 test -s requests
+	sleep 1 && touch requests healed && must 20 eval '[ "$(wc -l <requests)" = 2 ]'
 	expect "B29 D80" "the new token, which was confirmed, still works" is 20 post r0 k 'add x. 60 TXT "x"' ops.secret
 }
 
@@ -102,12 +107,14 @@ front() {
 	} >front.conf
 	/usr/sbin/nginx -e stderr -p "$PWD" -c front.conf 2>front.log &
 	pid[front]=$! url[front]=http://127.0.0.1:6443 && disown && must 10 is 200 ask front /time
+	SENT='' expect D131 "the front dates no order" is 428 decree front /tokens/ops -X DELETE
 	crash w{6..9} && sleep 2
-	once() { : >requests; is 503 ask front "$@" -H "$(bearer)" && [ "$(wc -l <requests)" = 1 ]; }
+	once() { : >requests; is 503 decree front "$@" && [ "$(wc -l <requests)" = 1 ]; }
 	WAIT=60 expect D132 "a revocation that gets 503 reaches one replica" once /tokens/ops -X DELETE
 	WAIT=60 expect D132 "and so does a new token" once /tokens --data-binary "{\"name\": \"new\", \"sha256\": \"$(openssl rand -base64 32)\"}"
 	WAIT=60 expect D132 "a proposal" once /handover -X PUT --data-binary @roster.next
 	WAIT=60 expect D132 "a withdrawal" once /handover -X DELETE
+	WAIT=60 expect D132 "a highest serial" once /serial/5 -X PUT
 	WAIT=60 expect D132 "and a new replica" once "/replicas/$newcomer" -X PUT
 }
 

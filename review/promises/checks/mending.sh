@@ -124,12 +124,15 @@ nsec-zones() {
 	expect D163 "a sound zone is taken" put --zone next.zone
 }
 
-# overtaken-orders has an order without a date arrive after the order that was to take it back, and found nothing.
+# overtaken-orders has an order arrive after the order that was to take it back, and found nothing.
 overtaken-orders() {
 	network && openssl rand -hex 24 >late.secret && "$halden" roster next "$net/roster" --remove witness-9 >roster.next 2>>tools.log || give_up "roster next"
-	revoked_again r0 late && is '2|404' ask r0 /handover -X DELETE -H "$(bearer)" || give_up "no answer"
-	expect "B29 D164" "a token is not added after its revocation" not regrant r0 late
-	expect "B29 D164" "nor a roster proposed after its withdrawal" is 503 ask r0 /handover -X PUT --data-binary @roster.next -H "$(bearer)"
+	local sent
+	sent=$(now_ms) && revoked_again r0 late && is '2|404' decree r0 /handover -X DELETE || give_up "no answer"
+	SENT='' expect "B29 D164" "without a date, a token is not added after its revocation" not regrant r0 late
+	SENT='' expect "B29 D164" "nor a roster proposed after its withdrawal" is 428 decree r0 /handover -X PUT --data-binary @roster.next
+	SENT=$sent expect "B29 D164" "with its date, the token is not added either" not regrant r0 late
+	SENT=$sent expect "B29 D164" "nor the roster proposed" is 503 decree r0 /handover -X PUT --data-binary @roster.next
 	expect D164 "neither takes effect later" eval 'sleep 2; unlisted r0 late && ! proposed r0'
 }
 
@@ -194,14 +197,17 @@ far-keeper() {
 	WITHIN=30s expect "D33 D103" "and the far replica can then be removed" tell r1 replica remove "$(address r0)"
 }
 
-# reversal-and-lost-disks sends a copy of an order without a date, after its reversal and then a restart or a rebuild.
+# reversal-and-lost-disks sends copies of an order, with and without its date, after its reversal and then a restart or a rebuild.
 reversal-and-lost-disks() {
-	network && grant r0 gone && token r0 revoke gone || give_up "see tools.log"
-	local node fault
+	local node fault sent
+	network && sent=$(now_ms) && grant r0 gone && token r0 revoke gone || give_up "see tools.log"
 	restart() { crash "${replicas[@]}" && start "${replicas[@]}"; }
 	for fault in restart lost_disks; do
 		$fault && moves r0 90 && must 30 all_vote || give_up "the log does not go on"
-		for node in "${replicas[@]}"; do expect "B29 D131 D170" "$fault: $node does not add the revoked token again" not regrant "$node" gone; done
+		for node in "${replicas[@]}"; do
+			SENT='' expect "B29 D131 D170" "$fault: $node does not add the revoked token again without a date" not regrant "$node" gone
+			SENT=$sent expect "B29 D112 D170" "$fault: nor with its first date" not regrant "$node" gone
+		done
 		expect "D35 D170" "$fault: it stays revoked" within 10 unlisted r0 gone
 	done
 }

@@ -44,7 +44,7 @@ late-withdrawal() {
 	withdrawing=$! && approve "$leader" w6 && must 60 handed_over "$leader" && heal
 	expect "B29 D80 D135" "a withdrawal that the handover overtook fails" not wait $withdrawing
 	expect D135 "and says so" grep -iE 'cannot be taken back|taken office' said
-	anew() { ask "$1" /handover -X DELETE -H "$(bearer)" -H "Halden-Sent: $(now_ms)" | tee -a answers; }
+	anew() { decree "$1" /handover -X DELETE | tee -a answers; }
 	for node in "${replicas[@]}"; do expect D135 "a later one gets 409 at $node" within 10 is 409 anew "$node"; done
 	expect "B29 D135" "and none is confirmed" not grep -q ^2 answers
 }
@@ -67,7 +67,10 @@ rebuild-waits() {
 	FLAGS=--rebuild start r2
 	orders_stand D137 "once that is there" r0
 	crash r0 && wipe r1 r2 && lists r0 r3 r4 && FLAGS=--rebuild start r0 r3 r4
-	expect "B23 D137" "it gives up those that only the disk lists" within 40 find_leader r0 r3 r4
+	expect D137 "and for those that only the disk lists" not within 25 find_leader r0 r3 r4
+	expect D137 "its log names them" eval 'grep -e --gone "$(home r0)/log" | tail -1 | grep -F "$(address r1)" | grep -qF "$(address r2)"'
+	crash r0 r3 r4 && FLAGS="--rebuild --gone $(address r1),$(address r2)" start r0 r3 r4
+	expect "B23 D137" "it goes on once they are said to be gone" within 40 find_leader r0 r3 r4
 	orders_stand D137 "with two new machines" r0
 }
 

@@ -5,7 +5,7 @@ member() { get "$leader" /status | jq -e --arg a $newcomer 'any(.replicas[]; .ad
 # tell NODE COMMAND… gives an order, and succeeds if it is confirmed.
 tell() { "$halden" "${@:2}" "${writing[@]}" $(servers "$1") --timeout "${WITHIN:-5s}" 2>&1 | sed 's/^/        /'; }
 # A replica that says that there is no such token has confirmed that it is gone, and is held to that.
-revoked_again() { is '2|404' ask "$1" "/tokens/$2" -X DELETE -H "$(bearer)"; }
+revoked_again() { is '2|404' decree "$1" "/tokens/$2" -X DELETE; }
 
 revoked-token() {
 	network
@@ -54,7 +54,7 @@ stale-orders() {
 	revoke "$leader" lapsed && cp -p lapsed.secret lapsed.token
 	if tell "$stale" token add lapsed; then expect "B22 B29" "a token that is said to be added works" is 20 post "$leader" k 'add x. 60 TXT "x"' lapsed.secret; fi
 	tell "$leader" replica add $newcomer >>tools.log; must 10 member
-	if is 2 ask "$stale" /replicas/$newcomer -X DELETE -H "$(bearer)"; then expect "B22 B29" "a replica that is said to be removed is off the list" not member; fi
+	if is 2 decree "$stale" /replicas/$newcomer -X DELETE; then expect "B22 B29" "a replica that is said to be removed is off the list" not member; fi
 	tell "$leader" replica remove $newcomer >>tools.log
 	propose "$leader" && approve "$leader" w{0..5}
 	tell "$stale" roster withdraw && withdrawn=true
@@ -76,7 +76,7 @@ late-revoke() {
 		revoke "$leader" "partner$round"
 		seq 60 | xargs -P 60 -I @ curl -s -o /dev/null -m 0.3 -H "$(bearer)" -H "Idempotency-Key: filler-$round-@" --data-binary "replace f@. 60 TXT $padding" "${url[$leader]}/changes"
 		grant "$leader" "partner$round"
-		ask "$stale" "/tokens/partner$round" -X DELETE -H "$(bearer)" >revoked &
+		decree "$stale" "/tokens/partner$round" -X DELETE >revoked &
 		revoking=$! && sleep 0.2
 		[ $round = control ] || heal
 		wait $revoking

@@ -131,9 +131,9 @@ false-snapshots() {
 	compare honest || give_up "$(cat said)"
 	expect D111 "a client refuses a false snapshot" not compare liar
 	expect D111 "and says why" grep -q 'false snapshot' said
-	expect D111 "and one of over 8 MiB that it cannot check as it comes" not compare old
-	expect D111 "and says why of that too" grep -q 'over 8 MiB' said
-	grep -qE '^GET /snapshot/[0-9]+ 200' requests || give_up "it never asked for the plain form"
+	expect D111 "and one that it cannot check as it comes" not compare old
+	grep -q . said && sed 's/^/        /' said
+	expect D111 "it never asks for the plain form" not grep -qE '^GET /snapshot/[0-9]+ ' requests
 }
 
 two-followers() {

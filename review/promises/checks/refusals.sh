@@ -1,6 +1,5 @@
 # What a sender was told stays true: refusals, receipts that promise nothing, and copies that say when they were sent.
 
-now_ms() { date +%s%3N; }
 # post_as_of NODE KEY CHANGE TIME sends a copy that says when it was sent.
 post_as_of() { ask "$1" /changes -H "$(bearer)" -H "Idempotency-Key: $2" -H "Halden-Sent: $4" --data-binary "$3"; }
 

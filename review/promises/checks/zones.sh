@@ -24,7 +24,7 @@ stale-zone() {
 	network --zone "$out/first.zone"
 	elect "${replicas[@]}"
 	local stale=${others[0]}
-	cut_off "$stale" && publish "$leader" hijack 'replace example. 60 NS evil.example.'
+	cut_off "$stale" && KEEP=1 publish "$leader" hijack 'replace example. 60 NS evil.example.'
 	if "$halden" submit "${writing[@]}" $(servers "$stale" "$leader") --zone first.zone --timeout 20s >submit.log 2>&1; then
 		sed 's/^/        /' submit.log && moves "$leader"
 		expect "B22 D43" "when submit --zone succeeds, the published zone is the file's" not has "$leader" example. evil
@@ -82,7 +82,7 @@ mixed-zones() {
 	submit() { "$halden" submit "${writing[@]}" $(servers r0) --timeout 3m "$@" >>tools.log 2>&1; }
 	zone 2 second old 1 >second.zone
 	pause w2 w3 && sleep 2
-	WAIT=2 post r0 earlier 'add earlier. 60 TXT "mark-earlier"' >/dev/null
+	QUERY='?serial=keep' WAIT=2 post r0 earlier 'add earlier. 60 TXT "mark-earlier"' >/dev/null
 	submit --zone second.zone & sender=$!
 	sleep 2 && resume w2 w3
 	if wait $sender && moves r0; then
@@ -93,7 +93,7 @@ mixed-zones() {
 		zone $i "v$i" old 1 >next.zone
 		submit --zone next.zone & sender=$!
 		must 20 has r0 n1. "v$i"
-		publish r0 "after$i" "replace x. 60 NS after$i."
+		KEEP=1 publish r0 "after$i" "replace x. 60 NS after$i."
 		expect D43 "a zone that is published is reported so, though a change follows at once" wait $sender
 		expect B28 "and that change stays" eval 'moves r0 && has r0 x. "after$i"'
 	done
@@ -101,7 +101,7 @@ mixed-zones() {
 	i=$(grep -c 'is submitted' "$(home r0)/log")
 	submit --zone early.zone & sender=$!
 	must 60 eval '(($(grep -c "is submitted" "$(home r0)/log") > i))'
-	PATIENCE=120 publish r0 between 'replace x. 60 NS between.'
+	KEEP=1 PATIENCE=120 publish r0 between 'replace x. 60 NS between.'
 	submit --zone late.zone --force && echo late.zone >>taken
 	wait $sender && echo early.zone >>taken
 	moves r0
