@@ -75,6 +75,7 @@ func TestPlanted(t *testing.T) {
 		{"a change twice", Durable, "again in 9", adding("c3"), nil},
 		{"a change invented", Durable, "nobody sent", adding("x"), nil},
 		{"a change altered", Durable, "not as it was sent", tale{payload: func(p []byte) []byte { return bytes.Replace(p, []byte("\x02c9"), []byte("\x02c0"), 1) }}, nil},
+		{"a serial not advanced", Durable, "not as it was sent", adding("x"), func(t *tale) { t.post("x", at(8), 503, ""); t.last().Completed = true }},
 		{"a change refused", Durable, "refused the good", tale{}, func(t *tale) { t.post("c3", at(20), 409, "") }},
 		{"told to wait", "", "", tale{}, func(t *tale) { t.post("x", at(8), 429, ""); t.last().RetryAfter = "1" }},
 		{"told to wait, not how long", Durable, "without Retry-After", tale{}, func(t *tale) { t.post("x", at(8), 429, "") }},
