@@ -25,8 +25,8 @@ if ! cmp -s roster "$(witness 1)/roster"; then
 	status=1
 fi
 
-halden setup --root r resolver --server http://127.0.0.1:7481 --roster roster 2>/dev/null || exit 2
-full halden setup --root r resolver --server http://127.0.0.1:7482 --roster roster
+halden setup --root r resolver --zone-name . --server http://127.0.0.1:7481 --roster roster 2>/dev/null || exit 2
+full halden setup --root r resolver --zone-name . --server http://127.0.0.1:7482 --roster roster
 if ! cmp -s roster r/etc/halden/roster.txt; then
 	echo "BUG: the resolver's pinned roster now has $(wc -c <r/etc/halden/roster.txt) bytes"
 	status=1
