@@ -41,7 +41,7 @@ func TestQuestionsWaitForTheirTurn(t *testing.T) {
 	}
 }
 
-// Liars keep a replica's link full with questions for shards. A witness of version 5 cannot ask for those.
+// Liars keep a replica's link full with questions for shards. An honest witness asks for none.
 func TestQuestionsForShardsDoNotShutOutTheRest(t *testing.T) {
 	const rounds, asked = 1000, 50
 	w := worldOf(t, busyLog(20, 500), 1, 21)

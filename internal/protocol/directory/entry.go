@@ -39,7 +39,6 @@ type Entry struct {
 	nextKey      []byte
 	release      wire.Release
 	deaf         bool          // it did not hear this replica
-	keeps        bool          // see [Entry.KeepsNothing]
 	RoundTrip    time.Duration // 0 until it has been measured, and kept across a restart
 }
 
@@ -51,7 +50,7 @@ func (e *Entry) Head() uint64 { return e.head }
 
 func (e *Entry) hear(h *wire.Hello, now time.Time) {
 	e.Contact, e.boot, e.serial, e.able, e.nextKey = h.Contact, h.Boot, h.Serial, h.Able, h.NextKey
-	e.heard, e.head, e.release, e.keeps, e.deaf = now, h.Head, h.Release, h.Keeps, h.Deaf
+	e.heard, e.head, e.release, e.deaf = now, h.Head, h.Release, h.Deaf
 	if h.Able {
 		e.Missed = min(e.Missed, 1) // it is worth one more ask
 	}
@@ -75,14 +74,6 @@ func (e *Entry) Reachable(now time.Time) bool {
 
 // Expected reports whether the witness is likely to sign the next statement.
 func (e *Entry) Expected(now time.Time) bool { return e.able && e.Reachable(now) }
-
-// Speaks reports whether the witness claimed at least that version in its last hello.
-func (e *Entry) Speaks(version int) bool { return e.release.Version >= version }
-
-// KeepsNothing reports whether its last hello came from a release that takes no deposit, draft or escrow.
-func (e *Entry) KeepsNothing() bool {
-	return e.Speaks(wire.Oldest) && !e.keeps
-}
 
 // Trip returns the round trip that the witness claims, or a guess.
 func (e *Entry) Trip() time.Duration {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
 
@@ -61,12 +60,6 @@ func (s *Server) Common(most int) int {
 		return most
 	}
 	return s.Common(most - 1)
-}
-
-// LacksDeposits reports whether a witness has lately said hello from a release that keeps no deposits.
-func (s *Server) LacksDeposits(p core.Peer) bool {
-	e := s.Find(p)
-	return e != nil && e.KeepsNothing() && e.heardLately(s.env.Clock.Now())
 }
 
 // A Switch holds the version in use. It is kept in no file and in no log, so that there is

@@ -62,7 +62,7 @@ type Hello struct {
 
 	RoundTrip time.Duration // to this replica; 0 until measured
 	Release   Release
-	Keeps     bool // it takes [Deposit], [Lodge] and [Escrow]. Version 5 does not say, nor do the first builds of version 6
+	Keeps     bool // always set: without it, a replica of version 6 would not count on its [Deposit], [Lodge] or [Escrow]
 	Deaf      bool // the replica has answered none of its last several hellos. Likewise
 }
 
