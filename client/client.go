@@ -79,6 +79,7 @@ type Client struct {
 	preferred  atomic.Int64          // the server that last answered first
 	unmet      atomic.Pointer[error] // what the policy is waiting for, or nil
 	complaints sync.Map              // the keys of the warnings that were lately logged
+	large      sync.Map              // a mutex for each server's URL: see [server.takeTurnsIfLarge]
 
 	// writing is held by the one goroutine that has, or waits for, the store's lock. It is
 	// taken before mu, so a process that is paused with that lock keeps no call past its deadline.
@@ -186,13 +187,13 @@ func (c *Client) Head(ctx context.Context) (*Entry, error) {
 // Lookup returns the records of exactly this name in the snapshot of a fresh head.
 func (c *Client) Lookup(ctx context.Context, name snapshot.Name) (*Answer, error) {
 	if !name.Valid() {
-		return nil, errors.New("the name is not in canonical form: make it with snapshot.ParseName")
+		return nil, errNotCanonical
 	}
 	floor, err := c.floor()
 	if err != nil {
 		return nil, err
 	}
-	path := "/lookup/" + url.PathEscape(strings.TrimSuffix(name.String(), "."))
+	path := "/lookup/" + inPath(name)
 	return race(ctx, c, c.quick(), func(s server) (*Answer, error) {
 		head, proof, err := s.head(path)
 		if err != nil {

@@ -112,7 +112,7 @@ func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, er
 			ctx, heard, cancel := untilStalled(requests, p.patience)
 			// The pause counts from the start, so a wait that ran out is renewed at once.
 			again := time.After(pause/2 + rand.N(pause))
-			value, err := try(server{c, ctx, c.servers[index], over, func(bytes int) {
+			value, err := try(server{Client: c, ctx: ctx, url: c.servers[index], over: over, heard: func(bytes int) {
 				heard(bytes)
 				select {
 				case progress <- struct{}{}:

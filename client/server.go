@@ -21,6 +21,8 @@ type server struct {
 	over <-chan struct{} // closed when the answer is no longer wanted
 
 	heard func(bytes int) // is told as a body comes; may be nil
+
+	enclosed map[string][]byte // by their paths, bodies that came along with another, and are as unchecked
 }
 
 // withoutRedirects keeps a server from sending the client to URLs of its choice. The
@@ -101,6 +103,9 @@ func (e *statusError) Error() string {
 }
 
 func (s server) get(path string, limit int) ([]byte, error) {
+	if data, ok := s.enclosed[path]; ok {
+		return data, nil
+	}
 	body, err := s.open(path, limit)
 	if err != nil {
 		return nil, err
@@ -157,7 +162,15 @@ func entriesOf(x *cosign.Excerpt, leaves []cosign.Leaf, certificate *cosign.Cert
 
 // head fetches a certified statement, and returns its attachment apart.
 func (s server) head(path string) (head *Entry, attachment []byte, err error) {
-	entries, err := s.excerpt(path, s.openCertificate)
+	data, err := s.get(path, maxSingle)
+	if err != nil {
+		return nil, nil, err
+	}
+	return s.openHead(data)
+}
+
+func (s server) openHead(data []byte) (head *Entry, attachment []byte, err error) {
+	entries, err := openExcerpt(data, s.url, s.openCertificate)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -11,18 +11,30 @@ var (
 	unboundFile string
 	//go:embed bind/halden.conf
 	bindFile string
+	//go:embed unbound/halden-light.conf
+	lightUnboundFile string
+	//go:embed bind/halden-light.conf
+	lightBINDFile string
 )
 
 // Unbound returns the configuration with which Unbound takes the zone at apex from "halden resolver".
 func Unbound(apex string) []byte { return forZone(unboundFile, apex) }
 
 // BIND is like [Unbound].
-func BIND(apex string) []byte {
+func BIND(apex string) []byte { return bindForZone(bindFile, apex) }
+
+// LightUnbound is like [Unbound], for "halden resolver --light".
+func LightUnbound(apex string) []byte { return forZone(lightUnboundFile, apex) }
+
+// LightBIND is like [LightUnbound].
+func LightBIND(apex string) []byte { return bindForZone(lightBINDFile, apex) }
+
+func bindForZone(file, apex string) []byte {
 	if apex == "." {
-		return []byte(bindFile)
+		return []byte(file)
 	}
 	// Other names may still be forwarded. BIND allows this form for any zone but the root.
-	return forZone(strings.Replace(bindFile, "    };\n    forwarders { };", "        forwarders { };\n    };", 1), apex)
+	return forZone(strings.Replace(file, "    };\n    forwarders { };", "        forwarders { };\n    };", 1), apex)
 }
 
 // forZone puts another zone in the root's place. Its name is as in a zone file, with any quote escaped.

@@ -38,7 +38,7 @@ var mayImport = map[string]string{
 	// The world around them.
 	"internal/node/procs": "",
 	"internal/node/slack": "",
-	"internal/net":        "snapshot cosign internal/protocol internal/store internal/dns/zone " + tuning,
+	"internal/net":        "snapshot cosign internal/protocol internal/store internal/dns/zone internal/dns/light " + tuning,
 	"internal/dns":        "snapshot cosign client internal/store/disk internal/net/writeapi",
 	"internal/node":       product,
 	"internal/ops":        product + " deploy",

@@ -42,12 +42,15 @@ func writeWhole(w sink, n *node) {
 			writeWhole(w, n.child[1])
 		}
 	default:
-		entries := n.run.bytes()
-		for _, b := range [4]byte{tagRun, byte(len(entries) >> 16), byte(len(entries) >> 8), byte(len(entries))} {
-			w.WriteByte(b)
-		}
-		w.Write(entries)
+		writeRun(w, n.run.bytes())
 	}
+}
+
+func writeRun(w sink, entries []byte) {
+	for _, b := range [4]byte{tagRun, byte(len(entries) >> 16), byte(len(entries) >> 8), byte(len(entries))} {
+		w.WriteByte(b)
+	}
+	w.Write(entries)
 }
 
 // writeHidden writes only the hash of n.
@@ -118,6 +121,8 @@ type decoder struct {
 	proven bool // see [Proven]
 	err    error
 
+	branches, mostBranches int // those read so far, and their limit unless that is 0
+
 	buffer  []byte
 	entries []entry
 }
@@ -169,7 +174,8 @@ func (d *decoder) subtree(path key, depth int, known Hash) *node {
 		if hash := Hash(d.read(len(Hash{}))); hash != (Hash{}) {
 			return &node{hash: hash}
 		}
-	case tag == tagBranch && depth < keyBits:
+	case tag == tagBranch && depth < keyBits && (d.mostBranches == 0 || d.branches < d.mostBranches):
+		d.branches++
 		hashes := d.children(known)
 		left := d.checked(path, depth+1, hashes[0])
 		path.set(depth)

@@ -10,27 +10,7 @@ var errHidden = errors.New("it hides a subtree that is needed")
 
 // Prove returns a proof of the records of a name, or that it has none. On a zone like the
 // DNS root, one takes about 700 bytes.
-func (s *Snapshot) Prove(name Name) []byte {
-	var proof bytes.Buffer
-	writePath(&proof, s.root, 0, new(keyOf([]byte(name))))
-	return proof.Bytes()
-}
-
-// writePath writes one path through n, and hides the rest.
-func writePath(w sink, n *node, depth int, path *key) {
-	if n == nil || n.isLeaf() {
-		writeWhole(w, n)
-		return
-	}
-	w.WriteByte(tagBranch)
-	for side, child := range n.children(depth) {
-		if side == path.bit(depth) {
-			writePath(w, child, depth+1, path)
-		} else {
-			writeHidden(w, child)
-		}
-	}
-}
+func (s *Snapshot) Prove(name Name) []byte { return s.ProveAll([]Name{name}) }
 
 // CheckLookup returns all the records of a name in the snapshot with the given
 // root, as shown by a proof from [Snapshot.Prove]. No records and no error

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -8,10 +9,13 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"halden.example/halden/client"
 	"halden.example/halden/internal/dns/resolver"
 	"halden.example/halden/internal/ops/config"
 )
@@ -21,6 +25,7 @@ type resolverFlags struct {
 	roster, listen, http string
 	policy               policyFlag
 	notify               []string
+	light                bool
 }
 
 func init() {
@@ -31,6 +36,9 @@ func init() {
 		Long: `Follow the log, verify every statement, and serve the zone on loopback by AXFR,
 IXFR and NOTIFY, for a resolver that keeps a local copy as in RFC 8806. None of
 the servers needs to be trusted, and one good one is enough.
+
+With --light it holds no zone. It answers the resolver's questions as the zone's
+authoritative server, each from a proof that it asks the servers for.
 
 It exits with status 3 if it is shown a valid certificate that only a cheating
 authority could have had made, and again at every start on that data folder.
@@ -45,13 +53,17 @@ docs/resolver.md is the operator's guide.`,
 	f.policy.addTo(cmd)
 	flags.StringSliceVar(&f.Servers, "server", nil, "the `URL` of a cache, witness or replica (required; may be repeated, the preferred first)")
 	flags.StringVar(&f.Data, "data", "", "the `folder` for the snapshot and the place in the log (required)")
-	flags.StringVar(&f.listen, "listen", "127.0.0.1:5300", "the loopback `address` for zone transfers")
+	flags.StringVar(&f.listen, "listen", "127.0.0.1:5300", "the loopback `address` for zone transfers, or with --light for questions")
 	// With it a DNS server takes each change at once, and not at its next refresh: 0.57 to 0.68 s from the acknowledgement
 	// to Unbound's answer, on loopback. The time without it was not measured. It is off only because it needs that
 	// server's address, so give it wherever there is one. See journal/who-raises-the-serial.md and
 	// journal/a-serial-is-not-a-name.md.
 	flags.StringSliceVar(&f.notify, "notify", nil, "the `address` of a DNS server to tell of each new serial, and to watch (may be repeated; /readyz fails without one)")
-	flags.DurationVar(&f.MaxAge, "max-age", resolver.DefaultMaxAge, "stop serving when the newest statement is this old")
+	flags.DurationVar(&f.MaxAge, "max-age", resolver.DefaultMaxAge, "stop serving when the newest statement is this old; with --light, 1m unless given")
+	// With it a zone of any size takes under 48 MiB, where a million names take 413 MB. It is off because each question
+	// then waits for a server, which sees it, and because some wildcards cannot be proved. Give it where the zone does not
+	// fit. See journal/answers-from-proofs.md.
+	flags.BoolVar(&f.light, "light", false, "hold no zone, and answer each question from a proof")
 	// It lets monitoring see that the zone is stale, or was not taken. It is off because it opens another port. Give it
 	// wherever something watches the resolver. The gain was not measured, and there is no journal entry.
 	flags.StringVar(&f.http, "http", "", "the `address` for /metrics and /readyz (default none)")
@@ -82,7 +94,7 @@ func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
 	}
 	f.Policy, f.Mirror = f.policy.Policy, os.Getenv(config.MirrorVariable)
 	f.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-	r, err := resolver.Open(f.Config)
+	r, err := f.open(cmd)
 	if err != nil {
 		return err
 	}
@@ -96,4 +108,25 @@ func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
 		defer server.Close()
 	}
 	return r.Run(cmd.Context())
+}
+
+// A service is either kind of resolver.
+type service interface {
+	Handler() http.Handler
+	Run(context.Context) error
+}
+
+// Of the 48 MiB of a light resolver, the program's own pages take about 20. Each processor has memory of its own.
+const lightHeap, lightProcessors = 20 << 20, 2
+
+func (f *resolverFlags) open(cmd *cobra.Command) (service, error) {
+	if !f.light {
+		return resolver.Open(f.Config)
+	}
+	if !cmd.Flags().Changed("max-age") {
+		f.MaxAge = client.DefaultMaxAge
+	}
+	debug.SetMemoryLimit(lightHeap)
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), lightProcessors))
+	return resolver.OpenLight(f.Config)
 }

@@ -84,8 +84,16 @@ func setupResolver(m *setup.Machine) *cobra.Command {
 	// Unbound is to use the cosigned root. See journal/from-a-clean-system.md.
 	trust, unbound := addTrustFlags(cmd), cmd.Flags().Bool("unbound", false, "then switch this machine's Unbound over to the cosigned zone, and restart it")
 	zoneName := cmd.Flags().String("zone-name", "", "the `name` of the log's zone, for an image that is built where no server can be asked")
+	// Off by default: the flag of "halden resolver" says why, and when to give it.
+	light := cmd.Flags().Bool("light", false, "hold no zone, and answer each question from a proof")
 	cmd.MarkFlagRequired("server")
-	cmd.RunE = func(*cobra.Command, []string) error { return m.Resolver(cmd.Context(), *trust, *zoneName, *unbound) }
+	cmd.RunE = func(*cobra.Command, []string) error {
+		kind := setup.WholeCopy
+		if *light {
+			kind = setup.Light
+		}
+		return m.Resolver(cmd.Context(), kind, *trust, *zoneName, *unbound)
+	}
 	return cmd
 }
 

@@ -21,11 +21,7 @@ func (s *dnsServer) inspect(ctx context.Context, v *version) bool {
 	if err != nil {
 		return false
 	}
-	request := new(dns.Msg).SetQuestion(apex, dns.TypeDNSKEY).SetEdns0(1232, true)
-	keys, err := dns.ExchangeContext(ctx, request, s.address.String())
-	if err == nil && keys.Truncated {
-		keys, _, err = (&dns.Client{Net: "tcp"}).ExchangeContext(ctx, request, s.address.String())
-	}
+	keys, err := s.askForKeys(ctx, apex)
 	if err != nil {
 		return false
 	}
@@ -45,6 +41,16 @@ func (s *dnsServer) inspect(ctx context.Context, v *version) bool {
 	}
 	s.flaw.Store(&flaw)
 	return true
+}
+
+// askForKeys asks for the zone's keys as a client would.
+func (s *dnsServer) askForKeys(ctx context.Context, apex string) (*dns.Msg, error) {
+	request := new(dns.Msg).SetQuestion(apex, dns.TypeDNSKEY).SetEdns0(1232, true)
+	keys, err := dns.ExchangeContext(ctx, request, s.address.String())
+	if err == nil && keys.Truncated {
+		keys, _, err = (&dns.Client{Net: "tcp"}).ExchangeContext(ctx, request, s.address.String())
+	}
+	return keys, err
 }
 
 // below returns the name that labels, which end in a dot, have in the zone.

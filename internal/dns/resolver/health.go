@@ -138,52 +138,70 @@ func (r *Resolver) watch(ctx context.Context) {
 	}
 }
 
+// gauges are the metrics of a resolver.
+type gauges struct {
+	*prometheus.Registry
+	of *Resolver
+}
+
+var asNumber = map[bool]float64{true: 1}
+
+func (g gauges) add(name, help string, value func() float64) {
+	g.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "halden_resolver_" + name, Help: help}, value))
+}
+
+// addOfVersion adds a gauge of the current version, which has the value without while there is none.
+func (g gauges) addOfVersion(name, help string, without float64, value func(*version) float64) {
+	g.add(name, help, func() float64 {
+		if v := g.of.current.Load(); v != nil {
+			return value(v)
+		}
+		return without
+	})
+}
+
+// commonGauges returns those that a [Light] has too.
+func (r *Resolver) commonGauges() gauges {
+	g := gauges{prometheus.NewRegistry(), r}
+	g.addOfVersion("age_seconds", "Age of the newest verified statement.", math.Inf(1), func(v *version) float64 { return time.Since(v.time).Seconds() })
+	g.addOfVersion("statement", "Number of the newest verified statement.", 0, func(v *version) float64 { return float64(v.Number) })
+	g.addOfVersion("serial", "Serial of the zone.", 0, func(v *version) float64 { return float64(v.soa.Serial) })
+	g.addOfVersion("serving", "1 while the zone is served.", 0, func(*version) float64 { return asNumber[r.serving() != nil] })
+	g.add("policy_unmet", "1 while no certificate of the next statement meets the policy.", func() float64 { return asNumber[r.client.Unmet() != nil] })
+	return g
+}
+
 // Handler serves /metrics, and /readyz, which fails while there is any trouble, or no DNS server to ask.
 func (r *Resolver) Handler() http.Handler {
-	registry := prometheus.NewRegistry()
-	register := func(name, help string, value func() float64) {
-		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "halden_resolver_" + name, Help: help}, value))
-	}
-	// A gauge is of the current version, and has the value without while there is none.
-	gauge := func(name, help string, without float64, value func(*version) float64) {
-		register(name, help, func() float64 {
-			if v := r.current.Load(); v != nil {
-				return value(v)
-			}
-			return without
-		})
-	}
-	flag := map[bool]float64{true: 1}
-	gauge("age_seconds", "Age of the newest verified statement.", math.Inf(1), func(v *version) float64 { return time.Since(v.time).Seconds() })
-	gauge("statement", "Number of the newest verified statement.", 0, func(v *version) float64 { return float64(v.Number) })
-	gauge("serial", "Serial of the zone.", 0, func(v *version) float64 { return float64(v.soa.Serial) })
-	gauge("serving", "1 while the zone is served.", 0, func(*version) float64 { return flag[r.serving() != nil] })
-	register("policy_unmet", "1 while no certificate of the next statement meets the policy.", func() float64 { return flag[r.client.Unmet() != nil] })
-	gauge("serial_stuck", "1 while the zone has changed without a higher serial.", 0, func(v *version) float64 {
+	g := r.commonGauges()
+	g.addOfVersion("serial_stuck", "1 while the zone has changed without a higher serial.", 0, func(v *version) float64 {
 		_, stuck := r.served.judge(v)
-		return flag[stuck]
+		return asNumber[stuck]
 	})
-	gauge("copy_age_seconds", "Time since every DNS server last held the newest zone.", math.Inf(1), func(v *version) float64 { return r.copyAge(v).Seconds() })
-	register("zone_broken", "1 while the newest cosigned zone is broken, and is held back.", func() float64 { return flag[r.broken.Load() != nil] })
+	g.addOfVersion("copy_age_seconds", "Time since every DNS server last held the newest zone.", math.Inf(1), func(v *version) float64 { return r.copyAge(v).Seconds() })
+	g.add("zone_broken", "1 while the newest cosigned zone is broken, and is held back.", func() float64 { return asNumber[r.broken.Load() != nil] })
 
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(g, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		v := r.current.Load()
-		t := r.trouble(v)
-		if t == none && len(r.servers) == 0 {
-			t = unwatched
-		}
-		if t != none {
-			http.Error(w, string(t), http.StatusServiceUnavailable)
-			if unmet := r.client.Unmet(); unmet != nil {
-				fmt.Fprintln(w, unmet)
-			}
-			return
-		}
-		fmt.Fprintf(w, "serving %v with serial %d, from statement %d\n", v.apex, v.soa.Serial, v.Number)
+		r.sayIfReady(w, v, r.trouble(v))
 	})
 	return mux
+}
+
+func (r *Resolver) sayIfReady(w http.ResponseWriter, v *version, t trouble) {
+	if t == none && len(r.servers) == 0 {
+		t = unwatched
+	}
+	if t != none {
+		http.Error(w, string(t), http.StatusServiceUnavailable)
+		if unmet := r.client.Unmet(); unmet != nil {
+			fmt.Fprintln(w, unmet)
+		}
+		return
+	}
+	fmt.Fprintf(w, "serving %v with serial %d, from statement %d\n", v.apex, v.soa.Serial, v.Number)
 }
 
 // quiet passes on a few of the client's complaints in each period. A server that

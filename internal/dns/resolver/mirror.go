@@ -69,3 +69,11 @@ func (m *mirror) note(v *version) error {
 	}
 	return nil
 }
+
+// clear has the mirror name nothing, before answers are given that come from no whole zone.
+func (m *mirror) clear() error {
+	if m == nil {
+		return nil
+	}
+	return m.folder.Remove(mirrorFile)
+}

@@ -9,6 +9,8 @@
 // that could not go out as it is does not go out at all (version.go). What the DNS
 // servers hold is in served.go and audit.go, whether they use it in flaws.go, and what that
 // means for /readyz in health.go.
+//
+// A [Light] holds no zone, and answers the resolver's questions from proofs (light.go).
 package resolver
 
 import (
@@ -17,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -49,6 +52,8 @@ type Config struct {
 	MaxAge time.Duration
 
 	Log *slog.Logger
+
+	http *http.Client // nil for the client's own
 }
 
 // A Resolver follows one log and serves its zone.
@@ -68,7 +73,10 @@ type Resolver struct {
 
 // Open locks and reads the data folder, and opens the port. It fails with a
 // [*CheatError] if an earlier process did.
-func Open(config Config) (_ *Resolver, err error) {
+func Open(config Config) (*Resolver, error) { return open(config, (*Resolver).readServed) }
+
+// open is what [Open] and [OpenLight] share. It calls prepare last before it opens the port.
+func open(config Config, prepare func(*Resolver) error) (_ *Resolver, err error) {
 	if !config.Listen.Addr().IsLoopback() {
 		return nil, fmt.Errorf("listen on a loopback address, not %v: nothing protects a transfer on its way to another machine", config.Listen)
 	}
@@ -94,20 +102,14 @@ func Open(config Config) (_ *Resolver, err error) {
 	}
 	if r.client, err = client.New(client.Config{
 		Roster: config.Roster, Policy: config.Policy, Servers: config.Servers, Store: client.Folder(config.Data), MaxAge: config.MaxAge,
-		Log: slog.New(&quiet{Handler: config.Log.Handler()}),
+		Log: slog.New(&quiet{Handler: config.Log.Handler()}), HTTP: config.http,
 	}); err != nil {
 		return nil, err
 	}
-	var mark uint64
-	if c := r.client.Mark(); c != nil {
-		mark = c.Number
-	}
-	watched := &disk.Watched{FS: r.folder}
-	failure := watched.Watch()
-	if r.served = openServed(watched, len(config.Notify), mark, config.Log); failure() != nil {
-		return nil, failure()
-	}
 	if r.mirror, err = openMirror(config); err != nil {
+		return nil, err
+	}
+	if err := prepare(r); err != nil {
 		return nil, err
 	}
 	if r.port, err = dnsserver.Listen(config.Listen.String()); err != nil {
@@ -117,6 +119,17 @@ func Open(config Config) (_ *Resolver, err error) {
 		r.servers = append(r.servers, &dnsServer{address: address, changed: make(chan struct{}, 1)})
 	}
 	return r, nil
+}
+
+func (r *Resolver) readServed() error {
+	var mark uint64
+	if c := r.client.Mark(); c != nil {
+		mark = c.Number
+	}
+	watched := &disk.Watched{FS: r.folder}
+	failure := watched.Watch()
+	r.served = openServed(watched, len(r.config.Notify), mark, r.config.Log)
+	return failure()
 }
 
 // Addr returns the address at which transfers are served.

@@ -2,13 +2,11 @@ package readapi
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"io"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/snapshot"
 )
 
 // attachedInAll bounds the payloads that come along in one excerpt.
@@ -19,9 +17,9 @@ func (a *api) head(*request) (response, error) {
 }
 
 func (a *api) lookup(r *request) (response, error) {
-	name, err := snapshot.ParseName(cmp.Or(r.PathValue("name"), "."))
+	name, err := r.name()
 	if err != nil {
-		return response{}, notFound("%v", err)
+		return response{}, err
 	}
 	return a.headWith(func(tip *ledger.Tip) []byte { return tip.Snapshot.Prove(name) })
 }

@@ -26,6 +26,7 @@ import (
 	"weak"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/dns/light"
 	"halden.example/halden/internal/store/ledger"
 )
 
@@ -77,6 +78,7 @@ type api struct {
 	before atomic.Pointer[cosign.Frontier] // of the log without its head
 	pace   atomic.Pointer[pace]
 	shared sharedBodies
+	prover light.Prover
 }
 
 // Register adds the read API's URLs to mux.
@@ -94,6 +96,7 @@ func Register(mux *http.ServeMux, config Config) {
 		"/payload/{n}":             a.payload,
 		"/head":                    a.head,
 		"/lookup/{name...}":        a.lookup,
+		"/answer/{mark}/{name...}": a.answer,
 		"/entry/{n}":               a.entry,
 		"/entries/{first}/{last}":  a.entries,
 		"/handover/{g}":            a.handover,

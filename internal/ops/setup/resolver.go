@@ -26,10 +26,23 @@ const (
 	resolverReady = "http://127.0.0.1:9530/readyz"
 )
 
+// A ResolverKind is one way in which "halden resolver" feeds a DNS server.
+type ResolverKind struct {
+	role          string // which names its unit
+	unbound, bind func(apex string) []byte
+	findApex      func(context.Context, *client.Client) (snapshot.Name, error)
+}
+
+// A machine runs one of these.
+var (
+	WholeCopy = ResolverKind{"resolver", deploy.Unbound, deploy.BIND, apexOfSnapshot}
+	Light     = ResolverKind{"light", deploy.LightUnbound, deploy.LightBIND, resolver.ProveApex}
+)
+
 // Resolver starts "halden resolver", and writes the files with which Unbound or BIND takes the log's zone
 // from there. With unbound, once there is a verified zone, it makes the machine's Unbound do so.
 // The zone's name may be empty, and is then taken from the log.
-func (m Machine) Resolver(ctx context.Context, trust Trust, zoneName string, unbound bool) error {
+func (m Machine) Resolver(ctx context.Context, kind ResolverKind, trust Trust, zoneName string, unbound bool) error {
 	roster, err := trust.roster(ctx)
 	if err != nil {
 		return err
@@ -47,7 +60,7 @@ func (m Machine) Resolver(ctx context.Context, trust Trust, zoneName string, unb
 	if unbound && !exists(unboundDir) {
 		return fmt.Errorf("there is no %s: install Unbound first", unboundDir)
 	}
-	apex, err := zoneOf(ctx, c, zoneName)
+	apex, err := kind.zoneOf(ctx, c, zoneName)
 	if err != nil {
 		return err
 	}
@@ -68,14 +81,17 @@ func (m Machine) Resolver(ctx context.Context, trust Trust, zoneName string, unb
 	if err := config.WritePublic(filepath.Join(dir, "resolver.env"), fmt.Appendf(nil, "SERVERS=%s\n", strings.Join(trust.Servers, ","))); err != nil {
 		return err
 	}
-	snippet := deploy.Unbound(apex.String())
-	if err := errors.Join(config.WritePublic(filepath.Join(dir, "unbound.conf"), snippet), config.WritePublic(filepath.Join(dir, "bind.conf"), deploy.BIND(apex.String()))); err != nil {
+	snippet := kind.unbound(apex.String())
+	if err := errors.Join(config.WritePublic(filepath.Join(dir, "unbound.conf"), snippet), config.WritePublic(filepath.Join(dir, "bind.conf"), kind.bind(apex.String()))); err != nil {
 		return err
 	}
 	if !unbound {
 		m.say("The log has the zone %q. Have your DNS server include %s/unbound.conf or %[2]s/bind.conf.", apex.String(), resolverDir)
 	}
-	if err := m.start(ctx, "resolver", resolverReady, "serving", "the zone is verified"); err != nil || !unbound {
+	if err := m.run("systemctl", "disable", "halden-"+WholeCopy.role, "halden-"+Light.role); err != nil {
+		return err
+	}
+	if err := m.start(ctx, kind.role, resolverReady, "serving", "the zone is verified"); err != nil || !unbound {
 		return err
 	}
 
@@ -89,18 +105,26 @@ func (m Machine) Resolver(ctx context.Context, trust Trust, zoneName string, unb
 	if err := m.run("systemctl", "restart", "unbound"); err != nil {
 		return err
 	}
-	m.say("Unbound now takes the zone %q from halden-resolver, and from nowhere else. To undo that, remove %s.", apex.String(), filepath.Join(unboundDir, "halden.conf"))
+	m.say("Unbound now takes the zone %q from halden-%s, and from nowhere else. To undo that, remove %s.", apex.String(), kind.role, filepath.Join(unboundDir, "halden.conf"))
 	return await(ctx, resolverReady, "serving")
 }
 
 // zoneOf returns the apex of the log's zone, unless one is given.
-func zoneOf(ctx context.Context, c *client.Client, given string) (snapshot.Name, error) {
+func (k ResolverKind) zoneOf(ctx context.Context, c *client.Client, given string) (snapshot.Name, error) {
 	if given != "" {
 		return zone.ParseName(given)
 	}
-	s, _, err := c.Snapshot(ctx)
+	apex, err := k.findApex(ctx, c)
 	if err != nil {
 		return "", fmt.Errorf("no server shows which zone the log has; check --server, or give --zone-name: %w", err)
+	}
+	return apex, nil
+}
+
+func apexOfSnapshot(ctx context.Context, c *client.Client) (snapshot.Name, error) {
+	s, _, err := c.Snapshot(ctx)
+	if err != nil {
+		return "", err
 	}
 	apex := zone.FindApex(s)
 	if zone.SOA(apex, s.Lookup(apex)) == nil {

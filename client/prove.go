@@ -1,0 +1,95 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+	"sync"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/snapshot"
+)
+
+// The excerpt at /answer/ has at most maxProved bytes, and for a referral to "com." about half of ordinaryProved.
+const maxProved, ordinaryProved = 256 << 10, 16 << 10
+
+var errNotCanonical = errors.New("the name is not in canonical form: make it with snapshot.ParseName")
+
+// A Proof shows some names of a fresh head's snapshot.
+type Proof struct {
+	*snapshot.Partial
+	Head *Entry
+	Size int // the bytes that it came in
+}
+
+// Prove asks for all the names that a DNS server reads to answer questions about one: those above it, their glue, the
+// targets of its aliases, and the NSEC or NSEC3 records. The server chooses them, so enough must fail if one is missing.
+// The next server is then asked. enough may be called from several goroutines, even after Prove has returned.
+//
+// That takes one request, which also brings the proof that the head extends the mark. A handover or a policy takes more.
+func (c *Client) Prove(ctx context.Context, name snapshot.Name, enough func(*snapshot.Partial) error) (*Proof, error) {
+	if !name.Valid() {
+		return nil, errNotCanonical
+	}
+	floor, err := c.floor()
+	if err != nil {
+		return nil, err
+	}
+	mark := floor.number
+	return race(ctx, c, c.quick(), func(s server) (*Proof, error) {
+		defer s.takeTurnsIfLarge()()
+		proof, consistency, err := s.proofFor(mark, name)
+		if err == nil {
+			err = enough(proof.Partial)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if len(consistency) > 0 {
+			s.enclosed = map[string][]byte{fmt.Sprintf("/consistency/%d/%d", mark, proof.Head.Number): consistency}
+		}
+		return proof, s.acceptNewest(proof.Head, floor)
+	})
+}
+
+// takeTurnsIfLarge has s wait, once it has heard more than an ordinary proof, until no other
+// try at that server holds as much. So a server cannot make every call hold maxProved bytes.
+func (s *server) takeTurnsIfLarge() (done func()) {
+	stored, _ := s.large.LoadOrStore(s.url, new(sync.Mutex))
+	turn, heard, total := stored.(*sync.Mutex), s.heard, 0
+	s.heard = func(bytes int) {
+		if heard(bytes); total <= ordinaryProved && total+bytes > ordinaryProved {
+			turn.Lock()
+		}
+		total += bytes
+	}
+	return func() {
+		if total > ordinaryProved {
+			turn.Unlock()
+		}
+	}
+}
+
+// proofFor fetches a proof with a certified head, and does not hold that against the mark.
+func (s server) proofFor(mark uint64, name snapshot.Name) (_ *Proof, consistency []byte, err error) {
+	data, err := s.get(fmt.Sprintf("/answer/%d/%s", mark, inPath(name)), maxProved)
+	if err != nil {
+		return nil, nil, err
+	}
+	head, attached, err := s.openHead(data)
+	if err != nil {
+		return nil, nil, err
+	}
+	const hashSize = len(cosign.Hash{})
+	if len(attached) == 0 || len(attached) <= int(attached[0])*hashSize {
+		return nil, nil, errors.New("its proof is cut short")
+	}
+	end := 1 + int(attached[0])*hashSize
+	partial, err := snapshot.OpenPartial(head.Statement.Snapshot, attached[end:])
+	return &Proof{partial, head, len(data)}, attached[1:end], err
+}
+
+// inPath spells a name as the end of a URL.
+func inPath(name snapshot.Name) string { return url.PathEscape(strings.TrimSuffix(name.String(), ".")) }

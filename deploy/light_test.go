@@ -1,0 +1,204 @@
+package deploy
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/internal/testkit/prereq"
+	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/internal/testkit/testport"
+)
+
+// serveLight starts the DNS server on the file that setup writes. It trusts the zone's key, and has root hints
+// that name a host. Unbound has those only if its options name the file HINTS.
+func (s *site) serveLight(host, unboundOptions, bindOptions string) {
+	s.run("halden", "setup", "resolver", "--light", "--root", ".", "--server", s.servers, "--roster", s.path("roster"))
+	file := string(must(os.ReadFile(s.path("etc/halden/" + s.kind + ".conf"))))
+	hints := write(s.t, s.path("hints"), ". 60 NS own.\nown. 60 A "+host+"\n")
+	if s.kind == "unbound" {
+		options := fmt.Sprintf("do-not-query-localhost: yes trust-anchor-file: %q\n%s", s.key+".key", strings.Replace(unboundOptions, "HINTS", hints, 1))
+		s.server = runUnbound(s.t, s.address, options, strings.ReplaceAll(file, "5300", portOf(s.primary)))
+	} else {
+		file = strings.Replace(file, "synth-from-dnssec", fmt.Sprintf(`zone "." { type hint; file %q; }; synth-from-dnssec`, hints), 1)
+		s.server = runBIND(s.t, s.address, "dnssec-validation yes;"+bindOptions, s.anchor()+file)
+	}
+}
+
+func TestNoDNSServerGoesRoundALightResolver(t *testing.T) {
+	need(t, "unbound", "named", "dig", "ldns-keygen", "dnssec-signzone")
+	t.Parallel()
+	for _, kind := range []string{"unbound", "bind"} {
+		for signing, apex := range map[string]string{"NSEC": ".", "NSEC3": "tld.", "opt-out": "tld."} {
+			t.Run(kind+" "+signing, func(t *testing.T) {
+				t.Parallel()
+				s := newLightSite(t, apex, signing, "")
+				s.kind = kind
+				s.neverGoesRound(t, signing)
+			})
+		}
+	}
+}
+
+func (s *site) neverGoesRound(t *testing.T, signing string) {
+	host, dnsPort := s.otherServer()
+	if s.kind == "bind" {
+		s.primary = "127.0.0.153:" + dnsPort
+	}
+	forwarder := testport.Free()
+	asked, forwarded := startEavesdropper(t, net.JoinHostPort(host, dnsPort)), startEavesdropper(t, forwarder)
+	records := "@ NS own\nown A " + host + "\nfirst TXT cosigned\n*.first TXT cosigned\na.ent TXT x\nalias CNAME first\nchild NS ns\na.bare NS ns\nfourth TXT cosigned\na.*.w TXT x\n"
+	s.publishSigned(signing, records)
+
+	var lying atomic.Bool
+	honest := testlog.Handler(s.log.Config())
+	s.servers = testlog.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer := httptest.NewRecorder()
+		if honest.ServeHTTP(answer, r); lying.Load() {
+			w.Write(bytes.ReplaceAll(answer.Body.Bytes(), []byte("cosigned"), []byte("tampered")))
+		} else {
+			w.Write(answer.Body.Bytes())
+		}
+	}))
+	s.startLight("--max-age", "1h")
+	forwardRoot := map[bool]string{true: `root-hints: "HINTS" forward-zone: name: "." forward-addr: ` + at(forwarder)}[s.apex != "."]
+	s.serveLight(host, forwardRoot, fmt.Sprintf("forward only; forwarders { 127.0.0.1 port %s; };", portOf(forwarder)))
+	awaitText(t, "serving "+s.apex, s.ready)
+
+	wants := map[string]string{
+		"first TXT": "NOERROR ad 1", "alias TXT": "NOERROR ad 2", "first A": "NOERROR ad 0", "ent A": "NOERROR ad 0", "own A": "NOERROR ad 1",
+		"x.first TXT": "NOERROR ad 1", "x.first A": "NOERROR ad 0", "second A": "NXDOMAIN ad 0", "child DS": "NOERROR ad 0", "bare A": "NOERROR ad 0",
+		"x.w A": "NOERROR ad 0",
+	}
+	if signing == "opt-out" { // no validator takes a denial by such a span for secure
+		wants["x.first TXT"] = "SERVFAIL 0"
+		for _, question := range []string{"x.first A", "second A", "child DS", "bare A", "x.w A"} {
+			wants[question] = "NOERROR 0"
+		}
+	}
+	for question, want := range wants {
+		if got := s.outcome(question); got != want {
+			t.Errorf("%s: got %s, want %s", question, got, want)
+		}
+	}
+	s.publishSigned(signing, records+"second2 TXT cosigned\nx.second TXT cosigned\n") // within the span of a cached denial
+	if got := s.outcome("second2 TXT"); got != "NOERROR ad 1" {
+		t.Errorf("a new name: %s", got)
+	}
+
+	awaitText(t, "own.", func() string { return dig(s.address, "+short", s.apex, "NS") }) // now it has the zone's servers in its cache
+	lying.Store(true)
+	awaitText(t, "SERVFAIL", func() string { return s.outcome("fourth TXT +cd") })
+	s.resolver.stop(syscall.SIGKILL)
+	if got := s.outcome("y.first TXT +time=3"); strings.HasPrefix(got, "NOERROR") || asked.Load()+forwarded.Load() != 0 {
+		t.Errorf("without halden: %s; the zone's server was asked %d times, and the forwarder %d", got, asked.Load(), forwarded.Load())
+	}
+}
+
+// outcome asks the DNS server about a name in the zone, and returns the code, whether it has validated, and how many records answer.
+func (s *site) outcome(question string) string {
+	words := strings.Fields(question)
+	answer := dig(s.address, append([]string{s.below(words[0])}, words[1:]...)...)
+	m := regexp.MustCompile(`status: (\w+).*\n;; flags: qr rd ra( ad)?.* ANSWER:( \d+)`).FindStringSubmatch(answer)
+	if m == nil {
+		return answer
+	}
+	return strings.Join(m[1:], "")
+}
+
+// No file can overrule either option.
+func TestALightResolverIsNotReadyWhileUnboundGoesRoundIt(t *testing.T) {
+	need(t, "unbound", "ldns-keygen", "dnssec-signzone")
+	t.Parallel()
+	s := newLightSite(t, ".", "NSEC", "")
+	s.kind = "unbound"
+	s.startLight("--max-age", "1h")
+	awaitText(t, "does not answer from it", s.ready)
+	host, port := s.otherServer()
+	runUnbound(t, host+":"+port, "", fmt.Sprintf(`auth-zone: name: "." zonefile: %q`, write(t, s.path("root"), ". 60 SOA a. b. 1 1 1 1 1\n. 60 NS own.\nown. 60 A "+host+"\n")))
+	for _, option := range []string{`root-hints: "HINTS"`, `forward-zone: name: "." forward-addr: ` + host} {
+		s.serveLight(host, option, "")
+		awaitText(t, "answers without asking here", s.ready)
+		s.server.stop(syscall.SIGTERM)
+	}
+}
+
+// otherServer returns an address that no other test has, with the port at which the DNS server would ask it.
+func (s *site) otherServer() (host, port string) {
+	own := must(strconv.Atoi(portOf(s.address)))
+	if host = fmt.Sprintf("127.54.%d.%d", own>>8, own&255); s.kind == "bind" {
+		return host, portOf(s.address)
+	} else if os.Geteuid() != 0 {
+		prereq.Missing(s.t, "this needs the right to listen on port 53")
+	}
+	return host, "53"
+}
+
+func TestALightResolverTakesAMinuteForStale(t *testing.T) {
+	need(t, "dig", "ldns-keygen")
+	t.Parallel()
+	s := newLightSite(t, ".", "unsigned", "")
+	s.log.Age = time.Minute + time.Second
+	s.log.Publish()
+	s.startLight()
+	awaitText(t, "status: SERVFAIL", func() string { return dig(s.primary, "ns.") })
+	awaitText(t, "the limit is 1m0s", s.ready)
+}
+
+// It has a roster of 2,000, and is flooded with questions, first with an honest server and then with one that sends all it may.
+func TestALightResolverStaysUnder48MiB(t *testing.T) {
+	need(t, "ldns-keygen", "dnssec-signzone")
+	t.Parallel()
+	s := newLightSite(t, "tld.", "unsigned", "")
+	s.log = testlog.New(testnet.New(2000, 1400))
+	write(t, s.path("roster"), string(s.log.Network.Roster.Bytes()))
+	s.publishSigned("NSEC3", "")
+	honest, junk := testlog.Handler(s.log.Config()), make([]byte, 255<<10)
+	s.servers = testlog.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.Contains(r.URL.Path, "junk") {
+			honest.ServeHTTP(w, r)
+			return
+		}
+		w.Write(junk)
+		time.Sleep(200 * time.Millisecond)
+	}))
+	s.startLight("--max-age", "1h")
+	for _, flood := range []struct {
+		label               string
+		askers, each, rcode int
+	}{{"name", 100, 30, dns.RcodeNameError}, {"junk", 700, 1, dns.RcodeServerFailure}} {
+		var askers sync.WaitGroup
+		var answered atomic.Int64
+		for range flood.askers {
+			askers.Go(func() {
+				for range flood.each {
+					question := new(dns.Msg).SetQuestion(s.below(fmt.Sprint(flood.label, questions.Add(1))), dns.TypeA).SetEdns0(4096, true)
+					if m, _, err := (&dns.Client{Timeout: 6 * time.Second}).Exchange(question, s.primary); err == nil && m.Rcode == flood.rcode {
+						answered.Add(1)
+					}
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		askers.Wait()
+		status := must(os.ReadFile(fmt.Sprintf("/proc/%d/status", s.resolver.cmd.Process.Pid)))
+		peak := must(strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1])))
+		if t.Logf("%d answers for a %s, and at most %d KiB", answered.Load(), flood.label, peak); peak > 48<<10 || answered.Load() == 0 {
+			t.Fail()
+		}
+	}
+}

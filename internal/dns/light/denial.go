@@ -1,0 +1,154 @@
+package light
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/snapshot"
+)
+
+// Only the trie says whether a name has records. But it cannot show that a name has nothing below it, on which
+// NXDOMAIN and wildcards depend. That is left to the zone's chain (RFC 4035, section 3.1.3, and RFC 5155,
+// section 7.2). Where there is none, or it opts out, the answer is NODATA, which is true either way.
+
+// resolveAbsent is resolve for a name without records, under no delegation.
+func (r *reply) resolveAbsent(name snapshot.Name) (alias snapshot.Name) {
+	holder := name // becomes the nearest name above that has records
+	for holder != r.apex && !zone.Exists(r.lookup(holder)) {
+		holder = holder.Parent()
+	}
+	if r.denier == nil {
+		r.denyRecords(name, holder)
+		return ""
+	}
+	encloser, span := r.encloser(name)
+	switch {
+	case !encloser.Within(holder):
+		r.fail(fmt.Errorf("the zone is broken: its chain denies %v, which has records", holder))
+		return ""
+	case encloser == name: // an empty non-terminal
+		return r.answerFrom(name, name, nil)
+	case span.OptOut:
+		r.denyRecords(name, holder)
+		return ""
+	}
+	r.addProof(span.From)
+	wildcard := wildcardAt(encloser)
+	if records := r.lookup(wildcard); zone.Exists(records) {
+		if r.answeringType(records) == dns.TypeNone {
+			r.proveEncloser(encloser)
+		}
+		return r.answerFrom(name, wildcard, records)
+	}
+	r.proveEncloser(encloser)
+	if r.proveTypes(wildcard) {
+		r.deny(dns.RcodeSuccess)
+	} else {
+		r.deny(dns.RcodeNameError)
+	}
+	return ""
+}
+
+func wildcardAt(name snapshot.Name) snapshot.Name { return "\x01*" + name }
+
+// denyRecords answers for a name that may or may not exist, as may each name between it and holder.
+func (r *reply) denyRecords(name, holder snapshot.Name) {
+	for _, above := range descent(holder, name.Parent()) {
+		if r.answeringType(r.lookup(wildcardAt(above))) != dns.TypeNone {
+			r.fail(ErrWildcard)
+		}
+	}
+	r.answerFrom(name, name, nil)
+}
+
+// deny adds the SOA record, whose last field bounds its TTL here (RFC 2308).
+func (r *reply) deny(rcode int) {
+	soa := setOf(r.apex, r.lookup(r.apex), dns.TypeSOA)
+	for _, record := range ofType(soa.records, dns.TypeSOA) {
+		soa.maxTTL = binary.BigEndian.Uint32(record.Data[len(record.Data)-4:])
+	}
+	r.rcode = rcode
+	r.authority.add(soa)
+}
+
+// proveTypes adds the records that tell a validator which types a name has, if any. It reports whether they say that it exists.
+func (r *reply) proveTypes(name snapshot.Name) bool {
+	if r.denier == nil {
+		return false
+	}
+	encloser, span := r.encloser(name)
+	r.proveEncloser(encloser)
+	r.addProof(span.From)
+	return encloser == name
+}
+
+// proveEncloser shows that a name exists. An NSEC record that covers a name below it does so by itself.
+func (r *reply) proveEncloser(name snapshot.Name) {
+	if r.denier.Type() == dns.TypeNSEC3 {
+		r.addProof(r.denier.Owner(name))
+	}
+}
+
+func (r *reply) addProof(owner snapshot.Name) {
+	r.proofs.add(setOf(owner, r.lookup(owner), r.denier.Type()))
+}
+
+// encloser returns the lowest name at or above name that the chain shows to exist. The
+// span is name's own, or else the one that covers the next name down.
+func (z *view) encloser(name snapshot.Name) (snapshot.Name, zone.Span) {
+	if own, ok := z.spanOf(name); ok {
+		return name, own
+	}
+	if z.denier.Type() == dns.TypeNSEC {
+		span := z.cover(name)
+		for name != z.apex && !span.From.Within(name) && !span.To.Within(name) {
+			name = name.Parent()
+		}
+		return name, span
+	}
+	for ; name != z.apex; name = name.Parent() {
+		if _, ok := z.spanOf(name.Parent()); ok {
+			return name.Parent(), z.cover(z.denier.Owner(name))
+		}
+	}
+	z.fail(errChain)
+	return z.apex, zone.Span{From: z.apex, To: z.apex}
+}
+
+// spanOf returns the span of the record that describes a name, if there is one.
+func (z *view) spanOf(name snapshot.Name) (_ zone.Span, ok bool) {
+	owner := z.denier.Owner(name)
+	return z.denier.Span(owner, z.lookup(owner))
+}
+
+// cover returns the span that covers an owner.
+func (z *view) cover(owner snapshot.Name) zone.Span {
+	from, err := z.source.covering(z, owner)
+	if err == nil {
+		if span, ok := z.spanOver(from, owner); ok {
+			return span
+		}
+		err = errChain
+	}
+	z.fail(err)
+	return zone.Span{From: z.apex, To: z.apex}
+}
+
+// spanOver returns the span that begins at from, if that is part of the chain and covers an owner.
+func (z *view) spanOver(from, owner snapshot.Name) (_ zone.Span, ok bool) {
+	span, ok := z.denier.Span(from, z.lookup(from))
+	return span, ok && span.Covers(owner) && z.mayOwnSpan(from)
+}
+
+// mayOwnSpan reports whether a name is at a place where the chain can have a record. A signer may leave
+// NSEC records below a new delegation. Those are cosigned too, and deny names that have been added since.
+func (z *view) mayOwnSpan(name snapshot.Name) bool {
+	if z.denier.Type() == dns.TypeNSEC3 || !name.Within(z.apex) {
+		return name.Parent() == z.apex
+	}
+	at, _ := z.descend(name)
+	return at == name
+}

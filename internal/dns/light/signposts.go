@@ -1,0 +1,80 @@
+package light
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/snapshot"
+)
+
+// The trie is in the order of hashes, so it cannot find the record that covers a name. But each record
+// of the chain names the next. So a search walks the chain, from the nearest place that an earlier one has noted.
+
+// stride is the number of records from one signpost to the next. A million records then take about 4 MB of them.
+const stride = 16
+
+var errChain = errors.New("the zone's chain of denials is broken")
+
+// signposts are owners that have been in the chain, in canonical order. They are only hints:
+// nothing updates them when the zone changes, and a search removes those that it finds outdated.
+type signposts struct {
+	mu     sync.RWMutex
+	origin snapshot.Name // the owner of the apex's record, which differs for each kind of chain and each salt
+	owners []snapshot.Name
+}
+
+// before returns the last signpost before an owner, going round if need be, or else origin.
+func (s *signposts) before(origin, owner snapshot.Name) snapshot.Name {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.origin != origin {
+		return origin
+	}
+	i, _ := slices.BinarySearchFunc(s.owners, owner, zone.Compare)
+	return s.owners[(i+len(s.owners)-1)%len(s.owners)]
+}
+
+// set adds a signpost, or removes one other than origin.
+func (s *signposts) set(origin, owner snapshot.Name, stands bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.origin != origin {
+		s.origin, s.owners = origin, []snapshot.Name{origin}
+	}
+	switch i, found := slices.BinarySearchFunc(s.owners, owner, zone.Compare); {
+	case stands && !found:
+		s.owners = slices.Insert(s.owners, i, owner)
+	case !stands && found && owner != origin:
+		s.owners = slices.Delete(s.owners, i, i+1)
+	}
+}
+
+// covering looks at the signposts after each stride, so searches that run together share their work, and one that is given up loses none.
+func (w whole) covering(z *view, owner snapshot.Name) (snapshot.Name, error) {
+	z = &view{source: w, apex: z.apex, denier: z.denier}
+	origin := z.denier.Owner(z.apex)
+	for at := origin; ; {
+		if err := w.pay(stride); err != nil {
+			return "", err
+		}
+		if nearer := w.signposts.before(origin, owner); (zone.Span{From: at, To: owner}).Covers(nearer) {
+			if _, ok := z.denier.Span(nearer, z.lookup(nearer)); !ok || !z.mayOwnSpan(nearer) {
+				w.signposts.set(origin, nearer, false)
+				continue
+			}
+			at = nearer
+		}
+		for range stride {
+			span, ok := z.denier.Span(at, z.lookup(at))
+			if !ok || span.To == owner {
+				return "", errChain
+			} else if span.Covers(owner) {
+				return at, nil
+			}
+			at = span.To // which is nearer to the owner, so the walk ends in any zone
+		}
+		w.signposts.set(origin, at, true)
+	}
+}

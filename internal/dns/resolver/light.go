@@ -1,0 +1,185 @@
+package resolver
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/miekg/dns"
+	"golang.org/x/sync/errgroup"
+
+	"halden.example/halden/client"
+	"halden.example/halden/internal/dns/light"
+	"halden.example/halden/snapshot"
+)
+
+// These bound a light resolver's memory, whatever its DNS server asks and its servers send.
+const (
+	maxProving   = 64  // questions for which a request is out
+	maxQuestions = 256 // those, and the ones that wait their turn
+	// proofTimeout allows for a dead server or two, and then a full certificate.
+	proofTimeout = 4 * time.Second
+)
+
+var errTooManyQuestions = errors.New("too many questions are waiting for proofs")
+
+// A Light answers a DNS server's questions as the zone's authoritative server, each from a proof.
+type Light struct {
+	base   *Resolver    // never run; its current version has only the apex, and is what the last probe found
+	log    *slog.Logger // for what may fail with every question
+	recent recentProofs
+
+	questions, proving chan struct{} // a value for each that is counted
+	lie                chan error    // takes the first
+	canaries           sync.Map      // the names that a DNS server has been asked, and has yet to ask here
+}
+
+// OpenLight is like [Open]. A data folder may serve the two in turn.
+func OpenLight(config Config) (*Light, error) {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes = maxProving, maxProving, 8<<10
+	transport.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10, MaxReadFrameSize: 16 << 10, SendPingTimeout: proofTimeout, PingTimeout: proofTimeout}
+	config.http = &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	base, err := open(config, func(r *Resolver) error { return r.mirror.clear() })
+	if err != nil {
+		return nil, err
+	}
+	return &Light{
+		base: base, log: slog.New(&quiet{Handler: base.config.Log.Handler()}),
+		questions: make(chan struct{}, maxQuestions), proving: make(chan struct{}, maxProving), lie: make(chan error, 1),
+	}, nil
+}
+
+// Addr returns the address at which questions are answered.
+func (l *Light) Addr() string { return l.base.Addr() }
+
+// Run is like [Resolver.Run]. While nobody asks it anything, it asks nothing.
+func (l *Light) Run(ctx context.Context) error {
+	defer l.base.folder.Close()
+	defer l.base.mirror.close()
+	l.base.config.Log.Info("listening for questions", "address", l.Addr())
+	serving, stopServing := context.WithCancel(ctx)
+	var group errgroup.Group
+	group.Go(func() error {
+		defer stopServing()
+		return l.base.port.Serve(serving, dns.HandlerFunc(func(w dns.ResponseWriter, request *dns.Msg) { l.serve(serving, w, request) }), nil)
+	})
+	var cheated error
+	select {
+	case lie := <-l.lie:
+		cheated = l.base.stop(ctx, lie)
+	case <-serving.Done():
+		if len(l.lie) > 0 {
+			cheated = l.base.stop(ctx, <-l.lie)
+		}
+	}
+	stopServing()
+	return errors.Join(cheated, group.Wait())
+}
+
+func (l *Light) serve(ctx context.Context, w dns.ResponseWriter, request *dns.Msg) {
+	reply, size := l.answer(ctx, request), dns.MinMsgSize
+	reply.SetRcode(request, reply.Rcode)
+	if edns := request.IsEdns0(); edns != nil {
+		reply.SetEdns0(dns.DefaultMsgSize, edns.Do())
+		size = min(int(edns.UDPSize()), dns.DefaultMsgSize)
+	}
+	if w.RemoteAddr().Network() == "tcp" {
+		size = dns.MaxMsgSize
+	}
+	reply.Truncate(size)
+	w.WriteMsg(reply)
+}
+
+func (l *Light) answer(ctx context.Context, request *dns.Msg) *dns.Msg {
+	if rcode := refusalOf(request); rcode != dns.RcodeSuccess {
+		return &dns.Msg{MsgHdr: dns.MsgHdr{Rcode: rcode}}
+	}
+	q, edns := request.Question[0], request.IsEdns0()
+	reply, err := l.resolve(ctx, q, edns != nil && edns.Do())
+	if err != nil {
+		l.log.Warn("answering SERVFAIL", "name", q.Name, "reason", err)
+		return &dns.Msg{MsgHdr: dns.MsgHdr{Rcode: dns.RcodeServerFailure}}
+	}
+	return reply
+}
+
+// refusalOf returns the code for a request that is no ordinary question, or else 0.
+func refusalOf(request *dns.Msg) (rcode int) {
+	if edns := request.IsEdns0(); edns != nil && edns.Version() != 0 {
+		return dns.RcodeBadVers
+	}
+	if request.Opcode != dns.OpcodeQuery || len(request.Question) != 1 {
+		return dns.RcodeRefused
+	}
+	if q := request.Question[0]; q.Qclass != dns.ClassINET || q.Qtype == dns.TypeAXFR || q.Qtype == dns.TypeIXFR {
+		return dns.RcodeRefused
+	}
+	return dns.RcodeSuccess
+}
+
+func (l *Light) resolve(ctx context.Context, q dns.Question, dnssec bool) (*dns.Msg, error) {
+	name, err := snapshot.ParseName(q.Name)
+	if err != nil {
+		return nil, err
+	}
+	l.canaries.Delete(name)
+	proof, err := l.prove(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return light.Answer(proof.Partial, name, q.Qtype, dnssec)
+}
+
+// prove returns a fresh proof that decides every question about a name.
+func (l *Light) prove(ctx context.Context, name snapshot.Name) (proof *client.Proof, err error) {
+	if proof = l.recent.find(name, time.Now()); proof == nil || l.base.client.CheckFresh(proof.Head) != nil {
+		proof, err = l.fetch(ctx, name)
+	}
+	if isLie(err) && !l.base.stopped.Swap(true) {
+		l.lie <- err
+	}
+	if l.base.stopped.Load() {
+		return nil, errors.New(string(cheated))
+	}
+	return proof, err
+}
+
+func (l *Light) fetch(ctx context.Context, name snapshot.Name) (*client.Proof, error) {
+	select {
+	case l.questions <- struct{}{}:
+		defer func() { <-l.questions }()
+	default:
+		return nil, errTooManyQuestions
+	}
+	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
+	defer cancel()
+	select {
+	case l.proving <- struct{}{}:
+		defer func() { <-l.proving }()
+	case <-ctx.Done():
+		return nil, errTooManyQuestions
+	}
+	proof, err := proveAnswers(ctx, l.base.client, name)
+	if err == nil {
+		l.recent.add(name, proof, time.Now())
+	}
+	return proof, err
+}
+
+// proveAnswers passes over a server whose proof leaves out a name, or the zone's own.
+func proveAnswers(ctx context.Context, c *client.Client, name snapshot.Name) (*client.Proof, error) {
+	return c.Prove(ctx, name, func(p *snapshot.Partial) error { return light.Check(p, name) })
+}
+
+// ProveApex returns the name of a log's zone, for one request.
+func ProveApex(ctx context.Context, c *client.Client) (snapshot.Name, error) {
+	proof, err := proveAnswers(ctx, c, "\x00")
+	if err != nil {
+		return "", err
+	}
+	return light.Apex(proof.Partial)
+}

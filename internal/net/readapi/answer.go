@@ -1,0 +1,68 @@
+package readapi
+
+import (
+	"cmp"
+	"errors"
+
+	"halden.example/halden/internal/dns/light"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/snapshot"
+)
+
+// What the proof of an answer costs, in microseconds.
+const (
+	skimCost               = 5   // for each name on the way to a denial
+	proofBytesAMicrosecond = 100 // found, hashed and written
+	consistencyCost        = 20 * readCost
+)
+
+// answer proves all that a DNS server needs to answer questions about a name.
+func (a *api) answer(r *request) (response, error) {
+	name, err := r.name()
+	var mark uint64
+	if err == nil && r.PathValue("mark") != "0" {
+		mark, err = r.number("mark")
+	}
+	if err != nil {
+		return response{}, err
+	}
+	var unproved error
+	head, err := a.headWith(func(tip *ledger.Tip) []byte {
+		var proof []byte
+		proof, unproved = a.prover.Prove(tip.Snapshot, name, func(names int) error { return r.spend(names * skimCost) })
+		a.owe(len(proof) / proofBytesAMicrosecond)
+		return append(a.sinceMark(mark, tip.Number), proof...)
+	})
+	if errors.Is(unproved, light.ErrTooLarge) {
+		a.owe(light.MaxProof / proofBytesAMicrosecond)
+		unproved = notFound("%v", unproved)
+	}
+	return head, cmp.Or(unproved, err)
+}
+
+// sinceMark returns a count, and that many hashes of a consistency proof. There are none if
+// the head's own history is that proof, or if the ledger cannot make one: the reader then asks for it.
+func (a *api) sinceMark(mark, head uint64) []byte {
+	if mark == 0 || mark+1 >= head {
+		return []byte{0}
+	}
+	a.owe(consistencyCost)
+	proof, err := a.Ledger.ProveTree(head, mark)
+	if err != nil {
+		return []byte{0}
+	}
+	data := []byte{byte(len(proof))}
+	for _, hash := range proof {
+		data = append(data, hash[:]...)
+	}
+	return data
+}
+
+// name returns the name at the end of the path.
+func (r *request) name() (snapshot.Name, error) {
+	name, err := snapshot.ParseName(cmp.Or(r.PathValue("name"), "."))
+	if err != nil {
+		return "", notFound("%v", err)
+	}
+	return name, nil
+}
