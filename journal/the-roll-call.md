@@ -26,7 +26,7 @@ For a handover it begins when the roster is offered. Newcomers hold theirs besid
 
 Let the signers of two rivals have no honest address in common. Then one side, with all that it knows, has at most 600 honest witnesses, and each of its *m* signers was fooled.
 For sides fixed beforehand that has a chance of 2⁻¹⁵ each. The authority may pick the sides afterwards, in at most 2¹²⁰¹ ways, and the signers in C(600, *m*). The product is under 2⁻²⁰ from *m* = 109 on.
-Smaller groups really can be kept apart: two lone signers with 31 addresses each have no honest one in common three times in four. Only the exact options end that.
+Smaller groups really can be kept apart: two lone signers with 31 addresses each have no honest one in common three times in four. The authority must then also deny addresses to those whom they tell, who would pass the stamp on. Only the exact options end that.
 
 ## Measured
 

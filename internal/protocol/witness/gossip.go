@@ -96,6 +96,9 @@ func (w *Witness) sendGossip() {
 			w.directory.Locate(peer)
 		}
 		w.env.Net.Send(w.view(), peer)
+		if len(w.hearsay) > 0 {
+			w.show(peer, w.hearsay[g.turn/len(g.peers)%len(w.hearsay)])
+		}
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 // Two sides of a split know an honest witness in common: see [knowsAThreshold]. This file makes evidence
 // of that. Each witness tells all of its roll call, in turn, what it has signed. And each remembers the
-// stamps that it is told of, for the one in common may have been shown neither statement.
+// stamps that it is told of, and passes them on, for the one in common may have been shown neither statement.
 
 const (
 	// tourEvery is how many turns of gossip pass between two calls while statements get their certificates.
@@ -35,11 +35,16 @@ func (w *Witness) tour(now time.Time) {
 	w.env.Net.Send(w.view(), peer)
 	for _, c := range w.pool {
 		if w.votedFor(c) && !sameClaim(&c.Stamp, &w.lastStamp) {
-			view := w.view()
-			view.Stamp, view.Reply = c.Stamp, true
-			w.env.Net.Send(view, peer)
+			w.show(peer, &c.Stamp)
 		}
 	}
+}
+
+// show sends a stamp as gossip that needs no answer.
+func (w *Witness) show(peer core.Peer, s *cosign.Stamp) {
+	view := w.view()
+	view.Stamp, view.Reply = *s, true
+	w.env.Net.Send(view, peer)
 }
 
 // noteHearsay keeps a stamp that a peer has shown, if the witness has none at that number.

@@ -118,6 +118,18 @@ func TestTwoSignersMeetAtTheOneWitnessThatBothKnow(t *testing.T) {
 	}
 }
 
+// In a large roster, two lone signers may have drawn nobody in common.
+func TestAStampIsPassedOnByThoseWhoWereShownNone(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 5, 4)
+	n.lose = func(from, to core.Peer, _ wire.Message) bool { // w0 to w4 hear only their neighbours
+		return !from.IsReplica() && !to.IsReplica() && max(from[1], to[1])-min(from[1], to[1]) > 1
+	}
+	n.wantPiece(n.nodes[0], n.propose(after(n.genesis, "a"), n.nodes[0]))
+	n.wantPiece(n.nodes[4], n.propose(after(n.genesis, "b"), n.nodes[4]))
+	split{n, n.nodes}.wantEvidenceWithin(time.Minute)
+}
+
 func TestAForgedStampInGossipIsNotKept(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 4, 3)
