@@ -2,6 +2,7 @@ package readapi_test
 
 import (
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,9 +61,13 @@ func TestALateHeadMayHaveSuccessorsAtOnce(t *testing.T) {
 		log.Publish()
 		status(t, testlog.Handler(config), "/certificate/14", 503)
 		for path, want := range map[string]int{"/certificate/14": 200, "/certificate/30": 404} {
-			time.AfterFunc(time.Second, func() { log.Publish() })
+			var publisher sync.WaitGroup
+			publisher.Go(func() {
+				time.Sleep(time.Second)
+				log.Publish()
+			})
 			status(t, testlog.Handler(config), path, want)
-			time.Sleep(2 * time.Second)
+			publisher.Wait()
 		}
 	})
 }
