@@ -28,6 +28,6 @@ are played with `--reboot`, and are expected to fail. `fewer-lost-disks` restore
 All lose the mirror again under their old names, and the played runs that show this bug have twins `…-in-one-boot`. In the simulator the other five scenarios among them, and `every-fault`, keep their verdicts across a boot. `BenchmarkEveryFault` is the stricter test within one;
 `every-fault-across-a-boot` is its other half.
 
-The simulated `handovers-and-lost-disks` no longer shows it, and must now pass. Nothing was fixed for that: other changes have shifted its timing, and with real processes it still fails. `amnesia-across-a-boot`, `witness-rollback-storm` and `handovers-under-fire` still show it.
+The simulated `handovers-and-lost-disks` shows it or not by luck: its sit-outs leave 69 or 70 signers, and unrelated changes have tipped it both ways. So CI plays it only within one boot. `amnesia-across-a-boot`, `witness-rollback-storm` and `handovers-under-fire` still show it.
 
 **A limit.** What is left is L2 of [the threat model](../../docs/threat-model.md#what-is-not-promised).
