@@ -167,7 +167,7 @@ func TestASignatureIsCheckedOnceItCounts(t *testing.T) {
 func TestChangesThatBearOnOtherNames(t *testing.T) {
 	f := newForger(newRegistry(1, 0, false), unsalted)
 	f.omit, f.optOut = 4, 4
-	f.lines["a.co.test. 60 NS ns.example."], f.lines["a.b.c.test. 60 A 192.0.2.1"] = true, true
+	f.lines["a.co.test. 60 NS ns.example."], f.lines["a.b.c.test. 60 A 192.0.2.1"], f.lines["n.b.c.test. 60 NS ns.example."] = true, true, true
 	for i := 0; ; i++ {
 		if name := fmt.Sprint(i, ".test."); strings.HasPrefix(hashOf(name), "00") {
 			f.lines[name+" 60 NS ns.example."] = true
