@@ -20,7 +20,7 @@ Knot 3.2.6 and BIND 9.18 signed it live, through new salts, opt-out and both mov
 | | refuses | for |
 | --- | --: | --- |
 | `dnssec-verify` | 51 | in those that were looked at, a signature that BIND itself had left on data that a new delegation hides |
-| `ldns-verify-zone` | 92 | nearly always an NSEC record's signature that Unbound validates. On one more it never ended |
+| `ldns-verify-zone` | 92 | nearly always an NSEC record's signature that Unbound validates. On one more it had not ended after three minutes |
 | `kzonecheck` | 411 | a DS record of an unknown algorithm, missing glue, and signatures that Unbound validates |
 
 **Wrong guesses.** That only NSEC records did harm: part of an NSEC3 chain does the same, and had always passed. That every chain with an NSEC3PARAM record should be kept: BIND has two for one version, and Unbound mixes them.

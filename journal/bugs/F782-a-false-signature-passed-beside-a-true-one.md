@@ -8,4 +8,4 @@
 
 **Cost.** An RRset with two signatures takes two checks. A published zone with such a signature must be repaired: until then the gate refuses other changes, and resolvers hold it back.
 
-**Tests.** `TestTheKeysMustBeSignedAsATrustAnchorNeeds` has two new cases, and no longer lets a stale signature of the zone-signing key pass. `TestASignatureIsCheckedOnceItsKeyIsAdded`.
+**Tests.** `TestTheKeysMustBeSignedAsATrustAnchorNeeds` has two new cases, and no longer lets a stale signature of the zone-signing key pass. `TestASignatureIsCheckedOnceItCounts`.

@@ -423,6 +423,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1040](F1040-valid-signed-zones-were-refused.md) | valid signed zones were refused | fixed |
 | [F1041](F1041-spare-denial-records.md) | spare NSEC and NSEC3 records stopped the zone, or made Unbound fail | fixed |
 | [F1042](F1042-two-valid-zones-are-still-refused.md) | spare NSEC records beside ZONEMD, and a CNAME record at a hash, stop a zone | **open** |
+| [F1043](F1043-dates-counted-unused-signatures.md) | a zone's dates counted signatures that no validator uses | fixed |
 | [F1060](F1060-valid-transfers-were-refused.md) | a valid transfer was refused, for its TSIG or for one record | fixed |
 | [F1061](F1061-a-frozen-zone-looked-healthy.md) | a zone that had lost its primary looked healthy | fixed |
 | [F1080](F1080-bind-ignored-its-trust-anchor.md) | with our file, BIND ignored its trust anchor | fixed |

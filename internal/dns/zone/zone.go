@@ -1,7 +1,7 @@
 // Package zone translates between snapshots and the forms that DNS tools and
 // people use: zone files, the records of github.com/miekg/dns, and a text
 // format for edits. It also checks a zone as a DNS server would: begin at [CheckForm]
-// and [Verify].
+// and [Verified.Next].
 package zone
 
 import (

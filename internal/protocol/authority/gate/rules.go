@@ -21,8 +21,8 @@ import (
 // A Policy is what the authority refuses of its own accord, unless a change is forced.
 // The zero value is the default.
 type Policy struct {
-	// Off takes every change as if it were forced, and so saves verifying a signed zone for each: for the root 145 ms, or
-	// 37 once its signatures have passed. It is not the default, because a truncated or badly signed zone would then reach
+	// Off takes every change as if it were forced, and so saves verifying a signed zone for each: for the root 97 ms, or
+	// 31 once its signatures have passed. It is not the default, because a truncated or badly signed zone would then reach
 	// every resolver. Set it only where the signatures are not meant to verify, as in the lab. See
 	// journal/a-gate-in-front-of-the-log.md.
 	Off bool `toml:"off,omitempty"`
