@@ -1,6 +1,8 @@
 package deploy
 
 import (
+	"cmp"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -129,6 +131,8 @@ func TestEachStockPrimaryIsFollowedByIXFR(t *testing.T) {
 	}
 }
 
+var historySeed = flag.Uint64("history-seed", 0, "replays a random history of versions and changes by hand")
+
 // Knot offers versions with any serial, while the zone is changed and put back by hand, and replicas are killed.
 // A version must be published if its serial is higher than any before, and must otherwise undo nothing.
 func TestARandomHistoryOfVersionsAndChangesByHand(t *testing.T) {
@@ -141,8 +145,9 @@ func TestARandomHistoryOfVersionsAndChangesByHand(t *testing.T) {
 	n.awaitLook(0, offered)
 
 	steps := slices.Repeat([]string{"hand", "put back", "kill", "order", "new", "new"}, 2)
-	rand.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
-	t.Logf("the steps are %q", steps)
+	seed := cmp.Or(*historySeed, rand.Uint64())
+	rand.New(rand.NewPCG(seed, 0)).Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
+	t.Logf("with -history-seed %d, the steps are %q", seed, steps)
 	for i, step := range steps {
 		mark := fmt.Sprint("step", i)
 		switch step {

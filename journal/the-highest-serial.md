@@ -26,6 +26,9 @@ A signed zone never needs one, nor does a zone that nobody changes by hand: 300 
 A version whose serial was advanced away writes its own SOA record, and then the one with the next free serial. So its serial is taken by the very change that publishes it, and there is no second step to crash before.
 Three replicas need no more than they had: each change names the zone that it was made from, and is judged again if that has moved on. Serials are compared as in RFC 1982, and a step of exactly half the circle counts as a put-back.
 
+**An operator's order counts only for what is transferred after it.** At first a replica noticed such an order by a fall of the highest serial. The random histories with Knot showed that this is not enough: a replica that had missed the rise as well, and was
+leaving an old version to the leader, published it after the order. So the order counts how often an operator has set it, and a replica that finds another count takes the whole zone anew.
+
 **A log of version 6** has a tag in any 600 statements. A tag also writes the SOA record twice, with the version's serial first, so it reads as a version does. One more line takes the serials that it lists. No order is made while a replica of version 6 is known to run, since that one would stop at it.
 
 **What it costs.** A whole zone that is sent by hand takes its serial, so the primary's versions up to that one are refused, where the tags let those through that had other records. Serials no longer begin anew without an order.

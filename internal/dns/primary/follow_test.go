@@ -268,6 +268,21 @@ func TestSerialsThatBeginAnewTakeAWholeTransfer(t *testing.T) {
 	})
 }
 
+func TestAVersionFromBeforeTheOperatorsOrderIsNotPublishedAfterIt(t *testing.T) {
+	live(t, "7 a", func(_ *testing.T, p *livePrimary) {
+		p.start(true)
+		p.start(false)
+		p.load("8 bad")
+		p.after(pollEvery+standbyWait+time.Second, "8 bad") // the second replica has it too, and waits
+		p.load("7 a")
+		must(Publish(t.Context(), p.api(), zoneOf("7 a"), func(*snapshot.Snapshot) error { return nil }))
+		p.authority.mu.Lock()
+		p.setHighest(7)
+		p.authority.mu.Unlock()
+		p.after(time.Hour, "7 a")
+	})
+}
+
 func TestTheOtherPrimaryIsFollowedOnlyOnceItHasBeenAheadForAWhile(t *testing.T) {
 	live(t, "1 first", func(t *testing.T, p *livePrimary) {
 		standby := &livePrimary{journal: map[uint32]*snapshot.Snapshot{}}

@@ -74,6 +74,7 @@ type Follower struct {
 	stepped  bool               // an IXFR may have moved the copy on, since it was last known to be true
 	believed *snapshot.Snapshot // a copy that IXFRs have made false, and that this replica may have published; or nil
 	judged   bool               // a version has been
+	resets   uint64             // of the order, as read before the copy was transferred
 	highest  uint32             // the highest serial taken, when a version was last judged
 	refused  bool               // no look has succeeded since a version was refused
 	standsIn bool               // it has published the last version itself
@@ -117,6 +118,12 @@ func (f *Follower) jobs() []func(context.Context) {
 }
 
 func (f *Follower) follow(ctx context.Context) {
+	f.health.looking()
+	order, err := f.Orders.Serial(ctx)
+	for err != nil && sleep(ctx, firstRetry/10) { // the replica is starting
+		order, err = f.Orders.Serial(ctx)
+	}
+	f.resets = order.Resets
 	for retry := firstRetry; ctx.Err() == nil; {
 		pause, other := pollEvery, f.otherSerial.Load()
 		err := f.refresh(ctx)

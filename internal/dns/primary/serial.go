@@ -111,7 +111,7 @@ func (c *counter) note(ctx context.Context) error {
 		return err
 	}
 	c.Log.Info("noting the highest serial among the orders", "serial", t.highest, "published", serial)
-	return c.Orders.NoteSerial(ctx, t.order, writeapi.SerialOrder{Given: true, Highest: t.highest, Published: serial, AsOf: number})
+	return c.Orders.NoteSerial(ctx, t.order, writeapi.SerialOrder{Given: true, Highest: t.highest, Published: serial, AsOf: number, Resets: t.order.Resets})
 }
 
 // serialsOf returns the serials that a change takes, and how often it advances the serial.

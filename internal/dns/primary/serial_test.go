@@ -58,7 +58,7 @@ func (a *authority) idle(statements int) {
 
 // setHighest is what halden serial does.
 func (a *authority) setHighest(serial uint32) {
-	a.order = writeapi.SerialOrder{Given: true, Highest: serial, Published: serialOf(a.head(), root), AsOf: uint64(len(a.history))}
+	a.order = writeapi.SerialOrder{Given: true, Highest: serial, Published: serialOf(a.head(), root), AsOf: uint64(len(a.history)), Resets: a.order.Resets + 1}
 }
 
 // Each story is played by a replica that stays up, by one that starts anew for each step, and by one that also finds the log pruned.

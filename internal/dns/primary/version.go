@@ -33,11 +33,11 @@ func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot) (uin
 		if err != nil {
 			return nil, err
 		}
-		raised, lowered := !f.judged || zone.Newer(t.highest, f.highest), f.judged && zone.Newer(f.highest, t.highest)
-		f.judged, f.highest = true, t.highest
+		raised, reset := !f.judged || zone.Newer(t.highest, f.highest), t.order.Resets != f.resets
+		f.judged, f.highest, f.resets = true, t.highest, t.order.Resets
 		switch was := serialOf(published, apex); {
-		case lowered:
-			f.copy = nil // its serial may now be that of another zone
+		case reset:
+			f.copy = nil // it is from before the operator's order, so its serial may be one of the old
 			return nil, errOvertaken
 		case zone.Newer(own, t.highest):
 			if err := CheckSerial(published, version, apex); err != nil && isSigned(version) && published.Root() != version.Root() {

@@ -51,6 +51,9 @@ func TestTheHighestSerialOutlastsTheDisksOfAllTheReplicas(t *testing.T) {
 	}
 	n.rebuild()
 	n.hasHighestSerial(5)
+	if n.must(n.confirm(n.leader(), writesSerial(500))); n.leader().Serial().Resets != 1 {
+		t.Errorf("after one order by an operator: %+v", n.leader().Serial())
+	}
 }
 
 func TestASerialIsNotPutBackUntilTheWitnessesKeepTheOld(t *testing.T) {

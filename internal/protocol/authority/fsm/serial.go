@@ -12,6 +12,7 @@ type Serial struct {
 	Highest   uint32 // it rises before a serial is put back, and only an operator lowers it
 	Published uint32 // the zone's serial when the order was made; if that is higher, it was advanced from Highest
 	AsOf      uint64 // the serials of the statements up to this one count only as far as Highest has them
+	Resets    uint64 // counts the times that an operator has set Highest
 }
 
 // AtLeast returns the highest serial, if a change has taken the given one.
@@ -44,6 +45,7 @@ func (e *SetSerial) Code(c *wire.Codec) {
 	wire.Number(c, &e.Highest)
 	wire.Number(c, &e.Published)
 	wire.Number(c, &e.AsOf)
+	wire.Number(c, &e.Resets)
 }
 
 func (st *State) setSerial(e *SetSerial) {
