@@ -440,6 +440,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1091](F1091-the-monitor-was-quadratic.md) | a monitor's run grew with the square of its names | fixed |
 | [F1100](F1100-a-node-just-cut-off-denies-a-statement.md) | a node that had just been cut off denied a confirmed statement | fixed |
 | [F1101](F1101-gossip-forgot-the-stamps-that-it-heard.md) | a witness that was told of two rival stamps made no evidence | fixed |
+| [F1102](F1102-a-draft-went-before-its-certificate-was-synced.md) | a witness deleted a draft before its certificate was synced | fixed |
 | [F1120](F1120-witnesses-never-scrubbed.md) | damage that nobody read stayed on a witness for good | fixed |
 | [F1121](F1121-two-full-certificates-of-one-statement.md) | replicas served two full certificates of one statement | fixed |
 | [F1122](F1122-the-hashes-left-with-a-replica.md) | the hashes of pruned statements could leave with a replica | fixed |

@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
 )
 
 const (
@@ -43,22 +44,23 @@ type draftsHeader struct {
 
 func (h *draftsHeader) Code(c *wire.Codec) { wire.Number(c, &h.Inquired) }
 
-// A draftStore holds the drafts past the head. Its files are made at the first write.
+// A draftStore holds the drafts past the last certificate that it knows to be synced. Its files are made at the first write.
 type draftStore struct {
 	draftsHeader
 	log  *disk.Log // on disk: the header, and then the drafts, some of which may have been dropped since
 	kept []*draft  // by number, and within one by ballot; all are on disk
 	// appendable says that the log has the present header, and that the last write to it worked.
 	appendable bool
+	ledger     *ledger.Ledger // whose certificates take the place of drafts
 }
 
 // openDrafts keeps what it can read of a damaged store. The rest of the panel has the others.
-func openDrafts(fsys disk.FS, now time.Time) (*draftStore, error) {
+func openDrafts(fsys disk.FS, published *ledger.Ledger, now time.Time) (*draftStore, error) {
 	log, entries, err := disk.OpenLog(fsys, draftsName, draftsSize)
 	if err != nil && !errors.Is(err, disk.ErrCorrupt) {
 		return nil, fmt.Errorf("lodged statements: %w", err)
 	}
-	s := &draftStore{log: log}
+	s := &draftStore{log: log, ledger: published}
 	if len(entries) == 0 {
 		return s, nil
 	}
@@ -106,6 +108,7 @@ func (s *draftStore) keep(d *draft) (err error) {
 	if s.appendable && !s.log.Full() {
 		err = s.log.Append(wire.Marshal(d))
 	} else {
+		kept = s.unsettled(kept)
 		err = s.rewrite(kept)
 	}
 	if s.appendable = err == nil; s.appendable {
@@ -119,7 +122,7 @@ func (s *draftStore) noteInquiry(term uint64) error {
 	if term <= s.Inquired {
 		return nil
 	}
-	s.Inquired = term
+	s.Inquired, s.kept = term, s.unsettled(s.kept)
 	err := s.rewrite(s.kept)
 	s.appendable = err == nil
 	return err
@@ -153,8 +156,11 @@ func (s *draftStore) changes(d cosign.Digest) []byte {
 	return nil
 }
 
-// dropTo forgets the drafts up to a number that is certified. That needs no sync of the ledger:
-// from then on a threshold of votes, which are dropped only after one, say what stands there.
-func (s *draftStore) dropTo(number uint64) {
-	s.kept = slices.DeleteFunc(s.kept, func(o *draft) bool { return o.statement.Number <= number })
+// unsettled syncs the ledger, and deletes the drafts that its head then stands for. No draft may leave the disk
+// sooner: the signers of a certificate may all have answered an inquiry before they voted.
+func (s *draftStore) unsettled(drafts []*draft) []*draft {
+	if len(drafts) == 0 || s.ledger.Sync() != nil {
+		return drafts
+	}
+	return slices.DeleteFunc(drafts, func(o *draft) bool { return o.statement.Number <= s.ledger.Head().Number })
 }

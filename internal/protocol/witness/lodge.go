@@ -132,6 +132,9 @@ func (w *Witness) reportDrafts(term uint64) (drafts []wire.Draft) {
 		w.complain(err)
 	}
 	for _, o := range w.drafts.kept {
+		if o.statement.Number <= w.head.Number {
+			continue
+		}
 		d := o.Draft
 		if len(d.Changes) > maxEnclosed {
 			d.Changes = nil

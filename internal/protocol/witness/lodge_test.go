@@ -3,6 +3,7 @@ package witness
 import (
 	"bytes"
 	"crypto"
+	"strings"
 	"testing"
 	"time"
 
@@ -114,5 +115,36 @@ func TestTheAlarmSoundsWhileADraftGoesUnstamped(t *testing.T) {
 	n.send(n.certificate(after(n.genesis, "b")), w)
 	if n.Run(2 * time.Second); w.Status().Alarm {
 		t.Error("the alarm goes on")
+	}
+}
+
+// A keeper that has not signed may be the only honest witness by which an inquiry can learn of a statement.
+func TestADraftOutlastsACertificateThatIsNotSynced(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(disk.Op) disk.Fault{
+		"a sound disk": nil,
+		"a disk that takes only drafts": func(op disk.Op) (f disk.Fault) {
+			if op.Name != "" && !strings.HasPrefix(op.Name, draftsName) {
+				return disk.Lost
+			}
+			return f
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 4, 3)
+			w, tip := n.nodes[3], after(n.genesis, "a")
+			n.isolate(w)
+			n.send(n.draft(tip, 1), w)
+			n.send(n.certificate(tip), w)
+			if p := n.propose(tip, w); n.signed(w, p) || w.head.Number != 1 {
+				t.Fatal("it should have published the statement without a vote")
+			}
+			w.disk.OnWrite(fault)
+			n.drafts(w) // which rewrites the store
+			n.restart(w, w.disk)
+			if len(n.drafts(w)) == 0 && w.head.Number == 0 {
+				t.Error("after a power cut it shows neither the draft nor the certificate")
+			}
+		})
 	}
 }

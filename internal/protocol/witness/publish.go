@@ -165,7 +165,6 @@ func (w *Witness) followHead() {
 	}
 	w.prune(head)
 	w.judgeHearsay()
-	w.drafts.dropTo(head.Number)
 	maps.DeleteFunc(w.reported, func(n uint64, _ []cosign.Hash) bool { return n <= head.Number })
 	if head.Roster.ID() != w.roster.ID() {
 		// What the old roster certified past its handover counts for nothing.
@@ -231,6 +230,7 @@ func (w *Witness) settle() {
 		w.complain(err)
 		return
 	}
+	w.drafts.kept = w.drafts.unsettled(w.drafts.kept)
 	if votes := slices.Clone(w.record.votes); w.noteWrite(w.record.settle(w.head.Number, lacked...)) == nil {
 		w.batches.sweep(votes, w.env.Clock.Now())
 	}

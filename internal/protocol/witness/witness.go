@@ -272,10 +272,9 @@ func (w *Witness) open() (err error) {
 	if err != nil {
 		return err
 	}
-	if w.drafts, err = openDrafts(fsys, w.started); err != nil {
+	if w.drafts, err = openDrafts(fsys, w.ledger, w.started); err != nil {
 		return err
 	}
-	w.drafts.dropTo(w.ledger.Head().Number)
 	w.batches = openBatches(fsys, w.env.Work, w.needsBatch, files, w.started)
 	w.peerCache = readPeerCache(fsys)
 	watched := &disk.Watched{FS: fsys}
