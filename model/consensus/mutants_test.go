@@ -19,10 +19,10 @@ var mutants = []mutant{
 	// Rules 1 to 3.
 	{"no-promise", "claims", twoStamps, func(w *world) { w.admits = func(promise, ballot) bool { return true } }},
 	{"spares-an-outbid-ballot", "renewal", twoStamps, func(w *world) { w.spares = func(promise, ballot) bool { return true } }},
-	{"ballot-of-the-future", "claims", deadEnd, func(w *world) {
+	{"last-ballot", "claims", deadEnd, func(w *world) {
 		w.mayClaim = func(r *run) []ballot {
 			if r.claims == 0 {
-				return []ballot{ballotAt(endOfTime)}
+				return []ballot{ballotAt(lastCount)}
 			}
 			return mayClaim(r)
 		}
@@ -80,6 +80,9 @@ var mutants = []mutant{
 
 	// Rules 8 to 10.
 	{"writes-at-once", "hiding", twoStamps, func(w *world) { w.mayWrite = func(*run, *leader) bool { return true } }},
+	{"successor-writes-orders", "resumed-replica", lostOrder, func(w *world) {
+		w.mayWrite = func(r *run, g *leader) bool { return g.ballot.sub() > 0 || mayWrite(r, g) }
+	}},
 	{"orders-on-a-panel", "many-liars", lostOrder, func(w *world) {
 		w.areSafe = func(r *run, l, serial uint8, with rosters) bool {
 			return r.count(l, keptOrders(serial), with) >= r.lodgesWith
@@ -112,12 +115,27 @@ var mutants = []mutant{
 		w.hasSucceeded = func(r *run, l uint8) bool { return hasPlan(&r.leaders[l]) }
 	}},
 	{"succeeds-without-a-plan", "hand-down-and-claim", twoStamps, func(w *world) { w.hasSucceeded = mostHandDown }},
-	{"forgetful-witness-keeps-anything", "loss", twoStamps, func(w *world) { w.aboveFloor = func(*witness, ballot) bool { return true } }},
+	{"forgetful-witness-keeps-anything", "loss", twoStamps, func(w *world) { w.mayKeep = func(*witness) bool { return true } }},
 	{"forgetful-witness-answers", "loss", lostOrder, func(w *world) { w.mayAnswer = func(*witness) bool { return true } }},
 	{"old-orders-readmit", "loss", twoStamps, func(w *world) {
-		w.hasCaughtUp = func(w *witness) bool { return w.orders.ballot != 0 }
+		w.readmits = func(g *leader, _, serial uint8) bool { return readmits(g, serial, serial) }
 	}},
-	{"nobody-is-readmitted", "loss", deadEnd, func(w *world) { w.hasCaughtUp = func(*witness) bool { return false } }},
+	{"unsafe-orders-readmit", "loss", twoStamps, func(w *world) {
+		w.readmits = func(_ *leader, recalled, serial uint8) bool { return serial == recalled }
+	}},
+	{"nobody-is-readmitted", "loss", deadEnd, func(w *world) { w.readmits = func(*leader, uint8, uint8) bool { return false } }},
+
+	// Rule 14, and what it needs of rule 11.
+	{"many-liars-pass-a-revoked-change", "many-liars", publishedBarred, func(w *world) { w.isFirm = func(*run, uint8) bool { return true } }},
+	{"minority-lodges-on-a-panel", "many-liars-and-one-replica", publishedBarred, func(w *world) {
+		w.panelSuffices = func(*run, uint8, uint8) bool { return true }
+	}},
+	{"later-process-joins-the-set", "many-liars", publishedBarred, func(w *world) {
+		w.startsTooLate = func(*leader) bool { return false }
+		// Walks miss it, so search the part of many-liars-and-one-replica in which only the first leader drafts.
+		w.standbys, w.maxRestarts = 1, 1
+		w.mayDraft = func(g *leader, x content) bool { return mayDraft(g, x) && x == change && g.ballot.count() == 1 }
+	}},
 }
 
 // firstDesign has the rules as they were first written down, one at a time.
@@ -127,8 +145,8 @@ var firstDesign = []mutant{
 			return g.enough&keptDraft(n) != 0 && (n == g.lodged+1 || r.certified.extends(g.chain.upTo(n-1)))
 		}
 	}},
-	{"readmitted-without-its-draft", "loss", twoStamps, readmitByAcceptedBallot(ofStatements)},
-	{"readmitted-without-its-promise", "loss", twoStamps, readmitByAcceptedBallot(ofPromise)},
+	{"readmitted-without-its-draft", "loss", twoStamps, func(w *world) { w.recallsBehind = func(*leader) uint8 { return 0 } }},
+	{"readmitted-without-its-promise", "loss", twoStamps, func(w *world) { w.askedInTime = func(*leader) bool { return true } }},
 	{"adopted-refusal-stands", "hiding", publishedBarred, func(w *world) { w.stillStand = func(e entries, _ chain) entries { return e } }},
 	{"drafts-of-every-replica-count", "union-and-strays", publishedBarred, func(w *world) {
 		w.bestPlan = func(p, q plan) plan {
@@ -151,30 +169,10 @@ var firstDesign = []mutant{
 	}},
 }
 
-// readmitByAcceptedBallot has a witness that has forgotten keep nothing until it is given
-// orders, of any ballot, which a threshold of others have accepted since its return.
-func readmitByAcceptedBallot(lost loss) func(*world) {
-	return func(w *world) {
-		w.aboveFloor = func(*witness, ballot) bool { return true }
-		w.hasCaughtUp = func(w *witness) bool { return w.orders.ballot != 0 }
-		w.forbids = func(r *run, m move) bool {
-			switch m.kind {
-			case forgets: // only before any orders, so that all are written since
-				return r.written > 0 || loss(m.what) != lost
-			case keepsDraft:
-				return r.witnesses[m.who].floor != 0
-			case keepsOrders:
-				return r.witnesses[m.who].floor != 0 && r.leaders[m.leader].enough&keptOrders(m.what) == 0
-			}
-			return false
-		}
-	}
-}
-
 // limits are what the design itself does not withstand.
 var limits = []mutant{
 	{"many-liars-cost-a-second-stamp", "many-liars", twoStamps, func(*world) {}},
-	{"many-liars-pass-a-revoked-change", "many-liars", publishedBarred, func(*world) {}},
+	{"resumed-replica-costs-a-second-stamp", "hand-down", twoStamps, func(w *world) { w.resumed = true }},
 	{"many-liars-stop-the-log", "many-liars", deadEnd, func(*world) {}},
 	{"unnoticed-loss-beside-a-liar", "loss", twoStamps, func(w *world) { w.unnoticed = true }},
 }

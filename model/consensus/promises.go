@@ -33,7 +33,7 @@ func (r *run) broken(of breach) breach {
 			r.breach(twoStamps, stamps.rivals(later.stamps()))
 			if later.phase >= leading && later.ballot > g.ballot {
 				r.breach(missedStamp, g.lodged > g.base && !later.chain.extends(stamps)) // up to its base, the stamps are not g's
-				r.breach(lostOrder, g.confirmed&^later.entries != 0)
+				r.breach(lostOrder, g.confirmed&^later.entries != 0 && (!r.resumed || later.ballot.sub() == 0))
 			}
 		}
 		r.see(strayBehindBar, g.chain.has(change) && r.barred&revocation != 0)
@@ -56,7 +56,7 @@ const (
 	lodgedWhileRenewing
 	successorStampsAdopted
 	secondSuccessorStamps
-	successorConfirms
+	successorHasOrders
 	revocationFromReplica
 	adoptedHandover
 	ordersCrossHandover

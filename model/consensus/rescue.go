@@ -1,8 +1,9 @@
 package consensus
 
-// canBeRescued reports whether a sole replica with an empty disk can publish a new statement, confirm orders
+// canBeRescued reports whether a sole replica with an empty disk can publish a new statement, escrow orders
 // and bring back every witness that has forgotten. It must manage with everybody, and without any one
 // witness that a threshold can spare. The liars stand for honest witnesses that have been sent nothing.
+// It must also confirm those orders, if its claim was wide.
 //
 // If those who remember are no threshold, the log waits for their operators. That is limit L2 of the threat model.
 func (r *run) canBeRescued() bool {
@@ -26,7 +27,7 @@ func (r *run) areThreshold(set uint8) bool {
 	of := func(roster rosters) bool {
 		n := r.liars
 		r.each(set, func(w *witness) {
-			if w.floor == 0 && w.rosters&roster != 0 {
+			if !w.forgetful && w.rosters&roster != 0 {
 				n++
 			}
 		})
@@ -40,9 +41,10 @@ func (r *run) rescue(present uint8) bool {
 	ballots := r.mayClaim(r)
 	l := r.claim(ballots[len(ballots)-1], 0)
 	g := &r.leaders[l]
-	if r.each(present, func(w *witness) { r.witnessAnswers(l, w) }); !r.claimIsDone(r, l) {
+	if r.each(present, func(w *witness) { r.witnessAnswers(l, w) }); !r.claimIsDone(r, l) || !r.askedInTime(g) {
 		return false
 	}
+	mustConfirm := r.count(l, answered, g.ballot.roster()) >= r.wide()
 	if r.lead(l, holding{}); g.chain.number() < maxNumbers {
 		r.draft(l, empty)
 	}
@@ -55,13 +57,14 @@ func (r *run) rescue(present uint8) bool {
 	if hasEnded(g) {
 		return r.rescue(present)
 	}
-	if r.write(l, revocation); g.writes == 0 {
+	if r.recall(l, revocation); g.writes == 0 {
 		return false
 	}
+	r.each(present, func(w *witness) { r.keepOrders(l, w, 1) })
 	allAnswer := true
 	r.each(present, func(w *witness) {
 		r.keepOrders(l, w, 1)
 		allAnswer = allAnswer && (r.mayAnswer(w) || w.rosters&g.ballot.roster() == 0)
 	})
-	return allAnswer && g.confirmed&revocation != 0
+	return allAnswer && g.enough&keptOrders(1) != 0 && (g.confirmed&revocation != 0 || !mustConfirm)
 }

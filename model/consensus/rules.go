@@ -28,30 +28,37 @@ type rules struct {
 	mayHandOver func(g *leader) bool
 	spreads     func(e entries) entries
 
+	startsTooLate func(g *leader) bool
 	isOfSet       func(s standing) bool
 	maySendDraft  func(r *run, l, n uint8) bool
 	maySendOrders func(r *run, l, serial uint8) bool
 	handsDown     func(p promise, b ballot) bool
 	hasSucceeded  func(r *run, l uint8) bool
 
-	aboveFloor  func(w *witness, b ballot) bool
-	mayAnswer   func(w *witness) bool
-	hasCaughtUp func(w *witness) bool
+	mayKeep       func(w *witness) bool
+	mayAnswer     func(w *witness) bool
+	recallsBehind func(g *leader) uint8
+	readmits      func(g *leader, recalled, serial uint8) bool
+	askedInTime   func(g *leader) bool
+
+	panelSuffices func(r *run, l, n uint8) bool
+	isFirm        func(r *run, l uint8) bool
 }
 
 var design = rules{
 	admits, admits, mayClaim, countsAnswer, claimIsDone, findings, ownPlan, newer, startsFrom, hides, adopts, stillStand,
 	mayDraft, keepers, isLodged, mayStamp, syncs,
 	mayWrite, areSafe, mayTell, mayHandOver, spreads,
-	isOfSet, maySendDraft, maySendOrders, handsDown, hasSucceeded,
-	aboveFloor, mayAnswer, hasCaughtUp,
+	startsTooLate, isOfSet, maySendDraft, maySendOrders, handsDown, hasSucceeded,
+	remembers, remembers, recallsBehind, readmits, askedInTime,
+	panelSuffices, isFirm,
 }
 
 // Rule 1: nobody answers or keeps anything of a ballot below its promise. A leader that claims
 // anew has its present ballot spared, by those who admitted that until then.
 func admits(p promise, b ballot) bool { return b >= p.promised || b == p.spared }
 
-// Rule 2: a ballot is dated no later than now. It is of the next roster only once the handover is
+// Rule 2: no ballot is too high to be outbid. It is of the next roster only once the handover is
 // certified. A replica that has not heard of that may still claim from the first.
 func mayClaim(r *run) []ballot {
 	b := ballotAt(r.now + 1)
@@ -113,7 +120,8 @@ func keepers(g *leader, _ uint8) rosters { return g.ballot.roster() }
 
 // ...once more keep it than can lie or be missed by a claim.
 func isLodged(r *run, l, n uint8) bool {
-	return r.count(l, keptDraft(n), r.keepers(&r.leaders[l], n)) >= r.lodgesWith
+	kept := r.count(l, keptDraft(n), r.keepers(&r.leaders[l], n))
+	return kept >= r.threshold || kept >= r.lodgesWith && r.panelSuffices(r, l, n)
 }
 
 // It is stamped once it and all earlier drafts are lodged under this very ballot. A certificate does not stand in for that.
@@ -124,9 +132,9 @@ func mayStamp(_ *run, g *leader, n uint8) bool {
 // A witness lets go of a draft only for a certificate that is on its own disk.
 func syncs(certificate chain) chain { return certificate }
 
-// Rule 8: a leader writes orders only once all that it adopted is certified.
+// Rule 8: a leader writes orders only once all that it adopted is certified. A successor writes none.
 func mayWrite(r *run, g *leader) bool {
-	return r.certified.extends(g.chain.upTo(g.adopted)) && !hasEnded(g)
+	return r.certified.extends(g.chain.upTo(g.adopted)) && !hasEnded(g) && g.ballot.sub() == 0
 }
 
 // They are safe once a threshold keep them...
@@ -153,7 +161,10 @@ func hasEnded(g *leader) bool { return g.ballot.roster() == first && g.chain.has
 // Rule 10: revocations and withdrawals go to the replicas at once, and are merged by union.
 func spreads(e entries) entries { return e & (revocation | withdrawal) }
 
-// Rule 11: a claim's set is the processes that answered it. One that restarts is another process.
+// Rule 11: a claim's set is the processes that ran when it began...
+func startsTooLate(g *leader) bool { return g.phase == claiming }
+
+// ...and answered it. One that restarts is another process.
 func isOfSet(s standing) bool { return s.inSet && !s.restarted }
 
 // A draft goes to no witness before most of the set have a plan with it...
@@ -178,11 +189,26 @@ func mostHandDown(r *run, l uint8) bool {
 
 func hasPlan(g *leader) bool { return g.newest.ballot.claim() == g.ballot.claim() }
 
-// Rule 13: a witness that has forgotten keeps nothing of a ballot that is dated before its return...
-func aboveFloor(w *witness, b ballot) bool { return b.time() >= w.floor }
+// Rule 13: a witness that has forgotten keeps nothing, and answers no claim.
+func remembers(w *witness) bool { return !w.forgetful }
 
-// ...and answers no claim...
-func mayAnswer(w *witness) bool { return w.floor == 0 }
+// The leader writes a recall: orders whose head includes all that it had drafted when it heard of the loss.
+func recallsBehind(g *leader) uint8 { return g.atLoss }
 
-// ...until it keeps the orders of a later ballot.
-func hasCaughtUp(w *witness) bool { return aboveFloor(w, w.orders.ballot) }
+// Those readmit the witness, once a threshold of others keep them.
+func readmits(g *leader, recalled, serial uint8) bool {
+	return serial == recalled && g.enough&keptOrders(serial) != 0
+}
+
+// A claim that finds a recall of which it did not know when it asked must ask everybody again.
+func askedInTime(g *leader) bool { return g.found.orders.recall.compare(g.knew) <= 0 }
+
+// Rule 14: a panel is enough only for a draft that most of the listed replicas have. A world without them allows it always.
+func panelSuffices(r *run, l, n uint8) bool {
+	return r.standbys == 0 || 2*r.countReplicas(l, func(s standing) bool { return s.drafts >= n }) > r.standbys
+}
+
+// A leader confirms nothing unless its claim heard most of those, or so many witnesses that no panel can do without them.
+func isFirm(r *run, l uint8) bool {
+	return 2*r.setSize(l) > r.standbys || r.count(l, answered, r.leaders[l].ballot.roster()) >= r.wide()
+}

@@ -17,13 +17,14 @@ type promise struct {
 type witness struct {
 	promise
 	holding
-	head  uint8 // the number of its newest certificate. It has no drafts up to there
-	floor uint8 // 0, or if it has forgotten, a time later than that of any ballot that it can have promised
+	head      uint8 // the number of its newest certificate. It has no drafts up to there
+	forgetful bool  // it knows that it has forgotten, and is not yet readmitted
 
 	// The rest is not on its disk, and outlasts a loss.
-	rosters rosters          // that list it
-	signed  chain            // the newest statement that it has given a piece for
-	said    [maxLeaders]word // what each leader has heard from it, and still counts
+	rosters  rosters           // that list it
+	signed   chain             // the newest statement that it has given a piece for
+	said     [maxLeaders]word  // what each leader has heard from it, and still counts
+	recalled [maxLeaders]uint8 // the serial that each has written for it since its last loss, or 0
 }
 
 // A word is a set of things that a witness has said to one leader.
@@ -46,7 +47,7 @@ type replica struct {
 // A standing is a replica's part in one ballot.
 type standing struct {
 	inSet     bool // it answered the claim
-	restarted bool // since it did
+	restarted bool // since the claim began
 	handsDown bool // it has promised this sub-ballot, which is not yet taken
 
 	// What it has said that it has copied.
@@ -73,9 +74,12 @@ type leader struct {
 	renews ballot  // the ballot under which its process leads meanwhile, or 0
 	found  holding // the witnesses' answers
 	newest plan    // of the replicas' answers
+	knew   rank    // the last recall that it can have known of when it asked
 
 	base    uint8             // the chain was stamped up to here when it began. It lodges all above
-	adopted uint8             // the chain reached this number when it began; at least base
+	adopted uint8             // the chain reached this number when it began, or before its last recall; at least base
+	atLoss  uint8             // and this one when a witness last forgot
+	firm    bool              // its claim has stopped every lower ballot, even beyond the liars that a panel allows for
 	entries entries           // what it judges changes by, and will write next
 	written [maxWrites]orders // by serial
 	writes  uint8             // how many of those there are
@@ -95,7 +99,7 @@ type state struct {
 
 // history is what no node holds, but the bounds and the promises need.
 type history struct {
-	now       uint8   // the time of the last claim
+	now       uint8   // the count of the last claim
 	certified chain   // the newest statement that a threshold have signed
 	sent      bool    // the change has been drafted. Until then it may as well not have been sent
 	barred    entries // what has been told in time to bar the change or the handover
@@ -151,6 +155,16 @@ func (r *run) setSize(l uint8) int {
 func (r *run) mostOfSet(l uint8, is func(standing) bool) bool {
 	size := r.setSize(l)
 	return size == 0 || 2*r.countReplicas(l, is) > size
+}
+
+// lastRecall returns the highest that anybody has written.
+func (r *run) lastRecall() (last rank) {
+	for i := range r.allLeaders() {
+		if recall := r.leaders[i].orders.recall; recall.compare(last) > 0 {
+			last = recall
+		}
+	}
+	return last
 }
 
 // leaderOf returns the one that leads under b, or nil.

@@ -49,6 +49,9 @@ func (r *run) witnessAnswers(l uint8, w *witness) {
 	if w.rosters&g.ballot.roster() == 0 || !r.mayAnswer(w) || !r.admits(w.promise, g.ballot) {
 		return
 	}
+	if r.count(l, answered, g.ballot.roster()) == r.liars {
+		g.knew = r.lastRecall() // only its last asking is played, since the earlier ones left nothing but promises
+	}
 	r.promiseTo(&w.promise, g)
 	g.found = g.found.plus(r.countsAnswer(w.holding))
 	w.said[l] |= answered
@@ -85,8 +88,10 @@ func (r *run) lead(l uint8, lie holding) {
 	all := g.entries | found.orders.entries
 	g.orders, g.entries = found.orders, r.stillStand(all, g.chain)
 	r.see(overtakenOrder, g.entries != all)
+	r.see(successorHasOrders, g.ballot.sub() > 0 && g.orders.entries != 0)
 
-	g.phase, g.renews, g.found, g.newest = leading, 0, holding{}, plan{}
+	g.firm = r.isFirm(r, l)
+	g.phase, g.renews, g.found, g.newest, g.knew = leading, 0, holding{}, plan{}, rank{}
 	r.stopCounting(l, answered)
 	for i := range r.allReplicas() {
 		r.replicas[i].with[l].handsDown = false
@@ -139,12 +144,13 @@ func (r *run) copyPlan(l uint8, p *replica) {
 	}
 }
 
-func (r *run) mayKeep(w *witness, b ballot) bool { return r.admits(w.promise, b) && r.aboveFloor(w, b) }
-
-// keepDraft also has a witness say that it keeps a draft whose number it has a certificate for.
+// keepDraft also has a witness say that it keeps a draft that its certificate includes.
 func (r *run) keepDraft(l uint8, w *witness, n uint8) {
 	g := &r.leaders[l]
-	if w.rosters&r.keepers(g, n) == 0 || !r.mayKeep(w, g.ballot) {
+	if w.rosters&r.keepers(g, n) == 0 || !r.admits(w.promise, g.ballot) || !r.mayKeep(w) {
+		return
+	}
+	if n <= w.head && !r.certified.extends(g.chain.upTo(n)) {
 		return
 	}
 	if w.raise(g.ballot); n > w.head {
@@ -174,7 +180,7 @@ func (r *run) stamp(g *leader) {
 
 // sign takes it from the model of promise 2 that a witness signs no rival, whatever it has forgotten.
 func (r *run) sign(w *witness, c chain) {
-	if w.rosters&c.signers() == 0 || w.floor != 0 || !c.extends(w.signed) {
+	if w.rosters&c.signers() == 0 || w.forgetful || !c.extends(w.signed) {
 		return
 	}
 	w.signed, w.stamped = c, max(w.stamped, c)
@@ -195,13 +201,6 @@ func (r *run) learn(w *witness, n uint8) {
 	clear(w.drafts[:n])
 }
 
-func (r *run) readmit(w *witness) {
-	if w.floor != 0 && r.hasCaughtUp(w) {
-		w.floor = 0
-		r.see(readmission, true)
-	}
-}
-
 // take has a leader judge by an order or a refusal from now on.
 func (r *run) take(l uint8, e entries) {
 	g := &r.leaders[l]
@@ -212,10 +211,26 @@ func (r *run) take(l uint8, e entries) {
 func (r *run) write(l uint8, e entries) {
 	if g := &r.leaders[l]; r.mayWrite(r, g) {
 		r.take(l, e)
-		g.orders = orders{g.ballot, g.writes + 1, g.chain.upTo(min(g.adopted, r.certified.number())), g.entries}
+		g.orders = orders{rank{g.ballot, g.writes + 1}, g.chain.upTo(min(g.adopted, r.certified.number())), g.orders.recall, g.entries}
 		g.written[g.writes] = g.orders
 		g.writes++
 		r.written++
+	}
+}
+
+// recall is a write for all the witnesses that have forgotten.
+func (r *run) recall(l uint8, e entries) {
+	g := &r.leaders[l]
+	before := *g
+	g.adopted, g.orders.recall = max(g.adopted, r.recallsBehind(g)), rank{g.ballot, g.writes + 1}
+	if r.write(l, e); g.writes == before.writes {
+		*g = before
+		return
+	}
+	for i := range r.allWitnesses() {
+		if w := &r.witnesses[i]; w.forgetful {
+			w.recalled[l] = g.writes
+		}
 	}
 }
 
@@ -223,12 +238,18 @@ func (r *run) write(l uint8, e entries) {
 func (r *run) keepOrders(l uint8, w *witness, serial uint8) {
 	g := &r.leaders[l]
 	o := g.written[serial-1]
-	if w.rosters&(g.ballot.roster()|next) == 0 || !r.mayKeep(w, g.ballot) || o.compare(w.orders) < 0 {
+	if w.rosters&(g.ballot.roster()|next) == 0 || !r.admits(w.promise, g.ballot) || o.compare(w.orders.rank) < 0 {
+		return
+	}
+	if w.forgetful && r.readmits(g, w.recalled[l], serial) {
+		w.forgetful, w.recalled = false, [maxLeaders]uint8{}
+		r.see(readmission, true)
+	}
+	if !r.mayKeep(w) {
 		return
 	}
 	w.raise(g.ballot)
 	w.orders = o
-	r.readmit(w)
 	if w.said[l] |= keptOrders(serial); r.areSafe(r, l, serial, g.ballot.roster()) {
 		g.enough |= keptOrders(serial)
 	}
@@ -244,12 +265,14 @@ func (r *run) keepOrders(l uint8, w *witness, serial uint8) {
 
 // tell confirms orders and tells refusals. A revocation bars the change only if that is yet to be sent.
 func (r *run) tell(g *leader) {
+	if !g.firm {
+		return
+	}
 	g.confirmed |= r.mayTell(g)
 	if r.barred |= g.confirmed &^ revocation; !r.sent {
 		r.barred |= g.confirmed
 	}
 	r.see(refusalOfDrafted, r.sent && g.confirmed&refusal != 0)
-	r.see(successorConfirms, g.ballot.sub() > 0 && g.confirmed != 0)
 }
 
 // A loss is a set of the things that a disk comes back without. What an old disk has
@@ -274,8 +297,10 @@ func (r *run) forget(w *witness, lost loss) {
 		w.orders = orders{}
 	}
 	if r.losses++; !r.unnoticed {
-		w.floor = r.now + 1
-		r.readmit(w)
+		w.forgetful, w.recalled = true, [maxLeaders]uint8{}
+		for i := range r.allLeaders() {
+			r.leaders[i].atLoss = r.leaders[i].chain.number()
+		}
 	}
 }
 
@@ -291,7 +316,7 @@ func (r *run) restart(p *replica, lost loss) {
 		p.plan.chain, p.plan.lodged = g.chain.upTo(g.adopted), g.base
 	}
 	for l := range p.with {
-		p.with[l].restarted = p.with[l].inSet
+		p.with[l].restarted = !r.resumed && (p.with[l].inSet || r.startsTooLate(&r.leaders[l]))
 	}
 	r.restarts++
 }

@@ -59,6 +59,8 @@ func (r *run) describe(m move, before *state) string {
 		return fmt.Sprintf("witness %d gets certificate %d", m.who, m.what)
 	case takes:
 		return fmt.Sprintf("%v takes %v", g.ballot, entries(m.what))
+	case recalls:
+		return fmt.Sprintf("%v writes %v as a recall", g.ballot, g.orders)
 	case writes:
 		return fmt.Sprintf("%v writes %v", g.ballot, g.orders)
 	case keepsOrders:
@@ -100,9 +102,9 @@ func names[S ~uint8 | ~uint32](set S, all ...string) string {
 	return list(parts)
 }
 
-// String gives a letter for the time, a prime for the next roster, and any sub-ballot: A, B.1, C'.
+// String gives a letter for the count, a prime for the next roster, and any sub-ballot: A, B.1, C'.
 func (b ballot) String() string {
-	s := string(rune('A' + b.time() - 1))
+	s := string(rune('A' + b.count() - 1))
 	if b.roster() == next {
 		s += "'"
 	}
@@ -152,7 +154,7 @@ func (s sight) String() string {
 		"a draft is lodged under a spared ballot",
 		"a successor stamps what it adopted",
 		"a successor's successor stamps",
-		"a successor confirms an order",
+		"a successor adopts an order",
 		"a revocation is found only on a replica",
 		"a handover is adopted",
 		"orders cross a handover",

@@ -61,20 +61,20 @@ const (
 	next
 )
 
-// A ballot is a roster's generation, a time and a sub-ballot, and they compare in that order.
-// Time goes on by one with each claim, so it also stands for the random number.
+// A ballot is a roster's generation, a count and a sub-ballot, and they compare in that order.
+// Each claim has the next count, so that also stands for the random number.
 type ballot uint8
 
 const (
 	ofNextRoster ballot = 1 << 7
 	lastSub             = 3
-	endOfTime           = 15
+	lastCount           = 15
 )
 
-func ballotAt(time uint8) ballot { return ballot(time) << 2 }
-func (b ballot) time() uint8     { return uint8(b>>2) & endOfTime }
-func (b ballot) sub() uint8      { return uint8(b) & lastSub }
-func (b ballot) claim() ballot   { return b &^ lastSub }
+func ballotAt(count uint8) ballot { return ballot(count) << 2 }
+func (b ballot) count() uint8     { return uint8(b>>2) & lastCount }
+func (b ballot) sub() uint8       { return uint8(b) & lastSub }
+func (b ballot) claim() ballot    { return b &^ lastSub }
 
 func (b ballot) roster() rosters {
 	if b&ofNextRoster != 0 {
@@ -92,16 +92,22 @@ const (
 	withdrawal                     // of the next roster
 )
 
-// orders are one version of the escrow.
-type orders struct {
-	ballot  ballot // of their writer; 0 if there are none
-	serial  uint8  // from 1, within that ballot
-	head    chain  // certified, and includes all that their writer adopted
-	entries entries
+// A rank names one version of the orders.
+type rank struct {
+	ballot ballot // of their writer; 0 if there are none
+	serial uint8  // from 1, within that ballot
 }
 
-func (o orders) compare(p orders) int {
-	return cmp.Or(cmp.Compare(o.ballot, p.ballot), cmp.Compare(o.serial, p.serial))
+func (a rank) compare(b rank) int {
+	return cmp.Or(cmp.Compare(a.ballot, b.ballot), cmp.Compare(a.serial, b.serial))
+}
+
+// orders are one version of the escrow.
+type orders struct {
+	rank
+	head    chain // certified, and includes all that their writer adopted
+	recall  rank  // of the last orders that were written to readmit witnesses
+	entries entries
 }
 
 type draft struct {
@@ -123,7 +129,7 @@ func (h holding) plus(g holding) holding {
 			h.drafts[i] = d
 		}
 	}
-	if g.orders.compare(h.orders) > 0 {
+	if g.orders.compare(h.orders.rank) > 0 {
 		h.orders = g.orders
 	}
 	return h
@@ -138,7 +144,7 @@ type plan struct {
 }
 
 func newer(p, q plan) plan {
-	if cmp.Or(cmp.Compare(p.ballot, q.ballot), cmp.Compare(p.chain, q.chain), p.orders.compare(q.orders), cmp.Compare(p.lodged, q.lodged)) < 0 {
+	if cmp.Or(cmp.Compare(p.ballot, q.ballot), cmp.Compare(p.chain, q.chain), p.orders.compare(q.orders.rank), cmp.Compare(p.lodged, q.lodged)) < 0 {
 		return q
 	}
 	return p

@@ -16,6 +16,9 @@ func (o roster) honest() int { return o.size - o.liars }
 // panelFails reports whether all of a draft's keepers can be liars, or missed by a claim.
 func (o roster) panelFails() bool { return o.liars+o.size-o.threshold >= o.lodgesWith }
 
+// wide returns how many answers leave too few for a panel, with as many liars as two thresholds allow for.
+func (o roster) wide() int { return 2*o.threshold - o.lodgesWith }
+
 // A world is the rules, who there is, and how much may happen.
 type world struct {
 	rules
@@ -32,8 +35,7 @@ type world struct {
 	certificates  bool // they reach witnesses, which then drop drafts
 	unnoticed     bool // a witness does not know of its loss
 	soundReplicas bool // every claim hears most replicas, and none of their disks is lost or old
-
-	forbids func(*run, move) bool // moves that a mutant rules out besides, or nil
+	resumed       bool // a replica comes back from a snapshot of its memory, as the same process
 }
 
 func (w *world) start() *run {
@@ -62,6 +64,7 @@ const (
 	learns
 	takes
 	writes
+	recalls
 	keepsOrders
 	forgets
 	restarts
@@ -102,6 +105,8 @@ func (r *run) play(m move) {
 		r.take(l, entries(m.what))
 	case writes:
 		r.write(l, entries(m.what))
+	case recalls:
+		r.recall(l, entries(m.what))
 	case keepsOrders:
 		r.keepOrders(l, &r.witnesses[m.who], m.what)
 	case forgets:
@@ -149,9 +154,6 @@ func (m *menu) fill(r *run) {
 	}
 	m.addCertificates(r)
 	m.addFaults(r)
-	if r.forbids != nil {
-		*m = slices.DeleteFunc(*m, func(o move) bool { return r.forbids(r, o) })
-	}
 }
 
 func (m *menu) addClaims(r *run, renews ballot) {
@@ -181,7 +183,7 @@ func (m *menu) addAnswers(r *run, l uint8) {
 		}
 	}
 	givenUp := g.renews != 0 && r.leaderOf(g.renews) == nil // its process has finished another claim
-	if r.claimIsDone(r, l) && !givenUp && (!r.soundReplicas || 2*r.setSize(l) > r.standbys) {
+	if r.claimIsDone(r, l) && r.askedInTime(g) && !givenUp && (!r.soundReplicas || 2*r.setSize(l) > r.standbys) {
 		for _, lie := range r.lies(g) {
 			*m = append(*m, move{kind: leads, leader: l, lie: lie})
 		}
@@ -243,6 +245,9 @@ func (m *menu) addDecisions(r *run, l uint8) {
 		}
 		if r.written < r.maxWritten && g.writes < maxWrites {
 			m.add(writes, l, 0, uint8(e))
+			if slices.ContainsFunc(r.allWitnesses(), func(w witness) bool { return w.forgetful }) {
+				m.add(recalls, l, 0, uint8(e))
+			}
 		}
 		if r.standbys > 0 && spreads(e) != 0 {
 			m.add(takes, l, 0, uint8(e))

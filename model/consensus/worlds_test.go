@@ -55,7 +55,7 @@ var scenes = map[string]scene{
 	"two-hand-downs":          {slow, world{roster: four, standbys: 3, numbers: 1, maxClaims: 1, maxHandDowns: 2}, secondSuccessorStamps},
 	"hand-down-and-claim":     {slow, world{roster: four, standbys: 2, numbers: 1, maxClaims: 2, maxHandDowns: 1, renewals: true}, successorStampsAdopted | lodgedWhileRenewing},
 	"hand-down-of-a-pipeline": {slow, world{roster: four, standbys: 3, numbers: 2, maxClaims: 1, maxHandDowns: 1}, adoptedPipeline},
-	"hand-down-of-orders":     {slow, world{roster: four, standbys: 3, numbers: 1, maxClaims: 1, maxHandDowns: 1, maxWritten: 1, orders: refusal}, successorConfirms},
+	"hand-down-of-orders":     {slow, world{roster: four, standbys: 3, numbers: 1, maxClaims: 1, maxHandDowns: 1, maxWritten: 1, orders: refusal}, successorHasOrders},
 	"union":                   {slow, world{roster: four, standbys: 3, soundReplicas: true, numbers: 1, maxClaims: 1, maxHandDowns: 1, orders: revocation}, revocationFromReplica},
 	"union-and-strays":        {slow, world{roster: four, standbys: 3, soundReplicas: true, numbers: 1, maxClaims: 1, maxHandDowns: 2, orders: revocation}, revocationFromReplica | strayBehindBar},
 
@@ -74,6 +74,10 @@ var scenes = map[string]scene{
 
 	"many-liars":                    {quick, world{roster: fiveWithTwoLiars, numbers: 1, maxClaims: 2, maxWritten: 1, orders: revocation}, 0},
 	"many-liars-and-sound-replicas": {quick, world{roster: fiveWithTwoLiars, standbys: 3, soundReplicas: true, numbers: 1, maxClaims: 2}, 0},
+	"many-liars-and-a-minority":     {vast, world{roster: fiveWithTwoLiars, standbys: 3, numbers: 1, maxClaims: 2, maxWritten: 1, maxRestarts: 1, orders: revocation}, strayBehindBar},
+	"many-liars-and-one-replica":    {vast, world{roster: fiveWithTwoLiars, standbys: 1, numbers: 1, maxClaims: 2, maxWritten: 1, maxRestarts: 1, orders: revocation}, strayBehindBar},
+
+	"resumed-replica": {vast, world{roster: four, standbys: 3, resumed: true, maxClaims: 2, maxHandDowns: 1, maxWritten: 2, maxRestarts: 1, orders: refusal}, successorHasOrders},
 
 	"everything":                 wide(four, 1, false),
 	"everything-with-strangers":  wide(four, 3, true),
@@ -96,10 +100,15 @@ func wide(o roster, replaced int, soundReplicas bool) scene {
 // promises returns those that a world must keep. Beyond the liars that a panel allows for, and without
 // sound replicas, those are few. The limits show that the rest do break.
 func (s scene) promises() breach {
-	if s.panelFails() && !s.soundReplicas {
-		return lostOrder | publishedTwice | brokenChain
+	const always = lostOrder | publishedTwice | brokenChain
+	switch {
+	case s.resumed:
+		return always
+	case !s.panelFails() || s.soundReplicas:
+		return ^breach(0)
+	default:
+		return always | publishedBarred
 	}
-	return ^breach(0)
 }
 
 func TestPromisesHold(t *testing.T) {
