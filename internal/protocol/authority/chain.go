@@ -139,6 +139,7 @@ func (r application) Apply(data []byte) {
 		r.noteRefusal(e, last)
 		r.noteChange() // it has cost the gate and Raft as much as one that was taken
 	case *fsm.Change:
+		r.dnssec.watch.Past.Applied(e)
 		if r.noteChange(); e.Stored.Size > 0 {
 			r.choresAt = time.Time{}
 		}

@@ -90,6 +90,7 @@ type dnssec struct {
 func (r *Replica) watchDNSSEC() {
 	s := &r.dnssec
 	s.watch.Tend(r.config.FS, r.config.Policy, r.head.Snapshot, r.now)
+	s.watch.Past.Tend(r.config.FS, r.state, r.head.Number, r.head.Snapshot, r.config.Interval, r.env.Clock.Wall())
 	if s.warnedAt.IsZero() || r.now.Sub(s.warnedAt) >= time.Hour {
 		if warning := zone.ExpiryWarning(s.watch.Expiry(), r.env.Clock.Wall()); warning != "" {
 			s.warnedAt = r.now

@@ -19,8 +19,8 @@ type state struct {
 	snapshot  *snapshot.Snapshot // the zone
 	verified  *zone.Verified     // this zone or an earlier one, by whose difference signatures are checked; or nil
 	average   fsm.Average        // of its number of delegations, for the hourly limit on removals
-	unsecured fsm.Average        // see [Policy.checkSecured]; it decays to 0, and counts what this gate has taken
-	recent    zone.RecentKeys    // of those that this gate has taken since the last forced change
+	taken     memory             // of the changes that this gate has taken
+	published memory             // of those that are published, whoever took them
 	now       time.Time          // when a change was last given to the background; zero if that is not known
 }
 
@@ -89,6 +89,7 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 		forcible(zone.CheckRemovals(x.base, next, data)),
 		x.policy.checkRemovals(x.base, next, x.lost.removed, 0), // a zone file that was cut short should be called that
 		x.policy.checkFinalDots(x.base, x.lost),
+		x.policy.checkGlue(x.base, next, x.lost),
 		forcible(checkOwnServers(x.base, next)),
 		x.policy.checkForKnot(x.base, next),
 	); err != nil {
@@ -115,7 +116,7 @@ func (x *examination) verify(work core.Work, s state, quick bool) error {
 	}
 	work.Charge(core.Checking, verified.Read())
 	x.verified, x.validAt = verified, verified.Inception(s.now)
-	return checkSuccession(x.base, next, s.recent, s.now)
+	return checkSuccession(x.base, next, s.taken.keysWith(s.published), s.now)
 }
 
 // settle returns a change after [zone.SettleTTLs], or nil if that does not alter it. A large
@@ -159,12 +160,11 @@ func (x *examination) decide(work core.Work, s state, now time.Time) (state, err
 	average := float64(next.Delegations()) // a forced change makes a new beginning
 	if !x.policy.Off {
 		average = averageAt(s.average, old.Delegations(), now)
-		lately := averageAt(s.unsecured, 0, now)
+		lately := max(averageAt(s.taken.Unsecured, 0, now), averageAt(s.published.Unsecured, 0, now))
 		if err := cmp.Or(x.policy.checkRemovals(old, next, x.lost.removed, average), x.policy.checkSecured(old, x.lost, lately)); err != nil {
 			return s, err
 		}
-		lately = max(0, lately+float64(x.lost.unsecured-x.lost.secured))
-		s.unsecured = fsm.Average{Millionths: int64(lately * 1e6), Time: now.UnixMilli()}
+		s.taken.lose(x.lost, now)
 		if next.Root() != old.Root() { // or else it has not been verified
 			s.verified = x.verified
 		}
@@ -172,9 +172,9 @@ func (x *examination) decide(work core.Work, s state, now time.Time) (state, err
 		s.verified = nil // the watch will verify what was forced
 	}
 	if x.policy.Off {
-		s.recent, s.unsecured = nil, fsm.Average{}
+		s.taken, s.published = memory{}, memory{}
 	} else if x.verified != nil {
-		s.recent = s.recent.After(old, next, now)
+		s.taken.Keys = s.taken.Keys.After(old, next, now)
 	}
 	if s.snapshot = next; next.Delegations() != old.Delegations() {
 		s.average = fsm.Average{Millionths: int64(average * 1e6), Time: now.UnixMilli()}

@@ -61,13 +61,14 @@ type Gate struct {
 	log    Log     // takes the verdicts
 	policy Policy  // what it refuses beyond what witnesses would
 
-	state                             // after all changes in the log; its snapshot is nil until the gate has opened
-	opened   time.Time                // when the snapshot was last made from the log
-	ceiling  int                      // no statement made of the changes in the log has a larger snapshot
-	waiting  []*waiter                // not looked at yet, in order of arrival
-	slow     []*waiter                // to be examined in the background, in turn
-	offered  map[[16]byte]*fsm.Change // those, and the one in the background, by ID
-	proposed map[[16]byte]bool        // the IDs of the changes and refusals that are in the log, until they are applied
+	state                               // after all changes in the log; its snapshot is nil until the gate has opened
+	opened     time.Time                // when the snapshot was last made from the log
+	ceiling    int                      // no statement made of the changes in the log has a larger snapshot
+	waiting    []*waiter                // not looked at yet, in order of arrival
+	slow       []*waiter                // to be examined in the background, in turn
+	offered    map[[16]byte]*fsm.Change // those, and the one in the background, by ID
+	proposed   map[[16]byte]bool        // the IDs of the changes and refusals that are in the log, until they are applied
+	lastForced [16]byte                 // the ID of the last forced change that it took
 
 	job     *disk.Job // nil unless there is work in the background
 	finish  func()    // takes over its result
@@ -201,6 +202,7 @@ func (g *Gate) brief(w *waiter) (data []byte, policy Policy) {
 		delete(g.offered, w.ID)
 		return nil, policy
 	}
+	g.recall()
 	w.token, policy = g.log.State().TokenByID(w.Token), g.policy
 	policy.Off, policy.wholeZone = policy.Off || w.Force, w.Base != snapshot.Hash{}
 	return data, policy
@@ -269,6 +271,9 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 	if g.fitsInAnyOrder(next.snapshot) && g.log.MayFollow(g.snapshot, next.snapshot) && g.log.Propose(w.Change) {
 		g.ceiling += max(0, next.snapshot.Size()-g.snapshot.Size())
 		g.state, g.proposed[w.ID] = next, true
+		if w.Force {
+			g.lastForced = w.ID
+		}
 		if x.verified != nil {
 			g.log.Watch().pass(x.tried.Result().Root())
 		}

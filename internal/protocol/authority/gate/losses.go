@@ -16,6 +16,8 @@ type losses struct {
 	unsecured int // they stay delegated, and lose all their DS records
 	secured   int // they gain their first DS records, which makes up for as many
 	undotted  int // a record comes back with the zone's name appended to the name in its data
+
+	bare []snapshot.Name // they lose all their addresses
 }
 
 func (l *losses) count(d snapshot.Difference, apex snapshot.Name) {
@@ -30,6 +32,9 @@ func (l *losses) count(d snapshot.Difference, apex snapshot.Name) {
 	if len(apex) > 1 && lostADot(d, apex) {
 		l.undotted++
 	}
+	if hasAddress(d.Old) && !hasAddress(d.New) {
+		l.bare = append(l.bare, d.Name)
+	}
 }
 
 // lostADot reports whether a name gains what a zone file makes of one of its records without the final dot.
@@ -37,21 +42,57 @@ func lostADot(d snapshot.Difference, apex snapshot.Name) bool {
 	undotted := map[string]bool{}
 	for _, r := range d.Removed() {
 		if start, found := strings.CutSuffix(string(r.Data), "\x00"); found {
-			undotted[start+string(apex)] = true
+			undotted[start] = true
 		}
 	}
-	return len(undotted) > 0 && slices.ContainsFunc(d.Added(), func(r snapshot.Record) bool { return undotted[string(r.Data)] })
+	return len(undotted) > 0 && slices.ContainsFunc(d.Added(), func(r snapshot.Record) bool {
+		end := len(r.Data) - len(apex) // an origin keeps its capitals
+		return end >= 0 && undotted[string(r.Data[:end])] && strings.EqualFold(string(r.Data[end:]), string(apex))
+	})
+}
+
+// stranded counts the delegations that still name servers below themselves, and lose the last address of those.
+func (l losses) stranded(next *snapshot.Snapshot, apex snapshot.Name) (count int) {
+	seen := map[snapshot.Name]bool{apex: true}
+	for _, name := range l.bare {
+		for ; len(name) > 1 && !seen[name]; name = name.Parent() {
+			seen[name] = true
+			below := slices.DeleteFunc(serversOf(next, name), func(server snapshot.Name) bool { return !server.Within(name) })
+			if len(below) > 0 && !slices.ContainsFunc(below, func(server snapshot.Name) bool { return hasAddress(next.Lookup(server)) }) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func hasAddress(records []snapshot.Record) bool {
+	return has(records, dns.TypeA) || has(records, dns.TypeAAAA)
+}
+
+// isReachable reports whether one of the zone's own name servers is not lost.
+func isReachable(s *snapshot.Snapshot, apex snapshot.Name) bool {
+	return slices.ContainsFunc(serversOf(s, apex), func(server snapshot.Name) bool { return !isLost(s, apex, server) })
 }
 
 // isLost reports whether a name server lies within the zone, and has neither an address nor a delegation above it.
 func isLost(s *snapshot.Snapshot, apex, server snapshot.Name) bool {
-	if records := s.Lookup(server); !server.Within(apex) || has(records, dns.TypeA) || has(records, dns.TypeAAAA) {
+	if !server.Within(apex) || hasAddress(s.Lookup(server)) {
 		return false
 	}
 	for server != apex && !has(s.Lookup(server), dns.TypeNS) {
 		server = server.Parent()
 	}
 	return server == apex
+}
+
+func serversOf(s *snapshot.Snapshot, name snapshot.Name) (servers []snapshot.Name) {
+	for _, r := range s.Lookup(name) {
+		if r.Type == dns.TypeNS {
+			servers = append(servers, serverOf(r))
+		}
+	}
+	return servers
 }
 
 // serverOf returns the name in a well-formed NS record.

@@ -11,7 +11,6 @@ import (
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testzone"
 	"halden.example/halden/snapshot"
@@ -57,6 +56,7 @@ func TestABadExportIsRefusedAndARegistrantsMistakeIsNot(t *testing.T) {
 		{one, each(1, "remove d%d.test. DS"), ""},
 
 		{plain, each(21, "replace d%d.test. NS ns.example.test."), "final dots"},
+		{plain, each(21, "replace d%d.test. NS ns.example.TEST."), "final dots"},
 		{plain, each(20, "replace d%d.test. NS ns.example.test."), ""},
 		{plain, each(200, "replace d%d.test. NS ns.renamed.test."), ""},
 		{plain, []string{"replace test. NS NS.nic.test.test."}, "ns.nic.test.test. would have no address"},
@@ -84,14 +84,25 @@ func TestLostDSRecordsAddUpOverAnHour(t *testing.T) {
 	wantError(t, s.take(Policy{}, parse("remove d20.test. DS"), start.Add(time.Hour)), "")
 }
 
-func TestBugANewLeaderForgetsLostDSRecords(t *testing.T) {
-	if knownbug.Open(t, "F1023") {
-		return
+// F1160
+func TestAnExportWithoutItsGlueIsRefused(t *testing.T) {
+	t.Parallel()
+	on := testzone.Edit(testzone.New(200), append(each(200, "replace d%d.test. NS a.D%[1]d.test.\nadd d%[1]d.test. NS b.d%[1]d.test.\nadd a.d%[1]d.test. A 192.0.2.1\nadd b.d%[1]d.test. AAAA ::1"),
+		"replace test. NS a.nic.test.", "add test. NS b.nic.test.", "add a.nic.test. A 192.0.2.1", "add b.nic.test. A 192.0.2.1")...)
+	const both = "remove a.d%d.test.\nremove b.d%[1]d.test."
+	for _, c := range []struct {
+		lines   []string
+		refusal string
+	}{
+		{each(21, both), "21 delegations would lose all the glue"},
+		{each(20, both), ""},
+		{each(200, "remove b.d%d.test."), ""},
+		{each(200, both+"\nreplace d%[1]d.test. NS elsewhere."), ""},
+		{[]string{"remove a.nic.test."}, ""},
+		{[]string{"remove a.nic.test.", "remove b.nic.test."}, "own name servers"},
+	} {
+		wantForcible(t, Policy{}.ForWholeZones(), on, parse(c.lines...), c.refusal)
 	}
-	s := state{snapshot: testzone.Edit(testzone.New(200), each(200, secure)...)}
-	wantError(t, s.take(Policy{}, parse(each(20, "remove d%d.test. DS")...), start), "")
-	s = state{snapshot: s.snapshot, average: s.average} // all that [Gate.open] finds in the log
-	wantError(t, s.take(Policy{}, parse("remove d20.test. DS"), start), "from 21 of the 200")
 }
 
 func TestAFaultThatAZoneHasHoldsUpNothingElse(t *testing.T) {

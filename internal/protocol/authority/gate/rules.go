@@ -27,7 +27,7 @@ type Policy struct {
 	// journal/a-gate-in-front-of-the-log.md.
 	Off bool `toml:"off,omitempty"`
 	// RemovalPercent of the delegations may go in one change, or in one hour. As large a share may lose
-	// their DS records, or their final dots. 0 means 10.
+	// their DS records, their glue or their final dots. 0 means 10.
 	RemovalPercent float64 `toml:"removal_percent,omitzero"`
 
 	wholeZone bool // the change at hand is the difference between two versions of the zone
@@ -97,8 +97,11 @@ func forcible(err error) error {
 
 // checkForm refuses malformed records, and an RRset with two TTLs.
 func checkForm(d snapshot.Difference) error {
-	if err := cmp.Or(zone.CheckName(d), zone.CheckTTLs(d)); err != nil {
+	if err := zone.CheckName(d); err != nil {
 		return fmt.Errorf("%w: correct the records, or remove those in the way in the same change", err)
+	}
+	if err := zone.CheckTTLs(d); err != nil {
+		return fmt.Errorf("%w: give the present TTL, or replace all those records. Only in a change of up to %d KiB does an add without a TTL take the present one", err, fsm.Large>>10)
 	}
 	return nil
 }
@@ -155,6 +158,21 @@ func checkOwnServers(old, next *snapshot.Snapshot) error {
 func (p Policy) checkFinalDots(old *snapshot.Snapshot, lost losses) error {
 	if limit := p.allowance(float64(old.Delegations())); lost.undotted > limit {
 		return fmt.Errorf("the change appends %v to what the records of %d names point to, and the limit is %d: check that the zone file has its final dots"+orForce, zone.FindApex(old), lost.undotted, limit)
+	}
+	return nil
+}
+
+// checkGlue refuses a zone whose export has dropped the addresses of name servers: of many delegations, or of all the zone's own.
+func (p Policy) checkGlue(old, next *snapshot.Snapshot, lost losses) error {
+	if lost.bare == nil {
+		return nil
+	}
+	apex := zone.FindApex(old)
+	if count, limit := lost.stranded(next, apex), p.allowance(float64(old.Delegations())); count > limit {
+		return fmt.Errorf("%d delegations would lose all the glue that they need, and the limit is %d: check that the export has it, with its final dots"+orForce, count, limit)
+	}
+	if len(apex) > 1 && isReachable(old, apex) && !isReachable(next, apex) {
+		return errors.New("none of the zone's own name servers would have an address: keep one, or name other servers" + orForce)
 	}
 	return nil
 }

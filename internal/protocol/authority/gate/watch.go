@@ -13,8 +13,10 @@ import (
 const rereadAfter = 10 * time.Second
 
 // A Watch verifies the published zone in the background, by each difference. Every replica has one, so a
-// new leader's gate begins with a zone that has passed. It saves work, and no verdict depends on it.
+// new leader's gate begins with a zone that has passed. That saves work, and alters no verdict.
 type Watch struct {
+	Past Past // the rest of what a new gate takes over
+
 	last   reading         // the newest that has ended
 	job    *disk.Job       // nil unless a zone is being read
 	next   *reading        // belongs to the job
