@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -198,6 +200,38 @@ func TestForwardersGetNoQuestionWhileItIsReady(t *testing.T) {
 			awaitText(t, "sends questions around it", s.ready)
 		}
 	})
+}
+
+// F1161: an operator who has views copies the file's lines by hand, and may leave some out.
+func TestNotReadyWhileAViewGoesAroundTheCopy(t *testing.T) {
+	need(t, "named", "dig", "ldns-signzone")
+	t.Parallel()
+	for _, apex := range []string{".", "tld."} {
+		for name, lost := range map[string]string{"forwarders": `forwarders \{ \};`, "zones": `zone "[^"]*" \{\s*type static-stub;[^}]*\};(\s*forwarders \{ \};)?\s*\};(\s*forwarders \{ \};)?`} {
+			t.Run(apex+" without "+name, func(t *testing.T) {
+				t.Parallel()
+				s, forwarder := newSite(t, "bind", apex), testport.Free()
+				runBIND(t, forwarder, "recursion no; dnssec-validation no; notify no;", fmt.Sprintf("zone %q { type primary; file %q; };", apex, s.path("zone")))
+				write(t, s.path("etc/halden/bind.conf"), regexp.MustCompile(lost).ReplaceAllString(string(BIND(apex)), ""))
+				s.serve("", fmt.Sprintf("forward only; forwarders { 127.0.0.1 port %s; };", portOf(forwarder)))
+				awaitText(t, "sends questions around it", s.ready)
+			})
+		}
+	}
+}
+
+// F1161: each view inherits the options. With these BIND did not start, and dropped its own questions.
+func TestBINDsOptionsForClientsSpareTheCopy(t *testing.T) {
+	need(t, "named", "dig", "ldns-signzone")
+	t.Parallel()
+	s := newSite(t, "bind", ".")
+	blocked := fmt.Sprintf(`zone "rpz" { type primary; notify no; file %q; };`, write(t, s.path("rpz"), "@ 1 SOA . . 1 1 1 1 1\n@ 1 NS .\n"))
+	write(t, s.path("etc/halden/bind.conf"), adapt(t, "bind/halden.conf", "match-recursive-only yes;", "match-recursive-only yes;"+blocked))
+	s.serve("", `response-policy { zone "rpz"; }; rate-limit { responses-per-second 1; slip 0; };`)
+	awaitText(t, "cosigned", func() string { return dig(s.address, "+tcp", "first.", "TXT") })
+	if answers := dig(s.address, append([]string{"+norec", "+nocookie", "+short"}, slices.Repeat([]string{"first.", "TXT"}, 10)...)...); answers != strings.Repeat("\"cosigned\"\n", 10) {
+		t.Error(answers)
+	}
 }
 
 func TestBINDDoesNotFallBack(t *testing.T) {

@@ -26,16 +26,17 @@ func (s *dnsServer) inspect(ctx context.Context, v *version) bool {
 		return false
 	}
 	flaw := v.flawIn(keys)
-	// BIND shows its copy, and its file turns forwarders off. Unbound's file cannot. It has an
-	// empty zone at this name, which fails unless Unbound forwards.
-	if flaw == none && !copyShown.Authoritative {
+	// Both files put an empty zone beside the copy. Unbound fails for a name in that, and BIND denies it with
+	// that zone's SOA record. Any other answer has come from elsewhere.
+	if flaw == none && (keys.RecursionAvailable || !copyShown.Authoritative) {
 		canary := new(dns.Msg).SetQuestion(v.below(rand.Text()+"._halden."), dns.TypeCNAME)
 		canary.CheckingDisabled = true
 		reply, err := dns.ExchangeContext(ctx, canary, s.address.String())
 		if err != nil {
 			return false
 		}
-		if reply.Rcode != dns.RcodeServerFailure {
+		ofEmptyZone := func(rr dns.RR) bool { return strings.EqualFold(rr.Header().Name, v.below("_halden.")) }
+		if reply.Rcode != dns.RcodeServerFailure && !slices.ContainsFunc(reply.Ns, ofEmptyZone) {
 			flaw = forwards
 		}
 	}
