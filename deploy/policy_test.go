@@ -110,7 +110,7 @@ func TestPoliciesAcrossAHandover(t *testing.T) {
 	n := setUp(t, "a", 3, "ann", "bob", "cat", "dan")
 	n.awaitSigning("ann", "bob", "cat", "dan")
 	follow := func(policy string) *process {
-		p := start(t, "halden", "follow", "--roster", n.path("roster"), n.server(), "--policy", write(t, filepath.Join(t.TempDir(), "policy"), policy))
+		p := start(t, "halden", "follow", "--roster", n.path("roster"), n.server(), "--policy", write(t, filepath.Join(t.TempDir(), "policy"), policy+"\n"))
 		awaitText(t, " signers ", p.log)
 		return p
 	}

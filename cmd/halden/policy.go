@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 
 	"github.com/spf13/cobra"
@@ -31,6 +32,9 @@ func (f *policyFlag) Set(path string) error {
 	if err == nil {
 		f.path = path
 		f.Policy, err = cosign.ParsePolicy(data)
+	}
+	if err == nil && !bytes.HasSuffix(data, []byte("\n")) {
+		return userfile.ErrCutShort // "signers 180" asks for less than "signers 1800"
 	}
 	return err
 }

@@ -52,7 +52,8 @@ it is not known. Then send it again with the same --key, within ten minutes: it
 is published only once. If the authority is busy, this waits and says so.
 
 DNS servers notice a change only by its serial, so the change also advances that,
-unless it sets the SOA record itself or the zone is signed.
+unless it sets the SOA record itself. In a signed zone it must bring a signed SOA
+record, or say --serial keep.
 
 A removal that finds nothing to remove is named. If the change only removes, the
 exit status is then 3, though the change is published.
@@ -223,7 +224,8 @@ func (f *submitFlags) withSerial(ctx context.Context, warnings io.Writer, edits 
 	case f.serial == "advance":
 		return advancing, nil, nil
 	case apex.Signed:
-		fmt.Fprintln(warnings, "halden: the zone is signed, so its serial stays as it is, and DNS servers will see this change only",
+		f.client.OpenSerial = true // so the authority refuses the change, unless it is forced or is a repeat
+		fmt.Fprintln(warnings, "halden: the zone is signed, so its serial stays as it is, and DNS servers would see this change only",
 			"with the next. Send a signed SOA record with the change.")
 		return edits, advancing, nil
 	}

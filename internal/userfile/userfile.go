@@ -51,6 +51,9 @@ func Text(path string, limit int) ([]byte, error) {
 	return []byte(plainLines.Replace(string(data))), about(path, err)
 }
 
+// ErrCutShort is about text whose last line would mean something else if part of it were missing.
+var ErrCutShort = errors.New("the last line has no newline at its end, so the text may have been cut short: if it is whole, add the newline")
+
 // ErrZeroByte is about what should be text.
 var ErrZeroByte = errors.New("the text has a zero byte, so it is damaged, or is UTF-16 without a byte-order mark: save it as UTF-8")
 

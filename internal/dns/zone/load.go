@@ -88,7 +88,7 @@ func load(r io.Reader, file string, text func(io.Reader) io.Reader, zoneName fun
 type rejected struct{ error }
 
 func lineError(err error, file string, line, after int) error {
-	if _, is := err.(rejected); is || err == errCutShort {
+	if _, is := err.(rejected); is || err == userfile.ErrCutShort {
 		return fmt.Errorf("zone %s: %w, at line: %d", file, err, line)
 	} else if after == 0 && strings.Contains(err.Error(), `"`) && !errors.Is(err, errNoOrigin) {
 		// The error quotes what was found, and this may be a secret that was named by mistake.

@@ -1,13 +1,10 @@
 package zone
 
 import (
-	"errors"
 	"io"
 
 	"halden.example/halden/internal/userfile"
 )
-
-var errCutShort = errors.New("the last line has no newline at its end, so the text may have been cut short: if it is whole, add the newline")
 
 // Whole returns the text of a file, which fails at its end unless that is the end of a line.
 // A line that is cut short often still parses: "remove a. DS" becomes "remove a.".
@@ -24,7 +21,7 @@ func (w *wholeLines) Read(p []byte) (int, error) {
 		w.open = p[n-1] != '\n'
 	}
 	if err == io.EOF && w.open {
-		err = errCutShort
+		err = userfile.ErrCutShort
 	}
 	return n, err
 }

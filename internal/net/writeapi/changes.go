@@ -72,11 +72,11 @@ func (s Server) postChange(r *http.Request, by bearer) (any, error) {
 	}
 	receipt, err := s.submit(r.Context(), c)
 	if c.breaksSOA && statusOf(err) == http.StatusUnprocessableEntity {
-		err = fmt.Errorf("%w. A change to a signed zone must bring a signed SOA record with a higher serial, or say ?serial=keep", err)
+		err = fmt.Errorf("%w. A change to a signed zone must bring a signed SOA record with a higher serial, or DNS servers do not fetch it; to send it all the same, give --serial keep (in the API, ?serial=keep)", err)
 	}
 	receipt.Warning = zone.ExpiryWarning(expiryOf(edits), time.Now())
 	if err == nil {
-		s.noteUnmatched(&receipt, edits)
+		s.noteUnmatched(&receipt, by.changeID(key), c.edits)
 	}
 	return receipt, err
 }
@@ -148,13 +148,18 @@ func (c change) submission() (*authority.Submission, error) {
 	if s.Early = c.early; c.by.token != nil {
 		s.SentWith(c.by.token)
 	}
-	if rest, isZone := strings.CutPrefix(c.key, ZoneKey); isZone {
-		root, _, _ := strings.Cut(rest, " ")
-		if base, err := tlog.ParseHash(root); err == nil {
-			s.MadeFrom(base)
-		}
+	if base, named := c.base(); named {
+		s.MadeFrom(base)
 	}
 	return s, nil
+}
+
+// base returns the root of the snapshot from which c is a difference, if its key names one.
+func (c change) base() (snapshot.Hash, bool) {
+	rest, isZone := strings.CutPrefix(c.key, ZoneKey)
+	root, _, _ := strings.Cut(rest, " ")
+	base, err := tlog.ParseHash(root)
+	return base, isZone && err == nil
 }
 
 // firstNames lists up to eight names that edits touch. The statement has them all, by the change's ID.

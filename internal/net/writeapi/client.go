@@ -51,6 +51,8 @@ type Client struct {
 	// published; there is no figure for that. It is off because the same would let a truncated zone through. Set it for
 	// one change, once you have read why that was refused. See journal/a-gate-in-front-of-the-log.md.
 	Force bool
+	// OpenSerial leaves the serial to the authority, which advances it, or refuses a change that no DNS server would fetch.
+	OpenSerial bool
 	// Waiting, if not nil, is told each time that the authority asks the client to wait.
 	Waiting func(*Busy)
 	// Taken, if not nil, is told each time that a change is found to be in the replicas' log.
@@ -113,7 +115,7 @@ func busy(response *http.Response, reason string) *Busy {
 	return &Busy{reason, wait + rand.N(wait/2)}
 }
 
-// Submit makes edits as one change, and leaves the serial to them.
+// Submit makes edits as one change, and leaves the serial to them unless c.OpenSerial is set.
 // Without an error that is published, and with a [*Refusal] it
 // never will be. After any other error it is not known. One call makes its change only once,
 // however long it lasts, and so do calls with the same key within 600 statements.
@@ -128,7 +130,7 @@ func (c *Client) Submit(ctx context.Context, key string, edits []snapshot.Edit) 
 	if c.Force {
 		query.Set("force", "1")
 	}
-	if !slices.ContainsFunc(edits, isAdvance) {
+	if !c.OpenSerial && !slices.ContainsFunc(edits, isAdvance) {
 		query.Set("serial", "keep")
 	}
 	if len(query) > 0 {
@@ -145,13 +147,27 @@ func (c *Client) Submit(ctx context.Context, key string, edits []snapshot.Edit) 
 		var err error
 		if receipt.Number == 0 {
 			receipt.Number, err = c.wait(ctx, key, receipt.Sum)
-			receipt.Sum = ""
+			if receipt.Sum = ""; err == nil && len(receipt.Unmatched) > 0 {
+				return c.finalReceipt(ctx, req, receipt), nil
+			}
 		}
 		if _, refused := errors.AsType[*Refusal](err); !refused {
 			return receipt, err
 		}
 		// It was lost with the replicas' disks, or its token is no longer taken.
 		req.mayBeTaken = true
+	}
+}
+
+// finalReceipt repeats a change that is published. Its early receipt knew nothing of the changes just before it.
+func (c *Client) finalReceipt(ctx context.Context, req request, early Receipt) Receipt {
+	for req.mayBeTaken = true; ; time.Sleep(retryPause) {
+		var final Receipt
+		if c.call(ctx, req, &final) != nil {
+			return early
+		} else if final.Number != 0 {
+			return final
+		}
 	}
 }
 

@@ -1,9 +1,13 @@
 package writeapi
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
+
+	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
@@ -23,7 +27,8 @@ func (s Server) advance(ctx context.Context, c *change) error {
 		return fmt.Errorf("%w: this replica is catching up, or has nothing published yet", authority.ErrUnavailable)
 	}
 	published := head.Snapshot
-	if zone.FindApex(published) == "" { // another replica may just have confirmed the first zone
+	base, hasBase := c.base()
+	if zone.FindApex(published) == "" || hasBase && base != published.Root() { // another replica may just have confirmed that zone
 		if err := s.catchUp(ctx); err != nil {
 			return err
 		}
@@ -33,6 +38,10 @@ func (s Server) advance(ctx context.Context, c *change) error {
 	c.openSerial = len(c.edits) > 0 && !slices.ContainsFunc(c.edits, func(e snapshot.Edit) bool {
 		return e.Name == apex && (isAdvance(e) || e.Op != snapshot.Remove && zone.SOA(apex, e.Records) != nil)
 	})
+	if hasBase && base == published.Root() && !c.force && !s.Replica.Policy().Off && keepsSerial(published, c.edits) {
+		// The gate spares a difference that rule. Every copy has the same base, and so gets this refusal.
+		return &Refusal{http.StatusUnprocessableEntity, "DNS servers would not fetch this change, since it does not raise the serial: raise that, or say ?serial=keep"}
+	}
 	signed := zone.SealsOf(published).Any()
 	if c.openSerial && apex != "" && !(signed && (c.force || s.Replica.Policy().Off)) {
 		// To advance any other name does nothing.
@@ -40,6 +49,21 @@ func (s Server) advance(ctx context.Context, c *change) error {
 		c.breaksSOA = signed
 	}
 	return nil
+}
+
+// keepsSerial reports whether edits set the SOA record of s, and leave it with no higher serial.
+func keepsSerial(s *snapshot.Snapshot, edits []snapshot.Edit) bool {
+	apex := zone.FindApex(s)
+	was := zone.SOA(apex, s.Lookup(apex))
+	var is *dns.SOA
+	for _, e := range edits {
+		if e.Name == apex && isAdvance(e) && is != nil {
+			is.Serial++
+		} else if e.Name == apex && e.Op != snapshot.Remove {
+			is = cmp.Or(zone.SOA(apex, e.Records), is)
+		}
+	}
+	return was != nil && is != nil && !zone.Newer(is.Serial, was.Serial)
 }
 
 func isAdvance(e snapshot.Edit) bool { return e.Op == snapshot.Advance }

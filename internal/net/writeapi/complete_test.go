@@ -138,3 +138,35 @@ func TestAnAddWithoutATTLTakesTheRRsets(t *testing.T) {
 	// A large change is stored before the gate sees it, so it must give the TTL.
 	p.post(422, "", "large", "add a.test. NS large.\nadd b.test. TXT"+strings.Repeat(" "+strings.Repeat("x", 250), 80))
 }
+
+// F1162
+func TestADifferenceMustRaiseTheSerialToo(t *testing.T) {
+	p := newPoster(t)
+	p.post(200, "", "first", "add a.test. TXT x")
+	key := func() string { return ZoneKey + p.zone().Root().String() }
+	p.post(422, "", key(), "replace test. 60 SOA a. b. 2 2 2 2 2\nremove a.test.")
+	p.post(200, "", key(), "replace test. 60 SOA a. b. 2 2 2 2 2\nadvance test.")
+	p.post(200, "?serial=keep", key(), "replace test. 60 SOA a. b. 3 3 3 3 3")
+	last := key()
+	if p.post(200, "", last, "replace test. 60 SOA a. b. 4 2 2 2 2") != p.post(200, "", last, "replace test. 60 SOA a. b. 4 2 2 2 2") {
+		t.Error("a repeat has another receipt")
+	}
+}
+
+// F1163: the removal is sent while the name still waits to be published.
+func TestARemovalFindsWhatTheSameStatementAdds(t *testing.T) {
+	p := newPoster(t)
+	edits := func(text string) []snapshot.Edit { return testnet.Must(zone.ParseEdits(strings.NewReader(text))) }
+	for i := 0; ; i++ {
+		var removal Receipt
+		adder := Client{Servers: p.Servers, Token: p.Token, Taken: func(string) {
+			removal = testnet.Must(p.Submit(t.Context(), fmt.Sprint("remove", i), edits("remove a.test.\nremove typo.test.")))
+		}}
+		addition := testnet.Must(adder.Submit(t.Context(), fmt.Sprint("add", i), edits("add a.test. TXT x")))
+		if fmt.Sprint(removal.Unmatched) != "[remove typo.test.]" {
+			t.Fatalf("%q are said to have found nothing", removal.Unmatched)
+		} else if removal.Number == addition.Number {
+			return
+		}
+	}
+}
