@@ -7,10 +7,24 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"halden.example/halden/internal/testkit/knownbug"
 )
 
-// F1090: the origin answers only once it has all the readers at the same time.
+// F1090
 func TestReadersOfEvidenceDoNotWaitForEachOther(t *testing.T) {
+	readTogether(t, http.DefaultClient, "/evidence")
+}
+
+func TestBugReadersOfAnUnfinishedRunWaitForEachOther(t *testing.T) {
+	if !knownbug.Open(t, "F1165") {
+		readTogether(t, &http.Client{Timeout: 5 * time.Second}, "/entries/1/128")
+	}
+}
+
+// readTogether has an origin whose answer may not be kept, and comes only once it has all the readers at the same time.
+func readTogether(t *testing.T, client *http.Client, path string) {
 	need(t, "nginx")
 	t.Parallel()
 	const crowd = 4
@@ -31,8 +45,9 @@ func TestReadersOfEvidenceDoNotWaitForEachOther(t *testing.T) {
 	var readers sync.WaitGroup
 	for range crowd {
 		readers.Go(func() {
-			response := must(http.Get(cache + "/evidence"))
-			if response.Body.Close(); response.StatusCode != http.StatusOK {
+			if response, err := client.Get(cache + path); err != nil {
+				t.Error(err)
+			} else if response.Body.Close(); response.StatusCode != http.StatusOK {
 				t.Error(response.Status)
 			}
 		})

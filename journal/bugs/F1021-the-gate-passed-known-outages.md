@@ -8,6 +8,6 @@ An export without its final dots, or without its DS records, was published too.
 **Fix.** [`rollover.go`](../../internal/dns/zone/rollover.go) and [`losses.go`](../../internal/protocol/authority/gate/losses.go) compare the names that differ.
 [The journal](../asking-the-servers.md#mistakes-that-every-server-loads) has the choices.
 
-**What is left** is [F1023](F1023-a-new-leader-forgets.md).
+**What was left** became [F1023](F1023-a-new-leader-forgets.md) and [F1160](F1160-an-export-without-glue.md).
 
 **Tests.** `TestWhichSignedZoneMayFollowWhich`, `TestLostDSRecordsAddUpOverAnHour` and `TestABadExportIsRefusedAndARegistrantsMistakeIsNot`.

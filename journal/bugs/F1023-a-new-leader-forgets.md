@@ -1,10 +1,12 @@
-# F1023: a new leader forgets a key's age, and the DS records that were lost lately
+# F1023: a new leader forgot a key's age, and the DS records that were lost lately
 
-**How it shows.** After a change of leader, the gate takes records that only a recent key signs, though resolvers may lack that key. And the hour's count of lost DS records begins again at 0.
-A swap of keys in one step, and too large a loss in one change, are still refused.
+**How it showed.** After a change of leader, the gate took records that only a recent key signs, and the hour's count of lost DS records began again at 0.
 
-**Cause.** Both facts are only in the gate's memory. The average for removals outlasts a leader because each change carries it in the replicated log.
+**Cause.** Both facts were only in the gate's memory.
 
-**A fix** would carry these two the same way, which alters the log's entries.
+**Fix.** Every replica works them out from the published zones, and keeps them in a file ([`past.go`](../../internal/protocol/authority/gate/past.go)). The gate goes by the stricter of that and its own.
+To carry them in the replicated log would be exact, but a new form of entry takes two releases. A replica that catches up dates changes by their statements' numbers, or it would hold up a rollover whose wait is over.
 
-**Test.** `TestBugANewLeaderForgetsLostDSRecords`, which is expected to fail.
+**Limits.** A replica with an empty disk knows only what it has seen since. Losses that are not yet published are not added to those of an earlier leader.
+
+**Tests.** `TestBugANewLeaderForgetsLostDSRecords` and `TestBugANewLeaderForgetsAKeysAge`.

@@ -419,7 +419,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1020](F1020-the-gate-passed-what-servers-refuse.md) | the gate passed what DNS servers refuse, and refused what they take | fixed |
 | [F1021](F1021-the-gate-passed-known-outages.md) | the gate passed expired signatures, a swapped key and a bad export | fixed |
 | [F1022](F1022-cosigned-and-not-served.md) | an RRset got two TTLs, and a change without a serial reached no DNS server | fixed |
-| [F1023](F1023-a-new-leader-forgets.md) | a new leader forgets a key's age, and the DS records that were lost lately | **open** |
+| [F1023](F1023-a-new-leader-forgets.md) | a new leader forgets a key's age, and the DS records that were lost lately | fixed |
 | [F1040](F1040-valid-signed-zones-were-refused.md) | valid signed zones were refused | fixed |
 | [F1041](F1041-spare-denial-records.md) | spare NSEC and NSEC3 records stopped the zone, or made Unbound fail | fixed |
 | [F1042](F1042-two-valid-zones-are-still-refused.md) | spare NSEC records beside ZONEMD, and a CNAME record at a hash, stop a zone | **open** |
@@ -444,3 +444,9 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1120](F1120-witnesses-never-scrubbed.md) | damage that nobody read stayed on a witness for good | fixed |
 | [F1121](F1121-two-full-certificates-of-one-statement.md) | replicas served two full certificates of one statement | fixed |
 | [F1122](F1122-the-hashes-left-with-a-replica.md) | the hashes of pruned statements could leave with a replica | fixed |
+| [F1160](F1160-an-export-without-glue.md) | the gate passed an export without its glue, and some without final dots | fixed |
+| [F1161](F1161-an-operators-view-went-around-the-copy.md) | an operator's own view of BIND went around the copy while `/readyz` succeeded | fixed |
+| [F1162](F1162-two-ways-kept-the-serial.md) | two kinds of change still kept the serial by default | fixed |
+| [F1163](F1163-a-true-removal-was-called-unmatched.md) | a removal was said to have found nothing, though it had | fixed |
+| [F1164](F1164-a-policy-that-was-cut-short.md) | a policy that was cut short asked for less | fixed |
+| [F1165](F1165-uncacheable-answers-pass-one-at-a-time.md) | the cache passes answers that it may not keep to one reader at a time | **open** |
