@@ -139,6 +139,8 @@ type Entry struct {
 	// statement, or zero. Freshness is judged by this alone. It is the time of a certificate
 	// of this statement or, for a handover or from a [Follower], of an earlier one, and never that of a later one.
 	AsOf time.Time
+
+	before cosign.Frontier
 }
 
 // Time returns a time by which the statement had been made.

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -14,9 +13,7 @@ func (c *Client) Date(ctx context.Context, e *Entry) time.Time {
 	if e.Certificate.Number == e.Number {
 		return e.Time()
 	}
-	p := c.quick()
-	p.tries = 1
-	own, err := race(ctx, c, p, func(s server) (*cosign.Certificate, error) { return s.certificateOf(e.Checkpoint) })
+	own, err := c.Certificate(ctx, e.Checkpoint)
 	if err != nil {
 		return e.Time()
 	}
@@ -35,22 +32,12 @@ func (s server) dateHandover(e *Entry) time.Time {
 
 // certificateOf fetches a certificate of an accepted checkpoint that meets the policy.
 func (s server) certificateOf(at cosign.Checkpoint) (*cosign.Certificate, error) {
-	path, policy := "/certificate/", s.config.Policy
-	if policy != nil {
-		path = "/full/certificate/"
+	if s.config.Policy == nil {
+		return s.certificateAt("/certificate/", at)
 	}
-	data, err := s.get(fmt.Sprint(path, at.Number), cosign.MaxCertificate)
+	c, err := s.certificateAt("/full/certificate/", at)
 	if err != nil {
 		return nil, err
 	}
-	c, err := s.openKnown(data)
-	switch {
-	case err != nil:
-		return nil, err
-	case c.Checkpoint != at:
-		return nil, fmt.Errorf("its certificate is not that of statement %d", at.Number)
-	case policy != nil:
-		return c, policy.Check(c)
-	}
-	return c, nil
+	return c, s.config.Policy.Check(c)
 }

@@ -153,9 +153,10 @@ func openExcerpt(data []byte, server string, open func([]byte) (*cosign.Certific
 }
 
 func entriesOf(x *cosign.Excerpt, leaves []cosign.Leaf, certificate *cosign.Certificate, server string) []*Entry {
-	entries := make([]*Entry, len(leaves))
+	entries, log := make([]*Entry, len(leaves)), x.Before
 	for i, e := range x.Entries {
-		entries[i] = &Entry{Leaf: leaves[i], Bytes: e.Statement, Certificate: certificate, Payload: e.Attachment, Server: server}
+		entries[i] = &Entry{Leaf: leaves[i], Bytes: e.Statement, Certificate: certificate, Payload: e.Attachment, Server: server, before: log}
+		log = log.Append(cosign.LeafHash(e.Statement))
 	}
 	return entries
 }

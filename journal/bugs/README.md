@@ -444,6 +444,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1120](F1120-witnesses-never-scrubbed.md) | damage that nobody read stayed on a witness for good | fixed |
 | [F1121](F1121-two-full-certificates-of-one-statement.md) | replicas served two full certificates of one statement | fixed |
 | [F1122](F1122-the-hashes-left-with-a-replica.md) | the hashes of pruned statements could leave with a replica | fixed |
+| [F1140](F1140-a-handover-outlasted-every-question.md) | a light resolver never got past a slow handover | fixed |
 | [F1160](F1160-an-export-without-glue.md) | the gate passed an export without its glue, and some without final dots | fixed |
 | [F1161](F1161-an-operators-view-went-around-the-copy.md) | an operator's own view of BIND went around the copy while `/readyz` succeeded | fixed |
 | [F1162](F1162-two-ways-kept-the-serial.md) | two kinds of change still kept the serial by default | fixed |

@@ -34,6 +34,7 @@ type Light struct {
 
 	questions, proving chan struct{} // a value for each that is counted
 	lie                chan error    // takes the first
+	timedOut           chan struct{} // holds a value once a question has, until [Light.persevere] takes it
 	canaries           sync.Map      // the names that a DNS server has been asked, and has yet to ask here
 }
 
@@ -49,7 +50,8 @@ func OpenLight(config Config) (*Light, error) {
 	}
 	return &Light{
 		base: base, log: slog.New(&quiet{Handler: base.config.Log.Handler()}),
-		questions: make(chan struct{}, maxQuestions), proving: make(chan struct{}, maxProving), lie: make(chan error, 1),
+		questions: make(chan struct{}, maxQuestions), proving: make(chan struct{}, maxProving),
+		lie: make(chan error, 1), timedOut: make(chan struct{}, 1),
 	}, nil
 }
 
@@ -67,6 +69,7 @@ func (l *Light) Run(ctx context.Context) error {
 		defer stopServing()
 		return l.base.port.Serve(serving, dns.HandlerFunc(func(w dns.ResponseWriter, request *dns.Msg) { l.serve(serving, w, request) }), nil)
 	})
+	group.Go(func() error { l.persevere(serving); return nil })
 	var cheated error
 	select {
 	case lie := <-l.lie:
@@ -139,9 +142,6 @@ func (l *Light) prove(ctx context.Context, name snapshot.Name) (proof *client.Pr
 	if proof = l.recent.find(name, time.Now()); proof == nil || l.base.client.CheckFresh(proof.Head) != nil {
 		proof, err = l.fetch(ctx, name)
 	}
-	if isLie(err) && !l.base.stopped.Swap(true) {
-		l.lie <- err
-	}
 	if l.base.stopped.Load() {
 		return nil, errors.New(string(cheated))
 	}
@@ -164,10 +164,39 @@ func (l *Light) fetch(ctx context.Context, name snapshot.Name) (*client.Proof, e
 		return nil, errTooManyQuestions
 	}
 	proof, err := proveAnswers(ctx, l.base.client, name)
-	if err == nil {
+	switch {
+	case err == nil:
 		l.recent.add(name, proof, time.Now())
+	case isLie(err):
+		l.stopFor(err)
+	case ctx.Err() != nil:
+		select {
+		case l.timedOut <- struct{}{}:
+		default:
+		}
 	}
 	return proof, err
+}
+
+func (l *Light) stopFor(lie error) {
+	if !l.base.stopped.Swap(true) {
+		l.lie <- lie
+	}
+}
+
+// persevere asks for the head, without a deadline, whenever a question has run out of time. To fetch
+// and check a new roster may take longer than any question waits.
+func (l *Light) persevere(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.timedOut:
+		}
+		if _, err := l.base.client.Head(ctx); isLie(err) {
+			l.stopFor(err)
+		}
+	}
 }
 
 // proveAnswers passes over a server whose proof leaves out a name, or the zone's own.

@@ -228,3 +228,23 @@ func TestAProofIsKeptForASecondAndOneStatement(t *testing.T) {
 		t.Error("too much is kept")
 	}
 }
+
+// F1140: on a thin link or a slow processor, a new roster takes longer than any question waits.
+func TestASlowHandoverOutlastsItsQuestion(t *testing.T) {
+	t.Parallel()
+	log := newLog()
+	honest := testlog.Handler(log.Config())
+	l := runLight(t, configFor(t, log, testlog.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/roster/2" {
+			time.Sleep(proofTimeout + time.Second/2)
+		}
+		honest.ServeHTTP(w, r)
+	}))))
+	log.HandOver(testnet.Generation(2, 3, 2))
+	log.Publish()
+	for try := 1; l.text("a.") != "x"; try++ {
+		if try == 4 {
+			t.Fatal("it never gets past the handover")
+		}
+	}
+}

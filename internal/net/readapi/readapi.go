@@ -85,6 +85,7 @@ type api struct {
 func Register(mux *http.ServeMux, config Config) {
 	a := &api{Config: config, budget: newBudget(config.Limits)}
 	a.shared.bodies = map[any]weak.Pointer[sharedBody]{}
+	proofs := make([]atomic.Pointer[hotProof], max(config.Limits.Requests/requestsASlot, 1))
 	for pattern, e := range map[string]endpoint{
 		"/roster":                  a.currentRoster,
 		"/roster/{g}":              a.roster,
@@ -95,8 +96,8 @@ func Register(mux *http.ServeMux, config Config) {
 		"/statement/{n}":           a.statement,
 		"/payload/{n}":             a.payload,
 		"/head":                    a.head,
-		"/lookup/{name...}":        a.lookup,
-		"/answer/{mark}/{name...}": a.answer,
+		"/lookup/{name...}":        hot(a.Ledger, proofs, a.lookup),
+		"/answer/{mark}/{name...}": hot(a.Ledger, proofs, a.answer),
 		"/entry/{n}":               a.entry,
 		"/entries/{first}/{last}":  a.entries,
 		"/handover/{g}":            a.handover,

@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"halden.example/halden/client"
-	"halden.example/halden/cosign"
 	"halden.example/halden/deploy"
 	"halden.example/halden/internal/dns/resolver"
 	"halden.example/halden/internal/dns/zone"
@@ -43,16 +42,7 @@ var (
 // from there. With unbound, once there is a verified zone, it makes the machine's Unbound do so.
 // The zone's name may be empty, and is then taken from the log.
 func (m Machine) Resolver(ctx context.Context, kind ResolverKind, trust Trust, zoneName string, unbound bool) error {
-	roster, err := trust.roster(ctx)
-	if err != nil {
-		return err
-	} else if roster == nil {
-		return errors.New("give --roster-id, with an id that you have from others than the authority, or a --roster file")
-	}
-	if roster, err = cosign.ParseRoster(roster.Bytes()); err != nil {
-		return err
-	}
-	c, err := client.New(client.Config{Roster: roster, Servers: trust.Servers, MaxAge: resolver.DefaultMaxAge})
+	roster, c, err := trust.client(ctx)
 	if err != nil {
 		return err
 	}
@@ -68,14 +58,7 @@ func (m Machine) Resolver(ctx context.Context, kind ResolverKind, trust Trust, z
 		return fmt.Errorf("give at least one --server by its address, or list its name in /etc/hosts: "+
 			"after a restart, this machine can look up no name in %v until it has reached a server", apex)
 	}
-	if err := m.makeDir(dir); err != nil {
-		return err
-	}
-	if err := m.pin(filepath.Join(dir, "roster.txt"), roster); err != nil {
-		return err
-	}
-	// This keeps the outcome of checking every key, where the service could not write it.
-	if _, err := config.ReadRoster(filepath.Join(dir, "roster.txt")); err != nil {
+	if err := m.pinForReader("roster.txt", roster); err != nil {
 		return err
 	}
 	if err := config.WritePublic(filepath.Join(dir, "resolver.env"), fmt.Appendf(nil, "SERVERS=%s\n", strings.Join(trust.Servers, ","))); err != nil {

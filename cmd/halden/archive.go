@@ -1,0 +1,57 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"halden.example/halden/internal/node"
+	"halden.example/halden/internal/node/archive"
+	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/ops/setup"
+)
+
+func init() {
+	var c archive.Config
+	cmd := &cobra.Command{
+		Use:   "archive",
+		Short: "Keep a copy of the whole log, and serve it to anyone",
+		Long: `Follow the log from its first statement, verify all of it, and answer every request
+that a replica answers for readers, full certificates included. An archive has no
+key, needs nobody's consent, and is trusted by nobody. docs/archive.md is the guide.`,
+		Example: "  halden archive --roster first-roster.txt --server https://root.example --data /var/lib/halden-archive",
+		Args:    cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	roster, address := flags.String("roster", "", "the `file` of the log's first roster (required)"), addArchiveAddress(cmd)
+	flags.StringSliceVar(&c.Servers, "server", nil, "the `URL` of a replica, archive, witness or cache (required; may be repeated, the preferred first)")
+	flags.StringVar(&c.Data, "data", "", "the `folder` for the log (required)")
+	for _, name := range []string{"roster", "server", "data"} {
+		cmd.MarkFlagRequired(name)
+	}
+	cmd.RunE = func(*cobra.Command, []string) (err error) {
+		if c.Roster, err = config.ReadRoster(*roster); err != nil {
+			return err
+		}
+		c.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+		return node.RunArchive(cmd.Context(), c, *address)
+	}
+	root.AddCommand(cmd)
+}
+
+func addArchiveAddress(cmd *cobra.Command) *string {
+	return cmd.Flags().String("http", ":7481", "the TCP `address` at which to serve readers")
+}
+
+func setupArchive(m *setup.Machine) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "archive",
+		Short:   "Start halden archive, with the log's first roster",
+		Example: "  halden setup archive --server https://root.example --roster-id $ID",
+		Args:    cobra.NoArgs,
+	}
+	trust, address := addTrustFlags(cmd), addArchiveAddress(cmd)
+	cmd.MarkFlagRequired("server")
+	cmd.RunE = func(*cobra.Command, []string) error { return m.Archive(cmd.Context(), *trust, *address) }
+	return cmd
+}

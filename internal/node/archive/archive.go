@@ -1,0 +1,176 @@
+// Package archive keeps a copy of the whole log, and serves it as a replica would. It has no key, and is
+// on no list: it reads other servers as any client does, and stores only what it has verified.
+//
+// One goroutine follows the log (follow.go). The others fill the ledger's holes (mend.go), and copy the
+// full certificates (full.go) and the evidence (evidence.go).
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"halden.example/halden/client"
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/net/readapi"
+	"halden.example/halden/internal/protocol/authority/full"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
+)
+
+// Limits are those on an archive's readers. It has no other work, so they may have every core.
+var Limits = readapi.Limits{Requests: 65536, Cores: 1 << 20}
+
+// A Config says what to follow and where to keep it.
+type Config struct {
+	Roster  *cosign.Roster // the log's first
+	Servers []string       // the preferred first
+	Data    string         // the data folder
+	Log     *slog.Logger
+}
+
+// An Archive follows one log.
+type Archive struct {
+	log    *slog.Logger
+	client *client.Client
+	folder *disk.Folder
+
+	ledger  *ledger.Ledger
+	writing sync.Mutex // its holder is the ledger's writing goroutine
+
+	// An old disk looks intact. So nothing is served until the ledger has reached the newest head that any server had at the start.
+	caughtUp atomic.Bool
+	wanted   chan uint64 // numbers that readers have found missing
+	full     *fullCertificates
+	evidence evidence
+}
+
+// CheckRoster returns an error unless an archive can begin with a roster.
+func CheckRoster(r *cosign.Roster) error {
+	if r.Generation != 1 {
+		return fmt.Errorf("an archive verifies the log from its start, so it needs the first roster, and this is generation %d: servers have that at /roster/1", r.Generation)
+	}
+	return nil
+}
+
+// Open locks and reads the data folder.
+func Open(config Config) (_ *Archive, err error) {
+	if err := CheckRoster(config.Roster); err != nil {
+		return nil, err
+	}
+	a := &Archive{log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)), wanted: make(chan uint64, 16)}
+	if a.folder, err = disk.OpenFolder(config.Data); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			a.folder.Close()
+		}
+	}()
+	if err := disk.Claim(a.folder, config.Roster.Origin, "archive"); err != nil {
+		return nil, err
+	}
+	if a.client, err = client.New(client.Config{Roster: config.Roster, Servers: config.Servers, Store: client.Folder(config.Data), Log: a.log}); err != nil {
+		return nil, err
+	}
+	if err := a.loadEvidence(); err != nil {
+		return nil, err
+	}
+	if a.ledger, err = ledger.Open(a.folder, config.Roster, ledger.Config{Log: a.log}); err != nil {
+		return nil, err
+	}
+	a.full = &fullCertificates{Store: full.NewStore(), ledger: a.ledger}
+	return a, nil
+}
+
+// Close releases all that [Open] took, once [Archive.Run] has returned.
+func (a *Archive) Close() error {
+	defer a.folder.Close()
+	return errors.Join(a.ledger.Sync(), a.ledger.Close())
+}
+
+// Run follows the log until ctx ends. Servers that are down or lie only delay it, and so does a full disk.
+// If the authority cheats, it takes nothing that contradicts its ledger, and serves the evidence.
+func (a *Archive) Run(ctx context.Context) {
+	var jobs sync.WaitGroup
+	every := func(pause time.Duration, job func(context.Context) error) {
+		jobs.Go(func() { a.repeat(ctx, pause, job) })
+	}
+	every(time.Second, a.follow)
+	every(time.Second, a.mend)
+	every(100*time.Millisecond, a.scrub)
+	every(time.Second, a.followFull)
+	every(2*time.Second, a.mendFull)
+	every(time.Minute, a.copyEvidence)
+	jobs.Wait()
+}
+
+// repeat does a job again and again, with a pause between, until ctx ends.
+func (a *Archive) repeat(ctx context.Context, pause time.Duration, job func(context.Context) error) {
+	complaints := rate.Sometimes{Interval: time.Minute}
+	for ctx.Err() == nil {
+		err := job(ctx)
+		if fork, ok := errors.AsType[*client.ForkError](err); ok && fork.Evidence != nil {
+			err = errors.Join(err, a.keepEvidence(fork.Evidence))
+		}
+		if err != nil && ctx.Err() == nil {
+			complaints.Do(func() { a.log.Warn("cannot copy all of the log; still trying", "reason", err) })
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
+		}
+	}
+}
+
+// write calls change as the ledger's writing goroutine.
+func (a *Archive) write(change func() error) error {
+	a.writing.Lock()
+	defer a.writing.Unlock()
+	return change()
+}
+
+// Handler serves the read API, and /readyz.
+func (a *Archive) Handler() http.Handler {
+	mux := http.NewServeMux()
+	readapi.Register(mux, readapi.Config{
+		Ledger: a.ledger, Serving: a.caughtUp.Load, Evidence: a.evidence.all, Full: a.full, Want: a.want, Limits: Limits,
+		Sure: func() bool { return false }, // all its servers may be hiding statements
+	})
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Cache-Control", "no-store")
+		if err := a.checkReady(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintf(w, "serving the log up to statement %d; at most %d statements and %d certificates are missing\n",
+			a.ledger.Head().Number, a.ledger.Holes(ledger.Statements), a.ledger.Holes(ledger.Certificates))
+	})
+	return mux
+}
+
+func (a *Archive) checkReady() error {
+	head, data := a.ledger.Latest()
+	if mark := a.client.Mark(); mark == nil {
+		return errors.New("no server has shown the log yet")
+	} else if !a.caughtUp.Load() {
+		return fmt.Errorf("catching up: it has %d of at least %d statements", head.Number, mark.Number)
+	}
+	roster, err := a.ledger.RosterAt(head.Number)
+	if err != nil {
+		return err
+	}
+	c, err := cosign.ParseCertificate(roster, data)
+	if err != nil {
+		return err
+	}
+	return a.client.CheckFresh(&client.Entry{Leaf: cosign.Leaf{Checkpoint: c.Checkpoint}, AsOf: time.UnixMilli(c.Time)})
+}
