@@ -68,3 +68,31 @@ odd-records() {
 	)
 	((taken > 3)) || give_up "only $taken were taken"
 }
+
+# light-resolver counts up in one name, and asks a light resolver for it ten times a second. The resolver's
+# first server is cut off at times, while the resolver and the leader are killed.
+light-resolver() {
+	network
+	light() {
+		"$halden" resolver --light "${reading[@]}" $(servers w9 r0 r1) --data light --max-age 20s >>resolver.log 2>&1 &
+		pid[resolver]=$! && disown
+	}
+	counted() { dig @127.0.0.1 -p 5300 +short +time=3 +tries=1 count. TXT | sed -n 's/^"\(.*\)"$/\1/p'; }
+	publish r0 count0 'replace count. 60 TXT "0"' && light && must 20 is 0 counted
+	local n
+	for ((n = 1; ; n++)); do published "r$((n % 3))" "count$n" "replace count. 60 TXT \"$n\"" && echo "$(now_ms) confirmed $n" >>history; done &
+	while sleep 0.1; do echo "$(now_ms) read $(counted)" >>history; done &
+	for round in 1 2 3; do
+		sleep 3 && cut_off w9 && sleep 14 && crash resolver && light && sleep 3
+		elect "${replicas[@]}" && crash "$leader" && start "$leader" && heal
+	done
+	kill %% %- && sort -sn history | awk 'NF == 3' >answers
+	(($(grep -c read answers) > 50 && $(grep -c confirmed answers) > 15)) || give_up "too few answers"
+	expect "B20 D195" "none of $(grep -c read answers) answers goes back" awk '$2 == "read" { if ($3 < last) exit 1; last = $3 }' answers
+	expect "B22 D195" "none lacks a change that was confirmed over 11 s before" \
+		awk '$2 == "confirmed" { at[$3] = $1 } $2 == "read" && ($3 + 1) in at && $1 > at[$3 + 1] + 11000 { exit 1 }' answers
+	pause w{5..8}
+	expect D195 "past --max-age it says SERVFAIL" within 30 is '.*SERVFAIL' dig @127.0.0.1 -p 5300 count. TXT
+	resume w{5..8} && publish r0 last 'replace count. 60 TXT "1000"'
+	expect "B23 D195" "and resumes by itself" within 20 is 1000 counted
+}

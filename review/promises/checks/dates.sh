@@ -66,9 +66,12 @@ late-orders() {
 	for node in "${replicas[@]}"; do
 		SENT=$sent expect D112 "$node says 503 to an order from before the last" is 503 decree "$node" /tokens/ops -X DELETE
 	done
-	elect "${replicas[@]}" && pause "${others[0]}" && WAIT=1 order "${others[0]}" /tokens/ops -X DELETE
-	resume "${others[0]}" && sleep 4
-	expect "B29 D112" "neither those nor one whose sender has hung up take effect" listed "$leader" ops
+	elect "${replicas[@]}" && sleep 2
+	expect "B29 D112" "none of those takes effect" listed "$leader" ops
+	pause "${others[0]}" && WAIT=1 order "${others[0]}" /tokens/ops -X DELETE
+	SENT='' WAIT=1 order "${others[0]}" /tokens/ops -X DELETE
+	revoke "$leader" ops && grant "$leader" ops && resume "${others[0]}" && sleep 4
+	expect "B21 B29 D112" "nor does one undo a later order that its sender gave after hanging up on a paused replica" listed "$leader" ops
 	must 30 all_vote && sent=$(now_ms) && grant r0 gone && revoke r0 gone && propose r0 && exits 0 "$halden" roster withdraw "${writing[@]}" $(servers r0) || give_up "see tools.log"
 	local proposal=(/handover -X PUT --data-binary @roster.next)
 	for node in "${replicas[@]}"; do

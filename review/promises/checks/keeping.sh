@@ -14,9 +14,11 @@ mirrors() {
 	network && audit w{3..6} && save w{3..6} && moves r0 && crash w7 w8 w9 && moves r0 && moves r0
 	roll_back_in_one_boot w{3..6} && start w{3..6}
 	expect "B23 D90" "witnesses that are restored within one boot sign again at once" moves r0 8
-	moves r0 && start w7 w8 w9 && roll_back w3 && start w3
+	moves r0 && start w7 w8 w9 && roll_back w3 && as_snapshots w3 && start w3
 	expect "B26 D91" "one that is restored across a boot finds its signature in a certificate, and sits out" within 15 sits_out w3
 	expect "B23 D91" "and signs again by itself" within 90 eval '(($(field w3 highest_signed) >= $(tip r0)))'
+	save w4 && roll_back w4 && start w4
+	expect "B26 D194" "one whose files are a copy sits out, however new that is" within 15 sits_out w4
 	expect B6 "none has signed twice" one_each
 }
 

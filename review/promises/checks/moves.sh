@@ -3,12 +3,13 @@
 # moved-disks gives every replica a new address, and each a disk from before the orders.
 moved-disks() {
 	network && token r0 add thief && sleep 1 && save "${replicas[@]}" && must 20 all_vote && give_orders r0
-	local node last sum
+	local node last sum old
+	old=$(address r0),$(address r1),$(address r2)
 	publish r0 before 'add before. 60 TXT "mark-before"' && last=$(tip r0) && sum=$(log_of r0 "$last")
 	roll_back "${replicas[@]}" && crash w{0..9}
 	for node in "${replicas[@]}"; do sed -i "/^listen\|^advertise/s|= .*|= \"127.0.0.1:1900${node#r}\"|" "$(config "$node")"; done
 	lists "${replicas[@]}" && sed -i "s|^authorities = .*|$(grep '^authorities' "$(config r0)")|" "$net"/witness-*/witness.toml
-	start w{0..9} && FLAGS=--rebuild start "${replicas[@]}"
+	start w{0..9} && FLAGS="--rebuild --gone $old" start "${replicas[@]}"
 	thieve "${replicas[@]}" &
 	orders_stand "D31 D177" "old disks at new addresses" r1
 	kill %%

@@ -126,6 +126,8 @@ evidence() {
 silent-rollback() { silently roll_back_in_one_boot; }
 # Their machines start anew as well, and so lose the mirrors of their signing records.
 silent-rollback-across-a-boot() { silently roll_back; }
+# And their disks are snapshots.
+silent-snapshot() { snapshots() { roll_back "$@" && as_snapshots w{3..6}; }; silently snapshots; }
 # silently HOW rolls them back in that way.
 silently() {
 	network && audit w{3..6} && moves r0
