@@ -202,3 +202,24 @@ func TestALightResolverStaysUnder48MiB(t *testing.T) {
 		}
 	}
 }
+
+func TestALightResolverIsNotReadyWhileBINDForwards(t *testing.T) {
+	need(t, "named", "unbound", "ldns-keygen")
+	t.Parallel()
+	s, forwarder := newLightSite(t, "tld.", "unsigned", ""), testport.Free()
+	s.primary = "127.0.0.153:" + portOf(s.address)
+	s.startLight("--max-age", "1h")
+	runUnbound(t, forwarder, `local-zone: "." static`, "")
+	options := fmt.Sprintf("dnssec-validation no; forward only; forwarders { 127.0.0.1 port %s; };", portOf(forwarder))
+	runBIND(t, s.address, options, strings.Replace(string(LightBIND(s.apex)), "forwarders { };", "", 1))
+	awaitText(t, "answers without asking here", s.ready)
+}
+
+func TestLightAnswersPassThroughNginx(t *testing.T) {
+	need(t, "nginx", "dig", "ldns-keygen")
+	t.Parallel()
+	s := newLightSite(t, "tld.", "unsigned", "a/b?c TXT cosigned\n")
+	s.servers = startNginx(t, []string{s.servers, s.log.Serve(t), s.log.Serve(t)})
+	s.startLight("--max-age", "1h")
+	awaitText(t, "cosigned", func() string { return dig(s.primary, "a/b?c.tld.", "TXT") })
+}
