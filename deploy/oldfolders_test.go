@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,14 +18,23 @@ import (
 
 // In these tests an earlier commit's programs write their folders and are killed, and this
 // tree's go on from there.
-const earlierCommit = "8b69e1c"
+var earlierBuilds = map[string]func() (string, error){"8b69e1c": buildOf("8b69e1c"), "a1858023": buildOf("a1858023")}
 
-var buildEarlier = sync.OnceValues(func() (string, error) {
-	return output("bash", "-eo", "pipefail", "-c", `mkdir $0/earlier; git -C .. archive $1 | tar -x -C $0/earlier
-		go -C $0/earlier build -trimpath -buildvcs=false -o ../halden-earlier ./cmd/halden`, scratch, earlierCommit)
-})
+func buildOf(commit string) func() (string, error) {
+	return sync.OnceValues(func() (string, error) {
+		return output("bash", "-eo", "pipefail", "-c", `mkdir $0/$1; git -C .. archive $1 | tar -x -C $0/$1
+			go -C $0/$1 build -trimpath -buildvcs=false -o ../halden-$1 ./cmd/halden`, scratch, commit)
+	})
+}
 
-func setUpEarlier(t *testing.T, replicas string, threshold int, witnesses ...string) *byHand {
+func fromEachEarlierCommit(t *testing.T, test func(t *testing.T, earlierCommit string)) {
+	t.Parallel()
+	for commit := range earlierBuilds {
+		t.Run(commit, func(t *testing.T) { test(t, commit) })
+	}
+}
+
+func setUpEarlier(t *testing.T, earlierCommit, replicas string, threshold int, witnesses ...string) *byHand {
 	if testing.Short() {
 		t.Skip("it builds an earlier commit")
 	}
@@ -33,16 +43,34 @@ func setUpEarlier(t *testing.T, replicas string, threshold int, witnesses ...str
 	if exec.Command("git", "cat-file", "-e", earlierCommit).Run() != nil {
 		prereq.Missing(t, "this checkout lacks the commit %s", earlierCommit)
 	}
-	if out, err := buildEarlier(); err != nil {
+	if out, err := earlierBuilds[earlierCommit](); err != nil {
 		t.Fatalf("building %s: %v\n%s", earlierCommit, err, out)
 	}
-	return setUpWith(t, filepath.Join(scratch, "halden-earlier"), replicas, threshold, witnesses...)
+	return setUpWith(t, filepath.Join(scratch, "halden-"+earlierCommit), replicas, threshold, witnesses...)
 }
 
 func (n *byHand) kill(names ...string) {
 	for _, name := range names {
 		n.hosts[name].stop(syscall.SIGKILL)
 	}
+}
+
+// leaveWaiting sends edits as "halden submit" would, and returns once the replicas have taken them.
+func (n *byHand) leaveWaiting(token, key, edits string) {
+	eventually(n.t, func() error {
+		r := must(http.NewRequest("POST", n.servers[0]+"/changes", strings.NewReader(edits+"advance .\n")))
+		r.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(must(os.ReadFile(n.path(token))))))
+		r.Header.Set("Idempotency-Key", key)
+		r.Header.Set("Prefer", "respond-async")
+		answer, err := http.DefaultClient.Do(r)
+		if err != nil {
+			return err
+		}
+		if answer.Body.Close(); answer.StatusCode != http.StatusAccepted {
+			return fmt.Errorf("the change %s got %s", key, answer.Status)
+		}
+		return nil
+	})
 }
 
 func (n *byHand) head() (number uint64) {
@@ -78,8 +106,12 @@ func (n *byHand) awaitFiles(name, pattern string, some bool) {
 }
 
 func TestTheFoldersOfAnEarlierCommitOpenWithNothingLost(t *testing.T) {
+	fromEachEarlierCommit(t, openEarlierFolders)
+}
+
+func openEarlierFolders(t *testing.T, earlierCommit string) {
 	replicas, witnesses := []string{"a", "b", "c"}, []string{"ann", "bob", "cat", "dan"}
-	n := setUpEarlier(t, "abcd", 3, witnesses...)
+	n := setUpEarlier(t, earlierCommit, "abcd", 3, witnesses...)
 	submit := func(token, key string, args ...string) string {
 		return n.halden(append([]string{"submit", n.server(), "--token-file", token, "--key", key}, args...)...)
 	}
@@ -151,8 +183,9 @@ func TestTheFoldersOfAnEarlierCommitOpenWithNothingLost(t *testing.T) {
 	for i := range 3000 {
 		fmt.Fprintf(&large, "add n%d.large. TXT %0100d\n", i, i)
 	}
-	submit("kept.token", "small", "add kept. TXT small")
-	submit("token", "large", "--file", write(t, n.path("large"), large.String()))
+	write(t, n.path("large"), large.String())
+	n.leaveWaiting("kept.token", "small", "add kept. TXT small\n")
+	n.leaveWaiting("token", "large", large.String())
 	before := map[string]node.WitnessStatus{}
 	for _, name := range witnesses[:3] {
 		before[name] = must(n.hosts[name].status())
@@ -236,7 +269,11 @@ func TestTheFoldersOfAnEarlierCommitOpenWithNothingLost(t *testing.T) {
 }
 
 func TestWhatAnEarlierCommitKnewOfAForkIsKept(t *testing.T) {
-	n := setUpEarlier(t, "a", 3, "ann", "bob", "cat", "dan")
+	fromEachEarlierCommit(t, keepAnEarlierFork)
+}
+
+func keepAnEarlierFork(t *testing.T, earlierCommit string) {
+	n := setUpEarlier(t, earlierCommit, "a", 3, "ann", "bob", "cat", "dan")
 	forkers := []string{"a", "ann", "bob", "cat"}
 	n.stop(n.all()...)
 	for name, h := range n.hosts {
@@ -277,7 +314,9 @@ func TestWhatAnEarlierCommitKnewOfAForkIsKept(t *testing.T) {
 
 	n.program = ""
 	n.start("dan")
-	awaitText(t, evidence, func() string { return fetch(n.hosts["dan"].url() + "/evidence") })
+	for _, piece := range strings.Split(evidence, "halden-evidence/")[1:] { // more may have come between them since
+		awaitText(t, piece, func() string { return fetch(n.hosts["dan"].url() + "/evidence") })
+	}
 	n.kill("dan")
 	for _, name := range forkers {
 		n.start(name)
