@@ -1,8 +1,6 @@
 package main
 
 import (
-	"runtime/debug"
-
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/lab/runner"
@@ -22,8 +20,6 @@ func init() {
 			if err != nil {
 				return err
 			}
-			// The switch stands still whenever the collector stops the world.
-			debug.SetGCPercent(400)
 			o.Data, o.Progress = play.data, cmd.ErrOrStderr()
 			r, err := runner.Run(cmd.Context(), s, o)
 			if err != nil {

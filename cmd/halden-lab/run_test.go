@@ -105,7 +105,7 @@ func running(dir string) (pids []int) {
 	return pids
 }
 
-// The two benchmarks play small scenarios with the real programs. Their faults keep to the
+// The benchmarks play small scenarios with the real programs. Their faults keep to the
 // clock, and a slow machine would not get a witness back in time. Run them with -benchtime 1x.
 
 func BenchmarkEveryFault(b *testing.B) {
@@ -213,6 +213,16 @@ func BenchmarkPretendHosts(b *testing.B) {
 	for _, victim := range h.Faults[0].Victims {
 		if !signed(h, victim, 0, h.Faults[0].From) || !signed(h, victim, h.Faults[0].Until, h.Run.End+3000) {
 			b.Errorf("the record of %s does not span the power cut", victim)
+		}
+	}
+}
+
+func BenchmarkSignedZone(b *testing.B) {
+	dir := b.TempDir()
+	build(b).lab(b, "run", "testdata/signed.json", "--out", dir, "--force").Run()
+	for _, s := range checked(b, dir).Submissions {
+		if s.Number == 0 && s.Within == "" {
+			b.Errorf("%s was not confirmed", s.Key)
 		}
 	}
 }

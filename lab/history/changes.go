@@ -68,13 +68,20 @@ func (c *checker) checkChanges() {
 		} else if s.Acked != 0 && !published {
 			missing = append(missing, s)
 		}
+		if s.Refused != "" {
+			c.violate(Refused, "change %q: %s", s.Key, s.Refused)
+		}
 		if s.Burst {
-			c.findings.Bursts = append(c.findings.Bursts, c.waitFor(s.Key, s.Sent))
-			if had := c.coveredToEnd(s.Sent); !published && had > streamingMS+int64(len(s.Change))/streamedPerMS {
+			submitted := s.Sent
+			if s.Held {
+				submitted = s.Due
+			}
+			c.findings.Bursts = append(c.findings.Bursts, c.waitFor(s.Key, submitted))
+			if had := c.coveredToEnd(s.Sent); !published && s.Sent != 0 && had > streamingMS+int64(len(s.Change))/streamedPerMS {
 				c.violate(Stalled, "batch %q was sent at %s, and was not published in the last %d ms, whose ticks were all covered", s.Key, c.clock(s.Sent), had)
 			}
 		} else if due := cmp.Or(s.Due, s.Sent); c.covered(due) {
-			c.findings.Changes = append(c.findings.Changes, c.waitFor(s.Key, due))
+			c.findings.Changes = append(c.findings.Changes, c.waitFor(cmp.Or(s.Within, s.Key), due))
 		}
 	}
 	c.checkMissing(missing)

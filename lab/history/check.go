@@ -11,7 +11,7 @@ import (
 // A Promise is one of the things that a history is checked for.
 type Promise string
 
-// The six promises of the design, and three more ways for a run to fail.
+// The six promises of the design, and four more ways for a run to fail.
 const (
 	Threshold     Promise = "threshold"
 	OneStatement  Promise = "one_statement"
@@ -22,6 +22,7 @@ const (
 
 	Stalled    Promise = "stalled"     // it ended without publishing, although it could have
 	FalseBlame Promise = "false_blame" // an honest witness or authority was accused
+	Refused    Promise = "refused"     // the authority would not take a truly signed change
 	Incomplete Promise = "incomplete"  // the record lacks something that a check needs
 )
 

@@ -199,6 +199,7 @@ func TestPlanted(t *testing.T) {
 				}
 			}
 		}},
+		{"a signed change is refused", Refused, "does not verify", story{}, func(_ *story, h *History) { h.Submissions[3].Refused = "it does not verify" }},
 		{"a batch is kept out", Stalled, "batch", story{}, func(_ *story, h *History) { waiting(h, 13, 1000) }},
 		{"a batch is on its way", "", "", story{}, func(_ *story, h *History) { waiting(h, 15, 1000) }},
 		{"a large batch is on its way", "", "", story{}, func(_ *story, h *History) { waiting(h, 13, 3<<20) }},
@@ -206,6 +207,9 @@ func TestPlanted(t *testing.T) {
 			waiting(h, 13, 1000)
 			h.Ticks[19].Covered = false
 		}},
+		{"stopped without a majority", "", "", story{}, lastReplica(0)},
+		{"stalled with the one replica that is needed", Stalled, "nothing was published", story{}, lastReplica(at(ticks))},
+		{"stopped while the last replica regroups", "", "", story{}, lastReplica(at(ticks) + 6000)},
 		{"stopped below the threshold", "", "", story{}, func(_ *story, h *History) {
 			h.Run.End += 2000
 			h.Faults = append(h.Faults, Fault{Do: "kill", From: at(ticks), Victims: []Node{"w0", "w1"}})
@@ -278,4 +282,12 @@ func FuzzHistory(f *testing.F) {
 			testnet.Must(CheckWith(&h, network.Roster, new(fakebls.Crypto)))
 		}
 	})
+}
+
+// lastReplica ends a run with one replica of three, which publishes nothing.
+func lastReplica(enoughFrom int64) func(*story, *History) {
+	return func(_ *story, h *History) {
+		h.Run.End, h.Run.Replicas, h.Run.OneReplicaFrom = h.Run.End+2000, 3, enoughFrom
+		h.Faults = append(h.Faults, Fault{Do: "kill", From: at(ticks), Victims: []Node{"r1", "r2"}})
+	}
 }

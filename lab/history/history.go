@@ -62,6 +62,11 @@ type Run struct {
 	// Drained is set if changes were still unpublished [DeadlineMS] after End. The
 	// clients then went on sending those, and no others, until this time.
 	Drained int64 `json:"drained_ms,omitempty"`
+	// Queued counts the changes that left late, because the lab had too many unanswered.
+	Queued int `json:"queued,omitempty"`
+	// OneReplicaFrom is set if the scenario needs only one able replica. That is enough from this time
+	// to the end: from the start, or from 5 s after the able ones last became a minority.
+	OneReplicaFrom int64 `json:"one_replica_from_ms,omitempty"`
 	// MaxAge is the age of the oldest certificate that a look-up may accept, if
 	// the clients were given one.
 	MaxAge int64 `json:"max_age_ms,omitempty"`
@@ -101,13 +106,18 @@ type Tick struct {
 
 // A Submission is a change that was sent to the authority, however many times.
 type Submission struct {
-	Key    string `json:"key"`              // the idempotency key, from which the change's id follows
-	Change []byte `json:"change"`           // as it must appear in a payload, id included
-	Due    int64  `json:"due_ms,omitempty"` // when the scenario had it sent; Sent is later if the client was slow
-	Sent   int64  `json:"sent_ms"`
+	Key    string `json:"key"`                // the idempotency key, from which the change's id follows
+	Change []byte `json:"change"`             // as it must appear in a payload, id included
+	Due    int64  `json:"due_ms,omitempty"`   // when the scenario had it sent; Sent is later if the client was slow
+	Sent   int64  `json:"sent_ms"`            // 0 if it still waited in the lab at the end
 	Acked  int64  `json:"acked_ms,omitempty"` // when it was taken. The client sends it until it is published, which must be soon
 	Number uint64 `json:"number,omitempty"`   // the statement that holds it, if the authority said so
 	Burst  bool   `json:"burst,omitempty"`
+	// Held says that it is a signed change, and had to wait until those on which it builds were confirmed.
+	Held bool `json:"held,omitempty"`
+	// Within is the key of the change that carried its edits, if it was not sent by itself.
+	Within  string `json:"within,omitempty"`
+	Refused string `json:"refused,omitempty"` // the authority's reason; noted only in a signed zone
 }
 
 // The kinds of [Read].

@@ -78,6 +78,32 @@ func (r *Recorder) Submit(s Submission) {
 	r.h.Submissions = append(r.h.Submissions, s)
 }
 
+// Sent notes that a change that was submitted is about to leave, with the edits of the riders.
+func (r *Recorder) Sent(key string, change []byte, at int64, riders []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := &r.h.Submissions[r.submissions[key]]
+	s.Change, s.Sent = change, at
+	for _, rider := range riders {
+		s := &r.h.Submissions[r.submissions[rider]]
+		s.Within, s.Sent = key, at
+	}
+}
+
+// Refused notes why the authority would not take a change.
+func (r *Recorder) Refused(key, reason string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.h.Submissions[r.submissions[key]].Refused = reason
+}
+
+// Queued notes how many changes had to wait for a sender.
+func (r *Recorder) Queued(changes int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.h.Run.Queued = changes
+}
+
 // Taken notes when a change that was submitted was first said to be waiting.
 func (r *Recorder) Taken(key string, at int64) {
 	r.mu.Lock()

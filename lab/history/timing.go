@@ -57,7 +57,11 @@ func (c *checker) checkStalled(first *cosign.Roster) {
 		}
 		return n
 	}
-	if c.equivocated() || well(len(first.Witnesses), Witness) < first.Threshold || 2*well(c.Run.Replicas, Replica) <= c.Run.Replicas {
+	needed := c.Run.Replicas/2 + 1
+	if from := c.Run.OneReplicaFrom; from != 0 && from <= c.Run.End {
+		needed = 1
+	}
+	if c.equivocated() || well(len(first.Witnesses), Witness) < first.Threshold || well(c.Run.Replicas, Replica) < needed {
 		return
 	}
 	since := c.Run.End - c.Run.Interval - DeadlineMS

@@ -48,7 +48,10 @@ func (l *Layout) Measure(ctx context.Context, dir string, notBefore time.Time, s
 	for node := range l.places {
 		c.URLs = append(c.URLs, l.url(node))
 	}
-	clients := load.New(c)
+	clients, err := load.New(c)
+	if err != nil {
+		return err
+	}
 
 	watching, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var watchers sync.WaitGroup

@@ -23,7 +23,7 @@ func TestTheLastFetchAsksOnlySignersThatAreStillListed(t *testing.T) {
 
 	gone, server := testlog.Serve(t, http.NotFoundHandler()), log.Serve(t)
 	s := testnet.Must(scenario.Parse([]byte(`{"witnesses": 5, "threshold": 3, "authorities": 1, "duration_s": 1}`)))
-	l := New(Config{Scenario: s, Zone: before.Snapshot, Roster: first.Roster, URLs: []string{gone, server, server, server, gone, server}})
+	l := testnet.Must(New(Config{Scenario: s, Zone: before.Snapshot, Roster: first.Roster, URLs: []string{gone, server, server, server, gone, server}}))
 	l.probed = []*cosign.Certificate{first.CertifyBy(before.Checkpoint, 1, 0, 3), first.CertifyBy(handover.Checkpoint, 1, 0, 3), second.CertifyBy(after.Checkpoint, 1, 0, 3)}
 	l.Fetch(t.Context(), slices.Repeat([]bool{true}, s.Nodes()))
 

@@ -8,7 +8,6 @@ package load
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -19,7 +18,6 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/scenario"
@@ -54,7 +52,6 @@ type Load struct {
 
 	road, direct *http.Client
 	nodes        map[string]int // by URL
-	submissions  []scenario.Submission
 	traffic      *scenario.Traffic
 	marked       atomic.Bool
 	unanswered   atomic.Int64 // changes that are being sent
@@ -71,7 +68,7 @@ type Load struct {
 }
 
 // New returns the clients, which do nothing yet.
-func New(c Config) *Load {
+func New(c Config) (*Load, error) {
 	s := c.Scenario
 	l := &Load{
 		Config: c, Recorder: history.NewRecorder(c.Roster, s.Authorities, max(1, s.Interval.D().Milliseconds())),
@@ -79,7 +76,6 @@ func New(c Config) *Load {
 		nodes: map[string]int{}, traffic: scenario.NewTraffic(s, c.Zone), leaders: Leaders{{Node: s.Witnesses}},
 	}
 	l.Recorder.History().Run.MaxAge = client.DefaultMaxAge.Milliseconds()
-	l.submissions = l.traffic.Submissions()
 	if c.Road == nil {
 		l.road = l.direct
 	}
@@ -89,7 +85,7 @@ func New(c Config) *Load {
 	for node, url := range c.URLs {
 		l.nodes[url] = node
 	}
-	return l
+	return l, l.traffic.Check()
 }
 
 // NewTransport returns a transport for many requests to a few replicas, and a
@@ -101,23 +97,18 @@ func NewTransport() *http.Transport {
 // Play plays the traffic from time 0 until the scenario's end, and then lets its backlog drain.
 func (l *Load) Play(ctx context.Context, start time.Time, say func(format string, args ...any)) {
 	s := l.Scenario
-	var all, senders sync.WaitGroup
-	defer senders.Wait()
+	var all sync.WaitGroup
+	senders := &senders{spare: spareSenders}
+	defer func() {
+		senders.all.Wait()
+		l.Recorder.Queued(senders.queued)
+	}()
 	sending, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	ctx, cancel := context.WithDeadline(ctx, start.Add(s.End()))
 	defer cancel()
 
-	all.Go(func() {
-		writer := &writeapi.Client{Servers: l.replicas(), Token: l.Token, PlainHTTP: true, HTTP: l.road}
-		writer.Taken = func(key string) { l.Recorder.Taken(key, now()) }
-		for _, submission := range l.submissions {
-			if SleepUntil(ctx, start.Add(submission.At)) == nil {
-				l.unanswered.Add(1)
-				senders.Go(func() { l.submit(sending, writer, &submission, start, say) })
-			}
-		}
-	})
+	all.Go(func() { l.write(ctx, sending, senders, start, say) })
 	all.Go(func() {
 		resolvers := l.newResolvers()
 		for lookup := range l.traffic.Lookups() {
@@ -140,21 +131,6 @@ func (l *Load) Play(ctx context.Context, start time.Time, say func(format string
 	}
 	all.Wait()
 	l.drain(sending, say)
-}
-
-func (l *Load) submit(ctx context.Context, writer *writeapi.Client, s *scenario.Submission, start time.Time, say func(string, ...any)) {
-	record := history.Submission{Key: s.Key, Change: s.Bytes(), Due: start.Add(s.At).UnixMilli(), Sent: now(), Burst: s.Burst}
-	l.Recorder.Submit(record)
-	defer l.unanswered.Add(-1)
-	receipt, err := writer.Submit(ctx, s.Key, s.Edits)
-	if err == nil {
-		l.Recorder.Confirmed(s.Key, receipt.Number)
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.confirmed = max(l.confirmed, receipt.Number)
-	} else if refusal, ok := errors.AsType[*writeapi.Refusal](err); ok {
-		say("the authority refused %s: %v", s.Key, refusal)
-	}
 }
 
 func (l *Load) replicas() []string { return l.URLs[l.Scenario.Witnesses:] }

@@ -19,8 +19,8 @@ const ZoneFile = "first.zone"
 func Plan(s *scenario.Scenario, first *snapshot.Snapshot, dir string) (config.Plan, error) {
 	plan := config.Plan{Dir: dir, Threshold: s.Threshold, Audit: true}
 	plan.Replica = config.Replica{Zone: filepath.Join(dir, ZoneFile), Interval: s.Interval.D()}
-	plan.Replica.Rebuild = s.MayWipeMajority()
-	plan.Replica.Policy.Off = true // the lab's signatures are made up
+	plan.Replica.Rebuild = s.MayRebuild()
+	plan.Replica.Policy.Off = !s.Signed()
 	var text bytes.Buffer
 	if err := zone.Write(&text, first); err != nil {
 		return plan, err

@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"path/filepath"
 	"slices"
@@ -24,6 +25,9 @@ func Node(s *scenario.Scenario, node int) history.Node {
 func Annotate(h *history.History, s *scenario.Scenario, start time.Time, strikes []*scenario.Strike, ticks []scenario.Tick) {
 	unix := func(at time.Duration) int64 { return start.Add(at).UnixMilli() }
 	h.Run.Start, h.Run.End = unix(0), unix(s.Duration.D())
+	if s.ReplicasNeeded == 1 {
+		h.Run.OneReplicaFrom = unix(ticks[len(ticks)-1].Regrouped)
+	}
 	for _, strike := range strikes {
 		f := history.Fault{
 			Do: string(strike.Fault.Do), How: strike.Fault.How,
@@ -69,6 +73,7 @@ func Measure(s *scenario.Scenario, ticks []scenario.Tick, h *history.History, fo
 	r.measureTicks(ticks, h, found)
 	r.measureFull(h, found)
 	r.measureOutages(h, found)
+	r.noteWaitsInTheLab(h)
 
 	// The statement of time 0 comes out just after it, and is no more one of the
 	// run's than those after the last tick.
@@ -114,6 +119,24 @@ func Measure(s *scenario.Scenario, ticks []scenario.Tick, h *history.History, fo
 		}
 	}
 	return r
+}
+
+func (r *Report) noteWaitsInTheLab(h *history.History) {
+	held, riders := 0, 0
+	for _, s := range h.Submissions {
+		if s.Held {
+			held++
+		}
+		if s.Within != "" {
+			riders++
+		}
+	}
+	if held > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("Of %d changes, %d waited for those on which they build, and %d went within another. Their waits count from when they were due.", len(h.Submissions), held, riders))
+	}
+	if h.Run.Queued > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("%d changes left late, because too many others were unanswered. Their waits count from when they were due.", h.Run.Queued))
+	}
 }
 
 func (r *Report) measureTicks(ticks []scenario.Tick, h *history.History, found *history.Findings) {

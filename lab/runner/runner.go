@@ -160,7 +160,10 @@ func (r *run) withNodes(parent context.Context) (err error) {
 	for _, p := range r.fleet.processes {
 		c.URLs = append(c.URLs, p.URL)
 	}
-	r.load = load.New(c)
+	if r.load, err = load.New(c); err != nil {
+		r.fleet.stop()
+		return err
+	}
 
 	if err = r.play(ctx); ctx.Err() != nil {
 		err = context.Cause(ctx)

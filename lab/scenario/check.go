@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"halden.example/halden/lab/signer"
 	"halden.example/halden/lab/strategy"
 )
 
@@ -22,7 +23,7 @@ const (
 	maxOffset  = 2e9 // of a clock: 63 years still fit a time.Duration
 	maxRepeats = 1e6
 
-	maxDelegations = 1_500_000 // a little more than .se has
+	maxDelegations = 20_000_000 // what a log can hold is in limits.go
 )
 
 // A checker keeps the first complaint.
@@ -48,6 +49,7 @@ func (s *Scenario) Check() error {
 	within(c, "witnesses", s.Witnesses, 1, 50_000)
 	within(c, "threshold", s.Threshold, s.Witnesses/2+1, s.Witnesses)
 	within(c, "authorities", s.Authorities, 1, 15)
+	c.require(s.ReplicasNeeded == 0 || s.ReplicasNeeded == 1, "replicas_needed", "want 1, not %d; for a majority, leave it out", s.ReplicasNeeded)
 	within(c, "interval_ms", s.Interval, 1, 3_600_000)
 	within(c, "duration_s", s.Duration, Seconds(s.Interval/1000), maxSeconds)
 	c.require(s.Zone == "" || s.Changes.Zone == "", "zone", "changes.zone is given too; keep one")
@@ -72,6 +74,10 @@ func (s *Scenario) Check() error {
 	within(c, "changes.per_s", s.Changes.PerSecond, 0, 1e5)
 	within(c, "changes.delegations", s.Changes.Delegations, 0, maxDelegations)
 	c.require(s.Changes.Delegations == 0 || s.Zone+s.Changes.Zone == "", "changes.delegations", "a zone's file is given too; keep one")
+	if s.Signed() {
+		oneOf(c, "changes.signed", s.Changes.Signed, []signer.Chain{signer.NSEC, signer.NSEC3})
+		c.require(s.Changes.Delegations > 0, "changes.signed", "it signs a registry's zone, so it needs changes.delegations")
+	}
 	within(c, "changes.zipf", s.Changes.Zipf, 0, 100)
 	for i, b := range s.Changes.Bursts {
 		path := fmt.Sprintf("changes.bursts[%d].", i)

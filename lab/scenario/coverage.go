@@ -8,6 +8,8 @@ import (
 const (
 	// Deadline is how soon the statement of a covered tick must be published.
 	Deadline = 3 * time.Second
+	// Regroup is how long the able replicas get, once they have become a minority, to go on without the rest.
+	Regroup = 5 * time.Second
 
 	recovery      = 3 * time.Second  // until a node counts again
 	crowdRecovery = 10 * time.Second // the same, when over a quarter of the witnesses start together
@@ -22,6 +24,8 @@ type Tick struct {
 	Covered bool
 	Able    int           // the fewest able witnesses from At to its deadline
 	Floor   time.Duration // the round trip from the leader to the threshold-th nearest able witness; 0 unless Covered
+	// Regrouped is [Regroup] after the able replicas last became a minority, up to At; 0 if they never have.
+	Regrouped time.Duration
 }
 
 // Ticks works out which ticks the promise of [Deadline] covers, from the strikes
@@ -35,10 +39,27 @@ func Ticks(s *Scenario, w *World, strikes []*Strike, leader func(at time.Duratio
 	unable := make([]bool, s.Nodes())
 	nearest := map[int][]int{} // by leader
 
+	majority := func(at time.Duration) bool {
+		_, replicas := countAble(s, absences, at, unable)
+		return replicas > s.Authorities/2
+	}
+	falls := func(at time.Duration) bool { return majority(at-1) && !majority(at) }
+	var regrouped time.Duration
+
 	ticks := make([]Tick, s.Due())
 	for i := range ticks {
 		at := time.Duration(i+1) * s.Interval.D()
 		tick := Tick{At: at, Covered: true, Able: s.Witnesses}
+		for _, a := range absences {
+			switch {
+			case a.From <= at-s.Interval.D() && i > 0, a.From >= at+Deadline, !falls(a.From):
+			case a.From <= at:
+				regrouped = max(regrouped, a.From+Regroup)
+			default:
+				tick.Covered = false
+			}
+		}
+		tick.Regrouped = regrouped
 		absences = slices.DeleteFunc(absences, func(a *absence) bool { return a.over(at) })
 
 		// The able become fewer only when an absence begins. The tick itself is
@@ -55,7 +76,8 @@ func Ticks(s *Scenario, w *World, strikes []*Strike, leader func(at time.Duratio
 		for _, instant := range append(instants, at) {
 			witnesses, replicas := countAble(s, absences, instant, unable)
 			tick.Able = min(tick.Able, witnesses)
-			tick.Covered = tick.Covered && witnesses >= need && replicas > s.Authorities/2
+			enough := replicas > s.Authorities/2 || s.ReplicasNeeded == 1 && replicas > 0 && instant >= regrouped
+			tick.Covered = tick.Covered && witnesses >= need && enough
 		}
 
 		if tick.Covered {

@@ -16,7 +16,11 @@ func (stage) Relays() []int { return []int{7, 3, 9, 7} }
 
 func play(t *testing.T, faults ...string) (*World, []*Strike, []Tick) {
 	t.Helper()
-	s := mustParse(t, `"network": {"rtt": "cities"}, "faults": [{`+strings.Join(faults, "}, {")+`}]`)
+	return direct(t, mustParse(t, `"network": {"rtt": "cities"}, "faults": [{`+strings.Join(faults, "}, {")+`}]`))
+}
+
+func direct(t *testing.T, s *Scenario) (*World, []*Strike, []Tick) {
+	t.Helper()
 	w, err := NewWorld(s, "")
 	if err != nil {
 		t.Fatal(err)
@@ -120,5 +124,35 @@ func TestFloor(t *testing.T) {
 	slices.Sort(trips)
 	if before, after := ticks[48].Floor, ticks[49].Floor; before != trips[69] || after != trips[94] {
 		t.Errorf("the floor went from %v to %v, want from %v to %v", before, after, trips[69], trips[94])
+	}
+}
+
+func TestCoverageWithOneReplicaNeeded(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		faults  []string
+		outages [][2]int // the first and last ticks of each
+	}{
+		{"one dies", []string{fault(10, 0, "kill", "leader", 1)}, nil},
+		{"two die", []string{fault(10.1, 40, "kill", "authorities", 2)}, [][2]int{{8, 15}}},
+		{"on a tick", []string{fault(10, 40, "kill", "authorities", 2)}, [][2]int{{8, 14}}},
+		{"at time 0", []string{fault(0, 0, "kill", "authorities", 2)}, [][2]int{{1, 4}}},
+		{"in turn", []string{fault(10, 0, "kill", "leader", 1), fault(20, 0, "cut", "authorities", 1)}, [][2]int{{18, 24}}},
+		{"a majority is back sooner", []string{fault(10, 10.5, "pause", "authorities", 2)}, [][2]int{{8, 13}}},
+		{"twice", []string{fault(10, 20, "kill", "authorities", 2), fault(30, 40, "kill", "authorities", 2)}, [][2]int{{8, 14}, {28, 34}}},
+		{"again before they count", []string{fault(10, 20, "kill", "authorities", 2), fault(22, 40, "kill", "authorities", 2)}, [][2]int{{8, 14}}},
+		{"the last goes too", []string{fault(10, 0, "kill", "authorities", 2), fault(30, 31, "kill", "authorities", 1)}, [][2]int{{8, 14}, {28, 33}}},
+		{"two are wiped", []string{fault(10, 20, "wipe", "authorities", 2)}, [][2]int{{8, 14}}},
+	} {
+		s := mustParse(t, `"replicas_needed": 1, "faults": [{`+strings.Join(c.faults, "}, {")+`}]`)
+		if s.MayRebuild() {
+			t.Errorf("%s: the lab would allow a rebuild", c.name)
+		}
+		_, _, ticks := direct(t, s)
+		for i, tick := range ticks {
+			if out := slices.ContainsFunc(c.outages, func(o [2]int) bool { return o[0] <= i+1 && i+1 <= o[1] }); tick.Covered == out {
+				t.Errorf("%s: the tick at %v is covered: %v", c.name, tick.At, tick.Covered)
+			}
+		}
 	}
 }

@@ -154,9 +154,9 @@ func (d *Director) candidates(who Who, stage Stage) []int {
 	return nodes
 }
 
-// MayWipeMajority reports whether the faults could leave fewer than a majority of
-// the replicas their disks. The authority goes on then only if its operator allows it.
-func (s *Scenario) MayWipeMajority() bool {
+// MayRebuild reports whether the lab stands in for an operator who allows a rebuild. It does if the
+// faults could leave fewer than a majority of the replicas their disks, and the scenario needs a majority.
+func (s *Scenario) MayRebuild() bool {
 	wiped := 0
 	for _, e := range s.Timeline() {
 		if f := e.Strike.Fault; !e.Undo && f.Do == Wipe && f.Who.Pick == Leader {
@@ -165,5 +165,5 @@ func (s *Scenario) MayWipeMajority() bool {
 			wiped += *f.Who.Count
 		}
 	}
-	return 2*wiped >= s.Authorities
+	return s.ReplicasNeeded == 0 && 2*wiped >= s.Authorities
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/miekg/dns"
@@ -42,19 +43,21 @@ func registry(m maker, count int, data string) (*snapshot.Snapshot, string, erro
 			servers[i] = append(servers[i], []byte(child(fmt.Sprint("ns", n+1), provider)))
 		}
 	}
-	provider, edits := zipf(m.Rand, servers, providerZipf), m.top(child("a", child("root", example)))
-	for _, text := range names[:count] {
-		name, err := snapshot.ParseName(text + ".")
-		if err != nil {
-			return nil, "", fmt.Errorf("changes.delegations: %w", err)
+	provider, edits, z := zipf(m.Rand, servers, providerZipf), m.top(child("a", child("root", example))), snapshot.Empty()
+	for wave := range slices.Chunk(names[:count], 1<<17) { // edits take far more memory than the zone does
+		for _, text := range wave {
+			name, err := snapshot.ParseName(text + ".")
+			if err != nil {
+				return nil, "", fmt.Errorf("changes.delegations: %w", err)
+			}
+			edits = append(append(edits, replace(name, dns.TypeNS, provider()...)), m.perhapsDS(name)...)
 		}
-		edits = append(edits, replace(name, dns.TypeNS, provider()...))
-		if m.Float64() < signedShare {
-			edits = append(edits, replace(name, dns.TypeDS, m.noise(append(m.noise(nil, 2), dns.ECDSAP256SHA256, dns.SHA256), 32)))
+		if z, err = zone.Apply(z, edits); err != nil {
+			return nil, "", err
 		}
+		edits = edits[:0]
 	}
-	z, err := zone.Apply(snapshot.Empty(), edits)
-	return z, source, err
+	return z, source, nil
 }
 
 // realNames reads the data folder's list of domains. Without a folder there are none.

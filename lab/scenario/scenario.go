@@ -15,6 +15,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"halden.example/halden/lab/signer"
 )
 
 // A Scenario is a network, its traffic and its faults. See docs/lab.md.
@@ -33,6 +35,9 @@ type Scenario struct {
 	Readers     Readers `json:"readers"`
 	Faults      []Fault `json:"faults,omitempty"`
 
+	// ReplicasNeeded is 1 if one able replica must keep the log going, with no operator. If it is 0, a majority must.
+	ReplicasNeeded int `json:"replicas_needed,omitempty"`
+
 	dir string // of the file
 }
 
@@ -49,12 +54,16 @@ type Network struct {
 
 // Changes is the load on the authority's write API.
 type Changes struct {
-	PerSecond   float64 `json:"per_s"`
-	Zipf        float64 `json:"zipf"`
-	Zone        string  `json:"zone,omitempty"`        // the first zone's file
-	Delegations int     `json:"delegations,omitempty"` // or the number of names of a registry's zone, to be made up
-	Bursts      []Burst `json:"bursts,omitempty"`
+	PerSecond   float64      `json:"per_s"`
+	Zipf        float64      `json:"zipf"`
+	Zone        string       `json:"zone,omitempty"`        // the first zone's file
+	Delegations int          `json:"delegations,omitempty"` // or the number of names of a registry's zone, to be made up
+	Signed      signer.Chain `json:"signed,omitempty"`      // how that zone is signed, if it is
+	Bursts      []Burst      `json:"bursts,omitempty"`
 }
+
+// Signed reports whether the zone has true signatures. Only then is the gate's policy on: in other zones they are noise.
+func (s *Scenario) Signed() bool { return s.Changes.Signed != "" }
 
 // A Burst is one atomic batch. It changes a number of delegations or, with
 // Resign, replaces every signature in the zone, as the daily re-signing does.

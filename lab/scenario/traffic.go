@@ -17,10 +17,14 @@ import (
 
 // A Submission is one change for the authority.
 type Submission struct {
-	At    time.Duration
-	Key   string // its idempotency key
-	Edits []snapshot.Edit
-	Burst bool
+	At     time.Duration
+	Key    string // its idempotency key
+	Edits  []snapshot.Edit
+	Burst  bool
+	Marker bool
+
+	resign bool  // it is a signed zone's re-signing
+	after  []int // the earlier submissions on which it builds: see [Outbox]
 }
 
 // Bytes returns the change as a statement's payload will hold it.
@@ -45,6 +49,10 @@ type Traffic struct {
 	zone     *snapshot.Snapshot
 	top      snapshot.Name   // the zone's own name
 	names    []snapshot.Name // the most popular first; one in 20 is not in the first zone
+	absent   []snapshot.Name // those that are not
+	pinned   snapshot.Name   // in a signed zone, a delegation that never changes
+
+	submissions []Submission // nil until they are asked for
 }
 
 // NewTraffic returns the traffic of s, from its [Scenario.FirstZone].
@@ -57,13 +65,17 @@ func NewTraffic(s *Scenario, zone *snapshot.Snapshot) *Traffic {
 			t.names = append(t.names, name)
 		}
 	}
+	if s.Signed() {
+		t.pin()
+	}
 	want := len(t.names) + len(t.names)/20 + 1
 	for _, b := range s.Changes.Bursts {
 		want = max(want, b.Delegations)
 	}
-	for len(t.names) < want {
-		t.names = append(t.names, child(fmt.Sprintf("new%d", len(t.names)), t.top))
+	for i := len(t.names); i < want; i++ {
+		t.absent = append(t.absent, child(fmt.Sprintf("new%d", i), t.top))
 	}
+	t.names = append(t.names, t.absent...)
 	s.rand(zoneStream).Shuffle(len(t.names), func(i, j int) { t.names[i], t.names[j] = t.names[j], t.names[i] })
 	return t
 }
@@ -74,12 +86,18 @@ func hasType(records []snapshot.Record, kind uint16) bool {
 
 // Submissions lists the markers, the changes and the bursts, in order.
 func (t *Traffic) Submissions() []Submission {
-	s, m := t.scenario, maker{t.scenario.rand(changeStream)}
+	if t.submissions != nil {
+		return t.submissions
+	}
+	s, m := t.scenario, maker{t.scenario.rand(changeStream), t.scenario.Signed()}
 	var all []Submission
 	for i := range s.Due() {
 		edit := replace(child(Marker(i), t.top), dns.TypeNS, []byte(child("invalid", apex)))
+		if s.Signed() {
+			edit = replace(child(Marker(i), t.pinned), dns.TypeA, []byte{192, 0, 2, 1})
+		}
 		at := time.Duration(i+1)*s.Interval.D() - s.Interval.D()/2
-		all = append(all, Submission{At: at, Key: Marker(i), Edits: []snapshot.Edit{edit}})
+		all = append(all, Submission{At: at, Key: Marker(i), Edits: []snapshot.Edit{edit}, Marker: true})
 	}
 	draw, present := zipf(m.Rand, t.names, s.Changes.Zipf), map[snapshot.Name]bool{}
 	for at := range arrivals(m.Rand, s.Changes.PerSecond, s.Duration.D()) {
@@ -91,10 +109,15 @@ func (t *Traffic) Submissions() []Submission {
 	}
 	for i, b := range s.Changes.Bursts {
 		if b.At <= s.Duration {
-			all = append(all, Submission{At: b.At.D(), Key: fmt.Sprintf("burst-%d", i), Edits: t.burst(m, b), Burst: true})
+			all = append(all, Submission{At: b.At.D(), Key: fmt.Sprintf("burst-%d", i), Edits: t.burst(m, b), Burst: true, resign: b.Resign && s.Signed()})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b Submission) int { return cmp.Compare(a.At, b.At) })
+	if s.Signed() {
+		t.sign(all)
+		order(all)
+	}
+	t.submissions = all
 	return all
 }
 
@@ -121,12 +144,12 @@ func (m maker) change(name snapshot.Name, present map[snapshot.Name]bool) []snap
 }
 
 // burst moves delegations to new operators, with new servers and keys, or signs
-// the first zone anew.
+// the first zone anew with noise.
 func (t *Traffic) burst(m maker, b Burst) (edits []snapshot.Edit) {
 	for _, i := range m.Perm(len(t.names))[:b.Delegations] {
 		edits = append(append(edits, m.newServers(t.names[i])...), m.newKey(t.names[i])...)
 	}
-	if b.Resign {
+	if b.Resign && !m.signed {
 		for name, records := range t.zone.All() {
 			for _, r := range records {
 				if r.Type == dns.TypeRRSIG {

@@ -12,6 +12,7 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/lab/signer"
 	"halden.example/halden/snapshot"
 )
 
@@ -26,11 +27,25 @@ const (
 // from: a registry's with the scenario's number of delegations, else the scenario's
 // own file, else the newest in data/root-zone, else, if data is empty, one made up
 // to be like the root.
-func (s *Scenario) FirstZone(data string) (z *snapshot.Snapshot, source string, err error) {
+func (s *Scenario) FirstZone(data string) (*snapshot.Snapshot, string, error) {
+	if err := checkFirstZone(int64(s.Changes.Delegations) * leastBytes[s.Changes.Signed]); err != nil {
+		return nil, "", err
+	}
+	z, source, err := s.plainZone(data)
+	if err != nil {
+		return nil, "", err
+	}
+	if s.Signed() {
+		z, source = signer.Sign(s.Changes.Signed, s.Seed, z), fmt.Sprint(source, ", signed with ", s.Changes.Signed)
+	}
+	return z, source, checkFirstZone(int64(len(zone.FirstChanges(z))))
+}
+
+func (s *Scenario) plainZone(data string) (z *snapshot.Snapshot, source string, err error) {
 	var paths []string
 	switch name := cmp.Or(s.Changes.Zone, s.Zone); {
 	case s.Changes.Delegations > 0:
-		return registry(maker{s.rand(zoneStream)}, s.Changes.Delegations, data)
+		return registry(maker{Rand: s.rand(zoneStream)}, s.Changes.Delegations, data)
 	case name != "":
 		paths = []string{filepath.Join(data, name), filepath.Join(data, "root-zone", name), filepath.Join(s.dir, name), name}
 		paths = slices.DeleteFunc(paths, func(path string) bool { _, err := os.Stat(path); return err != nil })
@@ -44,7 +59,7 @@ func (s *Scenario) FirstZone(data string) (z *snapshot.Snapshot, source string, 
 		}
 		slices.Reverse(paths)
 	default:
-		z, err = rootLike(maker{s.rand(zoneStream)})
+		z, err = rootLike(maker{Rand: s.rand(zoneStream)})
 		return z, "the built-in root-like zone", err
 	}
 	z, err = zone.LoadFile(paths[0])
@@ -76,7 +91,10 @@ func (m maker) top(server snapshot.Name) []snapshot.Edit {
 }
 
 // A maker makes up records of realistic sizes.
-type maker struct{ *rand.Rand }
+type maker struct {
+	*rand.Rand
+	signed bool // a signer will add true links and signatures, so none are made up
+}
 
 func (m maker) noise(prefix []byte, n int) []byte {
 	for range n {
@@ -114,6 +132,9 @@ func servers(name snapshot.Name) (all []snapshot.Name) {
 }
 
 func (m maker) delegation(name snapshot.Name) []snapshot.Edit {
+	if m.signed {
+		return append(m.newServers(name), m.perhapsDS(name)...)
+	}
 	// The types are NS, DS, RRSIG and NSEC.
 	nsec := append([]byte(child(m.label(), apex)), 0, 6, 0x20, 0, 0, 0, 0, 0x13)
 	return slices.Concat(m.newServers(name), m.newKey(name),
@@ -137,8 +158,22 @@ func (m maker) glue(server snapshot.Name) []snapshot.Edit {
 }
 
 func (m maker) newKey(name snapshot.Name) []snapshot.Edit {
-	ds := m.noise(append(m.noise(nil, 2), dns.RSASHA256, dns.SHA256), 32)
-	return []snapshot.Edit{replace(name, dns.TypeDS, ds), m.signature(name, dns.TypeDS)}
+	if m.signed {
+		return []snapshot.Edit{m.ds(name, dns.ECDSAP256SHA256)}
+	}
+	return []snapshot.Edit{m.ds(name, dns.RSASHA256), m.signature(name, dns.TypeDS)}
+}
+
+// perhapsDS gives a registry's share of the names a DS record.
+func (m maker) perhapsDS(name snapshot.Name) []snapshot.Edit {
+	if m.Float64() >= signedShare {
+		return nil
+	}
+	return []snapshot.Edit{m.ds(name, dns.ECDSAP256SHA256)}
+}
+
+func (m maker) ds(name snapshot.Name, algorithm byte) snapshot.Edit {
+	return replace(name, dns.TypeDS, m.noise(append(m.noise(nil, 2), algorithm, dns.SHA256), 32))
 }
 
 // signature makes an RRSIG as long as one by the root's 2,048-bit RSA key.

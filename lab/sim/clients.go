@@ -36,16 +36,26 @@ type clients struct {
 	resend int // counts the times that acknowledgements were declared void
 	// awaited has the changes that are not in the log yet, and when each was sent.
 	awaited map[[16]byte]time.Duration
+	outbox  *scenario.Outbox
 	fulls   map[*node]*fullsSeen // by replica
 }
 
 func (c *clients) schedule() {
 	s := c.scenario
-	traffic := scenario.NewTraffic(s, c.names)
-	for _, change := range traffic.Submissions() {
+	traffic := c.traffic
+	if traffic == nil {
+		traffic = scenario.NewTraffic(s, c.names)
+	}
+	c.outbox = scenario.NewOutbox(traffic.Submissions())
+	for i, change := range traffic.Submissions() {
 		c.at(c.zero+change.At, func() {
-			if change.At <= s.Duration.D() {
-				c.submit(change)
+			if change.At > s.Duration.D() {
+				return
+			}
+			if r := c.outbox.Due(i); r != nil {
+				c.send(r, false)
+			} else {
+				c.recorder.Submit(history.Submission{Key: change.Key, Due: unix(c.now), Burst: change.Burst, Held: true})
 			}
 		})
 	}
@@ -66,10 +76,14 @@ func (c *clients) schedule() {
 	})
 }
 
-// submit sends a change to one replica after another until one has taken it, and then more slowly until it is confirmed.
-func (c *clients) submit(s scenario.Submission) {
-	record := history.Submission{Key: s.Key, Change: s.Bytes(), Sent: unix(c.now), Burst: s.Burst}
+// send sends a change to one replica after another until one has taken it, and then more slowly until it is confirmed.
+func (c *clients) send(s *scenario.Request, held bool) {
+	record := history.Submission{Key: s.Key, Change: s.Bytes(), Sent: unix(c.now), Burst: s.Burst, Held: held}
+	if held {
+		record.Due = unix(c.zero + s.At)
+	}
 	c.recorder.Submit(record)
+	c.recorder.Sent(s.Key, record.Change, record.Sent, s.Riders)
 	change := snapshot.Change{ID: snapshot.ChangeID(s.Key), Edits: s.Edits}
 	c.awaited[change.ID] = c.now
 	turn, ackedIn := c.rand.IntN(len(c.replicas)), -1
@@ -110,6 +124,11 @@ func (c *clients) submit(s scenario.Submission) {
 					record.Number, _ = r.Receipt(change.ID)
 					ackedIn = c.resend
 					c.recorder.Submit(record)
+					for _, next := range c.outbox.Confirmed(s) {
+						c.at(n.time()+c.places.RoundTrip(n.id, c.scenario.Witnesses), func() { c.send(next, true) })
+					}
+				} else if errors.Is(err, authority.ErrInvalid) && c.scenario.Signed() {
+					c.recorder.Refused(s.Key, err.Error())
 				}
 			})
 		})

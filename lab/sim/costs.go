@@ -86,7 +86,10 @@ func (n *node) wait(d time.Duration) {
 }
 
 // A job adds up what some work in the background takes.
-type job struct{ cpu, waits time.Duration }
+type job struct {
+	cpu, waits time.Duration
+	shared     []byte // the last bytes that it shared
+}
 
 // A folder is a node's disk as its machine sees it.
 type folder struct {
@@ -99,7 +102,9 @@ type folder struct {
 func (f folder) Background(work func()) *disk.Job {
 	n, took, handle := f.n, new(job), new(disk.Job)
 	n.job = took
-	work()
+	if work(); n.isReplica() && n.world.scenario.Signed() {
+		n.chargeVerifier(work)
+	}
 	n.job = nil
 	ends := n.time() + took.cpu
 	if !n.isReplica() {

@@ -142,7 +142,7 @@ func (w *world) undo(s *scenario.Strike) {
 // witnesses, in a scenario that can wipe a majority of its replicas.
 func (w *world) mayRebuild() bool {
 	if w.storm == nil {
-		return w.scenario.MayWipeMajority() // as in a real run
+		return w.scenario.MayRebuild() // as in a real run
 	}
 	return slices.ContainsFunc(w.scenario.Faults, func(f scenario.Fault) bool {
 		return f.Do == scenario.Wipe && f.Who.Pick == scenario.Authorities && (f.Who.Count == nil || 2**f.Who.Count > len(w.replicas))

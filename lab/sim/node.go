@@ -19,6 +19,7 @@ import (
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/liar"
 	"halden.example/halden/lab/report"
+	"halden.example/halden/snapshot"
 )
 
 // A server is what witnesses and replicas have in common.
@@ -45,8 +46,9 @@ type node struct {
 	boot    int // counts starts and stops
 	server  server
 	liar    *liar.Liar
-	machine core.Machine // server, wrapped by liar
-	offered uint64       // the head that clients have been told of
+	machine core.Machine       // server, wrapped by liar
+	offered uint64             // the head that clients have been told of
+	watched *snapshot.Snapshot // the signed zone that a replica has last verified since it started
 
 	inbox   []event // calls and the messages of replicas, and during a turn its burst from the backlog
 	backlog backlog
@@ -164,7 +166,7 @@ func (n *node) assemble() (err error) {
 		n.instruct()
 		s, err = authority.New(n.liar.WrapEnv(env, n), authority.Config{
 			Roster: w.keys.Roster, FS: folder{n.disk, n}, Key: w.keys.Authority, Replicas: w.replicas,
-			Interval: w.scenario.Interval.D(), Rebuild: w.mayRebuild(), Policy: gate.Policy{Off: true},
+			Interval: w.scenario.Interval.D(), Rebuild: w.mayRebuild(), Policy: gate.Policy{Off: !w.scenario.Signed()},
 			Zone:   func() ([]byte, error) { return w.zone, nil },
 			Ledger: ledger.Config{SaveEvery: w.tuning.saveEvery}, LogSize: w.tuning.logSize,
 		})
@@ -206,7 +208,7 @@ func (n *node) stop(power bool) {
 	}
 	n.server, n.machine, n.liar, n.inbox, n.fuse, n.job = nil, nil, nil, nil, 0, nil
 	n.disk.OnWrite(nil)
-	n.disk.Keep = nil
+	n.disk.Keep, n.watched = nil, nil
 	if power {
 		n.disk.Crash(n.world.rand)
 		n.mirror = nil

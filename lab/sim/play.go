@@ -38,6 +38,10 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report,
 	if err != nil {
 		return nil, nil, err
 	}
+	traffic := scenario.NewTraffic(s, names)
+	if err := traffic.Check(); err != nil {
+		return nil, nil, err
+	}
 	first := zone.FirstChanges(names)
 	handedOut := new(disk.Memory)
 	if !o.SendZone {
@@ -47,7 +51,7 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report,
 	}
 	w := newWorld(plan{
 		scenario: s, places: places, keys: fakebls.NewNetwork(s.Witnesses, s.Threshold),
-		zone: first, handedOut: handedOut, names: names, trace: o.Trace, warmUp: 10,
+		zone: first, handedOut: handedOut, names: names, traffic: traffic, trace: o.Trace, warmUp: 10,
 		cores: make([]time.Duration, o.Cores),
 	})
 	w.every(0, 100*time.Millisecond, func() bool {

@@ -89,6 +89,9 @@ func (n *node) Share(data []byte) []byte {
 	if len(data) == 0 {
 		return data
 	}
+	if n.job != nil {
+		n.job.shared = data
+	}
 	return n.world.shared.bytes(data)
 }
 

@@ -49,6 +49,7 @@ type plan struct {
 	zone      []byte             // the first changes
 	handedOut *disk.Memory       // what each witness's folder starts with, or nil
 	names     *snapshot.Snapshot // from which the traffic is drawn
+	traffic   *scenario.Traffic  // nil unless it has been drawn already
 	trace     io.Writer
 	cores     []time.Duration // if witnesses share processors: until when each is taken
 

@@ -1,0 +1,75 @@
+package signer
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/sha256"
+	"encoding/asn1"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/snapshot"
+)
+
+var be = binary.BigEndian
+
+// Every signature is valid between these dates, which take in both the real one and the simulator's.
+var (
+	firstInception = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
+	expiry         = time.Date(2080, 1, 1, 0, 0, 0, 0, time.UTC)
+)
+
+// A key is the zone's only one. It follows from a seed, and so do its signatures (RFC 6979).
+type key struct {
+	private   *ecdsa.PrivateKey
+	dnskey    []byte // the data of its record
+	tag       uint16
+	inception time.Time // of the signatures that it makes now
+}
+
+func newKey(seed int64) key {
+	secret := sha256.Sum256(fmt.Append(nil, "the lab's zone key ", seed))
+	secret[0] &= 0x7f // below the curve's order
+	private := testnet.Must(ecdsa.ParseRawPrivateKey(elliptic.P256(), secret[:]))
+	public := testnet.Must(private.PublicKey.Bytes())[1:]
+	rr := dns.DNSKEY{Flags: dns.ZONE | dns.SEP, Protocol: 3, Algorithm: dns.ECDSAP256SHA256, PublicKey: base64.StdEncoding.EncodeToString(public)}
+	data := slices.Concat(be.AppendUint16(nil, rr.Flags), []byte{rr.Protocol, rr.Algorithm}, public)
+	return key{private, data, rr.KeyTag(), firstInception}
+}
+
+// sign returns the edit that gives an RRset its signature (RFC 4034, section 3.1.8.1). Names in its data must be in lower case.
+func (k key) sign(rrset snapshot.Edit) snapshot.Edit {
+	ttl, labels := rrset.Records[0].TTL, byte(0)
+	for name := rrset.Name; name != root; name = name.Parent() {
+		labels++
+	}
+	data := append(be.AppendUint16(make([]byte, 0, 83), rrset.Type), dns.ECDSAP256SHA256, labels)
+	for _, v := range []uint32{ttl, uint32(expiry.Unix()), uint32(k.inception.Unix())} {
+		data = be.AppendUint32(data, v)
+	}
+	data = append(be.AppendUint16(data, k.tag), root...)
+
+	signed := slices.Clone(data)
+	for _, r := range slices.SortedFunc(slices.Values(rrset.Records), func(a, b snapshot.Record) int { return bytes.Compare(a.Data, b.Data) }) {
+		signed = be.AppendUint16(be.AppendUint16(append(signed, rrset.Name...), r.Type), dns.ClassINET)
+		signed = append(be.AppendUint16(be.AppendUint32(signed, ttl), uint16(len(r.Data))), r.Data...)
+	}
+	digest := sha256.Sum256(signed)
+	var signature struct{ R, S *big.Int }
+	testnet.Must(asn1.Unmarshal(testnet.Must(k.private.Sign(nil, digest[:], crypto.SHA256)), &signature))
+	for _, half := range []*big.Int{signature.R, signature.S} {
+		data = append(data, half.FillBytes(make([]byte, 32))...)
+	}
+	e := replace(rrset.Name, dns.TypeRRSIG, data)
+	e.Covers, e.Records[0].TTL = rrset.Type, ttl
+	return e
+}
