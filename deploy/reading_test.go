@@ -93,7 +93,7 @@ var (
 	// refusedOnPurpose matches a record and Halden's error, for what docs/zones.md lists as refused though BIND takes it.
 	refusedOnPurpose = regexp.MustCompile(strings.Join([]string{
 		`@ stands for no name`,
-		`^((APL|NXT [ ()]*(\\.|\S)+|SSHFP [ ()]*\d+ [ ()]*\d+)[ ()]*(;| =>)|URI .*""|\w+ [ ()]*\\# [ ()]*0).*missing or malformed`, // no witness would sign it
+		`^((NXT [ ()]*(\\.|\S)+|SSHFP [ ()]*\d+ [ ()]*\d+)[ ()]*(;| =>)|URI .*"").*missing or malformed`, // no witness would sign it
 		`^(RR)?SIG [ ()]*(TYPE)?0+ `,
 		`KEY record: .* is not a flag of a key`, `WKS record: "[^"]*[^\d"][^"]*" is not a number`,
 		`KEY record: "\d+[A-F]\w*" is not a number`, `(EUI48|EUI64|NID|L64) record: "[^"]{16,}" is not`, `TXT record: "\d{10,}" is not a number`,

@@ -88,13 +88,23 @@ func drawRecords(seed uint64, each int) (edits []snapshot.Edit) {
 			types = append(types, rrtype)
 		}
 	}
+	add := func(rrtype uint16, data string) bool {
+		r := snapshot.Record{Type: rrtype, TTL: 60, Data: []byte(data)}
+		if r.Check() != nil {
+			return false
+		}
+		name := must(snapshot.ParseName(fmt.Sprintf("%032d.z0.", len(edits)))) // which an NSEC3 record may have too
+		edits = append(edits, snapshot.Edit{Op: snapshot.Add, Name: name, Records: []snapshot.Record{r}})
+		return true
+	}
 	for _, rrtype := range append(types, slices.Repeat([]uint16{dns.TypeNAPTR, dns.TypeHTTPS}, 20)...) {
 		for try, found := 0, 0; try < 50*each && found < each; try++ {
-			if r := (snapshot.Record{Type: rrtype, TTL: 60, Data: []byte(d.data(rrtype))}); r.Check() == nil {
+			if add(rrtype, d.data(rrtype)) {
 				found++
-				name := must(snapshot.ParseName(fmt.Sprintf("%032d.z0.", len(edits)))) // which an NSEC3 record may have too
-				edits = append(edits, snapshot.Edit{Op: snapshot.Add, Name: name, Records: []snapshot.Record{r}})
 			}
+		}
+		if rrtype != dns.TypeNULL { // only Knot refuses that, so it is among the shapes
+			add(rrtype, "")
 		}
 	}
 	return edits
@@ -149,6 +159,7 @@ func drawShapes() (zones []*snapshot.Snapshot) {
 		"a.@ NS x. | b.a.@ NS x.", "a.@ NS ns.a.@", "a.@ NS X. | a.@ NS x.", "a.@ CNAME a.@", "a.@ DNAME b.a.@", "a.@ CNAME x. | a.@ KEY 256 3 13 AAAA",
 		"00.@ NSEC3 1 0 0 - HASH A", "01.@ NSEC3 1 0 0 - HASH A", "@ NSEC3PARAM 0 0 0 -", "@ NSEC3PARAM 2 0 0 -", "a.@ NSEC3PARAM 2 0 0 -",
 		"@ NSEC3PARAM 1 1 5000 -", "@ NSEC3PARAM 1 0 0 - | @ NSEC3PARAM 1 0 1 aa", `a.@ TYPE46 \# 20 00000d020000003c000000020000000100010000`,
+		`a.@ NULL \# 0`,
 	}
 	for _, r := range []string{
 		"A 192.0.2.1", "NS x.", "DNAME x.", "MX 1 m_x.@", "DS 0 0 0 00", "NSEC @ A", "NSEC3 1 0 0 - HASH A", "NSEC3PARAM 1 0 0 -",

@@ -38,10 +38,13 @@ func TestTheFormOfRecords(t *testing.T) {
 			}
 		}
 	}
-	for _, r := range []Record{{65280, 60, nil}, {1, 1 << 31, []byte{192, 0, 2, 1}}} {
+	for _, r := range []Record{{1, 60, nil}, {16, 60, nil}, {1, 1 << 31, []byte{192, 0, 2, 1}}} {
 		if r.Check() == nil {
 			t.Errorf("%v passes", r)
 		}
+	}
+	if err := (Record{65280, 60, nil}).Check(); err != nil {
+		t.Errorf("an opaque record without data: %v", err)
 	}
 }
 

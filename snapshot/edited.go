@@ -9,11 +9,16 @@ func EditedNames(changes []byte, visit func(name []byte, op Op)) error {
 }
 
 // Adds reports whether a list of changes adds a record of one of the types.
-func Adds(changes []byte, types ...uint16) (found bool) {
+func Adds(changes []byte, types ...uint16) bool {
+	return AddsFunc(changes, func(r Record) bool { return slices.Contains(types, r.Type) })
+}
+
+// AddsFunc reports whether a list of changes adds a record that is wanted.
+func AddsFunc(changes []byte, wanted func(Record) bool) (found bool) {
 	scanChanges(changes, func([16]byte) {}, func(e rawEdit, _, _ int) { // what is malformed adds nothing
 		for records := e.records; len(records) > 0 && e.op != Remove; {
 			r, size := nextRecord(records)
-			found, records = found || slices.Contains(types, r.Type), records[size:]
+			found, records = found || wanted(r), records[size:]
 		}
 	})
 	return found

@@ -168,10 +168,10 @@ func (r Record) Check() error {
 		return errTTL
 	case len(r.Data) > MaxData:
 		return errLarge
-	case len(r.Data) == 0:
-		return errData
 	case int(r.Type) >= len(layouts) || layouts[r.Type] == nil:
 		return nil
+	case len(r.Data) == 0:
+		return errData
 	}
 	rest := r.Data
 	for _, f := range layouts[r.Type] {

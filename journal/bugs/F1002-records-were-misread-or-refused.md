@@ -4,6 +4,6 @@
 
 **Cause.** The DNS library read the text.
 
-**Fix.** [A parser of our own](../reading-records-as-bind-does.md). A record with no data at all is still refused, since no witness signs one.
+**Fix.** [A parser of our own](../reading-records-as-bind-does.md). Records with no data at all are [F1250](F1250-records-without-data.md).
 
 **Tests.** `TestGeneratedRecordsAreReadAsBINDReadsThem`.

@@ -453,3 +453,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1165](F1165-uncacheable-answers-pass-one-at-a-time.md) | the cache passes answers that it may not keep to one reader at a time | **open** |
 | [F1230](F1230-the-lab-blamed-a-replica-for-its-own-burst.md) | the simulator blamed a replica for a burst that was too large | fixed |
 | [F1231](F1231-the-lab-grew-with-its-backlog.md) | the lab grew to 18 GiB at 6,000 changes a second | fixed |
+| [F1250](F1250-records-without-data.md) | a valid record without data stopped the zone | fixed |

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/x509"
 	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/miekg/dns"
 	"golang.org/x/crypto/cryptobyte"
@@ -67,8 +69,14 @@ var layouts = map[uint16][]part{
 	dns.TypeDLV:      {likeDS},
 }
 
+// formless lists the types that have a name, and whose data may be empty, as that of an unknown type may.
+var formless = []uint16{dns.TypeNULL, dns.TypeAPL, dns.TypeUINFO, dns.TypeUID, dns.TypeGID, dns.TypeUNSPEC, dns.TypeReserved}
+
 // serversRead reports whether DNS servers can read the data of a record that has passed its own Check.
 func serversRead(r snapshot.Record) bool {
+	if len(r.Data) == 0 {
+		return slices.Contains(formless, r.Type) || strings.HasPrefix(formatType(r.Type), "TYPE")
+	}
 	parts := layouts[r.Type]
 	return parts == nil || consistsOf(r.Data, parts...)
 }

@@ -78,6 +78,8 @@ func mixture(records []snapshot.Record) string {
 		return "a DNAME record beside NS records"
 	case apex && has(records[parameters+1:], dns.TypeNSEC3PARAM):
 		return "two NSEC3PARAM records"
+	case slices.ContainsFunc(records, func(r snapshot.Record) bool { return r.Type == dns.TypeNULL && len(r.Data) == 0 }):
+		return "a NULL record without data"
 	}
 	return ""
 }

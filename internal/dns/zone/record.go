@@ -57,6 +57,9 @@ func RR(name snapshot.Name, r snapshot.Record) (dns.RR, error) {
 	if err := r.Check(); err != nil {
 		return nil, fmt.Errorf("bad %v record of %v: %w", dns.Type(r.Type), name, err)
 	}
+	if len(r.Data) == 0 && serversRead(r) {
+		return Opaque(name, r), nil
+	}
 	rr, _, err := dns.UnpackRRWithHeader(header(name, r), r.Data, 0)
 	if err != nil {
 		return nil, fmt.Errorf("bad %v record of %v: %w", dns.Type(r.Type), name, err)

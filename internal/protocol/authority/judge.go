@@ -30,6 +30,11 @@ func (r gated) State() *fsm.State { return r.state }
 
 func (r gated) Watch() *gate.Watch { return &r.dnssec.watch }
 
+// emptyRecordsVersion is the first version of the protocol whose witnesses sign a record without data.
+const emptyRecordsVersion = 7
+
+func (r gated) SignsEmptyRecords() bool { return r.version.InUse() >= emptyRecordsVersion }
+
 func (r gated) Decided(c *fsm.Change) bool {
 	_, _, known := r.receipt(c.ID)
 	return known || r.binds(r.memory.refused[c.Attempt()], c.AsOf) || r.inOutage() && r.leading.withheld[c.Attempt()]

@@ -26,15 +26,16 @@ type state struct {
 
 // An examination is all of a verdict that takes time: one change, tried on one state.
 type examination struct {
-	policy   Policy             // off, if the change is forced
-	base     *snapshot.Snapshot // the zone before the change
-	tried    *snapshot.Prepared // the change, applied to base
-	weight   int                // the bytes of the records that it touches
-	lost     losses             // by the zone
-	settled  []byte             // the change with the TTLs that it left open, or nil if it goes into the log as it came
-	verified *zone.Verified     // the result, if its signatures have passed
-	validAt  time.Time          // its inception, if that is still to come
-	err      error              // the reason to refuse it, or nil
+	policy    Policy             // off, if the change is forced
+	base      *snapshot.Snapshot // the zone before the change
+	tried     *snapshot.Prepared // the change, applied to base
+	weight    int                // the bytes of the records that it touches
+	lost      losses             // by the zone
+	addsEmpty bool               // it adds a record without data
+	settled   []byte             // the change with the TTLs that it left open, or nil if it goes into the log as it came
+	verified  *zone.Verified     // the result, if its signatures have passed
+	validAt   time.Time          // its inception, if that is still to come
+	err       error              // the reason to refuse it, or nil
 }
 
 // quickWeight is the most that a change may take and touch to be examined while the
@@ -81,6 +82,7 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 	if x.tried, err = work.Prepare(x.base, data); err != nil {
 		return fmt.Errorf("%w: send it in smaller changes", err)
 	}
+	x.addsEmpty = snapshot.AddsFunc(data, func(r snapshot.Record) bool { return len(r.Data) == 0 })
 	next := x.tried.Result()
 	if x.lost, err = x.policy.checkNames(x.base, next); err != nil || x.policy.Off {
 		return err

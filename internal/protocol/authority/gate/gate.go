@@ -39,6 +39,8 @@ type Log interface {
 	Decided(c *fsm.Change) bool
 	// Watch returns that of the replica.
 	Watch() *Watch
+	// SignsEmptyRecords reports whether enough witnesses sign a record without data. Until then a change that adds one must wait.
+	SignsEmptyRecords() bool
 	// MayFollow reports whether a change may make next of old now. If not, it must wait.
 	MayFollow(old, next *snapshot.Snapshot) bool
 }
@@ -69,6 +71,7 @@ type Gate struct {
 	offered    map[[16]byte]*fsm.Change // those, and the one in the background, by ID
 	proposed   map[[16]byte]bool        // the IDs of the changes and refusals that are in the log, until they are applied
 	lastForced [16]byte                 // the ID of the last forced change that it took
+	quietUntil time.Time                // it does not log again before then that a change waits for an upgrade
 
 	job     *disk.Job // nil unless there is work in the background
 	finish  func()    // takes over its result
@@ -258,6 +261,13 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 	if err != nil {
 		if g.log.Propose(fsm.NewRefuse(w.Change, err)) {
 			g.proposed[w.ID] = true
+		}
+		return
+	}
+	if x.addsEmpty && !g.log.SignsEmptyRecords() {
+		if now := g.env.Clock.Now(); now.After(g.quietUntil) {
+			g.quietUntil = now.Add(time.Minute)
+			g.env.Log.Warn(`a change that adds a record without data waits for version 7 of the protocol: "halden status" says who must upgrade`)
 		}
 		return
 	}

@@ -133,6 +133,8 @@ func TestTheZoneStaysWithinItsBoundInWhicheverOrderChangesArePublished(t *testin
 	b.want(t, "no too much", "room", "fits later")
 }
 
+func (b *bench) SignsEmptyRecords() bool { return true }
+
 func (b *bench) MayFollow(_, _ *snapshot.Snapshot) bool { return true }
 
 func (b *bench) Decided(c *fsm.Change) bool {
