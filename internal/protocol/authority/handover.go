@@ -254,8 +254,10 @@ func (r *Replica) admit() {
 	r.env.Net.Admit(slices.DeleteFunc([]*cosign.Roster{later, r.head.Roster, r.next, r.retired}, func(o *cosign.Roster) bool { return o == nil })...)
 }
 
-// handedOver is called when the ledger has passed from old to another roster.
+// handedOver is called when the ledger has passed from old to another roster. It syncs that, or after
+// a power cut the replica would wait for the witnesses of old, which may have been stopped.
 func (r *Replica) handedOver(old *cosign.Roster, certificate []byte) {
+	r.syncLedger()
 	r.env.Log.Info("the roster has changed", "generation", r.head.Roster.Generation, "number", r.head.Number)
 	r.rosters = rosters{retired: old, retiredAt: r.now}
 	if r.admit(); r.leading != nil {

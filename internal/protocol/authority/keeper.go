@@ -11,11 +11,17 @@ import (
 )
 
 // The witnesses that retire may be the last with the log's history, and newcomers can fetch it only from nodes that stay.
-// So a handover needs a replica that has all of it and no limits, or an operator's order to do without.
+// So a handover needs a replica that has all of it and no limits. The replicas' disks may all be lost, so it also waits while
+// the next witnesses fetch it. No time-out ends either wait, but an operator's order does.
 
 func (r *Replica) historyMayChangeHands() bool {
+	have, needed := r.directory.Heirs(r.next)
+	return r.state.HistoryAbandoned || r.someReplicaKeepsAll() && have >= needed
+}
+
+func (r *Replica) someReplicaKeepsAll() bool {
 	all := r.histories("")
-	return r.state.HistoryAbandoned || slices.ContainsFunc(r.replicas(), func(p core.Peer) bool {
+	return slices.ContainsFunc(r.replicas(), func(p core.Peer) bool {
 		h, inTouch := all[p]
 		return inTouch && h.KeepsAll() && h.Missing == 0
 	})
@@ -51,8 +57,8 @@ func (r *Replica) AbandonHistory(roster cosign.Hash, done func(error)) {
 		entry: func(revision uint64) fsm.Entry { return &fsm.AbandonHistory{Revision: revision, Roster: roster} },
 		judge: func() error {
 			switch p := r.state.Proposed; {
-			case r.head.Roster.ID() == roster:
-				return nil
+			case r.head.Roster.ID() == roster && (p == nil || p.From != roster):
+				return nil // a repeat, after the handover
 			case r.anyRunsVersion6():
 				return fmt.Errorf("%w: a replica of version 6 could not read that order: first upgrade every replica", ErrConflict)
 			case p != nil && p.Roster == roster:

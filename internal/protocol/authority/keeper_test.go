@@ -27,9 +27,21 @@ func (n *network) withholdHistory() {
 	}
 }
 
-// waitsForHistory expects no handover in a minute, and a status that gives that reason alone.
+// witnessesBoast has every witness say that it has the whole history.
+func (n *network) witnessesBoast() {
+	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if hello, ok := m.(*wire.Hello); ok {
+			lie := *hello
+			lie.WholeTo, m = hello.Head, &lie
+		}
+		return n.path(from, to, m)
+	}
+}
+
+// waitsForHistory expects no handover in a minute, whatever the witnesses say from now on, and a status that gives that reason alone.
 func (n *network) waitsForHistory(because string) {
 	n.t.Helper()
+	n.witnessesBoast()
 	n.publishes(60, 2*time.Minute)
 	o := n.leader().Status().Handover
 	if n.hasHandedOver() || len(o.WaitsFor) != 1 || !strings.Contains(o.Advice, because) || !strings.Contains(o.Advice, "abandon-history") {
@@ -49,9 +61,7 @@ func (n *network) newcomersInherit(next *testnet.Network) {
 	n.await(2*time.Minute, "the handover", n.hasHandedOver)
 	n.publishes(2, 5*time.Second)
 	n.drop = nil
-	for i := range n.keys.Roster.Witnesses {
-		n.Kill(core.Witness(n.keys.Roster, i))
-	}
+	n.stopTheFirstRoster()
 	n.config.Later = next.Roster
 	n.kill(n.replicas...)
 	n.start(n.replicas...)
@@ -145,8 +155,10 @@ func TestAnOrderToAbandonTheHistoryHoldsForOneProposal(t *testing.T) {
 	long(t)
 	n := newNetwork(t, 3, withRealKeys, func(n *network) { n.limitReplicas(generous) })
 	next, r := n.proposeStrangers(), n.followers()[0]
-	if err := n.abandonHistory(r, cosign.Hash{1}); !errors.Is(err, authority.ErrConflict) {
-		t.Fatalf("for another roster it gives %v", err)
+	for which, id := range map[string]cosign.Hash{"an unknown roster": {1}, "the one in office": n.keys.Roster.ID()} {
+		if err := n.abandonHistory(r, id); !errors.Is(err, authority.ErrConflict) {
+			t.Fatalf("for %s it gives %v", which, err)
+		}
 	}
 	n.must(n.abandonHistory(r, next.Roster.ID()))
 	for _, roster := range []*cosign.Roster{nil, next.Roster} {

@@ -20,13 +20,15 @@ func (r *Replica) obstacles() (o Obstacles) {
 			o.WaitsFor = append(o.WaitsFor, fmt.Sprintf(format, args...))
 		}
 	}
-	if !r.historyMayChangeHands() {
+	if !r.state.HistoryAbandoned && !r.someReplicaKeepsAll() {
 		o.Advice = r.adviseOnHistory()
 	}
 	ready := r.directory.Ready(next)
 	waitsIf(!r.approved(), "approvals: it has %d of %d", len(r.state.Approvals), present.Threshold)
 	waitsIf(ready < next.Threshold, "the next roster's witnesses to run and catch up: %d of %d have", ready, next.Threshold)
 	waitsIf(o.Advice != "", "a replica that keeps the log's whole history")
+	have, needed := r.directory.Heirs(next)
+	waitsIf(!r.state.HistoryAbandoned && have < needed, `the next roster's witnesses to fetch the log's history (%d of %d have), or for "halden roster abandon-history"`, have, needed)
 	if r.leading != nil && r.approved() {
 		waitsIf(!r.sender().Kept(r.state.Proposed.File), "the witnesses in office to fetch the next roster, and check its keys")
 		waitsIf(!r.full.SafeWith(next), "the next roster to store the last hour's full certificates: allow four minutes")

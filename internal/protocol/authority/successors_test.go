@@ -39,9 +39,7 @@ func (n *network) hasHandedOver() bool {
 func (n *network) loseAllButTheNewcomers(next *testnet.Network) {
 	n.await(time.Minute, "the handover", n.hasHandedOver)
 	n.publishes(2, 5*time.Second)
-	for i := range n.keys.Roster.Witnesses {
-		n.Kill(core.Witness(n.keys.Roster, i))
-	}
+	n.stopTheFirstRoster()
 	n.config.Later = next.Roster
 	n.loseAllReplicas()
 }

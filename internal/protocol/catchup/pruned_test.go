@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/knownbug"
 )
 
 var little = ledger.Config{SaveEvery: 10, Limits: ledger.Limits{Age: 20 * time.Millisecond}}
@@ -50,5 +51,17 @@ func TestANodeThatWasAwayCatchesUpUnderAnyLimitInBytes(t *testing.T) {
 	w := prunedWorld(t, 33)
 	w.ledgers.Limits.Bytes = 2000
 	w.start(replica, sample().Tips[0].Roster, 240)
+	w.reach(240, 10*time.Minute)
+}
+
+// The only replica has lost its trail.
+func TestBugANodeThatWasAwayCatchesUpThoughNoReplicaHasTheHashes(t *testing.T) {
+	if knownbug.Open(t, "F125") {
+		return
+	}
+	w := prunedWorld(t, 33)
+	if err := w.start(replica, sample().Tips[0].Roster, 240).disk.Remove("ledger.hashes.0"); err != nil {
+		panic(err)
+	}
 	w.reach(240, 10*time.Minute)
 }

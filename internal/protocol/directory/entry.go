@@ -36,6 +36,8 @@ type Entry struct {
 	able         bool         // it could sign
 	caughtUp     bool         // its ledger was within [maxLag] of this replica's
 	head         uint64
+	wholeTo      uint64 // it lacked nothing up to here
+	keepsAll     bool   // it had no limits, and had pruned nothing
 	nextKey      []byte
 	release      wire.Release
 	deaf         bool          // it did not hear this replica
@@ -51,6 +53,7 @@ func (e *Entry) Head() uint64 { return e.head }
 func (e *Entry) hear(h *wire.Hello, now time.Time) {
 	e.Contact, e.boot, e.serial, e.able, e.nextKey = h.Contact, h.Boot, h.Serial, h.Able, h.NextKey
 	e.heard, e.head, e.release, e.deaf = now, h.Head, h.Release, h.Deaf
+	e.wholeTo, e.keepsAll = h.WholeTo, h.KeepsAll
 	if h.Able {
 		e.Missed = min(e.Missed, 1) // it is worth one more ask
 	}

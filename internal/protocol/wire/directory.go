@@ -64,6 +64,9 @@ type Hello struct {
 	Release   Release
 	Keeps     bool // always set: without it, a replica of version 6 would not count on its [Deposit], [Lodge] or [Escrow]
 	Deaf      bool // the replica has answered none of its last several hellos. Likewise
+
+	WholeTo  uint64 // up to here it has every statement and certificate
+	KeepsAll bool   // it has pruned nothing, and will not
 }
 
 func (m *Hello) Code(c *Codec) {
@@ -81,6 +84,10 @@ func (m *Hello) Code(c *Codec) {
 	}
 	if !c.decoding || len(c.data) > 0 {
 		c.Bool(&m.Deaf)
+	}
+	if !c.decoding || len(c.data) > 0 { // version 6 ends here
+		Number(c, &m.WholeTo)
+		c.Bool(&m.KeepsAll)
 	}
 }
 

@@ -298,6 +298,7 @@ const strandedAfter = 10 * time.Second
 // updateReadiness tells the tree and the read API what they can expect.
 func (w *Witness) updateReadiness() {
 	w.directory.SetStatus(w.obstacle() == "", w.head.Number)
+	w.directory.SetHistory(w.ledger.WholeTo())
 	w.directory.SetKeyless(w.signer == nil)
 	w.directory.SetHindered(w.hindrance() != "")
 

@@ -80,6 +80,21 @@ func (l *Ledger) Holes(lack Lack) (count uint64) {
 	return count
 }
 
+// WholeTo returns the number up to which no hole is listed, and whether the ledger keeps
+// everything from the first statement on. It is for the writing goroutine.
+func (l *Ledger) WholeTo() (number uint64, keepsAll bool) {
+	keepsAll = l.config.Limits == Limits{} && l.Floor() == 1
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	number = l.head.Number
+	for _, list := range l.holes {
+		if len(list) > 0 {
+			number = min(number, list[0].first-1)
+		}
+	}
+	return number, keepsAll
+}
+
 // Fill stores entries up to the head, the first of which follows before. The
 // caller has verified that they are the published ones, and so are their payloads.
 // At most one may have a large batch, for which the error is [ErrStoring] at first.

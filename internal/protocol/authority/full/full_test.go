@@ -15,6 +15,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
@@ -386,4 +387,27 @@ func TestASearchNeedsNoAnswerBeyondAThreshold(t *testing.T) {
 		searching = true
 		p.servesAfterLosingAll(t)
 	}
+}
+
+// The leader dies when its deposit has reached one witness, which is silent until the first certificate has taken that place.
+func TestBugASearchFindsNoCertificateThatWasNeverServed(t *testing.T) {
+	if knownbug.Open(t, "F1121") {
+		return
+	}
+	p, only := newPair(), core.Witness(network.Roster, 0)
+	cut := func(lost func(to core.Peer) bool) {
+		p.Path = func(_, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+			if lost(to) {
+				return nil, 0
+			}
+			return m, time.Millisecond
+		}
+	}
+	cut(func(to core.Peer) bool { return to != only })
+	p.play(1, 10)
+	p.start(leader)
+	cut(func(to core.Peer) bool { return to == only })
+	p.Run(20 * time.Second)
+	cut(func(core.Peer) bool { return false })
+	p.servesAfterLosingAll(t)
 }
