@@ -102,7 +102,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | entry | outcome |
 | --- | --- |
 | [A handover is also a change of connections](a-handover-is-also-a-change-of-connections.md) | With real keys, a handover could stop the log. The old roster is now heard for two more minutes |
-| [Who keeps the history through a handover](who-keeps-the-history.md) | A replica must have it all, or an operator give it up. Waiting for the newcomers failed |
+| [Who keeps the history through a handover](who-keeps-the-history.md) | A replica must have it all, or an operator give it up. A wait for the newcomers that time-outs ended failed |
 | [Two thousand new keys](two-thousand-new-keys.md) | They are checked ahead of the handover, 16 at a time |
 | [Who is op8?](who-is-op8.md) | A witness's domain vouches for its line in the roster |
 | [Upgrades without a halt](upgrades-without-a-halt.md) | The leader takes up a version once nearly all have it, and can give it up again |

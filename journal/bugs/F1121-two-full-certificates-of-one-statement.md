@@ -17,5 +17,5 @@ A deposit needs so many keepers that any threshold of answers has an honest one:
 **Tests.** `TestAStatementHasOneFullCertificateThroughAStormOfLeaders`, `TestOnlyTheStampThatWasPublishedIsClosed` and `TestASearchNeedsNoAnswerBeyondAThreshold` fail without the fix.
 The first fix still failed 1 storm of 500: a replica that led again closed a round of its last term, just after the leader between had searched (`TestALeaderClosesNoCertificateOfItsLastTerm`). With that mended, none of 500 failed.
 
-**Not done.** To agree on the bytes by ballots. A search takes the deposit with the most signers. So if every replica that has the served one is lost or out of touch, it can find a better one that was never served: one that had reached only witnesses which were silent in the first search, or one to which a liar has added its signature.
-Nor do witnesses refuse a deposit after a search. The former leader gives up its own instead, some seconds before one can begin.
+**Still open.** The replicas do not agree on the bytes by ballots. A search takes the deposit with the most signers. So if every replica that has the served one is lost or out of touch, it can find a better one that was never served: one that had reached only witnesses which were silent in the first search, or one to which a liar has added its signature.
+Nor do witnesses refuse a deposit after a search. The former leader gives up its own instead, some seconds before one can begin. `TestBugASearchFindsNoCertificateThatWasNeverServed` shows it.

@@ -27,5 +27,5 @@ Limits of B bytes in all therefore cannot serve a node that has missed over B / 
 **Second fix.** That proof says that a limit in bytes and the promise cannot both hold, and the limit now gives way: no hash is ever deleted. The hashes count against up to a quarter of `gb`, and beyond that come on top, at 2 GB a year.
 Two more ways of losing them are closed ([F1122](F1122-the-hashes-left-with-a-replica.md)). The marked test passes, as `TestANodeThatWasAwayCatchesUpUnderAnyLimitInBytes`, and `TestNoLimitInBytesDeletesAHash` replaces the test of the limit.
 
-**What no rule brings back.** Hashes that an earlier release has deleted on every replica, or that went with all the replicas' disks. A node that needs those gets its proof from a witness that keeps everything, and a newcomer from a replica without limits.
-If there is none, its ledger has to be deleted, as `docs/disks.md` says.
+**Still open.** No rule brings back hashes that an earlier release has deleted on every replica, or that went with all the replicas' disks. A node that needs those gets its proof from a witness that keeps everything, and a newcomer from a replica without limits.
+If there is none, its ledger has to be deleted, as `docs/disks.md` says. `TestBugANodeThatWasAwayCatchesUpThoughNoReplicaHasTheHashes` shows it. To go on without the proof would let it follow a fork.

@@ -35,3 +35,4 @@ Another tester had the leaving keeper return from an outage. It then missed more
 **What was left.** Time-outs and the witnesses' own word decided. A failing roster, newcomers with limits, one that got no further, or a single liar ended the wait, and the history could go with the retired witnesses.
 
 **Second fix.** All of the above is deleted. A handover needs a replica that has the whole history and no limits, or the order `halden roster abandon-history`. [Who keeps the history](../who-keeps-the-history.md) has the reasons, the cost and the tests.
+A plainer wait for the newcomers, with no time-out, has since been added to that: [F1200](F1200-the-replicas-had-the-only-copy.md).

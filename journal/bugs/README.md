@@ -111,7 +111,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F122](F122-replacing-replicas-loses-history.md) | replacing replicas as the guide says lost old statements | fixed |
 | [F123](F123-a-restored-witness-starts-at-boot.md) | a restored machine started its witness before the restore could be declared | fixed |
 | [F124](F124-new-keys-were-not-backed-up.md) | the guide had a witness's old backups destroyed, and never said to back up its new keys | fixed |
-| [F125](F125-away-longer-than-anybody-keeps.md) | a node that was away longer than anybody keeps never catches up | fixed |
+| [F125](F125-away-longer-than-anybody-keeps.md) | a node that was away longer than anybody keeps never catches up | **open** |
 | [F130](F130-restored-disks-stop-the-log.md) | many restored disks at once stop the log | a limit, L2 |
 | [F140](F140-a-stored-handover-gets-around-a-policy.md) | a client without a policy could lead one with a policy through a handover | fixed |
 | [F160](F160-every-candidate-held-a-batch.md) | each of a witness's 64 candidates could hold a batch | fixed |
@@ -442,7 +442,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1101](F1101-gossip-forgot-the-stamps-that-it-heard.md) | a witness that was told of two rival stamps made no evidence | fixed |
 | [F1102](F1102-a-draft-went-before-its-certificate-was-synced.md) | a witness deleted a draft before its certificate was synced | fixed |
 | [F1120](F1120-witnesses-never-scrubbed.md) | damage that nobody read stayed on a witness for good | fixed |
-| [F1121](F1121-two-full-certificates-of-one-statement.md) | replicas served two full certificates of one statement | fixed |
+| [F1121](F1121-two-full-certificates-of-one-statement.md) | replicas served two full certificates of one statement | **open** |
 | [F1122](F1122-the-hashes-left-with-a-replica.md) | the hashes of pruned statements could leave with a replica | fixed |
 | [F1140](F1140-a-handover-outlasted-every-question.md) | a light resolver never got past a slow handover | fixed |
 | [F1160](F1160-an-export-without-glue.md) | the gate passed an export without its glue, and some without final dots | fixed |
@@ -451,6 +451,9 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1163](F1163-a-true-removal-was-called-unmatched.md) | a removal was said to have found nothing, though it had | fixed |
 | [F1164](F1164-a-policy-that-was-cut-short.md) | a policy that was cut short asked for less | fixed |
 | [F1165](F1165-uncacheable-answers-pass-one-at-a-time.md) | the cache passes answers that it may not keep to one reader at a time | **open** |
+| [F1200](F1200-the-replicas-had-the-only-copy.md) | after a handover, the replicas had the only copy of the history | **open** |
+| [F1201](F1201-a-power-cut-undid-a-handover.md) | after a power cut, the replicas waited for a roster that had retired | fixed |
+| [F1202](F1202-an-order-for-the-wrong-roster-succeeded.md) | `roster abandon-history` succeeded for the roster in office, and did nothing | fixed |
 | [F1230](F1230-the-lab-blamed-a-replica-for-its-own-burst.md) | the simulator blamed a replica for a burst that was too large | fixed |
 | [F1231](F1231-the-lab-grew-with-its-backlog.md) | the lab grew to 18 GiB at 6,000 changes a second | fixed |
 | [F1250](F1250-records-without-data.md) | a valid record without data stopped the zone | fixed |

@@ -106,7 +106,7 @@ func (e *exam) checkRoster(ctx context.Context) Finding {
 	case which < 0:
 		e.stranger = true
 		return found(Bad, "roster %d is in office, and does not list these keys"+succession.Lately, generation).
-			fix(`if you are joining, send the authority the line that "halden setup" or "halden keygen" printed; if the keys were replaced, install the new ones`)
+			fix(`if you are joining, send the authority the line that "halden setup" or "halden keygen" printed; if the keys were replaced, install the new ones; if you have left, keep the data folder until the authority says that others have the log's history`)
 	case which > 0:
 		return found(Note, "roster %d is in office, and lists the next keys"+succession.Lately, generation).fix("destroy the retired ones: mv %s %s", e.config.NextKeyFile(), e.config.Key)
 	case next != nil && e.listed(next) < 0:

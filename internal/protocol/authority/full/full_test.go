@@ -279,14 +279,25 @@ func TestACertificateThatOnlyOneReplicaHasGivesWayToOneThatIsServed(t *testing.T
 
 // Its witnesses answer only when it is back, and the others have searched by then.
 func TestAFormerLeaderGivesUpAnOverdueCertificate(t *testing.T) {
-	p := newPair()
-	p.Path = func(core.Peer, core.Peer, wire.Message) (wire.Message, time.Duration) { return nil, 0 }
+	p, reachable, tried := newPair(), false, false
+	p.Kill(leader) // or it would put the first in that place
+	p.Path = func(_, _ core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		_, isDeposit := m.(*wire.Deposit)
+		if tried = tried || isDeposit; !reachable {
+			return nil, 0
+		} else if isDeposit {
+			t.Fatal("it has gone on with its own")
+		}
+		return m, time.Millisecond
+	}
 	stamp := &cosign.Stamp{Checkpoint: p.publish().Checkpoint, Roster: network.Roster.ID(), Time: p.Wall().UnixMilli()}
 	p.replicas[standby].Close(stamp, network.Sign(stamp.Message(), 0, 9))
+	p.replicas[standby].Keeper.Wake(p.Now()) // before it learns that it no longer leads
+	if p.Run(10 * time.Second); !tried {
+		t.Fatal("it has closed none")
+	}
+	reachable = true
 	p.Run(10 * time.Second)
-	p.Path = func(_, _ core.Peer, m wire.Message) (wire.Message, time.Duration) { return m, time.Millisecond }
-	p.Kill(leader) // or it would put the first in that place
-	p.Run(time.Second)
 	p.start(standby)
 	p.holds(t, standby, 0, 0)
 }
