@@ -454,6 +454,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1200](F1200-the-replicas-had-the-only-copy.md) | after a handover, the replicas had the only copy of the history | **open** |
 | [F1201](F1201-a-power-cut-undid-a-handover.md) | after a power cut, the replicas waited for a roster that had retired | fixed |
 | [F1202](F1202-an-order-for-the-wrong-roster-succeeded.md) | `roster abandon-history` succeeded for the roster in office, and did nothing | fixed |
+| [F1203](F1203-newcomers-asked-those-that-do-not-listen.md) | newcomers asked for the history those that do not listen to them | fixed |
 | [F1230](F1230-the-lab-blamed-a-replica-for-its-own-burst.md) | the simulator blamed a replica for a burst that was too large | fixed |
 | [F1231](F1231-the-lab-grew-with-its-backlog.md) | the lab grew to 18 GiB at 6,000 changes a second | fixed |
 | [F1250](F1250-records-without-data.md) | a valid record without data stopped the zone | fixed |

@@ -41,6 +41,8 @@ type rosters struct {
 	rejected  cosign.Hash    // the id of the last proposed one that was invalid
 	nextReady margin         // whether enough of next's witnesses can sign
 
+	heirsNeed uint64 // they are to fetch the log up to here: see keeper.go
+
 	proposedTo cosign.Hash // the roster in office at the last proposal or withdrawal that this replica has applied
 
 	retired   *cosign.Roster // the one before, while it may still connect
@@ -226,6 +228,7 @@ func (r *Replica) tendRosters() {
 		r.next, r.nextReady = next, margin{}
 		r.admit()
 	}
+	r.tendHeirsNeed()
 	if g := r.leading; g != nil && r.next != nil && g.proposal != r.next.ID() {
 		g.proposal, g.proposalBy = r.next.ID(), r.log.Applied()
 	} else if g != nil && r.next == nil {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -141,4 +142,19 @@ func TestTheLogGoesOnAfterAPowerCutAtTheInstantOfAHandover(t *testing.T) {
 			n.publishes(3, 20*time.Second)
 		})
 	}
+}
+
+// The witnesses in office do not listen to them yet. At 16 a second, they need 6 s after the 6 s of their back-off.
+func TestNewcomersFetchTheHistoryAtFullPace(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 1, withRealKeys)
+	n.Run(90 * time.Second)
+	n.drop = func(from, to core.Peer, _ wire.Message) bool { return n.isRefused(from, to) }
+	next := n.proposeStrangers()
+	n.await(15*time.Second, "a newcomer's history", func() bool {
+		return slices.ContainsFunc(next.Roster.Witnesses, func(w cosign.Witness) bool {
+			wholeTo, _ := n.witnesses[core.Peer(w.Name)].Ledger().WholeTo()
+			return wholeTo >= 90
+		})
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/fsm"
@@ -14,8 +15,19 @@ import (
 // So a handover needs a replica that has all of it and no limits. The replicas' disks may all be lost, so it also waits while
 // the next witnesses fetch it. No time-out ends either wait, but an operator's order does.
 
+// historyAfter is the age at which a statement counts as history. It allows for 25 s between
+// two hellos, and for the seconds in which a witness fills a fresh hole.
+const historyAfter = time.Minute
+
+// tendHeirsNeed lets the history grow until the approval. After that, newcomers that fetch more slowly than it grows would never end.
+func (r *Replica) tendHeirsNeed() {
+	if head := r.head.Number; r.approvedNext() == nil || !r.Serving() {
+		r.heirsNeed = head - min(head, max(cosign.Window, uint64(historyAfter/r.config.Interval)))
+	}
+}
+
 func (r *Replica) historyMayChangeHands() bool {
-	have, needed := r.directory.Heirs(r.next)
+	have, needed := r.directory.Heirs(r.next, r.heirsNeed)
 	return r.state.HistoryAbandoned || r.someReplicaKeepsAll() && have >= needed
 }
 

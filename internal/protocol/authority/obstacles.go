@@ -27,7 +27,7 @@ func (r *Replica) obstacles() (o Obstacles) {
 	waitsIf(!r.approved(), "approvals: it has %d of %d", len(r.state.Approvals), present.Threshold)
 	waitsIf(ready < next.Threshold, "the next roster's witnesses to run and catch up: %d of %d have", ready, next.Threshold)
 	waitsIf(o.Advice != "", "a replica that keeps the log's whole history")
-	have, needed := r.directory.Heirs(next)
+	have, needed := r.directory.Heirs(next, r.heirsNeed)
 	waitsIf(!r.state.HistoryAbandoned && have < needed, `the next roster's witnesses to fetch the log's history (%d of %d have), or for "halden roster abandon-history"`, have, needed)
 	if r.leading != nil && r.approved() {
 		waitsIf(!r.sender().Kept(r.state.Proposed.File), "the witnesses in office to fetch the next roster, and check its keys")

@@ -75,7 +75,9 @@ func (c *Catchup) ask(now time.Time, t *task, q question) time.Time {
 	witness := slices.IndexFunc(ready, func(s *source) bool { return !c.pool.scarce(s) })
 	replica := slices.IndexFunc(ready, c.pool.scarce)
 	turn := t.tries%3 == 2
-	if c.back {
+	if _, listed := c.ledger.Head().Roster.Index(string(c.env.Self)); !listed && q.number <= c.head {
+		turn = !turn // the witnesses in office do not listen to a newcomer, and a handover waits for it to fill its holes
+	} else if c.back {
 		turn = (t.tries%2 == 0) == q.newest
 	}
 	waited := t.tries > 0 || now.Sub(t.since) >= replicaAfter || c.back

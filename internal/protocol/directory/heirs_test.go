@@ -2,7 +2,6 @@ package directory
 
 import (
 	"testing"
-	"time"
 
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -21,13 +20,12 @@ func TestWhenAHandoverWaitsForWitnessesToFetchTheHistory(t *testing.T) {
 	} {
 		n := newNetwork(8, "somewhere")
 		s := n.servers[0]
-		s.SetHead(10000, time.Second)
 		for i, kind := range roster {
 			e, hello := s.entries[i], says[kind]
 			hello.Contact, hello.Boot = e.Contact, e.boot+1
 			s.Receive(e.Peer, &hello)
 		}
-		if have, needed := s.Heirs(n.Roster); have < needed != waits {
+		if have, needed := s.Heirs(n.Roster, 9950); have < needed != waits {
 			t.Errorf("of %s, %d have it, and %d must", roster, have, needed)
 		}
 	}

@@ -29,7 +29,6 @@ type Server struct {
 	censuses     [2]census            // of roster and of next
 
 	recent   uint64      // a ledger that goes so far is caught up
-	history  uint64      // the statements up to here are older than [historyAfter]
 	replicas []core.Peer // the others
 	leading  bool
 	rallyAt  time.Time               // when a standby next looks whether it has lost touch
@@ -83,7 +82,6 @@ func (s *Server) SetReplicas(others []core.Peer) {
 // SetHead says how far this replica's ledger goes, and how far apart statements are.
 func (s *Server) SetHead(number uint64, interval time.Duration) {
 	s.recent = number - min(number, max(maxLag, uint64(lagTime/interval)))
-	s.history = number - min(number, max(maxLag, uint64(historyAfter/interval)))
 }
 
 // Lead says whether this replica leads. Either way, it forgets who missed its rounds.
