@@ -318,7 +318,7 @@ func (r *Replica) remind(it *blob) {
 	}
 }
 
-// isNowhere reports whether a proposed roster has been missing for [abandonAfter], and every replica in touch lacks it too.
+// isNowhere reports whether a proposed roster has been missing for [abandonAfter], and every replica in touch has said since that it lacks it.
 // That is no reason to keep a replica from voting. The proposal stays, for it may have been confirmed, and its keepers be away.
 func (r *Replica) isNowhere(d cosign.Digest) bool {
 	it := r.blobs.name(d)
@@ -326,7 +326,7 @@ func (r *Replica) isNowhere(d cosign.Digest) bool {
 		return false
 	}
 	r.remind(it)
-	return !slices.ContainsFunc(r.neighbours(), func(p core.Peer) bool { return r.now.Sub(it.denied[p]) > 2*remindEvery })
+	return !slices.ContainsFunc(r.neighbours(), func(p core.Peer) bool { return !it.denied[p].After(it.offered) })
 }
 
 // isLost reports whether this replica has led for [abandonAfter] without d, and no other has offered it.
