@@ -54,6 +54,8 @@ func (r *Replica) AddToken(t fsm.Token, done func(error)) {
 			return fmt.Errorf("%w: there is another token called %s: revoke it first, or choose a new name", ErrConflict, t.Name)
 		case twin >= 0:
 			return fmt.Errorf("%w: that secret is %s's already", ErrConflict, r.state.Tokens[twin].Name)
+		case t.MayForce && r.anyRunsVersion6():
+			return fmt.Errorf("%w: a replica of version 6 would drop the right to force: first upgrade every replica", ErrConflict)
 		case !r.state.HasRoomFor(&t):
 			return fmt.Errorf("%w: there can be at most %d tokens, and %d MiB of them", ErrInvalid, fsm.MaxTokens, fsm.MaxTokenBytes>>20)
 		}
