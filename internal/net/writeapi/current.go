@@ -24,6 +24,8 @@ const (
 	firstSentHeader = "Halden-First-Sent"
 	// maxAhead allows for a sender that goes by its own clock, or by another replica's.
 	maxAhead = 2 * time.Second
+	// leastMillis is in 1973, and as a number of seconds it is in 5138.
+	leastMillis = 1e11
 )
 
 // sentAt returns when r was sent or, if it does not say, zero.
@@ -37,6 +39,9 @@ func timeIn(r *http.Request, header string) (time.Time, error) {
 	ms, err := strconv.ParseInt(r.Header.Get(header), 10, 64)
 	if err != nil || ms < 0 {
 		return now, &Refusal{http.StatusBadRequest, header + " is a time in Unix milliseconds"}
+	}
+	if ms < leastMillis && now.UnixMilli() >= leastMillis { // a clock that was never set gives such times itself
+		return now, &Refusal{http.StatusBadRequest, header + " seems to be in seconds: give it in Unix milliseconds, as in Halden-Time"}
 	}
 	if ms > now.Add(maxAhead).UnixMilli() {
 		return now, fmt.Errorf("%w: %s is ahead of this replica's clock, which is in Halden-Time", authority.ErrUnavailable, header)

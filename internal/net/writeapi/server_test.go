@@ -153,6 +153,20 @@ func TestRequestsByHand(t *testing.T) {
 	}
 }
 
+func TestADateInSecondsIsRefusedByItsCause(t *testing.T) {
+	c, _ := newAPI(t)
+	for _, target := range []string{"POST /changes", "PUT /replicas/other:1"} {
+		method, path, _ := strings.Cut(target, " ")
+		request := testnet.Must(http.NewRequest(method, c.Servers[0]+path, strings.NewReader("add a.test. TXT a")))
+		request.Header = http.Header{"Authorization": {"Bearer secret"}, keyHeader: {"k"}, sentHeader: {fmt.Sprint(time.Now().Unix())}}
+		response := testnet.Must(http.DefaultClient.Do(request))
+		answer := string(testnet.Must(io.ReadAll(response.Body)))
+		if response.Body.Close(); response.StatusCode != http.StatusBadRequest || !strings.Contains(answer, "in seconds") {
+			t.Errorf("%s: %s: %s", target, response.Status, answer)
+		}
+	}
+}
+
 func TestARequestThatIsOlderThanTheMemoryComesToNothing(t *testing.T) {
 	c, _ := newAPI(t)
 	for _, target := range []string{"POST /changes", "PUT /replicas/other:1"} {
