@@ -19,7 +19,7 @@ The log cannot go on without one of them, and in the second run that one would s
 
 **Cost.** Across a boot the sit-out is 33 s again, and not 24, and `amnesia` has its outage back. `five-replicas-storm`, which restores 4 of 30 witnesses every 9 s and held with the shorter wait, now stops for good across a boot. In the simulator's storms, operators end these sit-outs in the calm if they leave no threshold.
 
-**Tests.** `amnesia`, `rollback-storm-in-one-boot` and `handovers-under-fire-in-one-boot` pass, and `TestRestoresWithinABootBeginNoSitOut` fails without the mirror. `amnesia-across-a-boot`, `witness-rollback-storm`, `handovers-under-fire` and `handovers-and-lost-disks`
+**Tests.** `amnesia`, `rollback-storm-in-one-boot` and `handovers-under-fire-in-one-boot` pass, and `TestRestoresWithinABootBeginNoSitOut` fails without the mirror. `amnesia-across-a-boot`, `witness-rollback-storm` and `handovers-under-fire`
 are played with `--reboot`, and are expected to fail. `fewer-lost-disks` restores 3% at a time across a boot, and passes.
 
 **A changed test.** `BenchmarkEveryFault` demanded that a rolled-back witness signs again within 7 s, which F36's fix forbade for a while. It demands that again, since that rollback is within one boot.
@@ -28,6 +28,8 @@ are played with `--reboot`, and are expected to fail. `fewer-lost-disks` restore
 All lose the mirror again under their old names, and the played runs that show this bug have twins `…-in-one-boot`. In the simulator the other five scenarios among them, and `every-fault`, keep their verdicts across a boot. `BenchmarkEveryFault` is the stricter test within one;
 `every-fault-across-a-boot` is its other half.
 
-The simulated `handovers-and-lost-disks` shows it or not by luck: its sit-outs leave 69 or 70 signers, and unrelated changes have tipped it both ways. So CI plays it only within one boot. `amnesia-across-a-boot`, `witness-rollback-storm` and `handovers-under-fire` still show it.
+The simulated `handovers-and-lost-disks` shows it or not by luck: its sit-outs leave 69 or 70 signers, and unrelated changes have tipped it both ways. It restores 32 of 100 disks within one sit-out, and only 30 can be spared, so it asked for more than L2 allows.
+`TestHandoversAndLostDisks` in `lab/sim` plays the same file and seed across a boot. It excuses a late tick only if fewer than a threshold could sign before its deadline, and holds every other promise. It also fails for a sit-out
+without a lost disk, or of over 35 statements, which the scenario did not look for. Within one boot, `lost-disks-in-one-boot` excuses nothing.
 
 **A limit.** What is left is L2 of [the threat model](../../docs/threat-model.md#what-is-not-promised).

@@ -28,15 +28,15 @@ type Options struct {
 	Trace io.Writer
 }
 
-// Play plays a scenario, and returns its report and its history.
-func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, *history.History, error) {
+// worldFor also says where the first zone is from.
+func worldFor(s *scenario.Scenario, o Options) (*world, string, error) {
 	places, err := scenario.NewWorld(s, o.Data)
 	if err != nil {
-		return nil, nil, err
+		return nil, "", err
 	}
 	names, source, err := s.FirstZone(o.Data)
 	if err != nil {
-		return nil, nil, err
+		return nil, "", err
 	}
 	traffic := scenario.NewTraffic(s, names)
 	if err := traffic.Check(); err != nil {
@@ -46,14 +46,22 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report,
 	handedOut := new(disk.Memory)
 	if !o.SendZone {
 		if err := disk.WriteFile(handedOut, witness.BatchFile(cosign.DigestOf(first)), first); err != nil {
-			return nil, nil, err
+			return nil, "", err
 		}
 	}
-	w := newWorld(plan{
+	return newWorld(plan{
 		scenario: s, places: places, keys: fakebls.NewNetwork(s.Witnesses, s.Threshold),
 		zone: first, handedOut: handedOut, names: names, traffic: traffic, trace: o.Trace, warmUp: 10,
 		cores: make([]time.Duration, o.Cores),
-	})
+	}), source, nil
+}
+
+// Play plays a scenario, and returns its report and its history.
+func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, *history.History, error) {
+	w, source, err := worldFor(s, o)
+	if err != nil {
+		return nil, nil, err
+	}
 	w.every(0, 100*time.Millisecond, func() bool {
 		if ctx.Err() != nil {
 			w.fail(Broken, "the run was interrupted")
@@ -88,7 +96,7 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report,
 		"Simulated: the real machines in one process on virtual time, with fake signatures in place of BLS.",
 		"Packets, HTTP and the time that work takes are modelled, so CPU and bytes are estimates, and memory is not measured.",
 		fmt.Sprintf("Of %d packets, %d were dropped at full queues.", w.packets, w.overCap),
-		fmt.Sprintf("Round trips are from %s, and the log started from %s.", places.Source, source))
+		fmt.Sprintf("Round trips are from %s, and the log started from %s.", w.places.Source, source))
 	return r, h, nil
 }
 
