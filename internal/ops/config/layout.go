@@ -224,3 +224,17 @@ func SitesIn(dir string) (replicas, witnesses []Site) {
 		witnesses = append(witnesses, Site{Listen: c.Listen, HTTP: c.HTTP})
 	}
 }
+
+// MovedWitnesses returns the data folders of those witnesses in dir that were laid out at another path.
+func MovedWitnesses(dir string) (folders []string) {
+	for i := 0; ; i++ {
+		m := newMember(dir, "", "witness", i, Site{})
+		c, err := ReadWitness(m.Config)
+		if err != nil {
+			return folders
+		}
+		if c.Data != m.Data {
+			folders = append(folders, m.Data)
+		}
+	}
+}

@@ -84,6 +84,9 @@ func Start(o Options) (_ *Network, err error) {
 	if err := n.lock.Remove(nodesFile); err != nil {
 		return nil, err
 	}
+	if err := acceptMove(n.Dir); err != nil {
+		return nil, err
+	}
 	err = n.ports.place(&plan, o.Listen)
 	if err == nil {
 		n.Network, err = config.LayOut(plan)

@@ -105,7 +105,7 @@ func (s *Summary) history(d node.DiskStatus, c catchup.Status) {
 }
 
 var advice = map[witness.Refusal]string{
-	witness.Starting:   "it must first hear from other witnesses. If that lasts, check that UDP gets in and out",
+	witness.Starting:   "it must first hear from other witnesses. If that lasts, check that UDP gets in and out, and that a threshold of them have reached the replicas",
 	witness.CatchingUp: "it is fetching the log, and will sign when it has",
 	witness.SittingOut: "it may have forgotten what it signed, and waits for a few statements to pass",
 	witness.NotListed:  "the roster in office does not have its name and key",

@@ -53,6 +53,15 @@ func DeclareRestore(fsys disk.FS) error {
 	})
 }
 
+// AcceptCopy spares the folder the sit-out that it owes only for being a copy. It is for a
+// network on one machine that has been copied whole, and of which no other part remembers more.
+func AcceptCopy(fsys disk.FS) error {
+	return amend(fsys, func(r *record) error {
+		r.SittingOut = r.SittingOut && !r.restored
+		return nil
+	})
+}
+
 // EndSitOut lets a witness that has lost its memory sign again, without waiting
 // for the log to move on. It is for when so many are sitting out that the log
 // cannot. The operator takes the risk that the authority has equivocated and no

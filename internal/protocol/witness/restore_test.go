@@ -164,3 +164,15 @@ func TestAnExportDoesNotHideARestore(t *testing.T) {
 	m.boot()
 	m.wantObstacle(m.w, SittingOut)
 }
+
+func TestToAcceptACopyEndsNoOtherSitOut(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	m.check(DeclareRestore(m.open(disk.OpenFolder, "data")))
+	m.stop()
+	m.shell("mv data old; cp -a old data")
+	m.check(AcceptCopy(m.open(disk.OpenFolder, "data")))
+	m.stop()
+	m.boot()
+	m.wantObstacle(m.w, SittingOut)
+}

@@ -78,12 +78,23 @@ func (l *Log) moveMark() error {
 	if m.file == "" {
 		err = m.renew(l.fsys, l.position())
 	} else {
-		err = l.fsys.Rename(m.file, m.stem+l.position())
+		err = m.advance(l.fsys, l.position())
 	}
 	if m.file = m.stem + l.position(); err != nil {
 		m.file = "" // a rename that fails may have happened
 	}
 	return err
+}
+
+// advance renames the mark. An overlay file system may do that by a copy, which has another identity.
+func (m *mark) advance(fsys FS, position string) error {
+	if err := fsys.Rename(m.file, m.stem+position); err != nil {
+		return err
+	}
+	if stem, err := m.stemOf(fsys, m.stem+position); err != nil || stem == m.stem {
+		return err
+	}
+	return m.renew(fsys, position)
 }
 
 // renew replaces all marks with a new one. At no step can a crash leave none where one is expected.

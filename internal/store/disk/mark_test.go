@@ -71,3 +71,31 @@ func BenchmarkMark(b *testing.B) {
 		})
 	}
 }
+
+// An overlay gives a file of its lower layer a new identity when that is first renamed.
+type overlay struct {
+	FS
+	identity string
+}
+
+func (o *overlay) Identity(string) (string, error) { return o.identity, nil }
+
+func (o *overlay) Rename(from, to string) error {
+	o.identity = "upper"
+	return o.FS.Rename(from, to)
+}
+
+func TestAMarkThatIsCopiedUpIsNoRestore(t *testing.T) {
+	t.Parallel()
+	lower := new(Memory)
+	merged := &overlay{lower, "0"}
+	for _, fsys := range []FS{lower, merged} {
+		l, _ := openMarked(t, fsys)
+		if err := l.Rewrite([]byte("a record")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, origin := openMarked(t, merged); origin != Original {
+		t.Error("it passes for one")
+	}
+}
