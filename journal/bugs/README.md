@@ -451,6 +451,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1163](F1163-a-true-removal-was-called-unmatched.md) | a removal was said to have found nothing, though it had | fixed |
 | [F1164](F1164-a-policy-that-was-cut-short.md) | a policy that was cut short asked for less | fixed |
 | [F1165](F1165-uncacheable-answers-pass-one-at-a-time.md) | the cache passes answers that it may not keep to one reader at a time | **open** |
+| [F1180](F1180-an-old-replica-dropped-the-right-to-force.md) | a replica of version 6 dropped a token's right to force | fixed |
 | [F1200](F1200-the-replicas-had-the-only-copy.md) | after a handover, the replicas had the only copy of the history | **open** |
 | [F1201](F1201-a-power-cut-undid-a-handover.md) | after a power cut, the replicas waited for a roster that had retired | fixed |
 | [F1202](F1202-an-order-for-the-wrong-roster-succeeded.md) | `roster abandon-history` succeeded for the roster in office, and did nothing | fixed |
@@ -458,3 +459,5 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1230](F1230-the-lab-blamed-a-replica-for-its-own-burst.md) | the simulator blamed a replica for a burst that was too large | fixed |
 | [F1231](F1231-the-lab-grew-with-its-backlog.md) | the lab grew to 18 GiB at 6,000 changes a second | fixed |
 | [F1250](F1250-records-without-data.md) | a valid record without data stopped the zone | fixed |
+| [F1290](F1290-a-copied-dev-folder-never-went-on.md) | a copied folder of `halden dev` never went on | fixed |
+| [F1291](F1291-a-date-in-seconds-got-503.md) | a date in seconds got 503 | fixed |
