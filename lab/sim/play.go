@@ -40,7 +40,7 @@ func worldFor(s *scenario.Scenario, o Options) (*world, string, error) {
 	}
 	traffic := scenario.NewTraffic(s, names)
 	if err := traffic.Check(); err != nil {
-		return nil, nil, err
+		return nil, "", err
 	}
 	first := zone.FirstChanges(names)
 	handedOut := new(disk.Memory)
