@@ -148,7 +148,8 @@ func TestADifferenceMustRaiseTheSerialToo(t *testing.T) {
 	p.post(200, "", key(), "replace test. 60 SOA a. b. 2 2 2 2 2\nadvance test.")
 	p.post(200, "?serial=keep", key(), "replace test. 60 SOA a. b. 3 3 3 3 3")
 	last := key()
-	if p.post(200, "", last, "replace test. 60 SOA a. b. 4 2 2 2 2") != p.post(200, "", last, "replace test. 60 SOA a. b. 4 2 2 2 2") {
+	const change = "replace test. 60 SOA a. b. 4 2 2 2 2"
+	if receipt := p.post(200, "", last, change); p.post(200, "", last, change) != receipt {
 		t.Error("a repeat has another receipt")
 	}
 }
