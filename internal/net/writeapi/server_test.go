@@ -406,7 +406,8 @@ func TestBugALateOrderWithoutADateUndoesALaterOne(t *testing.T) {
 func TestAnOrderWithoutADateGets428(t *testing.T) {
 	c, _ := newAPI(t)
 	token := fmt.Sprintf(`{"name": "ops", "sha256": %q}`, base64.StdEncoding.EncodeToString(sha256.New().Sum(nil)))
-	for _, order := range []string{"POST /tokens", "DELETE /tokens/ops", "PUT /replicas/a:1", "DELETE /replicas/a:1", "DELETE /handover"} {
+	for _, order := range []string{"POST /tokens", "DELETE /tokens/ops", "PUT /replicas/a:1", "DELETE /replicas/a:1", "DELETE /handover",
+		"PUT /serial/7", "DELETE /handover/history?roster=" + strings.Repeat("A", 43) + "%3D"} {
 		method, path, _ := strings.Cut(order, " ")
 		r := testnet.Must(http.NewRequest(method, c.Servers[0]+path, strings.NewReader(token)))
 		r.Header.Set("Authorization", "Bearer secret")

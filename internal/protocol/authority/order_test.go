@@ -67,6 +67,34 @@ func TestALateCopyOfAnOrderDoesNotUndoALaterOne(t *testing.T) {
 	}
 }
 
+func TestALateCopyOfAnOrderIsRefusedWhateverTheReplicasLose(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(n *network, restore func()){
+		"a restart":     func(n *network, _ func()) { n.restartFromTheState() },
+		"an empty disk": func(n *network, _ func()) { r := n.followers()[0]; n.wipe(r); n.start(r) },
+		"old disks":     func(_ *network, restore func()) { restore() },
+		"two rebuilds":  func(n *network, _ func()) { n.rebuild(); n.rebuild() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3, mayRebuild)
+			sent := n.Now()
+			before := n.backUpAll()
+			n.must(n.addToken("ops"))
+			n.must(n.revoke("ops"))
+			fault(n, func() { n.restoreAll(before) })
+			for range 100 {
+				for _, r := range n.running() {
+					if err := r.AdmitsOrder(n.Now().Sub(sent)); !errors.Is(err, authority.ErrUnavailable) {
+						t.Fatalf("%s, of an order from before its reversal: %v", r.peer, err)
+					}
+				}
+				n.Run(200 * time.Millisecond)
+			}
+			n.must(n.leader().AdmitsOrder(100 * time.Millisecond))
+		})
+	}
+}
+
 // The lost disk of one replica still has its vote. Without another replica there would never be a majority again.
 func TestNoReplicaIsRemovedWhileALostDiskHasTheVoteThatIsNeeded(t *testing.T) {
 	n := newNetwork(t, 3)
