@@ -1,7 +1,6 @@
 package deploy
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"halden.example/halden/internal/testkit/testport"
 )
@@ -84,6 +84,15 @@ func (p *stockPrimary) restart(text string) {
 	p.process = start(p.n.t, p.cmd.Args...)
 }
 
+// killReplicas kills each in turn, and starts it again.
+func (p *stockPrimary) killReplicas() {
+	for i, r := range p.replicas {
+		r.stop(syscall.SIGKILL)
+		p.replicas[i] = start(p.n.t, r.cmd.Args...)
+	}
+	awaitPort(p.n.t, p.notify[0])
+}
+
 func (n *network) metrics(replica int) func() string {
 	return func() string { return fetch(n.urls("authority")[replica] + "/metrics") }
 }
@@ -131,7 +140,7 @@ func TestEachStockPrimaryIsFollowedByIXFR(t *testing.T) {
 	}
 }
 
-var historySeed = flag.Uint64("history-seed", 0, "replays a random history of versions and changes by hand")
+var historySeed = flag.Uint64("history-seed", 1, "draws the history of versions and changes by hand")
 
 // Knot offers versions with any serial, while the zone is changed and put back by hand, and replicas are killed.
 // A version must be published if its serial is higher than any before, and must otherwise undo nothing.
@@ -145,9 +154,8 @@ func TestARandomHistoryOfVersionsAndChangesByHand(t *testing.T) {
 	n.awaitLook(0, offered)
 
 	steps := slices.Repeat([]string{"hand", "put back", "kill", "order", "new", "new"}, 2)
-	seed := cmp.Or(*historySeed, rand.Uint64())
-	rand.New(rand.NewPCG(seed, 0)).Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
-	t.Logf("with -history-seed %d, the steps are %q", seed, steps)
+	rand.New(rand.NewPCG(*historySeed, 0)).Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
+	t.Logf("with -history-seed %d, the steps are %q", *historySeed, steps)
 	for i, step := range steps {
 		mark := fmt.Sprint("step", i)
 		switch step {
@@ -158,11 +166,7 @@ func TestARandomHistoryOfVersionsAndChangesByHand(t *testing.T) {
 			n.submit("--serial", "keep", "--zone", write(t, filepath.Join(t.TempDir(), "zone"), version(published-9, mark)))
 			highest, published, want = max(highest, published), published-9, mark
 		case "kill":
-			for i, r := range p.replicas {
-				r.stop(syscall.SIGKILL)
-				p.replicas[i] = start(t, r.cmd.Args...)
-			}
-			awaitPort(t, p.notify[0])
+			p.killReplicas()
 		case "order":
 			if out, err := output("halden", "serial", fmt.Sprint(offered), "--token-file", filepath.Join(n.dir, "token"), "--server", strings.Join(n.urls("authority"), ",")); err != nil {
 				t.Fatal(out)
@@ -235,6 +239,25 @@ func TestAFalseIXFROfASigningKnotIsMended(t *testing.T) {
 	p.restart(exampleWith(3, "moved. NS ns.new.")) // so it has another version 4
 	awaitText(t, "ns.new.", func() string { return n.lookup("moved.") })
 	awaitText(t, "IXFR was false", func() string { return fetch(n.urls("authority")[0] + "/status") })
+}
+
+// Knot restarts with an edited file under its old serial, so its next IXFR is false. No replica lives to compare it.
+func TestAFalseIXFRIsMendedThoughEveryReplicaIsKilled(t *testing.T) {
+	need(t, "knotd", "knotc", "dig")
+	t.Parallel()
+	n := startNetwork(t, "--interval", "200ms")
+	p := n.startPrimary("Knot", exampleWith(2, "revoked. NS ns.example."))
+	for i := range p.replicas {
+		n.awaitLook(i, 2)
+	}
+	p.restart(exampleWith(2, ""))
+	awaitText(t, "NXDOMAIN", func() string { return dig(p.address, "revoked.") })
+	write(t, p.file, exampleWith(3, "mark. TXT new"))
+	must(0, os.Chtimes(p.file, time.Time{}, time.Unix(1, 0))) // Knot reads a file again only if its time is another
+	must(output("knotc", "-c", p.cmd.Args[2], "zone-reload"))
+	awaitText(t, `"new"`, func() string { return n.lookup("mark.") })
+	p.killReplicas()
+	awaitText(t, "proved absent", func() string { return n.lookup("revoked.") })
 }
 
 // BIND sends its zone only over TLS, knows only the second key, and is the standby of a primary that is gone.

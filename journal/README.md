@@ -120,7 +120,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [An archive is a client](an-archive-is-a-client.md) | Anyone can serve the whole log. A core gives 19,000 to 27,000 lookups a second, short of the 40,000 aimed at |
 | [BIND asks itself](bind-asks-itself.md) | Two views keep validation and allow no fall-back, and an empty zone shows whether Unbound forwards |
 | [A policy has one gate](a-policy-has-one-gate.md) | The client's mark moves only to what its policy vouches for |
-| [Spare NSEC and NSEC3 records are left out of transfers](spare-denial-records.md) | What a signer leaves behind neither stops the zone nor reaches Unbound |
+| [Spare NSEC and NSEC3 records are dropped before a zone is cosigned](spare-denial-records.md) | What a signer leaves behind neither stops the zone nor reaches Unbound |
 | [A serial is not a name](a-serial-is-not-a-name.md) | Every serial is on disk before it is offered, so IXFR never starts from the wrong zone |
 | [Who raises the serial](who-raises-the-serial.md) â€  | An edit that adds one, which cannot race |
 | [The highest serial](the-highest-serial.md) | A version is published only if its serial is higher than any before, and no version waits for an order |

@@ -21,8 +21,9 @@ One new name takes 0.84 to 0.87 ms in an unsigned zone of 1,000 names, and 1.07 
 We expected that a Knot which signs without `zonefile-load: difference` would get past this, since the gate sees nothing wrong in an old NS record. It did not: its steps add NSEC records that the copy has. What does get past is a serial that is used twice, as after a restart with an edited file.
 
 **The comparison** runs at most once a minute, and then rests fifty times as long as it took. Versions go on meanwhile, so the whole zone is out of date when it has arrived. It is brought up to the copy's serial by an IXFR that stops there, and then takes the copy's place.
-If the two differ, that is an alarm. If this replica has published the false zone from an IXFR, and that still stands, the true one replaces it: under the next free serial, or if it is signed under the same, which DNS servers take only with the next version. Over a change by hand, the mend waits for the next version.
+If the two differ, that is an alarm. If a replica has published the false zone from an IXFR, and that still stands, the true one replaces it: under the next free serial, or if it is signed under the same, which DNS servers take only with the next version. Over a change by hand, the mend waits for the next version.
 At first we mended every difference. But then a primary that went back to a bad version, under the serial of its repair, had that published again (`TestAComparisonBringsBackNoOldVersion`).
+What tells the two apart was at first only in the publisher's memory ([F1272](bugs/F1272-a-false-ixfr-outlasted-its-publisher.md)).
 
 **We read transfers ourselves** ([F1060](bugs/F1060-valid-transfers-were-refused.md)). The library still signs the requests, and the tests' answers.
 OpenDNSSEC says that nothing is new with two SOA records. Our first reader took that for a fault, and so fetched the whole zone every 30 s.

@@ -1,4 +1,4 @@
-# Spare NSEC and NSEC3 records are left out of transfers
+# Spare NSEC and NSEC3 records are dropped before a zone is cosigned
 
 **The problem.** Two rules met. The gate must refuse what makes Unbound fail, and nothing that a registrant does may stop the zone. An NSEC record that Knot leaves below a delegation does make Unbound fail, and a hold and a release bring it about.
 
@@ -7,9 +7,11 @@
 | Refuse the zone, as since F896 | Every later change waits, takedowns too, until the operator purges the signer's journal |
 | Take it as it is | Unbound fails for absent names. With one seed it did so in 6 of Knot's versions and 13 of BIND's |
 | Refuse it only if Unbound can reach the record | Not built. Unbound walks up from the last name before the question, and a domain's only glue is that name |
-| Take it, and leave the record out of the transfer | Unbound validated every answer in every version |
+| Take it, and leave the record out of the transfer | Unbound validated every answer in every version. We chose this at first, but the DNS server then held a zone that nobody had cosigned ([F1270](bugs/F1270-the-resolver-left-records-out.md)) |
+| **Drop it where a whole zone comes in** | Unbound validates the same, and holds what was cosigned |
 
-The last was chosen. It costs the sentence that the resolver leaves nothing out. The log still has every record, and what is left out follows from the cosigned snapshot alone. It cannot be done beside ZONEMD ([F1042](bugs/F1042-two-valid-zones-are-still-refused.md)).
+The last was chosen. The published zone is then not quite the primary's, so a replica keeps both, and they share their memory. It finds the spare records of a version from the difference, and along the old chain below a new cut.
+It cannot be done beside ZONEMD ([F1042](bugs/F1042-two-valid-zones-are-still-refused.md)).
 
 **How it was tried.** A seeded registry makes labels that are hashes, hidden data, orphaned glue and DS records, empty non-terminals, wildcards, DNAME records, and odd bytes and capitals. ldns and BIND signed it from files in all eight algorithms.
 Knot 3.2.6 and BIND 9.18 signed it live, through new salts, opt-out and both moves between NSEC and NSEC3, and Knot also through new keys and a new algorithm. Each version went to a validating Unbound 1.17.

@@ -21,6 +21,7 @@ A crash in between leaves an order that says what the zone says anyway. Changes 
 The put-back does not wait for a spare replica, as an operator's order does, since the escrow alone outlasts every disk.
 
 **Below the published serial** bears only on progress, so it is left to the followers, and nothing waits for it. They read each statement's edits of the SOA record. If the order and the published serial would give another number than theirs, they make an order, at most once in 60 statements.
+They renew it for as long as that lasts ([F1271](bugs/F1271-an-old-order-hid-a-version.md)).
 A signed zone never needs one, nor does a zone that nobody changes by hand: 300 versions made none, and 300 more after a change by hand made 5. If no follower has read an advance before it is pruned, or is 3,600 statements old, its serial counts as taken. The status then says so, with the command that ends it.
 
 A version whose serial was advanced away writes its own SOA record, and then the one with the next free serial. So its serial is taken by the very change that publishes it, and there is no second step to crash before.

@@ -238,9 +238,15 @@ func (f *submitFlags) sendZone(cmd *cobra.Command) error {
 		defer cancel()
 		return submit.ZoneName(ctx, &f.client)
 	}
-	target, err := zone.LoadFileOf(publishedName, f.zone, func(progress string) { fmt.Fprintln(os.Stderr, progress) })
+	loaded, err := zone.LoadFileOf(publishedName, f.zone, func(progress string) { fmt.Fprintln(os.Stderr, progress) })
 	if err != nil {
 		return err
+	}
+	target, err := zone.WithoutSpares(loaded, nil)
+	if err != nil {
+		return err
+	} else if target != loaded {
+		warn(cmd, "the zone has NSEC or NSEC3 records that are not in its chain. They are left out, since DNS servers would deny names by them")
 	}
 	apex, err := zone.Apex(target)
 	if err != nil {

@@ -17,7 +17,7 @@ func (n *node) openPrimary(c config.Primary, writes writeapi.Server) (_ *primary
 	if c == (config.Primary{}) {
 		return nil, nil
 	}
-	p := primary.Config{Address: c.Address, Standby: c.Standby, Listen: c.Notify, Log: n.env.Log}
+	p := primary.Config{Address: c.Address, Standby: c.Standby, Listen: c.Notify, Folder: n.folder, Log: n.env.Log}
 	if p.Zone, err = zone.ParseName(c.Zone); err != nil {
 		return nil, fmt.Errorf("the primary's zone: %w", err)
 	}

@@ -5,6 +5,6 @@ It also refused BIND's versions between NSEC and NSEC3. Those with part of a sec
 
 **Cause.** Unbound denies by the nearest NSEC or NSEC3 record that it has, whichever chain that is in. Authoritative servers never use the spare ones.
 
-**Fix.** The gate checks only the chain in use, and `halden resolver` leaves the spare records out of its transfers. [The entry](../spare-denial-records.md) has the options. [F1042](F1042-two-valid-zones-are-still-refused.md) is what is left.
+**Fix.** The gate checks only the chain in use, and the spare records are dropped before a zone is cosigned. [The entry](../spare-denial-records.md) has the options. [F1042](F1042-two-valid-zones-are-still-refused.md) is what is left.
 
-**Tests.** `TestEveryVersionThatKnotSignsPasses`, `TestEveryVersionThatBINDSignsPasses` and `TestAnNSECRecordBelowADelegationIsNotTransferred`.
+**Tests.** `TestEveryVersionThatKnotSignsPasses`, `TestEveryVersionThatBINDSignsPasses` and `TestAHoldAndAReleaseStopNoZone`.

@@ -1,11 +1,13 @@
-# F1042: spare NSEC records beside ZONEMD, and a CNAME record at a hash, stop a zone
+# F1042: beside ZONEMD, spare records spoil denials; some rare signed zones are refused
 
 **Still open.**
 
-**With a ZONEMD record,** the resolver cannot leave spare records out ([F1041](F1041-spare-denial-records.md)), because Unbound checks the digest. So an NSEC record below a delegation, or part of an NSEC chain beside NSEC3, is still refused there.
-That meets a zone which Knot 3.2 signs with NSEC and ZONEMD. To take it would make Unbound fail for the names after that delegation. Spare NSEC3 records pass, and Unbound fails for some absent names until they are gone.
-[The guide](../../docs/zones.md#the-gate) has the way out.
+**With a ZONEMD record,** spare records ([F1041](F1041-spare-denial-records.md)) cannot be dropped, because Unbound checks the digest. Knot 3.2 leaves an NSEC record below a domain that is put on hold and released.
+That used to stop the zone, takedowns too. It has no signature, so it can deny nothing falsely, and it is now published. Unbound then answers SERVFAIL in place of NXDOMAIN for the absent names between that domain and the next.
+Spare NSEC3 records do the same until they are gone. Part of an NSEC chain beside NSEC3 is still refused. [The guide](../../docs/zones.md#spare-records) has the way out.
+
+**A label that is an NSEC3 hash** makes the digest of Knot 3.2.6 false: `ldns-verify-zone -Z` refuses the same three versions as the gate. It meets only a zone with both NSEC3 and ZONEMD.
 
 **A CNAME record whose owner is an NSEC3 hash** stands beside that NSEC3 record. The form that every witness checks forbids that, and witnesses of all versions must agree on it. It meets only a zone with NSEC3 that lets others add CNAME records directly below its apex.
 
-**Test.** `TestBugAHiddenNSECRecordStopsAZoneWithADigest`.
+**Tests.** `TestBugAHiddenNSECRecordBesideADigestSpoilsDenials` is marked. `TestAHoldAndAReleaseStopNoZone` and `TestEveryVersionThatKnotSignsAndDigestsPasses` show that the zone goes on.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"time"
 
@@ -127,6 +128,9 @@ func parseMessage(message []byte) (answers []zone.WireRecord, tsigAt int, err er
 			return nil, 0, err
 		}
 		if len(answers) < count(1) {
+			if r.TTL > math.MaxInt32 { // Knot sends it, and RFC 2181, section 8, has it read so
+				r.TTL = 0
+			}
 			answers = append(answers, r)
 		} else if left == 1 && count(3) > 0 && r.Type == dns.TypeTSIG {
 			tsigAt = at

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
 
@@ -14,6 +15,8 @@ const (
 	compareEvery = time.Minute // at most
 	// A comparison is followed by a pause of restFactor times its length, so it takes under 2% of a core.
 	restFactor = 50
+
+	falseIXFR = "the primary's whole zone is not what its IXFR made, and takes its place"
 )
 
 // takeWholes hands whole transfers to [Follower.fetch].
@@ -59,11 +62,12 @@ func (f *Follower) fetch(ctx context.Context) (*snapshot.Snapshot, error) {
 	}
 	isFalse := whole.Root() != believed.Root()
 	if f.health.compared(isFalse); isFalse {
-		if f.stepped && f.standsIn { // any other zone under a serial that is taken may be an old version
-			f.believed = believed
+		// Without a step, this is another zone under a serial that is taken, and may be an old version.
+		if trimmed, err := zone.WithoutSpares(believed, nil); err == nil && f.stepped {
+			f.believed = new(recordsOf(trimmed, f.Zone))
 		}
 		for d := range snapshot.Differences(believed, whole) {
-			f.Log.Error("the primary's whole zone is not what its IXFR made, and takes its place", "serial", serial, "first_name", d.Name)
+			f.Log.Error(falseIXFR, "serial", serial, "first_name", d.Name)
 			break
 		}
 	}

@@ -9,7 +9,7 @@
 //
 //   - server.go asks for the zone, answer.go and tsig.go read the answer, and transfer.go and steps.go put the zone together;
 //   - version.go says whether to publish it, by the rule of serial.go, and publish.go submits it;
-//   - compare.go finds an IXFR that was false, standby.go chooses between two servers, and status.go says how far the log is behind.
+//   - compare.go and unchecked.go find an IXFR that was false, standby.go chooses between two servers, and status.go says how far the log is behind.
 package primary
 
 import (
@@ -28,6 +28,7 @@ import (
 	"halden.example/halden/internal/dns/dnsserver"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/snapshot"
 )
 
@@ -50,6 +51,7 @@ type Config struct {
 	TLS     *tls.Config // nil for plain TCP
 	Listen  string      // for NOTIFY
 
+	Folder    disk.FS // the replica's data
 	Authority Authority
 	Orders    Orders
 	Changes   func(number uint64) ([]snapshot.Change, error) // those of a published statement
@@ -70,15 +72,17 @@ type Follower struct {
 	health      health
 
 	// The rest belongs to [Follower.follow].
-	copy     *snapshot.Snapshot // the primary's zone, as last transferred; nil if the next transfer is to be whole
-	stepped  bool               // an IXFR may have moved the copy on, since it was last known to be true
-	believed *snapshot.Snapshot // a copy that IXFRs have made false, and that this replica may have published; or nil
-	judged   bool               // a version has been
-	resets   uint64             // of the order, as read before the copy was transferred
-	highest  uint32             // the highest serial taken, when a version was last judged
-	refused  bool               // no look has succeeded since a version was refused
-	standsIn bool               // it has published the last version itself
-	waitedAt time.Time          // when it last left a version to the leader
+	copy      *snapshot.Snapshot // the primary's zone, as last transferred; nil if the next transfer is to be whole
+	trimmed   *snapshot.Snapshot // an earlier copy without its spare records, by which those of the next are found; or nil
+	stepped   bool               // an IXFR may have moved the copy on, since it was last known to be true
+	believed  *snapshot.Hash     // [recordsOf] a copy that IXFRs have made false, and that may have been published; or nil
+	unchecked unchecked          // as on disk
+	judged    bool               // a version has been
+	resets    uint64             // of the order, as read before the copy was transferred
+	highest   uint32             // the highest serial taken, when a version was last judged
+	refused   bool               // no look has succeeded since a version was refused
+	standsIn  bool               // it has published the last version itself
+	waitedAt  time.Time          // when it last left a version to the leader
 }
 
 // Open opens the port for NOTIFY.
@@ -160,32 +164,48 @@ type inDoubtError struct{ error }
 
 // refresh brings the copy up to date, and publishes it if that is still to do.
 func (f *Follower) refresh(ctx context.Context) error {
-	f.health.looking()
+	if f.health.looking(); f.copy == nil {
+		f.trimmed = nil // its chain may have been broken
+	}
 	version, err := f.fetch(ctx)
+	if err == nil {
+		f.trimmed, err = zone.WithoutSpares(version, f.trimmed)
+	}
 	if err != nil {
 		f.health.failed("no transfer from the primary succeeds: this replica's log says why")
 		return fmt.Errorf("%w; the published zone stays as it was", err)
 	}
+	if f.stepped {
+		f.noteUnchecked(f.trimmed)
+	} else if !f.judged && f.copy == nil {
+		f.compareWithNote(f.trimmed)
+	}
 	serial, isNews := serialOf(version, f.Zone), !f.judged || zone.Newer(serialOf(version, f.Zone), f.highest)
+	wasBelow := f.judged && zone.Newer(f.highest, serial) // already before the transfer
 	f.health.offered(serial)
 	stopReading := f.readAhead(ctx, version)
-	if f.copy = version; isNews && (!f.standsIn || time.Since(f.waitedAt) > standInFor) && !f.Leads(ctx) {
+	if f.copy = version; (isNews || f.believed != nil) && (!f.standsIn || time.Since(f.waitedAt) > standInFor) && !f.Leads(ctx) {
 		f.waitedAt = time.Now()
 		sleep(ctx, standbyWait)
 	}
-	number, err := f.publish(ctx, version)
+	number, err := f.publish(ctx, f.trimmed)
 	if ahead := stopReading(); ahead != version && f.copy != nil {
 		f.copy, f.stepped = ahead, true
 	}
 	_, refused := errors.AsType[*writeapi.Refusal](err)
 	_, badSerial := errors.AsType[serialError](err)
 	switch {
+	case errors.Is(err, errOvertaken) && wasBelow && zone.Newer(f.highest, serial):
+		f.health.failed(notAbove(serial, f.highest).Error())
 	case err == nil, errors.Is(err, errOvertaken):
 		if number != 0 {
 			f.highest = serial
 			f.Log.Info("published the primary's zone", "serial", serial, "statement", number)
 		}
 		f.believed, f.refused, f.standsIn = nil, false, number != 0 || f.standsIn && !isNews
+		if !f.stepped {
+			f.noteUnchecked(nil)
+		}
 		f.health.caughtUp()
 		f.share(ctx)
 	case badSerial:
@@ -232,6 +252,9 @@ func (f *Follower) share(ctx context.Context) {
 	published, number, err := f.Authority.Published(ctx)
 	if err != nil || number == 0 || f.copy == nil {
 		return
+	}
+	if f.trimmed.Root() == published.Root() {
+		f.trimmed = published
 	}
 	if edits := snapshot.Diff(published, f.copy); len(edits) == 0 {
 		f.copy = published

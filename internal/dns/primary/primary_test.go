@@ -91,7 +91,7 @@ func (a *authority) issue(lists ...[]snapshot.Edit) {
 		was := serialOf(s, root)
 		s, changes = must(zone.Apply(s, edits)), append(changes, snapshot.Change{Edits: edits})
 		if zone.Newer(was, serialOf(s, root)) && (!a.order.Given || zone.Newer(was, a.order.Highest)) {
-			a.order = writeapi.SerialOrder{Given: true, Highest: was, Published: was, AsOf: a.order.AsOf, Resets: a.order.Resets}
+			a.order = writeapi.SerialOrder{Given: true, Highest: was, AsOf: a.order.AsOf, Resets: a.order.Resets}
 		}
 	}
 	a.history, a.changes = append(a.history, s), append(a.changes, changes)

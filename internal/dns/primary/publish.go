@@ -44,7 +44,7 @@ func Publish(ctx context.Context, a Authority, target *snapshot.Snapshot, allow 
 			return nil, err
 		}
 		edits := snapshot.Diff(published, target)
-		if serials, _ := serialsOf(edits, apex); serials == nil && apex != "" && !limited {
+		if serials, _, _ := serialsOf(edits, apex); serials == nil && apex != "" && !limited {
 			edits = append(edits, soaEdit(target, apex, serialOf(target, apex))) // a whole zone takes its serial, even if that stays
 		}
 		return edits, nil

@@ -19,8 +19,8 @@ import (
 // and for those it is kept among the authority's orders:
 //
 //   - It is higher after a serial was put back. The leader escrows that order before it takes the change.
-//   - It is lower after an advance. The log shows that, and a follower makes an order of it before the log is pruned.
-//     If none does, the advanced serials count as taken: that can hold a version up, and never publishes one twice.
+//   - It is lower after an advance. The log shows that, and the followers renew an order of it for as long as it lasts.
+//     For one that cannot read the log back to that order, the advanced serials count as taken: that can hold a version up, and never publishes one twice.
 
 const (
 	// An order is made at most once in noteEvery statements, since each goes to every witness. A pruned log keeps 600.
@@ -42,8 +42,18 @@ type tally struct {
 	order   writeapi.SerialOrder // from which it was counted
 	number  uint64               // of the statement; 0 if nothing is counted yet
 	highest uint32
-	clean   bool // the log shows that no change has followed the last that took a serial
+	last    author // of the last change
 }
+
+// An author is what a change's edits show of who made it.
+type author int
+
+const (
+	unknown  author = iota // the change cannot be read, or is a tag of version 6
+	editor                 // it takes no serial
+	sender                 // it writes the SOA record once, as a zone that is sent by hand does
+	follower               // see [versionEdits]
+)
 
 // A counter keeps a tally up to date. It is safe for concurrent use.
 type counter struct {
@@ -73,9 +83,9 @@ func (c *counter) count(ctx context.Context, published *snapshot.Snapshot, numbe
 			break // it is pruned
 		}
 		for _, change := range slices.Backward(changes) {
-			serials, advances := serialsOf(change.Edits, c.Zone)
+			serials, advances, by := serialsOf(change.Edits, c.Zone)
 			if isLast {
-				t.clean, isLast = serials != nil, false
+				t.last, isLast = by, false
 			}
 			if taken = append(taken, serials...); len(taken) == 0 {
 				before -= advances
@@ -83,10 +93,11 @@ func (c *counter) count(ctx context.Context, published *snapshot.Snapshot, numbe
 		}
 	}
 	if n > t.number || t.number == 0 && !order.Given {
-		if len(taken) == 0 {
-			t.highest = order.At(before)
-		} else {
-			t.highest = order.AtLeast(taken[len(taken)-1])
+		if len(taken) > 0 {
+			before = taken[len(taken)-1]
+		}
+		if t.highest = order.AtLeast(before); isLast {
+			t.last = unknown
 		}
 	}
 	for _, serial := range slices.Backward(taken) {
@@ -107,17 +118,18 @@ func (c *counter) note(ctx context.Context) error {
 	}
 	serial := serialOf(published, c.Zone)
 	t, err := c.count(ctx, published, number)
-	if err != nil || t.order.At(serial) == t.highest || t.order.AsOf != 0 && number < t.order.AsOf+noteEvery {
+	if err != nil || t.order.AtLeast(serial) == t.highest || t.order.AsOf != 0 && number < t.order.AsOf+noteEvery {
 		return err
 	}
 	c.Log.Info("noting the highest serial among the orders", "serial", t.highest, "published", serial)
-	return c.Orders.NoteSerial(ctx, t.order, writeapi.SerialOrder{Given: true, Highest: t.highest, Published: serial, AsOf: number, Resets: t.order.Resets})
+	return c.Orders.NoteSerial(ctx, t.order, writeapi.SerialOrder{Given: true, Highest: t.highest, AsOf: number, Resets: t.order.Resets})
 }
 
-// serialsOf returns the serials that a change takes, and how often it advances the serial.
+// serialsOf returns the serials that a change takes, how often it advances the serial, and who made it.
 // A version that goes out under another serial writes its own first: see [versionEdits].
-func serialsOf(edits []snapshot.Edit, apex snapshot.Name) (taken []uint32, advances uint32) {
+func serialsOf(edits []snapshot.Edit, apex snapshot.Name) (taken []uint32, advances uint32, by author) {
 	var written []uint32
+	tagged := false
 	for _, e := range edits {
 		if e.Name != apex {
 			continue
@@ -128,7 +140,7 @@ func serialsOf(edits []snapshot.Edit, apex snapshot.Name) (taken []uint32, advan
 		for i := range e.Records {
 			switch soa := zone.SOA(apex, e.Records[i:i+1]); {
 			case soa != nil && e.Op != snapshot.Remove:
-				written = append(written, soa.Serial)
+				written, tagged = append(written, soa.Serial), tagged || soa.Mbox == "tag."
 			case soa != nil && soa.Mbox == "tag.": // version 6 has no order, and lists so the serials that were taken
 				taken = append(taken, soa.Serial)
 			}
@@ -137,7 +149,10 @@ func serialsOf(edits []snapshot.Edit, apex snapshot.Name) (taken []uint32, advan
 	if len(written) > 0 {
 		taken = append(taken, written[max(len(written)-2, 0)])
 	}
-	return taken, advances
+	if tagged {
+		return taken, advances, unknown
+	}
+	return taken, advances, min(editor+author(len(written)), follower)
 }
 
 func hasSOA(s *snapshot.Snapshot, apex snapshot.Name) bool {
@@ -160,6 +175,5 @@ func soaEdit(s *snapshot.Snapshot, apex snapshot.Name, serial uint32) snapshot.E
 
 // sameRecords reports whether two zones differ in no more than their serials.
 func sameRecords(a, b *snapshot.Snapshot, apex snapshot.Name) bool {
-	renumbered, err := zone.Apply(a, []snapshot.Edit{soaEdit(a, apex, serialOf(b, apex))})
-	return err == nil && renumbered.Root() == b.Root()
+	return recordsOf(a, apex) == recordsOf(b, apex)
 }

@@ -58,7 +58,7 @@ func (a *authority) idle(statements int) {
 
 // setHighest is what halden serial does.
 func (a *authority) setHighest(serial uint32) {
-	a.order = writeapi.SerialOrder{Given: true, Highest: serial, Published: serialOf(a.head(), root), AsOf: uint64(len(a.history)), Resets: a.order.Resets + 1}
+	a.order = writeapi.SerialOrder{Given: true, Highest: serial, AsOf: uint64(len(a.history)), Resets: a.order.Resets + 1}
 }
 
 // Each story is played by a replica that stays up, by one that starts anew for each step, and by one that also finds the log pruned.
@@ -89,8 +89,8 @@ func TestSerials(t *testing.T) {
 					if how == "pruned" {
 						s.idle(noteEvery)
 						must(0, f.counter.note(t.Context()))
-						s.idle(1)
 						s.pruned = uint64(len(s.history))
+						s.idle(1)
 					}
 					if how != "stays up" {
 						f = s.replica()
@@ -149,6 +149,11 @@ func TestAVersionIsJudgedAgainIfTheZoneMovesOnBeforeItsChange(t *testing.T) {
 
 // Version 6 made no order. It ended the primary's changes with these edits, and repeated them every 500 statements.
 func TestTheSerialsOfVersion6AreTakenOver(t *testing.T) {
+	takeOver(t, 1) // the tag is still in the log
+	takeOver(t, 2)
+}
+
+func takeOver(t *testing.T, pruned uint64) {
 	tag := func(s *site, version int, sent ...int) {
 		edit := func(op snapshot.Op, serial int) snapshot.Edit {
 			_, r, _ := zone.Record(must(dns.NewRR(fmt.Sprintf(". 0 SOA root. tag. %d 0 0 0 0", serial))))
@@ -162,7 +167,7 @@ func TestTheSerialsOfVersion6AreTakenOver(t *testing.T) {
 		s.pruned = 1
 		must(0, s.replica().counter.note(t.Context()))
 		s.idle(1)
-		s.pruned = 3
+		s.pruned = pruned
 	}
 	advanced, putBack, sent := &site{authority: newAuthority("9 a x")}, &site{authority: newAuthority("7 a")}, &site{authority: newAuthority("7 a")}
 	tag(advanced, 7)
@@ -239,8 +244,8 @@ func TestRandomHistories(t *testing.T) {
 			"prune": func(r *rapid.T) {
 				s.idle(noteEvery)
 				must(0, replicas[which.Draw(r, "replica")].counter.note(t.Context()))
-				s.idle(2)
 				s.pruned = uint64(len(s.history) - rapid.IntRange(0, 4).Draw(r, "kept"))
+				s.idle(2)
 			},
 		})
 	})

@@ -18,6 +18,7 @@ import (
 	"pgregory.net/rapid"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/snapshot"
 )
 
@@ -228,6 +229,9 @@ func FuzzAssemble(f *testing.F) {
 func (a *authority) follower(c Config, from server) *Follower {
 	c.Zone, c.Keys, c.Log = root, append(c.Keys, key), slog.New(slog.DiscardHandler)
 	c.Authority, c.Orders, c.Changes, c.Leads = a.api(), a, a.read, leads(true)
+	if c.Folder == nil {
+		c.Folder = new(disk.Memory)
+	}
 	if from == nil {
 		from = remote{c, c.Address}
 	}
@@ -252,5 +256,12 @@ func BenchmarkOneUpdate(b *testing.B) {
 				must(0, look(f))
 			}
 		})
+	}
+}
+
+func TestATTLWithItsHighestBitSetIsZero(t *testing.T) {
+	rrs := slices.Insert(records("1 1"), 1, must(dns.NewRR("a. 4294967295 NS b.")))
+	if got := must(assemble(reader(packed(rrs)), root, nil, nil)).Lookup("\x01a\x00"); got[0].TTL != 0 {
+		t.Errorf("the gate would refuse %v", got)
 	}
 }

@@ -15,6 +15,10 @@ const publishLimit = 5 * time.Minute
 // A serialError refuses a version for its serial. It holds nothing that is secret.
 type serialError struct{ error }
 
+func notAbove(own, highest uint32) error {
+	return serialError{fmt.Errorf(`the primary's serial %d is not above %d, the highest so far: raise the serial there or, to publish this version over the present zone, run "halden serial %d"`, own, highest, own-1)}
+}
+
 // errOvertaken means that the highest serial may have changed since a version was transferred. The next look tells.
 var errOvertaken = errors.New("another version came first")
 
@@ -43,35 +47,31 @@ func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot) (uin
 			if err := CheckSerial(published, version, apex); err != nil && isSigned(version) && published.Root() != version.Root() {
 				return nil, serialError{err}
 			}
-		case own == t.highest && sameRecords(published, version, apex):
+		case own == t.highest && (sameRecords(published, version, apex) || sameRecords(published, f.copy, apex)): // it may have been published with its spares
 			return nil, nil
-		case own == t.highest && !zone.Newer(own, was) && f.believed != nil && sameRecords(published, f.believed, apex):
+		case own == t.highest && !zone.Newer(own, was) && t.last == follower && f.believed != nil && recordsOf(published, apex) == *f.believed:
 			// What went out as this version came of a false IXFR, and no change by hand has followed.
-		case own == t.highest && zone.Newer(was, own) && !t.clean:
+		case own == t.highest && (t.last == editor && !zone.Newer(own, was) || t.last == unknown && zone.Newer(was, own)):
 			return nil, nil // changes by hand have followed it
 		case raised:
 			return nil, errOvertaken
 		default:
-			return nil, serialError{fmt.Errorf(`the primary's serial %d is not above %d, the highest so far: raise the serial there or, to publish this version over the present zone, run "halden serial %d"`, own, t.highest, own-1)}
+			return nil, notAbove(own, t.highest)
 		}
 		return versionEdits(published, version, apex), nil
 	})
 }
 
-// versionEdits returns the change that publishes a version. DNS servers must take it for newer, so if changes by hand
-// have advanced the published serial to its own, one more edit gives it the next free one. That would break a signed version.
+// versionEdits returns the change that publishes a version. It ends by writing the SOA record twice: with the version's serial, and with
+// the one to publish. If changes by hand have advanced the serial to the version's, that is the next free one, unless the version is signed.
 func versionEdits(published, version *snapshot.Snapshot, apex snapshot.Name) []snapshot.Edit {
-	edits, own, serial := snapshot.Diff(published, version), serialOf(version, apex), serialOf(published, apex)
-	if zone.Newer(own, serial) {
-		return edits
-	}
-	if edits = append(edits, soaEdit(version, apex, own)); isSigned(version) {
-		return edits
-	}
-	if !sameRecords(published, version, apex) {
+	own, serial := serialOf(version, apex), serialOf(published, apex)
+	if zone.Newer(own, serial) || isSigned(version) {
+		serial = own
+	} else if !sameRecords(published, version, apex) {
 		serial++
 	}
-	return append(edits, soaEdit(version, apex, serial))
+	return append(snapshot.Diff(published, version), soaEdit(version, apex, own), soaEdit(version, apex, serial))
 }
 
 func isSigned(s *snapshot.Snapshot) bool { return zone.SealsOf(s).Any() }

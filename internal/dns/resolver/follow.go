@@ -200,9 +200,6 @@ func (f *follower) admit(at position, old *version) *version {
 	} else if err == nil {
 		err = v.check(cmp.Or(old, f.storedVersion()))
 	}
-	if err == nil {
-		v.sent, err = v.verified.Served()
-	}
 	if err != nil {
 		if f.refused == nil {
 			f.save() // so that the last good zone outlasts a crash

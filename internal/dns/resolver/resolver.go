@@ -4,8 +4,7 @@
 // One half follows the log and verifies it (follow.go). The other answers zone
 // transfers (transfer.go) and announces new serials (notify.go). All that passes
 // between them is a version: a snapshot that a certified statement names. No
-// record is ever made up or altered here, not even the serial, and none that an
-// answer needs is left out. A snapshot
+// record is ever made up, altered or left out here, not even the serial: a snapshot
 // that could not go out as it is does not go out at all (version.go). What the DNS
 // servers hold is in served.go and audit.go, whether they use it in flaws.go, and what that
 // means for /readyz in health.go.

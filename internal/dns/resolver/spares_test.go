@@ -5,7 +5,8 @@ import (
 	"testing"
 )
 
-func TestAnNSECRecordBelowADelegationIsNotTransferred(t *testing.T) {
+// Promise 7 has no exception.
+func TestACosignedNSECRecordBelowADelegationIsTransferred(t *testing.T) {
 	l := newLog()
 	r := run(t, configFor(t, l, l.Serve(t)))
 	r.reaches(1)
@@ -25,12 +26,12 @@ func TestAnNSECRecordBelowADelegationIsNotTransferred(t *testing.T) {
 		}
 	}
 	release("2")
-	want(0, 2)
-	want(1, 2)
+	want(0, 4)
+	want(1, 4)
 	hold("3")
-	want(2, 2) // the NSEC record and its signature come, though the log has not changed them
+	want(2, 0)
 	want(0, 4)
 	release("4")
-	want(3, 2) // and go
-	want(2, 0)
+	want(3, 0)
+	want(0, 4)
 }

@@ -114,7 +114,7 @@ func (v *version) whole(yield func(snapshot.Name, snapshot.Record) bool) {
 	if !yield(v.soaIn(v.snapshot)) {
 		return
 	}
-	for name, list := range v.sent.All() {
+	for name, list := range v.snapshot.All() {
 		if !body(name, list, yield) {
 			return
 		}
@@ -132,7 +132,7 @@ func (v *version) since(old *snapshot.Snapshot) records {
 			if !yield(v.soaIn(s)) {
 				return false
 			}
-			for d := range snapshot.Differences(old, v.sent) {
+			for d := range snapshot.Differences(old, v.snapshot) {
 				changed := map[[2]uint16]bool{}
 				for _, r := range slices.Concat(d.Removed(), d.Added()) {
 					changed[[2]uint16{r.Type, r.Covers()}] = true

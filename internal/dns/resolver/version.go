@@ -28,7 +28,6 @@ type version struct {
 	position
 	apex snapshot.Name
 	soa  *dns.SOA
-	sent *snapshot.Snapshot // what a transfer holds: see [zone.Verified.Served]
 
 	// verified lets the next version be checked by its difference. It is nil until v is checked or recalled.
 	verified *zone.Verified
@@ -106,7 +105,7 @@ func (v *version) inherit(old *version, unspent bool) {
 	}
 	v.bases = slices.DeleteFunc(slices.Clone(old.bases), func(b base) bool { return b.serial == v.soa.Serial })
 	if unspent {
-		v.bases = append(v.bases[max(len(v.bases)-maxBases, 0):], base{v.soa.Serial, v.sent})
+		v.bases = append(v.bases[max(len(v.bases)-maxBases, 0):], base{v.soa.Serial, v.snapshot})
 	}
 }
 

@@ -58,9 +58,12 @@ func TestAZoneThatUnboundWouldNotValidateDoesNotVerify(t *testing.T) {
 	hiddenNSEC := append(slices.Clip(delegation), "a.d.test. 0 NSEC b.d.test. A")
 	partOfAChain := append(slices.Clip(hashed), "test. 0 NSEC a.test. SOA RRSIG NSEC DNSKEY NSEC3PARAM")
 	for _, lines := range [][]string{hiddenNSEC, partOfAChain, append(slices.Clip(delegation), hashed[1])} {
-		s := signedLines(dns.ZONE, lines...)
-		if v, err := nothingVerified.Next(s); err != nil || must(v.Served()).Root() != signedLines(dns.ZONE, lines[:len(lines)-1]...).Root() {
-			t.Errorf("the zone is not served without just %s: %v", lines[len(lines)-1], err)
+		s, without := signedLines(dns.ZONE, lines...), signedLines(dns.ZONE, lines[:len(lines)-1]...)
+		if must(WithoutSpares(s, nil)).Root() != without.Root() || must(snapshot.Empty().Apply(FirstChanges(s))).Root() != without.Root() {
+			t.Errorf("the zone is not published without just %s", lines[len(lines)-1])
+		}
+		if v := must(nothingVerified.Next(s)); v.CheckSpares(without) == nil || v.CheckSpares(s) != nil {
+			t.Errorf("%s should be refused just if it is new", lines[len(lines)-1])
 		}
 	}
 	for name, c := range map[string]struct {
@@ -70,6 +73,7 @@ func TestAZoneThatUnboundWouldNotValidateDoesNotVerify(t *testing.T) {
 	}{
 		"glue":                    {dns.ZONE, delegation, "<nil>"},
 		"glue with NSEC":          {dns.ZONE, withDigest(hiddenNSEC...), "hides it"},
+		"as Knot leaves it":       {dns.ZONE, withDigest(append(slices.Clip(delegation), "!a.d.test. 0 NSEC b.d.test. A")...), "<nil>"},
 		"only a revoked key":      {dns.ZONE | dns.REVOKE, delegation, "no signature"},
 		"a wildcard":              {dns.ZONE, append(chain("*.test.", "TXT RRSIG NSEC"), "*.test. 0 TXT x"), "<nil>"},
 		"its signature elsewhere": {dns.ZONE, append(chain("a.test.", "TXT RRSIG NSEC"), "a.test. 0 TXT x ; as *.test."), "does not verify"},
@@ -85,13 +89,18 @@ func TestAZoneThatUnboundWouldNotValidateDoesNotVerify(t *testing.T) {
 	}
 }
 
-func TestBugAHiddenNSECRecordStopsAZoneWithADigest(t *testing.T) {
+func TestBugAHiddenNSECRecordBesideADigestSpoilsDenials(t *testing.T) {
 	if knownbug.Open(t, "F1042") {
 		return
 	}
-	s := signedLines(dns.ZONE, "test. 0 ZONEMD 1 1 200 "+strings.Repeat("00", 12), "test. 0 NSEC d.test. SOA RRSIG NSEC DNSKEY ZONEMD",
-		"!d.test. 0 NS a.d.test.", "d.test. 0 NSEC test. NS RRSIG NSEC", "!a.d.test. 0 A 192.0.2.1", "a.d.test. 0 NSEC test. A RRSIG NSEC")
-	if err := Verify(s, nil); err != nil {
-		t.Error(err)
+	s := &signer{bench: newBench(t, "knotd", "unbound"), registry: newRegistry(1, 0, false)}
+	const glue = "ns.held.test. 60 A 192.0.2.7\n"
+	s.write("policy", "policy:\n  - id: p\n")
+	s.write("zone", s.file()+glue)
+	s.address, _ = s.serve("knotd", "", knotConfig+"    zonemd-generate: zonemd-sha384\n")
+	s.write("zone", s.file()+glue+"held.test. 60 NS ns.held.test.\n")
+	s.run("touch -d @1 zone; knotc -b -t 120 -s knot.sock zone-reload test.")
+	if questions := s.bogus(must(WithoutSpares(s.transfer(), nil))); questions != nil {
+		t.Errorf("Unbound fails for %q", questions)
 	}
 }

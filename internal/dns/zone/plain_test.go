@@ -121,7 +121,7 @@ func (r ring) closes(kind chain, start snapshot.Name) error {
 }
 
 // verifyDenials checks the chain that the zone names. Unbound denies by any NSEC record that it has, also
-// below a delegation or beside NSEC3. So where [Verified.Served] cannot leave those out, they must be a whole chain, or none.
+// below a delegation or beside NSEC3. So where [WithoutSpares] cannot leave those out, they must be a whole chain, or none, but for hidden ones without signatures.
 func verifyDenials(s *snapshot.Snapshot, nodes []node, apex snapshot.Name) error {
 	c := chainAt(s.Lookup(apex))
 	if err := verifyChain(c, nodes, apex); err != nil || !SealsOf(s).ZONEMD {
@@ -130,7 +130,7 @@ func verifyDenials(s *snapshot.Snapshot, nodes []node, apex snapshot.Name) error
 	chained := false
 	for _, n := range nodes {
 		if has(n.records, dns.TypeNSEC) {
-			if chained = true; n.hidden {
+			if chained = chained || !n.hidden; n.hidden && slices.Collect(signaturesOf(n.records, dns.TypeNSEC)) != nil {
 				return fmt.Errorf("%v has an NSEC record, though a delegation or a DNAME record hides it", n.name)
 			}
 		}
@@ -206,7 +206,7 @@ func existingNames(nodes []node, apex snapshot.Name) (all []existing) {
 	return all
 }
 
-func plainServed(s *snapshot.Snapshot) (*snapshot.Snapshot, error) {
+func plainWithoutSpares(s *snapshot.Snapshot) (*snapshot.Snapshot, error) {
 	if SealsOf(s) != (Seals{DNSSEC: true}) {
 		return s, nil
 	}

@@ -154,10 +154,12 @@ func (b bench) bogus(s *snapshot.Snapshot) (questions []string) {
 	return questions
 }
 
-// follow checks that each version that a signer has made passes after the one before, and that Unbound validates what it is given of it.
+// follow checks that each version that a signer has made passes after the one before, and that Unbound validates what is published of it.
 func (b bench) follow(versions ...*snapshot.Snapshot) {
 	var last *Verified
-	for i, s := range versions {
+	s := snapshot.Empty()
+	for i, version := range versions {
+		s = must(WithoutSpares(version, s))
 		v, err := last.Next(s)
 		if err := cmp.Or(err, plainVerify(s)); err != nil {
 			b.Errorf("version %d is refused: %v", i, err)
@@ -166,7 +168,7 @@ func (b bench) follow(versions ...*snapshot.Snapshot) {
 		if last != nil && (!Vouches(last.snapshot, s) || CheckEntryKept(last.snapshot, s) != nil) {
 			b.Errorf("the keys before version %d do not vouch for it", i)
 		}
-		if questions := b.bogus(must(v.Served())); questions != nil {
+		if questions := b.bogus(s); questions != nil && !(SealsOf(s).ZONEMD && v.tables[spareOwners] != nil) { // F1042
 			b.Errorf("version %d passes, but Unbound fails for %q", i, questions)
 		}
 		last = v
@@ -292,7 +294,13 @@ zone:
     journal-max-depth: 1000
 `
 
-func TestEveryVersionThatKnotSignsPasses(t *testing.T) {
+func TestEveryVersionThatKnotSignsPasses(t *testing.T) { followKnot(t, "") }
+
+func TestEveryVersionThatKnotSignsAndDigestsPasses(t *testing.T) {
+	followKnot(t, "    zonemd-generate: zonemd-sha384\n")
+}
+
+func followKnot(t *testing.T, settings string) {
 	t.Parallel()
 	forSeeds(t, "seed", 1, func(t *testing.T, seed uint64) {
 		s := &signer{bench: newBench(t, "knotd", "keymgr", "unbound"), registry: newRegistry(seed, 30, true)}
@@ -303,7 +311,7 @@ func TestEveryVersionThatKnotSignsPasses(t *testing.T) {
 		policy()
 		s.write("zone", s.file())
 		s.run("mkdir keys;" + keys + "generate algorithm=13 ksk=yes >ksk;" + keys + "generate algorithm=13 >zsk")
-		s.address, _ = s.serve("knotd", "", knotConfig)
+		s.address, _ = s.serve("knotd", "", knotConfig+settings)
 		s.transfer()
 		for i, delegation := range []string{"", "held.test. 60 NS ns.held.test.\n"} {
 			s.write("zone", s.file()+delegation+"ns.held.test. 60 A 192.0.2.7\n")
@@ -316,6 +324,9 @@ func TestEveryVersionThatKnotSignsPasses(t *testing.T) {
 			{"nsec3: on,nsec3-salt-length: 4,nsec3-opt-out: on", "delete $(cat ksk);" + keys + "delete $(cat zsk2)"},
 			{"nsec3: off", "list"},
 		} {
+			if settings != "" { // Knot's digest is false while a label is a hash (F1042), and the registry's are those without a salt
+				c.policy = strings.Replace(c.policy, "length: 0", "length: 2", 1)
+			}
 			policy(strings.Split(c.policy, ",")...)
 			s.run(keys + c.keys + knotc + "reload" + knotc + "zone-sign test.")
 			s.register(3)

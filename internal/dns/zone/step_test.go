@@ -42,8 +42,12 @@ func judge(t *testing.T, old *Verified, s *snapshot.Snapshot, now time.Time) *Ve
 	if !got.Expiry().Equal(expiry) || !Expiry(s).Equal(expiry) || !got.Inception(now).Equal(inception) {
 		t.Fatalf("the dates are %v, %v and %v, and should be %v and %v", got.Expiry(), Expiry(s), got.Inception(now), expiry, inception)
 	}
-	if must(got.Served()).Root() != must(plainServed(s)).Root() {
-		t.Fatal("other records are served")
+	last, want := snapshot.Empty(), must(plainWithoutSpares(s))
+	if old != nil {
+		last = must(plainWithoutSpares(old.snapshot))
+	}
+	if must(WithoutSpares(s, last)).Root() != want.Root() || (got.CheckSpares(last) == nil) != (want == s) {
+		t.Fatal("other records are taken for spare")
 	}
 	return got
 }

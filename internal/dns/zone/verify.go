@@ -62,7 +62,7 @@ func (v *Verified) Next(s *snapshot.Snapshot) (*Verified, error) {
 	if err != nil || !SealsOf(s).ZONEMD {
 		return next, err
 	}
-	if err := cmp.Or(next.checkSpares(), verifyDigest(s, FindApex(s))); err != nil {
+	if err := cmp.Or(next.checkDigestedSpares(), verifyDigest(s, FindApex(s))); err != nil {
 		return nil, err
 	}
 	next.read += s.Size()

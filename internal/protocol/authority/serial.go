@@ -35,8 +35,7 @@ func (r *Replica) SetHighestSerial(highest uint32, done func(error)) {
 		cancels: true,
 		judge:   func() error { return waitUntil(r.state.Serial.Given && r.state.Serial.Highest == highest) },
 		entry: func(revision uint64) fsm.Entry {
-			published, _ := serialOf(r.head.Snapshot)
-			return &fsm.SetSerial{Revision: revision, Serial: fsm.Serial{Given: true, Highest: highest, Published: published, AsOf: r.head.Number, Resets: r.state.Serial.Resets + 1}}
+			return &fsm.SetSerial{Revision: revision, Serial: fsm.Serial{Given: true, Highest: highest, AsOf: r.head.Number, Resets: r.state.Serial.Resets + 1}}
 		},
 	}, done)
 }
@@ -86,7 +85,7 @@ func (r gated) MayFollow(old, next *snapshot.Snapshot) bool {
 		return true
 	}
 	if !covered {
-		e := &fsm.SetSerial{Revision: r.state.Revision, Serial: fsm.Serial{Given: true, Highest: was, Published: was, AsOf: kept.AsOf, Resets: kept.Resets}}
+		e := &fsm.SetSerial{Revision: r.state.Revision, Serial: fsm.Serial{Given: true, Highest: was, AsOf: kept.AsOf, Resets: kept.Resets}}
 		r.proposeOnce(fsm.Encode(e), e)
 	}
 	if !r.orderOverdue() { // witnesses whose disks are full still sign, and the others need not wait for those

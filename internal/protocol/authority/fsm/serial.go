@@ -8,11 +8,10 @@ import (
 // A Serial is the order that keeps the highest serial which a change has taken, where the published zone
 // does not show it. A hidden primary's version is published only if its serial is higher: see package primary.
 type Serial struct {
-	Given     bool   // false until there is such an order
-	Highest   uint32 // it rises before a serial is put back, and only an operator lowers it
-	Published uint32 // the zone's serial when the order was made; if that is higher, it was advanced from Highest
-	AsOf      uint64 // the serials of the statements up to this one count only as far as Highest has them
-	Resets    uint64 // counts the times that an operator has set Highest
+	Given   bool   // false until there is such an order
+	Highest uint32 // it rises before a serial is put back, and only an operator lowers it
+	AsOf    uint64 // the serials of the statements up to this one count only as far as Highest has them
+	Resets  uint64 // counts the times that an operator has set Highest
 }
 
 // AtLeast returns the highest serial, if a change has taken the given one.
@@ -21,14 +20,6 @@ func (s Serial) AtLeast(taken uint32) uint32 {
 		return s.Highest
 	}
 	return taken
-}
-
-// At returns the highest serial that may have been taken, if no more is known than the published one.
-func (s Serial) At(published uint32) uint32 {
-	if s.Given && published == s.Published {
-		return s.Highest
-	}
-	return s.AtLeast(published)
 }
 
 // SetSerial replaces [State.Serial].
@@ -43,7 +34,6 @@ func (e *SetSerial) Code(c *wire.Codec) {
 	wire.Number(c, &e.Revision)
 	c.Bool(&e.Given)
 	wire.Number(c, &e.Highest)
-	wire.Number(c, &e.Published)
 	wire.Number(c, &e.AsOf)
 	wire.Number(c, &e.Resets)
 }

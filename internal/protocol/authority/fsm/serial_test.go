@@ -6,7 +6,7 @@ import (
 )
 
 func TestTheHighestSerialIsInAStateOnlyOnceItIsOrdered(t *testing.T) {
-	st, order := New(), Serial{Given: true, Highest: 1<<32 - 1, Published: 7, AsOf: 9, Resets: 2}
+	st, order := New(), Serial{Given: true, Highest: 1<<32 - 1, AsOf: 9, Resets: 2}
 	if st.Apply(&SetSerial{Revision: 1, Serial: order}); !bytes.Equal(st.Bytes(), New().Bytes()) || st.later() != nil {
 		t.Error("an order for another revision has left a trace")
 	}

@@ -193,5 +193,6 @@ func TestWhichSignedZoneMayFollowWhich(t *testing.T) {
 	old := version(9, "a", 'a')
 	stale := testzone.SignWithoutDigest(testzone.Edit(testzone.New(0), "add ns.d1.test. A 192.0.2.1"), 1, []byte("a"), 'a')
 	const glue = "\x02ns\x02d1\x04test\x00"
-	wantForcible(t, Policy{}, old, encode([]snapshot.Edit{{Op: snapshot.Add, Name: glue, Records: stale.Lookup(glue)}}), "")
+	left := slices.DeleteFunc(stale.Lookup(glue), func(r snapshot.Record) bool { return r.Type == dns.TypeNSEC })
+	wantForcible(t, Policy{}, old, encode([]snapshot.Edit{{Op: snapshot.Add, Name: glue, Records: left}}), "")
 }

@@ -225,6 +225,9 @@ func checkSeals(old, next *snapshot.Snapshot, good *zone.Verified) (*zone.Verifi
 	if err != nil {
 		return nil, fmt.Errorf("the zone is signed, and would not verify: %w. Make the change in the zone's signer, and send all that it signs"+orForce, err)
 	}
+	if err := verified.CheckSpares(old); err != nil {
+		return nil, forcible(err)
+	}
 	if was.DNSSEC && !zone.Vouches(old, next) {
 		return nil, errors.New("no present key signs the new DNSKEY records, so resolvers could not trust them: publish a new key before it is used, and have a key-signing key sign" + orForce)
 	}
